@@ -312,6 +312,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A claim on an empty key lost, though nobody else wanted the key](bug-claim-with-no-rival-loses.md) |
 | 2 | wrong answer | [A batch on a wide document could answer with another document's version, or merge otherwise than its edits in turn](bug-combined-batch-answers-with-another-version.md) |
 | 2 | wrong answer | [In two corners, a compaction changed what a document showed](bug-compaction-changes-a-document.md) |
+| 2 | wrong answer | [A compaction changes which of two values shows, after both were retried by filter](bug-compaction-changes-a-value-that-was-retried-in-bulk.md) |
 | 2 | wrong answer | [A depot started from a copy of a failing disk showed a refused write in place of an acknowledged one](bug-copy-of-a-failing-disk-splits-the-replicas.md) |
 | 2 | wrong answer | [If two depots retry one entry, what the second depot then deletes, removes or resets comes back](bug-delete-after-a-double-retry-is-undone.md) |
 | 2 | wrong answer | [A delete brought back, for good, values that had expired](bug-delete-brings-back-an-expired-creation.md) |
@@ -319,8 +320,10 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A plain delete of a busy document quarantined batches that it had seen](bug-delete-of-an-abridged-document-fells-batches.md) |
 | 2 | wrong answer | [Depots whose only way to the majority was a neighbour that had fallen far behind still said that they were fresh](bug-depots-behind-a-lagging-neighbour-say-fresh.md) |
 | 2 | wrong answer | [Depots whose only hub could not store changes said that they were fresh](bug-depots-behind-a-stuck-hub-say-fresh.md) |
+| 2 | wrong answer | [Settling a quarantine entry brings a deleted document back, if two depots had retried the same increments](bug-discard-brings-back-a-deleted-counter-document.md) |
 | 2 | wrong answer | [Increments that an operator had discarded returned to the quarantine](bug-discarded-increments-are-listed-again.md) |
 | 2 | wrong answer | [An epoch could undo an acknowledged retry, and list its entry again, if it held the discard of the creation that the entry built on](bug-epoch-undoes-a-retry-after-a-sibling-was-discarded.md) |
+| 2 | wrong answer | [An epoch undoes the retry of a conditional edit that raced a delete or a deadline](bug-epoch-undoes-the-retry-of-a-conditional-edit.md) |
 | 2 | wrong answer | [Increments that had rightly expired were listed in the quarantine](bug-expired-increments-come-back-in-the-quarantine.md) |
 | 2 | wrong answer | [After an epoch, a replaced set of a counter acted as a removal, or brought increments back](bug-fold-revives-a-replaced-set-of-a-counter.md) |
 | 2 | wrong answer | [An epoch brought back a counter that had been removed, after its depot's clock went back](bug-fold-undoes-a-removal-after-a-clock-went-back.md) |
@@ -376,6 +379,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [Eight large batches, or about 220 slow readers, took a node past 4 GiB](bug-requests-in-flight-have-no-memory-bound.md) |
 | 2 | crash or hang | [Voters that were restarted in turn during a long fold used up the quorum](bug-restarts-during-a-long-fold-stop-compaction.md) |
 | 2 | crash or hang | [A lone depot that revoked an unused credential waited for that depot for ever](bug-revoking-an-unused-credential-strands-a-lone-depot.md) |
+| 2 | crash or hang | [Setting, deleting or claiming a total that many batches have added to costs more with each of those batches](bug-setting-a-busy-total-names-every-batch.md) |
 | 2 | crash or hang | [With a unique index on its table, the sink stopped for good when a value passed from one document to another](bug-sink-stops-for-good-at-a-unique-index.md) |
 | 2 | crash or hang | [Eight tiny batches that waited for copies stalled other writes and queries at a depot that was cut off](bug-small-chunked-batches-stall-a-cut-off-depot.md) |
 | 2 | crash or hang | [One stalled write to a scratch file stops all reads and writes, and the disk is not reported as hung](bug-stalled-scratch-file-stops-reads-and-writes.md) |
@@ -481,6 +485,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A compaction adds values to an expired document's quarantine entries, or takes some off](bug-fold-changes-what-an-expired-document-lists.md) |
 | 3 | broken promise | [A compaction lists, as `expired`, increments that were due to go with their document](bug-fold-lists-increments-that-were-due.md) |
 | 3 | broken promise | [A compaction listed increments that a delete had seen, if a retry that had copied them had fallen](bug-fold-lists-the-increments-of-a-fallen-retry.md) |
+| 3 | broken promise | [A compaction lists increments that a set had replaced, once a retry of that set has been removed](bug-fold-lists-what-a-retried-set-had-seen.md) |
 | 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bug-fourth-hub-is-given-no-load.md) |
 | 3 | broken promise | [On a full disk, a large change feed gets 507, and then so does a small one](bug-full-disk-refuses-the-change-feed.md) |
 | 3 | broken promise | [A large write that had reached other depots could be sifted as if it had never left](bug-large-write-that-has-left-is-sifted.md) |
