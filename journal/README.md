@@ -343,6 +343,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A removed counter came back for a while, if one clock was a few seconds off](bug-removed-counter-comes-back-for-a-while.md) |
 | 2 | wrong answer | [A renewal in a batch loses to a claim on the expired hold, which then loses too](bug-renewal-loses-to-a-takeover-that-loses.md) |
 | 2 | wrong answer | [A renewal in a batch lost to a claim on the expired hold, though that claim could not stand](bug-renewal-loses-to-a-takeover-that-met-a-final-claim.md) |
+| 2 | wrong answer | [Restoring a depot from a backup brings back its superseded values that were since discarded, retried or written over](bug-restore-brings-back-settled-superseded-values.md) |
 | 2 | wrong answer | [A restored depot and a laggard made a majority, and said that an old epoch was fresh](bug-restored-disk-and-a-laggard-call-themselves-current.md) |
 | 2 | wrong answer | [Restoring a backup to recover a lost write left the replicas different, and the next epoch dropped the write again](bug-restoring-a-lost-write-splits-the-replicas.md) |
 | 2 | wrong answer | [An increment that was retried was listed again, and a second retry counted it twice](bug-retried-increment-counts-twice.md) |

@@ -73,14 +73,10 @@ func (l *List) extentOf(e edition) (kept uint64, stays int64, err error) {
 	return p.Kept, p.Until - s.Age, err
 }
 
-// putCopies stores values in a copy. The caller holds l.writing.
+// putCopies stores values in a copy, and the records of those that have left. The caller holds l.writing.
 func (l *List) putCopies(b *leveldb.Batch, id string, values []Value) {
 	for _, v := range values {
-		if key := []byte(copyPrefix + id + v.place()); v.gone() {
-			b.Delete(key)
-		} else {
-			b.Put(key, (&record{Value: v, Age: l.state.Age}).encode())
-		}
+		b.Put([]byte(copyPrefix+id+v.place()), (&record{Value: v, Age: l.state.Age}).encode())
 	}
 }
 
@@ -89,8 +85,16 @@ func (l *List) addCopies(id string, values []Value) error {
 	if err := l.cfg.HasRoom(); err != nil {
 		return err
 	}
-	return l.change(durably, func(_ *localdb.DB, b *leveldb.Batch) error {
-		l.putCopies(b, id, values)
+	return l.change(durably, func(db *localdb.DB, b *leveldb.Batch) error {
+		for i, v := range values {
+			old, _, err := find(db, copyPrefix+id+v.place())
+			if err != nil {
+				return err
+			}
+			if !old.settles(v) { // the source may not have heard of a discard
+				l.putCopies(b, id, values[i:i+1])
+			}
+		}
 		return nil
 	})
 }

@@ -34,7 +34,7 @@ func (l *List) inherit(ctx context.Context) error {
 
 // disown turns the folder's own list into a copy. After a crash it starts again, since the owner's name goes last.
 func (l *List) disown(s state) error {
-	for q := (request{Limit: maxExamined}); ; {
+	for q := (request{Limit: maxExamined, Left: true}); ; {
 		a, err := l.page(ownPrefix, q)
 		if err == nil {
 			err = l.addCopies(s.ID, a.Values)

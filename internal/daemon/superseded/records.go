@@ -43,6 +43,16 @@ type Value struct {
 // gone reports whether this only says that a value has left the list.
 func (v *Value) gone() bool { return v.Left != nil }
 
+// settles reports whether this says that the very value which lies at its place has left.
+func (v *Value) settles(there Value) bool {
+	return v.gone() && !there.gone() && v.Change == there.Change
+}
+
+// departure is the record that says that the value has left the list.
+func (v *Value) departure() Value {
+	return Value{Key: v.Key, Change: v.Change, Time: v.Time, Left: []byte(v.place())}
+}
+
 // place is where a value lies in a list.
 func (v *Value) place() string {
 	if v.gone() {
@@ -153,6 +163,8 @@ type state struct {
 	Sent    uint64   `json:"sent"`
 	// Absorbed has, for earlier editions, the serial number up to which this list has all of their values.
 	Absorbed map[string]uint64 `json:"absorbed,omitempty"`
+	// Unasked has, for earlier editions, the keepers whose copies this list has yet to be compared with.
+	Unasked map[string][]string `json:"unasked,omitempty"`
 }
 
 func readState(db *localdb.DB) (s state, err error) {
@@ -200,10 +212,11 @@ func (l *List) putOwn(b *leveldb.Batch, v Value, old record) (stored []byte) {
 
 // dropOwn leaves a record of a value's going, for the keeper. The caller holds l.writing.
 func (l *List) dropOwn(b *leveldb.Batch, old record) {
-	l.putOwn(b, Value{Key: old.Key, Change: old.Change, Time: old.Time, Left: []byte(old.place())}, old)
+	l.putOwn(b, old.departure(), old)
 }
 
 // Add lists values, and returns once they are durable in two files. A value may be given twice.
+// A record that a value has left takes it off the list, and keeps an older copy from bringing it back.
 func (l *List) Add(values []Value) error {
 	if len(values) == 0 {
 		return nil
@@ -227,8 +240,8 @@ func (l *List) Add(values []Value) error {
 		for i, v := range values {
 			old := olds[i]
 			isNew := old.Serial == 0
-			writtenAgain := v.Change != old.Change && (v.Time >= old.Time || old.gone())
-			if isNew || writtenAgain {
+			writtenAgain := !v.gone() && v.Change != old.Change && (v.Time >= old.Time || old.gone())
+			if isNew || writtenAgain || v.settles(old.Value) {
 				lines = appendLine(lines, l.putOwn(b, v, old))
 				l.state.Spooled = l.state.Serial
 			}
@@ -288,6 +301,8 @@ func (l *List) sweep(db *localdb.DB, b *leveldb.Batch, from string, keep int64) 
 			b.Delete(key)
 		case own && !r.gone() && age >= keep:
 			l.dropOwn(b, r)
+		case strings.HasPrefix(from, copyPrefix) && r.gone() && age >= max(keep, int64(DefaultKeepFor/ageStep)):
+			b.Delete(key)
 		case !own && age >= int64(DefaultKeepFor/ageStep):
 			// A copy goes as a whole, when its owner's time is up. This is for what a crash or damage has left of one.
 			var p progress

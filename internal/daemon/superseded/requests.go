@@ -32,6 +32,7 @@ type request struct {
 	Limit  int    `json:"limit,omitempty"`
 	By     string `json:"by,omitempty"`
 	Since  int64  `json:"since,omitempty"`
+	Left   bool   `json:"left,omitempty"` // the records of values that have left the list are wanted too
 	// For opFind and opDiscard.
 	Place []byte `json:"place,omitempty"`
 	// For opKeep: the changes to the owner's list with serial numbers beyond From, up to To.
@@ -48,6 +49,7 @@ const (
 	opFind    = "find"
 	opDiscard = "discard"
 	opKeep    = "keep"
+	opSettle  = "settle"
 )
 
 type answer struct {
@@ -132,10 +134,10 @@ func (l *List) askHolder(ctx context.Context, depot string, e edition, q request
 	return a, err
 }
 
-// readAll passes on each page of a holder's values. It returns how far they go for certain, which is the least that any page said.
+// readAll passes on each page of a holder's records. It returns how far they go for certain, which is the least that any page said.
 func (l *List) readAll(ctx context.Context, depot string, e edition, take func([]Value) error) (whole answer, err error) {
 	whole.Kept = math.MaxUint64
-	for q := (request{Op: opPage, Limit: maxExamined}); ; {
+	for q := (request{Op: opPage, Limit: maxExamined, Left: true}); ; {
 		a, err := l.askHolder(ctx, depot, e, q)
 		if err == nil && len(a.Values) > 0 {
 			err = take(a.Values)
@@ -151,6 +153,9 @@ func (l *List) readAll(ctx context.Context, depot string, e edition, take func([
 func (l *List) serve(q request) (a answer, err error) {
 	if q.Copy == "" {
 		sv, err := l.surveyLists()
+		if err == nil && q.Op != opDiscard {
+			err = l.awaitAsked(sv)
+		}
 		if err == nil && q.Op == opPage {
 			err = l.checkWhole(sv)
 		}
@@ -200,7 +205,7 @@ func (l *List) serveFrom(section string, q request) (a answer, err error) {
 	case opDiscard:
 		err = l.discard(section, string(q.Place))
 		l.conflictsChanged(keyAt(string(q.Place)))
-	case opKeep:
+	case opKeep, opSettle:
 		a.Values, err = l.takeDiscards(q.Copy)
 	default:
 		err = fmt.Errorf("this release does not know the request %q", q.Op)
@@ -235,7 +240,7 @@ func page(db *localdb.DB, section string, q request) (a answer, err error) {
 		examined++
 		last = r.place()
 		beatenAsAsked := q.By == "" || r.By == q.By
-		if !r.gone() && beatenAsAsked && r.Time >= q.Since {
+		if (q.Left || !r.gone()) && beatenAsAsked && r.Time >= q.Since {
 			a.Values = append(a.Values, r.Value)
 			size += r.size()
 		}
@@ -252,10 +257,11 @@ func (l *List) discard(section, place string) error {
 		case !found || old.gone():
 		case section == ownPrefix:
 			l.dropOwn(b, old)
+			l.discarded.Store(l.state.Serial)
 		default:
-			b.Delete([]byte(section + place))
-			left := Value{Key: old.Key, Change: old.Change, Left: []byte(place)}
-			b.Put([]byte(discardPrefix+section[len(copyPrefix):]+place), (&record{Value: left, Age: l.state.Age}).encode())
+			left := (&record{Value: old.departure(), Age: l.state.Age}).encode()
+			b.Put([]byte(section+place), left)
+			b.Put([]byte(discardPrefix+section[len(copyPrefix):]+place), left)
 		}
 		return err
 	})

@@ -74,6 +74,9 @@ func (l *List) assess() (st Standing, err error) {
 			st.Unsafe = append(st.Unsafe, p.Owner)
 		}
 	}
+	if l.isAboutToAsk(sv) {
+		st.Unsafe, st.Fetching = append(st.Unsafe, self), true
+	}
 	for _, e := range sv.editions {
 		others := slices.DeleteFunc(e.holders(), func(name string) bool { return name == self || sv.removed(name) })
 		// Those that have not said otherwise may have it all.

@@ -1,0 +1,113 @@
+package node_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
+)
+
+// These tests are of superseded values that have been settled, and of the old copies of a list that still have them.
+
+// discard settles the value of one key in an owner's list.
+func (d *depot) discard(owner, key string) {
+	d.t.Helper()
+	nodetest.Eventually(d.t, "the value is discarded", func() bool {
+		page, err := d.Quarantine(d.t.Context(), api.Query{Reason: api.ReasonSuperseded, Node: owner, Prefix: key, Limit: 1})
+		if err == nil && len(page.Entries) > 0 {
+			_, err = d.Discard(d.t.Context(), page.Entries[0].ID, "")
+		}
+		return err == nil
+	})
+}
+
+// comesToList waits for the right answer about an owner's list.
+func (d *depot) comesToList(owner string, want int) {
+	d.t.Helper()
+	nodetest.Eventually(d.t, "the list of "+owner+" is right", func() bool {
+		count, err := d.countListed(owner)
+		return err == nil && count == want
+	})
+}
+
+// settleTwo discards k/0 and writes over k/1, and has the keepers told.
+func (d *depot) settleTwo() {
+	d.discard(d.status().Node, "k/0")
+	d.write(api.Patch, "k/1", `{"state":"newest"}`)
+	d.handOver()
+}
+
+func TestARestoreLeavesSettledValuesSettled(t *testing.T) {
+	between := map[string]func(owner *depot, s []*depot){
+		"at once":          func(*depot, []*depot) {},
+		"after a new disk": func(owner *depot, s []*depot) { owner.loseDisk(s).start().handOver() },
+		"after a third disk": func(owner *depot, s []*depot) {
+			owner.loseDisk(s).start().handOver()
+			owner.loseDisk(s).start().handOver()
+		},
+	}
+	for name, meanwhile := range between {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 3)
+			owner := s[2]
+			owner.listValues("k/", 5)
+			owner.keepers(s)
+			saved := s[0].backup()
+			owner.settleTwo()
+			meanwhile(owner, s)
+			owner.keepers(s)
+			owner.loseDisk(s).restore(saved).start().awaitCurrent()
+			owner.lists("c", 3)
+			if doc := owner.has("k/1", `{"state":"newest"}`); len(doc.Conflicts) > 0 {
+				t.Errorf("a read shows %v again", doc.Conflicts)
+			}
+			owner.keepers(s)
+			owner.stop()
+			s[0].lists("c", 3)
+		})
+	}
+}
+
+func TestAValueDiscardedWhileItsDepotWasDownOutlastsTheRestore(t *testing.T) {
+	s := newSwarm(t, 3)
+	owner := s[2]
+	owner.listValues("k/", 5)
+	owner.keepers(s)
+	saved := s[0].backup()
+	owner.loseDisk(s)
+	s[0].awaitAway("c")
+	s[0].discard("c", "k/0")
+	owner.restore(saved).start().awaitCurrent()
+	owner.lists("c", 4)
+}
+
+func TestAnOldDiskLeavesSettledValuesSettled(t *testing.T) {
+	s := newSwarm(t, 3)
+	owner, older := s[2], t.TempDir()
+	owner.listValues("k/", 5)
+	owner.keepers(s)
+	owner.stop()
+	must(t, os.CopyFS(older, os.DirFS(owner.cfg.DataDir)))
+	owner.start().keepers(s)
+	owner.settleTwo()
+	owner.stop()
+	owner.cfg.DataDir = older
+	owner.start().comesToList("c", 3)
+}
+
+func TestAKeeperThatWasAwayAtTheRestoreStillSaysWhatWasSettled(t *testing.T) {
+	s := newSwarmWith(t, 5, oneKeeper)
+	owner := s[4]
+	owner.listValues("k/", 5)
+	keeper, rest := owner.keeper(s)
+	away, saved := keeper.status().Node, owner.backup()
+	owner.settleTwo()
+	keeper.stop()
+	owner.loseDisk(rest).restore(saved).start().handOver()
+	nodetest.Eventually(t, "the keeper is replaced", func() bool { return owner.words()[away] == "" })
+	owner.stop()
+	owner.start()
+	keeper.start()
+	owner.comesToList("e", 3)
+}
