@@ -111,3 +111,26 @@ func TestAKeeperThatWasAwayAtTheRestoreStillSaysWhatWasSettled(t *testing.T) {
 	keeper.start()
 	owner.comesToList("e", 3)
 }
+
+func TestARenamedDepotsValuesAreSettledUnderBothNames(t *testing.T) {
+	s := newSwarm(t, 3)
+	a, b, c := s[0], s[1], s[2]
+	c.listValues("k/", 6)
+	c.keepers(s)
+	c.stop()
+	a.awaitAway("c")
+	must(t, a.RemoveMember(t.Context(), "c", true))
+	compact(a, b)
+	a.discard("c", "k/5") // before it is back
+	renamed := a.recruit("renamed")
+	renamed.cfg.DataDir = c.cfg.DataDir
+	renamed.start().handOver()
+	renamed.comesToList("renamed", 5)
+	renamed.settleTwo()
+	converge(a, b, renamed)
+	b.discard("c", "k/2")
+	for _, d := range []*depot{a, b, renamed} {
+		d.comesToList("c", 2)
+		d.comesToList("renamed", 2)
+	}
+}

@@ -144,6 +144,7 @@ type keeping struct {
 	*List
 	// loneSince has the editions of which too few keepers are in touch, and not the owner.
 	loneSince map[string]time.Time
+	passed    map[holding]passing
 }
 
 // tend sees to it that each list in which this depot has a part is on enough disks that are in touch.
@@ -162,6 +163,9 @@ func (k *keeping) tend(ctx context.Context, sv survey) error {
 		case e.owner == k.cfg.Name:
 		case slices.Contains(e.keepers, k.cfg.Name):
 			err = errors.Join(err, k.look(ctx, sv, e, held[e.id]))
+			if p := held[e.id]; sv.removed(e.owner) && p.Owner != "" && p.Kept >= e.serial {
+				err = errors.Join(err, k.passOn(ctx, sv, e))
+			}
 			delete(held, e.id)
 		case k.isCurrent() && !sv.inTouch(e.owner):
 			err = errors.Join(err, k.standIn(ctx, sv, e, lone))

@@ -46,7 +46,7 @@ func (l *List) fetchBack(ctx context.Context, e edition, keeper string) (err err
 		return err
 	}
 	if a.Kept > 0 {
-		if err := l.fetchDiscards(ctx, e, keeper); err != nil {
+		if err := l.swapDiscards(ctx, e, keeper, nil); err != nil {
 			return err
 		}
 	}
@@ -65,10 +65,10 @@ func (l *List) fetchBack(ctx context.Context, e edition, keeper string) (err err
 	return err
 }
 
-// fetchDiscards takes off this depot's list what operators have discarded from a keeper's copy.
-func (l *List) fetchDiscards(ctx context.Context, e edition, keeper string) error {
-	for {
-		a, err := l.askHolder(ctx, keeper, e, request{Op: opSettle})
+// swapDiscards has a keeper discard some values from its copy, and takes off this depot's list all that were discarded there.
+func (l *List) swapDiscards(ctx context.Context, e edition, keeper string, settled []Value) error {
+	for q := (request{Op: opSettle, Values: settled}); ; q.Values = nil {
+		a, err := l.askHolder(ctx, keeper, e, q)
 		if err != nil || len(a.Values) == 0 {
 			return err
 		}

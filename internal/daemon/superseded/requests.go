@@ -35,7 +35,7 @@ type request struct {
 	Left   bool   `json:"left,omitempty"` // the records of values that have left the list are wanted too
 	// For opFind and opDiscard.
 	Place []byte `json:"place,omitempty"`
-	// For opKeep: the changes to the owner's list with serial numbers beyond From, up to To.
+	// For opKeep: the changes to the owner's list with serial numbers beyond From, up to To. OpSettle has only Values.
 	From   uint64  `json:"from,omitempty"`
 	To     uint64  `json:"to,omitempty"`
 	Values []Value `json:"values,omitempty"`
@@ -205,8 +205,12 @@ func (l *List) serveFrom(section string, q request) (a answer, err error) {
 	case opDiscard:
 		err = l.discard(section, string(q.Place))
 		l.conflictsChanged(keyAt(string(q.Place)))
-	case opKeep, opSettle:
+	case opKeep:
 		a.Values, err = l.takeDiscards(q.Copy)
+	case opSettle:
+		if err = l.settle(q.Copy, q.Values); err == nil {
+			a.Values, err = l.takeDiscards(q.Copy)
+		}
 	default:
 		err = fmt.Errorf("this release does not know the request %q", q.Op)
 	}
@@ -259,11 +263,41 @@ func (l *List) discard(section, place string) error {
 			l.dropOwn(b, old)
 			l.discarded.Store(l.state.Serial)
 		default:
-			left := (&record{Value: old.departure(), Age: l.state.Age}).encode()
-			b.Put([]byte(section+place), left)
-			b.Put([]byte(discardPrefix+section[len(copyPrefix):]+place), left)
+			return l.discardCopy(db, b, section[len(copyPrefix):], old.departure())
 		}
 		return err
+	})
+}
+
+// discardCopy takes a value out of a copy, and out of this depot's own list if it has taken that very value over.
+// The caller holds l.writing.
+func (l *List) discardCopy(db *localdb.DB, b *leveldb.Batch, id string, left Value) error {
+	stored := (&record{Value: left, Age: l.state.Age}).encode()
+	b.Put([]byte(copyPrefix+id+left.place()), stored)
+	b.Put([]byte(discardPrefix+id+left.place()), stored)
+	own, found, err := find(db, ownPrefix+left.place())
+	if found && left.settles(own.Value) {
+		l.dropOwn(b, own)
+		l.discarded.Store(l.state.Serial)
+	}
+	return err
+}
+
+// settle discards from a copy the values that some records say have left.
+func (l *List) settle(id string, departures []Value) error {
+	var keys []string
+	defer func() { l.conflictsChanged(keys...) }()
+	return l.change(lazily, func(db *localdb.DB, b *leveldb.Batch) error {
+		for _, v := range departures {
+			old, found, err := find(db, copyPrefix+id+v.place())
+			if found && v.settles(old.Value) {
+				keys, err = append(keys, old.Key), l.discardCopy(db, b, id, old.departure())
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
