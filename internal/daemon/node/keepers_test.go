@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -150,4 +151,95 @@ func TestAClosedDepotsValuesStayOnThreeDisks(t *testing.T) {
 		compact(s...)
 	}
 	nodetest.Eventually(t, "another depot has a copy", func() bool { return rest[0].words()[rest[0].status().Node] != "" })
+}
+
+// loseARace has this depot and another write one field, until this one's value is beaten.
+func (d *depot) loseARace(winner *depot) {
+	for try := 0; ; try++ {
+		key := fmt.Sprint("race/", try)
+		d.write(api.Put, key, `{"state":"idle"}`)
+		converge(d, winner)
+		d.write(api.Patch, key, `{"state":"unsafe"}`)
+		time.Sleep(2 * time.Millisecond) // for a later timestamp
+		winner.write(api.Patch, key, `{"state":"held"}`)
+		if converge(d, winner); len(winner.has(key, `{"state":"held"}`).Conflicts) > 0 {
+			return
+		}
+	}
+}
+
+// The second value reaches one keeper of three, so it is not withdrawn, and every other depot still has it as a conflict.
+func TestAListIsNotLostForWantOfAValueThatWasNeverWithdrawn(t *testing.T) {
+	s := newSwarm(t, 7)
+	owner := s[6]
+	owner.listValues("k/", 1)
+	keepers, rest := owner.keepers(s)
+	owner.loseARace(rest[0])
+	stopAll(keepers[1:])
+	compact(append(rest, owner, keepers[0])...)
+	owner.comesToList("g", 2)
+	owner.handOver()
+	converge(owner, rest[0])
+	owner.loseDisk(rest)
+	keepers[0].loseDisk(rest)
+	for _, d := range append(keepers, owner) {
+		d.start()
+	}
+	owner.comesToList("g", 2)
+	converge(s...)
+	nodetest.Eventually(t, "its reads are fresh", func() bool {
+		_, about, _ := owner.Get(t.Context(), "k/0")
+		return !about.Stale
+	})
+}
+
+// The owner is away and not removed, and its keepers then go one by one.
+func TestOtherDepotsStandInUntilAnAbsentOwnersListHasThreeCopiesInTouch(t *testing.T) {
+	s := newSwarmWith(t, 7, impatient)
+	owner := s[6]
+	owner.listValues("k/", 20)
+	keepers, rest := owner.keepers(s)
+	owner.loseDisk(rest)
+	for gone, keeper := range keepers[:2] {
+		keeper.loseDisk(rest)
+		nodetest.Eventually(t, "another depot stands in", func() bool { return len(rest[0].words()) > 3+gone })
+	}
+	keepers[2].loseDisk(rest)
+	rest[0].awaitAway(filepath.Base(strings.TrimSuffix(keepers[2].cfg.CredentialFile, ".pem")))
+	rest[0].lists("g", 20)
+	for _, d := range append(keepers, owner) {
+		d.start()
+	}
+	owner.lists("g", 20)
+}
+
+// Two keepers and the owner go back to old disks, and have none of the second value. The third is away with it.
+func TestThreeOldDisksDoNotReuseTheNumbersThatTheFourthHas(t *testing.T) {
+	s := newSwarmWith(t, 4, impatient)
+	owner, away := s[3], s[0]
+	owner.listValues("k/first/", 1)
+	owner.keepers(s)
+	older := map[*depot]string{}
+	for _, d := range s[1:] {
+		d.stop()
+		older[d] = t.TempDir()
+		must(t, os.CopyFS(older[d], os.DirFS(d.cfg.DataDir)))
+		d.start()
+	}
+	owner.listValues("k/second/", 1)
+	owner.keepers(s)
+	for _, d := range s {
+		d.stop()
+	}
+	for _, d := range s[1:] {
+		d.cfg.DataDir = older[d]
+		d.start()
+	}
+	owner.listValues("k/third/", 1)
+	nodetest.Eventually(t, "the third is copied", func() bool { return owner.Superseded().AwaitKept(ended()) == nil })
+	away.start()
+	nodetest.Eventually(t, "all three are listed", func() bool {
+		count, _ := owner.countListed("d")
+		return count == 3
+	})
 }

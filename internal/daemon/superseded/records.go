@@ -161,6 +161,8 @@ type state struct {
 	ID      string   `json:"id"`
 	Keepers []string `json:"keepers"`
 	Sent    uint64   `json:"sent"`
+	// Ahead, unless it is zero, is the serial number from which on the values have not been withdrawn: see [List.AddAhead].
+	Ahead uint64 `json:"ahead,omitempty"`
 	// Absorbed has, for earlier editions, the serial number up to which this list has all of their values.
 	Absorbed map[string]uint64 `json:"absorbed,omitempty"`
 	// Unasked has, for earlier editions, the keepers whose copies this list has yet to be compared with.
@@ -180,6 +182,14 @@ func (s *state) put(b *leveldb.Batch) { b.Put([]byte(stateKey), marshal(s)) }
 
 // listed is the serial number of the last value that was added. Later ones only say that values have left.
 func (s state) listed() uint64 { return min(s.Spooled, s.Serial) }
+
+// owed is how far a copy must go, or else it lacks values that may be nowhere else.
+func (s state) owed() uint64 {
+	if s.Ahead == 0 {
+		return s.listed()
+	}
+	return min(s.Ahead-1, s.listed())
+}
 
 func (s *state) edition(owner string) edition { return edition{owner: owner, id: s.ID} }
 
@@ -217,7 +227,13 @@ func (l *List) dropOwn(b *leveldb.Batch, old record) {
 
 // Add lists values, and returns once they are durable in two files. A value may be given twice.
 // A record that a value has left takes it off the list, and keeps an older copy from bringing it back.
-func (l *List) Add(values []Value) error {
+func (l *List) Add(values []Value) error { return l.add(values, false) }
+
+// AddAhead is [List.Add] for values that stay in their documents until [List.AwaitKept] has returned nil.
+// Till all the keepers have them, a copy that lacks them has lost nothing, and the swarm is not told that it should have them.
+func (l *List) AddAhead(values []Value) error { return l.add(values, true) }
+
+func (l *List) add(values []Value, ahead bool) error {
 	if len(values) == 0 {
 		return nil
 	}
@@ -237,6 +253,7 @@ func (l *List) Add(values []Value) error {
 			}
 		}
 		var lines []byte
+		first := l.state.Serial + 1
 		for i, v := range values {
 			old := olds[i]
 			isNew := old.Serial == 0
@@ -245,6 +262,11 @@ func (l *List) Add(values []Value) error {
 				lines = appendLine(lines, l.putOwn(b, v, old))
 				l.state.Spooled = l.state.Serial
 			}
+		}
+		if !ahead {
+			l.state.Ahead = 0
+		} else if l.state.Ahead == 0 && len(lines) > 0 {
+			l.state.Ahead = first
 		}
 		return db.Fail(l.spool().add(lines))
 	})

@@ -154,7 +154,7 @@ func (l *List) respool() error {
 	if err := l.db.Commit(&b); err != nil {
 		return err
 	}
-	l.state.Spooled, l.state.Salvaged = l.state.Serial, false
+	l.state.Spooled, l.state.Salvaged, l.state.Ahead = l.state.Serial, false, 0
 	if err := l.rewriteSpool(l.db); err != nil {
 		return err
 	}
