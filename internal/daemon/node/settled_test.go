@@ -134,3 +134,28 @@ func TestARenamedDepotsValuesAreSettledUnderBothNames(t *testing.T) {
 		d.comesToList("renamed", 2)
 	}
 }
+
+func TestAKeeperThatMissedADiscardHearsOfItFromItsFellows(t *testing.T) {
+	s := newSwarm(t, 4)
+	a, b, away, owner := s[0], s[1], s[2], s[3]
+	owner.listValues("k/", 3)
+	owner.keepers(s)
+	must(t, a.RemoveMember(t.Context(), "d", false))
+	owner.stop()
+	compact(a, b, away)
+	away.stop()
+	a.awaitAway("c")
+	a.discard("d", "k/0")
+	away.start().comesToList("d", 2)
+}
+
+func TestARestoredKeeperHearsFromItsFellowsWhatAnAbsentOwnerHadSettled(t *testing.T) {
+	s := newSwarm(t, 5)
+	owner := s[4]
+	owner.listValues("k/", 5)
+	keepers, rest := owner.keepers(s)
+	saved := rest[0].backup()
+	owner.settleTwo()
+	owner.stop()
+	keepers[0].loseDisk(s).restore(saved).start().comesToList("e", 3)
+}

@@ -145,6 +145,7 @@ type keeping struct {
 	// loneSince has the editions of which too few keepers are in touch, and not the owner.
 	loneSince map[string]time.Time
 	passed    map[holding]passing
+	compared  map[holding]comparison
 }
 
 // tend sees to it that each list in which this depot has a part is on enough disks that are in touch.
@@ -163,8 +164,8 @@ func (k *keeping) tend(ctx context.Context, sv survey) error {
 		case e.owner == k.cfg.Name:
 		case slices.Contains(e.keepers, k.cfg.Name):
 			err = errors.Join(err, k.look(ctx, sv, e, held[e.id]))
-			if p := held[e.id]; sv.removed(e.owner) && p.Owner != "" && p.Kept >= e.serial {
-				err = errors.Join(err, k.passOn(ctx, sv, e))
+			if p := held[e.id]; p.Owner != "" && p.Kept >= e.serial {
+				err = errors.Join(err, k.compareWithFellows(ctx, sv, e, p), k.passOn(ctx, sv, e))
 			}
 			delete(held, e.id)
 		case k.isCurrent() && !sv.inTouch(e.owner):

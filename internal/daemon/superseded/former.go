@@ -21,6 +21,9 @@ type passing struct {
 
 // passOn tells the keepers of a removed depot's list which of its values have left this one's, and hears the same from them.
 func (k *keeping) passOn(ctx context.Context, sv survey, e edition) (err error) {
+	if !sv.removed(e.owner) {
+		return nil
+	}
 	for _, keeper := range e.keepers {
 		h := holding{e.id, keeper}
 		p := k.passed[h]

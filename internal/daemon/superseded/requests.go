@@ -32,7 +32,9 @@ type request struct {
 	Limit  int    `json:"limit,omitempty"`
 	By     string `json:"by,omitempty"`
 	Since  int64  `json:"since,omitempty"`
-	Left   bool   `json:"left,omitempty"` // the records of values that have left the list are wanted too
+	// Left asks for the records of values that have left the list too, or with opCheck for the answer's Discards.
+	Left     bool `json:"left,omitempty"`
+	OnlyLeft bool `json:"only_left,omitempty"`
 	// For opFind and opDiscard.
 	Place []byte `json:"place,omitempty"`
 	// For opKeep: the changes to the owner's list with serial numbers beyond From, up to To. OpSettle has only Values.
@@ -58,6 +60,8 @@ type answer struct {
 	Kept   uint64  `json:"kept,omitempty"`  // the serial number up to which the depot has the edition
 	Stays  int64   `json:"stays,omitempty"` // for how many steps more it needs keeping, if its owner is not heard from
 	Error  string  `json:"error,omitempty"`
+	// Discards is [List.discardsOf] the copy.
+	Discards uint64 `json:"discards,omitempty"`
 }
 
 // maxMessageBytes bounds a message once it is uncompressed: a page, or else one largest value.
@@ -136,8 +140,12 @@ func (l *List) askHolder(ctx context.Context, depot string, e edition, q request
 
 // readAll passes on each page of a holder's records. It returns how far they go for certain, which is the least that any page said.
 func (l *List) readAll(ctx context.Context, depot string, e edition, take func([]Value) error) (whole answer, err error) {
+	return l.readPages(ctx, depot, e, request{Left: true}, take)
+}
+
+func (l *List) readPages(ctx context.Context, depot string, e edition, q request, take func([]Value) error) (whole answer, err error) {
 	whole.Kept = math.MaxUint64
-	for q := (request{Op: opPage, Limit: maxExamined, Left: true}); ; {
+	for q.Op, q.Limit = opPage, maxExamined; ; {
 		a, err := l.askHolder(ctx, depot, e, q)
 		if err == nil && len(a.Values) > 0 {
 			err = take(a.Values)
@@ -192,6 +200,9 @@ func (l *List) serve(q request) (a answer, err error) {
 func (l *List) serveFrom(section string, q request) (a answer, err error) {
 	switch q.Op {
 	case opCheck:
+		if q.Left {
+			a.Discards, err = l.discardsOf(q.Copy)
+		}
 	case opPage:
 		a, err = l.page(section, q)
 	case opFind:
@@ -244,7 +255,8 @@ func page(db *localdb.DB, section string, q request) (a answer, err error) {
 		examined++
 		last = r.place()
 		beatenAsAsked := q.By == "" || r.By == q.By
-		if (q.Left || !r.gone()) && beatenAsAsked && r.Time >= q.Since {
+		wanted := r.gone() && q.Left || !r.gone() && !q.OnlyLeft
+		if wanted && beatenAsAsked && r.Time >= q.Since {
 			a.Values = append(a.Values, r.Value)
 			size += r.size()
 		}
