@@ -352,3 +352,28 @@ func TestABackupAtAnotherDepotBringsBackAListThatHasGone(t *testing.T) {
 	owner.handOver()
 	owner.loseDisk(s).start().lists("e", 20)
 }
+
+func TestValuesThatWereNeverCopiedReachTheirOwnerFromAnotherDepot(t *testing.T) {
+	for _, from := range []string{"backup", "folder"} {
+		t.Run(from, func(t *testing.T) {
+			s := newSwarm(t, 3)
+			owner, other := s[2], s[1]
+			owner.listValues("k/copied/", 2)
+			owner.keepers(s)
+			stopAll(s[:2])
+			owner.listValues("k/uncopied/", 3)
+			saved, folder := owner.backup(), owner.cfg.DataDir
+			owner.loseDisk(s)
+			converge(s[0].start(), other.start(), owner.start())
+			owner.lists("c", 2)
+			owner.keepers(s)
+			if other.loseDisk(s); from == "backup" {
+				other.restore(saved)
+			} else {
+				other.cfg.DataDir = folder
+			}
+			other.start()
+			owner.comesToList("c", 5)
+		})
+	}
+}

@@ -43,8 +43,11 @@ func (l *List) Backup(ctx context.Context, write func(backup.ListPart) error) er
 			editions = append(editions, e)
 		}
 	}
-	if s.Serial > 0 {
+	if s.Sent > 0 {
 		addLocal(s.edition(l.cfg.Name))
+	}
+	if err := l.backUpUnsent(s, write); err != nil {
+		return err
 	}
 	for id, p := range held {
 		if p.Found {
@@ -64,6 +67,23 @@ func (l *List) Backup(ctx context.Context, write func(backup.ListPart) error) er
 		})
 	}
 	return group.Wait()
+}
+
+// backUpUnsent saves the values that no keeper has been sent.
+func (l *List) backUpUnsent(s state, write func(backup.ListPart) error) error {
+	var unwritten error
+	save := func(part saved) error {
+		unwritten = write(backup.ListPart{Owner: l.cfg.Name, Body: pack(part)})
+		return unwritten
+	}
+	id, err := l.splitUnsent(s, func(id string, values []Value) error { return save(saved{ID: id, Values: values}) })
+	switch {
+	case unwritten != nil || id == "":
+		return unwritten
+	case err != nil: // the backup goes on, and says that it lacks some of this list
+		return write(backup.ListPart{Owner: l.cfg.Name})
+	}
+	return save(saved{ID: id, Progress: &progress{Owner: l.cfg.Name, Kept: s.Serial, Until: l.keepSteps(), Found: true, WasOwn: true}})
 }
 
 // backUp tries an edition's holders until one has it all. It keeps what the others had, since there may be no better.

@@ -34,7 +34,7 @@ func (l *List) inherit(ctx context.Context) error {
 
 // disown turns the folder's own list into a copy. After a crash it starts again, since the owner's name goes last.
 func (l *List) disown(s state) error {
-	for q := (request{Limit: maxExamined, Left: true}); ; {
+	for q := (request{Limit: maxExamined, Left: true}); s.Sent > 0; {
 		a, err := l.page(ownPrefix, q)
 		if err == nil {
 			err = l.addCopies(s.ID, a.Values)
@@ -46,9 +46,16 @@ func (l *List) disown(s state) error {
 			break
 		}
 	}
+	unsent, err := l.splitUnsent(s, l.addCopies)
+	if err != nil {
+		return err
+	}
 	held, err := l.copiesHeld()
-	if s.Serial > 0 {
+	if s.Sent > 0 {
 		held[s.ID] = progress{Owner: s.Owner, Kept: s.Sent, Until: s.Age + l.keepSteps(), WasOwn: true}
+	}
+	if unsent != "" {
+		held[unsent] = progress{Owner: s.Owner, Kept: s.Serial, Until: s.Age + l.keepSteps(), WasOwn: true}
 	}
 	for id, p := range held {
 		p.Found = true // the swarm knows of them under the other name, if at all
@@ -64,6 +71,21 @@ func (l *List) disown(s state) error {
 		l.state = state{Owner: l.cfg.Name, Age: s.Age, ID: newListID()}
 		return db.Fail(l.rewriteSpool(db))
 	})
+}
+
+// splitUnsent passes on the changes that no keeper has been sent, as an edition of their own, if there are values among them.
+// As part of the present one they would never be fetched: its owner may have all that the keepers do, or have given those numbers to other values.
+func (l *List) splitUnsent(s state, take func(id string, values []Value) error) (id string, err error) {
+	if s.listed() <= s.Sent {
+		return "", nil
+	}
+	id = newListID()
+	for q := (request{To: s.Sent}); q.To < s.Serial && err == nil; {
+		if q, err = l.changesAfter(q.To); err == nil && len(q.Values) > 0 {
+			err = take(id, q.Values)
+		}
+	}
+	return id, err
 }
 
 // adopt moves a copy's values to this depot's own list.
