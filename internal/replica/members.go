@@ -181,6 +181,7 @@ func (r *Replica) correctListing() {
 		Joining: !r.stage.caughtUp(),
 		Format:  snapshot.NewestFormat,
 		Hub:     have.Hub || r.mesh.Reachable(),
+		Follows: m.list.Following(),
 	}
 	if r.cfg.Machine != nil {
 		want.Machine = r.cfg.Machine()

@@ -85,7 +85,9 @@ func Refound(ctx context.Context, cfg store.Config) (_ Ticket, err error) {
 	if err := errors.Join(s.SetWaived(false), endJoin(s)); err != nil {
 		return Ticket{}, err
 	}
-	return ticket, dismissVoters(ctx, s, cfg.Name)
+	// This keeps the next epoch from giving the dead their votes back. The living ask for theirs again by themselves.
+	_, err = s.WriteSystem(roster.Refounding(cfg.Name, ticket.First))
+	return ticket, err
 }
 
 func endJoin(s *store.Store) error {
@@ -93,27 +95,4 @@ func endJoin(s *store.Store) error {
 		return nil
 	}
 	return s.Resume()
-}
-
-// dismissVoters keeps the next epoch from giving the dead their votes back. The
-// living ask for theirs again by themselves.
-func dismissVoters(ctx context.Context, s *store.Store, founder string) error {
-	v, err := s.RawView()
-	if err != nil {
-		return err
-	}
-	defer v.Close()
-	list, err := roster.Read(ctx, v)
-	if err != nil {
-		return err
-	}
-	for _, m := range list {
-		if m.Name == founder || !onRoll(m) {
-			continue
-		}
-		if _, err := s.WriteSystem(m.Dismissal()); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -142,3 +142,27 @@ func TestADepotNeverCrossesOverAtTheCostOfFoldedWrites(t *testing.T) {
 	a.follow(b.refound()).awaitAlarm("refusing epoch")
 	a.has("folded", `{}`)
 }
+
+// The founder is away while one of the doomed restarts and two more join. Only the other survivor has heard of that.
+func TestTheDeadHaveNoVoteThoughTheFounderKnewNothingOfThem(t *testing.T) {
+	s := newSwarm(t, 4)
+	founder, follower := s[0], s[1]
+	founder.stop()
+	s[2].stop()
+	s[2].start()
+	s = append(s, follower.recruit("e").start(), follower.recruit("f").start())
+	converge(s[1:]...)
+	for _, d := range s[1:] {
+		d.handOver()
+	}
+	converge(s[1:]...)
+	stopAll(s)
+
+	follower.follow(founder.refound())
+	converge(founder, follower)
+	compact(follower, founder)
+	compact(follower, founder)
+	if voters := founder.status().Voters; !slices.Equal(voters, []string{"a", "b"}) {
+		t.Errorf("the voters are %v", voters)
+	}
+}

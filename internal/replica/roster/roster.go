@@ -42,6 +42,11 @@ type Member struct {
 	// Hub says that a peer has dialled it at some time. It is never taken back.
 	Hub     bool    `json:"hub,omitempty"`
 	Machine Machine `json:"machine,omitzero"`
+	// Follows is the set of refounded swarms in which it has listed itself, each by the number of its first epoch.
+	// Those numbers only rise, so the highest on the roster is the present swarm's.
+	Follows map[uint64]bool `json:"follows,omitempty"`
+	// dismissed is worked out by [Read].
+	dismissed bool
 
 	// Operators write these. None is ever taken back, so a depot's own patch omits them.
 	Removed bool `json:"removed,omitempty"`
@@ -49,8 +54,6 @@ type Member struct {
 	Revoked map[string]bool `json:"revoked,omitempty"`
 	// Vouched is a writer whose disk an operator has declared genuine.
 	Vouched Writer `json:"vouched,omitempty"`
-	// Dismissed is the writer that the member had when the swarm was refounded.
-	Dismissed Writer `json:"dismissed,omitempty"`
 	// Removers is the set of writers that have begun to remove the member. Only this is taken back, if a removal is refused.
 	Removers map[Writer]bool `json:"removers,omitempty"`
 	// Losses tells of writes that damage has taken from the member's writers.
@@ -67,7 +70,16 @@ func (m Member) Belongs() bool { return m.HasJoined() && !m.Removed }
 func (m Member) IsLeaving() bool { return m.Removed || len(m.Removers) > 0 }
 
 // IsDismissed reports that the swarm has been refounded, and that the depot has not followed it.
-func (m Member) IsDismissed() bool { return m.HasJoined() && m.Dismissed == m.Writer }
+// It then has no vote, and is given up for dead, whatever listing of it a survivor brings.
+func (m Member) IsDismissed() bool { return m.dismissed }
+
+// swarm is the latest of those that it follows, or zero.
+func (m Member) swarm() (first uint64) {
+	for number := range m.Follows {
+		first = max(first, number)
+	}
+	return first
+}
 
 // Machine is what a depot tells operators about its program and its disk.
 type Machine struct {
@@ -103,7 +115,7 @@ func (m Member) Introduction() (key string, doc []byte) { return patch(m.Name, m
 
 // Says reports whether two listings agree in all that a depot writes about itself.
 func (m Member) Says(o Member) bool {
-	sameRole := m.Hub == o.Hub && m.Votes == o.Votes && m.Joining == o.Joining
+	sameRole := m.Hub == o.Hub && m.Votes == o.Votes && m.Joining == o.Joining && m.swarm() == o.swarm()
 	return sameRole && m.Addr == o.Addr && m.Writer == o.Writer && m.Format == o.Format && m.Machine.resembles(o.Machine)
 }
 
@@ -121,9 +133,9 @@ func Intent(name string, remover Writer, stands bool) (key string, doc []byte) {
 	return patch(name, map[string]any{"removers": map[Writer]any{remover: mark}})
 }
 
-// Dismissal is the patch that takes a depot's vote away, and gives it up for dead, until it lists itself again.
-func (m Member) Dismissal() (key string, doc []byte) {
-	return patch(m.Name, map[string]any{"votes": false, "dismissed": m.Writer})
+// Refounding is the patch by which a founder dismisses every other depot, until that lists itself in the new swarm.
+func Refounding(founder string, firstEpoch uint64) (key string, doc []byte) {
+	return patch(founder, map[string]any{"follows": map[uint64]bool{firstEpoch: true}})
 }
 
 // Deferral is the patch that keeps a newcomer from a seat, and from counting toward a majority, until it lists itself again.
@@ -165,10 +177,35 @@ func Read(ctx context.Context, v *view.View) (Roster, error) {
 			r = append(r, m)
 		}
 		if page.Next == nil {
+			r.dismiss()
 			return r, nil
 		}
 		q.After = *page.Next
 	}
+}
+
+func (r Roster) swarm() (first uint64) {
+	for _, m := range r {
+		first = max(first, m.swarm())
+	}
+	return first
+}
+
+func (r Roster) dismiss() {
+	present := r.swarm()
+	for i := range r {
+		if m := &r[i]; m.HasJoined() && m.swarm() < present {
+			m.dismissed, m.Votes = true, false
+		}
+	}
+}
+
+// Following is what a depot that has this roster puts in [Member.Follows].
+func (r Roster) Following() map[uint64]bool {
+	if first := r.swarm(); first > 0 {
+		return map[uint64]bool{first: true}
+	}
+	return nil
 }
 
 // Touches reports whether a span may change the roster, without decoding it.
