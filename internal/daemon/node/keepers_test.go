@@ -204,8 +204,9 @@ func TestOtherDepotsStandInUntilAnAbsentOwnersListHasThreeCopiesInTouch(t *testi
 		keeper.loseDisk(rest)
 		nodetest.Eventually(t, "another depot stands in", func() bool { return len(rest[0].words()) > 3+gone })
 	}
+	last := keepers[2].status().Node
 	keepers[2].loseDisk(rest)
-	rest[0].awaitAway(filepath.Base(strings.TrimSuffix(keepers[2].cfg.CredentialFile, ".pem")))
+	rest[0].awaitAway(last)
 	rest[0].lists("g", 20)
 	for _, d := range append(keepers, owner) {
 		d.start()
@@ -224,6 +225,9 @@ func TestThreeOldDisksDoNotReuseTheNumbersThatTheFourthHas(t *testing.T) {
 		d.stop()
 		older[d] = t.TempDir()
 		must(t, os.CopyFS(older[d], os.DirFS(d.cfg.DataDir)))
+	}
+	// Only now, or one copy would show another to be old, and that depot would count toward no majority.
+	for _, d := range s[1:] {
 		d.start()
 	}
 	owner.listValues("k/second/", 1)
@@ -234,6 +238,11 @@ func TestThreeOldDisksDoNotReuseTheNumbersThatTheFourthHas(t *testing.T) {
 	for _, d := range s[1:] {
 		d.cfg.DataDir = older[d]
 		d.start()
+	}
+	// Copied folders prove nothing to one another, so they would rightly wait for the fourth, and copy no list till then.
+	// Whole disks that were put back do not know themselves for copies, and a vouch makes these like them.
+	for _, d := range s[1:] {
+		must(t, d.Vouch(t.Context(), d.status().Node))
 	}
 	owner.listValues("k/third/", 1)
 	nodetest.Eventually(t, "the third is copied", func() bool { return owner.Superseded().AwaitKept(ended()) == nil })
