@@ -2,10 +2,11 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
 )
 
@@ -29,7 +31,8 @@ func exportCommand() *cobra.Command {
 		Use:   "export [PREFIX]",
 		Short: `Print documents, one {"key", "doc"} a line`,
 		Long: `Print documents, one {"key", "doc"} a line, as import and init --import read them.
-One that has a deadline also has "expires".
+One that has a deadline also has "expires", and one that a merge has taken past
+the size limit has "oversized".
 Conflicts and quarantine entries are left out, and writes made meanwhile may
 or may not show. For an exact copy of a node, use backup.`,
 		Args: cobra.MaximumNArgs(1),
@@ -38,7 +41,11 @@ or may not show. For an exact copy of a node, use backup.`,
 		done := progress{call: c, verb: "exported", last: time.Now()}
 		for doc, err := range c.node.Scan(ctx, c.optional(0, "")) {
 			if err == nil {
-				err = printJSON(out, importer.Document{Key: doc.Key, Doc: doc.Doc, Expires: doc.Expires})
+				oversized := isOversized(doc.Doc)
+				if oversized {
+					c.notef("%q is past the size limit, so only init --import can load it as it is", doc.Key)
+				}
+				err = printJSON(out, importer.Document{Oversized: oversized, Key: doc.Key, Doc: doc.Doc, Expires: doc.Expires})
 			}
 			if err != nil {
 				return err
@@ -66,7 +73,15 @@ To load a new swarm, init --import is much faster.`,
 		}
 		defer in.Close()
 		done := progress{call: c, verb: "imported", last: time.Now()}
-		expired, err := inBatches(in, nodesClock(ctx, c), func(edits []api.Edit) error {
+		var leftOut []string
+		clock := nodesClock(ctx, c)
+		expired, err := inBatches(withoutOversized(importer.Read(in), func(d importer.Document) error {
+			settled, err := needsNoWrite(ctx, c, d, clock)
+			if !settled {
+				leftOut = append(leftOut, d.Key)
+			}
+			return err
+		}), clock, func(edits []api.Edit) error {
 			if _, err := c.node.Batch(ctx, edits); err != nil {
 				return err
 			}
@@ -78,6 +93,10 @@ To load a new swarm, init --import is much faster.`,
 		}
 		if expired > 0 {
 			c.notef("skipped %d documents whose deadlines have passed", expired)
+		}
+		if len(leftOut) > 0 {
+			return api.Errorf(api.CodeTooLarge, "imported %d documents, and left out %d that a merge had taken past the size limit: %.300q. "+
+				"Shrink those and import them, or load a new swarm with init --import", done.count, len(leftOut), leftOut)
 		}
 		return c.result(map[string]int{"imported": done.count}, "imported %d documents", done.count)
 	})
@@ -100,9 +119,45 @@ func nodesClock(ctx context.Context, c *call) func() (time.Time, error) {
 	}
 }
 
-// inBatches reads the lines of an export, and hands them on as batches of puts.
+// withoutOversized sets aside the documents that no write can carry, so that they keep no others out.
+func withoutOversized(all iter.Seq2[importer.Document, error], setAside func(importer.Document) error) iter.Seq2[importer.Document, error] {
+	return func(yield func(importer.Document, error) bool) {
+		for d, err := range all {
+			if err == nil && d.Oversized && isOversized(d.Doc) { // an operator may have shrunk it
+				if err = setAside(d); err == nil {
+					continue
+				}
+			}
+			if !yield(d, err) {
+				return
+			}
+		}
+	}
+}
+
+func isOversized(doc []byte) bool {
+	_, err := crdt.ParseEdit(crdt.Put, doc)
+	return errors.Is(err, crdt.ErrTooLarge)
+}
+
+// needsNoWrite reports that a document has expired, or that the node has it just as it is.
+func needsNoWrite(ctx context.Context, c *call, d importer.Document, clock func() (time.Time, error)) (bool, error) {
+	if d.Expires != nil {
+		if now, err := clock(); err != nil || !d.Expires.After(now) {
+			return true, err
+		}
+	}
+	has, _, err := c.node.Get(ctx, d.Key)
+	if api.CodeOf(err) == api.CodeNotFound {
+		return false, nil
+	}
+	sameDeadline := has.Expires == d.Expires || has.Expires != nil && d.Expires != nil && has.Expires.Equal(*d.Expires)
+	return sameDeadline && bytes.Equal(has.Doc, d.Doc), err
+}
+
+// inBatches hands on the lines of an export as batches of puts.
 // It counts those that it leaves out, because they have expired.
-func inBatches(in io.Reader, clock func() (time.Time, error), send func([]api.Edit) error) (expired int, err error) {
+func inBatches(lines iter.Seq2[importer.Document, error], clock func() (time.Time, error), send func([]api.Edit) error) (expired int, err error) {
 	var docs []importer.Document
 	size := 0
 	flush := func() (err error) {
@@ -120,7 +175,7 @@ func inBatches(in io.Reader, clock func() (time.Time, error), send func([]api.Ed
 		}
 		return send(edits)
 	}
-	for d, err := range importer.Read(in) {
+	for d, err := range lines {
 		if err != nil {
 			return expired, err
 		}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -50,4 +51,46 @@ func TestAnImportGoesByTheNodesTime(t *testing.T) {
 	if left, err := time.ParseDuration(ttl); err != nil || (left-24*time.Hour).Abs() > time.Hour {
 		t.Errorf("a hold with a day left was sent with the ttl %q", ttl)
 	}
+}
+
+func TestAnExportWithAMergedDocumentCanBeImported(t *testing.T) {
+	t.Parallel()
+	alpha := nodetest.Found(t)
+	beta := alpha.Join("beta")
+	nodetest.Converge(t, alpha, beta)
+	half := func(d *nodetest.Depot, field string) {
+		shell{T: t, flags: "--url " + d.URL}.fed(`{"`+field+`":"`+strings.Repeat("x", 600_000)+`"}`).run(`patch big`, exitOK)
+	}
+	beta.Stop()
+	half(alpha, "a")
+	alpha.Stop()
+	beta.Start()
+	half(beta, "b")
+	alpha.Start()
+	nodetest.Converge(t, alpha, beta)
+	old := shell{T: t, flags: "--url " + alpha.URL}
+	old.run(`put small {}`, exitOK)
+	lines := old.run(`export`, exitOK, `"big" is past the size limit`)
+	old.fed(lines).run(`import`, exitOK, "imported 1")
+
+	fresh := nodetest.Found(t)
+	sh := shell{T: t, flags: "--url " + fresh.URL}
+	sh.fed(lines).run(`import`, exitUsage, "left out 1", `"big"`)
+	sh.run(`get small`, exitOK)
+
+	// Many depots may make one document longer than any other line may be.
+	lines += `{"oversized":true,"key":"vast","doc":{"s":"` + strings.Repeat("y", 9<<20) + `"}}` + "\n"
+	fresh.Stop()
+	if err := os.RemoveAll(fresh.DataDir()); err != nil {
+		t.Fatal(err)
+	}
+	load := `init --data ` + fresh.DataDir() + ` --credential ` + fresh.CredentialFile() + ` --import `
+	shell{T: t}.run(load+writeFile(t, strings.Replace(lines, `"oversized":true,`, "", 1)), exitFailed, "the limit is")
+	shell{T: t}.run(load+writeFile(t, lines), exitOK)
+	fresh.Start()
+	sh = shell{T: t, flags: "--url " + fresh.URL}
+	if sh.run(`export`, exitOK) != lines {
+		t.Error("the new swarm's export differs")
+	}
+	sh.run(`status`, exitOK, "past the size limit")
 }

@@ -21,14 +21,18 @@ func Found(ctx context.Context, cfg store.Config, genesis epoch.Hash, docs iter.
 	founder := clock.Dot{Writer: cfg.Writer, Seq: 1}
 	now := cfg.Wall()
 	return store.Init(ctx, cfg, genesis, func(yield func(crdt.Doc, error) bool) {
-		createFor := func(ttl int64, key string, doc []byte) bool {
-			entries, err := crdt.ImportExpiring(doc, ttl, founder, now.UnixMilli())
-			if err != nil {
-				err = fmt.Errorf("import %q: %w", key, err)
+		createFor := func(ttl int64, d importer.Document) bool {
+			entriesOf := crdt.ImportExpiring
+			if d.Oversized {
+				entriesOf = crdt.ImportOversized
 			}
-			return yield(crdt.Doc{Key: key, Entries: entries}, err) && err == nil
+			entries, err := entriesOf(d.Doc, ttl, founder, now.UnixMilli())
+			if err != nil {
+				err = fmt.Errorf("import %q: %w", d.Key, err)
+			}
+			return yield(crdt.Doc{Key: d.Key, Entries: entries}, err) && err == nil
 		}
-		create := func(key string, doc []byte) bool { return createFor(0, key, doc) }
+		create := func(key string, doc []byte) bool { return createFor(0, importer.Document{Key: key, Doc: doc}) }
 		for d, err := range docs {
 			if err == nil {
 				err = store.CheckKey(d.Key)
@@ -37,7 +41,7 @@ func Found(ctx context.Context, cfg store.Config, genesis epoch.Hash, docs iter.
 				yield(crdt.Doc{}, err)
 				return
 			}
-			if ttl, live := d.TimeLeft(now); live && !createFor(ttl, d.Key, d.Doc) {
+			if ttl, live := d.TimeLeft(now); live && !createFor(ttl, d) {
 				return
 			}
 		}

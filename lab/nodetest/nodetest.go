@@ -202,6 +202,9 @@ func must(t testing.TB, err error) {
 // DataDir is the depot's data folder.
 func (d *Depot) DataDir() string { return d.cfg.DataDir }
 
+// CredentialFile is the path of the depot's credential.
+func (d *Depot) CredentialFile() string { return d.cfg.CredentialFile }
+
 // Three returns three converged depots, all of them voters, so that any two can compact.
 func Three(t testing.TB) (alpha, beta, gamma *Depot) {
 	t.Helper()

@@ -104,7 +104,11 @@ func writeSpill(scratch vfs.FS, docs []Document) (*spill, error) {
 		if at := docs[i].Expires; at != nil {
 			expires = binary.AppendVarint(nil, at.UnixMilli())
 		}
-		b = wire.AppendString(b, expires)
+		var oversized []byte
+		if docs[i].Oversized {
+			oversized = []byte{1}
+		}
+		b = wire.AppendString(wire.AppendString(b, expires), oversized)
 		_, err = out.Write(b)
 	}
 	if err := errors.Join(err, out.Close()); err != nil {
@@ -123,9 +127,14 @@ func (p *spill) next() error {
 		return err
 	}
 	expires, err := p.text()
+	if err != nil {
+		return err
+	}
 	if ms, n := binary.Varint(expires); n > 0 {
 		p.head.Expires = new(time.UnixMilli(ms))
 	}
+	oversized, err := p.text()
+	p.head.Oversized = len(oversized) > 0
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math"
 	"time"
 	"unicode/utf8"
 
@@ -17,13 +18,18 @@ import (
 
 const maxLineBytes = 8 * api.MaxDocBytes // room for whitespace
 
+// oversizedStart is how an export begins the only lines that may be longer.
+const oversizedStart = `{"oversized":true,`
+
 // ErrBadLine marks a line that is not a document.
 var ErrBadLine = errors.New("bad line")
 
 // Document is a key with a JSON object.
 type Document struct {
-	Key string          `json:"key"`
-	Doc json.RawMessage `json:"doc"`
+	// Oversized says that a merge has taken it past the limits of a write. A new swarm takes it all the same.
+	Oversized bool            `json:"oversized,omitempty"`
+	Key       string          `json:"key"`
+	Doc       json.RawMessage `json:"doc"`
 	// Expires is its deadline, if it has one.
 	Expires *time.Time `json:"expires,omitempty"`
 }
@@ -42,7 +48,8 @@ func (d Document) TimeLeft(now time.Time) (ms int64, live bool) {
 func Read(in io.Reader) iter.Seq2[Document, error] {
 	return func(yield func(Document, error) bool) {
 		lines := bufio.NewScanner(in)
-		lines.Buffer(make([]byte, 0, 1<<20), maxLineBytes)
+		lines.Buffer(make([]byte, 0, 1<<20), math.MaxInt32)
+		lines.Split(scanLines)
 		n := 1
 		for ; lines.Scan(); n++ {
 			if len(bytes.TrimSpace(lines.Bytes())) == 0 {
@@ -60,6 +67,14 @@ func Read(in io.Reader) iter.Seq2[Document, error] {
 			yield(Document{}, fmt.Errorf("read line %d: %w", n, err))
 		}
 	}
+}
+
+func scanLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	advance, line, err = bufio.ScanLines(data, atEOF)
+	if tooLong := len(line) >= maxLineBytes || advance == 0 && len(data) >= maxLineBytes; tooLong && !bytes.HasPrefix(data, []byte(oversizedStart)) {
+		return 0, nil, bufio.ErrTooLong
+	}
+	return advance, line, err
 }
 
 func parse(line []byte) (d Document, err error) {
