@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
@@ -112,4 +114,12 @@ func runBesideDev(t *testing.T, page, devFlags string) {
 	` + regexp.MustCompile(`:740(\d)`).ReplaceAllString(commandsOf(t, page), ":$${ports[$1]}") + `
 		kill -INT $dev && wait $dev`
 	runShell(ctx, t, binary, script)
+}
+
+func TestTheUpgradeRunbookNamesTheLastBuildsThatAreRefused(t *testing.T) {
+	page, err := os.ReadFile("../docs/runbooks/upgrade.md")
+	last := fmt.Sprintf("up to those that speak protocol %d and fold format %d", host.OldestVersion-1, snapshot.OldestFormat-1)
+	if err != nil || !strings.Contains(string(page), last) {
+		t.Errorf("it does not say %q: %v", last, err)
+	}
 }
