@@ -123,3 +123,13 @@ func TestTheUpgradeRunbookNamesTheLastBuildsThatAreRefused(t *testing.T) {
 		t.Errorf("it does not say %q: %v", last, err)
 	}
 }
+
+// An export has only documents, so all else that an operator can list must be saved beside it.
+func TestTheUpgradeRunbookSavesWhatAnExportLeavesOut(t *testing.T) {
+	page, err := os.ReadFile("../docs/runbooks/upgrade.md")
+	for _, list := range []string{"quarantine --json >", "conflicts --json", "members --json >", "--reason superseded", "token list --json", "index list --json"} {
+		if err != nil || !strings.Contains(string(page), list) {
+			t.Errorf("it keeps no record by %q: %v", list, err)
+		}
+	}
+}

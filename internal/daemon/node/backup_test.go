@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -166,5 +167,20 @@ func TestWritesThatOnlyABackupHoldsAreCountedAndKeptTwice(t *testing.T) {
 	converge(a.start(), b.start(), c.start())
 	for i := range writes {
 		a.has(fmt.Sprint("dock/", i), `{}`)
+	}
+}
+
+func TestAFolderOfAnotherReleaseKeepsItsListAsItWas(t *testing.T) {
+	d := newSwarm(t, 1)[0]
+	d.listValues("k/", 3)
+	d.stop()
+	must(t, os.WriteFile(filepath.Join(d.cfg.DataDir, "anchor"), nil, 0o600)) // as the first release had
+	files := filepath.Join(d.cfg.DataDir, "superseded", "*")
+	before, _ := filepath.Glob(files)
+	if _, err := node.Start(d.cfg); !errors.Is(err, store.ErrFirstFormat) {
+		t.Fatalf("starting gave %v", err)
+	}
+	if after, _ := filepath.Glob(files); !slices.Equal(before, after) {
+		t.Errorf("the files were %v, and are %v", before, after)
 	}
 }

@@ -100,6 +100,9 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	if err != nil {
 		return nil, err
 	}
+	if err := store.CheckFormat(disk); err != nil { // merely to open the list of superseded values rewrites its files
+		return nil, errors.Join(err, unlock.Close())
+	}
 	sc := storeConfig(disk, cred.Name(), cfg.Log)
 	if cfg.Wall != nil {
 		sc.Wall = cfg.Wall

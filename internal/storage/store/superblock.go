@@ -182,6 +182,14 @@ func refuseFirstFormat(disk vfs.FS) error {
 	return err
 }
 
+// CheckFormat refuses a folder that another release has made, and writes nothing. Any other fault is left to [Open].
+func CheckFormat(disk vfs.FS) error {
+	if _, _, err := loadSuperblock(disk, ""); errors.Is(err, vfs.ErrVersion) || errors.Is(err, ErrFirstFormat) {
+		return err
+	}
+	return nil
+}
+
 func (b *superblock) cut() clock.Vector {
 	if b.manifest == nil {
 		return clock.Vector{}
