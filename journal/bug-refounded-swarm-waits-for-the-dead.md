@@ -20,6 +20,8 @@ Refounding dismissed the members on the founder's own roster, each under the wri
 
 The rule is turned round. The founder marks its own listing with the new swarm, each depot that sees such a mark adds it to its own, and any member without it is dismissed (`roster.Member.Follows`). The two swarms exchange nothing, so no listing from the old one can have the mark.
 
+That was not enough at first. A follower answered the founder's roll call before either had the other's listings, and named the dead newcomers, which then stayed on the roll. A depot that the founder has only been told of now leaves the roll once its listing shows it dismissed.
+
 ## What it cost
 
 A listing's field `dismissed` has become `follows`.

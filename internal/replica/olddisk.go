@@ -94,7 +94,7 @@ func (r *Replica) meantToBeAlone() bool {
 func (r *Replica) meet(n mesh.Neighbour) {
 	r.metAnother = true
 	if n.Epoch.Number > 0 {
-		r.roll.add(n.Name)
+		r.roll.meet(n.Name)
 	}
 	r.showOwnWrites(n.Link)
 }

@@ -18,6 +18,8 @@ import (
 type roll struct {
 	// named has, in order, the depots that this node has met or been told of. Its roster may lack them.
 	named []string
+	// met has those of them that were its neighbours. The rest may yet prove to be dismissed, once their listings arrive.
+	met []string
 	calls map[string]call
 }
 
@@ -41,6 +43,12 @@ func (l *roll) add(name string) {
 	}
 }
 
+func (l *roll) meet(name string) {
+	if l.add(name); !slices.Contains(l.met, name) {
+		l.met = append(l.met, name)
+	}
+}
+
 // onRoll leaves out those that refounding has given up for dead.
 func onRoll(m roster.Member) bool { return m.Belongs() && !m.IsDismissed() }
 
@@ -53,7 +61,7 @@ func (r *Replica) absentees() (names []string) {
 		}
 	}
 	for _, name := range r.roll.named {
-		if m := r.members.list.Find(name); absent(name) && !onRoll(m) && !m.Removed {
+		if m := r.members.list.Find(name); absent(name) && !onRoll(m) && !m.Removed && (!m.IsDismissed() || slices.Contains(r.roll.met, name)) {
 			names = append(names, name)
 		}
 	}
@@ -84,9 +92,7 @@ func (r *Replica) takeRollAnswer(body []byte) bool {
 		return false
 	}
 	for _, name := range a.depots {
-		if !r.members.list.Find(name).IsDismissed() {
-			r.roll.add(name)
-		}
+		r.roll.add(name)
 	}
 	return true
 }
