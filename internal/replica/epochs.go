@@ -209,6 +209,9 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 	}
 	r.members.changed.Store(true)
 	r.store.Rejudge()
+	if len(r.store.Oversized()) > 0 {
+		r.host.Go(r.store.Remeasure, func() {})
+	}
 	if !folded || r.cfg.SiftEagerly {
 		r.sync.sifting.becomeDue(len(r.members.counted), r.cfg.SiftEagerly)
 	}

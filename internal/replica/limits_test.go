@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 func (d *depot) patch(key, body string) error {
@@ -101,6 +103,35 @@ func TestADocumentThatAMergeTakesPastTheLimitOnlyShrinks(t *testing.T) {
 	must(t, a.patch("k", `{"n":null}`))
 	must(t, a.patch("k", `{"b":null}`))
 	if alarmed() {
+		t.Error("the alarm outlasted its cause")
+	}
+}
+
+func TestTheSizeAlarmOutlastsAnEpochThatLacksItsCause(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, c := s[0], s[2]
+	large := strings.Repeat("x", 700_000)
+	a.foldTakes, s[1].foldTakes, c.foldTakes = 20*time.Second, 20*time.Second, 20*time.Second
+	before := a.epoch
+	a.Compact(func(_ epoch.ID, err error) { must(t, err) })
+	a.await("it folds", func() bool { return a.foldBegun })
+	must(t, a.patch("k", fmt.Sprintf(`{"a":%q}`, large)))
+	must(t, c.patch("k", fmt.Sprintf(`{"c":%q}`, large)))
+	a.await("it has both", func() bool { return a.levelWith(c) })
+	if a.get("k"); !a.hasAlarm("size limit") || a.epoch != before {
+		t.Fatalf("on %v the alarms are %q", a.epoch, a.Status(false).Alarms)
+	}
+	a.await("it swaps", func() bool { return a.epoch != before })
+	if a.world.Run(time.Second); !a.hasAlarm("size limit") {
+		t.Error("the alarm ended, and the document is as large as before")
+	}
+
+	a.foldTakes, s[1].foldTakes, c.foldTakes = 0, 0, 0
+	awaitCurrent(s...)
+	must(t, c.patch("k", `{"c":null}`))
+	awaitCurrent(s...)
+	a.compactNow()
+	if a.world.Run(time.Second); a.hasAlarm("size limit") {
 		t.Error("the alarm outlasted its cause")
 	}
 }

@@ -120,7 +120,7 @@ func (s *Store) openSnapshot() (err error) {
 		return nil
 	}
 	if err == nil {
-		s.oversized.Reset(s.snapshot.Manifest().Oversized)
+		s.oversized.Include(s.snapshot.Manifest().Oversized)
 	}
 	return err
 }

@@ -101,7 +101,7 @@ func (s *Store) Swap(snap *snapshot.Snapshot) (pause time.Duration) {
 	s.applyMu.Unlock()
 	pause = s.cfg.Now().Sub(start)
 	s.recent.Clear()
-	s.oversized.Reset(snap.Manifest().Oversized)
+	s.oversized.Include(snap.Manifest().Oversized)
 	if old != nil {
 		s.noticeDamage(old)
 		old.Close()

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -242,3 +243,17 @@ func (s *Store) Littered() []string { return s.oversized.Littered() }
 
 // Oversized lists some documents that concurrent writes have taken past the limits.
 func (s *Store) Oversized() []string { return s.oversized.Keys() }
+
+// Remeasure reads those of them that the epoch does not list, and so forgets any that has shrunk. One that cannot be read stays.
+func (s *Store) Remeasure(ctx context.Context) {
+	v, err := s.View()
+	if err != nil {
+		return
+	}
+	defer v.Close()
+	for _, key := range s.oversized.Keys() {
+		if ctx.Err() == nil && !slices.Contains(v.Snapshot.Manifest().Oversized, key) {
+			_, _ = v.Get(key)
+		}
+	}
+}

@@ -23,8 +23,12 @@ type Oversized struct {
 	reading sync.Mutex
 }
 
-// Reset starts again from an epoch's list.
-func (o *Oversized) Reset(keys []string) { o.keys.reset(keys) }
+// Include adds an epoch's list. A key that is not on it stays until it is read, as later changes may be the cause.
+func (o *Oversized) Include(keys []string) {
+	for _, key := range keys {
+		o.keys.set(key, true)
+	}
+}
 
 // Note takes the size that a document has been found to have.
 func (o *Oversized) Note(key string, size crdt.Size) {
@@ -47,16 +51,6 @@ type keySet struct {
 	mu   sync.Mutex
 	keys map[string]bool
 	any  atomic.Bool
-}
-
-func (s *keySet) reset(keys []string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.keys = map[string]bool{}
-	for _, key := range keys {
-		s.keys[strings.Clone(key)] = true
-	}
-	s.any.Store(len(s.keys) > 0)
 }
 
 func (s *keySet) set(key string, in bool) {
