@@ -19,7 +19,7 @@ type roll struct {
 	// named has, in order, the depots that this node has met or been told of. Its roster may lack them.
 	named []string
 	// met has those of them that were its neighbours. The rest may yet prove to be dismissed, once their listings arrive.
-	met []string
+	met   []string
 	calls map[string]call
 }
 
