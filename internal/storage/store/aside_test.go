@@ -59,7 +59,7 @@ func (d *depot) startSlowWrite(key string) (finish func() error) {
 }
 
 func TestASlowWriteHoldsUpOnlyTheWritesToItsKeys(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { // which fails if all are blocked
+	inBubble(t, func(t *testing.T) { // which fails if all are blocked
 		d := newDepot(t, 1)
 		finish := d.startSlowWrite("wide")
 		var waiting sync.WaitGroup
@@ -84,7 +84,7 @@ func TestASlowWriteHoldsUpOnlyTheWritesToItsKeys(t *testing.T) {
 }
 
 func TestASlowWriteThatNothingOvertakesSkipsNoNumbers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		d := newDepot(t, 1)
 		finish := d.startSlowWrite("wide")
 		before := d.Seq(d.Writer())
@@ -96,7 +96,7 @@ func TestASlowWriteThatNothingOvertakesSkipsNoNumbers(t *testing.T) {
 }
 
 func TestAPipelineOfWritesToAWideDocumentGivesWayAndKeepsItsOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		d := newDepot(t, 1)
 		d.putMegabyte("wide")
 		var order []string
@@ -126,7 +126,7 @@ func TestAPipelineOfWritesToAWideDocumentGivesWayAndKeepsItsOrder(t *testing.T) 
 }
 
 func TestAHungDiskTurnsAwayTheWritesThatWaitForASlowOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		d := newDepot(t, 1, func(cfg *store.Config) { cfg.Now = time.Now })
 		disk := d.turnMoody()
 		d.crash()

@@ -87,7 +87,7 @@ func TestEverythingAtOnce(t *testing.T) {
 }
 
 func TestAPanicStrandsNoWriter(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { // which fails if all are blocked
+	inBubble(t, func(t *testing.T) { // which fails if all are blocked
 		d := newDepot(t, 1)
 		func() {
 			defer func() { _ = recover() }()
@@ -148,7 +148,7 @@ func TestARefusedWriteLeavesNoTraceInItsGroup(t *testing.T) {
 }
 
 func TestOverloadCostsTimeAndNoAnswers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		d := newDepot(t, 1)
 		const cost, burst = 100 * time.Millisecond, 3000
 		slowly := func([]byte) (bool, error) {
@@ -178,7 +178,7 @@ func TestOverloadCostsTimeAndNoAnswers(t *testing.T) {
 }
 
 func TestASmallWriteDoesNotWaitForABurstOfLargeOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		d := newDepot(t, 1)
 		var made atomic.Int64
 		large := store.Step{Key: "c", Op: api.Put, Doc: fmt.Appendf(nil, `{"text":"%0200000d"}`, 0), See: func([]byte) (bool, error) {
@@ -199,7 +199,7 @@ func TestASmallWriteDoesNotWaitForABurstOfLargeOnes(t *testing.T) {
 }
 
 func TestOneLongPauseGetsNoWriteRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		d := newDepot(t, 1)
 		pause := func([]byte) (bool, error) {
 			time.Sleep(time.Minute)
@@ -243,7 +243,7 @@ func (f slowFile) Sync() error {
 func TestAShortWriteOvertakesLongOnesWithoutStarvingThem(t *testing.T) {
 	const staging, longClients, runFor = 50 * time.Millisecond, 10, 20 * time.Second
 	for _, syncing := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
+		inBubble(t, func(t *testing.T) {
 			d := newDepot(t, 1, func(cfg *store.Config) { cfg.FS = slowDisk{cfg.FS, syncing} })
 			long := slices.Repeat([]store.Step{{Key: "c", Op: api.Increment, Doc: []byte(`{"n":1}`)}}, 20)
 			long[0].See = func([]byte) (bool, error) {

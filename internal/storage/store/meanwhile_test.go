@@ -59,7 +59,7 @@ func TestASlowWriteSetsNoUnsureDeadlineOnceTheNodeIsSure(t *testing.T) {
 }
 
 func TestASlowWriteShowsThoughAnEpochHasExpiredItsDocumentMeanwhile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		d := newDepot(t, 1)
 		_, err := d.Write([]api.Edit{{Op: api.Put, Key: "a", Doc: []byte(`{"kept":1}`), TTL: "5s"}}, "")
 		noError(t, err)
@@ -107,7 +107,7 @@ func TestASlowClaimThatARivalBeatsMeanwhileIsToldThatItsConditionFails(t *testin
 
 // A rebuttal must be made before the deadline that it defends, and before the next epoch.
 func TestARebuttalDoesNotWaitForASlowWrite(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { // which fails if all are blocked
+	inBubble(t, func(t *testing.T) { // which fails if all are blocked
 		d := newDepot(t, 1)
 		finish := d.startSlowWrite("wide")
 		noError(t, d.Rebut(time.Now))
@@ -117,7 +117,7 @@ func TestARebuttalDoesNotWaitForASlowWrite(t *testing.T) {
 
 // The HTTP server gives a request five seconds, and the node then closes its store.
 func TestClosingTheStoreEndsASlowWriteFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		d := newDepot(t, 1)
 		finish := d.startSlowWrite("wide")
 		waited, closed := make(chan error, 1), make(chan error, 1)

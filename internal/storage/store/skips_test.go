@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
@@ -22,7 +21,7 @@ func (d *depot) overtakeSlowWrite() (made uint64) {
 func TestALossCountsOnlyWritesThatWereMade(t *testing.T) {
 	const notes = 200
 	t.Run("the slow write is stranded", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
+		inBubble(t, func(t *testing.T) {
 			d := newDepot(t, 1)
 			d.putNotes(0, notes)
 			made := d.overtakeSlowWrite()
@@ -35,7 +34,7 @@ func TestALossCountsOnlyWritesThatWereMade(t *testing.T) {
 		})
 	})
 	t.Run("the slow write is lost", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
+		inBubble(t, func(t *testing.T) {
 			d := newDepot(t, 1)
 			made := d.overtakeSlowWrite()
 			noError(t, d.disk.Remove(d.lastFile("log/")))
@@ -53,7 +52,7 @@ func TestALossCountsOnlyWritesThatWereMade(t *testing.T) {
 }
 
 func TestSkippedNumbersAreNotCountedHereOrAtAPeerOrInABackup(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		d, peer := newDepot(t, 1), newDepot(t, 2, func(cfg *store.Config) { cfg.Writer = 50 })
 		made := 1 + d.overtakeSlowWrite() // with the writer's introduction
 		writer := d.Writer()
