@@ -146,14 +146,14 @@ func (t *Tables) declared() (map[string]api.IndexSpec, error) {
 }
 
 // PutIndex declares an index for the whole swarm, or replaces the one of that name.
-func (t *Tables) PutIndex(_ context.Context, name string, spec api.IndexSpec) error {
+func (t *Tables) PutIndex(ctx context.Context, name string, spec api.IndexSpec) error {
 	if !indexName.MatchString(name) {
 		return api.Errorf(api.CodeBadRequest, "an index's name is 1 to 64 letters, digits, dots, dashes and underscores")
 	}
 	if err := checkSpec(spec); err != nil {
 		return err
 	}
-	return t.redeclare(func(settings map[string]string) (map[string]*string, error) {
+	return t.redeclare(ctx, func(settings map[string]string) (map[string]*string, error) {
 		old, replaces := settings[name]
 		switch {
 		case old == specText(spec):
@@ -166,8 +166,8 @@ func (t *Tables) PutIndex(_ context.Context, name string, spec api.IndexSpec) er
 }
 
 // DeleteIndex drops an index from the whole swarm.
-func (t *Tables) DeleteIndex(_ context.Context, name string) error {
-	return t.redeclare(func(settings map[string]string) (map[string]*string, error) {
+func (t *Tables) DeleteIndex(ctx context.Context, name string) error {
+	return t.redeclare(ctx, func(settings map[string]string) (map[string]*string, error) {
 		if _, ok := settings[name]; !ok {
 			return nil, api.Errorf(api.CodeNotFound, "no index is named %q", name)
 		}
@@ -175,8 +175,8 @@ func (t *Tables) DeleteIndex(_ context.Context, name string) error {
 	})
 }
 
-func (t *Tables) redeclare(decide func(map[string]string) (map[string]*string, error)) error {
-	err := t.cfg.Front.ChangeSettings(indexSettings, decide)
+func (t *Tables) redeclare(ctx context.Context, decide func(map[string]string) (map[string]*string, error)) error {
+	err := t.cfg.Front.ChangeSettings(ctx, indexSettings, decide)
 	select {
 	case t.wake <- struct{}{}:
 	default:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // ID names a superseded value as a quarantine entry. It spells out whose list the value is in, and where.
@@ -135,6 +136,9 @@ func (l *List) Discard(ctx context.Context, id ID) (receipt api.Receipt, err err
 	}
 	if _, isConflict := l.findConflict(ctx, id); isConflict && api.CodeOf(err) == api.CodeNotFound {
 		err = api.Errorf(api.CodeConflict, "that value is still a conflict in its document; to settle it, write the field")
+	}
+	if err == nil {
+		err = store.GuardOf(ctx).Check()
 	}
 	if err == nil {
 		_, err = l.askAbout(ctx, id.owner, request{Op: opDiscard, Place: []byte(id.place)})

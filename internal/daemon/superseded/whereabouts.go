@@ -118,7 +118,7 @@ func (sv survey) candidates(salt string, except ...string) []string {
 
 // tell changes the swarm's word on the copies. A nil value removes a setting.
 func (l *List) tell(changes map[string]*string) error {
-	return l.node.Front.ChangeSettings(keepersGroup, func(map[string]string) (map[string]*string, error) { return changes, nil })
+	return l.node.Front.ChangeSettings(context.Background(), keepersGroup, func(map[string]string) (map[string]*string, error) { return changes, nil })
 }
 
 func serialText(serial uint64) *string { return new(strconv.FormatUint(serial, 10)) }

@@ -1,10 +1,12 @@
 package front
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
@@ -32,12 +34,15 @@ func (f *Front) Settings(group string) (settings map[string]string, err error) {
 
 // ChangeSettings shows decide a group's settings, and durably writes those that it
 // returns. A nil value removes a setting.
-func (f *Front) ChangeSettings(group string, decide func(map[string]string) (map[string]*string, error)) error {
+func (f *Front) ChangeSettings(ctx context.Context, group string, decide func(map[string]string) (map[string]*string, error)) error {
 	if f.retired.Load() {
 		return errRemoved()
 	}
 	f.amending.Lock()
 	defer f.amending.Unlock()
+	if err := store.GuardOf(ctx).Check(); err != nil { // a revocation may have had the lock first
+		return err
+	}
 	settings, err := f.Settings(group)
 	if err != nil {
 		return err

@@ -14,18 +14,18 @@ func (f *Front) Write(ctx context.Context, edits []api.Edit, idempotencyKey stri
 }
 
 // Retry writes a quarantine entry afresh.
-func (f *Front) Retry(_ context.Context, id, idempotencyKey string) (api.Receipt, error) {
-	return f.write(func() (store.Receipt, error) { return f.store.Retry(id, idempotencyKey) })
+func (f *Front) Retry(ctx context.Context, id, idempotencyKey string) (api.Receipt, error) {
+	return f.write(func() (store.Receipt, error) { return f.store.Retry(ctx, id, idempotencyKey) })
 }
 
 // RetryInBulk is [store.Store.RetryInBulk].
-func (f *Front) RetryInBulk(_ context.Context, id, idempotencyKey string) (api.Receipt, error) {
-	return f.write(func() (store.Receipt, error) { return f.store.RetryInBulk(id, idempotencyKey) })
+func (f *Front) RetryInBulk(ctx context.Context, id, idempotencyKey string) (api.Receipt, error) {
+	return f.write(func() (store.Receipt, error) { return f.store.RetryInBulk(ctx, id, idempotencyKey) })
 }
 
 // Discard drops a quarantine entry.
-func (f *Front) Discard(_ context.Context, id, idempotencyKey string) (api.Receipt, error) {
-	return f.write(func() (store.Receipt, error) { return f.store.Discard(id, idempotencyKey) })
+func (f *Front) Discard(ctx context.Context, id, idempotencyKey string) (api.Receipt, error) {
+	return f.write(func() (store.Receipt, error) { return f.store.Discard(ctx, id, idempotencyKey) })
 }
 
 // Answered is [store.Store.Answered].

@@ -198,6 +198,8 @@ func settleEntries(ctx context.Context, entries []api.QuarantineEntry, settle se
 			outcome.Settled++
 		case !coded || problem.Status >= http.StatusInternalServerError:
 			return err // the node is in trouble, not the entry
+		case problem.Code == api.CodeUnauthorized || problem.Code == api.CodeForbidden:
+			return err // its token has been revoked meanwhile
 		case problem.Code != api.CodeNotFound: // which means that it was settled meanwhile
 			outcome.Refused = append(outcome.Refused, api.Refusal{ID: id, Code: problem.Code, Detail: problem.Detail})
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/server/httpapi"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
 // slowReader calls a function as it takes each piece of an answer.
@@ -94,4 +95,49 @@ func TestALimitedTokenCannotTakeEveryChangeFeed(t *testing.T) {
 	c.do("GET /v1/changes?prefix=gate/0", "", bearer).is(200)
 	c.do("GET /v1/changes?prefix=gate/", "", bearer).is(200)
 	c.do("GET /v1/changes?prefix=booking/", "").is(200)
+}
+
+// waitingNode calls a function after the server has passed each change on.
+type waitingNode struct {
+	httpapi.Backend
+	meanwhile func()
+}
+
+func (b waitingNode) Write(ctx context.Context, edits []api.Edit, key string) (api.Receipt, error) {
+	b.meanwhile()
+	return b.Backend.Write(ctx, edits, key)
+}
+
+func (b waitingNode) Discard(ctx context.Context, id, key string) (api.Receipt, error) {
+	b.meanwhile()
+	return b.Backend.Discard(ctx, id, key)
+}
+
+func (b waitingNode) Revoke(ctx context.Context, name, serial string) error {
+	b.meanwhile()
+	return b.Backend.Revoke(ctx, name, serial)
+}
+
+func (b waitingNode) ChangeSettings(ctx context.Context, group string, decide func(map[string]string) (map[string]*string, error)) error {
+	b.meanwhile()
+	return b.Backend.ChangeSettings(ctx, group, decide)
+}
+
+func TestAChangeThatWaitsInTheNodeFailsOnceItsTokenIsRevoked(t *testing.T) {
+	_, beta := nodetest.Raced(t)
+	c := caller{t, beta}
+	node := waitingNode{c.Node, func() { c.do("DELETE /v1/tokens/stolen", "").is(200) }}
+	for _, sent := range [][3]string{
+		{"DELETE", "/v1/docs/crane/1"}, {"POST", "/v1/quarantine/discard?prefix=dock/1"},
+		{"POST", "/v1/tokens", `{"name":"heir","role":"admin"}`}, {"POST", "/v1/members/alpha/revoke?serial=1"},
+	} {
+		answer, request := httptest.NewRecorder(), httptest.NewRequest(sent[0], "http://localhost"+sent[1], strings.NewReader(sent[2]))
+		request.Header.Set("Authorization", "Bearer "+c.do("POST /v1/tokens", `{"name":"stolen","role":"admin"}`).is(200).field("secret"))
+		if httpapi.New(node, httpapi.Options{}).ServeHTTP(answer, request); answer.Code != 401 {
+			t.Errorf("%s %s answered %d: %s", sent[0], sent[1], answer.Code, answer.Body)
+		}
+	}
+	c.do("GET /v1/docs/crane/1", "").is(200)
+	c.do("GET /v1/quarantine/counts", "").is(200, `"total":2`)
+	c.do("GET /v1/tokens", "").is(200, `"tokens":[]`)
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/server/token"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // handler answers a request, or returns the error to answer with. arg is the
@@ -84,7 +85,7 @@ func (s *Server) table() []route {
 	add("DELETE", "/v1/losses/{id}", token.Admin, s.clearLoss)
 	add("GET", "/v1/tokens", token.Admin, s.tokens)
 	add("POST", "/v1/tokens", token.Admin, s.issueToken)
-	add("DELETE", "/v1/tokens/{name}", token.Admin, s.named(s.revokeToken))
+	add("DELETE", "/v1/tokens/{name}", token.Admin, s.named(s.gate.Revoke))
 	add("GET", "/v1/backup", token.Admin, s.backup)
 	add("GET", "/healthz", token.None, healthy)
 	add("GET", "/readyz", token.None, s.ready)
@@ -241,6 +242,9 @@ func (s *Server) take(rt *route, w http.ResponseWriter, r *http.Request, arg str
 		if err := exchangeOf(w).authorizeAgain(); err != nil {
 			return err
 		}
+	}
+	if rt.changes() {
+		r = r.WithContext(store.Guarded(r.Context(), exchangeOf(w).authorizeAgain))
 	}
 	return rt.handle(w, r, arg)
 }

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -68,11 +67,9 @@ func (s *Server) issueToken(w http.ResponseWriter, r *http.Request, _ string) er
 	if err := readOption("prefixes", wanted.SentPrefixes, &wanted.Prefixes); err != nil {
 		return api.Errorf(api.CodeBadRequest, "%v", err)
 	}
-	issued, err := s.gate.Issue(wanted.Token)
+	issued, err := s.gate.Issue(r.Context(), wanted.Token)
 	if err != nil {
 		return err
 	}
 	return sendJSON(w, issued)
 }
-
-func (s *Server) revokeToken(_ context.Context, name string) error { return s.gate.Revoke(name) }

@@ -99,6 +99,8 @@ func (s *Server) explain(err error) string {
 		return "ERR hash value is not an integer"
 	case api.CodeOverflow:
 		return "ERR increment or decrement would overflow"
+	case api.CodeUnauthorized:
+		return "NOAUTH " + err.Error()
 	case api.CodeJoining:
 		return "LOADING " + err.Error()
 	case api.CodeRepairing, api.CodeUnavailable:

@@ -289,3 +289,25 @@ func TestExpiry(t *testing.T) {
 	wantDoc(t, d, "k", `{"b":1}`)
 	wantTTL(-1, -1)
 }
+
+// waitingNode calls a function before it makes any writes.
+type waitingNode struct {
+	Backend
+	meanwhile func()
+}
+
+func (b waitingNode) Transact(transactions []*store.Transaction) []api.View {
+	b.meanwhile()
+	return b.Backend.Transact(transactions)
+}
+
+func TestAWriteThatWaitsFailsOnceItsTokenIsRevoked(t *testing.T) {
+	ctx, d := t.Context(), nodetest.Found(t)
+	issued, err := d.Client.IssueToken(ctx, api.Token{Name: "gate", Role: "write"})
+	must(t, err)
+	node := waitingNode{d.Node, func() { must(t, d.Client.RevokeToken(ctx, "gate")) }}
+	if got, _ := converse(t, node, encode([]string{"AUTH", issued.Secret}, []string{"HSET", "k", "a", "1"})); !strings.HasPrefix(got, "+OK\r\n-NOAUTH") {
+		t.Errorf("answered %q", got)
+	}
+	wantDoc(t, d, "k", "")
+}

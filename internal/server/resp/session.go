@@ -160,6 +160,7 @@ func (s *session) submit(r *request) {
 		return
 	}
 	if r.writes() {
+		r.Guard = s.guardOf(s.secret)
 		s.writes = append(s.writes, r)
 		// Only a transaction can have a large reply, and they must not pile up.
 		if r.isExec {
@@ -170,6 +171,17 @@ func (s *session) submit(r *request) {
 	s.commit()
 	view, err := s.backend.Look(limitTime(r.Steps))
 	s.answer(r, view, err)
+}
+
+// guardOf refuses a write whose token has been revoked while it waited.
+func (s *Server) guardOf(secret string) store.Guard {
+	return func() error {
+		grant, err := s.gate.Grant(secret)
+		if err == nil && grant.Role < token.Write {
+			return api.Errorf(api.CodeUnauthorized, "this token has been revoked, or may no longer write")
+		}
+		return err
+	}
 }
 
 // limitTime makes reads fail once they have kept their turn for too long, as a thousand of wide documents would.

@@ -51,7 +51,7 @@ func (g Grant) Check(keyOrPrefix string) error {
 // Settings is where a node keeps what holds for the whole swarm.
 type Settings interface {
 	Settings(group string) (map[string]string, error)
-	ChangeSettings(group string, decide func(map[string]string) (map[string]*string, error)) error
+	ChangeSettings(ctx context.Context, group string, decide func(map[string]string) (map[string]*string, error)) error
 	// SettingsChanges counts the calls of ChangeSettings that have written anything.
 	SettingsChanges() uint64
 }
@@ -169,13 +169,13 @@ func check(t api.Token) error {
 }
 
 // Issue makes a swarm-wide token, and returns it with its secret.
-func (g *Gate) Issue(t api.Token) (api.Token, error) {
+func (g *Gate) Issue(ctx context.Context, t api.Token) (api.Token, error) {
 	if err := check(t); err != nil {
 		return api.Token{}, err
 	}
 	text, _ := json.Marshal(t) // strings always encode
 	t.Secret = swarmMark + rand.Text()
-	return t, g.swarm.ChangeSettings(settingsGroup, func(settings map[string]string) (map[string]*string, error) {
+	return t, g.swarm.ChangeSettings(ctx, settingsGroup, func(settings map[string]string) (map[string]*string, error) {
 		if len(hashesNamed(settings, t.Name)) > 0 {
 			return nil, api.Errorf(api.CodeConflict, "a token is named %q already", t.Name)
 		}
@@ -184,8 +184,8 @@ func (g *Gate) Issue(t api.Token) (api.Token, error) {
 }
 
 // Revoke ends the swarm-wide token of that name. If two depots made one each while apart, it ends both.
-func (g *Gate) Revoke(name string) error {
-	return g.swarm.ChangeSettings(settingsGroup, func(settings map[string]string) (map[string]*string, error) {
+func (g *Gate) Revoke(ctx context.Context, name string) error {
+	return g.swarm.ChangeSettings(ctx, settingsGroup, func(settings map[string]string) (map[string]*string, error) {
 		removals := map[string]*string{}
 		for _, hash := range hashesNamed(settings, name) {
 			removals[hash] = nil

@@ -1,6 +1,7 @@
 package token
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -15,7 +16,7 @@ type heard struct {
 
 func (h *heard) SettingsChanges() uint64 { return 0 }
 
-func (h *heard) ChangeSettings(string, func(map[string]string) (map[string]*string, error)) error {
+func (h *heard) ChangeSettings(context.Context, string, func(map[string]string) (map[string]*string, error)) error {
 	return errors.ErrUnsupported
 }
 

@@ -194,3 +194,38 @@ func TestSlowAndQuickWritersLoseNothingToEachOther(t *testing.T) {
 		d.wantCount("other", 2*clients*rounds)
 	}
 }
+
+func TestAWriteIsRefusedIfItsClientLosesItsRightWhileItWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		var revoked atomic.Bool
+		errRevoked := errors.New("revoked")
+		guard := func() error { return map[bool]error{true: errRevoked}[revoked.Load()] }
+		finish := d.startSlowWrite("wide")
+		var waiting sync.WaitGroup
+		for _, steps := range []int{1, slowSteps} {
+			waiting.Go(func() {
+				edits := slices.Repeat([]api.Edit{{Op: api.Increment, Key: "wide", Doc: []byte(`{"n":1}`)}}, steps)
+				if _, err := d.WriteFor(store.Guarded(t.Context(), guard), edits, ""); !errors.Is(err, errRevoked) {
+					t.Errorf("a write of %d steps got %v", steps, err)
+				}
+			})
+		}
+		synctest.Wait()
+		revoked.Store(true)
+		noError(t, finish())
+		waiting.Wait()
+
+		// This one loses its right while it is drafted.
+		revoked.Store(false)
+		slow := &store.Transaction{Guard: guard, Steps: slices.Repeat([]store.Step{{Key: "wide", Op: api.Increment, Doc: []byte(`{"n":1}`)}}, slowSteps)}
+		slow.Steps[slowSteps-1].See = func([]byte) (bool, error) {
+			revoked.Store(true)
+			return true, nil
+		}
+		if d.Transact([]*store.Transaction{slow}); !errors.Is(slow.Err, errRevoked) {
+			t.Errorf("the slow write got %v", slow.Err)
+		}
+		d.wantCount("wide", slowSteps)
+	})
+}

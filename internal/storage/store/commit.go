@@ -203,6 +203,9 @@ func (st *stage) addGroup(writes []*write) (done int, err error) {
 			w.err = w.client.Err()
 		}
 		if w.err == nil {
+			w.err = w.guard.Check()
+		}
+		if w.err == nil {
 			w.err = s.aside.putsOff(w)
 		}
 		if w.err == nil {

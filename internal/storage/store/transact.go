@@ -27,6 +27,7 @@ type Step struct {
 // which a write answers with what it found.
 type Transaction struct {
 	Steps []Step
+	Guard Guard
 	// Epoch and Err are the outcome, as in [Store.Write].
 	Epoch epoch.ID
 	Err   error
@@ -38,7 +39,7 @@ func (s *Store) Transact(transactions []*Transaction) {
 	var writes []*write
 	var owners []*Transaction
 	for _, t := range transactions {
-		w := new(write)
+		w := &write{guard: t.Guard}
 		if t.Err = w.transact(t.Steps); t.Err == nil {
 			writes, owners = append(writes, w), append(owners, t)
 		}

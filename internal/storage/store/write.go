@@ -62,6 +62,7 @@ type write struct {
 
 	submission *submission
 	client     context.Context // ends if nobody waits for the answer any more. It may be nil
+	guard      Guard
 	queuedAt   time.Time
 	turn       chan bool // true to lead a group; false once another leader has answered
 	receipt    Receipt
@@ -98,7 +99,7 @@ func (s *Store) WriteFor(client context.Context, edits []api.Edit, idempotencyKe
 	case len(edits) > api.MaxBatchEdits:
 		return Receipt{}, api.Errorf(api.CodeTooLarge, "a batch has at most %d edits", api.MaxBatchEdits)
 	}
-	w := &write{key: receipt.KeyOf(idempotencyKey), client: client}
+	w := clientWrite(client, idempotencyKey)
 	for i := range edits {
 		if err := CheckKey(edits[i].Key); err != nil {
 			return Receipt{}, err
@@ -108,6 +109,10 @@ func (s *Store) WriteFor(client context.Context, edits []api.Edit, idempotencyKe
 		}
 	}
 	return s.submit(w)
+}
+
+func clientWrite(client context.Context, idempotencyKey string) *write {
+	return &write{key: receipt.KeyOf(idempotencyKey), client: client, guard: GuardOf(client)}
 }
 
 // Answered returns the receipt of an earlier write with this idempotency key, if it is still remembered.
@@ -197,18 +202,18 @@ func refusal(key string, err error) error {
 }
 
 // Retry writes a quarantine entry afresh.
-func (s *Store) Retry(id, idempotencyKey string) (Receipt, error) {
-	return s.settle("retry", id, idempotencyKey, infallibly((*crdt.Change).Retry))
+func (s *Store) Retry(client context.Context, id, idempotencyKey string) (Receipt, error) {
+	return s.settle(client, "retry", id, idempotencyKey, infallibly((*crdt.Change).Retry))
 }
 
 // RetryInBulk is as [crdt.Change.RetryInBulk].
-func (s *Store) RetryInBulk(id, idempotencyKey string) (Receipt, error) {
-	return s.settle("retry in bulk", id, idempotencyKey, (*crdt.Change).RetryInBulk)
+func (s *Store) RetryInBulk(client context.Context, id, idempotencyKey string) (Receipt, error) {
+	return s.settle(client, "retry in bulk", id, idempotencyKey, (*crdt.Change).RetryInBulk)
 }
 
 // Discard drops a quarantine entry.
-func (s *Store) Discard(id, idempotencyKey string) (Receipt, error) {
-	return s.settle("discard", id, idempotencyKey, infallibly((*crdt.Change).Discard))
+func (s *Store) Discard(client context.Context, id, idempotencyKey string) (Receipt, error) {
+	return s.settle(client, "discard", id, idempotencyKey, infallibly((*crdt.Change).Discard))
 }
 
 // settler makes the entries that retry or discard a quarantine entry.
@@ -220,13 +225,14 @@ func infallibly(how func(*crdt.Change, string, *crdt.State, *crdt.Held, crdt.Aut
 	}
 }
 
-func (s *Store) settle(verb, id, idempotencyKey string, how settler) (Receipt, error) {
+func (s *Store) settle(client context.Context, verb, id, idempotencyKey string, how settler) (Receipt, error) {
 	notFound := api.Errorf(api.CodeNotFound, "this node has no such quarantine entry; it may have been settled already")
 	entry, ok := view.ParseQuarantineID(id)
 	if !ok {
 		return Receipt{}, notFound
 	}
-	w := &write{key: receipt.KeyOf(idempotencyKey), claims: true}
+	w := clientWrite(client, idempotencyKey)
+	w.claims = true
 	w.note(verb, id)
 	w.steps = []step{{key: entry.Key, make: func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		if held := entry.In(state); held != nil {
