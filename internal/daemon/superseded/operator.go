@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -101,17 +103,18 @@ func (l *List) lookUp(ctx context.Context, id ID) (Value, error) {
 // Restore writes a value afresh, at this node, and then takes it off its list.
 func (l *List) Restore(ctx context.Context, id ID, idempotencyKey string) (api.Receipt, error) {
 	// If this request has taken effect, the value is no longer listed, so its write cannot be made again.
-	if idempotencyKey != "" {
-		idempotencyKey = id.String() + " " + idempotencyKey
-		if receipt, answered := l.node.Front.Answered(idempotencyKey); answered {
-			return receipt, nil
-		}
+	errand := store.Errand{IdempotencyKey: idempotencyKey, Verb: "retry", ID: id.String()}
+	if receipt, settled, err := l.node.Front.RecallErrand(ctx, errand); settled {
+		return receipt, err
 	}
 	v, isConflict := l.findConflict(ctx, id)
 	if !isConflict {
 		var err error
 		v, err = l.lookUp(ctx, id)
 		if err != nil {
+			if receipt, settled, err := l.node.Front.RecallErrand(ctx, errand); settled {
+				return receipt, err // an earlier attempt has got there meanwhile
+			}
 			return api.Receipt{}, err
 		}
 	}
@@ -119,7 +122,7 @@ func (l *List) Restore(ctx context.Context, id ID, idempotencyKey string) (api.R
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	receipt, err := l.node.Front.Write(ctx, edits, idempotencyKey)
+	receipt, err := l.node.Front.WriteErrand(ctx, errand, edits)
 	if err != nil || isConflict {
 		return receipt, err
 	}
@@ -129,20 +132,33 @@ func (l *List) Restore(ctx context.Context, id ID, idempotencyKey string) (api.R
 }
 
 // Discard takes a value off its list. That is no change to the swarm's data, so the receipt names none.
-func (l *List) Discard(ctx context.Context, id ID) (receipt api.Receipt, err error) {
-	receipt.View, err = l.node.Front.Look(nil)
-	if err == nil {
-		_, err = l.lookUp(ctx, id)
+//
+// The key is noted first, so a value that has gone by this request always has its key remembered.
+func (l *List) Discard(ctx context.Context, id ID, idempotencyKey string) (receipt api.Receipt, err error) {
+	if receipt.View, err = l.node.Front.Look(nil); err != nil {
+		return receipt, err
 	}
-	if _, isConflict := l.findConflict(ctx, id); isConflict && api.CodeOf(err) == api.CodeNotFound {
-		err = api.Errorf(api.CodeConflict, "that value is still a conflict in its document; to settle it, write the field")
+	errand := store.Errand{IdempotencyKey: idempotencyKey, Verb: "discard", ID: id.String()}
+	v, err := l.lookUp(ctx, id)
+	if api.CodeOf(err) == api.CodeNotFound {
+		if _, settled, err := l.node.Front.RecallErrand(ctx, errand); settled {
+			return receipt, err
+		}
+		if _, isConflict := l.findConflict(ctx, id); isConflict {
+			err = api.Errorf(api.CodeConflict, "that value is still a conflict in its document; to settle it, write the field")
+		}
 	}
-	if err == nil {
-		err = store.GuardOf(ctx).Check()
+	if err := cmp.Or(err, store.GuardOf(ctx).Check()); err != nil {
+		return receipt, err
 	}
-	if err == nil {
-		_, err = l.askAbout(ctx, id.owner, request{Op: opDiscard, Place: []byte(id.place)})
+	if idempotencyKey != "" {
+		// A repeat finishes what the first attempt began. An equal value that has lost since has the same id, and stays.
+		write := xxh3.HashString(v.Change) | 1
+		if first, err := l.node.Front.NoteErrand(ctx, errand, write); err != nil || first != write {
+			return receipt, err
+		}
 	}
+	_, err = l.askAbout(ctx, id.owner, request{Op: opDiscard, Place: []byte(id.place)})
 	return receipt, err
 }
 

@@ -2,6 +2,7 @@ package front
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -28,11 +29,31 @@ func (f *Front) Discard(ctx context.Context, id, idempotencyKey string) (api.Rec
 	return f.write(func() (store.Receipt, error) { return f.store.Discard(ctx, id, idempotencyKey) })
 }
 
-// Answered is [store.Store.Answered].
-func (f *Front) Answered(idempotencyKey string) (api.Receipt, bool) {
-	earlier, found := f.store.Answered(idempotencyKey)
-	out, err := f.write(func() (store.Receipt, error) { return earlier, nil })
-	return out, found && err == nil
+// WriteErrand is [store.Store.WriteErrand].
+func (f *Front) WriteErrand(ctx context.Context, e store.Errand, edits []api.Edit) (api.Receipt, error) {
+	return f.write(func() (store.Receipt, error) { return f.store.WriteErrand(ctx, e, edits) })
+}
+
+// NoteErrand is [store.Store.NoteErrand]. It returns the subject that the errand was first noted with.
+func (f *Front) NoteErrand(ctx context.Context, e store.Errand, subject uint64) (first uint64, err error) {
+	_, err = f.write(func() (store.Receipt, error) {
+		r, err := f.store.NoteErrand(ctx, e, subject)
+		first = r.Version
+		return r, err
+	})
+	return first, err
+}
+
+// RecallErrand is [store.Store.RecallErrand]. If it settles the errand, the other results are the answer.
+func (f *Front) RecallErrand(ctx context.Context, e store.Errand) (answer api.Receipt, settled bool, err error) {
+	if e.IdempotencyKey == "" {
+		return answer, false, nil
+	}
+	answer, err = f.write(func() (store.Receipt, error) { return f.store.RecallErrand(ctx, e) })
+	if errors.Is(err, store.ErrNewErrand) {
+		return answer, false, nil
+	}
+	return answer, true, err
 }
 
 // write makes a write to the store, unless the depot has been removed.

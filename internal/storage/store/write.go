@@ -44,6 +44,7 @@ type write struct {
 	steps   []step
 	key     receipt.Key
 	request uint64 // see [receipt.Outcome]
+	subject uint64 // see [Store.NoteErrand]
 	size    int
 	system  bool
 	long    bool // see [commitQueue]
@@ -113,15 +114,6 @@ func (s *Store) WriteFor(client context.Context, edits []api.Edit, idempotencyKe
 
 func clientWrite(client context.Context, idempotencyKey string) *write {
 	return &write{key: receipt.KeyOf(idempotencyKey), client: client, guard: GuardOf(client)}
-}
-
-// Answered returns the receipt of an earlier write with this idempotency key, if it is still remembered.
-func (s *Store) Answered(idempotencyKey string) (r Receipt, found bool) {
-	earlier, found := s.receipts.Find(receipt.KeyOf(idempotencyKey))
-	shown, _ := s.Epoch()
-	// While the disk is failing, that write may be in doubt: see [stage.add].
-	held := found && !earlier.IsVoid() && earlier.Change.Seq <= s.Seq(earlier.Change.Writer)
-	return Receipt{Change: earlier.Change, RestsOn: earlier.RestsOn, Version: earlier.Version, Epoch: shown}, held && s.failed() == nil
 }
 
 // WriteSystem patches one of the swarm's own documents, even while the store
