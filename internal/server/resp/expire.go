@@ -45,16 +45,19 @@ func (f timeForm) expire(r *request, args []string) error {
 	if err != nil {
 		return err
 	}
-	now := r.clock.TimeOfDay().UnixMilli()
-	deadline := f.origin(now) + max(amount, 0)*f.unitMillis
-	step := store.Step{Key: args[0], Op: api.Delete, Expires: new(int64)}
-	if deadline > now {
-		step.Op = api.Patch
-		step.Doc = []byte("{}")
-		step.TTL = api.TTL((time.Duration(deadline-now) * time.Millisecond).String())
+	// The step may be made much later, as at the end of a MULTI, so only the store knows the time.
+	millis := max(amount, 0) * f.unitMillis
+	step := store.Step{Key: args[0], Op: api.Patch, Doc: []byte("{}"), Expires: new(int64), Now: new(int64)}
+	switch {
+	case millis == 0:
+		step.Op, step.Doc = api.Delete, nil
+	case f.absolute:
+		step.Until = millis
+	default:
+		step.TTL = api.TTL((time.Duration(millis) * time.Millisecond).String())
 	}
 	step.See = func(doc []byte) (bool, error) {
-		changes := doc != nil && allows(*step.Expires, deadline)
+		changes := doc != nil && allows(*step.Expires, f.origin(*step.Now)+millis)
 		r.boolean(changes)
 		return changes, nil
 	}

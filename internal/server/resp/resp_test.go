@@ -131,13 +131,13 @@ func TestPipelinedWritesShareACommitAndFailAlone(t *testing.T) {
 	}
 }
 
-// slowNode is a node whose neighbours say that it is an hour earlier than this machine thinks.
-type slowNode struct{ Backend }
-
-func (slowNode) TimeOfDay() time.Time { return time.Now().Add(-time.Hour) }
-
 func TestExpireAtGoesByTheNodesTime(t *testing.T) {
-	node := slowNode{nodetest.Found(t).Node}
+	d := nodetest.Found(t)
+	d.SetClock(-time.Hour)
+	node := d.Node
+	if time.Since(node.TimeOfDay()) < 59*time.Minute {
+		t.Fatal("the node goes by this machine's time")
+	}
 	soon := fmt.Sprint(node.TimeOfDay().Add(30 * time.Minute).Unix())
 	got, _ := converse(t, node, encode([]string{"HSET", "a", "f", "1"}, []string{"EXPIREAT", "a", soon}, []string{"EXISTS", "a"}))
 	if got != ":1\r\n:1\r\n:1\r\n" {
@@ -310,4 +310,20 @@ func TestAWriteThatWaitsFailsOnceItsTokenIsRevoked(t *testing.T) {
 		t.Errorf("answered %q", got)
 	}
 	wantDoc(t, d, "k", "")
+}
+
+func TestADeadlineDoesNotMoveWhileItsCommandWaits(t *testing.T) {
+	d := nodetest.Found(t)
+	now := d.Node.TimeOfDay()
+	soon, later := fmt.Sprint(now.Add(10*time.Second).UnixMilli()), fmt.Sprint(now.Add(time.Hour).UnixMilli())
+	got, _ := converse(t, waitingNode{d.Node, func() { d.SetClock(20 * time.Second) }}, encode(
+		[]string{"MULTI"},
+		[]string{"HSET", "a", "f", "1"}, []string{"PEXPIREAT", "a", soon}, []string{"EXISTS", "a"},
+		[]string{"HSET", "b", "f", "1"}, []string{"PEXPIREAT", "b", later}, []string{"PEXPIRETIME", "b"},
+		[]string{"EXPIRE", "b", "3590", "LT"}, []string{"EXPIRE", "b", "3590", "GT"},
+		[]string{"EXEC"},
+	))
+	if _, got, _ = strings.Cut(got, "*8\r\n"); got != ":1\r\n:1\r\n:0\r\n:1\r\n:1\r\n:"+later+"\r\n:0\r\n:1\r\n" {
+		t.Errorf("with the deadline %s, EXEC answered %q", later, got)
+	}
 }

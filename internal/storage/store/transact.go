@@ -17,10 +17,14 @@ type Step struct {
 	// Expires, if set, is given the document's deadline before See is called: in Unix
 	// milliseconds, or zero if it has none.
 	Expires *int64
+	// Now, if set, is likewise given the time from which the edit's TTL counts.
+	Now *int64
 	// Op, Doc and TTL are the edit. With no Op the step only looks.
 	Op  api.Op
 	Doc []byte
 	TTL api.TTL
+	// Until, if set, is a deadline in Unix milliseconds, in place of a TTL. If it has passed when the step is made, the step deletes.
+	Until int64
 }
 
 // Transaction is a batch whose steps see what they change, for protocols in
@@ -64,12 +68,33 @@ func (w *write) transact(steps []Step) error {
 			return err
 		}
 		if edit := w.steps[i].edit; edit != nil {
-			edit.watched = s.See != nil
+			edit.watched = s.See != nil || s.Until != 0
+			if s.Until != 0 {
+				edit.until, edit.inTime = s.Until, new(edit.Edit)
+			}
 		}
 		w.steps[i].see = s.See
 		w.steps[i].expires = s.Expires
+		w.steps[i].now = s.Now
 	}
 	return nil
+}
+
+// setTime readies a step to be made at a time. A slow write's drafts each have their own.
+func (s *step) setTime(now int64) {
+	if s.now != nil {
+		*s.now = now
+	}
+	e := s.edit
+	if e == nil || e.until == 0 {
+		return
+	}
+	if s.replaces = e.until <= now; s.replaces {
+		e.Edit, _ = crdt.ParseEdit(crdt.Delete, nil) // a delete has nothing to parse
+	} else {
+		e.Edit = *e.inTime
+		e.TTL = e.until - now
+	}
 }
 
 // look shows a step its document, and reports whether it goes on to change it.

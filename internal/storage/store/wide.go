@@ -33,6 +33,9 @@ type parsedEdit struct {
 	watched bool
 	// combined says that an earlier step makes it.
 	combined bool
+	// until is [Step.Until], and inTime the edit to make before then.
+	until  int64
+	inTime *crdt.Edit
 }
 
 func (s *step) isCombinable() bool { return s.edit != nil && !s.edit.watched }

@@ -81,6 +81,7 @@ type step struct {
 	// see, if set, is as [Step.See]. A step that only looks has no make.
 	see     func(doc []byte) (bool, error)
 	expires *int64      // as [Step.Expires]
+	now     *int64      // as [Step.Now]
 	edit    *parsedEdit // what a client asked for; nil if it settles a quarantine entry
 }
 
