@@ -116,6 +116,8 @@ type recorder struct {
 }
 
 func (r *recorder) SetWriteDeadline(time.Time) error { return nil }
+func (r *recorder) SetReadDeadline(time.Time) error  { return nil }
+func (r *recorder) Read([]byte) (int, error)         { return 0, io.EOF }
 
 func (r *recorder) Write(b []byte) (int, error) {
 	r.largest = max(r.largest, len(b))

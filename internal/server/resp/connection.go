@@ -122,7 +122,9 @@ func (s *session) wait(args []string) error {
 	}
 	s.flush() // the earlier replies need not wait
 	want := 1 + int(min(max(replicas, 0), api.MaxCopies))
-	held, _ := s.backend.AwaitCopies(s.ctx, "", want, time.Duration(timeout)*time.Millisecond) // an error only ends the wait
+	ctx, stop := s.untilHangUp()
+	defer stop()
+	held, _ := s.backend.AwaitCopies(ctx, "", want, time.Duration(timeout)*time.Millisecond) // an error only ends the wait
 	s.out.integer(int64(held - 1))
 	return nil
 }

@@ -44,14 +44,15 @@ type session struct {
 	ended  bool
 
 	arrival arrival
+	ahead   []byte // see [session.untilHangUp]
 
-	// The memory that is kept for a command that has not all come, for a MULTI, and for replies.
-	receiving, queued, replying budget.Share
+	// The memory that is kept for a command that has not all come, for a MULTI, for replies, and for ahead.
+	receiving, queued, replying, readAhead budget.Share
 }
 
 func (s *Server) newSession(ctx context.Context, conn net.Conn) *session {
 	nothing := s.opts.Budget.Share()
-	return &session{Server: s, ctx: ctx, conn: conn, receiving: nothing, queued: nothing, replying: nothing}
+	return &session{Server: s, ctx: ctx, conn: conn, receiving: nothing, queued: nothing, replying: nothing, readAhead: nothing}
 }
 
 // role is looked up afresh, so that revoking a token takes effect at once.
@@ -82,6 +83,7 @@ func (s *session) run() {
 	defer s.receiving.Release()
 	defer s.queued.Release()
 	defer s.replying.Release()
+	defer s.readAhead.Release()
 	defer context.AfterFunc(s.ctx, func() {
 		_ = s.conn.SetReadDeadline(time.Now())
 		_ = s.conn.SetWriteDeadline(time.Now().Add(stopGrace))
@@ -109,7 +111,7 @@ func (s *session) run() {
 			return
 		}
 		in = slices.Grow(in, readBytes)
-		n, err := s.conn.Read(in[len(in) : len(in)+readBytes])
+		n, err := s.read(in[len(in) : len(in)+readBytes])
 		if err != nil {
 			return
 		}
