@@ -437,6 +437,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A field that only one depot has written can show that depot's earlier value as a conflict](bug-own-earlier-value-shows-as-a-conflict.md) |
 | 3 | wrong answer | [A postponed deadline can overrule another depot's renewal](bug-postponement-overrules-a-renewal.md) |
 | 3 | wrong answer | [The receipt of a batch can name a change before the batch's last](bug-receipt-names-a-change-before-the-batchs-last.md) |
+| 3 | wrong answer | [`EXPIREAT` in a `MULTI` set a deadline that was late by the time until `EXEC`](bug-redis-expireat-in-a-transaction-is-late.md) |
 | 3 | wrong answer | [A conditional delete of a hold that had come back was refused, until the next epoch](bug-release-of-a-revived-hold-is-refused.md) |
 | 3 | wrong answer | [A removed field comes back with its older value, if another depot retried the same two entries in the opposite order](bug-removal-is-undone-by-a-ring-of-retries.md) |
 | 3 | wrong answer | [After a removed depot returns under a new name, superseded values that it discards or writes over stay listed under its old name](bug-renamed-depots-settled-values-stay-listed.md) |
@@ -459,6 +460,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | security | [The indexes and superseded values could be read by every user of the machine](bug-local-databases-are-readable-by-all.md) |
 | 3 | security | [One machine with no credential could keep every new peer out of a node](bug-one-stranger-holds-every-handshake.md) |
 | 3 | security | [Any token that may read could make a node ask the swarm to confirm its data, as often as it liked](bug-read-token-restarts-a-handover.md) |
+| 3 | security | [A write that waited behind a slow batch was made long after its token was revoked](bug-waiting-write-outlives-its-revoked-token.md) |
+| 3 | crash or hang | [At a depot that was cut off, `WAIT`s whose clients had gone shut every Redis client out](bug-abandoned-waits-shut-redis-clients-out.md) |
 | 3 | crash or hang | [A request to compact was never answered at a depot that was cut off between a decision and its snapshot](bug-compact-hangs-at-a-depot-cut-off-in-mid-rollout.md) |
 | 3 | crash or hang | [Two removals at different depots, each allowed by itself, could leave a swarm that could not compact](bug-concurrent-removals-end-compaction.md) |
 | 3 | crash or hang | [A removal that was cut short unseated a sound voter, so the loss of one depot in three ended compaction](bug-cut-short-removal-unseats-a-sound-voter.md) |
@@ -513,6 +516,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A swarm whose nodes restarted more often than its interval never compacted on its timer](bug-restarts-put-off-compaction-for-ever.md) |
 | 3 | broken promise | [A retry that an epoch holds without what it builds on is neither shown nor listed](bug-retry-that-waits-in-an-epoch-is-not-listed.md) |
 | 3 | broken promise | [A write that was due is listed as expired if its depot writes again in sight of a shorter deadline](bug-second-write-gets-a-due-write-listed.md) |
+| 3 | broken promise | [Discards of superseded values ignored the `Idempotency-Key`, and retries took one that had been used](bug-settling-ignores-the-idempotency-key.md) |
 | 3 | broken promise | [The alarm for an oversized document ended at a swap, though the document was as large as before](bug-size-alarm-ends-at-a-swap.md) |
 | 3 | broken promise | [A claim from a slow clock could revive a batch that it had seen lose, and be quarantined by it at once](bug-slow-claim-revives-the-batch-that-it-saw-lose.md) |
 | 3 | broken promise | [A write from a slow clock was listed as expired, though the document that it saw lived on](bug-slow-clock-writes-into-a-document-with-a-successor.md) |
