@@ -135,3 +135,10 @@ type Epochs struct {
 type Compacted struct {
 	Epoch Epoch `json:"epoch"`
 }
+
+// ShutOut is the answer to a removal or a revocation.
+type ShutOut struct {
+	Name string `json:"name"`
+	// OnlyHere says that no other depot that stays is known to have it on disk.
+	OnlyHere bool `json:"only_here,omitempty"`
+}

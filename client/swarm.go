@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -50,29 +51,37 @@ func (c *Client) Members(ctx context.Context) ([]api.Member, error) {
 	return answer.Members, err
 }
 
+// ErrOnlyHere says that a removal or a revocation has been made at the node that was asked, but that no other depot is known to have it.
+var ErrOnlyHere = errors.New("it is done at this depot, but no other is known to have heard of it")
+
+func (c *Client) shutOut(ctx context.Context, req request) error {
+	answer, err := call[api.ShutOut](ctx, c, req)
+	if err == nil && answer.OnlyHere {
+		return ErrOnlyHere
+	}
+	return err
+}
+
 // RemoveMember shuts a depot out of the swarm. Its writes stay. It fails with
 // [api.CodeConflict] if the voters that are left would be no majority.
+// Like the other calls that shut something out, it may return [ErrOnlyHere].
 func (c *Client) RemoveMember(ctx context.Context, name string) error {
-	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: memberPath(name)})
-	return err
+	return c.shutOut(ctx, request{method: http.MethodDelete, path: memberPath(name)})
 }
 
 // ForceRemoveMember is RemoveMember, even if no epoch could follow until the swarm is refounded.
 func (c *Client) ForceRemoveMember(ctx context.Context, name string) error {
-	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: memberPath(name) + "?force=true"})
-	return err
+	return c.shutOut(ctx, request{method: http.MethodDelete, path: memberPath(name) + "?force=true"})
 }
 
 // BarName is RemoveMember for a depot that is enrolled and has never joined.
 func (c *Client) BarName(ctx context.Context, name string) error {
-	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: memberPath(name) + "?unlisted=true"})
-	return err
+	return c.shutOut(ctx, request{method: http.MethodDelete, path: memberPath(name) + "?unlisted=true"})
 }
 
 // Revoke shuts out one of a depot's certificates, named by its serial number in hex.
 func (c *Client) Revoke(ctx context.Context, name, serial string) error {
-	_, err := call[struct{}](ctx, c, request{method: http.MethodPost, path: memberPath(name) + "/revoke?serial=" + url.QueryEscape(serial)})
-	return err
+	return c.shutOut(ctx, request{method: http.MethodPost, path: memberPath(name) + "/revoke?serial=" + url.QueryEscape(serial)})
 }
 
 // Vouch declares that a restarted voter's disk is the one that it had before.

@@ -23,7 +23,7 @@ func (c *Client) Tokens(ctx context.Context) ([]api.Token, error) {
 }
 
 // RevokeToken ends a swarm-wide token. A depot that is cut off honours it until it is back in touch.
+// It may return [ErrOnlyHere].
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
-	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: "/v1/tokens/" + url.PathEscape(name)})
-	return err
+	return c.shutOut(ctx, request{method: http.MethodDelete, path: "/v1/tokens/" + url.PathEscape(name)})
 }

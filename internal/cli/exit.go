@@ -86,6 +86,9 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return exitFailed, "If the node's certificate is from a private authority, name that with --ca."
 	}
+	if errors.Is(err, client.ErrOnlyHere) {
+		return exitUnavailable, "It spreads once this depot is in touch, unless this depot is closed or removed first. To be sure, run the command at another depot too."
+	}
 	if errors.Is(err, client.ErrUnreachable) {
 		return exitUnavailable, "Is `tideline serve` running? Name its API with --url or TIDELINE_URL."
 	}

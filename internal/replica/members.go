@@ -155,8 +155,13 @@ func (r *Replica) tendRoster() {
 
 func (r *Replica) rereadRoster() {
 	var list roster.Roster
+	before := r.members.list
 	r.members.read.start(r, "read the roster", func(ctx context.Context) (err error) {
 		list, err = r.readRoster(ctx)
+		if slices.ContainsFunc(list, func(m roster.Member) bool { return m.Removed && !before.Find(m.Name).Removed }) {
+			// A depot that is turned away takes its removal to be on this disk. It is shut out even if that fails, which is an alarm.
+			_ = r.store.Sync()
+		}
 		return err
 	}, func(err error) {
 		if err != nil {

@@ -130,6 +130,7 @@ type Replica struct {
 	epochs         epochs
 	members        members
 	removals       []*removal
+	spreads        []*spread
 	chores         chores
 	tidying        tidying
 	startedAt      time.Time
@@ -237,6 +238,7 @@ func (r *Replica) Tick() {
 	r.copies.Tick()
 	r.callRoll()
 	r.tendRemovals()
+	r.tendSpreads()
 	r.ask.Tick()
 	r.rejoin.Tick()
 	r.advance()

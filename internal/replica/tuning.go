@@ -38,6 +38,8 @@ const (
 	// removeWithin is how long a removal waits for the voters. It asks those of which there has been word within pollHeardWithin.
 	removeWithin    = 25 * time.Second
 	pollHeardWithin = 2 * time.Minute
+	// spreadWithin is how long the answer to a removal or a revocation waits for a second disk.
+	spreadWithin = 10 * time.Second
 	// unfinishedAfter is how long the intent to remove a depot may stand without an alarm. Its remover has long given up by then.
 	unfinishedAfter = 2 * time.Minute
 	// deferNewcomersAfter is how long a majority of the voters stays stale for want of newcomers.

@@ -279,6 +279,21 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) error 
 	}
 }
 
+// AwaitSpread is [replica.Replica.AwaitSpread]. If the wait is cut short, the answer is no.
+func (n *Node) AwaitSpread(ctx context.Context, subject string) bool {
+	done := make(chan bool, 1)
+	if err := n.onLoop(ctx, func() { n.replica.AwaitSpread(subject, func(held bool) { done <- held }) }); err != nil {
+		return false
+	}
+	select {
+	case held := <-done:
+		return held
+	case <-ctx.Done():
+	case <-n.stopped:
+	}
+	return false
+}
+
 // Compact returns once a new epoch holds all that this node does now.
 func (n *Node) Compact(ctx context.Context) (api.Epoch, error) {
 	type result struct {

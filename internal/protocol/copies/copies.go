@@ -91,6 +91,7 @@ type Copies struct {
 type search struct {
 	needs    Needs
 	want     int
+	counts   func(name string) bool
 	holders  map[string]bool // with this node
 	deadline time.Time
 	done     func(copies int) // nil once called
@@ -135,8 +136,13 @@ func (c *Copies) DropNeighbour(link host.Link) {
 // Await calls done, on a later turn of the loop, once want depots have a change on
 // disk or the wait is over. The change must be durable here, and this depot counts as one.
 func (c *Copies) Await(needs Needs, want int, wait time.Duration, done func(copies int)) {
+	c.AwaitAmong(func(string) bool { return true }, needs, want, wait, done)
+}
+
+// AwaitAmong is [Copies.Await], where only some of the other depots count.
+func (c *Copies) AwaitAmong(counts func(name string) bool, needs Needs, want int, wait time.Duration, done func(copies int)) {
 	c.searches = append(c.searches, &search{
-		needs: needs, want: want, done: done, deadline: c.host.Now().Add(wait),
+		counts: counts, needs: needs, want: want, done: done, deadline: c.host.Now().Add(wait),
 		holders: map[string]bool{c.cfg.Name: true},
 		budget:  min(want+spareAsked, maxBudget),
 	})
@@ -246,7 +252,9 @@ func (c *Copies) report(q *question, holder string) {
 		c.host.Send(q.from, host.Frame{Topic: host.TopicCopies, Body: body})
 		return
 	}
-	q.search.holders[holder] = true
+	if q.search.counts(holder) {
+		q.search.holders[holder] = true
+	}
 	if len(q.search.holders) >= q.search.want {
 		q.search.finish()
 	}

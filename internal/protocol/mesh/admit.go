@@ -29,7 +29,10 @@ func (m *Mesh) Admits(peer host.Peer) bool {
 
 // Removed reports whether a node of this swarm has turned this one away because its
 // name is removed from the roster. Once true, it stays so until the node stops.
-func (m *Mesh) Removed() bool { return m.removed }
+func (m *Mesh) Removed() bool { return len(m.removedAt) > 0 }
+
+// RemovedAt lists the nodes that have done so.
+func (m *Mesh) RemovedAt() []string { return m.removedAt }
 
 func (m *Mesh) credentialStands(peer host.Peer) bool { return m.credentialFault(peer) == 0 }
 

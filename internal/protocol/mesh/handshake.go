@@ -210,8 +210,8 @@ func (m *Mesh) onGoodbye(l *link, g *goodbye, now time.Time) {
 		m.onNoRoom(l, g, now)
 	default:
 		m.shutOutBy = refusal{name: l.peer.Name, reason: g.reason, at: now}
-		if g.reason == nameRemoved && g.genesis == m.announced.genesis {
-			m.removed = true
+		if g.reason == nameRemoved && g.genesis == m.announced.genesis && !slices.Contains(m.removedAt, l.peer.Name) {
+			m.removedAt = append(m.removedAt, l.peer.Name)
 		}
 		m.drop(l)
 	}

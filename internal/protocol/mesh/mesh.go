@@ -169,8 +169,8 @@ type Mesh struct {
 	rumours   rumours
 	load      hubLoad
 	refusals  []refusal
-	shutOutBy refusal // the last time that a peer said this node is removed or revoked
-	removed   bool    // see [Mesh.Removed]
+	shutOutBy refusal  // the last time that a peer said this node is removed or revoked
+	removedAt []string // see [Mesh.RemovedAt]
 
 	lastTick   time.Time
 	lastAnswer time.Time // when a connection last came up

@@ -71,6 +71,8 @@ type Backend interface {
 	// BarName removes a depot that has never joined.
 	BarName(ctx context.Context, name string) error
 	Revoke(ctx context.Context, name, serial string) error
+	// AwaitSpread reports whether a depot that stays, other than the subject, has come to hold this one's writes, or there is none to tell.
+	AwaitSpread(ctx context.Context, subject string) bool
 	Vouch(ctx context.Context, name string) error
 	ClearLoss(ctx context.Context, id string) error
 	Backup(ctx context.Context, w io.Writer) error

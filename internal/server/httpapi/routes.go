@@ -85,7 +85,7 @@ func (s *Server) table() []route {
 	add("DELETE", "/v1/losses/{id}", token.Admin, s.clearLoss)
 	add("GET", "/v1/tokens", token.Admin, s.tokens)
 	add("POST", "/v1/tokens", token.Admin, s.issueToken)
-	add("DELETE", "/v1/tokens/{name}", token.Admin, s.named(s.gate.Revoke))
+	add("DELETE", "/v1/tokens/{name}", token.Admin, s.revokeToken)
 	add("GET", "/v1/backup", token.Admin, s.backup)
 	add("GET", "/healthz", token.None, healthy)
 	add("GET", "/readyz", token.None, s.ready)

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"regexp"
 	"slices"
@@ -80,19 +81,36 @@ func (s *Server) named(act func(ctx context.Context, name string) error) handler
 	}
 }
 
-func (s *Server) remove(w http.ResponseWriter, r *http.Request, name string) error {
-	return s.named(func(ctx context.Context, name string) error {
-		if r.URL.Query().Get("unlisted") == "true" {
-			return s.backend.BarName(ctx, name)
-		}
-		return s.backend.RemoveMember(ctx, name, r.URL.Query().Get("force") == "true")
-	})(w, r, name)
+func (s *Server) remove(w http.ResponseWriter, r *http.Request, name string) (err error) {
+	if query := r.URL.Query(); query.Get("unlisted") == "true" {
+		err = s.backend.BarName(r.Context(), name)
+	} else {
+		err = s.backend.RemoveMember(r.Context(), name, query.Get("force") == "true")
+	}
+	if err != nil {
+		return err
+	}
+	return s.sendOnceSpread(w, name, name)
 }
 
 func (s *Server) revoke(w http.ResponseWriter, r *http.Request, name string) error {
-	return s.named(func(ctx context.Context, name string) error {
-		return s.backend.Revoke(ctx, name, r.URL.Query().Get("serial"))
-	})(w, r, name)
+	if err := s.backend.Revoke(r.Context(), name, r.URL.Query().Get("serial")); err != nil {
+		return err
+	}
+	return s.sendOnceSpread(w, name, name)
+}
+
+// sendOnceSpread answers a request that has shut something out, with 202 if that may be known at this depot alone.
+// The wait is short, and outlasts the request's context, which ends if the request has revoked its own token.
+func (s *Server) sendOnceSpread(w http.ResponseWriter, name, depot string) error {
+	answer := api.ShutOut{Name: name, OnlyHere: !s.backend.AwaitSpread(s.streams, depot)}
+	status := http.StatusOK
+	if answer.OnlyHere {
+		status = http.StatusAccepted
+	}
+	body, _ := json.Marshal(answer) // it always encodes
+	send(w, status, jsonType, append(body, '\n'))
+	return nil
 }
 
 func (s *Server) clearLoss(w http.ResponseWriter, r *http.Request, id string) error {

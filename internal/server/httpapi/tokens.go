@@ -73,3 +73,10 @@ func (s *Server) issueToken(w http.ResponseWriter, r *http.Request, _ string) er
 	}
 	return sendJSON(w, issued)
 }
+
+func (s *Server) revokeToken(w http.ResponseWriter, r *http.Request, name string) error {
+	if err := s.gate.Revoke(r.Context(), name); err != nil {
+		return err
+	}
+	return s.sendOnceSpread(w, name, "")
+}
