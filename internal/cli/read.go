@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -82,15 +83,28 @@ func scanCommand() *cobra.Command {
 
 // printDocs prints page after page, up to limit documents if that is above zero.
 func printDocs(c *call, after string, limit int, read func(after string, limit int) (api.Page, error)) error {
+	return printList(c, docsOf(c, after, limit, read), "KEY\tDOCUMENT", func(d api.Doc) []string { return []string{d.Key, brief(d.Doc)} })
+}
+
+// allDocs yields the documents of every page of a list.
+func allDocs(ctx context.Context, c *call, prefix string, read func(context.Context, api.Query) (api.Page, error)) iter.Seq2[api.Doc, error] {
+	return docsOf(c, "", 0, func(after string, limit int) (api.Page, error) {
+		return read(ctx, api.Query{Prefix: prefix, After: after, Limit: limit})
+	})
+}
+
+// docsOf says so, once, if any page is stale.
+func docsOf(c *call, after string, limit int, read func(after string, limit int) (api.Page, error)) iter.Seq2[api.Doc, error] {
 	left := limit
 	if limit <= 0 {
 		left = math.MaxInt
 	}
-	docs := func(yield func(api.Doc, error) bool) {
-		for first := true; left > 0; first = false {
+	return func(yield func(api.Doc, error) bool) {
+		for noted := false; left > 0; {
 			page, err := read(after, min(left, api.MaxPageLimit))
-			if first {
+			if !noted {
 				c.noteIfStale(page.View)
+				noted = page.Stale
 			}
 			for doc, err := range listed(page.Docs, err) {
 				if !yield(doc, err) {
@@ -104,7 +118,6 @@ func printDocs(c *call, after string, limit int, read func(after string, limit i
 			after = *page.Next
 		}
 	}
-	return printList(c, docs, "KEY\tDOCUMENT", func(d api.Doc) []string { return []string{d.Key, brief(d.Doc)} })
 }
 
 func conflictsCommand() *cobra.Command {
@@ -114,7 +127,7 @@ func conflictsCommand() *cobra.Command {
 		Long:  "List the documents that have conflicts, with the values that do not show.\nTo settle a conflict, write that field.",
 		Args:  cobra.NoArgs,
 	}, func(ctx context.Context, c *call) error {
-		return printList(c, c.node.Conflicts(ctx), "KEY\tVALUES THAT DO NOT SHOW", func(d api.Doc) []string {
+		return printList(c, allDocs(ctx, c, "", c.node.ConflictsPage), "KEY\tVALUES THAT DO NOT SHOW", func(d api.Doc) []string {
 			return []string{d.Key, strings.Join(conflictsOf(d), "; ")}
 		})
 	})

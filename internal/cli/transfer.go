@@ -39,7 +39,7 @@ or may not show. For an exact copy of a node, use backup.`,
 	}, func(ctx context.Context, c *call) error {
 		out := bufio.NewWriter(c.stdout)
 		done := progress{call: c, verb: "exported", last: time.Now()}
-		for doc, err := range c.node.Scan(ctx, c.optional(0, "")) {
+		for doc, err := range allDocs(ctx, c, c.optional(0, ""), c.node.ScanPage) {
 			if err == nil {
 				oversized := isOversized(doc.Doc)
 				if oversized {
