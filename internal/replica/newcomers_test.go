@@ -64,6 +64,19 @@ func TestVotersThatMayHaveMissedAnEpochGoOnCountingNewcomers(t *testing.T) {
 	}
 }
 
+// From inside, this is the case above.
+func TestARestartedVoterAndLostNewcomersNeedAVouch(t *testing.T) {
+	s := votersAndNewcomers(t, 3, "a", "b", "c", "d")
+	a, b := s[0], s[1]
+	split(s[2:]...)
+	b.restartOn(b.disk)
+	if a.world.Run(2 * time.Minute); a.state != api.StateOffline || !a.hasAlarm("members vouch") {
+		t.Fatalf("it is %s, with the alarms %q", a.state, a.Status(false).Alarms)
+	}
+	must(t, b.Front().Vouch(t.Context(), "b"))
+	awaitCurrent(a, b)
+}
+
 func TestAFounderThatIsCutOffFromItsNewcomersStaysStale(t *testing.T) {
 	s := votersAndNewcomers(t, 1, "a", "b", "c", "d", "e")
 	split(s[:2]...)
