@@ -96,6 +96,28 @@ func TestADepotWithARevokedCertificateGoesOnTakingWrites(t *testing.T) {
 	c.increment("k")
 }
 
+func TestTheAlarmAboutARevokedCertificateEndsWithItsRenewal(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d")
+	a, c, laggard := s[0], s[2], s[3]
+	c.node.Crash()
+	c.node.Serial = "ab"
+	split(laggard)
+	must(t, a.Front().Revoke(t.Context(), "c", "ab"))
+	a.world.Run(10 * time.Second)
+	c.start()
+	c.await("it is turned away", func() bool { return c.hasAlarm("revoked") })
+	a.world.Heal()
+	split(c, laggard)
+	if c.await("it meets one that has not heard", func() bool { return len(c.mesh.Neighbours()) > 0 }); !c.hasAlarm("revoked") {
+		t.Error("the alarm has ended, though the certificate is the same")
+	}
+	c.node.Serial = "cd"
+	a.world.Heal()
+	if awaitCurrent(s...); c.hasAlarm("revoked") {
+		t.Error("the alarm outlasts the renewal")
+	}
+}
+
 func TestOnlyTheNodeWithAWrongClockRaisesTheAlarm(t *testing.T) {
 	s := newSwarm(t, "a", "b", "c")
 	for _, skew := range []time.Duration{5 * time.Minute, -10 * 365 * 24 * time.Hour, 10 * time.Second, 0} {

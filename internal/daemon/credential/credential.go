@@ -39,7 +39,8 @@ type Identity struct {
 	Serial string // in hex; every enrolment has its own
 }
 
-func identityOf(cert *x509.Certificate) Identity {
+// IdentityOf reads whom a certificate names, without checking it.
+func IdentityOf(cert *x509.Certificate) Identity {
 	return Identity{cert.Subject.CommonName, cert.SerialNumber.Text(16)}
 }
 
@@ -83,7 +84,7 @@ func parse(text []byte) (*Credential, error) {
 func (c *Credential) Name() string { return c.Identity().Name }
 
 // Identity describes the certificate in use.
-func (c *Credential) Identity() Identity { return identityOf(c.Certificate().Leaf) }
+func (c *Credential) Identity() Identity { return IdentityOf(c.Certificate().Leaf) }
 
 // Certificate is what to present in a handshake.
 func (c *Credential) Certificate() *tls.Certificate { return c.current.Load() }
@@ -107,7 +108,7 @@ func (c *Credential) Reload() error {
 // Verify checks that the swarm's authority issued cert to a depot. That the
 // peer holds the certificate's key is for the TLS handshake to prove.
 func (c *Credential) Verify(cert *x509.Certificate) (Identity, error) {
-	id := identityOf(cert)
+	id := IdentityOf(cert)
 	if cert.IsCA || CheckName(id.Name) != nil || cert.CheckSignatureFrom(c.authority) != nil {
 		return Identity{}, fmt.Errorf("%.64q is %w", id.Name, ErrForeign)
 	}

@@ -107,6 +107,11 @@ func (t *Transport) retire(l *link) {
 func (t *Transport) handshake(ctx context.Context, s *socket, side func(net.Conn, *tls.Config) *tls.Conn, offer []protocol) (*tls.Conn, host.Peer, error) {
 	peer := host.Peer{Addr: s.RemoteAddr().String()}
 	names := alpnNames(offer)
+	show := func() (*tls.Certificate, error) {
+		cert := t.certificate()
+		peer.OwnSerial = credential.IdentityOf(cert.Leaf).Serial
+		return cert, nil
+	}
 	conn := side(s, &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		NextProtos: names,
@@ -114,8 +119,8 @@ func (t *Transport) handshake(ctx context.Context, s *socket, side func(net.Conn
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return t.certificate(), nil },
-		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return t.certificate(), nil },
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return show() },
+		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return show() },
 		// The standard check wants a host name and a right clock, and depots have
 		// neither. VerifyConnection replaces it, on both sides.
 		InsecureSkipVerify: true,

@@ -91,11 +91,11 @@ func TestBothEndsLearnNameAndClass(t *testing.T) {
 	a, b := pair(t)
 	for _, class := range []host.Class{host.Live, host.Bulk} {
 		atA, atB := connect(t, a, b, class)
-		want := host.Peer{Name: "b", Serial: b.credential.Identity().Serial, Addr: b.Addr(), Class: class, Dialled: true, Version: host.NewestVersion}
+		want := host.Peer{Name: "b", Serial: b.credential.Identity().Serial, OwnSerial: a.credential.Identity().Serial, Addr: b.Addr(), Class: class, Dialled: true, Version: host.NewestVersion}
 		if *atA.Peer != want {
 			t.Errorf("the dialler sees %+v, want %+v", *atA.Peer, want)
 		}
-		if p := atB.Peer; p.Name != "a" || p.Class != class || p.Dialled {
+		if p := atB.Peer; p.Name != "a" || p.OwnSerial != want.Serial || p.Class != class || p.Dialled {
 			t.Errorf("the listener sees %+v", *p)
 		}
 	}

@@ -14,6 +14,7 @@ type refusal struct {
 	name   string
 	reason reason
 	at     time.Time
+	serial string // of this node's certificate, if the peer refused that
 }
 
 func (r refusal) inForce(now time.Time) bool { return r.reason != 0 && now.Sub(r.at) < refusalLasts }

@@ -142,6 +142,9 @@ func (m *Mesh) promote(l *link, h *hello, now time.Time) {
 	l.bestTrip = l.roundTrip
 	l.depot.links++
 	l.depot.resetBackOff()
+	if m.shutOutBy.reason == certificateRevoked && m.shutOutBy.serial != l.peer.OwnSerial {
+		m.shutOutBy = refusal{} // a link under the same certificate shows only that the peer has not heard
+	}
 	m.roundTrip = max(m.roundTrip, l.roundTrip)
 	m.nextFill = now
 
@@ -209,7 +212,7 @@ func (m *Mesh) onGoodbye(l *link, g *goodbye, now time.Time) {
 	case g.reason == noRoom:
 		m.onNoRoom(l, g, now)
 	default:
-		m.shutOutBy = refusal{name: l.peer.Name, reason: g.reason, at: now}
+		m.shutOutBy = refusal{name: l.peer.Name, reason: g.reason, at: now, serial: l.peer.OwnSerial}
 		if g.reason == nameRemoved && g.genesis == m.announced.genesis && !slices.Contains(m.removedAt, l.peer.Name) {
 			m.removedAt = append(m.removedAt, l.peer.Name)
 		}
