@@ -624,7 +624,7 @@ func (s *State) isSpentIncarnation(l *incarnation) bool {
 	}
 	for i := l.lo; i < l.hi; i++ {
 		e := &s.entries[i]
-		if !s.inForce(i) || e.Kind == Lost || e.Kind == Settle || len(lifetimeOf(e).incarnations) > 1 {
+		if !s.inForce(i) || e.Kind == Lost || e.Kind == Settle || len(lifetimeOf(e).incarnations) > 1 || e.Kind == End && len(endingOf(e).took) > 0 {
 			return false
 		}
 	}

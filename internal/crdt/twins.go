@@ -98,6 +98,16 @@ func (ed *editor) noteHarmlessRetries() {
 			d.harmless.missed = append(d.harmless.missed, by.dot)
 		}
 	}
+	// An End outlasts the notes of a retry that it took, if that fell. With no notes it is nobody's twin.
+	for i := range s.incarnations {
+		for end := range s.ends(&s.incarnations[i]) {
+			for _, retry := range endingOf(end).took {
+				if s.outlook.Committed(retry) {
+					d.harmless.saw = raise(d.harmless.saw, retry)
+				}
+			}
+		}
+	}
 	d.harmless.tidy()
 }
 
