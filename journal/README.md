@@ -452,6 +452,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [Withdrawing a superseded value changed what an expired document listed in the quarantine](bug-withdrawal-changes-what-an-expired-document-lists.md) |
 | 3 | wrong answer | [A write that loses to a hold which had not expired after all is listed as `deleted`](bug-write-that-lost-to-a-revived-hold-is-listed-as-deleted.md) |
 | 3 | wrong answer | [A write that missed a deadline can be listed as deleted](bug-write-to-an-expired-creation-is-listed-as-deleted.md) |
+| 3 | security | [A removal was reported as done and never took effect, if its depot was removed or stopped at that moment](bug-acknowledged-removal-vanishes-with-its-remover.md) |
 | 3 | security | [The status showed a token that is limited to prefixes the keys of other documents](bug-alarms-show-keys-to-a-limited-token.md) |
 | 3 | security | [While the swarm's tokens could not be read, a port that had been idle honoured one that was revoked long before](bug-damage-brings-back-a-revoked-token.md) |
 | 3 | security | [The Go client turned an empty list of prefixes into a token for every key](bug-go-client-turns-no-prefixes-into-every-key.md) |
@@ -479,6 +480,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [Withdrawing beaten values held thousands of whole documents in memory, however large they were](bug-withdrawing-holds-thousands-of-large-documents.md) |
 | 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bug-a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |
 | 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bug-background-check-reads-the-cache-and-not-the-disk.md) |
+| 3 | broken promise | [A batch with a condition was quarantined at once, for a delete that its own depot had already seen](bug-batch-falls-to-a-delete-of-a-forgotten-retry.md) |
 | 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bug-batch-yields-to-a-takeover-that-it-saw-lose.md) |
 | 3 | broken promise | [A browser's watch ended for good if it reconnected while its node was joining](bug-browser-watch-ends-for-good-while-a-node-joins.md) |
 | 3 | broken promise | [Two nodes could fold one cut to different snapshots, after an epoch had cut a chain of claims in two](bug-chain-cut-by-an-epoch-folds-differently.md) |
@@ -491,6 +493,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bug-documents-withheld-after-their-writes-are-back.md) |
 | 3 | broken promise | [An expired counter's entry has increments that raced nothing, beside those that raced the deadline](bug-due-increments-are-listed-with-those-that-raced.md) |
 | 3 | broken promise | [An edit shows in spite of a delete that it raced, if an epoch has brought back a creation that was quarantined when the delete was made](bug-edit-outlives-a-delete-in-a-creation-that-came-back.md) |
+| 3 | broken promise | [`export` gave no sign that its node was stale](bug-export-does-not-say-that-it-is-stale.md) |
 | 3 | broken promise | [An export that has one document which a merge took past 1 MiB is refused by both imports](bug-export-with-a-merged-document-cannot-be-imported.md) |
 | 3 | broken promise | [A depot that once failed to store a proposed epoch kept its neighbour stale for good](bug-failed-fetch-of-a-proposal-leaves-a-depot-stuck.md) |
 | 3 | broken promise | [A compaction adds values to an expired document's quarantine entries, or takes some off](bug-fold-changes-what-an-expired-document-lists.md) |
@@ -515,6 +518,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A depot that restarts with a fast clock grants a claim on a hold that is still live, and the claim is then quarantined](bug-restarted-fast-clock-grants-a-claim-on-a-live-hold.md) |
 | 3 | broken promise | [A swarm whose nodes restarted more often than its interval never compacted on its timer](bug-restarts-put-off-compaction-for-ever.md) |
 | 3 | broken promise | [A retry that an epoch holds without what it builds on is neither shown nor listed](bug-retry-that-waits-in-an-epoch-is-not-listed.md) |
+| 3 | broken promise | [A depot went on saying that its certificate was revoked, after it had been renewed](bug-revoked-alarm-outlasts-the-renewal.md) |
+| 3 | broken promise | [The runbook for a lost majority left a survivor unable to start, if its third step was run twice](bug-second-follow-line-stops-a-survivor.md) |
 | 3 | broken promise | [A write that was due is listed as expired if its depot writes again in sight of a shorter deadline](bug-second-write-gets-a-due-write-listed.md) |
 | 3 | broken promise | [Discards of superseded values ignored the `Idempotency-Key`, and retries took one that had been used](bug-settling-ignores-the-idempotency-key.md) |
 | 3 | broken promise | [The alarm for an oversized document ended at a swap, though the document was as large as before](bug-size-alarm-ends-at-a-swap.md) |
