@@ -615,12 +615,15 @@ func TestRestoringOneMemberOfABeatenObjectKeepsTheOthers(t *testing.T) {
 func TestAConfirmationDoesNotGoByAKeepersOldWord(t *testing.T) {
 	s := newSwarm(t)
 	s.list("k/", 20)
-	s.awaitCopied()
 	first, second := s.alpha.Node.Superseded(), s.beta.Node.Superseded() // both keep it, and either would make two disks
-	s.must(nil, first.LoseCopies())
-	s.must(nil, second.LoseCopies())
 	list := s.gamma.Node.Superseded()
-	if !list.ConfirmCopies(t.Context()) || first.Copies()+second.Copies() == 0 {
-		t.Error("the list is said to be on two disks, and no keeper has a copy")
+	// The list's own checks may notice first, and then the confirmation has no old word to go by.
+	for range 4 {
+		s.awaitCopied()
+		s.must(nil, first.LoseCopies())
+		s.must(nil, second.LoseCopies())
+		if !list.ConfirmCopies(t.Context()) || first.Copies()+second.Copies() == 0 {
+			t.Fatal("the list is said to be on two disks, and no keeper has a copy")
+		}
 	}
 }
