@@ -469,6 +469,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [Documents stayed refused as `repairing` though their damaged table was gone](bug-keys-stay-withheld-after-their-damaged-table-is-dropped.md) |
 | 3 | crash or hang | [A founder that lagged behind busy members did not vote, so a sound swarm could not make its first epoch](bug-lagging-founder-never-votes.md) |
 | 3 | crash or hang | [A depot that lags, and is asked to compact, can seat a newcomer that has been removed](bug-lagging-proposer-seats-a-removed-newcomer.md) |
+| 3 | crash or hang | [Large writes on one HTTP/2 connection starved each other, and were refused after two minutes](bug-large-writes-on-one-http2-connection-starve-each-other.md) |
 | 3 | crash or hang | [While a hub waited for one depot's backlog, all its depots were stale and the timer made no epoch](bug-one-backlog-at-a-hub-stops-compaction.md) |
 | 3 | crash or hang | [Once one document's record passed 256 MiB, no empty disk could join](bug-oversized-document-stops-every-join.md) |
 | 3 | crash or hang | [A long Redis command was parsed again from its start after every read](bug-redis-command-is-parsed-again-at-each-read.md) |

@@ -36,11 +36,12 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (
 				break
 			}
 		}
+		// The wait is ours, and must not use up the client's time. In HTTP/2 a deadline that has passed cannot be put off.
+		_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
 		if err := s.largeBodies.Acquire(r.Context(), size); err != nil {
 			return nil, err
 		}
 		x.bodyBytes = size
-		// The wait was ours, and must not use up the client's time.
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
 		body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), rest))
 		x.keepOfBody(int64(len(body)))

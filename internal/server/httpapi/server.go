@@ -31,6 +31,10 @@ const (
 	stopGrace      = 5 * time.Second  // for requests in flight when the server stops
 )
 
+// The requests on one HTTP/2 connection share a window for the bytes that have yet to be read. It has room
+// for them all, with some to spare. Otherwise one that waits for memory would starve the one that holds it.
+const maxStreams, streamWindowBytes = 250, 64 << 10
+
 // Options configure a [Server]. The zero value is an API for the loopback interface.
 type Options struct {
 	// Tokens, if not nil, are required of every client.
@@ -95,6 +99,11 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		ConnContext:    withConnection,
 		IdleTimeout:    idleTimeout,
 		ErrorLog:       slog.NewLogLogger(s.opts.Log.Handler(), slog.LevelWarn),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          maxStreams,
+			MaxReceiveBufferPerStream:     streamWindowBytes,
+			MaxReceiveBufferPerConnection: (maxStreams + 1) * streamWindowBytes,
+		},
 	}
 	l = limitConnections(l, maxConnections)
 	var following sync.WaitGroup

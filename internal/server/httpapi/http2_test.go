@@ -1,0 +1,52 @@
+package httpapi_test
+
+import (
+	"crypto/tls"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/httpapi"
+)
+
+func TestABodyThatWaitsHoldsUpNoOtherOnItsConnection(t *testing.T) {
+	lender := httptest.NewTLSServer(nil) // of a certificate for 127.0.0.1
+	lender.Close()
+	synctest.Test(t, func(t *testing.T) {
+		server := httpapi.New(writer{write: func() { time.Sleep(time.Hour) }}, httpapi.Options{TLS: &tls.Config{Certificates: lender.TLS.Certificates}})
+		server.LimitLargeBodies(api.MaxBatchBytes)
+		trust := lender.Client().Transport.(*http.Transport).TLSClientConfig
+		transport := &http.Transport{DialContext: listenInMemory(t, server).dial, TLSClientConfig: trust, ForceAttemptHTTP2: true, MaxConnsPerHost: 1}
+		defer transport.CloseIdleConnections()
+		padding := strings.Repeat(" ", 1100<<10)
+		send := func(middle io.Reader) {
+			body := io.MultiReader(strings.NewReader(padding), middle, strings.NewReader(`{"edits": [{"op": "delete", "key": "k"}]}`))
+			resp, err := (&http.Client{Transport: transport}).Post("https://127.0.0.1/v1/batch", "application/json", body)
+			if err != nil {
+				t.Errorf("no answer: %v", err)
+				return
+			}
+			defer resp.Body.Close()
+			if text, _ := io.ReadAll(resp.Body); resp.StatusCode != http.StatusOK || resp.ProtoMajor != 2 {
+				t.Errorf("answered %s by %s: %s", resp.Status, resp.Proto, text)
+			}
+		}
+		// The first takes all the room, and pauses until the others wait for it.
+		pause, resume := io.Pipe()
+		var clients sync.WaitGroup
+		clients.Go(func() { send(pause) })
+		synctest.Wait()
+		for range 20 {
+			clients.Go(func() { send(http.NoBody) })
+		}
+		synctest.Wait()
+		resume.Close()
+		clients.Wait()
+	})
+}
