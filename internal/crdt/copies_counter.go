@@ -102,19 +102,19 @@ func (s *State) weighCopiedIncrements(family []*copied, takenWith map[*retried][
 // is a copy too has seen whatever its original had. The result is nil if every shard simply counts.
 func (s *State) unseenCopies(p Path, set *Entry) map[*copied]increments {
 	family := s.copies.counters[p]
-	var seenAtFirst []parcel
+	var seenAtFirst, spared []parcel
 	var setAt int64
 	if set != nil && len(family) > 0 {
 		if c := s.copies.of(set); c != nil {
-			seenAtFirst, setAt = []parcel{{lay: c.lay, upto: c.seen}}, s.entries[c.by.at].Time
+			seenAtFirst, spared, setAt = []parcel{{lay: c.lay, upto: c.seen}}, c.spared, s.entries[c.by.at].Time
 		}
 	}
 	carried := s.carriedAnyway(family)
 	if len(family) == 0 || len(family) == 1 && seenAtFirst == nil && family[0].handed == nil && carried == nil {
 		return nil
 	}
-	cc, sightings := newCopiedCounter(family, seenAtFirst), map[clock.Dot]sighting{}
-	gone := cc.set(seenAtFirst)
+	cc, sightings := newCopiedCounter(family, seenAtFirst, spared), map[clock.Dot]sighting{}
+	gone := cc.set(seenAtFirst).without(cc.set(spared))
 	for _, c := range family {
 		// An operator who then singles out some increments wants them added.
 		if len(gone) > 0 && c.by.stands && !c.by.is(inBulk) && s.entries[c.by.at].Time > setAt {

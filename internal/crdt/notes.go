@@ -29,6 +29,8 @@ type note struct {
 	replaced bool
 	// seen is the increments that the original had replaced, if it set a counter.
 	seen sighting
+	// spared is those of them that count all the same, if they are retried: see [State.sparedBy].
+	spared []parcel
 	// increments is what a note of [formCount] has in the place of those.
 	increments []parcel
 }
@@ -39,7 +41,10 @@ func (n *note) append(b []byte) []byte {
 		return appendParcels(b, n.increments)
 	}
 	b = wire.AppendBool(wire.AppendBool(n.lay.Append(n.origin.Append(b)), n.lost), n.stranded)
-	return appendSighting(wire.AppendBool(b, n.replaced), n.seen)
+	if b = appendSighting(wire.AppendBool(b, n.replaced), n.seen); !n.seen.isEmpty() {
+		b = appendParcels(b, n.spared)
+	}
+	return b
 }
 
 func readNote(r *wire.Reader) note {
@@ -48,6 +53,9 @@ func readNote(r *wire.Reader) note {
 		n.increments = readParcels(r)
 	} else {
 		n.origin, n.lay, n.lost, n.stranded, n.replaced, n.seen = clock.ReadDot(r), clock.ReadDot(r), r.Bool(), r.Bool(), r.Bool(), readSighting(r)
+	}
+	if !n.seen.isEmpty() {
+		n.spared = readParcels(r)
 	}
 	return n
 }
@@ -95,7 +103,7 @@ func (ed *editor) notesOn(h *Held, leaves []leaf) (notes []note) {
 		}
 		if l.form != formCount {
 			n := ed.noteOnValue(h, l.from)
-			n.form, n.time = l.form, timeOf(l)
+			n.form, n.time, n.spared = l.form, timeOf(l), ed.sparedBy(l.from, &n)
 			notes = append(notes, n)
 		}
 		if l.added.count > 0 {
@@ -147,6 +155,29 @@ func (s *State) noteOnObject(h *Held, p Path) note {
 func (s *State) seenBy(change, incarnation clock.Dot, p Path) sighting {
 	lo, hi := s.field(incarnation, p)
 	return s.unite(lo, hi, func(i int) bool { return s.entries[i].Dot() == change && s.entries[i].Kind != Due })
+}
+
+// sparedBy is the increments that a set's original had seen, and that would be added to it where it lies. Those have
+// lost since, or a retry has written them afresh. A copy of the set must not take them either.
+func (s *State) sparedBy(set *Entry, n *note) []parcel {
+	if n.seen.isEmpty() {
+		return nil
+	}
+	spared, seen := slices.Clone(n.spared), s.seenBy(set.Dot(), set.Incarnation, set.Path)
+	for i, hi := s.field(set.Incarnation, set.Path); i < hi; i++ {
+		e := &s.entries[i]
+		if e.Kind != Shard {
+			continue
+		}
+		if c := s.copies.of(e); c != nil && c.by.stands && seen.leaves(e).count > 0 {
+			spared = append(spared, c.increments...)
+		} else if c == nil && s.status[i].verdict == Falls && seen.of(e).count > 0 {
+			spared = append(spared, parcelOfTotal(e.Incarnation, readingOf(e), amount{}))
+		}
+	}
+	atFirst := []parcel{{lay: n.lay, upto: n.seen}}
+	sc := scaleOf(atFirst, spared)
+	return sc.within(spared, sc.set(atFirst))
 }
 
 // field returns the bounds of a field's entries, of which there may be none.
