@@ -136,7 +136,7 @@ func (r *Replay) enders(l life) (all []ender) {
 		// A writer's word that a creation lost is overruled by an epoch in which it stood.
 		if stood, _ := r.items.Get(createdList + string(l)); e.Kind == End || stood == "" {
 			end := ender{dotOfKey(value), endingOf(&e)}
-			end.took = slices.DeleteFunc(end.took, r.isYetToCome)
+			end.took = slices.DeleteFunc(end.took, func(retry clock.Dot) bool { return r.endsNoTwin(l, retry) })
 			all = append(all, end)
 		}
 	}
@@ -251,6 +251,11 @@ func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
 				if s.isCreatedByARetry(seal.Incarnation) {
 					r.items.Set(sealList+string(anyTwin(key))+dotKey(seal.Incarnation)+dotKey(seal.Dot()), noticeText(seal))
 				}
+			}
+		}
+		for _, by := range s.copies.settles {
+			if by.stands && len(by.notes) > 0 {
+				r.items.Set(retriedList+string(anyTwin(key))+dotKey(by.dot), "")
 			}
 		}
 		if took := s.takenByForgottenDeletes(); len(took) > 0 {

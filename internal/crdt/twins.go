@@ -111,12 +111,13 @@ func (ed *editor) noteHarmlessRetries() {
 	d.harmless.tidy()
 }
 
-// isYetToCome reports whether a retry has not arrived, or waits. Until then a delete that took it ends no twin.
-func (r *Replay) isYetToCome(retry clock.Dot) bool {
+// endsNoTwin reports whether a delete that took a retry has no such effect. It has none while the retry
+// is yet to arrive or waits, nor once an epoch has found that it fell. A snapshot keeps all those that stand.
+func (r *Replay) endsNoTwin(twins life, retry clock.Dot) bool {
 	if t := r.find(retry); t != nil {
 		return !t.hasTurn
 	}
-	return !r.cut.Covers(retry)
+	return !r.has(retriedList + string(twins) + dotKey(retry))
 }
 
 // rejudgeTwins queues what a delete bears on, if it has come before a retry that it took.

@@ -159,3 +159,30 @@ func TestAClaimLosesToARetryOfAnotherEntry(t *testing.T) {
 		1 claim-put {"by":1}
 		heal => lost-claim 1 {"by":1}; {"y":4}`)
 }
+
+// A late delete took a retry that has fallen, and that an epoch has forgotten. That ends no twin, so it is no reason for a batch to fall.
+func TestABatchDoesNotFallToTheDeleteOfAForgottenRetry(t *testing.T) {
+	s := newSwarm(t, 1, 4)
+	home, rival, operator, late := s.replicas[0], s.replicas[1], s.replicas[2], s.replicas[3]
+	s.must(home, Put, `{}`)
+	s.heal()
+	s.mustClaim(home, Patch, `{"by":1}`)
+	s.mustClaim(rival, Delete, ``)
+	s.must(operator, Patch, `{"a":1}`)
+	s.sync(rival, operator)
+	s.settleAll(operator, false)
+	s.sync(operator, late)
+	s.must(late, Delete, ``)
+	s.sync(operator, home)
+	s.must(home, Patch, `{"a":2}`)
+	s.settleAll(home, true)
+	s.sync(home, rival)
+	s.must(home, Delete, ``)
+	s.must(rival, Patch, `{"b":1}`)
+	s.sync(rival, home)
+	s.settleAll(home, false)
+	s.compact(home)
+	s.heal()
+	s.batch(home, s.edit("k", Patch, `{"c":1}`, false, 0), s.edit("crane", Put, `{}`, true, 0))
+	s.wantAt(home, "k", `{"b":1,"c":1}`)
+}
