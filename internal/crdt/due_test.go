@@ -180,3 +180,24 @@ func TestAWriteStaysDueThoughItsDepotHearsOfAShorterDeadline(t *testing.T) {
 		}
 	}
 }
+
+// The first batch raced a shorter deadline, and the second replaced its increment. All that is left of it is its word on the deadline, which the second's has replaced too.
+func TestAFoldTakesNoEmptyEntryOffTheList(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	home, away := s.replicas[0], s.replicas[1]
+	_, _ = s.run(home, false, s.edit("k", Put, `{}`, false, day))
+	s.heal()
+	s.plainly(away, "log", Put, `{}`)
+	inABatch := func(op Op, body string) {
+		_, _ = s.run(away, false, s.edit("k", op, body, false, 0), s.edit("log", Patch, `{"a":1}`, false, 0))
+	}
+	inABatch(Increment, `{"n":1}`)
+	_, _ = s.run(home, false, s.edit("k", Patch, `{}`, false, minute))
+	s.heal()
+	inABatch(Patch, `{"n":5}`)
+	before := describe(s.heal().At(s.now + 2*minute))
+	s.compact(home)
+	if after := describe(s.heal().At(s.now + 2*minute)); before != after {
+		t.Errorf("the fold changed [%s] to [%s]", before, after)
+	}
+}

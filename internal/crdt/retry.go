@@ -431,7 +431,7 @@ func (s *State) notInEntry(h *Held) (changes []clock.Dot) {
 		if e.Incarnation != h.Incarnation || e.Writer != h.Writer || e.Seq >= h.Seq || isFarewell(e) || slices.Contains(changes, e.Dot()) {
 			continue
 		}
-		wasDue := l != nil && l.over != nil && e.Kind.isContent() && s.status[i].wear != removed && !s.outlives(l, e)
+		wasDue := l != nil && l.over != nil && e.Kind.isContent() && s.status[i].wear != removed && !s.outlives(l, e) && !s.isSpentTouch(e)
 		if wasDue || !s.inForce(i) {
 			changes = append(changes, e.Dot())
 		}
