@@ -355,6 +355,14 @@ func (s *swarm) book(r *replica, berth int) {
 	s.batch(r, s.edit(fmt.Sprint("berth/", berth), Put, `{}`, true, 0), s.edit("k", Increment, `{"n":1}`, false, 0))
 }
 
+// addInAPlainBatch makes one that is a transaction, since it waits for another depot's creation of the log.
+func (s *swarm) addInAPlainBatch(r *replica) {
+	by, _ := s.run(r, false, s.edit("log", Patch, `{"a":1}`, false, 0), s.edit("k", Increment, `{"n":1}`, false, 0))
+	if !s.changes[by.Dot]["k"][0].Guarded {
+		s.t.Fatal("the batch is no transaction")
+	}
+}
+
 // totalsInTheEpoch counts those that it has kept out of the sum.
 func (s *swarm) totalsInTheEpoch() (n int) {
 	for _, e := range s.newest.docs["k"] {
@@ -370,8 +378,10 @@ func TestALateSetTakesTheBookingsThatItSawAfterAPlainFold(t *testing.T) {
 	s := newSwarm(t, 1, 2)
 	home, away := s.replicas[0], s.replicas[1]
 	s.must(home, Put, `{}`)
+	s.plainly(away, "log", Put, `{}`)
+	s.heal()
 	for i := range 20 {
-		if s.book(home, i); i == 14 {
+		if s.addInAPlainBatch(home); i == 14 {
 			s.sync(home, away)
 		}
 	}
@@ -388,9 +398,9 @@ func TestABookingThatRacedADeadlineKeepsFewOthersOutOfTheSum(t *testing.T) {
 	s := newSwarm(t, 1, 3)
 	here, other, away := s.replicas[0], s.replicas[1], s.replicas[2]
 	s.must(here, Put, `{}`)
+	s.plainly(other, "log", Put, `{}`)
 	s.heal()
-	s.plainly(here, "log", Put, `{}`)
-	_, _ = s.run(here, false, s.edit("log", Patch, `{"a":1}`, false, 0), s.edit("k", Increment, `{"n":1}`, false, 0)) // one with a condition would fall
+	s.addInAPlainBatch(here) // one with a condition would fall
 	_, _ = s.run(other, false, s.edit("k", Patch, `{}`, false, day))
 	s.heal()
 	s.compact(here)
