@@ -26,6 +26,8 @@ A cut short of the proposer's clock is no way out either, since a table has join
 A second attempt took out the copies that were not needed: the cache's own, and the room that a read and a fold set aside for entries that they then drop.
 After 60,000 conditional increments the first read now peaks at 527 bytes for each, where it took 726, and the fold at 597, where it took 944. That is one run of each, and still no bound.
 
+[Series](bug-setting-a-busy-total-names-every-batch.md) have since spared a set, a delete or a claim of a busy total from reading that history. They do nothing for the first read or the fold, and no further attempt was made on those.
+
 What is left to try: let a table split a document over several blocks, in the order of its transactions. Merges and runs could then stream it, and a read could abridge it a part at a time, as the cache does when they arrive.
 The fold needs a rule of its own for adding up such parts, which gives the same bytes however they were stored.
 

@@ -52,6 +52,9 @@ A wider search found that a plain delete listed every lost claim on its key, as 
 - A set or a claim of a [busy total](bug-setting-a-busy-total-names-every-batch.md) lists its lost bookings, or those that stand if they are fewer.
 - By reading: a batch whose condition is on another key has no Removal to count on but its writer's plain ones. And a deadline takes back each field that holds a lost claim, or a counter that a claim removed.
 
+Moving a deleted incarnation to the annex, as one that a lost claim created is moved, was worked through and not built. The annex keeps the newest entries of every incarnation whose creation stands, and its samples go by incarnation, so both rules would have to change.
+It would also not help the claims on new fields: a sample cannot tell which of them a later claim must follow.
+
 Left to try: an annex for whole incarnations, from which a claim takes back those that have its paths, and a range for the falls that a claim rests on.
 
 The review also found that the cached form [could differ from the whole document](bug-cached-document-differs-from-the-whole-one.md), which is mended.

@@ -45,3 +45,8 @@ And a sighting must say which of a field's sums it saw, since a set that is made
 Nothing was built. One way needs no word from the members: drop old marks by their number, keep only the last change of each writer among them, and let a claim on an unmarked field fall unless its writer had those.
 It was rejected, because a depot that has been away would then lose claims that had no rival, and it does nothing for counters.
 While any member is away the names must be kept, since that member's claim on one of them must fall and its claim on any other must stand. So the design above is the only one left, and even that would leave the marks growing for as long as one depot is away.
+
+## A fourth look
+
+Nothing was built. The marks of counters alone could go with no word from the members, if a sum named each writer's first increment in it as well as its last. A late set could then tell the sum that it saw from one that was begun after the drop.
+That changes every rule that unites sightings, and those of [series](bug-setting-a-busy-total-names-every-batch.md) too. It would leave the marks of claims, and so the bug and its limit, as they are.
