@@ -414,6 +414,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [A retry can vanish if another depot retried a part of its entry and discarded the rest](bug-longer-retry-falls-to-a-shorter-one.md) |
 | 3 | lost data | [A recovered put that had made its document permanent is listed as empty, and the document expires though it is retried](bug-recovered-put-does-not-lift-the-deadline.md) |
 | 3 | lost data | [A node that restarts takes a change of its machine's clock for a long stop, though the machine never went down](bug-restart-forgets-the-time.md) |
+| 3 | lost data | [A retry drops an increment that its entry lists](bug-retry-drops-an-increment-that-its-entry-lists.md) |
 | 3 | lost data | [A retry can vanish if the claim that had quarantined its entry loses, while another depot discards the entry](bug-retry-falls-with-its-cause-beside-a-discard.md) |
 | 3 | lost data | [A slow clock that is mended between two starts can still shorten a `ttl`](bug-slow-clock-mended-between-starts-shortens-a-ttl.md) |
 | 3 | lost data | [Three depots with slow clocks, and no neighbour ahead of them, are sure of their time](bug-slow-depots-that-meet-no-right-clock-believe-each-other.md) |
@@ -482,6 +483,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bug-a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |
 | 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bug-background-check-reads-the-cache-and-not-the-disk.md) |
 | 3 | broken promise | [A batch with a condition was quarantined at once, for a delete that its own depot had already seen](bug-batch-falls-to-a-delete-of-a-forgotten-retry.md) |
+| 3 | broken promise | [A batch with a condition is refused, because a delete once took a retry that has fallen](bug-batch-falls-to-the-delete-of-a-forgotten-retry.md) |
 | 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bug-batch-yields-to-a-takeover-that-it-saw-lose.md) |
 | 3 | broken promise | [A browser's watch ended for good if it reconnected while its node was joining](bug-browser-watch-ends-for-good-while-a-node-joins.md) |
 | 3 | broken promise | [Two nodes could fold one cut to different snapshots, after an epoch had cut a chain of claims in two](bug-chain-cut-by-an-epoch-folds-differently.md) |
@@ -501,6 +503,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A compaction lists, as `expired`, increments that were due to go with their document](bug-fold-lists-increments-that-were-due.md) |
 | 3 | broken promise | [A compaction listed increments that a delete had seen, if a retry that had copied them had fallen](bug-fold-lists-the-increments-of-a-fallen-retry.md) |
 | 3 | broken promise | [A compaction lists increments that a set had replaced, once a retry of that set has been removed](bug-fold-lists-what-a-retried-set-had-seen.md) |
+| 3 | broken promise | [A compaction takes an empty `expired` entry off the quarantine](bug-fold-takes-an-empty-entry-off-the-list.md) |
 | 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bug-fourth-hub-is-given-no-load.md) |
 | 3 | broken promise | [On a full disk, a large change feed gets 507, and then so does a small one](bug-full-disk-refuses-the-change-feed.md) |
 | 3 | broken promise | [A large write that had reached other depots could be sifted as if it had never left](bug-large-write-that-has-left-is-sifted.md) |
