@@ -20,11 +20,12 @@ The writer listed those from their notes. But an epoch drops the notes of a retr
 ## The fix
 
 The writer also excepts each retry that is in its epoch, and that a delete which it holds took. A cache of a busy document keeps such deletes.
+Such a delete may also arrive after the batch. So the replay passes over a retry that an epoch has decided, unless the snapshot has it standing (`Replay.endsNoTwin`).
 
 ## What it cost
 
-A few bytes in the record of such a batch.
+A few bytes in the record of such a batch. The replay keeps a short item for each final retry, on the keys that such batches edit.
 
 ## The test
 
-The tale `batch-follows-a-delete-of-a-forgotten-retry` in `lab/sim`.
+The tale `batch-follows-a-delete-of-a-forgotten-retry` in `lab/sim`, and `TestABatchDoesNotFallToTheDeleteOfAForgottenRetry` in `internal/crdt`.

@@ -182,7 +182,7 @@ func TestABatchDoesNotFallToTheDeleteOfAForgottenRetry(t *testing.T) {
 	s.sync(rival, home)
 	s.settleAll(home, false)
 	s.compact(home)
-	s.heal()
 	s.batch(home, s.edit("k", Patch, `{"c":1}`, false, 0), s.edit("crane", Put, `{}`, true, 0))
+	s.heal()
 	s.wantAt(home, "k", `{"b":1,"c":1}`)
 }
