@@ -24,6 +24,9 @@ Changes that have waited four seconds go as one run, which begins early enough f
 
 Simulated, the sixty writes take 29 s and 1.3 copies. On geostationary paths they take 37 s, against 168.
 
+On nine real nodes behind a shaper, the first version did no good: it took 57 to over 150 s. The shaper let one frame through in a millisecond, which passed for a wide uplink. No delivery now counts as quicker than a second.
+Six bursts then took 45 to 60 s. That leaves [no margin](bug-steady-writes-outrun-a-thin-uplink.md).
+
 At first each neighbour got a run from its own place, and one that asked again was streamed to. That took 87 s and five copies.
 
 [A stream that goes on for a minute](bug-steady-writes-outrun-a-thin-uplink.md), and nearly fills the uplink, can still take too long.
@@ -35,4 +38,4 @@ A depot that steadily sends over 8 kB a second of its own changes on such a link
 
 ## The test
 
-`TestABurstOfSmallWritesCrossesAnUnknownThinUplinkAboutOnce`, in `internal/replica`. The reproduction is `lab/bugs/testdata/thin-uplink-sends-small-writes-to-every-neighbour`, which is simulated.
+`TestABurstOfSmallWritesCrossesAnUnknownThinUplinkAboutOnce` and `TestAFewQuickFramesDoNotProveAnUplink`, in `internal/replica`. The reproduction is `lab/bugs/testdata/thin-uplink-sends-small-writes-to-every-neighbour`, which is simulated.

@@ -87,6 +87,18 @@ func TestABurstOfSmallWritesCrossesAnUnknownThinUplinkAboutOnce(t *testing.T) {
 	}
 }
 
+// A shaper lets some kilobytes through at once, before it holds a link to its rate.
+func TestAFewQuickFramesDoNotProveAnUplink(t *testing.T) {
+	swarm := newSwarmOf(t, 9)
+	thin := swarm[8]
+	thin.world.Run(10 * time.Second)
+	thin.putPhotosEvery(time.Second, 5, 10) // so that every neighbour subscribes
+	thin.putPhotosEvery(time.Second, 1, 5000)
+	thin.node.Path.UplinkBytesPerSec = 64_000 / 8
+	thin.putPhotos(60, 4000)
+	thin.spread(swarm, time.Minute)
+}
+
 // One copy of the writes takes three quarters of the uplink.
 func TestWritesThatNearlyFillAThinUplinkHaveSpreadAMinuteAfterTheLast(t *testing.T) {
 	for _, kbit := range []int{256, 512} {

@@ -145,10 +145,10 @@ func (t *Transfer) land(f *flight) {
 		delivered -= earlier.bytes
 		earlier.overtaken = earlier.overtaken || f.at.Sub(earlier.at) > overtakenAfter
 	}
-	rate := float64(delivered) / max(now.Sub(f.since), time.Millisecond).Seconds()
-	if f.isFrame && !f.at.Before(g.countedFrom) {
+	rate := float64(delivered) / max(now.Sub(f.since), shortestProof).Seconds()
+	if !f.at.Before(g.countedFrom) {
 		g.landedBytes += f.bytes
-		rate = max(rate, float64(g.landedBytes)/max(now.Sub(g.countedFrom), time.Millisecond).Seconds())
+		rate = max(rate, float64(g.landedBytes)/max(now.Sub(g.countedFrom), shortestProof).Seconds())
 	}
 	if rate >= t.provenBytesPerSec() || rate >= ampleBytesPerSec && t.proofIsOld() {
 		g.bytesPerSec, g.seenAt = rate, now

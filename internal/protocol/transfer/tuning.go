@@ -46,6 +46,8 @@ const (
 	proveWithin = 1500 * time.Millisecond
 	// longestFlight is how long a block counts as on its way, so that a stuck neighbour does not hold up the others.
 	longestFlight = 2 * flyingTime
+	// No delivery counts as quicker than shortestProof. A shaper lets the first few kilobytes through at once, however thin the link.
+	shortestProof = time.Second
 	// A flight is overtaken when one lands that left overtakenAfter later.
 	overtakenAfter = time.Second
 
