@@ -18,13 +18,15 @@ A body of unknown length reserved its route's whole limit, which for a batch is 
 
 ## The fix
 
-The first 64 KiB of such a body are read without a reservation, as a body of that declared length is. A longer one gives back what it did not need once it has all come.
-Every write gives back the rest before it waits for copies.
+A body is read 64 KiB at a time, and pays for each piece once that has come, so a small one pays nothing. Only if that pool is empty does it wait for all that it may yet need, from a second one,
+and it then gives back what it did not use. Every write gives back all of its part before it waits for copies.
+
+The first fix spared only the first 64 KiB, so eight longer uploads that stalled still held up every large write for two minutes.
 
 ## What it cost
 
-A large body of unknown length holds 64 KiB while it waits for its turn.
+A large body holds 64 KiB while it waits for its turn. The two pools share the 128 MiB that the one had.
 
 ## The test
 
-`TestAWriteThatWaitsKeepsNoMemoryThatItDoesNotUse` in `internal/server/httpapi`.
+`TestAWriteThatWaitsKeepsNoMemoryThatItDoesNotUse` and `TestUploadsThatStallHoldOnlyWhatTheyHaveSent` in `internal/server/httpapi`.

@@ -124,7 +124,7 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, edits []api.Edit)
 	}
 	status := http.StatusOK
 	if copies > 0 {
-		exchangeOf(w).keepOfBody(0) // nothing refers to it any more, and other writes must not wait for the link
+		exchangeOf(w).releaseBody() // nothing refers to it any more, and other writes must not wait for the link
 		ctx, done := s.openEnded(w, r)
 		defer done()
 		// The write stands whatever becomes of the wait, so an error only ends it early.

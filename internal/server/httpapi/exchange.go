@@ -14,8 +14,8 @@ type exchange struct {
 	request *http.Request
 	need    token.Role // of its route
 	answer  budget.Share
-	// bodyBytes is its part of [Server.largeBodies]. A write stays in the queue even if its client hangs up.
-	bodyBytes int64
+	// These are its parts of [Server.arrivedBodies] and [Server.largeBodies]. A write stays in the queue even if its client hangs up.
+	arrivedBytes, bodyBytes int64
 }
 
 // Unwrap is for [http.ResponseController].
@@ -49,7 +49,15 @@ func (x *exchange) admit(answer []byte) error {
 
 func (x *exchange) end() {
 	x.answer.Release()
+	x.releaseBody()
+}
+
+func (x *exchange) releaseBody() {
 	x.keepOfBody(0)
+	if x.arrivedBytes > 0 {
+		x.server.arrivedBodies.Release(x.arrivedBytes)
+		x.arrivedBytes = 0
+	}
 }
 
 // keepOfBody gives back all but so many bytes of its part of [Server.largeBodies].

@@ -49,5 +49,10 @@ func LimitConnections(t *testing.T, most int) {
 	maxConnections = most
 }
 
-// LimitLargeBodies leaves room for only so many bytes of them.
-func (s *Server) LimitLargeBodies(bytes int64) { s.largeBodies = semaphore.NewWeighted(bytes) }
+// LimitLargeBodies leaves room for only so many bytes of them, and has each wait for all that it may need.
+func (s *Server) LimitLargeBodies(bytes int64) {
+	s.arrivedBodies, s.largeBodies = semaphore.NewWeighted(0), semaphore.NewWeighted(bytes)
+}
+
+// LimitArrivedBodies leaves room for only so many bytes of those that pay as they come.
+func (s *Server) LimitArrivedBodies(bytes int64) { s.arrivedBodies = semaphore.NewWeighted(bytes) }

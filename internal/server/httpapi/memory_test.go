@@ -163,3 +163,50 @@ func TestAWriteThatWaitsKeepsNoMemoryThatItDoesNotUse(t *testing.T) {
 		})
 	}
 }
+
+func TestUploadsThatStallHoldOnlyWhatTheyHaveSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var made atomic.Int32
+		server := httpapi.New(writer{write: func() { made.Add(1) }}, httpapi.Options{})
+		ctx, hangUp := context.WithCancel(t.Context())
+		var clients sync.WaitGroup
+		send := func(end io.Reader) {
+			body := io.MultiReader(strings.NewReader(`{"edits":[{"op":"delete","key":"k"}]}`+strings.Repeat(" ", 200<<10)), end)
+			clients.Go(func() {
+				server.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "POST", "http://localhost/v1/batch", body))
+			})
+			synctest.Wait()
+		}
+		stalled, link := io.Pipe()
+		for range 50 {
+			send(stalled)
+		}
+		if send(strings.NewReader("")); made.Load() != 1 {
+			t.Error("a large batch waits for uploads that have stalled")
+		}
+		hangUp()
+		link.CloseWithError(io.ErrUnexpectedEOF)
+		if clients.Wait(); made.Load() > 1 {
+			t.Error("a body that broke off was taken for whole")
+		}
+	})
+}
+
+func TestABodyThatChangesPoolsComesWholeAndLeavesBothFree(t *testing.T) {
+	c := alone(t)
+	server := httpapi.New(c.Node, httpapi.Options{})
+	server.LimitLargeBodies(api.MaxDocBytes - 128<<10) // enough only with all of the other pool
+	server.LimitArrivedBodies(128 << 10)
+	for _, size := range []int{64<<10 - 1, 64 << 10, 128 << 10, 192 << 10, 192<<10 + 1, 900_000, 900_000} {
+		var text strings.Builder
+		for text.Len() < size {
+			fmt.Fprint(&text, text.Len(), " ")
+		}
+		doc := `{"t":"` + text.String()[:size-len(`{"t":""}`)] + `"}`
+		answer := httptest.NewRecorder()
+		server.ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), "PUT", "http://localhost/v1/docs/k", io.MultiReader(strings.NewReader(doc))))
+		if got, _, err := c.Client.Get(t.Context(), "k"); string(got.Doc) != doc {
+			t.Fatalf("a body of %d bytes got %d, and reads as %d bytes: %v", size, answer.Code, len(got.Doc), err)
+		}
+	}
+}

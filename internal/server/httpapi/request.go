@@ -1,10 +1,10 @@
 package httpapi
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,8 +15,8 @@ import (
 const (
 	// smallBodyBytes is the most that is allocated on a client's word alone.
 	smallBodyBytes = 64 << 10
-	// largeBodiesBytes bounds all the other bodies together. The next one waits.
-	largeBodiesBytes = 128 << 20
+	// All that larger bodies have beyond that comes from two pools of this size: see [exchange.readInPieces].
+	bodyPoolBytes = 64 << 20
 )
 
 // readBody returns a request's body, whatever its Content-Type claims.
@@ -29,22 +29,13 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (
 		_, err = io.ReadFull(r.Body, body)
 	default:
 		x := exchangeOf(w)
-		rest := http.MaxBytesReader(x.ResponseWriter, r.Body, limit)
-		if size < 0 { // most bodies of unknown length are small too, and must not wait behind large ones
+		if size < 0 {
 			size = limit
-			if body, err = io.ReadAll(io.LimitReader(rest, smallBodyBytes+1)); err != nil || len(body) <= smallBodyBytes {
-				break
-			}
 		}
-		// The wait is ours, and must not use up the client's time. In HTTP/2 a deadline that has passed cannot be put off.
-		_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
-		if err := s.largeBodies.Acquire(r.Context(), size); err != nil {
+		body, err = x.readInPieces(http.MaxBytesReader(x.ResponseWriter, r.Body, limit), size)
+		if err != nil && errors.Is(err, r.Context().Err()) {
 			return nil, err
 		}
-		x.bodyBytes = size
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
-		body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), rest))
-		x.keepOfBody(int64(len(body)))
 	}
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		// A client that is still sending would see a broken connection and not
@@ -58,6 +49,34 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (
 		return nil, api.Errorf(api.CodeBadRequest, "read the body: %v", err)
 	}
 	return body, exchangeOf(w).authorizeAgain()
+}
+
+// readInPieces reads a body of at most size bytes. It pays for each piece once that has come, so a client that
+// stalls holds no more than it has sent. Bodies could fill that pool and none be whole, so nobody waits for it.
+// One that finds it empty waits in turn for all that it may yet need, from a second pool.
+func (x *exchange) readInPieces(body io.Reader, size int64) ([]byte, error) {
+	var pieces [][]byte
+	for {
+		piece, err := io.ReadAll(io.LimitReader(body, smallBodyBytes))
+		if pieces = append(pieces, piece); err != nil || len(piece) < smallBodyBytes {
+			return slices.Concat(pieces...), err
+		}
+		if !x.server.arrivedBodies.TryAcquire(smallBodyBytes) {
+			break
+		}
+		x.arrivedBytes += smallBodyBytes
+	}
+	// The wait is ours, and must not use up the client's time. In HTTP/2 a deadline that has passed cannot be put off.
+	deadline := http.NewResponseController(x)
+	_ = deadline.SetReadDeadline(time.Time{})
+	if err := x.server.largeBodies.Acquire(x.request.Context(), size-x.arrivedBytes); err != nil {
+		return nil, err
+	}
+	x.bodyBytes = size - x.arrivedBytes
+	_ = deadline.SetReadDeadline(time.Now().Add(bodyTimeout))
+	rest, err := io.ReadAll(body)
+	x.keepOfBody(smallBodyBytes + int64(len(rest)))
+	return slices.Concat(append(pieces, rest)...), err
 }
 
 // readConditions copies If-Match and If-None-Match into an edit.

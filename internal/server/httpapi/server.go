@@ -67,7 +67,7 @@ type Server struct {
 	routes  []route
 	gate    *token.Gate
 
-	largeBodies *semaphore.Weighted // in bytes
+	arrivedBodies, largeBodies *semaphore.Weighted // in bytes
 
 	// streams ends the requests that would otherwise never let the server stop.
 	streams     context.Context
@@ -82,7 +82,8 @@ func New(backend Backend, opts Options) *Server {
 	if opts.Budget == nil {
 		opts.Budget = budget.New(0)
 	}
-	s := &Server{backend: backend, opts: opts, gate: token.NewGate(opts.Tokens, backend), largeBodies: semaphore.NewWeighted(largeBodiesBytes)}
+	s := &Server{backend: backend, opts: opts, gate: token.NewGate(opts.Tokens, backend)}
+	s.arrivedBodies, s.largeBodies = semaphore.NewWeighted(bodyPoolBytes), semaphore.NewWeighted(bodyPoolBytes)
 	s.streams, s.stopStreams = context.WithCancel(context.Background())
 	s.routes = s.table()
 	return s
