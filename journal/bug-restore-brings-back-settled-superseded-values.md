@@ -21,7 +21,7 @@ The depot took the backup's values into its list, and from its keepers it only e
 A copy keeps the record that a value has left, as the owner's list does, and that record travels wherever values do: to a new keeper, into a backup, and back to the owner. It takes away only the value that the same change wrote. So nothing is dropped merely because a copy lacks it.
 
 A depot compares its list with every keeper of each earlier edition, even if it lacks no value, and takes over what operators discarded there while it was down (`superseded/earlier.go`). It remembers the keepers that are away, and asks them when they return.
-Until those in touch have been asked, an operator's request for the list waits and `status --wait` does not return. An operator's discard now goes to the keepers within seconds, where it waited for up to a minute.
+Until those in touch have been asked, an operator's request for the list waits and `status --wait` does not return. An operator's discard now goes to the keepers within seconds, where it waited for up to a minute. `status --wait` also waits until one keeper has heard of all that has left the list.
 
 Where no disk in touch knows that a value was settled, it is listed again, which is the safe side. That is so while all the keepers are away, if the backup is over 30 days old, or if the value was written over in the last minute of a disk that was then lost.
 

@@ -252,3 +252,16 @@ func TestThreeOldDisksDoNotReuseTheNumbersThatTheFourthHas(t *testing.T) {
 		return count == 3
 	})
 }
+
+func TestTheDisksOfAnOwnerAndItsThreeKeepersAreReplacedInTurn(t *testing.T) {
+	s := newSwarm(t, 5)
+	owner := s[4]
+	owner.listValues("k/", 20)
+	keepers, rest := owner.keepers(s)
+	for _, d := range append(keepers, owner) {
+		d.loseDisk(s).start().handOver()
+	}
+	owner.keepers(s)
+	owner.stop()
+	rest[0].lists("e", 20)
+}

@@ -157,5 +157,5 @@ func TestARestoredKeeperHearsFromItsFellowsWhatAnAbsentOwnerHadSettled(t *testin
 	saved := rest[0].backup()
 	owner.settleTwo()
 	owner.stop()
-	keepers[0].loseDisk(s).restore(saved).start().comesToList("e", 3)
+	keepers[2].loseDisk(s).restore(saved).start().comesToList("e", 3) // the first is sure to have been told, as they are visited in order
 }

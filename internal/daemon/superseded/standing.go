@@ -35,16 +35,31 @@ func (l *List) Standing(ctx context.Context) Standing {
 }
 
 // ConfirmCopies asks the other holders of this depot's lists afresh, and waits until each list is
-// on two disks. It reports false if ctx ends first.
+// on two disks, with the word of the values that have left it. It reports false if ctx ends first.
 func (l *List) ConfirmCopies(ctx context.Context) bool {
 	l.heard.forget(func(holding) bool { return true })
 	l.assessing.Forget("") // one that is under way goes by the old word
-	for len(l.Standing(ctx).Unsafe) > 0 {
+	serial := l.current().Serial
+	l.discarded.Store(serial)
+	for len(l.Standing(ctx).Unsafe) > 0 || !l.hasToldAKeeper(ctx, serial) {
 		if !pause(ctx, nil, lookEvery) {
 			return false
 		}
 	}
 	return true
+}
+
+func (l *List) hasToldAKeeper(ctx context.Context, serial uint64) bool {
+	s := l.current()
+	if s.listed() == 0 {
+		return true
+	}
+	sv, err := l.survey(ctx)
+	told := err == nil && (sv.alone(l.cfg.Name) || l.countCopies(sv, s, min(serial, s.Serial)) > 0)
+	if !told {
+		l.wake()
+	}
+	return told
 }
 
 func (l *List) assess() (st Standing, err error) {
