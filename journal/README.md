@@ -517,6 +517,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Refounding on a disk that had joined by a waiver gave a swarm that stayed offline](bug-refounding-on-a-replaced-disk-gives-a-dead-swarm.md) |
 | 3 | broken promise | [A removal that a restart cuts short keeps a newcomer from ever getting a vote](bug-removal-cut-short-keeps-a-newcomer-from-its-seat.md) |
 | 3 | broken promise | [A removal whose depot never returned kept a newcomer from its vote for ever, with no alarm](bug-removal-whose-depot-never-returns-unseats-a-newcomer.md) |
+| 3 | broken promise | [A counter is listed as expired though a plain renewal had seen it, if the claim before that renewal loses](bug-renewal-leaves-a-sum-to-a-claim-that-falls.md) |
 | 3 | broken promise | [A late renewal in a batch beats a rival batch that had claimed the expired hold](bug-renewing-batch-beats-a-batch-that-claimed-the-expired-hold.md) |
 | 3 | broken promise | [A depot that restarts with a fast clock grants a claim on a hold that is still live, and the claim is then quarantined](bug-restarted-fast-clock-grants-a-claim-on-a-live-hold.md) |
 | 3 | broken promise | [A swarm whose nodes restarted more often than its interval never compacted on its timer](bug-restarts-put-off-compaction-for-ever.md) |

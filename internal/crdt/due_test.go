@@ -201,3 +201,18 @@ func TestAFoldTakesNoEmptyEntryOffTheList(t *testing.T) {
 		t.Errorf("the fold changed [%s] to [%s]", before, after)
 	}
 }
+
+// The plain renewal had seen the sum, which only the claim before it had made due.
+func TestARenewalMakesDueWhatOnlyALoserHad(t *testing.T) {
+	o := newOutage(t, `{}`, false, 0)
+	o.writeFor(o.home, Increment, `{"n":1}`, false, 0)
+	o.closeTotals(o.home)
+	o.heal()
+	o.compact(o.home)
+	o.away.adopt(o.newest)
+	o.writeFor(o.away, Patch, `{"by":"Ada"}`, true, 0)
+	o.writeFor(o.home, Patch, `{"by":"Bea"}`, true, minute)
+	o.writeFor(o.home, Patch, `{}`, false, minute)
+	o.now += 2 * minute
+	o.ends(`expired 3 {"by":"Ada"}; lost-claim 1 {"by":"Bea"}`)
+}
