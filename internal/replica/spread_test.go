@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -63,5 +64,21 @@ func TestADepotThatIsLeavingIsNoSecondCopyOfARemoval(t *testing.T) {
 	awaitCurrent(s...)
 	if !a.hasSpread("c") {
 		t.Error("it did not spread once the others were back")
+	}
+}
+
+// A depot that has removed itself takes being turned away as word of that.
+func TestANodeHasARemovalOnDiskBeforeItActsOnIt(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d", "e")
+	for i, d := range s[1:] {
+		name := fmt.Sprint("stolen", i)
+		must(t, s[0].Front().BarName(t.Context(), name))
+		d.await("it has the removal", func() bool { return d.members.list.Find(name).Removed })
+		d.node.Crash()
+		d.disk.Crash()
+		if d.start(); !d.members.list.Find(name).Removed {
+			t.Errorf("%s has lost the removal with its power", d.node.Name)
+		}
+		awaitCurrent(s...)
 	}
 }
