@@ -202,6 +202,52 @@ func TestSinkOutlastsAUniqueIndex(t *testing.T) {
 	}
 }
 
+func TestSinkOutlastsForeignKeysAndDeletesNobodyElsesRows(t *testing.T) {
+	f := newFleet(t, 1)
+	o, node := postgresOffice(f), f.Nodes()[0]
+	defer o.db.Close()
+	binary, _ := build()
+	sink := func(docs map[string]string, want string) {
+		t.Helper()
+		var edits []api.Edit
+		for _, key := range slices.Sorted(maps.Keys(docs)) {
+			edit := api.Edit{Op: api.Delete, Key: "booking/" + key}
+			if docs[key] != "" {
+				edit.Op, edit.Doc = api.Put, []byte(docs[key])
+			}
+			edits = append(edits, edit)
+		}
+		_, err := node.Client.Batch(f.ctx, edits)
+		f.must(err)
+		if out, err := exec.CommandContext(f.ctx, binary, "sink", "booking/", "--url", node.URL, "--database", o.address, "--table", "bookings", "--once").CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		var got string
+		f.must(o.db.QueryRow(`SELECT string_agg(substr(key, 9) || coalesce(doc ->> 'crane', ''), ' ' ORDER BY key) FROM bookings`).Scan(&got))
+		if got != want {
+			t.Fatalf("the table has %q, want %q", got, want)
+		}
+	}
+	alter := func(statements string) {
+		_, err := o.db.Exec(statements)
+		f.must(err)
+	}
+	sink(map[string]string{"ada": `{}`, "bea": `{}`, "x": `{"ship":"booking/ada","crane":"7"}`, "y": `{"crane":"8"}`}, "ada bea x7 y8")
+	alter(`ALTER TABLE bookings ADD ship text GENERATED ALWAYS AS (doc ->> 'ship') STORED REFERENCES bookings (key),
+		ADD crane text GENERATED ALWAYS AS (doc ->> 'crane') STORED CONSTRAINT one_crane UNIQUE;
+		CREATE TABLE notes (booking text REFERENCES bookings (key) ON DELETE CASCADE); INSERT INTO notes VALUES ('booking/x')`)
+	sink(map[string]string{"ada": "", "x": `{"ship":"booking/bea","crane":"7"}`}, "bea x7 y8")
+	sink(map[string]string{"bea": "", "z": `{}`}, "bea x7 y8 z") // the delete waits
+	sink(map[string]string{"x": `{"crane":"7"}`}, "x7 y8 z")
+	sink(map[string]string{"x": `{"crane":"8"}`, "y": `{"crane":"7"}`, "z": ""}, "x7 y8") // the swap waits
+	alter(`ALTER TABLE bookings DROP CONSTRAINT one_crane, ADD UNIQUE (crane) DEFERRABLE`)
+	sink(map[string]string{"z": `{}`}, "x8 y7 z")
+	var notes int
+	if f.must(o.db.QueryRow(`SELECT count(*) FROM notes`).Scan(&notes)); notes != 1 {
+		t.Errorf("%d notes are left", notes)
+	}
+}
+
 func trySink(f *fleet, o office) {
 	nodes := f.Nodes()
 	home, away := nodes[0], nodes[2]

@@ -478,6 +478,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [Removing a newcomer while the epoch that seats it was being folded could end compaction](bug-removal-during-a-fold-ends-compaction.md) |
 | 3 | crash or hang | [With one voter removed and its replacement away, a majority of the voters called itself offline](bug-removed-voter-and-lost-newcomer-leave-a-majority-stale.md) |
 | 3 | crash or hang | [Restarted voters kept proposing a snapshot that no longer existed, and compaction stood still for many minutes](bug-restarted-voters-keep-a-dead-candidate-alive.md) |
+| 3 | crash or hang | [With a foreign key on its table, the PostgreSQL sink stopped for good](bug-sink-stops-for-good-at-a-foreign-key.md) |
 | 3 | crash or hang | [A node that was stopping closed its store while a slow batch was still using it](bug-store-closes-beneath-a-slow-write.md) |
 | 3 | crash or hang | [Withdrawing beaten values held thousands of whole documents in memory, however large they were](bug-withdrawing-holds-thousands-of-large-documents.md) |
 | 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bug-a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |

@@ -72,27 +72,14 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 	if rows, err := moved.RowsAffected(); err != nil || rows != 1 {
 		return errors.Join(errors.New("its position is not where this sink left it"), err)
 	}
-	if s.postgres { // a refusal at the commit would not say which document it is for
-		if _, err := tx.ExecContext(ctx, `SET CONSTRAINTS ALL IMMEDIATE`); err != nil {
-			return err
-		}
-	}
-	var gone, docs []api.Change
+	var changes []api.Change
 	for _, change := range page.Changes {
-		if change.Key = s.storableKey(change.Key); change.Deleted {
-			gone = append(gone, change)
-		} else {
-			change.Doc = []byte(s.storableDoc(change.Doc))
-			docs = append(docs, change)
-		}
+		changes = append(changes, api.Change{Key: s.storableKey(change.Key), Doc: []byte(s.storableDoc(change.Doc)), Deleted: change.Deleted})
 	}
-	if err := s.forgetWaiting(ctx, tx, slices.Concat(gone, docs)); err != nil {
+	if err := s.forgetWaiting(ctx, tx, changes); err != nil {
 		return err
 	}
-	if err := s.deleteRows(ctx, tx, gone); err != nil {
-		return err
-	}
-	if err := s.writeWhatFits(ctx, tx, docs, next.pass); err != nil {
+	if err := s.writeWhatFits(ctx, tx, changes, next.pass); err != nil {
 		return err
 	}
 	if next.complete && !s.at.complete {
@@ -110,15 +97,15 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 
 // writeWhatFits leaves out a document that the database refuses, so that it does not hold up all later ones.
 // Here and below, keys and documents are as the database stores them.
-func (s *Sink) writeWhatFits(ctx context.Context, tx *sql.Tx, docs []api.Change, pass int64) error {
-	if len(docs) == 0 {
+func (s *Sink) writeWhatFits(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) error {
+	if len(changes) == 0 {
 		return nil
 	}
 	if _, err := tx.ExecContext(ctx, `SAVEPOINT part`); err != nil {
 		return err
 	}
-	ending, refusal := `RELEASE SAVEPOINT part`, s.writeRows(ctx, tx, docs, pass)
-	if isRefusedForItsData(refusal) || breaksAConstraint(refusal) {
+	ending, refusal := `RELEASE SAVEPOINT part`, s.write(ctx, tx, changes, pass)
+	if isRefusedForItsData(refusal) && (len(changes) > 1 || !changes[0].Deleted) || breaksAConstraint(refusal) {
 		ending = `ROLLBACK TO SAVEPOINT part; ` + ending
 	} else if refusal != nil {
 		return refusal
@@ -126,21 +113,48 @@ func (s *Sink) writeWhatFits(ctx context.Context, tx *sql.Tx, docs []api.Change,
 	if _, err := tx.ExecContext(ctx, ending); err != nil || refusal == nil {
 		return err
 	}
-	if half := len(docs) / 2; half > 0 {
-		if err := s.writeWhatFits(ctx, tx, docs[:half], pass); err != nil {
+	if half := len(changes) / 2; half > 0 {
+		if err := s.writeWhatFits(ctx, tx, changes[:half], pass); err != nil {
 			return err
 		}
-		return s.writeWhatFits(ctx, tx, docs[half:], pass)
+		return s.writeWhatFits(ctx, tx, changes[half:], pass)
 	}
 	if breaksAConstraint(refusal) {
-		return s.putAside(ctx, tx, docs[0], pass)
+		return s.putAside(ctx, tx, changes[0], pass)
 	}
-	s.cfg.Log.Error("the database refuses a document, so the table has no row for it until it changes", "key", docs[0].Key, "error", refusal)
-	return s.deleteRows(ctx, tx, docs) // an older row would pass for the present one
+	s.cfg.Log.Error("the database refuses a document, so the table has no row for it until it changes", "key", changes[0].Key, "error", refusal)
+	return s.writeWhatFits(ctx, tx, []api.Change{{Key: changes[0].Key, Deleted: true}}, pass) // an older row would pass for the present one
+}
+
+// write makes some changes as one. Constraints that may be deferred are checked at its end,
+// since a refusal at the commit would not say which changes it is for.
+func (s *Sink) write(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) error {
+	isDelete := func(change api.Change) bool { return change.Deleted }
+	isDoc := func(change api.Change) bool { return !change.Deleted }
+	if err := s.setConstraints(ctx, tx, "DEFERRED"); err != nil {
+		return err
+	}
+	if err := s.writeRows(ctx, tx, slices.DeleteFunc(slices.Clone(changes), isDelete), pass); err != nil {
+		return err
+	}
+	if err := s.deleteRows(ctx, tx, slices.DeleteFunc(slices.Clone(changes), isDoc)); err != nil {
+		return err
+	}
+	return s.setConstraints(ctx, tx, "IMMEDIATE")
+}
+
+func (s *Sink) setConstraints(ctx context.Context, tx *sql.Tx, when string) (err error) {
+	if s.postgres {
+		_, err = tx.ExecContext(ctx, `SET CONSTRAINTS ALL `+when)
+	}
+	return err
 }
 
 // writeRows needs only one statement, since a page names each key once.
 func (s *Sink) writeRows(ctx context.Context, tx *sql.Tx, docs []api.Change, pass int64) error {
+	if len(docs) == 0 {
+		return nil
+	}
 	var rows []string
 	var args []any
 	for _, doc := range docs {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -16,6 +17,7 @@ import (
 // The table's owner may add a constraint, such as a unique index. The documents may keep it at every moment
 // and the table still break it on the way, when a value passes from one document to another. So a document that
 // breaks one waits in tideline_waiting, and is tried again whenever the sink has reached the end of the feed.
+// So does a delete that a foreign key forbids. Its doc is empty.
 
 const makeWaiting = `CREATE TABLE IF NOT EXISTS tideline_waiting (
 	name TEXT NOT NULL, key TEXT NOT NULL, doc TEXT NOT NULL, pass BIGINT NOT NULL, PRIMARY KEY (name, key))`
@@ -56,7 +58,7 @@ func (s *Sink) takeWaiting(ctx context.Context, tx *sql.Tx, pass int64) (waiting
 		if err := rows.Scan(&key, &doc); err != nil {
 			return nil, err
 		}
-		waiting = append(waiting, api.Change{Key: key, Doc: []byte(doc)})
+		waiting = append(waiting, api.Change{Key: key, Doc: []byte(doc), Deleted: doc == ""})
 	}
 	if err := rows.Err(); err != nil {
 		return nil, err
@@ -65,21 +67,22 @@ func (s *Sink) takeWaiting(ctx context.Context, tx *sql.Tx, pass int64) (waiting
 	return waiting, err
 }
 
-// writeWaiting tries the documents again. Some may be in the way of each other's old rows, as
-// when two have swapped values. So those that fail once more lose their rows, and have a last try.
+// writeWaiting tries the changes again, a few times, since one may make way for another. Documents may also be
+// in the way of each other's old rows, as when two have swapped values. So before the last try they lose those.
 func (s *Sink) writeWaiting(ctx context.Context, tx *sql.Tx, pass int64) error {
-	for _, isLastTry := range []bool{false, true} {
+	const tries = 3
+	for try := 1; try <= tries; try++ {
 		waiting, err := s.takeWaiting(ctx, tx, pass)
 		if err != nil || len(waiting) == 0 {
 			return err
 		}
-		for i := 0; i < len(waiting) && isLastTry; i++ {
-			if err := s.deleteRows(ctx, tx, waiting[i:i+1]); err != nil {
+		if try == tries {
+			if err := s.clearOldRows(ctx, tx, waiting); err != nil {
 				return err
 			}
 		}
-		for i := range waiting {
-			if err := s.writeWhatFits(ctx, tx, waiting[i:i+1], pass); err != nil {
+		for some := range slices.Chunk(waiting, api.MaxPageLimit) {
+			if err := s.writeWhatFits(ctx, tx, some, pass); err != nil {
 				return err
 			}
 		}
@@ -88,7 +91,25 @@ func (s *Sink) writeWaiting(ctx context.Context, tx *sql.Tx, pass int64) error {
 	var first sql.NullString
 	err := tx.QueryRowContext(ctx, `SELECT count(*), min(key) FROM tideline_waiting WHERE name = $1`, s.cfg.Table).Scan(&left, &first)
 	if left > 0 {
-		s.cfg.Log.Error("some documents break a constraint, so the table has no rows for them until they fit; see tideline_waiting", "documents", left, "first", first.String)
+		s.cfg.Log.Error("some changes break a constraint, so their rows are missing or out of date until they fit; see tideline_waiting", "changes", left, "first", first.String)
 	}
 	return err
+}
+
+// clearOldRows does nothing if a foreign key refers to the table, since it could take other people's rows with it.
+// SQLite enforces no foreign keys on the sink's connection.
+func (s *Sink) clearOldRows(ctx context.Context, tx *sql.Tx, waiting []api.Change) error {
+	if s.postgres {
+		var referrers int
+		const count = `SELECT count(*) FROM pg_constraint WHERE confrelid = to_regclass(quote_ident($1))`
+		if err := tx.QueryRowContext(ctx, count, s.cfg.Table).Scan(&referrers); err != nil || referrers > 0 {
+			return err
+		}
+	}
+	for some := range slices.Chunk(waiting, api.MaxPageLimit) {
+		if err := s.deleteRows(ctx, tx, some); err != nil {
+			return err
+		}
+	}
+	return nil
 }
