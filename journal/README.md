@@ -424,6 +424,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [With the overlay's list of tables lost, a table from another swarm was taken in](bug-another-swarms-table-is-salvaged.md) |
 | 3 | wrong answer | [A batch that lost was listed as `deleted`, though nobody else had deleted its document](bug-batch-is-listed-as-deleted-by-its-own-delete.md) |
 | 3 | wrong answer | [A retry by filter adds to a counter's set an increment that the set had already replaced](bug-bulk-retry-counts-an-increment-that-a-late-set-had-seen.md) |
+| 3 | wrong answer | [A busy counter with a time to live leaves an empty quarantine entry](bug-busy-counter-leaves-an-empty-quarantine-entry.md) |
 | 3 | wrong answer | [A cut-off depot whose slow clock is set reads its own live documents as absent until it meets the others](bug-clock-set-while-cut-off-hides-live-documents.md) |
 | 3 | wrong answer | [A delete that arrives ahead of the retry that it took leaves another depot's restored document empty](bug-delete-empties-a-twin-before-it-can-end-it.md) |
 | 3 | wrong answer | [A superseded value of a closed depot that is discarded while one keeper is away stays listed at that keeper](bug-discard-from-a-closed-depots-list-misses-an-absent-keeper.md) |

@@ -466,3 +466,18 @@ func (s *swarm) bytesOf(change Author) (bytes int) {
 	}
 	return bytes
 }
+
+// The booker's word on the deadline must go once its totals have joined the sum, or a late delete would list that alone.
+func TestASeriesThatHasJoinedTheSumLeavesNothingElseToList(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	home, away := s.replicas[0], s.replicas[1]
+	_, _ = s.run(away, false, s.edit("k", Put, `{}`, false, day))
+	s.heal()
+	for i := range 12 {
+		s.book(home, i)
+	}
+	s.must(away, Delete, ``)
+	s.compact(home)
+	s.heal()
+	s.wantAt(home, "k", `deleted 0 {"n":12}`)
+}
