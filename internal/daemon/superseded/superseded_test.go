@@ -627,3 +627,20 @@ func TestAConfirmationDoesNotGoByAKeepersOldWord(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadlineThatHasPassedClearsTheListAsADeleteDoes(t *testing.T) {
+	s := newSwarm(t)
+	s.patch(s.gamma, "k/0", `{"seal":"new"}`)
+	s.list("k/", 1)
+	for _, c := range []struct {
+		in     time.Duration
+		listed int
+	}{{time.Hour, 1}, {-time.Hour, 0}} {
+		expire := &store.Transaction{Steps: []store.Step{{Key: "k/0", Op: api.Patch, Doc: []byte("{}"), Until: time.Now().Add(c.in).UnixMilli()}}}
+		s.gamma.Node.Transact([]*store.Transaction{expire})
+		s.must(nil, expire.Err)
+		if values, err := s.gamma.Node.Superseded().Of("k/0"); err != nil || len(values) != c.listed {
+			t.Errorf("after a deadline in %v, %d values are listed: %v", c.in, len(values), err)
+		}
+	}
+}
