@@ -508,6 +508,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A compaction takes an empty `expired` entry off the quarantine](bug-fold-takes-an-empty-entry-off-the-list.md) |
 | 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bug-fourth-hub-is-given-no-load.md) |
 | 3 | broken promise | [On a full disk, a large change feed gets 507, and then so does a small one](bug-full-disk-refuses-the-change-feed.md) |
+| 3 | broken promise | [By HTTP/2, a large batch could never cross a geostationary link](bug-large-batch-by-http2-never-crosses-a-satellite-link.md) |
 | 3 | broken promise | [A large write that had reached other depots could be sifted as if it had never left](bug-large-write-that-has-left-is-sifted.md) |
 | 3 | broken promise | [Two disks of seven leave a list of superseded values refused as lost, and its depot stale, though no value is lost](bug-list-is-refused-as-lost-though-no-value-is.md) |
 | 3 | broken promise | [A conditional batch stands in part if it raced a delete that damage has destroyed](bug-lost-delete-tears-a-provisional-batch.md) |

@@ -19,11 +19,11 @@ And a request's deadline was put off only after its wait, which in HTTP/2 is too
 
 ## The fix
 
-Each request has a window of 64 KiB, and the connection has room for all of its 250. The deadline is lifted before the wait.
+Each request has a window of its own, and the connection has room for them all. The deadline is lifted before the wait.
 
 ## What it cost
 
-By HTTP/2, a body arrives at 64 KiB for each round trip, which is slow only across a satellite link. A connection whose requests all wait may hold 16 MiB, and not one.
+The first windows were [too small for a satellite link](bug-large-batch-by-http2-never-crosses-a-satellite-link.md). That entry has the present sizes and their cost.
 
 ## The test
 

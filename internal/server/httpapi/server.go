@@ -33,7 +33,9 @@ const (
 
 // The requests on one HTTP/2 connection share a window for the bytes that have yet to be read. It has room
 // for them all, with some to spare. Otherwise one that waits for memory would starve the one that holds it.
-const maxStreams, streamWindowBytes = 250, 64 << 10
+// A body arrives at one window of its own for each round trip, so this size lets the largest
+// beat bodyTimeout across two geostationary hops.
+const maxStreams, streamWindowBytes = 100, 256 << 10
 
 // Options configure a [Server]. The zero value is an API for the loopback interface.
 type Options struct {
