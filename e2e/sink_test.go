@@ -129,8 +129,8 @@ func TestNoDocumentStopsThePostgreSQLSink(t *testing.T) {
 		"\x00": `{"note":"1"}`, "␀": `{"note":"2"}`, "␛\x00": `{"note":"3"}`, "␛␀": `{"note":"4"}`,
 	})
 	var notes string
-	f.must(o.db.QueryRow(`SELECT string_agg(coalesce(doc ->> 'note', key), ',' ORDER BY doc ->> 'note') FROM bookings`).Scan(&notes))
-	if want := "1,2,3,4,a\ufffdb,\ufffd \ufffd 😀 \\ud83d"; notes != want {
+	f.must(o.db.QueryRow(`SELECT string_agg(coalesce(doc ->> 'note', doc::text), ',' ORDER BY doc ->> 'note') FROM bookings`).Scan(&notes))
+	if want := "1,2,3,4,a\ufffdb,\ufffd \ufffd 😀 \\ud83d," + `{"tons":1}`; notes != want {
 		t.Errorf("the table has %q, want %q", notes, want)
 	}
 }
@@ -239,9 +239,9 @@ func TestSinkOutlastsForeignKeysAndDeletesNobodyElsesRows(t *testing.T) {
 	sink(map[string]string{"ada": "", "x": `{"ship":"booking/bea","crane":"7"}`}, "bea x7 y8")
 	sink(map[string]string{"bea": "", "z": `{}`}, "bea x7 y8 z") // the delete waits
 	sink(map[string]string{"x": `{"crane":"7"}`}, "x7 y8 z")
-	sink(map[string]string{"x": `{"crane":"8"}`, "y": `{"crane":"7"}`, "z": ""}, "x7 y8") // the swap waits
+	sink(map[string]string{"x": `{"crane":"8"}`, "y": `{"crane":"7"}`, "z": ""}, "x8 y7")
 	alter(`ALTER TABLE bookings DROP CONSTRAINT one_crane, ADD UNIQUE (crane) DEFERRABLE`)
-	sink(map[string]string{"z": `{}`}, "x8 y7 z")
+	sink(map[string]string{"x": `{"crane":"7"}`, "y": `{"crane":"8"}`, "z": `{}`}, "x7 y8 z")
 	var notes int
 	if f.must(o.db.QueryRow(`SELECT count(*) FROM notes`).Scan(&notes)); notes != 1 {
 		t.Errorf("%d notes are left", notes)
@@ -339,4 +339,82 @@ func trySink(f *fleet, o office) {
 	startSink(home)
 	awaitEqual(home)
 	wantPass(2)
+}
+
+func TestSinkKeepsTheRowOfEveryLiveDocument(t *testing.T) {
+	for name, open := range map[string]func(*fleet) office{"SQLite": sqliteOffice, "PostgreSQL": postgresOffice} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 1)
+			o, node := open(f), f.Nodes()[0]
+			defer o.db.Close()
+			binary, _ := build()
+			alter := func(statements string) {
+				_, err := o.db.Exec(statements)
+				f.must(err)
+			}
+			// Each letter of berths and want is the berth of one ship.
+			sink := func(berths, want string) {
+				t.Helper()
+				var edits []api.Edit
+				for i, berth := range berths {
+					edits = append(edits, api.Edit{Op: api.Put, Key: fmt.Sprint("booking/", i), Doc: fmt.Appendf(nil, `{"berth":"%c"}`, berth)})
+				}
+				_, err := node.Client.Batch(f.ctx, edits)
+				f.must(err)
+				out, err := exec.CommandContext(f.ctx, binary, "sink", "booking/", "--url", node.URL, "--database", o.address, "--table", "bookings", "--once").CombinedOutput()
+				if err != nil || strings.Contains(string(out), "tideline_waiting") != (berths != want) {
+					t.Fatalf("for %s: %v: %s", berths, err, out)
+				}
+				var got string
+				f.must(o.db.QueryRow(`SELECT string_agg(doc ->> 'berth', '' ORDER BY key) FROM bookings`).Scan(&got))
+				if got != want {
+					t.Fatalf("for %s the table has %s, want %s", berths, got, want)
+				}
+			}
+			sink("0123456", "0123456")
+			alter(`CREATE UNIQUE INDEX berths ON bookings ((doc ->> 'berth')); ALTER TABLE bookings ADD invoiced INTEGER DEFAULT 0; UPDATE bookings SET invoiced = 1`)
+			sink("1234567", "1234567") // each moves up
+			sink("2134675", "2134675") // a swap, and a ring of three
+			sink("1244675", "1234675") // a swap, beside a berth that is booked twice
+			sink("1234567", "1234567")
+			if name == "PostgreSQL" {
+				alter(`CREATE INDEX ON bookings (((doc ->> 'berth')::int))`)
+				sink("x234567", "1234567")
+				alter(`ALTER TABLE bookings ADD berth text GENERATED ALWAYS AS (doc ->> 'berth') STORED UNIQUE;
+					CREATE TABLE bills (berth text REFERENCES bookings (berth) ON UPDATE CASCADE); INSERT INTO bills VALUES ('1')`)
+				sink("2134567", "1234567") // to empty the row would empty the bill
+				sink("2345678", "2345678")
+				var billed string
+				if f.must(o.db.QueryRow(`SELECT berth FROM bills`).Scan(&billed)); billed != "2" {
+					t.Errorf("the bill is for berth %s", billed)
+				}
+				alter(`DROP TABLE bills; ALTER TABLE bookings ALTER berth SET NOT NULL`)
+				sink("3245678", "2345678") // the row cannot be emptied
+				alter(`DROP INDEX berths; ALTER TABLE bookings DROP CONSTRAINT bookings_berth_key, ADD UNIQUE (berth) DEFERRABLE`)
+				sink("3245679", "3245679")
+			}
+			var invoiced int
+			if f.must(o.db.QueryRow(`SELECT sum(invoiced) FROM bookings`).Scan(&invoiced)); invoiced != 7 {
+				t.Errorf("%d of 7 rows kept the office's column", invoiced)
+			}
+		})
+	}
+}
+
+func TestSinkRefusesADatabaseThatCannotHoldEveryKey(t *testing.T) {
+	f := newFleet(t, 1)
+	o, node := postgresOffice(f), f.Nodes()[0]
+	defer o.db.Close()
+	binary, _ := build()
+	_, err := node.Client.Put(f.ctx, "booking/€", json.RawMessage(`{}`))
+	f.must(err)
+	for _, encoding := range []string{"latin1", "euc_jp"} {
+		_, err := o.db.Exec(`CREATE DATABASE ` + encoding + ` TEMPLATE template0 ENCODING ` + encoding)
+		f.must(err)
+		address := strings.Replace(o.address, "/postgres?", "/"+encoding+"?", 1)
+		out, err := exec.CommandContext(f.ctx, binary, "sink", "booking/", "--url", node.URL, "--database", address, "--once").CombinedOutput()
+		if err == nil || !strings.Contains(string(out), "must be UTF8") {
+			t.Errorf("in %s: %v: %s", encoding, err, out)
+		}
+	}
 }

@@ -416,6 +416,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [A node that restarts takes a change of its machine's clock for a long stop, though the machine never went down](bug-restart-forgets-the-time.md) |
 | 3 | lost data | [A retry drops an increment that its entry lists](bug-retry-drops-an-increment-that-its-entry-lists.md) |
 | 3 | lost data | [A retry can vanish if the claim that had quarantined its entry loses, while another depot discards the entry](bug-retry-falls-with-its-cause-beside-a-discard.md) |
+| 3 | lost data | [The sink wiped the office's own columns in rows that swapped nothing](bug-sink-wipes-added-columns-of-rows-that-swap-nothing.md) |
 | 3 | lost data | [A slow clock that is mended between two starts can still shorten a `ttl`](bug-slow-clock-mended-between-starts-shortens-a-ttl.md) |
 | 3 | lost data | [Three depots with slow clocks, and no neighbour ahead of them, are sure of their time](bug-slow-depots-that-meet-no-right-clock-believe-each-other.md) |
 | 3 | lost data | [A write that reads the time just as slow neighbours put it back gets a deadline that is never postponed](bug-time-put-back-during-a-write-leaves-its-deadline-unmarked.md) |
@@ -445,6 +446,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A removed field comes back with its older value, if another depot retried the same two entries in the opposite order](bug-removal-is-undone-by-a-ring-of-retries.md) |
 | 3 | wrong answer | [After a removed depot returns under a new name, superseded values that it discards or writes over stay listed under its old name](bug-renamed-depots-settled-values-stay-listed.md) |
 | 3 | wrong answer | [An entry that had been retried or discarded came back, empty, when its document expired](bug-settled-orphan-is-listed-again-when-it-expires.md) |
+| 3 | wrong answer | [In a PostgreSQL database that was not in UTF-8, the sink garbled text or stopped for good](bug-sink-garbles-or-stops-in-a-database-that-is-not-utf8.md) |
 | 3 | wrong answer | [After a slow write, the counts of lost and of unshared writes can be too high by a thousand or more](bug-skipped-change-numbers-are-counted-as-writes.md) |
 | 3 | wrong answer | [A slow conditional batch that a rival had beaten got 409, and was told that its condition held](bug-slow-claim-is-told-that-its-condition-holds.md) |
 | 3 | wrong answer | [A depot that restarts quickly with a very slow clock cuts up to 30 s off a `ttl`](bug-slow-clock-at-a-quick-restart-shortens-a-ttl.md) |

@@ -16,11 +16,11 @@ With an index on a field, the sink tried the same page every second, and no late
 
 ## The fix
 
-Those escapes are stored as U+FFFD, and keys are escaped one to one. If PostgreSQL still refuses a page for its data, the sink halves the page until it has found the document. It logs the key, removes any older row for it, and goes on.
+Those escapes are stored as U+FFFD, and keys are escaped one to one. If PostgreSQL still refuses a page for its data, the sink halves the page until it has found the document. It logs an error, and goes on.
 
 ## What it cost
 
-Those characters differ in the table. A refused document has no row until it changes. A key with `␀` or `␛` is spelt differently than before, so a table that has one must be dropped once.
+Those characters differ in the table. A refused document [waits](bug-sink-wipes-added-columns-of-rows-that-swap-nothing.md), with its old row or none. A key with `␀` or `␛` is spelt differently than before, so a table that has one must be dropped once.
 
 ## The test
 

@@ -24,7 +24,7 @@ If any foreign key refers to the table, the row of a document that still exists 
 
 ## What it cost
 
-On such a table, a swap under a unique constraint that is not `DEFERRABLE` cannot be made. Both rows stay as they were and the sink logs an error, while other changes go on.
+On such a table, a swap under a unique constraint that is not `DEFERRABLE` cannot be made. Both rows stay as they were and the sink logs an error, while other changes go on. [A later fix](bug-sink-wipes-added-columns-of-rows-that-swap-nothing.md) makes most such swaps.
 
 ## The test
 

@@ -19,11 +19,11 @@ The sink wrote a page's documents before its deletes, and took a broken constrai
 ## The fix
 
 To delete first would not do for two documents that swap values, or for a handover that two pages split. So a document that breaks a constraint waits in a table of its own, in the same transaction as the cursor.
-At the end of the feed each is tried again. Those that still fail lose their old rows, and have a last try. Any that really break the constraint go on waiting, are logged, and are tried after each later change.
+At the end of the feed each is tried again. Any that really break the constraint go on waiting, are logged, and are tried after each later change.
 
 ## What it cost
 
-One more table, `tideline_waiting`, and a few more statements for each page. The first version [stopped at a foreign key](bug-sink-stops-for-good-at-a-foreign-key.md). Rows that swap values are inserted afresh, so columns that were added to them return to their defaults.
+One more table, `tideline_waiting`, and a few more statements for each page. The first version [stopped at a foreign key](bug-sink-stops-for-good-at-a-foreign-key.md). It also deleted rows to make way, which [wiped columns that had been added](bug-sink-wipes-added-columns-of-rows-that-swap-nothing.md).
 
 ## The test
 

@@ -1,12 +1,29 @@
 package sink
 
 import (
+	"context"
+	"database/sql"
 	"errors"
+	"fmt"
 	"regexp"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
+
+// checkEncoding refuses a database that would garble some keys, or stop at them. SQL_ASCII keeps bytes as they come.
+func checkEncoding(ctx context.Context, tx *sql.Tx) error {
+	for _, setting := range []string{"server_encoding", "client_encoding"} {
+		var encoding string
+		if err := tx.QueryRowContext(ctx, `SELECT current_setting($1)`, setting).Scan(&encoding); err != nil {
+			return err
+		}
+		if encoding != "UTF8" && encoding != "SQL_ASCII" {
+			return fmt.Errorf("%w: the database's %s is %s, and must be UTF8 to hold every document", ErrMisuse, setting, encoding)
+		}
+	}
+	return nil
+}
 
 // escapeKey stands in for the one character that PostgreSQL's text cannot hold. No two keys come out the same.
 var escapeKey = strings.NewReplacer("\x00", "␀", "␀", "␛␀", "␛", "␛␛")

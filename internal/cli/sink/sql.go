@@ -22,6 +22,9 @@ func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
 	docType, lookUp := "TEXT", `SELECT count(*) FROM sqlite_master WHERE name = $1`
 	if s.postgres {
 		docType, lookUp = "JSON", `SELECT count(to_regclass(quote_ident($1)))`
+		if err := checkEncoding(ctx, tx); err != nil {
+			return err
+		}
 	}
 	const positions = `CREATE TABLE IF NOT EXISTS tideline_sinks (
 		name TEXT PRIMARY KEY, prefix TEXT NOT NULL, since TEXT NOT NULL, pass BIGINT NOT NULL, complete BOOLEAN NOT NULL)`
@@ -79,7 +82,11 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 	if err := s.forgetWaiting(ctx, tx, changes); err != nil {
 		return err
 	}
-	if err := s.writeWhatFits(ctx, tx, changes, next.pass); err != nil {
+	left, err := s.writeWhatFits(ctx, tx, changes, next.pass)
+	if err != nil {
+		return err
+	}
+	if err := s.putAside(ctx, tx, left, next.pass); err != nil {
 		return err
 	}
 	if next.complete && !s.at.complete {
@@ -95,35 +102,49 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 	return s.writeWaiting(ctx, tx, next.pass)
 }
 
-// writeWhatFits leaves out a document that the database refuses, so that it does not hold up all later ones.
-// Here and below, keys and documents are as the database stores them.
-func (s *Sink) writeWhatFits(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) error {
-	if len(changes) == 0 {
-		return nil
-	}
+// refused is a change that the database would not take.
+type refused struct {
+	api.Change
+	why error
+}
+
+// attempt undoes work that the database refuses, and goes on with the transaction.
+func attempt(ctx context.Context, tx *sql.Tx, work func() error) (refusal, _ error) {
 	if _, err := tx.ExecContext(ctx, `SAVEPOINT part`); err != nil {
-		return err
+		return nil, err
 	}
-	ending, refusal := `RELEASE SAVEPOINT part`, s.write(ctx, tx, changes, pass)
-	if isRefusedForItsData(refusal) && (len(changes) > 1 || !changes[0].Deleted) || breaksAConstraint(refusal) {
+	ending, refusal := `RELEASE SAVEPOINT part`, work()
+	if isRefusedForItsData(refusal) || breaksAConstraint(refusal) {
 		ending = `ROLLBACK TO SAVEPOINT part; ` + ending
 	} else if refusal != nil {
-		return refusal
+		return nil, refusal
 	}
-	if _, err := tx.ExecContext(ctx, ending); err != nil || refusal == nil {
-		return err
+	_, err := tx.ExecContext(ctx, ending)
+	return refusal, err
+}
+
+// writeWhatFits leaves out the changes that the database refuses, so that they do not hold up all later ones.
+// Here and below, keys and documents are as the database stores them.
+func (s *Sink) writeWhatFits(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) ([]refused, error) {
+	if len(changes) == 0 {
+		return nil, nil
 	}
-	if half := len(changes) / 2; half > 0 {
-		if err := s.writeWhatFits(ctx, tx, changes[:half], pass); err != nil {
-			return err
+	if len(changes) <= api.MaxPageLimit {
+		refusal, err := attempt(ctx, tx, func() error { return s.write(ctx, tx, changes, pass) })
+		if err != nil || refusal == nil {
+			return nil, err
 		}
-		return s.writeWhatFits(ctx, tx, changes[half:], pass)
+		if len(changes) == 1 {
+			return []refused{{changes[0], refusal}}, nil
+		}
 	}
-	if breaksAConstraint(refusal) {
-		return s.putAside(ctx, tx, changes[0], pass)
+	half := len(changes) / 2
+	first, err := s.writeWhatFits(ctx, tx, changes[:half], pass)
+	if err != nil {
+		return nil, err
 	}
-	s.cfg.Log.Error("the database refuses a document, so the table has no row for it until it changes", "key", changes[0].Key, "error", refusal)
-	return s.writeWhatFits(ctx, tx, []api.Change{{Key: changes[0].Key, Deleted: true}}, pass) // an older row would pass for the present one
+	second, err := s.writeWhatFits(ctx, tx, changes[half:], pass)
+	return append(first, second...), err
 }
 
 // write makes some changes as one. Constraints that may be deferred are checked at its end,

@@ -18,6 +18,7 @@ import (
 // and the table still break it on the way, when a value passes from one document to another. So a document that
 // breaks one waits in tideline_waiting, and is tried again whenever the sink has reached the end of the feed.
 // So does a delete that a foreign key forbids. Its doc is empty.
+// The row of a live document is never deleted: it may have columns of the owner's, and other rows may go with it.
 
 const makeWaiting = `CREATE TABLE IF NOT EXISTS tideline_waiting (
 	name TEXT NOT NULL, key TEXT NOT NULL, doc TEXT NOT NULL, pass BIGINT NOT NULL, PRIMARY KEY (name, key))`
@@ -31,9 +32,20 @@ func breaksAConstraint(err error) bool {
 	return ok && refusal.Code()&primaryCode == sqlite3.SQLITE_CONSTRAINT
 }
 
-func (s *Sink) putAside(ctx context.Context, tx *sql.Tx, change api.Change, pass int64) error {
-	_, err := tx.ExecContext(ctx, `INSERT INTO tideline_waiting VALUES ($1, $2, $3, $4)`, s.cfg.Table, change.Key, string(change.Doc), pass)
-	return err
+func (s *Sink) putAside(ctx context.Context, tx *sql.Tx, left []refused, pass int64) error {
+	for _, change := range left {
+		refusal, err := attempt(ctx, tx, func() error {
+			_, err := tx.ExecContext(ctx, `INSERT INTO tideline_waiting VALUES ($1, $2, $3, $4)`, s.cfg.Table, change.Key, string(change.Doc), pass)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if refusal != nil { // as for a key that is too long for an index
+			s.cfg.Log.Error("the database refuses a change, and will not let it wait", "key", change.Key, "error", refusal)
+		}
+	}
+	return nil
 }
 
 // forgetWaiting is for keys that have changed again.
@@ -67,49 +79,88 @@ func (s *Sink) takeWaiting(ctx context.Context, tx *sql.Tx, pass int64) (waiting
 	return waiting, err
 }
 
-// writeWaiting tries the changes again, a few times, since one may make way for another. Documents may also be
-// in the way of each other's old rows, as when two have swapped values. So before the last try they lose those.
+// writeWaiting tries the changes again for as long as any gets in, since one may make way for another.
 func (s *Sink) writeWaiting(ctx context.Context, tx *sql.Tx, pass int64) error {
-	const tries = 3
-	for try := 1; try <= tries; try++ {
-		waiting, err := s.takeWaiting(ctx, tx, pass)
-		if err != nil || len(waiting) == 0 {
+	waiting, err := s.takeWaiting(ctx, tx, pass)
+	if err != nil {
+		return err
+	}
+	for len(waiting) > 0 {
+		left, err := s.writeWhatFits(ctx, tx, waiting, pass)
+		if err != nil {
 			return err
 		}
-		if try == tries {
-			if err := s.clearOldRows(ctx, tx, waiting); err != nil {
-				return err
-			}
-		}
-		for some := range slices.Chunk(waiting, api.MaxPageLimit) {
-			if err := s.writeWhatFits(ctx, tx, some, pass); err != nil {
-				return err
-			}
-		}
-	}
-	var left int
-	var first sql.NullString
-	err := tx.QueryRowContext(ctx, `SELECT count(*), min(key) FROM tideline_waiting WHERE name = $1`, s.cfg.Table).Scan(&left, &first)
-	if left > 0 {
-		s.cfg.Log.Error("some changes break a constraint, so their rows are missing or out of date until they fit; see tideline_waiting", "changes", left, "first", first.String)
-	}
-	return err
-}
-
-// clearOldRows does nothing if a foreign key refers to the table, since it could take other people's rows with it.
-// SQLite enforces no foreign keys on the sink's connection.
-func (s *Sink) clearOldRows(ctx context.Context, tx *sql.Tx, waiting []api.Change) error {
-	if s.postgres {
-		var referrers int
-		const count = `SELECT count(*) FROM pg_constraint WHERE confrelid = to_regclass(quote_ident($1))`
-		if err := tx.QueryRowContext(ctx, count, s.cfg.Table).Scan(&referrers); err != nil || referrers > 0 {
+		made, err := s.writeTogether(ctx, tx, changesOf(left), pass)
+		if err != nil {
 			return err
 		}
-	}
-	for some := range slices.Chunk(waiting, api.MaxPageLimit) {
-		if err := s.deleteRows(ctx, tx, some); err != nil {
-			return err
+		if len(made) == 0 && len(left) == len(waiting) {
+			s.cfg.Log.Error("the database refuses some changes, so their rows are missing or out of date until they fit; see tideline_waiting",
+				"changes", len(left), "first", left[0].Key, "error", left[0].why)
+			return s.putAside(ctx, tx, left, pass)
 		}
+		waiting = without(changesOf(left), made)
+		slices.Reverse(waiting) // a chain that runs against the order then needs one more round, and not one for each link
 	}
 	return nil
+}
+
+// maxTriesTogether bounds the work spent on a long chain behind a change that can never be made.
+const maxTriesTogether = 8
+
+// writeTogether is for documents that are in the way of each other's old rows, as when two have swapped values.
+// It empties those rows in place and then writes them, all or none. If some are refused, it tries without them.
+func (s *Sink) writeTogether(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) (made []api.Change, _ error) {
+	if spreads, err := s.updatesSpread(ctx, tx); err != nil || spreads {
+		return nil, err
+	}
+	for try := 0; try < maxTriesTogether && len(changes) > 1; try++ {
+		var left []refused
+		refusal, err := attempt(ctx, tx, func() (err error) {
+			for some := range slices.Chunk(changes, api.MaxPageLimit) {
+				list, args := keyList(some)
+				if _, err := tx.ExecContext(ctx, `UPDATE `+s.table()+` SET doc = '{}' WHERE key IN `+list, args...); err != nil {
+					return err
+				}
+			}
+			if left, err = s.writeWhatFits(ctx, tx, changes, pass); err == nil && len(left) > 0 {
+				return left[0].why
+			}
+			return err
+		})
+		if err != nil || refusal == nil {
+			return changes, err
+		}
+		if len(left) == 0 {
+			break // the rows cannot be emptied
+		}
+		changes = without(changes, changesOf(left))
+	}
+	return nil, nil
+}
+
+// updatesSpread reports whether a foreign key could carry an emptied value to other people's rows.
+// The first column is the key, which never changes. SQLite enforces no foreign keys on the sink's connection.
+func (s *Sink) updatesSpread(ctx context.Context, tx *sql.Tx) (spreads bool, err error) {
+	if s.postgres {
+		const ask = `SELECT count(*) > 0 FROM pg_constraint
+			WHERE confrelid = to_regclass(quote_ident($1)) AND confkey <> '{1}' AND confupdtype NOT IN ('a', 'r')`
+		err = tx.QueryRowContext(ctx, ask, s.cfg.Table).Scan(&spreads)
+	}
+	return spreads, err
+}
+
+func changesOf(left []refused) (changes []api.Change) {
+	for _, r := range left {
+		changes = append(changes, r.Change)
+	}
+	return changes
+}
+
+func without(all, some []api.Change) []api.Change {
+	keys := map[string]bool{}
+	for _, change := range some {
+		keys[change.Key] = true
+	}
+	return slices.DeleteFunc(all, func(change api.Change) bool { return keys[change.Key] })
 }
