@@ -242,6 +242,12 @@ func TestSinkOutlastsForeignKeysAndDeletesNobodyElsesRows(t *testing.T) {
 	sink(map[string]string{"x": `{"crane":"8"}`, "y": `{"crane":"7"}`, "z": ""}, "x8 y7")
 	alter(`ALTER TABLE bookings DROP CONSTRAINT one_crane, ADD UNIQUE (crane) DEFERRABLE`)
 	sink(map[string]string{"x": `{"crane":"7"}`, "y": `{"crane":"8"}`, "z": `{}`}, "x7 y8 z")
+	alter(`CREATE TABLE bills (booking text REFERENCES bookings (key)); INSERT INTO bills VALUES ('booking/z')`)
+	sink(map[string]string{"z": "", "w": `{}`}, "w x7 y8 z")
+	alter(`UPDATE tideline_sinks SET since = '', pass = pass + 1, complete = FALSE`) // as after a 410
+	sink(map[string]string{"w": "", "v": `{}`}, "v x7 y8 z")
+	alter(`DELETE FROM bills`)
+	sink(map[string]string{"v": ""}, "x7 y8")
 	var notes int
 	if f.must(o.db.QueryRow(`SELECT count(*) FROM notes`).Scan(&notes)); notes != 1 {
 		t.Errorf("%d notes are left", notes)

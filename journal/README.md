@@ -482,6 +482,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [Removing a newcomer while the epoch that seats it was being folded could end compaction](bug-removal-during-a-fold-ends-compaction.md) |
 | 3 | crash or hang | [With one voter removed and its replacement away, a majority of the voters called itself offline](bug-removed-voter-and-lost-newcomer-leave-a-majority-stale.md) |
 | 3 | crash or hang | [Restarted voters kept proposing a snapshot that no longer existed, and compaction stood still for many minutes](bug-restarted-voters-keep-a-dead-candidate-alive.md) |
+| 3 | crash or hang | [After reading everything again, the sink stopped at a row that a foreign key held](bug-sink-stops-at-a-foreign-key-after-reading-everything-again.md) |
 | 3 | crash or hang | [With a foreign key on its table, the PostgreSQL sink stopped for good](bug-sink-stops-for-good-at-a-foreign-key.md) |
 | 3 | crash or hang | [A node that was stopping closed its store while a slow batch was still using it](bug-store-closes-beneath-a-slow-write.md) |
 | 3 | crash or hang | [Withdrawing beaten values held thousands of whole documents in memory, however large they were](bug-withdrawing-holds-thousands-of-large-documents.md) |

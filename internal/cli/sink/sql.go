@@ -90,9 +90,7 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 		return err
 	}
 	if next.complete && !s.at.complete {
-		// The old row of a document that waits may yet be updated, and keep the columns that others have added.
-		const sweep = ` WHERE pass < $1 AND key NOT IN (SELECT key FROM tideline_waiting WHERE name = $2 AND pass = $1)`
-		if _, err := tx.ExecContext(ctx, `DELETE FROM `+s.table()+sweep, next.pass, s.cfg.Table); err != nil {
+		if err := s.sweep(ctx, tx, next.pass); err != nil {
 			return err
 		}
 	}
@@ -100,6 +98,24 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 		return nil
 	}
 	return s.writeWaiting(ctx, tx, next.pass)
+}
+
+// sweep deletes the rows that a whole pass did not meet. If the database refuses that, they wait as deletes.
+func (s *Sink) sweep(ctx context.Context, tx *sql.Tx, pass int64) error {
+	// The old row of a document that waits may yet be updated, and keep the columns that others have added.
+	unmet := ` FROM ` + s.table() + ` WHERE pass < $1 AND key NOT IN (SELECT key FROM tideline_waiting WHERE name = $2 AND pass = $1)`
+	refusal, err := attempt(ctx, tx, func() error {
+		if _, err := tx.ExecContext(ctx, `DELETE`+unmet, pass, s.cfg.Table); err != nil {
+			return err
+		}
+		return s.setConstraints(ctx, tx, "IMMEDIATE")
+	})
+	if err != nil || refusal == nil {
+		return err
+	}
+	_, err = tx.ExecContext(ctx, `INSERT INTO tideline_waiting SELECT CAST($2 AS TEXT), key, '', CAST($1 AS BIGINT)`+unmet+
+		` ON CONFLICT (name, key) DO UPDATE SET doc = '', pass = excluded.pass`, pass, s.cfg.Table)
+	return err
 }
 
 // refused is a change that the database would not take.
