@@ -16,6 +16,7 @@ import (
 // or fetches an epoch, it is stale until it has come to hold one of these:
 //
 //   - All that a neighbour held after that moment, if that neighbour had a proof itself, and was not behind.
+//     For a node's first proof, the neighbour must also have heard from a majority since the node started.
 //   - All that each of a majority of the voters held after that moment. This is for when nobody has a
 //     proof, as after a split with no majority. The voters may be many hops away, so each node passes
 //     on their testimony with its own goal, which includes what they held.
@@ -124,7 +125,8 @@ func (r *Replica) reached(g goal) {
 		p.metServing = p.metServing || g.standing >= unproved
 		p.metProved = p.metProved || g.standing >= proved && g.afterMajority
 	}
-	if g.standing == level && askedAt.After(p.since) && r.provable() {
+	// A neighbour may have been cut off before this node started, and have yet to notice.
+	if g.standing == level && askedAt.After(p.since) && (p.everHeld || g.afterMajority) && r.provable() {
 		p.holds = true
 	}
 	if g.epoch != r.epoch.Number || len(g.witnesses) != len(p.testimony) {

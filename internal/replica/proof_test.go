@@ -130,6 +130,25 @@ func TestADepotThatNoticedAShortOutageTakesNoProofFromOneThatDidNot(t *testing.T
 	}
 }
 
+func TestADepotThatStartsJustAfterACutTakesNoProofFromOneThatHasYetToNoticeIt(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d", "e")
+	a, d, e := s[0], s[3], s[4]
+	a.world.Run(time.Minute)
+	split(d, e)
+	a.increment("last")
+	d.seed = e
+	d.restartOn(d.disk)
+	d.await("its neighbour notices", func() bool {
+		if _, denied, view := d.readLast(); denied && !view.Stale {
+			t.Fatal("it says that it is fresh, and has heard no majority since its start")
+		}
+		return e.state == api.StateOffline
+	})
+	a.world.Heal()
+	neverFreshWithoutLast(d, e)
+	awaitCurrent(s...)
+}
+
 func TestASwarmInWhichNobodyIsFreshBecomesSoOverManyHops(t *testing.T) {
 	s := newSwarm(t, "a", "b", "c", "d", "e", "f", "g")
 	for _, d := range s {
