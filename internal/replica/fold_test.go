@@ -80,11 +80,17 @@ func TestADepotThatOnceFailedToStoreAProposalIsNotStuckForEver(t *testing.T) {
 	c.node.Crash()
 	b.disk.FailFrom(1)
 	b.await("it cannot store the proposal", func() bool { return b.rejoin.Progress().Failure != nil })
+	if !b.hasAlarm("cannot store the epoch") {
+		t.Error("b has no alarm while its disk fails")
+	}
 	a.node.Crash()
 	b.world.Run(time.Second)
 	b.disk.Heal()
 	b.world.Run(time.Minute)
 	if b.stuck() {
 		t.Error("b tells its neighbours that it cannot store their changes")
+	}
+	if b.hasAlarm("cannot store the epoch") {
+		t.Error("b's alarm outlasts the fault")
 	}
 }

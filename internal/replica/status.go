@@ -50,8 +50,9 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	if r.store.RoomForPeers() != nil {
 		s.Alarms = append(s.Alarms, "this node's disk is nearly full, so it takes its clients' writes but no changes from peers. Free some space")
 	}
-	if err := r.rejoin.Progress().Failure; err != nil {
-		s.Alarms = append(s.Alarms, fmt.Sprintf("this node cannot store the epoch that it is fetching, and keeps trying: %v", err))
+	// Nobody may have a mere proposal any more, and then no range will ever come to show that the disk has recovered.
+	if p := r.rejoin.Progress(); p.Failure != nil && (r.epochs.fetching || p.Retrying) {
+		s.Alarms = append(s.Alarms, fmt.Sprintf("this node cannot store the epoch that it is fetching, and keeps trying: %v", p.Failure))
 	}
 	if health.Failure != nil {
 		s.Alarms = append(s.Alarms, health.Failure.Error())

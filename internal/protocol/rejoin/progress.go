@@ -26,6 +26,7 @@ type Progress struct {
 	BytesPerSec             int64 // over the last few seconds
 	Elapsed                 time.Duration
 	Failure                 error // the local failure, until a range is stored again
+	Retrying                bool  // since that failure, it is the disk that the fetch waits for, and not a peer
 }
 
 // Progress reports on the present fetch.
@@ -42,6 +43,7 @@ func (r *Rejoin) Progress() Progress {
 		BytesPerSec:     int64(f.meter.perSec),
 		Elapsed:         r.host.Now().Sub(f.started),
 		Failure:         f.failure,
+		Retrying:        f.failure != nil && (f.phase == Waiting || r.building || len(f.arrivals) > 0),
 	}
 	if f.manifest != nil {
 		p.RangesTotal = len(f.manifest.Ranges)
