@@ -28,6 +28,8 @@ A depot that has removed itself gets no answers from those that know it. It goes
 
 To refuse a removal at a depot that is itself leaving would not have been enough, since it may hear of that only afterwards.
 
+A 200 promises two disks, as `?copies=2` does. If both are lost or shut out before either has passed the change on, it goes with them, as any write would.
+
 ## What it cost
 
 A round trip for each removal or revocation, and 10 s at a depot that is cut off. A script that shuts something out at such a depot must expect 202, or the exit code 5.

@@ -24,7 +24,7 @@ It would not have done just to stop counting them. The voters would be current, 
 A sole voter never does this. It has nobody to ask, and a founder that hears fewer than half of its swarm should say that it is stale.
 
 Nor does a majority that is no quorum, because some of it has restarted. A tester of membership met that on real nodes, and the promises had not mentioned it.
-Such a voter may have been restored from before an epoch that seated the newcomers, in which it is in a minority. The two cases look the same from inside, so it stays stale, and its alarm asks for a vouch (`TestARestartedVoterAndLostNewcomersNeedAVouch`).
+Such a voter may have been restored from before an epoch that seated the newcomers, in which it is in a minority. The two cases look the same from inside, so it stays stale, and its alarm asks for a vouch (`TestARestartedVoterAndLostNewcomersNeedAVouch`). That is [a bug of its own](bug-restarted-voter-and-lost-newcomers-stay-stale.md).
 
 **There is still one successor.** The ballot is the one that any restarted voter opens, and only opened for a new reason. No quorum is counted from the roster.
 

@@ -23,7 +23,7 @@ A copy keeps the record that a value has left, as the owner's list does, and tha
 A depot compares its list with every keeper of each earlier edition, even if it lacks no value, and takes over what operators discarded there while it was down (`superseded/earlier.go`). It remembers the keepers that are away, and asks them when they return.
 Until those in touch have been asked, an operator's request for the list waits and `status --wait` does not return. An operator's discard now goes to the keepers within seconds, where it waited for up to a minute. `status --wait` also waits until one keeper has heard of all that has left the list.
 
-Where no disk in touch knows that a value was settled, it is listed again, which is the safe side. That is so while all the keepers are away, if the backup is over 30 days old, or if the value was written over in the last minute of a disk that was then lost.
+Where no disk in touch knows that a value was settled, it is listed again, which is the safe side. That is so while all the keepers are away, if the backup is over 30 days old, or if the value was written over in the last minute of a disk that was then lost. Those cases are [an open bug](bug-settled-superseded-value-is-listed-again.md).
 
 ## What it cost
 
