@@ -6,6 +6,8 @@
 
 **Exposed:** It could happen if a depot claimed and removed one field again and again while an epoch was made, and the later of those claims then lost or waited.
 
+**Found by:** the merge's random stories, in one of 10,000.
+
 ## How it showed
 
 One of 10,000 random stories of depots that compete for a field stopped with "two folds of one cut differ". The code from before that day's changes did the same. It was not seen on real nodes.

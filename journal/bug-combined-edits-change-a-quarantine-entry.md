@@ -6,6 +6,8 @@
 
 **Exposed:** It took a batch of conditional edits to one document of over 1,024 fields, straight after a claim on the same fields, and both losing to a rival.
 
+**Found by:** the merge's random histories, in four of 2,000.
+
 ## How it showed
 
 Of 2,000 random histories, four ended with another quarantine when a batch's edits were combined than when they were made in turn. In one, a claim and the batch after it were one entry, and not two.

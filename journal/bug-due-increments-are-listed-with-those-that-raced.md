@@ -6,6 +6,8 @@
 
 **Exposed:** It takes a depot that adds to a counter both before and after it hears of the document's deadline. The entry has the sum of both, so a retry brings back too much. Nothing is lost.
 
+**Found by:** an audit of the documents against the promises.
+
 ## How it showed
 
 An audit compared `docs/promises.md` with [the list of promises](../lab/promises/list.md). The page gave this as a detail of expiry, but P6 says that a write that raced nothing is never listed.

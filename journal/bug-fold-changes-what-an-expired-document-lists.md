@@ -6,6 +6,8 @@
 
 **Exposed:** It took a document that had expired, an epoch that left it for later, and either a conditional write or several creations of the key. The values in question were all due, so nothing was lost.
 
+**Found by:** a new test of the merge that plays random histories.
+
 ## How it showed
 
 After [a like bug in counters](bug-fold-lists-increments-that-were-due.md), a new test played random histories and compared the quarantine before and after each fold. With brief holds, one history in 4,000 differed.

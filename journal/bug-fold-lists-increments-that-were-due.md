@@ -6,6 +6,8 @@
 
 **Exposed:** It took a counter in a document whose deadline was shortened, and an increment that knew only of the longer one.
 
+**Found by:** the short round of the check against the promises, on real nodes.
+
 ## How it showed
 
 The short round of the check failed in about one run of fifteen, once in CI. A document had expired, and its quarantine listed one increment that had raced the deadline. After the next epoch it listed five, under no writer's name. Nothing was lost, but a retry would have brought back increments that had rightly expired.

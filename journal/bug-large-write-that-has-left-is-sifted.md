@@ -6,6 +6,8 @@
 
 **Exposed:** It took a write of over 256 KiB, or less on a thin uplink, that was then beaten, at a depot that missed an epoch and lost its disk soon after it returned.
 
+**Found by:** a developer, by reading.
+
 ## How it showed
 
 It was found by reading. A sift withdraws beaten values before a second disk has listed them, so it may take only those that no other depot has confirmed. It could take this one.

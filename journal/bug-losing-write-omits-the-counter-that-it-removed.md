@@ -6,6 +6,8 @@
 
 **Exposed:** It took a field that had only ever been incremented, and a write that removed it and then lost to a rival claim: a conditional put that left it out, or a plain edit in a batch with a condition.
 
+**Found by:** the merge's random histories.
+
 ## How it showed
 
 Three random histories had another quarantine when a batch's edits [were combined](bug-combined-edits-change-a-quarantine-entry.md). Each removed or set a counter twice, and only the second time left a trace in the list.

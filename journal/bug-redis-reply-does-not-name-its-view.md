@@ -6,6 +6,8 @@
 
 **Exposed:** Every Redis client. Send `TIDELINE.VIEW` in one pipeline with a read to learn its epoch and whether it is stale, and use HTTP to see a value that lost.
 
+**Found by:** an audit of the documents against the promises.
+
 ## How it showed
 
 An audit compared `docs/promises.md` with [the list of promises](../lab/promises/list.md). The page gave this as a limit. But P70 says that Redis commands keep the promises of the HTTP requests that they stand for, and those include P18 and P25.

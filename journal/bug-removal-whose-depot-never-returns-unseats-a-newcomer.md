@@ -6,6 +6,8 @@
 
 **Exposed:** It took a depot that was lost for good in the seconds in which it was removing another.
 
+**Found by:** a developer who was fixing [the seating of a removed newcomer](bug-lagging-proposer-seats-a-removed-newcomer.md). How is not recorded.
+
 ## How it showed
 
 A depot began to remove a newcomer, and was destroyed. No epoch seated the newcomer, even once the lost depot had been removed, and nothing said why.

@@ -6,6 +6,8 @@
 
 **Exposed:** It took two depots that retry one entry, and a set after the first retry that reached the second depot through another set, an epoch or the quarantine. No release had it.
 
+**Found by:** a developer, by reasoning about another ring.
+
 ## How it showed
 
 One depot retried `{"x":3}`. A second set `x` to 8, and a third to 9. A fourth heard of the 9 alone, and retried the same entry over it. The document ended as `{}`, with nothing listed.

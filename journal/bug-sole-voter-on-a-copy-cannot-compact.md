@@ -6,6 +6,8 @@
 
 **Exposed:** It takes a swarm with one voter, such as a lone depot, whose folder is moved to another disk or restored. It goes on serving, and has an alarm; `tideline members vouch` ends the wait.
 
+**Found by:** an audit of the documents against the promises.
+
 ## How it showed
 
 An audit compared `docs/promises.md` with [the list of promises](../lab/promises/list.md). P14 says that a swarm whose voters are all in touch can compact. A lone depot on a copy of its folder is such a swarm, and answers `no_quorum`.
