@@ -422,12 +422,14 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [A write that reads the time just as slow neighbours put it back gets a deadline that is never postponed](bug-time-put-back-during-a-write-leaves-its-deadline-unmarked.md) |
 | 3 | lost data | [The upgrade by export drops superseded values, swarm-wide tokens and indexes, and the runbook names none of them](bug-upgrade-runbook-drops-what-it-does-not-name.md) |
 | 3 | wrong answer | [In two rare cases a write to an abridged document named other changes than it would have in the whole one](bug-abridged-document-gives-other-writes.md) |
+| 3 | wrong answer | [A depot that once failed to store a proposed epoch kept its alarm after the disk had recovered](bug-alarm-outlasts-a-failed-fetch-of-a-proposal.md) |
 | 3 | wrong answer | [With the overlay's list of tables lost, a table from another swarm was taken in](bug-another-swarms-table-is-salvaged.md) |
 | 3 | wrong answer | [A batch that lost was listed as `deleted`, though nobody else had deleted its document](bug-batch-is-listed-as-deleted-by-its-own-delete.md) |
 | 3 | wrong answer | [A retry by filter adds to a counter's set an increment that the set had already replaced](bug-bulk-retry-counts-an-increment-that-a-late-set-had-seen.md) |
 | 3 | wrong answer | [A busy counter with a time to live leaves an empty quarantine entry](bug-busy-counter-leaves-an-empty-quarantine-entry.md) |
 | 3 | wrong answer | [A cut-off depot whose slow clock is set reads its own live documents as absent until it meets the others](bug-clock-set-while-cut-off-hides-live-documents.md) |
 | 3 | wrong answer | [A delete that arrives ahead of the retry that it took leaves another depot's restored document empty](bug-delete-empties-a-twin-before-it-can-end-it.md) |
+| 3 | wrong answer | [A depot that starts just after a cut says that it is fresh, though it has heard no majority](bug-depot-that-starts-just-after-a-cut-says-fresh.md) |
 | 3 | wrong answer | [A superseded value of a closed depot that is discarded while one keeper is away stays listed at that keeper](bug-discard-from-a-closed-depots-list-misses-an-absent-keeper.md) |
 | 3 | wrong answer | [An epoch can end a twice-retried document that a batch had kept alive](bug-epoch-ends-a-document-that-a-batch-kept.md) |
 | 3 | wrong answer | [A delete by `EXPIREAT` left the document's superseded values listed](bug-expireat-in-the-past-leaves-superseded-values.md) |
