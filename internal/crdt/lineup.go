@@ -44,9 +44,10 @@ func (l lineup) exactly() lane { return lane(l + "x") }
 // depthKey has the most of a lane's turns that any contender has looked back through, if that is unusual.
 func (l lane) depthKey() string { return "D" + string(l) }
 
-// toPassKey is set to the depth when a lane changes. Later contenders need judging until
-// so many of them have been found to hold as before: none beyond can see the change.
-func (l lane) toPassKey() string { return "P" + string(l) }
+// toPassKey is set to the depth, for the next contender, when a lane changes. Later contenders need judging
+// until so many of them have been found to hold as before: none beyond can see the change.
+// The count goes from each to the next, since earlier turns may be played again meanwhile, and must not use it up.
+func (l lane) toPassKey(at turn) string { return "P" + string(l) + string(at) }
 
 const usualDepth = 2
 
@@ -114,30 +115,33 @@ func (r *Replay) passOn(line lineup, l lane, belongs bool, value string, m move)
 	if changes {
 		r.include(string(l)+string(m.at), value, m.stands)
 	}
-	before := 0
+	toPass := 0
 	if r.passing > 0 {
-		before = r.number(l.toPassKey(), 0)
+		toPass = r.number(l.toPassKey(m.at), 0)
 	}
-	if !changes && before == 0 {
-		return
+	if toPass > 0 {
+		r.items.Delete(l.toPassKey(m.at))
+		r.passing--
 	}
-	next, _, found := r.items.After(line.seats(), string(m.at))
-	toPass := before
 	switch {
-	case !found:
-		toPass = 0
 	case changes:
 		toPass = r.number(l.depthKey(), usualDepth)
 	case belongs && m.stands:
 		toPass--
 	}
-	if toPass > 0 {
-		r.enqueue(turn(next))
+	if toPass <= 0 {
+		return
 	}
-	if toPass != before {
-		r.include(l.toPassKey(), strconv.Itoa(toPass), toPass > 0)
-		r.passing += min(toPass, 1) - min(before, 1)
+	next, _, found := r.items.After(line.seats(), string(m.at))
+	if !found {
+		return
 	}
+	r.enqueue(turn(next))
+	pending := r.number(l.toPassKey(turn(next)), 0)
+	if pending == 0 {
+		r.passing++
+	}
+	r.items.Set(l.toPassKey(turn(next)), strconv.Itoa(max(toPass, pending)))
 }
 
 func (r *Replay) number(key string, usual int) int {
