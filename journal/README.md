@@ -331,6 +331,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [Two current depots differ in a write that one of them gave up, for as long as the swarm cannot compact](bug-given-up-write-splits-a-swarm-that-cannot-compact.md) |
 | 2 | wrong answer | [In a batch from the Go client, the empty version of an absent document makes the write unconditional](bug-go-batch-drops-an-empty-condition.md) |
 | 2 | wrong answer | [A hold that had been replaced twice came back, and ousted one part of a conditional batch](bug-hold-cleared-long-before-ousts-part-of-a-batch.md) |
+| 2 | wrong answer | [A claim that had lost to a late rival could go on showing at one node](bug-late-rival-leaves-a-claim-standing-at-one-node.md) |
 | 2 | wrong answer | [New depots that were cut off from every voter said that they were fresh](bug-newcomers-cut-off-from-every-voter-say-fresh.md) |
 | 2 | wrong answer | [Postponing a deadline after a restart quarantines the depot's own batch, and all that was built on it](bug-postponement-fells-its-own-batch.md) |
 | 2 | wrong answer | [A put that gave a number other digits is acknowledged, and the old digits stay](bug-put-keeps-the-old-digits-of-a-number.md) |
@@ -369,6 +370,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [One page could take a gigabyte, if its documents had large conflicts or superseded values](bug-conflicts-make-a-page-of-any-size.md) |
 | 2 | crash or hang | [One damaged block under an undecided claim stopped every read and write at a depot, and slowed its own repair](bug-damaged-block-under-a-claim-stops-every-request.md) |
 | 2 | crash or hang | [If the only copy of an accepted candidate was damaged, the swarm never compacted again](bug-damaged-candidate-stops-compaction-for-good.md) |
+| 2 | crash or hang | [A depot that started on a full disk crashed, if its swarm had ever removed a member](bug-depot-that-starts-on-a-full-disk-crashes.md) |
 | 2 | crash or hang | [A depot that had forked turned clients away for good, so its writes could not be exported](bug-forked-depot-cannot-be-opened.md) |
 | 2 | crash or hang | [When a disk hung, writes waited for ever, and the status and the metrics never answered](bug-hung-disk-hangs-writes-status-and-metrics.md) |
 | 2 | crash or hang | [A new disk waited for its depot's writes at a stuck neighbour, with no alarm and no way in](bug-join-waits-in-silence-for-a-stuck-depot.md) |

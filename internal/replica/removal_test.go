@@ -213,3 +213,22 @@ func TestTheAlarmAfterARemovalAndARestartAsksOnlyForAVouch(t *testing.T) {
 		t.Errorf("the alarms are %q", a.Status(false).Alarms)
 	}
 }
+
+func TestADepotThatKnowsOfARemovalStartsOnAFullDisk(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, b := s[0], s[1]
+	a.increment("k")
+	must(t, a.remove("c"))
+	awaitCurrent(a, b)
+	b.world.Run(5 * time.Second)
+	b.node.Crash()
+	b.disk.SetCapacity(1)
+	b.start()
+	b.world.Run(5 * time.Second)
+	if doc, _ := b.get("k"); doc != `{"n":1}` || !b.members.list.Find("c").Removed {
+		t.Errorf("it reads %s, and has the roster %v", doc, b.members.list)
+	}
+	if b.makeSureOfDisk() == nil {
+		t.Error("it would count as a copy")
+	}
+}
