@@ -2,9 +2,11 @@ package node_test
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
@@ -158,4 +160,100 @@ func TestARestoredKeeperHearsFromItsFellowsWhatAnAbsentOwnerHadSettled(t *testin
 	owner.settleTwo()
 	owner.stop()
 	keepers[2].loseDisk(s).restore(saved).start().comesToList("e", 3) // the first is sure to have been told, as they are visited in order
+}
+
+// retire removes a depot for good, and returns the others.
+func (d *depot) retire(swarm []*depot) (rest []*depot) {
+	name := d.status().Node
+	rest = slices.DeleteFunc(slices.Clone(swarm), func(other *depot) bool { return other == d })
+	d.stop()
+	rest[0].awaitAway(name)
+	must(d.t, rest[0].RemoveMember(d.t.Context(), name, true))
+	compact(rest...)
+	return rest
+}
+
+func TestABackupsOldEditionDoesNotReviveAClosedDepotsSettledValues(t *testing.T) {
+	s := newSwarm(t, 4)
+	a, restored, owner := s[0], s[1], s[3]
+	owner.listValues("k/", 20)
+	owner.keepers(s)
+	saved := restored.backup()
+	owner.loseDisk(s).start().handOver()
+	owner.keepers(s)
+	owner.settleTwo()
+	converge(s...)
+	rest := owner.retire(s)
+	a.comesToList("d", 18)
+	restored.loseDisk(rest).restore(saved).start()
+	nodetest.Eventually(t, "the old edition is announced", func() bool {
+		settings, err := a.Settings("keepers")
+		return err == nil && len(settings) > 3
+	})
+	a.lists("d", 18)
+	restored.comesToList("d", 18)
+}
+
+func TestASuccessorFromABackupLeavesSettledValuesSettled(t *testing.T) {
+	between := map[string]func(owner *depot, s []*depot){
+		"in the same edition": func(*depot, []*depot) {},
+		"after a new disk":    func(owner *depot, s []*depot) { owner.loseDisk(s).start().handOver() },
+	}
+	for name, meanwhile := range between {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 3)
+			owner := s[2]
+			owner.listValues("k/", 5)
+			owner.keepers(s)
+			saved := owner.backup()
+			meanwhile(owner, s)
+			owner.settleTwo()
+			owner.listValues("later/", 1)
+			owner.keepers(s)
+			owner.retire(s)
+			successor := s[0].recruit("successor")
+			successor.restore(saved).start().comesToList("successor", 3)
+			successor.comesToList("c", 4)
+		})
+	}
+}
+
+func TestARestoredKeeperHearsWhatARenamedDepotHasSettled(t *testing.T) {
+	s := newSwarm(t, 3)
+	a, b, c := s[0], s[1], s[2]
+	c.listValues("k/", 5)
+	c.keepers(s)
+	saved := b.backup()
+	rest := c.retire(s)
+	renamed := a.recruit("renamed")
+	renamed.cfg.DataDir = c.cfg.DataDir
+	renamed.start().handOver()
+	renamed.comesToList("renamed", 5)
+	renamed.settleTwo()
+	for _, d := range []*depot{a, b, renamed} {
+		d.comesToList("c", 3)
+	}
+	b.loseDisk(rest).restore(saved).start()
+	b.awaitCurrent()
+	b.comesToList("c", 3)
+}
+
+// The writer of the second change is the same, or else the depot has restarted in between.
+func TestARestoreDoesNotReviveAValueThatLostAgainAndWasSettled(t *testing.T) {
+	for _, again := range []string{"1-9", "2-1"} {
+		t.Run(again, func(t *testing.T) {
+			s := newSwarm(t, 3)
+			owner := s[2]
+			owner.listValues("k/", 3)
+			owner.keepers(s)
+			saved := s[0].backup()
+			owner.write(api.Patch, "k/0", `{"state":"unsafe"}`)
+			must(t, owner.Superseded().Add([]superseded.Value{{Key: "k/0", Field: "/state", Value: []byte(`"unsafe"`), Change: again, Time: 1}}))
+			owner.lists("c", 3)
+			owner.discard("c", "k/0")
+			owner.handOver()
+			owner.loseDisk(s).restore(saved).start().awaitCurrent()
+			owner.lists("c", 2)
+		})
+	}
 }

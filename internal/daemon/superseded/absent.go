@@ -29,6 +29,7 @@ func (l *List) askAbout(ctx context.Context, owner string, q request) (answer, e
 	if len(editions) == 0 {
 		return answer{}, api.Errorf(api.CodeUnavailable, "%s is offline, and no other depot has a copy of its superseded values", owner)
 	}
+	q.Left = len(editions) > 1 // one may have a value that another knows to have left
 	var answers []answer
 	for _, e := range editions {
 		a, failure := l.askKeepers(ctx, sv, e, q)
@@ -72,7 +73,8 @@ func (l *List) nearestFirst(sv survey, depots []string) (near []string) {
 	return near
 }
 
-// merge makes one page of several lists' pages. It goes only as far as the shortest of them does.
+// merge makes one page of several lists' pages. It goes only as far as the shortest of them does,
+// and leaves out the values that any of them knows to have left.
 func merge(pages []answer, limit int) (a answer) {
 	for _, p := range pages {
 		a.Values = append(a.Values, p.Values...)
@@ -85,7 +87,15 @@ func merge(pages []answer, limit int) (a answer) {
 	}
 	a.Values = slices.DeleteFunc(a.Values, func(v Value) bool { return a.Next != nil && v.place() > string(a.Next) })
 	slices.SortFunc(a.Values, func(v, w Value) int { return strings.Compare(v.place(), w.place()) })
-	a.Values = slices.CompactFunc(a.Values, func(v, w Value) bool { return v.place() == w.place() })
+	var joined []Value
+	for _, v := range a.Values {
+		if last := len(joined) - 1; last >= 0 && joined[last].place() == v.place() {
+			joined[last], _ = join(joined[last], v)
+		} else {
+			joined = append(joined, v)
+		}
+	}
+	a.Values = slices.DeleteFunc(joined, func(v Value) bool { return v.gone() })
 	if limit > 0 && len(a.Values) > limit {
 		a.Values = a.Values[:limit]
 		a.Next = []byte(a.Values[limit-1].place())

@@ -76,6 +76,7 @@ func (l *List) extentOf(e edition) (kept uint64, stays int64, err error) {
 // putCopies stores values in a copy, and the records of those that have left. The caller holds l.writing.
 func (l *List) putCopies(b *leveldb.Batch, id string, values []Value) {
 	for _, v := range values {
+		delete(l.leftSums, id)
 		b.Put([]byte(copyPrefix+id+v.place()), (&record{Value: v, Age: l.state.Age}).encode())
 	}
 }
@@ -85,18 +86,29 @@ func (l *List) addCopies(id string, values []Value) error {
 	if err := l.cfg.HasRoom(); err != nil {
 		return err
 	}
-	return l.change(durably, func(db *localdb.DB, b *leveldb.Batch) error {
-		for i, v := range values {
-			old, _, err := find(db, copyPrefix+id+v.place())
+	var settled []string
+	err := l.change(durably, func(db *localdb.DB, b *leveldb.Batch) error {
+		for _, v := range values {
+			old, found, err := find(db, copyPrefix+id+v.place())
 			if err != nil {
 				return err
 			}
-			if !old.settles(v) { // the source may not have heard of a discard
-				l.putCopies(b, id, values[i:i+1])
+			if found { // the source may not have heard of a discard
+				v, _ = join(old.Value, v)
+			}
+			l.putCopies(b, id, []Value{v})
+			if dropped, err := l.settleOwn(db, b, v); err != nil {
+				return err
+			} else if dropped {
+				settled = append(settled, v.Key)
 			}
 		}
 		return nil
 	})
+	if len(settled) > 0 && l.node.Front != nil { // nobody is watching before the node has started
+		l.conflictsChanged(settled...)
+	}
+	return err
 }
 
 // keep adds to this depot's copy of another's list, if that leaves no gap.
@@ -129,6 +141,7 @@ func (l *List) deleteAll(prefix string) (err error) {
 	for count := maxExamined; count == maxExamined && err == nil; {
 		count = 0
 		err = l.change(durably, func(db *localdb.DB, b *leveldb.Batch) error {
+			clear(l.leftSums)
 			return db.Each(db, localdb.WithPrefix(prefix), func(key, _ []byte) bool {
 				b.Delete(key)
 				count++
@@ -145,7 +158,7 @@ type keeping struct {
 	// loneSince has the editions of which too few keepers are in touch, and not the owner.
 	loneSince map[string]time.Time
 	passed    map[holding]passing
-	compared  map[holding]comparison
+	compared  map[pairing]comparison
 }
 
 // tend sees to it that each list in which this depot has a part is on enough disks that are in touch.
@@ -165,7 +178,7 @@ func (k *keeping) tend(ctx context.Context, sv survey) error {
 		case slices.Contains(e.keepers, k.cfg.Name):
 			err = errors.Join(err, k.look(ctx, sv, e, held[e.id]))
 			if p := held[e.id]; p.Owner != "" && p.Kept >= e.serial {
-				err = errors.Join(err, k.compareWithFellows(ctx, sv, e, p), k.passOn(ctx, sv, e))
+				err = errors.Join(err, k.compareWithFellows(ctx, sv, e), k.passOn(ctx, sv, e))
 			}
 			delete(held, e.id)
 		case k.isCurrent() && !sv.inTouch(e.owner):
@@ -254,6 +267,7 @@ func (k *keeping) fetchCopy(ctx context.Context, e edition, from string) error {
 		return err
 	}
 	if kept < e.serial || kept == 0 { // or else it is left from the owner's last absence
+		maps.DeleteFunc(k.compared, func(p pairing, _ comparison) bool { return p.own == e.id }) // the values to come were not compared
 		whole, err := k.readAll(ctx, from, e, func(values []Value) error { return k.addCopies(e.id, values) })
 		if err != nil || whole.Kept < e.serial {
 			return err

@@ -70,7 +70,7 @@ func (l *List) inCommon(id string, own []Value) (settled []Value, shared bool, e
 			if err != nil {
 				return err
 			}
-			if !found || r.Change != v.Change {
+			if !found || !v.covers(r.Value) {
 				continue
 			}
 			if shared = true; v.gone() {

@@ -23,5 +23,7 @@ func TestGoldenRecords(t *testing.T) {
 	file.AddLine("setting %q", edition{owner: "bergen", id: "id"}.setting("oslo"))
 	file.Add("piece", piece{exchange: 1, total: 300, offset: 2, most: 4096, bytes: "some"}.encode())
 	file.AddLine("id %s", ID{"bergen", value.place()})
+	value.Earlier = []string{"6-9", "5-2"}
+	file.AddLine("lost again %q %q", (&record{Value: value, Serial: 4, Age: 5}).encode(), marshal(value.departure()))
 	file.Check(t, "records")
 }

@@ -38,19 +38,16 @@ type Value struct {
 	By     string          `json:"by,omitempty"` // the depot whose value beat it
 	// Left, if set, is the place of a value that has left the list. There is then no Field or Value.
 	Left []byte `json:"left,omitempty"`
+	// Earlier has, for each other writer, the last change whose record at this place this one has replaced.
+	Earlier []string `json:"earlier,omitempty"`
 }
 
 // gone reports whether this only says that a value has left the list.
 func (v *Value) gone() bool { return v.Left != nil }
 
-// settles reports whether this says that the very value which lies at its place has left.
-func (v *Value) settles(there Value) bool {
-	return v.gone() && !there.gone() && v.Change == there.Change
-}
-
 // departure is the record that says that the value has left the list.
 func (v *Value) departure() Value {
-	return Value{Key: v.Key, Change: v.Change, Time: v.Time, Left: []byte(v.place())}
+	return Value{Key: v.Key, Change: v.Change, Time: v.Time, Left: []byte(v.place()), Earlier: v.Earlier}
 }
 
 // place is where a value lies in a list.
@@ -102,7 +99,11 @@ func (r *record) encode() []byte {
 	for _, text := range [...]string{r.Key, r.Field, r.By, r.Change, string(compact(r.Value.Value)), string(r.Left)} {
 		b = wire.AppendString(b, text)
 	}
-	return wire.AppendVarint(b, r.Time)
+	b = wire.AppendVarint(b, r.Time)
+	for _, change := range r.Earlier {
+		b = wire.AppendString(b, change)
+	}
+	return b
 }
 
 func decodeRecord(stored []byte) (r record, err error) {
@@ -112,6 +113,9 @@ func decodeRecord(stored []byte) (r record, err error) {
 	r.Value.Value = append(r.Value.Value, in.Text()...)
 	r.Left = append(r.Left, in.Text()...)
 	r.Time = in.Varint()
+	for in.Len() > 0 && in.Err() == nil {
+		r.Earlier = append(r.Earlier, in.Text())
+	}
 	return r, in.Done()
 }
 
@@ -255,10 +259,11 @@ func (l *List) add(values []Value, ahead bool) error {
 		var lines []byte
 		first := l.state.Serial + 1
 		for i, v := range values {
-			old := olds[i]
-			isNew := old.Serial == 0
-			writtenAgain := !v.gone() && v.Change != old.Change && (v.Time >= old.Time || old.gone())
-			if isNew || writtenAgain || v.settles(old.Value) {
+			old, news := olds[i], true
+			if old.Serial != 0 {
+				v, news = join(old.Value, v)
+			}
+			if news {
 				lines = appendLine(lines, l.putOwn(b, v, old))
 				l.state.Spooled = l.state.Serial
 			}
@@ -305,6 +310,7 @@ func (l *List) grow(steps int64) error {
 func (l *List) sweep(db *localdb.DB, b *leveldb.Batch, from string, keep int64) (next string, err error) {
 	const atOnce = 500 // clients' writes may be waiting for the list
 	own := strings.HasPrefix(from, ownPrefix)
+	clear(l.leftSums)
 	examined := 0
 	var failure error
 	err = db.Each(db, localdb.Between(from, from[:1]+"\xff"), func(key, text []byte) bool {

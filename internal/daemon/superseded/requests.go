@@ -60,7 +60,7 @@ type answer struct {
 	Kept   uint64  `json:"kept,omitempty"`  // the serial number up to which the depot has the edition
 	Stays  int64   `json:"stays,omitempty"` // for how many steps more it needs keeping, if its owner is not heard from
 	Error  string  `json:"error,omitempty"`
-	// Discards is [List.discardsOf] the copy.
+	// Discards is [List.sumOfLeft] the copy.
 	Discards uint64 `json:"discards,omitempty"`
 }
 
@@ -201,14 +201,14 @@ func (l *List) serveFrom(section string, q request) (a answer, err error) {
 	switch q.Op {
 	case opCheck:
 		if q.Left {
-			a.Discards, err = l.discardsOf(q.Copy)
+			a.Discards, err = l.sumOfLeft(q.Copy)
 		}
 	case opPage:
 		a, err = l.page(section, q)
 	case opFind:
 		err = l.read(func(db *localdb.DB) error {
 			r, found, err := find(db, section+string(q.Place))
-			if found && !r.gone() {
+			if found && (q.Left || !r.gone()) {
 				a.Values = []Value{r.Value}
 			}
 			return err
@@ -229,7 +229,7 @@ func (l *List) serveFrom(section string, q request) (a answer, err error) {
 }
 
 // size is about how much a value adds to a message.
-func (v *Value) size() int { return len(v.Key) + len(v.Field) + len(v.Value) + 100 }
+func (v *Value) size() int { return len(v.Key) + len(v.Field) + len(v.Value) + 100 + 40*len(v.Earlier) }
 
 func (l *List) page(section string, q request) (a answer, err error) {
 	err = l.read(func(db *localdb.DB) (err error) {
@@ -254,9 +254,8 @@ func page(db *localdb.DB, section string, q request) (a answer, err error) {
 		}
 		examined++
 		last = r.place()
-		beatenAsAsked := q.By == "" || r.By == q.By
-		wanted := r.gone() && q.Left || !r.gone() && !q.OnlyLeft
-		if wanted && beatenAsAsked && r.Time >= q.Since {
+		asAsked := (q.By == "" || r.By == q.By) && r.Time >= q.Since
+		if r.gone() && q.Left || !r.gone() && !q.OnlyLeft && asAsked {
 			a.Values = append(a.Values, r.Value)
 			size += r.size()
 		}
@@ -284,15 +283,23 @@ func (l *List) discard(section, place string) error {
 // discardCopy takes a value out of a copy, and out of this depot's own list if it has taken that very value over.
 // The caller holds l.writing.
 func (l *List) discardCopy(db *localdb.DB, b *leveldb.Batch, id string, left Value) error {
-	stored := (&record{Value: left, Age: l.state.Age}).encode()
-	b.Put([]byte(copyPrefix+id+left.place()), stored)
-	b.Put([]byte(discardPrefix+id+left.place()), stored)
-	own, found, err := find(db, ownPrefix+left.place())
-	if found && left.settles(own.Value) {
+	l.putCopies(b, id, []Value{left})
+	b.Put([]byte(discardPrefix+id+left.place()), (&record{Value: left, Age: l.state.Age}).encode())
+	_, err := l.settleOwn(db, b, left)
+	return err
+}
+
+// settleOwn takes off this depot's own list the value that a record in a copy says has left. The caller holds l.writing.
+func (l *List) settleOwn(db *localdb.DB, b *leveldb.Batch, v Value) (dropped bool, err error) {
+	if !v.gone() || !l.mayHave.has(v.Key) {
+		return false, nil
+	}
+	own, found, err := find(db, ownPrefix+v.place())
+	if dropped = found && v.settles(own.Value); dropped {
 		l.dropOwn(b, own)
 		l.discarded.Store(l.state.Serial)
 	}
-	return err
+	return dropped, err
 }
 
 // settle discards from a copy the values that some records say have left.
