@@ -82,6 +82,9 @@ func enroll(t testing.TB, dir, name string) *Depot {
 // SetKeepers says how many others keep a copy of the depot's superseded values, from its next start.
 func (d *Depot) SetKeepers(n int) { d.cfg.Superseded.Keepers = n }
 
+// SetCopyEvery sets the longest time between the depot's visits to its keepers, from its next start.
+func (d *Depot) SetCopyEvery(every time.Duration) { d.cfg.Superseded.CopyEvery = every }
+
 // SetClock puts the depot's wall clock so far ahead of the true time.
 func (d *Depot) SetClock(ahead time.Duration) { d.skew.Store(int64(ahead)) }
 

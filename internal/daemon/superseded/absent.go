@@ -23,6 +23,7 @@ func (l *List) askAbout(ctx context.Context, owner string, q request) (answer, e
 		return answer{}, api.Errorf(api.CodeNotFound, "no member is named %q", owner)
 	}
 	if sv.inTouch(owner) {
+		l.handBackFirst(ctx, owner)
 		return l.ask(ctx, owner, q)
 	}
 	editions := sv.editionsOf(owner)

@@ -171,6 +171,7 @@ func (k *keeping) tend(ctx context.Context, sv survey) error {
 		k.wake()
 		return err
 	}
+	err = k.handBack(ctx, sv, held)
 	lone := map[string]time.Time{}
 	for _, e := range sv.editions {
 		switch {

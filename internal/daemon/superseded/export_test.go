@@ -46,3 +46,12 @@ func (l *List) LoseCopies() error {
 	}
 	return err
 }
+
+// DiscardFromCopies is what a discard does at a keeper that has no word of the owner.
+func (l *List) DiscardFromCopies(id ID) error {
+	held, err := l.copiesHeld()
+	for copyID := range held {
+		err = errors.Join(err, l.discard(copyPrefix+copyID, id.place))
+	}
+	return err
+}

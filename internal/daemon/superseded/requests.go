@@ -159,6 +159,9 @@ func (l *List) readPages(ctx context.Context, depot string, e edition, q request
 }
 
 func (l *List) serve(q request) (a answer, err error) {
+	if q.Copy == "" && q.Op == opSettle {
+		return a, l.takeHandedBack(q.Values)
+	}
 	if q.Copy == "" {
 		sv, err := l.surveyLists()
 		if err == nil && q.Op != opDiscard {
@@ -318,19 +321,4 @@ func (l *List) settle(id string, departures []Value) error {
 		}
 		return nil
 	})
-}
-
-// takeDiscards returns some of the values that were discarded from a copy, for its owner to discard too.
-// If the answer is lost, they are merely listed again.
-func (l *List) takeDiscards(copyID string) (discards []Value, err error) {
-	err = l.change(lazily, func(db *localdb.DB, b *leveldb.Batch) error {
-		size := 0
-		return eachRecord(db, localdb.WithPrefix(discardPrefix+copyID), func(r record) bool {
-			discards = append(discards, r.Value)
-			b.Delete([]byte(discardPrefix + copyID + r.place()))
-			size += r.size() + len(r.Left)
-			return size < pageBytes
-		})
-	})
-	return discards, err
 }

@@ -644,3 +644,26 @@ func TestADeadlineThatHasPassedClearsTheListAsADeleteDoes(t *testing.T) {
 		}
 	}
 }
+
+// The owner has not missed its keeper, and is not due to visit it for an hour.
+func TestADiscardAtACutOffKeeperReachesTheOwnerOnceTheyAreInTouch(t *testing.T) {
+	s := newSwarm(t)
+	s.gamma.Stop()
+	s.gamma.SetCopyEvery(time.Hour)
+	s.gamma.Start()
+	s.converge()
+	s.list("k/", 3)
+	keeper, _ := s.awaitCopied()
+	entries := s.awaitListed(keeper, 3)
+	discard := func(entry api.QuarantineEntry) {
+		id, _ := superseded.ParseID(entry.ID)
+		s.must(nil, keeper.Node.Superseded().DiscardFromCopies(id))
+	}
+	discard(entries[0])
+	if left, ok := s.listed(keeper); ok && len(left) != 2 {
+		t.Fatalf("the keeper lists %d values after it has discarded one of three", len(left))
+	}
+	s.awaitCopied()
+	discard(entries[1])
+	s.awaitListed(s.gamma, 1)
+}

@@ -1,0 +1,112 @@
+package superseded
+
+import (
+	"context"
+	"errors"
+
+	"github.com/syndtr/goleveldb/leveldb"
+
+	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
+)
+
+// A keeper that is cut off discards from its copy. The owner may not have missed it, and then sees no reason
+// to visit. Or it may have found another keeper, and never visit again. So the keeper speaks first.
+
+// handBack tells the owners of some copies, if they are in touch, what has been discarded from them.
+func (l *List) handBack(ctx context.Context, sv survey, held map[string]progress) (err error) {
+	for id, p := range held {
+		if p.Owner != l.cfg.Name && sv.inTouch(p.Owner) {
+			err = errors.Join(err, l.handBackTo(ctx, p.Owner, id))
+		}
+	}
+	return err
+}
+
+// handBackTo forgets a discard only once the owner has it on disk.
+func (l *List) handBackTo(ctx context.Context, owner, id string) error {
+	for {
+		var discards []Value
+		err := l.read(func(db *localdb.DB) (err error) {
+			discards, err = discardsFrom(db, id)
+			return err
+		})
+		if err != nil || len(discards) == 0 {
+			return err
+		}
+		if _, err := l.ask(ctx, owner, request{Op: opSettle, Values: discards}); err != nil {
+			return err
+		}
+		err = l.change(lazily, func(_ *localdb.DB, b *leveldb.Batch) error {
+			forgetDiscards(b, id, discards)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// handBackFirst comes before a question to an owner, so that an operator is not shown what was discarded at this very depot.
+// If it fails, the question is still put: it is better to list a value again than to refuse them all.
+func (l *List) handBackFirst(ctx context.Context, owner string) {
+	held, _ := l.copiesHeld()
+	for id, p := range held {
+		if p.Owner == owner {
+			_ = l.handBackTo(ctx, owner, id)
+		}
+	}
+}
+
+// takeHandedBack keeps the records even if their values are not here, since a new disk may yet fetch those.
+// Unlike [List.Add] it does not count them as listed, so no copy is taken to lack values for want of them.
+func (l *List) takeHandedBack(discards []Value) error {
+	var keys []string
+	defer func() { l.conflictsChanged(keys...) }()
+	defer l.wake()
+	return l.change(durably, func(db *localdb.DB, b *leveldb.Batch) error {
+		for _, v := range discards {
+			old, found, err := find(db, ownPrefix+v.place())
+			if err != nil {
+				return err
+			}
+			news := true
+			if found {
+				v, news = join(old.Value, v)
+			}
+			if news && v.gone() {
+				l.putOwn(b, v, old)
+				l.discarded.Store(l.state.Serial)
+				keys = append(keys, v.Key)
+			}
+		}
+		return nil
+	})
+}
+
+// takeDiscards returns some of the values that were discarded from a copy, for its owner to discard too.
+// If the answer is lost, they are merely listed again.
+func (l *List) takeDiscards(id string) (discards []Value, err error) {
+	err = l.change(lazily, func(db *localdb.DB, b *leveldb.Batch) (err error) {
+		discards, err = discardsFrom(db, id)
+		forgetDiscards(b, id, discards)
+		return err
+	})
+	return discards, err
+}
+
+// discardsFrom returns a page of the discards from a copy that its owner has not been told of.
+func discardsFrom(db *localdb.DB, id string) (discards []Value, err error) {
+	size := 0
+	err = eachRecord(db, localdb.WithPrefix(discardPrefix+id), func(r record) bool {
+		discards = append(discards, r.Value)
+		size += r.size() + len(r.Left)
+		return size < pageBytes
+	})
+	return discards, err
+}
+
+func forgetDiscards(b *leveldb.Batch, id string, discards []Value) {
+	for _, v := range discards {
+		b.Delete([]byte(discardPrefix + id + v.place()))
+	}
+}
