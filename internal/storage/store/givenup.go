@@ -187,13 +187,13 @@ func (s *Store) listFile(name string) (done bool, err error) {
 		}
 		return nil
 	})
-	if err != nil || undecided || found.Refused {
+	if err != nil || undecided {
 		return false, err
 	}
-	if found.Damaged || found.Torn {
+	if found.Damaged || found.Torn || found.Refused {
 		s.damageAlarm("a file of writes that had been given up", fmt.Errorf("%s is %w", name, vfs.ErrDamaged))
 	}
-	if err := s.listLate(v, late); err != nil {
+	if err := s.listLate(v, late); err != nil || found.Refused { // the disk may yet read the rest
 		return false, err
 	}
 	return true, cmp.Or(s.cfg.FS.Remove(name), s.cfg.FS.SyncDir(path.Dir(name)))

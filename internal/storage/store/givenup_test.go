@@ -3,6 +3,7 @@ package store_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -65,4 +66,44 @@ func TestNoDocumentIsWithheldOnceItsStrandedWritesAreBack(t *testing.T) {
 	d.crash()
 	noError(t, errors.Join(d.Resume(), d.Apply(sent))) // from a peer
 	d.wantAllNotes(writes)
+}
+
+func TestAnUnreadableSectorAmongGivenUpWritesIsAnAlarmAndCostsOnlyItsOwn(t *testing.T) {
+	const writes = 200
+	d := newDepot(t, 1)
+	d.putNotes(0, writes)
+	for _, name := range d.logFiles() {
+		var places []int
+		for note := 40; note < 160; note++ {
+			places = append(places, d.cutBefore(name, note))
+		}
+		for _, at := range places {
+			noError(t, d.disk.SpoilSector(name, at))
+		}
+	}
+	d.crash()
+	noError(t, errors.Join(d.Resume(), d.Release(d.onlyLoss(), true), d.compact(), d.Checkpoint(t.Context())))
+	d.disk.HealSectors()
+	_, err := d.Reread(t.Context())
+	noError(t, err)
+	file := d.lastFile(".given-up")
+	noError(t, d.disk.SpoilSector(file, len(d.contents(file))/2))
+
+	listed := func() int {
+		noError(t, d.ListGivenUp())
+		v, err := d.View()
+		noError(t, err)
+		defer v.Close()
+		page, err := v.Quarantine(t.Context(), "", view.QuarantineID{}, writes)
+		noError(t, err)
+		return len(page.Entries)
+	}
+	some := listed()
+	if alarms := strings.Join(d.Health().Alarms, "; "); some == 0 || listed() != some || !strings.Contains(alarms, file) {
+		t.Errorf("%d are listed, and the alarms are %q", some, alarms)
+	}
+	d.disk.HealSectors()
+	if all := listed(); all <= some || d.MayHaveGivenUp() {
+		t.Errorf("%d were listed, and then %d; the files are %v", some, all, d.disk.Files())
+	}
 }
