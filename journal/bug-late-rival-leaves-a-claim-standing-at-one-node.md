@@ -6,7 +6,7 @@
 
 **Exposed:** It took a much contested key that had been deleted and claimed again, and a rival that arrived late. That node disagreed with the others until the next epoch, or its own restart.
 
-**Found by:** the simulator, in history 1446 at `5bcd19a`.
+**Found by:** the simulator, in history 1446 at `5bcd19a`; and by itself a tester who attacked the merge's latest fixes, on real nodes.
 
 ## How it showed
 
@@ -27,4 +27,4 @@ One more lookup in the ledger for each contender that is judged again. That has 
 
 ## The test
 
-`TestAChangeIsPassedOnThoughEarlierTurnsArePlayedAgain` in `internal/crdt`. History 1446 passes with the fix alone.
+`TestAChangeIsPassedOnThoughEarlierTurnsArePlayedAgain` in `internal/crdt`. History 1446 passes with the fix alone. The tester's reproduction is `lab/bugs/testdata/late-rival-leaves-a-claim-standing-at-one-node`.
