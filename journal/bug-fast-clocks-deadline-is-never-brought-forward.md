@@ -1,10 +1,10 @@
 # A deadline that was set by a fast clock stays too late, even after that clock is mended
 
-**Status:** fixed
+**Status:** given up
 
 **Rank:** 3, wrong answer
 
-**Exposed:** It takes a depot that starts with its clock ahead, and a write with a `ttl` before it has heard its neighbours' time. The document lives longer by the clock's error, so a hold blocks others until you delete or renew it. Nothing is lost.
+**Exposed:** It takes a depot that boots cut off with its clock ahead, or a lone depot whose clock is ahead, and a write with a `ttl` before it has heard its neighbours' time. The document lives longer by the clock's error, so a hold blocks others until you delete or renew it. Nothing is lost.
 
 **Found by:** the check against the promises, on real nodes.
 
@@ -19,21 +19,17 @@ A depot that finds that its clock was slow [puts its unsure deadlines off](bug-c
 
 ## The fix
 
-A depot that starts in touch now [hears the time before it answers](bug-restarted-fast-clock-grants-a-claim-on-a-live-hold.md), and so sets no such deadline.
+A depot that starts in touch now [hears the time before it answers](bug-restarted-fast-clock-grants-a-claim-on-a-live-hold.md), and so sets no such deadline. That mends the case above.
 
-One that started cut off writes each such deadline again, earlier by the least that its clock can have been ahead, just as it postpones those of a slow clock.
+For one that started cut off, a fix was made and then undone. It wrote each such deadline again, earlier by its clock's error, once that clock agreed with the swarm's. That [destroyed live documents](bug-right-clocks-deadline-is-brought-forward.md) when the depot's had been the only right clock.
 
-- It does so only once its machine's clock has been mended, and so agrees with the swarm's. Until then it may be the only one that is right, as after a power cut in which the others' clocks stood still.
-- It leaves a deadline that somebody has replaced, and the new one loses to a renewal that is on its way.
-- Whatever was written since, in trust of the later deadline, is listed as `expired` and not taken. The exception is what the same depot wrote by the same fast clock.
-
-The first draft missed the writes of the last tenth of a second before the time was corrected. The store now notes the very change at which its time leapt.
+Asking that the machine's own clock has been put back does not make it safe. A right clock that slow ones outvote raises the same alarm as a fast one, and its operator sets it back in the same way. The depot sees the same in both histories, and must do the same in both.
+A hold that lasts too long can be deleted, and a booking that has gone cannot be had back. So the deadline stays.
 
 ## What it cost
 
-The correction is a write, so it changes the version. A reader that had seen the later `expires` sees it move. Other depots' values that were due by the later deadline may be listed. The node goes over its deadlines every ten minutes until its clock is mended.
+Nothing.
 
 ## The test
 
-`TestADeadlineFromAFastClockIsBroughtForwardOnceThatIsMended` in `internal/daemon/node`, and `TestAFastClocksDeadlineIsBroughtForward` in `internal/crdt`. `TestBringingADeadlineForwardTakesNoValueBeforeItsTime` there plays random histories, and passed 30,000.
-The reproduction is `lab/bugs/testdata/fast-clocks-deadline-is-never-brought-forward`.
+`lab/bugs/testdata/fast-clocks-deadline-is-never-brought-forward`, which is expected to fail.

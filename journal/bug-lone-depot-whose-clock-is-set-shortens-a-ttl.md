@@ -18,7 +18,7 @@ A lone depot has nobody to ask, so it took its clock for right and kept no accou
 
 ## The fix
 
-It cannot know whether a leap mends its clock or breaks it. But its steady clock shows that no time has passed. So it puts off, by each leap ahead, the deadlines that it has set since its machine booted. A leap back undoes that, and never more.
+It cannot know whether a leap mends its clock or breaks it. But its steady clock shows that no time has passed. So it puts off, by each leap ahead, the deadlines that it has set since its machine booted. A leap back undoes that, and never more, and [the leap that undoes it in turn puts nothing off](bug-lone-depots-mended-clock-revives-expired-holds.md).
 No epoch can come too soon, since [a lone depot's epochs follow no leap](bug-sole-voter-with-a-fast-clock-expires-live-documents.md).
 
 To contest the deadlines was tried first. For that same reason the documents were then neither shown nor listed for hours.

@@ -8,7 +8,8 @@ import (
 
 // A deadline is its writer's time plus a time to live, so a slow clock makes it too early. A depot that
 // starts out of touch cannot know whether its clock is slow. It marks the deadlines that it sets as unsure,
-// and postpones them if it later finds that it was. If it was fast, it brings them forward in the same way.
+// and postpones them if it later finds that it was. It may take a postponement back. But no deadline is ever made earlier
+// than its write had made it, since a clock that seems to have been fast may have been the only right one.
 //
 // An epoch may come between the two. But a write was made before the first epoch that holds it, so no
 // fold takes a document by an unsure deadline until the time to live has run out since that epoch.
@@ -77,7 +78,7 @@ func (f *folder) boundUnsureDeadlines() {
 	}
 }
 
-// Slowness is how far behind a writer's clock was when it made a change, in milliseconds. It is negative for one that was surely ahead.
+// Slowness is how far behind a writer's clock was when it made a change, in milliseconds. It is negative for one that was ahead.
 type Slowness struct {
 	Known int64
 	// Possible is how much further behind it may have been, for all that anybody can tell.
@@ -86,13 +87,16 @@ type Slowness struct {
 	Lone bool
 }
 
-// MayNeedMending reports whether an entry has an unsure deadline that is wrong, or may be too early, and has not surely passed.
+// MayNeedMending reports whether an entry has an unsure deadline that may be too early, or was put off too far, and has not surely passed.
 // What expired by the slow clock's own count really has, since that ran no faster than time.
 func (e *Entry) MayNeedMending(slow func(clock.Dot) Slowness, now int64) bool {
 	if e.Deadline() == 0 {
 		return false
 	}
 	by := slow(e.Dot())
+	if by.Known < 0 && lifetimeOf(e).putOff == 0 {
+		return false
+	}
 	return by != Slowness{} && (by.Lone || e.IsUnsure()) && e.Deadline()+max(by.Known+by.Possible, 0) > now
 }
 
@@ -182,9 +186,10 @@ func (c *Change) Postpone(key string, s *State, own func(clock.WriterID) bool, s
 			t.unsureUntil = untilFolded
 		}
 		if behind.Known >= 0 {
-			t.deadline = max(t.deadline, min(t.deadline+behind.Known+behind.Possible, by.Time+t.ttl))
+			step := max(0, min(behind.Known+behind.Possible, by.Time+t.ttl-t.deadline))
+			t.deadline, t.putOff = t.deadline+step, t.putOff+step
 		} else {
-			context = ed.bringForward(e, &t, -behind.Known)
+			context = ed.bringForward(e, &t, min(-behind.Known, t.putOff))
 		}
 		// What it wrote by the same fast clock was meant to last only for the time to live.
 		meantToGo := func(d clock.Dot) bool { return behind.Known < 0 && d.Writer == e.Writer && slow(d) == behind }
@@ -198,10 +203,10 @@ func (c *Change) Postpone(key string, s *State, own func(clock.WriterID) bool, s
 	return ed.finish()
 }
 
-// bringForward corrects the lifetime of a fast clock's Expiry, and returns the causal context of its copy.
+// bringForward takes back some of an Expiry's postponement, and returns the causal context of its copy.
 // That makes nothing due that other depots have written since. They trusted the later deadline, so their values are listed.
 func (ed *editor) bringForward(e *Entry, t *lifetime, ahead int64) (context []clock.Dot) {
-	t.deadline = max(t.deadline-ahead, 1)
+	t.deadline, t.putOff = t.deadline-ahead, t.putOff-ahead
 	t.witness = ed.witnessOfDeadline(t.deadline, t.exclusive) // it fells no batch that it has seen
 	if e.Writer == ed.by.Writer {
 		return e.CausalContext

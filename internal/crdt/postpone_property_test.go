@@ -49,8 +49,8 @@ func (d *slowDepot) write(r *replica, claims bool) {
 	until := endOfLife(setBy)
 	if r == d.first && !d.sure {
 		d.lastUnsure = by.Dot
-		if setBy != nil && setBy.IsUnsure() { // a fast clock's write meant only what was left of the time to live
-			until += min(d.slow.Known, 0)
+		if setBy != nil && setBy.IsUnsure() && r.skew > 0 { // a fast clock's write meant only what was left of the time to live
+			until -= lifetimeOf(setBy).putOff
 		}
 	}
 	if ttl > 0 {
@@ -117,7 +117,7 @@ func (d *slowDepot) postpone() {
 	if left := string(r.stateOf("other").JSON()); left != batches {
 		d.t.Fatalf("the postponement felled a batch: %s became %s", batches, left)
 	}
-	if d.slow.Known == 0 && (string(before.JSON()) != string(after.JSON()) || before.Exists() && before.Expires() != after.Expires()) {
+	if d.slow.Known == 0 && d.leap == 0 && (string(before.JSON()) != string(after.JSON()) || before.Exists() && before.Expires() != after.Expires()) {
 		d.t.Fatalf("a doubt changed the document:\n%s\n%s", describe(before), describe(after))
 	}
 	if e := before.latestExpiry(); before.Exists() && e != nil && !own(e.Writer) && len(before.roots) == len(after.roots) && before.roots[0].id == after.roots[0].id && before.Expires() != after.Expires() {
@@ -203,7 +203,8 @@ func TestBringingADeadlineForwardTakesNoValueBeforeItsTime(t *testing.T) {
 		s.keys = []string{"k", "other"}
 		d := &slowDepot{swarm: s, first: s.replicas[2], now: s.replicas[2+s.rng.IntN(2)], owed: map[string]int64{}}
 		by := []int64{10_000, 3_600_000}[s.rng.IntN(2)]
-		d.slow, d.first.skew = Slowness{Known: -by}, by
+		d.play(5+s.rng.IntN(30), seed%2 == 1)
+		d.leapAhead(by) // its clock was right
 		d.playOut(seed%2 == 1)
 	})
 }

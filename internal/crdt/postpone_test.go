@@ -231,7 +231,16 @@ func TestAFoldThatSparesAClearedDocumentDoesNotReviveIt(t *testing.T) {
 	o.ends(`{"ship":"Cleo"}`)
 }
 
-func TestAFastClocksDeadlineIsBroughtForward(t *testing.T) {
+// The depot's clock was right, and only seems to have been fast.
+func TestNoDeadlineIsMadeEarlierThanItsWriteMadeIt(t *testing.T) {
+	o := newSlowOutage(t)
+	o.bookAhead(o.away, 0, Put, `{"ship":"Bea"}`, false)
+	o.postpone(o.away, o.away, Slowness{Known: -slowBy})
+	o.ends(`{"ship":"Bea"}`)
+}
+
+// A lone depot's clock leaps ahead, and then back by more.
+func TestAPostponementIsTakenBack(t *testing.T) {
 	for name, test := range map[string]struct {
 		meanwhile func(o outage)
 		want      string
@@ -243,10 +252,16 @@ func TestAFastClocksDeadlineIsBroughtForward(t *testing.T) {
 		for _, claim := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
 				o := newSlowOutage(t)
-				o.bookAhead(o.away, slowBy, Put, `{"ship":"Bea"}`, claim)
+				o.bookAhead(o.away, 0, Put, `{"ship":"Bea"}`, claim)
+				o.away.skew = slowBy
+				o.postpone(o.away, o.away, Slowness{Known: slowBy, Lone: true})
+				o.away.skew = 0
 				o.heal()
 				test.meanwhile(o)
-				o.postpone(o.away, o.away, Slowness{Known: -slowBy})
+				o.postpone(o.away, o.away, Slowness{Known: -2 * slowBy, Lone: true})
+				if doc := o.away.state().At(o.now); !doc.Exists() {
+					t.Fatal("it has expired at once")
+				}
 				o.now += bookedFor
 				o.ends(test.want)
 			})

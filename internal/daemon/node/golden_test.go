@@ -19,8 +19,8 @@ func TestGoldenTimeFile(t *testing.T) {
 	}
 	defer unlock.Close()
 	record := timeRecord{ranUntil: 1_799_000_000_123, reading: 1_799_000_000_456, sureAt: 1_799_000_000_012, unsure: []unsureChanges{
-		{clock.Dot{Writer: 7, Seq: 2}, 40, crdt.Slowness{Known: 3_600_000, Possible: 90_000, Lone: true}, true}, {after: clock.Dot{Writer: 7, Seq: 40}, upto: stillWriting},
-	}, boot: bootRecord{id: 0xb007, up: 86_400_000, heard: true, ahead: -45_000, loneWriters: []clock.WriterID{7, 9}, gainedAlone: 3_600_000}}
+		{clock.Dot{Writer: 7, Seq: 2}, 40, crdt.Slowness{Known: 3_600_000, Possible: 90_000, Lone: true}, true, true}, {after: clock.Dot{Writer: 7, Seq: 40}, upto: stillWriting},
+	}, boot: bootRecord{id: 0xb007, up: 86_400_000, heard: true, ahead: -45_000, loneWriters: []clock.WriterID{7, 9}}}
 	if err := record.save(disk); err != nil {
 		t.Fatal(err)
 	}

@@ -87,7 +87,7 @@ func (k *timekeeper) start() {
 	if k.resumed {
 		k.record.resume(k.readUptime()) // the store may have been slow to open. The first reading then shows any leap
 	} else {
-		k.record.restart(now)
+		k.record.restart(now, known)
 	}
 	switch {
 	case !k.hadRecord:
@@ -182,7 +182,8 @@ func (k *timekeeper) read() {
 	earlier, writer := k.written, store.Writer()
 	k.written = clock.Dot{Writer: writer, Seq: store.Seq(writer)}
 	// These come first, since the time is corrected as they change.
-	k.sure = r.SureOfTime()
+	wallWasSure := k.wallIsSure
+	k.sure, k.wallIsSure = r.SureOfTime(), r.ClockSure()
 	ahead, heard := r.ClockAhead()
 	now, known := r.TimeKnown()
 	_, boot.up = k.readUptime()
@@ -213,10 +214,9 @@ func (k *timekeeper) read() {
 	if !k.sure {
 		k.record.doubtAfter(earlier)
 	} else if k.record.sureAt = now.UnixMilli(); !alone {
-		boot.loneWriters, boot.gainedAlone = nil, 0
+		boot.loneWriters = nil
 	}
-	was := k.wallIsSure
-	if k.wallIsSure = r.ClockSure(); k.wallIsSure && !was {
+	if k.wallIsSure && !wallWasSure {
 		k.mendSoon()
 	}
 }
@@ -236,8 +236,9 @@ func (k *timekeeper) mend(ctx context.Context) {
 		k.log.Debug("could not yet mend the deadlines that a wrong clock had set", "error", err)
 		k.postponeAt = time.Now().Add(pauseAfterFailure)
 	case documents == 0 && k.sure:
-		k.record.unsure = nil
+		k.record.forget()
 		k.note()
+		k.postponeAt = time.Now().Add(longestPause)
 	default:
 		if k.pause == 0 && documents > 0 {
 			k.log.Warn("this node's clock was wrong, or may have been, when it set deadlines. It has gone over them", "documents", documents)
@@ -250,7 +251,7 @@ func (k *timekeeper) mend(ctx context.Context) {
 // postpone returns how many documents have a deadline that may be wrong, whether or not it is in force.
 func (k *timekeeper) postpone(ctx context.Context) (documents int, err error) {
 	store := k.node.replica.Store()
-	// No life is cut short until the machine's clock agrees with the swarm's. It may be the only one that is right.
+	// No postponement is taken back until the machine's clock agrees with the swarm's. It may be the only one that is right.
 	// And until the node is sure of the time, it only follows the leaps ahead that it has seen.
 	slow := func(change clock.Dot) crdt.Slowness {
 		if by := k.record.slowness(change); by.Known > 0 || k.sure && (by.Known == 0 || by.Lone || k.wallIsSure) {

@@ -204,24 +204,51 @@ func TestADepotThatRestartsWithAFastClockGrantsNoClaimOnALiveHold(t *testing.T) 
 	}
 }
 
-func TestADeadlineFromAFastClockIsBroughtForwardOnceThatIsMended(t *testing.T) {
+// The others' clocks are an hour slow. Its operator trusts the alarm, and sets the right clock back too.
+func TestADepotThatSlowClocksOutvoteKeepsItsDeadlines(t *testing.T) {
 	s := newSwarm(t, 3)
+	c := s[2]
 	stopAll(s)
-	set := s[2].startAhead(time.Hour)
-	s[2].book("booking", "2h")
+	set := c.startAhead(time.Hour)
+	c.book("booking", "2h")
+	set(2 * time.Hour) // so that it has a postponement to take back, which shows when it has gone over its deadlines
+	left := func() time.Duration { return time.Until(*c.awaitBooking("booking").Expires) - time.Hour }
+	nodetest.Eventually(t, "the booking is put off", func() bool { return left() > 170*time.Minute })
 	s[0].startAhead(0)
 	s[1].startAhead(0)
-	left := func() time.Duration { return time.Until(*s[0].awaitBooking("booking").Expires) }
-	left()
-	compact(s...)
-	if left() < 170*time.Minute {
-		t.Errorf("it has cut the booking short against its own clock, to %v", left())
-	}
+	s[0].awaitBooking("booking")
 	set(0)
-	nodetest.Eventually(t, "the booking has two hours", func() bool { return left() < 121*time.Minute })
+	nodetest.Eventually(t, "the postponement is taken back", func() bool { return left() < 121*time.Minute })
 	if left() < 110*time.Minute {
-		t.Errorf("the booking has only %v", left())
+		t.Errorf("a booking for two hours has only %v", left())
 	}
+}
+
+// A leap ahead would have put the hold off before the depot answered.
+func TestALoneDepotsClockThatGoesSlowAndIsMendedRevivesNothing(t *testing.T) {
+	d := newSwarm(t, 1)[0]
+	pass := d.staysUp()
+	d.startAhead(0)
+	d.book("hold", "10m")
+	d.stop()
+	pass(20 * time.Minute)
+	for _, ahead := range []time.Duration{20 * time.Minute, -40 * time.Minute, 20 * time.Minute} {
+		d.startAhead(ahead)
+	}
+	d.has("hold", "")
+}
+
+// It grants a hold by a right clock, is off for three hours, and boots with that clock reset.
+func TestAClockThatIsResetAtABootRevivesNothingFromBefore(t *testing.T) {
+	s := newSwarm(t, 3)
+	c := s[2]
+	stopAll(s)
+	c.startAhead(0)
+	c.book("booking", "2h")
+	c.startAhead(-time.Hour)
+	s[0].startAhead(3 * time.Hour)
+	s[1].startAhead(3 * time.Hour)
+	awaitListedBooking(s...)
 }
 
 func TestADepotThatRestartsCutOffAnswersWhenItHasWaitedForTheTime(t *testing.T) {

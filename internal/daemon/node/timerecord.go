@@ -52,8 +52,6 @@ type bootRecord struct {
 	ahead int64
 	// loneWriters are the depot's while it was the whole swarm, unless another has borne its clock out since.
 	loneWriters []clock.WriterID
-	// gainedAlone is how far it has put their deadlines off for leaps ahead. A leap back takes no more than that away.
-	gainedAlone int64
 }
 
 // unsureChanges is some changes of one writer, between which its clock did not leap.
@@ -62,11 +60,21 @@ type unsureChanges struct {
 	upto  clock.Seq
 	// Slowness is how far that clock was behind the present one.
 	crdt.Slowness
-	// checked says that it is how far it was behind the true time, so that nothing which the clock does now will change it.
+	// checked says that it is how far it was behind the true time, so that nothing which the clock does now will add to it.
 	checked bool
+	// beforeReset says that they were made with no cause for doubt, and that the clock has since been found reset at a boot.
+	// It then missed the time for which the machine was off, so its leaps do not show that it was slow before.
+	beforeReset bool
 }
 
 func (u unsureChanges) isUnchecked() bool { return !u.checked }
+
+// reconsider is for a leap of the time after a check. If it is ahead, the depots that made this clock seem fast may have been slow.
+func (u *unsureChanges) reconsider(leap int64) {
+	if u.Known < 0 && leap > 0 && !u.Lone {
+		u.Known = min(u.Known+leap, 0)
+	}
+}
 
 const stillWriting = clock.Seq(math.MaxUint64)
 
@@ -81,11 +89,13 @@ func (r *timeRecord) resume(boot uint64, up int64) bool {
 }
 
 // restart takes the first reading after a reboot. Nothing tells a long stop from a clock that was mended meanwhile, so every gap may be either.
-func (r *timeRecord) restart(now int64) {
-	off := now - r.reading
+func (r *timeRecord) restart(now int64, known bool) {
+	off, wasReset := now-r.reading, !known && r.ranUntil == r.reading
 	for i := range r.unsure {
-		switch u := &r.unsure[i]; {
+		u := &r.unsure[i]
+		switch u.beforeReset = u.beforeReset || wasReset; {
 		case u.checked:
+			u.reconsider(off)
 		case off < -leastLeap:
 			u.Known += off
 		case off > leastTimeOff:
@@ -113,10 +123,16 @@ func (r *timeRecord) advance(now int64, known bool, passed time.Duration) (leap 
 func (r *timeRecord) leapt(leap int64, written clock.Dot) {
 	for i := range r.unsure {
 		u := &r.unsure[i]
-		if u.checked {
+		switch {
+		case u.checked:
+			u.reconsider(leap)
 			continue
+		case u.beforeReset:
+			u.Known, u.Possible = u.Known+min(u.Possible+leap, 0), max(u.Possible+leap, 0)
+		default:
+			u.Known += leap
 		}
-		if u.Known += leap; u.after.Writer == written.Writer {
+		if u.after.Writer == written.Writer {
 			u.upto = min(u.upto, written.Seq)
 		}
 	}
@@ -134,22 +150,17 @@ func (r *timeRecord) doubtAfter(last clock.Dot) {
 
 // doubtAllOf is for a writer of which the record has been lost.
 func (r *timeRecord) doubtAllOf(w clock.WriterID) {
-	r.unsure = append(r.unsure, unsureChanges{clock.Dot{Writer: w}, stillWriting, crdt.Slowness{Possible: anyError}, true})
+	r.unsure = append(r.unsure, unsureChanges{after: clock.Dot{Writer: w}, upto: stillWriting, Slowness: crdt.Slowness{Possible: anyError}, checked: true})
 }
 
 // leaptAlone notes a leap after the changes that a swarm's only depot has made since its machine booted. Nobody
 // can tell it whether that mended its clock or broke it, but either way no time to live has run out meanwhile.
 func (r *timeRecord) leaptAlone(leap int64, written clock.Dot) {
-	followed := max(leap, -r.boot.gainedAlone)
-	if followed == 0 {
-		return
-	}
-	r.boot.gainedAlone += followed
 	for _, w := range r.boot.loneWriters {
 		if w == written.Writer {
-			r.moveLone(followed, written)
+			r.moveLone(leap, written)
 		} else {
-			r.moveLone(followed, clock.Dot{Writer: w, Seq: stillWriting})
+			r.moveLone(leap, clock.Dot{Writer: w, Seq: stillWriting})
 		}
 	}
 }
@@ -162,8 +173,16 @@ func (r *timeRecord) moveLone(leap int64, written clock.Dot) {
 		}
 	}
 	if !isNoted {
-		r.unsure = append(r.unsure, unsureChanges{clock.Dot{Writer: written.Writer}, written.Seq, crdt.Slowness{Known: leap, Lone: true}, true})
+		r.unsure = append(r.unsure, unsureChanges{after: clock.Dot{Writer: written.Writer}, upto: written.Seq, Slowness: crdt.Slowness{Known: leap, Lone: true}, checked: true})
 	}
+}
+
+// forget is for when no deadline is left to mend. It keeps a lone depot's leaps for as long as one back has not been undone,
+// since the leap ahead that does so must put nothing off.
+func (r *timeRecord) forget() {
+	isFollowed := func(u unsureChanges) bool { return u.Lone && slices.Contains(r.boot.loneWriters, u.after.Writer) }
+	wentBack := slices.ContainsFunc(r.unsure, func(u unsureChanges) bool { return isFollowed(u) && u.Known < -leastLeap })
+	r.unsure = slices.DeleteFunc(r.unsure, func(u unsureChanges) bool { return !wentBack || !isFollowed(u) })
 }
 
 // hasKnownSlowness reports whether some deadlines are too early even by the present clock, be that right or not.
@@ -178,16 +197,28 @@ func (r *timeRecord) hasUnchecked() bool {
 // check notes that the present clock is right, and forgets the changes for which it was not wrong.
 func (r *timeRecord) check(written clock.Dot) {
 	r.leapt(0, written)
-	r.unsure = slices.DeleteFunc(r.unsure, func(u unsureChanges) bool { return u.slowness() == crdt.Slowness{} })
+	r.unsure = slices.DeleteFunc(r.unsure, func(u unsureChanges) bool { return !u.Lone && u.slowness() == crdt.Slowness{} })
 	for i := range r.unsure {
 		r.unsure[i].checked = true
 	}
 }
 
-// slowness is zero for a change whose deadline is right.
+// slowness is zero for a change whose deadline is right. A lone depot may have two accounts of one change, and goes by the slower.
 func (r *timeRecord) slowness(change clock.Dot) crdt.Slowness {
+	by, alone := r.account(change, false), r.account(change, true)
+	if alone == (crdt.Slowness{}) {
+		return by
+	}
+	if by == (crdt.Slowness{}) || alone.Known >= by.Known+by.Possible {
+		return alone
+	}
+	by.Lone = true
+	return by
+}
+
+func (r *timeRecord) account(change clock.Dot, lone bool) crdt.Slowness {
 	for _, u := range r.unsure {
-		if u.after.Writer == change.Writer && u.after.Seq < change.Seq && change.Seq <= u.upto {
+		if u.Lone == lone && u.after.Writer == change.Writer && u.after.Seq < change.Seq && change.Seq <= u.upto {
 			return u.slowness()
 		}
 	}
@@ -223,7 +254,7 @@ func (r *timeRecord) save(disk vfs.FS) (err error) {
 	for _, u := range r.unsure {
 		b = wire.AppendUvarint(u.after.Append(b), uint64(u.upto))
 		b = wire.AppendVarint(wire.AppendVarint(b, u.Known), u.Possible)
-		b = wire.AppendBool(wire.AppendBool(b, u.Lone), u.checked)
+		b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, u.Lone), u.checked), u.beforeReset)
 	}
 	b = r.boot.appendTo(b)
 	for _, name := range timeFiles {
@@ -245,12 +276,12 @@ func loadTimeRecord(disk vfs.FS) (r timeRecord, found bool) {
 }
 
 func readTimeRecord(body string) (timeRecord, error) {
-	const leastChangesBytes = 14
+	const leastChangesBytes = 15
 	in := wire.NewReader(body)
 	r := timeRecord{ranUntil: in.Varint(), reading: in.Varint(), sureAt: in.Varint()}
 	for range in.Count(leastChangesBytes) {
 		after, upto := clock.ReadDot(in), clock.Seq(in.Uvarint())
-		r.unsure = append(r.unsure, unsureChanges{after, upto, crdt.Slowness{Known: in.Varint(), Possible: in.Varint(), Lone: in.Bool()}, in.Bool()})
+		r.unsure = append(r.unsure, unsureChanges{after, upto, crdt.Slowness{Known: in.Varint(), Possible: in.Varint(), Lone: in.Bool()}, in.Bool(), in.Bool()})
 	}
 	r.boot = readBootRecord(in)
 	return r, in.Done()
@@ -258,7 +289,7 @@ func readTimeRecord(body string) (timeRecord, error) {
 
 func (r *bootRecord) appendTo(b []byte) []byte {
 	b = wire.AppendVarint(wire.AppendUvarint(b, r.id), r.up)
-	b = wire.AppendVarint(wire.AppendVarint(wire.AppendBool(b, r.heard), r.ahead), r.gainedAlone)
+	b = wire.AppendVarint(wire.AppendBool(b, r.heard), r.ahead)
 	b = wire.AppendUvarint(b, uint64(len(r.loneWriters)))
 	for _, w := range r.loneWriters {
 		b = wire.AppendUvarint(b, uint64(w))
@@ -267,7 +298,7 @@ func (r *bootRecord) appendTo(b []byte) []byte {
 }
 
 func readBootRecord(in *wire.Reader) bootRecord {
-	r := bootRecord{id: in.Uvarint(), up: in.Varint(), heard: in.Bool(), ahead: in.Varint(), gainedAlone: in.Varint()}
+	r := bootRecord{id: in.Uvarint(), up: in.Varint(), heard: in.Bool(), ahead: in.Varint()}
 	for range in.Count(1) {
 		r.loneWriters = append(r.loneWriters, clock.WriterID(in.Uvarint()))
 	}

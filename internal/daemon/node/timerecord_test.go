@@ -15,7 +15,7 @@ var firstChange = clock.Dot{Writer: 1, Seq: 1}
 // stoodStill is the record of a node that has made its first change by a clock which seems not to have moved since it stopped.
 func stoodStill() *timeRecord {
 	r := &timeRecord{ranUntil: hourMs, reading: hourMs}
-	r.restart(hourMs)
+	r.restart(hourMs, true)
 	r.doubtAfter(clock.Dot{Writer: 1})
 	return r
 }
@@ -23,7 +23,7 @@ func stoodStill() *timeRecord {
 func TestAClockThatStoodStillIsDoubtedThroughLaterStarts(t *testing.T) {
 	r := stoodStill()
 	for _, now := range []int64{2 * hourMs, 5 * hourMs} {
-		r.restart(now)
+		r.restart(now, true)
 		r.advance(now, true, 0)
 	}
 	if got, want := r.slowness(firstChange), (crdt.Slowness{Possible: 4 * hourMs}); got != want {
@@ -36,8 +36,52 @@ func TestAnErrorThatHasBeenCheckedStaysAsItIs(t *testing.T) {
 	r.leapt(r.advance(4*hourMs, true, 0), firstChange)
 	r.check(firstChange)
 	r.leapt(r.advance(5*hourMs, true, 0), firstChange)
-	r.restart(hourMs)
+	r.restart(hourMs, true)
 	if got, want := r.slowness(firstChange), (crdt.Slowness{Known: 3 * hourMs}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+// The depot was outvoted by clocks that were an hour slow. It learns better while it runs, or when it has rebooted.
+func TestAClockSeemsFastOnlyUntilTheTimeLeapsAheadAgain(t *testing.T) {
+	for _, reboots := range []bool{false, true} {
+		r := stoodStill()
+		r.leapt(r.advance(0, true, 0), firstChange)
+		r.check(firstChange)
+		if reboots {
+			r.restart(hourMs, true)
+		}
+		r.leapt(r.advance(hourMs, true, 0), firstChange)
+		if got := r.slowness(firstChange); got != (crdt.Slowness{}) {
+			t.Errorf("reboots: %v: got %+v", reboots, got)
+		}
+	}
+}
+
+// It became sure, and so marked no more deadlines, but was killed before its record said so.
+func TestALoneDepotsLeapCountsForChangesThatItsRecordStillDoubts(t *testing.T) {
+	r := stoodStill()
+	r.boot.loneWriters = []clock.WriterID{firstChange.Writer}
+	next, leap := clock.Dot{Writer: 2}, r.advance(2*hourMs, true, 0)
+	r.leapt(leap, next)
+	r.leaptAlone(leap, next)
+	if got, want := r.slowness(firstChange), (crdt.Slowness{Known: hourMs, Lone: true}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+// The clock leaps ahead after the first change, and back and ahead again after the second.
+func TestALoneDepotFollowsTheSumOfTheLeapsSinceEachChange(t *testing.T) {
+	r, second := &timeRecord{boot: bootRecord{loneWriters: []clock.WriterID{1}}}, clock.Dot{Writer: 1, Seq: 2}
+	r.leaptAlone(hourMs, firstChange)
+	r.leaptAlone(-hourMs, second)
+	r.check(second)
+	r.forget()
+	r.leaptAlone(hourMs, second)
+	if a, b := r.slowness(firstChange), r.slowness(second); a.Known != hourMs || b.Known != 0 {
+		t.Errorf("got %+v and %+v", a, b)
+	}
+	if r.forget(); len(r.unsure) > 0 {
+		t.Errorf("it keeps %+v", r.unsure)
 	}
 }

@@ -61,7 +61,7 @@ type link struct {
 	heardMajority time.Time
 	timeOfDay     time.Time     // on its wall clock, when this node started
 	clockRight    bool          // its own neighbours bore that out
-	clockSure     bool          // several of them were ahead of it
+	clockSure     bool          // see [Config.ClockSure]
 	heartbeatSent time.Duration // on its clock, of the last heartbeat
 	heartbeatAt   time.Time     // when that came
 
