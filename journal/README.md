@@ -442,6 +442,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [An epoch can add a quarantine entry for a retry whose first write stood after all](bug-fold-lists-a-retry-whose-write-stood.md) |
 | 3 | wrong answer | [An epoch can list increments that a retried value had replaced](bug-fold-lists-increments-that-a-discarded-copy-replaced.md) |
 | 3 | wrong answer | [After an epoch, retried increments that were due can be listed as expired](bug-fold-lists-retried-increments-that-were-due.md) |
+| 3 | wrong answer | [A compaction adds the values of an expired creation to a document that several depots had created](bug-fold-revives-one-more-cleared-creation.md) |
 | 3 | wrong answer | [After a lost answer, the Go client reported a revocation that took effect as refused](bug-go-client-calls-its-own-removal-refused.md) |
 | 3 | wrong answer | [A depot's claim felled a batch that the depot had seen standing](bug-own-claim-fells-a-batch-that-it-saw.md) |
 | 3 | wrong answer | [A field that only one depot has written can show that depot's earlier value as a conflict](bug-own-earlier-value-shows-as-a-conflict.md) |
@@ -516,6 +517,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A depot that once failed to store a proposed epoch kept its neighbour stale for good](bug-failed-fetch-of-a-proposal-leaves-a-depot-stuck.md) |
 | 3 | broken promise | [A compaction adds values to an expired document's quarantine entries, or takes some off](bug-fold-changes-what-an-expired-document-lists.md) |
 | 3 | broken promise | [A compaction lists, as `expired`, increments that were due to go with their document](bug-fold-lists-increments-that-were-due.md) |
+| 3 | broken promise | [A compaction lists a fallen retry whose value another depot had removed](bug-fold-lists-the-fallen-retry-of-a-removed-value.md) |
 | 3 | broken promise | [A compaction listed increments that a delete had seen, if a retry that had copied them had fallen](bug-fold-lists-the-increments-of-a-fallen-retry.md) |
 | 3 | broken promise | [A compaction lists increments that a set had replaced, once a retry of that set has been removed](bug-fold-lists-what-a-retried-set-had-seen.md) |
 | 3 | broken promise | [A compaction takes an empty `expired` entry off the quarantine](bug-fold-takes-an-empty-entry-off-the-list.md) |

@@ -1,10 +1,10 @@
 # A compaction adds the values of an expired creation to a document that several depots had created
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
-**Exposed:** It takes three depots that are out of touch, each of which creates one key with a `ttl`, finds it expired and creates it again. Some values of the first creations show only from the next epoch on. Nothing is lost.
+**Exposed:** It took three depots that were out of touch, each of which created one key with a `ttl`, found it expired and created it again. Some values of the first creations showed only from the next epoch on. Nothing was lost.
 
 **Found by:** a developer, in one of about 4,000 fresh random histories of a slow clock.
 
@@ -14,16 +14,17 @@ When the depots met, two of the three cleared creations stood again, since they 
 
 ## The cause
 
-It is not known. The fold drops the clearings that are void, and the third creation's is then judged otherwise (`crdt/clearing_trial.go`). The history fails whether or not a deadline that is postponed by an unsure depot is marked as unsure.
+The third creation had two clearings. One was void, and had gone by another creation's earlier deadline, which so became this one's too. The other held. The fold had to leave the creation unended, since a deadline was unsure, but it dropped the void clearing.
+The creation then went by its own, later deadline. By that it had merged with one more creation, which had longer to live, and so it stood again.
 
 ## The fix
 
-None has been tried.
+A fold that leaves a cleared creation unended keeps its void clearings too, if it goes by a deadline that lies in another.
 
 ## What it cost
 
-Nothing yet.
+Such a clearing stays in the snapshot until its creation is ended, or stands again.
 
 ## The test
 
-`lab/bugs/testdata/fold-revives-one-more-cleared-creation`, which is expected to fail.
+The last case of `TestAClockThatIsMendedInTwoStepsTakesNoValueBeforeItsTime` in `internal/crdt`. The reproduction is `lab/bugs/testdata/fold-revives-one-more-cleared-creation`.

@@ -74,6 +74,12 @@ func (s *State) lastingRoot() *incarnation {
 // mayStandAgain reports whether only a clearing that may yet prove void keeps an incarnation from standing.
 func (l *incarnation) mayStandAgain() bool { return l.cleared && !l.takenOver }
 
+// isClearedByAnothersDeadline reports whether a cleared incarnation goes by an Expiry that lies in another. It may
+// do so only because a void clearing relied on that, so a fold that leaves it unended must leave those too.
+func (l *incarnation) isClearedByAnothersDeadline() bool {
+	return l.cleared && l.expiry != nil && l.expiry.Incarnation != l.id
+}
+
 // mayBeRevived reports whether an older document may yet turn out not to have expired, and merge with this one or oust it.
 func (s *State) mayBeRevived() bool {
 	return s.clears && slices.ContainsFunc(s.incarnations, func(l incarnation) bool { return l.mayStandAgain() })

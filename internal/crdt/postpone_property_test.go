@@ -185,7 +185,7 @@ func TestASlowClockTakesNoValueBeforeItsTime(t *testing.T) {
 }
 
 func TestAClockThatIsMendedInTwoStepsTakesNoValueBeforeItsTime(t *testing.T) {
-	seeds(t, 1000, func(t *testing.T, seed uint64) {
+	play := func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 4)
 		s.keys = []string{"k", "other"}
 		d := &slowDepot{swarm: s, first: s.replicas[2], now: s.replicas[2+s.rng.IntN(2)], owed: map[string]int64{}}
@@ -194,7 +194,9 @@ func TestAClockThatIsMendedInTwoStepsTakesNoValueBeforeItsTime(t *testing.T) {
 		d.play(5+s.rng.IntN(30), seed%2 == 1)
 		d.leapAhead(by / (1 + s.rng.Int64N(2)))
 		d.playOut(seed%2 == 1)
-	})
+	}
+	seeds(t, 1000, play)
+	t.Run("a fold keeps the void clearing that gave a creation its deadline", func(t *testing.T) { play(t, 5004276) })
 }
 
 func TestBringingADeadlineForwardTakesNoValueBeforeItsTime(t *testing.T) {
