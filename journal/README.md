@@ -293,6 +293,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [Restoring one superseded member of an object erased the object's other superseded members](bug-restoring-one-beaten-field-erases-its-siblings.md) |
 | 2 | lost data | [A retry erases increments that an earlier double retry had restored to the same counter](bug-retry-erases-increments-that-a-double-retry-restored.md) |
 | 2 | lost data | [A retry or discard of expired increments takes their whole total, so a document that was renewed comes back without it](bug-retry-of-expired-increments-takes-the-due-ones.md) |
+| 2 | lost data | [A depot with a right clock cuts its own deadlines short when its neighbours' slow clocks are mended](bug-right-clocks-deadline-is-brought-forward.md) |
 | 2 | lost data | [A shorter deadline from another depot destroys a write whose `ttl` a slow clock had cut short](bug-rival-deadline-takes-a-slow-clocks-write.md) |
 | 2 | lost data | [A patch at a depot whose clock was slow vanished, with the permanent value that it replaced](bug-slow-clock-writes-into-a-cleared-document.md) |
 | 2 | lost data | [Two depots with slow clocks become sure of the time on meeting a third that contradicts them](bug-slow-depots-bear-each-other-out.md) |
@@ -412,6 +413,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [An epoch can list a fallen retry, or drop its entry, though nothing has happened to it](bug-fold-lists-or-drops-a-fallen-retry.md) |
 | 3 | lost data | [A retry of an orphan vanishes if another depot discards the entry, and an epoch forgets that before the retry arrives](bug-forgotten-discard-undoes-a-late-retry.md) |
 | 3 | lost data | [The runbook for a fork rounds large numbers, misses changes to them, and can delete the wrong document](bug-fork-runbook-alters-numbers-and-deletes-other-keys.md) |
+| 3 | lost data | [A lone depot with a slow clock that is killed just after an epoch loses its last writes with a `ttl`](bug-lone-depot-killed-after-an-epoch-loses-a-ttl-write.md) |
 | 3 | lost data | [A swarm of one depot loses its writes with a `ttl` when its slow clock is set](bug-lone-depot-whose-clock-is-set-shortens-a-ttl.md) |
 | 3 | lost data | [A retry can vanish if another depot retried a part of its entry and discarded the rest](bug-longer-retry-falls-to-a-shorter-one.md) |
 | 3 | lost data | [A recovered put that had made its document permanent is listed as empty, and the document expires though it is retried](bug-recovered-put-does-not-lift-the-deadline.md) |
@@ -437,13 +439,14 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A superseded value of a closed depot that is discarded while one keeper is away stays listed at that keeper](bug-discard-from-a-closed-depots-list-misses-an-absent-keeper.md) |
 | 3 | wrong answer | [An epoch can end a twice-retried document that a batch had kept alive](bug-epoch-ends-a-document-that-a-batch-kept.md) |
 | 3 | wrong answer | [A delete by `EXPIREAT` left the document's superseded values listed](bug-expireat-in-the-past-leaves-superseded-values.md) |
-| 3 | wrong answer | [A deadline that was set by a fast clock stays too late, even after that clock is mended](bug-fast-clocks-deadline-is-never-brought-forward.md) |
+| 3 | wrong answer | [A hold that expired while its depot was off comes back if that depot boots with a reset clock](bug-expired-hold-comes-back-after-a-reset-clock.md) |
 | 3 | wrong answer | [An epoch whose voters' clocks disagree lists a lost claim as `expired`, though its document lives](bug-fold-in-doubt-changes-an-entrys-reason.md) |
 | 3 | wrong answer | [An epoch can add a quarantine entry for a retry whose first write stood after all](bug-fold-lists-a-retry-whose-write-stood.md) |
 | 3 | wrong answer | [An epoch can list increments that a retried value had replaced](bug-fold-lists-increments-that-a-discarded-copy-replaced.md) |
 | 3 | wrong answer | [After an epoch, retried increments that were due can be listed as expired](bug-fold-lists-retried-increments-that-were-due.md) |
 | 3 | wrong answer | [A compaction adds the values of an expired creation to a document that several depots had created](bug-fold-revives-one-more-cleared-creation.md) |
 | 3 | wrong answer | [After a lost answer, the Go client reported a revocation that took effect as refused](bug-go-client-calls-its-own-removal-refused.md) |
+| 3 | wrong answer | [A lone depot whose clock goes slow and is mended brings back holds that had expired before](bug-lone-depots-mended-clock-revives-expired-holds.md) |
 | 3 | wrong answer | [A depot's claim felled a batch that the depot had seen standing](bug-own-claim-fells-a-batch-that-it-saw.md) |
 | 3 | wrong answer | [A field that only one depot has written can show that depot's earlier value as a conflict](bug-own-earlier-value-shows-as-a-conflict.md) |
 | 3 | wrong answer | [A postponed deadline can overrule another depot's renewal](bug-postponement-overrules-a-renewal.md) |

@@ -12,10 +12,10 @@ func TestBugAClockThatIsMendedBetweenStartsIsDoubted(t *testing.T) {
 	const minute, stopped = 60_000, 1_800_000_000_000
 	change := clock.Dot{Writer: 1, Seq: 1}
 	r := &timeRecord{ranUntil: stopped, reading: stopped}
-	r.restart(stopped + 10*minute, true)
+	r.restart(stopped+10*minute, true)
 	r.advance(stopped+10*minute, true, 0)
 	r.doubtAfter(clock.Dot{Writer: change.Writer})
-	r.restart(stopped + 190*minute, true)
+	r.restart(stopped+190*minute, true)
 	if r.slowness(change) == (crdt.Slowness{}) {
 		t.Error("its deadline is neither postponed nor contested")
 	}
