@@ -523,6 +523,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A compaction lists a fallen retry whose value another depot had removed](bug-fold-lists-the-fallen-retry-of-a-removed-value.md) |
 | 3 | broken promise | [A compaction listed increments that a delete had seen, if a retry that had copied them had fallen](bug-fold-lists-the-increments-of-a-fallen-retry.md) |
 | 3 | broken promise | [A compaction lists increments that a set had replaced, once a retry of that set has been removed](bug-fold-lists-what-a-retried-set-had-seen.md) |
+| 3 | broken promise | [A compaction changes the reason of a quarantine entry from `lost-claim` to `deleted`](bug-fold-relabels-a-lost-creation-as-deleted.md) |
 | 3 | broken promise | [A compaction takes an empty `expired` entry off the quarantine](bug-fold-takes-an-empty-entry-off-the-list.md) |
 | 3 | broken promise | [The fork runbook carries nothing over if both sides changed a key of over 1,019 bytes](bug-fork-runbook-stops-at-a-long-disputed-key.md) |
 | 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bug-fourth-hub-is-given-no-load.md) |

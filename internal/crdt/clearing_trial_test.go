@@ -131,3 +131,26 @@ func TestAClaimIsNotRefutedByARenewalThatItSawDeleted(t *testing.T) {
 	o.writeFor(o.home, Put, `{"ship":"Ada"}`, true, 0)
 	o.ends(`deleted 1 {}; expired 2 {"cargo":"cod"}; {"ship":"Ada"}`)
 }
+
+// An epoch holds both creations. A renewal then brings back the first, to which the second loses, and runs out in its turn.
+func TestAFoldKeepsTheReasonOfACreationThatLostToAnExpiredHold(t *testing.T) {
+	s := newSwarm(t, 1, 2)
+	home, away := s.replicas[0], s.replicas[1]
+	_, _ = s.run(home, true, s.edit("k", Put, `{"x":1}`, true, 3000))
+	s.heal()
+	_, _ = s.run(away, false, s.edit("k", Patch, `{"x":2}`, false, 5*minute))
+	home.skew = 2000
+	s.must(home, Put, `{"y":3}`)
+	s.compact(home)
+	s.now += 10 * minute
+	before := describe(s.heal().At(s.now))
+	if !strings.HasPrefix(before, "lost-claim") {
+		t.Fatalf("the second creation is listed as [%s]", before)
+	}
+	for range 2 {
+		s.compact(home)
+		if after := describe(s.heal().At(s.now)); before != after {
+			t.Fatalf("the fold changed [%s] to [%s]", before, after)
+		}
+	}
+}
