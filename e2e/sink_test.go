@@ -414,7 +414,7 @@ func TestSinkRefusesADatabaseThatCannotHoldEveryKey(t *testing.T) {
 	binary, _ := build()
 	_, err := node.Client.Put(f.ctx, "booking/€", json.RawMessage(`{}`))
 	f.must(err)
-	for _, encoding := range []string{"latin1", "euc_jp"} {
+	for _, encoding := range []string{"latin1", "euc_jp", "sql_ascii"} {
 		_, err := o.db.Exec(`CREATE DATABASE ` + encoding + ` TEMPLATE template0 ENCODING ` + encoding)
 		f.must(err)
 		address := strings.Replace(o.address, "/postgres?", "/"+encoding+"?", 1)

@@ -375,6 +375,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [A depot that had forked turned clients away for good, so its writes could not be exported](bug-forked-depot-cannot-be-opened.md) |
 | 2 | crash or hang | [When a disk hung, writes waited for ever, and the status and the metrics never answered](bug-hung-disk-hangs-writes-status-and-metrics.md) |
 | 2 | crash or hang | [A new disk waited for its depot's writes at a stuck neighbour, with no alarm and no way in](bug-join-waits-in-silence-for-a-stuck-depot.md) |
+| 2 | crash or hang | [One odd document stopped the SQLite sink for good](bug-one-odd-document-stops-the-sqlite-sink.md) |
 | 2 | crash or hang | [One file that would not open kept a node from starting](bug-one-unopenable-file-stops-the-node.md) |
 | 2 | crash or hang | [A read error on the index or a table, during a start, kept a depot from serving until it was restarted](bug-passing-read-error-keeps-a-depot-down.md) |
 | 2 | crash or hang | [A few Redis transactions of reads could hold up every read at a node for minutes](bug-redis-reads-keep-their-turn-for-minutes.md) |
@@ -421,6 +422,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [A retry drops an increment that its entry lists](bug-retry-drops-an-increment-that-its-entry-lists.md) |
 | 3 | lost data | [A retry can vanish if the claim that had quarantined its entry loses, while another depot discards the entry](bug-retry-falls-with-its-cause-beside-a-discard.md) |
 | 3 | lost data | [The sink wiped the office's own columns in rows that swapped nothing](bug-sink-wipes-added-columns-of-rows-that-swap-nothing.md) |
+| 3 | lost data | [A sink's delete cascaded to the row of a live document](bug-sinks-delete-cascades-to-a-live-documents-row.md) |
 | 3 | lost data | [A slow clock that is mended between two starts can still shorten a `ttl`](bug-slow-clock-mended-between-starts-shortens-a-ttl.md) |
 | 3 | lost data | [Three depots with slow clocks, and no neighbour ahead of them, are sure of their time](bug-slow-depots-that-meet-no-right-clock-believe-each-other.md) |
 | 3 | lost data | [A write that reads the time just as slow neighbours put it back gets a deadline that is never postponed](bug-time-put-back-during-a-write-leaves-its-deadline-unmarked.md) |
@@ -468,6 +470,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A removed depot's successor, started from its backup, lists values that were settled since](bug-successor-from-a-backup-lists-settled-values.md) |
 | 3 | wrong answer | [A conditional write can turn a `lost-claim` entry into an `expired` one](bug-takeover-of-a-lost-hold-changes-a-reason.md) |
 | 3 | wrong answer | [Two depots that retry by filter at once can leave a field with its older value](bug-two-bulk-retries-show-the-older-value.md) |
+| 3 | wrong answer | [One waiting change kept every swap in a sink's table waiting](bug-waiting-delete-blocks-every-swap-in-the-sink.md) |
 | 3 | wrong answer | [Withdrawing a superseded value changed what an expired document listed in the quarantine](bug-withdrawal-changes-what-an-expired-document-lists.md) |
 | 3 | wrong answer | [A write that loses to a hold which had not expired after all is listed as `deleted`](bug-write-that-lost-to-a-revived-hold-is-listed-as-deleted.md) |
 | 3 | wrong answer | [A write that missed a deadline can be listed as deleted](bug-write-to-an-expired-creation-is-listed-as-deleted.md) |
@@ -497,6 +500,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [With one voter removed and its replacement away, a majority of the voters called itself offline](bug-removed-voter-and-lost-newcomer-leave-a-majority-stale.md) |
 | 3 | crash or hang | [Restarted voters kept proposing a snapshot that no longer existed, and compaction stood still for many minutes](bug-restarted-voters-keep-a-dead-candidate-alive.md) |
 | 3 | crash or hang | [After reading everything again, the sink stopped at a row that a foreign key held](bug-sink-stops-at-a-foreign-key-after-reading-everything-again.md) |
+| 3 | crash or hang | [In a SQL_ASCII database, one escaped letter stopped the sink for good](bug-sink-stops-at-an-escaped-letter-in-sql-ascii.md) |
 | 3 | crash or hang | [With a foreign key on its table, the PostgreSQL sink stopped for good](bug-sink-stops-for-good-at-a-foreign-key.md) |
 | 3 | crash or hang | [A node that was stopping closed its store while a slow batch was still using it](bug-store-closes-beneath-a-slow-write.md) |
 | 3 | crash or hang | [Withdrawing beaten values held thousands of whole documents in memory, however large they were](bug-withdrawing-holds-thousands-of-large-documents.md) |

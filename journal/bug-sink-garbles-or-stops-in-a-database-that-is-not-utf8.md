@@ -18,7 +18,7 @@ The sink sends UTF-8, and PostgreSQL read that in the database's encoding.
 
 ## The fix
 
-Such a database cannot hold every document, so the sink refuses it at the start, and says that it must be `UTF8`. `SQL_ASCII` keeps bytes as they come, and is allowed.
+Such a database cannot hold every document, so the sink refuses it at the start, and says that it must be `UTF8`. `SQL_ASCII` was allowed at first, [which was a mistake](bug-sink-stops-at-an-escaped-letter-in-sql-ascii.md).
 
 ## What it cost
 

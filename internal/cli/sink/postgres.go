@@ -11,14 +11,15 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// checkEncoding refuses a database that would garble some keys, or stop at them. SQL_ASCII keeps bytes as they come.
+// checkEncoding refuses a database that would garble some keys, or stop at them.
+// A client in SQL_ASCII has its bytes taken as they come. A server in it cannot read an escaped letter.
 func checkEncoding(ctx context.Context, tx *sql.Tx) error {
 	for _, setting := range []string{"server_encoding", "client_encoding"} {
 		var encoding string
 		if err := tx.QueryRowContext(ctx, `SELECT current_setting($1)`, setting).Scan(&encoding); err != nil {
 			return err
 		}
-		if encoding != "UTF8" && encoding != "SQL_ASCII" {
+		if encoding != "UTF8" && (encoding != "SQL_ASCII" || setting == "server_encoding") {
 			return fmt.Errorf("%w: the database's %s is %s, and must be UTF8 to hold every document", ErrMisuse, setting, encoding)
 		}
 	}

@@ -105,7 +105,7 @@ func (s *Sink) sweep(ctx context.Context, tx *sql.Tx, pass int64) error {
 	// The old row of a document that waits may yet be updated, and keep the columns that others have added.
 	unmet := ` FROM ` + s.table() + ` WHERE pass < $1 AND key NOT IN (SELECT key FROM tideline_waiting WHERE name = $2 AND pass = $1)`
 	refusal, err := attempt(ctx, tx, func() error {
-		if _, err := tx.ExecContext(ctx, `DELETE`+unmet, pass, s.cfg.Table); err != nil {
+		if err := s.deleteFrom(ctx, tx, unmet, pass, s.cfg.Table); err != nil {
 			return err
 		}
 		return s.setConstraints(ctx, tx, "IMMEDIATE")
@@ -130,7 +130,7 @@ func attempt(ctx context.Context, tx *sql.Tx, work func() error) (refusal, _ err
 		return nil, err
 	}
 	ending, refusal := `RELEASE SAVEPOINT part`, work()
-	if isRefusedForItsData(refusal) || breaksAConstraint(refusal) {
+	if isRefusal(refusal) {
 		ending = `ROLLBACK TO SAVEPOINT part; ` + ending
 	} else if refusal != nil {
 		return nil, refusal
@@ -142,11 +142,16 @@ func attempt(ctx context.Context, tx *sql.Tx, work func() error) (refusal, _ err
 // writeWhatFits leaves out the changes that the database refuses, so that they do not hold up all later ones.
 // Here and below, keys and documents are as the database stores them.
 func (s *Sink) writeWhatFits(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) ([]refused, error) {
+	return doWhatFits(ctx, tx, changes, func(some []api.Change) error { return s.write(ctx, tx, some, pass) })
+}
+
+// doWhatFits finds the refused changes by halving.
+func doWhatFits(ctx context.Context, tx *sql.Tx, changes []api.Change, do func([]api.Change) error) ([]refused, error) {
 	if len(changes) == 0 {
 		return nil, nil
 	}
 	if len(changes) <= api.MaxPageLimit {
-		refusal, err := attempt(ctx, tx, func() error { return s.write(ctx, tx, changes, pass) })
+		refusal, err := attempt(ctx, tx, func() error { return do(changes) })
 		if err != nil || refusal == nil {
 			return nil, err
 		}
@@ -155,11 +160,11 @@ func (s *Sink) writeWhatFits(ctx context.Context, tx *sql.Tx, changes []api.Chan
 		}
 	}
 	half := len(changes) / 2
-	first, err := s.writeWhatFits(ctx, tx, changes[:half], pass)
+	first, err := doWhatFits(ctx, tx, changes[:half], do)
 	if err != nil {
 		return nil, err
 	}
-	second, err := s.writeWhatFits(ctx, tx, changes[half:], pass)
+	second, err := doWhatFits(ctx, tx, changes[half:], do)
 	return append(first, second...), err
 }
 
@@ -208,7 +213,17 @@ func (s *Sink) deleteRows(ctx context.Context, tx *sql.Tx, changes []api.Change)
 		return nil
 	}
 	list, args := keyList(changes)
-	_, err := tx.ExecContext(ctx, `DELETE FROM `+s.table()+` WHERE key IN `+list, args...)
+	return s.deleteFrom(ctx, tx, ` FROM `+s.table()+` WHERE key IN `+list, args...)
+}
+
+// deleteFrom takes the FROM and WHERE clauses that name some of the table's rows.
+func (s *Sink) deleteFrom(ctx context.Context, tx *sql.Tx, doomed string, args ...any) error {
+	if s.postgres { // SQLite enforces no foreign keys on the sink's connection
+		if err := s.checkCascades(ctx, tx, doomed, args); err != nil {
+			return err
+		}
+	}
+	_, err := tx.ExecContext(ctx, `DELETE`+doomed, args...)
 	return err
 }
 

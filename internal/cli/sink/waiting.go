@@ -23,13 +23,18 @@ import (
 const makeWaiting = `CREATE TABLE IF NOT EXISTS tideline_waiting (
 	name TEXT NOT NULL, key TEXT NOT NULL, doc TEXT NOT NULL, pass BIGINT NOT NULL, PRIMARY KEY (name, key))`
 
-func breaksAConstraint(err error) bool {
+// isRefusal tells a change that must wait from a database that is out of order.
+// SQLite has only its general code for an expression that fails, as in an index.
+func isRefusal(err error) bool {
 	const integrityViolation, primaryCode = "23", 0xff
+	if errors.Is(err, errWouldCascade) || isRefusedForItsData(err) {
+		return true
+	}
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
 		return strings.HasPrefix(refusal.Code, integrityViolation)
 	}
 	refusal, ok := errors.AsType[*sqlite.Error](err)
-	return ok && refusal.Code()&primaryCode == sqlite3.SQLITE_CONSTRAINT
+	return ok && slices.Contains([]int{sqlite3.SQLITE_CONSTRAINT, sqlite3.SQLITE_ERROR}, refusal.Code()&primaryCode)
 }
 
 func (s *Sink) putAside(ctx context.Context, tx *sql.Tx, left []refused, pass int64) error {
@@ -90,7 +95,11 @@ func (s *Sink) writeWaiting(ctx context.Context, tx *sql.Tx, pass int64) error {
 		if err != nil {
 			return err
 		}
-		made, err := s.writeTogether(ctx, tx, changesOf(left), pass)
+		// A deferred constraint lets more rows be emptied, but does not say which of them it will refuse.
+		made, err := s.writeTogether(ctx, tx, changesOf(left), pass, "DEFERRED")
+		if err == nil && len(made) == 0 && s.postgres {
+			made, err = s.writeTogether(ctx, tx, changesOf(left), pass, "IMMEDIATE")
+		}
 		if err != nil {
 			return err
 		}
@@ -110,18 +119,15 @@ const maxTriesTogether = 8
 
 // writeTogether is for documents that are in the way of each other's old rows, as when two have swapped values.
 // It empties those rows in place and then writes them, all or none. If some are refused, it tries without them.
-func (s *Sink) writeTogether(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) (made []api.Change, _ error) {
+func (s *Sink) writeTogether(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64, checks string) (made []api.Change, _ error) {
 	if spreads, err := s.updatesSpread(ctx, tx); err != nil || spreads {
 		return nil, err
 	}
 	for try := 0; try < maxTriesTogether && len(changes) > 1; try++ {
 		var left []refused
 		refusal, err := attempt(ctx, tx, func() (err error) {
-			for some := range slices.Chunk(changes, api.MaxPageLimit) {
-				list, args := keyList(some)
-				if _, err := tx.ExecContext(ctx, `UPDATE `+s.table()+` SET doc = '{}' WHERE key IN `+list, args...); err != nil {
-					return err
-				}
+			if err := s.emptyRows(ctx, tx, changes, checks); err != nil {
+				return err
 			}
 			if left, err = s.writeWhatFits(ctx, tx, changes, pass); err == nil && len(left) > 0 {
 				return left[0].why
@@ -131,12 +137,22 @@ func (s *Sink) writeTogether(ctx context.Context, tx *sql.Tx, changes []api.Chan
 		if err != nil || refusal == nil {
 			return changes, err
 		}
-		if len(left) == 0 {
-			break // the rows cannot be emptied
-		}
 		changes = without(changes, changesOf(left))
 	}
 	return nil, nil
+}
+
+// emptyRows leaves a row as it is if the database will not have it empty.
+func (s *Sink) emptyRows(ctx context.Context, tx *sql.Tx, changes []api.Change, checks string) error {
+	if err := s.setConstraints(ctx, tx, checks); err != nil {
+		return err
+	}
+	_, err := doWhatFits(ctx, tx, changes, func(some []api.Change) error {
+		list, args := keyList(some)
+		_, err := tx.ExecContext(ctx, `UPDATE `+s.table()+` SET doc = '{}' WHERE key IN `+list, args...)
+		return err
+	})
+	return err
 }
 
 // updatesSpread reports whether a foreign key could carry an emptied value to other people's rows.
