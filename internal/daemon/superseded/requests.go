@@ -130,10 +130,11 @@ func (l *List) askHolder(ctx context.Context, depot string, e edition, q request
 	if has, _, err := l.extentOf(e); err == nil && depot != l.cfg.Name {
 		q.Asker, q.Has = l.cfg.Name, has
 	}
+	answered := l.heard.expect(holding{e.id, depot})
 	if a, err = l.ask(ctx, depot, q); err != nil {
 		l.heard.forget(func(h holding) bool { return h == holding{e.id, depot} })
 	} else if depot != l.cfg.Name {
-		l.heard.note(holding{e.id, depot}, a.Kept)
+		answered(a.Kept)
 	}
 	return a, err
 }
@@ -192,7 +193,7 @@ func (l *List) serve(q request) (a answer, err error) {
 	if err != nil {
 		return a, err
 	}
-	if q.Asker != "" && l.heard.note(holding{q.Copy, q.Asker}, q.Has) {
+	if q.Asker != "" && l.heard.overhear(holding{q.Copy, q.Asker}, q.Has) {
 		l.wake()
 	}
 	a, err = l.serveFrom(section, q)

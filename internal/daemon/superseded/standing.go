@@ -37,7 +37,7 @@ func (l *List) Standing(ctx context.Context) Standing {
 // ConfirmCopies asks the other holders of this depot's lists afresh, and waits until each list is
 // on two disks, with the word of the values that have left it. It reports false if ctx ends first.
 func (l *List) ConfirmCopies(ctx context.Context) bool {
-	l.heard.forget(func(holding) bool { return true })
+	defer l.heard.doubt()()
 	l.assessing.Forget("") // one that is under way goes by the old word
 	serial := l.current().Serial
 	l.discarded.Store(serial)

@@ -137,12 +137,46 @@ type report struct {
 type hearsay struct {
 	mu      sync.Mutex
 	reports map[holding]report
+	// doubts counts the calls of [hearsay.doubt], and doubting those that have not ended.
+	doubts, doubting int
 }
 
-// note reports whether this is news.
-func (h *hearsay) note(of holding, kept uint64) bool {
+// doubt forgets everything. Until it is ended, only answers to later questions count: other word may have been on its way.
+func (h *hearsay) doubt() (end func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	clear(h.reports)
+	h.doubts++
+	h.doubting++
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.doubting--
+	}
+}
+
+// expect is called before a question is put, and returns what takes the answer.
+func (h *hearsay) expect(of holding) (answered func(kept uint64)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	before := h.doubts
+	return func(kept uint64) {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if h.doubts == before {
+			h.noteLocked(of, kept)
+		}
+	}
+}
+
+// overhear takes what a depot says unasked, and reports whether it is news.
+func (h *hearsay) overhear(of holding, kept uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.doubting == 0 && h.noteLocked(of, kept)
+}
+
+func (h *hearsay) noteLocked(of holding, kept uint64) (news bool) {
 	if h.reports == nil {
 		h.reports = map[holding]report{}
 	}
