@@ -435,6 +435,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A retry by filter adds to a counter's set an increment that the set had already replaced](bug-bulk-retry-counts-an-increment-that-a-late-set-had-seen.md) |
 | 3 | wrong answer | [A busy counter with a time to live leaves an empty quarantine entry](bug-busy-counter-leaves-an-empty-quarantine-entry.md) |
 | 3 | wrong answer | [A cut-off depot whose slow clock is set reads its own live documents as absent until it meets the others](bug-clock-set-while-cut-off-hides-live-documents.md) |
+| 3 | wrong answer | [A list of superseded values could be confirmed as copied by an answer from before its keeper lost it](bug-confirmation-goes-by-an-answer-on-its-way.md) |
 | 3 | wrong answer | [A delete that arrives ahead of the retry that it took leaves another depot's restored document empty](bug-delete-empties-a-twin-before-it-can-end-it.md) |
 | 3 | wrong answer | [A depot that starts just after a cut says that it is fresh, though it has heard no majority](bug-depot-that-starts-just-after-a-cut-says-fresh.md) |
 | 3 | wrong answer | [A superseded value that was discarded at a cut-off keeper is listed again when the link is back](bug-discard-at-a-cut-off-keeper-is-listed-again.md) |
@@ -519,12 +520,12 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bug-documents-withheld-after-their-writes-are-back.md) |
 | 3 | broken promise | [An expired counter's entry has increments that raced nothing, beside those that raced the deadline](bug-due-increments-are-listed-with-those-that-raced.md) |
 | 3 | broken promise | [An edit shows in spite of a delete that it raced, if an epoch has brought back a creation that was quarantined when the delete was made](bug-edit-outlives-a-delete-in-a-creation-that-came-back.md) |
+| 3 | broken promise | [An epoch took a fallen retry off the quarantine, if its document's deadline was unsure](bug-epoch-unlists-a-fallen-retry-of-an-expired-document.md) |
 | 3 | broken promise | [`export` gave no sign that its node was stale](bug-export-does-not-say-that-it-is-stale.md) |
 | 3 | broken promise | [An export that has one document which a merge took past 1 MiB is refused by both imports](bug-export-with-a-merged-document-cannot-be-imported.md) |
 | 3 | broken promise | [A depot that once failed to store a proposed epoch kept its neighbour stale for good](bug-failed-fetch-of-a-proposal-leaves-a-depot-stuck.md) |
 | 3 | broken promise | [A compaction adds values to an expired document's quarantine entries, or takes some off](bug-fold-changes-what-an-expired-document-lists.md) |
 | 3 | broken promise | [A compaction lists, as `expired`, increments that were due to go with their document](bug-fold-lists-increments-that-were-due.md) |
-| 3 | broken promise | [A compaction lists a fallen retry whose value another depot had removed](bug-fold-lists-the-fallen-retry-of-a-removed-value.md) |
 | 3 | broken promise | [A compaction listed increments that a delete had seen, if a retry that had copied them had fallen](bug-fold-lists-the-increments-of-a-fallen-retry.md) |
 | 3 | broken promise | [A compaction lists increments that a set had replaced, once a retry of that set has been removed](bug-fold-lists-what-a-retried-set-had-seen.md) |
 | 3 | broken promise | [A compaction changes the reason of a quarantine entry from `lost-claim` to `deleted`](bug-fold-relabels-a-lost-creation-as-deleted.md) |

@@ -178,9 +178,9 @@ func (s *State) wasDiscarded(change clock.Dot, groups []clock.Dot) bool {
 }
 
 // mayBeMissing reports whether an original may be absent without having landed. It may be on its
-// way. Or it had raced a delete or a deadline, and its discard has left no trace.
+// way. Or it had raced a delete, and its discard has left no trace.
 func (s *State) mayBeMissing(c *copied, origin, lay clock.Dot) bool {
-	return !s.outlook.Covers(origin) || !c.by.is(mayHaveSeemedToLand) && (s.expired || !s.isRoot(lay))
+	return !s.outlook.Covers(origin) || !c.by.is(mayHaveSeemedToLand) && !s.isRoot(lay)
 }
 
 // strandedIncrements is [State.isStranded] for increments, of which some are listed already.
