@@ -122,3 +122,23 @@ func TestSinkSwapsBesideARowThatCannotBeEmptied(t *testing.T) {
 	b.want("doc ->> 'crane'", "b", "8 7")
 	b.want("key", "tideline_waiting", "")
 }
+
+func TestATriggerThatRefusesARowDoesNotStopTheSink(t *testing.T) {
+	b := newSinkBench(t, postgresOffice)
+	b.sink("b", map[string]string{"x": `{"crane":"7"}`})
+	b.alter(`CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE EXCEPTION ''no crane''; END';
+		CREATE TRIGGER needs_a_crane BEFORE INSERT ON b FOR EACH ROW WHEN (NEW.doc ->> 'crane' IS NULL) EXECUTE FUNCTION refuse()`)
+	b.sink("b", map[string]string{"y": `{}`, "z": `{"crane":"8"}`})
+	b.want("key", "b", "b/x b/z")
+	b.want("key", "tideline_waiting", "b/y")
+}
+
+func TestSinksDeleteDoesNotCascadeToASinkInAnotherSchema(t *testing.T) {
+	b := newSinkBench(t, postgresOffice)
+	b.sink("b", map[string]string{"ada": `{}`})
+	b.alter(`CREATE SCHEMA sales; CREATE TABLE sales.bookings (LIKE b); INSERT INTO sales.bookings SELECT * FROM b;
+		ALTER TABLE sales.bookings ADD FOREIGN KEY (key) REFERENCES b (key) ON DELETE CASCADE`)
+	b.sink("b", map[string]string{"ada": ""})
+	b.want("key", "sales.bookings", "b/ada")
+	b.want("key", "tideline_waiting", "b/ada")
+}

@@ -16,9 +16,10 @@ type cascade struct {
 	own, readable  bool   // of the table that refers
 }
 
+// findCascades knows a sink's table by its columns, since each schema has its own list of sinks.
 const findCascades = `WITH RECURSIVE cascades AS (SELECT * FROM pg_constraint WHERE confdeltype = 'c'),
 	guarded (id) AS (
-		SELECT to_regclass(quote_ident(name))::oid FROM tideline_sinks
+		SELECT attrelid FROM pg_attribute WHERE attname IN ('key', 'doc', 'pass') GROUP BY attrelid HAVING count(*) = 3
 		UNION SELECT confrelid FROM cascades JOIN guarded ON conrelid = id)
 	SELECT conrelid::regclass::text,
 		(SELECT string_agg(quote_ident(attname), ', ' ORDER BY array_position(conkey, attnum))

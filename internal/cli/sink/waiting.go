@@ -26,12 +26,12 @@ const makeWaiting = `CREATE TABLE IF NOT EXISTS tideline_waiting (
 // isRefusal tells a change that must wait from a database that is out of order.
 // SQLite has only its general code for an expression that fails, as in an index.
 func isRefusal(err error) bool {
-	const integrityViolation, primaryCode = "23", 0xff
+	const integrityViolation, raisedByATrigger, primaryCode = "23", "P0", 0xff
 	if errors.Is(err, errWouldCascade) || isRefusedForItsData(err) {
 		return true
 	}
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return strings.HasPrefix(refusal.Code, integrityViolation)
+		return strings.HasPrefix(refusal.Code, integrityViolation) || strings.HasPrefix(refusal.Code, raisedByATrigger)
 	}
 	refusal, ok := errors.AsType[*sqlite.Error](err)
 	return ok && slices.Contains([]int{sqlite3.SQLITE_CONSTRAINT, sqlite3.SQLITE_ERROR}, refusal.Code()&primaryCode)
