@@ -469,6 +469,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A depot that restarts quickly with a very slow clock cuts up to 30 s off a `ttl`](bug-slow-clock-at-a-quick-restart-shortens-a-ttl.md) |
 | 3 | wrong answer | [A fold that waits for an unsure deadline brings an expired document back](bug-spared-document-comes-back-at-a-fold.md) |
 | 3 | wrong answer | [After a start that could not flush, writes that damage then took from the log were reported without a count](bug-start-does-not-record-the-writes-that-it-read.md) |
+| 3 | wrong answer | [`status --wait` at a busy depot raised a false alarm that a copy had gone, and stalled for ten seconds](bug-status-wait-raises-a-false-alarm-of-a-lost-copy.md) |
 | 3 | wrong answer | [A removed depot's successor, started from its backup, lists values that were settled since](bug-successor-from-a-backup-lists-settled-values.md) |
 | 3 | wrong answer | [A conditional write can turn a `lost-claim` entry into an `expired` one](bug-takeover-of-a-lost-hold-changes-a-reason.md) |
 | 3 | wrong answer | [Two depots that retry by filter at once can leave a field with its older value](bug-two-bulk-retries-show-the-older-value.md) |

@@ -22,7 +22,7 @@ During a confirmation only answers to later questions count. With the same delay
 
 ## What it cost
 
-Up to one more round trip to a keeper.
+Up to one more round trip to a keeper. At first it also [raised a false alarm](bug-status-wait-raises-a-false-alarm-of-a-lost-copy.md).
 
 ## The test
 

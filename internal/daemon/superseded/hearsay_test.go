@@ -20,6 +20,9 @@ func TestWordThatWasOnItsWayDoesNotConfirmACopy(t *testing.T) {
 	if h.expect(keeper)(7); !known() {
 		t.Error("it ignores a fresh answer")
 	}
+	if !h.overhear(keeper, 8) || known() {
+		t.Error("it keeps an answer that later word has put in doubt, and so does not ask again")
+	}
 	if end(); !h.overhear(keeper, 8) {
 		t.Error("it still doubts")
 	}

@@ -173,7 +173,15 @@ func (h *hearsay) expect(of holding) (answered func(kept uint64)) {
 func (h *hearsay) overhear(of holding, kept uint64) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.doubting == 0 && h.noteLocked(of, kept)
+	if h.doubting == 0 {
+		return h.noteLocked(of, kept)
+	}
+	// Either this or the answer is out of date, so the depot must be asked again.
+	old, known := h.reports[of]
+	if known && old.kept != kept {
+		delete(h.reports, of)
+	}
+	return known && old.kept != kept
 }
 
 func (h *hearsay) noteLocked(of holding, kept uint64) (news bool) {
