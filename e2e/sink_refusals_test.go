@@ -1,12 +1,16 @@
 package e2e
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
 // A sinkBench is one node, and a database in which each table holds the prefix of its name.
@@ -22,8 +26,17 @@ func newSinkBench(t *testing.T, open func(*fleet) office) sinkBench {
 	return sinkBench{f, o}
 }
 
-// sink writes one batch, in which an empty document is a delete, and lets the table catch up.
+// sink writes one batch, and lets the table catch up.
 func (b sinkBench) sink(table string, docs map[string]string) {
+	b.t.Helper()
+	b.batch(table, docs)
+	if out, err := b.command(table, "--once").CombinedOutput(); err != nil {
+		b.t.Fatalf("%v: %s", err, out)
+	}
+}
+
+// batch takes an empty document for a delete.
+func (b sinkBench) batch(table string, docs map[string]string) {
 	b.t.Helper()
 	var edits []api.Edit
 	for _, key := range slices.Sorted(maps.Keys(docs)) {
@@ -33,13 +46,21 @@ func (b sinkBench) sink(table string, docs map[string]string) {
 		}
 		edits = append(edits, edit)
 	}
-	node := b.Nodes()[0]
-	_, err := node.Client.Batch(b.ctx, edits)
+	_, err := b.Nodes()[0].Client.Batch(b.ctx, edits)
 	b.must(err)
+}
+
+func (b sinkBench) command(table string, flags ...string) *exec.Cmd {
 	binary, _ := build()
-	if out, err := exec.CommandContext(b.ctx, binary, "sink", table+"/", "--url", node.URL, "--database", b.office.address, "--table", table, "--once").CombinedOutput(); err != nil {
-		b.t.Fatalf("%v: %s", err, out)
-	}
+	args := []string{"sink", table + "/", "--url", b.Nodes()[0].URL, "--database", b.office.address, "--table", table}
+	return exec.CommandContext(b.ctx, binary, append(args, flags...)...)
+}
+
+// asClerk returns a bench whose sink has only the rights that it is granted, and owns the tables that it makes.
+func (b sinkBench) asClerk() sinkBench {
+	b.alter(`CREATE ROLE clerk LOGIN; GRANT CREATE ON SCHEMA public TO clerk`)
+	b.office.address = strings.Replace(b.office.address, "office@", "clerk@", 1)
+	return b
 }
 
 func (b sinkBench) alter(statements string) {
@@ -141,4 +162,126 @@ func TestSinksDeleteDoesNotCascadeToASinkInAnotherSchema(t *testing.T) {
 	b.sink("b", map[string]string{"ada": ""})
 	b.want("key", "sales.bookings", "b/ada")
 	b.want("key", "tideline_waiting", "b/ada")
+}
+
+func TestSinksDeleteWaitsForATableThatItCannotSeeWhole(t *testing.T) {
+	for name, hide := range map[string][2]string{
+		"row security": {`ALTER TABLE sales.bookings ENABLE ROW LEVEL SECURITY`, `ALTER TABLE sales.bookings DISABLE ROW LEVEL SECURITY`},
+		"schema":       {`REVOKE USAGE ON SCHEMA sales FROM clerk`, `GRANT USAGE ON SCHEMA sales TO clerk`},
+		"table":        {`REVOKE SELECT ON sales.bookings FROM clerk`, `GRANT SELECT (key) ON sales.bookings TO clerk`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newSinkBench(t, postgresOffice).asClerk()
+			b.sink("b", map[string]string{"ada": `{}`, "bea": `{}`})
+			b.alter(`CREATE SCHEMA sales; CREATE TABLE sales.bookings (LIKE b); INSERT INTO sales.bookings SELECT * FROM b WHERE key = 'b/ada';
+				ALTER TABLE sales.bookings ADD FOREIGN KEY (key) REFERENCES b (key) ON DELETE CASCADE;
+				GRANT USAGE ON SCHEMA sales TO clerk; GRANT SELECT ON sales.bookings TO clerk; ` + hide[0])
+			b.sink("b", map[string]string{"ada": "", "bea": "", "cleo": `{}`})
+			b.want("key", "sales.bookings", "b/ada")
+			b.want("key", "b", "b/ada b/bea b/cleo")
+			b.alter(hide[1])
+			b.sink("b", map[string]string{"cleo": ""})
+			b.want("key", "b", "b/ada")
+			b.want("key", "tideline_waiting", "b/ada")
+		})
+	}
+}
+
+func TestARefusalWithAnyCodeDoesNotStopTheSink(t *testing.T) {
+	b := newSinkBench(t, postgresOffice).asClerk()
+	b.sink("b", map[string]string{"a": `{}`})
+	b.alter(`CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no' USING ERRCODE = NEW.doc ->> 'code'; END $$;
+		CREATE TRIGGER refuse BEFORE INSERT ON b FOR EACH ROW WHEN (NEW.doc ->> 'code' IS NOT NULL) EXECUTE FUNCTION refuse();
+		CREATE INDEX ON b (((doc ->> 'search')::tsquery));
+		ALTER TABLE b ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY open ON b USING (doc ->> 'secret' IS NULL)`)
+	docs := map[string]string{"policy": `{"secret":1}`, "syntax": `{"search":"a b"}`, "z": `{}`}
+	for _, code := range []string{"40001", "42501", "45000", "55000", "57014", "U0001"} {
+		docs[code] = `{"code":"` + code + `"}`
+	}
+	b.sink("b", docs)
+	b.want("key", "b", "b/a b/z")
+	b.want("substr(key, 3)", "tideline_waiting", "40001 42501 45000 55000 57014 U0001 policy syntax")
+}
+
+func TestSinkTakesNoFaultOfTheDatabaseForARefusal(t *testing.T) {
+	b := newSinkBench(t, postgresOffice).asClerk()
+	b.sink("b", map[string]string{"a": `{}`})
+	b.alter(`ALTER TABLE b ADD CHECK (key <> 'b/x'); CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql AS $$
+		BEGIN IF TG_TABLE_NAME <> 'b' THEN RAISE 'no'; END IF; PERFORM pg_cancel_backend(pg_backend_pid()), pg_sleep(60); END $$`)
+	b.batch("b", map[string]string{"x": `{}`, "y": `{}`})
+	for _, fault := range [][2]string{
+		{`REVOKE INSERT ON b FROM clerk`, `GRANT INSERT ON b TO clerk`},
+		{`ALTER TABLE b RENAME doc TO body`, `ALTER TABLE b RENAME body TO doc`},
+		{`CREATE TRIGGER fail BEFORE INSERT ON b FOR EACH ROW EXECUTE FUNCTION fail()`, `DROP TRIGGER fail ON b`},
+		{`REVOKE INSERT ON tideline_waiting FROM clerk`, `GRANT INSERT ON tideline_waiting TO clerk`},
+		{`CREATE TRIGGER fail BEFORE INSERT ON tideline_waiting EXECUTE FUNCTION fail()`, `DROP TRIGGER fail ON tideline_waiting`},
+	} {
+		b.alter(fault[0])
+		if out, err := b.command("b", "--once").CombinedOutput(); err == nil {
+			t.Fatalf("after %s the sink went on: %s", fault[0], out)
+		}
+		b.alter(fault[1])
+	}
+	b.sink("b", map[string]string{"z": `{}`})
+	b.want("key", "b", "b/a b/y b/z")
+	b.want("key", "tideline_waiting", "b/x")
+}
+
+func TestSinkTriesAWaitingChangeOnAQuietFeed(t *testing.T) {
+	b := newSinkBench(t, sqliteOffice)
+	b.sink("b", map[string]string{"a": `{}`})
+	b.alter(`CREATE TRIGGER closed BEFORE INSERT ON b BEGIN SELECT RAISE(ABORT, 'closed'); END`)
+	b.batch("b", map[string]string{"x": `{}`})
+	cmd := b.command("b")
+	b.must(cmd.Start())
+	defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
+	await := func(table string) {
+		b.must(swarm.Until(b.ctx, b.Nodes(), func(context.Context) error {
+			return b.office.db.QueryRow(`SELECT key FROM ` + table + ` WHERE key = 'b/x'`).Scan(new(string))
+		}))
+	}
+	await("tideline_waiting")
+	b.alter(`DROP TRIGGER closed`)
+	await("b")
+}
+
+func TestNoChangeGetsPastATriggerByWayOfASwap(t *testing.T) {
+	for name, open := range map[string]func(*fleet) office{"SQLite": sqliteOffice, "PostgreSQL": postgresOffice} {
+		t.Run(name, func(t *testing.T) {
+			b := newSinkBench(t, open)
+			refuse := func(name, event, when string) {
+				action := `BEGIN SELECT RAISE(ABORT, 'no'); END`
+				if strings.HasPrefix(b.office.address, "postgres:") {
+					b.alter(`CREATE OR REPLACE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$`)
+					action = `EXECUTE FUNCTION refuse()`
+				}
+				b.alter(`CREATE TRIGGER ` + name + ` ` + event + ` ON b FOR EACH ROW WHEN (` + when + `) ` + action)
+			}
+			// Each letter is the berth of one ship. The first two ships are in the given state.
+			book := func(berths, state string) {
+				docs := map[string]string{}
+				for i, berth := range berths {
+					if i == 2 {
+						state = "paid"
+					}
+					docs[fmt.Sprint(i)] = fmt.Sprintf(`{"berth":"%c","state":"%s"}`, berth, state)
+				}
+				b.sink("b", docs)
+			}
+			book("abcdefg", "unpaid")
+			b.alter(`CREATE UNIQUE INDEX berths ON b ((doc ->> 'berth'))`)
+			refuse("stay", "BEFORE DELETE", `OLD.doc ->> 'state' = 'unpaid'`)
+			b.sink("b", map[string]string{"0": "", "1": ""})
+			b.want("doc ->> 'berth'", "b", "a b c d e f g")
+
+			// The index refuses this swap before the trigger is asked. Another swap and a ring of three are in order.
+			refuse("pay", "AFTER UPDATE", `OLD.doc ->> 'state' = 'unpaid' AND NEW.doc ->> 'state' = 'sailed'`)
+			book("badcfge", "sailed")
+			b.want("doc ->> 'berth'", "b", "a b d c f g e")
+			b.want("key", "tideline_waiting", "b/0 b/1")
+			book("bacdefg", "paid")
+			b.want("doc ->> 'berth'", "b", "b a c d e f g")
+			b.want("key", "tideline_waiting", "")
+		})
+	}
 }

@@ -133,6 +133,14 @@ func TestNoDocumentStopsThePostgreSQLSink(t *testing.T) {
 	if want := "1,2,3,4,a\ufffdb,\ufffd \ufffd 😀 \\ud83d," + `{"tons":1}`; notes != want {
 		t.Errorf("the table has %q, want %q", notes, want)
 	}
+	// The old row may stay only because its change is on record as waiting, and it goes once that fits.
+	b := sinkBench{f, o}
+	b.want("key || ' ' || doc", "tideline_waiting", `booking/spoilt {"tons":"many"}`)
+	b.want("key", "bookings WHERE doc ->> 'note' IS NULL", "booking/spoilt")
+	b.alter(`DROP INDEX bookings_int4_idx`)
+	putAndSink(nil)
+	b.want("key || ' ' || doc", "bookings WHERE doc ->> 'note' IS NULL", `booking/spoilt {"tons":"many"}`)
+	b.want("key", "tideline_waiting", "")
 }
 
 func TestSinkOutlastsAUniqueIndex(t *testing.T) {

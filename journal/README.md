@@ -423,6 +423,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [A retry can vanish if the claim that had quarantined its entry loses, while another depot discards the entry](bug-retry-falls-with-its-cause-beside-a-discard.md) |
 | 3 | lost data | [The sink wiped the office's own columns in rows that swapped nothing](bug-sink-wipes-added-columns-of-rows-that-swap-nothing.md) |
 | 3 | lost data | [A sink's delete cascaded to the row of a live document](bug-sinks-delete-cascades-to-a-live-documents-row.md) |
+| 3 | lost data | [A sink's delete cascades to a live document's row that row-level security hides from it](bug-sinks-delete-cascades-to-a-row-that-row-security-hides.md) |
 | 3 | lost data | [A sink's delete cascaded to a live document's row, if that row's sink used another schema](bug-sinks-delete-cascades-to-a-sink-in-another-schema.md) |
 | 3 | lost data | [A slow clock that is mended between two starts can still shorten a `ttl`](bug-slow-clock-mended-between-starts-shortens-a-ttl.md) |
 | 3 | lost data | [Three depots with slow clocks, and no neighbour ahead of them, are sure of their time](bug-slow-depots-that-meet-no-right-clock-believe-each-other.md) |
@@ -503,10 +504,12 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [With one voter removed and its replacement away, a majority of the voters called itself offline](bug-removed-voter-and-lost-newcomer-leave-a-majority-stale.md) |
 | 3 | crash or hang | [Restarted voters kept proposing a snapshot that no longer existed, and compaction stood still for many minutes](bug-restarted-voters-keep-a-dead-candidate-alive.md) |
 | 3 | crash or hang | [After reading everything again, the sink stopped at a row that a foreign key held](bug-sink-stops-at-a-foreign-key-after-reading-everything-again.md) |
+| 3 | crash or hang | [A delete stops the sink, if another sink's table refers to it from a schema that it may not use](bug-sink-stops-at-a-schema-that-it-may-not-use.md) |
 | 3 | crash or hang | [In a SQL_ASCII database, one escaped letter stopped the sink for good](bug-sink-stops-at-an-escaped-letter-in-sql-ascii.md) |
 | 3 | crash or hang | [With a foreign key on its table, the PostgreSQL sink stopped for good](bug-sink-stops-for-good-at-a-foreign-key.md) |
 | 3 | crash or hang | [A node that was stopping closed its store while a slow batch was still using it](bug-store-closes-beneath-a-slow-write.md) |
 | 3 | crash or hang | [A PostgreSQL trigger that refused one row stopped the sink for good](bug-trigger-that-refuses-a-row-stops-the-sink.md) |
+| 3 | crash or hang | [A PostgreSQL trigger that refuses a row with an error code of its own stops the sink](bug-trigger-with-its-own-error-code-stops-the-sink.md) |
 | 3 | crash or hang | [Withdrawing beaten values held thousands of whole documents in memory, however large they were](bug-withdrawing-holds-thousands-of-large-documents.md) |
 | 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bug-a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |
 | 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bug-background-check-reads-the-cache-and-not-the-disk.md) |
@@ -563,6 +566,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A write from a slow clock was listed as expired, though the document that it saw lived on](bug-slow-clock-writes-into-a-document-with-a-successor.md) |
 | 3 | broken promise | [A depot on a thin uplink that it has not been told of takes minutes to send one large write](bug-thin-uplink-sends-a-large-write-many-times-over.md) |
 | 3 | broken promise | [A depot on a thin uplink takes minutes to send a burst of small writes](bug-thin-uplink-sends-small-writes-to-every-neighbour.md) |
+| 3 | broken promise | [Two changes that an office's trigger refuses get past it, once both wait](bug-two-refused-deletes-get-past-the-offices-trigger.md) |
 | 3 | broken promise | [The runbook says that builds after 63debed upgrade one depot at a time, but this build refuses their folders and links](bug-upgrade-runbook-misleads-for-protocol-7-builds.md) |
 | 3 | broken promise | [`tideline verify` called a folder sound although its superseded values were destroyed](bug-verify-passes-a-destroyed-list-of-superseded-values.md) |
 | 3 | broken promise | [A write to an expired key has the old document listed, if an earlier creation with longer to live has lost](bug-write-to-an-expired-key-lists-what-was-due.md) |

@@ -1,10 +1,10 @@
 # A sink's delete cascades to a live document's row that row-level security hides from it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, lost data
 
-**Exposed:** It takes `ON DELETE CASCADE` between two sinks' tables, and row-level security on the one that refers. The row loses the columns that the office added. No document is lost.
+**Exposed:** It took `ON DELETE CASCADE` between two sinks' tables, and row-level security on the one that refers. The row lost the columns that the office added. No document was lost.
 
 **Found by:** a tester who attacked the sink's latest fixes, on real nodes.
 
@@ -14,16 +14,16 @@ The sink found no row that referred to the one that it was deleting. The cascade
 
 ## The cause
 
-`checkCascades` counts the rows that the sink's role can see, and a cascade takes no notice of row-level security.
+`checkCascades` counted the rows that the sink's role could see, and a cascade takes no notice of row-level security.
 
 ## The fix
 
-None has been tried. A table on which `row_security_active` is true could count as one that the sink may not read.
+If row security applies to the sink in the table that refers, the sink cannot tell what a delete would take. So the delete waits, and is logged.
 
 ## What it cost
 
-Nothing so far.
+Every delete waits in that case, even if the policy hides nothing. They are made once the sink's role has `BYPASSRLS` or owns that table.
 
 ## The test
 
-`lab/bugs/testdata/sinks-delete-cascades-to-a-row-that-row-security-hides`, which is expected to fail.
+`TestSinksDeleteWaitsForATableThatItCannotSeeWhole` in `e2e`. The reproduction is `lab/bugs/testdata/sinks-delete-cascades-to-a-row-that-row-security-hides`.

@@ -13,7 +13,7 @@ var errWouldCascade = errors.New("ON DELETE CASCADE could take the row of anothe
 type cascade struct {
 	table, columns string // that refer
 	targets        string // the columns that they refer to
-	own, readable  bool   // of the table that refers
+	own, hides     bool   // of the table that refers
 }
 
 // findCascades knows a sink's table by its columns, since each schema has its own list of sinks.
@@ -26,7 +26,7 @@ const findCascades = `WITH RECURSIVE cascades AS (SELECT * FROM pg_constraint WH
 			FROM pg_attribute WHERE attrelid = conrelid AND attnum = ANY (conkey)),
 		(SELECT string_agg(quote_ident(attname), ', ' ORDER BY array_position(confkey, attnum))
 			FROM pg_attribute WHERE attrelid = confrelid AND attnum = ANY (confkey)),
-		conrelid = confrelid, has_table_privilege(conrelid, 'SELECT')
+		conrelid = confrelid, row_security_active(conrelid)
 	FROM cascades WHERE confrelid = to_regclass(quote_ident($1)) AND conrelid IN (SELECT id FROM guarded)`
 
 func (s *Sink) cascades(ctx context.Context, tx *sql.Tx) (all []cascade, _ error) {
@@ -37,7 +37,7 @@ func (s *Sink) cascades(ctx context.Context, tx *sql.Tx) (all []cascade, _ error
 	defer rows.Close()
 	for rows.Next() {
 		var c cascade
-		if err := rows.Scan(&c.table, &c.columns, &c.targets, &c.own, &c.readable); err != nil {
+		if err := rows.Scan(&c.table, &c.columns, &c.targets, &c.own, &c.hides); err != nil {
 			return nil, err
 		}
 		all = append(all, c)
@@ -46,6 +46,7 @@ func (s *Sink) cascades(ctx context.Context, tx *sql.Tx) (all []cascade, _ error
 }
 
 // checkCascades refuses a delete as a foreign key without ON DELETE CASCADE would, if it could reach a sink's row.
+// If the database will not answer the question, that is a refusal too.
 func (s *Sink) checkCascades(ctx context.Context, tx *sql.Tx, doomed string, args []any) error {
 	all, err := s.cascades(ctx, tx)
 	if err != nil || len(all) == 0 {
@@ -56,8 +57,8 @@ func (s *Sink) checkCascades(ctx context.Context, tx *sql.Tx, doomed string, arg
 		return err
 	}
 	for _, c := range all {
-		if !c.readable {
-			return fmt.Errorf("%w: the sink may not read %s", errWouldCascade, c.table)
+		if c.hides { // a cascade takes no notice of it
+			return fmt.Errorf("%w: row security may hide rows of %s from the sink", errWouldCascade, c.table)
 		}
 		ask := `SELECT count(*) FROM ` + c.table + ` WHERE (` + c.columns + `) IN (SELECT ` + c.targets + doomed + `)`
 		if c.own {

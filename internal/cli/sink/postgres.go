@@ -3,12 +3,9 @@ package sink
 import (
 	"context"
 	"database/sql"
-	"errors"
 	"fmt"
 	"regexp"
 	"strings"
-
-	"github.com/jackc/pgx/v5/pgconn"
 )
 
 // checkEncoding refuses a database that would garble some keys, or stop at them.
@@ -53,12 +50,4 @@ func (s *Sink) storableDoc(doc []byte) string {
 		}
 		return escape
 	})
-}
-
-// isRefusedForItsData reports whether PostgreSQL will never take a row, as when an index
-// casts one of its fields to a number, or when the field is too long for an index.
-func isRefusedForItsData(err error) bool {
-	const dataException, limitExceeded = "22", "54"
-	refusal, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && (strings.HasPrefix(refusal.Code, dataException) || strings.HasPrefix(refusal.Code, limitExceeded))
 }

@@ -30,6 +30,9 @@ import (
 // retryAfter is the wait after the node or the database has failed.
 const retryAfter = time.Second
 
+// retryWaitingAfter is how often refused changes are tried on a quiet feed, since the database may have been put right.
+const retryWaitingAfter = 5 * time.Second
+
 // Config describes a sink.
 type Config struct {
 	Node   *client.Client
@@ -48,8 +51,10 @@ type Sink struct {
 	db       *sql.DB
 	postgres bool
 	at       position
-	// midway says that the last page to be applied may not have been the feed's last, so documents may be waiting.
+	// midway says that the last page to be applied may have failed, or not have been the feed's last, so changes may be waiting.
 	midway bool
+	// refusedAt is when the waiting changes were last refused. It is zero if none wait.
+	refusedAt time.Time
 }
 
 // position is a table's row in tideline_sinks.
@@ -135,9 +140,11 @@ func (s *Sink) step(ctx context.Context) (more bool, err error) {
 	} else if err != nil {
 		return false, err
 	}
-	if next == s.at && (page.More || !s.midway) {
+	due := s.midway || !s.refusedAt.IsZero() && time.Since(s.refusedAt) >= retryWaitingAfter
+	if next == s.at && (page.More || !due) {
 		return page.More, nil
 	}
+	s.midway = true // until the commit
 	err = s.inTransaction(ctx, func(ctx context.Context, tx *sql.Tx) error { return s.apply(ctx, tx, page, next) })
 	if err != nil {
 		return false, fmt.Errorf("write to the table %s: %w", s.cfg.Table, err)

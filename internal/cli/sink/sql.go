@@ -75,6 +75,9 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 	if rows, err := moved.RowsAffected(); err != nil || rows != 1 {
 		return errors.Join(errors.New("its position is not where this sink left it"), err)
 	}
+	if err := s.checkTable(ctx, tx); err != nil {
+		return err
+	}
 	var changes []api.Change
 	for _, change := range page.Changes {
 		changes = append(changes, api.Change{Key: s.storableKey(change.Key), Doc: []byte(s.storableDoc(change.Doc)), Deleted: change.Deleted})
@@ -203,8 +206,17 @@ func (s *Sink) writeRows(ctx context.Context, tx *sql.Tx, docs []api.Change, pas
 		args = append(args, doc.Key, string(doc.Doc))
 		rows = append(rows, fmt.Sprintf("($%d, $%d, %d)", len(args)-1, len(args), pass))
 	}
-	_, err := tx.ExecContext(ctx, `INSERT INTO `+s.table()+` (key, doc, pass) VALUES `+strings.Join(rows, ", ")+
-		` ON CONFLICT (key) DO UPDATE SET doc = excluded.doc, pass = excluded.pass`, args...)
+	_, err := tx.ExecContext(ctx, s.upsert(`VALUES `+strings.Join(rows, ", ")), args...)
+	return err
+}
+
+func (s *Sink) upsert(rows string) string {
+	return `INSERT INTO ` + s.table() + ` (key, doc, pass) ` + rows + ` ON CONFLICT (key) DO UPDATE SET doc = excluded.doc, pass = excluded.pass`
+}
+
+// checkTable fails if no row at all could be written, as when a right or a column is missing. Changes do not wait for that.
+func (s *Sink) checkTable(ctx context.Context, tx *sql.Tx) error {
+	_, err := tx.ExecContext(ctx, `EXPLAIN `+s.upsert(`SELECT key, doc, pass FROM `+s.table()+` WHERE FALSE`))
 	return err
 }
 

@@ -1,0 +1,47 @@
+package sink
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"modernc.org/sqlite"
+	sqlite3 "modernc.org/sqlite/lib"
+)
+
+// errUndo has attempt undo work that did not fail.
+var errUndo = errors.New("it was only a rehearsal")
+
+// outages begin PostgreSQL's codes for a lost connection, a deadlock, a lack of memory or disk,
+// a lock that is held, a timeout or shutdown, and a failed read or write.
+var outages = []string{"08", "40", "53", "55P03", "57", "58"}
+
+// isRefusal tells a change that must wait from a database that is out of order.
+// A trigger or an expression may fail with any code, so in PostgreSQL it is the outages that are listed.
+// What would fail for every row has been ruled out by checkTable.
+func isRefusal(err error) bool {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
+		raised := failure.Routine == "exec_stmt_raise"
+		return raised || !slices.ContainsFunc(outages, func(code string) bool { return strings.HasPrefix(failure.Code, code) })
+	}
+	if failure, ok := errors.AsType[*sqlite.Error](err); ok {
+		const primaryCode = 0xff
+		refusals := []int{sqlite3.SQLITE_CONSTRAINT, sqlite3.SQLITE_ERROR, sqlite3.SQLITE_MISMATCH, sqlite3.SQLITE_TOOBIG}
+		return slices.Contains(refusals, failure.Code()&primaryCode)
+	}
+	return errors.Is(err, errWouldCascade) || errors.Is(err, errUndo)
+}
+
+func isFromATrigger(refusal error) bool {
+	if failure, ok := errors.AsType[*pgconn.PgError](refusal); ok {
+		return failure.Where != "" // the function that was running
+	}
+	failure, ok := errors.AsType[*sqlite.Error](refusal)
+	return ok && failure.Code() == sqlite3.SQLITE_CONSTRAINT_TRIGGER
+}
+
+func isTooLong(refusal error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](refusal)
+	return ok && failure.Code == "54000"
+}
