@@ -160,8 +160,8 @@ func (s *Store) commit(writes []*write) (done int) {
 	defer s.commitMu.Unlock()
 	done, err := s.tryCommit(writes)
 	if err != nil {
-		// Even a refusal may rest on an earlier write of the group, which failed.
-		refuseAll(writes[:done], err)
+		// Even a refusal may rest on an earlier write of the group, which failed. A repeat of a durable write does not.
+		refuseAll(slices.DeleteFunc(slices.Clone(writes[:done]), func(w *write) bool { return w.repeats }), err)
 	}
 	return done
 }

@@ -1,10 +1,14 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
+	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
@@ -50,6 +54,35 @@ func TestARepeatOfARefusedWriteCountsOnceWhateverACopyBrings(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARepeatIsAcknowledgedThoughItsGroupIsRefused(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		first, err := d.move("stored")
+		noError(t, err)
+		queued := make(chan struct{})
+		var clients sync.WaitGroup
+		clients.Go(func() { // it holds the lead until the others have formed one group
+			d.Transact([]*store.Transaction{{Steps: []store.Step{{Key: "a", See: func([]byte) (bool, error) { <-queued; return false, nil }}}}})
+		})
+		for _, id := range []string{"stored", "new", "new", "stored"} {
+			synctest.Wait()
+			clients.Go(func() {
+				got, err := d.move(id)
+				if id == "new" && !errors.Is(err, store.ErrDisk) || id == "stored" && (err != nil || got.Change != first.Change) {
+					t.Errorf("the %s write got %v and %v", id, got.Change, err)
+				}
+			})
+		}
+		synctest.Wait()
+		d.disk.FailFrom(1)
+		close(queued)
+		clients.Wait()
+		d.disk.Heal()
+		d.crash()
+		d.wantMoves(1)
+	})
 }
 
 func TestACopyKeepsAnAcknowledgedWriteThatItsMirrorLacks(t *testing.T) {

@@ -49,6 +49,7 @@ type write struct {
 	system  bool
 	long    bool // see [commitQueue]
 	claims  bool // it has a condition, or settles a quarantine entry
+	repeats bool // an earlier group has made it durable
 	closes  bool // see [Store.CloseTotals]
 	// withdraws is set if it withdraws beaten values, and does nothing else.
 	withdraws *withdrawal
