@@ -285,3 +285,20 @@ func TestNoChangeGetsPastATriggerByWayOfASwap(t *testing.T) {
 		})
 	}
 }
+
+func TestATriggerThatRollsBackDoesNotStopTheSQLiteSink(t *testing.T) {
+	b := newSinkBench(t, sqliteOffice)
+	b.sink("b", map[string]string{"1": `{"crane":"1"}`, "2": `{"crane":"2"}`, "3": `{"crane":"3"}`, "4": `{"crane":"4"}`})
+	b.alter(`CREATE UNIQUE INDEX cranes ON b ((doc ->> 'crane'));
+		CREATE TRIGGER new BEFORE INSERT ON b WHEN NEW.doc ->> 'crane' IS NULL BEGIN SELECT RAISE(ROLLBACK, 'no crane'); END;
+		CREATE TRIGGER old AFTER UPDATE ON b WHEN OLD.doc ->> 'crane' = '3' AND NEW.doc ->> 'crane' = '4' BEGIN SELECT RAISE(ROLLBACK, 'too far'); END`)
+	b.sink("b", map[string]string{
+		"0": `{}`, "1": `{"crane":"2"}`, "2": `{"crane":"1"}`, "3": `{"crane":"4"}`, "4": `{"crane":"3"}`, "5": `{"crane":"5"}`, "6": `{}`, "7": `{"crane":"7"}`,
+	})
+	b.want("doc ->> 'crane'", "b", "2 1 3 4 5 7")
+	b.want("key", "tideline_waiting", "b/0 b/3 b/4 b/6")
+	b.alter(`DROP TRIGGER old`)
+	b.sink("b", map[string]string{"0": "", "6": `{"crane":"6"}`})
+	b.want("doc ->> 'crane'", "b", "2 1 4 3 5 6 7")
+	b.want("key", "tideline_waiting", "")
+}

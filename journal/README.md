@@ -509,6 +509,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [With a foreign key on its table, the PostgreSQL sink stopped for good](bug-sink-stops-for-good-at-a-foreign-key.md) |
 | 3 | crash or hang | [A node that was stopping closed its store while a slow batch was still using it](bug-store-closes-beneath-a-slow-write.md) |
 | 3 | crash or hang | [A PostgreSQL trigger that refused one row stopped the sink for good](bug-trigger-that-refuses-a-row-stops-the-sink.md) |
+| 3 | crash or hang | [A trigger that refused a row with `RAISE(ROLLBACK)` stopped the SQLite sink for good](bug-trigger-that-rolls-back-stops-the-sqlite-sink.md) |
 | 3 | crash or hang | [A PostgreSQL trigger that refuses a row with an error code of its own stops the sink](bug-trigger-with-its-own-error-code-stops-the-sink.md) |
 | 3 | crash or hang | [Withdrawing beaten values held thousands of whole documents in memory, however large they were](bug-withdrawing-holds-thousands-of-large-documents.md) |
 | 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bug-a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |
@@ -554,6 +555,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A removal whose depot never returned kept a newcomer from its vote for ever, with no alarm](bug-removal-whose-depot-never-returns-unseats-a-newcomer.md) |
 | 3 | broken promise | [A counter is listed as expired though a plain renewal had seen it, if the claim before that renewal loses](bug-renewal-leaves-a-sum-to-a-claim-that-falls.md) |
 | 3 | broken promise | [A late renewal in a batch beats a rival batch that had claimed the expired hold](bug-renewing-batch-beats-a-batch-that-claimed-the-expired-hold.md) |
+| 3 | broken promise | [On a full or failing disk, a repeat of a stored write was refused if it came together with a new write](bug-repeat-of-a-stored-write-is-refused-with-its-group.md) |
 | 3 | broken promise | [A depot that restarts with a fast clock grants a claim on a hold that is still live, and the claim is then quarantined](bug-restarted-fast-clock-grants-a-claim-on-a-live-hold.md) |
 | 3 | broken promise | [A swarm whose nodes restarted more often than its interval never compacted on its timer](bug-restarts-put-off-compaction-for-ever.md) |
 | 3 | broken promise | [A retry that an epoch holds without what it builds on is neither shown nor listed](bug-retry-that-waits-in-an-epoch-is-not-listed.md) |

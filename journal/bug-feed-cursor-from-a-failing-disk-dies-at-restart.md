@@ -26,6 +26,7 @@ None has been built. To honour the cursor, the node must later name every key th
 - **Carry the keys in the cursor.** That would pass the reproduction, but a request has room for some hundreds of keys, and a busy feed gives more between two requests.
 - **Work the rows out at the next start,** from the view that the node starts with, as a bypass does. The node cannot know that it must, so it would do so for every feed at every start, before its first swap. That still misses a feed that was begun on the failing disk.
 - **Keep the names of all deleted keys for seven days,** whether or not any feed exists. That would do, and undoes a part of what compaction is for.
+- **Give the changes, but hand back the old cursor.** The next start would serve it, and miss a key that was given and has gone since. That turns a 410 into a wrong answer.
 - **List every key afresh, with a tombstone for each that the overlay still knows.** That needs nothing saved, and would pass the reproduction. But it holds only until the next epoch, and only if the restart has lost none of the peers' changes.
 
 The names must be in the cursor or on the disk. For a feed that was begun on the failing disk, the next start cannot even know that it exists, so only the fourth way is a whole fix.

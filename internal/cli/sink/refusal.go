@@ -1,7 +1,10 @@
 package sink
 
 import (
+	"context"
+	"database/sql"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -9,6 +12,36 @@ import (
 	"modernc.org/sqlite"
 	sqlite3 "modernc.org/sqlite/lib"
 )
+
+// attempt undoes work that the database refuses, and goes on with the transaction.
+func (s *Sink) attempt(ctx context.Context, tx *sql.Tx, work func() error) (refusal, _ error) {
+	s.attempts++
+	number := s.attempts
+	if refusal := s.fatal[number]; refusal != nil {
+		return refusal, nil
+	}
+	if _, err := tx.ExecContext(ctx, `SAVEPOINT part`); err != nil {
+		return nil, err
+	}
+	ending, refusal := `RELEASE SAVEPOINT part`, work()
+	if isRefusal(refusal) {
+		ending = `ROLLBACK TO SAVEPOINT part; ` + ending
+	} else if refusal != nil {
+		return nil, refusal
+	}
+	_, err := tx.ExecContext(ctx, ending)
+	if !s.postgres && refusal != nil && isRefusal(err) { // the savepoint has gone
+		maps.DeleteFunc(s.fatal, func(inner int, _ error) bool { return inner > number })
+		s.fatal[number] = refusal
+		return nil, errRolledBack
+	}
+	return refusal, err
+}
+
+// errRolledBack means that a refusal has ended the whole transaction, as RAISE(ROLLBACK) does in SQLite.
+// The work is then done again, and that attempt is refused without being made. If the database has
+// changed meanwhile it may be another, and then a change waits until the next try.
+var errRolledBack = errors.New("the database rolled the transaction back")
 
 // errUndo has attempt undo work that did not fail.
 var errUndo = errors.New("it was only a rehearsal")

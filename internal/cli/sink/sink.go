@@ -55,6 +55,9 @@ type Sink struct {
 	midway bool
 	// refusedAt is when the waiting changes were last refused. It is zero if none wait.
 	refusedAt time.Time
+	// attempts counts those of the present transaction. Each in fatal has ended an earlier try of it: see errRolledBack.
+	attempts int
+	fatal    map[int]error
 }
 
 // position is a table's row in tideline_sinks.
@@ -154,13 +157,19 @@ func (s *Sink) step(ctx context.Context) (more bool, err error) {
 }
 
 func (s *Sink) inTransaction(ctx context.Context, work func(context.Context, *sql.Tx) error) error {
-	tx, err := s.db.BeginTx(ctx, nil)
-	if err != nil {
-		return err
-	}
-	if err := work(ctx, tx); err != nil {
+	s.fatal = map[int]error{}
+	for {
+		tx, err := s.db.BeginTx(ctx, nil)
+		if err != nil {
+			return err
+		}
+		s.attempts = 0
+		if err = work(ctx, tx); err == nil {
+			return tx.Commit()
+		}
 		_ = tx.Rollback() // the first error is the one to report
-		return err
+		if !errors.Is(err, errRolledBack) {
+			return err
+		}
 	}
-	return tx.Commit()
 }

@@ -107,7 +107,7 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 func (s *Sink) sweep(ctx context.Context, tx *sql.Tx, pass int64) error {
 	// The old row of a document that waits may yet be updated, and keep the columns that others have added.
 	unmet := ` FROM ` + s.table() + ` WHERE pass < $1 AND key NOT IN (SELECT key FROM tideline_waiting WHERE name = $2 AND pass = $1)`
-	refusal, err := attempt(ctx, tx, func() error {
+	refusal, err := s.attempt(ctx, tx, func() error {
 		if err := s.deleteFrom(ctx, tx, unmet, pass, s.cfg.Table); err != nil {
 			return err
 		}
@@ -127,34 +127,19 @@ type refused struct {
 	why error
 }
 
-// attempt undoes work that the database refuses, and goes on with the transaction.
-func attempt(ctx context.Context, tx *sql.Tx, work func() error) (refusal, _ error) {
-	if _, err := tx.ExecContext(ctx, `SAVEPOINT part`); err != nil {
-		return nil, err
-	}
-	ending, refusal := `RELEASE SAVEPOINT part`, work()
-	if isRefusal(refusal) {
-		ending = `ROLLBACK TO SAVEPOINT part; ` + ending
-	} else if refusal != nil {
-		return nil, refusal
-	}
-	_, err := tx.ExecContext(ctx, ending)
-	return refusal, err
-}
-
 // writeWhatFits leaves out the changes that the database refuses, so that they do not hold up all later ones.
 // Here and below, keys and documents are as the database stores them.
 func (s *Sink) writeWhatFits(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) ([]refused, error) {
-	return doWhatFits(ctx, tx, changes, func(some []api.Change) error { return s.write(ctx, tx, some, pass) })
+	return s.doWhatFits(ctx, tx, changes, func(some []api.Change) error { return s.write(ctx, tx, some, pass) })
 }
 
 // doWhatFits finds the refused changes by halving.
-func doWhatFits(ctx context.Context, tx *sql.Tx, changes []api.Change, do func([]api.Change) error) ([]refused, error) {
+func (s *Sink) doWhatFits(ctx context.Context, tx *sql.Tx, changes []api.Change, do func([]api.Change) error) ([]refused, error) {
 	if len(changes) == 0 {
 		return nil, nil
 	}
 	if len(changes) <= api.MaxPageLimit {
-		refusal, err := attempt(ctx, tx, func() error { return do(changes) })
+		refusal, err := s.attempt(ctx, tx, func() error { return do(changes) })
 		if err != nil || refusal == nil {
 			return nil, err
 		}
@@ -163,11 +148,11 @@ func doWhatFits(ctx context.Context, tx *sql.Tx, changes []api.Change, do func([
 		}
 	}
 	half := len(changes) / 2
-	first, err := doWhatFits(ctx, tx, changes[:half], do)
+	first, err := s.doWhatFits(ctx, tx, changes[:half], do)
 	if err != nil {
 		return nil, err
 	}
-	second, err := doWhatFits(ctx, tx, changes[half:], do)
+	second, err := s.doWhatFits(ctx, tx, changes[half:], do)
 	return append(first, second...), err
 }
 

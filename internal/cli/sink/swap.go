@@ -29,7 +29,7 @@ func (s *Sink) writeTogether(ctx context.Context, tx *sql.Tx, waiting []refused,
 	}
 	for try := 0; try < maxTriesTogether && len(changes) > 1; try++ {
 		var left []refused
-		refusal, err := attempt(ctx, tx, func() (err error) {
+		refusal, err := s.attempt(ctx, tx, func() (err error) {
 			if err := s.emptyRows(ctx, tx, changes, checks); err != nil {
 				return err
 			}
@@ -51,7 +51,7 @@ func (s *Sink) emptyRows(ctx context.Context, tx *sql.Tx, changes []api.Change, 
 	if err := s.setConstraints(ctx, tx, checks); err != nil {
 		return err
 	}
-	_, err := doWhatFits(ctx, tx, changes, func(some []api.Change) error {
+	_, err := s.doWhatFits(ctx, tx, changes, func(some []api.Change) error {
 		list, args := keyList(some)
 		_, err := tx.ExecContext(ctx, `UPDATE `+s.table()+` SET doc = '{}' WHERE key IN `+list, args...)
 		return err
@@ -62,7 +62,7 @@ func (s *Sink) emptyRows(ctx context.Context, tx *sql.Tx, changes []api.Change, 
 // rehearse returns those changes that the database takes, each on its own untouched row, while the rows of all the rest are empty.
 // It leaves no trace. The caller has emptied all but the changes and the others.
 func (s *Sink) rehearse(ctx context.Context, tx *sql.Tx, changes, others []api.Change, pass int64, checks string) (taken []api.Change, _ error) {
-	_, err := attempt(ctx, tx, func() error {
+	_, err := s.attempt(ctx, tx, func() error {
 		if err := s.emptyRows(ctx, tx, others, checks); err != nil {
 			return err
 		}

@@ -20,7 +20,7 @@ const makeWaiting = `CREATE TABLE IF NOT EXISTS tideline_waiting (
 
 func (s *Sink) putAside(ctx context.Context, tx *sql.Tx, left []refused, pass int64) error {
 	for _, change := range left {
-		refusal, err := attempt(ctx, tx, func() error {
+		refusal, err := s.attempt(ctx, tx, func() error {
 			_, err := tx.ExecContext(ctx, `INSERT INTO tideline_waiting VALUES ($1, $2, $3, $4)`, s.cfg.Table, change.Key, string(change.Doc), pass)
 			return err
 		})
