@@ -411,6 +411,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [A swap that came during a long judgement stopped the loop until that ended](bug-swap-stops-the-loop-during-a-judgement.md) |
 | 2 | broken promise | [One unreadable sector stopped the change feed for good, with no alarm](bug-unreadable-sector-stops-the-change-feed.md) |
 | 3 | lost data | [A retry by filter can replace increments that were retried earlier, though the set that it writes had not seen them](bug-bulk-retry-drops-increments-that-a-late-set-had-not-seen.md) |
+| 3 | lost data | [Saving a document in the console moved its deadline by the error of the browser's clock, and could destroy it](bug-console-save-ends-a-ttl-by-the-browsers-clock.md) |
 | 3 | lost data | [An epoch can list a fallen retry, or drop its entry, though nothing has happened to it](bug-fold-lists-or-drops-a-fallen-retry.md) |
 | 3 | lost data | [A retry of an orphan vanishes if another depot discards the entry, and an epoch forgets that before the retry arrives](bug-forgotten-discard-undoes-a-late-retry.md) |
 | 3 | lost data | [The runbook for a fork rounds large numbers, misses changes to them, and can delete the wrong document](bug-fork-runbook-alters-numbers-and-deletes-other-keys.md) |

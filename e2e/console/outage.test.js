@@ -298,6 +298,33 @@ test("what a returning depot lost is listed at another, and restored", async () 
   await shows(home, ".outcome tbody tr:only-child", /container\/02.*yard.*showing/);
 });
 
+test("a browser whose clock is days ahead moves no deadline, and hides no writes", async () => {
+  const hold = async () => JSON.parse(await swarm.read(HOME, "docs/hold/7"));
+  await fetch(`${swarm.urls[HOME]}/v1/docs/hold/7?ttl=24h`, { method: "PUT", body: '{"ship":"Adda"}' });
+  const before = Date.parse((await hold()).expires);
+  const page = await browser.open(`${swarm.urls[HOME]}/#documents?key=hold/7`);
+  await page.addInitScript("{ const now = Date.now; Date.now = () => now() + 3 * 86_400_000; }");
+  await page.reload();
+  await press(page, "Edit");
+  await page.getByLabel("Document", { exact: true }).fill('{"ship":"Ada"}');
+  await page.route("**/v1/status", async (route) => route.fulfill({ json: { ...JSON.parse(await swarm.read(HOME, "status")), time: undefined } }));
+  await press(page, "Save");
+  await shows(page, ".notice", /Saved|nothing was written/);
+  assert.deepEqual((await hold()).doc, { ship: "Adda" });
+  await page.unrouteAll({ behavior: "wait" });
+  await press(page, "Save");
+  await shows(page, ".notice", "Saved");
+  const { doc, expires } = await hold();
+  assert.deepEqual(doc, { ship: "Ada" });
+  assert.ok(Math.abs(Date.parse(expires) - before) < 3600_000, expires);
+
+  await page.goto(`${swarm.urls[HOME]}/#outcome?node=${awayName}`);
+  await page.getByLabel("Key prefix").fill("container/");
+  await press(page, "Kept");
+  await shows(page, ".outcome tbody tr", /container\/02.*yard.*showing/);
+  await page.close();
+});
+
 test("a node that stops answering is not shown as current", async () => {
   await swarm.do("stop", [AWAY]);
   await shows(away, ".banner", "This node is not answering");

@@ -40,6 +40,9 @@ export async function call(method, url, { body, timeoutMs } = {}) {
   throw new Problem(await response.json().catch(() => ({ detail: `the answer was ${response.status}` })));
 }
 
+/** Resolves to the time of day by the node, in milliseconds, or to NaN if it does not know. The browser's clock may be wrong. */
+export const nodeTime = async () => Date.parse(JSON.parse(await call("GET", "v1/status")).time);
+
 /** Reads one page of docs, conflicts or quarantine, with exact numbers. */
 export async function list(what, query) {
   return parse(await call("GET", `v1/${what}?${new URLSearchParams(query)}`));

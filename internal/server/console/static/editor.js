@@ -1,6 +1,6 @@
 // Creating, editing and deleting one document by hand.
 
-import { editDoc, getDoc } from "./api.js";
+import { editDoc, getDoc, nodeTime } from "./api.js";
 import { confirm, h, redraw } from "./dom.js";
 import { brief } from "./format.js";
 import { isObject, parse, stringify } from "./json.js";
@@ -35,14 +35,17 @@ export class Draft {
     this.text = shown ? stringify(shown.doc, "") : "{}";
   }
 
-  save() {
-    return writeIfUnchanged(this.shown, { op: "put", key: this.key, doc: parseObject(this.text, "The document"), ...this.#keptDeadline() });
+  async save() {
+    return writeIfUnchanged(this.shown, { op: "put", key: this.key, doc: parseObject(this.text, "The document"), ...(await this.#keptDeadline()) });
   }
 
   /** A put would take the document's deadline away, so it is given again. */
-  #keptDeadline() {
+  async #keptDeadline() {
     if (!this.shown?.expires) return {};
-    return { ttl: `${Math.max(1, Date.parse(this.shown.expires) - Date.now())}ms` };
+    const left = Date.parse(this.shown.expires) - (await nodeTime());
+    if (Number.isNaN(left)) throw new Error("This node does not know the time, and could not keep the document's deadline, so nothing was written.");
+    if (left <= 0) throw new Error("The document has expired, so nothing was written.");
+    return { ttl: `${left}ms` };
   }
 
   view({ busy, onSave, onCancel }) {

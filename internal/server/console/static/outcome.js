@@ -1,6 +1,6 @@
 // What became of one depot's writes: what it kept, lost and overwrote.
 
-import { call } from "./api.js";
+import { call, nodeTime } from "./api.js";
 import { confirm, h } from "./dom.js";
 import { brief, moment } from "./format.js";
 import { parse, stringify } from "./json.js";
@@ -22,7 +22,8 @@ const choice = { node: "", outcome: "lost", hours: 24, prefix: "" };
 let listing = null; // {values, unreached, next, since}
 
 const readMore = (into) => task.run(async () => {
-  const { node, outcome, prefix } = choice;
+  const { node, outcome, hours, prefix } = choice;
+  into.since ??= new Date(((await nodeTime()) || Date.now()) - hours * 3600_000).toISOString();
   const wanted = into.values.length + PAGE;
   for (let i = 0; into === listing && into.next !== null && into.values.length < wanted && i < MAX_EMPTY_PAGES; i++) {
     const query = new URLSearchParams({ outcome, prefix, since: into.since, after: into.next, limit: PAGE });
@@ -35,7 +36,7 @@ const readMore = (into) => task.run(async () => {
 
 function choose(changed) {
   Object.assign(choice, changed);
-  listing = choice.node ? { values: [], unreached: [], next: "", since: new Date(Date.now() - choice.hours * 3600_000).toISOString() } : null;
+  listing = choice.node ? { values: [], unreached: [], next: "" } : null;
   if (listing) readMore(listing);
 }
 
