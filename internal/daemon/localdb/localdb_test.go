@@ -4,7 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/syndtr/goleveldb/leveldb"
 	"github.com/syndtr/goleveldb/leveldb/storage"
@@ -60,6 +64,44 @@ func TestTheLibrarySyncsAManifestBeforeItIsUsed(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+// fullDisk makes no new files once it is full.
+type fullDisk struct {
+	storage.Storage
+	full atomic.Bool
+}
+
+func (d *fullDisk) Create(file storage.FileDesc) (storage.Writer, error) {
+	if d.full.Load() {
+		return nil, syscall.ENOSPC
+	}
+	return d.Storage.Create(file)
+}
+
+func TestADatabaseClosesAfterALargeBatchHasFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bufferBytes = 4 << 10
+		disk := &fullDisk{Storage: storage.NewMemStorage()}
+		db, err := leveldb.Open(disk, options(Config{BufferBytes: bufferBytes}))
+		if err == nil {
+			err = db.Put([]byte("small"), nil, nil)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		disk.full.Store(true)
+		var b leveldb.Batch
+		b.Put([]byte("large"), make([]byte, 2*bufferBytes))
+		if err := db.Write(&b, nil); !errors.Is(err, syscall.ENOSPC) {
+			t.Errorf("the write got %v", err)
+		}
+		closed := make(chan error, 1)
+		go func() { closed <- db.Close() }()
+		if time.Sleep(time.Minute); len(closed) == 0 { // the bubble's time passes only while all are blocked
+			t.Fatal("Close hangs")
+		}
+	})
 }
 
 func TestDamageToTheCountOfCommitsIsReportedOnce(t *testing.T) {
