@@ -302,3 +302,15 @@ func TestATriggerThatRollsBackDoesNotStopTheSQLiteSink(t *testing.T) {
 	b.want("doc ->> 'crane'", "b", "2 1 4 3 5 6 7")
 	b.want("key", "tideline_waiting", "")
 }
+
+func TestSinkMakesADeferrableSwapBesideChangesThatMustWait(t *testing.T) {
+	b := newSinkBench(t, postgresOffice)
+	crane := func(n string) string { return `{"crane":"` + n + `"}` }
+	b.sink("b", map[string]string{"a": crane("1"), "c": crane("2"), "e": crane("3"), "f": crane("4"), "g": crane("5"), "h": crane("6")})
+	b.alter(`ALTER TABLE b ADD crane text GENERATED ALWAYS AS (doc ->> 'crane') STORED NOT NULL UNIQUE DEFERRABLE;
+		CREATE TABLE bills (booking text REFERENCES b (key) DEFERRABLE); INSERT INTO bills VALUES ('b/f')`)
+	// The first and last swap. Between them are one with no crane, a double booking, one that waits for that, and a billed delete.
+	b.sink("b", map[string]string{"a": crane("6"), "b": `{}`, "c": crane("5"), "e": crane("2"), "f": "", "h": crane("1")})
+	b.want("crane", "b", "6 2 3 4 5 1")
+	b.want("key", "tideline_waiting", "b/b b/c b/e b/f")
+}

@@ -573,6 +573,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Two changes that an office's trigger refuses get past it, once both wait](bug-two-refused-deletes-get-past-the-offices-trigger.md) |
 | 3 | broken promise | [The runbook says that builds after 63debed upgrade one depot at a time, but this build refuses their folders and links](bug-upgrade-runbook-misleads-for-protocol-7-builds.md) |
 | 3 | broken promise | [`tideline verify` called a folder sound although its superseded values were destroyed](bug-verify-passes-a-destroyed-list-of-superseded-values.md) |
+| 3 | broken promise | [In a sink's table, a swap under a `DEFERRABLE` constraint waited beside an unrelated change that had to](bug-waiting-change-holds-up-a-deferrable-swap.md) |
 | 3 | broken promise | [A write to an expired key has the old document listed, if an earlier creation with longer to live has lost](bug-write-to-an-expired-key-lists-what-was-due.md) |
 
 <!-- end of bugs -->

@@ -74,6 +74,16 @@ func isFromATrigger(refusal error) bool {
 	return ok && failure.Code() == sqlite3.SQLITE_CONSTRAINT_TRIGGER
 }
 
+// clashOf names the constraint and the value, if the refusal is of a kind that PostgreSQL can defer.
+func clashOf(refusal error) string {
+	const foreignKey, unique, exclusion = "23503", "23505", "23P01"
+	failure, ok := errors.AsType[*pgconn.PgError](refusal)
+	if !ok || !slices.Contains([]string{foreignKey, unique, exclusion}, failure.Code) {
+		return ""
+	}
+	return failure.Message + failure.Detail
+}
+
 func isTooLong(refusal error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](refusal)
 	return ok && failure.Code == "54000"

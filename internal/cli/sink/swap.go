@@ -46,6 +46,28 @@ func (s *Sink) writeTogether(ctx context.Context, tx *sql.Tx, waiting []refused,
 	return nil, nil
 }
 
+// maxTriesAsOne bounds the work spent on changes that can never be made.
+const maxTriesAsOne = 64
+
+// writeAsOne makes swaps under a deferrable constraint, with no row emptied. Halving may have parted them.
+// If they are refused, it tries without those that were refused alone for the same value.
+func (s *Sink) writeAsOne(ctx context.Context, tx *sql.Tx, waiting []refused, pass int64) (made []api.Change, _ error) {
+	waiting = slices.DeleteFunc(slices.Clone(waiting), func(r refused) bool { return clashOf(r.why) == "" })
+	waiting = waiting[:min(len(waiting), api.MaxPageLimit)]
+	for try := 0; try < maxTriesAsOne && len(waiting) > 1; try++ {
+		changes := changesOf(waiting)
+		refusal, err := s.attempt(ctx, tx, func() error { return s.write(ctx, tx, changes, pass) })
+		if err != nil || refusal == nil {
+			return changes, err
+		}
+		waiting = slices.DeleteFunc(waiting, func(r refused) bool { return clashOf(r.why) == clashOf(refusal) })
+		if len(waiting) == len(changes) {
+			break
+		}
+	}
+	return nil, nil
+}
+
 // emptyRows leaves a row as it is if the database will not have it empty.
 func (s *Sink) emptyRows(ctx context.Context, tx *sql.Tx, changes []api.Change, checks string) error {
 	if err := s.setConstraints(ctx, tx, checks); err != nil {

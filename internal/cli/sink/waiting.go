@@ -84,6 +84,9 @@ func (s *Sink) writeWaiting(ctx context.Context, tx *sql.Tx, pass int64) error {
 		if err == nil && len(made) == 0 && s.postgres {
 			made, err = s.writeTogether(ctx, tx, left, pass, "IMMEDIATE")
 		}
+		if err == nil && len(made) == 0 && s.postgres {
+			made, err = s.writeAsOne(ctx, tx, left, pass)
+		}
 		if err != nil {
 			return err
 		}
