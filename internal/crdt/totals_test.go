@@ -2,20 +2,37 @@ package crdt
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// restedOnInTheEnd is all the transactions with which one falls, directly or through others.
-func (r *replica) restedOnInTheEnd(txn clock.Dot, found map[clock.Dot]bool) {
-	for _, d := range slices.Clone(r.replay.spelledOut(r.replay.txn(txn)).after) {
-		if (d.needs == mustStand || d.needs == mustHold) && !found[d.txn()] {
-			found[d.txn()] = true
-			r.restedOnInTheEnd(d.txn(), found)
+// verdictsWithout judges all that a replica holds afresh, together with an earlier rival for a berth.
+func (s *swarm) verdictsWithARival(r *replica, berth string) Verdicts {
+	elsewhere := newSwarm(s.t, 1, len(s.replicas)+1)
+	rival := elsewhere.replicas[len(s.replicas)]
+	elsewhere.now = 0
+	elsewhere.batch(rival, elsewhere.edit(berth, Put, `{}`, true, 0))
+	changes, known := maps.Clone(r.overlay), r.clock.Clone()
+	changes.join(rival.overlay)
+	known.Merge(rival.clock)
+	return r.epoch.replay(changes, known).Verdicts()
+}
+
+// berthOf returns the one that a transaction books, if any.
+func (s *swarm) berthOf(txn clock.Dot) string {
+	for s.changes[txn] == nil {
+		txn.Seq++
+	}
+	for key := range s.changes[txn] {
+		if strings.HasPrefix(key, "berth/") {
+			return key
 		}
 	}
+	return ""
 }
 
 // Depots book a few berths, so that bookings fall and stand again, and each booking adds to a total.
@@ -61,20 +78,23 @@ func TestAClaimOnATotalFallsWithEveryBookingThatItSaw(t *testing.T) {
 	})
 }
 
-// checkRests makes a claim on all of a document's counters.
+// checkRests makes a claim on all of a document's counters. It then has each booking that the claim saw lose in turn, and the claim must lose too.
 func (s *swarm) checkRests(r *replica, claim step) {
 	before := r.state()
 	by, err := s.run(r, true, claim)
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	found := map[clock.Dot]bool{}
-	for _, e := range s.changes[by.Dot].records() {
-		r.restedOnInTheEnd(e.txn(), found)
-	}
+	var seen []clock.Dot
 	for i, e := range before.entries {
-		if before.mayLeaveTheTotal(i) && !found[e.txn()] {
-			s.t.Fatalf("claim %s would outlive booking %s, which it saw", by.Dot, e.txn())
+		if e.Kind == Shard && e.Guarded && before.isLive(i) && s.berthOf(e.txn()) != "" {
+			seen = append(seen, e.txn())
+		}
+	}
+	txn := s.changes[by.Dot].records()[0].txn()
+	for _, booking := range seen {
+		if after := s.verdictsWithARival(r, s.berthOf(booking)); after.Verdict(booking) != Falls || after.Verdict(txn) != Falls {
+			s.t.Fatalf("with a rival for its berth, booking %s has verdict %d, and claim %s, which saw it, has %d", booking, after.Verdict(booking), txn, after.Verdict(txn))
 		}
 	}
 }
