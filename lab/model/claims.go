@@ -47,8 +47,10 @@ func (o *outcomes) mayFell(other, e *edit) bool {
 func (o *outcomes) mayTear(d, e *edit) bool {
 	// Only a write with a condition ends an expired document for certain. Otherwise that is left to its deadline.
 	mayEnd := d.deletes() && d.existed || d.settles() || d.mayClear && d.write.isClaim()
-	// A plain delete also ends a plain creation that its depot has, even if that has lost there.
-	endsCreation := e.creates() && !e.Conditional && d.ends() && !d.Conditional && d.holds(e)
+	// A plain delete also ends a plain creation that has lost at its depot, if that could merge with the document. One that waits there stands.
+	then := d.outcomeThen(e)
+	couldMerge := slices.ContainsFunc(d.found, func(c *edit) bool { return !c.Conditional })
+	endsCreation := e.creates() && !e.Conditional && d.ends() && !d.Conditional && couldMerge && (then.fell || then.mayFall || then.quarantined)
 	return (e.existed && mayEnd || endsCreation) && !d.saw(e) && !e.saw(d)
 }
 

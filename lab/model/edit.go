@@ -260,20 +260,20 @@ func (e *edit) findTwins(earlier []*edit) {
 }
 
 // retriedTTL is the time to live that a retry's entry must have. The entry's own word
-// counts only if the write that it names asked for none.
+// counts only if the write that it names neither set a deadline nor took one away.
 func (e *edit) retriedTTL(earlier []*edit) int64 {
 	ttl := e.Entry.TTL
 	for _, other := range earlier {
 		if !e.holds(other) || !e.Entry.names(other) {
 			continue
 		}
-		// A later edit of the same batch may have taken that deadline away again.
-		inBatch := func(first *edit) bool { return first.Key == e.Key && first.index < other.index && first.TTL > 0 }
-		takesItAway := other.TTL < 0 || other.TTL == 0 && (other.Op == Put || other.Op == Delete)
-		if other.TTL > 0 {
-			ttl = other.TTL
-		} else if takesItAway && slices.ContainsFunc(other.write.edits, inBatch) {
-			ttl = min(e.Entry.TTL, 0)
+		switch {
+		case other.TTL != 0:
+			ttl = max(other.TTL, -1)
+		case other.Op == Put && other.foundDeadline != 0:
+			ttl = -1
+		case other.Op == Delete:
+			ttl = 0
 		}
 		// The batch's later edits lie in another entry. Its changes are listed last first.
 		if w := other.write; w.changes[len(w.edits)-1-slices.Index(w.edits, other)] == e.Entry.Change {
