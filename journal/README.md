@@ -443,6 +443,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A depot that starts just after a cut says that it is fresh, though it has heard no majority](bug-depot-that-starts-just-after-a-cut-says-fresh.md) |
 | 3 | wrong answer | [A superseded value that was discarded at a cut-off keeper is listed again when the link is back](bug-discard-at-a-cut-off-keeper-is-listed-again.md) |
 | 3 | wrong answer | [A superseded value of a closed depot that is discarded while one keeper is away stays listed at that keeper](bug-discard-from-a-closed-depots-list-misses-an-absent-keeper.md) |
+| 3 | wrong answer | [An entry that two depots retry, and that one then deletes, leaves an empty entry](bug-double-retry-and-a-delete-leave-an-empty-entry.md) |
 | 3 | wrong answer | [An epoch can end a twice-retried document that a batch had kept alive](bug-epoch-ends-a-document-that-a-batch-kept.md) |
 | 3 | wrong answer | [A delete by `EXPIREAT` left the document's superseded values listed](bug-expireat-in-the-past-leaves-superseded-values.md) |
 | 3 | wrong answer | [A hold that expired while its depot was off comes back if that depot boots with a reset clock](bug-expired-hold-comes-back-after-a-reset-clock.md) |
@@ -535,10 +536,12 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A depot that once failed to store a proposed epoch kept its neighbour stale for good](bug-failed-fetch-of-a-proposal-leaves-a-depot-stuck.md) |
 | 3 | broken promise | [A compaction adds values to an expired document's quarantine entries, or takes some off](bug-fold-changes-what-an-expired-document-lists.md) |
 | 3 | broken promise | [A compaction lists, as `expired`, increments that were due to go with their document](bug-fold-lists-increments-that-were-due.md) |
+| 3 | broken promise | [A compaction lists a fallen retry whose value another depot had removed](bug-fold-lists-the-fallen-retry-of-a-removed-value.md) |
 | 3 | broken promise | [A compaction listed increments that a delete had seen, if a retry that had copied them had fallen](bug-fold-lists-the-increments-of-a-fallen-retry.md) |
 | 3 | broken promise | [A compaction lists increments that a set had replaced, once a retry of that set has been removed](bug-fold-lists-what-a-retried-set-had-seen.md) |
 | 3 | broken promise | [A compaction changes the reason of a quarantine entry from `lost-claim` to `deleted`](bug-fold-relabels-a-lost-creation-as-deleted.md) |
 | 3 | broken promise | [A compaction takes an empty `expired` entry off the quarantine](bug-fold-takes-an-empty-entry-off-the-list.md) |
+| 3 | broken promise | [A fallen discard got a fallen retry's increments listed until the next epoch](bug-fold-unlists-a-retry-with-a-fallen-discard.md) |
 | 3 | broken promise | [The fork runbook carries nothing over if both sides changed a key of over 1,019 bytes](bug-fork-runbook-stops-at-a-long-disputed-key.md) |
 | 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bug-fourth-hub-is-given-no-load.md) |
 | 3 | broken promise | [On a full disk, a large change feed gets 507, and then so does a small one](bug-full-disk-refuses-the-change-feed.md) |

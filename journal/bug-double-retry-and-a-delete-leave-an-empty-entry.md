@@ -1,10 +1,10 @@
 # An entry that two depots retry, and that one then deletes, leaves an empty entry
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
-**Exposed:** It takes two depots that retry one entry while out of touch, a delete at one of them, and a document with a `ttl` or an entry that removes a field. Nothing is lost. Discard the empty entry, since a retry of it brings the key back as `{}`.
+**Exposed:** It takes two depots that retry one entry while out of touch, a delete at one of them, and a document with a `ttl` or an entry that removes a field. Nothing is lost. A retry of the empty entry brought the key back as `{}`.
 
 **Found by:** a tester of retries under load, on real nodes.
 
@@ -12,18 +12,25 @@
 
 Two retries of one entry are one write, so the delete should take both and list nothing. The quarantine had `deleted {}` by the other depot, and kept it through an epoch. Random load met it in 29 of 13,200 histories.
 
+The test for the fix found two more cases. If a third depot made the delete, the empty entry was listed beside the real one. And if the entry had nothing but removals, the document that the other depot had created for it outlived the delete, as `{}`.
+
 ## The cause
 
-This is from reading. `hideEmptyRetries`, in `internal/crdt/copies.go`, hides only a retry that created its document. A retry into a document with a deadline also writes a Touch, which has no twin and so is listed alone. And a removal counts as in sight even when its twin has been deleted.
+Only a retry that had created its document was ever hidden. One into a document with a deadline also writes a Touch or an Expiry, which has no twin, and so was listed alone. A removal counted as something to list, though an incarnation's entry never shows one. And a retry that had only removals noted nothing that made its creation a twin.
 
 ## The fix
 
-None has been tried. It should hide a retry's Touch, and its creation, once twins stand for all of its copies. The fold must then keep or drop those entries to match.
+`internal/crdt/copies_empty.go` hides a retry's Touch and Expiry in a document that was deleted or lost, once twins stand for all of its copies. They stay if their depot has other values there, since they give those a reason and a `ttl`. A fold drops them, unless a copy may yet be listed or the Expiry contests another creation's deadline.
+Removals no longer count, and a retry that creates a document with only removals notes that creation, as one of an empty entry does.
+
+The rule is not applied to a document that expired, since each copy expires with its own document.
+
+A writer has one Touch and one Expiry in a document. So a renewal that the retry's own Expiry had replaced goes with it, as a value would. So does an empty put, if it was made before its depot heard of the deadline, and an epoch had already folded the retry's Touch over it.
 
 ## What it cost
 
-Nothing so far.
+Such documents fold to other bytes than before.
 
 ## The test
 
-`lab/bugs/testdata/double-retry-and-a-delete-leave-an-empty-entry`, which is expected to fail.
+`TestATwinsDeadlineIsNotListedAlone` and the others in `internal/crdt/copies_empty_test.go`. The model now refuses an empty entry for a retry whose values all have twins.

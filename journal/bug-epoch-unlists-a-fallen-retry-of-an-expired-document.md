@@ -18,12 +18,12 @@ A fix for [a fold that lists such a retry](bug-fold-lists-the-fallen-retry-of-a-
 
 ## The fix
 
-That fix is undone, and its bug is open again. An entry too many does less harm than one that vanishes.
+That fix was undone, since an entry too many does less harm than one that vanishes. Its bug has since been fixed in the fold instead.
 
 ## What it cost
 
-The other bug.
+Nothing.
 
 ## The test
 
-`lab/bugs/testdata/epoch-unlists-a-fallen-retry-of-an-expired-document`, on real nodes, which runs under `-bugs all`.
+`TestAnEpochNeitherListsNorUnlistsAFallenRetryOfAnExpiredDocument` in `internal/crdt`, and `lab/bugs/testdata/epoch-unlists-a-fallen-retry-of-an-expired-document`, on real nodes, which runs under `-bugs all`.

@@ -1,10 +1,10 @@
 # A compaction lists a fallen retry whose value another depot had removed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
-**Exposed:** It takes a retry of an `expired` entry that builds on a claim which then loses, while the value's own depot removes that value. The next epoch adds the retry to the quarantine as `lost-claim`; discard it. Nothing is lost.
+**Exposed:** It takes a retry of an `expired` entry that builds on a claim which then loses, while the value's own depot removes that value. The next epoch added the retry to the quarantine as `lost-claim`. Nothing was lost.
 
 **Found by:** a developer, in one of 5,000 fresh tales with deadlines.
 
@@ -22,12 +22,14 @@ A reader counted an expired document as not ended, and the fold that ended it di
 
 We had a reader count an expired document as ended here, so that the retry was listed from the deadline on. But a fold does not end a document whose deadline is unsure, and [it then took the entry off the list](bug-epoch-unlists-a-fallen-retry-of-an-expired-document.md). That is the worse way to err, so it was undone.
 
-To have the fold leave the retry out would also agree, but would drop an acknowledged retry whose original had been discarded. What is left to try is the first, with a fold that records nothing about such a retry until it ends the document.
+## The fix
+
+The fold that ends the document now goes by what its readers did, and leaves the retry out. We had feared that this would drop a retry whose original had been discarded. But a snapshot keeps every discard in a document until it has ended that one, so this fold still finds the discard, and lists the retry for it.
 
 ## What it cost
 
-Nothing so far.
+Such documents fold to other bytes than before.
 
 ## The test
 
-`lab/bugs/testdata/fold-lists-the-fallen-retry-of-a-removed-value`, which is expected to fail.
+`TestAnEpochNeitherListsNorUnlistsAFallenRetryOfAnExpiredDocument` in `internal/crdt`. The test after it has the discard.

@@ -284,33 +284,6 @@ func (s *State) isInSight(c *copied) bool {
 	return l != nil && (l.over == nil || s.outlives(l, &s.entries[c.at]))
 }
 
-// hideEmptyRetries keeps a retry from being listed for its creation and deadline alone, when twins stand for all its copies.
-func (s *State) hideEmptyRetries() {
-	for _, by := range s.copies.settles {
-		l := s.incarnation(by.into)
-		if !by.stands || by.into != by.dot || l == nil || l.fate == standing && !s.expired {
-			continue
-		}
-		inSight, repeats, hasTwins := false, false, false
-		for _, n := range by.notes {
-			c := s.copies.byPlace[copyPlace{by.dot, n.path, n.form == formCount}]
-			hasTwins = hasTwins || s.copies.hasTwins(c)
-			if n.form == formAbsent || c.at >= 0 && s.isLive(c.at) && (n.form != formCount || s.isHeldBack(c)) {
-				hidden := c.at >= 0 && s.status[c.at].repeats
-				inSight, repeats = inSight || !hidden, repeats || hidden
-			}
-		}
-		for i := l.lo; i < l.hi && s.entries[i].Path == "" && hasTwins && !inSight; i++ {
-			if e := &s.entries[i]; e.Dot() != by.dot || !e.Kind.isContent() {
-				continue
-			}
-			if s.status[i].repeats = true; !repeats && (l.fate == lost || l.fate == deleted && !l.cleared) {
-				s.wearDown(i, shadowed)
-			}
-		}
-	}
-}
-
 // deletesOf returns the Ends of the document that a retry wrote to, if their writers had seen it there.
 func (s *State) deletesOf(by *retried) (ends []*Entry) {
 	l := s.incarnation(by.into)

@@ -14,7 +14,7 @@ import (
 
 // note describes one copy.
 type note struct {
-	// path is empty if the entry had no fields. The copy is then the document that the retry creates, if any.
+	// path is empty if the entry had no fields, or only removed some. The copy is then the document that the retry creates, if any.
 	path Path
 	form form
 	// time is that of the original, for a retry in bulk to go by: see retry_order.go. It is zero if it outdates nothing.
@@ -83,10 +83,7 @@ func readHandover(r *wire.Reader) handover {
 // notesOn returns the notes for a retry of some of an entry's leaves, which are in path order.
 func (ed *editor) notesOn(h *Held, leaves []leaf) (notes []note) {
 	if len(h.cells) == 0 {
-		n := note{form: formObject, origin: clock.Dot{Writer: h.Writer, Seq: h.oldest}}
-		if c := ed.copies.byPlace[copyPlace{retry: n.origin}]; c != nil {
-			n.origin = c.origin
-		}
+		n := ed.noteOnDocument(h)
 		if h.Deletes || ed.Exists() {
 			n.form = formAbsent
 		}
@@ -114,7 +111,20 @@ func (ed *editor) notesOn(h *Held, leaves []leaf) (notes []note) {
 			notes = append(notes, n)
 		}
 	}
+	// With only removals, nothing else would make the document that it creates a twin.
+	if len(notes) > 0 && !ed.Exists() && !slices.ContainsFunc(notes, func(n note) bool { return n.form != formAbsent }) {
+		notes = slices.Insert(notes, 0, ed.noteOnDocument(h))
+	}
 	return notes
+}
+
+// noteOnDocument names the document that a retry creates after its entry's first change.
+func (s *State) noteOnDocument(h *Held) note {
+	n := note{form: formObject, origin: clock.Dot{Writer: h.Writer, Seq: h.oldest}}
+	if c := s.copies.byPlace[copyPlace{retry: n.origin}]; c != nil {
+		n.origin = c.origin
+	}
+	return n
 }
 
 // noteOnValue says where one of an entry's values or removals came from.

@@ -178,9 +178,12 @@ func (s *State) wasDiscarded(change clock.Dot, groups []clock.Dot) bool {
 }
 
 // mayBeMissing reports whether an original may be absent without having landed. It may be on its
-// way. Or it had raced a delete, and its discard has left no trace.
+// way. Or it had raced a delete, and its discard has left no trace. A snapshot keeps every discard in a
+// document that it has yet to end, so the fold that ends one can still tell, and must agree with its readers.
 func (s *State) mayBeMissing(c *copied, origin, lay clock.Dot) bool {
-	return !s.outlook.Covers(origin) || !c.by.is(mayHaveSeemedToLand) && !s.isRoot(lay)
+	l := s.incarnation(lay)
+	hasEnded := !s.isRoot(lay) && (l == nil || !l.justExpired)
+	return !s.outlook.Covers(origin) || !c.by.is(mayHaveSeemedToLand) && hasEnded
 }
 
 // strandedIncrements is [State.isStranded] for increments, of which some are listed already.
@@ -209,8 +212,8 @@ func (s *State) strandedIncrements(c *copied, listed []parcel) (u unstood, neede
 			wasHandedOver := func(twin *copied) bool { return twin.by.stands && overlap(twin.handed, []parcel{pc}) }
 			// An epoch may have added them into the sum before they were discarded.
 			discarded := s.wasDiscarded(last, groups) || s.wasDiscarded(clock.Dot{}, groups[:1])
-			// A snapshot keeps every discard of increments, so without one they have not gone that way.
-			hadIncrementsHere := func(by *retried) bool { return !by.is(retries) && by.is(hadIncrements) }
+			// A snapshot keeps every discard of increments, so without one they have not gone that way. It keeps none that fell.
+			hadIncrementsHere := func(by *retried) bool { return by.stands && !by.is(retries) && by.is(hadIncrements) }
 			mayBeMissing := !s.outlook.Covers(last) || s.mayBeMissing(c, last, pc.lay) && slices.ContainsFunc(s.copies.settles, hadIncrementsHere)
 			return !discarded && !mayBeMissing && !slices.ContainsFunc(cc.family, wasHandedOver)
 		})

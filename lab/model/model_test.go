@@ -29,6 +29,11 @@ import (
 // " | j " goes on with key j. "S3" stands for the set of 3*SetUnit, and "S3+5" has increments too.
 // Every line takes a second.
 var stories = map[string]string{
+	"a retry whose twin was deleted leaves no empty entry": `
+		a put {}; a > b; b shows {}; a delete; a shows -; a put {}; b patch {"x":"b"}; a > b; b > a
+		a shows {} deleted:{"x":"b"}; b shows {} deleted:{"x":"b"}; a retry deleted; b retry deleted; a shows {"x":"b"}; a delete; a > b
+		b shows -
+		b not ListedForACause: - deleted@b:{}`,
 	"a ring of any length keeps a value": `
 		a put {}; a > b; b shows {}; a delete; a shows -; a put {}; b patch {"x":"b"}; a > b; b > a; b > c
 		a shows {} deleted:{"x":"b"}; a retry deleted; a shows {"x":"b"}; a patch {"x":"second"}; a > c; c shows {"x":"second"}

@@ -27,8 +27,31 @@ func (k *key) checkListed() {
 		if entry.Reason != Superseded && !slices.ContainsFunc(k.edits, hasCause) {
 			k.fail(ListedForACause, "no write could be listed as %+v", entry)
 		}
+		if entry.Reason == Deleted && entry.Doc == "{}" {
+			k.checkEmptyEntry(&entry)
+		}
 		if entry.TTL != 0 && !slices.ContainsFunc(k.edits, func(e *edit) bool { return e.TTL == entry.TTL || entry.TTL < 0 && e.lifts() }) {
 			k.fail(NothingInvented, "no write asked for the time to live of %+v", entry)
+		}
+	}
+}
+
+// checkEmptyEntry requires that a retry is not listed with no values, when twins stand for all that it wrote.
+// An entry names only the latest of the writes that it holds, so it may be there for an earlier one of that depot.
+func (k *key) checkEmptyEntry(entry *Entry) {
+	hasNoTwin := func(v *value) bool {
+		return !slices.ContainsFunc(v.twins, func(twin *value) bool { return k.isSurelyOneWith(v, twin) })
+	}
+	for _, e := range k.edits {
+		if e.Op != Retry || !entry.names(e) || !k.stands(e) || len(e.values) == 0 || slices.ContainsFunc(e.values, hasNoTwin) {
+			continue
+		}
+		mayBeInIt := func(own *edit) bool {
+			wasDeleted := slices.ContainsFunc(own.endedBy, func(d *edit) bool { return d.ends() && k.stands(d) })
+			return own.sameDepot(e) && e.holds(own) && !own.deletes() && own.Op != Discard && !wasDeleted && !slices.Contains(own.settledBy, e)
+		}
+		if !slices.ContainsFunc(k.edits, mayBeInIt) {
+			k.fail(ListedForACause, "%v is listed with no values, though it is the same write as another retry", e)
 		}
 	}
 }
@@ -407,10 +430,12 @@ func (k *key) mayBeGone(v *value) bool {
 }
 
 // wasRemovedBeforeItCame reports whether a copy's removal has arrived, with the document that it was made in, ahead of the retry.
-// It takes the twins at once. A delete may not, since it would leave a twin's document standing without its values.
+// It takes the twins at once, if its writer was shown that copy. A delete may not, since it would leave a twin's document standing without its values.
 func (k *key) wasRemovedBeforeItCame(twin *value) bool {
 	return !k.holds(twin.edit) && slices.ContainsFunc(twin.mayReplace, func(r *edit) bool {
-		return k.holds(r) && k.mayStand(r) && !r.ends() && r.onlyRemoves(twin.path) && slices.ContainsFunc(r.found, k.holds)
+		removedIt := !r.ends() && r.onlyRemoves(twin.path) && r.wasShown(twin) && !r.missed(twin.edit)
+		isItsDocument := func(c *edit) bool { return k.holds(c) && slices.Contains(r.found, c) }
+		return removedIt && k.mayStand(r) && slices.ContainsFunc(twin.edit.found, isItsDocument)
 	})
 }
 

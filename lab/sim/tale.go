@@ -298,6 +298,9 @@ func (t *teller) write(a *actor, s step) error {
 		entries := slices.DeleteFunc(o.quarantine(keys[0]), func(e api.QuarantineEntry) bool {
 			return s.entry != "" && !sharesAField(strings.ReplaceAll(string(e.Doc), "~", ""), strings.ReplaceAll(s.entry, "~", ""))
 		})
+		if i := slices.IndexFunc(entries, func(e api.QuarantineEntry) bool { return string(e.Doc) == s.entry }); i >= 0 && s.recorded == nil {
+			entries = entries[i : i+1]
+		}
 		if len(entries) == 0 {
 			return nil
 		}
