@@ -51,13 +51,17 @@ func (k *key) wasOutlastedByALaterDeadline(t *edit) bool {
 				lacks := func(w *write) bool { return (w == r.write || r.write.needs.has(w)) && !epoch.Cut.Covers(w.ID) }
 				return epoch.Time+epoch.Doubt >= e.deadline() && slices.ContainsFunc(k.history.writes, lacks)
 			}
-			// If the later deadline was shortened, its creation may have expired before the other could merge with it.
-			endedItAlone := func(epoch Epoch) bool {
-				return e.holds(r) && epoch.Time >= e.deadline() && epoch.Cut.Covers(e.write.ID) && !epoch.Cut.Covers(t.write.ID)
-			}
-			epochs := k.history.epochs[:k.Epoch]
-			cameTooLate := e.TTL > 0 && (e.deadline() <= r.time() || slices.ContainsFunc(epochs, passedWithoutIt) || slices.ContainsFunc(epochs, endedItAlone))
+			cameTooLate := e.TTL > 0 && (e.deadline() <= r.time() || slices.ContainsFunc(k.history.epochs[:k.Epoch], passedWithoutIt) || e.holds(r) && k.expiredWithout(e, t))
 			return e.write.isClaim() || e.deletes() || e.settles() || e.unreliableTime || e.write.UnsureClock || k.touchedByLoss(e.write) || cameTooLate
 		})
 	})
+}
+
+// expiredWithout reports whether an epoch or a write that lacked t found e's deadline passed. Their creations then never merged.
+func (k *key) expiredWithout(e, t *edit) bool {
+	ended := func(epoch Epoch) bool {
+		return epoch.Time >= e.deadline() && epoch.Cut.Covers(e.write.ID) && !epoch.Cut.Covers(t.write.ID)
+	}
+	cleared := func(c *edit) bool { return e.wasClearedBy(c) && !c.holds(t) }
+	return slices.ContainsFunc(k.history.epochs[:k.Epoch], ended) || slices.ContainsFunc(k.edits, cleared)
 }
