@@ -518,6 +518,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bug-a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |
 | 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bug-background-check-reads-the-cache-and-not-the-disk.md) |
 | 3 | broken promise | [A batch with a condition was quarantined at once, for a delete that its own depot had already seen](bug-batch-falls-to-a-delete-of-a-forgotten-retry.md) |
+| 3 | broken promise | [A batch with a condition is quarantined for a delete that does not take its document](bug-batch-falls-to-the-delete-of-an-unrelated-retry.md) |
 | 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bug-batch-yields-to-a-takeover-that-it-saw-lose.md) |
 | 3 | broken promise | [A browser's watch ended for good if it reconnected while its node was joining](bug-browser-watch-ends-for-good-while-a-node-joins.md) |
 | 3 | broken promise | [Two nodes could fold one cut to different snapshots, after an epoch had cut a chain of claims in two](bug-chain-cut-by-an-epoch-folds-differently.md) |

@@ -13,8 +13,9 @@ type stake struct {
 	batch clock.Dot
 	// creates says that the batch made the incarnation, with no condition on its key.
 	creates bool
-	// harmless is that of [part], if the life is [anyTwin]. Otherwise it is nil.
+	// harmless and edited are those of [part], if the life is [anyTwin]. Otherwise they are nil.
 	harmless *witness
+	edited   []clock.Dot
 }
 
 // stakes yields those of one part of a transaction.
@@ -25,7 +26,7 @@ func (r *record) stakes(p *part) iter.Seq2[life, stake] {
 				return
 			}
 		}
-		if p.is(listsHarmless) && !yield(anyTwin(p.key), stake{batch: r.id, harmless: &p.harmless}) {
+		if p.is(listsHarmless) && !yield(anyTwin(p.key), stake{batch: r.id, harmless: &p.harmless, edited: p.edited}) {
 			return
 		}
 		if len(r.parts) > 1 && p.is(createsPlain) && !p.is(leavesEmpty) {
@@ -34,15 +35,17 @@ func (r *record) stakes(p *part) iter.Seq2[life, stake] {
 	}
 }
 
-// isRacedBy reports whether an End would tear the batch.
-func (s stake) isRacedBy(end ender) bool {
+// races reports whether an End of a life would tear a batch that has a stake in it.
+func (r *Replay) races(end ender, l life, s stake) bool {
 	switch {
 	case end.sawStanding(s.batch):
 		return false
 	case s.creates: // no other is made without having seen the creation stand
 		return end.keepsOut
 	case s.harmless != nil:
-		return slices.ContainsFunc(end.took, func(retry clock.Dot) bool { return !s.harmless.sawStanding(retry) })
+		return slices.ContainsFunc(end.took, func(retry clock.Dot) bool {
+			return !s.harmless.sawStanding(retry) && r.mayHaveTwinsIn(l, retry, s.edited)
+		})
 	}
 	return true
 }
@@ -51,7 +54,7 @@ func (s stake) isRacedBy(end ender) bool {
 func (s stake) detail() string {
 	b := wire.AppendBool(nil, s.creates)
 	if s.harmless != nil {
-		b = clock.AppendDots(clock.AppendDots(b, s.harmless.saw), s.harmless.missed)
+		b = clock.AppendDots(clock.AppendDots(clock.AppendDots(b, s.harmless.saw), s.harmless.missed), s.edited)
 	}
 	return string(b)
 }
@@ -61,6 +64,7 @@ func stakeOf(batch clock.Dot, detail string) stake {
 	s := stake{batch: batch, creates: r.Bool()}
 	if r.Len() > 0 {
 		s.harmless = &witness{clock.ReadDots(r), clock.ReadDots(r)}
+		s.edited = clock.ReadDots(r)
 	}
 	return s
 }

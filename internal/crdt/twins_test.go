@@ -88,6 +88,40 @@ func TestABatchOnATwinFallsToNoDeleteThatItDidNotRace(t *testing.T) {
 	}
 }
 
+// Two entries of one absent key are retried at two depots, so each creates a document of its own. The deleter's goes alone.
+func TestABatchAndTheDeleteOfAnotherEntrysRetryBothStand(t *testing.T) {
+	for _, op := range []Op{Patch, Increment} {
+		for _, besideAClaim := range []bool{false, true} {
+			for epochs := range 8 {
+				t.Run(fmt.Sprintf("op %d, beside a claim %t, epochs %03b", op, besideAClaim, epochs), func(t *testing.T) {
+					b := newBooking(t)
+					b.plainly(b.deleter, "slot", Delete, "")
+					b.plainly(b.booker, "slot", op, `{"a":1}`)
+					b.plainly(b.other, "slot", op, `{"a":2}`)
+					b.heal()
+					held := b.booker.stateOf("slot").Quarantine()
+					b.settle(b.booker, "slot", &held[0], true)
+					b.settle(b.deleter, "slot", &held[1], true)
+					epochAt := func(bit int, r *replica) {
+						if epochs>>bit&1 == 1 {
+							r.adopt(b.newest)
+							b.compact(r)
+						}
+					}
+					epochAt(0, b.booker)
+					b.book(Patch, `{"ship":"Ada"}`, false)
+					_, _ = b.run(b.deleter, besideAClaim, b.edit("slot", Delete, "", false, 0), b.edit("log", Put, `{}`, besideAClaim, 0))
+					epochAt(1, b.deleter)
+					epochAt(2, b.booker)
+					b.heal()
+					b.wantAt(b.other, "slot", `{"a":1,"ship":"Ada"}`)
+					b.wantAt(b.other, "log", `{}`)
+				})
+			}
+		}
+	}
+}
+
 func TestABatchOnATwinFallsOnlyOnceTheOtherRetryHasArrived(t *testing.T) {
 	b := twinned(t, Patch)
 	b.sync(b.deleter, b.other)
