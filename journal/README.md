@@ -542,6 +542,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A compaction lists increments that a set had replaced, once a retry of that set has been removed](bug-fold-lists-what-a-retried-set-had-seen.md) |
 | 3 | broken promise | [A compaction changes the reason of a quarantine entry from `lost-claim` to `deleted`](bug-fold-relabels-a-lost-creation-as-deleted.md) |
 | 3 | broken promise | [A compaction takes an empty `expired` entry off the quarantine](bug-fold-takes-an-empty-entry-off-the-list.md) |
+| 3 | broken promise | [A compaction takes an empty `expired` entry off the quarantine, after a discard left an earlier renewal behind](bug-fold-takes-an-overtaken-renewal-off-the-list.md) |
 | 3 | broken promise | [A fallen discard got a fallen retry's increments listed until the next epoch](bug-fold-unlists-a-retry-with-a-fallen-discard.md) |
 | 3 | broken promise | [The fork runbook carries nothing over if both sides changed a key of over 1,019 bytes](bug-fork-runbook-stops-at-a-long-disputed-key.md) |
 | 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bug-fourth-hub-is-given-no-load.md) |

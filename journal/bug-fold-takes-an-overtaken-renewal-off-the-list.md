@@ -1,10 +1,10 @@
 # A compaction takes an empty `expired` entry off the quarantine, after a discard left an earlier renewal behind
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
-**Exposed:** A depot must renew a document twice, first in a batch or with a condition, and an operator must settle its `expired` entry at a node where only the second renewal stands. An entry with no values is then listed until the next epoch. No value is lost.
+**Exposed:** A depot must renew a document twice, first in a batch or with a condition, and an operator must settle its `expired` entry at a node where only the second renewal stands. An entry with no values was then listed until the next epoch. No value was lost.
 
 **Found by:** the simulator, in history 7209 at `0ff9444d`.
 
@@ -20,12 +20,15 @@ A transaction's Expiry has a slot of its own only until a fold. If the fold cann
 
 ## The fix
 
-None has been tried. The rule that [cured the same fault for a Touch](bug-fold-takes-an-empty-entry-off-the-list.md), never to list one that its writer has followed with another, is not enough here. A fold that does end the creation drops the settled Expiry and keeps the earlier one, so the entry would appear instead. The earlier Expiry also gives a retry its `ttl`, if some of its values are still listed.
+When a writer's last Expiry has been settled, its earlier ones in that creation go too (`State.takeOvertakenRenewals`). Readers and both kinds of fold then agree that there is nothing to list.
+They stay if the writer still has values there, which are listed before and after the fold.
+
+Only to hide an Expiry that its writer has followed with another, [as for a Touch](bug-fold-takes-an-empty-entry-off-the-list.md), would not do. A fold that does end the creation drops the settled Expiry and would keep the earlier one, so the entry would appear instead.
 
 ## What it cost
 
-Nothing yet.
+Such documents fold to other bytes than before.
 
 ## The test
 
-`lab/bugs/testdata/fold-takes-an-overtaken-renewal-off-the-list`, which is expected to fail.
+`TestAnOvertakenRenewalGoesWithItsEntry` in `internal/crdt`.

@@ -163,10 +163,14 @@ func (s *State) applySettles() {
 			}
 		}
 	}
+	var renewals []*Entry
 	for i := range s.entries {
 		e := &s.entries[i]
 		if e.Kind.isContent() && s.inForce(i) {
-			take(i, e.Incarnation)
+			wasLive := s.isLive(i)
+			if take(i, e.Incarnation); e.Kind == Expiry && wasLive && !s.isLive(i) {
+				renewals = append(renewals, e)
+			}
 		}
 		// An increment that counts is Taken instead. And what a retry has taken stays taken.
 		if e.Guarded && (e.Kind != Shard && e.Kind != Taken || !s.inForce(i)) {
@@ -174,7 +178,34 @@ func (s *State) applySettles() {
 		}
 	}
 	s.applySettledClaims(all)
+	for _, e := range renewals {
+		s.takeOvertakenRenewals(e)
+	}
 	s.readCopies(all)
+}
+
+// takeOvertakenRenewals lets a writer's earlier Expiry entries go with its last, which has been settled. They did not stand where that
+// was done, and a fold may write the last over them. They stay if that writer has values left, whose retry needs their time to live.
+func (s *State) takeOvertakenRenewals(last *Entry) {
+	l := s.incarnation(last.Incarnation)
+	if l == nil || s.lastWord(last, Expiry) != last {
+		return
+	}
+	var earlier []int
+	i, _ := s.slot(&Entry{Incarnation: l.id, Kind: Expiry, Writer: last.Writer})
+	for ; i < l.hi && s.entries[i].Kind == Expiry && s.entries[i].Writer == last.Writer; i++ {
+		if s.isLive(i) {
+			earlier = append(earlier, i)
+		}
+	}
+	for i = l.lo; i < l.hi && earlier != nil; i++ {
+		if e := &s.entries[i]; e.Writer == last.Writer && s.isLive(i) && (e.Kind == Create || e.Kind.class() == Value || e.Kind == Shard) {
+			return
+		}
+	}
+	for _, i := range earlier {
+		s.wearDown(i, shadowed)
+	}
 }
 
 // Discard returns the entries that drop a quarantine entry of this state.

@@ -3,6 +3,7 @@ package crdt
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -367,4 +368,42 @@ func TestADiscardDoesNotUndoALateRetryOfAnOrphan(t *testing.T) {
 		"an increment":       created + `2 increment {"x":7}` + retried + discarded + shown,
 		"a summed increment": created + `2 increment {"x":7}` + retried + epochs + discarded + listed,
 	})
+}
+
+// The first renewal waits where the entry is settled, and so is no part of it. When it stands, the second has replaced its value.
+func TestAnOvertakenRenewalGoesWithItsEntry(t *testing.T) {
+	for _, endsLate := range []bool{false, true} {
+		s := newSwarm(t, 1, 5)
+		s.keys = []string{"k", "log", "note"}
+		home, renewer, logger, stuck, noter := s.replicas[0], s.replicas[1], s.replicas[2], s.replicas[3], s.replicas[4]
+		plainly := func(r *replica, steps ...step) { _, _ = s.run(r, false, steps...) }
+		want := `{"y":1}`
+		if endsLate { // a batch waits to the end, so no fold ends what has expired
+			s.plainly(noter, "note", Put, `{}`)
+			s.sync(noter, stuck)
+			plainly(stuck, s.edit("k", Put, `{"w":1}`, false, 0), s.edit("note", Patch, `{"n":1}`, false, 0))
+			s.send(stuck, home, stuck.writer, true)
+			s.compact(home)
+			renewer.adopt(s.newest)
+			logger.adopt(s.newest)
+		}
+		s.plainly(logger, "log", Put, `{}`)
+		s.sync(logger, renewer)
+		plainly(renewer, s.edit("k", Put, `{"x":1}`, false, 2*minute))
+		plainly(renewer, s.edit("k", Patch, `{"x":2}`, false, 3*minute), s.edit("log", Patch, `{"n":1}`, false, 0))
+		plainly(renewer, s.edit("k", Patch, `{"x":3}`, false, 4*minute))
+		plainly(home, s.edit("k", Put, `{}`, false, minute))
+		s.send(renewer, home, renewer.writer, true)
+		s.now += 10 * minute
+		s.must(home, Put, want)
+		held := home.state().At(s.now).Quarantine()
+		s.settle(home, "k", &held[slices.IndexFunc(held, func(h Held) bool { return h.Writer == renewer.writer })], false)
+		s.sync(renewer, home)
+		for range 2 {
+			if got := describe(home.state().At(s.now)); strings.Contains(got, "expired 2") || !strings.HasSuffix(got, want) {
+				t.Errorf("on epoch %d it reads %s", home.epoch.number, got)
+			}
+			s.compact(home)
+		}
+	}
 }
