@@ -416,7 +416,7 @@ func (k *key) needsNoListing(v *value) bool {
 func (k *key) mayBeGone(v *value) bool {
 	discarded := slices.ContainsFunc(v.settledBy, func(s *edit) bool {
 		// A discard does not undo a retry that it knew nothing of.
-		return s.Op == Discard && k.holds(s) && !slices.ContainsFunc(v.settledBy, func(r *edit) bool { return r.Op == Retry && k.holds(r) && !s.holds(r) && !r.holds(s) })
+		return s.Op == Discard && (k.holds(s) || v.increment && k.deletedAfter(s)) && !slices.ContainsFunc(v.settledBy, func(r *edit) bool { return r.Op == Retry && k.holds(r) && !s.holds(r) && !r.holds(s) })
 	})
 	mayBeReplaced := func(twin *value) bool {
 		return k.holds(twin.edit) && slices.ContainsFunc(twin.mayReplace, func(r *edit) bool { return k.mayHaveReplaced(r, twin) && !k.closesARing(v, r) })
@@ -427,6 +427,11 @@ func (k *key) mayBeGone(v *value) bool {
 	return k.mayHaveGoneWithItsDocument(v.edit) || slices.ContainsFunc(v.copies, func(c *value) bool {
 		return k.holds(c.edit) && (k.mayBeGone(c) || k.of(c.edit).mayWait)
 	})
+}
+
+// deletedAfter reports whether the view has a delete whose writer held a discard. It takes the increments that this had taken, even where it comes first.
+func (k *key) deletedAfter(discard *edit) bool {
+	return slices.ContainsFunc(k.edits, func(d *edit) bool { return d.ends() && d.holds(discard) && k.mayStand(d) })
 }
 
 // wasRemovedBeforeItCame reports whether a copy's removal has arrived, with the document that it was made in, ahead of the retry.
