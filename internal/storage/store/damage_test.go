@@ -484,6 +484,13 @@ func TestARunningNodeThatLosesItsOwnWritesTakesANewWriter(t *testing.T) {
 
 func TestALostWriteIsNotAcknowledgedAgain(t *testing.T) {
 	d := newDepot(t, 1)
+	errand := store.Errand{IdempotencyKey: "errand", Verb: "retry", ID: "value"}
+	recall := func() error {
+		_, err := d.RecallErrand(t.Context(), errand)
+		return err
+	}
+	_, err := d.WriteErrand(t.Context(), errand, notePut(100))
+	noError(t, errors.Join(err, recall()))
 	d.putNotes(0, 5)
 	noError(t, d.Checkpoint(t.Context()))
 	d.putNotes(5, 8)
@@ -500,6 +507,9 @@ func TestALostWriteIsNotAcknowledgedAgain(t *testing.T) {
 		noError(t, step())
 		if api.CodeOf(d.putNote(4)) != api.CodeKeysLost {
 			t.Fatalf("with the losses %+v, a repeat got %v", d.Losses(), d.putNote(4))
+		}
+		if err := recall(); api.CodeOf(err) != api.CodeKeysLost {
+			t.Fatalf("with the losses %+v, an errand is recalled with %v", d.Losses(), err)
 		}
 		noError(t, d.Sync())
 	}
