@@ -1,6 +1,6 @@
 # A write with a `ttl` at a depot with a right clock is lost, if most voters' clocks are slow and are then mended
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, lost data
 
@@ -18,13 +18,19 @@ The third depot takes the majority's time and is sure of it, though its own cloc
 
 ## The fix
 
-None has been tried. A depot that is outvoted by slower clocks could go on marking its deadlines as unsure, and put them off if the swarm's time then leaps toward its own clock.
-That must never bring a deadline forward, which [has lost data before](bug-right-clocks-deadline-is-brought-forward.md).
+A depot that goes by a time which is behind its own clock marks its deadlines as unsure, and remembers those changes (`daemon/node/outvoted.go`). If the time then leaps ahead, it puts them off by as much. It never takes that back, since [to bring a deadline forward has lost data before](bug-right-clocks-deadline-is-brought-forward.md).
+
+No leap can be measured across a reboot. If the depot's clock has lost its lead by then, either it was put back or the others were put forward. It was put back if it reads less than it did, and nothing is done. Otherwise nobody can tell, and the documents are listed when they expire.
+
+The plainer fix, to call such a depot unsure of the time, was rejected. Nearly always it is the one clock that is fast, and every reboot would then have had all its documents with a `ttl` listed.
+
+[Two more ways in which a slow majority shortens a `ttl`](bug-slow-majority-shortens-a-ttl.md) are a bug of their own.
 
 ## What it cost
 
-Nothing so far.
+Version 5 of the file `time`; version 4 is still read. A document that a depot with a fast clock gave a deadline stays in the snapshot for up to one more `ttl`, and that depot reads through its deadlines every ten minutes until those have passed.
+They are [listed needlessly](bug-right-clock-is-doubted-and-expired-values-are-listed.md) if its clock is mended during a reboot that takes longer than the error. They stay too late if half of its neighbours are fast too, so that it goes by their time for a while.
 
 ## The test
 
-`lab/bugs/testdata/slow-majority-loses-a-right-depots-ttl-write`, which is expected to fail.
+`outvoted_test.go` in `internal/daemon/node`, and `TestWhatARebootDoesToOutvotedChanges` and `TestOutvotedChangesFollowTheSumOfTheLeaps` there. The reproduction is `lab/bugs/testdata/slow-majority-loses-a-right-depots-ttl-write`.

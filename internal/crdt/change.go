@@ -12,7 +12,7 @@ type Author struct {
 	clock.Dot
 	Closed clock.Seq // the writer's last [Close], or zero
 	Time   int64     // wall clock, Unix milliseconds
-	Unsure bool      // nothing bears that clock out, so it may be slow
+	Unsure bool      // nothing bears that clock out, or the machine's own is ahead of it, so it may be slow
 	// Checked says that other depots have borne it out, so no rebuttal fells its takeovers.
 	Checked bool
 	// SeriesAtOnce is for tests, in which few writers would add to a counter often enough: see series.go.

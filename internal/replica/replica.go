@@ -154,7 +154,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.roll.calls = map[string]call{}
 	r.timeOfDay.own, r.timeOfDay.steady, r.timeOfDay.slept = sc.Wall, sc.Now, cfg.Slept
 	r.timeOfDay.remember(cfg.Heard)
-	sc.UnsureOfTime = r.timeOfDay.unsure
+	sc.UnsureOfTime, sc.ClockOutvoted = r.timeOfDay.unsure, r.ClockOutvoted
 	sc.Applied, sc.Ingesting, sc.Rejudged, sc.Wall = r.applied, r.ingesting, r.rejudged, r.TimeOfDay
 
 	var err error

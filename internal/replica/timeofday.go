@@ -66,6 +66,13 @@ func (r *Replica) ClockAhead() (ahead time.Duration, heard bool) {
 	return 0, false
 }
 
+// ClockOutvoted reports whether neighbours' word has put the time back from the wall clock's. That clock is
+// probably fast, but they may all be slow. It is safe for concurrent use.
+func (r *Replica) ClockOutvoted() bool {
+	ahead, _ := r.ClockAhead()
+	return ahead > maxClockOffset
+}
+
 // clockFault is what a node with nobody to ask knows to be wrong with its wall clock.
 type clockFault uint8
 

@@ -69,7 +69,7 @@ type Write struct {
 	Before View
 	// WrongClock says that the depot's wall clock was not right.
 	WrongClock bool
-	// UnsureClock says that nobody had checked that clock since the depot started.
+	// UnsureClock says that nobody had checked that clock since the depot started, or that slower ones had outvoted it.
 	UnsureClock bool
 }
 

@@ -68,7 +68,7 @@ func (d *depot) asWrite(r *request) model.Write {
 		keys = append(keys, e.Key)
 	}
 	w := describe(r, d.view(keys...), d.misreadsTime())
-	w.UnsureClock = !d.replica.SureOfTime()
+	w.UnsureClock = !d.replica.SureOfTime() || d.replica.ClockOutvoted()
 	return w
 }
 

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -16,6 +18,12 @@ var StartOn = start
 
 // HasAskedTheTime reports whether neighbours have said what it is.
 func (n *Node) HasAskedTheTime() bool { return n.replica.HasAskedTheTime() }
+
+// SureOfTime reports whether other depots have borne out the time that the node goes by, and returns that.
+func (n *Node) SureOfTime() (time.Time, bool) {
+	sure := n.replica.SureOfTime()
+	return n.replica.TimeOfDay(), sure
+}
 
 // MachineUptime is what a node goes by when nothing stands in for its clock.
 var MachineUptime = machineUptime

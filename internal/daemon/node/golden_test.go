@@ -21,6 +21,7 @@ func TestGoldenTimeFile(t *testing.T) {
 	record := timeRecord{ranUntil: 1_799_000_000_123, reading: 1_799_000_000_456, sureAt: 1_799_000_000_012, unsure: []unsureChanges{
 		{clock.Dot{Writer: 7, Seq: 2}, 40, crdt.Slowness{Known: 3_600_000, Possible: 90_000, Lone: true}, true, true}, {after: clock.Dot{Writer: 7, Seq: 40}, upto: stillWriting},
 	}, boot: bootRecord{id: 0xb007, up: 86_400_000, heard: true, ahead: -45_000, loneWriters: []clock.WriterID{7, 9}}}
+	record.outvoted = outvotedList{{clock.Dot{Writer: 9, Seq: 3}, 12, crdt.Slowness{Known: 300_000, Possible: 45_000}, 1_798_000_000_789, 120_000}}
 	if err := record.save(disk); err != nil {
 		t.Fatal(err)
 	}

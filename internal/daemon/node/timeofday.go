@@ -51,6 +51,7 @@ type timekeeper struct {
 	written    clock.Dot
 	sure       bool // see [replica.Replica.SureOfTime]
 	wallIsSure bool // see [replica.Replica.ClockSure]
+	outvoted   bool // see [replica.Replica.ClockOutvoted]
 
 	notedAt, postponeAt time.Time
 	pause               time.Duration // the last between two rounds of postponing
@@ -156,7 +157,7 @@ func (k *timekeeper) run(ctx context.Context) {
 		}
 		if k.keepUp(); ctx.Err() != nil {
 			k.note()
-		} else if time.Now().After(k.postponeAt) && (k.sure && len(k.record.unsure) > 0 || k.record.hasKnownSlowness()) {
+		} else if time.Now().After(k.postponeAt) && (k.sure && len(k.record.unsure)+len(k.record.outvoted) > 0 || k.record.hasKnownSlowness()) {
 			k.mend(ctx)
 		}
 	}
@@ -164,12 +165,12 @@ func (k *timekeeper) run(ctx context.Context) {
 
 // keepUp takes a reading, and saves the record if that has changed it or it is due.
 func (k *timekeeper) keepUp() {
-	before, heard := slices.Clone(k.record.unsure), k.record.boot.heard
+	before, outvoted, heard := slices.Clone(k.record.unsure), slices.Clone(k.record.outvoted), k.record.boot.heard
 	if k.read(); k.sure && k.record.hasUnchecked() {
 		k.record.check(k.node.replica.Store().LastWritten()) // which also lets the view have every unsure deadline
 		k.mendSoon()
 	}
-	if !slices.Equal(before, k.record.unsure) || heard != k.record.boot.heard || time.Since(k.notedAt) >= noteTimeEvery {
+	if !slices.Equal(before, k.record.unsure) || !slices.Equal(outvoted, k.record.outvoted) || heard != k.record.boot.heard || time.Since(k.notedAt) >= noteTimeEvery {
 		k.note()
 	}
 }
@@ -184,6 +185,7 @@ func (k *timekeeper) read() {
 	// These come first, since the time is corrected as they change.
 	wallWasSure := k.wallIsSure
 	k.sure, k.wallIsSure = r.SureOfTime(), r.ClockSure()
+	k.outvoted = r.ClockOutvoted()
 	ahead, heard := r.ClockAhead()
 	now, known := r.TimeKnown()
 	_, boot.up = k.readUptime()
@@ -208,8 +210,15 @@ func (k *timekeeper) read() {
 		}
 		k.record.leapt(leap, earlier)
 		k.record.leaptAlone(leap, earlier)
+		k.record.outvoted.leapt(leap, earlier)
 		k.mendSoon()
 		k.notedAt = time.Time{}
+	}
+	if k.outvoted {
+		k.record.outvoted.addAfter(earlier)
+	}
+	if k.sure && k.record.outvoted.regainTrack(now.UnixMilli(), boot.ahead) {
+		k.mendSoon()
 	}
 	if !k.sure {
 		k.record.doubtAfter(earlier)
@@ -259,6 +268,10 @@ func (k *timekeeper) postpone(ctx context.Context) (documents int, err error) {
 		}
 		return crdt.Slowness{}
 	}
+	needed := make([]bool, len(k.record.outvoted))
+	if len(needed) > 0 {
+		store.LastWritten() // so that the view has all their deadlines
+	}
 	v, err := store.View()
 	if err != nil {
 		return 0, err
@@ -268,10 +281,27 @@ func (k *timekeeper) postpone(ctx context.Context) (documents int, err error) {
 	writes.SetLimit(postponementsAtOnce)
 	last, now := "", k.node.replica.TimeOfDay().UnixMilli()
 	err = v.Expiries(ctx, func(key string, e *crdt.Entry) {
+		if i := k.record.outvoted.mayMend(e, k.record.reading); i >= 0 { // the time may have leapt since
+			needed[i] = true
+		}
 		if key != last && e.MayNeedMending(k.record.slowness, now) {
 			last, documents = key, documents+1
 			writes.Go(func() error { return store.Postpone(key, slow) })
 		}
 	})
-	return documents, errors.Join(err, writes.Wait())
+	if err = errors.Join(err, writes.Wait()); err == nil && k.sure {
+		k.forgetOutvoted(needed)
+	}
+	return documents, err
+}
+
+// forgetOutvoted keeps only the ranges that are needed, and the one that is still growing.
+func (k *timekeeper) forgetOutvoted(needed []bool) {
+	var kept outvotedList
+	for i, o := range k.record.outvoted {
+		if needed[i] || o.isOpenFor(k.written.Writer) && k.outvoted {
+			kept = append(kept, o)
+		}
+	}
+	k.record.outvoted = kept
 }

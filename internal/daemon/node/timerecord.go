@@ -12,8 +12,8 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
-// The format is in docs/formats/store.md.
-const timeFileVersion = 4
+// The format is in docs/formats/store.md. The earlier one has no outvoted changes.
+const timeFileVersion, earlierTimeFileVersion = 5, 4
 
 // timeFiles are two copies, since no other depot knows what they say.
 var timeFiles = [...]string{"time", "time.2"}
@@ -37,7 +37,9 @@ type timeRecord struct {
 	reading, sureAt int64
 	// unsure lists the changes that were made with nothing to bear the clock out, for as long as their deadlines may need postponing.
 	unsure []unsureChanges
-	boot   bootRecord
+	// outvoted does the same for those that went by a time which was behind the machine's clock.
+	outvoted outvotedList
+	boot     bootRecord
 	// doubted says that it had cause to doubt the last reading. That is not saved.
 	doubted bool
 }
@@ -81,6 +83,7 @@ const stillWriting = clock.Seq(math.MaxUint64)
 // resume counts the time for which the node was stopped, and reports whether it could. It cannot after a reboot.
 func (r *timeRecord) resume(boot uint64, up int64) bool {
 	if boot == 0 || boot != r.boot.id || up < r.boot.up {
+		r.outvoted.loseTrack(r.reading, r.boot.ahead)
 		r.boot = bootRecord{id: boot, up: up}
 		return false
 	}
@@ -187,7 +190,8 @@ func (r *timeRecord) forget() {
 
 // hasKnownSlowness reports whether some deadlines are too early even by the present clock, be that right or not.
 func (r *timeRecord) hasKnownSlowness() bool {
-	return slices.ContainsFunc(r.unsure, func(u unsureChanges) bool { return u.slowness().Known > 0 })
+	return slices.ContainsFunc(r.unsure, func(u unsureChanges) bool { return u.slowness().Known > 0 }) ||
+		slices.ContainsFunc(r.outvoted, func(o outvotedChanges) bool { return o.slowness().Known > 0 })
 }
 
 func (r *timeRecord) hasUnchecked() bool {
@@ -203,8 +207,17 @@ func (r *timeRecord) check(written clock.Dot) {
 	}
 }
 
-// slowness is zero for a change whose deadline is right. A lone depot may have two accounts of one change, and goes by the slower.
+// slowness is zero for a change whose deadline is right. There may be several accounts of one change, and it goes by the slowest.
 func (r *timeRecord) slowness(change clock.Dot) crdt.Slowness {
+	by, outvoted := r.uncheckedSlowness(change), r.outvoted.slowness(change)
+	if outvoted == (crdt.Slowness{}) {
+		return by
+	}
+	known := max(by.Known, outvoted.Known)
+	return crdt.Slowness{Known: known, Possible: max(by.Known+by.Possible, outvoted.Known+outvoted.Possible) - known, Lone: by.Lone}
+}
+
+func (r *timeRecord) uncheckedSlowness(change clock.Dot) crdt.Slowness {
 	by, alone := r.account(change, false), r.account(change, true)
 	if alone == (crdt.Slowness{}) {
 		return by
@@ -256,7 +269,7 @@ func (r *timeRecord) save(disk vfs.FS) (err error) {
 		b = wire.AppendVarint(wire.AppendVarint(b, u.Known), u.Possible)
 		b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, u.Lone), u.checked), u.beforeReset)
 	}
-	b = r.boot.appendTo(b)
+	b = r.outvoted.appendTo(r.boot.appendTo(b))
 	for _, name := range timeFiles {
 		err = errors.Join(err, vfs.Save(disk, name, timeFileVersion, b))
 	}
@@ -266,16 +279,18 @@ func (r *timeRecord) save(disk vfs.FS) (err error) {
 // loadTimeRecord returns an empty record if neither copy can be read.
 func loadTimeRecord(disk vfs.FS) (r timeRecord, found bool) {
 	for _, name := range timeFiles {
-		if body, err := vfs.Load(disk, name, timeFileVersion); err == nil {
-			if r, err = readTimeRecord(string(body)); err == nil {
-				return r, true
+		for _, version := range []byte{timeFileVersion, earlierTimeFileVersion} {
+			if body, err := vfs.Load(disk, name, version); err == nil {
+				if r, err = readTimeRecord(string(body), version); err == nil {
+					return r, true
+				}
 			}
 		}
 	}
 	return timeRecord{}, false
 }
 
-func readTimeRecord(body string) (timeRecord, error) {
+func readTimeRecord(body string, version byte) (timeRecord, error) {
 	const leastChangesBytes = 15
 	in := wire.NewReader(body)
 	r := timeRecord{ranUntil: in.Varint(), reading: in.Varint(), sureAt: in.Varint()}
@@ -283,7 +298,9 @@ func readTimeRecord(body string) (timeRecord, error) {
 		after, upto := clock.ReadDot(in), clock.Seq(in.Uvarint())
 		r.unsure = append(r.unsure, unsureChanges{after, upto, crdt.Slowness{Known: in.Varint(), Possible: in.Varint(), Lone: in.Bool()}, in.Bool(), in.Bool()})
 	}
-	r.boot = readBootRecord(in)
+	if r.boot = readBootRecord(in); version == timeFileVersion {
+		r.outvoted = readOutvotedList(in)
+	}
 	return r, in.Done()
 }
 

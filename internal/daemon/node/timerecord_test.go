@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -83,5 +84,62 @@ func TestALoneDepotFollowsTheSumOfTheLeapsSinceEachChange(t *testing.T) {
 	}
 	if r.forget(); len(r.unsure) > 0 {
 		t.Errorf("it keeps %+v", r.unsure)
+	}
+}
+
+// The machine's clock was an hour ahead of the time that the first change went by.
+func TestWhatARebootDoesToOutvotedChanges(t *testing.T) {
+	const minute = hourMs / 60
+	for name, test := range map[string]struct {
+		later, lead int64
+		want        crdt.Slowness
+	}{
+		"it is still outvoted":     {3 * hourMs, hourMs, crdt.Slowness{}},
+		"its clock has gone back":  {5 * minute, 0, crdt.Slowness{}},
+		"either has been set":      {65 * minute, 0, crdt.Slowness{Possible: hourMs}},
+		"either has been half set": {65 * minute, 30 * minute, crdt.Slowness{Possible: 30 * minute}},
+		"its clock has been reset": {65 * minute, -9 * hourMs, crdt.Slowness{Possible: hourMs}},
+	} {
+		r := &timeRecord{reading: hourMs, boot: bootRecord{id: 1, heard: true, ahead: hourMs}}
+		r.outvoted.addAfter(clock.Dot{Writer: 1})
+		r.resume(2, 0)
+		r.resume(3, 0) // it has heard nobody in between
+		r.outvoted.leapt(-test.lead, clock.Dot{Writer: 2})
+		r.outvoted.regainTrack(hourMs+test.later, test.lead)
+		if got := r.slowness(firstChange); got != test.want {
+			t.Errorf("%s: got %+v, want %+v", name, got, test.want)
+		}
+	}
+}
+
+// The time goes back further before it is mended, and the check of the first change had found no error.
+func TestOutvotedChangesFollowTheSumOfTheLeaps(t *testing.T) {
+	r, second := stoodStill(), clock.Dot{Writer: 1, Seq: 2}
+	r.outvoted.addAfter(clock.Dot{Writer: 1})
+	r.check(firstChange)
+	r.outvoted.leapt(-hourMs, firstChange)
+	r.outvoted.addAfter(firstChange)
+	if got := r.slowness(firstChange); got != (crdt.Slowness{}) {
+		t.Errorf("after a leap back, got %+v", got)
+	}
+	r.outvoted.leapt(3*hourMs, second)
+	for seq, want := range []int64{2 * hourMs, 3 * hourMs, 0} {
+		if got := r.slowness(clock.Dot{Writer: 1, Seq: clock.Seq(seq + 1)}); got != (crdt.Slowness{Known: want}) {
+			t.Errorf("change %d: got %+v", seq+1, got)
+		}
+	}
+}
+
+func TestTheEarlierTimeFileIsRead(t *testing.T) {
+	disk, unlock, err := vfs.OS(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unlock.Close()
+	if err := vfs.Save(disk, timeFiles[0], earlierTimeFileVersion, []byte{2, 4, 6, 0, 9, 0, 0, 0, 0}); err != nil {
+		t.Fatal(err)
+	}
+	if r, found := loadTimeRecord(disk); !found || r.sureAt != 3 || r.boot.id != 9 {
+		t.Errorf("it reads as %+v", r)
 	}
 }

@@ -192,6 +192,6 @@ func (st *stage) canLog(a *draft, then terms) bool {
 	damaged := then.falls != st.falls
 	expired := a.deadline != 0 && a.deadline <= st.EpochTime() && a.epoch != st.view.Epoch()
 	// The node goes over its deadlines when it learns the time, and does not see a draft's.
-	learntTheTime := hasLeapt(st.now-then.now, st.steady.Sub(then.steady)) || then.unsure && !st.unsure
+	learntTheTime := hasLeapt(st.now-then.now, st.steady.Sub(then.steady)) || then.unsure && !st.unsure || then.outvoted && !st.outvoted
 	return !damaged && !expired && !learntTheTime
 }

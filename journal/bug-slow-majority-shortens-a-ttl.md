@@ -1,0 +1,25 @@
+# A `ttl` is shortened if most voters' clocks are slow and are then mended
+
+**Status:** open
+
+**Rank:** 3, lost data
+
+**Exposed:** It takes most of the voters being slow by about the same amount, as after a shared power cut with no time server. A `ttl` that is written meanwhile at one of them is shortened by their error, and the document is not listed. So is one from a depot with a right clock, if an epoch comes before they are mended, and another before that depot has heard of it.
+
+**Found by:** the developer of [the fix for a depot that such a majority outvotes](bug-slow-majority-loses-a-right-depots-ttl-write.md).
+
+## How it showed
+
+Three depots were all an hour slow. One took a booking for half an hour, and the clocks were then set. The booking was gone, and was not listed.
+
+In the second case the booking was made at the only right depot. An epoch followed, that depot was stopped, the others were mended, and their next epoch took the booking.
+
+## The cause
+
+A majority is what a node checks its clock against, so the slow depots are sure of their time and remember nothing.
+
+An unsure deadline is spared until its `ttl` has run out since the first epoch that holds it. If that epoch's time is slow too, so is the reckoning.
+
+## The test
+
+`lab/bugs/testdata/slow-majority-shortens-a-ttl`, which is expected to fail.
