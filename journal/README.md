@@ -428,6 +428,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [A sink's delete cascaded to a live document's row, if that row's sink used another schema](bug-sinks-delete-cascades-to-a-sink-in-another-schema.md) |
 | 3 | lost data | [A slow clock that is mended between two starts can still shorten a `ttl`](bug-slow-clock-mended-between-starts-shortens-a-ttl.md) |
 | 3 | lost data | [Three depots with slow clocks, and no neighbour ahead of them, are sure of their time](bug-slow-depots-that-meet-no-right-clock-believe-each-other.md) |
+| 3 | lost data | [A write with a `ttl` at a depot with a right clock is lost, if most voters' clocks are slow and are then mended](bug-slow-majority-loses-a-right-depots-ttl-write.md) |
 | 3 | lost data | [A write that reads the time just as slow neighbours put it back gets a deadline that is never postponed](bug-time-put-back-during-a-write-leaves-its-deadline-unmarked.md) |
 | 3 | lost data | [One unreadable sector kept a whole file of recovered writes from being listed, with no alarm](bug-unreadable-sector-hides-all-recovered-writes.md) |
 | 3 | lost data | [The upgrade by export drops superseded values, swarm-wide tokens and indexes, and the runbook names none of them](bug-upgrade-runbook-drops-what-it-does-not-name.md) |
@@ -464,6 +465,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [After a removed depot returns under a new name, superseded values that it discards or writes over stay listed under its old name](bug-renamed-depots-settled-values-stay-listed.md) |
 | 3 | wrong answer | [Restoring any depot lists a closed depot's settled values again, if that list took a new edition after the backup](bug-restore-elsewhere-revives-a-closed-depots-settled-values.md) |
 | 3 | wrong answer | [A restore brings back a discarded value, if an equal one had lost before the backup](bug-restore-revives-a-value-that-lost-twice.md) |
+| 3 | wrong answer | [A restored depot listed superseded values that were settled, while all the keepers of its list were away](bug-restored-depot-lists-settled-values-while-its-keepers-are-away.md) |
 | 3 | wrong answer | [After a depot has been renamed, another that is restored from a backup lists its settled values under the old name](bug-restored-keeper-lists-a-renamed-depots-settled-values.md) |
 | 3 | wrong answer | [An entry that had been retried or discarded came back, empty, when its document expired](bug-settled-orphan-is-listed-again-when-it-expires.md) |
 | 3 | wrong answer | [In a PostgreSQL database that was not in UTF-8, the sink garbled text or stopped for good](bug-sink-garbles-or-stops-in-a-database-that-is-not-utf8.md) |
@@ -500,6 +502,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [A depot that lags, and is asked to compact, can seat a newcomer that has been removed](bug-lagging-proposer-seats-a-removed-newcomer.md) |
 | 3 | crash or hang | [Large writes on one HTTP/2 connection starved each other, and were refused after two minutes](bug-large-writes-on-one-http2-connection-starve-each-other.md) |
 | 3 | crash or hang | [While a hub waited for one depot's backlog, all its depots were stale and the timer made no epoch](bug-one-backlog-at-a-hub-stops-compaction.md) |
+| 3 | crash or hang | [Several `status --wait` at one depot can keep each other from returning](bug-overlapping-status-waits-starve-each-other.md) |
 | 3 | crash or hang | [Once one document's record passed 256 MiB, no empty disk could join](bug-oversized-document-stops-every-join.md) |
 | 3 | crash or hang | [A long Redis command was parsed again from its start after every read](bug-redis-command-is-parsed-again-at-each-read.md) |
 | 3 | crash or hang | [A Redis client could have a length that never ends searched again after every byte](bug-redis-length-is-searched-again-at-each-read.md) |

@@ -1,6 +1,6 @@
 # Several `status --wait` at one depot can keep each other from returning
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, crash or hang
 
@@ -18,12 +18,15 @@ Each confirmation forgets all that the keepers have said. The other clients' nex
 
 ## The fix
 
-None has been tried. A confirmation could note when it began and wait for answers to later questions, without forgetting the earlier ones.
+A confirmation forgets nothing. Each takes a number, and goes only by the answers to questions that were put after it began. A plain status goes by the latest word of any age.
+
+A lone wait also timed out now and then, at a round trip of 1.2 s. At a busy depot it always confirmed twice, and took 23 s where an idle one took 11. The answer gave the age of the oldest unshared change as of its end, and the command compared that with the time at which it had asked. It now takes a confirmed answer as of its arrival.
+By reading, the question to the keepers also waited for the depot's backlog, and on a long route a busy depot always seems to have one. That could take up to a minute. A confirmation that has no values to send no longer waits for it.
 
 ## What it cost
 
-Nothing so far.
+Nothing. A confirmation still asks one depot after another, and takes about nine round trips if the depot keeps three lists.
 
 ## The test
 
-`lab/bugs/testdata/overlapping-status-waits-starve-each-other`, which is expected to fail.
+`TestOneConfirmationDoesNotUndoAnother` and `TestAConfirmationAsksItsKeepersDespiteABacklog` in `internal/daemon/superseded`, and `TestOneSlowConfirmationIsEnough` in `internal/cli`. The reproduction is `lab/bugs/testdata/overlapping-status-waits-starve-each-other`.

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 )
@@ -29,5 +30,14 @@ func TestStatusWaitsUntilNothingExistsOnlyThere(t *testing.T) {
 	}
 	if confirmations.Load() != 2 {
 		t.Errorf("it asked for %d confirmations, of which the second is the first to be given", confirmations.Load())
+	}
+}
+
+// A busy depot's oldest change seems as old as the request, if nothing else has asked for its status meanwhile.
+func TestOneSlowConfirmationIsEnough(t *testing.T) {
+	asked := time.Now().Add(-time.Minute)
+	h := handover{since: asked.Add(-2 * time.Second), seemsDone: true}
+	if !h.done(api.Status{State: api.StateCurrent, Unshared: api.Unshared{Changes: 3, Seconds: 60, Confirmed: true}}, asked) {
+		t.Error("it asks for another")
 	}
 }

@@ -80,6 +80,8 @@ func (h *handover) done(s api.Status, asked time.Time) bool {
 		return true
 	case h.since.IsZero() || s.Writer != h.writer:
 		h.since, h.writer = time.Now(), s.Writer
+	case u.Confirmed: // the answer was long in coming, and its age counts that time too
+		h.seemsDone = u.Seconds <= time.Since(h.since).Seconds()
 	default:
 		h.seemsDone = u.Seconds <= asked.Sub(h.since).Seconds()
 	}

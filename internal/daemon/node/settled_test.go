@@ -98,20 +98,58 @@ func TestAnOldDiskLeavesSettledValuesSettled(t *testing.T) {
 	owner.start().comesToList("c", 3)
 }
 
+// Only the keeper knows of the discard, so the list passes for whole until it is back.
 func TestAKeeperThatWasAwayAtTheRestoreStillSaysWhatWasSettled(t *testing.T) {
 	s := newSwarmWith(t, 5, oneKeeper)
 	owner := s[4]
 	owner.listValues("k/", 5)
 	keeper, rest := owner.keeper(s)
 	away, saved := keeper.status().Node, owner.backup()
-	owner.settleTwo()
+	owner.loseDisk(rest)
+	keeper.awaitAway("e")
+	keeper.discard("e", "k/0")
+	keeper.discard("e", "k/1")
 	keeper.stop()
-	owner.loseDisk(rest).restore(saved).start().handOver()
+	owner.restore(saved).start().handOver()
 	nodetest.Eventually(t, "the keeper is replaced", func() bool { return owner.words()[away] == "" })
 	owner.stop()
 	owner.start()
 	keeper.start()
 	owner.comesToList("e", 3)
+}
+
+func TestAListThatLacksWhatWasSettledIsRefusedUntilItsKeeperIsBack(t *testing.T) {
+	for name, fromBackup := range map[string]bool{"from a backup": true, "on an old disk": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarmWith(t, 5, oneKeeper)
+			owner, older := s[4], t.TempDir()
+			owner.listValues("k/", 5)
+			keeper, rest := owner.keeper(s)
+			saved := owner.backup()
+			owner.stop()
+			must(t, os.CopyFS(older, os.DirFS(owner.cfg.DataDir)))
+			owner.start().settleTwo()
+			converge(s...)
+			keeper.stop()
+			if owner.loseDisk(rest); fromBackup {
+				owner.restore(saved)
+			} else {
+				owner.cfg.DataDir = older
+			}
+			for range 2 {
+				owner.stop()
+				owner.start().handOver()
+				if count, err := owner.countListed("e"); api.CodeOf(err) != api.CodeUnavailable {
+					t.Fatalf("while its keeper is away it lists %d values, of which 2 were settled: %v", count, err)
+				}
+				if _, about, err := owner.Get(t.Context(), "k/1"); err != nil || !about.Stale {
+					t.Errorf("a read that may show a settled value is not stale: %v", err)
+				}
+			}
+			keeper.start()
+			owner.lists("e", 3)
+		})
+	}
 }
 
 func TestARenamedDepotsValuesAreSettledUnderBothNames(t *testing.T) {

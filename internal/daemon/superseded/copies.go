@@ -206,11 +206,11 @@ func (k *keeping) look(ctx context.Context, sv survey, e edition, p progress) (e
 		if !k.worthAsking(sv, e, holder) {
 			continue
 		}
-		if !k.saidToHave(e, holder) || p.Kept < e.serial && holder == e.owner {
+		if !k.saidToHave(sv, e, holder) || p.Kept < e.serial && holder == e.owner {
 			_, failure := k.askHolder(ctx, holder, e, request{Op: opCheck})
 			err = errors.Join(err, failure)
 		}
-		if p.Kept < e.serial && !sv.inTouch(e.owner) && k.saidToHave(e, holder) {
+		if p.Kept < e.serial && !sv.inTouch(e.owner) && k.saidToHave(sv, e, holder) {
 			return k.fetchCopy(ctx, e, holder)
 		}
 	}
@@ -254,7 +254,7 @@ func (k *keeping) standIn(ctx context.Context, sv survey, e edition, lone map[st
 			continue
 		}
 		_, failure := k.askHolder(ctx, keeper, e, request{Op: opCheck})
-		if err = errors.Join(err, failure); k.saidToHave(e, keeper) {
+		if err = errors.Join(err, failure); k.saidToHave(sv, e, keeper) {
 			return k.fetchCopy(ctx, e, keeper)
 		}
 	}

@@ -5,12 +5,12 @@ import "testing"
 func TestWordThatWasOnItsWayDoesNotConfirmACopy(t *testing.T) {
 	var h hearsay
 	keeper := holding{"edition", "oslo"}
+	earlier := h.expect(keeper)
+	since, end := h.doubt()
 	known := func() bool {
-		_, known := h.of(keeper.id, keeper.depot)
+		_, known := h.of(keeper.id, keeper.depot, since)
 		return known
 	}
-	earlier := h.expect(keeper)
-	end := h.doubt()
 	if earlier(7); known() {
 		t.Error("it goes by the answer to an earlier question")
 	}
@@ -23,7 +23,24 @@ func TestWordThatWasOnItsWayDoesNotConfirmACopy(t *testing.T) {
 	if !h.overhear(keeper, 8) || known() {
 		t.Error("it keeps an answer that later word has put in doubt, and so does not ask again")
 	}
-	if end(); !h.overhear(keeper, 8) {
+	if end(); !h.overhear(keeper, 9) || !known() {
 		t.Error("it still doubts")
+	}
+}
+
+func TestOneConfirmationDoesNotUndoAnother(t *testing.T) {
+	var h hearsay
+	oslo, bergen := holding{"edition", "oslo"}, holding{"edition", "bergen"}
+	first, _ := h.doubt()
+	h.expect(oslo)(7)
+	underWay := h.expect(bergen)
+	second, _ := h.doubt()
+	underWay(7)
+	for _, keeper := range []holding{oslo, bergen} {
+		for since, want := range map[int]bool{0: true, first: true, second: false} {
+			if _, known := h.of(keeper.id, keeper.depot, since); known != want {
+				t.Errorf("since doubt %d, does the word of %s count? %v", since, keeper.depot, known)
+			}
+		}
 	}
 }

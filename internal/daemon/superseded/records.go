@@ -195,6 +195,15 @@ func (s state) owed() uint64 {
 	return min(s.Ahead-1, s.listed())
 }
 
+// announced is how far the swarm is told that a complete copy goes. It includes the records of values that have left,
+// so that a disk which lacks those knows it, and does not list the values again.
+func (s state) announced() uint64 {
+	if s.Ahead == 0 {
+		return s.Serial
+	}
+	return s.owed()
+}
+
 func (s *state) edition(owner string) edition { return edition{owner: owner, id: s.ID} }
 
 // renew starts new copies, at keepers that are yet to be chosen.

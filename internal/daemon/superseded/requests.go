@@ -268,9 +268,9 @@ func page(db *localdb.DB, section string, q request) (a answer, err error) {
 	return a, err
 }
 
-// discard need not wait for the disk: after a power cut the value is merely listed again.
+// discard waits for the disk, or a power cut would list the value again.
 func (l *List) discard(section, place string) error {
-	return l.change(lazily, func(db *localdb.DB, b *leveldb.Batch) error {
+	return l.change(durably, func(db *localdb.DB, b *leveldb.Batch) error {
 		old, found, err := find(db, section+place)
 		switch {
 		case !found || old.gone():

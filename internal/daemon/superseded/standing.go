@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,9 +23,11 @@ type Standing struct {
 }
 
 // Standing works that out afresh. If the disk does not answer promptly, it says that it cannot tell.
-func (l *List) Standing(ctx context.Context) Standing {
+func (l *List) Standing(ctx context.Context) Standing { return l.standingSince(ctx, 0) }
+
+func (l *List) standingSince(ctx context.Context, doubt int) Standing {
 	select {
-	case result := <-l.assessing.DoChan("", func() (any, error) { return l.assess() }):
+	case result := <-l.assessing.DoChan(strconv.Itoa(doubt), func() (any, error) { return l.assess(doubt) }):
 		if standing, ok := result.Val.(Standing); ok && result.Err == nil {
 			return standing
 		}
@@ -37,11 +40,11 @@ func (l *List) Standing(ctx context.Context) Standing {
 // ConfirmCopies asks the other holders of this depot's lists afresh, and waits until each list is
 // on two disks, with the word of the values that have left it. It reports false if ctx ends first.
 func (l *List) ConfirmCopies(ctx context.Context) bool {
-	defer l.heard.doubt()()
-	l.assessing.Forget("") // one that is under way goes by the old word
+	doubt, end := l.heard.doubt()
+	defer end()
 	serial := l.current().Serial
 	l.discarded.Store(serial)
-	for len(l.Standing(ctx).Unsafe) > 0 || !l.hasToldAKeeper(ctx, serial) {
+	for len(l.standingSince(ctx, doubt).Unsafe) > 0 || !l.hasToldAKeeper(ctx, serial, doubt) {
 		if !pause(ctx, nil, lookEvery) {
 			return false
 		}
@@ -49,24 +52,26 @@ func (l *List) ConfirmCopies(ctx context.Context) bool {
 	return true
 }
 
-func (l *List) hasToldAKeeper(ctx context.Context, serial uint64) bool {
+func (l *List) hasToldAKeeper(ctx context.Context, serial uint64, doubt int) bool {
 	s := l.current()
 	if s.listed() == 0 {
 		return true
 	}
 	sv, err := l.survey(ctx)
-	told := err == nil && (sv.alone(l.cfg.Name) || l.countCopies(sv, s, min(serial, s.Serial)) > 0)
+	sv.since = doubt
+	told := err == nil && (sv.alone(l.cfg.Name) || l.countTold(sv, s, min(serial, s.Serial)) > 0)
 	if !told {
 		l.wake()
 	}
 	return told
 }
 
-func (l *List) assess() (st Standing, err error) {
+func (l *List) assess(doubt int) (st Standing, err error) {
 	sv, err := l.survey(context.Background())
 	if err != nil {
 		return st, err
 	}
+	sv.since = doubt
 	held, err := l.copiesHeld()
 	if err != nil {
 		return st, err
@@ -95,7 +100,7 @@ func (l *List) assess() (st Standing, err error) {
 	for _, e := range sv.editions {
 		others := slices.DeleteFunc(e.holders(), func(name string) bool { return name == self || sv.removed(name) })
 		// Those that have not said otherwise may have it all.
-		others = slices.DeleteFunc(others, func(name string) bool { return l.saidToLack(e, name) })
+		others = slices.DeleteFunc(others, func(name string) bool { return l.saidToLack(sv, e, name) })
 		// A keeper that has all that it was ever sent is only waiting its turn, if there is more to be had.
 		awaitsItsTurn := held[e.id].Kept >= sv.serialOf(e.setting(self)) && len(others) > 0
 		switch {
@@ -109,7 +114,7 @@ func (l *List) assess() (st Standing, err error) {
 		case len(others) == 0:
 			st.Unsafe = append(st.Unsafe, e.owner)
 			st.Alarms = append(st.Alarms, fmt.Sprintf("the second copy of %s's superseded values has gone. Until it has been made again, this disk has the only one", e.owner))
-		case !slices.ContainsFunc(others, func(name string) bool { return sv.inTouch(name) && l.saidToHave(e, name) }):
+		case !slices.ContainsFunc(others, func(name string) bool { return sv.inTouch(name) && l.saidToHave(sv, e, name) }):
 			st.Unsafe = append(st.Unsafe, e.owner)
 		}
 	}

@@ -38,6 +38,8 @@ type survey struct {
 	members  map[string]api.Member
 	settings map[string]string
 	editions []edition // by owner
+	// since is the [hearsay.doubt] before which other depots' word does not count. With zero, it all does.
+	since int
 }
 
 // surveyLists leaves out the members, which only the loop can list.
@@ -128,8 +130,9 @@ type holding struct{ id, depot string }
 
 // report is how far a holding went, when its depot last said.
 type report struct {
-	kept uint64
-	at   time.Time
+	kept  uint64
+	at    time.Time
+	since int // the last [hearsay.doubt] that it is known to follow
 }
 
 // hearsay is what other depots have said of their holdings, since they were last out of touch.
@@ -141,31 +144,40 @@ type hearsay struct {
 	doubts, doubting int
 }
 
-// doubt forgets everything. Until it is ended, only answers to later questions count: other word may have been on its way.
-func (h *hearsay) doubt() (end func()) {
+// doubt returns a number that only the answers to later questions will have. Until it
+// is ended, what depots say unasked has none, since that may have been on its way.
+// It forgets nothing, or each of several confirmations would undo the others.
+func (h *hearsay) doubt() (since int, end func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	clear(h.reports)
 	h.doubts++
 	h.doubting++
-	return func() {
+	return h.doubts, func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.doubting--
 	}
 }
 
-// expect is called before a question is put, and returns what takes the answer.
-func (h *hearsay) expect(of holding) (answered func(kept uint64)) {
+func (h *hearsay) isDoubting() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	before := h.doubts
+	return h.doubting > 0
+}
+
+func (h *hearsay) lastDoubt() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.doubts
+}
+
+// expect is called before a question is put, and returns what takes the answer.
+func (h *hearsay) expect(of holding) (answered func(kept uint64)) {
+	since := h.lastDoubt()
 	return func(kept uint64) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if h.doubts == before {
-			h.noteLocked(of, kept)
-		}
+		h.noteLocked(of, kept, since)
 	}
 }
 
@@ -173,30 +185,32 @@ func (h *hearsay) expect(of holding) (answered func(kept uint64)) {
 func (h *hearsay) overhear(of holding, kept uint64) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.doubting == 0 {
-		return h.noteLocked(of, kept)
+	if h.doubting > 0 {
+		return h.noteLocked(of, kept, 0)
 	}
-	// Either this or the answer is out of date, so the depot must be asked again.
-	old, known := h.reports[of]
-	if known && old.kept != kept {
-		delete(h.reports, of)
-	}
-	return known && old.kept != kept
+	return h.noteLocked(of, kept, h.doubts)
 }
 
-func (h *hearsay) noteLocked(of holding, kept uint64) (news bool) {
+// noteLocked lets older word replace an answer that differs. One of them is out of date, so the depot must be asked again.
+func (h *hearsay) noteLocked(of holding, kept uint64, since int) (news bool) {
 	if h.reports == nil {
 		h.reports = map[holding]report{}
 	}
 	old, known := h.reports[of]
-	h.reports[of] = report{kept, time.Now()}
-	return !known || old.kept != kept
+	if news = !known || old.kept != kept; !news {
+		since = max(since, old.since)
+	}
+	h.reports[of] = report{kept, time.Now(), since}
+	return news
 }
 
-func (h *hearsay) of(id, depot string) (r report, known bool) {
+// of ignores word from before a doubt.
+func (h *hearsay) of(id, depot string, since int) (r report, known bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	r, known = h.reports[holding{id, depot}]
+	if r, known = h.reports[holding{id, depot}]; r.since < since {
+		return report{}, false
+	}
 	return r, known
 }
 
@@ -216,19 +230,19 @@ func (l *List) forgetHearsay(sv survey) {
 }
 
 // saidToLack reports that a depot has said that it lacks some of an edition.
-func (l *List) saidToLack(e edition, depot string) bool {
-	r, known := l.heard.of(e.id, depot)
+func (l *List) saidToLack(sv survey, e edition, depot string) bool {
+	r, known := l.heard.of(e.id, depot, sv.since)
 	return known && r.kept < e.serial
 }
 
 // saidToHave reports that a depot has said that it has all of an edition.
-func (l *List) saidToHave(e edition, depot string) bool {
-	r, known := l.heard.of(e.id, depot)
+func (l *List) saidToHave(sv survey, e edition, depot string) bool {
+	r, known := l.heard.of(e.id, depot, sv.since)
 	return known && r.kept >= e.serial
 }
 
 // worthAsking is false for a depot that is out of touch, or has only just said that it lacks some of an edition.
 func (l *List) worthAsking(sv survey, e edition, depot string) bool {
-	r, _ := l.heard.of(e.id, depot)
-	return depot != l.cfg.Name && sv.inTouch(depot) && (!l.saidToLack(e, depot) || time.Since(r.at) >= min(l.cfg.CopyEvery, askAgainAfter))
+	r, _ := l.heard.of(e.id, depot, sv.since)
+	return depot != l.cfg.Name && sv.inTouch(depot) && (!l.saidToLack(sv, e, depot) || time.Since(r.at) >= min(l.cfg.CopyEvery, askAgainAfter))
 }

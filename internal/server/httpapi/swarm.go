@@ -17,7 +17,7 @@ var listOfKeys = regexp.MustCompile(`\[".*"\]`)
 func (s *Server) status(w http.ResponseWriter, r *http.Request, _ string) (err error) {
 	confirmed := false
 	if r.URL.Query().Get("confirm") == "true" {
-		// It uses the links, and makes the node forget what others have confirmed so far.
+		// It uses the links, since it makes the node ask others again.
 		if _, err := s.authorize(r, token.Admin); err != nil {
 			return err
 		}
