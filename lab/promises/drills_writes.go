@@ -99,6 +99,37 @@ func overtake(r *round) {
 	}
 }
 
+// drift runs one node with a clock that is 28 s slow, and then 28 s fast. Each time, a document must outlast an epoch that comes well before its deadline.
+func drift(r *round) {
+	all := r.Perm(r.size())
+	right, wrong := all[0], all[1]
+	for _, seconds := range []string{"-28", "28"} {
+		r.command("scripts/build-skewed", r.skewed(seconds), seconds)
+		r.kill(wrong)
+		r.fault("clock wrong", wrong, seconds)
+		r.startWith(wrong, r.skewed(seconds))
+		r.seat(all, P(72))
+		sleep(3) // it reads its neighbours' clocks
+		key, began, holder := r.drillKey("drift"), r.now(), map[string]int{"-28": wrong, "28": right}[seconds]
+		hold := edit{Op: "put", Key: key, Doc: doc{"holder": "first"}, IfAbsent: true, TTL: "27s"}
+		if !r.demand(r.at(holder).write("", hold), "^200", P(16), "a sound write was refused") {
+			break
+		}
+		r.askForEpoch(holder)
+		if hold.Doc = (doc{"holder": "second"}); holder != wrong {
+			r.at(wrong).write("", hold)
+			r.askForEpoch(wrong)
+		}
+		if read := r.at(holder).get(key); r.now() < began+25 {
+			r.demand(read, `^200 .*"doc":\{"holder":"first"\}`, P(45, 58), "a clock that was a little wrong ended a hold before its deadline")
+		}
+	}
+	r.kill(wrong)
+	r.fault("clock right", wrong, "")
+	r.start(wrong)
+	r.recover(wrong)
+}
+
 // largeWrite has one depot store 200 kB, which every other must show within a minute.
 func largeWrite(r *round) {
 	change := r.edit(r.any(), "put", "drill/ballast", doc{"text": noise(200_000)})

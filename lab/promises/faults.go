@@ -82,6 +82,27 @@ func failingDisk(r *round) {
 	r.limitFiles(i, ^uint64(0))
 }
 
+// failMidway has a disk fail in a vote, or while its node rejoins. The others may make another epoch before it works again.
+func failMidway(r *round) {
+	these, others := r.some(1)
+	i := these[0]
+	r.awaitCurrent(i)
+	if r.Intn(2) == 0 {
+		r.inVote()
+	} else {
+		r.cutOff(these)
+		r.compactTimes(2, others)
+		r.heal()
+		r.wait(0, 1.5)
+	}
+	r.fault("disk fails", i, "")
+	r.limitFiles(i, 0)
+	r.wait(0.2, 3)
+	r.compactTimes(r.Intn(2), others)
+	r.fault("disk works", i, "")
+	r.limitFiles(i, ^uint64(0))
+}
+
 // limitFiles sets the size beyond which a running node can write to no file.
 func (s *swarm) limitFiles(i int, size uint64) {
 	n := s.nodes[i]

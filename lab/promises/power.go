@@ -31,11 +31,17 @@ func (s *swarm) cutPower(i int) {
 		must(err)
 	}
 	folder.Close()
+	s.unmounted(i, func() {})
+}
+
+// unmounted does something to the image of a stopped node.
+func (s *swarm) unmounted(i int, do func()) {
 	for tries := 0; syscall.Unmount(s.data(i), 0) != nil; sleep(0.1) { // a child that is being started may still have the folder open
 		if tries++; tries > 100 {
 			must(syscall.EBUSY)
 		}
 	}
+	do()
 	s.mountImage(i)
 }
 

@@ -215,6 +215,10 @@ func (s *swarm) pause(i int, paused bool) {
 func (s *swarm) copyDisk(i int) {
 	must(os.RemoveAll(s.data(i) + ".copy"))
 	s.fault("copy", i, "")
+	if s.images {
+		s.unmounted(i, func() { s.command("cp", "--sparse=always", s.data(i)+".img", s.data(i)+".copy") })
+		return
+	}
 	s.command("cp", "-a", s.data(i), s.data(i)+".copy")
 }
 
@@ -229,8 +233,9 @@ func (s *swarm) backUp(i int) {
 
 // replaceDisk gives a stopped node an empty folder ("wipe") or its last copy ("restore").
 func (s *swarm) replaceDisk(i int, how string) {
-	must(os.RemoveAll(s.data(i)))
-	if how == "restore" {
+	if s.images && how == "restore" {
+		s.unmounted(i, func() { must(os.Rename(s.data(i)+".copy", s.data(i)+".img")) })
+	} else if must(os.RemoveAll(s.data(i))); how == "restore" {
 		must(os.Rename(s.data(i)+".copy", s.data(i)))
 	}
 	s.fault(how, i, "")
