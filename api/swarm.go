@@ -33,6 +33,8 @@ type Status struct {
 	Compaction Compaction `json:"compaction"`
 	Unshared   Unshared   `json:"unshared"`
 	Alarms     []string   `json:"alarms"` // what needs an operator, in plain words
+	// Revoked is the serial numbers of the certificates that the swarm has revoked.
+	Revoked []string `json:"revoked,omitempty"`
 	// Losses is the whole swarm's. Each has an alarm too.
 	Losses []Loss `json:"losses,omitempty"`
 	// Format is the snapshot format of the node's epoch, or 0 on an empty disk.

@@ -133,3 +133,19 @@ func TestTheUpgradeRunbookSavesWhatAnExportLeavesOut(t *testing.T) {
 		}
 	}
 }
+
+// An export has no roster, so the old credentials of stolen depots must stop working by other means.
+func TestTheUpgradeRunbookLeavesNothingOfTheOldSwarmInTheSettings(t *testing.T) {
+	page, err := os.ReadFile("../docs/runbooks/upgrade.md")
+	for _, step := range []string{"tideline swarm new ca", "tideline swarm enroll ca", "Take any `follow` line out"} {
+		if err != nil || !strings.Contains(string(page), step) {
+			t.Errorf("it has no step %q: %v", step, err)
+		}
+	}
+}
+
+func TestTheForkRunbookStopsTheWholeSideFirst(t *testing.T) {
+	if page, err := os.ReadFile("../docs/runbooks/fork.md"); err != nil || !strings.Contains(string(page), "stop all of them") {
+		t.Errorf("an empty disk may fetch the forked epoch: %v", err)
+	}
+}

@@ -366,6 +366,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [Writes that raced nothing were quarantined, if an epoch lacked one earlier write](bug-write-that-raced-nothing-is-quarantined.md) |
 | 2 | wrong answer | [After three creations with different deadlines, a key reads as absent and a plain write to it is at once listed as expired](bug-writes-to-an-expired-key-are-listed-at-once.md) |
 | 2 | security | [A request that was begun before its token was revoked could still take effect](bug-request-outlives-its-revoked-token.md) |
+| 2 | security | [An upgrade by export lets a revoked credential in again](bug-upgrade-by-export-readmits-a-revoked-credential.md) |
 | 2 | crash or hang | [One batch of small patches to a wide document can stop every write at its depot for seconds, or be refused](bug-batch-on-a-wide-document-stops-all-writes.md) |
 | 2 | crash or hang | [A few thousand conditional patches that added members to one object kept every node from converging for minutes](bug-claims-on-a-shared-set-take-minutes-to-judge.md) |
 | 2 | crash or hang | [One page could take a gigabyte, if its documents had large conflicts or superseded values](bug-conflicts-make-a-page-of-any-size.md) |
@@ -485,22 +486,26 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | security | [A removal was reported as done and never took effect, if its depot was removed or stopped at that moment](bug-acknowledged-removal-vanishes-with-its-remover.md) |
 | 3 | security | [The status showed a token that is limited to prefixes the keys of other documents](bug-alarms-show-keys-to-a-limited-token.md) |
 | 3 | security | [While the swarm's tokens could not be read, a port that had been idle honoured one that was revoked long before](bug-damage-brings-back-a-revoked-token.md) |
+| 3 | security | [The fork runbook silently undoes the forked side's revocations and removals](bug-fork-runbook-undoes-revocations.md) |
 | 3 | security | [The Go client turned an empty list of prefixes into a token for every key](bug-go-client-turns-no-prefixes-into-every-key.md) |
 | 3 | security | [16,384 silent connections kept every client out of the HTTP API](bug-idle-connections-shut-out-the-api.md) |
 | 3 | security | [One token that is limited to a prefix could take all of a node's change feeds for eight days](bug-limited-token-takes-every-change-feed.md) |
 | 3 | security | [The indexes and superseded values could be read by every user of the machine](bug-local-databases-are-readable-by-all.md) |
 | 3 | security | [One machine with no credential could keep every new peer out of a node](bug-one-stranger-holds-every-handshake.md) |
 | 3 | security | [Any token that may read could make a node ask the swarm to confirm its data, as often as it liked](bug-read-token-restarts-a-handover.md) |
+| 3 | security | [For up to 100 ms, Redis takes a revoked token that the same node has already refused by HTTP](bug-revoked-token-works-by-redis-after-http-refuses-it.md) |
 | 3 | security | [A write that waited behind a slow batch was made long after its token was revoked](bug-waiting-write-outlives-its-revoked-token.md) |
 | 3 | crash or hang | [At a depot that was cut off, `WAIT`s whose clients had gone shut every Redis client out](bug-abandoned-waits-shut-redis-clients-out.md) |
 | 3 | crash or hang | [A request to compact was never answered at a depot that was cut off between a decision and its snapshot](bug-compact-hangs-at-a-depot-cut-off-in-mid-rollout.md) |
 | 3 | crash or hang | [Two removals at different depots, each allowed by itself, could leave a swarm that could not compact](bug-concurrent-removals-end-compaction.md) |
 | 3 | crash or hang | [A removal that was cut short unseated a sound voter, so the loss of one depot in three ended compaction](bug-cut-short-removal-unseats-a-sound-voter.md) |
+| 3 | crash or hang | [The fork runbook leaves the forked side's depots `joining`, if it has several](bug-fork-runbook-rejoins-the-forked-side.md) |
 | 3 | crash or hang | [A full disk could hang every change feed of a node for good, and the node could then not be stopped](bug-full-disk-hangs-every-change-feed-for-good.md) |
 | 3 | crash or hang | [Documents stayed refused as `repairing` though their damaged table was gone](bug-keys-stay-withheld-after-their-damaged-table-is-dropped.md) |
 | 3 | crash or hang | [A founder that lagged behind busy members did not vote, so a sound swarm could not make its first epoch](bug-lagging-founder-never-votes.md) |
 | 3 | crash or hang | [A depot that lags, and is asked to compact, can seat a newcomer that has been removed](bug-lagging-proposer-seats-a-removed-newcomer.md) |
 | 3 | crash or hang | [Large writes on one HTTP/2 connection starved each other, and were refused after two minutes](bug-large-writes-on-one-http2-connection-starve-each-other.md) |
+| 3 | crash or hang | [A `follow` ticket from an earlier refounding keeps a new swarm `rejoining` for ever, with no alarm](bug-old-follow-ticket-wedges-an-upgraded-swarm.md) |
 | 3 | crash or hang | [While a hub waited for one depot's backlog, all its depots were stale and the timer made no epoch](bug-one-backlog-at-a-hub-stops-compaction.md) |
 | 3 | crash or hang | [Several `status --wait` at one depot can keep each other from returning](bug-overlapping-status-waits-starve-each-other.md) |
 | 3 | crash or hang | [Once one document's record passed 256 MiB, no empty disk could join](bug-oversized-document-stops-every-join.md) |
@@ -552,6 +557,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [On a full disk, a large change feed gets 507, and then so does a small one](bug-full-disk-refuses-the-change-feed.md) |
 | 3 | broken promise | [By HTTP/2, a large batch could never cross a geostationary link](bug-large-batch-by-http2-never-crosses-a-satellite-link.md) |
 | 3 | broken promise | [A large write that had reached other depots could be sifted as if it had never left](bug-large-write-that-has-left-is-sifted.md) |
+| 3 | broken promise | [A swarm that was shrunk to one depot is `offline` after every restart, and is told to refound](bug-last-depot-is-offline-after-every-restart.md) |
 | 3 | broken promise | [Two disks of seven leave a list of superseded values refused as lost, and its depot stale, though no value is lost](bug-list-is-refused-as-lost-though-no-value-is.md) |
 | 3 | broken promise | [A conditional batch stands in part if it raced a delete that damage has destroyed](bug-lost-delete-tears-a-provisional-batch.md) |
 | 3 | broken promise | [A majority of the voters says that it is offline, because depots that have only just joined are gone](bug-lost-newcomers-keep-a-majority-stale.md) |

@@ -27,6 +27,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/server/httpapi"
 	"github.com/tidewater-freight/tideline/internal/server/metrics"
 	"github.com/tidewater-freight/tideline/internal/server/resp"
+	"github.com/tidewater-freight/tideline/internal/server/token"
 )
 
 const defaultListen = ":7300"
@@ -138,6 +139,7 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 	options.Metrics = meter.Handler()
 	options.Refused = meter.Refused
 	options.Budget = budget.New(s.node.Memory)
+	options.Gate = token.NewGate(options.Tokens, meter.Backend())
 	options.Console = console.Handler()
 	if control, err := url.Parse(s.devControl); err == nil && control.Host != "" {
 		options.Dev = httputil.NewSingleHostReverseProxy(control)
@@ -149,7 +151,7 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 	if redisListener != nil {
 		log.Info("serving the Redis protocol", "redis", redisListener.Addr().String())
 		redisOptions := s.access.redisOptions(log)
-		redisOptions.Budget = options.Budget
+		redisOptions.Budget, redisOptions.Gate = options.Budget, options.Gate
 		group.Go(func() error { return resp.New(meter.Backend(), redisOptions).Serve(ctx, redisListener) })
 	}
 	group.Go(func() error {

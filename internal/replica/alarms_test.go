@@ -159,3 +159,52 @@ func TestTheLastCopyOfAnotherDepotsChangesCountsAsOnlyHere(t *testing.T) {
 	a.world.Heal()
 	b.await("nothing is only there", func() bool { return b.Status(false).Unshared.Seconds == 0 })
 }
+
+func TestADepotThatFollowsATicketWhichLeadsNowhereSaysSo(t *testing.T) {
+	s := newSwarm(t, "a", "b")
+	for _, d := range s {
+		d.follow = Ticket{First: 9, Nonce: 1}
+		d.restartOn(d.disk)
+	}
+	if s[0].world.Run(time.Minute); !s[0].hasAlarm("follow the ticket 9-") {
+		t.Errorf("it has %+v", s[0].Status(false))
+	}
+	s[0].node.Crash()
+	ticket, err := Refound(t.Context(), s[0].storeConfig())
+	must(t, err)
+	for _, d := range s {
+		d.follow = ticket
+		d.restartOn(d.disk)
+	}
+	if s[0].world.Run(time.Minute); s[0].hasAlarm("ticket") || s[1].hasAlarm("ticket") {
+		t.Errorf("with the right ticket they have %q and %q", s[0].Status(false).Alarms, s[1].Status(false).Alarms)
+	}
+}
+
+func TestTheOnlyDepotIsToldToDropItsPeersAndNotToRefound(t *testing.T) {
+	s := newlyFounded(t, "a", "gone")
+	a := s[0]
+	a.seed = s[1]
+	a.start()
+	a.world.Run(time.Second)
+	a.restartOn(a.disk)
+	_ = a.tryToCompact()
+	if a.world.Run(time.Minute); a.hasAlarm("refound") || a.hasAlarm("Bring back") || !a.hasAlarm("take every peer out of its settings") {
+		t.Errorf("it has %q", a.Status(false).Alarms)
+	}
+	a.seed = nil
+	a.restartOn(a.disk)
+	awaitCurrent(a)
+	must(t, a.tryToCompact())
+}
+
+func TestEveryDepotListsTheRevokedSerialNumbers(t *testing.T) {
+	s := newSwarm(t, "a", "b")
+	for _, revoked := range [][2]string{{"b", "cd"}, {"never-started", "ab"}, {"a", "cd"}} {
+		must(t, s[0].Front().Revoke(t.Context(), revoked[0], revoked[1]))
+	}
+	s[0].world.Run(10 * time.Second)
+	if got := s[1].Status(false).Revoked; !slices.Equal(got, []string{"ab", "cd"}) {
+		t.Errorf("it lists %q", got)
+	}
+}

@@ -103,6 +103,10 @@ func (r *Replica) outgrownAlarm() string {
 	if !r.mayBeOutgrown() || r.stage != joined || r.host.Now().Sub(r.startedAt) <= joinAlarmAfter {
 		return ""
 	}
+	cure := "Mend its link"
+	if r.isOnlyDepot() {
+		cure = "If it is meant to be the only depot, take every peer out of its settings, and restart it. If not, mend its link"
+	}
 	return "this node is the only voter that it knows of, and has met no other node since it started. If its disk is an old copy, the swarm may have " +
-		"gone on without it, so it is stale and makes no epoch. Mend its link; or, if its disk was never restored, run: tideline members vouch " + r.cfg.Store.Name
+		"gone on without it, so it is stale and makes no epoch. " + cure + "; or, if its disk was never restored, run: tideline members vouch " + r.cfg.Store.Name
 }

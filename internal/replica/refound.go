@@ -64,6 +64,15 @@ func (t Ticket) admits(m *snapshot.Manifest) error {
 	return nil
 }
 
+// ticketAlarm is for a ticket that was misheard, or was left in the settings from an earlier swarm.
+func (r *Replica) ticketAlarm() string {
+	if !r.cfg.Follow.leadsFrom(r.manifest) || r.newest() != r.epoch || r.host.Now().Sub(r.startedAt) <= joinAlarmAfter {
+		return ""
+	}
+	return fmt.Sprintf("this node has been told to follow the ticket %s, and has met no depot of that swarm, so it is stale and makes no epoch. "+
+		"Check the ticket, and its links. If the swarm has been made afresh since, take follow out of its settings, and restart it", r.cfg.Follow)
+}
+
 // Refound makes a stopped node the founder of a new swarm, with all that it holds.
 // If it is interrupted, run it again.
 func Refound(ctx context.Context, cfg store.Config) (_ Ticket, err error) {

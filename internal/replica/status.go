@@ -41,6 +41,9 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	}
 	health := r.store.Health()
 	s.Alarms = slices.Concat(health.Alarms, r.mesh.Alarms(), r.relay.Alarms(), vote.Alarms, r.ownAlarms())
+	if vote.Stall != "" && r.mayBeOutgrown() { // the vote's own account would ask for this node to be brought back
+		vote.Stall = "compaction is stalled: this node is its epoch's only voter, and has met no other node since it started"
+	}
 	vote.Stall = cmp.Or(r.removalStall(), r.rollStall(), r.copyStall(), vote.Stall)
 	if vote.Stall != "" && r.newest() == r.epoch { // a node that is behind knows nothing of the swarm's present vote
 		s.Compaction.Stalled = true
@@ -59,7 +62,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	} else if health.Stuck != nil {
 		s.Alarms = append(s.Alarms, fmt.Sprintf("this node cannot move its changes from memory to its disk, and refuses writes once that memory is full: %v", health.Stuck))
 	}
-	s.Losses = r.losses()
+	s.Revoked, s.Losses = r.members.list.RevokedSerials(), r.losses()
 	for _, loss := range s.Losses {
 		s.Alarms = append(s.Alarms, lossAlarm(loss))
 	}

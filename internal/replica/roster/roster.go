@@ -14,6 +14,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -255,4 +256,13 @@ func (r Roster) Leaving() (names []string) {
 		}
 	}
 	return names
+}
+
+// RevokedSerials lists the certificates that have been revoked under any name, in order.
+func (r Roster) RevokedSerials() (serials []string) {
+	for _, m := range r {
+		serials = slices.AppendSeq(serials, maps.Keys(m.Revoked))
+	}
+	slices.Sort(serials)
+	return slices.Compact(serials)
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -41,6 +42,8 @@ const maxStreams, streamWindowBytes = 100, 256 << 10
 type Options struct {
 	// Tokens, if not nil, are required of every client.
 	Tokens *token.Set
+	// Gate is shared with the node's other servers, so that all stop taking a token at once. If it is nil, one is made from Tokens.
+	Gate *token.Gate
 	// AnyHost lets clients without tokens reach the API under any name, not
 	// only a loopback one.
 	AnyHost bool
@@ -84,7 +87,7 @@ func New(backend Backend, opts Options) *Server {
 	if opts.Budget == nil {
 		opts.Budget = budget.New(0)
 	}
-	s := &Server{backend: backend, opts: opts, gate: token.NewGate(opts.Tokens, backend)}
+	s := &Server{backend: backend, opts: opts, gate: cmp.Or(opts.Gate, token.NewGate(opts.Tokens, backend))}
 	s.arrivedBodies, s.largeBodies = semaphore.NewWeighted(bodyPoolBytes), semaphore.NewWeighted(bodyPoolBytes)
 	s.streams, s.stopStreams = context.WithCancel(context.Background())
 	s.routes = s.table()

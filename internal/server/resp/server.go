@@ -54,6 +54,7 @@ type Backend interface {
 // Options are all optional.
 type Options struct {
 	Tokens *token.Set     // if nil, everyone may read and write
+	Gate   *token.Gate    // shared with the node's other servers; if nil, one is made from Tokens
 	TLS    *tls.Config    // if nil, clients speak in the clear
 	Budget *budget.Budget // shared with the node's other servers
 	Log    *slog.Logger
@@ -73,7 +74,7 @@ func New(backend Backend, opts Options) *Server {
 	if opts.Budget == nil {
 		opts.Budget = budget.New(0)
 	}
-	return &Server{backend: backend, opts: opts, cursors: newCursors(), gate: token.NewGate(opts.Tokens, backend)}
+	return &Server{backend: backend, opts: opts, cursors: newCursors(), gate: cmp.Or(opts.Gate, token.NewGate(opts.Tokens, backend))}
 }
 
 // Serve answers l's clients until ctx ends. It then closes l, and returns once

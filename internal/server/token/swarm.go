@@ -104,12 +104,21 @@ func (g *Gate) current() (*swarmTokens, error) {
 	settings, err := g.swarm.Settings(settingsGroup)
 	switch {
 	case err == nil:
-		known = &swarmTokens{byHash: decode(settings), at: began, changes: changes}
-		g.known.Store(known)
+		g.keep(&swarmTokens{byHash: decode(settings), at: began, changes: changes})
 	case known == nil:
 		return nil, err
 	}
-	return known, nil // while the node repairs its disk, the tokens that it last read stay in force
+	return g.known.Load(), nil // while the node repairs its disk, the tokens that it last read stay in force
+}
+
+// keep stores a reading unless one that began later is there, so that a slow reader brings no token back.
+func (g *Gate) keep(read *swarmTokens) {
+	for {
+		held := g.known.Load()
+		if held != nil && held.at.After(read.at) || g.known.CompareAndSwap(held, read) {
+			return
+		}
+	}
 }
 
 // Follow keeps the gate's tokens up to date while no client asks, until ctx ends. If they

@@ -48,3 +48,35 @@ func TestDamageDoesNotBringBackATokenThatWasRevokedWhileNobodyAsked(t *testing.T
 		want(kept, Read)
 	})
 }
+
+// slowlyHeard holds up its first reading, once that has been made.
+type slowlyHeard struct {
+	heard
+	asked atomic.Bool
+}
+
+func (h *slowlyHeard) Settings(group string) (map[string]string, error) {
+	settings, err := h.heard.Settings(group)
+	if !h.asked.Swap(true) {
+		time.Sleep(rereadEvery / 2)
+	}
+	return settings, err
+}
+
+func TestASlowReadingBringsNoRevokedTokenBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stolen = swarmMark + "stolen"
+		swarm := new(slowlyHeard)
+		swarm.tokens.Store(&map[string]string{hashOf(stolen): `{"role":"read"}`})
+		gate := NewGate(NoFile(), swarm)
+		go func() { _, _ = gate.Grant(stolen) }()
+		time.Sleep(rereadEvery / 10)
+		swarm.tokens.Store(&map[string]string{})
+		for range 2 {
+			if got, err := gate.Grant(stolen); got.Role != None || err != nil {
+				t.Errorf("it has the role %s: %v", got.Role, err)
+			}
+			time.Sleep(rereadEvery / 2)
+		}
+	})
+}
