@@ -481,6 +481,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [Two depots that retry by filter at once can leave a field with its older value](bug-two-bulk-retries-show-the-older-value.md) |
 | 3 | wrong answer | [One waiting change kept every swap in a sink's table waiting](bug-waiting-delete-blocks-every-swap-in-the-sink.md) |
 | 3 | wrong answer | [Withdrawing a superseded value changed what an expired document listed in the quarantine](bug-withdrawal-changes-what-an-expired-document-lists.md) |
+| 3 | wrong answer | [The simulator held a new majority to what only a majority of the former voters had](bug-write-at-a-depot-that-cannot-swap-is-not-waited-for.md) |
 | 3 | wrong answer | [A write that loses to a hold which had not expired after all is listed as `deleted`](bug-write-that-lost-to-a-revived-hold-is-listed-as-deleted.md) |
 | 3 | wrong answer | [A write that missed a deadline can be listed as deleted](bug-write-to-an-expired-creation-is-listed-as-deleted.md) |
 | 3 | security | [A removal was reported as done and never took effect, if its depot was removed or stopped at that moment](bug-acknowledged-removal-vanishes-with-its-remover.md) |

@@ -43,6 +43,7 @@ func (d *depot) observe() {
 		}
 		if isNew {
 			s.recordEpoch(manifest)
+			s.noteSeats(s.model.newest())
 		}
 	}
 	held := st.Clock()
@@ -205,9 +206,10 @@ func (d *depot) checkView(v api.View) {
 	if !v.Stale && len(on.Voters) > 1 && (d.heardAt == 0 || s.now()-d.heardAt > staleWithin) {
 		s.failf("promise 3: %s has heard nobody since %v, yet is not stale", d.Name, d.heardAt)
 	}
-	if !v.Stale && len(on.Voters) > 1 && s.harm.rotting == nil && (on.Number < d.owed.epoch || !d.clock.Includes(d.owed.clock)) {
+	owed := d.owedOn(on.Number)
+	if !v.Stale && len(on.Voters) > 1 && s.harm.rotting == nil && (on.Number < owed.epoch || !d.clock.Includes(owed.clock)) {
 		s.failf("promise 3: %s is not stale, yet lacks what the swarm had when it started or last regained a majority: epoch %d and %v",
-			d.Name, d.owed.epoch, d.owed.clock.Beyond(d.clock).Dots())
+			d.Name, owed.epoch, owed.clock.Beyond(d.clock).Dots())
 	}
 	if v.Stale && on != s.model.newest() {
 		s.marks[markServedOldEpoch]++

@@ -52,7 +52,8 @@ type run struct {
 	ripening      clock.Vector
 	ripeningSince time.Duration
 	owed          catchUp
-	state         string // as it last logged
+	reseatings    []catchUp // for each epoch since then that changed the seats, what a majority of the new voters held
+	state         string    // as it last logged
 	mirror        mirror
 }
 

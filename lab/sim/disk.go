@@ -35,6 +35,8 @@ type disk struct {
 	fuseArea string
 	mild     bool
 	dead     bool
+	// Every change fails to a file whose name starts with barred, if that is set.
+	barred string
 
 	beforeChange func(op, name string) // set while a job runs
 	readFails    func() bool           // nil if reads never do
@@ -95,7 +97,7 @@ func (k *disk) endTrouble(now time.Duration) {
 	if k.faults--; k.faults == 0 {
 		k.Heal()
 		k.SetCapacity(0)
-		k.readFails = nil
+		k.readFails, k.barred = nil, ""
 		if k.mild {
 			k.fuse, k.mild = 0, false
 		}
@@ -116,7 +118,7 @@ func (k *disk) change(op, name string, call func() error) error {
 			k.marks[stepMark(op, name)]++
 		}
 	}
-	if k.dead {
+	if k.dead || k.barred != "" && strings.HasPrefix(name, k.barred) {
 		return memfs.ErrInjected
 	}
 	return call()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // catchUp is what a depot must have before it may say that it is not stale.
@@ -28,9 +29,36 @@ func (c catchUp) within(o catchUp) catchUp {
 // changeState follows what a depot says that it is. One that regains a majority must catch up afresh.
 func (d *depot) changeState(state string) {
 	if d.state == api.StateOffline {
-		d.owed = d.heldByTheSwarm()
+		d.owed, d.reseatings = d.heldByTheSwarm(), nil
 	}
 	d.state = state
+}
+
+// noteSeats is for an epoch that has just been adopted for the first time. If it changes the seats, then a majority is another
+// set of depots from there on, and must do without the rest. Its word is taken on that epoch, so it covers all that it holds now.
+func (s *swarm) noteSeats(e *modelEpoch) {
+	if e.Number == 1 || epoch.SameSeats(e.Voters, s.model.epochs[e.Number-2].Voters) {
+		return
+	}
+	for _, d := range s.depots {
+		if d.run != nil {
+			held := s.heldByAMajority(e).clock
+			held.Merge(e.Cut)
+			held.Merge(d.clock)
+			d.reseatings = append(d.reseatings, catchUp{e.Number, held})
+		}
+	}
+}
+
+// owedOn is what the depot must have to say that it is not stale, on the epoch of that number.
+func (d *depot) owedOn(number uint64) catchUp {
+	owed := d.owed
+	for _, seated := range d.reseatings {
+		if seated.epoch <= number {
+			owed = owed.within(seated)
+		}
+	}
+	return owed
 }
 
 // heldByTheSwarm is what a depot cannot fail to get, if it proves that it has caught up: what
@@ -48,7 +76,7 @@ func (d *depot) heldByTheSwarm() catchUp {
 		if o.run != nil && o.state != api.StateOffline {
 			// It may prove that it has caught up as of an earlier moment, and then pass that on.
 			held := o.disk.durable.Clone()
-			held.Merge(o.owed.clock)
+			held.Merge(o.owedOn(s.model.newest().Number).clock)
 			owed = owed.within(catchUp{max(o.disk.epoch, o.owed.epoch), held})
 		}
 	}
