@@ -4,16 +4,13 @@
 
 **Rank:** 3, broken promise
 
-**Exposed:** A depot on a geostationary link whose own writes fill three quarters of its uplink or more, for a minute or longer, or one with 64 kbit/s up after a burst of some hundred kilobytes. Nothing is lost. Once, at 256 kbit/s, small writes behind a large one also took over 12 s to reach depots that were fetching an epoch.
+**Exposed:** A depot on a geostationary link whose own writes fill three quarters of its uplink or more, for a minute or longer, or one with 64 kbit/s up after a burst of some hundred kilobytes. Nothing is lost.
 
 **Found by:** a developer, in the simulator, while trying to break the fix for bursts.
 
 ## How it showed
 
 At 256 kbit/s, a depot stored ten documents of 4 kB a second for a minute. One copy of them would just have kept pace. Its eight neighbours had them 177 s after the last, and it sent four copies.
-
-The check also broke P22 once at `7bc3ddb`, in the scenario `thin` with seed 730139. Small writes behind one of 200 kB took over 12 s to reach three peers that were fetching an epoch, where the limit is 10 s.
-Seven staged tries did not repeat it. It has not been traced and has no test, so it may be a bug of its own, or a cost of the pacing that was added for this one.
 
 ## The cause
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -241,4 +242,28 @@ func TestWritesThatDoNotLeaveRaiseAnAlarm(t *testing.T) {
 	}
 	swarm[0].disk.SetCapacity(0)
 	c.await("the alarm ends", func() bool { return !alarmed() })
+}
+
+// One copy for each neighbour takes 9.4 s of this uplink, and the swap comes while they are on their way.
+func TestALargeWriteThatASwapOvertakesIsNotSentAgain(t *testing.T) {
+	for _, after := range []time.Duration{0, 400 * time.Millisecond, 3 * time.Second} {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			swarm := newSwarmOf(t, 5)
+			d := swarm[4]
+			d.putPhotos(1, 100_000) // so that the next is streamed
+			d.spread(swarm, time.Minute)
+			d.node.Path.UplinkBytesPerSec, d.node.Path.Loss = 512_000/8, 0
+			d.putPhotosEvery(time.Second, 5, 10)
+			packed, before := d.relay.Stats().RunsPacked, d.epoch
+			d.putPhotos(1, 200_000)
+			d.increment("after")
+			d.world.After(after, func() { swarm[0].Compact(func(epoch.ID, error) {}) })
+			if sent := d.spread(swarm, time.Minute); sent > 4*150_000*5/4 {
+				t.Errorf("it sent %d bytes", sent)
+			}
+			if swarm[0].epoch == before || d.relay.Stats().RunsPacked != packed {
+				t.Error("no swap overtook a streamed write")
+			}
+		})
+	}
 }

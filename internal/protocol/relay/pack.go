@@ -178,7 +178,7 @@ func (o *server) judgeSequel(w *writerState) (isWanted, isDue bool) {
 	}
 	aheadBytes, isTaken := 0, false
 	for _, u := range w.runs {
-		if u.state == held && u.from > furthest {
+		if u.state == held && u.from > furthest && u.from < w.sequel { // later ones were packed for another neighbour, and cannot be used yet
 			aheadBytes += max(u.size, sequelBytes/maxSequels)
 		}
 		isTaken = isTaken || u.extends(furthest) || u.to == furthest

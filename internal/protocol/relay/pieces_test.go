@@ -35,6 +35,20 @@ func TestEachPieceIsReadOnceAndPassedOn(t *testing.T) {
 	}
 }
 
+// Each run that must be asked for costs two round trips, so forty of them would take about a minute.
+func TestRunsArePackedAheadThoughLaterOnesAreHeldForAnotherNeighbour(t *testing.T) {
+	const lacked = 40
+	s := newSwarm(t, 1, 3, simnet.GEO, sizes{})
+	source, near, far := s.nodes[0], s.nodes[1], s.nodes[2]
+	s.backlog(lacked+maxSequels, 500)
+	near.clock[source.writer] = lacked * pieceChanges
+	near.Reset()
+	near.join(source)
+	s.await(s.nodes[:2], time.Minute)
+	far.join(source)
+	s.await(s.nodes, 30*time.Second)
+}
+
 func TestAFetchDoesNotWaitForOneThatIsFurtherBehind(t *testing.T) {
 	s := newSwarm(t, 1, 3, simnet.LEO, sizes{RunBytes: 1})
 	source, far, near := s.nodes[0], s.nodes[1], s.nodes[2]

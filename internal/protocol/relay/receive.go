@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -139,18 +140,55 @@ func (in *receiver) receiveBatch(p *peer, epochNumber uint64, batch string) erro
 	if err == nil {
 		// Either end may have swapped while the frame was on its way.
 		if epochNumber != in.epoch.Number || !in.inStep(p) {
-			in.askAgain(p, spans)
+			in.setAside(p, epochNumber, spans)
 			return nil
 		}
-		err = in.applyBatch(p, in.useful(spans))
+		err = in.applyBatch(p, in.useful(append(p.takeOvertaken(), spans...)))
 	}
 	if err != nil {
-		in.transfer.Suspects.Blame(p.depot, err)
-		for _, w := range in.writers {
-			w.damaged = w.damaged || w.source != nil && w.source.peer == p
-		}
+		in.blame(p, err)
 	}
 	return err
+}
+
+func (in *receiver) blame(p *peer, err error) {
+	in.transfer.Suspects.Blame(p.depot, err)
+	for _, w := range in.writers {
+		w.damaged = w.damaged || w.source != nil && w.source.peer == p
+	}
+}
+
+// setAside keeps spans that this node's swap has overtaken, until their sender has swapped too. It would
+// then send the very same ones, and on a thin link a second copy holds up all its later changes for seconds.
+func (in *receiver) setAside(p *peer, epochNumber uint64, spans []crdt.Span) {
+	bytes := p.overtakenBytes
+	for _, span := range spans {
+		bytes += codec.Size(span)
+	}
+	if epochNumber >= in.epoch.Number || bytes > maxOvertakenBytes {
+		in.askAgain(p, spans)
+		return
+	}
+	p.overtaken, p.overtakenBytes = append(p.overtaken, spans...), bytes
+}
+
+func (p *peer) takeOvertaken() []crdt.Span {
+	spans := p.overtaken
+	p.overtaken, p.overtakenBytes = nil, 0
+	return spans
+}
+
+// applyOvertaken applies what was set aside from the neighbours that are in step again.
+func (in *receiver) applyOvertaken() {
+	for _, p := range in.peers {
+		if len(p.overtaken) == 0 || !in.inStep(p) {
+			continue
+		}
+		if err := in.applyBatch(p, in.useful(p.takeOvertaken())); err != nil {
+			in.blame(p, err)
+			in.host.Close(p.link)
+		}
+	}
 }
 
 // askAgain rewinds the source of spans that had to be dropped, as its cursor has moved past them.

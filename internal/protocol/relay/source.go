@@ -107,6 +107,7 @@ func (in *receiver) watch(w *writerState, now time.Time) {
 }
 
 func (in *receiver) tick(now time.Time) {
+	in.applyOvertaken()
 	if len(in.behind) == 0 {
 		return
 	}

@@ -91,6 +91,9 @@ type peer struct {
 	// The receiving half's.
 	decoder      codec.Decoder
 	backOffUntil time.Time
+	// overtaken came after this node had left the epoch that they were sent on. See [receiver.setAside].
+	overtaken      []crdt.Span
+	overtakenBytes int
 
 	// The serving half's. Live and catchingUp list the subscriptions that may have something to be sent.
 	encoder          codec.Encoder
