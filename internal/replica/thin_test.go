@@ -267,3 +267,23 @@ func TestALargeWriteThatASwapOvertakesIsNotSentAgain(t *testing.T) {
 		})
 	}
 }
+
+// The uplink proves ample, but a few seconds of it are not eight copies of one write.
+func TestLargeWritesThatCannotBeStreamedToAllAtOnceAreShared(t *testing.T) {
+	swarm := newSwarmOf(t, 9)
+	for _, d := range swarm {
+		d.node.Path = simnet.Path{UplinkBytesPerSec: 1_000_000 / 8}
+	}
+	d := swarm[8]
+	d.world.Run(30 * time.Second)
+	const rounds, photos, oneCopy = 5, 4, 150_000
+	before := d.node.Sent.Total()
+	for round := range rounds {
+		d.putPhotosEvery(time.Second, photos, 200_000+4*round)
+		d.spread(swarm, 30*time.Second)
+		d.world.Run(5 * time.Second)
+	}
+	if sent := d.node.Sent.Total() - before; sent > 4*rounds*photos*oneCopy {
+		t.Errorf("it sent %d bytes", sent)
+	}
+}

@@ -346,7 +346,9 @@ func (o *server) keep(made packed) {
 		u.pieces = made.pieces
 		u.addBytes(u.size + runOverheadBytes)
 		u.set.Seed(len(u.pieces), uint64(w.id))
-		u.set.Clogs = o.burst.runsUpTo.Writer == w.id && u.from < o.burst.runsUpTo.Seq
+		isLargeWrite := w.isOwn && u.partial && !made.endedEarly && u.size > maxUnprovenBytes
+		isOfBurst := o.burst.runsUpTo.Writer == w.id && u.from < o.burst.runsUpTo.Seq
+		u.set.Clogs = isOfBurst || isLargeWrite && w.keepsOver(maxUnprovenBytes, u.to)
 		u.unread = true
 	}
 	u.pin()

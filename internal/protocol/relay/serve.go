@@ -83,14 +83,21 @@ func (o *server) frameBytes(w *writerState, span crdt.Span) int {
 }
 
 func (o *server) fitsLive(w *writerState, span crdt.Span) bool {
-	return codec.Size(span) <= o.frameBytes(w, span) && !o.mayClog(span)
+	return codec.Size(span) <= o.frameBytes(w, span) && !o.mayClog(w, span)
 }
 
 // mayClog reports that a span is too large to go to every neighbour at once, unless the uplink has shown that
 // it can take that. As a run it needs only one copy, and shows what the uplink can do.
-func (o *server) mayClog(span crdt.Span) bool {
+//
+// Nor is an own one streamed if only some of its copies could set out. The other neighbours would wait for those, and
+// then be packed a run with it and the changes behind it, which would bring it a second time to those who had it.
+func (o *server) mayClog(w *writerState, span crdt.Span) bool {
 	unproven := len(o.peers) > 1 && !o.transfer.UplinkIsAmple()
-	return unproven && codec.Size(span) > maxUnprovenBytes && codec.RoughlyPacked(span) > maxUnprovenBytes
+	if !unproven && !o.isWary(w) || codec.Size(span) <= maxUnprovenBytes {
+		return false
+	}
+	bytes := codec.RoughlyPacked(span)
+	return bytes > maxUnprovenBytes && (unproven || bytes*len(o.peers) > o.transfer.MaxFlyingBytes())
 }
 
 // lapse ends a subscription that the tail cannot serve.

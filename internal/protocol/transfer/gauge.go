@@ -62,9 +62,9 @@ func (s *Set) isRationed() bool {
 	return s.mayClog() && (!s.t.UplinkIsAmple() || s.Clogs && !s.t.UplinkIsWide())
 }
 
-// isGauged reports whether a set's blocks are to be timed. They are on an ample uplink too, before its proof runs out.
+// isGauged reports whether a set's blocks are to be timed. They are until the uplink has shown itself wide, and before that proof runs out.
 func (s *Set) isGauged() bool {
-	return s.isRationed() || s.mayClog() && s.t.proofIsOld()
+	return s.mayClog() && (!s.t.UplinkIsWide() || s.t.proofIsOld())
 }
 
 func (t *Transfer) proofIsOld() bool { return t.host.Now().Sub(t.gauge.seenAt) > proofLasts/2 }
@@ -81,7 +81,7 @@ func (t *Transfer) TimeFrame(id host.Link, topic host.Topic, bytes int) {
 
 // RoomInFlight is how many more bytes of such frames may be on their way, while the uplink is not known to be wide.
 func (t *Transfer) RoomInFlight() int {
-	room := t.maxFlyingBytes()
+	room := t.MaxFlyingBytes()
 	for _, f := range t.gauge.flights {
 		if !f.overtaken {
 			room -= f.bytes
@@ -90,7 +90,8 @@ func (t *Transfer) RoomInFlight() int {
 	return room
 }
 
-func (t *Transfer) maxFlyingBytes() int {
+// MaxFlyingBytes is how many bytes of such frames and blocks may be on their way in all.
+func (t *Transfer) MaxFlyingBytes() int {
 	return max(leastFlyingBytes, int(t.provenBytesPerSec()*flyingTime.Seconds()))
 }
 
@@ -103,7 +104,7 @@ func (s *Set) ration(q *queued) Availability {
 		return Later
 	case isRepeat && (s.givenOut > 0 || now.Sub(s.givenAt) < holdBackFor):
 		return Lacking
-	case t.gauge.flyingBytes() >= t.maxFlyingBytes():
+	case t.gauge.flyingBytes() >= t.MaxFlyingBytes():
 		return Later
 	}
 	return Ready
