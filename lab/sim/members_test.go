@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"testing"
@@ -91,4 +92,49 @@ func TestAnOldCopyAndAnEmptyDiskBesideADestroyedVoter(t *testing.T) {
 			s.failf("%d disks needed a waiver", s.marks[markWaived])
 		}
 	})
+}
+
+// Two sound voters of four are no majority, but once all four have testified there is nothing more to be learned.
+func TestTwoOfFourVotersLoseTheirDisksAndNeedNoOperator(t *testing.T) {
+	for _, c := range []struct {
+		oldCopies       int
+		acrossAnEpoch   bool
+		othersRestarted bool
+	}{{0, false, false}, {0, false, true}, {1, false, true}, {1, true, false}, {2, false, false}, {2, true, true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			script(t, func(s *swarm) {
+				s.found(4)
+				s.depots[3].noVote = false
+				s.depots[3].restart(false)
+				s.form()
+				s.mustCompact(s.depots[0])
+				s.await("the swarm did not converge", s.converged)
+				lost, disks := s.depots[2:], []*disk{s.newDisk(), s.newDisk()}
+				for i, d := range lost[:c.oldCopies] {
+					d.get() // or its copy would count as an empty disk
+					disks[i] = s.copyOf(d)
+				}
+				for _, d := range s.depots {
+					d.mustSend(increment("n"))
+				}
+				if c.acrossAnEpoch {
+					s.mustCompact(s.depots[0])
+				}
+				s.world.Run(2 * durableWithin)
+				for i, d := range lost {
+					s.replaceDisk(d, disks[i], markRolledBack)
+				}
+				if c.othersRestarted {
+					s.depots[0].restart(true)
+					s.depots[1].restart(true)
+				}
+				s.heal()
+				s.awaitConvergence()
+				s.mustCompact(s.depots[0])
+				if voters := len(s.model.newest().Voters); voters != 4 || s.marks[markWaived]+s.marks[markVouched] > 0 {
+					s.failf("there are %d voters, and the operator was needed: %v", voters, s.marks)
+				}
+			})
+		})
+	}
 }

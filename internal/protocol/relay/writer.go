@@ -92,6 +92,7 @@ type peer struct {
 	decoder      codec.Decoder
 	backOffUntil time.Time
 	// overtaken came after this node had left the epoch that they were sent on. See [receiver.setAside].
+	// They go with the link, like its buffers: a node closes links to be sure that no lost write is still on its way.
 	overtaken      []crdt.Span
 	overtakenBytes int
 
