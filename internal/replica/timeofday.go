@@ -35,6 +35,14 @@ type clockReading struct {
 	slept time.Duration
 	// witnesses is how many neighbours bear it out now, or for a time in the past, how many voters did.
 	witnesses int
+	// firm says that two neighbours or more gave it. One alone may itself be as far off as [maxClockOffset].
+	firm bool
+}
+
+// showsDrift reports whether a wall clock that is so far ahead of the reading now is wrong, although not by enough for an alarm.
+// One that has moved while nobody could be asked may be right, since the machine may have slept.
+func (c *clockReading) showsDrift(ahead time.Duration) bool {
+	return c.firm && ahead.Abs() > maxClockDrift && (c.witnesses > 0 || (ahead-c.ahead).Abs() <= maxClockDrift)
 }
 
 // then is the time of day at a later moment of the steady clock.
@@ -102,7 +110,10 @@ func (t *timeOfDay) read() (time.Time, clockFault) {
 	}
 	// Round drops the steady reading, which a comparison of two times would otherwise go by.
 	wall, agreed, fault := own.Round(0), reading.then(t.steady()), noFault
-	if wall.Sub(agreed).Abs() <= maxClockOffset {
+	if ahead := wall.Sub(agreed); ahead.Abs() <= maxClockOffset {
+		if reading.showsDrift(ahead) {
+			return agreed, noFault
+		}
 		return own, noFault
 	}
 	if reading.witnesses > 0 {
@@ -245,11 +256,12 @@ func (r *Replica) readNeighboursClocks() {
 		return
 	}
 	agreed := wall.Add(-clockOffset(neighbours))
+	firm := len(neighbours) >= 2
 	// Each step back starts a search for documents that are no longer expired, so noise is not followed.
 	if last != nil && last.then(now).Sub(agreed).Abs() < maxClockOffset/10 {
-		agreed = last.then(now)
+		agreed, firm = last.then(now), firm || last.firm
 	}
-	reading := &clockReading{timeOfDay: agreed, at: now, ahead: wall.Sub(agreed), witnesses: len(neighbours)}
+	reading := &clockReading{timeOfDay: agreed, at: now, ahead: wall.Sub(agreed), witnesses: len(neighbours), firm: firm}
 	if t.slept != nil {
 		reading.slept = t.slept()
 	}

@@ -43,6 +43,43 @@ func TestAWrongClockDoesNotDecideWhenDocumentsExpire(t *testing.T) {
 	}
 }
 
+func TestAClockThatIsSomeSecondsWrongShortensNoHold(t *testing.T) {
+	for _, skew := range []time.Duration{28 * time.Second, -28 * time.Second, 7 * time.Second, -7 * time.Second} {
+		s := newSwarm(t, "a", "b", "c")
+		a, c := s[0], s[2]
+		c.skew = skew
+		a.world.Run(10 * time.Second)
+		claim := func(d *depot) error {
+			_, err := d.Front().Write(t.Context(), []api.Edit{{Op: api.Put, Key: "crane", Doc: []byte(`{}`), IfAbsent: true, TTL: "20s"}}, "")
+			return err
+		}
+		holder, rival := a, c
+		if skew < 0 {
+			holder, rival = c, a
+		}
+		must(t, claim(holder))
+		a.world.Run(18 * time.Second)
+		if err := claim(rival); api.CodeOf(err) != api.CodePreconditionFailed {
+			t.Errorf("with a clock off by %v, a claim on a live hold is answered: %v", skew, err)
+		}
+		for _, gone := range []*depot{s[1], a} {
+			gone.node.Crash()
+			c.world.Run(time.Minute)
+			c.checkTime("with fewer neighbours", time.Second)
+		}
+	}
+}
+
+func TestOneNeighbourThatIsSomeSecondsWrongIsNotFollowed(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	s[2].skew = 28 * time.Second
+	s[0].world.Run(10 * time.Second)
+	s[0].checkTime("with two neighbours", time.Second)
+	s[1].node.Crash()
+	s[0].world.Run(time.Minute)
+	s[0].checkTime("with one", time.Second)
+}
+
 // checkTime requires that the depot goes by the true time, less at most so much.
 func (d *depot) checkTime(when string, behind time.Duration) {
 	d.t.Helper()
@@ -253,7 +290,8 @@ func TestWatchersHearOfExpiryWhileANodeWaitsToSwap(t *testing.T) {
 
 func TestWatchersHearOfADocumentThatAnEpochExpires(t *testing.T) {
 	for name, hinder := range map[string]func(c *depot){
-		"its clock is slow": func(c *depot) { c.skew = -20 * time.Second },
+		"its clock is slow":                     func(c *depot) { c.skew = -20 * time.Second },
+		"it is too little slow to be corrected": func(c *depot) { c.skew = -maxClockDrift + 100*time.Millisecond },
 		"its search is late": func(c *depot) {
 			c.deadlineSearch.notBefore = c.host.Now().Add(time.Hour)
 			c.cfg.Hub.Reset()

@@ -1,0 +1,21 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+func TestBugASmallClockErrorShortensNoTimeToLive(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, c := s[0], s[2]
+	c.skew = -5 * time.Second
+	a.world.Run(10 * time.Second)
+	_, err := c.Front().Write(t.Context(), []api.Edit{{Op: api.Put, Key: "pass", Doc: []byte(`{}`), TTL: "4s"}}, "")
+	must(t, err)
+	a.world.Run(time.Second)
+	if _, _, err := a.Front().Get(t.Context(), "pass"); err != nil {
+		t.Errorf("a pass for 4 s is absent before its deadline: %v", err)
+	}
+}
