@@ -175,6 +175,36 @@ func TestARenamedDepotsValuesAreSettledUnderBothNames(t *testing.T) {
 	}
 }
 
+func TestARenamedAndClosedDepotsValuesAreSettledUnderBothNames(t *testing.T) {
+	s := newSwarm(t, 3)
+	a, b, c := s[0], s[1], s[2]
+	c.listValues("k/", 4)
+	c.keepers(s)
+	must(t, a.RemoveMember(t.Context(), "c", true))
+	c.stop()
+	compact(a, b)
+	renamed := a.recruit("renamed")
+	renamed.cfg.DataDir = c.cfg.DataDir
+	renamed.start().comesToList("renamed", 4)
+	nodetest.Eventually(t, "the new list is copied", func() bool { return renamed.Superseded().AwaitKept(ended()) == nil })
+	converge(a, b, renamed)
+	must(t, a.RemoveMember(t.Context(), "renamed", true))
+	renamed.stop()
+	a.discard("renamed", "k/0")
+	a.discard("c", "k/1")
+	for _, d := range s[:2] {
+		d.comesToList("c", 2)
+		d.comesToList("renamed", 2)
+	}
+}
+
+func TestAClosedDepotThatLostNoRaceHasAnEmptyList(t *testing.T) {
+	s := newSwarm(t, 3)
+	must(t, s[0].RemoveMember(t.Context(), "c", false))
+	s[2].stop()
+	s[0].lists("c", 0)
+}
+
 func TestAKeeperThatMissedADiscardHearsOfItFromItsFellows(t *testing.T) {
 	s := newSwarm(t, 4)
 	a, b, away, owner := s[0], s[1], s[2], s[3]

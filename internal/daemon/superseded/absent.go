@@ -27,7 +27,9 @@ func (l *List) askAbout(ctx context.Context, owner string, q request) (answer, e
 		return l.ask(ctx, owner, q)
 	}
 	editions := sv.editionsOf(owner)
-	if len(editions) == 0 {
+	if len(editions) == 0 && sv.removed(owner) && l.isCurrent() {
+		return answer{}, nil // it never had any. A list whose copies have all gone still has an edition
+	} else if len(editions) == 0 {
 		return answer{}, api.Errorf(api.CodeUnavailable, "%s is offline, and no other depot has a copy of its superseded values", owner)
 	}
 	q.Left = len(editions) > 1 // one may have a value that another knows to have left

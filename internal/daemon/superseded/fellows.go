@@ -29,7 +29,7 @@ type comparison struct {
 
 // compareWithFellows asks each when it comes into touch, and then now and again.
 func (k *keeping) compareWithFellows(ctx context.Context, sv survey, own edition) (err error) {
-	for _, e := range sv.editionsOf(own.owner) {
+	for _, e := range append(sv.editionsOf(own.owner), k.namesakes(sv, own)...) {
 		for _, fellow := range e.keepers {
 			p := pairing{own.id, holding{e.id, fellow}}
 			switch last := k.compared[p]; {
@@ -45,6 +45,21 @@ func (k *keeping) compareWithFellows(ctx context.Context, sv survey, own edition
 		}
 	}
 	return err
+}
+
+// namesakes returns the lists that may be a removed depot's under another name, each with one keeper to ask.
+// Nothing says which they are, and once that name has been removed too, no owner is left to pass on what is settled.
+func (k *keeping) namesakes(sv survey, own edition) (others []edition) {
+	if !sv.removed(own.owner) {
+		return nil
+	}
+	for _, e := range sv.editions {
+		if near := k.nearestFirst(sv, e.keepers); e.owner != own.owner && sv.removed(e.owner) && len(near) > 0 {
+			e.keepers = near[:1]
+			others = append(others, e)
+		}
+	}
+	return others
 }
 
 // compareWith fetches a fellow's records of the values that have left, unless it can have none that are news to a copy.
