@@ -44,6 +44,9 @@ type OutcomeValue struct {
 	Time  time.Time       `json:"time"`
 	Fate  string          `json:"fate"`
 	By    string          `json:"by,omitempty"` // the depot whose value beat it, if that is known
+	// Deletes and TTL are a [QuarantineEntry]'s. They say what a retry would do besides writing Doc.
+	Deletes bool `json:"deletes,omitempty"`
+	TTL     TTL  `json:"ttl,omitempty"`
 }
 
 // OutcomePage is some values. It may be short, or empty, before the end.

@@ -276,6 +276,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A retry by filter drops a value in favour of the one that it had replaced, if its writer's clock was behind](bug-bulk-retry-drops-a-value-for-the-one-that-it-replaced.md) |
 | 2 | lost data | [A retry by filter wrote an older value over a newer one that had been retried before the older arrived](bug-bulk-retry-erases-a-value-retried-earlier.md) |
 | 2 | lost data | [A depot whose clock stood still while it was off gives its writes too short a `ttl`](bug-clock-that-stood-still-shortens-a-ttl.md) |
+| 2 | lost data | [A clock that was slow by under 30 s lost a write with a short `ttl`, with no alarm](bug-clock-under-30-s-slow-loses-a-ttl-write.md) |
 | 2 | lost data | [Once a depot was closed, its superseded values were on one disk for good, and the list read as empty when that disk went](bug-closed-depots-beaten-values-have-one-copy.md) |
 | 2 | lost data | [A hole in the middle of the log hid the loss of its last writes](bug-hole-in-the-log-hides-the-loss-of-its-end.md) |
 | 2 | lost data | [A depot dropped its copy of another's superseded values by its own `--keep-superseded`, and the owner never sent them again](bug-keeper-drops-its-copy-by-its-own-setting.md) |
@@ -290,6 +291,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A removed depot that returned under a new name set its own superseded values aside, and no node listed them any more](bug-renamed-depot-hides-its-superseded-values.md) |
 | 2 | lost data | [Renewing or deleting a document erases the entry of an expired creation that had merged with it](bug-renewal-erases-the-listed-half-of-a-document.md) |
 | 2 | lost data | [After a restore, the writes that only the backup had were in one file, were not counted as unshared, and could be lost with no report](bug-restored-writes-are-neither-counted-nor-protected.md) |
+| 2 | lost data | [To "restore" a lost delete from `outcome`, or from the console's Outcome page, deleted the live document](bug-restoring-a-lost-value-from-the-outcome-deletes-the-document.md) |
 | 2 | lost data | [Restoring one superseded member of an object erased the object's other superseded members](bug-restoring-one-beaten-field-erases-its-siblings.md) |
 | 2 | lost data | [A retry erases increments that an earlier double retry had restored to the same counter](bug-retry-erases-increments-that-a-double-retry-restored.md) |
 | 2 | lost data | [A retry or discard of expired increments takes their whole total, so a document that was renewed comes back without it](bug-retry-of-expired-increments-takes-the-due-ones.md) |
@@ -312,6 +314,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A claim on an empty key was acknowledged, and lost at once to a creation that had gone](bug-claim-is-acknowledged-and-lost-to-a-creation-that-is-gone.md) |
 | 2 | wrong answer | [A claim on two fields was acknowledged and lost at once, if another depot's clock was slightly slow](bug-claim-on-two-fields-is-acknowledged-and-lost.md) |
 | 2 | wrong answer | [A claim on an empty key lost, though nobody else wanted the key](bug-claim-with-no-rival-loses.md) |
+| 2 | wrong answer | [A clock that was fast by under 30 s took a live, final hold, with no alarm](bug-clock-under-30-s-fast-takes-a-live-hold.md) |
 | 2 | wrong answer | [A batch on a wide document could answer with another document's version, or merge otherwise than its edits in turn](bug-combined-batch-answers-with-another-version.md) |
 | 2 | wrong answer | [In two corners, a compaction changed what a document showed](bug-compaction-changes-a-document.md) |
 | 2 | wrong answer | [A compaction changes which of two values shows, after both were retried by filter](bug-compaction-changes-a-value-that-was-retried-in-bulk.md) |
@@ -463,6 +466,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [`EXPIREAT` in a `MULTI` set a deadline that was late by the time until `EXEC`](bug-redis-expireat-in-a-transaction-is-late.md) |
 | 3 | wrong answer | [A conditional delete of a hold that had come back was refused, until the next epoch](bug-release-of-a-revived-hold-is-refused.md) |
 | 3 | wrong answer | [A removed field comes back with its older value, if another depot retried the same two entries in the opposite order](bug-removal-is-undone-by-a-ring-of-retries.md) |
+| 3 | wrong answer | [A value that was settled under one name of a renamed depot stayed listed under the other, once that depot was closed](bug-renamed-and-closed-depots-settled-values-stay-listed.md) |
 | 3 | wrong answer | [After a removed depot returns under a new name, superseded values that it discards or writes over stay listed under its old name](bug-renamed-depots-settled-values-stay-listed.md) |
 | 3 | wrong answer | [Restoring any depot lists a closed depot's settled values again, if that list took a new edition after the backup](bug-restore-elsewhere-revives-a-closed-depots-settled-values.md) |
 | 3 | wrong answer | [A restore brings back a discarded value, if an equal one had lost before the backup](bug-restore-revives-a-value-that-lost-twice.md) |
@@ -486,6 +490,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A write that missed a deadline can be listed as deleted](bug-write-to-an-expired-creation-is-listed-as-deleted.md) |
 | 3 | security | [A removal was reported as done and never took effect, if its depot was removed or stopped at that moment](bug-acknowledged-removal-vanishes-with-its-remover.md) |
 | 3 | security | [The status showed a token that is limited to prefixes the keys of other documents](bug-alarms-show-keys-to-a-limited-token.md) |
+| 3 | security | [The console said "Removed" of a removal that no other depot had](bug-console-reports-a-removal-that-no-other-depot-has.md) |
 | 3 | security | [While the swarm's tokens could not be read, a port that had been idle honoured one that was revoked long before](bug-damage-brings-back-a-revoked-token.md) |
 | 3 | security | [The fork runbook silently undoes the forked side's revocations and removals](bug-fork-runbook-undoes-revocations.md) |
 | 3 | security | [The Go client turned an empty list of prefixes into a token for every key](bug-go-client-turns-no-prefixes-into-every-key.md) |
@@ -533,6 +538,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Two nodes could fold one cut to different snapshots, after an epoch had cut a chain of claims in two](bug-chain-cut-by-an-epoch-folds-differently.md) |
 | 3 | broken promise | [A claim on a deleted key loses to another depot's retry of the document that was deleted](bug-claim-loses-to-a-twin-of-what-it-saw-deleted.md) |
 | 3 | broken promise | [A late claim stands though the batch that it built on has lost, if their document was deleted](bug-claim-outlives-a-batch-on-a-deleted-document.md) |
+| 3 | broken promise | [A closed depot's empty list of superseded values got 503 for ever](bug-closed-depots-empty-list-is-refused-for-ever.md) |
 | 3 | broken promise | [A batch on a wide document passed for a single edit, and could be listed as part of an earlier claim](bug-combined-edits-change-a-quarantine-entry.md) |
 | 3 | broken promise | [A delete with a condition takes one document from a final batch, if 64 other writers' batches on it became final later](bug-conditional-delete-tears-a-batch-whose-seal-is-dropped.md) |
 | 3 | broken promise | [With both superblocks damaged, a cut-off depot would not start](bug-cut-off-depot-with-two-bad-superblocks-cannot-serve.md) |
@@ -583,6 +589,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [The alarm for an oversized document ended at a swap, though the document was as large as before](bug-size-alarm-ends-at-a-swap.md) |
 | 3 | broken promise | [A claim from a slow clock could revive a batch that it had seen lose, and be quarantined by it at once](bug-slow-claim-revives-the-batch-that-it-saw-lose.md) |
 | 3 | broken promise | [A write from a slow clock was listed as expired, though the document that it saw lived on](bug-slow-clock-writes-into-a-document-with-a-successor.md) |
+| 3 | broken promise | [`status --wait` gave up at a depot that was joining, if the token was swarm-wide](bug-status-wait-quits-at-a-joining-depot-with-a-swarm-wide-token.md) |
 | 3 | broken promise | [A large write crosses a thin link two or three times, and later writes wait behind it for over 10 s](bug-swap-has-a-large-write-sent-twice.md) |
 | 3 | broken promise | [A depot on a thin uplink that it has not been told of takes minutes to send one large write](bug-thin-uplink-sends-a-large-write-many-times-over.md) |
 | 3 | broken promise | [A depot on a thin uplink takes minutes to send a burst of small writes](bug-thin-uplink-sends-small-writes-to-every-neighbour.md) |

@@ -298,6 +298,18 @@ test("what a returning depot lost is listed at another, and restored", async () 
   await shows(home, ".outcome tbody tr:only-child", /container\/02.*yard.*showing/);
 });
 
+test("a delete that lost is not offered as a value to restore", async () => {
+  const writes = /\/writes\?/;
+  const lost = { id: "q", key: "booking/1", doc: {}, node: awayName, time: new Date().toISOString(), fate: "lost-claim", deletes: true };
+  await home.route(writes, (route) => route.fulfill({ json: { values: [lost], next: null } }));
+  await press(home, "Lost");
+  await shows(home, ".outcome tbody tr:only-child", /booking\/1.*deletes the document/);
+  await press(home, "Delete again");
+  await shows(home, "dialog", "deletes the document as it is now");
+  await press(home.getByRole("dialog"), "Cancel");
+  await home.unroute(writes);
+});
+
 test("a browser whose clock is days ahead moves no deadline, and hides no writes", async () => {
   const hold = async () => JSON.parse(await swarm.read(HOME, "docs/hold/7"));
   await fetch(`${swarm.urls[HOME]}/v1/docs/hold/7?ttl=24h`, { method: "PUT", body: '{"ship":"Adda"}' });
@@ -360,6 +372,11 @@ test("a depot's disk is shown, and it can be removed", async () => {
   await shows(home, ".depots tbody tr", new RegExp(`${awayName}.*\\d+% of [\\d.]+ [MGT]B`));
   await press(home, awayName);
   await photograph(home, "member");
+  const member = `**/v1/members/${awayName}`;
+  await home.route(member, (route) => route.fulfill({ status: 202, json: { only_here: true } }));
+  await confirmed(home, "Remove from the swarm", "Remove");
+  await shows(home, ".notice.bad", "Only this depot has that");
+  await home.unroute(member);
   await confirmed(home, "Remove from the swarm", "Remove");
   await shows(home, ".depots tbody tr:only-child", "removed");
 });

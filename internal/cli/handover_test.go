@@ -41,3 +41,20 @@ func TestOneSlowConfirmationIsEnough(t *testing.T) {
 		t.Error("it asks for another")
 	}
 }
+
+func TestStatusWaitsForANodeThatCannotYetCheckItsToken(t *testing.T) {
+	t.Parallel()
+	refusals := []api.Code{api.CodeJoining, api.CodeRepairing}
+	var asked atomic.Int64
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if turn := int(asked.Add(1)-1) / 20; turn < len(refusals) { // more often than a client tries again by itself
+			w.Header().Set("Content-Type", "application/problem+json")
+			w.WriteHeader(http.StatusServiceUnavailable)
+			_ = json.NewEncoder(w).Encode(map[string]any{"status": http.StatusServiceUnavailable, "code": refusals[turn], "detail": "not yet"})
+			return
+		}
+		_ = json.NewEncoder(w).Encode(api.Status{State: api.StateCurrent, View: api.View{Epoch: api.Epoch{Number: 2, Hash: "0123456789abcdef"}}, Unshared: api.Unshared{Alone: true}})
+	}))
+	defer node.Close()
+	shell{T: t}.run("status --wait --url "+node.URL, exitOK, "current")
+}

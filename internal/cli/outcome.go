@@ -24,7 +24,8 @@ func outcomeCommand() *cobra.Command {
   lost       its values that lost to a later write, a delete or a claim
   overwrote  other depots' values that lost to its writes, which had not seen them
 
-With only a name, it counts all three. To bring a value back, give its id to quarantine retry.`,
+With only a name, it counts all three. To bring a value back, give its id to quarantine retry.
+The retry of a delete deletes the document as it is now.`,
 		Example: "  tideline outcome tromso --within 4h\n  tideline outcome tromso lost --prefix crane/",
 		Args:    cobra.RangeArgs(1, 2),
 	}, func(ctx context.Context, c *call) error {
@@ -35,7 +36,8 @@ With only a name, it counts all three. To bring a value back, give its id to qua
 		}
 		q.Outcome = c.args[1]
 		return printList(c, outcomeValues(ctx, c, q), "KEY\tVALUE\tWRITTEN BY\tTIME\tFATE\tBEATEN BY\tID", func(v api.OutcomeValue) []string {
-			return []string{v.Key, brief(v.Doc), v.Node, timestamp(v.Time), v.Fate, cmp.Or(v.By, "-"), cmp.Or(v.ID, "-")}
+			value := effectOfRetry(api.QuarantineEntry{Doc: v.Doc, Deletes: v.Deletes, TTL: v.TTL})
+			return []string{v.Key, value, v.Node, timestamp(v.Time), v.Fate, cmp.Or(v.By, "-"), cmp.Or(v.ID, "-")}
 		})
 	})
 	cmd.Flags().DurationVar(&within, "within", 24*time.Hour, "only values written in this past `time`")

@@ -131,6 +131,8 @@ func awaitCurrent(ctx context.Context, c *call) (api.Status, error) {
 		case err == nil:
 			state = describeState(status)
 		case ctx.Err() != nil:
+		case api.CodeOf(err) == api.CodeJoining || api.CodeOf(err) == api.CodeRepairing: // it cannot yet check a swarm-wide token
+			state = string(api.CodeOf(err))
 		case errors.Is(err, client.ErrUnreachable) || api.CodeOf(err) == api.CodeUnavailable:
 			state = "not answering"
 		default:

@@ -132,5 +132,5 @@ func (l *List) outcomeInQuarantine(ctx context.Context, q api.OutcomeQuery) (api
 }
 
 func outcomeOf(e api.QuarantineEntry) api.OutcomeValue {
-	return api.OutcomeValue{ID: e.ID, Key: e.Key, Doc: e.Doc, Node: e.Node, Time: e.Time, Fate: e.Reason, By: e.By}
+	return api.OutcomeValue{ID: e.ID, Key: e.Key, Doc: e.Doc, Node: e.Node, Time: e.Time, Fate: e.Reason, By: e.By, Deletes: e.Deletes, TTL: e.TTL}
 }

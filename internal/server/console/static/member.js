@@ -18,8 +18,9 @@ async function changeLinks(method, path = "") {
 const action = (name, { question, effect, verb, method, path = "", done }) => async () => {
   if (!(await confirm(question, effect, verb))) return;
   task.run(async () => {
-    await call(method, `v1/members/${encodeURIComponent(name)}${path}`);
+    const answer = await call(method, `v1/members/${encodeURIComponent(name)}${path}`);
     refreshMembers();
+    if (answer && JSON.parse(answer).only_here) throw new Error("Only this depot has that so far, and the others still admit it. Do it again at a depot that is in touch with them.");
     return done;
   });
 };

@@ -40,23 +40,29 @@ function choose(changed) {
   if (listing) readMore(listing);
 }
 
+const withTTL = (value) => `${brief(stringify(value.doc), 200)}${value.ttl ? ` (ttl ${value.ttl})` : ""}`;
+
+const askFirst = (value) => value.deletes
+  ? confirm(`Delete ${brief(value.key, 60)}?`, "This write was a delete. Repeating it deletes the document as it is now, on every depot.", "Delete")
+  : confirm(`Restore this value of ${brief(value.key, 60)}?`, `${withTTL(value)} is written afresh on every depot, over what is there now.`, "Restore");
+
 async function restore(value) {
-  if (!(await confirm(`Restore this value of ${brief(value.key, 60)}?`, `${brief(stringify(value.doc), 200)} is written afresh on every depot, over what is there now.`, "Restore"))) return;
+  if (!(await askFirst(value))) return;
   task.run(async () => {
     await call("POST", `v1/quarantine/${value.id}/retry`);
     value.restored = true;
-    return "Restored.";
+    return value.deletes ? "Deleted." : "Restored.";
   });
 }
 
 function row(value) {
   return h("tr",
     h("td", h("a", { href: `#documents?${new URLSearchParams({ key: value.key })}` }, h("code", value.key))),
-    h("td", h("code", brief(stringify(value.doc), 200))),
+    h("td", value.deletes ? "(deletes the document)" : h("code", withTTL(value))),
     h("td", value.node),
     h("td", moment(value.time)),
-    h("td", value.restored ? "restored" : value.by ? `lost to ${value.by}` : value.fate),
-    h("td.number", value.id && !value.restored && h("button", { disabled: task.busy, onclick: () => restore(value) }, "Restore")),
+    h("td", value.restored ? (value.deletes ? "repeated" : "restored") : value.by ? `lost to ${value.by}` : value.fate),
+    h("td.number", value.id && !value.restored && h("button", { disabled: task.busy, onclick: () => restore(value) }, value.deletes ? "Delete again" : "Restore")),
   );
 }
 
