@@ -22,7 +22,7 @@ The node raises an alarm, lists what it could read, and keeps the file for the r
 
 ## What it cost
 
-If the sector is read later, a key whose writes lay on both sides of it gets a second entry. While the sector stays bad the file stays too, and the simulator reports that as history that did not leave the disk.
+If the sector is read later, a key whose writes lay on both sides of it gets a second entry. While the sector stays bad the file stays too. So once the alarm has named the file, the simulator lets the sector be read, and then requires that all of it is listed and that the file goes.
 
 ## The test
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -118,9 +119,29 @@ func (s *swarm) disputesAreOver() bool {
 	return len(s.model.disputed) == 0 || !slices.ContainsFunc(s.depots, func(d *depot) bool {
 		d.noteMarks()
 		differs := func(w *write) bool { return d.disk.gaveUp[w] != s.depots[0].disk.gaveUp[w] }
-		return slices.ContainsFunc(s.model.disputed, differs) ||
-			slices.ContainsFunc(d.disk.Files(), func(name string) bool { return strings.HasSuffix(name, ".given-up") })
+		return slices.ContainsFunc(s.model.disputed, differs) || len(d.disk.givenUpFiles()) > 0
 	})
+}
+
+func (k *disk) givenUpFiles() []string {
+	return slices.DeleteFunc(k.Files(), func(name string) bool { return !strings.HasSuffix(name, ".given-up") })
+}
+
+// mendGivenUpFiles plays the operator. A depot must keep such a file for as long as the disk refuses to read it, since it may have the
+// last copy of a write. Once an alarm has named it, the bad sector reads at last. The depot must then list all of it, and let it go.
+func (s *swarm) mendGivenUpFiles() {
+	for _, d := range s.depots {
+		if !d.disk.rotten || d.run == nil {
+			continue
+		}
+		for _, name := range d.disk.givenUpFiles() {
+			if _, refused, _ := vfs.ReadSome(d.disk.FS, name); refused && d.asksFor(name) {
+				contents, _ := vfs.ReadAll(d.disk.Clone(), name) // a copy has no bad sectors
+				s.tracef("%s can read %s at last", d.Name, name)
+				d.disk.Replace(name, contents)
+			}
+		}
+	}
 }
 
 // isOwed reports that a client's write was given up, though a disk that is still here had it. A retry is not owed, since its entry stays.

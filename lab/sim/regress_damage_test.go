@@ -126,6 +126,26 @@ func TestAHoleWaitsForTheOnlyDepotThatHoldsIt(t *testing.T) {
 	})
 }
 
+func TestALostWriteIsListedOnceItsFileCanBeReadAgain(t *testing.T) {
+	script(t, func(s *swarm) {
+		_, _, mendC := s.holeThatOneDepotHolds()
+		c := s.depots[2]
+		s.world.Run(time.Minute)
+		mendC()
+		if !s.world.RunUntil(func() bool { return len(c.disk.givenUpFiles()) > 0 }, settleWithin) {
+			s.failf("the fault did not strike")
+		}
+		s.damageFile(c, c.disk.givenUpFiles()[0], unreadable)
+		s.harm.rotting = s.depots[0].disk // whose losses the last audit counts
+		s.world.Run(time.Minute)
+		if len(c.disk.givenUpFiles()) == 0 || s.marks[markRecovered] > 0 {
+			s.failf("c has done with a file that it cannot read")
+		}
+		s.heal()
+		s.await("the write was not listed", func() bool { return s.converged() && s.marks[markRecovered] > 0 })
+	})
+}
+
 func TestALostWriteIsListedIfItsOnlyHolderComesTooLate(t *testing.T) {
 	script(t, func(s *swarm) {
 		b, writes, mendC := s.holeThatOneDepotHolds()

@@ -190,6 +190,9 @@ func (s *swarm) awaitFor(patience time.Duration, otherwise string, done func() b
 		if s.now() >= limit {
 			s.failf("%s:%s", otherwise, s.describe())
 		}
+		if s.settling {
+			s.mendGivenUpFiles()
+		}
 	}
 }
 
