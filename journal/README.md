@@ -545,6 +545,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A depot that knows its clock is wrong, and has nobody to ask, refuses writes with a ttl](bug-depot-with-a-wrong-clock-refuses-a-ttl.md) |
 | 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bug-documents-withheld-after-their-writes-are-back.md) |
 | 3 | broken promise | [An expired counter's entry has increments that raced nothing, beside those that raced the deadline](bug-due-increments-are-listed-with-those-that-raced.md) |
+| 3 | broken promise | [Earlier builds with protocol 8 could not be upgraded one at a time, and were not refused either](bug-earlier-builds-of-protocol-8-neither-upgrade-nor-are-refused.md) |
 | 3 | broken promise | [An edit shows in spite of a delete that it raced, if an epoch has brought back a creation that was quarantined when the delete was made](bug-edit-outlives-a-delete-in-a-creation-that-came-back.md) |
 | 3 | broken promise | [An epoch took a fallen retry off the quarantine, if its document's deadline was unsure](bug-epoch-unlists-a-fallen-retry-of-an-expired-document.md) |
 | 3 | broken promise | [`export` gave no sign that its node was stale](bug-export-does-not-say-that-it-is-stale.md) |
