@@ -39,8 +39,8 @@ func (t *tables) applications() {
 		t.ok(0, http.MethodPut, "/v1/docs/hold/brief?ttl=1s", `{"by":0}`, "If-None-Match", "*")
 		expires := time.Now().Add(time.Second)
 		t.compacted()
+		time.Sleep(time.Until(expires)) // digests that are taken on both sides of a deadline differ
 		t.converge()
-		time.Sleep(time.Until(expires))
 		for node := range t.run.Nodes {
 			t.holds(node, "hold/brief", "null")
 		}

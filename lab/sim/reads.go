@@ -104,7 +104,7 @@ func (d *depot) digest() {
 	d.checkView(got.View)
 	var want crdt.Digest
 	for _, key := range d.s.model.keys {
-		whole, _ := crdt.DigestChange(key, crdt.Resolve(nil, crdt.Committed{}), d.outlook().stored(key), nil) // the model has no values on disk
+		whole, _ := crdt.DigestChange(key, crdt.Resolve(nil, crdt.Committed{}), d.outlook().state(key), nil) // the model has no values on disk
 		want = want.Add(whole)
 	}
 	d.compare("its digest", got.Digest, want.String())
