@@ -507,6 +507,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [A removal that was cut short unseated a sound voter, so the loss of one depot in three ended compaction](bug-cut-short-removal-unseats-a-sound-voter.md) |
 | 3 | crash or hang | [The fork runbook leaves the forked side's depots `joining`, if it has several](bug-fork-runbook-rejoins-the-forked-side.md) |
 | 3 | crash or hang | [A full disk could hang every change feed of a node for good, and the node could then not be stopped](bug-full-disk-hangs-every-change-feed-for-good.md) |
+| 3 | crash or hang | [On a hung disk the change feed never answered, and four such requests stopped the digest too](bug-hung-disk-hangs-the-change-feed-and-the-digest.md) |
 | 3 | crash or hang | [Documents stayed refused as `repairing` though their damaged table was gone](bug-keys-stay-withheld-after-their-damaged-table-is-dropped.md) |
 | 3 | crash or hang | [A founder that lagged behind busy members did not vote, so a sound swarm could not make its first epoch](bug-lagging-founder-never-votes.md) |
 | 3 | crash or hang | [A depot that lags, and is asked to compact, can seat a newcomer that has been removed](bug-lagging-proposer-seats-a-removed-newcomer.md) |
@@ -543,6 +544,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A delete with a condition takes one document from a final batch, if 64 other writers' batches on it became final later](bug-conditional-delete-tears-a-batch-whose-seal-is-dropped.md) |
 | 3 | broken promise | [With both superblocks damaged, a cut-off depot would not start](bug-cut-off-depot-with-two-bad-superblocks-cannot-serve.md) |
 | 3 | broken promise | [A depot that knows its clock is wrong, and has nobody to ask, refuses writes with a ttl](bug-depot-with-a-wrong-clock-refuses-a-ttl.md) |
+| 3 | broken promise | [The digest counted expired documents, so nodes with equal documents could have different digests](bug-digest-counts-expired-documents.md) |
 | 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bug-documents-withheld-after-their-writes-are-back.md) |
 | 3 | broken promise | [An expired counter's entry has increments that raced nothing, beside those that raced the deadline](bug-due-increments-are-listed-with-those-that-raced.md) |
 | 3 | broken promise | [Earlier builds with protocol 8 could not be upgraded one at a time, and were not refused either](bug-earlier-builds-of-protocol-8-neither-upgrade-nor-are-refused.md) |

@@ -44,6 +44,7 @@ func Inspect(ctx context.Context, dir string) error {
 // openDatabase starts afresh if what is there is damaged, or of another version.
 // If it is told to, or if the disk takes no writes, it leaves the files as they are and forks them.
 func openDatabase(cfg *Config, spare *localdb.Spare, fork bool) (_ *database, err error) {
+	defer cfg.calls.begin()()
 	db := &database{cfg: cfg, spare: spare, verifiedAt: time.Now()}
 	if !fork {
 		err = db.openWith(db.openOnDisk)
@@ -90,7 +91,14 @@ func (db *database) discard(why error) {
 	*db.spare = *localdb.OpenSpare(db.cfg.Dir)
 }
 
+// Commit is [localdb.DB.Commit], counted.
+func (db *database) Commit(b *leveldb.Batch) error {
+	defer db.cfg.calls.begin()()
+	return db.DB.Commit(b)
+}
+
 func (db *database) close() {
+	defer db.cfg.calls.begin()()
 	_ = db.Close() // every commit was synced
 	if err := db.Failure(); localdb.IsLasting(err) {
 		db.discard(err)

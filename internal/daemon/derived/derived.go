@@ -45,6 +45,8 @@ type Config struct {
 	// Damaged raises an alarm.
 	Damaged func(string)
 	Log     *slog.Logger
+
+	calls *fileCalls
 }
 
 // Tables is all of one node's indexes and feeds. It is safe for concurrent use.
@@ -62,6 +64,7 @@ type Tables struct {
 
 // New returns a node's tables. The caller must keep [Tables.Run] going while it uses them.
 func New(cfg Config) *Tables {
+	cfg.calls = new(fileCalls)
 	return &Tables{cfg: cfg, spare: localdb.OpenSpare(cfg.Dir), wake: make(chan struct{}, 1)}
 }
 

@@ -52,3 +52,14 @@ func (t *Tables) Bypasses() (some bool) {
 func (t *Tables) MissChanges() {
 	t.cfg.Front.Watch().Reset()
 }
+
+// Hang blocks every commit, as a disk may.
+func (t *Tables) Hang() (thaw func(), err error) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	blocker, err := t.open.db.OpenTransaction()
+	if err != nil {
+		return nil, err
+	}
+	return blocker.Discard, nil
+}

@@ -159,10 +159,13 @@ func (t *Tables) Changes(ctx context.Context, q api.Query) (page api.Changes, er
 	if _, err := t.declared(); err != nil {
 		return page, err // the node has nothing to show, so it makes no table
 	}
-	page, err = t.changes(ctx, q, since)
-	if errors.Is(err, errFilesFailed) {
-		page, err = t.changes(ctx, q, since) // which opens them again, forked if the disk is at fault
-	}
+	page, err = t.cfg.calls.unlessHung(ctx, func(ctx context.Context) (api.Changes, error) {
+		page, err := t.changes(ctx, q, since)
+		if errors.Is(err, errFilesFailed) {
+			return t.changes(ctx, q, since) // which opens them again, forked if the disk is at fault
+		}
+		return page, err
+	})
 	if errors.Is(err, errFilesFailed) && !errors.Is(err, syscall.ENOSPC) {
 		err = api.Errorf(api.CodeUnavailable, "%v", err)
 	}

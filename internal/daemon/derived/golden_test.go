@@ -21,7 +21,7 @@ func TestGoldenTables(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	cfg := &Config{Dir: filepath.Join(t.TempDir(), "derived"), HasRoom: func() error { return nil }}
+	cfg := &Config{Dir: filepath.Join(t.TempDir(), "derived"), HasRoom: func() error { return nil }, calls: new(fileCalls)}
 	spare := localdb.OpenSpare(cfg.Dir)
 	ts, err := openTables(cfg, spare, true)
 	must(err)

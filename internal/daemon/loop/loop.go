@@ -188,17 +188,27 @@ func (l *Loop) Share(n int, part func(i int)) {
 
 // asides bounds the jobs that requests can start at once. Each may take a thread
 // for good, and Go ends a program that has ten thousand.
-var asides = make(chan struct{}, 4)
+// Surveys have places of their own, since a disk that hangs can hold all the others.
+var asides, surveys = make(chan struct{}, 4), make(chan struct{}, 4)
 
 // Aside runs f as a background job, for any goroutine, and waits for it. If many
 // are running it waits its turn, for as long as ctx allows.
-func Aside[T any](ctx context.Context, f func(context.Context) (T, error)) (result T, err error) {
+func Aside[T any](ctx context.Context, f func(context.Context) (T, error)) (T, error) {
+	return inPlace(ctx, asides, f)
+}
+
+// Survey is [Aside] for a job that writes nothing.
+func Survey[T any](ctx context.Context, f func(context.Context) (T, error)) (T, error) {
+	return inPlace(ctx, surveys, f)
+}
+
+func inPlace[T any](ctx context.Context, places chan struct{}, f func(context.Context) (T, error)) (result T, err error) {
 	select {
-	case asides <- struct{}{}:
+	case places <- struct{}{}:
 	case <-ctx.Done():
 		return result, ctx.Err()
 	}
-	defer func() { <-asides }()
+	defer func() { <-places }()
 	background.await(func() { result, err = f(ctx) })
 	return result, err
 }

@@ -252,12 +252,12 @@ func (n *Node) Stats(ctx context.Context) (s replica.Stats, links transport.Stat
 
 // Digest reads the whole overlay, so it gives way to other requests.
 func (n *Node) Digest(ctx context.Context) (api.Digest, error) {
-	return loop.Aside(ctx, n.Front.Digest)
+	return loop.Survey(ctx, n.Front.Digest)
 }
 
 // Census does too.
 func (n *Node) Census(ctx context.Context) (view.Census, error) {
-	return loop.Aside(ctx, n.Front.Census)
+	return loop.Survey(ctx, n.Front.Census)
 }
 
 // RemoveMember shuts a depot out of the swarm. Unless it is forced, that of one with a vote takes a majority of the voters in touch.
