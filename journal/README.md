@@ -439,6 +439,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [In two rare cases a write to an abridged document named other changes than it would have in the whole one](bug-abridged-document-gives-other-writes.md) |
 | 3 | wrong answer | [A depot that once failed to store a proposed epoch kept its alarm after the disk had recovered](bug-alarm-outlasts-a-failed-fetch-of-a-proposal.md) |
 | 3 | wrong answer | [With the overlay's list of tables lost, a table from another swarm was taken in](bug-another-swarms-table-is-salvaged.md) |
+| 3 | wrong answer | [A batch with `Tideline-After` was judged in a view that did not show the write](bug-batch-does-not-wait-for-tideline-after.md) |
 | 3 | wrong answer | [A batch that lost was listed as `deleted`, though nobody else had deleted its document](bug-batch-is-listed-as-deleted-by-its-own-delete.md) |
 | 3 | wrong answer | [A retry by filter adds to a counter's set an increment that the set had already replaced](bug-bulk-retry-counts-an-increment-that-a-late-set-had-seen.md) |
 | 3 | wrong answer | [A busy counter with a time to live leaves an empty quarantine entry](bug-busy-counter-leaves-an-empty-quarantine-entry.md) |

@@ -1,12 +1,14 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
 	"strconv"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/server/budget"
 )
 
@@ -102,6 +104,12 @@ func (s *Server) batch(w http.ResponseWriter, r *http.Request, _ string) error {
 	}
 	if err := s.checkKeys(r, keys...); err != nil {
 		return err
+	}
+	// The writes had arrived before the body was read, but under these keys they may wait for others.
+	for i := 0; i < len(keys) && r.Header[api.HeaderAfter] != nil; i++ {
+		if err := cmp.Or(s.awaitAfter(w, r, front.Scope{Key: keys[i]}), r.Context().Err()); err != nil {
+			return err
+		}
 	}
 	return s.write(w, r, edits)
 }

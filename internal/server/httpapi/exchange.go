@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/server/budget"
 	"github.com/tidewater-freight/tideline/internal/server/token"
@@ -14,6 +15,8 @@ type exchange struct {
 	request *http.Request
 	need    token.Role // of its route
 	answer  budget.Share
+	// awaitsUntil ends its wait for Tideline-After, once that has begun.
+	awaitsUntil time.Time
 	// These are its parts of [Server.arrivedBodies] and [Server.largeBodies]. A write stays in the queue even if its client hangs up.
 	arrivedBytes, bodyBytes int64
 }

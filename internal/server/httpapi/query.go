@@ -45,7 +45,7 @@ func (s *Server) query(w http.ResponseWriter, r *http.Request, _ string) error {
 	if err := s.checkKeys(r, q.Prefix); err != nil {
 		return err
 	}
-	if err := s.awaitAfter(r, front.Scope{Key: q.Prefix, IsPrefix: true}); err != nil {
+	if err := s.awaitAfter(w, r, front.Scope{Key: q.Prefix, IsPrefix: true}); err != nil {
 		return err
 	}
 	page, err := s.backend.Query(r.Context(), q)

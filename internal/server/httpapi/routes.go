@@ -236,7 +236,7 @@ func (s *Server) take(rt *route, w http.ResponseWriter, r *http.Request, arg str
 	}
 	awaitsByItself := rt.path == queryPath // once it has read its prefix from the body
 	if r.Header[api.HeaderAfter] != nil && rt.role != token.None && !awaitsByItself {
-		if err := s.awaitAfter(r, rt.scope(r, arg)); err != nil {
+		if err := s.awaitAfter(w, r, rt.scope(r, arg)); err != nil {
 			return err
 		}
 		if err := exchangeOf(w).authorizeAgain(); err != nil {

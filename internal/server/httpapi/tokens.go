@@ -23,11 +23,7 @@ func (rt *route) checkScope(r *http.Request, arg string, grant token.Grant) erro
 	case slices.Contains(rt.parameters, "prefix"):
 		return grant.Check(r.URL.Query().Get("prefix"))
 	case strings.HasPrefix(rt.path, "/v1/quarantine/{id}"):
-		if value, ok := superseded.ParseID(arg); ok {
-			return grant.Check(value.Key())
-		}
-		entry, _ := view.ParseQuarantineID(arg)
-		return grant.Check(entry.Key)
+		return grant.Check(keyOfEntry(arg))
 	}
 	switch rt.path {
 	case "/v1/batch", "/v1/query":
@@ -36,6 +32,15 @@ func (rt *route) checkScope(r *http.Request, arg string, grant token.Grant) erro
 		return nil // they show no documents
 	}
 	return api.Errorf(api.CodeForbidden, "this needs a token that is not limited to prefixes")
+}
+
+// keyOfEntry takes the id of a quarantine entry or of a superseded value.
+func keyOfEntry(id string) string {
+	if value, ok := superseded.ParseID(id); ok {
+		return value.Key()
+	}
+	entry, _ := view.ParseQuarantineID(id)
+	return entry.Key
 }
 
 // checkKeys refuses keys or prefixes that the request's token is not for.

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strconv"
@@ -40,7 +41,8 @@ func parseCopies(r *http.Request) (want int, wait time.Duration, err error) {
 }
 
 // awaitAfter holds a request until the node shows the writes that its Tideline-After names.
-func (s *Server) awaitAfter(r *http.Request, scope front.Scope) error {
+// A request may call it for several scopes, and has one wait for them all.
+func (s *Server) awaitAfter(w http.ResponseWriter, r *http.Request, scope front.Scope) error {
 	values := r.Header[api.HeaderAfter]
 	if values == nil {
 		return nil
@@ -49,9 +51,10 @@ func (s *Server) awaitAfter(r *http.Request, scope front.Scope) error {
 	if err != nil {
 		return err
 	}
-	deadline := time.Now().Add(wait)
+	x := exchangeOf(w)
+	x.awaitsUntil = cmp.Or(x.awaitsUntil, time.Now().Add(wait))
 	for change := range strings.SplitSeq(strings.Join(values, ","), ",") {
-		if err := s.backend.AwaitChange(r.Context(), strings.TrimSpace(change), scope, time.Until(deadline).Round(time.Millisecond)); err != nil {
+		if err := s.backend.AwaitChange(r.Context(), strings.TrimSpace(change), scope, max(0, time.Until(x.awaitsUntil).Round(time.Millisecond))); err != nil {
 			return err
 		}
 	}
@@ -65,6 +68,8 @@ func (rt *route) scope(r *http.Request, arg string) front.Scope {
 		return front.Scope{Key: arg}
 	case slices.Contains(rt.parameters, "prefix"):
 		return front.Scope{Key: r.URL.Query().Get("prefix"), IsPrefix: true}
+	case strings.HasPrefix(rt.path, "/v1/quarantine/{id}"):
+		return front.Scope{Key: keyOfEntry(arg)}
 	}
 	return front.Scope{}
 }
