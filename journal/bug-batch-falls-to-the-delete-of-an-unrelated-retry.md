@@ -24,6 +24,10 @@ The replay now compares what the two retries have copied, from their records or 
 
 To spare a batch whose document the delete does end would tear it. But a delete ends that document only through a twin, and twins share an original. We played tales made for this corner, of which 3% tore a batch once the rule was broken on purpose.
 
+## What failed
+
+At first only the creations that the batch wrote to were compared. One tale in 25,000 then tore a batch. It had gone by the deadline of another creation in the same document, which a delete ended as a twin. All of the document's creations now count (`TestABatchFallsToTheDeleteOfATwinWhoseDeadlineItWentBy`).
+
 ## What it cost
 
 Builds from before it judge such a batch differently.

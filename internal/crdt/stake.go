@@ -13,9 +13,10 @@ type stake struct {
 	batch clock.Dot
 	// creates says that the batch made the incarnation, with no condition on its key.
 	creates bool
-	// harmless and edited are those of [part], if the life is [anyTwin]. Otherwise they are nil.
+	// harmless is that of [part], if the life is [anyTwin]. Otherwise it is nil.
 	harmless *witness
-	edited   []clock.Dot
+	// document is then the incarnations that the batch edits, and those that had merged with them, whose deadline it may go by.
+	document []clock.Dot
 }
 
 // stakes yields those of one part of a transaction.
@@ -26,7 +27,7 @@ func (r *record) stakes(p *part) iter.Seq2[life, stake] {
 				return
 			}
 		}
-		if p.is(listsHarmless) && !yield(anyTwin(p.key), stake{batch: r.id, harmless: &p.harmless, edited: p.edited}) {
+		if p.is(listsHarmless) && !yield(anyTwin(p.key), stake{batch: r.id, harmless: &p.harmless, document: slices.Concat(p.edited, p.lifespan.incarnations)}) {
 			return
 		}
 		if len(r.parts) > 1 && p.is(createsPlain) && !p.is(leavesEmpty) {
@@ -44,7 +45,7 @@ func (r *Replay) races(end ender, l life, s stake) bool {
 		return end.keepsOut
 	case s.harmless != nil:
 		return slices.ContainsFunc(end.took, func(retry clock.Dot) bool {
-			return !s.harmless.sawStanding(retry) && r.mayHaveTwinsIn(l, retry, s.edited)
+			return !s.harmless.sawStanding(retry) && r.mayHaveTwinsIn(l, retry, s.document)
 		})
 	}
 	return true
@@ -54,7 +55,7 @@ func (r *Replay) races(end ender, l life, s stake) bool {
 func (s stake) detail() string {
 	b := wire.AppendBool(nil, s.creates)
 	if s.harmless != nil {
-		b = clock.AppendDots(clock.AppendDots(clock.AppendDots(b, s.harmless.saw), s.harmless.missed), s.edited)
+		b = clock.AppendDots(clock.AppendDots(clock.AppendDots(b, s.harmless.saw), s.harmless.missed), s.document)
 	}
 	return string(b)
 }
@@ -64,7 +65,7 @@ func stakeOf(batch clock.Dot, detail string) stake {
 	s := stake{batch: batch, creates: r.Bool()}
 	if r.Len() > 0 {
 		s.harmless = &witness{clock.ReadDots(r), clock.ReadDots(r)}
-		s.edited = clock.ReadDots(r)
+		s.document = clock.ReadDots(r)
 	}
 	return s
 }

@@ -220,3 +220,24 @@ func TestABatchDoesNotFallToTheDeleteOfAForgottenRetry(t *testing.T) {
 	s.heal()
 	s.wantAt(home, "k", `{"b":1,"c":1}`)
 }
+
+// The batch writes to one creation, and goes by the later deadline of another. A delete ends that one as a twin, and the earlier deadline is back.
+func TestABatchFallsToTheDeleteOfATwinWhoseDeadlineItWentBy(t *testing.T) {
+	b := newBooking(t)
+	b.plainly(b.deleter, "slot", Delete, "")
+	_, _ = b.run(b.booker, false, b.edit("slot", Patch, `{"a":1}`, false, minute))
+	_, _ = b.run(b.other, false, b.edit("slot", Patch, `{"b":1}`, false, day))
+	b.heal()
+	held := b.booker.stateOf("slot").Quarantine()
+	b.settle(b.booker, "slot", &held[0], true)
+	b.settle(b.other, "slot", &held[1], true)
+	b.settle(b.deleter, "slot", &held[1], true)
+	b.sync(b.other, b.booker)
+	b.book(Patch, `{"ship":"Ada"}`, false)
+	b.plainly(b.deleter, "slot", Delete, "")
+	b.now += 2 * minute
+	b.heal()
+	if slot := b.other.stateOf("slot").At(b.now); b.other.stateOf("crane").Exists() && !slot.Exists() {
+		t.Errorf("the crane is held, and the slot is %s", describe(slot))
+	}
+}

@@ -281,7 +281,10 @@ func (o *outcomes) mayBeVoid(e *edit) bool {
 	// A retry that ends a document, or gives it a deadline, is a rival of a batch that edits it. If it loses, its entry stays.
 	rivalled = rivalled || (e.deletes() || e.mayClear || e.TTL > 0) && slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool { return o.holds(other) && o.mayFell(e, other) })
 	// A conditional write that lost to a delete is listed as deleted, and an epoch may yet put it first.
-	heldAClaim := slices.ContainsFunc(e.settled, func(v *value) bool { return v.edit.write.isClaim() })
+	heldAClaim := slices.ContainsFunc(o.history.edits[e.Key][:e.index], func(other *edit) bool {
+		isListed := func(v *value) bool { return v.edit == other }
+		return other.write.isClaim() && (slices.ContainsFunc(e.settled, isListed) || len(e.settled) == 0 && e.Entry.names(other))
+	})
 	mayHaveLanded := !e.Entry.Final && e.Entry.Reason != Superseded && (e.Op == Discard || e.Entry.Reason == LostClaim || e.Entry.Reason == Orphaned || heldAClaim)
 	return rivalled || builtOnALoser || mayHaveLanded || e.Op == Discard && o.heldOnlyDuplicates(e)
 }
