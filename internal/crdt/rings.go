@@ -20,7 +20,8 @@ import (
 func (n *note) isField() bool { return n.path != "" && (n.form == formValue || n.form == formObject) }
 
 // overwrittenBy lists the copies in the document that a retry with these notes writes over, and the replaced ones that no other has named.
-// It is unsure if the values that it writes over, or its originals, may have taken the place of further copies.
+// The values that it writes over, or its originals, may have taken the place of further copies. Where it knows in which
+// field, it lists that with no retry. Otherwise it is unsure of all.
 func (s *State) overwrittenBy(notes []note) (places []copyPlace, unsure bool) {
 	var extents []Path
 	originals := map[clock.Dot]bool{}
@@ -36,6 +37,7 @@ func (s *State) overwrittenBy(notes []note) (places []copyPlace, unsure bool) {
 		}
 	}
 	follows, unsure := s.predecessors(written, originals)
+	doubted := map[Path]bool{}
 	for _, c := range s.copies.list {
 		if !c.isField() || !written.overlaps(extent(c.path, c.form)) {
 			continue
@@ -43,12 +45,22 @@ func (s *State) overwrittenBy(notes []note) (places []copyPlace, unsure bool) {
 		place := copyPlace{retry: c.by.dot, path: c.path}
 		switch isUnnamed := !named[place] && s.isReplaced(c) && s.removedOriginals[originOf(&c.note)] != removed; {
 		case !s.isInDocument(c):
-			unsure = unsure || isUnnamed && follows(c.by.into)
+			if doubt := (copyPlace{path: outermostField(c.path)}); isUnnamed && follows(c.by.into) && !doubted[doubt.path] {
+				places, doubted[doubt.path] = append(places, doubt), true
+			}
 		case isUnnamed || s.isInSight(c) || c.at >= 0 && s.status[c.at].withTwin:
 			places = append(places, place)
 		}
 	}
 	return places, unsure
+}
+
+// outermostField is the member of the document that a path lies in. No ring leaves that.
+func outermostField(p Path) Path {
+	if p == "" {
+		return p
+	}
+	return Path("").toward(p)
 }
 
 // predecessors says in which incarnations there may be something that a retry comes after, through its originals or
@@ -96,11 +108,13 @@ func (all *copies) successors(by *retried, c *copied) (found []original) {
 func (all *copies) succession(replaced []*copied) (known, guessed map[*copied][]original) {
 	known, guessed = map[*copied][]original{}, map[*copied][]original{}
 	var unsure []*retried
+	doubted := map[copyPlace]bool{} // by the retry that doubts, and the field
 	for _, by := range all.settles {
 		isUnsure := by.is(mayFollowAny)
 		for _, place := range by.overwrote {
 			if c := all.byPlace[place]; c == nil || !c.by.stands {
-				isUnsure = true // it has left to that retry the naming of earlier ones
+				// It could name no retry, or has left to this one the naming of earlier ones.
+				isUnsure, doubted[copyPlace{retry: by.dot, path: outermostField(place.path)}] = true, true
 			} else if by.stands {
 				known[c] = append(known[c], all.successors(by, c)...)
 			}
@@ -111,7 +125,9 @@ func (all *copies) succession(replaced []*copied) (known, guessed map[*copied][]
 	}
 	for _, c := range replaced {
 		for i := 0; i < len(unsure) && len(known[c]) == 0; i++ {
-			if by := unsure[i]; by.dot.Writer != c.by.dot.Writer || by.dot.Seq > c.by.dot.Seq {
+			by := unsure[i]
+			doubts := by.is(mayFollowAny) || doubted[copyPlace{retry: by.dot, path: outermostField(c.path)}]
+			if doubts && (by.dot.Writer != c.by.dot.Writer || by.dot.Seq > c.by.dot.Seq) {
 				guessed[c] = append(guessed[c], all.successors(by, c)...)
 			}
 		}

@@ -161,3 +161,28 @@ func TestAReplacedCopyTakesItsTwinThoughItsDocumentExpires(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+// The longer retry has a value that replaced a copy, so it may come after any copy of that field. That says nothing of its other fields.
+func TestADoubtAboutOneFieldBringsNoOtherBack(t *testing.T) {
+	playWithEpochs(t, map[string]string{"": `
+		1 claim-put {}
+		4 claim-put {"b":"lost"}
+		heal
+		1 compact
+		heal
+		2 patch {"x":"old"}
+		1 delete
+		1 put {}
+		3 hears 1
+		3 hears 2
+		2 retry
+		2 patch {"b":"mine"}
+		2 hears 1
+		3 retry last
+		3 patch {"x":"new"}
+		epochs at 3
+		2 retry
+		2 shows {"b":"mine","x":"old"}
+		epochs at 2
+		heal => {"b":"mine","x":"new"}`})
+}
