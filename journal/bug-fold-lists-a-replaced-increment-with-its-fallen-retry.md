@@ -1,0 +1,25 @@
+# A compaction adds to a fallen retry's entry an increment that a set had replaced
+
+**Status:** open
+
+**Rank:** 3, broken promise
+
+**Exposed:** It takes a retry of a lost claim with an increment, made before its depot heard that the claim had won. The winner's depot must have set that counter, and an operator must have discarded the set when the document expired. The next epoch adds the increment to the retry's `lost-claim` entry. Nothing is lost, but look at the entry before you retry it.
+
+**Found by:** a developer, in one of about 60,000 fresh tales of retries with deadlines.
+
+## How it showed
+
+The quarantine had `lost-claim {"b":"v6"}` before an epoch and `{"b":"v6","n0":1}` after it, though a fold must change nothing that a reader sees.
+
+## The cause
+
+This is from reading the entries. A fallen retry's increments are listed if a discard may have taken their originals (`State.strandedIncrements`). While those are here, a reader sees that a set took them instead. The fold drops them, and all that is left is a discard of a later change by their writer.
+
+## What is left to try
+
+No fix has been tried. The fold could note in the retry which increments are stranded, as it does for values. That changes the format of a note.
+
+## The test
+
+`lab/bugs/testdata/fold-lists-a-replaced-increment-with-its-fallen-retry` is expected to fail.

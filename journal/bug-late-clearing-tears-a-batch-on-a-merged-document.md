@@ -1,0 +1,25 @@
+# A batch with a condition stands in part, if another depot had found its document expired as part of a merged one
+
+**Status:** open
+
+**Rank:** 3, broken promise
+
+**Exposed:** It takes two creations of one key, one with a `ttl`, and two depots that write to the key after that deadline, of which only one had seen them merge. A third then edits it in a batch with a condition. That edit is listed as `expired`, while the batch's other parts stand. Nothing is lost; retry the entry.
+
+**Found by:** a developer, in one of about 15,000 fresh tales with deadlines.
+
+## How it showed
+
+B and C created one key, C with a second to live. Both then wrote to it. B had both creations and found both expired, while C had only its own. A heard of C's write and not of B's, so B's creation still showed there, and A edited it in a batch. When B's write arrived, that edit was quarantined alone.
+
+## The cause
+
+A batch falls to a deadline that it had not seen, but A had seen this one, on a creation that was gone. Only B's clearing says that it applies to the other too, and the replay does not look at the clearings of plain writes.
+
+## What is left to try
+
+No fix has been tried. The replay could take such a clearing for a deadline on its incarnation. It would have to know when the clearing is void, which today takes the whole document.
+
+## The test
+
+`lab/bugs/testdata/late-clearing-tears-a-batch-on-a-merged-document` is expected to fail.
