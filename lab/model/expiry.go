@@ -61,13 +61,13 @@ func (k *key) mayHaveBeenClearedBefore(e, d *edit) bool {
 }
 
 // mayYetComeBack reports whether a write cleared a document away by a deadline that the view's epoch has not reached.
-// It did not if it had seen that deadline replaced, or its document deleted.
+// It did not if it had seen its document deleted, or that deadline replaced. But one from an unchecked clock may yet be put off past the other.
 func (k *key) mayYetComeBack() bool {
 	return slices.ContainsFunc(k.edits, func(t *edit) bool {
 		return t.TTL > 0 && k.latestDeadline(t) > k.history.epochs[k.Epoch-1].Time && slices.ContainsFunc(k.edits, func(c *edit) bool {
 			undidIt := func(r *edit) bool {
 				sawItThere := r.existed && r.saw(t) && r.foundDeadline == t.deadline() && t.allFoundBy(r)
-				return sawItThere && c.saw(r) && k.stands(r) && (r.ends() || r.outlasts(t))
+				return sawItThere && c.saw(r) && k.stands(r) && (r.ends() || r.outlasts(t) && !t.write.UnsureClock)
 			}
 			// A deadline from an unchecked clock may yet be put off, and then overtake the one that c went by.
 			mayBePostponed := t.deadline() <= k.history.epochs[k.Epoch-1].Time && c.mayClear && !t.saw(c)

@@ -57,11 +57,14 @@ func (k *key) wasOutlastedByALaterDeadline(t *edit) bool {
 	})
 }
 
-// expiredWithout reports whether an epoch or a write that lacked t found e's deadline passed. Their creations then never merged.
+// expiredWithout reports whether an epoch or a write that lacked t found e's deadline passed,
+// or a write that lacked e found t's passed, where e's is the earlier. Their creations then never merged.
 func (k *key) expiredWithout(e, t *edit) bool {
 	ended := func(epoch Epoch) bool {
 		return epoch.Time >= e.deadline() && epoch.Cut.Covers(e.write.ID) && !epoch.Cut.Covers(t.write.ID)
 	}
-	cleared := func(c *edit) bool { return e.wasClearedBy(c) && !c.holds(t) }
+	cleared := func(c *edit) bool {
+		return e.wasClearedBy(c) && !c.holds(t) || t.outlasts(e) && t.wasClearedBy(c) && !c.holds(e)
+	}
 	return slices.ContainsFunc(k.history.epochs[:k.Epoch], ended) || slices.ContainsFunc(k.edits, cleared)
 }
