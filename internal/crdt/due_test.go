@@ -216,3 +216,27 @@ func TestARenewalMakesDueWhatOnlyALoserHad(t *testing.T) {
 	o.now += 2 * minute
 	o.ends(`expired 3 {"by":"Ada"}; lost-claim 1 {"by":"Bea"}`)
 }
+
+// Home removes a counter in a batch, sees that lose, and sets it, which away removes. An epoch lets the batch stand after all.
+// Its document is taken over, with a contested deadline that is unsure, so folds leave it for a while.
+func TestAFoldListsNoIncrementThatAReplacedRemovalTook(t *testing.T) {
+	o := newOutage(t, `{}`, false, 0)
+	o.keys = []string{"k", "lock"}
+	lock := o.edit("lock", Put, `{}`, true, 0)
+	o.batch(o.away, lock, o.edit("k", Increment, `{"n":2}`, false, 0))
+	o.batch(o.home, lock, o.edit("k", Increment, `{"n":4}`, false, 0), o.edit("k", Patch, `{"a":1}`, false, 0))
+	o.batch(o.home, o.edit("lock", Patch, `{"b":1}`, true, 0), o.edit("k", Patch, `{"n":null}`, false, 0))
+	o.sync(o.home, o.office)
+	o.sync(o.away, o.home)
+	o.writeFor(o.home, Patch, `{"n":9}`, true, 0)
+	o.sync(o.home, o.away)
+	o.writeFor(o.away, Patch, `{"n":null}`, false, day)
+	o.compact(o.office)
+	o.writeUnsure(o.office, Patch, `{}`, false, 20_000)
+	o.now += 30_000
+	o.writeFor(o.office, Put, `{"next":1}`, true, 0)
+	before := describe(o.heal().At(o.now))
+	o.ends(before)
+	o.now += 10 * minute
+	o.ends(before)
+}

@@ -1,5 +1,7 @@
 package crdt
 
+import "slices"
+
 // Plain creations of one key merge, and an edit of that document is written to just one of them. So a delete must
 // end every creation that its writer holds and that another depot may show as part of the document, or an edit
 // that raced it could stay. That includes those that have lost, as long as an epoch or a late rival may overturn that.
@@ -7,15 +9,23 @@ package crdt
 // A creation that has yet to arrive, or waits, is another matter. It is concurrent with the delete,
 // and may well be the next document. It stands, with all that is written to it.
 
-// mayYetMerge reports whether a plain creation has lost, but not for good, and would then be one with the document that shows.
+// mayYetMerge reports whether a plain creation has lost, but not for good, and would then be one with the document that shows, or take its place.
 func (s *State) mayYetMerge(l *incarnation) bool {
 	isPlain := func(l *incarnation) bool { return l.created != nil && l.created.Value == "" }
-	if l.fate != lost || !isPlain(l) || !s.Exists() || !isPlain(s.roots[0]) || s.endedByItsTxn(l.created) {
+	if l.fate != lost || !isPlain(l) || !s.Exists() || !isPlain(s.roots[0]) && !s.standsInForTheDocument(l) || s.endedByItsTxn(l.created) {
 		return false
 	}
 	_, foundLost := s.slot(&Entry{Incarnation: l.id, Kind: Lost})
 	fellForGood := s.status[l.lo].verdict == Falls && !s.mayYetStand(l.lo)
 	return !foundLost && !fellForGood && !s.isKeptOut(l)
+}
+
+// standsInForTheDocument reports whether a retry of the claim that made the document created an incarnation. It stands if that claim loses again.
+func (s *State) standsInForTheDocument(l *incarnation) bool {
+	claim := s.roots[0].created
+	return claim.Guarded && slices.ContainsFunc(s.copies.settles, func(by *retried) bool {
+		return by.dot == l.id && by.upto.Writer == claim.Writer && s.entries[by.at].Incarnation == txnGroup(claim.txn())
+	})
 }
 
 // isKeptOut reports whether a delete that cannot fall has ended such a creation already.

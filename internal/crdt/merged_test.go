@@ -61,3 +61,33 @@ func TestADeleteEndsTheCreationOfABatchThatMayYetStand(t *testing.T) {
 		}
 	}
 }
+
+// The claim loses and is retried. It then stands after all, so the retry falls, and is deleted. In the end it loses for good, and the retry stands.
+func TestADeleteOfAClaimEndsItsFallenRetry(t *testing.T) {
+	for _, foldsTheDelete := range []bool{false, true} {
+		s := newSwarm(t, 1, 4)
+		s.keys = []string{"k", "lease"}
+		holder, claimant, operator, rival := s.replicas[0], s.replicas[1], s.replicas[2], s.replicas[3]
+		lease := s.edit("lease", Put, `{}`, true, 0)
+		s.batch(holder, lease)
+		s.batch(claimant, s.edit("k", Put, `{"b":1}`, true, 0), lease)
+		s.sync(holder, operator)
+		s.sync(claimant, operator)
+		s.settleAll(operator, false)
+		s.batch(holder, s.edit("lease", Delete, ``, true, 0))
+		s.sync(holder, operator)
+		if s.wantAt(operator, "k", `{"b":1}`); !operator.stateOf("lease").Exists() {
+			t.Fatal("the claim does not stand again")
+		}
+		s.must(operator, Delete, ``)
+		s.batch(rival, lease)
+		s.compact(rival)
+		if foldsTheDelete {
+			s.heal()
+			s.compact(rival)
+		}
+		if end := s.heal(); end.Exists() {
+			t.Errorf("the deleted document is back: %s", describe(end))
+		}
+	}
+}

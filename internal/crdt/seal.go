@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -51,7 +52,7 @@ func (ed *editor) cutShort() {
 
 // isSealedAgainst reports whether an Expiry would end the document sooner than a seal's batch had accepted.
 func isSealedAgainst(seal, expiry *Entry) bool {
-	var setAt, deadline int64
+	setAt, deadline := int64(math.MinInt64), int64(0)
 	if r := wire.NewReader(seal.Value); r.Len() > 0 {
 		setAt, deadline = r.Varint(), r.Varint()
 	}
