@@ -446,6 +446,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A cut-off depot whose slow clock is set reads its own live documents as absent until it meets the others](bug-clock-set-while-cut-off-hides-live-documents.md) |
 | 3 | wrong answer | [A list of superseded values could be confirmed as copied by an answer from before its keeper lost it](bug-confirmation-goes-by-an-answer-on-its-way.md) |
 | 3 | wrong answer | [A delete that arrives ahead of the retry that it took leaves another depot's restored document empty](bug-delete-empties-a-twin-before-it-can-end-it.md) |
+| 3 | wrong answer | [A deleted document came back, by a retry of the claim that had made it](bug-deleted-claim-comes-back-by-its-retry.md) |
 | 3 | wrong answer | [A depot that starts just after a cut says that it is fresh, though it has heard no majority](bug-depot-that-starts-just-after-a-cut-says-fresh.md) |
 | 3 | wrong answer | [A superseded value that was discarded at a cut-off keeper is listed again when the link is back](bug-discard-at-a-cut-off-keeper-is-listed-again.md) |
 | 3 | wrong answer | [A superseded value of a closed depot that is discarded while one keeper is away stays listed at that keeper](bug-discard-from-a-closed-depots-list-misses-an-absent-keeper.md) |
@@ -545,6 +546,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A batch on a wide document passed for a single edit, and could be listed as part of an earlier claim](bug-combined-edits-change-a-quarantine-entry.md) |
 | 3 | broken promise | [A delete with a condition takes one document from a final batch, if 64 other writers' batches on it became final later](bug-conditional-delete-tears-a-batch-whose-seal-is-dropped.md) |
 | 3 | broken promise | [With both superblocks damaged, a cut-off depot would not start](bug-cut-off-depot-with-two-bad-superblocks-cannot-serve.md) |
+| 3 | broken promise | [A conditional deadline from a clock before 1970 tore a final batch](bug-deadline-from-before-1970-tears-a-final-batch.md) |
 | 3 | broken promise | [A depot that knows its clock is wrong, and has nobody to ask, refuses writes with a ttl](bug-depot-with-a-wrong-clock-refuses-a-ttl.md) |
 | 3 | broken promise | [The digest counted expired documents, so nodes with equal documents could have different digests](bug-digest-counts-expired-documents.md) |
 | 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bug-documents-withheld-after-their-writes-are-back.md) |
@@ -556,6 +558,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [An export that has one document which a merge took past 1 MiB is refused by both imports](bug-export-with-a-merged-document-cannot-be-imported.md) |
 | 3 | broken promise | [A depot that once failed to store a proposed epoch kept its neighbour stale for good](bug-failed-fetch-of-a-proposal-leaves-a-depot-stuck.md) |
 | 3 | broken promise | [A compaction adds values to an expired document's quarantine entries, or takes some off](bug-fold-changes-what-an-expired-document-lists.md) |
+| 3 | broken promise | [A compaction listed increments that a removal had taken, in a document that a claim had taken over](bug-fold-lists-increments-that-a-replaced-removal-took.md) |
 | 3 | broken promise | [A compaction lists, as `expired`, increments that were due to go with their document](bug-fold-lists-increments-that-were-due.md) |
 | 3 | broken promise | [A compaction lists a fallen retry whose value another depot had removed](bug-fold-lists-the-fallen-retry-of-a-removed-value.md) |
 | 3 | broken promise | [A compaction listed increments that a delete had seen, if a retry that had copied them had fallen](bug-fold-lists-the-increments-of-a-fallen-retry.md) |
