@@ -27,6 +27,10 @@ const (
 
 	seriesList = "v" // a life, a path, and a transaction that adds to a series there: see series_claim.go
 
+	// These are for releases.go.
+	releaseList    = "E" // a life, and the turn of a standing claim on its key that found it
+	unreleasedList = "K" // a life, and the turn of a contender that found no such claim before it
+
 	// These are for rebuttal.go.
 	takeoverList = "o" // a [takeover]
 	rebuttedList = "x" // a transaction that took a document over too soon
