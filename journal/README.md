@@ -371,10 +371,12 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | security | [A request that was begun before its token was revoked could still take effect](bug-request-outlives-its-revoked-token.md) |
 | 2 | security | [An upgrade by export lets a revoked credential in again](bug-upgrade-by-export-readmits-a-revoked-credential.md) |
 | 2 | crash or hang | [One batch of small patches to a wide document can stop every write at its depot for seconds, or be refused](bug-batch-on-a-wide-document-stops-all-writes.md) |
+| 2 | crash or hang | [The first claim on a document that a plain put created goes through every claim that its key has had](bug-claim-on-a-plain-creation-looks-at-every-earlier-claim.md) |
 | 2 | crash or hang | [A few thousand conditional patches that added members to one object kept every node from converging for minutes](bug-claims-on-a-shared-set-take-minutes-to-judge.md) |
 | 2 | crash or hang | [One page could take a gigabyte, if its documents had large conflicts or superseded values](bug-conflicts-make-a-page-of-any-size.md) |
 | 2 | crash or hang | [One damaged block under an undecided claim stopped every read and write at a depot, and slowed its own repair](bug-damaged-block-under-a-claim-stops-every-request.md) |
 | 2 | crash or hang | [If the only copy of an accepted candidate was damaged, the swarm never compacted again](bug-damaged-candidate-stops-compaction-for-good.md) |
+| 2 | crash or hang | [A key that conditional batches keep deleting makes each such delete twice as large as the last](bug-deletes-in-batches-double-in-size.md) |
 | 2 | crash or hang | [A depot that started on a full disk crashed, if its swarm had ever removed a member](bug-depot-that-starts-on-a-full-disk-crashes.md) |
 | 2 | crash or hang | [A depot that had forked turned clients away for good, so its writes could not be exported](bug-forked-depot-cannot-be-opened.md) |
 | 2 | crash or hang | [When a disk hung, writes waited for ever, and the status and the metrics never answered](bug-hung-disk-hangs-writes-status-and-metrics.md) |

@@ -1,10 +1,10 @@
-# A document with many lost claims, or with claims on ever new fields, costs more to read and write with each
+# A key that is deleted and created again among claims can cost more to read and write each time
 
 **Status:** open
 
 **Rank:** 2, crash or hang
 
-**Exposed:** It can happen if, with no epoch, a key is deleted and created again thousands of times while its claims keep losing or are on ever new fields. Each read and write of it then takes some microseconds more for each.
+**Exposed:** It can happen if, with no epoch, a key is deleted and created again thousands of times, and its claims keep losing, or are on ever new fields, or conditional batches create or delete it, or only some of its deletes have a condition. Each round then takes up to 0.1 ms and 20 bytes more than the one before.
 
 ## How it showed
 
@@ -59,6 +59,22 @@ Left to try: an annex for whole incarnations, from which a claim takes back thos
 
 The review also found that the cached form [could differ from the whole document](bug-cached-document-differs-from-the-whole-one.md), which is mended.
 
+## A survey
+
+Some fifty ways to create, edit and delete one key were each played for hundreds of rounds, with no rivals. That found two more causes, which are mended: [deletes in batches doubled in size](bug-deletes-in-batches-double-in-size.md), and
+[a claim on a plain creation looked at every earlier claim](bug-claim-on-a-plain-creation-looks-at-every-earlier-claim.md). It also found that a claim's record can name something of every earlier round, so that what is sent and stored grows with the square of the rounds:
+
+| The rounds | What a record names | Bytes more in each round |
+|---|---|--:|
+| Each claims a new field | every such claim, and the release of its document | 12 to 21 |
+| A conditional batch creates the key, and a plain delete ends it | every such batch | 9 to 18 |
+| A claim creates it, and most but not all of its deletes have a condition | every such release | 14 |
+| A conditional batch deletes it | one such batch in sixteen | 1 |
+
+For the first, a claim was made to name only each writer's last claim on a field of a deleted document. A round then sent 468 bytes throughout, where it had sent 12,832 after 600.
+But 3 of 1,815 random stories ended otherwise. In the one that was traced, a claim stood that used to fall with an old release, and so beat another. It was not shown that no claim would fall for nothing, and the cache grew as before, so that was not kept.
+A record that could name a range of a writer's transactions would mend all four with the same verdicts. It needs a new format.
+
 ## What it cost
 
 Scratch space, of about the size of the entries. A write to a document with over twenty lost claims is worked out up to five times.
@@ -74,4 +90,4 @@ A scan, and the first read after a restart or a swap, still [take the document w
 `TestMembersThatComeAndGoCostNoMoreAsAnOutageGoesOn`, `TestLostClaimsCostLaterReadsAndWritesNothing` and `TestRivalsThatKeepMeetingCostNoMoreAsTheirLostClaimsPileUp` in `internal/storage/store`.
 `TestADocumentWithAnAnnexReadsAndWritesAsTheWholeOneDoes` in `internal/crdt` compares every read and write with those of the whole document. Half of the simulator's depots abridge and annex at every step.
 `TestWritingOverAContestedFieldCostsNoMoreAsLostClaimsPileUp` in `internal/storage/store`, and `TestACacheBearsRemovalsAmongLostClaims`, `TestASparedValueThatComesToStandCanBeRemoved` and `TestADeadlineNamesAValueInTheAnnex` in `internal/crdt`, are for the floors and the deadlines. `TestADeleteNamesOnlyEachWritersLastLostClaimOnItsKey` is for the delete.
-The reproduction is `lab/bugs/testdata/lost-claims-and-claimed-members-slow-a-document`. Its `deletes_test.go` shows what is left, and is expected to fail.
+The reproduction is `lab/bugs/testdata/lost-claims-and-claimed-members-slow-a-document`. Its `deletes_test.go` and `records_test.go` show what is left, and are expected to fail.
