@@ -510,6 +510,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [A request to compact was never answered at a depot that was cut off between a decision and its snapshot](bug-compact-hangs-at-a-depot-cut-off-in-mid-rollout.md) |
 | 3 | crash or hang | [Two removals at different depots, each allowed by itself, could leave a swarm that could not compact](bug-concurrent-removals-end-compaction.md) |
 | 3 | crash or hang | [A removal that was cut short unseated a sound voter, so the loss of one depot in three ended compaction](bug-cut-short-removal-unseats-a-sound-voter.md) |
+| 3 | crash or hang | [On a disk that has turned read-only, a large change feed never catches up](bug-failing-disk-keeps-a-large-feed-from-catching-up.md) |
 | 3 | crash or hang | [The fork runbook leaves the forked side's depots `joining`, if it has several](bug-fork-runbook-rejoins-the-forked-side.md) |
 | 3 | crash or hang | [A full disk could hang every change feed of a node for good, and the node could then not be stopped](bug-full-disk-hangs-every-change-feed-for-good.md) |
 | 3 | crash or hang | [On a hung disk the change feed never answered, and four such requests stopped the digest too](bug-hung-disk-hangs-the-change-feed-and-the-digest.md) |

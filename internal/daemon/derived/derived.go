@@ -25,6 +25,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -98,8 +100,8 @@ func (t *Tables) tend(ctx context.Context) error {
 	if open == nil && len(declared) == 0 && !localdb.Exists(t.cfg.Dir) {
 		return nil
 	}
-	if open != nil && open.db.Forked() && time.Since(open.openedAt) >= retryAfter && t.cfg.HasRoom() == nil {
-		t.close() // to try the disk again
+	if open != nil && time.Since(open.openedAt) >= retryAfter {
+		t.tryTheDisk(open)
 	}
 	return t.use(func(open *tables) error {
 		if time.Since(open.db.verifiedAt) >= verifyEvery {
@@ -116,6 +118,29 @@ func (t *Tables) tend(ctx context.Context) error {
 		}
 		return errors.Join(open.declare(declared), open.tidy(ctx))
 	})
+}
+
+// tryTheDisk closes a fork if the disk takes writes again. It looks first, because every feed
+// compares all its rows after an opening, and might never finish between two.
+func (t *Tables) tryTheDisk(open *tables) {
+	if open != nil && open.db.Forked() && t.cfg.HasRoom() == nil && takesWrites(t.cfg.Dir) {
+		t.close()
+	}
+}
+
+// takesWrites tries a small file in dir, or where dir would be made.
+func takesWrites(dir string) bool {
+	if !localdb.Exists(dir) {
+		dir = filepath.Dir(dir)
+	}
+	name := filepath.Join(dir, "PROBE") // one name, so that crashes leave no litter
+	file, err := os.Create(name)
+	if err != nil {
+		return false
+	}
+	removed := os.Remove(name)
+	_, err = file.WriteString(name)
+	return errors.Join(removed, err, file.Sync(), file.Close()) == nil
 }
 
 // use runs f on the open tables, opening them first if they are closed or have failed.

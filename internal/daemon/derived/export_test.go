@@ -63,3 +63,18 @@ func (t *Tables) Hang() (thaw func(), err error) {
 	}
 	return blocker.Discard, nil
 }
+
+// TendLate does now what Run does some seconds after an opening, and reports whether the tables were opened again.
+func (t *Tables) TendLate() (reopened bool, err error) {
+	t.mu.RLock()
+	before := t.open
+	t.mu.RUnlock()
+	t.tryTheDisk(before)
+	err = t.use(func(open *tables) error { reopened = open != before; return nil })
+	return reopened, err
+}
+
+// Forked reports whether the tables are kept off the disk.
+func (t *Tables) Forked() (forked bool) {
+	return t.use(func(open *tables) error { forked = open.db.Forked(); return nil }) != nil || forked
+}

@@ -208,3 +208,27 @@ func TestACursorThatNoRowBearsOutIsRefusedAfterARestart(t *testing.T) {
 		d.wantLevelCopy() // the node may have been quick enough to make the rows
 	}
 }
+
+// Each opening has every feed compare all its rows again, which can take longer than the wait between two.
+func TestFeedsStayOpenOnADiskThatHasRoomAndTakesNoWrites(t *testing.T) {
+	if onSmallDisk(t) == "" { // for a process of its own
+		return
+	}
+	d := newDepot(t, nodetest.Found(t))
+	d.checkFeed()
+	d.put("m/last", `{}`)
+	var usual syscall.Rlimit
+	d.must(nil, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual))
+	d.must(nil, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: usual.Max}))
+	d.Node.Tables.TryTheDiskAgain()
+	d.checkFeed()
+	if reopened, err := d.Node.Tables.TendLate(); reopened || err != nil {
+		t.Errorf("they were opened again: %v", err)
+	}
+	d.must(nil, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &usual))
+	nodetest.Eventually(t, "they go back to the disk", func() bool {
+		_, err := d.Node.Tables.TendLate()
+		return err == nil && !d.Node.Tables.Forked()
+	})
+	d.checkFeed()
+}
