@@ -198,6 +198,20 @@ func TestARenamedAndClosedDepotsValuesAreSettledUnderBothNames(t *testing.T) {
 	}
 }
 
+func TestOnlyARetryByIDCreatesTheDocumentOfASupersededValue(t *testing.T) {
+	d := newSwarm(t, 1)[0]
+	d.listValues("k/", 1)
+	page, err := d.Quarantine(t.Context(), api.Query{Reason: api.ReasonSuperseded, Limit: 1})
+	must(t, err)
+	if _, err := d.RetryInBulk(t.Context(), page.Entries[0].ID, ""); api.CodeOf(err) != api.CodeConflict {
+		t.Errorf("a retry in bulk is answered: %v", err)
+	}
+	d.has("k/0", "")
+	_, err = d.Retry(t.Context(), page.Entries[0].ID, "")
+	must(t, err)
+	d.has("k/0", string(page.Entries[0].Doc))
+}
+
 func TestAClosedDepotThatLostNoRaceHasAnEmptyList(t *testing.T) {
 	s := newSwarm(t, 3)
 	must(t, s[0].RemoveMember(t.Context(), "c", false))

@@ -101,7 +101,8 @@ func (l *List) lookUp(ctx context.Context, id ID) (Value, error) {
 }
 
 // Restore writes a value afresh, at this node, and then takes it off its list.
-func (l *List) Restore(ctx context.Context, id ID, idempotencyKey string) (api.Receipt, error) {
+// In bulk it creates no document: that may have expired, and a value does not remember its write's time to live.
+func (l *List) Restore(ctx context.Context, id ID, idempotencyKey string, inBulk bool) (api.Receipt, error) {
 	// If this request has taken effect, the value is no longer listed, so its write cannot be made again.
 	errand := store.Errand{IdempotencyKey: idempotencyKey, Verb: "retry", ID: id.String()}
 	if receipt, settled, err := l.node.Front.RecallErrand(ctx, errand); settled {
@@ -118,7 +119,7 @@ func (l *List) Restore(ctx context.Context, id ID, idempotencyKey string) (api.R
 			return api.Receipt{}, err
 		}
 	}
-	edits, err := l.restoring(ctx, v)
+	edits, err := l.restoring(ctx, v, inBulk)
 	if err != nil {
 		return api.Receipt{}, err
 	}

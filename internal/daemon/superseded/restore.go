@@ -14,10 +14,13 @@ import (
 //
 // If a plain value has beaten the object that it was in, to write it makes that object anew, and
 // so removes the members that are still conflicts there. Those come back with it.
-func (l *List) restoring(ctx context.Context, v Value) ([]api.Edit, error) {
+func (l *List) restoring(ctx context.Context, v Value, inBulk bool) ([]api.Edit, error) {
 	doc, _, err := l.node.Front.Get(ctx, v.Key)
 	if err != nil && api.CodeOf(err) != api.CodeNotFound {
 		return nil, err
+	}
+	if err != nil && inBulk {
+		return nil, api.Errorf(api.CodeConflict, "its document has been deleted or has expired, and would come back with no deadline; to have that, retry this entry by its id")
 	}
 	patch := map[string]any{}
 	for _, member := range append(beatenSiblings(doc, v.Field), v) {
