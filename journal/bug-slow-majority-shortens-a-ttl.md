@@ -20,6 +20,16 @@ A majority is what a node checks its clock against, so the slow depots are sure 
 
 An unsure deadline is spared until its `ttl` has run out since the first epoch that holds it. If that epoch's time is slow too, so is the reckoning.
 
+## What was tried
+
+Every depot was made to follow any leap of the time, for all that it has written since its machine booted, as [a lone depot does](bug-lone-depot-whose-clock-is-set-shortens-a-ttl.md). That mended the first case and not the second.
+But a machine that was paused for an hour sees the very same leap when it hears its neighbours, and it then brought back a hold that had rightly expired. Pauses are far commoner than a slow majority, so that was not kept.
+
+## What is left to try
+
+- Neighbours could say whether their own time has leapt, which tells a mended swarm from a paused machine. That changes the heartbeat, and does not help across a reboot.
+- An epoch could record, as its doubt, how far ahead the clocks were that it outvoted. The second case's deadline would then be spared for long enough. But one fast clock would hold up the correction of its own timestamps.
+
 ## The test
 
 `lab/bugs/testdata/slow-majority-shortens-a-ttl`, which is expected to fail.
