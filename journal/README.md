@@ -369,6 +369,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [Writes that raced nothing were quarantined, if an epoch lacked one earlier write](bug-write-that-raced-nothing-is-quarantined.md) |
 | 2 | wrong answer | [After three creations with different deadlines, a key reads as absent and a plain write to it is at once listed as expired](bug-writes-to-an-expired-key-are-listed-at-once.md) |
 | 2 | security | [A request that was begun before its token was revoked could still take effect](bug-request-outlives-its-revoked-token.md) |
+| 2 | security | [A revoked token goes on working at a depot that is in touch, if its disk is nearly full](bug-revoked-token-works-at-a-depot-whose-disk-is-nearly-full.md) |
 | 2 | security | [An upgrade by export lets a revoked credential in again](bug-upgrade-by-export-readmits-a-revoked-credential.md) |
 | 2 | crash or hang | [One batch of small patches to a wide document can stop every write at its depot for seconds, or be refused](bug-batch-on-a-wide-document-stops-all-writes.md) |
 | 2 | crash or hang | [The first claim on a document that a plain put created goes through every claim that its key has had](bug-claim-on-a-plain-creation-looks-at-every-earlier-claim.md) |

@@ -13,6 +13,7 @@ const (
 	askDaemon  = iota + 1 // [Config.Answer]
 	askRoll               // see rollcall.go
 	askLeavers            // see removal.go
+	askTokens             // see tokens.go
 )
 
 // call is the questioning of one depot.
@@ -31,8 +32,14 @@ func (r *Replica) newAsk() *ask.Ask {
 		}
 		return nil, false
 	}}
-	if answer := r.cfg.Answer; answer != nil {
-		cfg.Answer = func(ctx context.Context, request []byte) []byte { return answer(ctx, request[1:]) }
+	cfg.Answer = func(ctx context.Context, request []byte) []byte {
+		switch {
+		case request[0] == askTokens:
+			return r.answerTokens(request[1:])
+		case r.cfg.Answer == nil:
+			return nil
+		}
+		return r.cfg.Answer(ctx, request[1:])
 	}
 	return ask.New(r.host, cfg)
 }

@@ -139,6 +139,7 @@ type Replica struct {
 	relaying       sharing // of other depots'
 	leaving        leaving
 	deadlineSearch chore
+	tokenCheck     tokenCheck
 	state          string
 	stats          Stats
 	changes        atomic.Uint64 // that have become visible, whoever made them
@@ -150,6 +151,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r := &Replica{chores: newChores(), cfg: cfg, host: h, log: sc.Log, fresh: front.NewFreshness(sc.Now), links: map[host.Link]host.Peer{}}
 	r.startedAt = h.Now()
 	r.joinBegan = r.startedAt
+	r.tokenCheck.read.urgent = true // a thief could keep the node busy
 	r.proof.pursuits, r.shownOwn = map[host.Link]*pursuit{}, map[host.Link]clock.Vector{}
 	r.roll.calls = map[string]call{}
 	r.timeOfDay.own, r.timeOfDay.steady, r.timeOfDay.slept = sc.Wall, sc.Now, cfg.Slept
@@ -239,6 +241,7 @@ func (r *Replica) Tick() {
 	r.callRoll()
 	r.tendRemovals()
 	r.tendSpreads()
+	r.checkTokens()
 	r.ask.Tick()
 	r.rejoin.Tick()
 	r.advance()

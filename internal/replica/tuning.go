@@ -29,6 +29,8 @@ const (
 	// A node's questions to one neighbour are spaced by between minGoalPause and askGoalEvery [55].
 	minGoalPause = 100 * time.Millisecond
 	askGoalEvery = 5 * time.Second
+	// checkTokensEvery is how often a node that is behind asks about its tokens, and askTokensWithin how long it waits for each answer.
+	checkTokensEvery, askTokensWithin = 5 * time.Second, 10 * time.Second
 	// rollCallEvery is how long a [finding] is good for.
 	rollCallEvery = time.Second
 	// rollAnswerWithin is how long a sole voter looks for a depot, before it waits for new word of that one.

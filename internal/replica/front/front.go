@@ -40,6 +40,7 @@ type Front struct {
 	// amending lets each change to the roster see the one before it.
 	amending        sync.Mutex
 	settingsChanges atomic.Uint64
+	revoked         sync.Map // see [Front.NoteRevoked]
 
 	owedRefused atomic.Bool // see [Front.OwedRefused]
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -19,17 +20,25 @@ func settingsKey(group string) string { return crdt.SystemPrefix + "settings/" +
 
 // Settings returns a group's settings by name.
 func (f *Front) Settings(group string) (settings map[string]string, err error) {
-	_, err = f.read(func(v *view.View) error {
-		doc, err := v.Get(settingsKey(group))
-		if err != nil || doc.Doc == nil {
-			return err
-		}
-		if err := json.Unmarshal(doc.Doc, &settings); err != nil {
-			return fmt.Errorf("read the swarm's %s: %w", group, err)
-		}
-		return nil
+	_, err = f.read(func(v *view.View) (err error) {
+		settings, err = f.settingsIn(v, group)
+		return err
 	})
 	return settings, err
+}
+
+func (f *Front) settingsIn(v *view.View, group string) (settings map[string]string, err error) {
+	doc, err := v.Get(settingsKey(group))
+	if err != nil || doc.Doc == nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(doc.Doc, &settings); err != nil {
+		return nil, fmt.Errorf("read the swarm's %s: %w", group, err)
+	}
+	if group == TokenSettings {
+		maps.DeleteFunc(settings, func(hash, _ string) bool { _, revoked := f.revoked.Load(hash); return revoked })
+	}
+	return settings, nil
 }
 
 // ChangeSettings shows decide a group's settings, and durably writes those that it

@@ -13,13 +13,14 @@ import (
 	"unicode"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
 )
 
 const (
 	// swarmMark starts the secret of every swarm-wide token. Those in files start with "tl_".
 	swarmMark = "tlw_"
 	// settingsGroup holds each swarm-wide token's description, under the hash of its secret.
-	settingsGroup = "tokens"
+	settingsGroup = front.TokenSettings
 	// rereadEvery is how long a revocation from another depot may go unnoticed, once it is here.
 	rereadEvery = 100 * time.Millisecond
 	followEvery = time.Second
