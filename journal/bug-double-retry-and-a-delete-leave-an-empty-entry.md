@@ -20,10 +20,10 @@ Only a retry that had created its document was ever hidden. One into a document 
 
 ## The fix
 
-`internal/crdt/copies_empty.go` hides a retry's Touch and Expiry in a document that was deleted or lost, once twins stand for all of its copies. They stay if their depot has other values there, since they give those a reason and a `ttl`. A fold drops them, unless a copy may yet be listed or the Expiry contests another creation's deadline.
+`internal/crdt/copies_empty.go` hides a retry's Touch and Expiry in a document that was deleted or lost, once twins stand for all of its copies. They stay if their depot has other values there, since they give those a reason and a `ttl`. A fold drops them, unless a copy may yet be listed.
 Removals no longer count, and a retry that creates a document with only removals notes that creation, as one of an empty entry does.
 
-The rule is not applied to a document that expired, since each copy expires with its own document.
+The rule is not applied to a document that expired, since each copy expires with its own document. Nor is it to a retry that renewed several merged creations. At first it was, and two tales showed a creation that outlived the delete with its old deadline, and no entry for the renewal that it had lost. So that is still listed, as `{}` with a `ttl`.
 
 A writer has one Touch and one Expiry in a document. So a renewal that the retry's own Expiry had replaced goes with it, as a value would. So does an empty put, if it was made before its depot heard of the deadline, and an epoch had already folded the retry's Touch over it.
 

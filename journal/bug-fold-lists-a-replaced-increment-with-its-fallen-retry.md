@@ -6,11 +6,13 @@
 
 **Exposed:** It takes a retry of a lost claim with an increment, made before its depot heard that the claim had won. The winner's depot must have set that counter, and an operator must have discarded the set when the document expired. The next epoch adds the increment to the retry's `lost-claim` entry. Nothing is lost, but look at the entry before you retry it.
 
-**Found by:** a developer, in one of about 60,000 fresh tales of retries with deadlines.
+**Found by:** a developer, in two of about 60,000 fresh tales of retries with deadlines.
 
 ## How it showed
 
 The quarantine had `lost-claim {"b":"v6"}` before an epoch and `{"b":"v6","n0":1}` after it, though a fold must change nothing that a reader sees.
+
+A second tale did the same where a delete had taken the increment, and a later value of its writer's was discarded.
 
 ## The cause
 

@@ -71,7 +71,7 @@ func (s *State) hideCreation(l *incarnation, forGood bool) {
 }
 
 // hideLifetimes hides the Touch and Expiry entries of emptied retries in an incarnation that has ended. The earlier ones whose
-// place they take go too, as they would have in a fold. They stay if their writer has values there, for which they also speak.
+// place they take go too, as they would have in a fold. They stay if their writer has values there, for which they also speak, or if they renewed another creation too.
 func (s *State) hideLifetimes(l *incarnation, emptied map[heldID]emptiedRetries) {
 	var left []cell
 	for i := l.lo; i < l.hi && s.entries[i].Kind <= Expiry; i++ {
@@ -83,18 +83,18 @@ func (s *State) hideLifetimes(l *incarnation, emptied map[heldID]emptiedRetries)
 		if left == nil {
 			left = s.leftIn(nil, l)
 		}
-		if slices.ContainsFunc(left, func(c cell) bool { return c.Writer == e.Writer && c.Path != "" }) {
+		if slices.ContainsFunc(left, func(c cell) bool { return c.Writer == e.Writer && c.Path != "" }) || s.sharesAnExpiry(l, e.Writer) {
 			continue
 		}
 		// A fold that kept a Touch would write it over that of an empty put, which must stay listed.
 		hidesAPut := e.Kind == Touch && slices.ContainsFunc(left, func(c cell) bool { return c.Writer == e.Writer && c.Kind == Touch && !c.hasLifetime() })
-		if s.status[i].repeats = true; hidesAPut || !own.repeats && !s.sharesAnExpiry(l, e.Writer) {
+		if s.status[i].repeats = true; hidesAPut || !own.repeats {
 			s.wearDown(i, shadowed)
 		}
 	}
 }
 
-// sharesAnExpiry reports whether a writer has one in an incarnation that may yet contest the deadline of another creation.
+// sharesAnExpiry reports whether a writer has one in an incarnation that was also meant for another creation. No twin stands for that renewal.
 func (s *State) sharesAnExpiry(l *incarnation, writer clock.WriterID) bool {
 	return slices.ContainsFunc(s.sharedExpiries(), func(e *Entry) bool { return e.Incarnation == l.id && e.Writer == writer })
 }

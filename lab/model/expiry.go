@@ -123,16 +123,8 @@ func (k *key) renewedInTime(e *edit) bool {
 		tooLate := slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool {
 			return epoch.Time >= e.deadline() && epoch.Cut.Covers(e.write.ID) && !epoch.Cut.Covers(r.write.ID)
 		})
-		return (r.TTL > 0 || r.lifts()) && r.saw(e) && !tooLate && slices.ContainsFunc(e.values, wasShown) && k.stands(r) && !slices.ContainsFunc(k.edits, mayListIt) && !k.mayHaveGoneWithATwin(r)
+		return (r.TTL > 0 || r.lifts()) && r.saw(e) && !tooLate && slices.ContainsFunc(e.values, wasShown) && k.stands(r) && !slices.ContainsFunc(k.edits, mayListIt)
 	})
-}
-
-// mayHaveGoneWithATwin reports whether a delete that had not seen a retry took another retry of the same values. Its deadline then goes too, unlisted.
-func (k *key) mayHaveGoneWithATwin(r *edit) bool {
-	wasDeleted := func(twin *value) bool {
-		return slices.ContainsFunc(twin.mayReplace, func(d *edit) bool { return d.ends() && d.missed(r) && k.mayStand(d) })
-	}
-	return slices.ContainsFunc(r.values, func(v *value) bool { return slices.ContainsFunc(v.twins, wasDeleted) })
 }
 
 // mayHaveExpired reports whether the document that an edit wrote to may have passed a deadline.

@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestBugARenewalChangesNoField(t *testing.T) {
+	steps, err := parseTale(`b has its clock off by 1h0m0s
+a: a0-1 increment contested/00 for ever {} => {}
+b: b0-1 patch contested/00 for 4000 ms {"e":true} => {"e":true}
+a takes epoch 1, and folds all that it holds into epoch 2
+b restarts
+a does nothing
+b does nothing
+b restarts
+a takes all that b holds
+a: a0-2 increment contested/00 for 1000 ms {} => {"e":true}
+b: b2-1 patch contested/00 for 4000 ms {} => {}
+a takes b2-1 alone, on epoch 2
+a: a0-3 increment contested/00 for 4000 ms {} => {"e":true}
+`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := steps.tell(new(strings.Builder)); err != nil {
+		t.Error(err)
+	}
+}
