@@ -314,3 +314,21 @@ func TestSinkMakesADeferrableSwapBesideChangesThatMustWait(t *testing.T) {
 	b.want("crane", "b", "6 2 3 4 5 1")
 	b.want("key", "tideline_waiting", "b/b b/c b/e b/f")
 }
+
+func TestSinkSwapsWhateverContextTheDatabaseGivesAClash(t *testing.T) {
+	for name, change := range map[string]string{
+		"it logs parameters": `CREATE UNIQUE INDEX ON b ((doc ->> 'crane'));
+			DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET log_parameter_max_length_on_error = 256', current_database()); END $$`,
+		"a trigger copies the value": `CREATE TABLE cranes AS SELECT key, doc ->> 'crane' AS crane FROM b; CREATE UNIQUE INDEX ON cranes (crane);
+			CREATE FUNCTION copy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE cranes SET crane = NEW.doc ->> 'crane' WHERE key = NEW.key; RETURN NEW; END $$;
+			CREATE TRIGGER copy AFTER UPDATE ON b FOR EACH ROW EXECUTE FUNCTION copy()`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newSinkBench(t, postgresOffice)
+			b.sink("b", map[string]string{"x": `{"crane":"7"}`, "y": `{"crane":"8"}`})
+			b.alter(change)
+			b.sink("b", map[string]string{"x": `{"crane":"8"}`, "y": `{"crane":"7"}`})
+			b.want("doc ->> 'crane'", "b", "8 7")
+		})
+	}
+}

@@ -572,6 +572,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A compaction takes an empty `expired` entry off the quarantine](bug-fold-takes-an-empty-entry-off-the-list.md) |
 | 3 | broken promise | [A compaction takes an empty `expired` entry off the quarantine, after a discard left an earlier renewal behind](bug-fold-takes-an-overtaken-renewal-off-the-list.md) |
 | 3 | broken promise | [A fallen discard got a fallen retry's increments listed until the next epoch](bug-fold-unlists-a-retry-with-a-fallen-discard.md) |
+| 3 | broken promise | [The fork runbook revokes good tokens that were made before the fork](bug-fork-runbook-revokes-tokens-made-before-the-fork.md) |
 | 3 | broken promise | [The fork runbook carries nothing over if both sides changed a key of over 1,019 bytes](bug-fork-runbook-stops-at-a-long-disputed-key.md) |
 | 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bug-fourth-hub-is-given-no-load.md) |
 | 3 | broken promise | [On a full disk, a large change feed gets 507, and then so does a small one](bug-full-disk-refuses-the-change-feed.md) |
@@ -599,6 +600,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [The runbook for a lost majority left a survivor unable to start, if its third step was run twice](bug-second-follow-line-stops-a-survivor.md) |
 | 3 | broken promise | [A write that was due is listed as expired if its depot writes again in sight of a shorter deadline](bug-second-write-gets-a-due-write-listed.md) |
 | 3 | broken promise | [Discards of superseded values ignored the `Idempotency-Key`, and retries took one that had been used](bug-settling-ignores-the-idempotency-key.md) |
+| 3 | broken promise | [The sink makes no swap of unique values, if PostgreSQL logs a failed statement's parameters](bug-sink-makes-no-swap-if-postgresql-logs-parameters.md) |
 | 3 | broken promise | [The alarm for an oversized document ended at a swap, though the document was as large as before](bug-size-alarm-ends-at-a-swap.md) |
 | 3 | broken promise | [A claim from a slow clock could revive a batch that it had seen lose, and be quarantined by it at once](bug-slow-claim-revives-the-batch-that-it-saw-lose.md) |
 | 3 | broken promise | [A write from a slow clock was listed as expired, though the document that it saw lived on](bug-slow-clock-writes-into-a-document-with-a-successor.md) |

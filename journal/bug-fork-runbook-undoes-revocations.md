@@ -23,7 +23,7 @@ A token that was revoked and made again under one name cannot be told from the o
 
 ## What it cost
 
-A token that was made on the kept side during the fork is revoked too, unless the operator leaves it out.
+A few more commands. The first version [revoked too many tokens](bug-fork-runbook-revokes-tokens-made-before-the-fork.md).
 
 ## The test
 

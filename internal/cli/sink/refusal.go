@@ -46,6 +46,9 @@ var errRolledBack = errors.New("the database rolled the transaction back")
 // errUndo has attempt undo work that did not fail.
 var errUndo = errors.New("it was only a rehearsal")
 
+// raiseRoutine is where PostgreSQL says that an error came from, if it is a function's RAISE.
+const raiseRoutine = "exec_stmt_raise"
+
 // outages begin PostgreSQL's codes for a lost connection, a deadlock, a lack of memory or disk,
 // a lock that is held, a timeout or shutdown, and a failed read or write.
 var outages = []string{"08", "40", "53", "55P03", "57", "58"}
@@ -55,7 +58,7 @@ var outages = []string{"08", "40", "53", "55P03", "57", "58"}
 // What would fail for every row has been ruled out by checkTable.
 func isRefusal(err error) bool {
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
-		raised := failure.Routine == "exec_stmt_raise"
+		raised := failure.Routine == raiseRoutine
 		return raised || !slices.ContainsFunc(outages, func(code string) bool { return strings.HasPrefix(failure.Code, code) })
 	}
 	if failure, ok := errors.AsType[*sqlite.Error](err); ok {
@@ -68,7 +71,8 @@ func isRefusal(err error) bool {
 
 func isFromATrigger(refusal error) bool {
 	if failure, ok := errors.AsType[*pgconn.PgError](refusal); ok {
-		return failure.Where != "" // the function that was running
+		// An index's clash has a context too, if a trigger's statement met it or the database logs parameters.
+		return failure.Where != "" && (clashOf(refusal) == "" || failure.Routine == raiseRoutine)
 	}
 	failure, ok := errors.AsType[*sqlite.Error](refusal)
 	return ok && failure.Code() == sqlite3.SQLITE_CONSTRAINT_TRIGGER
