@@ -47,10 +47,11 @@ func (k *key) checkEmptyEntry(entry *Entry) {
 			continue
 		}
 		mayBeInIt := func(own *edit) bool {
-			wasDeleted := slices.ContainsFunc(own.endedBy, func(d *edit) bool { return d.ends() && k.stands(d) })
+			wasDeleted := slices.ContainsFunc(own.endedBy, func(d *edit) bool { return d.ends() && k.stands(d) && own.allFoundBy(d) })
 			return own.sameDepot(e) && e.holds(own) && !own.deletes() && own.Op != Discard && !wasDeleted && !slices.Contains(own.settledBy, e)
 		}
-		if !slices.ContainsFunc(k.edits, mayBeInIt) {
+		renewedSeveral := e.TTL != 0 && len(e.found) > 1 // one of those may outlive the delete, and lose the renewal
+		if !renewedSeveral && !slices.ContainsFunc(k.edits, mayBeInIt) {
 			k.fail(ListedForACause, "%v is listed with no values, though it is the same write as another retry", e)
 		}
 	}
