@@ -296,6 +296,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A retry erases increments that an earlier double retry had restored to the same counter](bug-retry-erases-increments-that-a-double-retry-restored.md) |
 | 2 | lost data | [A retry or discard of expired increments takes their whole total, so a document that was renewed comes back without it](bug-retry-of-expired-increments-takes-the-due-ones.md) |
 | 2 | lost data | [A depot with a right clock cuts its own deadlines short when its neighbours' slow clocks are mended](bug-right-clocks-deadline-is-brought-forward.md) |
+| 2 | lost data | [A depot with a right clock followed two slow ones of four, and lost a write with a short `ttl`](bug-right-depot-follows-a-slow-minority-and-loses-a-ttl-write.md) |
 | 2 | lost data | [A shorter deadline from another depot destroys a write whose `ttl` a slow clock had cut short](bug-rival-deadline-takes-a-slow-clocks-write.md) |
 | 2 | lost data | [A patch at a depot whose clock was slow vanished, with the permanent value that it replaced](bug-slow-clock-writes-into-a-cleared-document.md) |
 | 2 | lost data | [Two depots with slow clocks become sure of the time on meeting a third that contradicts them](bug-slow-depots-bear-each-other-out.md) |
@@ -349,6 +350,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A removed counter came back for a while, if one clock was a few seconds off](bug-removed-counter-comes-back-for-a-while.md) |
 | 2 | wrong answer | [A renewal in a batch loses to a claim on the expired hold, which then loses too](bug-renewal-loses-to-a-takeover-that-loses.md) |
 | 2 | wrong answer | [A renewal in a batch lost to a claim on the expired hold, though that claim could not stand](bug-renewal-loses-to-a-takeover-that-met-a-final-claim.md) |
+| 2 | wrong answer | [A restart forgot that the clock was 6 to 30 s off, so a depot freed its own live hold](bug-restart-forgets-a-small-clock-error-and-frees-a-hold.md) |
 | 2 | wrong answer | [Restoring a depot from a backup brings back its superseded values that were since discarded, retried or written over](bug-restore-brings-back-settled-superseded-values.md) |
 | 2 | wrong answer | [A restored depot and a laggard made a majority, and said that an old epoch was fresh](bug-restored-disk-and-a-laggard-call-themselves-current.md) |
 | 2 | wrong answer | [Restoring a backup to recover a lost write left the replicas different, and the next epoch dropped the write again](bug-restoring-a-lost-write-splits-the-replicas.md) |

@@ -18,7 +18,7 @@ A node went by its own clock unless that was over 30 s from its neighbours'. The
 
 ## The fix
 
-A node that has two neighbours or more goes by their time once it is 6 s off. That is more than its reading can be wrong by, so a right clock among right ones is never overruled. It keeps that time as its neighbours go, unless its own clock then moves.
+A node goes by its neighbours' time once it is 6 s off, if most clocks, [counting its own](bug-right-depot-follows-a-slow-minority-and-loses-a-ttl-write.md), are against it. That is more than its reading can be wrong by, so a right clock among right ones is never overruled. It keeps that time as its neighbours go, unless its own clock then moves.
 One neighbour is not followed so closely, since it may itself be 30 s off. [Smaller errors](bug-small-clock-error-shortens-a-ttl.md) remain.
 
 ## What it cost

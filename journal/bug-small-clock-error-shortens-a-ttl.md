@@ -4,7 +4,7 @@
 
 **Rank:** 3, lost data
 
-**Exposed:** It takes a clock that is off by up to 6 s, or up to 30 s at a depot that has had only one neighbour since it started. A document may go, or a hold be taken over, that much before its deadline. Use a `ttl` that is well above your clocks' error.
+**Exposed:** It takes a clock that is off by up to 6 s, or up to 30 s at a depot that has had only one neighbour since it started, or most of whose neighbours are off together. A document may go, or a hold be taken over, that much before its deadline. Use a `ttl` that is well above your clocks' error.
 
 **Found by:** the developer of [the fix for larger errors](bug-clock-under-30-s-slow-loses-a-ttl-write.md).
 

@@ -35,7 +35,7 @@ type clockReading struct {
 	slept time.Duration
 	// witnesses is how many neighbours bear it out now, or for a time in the past, how many voters did.
 	witnesses int
-	// firm says that two neighbours or more gave it. One alone may itself be as far off as [maxClockOffset].
+	// firm says that most clocks, counting this machine's, showed it to be wrong. So one neighbour is never enough.
 	firm bool
 }
 
@@ -59,7 +59,7 @@ func (t *timeOfDay) remember(heard *HeardTime) {
 	if heard == nil {
 		return
 	}
-	reading := &clockReading{timeOfDay: heard.Now, at: t.steady(), ahead: heard.Ahead}
+	reading := &clockReading{timeOfDay: heard.Now, at: t.steady(), ahead: heard.Ahead, firm: true} // it is the time that the node went by
 	if t.slept != nil {
 		reading.slept = t.slept()
 	}
@@ -256,7 +256,7 @@ func (r *Replica) readNeighboursClocks() {
 		return
 	}
 	agreed := wall.Add(-clockOffset(neighbours))
-	firm := len(neighbours) >= 2
+	firm := outnumber(neighbours, wall.Sub(agreed))
 	// Each step back starts a search for documents that are no longer expired, so noise is not followed.
 	if last != nil && last.then(now).Sub(agreed).Abs() < maxClockOffset/10 {
 		agreed, firm = last.then(now), firm || last.firm
@@ -296,6 +296,17 @@ func (r *Replica) bearOut(neighbours []mesh.Neighbour, ownIsAhead bool) bool {
 	}
 	vouches := func(n mesh.Neighbour) bool { return n.ClockSure && n.ClockOffset.Abs() <= maxClockOffset }
 	return 2*agreeing > len(voters) || slices.ContainsFunc(neighbours, vouches)
+}
+
+// outnumber reports whether most clocks, counting this machine's, show it to be off in the direction in which it seems to be.
+func outnumber(neighbours []mesh.Neighbour, ahead time.Duration) bool {
+	against := 0
+	for _, n := range neighbours {
+		if n.ClockOffset.Abs() > maxClockDrift/2 && (n.ClockOffset < 0) == (ahead > 0) {
+			against++
+		}
+	}
+	return 2*against > len(neighbours)+1
 }
 
 func isAhead(n mesh.Neighbour) bool { return n.ClockOffset > maxClockOffset }

@@ -80,6 +80,25 @@ func TestOneNeighbourThatIsSomeSecondsWrongIsNotFollowed(t *testing.T) {
 	s[0].checkTime("with one", time.Second)
 }
 
+func TestTwoClocksThatAreSomeSecondsSlowDoNotMoveTwoRightOnes(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c", "d", "e")
+	s[3].skew, s[4].skew = -20*time.Second, -20*time.Second
+	s[0].world.Run(10 * time.Second)
+	s[3].checkTime("among three right ones", time.Second)
+	s[2].node.Crash()
+	s[0].world.Run(time.Minute)
+	s[0].checkTime("with one right neighbour of three", time.Second)
+}
+
+func TestARestartRemembersThatTheClockIsSomeSecondsWrong(t *testing.T) {
+	now := time.Now()
+	day := timeOfDay{own: func() time.Time { return now.Add(20 * time.Second) }, steady: func() time.Time { return now }}
+	day.remember(&HeardTime{Now: now, Ahead: 20 * time.Second})
+	if got, _ := day.read(); !got.Equal(now) {
+		t.Errorf("it goes by a time that is off by %v", got.Sub(now))
+	}
+}
+
 // checkTime requires that the depot goes by the true time, less at most so much.
 func (d *depot) checkTime(when string, behind time.Duration) {
 	d.t.Helper()
