@@ -32,6 +32,12 @@ func (c *Client) Digest(ctx context.Context) (api.Digest, error) {
 	return call[api.Digest](ctx, c, get("/v1/digest"))
 }
 
+// DigestWithExpired counts an expired document until an epoch takes it. So it is equal on
+// nodes that have converged, even if documents expire between the requests.
+func (c *Client) DigestWithExpired(ctx context.Context) (api.Digest, error) {
+	return call[api.Digest](ctx, c, get("/v1/digest?expired=true"))
+}
+
 // Epochs lists the chain of epochs, oldest first.
 func (c *Client) Epochs(ctx context.Context) ([]api.Epoch, error) {
 	answer, err := call[api.Epochs](ctx, c, get("/v1/epochs"))

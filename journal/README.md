@@ -404,6 +404,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [A claim stood beside the renewal of a hold that it had seen lose, and that batch stood in part](bug-claim-passes-a-lost-hold-that-comes-back.md) |
 | 2 | broken promise | [A delete with a condition takes one document from a batch that is already final, though it had not seen that batch](bug-conditional-delete-tears-a-final-batch.md) |
 | 2 | broken promise | [During a checkpoint a depot reported a copy that it had not synced, so `?copies=2` could answer 200 with one durable copy](bug-copies-are-counted-before-their-fsync.md) |
+| 2 | broken promise | [Converged depots' digests never agree while documents are expiring](bug-digests-never-agree-while-documents-expire.md) |
 | 2 | broken promise | [A depot with a failing disk stopped answering reads when a copy of that disk joined the swarm](bug-failing-disk-is-taken-for-an-old-copy.md) |
 | 2 | broken promise | [A node that restarted on a full disk refused scans, and every document with a superseded value](bug-full-disk-restart-refuses-scans.md) |
 | 2 | broken promise | [A late claim on an expired hold ousted claims that were made before it](bug-later-claim-on-an-expired-hold-wins.md) |

@@ -42,7 +42,10 @@ func digestCommand() *cobra.Command {
 		Short: "Print a fingerprint that is equal on nodes that have converged",
 		Args:  cobra.NoArgs,
 	}, func(ctx context.Context, c *call) error {
-		digest, err := c.node.Digest(ctx)
+		digest, err := c.node.DigestWithExpired(ctx)
+		if api.CodeOf(err) == api.CodeBadRequest { // an earlier build, whose digest always counts those
+			digest, err = c.node.Digest(ctx)
+		}
 		if err != nil {
 			return err
 		}

@@ -255,6 +255,11 @@ func (n *Node) Digest(ctx context.Context) (api.Digest, error) {
 	return loop.Survey(ctx, n.Front.Digest)
 }
 
+// DigestWithExpired does too.
+func (n *Node) DigestWithExpired(ctx context.Context) (api.Digest, error) {
+	return loop.Survey(ctx, n.Front.DigestWithExpired)
+}
+
 // Census does too.
 func (n *Node) Census(ctx context.Context) (view.Census, error) {
 	return loop.Survey(ctx, n.Front.Census)

@@ -56,7 +56,7 @@ func Converge(ctx context.Context, nodes []*Node) error {
 		return err
 	}
 	return agree(ctx, nodes, func(ctx context.Context, n *Node) (string, error) {
-		digest, err := n.Client.Digest(ctx)
+		digest, err := n.Client.DigestWithExpired(ctx)
 		if err != nil {
 			return "", err
 		}

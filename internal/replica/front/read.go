@@ -174,9 +174,19 @@ func (f *Front) Outcome(ctx context.Context, q api.OutcomeQuery) (page api.Outco
 }
 
 // Digest sums the node's content.
-func (f *Front) Digest(ctx context.Context) (api.Digest, error) {
+func (f *Front) Digest(ctx context.Context) (api.Digest, error) { return f.digest(ctx, false) }
+
+// DigestWithExpired counts a document until an epoch takes it, so it does not change with the time.
+func (f *Front) DigestWithExpired(ctx context.Context) (api.Digest, error) {
+	return f.digest(ctx, true)
+}
+
+func (f *Front) digest(ctx context.Context, withExpired bool) (api.Digest, error) {
 	var sum crdt.Digest
 	about, err := f.readIn(ctx, f.surveys, func(v *view.View) (err error) {
+		if withExpired {
+			v.Now = 0
+		}
 		sum, err = v.Digest(ctx)
 		return err
 	})

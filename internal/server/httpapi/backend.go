@@ -35,6 +35,7 @@ type Backend interface {
 	Quarantine(ctx context.Context, q api.Query) (api.QuarantinePage, error)
 	Outcome(ctx context.Context, q api.OutcomeQuery) (api.OutcomePage, error)
 	Digest(ctx context.Context) (api.Digest, error)
+	DigestWithExpired(ctx context.Context) (api.Digest, error)
 
 	// Query and Changes are given a Limit likewise. The cursor of Changes is in q.After.
 	Query(ctx context.Context, q api.Search) (api.Page, error)

@@ -171,7 +171,11 @@ func sendReceipt(w http.ResponseWriter, status int, receipt api.Receipt) {
 }
 
 func (s *Server) digest(w http.ResponseWriter, r *http.Request, _ string) error {
-	digest, err := s.backend.Digest(r.Context())
+	take := s.backend.Digest
+	if r.URL.Query().Get("expired") == "true" {
+		take = s.backend.DigestWithExpired
+	}
+	digest, err := take(r.Context())
 	if err != nil {
 		return inView(err, digest.View)
 	}

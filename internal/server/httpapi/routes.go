@@ -74,7 +74,7 @@ func (s *Server) table() []route {
 	add("POST", "/v1/quarantine/{id}/retry?bulk", token.Write, s.retryOne, api.HeaderIdempotencyKey)
 	add("DELETE", "/v1/quarantine/{id}", token.Write, s.settleOne(s.backend.Discard), api.HeaderIdempotencyKey)
 	add("GET", "/v1/status?clock&confirm", token.Read, s.status)
-	add("GET", "/v1/digest", token.Read, s.digest)
+	add("GET", "/v1/digest?expired", token.Read, s.digest)
 	add("GET", "/v1/epochs", token.Read, s.epochs)
 	add("POST", "/v1/epochs", token.Admin, s.compact)
 	add("GET", "/v1/members", token.Read, s.members)
@@ -142,7 +142,7 @@ func (rt *route) checkParameters(r *http.Request) error {
 // choices has the values of each parameter that is a switch. Any other would read as "off".
 var choices = map[string][]string{
 	"all": {"true", "false"}, "force": {"true", "false"}, "unlisted": {"true", "false"}, "confirm": {"true", "false"},
-	"bulk": {"true"}, "clock": {"full"},
+	"expired": {"true", "false"}, "bulk": {"true"}, "clock": {"full"},
 }
 
 // bindingHeaders limit whether a request may take effect, how often, or on what.

@@ -144,3 +144,16 @@ func TestRevokingATokenEndsItsWatch(t *testing.T) {
 		}
 	}
 }
+
+func TestADigestWithExpiredDocumentsDoesNotChangeWithTheTime(t *testing.T) {
+	c := alone(t)
+	digests := func() [2]string {
+		return [2]string{c.do("GET /v1/digest", "").field("digest"), c.do("GET /v1/digest?expired=true", "").field("digest")}
+	}
+	empty := digests()
+	c.do("PUT /v1/docs/session?ttl=1ms", `{}`).is(200)
+	nodetest.Eventually(t, "it has expired", func() bool { return digests()[0] == empty[0] })
+	if digests()[1] == empty[1] {
+		t.Error("the digest that counts expired documents has lost it")
+	}
+}
