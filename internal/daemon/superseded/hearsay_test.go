@@ -44,3 +44,14 @@ func TestOneConfirmationDoesNotUndoAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerThatHasBeenOvertakenDoesNotSayThatACopyIsShort(t *testing.T) {
+	l, owner := &List{cfg: Config{Name: "bergen"}}, holding{"edition", "oslo"}
+	e := edition{owner: "oslo", id: "edition", serial: 8}
+	for _, wanted := range []uint64{7, 8} {
+		l.heard.expect(owner)(7)
+		if l.heard.compare(owner, 7, wanted); l.saidToLack(survey{}, e, "oslo") != (wanted == 8) {
+			t.Errorf("it said 7 when %d were wanted. Is it taken to lack some? %v", wanted, wanted != 8)
+		}
+	}
+}

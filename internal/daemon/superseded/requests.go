@@ -135,6 +135,7 @@ func (l *List) askHolder(ctx context.Context, depot string, e edition, q request
 		l.heard.forget(func(h holding) bool { return h == holding{e.id, depot} })
 	} else if depot != l.cfg.Name {
 		answered(a.Kept)
+		l.heard.compare(holding{e.id, depot}, a.Kept, e.serial)
 	}
 	return a, err
 }
@@ -194,6 +195,7 @@ func (l *List) serve(q request) (a answer, err error) {
 		return a, err
 	}
 	if q.Asker != "" && l.heard.overhear(holding{q.Copy, q.Asker}, q.Has) {
+		l.heard.compare(holding{q.Copy, q.Asker}, q.Has, kept)
 		l.wake()
 	}
 	a, err = l.serveFrom(section, q)

@@ -133,6 +133,8 @@ type report struct {
 	kept  uint64
 	at    time.Time
 	since int // the last [hearsay.doubt] that it is known to follow
+	// short says that it was less than was wanted when it was said, and has not merely been overtaken since.
+	short bool
 }
 
 // hearsay is what other depots have said of their holdings, since they were last out of touch.
@@ -200,8 +202,18 @@ func (h *hearsay) noteLocked(of holding, kept uint64, since int) (news bool) {
 	if news = !known || old.kept != kept; !news {
 		since = max(since, old.since)
 	}
-	h.reports[of] = report{kept, time.Now(), since}
+	h.reports[of] = report{kept, time.Now(), since, old.short && !news}
 	return news
+}
+
+// compare holds what a depot has just said against how far it should have gone by then.
+func (h *hearsay) compare(of holding, kept, wanted uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if r, known := h.reports[of]; known && r.kept == kept && kept < wanted {
+		r.short = true
+		h.reports[of] = r
+	}
 }
 
 // of ignores word from before a doubt.
@@ -232,7 +244,7 @@ func (l *List) forgetHearsay(sv survey) {
 // saidToLack reports that a depot has said that it lacks some of an edition.
 func (l *List) saidToLack(sv survey, e edition, depot string) bool {
 	r, known := l.heard.of(e.id, depot, sv.since)
-	return known && r.kept < e.serial
+	return known && r.kept < e.serial && (r.short || e.owner == l.cfg.Name) // an owner hears of all that its keepers get
 }
 
 // saidToHave reports that a depot has said that it has all of an edition.
