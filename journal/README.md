@@ -399,6 +399,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [With a unique index on its table, the sink stopped for good when a value passed from one document to another](bug-sink-stops-for-good-at-a-unique-index.md) |
 | 2 | crash or hang | [Eight tiny batches that waited for copies stalled other writes and queries at a depot that was cut off](bug-small-chunked-batches-stall-a-cut-off-depot.md) |
 | 2 | crash or hang | [One stalled write to a scratch file stops all reads and writes, and the disk is not reported as hung](bug-stalled-scratch-file-stops-reads-and-writes.md) |
+| 2 | crash or hang | [A depot that was behind with other depots' claims gave no answer to `/v1/status` or `/metrics`](bug-status-gets-no-answer-from-a-busy-depot.md) |
 | 2 | crash or hang | [A depot's superseded values could fill a thin uplink for minutes, and not reach their keeper](bug-superseded-values-never-cross-a-thin-uplink.md) |
 | 2 | crash or hang | [Word of a higher epoch that nobody held was never forgotten, and kept the swarm from converging](bug-word-of-a-vanished-epoch-wedges-the-swarm.md) |
 | 2 | broken promise | [A claim stood beside the renewal of a hold that it had seen lose, and that batch stood in part](bug-claim-passes-a-lost-hold-that-comes-back.md) |

@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// eventsPerTurn bounds how long the network can keep a tick or a call waiting.
+	// eventsPerTurn bounds how long the network can keep a tick waiting.
 	eventsPerTurn = 16
 	// maxCalls is how many calls may wait for the loop. More block their callers.
 	maxCalls = 256
@@ -39,6 +39,8 @@ type Loop struct {
 	net   *transport.Transport
 	rand  *rand.Rand
 	calls chan func()
+	// callsRanAt is when [Loop.runWaitingCalls] last ran any.
+	callsRanAt time.Time
 
 	ctx     context.Context // of jobs; ends with Run
 	stop    context.CancelFunc
@@ -91,6 +93,7 @@ func (l *Loop) Run(ctx context.Context, h host.Handler) {
 
 func (l *Loop) dispatch(h host.Handler) {
 	for range eventsPerTurn {
+		l.runWaitingCalls()
 		event, ok := l.net.Next()
 		if !ok {
 			return
@@ -104,6 +107,19 @@ func (l *Loop) dispatch(h host.Handler) {
 			h.LinkDown(event.Link)
 		}
 	}
+}
+
+// runWaitingCalls comes before each event, since a frame of conditional writes may take a second. If calls only
+// took turns with those, they would come faster than they ran. It then leaves events a tick's time, so that
+// a flood of calls cannot starve them either.
+func (l *Loop) runWaitingCalls() {
+	if len(l.calls) == 0 || time.Since(l.callsRanAt) < host.TickEvery {
+		return
+	}
+	for range len(l.calls) {
+		(<-l.calls)()
+	}
+	l.callsRanAt = time.Now()
 }
 
 // Post queues f for the loop, and waits only if the queue is full. One

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
@@ -21,6 +22,7 @@ type echo struct {
 	dialled host.Link
 	ticks   int
 	seen    chan string
+	onFrame func() // takes the place of the answer, if it is set
 }
 
 func (e *echo) Tick() { e.ticks++ }
@@ -37,6 +39,10 @@ func (e *echo) LinkUp(link host.Link, peer host.Peer) {
 func (e *echo) LinkDown(host.Link) { e.seen <- "down" }
 
 func (e *echo) Receive(link host.Link, f host.Frame) {
+	if e.onFrame != nil {
+		e.onFrame()
+		return
+	}
 	e.seen <- string(f.Body)
 	if link == e.dialled {
 		e.Close(link)
@@ -127,6 +133,41 @@ func TestACallGivenUpNeverRuns(t *testing.T) {
 	}
 	close(release)
 	check(t, a.Do(t.Context(), func() {}))
+}
+
+// A frame of conditional writes may take a second to judge, and so must not go before a call that already waits.
+func TestACallWaitsForOneSlowEventAtTheMost(t *testing.T) {
+	const frames, callsEach = 20, 3
+	nodes := start(t, nothing, "a", "b")
+	a, b := nodes[0], nodes[1]
+	var received, posted, ran, overtaking int
+	ended := make(chan struct{})
+	check(t, b.Do(t.Context(), func() {
+		b.onFrame = func() {
+			if ran < posted {
+				overtaking++
+			}
+			time.Sleep(host.TickEvery)
+			for range callsEach {
+				posted++
+				b.calls <- func() { ran++ }
+			}
+			if received++; received == frames {
+				close(ended)
+			}
+		}
+	}))
+	check(t, a.Do(t.Context(), func() { a.Dial(b.addr, host.Live) }))
+	<-a.seen
+	check(t, a.Do(t.Context(), func() {
+		for range frames - 2 { // it has sent two
+			a.Send(a.dialled, host.Frame{Topic: host.TopicMesh, Body: []byte("more")})
+		}
+	}))
+	<-ended
+	if b.halt(); overtaking > 0 {
+		t.Errorf("%d of %d frames went before a call that was waiting", overtaking, frames)
+	}
 }
 
 func TestShareRunsEachPartOnceAndSideBySide(t *testing.T) {

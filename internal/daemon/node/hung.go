@@ -44,20 +44,26 @@ func (n *Node) watchDisk(ctx context.Context) {
 }
 
 // figures runs read on the loop. If a hung disk holds that up, it returns the last result, and says why.
+// The call keeps its place while the disk is watched: one that began again each second might never reach a busy loop.
 func figures[T any](ctx context.Context, onLoop func(context.Context, func()) error, isHung func() error, last *atomic.Pointer[T], read func() T) (result T, hung, err error) {
-	for {
-		round, cancel := context.WithTimeout(ctx, watchDiskEvery)
-		err = onLoop(round, func() { result = read() })
-		timedOut := round.Err() != nil && ctx.Err() == nil
-		cancel()
-		if err == nil {
-			last.Store(new(result))
+	wait, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go func() {
+		for ticks := time.Tick(watchDiskEvery); wait.Err() == nil; {
+			select {
+			case <-wait.Done():
+			case <-ticks:
+				if hung := isHung(); hung != nil && last.Load() != nil {
+					giveUp(hung)
+				}
+			}
 		}
-		if err == nil || !timedOut {
-			return result, nil, err
-		}
-		if hung, old := isHung(), last.Load(); hung != nil && old != nil {
-			return *old, hung, nil
-		}
+	}()
+	err = onLoop(wait, func() { result = read() })
+	if err == nil {
+		last.Store(new(result))
+	} else if wait.Err() != nil && ctx.Err() == nil {
+		return *last.Load(), context.Cause(wait), nil
 	}
+	return result, nil, err
 }
