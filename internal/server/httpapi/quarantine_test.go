@@ -133,6 +133,8 @@ func TestARetryByFilterDoesNoHarm(t *testing.T) {
 
 func TestARetryOfSupersededValuesEndsItsPageOnlyWithAKey(t *testing.T) {
 	alpha := alone(t)
+	alpha.do("PUT /v1/docs/a", `{"ship":"the winner"}`).is(200)
+	alpha.do("PUT /v1/docs/b", `{"ship":"the winner"}`).is(200)
 	var values []superseded.Value
 	for i, age := range []int64{3, 0, 5, 1, 4, 2} {
 		for _, key := range []string{"a", "b"} {
