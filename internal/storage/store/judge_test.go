@@ -61,6 +61,7 @@ type tollDisk struct {
 	// garbles spoils what is read from scratch files, and scratchBytes counts what is written to them.
 	garbles      atomic.Bool
 	scratchBytes atomic.Int64
+	packCalls    atomic.Int64 // counts the reads of the snapshot
 }
 
 type tollFile struct {
@@ -97,6 +98,7 @@ func (f tollFile) Write(b []byte) (int, error) {
 func (f tollFile) ReadAt(b []byte, at int64) (int, error) {
 	if strings.HasSuffix(f.name, ".pack") {
 		f.disk.packReads.pass()
+		f.disk.packCalls.Add(1)
 	} else if strings.HasSuffix(f.name, "scratch") {
 		f.disk.scratchReads.pass()
 	}
@@ -351,4 +353,27 @@ func TestTheLoopDoesNotWaitLongForAJudgement(t *testing.T) {
 	}
 	endJudging()
 	noError(t, here.ApplyPromptly(next))
+}
+
+// The loop used to judge such a run up to its limit, and then throw that away for a job to do again.
+func TestTheLoopDoesNotBeginAJudgementThatItCannotEnd(t *testing.T) {
+	const claims = 10
+	for limit, fits := range map[int]bool{2 * claims: true, 2*claims - 1: false} {
+		all := newClaimants(t, 2, func(cfg *store.Config) { cfg.MaxPromptTurns = limit })
+		here, peer := all[0], all[1]
+		for i := range claims {
+			peer.make(putIfFree(fmt.Sprint("a/", i), `{}`))
+		}
+		run, before := peer.TakeOwn(), here.packCalls.Load()
+		if err := here.ApplyPromptly(run); fits && err != nil || !fits && !errors.Is(err, crdt.ErrTooLong) {
+			t.Fatalf("with %d turns, %d claims gave %v", limit, claims, err)
+		}
+		if reads := here.packCalls.Load() - before; fits != (reads > 0) {
+			t.Errorf("with %d turns, it read the snapshot %d times for %d claims", limit, reads, claims)
+		}
+		here.take(run)
+		if got := here.shows("a/0", "a/9"); got != "{}|{}" {
+			t.Errorf("with %d turns, the claims show as %s", limit, got)
+		}
+	}
 }

@@ -27,7 +27,7 @@ type admission struct {
 // node's new transactions as usual. The fork judges those again when it takes that one's place.
 // Only one Admit may run at a time, and no swap beside it.
 //
-// If judging passes the limit, which is as in [crdt.Replay.Limit], it gives up and shows nothing.
+// If judging passes the limit, which is as in [crdt.Replay.Limit], or is likely to, it gives up and shows nothing.
 func (j *Judge) Admit(spans []crdt.Span, limit int, take func() (*View, error), o Target) error {
 	a := &admission{records: recordsOf(spans)}
 	v, fork, after := j.goAhead(a, spans, take)
@@ -36,9 +36,12 @@ func (j *Judge) Admit(spans []crdt.Span, limit int, take func() (*View, error), 
 	}
 	defer v.Close()
 	fresh := slices.DeleteFunc(slices.Clone(a.records), func(e crdt.Entry) bool { return v.Covers(e.Dot()) })
-	fork.Limit(limit)
-	changed, err := fork.Advance(fresh, after, v.Snapshot.Get, v.Overlay.Get)
-	fork.Limit(0)
+	changed, err := crdt.KeySet{}, crdt.ErrTooLong
+	if limit == 0 || usualTurns(fresh) <= limit {
+		fork.Limit(limit)
+		changed, err = fork.Advance(fresh, after, v.Snapshot.Get, v.Overlay.Get)
+		fork.Limit(0)
+	}
 	fork.Hurry()
 	j.mu.Lock()
 	if err == nil {
@@ -62,6 +65,16 @@ func (j *Judge) Admit(spans []crdt.Span, limit int, take func() (*View, error), 
 		j.forgetRefused(spans, o)
 	}
 	return err
+}
+
+// usualTurns is what some notices take to judge if they disturb nothing: each transaction gets a place, and then a verdict.
+func usualTurns(notices []crdt.Entry) (turns int) {
+	for i := range notices {
+		if notices[i].Kind == crdt.Record {
+			turns += 2
+		}
+	}
+	return turns
 }
 
 // goAhead returns the present view, a fork of its replay, and what will be known once the spans
