@@ -64,8 +64,10 @@ func (d *depot) canSupplyNewest() bool {
 	}
 	readable := d.disk.Clone()
 	for _, name := range d.disk.filesIn("snapshots") {
-		if _, err := vfs.ReadAll(d.disk.FS, name); err != nil { // a copy has no bad sectors
+		if contents, refused, err := vfs.ReadSome(d.disk.FS, name); err != nil {
 			readable.Lose(name)
+		} else if refused { // a copy has no bad sectors, so it gets zeros in their place
+			readable.Replace(name, contents)
 		}
 	}
 	shelf, err := snapshot.OpenShelf(readable, "snapshots", snapshot.Options{})

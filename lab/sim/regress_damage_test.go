@@ -436,3 +436,18 @@ func TestTheOnlySoundCopyOfAnEpochIsNotKeptAway(t *testing.T) {
 		s.harm.absent = b
 	})
 }
+
+func TestACopyWithABadSectorIsNoSoundCopy(t *testing.T) {
+	script(t, func(s *swarm) {
+		a, b, _ := s.settled()
+		a.writeNotes(3)
+		s.mustCompactBy(a, b)
+		s.await("a stayed behind", a.canSupplyNewest)
+		for _, name := range a.disk.filesIn("snapshots") {
+			s.damageFile(a, name, unreadable)
+		}
+		if a.canSupplyNewest() {
+			s.failf("a passes for sound, though each file of its snapshot has a bad sector")
+		}
+	})
+}
