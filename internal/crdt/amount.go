@@ -40,8 +40,18 @@ func (a amount) String() string {
 	if a.fitsInt64() {
 		return strconv.FormatInt(int64(a.lo), 10)
 	}
+	return a.big().String()
+}
+
+func (a amount) big() *big.Int {
 	n := big.NewInt(int64(a.hi))
-	return n.Add(n.Lsh(n, 64), new(big.Int).SetUint64(a.lo)).String()
+	return n.Add(n.Lsh(n, 64), new(big.Int).SetUint64(a.lo))
+}
+
+// bringsWithinInt64 reports whether a counter, given in decimal, would fit with the amount added.
+func (a amount) bringsWithinInt64(counter string) bool {
+	n, ok := new(big.Int).SetString(counter, 10)
+	return ok && n.Add(n, a.big()).IsInt64()
 }
 
 // append adds the count as a uvarint and the sum as a zigzag varint.

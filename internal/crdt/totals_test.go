@@ -1,6 +1,7 @@
 package crdt
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -141,4 +142,35 @@ func TestAClaimOnATotalRestsOnABookingThatHasStoodAgainSinceTheLast(t *testing.T
 	s.checkWrite(here, cached, true, claim)
 	s.checkRests(here, claim)
 	s.wantAt(here, "k", `{"n":208}`)
+}
+
+func TestACounterBeyond64BitsTakesAnIncrementWhoseResultFits(t *testing.T) {
+	for _, c := range []struct{ each, tooLittle, enough, want string }{
+		{"4611686018427387904", "-5", "-6", "9223372036854775807"},
+		{"-4611686018427387914", "14", "15", "-9223372036854775808"},
+	} {
+		for _, folded := range []bool{false, true} {
+			s := newSwarm(t, 1, 2)
+			a := s.replicas[0]
+			s.must(a, Put, `{"n":5}`)
+			s.heal()
+			for _, r := range s.replicas {
+				if _, err := s.write(r, Increment, `{"n":`+c.each+`}`, false); err != nil {
+					t.Fatal(err)
+				}
+				s.closeTotals(r)
+			}
+			if s.sync(s.replicas[1], a); folded {
+				s.compact(a)
+			}
+			if _, err := s.write(a, Increment, `{"n":`+c.tooLittle+`}`, false); !errors.Is(err, ErrOverflow) {
+				t.Errorf("adding %s gave %v", c.tooLittle, err)
+			}
+			if _, err := s.write(a, Increment, `{"n":`+c.enough+`}`, false); err != nil {
+				t.Fatalf("adding %s gave %v", c.enough, err)
+			}
+			s.heal()
+			s.wantAt(s.replicas[1], "k", `{"n":`+c.want+`}`)
+		}
+	}
 }
