@@ -22,7 +22,7 @@ A batch waits again once it is parsed, for each of its keys, within the same tim
 
 ## What it cost
 
-With the header, a batch takes one more look-up for each key and named write. It gets 503 where a single edit would.
+With the header, a batch takes one more look-up for each key. It gets 503 where a single edit would.
 
 ## The test
 

@@ -91,27 +91,31 @@ func (n *Node) countCopies(ctx context.Context, needs copies.Needs, want int, wa
 // lookEvery is how often a request looks for the change that it waits for.
 const lookEvery = 10 * time.Millisecond
 
-// AwaitChange waits until this node shows a write that any node acknowledged.
+// AwaitChange waits until this node shows some writes that any node acknowledged. Their names are separated by commas.
 func (n *Node) AwaitChange(ctx context.Context, change string, scope front.Scope, wait time.Duration) error {
 	dots, err := front.ParseChange(change)
 	if err != nil {
 		return err
 	}
-	for deadline := time.Now().Add(wait); ; {
-		shown, err := n.Shows(ctx, dots[0], scope)
-		if shown && len(dots) > 1 {
-			dots = dots[1:]
+	last, parts := clock.Vector{}, scope.Parts()
+	for _, d := range dots {
+		last[d.Writer] = max(last[d.Writer], d.Seq)
+	}
+	for deadline := time.Now().Add(wait); ctx.Err() == nil; {
+		shown, err := n.Shows(ctx, last, parts[0])
+		if shown && err == nil && len(parts) > 1 {
+			parts = parts[1:]
 			continue
 		} else if shown || err != nil {
 			return err
 		}
 		if !time.Now().Before(deadline) {
-			return api.Errorf(api.CodeUnavailable, "the write %s has not shown on this node within %v", change, wait)
+			return api.Errorf(api.CodeUnavailable, "the write %.200s has not shown on this node within %v", change, wait)
 		}
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
 		case <-time.After(lookEvery):
 		}
 	}
+	return ctx.Err()
 }

@@ -28,19 +28,35 @@ func ParseChange(text string) (dots []clock.Dot, err error) {
 type Scope struct {
 	Key      string
 	IsPrefix bool
+	// Keys has a batch's keys, in place of Key.
+	Keys []string
 }
 
-// Shows reports whether a read of some documents would now take account of a change.
-// It is not enough that the change has arrived, since what it builds on may not have.
-func (f *Front) Shows(ctx context.Context, change clock.Dot, scope Scope) (shown bool, err error) {
+// Parts returns a scope for each of [Scope.Keys], or else the scope itself.
+func (s Scope) Parts() (parts []Scope) {
+	if len(s.Keys) == 0 {
+		return []Scope{s}
+	}
+	for _, key := range s.Keys {
+		parts = append(parts, Scope{Key: key})
+	}
+	return parts
+}
+
+// Shows reports whether a read of one of [Scope.Parts] would now take account of some changes, given the last of each writer.
+// It is not enough that they have arrived, since what they build on may not have.
+func (f *Front) Shows(ctx context.Context, changes clock.Vector, scope Scope) (shown bool, err error) {
 	_, err = f.read(func(v *view.View) (err error) {
-		waits := !v.Covers(change)
+		waits := false
+		for w, seq := range changes {
+			waits = waits || !v.Covers(clock.Dot{Writer: w, Seq: seq})
+		}
 		switch {
 		case waits:
 		case scope.IsPrefix:
-			waits, err = f.waitsUnder(ctx, v, change.Writer, scope.Key)
+			waits, err = f.waitsUnder(ctx, v, changes, scope.Key)
 		case scope.Key != "":
-			waits, err = v.Waits(change.Writer, scope.Key)
+			waits, err = v.Waits(changes, scope.Key)
 		}
 		shown = !waits
 		return err
@@ -48,11 +64,11 @@ func (f *Front) Shows(ctx context.Context, change clock.Dot, scope Scope) (shown
 	return shown, err
 }
 
-func (f *Front) waitsUnder(ctx context.Context, v *view.View, w clock.WriterID, prefix string) (bool, error) {
+func (f *Front) waitsUnder(ctx context.Context, v *view.View, writers clock.Vector, prefix string) (bool, error) {
 	leave, err := f.surveys.enter(ctx)
 	if err != nil {
 		return false, err
 	}
 	defer leave()
-	return v.WaitsUnder(ctx, w, prefix)
+	return v.WaitsUnder(ctx, writers, prefix)
 }

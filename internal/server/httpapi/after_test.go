@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -19,12 +20,14 @@ import (
 type lateWrite struct{ writer }
 
 func (lateWrite) AwaitChange(_ context.Context, _ string, scope front.Scope, wait time.Duration) error {
-	switch scope.Key {
-	case "":
-		time.Sleep(time.Second)
-	case "late":
-		time.Sleep(wait)
-		return api.Errorf(api.CodeUnavailable, "it has not shown")
+	for _, part := range scope.Parts() {
+		switch part.Key {
+		case "":
+			time.Sleep(time.Second)
+		case "late":
+			time.Sleep(wait)
+			return api.Errorf(api.CodeUnavailable, "it has not shown")
+		}
 	}
 	return nil
 }
@@ -57,4 +60,29 @@ func TestEveryWriteWaitsUntilItsKeysShowTheWritesThatItFollows(t *testing.T) {
 			}
 		}
 	})
+}
+
+// countedWaits counts the times that a node is asked to look for changes.
+type countedWaits struct {
+	writer
+	calls *int
+}
+
+func (c countedWaits) AwaitChange(context.Context, string, front.Scope, time.Duration) error {
+	*c.calls++
+	return nil
+}
+
+func TestABatchLooksForAllTheWritesThatItFollowsAtOnce(t *testing.T) {
+	var calls int
+	var edits, changes []string
+	for i := range 100 {
+		edits, changes = append(edits, fmt.Sprintf(`{"op": "delete", "key": "%d"}`, i)), append(changes, fmt.Sprintf("%016x-1", i+1))
+	}
+	w, r := httptest.NewRecorder(), httptest.NewRequest("POST", "http://localhost/v1/batch", strings.NewReader(`{"edits": [`+strings.Join(edits, ",")+`]}`))
+	r.Header.Set(api.HeaderAfter, strings.Join(changes, ", "))
+	httpapi.New(countedWaits{writer{write: func() {}}, &calls}, httpapi.Options{}).ServeHTTP(w, r)
+	if w.Code != http.StatusOK || calls > 2 {
+		t.Errorf("it got %d after %d waits", w.Code, calls)
+	}
 }

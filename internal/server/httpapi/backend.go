@@ -54,7 +54,7 @@ type Backend interface {
 	Discard(ctx context.Context, id, idempotencyKey string) (api.Receipt, error)
 	// AwaitCopies returns how many depots have a write on disk, once want do or the wait is over.
 	AwaitCopies(ctx context.Context, change string, want int, wait time.Duration) (int, error)
-	// AwaitChange fails with unavailable if the node does not show a write within the wait.
+	// AwaitChange fails with unavailable if the node does not show some writes, separated by commas, within the wait.
 	AwaitChange(ctx context.Context, change string, scope front.Scope, wait time.Duration) error
 
 	// Status works in every state. It fills in Applied only if fullClock is set.

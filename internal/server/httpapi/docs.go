@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -106,10 +105,8 @@ func (s *Server) batch(w http.ResponseWriter, r *http.Request, _ string) error {
 		return err
 	}
 	// The writes had arrived before the body was read, but under these keys they may wait for others.
-	for i := 0; i < len(keys) && r.Header[api.HeaderAfter] != nil; i++ {
-		if err := cmp.Or(s.awaitAfter(w, r, front.Scope{Key: keys[i]}), r.Context().Err()); err != nil {
-			return err
-		}
+	if err := s.awaitAfter(w, r, front.Scope{Keys: keys}); err != nil {
+		return err
 	}
 	return s.write(w, r, edits)
 }

@@ -53,12 +53,11 @@ func (s *Server) awaitAfter(w http.ResponseWriter, r *http.Request, scope front.
 	}
 	x := exchangeOf(w)
 	x.awaitsUntil = cmp.Or(x.awaitsUntil, time.Now().Add(wait))
-	for change := range strings.SplitSeq(strings.Join(values, ","), ",") {
-		if err := s.backend.AwaitChange(r.Context(), strings.TrimSpace(change), scope, max(0, time.Until(x.awaitsUntil).Round(time.Millisecond))); err != nil {
-			return err
-		}
+	changes := strings.Split(strings.Join(values, ","), ",")
+	for i := range changes {
+		changes[i] = strings.TrimSpace(changes[i])
 	}
-	return nil
+	return s.backend.AwaitChange(r.Context(), strings.Join(changes, ","), scope, max(0, time.Until(x.awaitsUntil).Round(time.Millisecond)))
 }
 
 // scope is the documents that a request reads, as far as its URL says.

@@ -89,7 +89,7 @@ func showing(t *testing.T, d *depot, receipt store.Receipt) (doc string, waits b
 	noError(t, err)
 	defer v.Close()
 	for _, dot := range parseChange(t, receipt) {
-		w, err := v.Waits(dot.Writer, "k")
+		w, err := v.Waits(clock.Vector{dot.Writer: dot.Seq}, "k")
 		noError(t, err)
 		waits = waits || w
 	}

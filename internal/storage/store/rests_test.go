@@ -237,7 +237,7 @@ func TestAReadWaitsForATransactionThatItsEpochLeftWaiting(t *testing.T) {
 			v, err := reader.View()
 			noError(t, err)
 			defer v.Close()
-			if waits, err := v.WaitsUnder(t.Context(), second.Writer(), "k"); !waits || err != nil {
+			if waits, err := v.WaitsUnder(t.Context(), clock.Vector{second.Writer(): 1}, "k"); !waits || err != nil {
 				t.Errorf("a scan after %s does not wait: %v", receipt.Name(), err)
 			}
 			if _, all := writer.AllWrites(); reader.HasWhole(all.Dots()) {

@@ -29,9 +29,13 @@ func TestChangeWaitsUntilWhatItBuildsOnHasArrived(t *testing.T) {
 		noError(t, err)
 		defer v.Close()
 		doc, _ := v.Get("crane/7")
-		onKey, _ := v.Waits(receipt.Change.Writer, "crane/7")
-		underPrefix, _ := v.WaitsUnder(t.Context(), receipt.Change.Writer, "crane/")
-		elsewhere, _ := v.WaitsUnder(t.Context(), receipt.Change.Writer, "b")
+		writers := clock.Vector{receipt.Change.Writer: 1, creator.Writer(): 1, 99: 1}
+		onKey, _ := v.Waits(writers, "crane/7")
+		underPrefix, _ := v.WaitsUnder(t.Context(), writers, "crane/")
+		elsewhere, _ := v.WaitsUnder(t.Context(), writers, "b")
+		if others, _ := v.Waits(clock.Vector{creator.Writer(): 1, 99: 1}, "crane/7"); others {
+			t.Error("it waits for writers that have no change there")
+		}
 		if !v.Covers(receipt.Change) || (doc.Doc == nil) != want || onKey != want || underPrefix != want || elsewhere {
 			t.Errorf("the document is %s, and waits: %t, %t, %t", doc.Doc, onKey, underPrefix, elsewhere)
 		}
