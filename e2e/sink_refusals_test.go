@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/cli/sink"
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
@@ -331,4 +332,41 @@ func TestSinkSwapsWhateverContextTheDatabaseGivesAClash(t *testing.T) {
 			b.want("doc ->> 'crane'", "b", "8 7")
 		})
 	}
+}
+
+func TestSinkFillsATableThatWasEmptiedByHand(t *testing.T) {
+	for name, open := range map[string]func(*fleet) office{"SQLite": sqliteOffice, "PostgreSQL": postgresOffice} {
+		t.Run(name, func(t *testing.T) {
+			b := newSinkBench(t, open)
+			b.sink("b", map[string]string{"1": `{}`, "2": `{}`})
+			b.alter(`DELETE FROM b`)
+			b.sink("b", map[string]string{"3": `{}`})
+			b.want("key", "b", "b/1 b/2 b/3")
+			b.alter(`DROP TABLE b; CREATE TABLE b (key TEXT PRIMARY KEY, doc JSON NOT NULL, pass BIGINT NOT NULL, note TEXT)`)
+			b.sink("b", map[string]string{"1": ""})
+			b.want("key", "b", "b/2 b/3")
+		})
+	}
+}
+
+func TestARunningSinkReadsAgainOnlyIfSomebodyElseEmptiedItsTable(t *testing.T) {
+	b := newSinkBench(t, sqliteOffice)
+	s, err := sink.Open(sink.Config{Node: b.Nodes()[0].Client, Prefix: "b/", Database: b.office.address, Table: "b"})
+	b.must(err)
+	defer s.Close()
+	catchUp := func(rows, pass string) {
+		t.Helper()
+		for range 2 {
+			b.must(s.CatchUp(b.ctx))
+			b.want("key", "b", rows)
+			b.want("pass", "(SELECT name AS key, pass FROM tideline_sinks)", pass)
+		}
+	}
+	catchUp("", "1")
+	b.batch("b", map[string]string{"1": `{}`})
+	catchUp("b/1", "1")
+	b.alter(`DELETE FROM b`)
+	catchUp("b/1", "2")
+	b.batch("b", map[string]string{"1": ""})
+	catchUp("", "2")
 }

@@ -53,6 +53,8 @@ type Sink struct {
 	at       position
 	// midway says that the last page to be applied may have failed, or not have been the feed's last, so changes may be waiting.
 	midway bool
+	// leftEmpty says that the last page is known to have left the table with no rows.
+	leftEmpty bool
 	// refusedAt is when the waiting changes were last refused. It is zero if none wait.
 	refusedAt time.Time
 	// attempts counts those of the present transaction. Each in fatal has ended an earlier try of it: see errRolledBack.
@@ -148,8 +150,14 @@ func (s *Sink) step(ctx context.Context) (more bool, err error) {
 		return page.More, nil
 	}
 	s.midway = true // until the commit
-	err = s.inTransaction(ctx, func(ctx context.Context, tx *sql.Tx) error { return s.apply(ctx, tx, page, next) })
-	if err != nil {
+	var empty bool
+	err = s.inTransaction(ctx, func(ctx context.Context, tx *sql.Tx) (err error) {
+		if err = s.apply(ctx, tx, page, next); err == nil {
+			empty, err = s.isEmpty(ctx, tx)
+		}
+		return err
+	})
+	if s.leftEmpty = empty && err == nil; err != nil {
 		return false, fmt.Errorf("write to the table %s: %w", s.cfg.Table, err)
 	}
 	s.at, s.midway = next, page.More

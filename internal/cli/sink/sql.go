@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -59,8 +60,29 @@ func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
 		return fmt.Errorf("%w: the table exists, and no sink made it", ErrMisuse)
 	case err == nil && prefix != s.storableKey(s.cfg.Prefix):
 		return fmt.Errorf("%w: the table holds the prefix %q; drop it, or name another", ErrMisuse, prefix)
+	case err != nil:
+		return err
 	}
+	if emptied, err := s.mayHaveBeenEmptied(ctx, tx); err != nil || !emptied {
+		return err
+	}
+	s.cfg.Log.Info("the table is empty, so all documents will be read again")
+	s.at = position{pass: s.at.pass + 1}
+	_, err = tx.ExecContext(ctx, `UPDATE tideline_sinks SET since = '', pass = $1, complete = FALSE WHERE name = $2`, s.at.pass, s.cfg.Table)
 	return err
+}
+
+// mayHaveBeenEmptied reports that somebody may have truncated the table, or made it afresh, so that its cursor is no longer its own.
+func (s *Sink) mayHaveBeenEmptied(ctx context.Context, tx *sql.Tx) (bool, error) {
+	if s.leftEmpty || s.at.cursor == "" {
+		return false, nil
+	}
+	return s.isEmpty(ctx, tx)
+}
+
+func (s *Sink) isEmpty(ctx context.Context, tx *sql.Tx) (empty bool, _ error) {
+	err := tx.QueryRowContext(ctx, `SELECT NOT EXISTS (SELECT 1 FROM `+s.table()+`)`).Scan(&empty)
+	return empty, err
 }
 
 // apply writes a page's changes, and moves the sink's position from s.at to next.
@@ -77,6 +99,9 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 	}
 	if err := s.checkTable(ctx, tx); err != nil {
 		return err
+	}
+	if emptied, err := s.mayHaveBeenEmptied(ctx, tx); err != nil || emptied { // since prepare looked. This page's rows would hide that
+		return cmp.Or(err, errors.New("it has just been emptied"))
 	}
 	var changes []api.Change
 	for _, change := range page.Changes {
