@@ -109,8 +109,8 @@ func Evict(name string) {
 	}
 }
 
-// Inspect verifies a database that is not open, and changes nothing.
-func Inspect(ctx context.Context, cfg Config) error {
+// Inspect verifies a database that is not open, and changes nothing. If it is sound, its owner's checks follow.
+func Inspect(ctx context.Context, cfg Config, checks ...func(*DB) error) error {
 	if !Made(cfg.Dir) {
 		if tables, _ := fs.Glob(os.DirFS(cfg.Dir), "*.l[do][bg]"); len(tables) > 0 {
 			return asDamage(errors.New(cfg.Dir + " has lost its list of tables"))
@@ -122,6 +122,9 @@ func Inspect(ctx context.Context, cfg Config) error {
 	if err == nil {
 		defer db.Close()
 		err = db.Verify(ctx)
+	}
+	for i := 0; i < len(checks) && err == nil; i++ {
+		err = checks[i](db)
 	}
 	if err == nil && spare.damaged {
 		return asDamage(errors.New(spare.path + " has bad bytes"))

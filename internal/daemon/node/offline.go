@@ -50,6 +50,7 @@ func Verify(ctx context.Context, dataDir string, progress func(store.Finding)) (
 	}
 	progress(store.Finding{Part: supersededDir, Err: superseded.Inspect(ctx, filepath.Join(dataDir, supersededDir))})
 	progress(store.Finding{Part: derivedDir, Err: derived.Inspect(ctx, filepath.Join(dataDir, derivedDir))})
+	progress(store.Finding{Part: timeFiles[0], Err: inspectTimeRecord(disk)})
 	return id, ctx.Err()
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"io/fs"
 	"math"
 	"slices"
 	"time"
@@ -288,6 +289,16 @@ func loadTimeRecord(disk vfs.FS) (r timeRecord, found bool) {
 		}
 	}
 	return timeRecord{}, false
+}
+
+// inspectTimeRecord checks the copies that there are. A folder that has not been served from has none, and a crash at its first start may leave one.
+func inspectTimeRecord(disk vfs.FS) (faults error) {
+	for _, name := range timeFiles {
+		if _, err := vfs.Load(disk, name, timeFileVersion); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrVersion) {
+			faults = errors.Join(faults, err)
+		}
+	}
+	return faults
 }
 
 func readTimeRecord(body string, version byte) (timeRecord, error) {

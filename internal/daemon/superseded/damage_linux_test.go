@@ -104,3 +104,24 @@ func TestRotInEitherFileIsFoundWithoutARead(t *testing.T) {
 		})
 	}
 }
+
+func TestVerifyFindsAShortSpoolAndABadRecordOfTheTime(t *testing.T) {
+	s, _ := aloneWithATable(t)
+	verify := func() (found error) {
+		s.must(node.Verify(t.Context(), s.gamma.DataDir(), func(f store.Finding) { found = errors.Join(found, f.Err) }))
+		return found
+	}
+	for _, name := range []string{"superseded.spool", "time", "time.2"} {
+		s.must(nil, verify())
+		file := filepath.Join(s.gamma.DataDir(), name)
+		whole, err := os.ReadFile(file)
+		s.must(nil, err)
+		for _, size := range []int{len(whole) / 2, 0} {
+			s.must(nil, os.WriteFile(file, whole[:size], 0o600))
+			if err := verify(); !errors.Is(err, vfs.ErrDamaged) {
+				t.Errorf("with %d of the %d bytes of %s, verifying found %v", size, len(whole), name, err)
+			}
+		}
+		s.must(nil, os.WriteFile(file, whole, 0o600))
+	}
+}

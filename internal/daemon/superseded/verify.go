@@ -15,7 +15,24 @@ func Inspect(ctx context.Context, dir string) error {
 	if localdb.Made(dir) != localdb.Exists(string(second)) {
 		return fmt.Errorf("one of %s and %s is missing, so the list is %w", dir, second, vfs.ErrDamaged)
 	}
-	return errors.Join(localdb.Inspect(ctx, localdb.Config{Dir: dir, Version: formatVersion}), second.verify())
+	return errors.Join(localdb.Inspect(ctx, localdb.Config{Dir: dir, Version: formatVersion}, second.verifyLength), second.verify())
+}
+
+// verifyLength finds a file that has been cut short. No crash does that, since a line is durable before the database counts it.
+func (s spool) verifyLength(db *localdb.DB) error {
+	state, err := readState(db)
+	if err != nil {
+		return err
+	}
+	var text []byte
+	_, err = s.each(func(stored []byte) error {
+		text = stored
+		return nil
+	})
+	if last, _ := decodeRecord(text); err == nil && last.Serial < state.Spooled {
+		return fmt.Errorf("%s lacks its last lines, so it is %w", s, vfs.ErrDamaged)
+	}
+	return err
 }
 
 // verify reads the file from the disk. Part of a line at its end is no damage: a crash leaves that.
