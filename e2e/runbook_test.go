@@ -149,3 +149,17 @@ func TestTheForkRunbookStopsTheWholeSideFirst(t *testing.T) {
 		t.Errorf("an empty disk may fetch the forked epoch: %v", err)
 	}
 }
+
+// A swarm's only depot is current at once, with everything still on its one disk.
+func TestNoRunbookGivesUpTheDiskOfTheOnlyDepot(t *testing.T) {
+	f := newFleet(t, 1)
+	binary, _ := build()
+	for page, heading := range map[string]string{"backup.md": "## Restore a depot", "lost-disk.md": "## It is gone, or is to be replaced"} {
+		text, err := os.ReadFile("../docs/runbooks/" + page)
+		f.must(err)
+		_, section, _ := strings.Cut(string(text), heading)
+		gate, _, _ := strings.Cut(steps.FindStringSubmatch(section)[1], "\n")
+		gate = strings.ReplaceAll(gate, "https://tromso.example:7400", f.Nodes()[0].URL)
+		runShell(f.ctx, t, binary, "tideline status --wait --url "+f.Nodes()[0].URL+"\nif { "+gate+"; }; then exit 1; fi")
+	}
+}
