@@ -431,6 +431,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [A retry can vanish if another depot retried a part of its entry and discarded the rest](bug-longer-retry-falls-to-a-shorter-one.md) |
 | 3 | lost data | [A recovered put that had made its document permanent is listed as empty, and the document expires though it is retried](bug-recovered-put-does-not-lift-the-deadline.md) |
 | 3 | lost data | [A node that restarts takes a change of its machine's clock for a long stop, though the machine never went down](bug-restart-forgets-the-time.md) |
+| 3 | lost data | [The runbooks took `status --wait` at a swarm's only depot for leave to give up its disk](bug-restore-runbook-gives-up-the-only-depots-disk.md) |
 | 3 | lost data | [A retry drops an increment that its entry lists](bug-retry-drops-an-increment-that-its-entry-lists.md) |
 | 3 | lost data | [A retry can vanish if the claim that had quarantined its entry loses, while another depot discards the entry](bug-retry-falls-with-its-cause-beside-a-discard.md) |
 | 3 | lost data | [The sink wiped the office's own columns in rows that swapped nothing](bug-sink-wipes-added-columns-of-rows-that-swap-nothing.md) |
@@ -460,6 +461,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [Discarding superseded values raised a false alarm that some were lost](bug-discard-raises-a-false-alarm-of-lost-values.md) |
 | 3 | wrong answer | [An entry that two depots retry, and that one then deletes, leaves an empty entry](bug-double-retry-and-a-delete-leave-an-empty-entry.md) |
 | 3 | wrong answer | [A retry brought back a replaced value, because it might have closed a ring in another field](bug-doubt-about-one-field-brings-back-a-value-in-another.md) |
+| 3 | wrong answer | [A sink's table that was emptied by hand never got its rows back](bug-emptied-sink-table-stays-short.md) |
 | 3 | wrong answer | [An epoch can end a twice-retried document that a batch had kept alive](bug-epoch-ends-a-document-that-a-batch-kept.md) |
 | 3 | wrong answer | [A delete by `EXPIREAT` left the document's superseded values listed](bug-expireat-in-the-past-leaves-superseded-values.md) |
 | 3 | wrong answer | [A hold that expired while its depot was off comes back if that depot boots with a reset clock](bug-expired-hold-comes-back-after-a-reset-clock.md) |
@@ -547,6 +549,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bug-background-check-reads-the-cache-and-not-the-disk.md) |
 | 3 | broken promise | [A batch with a condition was quarantined at once, for a delete that its own depot had already seen](bug-batch-falls-to-a-delete-of-a-forgotten-retry.md) |
 | 3 | broken promise | [A batch with a condition is quarantined for a delete that does not take its document](bug-batch-falls-to-the-delete-of-an-unrelated-retry.md) |
+| 3 | broken promise | [A large batch with a long `Tideline-After` took 17 s of processor time](bug-batch-looks-for-each-write-under-each-key.md) |
 | 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bug-batch-yields-to-a-takeover-that-it-saw-lose.md) |
 | 3 | broken promise | [A browser's watch ended for good if it reconnected while its node was joining](bug-browser-watch-ends-for-good-while-a-node-joins.md) |
 | 3 | broken promise | [Two nodes could fold one cut to different snapshots, after an epoch had cut a chain of claims in two](bug-chain-cut-by-an-epoch-folds-differently.md) |
@@ -588,6 +591,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A conditional batch stands in part if it raced a delete that damage has destroyed](bug-lost-delete-tears-a-provisional-batch.md) |
 | 3 | broken promise | [A majority of the voters says that it is offline, because depots that have only just joined are gone](bug-lost-newcomers-keep-a-majority-stale.md) |
 | 3 | broken promise | [A single put could make a document of 3 MB](bug-one-put-makes-an-oversized-document.md) |
+| 3 | broken promise | [A counter that had passed 64 bits refused an increment whose result would fit](bug-overflowed-counter-refuses-a-decrement.md) |
 | 3 | broken promise | [Once the route to a depot had grown longer, superseded values went to it at 4 KiB a round trip until a restart](bug-pieces-stay-small-on-a-longer-route.md) |
 | 3 | broken promise | [A plain delete or deadline changes a provisional verdict at its own depot, so that the same write may be quarantined at once](bug-plain-write-reopens-a-trial-and-loses-at-once.md) |
 | 3 | broken promise | [A rebuttal waited for any slow batch, and so could come too late to defend a hold](bug-rebuttal-waits-for-a-slow-write.md) |
@@ -617,6 +621,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Two changes that an office's trigger refuses get past it, once both wait](bug-two-refused-deletes-get-past-the-offices-trigger.md) |
 | 3 | broken promise | [The runbook says that builds after 63debed upgrade one depot at a time, but this build refuses their folders and links](bug-upgrade-runbook-misleads-for-protocol-7-builds.md) |
 | 3 | broken promise | [`tideline verify` called a folder sound although its superseded values were destroyed](bug-verify-passes-a-destroyed-list-of-superseded-values.md) |
+| 3 | broken promise | [`tideline verify` passed a shortened `superseded.spool`, and a damaged record of the time](bug-verify-passes-a-short-spool.md) |
 | 3 | broken promise | [In a sink's table, a swap under a `DEFERRABLE` constraint waited beside an unrelated change that had to](bug-waiting-change-holds-up-a-deferrable-swap.md) |
 | 3 | broken promise | [A write to an expired key has the old document listed, if an earlier creation with longer to live has lost](bug-write-to-an-expired-key-lists-what-was-due.md) |
 
