@@ -25,10 +25,17 @@ An unsure deadline is spared until its `ttl` has run out since the first epoch t
 Every depot was made to follow any leap of the time, for all that it has written since its machine booted, as [a lone depot does](bug-lone-depot-whose-clock-is-set-shortens-a-ttl.md). That mended the first case and not the second.
 But a machine that was paused for an hour sees the very same leap when it hears its neighbours, and it then brought back a hold that had rightly expired. Pauses are far commoner than a slow majority, so that was not kept.
 
+For the second case, an epoch was made to record, as its doubt, how far ahead the fastest clock was that it outvoted. That mended the second case, and not the first. But the fold also goes by that doubt when it corrects timestamps from the future.
+So by the code, a single fast clock would keep its timestamps from ever being corrected, and a clock a year ahead would keep every unsure deadline's document for a year. One fast clock is far commoner than a slow majority, so that was not kept either.
+
+## What has no fix
+
+If the slow machines are mended across a reboot, they read the same disks and the same clocks as a swarm that was really off for that long, in which the document has rightly expired. No node can tell the two apart.
+
 ## What is left to try
 
-- Neighbours could say whether their own time has leapt, which tells a mended swarm from a paused machine. That changes the heartbeat, and does not help across a reboot.
-- An epoch could record, as its doubt, how far ahead the clocks were that it outvoted. The second case's deadline would then be spared for long enough. But one fast clock would hold up the correction of its own timestamps.
+- For clocks that are set while the nodes run, neighbours could say whether their own time has leapt. That tells a mended swarm from one paused machine, though not from all being paused together. It changes the heartbeat.
+- For the second case, an epoch could have a second doubt, which only unsure deadlines go by. That changes the format of an epoch, and helps only if the right clock is among the nine that are sampled.
 
 ## The test
 

@@ -1,6 +1,6 @@
 # A clock that is a few seconds wrong shortens a `ttl` by as much, with no alarm
 
-**Status:** open
+**Status:** given up
 
 **Rank:** 3, lost data
 
@@ -16,9 +16,20 @@ A depot whose clock was 5 s slow took a write with `ttl=4s`. A second later its 
 
 A reading of a neighbour's clock may be wrong by half of a round trip, which is up to 2.5 s, and 3 s of noise are ignored. Of two clocks alone, nothing says which is wrong.
 
-## The fix
+## What was tried
 
-The tolerance has come down from 30 s to 6, which is as far as those readings allow. On a quick link they could be better, so what is left to try is a tolerance that follows the round trip. The fold could also spare a document for some seconds past its deadline. That would keep the data, but would not keep the hold.
+The tolerance has come down from 30 s to 6, which is as far as the readings of a slow link allow.
+
+It was then made to follow the link, as one second plus the round trip. On quick links that corrected a clock that was 5 s slow, and the reproduction passed. But the same fault showed with a clock 0.9 s slow, and with one 5 s slow in a swarm of two.
+It also made a new one: a right depot beside two that were 3 s slow followed them, so its own deadlines came 3 s early, where they are now right. So it was not kept.
+
+## Why it has no fix
+
+A node sees only when messages leave and arrive. A neighbour's clock that is ahead by some amount looks exactly like a link that is slower by as much in one direction, and quicker in the other. So no node can know the difference to better than half of a round trip. Of two clocks that differ, each is as likely to be the wrong one.
+
+To add the uncertainty to every deadline would keep the document for long enough, but it would then show after its `ttl`, which breaks the other half of the promise. To spare it only in the fold would keep bytes that nobody can read, for a few seconds.
+
+Any tolerance leaves the errors below it, and a smaller one lets more wrong neighbours mislead a right clock. Run a time service at each depot.
 
 ## What it cost
 

@@ -98,7 +98,6 @@ func TestAnOldDiskLeavesSettledValuesSettled(t *testing.T) {
 	owner.start().comesToList("c", 3)
 }
 
-// Only the keeper knows of the discard, so the list passes for whole until it is back.
 func TestAKeeperThatWasAwayAtTheRestoreStillSaysWhatWasSettled(t *testing.T) {
 	s := newSwarmWith(t, 5, oneKeeper)
 	owner := s[4]
@@ -338,4 +337,73 @@ func TestARestoreDoesNotReviveAValueThatLostAgainAndWasSettled(t *testing.T) {
 			owner.lists("c", 2)
 		})
 	}
+}
+
+func TestADiscardAtAKeeperHoldsWhileThatKeeperIsAway(t *testing.T) {
+	for name, fromBackup := range map[string]bool{"the owner was stopped": false, "the owner is restored": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarmWith(t, 5, superseded.Config{Keepers: 1, CopyEvery: impatient.CopyEvery})
+			owner := s[4]
+			owner.listValues("k/", 5)
+			keeper, rest := owner.keeper(s)
+			saved := owner.backup()
+			owner.stop()
+			keeper.awaitAway("e")
+			keeper.discard("e", "k/0")
+			keeper.discard("e", "k/1")
+			converge(append([]*depot{keeper}, rest...)...)
+			keeper.stop()
+			if fromBackup {
+				owner.loseDisk(rest).restore(saved)
+			}
+			owner.start().awaitCurrent()
+			converge(append([]*depot{owner}, rest...)...)
+			owner.lists("e", 3)
+			nodetest.Eventually(t, "the notices are taken down", func() bool {
+				posted, err := owner.Settings("discarded/e")
+				return err == nil && len(posted) == 0
+			})
+			owner.lists("e", 3)
+			rest[0].lists("e", 3)
+		})
+	}
+}
+
+// The owner has lost again with the same value, which the operator has not seen.
+func TestANoticeTakesNoLaterValueOffTheList(t *testing.T) {
+	s := newSwarm(t, 3)
+	a, b, owner := s[0], s[1], s[2]
+	owner.listValues("k/", 1)
+	owner.keepers(s)
+	owner.stop()
+	a.awaitAway("c")
+	a.discard("c", "k/0")
+	a.stop()
+	b.stop()
+	owner.start()
+	must(t, owner.Superseded().Add([]superseded.Value{{Key: "k/0", Field: "/state", Value: []byte(`"unsafe"`), Change: "2-1", Time: 1}}))
+	a.start()
+	b.start()
+	converge(s...)
+	nodetest.Eventually(t, "the notice is taken down", func() bool {
+		posted, err := owner.Settings("discarded/c")
+		return err == nil && len(posted) == 0
+	})
+	owner.lists("c", 1)
+}
+
+func TestAKeeperThatMissedADiscardDoesNotListItOnceTheOthersAreAway(t *testing.T) {
+	s := newSwarm(t, 5)
+	owner := s[4]
+	owner.listValues("k/", 3)
+	keepers, rest := owner.keepers(s)
+	owner.stop()
+	keepers[0].stop()
+	keepers[1].awaitAway("e")
+	keepers[1].discard("e", "k/0")
+	converge(keepers[1], keepers[2], rest[0])
+	keepers[1].stop()
+	keepers[2].stop()
+	keepers[0].start()
+	rest[0].lists("e", 2)
 }

@@ -10,8 +10,16 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 )
 
-// askAbout puts a request to a list's owner or, if that is out of touch, to the keepers of all of its editions.
+// askAbout puts a question about a list, and leaves out the values that the swarm knows to have been discarded.
 func (l *List) askAbout(ctx context.Context, owner string, q request) (answer, error) {
+	posted := l.noticesOf(owner) // first, since the owner takes a notice down once it has heeded it
+	a, err := l.askHolders(ctx, owner, q)
+	a.Values = slices.DeleteFunc(a.Values, posted.tellOf)
+	return a, err
+}
+
+// askHolders puts a request to a list's owner or, if that is out of touch, to the keepers of all of its editions.
+func (l *List) askHolders(ctx context.Context, owner string, q request) (answer, error) {
 	if owner == l.cfg.Name {
 		return l.ask(ctx, owner, q)
 	}
@@ -42,6 +50,7 @@ func (l *List) askAbout(ctx context.Context, owner string, q request) (answer, e
 		}
 	}
 	a := merge(answers, q.Limit)
+	a.fromCopies = true
 	if q.Op == opFind && len(a.Values) > 0 {
 		return a, nil
 	} else if err != nil {

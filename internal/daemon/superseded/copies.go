@@ -223,6 +223,9 @@ func (k *keeping) letGo(sv survey, e edition) error {
 	for _, name := range sv.settingsOf(e) {
 		changes[name] = nil
 	}
+	if err := k.takeDown(e.owner, func(string) bool { return len(sv.editionsOf(e.owner)) == 1 }); err != nil {
+		return err
+	}
 	if err := k.tell(changes); err != nil {
 		return err
 	}

@@ -128,7 +128,7 @@ func (l *List) Restore(ctx context.Context, id ID, idempotencyKey string, inBulk
 		return receipt, err
 	}
 	// The write stands whatever comes of this. If it fails, the value merely stays listed too.
-	_, _ = l.askAbout(ctx, id.owner, request{Op: opDiscard, Place: []byte(id.place)})
+	_ = l.takeOff(ctx, id.owner, v)
 	return receipt, nil
 }
 
@@ -159,8 +159,7 @@ func (l *List) Discard(ctx context.Context, id ID, idempotencyKey string) (recei
 			return receipt, err
 		}
 	}
-	_, err = l.askAbout(ctx, id.owner, request{Op: opDiscard, Place: []byte(id.place)})
-	return receipt, err
+	return receipt, l.takeOff(ctx, id.owner, v)
 }
 
 var unescapePointer = strings.NewReplacer("~1", "/", "~0", "~")

@@ -62,6 +62,8 @@ type answer struct {
 	Error  string  `json:"error,omitempty"`
 	// Discards is [List.sumOfLeft] the copy.
 	Discards uint64 `json:"discards,omitempty"`
+	// fromCopies says that the owner was not asked.
+	fromCopies bool
 }
 
 // maxMessageBytes bounds a message once it is uncompressed: a page, or else one largest value.

@@ -42,6 +42,8 @@ const (
 	probeBytes = 1 << 10
 	// maxOpenBytes bounds the long messages that a node has under way for others.
 	maxOpenBytes = 16 << 20
+	// maxNoticeBytes bounds one owner's notices, which every depot stores. It is some 500 with short keys.
+	maxNoticeBytes = 128 << 10
 	// maxExamined bounds the records that one page or one commit looks at.
 	maxExamined = 10_000
 )
