@@ -1,6 +1,6 @@
 # A second retry shows a value that a client had replaced, if its depot had retried another for that field and deleted it on a condition
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -16,10 +16,16 @@ Two retries of one entry are one write, so what replaced the first should have t
 
 Retries that replace each other in a ring could lose every value, so one that may have closed a ring keeps its own (`internal/crdt/rings.go`). This one wrote over a value, and could not tell whether that had come after the deleted copy. A delete with no condition would have ruled it out.
 
-## What is left to try
+## The fix
 
-[The doubt is now kept to one field](bug-doubt-about-one-field-brings-back-a-value-in-another.md), which does not help here. It could also be dropped once the delete is final. To drop it too soon would lose a retried value, which is worse.
+The doubt came from a copy that the retry's depot held, and yet it reached every copy in the field, even the twin that this depot had never heard of. Such a retry now says how far it had heard each depot's retries, and its doubt stops there. It cannot have come after a later one unless something that it wrote over names a change that it lacked, and then it is still unsure of all.
+
+To drop the doubt once the delete is final was not tried, since the answer would stay wrong until then.
+
+## What it cost
+
+A retry with such a doubt keeps about 10 bytes more for each writer that had retried a value for its fields.
 
 ## The test
 
-`lab/bugs/testdata/retry-after-a-conditional-delete-keeps-a-replaced-twin` is expected to fail.
+The tale `doubt-reaches-no-retry-that-was-unheard`, in `TestTalesThatOnceFailed` in `lab/sim`. `lab/bugs/testdata/retry-after-a-conditional-delete-keeps-a-replaced-twin` passes.

@@ -21,7 +21,7 @@ func (n *note) isField() bool { return n.path != "" && (n.form == formValue || n
 
 // overwrittenBy lists the copies in the document that a retry with these notes writes over, and the replaced ones that no other has named.
 // The values that it writes over, or its originals, may have taken the place of further copies. Where it knows in which
-// field, it lists that with no retry. Otherwise it is unsure of all.
+// field, it lists that with no retry, and then each writer's last retry that it holds, with no path. Otherwise it is unsure of all.
 func (s *State) overwrittenBy(notes []note) (places []copyPlace, unsure bool) {
 	var extents []Path
 	originals := map[clock.Dot]bool{}
@@ -38,10 +38,12 @@ func (s *State) overwrittenBy(notes []note) (places []copyPlace, unsure bool) {
 	}
 	follows, unsure := s.predecessors(written, originals)
 	doubted := map[Path]bool{}
+	var held []clock.Dot
 	for _, c := range s.copies.list {
 		if !c.isField() || !written.overlaps(extent(c.path, c.form)) {
 			continue
 		}
+		held = raise(held, c.by.dot)
 		place := copyPlace{retry: c.by.dot, path: c.path}
 		switch isUnnamed := !named[place] && s.isReplaced(c) && s.removedOriginals[originOf(&c.note)] != removed; {
 		case !s.isInDocument(c):
@@ -52,8 +54,27 @@ func (s *State) overwrittenBy(notes []note) (places []copyPlace, unsure bool) {
 			places = append(places, place)
 		}
 	}
+	for i := 0; i < len(held) && len(doubted) > 0; i++ {
+		places = append(places, copyPlace{retry: held[i]})
+	}
 	return places, unsure
 }
+
+// hadHeardOf reports whether a retry's doubt about a field may be about a copy. It was raised by those that the retry held.
+// If it came after any other, then something that it wrote over names what it lacked, and it is unsure of all.
+func (d *settling) hadHeardOf(c *copied) bool {
+	says := false
+	for _, place := range d.overwrote {
+		if place.isBound() && place.retry.Writer == c.by.dot.Writer {
+			return c.by.dot.Seq <= place.retry.Seq
+		}
+		says = says || place.isBound()
+	}
+	return !says
+}
+
+// isBound reports whether one of [settling.overwrote] only says how far a doubt reaches.
+func (p copyPlace) isBound() bool { return p.path == "" && p.retry != clock.Dot{} }
 
 // outermostField is the member of the document that a path lies in. No ring leaves that.
 func outermostField(p Path) Path {
@@ -108,14 +129,18 @@ func (all *copies) successors(by *retried, c *copied) (found []original) {
 func (all *copies) succession(replaced []*copied) (known, guessed map[*copied][]original) {
 	known, guessed = map[*copied][]original{}, map[*copied][]original{}
 	var unsure []*retried
-	doubted := map[copyPlace]bool{} // by the retry that doubts, and the field
+	doubted, doubtedHeld := map[copyPlace]bool{}, map[copyPlace]bool{} // by the retry that doubts, and the field
 	for _, by := range all.settles {
 		isUnsure := by.is(mayFollowAny)
 		for _, place := range by.overwrote {
-			if c := all.byPlace[place]; c == nil || !c.by.stands {
-				// It could name no retry, or has left to this one the naming of earlier ones.
-				isUnsure, doubted[copyPlace{retry: by.dot, path: outermostField(place.path)}] = true, true
-			} else if by.stands {
+			field := copyPlace{retry: by.dot, path: outermostField(place.path)}
+			switch c := all.byPlace[place]; {
+			case place.isBound():
+			case place.retry == clock.Dot{}: // it could name no retry
+				isUnsure, doubtedHeld[field] = true, true
+			case c == nil || !c.by.stands: // it has left to this one the naming of earlier ones
+				isUnsure, doubted[field] = true, true
+			case by.stands:
 				known[c] = append(known[c], all.successors(by, c)...)
 			}
 		}
@@ -126,7 +151,8 @@ func (all *copies) succession(replaced []*copied) (known, guessed map[*copied][]
 	for _, c := range replaced {
 		for i := 0; i < len(unsure) && len(known[c]) == 0; i++ {
 			by := unsure[i]
-			doubts := by.is(mayFollowAny) || doubted[copyPlace{retry: by.dot, path: outermostField(c.path)}]
+			field := copyPlace{retry: by.dot, path: outermostField(c.path)}
+			doubts := by.is(mayFollowAny) || doubted[field] || doubtedHeld[field] && by.hadHeardOf(c)
 			if doubts && (by.dot.Writer != c.by.dot.Writer || by.dot.Seq > c.by.dot.Seq) {
 				guessed[c] = append(guessed[c], all.successors(by, c)...)
 			}
