@@ -487,6 +487,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A restored depot listed superseded values that were settled, while all the keepers of its list were away](bug-restored-depot-lists-settled-values-while-its-keepers-are-away.md) |
 | 3 | wrong answer | [After a depot has been renamed, another that is restored from a backup lists its settled values under the old name](bug-restored-keeper-lists-a-renamed-depots-settled-values.md) |
 | 3 | wrong answer | [A retry by filter of superseded values brought an expired hold back with no deadline](bug-restored-superseded-value-makes-an-expired-hold-permanent.md) |
+| 3 | wrong answer | [A second retry shows a value that a client had replaced, if its depot had retried another for that field and deleted it on a condition](bug-retry-after-a-conditional-delete-keeps-a-replaced-twin.md) |
 | 3 | wrong answer | [An entry that had been retried or discarded came back, empty, when its document expired](bug-settled-orphan-is-listed-again-when-it-expires.md) |
 | 3 | wrong answer | [In a PostgreSQL database that was not in UTF-8, the sink garbled text or stopped for good](bug-sink-garbles-or-stops-in-a-database-that-is-not-utf8.md) |
 | 3 | wrong answer | [After a slow write, the counts of lost and of unshared writes can be too high by a thousand or more](bug-skipped-change-numbers-are-counted-as-writes.md) |

@@ -4,13 +4,15 @@
 
 **Rank:** 3, lost data
 
-**Exposed:** It takes a clock that is off by up to 6 s, or up to 30 s at a depot that has had only one neighbour since it started, or most of whose neighbours are off together. A document may go, or a hold be taken over, that much before its deadline. Use a `ttl` that is well above your clocks' error.
+**Exposed:** It takes a clock that is off by up to 6 s, or up to 30 s at a depot that has had only one neighbour since it started, or where half or more of the clocks around it, counting its own, are off together. A document may go, or a hold be taken over, that much before its deadline. Use a `ttl` that is well above your clocks' error.
 
 **Found by:** the developer of [the fix for larger errors](bug-clock-under-30-s-slow-loses-a-ttl-write.md).
 
 ## How it showed
 
 A depot whose clock was 5 s slow took a write with `ttl=4s`. A second later its neighbour did not show it.
+
+Of four depots on real nodes, two were 20 s slow. A hold for 19 s that one of those took was absent at a right one at once, which granted the key again.
 
 ## The cause
 
@@ -25,7 +27,7 @@ It also made a new one: a right depot beside two that were 3 s slow followed the
 
 ## Why it has no fix
 
-A node sees only when messages leave and arrive. A neighbour's clock that is ahead by some amount looks exactly like a link that is slower by as much in one direction, and quicker in the other. So no node can know the difference to better than half of a round trip. Of two clocks that differ, each is as likely to be the wrong one.
+A node sees only when messages leave and arrive. A neighbour's clock that is ahead by some amount looks exactly like a link that is slower by as much in one direction, and quicker in the other. So no node can know the difference to better than half of a round trip. Of two clocks that differ, or of two against two, each side is as likely to be the wrong one. To follow the later side in a tie would let two fast clocks end the right ones' live holds.
 
 To add the uncertainty to every deadline would keep the document for long enough, but it would then show after its `ttl`, which breaks the other half of the promise. To spare it only in the fold would keep bytes that nobody can read, for a few seconds.
 
