@@ -1,37 +1,33 @@
 # A batch with a condition is quarantined for a delete that does not take its document
 
-**Status:** fixed
+**Status:** open
 
 **Rank:** 3, broken promise
 
-**Exposed:** It takes two depots, out of touch, that retry different entries of one absent key. One deletes what it has restored, while the other edits its own in a batch with a condition. That batch was listed as `lost-claim`. Nothing was lost.
+**Exposed:** It takes two depots, out of touch, that retry different entries of one absent key. One deletes what it has restored, while the other edits its own in a batch with a condition. That batch is listed as `lost-claim`; retry it. Nothing is lost.
 
 **Found by:** an audit of the documents against the promises.
 
 ## How it showed
 
-`docs/promises.md` gave this as a limit, but P41 says that each entry has a real cause. In the reproduction the batch's document stood, since the delete had not seen it, and the batch was listed all the same.
-With puts in place of the retries, the batch stood too.
+`docs/promises.md` gave this as a limit, but P41 says that each entry has a real cause. In the reproduction the batch's document stands, since the delete had not seen it, and the batch is listed all the same.
+With puts in place of the retries, the batch stands too.
 
 ## The cause
 
-Two retries of one entry are one write, so a delete of either's document ends both. The replay reads no documents. So it felled a batch on a retry's document for a delete that took any retry of that key, unless the batch's record called that one harmless.
+Two retries of one entry are one write, so a delete of either's document ends both. The replay reads no documents. So it fells a batch on a retry's document for a delete that took any retry of that key, unless the batch's record calls that one harmless.
 A writer cannot say so of a retry that it has not heard of (`noteHarmlessRetries` in `internal/crdt/twins.go`).
-
-## The fix
-
-The replay now compares what the two retries have copied, from their records or from the snapshot (`Replay.mayHaveTwinsIn`). The batch falls only if they share an original.
-
-To spare a batch whose document the delete does end would tear it. But a delete ends that document only through a twin, and twins share an original. We played tales made for this corner, of which 3% tore a batch once the rule was broken on purpose.
 
 ## What failed
 
-At first only the creations that the batch wrote to were compared. One tale in 25,000 then tore a batch. It had gone by the deadline of another creation in the same document, which a delete ended as a twin. All of the document's creations now count (`TestABatchFallsToTheDeleteOfATwinWhoseDeadlineItWentBy`).
+The replay was made to compare what the two retries had copied, as it does for claims (`Replay.goesWithATwin`). At first it looked only at the creations that the batch wrote to, and one tale in 25,000 tore a batch. That batch had gone by the deadline of another creation in the same document, which a delete ended as a twin (`TestABatchFallsToTheDeleteOfATwinWhoseDeadlineItWentBy`).
 
-## What it cost
+It then looked at all of the document's creations. But a batch does not wait for those, so [its verdict depended on the order of arrival](bug-replicas-disagree-on-a-batch-if-a-retry-arrives-after-it.md). That is worse than this bug, so both changes were undone.
 
-Builds from before it judge such a batch differently.
+## What is left to try
+
+The same comparison, with the batch waiting for every creation of its document that a retry made. Or the batch's record could itself say what those have copied.
 
 ## The test
 
-`TestABatchAndTheDeleteOfAnotherEntrysRetryBothStand` in `internal/crdt`. Those beside it require that a twin's delete still tears no batch.
+`lab/bugs/testdata/batch-falls-to-the-delete-of-an-unrelated-retry` is expected to fail.

@@ -65,7 +65,7 @@ func (s *State) witnessOf(l *incarnation) (w witness) {
 
 func (w *witness) noteAll(s *State, l *incarnation) {
 	note := func(i int) {
-		if e := &s.entries[i]; l.created == nil || !together(e, l.created) || e.Kind == Seal || l.fate == lost { // see [Replay.races]
+		if e := &s.entries[i]; l.created == nil || !together(e, l.created) || e.Kind == Seal || l.fate == lost { // see [stake.isRacedBy]
 			w.note(s, i)
 		}
 	}
@@ -255,7 +255,7 @@ func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
 		}
 		for _, by := range s.copies.settles {
 			if by.stands && len(by.notes) > 0 {
-				r.items.Set(retriedList+string(anyTwin(key))+dotKey(by.dot), provenanceOf(by.notes).encode())
+				r.items.Set(retriedList+string(anyTwin(key))+dotKey(by.dot), "")
 			}
 		}
 		if took := s.takenByForgottenDeletes(); len(took) > 0 {
@@ -318,7 +318,7 @@ func (r *Replay) rejudgeRaced(l life, end ender) {
 		r.rejudge(end.txn)
 	}
 	for stake := range r.stakesIn(l) {
-		if r.races(end, l, stake) {
+		if stake.isRacedBy(end) {
 			r.rejudge(stake.batch)
 		}
 	}
@@ -345,7 +345,7 @@ func (r *Replay) missedBy(id clock.Dot) iter.Seq[clock.Dot] {
 		for l := range r.endedBy(id) {
 			own := slices.DeleteFunc(r.enders(l), func(end ender) bool { return end.txn != id })
 			for stake := range r.stakesIn(l) {
-				if slices.ContainsFunc(own, func(end ender) bool { return r.races(end, l, stake) }) && !yield(stake.batch) {
+				if slices.ContainsFunc(own, stake.isRacedBy) && !yield(stake.batch) {
 					return
 				}
 			}
@@ -390,7 +390,7 @@ func (r *Replay) tearsABatch(at turn, rec *record) bool {
 			return true
 		}
 		for l, stake := range rec.stakes(p) {
-			if slices.ContainsFunc(r.enders(l), func(end ender) bool { return r.races(end, l, stake) && takesEffect(end) }) {
+			if slices.ContainsFunc(r.enders(l), func(end ender) bool { return stake.isRacedBy(end) && takesEffect(end) }) {
 				return true
 			}
 		}

@@ -44,7 +44,7 @@ const (
 	enderList     = "n" // a life, and a change that ends it, whose value is its [ender]
 	sealList      = "a" // a life, and a final batch whose [Seal] is its value
 	endedList     = "d" // a transaction, and a life that it ends
-	retriedList   = "i" // a key's [anyTwin], and a retry that stands in the snapshot, whose value is its [provenance]
+	retriedList   = "i" // a key's [anyTwin], and a retry that stands in the snapshot
 	deadList      = "g" // a life that claims call dead, whose value is the least of those: see ends_lost.go
 
 	// These do so against deadlines: see shortening.go. The values of the first five are notices of Expiry entries.

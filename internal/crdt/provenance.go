@@ -53,15 +53,6 @@ func (p provenance) meets(other provenance) bool {
 	return slices.ContainsFunc(other.origins, sharesValue) || slices.ContainsFunc(other.counts, sharesIncrements)
 }
 
-func (p provenance) encode() string {
-	return string(appendCounts(clock.AppendDots(nil, p.origins), p.counts))
-}
-
-func decodeProvenance(text string) provenance {
-	r := wire.NewReader(text)
-	return provenance{clock.ReadDots(r), readCounts(r)}
-}
-
 func appendCounts(b []byte, counts []copiedCount) []byte {
 	b = wire.AppendUvarint(b, uint64(len(counts)))
 	for _, c := range counts {

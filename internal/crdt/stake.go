@@ -15,8 +15,6 @@ type stake struct {
 	creates bool
 	// harmless is that of [part], if the life is [anyTwin]. Otherwise it is nil.
 	harmless *witness
-	// document is then the incarnations that the batch edits, and those that had merged with them, whose deadline it may go by.
-	document []clock.Dot
 }
 
 // stakes yields those of one part of a transaction.
@@ -27,7 +25,7 @@ func (r *record) stakes(p *part) iter.Seq2[life, stake] {
 				return
 			}
 		}
-		if p.is(listsHarmless) && !yield(anyTwin(p.key), stake{batch: r.id, harmless: &p.harmless, document: slices.Concat(p.edited, p.lifespan.incarnations)}) {
+		if p.is(listsHarmless) && !yield(anyTwin(p.key), stake{batch: r.id, harmless: &p.harmless}) {
 			return
 		}
 		if len(r.parts) > 1 && p.is(createsPlain) && !p.is(leavesEmpty) {
@@ -36,17 +34,15 @@ func (r *record) stakes(p *part) iter.Seq2[life, stake] {
 	}
 }
 
-// races reports whether an End of a life would tear a batch that has a stake in it.
-func (r *Replay) races(end ender, l life, s stake) bool {
+// isRacedBy reports whether an End would tear the batch.
+func (s stake) isRacedBy(end ender) bool {
 	switch {
 	case end.sawStanding(s.batch):
 		return false
 	case s.creates: // no other is made without having seen the creation stand
 		return end.keepsOut
 	case s.harmless != nil:
-		return slices.ContainsFunc(end.took, func(retry clock.Dot) bool {
-			return !s.harmless.sawStanding(retry) && r.mayHaveTwinsIn(l, retry, s.document)
-		})
+		return slices.ContainsFunc(end.took, func(retry clock.Dot) bool { return !s.harmless.sawStanding(retry) })
 	}
 	return true
 }
@@ -55,7 +51,7 @@ func (r *Replay) races(end ender, l life, s stake) bool {
 func (s stake) detail() string {
 	b := wire.AppendBool(nil, s.creates)
 	if s.harmless != nil {
-		b = clock.AppendDots(clock.AppendDots(clock.AppendDots(b, s.harmless.saw), s.harmless.missed), s.document)
+		b = clock.AppendDots(clock.AppendDots(b, s.harmless.saw), s.harmless.missed)
 	}
 	return string(b)
 }
@@ -65,7 +61,6 @@ func stakeOf(batch clock.Dot, detail string) stake {
 	s := stake{batch: batch, creates: r.Bool()}
 	if r.Len() > 0 {
 		s.harmless = &witness{clock.ReadDots(r), clock.ReadDots(r)}
-		s.document = clock.ReadDots(r)
 	}
 	return s
 }

@@ -12,8 +12,8 @@ import (
 //
 // A replay reads no documents, and yet must go by those Ends as by any other:
 //
-//   - A batch that edits such a document falls to a delete that had not seen it, and that took a retry which copied some of the same.
-//     Its record excepts the retries that its writer knew to be harmless.
+//   - A batch that edits such a document falls to a delete that had not seen it, and that took any retry of the key.
+//     Its record excepts the retries that its writer knew to be harmless. One that it had not heard of may be a twin.
 //   - A claim on the key has no rival in a twin of what it saw deleted, or deletes. Its record
 //     names those retries, and each retry's own record says what it has copied.
 
@@ -120,31 +120,6 @@ func (r *Replay) endsNoTwin(twins life, retry clock.Dot) bool {
 	return !r.has(retriedList + string(twins) + dotKey(retry))
 }
 
-// mayHaveTwinsIn reports whether a retry may share an original with one that created some of a key's incarnations.
-// It says yes if it knows of no such creation.
-func (r *Replay) mayHaveTwinsIn(twins life, retry clock.Dot, incarnations []clock.Dot) bool {
-	copied, knowsNone := r.copiedIn(twins, retry), true
-	for _, id := range incarnations {
-		other := r.copiedIn(twins, id)
-		if copied.meets(other) {
-			return true
-		}
-		knowsNone = knowsNone && other.isEmpty()
-	}
-	return knowsNone
-}
-
-// copiedIn is [Replay.copiedBy] for a watched key, and needs no baseline. It is empty unless that is a retry which has arrived, and which no epoch has felled.
-func (r *Replay) copiedIn(twins life, change clock.Dot) provenance {
-	if t := r.find(change); t != nil {
-		return r.copiedByTxn(t)
-	}
-	if text, found := r.items.Get(retriedList + string(twins) + dotKey(change)); found {
-		return decodeProvenance(text)
-	}
-	return provenance{}
-}
-
 // rejudgeTwins queues what a delete bears on, if it has come before a retry that it took.
 func (r *Replay) rejudgeTwins(retry *record) {
 	if len(retry.parts) == 0 || !retry.parts[0].is(hasCopied) {
@@ -201,10 +176,6 @@ func (r *Replay) copiedBy(change clock.Dot, p *part) provenance {
 	if t == nil {
 		return p.base.retries.copied[change]
 	}
-	return r.copiedByTxn(t)
-}
-
-func (r *Replay) copiedByTxn(t *txn) provenance {
 	if rec := r.record(t, new(recordDecoder)); len(rec.parts) == 1 {
 		return rec.parts[0].copied
 	}

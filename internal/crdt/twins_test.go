@@ -88,40 +88,6 @@ func TestABatchOnATwinFallsToNoDeleteThatItDidNotRace(t *testing.T) {
 	}
 }
 
-// Two entries of one absent key are retried at two depots, so each creates a document of its own. The deleter's goes alone.
-func TestABatchAndTheDeleteOfAnotherEntrysRetryBothStand(t *testing.T) {
-	for _, op := range []Op{Patch, Increment} {
-		for _, besideAClaim := range []bool{false, true} {
-			for epochs := range 8 {
-				t.Run(fmt.Sprintf("op %d, beside a claim %t, epochs %03b", op, besideAClaim, epochs), func(t *testing.T) {
-					b := newBooking(t)
-					b.plainly(b.deleter, "slot", Delete, "")
-					b.plainly(b.booker, "slot", op, `{"a":1}`)
-					b.plainly(b.other, "slot", op, `{"a":2}`)
-					b.heal()
-					held := b.booker.stateOf("slot").Quarantine()
-					b.settle(b.booker, "slot", &held[0], true)
-					b.settle(b.deleter, "slot", &held[1], true)
-					epochAt := func(bit int, r *replica) {
-						if epochs>>bit&1 == 1 {
-							r.adopt(b.newest)
-							b.compact(r)
-						}
-					}
-					epochAt(0, b.booker)
-					b.book(Patch, `{"ship":"Ada"}`, false)
-					_, _ = b.run(b.deleter, besideAClaim, b.edit("slot", Delete, "", false, 0), b.edit("log", Put, `{}`, besideAClaim, 0))
-					epochAt(1, b.deleter)
-					epochAt(2, b.booker)
-					b.heal()
-					b.wantAt(b.other, "slot", `{"a":1,"ship":"Ada"}`)
-					b.wantAt(b.other, "log", `{}`)
-				})
-			}
-		}
-	}
-}
-
 func TestABatchOnATwinFallsOnlyOnceTheOtherRetryHasArrived(t *testing.T) {
 	b := twinned(t, Patch)
 	b.sync(b.deleter, b.other)
@@ -240,4 +206,31 @@ func TestABatchFallsToTheDeleteOfATwinWhoseDeadlineItWentBy(t *testing.T) {
 	if slot := b.other.stateOf("slot").At(b.now); b.other.stateOf("crane").Exists() && !slot.Exists() {
 		t.Errorf("the crane is held, and the slot is %s", describe(slot))
 	}
+}
+
+// The batch's document has a creation that it does not write to, and so does not wait for. One replica gets that creation last.
+func TestABatchOnATwinHasOneVerdictInAnyOrderOfArrival(t *testing.T) {
+	s := newSwarm(t, 1, 4)
+	s.keys = []string{"k", "crane"}
+	booker, other, deleter, late := s.replicas[0], s.replicas[1], s.replicas[2], s.replicas[3]
+	s.must(booker, Put, `{}`)
+	s.heal()
+	s.must(deleter, Delete, "")
+	s.must(booker, Patch, `{"a":1}`)
+	s.must(other, Patch, `{"b":1}`)
+	s.heal()
+	s.compact(booker)
+	held := s.heal().Quarantine()
+	s.settle(booker, "k", &held[0], true)
+	s.settle(other, "k", &held[1], true)
+	s.settle(deleter, "k", &held[1], true)
+	s.sync(other, booker)
+	s.batch(booker, s.edit("crane", Put, `{}`, true, 0), s.edit("k", Patch, `{"ship":1}`, false, 0))
+	s.must(deleter, Delete, "")
+	s.sync(deleter, late)
+	for late.clock[booker.writer] < booker.clock[booker.writer] {
+		s.send(booker, late, booker.writer, false)
+	}
+	late.stateOf("crane")
+	s.heal()
 }
