@@ -513,7 +513,7 @@ func (f *folder) settles() {
 	for _, by := range f.copies.settles {
 		e := &f.entries[by.at]
 		isLast := slices.Contains(lastDiscarded, by.upto)
-		lasts := by.is(retries) || len(by.handovers) > 0 || by.is(mayHaveSeemedToLand) && (by.is(hadIncrements) || isLast)
+		lasts := by.is(retries) || len(by.handovers) > 0 || by.is(mayHaveSeemedToLand) && (by.is(hadIncrements) || isLast) || f.strandsIncrements(by)
 		inIncarnation := e.Incarnation.Writer != 0 && kept[heldID{incarnation: e.Incarnation}]
 		if by.stands && (lasts || inIncarnation || kept[heldID{e.Incarnation, by.upto.Writer}] || !f.at.Covers(by.upto)) {
 			f.keep(f.withOutcome(by))

@@ -100,7 +100,7 @@ func (s *State) hasLostItsOriginal(c *copied, i int) bool {
 	}
 	// An epoch that decided the retry has said so, if it was. Only an earlier one can have dropped the original unremarked.
 	isLate := s.outlook.Committed(c.origin) && s.guards.list[s.status[c.by.at].guard].lost == 0
-	return isLate && !s.wasReplaced(&c.note, true) && (s.wasDiscarded(c.origin, nil) || s.mayBeMissing(c, c.origin, c.lay))
+	return isLate && !s.wasReplaced(&c.note, true) && (s.wasDiscarded(c.origin) || s.mayBeMissing(c, c.origin, c.lay))
 }
 
 // discards reports whether a discard takes an entry that is here.
@@ -166,15 +166,37 @@ func (s *State) wasReplaced(n *note, byItsWriter bool) bool {
 	return false
 }
 
-// wasDiscarded reports whether a discard may have taken a change. A snapshot keeps only each writer's last,
-// unless they had increments: see [folder.settles]. For those, give the groups that their entry may have had.
-func (s *State) wasDiscarded(change clock.Dot, groups []clock.Dot) bool {
-	return slices.ContainsFunc(s.copies.settles, func(by *retried) bool {
-		e := &s.entries[by.at]
-		byAnOperator := e.Tag != 0
-		covers := by.upto.Writer == change.Writer && change.Seq <= by.upto.Seq && (groups == nil || slices.Contains(groups, e.Incarnation))
-		return by.stands && byAnOperator && !by.is(retries) && covers
-	})
+// wasDiscarded reports whether a discard may have taken a change. A snapshot keeps only each writer's last, unless they had increments: see [folder.settles].
+func (s *State) wasDiscarded(change clock.Dot) bool {
+	return slices.ContainsFunc(s.copies.settles, func(by *retried) bool { return s.isDiscardUpTo(by, change) })
+}
+
+func (s *State) isDiscardUpTo(by *retried, change clock.Dot) bool {
+	byAnOperator := s.entries[by.at].Tag != 0
+	return by.stands && byAnOperator && !by.is(retries) && by.upto.Writer == change.Writer && change.Seq <= by.upto.Seq
+}
+
+// mayHaveDiscarded reports whether a Settle is the discard of an entry in which some increments lay.
+func (s *State) mayHaveDiscarded(by *retried, pc parcel) bool {
+	group := s.entries[by.at].Incarnation
+	if group == pc.lay && s.isDiscardUpTo(by, clock.Dot{}) { // an epoch may have added them into the sum first
+		return true
+	}
+	if !pc.isOfATotal() {
+		return false
+	}
+	last := pc.upto.open[0]
+	return (group == pc.lay || group == txnGroup(clock.Dot{Seq: clock.Seq(last.tag)})) && s.isDiscardUpTo(by, last.Dot)
+}
+
+// strandsIncrements reports whether a discard is why some are listed. Its entry may have shown none, as their writer had taken them away since.
+func (f *folder) strandsIncrements(by *retried) bool {
+	for _, u := range f.stranded {
+		if slices.ContainsFunc(u.increments, func(pc parcel) bool { return f.mayHaveDiscarded(by, pc) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeMissing reports whether an original may be absent without having landed. It may be on its
@@ -205,13 +227,11 @@ func (s *State) strandedIncrements(c *copied, listed []parcel) (u unstood, neede
 		elsewhere.add(cc.set(undiscarded))
 		missing = slices.DeleteFunc(slices.Clone(missing), func(pc parcel) bool {
 			var last clock.Dot // zero for a sum
-			groups := []clock.Dot{pc.lay}
 			if pc.isOfATotal() {
-				last, groups = pc.upto.open[0].Dot, append(groups, txnGroup(clock.Dot{Seq: clock.Seq(pc.upto.open[0].tag)}))
+				last = pc.upto.open[0].Dot
 			}
 			wasHandedOver := func(twin *copied) bool { return twin.by.stands && overlap(twin.handed, []parcel{pc}) }
-			// An epoch may have added them into the sum before they were discarded.
-			discarded := s.wasDiscarded(last, groups) || s.wasDiscarded(clock.Dot{}, groups[:1])
+			discarded := slices.ContainsFunc(s.copies.settles, func(by *retried) bool { return s.mayHaveDiscarded(by, pc) })
 			// A snapshot keeps every discard of increments, so without one they have not gone that way. It keeps none that fell.
 			hadIncrementsHere := func(by *retried) bool { return by.stands && !by.is(retries) && by.is(hadIncrements) }
 			mayBeMissing := !s.outlook.Covers(last) || s.mayBeMissing(c, last, pc.lay) && slices.ContainsFunc(s.copies.settles, hadIncrementsHere)

@@ -55,3 +55,22 @@ func TestAFallenRetryOfAnExpiredDocumentIsListedIfItsOriginalWasDiscarded(t *tes
 		o.ends(`lost-claim 3 {"n":1}; lost-claim 3 {"ship":"Bea"}`)
 	}
 }
+
+// The claim in the retry's entry loses, and its own depot releases the key, claims it again, and discards what an epoch has listed of all that.
+func TestAnEpochUnlistsNoFallenRetryOfReleasedIncrements(t *testing.T) {
+	s := newSwarm(t, 1, 3)
+	loser, operator, holder := s.replicas[0], s.replicas[1], s.replicas[2]
+	s.batch(holder, s.edit("k", Put, `{"by":3}`, true, 0))
+	s.batch(loser, s.edit("k", Increment, `{"n":1}`, true, 0))
+	s.sync(loser, operator)
+	s.sync(holder, operator)
+	s.settleAll(operator, false)
+	s.batch(loser, s.edit("k", Delete, ``, true, 0))
+	s.batch(loser, s.edit("k", Put, `{"by":1}`, true, 0), s.edit("k", Patch, `{"x":1}`, false, 0))
+	s.sync(holder, loser)
+	s.compact(loser)
+	s.settleAll(loser, true)
+	s.endsAs(`lost-claim 2 {"n":1}; {"by":3}`)
+	s.settleAll(operator, false)
+	s.endsAs(`{"by":3,"n":1}`)
+}
