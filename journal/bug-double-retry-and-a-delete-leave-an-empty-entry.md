@@ -25,7 +25,7 @@ Removals no longer count, and a retry that creates a document with only removals
 
 The rule is not applied to a document that expired, since each copy expires with its own document. Nor is it to a retry that renewed several merged creations. At first it was, and two tales showed a creation that outlived the delete with its old deadline, and no entry for the renewal that it had lost. So that is still listed, as `{}` with a `ttl`.
 
-A writer has one Touch and one Expiry in a document. So a renewal that the retry's own Expiry had replaced goes with it, as a value would. So does an empty put, if it was made before its depot heard of the deadline, and an epoch had already folded the retry's Touch over it.
+A writer has one Expiry in a document. So a renewal that the retry's own Expiry had replaced goes with it, as a value would. At first [an empty put went too](bug-empty-put-vanishes-with-its-depots-retry.md).
 
 ## What it cost
 

@@ -452,7 +452,7 @@ func (a *abridger) thinLifetimes(l *incarnation, head int) {
 			t, u := lifetimeOf(e), lifetimeOf(by)
 			isAsEarly := func(deadline int64) bool { return deadline == 0 || u.earliest != 0 && u.earliest <= deadline }
 			renewed := e.Kind == Expiry && later(by, e) && isAsEarly(t.deadline) && isAsEarly(t.earliest)
-			touchedAgain := e.Kind == Touch && e.hasLifetime() == by.hasLifetime()
+			touchedAgain := e.Kind == Touch && e.hasLifetime() == by.hasLifetime() && (a.isOfARetry(e) || !a.isOfARetry(by)) // see [folder.placeTouch]
 			return (renewed || touchedAgain) && !shows[a.status[i].guard] && t.namesAs(u) && spared[e.Dot()] == spared[by.Dot()]
 		})
 	})

@@ -62,6 +62,7 @@ func originOf(n *note) original { return original{n.origin, n.path} }
 type copies struct {
 	settles  []*retried // the oldest first
 	list     []*copied  // likewise
+	retries  map[clock.Dot]bool
 	byPlace  map[copyPlace]*copied
 	twins    map[original][]*copied
 	counters map[Path][]*copied
@@ -111,7 +112,11 @@ func (s *State) readCopies(settles []int) {
 	slices.SortFunc(all.settles, func(a, b *retried) int {
 		return cmp.Or(cmp.Compare(s.entries[a.at].Time, s.entries[b.at].Time), a.dot.Compare(b.dot))
 	})
+	all.retries = map[clock.Dot]bool{}
 	for _, by := range all.settles {
+		if by.is(retries) {
+			all.retries[by.dot] = true
+		}
 		for _, n := range by.notes {
 			c := &copied{note: n, by: by, at: s.findCopy(by, &n)}
 			all.list, all.byPlace[copyPlace{by.dot, n.path, n.form == formCount}] = append(all.list, c), c

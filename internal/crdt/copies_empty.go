@@ -70,8 +70,8 @@ func (s *State) hideCreation(l *incarnation, forGood bool) {
 	}
 }
 
-// hideLifetimes hides the Touch and Expiry entries of emptied retries in an incarnation that has ended. The earlier ones whose
-// place they take go too, as they would have in a fold. They stay if their writer has values there, for which they also speak, or if they renewed another creation too.
+// hideLifetimes hides the Touch and Expiry entries of emptied retries in an incarnation that has ended. The earlier ones whose place they
+// take go too, as they would have in a fold, but for the Touch of a write that is no retry. They stay if their writer has values there, for which they also speak, or if they renewed another creation too.
 func (s *State) hideLifetimes(l *incarnation, emptied map[heldID]emptiedRetries) {
 	var left []cell
 	for i := l.lo; i < l.hi && s.entries[i].Kind <= Expiry; i++ {
@@ -80,15 +80,16 @@ func (s *State) hideLifetimes(l *incarnation, emptied map[heldID]emptiedRetries)
 		if !e.hasLifetime() || !s.isLive(i) || len(own.changes) == 0 || !slices.Contains(own.changes, s.lastWord(e, e.Kind).Seq) {
 			continue
 		}
+		if e.Kind == Touch && !s.isOfARetry(e) {
+			continue
+		}
 		if left == nil {
 			left = s.leftIn(nil, l)
 		}
 		if slices.ContainsFunc(left, func(c cell) bool { return c.Writer == e.Writer && c.Path != "" }) || s.sharesAnExpiry(l, e.Writer) {
 			continue
 		}
-		// A fold that kept a Touch would write it over that of an empty put, which must stay listed.
-		hidesAPut := e.Kind == Touch && slices.ContainsFunc(left, func(c cell) bool { return c.Writer == e.Writer && c.Kind == Touch && !c.hasLifetime() })
-		if s.status[i].repeats = true; hidesAPut || !own.repeats {
+		if s.status[i].repeats = true; !own.repeats {
 			s.wearDown(i, shadowed)
 		}
 	}
@@ -97,4 +98,47 @@ func (s *State) hideLifetimes(l *incarnation, emptied map[heldID]emptiedRetries)
 // sharesAnExpiry reports whether a writer has one in an incarnation that was also meant for another creation. No twin stands for that renewal.
 func (s *State) sharesAnExpiry(l *incarnation, writer clock.WriterID) bool {
 	return slices.ContainsFunc(s.sharedExpiries(), func(e *Entry) bool { return e.Incarnation == l.id && e.Writer == writer })
+}
+
+func (s *State) isOfARetry(e *Entry) bool { return s.copies.retries[e.Dot()] }
+
+// placeTouch gives a Touch its slot in the snapshot, and reports whether it needs one. A writer's all share one as a rule. But a retry's may come to
+// be hidden, and must not take along that of another write, such as an empty put. So while it is its writer's last, it has a slot beside that one.
+func (f *folder) placeTouch(e *Entry) bool {
+	if e.Tag = 0; !f.isOfARetry(e) {
+		return true
+	}
+	if of := (heldID{e.Incarnation, e.Writer}); f.apart.of != of {
+		f.apart = touchApart{of, f.touchToKeepApart(e)}
+	}
+	if f.apart.change == 0 {
+		return true
+	}
+	e.Tag = uint64(e.Seq)
+	return e.Seq == f.apart.change
+}
+
+// touchApart remembers [State.touchToKeepApart], since one writer may have thousands of retries.
+type touchApart struct {
+	of     heldID
+	change clock.Seq
+}
+
+// touchToKeepApart is the change of such a Touch, among those of e's writer and incarnation, or zero.
+func (s *State) touchToKeepApart(e *Entry) clock.Seq {
+	var lastRetry, lastOther clock.Seq
+	i, _ := s.slot(&Entry{Incarnation: e.Incarnation, Kind: Touch, Writer: e.Writer})
+	for ; i < len(s.entries) && sameSort(&s.entries[i], e); i++ {
+		switch touch := &s.entries[i]; {
+		case !s.isLive(i):
+		case s.isOfARetry(touch):
+			lastRetry = max(lastRetry, touch.Seq)
+		default:
+			lastOther = max(lastOther, touch.Seq)
+		}
+	}
+	if lastOther == 0 || lastOther > lastRetry {
+		return 0
+	}
+	return lastRetry
 }

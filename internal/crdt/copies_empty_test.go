@@ -112,3 +112,35 @@ func TestATwinsDeadlineHidesNoEmptyPut(t *testing.T) {
 		s.endsAs(want)
 	}
 }
+
+// An epoch holds the put and the retry, whose Touch would take the put's place, before the delete and the other retry arrive.
+func TestAnEpochLetsNoTwinsDeadlineHideAnEmptyPut(t *testing.T) {
+	for _, patches := range []bool{false, true} {
+		for epochs := range 3 {
+			for seen, want := range map[bool]string{false: `deleted 2 {}`, true: ``} {
+				t.Run(fmt.Sprintf("patches %t, %d epochs, seen %t", patches, epochs, seen), func(t *testing.T) {
+					s := newSwarm(t, 1, 4)
+					deleter, putter := s.replicas[0], s.replicas[1]
+					s.batch(deleter, s.edit("k", Put, `{}`, true, 0))
+					s.batch(s.replicas[3], s.edit("k", Put, `{"b":1}`, true, 0))
+					s.heal()
+					s.must(putter, Put, `{}`)
+					s.batch(deleter, s.edit("k", Patch, `{}`, false, 600*minute))
+					if s.sync(deleter, putter); patches { // its Touch takes the put's place at once, and the retry replaces its value
+						s.must(putter, Patch, `{"b":0}`)
+					}
+					if seen {
+						s.sync(putter, deleter)
+					}
+					s.settleAll(deleter, false)
+					s.settleAll(putter, false)
+					s.must(deleter, Delete, ``)
+					for range epochs {
+						s.compact(putter)
+					}
+					s.endsAs(want)
+				})
+			}
+		}
+	}
+}
