@@ -424,6 +424,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [One unreadable sector stopped the change feed for good, with no alarm](bug-unreadable-sector-stops-the-change-feed.md) |
 | 3 | lost data | [A retry by filter can replace increments that were retried earlier, though the set that it writes had not seen them](bug-bulk-retry-drops-increments-that-a-late-set-had-not-seen.md) |
 | 3 | lost data | [Saving a document in the console moved its deadline by the error of the browser's clock, and could destroy it](bug-console-save-ends-a-ttl-by-the-browsers-clock.md) |
+| 3 | lost data | [An epoch took a fallen retry of increments off the quarantine, and the retry was then nowhere](bug-epoch-unlists-a-fallen-retry-of-increments.md) |
 | 3 | lost data | [An epoch can list a fallen retry, or drop its entry, though nothing has happened to it](bug-fold-lists-or-drops-a-fallen-retry.md) |
 | 3 | lost data | [A retry of an orphan vanishes if another depot discards the entry, and an epoch forgets that before the retry arrives](bug-forgotten-discard-undoes-a-late-retry.md) |
 | 3 | lost data | [The runbook for a fork rounds large numbers, misses changes to them, and can delete the wrong document](bug-fork-runbook-alters-numbers-and-deletes-other-keys.md) |
@@ -568,6 +569,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [An expired counter's entry has increments that raced nothing, beside those that raced the deadline](bug-due-increments-are-listed-with-those-that-raced.md) |
 | 3 | broken promise | [Earlier builds with protocol 8 could not be upgraded one at a time, and were not refused either](bug-earlier-builds-of-protocol-8-neither-upgrade-nor-are-refused.md) |
 | 3 | broken promise | [An edit shows in spite of a delete that it raced, if an epoch has brought back a creation that was quarantined when the delete was made](bug-edit-outlives-a-delete-in-a-creation-that-came-back.md) |
+| 3 | broken promise | [A put that changed nothing and raced a delete was not listed, if its depot later retried an entry that had a twin](bug-empty-put-vanishes-with-its-depots-retry.md) |
 | 3 | broken promise | [An epoch took a fallen retry off the quarantine, if its document's deadline was unsure](bug-epoch-unlists-a-fallen-retry-of-an-expired-document.md) |
 | 3 | broken promise | [`export` gave no sign that its node was stale](bug-export-does-not-say-that-it-is-stale.md) |
 | 3 | broken promise | [An export that has one document which a merge took past 1 MiB is refused by both imports](bug-export-with-a-merged-document-cannot-be-imported.md) |

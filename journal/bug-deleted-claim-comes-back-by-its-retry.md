@@ -23,7 +23,7 @@ It now also ends one that a retry of that very claim made (`State.standsInForThe
 
 ## What it cost
 
-If the retry stands again, its values are listed as `deleted`, though the delete had seen their originals. Discard that entry.
+If the retry stands again, its values are listed as `deleted`, though the delete had seen their originals. That is [an open bug](bug-delete-of-a-claim-lists-its-retry-with-values-that-it-saw.md).
 
 ## The test
 

@@ -31,7 +31,7 @@ Two ways were rejected. To end each document again only a few times would let it
 
 ## What it cost
 
-Past those 32, a batch that loses can take with it the later batches that deleted the same key, although their own conditions held. They are listed as `lost-claim`. Before, a node would have hung first.
+Past those 32, a batch that loses can take with it the later batches that deleted the same key, although their own conditions held. They are listed as `lost-claim`, which is [an open bug](bug-one-lost-batch-fells-all-later-ones-that-delete-its-key.md). Before, a node would have hung first.
 
 The delete still reads the key's whole past, so its cost [still grows](bug-lost-claims-and-claimed-members-slow-a-document.md), but in a straight line. In one run on a busy machine a round took 18 ms among the first 200, and 30 ms among the third. No format changed.
 
