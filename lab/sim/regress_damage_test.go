@@ -141,6 +141,9 @@ func TestALostWriteIsListedOnceItsFileCanBeReadAgain(t *testing.T) {
 		if len(c.disk.givenUpFiles()) == 0 || s.marks[markRecovered] > 0 {
 			s.failf("c has done with a file that it cannot read")
 		}
+		if !s.areLevel(s.depots, c.disk.epoch) {
+			s.failf("the depots are not level while the sector stays bad:%s", s.describe())
+		}
 		s.heal()
 		s.await("the write was not listed", func() bool { return s.converged() && s.marks[markRecovered] > 0 })
 	})

@@ -5,6 +5,8 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
 func TestTheDigestLeavesOutWhatHasExpired(t *testing.T) {
@@ -33,5 +35,8 @@ func TestTheDigestLeavesOutWhatHasExpired(t *testing.T) {
 		}
 		l.race(1, crdt.Put, false, `{"f":"a"}`, "stays")
 		l.fold()
+		// The overlay would go on naming the key until its folded rows were dropped.
+		l.changes, _, err = overlay.Open(memfs.New(1), "overlay", l.snap.Manifest().Cut, overlay.Options{})
+		check(t, err)
 	}
 }
