@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,6 +31,8 @@ type database struct {
 	spare *localdb.Spare
 	// verifiedAt belongs to [Tables.Run].
 	verifiedAt time.Time
+	// mayHaveMended is set some seconds after a fork was opened, if it has failed for a reason that may pass.
+	mayHaveMended atomic.Bool
 }
 
 // Inspect reads all of a stopped node's indexes and change feeds, and changes nothing.

@@ -28,6 +28,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -122,9 +123,15 @@ func (t *Tables) tend(ctx context.Context) error {
 
 // tryTheDisk closes a fork if the disk takes writes again. It looks first, because every feed
 // compares all its rows after an opening, and might never finish between two.
+// A fork that has failed, as for want of file descriptors, has nothing to lose, and is forked again.
 func (t *Tables) tryTheDisk(open *tables) {
-	if open != nil && open.db.Forked() && t.cfg.HasRoom() == nil && takesWrites(t.cfg.Dir) {
+	if open == nil || !open.db.Forked() {
+		return
+	}
+	if t.cfg.HasRoom() == nil && takesWrites(t.cfg.Dir) {
 		t.close()
+	} else if err := open.db.Failure(); err != nil && !errors.Is(err, syscall.ENOSPC) {
+		open.db.mayHaveMended.Store(true)
 	}
 }
 
@@ -196,7 +203,7 @@ func (t *Tables) reopen() (err error) {
 // mustReopen is false for a fork that is out of memory, which only room on the disk can help.
 func (ts *tables) mustReopen() bool {
 	err := ts.db.Failure()
-	return err != nil && (!ts.db.Forked() || localdb.IsDamage(err))
+	return err != nil && (!ts.db.Forked() || localdb.IsDamage(err) || ts.db.mayHaveMended.Load())
 }
 
 func (t *Tables) close() {

@@ -78,3 +78,13 @@ func (t *Tables) TendLate() (reopened bool, err error) {
 func (t *Tables) Forked() (forked bool) {
 	return t.use(func(open *tables) error { forked = open.db.Forked(); return nil }) != nil || forked
 }
+
+// Fail does what an error from the database's files does.
+func (t *Tables) Fail(err error) error {
+	return t.use(func(open *tables) error { _ = open.db.Fail(err); return nil })
+}
+
+// Failure is the error that keeps the tables out of use.
+func (t *Tables) Failure() error {
+	return t.use(func(open *tables) error { return open.db.Failure() })
+}

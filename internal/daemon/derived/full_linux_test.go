@@ -232,3 +232,24 @@ func TestFeedsStayOpenOnADiskThatHasRoomAndTakesNoWrites(t *testing.T) {
 	})
 	d.checkFeed()
 }
+
+func TestFeedsOutliveAPassingErrorOnADiskThatTakesNoWrites(t *testing.T) {
+	if onSmallDisk(t) == "" { // for a process of its own
+		return
+	}
+	d := newDepot(t, nodetest.Found(t))
+	d.checkFeed()
+	d.put("m/last", `{}`)
+	var usual syscall.Rlimit
+	d.must(nil, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual))
+	d.must(nil, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: usual.Max}))
+	defer func() { d.must(nil, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &usual)) }()
+	d.Node.Tables.TryTheDiskAgain()
+	d.checkFeed()
+	d.must(nil, d.Node.Tables.Fail(syscall.EMFILE))
+	_, err := d.Node.Tables.TendLate()
+	if err = errors.Join(err, d.Node.Tables.Failure()); err != nil {
+		t.Fatalf("they are still out of use: %v", err)
+	}
+	d.checkFeed()
+}
