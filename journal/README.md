@@ -421,6 +421,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [After damage to a few writes, a depot's later writes stayed hidden for as long as any one depot was away](bug-sound-writes-wait-for-every-depot.md) |
 | 2 | broken promise | [A claim from a cut-off depot undid a final claim, by giving the document a time to live](bug-stale-claim-with-a-ttl-undoes-a-final-claim.md) |
 | 2 | broken promise | [A swap that came during a long judgement stopped the loop until that ended](bug-swap-stops-the-loop-during-a-judgement.md) |
+| 2 | broken promise | [A returning depot filled its thin uplink with its list of tokens, and did not catch up](bug-token-check-fills-a-thin-uplink.md) |
 | 2 | broken promise | [One unreadable sector stopped the change feed for good, with no alarm](bug-unreadable-sector-stops-the-change-feed.md) |
 | 3 | lost data | [A retry by filter can replace increments that were retried earlier, though the set that it writes had not seen them](bug-bulk-retry-drops-increments-that-a-late-set-had-not-seen.md) |
 | 3 | lost data | [Saving a document in the console moved its deadline by the error of the browser's clock, and could destroy it](bug-console-save-ends-a-ttl-by-the-browsers-clock.md) |
@@ -500,6 +501,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [`status --wait` at a busy depot raised a false alarm that a copy had gone, and stalled for ten seconds](bug-status-wait-raises-a-false-alarm-of-a-lost-copy.md) |
 | 3 | wrong answer | [A removed depot's successor, started from its backup, lists values that were settled since](bug-successor-from-a-backup-lists-settled-values.md) |
 | 3 | wrong answer | [A conditional write can turn a `lost-claim` entry into an `expired` one](bug-takeover-of-a-lost-hold-changes-a-reason.md) |
+| 3 | wrong answer | [A token whose write was given up and came back was refused at one depot until a restart](bug-token-that-came-back-is-refused-until-a-restart.md) |
 | 3 | wrong answer | [Two depots that retry by filter at once can leave a field with its older value](bug-two-bulk-retries-show-the-older-value.md) |
 | 3 | wrong answer | [One waiting change kept every swap in a sink's table waiting](bug-waiting-delete-blocks-every-swap-in-the-sink.md) |
 | 3 | wrong answer | [Withdrawing a superseded value changed what an expired document listed in the quarantine](bug-withdrawal-changes-what-an-expired-document-lists.md) |
@@ -517,6 +519,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | security | [The indexes and superseded values could be read by every user of the machine](bug-local-databases-are-readable-by-all.md) |
 | 3 | security | [One machine with no credential could keep every new peer out of a node](bug-one-stranger-holds-every-handshake.md) |
 | 3 | security | [Any token that may read could make a node ask the swarm to confirm its data, as often as it liked](bug-read-token-restarts-a-handover.md) |
+| 3 | security | [A revoked token still worked at a depot behind a full hub, and at a full depot that its neighbour needed for a majority](bug-revoked-token-works-behind-a-full-disk.md) |
 | 3 | security | [For up to 100 ms, Redis takes a revoked token that the same node has already refused by HTTP](bug-revoked-token-works-by-redis-after-http-refuses-it.md) |
 | 3 | security | [A write that waited behind a slow batch was made long after its token was revoked](bug-waiting-write-outlives-its-revoked-token.md) |
 | 3 | crash or hang | [At a depot that was cut off, `WAIT`s whose clients had gone shut every Redis client out](bug-abandoned-waits-shut-redis-clients-out.md) |
@@ -535,6 +538,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [While a hub waited for one depot's backlog, all its depots were stale and the timer made no epoch](bug-one-backlog-at-a-hub-stops-compaction.md) |
 | 3 | crash or hang | [Several `status --wait` at one depot can keep each other from returning](bug-overlapping-status-waits-starve-each-other.md) |
 | 3 | crash or hang | [Once one document's record passed 256 MiB, no empty disk could join](bug-oversized-document-stops-every-join.md) |
+| 3 | crash or hang | [One passing error kept the change feeds out of use until the disk took writes again](bug-passing-error-stops-feeds-until-the-disk-takes-writes.md) |
 | 3 | crash or hang | [A long Redis command was parsed again from its start after every read](bug-redis-command-is-parsed-again-at-each-read.md) |
 | 3 | crash or hang | [A Redis client could have a length that never ends searched again after every byte](bug-redis-length-is-searched-again-at-each-read.md) |
 | 3 | crash or hang | [Removing a newcomer while the epoch that seats it was being folded could end compaction](bug-removal-during-a-fold-ends-compaction.md) |

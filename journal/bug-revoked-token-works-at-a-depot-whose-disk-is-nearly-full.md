@@ -19,14 +19,14 @@ A revocation is a change. Such a depot keeps its last room for its own clients, 
 ## The fix
 
 While a node is not current, or cannot store changes, it asks a current neighbour every 5 s which of its tokens have gone. It names the change that made each, so one that the neighbour has yet to hear of does not pass for revoked.
-It refuses those from then on, and goes on serving the rest. To refuse every swarm-wide token meanwhile was not chosen, since a rejoining depot must keep answering.
+It refuses those until it has caught up, and goes on serving the rest. To refuse every swarm-wide token meanwhile was not chosen, since a rejoining depot must keep answering.
 
 What it learns is kept in memory, for its disk may take nothing. So after a restart it honours the token again for about 5 s from when it has a current neighbour, like a depot that was cut off.
 Removals and revoked certificates still reach such a depot only as changes, which P76 allows. A token that was made meanwhile is unknown there until it catches up, as before.
 
 ## What it cost
 
-One request of about 85 bytes for each token, every 5 s, from a node that is behind. It is a new kind of request, within protocol 9.
+One small request every 5 s from a node that is behind. At first it named every token, which [filled a thin uplink](bug-token-check-fills-a-thin-uplink.md). It is a new kind of request, within protocol 9.
 
 ## The test
 

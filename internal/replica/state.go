@@ -47,6 +47,7 @@ func (r *Replica) updateState() {
 	} else {
 		r.fresh.Revoke()
 	}
+	r.tokenCheck.sound.Store(state != api.StateJoining && r.isSound())
 	r.compact.SetReady(current || r.proof.dammed && r.decideState(true) == api.StateCurrent)
 	r.compact.SetInTouch(r.inMajority())
 	r.describeSelf()

@@ -31,6 +31,12 @@ const (
 	askGoalEvery = 5 * time.Second
 	// checkTokensEvery is how often a node that is behind asks about its tokens, and askTokensWithin how long it waits for each answer.
 	checkTokensEvery, askTokensWithin = 5 * time.Second, 10 * time.Second
+	// followUpTokensAfter is its pause after an answer that told it something.
+	followUpTokensAfter = time.Second
+	// A request names at most maxTokensNamed of its own tokens and as many for others, and an answer begins no further part once it has enoughTokenPrints.
+	maxTokensNamed, enoughTokenPrints = 12, 128
+	// trustOwnTokensAfter is how long a node must be current, and take changes, before it forgets what it was told of revocations.
+	trustOwnTokensAfter = time.Minute
 	// rollCallEvery is how long a [finding] is good for.
 	rollCallEvery = time.Second
 	// rollAnswerWithin is how long a sole voter looks for a depot, before it waits for new word of that one.

@@ -19,15 +19,17 @@ type HeldToken struct {
 	Set, Within clock.Dot
 }
 
-// HeldTokens lists those that this node honours.
-func (f *Front) HeldTokens() (held []HeldToken, err error) {
+// TokenHashes lists the tokens that this node honours, in order.
+func (f *Front) TokenHashes() ([]string, error) {
+	tokens, err := f.Settings(TokenSettings)
+	return slices.Sorted(maps.Keys(tokens)), err
+}
+
+// HeldTokens describes a few of those.
+func (f *Front) HeldTokens(hashes []string) (held []HeldToken, err error) {
 	_, err = f.read(func(v *view.View) error {
-		tokens, err := f.settingsIn(v, TokenSettings)
-		if err != nil || len(tokens) == 0 {
-			return err
-		}
 		entries, err := v.Entries(settingsKey(TokenSettings))
-		for _, hash := range slices.Sorted(maps.Keys(tokens)) {
+		for _, hash := range hashes {
 			if i := slices.IndexFunc(entries, func(e crdt.Entry) bool { return e.Kind == crdt.Value && strings.Contains(string(e.Path), hash) }); i >= 0 {
 				held = append(held, HeldToken{hash, entries[i].Dot(), entries[i].Incarnation})
 			}
@@ -37,22 +39,32 @@ func (f *Front) HeldTokens() (held []HeldToken, err error) {
 	return held, err
 }
 
-// RevokedAmong returns the hashes of the tokens that this node has had, and has no more. A stale node says nothing: damage may have taken them.
-func (f *Front) RevokedAmong(held []HeldToken) (revoked []string) {
-	about, err := f.read(func(v *view.View) error {
+// RevokedAmong returns the hashes of the tokens that this node has had, and has no more.
+// Unless it is sound, damage may have taken them, so it then passes on only what it has been told.
+func (f *Front) RevokedAmong(held []HeldToken, sound func() bool) (revoked []string) {
+	if len(held) == 0 {
+		return nil
+	}
+	gone, wasSound := map[string]bool{}, sound()
+	_, err := f.read(func(v *view.View) error {
 		tokens, err := f.settingsIn(v, TokenSettings)
 		for _, t := range held {
-			if _, shows := tokens[t.Hash]; !shows && v.Covers(t.Set) && v.Covers(t.Within) {
-				revoked = append(revoked, t.Hash)
-			}
+			_, shows := tokens[t.Hash]
+			gone[t.Hash] = !shows && v.Covers(t.Set) && v.Covers(t.Within)
 		}
 		return err
 	})
-	if err != nil || about.Stale {
-		return nil
+	knows := err == nil && wasSound && sound()
+	for _, t := range held {
+		if _, told := f.revoked.Load(t.Hash); told || knows && gone[t.Hash] {
+			revoked = append(revoked, t.Hash)
+		}
 	}
 	return revoked
 }
 
-// NoteRevoked hides a token from [Front.Settings] until the node stops, though the change that revoked it has yet to arrive.
+// NoteRevoked hides a token from [Front.Settings], though the change that revoked it has yet to arrive.
 func (f *Front) NoteRevoked(hash string) { f.revoked.Store(hash, true) }
+
+// ForgetRevoked leaves it to the node's own documents again. A token whose write a neighbour had given up for lost may have come back.
+func (f *Front) ForgetRevoked() { f.revoked.Clear() }
