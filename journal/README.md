@@ -467,6 +467,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A retry brought back a replaced value, because it might have closed a ring in another field](bug-doubt-about-one-field-brings-back-a-value-in-another.md) |
 | 3 | wrong answer | [A sink's table that was emptied by hand never got its rows back](bug-emptied-sink-table-stays-short.md) |
 | 3 | wrong answer | [An epoch can end a twice-retried document that a batch had kept alive](bug-epoch-ends-a-document-that-a-batch-kept.md) |
+| 3 | wrong answer | [An epoch takes increments that lost a conflict off their depot's list of lost writes](bug-epoch-takes-beaten-increments-off-their-depots-list.md) |
 | 3 | wrong answer | [A delete by `EXPIREAT` left the document's superseded values listed](bug-expireat-in-the-past-leaves-superseded-values.md) |
 | 3 | wrong answer | [A hold that expired while its depot was off comes back if that depot boots with a reset clock](bug-expired-hold-comes-back-after-a-reset-clock.md) |
 | 3 | wrong answer | [An epoch whose voters' clocks disagree lists a lost claim as `expired`, though its document lives](bug-fold-in-doubt-changes-an-entrys-reason.md) |
@@ -485,6 +486,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A removed field comes back with its older value, if another depot retried the same two entries in the opposite order](bug-removal-is-undone-by-a-ring-of-retries.md) |
 | 3 | wrong answer | [A value that was settled under one name of a renamed depot stayed listed under the other, once that depot was closed](bug-renamed-and-closed-depots-settled-values-stay-listed.md) |
 | 3 | wrong answer | [After a removed depot returns under a new name, superseded values that it discards or writes over stay listed under its old name](bug-renamed-depots-settled-values-stay-listed.md) |
+| 3 | wrong answer | [A renewal brings back the fields of a creation that a fast clock had cleared away](bug-renewal-shows-a-value-that-a-fast-clock-had-cleared.md) |
 | 3 | wrong answer | [Restoring any depot lists a closed depot's settled values again, if that list took a new edition after the backup](bug-restore-elsewhere-revives-a-closed-depots-settled-values.md) |
 | 3 | wrong answer | [A restore brings back a discarded value, if an equal one had lost before the backup](bug-restore-revives-a-value-that-lost-twice.md) |
 | 3 | wrong answer | [A restored depot listed superseded values that were settled, while all the keepers of its list were away](bug-restored-depot-lists-settled-values-while-its-keepers-are-away.md) |

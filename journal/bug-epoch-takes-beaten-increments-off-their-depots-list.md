@@ -1,6 +1,6 @@
 # An epoch takes increments that lost a conflict off their depot's list of lost writes
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -16,10 +16,18 @@ A depot's outcome listed its beaten increment as lost, with an id. After the nex
 
 A counter is one value, however many depots have added to it, so it is one conflict with one writer. A fold adds its totals into a sum that has none, whether or not the counter shows.
 
-## What is left to try
+## The fix
 
-No fix has been tried. A fold could keep a beaten counter's totals apart, as it does in a document that has been cleared, and a conflict could list them by writer. That would not help those that an earlier epoch had summed.
+A fold leaves the totals of a counter apart for as long as it is a conflict (`internal/crdt/beaten_counter.go`). The conflict is on the list of every depot that has increments in it.
+
+It stays one value, under the name of the last depot to add to it. One conflict for each depot would be a trap: to restore one writes the field, which would drop the others.
+
+Increments that [an epoch had summed before they were beaten](bug-summed-increments-that-lose-are-on-no-depots-list.md) still name nobody.
+
+## What it cost
+
+A fold lays out each document in which it has totals to add up. A beaten counter keeps its totals until its field is next written, and so folds to other bytes.
 
 ## The test
 
-`lab/bugs/testdata/epoch-takes-beaten-increments-off-their-depots-list`, on real nodes, is expected to fail.
+`TestABeatenCounterKeepsItsWritersThroughEpochs` in `internal/crdt`, and `TestABeatenCounterIsALostWriteOfEveryDepotThatAddedToIt` in `internal/daemon/superseded`. `lab/bugs/testdata/epoch-takes-beaten-increments-off-their-depots-list` passes.

@@ -1,6 +1,6 @@
 # A renewal brings back the fields of a creation that a fast clock had cleared away
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -16,10 +16,16 @@ A depot showed `{}`, and gave the document a new `ttl` by a write with no fields
 
 This is from reading the entries. Whether a clearing holds depends on the deadline that the cleared creation goes by, and that was the one which the first renewal had set for both creations. The second renewal was not meant for the cleared one, but took the first's slot. The creation then went by its own deadline, an hour ahead, and so its clearing was void.
 
-## What is left to try
+## The fix
 
-No fix has been tried. A renewal could keep the deadline that its writer's last one had given to a creation which has since been cleared.
+Such a renewal carries the Expiry whose slot it takes, and the cleared creation goes on being judged by that (`internal/crdt/displaced.go`). It does so only if that deadline has passed, and the clearing is from its writer's future. So it keeps what was true before the write, and ends nothing that was not ending.
+
+To write that Expiry into the cleared creation would not do, since a replay takes each change to set one deadline on a key.
+
+## What it cost
+
+Such a renewal is about twice the size. No other changes.
 
 ## The test
 
-`lab/bugs/testdata/renewal-shows-a-value-that-a-fast-clock-had-cleared` is expected to fail.
+The tale `renewal-keeps-the-deadline-of-a-cleared-creation`, in `TestTalesThatOnceFailed` in `lab/sim`. `lab/bugs/testdata/renewal-shows-a-value-that-a-fast-clock-had-cleared` passes.

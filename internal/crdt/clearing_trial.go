@@ -69,7 +69,7 @@ func (s *State) assignExpiries(unended []*incarnation, tr *trial) {
 			l.expiry = e
 		}
 	}
-	for e := range s.expiriesIn(unended) {
+	for e := range withDisplaced(s.expiriesIn(unended)) {
 		t := lifetimeOf(e)
 		tr.byChange[e.Dot()] = e
 		for _, id := range append(t.incarnations, e.Incarnation) {

@@ -60,9 +60,9 @@ func (s *State) leaveTheCleared(at *Folding) {
 	}
 }
 
-// governsACleared reports whether some cleared incarnation goes by an Expiry.
+// governsACleared reports whether some cleared incarnation goes by an Expiry, or by one that it has displaced.
 func (s *State) governsACleared(e *Entry) bool {
-	return slices.ContainsFunc(s.incarnations, func(l incarnation) bool { return l.cleared && l.expiry == e })
+	return slices.ContainsFunc(s.incarnations, func(l incarnation) bool { return l.cleared && l.expiry != nil && CompareSlot(l.expiry, e) == 0 })
 }
 
 // boundUnsureDeadlines notes, in each, the latest that it can truly be. A later fold knows better if the first was in doubt.

@@ -69,7 +69,9 @@ func TestIncrementsHideNoValueInTheQuarantine(t *testing.T) {
 			1 put {}
 			heal
 			1 increment {"n":{"grain":16}}
+			1 pools
 			2 increment {"n":4}
+			2 adopts
 			1 hears 2
 			1 pools
 			3 delete

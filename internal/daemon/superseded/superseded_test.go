@@ -667,3 +667,30 @@ func TestADiscardAtACutOffKeeperReachesTheOwnerOnceTheyAreInTouch(t *testing.T) 
 	discard(entries[1])
 	s.awaitListed(s.gamma, 1)
 }
+
+func TestABeatenCounterIsALostWriteOfEveryDepotThatAddedToIt(t *testing.T) {
+	s := newSwarm(t)
+	s.patch(s.alpha, "a", `{}`)
+	s.converge()
+	s.alpha.Stop()
+	s.must(s.gamma.Client.Increment(t.Context(), "a", map[string]int{"n": 2}))
+	s.gamma.Stop()
+	s.must(s.beta.Client.Increment(t.Context(), "a", map[string]int{"n": 3}))
+	s.beta.Stop()
+	s.alpha.Start()
+	s.patch(s.alpha, "a", `{"n":"unknown"}`)
+	s.beta.Start()
+	s.gamma.Start()
+	s.converge()
+
+	var ids map[string]string
+	nodetest.Eventually(s, "gamma has lost the counter", func() bool {
+		var lost []string
+		lost, ids = s.outcome(s.alpha, api.OutcomeLost)
+		return len(lost) == 1 && strings.HasPrefix(lost[0], `a {"n":5} `)
+	})
+	s.must(s.alpha.Client.Retry(t.Context(), ids["a"]))
+	if doc, _, err := s.alpha.Client.Get(t.Context(), "a"); err != nil || string(doc.Doc) != `{"n":5}` {
+		t.Errorf("restored, it is %s, %v", doc.Doc, err)
+	}
+}

@@ -22,11 +22,11 @@ func (v *View) Outcome(ctx context.Context, q api.OutcomeQuery) (page api.Outcom
 			values = s.Showing
 		}
 		return slices.DeleteFunc(values(), func(c crdt.Conflict) bool {
-			writer := c.Writer
+			isTheirs := theirs(c.Writer) || slices.ContainsFunc(c.Adders, theirs)
 			if q.Outcome == api.OutcomeOverwrote {
-				writer = c.Winner
+				isTheirs = theirs(c.Winner)
 			}
-			return timeOf(c.Time).Before(q.Since) || !theirs(writer)
+			return timeOf(c.Time).Before(q.Since) || !isTheirs
 		})
 	}
 	reach := alsoUnsettled
