@@ -44,6 +44,8 @@ type Change struct {
 	waits      bool
 	increments bool
 	renews     bool // it edits a document that has a deadline
+	// borrowsADeadline says that it must be made again if it has several keys, and spansKeys that it has: see [editor.holdOnToTheDeadline].
+	borrowsADeadline, spansKeys bool
 	// needsWhole says that it has named an entry that stands in for others.
 	needsWhole bool
 	// extended is the record that this change continues, if any.
@@ -152,6 +154,10 @@ func (c *Change) Revise(outlook Outlook, read func(key string) ([]Entry, error))
 			return false, nil
 		}
 		*c = Change{txn: true, parts: map[string]*draft{}}
+		return true, nil
+	}
+	if c.borrowsADeadline && !c.spansKeys && len(c.parts) > 1 {
+		*c = Change{txn: true, claims: true, spansKeys: true, parts: map[string]*draft{}}
 		return true, nil
 	}
 	// A total that grew after an epoch had added it to the sum would count twice. And a

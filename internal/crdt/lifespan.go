@@ -67,6 +67,23 @@ func (ed *editor) noteLifespan() {
 	}
 }
 
+// holdOnToTheDeadline is for a batch that edits one of several merged creations, and goes by a deadline that lies in another.
+// A delete of that one alone would bring an earlier deadline back. So the batch touches it too, and then falls to such a delete.
+func (ed *editor) holdOnToTheDeadline() {
+	c, setBy := ed.change, ed.latestExpiry()
+	if !c.claims || ed.draft.is(settles) || setBy == nil || setBy.Incarnation == ed.into || !ed.isRoot(setBy.Incarnation) {
+		return
+	}
+	for hidden := range ed.expiriesIn(ed.roots) {
+		if hidden.Incarnation != setBy.Incarnation && outlasts(setBy, endOfLife(hidden)) {
+			if c.borrowsADeadline = true; c.spansKeys {
+				ed.acceptDeadlineIn(ed.incarnation(setBy.Incarnation))
+			}
+			return
+		}
+	}
+}
+
 // noteGoneDeadlines fills in [lifespan.gone].
 func (ed *editor) noteGoneDeadlines() {
 	s, span := ed.found, &ed.draft.lifespan
