@@ -1,6 +1,6 @@
 # A batch with a condition stands in part, if a delete takes the creation whose deadline it went by
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -16,10 +16,16 @@ A gave a slot a minute to live, and C, which had not heard of that, a day. A hea
 
 An edit of a merged document lies in one of its creations. A batch falls to a delete of that one, and to an earlier deadline that it had not seen. It does not fall to the delete of the creation that holds the deadline which it went by.
 
-## What is left to try
+## The fix
 
-No fix has been tried. It will not do to count that creation as edited, since a delete that had seen the batch names it only where it has entries, and would fell it too. A write with a condition could instead put its values in the creation that holds the deadline. Claims, counters and the cache all expect it to take the first.
+Such a batch also writes a Touch in the creation that holds its deadline (`editor.holdOnToTheDeadline`). That creation is then one that it edits, so it falls whole to a delete that had not seen it, and a delete that had seen it says so. It does this only if another creation has an earlier deadline, and if it has several keys.
+
+Merely to count that creation as edited would not do, since a delete names a batch only where it has entries, and would fell it even if it had seen it.
+
+## What it cost
+
+Such a batch is prepared twice. It falls at once to that delete, however far off the earlier deadline is. If it was final by then, the Touch is listed as an empty `deleted` entry.
 
 ## The test
 
-`lab/bugs/testdata/delete-of-one-creation-brings-back-a-deadline-that-tears-a-batch` is expected to fail.
+`TestADeadlineThatComesBackTearsNoBatch` in `internal/crdt`, with two beside it for batches that must stand. `lab/bugs/testdata/delete-of-one-creation-brings-back-a-deadline-that-tears-a-batch` passes.

@@ -18,7 +18,7 @@ A batch falls to a deadline that it had not seen, but A had seen this one, on a 
 
 ## What is left to try
 
-No fix has been tried. The replay could take such a clearing for a deadline on its incarnation. It would have to know when the clearing is void, which today takes the whole document.
+No fix has been tried. The replay could take such a clearing for a deadline on its incarnation. It would have to know when the clearing is void, which today takes the whole document. To fell the batch whether or not it is void would be safe. But the clearing must then name the batches that it saw, and a batch the void clearings that it saw, or it would fall at its own depot.
 
 ## The test
 
