@@ -1,6 +1,6 @@
 # A batch that deletes a document and claims its key gets 409, after a write from a slow clock has lost there
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -14,12 +14,12 @@ A depot held all the writes of two others, and showed a document. It deleted tha
 
 ## The cause
 
-It has not been traced in full. The slow depot's batch, which gave the document a deadline, had lost before the new batch, and stood after it. So the new batch did not name a claim that it then had to pass.
+A claim speaks for the delete before it if no End can be found, since damage may have taken that (`internal/crdt/ends_lost.go`). Here the End was missing because its batch had lost in an epoch. The claim was sure to fall, but had its turn after the slow depot's batch, which therefore fell to a delete that never happened. The new batch's End undid that, and so brought back a rival that it had not named.
 
-## What is left to try
+## The fix
 
-No fix has been tried.
+A claim speaks for no delete if the snapshot says that something which it rests on has fallen (`Replay.restsOnTheFallen`). The slow depot's batch then stands from the start.
 
 ## The test
 
-`lab/bugs/testdata/delete-and-claim-in-one-batch-is-refused-beside-a-slow-clock` is expected to fail.
+The tale `doomed-claim-speaks-for-no-delete`, in `TestTalesThatOnceFailed` in `lab/sim`. `lab/bugs/testdata/delete-and-claim-in-one-batch-is-refused-beside-a-slow-clock` passes.

@@ -384,7 +384,7 @@ func (r *Replay) tearsABatch(at turn, rec *record) bool {
 	for i := range rec.parts {
 		p := &rec.parts[i]
 		isGone := func(incarnation clock.Dot) bool {
-			return r.isForgotten(lifeOf(p.key, incarnation), incarnation) || r.racedALostEnd(at, p.key, incarnation)
+			return r.isForgotten(lifeOf(p.key, incarnation), incarnation) || r.racedALostEnd(at, p, incarnation)
 		}
 		if slices.ContainsFunc(p.edited, isGone) {
 			return true

@@ -99,9 +99,9 @@ func (r *Replay) calledDeadBy(key string, incarnation clock.Dot) (claim clock.Do
 }
 
 // racedALostEnd reports whether a batch edits an incarnation that was ended without sight of it, by a delete that damage has taken.
-// If the claim has fallen by the batch's turn, the old document is back, and may be written to.
-func (r *Replay) racedALostEnd(at turn, key string, incarnation clock.Dot) bool {
-	batch := at.txn()
+// If the claim has fallen by the batch's turn, the old document is back, and may be written to. So it may if the claim is sure to fall.
+func (r *Replay) racedALostEnd(at turn, edits *part, incarnation clock.Dot) bool {
+	batch, key := at.txn(), edits.key
 	id, found := r.calledDeadBy(key, incarnation)
 	if !found || id == batch {
 		return false
@@ -113,7 +113,7 @@ func (r *Replay) racedALostEnd(at turn, key string, incarnation clock.Dot) bool 
 	t := r.txn(id)
 	claim := r.record(t, new(recordDecoder))
 	i := slices.IndexFunc(claim.parts, func(p part) bool { return p.key == key })
-	if i < 0 || t.turn() < at && t.verdict != Stands {
+	if i < 0 || t.turn() < at && t.verdict != Stands || r.restsOnTheFallen(t, claim, edits.base) {
 		return false
 	}
 	p := &claim.parts[i]
@@ -126,4 +126,13 @@ func (r *Replay) racedALostEnd(at turn, key string, incarnation clock.Dot) bool 
 	}
 	isNamed := slices.Contains(slices.Concat(p.dead, p.incarnations, p.doubtful), incarnation)
 	return len(enders) == 0 && !isNamed && !slices.ContainsFunc(claim.after, hadFallen)
+}
+
+// restsOnTheFallen reports whether a claim needs a transaction to stand, and a key's snapshot says that it fell.
+// If that was the delete, its End is missing because it never took effect, and not by damage.
+func (r *Replay) restsOnTheFallen(t *txn, claim *record, base *baseline) bool {
+	return !r.resumed(t) && slices.ContainsFunc(claim.after, func(d dependency) bool {
+		holdsStill := slices.Contains(base.alive, d.Dot) || slices.ContainsFunc(base.holders, func(h holder) bool { return h.dot == d.Dot })
+		return d.needs == mustStand && d.first != 0 && r.undecided(d) == nil && base.fell(d.txn(), d.Seq) && !holdsStill
+	})
 }
