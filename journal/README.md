@@ -425,6 +425,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [One unreadable sector stopped the change feed for good, with no alarm](bug-unreadable-sector-stops-the-change-feed.md) |
 | 3 | lost data | [A retry by filter can replace increments that were retried earlier, though the set that it writes had not seen them](bug-bulk-retry-drops-increments-that-a-late-set-had-not-seen.md) |
 | 3 | lost data | [Saving a document in the console moved its deadline by the error of the browser's clock, and could destroy it](bug-console-save-ends-a-ttl-by-the-browsers-clock.md) |
+| 3 | lost data | [A delete takes the values of a cleared creation, though another depot had renewed it](bug-delete-takes-a-cleared-value-that-another-depot-renewed.md) |
 | 3 | lost data | [An epoch took a fallen retry of increments off the quarantine, and the retry was then nowhere](bug-epoch-unlists-a-fallen-retry-of-increments.md) |
 | 3 | lost data | [An epoch can list a fallen retry, or drop its entry, though nothing has happened to it](bug-fold-lists-or-drops-a-fallen-retry.md) |
 | 3 | lost data | [A retry of an orphan vanishes if another depot discards the entry, and an epoch forgets that before the retry arrives](bug-forgotten-discard-undoes-a-late-retry.md) |
@@ -569,6 +570,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A delete with a condition takes one document from a final batch, if 64 other writers' batches on it became final later](bug-conditional-delete-tears-a-batch-whose-seal-is-dropped.md) |
 | 3 | broken promise | [With both superblocks damaged, a cut-off depot would not start](bug-cut-off-depot-with-two-bad-superblocks-cannot-serve.md) |
 | 3 | broken promise | [A conditional deadline from a clock before 1970 tore a final batch](bug-deadline-from-before-1970-tears-a-final-batch.md) |
+| 3 | broken promise | [A batch that deletes a document and claims its key gets 409, after a write from a slow clock has lost there](bug-delete-and-claim-in-one-batch-is-refused-beside-a-slow-clock.md) |
+| 3 | broken promise | [A batch with a condition stands in part, if a delete takes the creation whose deadline it went by](bug-delete-of-one-creation-brings-back-a-deadline-that-tears-a-batch.md) |
 | 3 | broken promise | [A depot that knows its clock is wrong, and has nobody to ask, refuses writes with a ttl](bug-depot-with-a-wrong-clock-refuses-a-ttl.md) |
 | 3 | broken promise | [The digest counted expired documents, so nodes with equal documents could have different digests](bug-digest-counts-expired-documents.md) |
 | 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bug-documents-withheld-after-their-writes-are-back.md) |
