@@ -617,6 +617,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [On a full or failing disk, a repeat of a stored write was refused if it came together with a new write](bug-repeat-of-a-stored-write-is-refused-with-its-group.md) |
 | 3 | broken promise | [A depot that restarts with a fast clock grants a claim on a hold that is still live, and the claim is then quarantined](bug-restarted-fast-clock-grants-a-claim-on-a-live-hold.md) |
 | 3 | broken promise | [A swarm whose nodes restarted more often than its interval never compacted on its timer](bug-restarts-put-off-compaction-for-ever.md) |
+| 3 | broken promise | [The restore runbook's check succeeds if the depot's node is not answering](bug-restore-gate-passes-at-a-stopped-only-depot.md) |
 | 3 | broken promise | [A retry that an epoch holds without what it builds on is neither shown nor listed](bug-retry-that-waits-in-an-epoch-is-not-listed.md) |
 | 3 | broken promise | [A depot went on saying that its certificate was revoked, after it had been renewed](bug-revoked-alarm-outlasts-the-renewal.md) |
 | 3 | broken promise | [The runbook for a lost majority left a survivor unable to start, if its third step was run twice](bug-second-follow-line-stops-a-survivor.md) |
