@@ -403,10 +403,12 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [A depot that was behind with other depots' claims gave no answer to `/v1/status` or `/metrics`](bug-status-gets-no-answer-from-a-busy-depot.md) |
 | 2 | crash or hang | [A depot's superseded values could fill a thin uplink for minutes, and not reach their keeper](bug-superseded-values-never-cross-a-thin-uplink.md) |
 | 2 | crash or hang | [Word of a higher epoch that nobody held was never forgotten, and kept the swarm from converging](bug-word-of-a-vanished-epoch-wedges-the-swarm.md) |
+| 2 | broken promise | [A cut-off depot's batch is quarantined with no rival, if a document that it touched expires before it returns](bug-batch-falls-because-its-hold-expired-later.md) |
 | 2 | broken promise | [A claim stood beside the renewal of a hold that it had seen lose, and that batch stood in part](bug-claim-passes-a-lost-hold-that-comes-back.md) |
 | 2 | broken promise | [A delete with a condition takes one document from a batch that is already final, though it had not seen that batch](bug-conditional-delete-tears-a-final-batch.md) |
 | 2 | broken promise | [During a checkpoint a depot reported a copy that it had not synced, so `?copies=2` could answer 200 with one durable copy](bug-copies-are-counted-before-their-fsync.md) |
 | 2 | broken promise | [Converged depots' digests never agree while documents are expiring](bug-digests-never-agree-while-documents-expire.md) |
+| 2 | broken promise | [A write made in sight of a deadline is quarantined, if an epoch expires its document before it arrives](bug-due-write-from-an-absent-depot-is-listed.md) |
 | 2 | broken promise | [A depot with a failing disk stopped answering reads when a copy of that disk joined the swarm](bug-failing-disk-is-taken-for-an-old-copy.md) |
 | 2 | broken promise | [A node that restarted on a full disk refused scans, and every document with a superseded value](bug-full-disk-restart-refuses-scans.md) |
 | 2 | broken promise | [A late claim on an expired hold ousted claims that were made before it](bug-later-claim-on-an-expired-hold-wins.md) |

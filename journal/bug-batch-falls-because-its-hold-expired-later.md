@@ -1,6 +1,6 @@
 # A cut-off depot's batch is quarantined with no rival, if a document that it touched expires before it returns
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -14,14 +14,24 @@ A depot had a hold, and was cut off. While the hold was live, one batch released
 
 ## The cause
 
-A snapshot keeps no trace of a document that has ended, nor of the claims on it. So the replay cannot tell a hold that ran out from one that a rival confirmed and released, and it lets the late batch lose. [A due write is listed](bug-due-write-from-an-absent-depot-is-listed.md) for the same reason.
+A snapshot kept no trace of a document that has ended, nor of the claims on it. So the replay cannot tell a hold that ran out from one that a rival confirmed and released, and it lets the late batch lose. [A due write is listed](bug-due-write-from-an-absent-depot-is-listed.md) for the same reason.
 
-## What is left to try
+## The fix
 
-Nothing was built. One small rule would do it: let the batch stand if the epoch's time is past the deadline that it knew of. We rejected that, because two depots that had each confirmed one hold would then both have their bookings, one of them final already.
+A fold that ends a document by its deadline, and lists nothing of it, leaves an *epitaph* (`internal/crdt/epitaph.go`). It names the incarnation, the write that set the deadline, and the last claims on it.
+A transaction's record now says which write's deadline each part kept to. A late part stands if that is the epitaph's, it had seen those claims, and it neither renews nor replaces the document. A claim on the empty key passes it, as it came after the deadline.
 
-A sound fix needs the snapshot to say that the hold ended by its deadline and with no further claim, until every member has passed that epoch.
+A hold that a rival released leaves no epitaph. One takes no more claims once an epoch has decided any transaction on its key, or holds a new creation there. So of two depots that confirm one hold, only one stands, whichever epochs they reach.
+
+We rejected a smaller rule: to let the batch stand if the epoch's time is past the deadline that it knew of. Both of those depots would have had their bookings.
+
+## What it cost
+
+The record of a conditional edit of a document with a deadline names one more change. A snapshot keeps up to 45,056 epitaphs, each a key and about 30 bytes, or at most 256. Every fold goes through them, and so does a listing of the quarantine, and a scan passes over them.
+
+**The fix has limits,** and past them [the batch still falls](bug-late-write-is-listed-once-its-epitaph-has-gone.md).
 
 ## The test
 
-`lab/bugs/testdata/batch-falls-because-its-hold-expired-later`, on real nodes, is expected to fail.
+`TestABatchStandsThoughItsHoldExpiredAfterwards` in `internal/crdt`, beside the tests of what must still fall. The model no longer takes a deadline for a cause where one depot wrote in sight of it (`onlyRanOut`).
+The reproduction is `lab/bugs/testdata/batch-falls-because-its-hold-expired-later`.

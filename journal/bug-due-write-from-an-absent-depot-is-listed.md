@@ -1,6 +1,6 @@
 # A write made in sight of a deadline is quarantined, if an epoch expires its document before it arrives
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -14,14 +14,22 @@ A depot that was cut off patched, incremented and claimed three documents, which
 
 ## The cause
 
-A snapshot keeps no trace of a document that has ended. So a write that arrives afterwards cannot be told from one that raced a delete, or a shorter deadline, and it is listed to be safe (`State.cameTooLate` only picks the reason).
+A snapshot kept no trace of a document that has ended. So a write that arrives afterwards cannot be told from one that raced a delete, or a shorter deadline, and it is listed to be safe (`State.cameTooLate` only picks the reason).
 
-## What is left to try
+## The fix
 
-Nothing was built. One small rule would do it: drop a late write once an epoch's time has passed the deadline that it knew of. We rejected that, because it would also drop, without a trace, an edit that raced a delete or a shorter deadline. It would do so even where the document had been renewed meanwhile, so that the edit should have lived.
+The fold leaves [an epitaph](bug-batch-falls-because-its-hold-expired-later.md), which says that the document ended by its deadline, and by which. A late write is judged as if that epoch had held it, and goes with the document if its depot had accepted that deadline. That holds even if the key has been created again.
 
-A sound fix needs the snapshot to say that this document ended by its deadline, and by which. That is a tombstone for each document that expires, kept until every member has passed the epoch. It needs the same word from the members as [the marks of removed fields](bug-removed-counters-and-claims-stay-for-ever.md) do.
+A deleted document leaves none, nor does one whose expiry listed something. A late delete, or a late change to the deadline, cancels the epitaph, so the writes that arrive with it or after it are listed as before.
+
+We rejected a smaller rule: to drop a late write once an epoch's time has passed the deadline that it knew of. That would also drop an edit that raced a delete or a shorter deadline.
+
+On the way, the tales showed that the fold's own End for the late writes changed the reason of a batch that had fallen. Reasons now ignore that End (`State.wasForgotten`).
+
+## What it cost
+
+The space and time of the epitaphs. They are limited, and without one [the write is still listed](bug-late-write-is-listed-once-its-epitaph-has-gone.md).
 
 ## The test
 
-`lab/bugs/testdata/due-write-from-an-absent-depot-is-listed`, on real nodes, is expected to fail.
+`TestADueWriteIsNotListedForComingLate` and `TestALateWriteThatRacedSomethingIsStillListed` in `internal/crdt`. `TestTalesWithDeadlines` fails without the fix, since the model was tightened. The reproduction is `lab/bugs/testdata/due-write-from-an-absent-depot-is-listed`.

@@ -33,6 +33,8 @@ type baseline struct {
 	remembered []clock.Dot
 	deadlines  deadlines
 	retries    finalRetries
+	// expired is the key's epitaph, if that takes claims. The holders are then its own.
+	expired *epitaph
 }
 
 func (s *State) baseline(withQuarantine bool) *baseline {
@@ -57,6 +59,9 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 	for h := range s.holders(s.claims(s.inForce)) {
 		h.path = Path(strings.Clone(string(h.path))) // it would keep a whole block in memory
 		b.holders = append(b.holders, h)
+	}
+	if t := s.epitaph(); t != nil && t.takesClaims && !withQuarantine && len(b.holders)+len(b.alive) == 0 {
+		b.expired, b.holders = t, t.holders
 	}
 	for i := 0; i < len(s.entries) && s.entries[i].Incarnation.Writer == 0; i++ {
 		if e := &s.entries[i]; e.Kind == Lost {
@@ -131,7 +136,7 @@ func (b *baseline) allows(p *part, cut clock.Vector) bool {
 		return true
 	}
 	isGone := func(incarnation clock.Dot) bool {
-		return cut.Covers(incarnation) && !isAlive(incarnation) && !slices.Contains(b.awaited, incarnation)
+		return cut.Covers(incarnation) && !isAlive(incarnation) && !slices.Contains(b.awaited, incarnation) && !p.cameInTime(incarnation)
 	}
 	return !slices.ContainsFunc(p.incarnations, isGone)
 }

@@ -60,6 +60,7 @@ type draft struct {
 	at     int64  // the Time for its claims
 	newest *Entry // the document's latest claim, whatever its verdict
 	order  int
+	edits  int // how many of the write's edits it has had
 	// editsATwin says that a retry created one of the incarnations that it edits.
 	editsATwin bool
 	// restsOn is what its lifespan needs. A write on one key has no use for either.
@@ -248,7 +249,7 @@ func (c *Change) Finish() []Doc {
 		if !p.is(cutsShort) {
 			p.sealed = now.sealed
 		}
-		p.incarnation, p.flags = now.incarnation, p.flags&^leavesEmpty|now.flags&(leavesEmpty|cutsShort)
+		p.incarnation, p.flags = now.incarnation, p.flags&^(leavesEmpty|keepsDeadline)|now.flags&(leavesEmpty|cutsShort)
 		c.extended.last = c.rec.last
 		c.rec = *c.extended
 	}

@@ -116,7 +116,7 @@ func TestADocumentThatHasExpiredStaysCleared(t *testing.T) {
 	o.now += 3 * minute
 	o.writeFor(o.away, Patch, `{"seen":true}`, false, 0)
 	o.ends(`{"seen":true}`)
-	if left := o.home.entries("k"); len(left) != 2 {
+	if left := withoutEpitaph(o.home.entries("k")); len(left) != 2 {
 		t.Errorf("the epoch keeps more than the new document: %+v", left)
 	}
 }

@@ -66,7 +66,7 @@ func TestOneFoldInDoubtDoesNotKeepAnUnsureDeadlineForEver(t *testing.T) {
 	} {
 		entries = new(State).Fold(nil, entries, at)
 	}
-	if len(entries) > 0 {
+	if len(withoutEpitaph(entries)) > 0 {
 		t.Errorf("the epoch keeps %+v", entries)
 	}
 }

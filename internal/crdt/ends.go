@@ -384,7 +384,9 @@ func (r *Replay) tearsABatch(at turn, rec *record) bool {
 	for i := range rec.parts {
 		p := &rec.parts[i]
 		isGone := func(incarnation clock.Dot) bool {
-			return r.isForgotten(lifeOf(p.key, incarnation), incarnation) || r.racedALostEnd(at, p, incarnation)
+			l := lifeOf(p.key, incarnation)
+			isDue := p.cameInTime(incarnation) && r.firmExpiry(l) == nil // see [State.applyEpitaph]
+			return r.isForgotten(l, incarnation) && !isDue || r.racedALostEnd(at, p, incarnation)
 		}
 		if slices.ContainsFunc(p.edited, isGone) {
 			return true

@@ -69,7 +69,7 @@ func (s *State) applyVerdicts() {
 	for i := range s.entries {
 		e := &s.entries[i]
 		s.removes = s.removes || e.Kind == End || e.Kind == Removal
-		s.respells = s.respells || e.Kind == Spelling
+		s.respells = s.respells || e.Kind == Spelling && !isEpitaph(e)
 		if !e.Guarded {
 			continue
 		}

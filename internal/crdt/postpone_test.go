@@ -54,7 +54,7 @@ func TestEpochsLeaveAnUnsureDeadlineToBePostponed(t *testing.T) {
 			o.ends(`{"ship":"Bea"}`)
 			o.now += bookedFor
 			o.ends(``)
-			if kept := o.home.entries("k"); len(kept) > 0 {
+			if kept := withoutEpitaph(o.home.entries("k")); len(kept) > 0 {
 				t.Errorf("the epoch keeps %+v", kept)
 			}
 		}
@@ -67,7 +67,7 @@ func TestAnUnsureDeadlineTakesItsDocumentOnceItHasSurelyPassed(t *testing.T) {
 	o.ends(``)
 	o.now += bookedFor + clockSlack
 	o.ends(``)
-	if kept := o.home.entries("k"); len(kept) > 0 {
+	if kept := withoutEpitaph(o.home.entries("k")); len(kept) > 0 {
 		t.Errorf("the epoch keeps %+v", kept)
 	}
 }

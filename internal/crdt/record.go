@@ -106,8 +106,11 @@ func (x *recordEncoder) part(p *part) {
 	if p.is(addsToSeries) {
 		x.series(p.series)
 	}
+	if p.is(keepsDeadline) {
+		x.dot(p.deadlineSetBy)
+	}
 	x.number(uint64(len(p.paths)))
-	if len(p.paths) == 0 && p.flags&^(listsEdited|hasLifespan|addsToSeries) == 0 {
+	if len(p.paths) == 0 && p.flags&^(listsEdited|hasLifespan|addsToSeries|keepsDeadline) == 0 {
 		return
 	}
 	for _, path := range p.paths {
@@ -293,12 +296,15 @@ func (d *recordDecoder) readPart() *part {
 	if p.is(addsToSeries) {
 		p.series = d.readSeries()
 	}
+	if p.is(keepsDeadline) {
+		p.deadlineSetBy = d.readDot()
+	}
 	first := len(d.paths)
 	for range r.Count(1) {
 		d.paths = append(d.paths, Path(r.Text()))
 	}
 	p.paths = slices.Clip(d.paths[first:])
-	if len(p.paths) == 0 && p.flags&^(listsEdited|hasLifespan|addsToSeries) == 0 {
+	if len(p.paths) == 0 && p.flags&^(listsEdited|hasLifespan|addsToSeries|keepsDeadline) == 0 {
 		return p
 	}
 	p.follows = d.readDots()

@@ -179,6 +179,11 @@ func (r *Replay) rejudgeUnseenBy(e *Entry) {
 	for id := range r.members(shortenedList + keyItem(keyOf(e))) { // the deadline that they fell over may no longer count
 		r.rejudge(dotOfKey(id))
 	}
+	if r.isForgotten(lifeAt(e), e.Incarnation) { // its epitaph no longer holds
+		for stake := range r.stakesIn(lifeAt(e)) {
+			r.rejudge(stake.batch)
+		}
+	}
 	t, batches := lifetimeOf(e), dependantList+string(kinAt(e))
 	for _, batch := range slices.Concat(t.missed, t.felled) {
 		r.rejudge(batch)

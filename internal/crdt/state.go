@@ -114,6 +114,7 @@ func (s *State) weigh(entries []Entry, outlook Outlook, now present) {
 	if s.clears {
 		s.judgeClearings(now)
 	}
+	s.applyEpitaph()
 	s.chooseRoots()
 	if ends := s.weighCopies(); len(ends) > 0 {
 		s.weigh(Join(nil, entries, ends), outlook, now)
@@ -303,7 +304,7 @@ func (s *State) Unsettled() bool {
 	}
 	for i := range s.entries {
 		// A transaction that waits is owed its verdict even if an operator has settled all that it wrote here.
-		if e, st := &s.entries[i], s.status[i]; st.verdict == Waits || e.Guarded && e.Kind != Lost && st.wear != removed {
+		if e, st := &s.entries[i], s.status[i]; st.verdict == Waits || e.Guarded && e.Kind != Lost && st.wear != removed || isEpitaph(e) {
 			return true
 		}
 	}

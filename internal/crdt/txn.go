@@ -140,6 +140,8 @@ type part struct {
 	// series is the fields where it adds to one, and sections is those of others' that it falls with: see series_claim.go.
 	series   []fieldID
 	sections sections
+	// deadlineSetBy is the change that gave its document the deadline which it keeps to: see epitaph.go.
+	deadlineSetBy clock.Dot
 	// retaken is, in a chain of claims, the last change that took the key again after a release.
 	retaken clock.Seq
 	flags   partFlags
@@ -169,6 +171,7 @@ const (
 	listsHarmless                       // it says which retries are harmless
 	addsToSeries                        // it has a list of series
 	restsOnSeries                       // it has a list of sections
+	keepsDeadline                       // it says which deadline it keeps to
 )
 
 func (p *part) is(f partFlags) bool { return p.flags&f != 0 }
@@ -304,7 +307,7 @@ func relate(paths []Path, one Path) (beneath []Path, above bool) {
 // allows reports whether a part may stand although h came before it.
 func (p *part) allows(h holder) bool {
 	switch sawStanding := slices.Contains(p.incarnations, h.incarnation); {
-	case slices.Contains(p.follows, h.dot):
+	case slices.Contains(p.follows, h.dot) || p.outlives(h):
 		return true
 	case h.shared && sawStanding:
 		return true

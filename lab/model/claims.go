@@ -16,7 +16,7 @@ func (o *outcomes) hasCauseToFall(w *write) bool {
 			if o.touchedByLoss(other.write) || !isOut && (o.mayFell(other, e) || o.mayFell(e, other)) {
 				return true
 			}
-			if (e.Conditional || e.existed && w.isWholeOrNothing()) && other.TTL > 0 && other.deadline() <= o.horizon(e.Key) {
+			if (e.Conditional || e.existed && w.isWholeOrNothing()) && other.TTL > 0 && other.deadline() <= o.horizon(e.Key) && !o.onlyRanOut(e.Key) {
 				return true
 			}
 			if other.TTL > 0 && other.deadline() <= e.time() && other.index < e.index {

@@ -190,6 +190,9 @@ func (k *key) mayBeDue(e, t *edit) bool {
 
 // mayBeListedAsExpired reports whether an edit may have raced the end of its document's time.
 func (k *key) mayBeListedAsExpired(e *edit) bool {
+	if k.onlyRanOut(k.name) {
+		return false
+	}
 	if k.mayHaveExpired(e) && !k.racedNothing(e) {
 		return true
 	}
@@ -200,6 +203,31 @@ func (k *key) mayBeListedAsExpired(e *edit) bool {
 		})
 	}
 	return slices.ContainsFunc(k.edits, knewOfOne) && (k.mayBeQuarantinedAs(e, Deleted) || k.mayBeQuarantinedAs(e, LostClaim))
+}
+
+// remembersExpiry is how long after a deadline the epochs know of it, in milliseconds.
+const remembersExpiry = 42 * 24 * 3600 * 1000
+
+// onlyRanOut reports whether a key's first write gave it a deadline, and one depot made all the rest in sight of that,
+// without changing it. No epoch may have parted those, or be too late to know of the deadline. Then they raced nothing, however late they came.
+func (o *outcomes) onlyRanOut(key string) bool {
+	all := o.history.edits[key]
+	first, rest := all[0], all[1:]
+	if first.TTL <= 0 || first.write.isClaim() && len(first.write.edits) > 1 || len(rest) == 0 {
+		return false
+	}
+	isDoubtful := func(e *edit) bool {
+		return e.write.retracted || e.write.UnsureClock || e.write.WrongClock || o.touchedByLoss(e.write)
+	}
+	mayRace := func(e *edit) bool {
+		keepsDeadline := e.TTL == 0 && (e.Op == Patch || e.Op == Increment || e.Op == Delete && e.Conditional)
+		return isDoubtful(e) || !keepsDeadline || !e.existed || !e.saw(first) || e.foundDeadline != first.deadline() || e.write.ID.Writer != rest[0].write.ID.Writer
+	}
+	mayNotKnow := func(epoch Epoch) bool {
+		holds := func(e *edit) bool { return epoch.Cut.Covers(e.write.ID) }
+		return epoch.Time+epoch.Doubt >= first.deadline()+remembersExpiry || holds(rest[0]) && (!holds(first) || !holds(rest[len(rest)-1]))
+	}
+	return !isDoubtful(first) && !slices.ContainsFunc(rest, mayRace) && !slices.ContainsFunc(o.history.epochs, mayNotKnow)
 }
 
 // mayPassForDeleted reports whether an epoch may have dropped an edit's
