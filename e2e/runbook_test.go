@@ -162,7 +162,7 @@ func TestNoRunbookGivesUpTheDiskOfTheOnlyDepot(t *testing.T) {
 		gate = strings.ReplaceAll(gate, "https://tromso.example:7400", f.Nodes()[0].URL)
 		runShell(f.ctx, t, binary, "tideline status --wait --url "+f.Nodes()[0].URL+"\nif { "+gate+"; }; then exit 1; fi")
 		if page == "backup.md" { // the other waits for a node that does not answer
-			runShell(f.ctx, t, binary, "if { "+strings.ReplaceAll(gate, f.Nodes()[0].URL, "http://127.0.0.1:1")+"; }; then exit 1; fi")
+			runShell(f.ctx, t, binary, "disk=gone gone=bergen\nif { "+strings.ReplaceAll(gate, f.Nodes()[0].URL, "http://127.0.0.1:1")+"; }; then exit 1; fi")
 		}
 	}
 }

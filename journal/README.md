@@ -576,6 +576,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A batch with a condition stands in part, if a delete takes the creation whose deadline it went by](bug-delete-of-one-creation-brings-back-a-deadline-that-tears-a-batch.md) |
 | 3 | broken promise | [A depot that knows its clock is wrong, and has nobody to ask, refuses writes with a ttl](bug-depot-with-a-wrong-clock-refuses-a-ttl.md) |
 | 3 | broken promise | [The digest counted expired documents, so nodes with equal documents could have different digests](bug-digest-counts-expired-documents.md) |
+| 3 | broken promise | [The restore runbook's check passes at every later depot, once one disk has been declared gone](bug-disk-gone-stays-set-for-the-next-restore.md) |
 | 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bug-documents-withheld-after-their-writes-are-back.md) |
 | 3 | broken promise | [An expired counter's entry has increments that raced nothing, beside those that raced the deadline](bug-due-increments-are-listed-with-those-that-raced.md) |
 | 3 | broken promise | [Earlier builds with protocol 8 could not be upgraded one at a time, and were not refused either](bug-earlier-builds-of-protocol-8-neither-upgrade-nor-are-refused.md) |

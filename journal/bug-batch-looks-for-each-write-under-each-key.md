@@ -6,7 +6,7 @@
 
 **Exposed:** No release had it. It came with [the wait for a batch's keys](bug-batch-does-not-wait-for-tideline-after.md). Other clients were not held up: their slowest write took 53 ms.
 
-**Found by:** a tester's lead.
+**Found by:** two testers who attacked the fix for [a batch that did not wait](bug-batch-does-not-wait-for-tideline-after.md), on real nodes.
 
 ## How it showed
 
