@@ -24,7 +24,7 @@ To write that Expiry into the cleared creation would not do, since a replay take
 
 ## What it cost
 
-Such a renewal is about twice the size. No other changes.
+Such a renewal is about twice the size. It also lets [a displaced deadline tear a batch](bug-displaced-deadline-tears-a-batch.md), which is open.
 
 ## The test
 
