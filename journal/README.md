@@ -463,9 +463,11 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A deleted document came back, by a retry of the claim that had made it](bug-deleted-claim-comes-back-by-its-retry.md) |
 | 3 | wrong answer | [A depot that starts just after a cut says that it is fresh, though it has heard no majority](bug-depot-that-starts-just-after-a-cut-says-fresh.md) |
 | 3 | wrong answer | [A superseded value that was discarded at a cut-off keeper is listed again when the link is back](bug-discard-at-a-cut-off-keeper-is-listed-again.md) |
+| 3 | wrong answer | [A discard at a cut-off keeper was undone, if the keeper's answer to the owner was lost](bug-discard-at-a-keeper-is-lost-with-a-stalled-answer.md) |
 | 3 | wrong answer | [A superseded value of a closed depot that is discarded while one keeper is away stays listed at that keeper](bug-discard-from-a-closed-depots-list-misses-an-absent-keeper.md) |
 | 3 | wrong answer | [A superseded value that was discarded in its depot's absence was listed again while the keeper was away](bug-discard-is-undone-while-its-keeper-is-away.md) |
 | 3 | wrong answer | [Discarding superseded values raised a false alarm that some were lost](bug-discard-raises-a-false-alarm-of-lost-values.md) |
+| 3 | wrong answer | [A request that a link had held up raised a false alarm that a copy of superseded values had gone](bug-discards-over-flapping-links-still-raise-a-false-alarm.md) |
 | 3 | wrong answer | [An entry that two depots retry, and that one then deletes, leaves an empty entry](bug-double-retry-and-a-delete-leave-an-empty-entry.md) |
 | 3 | wrong answer | [A retry brought back a replaced value, because it might have closed a ring in another field](bug-doubt-about-one-field-brings-back-a-value-in-another.md) |
 | 3 | wrong answer | [A sink's table that was emptied by hand never got its rows back](bug-emptied-sink-table-stays-short.md) |

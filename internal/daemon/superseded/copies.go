@@ -105,7 +105,7 @@ func (l *List) addCopies(id string, values []Value) error {
 		}
 		return nil
 	})
-	if len(settled) > 0 && l.node.Front != nil { // nobody is watching before the node has started
+	if len(settled) > 0 {
 		l.conflictsChanged(settled...)
 	}
 	return err

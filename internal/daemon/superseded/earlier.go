@@ -66,8 +66,9 @@ func (l *List) fetchBack(ctx context.Context, e edition, keeper string) (err err
 }
 
 // swapDiscards has a keeper discard some values from its copy, and takes off this depot's list all that were discarded there.
+// Each request repeats the last answer, once that is on disk, and only then does the keeper forget those.
 func (l *List) swapDiscards(ctx context.Context, e edition, keeper string, settled []Value) error {
-	for q := (request{Op: opSettle, Values: settled}); ; q.Values = nil {
+	for q := (request{Op: opSettle, Values: settled}); ; {
 		a, err := l.askHolder(ctx, keeper, e, q)
 		if err != nil || len(a.Values) == 0 {
 			return err
@@ -75,11 +76,12 @@ func (l *List) swapDiscards(ctx context.Context, e edition, keeper string, settl
 		if err := l.takeBack(a.Values); err != nil {
 			return err
 		}
+		q.Values = a.Values
 	}
 }
 
 func (l *List) takeBack(values []Value) error {
-	if err := l.Add(values); err != nil || l.node.Front == nil { // nobody is watching before the node has started
+	if err := l.Add(values); err != nil {
 		return err
 	}
 	var keys []string

@@ -25,22 +25,14 @@ func (l *List) handBack(ctx context.Context, sv survey, held map[string]progress
 // handBackTo forgets a discard only once the owner has it on disk.
 func (l *List) handBackTo(ctx context.Context, owner, id string) error {
 	for {
-		var discards []Value
-		err := l.read(func(db *localdb.DB) (err error) {
-			discards, err = discardsFrom(db, id)
-			return err
-		})
+		discards, err := l.untoldDiscards(id)
 		if err != nil || len(discards) == 0 {
 			return err
 		}
 		if _, err := l.ask(ctx, owner, request{Op: opSettle, Values: discards}); err != nil {
 			return err
 		}
-		err = l.change(lazily, func(_ *localdb.DB, b *leveldb.Batch) error {
-			forgetDiscards(b, id, discards)
-			return nil
-		})
-		if err != nil {
+		if err := l.forgetDiscards(id, discards); err != nil {
 			return err
 		}
 	}
@@ -83,30 +75,33 @@ func (l *List) takeHandedBack(discards []Value) error {
 	})
 }
 
-// takeDiscards returns some of the values that were discarded from a copy, for its owner to discard too.
-// If the answer is lost, they are merely listed again.
-func (l *List) takeDiscards(id string) (discards []Value, err error) {
-	err = l.change(lazily, func(db *localdb.DB, b *leveldb.Batch) (err error) {
-		discards, err = discardsFrom(db, id)
-		forgetDiscards(b, id, discards)
-		return err
-	})
-	return discards, err
-}
-
-// discardsFrom returns a page of the discards from a copy that its owner has not been told of.
-func discardsFrom(db *localdb.DB, id string) (discards []Value, err error) {
+// untoldDiscards returns a page of the discards from a copy that its owner is not known to have.
+// It forgets none, since the message that carries them may be lost.
+func (l *List) untoldDiscards(id string) (discards []Value, err error) {
 	size := 0
-	err = eachRecord(db, localdb.WithPrefix(discardPrefix+id), func(r record) bool {
-		discards = append(discards, r.Value)
-		size += r.size() + len(r.Left)
-		return size < pageBytes
+	err = l.read(func(db *localdb.DB) error {
+		return eachRecord(db, localdb.WithPrefix(discardPrefix+id), func(r record) bool {
+			discards = append(discards, r.Value)
+			size += r.size() + len(r.Left)
+			return size < pageBytes
+		})
 	})
 	return discards, err
 }
 
-func forgetDiscards(b *leveldb.Batch, id string, discards []Value) {
-	for _, v := range discards {
-		b.Delete([]byte(discardPrefix + id + v.place()))
-	}
+// forgetDiscards is for those that the owner has on disk. A later one at the same place stays.
+func (l *List) forgetDiscards(id string, told []Value) error {
+	return l.change(lazily, func(db *localdb.DB, b *leveldb.Batch) error {
+		for _, v := range told {
+			key := discardPrefix + id + v.place()
+			r, found, err := find(db, key)
+			if err != nil {
+				return err
+			}
+			if found && r.Change == v.Change {
+				b.Delete([]byte(key))
+			}
+		}
+		return nil
+	})
 }

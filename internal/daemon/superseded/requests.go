@@ -197,8 +197,7 @@ func (l *List) serve(q request) (a answer, err error) {
 		return a, err
 	}
 	if q.Asker != "" && l.heard.overhear(holding{q.Copy, q.Asker}, q.Has) {
-		l.heard.compare(holding{q.Copy, q.Asker}, q.Has, kept)
-		l.wake()
+		l.wake() // if that is too little, the next round asks
 	}
 	a, err = l.serveFrom(section, q)
 	a.Kept, a.Stays = kept, stays
@@ -225,10 +224,13 @@ func (l *List) serveFrom(section string, q request) (a answer, err error) {
 		err = l.discard(section, string(q.Place))
 		l.conflictsChanged(keyAt(string(q.Place)))
 	case opKeep:
-		a.Values, err = l.takeDiscards(q.Copy)
+		a.Values, err = l.untoldDiscards(q.Copy)
 	case opSettle:
 		if err = l.settle(q.Copy, q.Values); err == nil {
-			a.Values, err = l.takeDiscards(q.Copy)
+			err = l.forgetDiscards(q.Copy, q.Values)
+		}
+		if err == nil {
+			a.Values, err = l.untoldDiscards(q.Copy)
 		}
 	default:
 		err = fmt.Errorf("this release does not know the request %q", q.Op)

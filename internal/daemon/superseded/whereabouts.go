@@ -135,6 +135,8 @@ type report struct {
 	since int // the last [hearsay.doubt] that it is known to follow
 	// short says that it was less than was wanted when it was said, and has not merely been overtaken since.
 	short bool
+	// overheard says that no answer has borne it out. It came with a request, which may have been held up for any time.
+	overheard bool
 }
 
 // hearsay is what other depots have said of their holdings, since they were last out of touch.
@@ -179,7 +181,7 @@ func (h *hearsay) expect(of holding) (answered func(kept uint64)) {
 	return func(kept uint64) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		h.noteLocked(of, kept, since)
+		h.noteLocked(of, kept, since, false)
 	}
 }
 
@@ -188,25 +190,25 @@ func (h *hearsay) overhear(of holding, kept uint64) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.doubting > 0 {
-		return h.noteLocked(of, kept, 0)
+		return h.noteLocked(of, kept, 0, true)
 	}
-	return h.noteLocked(of, kept, h.doubts)
+	return h.noteLocked(of, kept, h.doubts, true)
 }
 
 // noteLocked lets older word replace an answer that differs. One of them is out of date, so the depot must be asked again.
-func (h *hearsay) noteLocked(of holding, kept uint64, since int) (news bool) {
+func (h *hearsay) noteLocked(of holding, kept uint64, since int, overheard bool) (news bool) {
 	if h.reports == nil {
 		h.reports = map[holding]report{}
 	}
 	old, known := h.reports[of]
 	if news = !known || old.kept != kept; !news {
-		since = max(since, old.since)
+		since, overheard = max(since, old.since), overheard && old.overheard
 	}
-	h.reports[of] = report{kept, time.Now(), since, old.short && !news}
+	h.reports[of] = report{kept, time.Now(), since, old.short && !news, overheard}
 	return news
 }
 
-// compare holds what a depot has just said against how far it should have gone by then.
+// compare holds what a depot has just answered against how far it should have gone when it was asked.
 func (h *hearsay) compare(of holding, kept, wanted uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -241,10 +243,10 @@ func (l *List) forgetHearsay(sv survey) {
 	l.heard.forget(func(h holding) bool { return !sv.inTouch(h.depot) || !named[h.id] })
 }
 
-// saidToLack reports that a depot has said that it lacks some of an edition.
+// saidToLack reports that a depot has answered that it lacks some of an edition.
 func (l *List) saidToLack(sv survey, e edition, depot string) bool {
 	r, known := l.heard.of(e.id, depot, sv.since)
-	return known && r.kept < e.serial && (r.short || e.owner == l.cfg.Name) // an owner hears of all that its keepers get
+	return known && r.kept < e.serial && (r.short || e.owner == l.cfg.Name && !r.overheard) // an owner hears of all that its keepers get
 }
 
 // saidToHave reports that a depot has said that it has all of an edition.
