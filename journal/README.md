@@ -569,6 +569,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Two nodes could fold one cut to different snapshots, after an epoch had cut a chain of claims in two](bug-chain-cut-by-an-epoch-folds-differently.md) |
 | 3 | broken promise | [A claim on a deleted key loses to another depot's retry of the document that was deleted](bug-claim-loses-to-a-twin-of-what-it-saw-deleted.md) |
 | 3 | broken promise | [A late claim stands though the batch that it built on has lost, if their document was deleted](bug-claim-outlives-a-batch-on-a-deleted-document.md) |
+| 3 | broken promise | [A late claim stands though the batch that it built on has lost, if that was discarded and the hold has expired](bug-claim-outlives-a-lost-batch-once-its-hold-expires.md) |
 | 3 | broken promise | [A closed depot's empty list of superseded values got 503 for ever](bug-closed-depots-empty-list-is-refused-for-ever.md) |
 | 3 | broken promise | [A batch on a wide document passed for a single edit, and could be listed as part of an earlier claim](bug-combined-edits-change-a-quarantine-entry.md) |
 | 3 | broken promise | [A delete with a condition takes one document from a final batch, if 64 other writers' batches on it became final later](bug-conditional-delete-tears-a-batch-whose-seal-is-dropped.md) |

@@ -27,7 +27,7 @@ We rejected a smaller rule: to let the batch stand if the epoch's time is past t
 
 ## What it cost
 
-The record of a conditional edit of a document with a deadline names one more change. A snapshot keeps up to 45,056 epitaphs, each a key and about 30 bytes, or at most 256. Every fold goes through them, and so does a listing of the quarantine, and a scan passes over them.
+The record of a conditional edit of a document with a deadline names one more change. A snapshot keeps up to 45,056 epitaphs, each a key and about 30 bytes, or at most 256. Every fold goes through them, and so does a listing of the quarantine, and a scan passes over them. They also [travel in a rejoin](bug-expired-keys-travel-though-nothing-changed.md).
 
 **The fix has limits,** and past them [the batch still falls](bug-late-write-is-listed-once-its-epitaph-has-gone.md).
 

@@ -104,7 +104,7 @@ func (s *State) takeLateWrites(at *Folding) *epitaph {
 	for i := 1; i < len(s.entries) && t.takesClaims; i++ {
 		e := &s.entries[i]
 		startsOrEnds := e.Kind <= Settle && !at.Committed(e.Dot())
-		if s.inForce(i) && (e.Guarded || startsOrEnds) {
+		if e.Guarded || s.inForce(i) && startsOrEnds {
 			t.takesClaims, t.holders = false, nil
 		}
 	}
@@ -141,6 +141,10 @@ func (s *State) epitaphOf(l *incarnation, at *Folding) *epitaph {
 	}
 	for i := l.lo; i < l.hi; i++ {
 		e := &s.entries[i]
+		if s.status[i].verdict == Falls { // a late claim may rest on it, and its trace is about to go: see [folder.mayBeBuiltOn]
+			t.holders = nil
+			return t
+		}
 		seals := s.status[i].mayFall && s.inForce(i) && !together(e, l.created) && at.isWhole(e.txn()) && !s.claimedByItsTxn(e)
 		t.sealed = t.sealed || seals || e.Kind == Seal
 	}

@@ -211,3 +211,25 @@ func TestEpitaphsAreFewAndGoInTime(t *testing.T) {
 		t.Errorf("%d epitaphs are left, of at most %d", len(folded), most)
 	}
 }
+
+func TestALateClaimFallsWithADiscardedBatchThoughItsHoldHasExpired(t *testing.T) {
+	for _, epochBetween := range []bool{false, true} {
+		o := newOutage(t, `{"by":"Ada"}`, true, minute)
+		o.batch(o.home, o.edit("booking", Put, `{"ship":"Bea"}`, true, 0))
+		o.now += 1000
+		confirmations["noted"](o, o.away, "booking")
+		o.sync(o.away, o.home)
+		confirmations["checked"](o, o.away, "later")
+		o.compact(o.home)
+		for _, key := range []string{"k", "booking"} {
+			for _, held := range o.home.stateOf(key).Quarantine() {
+				o.settle(o.home, key, &held, false)
+			}
+		}
+		if epochBetween {
+			o.compact(o.home)
+		}
+		o.expireAtHome()
+		o.booked("later", false)
+	}
+}
