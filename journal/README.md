@@ -304,6 +304,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A slow batch was acknowledged and never showed, if damage or an epoch had taken its document meanwhile](bug-slow-write-edits-a-document-that-has-gone.md) |
 | 2 | lost data | [A slow batch set its deadlines by a clock that had been corrected meanwhile, and nothing postponed them](bug-slow-write-keeps-a-corrected-clock.md) |
 | 2 | lost data | [An epoch at a sole voter whose clock was ahead deleted every document whose deadline that clock had passed](bug-sole-voter-with-a-fast-clock-expires-live-documents.md) |
+| 2 | lost data | [Two fast clocks of five destroy live documents everywhere, once two right depots are offline](bug-two-fast-clocks-of-five-destroy-live-documents.md) |
 | 2 | lost data | [In two rare races, an acknowledged value ended up neither shown nor listed](bug-value-vanishes-from-the-quarantine.md) |
 | 2 | lost data | [A deadline from a slow clock is never postponed if a later verdict brings it back into force](bug-verdict-brings-back-a-slow-deadline.md) |
 | 2 | lost data | [A damaged depot gave up a write that then reached another depot, and the replicas differed](bug-write-given-up-though-a-depot-holds-it.md) |

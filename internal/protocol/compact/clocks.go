@@ -114,18 +114,50 @@ type reckoning struct {
 //
 // No clock is believed by itself that more time has passed since the parent than the steady clock has counted.
 // It may have leapt ahead, even while the node was stopped, and the fold would then delete live documents.
+// Nor are several, against another clock's word, unless they are most of the voters.
 func (c *Compact) chooseTime(now time.Time) (agreed, doubt int64) {
-	agreed = c.clocks.agreedTime(c.time)
-	counted := c.counted.time + now.Sub(c.counted.at).Milliseconds()
-	leapt := c.time > 0 && agreed > counted+clocksAgreeWithin.Milliseconds() && !c.clocks.borneOut(agreed)
-	if leapt {
+	median, counted, leapt := c.medianAndCount(now)
+	agreed = median
+	if leapt && !c.clocks.borneOut(median) {
 		agreed = counted
+	} else if earliest, contested := c.contests(median); leapt && contested {
+		agreed = max(earliest, counted)
 	}
-	if _, high := c.clocks.middle(); leapt || !c.clocks.conclusive() {
+	if _, high := c.clocks.middle(); agreed != median || !c.clocks.conclusive() {
 		doubt = max(high-agreed, 0)
 	}
 	c.proposed = reckoning{agreed, now}
 	return agreed, doubt
+}
+
+// medianAndCount returns the time by the readings and by the steady clock, and whether the first is well past the second.
+func (c *Compact) medianAndCount(now time.Time) (median, counted int64, leapt bool) {
+	median = c.clocks.agreedTime(c.time)
+	counted = c.counted.time + now.Sub(c.counted.at).Milliseconds()
+	return median, counted, c.time > 0 && median > counted+clocksAgreeWithin.Milliseconds()
+}
+
+// contests reports whether a clock that may be right is well behind the median, while too few voters have
+// reached the median to outvote it and all who are silent. It returns the earliest such reading.
+// One from before the parent's time is known to be slow, so a clock that stands still holds nothing back for long.
+func (c *Compact) contests(median int64) (earliest int64, contested bool) {
+	times, slack := c.clocks.times(), clocksAgreeWithin.Milliseconds()
+	slow, _ := slices.BinarySearch(times, c.time-slack)
+	behind, _ := slices.BinarySearch(times, median-slack)
+	if slow >= behind {
+		return 0, false
+	}
+	// Readings do not say who votes, so each that is behind is taken for a voter's, or for its share of them in a sample.
+	promised := c.node.Gossip().Promises.Count()
+	reached := promised - behind*max(promised, len(times))/len(times)
+	return times[slow], 2*reached <= len(c.voters)
+}
+
+// leapIsContested reports whether more voters' word could move the time on.
+func (c *Compact) leapIsContested(now time.Time) bool {
+	median, _, leapt := c.medianAndCount(now)
+	_, contested := c.contests(median)
+	return leapt && contested
 }
 
 // reckonFrom starts the count for a new parent. If this node proposed that one, the time that its fold took counts too.
@@ -166,7 +198,7 @@ func (c *Compact) VotersTime() (now time.Time, known bool) {
 // awaitsClocks reports whether the proposer should wait for more readings. It stops
 // waiting when no more are coming, as in a swarm of two.
 func (c *Compact) awaitsClocks(now time.Time) bool {
-	return !c.clocks.conclusive() && !c.alone() && c.silence(now) < c.witnessTimeout()
+	return (!c.clocks.conclusive() || c.leapIsContested(now)) && !c.alone() && c.silence(now) < c.witnessTimeout()
 }
 
 // alone reports that no neighbour is on this node's epoch.

@@ -127,3 +127,65 @@ func TestTwoClocksThatAgreeMakeUpForTheTimeThatNobodyCounted(t *testing.T) {
 		t.Errorf("the epoch's time is off by %v", off)
 	}
 }
+
+// lastDoubt is that of the newest epoch.
+func (s *swarm) lastDoubt() time.Duration {
+	return time.Duration(s.snapshots[s.chain[len(s.chain)-1]].Doubt) * time.Millisecond
+}
+
+func TestFastClocksThatAreNotMostOfTheVotersCannotMoveTheEpochsTime(t *testing.T) {
+	for _, c := range []struct{ size, fast, away int }{{5, 2, 2}, {5, 2, 1}, {5, 2, 0}, {7, 3, 3}, {9, 4, 4}} {
+		for _, restarts := range []bool{false, true} {
+			for _, proposes := range []int{0, c.fast} { // a fast depot, or a right one
+				s := newSwarm(t, 1, c.size, simnet.LEO, 0)
+				proposer := s.Members[proposes]
+				s.compactAt(proposer)
+				for _, d := range s.Members[:c.fast] {
+					d.skew = time.Hour
+				}
+				for _, d := range s.Members[c.size-c.away:] {
+					d.powerOff()
+				}
+				if restarts { // so that its count falls short
+					proposer.powerOff()
+					s.Run(20 * time.Minute)
+					proposer.boot() // as the same writer, or its vote would not count
+				}
+				for range 3 { // nor may it creep there
+					s.Run(10 * time.Minute)
+					if off := s.compactAt(proposer); off.Abs() > 30*time.Second {
+						t.Errorf("%+v, restarts %v, proposer %d: the epoch's time is off by %v", c, restarts, proposes, off)
+					}
+				}
+			}
+		}
+	}
+}
+
+// After a power cut, right clocks are as far past the count as fast ones would be.
+func TestOneSlowClockHoldsAnEpochBackOnlyByItsErrorAndWhileVotersAreAway(t *testing.T) {
+	for _, c := range []struct {
+		size, away int
+		slow, lag  time.Duration
+	}{{5, 0, time.Hour, 0}, {15, 0, time.Hour, 0}, {5, 1, time.Hour, 0}, {5, 2, time.Hour, time.Hour}, {5, 2, decade, 0}} {
+		for seed := range uint64(4) {
+			s := newSwarm(t, seed, c.size, simnet.LEO, 0)
+			s.compactAt(s.Members[0])
+			for _, d := range s.Members {
+				d.powerOff()
+			}
+			s.Run(2 * time.Hour)
+			s.Members[seed%2].skew = -c.slow
+			for _, d := range s.Members[:c.size-c.away] {
+				d.boot()
+			}
+			for range 3 {
+				s.Run(10 * time.Minute)
+				off := s.compactAt(s.Members[0])
+				if (off+c.lag).Abs() > 30*time.Second || (off+s.lastDoubt()).Abs() > 30*time.Second {
+					t.Errorf("%+v, seed %d: the epoch's time is off by %v, and its doubt is %v", c, seed, off, s.lastDoubt())
+				}
+			}
+		}
+	}
+}
