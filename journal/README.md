@@ -278,6 +278,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A depot whose clock stood still while it was off gives its writes too short a `ttl`](bug-clock-that-stood-still-shortens-a-ttl.md) |
 | 2 | lost data | [A clock that was slow by under 30 s lost a write with a short `ttl`, with no alarm](bug-clock-under-30-s-slow-loses-a-ttl-write.md) |
 | 2 | lost data | [Once a depot was closed, its superseded values were on one disk for good, and the list read as empty when that disk went](bug-closed-depots-beaten-values-have-one-copy.md) |
+| 2 | lost data | [Five fast clocks of eleven destroy live documents, with every depot in touch](bug-five-fast-clocks-of-eleven-destroy-live-documents.md) |
 | 2 | lost data | [A hole in the middle of the log hid the loss of its last writes](bug-hole-in-the-log-hides-the-loss-of-its-end.md) |
 | 2 | lost data | [A depot dropped its copy of another's superseded values by its own `--keep-superseded`, and the owner never sent them again](bug-keeper-drops-its-copy-by-its-own-setting.md) |
 | 2 | lost data | [A swarm's only depot lost every document to one bad sector in its snapshot's index](bug-lone-depot-loses-everything-with-its-index.md) |

@@ -4,7 +4,7 @@
 
 **Rank:** 2, broken promise
 
-**Exposed:** It takes an outage that outlasts a document's `ttl` and an epoch, in a swarm where thousands of documents expire, or that key is used again, or the outage lasts six weeks. An edit made in time is then listed as `expired`, and a batch with a condition loses whole. Nothing is lost. Retry the batch's entries, and discard the edit's.
+**Exposed:** It takes an outage that outlasts a document's `ttl` and an epoch, in a swarm where thousands of documents expire, or that key is used again, or an edit of it has lost, or the outage lasts six weeks. An edit made in time is then listed as `expired`, and a batch with a condition loses whole. Nothing is lost. Retry the batch's entries, and discard the edit's.
 
 **Found by:** the developer of the epitaphs, as what they leave unfixed.
 

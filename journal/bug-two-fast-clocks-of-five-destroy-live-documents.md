@@ -19,7 +19,7 @@ A node takes the time afresh each second from its neighbours' wall clocks, even 
 
 ## The fix
 
-If the median is over 30 s past what the proposer's steady clock has counted since the last epoch, one clock that is over 30 s behind it now holds the epoch back. Only most of *all* the voters can overrule that clock.
+If the median is over 30 s past what the proposer's steady clock has counted since the last epoch, one clock that is over 30 s behind it now holds the epoch back. Only most of *all* the voters can overrule that clock. In a swarm of over nine that is judged [by a sample](bug-five-fast-clocks-of-eleven-destroy-live-documents.md).
 The proposer first waits for more answers. If too few come, the epoch's time is that clock's or the count, whichever is later, and the rest goes into its doubt. So the fold keeps whatever may still be live.
 A clock that is behind the last epoch's time is known to be slow, and holds nothing back. Messages and folds are as they were.
 

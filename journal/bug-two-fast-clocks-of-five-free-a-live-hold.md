@@ -21,7 +21,7 @@ The epoch no longer goes by that time, but its doubt reaches to it, and a fold f
 By the code, an epoch also still believes fast clocks in three cases, and then takes live documents unlisted:
 
 - They are most of all the voters, or the last epoch's time was fast already.
-- They are all of the nine clocks that a ballot samples, in a larger swarm.
+- They are eight or all of the nine clocks that a ballot samples, in a larger swarm.
 - They gain under 30 s on the proposer's count from each epoch to the next, and are most of those that answer each time.
 
 ## What was tried

@@ -150,7 +150,8 @@ func (c *Compact) contests(median int64) (earliest int64, contested bool) {
 	// Readings do not say who votes, so each that is behind is taken for a voter's, or for its share of them in a sample.
 	promised := c.node.Gossip().Promises.Count()
 	reached := promised - behind*max(promised, len(times))/len(times)
-	return times[slow], 2*reached <= len(c.voters)
+	// A sample can make a minority look like a majority, so two of its readings are enough.
+	return times[slow], 2*reached <= len(c.voters) || len(c.voters) > maxReadings && behind-slow >= 2
 }
 
 // leapIsContested reports whether more voters' word could move the time on.

@@ -1,6 +1,8 @@
 package compact
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -185,6 +187,23 @@ func TestOneSlowClockHoldsAnEpochBackOnlyByItsErrorAndWhileVotersAreAway(t *test
 				if (off+c.lag).Abs() > 30*time.Second || (off+s.lastDoubt()).Abs() > 30*time.Second {
 					t.Errorf("%+v, seed %d: the epoch's time is off by %v, and its doubt is %v", c, seed, off, s.lastDoubt())
 				}
+			}
+		}
+	}
+}
+
+func TestAFastMinorityThatIsMostOfTheSampleCannotMoveTheEpochsTime(t *testing.T) {
+	for _, c := range []struct{ size, fast int }{{11, 5}, {15, 5}, {15, 7}} {
+		s := newSwarm(t, 1, c.size, simnet.LEO, 0)
+		s.compactAt(s.Members[0])
+		sampledFirst := slices.SortedFunc(slices.Values(s.Members), func(a, b *depot) int { return cmp.Compare(a.writer, b.writer) })
+		for _, d := range sampledFirst[:c.fast] {
+			d.skew = time.Hour
+		}
+		for range 3 {
+			s.Run(10 * time.Minute)
+			if off := s.compactAt(s.Members[0]); off.Abs() > 30*time.Second {
+				t.Errorf("%+v: the epoch's time is off by %v", c, off)
 			}
 		}
 	}
