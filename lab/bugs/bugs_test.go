@@ -49,7 +49,9 @@ func (r reproduction) file(name string) string {
 	return strings.TrimSpace(string(text))
 }
 
-func (r reproduction) needsRoot() bool { return strings.Contains(r.file("run"), "lib.swarm") }
+func (r reproduction) needsRoot() bool {
+	return strings.Contains(r.file("run"), "lib.swarm") || strings.Contains(r.file("run"), "unshare -m")
+}
 
 func (r reproduction) isOnlyHeavy() bool {
 	return r.file("heavy") != "" && !strings.Contains(r.file("run"), "SMALL")
