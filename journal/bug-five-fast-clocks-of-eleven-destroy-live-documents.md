@@ -19,7 +19,7 @@ The proposer scaled the sample up to all the voters, so five of nine readings co
 ## The fix
 
 In a swarm that is larger than the sample, two readings that are behind a leap always hold the epoch's time back.
-A fast minority can still make eight or nine of the nine. For a large swarm with a third fast, that is about one sample in a thousand. It is listed with [what is left](bug-two-fast-clocks-of-five-free-a-live-hold.md).
+A fast minority can still make eight or nine of the nine. For a large swarm with a third fast, that is about one sample in a thousand if every depot answers, and one in seven if only a bare majority does, with all the fast ones among them. It is listed with [what is left](bug-two-fast-clocks-of-five-free-a-live-hold.md).
 
 ## What it cost
 
