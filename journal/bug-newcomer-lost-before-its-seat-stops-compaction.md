@@ -10,6 +10,9 @@
 
 A simulated history destroyed one voter of three, and then a newcomer. The next epoch named four voters, two of them gone, and the swarm could not compact again.
 
+History 93000260, at `a041b65`, met it another way. The newcomer was destroyed 8 s before the fold that seated it, and its removal was asked only of a depot that had no epoch yet. The other voter had lost its disk, and a twin of it had cast its vote and been destroyed.
+That voter could then hear no majority, so it went on answering 503 `joining`. Its alarm named `--join-without-majority`.
+
 ## The cause
 
 A proposal that seated the newcomer had been accepted before it was destroyed, and so had to be chosen. The operator had seen a majority of the present voters alive throughout.
@@ -29,7 +32,7 @@ The simulator was at first changed to avoid the case, and a review had that take
 
 A review checked this argument and found no gap. Two cases have since been prevented: a newcomer that is [removed before the voters have cleared its seat](bug-lagging-proposer-seats-a-removed-newcomer.md), and one that has been [missed for a minute](bug-lost-newcomers-keep-a-majority-stale.md). The reproduction only destroys it, during the fold.
 
-Nothing is lost, and every depot goes on serving. The alarm says to [refound](../docs/runbooks/lost-majority.md), which gets out of it. To avoid it, remove a voter that is gone before you add its replacement.
+Nothing is lost, and every depot that has caught up goes on serving. The alarm says to [refound](../docs/runbooks/lost-majority.md), which gets out of it. To avoid it, remove a voter that is gone before you add its replacement.
 
 ## What it cost
 
