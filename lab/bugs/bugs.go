@@ -1,10 +1,10 @@
 // Package bugs keeps the reproduction of each proven bug, and holds the
-// journal and the README's known issues to them.
+// journal and the known issues to them.
 //
 // A bug called NAME is described in journal/bug-NAME.md, and the script
 // testdata/NAME/run stages it. The journal's status line is the one place that
 // says whether a bug is fixed. Until it does, the reproduction is expected to
-// fail, and the README must name the bug. README.md in this folder has the rest.
+// fail, and docs/known-issues.md must name the bug. README.md in this folder has the rest.
 package bugs
 
 import (
@@ -22,6 +22,7 @@ type Bug struct {
 	Name    string
 	Title   string
 	Fixed   bool
+	Limit   bool   // no program can remove it, and its entry says why
 	Rank    int    // 1 is the worst
 	Kind    string // one of kinds
 	Exposed string // tells a user whether it can happen to them
@@ -30,7 +31,7 @@ type Bug struct {
 // kinds are in order of harm.
 var kinds = []string{"lost data", "wrong answer", "security", "crash or hang", "broken promise"}
 
-var head = regexp.MustCompile(`^# (.+)\n\n\*\*Status:\*\* (fixed|open|given up)\n\n\*\*Rank:\*\* ([123]), (` +
+var head = regexp.MustCompile(`^# (.+)\n\n\*\*Status:\*\* (fixed|open|given up|limit)\n\n\*\*Rank:\*\* ([123]), (` +
 	strings.Join(kinds, "|") + `)\n\n\*\*Exposed:\*\* ((?:.+\n)+)`)
 
 // Read returns the bugs in the journal of the project at root, worst first.
@@ -53,6 +54,7 @@ func Read(root string) ([]Bug, error) {
 			Name:    strings.TrimSuffix(strings.TrimPrefix(filepath.Base(path), "bug-"), ".md"),
 			Title:   m[1],
 			Fixed:   m[2] == "fixed",
+			Limit:   m[2] == "limit",
 			Rank:    int(m[3][0] - '0'),
 			Kind:    m[4],
 			Exposed: strings.Join(strings.Fields(m[5]), " "),

@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-var update = flag.Bool("update", false, "rewrite the lists of bugs in the README and the journal's index")
+var update = flag.Bool("update", false, "rewrite the lists of bugs in the README, the known issues and the journal's index")
 
 func readAll(t *testing.T) (fixed, open []Bug) {
 	all, err := Read(root)
@@ -82,12 +82,28 @@ func TestFailuresAreExpectedOnlyOfOpenBugs(t *testing.T) {
 	}
 }
 
-func TestTheReadmeListsEveryOpenBug(t *testing.T) {
+func TestTheKnownIssuesListEveryOpenBugAndLimit(t *testing.T) {
+	_, open := readAll(t)
+	var issues, limits strings.Builder
+	for _, b := range open {
+		list := &issues
+		if b.Limit {
+			list = &limits
+		}
+		fmt.Fprintf(list, "| %d | %s | [%s](../journal/bug-%s.md) | %s |\n", b.Rank, b.Kind, b.Title, b.Name, b.Exposed)
+	}
+	const columns = "| Rank | Kind | What happens | Who is exposed |\n|--:|---|---|---|\n"
+	checkList(t, "docs/known-issues.md", "## Open bugs\n\n"+columns+issues.String()+
+		"\n## Limits\n\nNo program can remove these. Each entry gives two histories that look the same and need opposite answers.\n\n"+columns+limits.String())
+}
+
+func TestTheReadmeNamesEveryWayToLoseData(t *testing.T) {
 	_, open := readAll(t)
 	var list strings.Builder
-	list.WriteString("| Rank | Kind | Bug | Who is exposed |\n|--:|---|---|---|\n")
 	for _, b := range open {
-		fmt.Fprintf(&list, "| %d | %s | [%s](journal/bug-%s.md) | %s |\n", b.Rank, b.Kind, b.Title, b.Name, b.Exposed)
+		if b.Kind == "lost data" {
+			fmt.Fprintf(&list, "- [%s](journal/bug-%s.md).\n", b.Title, b.Name)
+		}
 	}
 	checkList(t, "README.md", list.String())
 }
