@@ -2,14 +2,10 @@ package e2e
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -17,52 +13,22 @@ import (
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
-// releases returns two programs: a release, and the one after it. If PREVIOUS_TIDELINE
-// names an earlier release's program, this tree is the one after. Otherwise this tree is
-// the earlier, and the later is built from it with a newer protocol and snapshot format.
-func releases(ctx context.Context, t *testing.T, thisTree string) (previous, next string) {
+// previousRelease is the commit that depots upgrade from.
+const previousRelease = "450e2491"
+
+// buildPreviousRelease returns the path of that commit's program, which it builds from the
+// repository's history unless PREVIOUS_TIDELINE names it.
+func buildPreviousRelease(ctx context.Context, t *testing.T) string {
 	if path := os.Getenv("PREVIOUS_TIDELINE"); path != "" {
-		return path, thisTree
+		return path
 	}
 	dir := t.TempDir()
-	replace := map[string]string{}
-	for file, constant := range map[string]string{
-		"../internal/base/host/host.go":            "NewestVersion",
-		"../internal/storage/snapshot/manifest.go": "NewestFormat",
-	} {
-		path, err := filepath.Abs(file)
-		if err != nil {
-			t.Fatal(err)
-		}
-		replace[path] = filepath.Join(dir, filepath.Base(path))
-		if err := copyRaising(replace[path], path, constant); err != nil {
-			t.Fatal(err)
-		}
-	}
-	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
-	if err := os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	next = filepath.Join(dir, "tideline")
-	build := exec.CommandContext(ctx, "go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", next, "../cmd/tideline")
+	const script = `git -C .. archive "$1" | tar -x -C "$2" && go build -C "$2" -trimpath -buildvcs=false -o tideline ./cmd/tideline`
+	build := exec.CommandContext(ctx, "bash", "-o", "pipefail", "-c", script, "bash", previousRelease, dir)
 	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build the next release: %v\n%s", err, out)
+		t.Fatalf("build %s: %v\n%sIf this clone lacks that commit, set PREVIOUS_TIDELINE to its program.", previousRelease, err, out)
 	}
-	return thisTree, next
-}
-
-// copyRaising copies a Go file, adding one to a constant in it.
-func copyRaising(to, from, constant string) error {
-	source, err := os.ReadFile(from)
-	if err != nil {
-		return err
-	}
-	at := regexp.MustCompile(`\n\t` + constant + ` +[\w.]+ += (\d+)`).FindSubmatchIndex(source)
-	if at == nil {
-		return fmt.Errorf("%s does not define %s", from, constant)
-	}
-	n, _ := strconv.Atoi(string(source[at[2]:at[3]]))
-	return os.WriteFile(to, slices.Concat(source[:at[2]], []byte(strconv.Itoa(n+1)), source[at[3]:]), 0o600)
+	return filepath.Join(dir, "tideline")
 }
 
 func (f *fleet) restartAs(n *swarm.Node, binary string) {
@@ -82,8 +48,8 @@ func (f *fleet) expectFormat(want int, nodes ...*swarm.Node) {
 }
 
 func TestUpgradeOneDepotAtATime(t *testing.T) {
-	ctx, thisTree := prepare(t)
-	previous, next := releases(ctx, t, thisTree)
+	ctx, next := prepare(t)
+	previous := buildPreviousRelease(ctx, t)
 	f := newFleetOf(ctx, t, previous, 5)
 	all := f.Nodes()
 	stay, ship := all[:4], all[4]
@@ -133,7 +99,7 @@ func TestUpgradeOneDepotAtATime(t *testing.T) {
 	members, err := ship.Client.Members(ctx)
 	f.must(err)
 	newFormat := members[0].NewestFormat
-	if next != thisTree && newFormat != oldFormat+1 {
+	if newFormat != oldFormat+1 {
 		t.Fatalf("the new release lists format %d, and the old had %d", newFormat, oldFormat)
 	}
 	work = f.startShift(0, all...)
@@ -145,10 +111,8 @@ func TestUpgradeOneDepotAtATime(t *testing.T) {
 	f.account(all...)
 	f.expectFormat(newFormat, all...)
 
-	if newFormat != oldFormat {
-		f.expectOldReleaseToRefuse(ship, previous, next)
-		f.account(all...)
-	}
+	f.expectOldReleaseToRefuse(ship, previous, next)
+	f.account(all...)
 }
 
 // expectOldReleaseToRefuse checks that going back too late does no harm to the data folder.

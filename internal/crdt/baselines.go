@@ -109,7 +109,7 @@ func (r *Replay) readBaseline(name baselineName, folded func(key string) ([]Entr
 	}
 	b := &noBaseline
 	if len(entries) > 0 {
-		b = r.state.Resolve(entries, Committed(r.cut)).baseline(name.withQuarantine)
+		b = r.state.Resolve(entries, r.committed()).baseline(name.withQuarantine)
 	}
 	r.bases.keep(name, weighedBaseline{b, 1 + len(entries)/entriesPerWeight})
 	return b, nil

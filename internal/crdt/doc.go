@@ -35,7 +35,10 @@
 // All of it is pure. No timer, memory limit or order of arrival affects a result.
 package crdt
 
-import "github.com/tidewater-freight/tideline/internal/base/clock"
+import (
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+)
 
 // Known says which changes have arrived. It tells an entry that is still on its
 // way from one that a fold has dropped.
@@ -59,6 +62,8 @@ type Outlook interface {
 	Overturned() []clock.Dot
 	// EpochTime is the agreed time of the replica's epoch, in Unix milliseconds.
 	EpochTime() int64
+	// Format is that of the replica's epoch, and says which rules apply: see format.go.
+	Format() epoch.Format
 }
 
 // Committed is the outlook of a snapshot with nothing on top of it.

@@ -235,7 +235,7 @@ func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
 		if err != nil {
 			return err
 		}
-		s := r.state.Resolve(entries, Committed(r.cut))
+		s := r.state.Resolve(entries, r.committed())
 		for _, l := range s.incarnations {
 			if l.fate == standing {
 				r.items.Set(createdList+string(lifeOf(key, l.id)), "stands")

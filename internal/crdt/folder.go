@@ -40,13 +40,13 @@ func (f *Folder) Fold(key string, old, changes []Entry, at *Folding, load func(v
 }
 
 func (f *Folder) foldAny(key string, old, changes []Entry, at *Folding, load func(valuePointer uint32) (string, error)) (Folded, error) {
-	digesting := f.before.StartDigest(key, old, Committed(at.Parent), load)
+	digesting := f.before.StartDigest(key, old, at.before(), load)
 	f.joined = Join(f.joined[:0], old, changes)
 	f.out = f.after.foldPruned(f.out, Prune(f.joined), at)
 	if f.after.wasBulky {
 		f.joined, f.after = nil, State{} // the rest needs as much again
 	}
-	digest, err := digesting.Finish(f.after.Resolve(f.out, Committed(at.Cut)))
+	digest, err := digesting.Finish(f.after.Resolve(f.out, at.after()))
 	return Folded{f.out, digest, f.after.Unsettled() || at.Doubts(f.out)}, err
 }
 

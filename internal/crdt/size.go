@@ -77,7 +77,7 @@ func (f *Folder) Oversized(entries []Entry, at *Folding, longBytes int, valueByt
 	if most < MaxDocBytes && deepest <= MaxPrefixBytes {
 		return false
 	}
-	return measure(f.after.Resolve(entries, Committed(at.Cut)).leaves, valueBytes).Exceeds()
+	return measure(f.after.Resolve(entries, at.after()).leaves, valueBytes).Exceeds()
 }
 
 // measure gives the exact length that [render] would, without the memory. ValueBytes may be nil.

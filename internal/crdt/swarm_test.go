@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // The tests play histories of a few documents on a few replicas, with no I/O. Each
@@ -99,6 +100,7 @@ type replica struct {
 
 func (r *replica) Covers(d clock.Dot) bool       { return r.clock.Covers(d) }
 func (r *replica) Committed(d clock.Dot) bool    { return r.epoch.cut.Covers(d) }
+func (r *replica) Format() epoch.Format          { return epoch.Format9 }
 func (r *replica) EpochTime() int64              { return r.epoch.time }
 func (r *replica) Verdict(txn clock.Dot) Verdict { return r.verdicts.Verdict(txn) }
 func (r *replica) Delayed(txn clock.Dot) bool    { return r.verdicts.Delayed(txn) }

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
-	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -45,7 +44,7 @@ func Found(ctx context.Context, cfg store.Config, genesis epoch.Hash, docs iter.
 				return
 			}
 		}
-		_ = create(roster.Member{Name: cfg.Name, Writer: roster.Writer(cfg.Writer), Votes: true, Format: snapshot.NewestFormat}.Introduction()) &&
+		_ = create(roster.Member{Name: cfg.Name, Writer: roster.Writer(cfg.Writer), Votes: true, Format: cfg.NewestFormat()}.Introduction()) &&
 			create(view.Introduction(cfg.Writer, cfg.Name))
 	}, founder)
 }

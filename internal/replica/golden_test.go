@@ -23,15 +23,15 @@ var (
 )
 
 func TestGoldenJoinFramesAndListing(t *testing.T) {
-	var file golden.File
-	file.Add("question", sampleQuestion.encode())
-	file.Add("goal", sampleGoal.encode())
-	file.Add("own writes", sampleOwnWrites.encode())
-	file.Add("roll answer", sampleRollAnswer.encode())
-	file.Add("leavers", leavers{[]string{"oslo"}, [][]epoch.Voter{{{Name: "bergen", Writer: 7}}}}.encode())
-	key, doc := roster.Member{Name: "oslo", Addr: "oslo:7300", Writer: 7, Votes: true, Format: 4}.Introduction()
-	file.AddLine("listing %q %s", key, doc)
-	file.CheckShared(t, "join", host.NewestVersion)
+	golden.Protocols(t, "join", func(_ *testing.T, file *golden.File, _ host.Version) {
+		file.Add("question", sampleQuestion.encode())
+		file.Add("goal", sampleGoal.encode())
+		file.Add("own writes", sampleOwnWrites.encode())
+		file.Add("roll answer", sampleRollAnswer.encode())
+		file.Add("leavers", leavers{[]string{"oslo"}, [][]epoch.Voter{{{Name: "bergen", Writer: 7}}}}.encode())
+		key, doc := roster.Member{Name: "oslo", Addr: "oslo:7300", Writer: 7, Votes: true, Format: 4}.Introduction()
+		file.AddLine("listing %q %s", key, doc)
+	})
 }
 
 func FuzzJoinFrame(f *testing.F) {

@@ -7,9 +7,9 @@
 // changed on purpose.
 //
 // If a golden test fails and you did not mean to change a format, fix the code.
-// If you did, raise the format's version, update its page in docs/formats, and
-// run scripts/update-golden. A format that nodes share is pinned under its version's
-// number, and the script refuses to change a sample of it until that number has moved.
+// If you did, update its page in docs/formats, and run scripts/update-golden. A format
+// that nodes share has a file for each version, NAME.VERSION.golden, and the script
+// leaves alone those of a version that has been released.
 package golden
 
 import (
@@ -21,6 +21,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
 var update = flag.Bool("update", false, "rewrite the golden files with what this build produces")
@@ -42,28 +45,32 @@ func (f *File) AddLine(format string, args ...any) {
 	fmt.Fprintf(&f.text, format+"\n", args...)
 }
 
-// CheckShared is [File.Check] for bytes that pass between nodes, or on which they must agree.
-// Version is the number that tells two builds whether they will.
-func (f *File) CheckShared(t testing.TB, name string, version any) {
-	t.Helper()
-	title := fmt.Sprintf("version %d\n", version)
-	if pinned, err := os.ReadFile(pathOf(name)); err == nil && *update && strings.HasPrefix(string(pinned), title) {
-		if sample := f.firstChanged(string(pinned[len(title):])); sample != "" {
-			t.Fatalf("%s: %q has changed, but is still of %sBuilds that differ must not claim one version. See docs/formats/upgrades.md.", pathOf(name), sample, title)
-		}
+// The newest protocol and snapshot format that a release has had. Their files are never rewritten.
+const (
+	releasedProtocol = host.Version(9)
+	releasedFormat   = epoch.Format8
+)
+
+// Protocols pins the frames that a test adds, once for each version that this build speaks.
+func Protocols(t *testing.T, name string, add func(*testing.T, *File, host.Version)) {
+	for version := host.OldestVersion; version <= host.NewestVersion; version++ {
+		t.Run(fmt.Sprint("protocol ", version), func(t *testing.T) {
+			var f File
+			add(t, &f, version)
+			f.checkShared(t, name, int(version), version <= releasedProtocol)
+		})
 	}
-	f.check(t, name, title)
 }
 
-// firstChanged names a pinned sample that is gone or has other contents. New samples do not count.
-func (f *File) firstChanged(pinned string) string {
-	now := "\n" + f.text.String()
-	for line := range strings.Lines(pinned) {
-		if !strings.Contains(now, "\n"+line) {
-			return strings.TrimSpace(line)
-		}
-	}
-	return ""
+// CheckFormat is [File.Check] for bytes on which all nodes must agree, in one snapshot format.
+func (f *File) CheckFormat(t testing.TB, name string, format epoch.Format) {
+	t.Helper()
+	f.checkShared(t, name, int(format), format <= releasedFormat)
+}
+
+func (f *File) checkShared(t testing.TB, name string, version int, released bool) {
+	t.Helper()
+	f.check(t, fmt.Sprintf("%s.%d", name, version), released)
 }
 
 func pathOf(name string) string { return filepath.Join("testdata", name+".golden") }
@@ -71,16 +78,16 @@ func pathOf(name string) string { return filepath.Join("testdata", name+".golden
 // Check compares the samples with testdata/NAME.golden, or rewrites that file under -update.
 func (f *File) Check(t testing.TB, name string) {
 	t.Helper()
-	f.check(t, name, "")
+	f.check(t, name, false)
 }
 
-func (f *File) check(t testing.TB, name, title string) {
+func (f *File) check(t testing.TB, name string, released bool) {
 	t.Helper()
-	path, got := pathOf(name), title+f.text.String()
-	if got == title {
+	path, got := pathOf(name), f.text.String()
+	if got == "" {
 		t.Fatalf("%s has no samples", path)
 	}
-	if *update {
+	if *update && !released {
 		if err := os.MkdirAll("testdata", 0o755); err != nil {
 			t.Fatal(err)
 		}
@@ -95,8 +102,11 @@ func (f *File) check(t testing.TB, name, title string) {
 	}
 	if got != string(want) {
 		gotLine, wantLine := firstDifference(got, string(want))
-		t.Errorf("the format pinned by %s has changed.\n now: %s\n was: %s\n"+
-			"If that was meant, raise its version, update docs/formats, and run scripts/update-golden.", path, gotLine, wantLine)
+		advice := "If that was meant, update docs/formats and run scripts/update-golden."
+		if released {
+			advice = "A release has these bytes, so the change must apply to later versions alone. See docs/formats/upgrades.md."
+		}
+		t.Errorf("the format pinned by %s has changed.\n now: %s\n was: %s\n%s", path, gotLine, wantLine, advice)
 	}
 }
 

@@ -29,9 +29,17 @@ import (
 // compact, with no network and a stopped clock. It pins all that they store and
 // all the data that they would send. Each protocol's package pins its own frames.
 func TestGoldenStory(t *testing.T) {
+	for format := snapshot.OldestFormat; format <= snapshot.NewestFormat; format++ {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { tellStory(t, format) })
+	}
+}
+
+func tellStory(t *testing.T, format epoch.Format) {
 	var epochs, differences, live, runs, backup golden.File
 	disk := memfs.New(1)
-	_, err := replica.Found(t.Context(), config(disk, "a", 0xa0), epoch.Hash{1}, containers("container/", 400))
+	founder := config(disk, "a", 0xa0)
+	founder.Format = format
+	_, err := replica.Found(t.Context(), founder, epoch.Hash{1}, containers("container/", 400))
 	must(t, err)
 	a := open(t, disk.Clone(), "a", 0xa1)
 	b := open(t, disk.Clone(), "b", 0xb1)
@@ -75,12 +83,14 @@ func TestGoldenStory(t *testing.T) {
 	must(t, front.New(epoch.Voter{}, a.Store, front.NewFreshness(now), nil).Backup(t.Context(), &stream))
 	backup.Add("backup", stream.Bytes())
 
-	epochs.CheckShared(t, "epochs", snapshot.NewestFormat)
-	differences.CheckShared(t, "differences", snapshot.NewestFormat)
-	live.CheckShared(t, "live-changes", snapshot.NewestFormat)
-	runs.CheckShared(t, "runs", snapshot.NewestFormat)
-	backup.Check(t, "backup")
-	a.checkFiles()
+	epochs.CheckFormat(t, "epochs", format)
+	differences.CheckFormat(t, "differences", format)
+	live.CheckFormat(t, "live-changes", format)
+	runs.CheckFormat(t, "runs", format)
+	if format == snapshot.OldestFormat { // so that they change only with a node's own formats
+		backup.Check(t, "backup")
+		a.checkFiles()
+	}
 }
 
 func now() time.Time { return time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC) }

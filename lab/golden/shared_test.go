@@ -2,9 +2,9 @@ package golden
 
 import (
 	"os"
-	"runtime"
-	"sync"
 	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // witness is a test that notes its failure and does not pass it on.
@@ -13,40 +13,29 @@ type witness struct {
 	failed bool
 }
 
-func (w *witness) Fatalf(string, ...any) {
-	w.failed = true
-	runtime.Goexit()
-}
+func (w *witness) Errorf(string, ...any) { w.failed = true }
 
-func TestASharedFormatChangesOnlyWithItsVersion(t *testing.T) {
+func TestAReleasedFormatIsNeverRenewed(t *testing.T) {
 	t.Chdir(t.TempDir())
 	defer func(was bool) { *update = was }(*update)
 	*update = true
-	renews := func(version int, samples ...string) bool {
+	renews := func(format epoch.Format, sample string) bool {
 		var f File
-		for i, sample := range samples {
-			f.Add(string(rune('a'+i)), []byte(sample))
-		}
+		f.AddLine("%s", sample)
 		w := &witness{TB: t}
-		var run sync.WaitGroup
-		run.Go(func() { f.CheckShared(w, "frames", version) })
-		run.Wait()
+		f.CheckFormat(w, "epochs", format)
 		return !w.failed
 	}
-	if !renews(1, "hello") || !renews(1, "hello", "a new sample") {
-		t.Fatal("a new sample was refused")
+	if !renews(releasedFormat+1, "first") || !renews(releasedFormat+1, "second") {
+		t.Fatal("a format that no release has was not renewed")
 	}
-	before, _ := os.ReadFile(pathOf("frames"))
-	if renews(1, "hello", "changed") {
-		t.Error("a sample changed under the same version")
+	if err := os.Rename(pathOf("epochs.9"), pathOf("epochs.8")); err != nil {
+		t.Fatal(err)
 	}
-	if renews(1, "hello") {
-		t.Error("a sample went under the same version")
+	if renews(epoch.Format8, "third") {
+		t.Error("a released format changed")
 	}
-	if after, _ := os.ReadFile(pathOf("frames")); string(after) != string(before) {
+	if !renews(epoch.Format8, "second") {
 		t.Error("the refusal changed the file")
-	}
-	if !renews(2, "hello", "changed") {
-		t.Error("a new version was refused")
 	}
 }

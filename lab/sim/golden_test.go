@@ -2,15 +2,23 @@ package sim
 
 import (
 	"crypto/sha256"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/lab/golden"
@@ -30,7 +38,7 @@ func TestGoldenFolds(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		file.AddLine("%s, %s", filepath.Base(path), hashFolds([]tale{steps}))
+		file.AddLine("%s, %s", filepath.Base(path), hashFolds([]tale{steps}, snapshot.NewestFormat))
 	}
 
 	// Some changes to the rules show in only one tale of a thousand.
@@ -44,30 +52,77 @@ func TestGoldenFolds(t *testing.T) {
 				steps, _ := drawTale(group*each+i, i%2 == 0, false) // TestTales judges them
 				drawn = append(drawn, steps)
 			}
-			samples[group] = hashFolds(drawn)
+			samples[group] = hashFolds(drawn, snapshot.NewestFormat)
 		})
 	}
 	workers.Wait()
 	for group, sample := range samples {
 		file.AddLine("drawn from seed %d, %s", group*each, sample)
 	}
-	file.CheckShared(t, "folds", snapshot.NewestFormat)
+	file.CheckFormat(t, "folds", snapshot.NewestFormat)
+}
+
+// keptSample is some tales as they were when a format was released.
+type keptSample struct {
+	Name  string
+	Tales [][]keptStep
+}
+
+type keptStep struct {
+	Verb           verb
+	At, Other, Nth int
+	Edits          []api.Edit
+	Entry          string
+	Skew           time.Duration
+}
+
+// TestGoldenFoldsOfFormat8 has its own copy of the tales, which outlasts changes to how they are drawn.
+func TestGoldenFoldsOfFormat8(t *testing.T) {
+	packed, err := os.ReadFile("testdata/tales-of-format-8.json.zst")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var samples []keptSample
+	text, err := zstd.DecodeTo(nil, packed)
+	if err := errors.Join(err, json.Unmarshal(text, &samples)); err != nil {
+		t.Fatal(err)
+	}
+	hashes := make([]string, len(samples))
+	var workers sync.WaitGroup
+	for i, sample := range samples {
+		workers.Go(func() {
+			tales := make([]tale, len(sample.Tales))
+			for n, steps := range sample.Tales {
+				for _, s := range steps {
+					tales[n] = append(tales[n], step{verb: s.Verb, at: s.At, other: s.Other, nth: s.Nth, edits: s.Edits, entry: s.Entry, skew: s.Skew})
+				}
+			}
+			_, hashes[i], _ = strings.Cut(hashFolds(tales, epoch.Format8), ": ")
+		})
+	}
+	workers.Wait()
+	var file golden.File
+	for i, sample := range samples {
+		file.AddLine("%s: %s", sample.Name, hashes[i])
+	}
+	file.CheckFormat(t, "folds", epoch.Format8)
 }
 
 // hashFolds ends a sample's name with a hash of the steps, so that a change to a tale, or to how
 // tales are drawn, can be told from a change of the rules.
-func hashFolds(tales []tale) string {
+func hashFolds(tales []tale, format epoch.Format) string {
 	told, folded := sha256.New(), sha256.New()
 	for _, steps := range tales {
 		fmt.Fprintln(told, steps)
-		steps.writeFolds(folded)
+		steps.writeFolds(folded, format)
 	}
 	return fmt.Sprintf("steps %x: %x", told.Sum(nil)[:4], folded.Sum(nil)[:12])
 }
 
 // writeFolds plays the tale to its conclusion, and writes the entries of every epoch.
-func (steps tale) writeFolds(w io.Writer) {
+func (steps tale) writeFolds(w io.Writer, format epoch.Format) {
 	t := newTeller(0)
+	t.model.epochs[0].Format = format
 	// Other tests say whether it breaks a rule.
 	for _, s := range steps {
 		_ = t.play(s)

@@ -219,7 +219,10 @@ func (m *reference) fold(parent, next *modelEpoch) error {
 			next.eras[writer] = crdt.Frozen
 		}
 	}
-	at := &crdt.Folding{Parent: parent.Cut, Cut: next.Cut, Closes: next.eras, Verdicts: before.verdicts, Time: next.Time, Doubt: next.Doubt, ParentTime: parent.Time}
+	at := &crdt.Folding{
+		Parent: parent.Cut, Cut: next.Cut, Closes: next.eras, Verdicts: before.verdicts,
+		Time: next.Time, Doubt: next.Doubt, ParentTime: parent.Time, ParentFormat: parent.Format, NewFormat: next.Format,
+	}
 	for _, key := range slices.Concat(m.keys, m.txnKeys) {
 		changed := len(m.between(key, parent.Cut, next.Cut)) > 0
 		if changed || parent.committed(key).Unsettled() || (&crdt.Folding{Time: parent.Time, Doubt: parent.Doubt}).Doubts(parent.docs[key]) {
@@ -287,7 +290,7 @@ func (m *reference) outlookUntil(latest int64, on *modelEpoch, held clock.Vector
 			}
 		}
 	}
-	replay := crdt.NewReplay(on.Cut).Until(latest)
+	replay := crdt.NewReplay(on.Cut).In(on.Format).Until(latest)
 	for i := range records {
 		replay.Take(&records[i])
 	}
@@ -305,6 +308,9 @@ func (o outlook) Committed(d clock.Dot) bool { return o.epoch.Cut.Covers(d) }
 
 // EpochTime implements [crdt.Outlook].
 func (o outlook) EpochTime() int64 { return o.epoch.Time }
+
+// Format implements [crdt.Outlook].
+func (o outlook) Format() epoch.Format { return o.epoch.Format }
 
 // Verdict implements [crdt.Outlook].
 func (o outlook) Verdict(txn clock.Dot) crdt.Verdict { return o.verdicts.Verdict(txn) }
@@ -339,7 +345,7 @@ func (o outlook) state(key string) *crdt.State {
 
 // committed is a key's state in the epoch alone.
 func (e *modelEpoch) committed(key string) *crdt.State {
-	return crdt.Resolve(e.docs[key], crdt.Committed(e.Cut))
+	return crdt.Resolve(e.docs[key], e.Outlook())
 }
 
 // doc is what a read of the key should answer.

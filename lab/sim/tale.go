@@ -84,7 +84,7 @@ func (a *actor) adopt(e *modelEpoch) {
 func newTeller(seed uint64) *teller {
 	t := &teller{swarm: newSwarm(seed, nil), nowMs: 1_000_000, madeOn: map[*write]*modelEpoch{}}
 	t.originals, t.originalEpochs = map[*write]clock.Dot{}, map[*modelEpoch]uint64{}
-	first := &modelEpoch{Manifest: &snapshot.Manifest{Number: 1, Cut: clock.Vector{}}, docs: map[string][]crdt.Entry{}, eras: crdt.Closes{}}
+	first := &modelEpoch{Manifest: &snapshot.Manifest{Format: snapshot.NewestFormat, Number: 1, Cut: clock.Vector{}}, docs: map[string][]crdt.Entry{}, eras: crdt.Closes{}}
 	t.model.epochs = append(t.model.epochs, first)
 	t.rules.AddEpoch(model.Epoch{Cut: first.Cut})
 	for i, name := range []string{"a", "b", "c", "d"} {
@@ -422,7 +422,7 @@ func (t *teller) withdraw(a *actor) {
 func (t *teller) compact(a *actor) error {
 	parent := t.model.newest()
 	a.clock.Merge(parent.Cut)
-	next := &modelEpoch{Manifest: &snapshot.Manifest{Number: parent.Number + 1, Cut: a.clock.Clone(), Time: t.nowMs}}
+	next := &modelEpoch{Manifest: &snapshot.Manifest{Format: parent.Format, Number: parent.Number + 1, Cut: a.clock.Clone(), Time: t.nowMs}}
 	next.id = epoch.ID{Number: next.Number}
 	t.say("%s takes epoch %d, and folds all that it holds into epoch %d", a.name+t.lacks(a), parent.Number, next.Number)
 	if err := t.model.fold(parent, next); err != nil {

@@ -28,6 +28,13 @@ type Plan struct {
 // that both know a format produce the same hash in it.
 type Format uint8
 
+// The formats. Whatever changes an epoch's hash, a verdict or the encoding of a change keeps its
+// old behaviour for Format8. Code tests for that one, so that no format at all means the newest rules.
+const (
+	Format8 Format = 8
+	Format9 Format = 9
+)
+
 // maxTime is in the year 10889. It keeps arithmetic on times from overflowing.
 const maxTime = 1 << 48
 

@@ -9,21 +9,24 @@ import (
 	"github.com/tidewater-freight/tideline/lab/golden"
 )
 
-func TestGoldenFramesAndVote(t *testing.T) {
-	gossip := paxos.Gossip{
-		Ballot: sampleProposal.Ballot, Promises: paxos.Single(1, false), Draft: sampleValue.ID(),
-		Proposal: sampleProposal, Accepts: paxos.Single(1, true),
-	}
-	var frames, vote golden.File
-	frames.Add("ping", message{parent: sampleParent, ping: true, pong: true, progress: 3}.encode())
-	frames.Add("ballot", message{
-		parent: sampleParent, value: &sampleValue, gossip: gossip,
-		draft: sampleValue.ID(), witnesses: []witness{{7, epoch.Hash{2}}}, review: review{paxos.Single(0, true), true},
-	}.encode())
-	frames.Add("clocks", message{parent: sampleParent, clocks: clockSample{round: 4, readings: []reading{{7, 1_800_000_000_000}}}}.encode())
-	frames.Add("term", message{parent: sampleParent, term: 2, seats: sampleValue.Voters}.encode())
-	frames.CheckShared(t, "frames", host.NewestVersion)
+func TestGoldenFrames(t *testing.T) {
+	golden.Protocols(t, "frames", func(_ *testing.T, frames *golden.File, _ host.Version) {
+		gossip := paxos.Gossip{
+			Ballot: sampleProposal.Ballot, Promises: paxos.Single(1, false), Draft: sampleValue.ID(),
+			Proposal: sampleProposal, Accepts: paxos.Single(1, true),
+		}
+		frames.Add("ping", message{parent: sampleParent, ping: true, pong: true, progress: 3}.encode())
+		frames.Add("ballot", message{
+			parent: sampleParent, value: &sampleValue, gossip: gossip,
+			draft: sampleValue.ID(), witnesses: []witness{{7, epoch.Hash{2}}}, review: review{paxos.Single(0, true), true},
+		}.encode())
+		frames.Add("clocks", message{parent: sampleParent, clocks: clockSample{round: 4, readings: []reading{{7, 1_800_000_000_000}}}}.encode())
+		frames.Add("term", message{parent: sampleParent, term: 2, seats: sampleValue.Voters}.encode())
+	})
+}
 
+func TestGoldenVote(t *testing.T) {
+	var vote golden.File
 	record := paxos.Record{Parent: sampleParent, Term: 2, Promised: sampleProposal.Ballot, Accepted: sampleProposal}
 	vote.AddLine("version %d", voteVersion)
 	vote.Add("vote", encodeVote(record, sampleValue.Voters, 3, &sampleValue))

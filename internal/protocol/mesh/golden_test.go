@@ -9,9 +9,9 @@ import (
 )
 
 func TestGoldenFrames(t *testing.T) {
-	var frames golden.File
-	for i, msg := range sampleMessages() {
-		frames.Add(fmt.Sprint("message ", i), msg.appendTo(nil))
-	}
-	frames.CheckShared(t, "frames", host.NewestVersion)
+	golden.Protocols(t, "frames", func(_ *testing.T, frames *golden.File, _ host.Version) {
+		for i, msg := range sampleMessages() {
+			frames.Add(fmt.Sprint("message ", i), msg.appendTo(nil))
+		}
+	})
 }

@@ -13,22 +13,25 @@ import (
 // TestGoldenFrames pins the first frame of each kind that two nodes exchange.
 // Reports carry times, so changing a timer may change this file without changing the format.
 func TestGoldenFrames(t *testing.T) {
-	s := newSwarm(t, 1, 2, simnet.Path{}, sizes{TailBytes: 512, SmallGap: 2})
-	var frames golden.File
-	seen := map[byte]bool{}
-	s.Alter = func(_, _ *simnet.Node, f host.Frame) host.Frame {
-		if kind := f.Body[0]; !seen[kind] {
-			seen[kind] = true
-			frames.Add(fmt.Sprint("kind ", kind), f.Body)
+	golden.Protocols(t, "frames", func(t *testing.T, frames *golden.File, version host.Version) {
+		s := newSwarm(t, 1, 2, simnet.Path{}, sizes{TailBytes: 512, SmallGap: 2})
+		for _, n := range s.nodes {
+			n.NewestVersion = version
 		}
-		return f
-	}
-	for range 100 {
+		seen := map[byte]bool{}
+		s.Alter = func(_, _ *simnet.Node, f host.Frame) host.Frame {
+			if kind := f.Body[0]; !seen[kind] {
+				seen[kind] = true
+				frames.Add(fmt.Sprint("kind ", kind), f.Body)
+			}
+			return f
+		}
+		for range 100 {
+			s.nodes[0].write()
+		}
+		s.nodes[0].join(s.nodes[1])
+		s.await(s.nodes, time.Minute)
 		s.nodes[0].write()
-	}
-	s.nodes[0].join(s.nodes[1])
-	s.await(s.nodes, time.Minute)
-	s.nodes[0].write()
-	s.await(s.nodes, time.Minute)
-	frames.CheckShared(t, "frames", host.NewestVersion)
+		s.await(s.nodes, time.Minute)
+	})
 }

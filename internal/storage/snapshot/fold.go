@@ -18,7 +18,7 @@ import (
 
 // Import makes a swarm's first epoch out of documents in key order.
 func (s *Shelf) Import(ctx context.Context, genesis epoch.Hash, docs iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Snapshot, error) {
-	none := &Manifest{Format: NewestFormat, Genesis: genesis, Layout: s.opts.Layout}
+	none := &Manifest{Format: cmp.Or(plan.Format, NewestFormat), Genesis: genesis, Layout: s.opts.Layout}
 	nothing := &Snapshot{shelf: s, manifest: none, primer: newPrimer(none)}
 	snap, err := s.fold(ctx, nothing, docs, plan, crdt.Verdicts{}, nil)
 	if err != nil {
@@ -58,7 +58,10 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 	for w, upto := range closed {
 		f.child.Eras[w] = max(f.child.Eras[w], upto)
 	}
-	f.at = crdt.Folding{Parent: f.parent.Cut, Cut: f.child.Cut, Closes: f.child.Eras, Verdicts: verdicts, Time: f.child.Time, Doubt: f.child.Doubt, ParentTime: f.parent.Time}
+	f.at = crdt.Folding{
+		Parent: f.parent.Cut, Cut: f.child.Cut, Closes: f.child.Eras, Verdicts: verdicts,
+		Time: f.child.Time, Doubt: f.child.Doubt, ParentTime: f.parent.Time, ParentFormat: f.parent.Format, NewFormat: f.child.Format,
+	}
 	f.rewriter = rewriter{
 		scanner: scanner{reader: r, manifest: f.parent, blocks: parent.blocks, sharing: true},
 		layout:  f.child.Layout, list: newPathList(f.parent.Paths, true), job: job, coldMethod: column.Sliceable, tidyBytes: s.opts.MoveBytes,

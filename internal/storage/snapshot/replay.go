@@ -24,7 +24,9 @@ func (s *Snapshot) replayUntil(latest int64, changes iter.Seq2[crdt.Doc, error],
 	return s.judge(s.newReplay().Until(latest), changes, docs, known)
 }
 
-func (s *Snapshot) newReplay() *crdt.Replay { return crdt.NewReplayIn(s.shelf.replays, s.manifest.Cut) }
+func (s *Snapshot) newReplay() *crdt.Replay {
+	return crdt.NewReplayIn(s.shelf.replays, s.manifest.Cut).In(s.manifest.Format)
+}
 
 func (s *Snapshot) judge(replay *crdt.Replay, changes iter.Seq2[crdt.Doc, error], docs crdt.Changes, known crdt.Known) (_ *crdt.Replay, _ crdt.Closes, err error) {
 	defer func() {

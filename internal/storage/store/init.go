@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,9 @@ var ErrNotEmpty = errors.New("the data folder already holds an epoch")
 // ErrNoSuperblock refuses a disk that holds changes, but not which epoch they follow.
 var ErrNoSuperblock = fmt.Errorf("the data folder is %w: it holds changes, but both of its superblocks are missing", vfs.ErrDamaged)
 
+// NewestFormat is the newest snapshot format that the node builds.
+func (c Config) NewestFormat() epoch.Format { return cmp.Or(c.Format, snapshot.NewestFormat) }
+
 // Init puts a swarm's first epoch on an empty disk, with the node as its only
 // voter. The documents come in key order, and are the one change that founder made.
 func Init(ctx context.Context, cfg Config, genesis epoch.Hash, docs iter.Seq2[crdt.Doc, error], founder clock.Dot) (epoch.ID, error) {
@@ -31,7 +35,7 @@ func Init(ctx context.Context, cfg Config, genesis epoch.Hash, docs iter.Seq2[cr
 	}
 	defer shelf.Close()
 	voters := []epoch.Voter{{Name: cfg.Name, Writer: founder.Writer}}
-	snap, err := shelf.Import(ctx, genesis, docs, epoch.Plan{Cut: clock.Vector{founder.Writer: founder.Seq}, Voters: voters, Time: cfg.Wall().UnixMilli()})
+	snap, err := shelf.Import(ctx, genesis, docs, epoch.Plan{Cut: clock.Vector{founder.Writer: founder.Seq}, Voters: voters, Time: cfg.Wall().UnixMilli(), Format: cfg.NewestFormat()})
 	if err != nil {
 		return epoch.ID{}, err
 	}

@@ -30,6 +30,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
@@ -86,6 +87,8 @@ type Config struct {
 	MaxIngestedTxns, MaxPromptTurns int
 	// So are these: see [view.Recent.Eager] and [crdt.Author].
 	AbridgeEagerly, SeriesAtOnce bool
+	// Format, unless it is zero, makes the node stand in for a release that builds none newer.
+	Format epoch.Format
 
 	Overlay  overlay.Options
 	Snapshot snapshot.Options

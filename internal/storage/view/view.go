@@ -56,6 +56,9 @@ func (v *View) Committed(d clock.Dot) bool { return v.Snapshot.Manifest().Cut.Co
 // EpochTime implements [crdt.Outlook].
 func (v *View) EpochTime() int64 { return v.Snapshot.Manifest().Time }
 
+// Format implements [crdt.Outlook].
+func (v *View) Format() epoch.Format { return v.Snapshot.Manifest().Format }
+
 // Verdict implements [crdt.Outlook].
 func (v *View) Verdict(txn clock.Dot) crdt.Verdict { return v.verdicts.Verdict(txn) }
 

@@ -119,7 +119,7 @@ func (v *View) Upto(ctx context.Context, cut clock.Vector) (iter.Seq2[crdt.Doc, 
 // and the fold may have listed an orphan, or added a quarantined total into a sum.
 func (v *View) Contested(ctx context.Context) ([]string, error) {
 	var keys []string
-	state, committed := new(crdt.State), crdt.Committed(v.Snapshot.Manifest().Cut)
+	state, committed := new(crdt.State), v.Snapshot.Manifest().Outlook()
 	for r, err := range v.walk(ctx, "", v.justUnsettled) {
 		if err != nil || r.key >= crdt.SystemPrefix {
 			return keys, err
