@@ -23,7 +23,9 @@ type QuarantineCounts struct {
 // Settled reports on retrying or discarding one page of quarantine entries.
 type Settled struct {
 	Settled int `json:"settled"`
-	// Refused lists the entries that stay, such as one that would make its document too large.
+	// DryRun says that nothing was changed, and that the rest tells what would have happened.
+	DryRun bool `json:"dry_run,omitempty"`
+	// Refused lists the entries that stay, such as one that would take a hold from its winner.
 	Refused []Refusal `json:"refused"`
 	// Next is where the following page starts, or nil at the end.
 	Next *string `json:"next"`
@@ -32,6 +34,7 @@ type Settled struct {
 // Refusal says why one quarantine entry could not be settled.
 type Refusal struct {
 	ID     string `json:"id"`
+	Key    string `json:"key"`
 	Code   Code   `json:"code"`
 	Detail string `json:"detail"`
 }

@@ -55,23 +55,38 @@ func (c *Client) Discard(ctx context.Context, id string, opts ...WriteOption) (a
 	return c.write(ctx, http.MethodDelete, "/v1/quarantine/"+url.PathEscape(id), nil, opts)
 }
 
-// RetryWhere retries every entry that a filter selects, a page at a time. Beside
-// an error it reports what it had done until then, and it is safe to call again.
+// RetryWhere retries every entry that a filter selects, a page at a time. Those that could do harm,
+// as by writing over a claim, stay listed and are reported as refused. Beside an error it reports what it had done
+// until then, and it is safe to call again.
 func (c *Client) RetryWhere(ctx context.Context, filter QuarantineFilter) (api.Settled, error) {
-	return c.settleWhere(ctx, "/v1/quarantine/retry", filter)
+	return c.settleWhere(ctx, "/v1/quarantine/retry", filter, false)
 }
 
 // DiscardWhere is [Client.RetryWhere], but drops the entries and their values.
 func (c *Client) DiscardWhere(ctx context.Context, filter QuarantineFilter) (api.Settled, error) {
-	return c.settleWhere(ctx, "/v1/quarantine/discard", filter)
+	return c.settleWhere(ctx, "/v1/quarantine/discard", filter, false)
 }
 
-func (c *Client) settleWhere(ctx context.Context, path string, filter QuarantineFilter) (api.Settled, error) {
-	total := api.Settled{Refused: []api.Refusal{}}
+// PreviewRetry is a dry run of [Client.RetryWhere]: it reports what that would do, and changes nothing.
+func (c *Client) PreviewRetry(ctx context.Context, filter QuarantineFilter) (api.Settled, error) {
+	return c.settleWhere(ctx, "/v1/quarantine/retry", filter, true)
+}
+
+// PreviewDiscard is a dry run of [Client.DiscardWhere].
+func (c *Client) PreviewDiscard(ctx context.Context, filter QuarantineFilter) (api.Settled, error) {
+	return c.settleWhere(ctx, "/v1/quarantine/discard", filter, true)
+}
+
+func (c *Client) settleWhere(ctx context.Context, path string, filter QuarantineFilter, dryRun bool) (api.Settled, error) {
+	total := api.Settled{DryRun: dryRun, Refused: []api.Refusal{}}
+	switches := "&all=true"
+	if dryRun {
+		switches += "&dry_run=true"
+	}
 	q := filter.query()
 	q.Limit = api.MaxPageLimit
 	for {
-		page, err := call[api.Settled](ctx, c, request{method: http.MethodPost, path: listPath(path, q) + "&all=true"})
+		page, err := call[api.Settled](ctx, c, request{method: http.MethodPost, path: listPath(path, q) + switches})
 		total.Settled += page.Settled
 		total.Refused = append(total.Refused, page.Refused...)
 		if err != nil || page.Next == nil {

@@ -20,8 +20,10 @@ func quarantineCommand() *cobra.Command {
 	cmd.AddCommand(
 		listQuarantineCommand("list"),
 		countQuarantineCommand(),
-		settleCommand(verdict{"retry", "retried", (*client.Client).Retry, (*client.Client).RetryWhere}, "Write entries' values afresh, swarm-wide; a delete is repeated only if named by its id"),
-		settleCommand(verdict{"discard", "discarded", (*client.Client).Discard, (*client.Client).DiscardWhere}, "Drop entries and their values, swarm-wide"),
+		settleCommand(verdict{"retry", "retried", (*client.Client).Retry, (*client.Client).RetryWhere, (*client.Client).PreviewRetry},
+			"Write entries' values afresh, swarm-wide; one that deletes, or writes over a claim, only if named by its id"),
+		settleCommand(verdict{"discard", "discarded", (*client.Client).Discard, (*client.Client).DiscardWhere, (*client.Client).PreviewDiscard},
+			"Drop entries and their values, swarm-wide"),
 	)
 	return cmd
 }
@@ -91,11 +93,12 @@ type verdict struct {
 	verb, done string
 	byID       func(*client.Client, context.Context, string, ...client.WriteOption) (api.Receipt, error)
 	byFilter   func(*client.Client, context.Context, client.QuarantineFilter) (api.Settled, error)
+	dryRun     func(*client.Client, context.Context, client.QuarantineFilter) (api.Settled, error)
 }
 
 func settleCommand(v verdict, short string) *cobra.Command {
 	var filter client.QuarantineFilter
-	var all bool
+	var all, dryRun bool
 	cmd := clientCommand(&cobra.Command{
 		Use:     v.verb + " [ID...]",
 		Short:   short,
@@ -105,12 +108,18 @@ func settleCommand(v verdict, short string) *cobra.Command {
 		if byFilter == (len(c.args) > 0) {
 			return usagef("either name the entries by id, or select them with --prefix, --reason, --node or --all")
 		}
-		if byFilter {
+		switch {
+		case dryRun && !byFilter:
+			return usagef("--dry-run goes with --prefix, --reason, --node or --all, and not with ids")
+		case dryRun:
+			return v.preview(ctx, c, filter)
+		case byFilter:
 			return v.settleSelected(ctx, c, filter)
 		}
 		return v.settleNamed(ctx, c)
 	})
 	cmd.Flags().BoolVar(&all, "all", false, "select every entry")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "say what would become of the selected entries, and change nothing")
 	return addFilterFlags(cmd, &filter)
 }
 
@@ -125,6 +134,17 @@ func (v verdict) settleNamed(ctx context.Context, c *call) error {
 		}
 	}
 	return nil
+}
+
+func (v verdict) preview(ctx context.Context, c *call, filter client.QuarantineFilter) error {
+	outcome, err := v.dryRun(c.node, ctx, filter)
+	if err != nil {
+		return err
+	}
+	for _, refusal := range outcome.Refused {
+		c.notef("%s would stay: %s", refusal.ID, refusal.Detail)
+	}
+	return c.result(outcome, "would %s %d, and leave %d", v.verb, outcome.Settled, len(outcome.Refused))
 }
 
 func (v verdict) settleSelected(ctx context.Context, c *call, filter client.QuarantineFilter) error {

@@ -224,11 +224,14 @@ func (c *Change) Retry(key string, s *State, h *Held, by Author) []Entry {
 // ErrNotInBulk refuses a retry that could do harm, unless an operator has singled its entry out.
 var ErrNotInBulk = errors.New("the entry is retried only by itself")
 
-// RetryInBulk is [Change.Retry] for an entry that an operator has not singled out. It deletes no
-// document, lets no entry's ttl take another's values, and leaves alone each field that has had a later value retried.
+// RetryInBulk is [Change.Retry] for an entry that an operator has not singled out. It deletes no document, takes no
+// hold from its winner, lets no entry's ttl take another's values, and leaves alone each field that has had a later value retried.
 func (c *Change) RetryInBulk(key string, s *State, h *Held, by Author) ([]Entry, error) {
 	if h.Deletes {
 		return nil, fmt.Errorf("%w, since it is a delete", ErrNotInBulk)
+	}
+	if err := s.checkHolds(h); err != nil {
+		return nil, err
 	}
 	if !h.knewDeadline && s.expiresByARetry() {
 		return nil, fmt.Errorf("%w, since its values were written for good, and would expire by another entry's ttl", ErrNotInBulk)

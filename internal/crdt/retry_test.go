@@ -18,10 +18,24 @@ func (s *swarm) retryInBulk(r *replica, backwards bool) {
 			now := state.Quarantine()
 			return c.RetryInBulk("k", state, &now[slices.IndexFunc(now, func(x Held) bool { return compareHeld(&x, &h) == 0 })], by)
 		}})
-		if h.Deletes != errors.Is(err, ErrNotInBulk) {
+		isHeld := errors.Is(err, ErrHeld) && slices.ContainsFunc(r.state().entries, func(e Entry) bool { return e.Kind == Claim })
+		if h.Deletes != errors.Is(err, ErrNotInBulk) && !isHeld {
 			s.t.Errorf("the retry of %+v gave %v", h, err)
 		}
 	}
+}
+
+func TestARetryInBulkLeavesAKeyToThePlainCreationThatWonIt(t *testing.T) {
+	playStory(t, `
+		1 put {"ship":"Ada"}
+		1 compact
+		2 claim-put {"ship":"Bea"}
+		heal
+		1 retry-in-bulk
+		heal => lost-claim 2 {"ship":"Bea"}; {"ship":"Ada"}
+		1 delete
+		1 retry-in-bulk
+		heal => {"ship":"Bea"}`)
 }
 
 func TestARetryStandsThoughItsEntryHasGone(t *testing.T) {
@@ -305,6 +319,9 @@ func TestARetryInBulkGoesByWhatTheWritersHadSeen(t *testing.T) {
 			1 compact
 			3 adopts
 			1 hears 3
+			1 retry-in-bulk
+			1 shows lost-claim 3 {"x":"old"}; {"x":"winner"}
+			1 delete
 			1 retry-in-bulk
 			heal
 			epochs at 1

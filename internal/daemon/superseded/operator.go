@@ -104,7 +104,7 @@ func (l *List) lookUp(ctx context.Context, id ID) (Value, error) {
 // In bulk it creates no document: that may have expired, and a value does not remember its write's time to live.
 func (l *List) Restore(ctx context.Context, id ID, idempotencyKey string, inBulk bool) (api.Receipt, error) {
 	// If this request has taken effect, the value is no longer listed, so its write cannot be made again.
-	errand := store.Errand{IdempotencyKey: idempotencyKey, Verb: "retry", ID: id.String()}
+	errand := store.Errand{IdempotencyKey: idempotencyKey, Verb: "retry", ID: id.String(), InBulk: inBulk}
 	if receipt, settled, err := l.node.Front.RecallErrand(ctx, errand); settled {
 		return receipt, err
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // settleAtOnce is how many documents a bulk retry or discard writes at a time.
@@ -127,10 +128,22 @@ func (s *Server) refuseBody(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
+// previewRetry fails as a retry in bulk would, and writes nothing.
+func (s *Server) previewRetry(ctx context.Context, id, _ string) (api.Receipt, error) {
+	receipt, err := s.backend.RetryInBulk(store.DryRun(ctx), id, "")
+	if errors.Is(err, store.ErrDryRun) {
+		err = nil
+	}
+	return receipt, err
+}
+
+// previewDiscard has nothing to try, since any entry may be discarded.
+func previewDiscard(context.Context, string, string) (api.Receipt, error) { return api.Receipt{}, nil }
+
 // settleMany serves a retry or a discard of one page of the entries that a filter
 // selects. It is safe to send again, since an entry that is settled is no longer listed.
-// With inOrder, a page of superseded values ends only with a key.
-func (s *Server) settleMany(settle settler, inOrder bool) handler {
+// With inOrder, a page of superseded values ends only with a key. A dry run calls preview instead.
+func (s *Server) settleMany(settle, preview settler, inOrder bool) handler {
 	return func(w http.ResponseWriter, r *http.Request, _ string) error {
 		q, err := parseFilter(r)
 		if err != nil {
@@ -150,11 +163,15 @@ func (s *Server) settleMany(settle settler, inOrder bool) handler {
 		if err != nil {
 			return inView(err, page.View)
 		}
-		outcome, err := settleEntries(r.Context(), page.Entries, settle)
+		how, dryRun := settle, r.URL.Query().Get("dry_run") == "true"
+		if dryRun {
+			how = preview
+		}
+		outcome, err := settleEntries(r.Context(), page.Entries, how)
 		if err != nil {
 			return err
 		}
-		outcome.Next = page.Next
+		outcome.Next, outcome.DryRun = page.Next, dryRun
 		return sendJSON(w, outcome)
 	}
 }
@@ -189,7 +206,7 @@ func settleEntries(ctx context.Context, entries []api.QuarantineEntry, settle se
 	}
 	var mu sync.Mutex
 	outcome := api.Settled{Refused: []api.Refusal{}}
-	note := func(id string, err error) error {
+	note := func(entry *api.QuarantineEntry, err error) error {
 		mu.Lock()
 		defer mu.Unlock()
 		problem, coded := errors.AsType[*api.Error](err)
@@ -201,7 +218,7 @@ func settleEntries(ctx context.Context, entries []api.QuarantineEntry, settle se
 		case problem.Code == api.CodeUnauthorized || problem.Code == api.CodeForbidden:
 			return err // its token has been revoked meanwhile
 		case problem.Code != api.CodeNotFound: // which means that it was settled meanwhile
-			outcome.Refused = append(outcome.Refused, api.Refusal{ID: id, Code: problem.Code, Detail: problem.Detail})
+			outcome.Refused = append(outcome.Refused, api.Refusal{ID: entry.ID, Key: entry.Key, Code: problem.Code, Detail: problem.Detail})
 		}
 		return nil
 	}
@@ -212,7 +229,7 @@ func settleEntries(ctx context.Context, entries []api.QuarantineEntry, settle se
 		group.Go(func() error {
 			for _, entry := range ofKey {
 				_, err := settle(ctx, entry.ID, "")
-				if err := note(entry.ID, err); err != nil {
+				if err := note(&entry, err); err != nil {
 					return err
 				}
 			}

@@ -122,7 +122,12 @@ func TestARetryByFilterDoesNoHarm(t *testing.T) {
 	newest := listed.Entries[0]
 	alpha.do("POST /v1/quarantine/"+newest.ID+"/retry?bulk=yes", "").is(400)
 	alpha.do("POST /v1/quarantine/"+newest.ID+"/retry?bulk=true", "").is(200)
-	alpha.do("POST /v1/quarantine/retry?node=beta", "").is(200, `"settled":2`, `"code":"conflict"`)
+	alpha.do("POST /v1/quarantine/retry?node=beta", "").is(200, `"settled":1`, `"key":"dock/1","code":"conflict"`, `"key":"hold","code":"conflict"`)
+	alpha.do("GET /v1/docs/hold", "").is(200, `{"ship":"Ada"}`)
+	if err := json.Unmarshal([]byte(alpha.do("GET /v1/quarantine?prefix=hold", "").is(200).body), &listed); err != nil {
+		t.Fatal(err)
+	}
+	alpha.do("POST /v1/quarantine/"+listed.Entries[0].ID+"/retry", "").is(200)
 	alpha.do("GET /v1/docs/dock/0", "").is(200, `{"bay":4,"ship":"newer"}`)
 	alpha.do("GET /v1/docs/dock/1", "").is(200, `{"ship":"Ada"}`)
 	if hold := alpha.do("GET /v1/docs/hold", "").is(200, `"draft"`).body; strings.Contains(hold, "expires") {

@@ -69,8 +69,8 @@ func (s *Server) table() []route {
 	add("GET", "/v1/conflicts?prefix&after&limit", token.Read, s.list(s.backend.Conflicts))
 	add("GET", "/v1/quarantine?prefix&reason&node&after&limit", token.Read, s.quarantine)
 	add("GET", "/v1/quarantine/counts?prefix&reason&node", token.Read, s.countQuarantine)
-	add("POST", "/v1/quarantine/retry?prefix&reason&node&all&after&limit", token.Write, s.settleMany(s.backend.RetryInBulk, true))
-	add("POST", "/v1/quarantine/discard?prefix&reason&node&all&after&limit", token.Write, s.settleMany(s.backend.Discard, false))
+	add("POST", "/v1/quarantine/retry?prefix&reason&node&all&dry_run&after&limit", token.Write, s.settleMany(s.backend.RetryInBulk, s.previewRetry, true))
+	add("POST", "/v1/quarantine/discard?prefix&reason&node&all&dry_run&after&limit", token.Write, s.settleMany(s.backend.Discard, previewDiscard, false))
 	add("POST", "/v1/quarantine/{id}/retry?bulk", token.Write, s.retryOne, api.HeaderIdempotencyKey)
 	add("DELETE", "/v1/quarantine/{id}", token.Write, s.settleOne(s.backend.Discard), api.HeaderIdempotencyKey)
 	add("GET", "/v1/status?clock&confirm", token.Read, s.status)
@@ -142,7 +142,7 @@ func (rt *route) checkParameters(r *http.Request) error {
 // choices has the values of each parameter that is a switch. Any other would read as "off".
 var choices = map[string][]string{
 	"all": {"true", "false"}, "force": {"true", "false"}, "unlisted": {"true", "false"}, "confirm": {"true", "false"},
-	"expired": {"true", "false"}, "bulk": {"true"}, "clock": {"full"},
+	"expired": {"true", "false"}, "bulk": {"true"}, "dry_run": {"true", "false"}, "clock": {"full"},
 }
 
 // bindingHeaders limit whether a request may take effect, how often, or on what.

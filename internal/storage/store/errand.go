@@ -10,7 +10,11 @@ import (
 
 // Errand is a request that is carried out partly beyond the store, such as the settling of a superseded
 // value. Its idempotency key is kept with those of all writes, and stands for its verb and id.
-type Errand struct{ IdempotencyKey, Verb, ID string }
+type Errand struct {
+	IdempotencyKey, Verb, ID string
+	// InBulk says that no operator has singled the value out, so its edits must pass [crdt.State.CheckRestore].
+	InBulk bool
+}
 
 // errandKey never has a document. To delete it takes a change's number, which a receipt needs, and does nothing else.
 const errandKey = crdt.SystemPrefix + "errand"
@@ -43,7 +47,22 @@ func (s *Store) WriteErrand(client context.Context, e Errand, edits []api.Edit) 
 	if err != nil {
 		return Receipt{}, err
 	}
+	for i := 0; i < len(w.steps) && e.InBulk; i++ {
+		w.steps[i].spareHolds()
+	}
 	return s.submit(w)
+}
+
+// spareHolds has a step refused if it would write over a claim.
+func (s *step) spareHolds() {
+	key, edit, makeEntries := s.key, s.edit, s.make
+	s.needsWhole = true // an abridged document lacks some claims
+	s.make = func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+		if err := state.CheckRestore(edit.Edit); err != nil {
+			return nil, refusal(key, err)
+		}
+		return makeEntries(c, state, by)
+	}
 }
 
 // NoteErrand durably uses up the key of an errand that writes nothing here. The receipt's

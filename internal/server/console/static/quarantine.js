@@ -27,7 +27,7 @@ const reasons = {
 const actions = {
   retry: {
     path: "retry", verb: "Retry", done: "Retried",
-    effect: "The values held back are written afresh on every depot, over those there now. A deleted document comes back with only those values. Of several entries, each field gets its latest value, and deletes are left listed.",
+    effect: "The values held back are written afresh on every depot, over those there now. A deleted document comes back with only those values. Of several entries, each field gets its latest value, and those that delete, or would write over a claim, are left listed.",
     effectOfDelete: "This entry is a delete. Retrying it deletes the document as it is now, on every depot.",
     send: (id, inBulk) => call("POST", `v1/quarantine/${id}/retry${inBulk ? "?bulk=true" : ""}`),
   },
@@ -102,15 +102,19 @@ function narrow(to) {
 /** Has the node settle all that the filter selects, a page at a time, however many that is. */
 async function settleAll(action) {
   const query = selection(filter.key);
-  let total;
-  await task.run(async () => void ({ total } = await readCounts(query)));
-  if (total === undefined || !(await confirm(`${action.verb} all ${entriesOf(total)} that match?`, action.effect, action.verb))) return;
+  const settlePage = async (more) => JSON.parse(await call("POST", `v1/quarantine/${action.path}?${new URLSearchParams({ ...query, all: true, limit: LISTED, ...more })}`));
+  let total, trial;
+  await task.run(async () => void ([{ total }, trial] = await Promise.all([readCounts(query), settlePage({ dry_run: true })])));
+  if (total === undefined) return;
+  const staying = trial.refused.length;
+  const forecast = staying > 0 ? ` In a dry run of the first ${count(trial.settled + staying)}, ${count(staying)} stay: ${trial.refused[0].detail}` : "";
+  if (!(await confirm(`${action.verb} all ${entriesOf(total)} that match?`, action.effect + forecast, action.verb))) return;
   progress = { done: 0, total };
   task.run(async () => {
     let refused = [];
     try {
       for (let after = ""; after !== null && !progress.stopped; ) {
-        const page = JSON.parse(await call("POST", `v1/quarantine/${action.path}?${new URLSearchParams({ ...query, all: true, after, limit: LISTED })}`));
+        const page = await settlePage({ after });
         progress.done += page.settled;
         refused = refused.concat(page.refused);
         after = page.next;
