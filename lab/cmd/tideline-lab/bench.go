@@ -25,7 +25,7 @@ const (
 )
 
 func benchCommand() *cobra.Command {
-	return parentCommand("bench", "Measure a rejoin, checking every answer", benchRejoinCommand(), benchDataCommand())
+	return parentCommand("bench", "Measure a rejoin, checking every answer", benchRejoinCommand(), benchRigCommand(), benchDataCommand())
 }
 
 // benchFlags are the flags of bench rejoin that are not fields of a Scenario or a Machine.
