@@ -24,6 +24,8 @@ var (
 	costNames = [...]string{"bytes sent", "statements", "bytes allocated"}
 	// mostGrowth is how far each may rise above its record. Allocations vary most, with what the collector leaves in pools.
 	mostGrowth = cost{1.05, 1.15, 1.5}
+	// slack is for a phase that has next to nothing to do.
+	slack = cost{0.01, 10, 50}
 )
 
 // mostGain is how far a cost may fall before it must be recorded anew. Otherwise a later change could give the gain back unseen.
@@ -79,7 +81,7 @@ func testCosts(t *testing.T, name string, phases []Phase) {
 	records := readCosts(t, path)
 	for _, p := range phases {
 		for i, now := range costs[p.Name] {
-			if was := records[p.Name][i]; now > was*mostGrowth[i] || now*mostGain < was {
+			if was := records[p.Name][i]; now > was*mostGrowth[i]+slack[i] || now*mostGain+slack[i] < was {
 				t.Errorf("%s: %.2f %s for each %s, and the record is %.2f. If that is meant, run go test ./lab/rig -update, and say why in the commit",
 					p.Name, now, costNames[i], p.Unit, was)
 			}
