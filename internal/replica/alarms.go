@@ -12,7 +12,8 @@ import (
 // ownAlarms lists what the replica itself has for an operator, beside the alarms of its parts.
 func (r *Replica) ownAlarms() []string {
 	alarms := slices.Sorted(maps.Values(r.epochs.rejected))
-	alarms = append(alarms, r.epochs.unreadable, r.joinAlarm(), r.ticketAlarm(), r.outgrownAlarm(), r.copyAlarm(), r.removalAlarm(), r.clockAlarm(), r.sizeAlarm(), r.litterAlarm(), r.leavingAlarm(), r.disputeAlarm())
+	alarms = append(alarms, r.catchup.Alarms()...)
+	alarms = append(alarms, r.epochs.unreadable, r.ticketAlarm(), r.removalAlarm(), r.clockAlarm(), r.sizeAlarm(), r.litterAlarm(), r.leavingAlarm(), r.disputeAlarm())
 	alarms = append(alarms, r.intentAlarms()...)
 	return slices.DeleteFunc(alarms, func(alarm string) bool { return alarm == "" })
 }

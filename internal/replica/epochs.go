@@ -196,7 +196,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 	folded := snap.ID().Number <= r.epoch.Number+1 && r.store.Clock().Includes(snap.Manifest().Cut) && !r.store.Overruled()
 	if !folded {
 		r.fresh.Revoke() // before any client can read the new view
-		r.doubt()
+		r.catchup.Skipped()
 	}
 	pause := r.store.Swap(snap)
 	r.stats.Swaps++
@@ -231,13 +231,13 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 // neighbours hear of it before any frame that belongs to it.
 func (r *Replica) enterEpoch() {
 	r.epoch, r.manifest = r.store.Epoch()
+	r.catchup.SetEpoch(r.epoch, r.manifest)
 	r.noteEpochsTime(r.manifest)
 	r.members.countVoters(r.manifest)
 	r.describeSelf()
 	if r.manifest == nil {
 		return
 	}
-	r.proof.testimony = make([]testimony, len(r.manifest.Voters))
 	r.publishOwn()
 	r.relay.SetEpoch(r.epoch, r.manifest.Cut)
 	r.updateStanding()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
@@ -71,7 +72,7 @@ func TestASwarmRefoundedOnADiskThatNeverCaughtUpIsCurrent(t *testing.T) {
 	}
 	renewed.withoutMajority = true
 	renewed.restartOn(memfs.New(2))
-	renewed.await("it serves", func() bool { return !renewed.joining() })
+	renewed.await("it serves", func() bool { return !renewed.catchup.TurnsClientsAway() })
 	renewed.node.Crash()
 	ticket, err := Refound(t.Context(), renewed.storeConfig())
 	must(t, err)
@@ -79,7 +80,7 @@ func TestASwarmRefoundedOnADiskThatNeverCaughtUpIsCurrent(t *testing.T) {
 		d.follow = ticket
 		d.restartOn(d.disk)
 	}
-	if renewed.stage != joined { // or it would wait for a follower, and there may be none
+	if renewed.catchup.Stage() != catchup.Joined { // or it would wait for a follower, and there may be none
 		t.Errorf("the founder has %+v", renewed.Status(false))
 	}
 	awaitCurrent(kept, renewed)
@@ -106,7 +107,7 @@ func TestADepotThatHasForkedCanBeLetInToExportItsWrites(t *testing.T) {
 	founder.await("it asks for the operator", func() bool { return founder.hasAlarm("--join-without-majority") })
 	founder.withoutMajority, founder.seed = true, s[1]
 	founder.restartOn(founder.disk)
-	founder.await("it serves", func() bool { return !founder.joining() })
+	founder.await("it serves", func() bool { return !founder.catchup.TurnsClientsAway() })
 	if doc, view := founder.get("mine"); doc != `{"n":1}` || !view.Stale {
 		t.Errorf("it shows %s in %+v", doc, view)
 	}

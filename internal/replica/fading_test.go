@@ -20,7 +20,7 @@ func TestAnOutageThatEndsAsTheMajorityFadesLeavesADepotCurrent(t *testing.T) {
 		if d.state != api.StateCurrent {
 			t.Fatalf("it is %s, and in the majority: %v", d.state, d.inMajority())
 		}
-		lackedProof = lackedProof || !d.proof.holds
-		return lackedProof && d.proof.holds
+		lackedProof = lackedProof || !d.catchup.Proved()
+		return lackedProof && d.catchup.Proved()
 	})
 }

@@ -48,7 +48,7 @@ func (in *intents) note(list roster.Roster, now time.Time) {
 
 // depotOf names the depot that a writer ran at, or is empty if the node cannot tell.
 func (r *Replica) depotOf(w roster.Writer) (depot string) {
-	r.writtenBy(clock.Vector{clock.WriterID(w): 1}, func(name string) bool {
+	r.store.WrittenBy(clock.Vector{clock.WriterID(w): 1}, func(name string) bool {
 		depot = name
 		return false
 	})
@@ -58,7 +58,7 @@ func (r *Replica) depotOf(w roster.Writer) (depot string) {
 // dropDeadIntents takes back those that nobody can finish. It waits for a proof, since the node may lack a removal that was finished.
 func (r *Replica) dropDeadIntents() {
 	m, in := &r.members, &r.members.intents
-	if !r.proof.holds || in.checked || m.unread || m.changed.Load() || m.read.running || !in.drop.ready(r) {
+	if !r.catchup.Proved() || in.checked || m.unread || m.changed.Load() || m.read.running || !in.drop.ready(r) {
 		return
 	}
 	for _, intent := range in.open {

@@ -32,7 +32,7 @@ func TestAnEmptyDiskWaitsToBeLevelWithANeighbourButNotForEveryBacklog(t *testing
 	for _, d := range s[:3] {
 		d.busyFor = 20 * time.Second
 	}
-	empty.await("it serves", func() bool { return !empty.joining() })
+	empty.await("it serves", func() bool { return !empty.catchup.TurnsClientsAway() })
 	if doc, view := empty.get("j9999"); doc != `{"n":1}` || !view.Stale || !empty.relay.Offered(returner.sync.self) {
 		t.Errorf("it shows %s in %+v", doc, view)
 	}
@@ -58,7 +58,7 @@ func TestEmptyDisksDoNotServeForBeingLevelWithEachOther(t *testing.T) {
 	for _, d := range full {
 		d.busyFor = held // so their runs come late
 	}
-	serving := func() bool { return !empty[0].joining() || !empty[1].joining() }
+	serving := func() bool { return !empty[0].catchup.TurnsClientsAway() || !empty[1].catchup.TurnsClientsAway() }
 	if a.world.RunUntil(serving, held-time.Second) {
 		t.Fatalf("one serves, and they have %d and %d changes", empty[0].store.Seq(a.sync.self), empty[1].store.Seq(a.sync.self))
 	}
@@ -72,7 +72,7 @@ func TestEmptyDisksDoNotServeForBeingLevelWithEachOther(t *testing.T) {
 		d.busyFor = 0
 	}
 	for _, d := range empty {
-		d.await("it serves", func() bool { return !d.joining() })
+		d.await("it serves", func() bool { return !d.catchup.TurnsClientsAway() })
 		if doc, _ := d.get("j9999"); doc != `{"n":1}` {
 			t.Errorf("%s shows %s", d.node.Name, doc)
 		}
@@ -94,7 +94,7 @@ func TestAnEmptyDiskThatAnEpochOvertakesServesStaleAndKeepsItsWrites(t *testing.
 	returner.busyFor = late
 	a.world.Heal()
 	empty.start()
-	empty.await("it serves", func() bool { return !empty.joining() })
+	empty.await("it serves", func() bool { return !empty.catchup.TurnsClientsAway() })
 	empty.busyFor = late // so it neither folds nor builds
 	old := empty.epoch
 	a.compactNow()
@@ -136,7 +136,7 @@ func TestAnEmptyDiskDoesNotServeForBeingLevelOnAnEpochThatHasPassed(t *testing.T
 			return n.Name == "d" && n.HeardMajority.After(empty.startedAt)
 		})
 	})
-	if a.world.Run(20 * time.Second); !empty.joining() {
+	if a.world.Run(20 * time.Second); !empty.catchup.TurnsClientsAway() {
 		t.Errorf("it serves %v, and the swarm is on %v", empty.epoch, a.epoch)
 	}
 }
@@ -193,14 +193,14 @@ func TestAnEmptyDiskAmongLaggardsNeverDeniesItsDepotsWrite(t *testing.T) {
 		if laggards[0].state != api.StateCurrent {
 			t.Fatal("the laggard has already noticed the cut")
 		}
-		if empty.world.RunUntil(func() bool { return !empty.joining() }, 2*time.Minute) {
+		if empty.world.RunUntil(func() bool { return !empty.catchup.TurnsClientsAway() }, 2*time.Minute) {
 			t.Fatalf("beside %d laggards it serves epoch %s", count, empty.epoch)
 		}
 		if !empty.levelWith(laggards[0]) || !empty.hasAlarm("--join-without-majority") || laggards[0].state != api.StateOffline {
 			t.Errorf("the laggard is %s, and the empty disk has %+v", laggards[0].state, empty.Status(false))
 		}
 		empty.world.Heal()
-		empty.await("it serves", func() bool { return !empty.joining() })
+		empty.await("it serves", func() bool { return !empty.catchup.TurnsClientsAway() })
 		if doc, _ := empty.get("mine"); doc != `{"n":1}` {
 			t.Errorf("it shows %s", doc)
 		}
@@ -214,7 +214,7 @@ func TestAWaivedEmptyDiskIsStaleAndUncountedEvenAfterARestart(t *testing.T) {
 	commitWithout(s, laggards...)
 	empty.withoutMajority = true
 	wipeBeside(laggards, empty)
-	empty.await("it serves", func() bool { return !empty.joining() })
+	empty.await("it serves", func() bool { return !empty.catchup.TurnsClientsAway() })
 	empty.increment("meanwhile")
 	empty.world.Run(10 * time.Second) // for the laggards to notice the cut
 	for range 2 {
@@ -242,12 +242,12 @@ func TestANodeThatStopsJustAfterCatchingUpIsNotTakenForWaived(t *testing.T) {
 	wipeBeside(s[:2], empty)
 	empty.await("it is listed as joining", func() bool { return empty.listing().Joining })
 	empty.members.announce.notBefore = empty.host.Now().Add(time.Hour) // so that the crash comes first
-	empty.await("it serves", func() bool { return !empty.joining() })
+	empty.await("it serves", func() bool { return !empty.catchup.TurnsClientsAway() })
 	if !empty.listing().Joining {
 		t.Fatal("it has corrected its listing already")
 	}
 	empty.node.Crash()
-	if empty.start(); !empty.stage.caughtUp() {
+	if empty.start(); !empty.catchup.Stage().CaughtUp() {
 		t.Errorf("it has %+v", empty.Status(false))
 	}
 	awaitCurrent(s...)
@@ -261,7 +261,7 @@ func TestOneOfTwoDepotsLosesItsDisk(t *testing.T) {
 	awaitCurrent(s...)
 	b.withoutMajority = true
 	wipeBeside(s[:1], b)
-	b.await("it serves", func() bool { return !b.joining() })
+	b.await("it serves", func() bool { return !b.catchup.TurnsClientsAway() })
 	must(t, b.Front().Vouch(t.Context(), "b"))
 	awaitCurrent(s...)
 	a.compactNow()
@@ -314,7 +314,7 @@ func TestAnEmptyDiskServesThoughEpochsKeepOvertakingIt(t *testing.T) {
 	for range 60 {
 		a.increment("k")
 		a.compactNow()
-		if !empty.joining() {
+		if !empty.catchup.TurnsClientsAway() {
 			if doc, view := empty.get("mine"); doc != `{"n":1}` || !view.Stale {
 				t.Errorf("it shows %s in %+v", doc, view)
 			}
@@ -341,7 +341,7 @@ func TestAnEmptyDiskThatIsLevelWithAReturnerStillWaitsForItsDepotsWrites(t *test
 	}
 	a.world.Heal()
 	empty.start()
-	empty.await("it serves", func() bool { return !empty.joining() })
+	empty.await("it serves", func() bool { return !empty.catchup.TurnsClientsAway() })
 	if doc, _, err := empty.Front().Get(t.Context(), "k9999"); err != nil {
 		t.Errorf("it shows %s: %v", doc.Doc, err)
 	}

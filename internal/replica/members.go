@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
@@ -183,7 +184,7 @@ func (r *Replica) correctListing() {
 		Addr:    r.mesh.Addr(),
 		Writer:  roster.Writer(r.cfg.Store.Writer),
 		Votes:   !r.cfg.NoVote,
-		Joining: !r.stage.caughtUp(),
+		Joining: !r.catchup.Stage().CaughtUp(),
 		Format:  snapshot.NewestFormat,
 		Hub:     have.Hub || r.mesh.Reachable(),
 		Follows: m.list.Following(),
@@ -197,7 +198,7 @@ func (r *Replica) correctListing() {
 		return
 	case m.removed:
 		key, patch = roster.Removal(want.Name) // so that a restart does not forget it
-	case have.Says(want) && r.stage != enlisting:
+	case have.Says(want) && r.catchup.Stage() != catchup.Enlisting:
 		return
 	case len(r.mesh.Neighbours()) == 0 && !r.mesh.InMajority():
 		// Nobody would hear. A node that restarts over and over while it is cut off
@@ -225,7 +226,7 @@ func (r *Replica) correctListing() {
 // has reached another node.
 func (r *Replica) announced() bool {
 	dot := r.members.announcement
-	current := dot.Seq > 0 && r.members.announcedAs.Joining != r.stage.caughtUp()
+	current := dot.Seq > 0 && r.members.announcedAs.Joining != r.catchup.Stage().CaughtUp()
 	return current && (r.manifest.Cut.Covers(dot) || r.relay.Acked(dot))
 }
 

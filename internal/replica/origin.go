@@ -4,24 +4,11 @@ import (
 	"context"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 )
 
-// Origin says how far a data folder is known to be the one that its node last ran on. The file system can
-// tell a folder whose files were copied or restored from the one that was left. It cannot tell a whole disk that
-// was put back, so [Original] proves nothing, and the rules for a restart still apply.
-type Origin uint8
-
-const (
-	// Original shows no sign of being a copy, or has made up for it since.
-	Original Origin = iota
-	// Copied may lack anything. It testifies as an empty disk does, until it has a [proof]. If it is its epoch's
-	// only voter it makes no epoch: the original may have made one with a depot of which nobody in reach has heard.
-	Copied
-)
-
-// origin is the folder's, and what has been saved of it.
+// origin is what has been saved of the folder's [catchup.Origin].
 type origin struct {
-	is    Origin
 	saved mark
 	save  chore
 }
@@ -29,30 +16,18 @@ type origin struct {
 // mark is the folder's state when its origin was saved. A copy that is written over the folder leaves alone
 // a file that has not changed since, so the origin is saved again as the folder moves on.
 type mark struct {
-	is      Origin
+	is      catchup.Origin
 	epoch   epoch.ID
 	changes uint64
 	made    bool
 }
 
-func (r *Replica) originAtStart() Origin {
-	if !r.startedWithEpoch { // it joins first in any case
-		return Original
-	}
-	return r.cfg.Origin
-}
-
-func (r *Replica) tendOrigin() {
-	o := &r.origin
-	switch {
-	case r.manifest == nil: // a folder with no mark counts as a copy, should the node stop before it knows better
+func (r *Replica) saveOrigin() {
+	if r.manifest == nil { // a folder with no mark counts as a copy, should the node stop before it knows better
 		return
-	case r.vouchedFor() || r.proof.holds && !r.restartedAsSoleVoter():
-		o.is = Original
-	case !r.startedWithEpoch && r.restartedAsSoleVoter(): // an empty disk has forgotten no less than a copy
-		o.is = Copied
 	}
-	next := mark{is: o.is, epoch: r.epoch, changes: o.saved.changes, made: true}
+	o := &r.origin
+	next := mark{is: r.catchup.Origin(), epoch: r.epoch, changes: o.saved.changes, made: true}
 	changes := r.changes.Load()
 	due := next != o.saved || changes != o.saved.changes && r.host.Now().Sub(o.save.ended) >= markEvery
 	if !due || r.cfg.SaveOrigin == nil || !o.save.ready(r) {
@@ -68,7 +43,7 @@ func (r *Replica) tendOrigin() {
 
 // copyStall takes the place of the vote's own account, which would ask for this node to be brought back.
 func (r *Replica) copyStall() string {
-	if r.origin.is != Copied || !r.restartedAsSoleVoter() {
+	if r.catchup.Origin() != catchup.Copied || !r.restartedAsSoleVoter() {
 		return ""
 	}
 	return "compaction is stalled: this node is its epoch's only voter, and its data folder was copied or restored, or began empty. If the earlier one made an epoch that this lacks, " +
@@ -76,10 +51,12 @@ func (r *Replica) copyStall() string {
 		"and on this epoch, or if there are none, run: tideline members vouch " + r.cfg.Store.Name
 }
 
-func (r *Replica) copyAlarm() string {
-	if r.origin.is != Copied || r.stage != joined || !r.inMajority() || r.host.Now().Sub(r.startedAt) <= joinAlarmAfter || r.allVotersInTouch() {
-		return ""
+// mayHaveASuccessor reports that a sole voter cannot yet rule out an epoch that its disk has forgotten. To have
+// met other nodes is not enough, for those may have missed that epoch too: see rollcall.go.
+func (r *Replica) mayHaveASuccessor() bool {
+	if !r.restartedAsSoleVoter() {
+		return false
 	}
-	return "this node's data folder is a copy, and it has yet to catch up with a depot that is known to have missed nothing, so it is stale. " +
-		"Bring back the voters that are away; or, if the copy was made after this depot last ran, run: tideline members vouch " + r.cfg.Store.Name
+	learningOfMembers := r.catchup.MetAnother() && (r.members.changed.Load() || r.members.read.running)
+	return !r.inMajority() || r.catchup.Origin() == catchup.Copied || learningOfMembers || len(r.absentees()) > 0
 }

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
 // restartOnCopy is for a copy that the file system shows to be one.
 func (d *depot) restartOnCopy(disk *memfs.FS) {
-	d.folder = Copied
+	d.folder = catchup.Copied
 	d.restartOn(disk)
 }
 
@@ -46,7 +47,7 @@ func TestAFounderOnACopyThatKnowsNobodyMakesNoEpoch(t *testing.T) {
 			wiped.restartOn(wiped.disk)
 			awaitCurrent(s...)
 			must(t, founder.tryToCompact())
-			if doc, _ := other.get("mine"); doc != `{"n":1}` || founder.folder != Original {
+			if doc, _ := other.get("mine"); doc != `{"n":1}` || founder.folder != catchup.Original {
 				t.Errorf("the swarm shows %s, and the folder's origin is %d", doc, founder.folder)
 			}
 		})
@@ -106,7 +107,7 @@ func TestACopyOfAFounderThatHasMissedNoEpochIsVouchedFor(t *testing.T) {
 func TestTheFolderIsMarkedAnewAsItChanges(t *testing.T) {
 	a := newSwarm(t, "a")[0]
 	marks := 0
-	a.cfg.SaveOrigin = func(Origin) error { marks++; return nil }
+	a.cfg.SaveOrigin = func(catchup.Origin) error { marks++; return nil }
 	for what, change := range []func(){func() { a.increment("k") }, a.compactNow} {
 		a.world.Run(time.Minute)
 		before := marks
@@ -125,7 +126,7 @@ func TestALoneDepotThatWasMovedIsVouchedForOnce(t *testing.T) {
 	a.restartOnCopy(a.disk.Clone())
 	a.neverCompacts(time.Second)
 	must(t, a.Front().Vouch(t.Context(), "a"))
-	a.await("the folder is marked", func() bool { return a.folder == Original })
+	a.await("the folder is marked", func() bool { return a.folder == catchup.Original })
 	a.restartOn(a.disk)
 	must(t, a.tryToCompact())
 }
@@ -157,7 +158,7 @@ func TestACopyAndALaggardAreStale(t *testing.T) {
 			owner.world.Heal()
 			awaitCurrent(s...)
 		}
-		owner.await("the folder is marked", func() bool { return owner.folder == Original })
+		owner.await("the folder is marked", func() bool { return owner.folder == catchup.Original })
 	}
 }
 

@@ -114,8 +114,8 @@ func TestADepotThatNoticedAShortOutageTakesNoProofFromOneThatDidNot(t *testing.T
 	for chained := range 2 {
 		s, noticed, others := cutOffUntilOneNotices(t)
 		a, region := s[0], s[4:]
-		if others[0].state != api.StateCurrent || others[0].standing() > unproved {
-			t.Errorf("one that has yet to notice is %s, and would hand on standing %d", others[0].state, others[0].standing())
+		if others[0].state != api.StateCurrent || others[0].catchup.HandsOnProof() {
+			t.Errorf("one that has yet to notice is %s, and would hand on a proof: %t", others[0].state, others[0].catchup.HandsOnProof())
 		}
 		a.world.Heal()
 		if chained == 1 { // so its only neighbour hears of the majority before it knows of any gap
@@ -240,7 +240,7 @@ func TestADiskThatHasProvedOldStaysShutThroughARestart(t *testing.T) {
 	awaitCurrent(s...)
 	owner.thinLink()
 	owner.restartOn(old)
-	owner.await("it knows", owner.joining)
+	owner.await("it knows", owner.catchup.TurnsClientsAway)
 	split(owner)
 	owner.world.Run(time.Second)
 	owner.restartOn(owner.disk)
@@ -257,7 +257,7 @@ func TestARestoredDiskAndALaggardAreNoMajority(t *testing.T) {
 	owner.world.Run(time.Minute)
 	split(laggard, owner)
 	owner.restartOn(old)
-	if owner.world.RunUntil(func() bool { return !owner.joining() || laggard.state == api.StateCurrent }, time.Minute) {
+	if owner.world.RunUntil(func() bool { return !owner.catchup.TurnsClientsAway() || laggard.state == api.StateCurrent }, time.Minute) {
 		t.Errorf("the laggard is %s, and the restored disk is %s", laggard.state, owner.state)
 	}
 	owner.world.Heal()
@@ -363,7 +363,7 @@ func TestANewDiskThatMeetsItsDepotsLastWritesLateNeedsNoMajorityToServeAgain(t *
 	owner.world.Run(time.Minute)
 	owner.thinLink()
 	split(heir, owner)
-	owner.await("it knows", owner.joining)
+	owner.await("it knows", owner.catchup.TurnsClientsAway)
 	owner.neverDeniesLast()
 }
 
@@ -380,10 +380,10 @@ func TestADiskThatWaitsForWritesAtAStuckDepotSaysSoAndCanBeLetIn(t *testing.T) {
 	owner.world.Heal()
 	owner.seed = heir
 	owner.restartOn(memfs.New(2))
-	if owner.world.Run(time.Minute); !owner.joining() || !owner.hasAlarm("that d knows of") {
+	if owner.world.Run(time.Minute); !owner.catchup.TurnsClientsAway() || !owner.hasAlarm("that d knows of") {
 		t.Fatalf("it has %+v", owner.Status(false))
 	}
 	owner.withoutMajority = true
 	owner.restartOn(owner.disk)
-	owner.await("it serves", func() bool { return !owner.joining() })
+	owner.await("it serves", func() bool { return !owner.catchup.TurnsClientsAway() })
 }

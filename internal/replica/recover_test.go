@@ -226,7 +226,7 @@ func TestAHubOnACopyFromTheFirstDayStaysShutOnceItHasBeenShownItsWrites(t *testi
 	awaitCurrent(s...)
 	hub.thinLink()
 	hub.restartOn(old)
-	hub.await("it knows", hub.joining)
+	hub.await("it knows", hub.catchup.TurnsClientsAway)
 	hub.neverDeniesLast()
 	awaitCurrent(s...)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -66,7 +67,7 @@ func (t Ticket) admits(m *snapshot.Manifest) error {
 
 // ticketAlarm is for a ticket that was misheard, or was left in the settings from an earlier swarm.
 func (r *Replica) ticketAlarm() string {
-	if !r.cfg.Follow.leadsFrom(r.manifest) || r.newest() != r.epoch || r.host.Now().Sub(r.startedAt) <= joinAlarmAfter {
+	if !r.cfg.Follow.leadsFrom(r.manifest) || r.newest() != r.epoch || r.host.Now().Sub(r.startedAt) <= catchup.AlarmAfter {
 		return ""
 	}
 	return fmt.Sprintf("this node has been told to follow the ticket %s, and has met no depot of that swarm, so it is stale and makes no epoch. "+

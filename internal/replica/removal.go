@@ -148,7 +148,7 @@ func (r *Replica) pollVoters(m *removal) {
 			p.calls[v.Name] = call{answered: holds, endedAt: r.host.Now()}
 		}
 		switch c := p.calls[v.Name]; {
-		case c.open || c.answered || now.Sub(c.endedAt) < minGoalPause:
+		case c.open || c.answered || now.Sub(c.endedAt) < minPollPause:
 		case v.Name == r.cfg.Store.Name:
 			take(r.answerLeavers(request[1:]), nil)
 		case now.Sub(r.mesh.LastHeard(v.Name)) < pollHeardWithin:
@@ -162,7 +162,7 @@ func (r *Replica) pollVoters(m *removal) {
 func (r *Replica) answerLeavers(request []byte) []byte {
 	in := wire.NewReader(string(request))
 	intent, askersEpoch := clock.ReadDot(in), in.Uvarint()
-	if in.Done() != nil || !r.stage.caughtUp() || r.members.unread || !r.store.Clock().Covers(intent) {
+	if in.Done() != nil || !r.catchup.Stage().CaughtUp() || r.members.unread || !r.store.Clock().Covers(intent) {
 		return nil
 	}
 	answer := leavers{names: r.latestRoster().Leaving()}

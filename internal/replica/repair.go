@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
@@ -46,7 +47,7 @@ func (r *Replica) dropDamage() {
 func (r *Replica) resume() {
 	c := &r.chores
 	regained, behind := r.store.Behind()
-	if behind == nil || r.joining() {
+	if behind == nil || r.catchup.TurnsClientsAway() {
 		return
 	}
 	// A node that is cut off has its own writes, and nobody to wait for. It serves, marked stale.
@@ -57,7 +58,7 @@ func (r *Replica) resume() {
 		c.calmSince = r.host.Now()
 	}
 	if regained || calm && !r.store.SalvageDue() && r.host.Now().Sub(c.calmSince) >= settleRepair {
-		r.resumeStore(r.stage == waived, func() { c.calmSince = time.Time{} })
+		r.resumeStore(r.catchup.Stage() == catchup.Waived, func() { c.calmSince = time.Time{} })
 	}
 }
 

@@ -14,9 +14,7 @@
 //	epochs.go    which epoch to move to, and the swap
 //	voting.go    this node's part in choosing the next, with rollcall.go
 //	early.go     when to compact ahead of the timer
-//	state.go     whether the node is current or stale
-//	proof.go     how it knows that it has caught up, with goals.go
-//	join.go      when a node with an empty or old disk may serve, with olddisk.go and origin.go
+//	state.go     the facts from which package catchup decides whether the node is stale, with origin.go
 //	alarms.go    what needs an operator, with status.go and leaving.go
 //	members.go   the roster, and this node's listing in it, with newcomers.go, removal.go and intents.go
 //	chores.go    upkeep of the disk, with sweep.go and repair.go
@@ -38,7 +36,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -49,6 +46,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
@@ -76,8 +74,8 @@ type Config struct {
 	// Heard, if set, carries on what neighbours had said of the time before this start.
 	Heard *HeardTime
 	// Origin is what the data folder shows of itself. SaveOrigin, if set, makes it show that from now on. It is called off the loop.
-	Origin     Origin
-	SaveOrigin func(Origin) error
+	Origin     catchup.Origin
+	SaveOrigin func(catchup.Origin) error
 	// Slept, if set, is how long the machine has been asleep in all. It is called on any goroutine.
 	Slept func() time.Duration
 	// Cores is how many the node may use. With the uplink, it sets how many depots a hub serves.
@@ -115,6 +113,7 @@ type Replica struct {
 	transfer *transfer.Transfer
 	copies   *copies.Copies
 	ask      *ask.Ask
+	catchup  *catchup.Tracker
 	links    map[host.Link]host.Peer
 
 	// epoch and manifest change only in the turn of the loop that swaps the
@@ -122,8 +121,6 @@ type Replica struct {
 	epoch    epoch.ID
 	manifest *snapshot.Manifest
 
-	entrance
-	proof          proof
 	roll           roll
 	origin         origin
 	sync           syncStore
@@ -150,9 +147,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	sc := cfg.Store
 	r := &Replica{chores: newChores(), cfg: cfg, host: h, log: sc.Log, fresh: front.NewFreshness(sc.Now), links: map[host.Link]host.Peer{}}
 	r.startedAt = h.Now()
-	r.joinBegan = r.startedAt
 	r.tokenCheck.read.urgent = true // a thief could keep the node busy
-	r.proof.pursuits, r.shownOwn = map[host.Link]*pursuit{}, map[host.Link]clock.Vector{}
 	r.roll.calls = map[string]call{}
 	r.timeOfDay.own, r.timeOfDay.steady, r.timeOfDay.slept = sc.Wall, sc.Now, cfg.Slept
 	r.timeOfDay.remember(cfg.Heard)
@@ -197,6 +192,9 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		CheckRoom: func(bytes int64) error { return vfs.CheckRoom(sc.FS, bytes) },
 		Log:       sc.Log,
 	}, r.store.Shelf(), r.transfer)
+	r.catchup = catchup.New(h, catchup.Config{
+		Self: epoch.Voter{Name: sc.Name, Writer: sc.Writer}, Origin: cfg.Origin, WithoutMajority: cfg.JoinWithoutMajority, Log: sc.Log,
+	}, r.store, r.mesh, r.relay)
 	r.sync.epochFirst = r.epochComesFirst
 	r.sync.nearSwap = r.nearSwap
 	r.sync.judged = r.relay.NoteApplied
@@ -205,15 +203,13 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	// The roster comes first, or a founder would count itself a majority for a while.
 	r.members.list, err = r.readRoster(ctx)
 	r.members.unread = err != nil // a later tick tries again
-	r.stage, r.startedWithEpoch = r.stageAtStart(), manifest != nil
-	r.origin.is = r.originAtStart()
-	r.doubt()
 	r.enterEpoch()
 	if cfg.Hub != nil {
 		cfg.Hub.Swapped(r.epoch.Number, r.store.Clock())() // nobody was watching before this
 	}
 	r.setRoster(r.members.list)
-	r.prove()
+	r.observe()
+	r.catchup.Prove()
 	r.updateState()
 	return r, nil
 }
@@ -251,10 +247,9 @@ func (r *Replica) Tick() {
 	r.tendDeadlines()
 	r.tendDisk()
 	r.watchLeaving()
-	r.noteFlow()
-	r.prove()
-	r.join()
-	r.tendOrigin()
+	r.noteStoring()
+	r.catchUp()
+	r.saveOrigin()
 	r.compactEarly()
 	r.updateState()
 }
@@ -329,7 +324,10 @@ func (r neighbours) NeighbourChanged(n mesh.Neighbour) {
 	r.compact.SetNeighbour(n.Link, n.Epoch)
 	r.copies.SetNeighbour(n.Link)
 	r.ask.SetNeighbour(n.Link, n.Name)
-	r.meet(n)
+	if n.Epoch.Number > 0 {
+		r.roll.meet(n.Name)
+	}
+	r.catchup.Meet(n)
 }
 
 func (r neighbours) NeighbourDown(link host.Link) {
@@ -338,6 +336,5 @@ func (r neighbours) NeighbourDown(link host.Link) {
 	r.compact.DropNeighbour(link)
 	r.copies.DropNeighbour(link)
 	r.ask.DropNeighbour(link)
-	delete(r.proof.pursuits, link)
-	delete(r.shownOwn, link)
+	r.catchup.DropNeighbour(link)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
@@ -70,7 +71,7 @@ func (r *Replica) absentees() (names []string) {
 
 // callRoll asks each absentee once, and again whenever there is new word of it.
 func (r *Replica) callRoll() {
-	if !r.restartedAsSoleVoter() || !r.metAnother || r.newest() != r.epoch {
+	if !r.restartedAsSoleVoter() || !r.catchup.MetAnother() || r.newest() != r.epoch {
 		return
 	}
 	for _, name := range r.absentees() {
@@ -123,7 +124,7 @@ func (r *Replica) answerRoll() []byte {
 
 // rollStall takes the place of the vote's own account, which would ask for this node to be brought back.
 func (r *Replica) rollStall() string {
-	if !r.restartedAsSoleVoter() || r.vouchedFor() || !r.inMajority() || r.host.Now().Sub(r.startedAt) <= joinAlarmAfter {
+	if !r.restartedAsSoleVoter() || r.vouchedFor() || !r.inMajority() || r.host.Now().Sub(r.startedAt) <= catchup.AlarmAfter {
 		return ""
 	}
 	// A depot that has only just come is no cause for alarm.

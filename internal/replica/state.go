@@ -1,68 +1,124 @@
 package replica
 
 import (
-	"errors"
+	"context"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
-	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-// decideState works out what the node is. It is current only if nothing says otherwise.
-func (r *Replica) decideState(proved bool) string {
-	_, behind := r.store.Behind()
-	switch {
-	case errors.Is(behind, store.ErrJoining):
-		return api.StateJoining
-	case !r.inMajority() || r.members.removed:
-		return api.StateOffline
-	case r.stage != joined || r.members.unread:
-		return api.StateRejoining
-	case r.newest() != r.epoch || r.cfg.Follow.leadsFrom(r.manifest): // it has an epoch to move to
-		return api.StateRejoining
-	case behind != nil || r.store.Health().Failure != nil || r.damaged(): // its disk is in trouble
-		return api.StateRejoining
-	case !proved || !r.upToDate():
-		return api.StateRejoining
-	case r.compact.Recovering():
-		return api.StateRejoining
-	}
-	return api.StateCurrent
+// Package catchup decides what the node is. This file brings it the facts, and acts on its verdict.
+
+func (r *Replica) observe() {
+	counted := r.members.counted
+	stage := r.catchup.Stage()
+	r.catchup.Observe(catchup.Facts{
+		Newest:        r.newest(),
+		Crossing:      r.cfg.Follow.leadsFrom(r.manifest),
+		RosterUnread:  r.members.unread,
+		Removed:       r.members.removed,
+		OnlyDepot:     r.isOnlyDepot(),
+		CountsAlone:   len(counted) == 1 && counted[0].Name == r.cfg.Store.Name,
+		KnowsAVoter:   r.knowsAVoter(),
+		Announced:     stage == catchup.Enlisting && r.announced(),
+		Vouched:       r.vouchedFor(),
+		DiskInTrouble: r.store.Health().Failure != nil || r.damaged(),
+		Resuming:      r.chores.superblock.running,
+		Recovering:    r.compact.Recovering(),
+		Disputed:      r.inDispute(),
+	})
+}
+
+func (r *Replica) knowsAVoter() bool {
+	hasAddress := func(v epoch.Voter) bool { return r.members.list.Find(v.Name).Addr != "" }
+	return r.manifest != nil && slices.ContainsFunc(r.manifest.Voters, hasAddress)
 }
 
 // updateState tells clients, peers and the vote what the node is.
-func (r *Replica) updateState() {
-	r.reviewProof()
+func (r *Replica) updateState() catchup.Verdict {
 	r.updateStanding()
-	state := r.decideState(r.proof.letsItBeFresh())
-	if state != r.state {
-		r.log.Info("the node is "+state, "epoch", r.epoch)
-		r.state = state
+	r.observe()
+	v := r.catchup.Decide()
+	if v.State != r.state {
+		r.log.Info("the node is "+v.State, "epoch", r.epoch)
+		r.state = v.State
 	}
-	current, fresh := state == api.StateCurrent, r.shownState() == api.StateCurrent
-	if fresh {
+	if v.Fresh() {
 		r.fresh.Renew(r.epoch.Number)
 	} else {
 		r.fresh.Revoke()
 	}
-	r.tokenCheck.sound.Store(state != api.StateJoining && r.isSound())
-	r.compact.SetReady(current || r.proof.dammed && r.decideState(true) == api.StateCurrent)
-	r.compact.SetInTouch(r.inMajority())
+	r.tokenCheck.sound.Store(v.State != api.StateJoining && r.isSound())
+	r.compact.SetReady(v.MayPropose)
+	r.compact.SetInTouch(r.catchup.InMajority())
 	r.describeSelf()
-	if hub := r.cfg.Hub; hub != nil && state != api.StateJoining {
-		hub.SetView(api.View{Epoch: view.APIEpoch(r.epoch), Stale: !fresh})
+	if hub := r.cfg.Hub; hub != nil && v.State != api.StateJoining {
+		hub.SetView(api.View{Epoch: view.APIEpoch(r.epoch), Stale: !v.Fresh()})
+	}
+	return v
+}
+
+// catchUp ticks the tracker, and has the store follow it to its next stage.
+func (r *Replica) catchUp() {
+	r.observe()
+	earned, stage := r.catchup.Tick(), r.catchup.Stage()
+	switch {
+	case earned == stage || !r.chores.superblock.ready(r):
+	case stage == catchup.Waived:
+		r.chores.superblock.start(r, "end a waiver", func(context.Context) error { return r.store.SetWaived(false) }, func(err error) {
+			if err == nil {
+				r.catchup.Enter(earned)
+			}
+		})
+	case !r.chores.dropping && !r.damaged():
+		r.resumeStore(earned == catchup.Waived, func() { r.catchup.Enter(earned) })
 	}
 }
 
-// shownState is what clients are told.
-func (r *Replica) shownState() string {
-	if r.state == api.StateCurrent && r.inDispute() {
-		return api.StateRejoining
+func (r *Replica) receiveJoin(link host.Link, body []byte) error {
+	r.observe()
+	stage := r.catchup.Stage()
+	err := r.catchup.Receive(link, r.links[link].Name, body)
+	if r.catchup.Stage() != stage { // the disk has proved to be an old one
+		r.updateState()
 	}
-	return r.state
+	return err
 }
+
+// resumeStore has the store take clients again, once what was fetched for them is durable.
+func (r *Replica) resumeStore(waive bool, then func()) {
+	r.chores.superblock.start(r, "let clients in", func(context.Context) error {
+		if waive != r.store.Waived() {
+			if err := r.store.SetWaived(waive); err != nil {
+				return err
+			}
+		}
+		return r.store.Resume()
+	}, func(err error) {
+		if err != nil {
+			return
+		}
+		then()
+		r.updateState()
+		if r.cfg.Hub != nil {
+			r.cfg.Hub.Reset()
+		}
+	})
+}
+
+// inMajority is [catchup.Tracker.InMajority], by the present facts.
+func (r *Replica) inMajority() bool {
+	r.observe()
+	return r.catchup.InMajority()
+}
+
+func (r *Replica) restartedAsSoleVoter() bool { return r.catchup.RestartedAsSoleVoter() }
 
 // caughtUp reports that no neighbour is known to hold much that this node lacks.
 // One that is ahead of all its neighbours has nobody to catch up with.
@@ -70,24 +126,15 @@ func (r *Replica) caughtUp() bool {
 	return r.synced() || r.relay.Stats().Neighbours == 0
 }
 
-// upToDate is caughtUp, but stricter about a node with no neighbour on its epoch to compare
-// with. That one is up to date only if it is a majority by itself; or for a while if it was
-// current already, as when it is the first to swap.
-func (r *Replica) upToDate() bool {
-	if r.synced() {
-		return true
-	}
-	soleVoter := len(r.members.counted) == 1 && r.members.counted[0].Name == r.cfg.Store.Name
-	lately := r.state == api.StateCurrent && r.host.Now().Sub(r.sync.inStepAt) < maxOutOfStep
-	return r.caughtUp() && (soleVoter || lately)
+// finding is the last answer to a question that is too costly to ask at every tick.
+type finding struct {
+	at    time.Time
+	holds bool
 }
 
-// noteFlow follows whether changes can pass through this node.
-func (r *Replica) noteFlow() {
+// noteStoring follows whether changes can pass through this node.
+func (r *Replica) noteStoring() {
 	now := r.host.Now()
-	if r.synced() {
-		r.sync.inStepAt = now
-	}
 	if now.Sub(r.sync.storing.at) < rollCallEvery {
 		return
 	}
@@ -102,16 +149,10 @@ func (r *Replica) noteFlow() {
 // stuck reports that the node has long been unable to store what its neighbours send.
 func (r *Replica) stuck() bool { return r.sync.storing.at.Sub(r.sync.storedAt) > stuckAfter }
 
-// lagging reports that the node has long been behind its neighbours. After an outage, those behind it need a proof in any case.
-func (r *Replica) lagging() bool {
-	long := func(since time.Time) bool { return r.host.Now().Sub(since) > stuckAfter }
-	return !r.caughtUp() && long(r.sync.inStepAt) && long(r.startedAt) && long(r.mesh.MajorityRegained())
-}
-
 func (r *Replica) describeSelf() {
 	self := mesh.Self{Epoch: r.epoch, Voters: r.members.counted, State: r.state, Lag: r.relay.Lag(), LiveBytes: r.relay.Stats().SpanBytesIn}
-	self.Newcomers, self.Joining, self.Stuck = r.members.newcomers, !r.stage.caughtUp(), r.stuck()
-	self.Removed, self.Lagging = r.members.replaced, r.lagging()
+	self.Newcomers, self.Joining, self.Stuck = r.members.newcomers, !r.catchup.Stage().CaughtUp(), r.stuck()
+	self.Removed, self.Lagging = r.members.replaced, r.catchup.Lagging()
 	if r.cfg.Follow.leadsFrom(r.manifest) {
 		self.Genesis = r.cfg.Follow.genesis()
 	} else if r.manifest != nil {

@@ -10,18 +10,19 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
 // Status is the node's account of itself.
 func (r *Replica) Status(fullClock bool) api.Status {
-	r.updateState()
+	verdict := r.updateState()
 	held := r.store.Clock()
 	vote := r.compact.Status()
 	s := api.Status{
-		Node: r.cfg.Store.Name, Writer: r.cfg.Store.Writer.String(), State: r.shownState(),
-		View:   api.View{Epoch: view.APIEpoch(r.epoch), Stale: r.shownState() != api.StateCurrent},
+		Node: r.cfg.Store.Name, Writer: r.cfg.Store.Writer.String(), State: verdict.Shown,
+		View:   api.View{Epoch: view.APIEpoch(r.epoch), Stale: !verdict.Fresh()},
 		Voters: r.voterNames(), Clock: fmt.Sprintf("%016x", held.Fingerprint()), LagSeconds: r.relay.Lag().Seconds(),
 		Compaction: api.Compaction{Needed: vote.Needed, Promised: vote.Promised, Accepted: vote.Accepted, Unsure: len(vote.Unsure)},
 		Rejoin:     r.progress(), LongestSwapSeconds: r.stats.LongestSwapPause.Seconds(),
@@ -41,7 +42,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	}
 	health := r.store.Health()
 	s.Alarms = slices.Concat(health.Alarms, r.mesh.Alarms(), r.relay.Alarms(), vote.Alarms, r.ownAlarms())
-	if vote.Stall != "" && r.mayBeOutgrown() { // the vote's own account would ask for this node to be brought back
+	if vote.Stall != "" && r.catchup.MayBeOutgrown() { // the vote's own account would ask for this node to be brought back
 		vote.Stall = "compaction is stalled: this node is its epoch's only voter, and has met no other node since it started"
 	}
 	vote.Stall = cmp.Or(r.removalStall(), r.rollStall(), r.copyStall(), vote.Stall)
@@ -124,7 +125,7 @@ func (r *Replica) Stats() Stats {
 	s.Own = r.store.Clock()[r.store.Writer()]
 	unshared := r.Unshared()
 	s.Unshared, s.Unsent = unshared.Changes, unshared.Unsent
-	s.Joined = r.stage == joined
+	s.Joined = r.catchup.Stage() == catchup.Joined
 	s.ClockOffset = clockOffset(r.mesh.Neighbours())
 	s.Applied = r.changes.Load()
 	s.RejectedEpochs, s.Undecided, s.Damaged = len(r.epochs.rejected), r.store.Undecided(), r.damaged()

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -42,7 +43,7 @@ type depot struct {
 	judgedAside     int   // jobs that took spans over from the loop
 	uplink          int64 // in bytes a second, if it is told
 	withoutMajority bool
-	folder          Origin // as if the file system showed it; a disk that is cloned does not
+	folder          catchup.Origin // as if the file system showed it; a disk that is cloned does not
 	noVote          bool
 	follow          Ticket
 	skew            time.Duration // of its wall clock
@@ -144,9 +145,9 @@ func (d *depot) start() {
 	if d.seed != nil {
 		seed = d.seed.node.Addr
 	}
-	var saveOrigin func(Origin) error
-	if d.folder != Original {
-		saveOrigin = func(o Origin) error { d.folder = o; return nil }
+	var saveOrigin func(catchup.Origin) error
+	if d.folder != catchup.Original {
+		saveOrigin = func(o catchup.Origin) error { d.folder = o; return nil }
 	}
 	var err error
 	d.Replica, err = Open(d.t.Context(), core{d.node, d}, Config{

@@ -31,8 +31,7 @@ type syncStore struct {
 	sifting    sifting
 	// behindSince is when the node, with a peer in reach, last began to join or rejoin.
 	behindSince time.Time
-	inStepAt    time.Time // when it was last caught up with neighbours on its epoch
-	// storing is whether it can store what they send, and storedAt is when it last could.
+	// storing is whether it can store what neighbours send, and storedAt is when it last could.
 	storing  finding
 	storedAt time.Time
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 )
 
@@ -84,7 +85,7 @@ func (p *tokenPrints) sum(part int) (sum uint64) {
 // isSound reports that the node's documents are what its clock says, whether or not it hears a majority.
 func (r *Replica) isSound() bool {
 	_, behind := r.store.Behind()
-	return r.stage == joined && !r.members.unread && !r.members.removed && !r.cfg.Follow.leadsFrom(r.manifest) &&
+	return r.catchup.Stage() == catchup.Joined && !r.members.unread && !r.members.removed && !r.cfg.Follow.leadsFrom(r.manifest) &&
 		behind == nil && r.store.Health().Failure == nil && !r.damaged() && !r.inDispute()
 }
 

@@ -9,8 +9,6 @@ const (
 	announceEvery = 10 * time.Second
 	// rosterPausePerMember, times the number of members, passes between readings of the roster.
 	rosterPausePerMember = time.Millisecond
-	// listingSpread, and a round trip, is how long a new member's listing is given to spread [55].
-	listingSpread = 200 * time.Millisecond
 	// firstLeeway is how long a fetch may go on after one before it was overtaken by a newer epoch [44].
 	firstLeeway = 10 * time.Second
 	// sweepEvery spaces the searches for snapshots that nobody needs.
@@ -26,9 +24,6 @@ const (
 	// In a storm it must also take as long as stormFolds of the node's last fold, which
 	// would now have to share the processor, and then be voted on and fetched [79].
 	stormFolds = 4
-	// A node's questions to one neighbour are spaced by between minGoalPause and askGoalEvery [55].
-	minGoalPause = 100 * time.Millisecond
-	askGoalEvery = 5 * time.Second
 	// checkTokensEvery is how often a node that is behind asks about its tokens, and askTokensWithin how long it waits for each answer.
 	checkTokensEvery, askTokensWithin = 5 * time.Second, 10 * time.Second
 	// followUpTokensAfter is its pause after an answer that told it something.
@@ -46,21 +41,16 @@ const (
 	// removeWithin is how long a removal waits for the voters. It asks those of which there has been word within pollHeardWithin.
 	removeWithin    = 25 * time.Second
 	pollHeardWithin = 2 * time.Minute
+	// minPollPause is the least time between two of its questions to one voter.
+	minPollPause = 100 * time.Millisecond
 	// spreadWithin is how long the answer to a removal or a revocation waits for a second disk.
 	spreadWithin = 10 * time.Second
 	// unfinishedAfter is how long the intent to remove a depot may stand without an alarm. Its remover has long given up by then.
 	unfinishedAfter = 2 * time.Minute
 	// deferNewcomersAfter is how long a majority of the voters stays stale for want of newcomers.
 	deferNewcomersAfter = 30 * time.Second
-	// stuckAfter is how long a node may be unable to store changes, before those behind it are cut off;
-	// or behind its neighbours, before they are stale.
+	// stuckAfter is how long a node may be unable to store changes, before those behind it are cut off.
 	stuckAfter = 10 * time.Second
-	// maxOutOfStep is how long a node stays current with no neighbour on its epoch.
-	maxOutOfStep = 15 * time.Second
-	// seedsAnswerWithin is how long a restored disk looks for a neighbour, before a waiver lets it serve alone.
-	seedsAnswerWithin = 5 * time.Second
-	// joinAlarmAfter is long enough to hear a majority over geostationary links [55].
-	joinAlarmAfter = 30 * time.Second
 	// maxClockOffset is the most that a clock may be off without an alarm. A reading
 	// of a neighbour's clock can be some seconds old when its link is busy [56].
 	maxClockOffset = 30 * time.Second

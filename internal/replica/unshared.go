@@ -49,7 +49,7 @@ func (r *Replica) Unshared() (u api.Unshared) {
 	u.Unsent, u.Seconds = r.Unsent()
 	u.Changes, _ = r.countUnshared(new(sharing), r.store.OwnWriters(), r.stranded())
 	if r.epochWasShared() && !u.Alone && !r.epochIsInTouch() {
-		for writer, last := range r.writtenBy(r.manifest.Cut, func(name string) bool { return name == r.cfg.Store.Name }) {
+		for writer, last := range r.store.WrittenBy(r.manifest.Cut, func(name string) bool { return name == r.cfg.Store.Name }) {
 			u.Changes += r.store.CountChanges(writer, 0, last)
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
-	"github.com/tidewater-freight/tideline/internal/replica"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/lab/golden"
 )
 
@@ -39,7 +39,7 @@ func TestGoldenTimeFile(t *testing.T) {
 
 func TestGoldenOriginFile(t *testing.T) {
 	var file golden.File
-	for _, o := range []replica.Origin{replica.Original, replica.Copied} {
+	for _, o := range []catchup.Origin{catchup.Original, catchup.Copied} {
 		file.AddLine("%q", fmt.Sprintf(originFormat, uint64(1_799_000_000_123_456_789), o))
 	}
 	file.Check(t, "origin")

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 	"github.com/tidewater-freight/tideline/internal/replica"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
 )
 
@@ -40,5 +41,5 @@ func Init(ctx context.Context, cfg InitConfig) (epoch.ID, error) {
 	if err != nil {
 		return epoch.ID{}, err
 	}
-	return first, saveOrigin(disk, replica.Original)
+	return first, saveOrigin(disk, catchup.Original)
 }

@@ -33,6 +33,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/transport"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/replica"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -135,7 +136,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,
 		RanUntil: timekeeper.record.lastRan(), Heard: timekeeper.heard(), Slept: timekeeper.slept,
-		Origin: loadOrigin(disk), SaveOrigin: func(o replica.Origin) error { return saveOrigin(disk, o) },
+		Origin: loadOrigin(disk), SaveOrigin: func(o catchup.Origin) error { return saveOrigin(disk, o) },
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Answer: n.superseded.Answer,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 		Relay: relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},

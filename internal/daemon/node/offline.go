@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/derived"
 	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
 	"github.com/tidewater-freight/tideline/internal/replica"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -32,7 +33,7 @@ func Restore(ctx context.Context, dataDir string, in io.Reader) (backup.Summary,
 	lists := superseded.NewRestoration(filepath.Join(dataDir, supersededDir))
 	summary, err := backup.RestoreWithLists(ctx, storeConfig(disk, "", nil), in, lists.Add)
 	if err == nil { // a node may have marked the folder while it was empty
-		err = saveOrigin(disk, replica.Copied)
+		err = saveOrigin(disk, catchup.Copied)
 	}
 	return summary, errors.Join(err, lists.Close())
 }
@@ -69,7 +70,7 @@ func Refound(ctx context.Context, dataDir, credentialFile string, log *slog.Logg
 	if err != nil {
 		return replica.Ticket{}, err
 	}
-	return ticket, saveOrigin(disk, replica.Original) // of the new swarm, whatever it was of the old
+	return ticket, saveOrigin(disk, catchup.Original) // of the new swarm, whatever it was of the old
 }
 
 func openExisting(dataDir string) (vfs.FS, io.Closer, error) {

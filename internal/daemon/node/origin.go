@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
-	"github.com/tidewater-freight/tideline/internal/replica"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 )
 
 // originFile holds its own [vfs.FS.Identity], which no program that copies files can carry over. It is
@@ -13,18 +13,18 @@ import (
 const originFile, originFormat = "origin", "1 %016x %d\n"
 
 // loadOrigin takes a file that is missing or damaged for a sign of a copy, which is the safe side.
-func loadOrigin(disk vfs.FS) replica.Origin {
+func loadOrigin(disk vfs.FS) catchup.Origin {
 	text, readErr := vfs.ReadAll(disk, originFile)
 	var identity uint64
-	var o replica.Origin
+	var o catchup.Origin
 	_, parseErr := fmt.Sscanf(string(text), originFormat, &identity, &o)
-	if errors.Join(readErr, parseErr) == nil && o == replica.Original && identity == disk.Identity(originFile) {
+	if errors.Join(readErr, parseErr) == nil && o == catchup.Original && identity == disk.Identity(originFile) {
 		return o
 	}
-	return replica.Copied
+	return catchup.Copied
 }
 
-func saveOrigin(disk vfs.FS, o replica.Origin) error {
+func saveOrigin(disk vfs.FS, o catchup.Origin) error {
 	const temp = originFile + ".tmp"
 	file, err := disk.Create(temp)
 	if err != nil {

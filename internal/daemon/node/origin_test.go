@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
-	"github.com/tidewater-freight/tideline/internal/replica"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 )
 
 func TestAFolderShowsWhetherItIsACopy(t *testing.T) {
@@ -22,7 +22,7 @@ func TestAFolderShowsWhetherItIsACopy(t *testing.T) {
 		t.Cleanup(func() { unlock.Close() })
 		return disk
 	}
-	expect := func(what string, disk vfs.FS, want replica.Origin) {
+	expect := func(what string, disk vfs.FS, want catchup.Origin) {
 		t.Helper()
 		if got := loadOrigin(disk); got != want {
 			t.Errorf("%s has origin %d, not %d", what, got, want)
@@ -30,17 +30,17 @@ func TestAFolderShowsWhetherItIsACopy(t *testing.T) {
 	}
 	dir := t.TempDir()
 	first, second := open(dir), open(t.TempDir())
-	expect("a folder with no mark", first, replica.Copied)
-	for _, o := range []replica.Origin{replica.Copied, replica.Original} {
+	expect("a folder with no mark", first, catchup.Copied)
+	for _, o := range []catchup.Origin{catchup.Copied, catchup.Original} {
 		check(saveOrigin(first, o))
 		expect("a marked folder", first, o)
 	}
 	mark, err := vfs.ReadAll(first, originFile)
 	check(err)
 	check(vfs.Replace(second, originFile, mark))
-	expect("a copy", second, replica.Copied)
+	expect("a copy", second, catchup.Copied)
 
-	check(saveOrigin(first, replica.Original))
+	check(saveOrigin(first, catchup.Original))
 	check(os.WriteFile(filepath.Join(dir, originFile), mark, 0o600))
-	expect("a folder with an older copy written over it", first, replica.Copied)
+	expect("a folder with an older copy written over it", first, catchup.Copied)
 }

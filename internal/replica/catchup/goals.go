@@ -1,4 +1,4 @@
-package replica
+package catchup
 
 import (
 	"fmt"
@@ -15,12 +15,12 @@ import (
 // the same. It does not go by what a neighbour says in live sync, because the neighbour may
 // have been as far behind as itself at the time.
 
-// standing is what a neighbour's holdings are worth.
-type standing uint8
+// grade is what a neighbour's holdings are worth.
+type grade uint8
 
 const (
 	// refusing is a node that turns its own clients away.
-	refusing standing = iota
+	refusing grade = iota
 	// unproved serves, but may have missed anything.
 	unproved
 	// proved has caught up since it last regained a majority, though it is behind again.
@@ -32,9 +32,9 @@ const (
 // goal is what one neighbour held when it was asked.
 type goal struct {
 	question
-	standing standing
-	epoch    uint64       // the number of the neighbour's
-	changes  clock.Vector // those beyond that epoch's cut
+	grade   grade
+	epoch   uint64       // the number of the neighbour's
+	changes clock.Vector // those beyond that epoch's cut
 	// offers is what its own neighbours have beyond that. Only a joining node is told.
 	offers clock.Vector
 	// witnesses, by seat, are those of the neighbour's [proof].
@@ -55,50 +55,51 @@ type pursuit struct {
 
 // askForGoals asks the neighbours on the newest epoch. A neighbour is asked again once its goal has
 // proved too little; and now and then before that, since it may have lost changes.
-func (r *Replica) askForGoals() {
-	now, newest := r.host.Now(), r.newest()
-	pause := min(max(now.Sub(r.proof.gainedAt)/4, minGoalPause), askGoalEvery)
-	for _, n := range r.mesh.Neighbours() {
+func (t *Tracker) askForGoals() {
+	now, newest := t.host.Now(), t.facts.Newest
+	pause := min(max(now.Sub(t.proof.gainedAt)/4, minGoalPause), askGoalEvery)
+	for _, n := range t.mesh.Neighbours() {
 		if n.Epoch != newest || newest.Number == 0 {
 			continue
 		}
-		p := r.proof.pursuits[n.Link]
+		p := t.proof.pursuits[n.Link]
 		if p == nil {
 			p = &pursuit{}
-			r.proof.pursuits[n.Link] = p
+			t.proof.pursuits[n.Link] = p
 		}
 		waited, current := now.Sub(p.askedAt), n.State == api.StateCurrent
 		idle := !p.awaited && !p.wanted
 		if waited >= askGoalEvery || idle && waited >= pause || current && !p.askedCurrent {
 			p.askedAt, p.askedCurrent, p.awaited = now, current, true
-			r.sendJoin(n.Link, r.questionFor(n, now).encode())
+			t.send(n.Link, t.questionFor(n, now).encode())
 		}
 	}
 }
 
-func (r *Replica) questionFor(n mesh.Neighbour, now time.Time) question {
-	return question{asked: now.Sub(r.startedAt), joining: !r.stage.caughtUp(), afterMajority: n.HeardMajority.After(r.joinBegan)}
+func (t *Tracker) questionFor(n mesh.Neighbour, now time.Time) question {
+	return question{asked: now.Sub(t.startedAt), joining: !t.stage.CaughtUp(), afterMajority: n.HeardMajority.After(t.joinBegan)}
 }
 
-func (r *Replica) sendJoin(link host.Link, body []byte) {
-	r.host.Send(link, host.Frame{Topic: host.TopicJoin, Body: body})
+func (t *Tracker) send(link host.Link, body []byte) {
+	t.host.Send(link, host.Frame{Topic: host.TopicJoin, Body: body})
 }
 
-func (r *Replica) receiveJoin(link host.Link, body []byte) error {
-	m, err := decodeJoin(body)
+// Receive handles a frame from the depot at the far end of a link. An error means that the link must be closed.
+func (t *Tracker) Receive(link host.Link, depot string, body []byte) error {
+	m, err := decode(body)
 	if err != nil {
 		return fmt.Errorf("read join frame: %w", err)
 	}
 	switch m := m.(type) {
 	case question:
-		r.answerGoal(link, m)
+		t.answerGoal(link, depot, m)
 	case goal:
-		if p := r.proof.pursuits[link]; p != nil {
-			p.answered(m, r.epoch.Number)
+		if p := t.proof.pursuits[link]; p != nil {
+			p.answered(m, t.epoch.Number)
 		}
 	case ownWrites:
-		r.shownOwn[link] = clock.Vector(m)
-		r.checkOwnWrites()
+		t.shownOwn[link] = shown{depot, clock.Vector(m)}
+		t.checkOwnWrites()
 	}
 	return nil
 }
@@ -109,11 +110,11 @@ func (p *pursuit) answered(got goal, on uint64) {
 	p.awaited = false
 	g := p.goal
 	switch {
-	case !p.wanted, got.standing > g.standing, got.afterMajority && !g.afterMajority, g.epoch < min(on, got.epoch):
+	case !p.wanted, got.grade > g.grade, got.afterMajority && !g.afterMajority, g.epoch < min(on, got.epoch):
 		p.goal, p.wanted = &got, true
 	case g.epoch == got.epoch:
 		// It falls if the neighbour has lost changes, which may then be nowhere.
-		g.standing, g.offers = got.standing, got.offers
+		g.grade, g.offers = got.grade, got.offers
 		for writer, seq := range g.changes {
 			g.changes[writer] = min(seq, got.changes[writer])
 		}
@@ -121,49 +122,52 @@ func (p *pursuit) answered(got goal, on uint64) {
 }
 
 // answerGoal says what this node holds.
-func (r *Replica) answerGoal(link host.Link, q question) {
-	if r.manifest == nil {
+func (t *Tracker) answerGoal(link host.Link, depot string, q question) {
+	if t.manifest == nil {
 		return
 	}
-	r.showOwnWrites(link)
-	g := goal{question: q, standing: r.standing(), epoch: r.epoch.Number, changes: r.store.Clock().Beyond(r.manifest.Cut)}
+	t.showOwnWrites(link, depot)
+	g := goal{question: q, grade: t.grade(), epoch: t.epoch.Number, changes: t.store.Clock().Beyond(t.manifest.Cut)}
 	if q.joining {
-		g.offers = r.relay.Offers()
+		g.offers = t.relay.Offers()
 	}
-	if g.standing < level {
-		g.witnesses = r.witnesses()
+	if g.grade < level {
+		g.witnesses = t.witnesses()
 	}
-	r.sendJoin(link, g.encode())
+	t.send(link, g.encode())
 }
 
-func (r *Replica) standing() standing {
-	r.reviewProof()
-	_, behind := r.store.Behind()
+func (t *Tracker) grade() grade {
+	t.reviewProof()
+	_, behind := t.store.Behind()
 	switch {
 	case behind != nil:
 		return refusing
-	case !r.proof.holds || r.proof.fading || !r.stage.caughtUp():
+	case !t.HandsOnProof():
 		return unproved
-	case !r.upToDate() || r.newest() != r.epoch:
+	case !t.upToDate() || t.facts.Newest != t.epoch:
 		return proved
 	}
 	return level
 }
 
+// HandsOnProof reports whether a neighbour that comes to hold what this node does has a proof too.
+func (t *Tracker) HandsOnProof() bool { return t.Proved() && !t.proof.fading && t.stage.CaughtUp() }
+
 // reachGoals adds to the proof whatever goals the node has reached.
-func (r *Replica) reachGoals() {
-	var held clock.Vector
-	for _, n := range r.mesh.Neighbours() {
-		p := r.proof.pursuits[n.Link]
-		if p == nil || !p.wanted || p.goal.epoch > r.epoch.Number {
+func (t *Tracker) reachGoals() {
+	var have clock.Vector
+	for _, n := range t.mesh.Neighbours() {
+		p := t.proof.pursuits[n.Link]
+		if p == nil || !p.wanted || p.goal.epoch > t.epoch.Number {
 			continue
 		}
-		if held == nil {
-			held = r.store.Clock()
+		if have == nil {
+			have = t.store.Clock()
 		}
-		if held.Includes(p.goal.changes) {
+		if have.Includes(p.goal.changes) {
 			p.wanted = false
-			r.reached(*p.goal)
+			t.reached(*p.goal)
 		}
 	}
 }
@@ -171,31 +175,15 @@ func (r *Replica) reachGoals() {
 // mayLackOwn reports whether any goal has changes of this depot's that the node lacks.
 // The neighbour that it is level with may have few of them. A writer whose name has yet to
 // arrive may be this depot's.
-func (r *Replica) mayLackOwn() bool {
+func (t *Tracker) mayLackOwn() bool {
 	known := clock.Vector{}
-	for _, p := range r.proof.pursuits {
+	for _, p := range t.proof.pursuits {
 		if p.goal != nil {
 			known.Merge(p.goal.changes)
 			known.Merge(p.goal.offers)
 		}
 	}
-	lacking := known.Beyond(r.store.Clock())
-	mayBeOwn := func(name string) bool { return name == "" || name == r.cfg.Store.Name }
-	return len(r.writtenBy(lacking, mayBeOwn)) > 0
-}
-
-// writtenBy is the part of a clock whose writers belong to depots that match. A name that cannot be read is "".
-func (r *Replica) writtenBy(c clock.Vector, matches func(depot string) bool) clock.Vector {
-	nameOf := func(clock.WriterID) (string, error) { return "", nil }
-	if v, err := r.store.RawView(); err == nil {
-		defer v.Close()
-		nameOf = v.NodeOf
-	}
-	part := clock.Vector{}
-	for _, d := range c.Dots() {
-		if name, _ := nameOf(d.Writer); matches(name) {
-			part.Raise(d)
-		}
-	}
-	return part
+	lacking := known.Beyond(t.store.Clock())
+	mayBeOwn := func(name string) bool { return name == "" || name == t.cfg.Self.Name }
+	return len(t.store.WrittenBy(lacking, mayBeOwn)) > 0
 }

@@ -1,4 +1,4 @@
-package replica
+package catchup
 
 import (
 	"time"
@@ -17,8 +17,8 @@ const (
 // maxAge bounds a time on the wire, in milliseconds, so that it can be added to another.
 const maxAge = 1 << 41
 
-// joinFrame is a [question], a [goal] or [ownWrites].
-type joinFrame interface{ encode() []byte }
+// frame is a [question], a [goal] or [ownWrites].
+type frame interface{ encode() []byte }
 
 // question asks for a goal, which repeats it.
 type question struct {
@@ -49,7 +49,7 @@ func readQuestion(r *wire.Reader) question {
 }
 
 func (g goal) encode() []byte {
-	b := append(g.appendTo([]byte{kindGoal}), byte(g.standing))
+	b := append(g.appendTo([]byte{kindGoal}), byte(g.grade))
 	b = wire.AppendUvarint(b, g.epoch)
 	b = g.offers.Append(g.changes.Append(b))
 	b = wire.AppendUvarint(b, uint64(len(g.witnesses)))
@@ -62,7 +62,7 @@ func (g goal) encode() []byte {
 }
 
 func readGoal(r *wire.Reader) goal {
-	g := goal{question: readQuestion(r), standing: standing(r.Byte()), epoch: r.Uvarint(), changes: clock.ReadVector(r), offers: clock.ReadVector(r)}
+	g := goal{question: readQuestion(r), grade: grade(r.Byte()), epoch: r.Uvarint(), changes: clock.ReadVector(r), offers: clock.ReadVector(r)}
 	for range r.Count(1) {
 		w := witness{worth: worth(r.Byte())}
 		if w.worth > whole {
@@ -72,7 +72,7 @@ func readGoal(r *wire.Reader) goal {
 		}
 		g.witnesses = append(g.witnesses, w)
 	}
-	if g.standing > level || g.epoch == 0 {
+	if g.grade > level || g.epoch == 0 {
 		r.Fail()
 	}
 	return g
@@ -80,7 +80,7 @@ func readGoal(r *wire.Reader) goal {
 
 func (o ownWrites) encode() []byte { return clock.Vector(o).Append([]byte{kindOwnWrites}) }
 
-func decodeJoin(body []byte) (m joinFrame, err error) {
+func decode(body []byte) (m frame, err error) {
 	r := wire.NewReader(string(body))
 	switch r.Byte() {
 	case kindQuestion:

@@ -1,0 +1,70 @@
+package catchup
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// Verdict is what the node is.
+type Verdict struct {
+	// State is what its peers and its own chores go by, and Shown is what clients are told.
+	// Shown is worse while the node has caught up, and yet its answers may differ from other depots'.
+	State, Shown string
+	// MayPropose says that it should propose epochs on its timer.
+	MayPropose bool
+}
+
+// Fresh reports whether answers go out without the stale mark.
+func (v Verdict) Fresh() bool { return v.Shown == api.StateCurrent }
+
+// Decide works out what the node is now.
+func (t *Tracker) Decide() Verdict {
+	t.reviewProof()
+	t.state = t.decide(t.proof.state.letsItBeFresh())
+	v := Verdict{State: t.state, Shown: t.state}
+	if v.Fresh() && t.facts.Disputed {
+		v.Shown = api.StateRejoining
+	}
+	v.MayPropose = t.state == api.StateCurrent || t.proof.state == starved && t.decide(true) == api.StateCurrent
+	return v
+}
+
+// decide calls the node current only if nothing says otherwise.
+func (t *Tracker) decide(proved bool) string {
+	_, behind := t.store.Behind()
+	switch f := &t.facts; {
+	case errors.Is(behind, store.ErrJoining):
+		return api.StateJoining
+	case !t.InMajority() || f.Removed:
+		return api.StateOffline
+	case t.stage != Joined || f.RosterUnread:
+		return api.StateRejoining
+	case f.Newest != t.epoch || f.Crossing:
+		return api.StateRejoining
+	case behind != nil || f.DiskInTrouble:
+		return api.StateRejoining
+	case !proved || !t.upToDate() || f.Recovering:
+		return api.StateRejoining
+	}
+	return api.StateCurrent
+}
+
+// upToDate reports that no neighbour is known to hold much that this node lacks. With none on its epoch to compare
+// with, it is up to date only if it is a majority by itself; or for a while if it was current already, as when it is the first to swap.
+func (t *Tracker) upToDate() bool {
+	if t.relay.CaughtUp() {
+		return true
+	}
+	lately := t.state == api.StateCurrent && t.since(t.inStepAt) < maxOutOfStep
+	return t.relay.Stats().Neighbours == 0 && (t.facts.CountsAlone || lately)
+}
+
+// Lagging reports that the node has long been behind its neighbours. After an outage, those behind it need a proof in any case.
+func (t *Tracker) Lagging() bool {
+	long := func(moment time.Time) bool { return t.since(moment) > laggingAfter }
+	behind := !t.relay.CaughtUp() && t.relay.Stats().Neighbours > 0
+	return behind && long(t.inStepAt) && long(t.startedAt) && long(t.mesh.MajorityRegained())
+}
