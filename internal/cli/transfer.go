@@ -3,11 +3,14 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"math"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
 )
@@ -61,9 +65,12 @@ func importCommand() *cobra.Command {
 		Use:   "import [FILE]",
 		Short: `Put documents from a file with one {"key", "doc"} a line`,
 		Long: `Put documents from a file, or standard input, with one {"key", "doc"} a line.
-A line may have "expires", which the document then keeps; it is skipped if that
-time has passed by the node's clock.
-They go in batches; after a failure it is safe to run the command again.
+They may also be pretty-printed or in one array, and the file may be gzipped.
+A document may have a "ttl", or "expires"; it is skipped if that time has passed
+by the node's clock.
+The whole file is checked first, in the temporary folder, so a bad line or a
+repeated key writes nothing. The documents then go in batches, in key order;
+after a failure it is safe to run the command again.
 To load a new swarm, init --import is much faster.`,
 		Args: cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, c *call) error {
@@ -72,10 +79,15 @@ To load a new swarm, init --import is much faster.`,
 			return err
 		}
 		defer in.Close()
+		file, err := checkedImport(ctx, in)
+		if err != nil {
+			return fmt.Errorf("nothing was imported: %w", err)
+		}
+		defer file.Close()
 		done := progress{call: c, verb: "imported", last: time.Now()}
 		var leftOut []string
 		clock := nodesClock(ctx, c)
-		expired, err := inBatches(withoutOversized(importer.Read(in), func(d importer.Document) error {
+		expired, err := inBatches(withoutOversized(file.All, func(d importer.Document) error {
 			settled, err := needsNoWrite(ctx, c, d, clock)
 			if !settled {
 				leftOut = append(leftOut, d.Key)
@@ -89,7 +101,7 @@ To load a new swarm, init --import is much faster.`,
 			return nil
 		})
 		if err != nil {
-			return fmt.Errorf("import stopped after %d documents: %w", done.count, err)
+			return fmt.Errorf("import stopped after the first %d documents in key order: %w", done.count, err)
 		}
 		if expired > 0 {
 			c.notef("skipped %d documents whose deadlines have passed", expired)
@@ -102,6 +114,36 @@ To load a new swarm, init --import is much faster.`,
 	})
 	cmd.ValidArgsFunction = nil // complete file names
 	return cmd
+}
+
+// checkedImport reads a whole file, and refuses what the node would.
+func checkedImport(ctx context.Context, in io.Reader) (*importer.File, error) {
+	dir, err := os.MkdirTemp("", "tideline-import-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir) // the sorted files have no names
+	scratch, unlock, err := vfs.OS(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock.Close()
+	file, err := importer.Sort(ctx, scratch, in)
+	if err != nil {
+		return nil, err
+	}
+	for d, err := range file.All {
+		if err == nil {
+			if _, bad := crdt.ParseEdit(crdt.Put, d.Doc); bad != nil && !(d.Oversized && errors.Is(bad, crdt.ErrTooLarge)) {
+				err = importer.BadLine(d.Line, fmt.Errorf("%q: %w", d.Key, bad))
+			}
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			file.Close()
+			return nil, err
+		}
+	}
+	return file, nil
 }
 
 // nodesClock tells the time as the node does, since this machine's may be wrong. It asks once, when first used.
@@ -152,7 +194,7 @@ func needsNoWrite(ctx context.Context, c *call, d importer.Document, clock func(
 		return false, nil
 	}
 	sameDeadline := has.Expires == d.Expires || has.Expires != nil && d.Expires != nil && has.Expires.Equal(*d.Expires)
-	return sameDeadline && bytes.Equal(has.Doc, d.Doc), err
+	return sameDeadline && d.TTL == "" && bytes.Equal(has.Doc, d.Doc), err
 }
 
 // inBatches hands on the lines of an export as batches of puts.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -85,7 +86,7 @@ func TestAnExportWithAMergedDocumentCanBeImported(t *testing.T) {
 		t.Fatal(err)
 	}
 	load := `init --data ` + fresh.DataDir() + ` --credential ` + fresh.CredentialFile() + ` --import `
-	shell{T: t}.run(load+writeFile(t, strings.Replace(lines, `"oversized":true,`, "", 1)), exitFailed, "the limit is")
+	shell{T: t}.run(load+writeFile(t, strings.Replace(lines, `"oversized":true,`, "", 1)), exitUsage, "line 1", "the limit is")
 	shell{T: t}.run(load+writeFile(t, lines), exitOK)
 	fresh.Start()
 	sh = shell{T: t, flags: "--url " + fresh.URL}
@@ -93,4 +94,30 @@ func TestAnExportWithAMergedDocumentCanBeImported(t *testing.T) {
 		t.Error("the new swarm's export differs")
 	}
 	sh.run(`status`, exitOK, "past the size limit")
+}
+
+func TestAnImportKeepsATTL(t *testing.T) {
+	sh := shell{T: t, flags: "--url " + nodetest.Found(t).URL}
+	sh.fed(`{"key":"hold","doc":{},"ttl":"30m"}`).run(`import`, exitOK, "imported 1")
+	sh.run(`export`, exitOK, `"expires"`)
+	sh.fed(sh.run(`scan --json`, exitOK)).run(`import`, exitOK, "imported 1")
+}
+
+func TestABadFileImportsNothing(t *testing.T) {
+	sh := shell{T: t, flags: "--url " + nodetest.Found(t).URL}
+	var good strings.Builder
+	for n := range 2 * api.MaxBatchEdits {
+		fmt.Fprintf(&good, `{"key":"a/%d","doc":{}}`+"\n", n)
+	}
+	for _, bad := range []string{
+		`{"key":"a/999","doc":{"again":true}}`,
+		`{"key":"z","doc":[]}`,
+		`{"key":"z","doc":{},"if_absent":true}`,
+		`{"key":"` + strings.Repeat("z", api.MaxKeyBytes+1) + `","doc":{}}`,
+	} {
+		sh.fed(good.String()+bad).run(`import`, exitUsage, "nothing was imported", fmt.Sprint("line ", 2*api.MaxBatchEdits+1))
+	}
+	if got := sh.run(`export`, exitOK); got != "" {
+		t.Errorf("it wrote %.80q", got)
+	}
 }

@@ -27,7 +27,7 @@ func Found(ctx context.Context, cfg store.Config, genesis epoch.Hash, docs iter.
 			}
 			entries, err := entriesOf(d.Doc, ttl, founder, now.UnixMilli())
 			if err != nil {
-				err = fmt.Errorf("import %q: %w", d.Key, err)
+				err = importer.BadLine(d.Line, fmt.Errorf("%q: %w", d.Key, err))
 			}
 			return yield(crdt.Doc{Key: d.Key, Entries: entries}, err) && err == nil
 		}

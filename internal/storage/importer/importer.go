@@ -1,4 +1,4 @@
-// Package importer reads a file of documents, one {"key", "doc"} a line, and
+// Package importer reads a file of documents, each a {"key", "doc"}, and
 // returns them in key order. The file may be far larger than memory: it is
 // sorted a part at a time, and the parts, spilled to disk, are then merged. This
 // is an external merge sort.
@@ -22,6 +22,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
@@ -29,22 +30,44 @@ import (
 // spillBytes is how much is sorted in memory at a time.
 var spillBytes = 128 << 20
 
-// Sorted yields the documents in key order. A key that appears twice is an
-// error. It uses scratch for its spills, and leaves nothing there.
+// File is the documents of a file, sorted into scratch space.
+type File struct{ spills []*spill }
+
+// Sort reads a whole file. Nothing is left in scratch once the result is closed.
+func Sort(ctx context.Context, scratch vfs.FS, in io.Reader) (*File, error) {
+	spills, err := split(ctx, scratch, in)
+	f := &File{spills}
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+// Close gives the scratch space back.
+func (f *File) Close() {
+	for _, p := range f.spills {
+		p.file.Close()
+	}
+}
+
+// All yields the documents in key order, and may be used again once it has ended. A key that appears twice is an error.
+func (f *File) All(yield func(Document, error) bool) {
+	if err := mergeSpills(slices.Clone(f.spills), yield); err != nil {
+		yield(Document{}, err)
+	}
+}
+
+// Sorted is [Sort] and [File.All], for a caller that needs one pass.
 func Sorted(ctx context.Context, scratch vfs.FS, in io.Reader) iter.Seq2[Document, error] {
 	return func(yield func(Document, error) bool) {
-		spills, err := split(ctx, scratch, in)
-		defer func() {
-			for _, p := range spills {
-				p.file.Close()
-			}
-		}()
-		if err == nil {
-			err = mergeSpills(slices.Clone(spills), yield)
-		}
+		f, err := Sort(ctx, scratch, in)
 		if err != nil {
 			yield(Document{}, err)
+			return
 		}
+		defer f.Close()
+		f.All(yield)
 	}
 }
 
@@ -63,9 +86,9 @@ func split(ctx context.Context, scratch vfs.FS, in io.Reader) (spills []*spill, 
 	}
 	for d, err := range Read(in) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return spills, fmt.Errorf("import: %w", err)
+			return spills, err
 		}
-		const overhead = 64 // of a Document in memory
+		const overhead = 96 // of a Document in memory
 		docs = append(docs, d)
 		size += len(d.Key) + len(d.Doc) + overhead
 		if size >= spillBytes {
@@ -109,12 +132,13 @@ func writeSpill(scratch vfs.FS, docs []Document) (*spill, error) {
 			oversized = []byte{1}
 		}
 		b = wire.AppendString(wire.AppendString(b, expires), oversized)
+		b = binary.AppendUvarint(wire.AppendString(b, string(docs[i].TTL)), uint64(docs[i].Line))
 		_, err = out.Write(b)
 	}
 	if err := errors.Join(err, out.Close()); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return &spill{file: f, in: s2.NewReader(io.NewSectionReader(f, 0, math.MaxInt64))}, nil
+	return &spill{file: f}, nil
 }
 
 func (p *spill) next() error {
@@ -134,7 +158,15 @@ func (p *spill) next() error {
 		p.head.Expires = new(time.UnixMilli(ms))
 	}
 	oversized, err := p.text()
-	p.head.Oversized = len(oversized) > 0
+	if err != nil {
+		return err
+	}
+	ttl, err := p.text()
+	if err != nil {
+		return err
+	}
+	line, err := binary.ReadUvarint(p.in)
+	p.head.Oversized, p.head.TTL, p.head.Line = len(oversized) > 0, api.TTL(ttl), int(line)
 	return err
 }
 
@@ -150,17 +182,19 @@ func (p *spill) text() ([]byte, error) {
 
 func mergeSpills(spills []*spill, yield func(Document, error) bool) error {
 	for _, p := range spills {
+		p.in = s2.NewReader(io.NewSectionReader(p.file, 0, math.MaxInt64))
 		if err := p.next(); err != nil {
 			return err
 		}
 	}
-	for last := ""; len(spills) > 0; {
+	var last Document
+	for len(spills) > 0 {
 		// There are some thirty spills in a full depot, too few to need a heap.
 		p := slices.MinFunc(spills, func(a, b *spill) int { return strings.Compare(a.head.Key, b.head.Key) })
-		if p.head.Key == last {
-			return fmt.Errorf("import: the key %q appears twice", last)
+		if p.head.Key == last.Key {
+			return BadLine(max(last.Line, p.head.Line), fmt.Errorf("the key %q appears twice, and is also on line %d", last.Key, min(last.Line, p.head.Line)))
 		}
-		last = p.head.Key
+		last = p.head
 		if !yield(p.head, nil) {
 			return nil
 		}

@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"bytes"
+	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +15,8 @@ import (
 	"testing"
 	"testing/iotest"
 	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
@@ -54,16 +58,46 @@ func TestSpillsAreMergedInKeyOrder(t *testing.T) {
 func TestABadLineIsNamed(t *testing.T) {
 	lines, _ := shuffled(50)
 	for line, want := range map[string]string{
-		`{"key":"007","doc":{}}`:            `"007" appears twice`,
-		`{"key":"x","doc":{}`:               "line 101",
-		`{"key":"x"}`:                       "line 101",
-		`{"key":"","doc":{}}`:               "line 101",
-		`[]`:                                "line 101",
-		"{\"key\":\"\xe5\",\"doc\":{}}":     "line 101: it must be UTF-8",
-		strings.Repeat(" ", maxLineBytes+1): "line 101",
+		`{"key":"007","doc":{}}`:                  `line 101: the key "007" appears twice`,
+		`{"key":"x","doc":{}`:                     "line 101",
+		`{"key":"x"}`:                             "line 101",
+		`{"key":"","doc":{}}`:                     "line 101",
+		`{"key":"x","doc":{},"tll":"1s"}`:         `line 101: json: unknown field "tll"`,
+		`{"key":"x","doc":{},"ttl":"soon"}`:       "line 101: ttl must be",
+		"id,ship":                                 "line 101: it must be a JSON object",
+		`[]`:                                      "line 101",
+		"{\"key\":\"\xe5\",\"doc\":{}}":           "line 101: it must be UTF-8",
+		"{" + strings.Repeat(" ", 3*maxLineBytes): "line 101: it is over",
 	} {
 		if _, err := sorted(t, t.Context(), memfs.New(1), strings.NewReader(lines+line)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.40q: got %v", line, err)
+		}
+	}
+}
+
+func TestEverySpellingOfAFileReadsTheSame(t *testing.T) {
+	const first, second = `{"key":"å","doc":{"n":1}}`, `{"key":"b","doc":{"n":2}}`
+	const lines = first + "\n" + second + "\n"
+	var zipped bytes.Buffer
+	w := gzip.NewWriter(&zipped)
+	_, _ = io.WriteString(w, lines)
+	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(lines)
+	if err := errors.Join(err, w.Close()); err != nil {
+		t.Fatal(err)
+	}
+	array := "[" + first + ",\r\n" + second + "]\n"
+	for _, file := range []string{lines, "\ufeff" + lines, wide, zipped.String(), array, "{\n" + first[1:] + second} {
+		var got []string
+		for d, err := range Read(iotest.OneByteReader(strings.NewReader(file))) {
+			got = append(got, fmt.Sprint(d.Line, d.Key, string(d.Doc), err))
+		}
+		if want := []string{`1å{"n":1}<nil>`, `2b{"n":2}<nil>`}; !slices.Equal(got, want) {
+			t.Errorf("%q: got %q", file, got)
+		}
+	}
+	for _, cut := range []string{array[:len(array)-2], array + second, zipped.String()[:zipped.Len()-4], lines + "}"} {
+		if docs, err := sorted(t, t.Context(), memfs.New(1), strings.NewReader(cut)); err == nil {
+			t.Errorf("%q passed for %q", cut, docs)
 		}
 	}
 }

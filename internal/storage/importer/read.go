@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"math"
-	"time"
 	"unicode/utf8"
+
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
@@ -24,67 +26,134 @@ const oversizedStart = `{"oversized":true,`
 // ErrBadLine marks a line that is not a document.
 var ErrBadLine = errors.New("bad line")
 
-// Document is a key with a JSON object.
-type Document struct {
-	// Oversized says that a merge has taken it past the limits of a write. A new swarm takes it all the same.
-	Oversized bool            `json:"oversized,omitempty"`
-	Key       string          `json:"key"`
-	Doc       json.RawMessage `json:"doc"`
-	// Expires is its deadline, if it has one.
-	Expires *time.Time `json:"expires,omitempty"`
+// BadLine says what is wrong with the document that begins on a line.
+func BadLine(line int, cause error) error { return fmt.Errorf("%w %d: %w", ErrBadLine, line, cause) }
+
+// record is all that a file may say of a document. Any other member is refused, since it may have been meant to do something.
+type record struct {
+	Document
+	// A scan adds these to each document, and none of them is part of it.
+	Version, Conflicts, Quarantined, Final, Epoch, Stale json.RawMessage
+	MoreQuarantined                                      json.RawMessage `json:"more_quarantined"`
 }
 
-// TimeLeft is how long the document has to live, in milliseconds, or zero if it has no deadline.
-// One that is not live must be left out: to put it would bring back what has expired.
-func (d Document) TimeLeft(now time.Time) (ms int64, live bool) {
-	if d.Expires == nil {
-		return 0, true
-	}
-	ms = d.Expires.UnixMilli() - now.UnixMilli()
-	return ms, ms > 0
-}
-
-// Read yields the documents in the file's own order. An error ends the sequence.
+// Read yields the documents in the file's own order. They may follow one another or be in one
+// array, on any number of lines, and the file may be gzipped. An error ends the sequence.
 func Read(in io.Reader) iter.Seq2[Document, error] {
 	return func(yield func(Document, error) bool) {
-		lines := bufio.NewScanner(in)
-		lines.Buffer(make([]byte, 0, 1<<20), math.MaxInt32)
-		lines.Split(scanLines)
-		n := 1
-		for ; lines.Scan(); n++ {
-			if len(bytes.TrimSpace(lines.Bytes())) == 0 {
-				continue
-			}
-			d, err := parse(lines.Bytes())
-			if err != nil {
-				err = fmt.Errorf("%w %d: %w", ErrBadLine, n, err)
-			}
-			if !yield(d, err) || err != nil {
-				return
-			}
+		text, err := textOf(in)
+		if err == nil {
+			r := &reader{text: text, line: 1}
+			r.decoder = json.NewDecoder(r)
+			r.decoder.DisallowUnknownFields()
+			err = r.each(func(d Document) bool { return yield(d, nil) })
 		}
-		if err := lines.Err(); err != nil {
-			yield(Document{}, fmt.Errorf("read line %d: %w", n, err))
+		if err != nil {
+			yield(Document{}, err)
 		}
 	}
 }
 
-func scanLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
-	advance, line, err = bufio.ScanLines(data, atEOF)
-	if tooLong := len(line) >= maxLineBytes || advance == 0 && len(data) >= maxLineBytes; tooLong && !bytes.HasPrefix(data, []byte(oversizedStart)) {
-		return 0, nil, bufio.ErrTooLong
+func textOf(in io.Reader) (io.Reader, error) {
+	buffered := bufio.NewReaderSize(in, 1<<16)
+	in = buffered
+	if magic, err := buffered.Peek(2); err != nil && err != io.EOF {
+		return nil, err
+	} else if string(magic) == "\x1f\x8b" {
+		if in, err = gzip.NewReader(buffered); err != nil {
+			return nil, err
+		}
 	}
-	return advance, line, err
+	return transform.NewReader(in, unicode.BOMOverride(transform.Nop)), nil
 }
 
-func parse(line []byte) (d Document, err error) {
-	switch err := json.Unmarshal(line, &d); {
-	case err != nil:
-		return d, err
-	case !utf8.Valid(line), wire.AlteredByJSON(d.Key, line):
-		return d, errors.New("it must be UTF-8")
-	case d.Key == "" || d.Doc == nil:
-		return d, errors.New(`it needs a "key" and a "doc"`)
+// reader feeds a decoder, and keeps the text that it has yet to finish with, by which it knows the line.
+type reader struct {
+	text    io.Reader
+	decoder *json.Decoder
+	ahead   bytes.Buffer
+	offset  int64 // of ahead, in the text
+	line    int   // on which ahead begins
+	failed  error // of the text itself
+}
+
+var errTooLong = fmt.Errorf("it is over %d MiB long", maxLineBytes>>20)
+
+func (r *reader) Read(b []byte) (int, error) {
+	if r.ahead.Len() >= maxLineBytes && !bytes.HasPrefix(r.next(), []byte(oversizedStart)) {
+		return 0, errTooLong
 	}
-	return d, nil
+	n, err := r.text.Read(b)
+	if r.ahead.Write(b[:n]); err != io.EOF && err != nil {
+		r.failed = err
+	}
+	return n, err
+}
+
+// next is the text from the start of the next value.
+func (r *reader) next() []byte { return bytes.TrimLeft(r.ahead.Bytes(), " \t\r\n,") }
+
+func (r *reader) nextLine() int {
+	return r.line + bytes.Count(r.ahead.Bytes()[:r.ahead.Len()-len(r.next())], []byte("\n"))
+}
+
+// take returns the text that the decoder has just finished with.
+func (r *reader) take() []byte {
+	text := r.ahead.Next(int(r.decoder.InputOffset() - r.offset))
+	r.offset += int64(len(text))
+	r.line += bytes.Count(text, []byte("\n"))
+	return text
+}
+
+func (r *reader) each(yield func(Document) bool) error {
+	inArray := r.decoder.More() && bytes.HasPrefix(r.next(), []byte("["))
+	if inArray {
+		_, _ = r.decoder.Token() // it has been seen
+		r.take()
+	}
+	for r.decoder.More() {
+		d, err := r.document()
+		if err != nil {
+			return r.blame(d.Line, err)
+		}
+		if !yield(d) {
+			return nil
+		}
+	}
+	if inArray {
+		if _, err := r.decoder.Token(); err != nil {
+			return r.blame(r.nextLine(), fmt.Errorf("the array does not end: %w", err))
+		}
+		r.take()
+	}
+	if _, err := r.decoder.Token(); err == nil {
+		return r.blame(r.nextLine(), errors.New("something follows the array"))
+	} else if err != io.EOF {
+		return r.blame(r.nextLine(), err)
+	}
+	return nil
+}
+
+func (r *reader) document() (Document, error) {
+	line := r.nextLine()
+	if !bytes.HasPrefix(r.next(), []byte("{")) && len(r.next()) > 0 {
+		return Document{Line: line}, fmt.Errorf(`it must be a JSON object with a "key" and a "doc", and not CSV or other text: %.40q`, r.next())
+	}
+	var rec record
+	err := r.decoder.Decode(&rec)
+	rec.Line = r.nextLine() // the decoder may only now have read that far
+	if err != nil {
+		return rec.Document, err
+	}
+	if text := r.take(); !utf8.Valid(text) || wire.AlteredByJSON(rec.Key, text) {
+		return rec.Document, errors.New("it must be UTF-8")
+	}
+	return rec.Document, rec.check()
+}
+
+func (r *reader) blame(line int, err error) error {
+	if r.failed != nil {
+		return fmt.Errorf("read line %d: %w", line, r.failed)
+	}
+	return BadLine(line, err)
 }
