@@ -370,3 +370,27 @@ func TestARunningSinkReadsAgainOnlyIfSomebodyElseEmptiedItsTable(t *testing.T) {
 	b.batch("b", map[string]string{"1": ""})
 	catchUp("", "2")
 }
+
+func TestSinkFillsATableThatWasEmptiedWhileItWrote(t *testing.T) {
+	b := newSinkBench(t, postgresOffice)
+	b.sink("b", map[string]string{"1": `{}`, "2": `{}`})
+	emptying, err := b.office.db.Begin()
+	b.must(err)
+	_, err = emptying.Exec(`DELETE FROM b`)
+	b.must(err)
+	b.sink("b", map[string]string{"3": `{}`})
+	b.must(emptying.Commit())
+	b.sink("b", map[string]string{"4": `{}`})
+	b.want("key", "b", "b/1 b/2 b/3 b/4")
+}
+
+func TestSinkCarriesOnFromTablesWithNoCountAndNeedsNoRightToCreate(t *testing.T) {
+	b := newSinkBench(t, postgresOffice)
+	b.sink("b", map[string]string{"1": `{}`, "2": `{}`})
+	b.alter(`ALTER TABLE tideline_sinks DROP COLUMN held`)
+	b.sink("b", map[string]string{"3": `{}`})
+	b = b.asClerk()
+	b.alter(`REVOKE CREATE ON SCHEMA public FROM clerk; GRANT ALL ON ALL TABLES IN SCHEMA public TO clerk`)
+	b.sink("b", map[string]string{"1": "", "4": `{}`})
+	b.want("pass || '/' || held", "(SELECT name AS key, pass, held FROM tideline_sinks) AS sinks", "1/3")
+}

@@ -1,6 +1,6 @@
 # A sink's table that is emptied with `DELETE` while documents change does not get its rows back
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -18,13 +18,15 @@ The sink fills its table again if it finds it empty. Unlike `TRUNCATE`, a `DELET
 
 ## The fix
 
-None was built. A lock on the whole table for each page would close the gap, but it would stall the sink behind any open write of the office's, and keep cancelling the table's vacuum. A row that is watched as a witness can be written again in the same race.
-[The page on the sink](../docs/changes.md) no longer suggests a `DELETE` while it runs.
+The sink keeps the number of rows that it has left in the table, in the transaction that writes them, and reads everything again if it counts fewer. That covers any delete by hand, of all rows or some, whether the sink was running or not.
+
+Two cheaper ideas failed on paper. A lock on the whole table for each page would stall the sink behind any open write of the office's, and keep cancelling the table's vacuum.
+A row that is locked and watched as a witness must be replaced whenever its document is deleted, and the new one may be younger than a `DELETE` that is under way.
 
 ## What it cost
 
-Nothing so far.
+Two counts by primary key for each page, and a count of the table at no more than 20,000 rows a second. `tideline_sinks` gains a column. A table that is rightly empty is no longer read again at each start.
 
 ## The test
 
-`lab/bugs/testdata/delete-of-all-rows-races-the-sink`, which is expected to fail.
+`TestSinkFillsATableThatWasEmptiedWhileItWrote` in `e2e`.

@@ -31,7 +31,7 @@ The table is made if absent. After a crash of either side, the sink carries on f
 		}
 		return err
 	})
-	cmd.Flags().StringVar(&cfg.Database, "database", "tideline.db", "a SQLite `file`, or a postgres:// URL; TIDELINE_DATABASE keeps a password out of the process list")
+	cmd.Flags().StringVar(&cfg.Database, "database", "tideline.db", "a SQLite `file`, or a postgres:// URL or libpq's keywords; TIDELINE_DATABASE keeps a password out of the process list")
 	cmd.Flags().StringVar(&cfg.Table, "table", "docs", "the table's `name`")
 	cmd.Flags().DurationVar(&cfg.Every, "every", 500*time.Millisecond, "how often to ask for changes, once the table is level")
 	cmd.Flags().BoolVar(&once, "once", false, "stop as soon as the table is level")

@@ -17,11 +17,7 @@ import (
 	"fmt"
 	"log/slog"
 	"regexp"
-	"strings"
 	"time"
-
-	_ "github.com/jackc/pgx/v5/stdlib" // the driver "pgx"
-	_ "modernc.org/sqlite"             // the driver "sqlite"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
@@ -37,7 +33,7 @@ const retryWaitingAfter = 5 * time.Second
 type Config struct {
 	Node   *client.Client
 	Prefix string
-	// Database is a postgres:// URL, or else the name of a SQLite file.
+	// Database is a postgres:// URL or libpq's keywords, or else the name of a SQLite file.
 	Database string
 	Table    string
 	// Every is how long to wait before asking again, once the table is level.
@@ -53,8 +49,8 @@ type Sink struct {
 	at       position
 	// midway says that the last page to be applied may have failed, or not have been the feed's last, so changes may be waiting.
 	midway bool
-	// leftEmpty says that the last page is known to have left the table with no rows.
-	leftEmpty bool
+	// countedAt is when the table was last found to have all its rows.
+	countedAt time.Time
 	// refusedAt is when the waiting changes were last refused. It is zero if none wait.
 	refusedAt time.Time
 	// attempts counts those of the present transaction. Each in fatal has ended an earlier try of it: see errRolledBack.
@@ -80,18 +76,11 @@ func Open(cfg Config) (*Sink, error) {
 		return nil, fmt.Errorf("%w: a table's name is lower-case letters, digits and underscores, and not tideline_sinks or tideline_waiting", ErrMisuse)
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	s := &Sink{cfg: cfg, midway: true, postgres: strings.HasPrefix(cfg.Database, "postgres://") || strings.HasPrefix(cfg.Database, "postgresql://")}
-	var err error
-	if s.postgres {
-		s.db, err = sql.Open("pgx", cfg.Database)
-	} else {
-		// The write-ahead log lets others read while the sink writes.
-		s.db, err = sql.Open("sqlite", cfg.Database+"?_pragma=busy_timeout(10000)&_pragma=journal_mode(WAL)&_txlock=immediate")
-	}
+	db, postgres, err := connect(cfg.Database)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMisuse, err)
 	}
-	return s, nil
+	return &Sink{cfg: cfg, db: db, postgres: postgres, midway: true}, nil
 }
 
 // Close lets go of the database.
@@ -150,14 +139,8 @@ func (s *Sink) step(ctx context.Context) (more bool, err error) {
 		return page.More, nil
 	}
 	s.midway = true // until the commit
-	var empty bool
-	err = s.inTransaction(ctx, func(ctx context.Context, tx *sql.Tx) (err error) {
-		if err = s.apply(ctx, tx, page, next); err == nil {
-			empty, err = s.isEmpty(ctx, tx)
-		}
-		return err
-	})
-	if s.leftEmpty = empty && err == nil; err != nil {
+	err = s.inTransaction(ctx, func(ctx context.Context, tx *sql.Tx) error { return s.apply(ctx, tx, page, next) })
+	if err != nil {
 		return false, fmt.Errorf("write to the table %s: %w", s.cfg.Table, err)
 	}
 	s.at, s.midway = next, page.More

@@ -1,7 +1,6 @@
 package sink
 
 import (
-	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -18,33 +17,57 @@ import (
 
 func (s *Sink) table() string { return `"` + s.cfg.Table + `"` }
 
+// makeOwnTables sends no statement that needs the right to create, unless something is missing.
+func (s *Sink) makeOwnTables(ctx context.Context, tx *sql.Tx) error {
+	for _, need := range []struct{ table, column, statement string }{
+		{"tideline_sinks", "name", `CREATE TABLE IF NOT EXISTS tideline_sinks (
+			name TEXT PRIMARY KEY, prefix TEXT NOT NULL, since TEXT NOT NULL, pass BIGINT NOT NULL, complete BOOLEAN NOT NULL)`},
+		// A table that has never been counted is taken to have had a row, so it is filled again if it is empty.
+		{"tideline_sinks", "held", `ALTER TABLE tideline_sinks ADD COLUMN held BIGINT NOT NULL DEFAULT 1`},
+		{"tideline_waiting", "name", makeWaiting},
+	} {
+		found, err := s.hasColumn(ctx, tx, need.table, need.column)
+		if err == nil && !found {
+			_, err = tx.ExecContext(ctx, need.statement)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasColumn takes "" for any column.
+func (s *Sink) hasColumn(ctx context.Context, tx *sql.Tx, table, column string) (found bool, _ error) {
+	ask := `SELECT count(*) > 0 FROM pragma_table_info($1) WHERE $2 IN (name, '')`
+	if s.postgres {
+		ask = `SELECT count(*) > 0 FROM pg_attribute WHERE attrelid = to_regclass(quote_ident($1)) AND CAST($2 AS TEXT) IN (attname, '')`
+	}
+	err := tx.QueryRowContext(ctx, ask, table, column).Scan(&found)
+	return found, err
+}
+
 // prepare makes the tables if need be, and reads the sink's position.
 func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
-	docType, lookUp := "TEXT", `SELECT count(*) FROM sqlite_master WHERE name = $1`
+	docType := "TEXT"
 	if s.postgres {
-		docType, lookUp = "JSON", `SELECT count(to_regclass(quote_ident($1)))`
+		docType = "JSON"
 		if err := checkEncoding(ctx, tx); err != nil {
 			return err
 		}
 	}
-	const positions = `CREATE TABLE IF NOT EXISTS tideline_sinks (
-		name TEXT PRIMARY KEY, prefix TEXT NOT NULL, since TEXT NOT NULL, pass BIGINT NOT NULL, complete BOOLEAN NOT NULL)`
-	for _, statement := range []string{positions, makeWaiting} {
-		if _, err := tx.ExecContext(ctx, statement); err != nil {
-			return err
-		}
-	}
-	var found int
-	if err := tx.QueryRowContext(ctx, lookUp, s.cfg.Table).Scan(&found); err != nil {
+	if err := s.makeOwnTables(ctx, tx); err != nil {
 		return err
 	}
-	if found == 0 {
+	if found, err := s.hasColumn(ctx, tx, s.cfg.Table, ""); err != nil {
+		return err
+	} else if !found {
 		if _, err := tx.ExecContext(ctx, `CREATE TABLE `+s.table()+` (key TEXT PRIMARY KEY, doc `+docType+` NOT NULL, pass BIGINT NOT NULL)`); err != nil {
 			return err
 		}
 		// If somebody dropped the table, its old position must go too.
-		const start = `INSERT INTO tideline_sinks VALUES ($1, $2, '', 1, FALSE)
-			ON CONFLICT (name) DO UPDATE SET prefix = excluded.prefix, since = '', pass = 1, complete = FALSE`
+		const start = `INSERT INTO tideline_sinks VALUES ($1, $2, '', 1, FALSE, 0)
+			ON CONFLICT (name) DO UPDATE SET prefix = excluded.prefix, since = '', pass = 1, complete = FALSE, held = 0`
 		if _, err := tx.ExecContext(ctx, start, s.cfg.Table, s.storableKey(s.cfg.Prefix)); err != nil {
 			return err
 		}
@@ -63,26 +86,13 @@ func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
 	case err != nil:
 		return err
 	}
-	if emptied, err := s.mayHaveBeenEmptied(ctx, tx); err != nil || !emptied {
+	if short, err := s.isShort(ctx, tx); err != nil || !short {
 		return err
 	}
-	s.cfg.Log.Info("the table is empty, so all documents will be read again")
+	s.cfg.Log.Info("rows have been deleted from the table, so all documents will be read again")
 	s.at = position{pass: s.at.pass + 1}
 	_, err = tx.ExecContext(ctx, `UPDATE tideline_sinks SET since = '', pass = $1, complete = FALSE WHERE name = $2`, s.at.pass, s.cfg.Table)
 	return err
-}
-
-// mayHaveBeenEmptied reports that somebody may have truncated the table, or made it afresh, so that its cursor is no longer its own.
-func (s *Sink) mayHaveBeenEmptied(ctx context.Context, tx *sql.Tx) (bool, error) {
-	if s.leftEmpty || s.at.cursor == "" {
-		return false, nil
-	}
-	return s.isEmpty(ctx, tx)
-}
-
-func (s *Sink) isEmpty(ctx context.Context, tx *sql.Tx) (empty bool, _ error) {
-	err := tx.QueryRowContext(ctx, `SELECT NOT EXISTS (SELECT 1 FROM `+s.table()+`)`).Scan(&empty)
-	return empty, err
 }
 
 // apply writes a page's changes, and moves the sink's position from s.at to next.
@@ -100,9 +110,6 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 	if err := s.checkTable(ctx, tx); err != nil {
 		return err
 	}
-	if emptied, err := s.mayHaveBeenEmptied(ctx, tx); err != nil || emptied { // since prepare looked. This page's rows would hide that
-		return cmp.Or(err, errors.New("it has just been emptied"))
-	}
 	var changes []api.Change
 	for _, change := range page.Changes {
 		changes = append(changes, api.Change{Key: s.storableKey(change.Key), Doc: []byte(s.storableDoc(change.Doc)), Deleted: change.Deleted})
@@ -110,15 +117,18 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 	if err := s.forgetWaiting(ctx, tx, changes); err != nil {
 		return err
 	}
-	left, err := s.writeWhatFits(ctx, tx, changes, next.pass)
-	if err != nil {
-		return err
-	}
-	if err := s.putAside(ctx, tx, left, next.pass); err != nil {
+	if err := s.counted(ctx, tx, s.rowsOf(ctx, tx, changes), func() error {
+		left, err := s.writeWhatFits(ctx, tx, changes, next.pass)
+		if err != nil {
+			return err
+		}
+		return s.putAside(ctx, tx, left, next.pass)
+	}); err != nil {
 		return err
 	}
 	if next.complete && !s.at.complete {
-		if err := s.sweep(ctx, tx, next.pass); err != nil {
+		older := func() (int64, error) { return s.count(ctx, tx, `pass < $1`, next.pass) }
+		if err := s.counted(ctx, tx, older, func() error { return s.sweep(ctx, tx, next.pass) }); err != nil {
 			return err
 		}
 	}

@@ -74,6 +74,10 @@ func (s *Sink) writeWaiting(ctx context.Context, tx *sql.Tx, pass int64) error {
 		return err
 	}
 	s.refusedAt = time.Time{}
+	return s.counted(ctx, tx, s.rowsOf(ctx, tx, waiting), func() error { return s.tryInRounds(ctx, tx, waiting, pass) })
+}
+
+func (s *Sink) tryInRounds(ctx context.Context, tx *sql.Tx, waiting []api.Change, pass int64) error {
 	for len(waiting) > 0 {
 		left, err := s.writeWhatFits(ctx, tx, waiting, pass)
 		if err != nil {

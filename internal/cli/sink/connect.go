@@ -1,0 +1,37 @@
+package sink
+
+import (
+	"database/sql"
+	"errors"
+	"regexp"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/stdlib"
+	_ "modernc.org/sqlite" // the driver "sqlite"
+)
+
+var (
+	// postgresAddress is either of libpq's forms: a URL, or keywords with values.
+	postgresAddress = regexp.MustCompile(`^postgres(ql)?://|^[^;]*(^|\s)(host|hostaddr|port|dbname|user|service)\s*=`)
+	// otherAddress is meant for some server, and may have a password in it. It must not become a file's name, or be printed.
+	otherAddress = regexp.MustCompile(`(?i)^\s*([a-z][a-z0-9+.-]*:)+//[^/]|^\s*postgres[a-z]*:|:[^/]*@|\b(password|pwd|host|server|dbname)\s*=`)
+)
+
+// connect does not dial yet.
+func connect(database string) (db *sql.DB, postgres bool, err error) {
+	if postgresAddress.MatchString(database) {
+		cfg, err := pgx.ParseConfig(database)
+		if err != nil {
+			return nil, true, err
+		}
+		// A named statement would outlive the sink on a pooler's connection, and clash with the next one's.
+		cfg.DefaultQueryExecMode = pgx.QueryExecModeDescribeExec
+		return stdlib.OpenDB(*cfg), true, nil
+	}
+	if otherAddress.MatchString(database) {
+		return nil, false, errors.New(`the database must be a SQLite file, a postgres:// URL, or keywords such as "host=office dbname=freight"`)
+	}
+	// The write-ahead log lets others read while the sink writes.
+	db, err = sql.Open("sqlite", database+"?_pragma=busy_timeout(10000)&_pragma=journal_mode(WAL)&_txlock=immediate")
+	return db, false, err
+}
