@@ -37,6 +37,10 @@ func listCondition(operator string, list []gjson.Result) test {
 		if !v.IsArray() || len(listed) == 0 {
 			return false
 		}
+		// As in CouchDB, a list of one array also matches that array itself.
+		if len(list) == 1 && list[0].IsArray() && listed[identity(v)] {
+			return true
+		}
 		found := map[string]bool{}
 		for _, element := range v.ForEach {
 			if id := identity(element); m.spend(identityWork) && listed[id] {

@@ -24,6 +24,8 @@ var verdicts = map[string]bool{
 	`{"tags":"cold"}`: false, `{"tags":["cold","live"]}`: true, `{"tags":{"$in":["cold"]}}`: true,
 	`{"ship":{"$in":["Ada",1]}}`: true, `{"ship":{"$in":[]}}`: false, `{"ship":{"$nin":["Ada"]}}`: false, `{"gone":{"$nin":[1]}}`: false,
 	`{"tags":{"$all":["live","cold"]}}`: true, `{"tags":{"$all":["live","dry"]}}`: false, `{"ship":{"$all":["Ada"]}}`: false,
+	`{"tags":{"$all":[["cold","live"]]}}`: true, `{"tags":{"$all":[["live","cold"]]}}`: false,
+	`{"berth":{"$valueMapMatch":{"$eq":4}}}`: true, `{"berth":{"$valueMapMatch":{"$eq":"slot"}}}`: false, `{"tags":{"$valueMapMatch":{"$eq":"cold"}}}`: false,
 	`{"tags":{"$size":2}}`: true, `{"tags":{"$size":1}}`: false, `{"berth.slot":{"$mod":[3,1]}}`: true, `{"tons":{"$mod":[1,0]}}`: false,
 	`{"lifts":{"$elemMatch":{"t":{"$gt":5}}}}`: true, `{"lifts":{"$allMatch":{"t":{"$gt":5}}}}`: false,
 	`{"berth":{"$keyMapMatch":{"$eq":"quay"}}}`: true, `{"held":{"$type":"boolean"}}`: true, `{"tags":{"$type":"object"}}`: false,
@@ -51,7 +53,7 @@ func TestMatches(t *testing.T) {
 func TestMistakesAreRefused(t *testing.T) {
 	deep := strings.Repeat(`{"$not":`, 70) + "{}" + strings.Repeat("}", 70)
 	for _, text := range []string{
-		`[]`, `{`, `{"a":{"$near":1}}`, `{"a":{"$in":1}}`, `{"$or":{}}`, `{"$and":[1]}`, `{"a":{"$regex":"("}}`,
+		`[]`, `{`, `{"a":{"$near":1}}`, `{"a":{"$in":1}}`, `{"$or":{}}`, `{"$or":[]}`, `{"$and":[1]}`, `{"a":{"$regex":"("}}`,
 		`{"a":{"$mod":[0,0]}}`, `{"a":{"$size":-1}}`, `{"a":{"$type":"date"}}`, `{"a":{"$exists":1}}`, `{"a..b":1}`, deep,
 	} {
 		if _, err := Parse([]byte(text)); err == nil {
