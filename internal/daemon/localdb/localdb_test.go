@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/syndtr/goleveldb/leveldb"
+	"github.com/syndtr/goleveldb/leveldb/opt"
 	"github.com/syndtr/goleveldb/leveldb/storage"
+	"github.com/syndtr/goleveldb/leveldb/util"
 )
 
 // syncWatcher notes whether the manifest has been written since it was last synced.
@@ -147,5 +149,25 @@ func TestOtherUsersCannotEnterADatabase(t *testing.T) {
 		if info.Mode().Perm() != 0o700 {
 			t.Errorf("%s has the mode %v", dir, info.Mode())
 		}
+	}
+}
+
+func TestALongManifestHidesNoKeys(t *testing.T) {
+	defer func(usual int64) { opt.DefaultMaxManifestFileSize = usual }(opt.DefaultMaxManifestFileSize)
+	opt.DefaultMaxManifestFileSize = 1 // as if 64 MiB had been written
+	disk := storage.NewMemStorage()
+	db, err := leveldb.Open(disk, options(Config{}))
+	if err == nil {
+		err = errors.Join(db.Put([]byte("key"), nil, nil), db.CompactRange(util.Range{}), db.Close())
+	}
+	if err == nil {
+		db, err = leveldb.Open(disk, options(Config{}))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	if _, err := db.Get([]byte("key"), nil); err != nil {
+		t.Errorf("a key that had been flushed: %v", err)
 	}
 }
