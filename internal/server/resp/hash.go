@@ -104,7 +104,7 @@ func (r *request) edit(key string, op api.Op, p *patch, answer func(before hash,
 	if err != nil {
 		return err
 	}
-	r.addStep(store.Step{Key: key, Op: op, Doc: body, See: func(doc []byte) (bool, error) {
+	r.addStep(store.Step{Key: key, Op: op, Doc: body, Refills: true, See: func(doc []byte) (bool, error) {
 		return answer(hashOf(doc), names), nil
 	}})
 	return nil

@@ -145,6 +145,22 @@ func TestExpireAtGoesByTheNodesTime(t *testing.T) {
 	}
 }
 
+func TestAHashThatIsFilledAgainHasNoDeadline(t *testing.T) {
+	ctx, _, c := start(t)
+	for _, fill := range []string{"HSET", "HSETNX", "HINCRBY"} {
+		for _, command := range [][]any{{"HSET", fill, "a", 1, "b", 1}, {"EXPIRE", fill, 3600}, {"HDEL", fill, "a"}, {fill, fill, "a", 1}, {"HDEL", fill, "a", "b"}} {
+			must(t, c.Do(ctx, command...).Err())
+		}
+		if ttl := c.TTL(ctx, fill).Val(); ttl <= 0 {
+			t.Errorf("%s: the hash lost its deadline before it was filled again", fill)
+		}
+		must(t, c.Do(ctx, fill, fill, "new", 1).Err())
+		if ttl := c.TTL(ctx, fill).Val(); ttl != -1 {
+			t.Errorf("%s: the new hash has %v to live", fill, ttl)
+		}
+	}
+}
+
 func TestScanAcrossConnections(t *testing.T) {
 	ctx, _, c := start(t)
 	other := connect(t, redis.Options{Addr: c.Options().Addr})

@@ -29,7 +29,7 @@ func (r *request) beginSeries(key string, op api.Op) *series {
 		r.series = map[string]*series{}
 	}
 	s := &series{step: len(r.Steps), named: map[string]int64{}}
-	r.series[key], r.Steps = s, append(r.Steps, store.Step{Key: key, Op: op, See: s.see})
+	r.series[key], r.Steps = s, append(r.Steps, store.Step{Key: key, Op: op, See: s.see, Refills: true})
 	return s
 }
 

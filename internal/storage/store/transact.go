@@ -25,6 +25,8 @@ type Step struct {
 	TTL api.TTL
 	// Until, if set, is a deadline in Unix milliseconds, in place of a TTL. If it has passed when the step is made, the step deletes.
 	Until int64
+	// Refills says that the edit takes away the deadline of a document that it finds empty. To Redis that is a new key.
+	Refills bool
 }
 
 // MadeAs is the Op that a step came to, once its transaction has succeeded. A step with Until must have had Now.
@@ -77,6 +79,7 @@ func (w *write) transact(steps []Step) error {
 		}
 		if edit := w.steps[i].edit; edit != nil {
 			edit.watched = s.See != nil || s.Until != 0
+			edit.refills = s.Refills
 			if s.Until != 0 {
 				edit.until, edit.inTime = s.Until, new(edit.Edit)
 			}
@@ -102,6 +105,15 @@ func (s *step) setTime(now int64) {
 	} else {
 		e.Edit = *e.inTime
 		e.TTL = e.until - now
+	}
+}
+
+// refill readies a step for the document that it has found.
+func (s *step) refill(found *crdt.State) {
+	if e := s.edit; e != nil && e.refills {
+		if e.TTL = 0; found.Exists() && found.Expires() != 0 && string(found.JSON()) == "{}" {
+			e.TTL = -1
+		}
 	}
 }
 

@@ -36,6 +36,8 @@ type parsedEdit struct {
 	// until is [Step.Until], and inTime the edit to make before then.
 	until  int64
 	inTime *crdt.Edit
+	// refills is [Step.Refills].
+	refills bool
 }
 
 func (s *step) isCombinable() bool { return s.edit != nil && !s.edit.watched }
