@@ -32,6 +32,7 @@ const (
 	HeaderEpoch          = "Tideline-Epoch"      // the view's epoch number
 	HeaderEpochHash      = "Tideline-Epoch-Hash" // and its hash
 	HeaderStale          = "Tideline-Stale"      // "true" or "false"
+	HeaderFinal          = "Tideline-Final"      // likewise, on a 304, which has no body to say so
 	HeaderIdempotencyKey = "Idempotency-Key"
 	HeaderAfter          = "Tideline-After" // a write's Change, which the node must show before it answers
 )
@@ -66,6 +67,8 @@ type Doc struct {
 	Final bool `json:"final"`
 	// Expires is when the document will read as absent, if it has a time to live.
 	Expires *time.Time `json:"expires,omitempty"`
+	// Authors is set only by a scan that asks for it.
+	Authors []Author `json:"authors,omitempty"`
 }
 
 // Conflict is a value that lost to a concurrent write with a later timestamp.
@@ -80,6 +83,8 @@ type Query struct {
 	Prefix string // of the keys
 	After  string // start just past this position, the Next of the page before
 	Limit  int
+	// Authors asks a scan who wrote each document. No other list takes it.
+	Authors bool
 
 	// These two narrow a list of quarantine entries. No other list takes them.
 	Reason string // one of [Reasons]

@@ -82,6 +82,9 @@ func listPath(path string, q api.Query) string {
 			params.Set(name, value)
 		}
 	}
+	if q.Authors {
+		params.Set("authors", "true")
+	}
 	if q.Limit != 0 {
 		params.Set("limit", strconv.Itoa(q.Limit))
 	}

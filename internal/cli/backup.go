@@ -99,6 +99,16 @@ It answers no client until it has caught up, unless given --join-without-majorit
 	return cmd
 }
 
+// openBackup unpacks the backup in a file, or on standard input.
+func (c *call) openBackup(ctx context.Context, name string) (*node.Backup, error) {
+	in, err := openInput(name, c.stdin)
+	if err != nil {
+		return nil, err
+	}
+	defer in.Close()
+	return node.OpenBackup(ctx, c.meter(ctx, in))
+}
+
 // withBackup runs use on the backup that the argument names.
 func (c *call) withBackup(ctx context.Context, done string, use func(io.Reader) (backup.Summary, error)) error {
 	in, err := openInput(c.args[0], c.stdin)

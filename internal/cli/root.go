@@ -73,6 +73,7 @@ or in the file named by --config. Flags win over variables, and those over the f
 	group("Back up and recover",
 		backupCommand(),
 		restoreCommand(),
+		revertCommand(),
 		verifyCommand(),
 		refoundCommand(),
 	)

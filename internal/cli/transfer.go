@@ -31,7 +31,8 @@ const (
 )
 
 func exportCommand() *cobra.Command {
-	return clientCommand(&cobra.Command{
+	var from string
+	cmd := clientCommand(&cobra.Command{
 		Use:   "export [PREFIX]",
 		Short: `Print documents, one {"key", "doc"} a line`,
 		Long: `Print documents, one {"key", "doc"} a line, as import and init --import read them.
@@ -41,9 +42,18 @@ Conflicts and quarantine entries are left out, and writes made meanwhile may
 or may not show. For an exact copy of a node, use backup.`,
 		Args: cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, c *call) error {
+		scan := c.node.ScanPage
+		if from != "" {
+			backup, err := c.openBackup(ctx, from)
+			if err != nil {
+				return err
+			}
+			defer backup.Close()
+			scan = backup.Scan
+		}
 		out := bufio.NewWriter(c.stdout)
 		done := progress{call: c, verb: "exported", last: time.Now()}
-		for doc, err := range allDocs(ctx, c, c.optional(0, ""), c.node.ScanPage) {
+		for doc, err := range allDocs(ctx, c, c.optional(0, ""), scan) {
 			if err == nil {
 				oversized := isOversized(doc.Doc)
 				if oversized {
@@ -58,6 +68,8 @@ or may not show. For an exact copy of a node, use backup.`,
 		}
 		return out.Flush()
 	})
+	cmd.Flags().StringVar(&from, "from", "", "read this backup `file`, and no node; it is unpacked in the temporary folder")
+	return cmd
 }
 
 func importCommand() *cobra.Command {

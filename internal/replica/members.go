@@ -118,6 +118,9 @@ func (r *Replica) setRoster(list roster.Roster) {
 	known := make([]mesh.Member, len(list))
 	for i, m := range list {
 		known[i] = mesh.Member{Name: m.Name, Addr: m.Addr, Hub: m.Hub, Removed: m.Removed, NeverJoined: !m.HasJoined(), RevokedSerials: slices.Sorted(maps.Keys(m.Revoked))}
+		if r.cfg.isViewer() {
+			known[i].Addr = ""
+		}
 	}
 	r.mesh.SetMembers(known)
 	// The mesh has closed its own links. A bulk link may owe many more pieces.

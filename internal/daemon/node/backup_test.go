@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
@@ -182,5 +184,24 @@ func TestAFolderOfAnotherReleaseKeepsItsListAsItWas(t *testing.T) {
 	}
 	if after, _ := filepath.Glob(files); !slices.Equal(before, after) {
 		t.Errorf("the files were %v, and are %v", before, after)
+	}
+}
+
+func TestTheViewerOfABackupDialsNobody(t *testing.T) {
+	a := newSwarm(t, 1)[0]
+	_, err := a.Compact(t.Context())
+	must(t, err)
+	address, backup := a.PeerAddr(), a.backup()
+	a.stop()
+	production, err := net.Listen("tcp", address)
+	must(t, err)
+	defer production.Close()
+	viewer := enroll(t, newAuthority(t), "viewer").restore(backup)
+	viewer.cfg.JoinWithoutMajority, viewer.cfg.NoVote = true, true
+	viewer.start().awaitServing()
+	must(t, production.(*net.TCPListener).SetDeadline(time.Now().Add(time.Second)))
+	if conn, err := production.Accept(); err == nil {
+		conn.Close()
+		t.Error("it dialled a depot that the backup names")
 	}
 }

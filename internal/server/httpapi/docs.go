@@ -1,10 +1,12 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
@@ -21,9 +23,36 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, key string) error {
 	if err != nil {
 		return inView(err, view)
 	}
+	wanted, err := hasVersion(r.Header, "If-Match", doc.Version, true)
+	if err == nil && !wanted {
+		err = api.Errorf(api.CodePreconditionFailed, "%q has another version on this node", key)
+	}
+	held, badList := hasVersion(r.Header, "If-None-Match", doc.Version, false)
+	if err := cmp.Or(badList, err); err != nil {
+		return inView(err, view)
+	}
 	setETag(w, doc.Version)
+	// The version does not cover the lists of what lost, and a writer must hear of those.
+	if held && len(doc.Conflicts) == 0 && len(doc.Quarantined) == 0 {
+		setView(w, view)
+		w.Header()[api.HeaderFinal], w.Header()["Cache-Control"] = booleans[doc.Final], noStore
+		w.WriteHeader(http.StatusNotModified)
+		return nil
+	}
 	sendAppended(w, http.StatusOK, view, func(b []byte) []byte { return appendDoc(b, &doc) })
 	return nil
+}
+
+// hasVersion reports whether a condition's header names a version, or else the fallback if there is no such header.
+func hasVersion(h http.Header, name, version string, fallback bool) (bool, error) {
+	if h[name] == nil {
+		return fallback, nil
+	}
+	list, err := parseVersions(strings.Join(h[name], ","))
+	if err != nil {
+		return false, api.Errorf(api.CodeBadRequest, "%s: %v", name, err)
+	}
+	return (&api.Edit{IfMatch: list}).Allows(true, version), nil
 }
 
 func setETag(w http.ResponseWriter, version string) {

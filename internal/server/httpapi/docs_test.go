@@ -67,6 +67,17 @@ func TestConditions(t *testing.T) {
 	c.do("GET /v1/docs", "").is(200, `"docs":[{"key":"new"`)
 }
 
+func TestConditionalReads(t *testing.T) {
+	c := alone(t)
+	first := c.do("PUT /v1/docs/k", `{"n":1}`).is(200).field("version")
+	c.do("GET /v1/docs/k", "", `If-None-Match: "other", W/"`+first+`"`).is(304).has("Tideline-Final", "false").has("Etag", `"`+first+`"`)
+	c.do("GET /v1/docs/k", "", "If-Match: "+first).is(200, `{"n":1}`)
+	c.do("PATCH /v1/docs/k?ttl=1h", `{}`).is(200)
+	c.do("GET /v1/docs/k", "", "If-None-Match: "+first).is(200, `"expires"`)
+	c.do("GET /v1/docs/k", "", "If-Match: "+first).refused(412, "precondition_failed")
+	c.do("GET /v1/docs/gone", "", "If-Match: "+first).is(404)
+}
+
 func TestIdempotencyKeySurvivesARestart(t *testing.T) {
 	c := alone(t)
 	change := c.do("POST /v1/increment/k", `{"n":1}`, "Idempotency-Key: one").is(200).field("change")

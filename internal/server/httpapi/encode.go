@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strconv"
@@ -25,6 +26,10 @@ func appendDoc(b []byte, d *api.Doc) []byte {
 	if d.Expires != nil {
 		b = d.Expires.UTC().AppendFormat(append(b, `,"expires":"`...), time.RFC3339Nano)
 		b = append(b, '"')
+	}
+	if len(d.Authors) > 0 {
+		authors, _ := marshal(d.Authors) // strings, and times that were once milliseconds
+		b = append(append(b, `,"authors":`...), bytes.TrimSpace(authors)...)
 	}
 	return strconv.AppendBool(append(b, `,"final":`...), d.Final)
 }

@@ -128,6 +128,12 @@ func idempotencyKey(h http.Header) (string, error) {
 func parseQuery(r *http.Request) (api.Query, error) {
 	values := r.URL.Query()
 	q := api.Query{Prefix: values.Get("prefix"), After: values.Get("after"), Limit: api.DefaultPageLimit}
+	if text := values.Get("authors"); text != "" {
+		var err error
+		if q.Authors, err = strconv.ParseBool(text); err != nil {
+			return q, api.Errorf(api.CodeBadRequest, "authors must be true or false, not %q", text)
+		}
+	}
 	text := values.Get("limit")
 	if text == "" {
 		return q, nil

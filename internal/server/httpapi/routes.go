@@ -58,7 +58,7 @@ func (s *Server) table() []route {
 	add("PUT", "/v1/docs/{key}?ttl&copies&wait", token.Write, s.edit(api.Put), conditional...)
 	add("DELETE", "/v1/docs/{key}?copies&wait", token.Write, s.edit(api.Delete), conditional...)
 	add("POST", "/v1/batch?copies&wait", token.Write, s.batch, api.HeaderIdempotencyKey)
-	add("GET", "/v1/docs?prefix&after&limit&wait", token.Read, s.list(s.backend.Scan))
+	add("GET", "/v1/docs?prefix&after&limit&authors&wait", token.Read, s.list(s.backend.Scan))
 	add("GET", watchPath+"?prefix&docs&where&fields&last_event_id&token", token.Read, s.watch)
 	add("POST", "/v1/query?wait", token.Read, s.query)
 	add("GET", "/v1/changes?prefix&since&limit", token.Read, s.changes)

@@ -22,7 +22,7 @@ const (
 // Scan returns a page of the clients' documents.
 func (v *View) Scan(ctx context.Context, q api.Query) (api.Page, error) {
 	from, end := bounds(q, crdt.SystemPrefix)
-	page, err := v.page(v.walkLiving(ctx, from, end), q.Limit, (*crdt.State).Exists)
+	page, err := v.page(v.walkLiving(ctx, from, end), q, (*crdt.State).Exists)
 	if err != nil {
 		return page, err
 	}
@@ -32,13 +32,13 @@ func (v *View) Scan(ctx context.Context, q api.Query) (api.Page, error) {
 // Conflicts returns a page of the documents that have conflicts.
 func (v *View) Conflicts(ctx context.Context, q api.Query) (api.Page, error) {
 	from, end := bounds(q, crdt.SystemPrefix)
-	return v.page(v.walkResolved(ctx, from, end, alsoUnsettled), q.Limit, (*crdt.State).HasConflicts)
+	return v.page(v.walkResolved(ctx, from, end, alsoUnsettled), q, (*crdt.State).HasConflicts)
 }
 
 // ScanSystem is Scan for a prefix among the swarm's own documents.
 func (v *View) ScanSystem(ctx context.Context, q api.Query) (api.Page, error) {
 	from, end := bounds(q, q.Prefix+"\xff")
-	return v.page(v.walkLiving(ctx, from, end), q.Limit, (*crdt.State).Exists)
+	return v.page(v.walkLiving(ctx, from, end), q, (*crdt.State).Exists)
 }
 
 // bounds returns the keys [from, end) that a query covers, up to limit. Keys are
@@ -57,8 +57,8 @@ type resolved struct {
 	state *crdt.State
 }
 
-// page lists up to limit of the documents that are wanted.
-func (v *View) page(docs iter.Seq2[resolved, error], limit int, wanted func(*crdt.State) bool) (api.Page, error) {
+// page lists up to q.Limit of the documents that are wanted.
+func (v *View) page(docs iter.Seq2[resolved, error], q api.Query, wanted func(*crdt.State) bool) (api.Page, error) {
 	var page api.Page
 	var bytes, passed int
 	for r, err := range docs {
@@ -76,7 +76,7 @@ func (v *View) page(docs iter.Seq2[resolved, error], limit int, wanted func(*crd
 			}
 			continue
 		}
-		if n := len(page.Docs); n == limit || bytes >= MaxPageBytes {
+		if n := len(page.Docs); n == q.Limit || bytes >= MaxPageBytes {
 			page.Next = &page.Docs[n-1].Key
 			break
 		}
@@ -88,10 +88,17 @@ func (v *View) page(docs iter.Seq2[resolved, error], limit int, wanted func(*crd
 				continue // two long values have turned out to be equal
 			}
 		}
+		var authors []api.Author
+		if q.Authors {
+			if authors, err = v.authors(r.state); err != nil {
+				return page, err
+			}
+		}
 		doc, err := v.present(r.record, r.state)
 		if err != nil {
 			return page, err
 		}
+		doc.Authors = authors
 		page.Docs = append(page.Docs, doc)
 		bytes += SizeOf(&doc)
 	}
@@ -102,6 +109,9 @@ func (v *View) page(docs iter.Seq2[resolved, error], limit int, wanted func(*crd
 func SizeOf(doc *api.Doc) int {
 	const framing = 64 // a conflict's depot and time
 	bytes := len(doc.Doc)
+	for _, a := range doc.Authors {
+		bytes += len(a.Field) + 2*framing
+	}
 	for field, conflicts := range doc.Conflicts {
 		for _, c := range conflicts {
 			bytes += len(field) + len(c.Value) + framing

@@ -1,0 +1,26 @@
+package api
+
+import "time"
+
+// Act is what an [Author] did.
+type Act string
+
+// The acts.
+const (
+	Created     Act = "created"     // the document
+	SetDeadline Act = "deadline"    // gave the document its deadline, or took that away
+	SetValue    Act = "set"         // the value that shows in a field, or that its increments add to
+	Incremented Act = "incremented" // a field
+	Removed     Act = "removed"     // a field. The next epoch forgets that
+)
+
+// Author is a write that still shows in a document.
+type Author struct {
+	Act Act `json:"act"`
+	// Field is a JSON pointer, or empty for the whole document.
+	Field string `json:"field"`
+	// Node made it. It is empty for increments that an epoch has summed.
+	Node string `json:"node"`
+	// Time is by that node's clock. For increments it is that of the latest.
+	Time time.Time `json:"time"`
+}

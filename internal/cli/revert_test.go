@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/lab/nodetest"
+)
+
+// mishap is a swarm of two with a backup, in which beta makes a mistake.
+type mishap struct {
+	alpha, beta  *nodetest.Depot
+	good, bad    shell
+	backup, save string
+	flags        string
+}
+
+func newMishap(t *testing.T, before ...string) *mishap {
+	m := &mishap{alpha: nodetest.Found(t), backup: filepath.Join(t.TempDir(), "backup"), save: filepath.Join(t.TempDir(), "saved")}
+	m.beta = m.alpha.Join("beta")
+	m.good, m.bad = shell{T: t, flags: "--url " + m.alpha.URL}, shell{T: t, flags: "--url " + m.beta.URL}
+	m.play(m.good, before...)
+	m.good.run("backup "+m.backup, exitOK)
+	return m
+}
+
+func (m *mishap) play(at shell, commands ...string) {
+	for _, command := range commands {
+		at.run(command, exitOK)
+	}
+	nodetest.Converge(at.T, m.alpha, m.beta)
+}
+
+func (m *mishap) err(commands ...string) {
+	const margin = 20 * time.Millisecond // a timestamp is in milliseconds, and may be put just past another
+	time.Sleep(margin)
+	since := time.Now().Add(-margin / 2)
+	m.play(m.bad, commands...)
+	m.flags = fmt.Sprintf("revert --from %s --node beta --since %s --until %s --save %s",
+		m.backup, since.Format(time.RFC3339Nano), time.Now().Add(margin/2).Format(time.RFC3339Nano), m.save)
+	time.Sleep(margin)
+}
+
+func (m *mishap) has(want map[string]string) {
+	m.good.Helper()
+	got := map[string]string{}
+	for line := range strings.Lines(m.good.run("export", exitOK)) {
+		var d struct {
+			Key, Expires string
+			Doc          json.RawMessage
+		}
+		if err := json.Unmarshal([]byte(line), &d); err != nil {
+			m.good.Fatal(err)
+		}
+		if got[d.Key] = string(d.Doc); d.Expires != "" {
+			got[d.Key] += " expires"
+		}
+	}
+	if fmt.Sprint(got) != fmt.Sprint(want) {
+		m.good.Errorf("the node has\n%v, want\n%v", got, want)
+	}
+}
+
+func TestRevertUndoesOnlyWhatShowsOfTheMistake(t *testing.T) {
+	t.Parallel()
+	for _, folded := range []bool{false, true} {
+		m := newMishap(t, `put edited {"status":"open","lines":{"a":5},"note":"x","price":1.50,"pilot":null}`, `put counter {"n":1}`, `put deleted {"a":1}`,
+			`put trimmed {"a":1,"b":2}`, `put shape {"a":{"b":1},"c":2}`, `put lease {"a":1} --ttl 1h`, `put lasting {"a":1}`, `put other {"a":1}`)
+		m.play(m.bad, `patch other {"a":"before"}`)
+		m.play(m.good, `put newer {"a":1}`)
+		m.err(`patch edited {"status":"cancelled","lines":{"junk":1},"note":"y","extra":{"deep":1},"price":2,"pilot":"z"}`, `increment counter {"n":5}`, `delete deleted`,
+			`patch trimmed {"b":null}`, `patch shape {"a":7,"c":{"d":1}}`, `put lease {"a":2}`, `patch lasting {"a":2} --ttl 1h`,
+			`put junk {"a":1}`, `put adopted {"a":1}`, `patch newer {"a":2}`)
+		m.play(m.good, `patch edited {"lines":{"b":7},"note":"mended"}`, `patch adopted {"b":2}`)
+		m.play(m.bad, `put later {"a":1}`)
+		trimmed, report := `{"a":1,"b":2}`, "restore  trimmed  /b"
+		if folded {
+			m.play(m.good, "compact", "compact")
+			trimmed, report = `{"a":1}`, "unsure   trimmed  /b"
+		}
+		before := m.good.run("export", exitOK)
+		m.good.run(m.flags, exitOK, report, "keep     edited  /note", "unsure   counter  /n", "unsure   deleted", "unsure   newer", "may be older", "--yes")
+		if m.good.run("export", exitOK) != before {
+			t.Fatal("a plan changed something")
+		}
+		m.good.run(m.flags+" --yes", exitOK, m.save)
+		m.has(map[string]string{
+			"edited":  `{"lines":{"a":5,"b":7},"note":"mended","pilot":null,"price":1.50,"status":"open"}`,
+			"counter": `{"n":6}`, "trimmed": trimmed, "shape": `{"a":{"b":1},"c":2}`, "lease": `{"a":1} expires`, "lasting": `{"a":1}`,
+			"other": `{"a":"before"}`, "newer": `{"a":2}`, "adopted": `{"b":2}`, "later": `{"a":1}`,
+		})
+		m.good.run(m.flags+" --yes", exitOK, "0 to restore, 0 to remove and 0 to delete")
+		m.good.run("import "+m.save, exitOK)
+		m.good.run("get junk", exitOK)
+		m.good.run("get edited", exitOK, "cancelled")
+	}
+}
+
+func TestRevertSkipsADocumentThatChangesMeanwhile(t *testing.T) {
+	t.Parallel()
+	m := newMishap(t, `put a {"n":1}`, `put b {"n":1}`)
+	m.err(`patch a {"n":2}`, `patch b {"n":2}`)
+	node, _ := url.Parse(m.alpha.URL)
+	var once sync.Once
+	late := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			once.Do(func() { m.good.run(`patch a {"n":3}`, exitOK) })
+		}
+		httputil.NewSingleHostReverseProxy(node).ServeHTTP(w, r)
+	}))
+	defer late.Close()
+	shell{T: t, flags: "--url " + late.URL}.run(m.flags+" --yes", exitCondition, "skipped  a")
+	m.has(map[string]string{"a": `{"n":3}`, "b": `{"n":1}`})
+}
+
+func TestRevertRefusesWhatItCannotMean(t *testing.T) {
+	t.Parallel()
+	m := newMishap(t, `put a {"n":1}`)
+	m.err(`patch a {"n":2}`)
+	m.good.run(m.flags+" --node gamma", exitUsage, "no depot")
+	m.good.run(m.flags+" --since 2999-01-01T00:00:00Z", exitUsage, "before")
+	shell{T: t}.run("export --from "+m.backup, exitOK, `{"key":"a","doc":{"n":1}}`)
+	m.good.run("backup "+m.backup, exitOK)
+	m.good.run(m.flags+" --yes", exitOK, "the backup has some of the mistake too")
+	shell{T: t, flags: "--url " + nodetest.Found(t).URL}.run("backup "+m.backup, exitOK)
+	m.good.run(m.flags+" --yes", exitUsage, "another swarm")
+	m.has(map[string]string{"a": `{"n":2}`})
+}

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/backup"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// Backup is the view that a backup holds. It has no node, and so no network.
+type Backup struct {
+	*view.View
+	dir    string
+	unlock io.Closer
+	store  *store.Store
+}
+
+// OpenBackup unpacks a backup into the temporary folder, until it is closed.
+func OpenBackup(ctx context.Context, in io.Reader) (_ *Backup, err error) {
+	b := new(Backup)
+	if b.dir, err = os.MkdirTemp("", "tideline-backup-"); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			_ = b.Close() // the first error is the one to report
+		}
+	}()
+	var disk vfs.FS
+	if disk, b.unlock, err = vfs.OS(b.dir); err != nil {
+		return nil, err
+	}
+	quiet := slog.New(slog.DiscardHandler)
+	if _, err := backup.Restore(ctx, storeConfig(disk, "", quiet), in); err != nil {
+		return nil, err
+	}
+	cfg := storeConfig(disk, "", quiet)
+	cfg.Applied = func([]crdt.Span) {}
+	if b.store, err = store.Open(ctx, cfg); err != nil {
+		return nil, err
+	}
+	b.View, err = b.store.RawView()
+	return b, err
+}
+
+// Close deletes what was unpacked.
+func (b *Backup) Close() (err error) {
+	if b.View != nil {
+		b.View.Close()
+	}
+	if b.store != nil {
+		err = b.store.Close()
+	}
+	if b.unlock != nil {
+		err = errors.Join(err, b.unlock.Close())
+	}
+	return errors.Join(err, os.RemoveAll(b.dir))
+}
