@@ -188,7 +188,7 @@ func (r *Replica) correctListing() {
 		Writer:  roster.Writer(r.cfg.Store.Writer),
 		Votes:   !r.cfg.NoVote,
 		Joining: !r.catchup.Stage().CaughtUp(),
-		Format:  snapshot.NewestFormat,
+		Format:  r.cfg.Store.NewestFormat(),
 		Hub:     have.Hub || r.mesh.Reachable(),
 		Follows: m.list.Following(),
 	}

@@ -42,6 +42,7 @@ func (d *depot) observe() {
 			s.failf("promise 2: on %s, %v", d.Name, err)
 		}
 		if isNew {
+			s.checkFormat(manifest)
 			s.recordEpoch(manifest)
 			s.noteSeats(s.model.newest())
 		}

@@ -105,7 +105,8 @@ func (d *depot) storeConfig(k *disk) store.Config {
 	s := d.s
 	writer := clock.WriterID(s.rng.Uint64() | 1)
 	return store.Config{
-		FS: k, Name: d.Name, Writer: writer, Now: d.Now, Wall: d.wall, Log: d.logger(), Staged: d.staged, Superseded: d.listSuperseded,
+		Format: d.takeRelease(),
+		FS:     k, Name: d.Name, Writer: writer, Now: d.Now, Wall: d.wall, Log: d.logger(), Staged: d.staged, Superseded: d.listSuperseded,
 		SupersededCopied: d.copyList, AbridgeEagerly: writer>>59&1 == 0, SeriesAtOnce: writer>>57&1 == 0,
 		Overlay: overlay.Options{
 			MemtableChanges: pick(s, 4, 16, 64, 1000), PinnedMemtables: pick(s, 1, 2), ChainRows: pick(s, 2, 8, 256),

@@ -34,8 +34,9 @@ func (s *swarm) startFaults() {
 	kinds = append(kinds, s.isolate, s.crashAtStep)
 	s.slowDisks = s.oneIn(2)
 
-	// Most histories let the swarm form first, so that every depot is a voter.
-	if !s.oneIn(5) {
+	// Most histories let the swarm form first, so that every depot is a voter. One that
+	// is not on the roster cannot hold the swarm to its format, so an upgrade always does.
+	if !s.oneIn(5) || s.upgrades {
 		s.form()
 	}
 	s.repeat(pick(s, 700*time.Millisecond, 2*time.Second, 4*time.Second), func() { pick(s, kinds...)(pick(s, s.depots...)) })

@@ -52,6 +52,7 @@ const (
 	logFolded    = "folded a candidate"
 	logCommitted = "epoch committed"
 	logFetching  = "fetching an epoch"
+	logFetched   = "fetched a snapshot"
 	logSwapped   = "swapped to an epoch"
 	logState     = "the node is "
 	logFilling   = "filling a hole that no member can supply"
@@ -64,7 +65,7 @@ var logMarks = []struct{ phrase, mark string }{
 	{"cannot fold this cut", "compact: could not fold"},
 	{"cannot vote", "compact: could not save a vote"},
 	{"vote file is damaged", "compact: vote damaged"},
-	{"fetched a snapshot", "rejoin: fetched"},
+	{logFetched, "rejoin: fetched"},
 	{"sent bad data", "transfer: blamed a peer"},
 	{"old snapshot is damaged", "rejoin: base damaged"},
 	{"cannot store a fetched snapshot", "rejoin: could not store"},
@@ -122,6 +123,7 @@ func (m Marks) count(s replica.Stats) {
 func (m Marks) Missed() []string {
 	want := []string{
 		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markHeldUp, markWiped, markWipedBesideLaggards, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
+		markConverted, markCrossedFormats, markStayedMixed,
 		markSpilled, markScratchFailed, markOneAway, markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markSifted, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
 	}
 	counted := Marks{}
@@ -200,6 +202,9 @@ func (l *listener) Handle(_ context.Context, r slog.Record) error {
 			}
 			return true
 		})
+	}
+	if says(logFetched) {
+		d.noteFetch()
 	}
 	if r.Message == logFetching && l.fetching {
 		s.marks[markOvertaken]++

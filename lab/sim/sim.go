@@ -12,6 +12,7 @@
 //	faults.go  what a swarm must survive in any amount
 //	network.go the same, on the links
 //	ambush.go  the same, aimed at the middle of a vote or a rejoin
+//	upgrade.go depots that move from the previous release, one at a time
 //	harm.go    loss of what a disk had synced, which is rationed
 //	damage.go  the same, of single files, and what it may cost
 //	givenup.go writes that damage took, and that turn up elsewhere
@@ -61,19 +62,26 @@ func Run(seed uint64, trace io.Writer) Result {
 
 // history founds a swarm, loads and harms it at random, and lets it settle.
 func (s *swarm) history() {
-	if s.oneIn(100) {
-		s.found(12) // too many for all to be neighbours
-	} else {
-		s.found(3 + s.rng.IntN(3)*s.rng.IntN(3))
+	size := 12 // too many for all to be neighbours
+	if !s.oneIn(100) {
+		size = 3 + s.rng.IntN(3)*s.rng.IntN(3)
 	}
+	if s.upgrades {
+		s.beginOnThePreviousRelease(size)
+	}
+	s.found(size)
 	s.startClients()
 	s.startFaults()
 	length := s.between(10*time.Second, 30*time.Second)
 	if s.oneIn(25) {
 		length *= 4
 	}
+	if s.upgrades {
+		s.startUpgrades(length)
+	}
 	s.world.Run(length)
 	s.settle()
+	s.checkTheUpgradeEnded()
 }
 
 // swarm is one history in progress.
@@ -96,6 +104,9 @@ type swarm struct {
 	// wrongClockIn is the last epoch that may have been agreed while some wall clock was wrong.
 	wrongClockIn uint64
 	slowDisks    bool // hold up jobs: see [jobs]
+	// upgrades says that the history begins on the previous release, and unupgraded names the depots that still run it.
+	upgrades   bool
+	unupgraded map[string]bool
 
 	faults   faults
 	harm     harm
@@ -134,6 +145,7 @@ func play(seed uint64, trace io.Writer, story func(*swarm)) (r Result) {
 func newSwarm(seed uint64, trace io.Writer) *swarm {
 	s := &swarm{rng: rand.New(rand.NewPCG(seed, 1)), trace: trace, hash: xxh3.New(), marks: Marks{}, model: newReference(), decisions: map[uint64]epoch.ID{}}
 	s.superseded = supersededList{}
+	s.upgrades = seed%4 == 2
 	s.clients.untraceable = map[string]bool{}
 	s.path = pick(s, simnet.LAN, simnet.LAN, simnet.LEO, simnet.LEO, simnet.GEO)
 	s.compactEvery = pick(s, 0, 0, 3*time.Second, 10*time.Second)
