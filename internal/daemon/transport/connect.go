@@ -3,30 +3,84 @@ package transport
 import (
 	"context"
 	"net"
+	"sync"
+	"syscall"
 
-	"golang.org/x/net/proxy"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
-// connect opens a TCP connection to a peer. If ALL_PROXY names a SOCKS5 proxy
-// it goes through that, except to the hosts listed in NO_PROXY.
-func (t *Transport) connect(ctx context.Context, addr string) (*net.TCPConn, error) {
+// connect opens a connection to a peer, through the proxy if there is one. The stream leads
+// to the peer, and the socket beneath it to the first hop.
+func (t *Transport) connect(ctx context.Context, addr string, class host.Class) (s *socket, stream net.Conn, err error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	hop := &firstHop{Dialer: net.Dialer{Control: t.tuneSocket}}
-	if _, err := proxy.FromEnvironmentUsing(hop).(proxy.ContextDialer).DialContext(ctx, "tcp", addr); err != nil {
-		return nil, err
+	hop := &firstHop{t: t, segmentBytes: t.segments.limit()}
+	// The mesh repeats a live dial that is not answered. The kernel need not go on repeating every one of those too.
+	if class == host.Live {
+		if t.patient.CompareAndSwap(false, true) {
+			defer t.patient.Store(false)
+		} else {
+			hop.dialer.Timeout = briefConnectTimeout
+		}
 	}
-	return hop.conn, nil
+	if stream, err = t.proxy.dial(ctx, hop, addr); err != nil {
+		t.counters.add(class, hop.tries.close())
+		return nil, nil, err
+	}
+	hop.tries.close() // the socket counts for itself
+	return hop.socket, stream, nil
 }
 
-// firstHop keeps the socket that it opens, which package proxy would hide.
+// firstHop opens the TCP connection of one dial, and keeps the socket, which a proxy's dialer would hide.
 type firstHop struct {
-	net.Dialer
-	conn *net.TCPConn
+	t            *Transport
+	dialer       net.Dialer
+	segmentBytes int
+	socket       *socket
+	tries        tries
+}
+
+func (h *firstHop) Dial(network, addr string) (net.Conn, error) {
+	return h.DialContext(context.Background(), network, addr)
 }
 
 func (h *firstHop) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
-	conn, err := h.Dialer.DialContext(ctx, network, addr)
-	h.conn, _ = conn.(*net.TCPConn)
-	return conn, err
+	h.dialer.Control = func(network, addr string, raw syscall.RawConn) error {
+		h.tries.add(raw)
+		limitSegments(raw, h.segmentBytes)
+		return h.t.tuneSocket(network, addr, raw)
+	}
+	conn, err := h.dialer.DialContext(ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	h.socket = &socket{TCPConn: conn.(*net.TCPConn), counters: &h.t.counters, segmentBytes: h.segmentBytes}
+	return h.socket, nil
+}
+
+// tries holds a dial's sockets open, so that their packets can be counted if it fails.
+// A host with several addresses has several, and the dialer may try two at once.
+type tries struct {
+	mu      sync.Mutex
+	closers []func() Wire
+	closed  bool
+}
+
+func (t *tries) add(raw syscall.RawConn) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.closed {
+		t.closers = append(t.closers, retain(raw))
+	}
+}
+
+// close returns what the kernel counted on them.
+func (t *tries) close() (total Wire) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.closed = true
+	for _, closeOne := range t.closers {
+		total.add(closeOne())
+	}
+	return total
 }

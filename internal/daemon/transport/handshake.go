@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
@@ -19,22 +20,30 @@ func (t *Transport) dial(l *link, addr string) {
 	if _, busy := t.greeting.Load(addr); busy && l.class == host.Live {
 		return
 	}
-	raw, err := t.connect(l.ctx, addr)
+	s, stream, err := t.connect(l.ctx, addr, l.class)
+	if errors.Is(err, errProxyRefused) {
+		t.warnProxy.Do(func() { t.log.Warn("cannot dial a peer through the proxy in ALL_PROXY", "addr", addr, "error", err) })
+	}
 	if err != nil {
 		t.log.Debug("cannot reach a peer", "addr", addr, "error", err)
 		return
 	}
-	s := &socket{TCPConn: raw, counters: &t.counters}
+	s.dialled = addr
 	if l.class == host.Live {
 		if _, busy := t.greeting.LoadOrStore(addr, l); busy {
 			s.close()
 			return
 		}
 	}
-	conn, peer, err := t.handshake(l.ctx, s, tls.Client, t.protocolsFor(l.class))
-	t.greeting.CompareAndDelete(addr, l)
+	conn, peer, err := t.handshake(l.ctx, s, stream, tls.Client, t.protocolsFor(l.class))
 	if err != nil {
 		t.refused(addr, err)
+		if isRefusal(err) { // each further try would cost a whole handshake
+			t.retire(l)
+			sleep(t.ctx, refusedPause)
+		}
+	}
+	if t.greeting.CompareAndDelete(addr, l); err != nil {
 		return
 	}
 	peer.Addr = addr
@@ -62,7 +71,7 @@ func (t *Transport) acceptAll() {
 		}
 		t.tasks.Go(func() {
 			s := &socket{TCPConn: raw.(*net.TCPConn), counters: &t.counters}
-			conn, peer, err := t.handshake(ctx, s, tls.Server, t.protocolsFor(host.Live, host.Bulk))
+			conn, peer, err := t.handshake(ctx, s, s, tls.Server, t.protocolsFor(host.Live, host.Bulk))
 			end()
 			waiting.leave(caller)
 			if err == nil {
@@ -104,7 +113,7 @@ func (t *Transport) retire(l *link) {
 }
 
 // handshake proves both ends to each other, or closes s.
-func (t *Transport) handshake(ctx context.Context, s *socket, side func(net.Conn, *tls.Config) *tls.Conn, offer []protocol) (*tls.Conn, host.Peer, error) {
+func (t *Transport) handshake(ctx context.Context, s *socket, stream net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, offer []protocol) (*tls.Conn, host.Peer, error) {
 	peer := host.Peer{Addr: s.RemoteAddr().String()}
 	names := alpnNames(offer)
 	show := func() (*tls.Certificate, error) {
@@ -112,7 +121,7 @@ func (t *Transport) handshake(ctx context.Context, s *socket, side func(net.Conn
 		peer.OwnSerial = credential.IdentityOf(cert.Leaf).Serial
 		return cert, nil
 	}
-	conn := side(s, &tls.Config{
+	conn := side(stream, &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		NextProtos: names,
 		// The default post-quantum hybrid adds over a kilobyte each way.
@@ -144,7 +153,7 @@ func (t *Transport) handshake(ctx context.Context, s *socket, side func(net.Conn
 		s.close()
 		return nil, host.Peer{}, fmt.Errorf("handshake: %w", err)
 	}
-	s.class = peer.Class
+	s.class, s.upAt = peer.Class, time.Now()
 	return conn, peer, nil
 }
 
@@ -159,13 +168,17 @@ func (t *Transport) certificate() *tls.Certificate {
 // refused tells the operator of a failed handshake, unless the network caused it.
 func (t *Transport) refused(addr string, err error) {
 	t.counters.refused.Add(1)
-	var op *net.OpError
-	peerRefused := errors.As(err, &op) && op.Op == "remote error"
-	if peerRefused || errors.Is(err, credential.ErrForeign) {
+	if isRefusal(err) {
 		t.warnRefused.Do(func() {
 			t.log.Warn("cannot link with a peer; check that both were enrolled in one swarm and run compatible versions", "addr", addr, "error", err)
 		})
 		return
 	}
 	t.log.Debug("cannot link with a peer", "addr", addr, "error", err)
+}
+
+// isRefusal reports that a handshake failed because one end would not have the other.
+func isRefusal(err error) bool {
+	var op *net.OpError
+	return errors.As(err, &op) && op.Op == "remote error" || errors.Is(err, credential.ErrForeign)
 }

@@ -68,3 +68,22 @@ func TestGovernorRecoversFromAFalseAlarm(t *testing.T) {
 		t.Errorf("20 s later the limit is still %.0f B/s", p.bytesPerSec)
 	}
 }
+
+func TestALongerPathIsNotTakenForAQueueForLong(t *testing.T) {
+	var f floor
+	now := time.Now()
+	queueAfter := func(d, rtt time.Duration) (delay time.Duration) {
+		for range d / governEvery {
+			now = now.Add(governEvery)
+			delay = f.queueing(now, kernelStats{rtt: rtt * time.Millisecond, minRTT: 30 * time.Millisecond})
+		}
+		return delay / time.Millisecond
+	}
+	for _, step := range []struct{ lasts, rtt, want time.Duration }{
+		{time.Minute, 30, 0}, {longestQueue / 2, 600, 570}, {longestQueue, 600, 0}, {time.Second, 800, 200}, {time.Second, 30, 0}, {time.Second, 230, 200},
+	} {
+		if got := queueAfter(step.lasts, step.rtt); got != step.want {
+			t.Errorf("after %v at %d ms, the queue is %d ms", step.lasts, step.rtt, got)
+		}
+	}
+}

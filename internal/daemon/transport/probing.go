@@ -28,9 +28,14 @@ func (t *Transport) restartBBR(now time.Time) {
 	for _, s := range slices.Concat(t.sockets(host.Live), t.sockets(host.Bulk)) {
 		if s.restarted.IsZero() {
 			s.restarted = now
-		} else if stats, ok := s.kernelStats(); ok && now.Sub(s.restarted) >= restartTrips*stats.minRTT {
+		} else if stats, ok := s.kernelStats(); ok && now.Sub(s.restarted) >= restartTrips*stats.minRTT && stats.minRTTHolds() {
 			s.restarted = now
 			_ = s.restartBBR() // it may have closed meanwhile
 		}
 	}
 }
+
+// minRTTHolds reports that a new BBR would have room to grow. It sizes its window by the kernel's least round trip, and
+// trusts that for ten seconds. If the path has become longer, as when a tunnel fails over to a satellite, each restart would
+// renew that trust, and hold the window at four packets. If it is a queue that has grown, the link is full, and needs no restart.
+func (k kernelStats) minRTTHolds() bool { return k.rtt <= 2*k.minRTT+restartSlack }

@@ -17,7 +17,21 @@ type socket struct {
 	counted  Wire       // how much of the kernel's totals is in counters; guarded by counters.mu
 	// restarted is when its BBR last began. Only [Transport.keepProbing] uses it.
 	restarted time.Time
-	lastRead  atomic.Pointer[time.Time]
+	// floor is for [Transport.govern] alone.
+	floor    floor
+	lastRead atomic.Pointer[time.Time]
+
+	upAt time.Time
+	// These are set if this node dialled it.
+	dialled      string
+	segmentBytes int
+	stall        atomic.Pointer[stall] // nil while heartbeats pass
+}
+
+// stall is a time in which a link carries nothing. See blackhole.go.
+type stall struct {
+	age       time.Duration // of the link, when this was noticed
+	pathWorks atomic.Bool   // a second connection has opened since
 }
 
 // Read notes when bytes come. It does so beneath TLS, where even one record may take many seconds.
@@ -32,7 +46,9 @@ func (s *socket) Read(b []byte) (int, error) {
 // kernelStats is TCP's own account of a connection.
 type kernelStats struct {
 	Wire
+	// minRTT is the lowest of the last five minutes, which may have been on another path.
 	rtt, minRTT time.Duration
+	timeouts    int // in a row, of the oldest segment that has not been acknowledged
 }
 
 // close resets the connection, so that the kernel does not go on sending stale

@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"math"
+	"net"
 	"syscall"
 	"time"
 
@@ -36,12 +37,14 @@ func (s *socket) kernelStats() (stats kernelStats, ok bool) {
 	if err != nil {
 		return stats, false
 	}
-	var info *unix.TCPInfo
-	controlErr := raw.Control(func(fd uintptr) {
-		info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-	})
-	if controlErr != nil || err != nil {
-		return stats, false
+	_ = raw.Control(func(fd uintptr) { stats, ok = kernelStatsOf(int(fd)) })
+	return stats, ok
+}
+
+func kernelStatsOf(fd int) (kernelStats, bool) {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return kernelStats{}, false
 	}
 	return kernelStats{
 		Wire: Wire{
@@ -51,9 +54,29 @@ func (s *socket) kernelStats() (stats kernelStats, ok bool) {
 			SentPackets:     int64(info.Segs_out),
 			ReceivedPackets: int64(info.Segs_in),
 		},
-		rtt:    time.Duration(info.Rtt) * time.Microsecond,
-		minRTT: time.Duration(info.Min_rtt) * time.Microsecond,
+		rtt:      time.Duration(info.Rtt) * time.Microsecond,
+		minRTT:   time.Duration(info.Min_rtt) * time.Microsecond,
+		timeouts: int(info.Retransmits),
 	}, true
+}
+
+// retain keeps a socket open until the result is called, which returns what it has carried.
+func retain(raw syscall.RawConn) (closeIt func() Wire) {
+	held, err := -1, net.ErrClosed
+	_ = raw.Control(func(fd uintptr) { held, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	return func() Wire {
+		if err != nil {
+			return Wire{}
+		}
+		stats, _ := kernelStatsOf(held)
+		_ = unix.Close(held)
+		return stats.Wire
+	}
+}
+
+// limitSegments must come before the connection opens. Zero lifts the limit.
+func limitSegments(raw syscall.RawConn, bytes int) {
+	_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, bytes) })
 }
 
 // restartBBR keeps the connection's window. Setting BBR where it is set already would do nothing.

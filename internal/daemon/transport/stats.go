@@ -22,12 +22,20 @@ type Stats struct {
 	BBR               bool
 }
 
-// Wire is what the kernel counted, on Linux: TLS and handshakes are included,
+// Wire is what the kernel counted, on Linux: TLS, handshakes and failed dials are included,
 // and the true cost is [PacketHeaderBytes] more for each packet.
 type Wire struct {
 	SentBytes, ReceivedBytes     int64
 	ResentBytes                  int64 // part of SentBytes
 	SentPackets, ReceivedPackets int64
+}
+
+func (w *Wire) add(more Wire) {
+	w.SentBytes += more.SentBytes
+	w.ReceivedBytes += more.ReceivedBytes
+	w.ResentBytes += more.ResentBytes
+	w.SentPackets += more.SentPackets
+	w.ReceivedPackets += more.ReceivedPackets
 }
 
 type counters struct {
@@ -39,6 +47,13 @@ type counters struct {
 	wire [classes]Wire
 }
 
+// add counts what a failed dial cost.
+func (c *counters) add(class host.Class, w Wire) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.wire[class].add(w)
+}
+
 // collect adds what the kernel has counted on s since the last time.
 func (c *counters) collect(s *socket) {
 	c.mu.Lock()
@@ -47,13 +62,14 @@ func (c *counters) collect(s *socket) {
 	if !ok {
 		return
 	}
-	total := &c.wire[s.class]
-	total.SentBytes += now.SentBytes - s.counted.SentBytes
-	total.ReceivedBytes += now.ReceivedBytes - s.counted.ReceivedBytes
-	total.ResentBytes += now.ResentBytes - s.counted.ResentBytes
-	// The kernel counts packets in 32 bits, which wrap.
-	total.SentPackets += int64(uint32(now.SentPackets - s.counted.SentPackets))
-	total.ReceivedPackets += int64(uint32(now.ReceivedPackets - s.counted.ReceivedPackets))
+	c.wire[s.class].add(Wire{
+		SentBytes:     now.SentBytes - s.counted.SentBytes,
+		ReceivedBytes: now.ReceivedBytes - s.counted.ReceivedBytes,
+		ResentBytes:   now.ResentBytes - s.counted.ResentBytes,
+		// The kernel counts packets in 32 bits, which wrap.
+		SentPackets:     int64(uint32(now.SentPackets - s.counted.SentPackets)),
+		ReceivedPackets: int64(uint32(now.ReceivedPackets - s.counted.ReceivedPackets)),
+	})
 	s.counted = now.Wire
 }
 

@@ -19,7 +19,7 @@
 // with [Transport.Next], and calls [Transport.Flush] after it has sent frames.
 // The bytes are specified in docs/formats/transport.md.
 //
-// Lock order: Transport.mu, then pacer.mu. The lock of the counters is held alone.
+// Lock order: Transport.mu, then pacer.mu or segmentLimit.mu. The lock of the counters is held alone.
 package transport
 
 import (
@@ -30,6 +30,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -62,6 +63,9 @@ type Transport struct {
 	up, down   *pacer
 	maxPace    int64 // of any one socket, in bytes a second; zero if the uplink is not known
 	counters   counters
+	proxy      proxySetting
+	segments   segmentLimit
+	patient    atomic.Bool // a live dial is connecting that may take all of connectTimeout
 
 	oldestVersion, newestVersion host.Version
 
@@ -69,11 +73,11 @@ type Transport struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	warnBBR                sync.Once
-	warnRefused, warnStale rate.Sometimes
+	warnBBR                           sync.Once
+	warnRefused, warnStale, warnProxy rate.Sometimes
 
 	ready chan struct{}
-	// greeting has the live link that is in its handshake with each dialled address.
+	// greeting has the live link that is in its handshake with each dialled address, or was lately refused there.
 	greeting sync.Map
 
 	mu        sync.Mutex
@@ -92,7 +96,16 @@ func Listen(cfg Config) (*Transport, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
+	proxy, err := proxyFromEnvironment()
+	if err != nil {
+		return nil, err
+	}
+	if proxy.url != nil {
+		cfg.Log.Info("dialling peers through a proxy", "proxy", proxy.url.Scheme+"://"+proxy.url.Host, "except", proxy.except)
+	}
 	t := &Transport{
+		proxy:       proxy,
+		warnProxy:   rate.Sometimes{Interval: time.Minute},
 		credential:  cfg.Credential,
 		log:         cfg.Log,
 		maxPace:     int64(linkShare * float64(cfg.UplinkBytesPerSec)),
@@ -117,13 +130,18 @@ func Listen(cfg Config) (*Transport, error) {
 	t.listener = listener
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.tasks.Go(t.acceptAll)
+	t.tasks.Go(t.watchStalls)
+	var unknown []*pacer
 	if cfg.UplinkBytesPerSec == 0 {
-		t.tasks.Go(func() { t.govern(t.up) })
+		unknown = append(unknown, t.up)
 	} else {
 		t.tasks.Go(t.keepProbing)
 	}
 	if cfg.DownlinkBytesPerSec == 0 {
-		t.tasks.Go(func() { t.govern(t.down) })
+		unknown = append(unknown, t.down)
+	}
+	if len(unknown) > 0 {
+		t.tasks.Go(func() { t.govern(unknown) })
 	}
 	return t, nil
 }

@@ -10,6 +10,10 @@ const (
 	// Each timeout covers a 1.3 s round trip and two lost packets in a row.
 	connectTimeout   = 10 * time.Second
 	handshakeTimeout = 15 * time.Second
+	// briefConnectTimeout is for live dials beside the first. It allows for one lost packet on that round trip (journal 162).
+	briefConnectTimeout = 2900 * time.Millisecond
+	// refusedPause is how long an address is left alone after a handshake in which one end would not have the other.
+	refusedPause = 10 * time.Second
 	// linger is how long a closed link may try to deliver what was queued.
 	linger = 5 * time.Second
 	// acceptPause follows a failed accept, such as for lack of file descriptors.
@@ -63,6 +67,8 @@ const (
 	// maxQueueing is above what jitter and delayed acknowledgements add to a
 	// round trip, and small beside the seconds that live sync may take.
 	maxQueueing = 100 * time.Millisecond
+	// longestQueue is how long a delay must last to be taken for the path's own. Bulk has by then been slowed a thousandfold (journal 161).
+	longestQueue = 20 * time.Second
 	// At each look the rate is multiplied by slowDown if there is a queue. Otherwise it
 	// is multiplied by creep, or by leap once calmLooks in a row have found no queue.
 	slowDown  = 0.8
@@ -79,4 +85,21 @@ const (
 	// link it is just under the ten seconds after which BBR would pause.
 	restartTrips = 6
 	restartCheck = 500 * time.Millisecond
+	// restartSlack is what delayed acknowledgements and a busy core add to a round trip.
+	restartSlack = 50 * time.Millisecond
+)
+
+// Paths that drop large packets (journal 161).
+const (
+	stallCheck = 250 * time.Millisecond
+	// A live link has stalled once a segment has timed out so often, or nothing has come for stallQuiet and a round trip.
+	// Either leaves time to open a second connection before the mesh drops the link.
+	stallTimeouts = 2
+	stallQuiet    = 2 * time.Second
+	// smallSegmentBytes fits the 1,280 bytes that every IPv6 path carries, and leastSegmentBytes IPv4's 576.
+	smallSegmentBytes, leastSegmentBytes = 1200, 536
+	// stallsAtOnce is the age of a link at which it has been sent whatever was waiting for it, and has been seen to stall.
+	stallsAtOnce = 8 * time.Second
+	// smallSegmentsLast is how long new connections keep to a limit.
+	smallSegmentsLast = 30 * time.Minute
 )

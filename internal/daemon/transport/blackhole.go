@@ -1,0 +1,100 @@
+package transport
+
+import (
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+)
+
+// Some tunnels drop packets that are too large for them, and the message that should say so is filtered out
+// (RFC 2923). A link then comes up, and dies at its first large frame, as does each that follows it. Linux can probe for the
+// size, but only by a setting for the whole machine, and it does not let an open connection's segments be made smaller.
+//
+// So when a link stalls, the node opens a second connection to the same address. If that works and the link still dies, small
+// packets pass where the link's did not. The node's next connections then have smaller segments. Either end's limit holds in
+// both directions. Other faults can look the same, and a wrong guess costs 0.7% in headers. See journal 161.
+
+// segmentLimit is the largest TCP segment of new connections.
+type segmentLimit struct {
+	mu    sync.Mutex
+	bytes int // zero leaves it to the kernel
+	until time.Time
+}
+
+func (g *segmentLimit) limit() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.bytes
+}
+
+// watchStalls asks for a second opinion on each link that this node dialled, once in each stall.
+func (t *Transport) watchStalls() {
+	for sleep(t.ctx, stallCheck) {
+		t.widenSegments(time.Now())
+		for _, s := range t.sockets(host.Live) {
+			switch {
+			case s.dialled == "" || s.RemoteAddr().(*net.TCPAddr).IP.IsLoopback():
+			case !s.isStalled():
+				s.stall.Store(nil)
+			case s.stall.Load() == nil:
+				stall := &stall{age: time.Since(s.upAt)}
+				s.stall.Store(stall)
+				t.tasks.Go(func() {
+					if second, _, err := t.connect(t.ctx, s.dialled, host.Live); err == nil {
+						stall.pathWorks.Store(true)
+						second.close()
+					}
+				})
+			}
+		}
+	}
+}
+
+// isStalled reports that a live link's heartbeats have stopped, in one direction or the other.
+func (s *socket) isStalled() bool {
+	stats, ok := s.kernelStats()
+	if !ok {
+		return s.stall.Load() != nil
+	}
+	return stats.timeouts >= stallTimeouts || time.Since(*s.lastRead.Load()) > stallQuiet+stats.minRTT
+}
+
+// narrowSegments is called as a link ends, before the node can dial another.
+func (t *Transport) narrowSegments(s *socket) {
+	stall := s.stall.Load()
+	if stall == nil || !stall.pathWorks.Load() {
+		return
+	}
+	bytes := smallSegmentBytes
+	if s.segmentBytes != 0 && stall.age < stallsAtOnce { // the frame that killed the last link has killed this one too
+		bytes = leastSegmentBytes
+	}
+	g := &t.segments
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.bytes == 0 || bytes < g.bytes {
+		t.log.Info("a link died though its peer answers; the path may drop large packets, so new links will use smaller ones", "addr", s.dialled, "segment_bytes", bytes)
+		t.setSegments(bytes)
+		g.until = time.Now().Add(smallSegmentsLast)
+	}
+}
+
+// widenSegments lets new connections try large segments again. Those that are open keep theirs.
+func (t *Transport) widenSegments(now time.Time) {
+	g := &t.segments
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.bytes != 0 && now.After(g.until) {
+		t.setSegments(0)
+	}
+}
+
+// setSegments needs the limit's lock. Accepted sockets inherit it from the listener.
+func (t *Transport) setSegments(bytes int) {
+	t.segments.bytes = bytes
+	if raw, err := t.listener.(*net.TCPListener).SyscallConn(); err == nil {
+		limitSegments(raw, bytes)
+	}
+}
