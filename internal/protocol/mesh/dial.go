@@ -32,7 +32,7 @@ func (m *Mesh) fill(now time.Time) {
 	if now.Sub(m.lastAnswer) > outageAfter {
 		dials = min(dials, outageDials-underWay)
 	}
-	if dials <= 0 {
+	if dials = m.allowDials(dials, m.pause.lastFill, now); dials <= 0 {
 		return
 	}
 
@@ -79,6 +79,9 @@ func (m *Mesh) dialSome(group []*depot, n int, now time.Time) int {
 // tries the neighbours that it lost itself. Depots that seemed dial-only are tried
 // too, since one may have been lost before anybody had dialled it back.
 func (m *Mesh) probe(now time.Time) {
+	if m.allowDials(1, m.pause.lastProbe, now) == 0 {
+		return
+	}
 	c := m.takeCensus(now)
 	group := c.lost
 	if m.host.Rand().IntN(c.presentCount+1) < len(c.missing) {
@@ -188,6 +191,7 @@ func (m *Mesh) dial(d *depot, probe bool, now time.Time) {
 	if countLinks(m.pending, unanswered) >= maxDials {
 		m.drop(m.pending[slices.IndexFunc(m.pending, unanswered)])
 	}
+	m.pause.noteDial(probe, now)
 	d.dialledAt = now
 	d.nextDial = now.Add(m.jitter(m.dialTimeout()))
 	if !d.failingSince.IsZero() {

@@ -141,6 +141,7 @@ func (m *Mesh) promote(l *link, h *hello, now time.Time) {
 	l.status = h.status
 	l.bestTrip = l.roundTrip
 	l.depot.links++
+	m.pause.vainSince = time.Time{}
 	l.depot.resetBackOff()
 	if m.shutOutBy.reason == certificateRevoked && m.shutOutBy.serial != l.peer.OwnSerial {
 		m.shutOutBy = refusal{} // a link under the same certificate shows only that the peer has not heard
@@ -212,6 +213,9 @@ func (m *Mesh) onGoodbye(l *link, g *goodbye, now time.Time) {
 	case g.reason == noRoom:
 		m.onNoRoom(l, g, now)
 	default:
+		if !m.shutOutBy.inForce(now) {
+			m.pause.shutOutSince = now
+		}
 		m.shutOutBy = refusal{name: l.peer.Name, reason: g.reason, at: now, serial: l.peer.OwnSerial}
 		if g.reason == nameRemoved && g.genesis == m.announced.genesis && !slices.Contains(m.removedAt, l.peer.Name) {
 			m.removedAt = append(m.removedAt, l.peer.Name)

@@ -155,6 +155,7 @@ func (m *Mesh) forget(l *link) {
 	}
 	m.neighbours = without(m.neighbours, l)
 	l.depot.links--
+	m.pause.vainSince = time.Time{}
 	if l.depot.links < 0 {
 		panic("mesh: more links to " + l.peer.Name + " have ended than were made")
 	}

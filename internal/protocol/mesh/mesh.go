@@ -17,7 +17,7 @@
 //
 //	handshake.go  how a connection becomes a neighbour
 //	admit.go      who is refused, and the alarms
-//	dial.go       whom to dial
+//	dial.go       whom to dial, and in pause.go how often when that is in vain
 //	degree.go     how many neighbours to keep, and which to let go
 //	hubs.go       who is a hub, and what share of the dial-only depots it takes
 //	link.go       heartbeats, and noticing that a link is dead
@@ -174,6 +174,7 @@ type Mesh struct {
 
 	lastTick   time.Time
 	lastAnswer time.Time // when a connection last came up
+	pause      pause
 	// When each periodic duty is next due.
 	nextHeartbeat, nextFill, nextProbe, nextTrim time.Time
 	// rolloutEnds is when neighbours on other epochs again become a reason to dial.

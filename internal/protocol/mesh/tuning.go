@@ -77,6 +77,12 @@ const (
 	// in each retryDial, however many neighbours are wanted.
 	outageAfter = 3 * time.Second
 	outageDials = 3
+	// Once dials have been in vain for longOutage, fill and probe each begin one in every slowDial. The kernel
+	// repeats each for about that long, so a healed path is still found within a second or two (journal 162).
+	longOutage = 2 * time.Minute
+	slowDial   = 3 * time.Second
+	// longestShutOutPause is well under refusalLasts, so that the alarm stays up.
+	longestShutOutPause = 20 * time.Second
 	// handshakeTimeout ends a link that has not become a neighbour.
 	handshakeTimeout = 15 * time.Second
 	// crossingTime, plus two round trips, is how close together two nodes' dials to
