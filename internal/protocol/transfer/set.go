@@ -382,7 +382,9 @@ func (s *Set) Received() (total, unfinished int64) {
 // Asked counts the pieces that have been begun, and have yet to be delivered.
 func (s *Set) Asked() int { return len(s.downloads) }
 
-func (t *Transfer) receiveJoin(l *link, topic host.Topic, name string) error {
+// receiveJoin looks ahead in the frame for word that the peer has every piece. Otherwise two holders
+// would each take the other for a downloader, join it, leave again, and so on for ever.
+func (t *Transfer) receiveJoin(l *link, topic host.Topic, name string, later []message) error {
 	if l.joined >= maxJoined {
 		return fmt.Errorf("a peer joined over %d sets: %w", maxJoined, wire.ErrMalformed)
 	}
@@ -392,7 +394,7 @@ func (t *Transfer) receiveJoin(l *link, topic host.Topic, name string) error {
 		m.joined = true
 		l.joined++
 	}
-	m.held = holdings{}
+	m.held = holdings{all: len(later) > 0 && later[0].kind == kindHave && later[0].key == s.key.hash && later[0].all}
 	m.lacks = nil
 	if m.told { // it was not told of pieces that it had, and it may have lost them
 		s.postHoldings(l)

@@ -157,7 +157,7 @@ func (t *Transfer) Receive(id host.Link, f host.Frame) error {
 	}
 	messages, err := decodeFrame(f.Body)
 	for i := 0; i < len(messages) && err == nil; i++ {
-		err = t.handle(l, f.Topic, &messages[i])
+		err = t.handle(l, f.Topic, &messages[i], messages[i+1:])
 	}
 	if err != nil {
 		t.Suspects.Blame(l.depot, err)
@@ -172,11 +172,11 @@ func (t *Transfer) Receive(id host.Link, f host.Frame) error {
 	return nil
 }
 
-func (t *Transfer) handle(l *link, topic host.Topic, m *message) error {
+func (t *Transfer) handle(l *link, topic host.Topic, m *message, later []message) error {
 	set := t.sets[setKey{topic, m.key}]
 	switch m.kind {
 	case kindJoin:
-		return t.receiveJoin(l, topic, m.name)
+		return t.receiveJoin(l, topic, m.name, later)
 	case kindHave:
 		set.receiveHave(l, m)
 	case kindLeave:
