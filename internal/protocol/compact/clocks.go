@@ -178,16 +178,21 @@ func (c *Compact) readClock() {
 	c.clocks.merge(clockSample{round: c.seen.Ballot.Round, readings: []reading{own}})
 }
 
-// upperQuartile is a time that at most a quarter of the readings are ahead of.
-func (s *clockSample) upperQuartile() int64 {
+// upperQuartile is a time that at most a quarter of the readings are ahead of. Where every voter's fits in the sample, those that
+// are not ahead must also be most of the voters. Otherwise three slow clocks of seven, and one right one, would bear the slow time out.
+func (s *clockSample) upperQuartile(voters int) int64 {
 	times := s.times()
-	return times[len(times)-1-len(times)/4]
+	at := len(times) - 1 - len(times)/4
+	if voters <= maxReadings {
+		at = max(at, min(voters/2, len(times)-1))
+	}
+	return times[at]
 }
 
 // noteVotersTime is for the proposer, once a majority has answered. Other nodes cannot tell how old the readings are.
 func (c *Compact) noteVotersTime() {
 	if 2*c.seen.Promises.Count() > len(c.voters) && c.clocks.round == c.heardRound {
-		c.votersTime = reckoning{c.clocks.upperQuartile(), c.heardRoundAt}
+		c.votersTime = reckoning{c.clocks.upperQuartile(len(c.voters)), c.heardRoundAt}
 	}
 }
 
