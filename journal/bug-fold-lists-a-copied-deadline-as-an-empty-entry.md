@@ -1,6 +1,6 @@
 # A compaction can add an empty entry to the quarantine of a document that has expired
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -19,10 +19,17 @@ If its deadline is contested, all that it holds is listed, by writer. The copy b
 
 Epitaphs have no part in it. The build before them folds the same entries to the same list.
 
-## What is left to try
+## The fix
 
-No fix has been tried. The quarantine could pass over such a copy, but nothing yet tells it from a deadline that was really set there, which must be listed. A mark on it would change what folds write.
+A fold in format 9 marks its copy (`State.inheritedBy`), and a deadline never quarantines a marked one. Both places that copy a deadline now go through that function.
+A copy that takes the place of an Expiry which its writer really set there stays unmarked, since that one was listed before the fold.
+
+The mark changes what folds write, so an epoch in format 8 can still gain the empty entry. Discard it.
+
+## What it cost
+
+One byte in a copy that had no flags.
 
 ## The test
 
-`lab/bugs/testdata/fold-lists-a-copied-deadline-as-an-empty-entry` is expected to fail. It takes four writes and an epoch.
+`TestAFoldListsNoCopyOfADeadline` in `internal/crdt`.

@@ -1,6 +1,6 @@
 # A claim that loses and then stands again can expire unlisted, by a deadline that it had not heard of
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, lost data
 
@@ -17,11 +17,21 @@ A's batch then lost the crane, so B's claim stood again. After the deadline its 
 
 A write in sight of a deadline leaves a Touch, which accepts that deadline for its writer's earlier values too, but for those that it names. It names only those that are live (`editor.acceptDeadlineIn`). A claim that has fallen for now is not, so it counts as due when it stands again.
 
-## What is left to try
+## The fix
 
-A trial also named the writer's fallen claims, which is one line, and the reproduction passed. It came too late to be tested further, so it was not kept.
-It needs the tales, and a look at counters and at the lost claims that the cache moves to its annex. A Touch must also not grow with every claim that its writer has lost.
+There are two parts. Whatever a deadline takes now lapses, so a wrong judgement of what was due can no longer lose a value.
+
+And a Touch now excepts its writer's claims that have lost only for now, and that had heard of no deadline, with their increments (`State.mayComeBackUnaware`).
+To name them all would make each write as large as its depot's backlog of lost claims. So it names the last in each field that shows, which is the one that takes that field if the run of them stands again.
+A first try named the last in every field. But the cache moves fields that do not show to its annex, and a write then differed from one to the whole document.
+Any other claim that stands again is listed as `lapsed`, and not as `expired`.
+
+The encoding is unchanged, so this holds in format 8 too.
+
+## What it cost
+
+One dot in a Touch for each field with such a claim, until an epoch decides it.
 
 ## The test
 
-`lab/bugs/testdata/revived-claim-expires-unlisted`, on real nodes, is expected to fail.
+`TestAClaimThatStandsAgainIsQuarantinedByADeadlineThatItHadNotHeardOf` and `TestATouchDoesNotGrowWithItsWritersLostClaims` in `internal/crdt`.

@@ -112,7 +112,7 @@ func (s *State) takeLateWrites(at *Folding) *epitaph {
 		t = nil
 	} else if l != nil {
 		ed := editor{State: s, found: s, change: new(Change), draft: new(draft), by: Author{Time: t.deadline}}
-		ed.end(l, false)
+		ed.endByDeadline(l, &at.Lapses)
 		rest = Join(nil, rest, Squash(ed.out))
 	}
 	s.weigh(rest, at, at.present())

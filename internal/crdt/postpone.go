@@ -47,9 +47,7 @@ func (s *State) leaveTheCleared(at *Folding) {
 		}
 		inherits := l.expiry != nil && l.expiry.Incarnation != l.id && s.incarnation(l.expiry.Incarnation).expiry != l.expiry
 		if inherits {
-			inherited := *l.expiry
-			inherited.Incarnation = l.id
-			ed.out = append(ed.out, inherited)
+			ed.out = append(ed.out, s.inheritedBy(l, at))
 		}
 		if inherits && l.over.contested || s.isContestedByAnother(l) { // the copy may take a rival's slot
 			ed.recordContest(l)

@@ -61,6 +61,7 @@ type testEpoch struct {
 	cut    clock.Vector
 	closes Closes
 	docs   docs
+	lapsed map[string][]Lapsed // by its fold
 }
 
 func (e *testEpoch) get(key string) ([]Entry, error) { return e.docs[key], nil }
@@ -320,13 +321,18 @@ func (s *swarm) fold(changes docs, cut clock.Vector) *testEpoch {
 		}
 	}
 	at := &Folding{Parent: old.cut, Cut: cut, Closes: next.closes, Verdicts: old.replayUntil(s.now, changes, cut).Verdicts(), Time: s.now, ParentTime: old.time}
+	at.Lapses.Wanted, next.lapsed = func(clock.WriterID) bool { return true }, map[string][]Lapsed{}
+	fold := func(key string) {
+		next.docs[key] = foldBothWays(s.t, key, old.docs[key], changes[key], at)
+		next.lapsed[key], _ = at.Lapses.Take(nil)
+	}
 	for key, entries := range old.docs {
 		if next.docs[key] = entries; Resolve(entries, Committed(old.cut)).Unsettled() && changes[key] == nil {
-			next.docs[key] = foldBothWays(s.t, key, entries, nil, at)
+			fold(key)
 		}
 	}
-	for key, entries := range changes {
-		next.docs[key] = foldBothWays(s.t, key, old.docs[key], entries, at)
+	for key := range changes {
+		fold(key)
 	}
 	maps.DeleteFunc(next.docs, func(_ string, entries []Entry) bool { return len(entries) == 0 })
 	return next

@@ -170,9 +170,9 @@ func (k *key) mayHaveExpiredBy(e, t *edit) bool {
 	return mayBeBack || slices.ContainsFunc(e.basis(), func(c *edit) bool { return c == t || c.existed || !c.saw(t) })
 }
 
-// mayHaveGoneWithItsDocument reports whether expiry may have taken an edit without listing it.
+// mayHaveGoneWithItsDocument reports whether expiry may have hidden an edit without quarantining it.
 func (k *key) mayHaveGoneWithItsDocument(e *edit) bool {
-	return slices.ContainsFunc(k.overdue(), func(t *edit) bool {
+	return !k.pastAllDeadlines && slices.ContainsFunc(k.overdue(), func(t *edit) bool {
 		return k.mayHaveExpiredBy(e, t) && k.mayBeDue(e, t) && !k.wasOutlastedUnseen(e, t)
 	})
 }

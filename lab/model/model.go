@@ -26,6 +26,7 @@
 //	document.go  the rules for a document as a whole
 //	merged.go    the rules for creations of one key that merge
 //	expiry.go    the rules for documents that expire
+//	lapsed.go    the rule that no deadline loses a value
 package model
 
 import (
@@ -93,6 +94,8 @@ type Answer struct {
 	Conflicts map[string][]string // JSON values, by JSON pointer
 	// Entries are the key's quarantine entries, and the superseded values that this depot lists.
 	Entries []Entry
+	// Lapsed has a JSON object for each entry that a deadline has put aside, at any depot. It is only for [History.CheckLapsed].
+	Lapsed []string
 }
 
 // Reason is why a write is in quarantine.
@@ -143,6 +146,7 @@ const (
 	ListedForACause  Rule = "only a write that raced something is listed"
 	StaysDeleted     Rule = "an edit that raced a delete is quarantined"
 	SupersededIsKept Rule = "a superseded value is listed at some depot"
+	LapsedIsKept     Rule = "a value that a deadline takes is listed, whatever the clocks"
 	ReadYourWrites   Rule = "a depot shows its own writes"
 	OneClaimStands   Rule = "of rival claims only one stands"
 	BatchIsWhole     Rule = "a conditional write stands or falls whole"

@@ -23,6 +23,7 @@ import (
 //	epoch a b               an epoch holds all that a does, and a and b are on it
 //	a shows ANSWER          the model must allow this answer, and a's next write finds it
 //	a not RULE: ANSWER      the model must refuse this answer, for that rule
+//	a lapsed ANSWER         like "shows", after every deadline, with a lapsed=DOC for each entry; "unlapsed" is like "not"
 //	skew a, mend a, wait    a's clock goes a year ahead, or is put right; ten seconds pass
 //
 // An answer is a document or "-", then any of: /v=CONFLICT, REASON:DOC, final, expires=SECONDS, version=TEXT.
@@ -223,6 +224,13 @@ var stories = map[string]string{
 		b shows - expired:{"by":"a again"}
 		b not NothingLost: -
 		b not Expires: {"by":"a again"} expires=66`,
+	"what a deadline takes has lapsed, though its own depot has put another document there": `
+		a put+5 {"by":"a","n":S1}; a shows {"by":"a","n":S1} expires=6; a increment {"n":2}; wait; a shows -; a put {"by":"later"}; epoch a
+		a lapsed {"by":"later"} lapsed={"by":"a","n":S1+2}
+		a unlapsed LapsedIsKept: {"by":"later"}
+		a unlapsed LapsedIsKept: {"by":"later"} lapsed={"by":"a","n":S1}
+		a unlapsed CounterAddsUp: {"by":"later"} lapsed={"by":"a","n":S1+2} lapsed={"n":2}
+		a unlapsed NothingInvented: {"by":"later"} lapsed={"by":"a","n":S1+2,"x":"y"}`,
 }
 
 var rules = map[string]Rule{
@@ -230,6 +238,7 @@ var rules = map[string]Rule{
 	"CounterAddsUp": CounterAddsUp, "EqualIsNoRival": EqualIsNoRival, "ListedForACause": ListedForACause, "StaysDeleted": StaysDeleted,
 	"ReadYourWrites": ReadYourWrites, "OneClaimStands": OneClaimStands, "BatchIsWhole": BatchIsWhole, "FallsWithItsBase": FallsWithItsBase,
 	"FinalIsFinal": FinalIsFinal, "FinalIsTrue": FinalIsTrue, "SettledIsGone": SettledIsGone, "Expires": Expires,
+	"LapsedIsKept": LapsedIsKept,
 }
 
 func TestStories(t *testing.T) {
@@ -249,7 +258,7 @@ func TestStories(t *testing.T) {
 
 func TestEveryRuleIsBrokenInSomeStory(t *testing.T) {
 	for name := range rules {
-		if !strings.Contains(fmt.Sprint(stories), " not "+name+":") {
+		if !regexp.MustCompile(" (not|unlapsed) " + name + ":").MatchString(fmt.Sprint(stories)) {
 			t.Errorf("no story breaks %s", name)
 		}
 	}
@@ -329,6 +338,11 @@ func (s *story) play(line string) {
 	case verb == "not":
 		name, answer, _ := strings.Cut(rest, ": ")
 		s.expect(line, rules[name], s.Check(s.view(d, s.parse(answer))))
+	case verb == "lapsed":
+		s.expect(line, "", s.CheckLapsed(s.view(d, s.parse(rest))))
+	case verb == "unlapsed":
+		name, answer, _ := strings.Cut(rest, ": ")
+		s.expect(line, rules[name], s.CheckLapsed(s.view(d, s.parse(answer))))
 	case verb == "kept" || verb == "unkept":
 		want := map[string]Rule{"unkept": SupersededIsKept}[verb]
 		s.expect(line, want, s.CheckKept(s.view(d, s.parse(rest)), func(Write) bool { return false }))
@@ -378,6 +392,8 @@ func (s *story) parse(text string) map[string]Answer {
 		for _, w := range words[2:] {
 			if at, value, _ := strings.Cut(w, "="); at == "expires" {
 				a.Expires = 1000 * number(value)
+			} else if at == "lapsed" {
+				a.Lapsed = append(a.Lapsed, value)
 			} else if at == "version" {
 				a.Version = value
 			} else if at[0] == '/' {

@@ -33,6 +33,8 @@ type outcomes struct {
 	mayLose   map[*edit]bool // see [outcomes.mayLoseItsDocument]
 	tooSoon   map[*edit]bool // see [outcomes.mayHaveClearedTooSoon]
 	violation *Violation     // the first that was found
+	// pastAllDeadlines says that no value is merely hidden by one: see lapsed.go.
+	pastAllDeadlines bool
 }
 
 // key is the view's answer about one key, taken apart.
@@ -45,6 +47,7 @@ type key struct {
 	sources map[atom][]*value
 
 	shown, conflicts []atom
+	lapsed           []atom
 	listed           []listing
 	holding          map[*edit][]*Entry
 	quarantined      map[atom]bool // for any reason but being superseded
@@ -100,6 +103,9 @@ func (o *outcomes) readKey(name string, answer Answer) *key {
 			k.listed = append(k.listed, listing{a, entry})
 			k.quarantined[a] = k.quarantined[a] || entry.Reason != Superseded
 		}
+	}
+	for _, doc := range answer.Lapsed {
+		k.lapsed = append(k.lapsed, atomsOf(fields(doc))...)
 	}
 	k.attributeEntries()
 	k.overdue, k.mayBeTakenOut = sync.OnceValue(k.findOverdue), map[*edit]bool{}

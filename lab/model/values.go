@@ -376,7 +376,7 @@ func (k *key) beatersWithCopies(v *value) []*edit {
 }
 
 func (k *key) isListed(a atom) bool {
-	return slices.Contains(k.conflicts, a) || slices.ContainsFunc(k.listed, func(l listing) bool { return l.atom == a })
+	return slices.Contains(k.conflicts, a) || slices.Contains(k.lapsed, a) || slices.ContainsFunc(k.listed, func(l listing) bool { return l.atom == a })
 }
 
 func (k *key) showsAt(p path) bool {
@@ -446,6 +446,9 @@ func (k *key) wasRemovedBeforeItCame(twin *value) bool {
 }
 
 func (k *key) mayHaveReplaced(r *edit, v *value) bool {
+	if k.pastAllDeadlines && r.foundItGone(v) {
+		return false
+	}
 	if !k.holds(r) {
 		// A write that has not arrived may still act through a later one that saw it.
 		return slices.ContainsFunc(k.edits, func(later *edit) bool {

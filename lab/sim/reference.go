@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -37,6 +38,8 @@ type modelEpoch struct {
 	id   epoch.ID
 	docs map[string][]crdt.Entry
 	eras crdt.Closes
+	// lapsed is what its fold took by deadlines, by key.
+	lapsed map[string][]crdt.Lapsed
 }
 
 // write is one attempt at a request that reached a disk, or a change that a depot made by itself.
@@ -223,13 +226,18 @@ func (m *reference) fold(parent, next *modelEpoch) error {
 		Parent: parent.Cut, Cut: next.Cut, Closes: next.eras, Verdicts: before.verdicts,
 		Time: next.Time, Doubt: next.Doubt, ParentTime: parent.Time, ParentFormat: parent.Format, NewFormat: next.Format,
 	}
+	at.Lapses.Wanted, next.lapsed = everyWriter, map[string][]crdt.Lapsed{}
 	for _, key := range slices.Concat(m.keys, m.txnKeys) {
 		changed := len(m.between(key, parent.Cut, next.Cut)) > 0
 		if changed || parent.committed(key).Unsettled() || (&crdt.Folding{Time: parent.Time, Doubt: parent.Doubt}).Doubts(parent.docs[key]) {
 			next.docs[key] = new(crdt.State).Fold(nil, before.entries(key), at)
+			next.lapsed[key], _ = at.Lapses.Take(nil) // it has no long values to load
 			pruned := crdt.Join(nil, parent.docs[key], crdt.Prune(m.between(key, parent.Cut, next.Cut)))
 			if again := new(crdt.State).Fold(nil, pruned, at); !slices.EqualFunc(again, next.docs[key], sameEntry) {
 				return fmt.Errorf("pruning changed how %s folds, from\n\t%+v\nto\n\t%+v", key, next.docs[key], again)
+			}
+			if again, _ := at.Lapses.Take(nil); !reflect.DeepEqual(again, next.lapsed[key]) {
+				return fmt.Errorf("pruning changed what lapses of %s, from\n\t%+v\nto\n\t%+v", key, next.lapsed[key], again)
 			}
 		}
 	}

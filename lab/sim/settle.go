@@ -49,6 +49,9 @@ func (s *swarm) settle() {
 	s.audit()
 	s.checkSupersededAreKept()
 	s.accountDisputes()
+	if err := s.outliveDeadlines(s.depots[0].clock, s.superseded); err != nil {
+		s.failRule(err)
+	}
 	for _, d := range s.depots {
 		s.marks.count(d.replica.Stats())
 	}

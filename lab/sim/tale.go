@@ -454,5 +454,8 @@ func (t *teller) conclude() error {
 			all.superseded[key] = append(all.superseded[key], entries...)
 		}
 	}
-	return t.rules.CheckKept(t.viewOf(all, t.model.keys...), func(model.Write) bool { return false })
+	if err := t.rules.CheckKept(t.viewOf(all, t.model.keys...), func(model.Write) bool { return false }); err != nil {
+		return err
+	}
+	return t.outliveDeadlines(all.clock, all.superseded)
 }

@@ -1,0 +1,194 @@
+package crdt
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// No clock can be trusted, so no deadline destroys anything. There is one rule: when a fold ends an incarnation
+// by a deadline, every value in it that no write has replaced is either left in the quarantine or handed out as lapsed.
+//
+// Nothing else takes a value by a deadline. A reader, a clearing and a takeover only hide an incarnation until a fold
+// ends it. What is handed out is no part of the epoch, so the rule is the same in every format.
+
+// Lapsed is one writer's values that a deadline has taken from one incarnation of a document.
+type Lapsed struct {
+	Incarnation clock.Dot
+	// Change is the latest that wrote any of them, and Time its timestamp. A counter lapses as one number,
+	// among the values of whoever set it. If nobody did, it goes to its last adder that is known, or else to the document's creator.
+	Change clock.Dot
+	Time   int64
+	// Doc is a JSON object.
+	Doc []byte
+	// Counters has the fields of Doc that are increments alone, with no value set beneath them.
+	Counters []Path
+	// Deadline is the one that took them, in Unix milliseconds. TTL is the longest that any write asked for, in milliseconds.
+	Deadline, TTL int64
+}
+
+// Lapses gathers what a fold's deadlines take.
+type Lapses struct {
+	// Wanted chooses the writers whose values are handed out. It is asked only of what a deadline ends. If it is nil, none are.
+	Wanted func(clock.WriterID) bool
+
+	pending []lapsing
+}
+
+// lapsing is a [Lapsed] whose values have yet to be laid out.
+type lapsing struct {
+	Lapsed
+	cells []cell
+}
+
+// Take returns what has lapsed of the document that was folded last. It must be called before
+// the next is folded. Load fetches a long value, as in [Folder.Fold].
+func (p *Lapses) Take(load func(valuePointer uint32) (string, error)) (taken []Lapsed, err error) {
+	pending := p.pending
+	p.pending = nil
+	for _, one := range pending {
+		leaves := layout(nil, one.cells)
+		for i := range leaves {
+			if l := &leaves[i]; l.valuePointer != 0 && l.text == "" {
+				if l.text, err = load(l.valuePointer); err != nil {
+					return nil, err
+				}
+			}
+		}
+		taken = append(taken, one.showing(leaves))
+		for _, l := range leaves {
+			if l.beaten { // one document cannot hold both it and its rival
+				rival := layout(nil, []cell{{Entry: &Entry{Path: l.path, Kind: Value, Value: l.text}}})
+				rival[len(rival)-1].form = l.form
+				taken = append(taken, one.showing(rival))
+			}
+		}
+	}
+	return taken, nil
+}
+
+func (one Lapsed) showing(leaves []leaf) Lapsed {
+	one.Doc = render(leaves)
+	for _, l := range leaves {
+		if l.form == formCount && !l.beaten {
+			one.Counters = append(one.Counters, l.path)
+		}
+	}
+	return one
+}
+
+// endByDeadline is how a fold ends an incarnation whose time is over.
+func (ed *editor) endByDeadline(l *incarnation, lapses *Lapses) {
+	ed.end(l, false)
+	isWanted := func(e Entry) bool { return lapses.Wanted(cmp.Or(e.Writer, l.id.Writer)) }
+	if lapses.Wanted == nil || !slices.ContainsFunc(ed.entries[l.lo:l.hi], isWanted) {
+		return
+	}
+	term := Lapsed{Incarnation: l.id, Deadline: l.over.deadline, TTL: l.over.ttl}
+	for e := range ed.expiriesIn([]*incarnation{l}) {
+		term.TTL = max(term.TTL, lifetimeOf(e).ttl)
+	}
+	for _, one := range byWriter(term, ed.dueIn(l)) {
+		if lapses.Wanted(one.Change.Writer) {
+			one.TTL = cmp.Or(one.TTL, max(one.Deadline-one.Time, 1)) // an epitaph does not say
+			lapses.pending = append(lapses.pending, one)
+		}
+	}
+}
+
+// dueIn returns, in path order, the values of such an incarnation that are neither replaced nor left in the quarantine.
+// A counter has one cell. An incarnation that has no values at all has its Create.
+func (s *State) dueIn(l *incarnation) (due []cell) {
+	add := func(c cell) {
+		for len(due) > 0 && due[len(due)-1].Kind == Object && c.Path != due[len(due)-1].Path && c.Path.within(due[len(due)-1].Path) {
+			due = due[:len(due)-1] // its member implies it
+		}
+		due = append(due, c)
+	}
+	for lo := l.lo; lo < l.hi; {
+		hi := fieldEnd(s.entries, lo)
+		for i := lo; i < hi; i++ {
+			if e := &s.entries[i]; e.Kind.class() == Value && s.isLive(i) && !s.status[i].repeats && !s.outlives(l, e) {
+				add(cell{Entry: e})
+			}
+		}
+		if count := s.dueCount(l, lo, hi); count.added.count > 0 {
+			add(count)
+		}
+		lo = hi
+	}
+	wasMadeForTwins := slices.ContainsFunc(s.copies.list, func(c *copied) bool { return c.by.dot == l.id })
+	if len(due) == 0 && l.created != nil && s.isLive(l.lo) && !wasMadeForTwins && len(s.leftIn(nil, l)) == 0 {
+		return []cell{{Entry: l.created}}
+	}
+	return due
+}
+
+// dueCount is the increments of that kind in the field from lo to hi, under the latest shard that has a writer.
+func (s *State) dueCount(l *incarnation, lo, hi int) (count cell) {
+	if !s.isCounter(hi) {
+		return count
+	}
+	taken, notListed := s.accountedFor(lo, hi), s.notLeft(l, lo, hi)
+	for i := lo; i < hi; i++ {
+		e := &s.entries[i]
+		if e.Kind != Shard || !s.isLive(i) {
+			continue
+		}
+		due := taken.leaves(e).beyond(notListed.leaves(e))
+		if c := s.copies.of(e); c != nil && due.count > 0 {
+			due = s.onlyIn(c)
+		}
+		if count.added = count.added.plus(due); due.count > 0 && (count.Entry == nil || count.Writer == 0 || later(e, count.Entry)) {
+			count.Entry = e
+		}
+	}
+	return count
+}
+
+// onlyIn is those of a retry's increments that go with it, and with no other retry of them. It leaves
+// out those that another still has, or has had replaced. Of several that are due, the first has them.
+func (s *State) onlyIn(c *copied) amount {
+	cc, elsewhere, precedes := newCopiedCounter(s.copies.counters[c.path]), increments{}, true
+	for _, twin := range cc.family {
+		if precedes = precedes && twin != c; twin == c || !twin.by.stands {
+			continue
+		}
+		if !s.hasLapsed(twin.by) || twin.at >= 0 && (precedes && s.isLive(twin.at) || s.isHeldBack(twin)) {
+			elsewhere.add(cc.holds[twin])
+		}
+	}
+	return cc.holds[c].without(elsewhere).amount()
+}
+
+// byWriter shares those cells out, in the order in which their writers first appear.
+func byWriter(term Lapsed, due []cell) (shares []lapsing) {
+	positions := map[clock.WriterID]int{}
+	var set *Entry // the latest in the field in hand
+	for _, c := range due {
+		if set != nil && set.Path != c.Path {
+			set = nil
+		}
+		by := c.Dot()
+		switch {
+		case c.Kind == Value && later(c.Entry, set):
+			set = c.Entry
+		case c.Kind == Shard && set != nil && set.Writer != c.Writer:
+			by = set.Dot()
+		case c.Writer == 0:
+			by = term.Incarnation
+		}
+		at, found := positions[by.Writer]
+		if !found {
+			at, positions[by.Writer] = len(shares), len(shares)
+			shares = append(shares, lapsing{Lapsed: term})
+		}
+		share := &shares[at]
+		share.Change, share.Time = clock.Dot{Writer: by.Writer, Seq: max(share.Change.Seq, by.Seq)}, max(share.Time, c.Time)
+		if c.Kind != Create {
+			share.cells = append(share.cells, c)
+		}
+	}
+	return shares
+}
