@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
@@ -20,7 +21,7 @@ import (
 func (s *Shelf) Import(ctx context.Context, genesis epoch.Hash, docs iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Snapshot, error) {
 	none := &Manifest{Format: cmp.Or(plan.Format, NewestFormat), Genesis: genesis, Layout: s.opts.Layout}
 	nothing := &Snapshot{shelf: s, manifest: none, primer: newPrimer(none)}
-	snap, err := s.fold(ctx, nothing, docs, plan, crdt.Verdicts{}, nil)
+	snap, err := s.fold(ctx, nothing, docs, plan, crdt.Verdicts{}, nil, nil)
 	if err != nil {
 		return nil, fmt.Errorf("import the first epoch: %w", err)
 	}
@@ -33,13 +34,25 @@ func (s *Shelf) Import(ctx context.Context, genesis epoch.Hash, docs iter.Seq2[c
 // [crdt.TxnPrefix] on, which are read first, or nil if there are none. If a batch with a
 // condition is among them, the changes are read twice.
 func (s *Shelf) Fold(ctx context.Context, parent *Snapshot, changes, txns iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Snapshot, error) {
+	return s.FoldKeeping(ctx, parent, changes, txns, plan, nil)
+}
+
+// Lapses is given the values that a fold's deadlines take, in key order. It has no effect on the snapshot.
+type Lapses interface {
+	// Wants is [crdt.Lapses.Wanted].
+	Wants(clock.WriterID) bool
+	Keep(key string, l crdt.Lapsed) error
+}
+
+// FoldKeeping is [Shelf.Fold] for a caller that keeps what lapses, unless lapses is nil.
+func (s *Shelf) FoldKeeping(ctx context.Context, parent *Snapshot, changes, txns iter.Seq2[crdt.Doc, error], plan epoch.Plan, lapses Lapses) (*Snapshot, error) {
 	defer parent.Retain().Close()
 	replay, closed, err := parent.replayUntil(plan.Time+plan.Doubt, txns, func(iter.Seq[string]) iter.Seq2[crdt.Doc, error] { return changes }, plan.Cut)
 	var snap *Snapshot
 	if err == nil {
 		verdicts := replay.Verdicts()
 		replay.Close()
-		snap, err = s.fold(ctx, parent, changes, plan, verdicts, closed)
+		snap, err = s.fold(ctx, parent, changes, plan, verdicts, closed, lapses)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("fold the successor of epoch %s: %w", parent.id, err)
@@ -47,7 +60,7 @@ func (s *Shelf) Fold(ctx context.Context, parent *Snapshot, changes, txns iter.S
 	return snap, nil
 }
 
-func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[crdt.Doc, error], plan epoch.Plan, verdicts crdt.Verdicts, closed crdt.Closes) (*Snapshot, error) {
+func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[crdt.Doc, error], plan epoch.Plan, verdicts crdt.Verdicts, closed crdt.Closes, lapses Lapses) (*Snapshot, error) {
 	if plan.Format != 0 && !Knows(plan.Format) {
 		return nil, fmt.Errorf("snapshot format: %w %d", vfs.ErrVersion, plan.Format)
 	}
@@ -61,6 +74,9 @@ func (s *Shelf) fold(ctx context.Context, parent *Snapshot, changes iter.Seq2[cr
 	f.at = crdt.Folding{
 		Parent: f.parent.Cut, Cut: f.child.Cut, Closes: f.child.Eras, Verdicts: verdicts,
 		Time: f.child.Time, Doubt: f.child.Doubt, ParentTime: f.parent.Time, ParentFormat: f.parent.Format, NewFormat: f.child.Format,
+	}
+	if f.lapses = lapses; lapses != nil {
+		f.at.Lapses.Wanted = lapses.Wants
 	}
 	f.rewriter = rewriter{
 		scanner: scanner{reader: r, manifest: f.parent, blocks: parent.blocks, sharing: true},
@@ -122,6 +138,7 @@ type folder struct {
 	parent, child *Manifest
 	writers       *writerList
 	at            crdt.Folding
+	lapses        Lapses
 	gap           bool // a key has vanished since the last document written
 	old, new      document
 	sample        []byte // see learnPhrases
@@ -169,8 +186,11 @@ func (f *folder) merge(key string, changes []crdt.Entry) error {
 	if count > crdt.BulkyEntries { // to decode it again is better than to hold it beside its successor and their state
 		old.entries, old.ages = nil, nil
 	}
-	folded, err := f.merger.Fold(key, entries, changes, &f.at,
-		func(pointer uint32) (string, error) { return f.value(old.longValue(pointer)) })
+	load := func(pointer uint32) (string, error) { return f.value(old.longValue(pointer)) }
+	folded, err := f.merger.Fold(key, entries, changes, &f.at, load)
+	if err == nil {
+		err = f.keepLapsed(key, load)
+	}
 	if err != nil {
 		return err
 	}
@@ -193,6 +213,14 @@ func (f *folder) merge(key string, changes []crdt.Entry) error {
 		f.old, f.new = document{}, document{}
 	}
 	return f.errOr(f.pace.spend(work))
+}
+
+func (f *folder) keepLapsed(key string, load func(pointer uint32) (string, error)) error {
+	lapsed, err := f.at.Lapses.Take(load)
+	for i := 0; i < len(lapsed) && err == nil; i++ {
+		err = f.lapses.Keep(key, lapsed[i])
+	}
+	return err
 }
 
 // noteSize keeps the manifest's list true for f.old, which is to have these entries.

@@ -15,6 +15,11 @@ func (s *Store) Pin() (release func()) { return s.overlay.Pin() }
 // Fold builds the candidate that a plan gives on top of parent. It
 // fails if the overlay cannot part its changes exactly at the cut.
 func (s *Store) Fold(ctx context.Context, parent epoch.ID, plan epoch.Plan) (epoch.ID, error) {
+	return s.FoldKeeping(ctx, parent, plan, nil)
+}
+
+// FoldKeeping is [Store.Fold] for a caller that keeps what lapses, unless lapses is nil.
+func (s *Store) FoldKeeping(ctx context.Context, parent epoch.ID, plan epoch.Plan, lapses Lapses) (epoch.ID, error) {
 	v, err := s.RawView()
 	if err != nil {
 		return epoch.ID{}, err
@@ -31,7 +36,7 @@ func (s *Store) Fold(ctx context.Context, parent epoch.ID, plan epoch.Plan) (epo
 	if err != nil {
 		return epoch.ID{}, err
 	}
-	snap, err := s.shelf.Fold(ctx, v.Snapshot, changes, txns, plan)
+	snap, err := s.shelf.FoldKeeping(ctx, v.Snapshot, changes, txns, plan, s.byDepot(v, lapses))
 	if err != nil {
 		return epoch.ID{}, err
 	}

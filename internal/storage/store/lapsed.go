@@ -1,0 +1,45 @@
+package store
+
+import (
+	"cmp"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// Lapses is [snapshot.Lapses], by the depots that wrote the values.
+type Lapses interface {
+	Wants(depot string) bool
+	Keep(depot, key string, l crdt.Lapsed) error
+}
+
+// byDepot names the writers for a fold. One whose name has been lost to damage counts as this depot's, so that its values are kept.
+type byDepot struct {
+	to    Lapses
+	view  *view.View
+	self  string
+	names map[clock.WriterID]string
+}
+
+func (s *Store) byDepot(v *view.View, to Lapses) snapshot.Lapses {
+	if to == nil {
+		return nil
+	}
+	return byDepot{to, v, s.cfg.Name, map[clock.WriterID]string{}}
+}
+
+func (b byDepot) name(w clock.WriterID) string {
+	if b.names[w] == "" {
+		name, _ := b.view.NodeOf(w) // after an error it has none
+		b.names[w] = cmp.Or(name, b.self)
+	}
+	return b.names[w]
+}
+
+func (b byDepot) Wants(w clock.WriterID) bool { return b.to.Wants(b.name(w)) }
+
+func (b byDepot) Keep(key string, l crdt.Lapsed) error {
+	return b.to.Keep(b.name(l.Change.Writer), key, l)
+}
