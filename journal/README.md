@@ -442,6 +442,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [The runbooks took `status --wait` at a swarm's only depot for leave to give up its disk](bug-restore-runbook-gives-up-the-only-depots-disk.md) |
 | 3 | lost data | [A retry drops an increment that its entry lists](bug-retry-drops-an-increment-that-its-entry-lists.md) |
 | 3 | lost data | [A retry can vanish if the claim that had quarantined its entry loses, while another depot discards the entry](bug-retry-falls-with-its-cause-beside-a-discard.md) |
+| 3 | lost data | [A claim that loses and then stands again can expire unlisted, by a deadline that it had not heard of](bug-revived-claim-expires-unlisted.md) |
 | 3 | lost data | [The sink wiped the office's own columns in rows that swapped nothing](bug-sink-wipes-added-columns-of-rows-that-swap-nothing.md) |
 | 3 | lost data | [A sink's delete cascaded to the row of a live document](bug-sinks-delete-cascades-to-a-live-documents-row.md) |
 | 3 | lost data | [A sink's delete cascades to a live document's row that row-level security hides from it](bug-sinks-delete-cascades-to-a-row-that-row-security-hides.md) |
@@ -593,6 +594,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [An export that has one document which a merge took past 1 MiB is refused by both imports](bug-export-with-a-merged-document-cannot-be-imported.md) |
 | 3 | broken promise | [A depot that once failed to store a proposed epoch kept its neighbour stale for good](bug-failed-fetch-of-a-proposal-leaves-a-depot-stuck.md) |
 | 3 | broken promise | [A compaction adds values to an expired document's quarantine entries, or takes some off](bug-fold-changes-what-an-expired-document-lists.md) |
+| 3 | broken promise | [A compaction can add an empty entry to the quarantine of a document that has expired](bug-fold-lists-a-copied-deadline-as-an-empty-entry.md) |
 | 3 | broken promise | [A compaction listed increments that a removal had taken, in a document that a claim had taken over](bug-fold-lists-increments-that-a-replaced-removal-took.md) |
 | 3 | broken promise | [A compaction lists, as `expired`, increments that were due to go with their document](bug-fold-lists-increments-that-were-due.md) |
 | 3 | broken promise | [A compaction lists a fallen retry whose value another depot had removed](bug-fold-lists-the-fallen-retry-of-a-removed-value.md) |
