@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
@@ -39,6 +40,8 @@ const (
 	epitaphAges    = 11
 	epitaphsPerAge = 4096
 	hourMs         = 3_600_000
+	// fieldNamesStayMs is how long an epitaph may spell the fields that were claimed: no longer than their values stay listed as lapsed.
+	fieldNamesStayMs = 7 * 24 * hourMs
 )
 
 func (t *epitaph) entry() Entry {
@@ -166,6 +169,10 @@ func (f *folder) keepEpitaph(t *epitaph) {
 	age := bits.Len64(uint64(max(f.at.Time-t.deadline, 0) / hourMs))
 	if age >= epitaphAges || f.at.epitaphs[age] == epitaphsPerAge {
 		return
+	}
+	namesAField := func(h holder) bool { return h.path != "" && h.path != everyField && h.path != noField }
+	if f.at.NewFormat != epoch.Format8 && f.at.Time-t.deadline >= fieldNamesStayMs && slices.ContainsFunc(t.holders, namesAField) {
+		t.takesClaims, t.holders = false, nil
 	}
 	f.at.epitaphs[age]++
 	f.out = append(f.out, t.entry())

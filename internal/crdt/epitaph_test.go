@@ -3,6 +3,7 @@ package crdt
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -183,6 +184,19 @@ func TestALateWriteThatRacedSomethingIsStillListed(t *testing.T) {
 				o.compact(o.home)
 			}
 		})
+	}
+}
+
+func TestAnEpitaphForgetsTheNamesOfFieldsWhenTheirLapsedValuesGo(t *testing.T) {
+	o := newOutage(t, `{}`, true, minute)
+	o.writeFor(o.home, Patch, `{"secret":1}`, true, 0)
+	o.expireAtHome()
+	for _, wanted := range []bool{true, false} {
+		if kept := o.newest.docs["k"]; len(kept) != 1 || strings.Contains(kept[0].Value, "secret") != wanted {
+			t.Errorf("epoch %d keeps %+v", o.newest.number, kept)
+		}
+		o.now += 7 * day
+		o.compact(o.home)
 	}
 }
 
