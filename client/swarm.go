@@ -27,7 +27,7 @@ func (c *Client) ConfirmedStatus(ctx context.Context) (api.Status, error) {
 	return call[api.Status](ctx, c, get("/v1/status?confirm=true"))
 }
 
-// Digest fingerprints the node's values, conflicts and quarantine.
+// Digest fingerprints the node's values and quarantine.
 func (c *Client) Digest(ctx context.Context) (api.Digest, error) {
 	return call[api.Digest](ctx, c, get("/v1/digest"))
 }
