@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -78,6 +79,28 @@ func (a *access) loadCertificate() error {
 	}
 	a.cert.Store(&cert)
 	return nil
+}
+
+// A certificate raises an alarm in the last quarter of its life, within these bounds.
+// The longer is enough to reach every depot of a fleet, whose certificates all end together.
+const leastCertificateWarning, certificateWarning = 7 * 24 * time.Hour, 60 * 24 * time.Hour
+
+func (a *access) certificateEnds() time.Time { return a.cert.Load().Leaf.NotAfter }
+
+func (a *access) alarms() []string {
+	if a.certFile == "" {
+		return nil
+	}
+	cert := a.cert.Load().Leaf
+	left, life := time.Until(cert.NotAfter), cert.NotAfter.Sub(cert.NotBefore)
+	if left > min(certificateWarning, max(life/4, leastCertificateWarning)) {
+		return nil
+	}
+	verb := "expires"
+	if left <= 0 {
+		verb = "expired"
+	}
+	return []string{fmt.Sprintf("the API's certificate %s at %s, and clients refuse it from then on. Put a new one in %s, and reload", verb, timestamp(cert.NotAfter), a.certFile)}
 }
 
 // tlsConfig is nil if clients speak in the clear.

@@ -12,12 +12,14 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewater-freight/tideline/internal/daemon/logpipe"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/daemon/memory"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
@@ -95,7 +97,11 @@ With an empty data folder the node joins through any one live peer.`,
 }
 
 func (s *server) run(ctx context.Context, stderr io.Writer) error {
-	log, err := s.logger(stderr)
+	surviveOrAbort()
+	var log *slog.Logger
+	lines := logpipe.New(stderr, func(dropped int) { log.Warn("the reader of this log fell behind", "lines_dropped", dropped) })
+	defer lines.Close()
+	log, err := s.logger(lines)
 	if err != nil {
 		return err
 	}
@@ -128,16 +134,34 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 	}
 	s.node.Log = log
 	s.node.Release = version()
+	s.node.Alarms = s.access.alarms
+	// A start or a stop may rightly take minutes, so the watchdog is fed through both.
+	var started atomic.Pointer[node.Node]
+	feeding, stopFeeding := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopFeeding()
+	go feedWatchdog(feeding, func() error {
+		if n := started.Load(); n != nil {
+			return n.Stuck()
+		}
+		return nil
+	})
 	n, err := node.Start(s.node)
 	if err != nil {
 		return err
+	}
+	started.Store(n)
+	for _, alarm := range s.access.alarms() {
+		log.Warn(alarm)
 	}
 	log.Info("serving", "api", listener.Addr().String(), "version", version(), "memory", (*memorySize)(&s.node.Memory).String())
 
 	meter := metrics.New(n, version(), log)
 	options := s.access.apiOptions(log)
 	options.Metrics = meter.Handler()
-	options.Refused = meter.Refused
+	options.Refused, options.Stuck = meter.Refused, n.Stuck
+	if options.TLS != nil {
+		meter.ShowCertificate(s.access.certificateEnds)
+	}
 	options.Budget = budget.New(s.node.Memory)
 	options.Gate = token.NewGate(options.Tokens, meter.Backend())
 	options.Console = console.Handler()

@@ -41,6 +41,7 @@ type Loop struct {
 	calls chan func()
 	// callsRanAt is when [Loop.runWaitingCalls] last ran any.
 	callsRanAt time.Time
+	turns      atomic.Uint64
 
 	ctx     context.Context // of jobs; ends with Run
 	stop    context.CancelFunc
@@ -77,6 +78,7 @@ func (l *Loop) Run(ctx context.Context, h host.Handler) {
 	defer ticker.Stop()
 	h.Tick()
 	for {
+		l.turns.Add(1)
 		l.net.Flush()
 		select {
 		case <-ctx.Done():
@@ -91,8 +93,12 @@ func (l *Loop) Run(ctx context.Context, h host.Handler) {
 	}
 }
 
+// Turns rises for as long as the loop is not stuck. Any goroutine may call it.
+func (l *Loop) Turns() uint64 { return l.turns.Load() }
+
 func (l *Loop) dispatch(h host.Handler) {
 	for range eventsPerTurn {
+		l.turns.Add(1)
 		l.runWaitingCalls()
 		event, ok := l.net.Next()
 		if !ok {

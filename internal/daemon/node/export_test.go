@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
@@ -12,6 +13,9 @@ func (n *Node) Store() *store.Store { return n.replica.Store() }
 
 // NeedsOf returns what a depot must have to count as a copy of a change.
 func (n *Node) NeedsOf(change string) (copies.Needs, error) { return n.needsOf(change) }
+
+// OnLoop runs f on the loop.
+func (n *Node) OnLoop(ctx context.Context, f func()) error { return n.onLoop(ctx, f) }
 
 // StartOn is [Start] on a disk of the test's choosing.
 var StartOn = start

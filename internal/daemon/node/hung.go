@@ -16,18 +16,40 @@ const (
 	// watchDiskEvery is how soon a hung disk is acted on, and rememberEvery how old the figures may then be.
 	watchDiskEvery = time.Second
 	rememberEvery  = time.Minute
+	// stuckRounds of that watch, with no turn of the loop, are many times its longest step.
+	// They are counted and not timed, so that a machine which was paused is not taken for a node that is stuck.
+	stuckRounds = 30
 )
 
 type lastFigures struct {
 	status  atomic.Pointer[api.Status]
 	stats   atomic.Pointer[replica.Stats]
 	members atomic.Pointer[[]api.Member]
+	// idleRounds is how long the loop has not turned, other than for a hung disk.
+	idleRounds atomic.Int64
+}
+
+// Stuck fails if the node has stopped syncing in a way that only a restart may mend.
+// A hung disk is not that: the node still answers reads, and could not start again.
+func (n *Node) Stuck() error {
+	if rounds := n.last.idleRounds.Load(); rounds >= stuckRounds {
+		return api.Errorf(api.CodeUnavailable, "this node has been stuck for %v, and exchanges nothing with other depots; restart it", time.Duration(rounds)*watchDiskEvery)
+	}
+	return nil
 }
 
 // watchDisk runs until ctx ends.
 func (n *Node) watchDisk(ctx context.Context) {
 	var rememberedAt time.Time
+	var turns uint64
+	defer n.last.idleRounds.Store(0)
 	for ctx.Err() == nil {
+		if now := n.loop.Turns(); now != turns || n.replica.Store().Hung() != nil {
+			turns = now
+			n.last.idleRounds.Store(0)
+		} else {
+			n.last.idleRounds.Add(1)
+		}
 		n.replica.Store().RefuseWaiting()
 		round, cancel := context.WithTimeout(ctx, watchDiskEvery)
 		if time.Since(rememberedAt) >= rememberEvery {

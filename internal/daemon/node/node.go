@@ -56,6 +56,8 @@ type Config struct {
 	Memory memory.Budget
 	// JoinWithoutMajority is as [replica.Config] explains.
 	JoinWithoutMajority bool
+	// Alarms, if set, gives those of the program around the node, for its status.
+	Alarms func() []string
 	// Superseded may set how long this depot's superseded values are kept, and how often and how widely they are copied.
 	Superseded superseded.Config
 	// Wall, if set, stands in for the machine's time of day.
@@ -86,6 +88,7 @@ type Node struct {
 	stop       context.CancelFunc
 	stopped    chan struct{}
 	last       lastFigures
+	alarms     func() []string
 	tending    sync.WaitGroup // what runs beside the loop
 }
 
@@ -110,7 +113,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	} else if cfg.Uptime == nil {
 		cfg.Uptime = machineUptime()
 	}
-	n := &Node{unlock: unlock, stopped: make(chan struct{})}
+	n := &Node{unlock: unlock, alarms: cfg.Alarms, stopped: make(chan struct{})}
 	hasRoom := func() error { return vfs.CheckRoom(disk, 0) }
 	n.superseded, err = superseded.Open(superseded.Config{
 		Name: sc.Name, Dir: filepath.Join(cfg.DataDir, supersededDir), HasRoom: hasRoom, Log: sc.Log,
@@ -216,6 +219,9 @@ func (n *Node) Status(ctx context.Context, fullClock bool) (s api.Status, err er
 	n.addStanding(ctx, &s)
 	if now, known := n.replica.TimeKnown(); known {
 		s.Time = now.UTC()
+	}
+	if n.alarms != nil {
+		s.Alarms = append(s.Alarms, n.alarms()...)
 	}
 	s.Traffic = n.meter.Report()
 	if alarm := n.meter.Alarm(); alarm != "" {

@@ -196,3 +196,9 @@ func (n *Node) signal(sig os.Signal) error {
 	}
 	return nil
 }
+
+// CredentialFile is the depot's file from swarm enroll.
+func (n *Node) CredentialFile() string { return n.credential }
+
+// PID is the process id of a node that is running.
+func (n *Node) PID() int { return n.current().Pid }

@@ -2,7 +2,7 @@
 //
 // Memory that a client can keep for as long as it likes, by being slow, is never waited for: a
 // request that finds none left is refused, and lets go of what it has. Memory that the node gives
-// back by itself, as it works through its writes, is waited for in turn.
+// back by itself, as it works through its writes, is waited for in turn, unless more comes than the node can do.
 package budget
 
 import (
@@ -20,10 +20,16 @@ const (
 	freeBytes = 16 << 10
 	// What it holds up to modestBytes comes from a pool of its own, so that a few large requests cannot crowd out ordinary ones.
 	modestBytes, modestPoolBytes = 128 << 10, 256 << 20
+	// connectionBytes is the buffers and the stack of one that is idle.
+	connectionBytes = 24 << 10
 	// fieldBytes is about what each field of an edit takes, once it is parsed.
 	fieldBytes = 256
-	// maxSmallWrites is how many that need no more than modestBytes may be parsed and waiting for the disk.
-	maxSmallWrites = 4096
+	// A write's work is counted in fields, and in values of fieldBytes. None is less than leastWork, and a short one is at most shortWork.
+	leastWork, shortWork = 16, 64
+	// runningWork, of short writes and again of long ones, may be parsed and waiting for the disk. One core needs a third of a second for it.
+	runningWork = 32 << 10
+	// runningPages is enough to keep the node's own turns full.
+	runningPages = 8
 )
 
 // ErrSpent refuses a request that has changed nothing.
@@ -31,34 +37,59 @@ var ErrSpent = api.Errorf(api.CodeUnavailable, "this node's memory for large req
 
 // Budget is safe for concurrent use.
 type Budget struct {
-	held, parsed  *semaphore.Weighted
-	bytes         int64 // of each of those
-	modest, small *semaphore.Weighted
+	held, parsed *semaphore.Weighted
+	bytes        int64 // of each of those
+	modest       *semaphore.Weighted
+	// Each kind of request waits by itself, so that a flood of one holds up no other.
+	short, long, pages queue
 }
 
 // New returns the budget of a node with that much memory. Zero means [memory.Standard].
 func New(of memory.Budget) *Budget {
 	each := int64(of.Shares().Requests)
 	return &Budget{
-		held: semaphore.NewWeighted(each), parsed: semaphore.NewWeighted(each), bytes: each,
-		modest: semaphore.NewWeighted(modestPoolBytes), small: semaphore.NewWeighted(maxSmallWrites),
+		held: semaphore.NewWeighted(each), parsed: semaphore.NewWeighted(each), bytes: each, modest: semaphore.NewWeighted(modestPoolBytes),
+		short: queue{allowance: runningWork, maxBytes: each / 2},
+		long:  queue{allowance: runningWork, maxBytes: each / 2},
+		pages: queue{allowance: runningPages, maxBytes: each / 2},
 	}
 }
+
+// Connections is how many HTTP clients may be connected at once. Together they can take about half of the node's memory.
+func (b *Budget) Connections() int { return int(b.bytes / connectionBytes) }
 
 // Fields is at least how many fields some JSON has.
 func Fields(doc []byte) int { return bytes.Count(doc, []byte{':'}) }
 
-// AwaitWrite waits for the memory to parse so many fields, and to queue them for the disk. A write
-// that needs more than there is goes alone. The caller must call done once the write is over.
-func (b *Budget) AwaitWrite(ctx context.Context, fields int) (done func(), err error) {
-	pool, need := b.parsed, min(int64(fields)*fieldBytes, b.bytes)
-	if need <= modestBytes { // it never waits behind large ones
-		pool, need = b.small, 1
+// Write is the size of a write that has yet to be parsed.
+type Write struct {
+	Fields, Bytes int
+	// Patient says that its client sends nothing more until it is answered. It is never refused.
+	Patient bool
+}
+
+// AwaitWrite waits for a write's turn, and for the memory to parse it and queue it for the disk, or fails with [ErrOverloaded].
+// A write that needs more memory than there is goes alone. The caller must call done once the write is over.
+func (b *Budget) AwaitWrite(ctx context.Context, w Write) (done func(), err error) {
+	r := request{work: int64(max(w.Fields+w.Bytes/fieldBytes, leastWork)), bytes: int64(min(w.Bytes, modestBytes)), patient: w.Patient}
+	if r.work <= shortWork {
+		return b.short.enter(ctx, r)
 	}
-	if err := pool.Acquire(ctx, need); err != nil {
+	leave, err := b.long.enter(ctx, r)
+	need := min(int64(w.Fields)*fieldBytes, b.bytes)
+	if err != nil || need <= modestBytes {
+		return leave, err
+	}
+	if err := b.parsed.Acquire(ctx, need); err != nil {
+		leave()
 		return nil, err
 	}
-	return func() { pool.Release(need) }, nil
+	return func() { b.parsed.Release(need); leave() }, nil
+}
+
+// AwaitPage is [Budget.AwaitWrite] for a scan or a query.
+func (b *Budget) AwaitPage(ctx context.Context) (done func(), err error) {
+	return b.pages.enter(ctx, request{work: 1})
 }
 
 // Share is memory that is kept for one client: an answer that it has yet to take, or a request

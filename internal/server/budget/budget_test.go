@@ -24,7 +24,7 @@ func TestRequestsGetNoMoreOnALargeMachine(t *testing.T) {
 		t.Errorf("slow readers were given %d MiB", total>>20)
 	}
 	const largestBatch = 2 << 20 // fields
-	if _, err := b.AwaitWrite(t.Context(), largestBatch); err != nil || b.parsed.TryAcquire(largestBatch*fieldBytes) {
+	if _, err := b.AwaitWrite(t.Context(), Write{Fields: largestBatch}); err != nil || b.parsed.TryAcquire(largestBatch*fieldBytes) {
 		t.Errorf("two of the largest batches may be parsed at once: %v", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
@@ -66,7 +67,7 @@ func (s *Server) list(read func(context.Context, api.Query) (api.Page, error)) h
 		if err != nil {
 			return err
 		}
-		page, err := read(r.Context(), q)
+		page, err := pageInTurn(r.Context(), s.opts.Budget, q, read)
 		if err != nil {
 			return inView(err, page.View)
 		}
@@ -113,7 +114,7 @@ func (s *Server) edit(op api.Op) handler {
 		if err := readConditions(r.Header, &edits[0]); err != nil {
 			return err
 		}
-		return s.write(w, r, edits)
+		return s.write(w, r, edits[0].Doc, func() ([]api.Edit, error) { return edits, nil })
 	}
 }
 
@@ -122,25 +123,31 @@ func (s *Server) batch(w http.ResponseWriter, r *http.Request, _ string) error {
 	if err != nil {
 		return err
 	}
-	edits, err := parseBatch(body)
-	if err != nil {
-		return err
+	parse := sync.OnceValues(func() ([]api.Edit, error) {
+		edits, err := parseBatch(body)
+		if err != nil {
+			return nil, err
+		}
+		keys := make([]string, len(edits))
+		for i := range edits {
+			keys[i] = edits[i].Key
+		}
+		if err := s.checkKeys(r, keys...); err != nil {
+			return nil, err
+		}
+		// The writes had arrived before the body was read, but under these keys they may wait for others.
+		return edits, s.awaitAfter(w, r, front.Scope{Keys: keys})
+	})
+	if r.Header[api.HeaderAfter] != nil { // it must not keep its turn through that wait
+		if _, err := parse(); err != nil {
+			return err
+		}
 	}
-	keys := make([]string, len(edits))
-	for i := range edits {
-		keys[i] = edits[i].Key
-	}
-	if err := s.checkKeys(r, keys...); err != nil {
-		return err
-	}
-	// The writes had arrived before the body was read, but under these keys they may wait for others.
-	if err := s.awaitAfter(w, r, front.Scope{Keys: keys}); err != nil {
-		return err
-	}
-	return s.write(w, r, edits)
+	return s.write(w, r, body, parse)
 }
 
-func (s *Server) write(w http.ResponseWriter, r *http.Request, edits []api.Edit) error {
+// write parses a body only when its turn has come, so that to refuse it costs little.
+func (s *Server) write(w http.ResponseWriter, r *http.Request, body []byte, parse func() ([]api.Edit, error)) error {
 	once, err := idempotencyKey(r.Header)
 	if err != nil {
 		return err
@@ -149,12 +156,9 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, edits []api.Edit)
 	if err != nil {
 		return err
 	}
-	receipt, err := s.writeInTurn(r.Context(), edits, once)
+	receipt, err := s.writeInTurn(w, r, body, parse, once)
 	if err != nil {
 		return inView(err, receipt.View)
-	}
-	if len(edits) == 1 && edits[0].Op != api.Delete {
-		setETag(w, receipt.Version)
 	}
 	status := http.StatusOK
 	if copies > 0 {
@@ -171,18 +175,31 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, edits []api.Edit)
 	return nil
 }
 
-// writeInTurn first waits for the memory that the edits take once they are parsed.
-func (s *Server) writeInTurn(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {
-	fields := 0
-	for i := range edits {
-		fields += budget.Fields(edits[i].Doc)
-	}
-	done, err := s.opts.Budget.AwaitWrite(ctx, fields)
+func (s *Server) writeInTurn(w http.ResponseWriter, r *http.Request, body []byte, parse func() ([]api.Edit, error), idempotencyKey string) (api.Receipt, error) {
+	done, err := s.opts.Budget.AwaitWrite(r.Context(), budget.Write{Fields: budget.Fields(body), Bytes: len(body)})
 	if err != nil {
 		return api.Receipt{}, err
 	}
 	defer done()
-	return s.backend.Write(ctx, edits, idempotencyKey)
+	edits, err := parse()
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	receipt, err := s.backend.Write(r.Context(), edits, idempotencyKey)
+	if err == nil && len(edits) == 1 && edits[0].Op != api.Delete {
+		setETag(w, receipt.Version)
+	}
+	return receipt, err
+}
+
+// pageInTurn reads a page when its turn has come.
+func pageInTurn[Q any](ctx context.Context, b *budget.Budget, q Q, read func(context.Context, Q) (api.Page, error)) (api.Page, error) {
+	done, err := b.AwaitPage(ctx)
+	if err != nil {
+		return api.Page{}, err
+	}
+	defer done()
+	return read(ctx, q)
 }
 
 func sendReceipt(w http.ResponseWriter, status int, receipt api.Receipt) {

@@ -48,7 +48,7 @@ func (s *Server) query(w http.ResponseWriter, r *http.Request, _ string) error {
 	if err := s.awaitAfter(w, r, front.Scope{Key: q.Prefix, IsPrefix: true}); err != nil {
 		return err
 	}
-	page, err := s.backend.Query(r.Context(), q)
+	page, err := pageInTurn(r.Context(), s.opts.Budget, q, s.backend.Query)
 	if err != nil {
 		return inView(err, page.View)
 	}

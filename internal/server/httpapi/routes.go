@@ -87,7 +87,7 @@ func (s *Server) table() []route {
 	add("POST", "/v1/tokens", token.Admin, s.issueToken)
 	add("DELETE", "/v1/tokens/{name}", token.Admin, s.revokeToken)
 	add("GET", "/v1/backup", token.Admin, s.backup)
-	add("GET", "/healthz", token.None, healthy)
+	add("GET", "/healthz", token.None, s.healthy)
 	add("GET", "/readyz", token.None, s.ready)
 	add("GET", "/openapi.json", token.None, describe)
 	add("GET", "/debug/pprof/", token.Admin, profile)

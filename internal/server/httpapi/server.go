@@ -62,7 +62,9 @@ type Options struct {
 	Budget *budget.Budget
 	// Refused, if not nil, hears of every problem document that is sent.
 	Refused func(api.Code)
-	Log     *slog.Logger
+	// Stuck, if not nil, fails when the node needs a restart.
+	Stuck func() error
+	Log   *slog.Logger
 }
 
 // Server is the API of one node.
@@ -73,6 +75,8 @@ type Server struct {
 	gate    *token.Gate
 
 	arrivedBodies, largeBodies *semaphore.Weighted // in bytes
+	// watches leaves connections for other requests, on a node that has few.
+	watches *semaphore.Weighted
 
 	// streams ends the requests that would otherwise never let the server stop.
 	streams     context.Context
@@ -89,6 +93,7 @@ func New(backend Backend, opts Options) *Server {
 	}
 	s := &Server{backend: backend, opts: opts, gate: cmp.Or(opts.Gate, token.NewGate(opts.Tokens, backend))}
 	s.arrivedBodies, s.largeBodies = semaphore.NewWeighted(bodyPoolBytes), semaphore.NewWeighted(bodyPoolBytes)
+	s.watches = semaphore.NewWeighted(int64(opts.Budget.Connections() * 5 / 8))
 	s.streams, s.stopStreams = context.WithCancel(context.Background())
 	s.routes = s.table()
 	return s
@@ -111,7 +116,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 			MaxReceiveBufferPerConnection: (maxStreams + 1) * streamWindowBytes,
 		},
 	}
-	l = limitConnections(l, maxConnections)
+	l = limitConnections(l, min(maxConnections, s.opts.Budget.Connections()))
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() { s.gate.Follow(s.streams) })

@@ -137,7 +137,12 @@ func (s *Server) backup(w http.ResponseWriter, r *http.Request, _ string) error 
 
 var okBody = []byte(`{"ok":true}` + "\n")
 
-func healthy(w http.ResponseWriter, _ *http.Request, _ string) error {
+func (s *Server) healthy(w http.ResponseWriter, _ *http.Request, _ string) error {
+	if s.opts.Stuck != nil {
+		if err := s.opts.Stuck(); err != nil {
+			return err
+		}
+	}
 	send(w, http.StatusOK, jsonType, okBody)
 	return nil
 }
@@ -147,5 +152,5 @@ func (s *Server) ready(w http.ResponseWriter, r *http.Request, _ string) error {
 	if _, _, err := s.backend.Get(r.Context(), "readyz"); err != nil && api.CodeOf(err) != api.CodeNotFound {
 		return err
 	}
-	return healthy(w, r, "")
+	return s.healthy(w, r, "")
 }

@@ -14,6 +14,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -84,6 +85,13 @@ func (m *Meter) Backend() Backend { return m.requests }
 
 // Refused counts a problem document.
 func (m *Meter) Refused(code api.Code) { m.refused.WithLabelValues(string(code)).Inc() }
+
+// ShowCertificate adds the time at which the API's certificate expires.
+func (m *Meter) ShowCertificate(ends func() time.Time) {
+	promauto.With(m.registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tideline_api_certificate_expiry_timestamp_seconds", Help: "When the API's certificate expires.",
+	}, func() float64 { return float64(ends().Unix()) })
+}
 
 // Handler answers scrapes.
 func (m *Meter) Handler() http.Handler {

@@ -210,15 +210,16 @@ func (s *session) commit() {
 		return
 	}
 	transactions := make([]*store.Transaction, len(s.writes))
-	fields := 0
+	size := budget.Write{Patient: true}
 	for i, r := range s.writes {
 		transactions[i] = &r.Transaction
 		for j := range r.Steps {
-			fields += budget.Fields(r.Steps[j].Doc)
+			size.Fields += budget.Fields(r.Steps[j].Doc)
+			size.Bytes += len(r.Steps[j].Doc)
 		}
 	}
 	// Even a node that is stopping answers the commands that it has taken.
-	done, _ := s.opts.Budget.AwaitWrite(context.WithoutCancel(s.ctx), fields)
+	done, _ := s.opts.Budget.AwaitWrite(context.WithoutCancel(s.ctx), size)
 	views := s.backend.Transact(transactions)
 	done()
 	for i, view := range views {

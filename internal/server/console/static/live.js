@@ -17,6 +17,7 @@ export const live = {
   history: [], // {at, figures}, oldest first
   answeredAt: 0,
   failure: null, // of the last poll
+  forbidden: false, // the node answered it, but not to this token
 };
 
 /** Sums the series of a metric whose labels include the text. An absent metric is undefined. */
@@ -67,7 +68,7 @@ async function refresh() {
   const at = Date.now();
   // A restart sets the counters back, so the plots begin again.
   const history = status.writer === live.status?.writer ? live.history.filter((sample) => at - sample.at < HISTORY_MS) : [];
-  Object.assign(live, { status, figures, history: [...history, { at, figures }], answeredAt: at, failure: null });
+  Object.assign(live, { status, figures, history: [...history, { at, figures }], answeredAt: at, failure: null, forbidden: false });
 }
 
 /** Polls for ever, but not while the tab is hidden or a token is awaited. */
@@ -75,6 +76,7 @@ export async function poll() {
   for (;;) {
     if (!document.hidden && !session.locked) {
       await refresh().catch((error) => {
+        live.forbidden = error.code === "forbidden";
         live.failure = error instanceof Problem ? error.message : "the connection failed";
       });
       redraw();

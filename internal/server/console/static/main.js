@@ -47,6 +47,7 @@ function header() {
 function warning() {
   const { status, failure } = live;
   const banner = (tone, headline, detail) => h(`p.banner.${tone}`, { role: "alert" }, h("strong", headline), " ", detail);
+  if (live.forbidden) return banner("warn", "This token is limited to some prefixes.", "The console shows the whole swarm, so sign out, and use one that is not.");
   if (failure) {
     const shown = status ? ` What you see is from ${ago((Date.now() - live.answeredAt) / 1000)}.` : "";
     return banner("bad", "This node is not answering:", `${failure}.${shown} Any other depot serves this console too.`);
