@@ -26,6 +26,7 @@
 // backup looks healthy from inside. So the vote of a node that has restarted is
 // "unsure", and counts only if every voter votes: see [Rule.Needed]. The node becomes
 // sure again when the next epoch names its writer, or sooner, when a new [Term] does.
+// Voters that are away would leave too few to spare for that, so their seats may be [Suspended].
 //
 // At most one hash is ever decided, however many voters silently lose their votes, unless
 // all the voters of one quorum do. For that the caller must keep to this order:

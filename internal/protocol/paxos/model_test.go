@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -32,6 +33,12 @@ type model struct {
 	amnesiacs int
 	// disowners is how many machines may give up what they have accepted, at any time and with no restart. It too is for one run only.
 	disowners int
+	// marks has a letter for each seat in each run, those of the absent last: s if it is suspended, v if it is vacant.
+	marks []string
+	// mixed has the first ballot led and counted by a node of protocol 9, which knows of no marks.
+	mixed bool
+	// overruled is a planted bug: suspended voters are of protocol 9 too, and are vouched for until they restart.
+	overruled bool
 	forgetful bool // planted bug: machine 0 speaks without saving
 
 	said    table[saying]
@@ -140,6 +147,11 @@ func (m *model) history(w world) (epochs []Config, commits int, fork bool) {
 		for x := range m.absent {
 			e.Voters = append(e.Voters, epoch.Voter{Name: fmt.Sprint("z", x)})
 		}
+		if m.marks != nil {
+			for seat, letter := range m.marks[i] {
+				e.Voters[seat].Writer = cmp.Or(map[rune]clock.WriterID{'s': Suspended, 'v': Vacant}[letter], e.Voters[seat].Writer)
+			}
+		}
 		if m.terms && i > 0 {
 			seats := Value{Voters: e.Voters}
 			e = epochs[i-1]
@@ -148,7 +160,7 @@ func (m *model) history(w world) (epochs []Config, commits int, fork bool) {
 		epochs = append(epochs, e)
 		var chosen Proposal
 		for round := range uint64(m.ballots[i]) {
-			if p := m.learn(e, m.filter(w, e, round+1, (*saying).accept)); p != (Proposal{}) {
+			if p := m.learn(m.asCounted(e, round+1), m.filter(w, e, round+1, (*saying).accept)); p != (Proposal{}) {
 				if chosen != (Proposal{}) && chosen.Hash != p.Hash {
 					return epochs, commits, true
 				}
@@ -162,6 +174,26 @@ func (m *model) history(w world) (epochs []Config, commits int, fork bool) {
 		parent, starts = epoch.ID{Number: parent.Number + 1, Hash: chosen.Hash}, [maxMachines]uint8(chosen.Value[1:])
 	}
 	return epochs, commits, false
+}
+
+// asCounted is a run as the owner of one of its ballots sees it.
+func (m *model) asCounted(e Config, round uint64) Config {
+	if m.mixed && round == 1 {
+		return unmarked(e)
+	}
+	return e
+}
+
+// unmarked gives each marked seat to its machine's first writer.
+func unmarked(e Config) Config {
+	voters := slices.Clone(e.Voters)
+	for seat, v := range voters {
+		if voters[seat].Writer = e.Term.Writer(v); voters[seat].Writer >= Vacant {
+			voters[seat].Writer = writerOf(seat, 0)
+		}
+	}
+	e.Voters, e.Term.Seats = voters, nil
+	return e
 }
 
 func (m *model) learn(e Config, accepts set) Proposal {
@@ -186,7 +218,7 @@ func (m *model) propose(w world, e Config, visit func(world)) {
 		}
 		proposals, known := m.proposals[step]
 		if !known {
-			proposals = m.possibleProposals(e, round+1, step)
+			proposals = m.possibleProposals(m.asCounted(e, round+1), round+1, step)
 			m.proposals[step] = proposals
 		}
 		for _, p := range proposals {
@@ -229,6 +261,9 @@ func (m *model) vote(w world, e Config, visit func(world)) {
 		for p := range m.filter(w, e, round, (*saying).proposal).all {
 			prompts, proposed[round] = prompts.with(p), true
 		}
+	}
+	if m.overruled {
+		e = unmarked(e)
 	}
 	for seat, x := range m.voters[runOf(e).index()] {
 		named := e.Term.Writer(e.Voters[seat])
@@ -334,6 +369,6 @@ func writerOf(machine int, start uint8) clock.WriterID {
 }
 
 func (m *model) String() string {
-	return fmt.Sprintf("voters %v ballots %v terms %v absent %d rollbacks %d amnesiacs %d disowners %d forgetful %v",
-		m.voters, m.ballots, m.terms, m.absent, m.rollbacks, m.amnesiacs, m.disowners, m.forgetful)
+	return fmt.Sprintf("voters %v ballots %v terms %v absent %d rollbacks %d amnesiacs %d disowners %d forgetful %v marks %v mixed %v overruled %v",
+		m.voters, m.ballots, m.terms, m.absent, m.rollbacks, m.amnesiacs, m.disowners, m.forgetful, m.marks, m.mixed, m.overruled)
 }

@@ -51,7 +51,7 @@ const noSeat = -1
 // New starts from the last record that this node saved, for whichever epoch.
 func New(cfg Config, stored Record) *Node {
 	n := &Node{
-		rule:   Rule{Voters: len(cfg.Voters)},
+		rule:   NewRule(cfg.Voters, cfg.Term),
 		writer: cfg.Writer,
 		seat:   epoch.Seat(cfg.Voters, cfg.Name),
 		record: Record{Parent: cfg.Parent, Term: cfg.Term.Number},
@@ -65,6 +65,9 @@ func New(cfg Config, stored Record) *Node {
 	case stored.Parent.Number >= cfg.Parent.Number:
 		n.seat = noSeat // a later vote has overwritten whatever it said here
 	}
+	if n.seat != noSeat && n.rule.vacant.has(n.seat) {
+		n.seat = noSeat
+	}
 	n.seated = n.seat != noSeat && cfg.Term.Writer(cfg.Voters[n.seat]) == cfg.Writer
 	return n
 }
@@ -77,10 +80,10 @@ func (n *Node) Voting() bool { return n.seat != noSeat && n.standing != Abstain 
 
 // Sure reports whether its votes count as sure.
 func (n *Node) Sure() bool {
-	return n.Voting() && !n.disowned && (n.seated || n.standing == Vouched)
+	return n.Voting() && !n.disowned && !n.rule.suspended.has(n.seat) && (n.seated || n.standing == Vouched)
 }
 
-// Rule says what makes a quorum in this epoch.
+// Rule says what makes a quorum in this term.
 func (n *Node) Rule() Rule { return n.rule }
 
 // Gossip is everything that this node may tell others.

@@ -3,6 +3,7 @@ package paxos
 import (
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -38,6 +39,20 @@ func TestModel(t *testing.T) {
 		{model: model{voters: three, ballots: []int{2}, disowners: 1}},
 		{model: model{voters: three, ballots: []int{3}, disowners: 1}, long: true},
 
+		// Seats are suspended or vacant. Their voters may be in touch all the same, and a node that knows of no marks may count the votes.
+		{model: model{voters: three, absent: 1, marks: []string{"...s"}, ballots: []int{2}, amnesiacs: 3}},
+		{model: model{voters: three, absent: 2, marks: []string{"...ss"}, ballots: []int{2}, amnesiacs: 3, mixed: true}},
+		{model: model{voters: three, marks: []string{".ss"}, ballots: []int{2}, rollbacks: 1, mixed: true}},
+		{model: model{voters: three, marks: []string{"ss."}, ballots: []int{2}, rollbacks: 1, mixed: true}},
+		{model: model{voters: three, marks: []string{"..v"}, ballots: []int{2}, rollbacks: 1, mixed: true}},
+		{model: model{voters: [][]int{{0, 1}, {0, 1}}, terms: true, absent: 1, marks: []string{"...", "..v"}, ballots: []int{1, 2}, rollbacks: 1}},
+		{model: model{voters: [][]int{{0, 1}, {0, 1}}, terms: true, absent: 1, marks: []string{"s.s", ".ss"}, ballots: []int{2, 2}, rollbacks: 1}},
+		{model: model{voters: [][]int{{0, 1, 2, 3}}, absent: 1, marks: []string{"...ss"}, ballots: []int{2}, amnesiacs: 4, mixed: true}, long: true},
+		{model: model{voters: [][]int{{0, 1, 2, 3}}, marks: []string{"s..."}, ballots: []int{2}, amnesiacs: 2, mixed: true}, long: true},
+		{model: model{voters: [][]int{{0, 1, 2}, {0, 1, 2}}, terms: true, marks: []string{".ss", "ss."}, ballots: []int{1, 2}, rollbacks: 1}, long: true},
+		// This is why the seat of a node that knows of no marks gets none.
+		{model: model{voters: three, marks: []string{"ss."}, ballots: []int{2}, rollbacks: 1, mixed: true, overruled: true}, fork: true},
+
 		// These fork: a voter that does not save its votes, and a quorum of which every disk is rolled back.
 		{model: model{voters: three, ballots: []int{2}, forgetful: true}, fork: true},
 
@@ -67,7 +82,7 @@ func TestModel(t *testing.T) {
 // majority, which meets every other quorum in a voter that remembers, or else every voter.
 func TestQuorumsOverlap(t *testing.T) {
 	for _, voters := range []int{2, 3, 4, 5, 19, 20, 61, 200} {
-		rule := Rule{voters}
+		rule := Rule{Voters: voters}
 		var sure VoteSet
 		for sures := 0; sures <= voters; sures++ {
 			tally := sure
@@ -78,6 +93,45 @@ func TestQuorumsOverlap(t *testing.T) {
 				tally = tally.Merge(Single(size, false))
 			}
 			sure = sure.Merge(Single(sures, true))
+		}
+	}
+}
+
+// TestMarkedQuorumsOverlap tries every way in which six voters can be marked, and can vote. A quorum must be most of
+// the voters. Any two must share a voter that is sure in both, unless one has every voter that there is.
+func TestMarkedQuorumsOverlap(t *testing.T) {
+	const size, ways = 6, 3 * 3 * 3 * 3 * 3 * 3
+	for marks := range ways {
+		voters := make([]epoch.Voter, size)
+		for seat, m := 0, marks; seat < size; seat, m = seat+1, m/3 {
+			voters[seat].Writer = []clock.WriterID{1, Suspended, Vacant}[m%3]
+		}
+		rule := NewRule(voters, Term{})
+		var remembering []bitmap
+		for votes := range ways {
+			var all, valid VoteSet
+			for seat, v := 0, votes; seat < size; seat, v = seat+1, v/3 {
+				if v%3 > 0 {
+					all = all.Merge(Single(seat, v%3 == 2))
+				}
+				if v%3 > 0 && voters[seat].Writer != Vacant {
+					valid = valid.Merge(Single(seat, v%3 == 2 && voters[seat].Writer != Suspended))
+				}
+			}
+			switch {
+			case rule.Met(all) != rule.Met(valid), (Rule{Voters: size}).Met(valid) && !rule.Met(valid):
+				t.Fatalf("%+v miscounts %+v", rule, all)
+			case !rule.Met(all):
+			case 2*valid.Count() <= size:
+				t.Fatalf("%+v takes the minority %+v", rule, all)
+			case valid.Count() < size-rule.Vacant() && !slices.Contains(remembering, valid.sure):
+				remembering = append(remembering, valid.sure)
+			}
+		}
+		for _, a := range remembering {
+			if slices.ContainsFunc(remembering, func(b bitmap) bool { return union(a, "", b) == a }) {
+				t.Fatalf("%+v has a quorum that shares no sure voter with %q", rule, a)
+			}
 		}
 	}
 }
