@@ -39,6 +39,8 @@ type Status struct {
 	Losses []Loss `json:"losses,omitempty"`
 	// Format is the snapshot format of the node's epoch, or 0 on an empty disk.
 	Format int `json:"format"`
+	// HeldBackBy names the members whose releases keep the swarm from the newest format that this node can build.
+	HeldBackBy []string `json:"held_back_by,omitempty"`
 	// LongestSwapSeconds is the longest that a change of epoch has paused
 	// writers since the node started.
 	LongestSwapSeconds float64 `json:"longest_swap_seconds"`
@@ -93,9 +95,24 @@ type Compaction struct {
 	Promised int `json:"promised"`
 	Accepted int `json:"accepted"`
 	Unsure   int `json:"unsure"` // voters that have restarted, and have yet to recover
+	// Suspended counts the voters whose seats are suspended while they are away.
+	Suspended int `json:"suspended"`
+	// Uncounted says that this node is a voter whose vote does not count yet. Restart no others until it does.
+	Uncounted bool `json:"uncounted"`
 	// Stalled says that an epoch is wanted and is not coming. An alarm says why.
 	Stalled bool `json:"stalled"`
 }
+
+// Seat says how a voter's vote counts.
+type Seat string
+
+// The seats. docs/promises.md explains them.
+const (
+	SeatSure      Seat = "sure"
+	SeatUnsure    Seat = "unsure"    // it has restarted, and has yet to recover
+	SeatSuspended Seat = "suspended" // it is away, or has only just returned
+	SeatVacant    Seat = "vacant"    // it has been removed
+)
 
 // Member is a depot on the swarm's roster, as one node last heard of it.
 type Member struct {
@@ -106,6 +123,10 @@ type Member struct {
 	Epoch      uint64  `json:"epoch"`
 	State      string  `json:"state"`
 	LagSeconds float64 `json:"lag_seconds"`
+	// Seat is empty if it is no voter, or if the node that answers speaks only protocol 9.
+	Seat Seat `json:"seat,omitempty"`
+	// Restored says that it is a voter on a copied or new disk, and has yet to recover.
+	Restored bool `json:"restored,omitempty"`
 	// Release is the version of the program that it runs.
 	Release string `json:"release"`
 	// The size of its disk, and how full that is, to within five points. Zero if unknown.

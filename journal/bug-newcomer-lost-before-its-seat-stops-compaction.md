@@ -1,10 +1,10 @@
 # A newcomer that is destroyed just before it gets its seat can leave an epoch with half its voters gone
 
-**Status:** given up
+**Status:** limit
 
 **Rank:** 3, crash or hang
 
-**Exposed:** A small swarm that loses a voter for good, and in the same epoch a depot that has only just joined, may have to be refounded; nothing is lost.
+**Exposed:** A small swarm that loses both a voter and a depot that has only just joined, for good and within one fold, may have to be refounded; nothing is lost.
 
 ## How it showed
 
@@ -17,27 +17,30 @@ That voter could then hear no majority, so it went on answering 503 `joining`. I
 
 A proposal that seated the newcomer had been accepted before it was destroyed, and so had to be chosen. The operator had seen a majority of the present voters alive throughout.
 
-## The fix
+## What was fixed
 
-None keeps the other promises. A depot that has joined is a voter from the next epoch, and without a majority of the voters there is no next epoch.
-Take a newcomer that is destroyed just after its last message. Until the epoch is committed, the others see exactly what they would if it were alive, so they must seat it. They are then two voters of four, as they would be had it been destroyed a moment after the commit, and that is a lost majority.
-The smallest case is a founder and its first newcomer, with every voter in touch.
+With one voter of three silent, a fourth seat only does harm: any three of the four include two of the three. So a lone newcomer now gets no seat while just a bare majority of the voters answers the ballot. It gets one when another voter returns, or the silent one is removed, or a second newcomer comes.
+This had been turned down in a wider form, which let a founder seat nobody, and gave no vote to a replacement for a lost voter. The narrow form withholds only a seat that could never be of use.
 
-Two ways round it were worked out on paper, and each covers only some cases:
+A newcomer that is [removed before the voters have cleared its seat](bug-lagging-proposer-seats-a-removed-newcomer.md) gets none either, nor one that has been [missed for a minute](bug-lost-newcomers-keep-a-majority-stale.md).
 
-- Seat only so many newcomers that the earlier voters in touch stay a majority without them. A founder could then never seat anybody. If the rule applied only while a voter is away, a depot that is brought in to replace that one would get no vote.
-- Let exactly half of the voters decide, once the one newcomer among the rest has been removed. That half meets every majority, so it is safe. But it does nothing if two newcomers are lost, and it adds a second kind of quorum to the vote.
+## Why the rest is a limit
 
-The simulator was at first changed to avoid the case, and a review had that taken back.
+All three voters answer the ballot, and the newcomer is in touch. Then:
 
-A review checked this argument and found no gap. Two cases have since been prevented: a newcomer that is [removed before the voters have cleared its seat](bug-lagging-proposer-seats-a-removed-newcomer.md), and one that has been [missed for a minute](bug-lost-newcomers-keep-a-majority-stale.md). The reproduction only destroys it, during the fold.
+1. All four live on. The newcomer must get its vote, or a swarm could never grow.
+2. The newcomer and one voter are destroyed just after their last messages.
 
-Nothing is lost, and every depot that has caught up goes on serving. The alarm says to [refound](../docs/runbooks/lost-majority.md), which gets out of it. To avoid it, remove a voter that is gone before you add its replacement.
+Until the epoch is committed, the other two see the same in both, so they seat it. They are then two voters of four, as they would be had both been destroyed a moment after the commit, and that is a lost majority. A delay before the seat only moves that moment.
+
+Exactly half of the voters could safely decide, if the other half had the newest seat. But a side with half of the voters is promised to commit no epoch, and it would do nothing for two lost newcomers.
+
+Nothing is lost, and every depot that has caught up goes on serving. The alarm says to [refound](../docs/runbooks/lost-majority.md), which gets out of it.
 
 ## What it cost
 
-Nothing.
+A ballot that would seat a lone newcomer waits for one answer beyond a bare majority, for about a second at most.
 
 ## The test
 
-`lab/bugs/testdata/newcomer-lost-before-its-seat-stops-compaction`, which is expected to fail, as is any history that `lab/sim/testdata/open.txt` names for it.
+`TestANewcomerGetsNoSeatThatWouldOnlyRaiseTheQuorum` in `internal/replica` is the case that was fixed. `lab/bugs/testdata/newcomer-lost-before-its-seat-stops-compaction` is the second history, and is expected to fail, as is any history that `lab/sim/testdata/open.txt` names for it.

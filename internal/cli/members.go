@@ -28,6 +28,7 @@ func membersCommand() *cobra.Command {
 		removeCommand(),
 		revokeCommand(),
 		vouchCommand(),
+		canRestartCommand(),
 	)
 	return cmd
 }
@@ -66,23 +67,6 @@ It stops being a voter at the next epoch, and its name cannot be used again.`,
 	return cmd
 }
 
-func vouchCommand() *cobra.Command {
-	return clientCommand(&cobra.Command{
-		Use:   "vouch NAME",
-		Short: "Declare a restarted voter's disk genuine",
-		Long: `Declare a restarted voter's disk genuine, so that its vote counts in full.
-Never vouch for a disk that was restored, cloned or rolled back: it may have
-forgotten a vote, and two epochs could then follow one.`,
-		Args: cobra.ExactArgs(1),
-	}, func(ctx context.Context, c *call) error {
-		name := c.args[0]
-		if err := c.node.Vouch(ctx, name); err != nil {
-			return err
-		}
-		return c.result(map[string]string{"name": name}, "vouched for %s", name)
-	})
-}
-
 func revokeCommand() *cobra.Command {
 	return clientCommand(&cobra.Command{
 		Use:   "revoke NAME SERIAL",
@@ -101,6 +85,9 @@ Renew its credential first: swarm enroll then prints the old serial number.`,
 
 func memberRow(m api.Member) []string {
 	voter := yesNo(m.Voter)
+	if m.Seat != "" && m.Seat != api.SeatSure {
+		voter = string(m.Seat)
+	}
 	release := cmp.Or(m.Release, "-")
 	disk := "-"
 	if m.DiskBytes > 0 {

@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
@@ -29,5 +33,46 @@ func TestWhatIsShutOutAtOneDepotAloneIsNotReportedAsDone(t *testing.T) {
 			t.Parallel()
 			shell{T: t, flags: flags}.run(line, exitUnavailable, "no other is known to have heard of it")
 		})
+	}
+}
+
+func TestOneCommandEndsAStallThatARestartBegan(t *testing.T) {
+	t.Parallel()
+	alpha, beta, gamma := nodetest.Three(t)
+	sh := shell{T: t, flags: "--url " + alpha.URL}
+	sh.run(`members can-restart beta gamma --timeout 1m`, exitOK)
+	sh.run(`members can-restart bta`, exitNotFound)
+	gamma.Stop()
+	nodetest.Eventually(t, "gamma is missed", func() bool { return strings.Contains(sh.run(`members`, exitOK), api.StateOffline) })
+	sh.run(`members can-restart beta`, exitFailed, "can spare only 0")
+
+	beta.Stop()
+	beta.Start()
+	nodetest.Eventually(t, "beta is current and unsure", func() bool {
+		list := sh.run(`members`, exitOK)
+		return strings.Contains(list, string(api.SeatUnsure)) && strings.Count(list, api.StateCurrent) == 2
+	})
+	atBeta := shell{T: t, flags: "--url " + beta.URL}
+	atBeta.run(`status --wait --timeout 2s`, exitUnavailable)
+	sh.run(`members vouch --all --except bta`, exitNotFound)
+	sh.run(`members vouch --all --except beta`, exitOK, "no voter")
+	sh.run(`members vouch --all`, exitOK, "vouched for beta")
+	atBeta.run(`status --wait`, exitOK)
+	sh.run(`compact`, exitOK)
+}
+
+func TestAVouchForAllPassesOverCopiedDisks(t *testing.T) {
+	t.Parallel()
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(api.Members{Members: []api.Member{
+			{Name: "away", Voter: true, Seat: api.SeatUnsure},
+			{Name: "copied", Voter: true, InTouch: true, Seat: api.SeatUnsure, Restored: true},
+			{Name: "restarted", Voter: true, InTouch: true, Seat: api.SeatUnsure},
+			{Name: "running", Voter: true, InTouch: true, Seat: api.SeatSure},
+		}})
+	}))
+	defer node.Close()
+	if got := (shell{T: t}).run("members vouch --all --url "+node.URL, exitOK, "passed over copied"); got != "vouched for restarted\n" {
+		t.Errorf("it prints %q", got)
 	}
 }

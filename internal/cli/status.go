@@ -46,12 +46,12 @@ func statusCommand() *cobra.Command {
 	// Tells when a disk may be given up. Off because it takes as long as the upload and 200 ms more, and does not return
 	// while the node is cut off. Turn it on before replacing, restoring or closing a depot. The gain has not been measured.
 	// See journal/bug-current-depot-has-not-handed-over-its-writes.md.
-	cmd.Flags().BoolVar(&wait, "wait", false, "return only once the node is current, and nothing that it had by then exists only there")
+	cmd.Flags().BoolVar(&wait, "wait", false, "return only once the node is current, its vote counts, and nothing that it had by then exists only there")
 	cmd.Flags().DurationVar(&timeout, "timeout", 0, "give up after this long (default never)")
 	return cmd
 }
 
-// handover follows a node until it is current, and all that it had by then is on another disk too.
+// handover follows a node until it is current and its vote counts, and all that it had by then is on another disk too.
 // It cannot wait for nothing to be unshared, since that never holds at a busy depot.
 type handover struct {
 	writer string
@@ -74,7 +74,7 @@ func (h *handover) done(s api.Status, asked time.Time) bool {
 	u := s.Unshared
 	h.seemsDone = false
 	switch {
-	case s.State != api.StateCurrent || s.Stale || len(u.Lists) > 0:
+	case s.State != api.StateCurrent || s.Stale || s.Compaction.Uncounted || len(u.Lists) > 0:
 		h.since = time.Time{}
 	case u.Alone:
 		return true
@@ -126,6 +126,11 @@ func awaitCurrent(ctx context.Context, c *call) (api.Status, error) {
 			return status, nil
 		case err == nil && h.seemsDone:
 			state = "asking whether another depot has everything"
+		case err == nil && status.State == api.StateCurrent && status.Compaction.Uncounted:
+			state = "waiting for its vote to count; restart no more voters"
+			if status.Compaction.Stalled {
+				state += ", and see the alarm in `tideline status`"
+			}
 		case err == nil && status.State == api.StateCurrent:
 			state = "handing over " + describeUnshared(status.Unshared)
 		case err == nil:
@@ -180,6 +185,9 @@ func printStatus(c *call, s api.Status) error {
 		printRow(table, "only here", describeUnshared(s.Unshared))
 		printRow(table, "voters", someNames(s.Voters))
 	}
+	if len(s.HeldBackBy) > 0 {
+		printRow(table, "format", fmt.Sprintf("%d, until these are upgraded: %s", s.Format, someNames(s.HeldBackBy)))
+	}
 	printRow(table, "neighbours", someNames(neighbours))
 	printRow(table, "network", networkRole(s.Reachable))
 	printRow(table, "sent today", describeBytes(s.Traffic.Today.Sent))
@@ -188,6 +196,12 @@ func printStatus(c *call, s api.Status) error {
 	printRow(table, "last 30 days", describeUsage(s.Traffic.Last30Days))
 	if v := s.Compaction; v.Promised+v.Accepted > 0 {
 		printRow(table, "compaction", fmt.Sprintf("%d promised and %d accepted of %d needed; %d unsure", v.Promised, v.Accepted, v.Needed, v.Unsure))
+	}
+	if s.Compaction.Uncounted {
+		printRow(table, "vote", "does not count yet")
+	}
+	if s.Compaction.Suspended > 0 {
+		printRow(table, "suspended", fmt.Sprintf("%d voters that are away", s.Compaction.Suspended))
 	}
 	for _, alarm := range s.Alarms {
 		printRow(table, "ALARM", alarm)

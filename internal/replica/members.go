@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
+	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
@@ -39,6 +40,8 @@ type members struct {
 	unread bool
 	// removed says that this depot has learned of its removal from the swarm.
 	removed bool
+	// restored says that this start is on a copied or new disk, and that its vote has yet to count.
+	restored bool
 
 	read, announce chore
 	// announcement is the change by which this writer last corrected its listing,
@@ -192,6 +195,10 @@ func (r *Replica) correctListing() {
 		Hub:     have.Hub || r.mesh.Reachable(),
 		Follows: m.list.Following(),
 	}
+	m.restored = m.restored || want.Joining
+	if want.Restored = (m.restored || have.Restored) && r.compact.Uncounted(); !want.Restored && r.state == api.StateCurrent {
+		m.restored = false
+	}
 	if r.cfg.Machine != nil {
 		want.Machine = r.cfg.Machine()
 	}
@@ -201,6 +208,8 @@ func (r *Replica) correctListing() {
 		return
 	case m.removed:
 		key, patch = roster.Removal(want.Name) // so that a restart does not forget it
+	case have.Says(want) && have.Restored && !want.Restored:
+		key, patch = roster.Recovery(want.Name)
 	case have.Says(want) && r.catchup.Stage() != catchup.Enlisting:
 		return
 	case len(r.mesh.Neighbours()) == 0 && !r.mesh.InMajority():
@@ -239,7 +248,7 @@ func (r *Replica) Members() []api.Member {
 	for _, p := range r.mesh.Presence() {
 		heard[p.Name] = p
 	}
-	voters := r.voterNames()
+	voters, seats := r.voterNames(), r.compact.Seats()
 	// A name that is barred shows, so that an operator can check its spelling.
 	listed := slices.DeleteFunc(slices.Clone(r.members.list), func(m roster.Member) bool { return !m.HasJoined() && !m.Removed })
 	out := make([]api.Member, len(listed))
@@ -249,14 +258,30 @@ func (r *Replica) Members() []api.Member {
 		out[i] = api.Member{
 			Name: m.Name, Addr: m.Addr, Voter: voter, Removed: m.Removed, NewestFormat: int(m.Format),
 			Epoch: p.EpochNumber, State: p.State, LagSeconds: p.Lag.Seconds(), Neighbour: p.Neighbour, InTouch: p.InTouch,
-			Reachable: p.Reachable,
-			Release:   m.Machine.Release, DiskBytes: m.Machine.DiskBytes, DiskUsedPercent: m.Machine.DiskUsedPercent,
+			Reachable: p.Reachable, Seat: seatOf(m, seats), Restored: m.Restored,
+			Release: m.Machine.Release, DiskBytes: m.Machine.DiskBytes, DiskUsedPercent: m.Machine.DiskUsedPercent,
 		}
 		if !p.LastHeard.IsZero() {
 			out[i].LastHeard = r.TimeOfDay().Add(p.LastHeard.Sub(r.host.Now())).UTC()
 		}
 	}
 	return out
+}
+
+// seatOf says how a member's vote counts, going by the last start of it that the roster has.
+func seatOf(m roster.Member, seats []epoch.Voter) api.Seat {
+	seat := epoch.Seat(seats, m.Name)
+	switch {
+	case seat < 0:
+		return ""
+	case seats[seat].Writer == paxos.Vacant:
+		return api.SeatVacant
+	case seats[seat].Writer == paxos.Suspended:
+		return api.SeatSuspended
+	case roster.Writer(seats[seat].Writer) == m.Writer || m.Vouched == m.Writer:
+		return api.SeatSure
+	}
+	return api.SeatUnsure
 }
 
 func (r *Replica) voterNames() []string {

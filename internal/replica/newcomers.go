@@ -15,6 +15,9 @@ import (
 // The voters then make sure, by a ballot, that there is no such epoch. The ballot's owner lists the absent newcomers as
 // joining again, so that they are neither counted nor seated. Each corrects its own listing when it returns.
 //
+// If some of them have restarted, they may be no quorum. They then go on only if those that are away, newcomers included, could
+// be no majority of any such epoch. Nobody else can then be fresh, and they risk no more than they would with no newcomers.
+//
 // A sole voter never does this. It has nobody to ask, and is most likely a founder that is cut off from its swarm.
 
 // deferral is a voter's progress toward that.
@@ -31,12 +34,12 @@ func (r *Replica) deferAbsentNewcomers() {
 		return
 	}
 	d.checkedAt = now
-	switch absent := r.missedNewcomers(); {
+	switch absent, outnumbered := r.missedNewcomers(); {
 	case len(absent) == 0:
 		d.dueAt = time.Time{}
 	case d.dueAt.IsZero():
 		d.dueAt = now.Add(deferNewcomersAfter)
-	case !r.compact.NewestAt().Before(d.dueAt):
+	case !r.compact.NewestAt().Before(d.dueAt), !outnumbered && !now.Before(d.dueAt) && r.compact.LacksQuorum():
 		d.dueAt = time.Time{}
 		r.log.Warn("these newcomers are out of touch, and will get no vote until they return", "depots", absent)
 		d.write.start(r, "put off the votes of absent newcomers", func(context.Context) error {
@@ -52,9 +55,10 @@ func (r *Replica) deferAbsentNewcomers() {
 }
 
 // missedNewcomers lists those that are out of touch, if the node would have a majority but for them.
-func (r *Replica) missedNewcomers() (absent []string) {
+// outnumbered reports that they and the voters that are away are more than the voters in touch. No depot counts that has been removed.
+func (r *Replica) missedNewcomers() (absent []string, outnumbered bool) {
 	if len(r.members.newcomers) == 0 || len(r.manifest.Voters) == 1 || r.mesh.InMajority() {
-		return nil
+		return nil, false
 	}
 	inTouch := map[string]bool{}
 	for _, p := range r.mesh.Presence() {
@@ -62,12 +66,12 @@ func (r *Replica) missedNewcomers() (absent []string) {
 	}
 	away := slices.DeleteFunc(slices.Clone(r.manifest.Voters), func(v epoch.Voter) bool { return inTouch[v.Name] })
 	if 2*len(away) >= len(r.manifest.Voters) {
-		return nil
+		return nil, false
 	}
 	for _, v := range r.members.newcomers {
 		if !inTouch[v.Name] {
 			absent = append(absent, v.Name)
 		}
 	}
-	return absent
+	return absent, len(away)-len(r.members.replaced)+len(absent) > len(r.manifest.Voters)-len(away)
 }

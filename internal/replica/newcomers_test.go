@@ -65,8 +65,8 @@ func TestVotersThatMayHaveMissedAnEpochGoOnCountingNewcomers(t *testing.T) {
 }
 
 // From inside, this is the case above.
-func TestARestartedVoterAndLostNewcomersNeedAVouch(t *testing.T) {
-	s := votersAndNewcomers(t, 3, "a", "b", "c", "d")
+func TestARestartedVoterAndMoreLostNewcomersNeedAVouch(t *testing.T) {
+	s := votersAndNewcomers(t, 3, "a", "b", "c", "d", "e")
 	a, b := s[0], s[1]
 	split(s[2:]...)
 	b.restartOn(b.disk)
@@ -75,6 +75,49 @@ func TestARestartedVoterAndLostNewcomersNeedAVouch(t *testing.T) {
 	}
 	must(t, b.Front().Vouch(t.Context(), "b"))
 	awaitCurrent(a, b)
+}
+
+// The two that are lost could be no majority of any epoch.
+func TestARestartedVoterGoesOnWithoutOneLostNewcomer(t *testing.T) {
+	s := votersAndNewcomers(t, 3, "a", "b", "c", "d")
+	a, b := s[0], s[1]
+	split(s[2:]...)
+	b.restartOn(b.disk)
+	a.world.Run(10 * time.Second)
+	if awaitCurrent(a, b); s[2].state != api.StateOffline || s[3].state != api.StateOffline {
+		t.Errorf("the other two are %s and %s", s[2].state, s[3].state)
+	}
+}
+
+func TestARestartedVoterGoesOnWithoutTwoLostNewcomersOnceTheLostVoterIsRemoved(t *testing.T) {
+	s := votersAndNewcomers(t, 3, "a", "b", "c", "d", "e")
+	a, b := s[0], s[1]
+	split(s[2:]...)
+	b.restartOn(b.disk)
+	a.world.Run(2 * time.Minute)
+	must(t, a.Front().RemoveMember(t.Context(), "c", true))
+	awaitCurrent(a, b)
+}
+
+func TestANewcomerGetsNoSeatThatWouldOnlyRaiseTheQuorum(t *testing.T) {
+	s := votersAndNewcomers(t, 3, "a", "b", "c", "d")
+	a, away, newcomer := s[0], s[2], s[3]
+	away.node.Crash()
+	a.foldTakes = time.Second
+	before := a.epoch
+	a.Compact(func(epoch.ID, error) {})
+	a.await("it folds", func() bool { return a.epochs.folding })
+	newcomer.node.Crash()
+	a.await("the epoch is made", func() bool { return a.epoch != before })
+	must(t, a.tryToCompact())
+
+	away.restartOn(away.disk)
+	newcomer.restartOn(newcomer.disk)
+	awaitCurrent(s...)
+	a.world.Run(10 * time.Second)
+	if a.compactNow(); len(a.voterNames()) != len(s) {
+		t.Errorf("with all in touch, the voters are %v", a.voterNames())
+	}
 }
 
 func TestAFounderThatIsCutOffFromItsNewcomersStaysStale(t *testing.T) {

@@ -34,6 +34,8 @@ type removal struct {
 	// spread says that the first poll has found the intent at a majority.
 	spread bool
 	heard  leavers // all that the voters have said
+	// made says that the depot is shut out, and that the answer waits for its seat to be vacated.
+	made bool
 }
 
 // leavers is a voter's answer.
@@ -98,6 +100,13 @@ func (r *Replica) tendRemovals() {
 	for _, m := range r.removals {
 		majority := 2*m.poll.answers > len(m.intent.Voters)
 		switch {
+		case m.made:
+			if vacated := r.members.list.Find(m.intent.Name).Removed && !r.compact.Vacating(); vacated || r.host.Now().After(m.deadline) {
+				m.done(nil)
+			} else {
+				pending = append(pending, m)
+			}
+			continue
 		case majority && m.spread:
 			heard := m.heard // late answers may still add to it
 			r.endRemoval(m, func(ctx context.Context) error {
@@ -128,7 +137,14 @@ func (r *Replica) endRemoval(m *removal, finish func(context.Context) error) {
 				r.log.Warn("could not take back the intent to remove a voter", "voter", m.intent.Name, "error", err)
 			}
 		}
-	}, func() { m.done(err) })
+	}, func() {
+		if err != nil || m.intent.Name == r.cfg.Store.Name { // it would never hear of its own seat
+			m.done(err)
+			return
+		}
+		m.made, m.deadline = true, r.host.Now().Add(vacateWithin)
+		r.removals = append(r.removals, m)
+	})
 }
 
 // pollVoters asks those that have yet to answer, if there is word of them. A search for each that is away would flood the swarm.

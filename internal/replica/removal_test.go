@@ -202,11 +202,24 @@ func TestARemovalBringsTheNextEpochForward(t *testing.T) {
 	must(t, a.tryToCompact())
 }
 
-func TestTheAlarmAfterARemovalAndARestartAsksOnlyForAVouch(t *testing.T) {
+func TestTheVotersThatARemovalLeavesMayAllRestartBeforeTheNextEpoch(t *testing.T) {
 	s := newSwarm(t, "a", "b", "c")
 	a, b := s[0], s[1]
 	must(t, a.remove("c"))
+	a.restartOn(a.disk)
 	b.restartOn(b.disk)
+	awaitCurrent(a, b)
+	must(t, a.tryToCompact())
+}
+
+// There was no quorum even before the removal, so none can vacate the seat.
+func TestTheAlarmAfterARemovalAndARestartAsksOnlyForAVouch(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	a, b := s[0], s[1]
+	s[2].node.Crash()
+	b.restartOn(b.disk)
+	awaitCurrent(a, b)
+	must(t, a.remove("c"))
 	a.world.Run(time.Minute)
 	_ = a.tryToCompact() // whatever it answers, the alarm must be true
 	if a.world.Run(time.Minute); a.hasAlarm("Bring back") || !a.hasAlarm("members vouch") {

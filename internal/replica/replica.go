@@ -202,6 +202,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.epochs.rejected = map[epoch.ID]string{}
 	// The roster comes first, or a founder would count itself a majority for a while.
 	r.members.list, err = r.readRoster(ctx)
+	r.members.restored = cfg.Origin == catchup.Copied
 	r.members.unread = err != nil // a later tick tries again
 	r.enterEpoch()
 	if cfg.Hub != nil {

@@ -27,8 +27,12 @@ func (r *Replica) Status(fullClock bool) api.Status {
 		Compaction: api.Compaction{Needed: vote.Needed, Promised: vote.Promised, Accepted: vote.Accepted, Unsure: len(vote.Unsure)},
 		Rejoin:     r.progress(), LongestSwapSeconds: r.stats.LongestSwapPause.Seconds(),
 	}
+	s.Compaction.Uncounted, s.Compaction.Suspended = r.compact.Uncounted(), vote.Suspended
 	if r.manifest != nil {
 		s.Format = int(r.manifest.Format)
+		if newest := r.cfg.Store.NewestFormat(); r.manifest.Format < newest {
+			s.HeldBackBy = r.members.list.Lacking(newest)
+		}
 	}
 	s.Reachable, s.Unshared = r.mesh.Reachable(), r.onlyHere()
 	for _, n := range r.mesh.Neighbours() {

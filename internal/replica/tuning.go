@@ -45,6 +45,8 @@ const (
 	minPollPause = 100 * time.Millisecond
 	// spreadWithin is how long the answer to a removal or a revocation waits for a second disk.
 	spreadWithin = 10 * time.Second
+	// vacateWithin is how long the answer to a removal then waits for the seat to be vacated.
+	vacateWithin = 5 * time.Second
 	// unfinishedAfter is how long the intent to remove a depot may stand without an alarm. Its remover has long given up by then.
 	unfinishedAfter = 2 * time.Minute
 	// deferNewcomersAfter is how long a majority of the voters stays stale for want of newcomers.

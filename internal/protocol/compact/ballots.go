@@ -51,7 +51,7 @@ func (c *Compact) openBallot(now time.Time) {
 		round++
 	case c.requestWantsBallot(now) || c.timerDue(now):
 		round += roundsPerAttempt - c.rescues()
-	case c.recoveryDue(now) || c.inquiryDue(now):
+	case c.recoveryDue(now) || c.inquiryDue(now) || c.reseatingDue(now):
 		c.openForSeat(round+roundsPerAttempt-c.rescues(), now)
 		return
 	default:
@@ -187,7 +187,7 @@ func (c *Compact) leadBallot(now time.Time) {
 	}
 	if c.forSeat && len(c.requests) == 0 {
 		c.proposeTerm()
-	} else if !c.awaitsClocks(now) {
+	} else if !c.awaitsClocks(now) && !c.awaitsSpareVoter(now) {
 		c.node.Draft(c.chooseValue)
 	}
 	c.observe(now)
@@ -214,10 +214,11 @@ func (c *Compact) chooseValue() paxos.ValueID {
 	if d := c.current; d != nil && !c.disputed(d) && (c.folding == d || c.holds(d.result)) {
 		return d.id
 	}
+	voters, _ := c.markSeats(c.chooseVoters())
 	agreed, doubt := c.chooseTime(c.host.Now())
 	return c.learnValue(paxos.Value{
 		Advance: c.store.Clock().Beyond(c.cut),
-		Voters:  c.chooseVoters(),
+		Voters:  voters,
 		Time:    agreed,
 		Doubt:   doubt,
 		Format:  c.store.NextFormat(),

@@ -17,6 +17,7 @@
 //   - fold.go: building the candidate, and checking it against other nodes' folds
 //   - vote.go: the vote on disk
 //   - recover.go: how a voter that has restarted becomes sure again
+//   - absent.go: suspending the seats of voters that are away, so that others may restart
 //   - commit.go: announcing the decision, once the slower voters have caught up
 //   - requests.go: operators' requests to compact now
 //   - gossip.go: telling each neighbour what it lacks
@@ -62,6 +63,10 @@ type Store interface {
 	MaySeat([]epoch.Voter) bool
 	// Removed reports that a depot has been shut out of the swarm.
 	Removed(name string) bool
+	// Away lists the members that are out of touch, the longest silent first.
+	Away() []string
+	// HeedsMarks reports that a depot last ran a release which knows of suspended and vacant seats.
+	HeedsMarks(name string) bool
 	// NextFormat is the newest snapshot format that every member can build.
 	NextFormat() epoch.Format
 	// Holds reports whether the snapshot is verified and durable here.
@@ -152,13 +157,14 @@ type instance struct {
 	term      paxos.Term
 	termBegan time.Time // when this node reached it
 	node      *paxos.Node
+	reseating reseating
 
 	// These follow the highest ballot.
 	seen     paxos.Gossip // as of the last call to observe
 	activeAt time.Time    // when anything was last learned about the vote
 	jitter   float64      // in [0, 1), drawn afresh for each ballot
 	leading  bool         // this node opened a ballot, and has not given up on it
-	forSeat  bool         // it did so to recover or to inquire, and wants no epoch
+	forSeat  bool         // it did so for a new term, and wants no epoch
 	openedAt time.Time    // when it did so
 	clocks   clockSample
 	// heardRoundAt is when this node first heard of that round.

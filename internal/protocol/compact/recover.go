@@ -29,8 +29,13 @@ func (c *Compact) SetInTouch(inTouch bool) {
 }
 
 // Recovering reports that this voter has just started, and can expect to be sure in a moment.
-// Whoever restarts voters in turn should wait for that.
 func (c *Compact) Recovering() bool { return c.instance != nil && !c.recovery.settled && c.wantsSeat() }
+
+// Uncounted reports that this node is one of several voters, and that its vote does not count toward a majority yet.
+// Whoever restarts voters in turn must wait for that to end.
+func (c *Compact) Uncounted() bool {
+	return c.instance != nil && len(c.voters) > 1 && epoch.Seat(c.voters, c.cfg.Name) >= 0 && !c.node.Sure()
+}
 
 // wantsSeat leaves out a sole voter, whose vote is every voter's.
 func (c *Compact) wantsSeat() bool { return c.node.Voting() && !c.node.Sure() && len(c.voters) > 1 }
@@ -54,10 +59,14 @@ func (c *Compact) recoveryDue(now time.Time) bool {
 	if r.inTouchSince.IsZero() || !c.wantsSeat() || c.awaitsVoters() {
 		return false
 	}
-	// The pause lets a ballot for an epoch go first. It grows, since two machines
-	// under one name would take the seat from each other for ever.
-	pause := min(c.spreadTime()<<min(r.attempts, 16), maxRecoveryPause)
+	pause := c.recoveryPause()
 	return now.Sub(later(r.inTouchSince, c.termBegan)) >= pause && c.silence(now) >= pause
+}
+
+// recoveryPause lets a ballot for an epoch go first. It grows, since two machines
+// under one name would take the seat from each other for ever.
+func (c *Compact) recoveryPause() time.Duration {
+	return min(c.spreadTime()<<min(c.recovery.attempts, 16), maxRecoveryPause)
 }
 
 // awaitsVoters reports that the last ballot lacks a quorum. Voters that return answer that one, so there is no need to ask again until they have.
@@ -81,6 +90,11 @@ func (c *Compact) NewestAt() time.Time {
 	return c.newestAt
 }
 
+// LacksQuorum reports that the last ballot has had time to find a quorum, and has none.
+func (c *Compact) LacksQuorum() bool {
+	return c.instance != nil && !c.shortSince.IsZero() && c.host.Now().Sub(c.shortSince) >= c.promiseTimeout()
+}
+
 // inquiryDue has the voters take turns, since one answer usually ends all their inquiries.
 func (c *Compact) inquiryDue(now time.Time) bool {
 	if !c.newestAt.Before(c.inquireAt) || !c.node.Voting() || c.awaitsVoters() {
@@ -93,7 +107,7 @@ func (c *Compact) openForSeat(round uint64, now time.Time) {
 	c.open(round, now)
 	c.forSeat = true
 	c.recovery.attempts++
-	c.log.Info("asking the other voters to count this start of the node", "epoch", c.parent, "ballot", c.seen.Ballot)
+	c.log.Info("asking the other voters for a new term", "epoch", c.parent, "sure", c.node.Sure(), "ballot", c.seen.Ballot)
 }
 
 // proposeTerm drafts and names this node's ballot, once it has its promises.
@@ -108,18 +122,25 @@ func (c *Compact) proposeTerm() {
 	c.node.Name(paxos.NewTerm) // unless the draft had to be an earlier proposal, which has its name
 }
 
-// nextSeats seats this writer, and the latest of every other voter that has answered as unsure.
+// nextSeats lists the seats that are to differ from the parent's, and this node's, so that the list is never empty.
 func (c *Compact) nextSeats() (seats []epoch.Voter) {
-	latest := paxos.Term{Seats: c.store.NextVoters()}
-	for seat, v := range c.voters {
-		writer := c.term.Writer(v)
-		if v.Name == c.cfg.Name {
-			writer = c.cfg.Writer
-		} else if c.seen.Promises.Unsure(seat) {
-			writer = latest.Writer(v)
+	marked, _ := c.markSeats(c.latestSeats())
+	for seat, v := range marked {
+		if v != c.voters[seat] || v.Name == c.cfg.Name {
+			seats = append(seats, v)
 		}
-		if writer != v.Writer || v.Name == c.cfg.Name {
-			seats = append(seats, epoch.Voter{Name: v.Name, Writer: writer})
+	}
+	return seats
+}
+
+// latestSeats seats this writer, and the latest of every other voter that has answered as unsure, or is suspended.
+func (c *Compact) latestSeats() []epoch.Voter {
+	seats, latest := c.Seats(), paxos.Term{Seats: c.store.NextVoters()}
+	for seat, v := range seats {
+		if v.Name == c.cfg.Name {
+			seats[seat].Writer = c.cfg.Writer
+		} else if c.seen.Promises.Unsure(seat) || v.Writer == paxos.Suspended {
+			seats[seat].Writer = latest.Writer(c.voters[seat])
 		}
 	}
 	return seats

@@ -37,8 +37,9 @@ type Status struct {
 	Needed   int
 	// Unsure names the voters who answered, but have restarted and have yet to
 	// recover. Vouching for them lowers Needed.
-	Unsure []string
-	Voting bool // this node casts votes
+	Unsure    []string
+	Voting    bool // this node casts votes
+	Suspended int  // seats
 	// Stall is empty, or says why there is no next epoch and what to do about it.
 	Stall  string
 	Alarms []string
@@ -51,14 +52,15 @@ func (c *Compact) Status() Status {
 	}
 	gossip := c.node.Gossip()
 	s := Status{
-		Phase:    c.phase(),
-		Voters:   len(c.voters),
-		Promised: gossip.Promises.Count(),
-		Needed:   c.node.Rule().Needed(gossip.Promises),
-		Unsure:   c.voterNames(gossip.Promises.Unsure),
-		Voting:   c.node.Voting(),
-		Stall:    c.stall(),
-		Alarms:   c.alarms(),
+		Phase:     c.phase(),
+		Voters:    len(c.voters),
+		Promised:  gossip.Promises.Count(),
+		Needed:    c.node.Rule().Needed(gossip.Promises),
+		Unsure:    c.voterNames(gossip.Promises.Unsure),
+		Voting:    c.node.Voting(),
+		Stall:     c.stall(),
+		Alarms:    c.alarms(),
+		Suspended: c.node.Rule().Suspended(),
 	}
 	if gossip.Ballot != (paxos.Ballot{}) {
 		s.Ballot = gossip.Ballot.String()
@@ -148,7 +150,7 @@ func (c *Compact) stall() string {
 	const stalled = "compaction is stalled: "
 	short := !c.shortSince.IsZero()
 	switch {
-	case short && c.host.Now().Sub(c.shortSince) >= c.promiseTimeout():
+	case c.LacksQuorum():
 		promises := c.seen.Promises
 		if c.earlierPromises.Count() > promises.Count() {
 			promises = c.earlierPromises
@@ -181,8 +183,13 @@ func (c *Compact) explainShortfall(promises paxos.VoteSet) string {
 	if 2*promises.Count() <= len(c.voters) {
 		return text + "If they are gone for good, run: tideline refound"
 	}
+	restarted := c.voterNames(func(seat int) bool { return promises.Unsure(seat) && !c.isSuspended(c.voters[seat].Name) })
+	if seated := len(c.voterNames(func(seat int) bool { return promises.Has(seat) && !c.isSuspended(c.voters[seat].Name) })); seated < c.node.Rule().SureNeeded() {
+		return text + fmt.Sprintf("%d of those that answered were suspended while they were away, and only the others can count them again. "+
+			"If those are gone for good, run: tideline refound", promises.Count()-seated)
+	}
 	return text + lead + fmt.Sprintf(" a majority would do had these not restarted: %s, "+
-		"run this for each whose disk was never restored or replaced: tideline members vouch NAME", listSome(c.voterNames(promises.Unsure)))
+		"run this, naming any whose disk was restored or replaced: tideline members vouch --all [--except NAME]", listSome(restarted))
 }
 
 func (c *Compact) voterNames(which func(seat int) bool) (names []string) {

@@ -33,6 +33,9 @@ type swarm struct {
 	t     testing.TB
 	every time.Duration
 
+	removed   string
+	protocol9 bool // is what the roster says of every depot
+
 	snapshots map[epoch.ID]epoch.Plan
 	chain     []epoch.ID // committed, from number 1
 }
@@ -255,7 +258,18 @@ func (d *depot) Holds(id epoch.ID) bool { return d.shelf[id] }
 
 func (d *depot) MaySeat([]epoch.Voter) bool { return !d.objects }
 
-func (d *depot) Removed(string) bool { return false }
+func (d *depot) Removed(name string) bool { return d.swarm.removed == name }
+
+func (d *depot) HeedsMarks(string) bool { return !d.swarm.protocol9 }
+
+func (d *depot) Away() (names []string) {
+	for _, o := range d.swarm.Members {
+		if !o.Running() || !d.swarm.Reaches(o.Node, d.Node) {
+			names = append(names, o.Name)
+		}
+	}
+	return names
+}
 
 func (d *depot) NextVoters() (voters []epoch.Voter) {
 	for _, o := range d.swarm.Members {

@@ -123,6 +123,8 @@ func (c *Compact) vote(now time.Time) {
 	case c.disk.damaged && !c.votesLost() || !c.disk.damaged && c.disk.err != nil:
 		// Otherwise the alarm would outlast its cause.
 		c.save(c.node.Record())
+	case c.vacancyIsUnsaved():
+		c.save(c.node.Record())
 	}
 }
 

@@ -38,6 +38,9 @@ type Member struct {
 	Votes  bool   `json:"votes"`  // it is willing to
 	// Joining says that it started on an empty disk, and has yet to catch up. Others may set it too: see [Deferral].
 	Joining bool `json:"joining"`
+	// Restored says that it is a voter on a copied or new disk, which may have forgotten a vote on the present epoch's successor.
+	// Only a [Recovery] takes that back.
+	Restored bool `json:"restored,omitempty"`
 	// Format is the newest snapshot format that its release can build.
 	Format epoch.Format `json:"format"`
 	// Hub says that a peer has dialled it at some time. It is never taken back.
@@ -116,7 +119,7 @@ func (m Member) Introduction() (key string, doc []byte) { return patch(m.Name, m
 
 // Says reports whether two listings agree in all that a depot writes about itself.
 func (m Member) Says(o Member) bool {
-	sameRole := m.Hub == o.Hub && m.Votes == o.Votes && m.Joining == o.Joining && m.swarm() == o.swarm()
+	sameRole := m.Hub == o.Hub && m.Votes == o.Votes && m.Joining == o.Joining && (m.Restored || !o.Restored) && m.swarm() == o.swarm()
 	return sameRole && m.Addr == o.Addr && m.Writer == o.Writer && m.Format == o.Format && m.Machine.resembles(o.Machine)
 }
 
@@ -142,6 +145,11 @@ func Refounding(founder string, firstEpoch uint64) (key string, doc []byte) {
 // Deferral is the patch that keeps a newcomer from a seat, and from counting toward a majority, until it lists itself again.
 func Deferral(name string) (key string, doc []byte) {
 	return patch(name, map[string]any{"joining": true})
+}
+
+// Recovery is the patch by which a restored voter says that its vote counts again.
+func Recovery(name string) (key string, doc []byte) {
+	return patch(name, map[string]any{"restored": nil})
 }
 
 // Revocation is the patch that shuts out one certificate, named by its serial number in hex.
@@ -246,6 +254,16 @@ func (r Roster) CommonFormat(limit epoch.Format) epoch.Format {
 		}
 	}
 	return limit
+}
+
+// Lacking lists the members that cannot build a format.
+func (r Roster) Lacking(format epoch.Format) (names []string) {
+	for _, m := range r {
+		if m.Belongs() && m.Format < format {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }
 
 // Leaving lists the members that have been removed, or may be about to be.

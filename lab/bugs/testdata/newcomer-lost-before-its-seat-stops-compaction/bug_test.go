@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
-// One voter of three is destroyed. So is a newcomer, while the epoch that will seat it is being made.
+// One voter of three and a newcomer are destroyed, while the epoch that will seat the newcomer is being made.
 func TestBugANewcomerThatIsLostBeforeItsSeatStopsNothing(t *testing.T) {
 	s := newlyFounded(t, "a", "b", "c", "d")
 	a, lost, newcomer := s[0], s[2], s[3]
@@ -18,11 +18,11 @@ func TestBugANewcomerThatIsLostBeforeItsSeatStopsNothing(t *testing.T) {
 	a.compactNow()
 	newcomer.start()
 	awaitCurrent(s...)
-	lost.node.Crash()
 	before := a.epoch
 	a.foldTakes = time.Second
 	a.Compact(func(epoch.ID, error) {})
 	a.await("it folds", func() bool { return a.epochs.folding })
+	lost.node.Crash()
 	newcomer.node.Crash()
 	if a.world.Run(time.Minute); a.epoch == before {
 		t.Fatal("could not stage: the epoch was not made")

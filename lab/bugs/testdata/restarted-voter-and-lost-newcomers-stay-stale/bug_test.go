@@ -8,10 +8,11 @@ import (
 )
 
 func TestBugAMajorityWithARestartedVoterBecomesFresh(t *testing.T) {
-	s := votersAndNewcomers(t, 3, "a", "b", "c", "d")
+	s := votersAndNewcomers(t, 3, "a", "b", "c", "d", "e")
 	a, b := s[0], s[1]
 	s[2].node.Crash()
 	s[3].node.Crash()
+	s[4].node.Crash()
 	b.restartOn(b.disk)
 	a.world.Run(5 * time.Minute)
 	if len(a.mesh.Neighbours()) != 1 || a.store.Clock().Fingerprint() != b.store.Clock().Fingerprint() {
