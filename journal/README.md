@@ -621,6 +621,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A rebuttal waited for any slow batch, and so could come too late to defend a hold](bug-rebuttal-waits-for-a-slow-write.md) |
 | 3 | broken promise | [A depot proposed a fold of its own that a filled hole had made void, and then blamed its memory](bug-refold-after-lost-write-raises-a-false-alarm.md) |
 | 3 | broken promise | [Refounding on a disk that had joined by a waiver gave a swarm that stayed offline](bug-refounding-on-a-replaced-disk-gives-a-dead-swarm.md) |
+| 3 | broken promise | [If a voter restarts between a removal and the next epoch, a small swarm cannot compact until an operator vouches for it](bug-removal-and-a-restart-stop-compaction.md) |
 | 3 | broken promise | [A removal that a restart cuts short keeps a newcomer from ever getting a vote](bug-removal-cut-short-keeps-a-newcomer-from-its-seat.md) |
 | 3 | broken promise | [A removal whose depot never returned kept a newcomer from its vote for ever, with no alarm](bug-removal-whose-depot-never-returns-unseats-a-newcomer.md) |
 | 3 | broken promise | [A counter is listed as expired though a plain renewal had seen it, if the claim before that renewal loses](bug-renewal-leaves-a-sum-to-a-claim-that-falls.md) |
