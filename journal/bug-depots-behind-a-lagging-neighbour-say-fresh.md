@@ -27,4 +27,4 @@ Depots behind a node that lags are stale, unless those that keep up are a majori
 In one simulated return of 30 depots of 90, the mesh and the votes took 84 kB at a returning depot against 81, and the data converged in 16.3 s against 16.1.
 
 ## The test
-`TestDepotsBehindALaggingNeighbourAreStale` in `internal/replica`. The reproduction is `lab/bugs/testdata/depots-behind-a-lagging-neighbour-say-fresh`.
+`TestDepotsBehindALaggingNeighbourAreStale` in `internal/replica`. Its first case now requires the opposite for as long as the backlog has not left its writer: see [journal 155](155-whose-link-is-at-fault.md), which also changed who signs the flow.

@@ -47,7 +47,8 @@ func (r *Replica) compactEarly() {
 	// lack it could not fold the cut, and would fetch the same changes a second time.
 	catchingUp := func(n mesh.Neighbour) bool { return n.State == api.StateRejoining }
 	large := crossing >= largeOverlay || manyUndecided
-	if large && !slices.ContainsFunc(r.mesh.Neighbours(), catchingUp) && r.state == api.StateCurrent {
+	spreading := !r.caughtUp() && !r.catchup.AnyLate() || large && slices.ContainsFunc(r.mesh.Neighbours(), catchingUp)
+	if large && !spreading && r.state == api.StateCurrent {
 		r.compact.Hurry()
 	}
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,6 +29,11 @@ func (d *depot) writeNoise(changes int) {
 func TestDepotsBehindALaggingNeighbourAreStale(t *testing.T) {
 	t.Run("only the writer has the backlog", func(t *testing.T) { checkStaleBehindALaggard(t, 1) })
 	t.Run("a majority has it", func(t *testing.T) { checkStaleBehindALaggard(t, 4) })
+}
+
+func hasLast(d *depot) bool {
+	_, denied, _ := d.readLast()
+	return !denied
 }
 
 func checkStaleBehindALaggard(t *testing.T, holders int) {
@@ -68,6 +74,17 @@ func checkStaleBehindALaggard(t *testing.T, holders int) {
 	}
 	if a.state != api.StateCurrent {
 		t.Errorf("the writer, whose neighbours are a majority, is %s", a.state)
+	}
+	// While the backlog has yet to leave its writer, that is as good as cut off, and must make nobody else stale.
+	if isAtItsWriter := holders == 1; isAtItsWriter {
+		a.world.Await("it has left its writer", 10*time.Minute, s[1:4], func(d *depot) bool {
+			_, denied, _ := d.readLast()
+			if i := slices.IndexFunc(s, func(o *depot) bool { return o.state != api.StateCurrent }); denied && i >= 0 && !slices.ContainsFunc(s[1:], hasLast) {
+				t.Fatalf("%s is %s for the writer's thin uplink", s[i].node.Name, s[i].state)
+			}
+			return !denied
+		})
+		a.world.Run(20 * time.Second)
 	}
 	a.world.Await("they have caught up", 10*time.Minute, behind, func(d *depot) bool {
 		_, denied, view := d.readLast()

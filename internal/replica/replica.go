@@ -185,7 +185,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.mesh = mesh.New(h, mesh.Config{
 		Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, Cores: cfg.Cores, Wall: r.timeOfDay.own, ClockRight: r.clockRight, ClockSure: r.ClockSure,
-		Trails: r.relay.Trails, Log: sc.Log,
+		Trails: func(link host.Link) bool { return r.catchup.Trails(link) }, Log: sc.Log,
 	}, neighbours{r})
 	r.rejoin = rejoin.New(h, rejoin.Config{
 		Holders:   r.mesh.Holders,

@@ -150,9 +150,9 @@ func (r *Replica) noteStoring() {
 func (r *Replica) stuck() bool { return r.sync.storing.at.Sub(r.sync.storedAt) > stuckAfter }
 
 func (r *Replica) describeSelf() {
-	self := mesh.Self{Epoch: r.epoch, Voters: r.members.counted, State: r.state, Lag: r.relay.Lag(), LiveBytes: r.relay.Stats().SpanBytesIn}
+	self := mesh.Self{Epoch: r.epoch, Voters: r.members.counted, State: r.state, Lag: r.catchup.OwnLag(), LiveBytes: r.relay.Stats().SpanBytesIn}
 	self.Newcomers, self.Joining, self.Stuck = r.members.newcomers, !r.catchup.Stage().CaughtUp(), r.stuck()
-	self.Removed, self.Lagging = r.members.replaced, r.catchup.Lagging()
+	self.Removed = r.members.replaced
 	if r.cfg.Follow.leadsFrom(r.manifest) {
 		self.Genesis = r.cfg.Follow.genesis()
 	} else if r.manifest != nil {

@@ -23,7 +23,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	s := api.Status{
 		Node: r.cfg.Store.Name, Writer: r.cfg.Store.Writer.String(), State: verdict.Shown,
 		View:   api.View{Epoch: view.APIEpoch(r.epoch), Stale: !verdict.Fresh()},
-		Voters: r.voterNames(), Clock: fmt.Sprintf("%016x", held.Fingerprint()), LagSeconds: r.relay.Lag().Seconds(),
+		Voters: r.voterNames(), Clock: fmt.Sprintf("%016x", held.Fingerprint()), LagSeconds: r.catchup.Lag().Seconds(),
 		Compaction: api.Compaction{Needed: vote.Needed, Promised: vote.Promised, Accepted: vote.Accepted, Unsure: len(vote.Unsure)},
 		Rejoin:     r.progress(), LongestSwapSeconds: r.stats.LongestSwapPause.Seconds(),
 	}

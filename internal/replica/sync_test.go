@@ -130,7 +130,7 @@ func TestOnlyANodeThatIsOfferedABacklogIsCatchingUp(t *testing.T) {
 	}
 	c.busyFor = time.Hour // so its run never comes
 	a.world.Heal()
-	a.await("it is behind", func() bool { return a.state == api.StateRejoining })
+	a.await("it is behind", func() bool { return !a.synced() })
 	if !(candidates{a.Replica}).CatchingUp() {
 		t.Error("it would fetch a candidate beside the backlog")
 	}

@@ -138,6 +138,10 @@ func (d *depot) start() {
 	cfg.Relay.IngestBytes = pick(s, 1, 1, 256, 1<<20)
 	cfg.Relay.SmallGap = pick[clock.Seq](s, 2, 16, 1024)
 	cfg.Relay.AbridgeAlways = pick(s, false, true, true)
+	if s.roomy {
+		cfg.Transfer.BlockBytes, cfg.Store.Overlay.RunBytes = 0, 0
+		cfg.Relay = relay.Config{}
+	}
 	s.tracef("%s starts as %s", d.Name, cfg.Store.Writer)
 	d.run = &run{writer: cfg.Store.Writer, startedAt: s.now(), owed: d.heldByTheSwarm()}
 	if (d.disk.Used() == 0 || d.disk.restored) && !d.waived {

@@ -87,6 +87,7 @@ func (s *swarm) flap(d *depot) {
 func (s *swarm) degrade(d *depot) {
 	d.Path.Loss, d.Path.Jitter = pick(s, 0.02, 0.2), s.between(0, time.Second)
 	d.Path.DownlinkBytesPerSec = pick[int64](s, 2000, 20_000, 0)
+	d.Path.UplinkBytesPerSec = pick(s, 2000, 20_000, s.path.UplinkBytesPerSec)
 	s.tracef("%s has a bad path: %+v", d.Name, d.Path)
 	s.after(s.spell(), func() { d.Path = s.path })
 }

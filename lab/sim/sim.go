@@ -103,6 +103,7 @@ type swarm struct {
 	deadlines bool
 	// wrongClockIn is the last epoch that may have been agreed while some wall clock was wrong.
 	wrongClockIn uint64
+	roomy        bool // gives transfers their real sizes. With the usual tiny ones, a megabyte takes minutes
 	slowDisks    bool // hold up jobs: see [jobs]
 	// upgrades says that the history begins on the previous release, and unupgraded names the depots that still run it.
 	upgrades   bool

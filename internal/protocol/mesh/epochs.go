@@ -40,9 +40,8 @@ func (m *Mesh) SetSelf(self Self) {
 	}
 	if s.voters != m.announced.voters || self.Joining != old.Joining {
 		m.lease.setVoters(self, m.ownSeat(), now, m.pace())
-		m.flow.setVoters(self, m.flowSeat(), now, m.pace())
+		m.flow.setVoters(self, m.ownSeat(), now, m.pace())
 	}
-	m.flow.own = m.flowSeat()
 
 	m.announce(s)
 	if changedSwarm {

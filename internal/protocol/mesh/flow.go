@@ -5,11 +5,10 @@ import (
 	"time"
 )
 
-// Heartbeats pass a node that changes have yet to reach. So the quorum lease holds for those behind
-// a node that lags, and they are level with it, and know of no gap. They find out by a second lease, the
-// flow. A node that lags takes none from the neighbours that it trails, and signs it for nobody who lags, itself
-// included. So only the word of nodes that keep up passes through it, and only if their changes do too.
-// A hub that waits for one depot's backlog thus leaves its other depots their majority.
+// Heartbeats cross a link that changes have yet to. So the quorum lease holds for those behind a node that
+// lags, and they are level with it, and know of no gap. They find out by a second lease, the flow, which a node
+// takes from no neighbour that it trails. A voter's signature in it thus says that this node holds what that voter did a
+// little earlier, and a proof says so of a majority. A depot whose changes are slow to leave it is merely left out.
 //
 // It cannot take the place of the first, by which nodes join, vote and seek neighbours: in a mass return
 // nearly every node lags. It runs in the first one's rounds, so the two say the same while
@@ -21,14 +20,6 @@ func (m *Mesh) MajorityFlows() bool {
 	return m.lease.holds(now) && (now.Before(m.flow.until) || m.lease.soleVoter())
 }
 
-// flowSeat is where this node signs the flow.
-func (m *Mesh) flowSeat() int {
-	if m.self.Lagging {
-		return noSeat
-	}
-	return m.lease.own
-}
-
 // followRound keeps the flow in the lease's round.
 func (m *Mesh) followRound(now time.Time) {
 	if m.flow.round < m.lease.round {
@@ -38,7 +29,6 @@ func (m *Mesh) followRound(now time.Time) {
 
 // reportFlow completes a heartbeat that has its report of the lease.
 func (m *Mesh) reportFlow(l *link, h *heartbeat, now time.Time) {
-	h.lagging = m.self.Lagging
 	report := m.reportTo(l, &m.flow, &l.sentFlow, now)
 	if !report.provesAs(h.lease) {
 		h.flowApart, h.flow = true, report.proof()
@@ -48,7 +38,7 @@ func (m *Mesh) reportFlow(l *link, h *heartbeat, now time.Time) {
 // renewFlow takes in what a heartbeat says of the flow.
 func (m *Mesh) renewFlow(l *link, h *heartbeat, notBefore, now time.Time) {
 	m.followRound(now)
-	if m.self.Lagging && m.cfg.Trails(l.id) {
+	if m.cfg.Trails != nil && m.cfg.Trails(l.id) {
 		return
 	}
 	report := h.lease
@@ -56,9 +46,7 @@ func (m *Mesh) renewFlow(l *link, h *heartbeat, notBefore, now time.Time) {
 		report = h.flow
 	}
 	m.takeReport(l, &m.flow, report, notBefore, now)
-	if !m.self.Lagging || !h.lagging {
-		m.signFor(l, &m.flow, notBefore, now)
-	}
+	m.signFor(l, &m.flow, notBefore, now)
 }
 
 // proof is the part of a report that decides how long a lease lasts.

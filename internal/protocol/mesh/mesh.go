@@ -66,7 +66,7 @@ type Config struct {
 	ClockRight func() bool
 	// ClockSure, if not nil, reports whether it is known not to be slow, by word that goes back to a majority. They are told that too.
 	ClockSure func() bool
-	// Trails reports that a neighbour holds what the node lacks. It is asked only while [Self.Lagging] is set.
+	// Trails, if not nil, reports that changes do not keep up on a link: see [Mesh.MajorityFlows].
 	Trails func(host.Link) bool
 	Log    *slog.Logger
 }
@@ -103,10 +103,8 @@ type Self struct {
 	// Stuck says that the node cannot store its neighbours' changes, and so passes none on.
 	// Nobody then counts it toward a majority, or takes its word for one.
 	Stuck bool
-	// Lagging says that the node has long been behind its neighbours: see [Mesh.MajorityFlows].
-	Lagging bool
-	State   string
-	Lag     time.Duration
+	State string
+	Lag   time.Duration
 	// LiveBytes counts the bytes of live changes that the node has received since it
 	// started. Their rate is what each dial-only depot needs from the hubs.
 	LiveBytes uint64

@@ -168,7 +168,7 @@ type heartbeat struct {
 	pleaseMove bool          // it is crowded, and would like the receiver to leave
 	lag        time.Duration
 	lease      leaseReport
-	lagging    bool        // see [Self.Lagging]
+	lagging    bool        // only the release of protocol 9 sets it, or goes by it
 	flowApart  bool        // the flow says something other than the lease
 	flow       leaseReport // only with flowApart
 }

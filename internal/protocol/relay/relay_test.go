@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -76,8 +77,8 @@ func TestConvergesThroughAnything(t *testing.T) {
 			s.await(s.nodes, 8*time.Second)
 			s.Run(2 * time.Second)
 			for _, n := range s.nodes {
-				if !n.CaughtUp() || n.Lag() != 0 || n.backfills() != 0 {
-					t.Errorf("%s has everything, yet: caught up %v, lag %v, %+v", n.Name, n.CaughtUp(), n.Lag(), n.Stats())
+				if !n.CaughtUp() || n.gaps() != 0 || n.backfills() != 0 {
+					t.Errorf("%s has everything, yet: caught up %v, %d gaps, %+v", n.Name, n.CaughtUp(), n.gaps(), n.Stats())
 				}
 			}
 		})
@@ -506,8 +507,8 @@ func TestOnlyMalformedSpansBlameTheLink(t *testing.T) {
 	b.refuse = errors.New("disk full")
 	a.write()
 	s.Run(maxSteadyLag + time.Second)
-	if b.blamed != 0 || b.CaughtUp() || b.Lag() < maxSteadyLag {
-		t.Errorf("with a full disk: blamed %d links, caught up %v, lag %v", b.blamed, b.CaughtUp(), b.Lag())
+	if b.blamed != 0 || b.CaughtUp() || b.gaps() == 0 {
+		t.Errorf("with a full disk: blamed %d links, caught up %v, %d gaps", b.blamed, b.CaughtUp(), b.gaps())
 	}
 	b.refuse = nil
 	s.await(s.nodes, 7*time.Second)
@@ -585,3 +586,5 @@ func TestAReturningNodeAsksAsItSwaps(t *testing.T) {
 	returning.swap(2, nil)
 	s.await(s.nodes, roundTrip*5/4)
 }
+
+func (n *node) gaps() int { return len(maps.Collect(n.Gaps())) }

@@ -141,6 +141,7 @@ func (in *receiver) review(w *writerState, now time.Time) (stillBehind bool) {
 	switch {
 	case w.state == unpacking || now.Before(in.askAfter):
 		return true
+	case in.takesShortcut(w, now):
 	case slices.ContainsFunc(w.runs, in.isWorthWaitingFor):
 		in.backfill(w, now)
 	case w.state == backfilling, w.state == awaitingRun && most == 0:

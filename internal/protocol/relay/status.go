@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -67,16 +68,49 @@ func (r *Relay) Offers() clock.Vector {
 	return offers
 }
 
-// Lag is how long the node has been waiting for the oldest change that it knows
-// a neighbour on its epoch to have.
-func (r *Relay) Lag() (lag time.Duration) {
-	now := r.host.Now()
-	for _, w := range r.in.behind {
-		if w.have < w.wanted {
-			lag = max(lag, now.Sub(w.wantedAt))
+// Gap says that a neighbour on this epoch has more of a writer's changes than this node does.
+type Gap struct {
+	Link  host.Link
+	Depot string
+	Has   clock.Seq
+	// First says that it had some of them when the two met, and Long that they are too many to be streamed at once.
+	First, Long bool
+	// Unreadable says that they came damaged, and that no sound neighbour has them.
+	Unreadable bool
+}
+
+// Gaps yields this node's last change of each writer on which neighbours are ahead. The slice is reused.
+func (r *Relay) Gaps() iter.Seq2[clock.Dot, []Gap] {
+	return func(yield func(clock.Dot, []Gap) bool) {
+		var gaps []Gap
+		for _, w := range r.in.behind {
+			gaps = gaps[:0]
+			unreadable := r.isUnreadable(w)
+			for _, s := range w.subscriptions {
+				if r.isAhead(s) {
+					gaps = append(gaps, Gap{
+						Link: s.peer.link, Depot: s.peer.depot, Has: s.has,
+						First: s.hadFirst > w.have, Long: r.isLong(w, s.has), Unreadable: unreadable,
+					})
+				}
+			}
+			if len(gaps) > 0 && !yield(clock.Dot{Writer: w.id, Seq: w.have}, gaps) {
+				return
+			}
 		}
 	}
-	return lag
+}
+
+// isLong does not count the changes of a writer that is being streamed: a fast
+// one is always many changes ahead, but only for a moment.
+func (r *Relay) isLong(w *writerState, upTo clock.Seq) bool {
+	isLive := w.state == streaming && w.have >= w.goal
+	return !isLive && upTo > w.have+r.cfg.SmallGap
+}
+
+// InStep reports whether the node has neighbours, and has lately had one on its epoch.
+func (r *Relay) InStep() bool {
+	return len(r.peers) > 0 && r.host.Now().Sub(r.inStepAt) <= rolloutGrace
 }
 
 // Offered reports whether more of a writer's changes are to be had: a neighbour on this
@@ -101,34 +135,21 @@ func (r *Relay) updateCaughtUp(now time.Time) {
 	}
 	isFarBehind := func(w *writerState) bool { return r.isFarBehind(w, now) }
 	switch {
-	case len(r.peers) == 0, now.Sub(r.inStepAt) > rolloutGrace, slices.ContainsFunc(r.in.behind, isFarBehind):
+	case !r.InStep(), slices.ContainsFunc(r.in.behind, isFarBehind):
 		r.caughtUp = false
 	case !r.caughtUp:
-		r.caughtUp = r.hasFirstClocks(now)
+		_, all := r.HasClocks()
+		r.caughtUp = all && !slices.ContainsFunc(r.peers, r.heldMoreAtFirst)
 	}
 }
 
-// Trails reports that a neighbour is among those that keep the node from being [Relay.CaughtUp], or may be.
-func (r *Relay) Trails(link host.Link) bool {
-	p, now := r.peer(link), r.host.Now()
-	switch {
-	case p == nil:
-		return true
-	case !r.inStep(p):
-		return p.epoch.Number >= r.epoch.Number
-	}
-	return p.clockEpoch != r.epoch.Number || slices.ContainsFunc(p.theirNames, func(s *subscription) bool {
-		return r.lacksFirst(s) || s.has > s.writer.have && r.isFarBehind(s.writer, now)
+// heldMoreAtFirst reports that the node has yet to get changes that the neighbour held when they met.
+func (r *Relay) heldMoreAtFirst(p *peer) bool {
+	return r.inStep(p) && p.clockEpoch == r.epoch.Number && slices.ContainsFunc(p.theirNames, func(s *subscription) bool {
+		return s.hadFirst > s.writer.have && !r.isUnreadable(s.writer)
 	})
 }
 
-// lacksFirst reports that the node has yet to get changes that the neighbour held when they met.
-func (r *Relay) lacksFirst(s *subscription) bool {
-	return s.hadFirst > s.writer.have && !r.isUnreadable(s.writer)
-}
-
-// isFarBehind does not count the changes of a writer that is being streamed: a fast
-// one is always many changes ahead, but only for a moment.
 func (r *Relay) isFarBehind(w *writerState, now time.Time) bool {
 	isComing := func(u *run) bool {
 		return u.chosen && u.to > w.have+r.cfg.SmallGap && (u.state == queued || u.set.Obtainable())
@@ -139,10 +160,7 @@ func (r *Relay) isFarBehind(w *writerState, now time.Time) bool {
 	if w.have >= w.wanted {
 		return false
 	}
-	isLive := w.state == streaming && w.have >= w.goal
-	farInChanges := !isLive && w.wanted-w.have > r.cfg.SmallGap
-	farInTime := now.Sub(w.wantedAt) > maxSteadyLag
-	return (farInChanges || farInTime) && !r.isUnreadable(w)
+	return (r.isLong(w, w.wanted) || now.Sub(w.wantedAt) > maxSteadyLag) && !r.isUnreadable(w)
 }
 
 // isUnreadable reports that the writer's next changes came damaged, and that the node is
@@ -179,21 +197,17 @@ func (r *Relay) farBeyond(cut clock.Vector) bool {
 	return false
 }
 
-// hasFirstClocks reports whether the node holds all that its neighbours did at
-// first. It waits for one that has not said, but not for one that is stuck.
-func (r *Relay) hasFirstClocks(now time.Time) bool {
-	heard := false
+// HasClocks reports whether some neighbour on this epoch has said what it holds, and whether all have, but for any that are stuck.
+func (r *Relay) HasClocks() (some, all bool) {
+	now, awaited := r.host.Now(), false
 	for _, p := range r.peers {
 		switch {
 		case !r.inStep(p):
 		case p.clockEpoch == r.epoch.Number:
-			if slices.ContainsFunc(p.theirNames, r.lacksFirst) {
-				return false
-			}
-			heard = true
+			some = true
 		case now.Sub(p.heardAt) < p.timeout():
-			return false
+			awaited = true
 		}
 	}
-	return heard
+	return some, some && !awaited
 }

@@ -1,9 +1,10 @@
 // Package catchup alone decides whether a node's answers are stale, and when one with an empty or old disk may give any.
 //
-// A [Tracker] is a state machine on the loop, in three parts, each with named states:
+// A [Tracker] is a state machine on the loop, in these parts:
 //
 //	join.go   the [Stage]: how far the node has come from an empty or old disk, with olddisk.go and origin.go
 //	proof.go  the [proofState]: why it believes that it has missed nothing, with goals.go and frames.go
+//	lag.go    whether it is level with its neighbours, and if not, whose link is at fault, with wait.go
 //	state.go  the [Verdict] that follows from those, and from the [Facts]
 //
 // It reads the store, the mesh and the relay, and writes nothing to disk. The caller must:
@@ -41,8 +42,6 @@ const (
 	AlarmAfter = 30 * time.Second
 	// countVotersEvery spaces the counts of the voters in touch, which are too costly for every tick.
 	countVotersEvery = time.Second
-	// laggingAfter is how long a node may be behind its neighbours before those behind it are stale.
-	laggingAfter = 10 * time.Second
 	// maxOutOfStep is how long a node stays current with no neighbour on its epoch.
 	maxOutOfStep = 15 * time.Second
 )
@@ -98,14 +97,13 @@ type Tracker struct {
 	entrance
 	origin Origin
 	proof  proof
-	// state is the last [Verdict.State], and inStepAt is when the node was last level with neighbours on its epoch.
-	state    string
-	inStepAt time.Time
+	lag    lag
+	state  string // the last [Verdict.State]
 }
 
 // New returns the tracker of a node that has just started, and so has no proof.
 func New(h host.Host, cfg Config, s *store.Store, m *mesh.Mesh, r *relay.Relay) *Tracker {
-	t := &Tracker{cfg: cfg, host: h, store: s, mesh: m, relay: r, startedAt: h.Now()}
+	t := &Tracker{cfg: cfg, host: h, store: s, mesh: m, relay: r, startedAt: h.Now(), lag: newLag()}
 	t.proof.pursuits = map[host.Link]*pursuit{}
 	t.beginAtStart()
 	t.doubt()
@@ -124,7 +122,10 @@ func (t *Tracker) SetEpoch(id epoch.ID, m *snapshot.Manifest) {
 }
 
 // Skipped says that the node has come to an epoch which holds what it did not, so there may be more.
-func (t *Tracker) Skipped() { t.doubt() }
+func (t *Tracker) Skipped() {
+	t.lag.compareAfresh()
+	t.doubt()
+}
 
 // Meet greets a neighbour that is new, or on a new epoch. The mesh has by now taken in its word of the newest epoch.
 func (t *Tracker) Meet(n mesh.Neighbour) {
@@ -141,9 +142,7 @@ func (t *Tracker) DropNeighbour(link host.Link) {
 // Tick works toward a proof, and returns the stage that the node has earned. If that
 // is not its present one, the store must first be told: see [Tracker.Enter].
 func (t *Tracker) Tick() (earned Stage) {
-	if t.relay.CaughtUp() {
-		t.inStepAt = t.host.Now()
-	}
+	t.surveyLag()
 	t.Prove()
 	earned = t.join()
 	t.reviewOrigin()
@@ -152,7 +151,7 @@ func (t *Tracker) Tick() (earned Stage) {
 
 func (t *Tracker) since(moment time.Time) time.Duration { return t.host.Now().Sub(moment) }
 
-// Alarms says what keeps the node stale, where that needs an operator.
+// Alarms says what needs an operator. Some may be empty.
 func (t *Tracker) Alarms() []string {
-	return []string{t.joinAlarm(), t.outgrownAlarm(), t.copyAlarm()}
+	return []string{t.joinAlarm(), t.outgrownAlarm(), t.copyAlarm(), t.lagAlarm(), t.leavingAlarm()}
 }

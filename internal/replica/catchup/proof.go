@@ -96,6 +96,7 @@ func (t *Tracker) reviewProof() {
 	if regained := t.mesh.MajorityRegained(); regained != t.proof.majorityRegained {
 		t.proof.majorityRegained = regained
 		t.relay.Doubt()
+		t.lag.compareAfresh()
 		t.doubt()
 	}
 	if t.proof.state.letsItBeFresh() && !t.provable() {

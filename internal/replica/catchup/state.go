@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"errors"
-	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -28,7 +27,8 @@ func (t *Tracker) Decide() Verdict {
 	if v.Fresh() && t.facts.Disputed {
 		v.Shown = api.StateRejoining
 	}
-	v.MayPropose = t.state == api.StateCurrent || t.proof.state == starved && t.decide(true) == api.StateCurrent
+	// A proposer's own clock is the cut, so the others would have to wait for whatever has yet to leave it.
+	v.MayPropose = t.state == api.StateCurrent && t.lag.leaving <= trailAfter || t.proof.state == starved && t.decide(true) == api.StateCurrent
 	return v
 }
 
@@ -52,19 +52,12 @@ func (t *Tracker) decide(proved bool) string {
 	return api.StateCurrent
 }
 
-// upToDate reports that no neighbour is known to hold much that this node lacks. With none on its epoch to compare
+// upToDate reports that the node is level with its neighbours. With none on its epoch to compare
 // with, it is up to date only if it is a majority by itself; or for a while if it was current already, as when it is the first to swap.
 func (t *Tracker) upToDate() bool {
-	if t.relay.CaughtUp() {
+	if t.lag.level {
 		return true
 	}
-	lately := t.state == api.StateCurrent && t.since(t.inStepAt) < maxOutOfStep
+	lately := t.state == api.StateCurrent && t.since(t.lag.levelAt) < maxOutOfStep
 	return t.relay.Stats().Neighbours == 0 && (t.facts.CountsAlone || lately)
-}
-
-// Lagging reports that the node has long been behind its neighbours. After an outage, those behind it need a proof in any case.
-func (t *Tracker) Lagging() bool {
-	long := func(moment time.Time) bool { return t.since(moment) > laggingAfter }
-	behind := !t.relay.CaughtUp() && t.relay.Stats().Neighbours > 0
-	return behind && long(t.inStepAt) && long(t.startedAt) && long(t.mesh.MajorityRegained())
 }
