@@ -86,7 +86,7 @@ type Rejoin struct {
 	RangesDone     int     `json:"ranges_done"`
 	RangesTotal    int     `json:"ranges_total"`
 	BytesPerSecond float64 `json:"bytes_per_second"`
-	SecondsLeft    float64 `json:"seconds_left"`
+	SecondsLeft    float64 `json:"seconds_left"` // an estimate, or zero while there is none
 }
 
 // Compaction counts the votes on the next epoch, as far as this node has heard.

@@ -1,6 +1,6 @@
 # A depot that keeps retrying an unreadable table can take over a minute to hand over its writes
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -18,10 +18,10 @@ A table that the disk has refused is tried again, at pauses that double. Each tr
 
 Three times in a row, a reset came within three seconds after a run was packed, before the neighbours had it. After the second and third, each neighbour still had an offer of the unfinished run from the other. So they waited out a timeout that doubles too, some 13 s and then 28, before they asked again.
 
-## What is left to try
+## The fix
 
-No fix has been tried. `Store.Salvage` could report whether it applied anything, and the relay be reset only then. It must report that even when it fails half way, or the relay would not offer what came back.
+A salvage only adds to the store, so the relay need not start again. It now takes note of whatever the store has gained (`Relay.NoteHeld`), and keeps its runs. That holds when a try fails half way too, and needs no word from the store of what it applied.
 
 ## The test
 
-`lab/bugs/testdata/salvage-retries-hold-up-a-damaged-depots-writes` plays that history, and is expected to fail. A fix needs a test that depends on no seed.
+`TestTriesAtAnUnreadableTableDoNotHoldUpADepotsWrites`, in `internal/replica`, depends on no seed. Without the fix the depot packs its backlog four times in three tries, and with it once.

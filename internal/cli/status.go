@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -163,8 +164,12 @@ func describeState(s api.Status) string {
 	if r.RangesTotal == 0 { // nothing is being fetched
 		return fmt.Sprintf("%s (%s)", s.State, r.Phase)
 	}
-	return fmt.Sprintf("%s (%s epoch %d: %d of %d ranges, %.1f MB at %.1f MB/s, %s left)", s.State, r.Phase, r.Target.Number,
-		r.RangesDone, r.RangesTotal, float64(r.Bytes)/1e6, r.BytesPerSecond/1e6, seconds(r.SecondsLeft))
+	left := ""
+	if r.SecondsLeft > 0 {
+		left = ", " + seconds(math.Ceil(r.SecondsLeft)) + " left"
+	}
+	return fmt.Sprintf("%s (%s epoch %d: %d of %d ranges, %s at %s/s%s)", s.State, r.Phase, r.Target.Number,
+		r.RangesDone, r.RangesTotal, byteCount(r.Bytes), byteCount(int64(r.BytesPerSecond)), left)
 }
 
 func printStatus(c *call, s api.Status) error {

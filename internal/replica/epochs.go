@@ -30,11 +30,18 @@ type epochs struct {
 	storm bool
 	// fetching says that the present fetch is of a committed epoch, and not of a candidate.
 	fetching bool
-	// leeway is how long a promising fetch may last before it is
-	// given up for a newer epoch. It doubles each time, or a depot on a slow link
-	// could chase a swarm that compacts often, and never finish anything.
+	// leeway is how long a promising fetch may last before it is given up for a newer epoch. Each time it becomes twice what
+	// the last would have needed, or a depot on a slow link could chase a swarm that compacts often, and never finish anything.
 	leeway time.Duration
+	// hopefulAt is when the fetch was last promising, or had nobody to ask.
+	hopefulAt time.Time
 }
+
+const (
+	// sourcesAnswerWithin is how long a node with neighbours keeps to an overtaken fetch that none of them can serve.
+	sourcesAnswerWithin = 5 * time.Second
+	longestLeeway       = 30 * 24 * time.Hour
+)
 
 // newest is the latest epoch known to be committed.
 func (r *Replica) newest() epoch.ID {
@@ -49,11 +56,14 @@ func (r *Replica) newest() epoch.ID {
 
 // advance takes the next step toward a sound copy of the newest epoch.
 //
-// A node trades no changes with the swarm until it gets there. So if it is still folding
+// A node takes no changes from the swarm until it gets there. So if it is still folding
 // that epoch, it fetches the epoch as well, and takes whichever is done first.
 func (r *Replica) advance() {
 	target := r.newest()
 	damaged, _ := r.store.Damage()
+	if r.epochs.fetching && (r.rejoin.Promising() || !r.rejoin.HasNeighbours()) {
+		r.epochs.hopefulAt = r.host.Now()
+	}
 	switch {
 	case target == r.epoch && !damaged:
 		r.epochs.leeway = 0                                    // there is nowhere to go
@@ -76,8 +86,8 @@ func (r *Replica) advance() {
 
 // fetchCommitted starts to fetch an epoch, in place of any fetch under way, and then adopts it.
 func (r *Replica) fetchCommitted(target epoch.ID) {
-	if r.epochs.fetching && r.rejoin.Promising() {
-		r.epochs.leeway = max(2*r.epochs.leeway, firstLeeway)
+	if p := r.rejoin.Progress(); r.epochs.fetching && (r.rejoin.Promising() || p.BytesFetched > 0) {
+		r.epochs.leeway = min(max(2*r.epochs.leeway, 2*(p.Elapsed+p.Left), firstLeeway), longestLeeway)
 	}
 	r.log.Info("fetching an epoch", "epoch", target, "have", r.epoch)
 	r.epochs.fetching = true
@@ -100,9 +110,10 @@ func (r *Replica) fetchCommitted(target epoch.ID) {
 func (r *Replica) worthFinishing() bool {
 	p := r.rejoin.Progress()
 	nearlyDone := p.Phase == rejoin.Finishing
-	withinLeeway := p.Elapsed < r.epochs.leeway
+	// After an outage, its sources need a moment to say that they still have it.
+	withinLeeway := p.Elapsed < r.epochs.leeway && r.host.Now().Sub(r.epochs.hopefulAt) < sourcesAnswerWithin
 	wouldWasteMuch := 4*p.BytesUnverified > p.BytesFetched
-	return r.rejoin.Promising() && (nearlyDone || withinLeeway || wouldWasteMuch)
+	return withinLeeway || r.rejoin.Promising() && (nearlyDone || wouldWasteMuch)
 }
 
 func (r *Replica) fetch(id epoch.ID, done func(*snapshot.Snapshot, error)) {
@@ -240,6 +251,7 @@ func (r *Replica) enterEpoch() {
 	}
 	r.publishOwn()
 	r.relay.SetEpoch(r.epoch, r.manifest.Cut)
+	r.giver.SetEpoch(r.epoch, r.newest() != r.epoch)
 	r.updateStanding()
 	r.compact.SetEpoch(r.epoch, r.manifest.Plan())
 }

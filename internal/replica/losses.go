@@ -173,7 +173,7 @@ func (r *Replica) closeOldLinks(loss roster.Reported) (closed bool) {
 // awaitsMoreOf reports that a neighbour has more of a writer's changes, or that some have
 // arrived and are not in the store yet.
 func (r *Replica) awaitsMoreOf(writer clock.WriterID) bool {
-	return r.relay.Offered(writer) || r.store.SalvageDue()
+	return r.relay.Offered(writer) || r.taker.Applying(writer) || r.store.SalvageDue()
 }
 
 // losses lists the swarm's losses that no operator has cleared. This node's own show

@@ -122,7 +122,10 @@ func (r *Replica) reopen() {
 // salvage takes back what it can from the tables that damage has cut off.
 func (r *Replica) salvage() {
 	if c := &r.chores; c.salvage.ready(r) && !c.dropping && r.store.SalvageDue() {
-		c.salvage.start(r, "salvage sound tables", r.store.Salvage, func(error) { r.resync() })
+		c.salvage.start(r, "salvage sound tables", r.store.Salvage, func(error) {
+			r.publishOwn()
+			r.relay.NoteHeld() // a reset would drop the runs that neighbours are fetching, at every try
+		})
 	}
 }
 

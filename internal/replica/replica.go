@@ -5,6 +5,7 @@
 //	relay    trades changes with the neighbours on the same epoch
 //	compact  agrees on the next epoch, which every node folds for itself
 //	rejoin   fetches an epoch that this node could not fold
+//	handin   takes this node's own changes to the swarm meanwhile
 //	transfer moves the bulk data of relay and rejoin
 //
 // A [Replica] is a [host.Handler], so the daemon and the simulator run the same
@@ -42,6 +43,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 	"github.com/tidewater-freight/tideline/internal/protocol/compact"
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
+	"github.com/tidewater-freight/tideline/internal/protocol/handin"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
@@ -110,6 +112,8 @@ type Replica struct {
 	relay    *relay.Relay
 	compact  *compact.Compact
 	rejoin   *rejoin.Rejoin
+	giver    *handin.Giver
+	taker    *handin.Taker
 	transfer *transfer.Transfer
 	copies   *copies.Copies
 	ask      *ask.Ask
@@ -182,6 +186,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	rc.Log = sc.Log
 	rc.Streaming = r.sync.streaming
 	r.relay = relay.New(h, rc, &r.sync, r.transfer)
+	r.giver, r.taker = handin.NewGiver(h, handing{r}, r.transfer.Uplink, sc.Log), handin.NewTaker(h, handing{r}, sc.Log)
 	r.mesh = mesh.New(h, mesh.Config{
 		Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, Cores: cfg.Cores, Wall: r.timeOfDay.own, ClockRight: r.clockRight, ClockSure: r.ClockSure,
@@ -232,6 +237,7 @@ func (r *Replica) Tick() {
 	r.rebutFastClocks()
 	r.mesh.Tick()
 	r.transfer.Tick()
+	r.giver.Tick()
 	r.relay.Tick()
 	r.compact.Tick()
 	r.copies.Tick()
@@ -294,7 +300,7 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 		return r.mesh.Receive(link, frame.Body)
 	case host.TopicRelay:
 		r.mesh.Heard(link)
-		return r.relay.Receive(link, frame.Body)
+		return r.receiveChanges(link, frame.Body)
 	case host.TopicCopies:
 		if ask.Owns(frame.Body) {
 			return r.ask.Receive(link, frame.Body)
@@ -322,6 +328,9 @@ type neighbours struct{ *Replica }
 func (r neighbours) NeighbourChanged(n mesh.Neighbour) {
 	r.relay.SetNeighbour(n.Link, n.Name, n.Epoch)
 	r.rejoin.SetNeighbour(n.Link, n.Name, n.Addr, n.Epoch)
+	if n.Version > 9 {
+		r.giver.SetNeighbour(n.Link, n.Epoch)
+	}
 	r.compact.SetNeighbour(n.Link, n.Epoch)
 	r.copies.SetNeighbour(n.Link)
 	r.ask.SetNeighbour(n.Link, n.Name)
@@ -332,8 +341,10 @@ func (r neighbours) NeighbourChanged(n mesh.Neighbour) {
 }
 
 func (r neighbours) NeighbourDown(link host.Link) {
+	r.rejoin.LinkDown(link) // first, while the scheduler still knows what the link was fetching
 	r.relay.DropNeighbour(link)
-	r.rejoin.LinkDown(link)
+	r.giver.DropNeighbour(link)
+	r.taker.DropNeighbour(link)
 	r.compact.DropNeighbour(link)
 	r.copies.DropNeighbour(link)
 	r.ask.DropNeighbour(link)

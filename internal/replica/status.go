@@ -88,9 +88,7 @@ func (r *Replica) progress() *api.Rejoin {
 		out.BytesPerSecond = float64(p.BytesPerSec)
 		out.RangesDone = p.RangesDone
 		out.RangesTotal = p.RangesTotal
-		if p.RangesDone > 0 {
-			out.SecondsLeft = p.Elapsed.Seconds() * float64(p.RangesTotal-p.RangesDone) / float64(p.RangesDone)
-		}
+		out.SecondsLeft = p.Left.Seconds()
 	} else if r.manifest == nil {
 		out.Phase = string(rejoin.Searching)
 	} else if r.newest() != r.epoch {
@@ -106,6 +104,8 @@ type Stats struct {
 
 	// Applied counts the changes that have become visible, whoever made them.
 	Applied uint64
+	// Parcels counts those that neighbours who were behind have handed in here.
+	Parcels uint64
 	// Own is this writer's last change.
 	Own clock.Seq
 	// Unshared and Unsent are [api.Unshared.Changes] and [api.Unshared.Unsent].
@@ -131,7 +131,7 @@ func (r *Replica) Stats() Stats {
 	s.Unshared, s.Unsent = unshared.Changes, unshared.Unsent
 	s.Joined = r.catchup.Stage() == catchup.Joined
 	s.ClockOffset = clockOffset(r.mesh.Neighbours())
-	s.Applied = r.changes.Load()
+	s.Applied, s.Parcels = r.changes.Load(), r.taker.Parcels()
 	s.RejectedEpochs, s.Undecided, s.Damaged = len(r.epochs.rejected), r.store.Undecided(), r.damaged()
 	s.Store, s.Relay, s.Rejoin = r.store.Health(), r.relay.Stats(), r.rejoin.Stats()
 	return s

@@ -83,7 +83,7 @@ func (s *syncStore) BusyForRuns() bool { return s.epochFirst() || s.Store.BusyFo
 
 // epochComesFirst reports that other depots' backlogs should wait until the node has its next epoch.
 func (r *Replica) epochComesFirst() bool {
-	// This node's own backlog cannot leave it until it has swapped.
+	// This node's own backlog, if it is large, waits for the swap.
 	if r.rejoin.Building() {
 		return true
 	}

@@ -111,3 +111,25 @@ func TestNoWriteIsGivenUpWhileADiskMayOnlyBeWakingUp(t *testing.T) {
 	d.disk.HealSectors()
 	s[0].await("the write shows", func() bool { return s[0].shows("w/20") })
 }
+
+// Its backlog takes 23 s of its uplink, in which time it tries the table four times.
+func TestTriesAtAnUnreadableTableDoNotHoldUpADepotsWrites(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	d := s[2]
+	s[0].sendEdit(api.Put, "manifest", bulky(""))
+	d.await("it has the write", func() bool { return d.shows("manifest") })
+	must(t, d.store.Checkpoint(t.Context()))
+	d.node.Crash()
+	for _, name := range d.filesEnding(".table") {
+		must(t, d.disk.SpoilSector(name, d.disk.Written(name)-1))
+	}
+	d.start()
+	awaitCurrent(s...)
+	tries, packed := d.chores.rereads, d.relay.Stats().RunsPacked
+	d.node.Path.UplinkBytesPerSec = 64_000 / 8
+	d.putPhotos(1, 240_000)
+	d.spread(s, 40*time.Second)
+	if tries, packed = d.chores.rereads-tries, d.relay.Stats().RunsPacked-packed; tries < 2 || packed != 1 {
+		t.Errorf("in %d tries at the table, it packed %d runs", tries, packed)
+	}
+}

@@ -95,7 +95,7 @@ func (r *Replica) countUnshared(s *sharing, writers []clock.WriterID, stranded u
 		}
 		inDoubt := int(max(all[writer], known) - known)
 		acked := sort.Search(inDoubt, func(i int) bool {
-			return !r.relay.Acked(clock.Dot{Writer: writer, Seq: known + clock.Seq(i) + 1})
+			return !r.ackedByAnother(clock.Dot{Writer: writer, Seq: known + clock.Seq(i) + 1})
 		})
 		held[writer], shared[writer] = all[writer], known+clock.Seq(acked)
 		count += r.store.CountChanges(writer, shared[writer], all[writer])

@@ -115,6 +115,7 @@ func (m Marks) count(s replica.Stats) {
 	m["relay: runs unpacked by a job"] += int(s.Relay.UnpackJobs)
 	m["relay: abridged runs received"] += int(s.Relay.AbridgedRunsIn)
 	m["relay: stalled sources left"] += int(s.Relay.Stalls)
+	m["hand-in: parcels taken"] += int(s.Parcels)
 	m["rejoin: ranges fetched"] += int(s.Rejoin.FetchedRanges)
 	m["rejoin: refused a wrong piece"] += int(s.Rejoin.BadPieces)
 }

@@ -104,6 +104,12 @@ func (m *Mesh) Heard(id host.Link) {
 	}
 }
 
+// IsNeighbour reports whether other protocols may use a link.
+func (m *Mesh) IsNeighbour(id host.Link) bool {
+	l := m.links[id]
+	return l != nil && l.stage == established
+}
+
 // LinkDown handles the end of a link or a dial. It ignores other protocols'.
 func (m *Mesh) LinkDown(id host.Link) {
 	if l := m.links[id]; l != nil {

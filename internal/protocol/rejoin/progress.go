@@ -2,6 +2,8 @@ package rejoin
 
 import (
 	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // Phase is the stage that a fetch is in, in a word fit for an operator.
@@ -25,8 +27,10 @@ type Progress struct {
 	BytesUnverified         int64 // of those, what a change of target would waste
 	BytesPerSec             int64 // over the last few seconds
 	Elapsed                 time.Duration
-	Failure                 error // the local failure, until a range is stored again
-	Retrying                bool  // since that failure, it is the disk that the fetch waits for, and not a peer
+	Left                    time.Duration // an estimate; zero if there is none
+	Vetted                  epoch.ID      // the target, once its manifest has passed
+	Failure                 error         // the local failure, until a range is stored again
+	Retrying                bool          // since that failure, it is the disk that the fetch waits for, and not a peer
 }
 
 // Progress reports on the present fetch.
@@ -49,9 +53,22 @@ func (r *Rejoin) Progress() Progress {
 		p.RangesTotal = len(f.manifest.Ranges)
 	}
 	if f.builder != nil {
-		p.RangesDone = p.RangesTotal - f.left
+		p.RangesDone, p.Left = p.RangesTotal-f.left, f.timeLeft()
+	}
+	if f.vetted {
+		p.Vetted = f.id
 	}
 	return p
+}
+
+// timeLeft goes by bytes, since ranges differ a thousandfold, and many need no fetching. Requests keep
+// only a little ahead of the builder, so the rate is the builder's if that is the slower.
+func (f *fetch) timeLeft() time.Duration {
+	if f.meter.steadyPerSec < 1 || f.phase == Waiting {
+		return 0
+	}
+	fetching := min(float64(f.offer.set.Lacking())/f.meter.steadyPerSec, longestEstimate.Seconds())
+	return max(time.Duration(fetching*float64(time.Second)), time.Duration(f.left)*f.buildTime, time.Second)
 }
 
 // Building reports that the fetch is waiting for this node's processor, and not for its links or for disk space.
@@ -95,11 +112,18 @@ type meter struct {
 	sampled int64
 	at      time.Time // of the last sample
 	perSec  float64
+	// steadyPerSec is the average since bytes began to come, or over the last steadyOver.
+	steadyPerSec float64
+	flowedFor    time.Duration
 }
 
 func (m *meter) sample(now time.Time, total int64) {
 	if elapsed := now.Sub(m.at); elapsed >= time.Second/2 {
 		rate := float64(total-m.sampled) / elapsed.Seconds()
+		if total > 0 {
+			m.flowedFor = min(m.flowedFor+elapsed, max(steadyOver, elapsed))
+			m.steadyPerSec += (rate - m.steadyPerSec) * elapsed.Seconds() / m.flowedFor.Seconds()
+		}
 		if m.sampled > 0 {
 			rate = m.perSec + (rate-m.perSec)/4
 		}

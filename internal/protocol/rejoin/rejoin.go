@@ -98,8 +98,14 @@ func (r *Rejoin) SetNeighbour(link host.Link, depot, addr string, id epoch.ID) {
 	}
 }
 
+// HasNeighbours reports whether there is anybody to ask for a snapshot.
+func (r *Rejoin) HasNeighbours() bool { return len(r.neighbours) > 0 }
+
 // LinkDown reports the end of a link, whether to a neighbour or a bulk one.
 func (r *Rejoin) LinkDown(link host.Link) {
+	for _, o := range r.offers {
+		o.awaited = o.awaited || o.set.IsDownloader(link)
+	}
 	r.transfer.DropLink(link)
 	r.neighbours = slices.DeleteFunc(r.neighbours, func(n neighbour) bool { return n.link == link })
 	r.guests = slices.DeleteFunc(r.guests, func(g *guest) bool { return g.link == link })

@@ -29,6 +29,8 @@ type offer struct {
 	snap     *snapshot.Snapshot
 	manifest transfer.Blob // of snap
 	readAt   time.Time
+	// awaited says that a fetcher's link has failed. It may be back, and if a newer epoch has come, nothing else keeps the snapshot for it.
+	awaited bool
 
 	// requested waits for a job, oldest first. Failed could not be read, and has yet to be refused.
 	requested, failed []transfer.Piece
@@ -85,6 +87,9 @@ func (o *offer) refresh(now time.Time) {
 		return
 	}
 	if o.set.Downloaders() == 0 {
+		if o.awaited && o.snap != nil && now.Sub(o.readAt) <= idleTimeout {
+			return
+		}
 		o.hold(nil)
 		o.set.Close()
 		r.offers = slices.DeleteFunc(r.offers, func(other *offer) bool { return other == o })

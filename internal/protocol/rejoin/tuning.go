@@ -22,6 +22,9 @@ const (
 	firstRetry, longestRetry = 250 * time.Millisecond, 8 * time.Second
 )
 
+// Estimating the time left. Blocks come seconds apart on a thin link.
+const steadyOver, longestEstimate = 15 * time.Second, 30 * 24 * time.Hour
+
 // Serving.
 const (
 	// A job that makes differences ends after this many ranges or bytes.

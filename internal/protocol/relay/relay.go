@@ -25,6 +25,7 @@
 //	serve.go, burst.go, pack.go          the serving half: what neighbours have asked for
 //	report.go, report_codec.go           clocks, requests and notices on a link
 //	writer.go, tail.go, run.go           the state that the halves share
+//	handin.go                            changes that come or go by other ways
 //
 // A Relay is a state machine on the loop (see package host). The caller must:
 //
@@ -97,7 +98,7 @@ type Config struct {
 	Streaming func(crdt.Span)
 }
 
-// A frame's first byte says what it is. Higher numbers belong to package transfer.
+// A frame's first byte says what it is. Higher numbers belong to packages transfer and handin.
 const (
 	frameReport = iota + 1
 	frameSpans

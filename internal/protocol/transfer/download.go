@@ -303,6 +303,9 @@ func (d *download) store(from *link, block *message, now time.Time) {
 			d.unasked = append(d.unasked, offset)
 		}
 		s.PieceBytes += (d.size - s.PieceBytes) / 4
+		if !s.Urgent || d.piece.Index > 0 { // that one describes the others, and is not like them
+			s.sizedPieces, s.sizedBytes = s.sizedPieces+1, s.sizedBytes+int64(d.size)
+		}
 	}
 	d.blocks[block.offset/blockBytes] = block.data
 	d.gotBytes += len(block.data)

@@ -87,6 +87,8 @@ type Set struct {
 	downloads     []*download
 	begun         bool // some piece has been, since it was opened
 	receivedBytes int64
+	// sizedPieces have had their first blocks, and come to sizedBytes.
+	sizedPieces, sizedBytes int64
 
 	// firstSent is nil unless this node made the set. It has when each piece was first given out.
 	firstSent []time.Time
@@ -333,6 +335,12 @@ func (s *Set) Downloaders() (n int) {
 	return n
 }
 
+// IsDownloader reports whether the peer on a link is one of those.
+func (s *Set) IsDownloader(id host.Link) bool {
+	m := s.memberOn(s.t.link(id))
+	return m != nil && m.joined && !m.held.all
+}
+
 // Seeders counts the links whose peer has every piece, and may be asked.
 func (s *Set) Seeders() (n int) {
 	for _, m := range s.members {
@@ -377,6 +385,17 @@ func (s *Set) Received() (total, unfinished int64) {
 		unfinished += int64(d.gotBytes)
 	}
 	return s.receivedBytes, unfinished
+}
+
+// Lacking estimates the bytes that are wanted and have yet to come. A piece of unknown size is taken for an average one.
+func (s *Set) Lacking() (bytes int64) {
+	unsized := int64(s.wanted.count())
+	for _, d := range s.downloads {
+		if bytes += int64(d.size - d.gotBytes); d.origin == nil {
+			unsized++
+		}
+	}
+	return bytes + unsized*s.sizedBytes/max(s.sizedPieces, 1)
 }
 
 // Asked counts the pieces that have been begun, and have yet to be delivered.

@@ -143,7 +143,9 @@ func (t *Transfer) DropLink(id host.Link) {
 }
 
 // Carries reports whether a frame of a registered topic is for [Transfer.Receive].
-func Carries(body []byte) bool { return len(body) > 0 && body[0] >= frameBlock }
+func Carries(body []byte) bool {
+	return len(body) > 0 && (body[0] == frameBlock || body[0] == frameControl)
+}
 
 // Receive handles a frame. An error means that the link must be closed.
 func (t *Transfer) Receive(id host.Link, f host.Frame) error {

@@ -86,6 +86,9 @@ func (u *Uplink) BytesPerSec() float64 {
 	return u.capacity
 }
 
+// KnownBytesPerSec is the capacity, or zero if it is unknown.
+func (u *Uplink) KnownBytesPerSec() float64 { return u.capacity }
+
 // Hold is the time between live frames on a link. A frame costs a hundred bytes
 // and more before its first change, and a system call at each end. The square root
 // shares a rise in traffic evenly between more frames and fuller ones.

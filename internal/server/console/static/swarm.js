@@ -61,7 +61,7 @@ function rejoinCard(rejoin) {
         fact("Key ranges", `${count(rejoin.ranges_done)} of ${count(rejoin.ranges_total)}`),
         fact("Fetched", bytes(rejoin.bytes)),
         fact("Rate", bitRate(rejoin.bytes_per_second)),
-        fact("Time left", rejoin.ranges_done > 0 ? `about ${duration(Math.max(rejoin.seconds_left, 1))}` : "–"),
+        fact("Time left", rejoin.seconds_left > 0 ? `about ${duration(Math.max(rejoin.seconds_left, 1))}` : "–"),
       ),
     ],
   );

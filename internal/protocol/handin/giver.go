@@ -1,0 +1,232 @@
+package handin
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
+)
+
+// Source is the node whose changes are handed in. Its methods are called on the loop, except for Runs.
+type Source interface {
+	// Situation is called only while some neighbour is ahead.
+	Situation() Situation
+	// Own is the last change of each writer that this disk has had, in order. It is empty while they cannot be read.
+	Own() []clock.Dot
+	// Recent returns the changes that follow a dot, as far as memory has them. It stops once their rows pass maxBytes.
+	Recent(after clock.Dot, maxBytes int) []crdt.Span
+	// Runs returns the net effect of the changes that follow each dot. It may leave out the last writers, and end a run early.
+	Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error)
+	// Leaving is called before a writer's changes, up to one, are sent.
+	Leaving(last clock.Dot)
+}
+
+// Situation is how the node's way to a newer epoch stands.
+type Situation struct {
+	// Vetted, if not zero, is a later epoch that is known to descend from the node's.
+	Vetted epoch.ID
+	// Left is how long the fetch is likely to go on. It is zero if that is not known.
+	Left time.Duration
+}
+
+// Giver is the part of a node that hands its changes in.
+type Giver struct {
+	host   host.Host
+	source Source
+	uplink *uplink.Uplink
+	log    *slog.Logger
+
+	epoch      epoch.ID
+	neighbours []*neighbour
+	// waited is for how long a neighbour has been ahead, since the node last had the newest epoch.
+	waited   time.Duration
+	tickedAt time.Time
+	// large says that the backlog has been found not to be small, and takes how long it would need of the uplink, if that is known.
+	large bool
+	takes time.Duration
+
+	round   *round // nil if there is none
+	rounds  uint64
+	packing bool
+}
+
+type neighbour struct {
+	link      host.Link
+	epoch     epoch.ID
+	refusals  int
+	restUntil time.Time
+}
+
+// round is a hand-in to one neighbour, from an ask until either end gives up.
+type round struct {
+	number  uint64
+	to      *neighbour
+	writers []clock.Dot
+	// held is what the taker has said that it holds, and is nil until it has. Cursor adds what is in parcels.
+	held, cursor   clock.Vector
+	parcels        []parcel // that have yet to be sent in full
+	sent, received uint64
+	// heardAt is the last answer, or the last time that none was owed.
+	heardAt, nextParcelAt time.Time
+}
+
+// NewGiver returns a giver with no epoch and no neighbours.
+func NewGiver(h host.Host, s Source, u *uplink.Uplink, log *slog.Logger) *Giver {
+	return &Giver{host: h, source: s, uplink: u, log: log, tickedAt: h.Now()}
+}
+
+// SetEpoch is called at each swap, and says whether the node knows of a newer epoch still.
+func (g *Giver) SetEpoch(id epoch.ID, stillBehind bool) {
+	g.epoch, g.large, g.takes = id, false, 0
+	if !stillBehind {
+		g.waited = 0
+	}
+	// No change may reach a node on an earlier epoch than it was made on.
+	if g.round != nil && !g.isAhead(g.round.to) {
+		g.end()
+	}
+}
+
+// SetNeighbour adds a neighbour that speaks this protocol, or notes that its epoch has changed.
+func (g *Giver) SetNeighbour(link host.Link, id epoch.ID) {
+	i := slices.IndexFunc(g.neighbours, func(n *neighbour) bool { return n.link == link })
+	if i < 0 {
+		i, g.neighbours = len(g.neighbours), append(g.neighbours, &neighbour{link: link})
+	}
+	g.neighbours[i].epoch = id
+}
+
+// DropNeighbour forgets a link.
+func (g *Giver) DropNeighbour(link host.Link) {
+	g.neighbours = slices.DeleteFunc(g.neighbours, func(n *neighbour) bool { return n.link == link })
+	if g.round != nil && g.round.to.link == link {
+		g.round = nil
+	}
+}
+
+// Acked reports whether the neighbour that takes the hand-in has said that it holds a change.
+func (g *Giver) Acked(dot clock.Dot) bool { return g.round != nil && g.round.held.Covers(dot) }
+
+func (g *Giver) isAhead(n *neighbour) bool {
+	return g.epoch.Number > 0 && n.epoch.Number > g.epoch.Number
+}
+
+// Tick does all the asking and packing.
+func (g *Giver) Tick() {
+	now := g.host.Now()
+	elapsed := now.Sub(g.tickedAt)
+	if g.tickedAt = now; !slices.ContainsFunc(g.neighbours, g.isAhead) {
+		return
+	}
+	g.waited += elapsed
+	r, best := g.round, g.best(now)
+	switch {
+	case r != nil && !r.isSettled() && now.Sub(r.heardAt) > answerWithin:
+		g.rest(now)
+	case r == nil, r.isSettled() && best != nil && best.epoch.Number > r.to.epoch.Number: // one that is behind itself passes nothing on
+		g.begin(best, now)
+	case r.held != nil:
+		if r.isSettled() {
+			r.heardAt = now
+		}
+		if g.waited >= patience && !g.packing && len(r.parcels) == 0 && !now.Before(r.nextParcelAt) {
+			r.nextParcelAt = now.Add(gatherFor)
+			g.pack(r)
+		}
+		g.push(r)
+	}
+}
+
+// isSettled reports that the taker owes no answer.
+func (r *round) isSettled() bool {
+	return r.held != nil && r.held.Includes(r.cursor) && len(r.parcels) == 0
+}
+
+// best is the oldest neighbour of those that are furthest ahead, or nil.
+func (g *Giver) best(now time.Time) (best *neighbour) {
+	for _, n := range g.neighbours {
+		if g.isAhead(n) && !now.Before(n.restUntil) && (best == nil || n.epoch.Number > best.epoch.Number) {
+			best = n
+		}
+	}
+	return best
+}
+
+// begin asks even if nothing is waiting. A write can then leave with no round trip.
+func (g *Giver) begin(to *neighbour, now time.Time) {
+	if g.end(); to == nil {
+		return
+	}
+	own := g.source.Own()
+	if len(own) == 0 {
+		return
+	}
+	g.rounds++
+	g.round = &round{number: g.rounds, to: to, writers: own, heardAt: now}
+	send(g.host, to.link, ask{g.rounds, g.epoch, g.source.Situation().Vetted, own})
+}
+
+// end lets the taker drop a parcel that it has only part of.
+func (g *Giver) end() {
+	if r := g.round; r != nil && len(r.parcels) > 0 {
+		send(g.host, r.to.link, ask{round: r.number})
+	}
+	g.round = nil
+}
+
+func (g *Giver) rest(now time.Time) {
+	n := g.round.to
+	n.restUntil = now.Add(min(firstRest<<min(n.refusals, 16), longestRest))
+	n.refusals++
+	g.end()
+}
+
+// Receive handles a frame that is [ForGiver].
+func (g *Giver) Receive(link host.Link, body []byte) error {
+	f, err := decode(body)
+	a, isAnswer := f.(answer)
+	r := g.round
+	if !isAnswer || r == nil || r.to.link != link || r.number != a.round {
+		return err
+	}
+	r.heardAt, r.received = g.host.Now(), min(a.received, r.sent)
+	if a.refused {
+		g.rest(r.heardAt)
+		return nil
+	}
+	if r.held == nil {
+		r.held, r.cursor = clock.Vector{}, clock.Vector{}
+	} else if len(a.held) > 0 {
+		r.to.refusals = 0
+	}
+	for _, d := range a.held {
+		r.held.Raise(d)
+		r.cursor.Raise(d)
+	}
+	g.push(r)
+	return nil
+}
+
+// push sends pieces while there is room. The last of a parcel does not wait for spare bandwidth, so a small write never does.
+func (g *Giver) push(r *round) {
+	window := uint64(min(max(g.uplink.KnownBytesPerSec()*windowTime.Seconds(), leastWindowBytes), mostWindowBytes))
+	for len(r.parcels) > 0 && r.sent-r.received < window {
+		p := &r.parcels[0]
+		n := min(len(p.rest), pieceBytes)
+		if n < len(p.rest) && !g.uplink.HasSpare() {
+			return
+		}
+		send(g.host, r.to.link, piece{p.form, len(p.rest) - n, p.rest[:n]})
+		g.uplink.Spend(n)
+		r.sent += uint64(n)
+		if p.rest = p.rest[n:]; p.rest == "" {
+			r.parcels = slices.Delete(r.parcels, 0, 1)
+		}
+	}
+}

@@ -1,0 +1,27 @@
+package handin
+
+import (
+	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/lab/golden"
+)
+
+var samples = []struct {
+	name  string
+	frame frame
+}{
+	{"ask", ask{3, epoch.ID{Number: 7, Hash: epoch.Hash{1}}, epoch.ID{Number: 300, Hash: epoch.Hash{2}}, []clock.Dot{{Writer: writer, Seq: 41}}}},
+	{"piece", piece{formRun, 5000, "rows"}},
+	{"answer", answer{round: 3, received: 4096, held: []clock.Dot{{Writer: writer, Seq: 17}}}},
+	{"refusal", answer{round: 3, refused: true}},
+}
+
+func TestGoldenFrames(t *testing.T) {
+	var frames golden.File
+	for _, sample := range samples {
+		frames.Add(sample.name, sample.frame.encode())
+	}
+	frames.Check(t, "frames.10") // version 9 has none
+}

@@ -1,0 +1,47 @@
+// Package handin takes a node's own changes to the swarm while the node is behind.
+//
+// Nodes on different epochs do not sync, and on a thin link a fetch can take an hour. But a change means the
+// same on every later epoch. So a [Giver] asks one neighbour that is ahead how much of its writers that one
+// holds, and sends the rest. The neighbour's [Taker] applies them, and from there they spread like any others.
+// The giver takes nothing in return, and passes on no other depot's changes.
+//
+// The giver pushes, where package transfer would wait to be asked: the fetch has filled its downlink, so each round trip
+// takes seconds. It sends *parcels* in small pieces, and the answers only keep its queue short and say what is held.
+//
+// A few changes go at once. A large backlog is cheaper after the swap, when the node can leave out its beaten
+// values and its neighbours share the work. So it goes early only if the fetch is far from done: see [Situation].
+//
+// Nothing rests on a hand-in. Whatever a taker loses, the giver still has, and offers again after its swap.
+//
+// Both are state machines on the loop of package host. The caller tells them of neighbours, ticks them, and gives each the frames
+// that it owns. It closes a link after an error. The frames are specified in docs/formats/handin.md.
+package handin
+
+import "time"
+
+// Journal 160 explains these.
+const (
+	// patience is how long a node may be behind before it hands anything in. An ordinary rollout is over by then.
+	patience = 2 * time.Second
+	// gatherFor is the least time between parcels.
+	gatherFor = 200 * time.Millisecond
+	// A backlog is small up to these.
+	smallChanges, smallRowBytes = 4096, 256 << 10
+	// A large one goes once the node has been behind for judgeAfter, if the fetch needs over longFetch more. An estimate
+	// is poor in a mass return, whose last fetchers start slowly. After longWait, any fetch that outlasts the backlog will do.
+	judgeAfter, longFetch, longWait = 20 * time.Second, 90 * time.Second, 2 * time.Minute
+
+	// pieceBytes is the most that the link's other frames wait behind.
+	pieceBytes = 4 << 10
+	// Unanswered pieces may come to leastWindowBytes, or to windowTime of an uplink that is known, up to mostWindowBytes.
+	leastWindowBytes, windowTime, mostWindowBytes = 32 << 10, 2 * time.Second, 1 << 20
+	// answerWithin is how long a taker may say nothing while it owes an answer.
+	answerWithin = 30 * time.Second
+	// A neighbour that has refused is left alone for a time that doubles.
+	firstRest, longestRest = time.Second, 2 * time.Minute
+
+	// maxHeldBytes bounds a parcel, and all that a taker holds and has yet to apply.
+	maxHeldBytes = 64 << 20
+	// maxJobs bounds the runs that a taker applies at once.
+	maxJobs = 2
+)

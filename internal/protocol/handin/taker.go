@@ -1,0 +1,221 @@
+package handin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/codec"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// Sink is the node that changes are handed in to. Its methods are called on the loop, except for TakeRun.
+// An error means "not now", unless it wraps [wire.ErrMalformed].
+type Sink interface {
+	// Accepts reports whether the node can take changes, and is on this epoch or on one that descends from it.
+	Accepts(epoch.ID) bool
+	Seq(clock.WriterID) clock.Seq
+	// Take applies the spans that extend the node's clock, and passes them on.
+	Take([]crdt.Span) error
+	// TakeRun applies a packed run. Took follows it, whatever came of it.
+	TakeRun(ctx context.Context, packed string) error
+	Took()
+}
+
+// Taker is the part of a node that takes what its neighbours hand in.
+type Taker struct {
+	host    host.Host
+	sink    Sink
+	log     *slog.Logger
+	intakes []*intake
+	// applying has the writer of each job's run.
+	applying []clock.WriterID
+	parcels  uint64
+}
+
+// intake is a round, as the taker knows it.
+type intake struct {
+	link     host.Link
+	ask      ask
+	received uint64
+	partial  []byte
+	queue    []parcel // whole, and in order; a job may have the first
+	busy     bool
+}
+
+// NewTaker returns a taker with nothing under way.
+func NewTaker(h host.Host, s Sink, log *slog.Logger) *Taker {
+	return &Taker{host: h, sink: s, log: log}
+}
+
+// Parcels counts those that have been applied.
+func (t *Taker) Parcels() uint64 { return t.parcels }
+
+// Applying reports whether a job has changes of a writer, which may show even after their link has ended.
+func (t *Taker) Applying(w clock.WriterID) bool { return slices.Contains(t.applying, w) }
+
+// DropNeighbour forgets what a link has brought, unless it has been applied.
+func (t *Taker) DropNeighbour(link host.Link) {
+	t.intakes = slices.DeleteFunc(t.intakes, func(in *intake) bool { return in.link == link })
+}
+
+// Receive handles a frame that is [ForTaker].
+func (t *Taker) Receive(link host.Link, body []byte) error {
+	f, err := decode(body)
+	switch f := f.(type) {
+	case ask:
+		t.begin(link, f)
+	case piece:
+		// There is none after a refusal, which the giver has yet to hear of.
+		if i := slices.IndexFunc(t.intakes, func(in *intake) bool { return in.link == link }); i >= 0 {
+			return t.add(t.intakes[i], f)
+		}
+	}
+	return err
+}
+
+func (t *Taker) begin(link host.Link, a ask) {
+	t.DropNeighbour(link)
+	in := &intake{link: link, ask: a}
+	switch {
+	case len(a.own) == 0:
+	case t.accepts(in):
+		t.intakes = append(t.intakes, in)
+		t.answer(in, a.own)
+	default:
+		t.refuse(in)
+	}
+}
+
+func (t *Taker) accepts(in *intake) bool {
+	return t.sink.Accepts(in.ask.epoch) || t.sink.Accepts(in.ask.vetted)
+}
+
+// answer says how much the node holds of the writers of some dots.
+func (t *Taker) answer(in *intake, about []clock.Dot) {
+	held := clock.Vector{}
+	for _, d := range about {
+		held.Raise(clock.Dot{Writer: d.Writer, Seq: t.sink.Seq(d.Writer)})
+	}
+	send(t.host, in.link, answer{round: in.ask.round, received: in.received, held: held.Dots()})
+}
+
+func (t *Taker) refuse(in *intake) {
+	t.DropNeighbour(in.link)
+	send(t.host, in.link, answer{round: in.ask.round, refused: true})
+}
+
+func (t *Taker) add(in *intake, p piece) error {
+	if t.heldBytes()+len(p.data)+p.left > maxHeldBytes {
+		t.refuse(in)
+		return nil
+	}
+	in.received += uint64(len(p.data))
+	if in.partial = append(in.partial, p.data...); p.left == 0 {
+		in.queue, in.partial = append(in.queue, parcel{form: p.form, rest: string(in.partial)}), nil
+	}
+	if p.left > 0 || p.form == formRun || len(in.queue) > 1 { // otherwise the parcel's own answer follows at once
+		t.answer(in, nil)
+	}
+	return t.apply(in)
+}
+
+func (t *Taker) heldBytes() (bytes int) {
+	for _, in := range t.intakes {
+		bytes += len(in.partial)
+		for _, p := range in.queue {
+			bytes += len(p.rest)
+		}
+	}
+	return bytes
+}
+
+// apply takes a round's whole parcels, as far as the first that needs a job.
+func (t *Taker) apply(in *intake) error {
+	for len(in.queue) > 0 && !in.busy && slices.Contains(t.intakes, in) {
+		p := in.queue[0]
+		spans, err := outline(p)
+		switch {
+		case err != nil:
+			return err
+		case slices.ContainsFunc(spans, func(s crdt.Span) bool { return !in.names(s.Writer) }):
+			return fmt.Errorf("a parcel has changes of a writer that its round does not name: %w", wire.ErrMalformed)
+		case !t.accepts(in):
+			t.refuse(in)
+		case p.form == formBatch:
+			if err := t.conclude(in, spans, t.sink.Take(spans)); err != nil {
+				return err
+			}
+		case spans[0].From > t.sink.Seq(spans[0].Writer): // a repair has taken what it follows
+			t.refuse(in)
+		case len(t.applying) < maxJobs:
+			t.startJob(in, spans[0], p.rest)
+		default:
+			return nil
+		}
+	}
+	return nil
+}
+
+func (in *intake) names(w clock.WriterID) bool {
+	return slices.ContainsFunc(in.ask.own, func(d clock.Dot) bool { return d.Writer == w })
+}
+
+// outline returns a parcel's spans. A run's has no rows.
+func outline(p parcel) ([]crdt.Span, error) {
+	if p.form == formBatch {
+		return new(codec.Decoder).Decode(p.rest)
+	}
+	run, _, err := codec.UnpackBlocks(p.rest)
+	return []crdt.Span{run}, err
+}
+
+// conclude answers for the first parcel of the queue. It returns the error only if that is the giver's fault.
+func (t *Taker) conclude(in *intake, spans []crdt.Span, err error) error {
+	if errors.Is(err, wire.ErrMalformed) {
+		return fmt.Errorf("apply changes that were handed in: %w", err)
+	}
+	ends := clock.Vector{}
+	for _, span := range spans {
+		ends.Raise(clock.Dot{Writer: span.Writer, Seq: span.To})
+	}
+	if slices.ContainsFunc(ends.Dots(), func(end clock.Dot) bool { return t.sink.Seq(end.Writer) < end.Seq }) {
+		t.log.Debug("cannot take changes that were handed in", "error", err)
+		t.refuse(in)
+		return nil
+	}
+	t.parcels++
+	in.queue = slices.Delete(in.queue, 0, 1)
+	t.answer(in, ends.Dots())
+	return nil
+}
+
+func (t *Taker) startJob(in *intake, run crdt.Span, packed string) {
+	in.busy, t.applying = true, append(t.applying, run.Writer)
+	var err error
+	t.host.Go(func(ctx context.Context) { err = t.sink.TakeRun(ctx, packed) }, func() {
+		i := slices.Index(t.applying, run.Writer)
+		in.busy, t.applying = false, slices.Delete(t.applying, i, i+1)
+		t.sink.Took()
+		if slices.Contains(t.intakes, in) {
+			t.closeOn(in, t.conclude(in, []crdt.Span{run}, err))
+		}
+		for _, waiting := range slices.Clone(t.intakes) {
+			t.closeOn(waiting, t.apply(waiting))
+		}
+	})
+}
+
+func (t *Taker) closeOn(in *intake, err error) {
+	if err != nil {
+		t.log.Warn("closing a link that sent a bad frame", "error", err)
+		t.DropNeighbour(in.link)
+		t.host.Close(in.link)
+	}
+}

@@ -1,0 +1,51 @@
+package relay
+
+import (
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// These are for changes that leave or reach the node by other ways than the relay.
+
+// Recent returns the changes that follow a dot, as far as the tail has them. It stops once their rows pass maxBytes.
+func (r *Relay) Recent(after clock.Dot, maxBytes int) (spans []crdt.Span) {
+	w := r.byWriter[after.Writer]
+	if w == nil {
+		return nil
+	}
+	for span := range w.spansAfter(after.Seq) {
+		if spans, maxBytes = append(spans, span), maxBytes-len(span.Rows); maxBytes < 0 {
+			break
+		}
+	}
+	return spans
+}
+
+// Take applies the spans that extend the clock, and streams them on. An error means that they are bad. The store may also refuse them for now.
+func (r *Relay) Take(spans []crdt.Span) error {
+	for _, span := range spans {
+		r.writer(span.Writer)
+	}
+	if spans = r.in.useful(spans); len(spans) == 0 {
+		return nil
+	}
+	taken, err := r.in.apply(spans)
+	for i := 0; i < len(spans) && taken; i++ {
+		w := r.byWriter[spans[i].Writer]
+		r.extend(w, spans[i])
+		w.noteProgress()
+		r.announce(w) // its neighbours' source for this writer may be the very node that is behind
+	}
+	return err
+}
+
+// NoteHeld says that the store may have gained changes of any writer. Unlike [Relay.Reset], it leaves alone the runs that are under way.
+func (r *Relay) NoteHeld() {
+	held := r.store.Clock()
+	for _, d := range held.Beyond(r.cut).Dots() {
+		r.catchUp(r.writer(d.Writer), held)
+	}
+}
+
+// IngestBytes is [Config.IngestBytes], or its default.
+func (r *Relay) IngestBytes() int { return r.cfg.IngestBytes }
