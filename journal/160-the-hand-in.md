@@ -2,7 +2,7 @@
 
 **Status:** in use, from protocol 10.
 
-**Summary:** a depot sent none of its own writes while it fetched an epoch. It now gives them to one neighbour that is ahead (`protocol/handin`). On 256 kbit/s, one write reached the hub 3 s after the link returned, where it had waited for the whole fetch.
+**Summary:** a depot sent none of its own writes while it fetched an epoch. It now gives them to one neighbour that is ahead (`protocol/handin`). On 256 kbit/s, one write reached the hub 3 s after the link returned, where it had waited for the whole fetch. With a round trip of 600 ms that was 4.1 s, and later writes took 0.4 s.
 A fetch that newer epochs keep overtaking now ends sooner, and ends even if the link keeps failing.
 
 ## The problem
@@ -32,7 +32,7 @@ So a backlog of over 4,096 changes or 256 KiB also needs 20 s behind and an esti
 Nothing goes in the first two seconds, in which an ordinary rollout ends. A hand-in there would only move the writer's neighbours to a longer path.
 
 A sift takes only values that never left the node. Reading a run for a hand-in does not count as leaving, since its size may yet keep it home. Queueing it does.
-`?copies=` needed nothing: it already asks neighbours on any epoch. The unshared count goes by the taker's answers.
+`?copies=` needed nothing: it already asks neighbours on any epoch. The unshared count goes by the taker's answers. Both come back behind the fetch's blocks: on that link the count lagged by up to 9 s, and one `?copies=2` ran out its five seconds and answered 202.
 
 ## A fetch that is overtaken
 

@@ -60,6 +60,9 @@ func kernelStatsOf(fd int) (kernelStats, bool) {
 	}, true
 }
 
+// synOptionBytes is how much longer a SYN's header is than [PacketHeaderBytes].
+const synOptionBytes = 8
+
 // retain keeps a socket open until the result is called, which returns what it has carried.
 func retain(raw syscall.RawConn) (closeIt func() Wire) {
 	held, err := -1, net.ErrClosed
@@ -70,6 +73,9 @@ func retain(raw syscall.RawConn) (closeIt func() Wire) {
 		}
 		stats, _ := kernelStatsOf(held)
 		_ = unix.Close(held)
+		if stats.SentBytes == 0 { // its packets were all SYNs
+			stats.SentBytes = stats.SentPackets * synOptionBytes
+		}
 		return stats.Wire
 	}
 }

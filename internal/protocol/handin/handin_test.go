@@ -54,8 +54,10 @@ func (n *node) Receive(l host.Link, f host.Frame) {
 }
 
 func (n *node) Situation() Situation { return n.situation }
-func (n *node) Own() []clock.Dot     { return []clock.Dot{{Writer: writer, Seq: clock.Seq(len(n.changes))}} }
-func (n *node) Leaving(d clock.Dot)  { n.left = d.Seq }
+func (n *node) Own() []clock.Dot {
+	return []clock.Dot{{Writer: writer, Seq: clock.Seq(len(n.changes))}}
+}
+func (n *node) Leaving(d clock.Dot) { n.left = d.Seq }
 
 func (n *node) Recent(after clock.Dot, _ int) []crdt.Span {
 	if after.Seq < n.forgotten {

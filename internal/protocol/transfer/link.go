@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,8 +31,9 @@ type link struct {
 	awaitsPong   bool
 	pingedAt     time.Time
 	// pings has, for each that is unanswered, the flight that it follows, or nil if it times the link.
-	pings     []*flight
-	roundTrip time.Duration // zero until it has been measured
+	pings []*flight
+	// roundTrip is zero until it has been measured, and leastTrip is the lowest that it has been.
+	roundTrip, leastTrip time.Duration
 	// perBlock is what each open request adds to the wait for the last; a running average.
 	perBlock time.Duration
 
@@ -84,13 +86,17 @@ func (t *Transfer) receivePong(l *link) {
 
 // notePong estimates the path's round trip without its queues. So the estimate falls
 // at once, and rises only by steps, which still follows a path that has changed.
+//
+// The rise is bounded, because a pong waits behind the blocks that the window has asked for. Where a proxy or a modem
+// will buffer any amount, each would raise the other, until heartbeats came so late that the node called itself offline.
 func (l *link) notePong(now time.Time) {
 	l.awaitsPong = false
 	trip := now.Sub(l.pingedAt)
 	if l.roundTrip != 0 {
-		trip = min(trip, l.roundTrip*3/2+trip/8)
+		trip = min(trip, l.roundTrip*3/2+trip/8, l.leastTrip+longestRise)
 	}
 	l.roundTrip = max(trip, 1)
+	l.leastTrip = min(cmp.Or(l.leastTrip, l.roundTrip), l.roundTrip)
 }
 
 // adaptWindow is called when a request has been answered after took. By Little's

@@ -14,6 +14,8 @@ const (
 	// A larger one commits this node to a source that may slow down.
 	windowTrips    = 2.5
 	queueAllowance = 200 * time.Millisecond
+	// longestRise is how far a round trip may be taken to have grown. The window then still covers a fail-over to a geostationary path.
+	longestRise = 1200 * time.Millisecond
 	// A window starts at firstWindowBlocks, and grows at most maxGrowth times in a round trip.
 	firstWindowBlocks, minWindowBlocks, maxGrowth = 4, 2, 4
 	// firstGuessShare says that a piece of unknown size is at first taken for this part of a block.
