@@ -65,6 +65,8 @@ type chores struct {
 	// swap, and the start and end of a repair.
 	superblock chore
 
+	purge purging
+
 	stopScrub context.CancelFunc
 	// rereads counts the tries at files that the disk would not read, of which the last ended at rereadAt.
 	rereads  int
@@ -136,6 +138,7 @@ func (r *Replica) tendDisk() {
 	health := r.store.Health()
 	r.scrub(health.Overlay.DiskBytes + health.SnapshotBytes)
 	r.sweep()
+	r.purge()
 	r.repair()
 	r.reopen()
 	r.tendTwins()

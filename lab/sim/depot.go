@@ -117,6 +117,7 @@ func (d *depot) storeConfig(k *disk) store.Config {
 			Layout:    snapshot.Layout{ColdBytes: 64, BlockDocs: pick(s, 2, 6), BlockBytes: 2048, RangeBlocks: 2, RangeBytes: pick(s, 1024, 4096), SampleBytes: 256},
 			PackBytes: pick(s, 512, 8192), SyncBytes: pick(s, 256, 8192), BatchBytes: pick(s, 1, 1024),
 			MoveBytes: pick(s, 512, 1<<20), CacheBytes: pick(s, 1, 1<<20),
+			PurgeWithin: []time.Duration{0, 40 * time.Second}[writer>>55&1],
 			ReplayBytes: []int{2048, 16 << 10, 1 << 20, 1 << 20}[writer>>60&3],
 		},
 	}

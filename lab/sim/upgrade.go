@@ -97,7 +97,14 @@ func (d *depot) noteFetch() {
 func (s *swarm) checkTheUpgradeEnded() {
 	if len(s.unupgraded) > 0 {
 		s.marks[markStayedMixed]++
-	} else if format := s.model.newest().Format; format != snapshot.NewestFormat && !s.mayListAnOldRelease() {
+		return
+	}
+	if s.model.newest().Format == snapshot.NewestFormat || s.mayListAnOldRelease() {
+		return
+	}
+	s.compactAtLast() // the last ballot may have had to finish a proposal from before the upgrade
+	s.await("promise 5: the swarm did not converge after its upgrade", s.converged)
+	if format := s.model.newest().Format; format != snapshot.NewestFormat {
 		s.failf("every depot has been upgraded, and the swarm is still in format %d:%s", format, s.describe())
 	}
 }

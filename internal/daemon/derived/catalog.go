@@ -28,6 +28,7 @@ type tables struct {
 	age          atomic.Int64 // how long the database has been open in all, in steps of ageStep
 	openedAt     time.Time
 	agedAt       time.Time
+	purgedIn     int64 // see [Tables.purgeIfDue]
 
 	mu      sync.Mutex
 	indexes map[string]*index // by [specText], so that equal declarations share one
@@ -69,6 +70,7 @@ func (ts *tables) load() error {
 	}
 	age, _ := binary.Varint(stored)
 	ts.age.Store(age)
+	ts.purgedIn = age / int64(purgeEvery/ageStep)
 	return ts.db.Each(ts.db, localdb.WithPrefix(aboutPrefix), func(key, value []byte) bool {
 		id := string(key[len(aboutPrefix):])
 		var a about

@@ -104,6 +104,9 @@ func (t *Tables) tend(ctx context.Context) error {
 	if open != nil && time.Since(open.openedAt) >= retryAfter {
 		t.tryTheDisk(open)
 	}
+	if err := t.purgeIfDue(); err != nil {
+		return err
+	}
 	return t.use(func(open *tables) error {
 		if time.Since(open.db.verifiedAt) >= verifyEvery {
 			open.db.verifiedAt = time.Now()

@@ -33,6 +33,7 @@ var (
 	benchInlineBytes = flag.Int("inline-bytes", 0, "Layout.InlineBytes in BenchmarkEpochs")
 	benchColdBytes   = flag.Int("cold-bytes", 0, "Layout.ColdBytes in BenchmarkEpochs")
 	benchBlockDocs   = flag.Int("block-docs", 0, "Layout.BlockDocs in BenchmarkEpochs")
+	benchFormat      = flag.Uint("format", uint(NewestFormat), "the snapshot format in BenchmarkEpochs")
 	benchUncached    = flag.Bool("uncached", false, "in BenchmarkEpochs, drop the old snapshot from the page cache before the rejoin")
 )
 
@@ -46,16 +47,20 @@ func BenchmarkEpochs(b *testing.B) {
 	for range b.N {
 		f := &fleet{Workload: w, winners: map[fieldID]clock.Dot{}, incarnations: map[workload.Doc]clock.Dot{}}
 		ahead, behind := diskShelf(b), diskShelf(b)
-		last := must(ahead.Import(ctx, epoch.Hash{1}, f.initial(), epoch.Plan{Cut: clock.Vector{importer.Writer: importer.Seq}}))
+		last := must(ahead.Import(ctx, epoch.Hash{1}, f.initial(), epoch.Plan{Cut: clock.Vector{importer.Writer: importer.Seq}, Format: epoch.Format(*benchFormat)}))
 		var base *Snapshot
 		for hour := range *benchAged + hours {
 			if hour == *benchAged {
 				base = transfer(b, "join", last, behind, nil)
 			}
 			rows, cut := f.play(hour)
-			parent := last
+			parent, stored := last, ahead.DiskBytes()
+			if last.manifest.forgets() { // the release that had format 8 did not purge
+				ahead.SetAge(time.Duration(hour+1) * time.Hour)
+			}
 			b.ReportMetric(cpuSeconds("fold", func() { last = must(ahead.Fold(ctx, parent, docsOf(rows), closes(cut), epoch.Plan{Cut: cut})) }), "fold-s")
 			b.ReportMetric(float64(ahead.DiskBytes())/1e6, "fold-disk-MB")
+			b.ReportMetric(float64(ahead.DiskBytes()-stored)/1e6, "fold-written-MB")
 			parent.Close()
 			if err := ahead.Keep(func(id epoch.ID) bool { return id == last.ID() }); err != nil {
 				b.Fatal(err)
@@ -68,6 +73,8 @@ func BenchmarkEpochs(b *testing.B) {
 			evict(b, behind)
 		}
 		transfer(b, "rejoin", last, behind, base)
+		transfer(b, "late-join", last, diskShelf(b), nil)
+		b.ReportMetric(float64(len(last.manifest.Abridge(len(base.manifest.Phrases))))/1e3, "manifest-kB")
 
 		var stretches []workload.Stretch
 		from := int64(*benchAged) * w.WritesPerHour()

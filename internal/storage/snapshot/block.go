@@ -16,6 +16,7 @@ type block struct {
 	stamp     uint64 // the greatest stamp of a record
 	cellStamp uint64 // the greatest stamp of a cell; 0 if there are none
 	docs      int32
+	unblanked bool // the stored hot part has values that are blank in what is hashed: see blank.go
 	unsettled bool // some document has conflicts or quarantine
 
 	hot         patchable // the documents' records

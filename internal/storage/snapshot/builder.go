@@ -21,12 +21,13 @@ var errBuilderClosed = errors.New("the builder is closed")
 // Once a write has failed, Apply and Finish keep failing. Close the builder and
 // build again: that resumes from the last recorded batch.
 type Builder struct {
-	shelf    *Shelf
-	id       epoch.ID
-	manifest *Manifest
-	primer   *primer
-	base     *Snapshot  // may be nil
-	older    []*catalog // unfinished builds of ancestors, newest first
+	shelf        *Shelf
+	id           epoch.ID
+	manifest     *Manifest
+	primer       *primer
+	dictionaries dictionaries // for all the packs that it may borrow
+	base         *Snapshot    // may be nil
+	older        []*catalog   // unfinished builds of ancestors, newest first
 
 	// writing is held by Apply, Finish and Close. Lock order: writing, then mu.
 	writing  sync.Mutex
@@ -101,7 +102,7 @@ func (b *Builder) Difference(ctx context.Context, rng int, since uint64) ([]byte
 }
 
 func (b *Builder) newReader(ctx context.Context) *reader {
-	return &reader{shelf: b.shelf, pace: &pacer{ctx: ctx}, phrases: b.primer.phrases}
+	return &reader{shelf: b.shelf, pace: &pacer{ctx: ctx}, dictionaries: b.dictionaries, paths: b.manifest.Paths}
 }
 
 // set records a range's blocks, or with nil that it must be fetched whole.
@@ -163,6 +164,9 @@ func (b *Builder) decode(pace *pacer, rng int, since uint64, in *wire.Reader) ([
 	w, r := &b.scratch, &b.reader
 	r.forget()
 	r.pace, r.damaged = pace, old.damaged
+	if old.manifest != nil {
+		r.paths = old.manifest.Paths
+	}
 	w.restart(scanner{reader: r, manifest: old.manifest, blocks: old.blocks, sharing: true})
 
 	w.out = slices.Grow(w.out, b.manifest.Ranges[rng].Docs/b.manifest.Layout.BlockDocs*9/8)
@@ -214,7 +218,14 @@ func (b *Builder) finish(ctx context.Context) (*Snapshot, error) {
 	if rng := slices.IndexFunc(ranges, func(blocks []block) bool { return blocks == nil }); rng >= 0 {
 		return nil, fmt.Errorf("range %d is missing", rng)
 	}
-	snap, err := b.job.publish(b.newReader(ctx), b.manifest, gather(ranges...), b.shelf.opts.MoveBytes/4, buildGarbage)
+	blocks, r := gather(ranges...), b.newReader(ctx)
+	r.dictionaries = b.dictionaries.forBlocks(b.primer.phrases, blocks)
+	chosen := b.job.wasteful(blocks, r.dictionaries, int64(b.shelf.opts.MoveBytes/4), buildGarbage)
+	purgedUntil := b.shelf.age.Load()
+	if b.base != nil {
+		purgedUntil = b.base.purgedUntil.Load()
+	}
+	snap, err := b.job.publish(r, b.manifest, blocks, chosen, purgedUntil)
 	b.failed = err
 	if err == nil {
 		b.failed = errors.New("the builder has finished")

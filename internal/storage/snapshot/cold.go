@@ -155,13 +155,14 @@ func (w *rewriter) storeCold(extents []extent, size uint32) (part, error) {
 // splice puts values together in w.scratch, in stored form, without compressing the
 // old ones again. It reports false unless there are old ones, and all allow that.
 func (w *rewriter) splice(extents []extent) (bool, error) {
-	if w.phrases == nil || !slices.ContainsFunc(extents, func(x extent) bool { return !x.isFresh() }) {
+	phrases := w.dictionaries.current
+	if phrases == nil || !slices.ContainsFunc(extents, func(x extent) bool { return !x.isFresh() }) {
 		return false, nil
 	}
 	w.scratch = append(w.scratch[:0], byte(column.Sliceable))
 	for _, x := range extents {
 		if x.isFresh() {
-			w.scratch = w.phrases.AppendCodes(w.scratch, column.StringOf(w.values.fresh[x.from:][:x.size]))
+			w.scratch = phrases.AppendCodes(w.scratch, column.StringOf(w.values.fresh[x.from:][:x.size]))
 			continue
 		}
 		stored, err := w.stored(&x.part)
@@ -169,7 +170,7 @@ func (w *rewriter) splice(extents []extent) (bool, error) {
 			return false, err
 		}
 		var ok bool
-		w.scratch, ok = w.phrases.AppendSlice(w.scratch, stored, int(x.from), int(x.from+x.size))
+		w.scratch, ok = phrases.AppendSlice(w.scratch, stored, w.dictionaries.of(x.pack), int(x.from), int(x.from+x.size))
 		if !ok {
 			return false, nil
 		}

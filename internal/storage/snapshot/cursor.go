@@ -26,7 +26,7 @@ func (s *Snapshot) Cursor() *Cursor { return new(Cursor).on(s) }
 func (c *Cursor) on(s *Snapshot) *Cursor {
 	c.blocks, c.sought = s.blocks, ""
 	c.reader = reader{
-		shelf: s.shelf, damaged: &s.damaged, cache: &s.shelf.cache, phrases: s.primer.phrases,
+		shelf: s.shelf, damaged: &s.damaged, cache: &s.shelf.cache, dictionaries: s.dictionaries,
 		buf: c.reader.buf, coldRoom: c.reader.coldRoom, patch: c.reader.patch, baseRoom: c.reader.baseRoom,
 	}
 	c.scan = scanner{reader: &c.reader, manifest: s.manifest, blocks: s.blocks}

@@ -264,8 +264,8 @@ func (dec *cellDecoder) done() bool {
 }
 
 // amend returns the cells of the block of the documents from first to end, given
-// its old ones, and the greatest stamp of the new. The result is valid until the next call.
-func (dec *cellDecoder) amend(old string, first, end int) (_ []byte, stamp uint64) {
+// its old ones, the greatest stamp of the new, and whether any [hidesMore]. The result is valid until the next call.
+func (dec *cellDecoder) amend(old string, first, end int) (_ []byte, stamp uint64, hides bool) {
 	dec.newest = 0
 	out := dec.out[:0]
 	for position := first; position < end; position++ {
@@ -276,14 +276,15 @@ func (dec *cellDecoder) amend(old string, first, end int) (_ []byte, stamp uint6
 			continue
 		}
 		start := len(out)
-		out = mergeCells(appendDoc(out, ""), cells, dec.document())
+		fresh := dec.document()
+		out, hides = mergeCells(appendDoc(out, ""), cells, fresh), hides || cells == "" || hidesMore(cells, fresh)
 		size := len(out) - start - docHeadBytes
 		binary.LittleEndian.PutUint16(out[start:], uint16(size))
 		dec.failed = dec.failed || size > maxDocCellBytes
 		dec.advance()
 	}
 	dec.out = out
-	return out, dec.newest
+	return out, dec.newest, hides
 }
 
 // document decodes the next document's new cells.

@@ -232,7 +232,7 @@ func (enc *recordEncoder) entry(d *document, i int, last bool) error {
 	}
 	var code uint64
 	switch {
-	case !isJSON(head):
+	case !isJSON(head) || isBlank(value):
 		code = valueOther
 		extras.Text(value)
 	case e.Dot() == e.Incarnation || len(value) > maxShortBytes:

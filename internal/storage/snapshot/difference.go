@@ -65,7 +65,7 @@ func (enc *encoder) encodeWhole(out []byte, r *reader, blocks []block) ([]byte, 
 	records := &enc.whole[0]
 	records.Bytes = records.Bytes[:0]
 	for i := range blocks {
-		hot, err := r.recordsOf(blocks[i:])
+		hot, err := r.blanked(blocks[i:])
 		if err != nil {
 			return nil, err
 		}
@@ -100,7 +100,7 @@ func (dec *recordDecoder) applyWhole(in *wire.Reader, want Range, w *rewriter) e
 		size, stored := readSize(in), column.BytesOf(in.Text())
 		room -= size
 		if size > 0 && room >= 0 && len(stored) <= size+1 {
-			if raw, err := column.Decompress(&w.coldRoom, stored, size, w.phrases); err == nil {
+			if raw, err := column.Decompress(&w.coldRoom, stored, size, w.dictionaries.current); err == nil {
 				return part{uint32(size), w.job.cold.addStored(stored)}, raw
 			}
 		}
@@ -131,7 +131,7 @@ func (dec *recordDecoder) applyWhole(in *wire.Reader, want Range, w *rewriter) e
 			b.valueHashes.part = w.job.valueHashes.compress(valueHashes, column.Plain, nil)
 		}
 		w.docs += int(b.docs)
-		w.emit(b, "")
+		w.emit(b, w.amendCells(&b, ""))
 		if err := w.pace.spend(b.hotBytes() + b.coldBytes()); err != nil {
 			return err
 		}

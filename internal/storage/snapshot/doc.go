@@ -26,6 +26,7 @@
 //     leaves every snapshot either whole or absent.
 //   - Every read is checked. Bad bytes on disk are [vfs.ErrDamaged], and bad
 //     bytes from a peer are [ErrMismatch].
+//   - From format 9 on, a difference since epoch 0 has no value, path or phrase that the epoch has dropped.
 //   - The package starts no goroutines and reads no clock. Long loops check
 //     their context about every millisecond.
 //
@@ -37,6 +38,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 )
@@ -57,6 +59,8 @@ type Options struct {
 	CacheBytes int // uncompressed records and cells kept for point reads
 	// ReplayBytes is the memory for undecided transactions, beyond which they go to scratch files.
 	ReplayBytes int
+	// PurgeWithin is the running time in which every pack that holds something dropped is emptied.
+	PurgeWithin time.Duration
 	// Scratch, if not nil, is how those files reach the disk.
 	Scratch vfs.FS
 }
@@ -65,10 +69,11 @@ func (o Options) withDefaults() Options {
 	return Options{
 		Layout:    o.Layout.withDefaults(),
 		PackBytes: cmp.Or(o.PackBytes, 32<<20), ReplayBytes: cmp.Or(o.ReplayBytes, 96<<20),
-		SyncBytes:  cmp.Or(o.SyncBytes, 4<<20),
-		BatchBytes: cmp.Or(o.BatchBytes, 16<<20),
-		MoveBytes:  cmp.Or(o.MoveBytes, 256<<20),
-		CacheBytes: cmp.Or(o.CacheBytes, 32<<20),
+		SyncBytes:   cmp.Or(o.SyncBytes, 4<<20),
+		BatchBytes:  cmp.Or(o.BatchBytes, 16<<20),
+		MoveBytes:   cmp.Or(o.MoveBytes, 256<<20),
+		PurgeWithin: cmp.Or(o.PurgeWithin, 20*time.Hour),
+		CacheBytes:  cmp.Or(o.CacheBytes, 32<<20),
 	}
 }
 

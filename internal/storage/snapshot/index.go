@@ -22,10 +22,18 @@ const (
 
 	manifestFrame = 0
 	rangeFrame    = 1
+	// formerFrame is a manifest frame that starts with former [dictionaries]. No part can be read without them, so they must not be lost alone.
+	formerFrame = 2
 
 	// An index file has all its frames twice, end to end. Without them the documents cannot
 	// be found, however sound they are, and a depot that is cut off has nobody to ask.
 	indexCopies = 2
+)
+
+// The flags of a part, in a range's frame.
+const (
+	partIsPatch = 1 << iota
+	partIsUnblanked
 )
 
 func appendFrame(b []byte, kind byte, fill func([]byte) []byte) []byte {
@@ -37,7 +45,10 @@ func appendFrame(b []byte, kind byte, fill func([]byte) []byte) []byte {
 	return b
 }
 
-func appendManifestFrame(b []byte, m *Manifest) []byte {
+func appendManifestFrame(b []byte, m *Manifest, d dictionaries) []byte {
+	if len(d.former) > 0 {
+		return appendFrame(b, formerFrame, func(b []byte) []byte { return append(d.appendFormer(b), m.Encode()...) })
+	}
 	return appendFrame(b, manifestFrame, func(b []byte) []byte { return append(b, m.Encode()...) })
 }
 
@@ -47,7 +58,8 @@ func appendRangeFrame(b []byte, blocks []block) []byte {
 		for i := range blocks {
 			b = blocks[i].appendSummary(b)
 			for _, p := range blocks[i].patchables() {
-				if b = wire.AppendBool(p.place.append(b), p.isPatch()); p.isPatch() {
+				flags := flagIf(p.isPatch(), partIsPatch) | flagIf(p == &blocks[i].hot && blocks[i].unblanked, partIsUnblanked)
+				if b = append(p.place.append(b), byte(flags)); p.isPatch() {
 					b = p.base.append(b)
 				}
 			}
@@ -69,9 +81,12 @@ func readRangeFrame(r *wire.Reader) []block {
 		*b = readSummary(r)
 		b.last = strings.Clone(b.last) // or it would keep the whole file in memory
 		for _, p := range b.patchables() {
-			if p.place = readPlace(r); r.Bool() {
+			p.place = readPlace(r)
+			flags := r.Byte()
+			if flags&partIsPatch != 0 {
 				p.base = readPlace(r)
 			}
+			b.unblanked = b.unblanked || flags&partIsUnblanked != 0
 		}
 		b.cold = make([]extent, r.Count(extentBytes))
 		for k := range b.cold {
@@ -117,6 +132,7 @@ func nextFrame(data string) (content, rest string) {
 type catalog struct {
 	id       epoch.ID
 	manifest *Manifest // nil if it was damaged
+	former   map[serial]*column.Phrases
 	ranges   map[Range][]block
 	frames   int // that were intact
 }
@@ -129,9 +145,13 @@ func parseCatalog(data string, id epoch.ID, pace *pacer) (*catalog, error) {
 		}
 		c.frames++
 		switch r := wire.NewReader(frame[2:]); frame[1] {
-		case manifestFrame:
+		case manifestFrame, formerFrame:
+			var former map[serial]*column.Phrases
+			if frame[1] == formerFrame {
+				former = readFormer(r)
+			}
 			if m, err := DecodeManifest(column.BytesOf(r.Rest()), id); err == nil {
-				c.manifest = m
+				c.manifest, c.former = m, former
 			}
 		case rangeFrame:
 			if blocks := readRangeFrame(r); r.Done() == nil {

@@ -101,12 +101,12 @@ func (j *job) sync() error {
 }
 
 // publish puts a snapshot on the shelf. It takes over blocks, which must come from [gather].
-func (j *job) publish(r *reader, m *Manifest, blocks []block, moveBytes int, minGarbage float64) (*Snapshot, error) {
+func (j *job) publish(r *reader, m *Manifest, blocks []block, toEmpty map[serial]bool, purgedUntil int64) (*Snapshot, error) {
 	j.holding = false
 	if err := j.flush(); err != nil {
 		return nil, err
 	}
-	if err := j.vacate(r, blocks, j.wasteful(blocks, int64(moveBytes), minGarbage)); err != nil {
+	if err := j.vacate(r, blocks, toEmpty); err != nil {
 		return nil, fmt.Errorf("move blocks out of old packs: %w", err)
 	}
 	if err := j.sync(); err != nil {
@@ -115,7 +115,8 @@ func (j *job) publish(r *reader, m *Manifest, blocks []block, moveBytes int, min
 	if err := r.pace.ctx.Err(); err != nil {
 		return nil, err
 	}
-	snap := newSnapshot(j.shelf, m.ID(), m, blocks)
+	snap := newSnapshot(j.shelf, m.ID(), m, blocks, r.dictionaries.forBlocks(r.dictionaries.current, blocks).former)
+	snap.purgedUntil.Store(purgedUntil)
 	if err := j.shelf.add(snap, r.pace); err != nil {
 		return nil, fmt.Errorf("write the index of epoch %s: %w", snap.id, err)
 	}
@@ -133,17 +134,17 @@ const (
 // with most garbage first. A share of minGarbage is worth the whole budget. A
 // sixteenth of the budget goes on any garbage at all, and on small packs: so a
 // small data set keeps no deleted value on disk, and files do not pile up.
-func (j *job) wasteful(blocks []block, budget int64, minGarbage float64) map[serial]bool {
+func (j *job) wasteful(blocks []block, d dictionaries, budget int64, minGarbage float64) map[serial]bool {
 	live := liveBytes(blocks)
 	for _, n := range j.own {
 		delete(live, n)
 	}
-	garbage := map[serial]float64{}
+	garbage, unclean := map[serial]float64{}, j.unclean(blocks, live, d)
 	for n, bytes := range live {
 		switch pk := j.shelf.pack(n); {
 		case pk == nil || pk.suspect.Load():
 			garbage[n] = 1
-		case bytes < pk.size.Load() || bytes < int64(j.shelf.opts.PackBytes/16):
+		case unclean[n] || bytes < int64(j.shelf.opts.PackBytes/16):
 			garbage[n] = 1 - float64(bytes)/float64(pk.size.Load())
 		}
 	}
@@ -180,7 +181,14 @@ func (j *job) vacate(r *reader, blocks []block, chosen map[serial]bool) error {
 	}
 	for i := 0; i < len(blocks) && len(chosen) > 0; i++ {
 		b := &blocks[i]
-		err := cmp.Or(moveWhole(&b.hot, &j.hot, column.Fast), moveWhole(&b.cells, &j.cells, column.Plain), moveWhole(&b.valueHashes, &j.valueHashes, column.Plain))
+		if b.unblanked && (chosen[b.hot.pack] || chosen[b.hot.base.pack]) {
+			hot, err := r.blanked(blocks[i:])
+			if err != nil {
+				return err
+			}
+			b.hot, b.unblanked = patchable{part: j.hot.compress(column.BytesOf(hot), column.Fast, nil)}, false
+		}
+		err := cmp.Or(j.spill(), moveWhole(&b.hot, &j.hot, column.Fast), moveWhole(&b.cells, &j.cells, column.Plain), moveWhole(&b.valueHashes, &j.valueHashes, column.Plain))
 		if err != nil {
 			return err
 		}

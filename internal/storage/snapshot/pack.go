@@ -151,6 +151,16 @@ func (w *packWriter) sync() error {
 	return nil
 }
 
+// finish makes the next part start another pack.
+func (w *packWriter) finish() error {
+	if err := w.flush(); err != nil {
+		return err
+	}
+	err := w.sync()
+	w.close()
+	return err
+}
+
 func (w *packWriter) close() {
 	if w.file != nil {
 		w.file.Close() // whatever matters has been synced

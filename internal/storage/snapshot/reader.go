@@ -17,17 +17,19 @@ import (
 
 // reader fetches and checks parts for one goroutine.
 type reader struct {
-	shelf   *Shelf
-	damaged *atomic.Bool // set on meeting damage; may be nil
-	cache   *cache       // nil for bulk work, which would only flush it
-	pace    *pacer
-	phrases *column.Phrases // those of the snapshot, or of a descendant
+	shelf        *Shelf
+	damaged      *atomic.Bool // set on meeting damage; may be nil
+	cache        *cache       // nil for bulk work, which would only flush it
+	pace         *pacer
+	dictionaries dictionaries
+	paths        []crdt.Path // of the blocks that it reads, for blanking
 
 	buf, sliced                 []byte
 	hotRoom, cellRoom, coldRoom []byte
 	coldOf                      part // the cold part that was read last
 	coldText                    string
-	patch, baseRoom             []byte
+	patch, baseRoom, blankRoom  []byte
+	blanker                     blanker
 	// The records and the cells that were read last.
 	hotRead, cellsRead source
 
@@ -188,7 +190,7 @@ func (r *reader) raw(p *part, room *[]byte) (string, error) {
 }
 
 func (r *reader) decompress(p *part, stored []byte, room *[]byte) (string, error) {
-	text, err := column.Decompress(room, stored, int(p.rawBytes), r.phrases)
+	text, err := column.Decompress(room, stored, int(p.rawBytes), r.dictionaries.of(p.pack))
 	if cap(r.buf) > crdt.BulkyBytes {
 		r.buf = nil
 	}
@@ -212,7 +214,7 @@ func (r *reader) value(x extent) (string, error) {
 	return r.coldText[x.from : x.from+x.size], nil
 }
 
-// alone returns an extent in stored form, with nothing else of its part. It
+// alone returns an extent in stored form, with the manifest's phrases and nothing else of its part. It
 // compresses, by the method given, only what is stored plain or as a patch, or cannot be cut out
 // as it is. The result is valid until the next read.
 func (r *reader) alone(x *extent, how column.Method) ([]byte, error) {
@@ -220,11 +222,13 @@ func (r *reader) alone(x *extent, how column.Method) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if x.isWhole() && !isPatch(stored) && (how == column.Plain || column.MethodOf(stored) != column.Plain) {
+	phrases, storedWith := r.dictionaries.current, r.dictionaries.of(x.pack)
+	outdated := storedWith != phrases && column.MethodOf(stored).UsesPhrases()
+	if x.isWhole() && !isPatch(stored) && !outdated && (how == column.Plain || column.MethodOf(stored) != column.Plain) {
 		return stored, nil
 	}
 	var ok bool
-	r.sliced, ok = r.phrases.AppendSlice(append(r.sliced[:0], byte(column.Sliceable)), stored, int(x.from), int(x.from+x.size))
+	r.sliced, ok = phrases.AppendSlice(append(r.sliced[:0], byte(column.Sliceable)), stored, storedWith, int(x.from), int(x.from+x.size))
 	if ok && len(r.sliced) <= int(x.size) {
 		return r.sliced, nil
 	}
@@ -232,20 +236,28 @@ func (r *reader) alone(x *extent, how column.Method) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.buf = column.Compress(r.buf[:0], column.BytesOf(text), how, r.phrases)
+	r.buf = column.Compress(r.buf[:0], column.BytesOf(text), how, phrases)
 	return r.buf, nil
 }
 
 // verify checks a block against its hashes, which are stronger than checksums.
 func (r *reader) verify(b *block) error {
-	hot, err := r.hashed(&b.hot.part, b.hotHash)
+	var cells string
+	var err error
+	if b.cells.rawBytes > 0 {
+		if cells, err = r.hashed(&b.cells.part, b.cellsHash); err != nil {
+			return err
+		}
+	}
+	hot, err := r.raw(&b.hot.part, nil)
 	if err != nil {
 		return err
 	}
-	if b.cells.rawBytes > 0 {
-		if _, err := r.hashed(&b.cells.part, b.cellsHash); err != nil {
-			return err
-		}
+	if b.unblanked {
+		r.blanker.blank(column.BytesOf(hot), cells, r.paths) // nothing else has these bytes
+	}
+	if sha256.Sum256(column.BytesOf(hot)) != b.hotHash {
+		return r.damage(&b.hot.part, "fails its hash")
 	}
 	if b.valueHashes.rawBytes > 0 {
 		if _, err := r.hashed(&b.valueHashes.part, b.valuesHash); err != nil {

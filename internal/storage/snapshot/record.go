@@ -142,7 +142,7 @@ func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byt
 	for i := range d.entries {
 		e, a := &d.entries[i], d.ages[i]
 		head, listed := uint64(e.Kind), 0
-		if fields < listedFields && list.isNext(e.Path, lastListed) {
+		if fields < listedFields && list.isNext(e.Path, lastListed, d.stamp) {
 			head |= nextPath
 			path = e.Path
 			fields++
@@ -151,7 +151,7 @@ func (d *document) appendBody(b []byte, layout *Layout, list *pathList) (_ []byt
 			path = e.Path
 			fields++
 			if fields <= listedFields && path != "" {
-				listed = list.position(path)
+				listed = list.position(path, d.stamp)
 			}
 			if listed == lastListed+1 { // it has only now been listed
 				head |= nextPath
@@ -235,7 +235,7 @@ func (d *document) decode(rec *record, paths []crdt.Path) error {
 			switch {
 			case listed == 0:
 				path = crdt.Path(r.Text())
-			case listed <= len(paths):
+			case listed <= len(paths) && paths[listed-1] != "":
 				path, lastListed = paths[listed-1], listed
 			default:
 				r.Fail()

@@ -12,9 +12,10 @@ import (
 // batches, because each costs several fsyncs, and all that a crash can lose is
 // the time to fetch one batch again.
 type recorder struct {
-	job      *job
-	id       epoch.ID
-	manifest *Manifest
+	job          *job
+	id           epoch.ID
+	manifest     *Manifest
+	dictionaries *dictionaries
 
 	file      vfs.File // created by the first commit
 	batch     [][]block
@@ -60,7 +61,7 @@ func (r *recorder) write() error {
 		if err != nil {
 			return err
 		}
-		r.file, frames = file, appendManifestFrame(nil, r.manifest)
+		r.file, frames = file, appendManifestFrame(nil, r.manifest, *r.dictionaries)
 	}
 	l := r.job.progress
 	for _, blocks := range r.batch {

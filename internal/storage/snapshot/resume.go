@@ -28,14 +28,15 @@ func (s *Shelf) Build(ctx context.Context, m *Manifest, base *Snapshot) (*Builde
 		ranges: make([][]block, len(m.Ranges)), whole: make([]bool, len(m.Ranges)),
 	}
 	b.job.holding = true
-	b.reader = *b.newReader(ctx)
+	b.dictionaries.current = b.primer.phrases
 	b.scratch = rewriter{
-		layout: m.Layout, list: newPathList(m.Paths, false), job: b.job, newCells: &b.cells,
-		coldMethod: column.Fast, patching: true,
+		layout: m.Layout, list: newPathList(m, 0), job: b.job, newCells: &b.cells,
+		coldMethod: column.Fast, patching: true, blanking: m.forgets(),
 	}
-	b.recorder = recorder{job: b.job, id: b.id, manifest: m}
+	b.recorder = recorder{job: b.job, id: b.id, manifest: m, dictionaries: &b.dictionaries}
 	if base != nil && m.canRead(base.manifest) {
 		b.base = base.Retain()
+		b.dictionaries.inherit(base.dictionaries, base.packs)
 	}
 	if err := b.resume(ctx); err != nil {
 		b.failed = err
@@ -64,6 +65,7 @@ func (b *Builder) resume(ctx context.Context) error {
 		catalogs = append(catalogs, c)
 	}
 
+	b.reader = *b.newReader(ctx)
 	r := b.newReader(ctx)
 	check := r.vouch
 	if repair {
@@ -112,6 +114,11 @@ func (b *Builder) borrowCatalogs(ctx context.Context) (catalogs []*catalog, repa
 		// A candidate that lost may have the same range, compressed with other phrases.
 		if c.id != b.id && (c.manifest == nil || !b.manifest.canRead(c.manifest)) {
 			continue
+		}
+		if c.manifest != nil {
+			b.dictionaries.inherit(dictionaries{column.NewPhrases(c.manifest.Phrases), c.former}, c.packs())
+		} else if l.progress != 0 && b.manifest.forgets() {
+			continue // its dictionaries are lost, and only a repair would check what it reads without them
 		}
 		packs := slices.Collect(maps.Keys(c.packs()))
 		s.mu.Lock()

@@ -28,8 +28,10 @@ type rewriter struct {
 	// coldMethod is for new cold parts. They last for many epochs, so a fold takes
 	// the time to make them small. A builder has a rejoin waiting, and does not.
 	coldMethod column.Method
-	tidyBytes  int  // how much more may be compressed again for tidiness: none, in a builder
-	patching   bool // in a builder; see [patchable]
+	tidyBytes  int         // how much more may be compressed again for tidiness: none, in a builder
+	patching   bool        // in a builder; see [patchable]
+	blanking   bool        // see blank.go
+	written    *pathCounts // counts the records that are put, unless it is nil
 
 	out   []block
 	docs  int // written so long
@@ -42,6 +44,7 @@ type rewriter struct {
 	next                block
 	lastKey, hot, cells []byte
 	newCellStamp        uint64 // the greatest stamp of its new cells, if it has any
+	mayHide             bool   // its cells may hide values that its records, as they were copied, still have
 	values, valueHashes draft
 	scratch, newPatch   []byte
 }
@@ -54,7 +57,7 @@ func (w *rewriter) restart(old scanner) {
 }
 
 func (w *rewriter) startBlock() {
-	w.next, w.borrowing, w.newCellStamp = block{}, false, 0
+	w.next, w.borrowing, w.newCellStamp, w.mayHide = block{}, false, 0, false
 	w.hot, w.cells = emptied(w.hot), w.cells[:0]
 	w.values.reset()
 	w.valueHashes.reset()
@@ -78,19 +81,23 @@ func (w *rewriter) shareBlock(b *block) bool {
 		return w.fail(err)
 	}
 	w.docs += int(b.docs)
-	if !w.newCells.touches(w.docs) {
+	if !w.newCells.touches(w.docs) && !w.converting() {
 		w.out = append(w.out, *b)
 		w.skipBlocks(1)
 		return true
 	}
-	cells, err := w.cellsOf(w.blocks)
+	rest := w.blocks
+	cells, err := w.cellsOf(rest)
 	if err != nil {
 		return w.fail(err)
 	}
 	w.skipBlocks(1)
-	w.emit(*b, cells)
+	w.emitShared(rest, cells)
 	return w.err == nil
 }
+
+// converting reports that the old blocks were hashed with nothing blanked, and the new ones must not be.
+func (w *rewriter) converting() bool { return w.blanking && !w.manifest.forgets() }
 
 // copySettled copies the old documents that come before key, or with the empty
 // key all of them, but stops at any that is unsettled.
@@ -127,9 +134,9 @@ func (w *rewriter) keepRecord(cells string) {
 	if w.err != nil {
 		return
 	}
-	b := &w.blocks[0]
+	rest := w.blocks
 	if w.passed == 0 {
-		w.borrowing = w.canShare(b)
+		w.borrowing = w.canShare(&rest[0])
 	}
 	w.cells = appendDoc(w.cells, cells)
 	if !w.borrowing {
@@ -139,7 +146,7 @@ func (w *rewriter) keepRecord(cells string) {
 	w.docs++
 	w.pass()
 	if w.passed == 0 { // that was the block's last record
-		w.emit(*b, column.StringOf(w.cells))
+		w.emitShared(rest, column.StringOf(w.cells))
 	}
 }
 
@@ -160,6 +167,7 @@ func (w *rewriter) stopBorrowing() {
 
 func (w *rewriter) copyRecord() {
 	w.hot = append(w.hot, w.rec.raw...)
+	w.mayHide = w.mayHide || w.blocks[0].unblanked || w.converting()
 	if w.rec.long.size > 0 {
 		w.values.keep(&w.rec.long)
 		w.valueHashes.keep(&w.rec.valueHash)
@@ -188,6 +196,7 @@ func (w *rewriter) put(d *document) {
 	rec := record{key: d.key, stamp: d.stamp, unsettled: d.unsettled}
 	var sameLong bool
 	w.scratch, rec.long.size, sameLong = d.appendBody(w.scratch[:0], &w.layout, w.list)
+	w.written.addRecord(column.StringOf(w.scratch), 1)
 	start := len(w.hot)
 	w.hot = wire.AppendString(rec.appendHead(w.hot), w.scratch)
 	w.scratch = emptied(w.scratch)
@@ -228,7 +237,15 @@ func (w *rewriter) endBlock() {
 	}
 	b := w.next
 	b.last = string(w.lastKey) // its old block may be gone
-	b.hotHash = sha256.Sum256(w.hot)
+	cells, hashed := w.amendCells(&b, column.StringOf(w.cells)), w.hot
+	if w.blanking && w.mayHide {
+		if w.patching { // so that the records stay as they are in the base
+			w.blankRoom = append(emptied(w.blankRoom), w.hot...)
+			hashed = w.blankRoom
+		}
+		b.unblanked = w.blanker.blank(hashed, cells, w.list.paths) && w.patching
+	}
+	b.hotHash = sha256.Sum256(hashed)
 	var err error
 	b.hot, err = w.storeOver(w.hotRead, &w.job.hot, w.hot, column.Fast, recordBytes) // every fold reads nearly all of these
 	if err == nil {
@@ -241,16 +258,41 @@ func (w *rewriter) endBlock() {
 		w.fail(err)
 		return
 	}
-	w.emit(b, column.StringOf(w.cells))
+	w.emit(b, cells)
 }
 
-// emit gives a block its cells, and adds it to the output. Its documents have been counted.
-func (w *rewriter) emit(b block, carried string) {
-	cells := column.BytesOf(carried)
-	if w.newCells.touches(w.docs) {
-		cells, w.newCellStamp = w.newCells.amend(carried, w.docs-int(b.docs), w.docs)
+// amendCells returns a block's cells, given those that its documents had. They have been counted.
+func (w *rewriter) amendCells(b *block, carried string) string {
+	if !w.newCells.touches(w.docs) {
+		return carried
 	}
-	if err := w.storeCells(&b, cells); err != nil {
+	cells, stamp, hidesMore := w.newCells.amend(carried, w.docs-int(b.docs), w.docs)
+	w.newCellStamp, w.mayHide = stamp, w.mayHide || hidesMore
+	return column.StringOf(cells)
+}
+
+// emitShared is emit for the first of some old blocks, which keeps all of its parts but its cells.
+func (w *rewriter) emitShared(old []block, carried string) {
+	b := old[0]
+	cells := w.amendCells(&b, carried)
+	if w.blanking && cells != "" && (w.mayHide || w.converting()) {
+		if w.hotRead.part != b.hot.part {
+			if _, err := w.recordsOf(old); err != nil {
+				w.fail(err)
+				return
+			}
+		}
+		w.blankRoom = append(emptied(w.blankRoom), w.hotRead.text...)
+		if w.blanker.blank(w.blankRoom, cells, w.list.paths) {
+			b.hotHash, b.unblanked = sha256.Sum256(w.blankRoom), true
+		}
+	}
+	w.emit(b, cells)
+}
+
+// emit gives a block its cells, and adds it to the output.
+func (w *rewriter) emit(b block, cells string) {
+	if err := w.storeCells(&b, column.BytesOf(cells)); err != nil {
 		w.fail(err)
 		return
 	}
@@ -280,7 +322,7 @@ func (w *rewriter) storeCells(b *block, cells []byte) (err error) {
 }
 
 func (w *rewriter) store(to *packWriter, raw []byte, how column.Method) (part, error) {
-	p := to.compress(raw, how, w.phrases)
+	p := to.compress(raw, how, w.dictionaries.current)
 	if err := w.job.spill(); err != nil {
 		return p, err
 	}

@@ -34,6 +34,7 @@ type Shelf struct {
 	cache cache
 	// replays is the memory that all replays on its snapshots share.
 	replays *spill.Pool
+	age     atomic.Int64 // see [Shelf.SetAge]
 
 	// disk is held while index and progress files are read, replaced or deleted.
 	// Lock order: disk, then mu.

@@ -54,7 +54,7 @@ func (s *Shelf) load(l *listing) (*Snapshot, error) {
 		return nil, err
 	}
 	blocks, _ := c.span(0, len(c.manifest.Ranges)-1)
-	snap := newSnapshot(s, l.id, c.manifest, gather(blocks))
+	snap := newSnapshot(s, l.id, c.manifest, gather(blocks), c.former)
 	snap.damaged.Store(c.worn())
 	// A lost pack calls for repair, but the other packs can serve meanwhile.
 	for i := range blocks {
@@ -207,7 +207,7 @@ func (s *Shelf) writeDraft(snap *Snapshot, pace *pacer) (size int64, err error) 
 }
 
 func (s *Shelf) writeFrames(file vfs.File, snap *Snapshot, pace *pacer) (size int64, err error) {
-	buf := appendManifestFrame(nil, snap.manifest)
+	buf := appendManifestFrame(nil, snap.manifest, snap.dictionaries)
 	for rng, synced := 0, int64(0); ; buf = buf[:0] {
 		for ; snap.Has(rng) && len(buf) < spillBytes; rng++ {
 			buf = appendRangeFrame(buf, snap.rangeBlocks(rng))

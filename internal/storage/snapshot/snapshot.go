@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
 // Snapshot is one epoch's documents. It is immutable and safe for concurrent
@@ -22,11 +23,16 @@ type Snapshot struct {
 	opens    atomic.Int64
 	damaged  atomic.Bool
 	keys     atomic.Pointer[keyTable]
+
+	dictionaries dictionaries
+	// purgedUntil is the shelf's age up to which the turns of its packs have been taken: see purge.go.
+	purgedUntil atomic.Int64
 }
 
 // newSnapshot returns a snapshot that is open once. Its blocks must come from [gather].
-func newSnapshot(shelf *Shelf, id epoch.ID, m *Manifest, blocks []block) *Snapshot {
+func newSnapshot(shelf *Shelf, id epoch.ID, m *Manifest, blocks []block, former map[serial]*column.Phrases) *Snapshot {
 	s := &Snapshot{shelf: shelf, id: id, manifest: m, primer: newPrimer(m), blocks: blocks, starts: []int{0}, packs: packsOf(blocks)}
+	s.dictionaries = dictionaries{s.primer.phrases, former}
 	for _, r := range m.Ranges {
 		s.starts = append(s.starts, findBlock(blocks, r.Last)+1)
 	}
@@ -60,7 +66,7 @@ func (s *Snapshot) Damaged() bool { return s.damaged.Load() }
 func (s *Snapshot) rangeBlocks(rng int) []block { return s.blocks[s.starts[rng]:s.starts[rng+1]] }
 
 func (s *Snapshot) bulkReader(ctx context.Context) *reader {
-	return &reader{shelf: s.shelf, damaged: &s.damaged, pace: &pacer{ctx: ctx}, phrases: s.primer.phrases}
+	return &reader{shelf: s.shelf, damaged: &s.damaged, pace: &pacer{ctx: ctx}, dictionaries: s.dictionaries, paths: s.manifest.Paths}
 }
 
 // Get returns a document's entries with all their values, or none if the key is

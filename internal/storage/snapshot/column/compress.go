@@ -146,6 +146,9 @@ func MethodOf(stored []byte) Method {
 	return Method(stored[0])
 }
 
+// UsesPhrases reports whether what it makes can be read only with those.
+func (m Method) UsesPhrases() bool { return m == Text || m == Sliceable }
+
 // IsGood reports whether phrases have done so well that nothing else is worth trying.
 func IsGood(storedBytes, rawBytes int) bool { return storedBytes <= rawBytes/goodRatio }
 

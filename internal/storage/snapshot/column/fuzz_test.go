@@ -50,7 +50,7 @@ func FuzzDecompress(f *testing.F) {
 		if raw, err := Decompress(nil, data, int(size), phrases); err == nil && len(raw) != int(size) {
 			t.Fatalf("got %d bytes, want %d", len(raw), size)
 		}
-		phrases.AppendSlice(nil, data, int(size/2), int(size)+1)
+		phrases.AppendSlice(nil, data, phrases, int(size/2), int(size)+1)
 		// The coders are shared, so they must be none the worse for that.
 		how := methods[int(size)%len(methods)]
 		if raw, err := Decompress(nil, Compress(nil, data, how, phrases), len(data), phrases); err != nil || raw != string(data) {
@@ -64,7 +64,7 @@ func TestEverySliceOfAStoredText(t *testing.T) {
 	stored := phrases.appendSliceable(nil, text)
 	for end := range len(text) + 2 {
 		for from := range end {
-			slice, ok := phrases.AppendSlice([]byte{byte(Sliceable)}, stored, from, end)
+			slice, ok := phrases.AppendSlice([]byte{byte(Sliceable)}, stored, phrases, from, end)
 			if ok != (end <= len(text)) {
 				t.Fatalf("slicing [%d:%d] of %d bytes gave %t", from, end, len(text), ok)
 			}

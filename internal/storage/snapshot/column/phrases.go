@@ -3,6 +3,7 @@ package column
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
@@ -21,9 +22,10 @@ const (
 // a few dozen new ones. That is too little for a general compressor to learn
 // from, but a list learnt once serves even a single document.
 type Phrases struct {
-	text   []byte   // the phrases end to end, with a word to spare; small enough to stay in the cache
-	starts []uint32 // and then the end of the last
-	trie   func() *trie
+	text     []byte   // the phrases end to end, with a word to spare; small enough to stay in the cache
+	starts   []uint32 // and then the end of the last
+	trie     func() *trie
+	compared atomic.Pointer[comparison]
 }
 
 // word is what one instruction copies. Most phrases are shorter.
@@ -34,7 +36,7 @@ type word [16]byte
 func ValidPhrases(list []string) bool {
 	var has [256]bool
 	for _, phrase := range list {
-		if phrase == "" || len(phrase) > maxPhraseBytes {
+		if len(phrase) > maxPhraseBytes {
 			return false
 		}
 		if len(phrase) == 1 {
@@ -117,6 +119,9 @@ func (p *Phrases) appendSliceable(dst []byte, text string) []byte {
 
 // AppendCodes adds text to something that is stored in the form [Sliceable].
 func (p *Phrases) AppendCodes(dst []byte, text string) []byte {
+	if text == "" {
+		return dst
+	}
 	return p.trie().appendCodes(dst, text)
 }
 
@@ -158,33 +163,40 @@ func (p *Phrases) expandSliceable(room, codes []byte) ([]byte, error) {
 	return room[:size], nil
 }
 
-// AppendSlice is [Phrases.AppendCodes] for the bytes [from, end) of a stored text.
-// It copies their codes, so that a document can be cut out of a part, or put
+// AppendSlice is [Phrases.AppendCodes] for the bytes [from, end) of a text that was stored with these phrases or others.
+// It copies their codes where it can, so that a document can be cut out of a part, or put
 // into one, without compressing its neighbours again. It reports false if the
 // text is not in the form [Sliceable], or is too short.
-func (p *Phrases) AppendSlice(dst, stored []byte, from, end int) (_ []byte, ok bool) {
-	if p == nil || MethodOf(stored) != Sliceable {
+func (p *Phrases) AppendSlice(dst, stored []byte, with *Phrases, from, end int) (_ []byte, ok bool) {
+	if p == nil || with == nil || MethodOf(stored) != Sliceable {
 		return dst, false
 	}
+	var lacked []bool
+	if with != p {
+		lacked = with.lackedBy(p)
+	}
 	start := len(dst)
-	copied := 1 // the codes from here on are whole phrases of the slice, and not in dst yet
+	copied := 1        // the codes from here on are whole phrases of the slice, and not in dst yet
+	var pending []byte // text that comes before those
 	for at, offset := 1, 0; ; {
 		if offset >= end {
-			return append(dst, stored[copied:at]...), true
+			return append(p.AppendCodes(dst, StringOf(pending)), stored[copied:at]...), true
 		}
 		if at == len(stored) {
 			return dst[:start], false
 		}
-		phrase, next, ok := p.readCode(stored, at)
+		phrase, next, ok := with.readCode(stored, at)
 		if !ok {
 			return dst[:start], false
 		}
-		size := int(p.starts[phrase+1] - p.starts[phrase])
+		size := int(with.starts[phrase+1] - with.starts[phrase])
 		if offset+size <= from {
 			copied = next
-		} else if offset < from || offset+size > end { // the slice has only some of this phrase
-			inside := p.text[p.starts[phrase]:][max(from-offset, 0):min(end-offset, size)]
-			dst = p.AppendCodes(append(dst, stored[copied:at]...), StringOf(inside))
+		} else if offset < from || offset+size > end || lacked != nil && lacked[phrase] {
+			if copied < at {
+				dst, pending = append(p.AppendCodes(dst, StringOf(pending)), stored[copied:at]...), pending[:0]
+			}
+			pending = append(pending, with.at(phrase)[max(from-offset, 0):min(end-offset, size)]...)
 			copied = next
 		}
 		at, offset = next, offset+size

@@ -57,7 +57,7 @@ func (t *trie) child(node uint32, c byte) uint32 {
 	return t.branch(e).node
 }
 
-// add lists a phrase, which must not be empty, and returns its position.
+// add lists a phrase, and returns its position. An empty one ends at the root, where nothing looks for it.
 func (t *trie) add(phrase string) int32 {
 	var node uint32
 	for i := range len(phrase) {
