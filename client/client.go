@@ -19,7 +19,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -34,7 +33,8 @@ const (
 	// an idempotency key.
 	maxRetryFor = 5 * time.Minute
 
-	attemptTimeout  = time.Minute + api.MaxWait
+	// answerWithin is how long a node may take to begin an answer.
+	answerWithin    = time.Minute + api.MaxWait
 	firstBackoff    = 25 * time.Millisecond
 	maxBackoff      = time.Second
 	maxProblemBytes = 1 << 20
@@ -68,18 +68,7 @@ func WithRetryFor(d time.Duration) Option {
 	return func(c *Client) { c.retryFor = min(d, maxRetryFor) }
 }
 
-// defaultHTTP keeps enough idle connections for a busy application; the
-// standard library's default keeps two. It does not ask for gzip, since the node is
-// usually at the same site. For one across a slow link, pass [http.DefaultClient]
-// to [WithHTTPClient].
-var defaultHTTP = &http.Client{Transport: &http.Transport{
-	Proxy:               http.ProxyFromEnvironment,
-	DialContext:         (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
-	TLSHandshakeTimeout: 10 * time.Second,
-	MaxIdleConnsPerHost: 256,
-	DisableCompression:  true,
-	IdleConnTimeout:     90 * time.Second,
-}}
+var defaultHTTP = &http.Client{Transport: NewTransport()}
 
 // New returns a client of the node at a URL such as "http://127.0.0.1:7400".
 // It connects when first used.
@@ -131,22 +120,28 @@ type request struct {
 	path   string // escaped, with any query
 	header http.Header
 	body   []byte
+	// patience is how long the node may take to begin its answer. Zero is for ever.
+	patience time.Duration
 }
 
 func get(path string) request { return request{method: http.MethodGet, path: path} }
 
 // call sends a request that is safe to repeat, and decodes its answer.
 func call[T any](ctx context.Context, c *Client, req request) (answer T, err error) {
-	deadline := time.Now().Add(c.retryFor)
+	began := time.Now()
+	var deadline time.Time
+	req.patience = answerWithin
 	for attempt := 0; ; attempt++ {
-		limited, cancel := context.WithTimeout(ctx, attemptTimeout)
-		answer, err = callOnce[T](limited, c, req)
-		cancel()
+		answer, err = callOnce[T](ctx, c, req)
+		if attempt == 0 { // the time counts from here, since a dead connection takes longer to notice than most callers allow
+			deadline = time.Now().Add(c.retryFor)
+		}
+		mayBeForgotten := req.header[api.HeaderIdempotencyKey] != nil && time.Since(began) > maxRetryFor
 		if attempt > 0 && api.CodeOf(err) == api.CodeNotFound && req.method == http.MethodDelete && req.header[api.HeaderIdempotencyKey] == nil {
 			// A refusal would say that nothing was changed.
 			return answer, fmt.Errorf("%w at first, and that attempt may have taken effect; now: %s", ErrUnreachable, err.Error())
 		}
-		if !passing(err) || !time.Now().Before(deadline) {
+		if !passing(err) || !time.Now().Before(deadline) || mayBeForgotten {
 			return answer, err
 		}
 		if !backOff(ctx, attempt) {
@@ -189,7 +184,13 @@ func (c *Client) open(ctx context.Context, req request) (io.ReadCloser, error) {
 	if c.token != "" {
 		r.Header.Set("Authorization", "Bearer "+c.token)
 	}
+	r, quiet := endIfSilent(r, req.patience)
 	resp, err := c.http.Do(r)
+	if err != nil {
+		quiet.end()
+	} else {
+		resp.Body = answer{resp.Body, quiet}
+	}
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 		return nil, err
 	}

@@ -18,11 +18,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 )
 
-const (
-	// maxSilence is several of the node's keep-alives.
-	maxSilence    = 30 * time.Second
-	maxEventBytes = 256 << 20
-)
+const maxEventBytes = 256 << 20
 
 // WatchOptions select what a watch reports.
 type WatchOptions struct {
@@ -35,6 +31,8 @@ type WatchOptions struct {
 	// with nothing on the first event and on each reset: the documents that match
 	// follow as changes. One that stops matching comes once more, marked Unmatched.
 	Where json.RawMessage
+	// Broken, if set, is told why each time the watch loses its connection. The first event on the next is an [api.EventView] or a reset.
+	Broken func(error)
 }
 
 // Watch yields events until ctx ends or the node refuses, and then one error.
@@ -50,7 +48,9 @@ func (c *Client) Watch(ctx context.Context, opts WatchOptions) iter.Seq2[api.Eve
 		opts, begun := opts, false
 		deadline := time.Now().Add(c.retryFor)
 		for attempt := 0; ; attempt++ {
+			connected := false
 			err := c.follow(ctx, opts, func(event api.Event) bool {
+				connected = true
 				opts.After = event.ID
 				attempt = 0
 				if begun && event.Type == api.EventReady {
@@ -61,6 +61,9 @@ func (c *Client) Watch(ctx context.Context, opts WatchOptions) iter.Seq2[api.Eve
 			})
 			if err == nil {
 				return
+			}
+			if connected && opts.Broken != nil && ctx.Err() == nil {
+				opts.Broken(err)
 			}
 			patient := c.retryFor > 0 && (begun || time.Now().Before(deadline))
 			if patient && passing(err) && backOff(ctx, attempt) {
@@ -77,11 +80,6 @@ func (c *Client) Watch(ctx context.Context, opts WatchOptions) iter.Seq2[api.Eve
 
 // follow reads one connection's events. It returns nil only if each says to stop.
 func (c *Client) follow(ctx context.Context, opts WatchOptions, each func(api.Event) bool) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(maxSilence, cancel)
-	defer silence.Stop()
-
 	params := url.Values{"prefix": {opts.Prefix}, "docs": {strconv.FormatBool(opts.Docs)}}
 	if len(opts.Where) > 0 {
 		params.Set("where", string(opts.Where))
@@ -90,6 +88,7 @@ func (c *Client) follow(ctx context.Context, opts WatchOptions, each func(api.Ev
 		params.Set("fields", strings.Join(opts.Fields, ","))
 	}
 	req := get("/v1/watch?" + params.Encode())
+	req.patience = maxSilence
 	if opts.After != "" {
 		req.header = http.Header{}
 		req.header.Set("Last-Event-ID", opts.After)
@@ -106,7 +105,6 @@ func (c *Client) follow(ctx context.Context, opts WatchOptions, each func(api.Ev
 	lines.Buffer(nil, maxEventBytes)
 	var data []byte
 	for lines.Scan() {
-		silence.Stop() // the time that the caller takes is not the node's silence
 		if rest, ok := bytes.CutPrefix(lines.Bytes(), []byte("data:")); ok {
 			data = append(data, rest...)
 		} else if len(lines.Bytes()) == 0 && len(data) > 0 {
@@ -119,7 +117,6 @@ func (c *Client) follow(ctx context.Context, opts WatchOptions, each func(api.Ev
 			}
 			data = data[:0]
 		}
-		silence.Reset(maxSilence)
 	}
 	err = cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
 	return fmt.Errorf("%w: the watch broke off: %w", ErrUnreachable, err)

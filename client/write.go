@@ -113,7 +113,7 @@ func (c *Client) write(ctx context.Context, method, path string, body []byte, op
 	if len(o.query) > 0 {
 		path += "?" + o.query.Encode()
 	}
-	req := request{method, path, o.header, body}
+	req := request{method: method, path: path, header: o.header, body: body}
 	if c.retryFor == 0 || o.header[api.HeaderIdempotencyKey] != nil {
 		return call[api.Receipt](ctx, c, req)
 	}

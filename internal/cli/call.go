@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"regexp"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -48,20 +49,24 @@ func clientCommand(cmd *cobra.Command, run func(context.Context, *call) error) *
 	after := flags.String("after-change", "", "first wait until the node shows the write with this `change`")
 	cmd.ValidArgsFunction = cobra.NoFileCompletions
 	return command(cmd, func(ctx context.Context, c *call) error {
-		opts := []client.Option{client.WithToken(*secret), client.WithRetryFor(*retryFor)}
+		transport := client.NewTransport()
+		transport.DisableCompression = isOnThisMachine(*url)
 		if *ca != "" {
-			trusting, err := trust(*ca)
+			roots, err := trust(*ca)
 			if err != nil {
 				return err
 			}
-			opts = append(opts, client.WithHTTPClient(trusting))
+			transport.TLSClientConfig = &tls.Config{RootCAs: roots}
 		}
-		c.node = client.New(*url, opts...).After(*after)
+		defer transport.CloseIdleConnections()
+		c.node = client.New(*url, client.WithToken(*secret), client.WithRetryFor(*retryFor), client.WithHTTPClient(&http.Client{Transport: transport})).After(*after)
 		return run(ctx, c)
 	})
 }
 
-func trust(file string) (*http.Client, error) {
+var isOnThisMachine = regexp.MustCompile(`^(https?://)?(127\.[\d.]+|localhost|\[::1\])([:/]|$)`).MatchString
+
+func trust(file string) (*x509.CertPool, error) {
 	pem, err := os.ReadFile(file)
 	if err != nil {
 		return nil, usagef("read --ca: %w", err)
@@ -70,9 +75,7 @@ func trust(file string) (*http.Client, error) {
 	if !roots.AppendCertsFromPEM(pem) {
 		return nil, usagef("--ca %s holds no PEM certificate", file)
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.TLSClientConfig = &tls.Config{RootCAs: roots}
-	return &http.Client{Transport: transport}, nil
+	return roots, nil
 }
 
 // notef tells a person something that is not part of the result.

@@ -144,6 +144,10 @@ func watchCommand() *cobra.Command {
 		opts.Prefix = c.optional(0, "")
 		opts.Where = json.RawMessage(where)
 		var view api.View
+		opts.Broken = func(err error) {
+			view = api.View{} // so that it is printed again on the next connection
+			fmt.Fprintf(c.stderr, "Changes are not being shown, until it has connected again: %v\n", err)
+		}
 		for event, err := range c.node.Watch(ctx, opts) {
 			if ctx.Err() != nil {
 				break // an interrupt is how a watch is meant to end

@@ -8,6 +8,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/stdlib"
 	_ "modernc.org/sqlite" // the driver "sqlite"
+
+	"github.com/tidewater-freight/tideline/client"
 )
 
 var (
@@ -26,6 +28,7 @@ func connect(database string) (db *sql.DB, postgres bool, err error) {
 		}
 		// A named statement would outlive the sink on a pooler's connection, and clash with the next one's.
 		cfg.DefaultQueryExecMode = pgx.QueryExecModeDescribeExec
+		cfg.DialFunc = client.NewDialer().DialContext
 		return stdlib.OpenDB(*cfg), true, nil
 	}
 	if otherAddress.MatchString(database) {

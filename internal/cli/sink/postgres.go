@@ -23,6 +23,14 @@ func checkEncoding(ctx context.Context, tx *sql.Tx) error {
 	return nil
 }
 
+// letGoIfLost has the server probe the connection during this transaction. If the sink's
+// machine lost power in it, the server would otherwise keep its locks from the next sink for hours.
+func letGoIfLost(ctx context.Context, tx *sql.Tx) error {
+	_, err := tx.ExecContext(ctx, `SELECT set_config('tcp_keepalives_idle', '10', TRUE), set_config('tcp_keepalives_interval', '5', TRUE),
+		set_config('tcp_keepalives_count', '3', TRUE), set_config('tcp_user_timeout', '25000', TRUE)`)
+	return err
+}
+
 // escapeKey stands in for the one character that PostgreSQL's text cannot hold. No two keys come out the same.
 var escapeKey = strings.NewReplacer("\x00", "␀", "␀", "␛␀", "␛", "␛␛")
 

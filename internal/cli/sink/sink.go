@@ -155,7 +155,13 @@ func (s *Sink) inTransaction(ctx context.Context, work func(context.Context, *sq
 			return err
 		}
 		s.attempts = 0
-		if err = work(ctx, tx); err == nil {
+		if s.postgres {
+			err = letGoIfLost(ctx, tx)
+		}
+		if err == nil {
+			err = work(ctx, tx)
+		}
+		if err == nil {
 			return tx.Commit()
 		}
 		_ = tx.Rollback() // the first error is the one to report

@@ -24,6 +24,7 @@ func TestSlowReadersHoldNoMoreThanTheBudget(t *testing.T) {
 	c.do("PUT /v1/docs/small", `{}`).is(200)
 	server := httpapi.New(c.Node, httpapi.Options{Budget: budget.New(2 * budgetBytes)})
 	get := func(path string, meanwhile func()) int {
+		meanwhile = sync.OnceFunc(meanwhile) // an answer may go in several pieces
 		client := slowReader{httptest.NewRecorder(), func(string) { meanwhile() }}
 		server.ServeHTTP(client, httptest.NewRequest("GET", "http://localhost"+path, nil))
 		return client.Code

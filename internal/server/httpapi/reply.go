@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -40,8 +41,18 @@ func send(w http.ResponseWriter, status int, contentType []string, body []byte) 
 	h["Content-Length"] = []string{strconv.Itoa(len(body))}
 	beginAnswer(w)
 	w.WriteHeader(status)
-	_, _ = w.Write(body)
+	for piece := range slices.Chunk(body, answerPieceBytes) {
+		if _, err := w.Write(piece); err != nil {
+			return
+		}
+		if len(piece) == answerPieceBytes {
+			beginAnswer(w)
+		}
+	}
 }
+
+// answerPieceBytes must be taken within each writeTimeout, which a link of 10 kbit/s can do.
+const answerPieceBytes = 128 << 10
 
 // maxPooledBytes keeps the rare large answer from pinning its buffer.
 const maxPooledBytes = 64 << 10

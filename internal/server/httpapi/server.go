@@ -26,7 +26,7 @@ const (
 	// A shorter one for headers closes connections that a client's pool has opened
 	// and not yet used, and a write sent at that moment gets no answer.
 	bodyTimeout    = 2 * time.Minute
-	writeTimeout   = 2 * time.Minute  // to take a whole answer, or each piece of a stream
+	writeTimeout   = 2 * time.Minute  // to take each piece of an answer
 	idleTimeout    = 5 * time.Minute  // between requests
 	compactTimeout = 15 * time.Minute // for an epoch to be folded and agreed
 	stopGrace      = 5 * time.Second  // for requests in flight when the server stops
