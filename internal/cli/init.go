@@ -20,6 +20,9 @@ func initCommand() *cobra.Command {
 Every other depot starts with an empty folder, and joins through serve --peer.`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, c *call) error {
+		if err := cfg.Form.Check(); err != nil {
+			return usageError{err}
+		}
 		if importFile != "" {
 			in, err := openInput(importFile, c.stdin)
 			if err != nil {
@@ -36,7 +39,8 @@ Every other depot starts with an empty folder, and joins through serve --peer.`,
 		return c.result(map[string]api.Epoch{"epoch": view.APIEpoch(id)}, "epoch %d %s", id.Number, id.Hash)
 	})
 	addDepotFlags(cmd, &cfg.DataDir, &cfg.CredentialFile)
-	cmd.Flags().StringVar(&importFile, "import", "", "start with the documents in this `file`, one {\"key\", \"doc\"} a line; - is standard input")
+	cmd.Flags().StringVar(&importFile, "import", "", "start with the documents in this `file`, as import reads it; - is standard input")
+	addFormFlags(cmd, &cfg.Form)
 	return cmd
 }
 

@@ -72,12 +72,20 @@ or may not show. For an exact copy of a node, use backup.`,
 	return cmd
 }
 
+func addFormFlags(cmd *cobra.Command, form *importer.Form) {
+	cmd.Flags().StringVar(&form.Key, "key", "", "take each record, of JSON or CSV, as a document, with a key by this `pattern`, such as 'manifest/{id}'")
+	cmd.Flags().StringVar(&form.Decimal, "decimal", "", "the `mark` that numbers have in CSV, . or ,")
+	cmd.Flags().StringArrayVar(&form.Text, "text", nil, "keep this `column` of CSV as text, even where it looks like a number; may be repeated")
+}
+
 func importCommand() *cobra.Command {
+	var form importer.Form
 	cmd := clientCommand(&cobra.Command{
 		Use:   "import [FILE]",
-		Short: `Put documents from a file with one {"key", "doc"} a line`,
+		Short: "Put documents from a file of JSON or CSV",
 		Long: `Put documents from a file, or standard input, with one {"key", "doc"} a line.
 They may also be pretty-printed or in one array, and the file may be gzipped.
+With --key each record is itself a document, and the file may be CSV.
 A document may have a "ttl", or "expires"; it is skipped if that time has passed
 by the node's clock.
 The whole file is checked first, in the temporary folder, so a bad line or a
@@ -86,12 +94,15 @@ after a failure it is safe to run the command again.
 To load a new swarm, init --import is much faster.`,
 		Args: cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, c *call) error {
+		if err := form.Check(); err != nil {
+			return usageError{err}
+		}
 		in, err := openInput(c.optional(0, "-"), c.stdin)
 		if err != nil {
 			return err
 		}
 		defer in.Close()
-		file, err := checkedImport(ctx, in)
+		file, err := checkedImport(ctx, form, in)
 		if err != nil {
 			return fmt.Errorf("nothing was imported: %w", err)
 		}
@@ -124,12 +135,13 @@ To load a new swarm, init --import is much faster.`,
 		}
 		return c.result(map[string]int{"imported": done.count}, "imported %d documents", done.count)
 	})
+	addFormFlags(cmd, &form)
 	cmd.ValidArgsFunction = nil // complete file names
 	return cmd
 }
 
 // checkedImport reads a whole file, and refuses what the node would.
-func checkedImport(ctx context.Context, in io.Reader) (*importer.File, error) {
+func checkedImport(ctx context.Context, form importer.Form, in io.Reader) (*importer.File, error) {
 	dir, err := os.MkdirTemp("", "tideline-import-")
 	if err != nil {
 		return nil, err
@@ -140,7 +152,7 @@ func checkedImport(ctx context.Context, in io.Reader) (*importer.File, error) {
 		return nil, err
 	}
 	defer unlock.Close()
-	file, err := importer.Sort(ctx, scratch, in)
+	file, err := form.Sort(ctx, scratch, in)
 	if err != nil {
 		return nil, err
 	}

@@ -17,8 +17,9 @@ import (
 // InitConfig describes the start of a swarm.
 type InitConfig struct {
 	DataDir, CredentialFile string
-	// Import has one {"key", "doc"} a line, in any order. It may be nil.
+	// Import has documents in that form, in any order. It may be nil.
 	Import io.Reader
+	Form   importer.Form
 }
 
 // Init writes a swarm's first epoch to an empty data folder.
@@ -37,7 +38,7 @@ func Init(ctx context.Context, cfg InitConfig) (epoch.ID, error) {
 	}
 	var genesis epoch.Hash
 	rand.Read(genesis[:])
-	first, err := replica.Found(ctx, storeConfig(disk, cred.Name(), nil), genesis, importer.Sorted(ctx, disk, cfg.Import))
+	first, err := replica.Found(ctx, storeConfig(disk, cred.Name(), nil), genesis, cfg.Form.Sorted(ctx, disk, cfg.Import))
 	if err != nil {
 		return epoch.ID{}, err
 	}

@@ -1,9 +1,9 @@
-// Package importer reads a file of documents, each a {"key", "doc"}, and
+// Package importer reads a file of documents, in JSON or CSV, and
 // returns them in key order. The file may be far larger than memory: it is
 // sorted a part at a time, and the parts, spilled to disk, are then merged. This
 // is an external merge sort.
 //
-// [Read] is the only parser of such files. It refuses a key that is not Unicode,
+// [Form.Read] is the only parser of such files. It refuses a key that is not Unicode,
 // where encoding/json would repair it, and its errors name the line.
 package importer
 
@@ -34,14 +34,14 @@ var spillBytes = 128 << 20
 type File struct{ spills []*spill }
 
 // Sort reads a whole file. Nothing is left in scratch once the result is closed.
-func Sort(ctx context.Context, scratch vfs.FS, in io.Reader) (*File, error) {
-	spills, err := split(ctx, scratch, in)
-	f := &File{spills}
+func (f Form) Sort(ctx context.Context, scratch vfs.FS, in io.Reader) (*File, error) {
+	spills, err := f.split(ctx, scratch, in)
+	file := &File{spills}
 	if err != nil {
-		f.Close()
+		file.Close()
 		return nil, err
 	}
-	return f, nil
+	return file, nil
 }
 
 // Close gives the scratch space back.
@@ -58,20 +58,20 @@ func (f *File) All(yield func(Document, error) bool) {
 	}
 }
 
-// Sorted is [Sort] and [File.All], for a caller that needs one pass.
-func Sorted(ctx context.Context, scratch vfs.FS, in io.Reader) iter.Seq2[Document, error] {
+// Sorted is [Form.Sort] and [File.All], for a caller that needs one pass.
+func (f Form) Sorted(ctx context.Context, scratch vfs.FS, in io.Reader) iter.Seq2[Document, error] {
 	return func(yield func(Document, error) bool) {
-		f, err := Sort(ctx, scratch, in)
+		file, err := f.Sort(ctx, scratch, in)
 		if err != nil {
 			yield(Document{}, err)
 			return
 		}
-		defer f.Close()
-		f.All(yield)
+		defer file.Close()
+		file.All(yield)
 	}
 }
 
-func split(ctx context.Context, scratch vfs.FS, in io.Reader) (spills []*spill, err error) {
+func (f Form) split(ctx context.Context, scratch vfs.FS, in io.Reader) (spills []*spill, err error) {
 	var docs []Document
 	size := 0
 	flush := func() error {
@@ -84,7 +84,7 @@ func split(ctx context.Context, scratch vfs.FS, in io.Reader) (spills []*spill, 
 		size = 0
 		return nil
 	}
-	for d, err := range Read(in) {
+	for d, err := range f.Read(in) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return spills, err
 		}

@@ -25,7 +25,7 @@ import (
 func sorted(t *testing.T, ctx context.Context, scratch *memfs.FS, in io.Reader) (docs []string, err error) {
 	defer func(n int) { spillBytes = n }(spillBytes)
 	spillBytes = 500
-	for d, failure := range Sorted(ctx, scratch, in) {
+	for d, failure := range (Form{}).Sorted(ctx, scratch, in) {
 		if err = failure; err == nil {
 			docs = append(docs, d.Key+string(d.Doc))
 		}
@@ -88,7 +88,7 @@ func TestEverySpellingOfAFileReadsTheSame(t *testing.T) {
 	array := "[" + first + ",\r\n" + second + "]\n"
 	for _, file := range []string{lines, "\ufeff" + lines, wide, zipped.String(), array, "{\n" + first[1:] + second} {
 		var got []string
-		for d, err := range Read(iotest.OneByteReader(strings.NewReader(file))) {
+		for d, err := range (Form{}).Read(iotest.OneByteReader(strings.NewReader(file))) {
 			got = append(got, fmt.Sprint(d.Line, d.Key, string(d.Doc), err))
 		}
 		if want := []string{`1å{"n":1}<nil>`, `2b{"n":2}<nil>`}; !slices.Equal(got, want) {
@@ -124,7 +124,7 @@ func FuzzRead(f *testing.F) {
 	f.Add("{\"key\":\"a\",\"doc\":{}}\n\n{\"key\":\"\xe5\",\"doc\":{}}")
 	f.Add(`{"key":"\ud800","doc":{}}`)
 	f.Fuzz(func(t *testing.T, file string) {
-		for d, err := range Read(strings.NewReader(file)) {
+		for d, err := range (Form{}).Read(strings.NewReader(file)) {
 			altered := strings.ContainsRune(d.Key, utf8.RuneError) && !strings.Contains(file, "\ufffd") && !strings.Contains(strings.ToLower(file), `\ufffd`)
 			if err == nil && (d.Key == "" || altered || !json.Valid(d.Doc)) {
 				t.Fatalf("read %q with %q", d.Key, d.Doc)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/klauspost/compress/gzip"
@@ -38,20 +39,32 @@ type record struct {
 }
 
 // Read yields the documents in the file's own order. They may follow one another or be in one
-// array, on any number of lines, and the file may be gzipped. An error ends the sequence.
-func Read(in io.Reader) iter.Seq2[Document, error] {
+// array, on any number of lines, and the file may be gzipped. With a key it may be CSV. An error ends the sequence.
+func (f Form) Read(in io.Reader) iter.Seq2[Document, error] {
 	return func(yield func(Document, error) bool) {
-		text, err := textOf(in)
-		if err == nil {
-			r := &reader{text: text, line: 1}
-			r.decoder = json.NewDecoder(r)
-			r.decoder.DisallowUnknownFields()
-			err = r.each(func(d Document) bool { return yield(d, nil) })
-		}
-		if err != nil {
+		if err := f.each(in, func(d Document) bool { return yield(d, nil) }); err != nil {
 			yield(Document{}, err)
 		}
 	}
+}
+
+func (f Form) each(in io.Reader, yield func(Document) bool) error {
+	in, err := textOf(in)
+	if err != nil {
+		return err
+	}
+	text := bufio.NewReader(in)
+	start, err := text.Peek(text.Size())
+	if err != nil && err != io.EOF {
+		return err
+	}
+	if start = bytes.TrimSpace(start); f.Key != "" && len(start) > 0 && start[0] != '{' && start[0] != '[' {
+		return f.eachRow(text, yield)
+	}
+	r := &reader{form: f, text: text, line: 1}
+	r.decoder = json.NewDecoder(r)
+	r.decoder.DisallowUnknownFields()
+	return r.each(yield)
 }
 
 func textOf(in io.Reader) (io.Reader, error) {
@@ -69,6 +82,7 @@ func textOf(in io.Reader) (io.Reader, error) {
 
 // reader feeds a decoder, and keeps the text that it has yet to finish with, by which it knows the line.
 type reader struct {
+	form    Form
 	text    io.Reader
 	decoder *json.Decoder
 	ahead   bytes.Buffer
@@ -137,10 +151,18 @@ func (r *reader) each(yield func(Document) bool) error {
 func (r *reader) document() (Document, error) {
 	line := r.nextLine()
 	if !bytes.HasPrefix(r.next(), []byte("{")) && len(r.next()) > 0 {
-		return Document{Line: line}, fmt.Errorf(`it must be a JSON object with a "key" and a "doc", and not CSV or other text: %.40q`, r.next())
+		return Document{Line: line}, fmt.Errorf(`it must be a JSON object. For CSV, give --key: %.40q`, r.next())
 	}
 	var rec record
-	err := r.decoder.Decode(&rec)
+	var err error
+	if r.form.Key == "" {
+		err = r.decoder.Decode(&rec)
+	} else if err = r.decoder.Decode(&rec.Doc); err == nil {
+		rec.Key, err = r.form.keyOfJSON(rec.Doc)
+	}
+	if err != nil && strings.HasPrefix(err.Error(), "json: unknown field") {
+		err = fmt.Errorf(`%w. If each record is itself a document, give --key`, err)
+	}
 	rec.Line = r.nextLine() // the decoder may only now have read that far
 	if err != nil {
 		return rec.Document, err

@@ -1,0 +1,55 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+)
+
+func readAll(form Form, file string) (docs string) {
+	for d, err := range form.Read(strings.NewReader(file)) {
+		if err != nil {
+			return err.Error()
+		}
+		docs += d.Key + string(d.Doc)
+	}
+	return docs
+}
+
+func TestRecordsReadTheSameHoweverTheyWereSaved(t *testing.T) {
+	const want = `m/1{"cold":true,"id":1,"ship":"Åse & Co, Bergen","tons":1234.5}m/2{"id":2,"tons":7}`
+	for file, decimal := range map[string]string{
+		"id,ship,tons,cold\n1,\"Åse & Co, Bergen\",1234.5,true\n2,,7,":                                                   "",
+		"\ufeffsep=;\r\nManifests;;;;\r\n\r\nid;ship;tons;cold;\r\n1;Åse & Co, Bergen;1.234,5;TRUE;\r\n;;;;\r\n2;;7\r\n": ",",
+		"id\tship\ttons\tcold\n1\tÅse & Co, Bergen\t1,234.5\tTrue\nid\tship\ttons\tcold\n2\t\t7\t\n":                     ".",
+		`[{"cold":true,"id":1,"ship":"Åse & Co, Bergen","tons":1234.5}, {"id":2,"tons":7}]`:                              "",
+	} {
+		if got := readAll(Form{Key: "m/{id}", Decimal: decimal}, file); got != want {
+			t.Errorf("%q: got %s", file, got)
+		}
+	}
+	if got := readAll(Form{Key: "{id}", Text: []string{"id"}}, "id\n007\n12\n"); got != `007{"id":"007"}12{"id":"12"}` {
+		t.Errorf("a column of text gave %s", got)
+	}
+}
+
+func TestARecordThatIsInDoubtIsNamed(t *testing.T) {
+	for file, want := range map[string]string{
+		"title\nid;tons\n1;2\n2;1,5":                        `line 4: "1,5" may be a number`,
+		"id;tons\n1;1.234":                                  `line 2: "1.234" may be a number`,
+		"id,zip\n1,0150\n2,5003":                            `line 3: "5003" would be a number, and "0150"`,
+		"id,ship\n1,Ada,Bea":                                `line 2: "Bea" is in a column that has no name`,
+		"id,ship\n,Total":                                   "line 2: it has no text or number for the key's {id}",
+		"id,ship\n1,\"Ada\n2,Bea":                           "line 2: extraneous or missing",
+		"id,ship\n1,\xc5se":                                 "line 2: it must be UTF-8",
+		"id,ship\r1,Ada\r":                                  "carriage return",
+		"id,tons\n1,2\nTotal,2":                             `line 3: "1" would be a number, and "Total"`,
+		"id,id\n1,2":                                        "two columns",
+		"name,ship\n1,Ada":                                  `nor CSV with the columns ["id"]`,
+		`{"id":1}` + "\n" + `{"id":null}`:                   "line 2: it has no text",
+		"id,note\n1," + strings.Repeat("x", 2*maxLineBytes): "line 2: it is over",
+	} {
+		if got := readAll(Form{Key: "m/{id}"}, file); !strings.Contains(got, want) {
+			t.Errorf("%.40q: got %.200s", file, got)
+		}
+	}
+}
