@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -17,8 +18,8 @@ func tokenCommand() *cobra.Command {
 		Short: "List the swarm-wide tokens",
 		Args:  cobra.NoArgs,
 	}, func(ctx context.Context, c *call) error {
-		return printList(c, listed(c.node.Tokens(ctx)), "NAME\tROLE\tPREFIXES", func(t api.Token) []string {
-			return []string{t.Name, t.Role, cmp.Or(strings.Join(t.Prefixes, " "), "(all keys)")}
+		return printList(c, listed(c.node.Tokens(ctx)), "NAME\tROLE\tPREFIXES\tWRITES ONLY UNDER\tDEPOT", func(t api.Token) []string {
+			return []string{t.Name, t.Role, cmp.Or(strings.Join(t.Prefixes, " "), "(all keys)"), strings.Join(t.WritePrefixes, " "), cmp.Or(t.Depot, "(any)")}
 		})
 	})
 	revoke := clientCommand(&cobra.Command{
@@ -57,8 +58,8 @@ it again on SIGHUP. The first admin token is made so. To revoke one, delete its 
 		switch {
 		case file == "":
 			issued, err = c.node.IssueToken(ctx, wanted)
-		case wanted.Prefixes != nil:
-			return usagef("only a swarm-wide token can be limited to prefixes: leave out --tokens")
+		case wanted.Prefixes != nil || wanted.WritePrefixes != nil || wanted.Depot != "":
+			return usagef("only a swarm-wide token can be limited to prefixes or a depot: leave out --tokens")
 		default:
 			issued.Secret, err = token.Issue(file, wanted.Name, role)
 		}
@@ -69,6 +70,13 @@ it again on SIGHUP. The first admin token is made so. To revoke one, delete its 
 	})
 	cmd.Flags().StringVar(&wanted.Role, "role", "", "read, write or admin")
 	cmd.Flags().StringArrayVar(&wanted.Prefixes, "prefix", nil, "limit the token to keys that start with this `text`; may be repeated")
+	cmd.Flags().StringArrayVar(&wanted.WritePrefixes, "write-prefix", nil, "limit its writes, and not its reads, to keys that start with this `text`; may be repeated")
+	cmd.Flags().Func("depot", "have only the depot of this `name` honour it", func(name string) error {
+		if wanted.Depot = name; name == "" {
+			return errors.New("it is empty")
+		}
+		return nil
+	})
 	cmd.Flags().StringVar(&file, "tokens", "", "add it to this `file` of tokens, made if absent")
 	require(cmd, "role")
 	return cmd

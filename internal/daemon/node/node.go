@@ -88,6 +88,7 @@ type Node struct {
 	stop       context.CancelFunc
 	stopped    chan struct{}
 	last       lastFigures
+	name       string
 	alarms     func() []string
 	tending    sync.WaitGroup // what runs beside the loop
 }
@@ -113,7 +114,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	} else if cfg.Uptime == nil {
 		cfg.Uptime = machineUptime()
 	}
-	n := &Node{unlock: unlock, alarms: cfg.Alarms, stopped: make(chan struct{})}
+	n := &Node{name: sc.Name, unlock: unlock, alarms: cfg.Alarms, stopped: make(chan struct{})}
 	hasRoom := func() error { return vfs.CheckRoom(disk, 0) }
 	n.superseded, err = superseded.Open(superseded.Config{
 		Name: sc.Name, Dir: filepath.Join(cfg.DataDir, supersededDir), HasRoom: hasRoom, Log: sc.Log,
@@ -183,6 +184,9 @@ func storeConfig(disk vfs.FS, name string, log *slog.Logger) store.Config {
 	writer := clock.WriterID(max(binary.LittleEndian.Uint64(b[:]), 1))
 	return store.Config{FS: disk, Name: name, Writer: writer, Now: time.Now, Wall: time.Now, Log: cmp.Or(log, slog.Default())}
 }
+
+// Name is the depot's.
+func (n *Node) Name() string { return n.name }
 
 // PeerAddr is the address on which the node listens for peers.
 func (n *Node) PeerAddr() string { return n.transport.Addr() }

@@ -69,7 +69,7 @@ func (s *Server) authorize(r *http.Request, need token.Role) (token.Grant, error
 	case grant.Role < need:
 		err = api.Errorf(api.CodeForbidden, "this needs the %s role, and the token has %s", need, grant.Role)
 	}
-	return grant, err
+	return grant.For(need), err
 }
 
 func secretOf(r *http.Request) string {

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/server/budget"
+	"github.com/tidewater-freight/tideline/internal/server/token"
 )
 
 func (s *Server) get(w http.ResponseWriter, r *http.Request, key string) error {
@@ -132,7 +133,7 @@ func (s *Server) batch(w http.ResponseWriter, r *http.Request, _ string) error {
 		for i := range edits {
 			keys[i] = edits[i].Key
 		}
-		if err := s.checkKeys(r, keys...); err != nil {
+		if err := s.checkKeys(r, token.Write, keys...); err != nil {
 			return nil, err
 		}
 		// The writes had arrived before the body was read, but under these keys they may wait for others.

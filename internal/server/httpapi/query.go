@@ -42,7 +42,7 @@ func (s *Server) query(w http.ResponseWriter, r *http.Request, _ string) error {
 	if q.Limit < 1 || q.Limit > api.MaxPageLimit {
 		return api.Errorf(api.CodeBadRequest, "limit must be from 1 to %d", api.MaxPageLimit)
 	}
-	if err := s.checkKeys(r, q.Prefix); err != nil {
+	if err := s.checkKeys(r, token.Read, q.Prefix); err != nil {
 		return err
 	}
 	if err := s.awaitAfter(w, r, front.Scope{Key: q.Prefix, IsPrefix: true}); err != nil {

@@ -33,7 +33,7 @@ func (s *Server) status(w http.ResponseWriter, r *http.Request, _ string) (err e
 	status.Voters = orEmpty(status.Voters)
 	status.Neighbours = orEmpty(status.Neighbours)
 	status.Alarms = orEmpty(status.Alarms)
-	if s.checkKeys(r, "") != nil { // the token is not for every key
+	if s.checkKeys(r, token.Read, "") != nil { // the token is not for every key
 		status.Alarms = slices.Clone(status.Alarms)
 		for i, alarm := range status.Alarms {
 			status.Alarms[i] = listOfKeys.ReplaceAllString(alarm, "(this token may not see their keys)")

@@ -59,6 +59,25 @@ func TestAMisspeltSwitchIsNotTakenForOff(t *testing.T) {
 	}
 }
 
+func TestATokenMayReadMoreThanItWritesAndBeForOneDepot(t *testing.T) {
+	c := alone(t)
+	issue := func(name, limits string) string {
+		return "Authorization: Bearer " + c.do("POST /v1/tokens", `{"name":"`+name+`","role":"write",`+limits+`}`).is(200).field("secret")
+	}
+	gate := issue("gate", `"write_prefixes":["gate/"],"depot":"alpha"`)
+	c.do("PUT /v1/docs/crane/7", `{}`).is(200)
+	c.do("GET /v1/docs", "", gate).is(200, "crane/7")
+	c.do("PUT /v1/docs/gate/1", `{}`, gate).is(200)
+	c.do("DELETE /v1/docs/crane/7", "", gate).refused(403, "forbidden")
+	c.do("POST /v1/batch", `{"edits":[{"op":"delete","key":"gate/1"},{"op":"delete","key":"crane/7"}]}`, gate).refused(403, "forbidden")
+	c.do("POST /v1/quarantine/discard?all=true", "", gate).refused(403, "forbidden")
+	c.do("GET /v1/docs/gate/1", "", issue("elsewhere", `"depot":"beta"`)).is(401)
+	c.do("GET /v1/tokens", "").is(200, `"role":"write","write_prefixes":["gate/"],"depot":"alpha"`)
+	for _, limits := range []string{`"write_prefixes":null`, `"write_prefixes":[]`, `"depot":""`, `"prefixes":["a/"],"write_prefixes":["b/"]`} {
+		c.do("POST /v1/tokens", `{"name":"bad","role":"write",`+limits+`}`).refused(400, "bad_request")
+	}
+}
+
 func TestNoPrefixesAreNotEveryKey(t *testing.T) {
 	c := alone(t)
 	c.do("POST /v1/tokens", `{"name":"unset","role":"write","prefixes":null}`).refused(400, "bad_request")

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -44,8 +45,8 @@ func keyOfEntry(id string) string {
 }
 
 // checkKeys refuses keys or prefixes that the request's token is not for.
-func (s *Server) checkKeys(r *http.Request, keys ...string) error {
-	grant, err := s.authorize(r, token.Read)
+func (s *Server) checkKeys(r *http.Request, need token.Role, keys ...string) error {
+	grant, err := s.authorize(r, need)
 	for i := 0; i < len(keys) && err == nil; i++ {
 		err = grant.Check(keys[i])
 	}
@@ -63,13 +64,19 @@ func (s *Server) tokens(w http.ResponseWriter, _ *http.Request, _ string) error 
 func (s *Server) issueToken(w http.ResponseWriter, r *http.Request, _ string) error {
 	var wanted struct {
 		api.Token
-		// SentPrefixes tells a null, which is perhaps an unset variable, from prefixes that were left out.
-		SentPrefixes json.RawMessage `json:"prefixes"`
+		// These tell a null or an empty name, which is perhaps an unset variable, from a limit that was left out.
+		SentPrefixes      json.RawMessage `json:"prefixes"`
+		SentWritePrefixes json.RawMessage `json:"write_prefixes"`
+		SentDepot         json.RawMessage `json:"depot"`
 	}
 	if err := s.readObject(w, r, &wanted); err != nil {
 		return err
 	}
-	if err := readOption("prefixes", wanted.SentPrefixes, &wanted.Prefixes); err != nil {
+	if err := cmp.Or(
+		readOption("prefixes", wanted.SentPrefixes, &wanted.Prefixes),
+		readOption("write_prefixes", wanted.SentWritePrefixes, &wanted.WritePrefixes),
+		readOption("depot", wanted.SentDepot, &wanted.Depot),
+	); err != nil {
 		return api.Errorf(api.CodeBadRequest, "%v", err)
 	}
 	issued, err := s.gate.Issue(r.Context(), wanted.Token)

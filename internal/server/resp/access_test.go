@@ -15,6 +15,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/server/token"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
@@ -55,6 +56,19 @@ func TestTokensOverTLS(t *testing.T) {
 	must(t, os.WriteFile(file, readerOnly, 0o600))
 	must(t, tokens.Reload())
 	refused(t, gate.HSet(ctx, "a", "x", 3).Err(), "NOAUTH")
+}
+
+func TestATokenMayReadMoreThanItWrites(t *testing.T) {
+	ctx, d, c := start(t)
+	must(t, c.HSet(ctx, "crane/7", "x", 1).Err())
+	issued, err := d.Client.IssueToken(ctx, api.Token{Name: "gate", Role: "write", WritePrefixes: []string{"gate/"}})
+	must(t, err)
+	gate := connect(t, redis.Options{Addr: c.Options().Addr, Password: issued.Secret})
+	must(t, gate.HGet(ctx, "crane/7", "x").Err())
+	must(t, gate.HSet(ctx, "gate/1", "x", 1).Err())
+	for _, command := range [][]any{{"HSET", "crane/7", "x", 2}, {"DEL", "gate/1", "crane/7"}, {"HINCRBYFLOAT", "crane/7", "x", 0.5}, {"EXPIRE", "crane/7", 1}} {
+		refused(t, gate.Do(ctx, command...).Err(), "NOPERM")
+	}
 }
 
 func TestAStrangerCanOnlyLogIn(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/selector"
+	"github.com/tidewater-freight/tideline/internal/server/token"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -130,7 +131,7 @@ var errOvertaken = errors.New("the field has changed")
 // so unlike HINCRBY this does not add up with the same command at other depots.
 func (s *session) hincrbyfloat(args []string) error {
 	key, name := args[0], args[1]
-	if err := s.checkKeys(key); err != nil {
+	if err := s.checkKeys(token.Write, key); err != nil {
 		return err
 	}
 	amount, ok := parseFloat(args[2])

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/token"
 )
 
 const (
@@ -81,7 +82,7 @@ func (s *session) scan(args []string) (err error) {
 			return errSyntax
 		}
 	}
-	if err := s.checkKeys(q.Prefix); err != nil {
+	if err := s.checkKeys(token.Read, q.Prefix); err != nil {
 		return err
 	}
 	page, err := s.backend.Scan(s.ctx, q)

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -62,7 +63,7 @@ func (s *session) role() token.Role {
 }
 
 // checkKeys refuses keys or prefixes that the client's token is not for.
-func (s *session) checkKeys(keys ...string) error {
+func (s *session) checkKeys(need token.Role, keys ...string) error {
 	grant, err := s.gate.Grant(s.secret)
 	if err != nil {
 		return err
@@ -70,6 +71,7 @@ func (s *session) checkKeys(keys ...string) error {
 	if grant.Role == token.None {
 		return errNoAuth
 	}
+	grant = grant.For(need)
 	for _, key := range keys {
 		if !grant.Covers(key) {
 			return refusef("NOPERM this token is only for keys under %q", grant.Prefixes)
@@ -153,11 +155,15 @@ func keep(buf, rest []byte) []byte {
 
 // submit runs a request. A write waits for those that follow it in the pipeline.
 func (s *session) submit(r *request) {
-	keys := make([]string, len(r.Steps))
-	for i := range r.Steps {
-		keys[i] = r.Steps[i].Key
+	var read, written []string
+	for _, step := range r.Steps {
+		if step.Op == "" {
+			read = append(read, step.Key)
+		} else {
+			written = append(written, step.Key)
+		}
 	}
-	if err := s.checkKeys(keys...); err != nil {
+	if err := cmp.Or(s.checkKeys(token.Read, read...), s.checkKeys(token.Write, written...)); err != nil {
 		s.refuse(err)
 		return
 	}

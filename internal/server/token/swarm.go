@@ -1,6 +1,7 @@
 package token
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -34,6 +35,16 @@ type Grant struct {
 	Role Role
 	// Prefixes is nil if the grant is for all keys.
 	Prefixes []string
+	// writePrefixes, if not nil, take their place for a write.
+	writePrefixes []string
+}
+
+// For narrows the grant to what holds for a request that needs a role.
+func (g Grant) For(need Role) Grant {
+	if need >= Write && g.writePrefixes != nil {
+		g.Prefixes = g.writePrefixes
+	}
+	return g
 }
 
 // Covers reports whether the grant is for a key, or for all the keys under a prefix.
@@ -55,6 +66,8 @@ type Settings interface {
 	ChangeSettings(ctx context.Context, group string, decide func(map[string]string) (map[string]*string, error)) error
 	// SettingsChanges counts the calls of ChangeSettings that have written anything.
 	SettingsChanges() uint64
+	// Name is the depot's.
+	Name() string
 }
 
 // Gate checks secrets against a node's token file and the swarm's tokens. It is safe for concurrent use.
@@ -91,8 +104,11 @@ func (g *Gate) Grant(secret string) (Grant, error) {
 		return Grant{}, err
 	}
 	t := known.byHash[hashOf(secret)]
+	if t.Depot != "" && t.Depot != g.swarm.Name() {
+		return Grant{}, nil
+	}
 	role, _ := ParseRole(t.Role) // None, if there is no such token
-	return Grant{Role: role, Prefixes: t.Prefixes}, nil
+	return Grant{Role: role, Prefixes: t.Prefixes, writePrefixes: t.WritePrefixes}, nil
 }
 
 func (g *Gate) current() (*swarmTokens, error) {
@@ -137,12 +153,29 @@ func (g *Gate) Follow(ctx context.Context) {
 	}
 }
 
+// stored is a token as the swarm keeps it. One with limits that protocol 9 does not know has its role
+// under another name, so that a depot which has yet to upgrade refuses it, and does not ignore those limits.
+type stored struct {
+	api.Token
+	LimitedRole string `json:"limited_role,omitempty"`
+}
+
+func encode(t api.Token) string {
+	s := stored{Token: t}
+	if t.WritePrefixes != nil || t.Depot != "" {
+		s.Role, s.LimitedRole = "", t.Role
+	}
+	text, _ := json.Marshal(s) // strings always encode
+	return string(text)
+}
+
 func decode(settings map[string]string) map[string]api.Token {
 	byHash := make(map[string]api.Token, len(settings))
 	for hash, text := range settings {
-		var t api.Token
-		if json.Unmarshal([]byte(text), &t) == nil {
-			byHash[hash] = t
+		var s stored
+		if json.Unmarshal([]byte(text), &s) == nil {
+			s.Role = cmp.Or(s.Role, s.LimitedRole)
+			byHash[hash] = s.Token
 		}
 	}
 	return byHash
@@ -168,12 +201,19 @@ func check(t api.Token) error {
 		return api.Errorf(api.CodeBadRequest, "a token's name is 1 to %d bytes, with no control characters", maxNameBytes)
 	case t.Secret != "":
 		return api.Errorf(api.CodeBadRequest, "the node draws the secret")
-	case t.Prefixes == nil:
-		return nil
-	case role == Admin:
+	case t.Prefixes != nil && role == Admin:
 		return api.Errorf(api.CodeBadRequest, "an admin can take a backup of everything, so it cannot be limited to prefixes")
-	case len(t.Prefixes) == 0 || len(t.Prefixes) > maxPrefixes || slices.Contains(t.Prefixes, ""):
-		return api.Errorf(api.CodeBadRequest, "give 1 to %d prefixes, none of them empty, or leave them out", maxPrefixes)
+	case t.Depot != "" && role == Admin:
+		return api.Errorf(api.CodeBadRequest, "an admin can make other tokens, so it cannot be tied to a depot")
+	case t.WritePrefixes != nil && role != Write:
+		return api.Errorf(api.CodeBadRequest, "only a token with the write role can have prefixes for writing")
+	case slices.ContainsFunc(t.WritePrefixes, func(p string) bool { return !Grant{Prefixes: t.Prefixes}.Covers(p) }):
+		return api.Errorf(api.CodeBadRequest, "a token can write only where it can read")
+	}
+	for _, list := range [][]string{t.Prefixes, t.WritePrefixes} {
+		if list != nil && (len(list) == 0 || len(list) > maxPrefixes || slices.Contains(list, "")) {
+			return api.Errorf(api.CodeBadRequest, "give 1 to %d prefixes, none of them empty, or leave them out", maxPrefixes)
+		}
 	}
 	return nil
 }
@@ -183,13 +223,13 @@ func (g *Gate) Issue(ctx context.Context, t api.Token) (api.Token, error) {
 	if err := check(t); err != nil {
 		return api.Token{}, err
 	}
-	text, _ := json.Marshal(t) // strings always encode
+	text := encode(t)
 	t.Secret = swarmMark + rand.Text()
 	return t, g.swarm.ChangeSettings(ctx, settingsGroup, func(settings map[string]string) (map[string]*string, error) {
 		if len(hashesNamed(settings, t.Name)) > 0 {
 			return nil, api.Errorf(api.CodeConflict, "a token is named %q already", t.Name)
 		}
-		return map[string]*string{hashOf(t.Secret): new(string(text))}, nil
+		return map[string]*string{hashOf(t.Secret): &text}, nil
 	})
 }
 

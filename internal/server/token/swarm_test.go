@@ -2,11 +2,14 @@ package token
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tidewater-freight/tideline/api"
 )
 
 // heard is the swarm's tokens, as other depots change them. Nil cannot be read.
@@ -79,4 +82,15 @@ func TestASlowReadingBringsNoRevokedTokenBack(t *testing.T) {
 			time.Sleep(rereadEvery / 2)
 		}
 	})
+}
+
+func (*heard) Name() string { return "oslo" }
+
+func TestAnEarlierReleaseRefusesATokenWhoseLimitsItDoesNotKnow(t *testing.T) {
+	for _, token := range []api.Token{{Role: "write", Depot: "oslo"}, {Role: "write", WritePrefixes: []string{"gate/"}}} {
+		var earlier struct{ Role string }
+		if err := json.Unmarshal([]byte(encode(token)), &earlier); err != nil || earlier.Role != "" {
+			t.Errorf("it would take %+v for the role %q, %v", token, earlier.Role, err)
+		}
+	}
 }
