@@ -94,6 +94,15 @@ func TestADocumentThatIsClearedAwayOrTakenOverLapses(t *testing.T) {
 	}
 }
 
+// The claim's clock is ahead by less than any fold could prove.
+func TestAHoldLapsesAsSoonAsItsTakeoverIsFinal(t *testing.T) {
+	o := newOutage(t, `{"by":"home"}`, true, minute/2)
+	o.office.skew = minute / 2
+	o.writeFor(o.office, Put, `{"by":"office"}`, true, 0)
+	o.lapses(`1 {"by":"home"}`)
+	o.shows(`{"by":"office"}`)
+}
+
 func TestAWriteThatComesAfterItsEpitaphLapses(t *testing.T) {
 	o := newOutage(t, `{"ship":"Ada"}`, false, minute)
 	o.writeFor(o.away, Patch, `{"cargo":"cod"}`, false, 0)
