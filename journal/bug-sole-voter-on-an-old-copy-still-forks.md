@@ -1,10 +1,10 @@
 # A sole voter that is put back to before the others joined can still fork the swarm
 
-**Status:** given up
+**Status:** limit
 
 **Rank:** 1, lost data
 
-**Exposed:** Only if a swarm's only voter is put back to before some depots joined, and compacts while nobody that it reaches has heard of those. A copy of its folder is safe, but a snapshot of its whole disk is not. Both sides then raise an alarm, and a runbook carries the writes over.
+**Exposed:** Only if a swarm's only voter is put back to before some depots joined, and compacts while nobody that it reaches has heard of those. A copy of its folder is safe, but a snapshot of its whole disk is not. Both sides then raise an alarm, and one command carries the writes over.
 
 ## How it showed
 The founder of three was put back on a copy made just after `init`. With no `--peer`, and again with an empty disk for its only neighbour, it committed a second epoch 2. A sole voter did the same among `--no-vote` depots that were as far behind.
@@ -22,17 +22,30 @@ What can be prevented now is:
   It also found that [a copy written over the folder could pass](bug-copy-written-over-its-folder-passes-for-the-original.md).
 - **An empty disk** that finds itself the only voter of the epoch that it has fetched is held to the same rule. The review forked that through the same laggard.
 
-What is left cannot be. Take a new depot that has been through `init` and `serve`, and either is alone or is joined by empty disks. It must compact, since all its voters are in touch.
-Now take an image of its disk from the same moment, put back after a swarm has grown and compacted, and cut off from all who know of that. Every byte that the program reads, every setting and every frame is the same, so it compacts too.
-The time of day may differ, but a new depot may be started at any time. The same holds of a voter and the depots that it reaches, if none of them has heard of one that joined later.
-Only a witness outside the disk could tell the two apart, and a depot that is alone has none. We tried making every restarted sole voter wait to meet a node: a plain `init` and `serve` then never compacts.
-A reboot is no such witness: a lone depot must compact after a power cut.
+## Why the rest is a limit
+
+1. A depot goes through `init`, and `serve` with no `--peer`. Its machine is restarted. Nobody has joined, so all its voters are in touch, and it must compact.
+2. The same, but an image of its disk is taken while it is stopped. The depot is then joined by two others, and they make an epoch. The image is put back and started, out of their reach. It must not compact.
+
+From that start on, every byte that the program reads, every setting and every frame is the same. So it does the same in both. That holds too of a voter and the depots that it reaches, if none of them has heard of one that joined later.
+
+A second attempt to break this tried each of these:
+
+| Idea | Why it fails |
+|---|---|
+| The time of day, or the machine's boot id | The first depot may be off for any time, and reboots too |
+| A counter in a TPM, or a hypervisor's generation id | These are witnesses outside the disk, and do help where they exist. But a snapshot may take a virtual TPM with it, and a plain machine or a container has neither |
+| The founder changes its disk before it lets anybody join | The image is from before that |
+| A restarted sole voter waits to meet a node | A lone depot then never compacts after a power cut. We had tried it |
+| Joiners make a new swarm, so that the image's epochs are another's | The number 2 still has two hashes under one name, and the writes are just as far apart |
+| A sole voter makes only provisional epochs, and keeps its history | A lone depot's disk then grows without bound, and its claims are never final |
+| The founder may not grow unless it has a `--peer` | The image's settings are from before it was given one |
 
 So for that case:
 
 - **Nothing is dropped.** Each side refuses the other's epochs, and keeps its data.
 - **Both sides raise an alarm.** The side that was ahead used to take the other for a laggard, and said nothing. A node now tells its neighbours which epoch it has refused.
-- **There is a way back:** [the runbook](../docs/runbooks/fork.md) carries the forked side's puts and deletes over, and sets aside whatever both sides have changed.
+- **There is a way back:** [the runbook](../docs/runbooks/fork.md) has one command, [`tideline carry-over`](151-carrying-a-fork-over.md), which makes or lists every write of the forked side.
 
 A second review ran a lone depot on a restored folder and on a copied one. Each had the alarm, and compacted after a vouch; one that had only been killed needed none.
 

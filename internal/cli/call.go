@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,12 +24,14 @@ const defaultAPI = "127.0.0.1:7400"
 
 // call is one use of a command that prints a result.
 type call struct {
-	node   *client.Client // nil unless it is a clientCommand
-	args   []string
-	json   bool // print for scripts, not for people
-	stdin  io.Reader
-	stdout io.Writer
-	stderr io.Writer
+	node *client.Client // nil unless it is a clientCommand
+	// another makes a client like node for another URL, and another token unless that is empty.
+	another func(url, token string, more ...client.Option) *client.Client
+	args    []string
+	json    bool // print for scripts, not for people
+	stdin   io.Reader
+	stdout  io.Writer
+	stderr  io.Writer
 }
 
 // command gives cmd the flag --json, and run as its body.
@@ -59,7 +63,11 @@ func clientCommand(cmd *cobra.Command, run func(context.Context, *call) error) *
 			transport.TLSClientConfig = &tls.Config{RootCAs: roots}
 		}
 		defer transport.CloseIdleConnections()
-		c.node = client.New(*url, client.WithToken(*secret), client.WithRetryFor(*retryFor), client.WithHTTPClient(&http.Client{Transport: transport})).After(*after)
+		opts := []client.Option{client.WithToken(*secret), client.WithRetryFor(*retryFor), client.WithHTTPClient(&http.Client{Transport: transport})}
+		c.node = client.New(*url, opts...).After(*after)
+		c.another = func(url, token string, more ...client.Option) *client.Client {
+			return client.New(url, slices.Concat(opts, more, []client.Option{client.WithToken(cmp.Or(token, *secret))})...)
+		}
 		return run(ctx, c)
 	})
 }

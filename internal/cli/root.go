@@ -74,6 +74,7 @@ or in the file named by --config. Flags win over variables, and those over the f
 		backupCommand(),
 		restoreCommand(),
 		revertCommand(),
+		carryOverCommand(),
 		verifyCommand(),
 		refoundCommand(),
 	)

@@ -23,7 +23,24 @@ type Backup struct {
 }
 
 // OpenBackup unpacks a backup into the temporary folder, until it is closed.
-func OpenBackup(ctx context.Context, in io.Reader) (_ *Backup, err error) {
+func OpenBackup(ctx context.Context, in io.Reader) (*Backup, error) {
+	return openCopy(ctx, func(_ string, cfg store.Config) error {
+		_, err := backup.Restore(ctx, cfg, in)
+		return err
+	})
+}
+
+// OpenFolder is [OpenBackup] for the data folder of a stopped node. It works on a copy.
+func OpenFolder(ctx context.Context, dataDir string) (*Backup, error) {
+	_, unlock, err := openExisting(dataDir)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock.Close()
+	return openCopy(ctx, func(dir string, _ store.Config) error { return os.CopyFS(dir, os.DirFS(dataDir)) })
+}
+
+func openCopy(ctx context.Context, fill func(dir string, cfg store.Config) error) (_ *Backup, err error) {
 	b := new(Backup)
 	if b.dir, err = os.MkdirTemp("", "tideline-backup-"); err != nil {
 		return nil, err
@@ -38,7 +55,7 @@ func OpenBackup(ctx context.Context, in io.Reader) (_ *Backup, err error) {
 		return nil, err
 	}
 	quiet := slog.New(slog.DiscardHandler)
-	if _, err := backup.Restore(ctx, storeConfig(disk, "", quiet), in); err != nil {
+	if err := fill(b.dir, storeConfig(disk, "", quiet)); err != nil {
 		return nil, err
 	}
 	cfg := storeConfig(disk, "", quiet)

@@ -16,7 +16,8 @@ import (
 // field for each name. So settings spread and merge as any write does, and two
 // depots that set one name at once end up with one whole value, never a mixture.
 
-func settingsKey(group string) string { return crdt.SystemPrefix + "settings/" + group }
+// SettingsKey is the document of a group.
+func SettingsKey(group string) string { return crdt.SystemPrefix + "settings/" + group }
 
 // Settings returns a group's settings by name.
 func (f *Front) Settings(group string) (settings map[string]string, err error) {
@@ -28,7 +29,7 @@ func (f *Front) Settings(group string) (settings map[string]string, err error) {
 }
 
 func (f *Front) settingsIn(v *view.View, group string) (settings map[string]string, err error) {
-	doc, err := v.Get(settingsKey(group))
+	doc, err := v.Get(SettingsKey(group))
 	if err != nil || doc.Doc == nil {
 		return nil, err
 	}
@@ -61,7 +62,7 @@ func (f *Front) ChangeSettings(ctx context.Context, group string, decide func(ma
 		return err
 	}
 	patch, _ := json.Marshal(changes) // strings always encode
-	_, err = f.store.WriteSystem(settingsKey(group), patch)
+	_, err = f.store.WriteSystem(SettingsKey(group), patch)
 	f.settingsChanges.Add(1)
 	return Problem(err)
 }

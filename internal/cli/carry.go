@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/cli/fork"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
+)
+
+func carryOverCommand() *cobra.Command {
+	var from, fromToken, base string
+	var dryRun bool
+	cmd := clientCommand(&cobra.Command{
+		Use:   "carry-over --from FORKED [--base COPY]",
+		Short: "Bring the writes of a forked side over to this one",
+		Long: `Bring every write of a swarm's forked side over to the side of --url.
+What only that side changed is put, patched, deleted or incremented here. What both
+changed, and what it had set aside, is kept under ` + fork.ListedPrefix + ` for you to settle.
+Marks under ` + fork.MarkPrefix + ` make it safe to run again.
+
+Both sides are unpacked in the temporary folder. Only the URLs that you give are dialled.`,
+		Example: "  tideline carry-over --from https://oslo.example:7400 --url https://bergen.example:7400",
+		Args:    cobra.NoArgs,
+	}, func(ctx context.Context, c *call) error {
+		counts := map[fork.Action]int{}
+		run := fork.Carry{To: c.node, Now: nodesClock(ctx, c), DryRun: dryRun, Report: func(s fork.Step) error {
+			counts[s.Action]++
+			return c.result(s, "%s", strings.TrimSpace(fmt.Sprintf("%-11s %s  %s", s.Action, printable(s.Key), printable(s.Why))))
+		}}
+		if status, err := c.node.Status(ctx); err != nil || status.Stale {
+			return cmp.Or(err, error(api.Errorf(api.CodeUnavailable, "%s is stale, so it may lack writes of its own side. Name a depot that is current", status.Node)))
+		}
+		var forked, then *node.Backup
+		var err error
+		if isURL := strings.HasPrefix(from, "http://") || strings.HasPrefix(from, "https://"); isURL {
+			source := c.another(from, fromToken)
+			run.Aside = keptAside(ctx, source, c.another(from, fromToken, client.WithRetryFor(0)))
+			forked, err = c.copyOf(ctx, source)
+		} else {
+			c.notef("Superseded and lapsed values are carried over only from a running node. They stay in %s.", from)
+			forked, err = c.openCopy(ctx, from)
+		}
+		if err != nil {
+			return fmt.Errorf("read the forked side: %w", err)
+		}
+		defer forked.Close()
+		if base != "" {
+			if then, err = c.openCopy(ctx, base); err != nil {
+				return fmt.Errorf("read --base: %w", err)
+			}
+			defer then.Close()
+			run.Base = then.View
+		}
+		kept, err := c.copyOf(ctx, c.node)
+		if err != nil {
+			return fmt.Errorf("read the kept side: %w", err)
+		}
+		defer kept.Close()
+		run.Forked, run.Kept = forked.View, kept.View
+		if err := run.Run(ctx); errors.Is(err, fork.ErrNoFork) {
+			return usageError{err}
+		} else if err != nil {
+			return fmt.Errorf("%w; it is safe to run the command again", err)
+		}
+		c.notef("%d created, %d patched, %d incremented and %d deleted. %d listed under %s, and %d to do by hand.", counts[fork.Created],
+			counts[fork.Patched], counts[fork.Incremented], counts[fork.Deleted], counts[fork.Held], fork.ListedPrefix, counts[fork.ByHand])
+		if dryRun {
+			c.notef("Nothing was changed.")
+		}
+		return nil
+	})
+	flags := cmd.Flags()
+	flags.StringVar(&from, "from", "", "the API of a depot on the forked side, or a backup or stopped data folder of one")
+	flags.StringVar(&fromToken, "from-token", "", "an admin token for --from, if not the same as --token")
+	flags.StringVar(&base, "base", "", "a backup or data folder from when the sides parted, for counters that both have compacted")
+	flags.BoolVar(&dryRun, "dry-run", false, "only print what would be done")
+	require(cmd, "from")
+	return cmd
+}
+
+// openCopy opens a backup or a data folder, and changes neither.
+func (c *call) openCopy(ctx context.Context, name string) (*node.Backup, error) {
+	if info, err := os.Stat(name); err == nil && info.IsDir() {
+		return node.OpenFolder(ctx, name)
+	}
+	return c.openBackup(ctx, name)
+}
+
+func (c *call) copyOf(ctx context.Context, depot *client.Client) (*node.Backup, error) {
+	if _, err := depot.ScanPage(ctx, api.Query{Limit: 1}); err != nil { // unlike a backup, this waits for a depot that has only just started
+		return nil, err
+	}
+	in, out := io.Pipe()
+	defer in.Close()
+	go func() { out.CloseWithError(depot.Backup(ctx, out)) }()
+	return node.OpenBackup(ctx, c.meter(ctx, in))
+}
+
+// keptAside yields every depot's values that are listed only on request. It asks just once for those of
+// a depot that is out of touch, and passes over them if the side has no copy.
+func keptAside(ctx context.Context, side, once *client.Client) iter.Seq2[api.QuarantineEntry, error] {
+	reasons := api.Reasons[slices.Index(api.Reasons, api.ReasonSuperseded):] // they come last
+	return func(yield func(api.QuarantineEntry, error) bool) {
+		members, err := side.Members(ctx)
+		if err != nil {
+			yield(api.QuarantineEntry{}, err)
+		}
+		for _, m := range members {
+			from := side
+			if !m.InTouch {
+				from = once
+			}
+			for _, reason := range reasons {
+				for entry, err := range from.QuarantineWhere(ctx, client.QuarantineFilter{Reason: reason, Node: m.Name}) {
+					if code := api.CodeOf(err); !m.InTouch && (code == api.CodeUnavailable || code == api.CodeNotFound) {
+						break
+					}
+					if !yield(entry, err) {
+						return
+					}
+				}
+			}
+		}
+	}
+}

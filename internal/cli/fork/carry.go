@@ -1,0 +1,269 @@
+package fork
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+const (
+	// ListedPrefix has a [Listed] for each write that an operator must settle.
+	ListedPrefix = "fork/listed/"
+	// MarkPrefix has a mark for each key that has been dealt with. It is written in one batch with the key's edits, so they are never made twice.
+	MarkPrefix = "fork/carried/"
+
+	writers = 32
+	// Below these a value fits in a [Listed] as it is, and a piece of text does however it is escaped.
+	plainBytes, textBytes = api.MaxDocBytes / 4, api.MaxDocBytes / 8
+)
+
+// ErrNoFork refuses two sides that will trade their writes by themselves, which would then count twice, or that never had one past.
+var ErrNoFork = errors.New("these are not two sides of a fork")
+
+// Action is what was done about a write.
+type Action string
+
+// The actions.
+const (
+	Created     Action = "created"
+	Deleted     Action = "deleted"
+	Patched     Action = "patched"
+	Incremented Action = "incremented"
+	Revoked     Action = "revoked"
+	// Held is a write that is now under [ListedPrefix].
+	Held Action = "listed"
+	// ByHand is a setting that the operator must make again, if it is wanted.
+	ByHand Action = "by-hand"
+)
+
+// Step reports one action.
+type Step struct {
+	Action Action `json:"action"`
+	Key    string `json:"key"`
+	Why    string `json:"why,omitempty"`
+}
+
+// Carry is one run.
+type Carry struct {
+	// Forked and Kept are the two sides at one moment. Base is from before the fork, and may be nil.
+	Forked, Kept, Base *view.View
+	// Aside yields the forked side's values that no view has, such as superseded ones. It may be nil.
+	Aside iter.Seq2[api.QuarantineEntry, error]
+	// To is the kept side, and Now its clock.
+	To     *client.Client
+	Now    func() (time.Time, error)
+	DryRun bool
+	// Report is called for one step at a time.
+	Report func(Step) error
+
+	clocks    clocks
+	reporting sync.Mutex
+}
+
+// mark says that a key has been dealt with, as the forked side then had it.
+type mark struct {
+	Key string `json:"key"`
+	// These are digests of its document, and of what was set aside.
+	State string `json:"state"`
+	Held  string `json:"held"`
+	// version is that of the mark's own document. shared says that it is older than this fork.
+	version string
+	shared  bool
+}
+
+// task is the work on one key.
+type task struct {
+	plan
+	whole       Listed
+	kept        api.Doc
+	mark, older mark
+}
+
+// Run makes the writes. If it fails, run it again.
+func (c *Carry) Run(ctx context.Context) error {
+	c.clocks = clocks{forked: c.Forked.Overlay.Clock(), kept: c.Kept.Overlay.Clock()}
+	if c.Base != nil {
+		c.clocks.base = c.Base.Overlay.Clock()
+	}
+	if err := c.checkFork(); err != nil {
+		return err
+	}
+	if err := c.carrySettings(ctx); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(writers)
+	err := c.eachTask(ctx, func(t *task) {
+		group.Go(func() error {
+			if err := c.carry(ctx, t); err != nil {
+				return fmt.Errorf("carry %q over: %w", t.mark.Key, err)
+			}
+			return nil
+		})
+	})
+	return cmp.Or(group.Wait(), err)
+}
+
+func (c *Carry) checkFork() error {
+	earlier, later := c.Forked.Snapshot.Manifest(), c.Kept.Snapshot.Manifest()
+	if earlier.Number > later.Number {
+		earlier, later = later, earlier
+	}
+	switch {
+	case !anyWithin(c.clocks.kept, firstChanges(c.Forked)):
+		return fmt.Errorf("%w: they are of different swarms", ErrNoFork)
+	case follows(later, earlier):
+		return fmt.Errorf("%w: epoch %s leads to %s, so they catch up by themselves", ErrNoFork, earlier.ID(), later.ID())
+	}
+	return nil
+}
+
+// follows goes by the cuts once the later manifest no longer lists the earlier one's number.
+func follows(later, earlier *snapshot.Manifest) bool {
+	if later.Number-earlier.Number > uint64(len(later.Ancestors)) {
+		return later.Cut.Includes(earlier.Cut)
+	}
+	return later.ID() == earlier.ID() || later.Descends(earlier.ID())
+}
+
+func (c *Carry) eachTask(ctx context.Context, do func(*task)) error {
+	marks, err := c.readMarks(ctx)
+	if err != nil {
+		return err
+	}
+	held, err := c.readHeld(ctx)
+	if err != nil {
+		return err
+	}
+	visit := func(key string, forked, kept *view.Traced) error {
+		t, err := c.task(key, forked, kept, held[key], marks[key])
+		if delete(held, key); t != nil {
+			do(t)
+		}
+		return cmp.Or(err, ctx.Err())
+	}
+	if err := inStep(c.Forked.TraceAll(ctx), c.Kept.TraceAll(ctx), visit); err != nil {
+		return err
+	}
+	for _, key := range slices.Sorted(maps.Keys(held)) {
+		if err := visit(key, new(view.Traced), new(view.Traced)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inStep visits each key of two sorted lists once. The side that lacks it gets an empty document.
+func inStep(a, b iter.Seq2[view.Traced, error], visit func(key string, a, b *view.Traced) error) error {
+	nextA, stopA := iter.Pull2(a)
+	defer stopA()
+	nextB, stopB := iter.Pull2(b)
+	defer stopB()
+	x, errA, moreA := nextA()
+	y, errB, moreB := nextB()
+	for errA == nil && errB == nil && (moreA || moreB) {
+		takeA, takeB := moreA && (!moreB || x.Key <= y.Key), moreB && (!moreA || y.Key <= x.Key)
+		var left, right view.Traced
+		if takeA {
+			left = x
+		}
+		if takeB {
+			right = y
+		}
+		if err := visit(cmp.Or(left.Key, right.Key), &left, &right); err != nil {
+			return err
+		}
+		if takeA {
+			x, errA, moreA = nextA()
+		}
+		if takeB {
+			y, errB, moreB = nextB()
+		}
+	}
+	return cmp.Or(errA, errB)
+}
+
+// task returns nil if the key needs nothing.
+func (c *Carry) task(key string, forked, kept *view.Traced, held []Listed, older mark) (_ *task, err error) {
+	if forked.Doc.Doc == nil && anyWithin(c.clocks.forked, kept.Created) {
+		if *forked, err = c.Forked.Trace(key); err != nil { // for its quarantine
+			return nil, err
+		}
+	}
+	p := c.clocks.plan(key, forked, kept, sync.OnceValue(func() *view.Traced {
+		var then view.Traced
+		then, err = c.Base.Trace(key)
+		return &then
+	}))
+	p.listed = slices.Concat(p.listed, conflictsOnlyIn(forked.Doc, kept.Doc), held)
+	isMarked := older.version != "" && !older.shared
+	if err != nil || !isMarked && !p.overwrites() && len(p.increments)+len(p.listed) == 0 {
+		return nil, err
+	}
+	t := &task{plan: p, whole: whole(key, forked), kept: kept.Doc, older: older}
+	t.mark = mark{Key: key, State: digest([]any{forked.Version, t.whole}), Held: digest(held)}
+	if !isMarked {
+		return t, nil
+	}
+	if t.plan = (plan{}); older.Held != t.mark.Held {
+		t.listed = held
+	}
+	if older.State != t.mark.State { // the kept side has some of that work by now, under other names
+		t.dispute(t.whole, changedAgain)
+		return t, nil
+	}
+	for _, increment := range p.increments {
+		if doc, err := c.Kept.Get(listedKey(increment.untold)); err != nil {
+			return nil, err
+		} else if doc.Doc != nil {
+			t.increments, t.settles = append(t.increments, increment), append(t.settles, doc)
+		}
+	}
+	if len(t.increments)+len(t.listed) == 0 {
+		return nil, nil
+	}
+	return t, nil
+}
+
+func digest(v any) string {
+	text, _ := json.Marshal(v) // all its JSON has been parsed before
+	return fmt.Sprintf("%.16x", sha256.Sum256(text))
+}
+
+func (c *Carry) readMarks(ctx context.Context) (map[string]mark, error) {
+	marks := map[string]mark{}
+	for q := (api.Query{Prefix: MarkPrefix, Limit: api.MaxPageLimit}); ; {
+		page, err := c.Kept.Scan(ctx, q)
+		if err != nil {
+			return nil, err
+		}
+		for _, doc := range page.Docs {
+			m := mark{version: doc.Version}
+			traced, err := c.Kept.Trace(doc.Key)
+			if err := cmp.Or(err, json.Unmarshal(doc.Doc, &m)); err != nil {
+				return nil, fmt.Errorf("read %s: %w", doc.Key, err)
+			}
+			m.shared = !hasNews(&traced, c.clocks.forked)
+			marks[m.Key] = m
+		}
+		if page.Next == nil {
+			return marks, nil
+		}
+		q.After = *page.Next
+	}
+}

@@ -1,0 +1,266 @@
+// Package fork carries the writes of a swarm's forked side over to the side that is kept.
+//
+// Their histories cannot be merged, since each has folded what the other lacks. But every value still names its
+// change, and each side's clock says which changes it has had. So a value that the kept side never had is the forked
+// side's work, and so is the absence of one that the forked side did have. Only a sum forgets whose it is.
+//
+//	plan.go      what to do about one document
+//	counter.go   how much of a counter is the forked side's
+//	carry.go     the pass over both sides
+//	write.go     one key's writes, beside those of the kept side's clients
+//	held.go      what the forked side had set aside
+//	settings.go  tokens, certificates, removals and indexes
+package fork
+
+import (
+	"encoding/json"
+	"maps"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// Why a write is listed, and not made.
+const (
+	bothChanged    = "both sides changed the document"
+	keptDeleted    = "the kept side deleted the document"
+	cannotBeTold   = "both sides have summed increments of the field; --base would tell them apart"
+	notACounter    = "the forked side incremented a field that the kept side has made something else"
+	holdsNull      = "no patch can set a field to null"
+	changedAgain   = "the forked side changed the document again after it was carried over"
+	wasQuarantined = "the forked side had it in quarantine"
+	wasBeaten      = "the forked side had it as a conflict"
+)
+
+// Listed is a write of the forked side's that an operator must settle. It is kept as a document.
+type Listed struct {
+	Key   string `json:"key"`
+	Why   string `json:"why"`
+	Field string `json:"field,omitempty"` // a JSON pointer, if the value is not the whole document
+	// Value is what the forked side had.
+	Value   json.RawMessage `json:"value,omitempty"`
+	Deleted bool            `json:"deleted,omitempty"`
+	Expires int64           `json:"expires_unix_ms,omitempty"`
+	Node    string          `json:"node,omitempty"`
+	// A value that would not fit is written as text, in Parts documents.
+	Text  string `json:"text,omitempty"`
+	Part  int    `json:"part,omitempty"`
+	Parts int    `json:"parts,omitempty"`
+}
+
+// plan is what one key needs. It shares no memory with the documents that it was made from.
+type plan struct {
+	create, remove bool
+	sets           []setting // a value of null removes the field
+	increments     []setting
+	// deadline is in Unix milliseconds. It is zero to leave it as it is, and negative to take it away.
+	deadline int64
+	listed   []Listed
+	// settles has the listed documents that the increments take the place of.
+	settles []api.Doc
+}
+
+type setting struct {
+	names []string
+	value json.RawMessage
+	// untold is what a run with no base lists in place of this increment.
+	untold Listed
+}
+
+func (p *plan) overwrites() bool { return p.create || p.remove || len(p.sets) > 0 || p.deadline != 0 }
+
+// dispute lists the forked side's document in place of its edits, but for increments. To make some
+// of them could leave a document that nobody wrote, such as half of a claim.
+func (p *plan) dispute(whole Listed, why string) {
+	whole.Why = why
+	*p = plan{increments: p.increments, settles: p.settles, listed: append(p.listed, whole)}
+}
+
+func whole(key string, forked *view.Traced) Listed {
+	return Listed{Key: key, Value: forked.Doc.Doc, Deleted: forked.Doc.Doc == nil, Expires: forked.Deadline}
+}
+
+// clocks are those of the two sides, and of a copy from before the fork, if there is one.
+type clocks struct{ forked, kept, base clock.Vector }
+
+func anyBeyond(c clock.Vector, dots ...clock.Dot) bool {
+	return slices.ContainsFunc(dots, func(d clock.Dot) bool { return !c.Covers(d) })
+}
+
+func anyWithin(c clock.Vector, dots []clock.Dot) bool { return slices.ContainsFunc(dots, c.Covers) }
+
+func isIncremented(f crdt.Field, beyond clock.Vector) bool {
+	return slices.ContainsFunc(f.Totals, func(t crdt.Total) bool { return anyBeyond(beyond, t.Last...) })
+}
+
+func isChanged(f crdt.Field, beyond clock.Vector) bool {
+	return anyBeyond(beyond, f.Set...) || isIncremented(f, beyond)
+}
+
+// hasNews reports whether anything shows in a document that the other side never had.
+func hasNews(d *view.Traced, other clock.Vector) bool {
+	return anyBeyond(other, d.Created...) || anyBeyond(other, d.DeadlineBy) ||
+		slices.ContainsFunc(d.Fields, func(f crdt.Field) bool { return isChanged(f, other) })
+}
+
+// plan compares a key's documents, of which either may be absent. base reads the one from before the fork.
+func (c clocks) plan(key string, forked, kept *view.Traced, base func() *view.Traced) (p plan) {
+	switch {
+	case forked.Doc.Doc == nil && !anyWithin(c.forked, kept.Created):
+	case forked.Doc.Doc == nil:
+		// What the forked side holds back may be this very document, which it has then not deleted.
+		if p.remove = true; hasNews(kept, c.forked) || len(forked.Quarantined) > 0 {
+			p.dispute(whole(key, forked), bothChanged)
+		}
+	case kept.Doc.Doc != nil:
+		return c.merge(key, forked, kept, base)
+	case !anyWithin(c.kept, forked.Created):
+		p.create, p.deadline = true, forked.Deadline
+	case hasNews(forked, c.kept):
+		p.dispute(whole(key, forked), keptDeleted)
+	}
+	return p
+}
+
+func (c clocks) merge(key string, forked, kept *view.Traced, base func() *view.Traced) (p plan) {
+	forkedAnew, keptAnew := !anyWithin(c.kept, forked.Created), !anyWithin(c.forked, kept.Created)
+	if keptAnew && !forkedAnew { // the forked side has only the document that this one replaced
+		if hasNews(forked, c.kept) {
+			p.dispute(whole(key, forked), keptDeleted)
+		}
+		return p
+	}
+	var why string
+	for _, f := range forked.Fields {
+		if !isChanged(f, c.kept) {
+			continue
+		}
+		rivals := overlapping(kept.Fields, f.Path)
+		// A fold forgets a removal, so a counter may seem to have been there all along.
+		replaced := func(k crdt.Field) bool {
+			return c.hadForked(k) && (k.Path != f.Path && k.JSON != "{}" || isWithin(k.Path, f.Path) && k.Value != f.Value)
+		}
+		if !anyBeyond(c.kept, f.Set...) && forkedAnew == keptAnew && !slices.ContainsFunc(rivals, replaced) {
+			c.addIncrement(&p, key, f, kept, base)
+			continue
+		}
+		sameValue := len(rivals) == 1 && rivals[0].Path == f.Path && crdt.SameValue(rivals[0].JSON, f.JSON)
+		counted := len(rivals) == 1 && len(f.Totals)+len(rivals[0].Totals) > 0
+		switch disputed := slices.ContainsFunc(rivals, func(k crdt.Field) bool { return isChanged(k, c.forked) }); {
+		case sameValue && !(disputed && counted): // equal counts may be of different things
+		case disputed || keptAnew:
+			why = bothChanged
+		case f.JSON == "null":
+			why = holdsNull
+		default:
+			p.sets = append(p.sets, newSetting(f.Path.Names(), f.JSON))
+		}
+	}
+	if !keptAnew && !c.addRemovals(&p, forked, kept) || !c.addDeadline(&p, forked, kept) {
+		why = bothChanged
+	}
+	if why != "" {
+		p.dispute(whole(key, forked), why)
+	}
+	return p
+}
+
+// hadForked reports that the forked side has had a field of the kept side's, though perhaps not all its increments.
+func (c clocks) hadForked(k crdt.Field) bool {
+	return !isChanged(k, c.forked) || k.Value != clock.Dot{} && c.forked.Covers(k.Value)
+}
+
+// addRemovals takes away each field that the forked side had, and has no more. It reports false if the kept side has written there since.
+func (c clocks) addRemovals(p *plan, forked, kept *view.Traced) bool {
+	removed := map[crdt.Path][]string{}
+	for _, k := range kept.Fields {
+		if !c.hadForked(k) && !anyBeyond(c.kept, forked.Resets[k.Path]...) {
+			continue
+		}
+		var path crdt.Path
+		for depth, name := range k.Path.Names() { // down to the first member that the forked side lacks
+			path = path.Member(name)
+			there := overlapping(forked.Fields, path)
+			if len(there) > 0 && (there[0].Path != path || there[0].JSON == "{}") && (there[0].Path == path || isWithin(there[0].Path, path)) {
+				continue // it is an object there
+			}
+			if len(there) == 0 || !isWithin(there[0].Path, path) && there[0].JSON == "{}" {
+				removed[path] = k.Path.Names()[:depth+1]
+			}
+			break
+		}
+	}
+	for _, path := range slices.Sorted(maps.Keys(removed)) {
+		if len(forked.Quarantined) > 0 || slices.ContainsFunc(overlapping(kept.Fields, path), func(k crdt.Field) bool { return isChanged(k, c.forked) }) {
+			return false
+		}
+		p.sets = append(p.sets, newSetting(removed[path], "null"))
+	}
+	return true
+}
+
+// addDeadline reports false if both sides have changed it.
+func (c clocks) addDeadline(p *plan, forked, kept *view.Traced) bool {
+	keptSetIt := anyBeyond(c.forked, kept.DeadlineBy)
+	tookItAway := forked.Deadline == 0 && !keptSetIt // a fold forgets who did
+	switch {
+	case forked.Deadline == kept.Deadline || !tookItAway && !anyBeyond(c.kept, forked.DeadlineBy):
+	case keptSetIt:
+		return false
+	case forked.Deadline == 0:
+		p.deadline = -1
+	default:
+		p.deadline = forked.Deadline
+	}
+	return true
+}
+
+func newSetting(names []string, value string) setting {
+	for i := range names {
+		names[i] = strings.Clone(names[i])
+	}
+	return setting{names: names, value: json.RawMessage(value)}
+}
+
+// isWithin reports whether p is q, or lies beneath it.
+func isWithin(p, q crdt.Path) bool { return p == q || strings.HasPrefix(string(p), string(q)+"\x00") }
+
+// overlapping returns the fields at or beneath a path, or else the one that it lies beneath.
+func overlapping(fields []crdt.Field, path crdt.Path) []crdt.Field {
+	compare := func(f crdt.Field, p crdt.Path) int { return strings.Compare(string(f.Path), string(p)) }
+	lo, _ := slices.BinarySearchFunc(fields, path, compare)
+	hi, _ := slices.BinarySearchFunc(fields, path+"\x01", compare)
+	if lo == hi && lo > 0 && isWithin(path, fields[lo-1].Path) {
+		lo--
+	}
+	return fields[lo:hi]
+}
+
+// nest makes the body of a patch or an increment.
+func nest(settings []setting) json.RawMessage {
+	root := map[string]any{}
+	for _, s := range settings {
+		object := root
+		for _, name := range s.names[:len(s.names)-1] {
+			inner, ok := object[name].(map[string]any)
+			if !ok {
+				inner = map[string]any{}
+				object[name] = inner
+			}
+			object = inner
+		}
+		object[s.names[len(s.names)-1]] = s.value
+	}
+	body, _ := json.Marshal(root) // the values are JSON already
+	return body
+}
+
+func integer(text string) *big.Int {
+	n, _ := new(big.Int).SetString(text, 10)
+	return n
+}

@@ -1,0 +1,158 @@
+package fork
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+// carry makes one key's writes. What the kept side refuses is listed instead.
+func (c *Carry) carry(ctx context.Context, t *task) error {
+	for attempt := 0; ; attempt++ {
+		err := c.try(ctx, t)
+		switch api.CodeOf(err) {
+		case api.CodePreconditionFailed, api.CodeConflict, api.CodeTooLarge, api.CodeBadDocument:
+		default:
+			return cmp.Or(err, c.report(t, err))
+		}
+		if now, _, failure := c.To.Get(ctx, markKey(t.mark.Key)); failure == nil && now.Version != t.older.version {
+			return nil // another run has been here
+		}
+		const tries = 5
+		switch raced := api.CodeOf(err) == api.CodePreconditionFailed; {
+		case raced && attempt < tries:
+		case t.overwrites():
+			t.dispute(t.whole, "the kept side refused it: "+err.Error())
+		case len(t.increments) > 0:
+			t.increments, t.settles = nil, nil
+			t.dispute(t.whole, "the kept side refused its increments: "+err.Error())
+		default:
+			return err
+		}
+	}
+}
+
+func markKey(key string) string { return MarkPrefix + digest(key) }
+
+func listedKey(l Listed) string { return ListedPrefix + digest(l.Key) + "-" + digest(l)[:8] }
+
+func (c *Carry) try(ctx context.Context, t *task) error {
+	edits, err := c.edits(ctx, t)
+	if err != nil || c.DryRun {
+		return err
+	}
+	for _, l := range t.listed {
+		if err := c.list(ctx, l); err != nil {
+			return err
+		}
+	}
+	body, _ := json.Marshal(t.mark) // it has only strings
+	marking := api.Edit{Op: api.Put, Key: markKey(t.mark.Key), Doc: body, IfAbsent: t.older.version == ""}
+	if !marking.IfAbsent {
+		marking.IfMatch = api.Matching(t.older.version)
+	}
+	_, err = c.To.Batch(ctx, append(edits, marking))
+	return err
+}
+
+// edits looks at the document once more, since the kept side's clients go on writing.
+func (c *Carry) edits(ctx context.Context, t *task) (edits []api.Edit, err error) {
+	key := t.mark.Key
+	var live api.Doc
+	if t.overwrites() {
+		if live, _, err = c.To.Get(ctx, key); err != nil && api.CodeOf(err) != api.CodeNotFound {
+			return nil, err
+		}
+		if live.Version != t.kept.Version && !t.leavesAlone(live) {
+			t.dispute(t.whole, bothChanged)
+		}
+	}
+	edit := api.Edit{Op: api.Patch, Key: key, Doc: nest(t.sets), IfMatch: api.Matching(live.Version)}
+	switch {
+	case t.create:
+		edit = api.Edit{Op: api.Put, Key: key, Doc: t.whole.Value, IfAbsent: true}
+	case t.remove:
+		edit.Op, edit.Doc = api.Delete, nil
+	}
+	if edit.TTL = api.TTLOf(min(t.deadline, 0)); t.deadline > 0 {
+		now, err := c.Now()
+		if err != nil {
+			return nil, err
+		}
+		edit.TTL = api.TTLOf(max(1, t.deadline-now.UnixMilli()))
+	}
+	if t.overwrites() {
+		edits = append(edits, edit)
+	}
+	if len(t.increments) > 0 {
+		edits = append(edits, api.Edit{Op: api.Increment, Key: key, Doc: nest(t.increments)})
+	}
+	for _, doc := range t.settles {
+		edits = append(edits, api.Edit{Op: api.Delete, Key: doc.Key, IfMatch: api.Matching(doc.Version)})
+	}
+	return edits, nil
+}
+
+// leavesAlone reports that the plan writes over nothing that has changed since the kept side was copied.
+func (t *task) leavesAlone(live api.Doc) bool {
+	if t.create || t.remove || live.Doc == nil || t.deadline != 0 && digest(live.Expires) != digest(t.kept.Expires) {
+		return false
+	}
+	return !slices.ContainsFunc(t.sets, func(s setting) bool { return valueAt(live.Doc, s.names) != valueAt(t.kept.Doc, s.names) })
+}
+
+// valueAt is a field's JSON, or that of the value which is in the place of one of its objects.
+func valueAt(doc json.RawMessage, names []string) string {
+	for _, name := range names {
+		var members map[string]json.RawMessage
+		if json.Unmarshal(doc, &members) != nil {
+			break
+		}
+		doc = members[name]
+	}
+	return string(doc)
+}
+
+func (c *Carry) list(ctx context.Context, l Listed) error {
+	key := listedKey(l)
+	if len(l.Value) <= plainBytes {
+		if _, err := c.To.Put(ctx, key, l); api.CodeOf(err) != api.CodeBadDocument && api.CodeOf(err) != api.CodeTooLarge {
+			return err
+		}
+	}
+	parts := slices.Collect(slices.Chunk([]rune(string(l.Value)), textBytes))
+	for i, text := range parts {
+		l.Value, l.Text, l.Part, l.Parts = nil, string(text), i+1, len(parts)
+		if _, err := c.To.Put(ctx, fmt.Sprintf("%s-%04d", key, l.Part), l); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Carry) report(t *task, failure error) (err error) {
+	say := func(happened bool, action Action, why string) {
+		if happened && failure == nil && err == nil {
+			err = c.say(Step{action, t.mark.Key, why})
+		}
+	}
+	say(t.create, Created, "")
+	say(t.remove, Deleted, "")
+	say(t.overwrites() && !t.create && !t.remove, Patched, "")
+	say(len(t.increments) > 0, Incremented, string(nest(t.increments)))
+	for _, l := range t.listed {
+		say(true, Held, strings.TrimSpace(l.Field+" "+l.Why))
+	}
+	return err
+}
+
+func (c *Carry) say(s Step) error {
+	c.reporting.Lock()
+	defer c.reporting.Unlock()
+	return c.Report(s)
+}
