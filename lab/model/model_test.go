@@ -67,6 +67,14 @@ var stories = map[string]string{
 		a shows {"v":"second"} superseded:{"v":"first"}
 		a kept {"v":"second"} superseded:{"v":"first"}
 		a unkept {"v":"second"}`,
+	"a field is emptied if its object is written over": `
+		a put {}; a > b; b shows {}; b patch {"o":{"y":"first"}}; a patch {"o":{"y":"second"}}; b > a
+		a shows {"o":{"y":"second"}}; a patch {"o":{"x":"beside"}}; a > c
+		c not LaterShows: {"o":{"x":"beside"}}
+		a shows {"o":{"x":"beside","y":"second"}}; a patch {"o":"plain"}; a > c
+		c not NothingLost: {}
+		a shows {"o":"plain"}; a patch {"o":{"x":"anew"}}; a > c
+		c shows {"o":{"x":"anew"}}`,
 	"a write that raced nothing lands": `
 		a put {"v":"old"}; a > b; b shows {"v":"old"}; a patch {"x":"a"}; b patch {"y":"b"}; b > a
 		a shows {"v":"old","x":"a","y":"b"}

@@ -391,8 +391,18 @@ func (k *key) showsAt(p path) bool {
 // mayBeEmptied reports whether whatever beat a value may itself have gone, leaving nothing in the field.
 func (k *key) mayBeEmptied(v *value, beaters []*edit) bool {
 	return k.mayBeQuarantined(v.edit) || slices.ContainsFunc(beaters, func(b *edit) bool {
-		return b.removes(v.path) || k.mayBeQuarantined(b) || slices.ContainsFunc(b.values, k.mayBeGoneOtherwiseThanBeaten)
+		lostItsObject := func(winner *value) bool {
+			return winner.path.overlaps(v.path) && k.mayHaveGoneWithItsObject(winner, v.path)
+		}
+		return b.removes(v.path) || k.mayBeQuarantined(b) || slices.ContainsFunc(b.values, k.mayBeGoneOtherwiseThanBeaten) || slices.ContainsFunc(b.values, lostItsObject)
 	})
+}
+
+// mayHaveGoneWithItsObject reports whether a write that knew of a value put something in the place of an object that holds a path.
+// That removes the field. What it put there is a value too, and has to account for itself.
+func (k *key) mayHaveGoneWithItsObject(v *value, p path) bool {
+	isAbove := func(changed path) bool { return len(changed) < len(p) && changed.overlaps(p) }
+	return slices.ContainsFunc(v.mayReplace, func(r *edit) bool { return k.mayStand(r) && slices.ContainsFunc(r.changes, isAbove) })
 }
 
 // mayBeGoneOtherwiseThanBeaten reports whether a value may have been removed, or discarded.
