@@ -51,7 +51,13 @@ func (k *key) wasOutlastedByALaterDeadline(t *edit) bool {
 				lacks := func(w *write) bool { return (w == r.write || r.write.needs.has(w)) && !epoch.Cut.Covers(w.ID) }
 				return epoch.Time+epoch.Doubt >= e.deadline() && slices.ContainsFunc(k.history.writes, lacks)
 			}
-			cameTooLate := e.TTL > 0 && (e.deadline() <= r.time() || slices.ContainsFunc(k.history.epochs[:k.Epoch], passedWithoutIt) || e.holds(r) && k.expiredWithout(e, t))
+			// A deadline that was set after r's takes its place, seen or not. An epoch that lacks t may end their document by it.
+			endedThemBoth := func(epoch Epoch) bool {
+				isLater := e != r && e.time()+int64(len(all)) >= r.time()
+				return isLater && epoch.Time >= e.deadline() && epoch.Cut.Covers(e.write.ID) && epoch.Cut.Covers(r.write.ID) && !epoch.Cut.Covers(t.write.ID)
+			}
+			cameTooLate := e.TTL > 0 && (e.deadline() <= r.time() || slices.ContainsFunc(k.history.epochs[:k.Epoch], passedWithoutIt) ||
+				slices.ContainsFunc(k.history.epochs[:k.Epoch], endedThemBoth) || e.holds(r) && k.expiredWithout(e, t))
 			return e.write.isClaim() || e.deletes() || e.settles() || e.unreliableTime || e.write.UnsureClock || k.touchedByLoss(e.write) || cameTooLate
 		})
 	})

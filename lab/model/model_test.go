@@ -75,6 +75,10 @@ var stories = map[string]string{
 		c not NothingLost: {}
 		a shows {"o":"plain"}; a patch {"o":{"x":"anew"}}; a > c
 		c shows {"o":{"x":"anew"}}`,
+	"a creation that merges takes the deadline that was set last": `
+		a put+60 {"by":"a"}; b put+60 {"x":"b"}; a > c; b > c
+		c not Expires: {"by":"a","x":"b"} expires=61
+		c shows {"by":"a","x":"b"} expires=62`,
 	"a write that raced nothing lands": `
 		a put {"v":"old"}; a > b; b shows {"v":"old"}; a patch {"x":"a"}; b patch {"y":"b"}; b > a
 		a shows {"v":"old","x":"a","y":"b"}
