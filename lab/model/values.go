@@ -215,7 +215,9 @@ func (k *key) mayBeQuarantinedAs(e *edit, reason Reason) bool {
 		}
 		return now.mayWait && slices.ContainsFunc(k.edits, inCut)
 	case Expired:
-		return k.mayBeListedAsExpired(e)
+		// A batch that has lost on another key is listed here for what became of this document. That it had a cause to lose is checked apart.
+		lostElsewhere := slices.ContainsFunc(e.write.edits, func(part *edit) bool { return part.Key != e.Key && k.listedAsLost(part) })
+		return k.mayBeListedAsExpired(e) || now.fell && lostElsewhere && k.mayHaveExpired(e)
 	}
 	return false
 }
