@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -70,6 +71,8 @@ type actor struct {
 	epoch      *modelEpoch
 	skew       time.Duration
 	superseded supersededList
+	// lastOutlook saves judging every transaction again.
+	lastOutlook outlook
 }
 
 func (a *actor) writer() clock.WriterID { return a.writers[len(a.writers)-1] }
@@ -176,7 +179,10 @@ func (t *teller) lacks(a *actor) string {
 }
 
 func (t *teller) outlookOf(a *actor) outlook {
-	o := t.model.outlook(a.epoch, a.clock.Clone())
+	if last := a.lastOutlook; last.epoch != a.epoch || last.madeAt != t.model.revision || !maps.Equal(last.clock, a.clock) {
+		a.lastOutlook = t.model.outlook(a.epoch, a.clock.Clone())
+	}
+	o := a.lastOutlook
 	o.now = t.nowMs + a.skew.Milliseconds()
 	return o
 }

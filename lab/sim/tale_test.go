@@ -10,7 +10,10 @@ import (
 	"testing"
 )
 
-var tales = flag.Uint64("tales", usualHistories*10, "how many tales of the merge alone to tell")
+var (
+	tales   = flag.Uint64("tales", usualHistories*10, "how many tales of the merge alone to tell")
+	mutated = flag.String("mutate", "", "a pattern for the names in testdata/tales that TestMutatedTales is to vary, such as *")
+)
 
 func TestTales(t *testing.T) { tellTales(t, false, false) }
 
@@ -25,6 +28,11 @@ func tellTales(t *testing.T, deadlines, retries bool) {
 	if retries { // they are of one corner, and slower
 		count /= 4
 	}
+	tellEach(t, count, func(seed uint64) (tale, error) { return drawTale(seed, deadlines, retries) })
+}
+
+// tellEach plays so many tales, and reports the shortest of each kind that fails.
+func tellEach(t *testing.T, count uint64, play func(seed uint64) (tale, error)) {
 	var mu sync.Mutex
 	shortest := map[string]tale{} // by kind of failure
 	failures := map[string]int{}
@@ -33,7 +41,7 @@ func tellTales(t *testing.T, deadlines, retries bool) {
 	for core := range cores {
 		workers.Go(func() {
 			for seed := *firstSeed + core; seed < *firstSeed+count; seed += cores {
-				steps, err := drawTale(seed, deadlines, retries)
+				steps, err := play(seed)
 				if err == nil {
 					continue
 				}
