@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
@@ -304,10 +305,16 @@ func isOrphanMark(e *Entry) bool { return e.Kind == Taken && e.Tag == 0 }
 func (s *State) isCounter(hi int) bool { return s.entries[hi-1].Kind >= Shard }
 
 // seenBySet is the increments, in the field from lo to hi, that do not add to a set, which may be nil.
+//
+// Where creations have merged and a clock has gone back, a set may stand in one while its writer's next Reset
+// has taken the slot of its own in another. That one then speaks for it.
 func (s *State) seenBySet(lo, hi int, set *Entry) sighting {
+	succeeds := func(e *Entry) bool {
+		return e.Kind == Reset && e.Writer == set.Writer && e.Seq > set.Seq && s.outlook.Format() != epoch.Format8
+	}
 	return s.unite(lo, hi, func(i int) bool {
 		e := &s.entries[i]
-		return s.inForce(i) && (e.Kind == Taken || set != nil && e.Dot() == set.Dot())
+		return s.inForce(i) && (e.Kind == Taken || set != nil && (e.Dot() == set.Dot() || succeeds(e)))
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
@@ -13,6 +14,7 @@ import (
 // A write that sets the field leaves one only while the original may land, and that takes nothing else: a ring may pass through it.
 //
 // A farewell is a Removal that lies in the [txnGroup] of the original's change, and names that.
+// Increments have no names, so theirs is a Taken where they lie. It repeats the retry's own, which goes if that falls.
 
 // farewell is the detail of such a Removal.
 type farewell struct {
@@ -43,9 +45,21 @@ func (ed *editor) takeLeave() {
 			ended[e.Incarnation] = !isClearing(e)
 		case e.Kind.class() == Value || e.Kind == Shard || e.Kind == Removal && written[e.Path] == 0:
 			written[e.Path] = e.Kind
+		case e.Kind == Reset && written[e.Path] == 0 && s.outlook.Format() != epoch.Format8: // increments leave a Removal nothing to name
+			written[e.Path] = Removal
 		}
 	}
+	taken := takings{}
 	for _, c := range s.copies.list {
+		if c.form == formCount && s.mayFallFromTheDocument(c.by) {
+			removes, sets := whatBecomesOf(c.path, written)
+			for _, pc := range c.increments {
+				// A set may lose with its document, and must then have replaced nothing in another.
+				if s.mayStand(pc.lay) && (removes || ended[c.by.into] || sets && !ed.retrying && s.isRoot(pc.lay)) {
+					taken.add(fieldID{pc.lay, c.path}, pc.from, pc.upto)
+				}
+			}
+		}
 		if !c.isField() || !c.carries() || !s.isInDocument(c) || s.removedOriginals[originOf(&c.note)] == removed || c.origin.Seq == 0 {
 			continue
 		}
@@ -55,6 +69,12 @@ func (ed *editor) takeLeave() {
 			ed.emit(Entry{Incarnation: txnGroup(c.origin), Path: c.path, Kind: Removal, Tag: uint64(ed.by.Seq), Time: ed.by.Time, CausalContext: []clock.Dot{c.origin}, Value: detail.encode()})
 		}
 	}
+	ed.emitTaken(taken)
+}
+
+// mayFallFromTheDocument reports whether a retry wrote to the document, and may yet fall. Format 8 makes no allowance for that but in values.
+func (s *State) mayFallFromTheDocument(by *retried) bool {
+	return by.stands && by.is(retries) && s.status[by.at].mayFall && !s.expired && s.isRoot(by.into) && s.outlook.Format() != epoch.Format8
 }
 
 // whatBecomesOf tells what a write does to a field, from the kinds of entry that it has at each path.
@@ -69,8 +89,13 @@ func whatBecomesOf(p Path, written map[Path]Kind) (removes, sets bool) {
 
 // originalMayLand reports whether a copy's retry may yet fall, and leave the original to show.
 func (s *State) originalMayLand(c *copied) bool {
-	l := s.incarnation(c.lay)
-	return s.status[c.by.at].mayFall && l != nil && (l.fate != deleted || l.provisional || l.cleared)
+	return s.status[c.by.at].mayFall && s.mayStand(c.lay)
+}
+
+// mayStand reports whether an incarnation is known, and has not been deleted for good.
+func (s *State) mayStand(id clock.Dot) bool {
+	l := s.incarnation(id)
+	return l != nil && (l.fate != deleted || l.provisional || l.cleared)
 }
 
 // applyFarewells takes the originals that they name, and fills in [State.removedOriginals].

@@ -1,18 +1,28 @@
 package crdt
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
 
 // Plain creations of one key merge, and an edit of that document is written to just one of them. So a delete must
 // end every creation that its writer holds and that another depot may show as part of the document, or an edit
 // that raced it could stay. That includes those that have lost, as long as an epoch or a late rival may overturn that.
 //
+// The same goes for a creation whose values a retry has copied into the document. The writer was shown those, and
+// the retry falls if the creation stands after all.
+//
 // A creation that has yet to arrive, or waits, is another matter. It is concurrent with the delete,
 // and may well be the next document. It stands, with all that is written to it.
 
-// mayYetMerge reports whether a plain creation has lost, but not for good, and would then be one with the document that shows, or take its place.
+// mayYetMerge reports whether a creation has lost, but not for good, and would then be one with the document that shows, or take its place.
 func (s *State) mayYetMerge(l *incarnation) bool {
 	isPlain := func(l *incarnation) bool { return l.created != nil && l.created.Value == "" }
-	if l.fate != lost || !isPlain(l) || !s.Exists() || !isPlain(s.roots[0]) && !s.standsInForTheDocument(l) || s.endedByItsTxn(l.created) {
+	if l.fate != lost || l.created == nil || !s.Exists() || s.endedByItsTxn(l.created) {
+		return false
+	}
+	if merges := isPlain(l) && (isPlain(s.roots[0]) || s.standsInForTheDocument(l)); !merges && len(s.retriesOutOf(l)) == 0 {
 		return false
 	}
 	_, foundLost := s.slot(&Entry{Incarnation: l.id, Kind: Lost})
@@ -28,6 +38,18 @@ func (s *State) standsInForTheDocument(l *incarnation) bool {
 	})
 }
 
+// retriesOutOf returns the retries that have copied an incarnation's values into the document, and may yet fall.
+func (s *State) retriesOutOf(l *incarnation) (found []*retried) {
+	for _, by := range s.copies.settles {
+		group := s.entries[by.at].Incarnation
+		isItsCreation := l.created.Guarded && group == txnGroup(l.created.txn()) && by.upto.Writer == l.id.Writer
+		if (group == l.id || isItsCreation) && s.mayFallFromTheDocument(by) {
+			found = append(found, by)
+		}
+	}
+	return found
+}
+
 // isKeptOut reports whether a delete that cannot fall has ended such a creation already.
 func (s *State) isKeptOut(l *incarnation) bool {
 	for i := l.lo; i < l.hi && s.entries[i].Kind <= End; i++ {
@@ -38,10 +60,16 @@ func (s *State) isKeptOut(l *incarnation) bool {
 	return false
 }
 
-// keepOut ends such a creation. It takes none of its values, which the writer was not shown, so they stay listed.
+// keepOut ends such a creation. It takes only what retries have copied. The writer was not shown the rest, so that stays listed.
 func (ed *editor) keepOut(l *incarnation) {
 	detail := ending{keepsOut: true, witness: ed.witnessOf(l)}
-	ed.emit(Entry{Incarnation: l.id, Kind: End, Time: ed.by.Time, Value: detail.encode()})
+	var copied []clock.Dot
+	for _, by := range ed.retriesOutOf(l) {
+		if ed.entries[by.at].Incarnation == l.id {
+			copied, detail.unshown = raise(copied, by.upto), append(detail.unshown, by.unshown...)
+		}
+	}
+	ed.emit(Entry{Incarnation: l.id, Kind: End, Time: ed.by.Time, CausalContext: copied, Value: detail.encode()})
 }
 
 func keepsOut(e *Entry) bool { return e.Kind == End && e.Value != "" && endingOf(e).keepsOut }

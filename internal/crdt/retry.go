@@ -428,31 +428,38 @@ func (ed *editor) restOnEntry(h *Held) settledClaims {
 // takeFromTxn accounts for the increments of a transaction that waits. To retry
 // a stranded retry is also to retry its entry, whose increments may yet turn up.
 func (ed *editor) takeFromTxn(h *Held, txn clock.Dot, notes []note) {
-	var places []fieldID
-	taken := map[fieldID]*sighting{}
-	take := func(at fieldID, from, upto sighting) {
-		if taken[at] == nil {
-			places, taken[at] = append(places, at), &sighting{start: new(sighting)}
-		}
-		taken[at].include(upto)
-		taken[at].start.include(from)
-	}
+	taken := takings{}
 	for i := 0; i < len(ed.entries) && h.Reason == Orphaned; i++ {
 		if e := &ed.entries[i]; e.Kind == Shard && e.Guarded && e.txn() == txn {
-			take(fieldID{e.Incarnation, e.Path}, sighting{}, sighting{open: []reading{readingOf(e)}})
+			taken.add(fieldID{e.Incarnation, e.Path}, sighting{}, sighting{open: []reading{readingOf(e)}})
 		}
 	}
 	for i := 0; i < len(notes) && ed.isSettling(txn); i++ {
 		for _, pc := range notes[i].increments {
-			take(fieldID{pc.lay, notes[i].path}, pc.from, pc.upto)
+			taken.add(fieldID{pc.lay, notes[i].path}, pc.from, pc.upto)
 		}
 	}
-	for _, at := range places {
-		v := taken[at]
+	ed.emitTaken(taken)
+}
+
+// takings is the increments that a write takes, by the field that they lie in.
+type takings map[fieldID]*sighting
+
+func (t takings) add(at fieldID, from, upto sighting) {
+	if t[at] == nil {
+		t[at] = &sighting{start: new(sighting)}
+	}
+	t[at].include(upto)
+	t[at].start.include(from)
+}
+
+// emitTaken writes them in no order, since each has a slot of its own.
+func (ed *editor) emitTaken(taken takings) {
+	for at, v := range taken {
 		if v.start.open = slices.DeleteFunc(v.start.open, func(r reading) bool { return r.count == 0 }); v.start.isEmpty() {
 			v.start = nil
 		}
-		ed.emit(Entry{Incarnation: at.incarnation, Path: at.path, Kind: Taken, Time: ed.by.Time, Value: v.encode()})
+		ed.emit(Entry{Incarnation: at.incarnation, Path: at.path, Kind: Taken, Tag: uint64(ed.by.Seq), Time: ed.by.Time, Value: v.encode()})
 	}
 }
 

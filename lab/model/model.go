@@ -24,6 +24,7 @@
 //	claims.go    the rules for conditional writes and batches
 //	values.go    the rules for values: nothing lost, invented or brought back
 //	document.go  the rules for a document as a whole
+//	copies.go    the rule for what a retry has copied
 //	merged.go    the rules for creations of one key that merge
 //	expiry.go    the rules for documents that expire
 //	lapsed.go    the rule that no deadline loses a value

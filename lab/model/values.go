@@ -88,6 +88,9 @@ func (k *key) whatHides(v *value) (Rule, *edit) {
 	if d := k.deleteThatRaced(v.edit); d != nil {
 		return StaysDeleted, d
 	}
+	if r := k.whatRemovedACopy(v); r != nil {
+		return NothingComesBack, r
+	}
 	for _, twin := range v.twins {
 		if !k.isSurelyOneWith(v, twin) {
 			continue
