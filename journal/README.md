@@ -463,8 +463,10 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A cut-off depot whose slow clock is set reads its own live documents as absent until it meets the others](bug-clock-set-while-cut-off-hides-live-documents.md) |
 | 3 | wrong answer | [A list of superseded values could be confirmed as copied by an answer from before its keeper lost it](bug-confirmation-goes-by-an-answer-on-its-way.md) |
 | 3 | wrong answer | [A delete that arrives ahead of the retry that it took leaves another depot's restored document empty](bug-delete-empties-a-twin-before-it-can-end-it.md) |
+| 3 | wrong answer | [A delete can leave an empty document showing at its own depot, after retries beside a slow clock](bug-delete-leaves-an-empty-document-beside-a-slow-clock.md) |
 | 3 | wrong answer | [A sink's table that is emptied with `DELETE` while documents change does not get its rows back](bug-delete-of-all-rows-races-the-sink.md) |
 | 3 | wrong answer | [A deleted document came back, by a retry of the claim that had made it](bug-deleted-claim-comes-back-by-its-retry.md) |
+| 3 | wrong answer | [An increment that was retried and then deleted comes back, if the creation that it had lost with stands after all](bug-deleted-increment-comes-back-with-its-creation.md) |
 | 3 | wrong answer | [A depot that starts just after a cut says that it is fresh, though it has heard no majority](bug-depot-that-starts-just-after-a-cut-says-fresh.md) |
 | 3 | wrong answer | [A superseded value that was discarded at a cut-off keeper is listed again when the link is back](bug-discard-at-a-cut-off-keeper-is-listed-again.md) |
 | 3 | wrong answer | [A discard at a cut-off keeper was undone, if the keeper's answer to the owner was lost](bug-discard-at-a-keeper-is-lost-with-a-stalled-answer.md) |
