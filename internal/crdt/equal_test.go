@@ -111,6 +111,22 @@ func TestAPutsDigitsShow(t *testing.T) {
 			3 overhears 2
 			3 compact
 			heal => {"price":1.50}`,
+		"12.0 is a whole number": `
+			1 put {"n":12.0,"m":1e2}
+			heal
+			2 increment {"n":1,"m":2.0}
+			3 increment {"n":2}
+			heal => {"m":102,"n":15}
+			1 compact
+			1 compact
+			1 increment {"n":1}
+			heal => {"m":102,"n":16}`,
+		"an increment of 12.0 does not beat a set": `
+			1 put {"n":12.0}
+			heal
+			1 patch {"n":50}
+			2 increment {"n":1}
+			heal => {"n":51}`,
 		"a counter is made of 1.0": `
 			1 put {"n":1.0}
 			heal

@@ -38,8 +38,7 @@ func spellingOf(note *Entry) spelling {
 // respell makes a leaf show a text that has the same value.
 func (ed *editor) respell(shown *leaf, text string) {
 	note := Entry{Incarnation: shown.from.Incarnation, Path: shown.path, Kind: Spelling, Time: ed.by.Time}
-	hasIncrements := slices.ContainsFunc(ed.cellsAt(shown.path), func(c cell) bool { return c.Kind == Shard })
-	note.Value = spelling{shown.added, hasIncrements && shown.added.count == 0, text}.encode()
+	note.Value = spelling{shown.added, ed.isApart(shown), text}.encode()
 	if target := shown.target(); target != (clock.Dot{}) {
 		note.CausalContext = []clock.Dot{target}
 	}
@@ -47,6 +46,21 @@ func (ed *editor) respell(shown *leaf, text string) {
 		note.Time = max(note.Time, seen.Time+1)
 	}
 	ed.emit(note)
+}
+
+// respellAsInteger readies a whole number such as 12.0 to be added to. A note races nothing, where a set of 12 would.
+func (ed *editor) respellAsInteger(shown *leaf) (n int64, ok bool) {
+	whole := asInteger(shown.text)
+	if n, ok = integer(whole); !ok || ed.isApart(shown) {
+		return 0, false
+	}
+	ed.respell(shown, whole)
+	return n, true
+}
+
+// isApart reports that increments are in conflict with a leaf.
+func (ed *editor) isApart(shown *leaf) bool {
+	return shown.added.count == 0 && slices.ContainsFunc(ed.cellsAt(shown.path), func(c cell) bool { return c.Kind == Shard })
 }
 
 // target names what a note on the leaf respells.
@@ -112,6 +126,9 @@ func (s *State) respellCounters() {
 
 // asInteger spells a whole number without a point or a power. It leaves any other text as it is.
 func asInteger(text string) string {
+	if _, ok := integer(text); ok || text == "" || text[0] > '9' || text[0] == '"' {
+		return text
+	}
 	const mostZeros = 18
 	digits, power, _ := strings.Cut(spellNumber(text), "e")
 	zeros, err := strconv.Atoi(power)

@@ -751,7 +751,7 @@ func TestEditsAreChecked(t *testing.T) {
 		}
 	}
 	s := newSwarm(t, 1, 1)
-	s.must(s.replicas[0], Put, `{"n":`+strconv.Itoa(math.MaxInt64)+`,"x":1.0}`)
+	s.must(s.replicas[0], Put, `{"n":`+strconv.Itoa(math.MaxInt64)+`,"x":1.5}`)
 	for body, want := range map[string]error{`{"n":1}`: ErrOverflow, `{"x":1}`: ErrNotCounter, `{"x":{"y":1}}`: ErrNotCounter} {
 		if _, err := s.write(s.replicas[0], Increment, body, false); !errors.Is(err, want) {
 			t.Errorf("%s: got %v, want %v", body, err, want)
