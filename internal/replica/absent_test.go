@@ -19,7 +19,7 @@ func newFleet(t *testing.T, size int) []*depot {
 		names[i] = fmt.Sprintf("d%02d", i)
 	}
 	s := newSwarm(t, names...)
-	if s[0].world.Run(10 * time.Second); len(s[0].voterNames()) < size {
+	if s[0].world.Run(10 * time.Second); len(s[0].members.VoterNames()) < size {
 		s[0].compactNow()
 		awaitCurrent(s...)
 	}
@@ -48,8 +48,8 @@ func TestATenthRestartAtATimeWhileNearlyHalfAreAway(t *testing.T) {
 		awaitCounted(batch...)
 		must(t, batch[0].tryToCompact()) // a node that has only just started must keep the marks too
 	}
-	if len(s[0].voterNames()) != len(s) {
-		t.Errorf("the voters are %v", s[0].voterNames())
+	if len(s[0].members.VoterNames()) != len(s) {
+		t.Errorf("the voters are %v", s[0].members.VoterNames())
 	}
 
 	for _, d := range away[1:] {

@@ -14,27 +14,8 @@ func (r *Replica) ownAlarms() []string {
 	alarms := slices.Sorted(maps.Values(r.epochs.rejected))
 	alarms = append(alarms, r.catchup.Alarms()...)
 	alarms = append(alarms, r.epochs.unreadable, r.ticketAlarm(), r.removalAlarm(), r.clockAlarm(), r.sizeAlarm(), r.litterAlarm(), r.leavingAlarm(), r.disputeAlarm())
-	alarms = append(alarms, r.intentAlarms()...)
+	alarms = append(alarms, r.members.IntentAlarms()...)
 	return slices.DeleteFunc(alarms, func(alarm string) bool { return alarm == "" })
-}
-
-func (r *Replica) removalAlarm() string {
-	if !r.members.removed {
-		return ""
-	}
-	return fmt.Sprintf("this depot has been removed from the swarm, so it refuses writes. Up to %d of its changes exist nowhere else. "+
-		"To bring them in, enroll a new name, and start this same data folder with that credential", r.Unshared().Unsent)
-}
-
-// removalStall takes the place of the vote's own account, which would ask for depots that cannot come back.
-func (r *Replica) removalStall() string {
-	voters := r.voterNames()
-	left := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return r.members.list.Find(name).Removed })
-	if len(voters) == 0 || 2*len(left) > len(voters) || r.members.removed {
-		return ""
-	}
-	return fmt.Sprintf("compaction is stalled: removals have left %d of this epoch's %d voters, which is too few to agree on the next. "+
-		"Run: tideline refound", len(left), len(voters))
 }
 
 // namedKeys is how many an alarm lists.

@@ -4,31 +4,24 @@ import (
 	"context"
 	"time"
 
-	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 )
 
 // A request's first byte says whom it is for.
 const (
 	askDaemon  = iota + 1 // [Config.Answer]
-	askRoll               // see rollcall.go
-	askLeavers            // see removal.go
+	askRoll               // see package membership
+	askLeavers            // likewise
 	askTokens             // see tokens.go
 )
-
-// call is the questioning of one depot.
-type call struct {
-	open, answered bool
-	endedAt        time.Time
-}
 
 func (r *Replica) newAsk() *ask.Ask {
 	cfg := ask.Config{Name: r.cfg.Store.Name, AnswerAtOnce: func(request []byte) ([]byte, bool) {
 		switch request[0] {
 		case askRoll:
-			return r.answerRoll(), true
+			return r.members.AnswerRoll(), true
 		case askLeavers:
-			return r.answerLeavers(request[1:]), true
+			return r.members.AnswerLeavers(request[1:]), true
 		}
 		return nil, false
 	}}
@@ -47,19 +40,4 @@ func (r *Replica) newAsk() *ask.Ask {
 // Ask is [ask.Ask.Ask], for a request to the other depot's [Config.Answer].
 func (r *Replica) Ask(depot string, request []byte, wait time.Duration, done func(answer []byte, err error)) {
 	r.ask.Ask(depot, append([]byte{askDaemon}, request...), wait, done)
-}
-
-func appendNames(b []byte, names []string) []byte {
-	b = wire.AppendUvarint(b, uint64(len(names)))
-	for _, name := range names {
-		b = wire.AppendString(b, name)
-	}
-	return b
-}
-
-func readNames(r *wire.Reader) (names []string) {
-	for range r.Count(1) {
-		names = append(names, r.Text())
-	}
-	return names
 }

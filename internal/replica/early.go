@@ -25,8 +25,8 @@ const maxUndecided = 200_000
 // compactEarly asks for an epoch ahead of the timer, if the overlay has grown large, or
 // is fairly large and many depots have begun to return, or a voter has been removed.
 func (r *Replica) compactEarly() {
-	// Until that epoch, the removed voter's seat counts as a failure, and the swarm can bear one fewer. The quicker vacating of the seat goes first.
-	if r.members.vacancy && r.state == api.StateCurrent && !r.compact.Vacating() {
+	// Until that epoch, the removed voter's seat counts as a failure, and the swarm can bear one fewer.
+	if r.state == api.StateCurrent && r.members.WantsEpoch() {
 		r.compact.Hurry()
 	}
 	stormBegins := r.noteStorm()

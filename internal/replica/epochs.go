@@ -157,7 +157,7 @@ func (r *Replica) reject(id epoch.ID, why error) {
 
 // adopt moves to a committed epoch that is on disk; snap is nil if it is not open yet.
 func (r *Replica) adopt(id epoch.ID, snap *snapshot.Snapshot) {
-	ours, alone := r.manifest, r.members.alone()
+	ours, alone := r.manifest, r.members.Alone()
 	r.chores.superblock.start(r, "adopt an epoch", func(ctx context.Context) (err error) {
 		if snap == nil {
 			snap, err = r.store.Shelf().Open(id)
@@ -218,13 +218,13 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 		r.rejoin.Cancel()
 		r.epochs.fetching = false
 	}
-	r.members.changed.Store(true)
+	r.members.Touch()
 	r.store.Rejudge()
 	if len(r.store.Oversized()) > 0 {
 		r.host.Go(r.store.Remeasure, func() {})
 	}
 	if !folded || r.cfg.SiftEagerly {
-		r.sync.sifting.becomeDue(len(r.members.counted), r.cfg.SiftEagerly)
+		r.sync.sifting.becomeDue(len(r.members.Counted()), r.cfg.SiftEagerly)
 	}
 	if repaired {
 		return
@@ -244,7 +244,7 @@ func (r *Replica) enterEpoch() {
 	r.epoch, r.manifest = r.store.Epoch()
 	r.catchup.SetEpoch(r.epoch, r.manifest)
 	r.noteEpochsTime(r.manifest)
-	r.members.countVoters(r.manifest)
+	r.members.SetEpoch(r.epoch, r.manifest)
 	r.describeSelf()
 	if r.manifest == nil {
 		return

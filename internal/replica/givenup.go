@@ -23,13 +23,13 @@ const (
 
 // givenUpPause is how long this node leaves it to others.
 func (r *Replica) givenUpPause() time.Duration {
-	place := slices.IndexFunc(r.members.list, func(m roster.Member) bool { return m.Name == r.cfg.Store.Name })
+	place := slices.IndexFunc(r.members.List(), func(m roster.Member) bool { return m.Name == r.cfg.Store.Name })
 	return time.Duration(1+max(place, 0)%givenUpTurns) * givenUpTurn
 }
 
 // mayHoldAHole reports that some changes beyond the cut are of a writer that has lost some.
 func (r *Replica) mayHoldAHole() bool {
-	return slices.ContainsFunc(r.members.losses, func(l roster.Reported) bool {
+	return slices.ContainsFunc(r.members.Losses(), func(l roster.Reported) bool {
 		w := clock.WriterID(l.Writer)
 		return r.store.Seq(w) > r.manifest.Cut[w]
 	})
@@ -37,7 +37,7 @@ func (r *Replica) mayHoldAHole() bool {
 
 // mayFoldDifferently allows for a report that came with the cut's last changes, and has yet to be read.
 func (r *Replica) mayFoldDifferently() bool {
-	return r.mayHoldAHole() || r.members.changed.Load() || r.members.read.running
+	return r.mayHoldAHole() || r.members.Outdated()
 }
 
 // askVerdict asks for an epoch if this node holds either version of a hole that none has decided on.
@@ -48,7 +48,7 @@ func (r *Replica) askVerdict() {
 		return
 	}
 	var open crdt.Marks
-	dueOn, known, losses := c.verdictDueOn, r.filledHoles(), r.members.losses
+	dueOn, known, losses := c.verdictDueOn, r.filledHoles(), r.members.Losses()
 	hasWaited := dueOn == r.epoch
 	c.verdict.start(r, "look for filled holes", func(ctx context.Context) (err error) {
 		if open, err = r.store.OpenHoles(ctx); err != nil || !hasWaited {
@@ -84,7 +84,7 @@ func (r *Replica) nameHoles(holes crdt.Marks, losses []roster.Reported) error {
 
 // filledHoles is the holes that the roster names, as far as they lie between this node's cut and its clock.
 func (r *Replica) filledHoles() (holes crdt.Marks) {
-	for _, l := range r.members.losses {
+	for _, l := range r.members.Losses() {
 		w := clock.WriterID(l.Writer)
 		for to, from := range l.Filled {
 			if h := (crdt.Mark{Writer: w, From: max(from, r.manifest.Cut[w]), To: min(to, r.store.Seq(w))}); h.From < h.To {

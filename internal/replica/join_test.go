@@ -64,8 +64,8 @@ func TestEmptyDisksDoNotServeForBeingLevelWithEachOther(t *testing.T) {
 	}
 	for _, d := range empty {
 		level := d.levelWith(empty[0]) && d.levelWith(empty[1])
-		if !level || !d.announced() || !d.knowsAVoter() {
-			t.Fatalf("%s was kept waiting by something else: level %v, announced %v", d.node.Name, level, d.announced())
+		if !level || !d.members.Announced() || !d.knowsAVoter() {
+			t.Fatalf("%s was kept waiting by something else: level %v, announced %v", d.node.Name, level, d.members.Announced())
 		}
 	}
 	for _, d := range full {
@@ -132,7 +132,7 @@ func TestAnEmptyDiskDoesNotServeForBeingLevelOnAnEpochThatHasPassed(t *testing.T
 	empty.busyFor = time.Hour
 	a.world.Heal()
 	empty.await("it is level with the laggard, and known", func() bool {
-		return empty.announced() && empty.levelWith(laggard) && slices.ContainsFunc(empty.mesh.Neighbours(), func(n mesh.Neighbour) bool {
+		return empty.members.Announced() && empty.levelWith(laggard) && slices.ContainsFunc(empty.mesh.Neighbours(), func(n mesh.Neighbour) bool {
 			return n.Name == "d" && n.HeardMajority.After(empty.startedAt)
 		})
 	})
@@ -240,13 +240,14 @@ func TestANodeThatStopsJustAfterCatchingUpIsNotTakenForWaived(t *testing.T) {
 	s := newSwarm(t, "a", "b", "c")
 	empty := s[2]
 	wipeBeside(s[:2], empty)
-	empty.await("it is listed as joining", func() bool { return empty.listing().Joining })
-	empty.members.announce.notBefore = empty.host.Now().Add(time.Hour) // so that the crash comes first
+	empty.await("it is listed as joining", func() bool { return empty.members.Listing().Joining })
+	empty.busyFor = time.Hour // so that the crash comes first
 	empty.await("it serves", func() bool { return !empty.catchup.TurnsClientsAway() })
-	if !empty.listing().Joining {
+	if !empty.members.Listing().Joining {
 		t.Fatal("it has corrected its listing already")
 	}
 	empty.node.Crash()
+	empty.busyFor = 0
 	if empty.start(); !empty.catchup.Stage().CaughtUp() {
 		t.Errorf("it has %+v", empty.Status(false))
 	}

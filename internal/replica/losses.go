@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/replica/membership"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -35,7 +36,7 @@ const answerWithin = 20 * time.Second
 func (r *Replica) tendLosses() {
 	r.noteAsked()
 	// The roster must show what the last step wrote.
-	rosterFresh := !r.members.changed.Load() && !r.members.read.running
+	rosterFresh := !r.members.Outdated()
 	if !r.chores.loss.ready(r) || !rosterFresh {
 		return
 	}
@@ -44,7 +45,7 @@ func (r *Replica) tendLosses() {
 			return
 		}
 	}
-	for _, loss := range r.members.losses {
+	for _, loss := range r.members.Losses() {
 		if r.answerLoss(loss) || r.closeReport(loss) {
 			return
 		}
@@ -54,7 +55,7 @@ func (r *Replica) tendLosses() {
 func (r *Replica) tendOwnLoss(loss store.Loss) (started bool) {
 	want := r.reportOf(loss)
 	listed := want
-	listed.Loss = r.members.list.Find(want.Member).Losses[want.Writer]
+	listed.Loss = r.members.List().Find(want.Member).Losses[want.Writer]
 	// A repair may have dropped part of the roster, and with it members that must answer.
 	knowsAllMembers := r.state == api.StateCurrent
 	mayFill := loss.Stranded > 0 && knowsAllMembers && !r.awaitsReread() && !r.awaitsMoreOf(loss.Writer)
@@ -65,7 +66,7 @@ func (r *Replica) tendOwnLoss(loss store.Loss) (started bool) {
 		r.writeLoss(want)
 	case mayFill && r.hasWaited(loss):
 		r.release(func() error { return r.store.GiveUp(loss) })
-	case mayFill && r.members.list.NobodyHoldsMore(listed, loss.Held):
+	case mayFill && r.members.List().NobodyHoldsMore(listed, loss.Held):
 		r.release(func() error { return r.store.Release(loss, true) })
 	case loss.Stranded == 0 && !listed.Alarming():
 		r.chores.loss.start(r, "forget a loss", func(context.Context) error { return r.store.Forget(loss) }, func(error) {
@@ -133,7 +134,7 @@ func (r *Replica) closeReport(loss roster.Reported) (started bool) {
 	closed := *loss.Report
 	closed.Stranded, closed.MaybeMore = 0, true
 	loss.Loss = roster.Loss{Report: &closed}
-	r.chores.loss.notBefore = r.host.Now().Add(announceEvery) // a clone under this name may write it back
+	r.chores.loss.notBefore = r.host.Now().Add(membership.AnnounceEvery) // a clone under this name may write it back
 	r.writeLoss(loss)
 	return true
 }
@@ -179,7 +180,7 @@ func (r *Replica) awaitsMoreOf(writer clock.WriterID) bool {
 // losses lists the swarm's losses that no operator has cleared. This node's own show
 // even if it cannot write its report.
 func (r *Replica) losses() (out []api.Loss) {
-	all := slices.Clone(r.members.losses)
+	all := slices.Clone(r.members.Losses())
 	for _, loss := range r.store.Losses() {
 		own := r.reportOf(loss)
 		i := slices.IndexFunc(all, func(l roster.Reported) bool { return l.Member == own.Member && l.Writer == own.Writer })
@@ -191,7 +192,7 @@ func (r *Replica) losses() (out []api.Loss) {
 	}
 	for _, loss := range all {
 		if loss.Alarming() {
-			out = append(out, r.members.list.Describe(loss))
+			out = append(out, r.members.List().Describe(loss))
 		}
 	}
 	return out

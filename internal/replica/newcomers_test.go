@@ -40,8 +40,8 @@ func TestAMajorityOfTheVotersGoesOnWithoutLostNewcomers(t *testing.T) {
 	a.world.Heal()
 	awaitCurrent(s...)
 	a.world.Run(10 * time.Second)
-	if a.compactNow(); len(a.voterNames()) != len(s) {
-		t.Errorf("the voters are %v", a.voterNames())
+	if a.compactNow(); len(a.members.VoterNames()) != len(s) {
+		t.Errorf("the voters are %v", a.members.VoterNames())
 	}
 }
 
@@ -58,8 +58,8 @@ func TestVotersThatMayHaveMissedAnEpochGoOnCountingNewcomers(t *testing.T) {
 	a.restartOn(old)
 	a.world.Run(3 * time.Minute)
 	for _, d := range s[:2] {
-		if d.state == api.StateCurrent || epoch.Seat(d.members.newcomers, "d") < 0 {
-			t.Errorf("%s is %s, and its newcomers are %v", d.node.Name, d.state, d.members.newcomers)
+		if newcomers, _ := d.members.Newcomers(); d.state == api.StateCurrent || epoch.Seat(newcomers, "d") < 0 {
+			t.Errorf("%s is %s, and its newcomers are %v", d.node.Name, d.state, newcomers)
 		}
 	}
 }
@@ -115,8 +115,8 @@ func TestANewcomerGetsNoSeatThatWouldOnlyRaiseTheQuorum(t *testing.T) {
 	newcomer.restartOn(newcomer.disk)
 	awaitCurrent(s...)
 	a.world.Run(10 * time.Second)
-	if a.compactNow(); len(a.voterNames()) != len(s) {
-		t.Errorf("with all in touch, the voters are %v", a.voterNames())
+	if a.compactNow(); len(a.members.VoterNames()) != len(s) {
+		t.Errorf("with all in touch, the voters are %v", a.members.VoterNames())
 	}
 }
 

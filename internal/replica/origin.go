@@ -52,11 +52,11 @@ func (r *Replica) copyStall() string {
 }
 
 // mayHaveASuccessor reports that a sole voter cannot yet rule out an epoch that its disk has forgotten. To have
-// met other nodes is not enough, for those may have missed that epoch too: see rollcall.go.
+// met other nodes is not enough, for those may have missed that epoch too: see membership/rollcall.go.
 func (r *Replica) mayHaveASuccessor() bool {
 	if !r.restartedAsSoleVoter() {
 		return false
 	}
-	learningOfMembers := r.catchup.MetAnother() && (r.members.changed.Load() || r.members.read.running)
-	return !r.inMajority() || r.catchup.Origin() == catchup.Copied || learningOfMembers || len(r.absentees()) > 0
+	learningOfMembers := r.catchup.MetAnother() && r.members.Outdated()
+	return !r.inMajority() || r.catchup.Origin() == catchup.Copied || learningOfMembers || len(r.members.Absentees()) > 0
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/replica/membership"
 )
 
 func (d *depot) remove(name string) error {
@@ -56,7 +57,7 @@ func TestRemovalsAtOneMomentStandIfTheyLeaveAMajority(t *testing.T) {
 	}
 	awaitCurrent(s[:3]...)
 	if s[0].compactNow(); len(s[0].manifest.Voters) != 3 {
-		t.Errorf("the voters are %v", s[0].voterNames())
+		t.Errorf("the voters are %v", s[0].members.VoterNames())
 	}
 }
 
@@ -122,8 +123,8 @@ func TestARemovalThatARestartCutShortIsTakenBack(t *testing.T) {
 	a.restartOn(a.disk)
 	awaitCurrent(s...)
 	a.world.Run(5 * time.Second)
-	if a.compactNow(); len(a.voterNames()) != len(s) {
-		t.Errorf("the voters are %v", a.voterNames())
+	if a.compactNow(); len(a.members.VoterNames()) != len(s) {
+		t.Errorf("the voters are %v", a.members.VoterNames())
 	}
 }
 
@@ -140,8 +141,8 @@ func TestALaggingProposerSeatsNoRemovedNewcomer(t *testing.T) {
 	a.world.Heal()
 	_ = laggard.tryToCompact() // it may refuse, so long as the swarm can go on
 	a.world.Run(time.Minute)
-	if err := a.tryToCompact(); err != nil || len(a.voterNames()) != 2 {
-		t.Errorf("the voters are %v, and compaction gives %v", a.voterNames(), err)
+	if err := a.tryToCompact(); err != nil || len(a.members.VoterNames()) != 2 {
+		t.Errorf("the voters are %v, and compaction gives %v", a.members.VoterNames(), err)
 	}
 }
 
@@ -152,10 +153,10 @@ func TestARemovalWhoseDepotNeverReturnsIsAnAlarmUntilThatIsRemoved(t *testing.T)
 	must(t, err)
 	a.world.Run(5 * time.Second)
 	remover.node.Crash()
-	a.world.Run(unfinishedAfter)
+	a.world.Run(membership.UnfinishedAfter)
 	a.compactNow()
 	if alarms := a.Status(false).Alarms; len(alarms) != 1 || !strings.HasPrefix(alarms[0], "c began to remove d") {
-		t.Errorf("the voters are %v, and the alarms %q", a.voterNames(), alarms)
+		t.Errorf("the voters are %v, and the alarms %q", a.members.VoterNames(), alarms)
 	}
 	must(t, a.remove("c"))
 	a.world.Run(5 * time.Second)
@@ -177,7 +178,7 @@ func TestARemovalThatIsCutShortUnseatsNoVoter(t *testing.T) {
 		folds := a.Stats().Folds
 		must(t, a.tryToCompact())
 		a.world.Run(time.Minute)
-		if voters := a.voterNames(); !slices.Equal(voters, names[:3]) || a.Stats().Folds != folds+1 {
+		if voters := a.members.VoterNames(); !slices.Equal(voters, names[:3]) || a.Stats().Folds != folds+1 {
 			t.Fatalf("after %d folds the voters are %v", a.Stats().Folds-folds, voters)
 		}
 		must(t, a.tryToCompact())
@@ -238,8 +239,8 @@ func TestADepotThatKnowsOfARemovalStartsOnAFullDisk(t *testing.T) {
 	b.disk.SetCapacity(1)
 	b.start()
 	b.world.Run(5 * time.Second)
-	if doc, _ := b.get("k"); doc != `{"n":1}` || !b.members.list.Find("c").Removed {
-		t.Errorf("it reads %s, and has the roster %v", doc, b.members.list)
+	if doc, _ := b.get("k"); doc != `{"n":1}` || !b.members.List().Find("c").Removed {
+		t.Errorf("it reads %s, and has the roster %v", doc, b.members.List())
 	}
 	if b.makeSureOfDisk() == nil {
 		t.Error("it would count as a copy")

@@ -25,7 +25,7 @@ func (r *Replica) repair() {
 	}
 	// Cut off, a node does better to serve what is undamaged than nothing.
 	_, overlayDamaged := r.store.Damage()
-	cutOff := len(r.mesh.Neighbours()) == 0 && !r.members.alone()
+	cutOff := len(r.mesh.Neighbours()) == 0 && !r.members.Alone()
 	if c.dropping || overlayDamaged && !cutOff {
 		r.dropDamage()
 	} else {
@@ -51,7 +51,7 @@ func (r *Replica) resume() {
 		return
 	}
 	// A node that is cut off has its own writes, and nobody to wait for. It serves, marked stale.
-	calm := !r.mesh.InMajority() || r.newest() == r.epoch && (r.synced() || r.members.alone())
+	calm := !r.mesh.InMajority() || r.newest() == r.epoch && (r.synced() || r.members.Alone())
 	if !calm {
 		c.calmSince = time.Time{}
 	} else if c.calmSince.IsZero() {
@@ -162,7 +162,7 @@ const mendTwinsEvery = 10 * time.Second
 // tendTwins keeps the snapshot twice for as long as no other depot is known to have it.
 func (r *Replica) tendTwins() {
 	c, shelf, id := &r.chores, r.store.Shelf(), r.epoch
-	if !c.twins.ready(r) || r.members.unread {
+	if !c.twins.ready(r) || r.members.Unread() {
 		return
 	}
 	if len(r.manifest.Voters) > 1 {
@@ -172,7 +172,7 @@ func (r *Replica) tendTwins() {
 		return
 	}
 	damaged, _ := r.store.Damage()
-	if r.members.alone() && c.twinned != id || damaged && shelf.HasTwins() {
+	if r.members.Alone() && c.twinned != id || damaged && shelf.HasTwins() {
 		c.twins.start(r, "keep a second copy of the snapshot", r.store.TendTwins, func(err error) {
 			if err == nil {
 				c.twinned = id

@@ -13,11 +13,11 @@
 //
 //	sync.go      changes, between the relay and the store
 //	epochs.go    which epoch to move to, and the swap
-//	voting.go    this node's part in choosing the next, with rollcall.go
+//	voting.go    this node's part in choosing the next
 //	early.go     when to compact ahead of the timer
 //	state.go     the facts from which package catchup decides whether the node is stale, with origin.go
 //	alarms.go    what needs an operator, with status.go and leaving.go
-//	members.go   the roster, and this node's listing in it, with newcomers.go, removal.go and intents.go
+//	members.go   who belongs to the swarm, which is left to package membership
 //	chores.go    upkeep of the disk, with sweep.go and repair.go
 //	watchers.go  who is told of a change
 //
@@ -37,6 +37,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -50,6 +51,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/replica/membership"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
@@ -125,12 +127,10 @@ type Replica struct {
 	epoch    epoch.ID
 	manifest *snapshot.Manifest
 
-	roll           roll
 	origin         origin
 	sync           syncStore
 	epochs         epochs
-	members        members
-	removals       []*removal
+	members        *membership.Members
 	spreads        []*spread
 	chores         chores
 	tidying        tidying
@@ -152,7 +152,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r := &Replica{chores: newChores(), cfg: cfg, host: h, log: sc.Log, fresh: front.NewFreshness(sc.Now), links: map[host.Link]host.Peer{}}
 	r.startedAt = h.Now()
 	r.tokenCheck.read.urgent = true // a thief could keep the node busy
-	r.roll.calls = map[string]call{}
+	r.members = r.newMembers()
 	r.timeOfDay.own, r.timeOfDay.steady, r.timeOfDay.slept = sc.Wall, sc.Now, cfg.Slept
 	r.timeOfDay.remember(cfg.Heard)
 	sc.UnsureOfTime, sc.ClockOutvoted = r.timeOfDay.unsure, r.ClockOutvoted
@@ -171,7 +171,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		r.compact, err = compact.New(h, compact.Config{
 			Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: r.timeOfDay.own, Log: sc.Log, AnyBehind: r.anyBehind,
 			MayDiffer: r.mayFoldDifferently,
-		}, sc.FS, candidates{r})
+		}, sc.FS, candidates{r, r.members})
 	}
 	if err != nil {
 		_ = r.store.Close() // the first error is the one to report
@@ -206,14 +206,12 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 
 	r.epochs.rejected = map[epoch.ID]string{}
 	// The roster comes first, or a founder would count itself a majority for a while.
-	r.members.list, err = r.readRoster(ctx)
-	r.members.restored = cfg.Origin == catchup.Copied
-	r.members.unread = err != nil // a later tick tries again
+	r.members.Open(ctx, membership.Parts{Store: r.store, Front: r.front, Mesh: r.mesh, Relay: r.relay, Compact: r.compact, Ask: r.ask, Catchup: r.catchup})
 	r.enterEpoch()
 	if cfg.Hub != nil {
 		cfg.Hub.Swapped(r.epoch.Number, r.store.Clock())() // nobody was watching before this
 	}
-	r.setRoster(r.members.list)
+	r.members.Start()
 	r.observe()
 	r.catchup.Prove()
 	r.updateState()
@@ -241,15 +239,13 @@ func (r *Replica) Tick() {
 	r.relay.Tick()
 	r.compact.Tick()
 	r.copies.Tick()
-	r.callRoll()
-	r.tendRemovals()
+	r.members.Poll()
 	r.tendSpreads()
 	r.checkTokens()
 	r.ask.Tick()
 	r.rejoin.Tick()
 	r.advance()
-	r.tendRoster()
-	r.deferAbsentNewcomers()
+	r.members.Tick(r.state == api.StateCurrent)
 	r.readNeighboursClocks()
 	r.tendDeadlines()
 	r.tendDisk()
@@ -335,7 +331,7 @@ func (r neighbours) NeighbourChanged(n mesh.Neighbour) {
 	r.copies.SetNeighbour(n.Link)
 	r.ask.SetNeighbour(n.Link, n.Name)
 	if n.Epoch.Number > 0 {
-		r.roll.meet(n.Name)
+		r.members.Meet(n.Name)
 	}
 	r.catchup.Meet(n)
 }

@@ -102,7 +102,7 @@ func TestEachRemovalCountsThoseBeforeIt(t *testing.T) {
 
 	a.world.Run(10 * time.Second)
 	a.compactNow()
-	if voters := a.voterNames(); !slices.Equal(voters, []string{"a", "b", "c"}) {
+	if voters := a.members.VoterNames(); !slices.Equal(voters, []string{"a", "b", "c"}) {
 		t.Fatalf("the voters are %v", voters)
 	}
 	remove("c", false, "")

@@ -18,7 +18,9 @@ func TestRestartsThatTakeNoWriteCostTheSwarmNothing(t *testing.T) {
 	}
 	a.world.Heal()
 	awaitCurrent(s...)
-	a.await("the last start is listed", func() bool { return a.members.list.Find("c").Writer == c.listing().Writer && c.announced() })
+	a.await("the last start is listed", func() bool {
+		return a.members.List().Find("c").Writer == c.members.Listing().Writer && c.members.Announced()
+	})
 	if got := len(a.store.Clock()); got != writers+1 {
 		t.Errorf("the clock went from %d writers to %d", writers, got)
 	}

@@ -34,7 +34,7 @@ func (r *Replica) AwaitSpread(subject string, done func(held bool)) {
 		}
 	}, func() {
 		mustHear := func(m roster.Member) bool { return m.Belongs() && m.Name != subject && m.Name != r.cfg.Store.Name }
-		if !r.members.unread && !slices.ContainsFunc(r.latestRoster(), mustHear) {
+		if !r.members.Unread() && !slices.ContainsFunc(r.members.Latest(), mustHear) {
 			done(true)
 			return
 		}
@@ -45,7 +45,7 @@ func (r *Replica) AwaitSpread(subject string, done func(held bool)) {
 	})
 }
 
-func (r *Replica) stays(name string) bool { return !r.members.list.Find(name).IsLeaving() }
+func (r *Replica) stays(name string) bool { return !r.members.List().Find(name).IsLeaving() }
 
 func (r *Replica) tendSpreads() {
 	r.spreads = slices.DeleteFunc(r.spreads, func(s *spread) bool {

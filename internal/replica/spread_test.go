@@ -30,7 +30,7 @@ func TestARemovalThatHasSpreadOutlastsItsRemover(t *testing.T) {
 			d.seed = s[1]
 			d.start()
 		}
-		s[1].await("the others have the removal", func() bool { return s[1].members.list.Find(subject).Removed })
+		s[1].await("the others have the removal", func() bool { return s[1].members.List().Find(subject).Removed })
 	}
 }
 
@@ -44,7 +44,7 @@ func TestARemovalHasNotSpreadIfItsRemoverWasShutOutFirst(t *testing.T) {
 	a.world.Run(5 * time.Second)
 	a.world.Heal()
 	b.await("it is turned away", b.mesh.Removed)
-	if b.hasSpread("c") || a.members.list.Find("c").Removed {
+	if b.hasSpread("c") || a.members.List().Find("c").Removed {
 		t.Error("the removal counts as spread")
 	}
 }
@@ -57,7 +57,7 @@ func TestADepotThatIsLeavingIsNoSecondCopyOfARemoval(t *testing.T) {
 	a.world.Run(5 * time.Second)
 	split(s[:3]...)
 	must(t, a.Front().Revoke(t.Context(), "c", "ab"))
-	if a.hasSpread("c") || !b.members.list.Find("c").Revoked["ab"] {
+	if a.hasSpread("c") || !b.members.List().Find("c").Revoked["ab"] {
 		t.Error("the word of a leaver or of the subject counted, or neither was reached")
 	}
 	a.world.Heal()
@@ -73,10 +73,10 @@ func TestANodeHasARemovalOnDiskBeforeItActsOnIt(t *testing.T) {
 	for i, d := range s[1:] {
 		name := fmt.Sprint("stolen", i)
 		must(t, s[0].Front().BarName(t.Context(), name))
-		d.await("it has the removal", func() bool { return d.members.list.Find(name).Removed })
+		d.await("it has the removal", func() bool { return d.members.List().Find(name).Removed })
 		d.node.Crash()
 		d.disk.Crash()
-		if d.start(); !d.members.list.Find(name).Removed {
+		if d.start(); !d.members.List().Find(name).Removed {
 			t.Errorf("%s has lost the removal with its power", d.node.Name)
 		}
 		awaitCurrent(s...)

@@ -16,18 +16,18 @@ import (
 // Package catchup decides what the node is. This file brings it the facts, and acts on its verdict.
 
 func (r *Replica) observe() {
-	counted := r.members.counted
+	counted := r.members.Counted()
 	stage := r.catchup.Stage()
 	r.catchup.Observe(catchup.Facts{
 		Newest:        r.newest(),
 		Crossing:      r.cfg.Follow.leadsFrom(r.manifest),
-		RosterUnread:  r.members.unread,
-		Removed:       r.members.removed,
+		RosterUnread:  r.members.Unread(),
+		Removed:       r.members.ShutOut(),
 		OnlyDepot:     r.isOnlyDepot(),
 		CountsAlone:   len(counted) == 1 && counted[0].Name == r.cfg.Store.Name,
 		KnowsAVoter:   r.knowsAVoter(),
-		Announced:     stage == catchup.Enlisting && r.announced(),
-		Vouched:       r.vouchedFor(),
+		Announced:     stage == catchup.Enlisting && r.members.Announced(),
+		Vouched:       r.members.Vouched(),
 		DiskInTrouble: r.store.Health().Failure != nil || r.damaged(),
 		Resuming:      r.chores.superblock.running,
 		Recovering:    r.compact.Recovering(),
@@ -36,7 +36,7 @@ func (r *Replica) observe() {
 }
 
 func (r *Replica) knowsAVoter() bool {
-	hasAddress := func(v epoch.Voter) bool { return r.members.list.Find(v.Name).Addr != "" }
+	hasAddress := func(v epoch.Voter) bool { return r.members.List().Find(v.Name).Addr != "" }
 	return r.manifest != nil && slices.ContainsFunc(r.manifest.Voters, hasAddress)
 }
 
@@ -150,9 +150,9 @@ func (r *Replica) noteStoring() {
 func (r *Replica) stuck() bool { return r.sync.storing.at.Sub(r.sync.storedAt) > stuckAfter }
 
 func (r *Replica) describeSelf() {
-	self := mesh.Self{Epoch: r.epoch, Voters: r.members.counted, State: r.state, Lag: r.catchup.OwnLag(), LiveBytes: r.relay.Stats().SpanBytesIn}
-	self.Newcomers, self.Joining, self.Stuck = r.members.newcomers, !r.catchup.Stage().CaughtUp(), r.stuck()
-	self.Removed = r.members.replaced
+	self := mesh.Self{Epoch: r.epoch, Voters: r.members.Counted(), State: r.state, Lag: r.catchup.OwnLag(), LiveBytes: r.relay.Stats().SpanBytesIn}
+	self.Joining, self.Stuck = !r.catchup.Stage().CaughtUp(), r.stuck()
+	self.Newcomers, self.Removed = r.members.Newcomers()
 	if r.cfg.Follow.leadsFrom(r.manifest) {
 		self.Genesis = r.cfg.Follow.genesis()
 	} else if r.manifest != nil {

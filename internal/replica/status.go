@@ -23,7 +23,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	s := api.Status{
 		Node: r.cfg.Store.Name, Writer: r.cfg.Store.Writer.String(), State: verdict.Shown,
 		View:   api.View{Epoch: view.APIEpoch(r.epoch), Stale: !verdict.Fresh()},
-		Voters: r.voterNames(), Clock: fmt.Sprintf("%016x", held.Fingerprint()), LagSeconds: r.catchup.Lag().Seconds(),
+		Voters: r.members.VoterNames(), Clock: fmt.Sprintf("%016x", held.Fingerprint()), LagSeconds: r.catchup.Lag().Seconds(),
 		Compaction: api.Compaction{Needed: vote.Needed, Promised: vote.Promised, Accepted: vote.Accepted, Unsure: len(vote.Unsure)},
 		Rejoin:     r.progress(), LongestSwapSeconds: r.stats.LongestSwapPause.Seconds(),
 	}
@@ -31,7 +31,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	if r.manifest != nil {
 		s.Format = int(r.manifest.Format)
 		if newest := r.cfg.Store.NewestFormat(); r.manifest.Format < newest {
-			s.HeldBackBy = r.members.list.Lacking(newest)
+			s.HeldBackBy = r.members.List().Lacking(newest)
 		}
 	}
 	s.Reachable, s.Unshared = r.mesh.Reachable(), r.onlyHere()
@@ -49,7 +49,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	if vote.Stall != "" && r.catchup.MayBeOutgrown() { // the vote's own account would ask for this node to be brought back
 		vote.Stall = "compaction is stalled: this node is its epoch's only voter, and has met no other node since it started"
 	}
-	vote.Stall = cmp.Or(r.removalStall(), r.rollStall(), r.copyStall(), vote.Stall)
+	vote.Stall = cmp.Or(r.members.Stall(), r.copyStall(), vote.Stall)
 	if vote.Stall != "" && r.newest() == r.epoch { // a node that is behind knows nothing of the swarm's present vote
 		s.Compaction.Stalled = true
 		s.Alarms = append(s.Alarms, vote.Stall)
@@ -67,7 +67,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	} else if health.Stuck != nil {
 		s.Alarms = append(s.Alarms, fmt.Sprintf("this node cannot move its changes from memory to its disk, and refuses writes once that memory is full: %v", health.Stuck))
 	}
-	s.Revoked, s.Losses = r.members.list.RevokedSerials(), r.losses()
+	s.Revoked, s.Losses = r.members.List().RevokedSerials(), r.losses()
 	for _, loss := range s.Losses {
 		s.Alarms = append(s.Alarms, lossAlarm(loss))
 	}

@@ -125,13 +125,13 @@ func TestOnlyANodeThatIsOfferedABacklogIsCatchingUp(t *testing.T) {
 	a, c := s[0], s[2]
 	c.writeBacklogAlone()
 	a.world.Run(time.Minute)
-	if current, alone := (candidates{a.Replica}).CatchingUp(), (candidates{c.Replica}).CatchingUp(); current || alone {
+	if current, alone := (candidates{Replica: a.Replica}).CatchingUp(), (candidates{Replica: c.Replica}).CatchingUp(); current || alone {
 		t.Errorf("a current node says %v, and one that is alone %v", current, alone)
 	}
 	c.busyFor = time.Hour // so its run never comes
 	a.world.Heal()
 	a.await("it is behind", func() bool { return !a.synced() })
-	if !(candidates{a.Replica}).CatchingUp() {
+	if !(candidates{Replica: a.Replica}).CatchingUp() {
 		t.Error("it would fetch a candidate beside the backlog")
 	}
 }

@@ -73,7 +73,7 @@ func (r *Replica) withdrawSome() {
 	t := &r.tidying
 	from, next := t.surveyFrom, ""
 	t.surveyDue = t.surveyDue && from != ""
-	most := max(leastWithdrawalsPerSec, withdrawalsPerSec/max(1, len(r.members.counted)))
+	most := max(leastWithdrawalsPerSec, withdrawalsPerSec/max(1, len(r.members.Counted())))
 	t.withdraw.start(r, "withdraw beaten values", func(ctx context.Context) (err error) {
 		next, err = r.store.WithdrawBeaten(ctx, from, most)
 		return err

@@ -284,7 +284,7 @@ func (r *Replica) readNeighboursClocks() {
 // bearOut reports whether neighbours show that this node's time is not slow. Depots that lost their power together may agree,
 // and all be slow. So they must be most of the voters, or one of them must be sure already. All such word goes back to a majority.
 func (r *Replica) bearOut(neighbours []mesh.Neighbour, ownIsAhead bool) bool {
-	voters, agreeing := r.members.counted, 0
+	voters, agreeing := r.members.Counted(), 0
 	count := func(name string, ahead bool) {
 		if !ahead && epoch.Seat(voters, name) >= 0 {
 			agreeing++

@@ -85,7 +85,7 @@ func (p *tokenPrints) sum(part int) (sum uint64) {
 // isSound reports that the node's documents are what its clock says, whether or not it hears a majority.
 func (r *Replica) isSound() bool {
 	_, behind := r.store.Behind()
-	return r.catchup.Stage() == catchup.Joined && !r.members.unread && !r.members.removed && !r.cfg.Follow.leadsFrom(r.manifest) &&
+	return r.catchup.Stage() == catchup.Joined && !r.members.Unread() && !r.members.ShutOut() && !r.cfg.Follow.leadsFrom(r.manifest) &&
 		behind == nil && r.store.Health().Failure == nil && !r.damaged() && !r.inDispute()
 }
 
@@ -189,7 +189,7 @@ func (r *Replica) answerTokens(request []byte) []byte {
 			r.tokenCheck.adopt(t)
 		}
 	}
-	b := wire.AppendUvarint(appendNames(nil, revoked), uint64(len(differing)))
+	b := wire.AppendUvarint(wire.AppendStrings(nil, revoked), uint64(len(differing)))
 	for _, part := range differing {
 		b = wire.AppendUvarint(append(b, byte(part)), uint64(len(own[part])))
 		for _, mark := range own[part] {
@@ -202,7 +202,7 @@ func (r *Replica) answerTokens(request []byte) []byte {
 // takeTokenAnswer reports whether it told anything new, so that the same neighbour may have more to tell.
 func (r *Replica) takeTokenAnswer(answer []byte) bool {
 	in, picture := wire.NewReader(string(answer)), *r.tokenCheck.picture
-	revoked := readNames(in)
+	revoked := in.Texts()
 	parts := in.Count(2)
 	for range parts {
 		part := int(in.Byte()) % len(picture)

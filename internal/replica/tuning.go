@@ -5,10 +5,6 @@ import "time"
 // These are the replica's timers. The numbers in brackets are those of the journal
 // entries that set them.
 const (
-	// announceEvery spaces a node's attempts to correct its listing on the roster.
-	announceEvery = 10 * time.Second
-	// rosterPausePerMember, times the number of members, passes between readings of the roster.
-	rosterPausePerMember = time.Millisecond
 	// firstLeeway is how long a fetch may go on after one before it was overtaken by a newer epoch [44].
 	firstLeeway = 10 * time.Second
 	// sweepEvery spaces the searches for snapshots that nobody needs.
@@ -34,23 +30,10 @@ const (
 	trustOwnTokensAfter = time.Minute
 	// rollCallEvery is how long a [finding] is good for.
 	rollCallEvery = time.Second
-	// rollAnswerWithin is how long a sole voter looks for a depot, before it waits for new word of that one.
-	rollAnswerWithin = 20 * time.Second
 	// markEvery spaces the renewals of the folder's [mark] while changes come.
 	markEvery = 10 * time.Second
-	// removeWithin is how long a removal waits for the voters. It asks those of which there has been word within pollHeardWithin.
-	removeWithin    = 25 * time.Second
-	pollHeardWithin = 2 * time.Minute
-	// minPollPause is the least time between two of its questions to one voter.
-	minPollPause = 100 * time.Millisecond
 	// spreadWithin is how long the answer to a removal or a revocation waits for a second disk.
 	spreadWithin = 10 * time.Second
-	// vacateWithin is how long the answer to a removal then waits for the seat to be vacated.
-	vacateWithin = 5 * time.Second
-	// unfinishedAfter is how long the intent to remove a depot may stand without an alarm. Its remover has long given up by then.
-	unfinishedAfter = 2 * time.Minute
-	// deferNewcomersAfter is how long a majority of the voters stays stale for want of newcomers.
-	deferNewcomersAfter = 30 * time.Second
 	// stuckAfter is how long a node may be unable to store changes, before those behind it are cut off.
 	stuckAfter = 10 * time.Second
 	// maxClockOffset is the most that a clock may be off without an alarm. A reading

@@ -81,7 +81,7 @@ func (r *Replica) onlyHere() api.Unshared {
 
 func (r *Replica) isOnlyDepot() bool {
 	isOther := func(m roster.Member) bool { return m.Name != r.cfg.Store.Name && m.Belongs() }
-	return !r.members.unread && !slices.ContainsFunc(r.members.list, isOther)
+	return !r.members.Unread() && !slices.ContainsFunc(r.members.List(), isOther)
 }
 
 // countUnshared adds some writers' unshared changes to those that are stranded, and says how old the oldest may be.

@@ -16,7 +16,7 @@ import (
 // applied hears from the store, on any goroutine, of every span that has become visible.
 func (r *Replica) applied(spans []crdt.Span) {
 	if slices.ContainsFunc(spans, roster.Touches) {
-		r.members.changed.Store(true)
+		r.members.Touch()
 	}
 	var changes uint64
 	for i := range spans {

@@ -26,6 +26,6 @@ func TestBugALaggingProposerSeatsNoRemovedNewcomer(t *testing.T) {
 	_ = laggard.tryToCompact() // it may refuse, so long as the swarm can go on
 	a.world.Run(5 * time.Minute)
 	if err := a.tryToCompact(); err != nil {
-		t.Errorf("the voters are %v, and cannot compact: %v", a.voterNames(), err)
+		t.Errorf("the voters are %v, and cannot compact: %v", a.members.VoterNames(), err)
 	}
 }

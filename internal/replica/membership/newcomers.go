@@ -1,4 +1,4 @@
-package replica
+package membership
 
 import (
 	"context"
@@ -25,53 +25,53 @@ type deferral struct {
 	checkedAt time.Time
 	// dueAt is when the newcomers will have been missed for long enough, or zero if none is.
 	dueAt time.Time
-	write chore
+	write Chore
 }
 
-func (r *Replica) deferAbsentNewcomers() {
-	d, now := &r.members.deferral, r.host.Now()
-	if now.Sub(d.checkedAt) < rollCallEvery || !d.write.ready(r) {
+func (m *Members) deferAbsentNewcomers() {
+	d, now := &m.deferral, m.host.Now()
+	if now.Sub(d.checkedAt) < rollCallEvery || !d.write.Ready() {
 		return
 	}
 	d.checkedAt = now
-	switch absent, outnumbered := r.missedNewcomers(); {
+	switch absent, outnumbered := m.missedNewcomers(); {
 	case len(absent) == 0:
 		d.dueAt = time.Time{}
 	case d.dueAt.IsZero():
 		d.dueAt = now.Add(deferNewcomersAfter)
-	case !r.compact.NewestAt().Before(d.dueAt), !outnumbered && !now.Before(d.dueAt) && r.compact.LacksQuorum():
+	case !m.compact.NewestAt().Before(d.dueAt), !outnumbered && !now.Before(d.dueAt) && m.compact.LacksQuorum():
 		d.dueAt = time.Time{}
-		r.log.Warn("these newcomers are out of touch, and will get no vote until they return", "depots", absent)
-		d.write.start(r, "put off the votes of absent newcomers", func(context.Context) error {
+		m.log.Warn("these newcomers are out of touch, and will get no vote until they return", "depots", absent)
+		d.write.Start("put off the votes of absent newcomers", func(context.Context) error {
 			for _, name := range absent {
-				if _, err := r.store.WriteSystem(roster.Deferral(name)); err != nil {
+				if _, err := m.store.WriteSystem(roster.Deferral(name)); err != nil {
 					return err
 				}
 			}
 			return nil
 		}, nil)
 	}
-	r.compact.Inquire(d.dueAt)
+	m.compact.Inquire(d.dueAt)
 }
 
 // missedNewcomers lists those that are out of touch, if the node would have a majority but for them.
 // outnumbered reports that they and the voters that are away are more than the voters in touch. No depot counts that has been removed.
-func (r *Replica) missedNewcomers() (absent []string, outnumbered bool) {
-	if len(r.members.newcomers) == 0 || len(r.manifest.Voters) == 1 || r.mesh.InMajority() {
+func (m *Members) missedNewcomers() (absent []string, outnumbered bool) {
+	if len(m.newcomers) == 0 || len(m.manifest.Voters) == 1 || m.mesh.InMajority() {
 		return nil, false
 	}
 	inTouch := map[string]bool{}
-	for _, p := range r.mesh.Presence() {
+	for _, p := range m.mesh.Presence() {
 		inTouch[p.Name] = p.InTouch
 	}
-	away := slices.DeleteFunc(slices.Clone(r.manifest.Voters), func(v epoch.Voter) bool { return inTouch[v.Name] })
-	if 2*len(away) >= len(r.manifest.Voters) {
+	away := slices.DeleteFunc(slices.Clone(m.manifest.Voters), func(v epoch.Voter) bool { return inTouch[v.Name] })
+	if 2*len(away) >= len(m.manifest.Voters) {
 		return nil, false
 	}
-	for _, v := range r.members.newcomers {
+	for _, v := range m.newcomers {
 		if !inTouch[v.Name] {
 			absent = append(absent, v.Name)
 		}
 	}
-	return absent, len(away)-len(r.members.replaced)+len(absent) > len(r.manifest.Voters)-len(away)
+	return absent, len(away)-len(m.replaced)+len(absent) > len(m.manifest.Voters)-len(away)
 }

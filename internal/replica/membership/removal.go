@@ -1,4 +1,4 @@
-package replica
+package membership
 
 import (
 	"context"
@@ -46,7 +46,7 @@ type leavers struct {
 }
 
 func (l leavers) encode() []byte {
-	b := wire.AppendUvarint(appendNames(nil, l.names), uint64(len(l.coming)))
+	b := wire.AppendUvarint(wire.AppendStrings(nil, l.names), uint64(len(l.coming)))
 	for _, voters := range l.coming {
 		b = epoch.AppendVoters(b, voters)
 	}
@@ -55,7 +55,7 @@ func (l leavers) encode() []byte {
 
 func decodeLeavers(answer []byte) (l leavers, ok bool) {
 	r := wire.NewReader(string(answer))
-	l.names = readNames(r)
+	l.names = r.Texts()
 	for range r.Count(1) {
 		l.coming = append(l.coming, epoch.ReadVoters(r))
 	}
@@ -75,118 +75,118 @@ type poll struct {
 }
 
 // RemoveMember shuts a depot out of the swarm, unless too few voters might be left. It calls done on a later turn of the loop.
-func (r *Replica) RemoveMember(name string, done func(error)) {
+func (m *Members) RemoveMember(name string, done func(error)) {
 	var intent front.Intent
 	var err error
-	began := r.epoch.Number
-	r.host.GoUrgently(func(ctx context.Context) {
-		if err = r.front.RemoveMember(ctx, name, false); errors.Is(err, front.ErrMustPoll) {
-			intent, err = r.front.BeginRemoval(ctx, name)
+	began := m.epoch.Number
+	m.host.GoUrgently(func(ctx context.Context) {
+		if err = m.front.RemoveMember(ctx, name, false); errors.Is(err, front.ErrMustPoll) {
+			intent, err = m.front.BeginRemoval(ctx, name)
 		}
 	}, func() {
 		if err != nil || intent.Name == "" {
 			done(err)
 			return
 		}
-		r.removals = append(r.removals, &removal{intent: intent, epoch: began, deadline: r.host.Now().Add(removeWithin), done: done, poll: newPoll()})
+		m.removals = append(m.removals, &removal{intent: intent, epoch: began, deadline: m.host.Now().Add(removeWithin), done: done, poll: newPoll()})
 	})
 }
 
 func newPoll() *poll { return &poll{calls: map[string]call{}} }
 
-func (r *Replica) tendRemovals() {
-	r.dropDeadIntents()
-	pending := r.removals[:0]
-	for _, m := range r.removals {
-		majority := 2*m.poll.answers > len(m.intent.Voters)
+func (m *Members) tendRemovals() {
+	m.dropDeadIntents()
+	pending := m.removals[:0]
+	for _, rm := range m.removals {
+		majority := 2*rm.poll.answers > len(rm.intent.Voters)
 		switch {
-		case m.made:
-			if vacated := r.members.list.Find(m.intent.Name).Removed && !r.compact.Vacating(); vacated || r.host.Now().After(m.deadline) {
-				m.done(nil)
+		case rm.made:
+			if vacated := m.list.Find(rm.intent.Name).Removed && !m.compact.Vacating(); vacated || m.host.Now().After(rm.deadline) {
+				rm.done(nil)
 			} else {
-				pending = append(pending, m)
+				pending = append(pending, rm)
 			}
 			continue
-		case majority && m.spread:
-			heard := m.heard // late answers may still add to it
-			r.endRemoval(m, func(ctx context.Context) error {
-				return r.front.FinishRemoval(ctx, m.intent.Name, heard.names, heard.coming)
+		case majority && rm.spread:
+			heard := rm.heard // late answers may still add to it
+			m.endRemoval(rm, func(ctx context.Context) error {
+				return m.front.FinishRemoval(ctx, rm.intent.Name, heard.names, heard.coming)
 			})
 			continue
 		case majority:
-			m.spread, m.poll = true, newPoll()
-		case r.host.Now().After(m.deadline):
-			r.endRemoval(m, func(context.Context) error {
+			rm.spread, rm.poll = true, newPoll()
+		case m.host.Now().After(rm.deadline):
+			m.endRemoval(rm, func(context.Context) error {
 				return api.Errorf(api.CodeConflict, "a majority of the voters did not answer, so this depot cannot tell whether others are being removed too. "+
-					"Try again when they are in touch; or, if %s must go now, force the removal", m.intent.Name)
+					"Try again when they are in touch; or, if %s must go now, force the removal", rm.intent.Name)
 			})
 			continue
 		}
-		r.pollVoters(m)
-		pending = append(pending, m)
+		m.pollVoters(rm)
+		pending = append(pending, rm)
 	}
-	r.removals = pending
+	m.removals = pending
 }
 
 // endRemoval takes the intent back, unless finish succeeds.
-func (r *Replica) endRemoval(m *removal, finish func(context.Context) error) {
+func (m *Members) endRemoval(rm *removal, finish func(context.Context) error) {
 	var err error
-	r.host.GoUrgently(func(ctx context.Context) {
+	m.host.GoUrgently(func(ctx context.Context) {
 		if err = finish(ctx); err != nil {
-			if err := r.front.AbandonRemoval(m.intent); err != nil {
-				r.log.Warn("could not take back the intent to remove a voter", "voter", m.intent.Name, "error", err)
+			if err := m.front.AbandonRemoval(rm.intent); err != nil {
+				m.log.Warn("could not take back the intent to remove a voter", "voter", rm.intent.Name, "error", err)
 			}
 		}
 	}, func() {
-		if err != nil || m.intent.Name == r.cfg.Store.Name { // it would never hear of its own seat
-			m.done(err)
+		if err != nil || rm.intent.Name == m.cfg.Self.Name { // it would never hear of its own seat
+			rm.done(err)
 			return
 		}
-		m.made, m.deadline = true, r.host.Now().Add(vacateWithin)
-		r.removals = append(r.removals, m)
+		rm.made, rm.deadline = true, m.host.Now().Add(vacateWithin)
+		m.removals = append(m.removals, rm)
 	})
 }
 
 // pollVoters asks those that have yet to answer, if there is word of them. A search for each that is away would flood the swarm.
-func (r *Replica) pollVoters(m *removal) {
-	p, now := m.poll, r.host.Now()
-	request := wire.AppendUvarint(m.intent.Change.Append([]byte{askLeavers}), m.epoch)
-	for _, v := range m.intent.Voters {
+func (m *Members) pollVoters(rm *removal) {
+	p, now := rm.poll, m.host.Now()
+	request := wire.AppendUvarint(rm.intent.Change.Append([]byte{m.cfg.AskLeavers}), rm.epoch)
+	for _, v := range rm.intent.Voters {
 		take := func(answer []byte, err error) {
 			said, holds := decodeLeavers(answer)
 			if holds = holds && err == nil; holds {
 				p.answers++
-				m.heard.names = append(m.heard.names, said.names...)
+				rm.heard.names = append(rm.heard.names, said.names...)
 				for _, voters := range said.coming {
-					m.heard.addList(voters)
+					rm.heard.addList(voters)
 				}
 			}
-			p.calls[v.Name] = call{answered: holds, endedAt: r.host.Now()}
+			p.calls[v.Name] = call{answered: holds, endedAt: m.host.Now()}
 		}
 		switch c := p.calls[v.Name]; {
 		case c.open || c.answered || now.Sub(c.endedAt) < minPollPause:
-		case v.Name == r.cfg.Store.Name:
-			take(r.answerLeavers(request[1:]), nil)
-		case now.Sub(r.mesh.LastHeard(v.Name)) < pollHeardWithin:
+		case v.Name == m.cfg.Self.Name:
+			take(m.AnswerLeavers(request[1:]), nil)
+		case now.Sub(m.mesh.LastHeard(v.Name)) < pollHeardWithin:
 			p.calls[v.Name] = call{open: true}
-			r.ask.Ask(v.Name, request, m.deadline.Sub(now), take)
+			m.ask.Ask(v.Name, request, rm.deadline.Sub(now), take)
 		}
 	}
 }
 
-// answerLeavers gives an empty answer if the node lacks the intent that the request names, or may have forgotten others.
-func (r *Replica) answerLeavers(request []byte) []byte {
+// AnswerLeavers gives an empty answer if the node lacks the intent that the request names, or may have forgotten others.
+func (m *Members) AnswerLeavers(request []byte) []byte {
 	in := wire.NewReader(string(request))
 	intent, askersEpoch := clock.ReadDot(in), in.Uvarint()
-	if in.Done() != nil || !r.catchup.Stage().CaughtUp() || r.members.unread || !r.store.Clock().Covers(intent) {
+	if in.Done() != nil || !m.catchup.Stage().CaughtUp() || m.unread || !m.store.Clock().Covers(intent) {
 		return nil
 	}
-	answer := leavers{names: r.latestRoster().Leaving()}
-	if r.epoch.Number > askersEpoch {
-		answer.addList(r.manifest.Voters)
+	answer := leavers{names: m.Latest().Leaving()}
+	if m.epoch.Number > askersEpoch {
+		answer.addList(m.manifest.Voters)
 	}
-	for _, voters := range r.compact.ProposedVoters() {
-		if r.epoch.Number >= askersEpoch && !epoch.SameSeats(voters, r.manifest.Voters) {
+	for _, voters := range m.compact.ProposedVoters() {
+		if m.epoch.Number >= askersEpoch && !epoch.SameSeats(voters, m.manifest.Voters) {
 			answer.addList(voters)
 		}
 	}

@@ -1,4 +1,4 @@
-package replica
+package membership
 
 import (
 	"context"
@@ -20,7 +20,7 @@ type intents struct {
 	open []openIntent
 	// checked says that this node has found none of them to be dead.
 	checked bool
-	drop    chore
+	drop    Chore
 }
 
 type openIntent struct {
@@ -32,13 +32,13 @@ type openIntent struct {
 func (in *intents) note(list roster.Roster, now time.Time) {
 	before := in.open
 	in.open, in.checked = nil, false
-	for _, m := range list {
-		if m.Removed {
+	for _, member := range list {
+		if member.Removed {
 			continue
 		}
-		for _, remover := range slices.Sorted(maps.Keys(m.Removers)) {
-			intent := openIntent{m.Name, remover, now}
-			if i := slices.IndexFunc(before, func(o openIntent) bool { return o.member == m.Name && o.remover == remover }); i >= 0 {
+		for _, remover := range slices.Sorted(maps.Keys(member.Removers)) {
+			intent := openIntent{member.Name, remover, now}
+			if i := slices.IndexFunc(before, func(o openIntent) bool { return o.member == member.Name && o.remover == remover }); i >= 0 {
 				intent = before[i]
 			}
 			in.open = append(in.open, intent)
@@ -47,8 +47,8 @@ func (in *intents) note(list roster.Roster, now time.Time) {
 }
 
 // depotOf names the depot that a writer ran at, or is empty if the node cannot tell.
-func (r *Replica) depotOf(w roster.Writer) (depot string) {
-	r.store.WrittenBy(clock.Vector{clock.WriterID(w): 1}, func(name string) bool {
+func (m *Members) depotOf(w roster.Writer) (depot string) {
+	m.store.WrittenBy(clock.Vector{clock.WriterID(w): 1}, func(name string) bool {
 		depot = name
 		return false
 	})
@@ -56,17 +56,17 @@ func (r *Replica) depotOf(w roster.Writer) (depot string) {
 }
 
 // dropDeadIntents takes back those that nobody can finish. It waits for a proof, since the node may lack a removal that was finished.
-func (r *Replica) dropDeadIntents() {
-	m, in := &r.members, &r.members.intents
-	if !r.catchup.Proved() || in.checked || m.unread || m.changed.Load() || m.read.running || !in.drop.ready(r) {
+func (m *Members) dropDeadIntents() {
+	in := &m.intents
+	if !m.catchup.Proved() || in.checked || m.unread || m.Outdated() || !in.drop.Ready() {
 		return
 	}
 	for _, intent := range in.open {
-		remover := m.list.Find(r.depotOf(intent.remover))
-		earlierStart := remover.Name == r.cfg.Store.Name && intent.remover != roster.Writer(r.cfg.Store.Writer)
+		remover := m.list.Find(m.depotOf(intent.remover))
+		earlierStart := remover.Name == m.cfg.Self.Name && intent.remover != roster.Writer(m.cfg.Self.Writer)
 		if earlierStart || remover.Removed {
-			in.drop.start(r, "take back a removal that was cut short", func(context.Context) error {
-				_, err := r.store.WriteSystem(roster.Intent(intent.member, intent.remover, false))
+			in.drop.Start("take back a removal that was cut short", func(context.Context) error {
+				_, err := m.store.WriteSystem(roster.Intent(intent.member, intent.remover, false))
 				return err
 			}, nil)
 			return
@@ -75,12 +75,13 @@ func (r *Replica) dropDeadIntents() {
 	in.checked = true
 }
 
-func (r *Replica) intentAlarms() (alarms []string) {
-	for _, intent := range r.members.intents.open {
-		if r.host.Now().Sub(intent.seenAt) > unfinishedAfter {
+// IntentAlarms tells of the removals that were cut short.
+func (m *Members) IntentAlarms() (alarms []string) {
+	for _, intent := range m.intents.open {
+		if m.host.Now().Sub(intent.seenAt) > UnfinishedAfter {
 			alarms = append(alarms, fmt.Sprintf("%[1]s began to remove %[2]s and has not been heard to finish, so no epoch gives %[2]s a vote, or changes the voters if it has one. "+
 				"To finish it, run: tideline members remove %[2]s. To take it back, bring %[1]s back, or remove that one if it is gone for good",
-				r.depotOf(intent.remover), intent.member))
+				m.depotOf(intent.remover), intent.member))
 		}
 	}
 	return alarms

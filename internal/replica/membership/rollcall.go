@@ -1,4 +1,4 @@
-package replica
+package membership
 
 import (
 	"fmt"
@@ -30,11 +30,11 @@ type rollAnswer struct {
 	depots []string
 }
 
-func (a rollAnswer) encode() []byte { return appendNames(a.newest.Append(nil), a.depots) }
+func (a rollAnswer) encode() []byte { return wire.AppendStrings(a.newest.Append(nil), a.depots) }
 
 func decodeRollAnswer(body []byte) (rollAnswer, error) {
 	r := wire.NewReader(string(body))
-	a := rollAnswer{newest: epoch.ReadID(r), depots: readNames(r)}
+	a := rollAnswer{newest: epoch.ReadID(r), depots: r.Texts()}
 	return a, r.Done()
 }
 
@@ -44,25 +44,27 @@ func (l *roll) add(name string) {
 	}
 }
 
-func (l *roll) meet(name string) {
+// Meet puts a neighbour that has an epoch on the roll.
+func (m *Members) Meet(name string) {
+	l := &m.roll
 	if l.add(name); !slices.Contains(l.met, name) {
 		l.met = append(l.met, name)
 	}
 }
 
 // onRoll leaves out those that refounding has given up for dead.
-func onRoll(m roster.Member) bool { return m.Belongs() && !m.IsDismissed() }
+func onRoll(member roster.Member) bool { return member.Belongs() && !member.IsDismissed() }
 
-// absentees lists the depots whose answers a sole voter still needs.
-func (r *Replica) absentees() (names []string) {
-	absent := func(name string) bool { return name != r.cfg.Store.Name && !r.roll.calls[name].answered }
-	for _, m := range r.members.list {
-		if onRoll(m) && absent(m.Name) {
-			names = append(names, m.Name)
+// Absentees lists the depots whose answers a sole voter still needs.
+func (m *Members) Absentees() (names []string) {
+	absent := func(name string) bool { return name != m.cfg.Self.Name && !m.roll.calls[name].answered }
+	for _, member := range m.list {
+		if onRoll(member) && absent(member.Name) {
+			names = append(names, member.Name)
 		}
 	}
-	for _, name := range r.roll.named {
-		if m := r.members.list.Find(name); absent(name) && !onRoll(m) && !m.Removed && (!m.IsDismissed() || slices.Contains(r.roll.met, name)) {
+	for _, name := range m.roll.named {
+		if member := m.list.Find(name); absent(name) && !onRoll(member) && !member.Removed && (!member.IsDismissed() || slices.Contains(m.roll.met, name)) {
 			names = append(names, name)
 		}
 	}
@@ -70,51 +72,51 @@ func (r *Replica) absentees() (names []string) {
 }
 
 // callRoll asks each absentee once, and again whenever there is new word of it.
-func (r *Replica) callRoll() {
-	if !r.restartedAsSoleVoter() || !r.catchup.MetAnother() || r.newest() != r.epoch {
+func (m *Members) callRoll() {
+	if !m.catchup.RestartedAsSoleVoter() || !m.catchup.MetAnother() || m.cfg.Newest() != m.epoch {
 		return
 	}
-	for _, name := range r.absentees() {
-		c := r.roll.calls[name]
-		if c.open || !c.endedAt.IsZero() && !r.mesh.LastHeard(name).After(c.endedAt.Add(rollCallEvery)) {
+	for _, name := range m.Absentees() {
+		c := m.roll.calls[name]
+		if c.open || !c.endedAt.IsZero() && !m.mesh.LastHeard(name).After(c.endedAt.Add(rollCallEvery)) {
 			continue
 		}
-		r.roll.calls[name] = call{open: true, endedAt: c.endedAt}
-		r.ask.Ask(name, []byte{askRoll}, rollAnswerWithin, func(body []byte, err error) {
-			r.roll.calls[name] = call{answered: err == nil && r.takeRollAnswer(body), endedAt: r.host.Now()}
+		m.roll.calls[name] = call{open: true, endedAt: c.endedAt}
+		m.ask.Ask(name, []byte{m.cfg.AskRoll}, rollAnswerWithin, func(body []byte, err error) {
+			m.roll.calls[name] = call{answered: err == nil && m.takeRollAnswer(body), endedAt: m.host.Now()}
 		})
 	}
 }
 
 // takeRollAnswer reports whether the depot knows of no epoch that this node lacks.
-func (r *Replica) takeRollAnswer(body []byte) bool {
+func (m *Members) takeRollAnswer(body []byte) bool {
 	a, err := decodeRollAnswer(body)
-	if err != nil || a.newest != r.epoch && a.newest.Number >= r.epoch.Number {
+	if err != nil || a.newest != m.epoch && a.newest.Number >= m.epoch.Number {
 		return false
 	}
 	for _, name := range a.depots {
-		r.roll.add(name)
+		m.roll.add(name)
 	}
 	return true
 }
 
-// answerRoll names neighbours as well as members, since one that has just come may have yet to bring its listing.
+// AnswerRoll names neighbours as well as members, since one that has just come may have yet to bring its listing.
 // It gives an empty answer, which is no answer, if the node cannot tell whom it knows.
-func (r *Replica) answerRoll() []byte {
-	a := rollAnswer{newest: r.newest()}
-	if r.manifest == nil {
+func (m *Members) AnswerRoll() []byte {
+	a := rollAnswer{newest: m.cfg.Newest()}
+	if m.manifest == nil {
 		return a.encode()
 	}
-	if r.members.unread {
+	if m.unread {
 		return nil
 	}
-	list := r.latestRoster()
-	for _, m := range list {
-		if onRoll(m) {
-			a.depots = append(a.depots, m.Name)
+	list := m.Latest()
+	for _, member := range list {
+		if onRoll(member) {
+			a.depots = append(a.depots, member.Name)
 		}
 	}
-	for _, n := range r.mesh.Neighbours() {
+	for _, n := range m.mesh.Neighbours() {
 		if n.Epoch.Number > 0 && !onRoll(list.Find(n.Name)) {
 			a.depots = append(a.depots, n.Name)
 		}
@@ -123,16 +125,16 @@ func (r *Replica) answerRoll() []byte {
 }
 
 // rollStall takes the place of the vote's own account, which would ask for this node to be brought back.
-func (r *Replica) rollStall() string {
-	if !r.restartedAsSoleVoter() || r.vouchedFor() || !r.inMajority() || r.host.Now().Sub(r.startedAt) <= catchup.AlarmAfter {
+func (m *Members) rollStall() string {
+	if !m.catchup.RestartedAsSoleVoter() || m.Vouched() || !m.catchup.InMajority() || m.host.Now().Sub(m.startedAt) <= catchup.AlarmAfter {
 		return ""
 	}
 	// A depot that has only just come is no cause for alarm.
-	names := slices.DeleteFunc(r.absentees(), func(name string) bool { return r.roll.calls[name].endedAt.IsZero() })
+	names := slices.DeleteFunc(m.Absentees(), func(name string) bool { return m.roll.calls[name].endedAt.IsZero() })
 	if len(names) == 0 {
 		return ""
 	}
 	return fmt.Sprintf("compaction is stalled: this node is its epoch's only voter, and has not heard from %d members since it started: %.300q. If its disk is an old copy, "+
 		"they may have a later epoch. Bring them back, or remove them; or, if its disk was never restored, run: tideline members vouch %s",
-		len(names), names[:min(len(names), namedKeys)], r.cfg.Store.Name)
+		len(names), names[:min(len(names), namesShown)], m.cfg.Self.Name)
 }
