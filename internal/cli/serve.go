@@ -23,7 +23,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/daemon/memory"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
-	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/server/budget"
 	"github.com/tidewater-freight/tideline/internal/server/console"
 	"github.com/tidewater-freight/tideline/internal/server/httpapi"
@@ -67,7 +67,7 @@ With an empty data folder the node joins through any one live peer.`,
 	flags.StringVar(&s.node.Advertise, "advertise", "", "the `address` at which peers reach this node, if not --listen")
 	flags.StringSliceVar(&s.node.Seeds, "peer", nil, "the `address` of another node; may be repeated")
 	flags.DurationVar(&s.node.CompactEvery, "compact-every", time.Hour, "the time between epochs; 0 compacts only on request")
-	flags.DurationVar(&s.node.Superseded.KeepFor, "keep-superseded", superseded.DefaultKeepFor, "how long to keep this depot's values that lost to a later write")
+	flags.DurationVar(&s.node.Superseded.KeepFor, "keep-superseded", aside.DefaultKeepFor, "how long to keep this depot's values that lost to a later write")
 	// These two pace bulk transfers, so that live changes get through. One part of that, which needs --uplink, took a return
 	// over geostationary links from 72.5 s to 67.5; the whole has not been measured against no pacing. Off because only the
 	// operator knows the link's speeds. Set them on every link that a return can fill. See journal/32-who-gets-the-uplink.md

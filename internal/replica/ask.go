@@ -2,17 +2,17 @@ package replica
 
 import (
 	"context"
-	"time"
 
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 )
 
 // A request's first byte says whom it is for.
 const (
-	askDaemon  = iota + 1 // [Config.Answer]
+	_          = iota + 1 // the lists of the release before segments, which get an empty answer
 	askRoll               // see package membership
 	askLeavers            // likewise
 	askTokens             // see tokens.go
+	askAside              // see lists.go
 )
 
 func (r *Replica) newAsk() *ask.Ask {
@@ -22,22 +22,19 @@ func (r *Replica) newAsk() *ask.Ask {
 			return r.members.AnswerRoll(), true
 		case askLeavers:
 			return r.members.AnswerLeavers(request[1:]), true
+		case askAside:
+			return r.aside.AnswerAtOnce(request[1:])
 		}
 		return nil, false
 	}}
-	cfg.Answer = func(ctx context.Context, request []byte) []byte {
-		switch {
-		case request[0] == askTokens:
+	cfg.Answer = func(_ context.Context, request []byte) []byte {
+		switch request[0] {
+		case askTokens:
 			return r.answerTokens(request[1:])
-		case r.cfg.Answer == nil:
-			return nil
+		case askAside:
+			return r.aside.Answer(request[1:])
 		}
-		return r.cfg.Answer(ctx, request[1:])
+		return nil
 	}
 	return ask.New(r.host, cfg)
-}
-
-// Ask is [ask.Ask.Ask], for a request to the other depot's [Config.Answer].
-func (r *Replica) Ask(depot string, request []byte, wait time.Duration, done func(answer []byte, err error)) {
-	r.ask.Ask(depot, append([]byte{askDaemon}, request...), wait, done)
 }

@@ -223,7 +223,8 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 	if len(r.store.Oversized()) > 0 {
 		r.host.Go(r.store.Remeasure, func() {})
 	}
-	if !folded || r.cfg.SiftEagerly {
+	r.aside.Swapped()
+	if (!folded || r.cfg.SiftEagerly) && r.aside.CanCopy() {
 		r.sync.sifting.becomeDue(len(r.members.Counted()), r.cfg.SiftEagerly)
 	}
 	if repaired {

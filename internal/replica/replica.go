@@ -6,6 +6,7 @@
 //	compact  agrees on the next epoch, which every node folds for itself
 //	rejoin   fetches an epoch that this node could not fold
 //	handin   takes this node's own changes to the swarm meanwhile
+//	aside    keeps the values that have left the documents
 //	transfer moves the bulk data of relay and rejoin
 //
 // A [Replica] is a [host.Handler], so the daemon and the simulator run the same
@@ -41,6 +42,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 	"github.com/tidewater-freight/tideline/internal/protocol/compact"
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
@@ -60,7 +62,7 @@ import (
 
 // Config describes a node.
 type Config struct {
-	// Store has the node's name, writer, disk, clocks and log. Its Applied is set here.
+	// Store has the node's name, writer, disk, clocks and log. Its Applied is set here, and its Superseded is only told of what has been listed.
 	Store     store.Config
 	Advertise string
 	Seeds     []string
@@ -92,8 +94,8 @@ type Config struct {
 	// histories. It is off because sifting short values took a return of six nodes from 32.9 s to 74.9. Turn it on only in
 	// tests. See journal/113-one-change-withdraws-a-backlog.md.
 	SiftEagerly bool
-	// Answer, if set, serves what other depots send by [Replica.Ask]. It is called off the loop.
-	Answer func(ctx context.Context, request []byte) []byte
+	// Aside may set how long superseded values are kept, and how widely lists are copied.
+	Aside aside.Options
 	// Hub, if set, is told of every change.
 	Hub *watch.Hub
 	// Relay and Transfer may set those protocols' sizes, and another idea of the uplink.
@@ -119,6 +121,7 @@ type Replica struct {
 	transfer *transfer.Transfer
 	copies   *copies.Copies
 	ask      *ask.Ask
+	aside    *aside.Aside
 	catchup  *catchup.Tracker
 	links    map[host.Link]host.Peer
 
@@ -158,7 +161,10 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	sc.UnsureOfTime, sc.ClockOutvoted = r.timeOfDay.unsure, r.ClockOutvoted
 	sc.Applied, sc.Ingesting, sc.Rejudged, sc.Wall = r.applied, r.ingesting, r.rejudged, r.TimeOfDay
 
-	var err error
+	err := r.openLists(&sc)
+	if err != nil {
+		return nil, err
+	}
 	if r.store, err = store.Open(ctx, sc); err != nil {
 		return nil, err
 	}
@@ -181,6 +187,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	tc.UplinkBytesPerSec = cmp.Or(tc.UplinkBytesPerSec, cfg.UplinkBytesPerSec)
 	tc.Log = sc.Log
 	r.transfer = transfer.New(h, tc)
+	r.attachLists()
 	rc := cfg.Relay
 	rc.Self = sc.Writer
 	rc.Log = sc.Log
@@ -242,6 +249,7 @@ func (r *Replica) Tick() {
 	r.members.Poll()
 	r.tendSpreads()
 	r.checkTokens()
+	r.tendLists()
 	r.ask.Tick()
 	r.rejoin.Tick()
 	r.advance()

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // A node makes two kinds of change by itself, so that the cost of a document does not grow
@@ -20,6 +21,9 @@ import (
 // target's writes. A depot of a large one may do a few more, so that its steps are worth their syncs.
 const withdrawalsPerSec, leastWithdrawalsPerSec = 10_000, 32
 
+// docsPerListing share one segment, of which every depot hears, though they are withdrawn in many steps.
+const docsPerListing = 4096
+
 type tidying struct {
 	close, withdraw, sift chore
 	// A writer closes its running totals once in each epoch. Doing so more often would
@@ -27,8 +31,9 @@ type tidying struct {
 	closeDue bool
 	closedIn uint64
 
-	surveyDue  bool   // a new epoch may have beaten any of this depot's values
-	surveyFrom string // the key that a survey under way has reached
+	surveyDue bool // a new epoch may have beaten any of this depot's values
+	// beaten is what a survey under way has listed, and where it goes on.
+	beaten store.Beaten
 }
 
 // ballotHeard is the best moment to close: the cut that follows will hold the change.
@@ -61,25 +66,57 @@ func (r *Replica) tendMerge() {
 		t.sift.start(r, "sift the backlog", func(ctx context.Context) error { r.sync.sift(ctx); return nil }, nil)
 	}
 	// Withdrawing can wait for a rejoin to end, and is no use to a node that is alone.
-	due := t.surveyDue || t.surveyFrom != ""
-	if due && r.state == api.StateCurrent && t.withdraw.ready(r) && r.host.Now().Sub(t.withdraw.ended) >= time.Second {
+	if r.cfg.SiftEagerly && t.withdraw.notBefore.Sub(r.host.Now()) > retryChoreAfter {
+		t.withdraw.notBefore = r.host.Now() // or most of a simulated history's faults would be over by then
+	}
+	if r.state != api.StateCurrent || !t.withdraw.ready(r) || r.host.Now().Sub(t.withdraw.ended) < time.Second {
+		return
+	}
+	switch list := r.aside.Superseded(); {
+	case t.beaten.Len() == 0:
+		if t.surveyDue || t.beaten.Next != "" {
+			r.listSome()
+		}
+	case r.aside.Lost(list):
+		t.beaten, t.surveyDue = store.Beaten{}, true
+	case r.aside.Kept(list):
 		r.withdrawSome()
 	}
 }
 
-// withdrawSome takes the next step of a survey. Every Removal goes to every depot, and after a storm
-// there may be millions. They are not urgent, so each depot keeps to its share of a rate for the whole swarm.
-func (r *Replica) withdrawSome() {
+// Every Removal goes to every depot, and after a storm there may be millions. They are
+// not urgent, so each depot keeps to its share of a rate for the whole swarm.
+func (r *Replica) withdrawalsPerStep() int {
+	return max(leastWithdrawalsPerSec, withdrawalsPerSec/max(1, len(r.members.Counted())))
+}
+
+// listSome takes the next step of a survey.
+func (r *Replica) listSome() {
 	t := &r.tidying
-	from, next := t.surveyFrom, ""
+	from, most := t.beaten.Next, max(docsPerListing, r.withdrawalsPerStep())
 	t.surveyDue = t.surveyDue && from != ""
-	most := max(leastWithdrawalsPerSec, withdrawalsPerSec/max(1, len(r.members.Counted())))
-	t.withdraw.start(r, "withdraw beaten values", func(ctx context.Context) (err error) {
-		next, err = r.store.WithdrawBeaten(ctx, from, most)
+	var beaten store.Beaten
+	t.withdraw.start(r, "list beaten values", func(ctx context.Context) (err error) {
+		beaten, err = r.store.ListBeaten(ctx, from, most)
 		return err
 	}, func(err error) {
-		t.surveyFrom = next
+		if err == nil {
+			t.beaten = beaten
+		}
 		t.surveyDue = t.surveyDue || err != nil && from == ""
+	})
+}
+
+func (r *Replica) withdrawSome() {
+	t := &r.tidying
+	beaten, most := t.beaten, r.withdrawalsPerStep()
+	t.withdraw.start(r, "withdraw beaten values", func(ctx context.Context) (err error) {
+		beaten, err = r.store.Withdraw(ctx, beaten, most)
+		return err
+	}, func(error) {
+		if t.beaten = beaten; beaten.Len() == 0 {
+			t.beaten = store.Beaten{Next: beaten.Next} // which lets go of the documents
+		}
 	})
 }
 

@@ -21,6 +21,7 @@ func (r *Replica) applied(spans []crdt.Span) {
 	var changes uint64
 	for i := range spans {
 		changes += uint64(spans[i].To - spans[i].From)
+		r.aside.Applied(spans[i])
 	}
 	r.changes.Add(changes)
 	if r.cfg.Hub != nil {

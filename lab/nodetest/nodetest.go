@@ -18,7 +18,7 @@ import (
 	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
-	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/server/httpapi"
 )
 
@@ -69,7 +69,7 @@ func enroll(t testing.TB, dir, name string) *Depot {
 		DataDir:        filepath.Join(dir, name),
 		CredentialFile: filepath.Join(dir, name+".pem"),
 		Listen:         FreeAddr(t),
-		Superseded:     superseded.Config{CopyEvery: 50 * time.Millisecond},
+		Superseded:     aside.Options{Patience: 5 * time.Second, Linger: 2 * time.Second},
 		Log:            slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
 	}}
 	d.cfg.Wall = func() time.Time { return time.Now().Add(time.Duration(d.skew.Load())) }
@@ -81,9 +81,6 @@ func enroll(t testing.TB, dir, name string) *Depot {
 
 // SetKeepers says how many others keep a copy of the depot's superseded values, from its next start.
 func (d *Depot) SetKeepers(n int) { d.cfg.Superseded.Keepers = n }
-
-// SetCopyEvery sets the longest time between the depot's visits to its keepers, from its next start.
-func (d *Depot) SetCopyEvery(every time.Duration) { d.cfg.Superseded.CopyEvery = every }
 
 // SetClock puts the depot's wall clock so far ahead of the true time.
 func (d *Depot) SetClock(ahead time.Duration) { d.skew.Store(int64(ahead)) }

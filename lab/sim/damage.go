@@ -164,6 +164,10 @@ func inLog(name string) bool { return strings.HasPrefix(name, "log/") || path.Ex
 func otherCopy(name string) string {
 	stem := strings.TrimSuffix(name, path.Ext(name))
 	switch {
+	case strings.HasPrefix(name, "aside") && path.Ext(name) == "":
+		return name + ".mirror"
+	case strings.HasPrefix(name, "aside"):
+		return stem
 	case path.Ext(name) == ".a":
 		return stem + ".b"
 	case path.Ext(name) == ".b":
@@ -187,6 +191,11 @@ func (s *swarm) wound(d *depot, name string, w wound, how string) {
 	k.overlayWounded = k.overlayWounded || strings.HasPrefix(name, "overlay")
 	k.logWounded = k.logWounded || inLog(name)
 	k.changesWounded = k.changesWounded || k.overlayWounded || strings.HasPrefix(name, "snapshots") || strings.HasPrefix(name, "log/")
+	if strings.HasPrefix(name, "aside") {
+		k.asideWounded = true
+		s.noteForfeits()
+		return
+	}
 	if len(k.wounds[otherCopy(name)]) == 0 {
 		return
 	}
@@ -358,6 +367,7 @@ func (s *swarm) damageFile(d *depot, name, how string) {
 	if err != nil || len(contents) == 0 || !s.mayWound(d, name) {
 		return
 	}
+	s.checkSomeDiskHasEach()
 	at := s.rng.IntN(len(contents))
 	switch how {
 	case flipped:

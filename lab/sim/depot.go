@@ -41,6 +41,7 @@ type run struct {
 	writer    clock.WriterID
 	clock     clock.Vector // as last observed
 	jobs      jobs
+	lostAside bool // see [aside.Aside.Lost]
 	startedAt time.Duration
 	heardAt   time.Duration // of the last frame; zero if none
 	// doubtful are the writes that last went to the log. If that failed they may yet
@@ -106,8 +107,8 @@ func (d *depot) storeConfig(k *disk) store.Config {
 	writer := clock.WriterID(s.rng.Uint64() | 1)
 	return store.Config{
 		Format: d.takeRelease(),
-		FS:     k, Name: d.Name, Writer: writer, Now: d.Now, Wall: d.wall, Log: d.logger(), Staged: d.staged, Superseded: d.listSuperseded,
-		SupersededCopied: d.copyList, AbridgeEagerly: writer>>59&1 == 0, SeriesAtOnce: writer>>57&1 == 0,
+		FS:     k, Name: d.Name, Writer: writer, Now: d.Now, Wall: d.wall, Log: d.logger(), Staged: d.staged, Superseded: d.noteListed,
+		Withdrawing: d.checkWithdrawal, AbridgeEagerly: writer>>59&1 == 0, SeriesAtOnce: writer>>57&1 == 0,
 		Overlay: overlay.Options{
 			MemtableChanges: pick(s, 4, 16, 64, 1000), PinnedMemtables: pick(s, 1, 2), ChainRows: pick(s, 2, 8, 256),
 			BlockBytes: pick(s, 64, 512), MergeTables: pick(s, 2, 4), RunBytes: pick(s, 256, 1<<20),
@@ -135,6 +136,7 @@ func (d *depot) start() {
 		Relay:    relay.Config{TailBytes: pick(s, 512, 4096, 1<<20), RunBytes: pick(s, 512, 1<<20)},
 		Transfer: transfer.Config{BlockBytes: pick(s, 100, 4096)},
 	}
+	cfg.Aside = s.asideOptions()
 	cfg.SiftEagerly = !s.oneIn(3)
 	cfg.Relay.IngestBytes = pick(s, 1, 1, 256, 1<<20)
 	cfg.Relay.SmallGap = pick[clock.Seq](s, 2, 16, 1024)

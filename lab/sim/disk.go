@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
-	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
@@ -19,7 +18,7 @@ const recoverWithin = 5 * time.Second
 const scratchFile = "snapshots/scratch"
 
 // areas are the parts of a data folder.
-var areas = []string{"log", "overlay", "ledger", "receipts", "snapshots", "superblock", "vote"}
+var areas = []string{"log", "overlay", "ledger", "receipts", "snapshots", "superblock", "vote", "aside"}
 
 // disk is a data folder, and what the history knows of it. A disk that is
 // wiped or restored is a new disk, which owes nothing to the old one's clients.
@@ -64,10 +63,10 @@ type disk struct {
 	acked   clock.Vector     // the writes acknowledged to its clients
 	durable clock.Vector     // all that a power cut must leave it
 	// requests carried an idempotency key, and may be sent again.
-	requests   []*request
-	superseded supersededList
-	// uncopied is the listed values that other disks have had, and whose list none of those has yet.
-	uncopied []store.Superseded
+	requests []*request
+	// listed is the values that have been listed under its depot's name while it was in use.
+	listed       supersededList
+	asideWounded bool // a file of theirs has been damaged
 
 	// owedEpoch is the oldest epoch that it may serve, if it began empty.
 	owedEpoch uint64
@@ -81,7 +80,9 @@ func (s *swarm) newDisk() *disk {
 
 func (s *swarm) diskOf(m *memfs.FS) *disk {
 	s.disks++
-	return &disk{FS: m, serial: s.disks, marks: s.marks, damage: newDamage(), acked: clock.Vector{}, durable: clock.Vector{}, superseded: supersededList{}}
+	k := &disk{FS: m, serial: s.disks, marks: s.marks, damage: newDamage(), acked: clock.Vector{}, durable: clock.Vector{}, listed: supersededList{}}
+	s.aside.disks = append(s.aside.disks, k)
+	return k
 }
 
 func (k *disk) filesIn(area string) []string {

@@ -39,6 +39,9 @@ func (s *swarm) startFaults() {
 	if !s.oneIn(5) || s.upgrades {
 		s.form()
 	}
+	if s.oneIn(3) {
+		s.putAside()
+	}
 	s.repeat(pick(s, 700*time.Millisecond, 2*time.Second, 4*time.Second), func() { pick(s, kinds...)(pick(s, s.depots...)) })
 	s.repeat(pick(s, 2*time.Second, 6*time.Second), func() { s.compact(pick(s, s.depots...)) })
 }

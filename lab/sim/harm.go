@@ -19,6 +19,7 @@ const maxDepots = 7
 type harm struct {
 	rotting           *disk
 	superblockWounded bool
+	diskGone          bool   // one has been replaced or destroyed
 	absent            *depot // it stays away when the other faults end
 
 	forgetting bool // in this history
@@ -130,7 +131,9 @@ func (s *swarm) replaceDisk(d *depot, k *disk, mark string) {
 	s.tracef("%s: %s", d.Name, mark)
 	s.marks[mark]++
 	d.stop(true, s.spell())
-	d.disk, k.replaces = k, true
+	s.checkSomeDiskHasEach()
+	d.disk, k.replaces, s.harm.diskGone = k, true, true
+	s.noteForfeits()
 	s.forget(d)
 	s.lowerWhatIsOwed()
 }
@@ -169,13 +172,18 @@ func (s *swarm) restoreCopy(d *depot) {
 func (s *swarm) restoreBackup(d *depot) {
 	var saved bytes.Buffer
 	from := pick(s, s.depots...)
-	if !from.awake() || !from.answered(from.replica.Front().Backup(context.Background(), &saved)) {
+	if !from.awake() {
+		return
+	}
+	addLists, err := from.backUp(&saved)
+	if !from.answered(err) {
 		return
 	}
 	k := s.newDisk()
 	if _, err := backup.Restore(context.Background(), d.storeConfig(k), &saved); err != nil {
 		s.failf("the backup of %s will not restore: %v", from.Name, err)
 	}
+	addLists(k)
 	k.restored, k.durable = true, from.replica.Store().Clock()
 	s.after(s.spell(), func() { s.replaceDisk(d, k, markRestored) })
 }
@@ -214,7 +222,9 @@ func (s *swarm) endTwin() {
 func (s *swarm) destroy(d *depot) {
 	s.tracef("%s is destroyed", d.Name)
 	d.stop(true, 0)
-	s.depots = s.others(d)
+	s.checkSomeDiskHasEach()
+	s.depots, s.harm.diskGone = s.others(d), true
+	s.noteForfeits()
 }
 
 // destroyWithHeir cuts two depots off together, and destroys one of them. What

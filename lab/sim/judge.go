@@ -37,7 +37,7 @@ func (d *depot) noteUntraceableCounts(r *request) {
 
 // view is what the depot should now answer about the keys.
 func (d *depot) view(keys ...string) model.View {
-	return d.disk.superseded.showIn(d.outlook().view(d.identity(), keys...))
+	return d.disk.listed.showIn(d.outlook().view(d.identity(), keys...))
 }
 
 func (o outlook) view(depot string, keys ...string) model.View {

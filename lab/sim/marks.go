@@ -34,7 +34,7 @@ const (
 	markDestroyed           = "fault: depot destroyed"
 	markServedOldEpoch      = "client: answered from an old epoch"
 	markOvertaken           = "rejoin: overtaken by a newer epoch"
-	markWithdrawn           = "store: a beaten value was listed, to be withdrawn"
+	markWithdrawn           = "store: a beaten value was withdrawn"
 	markSifted              = "store: a backlog was sifted"
 	markVouched             = "compact: needed vouching"
 	markWaived              = "join: needed a waiver"
@@ -125,7 +125,7 @@ func (m Marks) Missed() []string {
 	want := []string{
 		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markHeldUp, markWiped, markWipedBesideLaggards, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
 		markConverted, markCrossedFormats, markStayedMixed,
-		markSpilled, markScratchFailed, markOneAway, markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markSifted, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
+		markSpilled, markScratchFailed, markOneAway, markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markKeptAside, markDiscarded, markRewritten, markSifted, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
 	}
 	counted := Marks{}
 	counted.count(replica.Stats{})

@@ -47,9 +47,9 @@ func (s *swarm) settle() {
 	s.awaitEach(began+tidyWithin-s.now(), "old epochs did not leave the disks", (*depot).holdsNoOldEpoch)
 	s.await("promise 5: the swarm did not stay converged", s.converged)
 	s.audit()
-	s.checkSupersededAreKept()
+	superseded := s.checkSupersededAreKept()
 	s.accountDisputes()
-	if err := s.outliveDeadlines(s.depots[0].clock, s.superseded); err != nil {
+	if err := s.outliveDeadlines(s.depots[0].clock, superseded); err != nil {
 		s.failRule(err)
 	}
 	for _, d := range s.depots {

@@ -40,6 +40,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/lab/model"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
@@ -86,16 +87,16 @@ func (s *swarm) history() {
 
 // swarm is one history in progress.
 type swarm struct {
-	world      *simnet.World
-	rng        *rand.Rand
-	depots     []*depot // those not destroyed
-	disks      int      // made so far
-	model      reference
-	rules      model.History
-	tale       tale           // its writes and epochs, to be retold if they break a rule
-	superseded supersededList // what has been copied, or never left its disk
-	decisions  map[uint64]epoch.ID
-	path       simnet.Path
+	world     *simnet.World
+	rng       *rand.Rand
+	depots    []*depot // those not destroyed
+	disks     int      // made so far
+	model     reference
+	rules     model.History
+	tale      tale // its writes and epochs, to be retold if they break a rule
+	aside     keptAside
+	decisions map[uint64]epoch.ID
+	path      simnet.Path
 	// compactEvery is the depots' timer; at zero, only clients compact.
 	compactEvery time.Duration
 	hubs         int // if not zero, how many depots can be dialled; the rest are behind NAT
@@ -145,7 +146,7 @@ func play(seed uint64, trace io.Writer, story func(*swarm)) (r Result) {
 
 func newSwarm(seed uint64, trace io.Writer) *swarm {
 	s := &swarm{rng: rand.New(rand.NewPCG(seed, 1)), trace: trace, hash: xxh3.New(), marks: Marks{}, model: newReference(), decisions: map[uint64]epoch.ID{}}
-	s.superseded = supersededList{}
+	s.aside.contents = map[segment.ID]map[segment.Serial]bool{}
 	s.upgrades = seed%4 == 2
 	s.clients.untraceable = map[string]bool{}
 	s.path = pick(s, simnet.LAN, simnet.LAN, simnet.LEO, simnet.LEO, simnet.GEO)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -177,7 +178,7 @@ func TestAFolderOfAnotherReleaseKeepsItsListAsItWas(t *testing.T) {
 	d.listValues("k/", 3)
 	d.stop()
 	must(t, os.WriteFile(filepath.Join(d.cfg.DataDir, "anchor"), nil, 0o600)) // as the first release had
-	files := filepath.Join(d.cfg.DataDir, "superseded", "*")
+	files := filepath.Join(d.cfg.DataDir, segment.Dir, "*")
 	before, _ := filepath.Glob(files)
 	if _, err := node.Start(d.cfg); !errors.Is(err, store.ErrFirstFormat) {
 		t.Fatalf("starting gave %v", err)

@@ -16,7 +16,6 @@ import (
 // with all that it rests on, or until the wait is over. It returns how many are known to have it.
 // An empty change stands for all the writes that have been made on this disk.
 func (n *Node) AwaitCopies(ctx context.Context, change string, want int, wait time.Duration) (int, error) {
-	settingsChanges := n.SettingsChanges()
 	needs, err := n.needsOf(change)
 	if err != nil {
 		return 0, err
@@ -25,18 +24,15 @@ func (n *Node) AwaitCopies(ctx context.Context, change string, want int, wait ti
 	}
 	deadline, st := time.Now().Add(wait), n.replica.Store()
 	count, err := n.countCopies(ctx, needs, want, wait)
-	if count == 1 || change != "" && !st.MayHaveSifted(needs.Changes[0]) || n.superseded.IsUnused() {
+	if count == 1 || change != "" && !st.MayHaveSifted(needs.Changes[0]) || n.lists.Aside.IsUnused() {
 		return count, err
 	}
 	// The others may have been sent the change without its beaten values. Those are safe
-	// once a second disk has the list, and the word of where it is.
+	// once a second disk has the list, and the word that the list must have them.
 	listCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	if err := n.superseded.AwaitCopied(listCtx); err != nil {
+	if !n.lists.AwaitShared(listCtx) {
 		return 1, ctx.Err()
-	}
-	if change == "" && n.SettingsChanges() == settingsChanges { // that word was among the writes just counted
-		return count, nil
 	}
 	var word copies.Needs
 	for _, w := range st.WritersSinceStart() { // the writer may have changed since the word was written

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
-	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
@@ -53,9 +53,9 @@ func (d *depot) found(lines string) *depot {
 }
 
 // newSwarm starts depots that are all voters, named a, b, c and so on.
-func newSwarm(t *testing.T, size int) []*depot { return newSwarmWith(t, size, superseded.Config{}) }
+func newSwarm(t *testing.T, size int) []*depot { return newSwarmWith(t, size, aside.Options{}) }
 
-func newSwarmWith(t *testing.T, size int, lists superseded.Config) []*depot {
+func newSwarmWith(t *testing.T, size int, lists aside.Options) []*depot {
 	t.Parallel()
 	first := enroll(t, newAuthority(t), "a")
 	first.cfg.Superseded = lists

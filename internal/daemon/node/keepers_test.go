@@ -1,8 +1,6 @@
 package node_test
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,30 +10,46 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
 // impatient replaces a keeper that has been away for five seconds.
-var impatient = superseded.Config{CopyEvery: time.Second}
+var impatient = aside.Options{Patience: 5 * time.Second}
 
-// ended is for asking whether a wait is over already.
-func ended() context.Context {
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel()
-	return ctx
+func (d *depot) isKept() bool { return nodetest.IsKept(d.t, d.Node) }
+
+func (d *depot) isShared() bool { return nodetest.OnLoop(d.t, d.Node, d.Lists().Aside.Shared) }
+
+// holders returns the depots that this one takes to hold an owner's list.
+func (d *depot) holders(owner string) []string {
+	return nodetest.OnLoop(d.t, d.Node, func() []string {
+		return d.Lists().Aside.Holders(aside.List{Reason: api.ReasonSuperseded, Owner: owner})
+	})
 }
 
-// words returns the swarm's word on where the copies of its only list are: the edition's id for each keeper.
-func (d *depot) words() map[string]string {
-	settings, err := d.Settings("keepers")
-	must(d.t, err)
-	ids := map[string]string{}
-	for name := range settings {
-		parts := strings.Fields(name)
-		ids[parts[2]] = parts[1]
+// segments returns the files of the segments on the depot's disk, without their mirrors.
+func (d *depot) segments() []string {
+	files, _ := filepath.Glob(filepath.Join(d.cfg.DataDir, segment.Dir, strings.Repeat("?", 32)))
+	return files
+}
+
+func TestAKeeperIsReplacedAndTheSpareCopyThenGoes(t *testing.T) {
+	s := newSwarmWith(t, 5, impatient)
+	owner := s[4]
+	owner.listValues("k/", 20)
+	keepers, rest := owner.keepers(s)
+	before := keepers[1].segments()
+	keepers[0].stop()
+	nodetest.Eventually(t, "another takes its place", func() bool { return len(rest[0].segments()) > 0 })
+	if after := keepers[1].segments(); !slices.Equal(before, after) {
+		t.Errorf("another keeper had %v, and has been sent %v", before, after)
 	}
-	return ids
+	keepers[0].start()
+	nodetest.Eventually(t, "four disks have the list again", func() bool {
+		return len(owner.holders("e")) == 4 && slices.ContainsFunc(s, func(d *depot) bool { return len(d.segments()) == 0 })
+	})
 }
 
 // keepers waits until this depot may withdraw its values, and says who has a copy of them.
@@ -43,12 +57,12 @@ func (d *depot) keepers(swarm []*depot) (keepers, rest []*depot) {
 	d.t.Helper()
 	nodetest.Eventually(d.t, "all are in touch, and the list is copied", func() bool {
 		members, _ := d.Members(d.t.Context())
-		return !slices.ContainsFunc(members, func(m api.Member) bool { return !m.InTouch }) && d.Superseded().AwaitKept(ended()) == nil
+		return !slices.ContainsFunc(members, func(m api.Member) bool { return !m.InTouch }) && d.isKept()
 	})
-	ids := d.words()
+	holders := d.holders(d.status().Node)
 	converge(swarm...)
 	for _, other := range swarm {
-		if ids[other.status().Node] != "" {
+		if other != d && slices.Contains(holders, other.status().Node) {
 			keepers = append(keepers, other)
 		} else if other != d {
 			rest = append(rest, other)
@@ -78,30 +92,16 @@ func TestAListOutlivesItsOwnersDiskAndTwoMore(t *testing.T) {
 
 func TestValuesAreNotWithdrawnWhileOneKeeperCannotTakeThem(t *testing.T) {
 	s := newSwarmWith(t, 3, impatient)
-	owner, obstacle := s[2], filepath.Join(s[0].cfg.DataDir, "superseded")
+	owner, obstacle := s[2], filepath.Join(s[0].cfg.DataDir, segment.Dir)
 	must(t, os.WriteFile(obstacle, nil, 0o600))
 	owner.listValues("k/", 3)
 	owner.handOver()
 	owner.awaitAlarm("cannot be copied")
-	if err := owner.Superseded().AwaitKept(ended()); !errors.Is(err, context.Canceled) {
-		t.Errorf("with two disks of three, the wait for the copies ends with %v", err)
+	if owner.isKept() {
+		t.Error("with two disks of three, the values may be withdrawn")
 	}
 	must(t, os.Remove(obstacle))
 	owner.keepers(s)
-}
-
-func TestAKeeperIsReplacedWithoutSendingTheOthersTheListAgain(t *testing.T) {
-	s := newSwarmWith(t, 5, impatient)
-	owner := s[4]
-	owner.listValues("k/", 20)
-	keepers, rest := owner.keepers(s)
-	gone, next := keepers[0].status().Node, rest[0].status().Node
-	id := owner.words()[gone]
-	keepers[0].stop()
-	nodetest.Eventually(t, "another takes its place", func() bool { return owner.words()[gone] == "" })
-	if ids := owner.words(); len(ids) != 3 || ids[next] != id {
-		t.Errorf("the edition was %s, and the copies are now %v", id, ids)
-	}
 }
 
 // The owner and one keeper go back to old disks, which lack the second value and the word of it. The others are away with it.
@@ -129,7 +129,7 @@ func TestAnOldDiskDoesNotReuseTheNumbersThatAnAbsentKeeperHas(t *testing.T) {
 		d.start()
 	}
 	owner.listValues("k/third/", 1)
-	nodetest.Eventually(t, "the third is copied", func() bool { return owner.Superseded().AwaitCopied(ended()) == nil })
+	nodetest.Eventually(t, "the third is copied", func() bool { return owner.isShared() })
 	for _, d := range away {
 		d.start()
 	}
@@ -150,7 +150,7 @@ func TestAClosedDepotsValuesStayOnThreeDisks(t *testing.T) {
 		s = slices.DeleteFunc(s, func(other *depot) bool { return other == d })
 		compact(s...)
 	}
-	nodetest.Eventually(t, "another depot has a copy", func() bool { return rest[0].words()[rest[0].status().Node] != "" })
+	nodetest.Eventually(t, "another depot has a copy", func() bool { return len(rest[0].segments()) > 0 })
 }
 
 // loseARace has this depot and another write one field, until this one's value is beaten.
@@ -202,7 +202,9 @@ func TestOtherDepotsStandInUntilAnAbsentOwnersListHasThreeCopiesInTouch(t *testi
 	owner.loseDisk(rest)
 	for gone, keeper := range keepers[:2] {
 		keeper.loseDisk(rest)
-		nodetest.Eventually(t, "another depot stands in", func() bool { return len(rest[0].words()) > 3+gone })
+		nodetest.Eventually(t, "another depot stands in", func() bool {
+			return len(slices.DeleteFunc(slices.Clone(rest), func(d *depot) bool { return len(d.segments()) == 0 })) > 1+gone
+		})
 	}
 	last := keepers[2].status().Node
 	keepers[2].loseDisk(rest)
@@ -245,7 +247,7 @@ func TestThreeOldDisksDoNotReuseTheNumbersThatTheFourthHas(t *testing.T) {
 		must(t, d.Vouch(t.Context(), d.status().Node))
 	}
 	owner.listValues("k/third/", 1)
-	nodetest.Eventually(t, "the third is copied", func() bool { return owner.Superseded().AwaitKept(ended()) == nil })
+	nodetest.Eventually(t, "the third is copied", func() bool { return owner.isKept() })
 	away.start()
 	nodetest.Eventually(t, "all three are listed", func() bool {
 		count, _ := owner.countListed("d")

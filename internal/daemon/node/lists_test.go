@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,7 +11,8 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
@@ -20,15 +20,15 @@ import (
 // They are over long before a node's timer would have it copy anything.
 
 // oneKeeper stages, with a few depots, what it is to be down to the last copies.
-var oneKeeper = superseded.Config{Keepers: 1}
+var oneKeeper = aside.Options{Keepers: 1}
 
 // listValues puts values straight into the depot's list.
 func (d *depot) listValues(prefix string, count int) {
-	var values []superseded.Value
+	var values []segment.Value
 	for i := range count {
-		values = append(values, superseded.Value{Key: fmt.Sprint(prefix, i), Field: "/state", Value: []byte(`"unsafe"`), Change: fmt.Sprint("1-", i)})
+		values = append(values, segment.Value{Key: fmt.Sprint(prefix, i), Field: "/state", Value: `"unsafe"`, Change: nodetest.Change(1, i)})
 	}
-	must(d.t, d.Superseded().Add(values))
+	nodetest.Supersede(d.t, d.Node, values...)
 }
 
 func (d *depot) countListed(owner string) (count int, err error) {
@@ -96,7 +96,7 @@ func (d *depot) keeper(swarm []*depot) (keeper *depot, rest []*depot) {
 	d.handOver()
 	converge(swarm...)
 	for _, other := range swarm {
-		if _, err := os.Stat(filepath.Join(other.cfg.DataDir, "superseded")); err == nil && other != d {
+		if _, err := os.Stat(filepath.Join(other.cfg.DataDir, segment.Dir)); err == nil && other != d {
 			keeper = other
 		} else if other != d {
 			rest = append(rest, other)
@@ -119,19 +119,20 @@ func TestABeatenValueStaysEverywhereUntilItsListIsCopied(t *testing.T) {
 	c.stop()
 	a.start().write(api.Patch, "crane", `{"state":"held"}`)
 	converge(a, b.start(), c.start())
+	for _, d := range s[:2] {
+		must(t, os.WriteFile(filepath.Join(d.cfg.DataDir, segment.Dir), nil, 0o600))
+	}
 	vouch(s...)
-	a.stop()
-	b.stop()
 
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	_, _ = c.Store().WithdrawBeaten(ctx, "", 10) // it should give up
+	nodetest.Eventually(t, "the value is listed", func() bool { return !c.Lists().Aside.IsUnused() })
+	time.Sleep(3 * time.Second) // for some steps of the survey
 	if doc, _, _ := c.Front.Get(t.Context(), "crane"); len(doc.Conflicts) == 0 {
 		t.Fatal("the value was withdrawn while no other depot could take a copy")
 	}
-	converge(a.start(), b.start(), c)
+	for _, d := range s[:2] {
+		must(t, os.Remove(filepath.Join(d.cfg.DataDir, segment.Dir)))
+	}
 	nodetest.Eventually(t, "the value is withdrawn", func() bool {
-		_, _ = c.Store().WithdrawBeaten(t.Context(), "", 10)
 		return len(a.has("crane", `{"state":"held"}`).Conflicts) == 0
 	})
 	c.loseDisk(s).start()
@@ -283,7 +284,7 @@ func TestAValueLongerThanAFrameIsCopiedAndRead(t *testing.T) {
 		text = append(text, 0x10000+random.Int32N(0x100000))
 	}
 	owner := s[2]
-	must(t, owner.Superseded().Add([]superseded.Value{{Key: "dense", Field: "/text", Value: []byte(`"` + string(text) + `"`), Change: "1-1"}}))
+	nodetest.Supersede(t, owner.Node, segment.Value{Key: "dense", Field: "/text", Value: `"` + string(text) + `"`, Change: nodetest.Change(1, 1)})
 	owner.listValues("k/", 1)
 	s[0].lists("c", 2)
 	owner.handOver()
@@ -297,10 +298,10 @@ func TestAListThatCannotBeCopiedRaisesAnAlarmAndConfirmsNothing(t *testing.T) {
 	a, b := s[0], s[1]
 	receipt, err := b.Write(t.Context(), []api.Edit{{Op: api.Put, Key: "k/0", Doc: []byte(`{}`)}}, "")
 	must(t, err)
-	obstacle := filepath.Join(a.cfg.DataDir, "superseded")
+	obstacle := filepath.Join(a.cfg.DataDir, segment.Dir)
 	must(t, os.WriteFile(obstacle, nil, 0o600))
 	b.stop()
-	b.cfg.Superseded.CopyEvery = time.Second
+	b.cfg.Superseded.Patience = 5 * time.Second
 	converge(a, b.start())
 	b.listValues("k/", 3)
 	if count, _ := b.AwaitCopies(t.Context(), receipt.Change, 2, time.Second); count != 1 {
@@ -323,7 +324,7 @@ func TestAnotherDepotStandsInForAnOwnerThatIsAway(t *testing.T) {
 	s := newSwarmWith(t, 5, oneKeeper)
 	for _, d := range s {
 		d.stop()
-		d.cfg.Superseded.CopyEvery = time.Second // which shortens the wait for an owner
+		d.cfg.Superseded.Patience = 5 * time.Second // which shortens the wait for an owner
 		d.start()
 	}
 	owner := s[4]

@@ -26,11 +26,12 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 	"github.com/tidewater-freight/tideline/internal/daemon/derived"
+	"github.com/tidewater-freight/tideline/internal/daemon/lists"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/daemon/memory"
-	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
 	"github.com/tidewater-freight/tideline/internal/daemon/traffic"
 	"github.com/tidewater-freight/tideline/internal/daemon/transport"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
@@ -58,8 +59,8 @@ type Config struct {
 	JoinWithoutMajority bool
 	// Alarms, if set, gives those of the program around the node, for its status.
 	Alarms func() []string
-	// Superseded may set how long this depot's superseded values are kept, and how often and how widely they are copied.
-	Superseded superseded.Config
+	// Superseded may set how long this depot's superseded values are kept, and how widely lists are copied.
+	Superseded aside.Options
 	// Wall, if set, stands in for the machine's time of day.
 	Wall func() time.Time
 	// Uptime, if set, stands in for the machine's word on which boot this is, and how long ago that was, sleep included.
@@ -79,18 +80,18 @@ type Node struct {
 	*front.Front
 	*derived.Tables
 
-	replica    *replica.Replica
-	superseded *superseded.List
-	loop       *loop.Loop
-	transport  *transport.Transport
-	meter      *traffic.Meter
-	unlock     io.Closer
-	stop       context.CancelFunc
-	stopped    chan struct{}
-	last       lastFigures
-	name       string
-	alarms     func() []string
-	tending    sync.WaitGroup // what runs beside the loop
+	replica   *replica.Replica
+	lists     *lists.Lists
+	loop      *loop.Loop
+	transport *transport.Transport
+	meter     *traffic.Meter
+	unlock    io.Closer
+	stop      context.CancelFunc
+	stopped   chan struct{}
+	last      lastFigures
+	name      string
+	alarms    func() []string
+	tending   sync.WaitGroup // what runs beside the loop
 }
 
 // Start recovers the node from its data folder, and sets it going.
@@ -105,7 +106,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	if err != nil {
 		return nil, err
 	}
-	if err := store.CheckFormat(disk); err != nil { // merely to open the list of superseded values rewrites its files
+	if err := store.CheckFormat(disk); err != nil {
 		return nil, errors.Join(err, unlock.Close())
 	}
 	sc := storeConfig(disk, cred.Name(), cfg.Log)
@@ -116,20 +117,12 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	}
 	n := &Node{name: sc.Name, unlock: unlock, alarms: cfg.Alarms, stopped: make(chan struct{})}
 	hasRoom := func() error { return vfs.CheckRoom(disk, 0) }
-	n.superseded, err = superseded.Open(superseded.Config{
-		Name: sc.Name, Dir: filepath.Join(cfg.DataDir, supersededDir), HasRoom: hasRoom, Log: sc.Log,
-		KeepFor: cfg.Superseded.KeepFor, CopyEvery: cfg.Superseded.CopyEvery, Keepers: cfg.Superseded.Keepers,
-	})
-	if err != nil {
-		return nil, errors.Join(err, unlock.Close())
-	}
-	sc.Superseded, sc.SupersededCopied = n.listSuperseded, n.awaitListCopied
 	n.transport, err = transport.Listen(transport.Config{
 		Credential: cred, Listen: cfg.Listen, Log: sc.Log,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 	})
 	if err != nil {
-		return nil, errors.Join(err, n.superseded.Close(), unlock.Close())
+		return nil, errors.Join(err, unlock.Close())
 	}
 	machine := newMachine(cfg.Release, disk)
 	n.loop = loop.New(n.transport)
@@ -141,12 +134,12 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,
 		RanUntil: timekeeper.record.lastRan(), Heard: timekeeper.heard(), Slept: timekeeper.slept,
 		Origin: loadOrigin(disk), SaveOrigin: func(o catchup.Origin) error { return saveOrigin(disk, o) },
-		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Answer: n.superseded.Answer,
+		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Aside: cfg.Superseded,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 		Relay: relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
 	})
 	if err != nil {
-		return nil, errors.Join(err, n.transport.Close(), n.superseded.Close(), unlock.Close())
+		return nil, errors.Join(err, n.transport.Close(), unlock.Close())
 	}
 	timekeeper.start()
 	n.Front = n.replica.Front()
@@ -154,9 +147,8 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Dir: filepath.Join(cfg.DataDir, derivedDir), Front: n.Front, Log: sc.Log,
 		Rejoining: n.rejoining, HasRoom: hasRoom, Damaged: n.replica.Store().Raise,
 	})
-	n.superseded.Attach(superseded.Node{
-		Front: n.Front, Writer: n.replica.Store().Writer, Ask: n.ask, Members: n.Members, Rejoining: n.rejoining, SendingBacklog: n.sendingBacklog,
-	})
+	n.lists = &lists.Lists{Name: sc.Name, Aside: n.replica.Aside(), Front: n.Front, OnLoop: n.onLoop, Stopped: n.stopped, Members: n.Members}
+	carried := n.carryOver(cfg.DataDir)
 
 	var ctx context.Context
 	ctx, n.stop = context.WithCancel(context.Background())
@@ -171,7 +163,9 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	n.tending.Go(func() { n.Tables.Run(ctx) })
 	n.tending.Go(func() { machine.run(ctx) })
 	n.tending.Go(func() { n.watchDisk(ctx) })
-	n.tending.Go(func() { n.superseded.Run(ctx) })
+	if !carried {
+		n.tending.Go(func() { n.keepCarrying(ctx, cfg.DataDir) })
+	}
 	timekeeper.prepare(ctx, cmp.Or(cfg.ClockWait, usualClockWait))
 	n.tending.Go(func() { timekeeper.run(ctx) })
 	return n, nil
@@ -196,7 +190,7 @@ func (n *Node) Close() error {
 	n.stop()
 	<-n.stopped
 	n.tending.Wait()
-	return errors.Join(n.transport.Close(), n.replica.Close(), n.superseded.Close(), n.unlock.Close())
+	return errors.Join(n.transport.Close(), n.replica.Close(), n.unlock.Close())
 }
 
 func (n *Node) onLoop(ctx context.Context, f func()) error {
@@ -216,9 +210,6 @@ func (n *Node) Status(ctx context.Context, fullClock bool) (s api.Status, err er
 	if hung != nil {
 		s.State, s.Stale = api.StateOffline, true
 		s.Alarms = append(s.Alarms, fmt.Sprintf("%v. The rest of this status is from before that", hung))
-	}
-	if alarm, raised := n.superseded.Alarm(); raised {
-		s.Alarms = append(s.Alarms, alarm)
 	}
 	n.addStanding(ctx, &s)
 	if now, known := n.replica.TimeKnown(); known {
@@ -255,7 +246,7 @@ func (n *Node) Stats(ctx context.Context) (s replica.Stats, links transport.Stat
 	s, hung, err := figures(ctx, n.onLoop, n.replica.Store().Hung, &n.last.stats, n.replica.Stats)
 	s.Store.Failure = cmp.Or(hung, s.Store.Failure)
 	if err == nil && hung == nil {
-		uncopied := n.superseded.Standing(ctx).Uncopied
+		uncopied := n.lists.Standing(ctx).Uncopied
 		s.Unshared, s.Unsent = s.Unshared+uncopied, s.Unsent+uncopied
 	}
 	return s, n.transport.Stats(), err

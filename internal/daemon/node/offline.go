@@ -13,15 +13,17 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 	"github.com/tidewater-freight/tideline/internal/daemon/derived"
-	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
+	"github.com/tidewater-freight/tideline/internal/daemon/lists"
+	"github.com/tidewater-freight/tideline/internal/daemon/oldlist"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
-// The folders of the node's local databases, inside the data folder.
-const supersededDir, derivedDir = "superseded", "derived"
+// derivedDir has the node's local database, inside the data folder.
+const derivedDir = "derived"
 
 // Restore fills an empty data folder from a backup.
 func Restore(ctx context.Context, dataDir string, in io.Reader) (backup.Summary, error) {
@@ -30,12 +32,11 @@ func Restore(ctx context.Context, dataDir string, in io.Reader) (backup.Summary,
 		return backup.Summary{}, err
 	}
 	defer unlock.Close()
-	lists := superseded.NewRestoration(filepath.Join(dataDir, supersededDir))
-	summary, err := backup.RestoreWithLists(ctx, storeConfig(disk, "", nil), in, lists.Add)
+	summary, err := backup.RestoreWithLists(ctx, storeConfig(disk, "", nil), in, lists.Restorer(disk))
 	if err == nil { // a node may have marked the folder while it was empty
 		err = saveOrigin(disk, catchup.Copied)
 	}
-	return summary, errors.Join(err, lists.Close())
+	return summary, err
 }
 
 // Verify reads all of a stopped node's data folder, and changes nothing.
@@ -49,7 +50,7 @@ func Verify(ctx context.Context, dataDir string, progress func(store.Finding)) (
 	if err != nil {
 		return id, err
 	}
-	progress(store.Finding{Part: supersededDir, Err: superseded.Inspect(ctx, filepath.Join(dataDir, supersededDir))})
+	progress(store.Finding{Part: "superseded", Err: errors.Join(segment.Inspect(disk), oldlist.Inspect(ctx, dataDir))})
 	progress(store.Finding{Part: derivedDir, Err: derived.Inspect(ctx, filepath.Join(dataDir, derivedDir))})
 	progress(store.Finding{Part: timeFiles[0], Err: inspectTimeRecord(disk)})
 	return id, ctx.Err()

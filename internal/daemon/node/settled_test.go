@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
@@ -103,21 +105,20 @@ func TestAKeeperThatWasAwayAtTheRestoreStillSaysWhatWasSettled(t *testing.T) {
 	owner := s[4]
 	owner.listValues("k/", 5)
 	keeper, rest := owner.keeper(s)
-	away, saved := keeper.status().Node, owner.backup()
+	saved := owner.backup()
 	owner.loseDisk(rest)
 	keeper.awaitAway("e")
 	keeper.discard("e", "k/0")
 	keeper.discard("e", "k/1")
 	keeper.stop()
 	owner.restore(saved).start().handOver()
-	nodetest.Eventually(t, "the keeper is replaced", func() bool { return owner.words()[away] == "" })
 	owner.stop()
 	owner.start()
 	keeper.start()
 	owner.comesToList("e", 3)
 }
 
-func TestAListThatLacksWhatWasSettledIsRefusedUntilItsKeeperIsBack(t *testing.T) {
+func TestAnOldListLeavesOutWhatWasSettledWhileItsKeeperIsAway(t *testing.T) {
 	for name, fromBackup := range map[string]bool{"from a backup": true, "on an old disk": false} {
 		t.Run(name, func(t *testing.T) {
 			s := newSwarmWith(t, 5, oneKeeper)
@@ -138,11 +139,9 @@ func TestAListThatLacksWhatWasSettledIsRefusedUntilItsKeeperIsBack(t *testing.T)
 			for range 2 {
 				owner.stop()
 				owner.start().handOver()
-				if count, err := owner.countListed("e"); api.CodeOf(err) != api.CodeUnavailable {
-					t.Fatalf("while its keeper is away it lists %d values, of which 2 were settled: %v", count, err)
-				}
-				if _, about, err := owner.Get(t.Context(), "k/1"); err != nil || !about.Stale {
-					t.Errorf("a read that may show a settled value is not stale: %v", err)
+				owner.lists("e", 3)
+				if doc := owner.has("k/1", `{"state":"newest"}`); len(doc.Conflicts) > 0 {
+					t.Errorf("a read shows %v again", doc.Conflicts)
 				}
 			}
 			keeper.start()
@@ -185,7 +184,7 @@ func TestARenamedAndClosedDepotsValuesAreSettledUnderBothNames(t *testing.T) {
 	renamed := a.recruit("renamed")
 	renamed.cfg.DataDir = c.cfg.DataDir
 	renamed.start().comesToList("renamed", 4)
-	nodetest.Eventually(t, "the new list is copied", func() bool { return renamed.Superseded().AwaitKept(ended()) == nil })
+	nodetest.Eventually(t, "the new list is copied", func() bool { return renamed.isKept() })
 	converge(a, b, renamed)
 	must(t, a.RemoveMember(t.Context(), "renamed", true))
 	renamed.stop()
@@ -267,10 +266,7 @@ func TestABackupsOldEditionDoesNotReviveAClosedDepotsSettledValues(t *testing.T)
 	rest := owner.retire(s)
 	a.comesToList("d", 18)
 	restored.loseDisk(rest).restore(saved).start()
-	nodetest.Eventually(t, "the old edition is announced", func() bool {
-		settings, err := a.Settings("keepers")
-		return err == nil && len(settings) > 3
-	})
+	restored.handOver()
 	a.lists("d", 18)
 	restored.comesToList("d", 18)
 }
@@ -293,7 +289,7 @@ func TestASuccessorFromABackupLeavesSettledValuesSettled(t *testing.T) {
 			owner.keepers(s)
 			owner.retire(s)
 			successor := s[0].recruit("successor")
-			successor.restore(saved).start().comesToList("successor", 3)
+			successor.restore(saved).start().comesToList("successor", 4) // with the value that came after the backup
 			successor.comesToList("c", 4)
 		})
 	}
@@ -321,15 +317,15 @@ func TestARestoredKeeperHearsWhatARenamedDepotHasSettled(t *testing.T) {
 
 // The writer of the second change is the same, or else the depot has restarted in between.
 func TestARestoreDoesNotReviveAValueThatLostAgainAndWasSettled(t *testing.T) {
-	for _, again := range []string{"1-9", "2-1"} {
-		t.Run(again, func(t *testing.T) {
+	for _, again := range []clock.Dot{nodetest.Change(1, 9), nodetest.Change(2, 1)} {
+		t.Run(again.String(), func(t *testing.T) {
 			s := newSwarm(t, 3)
 			owner := s[2]
 			owner.listValues("k/", 3)
 			owner.keepers(s)
 			saved := s[0].backup()
 			owner.write(api.Patch, "k/0", `{"state":"unsafe"}`)
-			must(t, owner.Superseded().Add([]superseded.Value{{Key: "k/0", Field: "/state", Value: []byte(`"unsafe"`), Change: again, Time: 1}}))
+			nodetest.Supersede(t, owner.Node, segment.Value{Key: "k/0", Field: "/state", Value: `"unsafe"`, Change: again, Time: 1})
 			owner.lists("c", 3)
 			owner.discard("c", "k/0")
 			owner.handOver()
@@ -342,7 +338,7 @@ func TestARestoreDoesNotReviveAValueThatLostAgainAndWasSettled(t *testing.T) {
 func TestADiscardAtAKeeperHoldsWhileThatKeeperIsAway(t *testing.T) {
 	for name, fromBackup := range map[string]bool{"the owner was stopped": false, "the owner is restored": true} {
 		t.Run(name, func(t *testing.T) {
-			s := newSwarmWith(t, 5, superseded.Config{Keepers: 1, CopyEvery: impatient.CopyEvery})
+			s := newSwarmWith(t, 5, aside.Options{Keepers: 1, Patience: impatient.Patience})
 			owner := s[4]
 			owner.listValues("k/", 5)
 			keeper, rest := owner.keeper(s)
@@ -359,11 +355,7 @@ func TestADiscardAtAKeeperHoldsWhileThatKeeperIsAway(t *testing.T) {
 			owner.start().awaitCurrent()
 			converge(append([]*depot{owner}, rest...)...)
 			owner.lists("e", 3)
-			nodetest.Eventually(t, "the notices are taken down", func() bool {
-				posted, err := owner.Settings("discarded/e")
-				return err == nil && len(posted) == 0
-			})
-			owner.lists("e", 3)
+			owner.handOver()
 			rest[0].lists("e", 3)
 		})
 	}
@@ -381,14 +373,10 @@ func TestANoticeTakesNoLaterValueOffTheList(t *testing.T) {
 	a.stop()
 	b.stop()
 	owner.start()
-	must(t, owner.Superseded().Add([]superseded.Value{{Key: "k/0", Field: "/state", Value: []byte(`"unsafe"`), Change: "2-1", Time: 1}}))
+	nodetest.Supersede(t, owner.Node, segment.Value{Key: "k/0", Field: "/state", Value: `"unsafe"`, Change: nodetest.Change(2, 1), Time: 1})
 	a.start()
 	b.start()
 	converge(s...)
-	nodetest.Eventually(t, "the notice is taken down", func() bool {
-		posted, err := owner.Settings("discarded/c")
-		return err == nil && len(posted) == 0
-	})
 	owner.lists("c", 1)
 }
 

@@ -14,7 +14,7 @@ func (n *Node) addStanding(ctx context.Context, s *api.Status) {
 	if s.State == api.StateJoining {
 		return
 	}
-	standing := n.superseded.Standing(ctx)
+	standing := n.lists.Standing(ctx)
 	s.Unshared.Superseded, s.Unshared.Lists = standing.Uncopied, standing.Unsafe
 	s.Alarms = append(s.Alarms, standing.Alarms...)
 	// Whoever replaces one disk after another goes on once the first is current.
@@ -34,19 +34,9 @@ func (n *Node) ConfirmHandover(ctx context.Context, wait time.Duration) (bool, e
 	listCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	// The lists go first, since the word of where they are is a change too.
-	if !n.superseded.ConfirmCopies(listCtx) {
+	if !n.lists.ConfirmCopies(listCtx) {
 		return false, ctx.Err()
 	}
 	count, err := n.countCopies(ctx, n.andAllHeld(copies.Needs{}), 2, time.Until(deadline))
 	return count > 1, err
-}
-
-// backlogAge is longer than a change waits for a link that has nothing else to carry.
-const backlogAge = 2 * time.Second
-
-// sendingBacklog reports whether the node's own changes are waiting for the link.
-func (n *Node) sendingBacklog(ctx context.Context) bool {
-	var seconds float64
-	err := n.onLoop(ctx, func() { _, seconds = n.replica.Unsent() })
-	return err == nil && seconds >= backlogAge.Seconds()
 }

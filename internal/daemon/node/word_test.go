@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
@@ -41,33 +42,33 @@ func (f fussyFile) Write(b []byte) (int, error) {
 	return f.File.Write(b)
 }
 
-// Only one writer's changes arrive in order. So a withdrawal, or a count of the present
-// writer's changes, covers the word of a list's keeper only if that writer has written it.
-func TestEachWriterSaysWhereTheListIsKept(t *testing.T) {
+// A withdrawal waits for the list, and a count of copies for a sift's, whichever writer made them.
+func TestCopiesAreConfirmedAfterTheWriterHasChanged(t *testing.T) {
 	s := newSwarm(t, 2)
-	b := s[1]
+	a, b := s[0], s[1]
 	receipt, err := b.Write(t.Context(), []api.Edit{{Op: api.Put, Key: "crane", Doc: []byte(`{}`)}}, "")
 	must(t, err)
-	b.listValues("k/", 3)
-	b.handOver()
-	confirm := func(after string, before uint64) {
+	listed := 0
+	confirm := func(after string) {
 		converge(s...)
 		if count, err := b.AwaitCopies(t.Context(), receipt.Change, 2, time.Minute); count != 2 {
 			t.Fatalf("after %s it confirms %d copies: %v", after, count, err)
 		}
-		w := b.Store().Writer()
-		if b.SettingsChanges() == before || s[0].Store().Seq(w) == 0 {
-			t.Errorf("after %s it confirms, though no other disk has the word from its present writer", after)
+		page, err := a.Lists().Aside.Read(b.Lists().Aside.Superseded(), aside.Query{})
+		if listed += 3; len(page.Values) != listed {
+			t.Errorf("after %s it confirms, though the other disk lists %d of its %d values: %v", after, len(page.Values), listed, err)
 		}
 	}
+	b.listValues("k/", 3)
 	b.stop()
 	b.Node, err = node.StartOn(b.cfg, openFussyDisk)
 	must(t, err)
-	confirm("a restart", 0)
-	old, before := b.Store().Writer(), b.SettingsChanges()
+	confirm("a restart")
+	old := b.Store().Writer()
+	b.listValues("later/", 3)
 	if _, err := b.Write(t.Context(), []api.Edit{{Op: api.Put, Key: refusedKey, Doc: []byte(`{}`)}}, ""); err == nil {
 		t.Fatal("the log took the write")
 	}
 	nodetest.Eventually(t, "it has a new writer", func() bool { return b.Store().Writer() != old && b.Store().Health().Failure == nil })
-	confirm("a failure of the log", before)
+	confirm("a failure of the log")
 }

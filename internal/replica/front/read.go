@@ -204,18 +204,20 @@ func (f *Front) Census(ctx context.Context) (census view.Census, err error) {
 
 // Backup streams all that the store holds now.
 func (f *Front) Backup(ctx context.Context, w io.Writer) error {
-	b, err := f.BeginBackup(ctx, w)
+	b, err := f.BeginBackup(ctx, w, func(*view.View) error { return nil })
 	if err != nil {
 		return err
 	}
 	return b.End()
 }
 
-// BeginBackup leaves the backup open, for the lists of superseded values.
-func (f *Front) BeginBackup(ctx context.Context, w io.Writer) (b backup.Writer, err error) {
+// BeginBackup leaves the backup open, for the lists of superseded values. It shows look the view that it has written.
+func (f *Front) BeginBackup(ctx context.Context, w io.Writer, look func(*view.View) error) (b backup.Writer, err error) {
 	_, err = f.read(func(v *view.View) (err error) {
-		b, err = backup.Begin(ctx, w, v, f.store.OwnWriters())
-		return err
+		if b, err = backup.Begin(ctx, w, v, f.store.OwnWriters()); err != nil {
+			return err
+		}
+		return look(v)
 	})
 	return b, err
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
-	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
@@ -140,16 +140,14 @@ func TestARetryOfSupersededValuesEndsItsPageOnlyWithAKey(t *testing.T) {
 	alpha := alone(t)
 	alpha.do("PUT /v1/docs/a", `{"ship":"the winner"}`).is(200)
 	alpha.do("PUT /v1/docs/b", `{"ship":"the winner"}`).is(200)
-	var values []superseded.Value
+	var values []segment.Value
 	for i, age := range []int64{3, 0, 5, 1, 4, 2} {
 		for _, key := range []string{"a", "b"} {
-			value := fmt.Appendf(nil, `"%d old"`, age)
-			values = append(values, superseded.Value{Key: key, Field: "/ship", Value: value, Change: fmt.Sprintf("1-%d", i+1), Time: 100 - age})
+			value := fmt.Sprintf(`"%d old"`, age)
+			values = append(values, segment.Value{Key: key, Field: "/ship", Value: value, Change: nodetest.Change(1, i+1), Time: 100 - age})
 		}
 	}
-	if err := alpha.Node.Superseded().Add(values); err != nil {
-		t.Fatal(err)
-	}
+	nodetest.Supersede(t, alpha.Node, values...)
 	var outcome api.Settled
 	first := alpha.do("POST /v1/quarantine/retry?reason=superseded&limit=2", "").is(200, `"settled":6`)
 	if err := json.Unmarshal([]byte(first.body), &outcome); err != nil || outcome.Next == nil {

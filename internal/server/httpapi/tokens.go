@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/daemon/superseded"
+	"github.com/tidewater-freight/tideline/internal/daemon/lists"
 	"github.com/tidewater-freight/tideline/internal/server/token"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -37,7 +37,7 @@ func (rt *route) checkScope(r *http.Request, arg string, grant token.Grant) erro
 
 // keyOfEntry takes the id of a quarantine entry or of a superseded value.
 func keyOfEntry(id string) string {
-	if value, ok := superseded.ParseID(id); ok {
+	if value, ok := lists.ParseID(id); ok {
 		return value.Key()
 	}
 	entry, _ := view.ParseQuarantineID(id)

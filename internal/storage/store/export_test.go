@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -49,4 +50,13 @@ func (s *Store) WriteWhile(edits []api.Edit, meanwhile func()) (Receipt, error) 
 		return false, nil
 	}})
 	return s.submit(w)
+}
+
+// WithdrawBeaten lists and withdraws in one step, as a depot that is alone may.
+func (s *Store) WithdrawBeaten(ctx context.Context, from string, most int) (next string, err error) {
+	b, err := s.ListBeaten(ctx, from, most)
+	if err == nil {
+		_, err = s.Withdraw(ctx, b, most)
+	}
+	return b.Next, err
 }

@@ -19,7 +19,6 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -79,9 +78,11 @@ type Config struct {
 	// Superseded lists some of this depot's beaten values, and returns once that is durable.
 	// It may be given a value twice. If it is nil, beaten values stay in their documents.
 	Superseded func([]Superseded) error
-	// SupersededCopied, if set, returns nil once another disk has all that has been listed.
-	SupersededCopied func(context.Context) error
-	Log              *slog.Logger
+	// Listed, if set, returns the values of a key that are on that list. A client's write settles those that it writes over.
+	Listed func(key string) []Listed
+	// Withdrawing, if set, is told of listed values just before they are taken out of their documents. The simulator needs to know them.
+	Withdrawing func([]Superseded)
+	Log         *slog.Logger
 
 	// These two are for tests. Zero means the default.
 	MaxIngestedTxns, MaxPromptTurns int

@@ -1,6 +1,9 @@
 package store
 
-import "github.com/tidewater-freight/tideline/internal/crdt"
+import (
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
 
 // wideEntries is how many make it worth combining a batch's edits of one document, each of which would resolve it whole. Tests change it.
 var wideEntries = 1024
@@ -29,6 +32,9 @@ func combine(steps []step) {
 // parsedEdit is shared by all copies of its step.
 type parsedEdit struct {
 	crdt.Edit
+	// op and doc are what was asked.
+	op  api.Op
+	doc []byte
 	// watched says that its step looks at more than whether the document exists, and so must find it as the earlier ones left it.
 	watched bool
 	// combined says that an earlier step makes it.

@@ -53,8 +53,9 @@ type write struct {
 	closes  bool // see [Store.CloseTotals]
 	// withdraws is set if it withdraws beaten values, and does nothing else.
 	withdraws *withdrawal
-	sift      *sift            // likewise
-	rebuts    func() time.Time // see [Store.Rebut]
+	sift      *sift               // likewise
+	listed    map[string][]Listed // see [Store.findListed]
+	rebuts    func() time.Time    // see [Store.Rebut]
 
 	// A slow write is drafted aside, on the terms that the queue's leader gave it: see [aside].
 	slow      bool
@@ -111,6 +112,7 @@ func (s *Store) WriteFor(client context.Context, edits []api.Edit, idempotencyKe
 			return Receipt{}, err
 		}
 	}
+	s.findListed(w)
 	return s.submit(w)
 }
 
@@ -157,7 +159,7 @@ func (w *write) edit(e *api.Edit) error {
 		return err
 	}
 	w.note(string(e.Op), e.Key, string(e.IfMatch), strconv.FormatBool(e.IfAbsent), string(e.Doc), string(e.TTL))
-	parsed := &parsedEdit{Edit: edit, watched: e.IfAbsent || conditional && e.IfMatch != "*"}
+	parsed := &parsedEdit{Edit: edit, op: e.Op, doc: e.Doc, watched: e.IfAbsent || conditional && e.IfMatch != "*"}
 	w.steps = append(w.steps, step{key: e.Key, edit: parsed, make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		if conditional && !e.Allows(s.Exists(), view.FormatVersion(s.Version())) {
 			return nil, api.Errorf(api.CodePreconditionFailed, "the condition on %q does not hold on this node", e.Key)

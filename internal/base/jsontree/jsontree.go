@@ -1,0 +1,45 @@
+// Package jsontree looks up many fields of one JSON document.
+package jsontree
+
+import (
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+// Tree is a JSON value in which each object is read once, however many of its members are looked up.
+type Tree struct {
+	gjson.Result
+	members map[string]*Tree // by their names as a JSON pointer spells them
+}
+
+var (
+	absent        = new(Tree)
+	escapePointer = strings.NewReplacer("~", "~0", "/", "~1")
+)
+
+// New takes valid JSON, or nothing.
+func New(doc []byte) *Tree { return &Tree{Result: gjson.ParseBytes(doc)} }
+
+// At returns what a JSON pointer names.
+func (t *Tree) At(pointer string) *Tree {
+	for pointer != "" {
+		t, pointer = t.Step(pointer)
+	}
+	return t
+}
+
+// Step follows the first name of a JSON pointer, and returns the rest of it.
+func (t *Tree) Step(pointer string) (member *Tree, rest string) {
+	if t.members == nil && t.IsObject() {
+		t.members = map[string]*Tree{}
+		for name, value := range t.ForEach {
+			t.members[escapePointer.Replace(name.Str)] = &Tree{Result: value}
+		}
+	}
+	name, _, _ := strings.Cut(pointer[1:], "/")
+	if member = t.members[name]; member == nil {
+		member = absent
+	}
+	return member, pointer[1+len(name):]
+}

@@ -1,0 +1,85 @@
+package lists
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/daemon/oldlist"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/storage/backup"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// fetchAtOnce is how many segments a backup asks for together.
+const fetchAtOnce = 8
+
+// ownPart is the body of the first part, whose owner is the depot that made the backup. Each other is a segment.
+const ownPart = "\x00"
+
+// Backup streams all that the node holds now, and every segment that its catalog names, as far
+// as a depot in touch has them. It names the owners of the rest.
+func (l *Lists) Backup(ctx context.Context, w io.Writer) error {
+	var named []aside.Named
+	var short []string
+	b, err := l.Front.BeginBackup(ctx, w, func(v *view.View) (err error) {
+		named, short, err = l.Aside.NamedIn(ctx, v)
+		return err
+	})
+	if err == nil && len(named) > 0 {
+		err = b.Add(backup.ListPart{Owner: l.Name, Body: []byte(ownPart)})
+	}
+	for i := 0; i < len(short) && err == nil; i++ {
+		err = b.Add(backup.ListPart{Owner: short[i]})
+	}
+	if err != nil {
+		return err
+	}
+	var writing sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(fetchAtOnce)
+	for _, n := range named {
+		group.Go(func() error {
+			blob, err := await(ctx, l, func(done func([]byte, error)) { l.Aside.Fetch(n, done) })
+			if ctx.Err() != nil || err != nil && !n.Needed {
+				return ctx.Err()
+			} else if err != nil {
+				blob = nil
+			}
+			writing.Lock()
+			defer writing.Unlock()
+			return b.Add(backup.ListPart{Owner: n.List.Owner, Body: blob})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return b.End()
+}
+
+// Restorer returns what puts a backup's lists in a data folder on which no node has run. Each part is durable when that returns.
+func Restorer(disk vfs.FS) func(backup.ListPart) error {
+	var folder *segment.Folder
+	oldParts := 0
+	return func(part backup.ListPart) (err error) {
+		switch {
+		case oldlist.IsPart(part.Body):
+			oldParts++
+			return oldlist.SavePart(disk, oldParts, part.Body)
+		case string(part.Body) == ownPart:
+			if folder, err = segment.Open(disk, part.Owner); err != nil {
+				return err
+			}
+			return segment.SaveOwner(disk, part.Owner)
+		case folder == nil:
+			return fmt.Errorf("%w: its lists do not say whose backup it is", backup.ErrDamaged)
+		}
+		_, err = folder.Put(part.Body, false)
+		return err
+	}
+}

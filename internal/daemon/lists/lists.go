@@ -1,0 +1,98 @@
+// Package lists shows clients and operators the values that package aside keeps.
+//
+//   - A read at a depot still shows its superseded values among the document's conflicts (reads.go).
+//   - An operator at any node can list, restore or discard any depot's (operator.go, restore.go), and see what became of its writes (outcome.go).
+//   - A backup has every depot's lists (backup.go).
+package lists
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
+)
+
+// Lists is safe for concurrent use.
+type Lists struct {
+	Name  string
+	Aside *aside.Aside
+	Front *front.Front
+	// OnLoop returns once the node's loop has called a function.
+	OnLoop func(context.Context, func()) error
+	// Stopped is closed when the loop has ended.
+	Stopped <-chan struct{}
+	Members func(context.Context) ([]api.Member, error)
+}
+
+// await starts something on the loop, and waits for its result.
+func await[T any](ctx context.Context, l *Lists, start func(done func(T, error))) (zero T, err error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	if err := l.OnLoop(ctx, func() { start(func(value T, err error) { results <- result{value, err} }) }); err != nil {
+		return zero, err
+	}
+	select {
+	case r := <-results:
+		return r.value, r.err
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	case <-l.Stopped:
+		return zero, api.Errorf(api.CodeUnavailable, "this node is stopping")
+	}
+}
+
+func (l *Lists) page(ctx context.Context, list aside.List, q aside.Query) (aside.Page, error) {
+	return await(ctx, l, func(done func(aside.Page, error)) { l.Aside.Page(list, q, done) })
+}
+
+// assessWithin keeps a disk that hangs from holding up the node's status.
+const assessWithin = 2 * time.Second
+
+// Standing is [aside.Aside.Standing], by whatever the other holders last said. If the node cannot tell, its own list is unsafe.
+func (l *Lists) Standing(ctx context.Context) aside.Standing {
+	return l.standingSince(ctx, time.Time{})
+}
+
+func (l *Lists) standingSince(ctx context.Context, since time.Time) aside.Standing {
+	ctx, cancel := context.WithTimeout(ctx, assessWithin)
+	defer cancel()
+	st, err := await(ctx, l, func(done func(aside.Standing, error)) { done(l.Aside.Standing(since), nil) })
+	if err != nil {
+		st.Unsafe = []string{l.Name}
+	}
+	return st
+}
+
+// lookEvery is how often a wait for copies looks whether they have been made.
+const lookEvery = 50 * time.Millisecond
+
+// ConfirmCopies asks the other holders of this disk's lists afresh, and waits until each list is on two disks.
+// It reports false if ctx ends first.
+func (l *Lists) ConfirmCopies(ctx context.Context) bool {
+	since, err := await(ctx, l, func(done func(time.Time, error)) { done(l.Aside.Doubt(), nil) })
+	return err == nil && until(ctx, func() bool { return len(l.standingSince(ctx, since).Unsafe) == 0 })
+}
+
+// AwaitShared waits until no superseded value is only on this disk. It reports false if ctx ends first.
+func (l *Lists) AwaitShared(ctx context.Context) bool {
+	return until(ctx, func() bool {
+		shared, _ := await(ctx, l, func(done func(bool, error)) { done(l.Aside.Shared(), nil) })
+		return shared
+	})
+}
+
+func until(ctx context.Context, holds func() bool) bool {
+	for !holds() {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(lookEvery):
+		}
+	}
+	return true
+}

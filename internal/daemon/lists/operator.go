@@ -1,0 +1,194 @@
+package lists
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// ID names a value as a quarantine entry. It spells out which list the value is in, and where.
+type ID struct {
+	list  aside.List
+	place segment.Place
+}
+
+// idPrefix tells these from the ids of other quarantine entries.
+const idPrefix = "s"
+
+func (id ID) String() string {
+	list := id.list.Owner
+	if id.list.Reason != api.ReasonSuperseded {
+		list += "/" + id.list.Reason
+	}
+	return idPrefix + base64.RawURLEncoding.EncodeToString([]byte(list+" "+string(id.place)))
+}
+
+// Key is that of the value's document.
+func (id ID) Key() string { return id.place.Key() }
+
+// ParseID is the inverse of [ID.String].
+func ParseID(text string) (id ID, ok bool) {
+	encoded, hasPrefix := strings.CutPrefix(text, idPrefix)
+	decoded, err := base64.RawURLEncoding.DecodeString(encoded)
+	list, place, ok := strings.Cut(string(decoded), " ")
+	owner, reason, _ := strings.Cut(list, "/")
+	return ID{aside.List{Reason: cmp.Or(reason, api.ReasonSuperseded), Owner: owner}, segment.Place(place)}, hasPrefix && err == nil && ok
+}
+
+func superseded(owner string) aside.List {
+	return aside.List{Reason: api.ReasonSuperseded, Owner: owner}
+}
+
+func marshal(v any) []byte {
+	var text bytes.Buffer
+	enc := json.NewEncoder(&text)
+	enc.SetEscapeHTML(false)
+	if err := enc.Encode(v); err != nil {
+		panic(err) // a value's text was valid JSON when it was written
+	}
+	return text.Bytes()
+}
+
+// entryOf shows the value in a document of its own.
+func entryOf(list aside.List, v *aside.Listed) api.QuarantineEntry {
+	doc := []byte(v.Value.Value)
+	for _, name := range slices.Backward(names(v.Field)) {
+		doc = slices.Concat([]byte("{"), bytes.TrimSpace(marshal(name)), []byte(":"), doc, []byte("}"))
+	}
+	return api.QuarantineEntry{
+		ID: ID{list, v.Place}.String(), Key: v.Key, Reason: list.Reason, Doc: doc,
+		Node: cmp.Or(v.Node, list.Owner), Time: time.UnixMilli(v.Time).UTC(), Final: true, Change: v.Change.String(), By: v.By,
+	}
+}
+
+// Page lists the values that the depot q.Node, or else this one, has for q.Reason.
+func (l *Lists) Page(ctx context.Context, q api.Query) (page api.QuarantinePage, err error) {
+	list := aside.List{Reason: q.Reason, Owner: cmp.Or(q.Node, l.Name)}
+	after, ok := ParseID(q.After)
+	if !ok && q.After != "" {
+		return page, api.Errorf(api.CodeBadRequest, "after must be the id of a %s value", q.Reason)
+	}
+	page.View, err = l.Front.Look(nil)
+	if err != nil {
+		return page, err
+	}
+	found, err := l.page(ctx, list, aside.Query{Prefix: q.Prefix, After: after.place, Limit: q.Limit})
+	for i := range found.Values {
+		page.Entries = append(page.Entries, entryOf(list, &found.Values[i]))
+	}
+	if found.Next != "" {
+		page.Next = new(ID{list, found.Next}.String())
+	}
+	return page, err
+}
+
+// findConflict looks for a value in its document, where it is until its depot has listed it.
+func (l *Lists) findConflict(ctx context.Context, id ID) (v segment.Value, found bool) {
+	doc, _, _ := l.Front.Get(ctx, id.Key()) // after an error it has no conflicts
+	for field, conflicts := range doc.Conflicts {
+		for _, c := range conflicts {
+			v = segment.Value{Key: doc.Key, Field: field, Value: string(c.Value)}
+			if (ID{superseded(c.Node), v.Place()}) == id {
+				return v, true
+			}
+		}
+	}
+	return segment.Value{}, false
+}
+
+// lookUp returns each change that wrote a value, the latest first.
+func (l *Lists) lookUp(ctx context.Context, id ID) ([]aside.Listed, error) {
+	page, err := l.page(ctx, id.list, aside.Query{Only: cmp.Or(id.place, "none")})
+	if err == nil && len(page.Values) == 0 {
+		err = api.Errorf(api.CodeNotFound, "%s has no such %s value; it may have been settled already", id.list.Owner, id.list.Reason)
+	}
+	return page.Values, err
+}
+
+// Restore writes a value afresh, at this node, and then takes it off its list.
+// In bulk it creates no document: that may have expired, and a value does not remember its write's time to live.
+func (l *Lists) Restore(ctx context.Context, id ID, idempotencyKey string, inBulk bool) (api.Receipt, error) {
+	// If this request has taken effect, the value is no longer listed, so its write cannot be made again.
+	errand := store.Errand{IdempotencyKey: idempotencyKey, Verb: "retry", ID: id.String(), InBulk: inBulk}
+	if receipt, settled, err := l.Front.RecallErrand(ctx, errand); settled {
+		return receipt, err
+	}
+	v, isConflict := l.findConflict(ctx, id)
+	var listed []aside.Listed
+	if !isConflict {
+		var err error
+		listed, err = l.lookUp(ctx, id)
+		if err != nil {
+			if receipt, settled, err := l.Front.RecallErrand(ctx, errand); settled {
+				return receipt, err // an earlier attempt has got there meanwhile
+			}
+			return api.Receipt{}, err
+		}
+		v = listed[0].Value
+	}
+	edits, err := l.restoring(ctx, v, inBulk)
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	receipt, err := l.Front.WriteErrand(ctx, errand, edits)
+	if err != nil || isConflict {
+		return receipt, err
+	}
+	// The write stands whatever comes of this. If it fails, the value merely stays listed too.
+	_ = l.Aside.Settle(listed)
+	return receipt, nil
+}
+
+// Discard takes a value off its list. That changes no document, so the receipt names none.
+//
+// The key is noted first, so a value that has gone by this request always has its key remembered.
+func (l *Lists) Discard(ctx context.Context, id ID, idempotencyKey string) (receipt api.Receipt, err error) {
+	if receipt.View, err = l.Front.Look(nil); err != nil {
+		return receipt, err
+	}
+	errand := store.Errand{IdempotencyKey: idempotencyKey, Verb: "discard", ID: id.String()}
+	listed, err := l.lookUp(ctx, id)
+	if api.CodeOf(err) == api.CodeNotFound {
+		if _, settled, err := l.Front.RecallErrand(ctx, errand); settled {
+			return receipt, err
+		}
+		if _, isConflict := l.findConflict(ctx, id); isConflict {
+			err = api.Errorf(api.CodeConflict, "that value is still a conflict in its document; to settle it, write the field")
+		}
+	}
+	if err := cmp.Or(err, store.GuardOf(ctx).Check()); err != nil {
+		return receipt, err
+	}
+	if idempotencyKey != "" {
+		// A repeat finishes what the first attempt began. An equal value that has lost since has the same id, and stays.
+		write := xxh3.HashString(listed[0].Change.String()) | 1
+		if first, err := l.Front.NoteErrand(ctx, errand, write); err != nil || first != write {
+			return receipt, err
+		}
+	}
+	return receipt, front.Problem(l.Aside.Settle(listed))
+}
+
+var unescapePointer = strings.NewReplacer("~1", "/", "~0", "~")
+
+// names splits a JSON pointer.
+func names(pointer string) []string {
+	parts := strings.Split(pointer, "/")[1:]
+	for i, part := range parts {
+		parts[i] = unescapePointer.Replace(part)
+	}
+	return parts
+}

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// Aside is the node's part in keeping the lists of values that have left the documents.
+func (r *Replica) Aside() *aside.Aside { return r.aside }
+
+// openLists comes before the store is opened, and attachLists after.
+func (r *Replica) openLists(sc *store.Config) (err error) {
+	r.aside, err = aside.Open(r.host, sc.Name, sc.FS, sc.Log, r.cfg.Aside)
+	if sc.Superseded = nil; err == nil && r.keepsLists() {
+		sc.Superseded, sc.Listed = r.listSuperseded, r.aside.Overwritable
+	}
+	return err
+}
+
+// keepsLists is false of a node that stands in for the release before segments.
+func (r *Replica) keepsLists() bool { return r.cfg.Store.Format != epoch.Format8 }
+
+func (r *Replica) attachLists() {
+	r.aside.Attach(aside.Node{
+		Store: r.store, Uplink: r.transfer.Uplink, Members: r.holders, State: func() string { return r.state },
+		Ask: func(depot string, request []byte, wait time.Duration, done func([]byte, error)) {
+			r.ask.Ask(depot, append([]byte{askAside}, request...), wait, done)
+		},
+		Changed: func(key string) { r.rejudged([]string{key}, nil) },
+	})
+}
+
+func (r *Replica) tendLists() {
+	if r.keepsLists() {
+		r.aside.Tick()
+	}
+}
+
+// holders is the roster as the lists see it.
+func (r *Replica) holders() (members []aside.Member) {
+	if r.members.Unread() {
+		return nil
+	}
+	// A depot that cannot be dialled has only hubs for neighbours, and those should not keep every list.
+	isHub := r.members.List().Find(r.cfg.Store.Name).Hub
+	for _, m := range r.Members() {
+		listing := r.members.List().Find(m.Name)
+		members = append(members, aside.Member{
+			Name: m.Name, Run: uint64(listing.Writer), InTouch: m.InTouch, Removed: m.Removed, Old: listing.Format == epoch.Format8, Near: m.Neighbour && isHub,
+		})
+	}
+	return members
+}
+
+// listSuperseded is [store.Config.Superseded].
+func (r *Replica) listSuperseded(beaten []store.Superseded) error {
+	values := make([]segment.Value, len(beaten))
+	for i, b := range beaten {
+		values[i] = segment.Value{Key: b.Key, Field: b.Path.Pointer(), Value: b.Value, Change: b.Change, Time: b.Time, By: b.By, Keep: r.aside.KeepFor}
+	}
+	add := r.aside.AddUnshared
+	if beaten[0].Waits {
+		add = r.aside.Add
+	}
+	err := add(r.aside.Superseded(), values)
+	if told := r.cfg.Store.Superseded; told != nil && err == nil {
+		return told(beaten)
+	}
+	return err
+}
