@@ -72,4 +72,4 @@ on every history that the merge's tests play. We broke ten of its conditions in 
   counters' times 2.6 and the values themselves 5.9. (That is a thirtieth of the keys, scaled up, and these share one column of bits, which we divided by estimate.) Sending a counter's sum against its count (`4bb3c6d`) halved its 2.2 MB, by the columns' sizes.
   On `scatter` writers, numbers and times are 51 of 79 MB. Only a merge that forgets who wrote a value could drop those.
 - **A fold of `scatter` is bound by its input,** not by the snapshot: the overlay holds each writer's last value of each field, 16 million entries after ten minutes.
-- **An overwritten short value can stay on disk,** in the record beneath its cell, until that record is next written. See [security](../docs/security.md#what-stays-on-disk).
+- **An overwritten short value can stay on disk,** in the record beneath its cell, until that record is next written. [Entry 130](130-what-has-gone.md) ended that.

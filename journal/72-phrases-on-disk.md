@@ -45,4 +45,4 @@ At a fifth of full size, a whole snapshot fell from 361 MB to 209, the disk from
 ## What is left
 - The first megabyte in key order may be unlike the rest of an import. The rest then falls back to Zstandard, as before.
 - A rebuild stores new documents with S2, because it is in a hurry, and they stay so until a fold rewrites their part.
-- A piece of text that was repeated five times in a sample stays in every later manifest, even after its documents are deleted.
+- A piece of text that was repeated five times in a sample stays in every later manifest, even after its documents are deleted. [Entry 130](130-what-has-gone.md) ended that.

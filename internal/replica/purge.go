@@ -34,6 +34,7 @@ func (r *Replica) purge() {
 		switch c := &r.chores; {
 		case purged == nil:
 		case purged.ID() == r.epoch && !c.superblock.running:
+			r.log.Info("purged the snapshot's files of what it has dropped", "epoch", r.epoch)
 			r.adopt(r.epoch, purged)
 		default:
 			purged.Close()

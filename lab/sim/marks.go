@@ -80,6 +80,7 @@ var logMarks = []struct{ phrase, mark string }{
 	{"taking a new writer", "store: a new writer taken while running"},
 	{"may have taken effect already", "store: receipts damaged"},
 	{"serving reads only", "store: started on a failing disk"},
+	{"purged the snapshot", "store: purged with no fold"},
 	{"could not adopt", "store: could not adopt"},
 	{"could not checkpoint", "store: could not checkpoint"},
 }

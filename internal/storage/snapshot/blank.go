@@ -27,9 +27,7 @@ func (b *blanker) blank(hot []byte, cells string, paths []crdt.Path) (changed bo
 	}
 	r := bodyReader{body: column.StringOf(hot)}
 	for cells != "" && r.at < len(hot) {
-		r.text() // the key
-		r.skip(2)
-		at := r.text()
+		at := r.record()
 		var ofDoc string
 		if ofDoc, cells = splitDoc(cells); ofDoc != "" && b.blankBody(hot[at.start:at.end], ofDoc, paths) {
 			changed = true

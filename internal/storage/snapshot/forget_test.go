@@ -35,7 +35,8 @@ var secrets = []string{"OVERWRITTEN-qz71", "NAME-OF-A-FIELD", "SHARED-xk42", "LO
 // secretHistory is an epoch that has the secrets, and a step that does away with them.
 func secretHistory() (w *world, with, without step) {
 	w = newWorld(1, 0)
-	w.prose("a", 20, "harbour ", "crane ", secrets[2])
+	w.prose("a", 20, "harbour ", "crane ", "bollard ", secrets[2])
+	w.prose("z", 50, "harbour ", "bollard ") // stored with phrases that will go, since these are not in the sample
 	w.prose("b", 200, "harbour ", "crane ", "manifest ")
 	for i := range 100 {
 		w.edit(1, false, fmt.Sprint("c", i), crdt.Put, fmt.Sprintf(`{"pin":"pin %d","n":1}`, i), false)
@@ -166,6 +167,31 @@ func TestPathsAreCountedAndTheirPositionsReused(t *testing.T) {
 	if !reused {
 		t.Error("no position was used twice")
 	}
+}
+
+func TestARecordStillSpellsOutAPathThatIsListedLater(t *testing.T) {
+	w, shelf := newWorld(1, 20), memShelf(memfs.New(1))
+	snap := must(w.endEpoch().fold(t, shelf, nil))
+	_, base := diskWith(t, 2, snap)
+	for doc := range w.keys {
+		var members []string
+		for i := range listedFields {
+			members = append(members, fmt.Sprintf(`"%d of %d":1`, i, doc))
+		}
+		w.edit(1, false, fmt.Sprint("filler", doc), crdt.Put, "{"+strings.Join(members, ",")+"}", false)
+	}
+	w.edit(1, false, "m", crdt.Put, `{}`, false) // takes the stamp for the gap that they will leave
+	w.edit(1, false, "spelt", crdt.Put, `{"late":1}`, false)
+	snap = must(w.endEpoch().fold(t, shelf, snap))
+	for doc := range w.keys {
+		w.edit(1, false, fmt.Sprint("filler", doc), crdt.Delete, "", false)
+	}
+	snap = must(w.endEpoch().fold(t, shelf, snap))
+	w.edit(1, false, "z", crdt.Put, `{"late":1}`, false)
+	if snap = must(w.endEpoch().fold(t, shelf, snap)); len(snap.manifest.Paths) != 1 || snap.manifest.PathUses[0].Count != 1 {
+		t.Fatalf("the paths are %q, with the uses %v", snap.manifest.Paths, snap.manifest.PathUses)
+	}
+	w.last.expect(t, must(fetch(t, base.shelf, snap, base)))
 }
 
 func TestAManifestIsAbridgedThoughPhrasesHaveGone(t *testing.T) {

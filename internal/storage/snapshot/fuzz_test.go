@@ -3,10 +3,12 @@ package snapshot
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
@@ -18,6 +20,7 @@ func FuzzManifest(f *testing.F) {
 		if m, err := DecodeManifest(data, id); err == nil && m.ID() != id {
 			t.Fatalf("decoded as %s, want %s", m.ID(), id)
 		}
+		snaps[0].Manifest().Complete(data)
 		id.Hash[0]++
 		if _, err := DecodeManifest(data, id); !errors.Is(err, ErrMismatch) {
 			t.Fatalf("a wrong hash gave %v", err)
@@ -33,9 +36,15 @@ func FuzzHotPart(f *testing.F) {
 	f.Fuzz(func(t *testing.T, hot string) {
 		var rec record
 		var d document
+		var b blanker
+		b.blank([]byte(hot), hot, snaps[2].manifest.Paths)
 		for r := wire.NewReader(hot); r.Len() > 0; {
 			if rec.read(r); d.decode(&rec, snaps[2].manifest.Paths) != nil {
 				continue
+			}
+			b.slots.read(rec.body)
+			if !slices.EqualFunc(d.entries, b.slots, func(e crdt.Entry, s slot) bool { return e.Value == rec.body[s.value.start:s.value.end] }) {
+				t.Fatalf("the entries are %v, and their slots %v", d.entries, b.slots)
 			}
 			for _, e := range d.entries {
 				if e.ValuePointer != 0 && d.longValue(e.ValuePointer).from+d.longValue(e.ValuePointer).size > rec.long.size {
@@ -53,6 +62,7 @@ func FuzzIndex(f *testing.F) {
 	f.Add([]byte(frameMark), good[frameHeadBytes+2:])
 	f.Fuzz(func(t *testing.T, junk, content []byte) {
 		data := appendFrame(nil, rangeFrame, func(b []byte) []byte { return append(b, content...) })
+		data = appendFrame(data, formerFrame, func(b []byte) []byte { return append(b, content...) })
 		c, err := parseCatalog(string(data)+string(junk)+string(good), snaps[0].ID(), nil)
 		if err == nil && c.ranges[snaps[0].Manifest().Ranges[0]] == nil {
 			t.Fatal("an intact frame was lost")

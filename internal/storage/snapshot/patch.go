@@ -37,9 +37,9 @@ type source struct {
 
 // An item is what a patch copies whole or not at all. These give the size of a text's first.
 func recordBytes(text string) int {
-	var rec record
-	rec.read(wire.NewReader(text))
-	return len(rec.raw)
+	r := bodyReader{body: text}
+	r.record()
+	return r.at
 }
 
 func docCellBytes(text string) int {

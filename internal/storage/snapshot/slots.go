@@ -12,7 +12,7 @@ type stretch struct{ start, end int32 }
 // slots reads just enough of a record to find its entries. That is several times faster than to decode it.
 type slots []slot
 
-// bodyReader passes over a body. It does not fail: past the end, everything is zero.
+// bodyReader passes over a body, or over records. It does not fail: past the end, everything is zero.
 type bodyReader struct {
 	body string
 	at   int
@@ -46,6 +46,13 @@ func (r *bodyReader) text() stretch {
 	start := min(r.at, len(r.body))
 	r.at = min(start+size, len(r.body))
 	return stretch{int32(start), int32(r.at)}
+}
+
+// record passes over a whole record, as [record.read] does, and returns where its body is.
+func (r *bodyReader) record() (body stretch) {
+	r.text()
+	r.skip(2)
+	return r.text()
 }
 
 // read follows [document.decode]. Of a body that is malformed it gives nonsense that lies within it.
