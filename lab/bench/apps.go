@@ -30,13 +30,11 @@ func (d *depot) startApps() {
 		return
 	}
 	d.say("building an index")
+	d.lead("declare the index", func() error {
+		_, err := d.api.PutIndex(d.ctx, indexName, api.IndexSpec{Prefix: workload.DocumentsPrefix, Fields: []string{workload.Status.String()}})
+		return err
+	})
 	d.step("build the index", func() error {
-		if d.index == 0 {
-			spec := api.IndexSpec{Prefix: workload.DocumentsPrefix, Fields: []string{workload.Status.String()}}
-			if _, err := d.api.PutIndex(d.ctx, indexName, spec); err != nil {
-				return err
-			}
-		}
 		d.mirror.sums = map[string]uint32{}
 		if err := d.await(d.followChanges); err != nil {
 			return err

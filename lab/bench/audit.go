@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -39,13 +40,13 @@ func (t *Tally) merge(other Tally) {
 
 // An Audit is what a depot found once all writes had stopped and spread.
 type Audit struct {
-	Sent  Tally `json:"sent"`
-	Found Tally `json:"found"` // in the depot's own documents
+	Sent  []Tally `json:"sent"`  // by the document's owner
+	Found Tally   `json:"found"` // in the depot's own documents
 	// Documents counts those, and Conflicted the ones among them whose read has conflicts.
 	Documents  int `json:"documents"`
 	Conflicted int `json:"conflicted"`
-	// Depot 0 alone fills in these, for the traced bays.
-	Bays       map[int]BayView `json:"bays,omitempty"`
+	// The leading depot alone fills in these, for the traced bays.
+	Bays       map[int]BayView `json:"bays"`
 	LostClaims []Berth         `json:"lost_claims,omitempty"`
 }
 
@@ -59,7 +60,7 @@ func (d *depot) audit() {
 		audit := &Audit{Sent: d.book.sent}
 		d.auditWatch()
 		err := errors.Join(d.auditDocuments(audit), d.auditTraces(), d.auditApps(), d.auditReplies(), d.auditHolds())
-		if d.index == 0 {
+		if d.leads() {
 			err = errors.Join(err, d.auditQuarantine(), d.auditBays(audit), d.auditImport())
 		}
 		if err == nil {
@@ -79,9 +80,8 @@ func (d *depot) compareDigests(timed bool) {
 		d.step("take the digests", func() error {
 			return d.await(func() error { return d.getJSON(d.ctx, "/v1/digest", &digest) })
 		})
-		all := share(d, "share the digests", fmt.Sprint("epoch ", digest.Epoch.Number, " digest ", digest.Digest))
-		slices.Sort(all)
-		all = slices.Compact(all)
+		digests := share(d, "share the digests", fmt.Sprint("epoch ", digest.Epoch.Number, " digest ", digest.Digest))
+		all := slices.Compact(slices.Sorted(maps.Values(digests)))
 		if len(all) <= 1 {
 			if try > 0 && timed {
 				d.note(func(r *Record) { r.ConvergedMs = asked.UnixMilli() })
@@ -89,7 +89,7 @@ func (d *depot) compareDigests(timed bool) {
 			return
 		}
 		if d.greatest("share the time", int64(asked.Sub(began))) > int64(agreeWithin) {
-			if d.index == 0 {
+			if d.leads() {
 				d.broke(Converges, "the nodes hold the same writes, and are in %d states: %.200q", len(all), all)
 			}
 			return
@@ -167,7 +167,7 @@ func (d *depot) auditTrace(key string) error {
 		err = nil // this build has no such list, so it must keep every beaten value as a conflict
 	}
 	d.note(func(r *Record) {
-		if d.index == 0 {
+		if d.leads() {
 			r.trace(key).Shown = &Shown{d.values(doc.Doc), gjson.GetBytes(doc.Doc, workload.Counter).Int()}
 		}
 		if slices.ContainsFunc(listed[:], func(values []workload.Value) bool { return len(values) > 0 }) {
@@ -234,7 +234,7 @@ func (d *depot) auditImport() error {
 			}
 		}
 	})
-	if err == nil && whole != d.importDocs() {
+	if err == nil && whole != d.importDocs() && !d.seat.IsLost(d.Spec.Depots-1) {
 		d.broke(NothingLost, "%d of the import's %d documents arrived whole", whole, d.importDocs())
 	}
 	return err

@@ -50,6 +50,9 @@ type sighting struct {
 	at    time.Time
 	epoch uint64
 	marks []int // for each depot
+	// These say when it first showed that epoch, and that many marks.
+	epochAt  time.Time
+	markedAt []time.Time
 	// worstLag is the greatest among the depots that stay up.
 	worstLag time.Duration
 }
@@ -62,6 +65,20 @@ func (s sighting) lacks(depots []int, marks int) int {
 		}
 	}
 	return -1
+}
+
+// follow notes what is new since the sighting before.
+func (s *sighting) follow(before sighting) {
+	if s.epochAt = before.epochAt; s.epoch != before.epoch {
+		s.epochAt = s.at
+	}
+	s.markedAt = make([]time.Time, len(s.marks))
+	copy(s.markedAt, before.markedAt)
+	for depot, marks := range s.marks {
+		if depot >= len(before.marks) || marks != before.marks[depot] {
+			s.markedAt[depot] = s.at
+		}
+	}
 }
 
 func (d *depot) lastSeen() sighting {
@@ -103,17 +120,24 @@ func (d *depot) settle() {
 }
 
 // awaitSeen waits until the node has reached an epoch, and shows all the marks
-// of some depots. It returns when that was first seen.
+// of some depots. It returns when that was first seen. So the wait to learn
+// that one of them has been lost is no part of that time.
 func (d *depot) awaitSeen(depots []int, epoch uint64) (at time.Time, err error) {
 	d.note(func(*Record) { d.awaited = awaited{depots, d.marks} })
 	err = d.await(func() error {
 		seen := d.lastSeen()
-		at = seen.at
+		depots = d.living(depots)
 		if seen.epoch < epoch {
 			return fmt.Errorf("the node is on epoch %d, and not %d", seen.epoch, epoch)
 		}
 		if depot := seen.lacks(depots, d.marks); depot >= 0 {
 			return fmt.Errorf("the node lacks writes of depot %d", depot)
+		}
+		at = seen.epochAt
+		for _, depot := range depots {
+			if seen.markedAt[depot].After(at) {
+				at = seen.markedAt[depot]
+			}
 		}
 		return nil
 	})
@@ -126,19 +150,18 @@ func (d *depot) awaitSeen(depots []int, epoch uint64) (at time.Time, err error) 
 func (d *depot) observe() {
 	pages := (d.Spec.Depots + beaconsPerPage - 1) / beaconsPerPage
 	turn := d.index
-	var seen sighting
+	var before sighting
 	var seenIn *process
 	d.every(d.observer.ctx, d.poll(), func() {
 		began := time.Now()
-		marks := make([]int, d.Spec.Depots)
-		if p := d.process.Load(); p == seenIn { // a node that has restarted must show them again
-			copy(marks, seen.marks)
-		} else {
-			seenIn = p
+		if p := d.process.Load(); p != seenIn { // a node that has restarted must show them again
+			before, seenIn = sighting{}, p
 		}
-		seen = sighting{marks: marks}
+		seen := sighting{marks: make([]int, d.Spec.Depots)}
+		copy(seen.marks, before.marks)
 		var awaited awaited
 		d.note(func(*Record) { awaited = d.awaited })
+		awaited.depots = d.living(awaited.depots)
 		turn++
 		read := make([]bool, pages)
 		for page := turn % pages; !read[page]; {
@@ -151,6 +174,8 @@ func (d *depot) observe() {
 				page = depot / beaconsPerPage
 			}
 		}
+		seen.follow(before)
+		before = seen
 		d.note(func(*Record) { d.seen = seen })
 	})
 }
@@ -176,13 +201,42 @@ func (d *depot) readBeaconPage(number int, inTurn bool, seen *sighting) error {
 	defer d.mu.Unlock()
 	measuresLag := inTurn && d.staysUp(d.index) && d.record.SilentMs == 0
 	for other, ms := range written {
-		if measuresLag && other != d.index && d.staysUp(other) && ms > 0 {
+		if measuresLag && other != d.index && d.staysUp(other) && ms > 0 && !d.seat.IsLost(other) {
 			lag := seen.at.Sub(time.UnixMilli(ms))
-			d.record.Waits[d.phase][Lag].add(lag)
+			d.lags[other].hold(ms, d.phase, lag, d.record)
 			seen.worstLag = max(seen.worstLag, lag)
 		}
 	}
 	return nil
+}
+
+// heldLags are the ages at which one of a depot's beacons has been seen. They count
+// only once a later one shows, since the depot's machine may have been lost.
+type heldLags struct {
+	writtenMs int64
+	phases    []Phase
+	lags      []time.Duration
+}
+
+func (h *heldLags) hold(writtenMs int64, phase Phase, lag time.Duration, r *Record) {
+	if writtenMs != h.writtenMs {
+		h.count(r)
+	}
+	h.writtenMs, h.phases, h.lags = writtenMs, append(h.phases, phase), append(h.lags, lag)
+}
+
+func (h *heldLags) count(r *Record) {
+	for i, lag := range h.lags {
+		r.Waits[h.phases[i]][Lag].add(lag)
+	}
+	h.phases, h.lags = h.phases[:0], h.lags[:0]
+}
+
+// countHeldLags follows the last poll.
+func (d *depot) countHeldLags() {
+	for _, depot := range d.present() {
+		d.lags[depot].count(d.record)
+	}
 }
 
 // readBeacons notes each depot's count of marks, and the time that it last wrote.

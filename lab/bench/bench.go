@@ -15,6 +15,9 @@
 //     write at every depot, and judged at the end (trace.go, booking.go).
 //  3. An audit reads every document, sums every counter, and compares the
 //     nodes' digests (audit.go).
+//
+// A run also says whether its machines were the limit (saturation.go), and goes
+// on if some of them are lost (loss.go).
 package bench
 
 import (
@@ -29,6 +32,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-freight/tideline/lab/bench/gauge"
 	"github.com/tidewater-freight/tideline/lab/bench/link"
 	"github.com/tidewater-freight/tideline/lab/bench/meeting"
 	"github.com/tidewater-freight/tideline/lab/workload"
@@ -92,14 +96,18 @@ type Machine struct {
 	// Depot i runs on Hosts[i%len(Hosts)].
 	Hosts []string
 	Self  int // this machine's place among Hosts
-	// Port is where the first machine holds the meeting. Depot i uses Port+1+i.
+	// Port is the first of those that the machines use: one for each that may hold the meeting, and then one for each depot.
 	Port int
+	// Silence is how long a machine may go unheard before the others go on without it.
+	Silence time.Duration
 
 	Binary       string
 	SkewedBinary string   // a build whose clock is wrong
 	ServeArgs    []string // added to each node's command line
 	// CPUs, if set, holds this machine's nodes to one processor each, in turn.
 	CPUs []int
+	// LoadCPUs, if set, holds this whole process to some others. See [Machine.DivideCPUs].
+	LoadCPUs []int
 
 	DataDir string // an empty folder for the nodes' data
 	OutDir  string // for their logs and profiles
@@ -118,13 +126,14 @@ type site struct {
 	Scenario
 	Machine
 	work  *workload.Workload
+	gauge *gauge.Gauge
 	began time.Time
 	// abandon ends the work of all these depots, when one of their nodes has crashed.
 	abandon context.CancelCauseFunc
 }
 
-// Run plays this machine's part. Only the first machine gets a Result. An error
-// means that nothing could be measured; the Result says what the swarm got wrong.
+// Run plays this machine's part. Only the first machine that is left gets a Result. An
+// error means that nothing could be measured; the Result says what the swarm got wrong.
 func Run(ctx context.Context, scenario Scenario, machine Machine) (*Result, error) {
 	work, err := workload.New(scenario.Spec)
 	if err == nil {
@@ -136,21 +145,26 @@ func Run(ctx context.Context, scenario Scenario, machine Machine) (*Result, erro
 	if len(machine.Hosts) == 0 {
 		machine.Hosts = []string{"127.0.0.1"}
 		machine.Port = 0
+		machine.Silence = time.Hour // a stall must not part a process from itself
+	}
+	if machine.Silence < time.Second {
+		return nil, errors.New("a machine must be allowed at least a second of silence")
 	}
 	if machine.Self < 0 || machine.Self >= len(machine.Hosts) || len(machine.Hosts) > scenario.Spec.Depots {
 		return nil, errors.New("this machine must be one of the hosts, and each host needs a depot")
 	}
-	s := &site{Scenario: scenario, Machine: machine, work: work, began: time.Now()}
+	s := &site{Scenario: scenario, Machine: machine, work: work, gauge: gauge.New(machine.CPUs, machine.LoadCPUs), began: time.Now()}
 	return s.run(ctx)
 }
 
 func (s *site) run(ctx context.Context) (*Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	terms, err := json.Marshal(s.Scenario)
+	subject, err := json.Marshal(s.Scenario)
 	if err != nil {
 		return nil, err
 	}
+	terms := meeting.Terms{Depots: s.Spec.Depots, Subject: string(subject), Silence: s.Silence}
 	var mu sync.Mutex
 	var firstErr error
 	fail := func(err error) {
@@ -163,51 +177,71 @@ func (s *site) run(ctx context.Context) (*Result, error) {
 		}
 	}
 
-	var running sync.WaitGroup
-	meetingAddr := net.JoinHostPort(s.Hosts[0], strconv.Itoa(s.Port))
-	if s.Self == 0 {
-		listener, err := net.Listen("tcp4", s.listenAddr(-1))
+	var hosts []string
+	for machine := range min(meetingHosts, len(s.Hosts)) {
+		hosts = append(hosts, net.JoinHostPort(s.Hosts[machine], strconv.Itoa(s.Port+machine)))
+	}
+	stopHosting := func() {}
+	if s.Self < len(hosts) {
+		listener, err := net.Listen("tcp4", s.listenAddr(s.Self))
 		if err != nil {
 			return nil, err
 		}
 		if s.Port == 0 {
-			meetingAddr = listener.Addr().String()
+			hosts[0] = listener.Addr().String()
 		}
-		running.Go(func() { fail(meeting.Host(ctx, listener, s.Spec.Depots, string(terms))) })
+		var gone []int
+		for earlier := range s.Self {
+			gone = append(gone, s.depotsOn(earlier)...)
+		}
+		var hosting sync.WaitGroup
+		hosting.Go(func() { fail(meeting.Host(ctx, listener, terms, gone)) })
+		stopHosting = func() {
+			_ = listener.Close() // the host may have closed it
+			hosting.Wait()
+		}
 	}
 
 	var working context.Context
 	working, s.abandon = context.WithCancelCause(ctx)
 	defer s.abandon(nil)
-	var records []*Record
-	for index := s.Self; index < s.Spec.Depots; index += len(s.Hosts) {
+	var running sync.WaitGroup
+	var records map[int]*Record
+	for _, index := range s.depotsOn(s.Self) {
 		running.Go(func() {
-			seat, err := meeting.Join(ctx, meetingAddr, index, string(terms))
-			if err != nil {
-				fail(err)
-				return
-			}
+			seat := meeting.Join(ctx, hosts, index, terms)
 			defer seat.Close()
 			all, err := runDepot(working, s, index, seat)
 			fail(err)
-			if index == 0 {
+			if len(all) > 0 {
 				records = all
 			}
 		})
 	}
 	running.Wait()
-	if firstErr != nil || s.Self != 0 {
+	stopHosting()
+	if firstErr != nil || records == nil {
 		return nil, firstErr
 	}
 	return newResult(s.Scenario, records), nil
 }
 
-// listenAddr returns where a depot listens for other machines; -1 is the meeting.
-func (s *site) listenAddr(depot int) string {
+// meetingHosts is how many machines can hold the meeting, each if those before it are lost.
+const meetingHosts = 3
+
+// listenAddr returns where to listen for other machines, on the nth of the run's ports.
+func (s *site) listenAddr(nth int) string {
 	if s.Port == 0 {
 		return "127.0.0.1:0"
 	}
-	return fmt.Sprint(":", s.Port+1+depot)
+	return fmt.Sprint(":", s.Port+nth)
+}
+
+func (s *site) depotsOn(machine int) (depots []int) {
+	for depot := machine; depot < s.Spec.Depots; depot += len(s.Hosts) {
+		depots = append(depots, depot)
+	}
+	return depots
 }
 
 func (s *site) hostOf(depot int) string { return s.Hosts[depot%len(s.Hosts)] }

@@ -20,7 +20,7 @@ type book struct {
 	initial []expectation                 // for the first epoch's documents, by owner and number
 	others  map[workload.Doc]*expectation // for the board, and documents created since
 	turn    turn
-	sent    Tally
+	sent    []Tally // by the document's owner
 }
 
 // A turn counts the book's events, to order them against reads.
@@ -40,7 +40,7 @@ type expectation struct {
 }
 
 func newBook(work *workload.Workload, depot int) *book {
-	return &book{work: work, depot: depot, initial: make([]expectation, work.Depots*work.Docs), others: map[workload.Doc]*expectation{}}
+	return &book{work: work, depot: depot, initial: make([]expectation, work.Depots*work.Docs), others: map[workload.Doc]*expectation{}, sent: make([]Tally, work.Depots)}
 }
 
 func (b *book) isInitial(doc workload.Doc) bool {
@@ -109,9 +109,13 @@ func (b *book) end(writes []workload.Write, acknowledged bool) {
 		e.unanswered--
 		e.overlapped = e.overlapped && e.unanswered > 0
 
-		b.sent.add(w.By, b.work.Weight(w.Doc))
+		if w.By == 0 {
+			continue // as on the board, which has no owner
+		}
+		sent := &b.sent[w.Doc.Depot]
+		sent.add(w.By, b.work.Weight(w.Doc))
 		if !acknowledged {
-			b.sent.Doubtful += w.By
+			sent.Doubtful += w.By
 		}
 	}
 }

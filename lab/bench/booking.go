@@ -269,7 +269,7 @@ type Berth struct {
 //   - Once a read has called it final, it shows in every view of that epoch or a
 //     later one until it is released, and is never quarantined.
 func (j *judge) judgeBookings() {
-	end := j.records[0].Audit
+	end := j.leader.Audit
 	if end == nil {
 		return
 	}

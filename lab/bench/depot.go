@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +33,8 @@ type depot struct {
 	halted   error // why the script cannot go on; all depots halt at the same step
 	hour     int   // of the outage; -1 before and after it
 	marks    int   // how many each depot has written
+	loaded   bool  // the writes are running at their real rate, so nothing should disturb the clients
+	savedAt  time.Time
 	observer *activity
 	beacons  *activity
 	readers  *activity
@@ -60,13 +64,14 @@ type depot struct {
 	held     []*Booking // oldest first
 	ousted   map[int64]*Booking
 	watched  watched
+	lags     []heldLags // by the depot whose writes were late
 	// longestWait is for the next Sample.
 	longestWait time.Duration
 }
 
-// runDepot follows the script. It returns all the records to depot 0.
-func runDepot(ctx context.Context, s *site, index int, seat *meeting.Seat) ([]*Record, error) {
-	port, err := link.Open(index, s.listenAddr(index))
+// runDepot follows the script. It returns all the records to the depot that leads at the end.
+func runDepot(ctx context.Context, s *site, index int, seat *meeting.Seat) (map[int]*Record, error) {
+	port, err := link.Open(index, s.listenAddr(meetingHosts+index))
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +83,7 @@ func runDepot(ctx context.Context, s *site, index int, seat *meeting.Seat) ([]*R
 	d := &depot{
 		site: s, index: index, ctx: ctx, seat: seat, port: port, hour: -1,
 		http: &http.Client{Transport: transport}, book: newBook(s.work, index), record: newRecord(), ousted: map[int64]*Booking{},
+		lags: make([]heldLags, s.Spec.Depots),
 	}
 	d.api = client.New(apiAddr, client.WithHTTPClient(d.http), client.WithRetryFor(0))
 	d.script()
@@ -95,6 +101,8 @@ func runDepot(ctx context.Context, s *site, index int, seat *meeting.Seat) ([]*R
 	if d.halted != nil {
 		d.record.Halted = d.halted.Error()
 	}
+	d.countHeldLags()
+	d.save("")
 	return meeting.Collect(seat, "collect the records", d.record)
 }
 
@@ -111,21 +119,26 @@ func (d *depot) step(name string, do func() error) {
 		}
 		problem = fmt.Sprintf("%s: depot %d: %v", name, d.index, err)
 	}
-	for _, p := range share(d, name, problem) {
-		if p != "" && d.halted == nil {
+	problems := share(d, name, problem)
+	for _, depot := range slices.Sorted(maps.Keys(problems)) {
+		if p := problems[depot]; p != "" && d.halted == nil {
 			d.say("halting: %s", p)
 			d.halted = errors.New(p)
 		}
 	}
+	if !d.loaded && time.Since(d.savedAt) > saveEvery {
+		d.save(name)
+	}
 }
 
-// share returns a value from every depot, or nothing if they have halted.
-func share[T any](d *depot, name string, value T) []T {
+// share returns a value from every depot that is present, or nothing if they have halted.
+func share[T any](d *depot, name string, value T) map[int]T {
 	if d.halted != nil {
 		return nil
 	}
-	var all []T
+	var all map[int]T
 	all, d.halted = meeting.Share(d.seat, name, value)
+	d.noteLosses(name)
 	return all
 }
 
@@ -176,16 +189,17 @@ func (d *depot) note(change func(*Record)) {
 // broke records that the swarm broke a rule. The caller must not hold mu.
 func (d *depot) broke(rule Rule, format string, args ...any) {
 	d.mu.Lock()
-	defer d.mu.Unlock()
 	d.record.Broken.add(rule, "depot %d at %s, %v: %s", d.index, time.Now().Format(time.TimeOnly), d.phase, fmt.Sprintf(format, args...))
+	breaches := d.record.Broken[rule]
+	d.mu.Unlock()
 	// A swarm that has stopped answering may take hours to reach the report.
-	if breaches := d.record.Broken[rule]; breaches.Count == 1 {
+	if breaches.Count == 1 {
 		fmt.Fprintf(d.Progress, "%6.1fs  BROKEN %s: %.300s\n", time.Since(d.began).Seconds(), rule, breaches.Examples[0])
 	}
 }
 
 func (d *depot) say(format string, args ...any) {
-	if d.index == 0 && d.halted == nil {
+	if d.halted == nil && d.leads() {
 		fmt.Fprintf(d.Progress, "%6.1fs  %s\n", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...))
 	}
 }

@@ -3,7 +3,6 @@ package bench
 import (
 	"archive/tar"
 	"bufio"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -31,29 +30,44 @@ func (s *site) firstDir(name string) string {
 	return filepath.Join(s.DataDir, "first", name)
 }
 
-// finishedFile is written last, and sorts last. It says when the import was made, since
+// finishedFile is written last, and sorts last, so a folder that has it is whole. It says when the import was made, since
 // two imports of the same documents differ.
 const finishedFile = "finished"
 
 // provideFirstEpoch leaves the folder on every machine, unless an earlier run has done so.
 func (d *depot) provideFirstEpoch() {
-	kept, _ := os.ReadFile(d.firstDir(finishedFile)) // if it cannot be read, the documents are imported again
-	all := slices.Compact(share(d, "compare the kept imports", string(kept)))
-	if len(all) == 0 || len(all) == 1 && all[0] != "" {
-		return
-	}
-	mustImport := all[0] == ""
-	d.step("clear the folder", func() error {
-		if d.index >= len(d.Hosts) || d.index == 0 && !mustImport {
-			return nil
+	const mostTries = 4
+	for try := 1; ; try++ {
+		kept, _ := os.ReadFile(d.firstDir(finishedFile)) // if it cannot be read, the documents are imported again
+		all := share(d, "compare the kept imports", string(kept))
+		original, hasFounder := all[0]
+		var lacking []int // machines, or the first depot of each
+		for machine := range d.Hosts {
+			if theirs, present := all[machine]; present && (theirs != original || theirs == "") {
+				lacking = append(lacking, machine)
+			}
 		}
-		return os.RemoveAll(d.firstDir(""))
-	})
-	if mustImport {
-		d.say("importing %d documents", d.Spec.Depots*d.Spec.Docs)
-		d.step("make the first epoch", d.makeFirstEpoch)
+		if d.halted != nil || hasFounder && len(lacking) == 0 {
+			return
+		}
+		d.step("clear the folder", func() error {
+			switch {
+			case !hasFounder:
+				return errors.New("the first machine was lost before the swarm was founded")
+			case try > mostTries && slices.Contains(lacking, d.index):
+				return errors.New("the first epoch never arrived")
+			case slices.Contains(lacking, d.index):
+				return os.RemoveAll(d.firstDir(""))
+			}
+			return nil
+		})
+		if original == "" {
+			d.say("importing %d documents", d.Spec.Depots*d.Spec.Docs)
+			d.step("make the first epoch", d.makeFirstEpoch)
+		} else {
+			d.passFirstEpoch(append([]int{0}, lacking...))
+		}
 	}
-	d.step("pass on the first epoch", d.passFirstEpoch)
 }
 
 func (s *site) credentialFile(depot int) string {
@@ -95,38 +109,54 @@ func (d *depot) command(stdin io.Reader, args ...string) error {
 	return nil
 }
 
-// passFirstEpoch is done by the first depot of each machine.
-func (d *depot) passFirstEpoch() error {
-	if len(d.Hosts) == 1 || d.index >= len(d.Hosts) {
-		return nil
+// passFirstEpoch sends the folder along a chain of machines. If one is lost, those after it are left to the next try.
+func (d *depot) passFirstEpoch(chain []int) {
+	place := slices.Index(chain, d.index)
+	var listener net.Listener
+	d.step("listen for the first epoch", func() (err error) {
+		if place > 0 {
+			listener, err = net.Listen("tcp4", d.listenAddr(meetingHosts+d.index))
+		}
+		return err
+	})
+	if listener != nil {
+		defer listener.Close()
 	}
+	d.step("pass on the first epoch", func() error {
+		if place < 0 {
+			return nil
+		}
+		if err := d.relayFirstEpoch(listener, chain[place+1:]); err != nil {
+			fmt.Fprintf(d.Progress, "%s: pass on the first epoch: %v\n", nameOf(d.index), err)
+		}
+		return d.ctx.Err()
+	})
+}
+
+// relayFirstEpoch takes the folder from a listener, if it has one, and sends it to the first of some machines.
+func (d *depot) relayFirstEpoch(from net.Listener, to []int) error {
+	silence := 3 * d.Silence // each machine stops reading while it syncs a file
 	onward := io.Discard
-	if next := d.index + 1; next < len(d.Hosts) {
-		conn, err := meeting.Dial(d.ctx, net.JoinHostPort(d.Hosts[next], strconv.Itoa(d.Port+1+next)))
+	if len(to) > 0 {
+		dialer := net.Dialer{Timeout: silence}
+		conn, err := dialer.DialContext(d.ctx, "tcp4", net.JoinHostPort(d.Hosts[to[0]], strconv.Itoa(d.Port+meetingHosts+to[0])))
 		if err != nil {
 			return err
 		}
 		defer conn.Close()
-		onward = conn
+		onward = meeting.Impatient(conn, silence)
 	}
-	if d.index == 0 {
+	if from == nil {
 		archive := tar.NewWriter(onward)
 		return errors.Join(archive.AddFS(os.DirFS(d.firstDir(""))), archive.Close())
 	}
-	listener, err := net.Listen("tcp4", d.listenAddr(d.index))
-	if err != nil {
-		return err
-	}
-	defer listener.Close()
-	ctx, cancel := context.WithTimeout(d.ctx, d.Patience)
-	defer cancel()
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	conn, err := listener.Accept()
+	_ = from.(*net.TCPListener).SetDeadline(time.Now().Add(silence)) // if this fails, so does Accept
+	conn, err := from.Accept()
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	return unpack(d.firstDir(""), bufio.NewReaderSize(io.TeeReader(conn, onward), 1<<20))
+	return unpack(d.firstDir(""), bufio.NewReaderSize(io.TeeReader(meeting.Impatient(conn, silence), onward), 1<<20))
 }
 
 func unpack(dir string, from io.Reader) error {

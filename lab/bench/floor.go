@@ -22,11 +22,13 @@ func (s *Scenario) cohort(depot int) int {
 // measureNetChange has the first depot of each cohort work out what it missed.
 func (d *depot) measureNetChange() {
 	d.step("measure the net change", func() error {
-		if d.cohort(d.index) != d.index || d.work.Contended() {
+		present := d.present()
+		first := present[slices.IndexFunc(present, func(other int) bool { return d.cohort(other) == d.cohort(d.index) })]
+		if first != d.index || d.work.Contended() {
 			return nil
 		}
 		var missed []workload.Stretch
-		for other := range d.Spec.Depots {
+		for _, other := range present {
 			hour := slices.IndexFunc(d.groupsByHour(), func(groups []int) bool { return groups[other] != groups[d.index] })
 			if hour >= 0 {
 				missed = append(missed, workload.Stretch{Depot: other, From: d.record.Hours[hour].Write, To: d.record.Heal.Write})
@@ -49,8 +51,15 @@ func (s *Scenario) groupsByHour() [][]int {
 // slowest downlink, or else all uplinks together, need for what all depots do.
 func (s *Scenario) floor(records []*Record) (mostBytes int64, seconds float64) {
 	var allBytes, allUplinks int64
-	for depot := range records {
-		bytes := records[s.cohort(depot)].Missed.Stamped
+	missed := map[int]int64{}
+	for depot, record := range records {
+		missed[s.cohort(depot)] += record.Missed.Stamped
+	}
+	for depot, record := range records {
+		if record.lost {
+			continue
+		}
+		bytes := missed[s.cohort(depot)]
 		if last := s.Spec.Depots - 1; s.groups(s.Hours - 1)[depot] != s.groups(s.Hours - 1)[last] {
 			bytes += s.importDocs() * importDocBytes * 3 / 4
 		}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"io"
 	"net"
 	"sync"
@@ -25,7 +26,9 @@ func (d *depot) measureLink() {
 		return // there is nothing to check, no way to call in, or no time
 	}
 	check := LinkCheck{UpBytesPerSec: d.measureTransfer(true), DownBytesPerSec: d.measureTransfer(false)}
-	d.note(func(r *Record) { r.Link = check })
+	if len(d.seat.Absent()) == 0 {
+		d.note(func(r *Record) { r.Link = check })
+	}
 }
 
 // measureTransfer times one direction, on connections of its own. Bytes that were left over from
@@ -39,6 +42,8 @@ func (d *depot) measureTransfer(up bool) (bytesPerSec int64) {
 
 	var listener net.Listener
 	var conns []net.Conn
+	// A connection fails only if a machine has been lost. The run goes on, and reports no check.
+	const connectWithin = 30 * time.Second
 	d.step("listen for the link's check", func() error {
 		if d.index != server {
 			return nil
@@ -52,15 +57,19 @@ func (d *depot) measureTransfer(up bool) (bytesPerSec int64) {
 		if d.index >= clients {
 			return nil
 		}
-		conn, err := d.port.Dial(d.ctx, "tcp4", peerAddr(server))
-		conns = append(conns, conn)
-		return err
+		ctx, cancel := context.WithTimeout(d.ctx, connectWithin)
+		defer cancel()
+		if conn, err := d.port.Dial(ctx, "tcp4", peerAddr(server)); err == nil {
+			conns = append(conns, conn)
+		}
+		return d.ctx.Err()
 	})
 	d.step("accept for the link's check", func() error {
 		for d.index == server && len(conns) < clients {
+			_ = listener.(*net.TCPListener).SetDeadline(time.Now().Add(time.Second)) // all that are coming have dialled
 			conn, err := listener.Accept()
 			if err != nil {
-				return err
+				break
 			}
 			conns = append(conns, conn)
 		}

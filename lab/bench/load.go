@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/lab/bench/gauge"
 	"github.com/tidewater-freight/tideline/lab/workload"
 )
 
@@ -22,8 +23,38 @@ const (
 // earlier ones have been answered.
 //
 // A depot may stand for several, to give a few nodes a large swarm's writes. Its
-// own clients still make one real depot's requests, a write to each, and it is
-// their waits that the guards judge. The other depots' writes go in batches.
+// own clients still make one real depot's requests, a write to each, and the other
+// depots' writes go in batches. But clients wait behind those. So some nodes on each
+// side take no batches, and it is their clients' waits that the guards judge.
+
+// judgedEvery is how many depots there are for each such node.
+const judgedEvery = 5
+
+// takesBatches reports whether a depot makes more than its own clients' writes, at the real rate.
+func (s *Scenario) takesBatches(depot int) bool {
+	lastOfSide := s.firstAway() - 1
+	if s.leaves(depot) {
+		lastOfSide = s.Spec.Depots - 1
+	}
+	return s.Spec.Rate > s.ownRate() && (lastOfSide-depot)%judgedEvery != 0
+}
+
+func (s *Scenario) batchTakers() (count int) {
+	for depot := range s.Spec.Depots {
+		if s.takesBatches(depot) {
+			count++
+		}
+	}
+	return count
+}
+
+// liveRate returns how many writes a depot makes in a second. Those that take batches make up the swarm's rate.
+func (s *Scenario) liveRate(depot int) int {
+	if !s.takesBatches(depot) {
+		return s.ownRate()
+	}
+	return s.ownRate() + (s.Spec.Rate-s.ownRate())*s.Spec.Depots/s.batchTakers()
+}
 
 // ownRate returns how many writes the depot's own clients make in a second.
 func (s *Scenario) ownRate() int { return min(s.Spec.Rate, workload.FullRate) }
@@ -49,10 +80,19 @@ func (d *depot) pace(a *activity, perSecond int, prepare func(due time.Time) fun
 	due := time.Now().Add(period * time.Duration(d.index) / time.Duration(d.Spec.Depots))
 	slots := make(chan struct{}, maxInFlight)
 	a.Go(func() {
+		var freedAt time.Time // when it last had to wait for a slot, which is the node's doing
 		for ; sleep(a.ctx, time.Until(due)); due = due.Add(period) {
-			slots <- struct{}{}
+			full := len(slots) == maxInFlight
+			if slots <- struct{}{}; full {
+				freedAt = time.Now()
+			}
+			ready := due
+			if freedAt.After(due) {
+				ready = freedAt
+			}
 			request := prepare(due)
 			a.Go(func() {
+				d.gauge.Note(gauge.Late, time.Since(ready))
 				request()
 				<-slots
 			})
@@ -64,9 +104,9 @@ func (d *depot) pace(a *activity, perSecond int, prepare func(due time.Time) fun
 func (d *depot) startLoad(phase Phase) {
 	d.step("start the load", func() error {
 		d.enter(phase)
-		d.writers = newActivity(d.ctx)
+		d.writers, d.loaded = newActivity(d.ctx), true
 		if d.work.Contended() {
-			d.pace(d.writers, d.Spec.Rate, d.nextBookingStep)
+			d.pace(d.writers, d.liveRate(d.index), d.nextBookingStep)
 		} else {
 			d.paceWrites()
 		}
@@ -77,7 +117,8 @@ func (d *depot) startLoad(phase Phase) {
 // stopLoad returns once every write has been answered.
 func (d *depot) stopLoad() {
 	d.writers.end()
-	// Played hours need all depots to be at the same write, so some skip a few.
+	d.loaded = false
+	// Played hours need all depots to be at the same write, so those that were slower skip some.
 	d.next = d.greatest("stop the load", d.next)
 }
 
@@ -90,13 +131,13 @@ func (d *depot) take() int64 {
 
 // paceWrites alternates a write of the depot's own clients with a batch of the others'.
 func (d *depot) paceWrites() {
-	own := d.ownRate()
+	own, all := d.ownRate(), d.liveRate(d.index)
 	turn, owed := 0, 0 // owed counts the others' writes, in units of 1/own
 	d.pace(d.writers, 2*own, func(due time.Time) func() {
 		kind, count := Write, 1
 		turn++
 		if turn%2 == 0 {
-			owed += d.Spec.Rate - own
+			owed += all - own
 			kind, count = Batch, owed/own
 			owed %= own
 		}

@@ -42,9 +42,8 @@ func (d *depot) outFile(suffix string) string { return filepath.Join(d.OutDir, n
 // serveCommand returns the node's command line. With paced set, it tells the node its link's speed.
 func (d *depot) serveCommand(paced bool) []string {
 	var argv []string
-	if len(d.CPUs) > 0 && d.index >= d.Hubs {
-		cpu := d.CPUs[d.index/len(d.Hosts)%len(d.CPUs)]
-		argv = []string{"taskset", "--cpu-list", fmt.Sprint(cpu)}
+	if cpus := d.cpusOf(d.index); len(cpus) > 0 {
+		argv = []string{"taskset", "--cpu-list", strings.ReplaceAll(strings.Trim(fmt.Sprint(cpus), "[]"), " ", ",")}
 	}
 	binary := d.Binary
 	if d.hasWrongClock(d.index) {
@@ -83,7 +82,7 @@ func (d *depot) startNode(ctx context.Context, paced bool) error {
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = environment()
-	cmd.SysProcAttr = dieWithParent()
+	cmd.SysProcAttr = processAttributes(len(d.CPUs) > 0)
 
 	p := &process{exited: make(chan struct{})}
 	started := make(chan error, 1)

@@ -2,6 +2,13 @@
 
 package bench
 
-import "syscall"
+import (
+	"errors"
+	"syscall"
+)
 
-func dieWithParent() *syscall.SysProcAttr { return nil }
+func processAttributes(bool) *syscall.SysProcAttr { return nil }
+
+func allowedCPUs() ([]int, error) { return nil, errors.ErrUnsupported }
+
+func keepTo([]int) error { return errors.ErrUnsupported }

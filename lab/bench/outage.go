@@ -35,6 +35,8 @@ func (s *Scenario) validate() error {
 		return errors.New("a split needs an even number of depots")
 	case s.Outage != Split && (s.Away < 1 || 2*s.Away >= depots):
 		return fmt.Errorf("cannot cut off %d of %d depots: one must leave, and a majority must stay", s.Away, depots)
+	case s.Spec.Rate > s.ownRate() && s.batchTakers() == 0:
+		return errors.New("two depots cannot stand for more than two")
 	case s.Hours < 1 || s.Moment < 0 || s.Moment > 1:
 		return errors.New("an outage lasts at least an hour, and its moment is from 0 to 1")
 	case s.Hubs > 0 && (s.Outage == Together || s.Outage == Split || s.Hubs > s.firstAway()):

@@ -104,6 +104,9 @@ type Join struct {
 type Record struct {
 	Halted string `json:"halted,omitempty"` // why the run ended early
 	Broken Broken `json:"broken"`
+	Losses []Loss `json:"losses,omitempty"` // of other depots
+	// lost marks the empty record that stands for a lost depot's.
+	lost bool
 
 	Hours       []Moment `json:"hours"` // when each hour of the outage began
 	Heal        Moment   `json:"heal"`
@@ -121,6 +124,7 @@ type Record struct {
 	SwapPauseMs    float64                         `json:"swap_pause_ms"` // by the node's own account
 	ReceivedAtHeal int64                           `json:"received_at_heal"`
 	SentAtHeal     int64                           `json:"sent_at_heal"`
+	Machine        *MachineRecord                  `json:"machine,omitempty"`
 	Link           LinkCheck                       `json:"link"`
 	Join           Join                            `json:"join"`
 	Missed         workload.NetChange              `json:"missed"`

@@ -44,7 +44,8 @@ func small(name string, outage Outage) Scenario {
 	}
 }
 
-func play(t *testing.T, s Scenario) *Result {
+// binary builds the program, or skips a test that cannot run it.
+func binary(t *testing.T) string {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("starts real processes")
@@ -58,7 +59,12 @@ func play(t *testing.T, s Scenario) *Result {
 	if out, err := build(); err != nil {
 		t.Fatalf("build tideline: %v\n%s", err, out)
 	}
-	machine := Machine{Binary: filepath.Join(binDir, "tideline"), DataDir: t.TempDir(), OutDir: t.ArtifactDir(), Progress: t.Output()}
+	return filepath.Join(binDir, "tideline")
+}
+
+func play(t *testing.T, s Scenario) *Result {
+	t.Helper()
+	machine := Machine{Binary: binary(t), DataDir: t.TempDir(), OutDir: t.ArtifactDir(), Progress: t.Output()}
 	if s.WrongClocks {
 		machine.SkewedBinary = filepath.Join(t.TempDir(), "tideline")
 		cmd := exec.Command("scripts/build-skewed", machine.SkewedBinary)

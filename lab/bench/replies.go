@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -24,7 +25,8 @@ func (d *depot) postNotice() error {
 // reply returns once the depot has edited every notice.
 func (d *depot) reply(a *activity) {
 	answered := map[string]bool{}
-	for len(answered) < d.Spec.Depots-d.firstAway() && sleep(a.ctx, d.poll()) {
+	unanswered := func(depot int) bool { return d.leaves(depot) && !answered[noticePrefix+nameOf(depot)] }
+	for slices.ContainsFunc(d.living(d.inTouch(d.index, -1)), unanswered) && sleep(a.ctx, d.poll()) {
 		// A failed scan is tried again, and a failed write is on record as a refusal.
 		_ = d.scan(a.ctx, noticePrefix, func(page api.Page, _ readStart) {
 			for _, doc := range page.Docs {

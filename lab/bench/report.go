@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,16 +13,28 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"github.com/tidewater-freight/tideline/lab/bench/link"
 )
 
 // The bounds that a run is held to. Missing one is reported, but breaks no rule.
 const (
 	convergeBound       = time.Minute
-	convergeBoundBytes  = 100e6 // of net change; beyond it, the bound is twice the floor
+	convergeBoundBytes  = 100e6 // of net change, on leo at its full speed
 	clientWaitBoundMs   = 50
 	swapPauseBoundMs    = 5
 	visibleWithinBoundS = 5
 )
+
+// bound returns the seconds within which the swarm should converge.
+func (r *Result) bound() float64 {
+	leo, used := link.Named["leo"], r.Scenario.Link
+	speed := float64(used.UpBytesPerSec) / float64(leo.UpBytesPerSec)
+	if r.FloorSeconds == 0 || used.RoundTrip == leo.RoundTrip && float64(r.NetChangeBytes) <= speed*convergeBoundBytes {
+		return convergeBound.Seconds()
+	}
+	return 2 * r.FloorSeconds
+}
 
 // Describe names the scenario in a few words.
 func (s *Scenario) Describe() string {
@@ -49,25 +62,26 @@ func (r *Result) Report() string {
 	if r.Link != (LinkCheck{}) {
 		line("plain transfers carried %.3g/%.3g Mbit/s", mbit(r.Link.DownBytesPerSec), mbit(r.Link.UpBytesPerSec))
 	}
+	line("the hours were played faster than real time, and the age before the links were shaped")
+	if takers := s.batchTakers(); takers > 0 {
+		line("each node stands for several depots; waits are judged on the %d that take only one depot's load", s.Spec.Depots-takers)
+	}
 	if s.Flap || s.Kill {
 		line("the faults went on for up to %v after the heal, which counts toward the time", s.FaultsFor)
 	}
 	line("")
 
-	bound := convergeBound.Seconds()
-	if r.NetChangeBytes > convergeBoundBytes {
-		bound = 2 * r.FloorSeconds
-	}
 	if r.Seconds == 0 {
-		line("seconds to converge\tonly %d of %d did in %v\tMISSED", len(r.Converged), s.Spec.Depots, s.Patience)
+		line("seconds to converge\tonly %d of %d did in %v\tMISSED", len(r.Converged), s.Spec.Depots-len(r.Losses), s.Patience)
 	} else {
-		line("seconds to converge\t%.1f\t%s", r.Seconds, verdict(r.Seconds, bound))
+		line("seconds to converge\t%.1f\t%s", r.Seconds, verdict(r.Seconds, r.bound()))
 	}
 	line("floor, seconds\t%.1f\tfor a net change of %.1f MB", r.FloorSeconds, float64(r.NetChangeBytes)/1e6)
 	line("converged: first, median, last\t%s\t", firstMedianLast(r.Converged))
 	line("swapped: first, median, last\t%s\t", firstMedianLast(r.Swapped))
 	line("read, p99.9 ms\t%.1f\t%s", worst.ReadP999, verdict(worst.ReadP999, clientWaitBoundMs))
 	line("write, p99.9 ms\t%.1f\t%s", worst.WriteP999, verdict(worst.WriteP999, clientWaitBoundMs))
+	line("either, on the worst node, p99.9 ms\t%.1f\t%s", worst.OneNodeP999, verdict(worst.OneNodeP999, clientWaitBoundMs))
 	line("write to visible, p99 s\t%.2f\t%s", worst.LagP99/1000, verdict(worst.LagP99/1000, visibleWithinBoundS))
 	line("writers paused by a swap, ms\t%.2f\t%s", r.SwapPauseMs, verdict(r.SwapPauseMs, swapPauseBoundMs))
 	line("peak memory, MiB\t%d\t", worst.MemoryBytes>>20)
@@ -98,9 +112,22 @@ func (r *Result) Report() string {
 	}
 	line("")
 
+	r.reportStrains(line)
+	line("")
+
 	line("%d writes were made, and %d played requests were shed. Traced: %d documents with %d beaten values; %d bookings with %d berths lost and %d final.",
 		r.Acknowledged, r.Shed, r.TracedDocs, r.BeatenValues, r.TracedBookings, r.LostClaims, r.FinalClaims)
 	_ = w.Flush() // a Builder never fails
+	saturated := strings.Join(r.Saturated(), ",")
+	if saturated != "" {
+		fmt.Fprintf(&out, "SATURATED %s: the times and waits are partly the machine's\n", saturated)
+	}
+	for _, loss := range r.Losses {
+		fmt.Fprintf(&out, "LOST depot %d, on %s, at %q (%v)\n", loss.Depot, cmp.Or(loss.Host, "its machine"), loss.Step, loss.Phase)
+	}
+	if len(r.Losses) > 0 {
+		out.WriteString("    The figures are those of the rest. Doubled increments and traced fields could not be judged.\n")
+	}
 	if r.Halted != "" {
 		fmt.Fprintf(&out, "HALTED at %s\n", r.Halted)
 	}
@@ -110,8 +137,8 @@ func (r *Result) Report() string {
 			fmt.Fprintf(&out, "    %.400s\n", example)
 		}
 	}
-	fmt.Fprintf(&out, "rejoin_seconds=%.1f floor=%.1f read_ms=%.1f write_ms=%.1f lag_s=%.2f memory_mib=%d sound=%t\n",
-		r.Seconds, r.FloorSeconds, worst.ReadP999, worst.WriteP999, worst.LagP99/1000, worst.MemoryBytes>>20, r.Sound())
+	fmt.Fprintf(&out, "rejoin_seconds=%.1f floor=%.1f read_ms=%.1f write_ms=%.1f lag_s=%.2f memory_mib=%d sound=%t lost=%d saturated=%s\n",
+		r.Seconds, r.FloorSeconds, worst.ReadP999, worst.WriteP999, worst.LagP99/1000, worst.MemoryBytes>>20, r.Sound(), len(r.Losses), cmp.Or(saturated, "no"))
 	return out.String()
 }
 
@@ -133,7 +160,7 @@ func (s Spread) text(unit float64) string {
 	return fmt.Sprintf("%.1f, %.1f", float64(s.Median)/unit, float64(s.Max)/unit)
 }
 
-// Save writes the report, the Result as JSON, each depot's Samples, and two plots.
+// Save writes the report, the Result as JSON, each depot's and each machine's samples, and two plots.
 func (r *Result) Save(dir string) error {
 	encoded, err := json.MarshalIndent(r, "", " ")
 	converged := series{name: "depots"}
@@ -144,6 +171,7 @@ func (r *Result) Save(dir string) error {
 		"report.txt":    []byte(r.Report()),
 		"result.json":   encoded,
 		"timeline.csv":  r.timeline(),
+		"machines.csv":  r.machineTimeline(),
 		"converged.svg": []byte(lineChart("Depots that hold the newest epoch and every write made before the heal", converged)),
 		"lag.svg":       []byte(lineChart("Write to visible among depots that stayed up, in seconds", r.worstLags())),
 	} {
@@ -154,12 +182,12 @@ func (r *Result) Save(dir string) error {
 
 func (r *Result) timeline() []byte {
 	var out bytes.Buffer
-	out.WriteString("depot,seconds_after_heal,phase,state,epoch,lag_ms,received_kb,sent_kb,cpu_ms,memory_mib,longest_wait_ms\n")
+	out.WriteString("depot,seconds_after_heal,phase,state,epoch,lag_ms,received_kb,sent_kb,cpu_ms,memory_mib,longest_wait_ms,queued_ms\n")
 	for depot, record := range r.records {
 		for i := 1; i < len(record.Samples); i++ {
 			before, s := record.Samples[i-1], record.Samples[i]
-			fmt.Fprintf(&out, "%d,%.1f,%v,%s,%d,%d,%d,%d,%d,%d,%d\n", depot, float64(s.UnixMs-record.Heal.UnixMs)/1000, s.Phase, s.State, s.Epoch,
-				s.LagMs, (s.Received-before.Received)/1000, (s.Sent-before.Sent)/1000, max(0, s.CPUMs-before.CPUMs), s.MemoryBytes>>20, s.WaitMs)
+			fmt.Fprintf(&out, "%d,%.1f,%v,%s,%d,%d,%d,%d,%d,%d,%d,%d\n", depot, float64(s.UnixMs-record.Heal.UnixMs)/1000, s.Phase, s.State, s.Epoch,
+				s.LagMs, (s.Received-before.Received)/1000, (s.Sent-before.Sent)/1000, max(0, s.CPUMs-before.CPUMs), s.MemoryBytes>>20, s.WaitMs, s.QueuedMs)
 		}
 	}
 	return out.Bytes()

@@ -87,9 +87,9 @@ func (d *depot) waited(due time.Time, kind RequestKind) {
 	if d.wasDown(due) {
 		return
 	}
+	wait := time.Since(due)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	wait := time.Since(due)
 	d.record.Waits[d.phase][kind].add(wait)
 	if kind == Read || kind == Write {
 		d.longestWait = max(d.longestWait, wait)

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -12,6 +13,9 @@ type Result struct {
 	// Halted says why the run ended early, if it did.
 	Halted string `json:"halted,omitempty"`
 	Broken Broken `json:"broken"`
+	// Losses lists the depots that are in none of the figures.
+	Losses  []Loss   `json:"losses,omitempty"`
+	Strains []Strain `json:"strains"`
 
 	// Seconds is the main number: from the heal until the slowest node had the
 	// newest epoch and every write made before the heal. It is 0 if one never did.
@@ -66,12 +70,15 @@ func spreadOf(values []int64) Spread {
 	return Spread{values[len(values)/2], values[len(values)-1]}
 }
 
-// A Guard is what clients met in one phase. Times are in milliseconds.
+// A Guard is what clients met in one phase. Times are in milliseconds. Reads, writes and
+// scans are those on nodes that take one depot's load, and the rest are of all nodes.
 type Guard struct {
-	Phase       Phase   `json:"phase"`
-	ReadP999    float64 `json:"read_p999"`
-	WriteP999   float64 `json:"write_p999"`
-	ScanP999    float64 `json:"scan_p999"`
+	Phase     Phase   `json:"phase"`
+	ReadP999  float64 `json:"read_p999"`
+	WriteP999 float64 `json:"write_p999"`
+	ScanP999  float64 `json:"scan_p999"`
+	// OneNodeP999 is the greatest that any one of those nodes has, for reads or for writes.
+	OneNodeP999 float64 `json:"one_node_p999"`
 	BatchP999   float64 `json:"batch_p999"`
 	Longest     float64 `json:"longest"`
 	LagP99      float64 `json:"lag_p99"`
@@ -82,14 +89,25 @@ type Guard struct {
 type judge struct {
 	*Result
 	groupsByHour [][]int
+	// leader is the record of the first depot that was not lost.
+	leader *Record
 }
 
-func newResult(scenario Scenario, records []*Record) *Result {
-	j := &judge{groupsByHour: scenario.groupsByHour(), Result: &Result{
-		Scenario: scenario, Broken: Broken{}, records: records,
-		Halted: records[0].Halted, Link: records[0].Link, RolloutSeconds: records[0].RolloutSeconds,
+// newResult takes a depot that has no record for lost.
+func newResult(scenario Scenario, given map[int]*Record) *Result {
+	leader := given[slices.Min(slices.Collect(maps.Keys(given)))]
+	j := &judge{groupsByHour: scenario.groupsByHour(), leader: leader, Result: &Result{
+		Scenario: scenario, Broken: Broken{}, Losses: leader.Losses, Link: leader.Link, RolloutSeconds: leader.RolloutSeconds,
 	}}
+	for depot := range scenario.Spec.Depots {
+		j.records = append(j.records, cmp.Or(given[depot], &Record{lost: true}))
+		if given[depot] == nil && !leader.hasLost(depot) {
+			j.Losses = append(j.Losses, Loss{Depot: depot, Step: "collect the records", Phase: Audited})
+		}
+	}
+	records := j.records
 	for _, record := range records {
+		j.Halted = cmp.Or(j.Halted, record.Halted)
 		for rule, breaches := range record.Broken {
 			j.Broken.merge(rule, breaches)
 		}
@@ -105,8 +123,9 @@ func newResult(scenario Scenario, records []*Record) *Result {
 	}
 	j.timeReturn()
 	j.NetChangeBytes, j.FloorSeconds = scenario.floor(records)
-	j.Stayed = j.side(records[:scenario.firstAway()])
-	j.Returned = j.side(records[scenario.firstAway():])
+	j.Stayed = j.side(0, scenario.firstAway())
+	j.Returned = j.side(scenario.firstAway(), len(records))
+	j.Strains = strainsOf(records)
 	j.judgeEpochs()
 	if j.Halted == "" {
 		j.judgeTallies()
@@ -119,8 +138,8 @@ func newResult(scenario Scenario, records []*Record) *Result {
 func (j *judge) timeReturn() {
 	timed := 0
 	for depot, record := range j.records {
-		if j.Scenario.isWiped(depot) {
-			continue // it has all the data to fetch, and is timed as a join
+		if record.lost || j.Scenario.isWiped(depot) {
+			continue // the latter has all the data to fetch, and is timed as a join
 		}
 		timed++
 		since := func(ms int64) float64 { return float64(ms-record.Heal.UnixMs) / 1000 }
@@ -135,7 +154,7 @@ func (j *judge) timeReturn() {
 	}
 	slices.Sort(j.Converged)
 	slices.Sort(j.Swapped)
-	if len(j.Converged) == timed {
+	if len(j.Converged) == timed && timed > 0 {
 		j.Seconds = j.Converged[len(j.Converged)-1]
 	}
 }
@@ -150,11 +169,17 @@ func (r *Record) sampleAt(ms int64) (found Sample) {
 	return found
 }
 
-func (j *judge) side(records []*Record) Side {
+// side sums up the depots in [from, to).
+func (j *judge) side(from, to int) Side {
 	var received, sent, cpu []int64
 	var waits [phases][requestKinds]Histogram
 	var memory [phases]int64
-	for _, record := range records {
+	var longest, oneNode [phases]float64
+	for depot := from; depot < to; depot++ {
+		record := j.records[depot]
+		if record.lost {
+			continue
+		}
 		endMs := record.Heal.UnixMs + int64(1000*j.Seconds)
 		if j.Seconds == 0 {
 			endMs += j.Scenario.Patience.Milliseconds()
@@ -167,8 +192,15 @@ func (j *judge) side(records []*Record) Side {
 			memory[s.Phase] = max(memory[s.Phase], s.MemoryBytes)
 		}
 		for phase := range phases {
+			w, judged := record.Waits[phase], !j.Scenario.takesBatches(depot)
 			for kind := range requestKinds {
-				waits[phase][kind].merge(record.Waits[phase][kind])
+				if judged || kind == Batch || kind == Lag {
+					waits[phase][kind].merge(w[kind])
+				}
+			}
+			longest[phase] = max(longest[phase], w[Read].quantile(1), w[Write].quantile(1), w[Scan].quantile(1), w[Batch].quantile(1))
+			if judged {
+				oneNode[phase] = max(oneNode[phase], w[Read].quantile(0.999), w[Write].quantile(0.999))
 			}
 		}
 	}
@@ -179,7 +211,7 @@ func (j *judge) side(records []*Record) Side {
 			Phase: phase, MemoryBytes: memory[phase], LagP99: w[Lag].quantile(0.99),
 			ReadP999: w[Read].quantile(0.999), WriteP999: w[Write].quantile(0.999),
 			ScanP999: w[Scan].quantile(0.999), BatchP999: w[Batch].quantile(0.999),
-			Longest: max(w[Read].quantile(1), w[Write].quantile(1), w[Scan].quantile(1), w[Batch].quantile(1)),
+			OneNodeP999: oneNode[phase], Longest: longest[phase],
 		})
 	}
 	return side
@@ -208,20 +240,32 @@ func (j *judge) judgeEpochs() {
 }
 
 // judgeTallies checks that each increment counted exactly once, or at most once
-// if it was never acknowledged.
+// if it was never acknowledged. If a depot was lost, nobody knows what it added, or
+// has read its documents. Each of the others' must still have all that the rest added.
 func (j *judge) judgeTallies() {
-	var sent, found Tally
-	for _, record := range j.records {
-		sent.merge(record.Audit.Sent)
-		found.merge(record.Audit.Found)
+	for owner, record := range j.records {
+		if record.lost {
+			continue
+		}
+		var sent Tally
+		for _, sender := range j.records {
+			if !sender.lost {
+				sent.merge(sender.Audit.Sent[owner])
+			}
+		}
+		j.judgeTally(owner, sent, record.Audit.Found)
 	}
+}
+
+func (j *judge) judgeTally(owner int, sent, found Tally) {
 	switch {
 	case found.Count < sent.Count-sent.Doubtful:
-		j.Broken.add(NothingLost, "increments of %d were acknowledged, and the counters sum to %d", sent.Count-sent.Doubtful, found.Count)
+		j.Broken.add(NothingLost, "increments of %d were acknowledged, and depot %d's counters sum to %d", sent.Count-sent.Doubtful, owner, found.Count)
+	case len(j.Losses) > 0:
 	case found.Count > sent.Count:
-		j.Broken.add(NothingInvented, "increments of %d were sent, and the counters sum to %d", sent.Count, found.Count)
+		j.Broken.add(NothingInvented, "increments of %d were sent, and depot %d's counters sum to %d", sent.Count, owner, found.Count)
 	case sent.Doubtful == 0 && found.Checksum != sent.Checksum:
-		j.Broken.add(NothingLost, "the counters have the right sum, but some have too much and others too little")
+		j.Broken.add(NothingLost, "depot %d's counters have the right sum, but some have too much and others too little", owner)
 	}
 }
 
@@ -232,6 +276,7 @@ func (r *Result) Worst() (worst Guard) {
 			worst.ReadP999 = max(worst.ReadP999, g.ReadP999)
 			worst.WriteP999 = max(worst.WriteP999, g.WriteP999)
 			worst.ScanP999 = max(worst.ScanP999, g.ScanP999)
+			worst.OneNodeP999 = max(worst.OneNodeP999, g.OneNodeP999)
 			worst.LagP99 = max(worst.LagP99, g.LagP99)
 			worst.MemoryBytes = max(worst.MemoryBytes, g.MemoryBytes)
 		}

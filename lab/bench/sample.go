@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/tidewater-freight/tideline/lab/bench/gauge"
 )
 
 // A Sample is a node's state at one moment. One is taken each second.
@@ -18,6 +20,8 @@ type Sample struct {
 	LagMs int64 `json:"lag_ms"`
 	// WaitMs is the longest that a read or a single write has waited since the last Sample.
 	WaitMs int64 `json:"wait_ms"`
+	// QueuedMs is how long its threads have waited for a core since then.
+	QueuedMs int64 `json:"queued_ms"`
 	// These count from the start of the run, or for CPUMs of the process.
 	Received int64 `json:"received"`
 	Sent     int64 `json:"sent"`
@@ -45,13 +49,19 @@ func (d *depot) sample() {
 			})
 		})
 	})
+	var queued time.Duration
 	d.every(d.observer.ctx, time.Second, func() {
 		s := Sample{UnixMs: time.Now().UnixMilli()}
 		s.Received, s.Sent = d.port.Traffic()
 		if p := d.process.Load(); p != nil {
 			s.CPUMs = cpuMs(p.Pid)
 			s.MemoryBytes = takePeakMemory(p.Pid)
+			before := queued
+			queued = gauge.WaitedForACore(p.Pid)
+			s.QueuedMs = max(0, queued-before).Milliseconds()
+			d.gauge.Note(gauge.RunQueue, queued-before)
 		}
+		d.gauge.Note(gauge.Shaper, d.port.TakeLateness())
 		d.note(func(r *Record) {
 			s.Phase = d.phase
 			s.State = latest.State

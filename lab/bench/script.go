@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -32,13 +33,13 @@ func (d *depot) script() {
 func (d *depot) connect() {
 	ports := share(d, "share the ports", d.port.UDPPort())
 	d.step("find the hosts", func() error {
-		var peers []netip.AddrPort
+		peers := make([]netip.AddrPort, d.Spec.Depots)
 		for other, port := range ports {
 			addrs, err := net.DefaultResolver.LookupNetIP(d.ctx, "ip4", d.hostOf(other))
 			if err != nil {
 				return err
 			}
-			peers = append(peers, netip.AddrPortFrom(addrs[0].Unmap(), port))
+			peers[other] = netip.AddrPortFrom(addrs[0].Unmap(), port)
 		}
 		d.port.Change(func(c *link.Conditions) {
 			c.Peers = peers
@@ -53,10 +54,14 @@ func (d *depot) found() {
 	d.provideFirstEpoch()
 	d.say("copying the documents to %d depots", d.Spec.Depots)
 	d.step("copy the first epoch", d.copyFirstEpoch)
+	d.step("keep cores for the load", d.keepToLoadCPUs)
 	d.step("start the nodes", func() error { return d.startNode(d.ctx, false) })
 	d.observer, d.beacons = newActivity(d.ctx), newActivity(d.ctx)
 	d.observer.Go(d.observe)
 	d.observer.Go(d.sample)
+	if d.index == d.Self {
+		d.observer.Go(d.watchMachine)
+	}
 	d.settle()
 	d.step("vouch for the founder", d.vouchForFounder)
 	d.enlistVoters()
@@ -70,6 +75,14 @@ func (d *depot) vouchForFounder() error {
 	return d.await(func() error { return d.api.Vouch(d.ctx, nameOf(0)) })
 }
 
+// vouchForSelf lets voters that have all restarted make an epoch, even if one of their machines is lost first.
+func (d *depot) vouchForSelf() error {
+	if len(d.Hosts) == 1 {
+		return nil
+	}
+	return d.await(func() error { return d.api.Vouch(d.ctx, nameOf(d.index)) })
+}
+
 func (d *depot) enlistVoters() {
 	const mostTries = 10
 	for try := 1; d.halted == nil; try++ {
@@ -78,7 +91,7 @@ func (d *depot) enlistVoters() {
 		missing := 0
 		d.step("count the voters", func() error {
 			status, err := d.status(d.ctx)
-			missing = d.Spec.Depots - len(status.Voters)
+			missing = len(slices.DeleteFunc(d.present(), func(depot int) bool { return slices.Contains(status.Voters, nameOf(depot)) }))
 			if err == nil && missing > 0 && try == mostTries {
 				return fmt.Errorf("the only voters are %v", status.Voters)
 			}
@@ -115,6 +128,7 @@ func (d *depot) declareLinks() {
 	})
 	d.measureLink()
 	d.step("restart the nodes", func() error { return d.startNode(d.ctx, true) })
+	d.step("vouch for the nodes", d.vouchForSelf)
 	d.enlistVoters() // a voter that has restarted counts for less until the next epoch
 	d.startApps()
 	d.step("start the readers", func() error {
@@ -168,14 +182,11 @@ func (d *depot) cut(hour int) {
 	})
 }
 
-// compact has depot 0 ask for an epoch, and waits until all that it reaches have it.
+// compact has one depot ask for an epoch, and waits until all that it reaches have it.
 func (d *depot) compact() {
 	var number uint64
-	d.step("compact", func() error {
-		if d.index != 0 {
-			return nil
-		}
-		before := d.lastSeen().epoch
+	before := d.lastSeen().epoch
+	d.lead("compact", func() error {
 		return d.await(func() error {
 			// An earlier request may have outlasted its answer.
 			if number = d.lastSeen().epoch; number > before {
@@ -191,7 +202,7 @@ func (d *depot) compact() {
 			return err
 		})
 	})
-	number = uint64(d.greatest("share the epoch", int64(number)))
+	number = uint64(d.greatest("share the epoch", int64(max(number, before+1))))
 	d.step("reach the new epoch", func() error {
 		if !d.inMainGroup() {
 			return nil
@@ -257,6 +268,7 @@ func (d *depot) heal() {
 		return err
 	})
 	d.enter(After)
+	d.announce(healAt)
 	if !d.Stopped {
 		d.say("running on")
 		d.pause(d.Margin)
@@ -269,6 +281,18 @@ func (d *depot) heal() {
 		})
 	}
 	d.readers.end()
+}
+
+// announce gives the main number at once, in case the run goes no further.
+func (d *depot) announce(healAt time.Time) {
+	var converged, last int64
+	for _, ms := range share(d, "share the times", d.record.ConvergedMs) {
+		converged, last = converged+min(1, ms), max(last, ms)
+	}
+	if d.halted == nil {
+		d.say("%d of %d have converged, the last after %.1f s", converged, len(d.present()), float64(max(0, last-healAt.UnixMilli()))/1000)
+		d.save("converge")
+	}
 }
 
 func (d *depot) joinLinks(at time.Time) {

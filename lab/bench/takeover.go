@@ -66,7 +66,7 @@ func (d *depot) claimAgain(key string, op api.Op) error {
 }
 
 func (d *depot) auditHolds() error {
-	return d.eachHold(func(int) bool { return d.index == 0 }, func(key string, op api.Op) error {
+	return d.eachHold(func(holder int) bool { return d.index == 0 && !d.seat.IsLost(holder) }, func(key string, op api.Op) error {
 		doc, _, err := d.api.Get(d.ctx, key)
 		if err != nil && api.CodeOf(err) != api.CodeNotFound {
 			return err

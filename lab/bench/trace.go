@@ -37,7 +37,7 @@ type Trace struct {
 	Doubtful bool                           `json:"doubtful,omitempty"` // some write was never answered
 	// Listed holds the values that the depot's node keeps as conflicts or as superseded, at the end.
 	Listed [workload.Fields][]workload.Value `json:"listed"`
-	// Shown is the document at the end. Only depot 0 reads it, as the digests are equal.
+	// Shown is the document at the end. Only the leading depot reads it, as the digests are equal.
 	Shown *Shown `json:"shown,omitempty"`
 }
 
@@ -94,7 +94,7 @@ func (d *depot) trace(writes []workload.Write, sent time.Time, acknowledged bool
 
 // judgeTraces holds each traced document to all the depots' writes of it.
 func (j *judge) judgeTraces() {
-	for key, first := range j.records[0].Traces {
+	for key, first := range j.leader.Traces {
 		if first.Shown == nil {
 			continue
 		}
@@ -111,11 +111,12 @@ func (j *judge) judgeTraces() {
 		switch count := first.Shown.Count; {
 		case count < all.Added:
 			j.Broken.add(NothingLost, "%s: %s is %d, after increments of %d", key, workload.Counter, count, all.Added)
+		case len(j.Losses) > 0: // a lost depot may have added more, and replaced any value
 		case count > all.Added:
 			j.Broken.add(NothingInvented, "%s: %s is %d, after increments of %d", key, workload.Counter, count, all.Added)
 		}
 		for f, writes := range all.Last {
-			if len(writes) > 0 {
+			if len(writes) > 0 && len(j.Losses) == 0 {
 				j.judgeField(fmt.Sprint(key, ": ", workload.Field(f)), first.Shown.Values[f], writes, all.Listed[f])
 			}
 		}

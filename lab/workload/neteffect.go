@@ -25,60 +25,53 @@ func (w *Workload) NetEffectWithDeletes(depot int, from, to int64) []Write {
 }
 
 // History returns the net effect of the edits in some hours before write number
-// 0, so that a swarm can be made to look old. It takes only the first two
-// minutes of each hour, which reach most of that hour's busy documents.
+// 0, so that a swarm can be made to look old. It has every increment, since a
+// counter may remember each depot that ever added to it. A field forgets its
+// earlier values, so the patches are only those of the first two minutes of each
+// hour, which reach most of that hour's busy documents.
 //
-// Where any depot writes any key, even that would be tens of millions of edits.
-// So each depot edits its own documents, as in freight, and adds four seconds
-// of each hour's writes to the others'.
+// Where any depot writes any key, those patches would all race one another. So each
+// depot patches its own documents, as in freight, and the others' for four seconds.
 func (w *Workload) History(depot, firstHour, hours int) []Write {
 	const longAgo = 1000 // these hours are numbered apart from any that a run reaches
 	s := newSummary()
-	take := func(from *Workload, seconds int) {
+	take := func(from *Workload, op Op, seconds int) {
 		for hour := range hours {
 			first := int64(longAgo+firstHour+hour) * w.WritesPerHour()
 			for i := range int64(seconds * w.Rate) {
-				if write := from.Write(depot, first+i); write.Op == Patch || write.Op == Increment {
+				if write := from.Write(depot, first+i); write.Op == op {
 					s.add(write)
 				}
 			}
 		}
 	}
+	take(w, Increment, 3600)
 	own := *w
 	if w.anywhere {
-		take(w, 4)
+		take(w, Patch, 4)
 		own.anywhere = false
 		own.weighRanks(w.Docs / busyEvery)
 	}
-	take(&own, 120)
+	take(&own, Patch, 120)
 	return s.writes
 }
 
 // GroupEffect returns a depot's share of what a group's writes in [from, to)
 // leave in the next epoch, if its depots are in touch. Each field is sent only
-// by the last of them to write it, and each counter's whole sum by the last to add to it.
+// by the last of them to write it. Each sends its own increments.
 func (w *Workload) GroupEffect(depot int, group []int, from, to int64) []Write {
 	net := w.NetEffect(depot, from, to)
 	if !w.anywhere || len(group) < 2 {
 		return net // there would be next to nothing to leave out
 	}
-	type effect struct {
-		lastWriter [Fields]uint16
-		lastAdder  uint16
-		added      int32
-	}
-	effects := make([]effect, w.Depots*w.Docs)
-	effectOn := func(d Doc) *effect { return &effects[int(d.Depot)*w.Docs+int(d.Number)] }
+	lastWriters := make([][Fields]uint16, w.Depots*w.Docs)
+	lastWriter := func(d Doc, field int) *uint16 { return &lastWriters[int(d.Depot)*w.Docs+int(d.Number)][field] }
 	for index := from; index < to; index++ {
 		for _, writer := range group {
 			write := w.Write(writer, index)
-			if write.Op == Increment {
-				effectOn(write.Doc).lastAdder = uint16(writer)
-				effectOn(write.Doc).added += int32(write.By)
-			}
 			for f, v := range write.Set {
 				if v != 0 {
-					effectOn(write.Doc).lastWriter[f] = uint16(writer)
+					*lastWriter(write.Doc, f) = uint16(writer)
 				}
 			}
 		}
@@ -87,16 +80,11 @@ func (w *Workload) GroupEffect(depot int, group []int, from, to int64) []Write {
 	var share []Write
 	for _, write := range net {
 		for f, v := range write.Set {
-			if v != 0 && int(effectOn(write.Doc).lastWriter[f]) != depot {
+			if v != 0 && int(*lastWriter(write.Doc, f)) != depot {
 				write.Set[f] = 0
 			}
 		}
-		if write.Op == Increment {
-			write.By = int64(effectOn(write.Doc).added)
-		}
-		replaced := write.Op == Patch && write.Set == [Fields]Value{}
-		leftToAnother := write.Op == Increment && int(effectOn(write.Doc).lastAdder) != depot
-		if !replaced && !leftToAnother {
+		if replaced := (write.Op == Patch && write.Set == [Fields]Value{}); !replaced {
 			share = append(share, write)
 		}
 	}

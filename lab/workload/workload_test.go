@@ -298,3 +298,23 @@ func TestGroupEffectKeepsEachFieldsLastValueAndEachCountersSum(t *testing.T) {
 		t.Error("the values differ from those that every write leaves")
 	}
 }
+
+func TestHistoryHasEveryDepotThatAddedToACounter(t *testing.T) {
+	for _, name := range []string{"freight", "scatter"} {
+		w := mustNew(t, Spec{Name: name, Seed: 8, Depots: 20, Docs: 200, Rate: 1})
+		want, got := map[Doc]int64{}, map[Doc]int64{}
+		for index := 1000 * w.WritesPerHour(); index < 1024*w.WritesPerHour(); index++ {
+			if write := w.Write(3, index); write.Op == Increment {
+				want[write.Doc] += write.By
+			}
+		}
+		for _, write := range w.History(3, 0, 24) {
+			if write.Op == Increment {
+				got[write.Doc] += write.By
+			}
+		}
+		if !maps.Equal(got, want) {
+			t.Errorf("%s: the history adds to %d counters, and the day to %d, or by other amounts", name, len(got), len(want))
+		}
+	}
+}

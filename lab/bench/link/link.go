@@ -89,12 +89,13 @@ func (c *Conditions) connects(self, other int) bool {
 
 // A Port is one depot's namespace and its end of the link. It must be closed.
 type Port struct {
-	depot          int
-	namespace, tun *os.File
-	udp            *net.UDPConn
-	pumps          sync.WaitGroup
-	received, sent atomic.Int64
-	dials          chan struct{} // holds one value for each dial under way
+	depot           int
+	namespace, tun  *os.File
+	udp             *net.UDPConn
+	pumps           sync.WaitGroup
+	received, sent  atomic.Int64
+	outward, inward *queue
+	dials           chan struct{} // holds one value for each dial under way
 
 	changing   sync.Mutex
 	conditions atomic.Pointer[Conditions]
@@ -116,6 +117,7 @@ func Open(depot int, listen string) (*Port, error) {
 	p.conditions.Store(new(Conditions))
 
 	outward, inward := newQueue(), newQueue()
+	p.outward, p.inward = outward, inward
 	p.pumps.Go(func() { p.readOutward(outward) })
 	p.pumps.Go(func() { p.readInward(inward) })
 	// A packet that cannot be written is lost, like any other.
@@ -150,6 +152,11 @@ func (p *Port) Change(alter func(*Conditions)) {
 
 // Traffic returns the bytes that have crossed the link, headers and resends included.
 func (p *Port) Traffic() (received, sent int64) { return p.received.Load(), p.sent.Load() }
+
+// TakeLateness returns the most that a packet has been held beyond its time, since the last call.
+func (p *Port) TakeLateness() time.Duration {
+	return time.Duration(max(p.outward.lateness.Swap(0), p.inward.lateness.Swap(0)))
+}
 
 // Dial connects from inside the namespace. The address must not need a lookup.
 func (p *Port) Dial(ctx context.Context, network, addr string) (conn net.Conn, err error) {

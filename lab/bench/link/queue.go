@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"net/netip"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,6 +26,8 @@ type queue struct {
 	packets chan packet
 	// idleAt is when the modem will have sent all that it has been given.
 	idleAt time.Time
+	// lateness is the most nanoseconds by which the machine has delayed a packet.
+	lateness atomic.Int64
 }
 
 func newQueue() *queue { return &queue{packets: make(chan packet, maxHeld)} }
@@ -58,8 +61,13 @@ func (q *queue) hold(data []byte, to netip.AddrPort, due time.Time) {
 
 // drain delivers each packet when it is due, until the queue is closed.
 func (q *queue) drain(deliver func(packet)) {
+	var due time.Time // a packet cannot pass the one before it
 	for pk := range q.packets {
-		time.Sleep(time.Until(pk.due))
+		if pk.due.After(due) {
+			due = pk.due
+		}
+		time.Sleep(time.Until(due))
+		q.lateness.Store(max(q.lateness.Load(), int64(time.Since(due))))
 		deliver(pk)
 	}
 }

@@ -25,7 +25,7 @@ const (
 )
 
 func benchCommand() *cobra.Command {
-	return parentCommand("bench", "Measure a rejoin, checking every answer", benchRejoinCommand(), benchRigCommand(), benchDataCommand())
+	return parentCommand("bench", "Measure a rejoin, checking every answer", benchRejoinCommand(), benchReportCommand(), benchRigCommand(), benchDataCommand())
 }
 
 // benchFlags are the flags of bench rejoin that are not fields of a Scenario or a Machine.
@@ -40,6 +40,7 @@ type benchFlags struct {
 	importMB  int64
 	scratch   string
 	keep      bool
+	unpinned  bool
 }
 
 func benchRejoinCommand() *cobra.Command {
@@ -87,7 +88,10 @@ func benchRejoinCommand() *cobra.Command {
 	flags.StringVar(&m.Binary, "binary", "", "the tideline to measure (default the one beside this program)")
 	flags.StringVar(&m.SkewedBinary, "skewed-binary", "", "for the outage clocks: a tideline made by scripts/build-skewed")
 	flags.StringSliceVar(&m.ServeArgs, "serve", nil, "more flags for each node, such as --serve=--log-level=debug")
-	flags.IntSliceVar(&m.CPUs, "cpus", nil, "hold each of this machine's nodes to one of these processors, in turn")
+	flags.IntSliceVar(&m.CPUs, "cpus", nil, "hold each of this machine's nodes to one of these processors, in turn, and the load to the rest (default one each, of up to three quarters)")
+	// Lets a few nodes use a whole machine, so that a run which only checks answers may end sooner; the gain has not been measured. Off because
+	// such a node is no depot's, and starves the load. Turn it on only where times do not matter. See journal/166-the-machine-or-the-product.md.
+	flags.BoolVar(&b.unpinned, "unpinned", false, "let the nodes and the load all use every processor")
 	// Shows where a return's time goes. Off because profiling takes processor time, which has not been measured. Turn it on
 	// to explain a result, and not to publish one. See journal/107-where-a-slow-request-waits.md.
 	flags.BoolVar(&m.Profile, "profile", false, "save profiles of the return on one depot that stayed and one that left")
@@ -98,9 +102,11 @@ func benchRejoinCommand() *cobra.Command {
 	// real depots, which share no page cache. Turn it on when the copies do not fit. See journal/54-first-results-on-vms.md.
 	flags.BoolVar(&m.SharePacks, "share-packs", false, "save disk: let this machine's nodes share the first epoch's files")
 	flags.BoolVar(&b.keep, "keep", false, "keep the nodes' data")
-	flags.StringSliceVar(&m.Hosts, "hosts", nil, "the `addresses` of all the machines; the first one reports")
+	flags.StringSliceVar(&m.Hosts, "hosts", nil, "the `addresses` of all the machines; the first that is left reports")
 	flags.IntVar(&m.Self, "self", 0, "this machine's place among --hosts, from 0")
-	flags.IntVar(&m.Port, "port", 7500, "the first of the ports that the machines use; they need one more for each depot")
+	flags.IntVar(&m.Port, "port", 7500, "the first of the ports that the machines use; they need three, and one for each depot")
+	flags.DurationVar(&m.Silence, "silence", 20*time.Second, "how long a machine may go unheard before the others go on without it")
+	cmd.MarkFlagsMutuallyExclusive("cpus", "unpinned")
 	return cmd
 }
 
@@ -160,6 +166,9 @@ func (b *benchFlags) completeMachine() (err error) {
 	if m.Binary == "" {
 		m.Binary, err = productBinary()
 	}
+	if err == nil && !b.unpinned {
+		err = m.DivideCPUs(&b.scenario)
+	}
 	return err
 }
 
@@ -185,8 +194,29 @@ func (b *benchFlags) run(cmd *cobra.Command) (err error) {
 	if result == nil {
 		return err
 	}
+	return report(cmd, result, m.OutDir)
+}
+
+func benchReportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "report FOLDER...",
+		Short: "Make a run's report from the records that its machines saved as it went",
+		Long: "Make a run's report from the records that its machines saved as it went.\n\n" +
+			"Give it the machines' --out folders, or one that holds them all. The report's files go to the first.",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, dirs []string) error {
+			result, err := bench.Load(dirs...)
+			if err != nil {
+				return err
+			}
+			return report(cmd, result, dirs[0])
+		},
+	}
+}
+
+func report(cmd *cobra.Command, result *bench.Result, dir string) error {
 	fmt.Fprint(cmd.OutOrStdout(), result.Report())
-	err = result.Save(m.OutDir)
+	err := result.Save(dir)
 	if !result.Sound() {
 		cmd.SilenceErrors = err == nil // the report has said it, and ends with the line for scripts
 		return errors.Join(err, errors.New("the run halted, or the swarm broke a rule"))
