@@ -60,7 +60,9 @@ func (s *Scenario) liveRate(depot int) int {
 func (s *Scenario) ownRate() int { return min(s.Spec.Rate, workload.FullRate) }
 
 // every calls f once a period until ctx ends, skipping the turns that it is too late for.
+// Depots are spread over the period. In step, their polls would hold up one another's requests and packets.
 func (d *depot) every(ctx context.Context, period time.Duration, f func()) {
+	sleep(ctx, period*time.Duration(d.index)/time.Duration(d.Spec.Depots))
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	for ctx.Err() == nil {

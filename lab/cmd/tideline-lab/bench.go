@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -175,6 +176,7 @@ func (b *benchFlags) completeMachine() (err error) {
 func (b *benchFlags) run(cmd *cobra.Command) (err error) {
 	m := &b.machine
 	m.Progress = cmd.ErrOrStderr()
+	debug.SetGCPercent(300) // the collector holds up requests and packets alike
 	if m.OutDir == "" {
 		if m.OutDir, err = os.MkdirTemp("", "tideline-report-"); err != nil {
 			return err
