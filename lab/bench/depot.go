@@ -95,13 +95,14 @@ func runDepot(ctx context.Context, s *site, index int, seat *meeting.Seat) (map[
 		a.end()
 	}
 	d.stopNode(false)
+	d.countHeldLags()
 	if errors.Is(d.halted, meeting.ErrEnded) {
+		d.save(d.phase.String())
 		return nil, d.halted
 	}
 	if d.halted != nil {
 		d.record.Halted = d.halted.Error()
 	}
-	d.countHeldLags()
 	d.save("")
 	return meeting.Collect(seat, "collect the records", d.record)
 }

@@ -26,7 +26,7 @@ const (
 type saved struct {
 	Scenario Scenario `json:"scenario"`
 	Depot    int      `json:"depot"`
-	// Step is the last that the depot had finished, or empty if it has finished all.
+	// Step is how far the depot had got, or empty if it has finished.
 	Step   string  `json:"step"`
 	Record *Record `json:"record"`
 }
