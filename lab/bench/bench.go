@@ -153,7 +153,18 @@ func Run(ctx context.Context, scenario Scenario, machine Machine) (*Result, erro
 	if machine.Self < 0 || machine.Self >= len(machine.Hosts) || len(machine.Hosts) > scenario.Spec.Depots {
 		return nil, errors.New("this machine must be one of the hosts, and each host needs a depot")
 	}
-	s := &site{Scenario: scenario, Machine: machine, work: work, gauge: gauge.New(machine.CPUs, machine.LoadCPUs), began: time.Now()}
+	allowed, err := allowedCPUs()
+	if err != nil {
+		return nil, err
+	}
+	nodeCPUs, loadCPUs := machine.CPUs, machine.LoadCPUs
+	if len(nodeCPUs) == 0 {
+		nodeCPUs = allowed
+	}
+	if len(loadCPUs) == 0 {
+		loadCPUs = allowed
+	}
+	s := &site{Scenario: scenario, Machine: machine, work: work, gauge: gauge.New(nodeCPUs, loadCPUs), began: time.Now()}
 	return s.run(ctx)
 }
 

@@ -39,6 +39,7 @@ func TestTheCostsOfScatter(t *testing.T) {
 }
 
 // testCosts plays a swarm of 600 writers that is a day old, at the smallest scale, and holds each phase to its record.
+// Allocations are counted for the whole process, so no other test may run beside it.
 func testCosts(t *testing.T, name string, phases []Phase) {
 	cfg := Config{Workload: name, Seed: 11, Scale: 0.02, AgeHours: 24, Moment: 0.5, Progress: io.Discard}
 	if steps.Order() != "" {
@@ -48,7 +49,6 @@ func testCosts(t *testing.T, name string, phases []Phase) {
 	if testing.Short() {
 		t.Skip("plays a day of writes")
 	}
-	t.Parallel()
 	cfg.Dir = t.TempDir()
 	r, err := New(t.Context(), cfg)
 	if err == nil {
