@@ -27,7 +27,7 @@ type MachineSample struct {
 
 func (d *depot) watchMachine() {
 	nodes := len(d.depotsOn(d.Self))
-	shared := len(d.LoadCPUs) == 0 || nodes > len(d.CPUs)
+	shared := len(d.LoadCPUs) == 0 || nodes > len(slices.Compact(slices.Sorted(slices.Values(d.CPUs))))
 	d.note(func(r *Record) { r.Machine = &MachineRecord{Nodes: nodes, SharedCores: shared} })
 	d.observer.Go(func() {
 		if err := d.gauge.ProbeDisk(d.observer.ctx, d.DataDir); err != nil {
