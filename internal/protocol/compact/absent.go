@@ -146,7 +146,11 @@ func (c *Compact) wantsOtherMarks() bool {
 	if len(c.voters) < leastToSuspend || rule.Suspended() == 0 && len(c.store.Away()) == 0 {
 		return false
 	}
-	marked, short := c.markSeats(c.latestSeats())
+	seats := c.Seats()
+	if rule.Suspended() > 0 { // only then is it worth what may be a reading of the roster
+		seats = c.latestSeats()
+	}
+	marked, short := c.markSeats(seats)
 	next := paxos.NewRule(marked, paxos.Term{})
 	return short && next.Suspended() > rule.Suspended() || rule.Suspended() > 0 && next.Suspended() == 0
 }
