@@ -322,7 +322,7 @@ func (c *Compact) Tick() {
 	c.noteHeadway(now)
 	c.build(now)
 	c.compareFold()
-	c.disownDeadCandidate()
+	c.disownDeadCandidate(now)
 	c.vote(now)
 	c.endIdleVote(now)
 	c.sendGossipIfDue(now)

@@ -146,8 +146,11 @@ func (c *Compact) shouldHangBack(r paxos.Record, now time.Time) bool {
 
 // disownDeadCandidate gives up an accept that would otherwise force every ballot to propose a snapshot
 // which no longer exists. It waits until every voter has tried to get that one, and none could.
-func (c *Compact) disownDeadCandidate() {
+func (c *Compact) disownDeadCandidate(now time.Time) {
 	record, last := c.node.Record(), c.unbuilt
+	if c.draftsEpoch() && c.silence(now) >= c.ballotTimeout() { // its rescues could only show the same, and on a slow link take a minute
+		last = c.seen
+	}
 	triedByAll := last.Named() && last.Promises.Count() == len(c.voters) && last.Accepts.Count() == 0
 	lost := last.Proposal.Hash == record.Accepted.Hash && last.Ballot.Compare(record.Accepted.Ballot) > 0
 	if !triedByAll || !lost || c.disk.saving || c.decided() || c.canSupply(record.Accepted) {

@@ -215,6 +215,28 @@ func TestVotersThatAskForTheirSeatsDoNotKeepADeadCandidateAlive(t *testing.T) {
 	}
 }
 
+func TestADeadCandidateIsGivenUpAfterOneBallotThatAllTookPartIn(t *testing.T) {
+	s := newSwarm(t, 5, 3, simnet.LAN, 0)
+	unlucky := s.Members[0]
+	s.Members[1].inexact, s.Members[2].inexact = true, true
+	unlucky.request()
+	s.AwaitThat("an accept", 3*time.Second, func() bool { return unlucky.compact.Status().Accepted == 1 })
+	accepted := unlucky.compact.seen.Ballot.Round
+	clear(unlucky.shelf)
+	unlucky.inexact = true
+	for _, d := range s.Members {
+		d.restart() // so that the quorum needs the voter that accepted
+	}
+	s.AwaitThat("it has given up its accept", time.Minute, func() bool { return unlucky.compact.disk.record.Accepted == paxos.Proposal{} })
+	for _, d := range s.Members {
+		d.inexact = false
+	}
+	if round := unlucky.compact.seen.Ballot.Round; round > accepted+2 {
+		t.Errorf("it accepted in round %d, and held on until round %d", accepted, round)
+	}
+	s.awaitEpoch(2, time.Minute)
+}
+
 func TestADamagedVoteCountsOnlyWithEveryOther(t *testing.T) {
 	s := newSwarm(t, 6, 3, simnet.LAN, 0)
 	d := s.Members[2]
