@@ -61,10 +61,10 @@ A job of its own does it on a node that has gone two hours without one. The inde
 | a whole snapshot, MB | 125.0, 124.6 | 505, 503 | 53.7, 52.8 |
 | the disk, MB | 175, 174 | 730, 721 | 86, 79 |
 
-`lab/rig` counts statements, which are steadier. A rebuild has 18% more on `freight` and 3% more on `scatter`; a fold has 22% and 14% more, at a size where checking the phrases, a fixed cost, weighs heavily.
+`lab/rig` counts statements, which are steadier. A rebuild has 14% more on `freight` and 3% more on `scatter`; a fold has 22% and 14% more, at a size where checking the phrases, a fixed cost, weighs heavily.
 A rebuild is under a third of a returning node's processor time there, so a return costs about 5% more.
 
-By a profile, blanking costs a rebuild about equally in finding the values and in reading and hashing blocks that it used to share unread. Our first walk over a record took 27% more statements; a short cut for the commonest entry made that 18%.
+By a profile, blanking costs a rebuild about equally in finding the values and in reading and hashing blocks that it used to share unread. Our first walk over a record took 27% more statements; a short cut for the commonest entry made that 18%, and using the same reader to make patches 14%.
 We did not time the three changes apart. Purging shows only in the larger run, since a small disk was tidied at every fold already.
 
 ## Wrong guesses
