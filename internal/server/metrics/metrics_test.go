@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/server/httpapi"
@@ -18,6 +19,7 @@ import (
 // measure runs a meter on a real node.
 func measure(t testing.TB, d *nodetest.Depot) *Meter {
 	m := New(d.Node, "test", slog.New(slog.NewTextHandler(t.Output(), nil)))
+	m.ShowCertificate(time.Now)
 	done := make(chan struct{})
 	go func() { m.Run(t.Context()); close(done) }()
 	t.Cleanup(func() { <-done })
