@@ -210,10 +210,15 @@ const (
 	ReasonRecovered = "recovered"  // damage had taken it, and it turned up after it was given up
 	// ReasonSuperseded is for a value that a concurrent one beat. These are listed only on request.
 	ReasonSuperseded = "superseded"
+	// ReasonLapsed is for values that went with their document at its deadline. These too are listed only on request.
+	ReasonLapsed = "lapsed"
 )
 
 // Reasons lists them all.
-var Reasons = []string{ReasonDeleted, ReasonLostClaim, ReasonOrphaned, ReasonExpired, ReasonRecovered, ReasonSuperseded}
+var Reasons = []string{ReasonDeleted, ReasonLostClaim, ReasonOrphaned, ReasonExpired, ReasonRecovered, ReasonSuperseded, ReasonLapsed}
+
+// IsKeptAside reports whether entries of a reason are in the list of one depot, and no part of the quarantine proper.
+func IsKeptAside(reason string) bool { return reason == ReasonSuperseded || reason == ReasonLapsed }
 
 // QuarantineEntry is one writer's held-back values for one creation of a document.
 type QuarantineEntry struct {
@@ -235,6 +240,8 @@ type QuarantineEntry struct {
 	// that it creates, and puts off a nearer deadline by it. It shortens no document's life.
 	// It is [Persist] if the change took a deadline away, as a retry then does.
 	TTL TTL `json:"ttl,omitempty"`
+	// Expired is the deadline that took a lapsed value. Its retry gives the TTL only to a document that it creates.
+	Expired time.Time `json:"expired,omitzero"`
 }
 
 // QuarantinePage is consecutive quarantine entries, all from one view.

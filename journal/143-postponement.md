@@ -2,7 +2,7 @@
 
 **Status:** in use.
 
-**Summary:** a deadline that a node sets before anybody has checked its clock is *unsure*. No fold takes a document by one until its `ttl` has surely run out, and the node puts it off if its clock proves slow. Where nobody can know, the values are quarantined. Lapsed values made none of this needless.
+**Summary:** a deadline that a node sets before anybody has checked its clock is *unsure*. No fold takes a document by one until its `ttl` has surely run out, and the node puts it off if its clock proves slow. Where nobody can know, the values are listed as lapsed.
 
 ## The problem
 
@@ -18,15 +18,17 @@ A deadline is its writer's time plus the `ttl`. A machine whose clock [stood sti
 
 ## Whether it can go, now that nothing is destroyed
 
-We expected to delete two parts that seemed only to prove an expiry safe. Both turned out to do more.
+Two parts seemed only to prove an expiry safe.
 
-| Part | Without it |
+| Part | Verdict |
 |---|---|
-| Folds wait for an unsure deadline | The document lapses at the first epoch, and the postponement finds nothing to put off. A booking that is promised to show would need an operator |
-| A deadline that only *may* be too early is contested, so that its values are quarantined | We tried this, in format 9. It ends [the needless entries of a right clock](bug-right-clock-is-doubted-and-expired-values-are-listed.md). But folds still wait, so the booking is in no read and no list for the whole of its true `ttl`, and lapses only when it is of no more use. `TestASlowClockTakesNoValueBeforeItsTime` failed at its 121st history |
+| Folds wait for an unsure deadline | It stays. Without it the document lapses at the first epoch, and the postponement finds nothing to put off. A booking that is promised to show would need an operator |
+| A deadline that only *may* be too early is contested, so that its values are quarantined | Gone from format 9, which ends [the needless entries of a right clock](bug-right-clock-is-doubted-and-expired-values-are-listed.md). Only format 8 still does it (`State.contestsOnADoubt`) |
 
-To have both, a depot would have to write that it has gone over a deadline and will not put it off. That is a new mechanism in place of an old one of five lines, and it would move a booking that may have been cut short from the quarantine into a list of thousands that ran out in good order. So it was not built.
+The first try at that was taken back. A list then had only what folds had taken, and folds still wait, so the booking was in no read and no list for the whole of its true `ttl`. `TestASlowClockTakesNoValueBeforeItsTime` failed at its 121st history. It became possible once [a list also showed what deadlines hide](140-lapsed-values.md#what-failed-and-wrong-guesses).
+
+When format 8 goes, so can that contest.
 
 ## What it costs
 
-A document with an unsure deadline stays in the snapshot, hidden, for up to one more `ttl`. If its depot never returns, it is in no list until then. A postponement is a write, so it changes the document's version.
+A document with an unsure deadline stays in the snapshot, hidden, for up to one more `ttl`. A postponement is a write, so it changes the document's version.

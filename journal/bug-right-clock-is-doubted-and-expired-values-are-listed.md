@@ -1,6 +1,6 @@
 # A depot with a right clock can have its expired documents quarantined, though they raced nothing
 
-**Status:** given up
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -18,17 +18,17 @@ It is the price of [the fix for a clock that stood still](bug-clock-that-stood-s
 
 ## The fix
 
-No fix can keep both P6 and P1. In one history the clock is right: the power fails for a minute, the depot takes a booking for two hours, and is then off for three.
+While expiry destroyed, no fix could keep both P6 and P1. In one history the clock is right: the power fails for a minute, the depot takes a booking for two hours, and is then off for three.
 In another the power fails for three hours, which the clock does not count. The depot takes the same booking, stops, has its clock set, and starts at once.
 
-The disk and every reading of the clock are the same in both, and no other depot was there. In the first the booking must go unlisted. In the second it has two hours to live, and to drop it would lose it. So it is listed.
+The disk and every reading of the clock are the same in both, and no other depot was there. In the first the booking must go unlisted. In the second it has two hours to live, and to drop it would lose it. So it was quarantined.
 
-That holds only if the machine has rebooted. [If it has stayed up](bug-restart-forgets-the-time.md), the node now measures the stop, and doubts nothing. That takes Linux.
+Now the booking is listed as [lapsed](140-lapsed-values.md) in both, which is right in both. So from format 9 on a depot writes nothing on a mere doubt. In format 8 it still does, since an epoch there may be made by depots that keep no lapsed values.
 
 ## What it cost
 
-Nothing more.
+A booking that really was cut short is among the lapsed values, where it used to be in the quarantine, which raises an alert.
 
 ## The test
 
-`lab/bugs/testdata/right-clock-is-doubted-and-expired-values-are-listed`, which is expected to fail.
+`TestARightClockThatIsDoubtedHasNothingQuarantined` in `internal/daemon/node`.

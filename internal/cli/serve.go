@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/memory"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/server/budget"
 	"github.com/tidewater-freight/tideline/internal/server/console"
 	"github.com/tidewater-freight/tideline/internal/server/httpapi"
@@ -68,6 +69,7 @@ With an empty data folder the node joins through any one live peer.`,
 	flags.StringSliceVar(&s.node.Seeds, "peer", nil, "the `address` of another node; may be repeated")
 	flags.DurationVar(&s.node.CompactEvery, "compact-every", time.Hour, "the time between epochs; 0 compacts only on request")
 	flags.DurationVar(&s.node.Superseded.KeepFor, "keep-superseded", aside.DefaultKeepFor, "how long to keep this depot's values that lost to a later write")
+	flags.DurationVar(&s.node.Lapsed.KeepFor, "keep-lapsed", lapsed.DefaultKeepFor, "how long to keep values that have expired, unless their ttl was longer")
 	// These two pace bulk transfers, so that live changes get through. One part of that, which needs --uplink, took a return
 	// over geostationary links from 72.5 s to 67.5; the whole has not been measured against no pacing. Off because only the
 	// operator knows the link's speeds. Set them on every link that a return can fill. See journal/32-who-gets-the-uplink.md
@@ -209,6 +211,9 @@ func (s *server) check() error {
 	}
 	if s.node.Superseded.KeepFor < time.Hour {
 		return usagef("--keep-superseded is at least 1h")
+	}
+	if s.node.Lapsed.KeepFor < time.Hour {
+		return usagef("--keep-lapsed is at least 1h")
 	}
 	addrs := s.node.Seeds
 	if s.node.Advertise != "" {

@@ -11,7 +11,7 @@ import (
 // by a deadline, every value in it that no write has replaced is either left in the quarantine or handed out as lapsed.
 //
 // Nothing else takes a value by a deadline. A reader, a clearing and a takeover only hide an incarnation until a fold
-// ends it. What is handed out is no part of the epoch, so the rule is the same in every format.
+// ends it, and can say what they hide. What is handed out is no part of the epoch, so the rule is the same in every format.
 
 // Lapsed is one writer's values that a deadline has taken from one incarnation of a document.
 type Lapsed struct {
@@ -42,8 +42,8 @@ type lapsing struct {
 	cells []cell
 }
 
-// Take returns what has lapsed of the document that was folded last. It must be called before
-// the next is folded. Load fetches a long value, as in [Folder.Fold].
+// Take returns what has lapsed of the last document. It must be called before
+// the next is folded or resolved. Load fetches a long value, as in [Folder.Fold].
 func (p *Lapses) Take(load func(valuePointer uint32) (string, error)) (taken []Lapsed, err error) {
 	pending := p.pending
 	p.pending = nil
@@ -81,15 +81,31 @@ func (one Lapsed) showing(leaves []leaf) Lapsed {
 // endByDeadline is how a fold ends an incarnation whose time is over.
 func (ed *editor) endByDeadline(l *incarnation, lapses *Lapses) {
 	ed.end(l, false)
+	ed.handOut(l, lapses)
+}
+
+// HandOutHidden gives what deadlines hide in a state that has been read [State.At] some time. That is what would lapse, if a fold ended it all now.
+func (s *State) HandOutHidden(lapses *Lapses) {
+	for i := range s.incarnations {
+		if l := &s.incarnations[i]; l.over != nil {
+			s.handOut(l, lapses)
+		}
+	}
+}
+
+// BearsOnExpiry is true of some entry of every document in which a deadline hides anything.
+func (e Entry) BearsOnExpiry() bool { return e.Kind == Expiry || isEpitaph(&e) || isClearing(&e) }
+
+func (s *State) handOut(l *incarnation, lapses *Lapses) {
 	isWanted := func(e Entry) bool { return lapses.Wanted(cmp.Or(e.Writer, l.id.Writer)) }
-	if lapses.Wanted == nil || !slices.ContainsFunc(ed.entries[l.lo:l.hi], isWanted) {
+	if lapses.Wanted == nil || !slices.ContainsFunc(s.entries[l.lo:l.hi], isWanted) {
 		return
 	}
 	term := Lapsed{Incarnation: l.id, Deadline: l.over.deadline, TTL: l.over.ttl}
-	for e := range ed.expiriesIn([]*incarnation{l}) {
+	for e := range s.expiriesIn([]*incarnation{l}) {
 		term.TTL = max(term.TTL, lifetimeOf(e).ttl)
 	}
-	for _, one := range byWriter(term, ed.dueIn(l)) {
+	for _, one := range byWriter(term, s.dueIn(l)) {
 		if lapses.Wanted(one.Change.Writer) {
 			one.TTL = cmp.Or(one.TTL, max(one.Deadline-one.Time, 1)) // an epitaph does not say
 			lapses.pending = append(lapses.pending, one)

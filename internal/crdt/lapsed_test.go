@@ -29,6 +29,17 @@ func (o outage) lapses(want string) {
 	}
 }
 
+// hiddenAt is the values that deadlines hide from a reader.
+func hiddenAt(s *State, now int64) (docs string) {
+	lapses := Lapses{Wanted: func(clock.WriterID) bool { return true }}
+	s.At(now).HandOutHidden(&lapses)
+	hidden, _ := lapses.Take(nil)
+	for _, l := range hidden {
+		docs += string(l.Doc)
+	}
+	return docs
+}
+
 func TestWhatADeadlineTakesLapsesOnceByWriter(t *testing.T) {
 	o := newOutage(t, `{"ship":"Ada","route":{"from":"Oslo","to":"Hull"},"gone":1}`, false, day)
 	o.writeFor(o.office, Patch, `{"route":{"to":"Leith"},"gone":null}`, false, 0)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // A deadline is its writer's time plus a time to live, so a slow clock makes it too early. A depot that
@@ -119,12 +120,19 @@ func (s *State) toMend(own func(clock.WriterID) bool, slow func(clock.Dot) Slown
 		}
 		behind := slow(last.Dot())
 		isMoot := behind.Known < 0 && (!s.Exists() || last != s.latestExpiry()) // too late, but the document does not go by it
+		isMoot = isMoot || behind.Known == 0 && !s.contestsOnADoubt()
 		if !isMoot && (s.timeOfCopy(last, behind, by.Writer) >= last.Time || !s.hasLosingCopy(l, last, own)) {
 			wrong = append(wrong, last)
 		}
 	}
 	return wrong
 }
+
+// contestsOnADoubt reports whether a deadline is written again when its clock only may have been slow. The document must not come back, since it may
+// rightly have expired. So the copy loses, and contests the deadline, and all of the document is quarantined.
+//
+// Only format 8 needs that, where an epoch may be made by depots that keep no lapsed values. From format 9 on, the values lapse.
+func (s *State) contestsOnADoubt() bool { return s.outlook.Format() == epoch.Format8 }
 
 // timeOfCopy puts the copy of an Expiry just after it, so that it loses to any renewal which had seen that.
 // It puts it just before, if there is no such place or the clock only may have been slow.
@@ -166,9 +174,6 @@ func (s *State) madeSince(expiry *Entry, w clock.WriterID, deadline int64) (chan
 // Postpone writes a depot's Expiry again, with the deadline that it should have had. Own says which
 // writers are that depot's, and slow how far behind its clock was. There may be nothing to write.
 // It goes by the verdicts of the moment, so it must be repeated while any entry [Entry.MayNeedMending].
-//
-// If the clock only may have been slow, the document must not come back, since it may rightly have expired.
-// The new entry then loses to the old one, and so contests it: the document's values are listed, and not taken.
 func (c *Change) Postpone(key string, s *State, own func(clock.WriterID) bool, slow func(clock.Dot) Slowness, by Author) []Entry {
 	wrong := s.toMend(own, slow, by)
 	ed := c.editor(key, s, by)

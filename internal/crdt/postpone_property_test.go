@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // slowDepot plays histories in which one depot's clock is slow, or only may have been, until it goes over its deadlines.
@@ -158,6 +159,9 @@ func (d *slowDepot) playOut(claims bool) {
 		s.heal()
 		d.postpone()
 		end := describe(s.heal().At(s.now))
+		if d.slow.Possible > 0 && d.now.format != epoch.Format8 { // it need only be listed, and not have been taken
+			end += hiddenAt(s.heal(), s.now)
+		}
 		for _, value := range slices.Sorted(maps.Keys(d.owed)) {
 			if until := d.owed[value]; until > s.now && !strings.Contains(end, value) {
 				t.Fatalf("%s went %d ms early: %s", value, until-s.now, end)
@@ -169,6 +173,12 @@ func (d *slowDepot) playOut(claims bool) {
 }
 
 func TestASlowClockTakesNoValueBeforeItsTime(t *testing.T) {
+	for _, format := range []epoch.Format{epoch.Format8, epoch.Format9} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { playSlowClocks(t, format) })
+	}
+}
+
+func playSlowClocks(t *testing.T, format epoch.Format) {
 	play := func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 4)
 		s.keys = []string{"k", "other"}
@@ -178,6 +188,7 @@ func TestASlowClockTakesNoValueBeforeItsTime(t *testing.T) {
 		if d.slow, d.first.skew = (Slowness{Known: by}), -by; d.now != d.first && seed%3 == 0 {
 			d.slow, d.first.skew = Slowness{Possible: by}, -by*s.rng.Int64N(2)
 		}
+		d.now.format = format
 		d.playOut(claims)
 	}
 	seeds(t, 1000, play)

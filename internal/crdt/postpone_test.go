@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 const slowBy, bookedFor = 3 * 3_600_000, 2 * 3_600_000
@@ -84,8 +85,22 @@ func TestAPostponementUndoesAClearing(t *testing.T) {
 	o.ends(`{"berth":4,"ship":"Bea"}`)
 }
 
-func TestADeadlineThatMayHaveBeenTooEarlyTakesNothing(t *testing.T) {
+func TestTheValuesOfADeadlineThatMayHaveBeenTooEarlyAreListedAsLapsedAtOnce(t *testing.T) {
 	o := newSlowOutage(t)
+	o.book(o.away, Put, `{"ship":"Bea"}`, false)
+	o.sync(o.away, o.office)
+	o.postpone(o.office, o.away, Slowness{Possible: slowBy})
+	o.ends(``)
+	if got := hiddenAt(o.home.state(), o.now); got != `{"ship":"Bea"}` {
+		t.Errorf("the deadline hides %s", got)
+	}
+	o.now += slowBy + bookedFor
+	o.lapses(`3 {"ship":"Bea"}`)
+}
+
+func TestInFormat8ADeadlineThatMayHaveBeenTooEarlyTakesNothing(t *testing.T) {
+	o := newSlowOutage(t)
+	o.office.format = epoch.Format8
 	o.book(o.away, Put, `{"ship":"Bea"}`, false)
 	o.sync(o.away, o.office)
 	o.postpone(o.office, o.away, Slowness{Possible: slowBy})
@@ -177,6 +192,7 @@ func TestGoingOverADeadlineAgainWritesNothing(t *testing.T) {
 		o := newSlowOutage(t)
 		o.book(o.away, Put, `{"ship":"Bea"}`, false)
 		o.heal()
+		o.office.format = epoch.Format8 // in which a doubt writes something too
 		o.postpone(o.office, o.away, slow)
 		for range 2 {
 			o.postpone(o.office, o.away, slow)

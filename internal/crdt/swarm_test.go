@@ -1,6 +1,7 @@
 package crdt
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -96,12 +97,13 @@ type replica struct {
 	replay   *Replay
 	verdicts Verdicts
 	skew     int64
+	format   epoch.Format          // by which it reads and writes, if not the newest
 	listed   map[string][]Conflict // what it has withdrawn
 }
 
 func (r *replica) Covers(d clock.Dot) bool       { return r.clock.Covers(d) }
 func (r *replica) Committed(d clock.Dot) bool    { return r.epoch.cut.Covers(d) }
-func (r *replica) Format() epoch.Format          { return epoch.Format9 }
+func (r *replica) Format() epoch.Format          { return cmp.Or(r.format, epoch.Format9) }
 func (r *replica) EpochTime() int64              { return r.epoch.time }
 func (r *replica) Verdict(txn clock.Dot) Verdict { return r.verdicts.Verdict(txn) }
 func (r *replica) Delayed(txn clock.Dot) bool    { return r.verdicts.Delayed(txn) }

@@ -13,7 +13,7 @@ import (
 func (r *Replica) ownAlarms() []string {
 	alarms := slices.Sorted(maps.Values(r.epochs.rejected))
 	alarms = append(alarms, r.catchup.Alarms()...)
-	alarms = append(alarms, r.epochs.unreadable, r.ticketAlarm(), r.removalAlarm(), r.clockAlarm(), r.sizeAlarm(), r.litterAlarm(), r.leavingAlarm(), r.disputeAlarm())
+	alarms = append(alarms, r.epochs.unreadable, r.ticketAlarm(), r.removalAlarm(), r.clockAlarm(), r.sizeAlarm(), r.litterAlarm(), r.leavingAlarm(), r.disputeAlarm(), r.lapsed.Alarm())
 	alarms = append(alarms, r.members.IntentAlarms()...)
 	return slices.DeleteFunc(alarms, func(alarm string) bool { return alarm == "" })
 }

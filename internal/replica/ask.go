@@ -13,6 +13,7 @@ const (
 	askLeavers            // likewise
 	askTokens             // see tokens.go
 	askAside              // see lists.go
+	askLapsed             // see lapsed.go
 )
 
 func (r *Replica) newAsk() *ask.Ask {
@@ -33,6 +34,8 @@ func (r *Replica) newAsk() *ask.Ask {
 			return r.answerTokens(request[1:])
 		case askAside:
 			return r.aside.Answer(request[1:])
+		case askLapsed:
+			return r.lapsed.Answer(request[1:])
 		}
 		return nil
 	}

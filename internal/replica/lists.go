@@ -31,6 +31,7 @@ func (r *Replica) attachLists() {
 			r.ask.Ask(depot, append([]byte{askAside}, request...), wait, done)
 		},
 		Changed: func(key string) { r.rejudged([]string{key}, nil) },
+		Pending: pendingValues,
 	})
 }
 

@@ -7,6 +7,7 @@
 //	rejoin   fetches an epoch that this node could not fold
 //	handin   takes this node's own changes to the swarm meanwhile
 //	aside    keeps the values that have left the documents
+//	lapsed   brings it those that deadlines take
 //	transfer moves the bulk data of relay and rejoin
 //
 // A [Replica] is a [host.Handler], so the daemon and the simulator run the same
@@ -47,6 +48,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/compact"
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 	"github.com/tidewater-freight/tideline/internal/protocol/handin"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
@@ -96,6 +98,8 @@ type Config struct {
 	SiftEagerly bool
 	// Aside may set how long superseded values are kept, and how widely lists are copied.
 	Aside aside.Options
+	// Lapsed may set how long the values that deadlines take are kept.
+	Lapsed lapsed.Options
 	// Hub, if set, is told of every change.
 	Hub *watch.Hub
 	// Relay and Transfer may set those protocols' sizes, and another idea of the uplink.
@@ -122,6 +126,7 @@ type Replica struct {
 	copies   *copies.Copies
 	ask      *ask.Ask
 	aside    *aside.Aside
+	lapsed   *lapsed.Keeper
 	catchup  *catchup.Tracker
 	links    map[host.Link]host.Peer
 
@@ -161,7 +166,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	sc.UnsureOfTime, sc.ClockOutvoted = r.timeOfDay.unsure, r.ClockOutvoted
 	sc.Applied, sc.Ingesting, sc.Rejudged, sc.Wall = r.applied, r.ingesting, r.rejudged, r.TimeOfDay
 
-	err := r.openLists(&sc)
+	err := cmp.Or(r.openLists(&sc), r.openLapsed())
 	if err != nil {
 		return nil, err
 	}
@@ -250,6 +255,7 @@ func (r *Replica) Tick() {
 	r.tendSpreads()
 	r.checkTokens()
 	r.tendLists()
+	r.lapsed.Tick()
 	r.ask.Tick()
 	r.rejoin.Tick()
 	r.advance()

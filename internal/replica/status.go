@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
@@ -121,6 +122,7 @@ type Stats struct {
 	Store  store.Health
 	Relay  relay.Stats
 	Rejoin rejoin.Stats
+	Lapsed lapsed.Stats
 }
 
 // Stats returns the present figures.
@@ -134,5 +136,6 @@ func (r *Replica) Stats() Stats {
 	s.Applied, s.Parcels = r.changes.Load(), r.taker.Parcels()
 	s.RejectedEpochs, s.Undecided, s.Damaged = len(r.epochs.rejected), r.store.Undecided(), r.damaged()
 	s.Store, s.Relay, s.Rejoin = r.store.Health(), r.relay.Stats(), r.rejoin.Stats()
+	s.Lapsed = r.lapsed.Stats()
 	return s
 }

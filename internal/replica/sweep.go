@@ -10,7 +10,7 @@ import (
 // sweep deletes old epochs, and candidates that came to nothing.
 func (r *Replica) sweep() {
 	c := &r.chores
-	building := r.epochs.folding || r.rejoin.Target().Number > 0
+	building := r.epochs.folding || r.lapsed.Withholding() || r.rejoin.Target().Number > 0
 	moving := c.superblock.running || r.newest() != r.epoch
 	due := c.sweep.ready(r) && r.host.Now().Sub(c.sweep.ended) >= sweepEvery
 	if building || moving || !due {

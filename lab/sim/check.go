@@ -31,6 +31,7 @@ func (d *depot) observe() {
 		d.settleDoubts(st.Clock())
 	}
 	d.noteMarks()
+	s.aside.depots[st.Writer()] = d.Name // a failed disk makes it take another
 	id, manifest := st.Epoch()
 	if id.Number < k.epoch {
 		s.failf("%s went back from epoch %d to %s", d.Name, k.epoch, id)
@@ -44,6 +45,7 @@ func (d *depot) observe() {
 		if isNew {
 			s.checkFormat(manifest)
 			s.recordEpoch(manifest)
+			s.noteLapsed(s.model.newest())
 			s.noteSeats(s.model.newest())
 		}
 	}

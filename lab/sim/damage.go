@@ -191,7 +191,7 @@ func (s *swarm) wound(d *depot, name string, w wound, how string) {
 	k.overlayWounded = k.overlayWounded || strings.HasPrefix(name, "overlay")
 	k.logWounded = k.logWounded || inLog(name)
 	k.changesWounded = k.changesWounded || k.overlayWounded || strings.HasPrefix(name, "snapshots") || strings.HasPrefix(name, "log/")
-	if strings.HasPrefix(name, "aside") {
+	if strings.HasPrefix(name, "aside") || strings.HasPrefix(name, "lapsed") {
 		k.asideWounded = true
 		s.noteForfeits()
 		return

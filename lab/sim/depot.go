@@ -105,6 +105,7 @@ func (d *depot) misreadsTime() bool { return !d.replica.TimeOfDay().Equal(d.Now(
 func (d *depot) storeConfig(k *disk) store.Config {
 	s := d.s
 	writer := clock.WriterID(s.rng.Uint64() | 1)
+	s.aside.depots[writer] = d.Name
 	return store.Config{
 		Format: d.takeRelease(),
 		FS:     k, Name: d.Name, Writer: writer, Now: d.Now, Wall: d.wall, Log: d.logger(), Staged: d.staged, Superseded: d.noteListed,
@@ -136,7 +137,7 @@ func (d *depot) start() {
 		Relay:    relay.Config{TailBytes: pick(s, 512, 4096, 1<<20), RunBytes: pick(s, 512, 1<<20)},
 		Transfer: transfer.Config{BlockBytes: pick(s, 100, 4096)},
 	}
-	cfg.Aside = s.asideOptions()
+	cfg.Aside, cfg.Lapsed = s.asideOptions(), s.lapsedOptions()
 	cfg.SiftEagerly = !s.oneIn(3)
 	cfg.Relay.IngestBytes = pick(s, 1, 1, 256, 1<<20)
 	cfg.Relay.SmallGap = pick[clock.Seq](s, 2, 16, 1024)
@@ -151,7 +152,7 @@ func (d *depot) start() {
 		d.disk.restored = false
 		d.disk.owedEpoch = d.epochInEveryMajority()
 	}
-	d.disk.writers = append(d.disk.writers, d.writer)
+	d.disk.writers, d.disk.owner = append(d.disk.writers, d.writer), d.Name
 	d.disk.mayBeOld = d.disk.mayBeOld || d.disk.copiedInDoubt
 	d.disk.assessLog()
 	r, err := replica.Open(context.Background(), d, cfg)

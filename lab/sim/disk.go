@@ -18,7 +18,7 @@ const recoverWithin = 5 * time.Second
 const scratchFile = "snapshots/scratch"
 
 // areas are the parts of a data folder.
-var areas = []string{"log", "overlay", "ledger", "receipts", "snapshots", "superblock", "vote", "aside"}
+var areas = []string{"log", "overlay", "ledger", "receipts", "snapshots", "superblock", "vote", "aside", "lapsed"}
 
 // disk is a data folder, and what the history knows of it. A disk that is
 // wiped or restored is a new disk, which owes nothing to the old one's clients.
@@ -59,6 +59,7 @@ type disk struct {
 	damage
 
 	writers []clock.WriterID // that have run on it
+	owner   string           // the depot of the last
 	epoch   uint64           // the latest that it has shown
 	acked   clock.Vector     // the writes acknowledged to its clients
 	durable clock.Vector     // all that a power cut must leave it

@@ -1,15 +1,77 @@
 package sim
 
 import (
+	"fmt"
 	"maps"
+	"slices"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/lab/model"
 )
 
+// The reference says what each epoch's deadlines took. From the moment that any depot shows that epoch, some disk must
+// have each of those values, until a fault takes the last. A healed swarm has them on four disks, and lists no others.
+
 func everyWriter(clock.WriterID) bool { return true }
+
+// noteLapsed is told of an epoch when the first depot shows it. One in format 8 may be the work of depots that keep nothing.
+func (s *swarm) noteLapsed(e *modelEpoch) {
+	for _, key := range slices.Sorted(maps.Keys(e.lapsed)) {
+		for _, l := range e.lapsed[key] {
+			v := &keptValue{Value: lapsed.ValueOf(key, l, true), list: lapsedOf(s.aside.depots[l.Change.Writer]), spool: fmt.Sprintf("%s/%d-%s.", lapsed.Dir, e.Number, e.id.Hash)}
+			s.aside.lapsed, v.withdrawn = append(s.aside.lapsed, v), e.Format != epoch.Format8
+			if v.forfeited = s.liveCopies(v) == 0; v.withdrawn && !slices.ContainsFunc(s.aside.disks, func(k *disk) bool { return s.holds(k, v) || k.asideWounded }) {
+				s.failf("promise 1: epoch %s is shown, and no disk has had %s of %s, which lapsed in it", e.id, l.Doc, key)
+			}
+		}
+	}
+}
+
+// hasSpoolOf reports whether a disk has a sound spool with a lapsed value.
+func (k *disk) hasSpoolOf(v *keptValue) bool {
+	return v.spool != "" && slices.ContainsFunc(k.filesIn(v.spool), func(name string) bool {
+		return (name == v.spool+"whole" || name == v.spool+"own" && k.owner == v.list.Owner) && len(k.wounds[name]) == 0
+	})
+}
+
+// checkLapsedAreListed is for a converged swarm.
+func (s *swarm) checkLapsedAreListed() {
+	upgraded := slices.DeleteFunc(slices.Clone(s.depots), func(d *depot) bool { return s.unupgraded[d.Name] })
+	if len(s.aside.lapsed) == 0 || len(upgraded) < len(s.depots) {
+		return
+	}
+	values := s.aside.lapsed // a timer may make more epochs meanwhile
+	s.awaitFor(4*settleWithin, "a lapsed value is not in a list on four disks, or on all", func() bool {
+		return !slices.ContainsFunc(values, func(v *keptValue) bool {
+			isSpooled := slices.ContainsFunc(s.depots, func(d *depot) bool { return d.disk.hasSpoolOf(v) })
+			return isSpooled || v.withdrawn && !v.forfeited && s.liveCopies(v) < min(4, len(s.depots))
+		})
+	})
+	listed, reader := map[segment.Place]bool{}, pick(s, s.depots...)
+	for _, owner := range slices.Compact(slices.Sorted(maps.Values(s.aside.depots))) {
+		for _, l := range s.awaitList(reader, lapsedOf(owner)) {
+			listed[l.Place] = true
+			if lapsed.DetailsOf(&l.Value).Final && !slices.ContainsFunc(s.aside.lapsed, func(v *keptValue) bool {
+				return v.Serial() == l.Serial() && (v.list.Owner == owner || s.harm.hasTakenAny())
+			}) {
+				s.failf("%s of %s is in the lapsed list of %s, and no epoch took it from that depot", l.Value.Value, l.Key, owner)
+			}
+		}
+	}
+	for _, v := range values {
+		if v.withdrawn && !v.forfeited && !listed[v.Place()] {
+			s.failf("promise 1: %s of %s has lapsed, and %s does not list it", v.Value.Value, v.Key, reader.Name)
+		}
+	}
+	s.await("promise 5: the swarm did not stay converged", s.converged)
+}
 
 // outliveDeadlines ends a history. It folds all that is held, twice, at times that no wrong clock has reached, and
 // requires that no deadline has lost a value. The first fold bounds the unsure deadlines, and the second passes those.
@@ -39,4 +101,11 @@ func (s *swarm) outliveDeadlines(held clock.Vector, superseded supersededList) e
 		v.Keys[key] = answer
 	}
 	return s.rules.CheckLapsed(v)
+}
+
+func lapsedOf(owner string) aside.List { return aside.List{Reason: api.ReasonLapsed, Owner: owner} }
+
+// lapsedOptions keeps values for as long as superseded ones, since a history makes the lists grow old by days.
+func (s *swarm) lapsedOptions() lapsed.Options {
+	return lapsed.Options{KeepFor: aside.DefaultKeepFor, Custodians: pick(s, 1, 2, 8)}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/replica"
 )
 
@@ -117,6 +118,9 @@ func (m Marks) count(s replica.Stats) {
 	m["relay: abridged runs received"] += int(s.Relay.AbridgedRunsIn)
 	m["relay: stalled sources left"] += int(s.Relay.Stalls)
 	m["hand-in: parcels taken"] += int(s.Parcels)
+	m["lapsed: listed for another depot"] += int(s.Lapsed.StoodIn)
+	m["lapsed: bytes of spools sent"] += int(s.Lapsed.Sent)
+	m["lapsed: folded again as a custodian"] += int(s.Lapsed.Refolds)
 	m["rejoin: ranges fetched"] += int(s.Rejoin.FetchedRanges)
 	m["rejoin: refused a wrong piece"] += int(s.Rejoin.BadPieces)
 }
@@ -143,7 +147,9 @@ func (m Marks) Missed() []string {
 		want = append(want, damageMark(how))
 	}
 	for _, area := range areas {
-		want = append(want, stepMark("create", area), stepMark("write", area), stepMark("sync", area))
+		if area != lapsed.Dir { // it is written too seldom. Its package's tests fail each call in turn
+			want = append(want, stepMark("create", area), stepMark("write", area), stepMark("sync", area))
+		}
 	}
 	slices.Sort(want)
 	return slices.DeleteFunc(want, func(mark string) bool { return m[mark] > 0 })

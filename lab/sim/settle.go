@@ -47,6 +47,7 @@ func (s *swarm) settle() {
 	s.awaitEach(began+tidyWithin-s.now(), "old epochs did not leave the disks", (*depot).holdsNoOldEpoch)
 	s.await("promise 5: the swarm did not stay converged", s.converged)
 	s.audit()
+	s.checkLapsedAreListed()
 	superseded := s.checkSupersededAreKept()
 	s.accountDisputes()
 	if err := s.outliveDeadlines(s.depots[0].clock, superseded); err != nil {

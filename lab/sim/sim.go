@@ -37,6 +37,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
@@ -147,6 +148,7 @@ func play(seed uint64, trace io.Writer, story func(*swarm)) (r Result) {
 func newSwarm(seed uint64, trace io.Writer) *swarm {
 	s := &swarm{rng: rand.New(rand.NewPCG(seed, 1)), trace: trace, hash: xxh3.New(), marks: Marks{}, model: newReference(), decisions: map[uint64]epoch.ID{}}
 	s.aside.contents = map[segment.ID]map[segment.Serial]bool{}
+	s.aside.depots = map[clock.WriterID]string{}
 	s.upgrades = seed%4 == 2
 	s.clients.untraceable = map[string]bool{}
 	s.path = pick(s, simnet.LAN, simnet.LAN, simnet.LEO, simnet.LEO, simnet.GEO)

@@ -35,7 +35,9 @@ const (
 // keptAside is what a history knows of the values that have been listed.
 type keptAside struct {
 	values []*keptValue
-	disks  []*disk // all that there have been
+	lapsed []*keptValue              // see lapsed.go
+	depots map[clock.WriterID]string // that the writers belong to
+	disks  []*disk                   // all that there have been
 	// contents has the values and the tombstones of each segment that has been seen.
 	contents map[segment.ID]map[segment.Serial]bool
 }
@@ -49,6 +51,8 @@ type keptValue struct {
 	// discardedBy is the last change of a discard that was acknowledged. mayBeDiscarded is set by any attempt.
 	discardedBy    clock.Dot
 	mayBeDiscarded bool
+	// spool starts the names of the files that have a lapsed value until it is listed.
+	spool string
 }
 
 func valueOf(v store.Superseded) segment.Value {
@@ -106,7 +110,7 @@ func (s *swarm) meddle(list aside.List) {
 // holds reports whether a disk has a sound file with a value, or with its tombstone.
 func (s *swarm) holds(k *disk, v *keptValue) bool {
 	serial := v.Serial()
-	return slices.ContainsFunc(k.filesIn(segment.Dir), func(name string) bool {
+	return k.hasSpoolOf(v) || slices.ContainsFunc(k.filesIn(segment.Dir), func(name string) bool {
 		id, named := segment.ParseID(name[len(segment.Dir)+1:][:min(32, len(name)-len(segment.Dir)-1)])
 		if known := s.aside.contents[id]; !named || known != nil && !known[serial] || len(name) > len(segment.Dir)+33 && name[len(segment.Dir)+33:] != ".mirror" {
 			return false
@@ -230,7 +234,7 @@ func (h *harm) hasTakenAny() bool { return h.rotting != nil || h.diskGone }
 
 // checkSomeDiskHasEach is called before a fault takes files away, and at the end.
 func (s *swarm) checkSomeDiskHasEach() {
-	for _, v := range s.aside.values {
+	for _, v := range slices.Concat(s.aside.values, s.aside.lapsed) {
 		if v.withdrawn && !v.forfeited && s.liveCopies(v) == 0 {
 			s.failf("promise 1: no disk has %s=%s of %s, which %s withdrew, and no fault took the last copy", v.Field, v.Value.Value, v.Key, v.list.Owner)
 		}
@@ -239,7 +243,7 @@ func (s *swarm) checkSomeDiskHasEach() {
 
 // noteForfeits is called after such a fault.
 func (s *swarm) noteForfeits() {
-	for _, v := range s.aside.values {
+	for _, v := range slices.Concat(s.aside.values, s.aside.lapsed) {
 		if v.withdrawn && !v.forfeited && s.liveCopies(v) == 0 {
 			v.forfeited = true
 			s.marks[markForfeited]++

@@ -2,6 +2,7 @@
 package jsontree
 
 import (
+	"iter"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -42,4 +43,21 @@ func (t *Tree) Step(pointer string) (member *Tree, rest string) {
 		member = absent
 	}
 	return member, pointer[1+len(name):]
+}
+
+// Leaves yields, in an object's own order, the JSON pointer and the value of each field that has no members.
+func (t *Tree) Leaves() iter.Seq2[string, gjson.Result] {
+	return func(yield func(string, gjson.Result) bool) { leaves("", t.Result, yield) }
+}
+
+func leaves(pointer string, value gjson.Result, yield func(string, gjson.Result) bool) bool {
+	isLeaf := pointer != ""
+	if value.IsObject() {
+		for name, member := range value.ForEach {
+			if isLeaf = false; !leaves(pointer+"/"+escapePointer.Replace(name.Str), member, yield) {
+				return false
+			}
+		}
+	}
+	return !isLeaf || yield(pointer, value)
 }

@@ -25,6 +25,7 @@ const ownPart = "\x00"
 // Backup streams all that the node holds now, and every segment that its catalog names, as far
 // as a depot in touch has them. It names the owners of the rest.
 func (l *Lists) Backup(ctx context.Context, w io.Writer) error {
+	l.awaitLapsed(ctx)
 	var named []aside.Named
 	var short []string
 	b, err := l.Front.BeginBackup(ctx, w, func(v *view.View) (err error) {

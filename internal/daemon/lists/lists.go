@@ -2,6 +2,7 @@
 //
 //   - A read at a depot still shows its superseded values among the document's conflicts (reads.go).
 //   - An operator at any node can list, restore or discard any depot's (operator.go, restore.go), and see what became of its writes (outcome.go).
+//   - The values that deadlines have taken are listed in the same way, and are in no read (lapsed.go).
 //   - A backup has every depot's lists (backup.go).
 package lists
 
@@ -11,14 +12,16 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 )
 
 // Lists is safe for concurrent use.
 type Lists struct {
-	Name  string
-	Aside *aside.Aside
-	Front *front.Front
+	Name   string
+	Aside  *aside.Aside
+	Lapsed *lapsed.Keeper
+	Front  *front.Front
 	// OnLoop returns once the node's loop has called a function.
 	OnLoop func(context.Context, func()) error
 	// Stopped is closed when the loop has ended.

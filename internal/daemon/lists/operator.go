@@ -64,14 +64,18 @@ func marshal(v any) []byte {
 
 // entryOf shows the value in a document of its own.
 func entryOf(list aside.List, v *aside.Listed) api.QuarantineEntry {
-	doc := []byte(v.Value.Value)
-	for _, name := range slices.Backward(names(v.Field)) {
-		doc = slices.Concat([]byte("{"), bytes.TrimSpace(marshal(name)), []byte(":"), doc, []byte("}"))
-	}
-	return api.QuarantineEntry{
-		ID: ID{list, v.Place}.String(), Key: v.Key, Reason: list.Reason, Doc: doc,
+	entry := api.QuarantineEntry{
+		ID: ID{list, v.Place}.String(), Key: v.Key, Reason: list.Reason, Doc: []byte(v.Value.Value),
 		Node: cmp.Or(v.Node, list.Owner), Time: time.UnixMilli(v.Time).UTC(), Final: true, Change: v.Change.String(), By: v.By,
 	}
+	if list.Reason == api.ReasonLapsed {
+		describeLapsed(&entry, &v.Value)
+		return entry
+	}
+	for _, name := range slices.Backward(names(v.Field)) {
+		entry.Doc = slices.Concat([]byte("{"), bytes.TrimSpace(marshal(name)), []byte(":"), entry.Doc, []byte("}"))
+	}
+	return entry
 }
 
 // Page lists the values that the depot q.Node, or else this one, has for q.Reason.
@@ -80,6 +84,9 @@ func (l *Lists) Page(ctx context.Context, q api.Query) (page api.QuarantinePage,
 	after, ok := ParseID(q.After)
 	if !ok && q.After != "" {
 		return page, api.Errorf(api.CodeBadRequest, "after must be the id of a %s value", q.Reason)
+	}
+	if q.Reason == api.ReasonLapsed {
+		l.awaitLapsed(ctx)
 	}
 	page.View, err = l.Front.Look(nil)
 	if err != nil {
@@ -119,7 +126,7 @@ func (l *Lists) lookUp(ctx context.Context, id ID) ([]aside.Listed, error) {
 }
 
 // Restore writes a value afresh, at this node, and then takes it off its list.
-// In bulk it creates no document: that may have expired, and a value does not remember its write's time to live.
+// In bulk a superseded one creates no document: that may have expired, and the value does not remember its write's time to live.
 func (l *Lists) Restore(ctx context.Context, id ID, idempotencyKey string, inBulk bool) (api.Receipt, error) {
 	// If this request has taken effect, the value is no longer listed, so its write cannot be made again.
 	errand := store.Errand{IdempotencyKey: idempotencyKey, Verb: "retry", ID: id.String(), InBulk: inBulk}
@@ -139,7 +146,11 @@ func (l *Lists) Restore(ctx context.Context, id ID, idempotencyKey string, inBul
 		}
 		v = listed[0].Value
 	}
-	edits, err := l.restoring(ctx, v, inBulk)
+	restoring := l.restoring
+	if id.list.Reason == api.ReasonLapsed {
+		restoring = l.reviving
+	}
+	edits, err := restoring(ctx, v, inBulk)
 	if err != nil {
 		return api.Receipt{}, err
 	}

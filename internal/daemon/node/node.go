@@ -32,6 +32,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/traffic"
 	"github.com/tidewater-freight/tideline/internal/daemon/transport"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
@@ -61,6 +62,8 @@ type Config struct {
 	Alarms func() []string
 	// Superseded may set how long this depot's superseded values are kept, and how widely lists are copied.
 	Superseded aside.Options
+	// Lapsed may set how long the values that deadlines take are kept.
+	Lapsed lapsed.Options
 	// Wall, if set, stands in for the machine's time of day.
 	Wall func() time.Time
 	// Uptime, if set, stands in for the machine's word on which boot this is, and how long ago that was, sleep included.
@@ -134,7 +137,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,
 		RanUntil: timekeeper.record.lastRan(), Heard: timekeeper.heard(), Slept: timekeeper.slept,
 		Origin: loadOrigin(disk), SaveOrigin: func(o catchup.Origin) error { return saveOrigin(disk, o) },
-		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Aside: cfg.Superseded,
+		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Aside: cfg.Superseded, Lapsed: cfg.Lapsed,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 		Relay: relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
 	})
@@ -147,7 +150,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Dir: filepath.Join(cfg.DataDir, derivedDir), Front: n.Front, Log: sc.Log,
 		Rejoining: n.rejoining, HasRoom: hasRoom, Damaged: n.replica.Store().Raise,
 	})
-	n.lists = &lists.Lists{Name: sc.Name, Aside: n.replica.Aside(), Front: n.Front, OnLoop: n.onLoop, Stopped: n.stopped, Members: n.Members}
+	n.lists = &lists.Lists{Name: sc.Name, Aside: n.replica.Aside(), Lapsed: n.replica.Lapsed(), Front: n.Front, OnLoop: n.onLoop, Stopped: n.stopped, Members: n.Members}
 	carried := n.carryOver(cfg.DataDir)
 
 	var ctx context.Context

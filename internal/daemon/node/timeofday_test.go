@@ -117,16 +117,18 @@ func TestALoneDepotMendsItsDeadlinesWithItsClock(t *testing.T) {
 	d.awaitBooking("booking")
 }
 
-// awaitListedBooking requires that epochs list the booking, and do not show it.
+// awaitListedBooking requires that the last depot's booking is listed as lapsed, and neither shows nor is quarantined.
 func awaitListedBooking(s ...*depot) {
 	t := s[0].t
 	t.Helper()
 	nodetest.Eventually(t, "the booking is listed", func() bool {
 		compact(s...)
-		page, err := s[0].Quarantine(t.Context(), api.Query{Limit: 10})
+		page, err := s[0].Quarantine(t.Context(), api.Query{Reason: api.ReasonLapsed, Node: s[len(s)-1].status().Node, Prefix: "booking", Limit: 10})
 		return err == nil && slices.ContainsFunc(page.Entries, func(e api.QuarantineEntry) bool { return strings.Contains(string(e.Doc), "Bea") })
 	})
-	s[0].has("booking", "")
+	if quarantined := s[0].has("booking", "").Quarantined; len(quarantined) > 0 {
+		t.Errorf("the booking has quarantine entries: %v", quarantined)
+	}
 }
 
 // Either the clock was slow and has been mended, or the depot was off for three hours and the booking is rightly over.

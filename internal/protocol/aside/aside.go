@@ -82,6 +82,8 @@ type Node struct {
 	Ask func(depot string, request []byte, wait time.Duration, done func([]byte, error))
 	// Changed is told, on any goroutine, of a key whose reads have lost a value.
 	Changed func(key string)
+	// Pending, if set, is called on any goroutine.
+	Pending Pending
 }
 
 // Aside is one node's part in keeping the lists.

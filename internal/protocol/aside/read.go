@@ -201,7 +201,7 @@ func (a *Aside) read(l List, needed []segment.ID, q Query) (page Page, err error
 		return page, err
 	}
 	src := a.sourceOf(r, needed...)
-	if page, err = src.page(v, q); err == nil && src.short {
+	if page, err = a.pageWithPending(v, src, q); err == nil && src.short {
 		err = errShort
 	}
 	return page, err

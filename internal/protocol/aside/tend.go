@@ -23,6 +23,8 @@ type duty struct {
 	download *download
 	fetching bool
 	fetchAt  time.Time // not before
+	// awaitedAt is when [Aside.Kept] was last asked. That needs the word of every holder, where a keeper otherwise asks only the leader.
+	awaitedAt time.Time
 	tidying
 }
 
@@ -132,6 +134,12 @@ func (a *Aside) isKept(d *duty, id segment.ID) bool {
 func (a *Aside) Kept(l List) bool {
 	a.noteDuties()
 	d := a.dutyFor(l)
+	if d != nil {
+		d.awaitedAt = a.host.Now()
+	}
+	if a.isAlone() { // a second depot may have joined since the last review
+		a.noteMembers()
+	}
 	return d == nil && !a.catalog.isStale() || d != nil && !slices.ContainsFunc(d.segments, func(e entry) bool {
 		_, made := a.made.Load(e.id)
 		if !a.has(e.id) {
@@ -157,7 +165,7 @@ func (a *Aside) tend(d *duty, current bool) {
 	present := a.inTouch(d.record)
 	at := slices.Index(present, a.name)
 	adding := slices.ContainsFunc(d.segments, func(e entry) bool { _, made := a.made.Load(e.id); return made })
-	a.probeAll(d, present, at == 0 || adding || at < 0 || at > a.Keepers)
+	a.probeAll(d, present, at == 0 || adding || at < 0 || at > a.Keepers || a.host.Now().Sub(d.awaitedAt) < a.Patience)
 	if at >= 0 {
 		a.fetchNext(d, present)
 	}

@@ -142,7 +142,7 @@ func previewDiscard(context.Context, string, string) (api.Receipt, error) { retu
 
 // settleMany serves a retry or a discard of one page of the entries that a filter
 // selects. It is safe to send again, since an entry that is settled is no longer listed.
-// With inOrder, a page of superseded values ends only with a key. A dry run calls preview instead.
+// With inOrder, a page of superseded or lapsed values ends only with a key. A dry run calls preview instead.
 func (s *Server) settleMany(settle, preview settler, inOrder bool) handler {
 	return func(w http.ResponseWriter, r *http.Request, _ string) error {
 		q, err := parseFilter(r)
@@ -157,7 +157,7 @@ func (s *Server) settleMany(settle, preview settler, inOrder bool) handler {
 			return api.Errorf(api.CodeBadRequest, "select entries by prefix, reason or node, or ask for all=true")
 		}
 		page, err := s.backend.Quarantine(r.Context(), q)
-		if err == nil && inOrder && q.Reason == api.ReasonSuperseded {
+		if err == nil && inOrder && api.IsKeptAside(q.Reason) {
 			err = s.finishKey(r.Context(), q, &page)
 		}
 		if err != nil {
@@ -199,6 +199,7 @@ func (s *Server) finishKey(ctx context.Context, q api.Query, page *api.Quarantin
 
 // settleEntries settles each document's entries oldest first. A superseded value is one
 // field, so of several the latest ends up showing. Other entries see to that themselves.
+// Lapsed values go newest first, since in bulk they replace nothing.
 func settleEntries(ctx context.Context, entries []api.QuarantineEntry, settle settler) (api.Settled, error) {
 	byKey := map[string][]api.QuarantineEntry{}
 	for _, entry := range entries {
@@ -226,6 +227,9 @@ func settleEntries(ctx context.Context, entries []api.QuarantineEntry, settle se
 	group.SetLimit(settleAtOnce)
 	for _, ofKey := range byKey {
 		slices.SortStableFunc(ofKey, func(a, b api.QuarantineEntry) int { return a.Time.Compare(b.Time) })
+		if ofKey[0].Reason == api.ReasonLapsed {
+			slices.Reverse(ofKey)
+		}
 		group.Go(func() error {
 			for _, entry := range ofKey {
 				_, err := settle(ctx, entry.ID, "")

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
@@ -156,4 +157,27 @@ func TestARetryOfSupersededValuesEndsItsPageOnlyWithAKey(t *testing.T) {
 	alpha.do("POST /v1/quarantine/retry?reason=superseded&limit=2&after="+url.QueryEscape(*outcome.Next), "").is(200, `"settled":6`)
 	alpha.do("GET /v1/docs/a", "").is(200, `{"ship":"0 old"}`)
 	alpha.do("GET /v1/docs/b", "").is(200, `{"ship":"0 old"}`)
+}
+
+func TestLapsedValuesAreListedOnlyOnRequestAndAreRetriedNewestFirst(t *testing.T) {
+	alpha := alone(t)
+	for _, ship := range []string{"Ada", "Bea", "Cleo"} {
+		alpha.do("PUT /v1/docs/hold/1?ttl=1ms", `{"ship":"`+ship+`"}`).is(200)
+		time.Sleep(2 * time.Millisecond)
+	}
+	alpha.do("PUT /v1/docs/other?ttl=1ms", `{}`).is(200)
+	time.Sleep(2 * time.Millisecond)
+	alpha.do("GET /v1/quarantine?reason=lapsed&prefix=hold/", "").is(200, `"reason":"lapsed"`, `"final":false`, `"ttl":"1ms"`, `"expired":"`)
+	alpha.do("POST /v1/epochs", "").is(200)
+	alpha.do("GET /v1/quarantine?reason=lapsed&prefix=hold/", "").is(200, `"final":true`)
+	alpha.do("GET /v1/quarantine/counts?reason=lapsed", "").is(200, `"total":4`)
+	alpha.do("GET /v1/quarantine/counts", "").is(200, `"total":0`)
+	alpha.do("GET /v1/quarantine?reason=lapsed&node=nobody", "").is(404)
+
+	alpha.do("PUT /v1/docs/hold/1", `{"berth":4}`).is(200)
+	alpha.do("POST /v1/quarantine/retry?reason=lapsed&prefix=hold/&limit=1&dry_run=true", "").is(200, `"settled":3`)
+	alpha.do("POST /v1/quarantine/retry?reason=lapsed&prefix=hold/&limit=1", "").is(200, `"settled":1`, `another value at /ship`)
+	alpha.do("GET /v1/docs/hold/1", "").is(200, `{"berth":4,"ship":"Cleo"}`)
+	alpha.do("POST /v1/quarantine/discard?reason=lapsed", "").is(200, `"settled":3`)
+	alpha.do("GET /v1/quarantine?reason=lapsed", "").is(200, `"entries":[]`)
 }

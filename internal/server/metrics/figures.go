@@ -47,6 +47,14 @@ func (out sink) changes(stats replica.Stats, t *tally) {
 	out.gauge("tideline_changes_unsent", "Those of them that no other depot has ever been known to hold.", float64(stats.Unsent))
 	out.gauge("tideline_clock_offset_seconds", "How far this node's clock is ahead of most of its neighbours'.", stats.ClockOffset.Seconds())
 	out.counter("tideline_sync_stalls_total", "Times that live sync left a source that was not delivering.", float64(stats.Relay.Stalls))
+	const lapsed = "Entries of expired values that this node has put in a list: its own depot's, or that of one which did not fold the epoch."
+	out.counter("tideline_lapsed_listed_total", lapsed, float64(stats.Lapsed.Own), "list", "own")
+	out.counter("tideline_lapsed_listed_total", lapsed, float64(stats.Lapsed.StoodIn), "list", "other")
+	const spooled = "Bytes of expired values that this node's folds have set aside, and that it has sent to depots which had not folded."
+	out.counter("tideline_lapsed_spool_bytes_total", spooled, float64(stats.Lapsed.Spooled), "how", "written")
+	out.counter("tideline_lapsed_spool_bytes_total", spooled, float64(stats.Lapsed.Sent), "how", "sent")
+	out.gauge("tideline_lapsed_spools", "Folds whose expired values this node keeps until they are listed on enough disks.", float64(stats.Lapsed.Waiting))
+	out.counter("tideline_lapsed_refolds_total", "Folds that this node repeated because no other depot had kept all that expired in them.", float64(stats.Lapsed.Refolds))
 	if t == nil {
 		return // no figure is better than a false zero
 	}

@@ -1,0 +1,233 @@
+package lapsed
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+)
+
+const (
+	// ownerWait is how long a depot that has a spool, or is still folding, gets to list its own values.
+	ownerWait = 2 * time.Minute
+	// leaderWait is how long each custodian gets before the next one tries too. It may have many lists to send over a thin link.
+	leaderWait = time.Hour
+	// The pause between two questions to a depot grows with the epoch's age, between these bounds.
+	minPollPause, maxPollPause = 200 * time.Millisecond, 30 * time.Second
+	// maxAsking bounds the questions that are open about one spool. Each may start a search of the swarm.
+	maxAsking = 32
+)
+
+// duty is what a node knows of one of its spools. It is lost at a restart, which only repeats work.
+type duty struct {
+	id    ID
+	index *index // nil until it has been read
+	// committed is when the node found that, and tended when it last went through the owners.
+	committed, tended time.Time
+	peers             map[string]*peer
+	asking            int
+	// added has the owners whose values this node has put in their lists, and kept those whose values are on enough disks.
+	added, kept map[string]bool
+	// harmed says that some of the spool could not be read, so only another custodian can tell that all is kept.
+	harmed bool
+	// listed says that this node has nothing to add for now.
+	listed bool
+}
+
+func (k *Keeper) dutyOf(id ID) *duty {
+	if k.duties[id] == nil {
+		k.duties[id] = &duty{id: id, peers: map[string]*peer{}, added: map[string]bool{}, kept: map[string]bool{}}
+	}
+	return k.duties[id]
+}
+
+func (d *duty) peer(name string) *peer {
+	if d.peers[name] == nil {
+		d.peers[name] = &peer{chunkBytes: firstChunkBytes}
+	}
+	return d.peers[name]
+}
+
+// wasCommitted is for a candidate that is not newer than the node's epoch. One that is too old for the manifest to tell is taken to have been.
+func wasCommitted(id, shown ID, m *snapshot.Manifest) bool {
+	return id == shown || m.Descends(id) || m.Number-id.Number > uint64(len(m.Ancestors))
+}
+
+func (k *Keeper) tendSpools() {
+	shown, manifest := k.node.Epoch()
+	listedUpto, spools := shown.Number, k.folder.list(spooled)
+	for id := range k.duties {
+		if !slices.Contains(spools, id) {
+			delete(k.duties, id)
+		}
+	}
+	for _, id := range spools {
+		isOpen := manifest == nil || id.Number > shown.Number
+		switch {
+		case isOpen && (k.folder.cameAfter(id) < maxCandidates || k.node.Proposed(id)):
+		case isOpen || !wasCommitted(id, shown, manifest) || k.folder.of(id)&allKept != 0:
+			k.start(func() error { return k.folder.remove(id, spooled) }, nil)
+		default:
+			d := k.dutyOf(id)
+			if k.list(d); !d.listed {
+				listedUpto = min(listedUpto, id.Number-1)
+			}
+		}
+	}
+	if k.folder.hasStrays() {
+		k.start(k.folder.removeStray, nil)
+	}
+	k.listedUpto.Store(listedUpto)
+	if len(spools) == 0 || k.node.InMajority() {
+		k.actsUpto.Store(shown.Number)
+	} else {
+		k.actsUpto.Store(0)
+	}
+}
+
+// load reads a spool's index. If that is damaged the spool goes, and the node is as one that fetched the epoch.
+func (k *Keeper) load(d *duty) {
+	kind := hasOwn
+	if k.folder.of(d.id)&hasWhole != 0 {
+		kind = hasWhole
+	}
+	var x *index
+	k.start(func() (err error) {
+		if x, err = readIndex(k.folder.disk, fileOf(d.id, kind)); errors.Is(err, vfs.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+			return cmp.Or(k.folder.remove(d.id, kind), damaged(fileOf(d.id, kind)))
+		}
+		return err
+	}, func(error) { d.index = x })
+}
+
+// list takes the next steps with a committed epoch's spool.
+func (k *Keeper) list(d *duty) {
+	now, has, self := k.host.Now(), k.folder.of(d.id), k.name
+	if d.committed.IsZero() {
+		d.committed, d.peers = now, map[string]*peer{} // what they said was about a candidate
+	}
+	isWhole := has&hasWhole != 0
+	if d.index == nil || isWhole && d.index.name != fileOf(d.id, hasWhole) {
+		k.load(d)
+		return
+	}
+	_, hasOwnValues := slices.BinarySearch(d.index.owners, self)
+	d.kept[self] = d.kept[self] || has&ownKept != 0 || !hasOwnValues
+	switch {
+	case k.job.running:
+	case !d.kept[self] && !d.added[self]:
+		k.add(d, self)
+	case !isWhole && d.harmed: // so that a custodian stands in
+		k.start(func() error { return k.folder.remove(d.id, hasOwn) }, nil)
+	case hasOwnValues && has&(ownKept|hasOwn) != ownKept && !d.harmed && (d.kept[self] || k.isKept(self)):
+		k.mark(d, ownKept)
+	case !isWhole:
+		d.listed = true
+	case now.Sub(d.tended) >= lookEvery:
+		d.tended = now
+		k.seeToOthers(d)
+	}
+}
+
+func (k *Keeper) add(d *duty, owner string) {
+	x, count := d.index, uint64(0)
+	k.start(func() error {
+		return x.each(k.folder.disk, owner, func(values []segment.Value) error {
+			for i := range values {
+				// The write was made before now, so when that much time has passed its ttl has surely run out.
+				values[i].Keep = max(k.opts.KeepFor, DetailsOf(&values[i]).TTL)
+			}
+			count += uint64(len(values))
+			return k.node.Add(owner, values)
+		})
+	}, func(damage error) {
+		d.added[owner], d.tended, d.harmed = true, time.Time{}, d.harmed || damage != nil
+		if owner == k.name {
+			k.stats.Own += count
+		} else {
+			k.stats.StoodIn += count
+		}
+	})
+}
+
+// isKept is for an owner whose values have been added. If they have been lost since, it has them added again.
+func (k *Keeper) isKept(owner string) bool {
+	if !k.node.Lost(owner) {
+		return k.node.Kept(owner)
+	}
+	for _, d := range k.duties {
+		delete(d.added, owner)
+	}
+	return false
+}
+
+func (k *Keeper) mark(d *duty, kept holding) {
+	k.start(func() error {
+		if marks := k.folder.list(ownKept | allKept); len(marks) >= maxMarks {
+			if err := k.folder.remove(marks[0], ownKept|allKept); err != nil {
+				return err
+			}
+		}
+		return k.folder.mark(d.id, kept)
+	}, nil)
+}
+
+// seeToOthers is for a custodian. The first that is in touch, and has the spool, sees to every owner. The rest wait to hear that it has.
+func (k *Keeper) seeToOthers(d *duty) {
+	pause := min(max(k.host.Now().Sub(d.committed)/4, minPollPause), maxPollPause)
+	ranked, rank := k.ranking(d.id.Number)
+	leads, knows := true, true
+	for i, name := range ranked[:min(len(ranked), 2*custodians)] {
+		p := d.peer(name)
+		if p.has&allKept != 0 {
+			k.mark(d, allKept)
+			return
+		}
+		wait := ownerWait // for it to get the epoch
+		if p.has&acts != 0 {
+			wait = time.Duration(rank) * leaderWait
+		}
+		if i < rank && p.has&hasWhole != 0 && k.host.Now().Sub(d.committed) < wait {
+			leads = false
+		}
+		knows = knows && (i >= rank || !p.heard.IsZero())
+		k.poll(d, name, pause)
+	}
+	if d.listed = !leads || !k.node.InMajority(); d.listed || !knows {
+		return
+	}
+	d.listed = true
+	allAreKept := true
+	for _, owner := range d.index.owners {
+		k.seeTo(d, owner, slices.Contains(ranked, owner), pause)
+		allAreKept = allAreKept && d.kept[owner]
+		d.listed = d.listed && (d.kept[owner] || d.added[owner] || d.peer(owner).has&spooled != 0)
+	}
+	if allAreKept && d.harmed { // so that the next custodian leads
+		k.start(func() error { return k.folder.remove(d.id, spooled) }, nil)
+	} else if allAreKept {
+		k.mark(d, allKept)
+	}
+}
+
+// seeTo stands in for an owner, unless that is going to list its values itself.
+func (k *Keeper) seeTo(d *duty, owner string, canBeAsked bool, pause time.Duration) {
+	p := d.peer(owner)
+	isAboutTo := p.heard.IsZero() || p.has&(spooled|folding) != 0
+	switch {
+	case d.kept[owner]:
+	case p.has&ownKept != 0:
+		d.kept[owner] = true
+	case d.added[owner]:
+		d.kept[owner] = k.isKept(owner)
+	case canBeAsked && isAboutTo && k.host.Now().Sub(d.committed) < ownerWait:
+		k.poll(d, owner, pause)
+	default:
+		k.add(d, owner)
+	}
+}

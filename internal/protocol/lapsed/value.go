@@ -1,0 +1,47 @@
+package lapsed
+
+import (
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
+)
+
+// Details is what a lapsed value says beside its JSON object.
+type Details struct {
+	// Final says that an epoch has taken the value. Until then its document is only hidden, and may come back.
+	Final    bool
+	Deadline time.Time
+	TTL      time.Duration
+	// Counters has a JSON pointer to each field that is increments alone.
+	Counters []string
+}
+
+// ValueOf is how a list has it, but for how long it is kept.
+func ValueOf(key string, l crdt.Lapsed, final bool) segment.Value {
+	v := segment.Value{Key: key, Value: string(l.Doc), Change: l.Change, Time: l.Time}
+	b := wire.AppendVarint(wire.AppendVarint(wire.AppendBool(nil, final), l.TTL), l.Deadline-l.Time-l.TTL)
+	for _, p := range l.Counters {
+		b = wire.AppendString(b, p.Pointer())
+	}
+	if v.Details = string(b); len(l.Counters) > 0 { // a list shows equal values once, but equal increments add up
+		v.Field = "+" + l.Change.String()
+	}
+	return v
+}
+
+// DetailsOf reads those of a value in a list of lapsed ones.
+func DetailsOf(v *segment.Value) (d Details) {
+	r := wire.NewReader(v.Details)
+	d.Final = r.Bool()
+	ttl := r.Varint()
+	d.Deadline, d.TTL = time.UnixMilli(v.Time+ttl+r.Varint()).UTC(), time.Duration(min(ttl, maxTTL.Milliseconds()))*time.Millisecond
+	for r.Len() > 0 && r.Err() == nil {
+		d.Counters = append(d.Counters, r.Text())
+	}
+	return d
+}
+
+// maxTTL is more than any write can ask for, and keeps a wrong clock's arithmetic within a [time.Duration].
+const maxTTL = 200 * 365 * 24 * time.Hour

@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// Lapsed is the node's part in keeping the values that deadlines take.
+func (r *Replica) Lapsed() *lapsed.Keeper { return r.lapsed }
+
+func (r *Replica) openLapsed() (err error) {
+	r.lapsed, err = lapsed.Open(r.host, r.cfg.Store.Name, r.cfg.Store.FS, r.log, r.cfg.Lapsed, lapsing{r})
+	return err
+}
+
+// foldKeeping returns the work of a fold, and what must follow it on the loop. That calls
+// done only once what has lapsed is safe, or else has the node fold again: see package lapsed.
+func (r *Replica) foldKeeping(parent epoch.ID, plan epoch.Plan, refold bool) (
+	fold func(context.Context) (epoch.ID, error), ended func(id epoch.ID, took time.Duration, done func(refold bool)),
+) {
+	if !r.keepsLists() {
+		fold = func(ctx context.Context) (epoch.ID, error) { return r.store.Fold(ctx, parent, plan) }
+		return fold, func(_ epoch.ID, _ time.Duration, done func(bool)) { done(false) }
+	}
+	spool := r.lapsed.Begin(parent.Number+1, refold)
+	fold = func(ctx context.Context) (epoch.ID, error) {
+		id, err := r.store.FoldKeeping(ctx, parent, plan, spool)
+		if err = spool.End(id, err); err != nil {
+			return epoch.ID{}, err
+		}
+		return id, nil
+	}
+	return fold, func(id epoch.ID, took time.Duration, done func(bool)) { r.lapsed.Folded(spool, id, took, done) }
+}
+
+// lapsing is the replica as package lapsed sees it.
+type lapsing struct{ *Replica }
+
+func (r lapsing) Peers() (peers []lapsed.Peer) {
+	for _, m := range r.holders() {
+		if m.Name != r.cfg.Store.Name && !m.Removed {
+			peers = append(peers, lapsed.Peer{Name: m.Name, Outdated: m.Old, InTouch: m.InTouch})
+		}
+	}
+	return peers
+}
+
+func (r lapsing) Ask(depot string, request []byte, wait time.Duration, done func([]byte, error)) {
+	r.ask.Ask(depot, append([]byte{askLapsed}, request...), wait, done)
+}
+
+func (r lapsing) Epoch() (epoch.ID, *snapshot.Manifest) { return r.epoch, r.manifest }
+func (r lapsing) Proposed(id epoch.ID) bool             { return r.compact.Needs(id) || r.newest() == id }
+func (r lapsing) InMajority() bool                      { return r.inMajority() }
+func (r lapsing) Kept(owner string) bool                { return r.aside.Kept(lapsedOf(owner)) }
+func (r lapsing) Lost(owner string) bool                { return r.aside.Lost(lapsedOf(owner)) }
+
+func (r lapsing) Add(owner string, values []segment.Value) error {
+	return r.aside.Add(lapsedOf(owner), values)
+}
+
+func lapsedOf(owner string) aside.List { return aside.List{Reason: api.ReasonLapsed, Owner: owner} }
+
+// pendingValues is [aside.Pending]. A value counts as lapsed from its deadline on, so that none is ever out of every read and every list.
+func pendingValues(v *view.View, l aside.List, prefix, from string, limit, bytes int) (values []segment.Value, last string, err error) {
+	if l.Reason != api.ReasonLapsed {
+		return nil, "", nil
+	}
+	found, last, err := v.Lapsing(context.Background(), l.Owner, prefix, from, limit, bytes) // it is bounded
+	for _, one := range found {
+		values = append(values, lapsed.ValueOf(one.Key, one.Lapsed, false))
+	}
+	return values, last, err
+}
