@@ -634,6 +634,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [The restore runbook's check succeeds if the depot's node is not answering](bug-restore-gate-passes-at-a-stopped-only-depot.md) |
 | 3 | broken promise | [A retry that an epoch holds without what it builds on is neither shown nor listed](bug-retry-that-waits-in-an-epoch-is-not-listed.md) |
 | 3 | broken promise | [A depot went on saying that its certificate was revoked, after it had been renewed](bug-revoked-alarm-outlasts-the-renewal.md) |
+| 3 | broken promise | [A depot with a right clock can have its expired documents quarantined, though they raced nothing](bug-right-clock-is-doubted-and-expired-values-are-listed.md) |
 | 3 | broken promise | [A depot that keeps retrying an unreadable table can take over a minute to hand over its writes](bug-salvage-retries-hold-up-a-damaged-depots-writes.md) |
 | 3 | broken promise | [The runbook for a lost majority left a survivor unable to start, if its third step was run twice](bug-second-follow-line-stops-a-survivor.md) |
 | 3 | broken promise | [A write that was due is listed as expired if its depot writes again in sight of a shorter deadline](bug-second-write-gets-a-due-write-listed.md) |
