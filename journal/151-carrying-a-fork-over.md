@@ -42,5 +42,5 @@ Each key that is carried leaves a mark of about 150 bytes, until the operator de
 ## What is left
 
 - What is listed is ordinary documents under `fork/listed/`, which cannot be retried as quarantine entries can.
-- Superseded and lapsed values come only from a running node, and not from a backup.
+- The superseded values of a side that runs the release before come only from a running node, and not from a backup.
 - A depot that had some of the forked side's increments before the fork's epoch, and joins the kept side after the run, brings them a second time. The runbook says to gather such depots first.

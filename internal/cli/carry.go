@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/cli/fork"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
 )
@@ -49,13 +50,20 @@ Both sides are unpacked in the temporary folder. Only the URLs that you give are
 			run.Aside = keptAside(ctx, source, c.another(from, fromToken, client.WithRetryFor(0)))
 			forked, err = c.copyOf(ctx, source)
 		} else {
-			c.notef("Superseded and lapsed values are carried over only from a running node. They stay in %s.", from)
 			forked, err = c.openCopy(ctx, from)
 		}
 		if err != nil {
 			return fmt.Errorf("read the forked side: %w", err)
 		}
 		defer forked.Close()
+		if run.Aside == nil {
+			if run.Segments, err = forked.KeptAside(); err != nil {
+				return fmt.Errorf("read the forked side's lists: %w", err)
+			}
+			if forked.Format() == epoch.Format8 {
+				c.notef("If %s is from the release before, its superseded values are left there. They are carried over from a running node.", from)
+			}
+		}
 		if base != "" {
 			if then, err = c.openCopy(ctx, base); err != nil {
 				return fmt.Errorf("read --base: %w", err)

@@ -189,6 +189,11 @@ func TestCarryingOverSparesWhatClientsWriteMeanwhile(t *testing.T) {
 }
 
 func TestWhatTheForkedSideHadSetAsideIsListed(t *testing.T) {
+	t.Run("from a node", func(t *testing.T) { carryWhatWasSetAside(t, true, `crane {"by":"alpha"}`) })
+	t.Run("from a backup", func(t *testing.T) { carryWhatWasSetAside(t, false, `crane/by "alpha"`) })
+}
+
+func carryWhatWasSetAside(t *testing.T, fromNode bool, superseded string) {
 	p := newParting(t)
 	p.play(`put crane {"by":"nobody"}`, `put gate {}`)
 	p.part()
@@ -210,11 +215,15 @@ func TestWhatTheForkedSideHadSetAsideIsListed(t *testing.T) {
 	})
 
 	forked := beta.URL
+	if !fromNode {
+		forked = filepath.Join(t.TempDir(), "backup")
+		atBeta.run("backup "+forked, exitOK)
+	}
 	p.depot = nodetest.Found(t)
 	p.flags = "--url " + p.depot.URL
 	p.changeSides()
 	p.play("compact", "carry-over --from "+forked)
-	p.has(map[string]string{"crane": `{"by":"beta"}`, "gate": "{}"}, `crane {"by":"alpha"}`, "gate ", `gate {"open":true}`)
+	p.has(map[string]string{"crane": `{"by":"beta"}`, "gate": "{}"}, superseded, "gate ", `gate {"open":true}`)
 }
 
 func TestADisputedDocumentOfAnySizeIsListed(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -62,8 +63,10 @@ type Step struct {
 type Carry struct {
 	// Forked and Kept are the two sides at one moment. Base is from before the fork, and may be nil.
 	Forked, Kept, Base *view.View
-	// Aside yields the forked side's values that no view has, such as superseded ones. It may be nil.
-	Aside iter.Seq2[api.QuarantineEntry, error]
+	// Aside yields the forked side's values that no view has, such as superseded ones, as a node of any release
+	// lists them. It is nil if there is no node to ask, and Segments has them as a backup does.
+	Aside    iter.Seq2[api.QuarantineEntry, error]
+	Segments []segment.Value
 	// To is the kept side, and Now its clock.
 	To     *client.Client
 	Now    func() (time.Time, error)

@@ -2,6 +2,7 @@ package fork
 
 import (
 	"context"
+	"encoding/json"
 	"maps"
 	"slices"
 
@@ -22,6 +23,11 @@ func (c *Carry) readHeld(ctx context.Context) (map[string][]Listed, error) {
 	}
 	if err := eachQuarantined(ctx, c.Kept, func(e api.QuarantineEntry) { shared[e.ID] = e.Change == "" }); err != nil {
 		return nil, err
+	}
+	for _, v := range c.Segments {
+		if v.Change == (clock.Dot{}) || !c.clocks.kept.Covers(v.Change) {
+			held[v.Key] = append(held[v.Key], Listed{Key: v.Key, Why: wasAside, Field: v.Field, Value: json.RawMessage(v.Value), Node: v.Node})
+		}
 	}
 	if err := eachQuarantined(ctx, c.Forked, add); err != nil || c.Aside == nil {
 		return held, err

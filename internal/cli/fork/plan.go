@@ -34,6 +34,7 @@ const (
 	holdsNull      = "no patch can set a field to null"
 	changedAgain   = "the forked side changed the document again after it was carried over"
 	wasQuarantined = "the forked side had it in quarantine"
+	wasAside       = "the forked side had it as a superseded or lapsed value"
 	wasBeaten      = "the forked side had it as a conflict"
 )
 

@@ -1,15 +1,19 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/daemon/lists"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -18,6 +22,7 @@ import (
 type Backup struct {
 	*view.View
 	dir    string
+	disk   vfs.FS
 	unlock io.Closer
 	store  *store.Store
 }
@@ -25,7 +30,7 @@ type Backup struct {
 // OpenBackup unpacks a backup into the temporary folder, until it is closed.
 func OpenBackup(ctx context.Context, in io.Reader) (*Backup, error) {
 	return openCopy(ctx, func(_ string, cfg store.Config) error {
-		_, err := backup.Restore(ctx, cfg, in)
+		_, err := backup.RestoreWithLists(ctx, cfg, in, lists.Restorer(cfg.FS))
 		return err
 	})
 }
@@ -50,21 +55,45 @@ func openCopy(ctx context.Context, fill func(dir string, cfg store.Config) error
 			_ = b.Close() // the first error is the one to report
 		}
 	}()
-	var disk vfs.FS
-	if disk, b.unlock, err = vfs.OS(b.dir); err != nil {
+	if b.disk, b.unlock, err = vfs.OS(b.dir); err != nil {
 		return nil, err
 	}
 	quiet := slog.New(slog.DiscardHandler)
-	if err := fill(b.dir, storeConfig(disk, "", quiet)); err != nil {
+	if err := fill(b.dir, storeConfig(b.disk, "", quiet)); err != nil {
 		return nil, err
 	}
-	cfg := storeConfig(disk, "", quiet)
+	cfg := storeConfig(b.disk, "", quiet)
 	cfg.Applied = func([]crdt.Span) {}
 	if b.store, err = store.Open(ctx, cfg); err != nil {
 		return nil, err
 	}
 	b.View, err = b.store.RawView()
 	return b, err
+}
+
+// KeptAside returns the values that its segments have, and that nobody has settled.
+func (b *Backup) KeptAside() (values []segment.Value, err error) {
+	folder, err := segment.Open(b.disk, "")
+	if err != nil {
+		return nil, err
+	}
+	settled := map[segment.Serial]bool{}
+	ids, _ := folder.List()
+	for _, id := range ids {
+		s := folder.Get(id)
+		some, err := s.All()
+		if err != nil {
+			return nil, err
+		}
+		for _, v := range some {
+			v.Node = cmp.Or(v.Node, s.Owner)
+			values = append(values, v)
+		}
+		for _, t := range s.Tombstones {
+			settled[t.Serial] = true
+		}
+	}
+	return slices.DeleteFunc(values, func(v segment.Value) bool { return settled[v.Serial()] }), folder.Damage()
 }
 
 // Close deletes what was unpacked.
