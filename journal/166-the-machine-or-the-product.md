@@ -35,7 +35,7 @@ A day old, healed 30 minutes into an epoch, with writes running. The floor is 9.
 | 102 | and polls spread out | 34.3 | 45, 115 ms | 234 ms | 3.3 s | 0.16 ms | 455 MiB |
 | 103 | the same | 34.0 | 38, 155 ms | 223 ms | 3.5 s | 0.81 ms | 470 MiB |
 
-With two minutes of each hour as its ageing, this took 28 to 32 s, on another machine. Writes miss their bound of 50 ms in every run.
+With two minutes of each hour as its ageing, earlier runs took 28 to 32 s. Writes miss their bound of 50 ms in every run.
 
 The gauges showed the load 50 to 130 ms late in nearly every second, on cores that were half idle. All depots polled and sampled in step. Spreading those, and collecting garbage less often, brought it to 40 to 66 ms;
 we did not measure the two apart. That is still over the limit of 25 ms, and its cause is not known.
