@@ -1,3 +1,7 @@
+// The race detector adds to what is allocated, and would make these tests take an hour.
+
+//go:build !race
+
 package rig
 
 import (
