@@ -114,6 +114,40 @@ func TestWritesThatNearlyFillAThinUplinkHaveSpreadAMinuteAfterTheLast(t *testing
 	}
 }
 
+// One copy of the writes takes the uplink almost as long as they take to make.
+func TestSteadyWritesCrossAGeostationaryUplinkInAMinute(t *testing.T) {
+	swarm := newSwarmOf(t, 9)
+	for _, d := range swarm {
+		d.node.Path = simnet.GEO
+	}
+	thin := swarm[8]
+	thin.world.Run(40 * time.Second)
+	thin.node.Path.UplinkBytesPerSec = 1_000_000 / 8
+	thin.putPhotosEvery(100*time.Millisecond, 600, 16_000)
+	thin.spread(swarm, time.Minute)
+}
+
+func TestABusyWriterOnAWideUplinkGoesBackToStreaming(t *testing.T) {
+	for _, path := range []simnet.Path{simnet.LEO, simnet.GEO} {
+		swarm := newSwarmOf(t, 9)
+		for _, d := range swarm {
+			d.node.Path = path
+		}
+		d := swarm[8]
+		d.uplink, d.node.Path.UplinkBytesPerSec = 100e6/8, 100e6/8
+		d.restartOn(d.disk)
+		awaitCurrent(swarm...)
+		d.world.CutOff(d)
+		d.putPhotosEvery(100*time.Millisecond, 150, 16_000)
+		d.world.Heal()
+		d.putPhotosEvery(100*time.Millisecond, 400, 16_004)
+		streamedTo := slices.DeleteFunc(slices.Clone(swarm), func(o *depot) bool { return o.relay.Stats().SpanBytesIn < 500_000 })
+		if len(streamedTo) < 4 {
+			t.Errorf("after 40 s only %d neighbours have been streamed to", len(streamedTo))
+		}
+	}
+}
+
 func TestSteadySmallWritesAreStreamedOnASoundLinkThoughANeighbourIsSilent(t *testing.T) {
 	swarm := newSwarmOf(t, 9)
 	d := swarm[8]

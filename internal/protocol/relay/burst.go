@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -36,18 +37,54 @@ func (o *server) goesByRun(s *subscription) bool {
 	return upTo.Writer == s.writer.id && s.cursor < upTo.Seq && o.isWary(s.writer)
 }
 
-// startOfRun is where a run for s should begin. One of a burst begins early enough to do for
+// hasBurst reports that some of a writer's changes have had to go as a run for want of uplink.
+func (o *server) hasBurst(w *writerState) bool { return o.burst.runsUpTo.Writer == w.id }
+
+// outruns reports that this node has written so much beyond a subscription's cursor that streaming it to every neighbour
+// would fill the uplink for long. A run must then take its place, even straight after another.
+func (o *server) outruns(s *subscription) bool {
+	w, t := s.writer, o.transfer
+	if !w.isOwn || s.cursor >= w.have || len(o.peers) < 2 {
+		return false
+	}
+	// Pongs also queue in the neighbours' own uplinks, which can make a wide one seem full. So the operator's word comes first.
+	if told := t.Uplink.KnownBytesPerSec(); told > 0 && !w.keepsOver(int(told*longestCatchUp.Seconds())/len(o.peers), s.cursor) {
+		return false
+	}
+	if o.hasBurst(w) && (o.isWary(w) || t.UplinkWasFull()) && o.isLongGap(w, s.cursor) {
+		return true
+	}
+	// The last run's bytes for each change are fewer than a stream's, so in doubt it streams.
+	i := slices.IndexFunc(w.runs, func(u *run) bool { return u.state == held && u.from < s.cursor && u.to >= s.cursor })
+	if i < 0 {
+		return false
+	}
+	bytes := float64(w.runs[i].size) * float64(w.have-s.cursor) / float64(w.runs[i].to-w.runs[i].from)
+	return t.Outlasts(bytes*float64(len(o.peers)), longestCatchUp)
+}
+
+// startOfRun is where a run for s should begin. After a burst it begins early enough to do for
 // the other neighbours too, so long as most of it is still new to this one.
 func (o *server) startOfRun(s *subscription) clock.Seq {
 	from, w := s.cursor, s.writer
-	if o.goesByRun(s) {
+	if o.hasBurst(w) {
 		for _, other := range w.subscriptions {
-			if at := o.position(other); at < from && o.inStep(other.peer) && s.cursor-at <= w.have-s.cursor {
+			if at := w.afterRuns(o.position(other)); at < from && o.inStep(other.peer) && s.cursor-at <= w.have-s.cursor {
 				from = at
 			}
 		}
 	}
 	return from
+}
+
+// afterRuns is where the runs that are held can take a neighbour. One that has yet to finish the last needs no part of it in the next.
+func (w *writerState) afterRuns(at clock.Seq) clock.Seq {
+	for _, u := range w.runs { // oldest first
+		if u.state == held && u.extends(at) {
+			at = u.to
+		}
+	}
+	return at
 }
 
 // mustWait reports that no more own changes may be added to the batches in hand.

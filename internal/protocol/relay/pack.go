@@ -43,8 +43,11 @@ type packed struct {
 
 // supplyRun offers a neighbour a run from its cursor: one that is held, or else a new one.
 func (o *server) supplyRun(s *subscription) {
+	s.cursor = max(s.cursor, o.position(s)) // it may have had some from others while it waited, and the run will begin no earlier
 	for _, u := range s.writer.runs {
-		if u.state == held && (u.suits(s.cursor) || u.extends(s.cursor) && o.goesByRun(s)) && o.inStep(s.peer) {
+		// One that is mostly a repeat costs this node nothing, so long as other neighbours are fetching it.
+		isShared := u.extends(s.cursor) && o.goesByRun(s) && slices.ContainsFunc(o.peers, u.isOfUseTo)
+		if u.state == held && (u.suits(s.cursor) || isShared) && o.inStep(s.peer) {
 			o.handOver(u, s)
 			offerSequels(u, s.peer)
 			return

@@ -14,14 +14,18 @@ import (
 // what the uplink delivers. Until that is ample, it keeps only a few seconds of such blocks on their way,
 // and gives out no piece twice while it has first copies to give.
 
-// gauge is what the uplink has lately been seen to deliver. It is never more than the truth.
+// gauge is what the uplink has lately been seen to deliver.
 type gauge struct {
-	bytesPerSec float64
-	seenAt      time.Time
-	flights     []*flight // oldest first
+	// bytesPerSec may be half as much again as the truth, since blocks that were almost there count in full. The other is never more.
+	bytesPerSec, sureBytesPerSec float64
+	seenAt                       time.Time
+	flights                      []*flight // oldest first
 	// landedBytes have both left and arrived since countedFrom. That measures a steady stream of small frames.
 	landedBytes int
 	countedFrom time.Time
+	// quickest is the least time that a flight has taken, and queueing a running average of what they take beyond it.
+	quickest, queueing time.Duration
+	fullUntil          time.Time
 }
 
 // flight is a block that has been let go, and is not known to have arrived.
@@ -32,7 +36,7 @@ type flight struct {
 	// aheadBytes is those of all the flights when it was let go, its own included.
 	aheadBytes int
 	at         time.Time
-	// Frames leave at any moment, so one that is ahead may be almost there. It counts only with all of its time, from since.
+	// One that is ahead may be almost there. It surely counts only with all of its time, from since. Frames are judged by that alone.
 	isFrame bool
 	since   time.Time
 	// overtaken means that a much later flight has landed, so it is its link that is slow, and not the uplink.
@@ -51,7 +55,19 @@ func (t *Transfer) provenBytesPerSec() float64 {
 func (t *Transfer) UplinkIsAmple() bool { return t.provenBytesPerSec() >= ampleBytesPerSec }
 
 // UplinkIsWide reports that it has lately been seen to deliver so much that streamed changes need not be timed.
-func (t *Transfer) UplinkIsWide() bool { return t.provenBytesPerSec() >= wideBytesPerSec }
+// One that has been full is at its limit, so only the sure figure will do.
+func (t *Transfer) UplinkIsWide() bool {
+	hasBeenFull := t.host.Now().Before(t.gauge.fullUntil.Add(proofLasts))
+	return t.provenBytesPerSec() >= wideBytesPerSec && (!hasBeenFull || t.gauge.sureBytesPerSec >= wideBytesPerSec)
+}
+
+// UplinkWasFull reports that flights have lately queued. What the uplink delivered is then about all that it can.
+func (t *Transfer) UplinkWasFull() bool { return t.host.Now().Before(t.gauge.fullUntil) }
+
+// Outlasts reports that so many bytes are known to need over d of the uplink.
+func (t *Transfer) Outlasts(bytes float64, d time.Duration) bool {
+	return t.UplinkWasFull() && bytes > t.provenBytesPerSec()*d.Seconds()
+}
 
 // mayClog is false for a set that goes to one peer only. That asks for nothing twice, and for no more than its link delivers.
 func (s *Set) mayClog() bool {
@@ -59,12 +75,12 @@ func (s *Set) mayClog() bool {
 }
 
 func (s *Set) isRationed() bool {
-	return s.mayClog() && (!s.t.UplinkIsAmple() || s.Clogs && !s.t.UplinkIsWide())
+	return s.mayClog() && (!s.t.UplinkIsAmple() || s.Clogs && (!s.t.UplinkIsWide() || s.t.UplinkWasFull()))
 }
 
 // isGauged reports whether a set's blocks are to be timed. They are until the uplink has shown itself wide, and before that proof runs out.
 func (s *Set) isGauged() bool {
-	return s.mayClog() && (!s.t.UplinkIsWide() || s.t.proofIsOld())
+	return s.mayClog() && (s.Clogs || !s.t.UplinkIsWide() || s.t.proofIsOld())
 }
 
 func (t *Transfer) proofIsOld() bool { return t.host.Now().Sub(t.gauge.seenAt) > proofLasts/2 }
@@ -123,7 +139,7 @@ func (t *Transfer) takeOff(s *Set, l *link, bytes int, isFirstCopy bool) *flight
 		g.landedBytes, g.countedFrom = 0, f.at
 	}
 	f.since = f.at
-	if i := slices.IndexFunc(t.gauge.flights, func(other *flight) bool { return other.isFrame && !other.overtaken }); i >= 0 {
+	if i := slices.IndexFunc(t.gauge.flights, func(other *flight) bool { return !other.overtaken }); i >= 0 {
 		f.since = t.gauge.flights[i].at
 	}
 	if isFirstCopy {
@@ -146,15 +162,35 @@ func (t *Transfer) land(f *flight) {
 		delivered -= earlier.bytes
 		earlier.overtaken = earlier.overtaken || f.at.Sub(earlier.at) > overtakenAfter
 	}
-	rate := float64(delivered) / max(now.Sub(f.since), shortestProof).Seconds()
+	over := func(bytes int, from time.Time) float64 {
+		return float64(bytes) / max(now.Sub(from), shortestProof).Seconds()
+	}
+	sure := over(delivered, f.since)
 	if !f.at.Before(g.countedFrom) {
 		g.landedBytes += f.bytes
-		rate = max(rate, float64(g.landedBytes)/max(now.Sub(g.countedFrom), shortestProof).Seconds())
+		sure = max(sure, over(g.landedBytes, g.countedFrom))
 	}
+	rate := sure
+	if !f.isFrame {
+		rate = max(sure, over(delivered, f.at))
+	}
+	g.sureBytesPerSec = max(min(g.sureBytesPerSec, t.provenBytesPerSec()), sure)
 	if rate >= t.provenBytesPerSec() || rate >= ampleBytesPerSec && t.proofIsOld() {
 		g.bytesPerSec, g.seenAt = rate, now
 	}
+	if !f.overtaken {
+		g.noteTook(now.Sub(f.at), now)
+	}
 	t.endFlights(func(other *flight) bool { return other == f })
+}
+
+func (g *gauge) noteTook(took time.Duration, now time.Time) {
+	if g.quickest == 0 || took < g.quickest {
+		g.quickest = took
+	}
+	if g.queueing += (took - g.quickest - g.queueing) / 8; g.queueing > fullQueueing {
+		g.fullUntil = now.Add(fullLasts)
+	}
 }
 
 func (t *Transfer) endFlights(which func(*flight) bool) {

@@ -44,6 +44,8 @@ const (
 	ampleBytesPerSec, proofLasts, flyingTime = 32 << 10, 5 * time.Minute, 4 * time.Second
 	// One that has delivered wideBytesPerSec may be given any stream of changes. Below that, a stream to eight neighbours can fall minutes behind.
 	wideBytesPerSec = 192 << 10
+	// An uplink counts as full for fullLasts after flights have queued for fullQueueing. That is more than lost packets add on a geostationary path.
+	fullQueueing, fullLasts = 1500 * time.Millisecond, 30 * time.Second
 	// proveWithin is how long a request for a repeat waits for such a proof, before it is refused.
 	proveWithin = 1500 * time.Millisecond
 	// longestFlight is how long a block counts as on its way, so that a stuck neighbour does not hold up the others.
