@@ -306,6 +306,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A slow batch set its deadlines by a clock that had been corrected meanwhile, and nothing postponed them](bug-slow-write-keeps-a-corrected-clock.md) |
 | 2 | lost data | [An epoch at a sole voter whose clock was ahead deleted every document whose deadline that clock had passed](bug-sole-voter-with-a-fast-clock-expires-live-documents.md) |
 | 2 | lost data | [Two fast clocks of five destroy live documents everywhere, once two right depots are offline](bug-two-fast-clocks-of-five-destroy-live-documents.md) |
+| 2 | lost data | [Two fast clocks of five hide live documents and free a live hold, while two right depots are offline](bug-two-fast-clocks-of-five-free-a-live-hold.md) |
 | 2 | lost data | [In two rare races, an acknowledged value ended up neither shown nor listed](bug-value-vanishes-from-the-quarantine.md) |
 | 2 | lost data | [A deadline from a slow clock is never postponed if a later verdict brings it back into force](bug-verdict-brings-back-a-slow-deadline.md) |
 | 2 | lost data | [A damaged depot gave up a write that then reached another depot, and the replicas differed](bug-write-given-up-though-a-depot-holds-it.md) |
@@ -509,6 +510,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [After a slow write, the counts of lost and of unshared writes can be too high by a thousand or more](bug-skipped-change-numbers-are-counted-as-writes.md) |
 | 3 | wrong answer | [A slow conditional batch that a rival had beaten got 409, and was told that its condition held](bug-slow-claim-is-told-that-its-condition-holds.md) |
 | 3 | wrong answer | [A depot that restarts quickly with a very slow clock cuts up to 30 s off a `ttl`](bug-slow-clock-at-a-quick-restart-shortens-a-ttl.md) |
+| 3 | wrong answer | [A slow depot that reboots cut off shows an expired hold again](bug-slow-depot-that-reboots-alone-shows-an-expired-hold.md) |
 | 3 | wrong answer | [A fold that waits for an unsure deadline brings an expired document back](bug-spared-document-comes-back-at-a-fold.md) |
 | 3 | wrong answer | [After a start that could not flush, writes that damage then took from the log were reported without a count](bug-start-does-not-record-the-writes-that-it-read.md) |
 | 3 | wrong answer | [`status --wait` at a busy depot raised a false alarm that a copy had gone, and stalled for ten seconds](bug-status-wait-raises-a-false-alarm-of-a-lost-copy.md) |

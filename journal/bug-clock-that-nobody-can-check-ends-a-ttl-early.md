@@ -30,6 +30,17 @@ That has no fix. A depot that was really off for three hours reads the same disk
 A lone depot could list such documents in place of dropping them, as [a depot in a swarm does](bug-slow-clock-mended-between-starts-shortens-a-ttl.md). But that one doubts only the short time before its clock is checked, and a lone depot's never is.
 It would list every document with a `ttl` that lived through any stop of over a minute, with a right clock too. So that was not done. Start a lone depot only once its machine's clock has been set.
 
+## The two histories
+
+A depot takes a booking for two hours, and its machine is switched off. It starts with nobody to ask, and its clock reads three hours later.
+
+1. It was off for three hours. The booking has expired.
+2. It was off for a minute, and its clock was put forward. The booking is live.
+
+## A second look
+
+The kernel can say whether a time service has set the clock since the boot. That does not help: in the second history it may be just what moved the clock, which had been slow before. No other witness outlasts a reboot.
+
 ## What it cost
 
 Nothing.

@@ -1,6 +1,6 @@
 # A depot that is cut off says that it is fresh until it notices, which takes some seconds
 
-**Status:** given up
+**Status:** limit
 
 **Rank:** 3, broken promise
 
@@ -21,6 +21,17 @@ A node is fresh for as long as its lease lasts, and only silence ends that.
 In the first moments of a cut, a node has received exactly what it would have with no cut, so it must answer alike in both cases. To be right, it would have to hold each answer until a majority had replied, or else mark it stale.
 Every read would then wait for a satellite's round trips, and at a cut for a timeout, where the third promise is that a depot goes on answering from its own disk. Or every answer would be stale, and the mark would say nothing.
 A shorter lease narrows the gap and cannot close it.
+
+## The two histories
+
+1. C's link is cut at noon, and A takes a write a moment later.
+2. No link is cut, and nobody writes. C's next heartbeat is lost once, and sent again.
+
+Until that heartbeat is overdue, C has received the same frames in both. It must be stale in the first, and fresh in the second.
+
+## A second look
+
+The argument holds for silence. It does not for a link that is closed, as when a depot's only hub stops: the depot then knows that it has no neighbour, and it still said fresh until its lease ran out. It now says `offline` at once (`TestADepotWhoseLinksAreAllClosedIsStaleAtOnce`).
 
 ## The test
 

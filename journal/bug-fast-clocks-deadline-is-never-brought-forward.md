@@ -1,6 +1,6 @@
 # A deadline that was set by a fast clock stays too late, even after that clock is mended
 
-**Status:** given up
+**Status:** limit
 
 **Rank:** 3, wrong answer
 
@@ -25,6 +25,23 @@ For one that started cut off, a fix was made and then undone. It wrote each such
 
 Asking that the machine's own clock has been put back does not make it safe. A right clock that slow ones outvote raises the same alarm as a fast one, and its operator sets it back in the same way. The depot sees the same in both histories, and must do the same in both.
 A hold that lasts too long can be deleted, and a booking that has gone cannot be had back. So the deadline stays.
+
+## The two histories
+
+C starts cut off, takes a booking for two hours, and then meets A and B, whose clocks are an hour behind its own. Its operator sets it back. Ninety minutes after the booking, all three machines reboot, and their clocks then read an hour more.
+
+1. C was fast, and the reboot was a power cut of an hour. The booking has expired.
+2. A and B were slow, and the reboot, which took a moment, mended all three. The booking has half an hour to run.
+
+Every disk and clock is the same in both.
+
+## A second look
+
+The first argument was too strong. Without that reboot, both histories want the same: that the booking ends two real hours after it was made. A depot could give them that, by moving the deadline back with its clock.
+It would then be wrong only in the second history above, and no more so than [any write of a slow majority's](bug-slow-majority-shortens-a-ttl.md).
+
+So one of the two must be wrong, but the choice is ours, and this is its price. The promises say that no deadline is ever made earlier than its write made it. A hold that ends early can be granted twice, and one that ends late can be seen in `expires`, and renewed.
+If that promise is ever given up, the change is small: `Change.Postpone` takes back no more than was put off, and would lose that bound.
 
 ## What it cost
 

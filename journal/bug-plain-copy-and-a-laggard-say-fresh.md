@@ -1,6 +1,6 @@
 # A depot whose whole disk is put back and a laggard make a majority, and say that an old epoch is fresh
 
-**Status:** given up
+**Status:** limit
 
 **Rank:** 2, wrong answer
 
@@ -24,6 +24,20 @@ We tried the other choice, which is one line in `testify`: count a voter's testi
 After putting back a machine, delete `origin` before you start the node, and it is safe.
 
 A review checked the argument and found no gap in it. It did find that [a copy written over its folder could pass](bug-copy-written-over-its-folder-passes-for-the-original.md). A restart on tmpfs, a new mount of an overlayfs, and a rename or `chown` of the folder were not taken for copies.
+
+## The two histories
+
+An image of C's disk is taken as B is cut off.
+
+1. C writes, and makes an epoch with A. C's machine is then put back to the image, and meets only B.
+2. C is switched off at the moment of the image, and A is destroyed. Later C starts, and meets B.
+
+B and C have the same disks and clocks in both, and hear the same. They must be stale in the first, and fresh in the second.
+
+## A second look
+
+The argument needs an image that is no older than B's last word from C. If it is older, and C wrote anything in between, B shows it that, and C joins again. That is so today.
+If C wrote nothing in between, B could still say "I heard you after your disk says that you stopped". That was not built. It needs B to have stayed up, and a depot that was idle from the image to the cut and not afterwards; and the time in C's record is good only to 20 s.
 
 ## What it cost
 A folder that was only moved counts as a copy too. If the others cannot make a majority without it, and none of them is fresh, all are stale until the absent voters return or an operator vouches for it.

@@ -26,4 +26,4 @@ A fast clock's deadline stays too late again. An Expiry or Touch that has lists 
 
 ## The test
 
-`TestADepotThatSlowClocksOutvoteKeepsItsDeadlines` and `TestAClockSeemsFastOnlyUntilTheTimeLeapsAheadAgain` in `internal/daemon/node`, and `TestNoDeadlineIsMadeEarlierThanItsWriteMadeIt` in `internal/crdt`. The reproduction is `lab/bugs/testdata/right-clocks-deadline-is-brought-forward`.
+`TestADepotThatSlowClocksOutvoteKeepsItsDeadlines` in `internal/daemon/node`, and `TestAClockSeemsFastOnlyUntilTheTimeLeapsAheadAgain` in `internal/replica/walltime`, and `TestNoDeadlineIsMadeEarlierThanItsWriteMadeIt` in `internal/crdt`. The reproduction is `lab/bugs/testdata/right-clocks-deadline-is-brought-forward`.

@@ -1,10 +1,10 @@
 # A slow depot that reboots cut off shows an expired hold again
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
-**Exposed:** It takes a slow clock that is not mended, a reboot while cut off, and an expired document that no epoch has taken. The depot shows it, marked stale, and has its clock alarm. Nothing is lost: a renewal made there is listed as `expired`.
+**Exposed:** It took a slow clock that was not mended, a reboot while cut off, and an expired document that no epoch had taken. Nothing was lost.
 
 **Found by:** a tester who attacked the fix for [two fast clocks of five](bug-two-fast-clocks-of-five-destroy-live-documents.md), on real nodes.
 
@@ -18,12 +18,12 @@ A node that starts alone believes a wall clock that is past its epoch's time, ev
 
 ## The fix
 
-None has been tried. A node could believe its record if neighbours had borne that time out. The earlier fix is kept, since its bug lost documents.
+The record already says when the node was last sure of the time. In a swarm of three voters or more, a node now never starts behind that, just as it never starts behind its epoch.
 
 ## What it cost
 
-Nothing so far.
+A depot that was sure of a fast time, and reboots alone with its clock mended, goes by the fast time until it meets a neighbour. It is stale meanwhile, and has its alarm.
 
 ## The test
 
-`lab/bugs/testdata/slow-depot-that-reboots-alone-shows-an-expired-hold`, which is expected to fail.
+`TestASlowDepotThatRebootsAloneShowsNoExpiredHold` in `internal/replica`. The reproduction is `lab/bugs/testdata/slow-depot-that-reboots-alone-shows-an-expired-hold`.

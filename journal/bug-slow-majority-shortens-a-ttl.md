@@ -37,6 +37,18 @@ If the slow machines are mended across a reboot, they read the same disks and th
 - For clocks that are set while the nodes run, neighbours could say whether their own time has leapt. That tells a mended swarm from one paused machine, though not from all being paused together. It changes the heartbeat.
 - For the second case, an epoch could have a second doubt, which only unsure deadlines go by. That changes the format of an epoch, and helps only if the right clock is among the nine that are sampled.
 
+## The two histories
+
+Three depots agree on the time, and one takes a booking for half an hour. All three machines reboot, and their clocks then read an hour more.
+
+1. They were off for an hour. The booking has expired.
+2. They were an hour slow, and the reboot mended that. The booking is live.
+
+## A second look
+
+That holds across a reboot, and for machines that are all paused together. It does not hold for clocks that are set while the nodes run, and no new heartbeat is needed to tell: a machine that is paused alone loses its links, and these keep theirs.
+A node that sees the time leap on a link which it had before the leap could put off all that it has written since its boot, as a lone depot does. That has not been built. Documents would still read as absent from the leap until their postponement arrived, and an epoch in between would take them.
+
 ## The test
 
 `lab/bugs/testdata/slow-majority-shortens-a-ttl`, which is expected to fail.

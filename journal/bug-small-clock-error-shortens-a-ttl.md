@@ -4,7 +4,7 @@
 
 **Rank:** 3, lost data
 
-**Exposed:** It takes a clock that is off by up to 6 s, or up to 30 s at a depot that has had only one neighbour since it started, or where half or more of the clocks around it, counting its own, are off together. A document may go, or a hold be taken over, that much before its deadline. Use a `ttl` that is well above your clocks' error.
+**Exposed:** It takes a clock that is off by up to a second and a round trip, or up to 30 s at a depot that has had only one neighbour since it started, or where half or more of the clocks around it, counting its own, are off together. A document may go, or a hold be taken over, that much before its deadline. Use a `ttl` that is well above your clocks' error.
 
 **Found by:** the developer of [the fix for larger errors](bug-clock-under-30-s-slow-loses-a-ttl-write.md).
 
@@ -25,6 +25,8 @@ The tolerance has come down from 30 s to 6, which is as far as the readings of a
 It was then made to follow the link, as one second plus the round trip. On quick links that corrected a clock that was 5 s slow, and the reproduction passed. But the same fault showed with a clock 0.9 s slow, and with one 5 s slow in a swarm of two.
 It also made a new one: a right depot beside two that were 3 s slow followed them, so its own deadlines came 3 s early, where they are now right. So it was not kept.
 
+A second look overturned that. A `ttl` needs the depots to agree, and not to be right: one that follows two slow ones has holds that last exactly as long as theirs. So the tolerance now does follow the link ([journal 156](156-one-owner-for-the-time.md)), and `TestAClockThatIsAFewSecondsWrongShortensNoTimeToLive` has the first case above.
+
 ## Why it has no fix
 
 A node sees only when messages leave and arrive. A neighbour's clock that is ahead by some amount looks exactly like a link that is slower by as much in one direction, and quicker in the other. So no node can know the difference to better than half of a round trip. Of two clocks that differ, or of two against two, each side is as likely to be the wrong one. To follow the later side in a tie would let two fast clocks end the right ones' live holds.
@@ -32,6 +34,17 @@ A node sees only when messages leave and arrive. A neighbour's clock that is ahe
 To add the uncertainty to every deadline would keep the document for long enough, but it would then show after its `ttl`, which breaks the other half of the promise. To spare it only in the fold would keep bytes that nobody can read, for a few seconds.
 
 Any tolerance leaves the errors below it, and a smaller one lets more wrong neighbours mislead a right clock. Run a time service at each depot.
+
+## The two histories
+
+A and C have a round trip of one second. C takes a hold for 4 s, and stamps it by its own clock.
+
+1. The clocks agree. Frames take 0.9 s from C to A, and 0.1 s back.
+2. C's clock is 0.8 s slow. Frames take 0.1 s from C to A, and 0.9 s back.
+
+Every frame carries the same times, and arrives at the same reading of its receiver's clock. But the hold's real end is 0.8 s later, by A's clock, in the second.
+
+A larger error between two depots alone can be measured, but not placed. To follow the other would let one wrong clock mislead a right one, so each keeps its own. The reproduction has that case.
 
 ## What it cost
 

@@ -1,10 +1,10 @@
 # Two fast clocks of five hide live documents and free a live hold, while two right depots are offline
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
-**Exposed:** It takes a `ttl`, and depots whose clocks are fast by about the same amount, as from one bad time server. If they are most of a depot's neighbours, it shows documents as absent before their deadlines, and grants claims on them. If they are also most of those that make the next epoch, such a claim stands, and the hold that it took is not listed. Mend a clock as soon as its alarm is raised.
+**Exposed:** It took a `ttl`, and depots whose clocks were fast by about the same amount, as from one bad time server, and were most of a depot's neighbours.
 
 **Found by:** a tester of the fixes, and the developer of [the fix for the epoch](bug-two-fast-clocks-of-five-destroy-live-documents.md), on real nodes.
 
@@ -30,11 +30,17 @@ Keeping a time that had been borne out mended the reads, but [made a depot sure 
 
 An epoch with no doubt would fell the claim. That was rejected on paper: after a power cut, one clock that had stood still looks just like the right one here. It would then fell honest claims, and cut short the time for which unsure deadlines are spared.
 
-## What is left to try
+## The fix
 
-- A node could keep a time only if most of the voters had borne that out, and a ballot that hears most of the voters ahead could release it.
-- A fold could list the hold that a claim takes over, if its deadline lies within the epoch's doubt. That changes the format.
+A time that was sure is not slow. So a node now keeps it, by its steady clock, against any word that it is later: see [journal 156](156-one-owner-for-the-time.md). All three depots show the hold, and refuse the claim.
+
+A machine that reboots while the fast clocks are most of those in reach has no such time. It is then [a clock that nobody can check](bug-clock-that-nobody-can-check-ends-a-ttl-early.md), and it does not move the others.
+The three cases in which an epoch believes fast clocks remain. In each, most clocks are wrong together, as in [a slow majority](bug-slow-majority-shortens-a-ttl.md).
+
+## What it cost
+
+A large swarm whose clocks are all set ahead keeps its old time until the next epoch, with an alarm that says so.
 
 ## The test
 
-`lab/bugs/testdata/two-fast-clocks-of-five-free-a-live-hold`, which is expected to fail.
+`TestTwoFastClocksOfFiveFreeNoLiveHold` in `internal/replica`. The reproduction is `lab/bugs/testdata/two-fast-clocks-of-five-free-a-live-hold`.

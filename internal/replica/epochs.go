@@ -244,12 +244,12 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 func (r *Replica) enterEpoch() {
 	r.epoch, r.manifest = r.store.Epoch()
 	r.catchup.SetEpoch(r.epoch, r.manifest)
-	r.noteEpochsTime(r.manifest)
 	r.members.SetEpoch(r.epoch, r.manifest)
 	r.describeSelf()
 	if r.manifest == nil {
 		return
 	}
+	r.clock.SetEpoch(r.manifest.Time, len(r.manifest.Voters))
 	r.publishOwn()
 	r.relay.SetEpoch(r.epoch, r.manifest.Cut)
 	r.giver.SetEpoch(r.epoch, r.newest() != r.epoch)

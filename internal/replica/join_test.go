@@ -32,6 +32,7 @@ func TestAnEmptyDiskWaitsToBeLevelWithANeighbourButNotForEveryBacklog(t *testing
 	for _, d := range s[:3] {
 		d.busyFor = 20 * time.Second
 	}
+	empty.busyFor = 3 * time.Second // so that word of the backlog comes first, even if a packet is lost
 	empty.await("it serves", func() bool { return !empty.catchup.TurnsClientsAway() })
 	if doc, view := empty.get("j9999"); doc != `{"n":1}` || !view.Stale || !empty.relay.Offered(returner.sync.self) {
 		t.Errorf("it shows %s in %+v", doc, view)

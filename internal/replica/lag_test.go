@@ -57,3 +57,14 @@ func TestADepotThatRestartsBesideAThinUplinkDoesNotWaitForItsBacklog(t *testing.
 		}
 	}
 }
+
+func TestADepotWhoseLinksAreAllClosedIsStaleAtOnce(t *testing.T) {
+	s := newSwarm(t, "a", "b", "c")
+	c := s[2]
+	s[0].node.Kill()
+	s[1].node.Kill()
+	c.await("it has no neighbour", func() bool { return len(c.mesh.Neighbours()) == 0 })
+	if status := c.Status(false); !c.mesh.InMajority() || !status.Stale || status.State != api.StateOffline {
+		t.Errorf("it is %s, and its lease holds: %t", status.State, c.mesh.InMajority())
+	}
+}

@@ -26,7 +26,7 @@ func (r *Replica) newMembers() *membership.Members {
 }
 
 func (r *Replica) rosterChanged() {
-	r.timeOfDay.alone.Store(r.members.Alone())
+	r.clock.SetAlone(r.members.Alone())
 	// The mesh has closed its own links. A bulk link may owe many more pieces.
 	for _, link := range slices.Sorted(maps.Keys(r.links)) {
 		if peer := r.links[link]; peer.Class == host.Bulk && !r.mesh.Admits(peer) {

@@ -57,6 +57,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/membership"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
+	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -77,15 +78,12 @@ type Config struct {
 	// CompactEvery is the time between epochs. Zero compacts only on request.
 	CompactEvery                           time.Duration
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
-	// RanUntil, if set, is a time of day that the node had reached before this start.
-	RanUntil time.Time
-	// Heard, if set, carries on what neighbours had said of the time before this start.
-	Heard *HeardTime
+	// Clocks and ClockWait are as [walltime.Config] explains.
+	Clocks    walltime.Machine
+	ClockWait time.Duration
 	// Origin is what the data folder shows of itself. SaveOrigin, if set, makes it show that from now on. It is called off the loop.
 	Origin     catchup.Origin
 	SaveOrigin func(catchup.Origin) error
-	// Slept, if set, is how long the machine has been asleep in all. It is called on any goroutine.
-	Slept func() time.Duration
 	// Cores is how many the node may use. With the uplink, it sets how many depots a hub serves.
 	Cores int
 	// Machine, if set, is for the node's listing. It is called on the loop.
@@ -143,7 +141,8 @@ type Replica struct {
 	chores         chores
 	tidying        tidying
 	startedAt      time.Time
-	timeOfDay      timeOfDay
+	clock          *walltime.Clock
+	rebut          chore
 	sharing        sharing // of this disk's own changes
 	relaying       sharing // of other depots'
 	leaving        leaving
@@ -161,9 +160,9 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.startedAt = h.Now()
 	r.tokenCheck.read.urgent = true // a thief could keep the node busy
 	r.members = r.newMembers()
-	r.timeOfDay.own, r.timeOfDay.steady, r.timeOfDay.slept = sc.Wall, sc.Now, cfg.Slept
-	r.timeOfDay.remember(cfg.Heard)
-	sc.UnsureOfTime, sc.ClockOutvoted = r.timeOfDay.unsure, r.ClockOutvoted
+	r.clock = walltime.New(walltime.Config{Machine: cfg.Clocks, Name: sc.Name, Wall: sc.Wall, Steady: sc.Now, Wait: cfg.ClockWait, FS: sc.FS, Log: sc.Log})
+	sc.UnsureOfTime = func() bool { return r.clock.Read().Trust < walltime.Sure }
+	sc.ClockOutvoted = func() bool { return r.clock.Read().Outvoted() }
 	sc.Applied, sc.Ingesting, sc.Rejudged, sc.Wall = r.applied, r.ingesting, r.rejudged, r.TimeOfDay
 
 	err := cmp.Or(r.openLists(&sc), r.openLapsed())
@@ -180,7 +179,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	_, manifest := r.store.Epoch()
 	if err = cfg.Follow.admits(manifest); err == nil {
 		r.compact, err = compact.New(h, compact.Config{
-			Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: r.timeOfDay.own, Log: sc.Log, AnyBehind: r.anyBehind,
+			Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: cfg.Store.Wall, Log: sc.Log, AnyBehind: r.anyBehind,
 			MayDiffer: r.mayFoldDifferently,
 		}, sc.FS, candidates{r, r.members})
 	}
@@ -201,7 +200,8 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.giver, r.taker = handin.NewGiver(h, handing{r}, r.transfer.Uplink, sc.Log), handin.NewTaker(h, handing{r}, sc.Log)
 	r.mesh = mesh.New(h, mesh.Config{
 		Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds,
-		UplinkBytesPerSec: cfg.UplinkBytesPerSec, Cores: cfg.Cores, Wall: r.timeOfDay.own, ClockRight: r.clockRight, ClockSure: r.ClockSure,
+		UplinkBytesPerSec: cfg.UplinkBytesPerSec, Cores: cfg.Cores, Wall: cfg.Store.Wall,
+		ClockRight: func() bool { return r.clock.Read().Wall.Right }, ClockSure: func() bool { return r.clock.Read().Wall.Sure },
 		Trails: func(link host.Link) bool { return r.catchup.Trails(link) }, Log: sc.Log,
 	}, neighbours{r})
 	r.rejoin = rejoin.New(h, rejoin.Config{
@@ -224,6 +224,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		cfg.Hub.Swapped(r.epoch.Number, r.store.Clock())() // nobody was watching before this
 	}
 	r.members.Start()
+	r.clock.Start(h, r.store)
 	r.observe()
 	r.catchup.Prove()
 	r.updateState()
@@ -236,6 +237,7 @@ func (r *Replica) Front() *front.Front { return r.front }
 // Close releases the disk. The loop and its jobs must have ended.
 func (r *Replica) Close() error {
 	r.rejoin.Close()
+	r.clock.Close()
 	return r.store.Close()
 }
 
@@ -260,7 +262,7 @@ func (r *Replica) Tick() {
 	r.rejoin.Tick()
 	r.advance()
 	r.members.Tick(r.state == api.StateCurrent)
-	r.readNeighboursClocks()
+	r.clock.Tick(r.surveyClocks)
 	r.tendDeadlines()
 	r.tendDisk()
 	r.watchLeaving()

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
+	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -132,7 +133,7 @@ func (r *Replica) Stats() Stats {
 	unshared := r.Unshared()
 	s.Unshared, s.Unsent = unshared.Changes, unshared.Unsent
 	s.Joined = r.catchup.Stage() == catchup.Joined
-	s.ClockOffset = clockOffset(r.mesh.Neighbours())
+	s.ClockOffset = walltime.Offset(r.mesh.Neighbours())
 	s.Applied, s.Parcels = r.changes.Load(), r.taker.Parcels()
 	s.RejectedEpochs, s.Undecided, s.Damaged = len(r.epochs.rejected), r.store.Undecided(), r.damaged()
 	s.Store, s.Relay, s.Rejoin = r.store.Health(), r.relay.Stats(), r.rejoin.Stats()

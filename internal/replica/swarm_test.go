@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
+	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -47,8 +48,9 @@ type depot struct {
 	noVote          bool
 	follow          Ticket
 	skew            time.Duration // of its wall clock
-	onWall          func()        // if set, is called when its store reads that, as it does for each view
-	seed            *depot        // whom it dials first, if not the founder
+	clocks          walltime.Machine
+	onWall          func() // if set, is called when its store reads that, as it does for each view
+	seed            *depot // whom it dials first, if not the founder
 	overlay         overlay.Options
 	superseded      []store.Superseded
 }
@@ -152,7 +154,7 @@ func (d *depot) start() {
 	var err error
 	d.Replica, err = Open(d.t.Context(), core{d.node, d}, Config{
 		Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{seed}, CompactEvery: d.compactEvery, UplinkBytesPerSec: d.uplink,
-		JoinWithoutMajority: d.withoutMajority, NoVote: d.noVote,
+		Clocks: d.clocks, JoinWithoutMajority: d.withoutMajority, NoVote: d.noVote,
 		Origin: d.folder, SaveOrigin: saveOrigin, Follow: d.follow, Relay: relay.Config{TailBytes: d.tailBytes},
 	})
 	must(d.t, err)

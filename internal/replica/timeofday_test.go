@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
@@ -90,13 +91,23 @@ func TestTwoClocksThatAreSomeSecondsSlowDoNotMoveTwoRightOnes(t *testing.T) {
 	s[0].checkTime("with one right neighbour of three", time.Second)
 }
 
+func (d *depot) sureOfTime() bool { return d.clock.Read().Trust == walltime.Sure }
+
+// staysUp keeps the depot's machine from rebooting, from its next start on.
+func (d *depot) staysUp() {
+	booted := d.node.Now()
+	d.clocks.Uptime = func() (uint64, time.Duration) { return 1, d.node.Now().Sub(booted) }
+}
+
 func TestARestartRemembersThatTheClockIsSomeSecondsWrong(t *testing.T) {
-	now := time.Now()
-	day := timeOfDay{own: func() time.Time { return now.Add(20 * time.Second) }, steady: func() time.Time { return now }}
-	day.remember(&HeardTime{Now: now, Ahead: 20 * time.Second})
-	if got, _ := day.read(); !got.Equal(now) {
-		t.Errorf("it goes by a time that is off by %v", got.Sub(now))
-	}
+	c := newSwarm(t, "a", "b", "c")[2]
+	c.staysUp()
+	c.skew = 20 * time.Second
+	c.restartOn(c.disk)
+	c.world.Run(time.Minute)
+	c.world.Isolate(c.node)
+	c.restartOn(c.disk)
+	c.checkTime("restarted alone", time.Second)
 }
 
 // checkTime requires that the depot goes by the true time, less at most so much.
@@ -148,7 +159,7 @@ func TestADepotThatStartsAloneKnowsThatItsEpochIsPast(t *testing.T) {
 // checkDoubt requires that the depot has an alarm for its clock, and says whether it must be unsure of the time. It refuses nothing.
 func (d *depot) checkDoubt(when string, alarmed, unsure bool) {
 	d.t.Helper()
-	if alarm := d.clockAlarm(); alarm != "" != alarmed {
+	if alarm := d.clock.Alarm(d.mesh.Neighbours()); alarm != "" != alarmed {
 		d.t.Errorf("%s, its alarm is %q", when, alarm)
 	}
 	for _, ttl := range []api.TTL{"", api.Persist, "2h"} {
@@ -215,11 +226,11 @@ func TestSlowDepotsAreNotBorneOutByADepotThatContradictsThem(t *testing.T) {
 	split(c, d, e)
 	d.await("it has met both", func() bool { return d.mesh.InMajority() && len(d.mesh.Neighbours()) == 2 })
 	d.world.Run(time.Minute)
-	if d.SureOfTime() {
+	if d.sureOfTime() {
 		t.Errorf("it is sure of a time that is off by %v", d.TimeOfDay().Sub(d.node.Now()))
 	}
 	d.world.Heal()
-	d.await("it is sure", d.SureOfTime)
+	d.await("it is sure", d.sureOfTime)
 	d.checkTime("once it is sure", time.Second)
 }
 
@@ -243,7 +254,7 @@ func TestASlowDepotIsNotBorneOutByOneThatIsContradicted(t *testing.T) {
 	e.await("it hears of a majority", e.mesh.InMajority)
 	e.world.Run(time.Minute)
 	for _, slow := range s[3:] {
-		if off := slow.TimeOfDay().Sub(slow.node.Now()); slow.SureOfTime() && off.Abs() > time.Second {
+		if off := slow.TimeOfDay().Sub(slow.node.Now()); slow.sureOfTime() && off.Abs() > time.Second {
 			t.Errorf("%s is sure of a time that is off by %v", slow.node.Name, off)
 		}
 	}
@@ -252,7 +263,8 @@ func TestASlowDepotIsNotBorneOutByOneThatIsContradicted(t *testing.T) {
 func TestADepotThatIsCutOffTellsALeapFromASleep(t *testing.T) {
 	c := newSwarm(t, "a", "b", "c")[2]
 	var slept time.Duration
-	c.timeOfDay.slept = func() time.Duration { return slept }
+	c.clocks.Slept = func() time.Duration { return slept }
+	c.restartOn(c.disk)
 	c.world.Run(10 * time.Second)
 	c.world.Isolate(c.node)
 	c.world.Run(time.Minute)
@@ -310,7 +322,7 @@ func TestWatchersHearOfExpiryWhileANodeWaitsToSwap(t *testing.T) {
 func TestWatchersHearOfADocumentThatAnEpochExpires(t *testing.T) {
 	for name, hinder := range map[string]func(c *depot){
 		"its clock is slow":                     func(c *depot) { c.skew = -20 * time.Second },
-		"it is too little slow to be corrected": func(c *depot) { c.skew = -maxClockDrift + 100*time.Millisecond },
+		"it is too little slow to be corrected": func(c *depot) { c.skew = -900 * time.Millisecond },
 		"its search is late": func(c *depot) {
 			c.deadlineSearch.notBefore = c.host.Now().Add(time.Hour)
 			c.cfg.Hub.Reset()
@@ -448,13 +460,13 @@ func TestSlowDepotsThatHaveNoVoteDoNotBearEachOtherOut(t *testing.T) {
 	e.await("it hears of a majority", e.mesh.InMajority)
 	e.world.Run(time.Minute)
 	for _, slow := range s[3:] {
-		if off := slow.TimeOfDay().Sub(slow.node.Now()); slow.SureOfTime() && off.Abs() > time.Second {
+		if off := slow.TimeOfDay().Sub(slow.node.Now()); slow.sureOfTime() && off.Abs() > time.Second {
 			t.Errorf("%s is sure of a time that is off by %v", slow.node.Name, off)
 		}
 	}
 	d.world.Heal()
 	for _, slow := range s[3:] {
-		slow.await("it is sure", slow.SureOfTime)
+		slow.await("it is sure", slow.sureOfTime)
 		slow.checkTime("once it is sure", time.Second)
 	}
 }
@@ -462,7 +474,7 @@ func TestSlowDepotsThatHaveNoVoteDoNotBearEachOtherOut(t *testing.T) {
 func TestADepotThatSlowOnesOutvoteIsNotSureOfTheirTime(t *testing.T) {
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	c, d, e := s[2], s[3], s[4]
-	c.await("it is sure", c.SureOfTime)
+	c.await("it is sure", c.sureOfTime)
 	split(c, d, e)
 	for _, slow := range s[3:] {
 		slow.node.Crash()
@@ -474,12 +486,12 @@ func TestADepotThatSlowOnesOutvoteIsNotSureOfTheirTime(t *testing.T) {
 	}
 	c.await("it is outvoted", func() bool { return c.node.Now().Sub(c.TimeOfDay()) > time.Minute })
 	for range 60 {
-		if c.world.Run(time.Second); c.SureOfTime() && c.node.Now().Sub(c.TimeOfDay()) > time.Minute {
+		if c.world.Run(time.Second); c.sureOfTime() && c.node.Now().Sub(c.TimeOfDay()) > time.Minute {
 			t.Fatalf("it is sure of a time that is off by %v", c.TimeOfDay().Sub(c.node.Now()))
 		}
 	}
 	c.world.Heal()
-	c.await("it is sure", c.SureOfTime)
+	c.await("it is sure", c.sureOfTime)
 	c.checkTime("once it is sure", time.Second)
 }
 
@@ -513,14 +525,14 @@ func TestSlowDepotsThatMeetNoRightClockDoNotBelieveEachOther(t *testing.T) {
 			for range 90 {
 				world.Run(time.Second)
 				for _, d := range slow {
-					if off := d.node.Now().Sub(d.TimeOfDay()); d.SureOfTime() && off > time.Minute {
+					if off := d.node.Now().Sub(d.TimeOfDay()); d.sureOfTime() && off > time.Minute {
 						t.Fatalf("%s is sure of a time that is slow by %v", d.node.Name, off)
 					}
 				}
 			}
 			world.Heal()
 			for _, d := range slow {
-				d.await("it is sure of the right time", func() bool { return d.SureOfTime() && d.node.Now().Sub(d.TimeOfDay()).Abs() < time.Second })
+				d.await("it is sure of the right time", func() bool { return d.sureOfTime() && d.node.Now().Sub(d.TimeOfDay()).Abs() < time.Second })
 			}
 		})
 	}
@@ -537,7 +549,7 @@ func TestALargeSwarmIsSureOfTheTimeSoonAfterAllOfItRestarts(t *testing.T) {
 	}
 	s[1].world.Run(time.Minute)
 	for _, d := range s[1:] {
-		if !d.SureOfTime() {
+		if !d.sureOfTime() {
 			t.Errorf("%s is unsure, with %d neighbours", d.node.Name, len(d.mesh.Neighbours()))
 		}
 	}

@@ -36,10 +36,4 @@ const (
 	spreadWithin = 10 * time.Second
 	// stuckAfter is how long a node may be unable to store changes, before those behind it are cut off.
 	stuckAfter = 10 * time.Second
-	// maxClockOffset is the most that a clock may be off without an alarm. A reading
-	// of a neighbour's clock can be some seconds old when its link is busy [56].
-	maxClockOffset = 30 * time.Second
-	// maxClockDrift is the most that it may be off and still be gone by, since a deadline is wrong by as much as its writer's
-	// clock. It is more than a reading can be off: half of the longest round trip, and the noise that is not followed.
-	maxClockDrift = 6 * time.Second
 )

@@ -126,6 +126,7 @@ func (d *depot) staged(spans []crdt.Span) {
 		d.s.model.add(w, span.Rows)
 		d.noteWrite(w)
 		d.s.noteRecovery(w)
+		d.notePostponement(w)
 		if strings.Contains(span.Rows, crdt.SiftPrefix) {
 			d.s.marks[markSifted]++
 		}

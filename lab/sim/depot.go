@@ -27,6 +27,7 @@ type depot struct {
 	s      *swarm
 	disk   *disk
 	skew   time.Duration // of its wall clock
+	boots  uint64        // since its first
 	noVote bool
 	// waived lets it join without hearing from a majority.
 	waived bool
@@ -138,6 +139,7 @@ func (d *depot) start() {
 		Transfer: transfer.Config{BlockBytes: pick(s, 100, 4096)},
 	}
 	cfg.Aside, cfg.Lapsed = s.asideOptions(), s.lapsedOptions()
+	cfg.Clocks = d.clocks()
 	cfg.SiftEagerly = !s.oneIn(3)
 	cfg.Relay.IngestBytes = pick(s, 1, 1, 256, 1<<20)
 	cfg.Relay.SmallGap = pick[clock.Seq](s, 2, 16, 1024)
@@ -202,6 +204,7 @@ func (d *depot) stop(powerCut bool, downFor time.Duration) {
 	d.run, d.disk.dead = nil, false
 	if powerCut {
 		d.Crash()
+		d.boots++
 		d.disk.Crash()
 	} else {
 		d.Kill()

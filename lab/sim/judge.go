@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/lab/model"
@@ -68,7 +69,8 @@ func (d *depot) asWrite(r *request) model.Write {
 		keys = append(keys, e.Key)
 	}
 	w := describe(r, d.view(keys...), d.misreadsTime())
-	w.UnsureClock = !d.replica.SureOfTime() || d.replica.ClockOutvoted()
+	t := d.replica.Clock().Read()
+	w.UnsureClock = t.Trust < walltime.Sure || t.Outvoted()
 	return w
 }
 

@@ -130,7 +130,7 @@ func (m Marks) Missed() []string {
 	want := []string{
 		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markHeldUp, markWiped, markWipedBesideLaggards, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
 		markConverted, markCrossedFormats, markStayedMixed,
-		markSpilled, markScratchFailed, markOneAway, markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markKeptAside, markDiscarded, markRewritten, markSifted, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
+		markPostponed, markSpilled, markScratchFailed, markOneAway, markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markKeptAside, markDiscarded, markRewritten, markSifted, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
 	}
 	counted := Marks{}
 	counted.count(replica.Stats{})

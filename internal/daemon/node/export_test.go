@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
+	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -21,12 +22,12 @@ func (n *Node) OnLoop(ctx context.Context, f func()) error { return n.onLoop(ctx
 var StartOn = start
 
 // HasAskedTheTime reports whether neighbours have said what it is.
-func (n *Node) HasAskedTheTime() bool { return n.replica.HasAskedTheTime() }
+func (n *Node) HasAskedTheTime() bool { return n.replica.Clock().Read().Source == walltime.Neighbours }
 
 // SureOfTime reports whether other depots have borne out the time that the node goes by, and returns that.
 func (n *Node) SureOfTime() (time.Time, bool) {
-	sure := n.replica.SureOfTime()
-	return n.replica.TimeOfDay(), sure
+	t := n.replica.Clock().Read()
+	return t.Now, t.Trust == walltime.Sure
 }
 
 // MachineUptime is what a node goes by when nothing stands in for its clock.

@@ -37,6 +37,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -132,10 +133,9 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	shares := cfg.Memory.Shares()
 	sc.Overlay.MemtableBytes, sc.Sleep = shares.Memtable, time.Sleep
 	sc.Snapshot.CacheBytes, sc.Snapshot.ReplayBytes = shares.BlockCache, shares.Replay
-	timekeeper := newTimekeeper(n, sc.Name, disk, cfg.Uptime, sc.Log)
 	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,
-		RanUntil: timekeeper.record.lastRan(), Heard: timekeeper.heard(), Slept: timekeeper.slept,
+		Clocks: walltime.Machine{Slept: sleepClock(), Uptime: cfg.Uptime}, ClockWait: cfg.ClockWait,
 		Origin: loadOrigin(disk), SaveOrigin: func(o catchup.Origin) error { return saveOrigin(disk, o) },
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Aside: cfg.Superseded, Lapsed: cfg.Lapsed,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
@@ -144,7 +144,6 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	if err != nil {
 		return nil, errors.Join(err, n.transport.Close(), unlock.Close())
 	}
-	timekeeper.start()
 	n.Front = n.replica.Front()
 	n.Tables = derived.New(derived.Config{
 		Dir: filepath.Join(cfg.DataDir, derivedDir), Front: n.Front, Log: sc.Log,
@@ -169,8 +168,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	if !carried {
 		n.tending.Go(func() { n.keepCarrying(ctx, cfg.DataDir) })
 	}
-	timekeeper.prepare(ctx, cmp.Or(cfg.ClockWait, usualClockWait))
-	n.tending.Go(func() { timekeeper.run(ctx) })
+	<-n.replica.Clock().Ready()
 	return n, nil
 }
 
@@ -215,8 +213,8 @@ func (n *Node) Status(ctx context.Context, fullClock bool) (s api.Status, err er
 		s.Alarms = append(s.Alarms, fmt.Sprintf("%v. The rest of this status is from before that", hung))
 	}
 	n.addStanding(ctx, &s)
-	if now, known := n.replica.TimeKnown(); known {
-		s.Time = now.UTC()
+	if t := n.replica.Clock().Read(); t.Trust > walltime.Doubted {
+		s.Time = t.Now.UTC()
 	}
 	if n.alarms != nil {
 		s.Alarms = append(s.Alarms, n.alarms()...)

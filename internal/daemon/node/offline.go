@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/oldlist"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
+	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -52,7 +53,7 @@ func Verify(ctx context.Context, dataDir string, progress func(store.Finding)) (
 	}
 	progress(store.Finding{Part: "superseded", Err: errors.Join(segment.Inspect(disk), oldlist.Inspect(ctx, dataDir))})
 	progress(store.Finding{Part: derivedDir, Err: derived.Inspect(ctx, filepath.Join(dataDir, derivedDir))})
-	progress(store.Finding{Part: timeFiles[0], Err: inspectTimeRecord(disk)})
+	progress(store.Finding{Part: walltime.File, Err: walltime.Inspect(disk)})
 	return id, ctx.Err()
 }
 

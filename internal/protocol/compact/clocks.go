@@ -196,9 +196,12 @@ func (c *Compact) noteVotersTime() {
 	}
 }
 
-// VotersTime is the time of day by the clocks that answered this node's last ballot with a majority. It errs on the late side.
-func (c *Compact) VotersTime() (now time.Time, known bool) {
-	return time.UnixMilli(c.votersTime.time).Add(c.host.Now().Sub(c.votersTime.at)), !c.votersTime.at.IsZero()
+// VotersTime is the time of day by the clocks that answered this node's last ballot with a majority, or zero. It errs on the late side.
+func (c *Compact) VotersTime() time.Time {
+	if c.votersTime.at.IsZero() {
+		return time.Time{}
+	}
+	return time.UnixMilli(c.votersTime.time).Add(c.host.Now().Sub(c.votersTime.at))
 }
 
 // awaitsClocks reports whether the proposer should wait for more readings. It stops

@@ -60,6 +60,7 @@ type link struct {
 	askedToMove   bool // it is crowded, and would like this node to leave
 	heardMajority time.Time
 	timeOfDay     time.Time     // on its wall clock, when this node started
+	clockError    time.Duration // see [Neighbour.ClockError]
 	clockRight    bool          // its own neighbours bore that out
 	clockSure     bool          // see [Config.ClockSure]
 	heartbeatSent time.Duration // on its clock, of the last heartbeat
@@ -276,7 +277,8 @@ func (m *Mesh) onHeartbeat(l *link, h *heartbeat, now time.Time) {
 		l.heardMajority = later(l.heardMajority, notBefore.Add(-h.lease.majorityAge))
 	}
 	if !h.wallClock.IsZero() && now.Sub(notBefore) <= maxRoundTrip {
-		l.timeOfDay = h.wallClock.Add(now.Sub(notBefore)/2 - now.Sub(m.started))
+		l.clockError = now.Sub(notBefore) / 2
+		l.timeOfDay = h.wallClock.Add(l.clockError - now.Sub(m.started))
 		l.clockRight, l.clockSure = h.clockRight, h.clockSure
 	}
 	m.renewLease(l, h, notBefore, now)

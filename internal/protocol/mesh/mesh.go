@@ -125,9 +125,10 @@ type Neighbour struct {
 	// has heard from a majority of the voters. It errs early, never late. It is zero if
 	// there is no such moment, or the neighbour is joining.
 	HeardMajority time.Time
-	// ClockOffset is the neighbour's time of day less this node's. It is good to about
-	// a round trip, and zero until the first heartbeat.
+	// ClockOffset is the neighbour's time of day less this node's. It is zero until the first heartbeat.
 	ClockOffset time.Duration
+	// ClockError is the most by which that can be wrong: half of the round trip that brought it.
+	ClockError time.Duration
 	// ClockKnown says that there has been a reading, and ClockRight that the neighbour's own neighbours bore it out.
 	// ClockSure is its [Config.ClockSure] at that reading.
 	ClockKnown, ClockRight, ClockSure bool
@@ -281,7 +282,7 @@ func (m *Mesh) Neighbours() []Neighbour {
 	for i, l := range m.neighbours {
 		list[i] = l.describe()
 		if !l.timeOfDay.IsZero() {
-			list[i].ClockOffset = l.timeOfDay.Sub(started)
+			list[i].ClockOffset, list[i].ClockError = l.timeOfDay.Sub(started), l.clockError
 			list[i].ClockKnown, list[i].ClockRight, list[i].ClockSure = true, l.clockRight, l.clockSure
 		}
 	}

@@ -89,10 +89,11 @@ type Tracker struct {
 	mesh  *mesh.Mesh
 	relay *relay.Relay
 
-	startedAt time.Time
-	facts     Facts
-	epoch     epoch.ID
-	manifest  *snapshot.Manifest // nil on an empty disk
+	startedAt  time.Time
+	facts      Facts
+	neighbours map[host.Link]bool
+	epoch      epoch.ID
+	manifest   *snapshot.Manifest // nil on an empty disk
 
 	entrance
 	origin Origin
@@ -103,7 +104,7 @@ type Tracker struct {
 
 // New returns the tracker of a node that has just started, and so has no proof.
 func New(h host.Host, cfg Config, s *store.Store, m *mesh.Mesh, r *relay.Relay) *Tracker {
-	t := &Tracker{cfg: cfg, host: h, store: s, mesh: m, relay: r, startedAt: h.Now(), lag: newLag()}
+	t := &Tracker{cfg: cfg, host: h, store: s, mesh: m, relay: r, startedAt: h.Now(), lag: newLag(), neighbours: map[host.Link]bool{}}
 	t.proof.pursuits = map[host.Link]*pursuit{}
 	t.beginAtStart()
 	t.doubt()
@@ -129,12 +130,13 @@ func (t *Tracker) Skipped() {
 
 // Meet greets a neighbour that is new, or on a new epoch. The mesh has by now taken in its word of the newest epoch.
 func (t *Tracker) Meet(n mesh.Neighbour) {
-	t.metAnother = true
+	t.metAnother, t.neighbours[n.Link] = true, true
 	t.showOwnWrites(n.Link, n.Name)
 }
 
 // DropNeighbour forgets a link.
 func (t *Tracker) DropNeighbour(link host.Link) {
+	delete(t.neighbours, link)
 	delete(t.proof.pursuits, link)
 	delete(t.shownOwn, link)
 }

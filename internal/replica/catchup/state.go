@@ -24,7 +24,11 @@ func (t *Tracker) Decide() Verdict {
 	t.reviewProof()
 	t.state = t.decide(t.proof.state.letsItBeFresh())
 	v := Verdict{State: t.state, Shown: t.state}
-	if v.Fresh() && t.facts.Disputed {
+	switch {
+	case t.state != api.StateCurrent:
+	case len(t.neighbours) == 0 && !t.facts.CountsAlone: // it need not wait for its lease to know that
+		v.Shown = api.StateOffline
+	case t.facts.Disputed:
 		v.Shown = api.StateRejoining
 	}
 	// A proposer's own clock is the cut, so the others would have to wait for whatever has yet to leave it.

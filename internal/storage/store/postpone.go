@@ -10,24 +10,31 @@ import (
 
 var errNothingToPostpone = errors.New("the deadline has been replaced, or has truly passed")
 
-// Postpone corrects a document's deadline, if this depot set it while its clock was wrong: see [crdt.Change.Postpone].
-// Slow says by how much it was at each change. It may be repeated.
-func (s *Store) Postpone(key string, slow func(clock.Dot) crdt.Slowness) error {
+// Postpone corrects some documents' deadlines, where this depot set them while its clock was wrong: see [crdt.Change.Postpone].
+// Slow says by how much it was at each change. Each is a write of its own, and they share a sync. It may be repeated.
+func (s *Store) Postpone(keys []string, slow func(clock.Dot) crdt.Slowness) error {
 	v, err := s.View()
 	if err != nil {
 		return err
 	}
 	defer v.Close()
 	named := v.WritersOf(s.cfg.Name)
-	postpone := func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
-		own := func(w clock.WriterID) bool { return w == by.Writer || named(w) }
-		if made := c.Postpone(key, state, own, slow, by); len(made) > 0 {
-			return made, nil
+	writes := make([]*write, len(keys))
+	for i, key := range keys {
+		postpone := func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+			own := func(w clock.WriterID) bool { return w == by.Writer || named(w) }
+			if made := c.Postpone(key, state, own, slow, by); len(made) > 0 {
+				return made, nil
+			}
+			return nil, errNothingToPostpone
 		}
-		return nil, errNothingToPostpone
+		writes[i] = &write{steps: []step{{key: key, make: postpone, replaces: true}}}
 	}
-	if _, err := s.submit(&write{steps: []step{{key: key, make: postpone, replaces: true}}}); !errors.Is(err, errNothingToPostpone) {
-		return err
+	s.submitAll(writes)
+	for _, w := range writes {
+		if w.err != nil && !errors.Is(w.err, errNothingToPostpone) {
+			return w.err
+		}
 	}
 	return nil
 }

@@ -1,11 +1,10 @@
-package node
+package walltime
 
 import (
 	"testing"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -14,8 +13,8 @@ const hourMs = int64(time.Hour / time.Millisecond)
 var firstChange = clock.Dot{Writer: 1, Seq: 1}
 
 // stoodStill is the record of a node that has made its first change by a clock which seems not to have moved since it stopped.
-func stoodStill() *timeRecord {
-	r := &timeRecord{ranUntil: hourMs, reading: hourMs}
+func stoodStill() *record {
+	r := &record{ranUntil: hourMs, reading: hourMs}
 	r.restart(hourMs, true)
 	r.doubtAfter(clock.Dot{Writer: 1})
 	return r
@@ -73,7 +72,7 @@ func TestALoneDepotsLeapCountsForChangesThatItsRecordStillDoubts(t *testing.T) {
 
 // The clock leaps ahead after the first change, and back and ahead again after the second.
 func TestALoneDepotFollowsTheSumOfTheLeapsSinceEachChange(t *testing.T) {
-	r, second := &timeRecord{boot: bootRecord{loneWriters: []clock.WriterID{1}}}, clock.Dot{Writer: 1, Seq: 2}
+	r, second := &record{boot: bootRecord{loneWriters: []clock.WriterID{1}}}, clock.Dot{Writer: 1, Seq: 2}
 	r.leaptAlone(hourMs, firstChange)
 	r.leaptAlone(-hourMs, second)
 	r.check(second)
@@ -100,7 +99,7 @@ func TestWhatARebootDoesToOutvotedChanges(t *testing.T) {
 		"either has been half set": {65 * minute, 30 * minute, crdt.Slowness{Possible: 30 * minute}},
 		"its clock has been reset": {65 * minute, -9 * hourMs, crdt.Slowness{Possible: hourMs}},
 	} {
-		r := &timeRecord{reading: hourMs, boot: bootRecord{id: 1, heard: true, ahead: hourMs}}
+		r := &record{reading: hourMs, boot: bootRecord{id: 1, heard: true, ahead: hourMs}}
 		r.outvoted.addAfter(clock.Dot{Writer: 1})
 		r.resume(2, 0)
 		r.resume(3, 0) // it has heard nobody in between
@@ -127,19 +126,5 @@ func TestOutvotedChangesFollowTheSumOfTheLeaps(t *testing.T) {
 		if got := r.slowness(clock.Dot{Writer: 1, Seq: clock.Seq(seq + 1)}); got != (crdt.Slowness{Known: want}) {
 			t.Errorf("change %d: got %+v", seq+1, got)
 		}
-	}
-}
-
-func TestTheEarlierTimeFileIsRead(t *testing.T) {
-	disk, unlock, err := vfs.OS(t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer unlock.Close()
-	if err := vfs.Save(disk, timeFiles[0], earlierTimeFileVersion, []byte{2, 4, 6, 0, 9, 0, 0, 0, 0}); err != nil {
-		t.Fatal(err)
-	}
-	if r, found := loadTimeRecord(disk); !found || r.sureAt != 3 || r.boot.id != 9 {
-		t.Errorf("it reads as %+v", r)
 	}
 }

@@ -1,10 +1,9 @@
-package node
+package walltime
 
 import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -12,26 +11,15 @@ import (
 // So it remembers the changes that it makes meanwhile, and puts their deadlines off if that time leaps ahead.
 // These are kept apart from [unsureChanges], which every reboot puts in doubt, since it is far likelier that the one clock is fast.
 
-// outvotedChanges is some changes of one writer, between which the time did not leap.
+// outvotedChanges went by a time that was behind the machine's clock.
 type outvotedChanges struct {
-	after clock.Dot
-	upto  clock.Seq
-	// Slowness is how far the time that they went by was behind the present one.
-	crdt.Slowness
+	changes
 	// lostAt is the last reading before a reboot, until the node is sure of the time again. It is otherwise zero.
 	// lead is how far the machine's clock was ahead of that reading.
 	lostAt, lead int64
 }
 
 type outvotedList []outvotedChanges
-
-func (o outvotedChanges) covers(change clock.Dot) bool {
-	return o.after.Writer == change.Writer && o.after.Seq < change.Seq && change.Seq <= o.upto
-}
-
-func (o outvotedChanges) isOpenFor(w clock.WriterID) bool {
-	return o.after.Writer == w && o.upto == stillWriting
-}
 
 // slowness is never negative, since no postponement of these is taken back.
 func (o outvotedChanges) slowness() crdt.Slowness {
@@ -59,7 +47,7 @@ func (l outvotedList) find(change clock.Dot) int {
 // fall in the same range, but that does no harm, since their deadlines are not marked as unsure.
 func (l *outvotedList) addAfter(last clock.Dot) {
 	if !slices.ContainsFunc(*l, func(o outvotedChanges) bool { return o.isOpenFor(last.Writer) }) {
-		*l = append(*l, outvotedChanges{after: last, upto: stillWriting})
+		*l = append(*l, outvotedChanges{changes: allAfter(last)})
 	}
 }
 
@@ -74,7 +62,7 @@ func (l *outvotedList) leapt(leap int64, written clock.Dot) {
 			o.upto = written.Seq
 		}
 	}
-	*l = slices.DeleteFunc(*l, func(o outvotedChanges) bool { return o.upto <= o.after.Seq })
+	*l = slices.DeleteFunc(*l, outvotedChanges.isEmpty)
 }
 
 // loseTrack is for a reboot, across which no leap can be measured.
@@ -109,21 +97,13 @@ func (l outvotedList) mayMend(e *crdt.Entry, now int64) int {
 	return -1
 }
 
-func (l outvotedList) appendTo(b []byte) []byte {
-	b = wire.AppendUvarint(b, uint64(len(l)))
-	for _, o := range l {
-		b = wire.AppendUvarint(o.after.Append(b), uint64(o.upto))
-		b = wire.AppendVarint(wire.AppendVarint(b, o.Known), o.Possible)
-		b = wire.AppendVarint(wire.AppendVarint(b, o.lostAt), o.lead)
+// keep drops all but the ranges that are needed, and the one that is still growing.
+func (l *outvotedList) keep(needed []bool, writer clock.WriterID, isOutvoted bool) {
+	var kept outvotedList
+	for i, o := range *l {
+		if needed[i] || o.isOpenFor(writer) && isOutvoted {
+			kept = append(kept, o)
+		}
 	}
-	return b
-}
-
-func readOutvotedList(in *wire.Reader) (l outvotedList) {
-	const leastBytes = 14
-	for range in.Count(leastBytes) {
-		after, upto := clock.ReadDot(in), clock.Seq(in.Uvarint())
-		l = append(l, outvotedChanges{after, upto, crdt.Slowness{Known: in.Varint(), Possible: in.Varint()}, in.Varint(), in.Varint()})
-	}
-	return l
+	*l = kept
 }

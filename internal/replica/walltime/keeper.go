@@ -1,0 +1,256 @@
+package walltime
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// A depot may lose its power and its link together, and start again with a clock that has been set back, or has
+// stood still. It has nobody to ask then. So it keeps a [record], and mends its deadlines when it learns the time.
+const (
+	followEvery = 100 * time.Millisecond
+	saveEvery   = 20 * time.Second
+	// A verdict may bring an unsure deadline back into force, or fell its postponement. So the node goes over them again,
+	// at first soon and then ever less often, until they have passed.
+	firstPause, longestPause = time.Second, 10 * time.Minute
+	// pauseAfterFailure follows a full disk, say.
+	pauseAfterFailure = 5 * time.Second
+	// postponementsAtOnce is how many may share a sync. Each is a write of its own, so that none falls with another.
+	postponementsAtOnce = 64
+	// usualWait is twice what it takes to dial a neighbour over a geostationary link, and hear its time.
+	usualWait = 5 * time.Second
+)
+
+// keeper follows the time that a node goes by.
+type keeper struct {
+	host  host.Host
+	store *store.Store
+
+	// record belongs to the job while one is mending.
+	record record
+	// hadRecord says that it could be read at the start, and resumed that the machine had not rebooted since it was written.
+	hadRecord, resumed bool
+	// askUntil is how long a node that has cause to doubt the time at which it started waits for a neighbour's. After that, ready is closed.
+	askUntil time.Time
+	ready    chan struct{}
+	isReady  bool
+
+	// These are as of the last time that it followed the clock.
+	last       Reading
+	followedAt time.Time
+	hadSlept   time.Duration
+	written    clock.Dot
+
+	saving, mending bool
+	saveAt, mendAt  time.Time
+	pause           time.Duration // the last between two rounds of mending
+}
+
+// Start takes up the record, and saves it.
+func (c *Clock) Start(h host.Host, s *store.Store) {
+	c.host, c.store = h, s
+	r, boot := c.Read(), &c.record.boot
+	now, mustAsk := r.Now.UnixMilli(), r.Trust == Doubted
+	if c.resumed {
+		c.record.resume(c.uptime()) // the store may have been slow to open. The first reading then shows any leap
+	} else {
+		c.record.restart(now, r.Trust > Doubted)
+	}
+	if !c.hadRecord {
+		c.doubtEarlierWriters()
+		if mustAsk = len(c.record.unsure) > 0; !mustAsk { // a new depot has no other time to compare with
+			c.record.sureAt = now
+		}
+	}
+	// After a reboot a node cannot tell a long stop from a clock that has leapt ahead.
+	// By that it would grant claims on holds that are live, and give its own holds too long.
+	if off := now - c.record.sureAt; mustAsk || !boot.heard && max(off, -off) > leastTimeOff {
+		c.cfg.Log.Info("this node asks its neighbours the time before it answers", "for at most", c.cfg.Wait)
+		c.askUntil = c.cfg.Steady().Add(c.cfg.Wait)
+	}
+	boot.loneWriters = slices.DeleteFunc(boot.loneWriters, func(w clock.WriterID) bool { return s.Seq(w) == 0 })
+	c.followedAt, c.hadSlept, c.written = c.cfg.Steady(), c.slept(), clock.Dot{Writer: s.Writer()}
+	c.follow()
+	c.saveAt = c.cfg.Steady().Add(saveEvery)
+	c.save(c.record.encode())
+}
+
+// Ready is closed once the node may answer clients: it has asked the time if it had to, and no live document reads as absent for a leap that it knows of.
+func (c *Clock) Ready() <-chan struct{} { return c.ready }
+
+// Close saves the record. The loop and its jobs must have ended.
+func (c *Clock) Close() {
+	c.follow()
+	c.save(c.record.encode())
+}
+
+func (c *Clock) doubtEarlierWriters() {
+	others := c.store.Clock().Clone()
+	delete(others, c.store.Writer())
+	for _, last := range c.store.WrittenBy(others, func(depot string) bool { return depot == c.cfg.Name }).Dots() {
+		c.record.doubtAllOf(last.Writer)
+	}
+}
+
+// Tick hears the neighbours, follows the time, and starts whatever that calls for. Survey is called only when it is needed.
+func (c *Clock) Tick(survey func() Survey) {
+	c.hear(survey)
+	now := c.cfg.Steady()
+	if c.mending || c.isReady && now.Sub(c.followedAt) < followEvery {
+		return
+	}
+	c.follow()
+	asking := now.Before(c.askUntil) && c.last.Source != Neighbours && !c.belief.Load().alone
+	slow := c.record.hasKnownSlowness()
+	switch {
+	case c.saving:
+	case !now.Before(c.saveAt):
+		c.saving, c.saveAt = true, now.Add(saveEvery)
+		encoded := c.record.encode()
+		c.host.GoUrgently(func(context.Context) { c.save(encoded) }, func() { c.saving = false })
+	case !c.isReady && asking:
+	case !now.Before(c.mendAt) && (slow || c.isReady && c.last.Trust == Sure && len(c.record.unsure)+len(c.record.outvoted) > 0):
+		c.mend()
+	case !c.isReady:
+		c.isReady = true
+		close(c.ready)
+	}
+}
+
+func (c *Clock) save(encoded []byte) {
+	if err := saveRecord(c.cfg.FS, encoded); err != nil {
+		c.cfg.Log.Debug("could not note the time of day", "error", err) // the store raises the alarm for a bad disk
+	}
+}
+
+func (c *Clock) mendSoon() { c.pause, c.mendAt = 0, time.Time{} }
+
+// follow brings the record up to date, and has it saved soon if more has changed than the time.
+func (c *Clock) follow() {
+	rec, boot := &c.record, &c.record.boot
+	unsure, outvoted, heard := slices.Clone(rec.unsure), slices.Clone(rec.outvoted), boot.heard
+	earlier, writer := c.written, c.store.Writer()
+	if c.written = (clock.Dot{Writer: writer, Seq: c.store.Seq(writer)}); earlier.Writer != writer {
+		earlier = clock.Dot{Writer: writer}
+	}
+	r, steady, slept, alone := c.Read(), c.cfg.Steady(), c.slept(), c.belief.Load().alone
+	now, passed := r.Now.UnixMilli(), steady.Sub(c.followedAt)+slept-c.hadSlept
+	if r.Wall.Sure && !c.last.Wall.Sure {
+		c.mendSoon()
+	}
+	c.last, c.followedAt, c.hadSlept = r, steady, slept
+	_, boot.up = c.uptime()
+	boot.heard, boot.ahead = r.Source != Nobody && !alone, r.Ahead.Milliseconds()
+	// Where a sleep passes for a leap, it is the likelier.
+	if (alone || len(boot.loneWriters) > 0) && c.cfg.Slept != nil && !slices.Contains(boot.loneWriters, writer) {
+		boot.loneWriters = append(boot.loneWriters, writer)
+	}
+	leap := rec.advance(now, r.Trust > Doubted, passed)
+	if leap != 0 {
+		if earlier = c.store.LastWritten(); max(leap, -leap) > leastLeap { // the store does not notice a small one
+			earlier = c.store.LastBeforeLeap()
+		}
+		rec.leapt(leap, earlier)
+		rec.leaptAlone(leap, earlier)
+		rec.outvoted.leapt(leap, earlier)
+		c.mendSoon()
+	}
+	if r.Outvoted() {
+		rec.outvoted.addAfter(earlier)
+	}
+	if r.Trust == Sure {
+		c.followSure(now, alone)
+	} else {
+		rec.doubtAfter(earlier)
+	}
+	if leap != 0 || heard != boot.heard || !slices.Equal(unsure, rec.unsure) || !slices.Equal(outvoted, rec.outvoted) {
+		c.saveAt = time.Time{}
+	}
+}
+
+func (c *Clock) followSure(now int64, alone bool) {
+	rec := &c.record
+	if rec.sureAt = now; !alone {
+		rec.boot.loneWriters = nil
+	}
+	if rec.outvoted.regainTrack(now, rec.boot.ahead) {
+		c.mendSoon()
+	}
+	if rec.hasUnchecked() {
+		rec.check(c.store.LastWritten()) // which also lets the view have every unsure deadline
+		c.mendSoon()
+	}
+}
+
+// mend corrects the deadlines as far as the clock's error is known, and forgets that error once it is sure that none is left to mend.
+func (c *Clock) mend() {
+	var documents int
+	var err error
+	c.mending = true
+	c.host.GoUrgently(func(ctx context.Context) { documents, err = c.postpone(ctx) }, func() {
+		c.mending = false
+		now := c.cfg.Steady()
+		switch {
+		case err != nil:
+			c.cfg.Log.Debug("could not yet mend the deadlines that a wrong clock had set", "error", err)
+			c.mendAt = now.Add(pauseAfterFailure)
+		case documents == 0 && c.last.Trust == Sure:
+			c.record.forget()
+			c.saveAt, c.mendAt = now, now.Add(longestPause)
+		default:
+			if c.pause == 0 && documents > 0 {
+				c.cfg.Log.Warn("this node's clock was wrong, or may have been, when it set deadlines. It has gone over them", "documents", documents)
+			}
+			c.pause = min(max(2*c.pause, firstPause), longestPause)
+			c.mendAt = now.Add(c.pause)
+		}
+	})
+}
+
+// postpone is the job. It returns how many documents have a deadline that may be wrong, whether or not it is in force.
+func (c *Clock) postpone(ctx context.Context) (documents int, err error) {
+	rec, sure := &c.record, c.last.Trust == Sure
+	// No postponement is taken back until the machine's clock agrees with the swarm's. It may be the only one that is right.
+	// And until the node is sure of the time, it only follows the leaps ahead that it has seen.
+	slow := func(change clock.Dot) crdt.Slowness {
+		if by := rec.slowness(change); by.Known > 0 || sure && (by.Known == 0 || by.Lone || c.last.Wall.Sure) {
+			return by
+		}
+		return crdt.Slowness{}
+	}
+	needed := make([]bool, len(rec.outvoted))
+	if len(needed) > 0 {
+		c.store.LastWritten() // so that the view has all their deadlines
+	}
+	v, err := c.store.View()
+	if err != nil {
+		return 0, err
+	}
+	defer v.Close()
+	var keys []string
+	var failure error
+	last, now := "", c.Read().Now.UnixMilli()
+	err = v.Expiries(ctx, func(key string, e *crdt.Entry) {
+		if i := rec.outvoted.mayMend(e, rec.reading); i >= 0 { // the time may have leapt since
+			needed[i] = true
+		}
+		if key != last && e.MayNeedMending(rec.slowness, now) {
+			last, documents = key, documents+1
+			if keys = append(keys, key); len(keys) == postponementsAtOnce {
+				failure, keys = cmp.Or(failure, c.store.Postpone(keys, slow)), nil
+			}
+		}
+	})
+	if err = errors.Join(err, failure, c.store.Postpone(keys, slow)); err == nil && sure {
+		rec.outvoted.keep(needed, c.written.Writer, c.last.Outvoted())
+	}
+	return documents, err
+}
