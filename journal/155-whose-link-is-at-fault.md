@@ -33,6 +33,7 @@ That replaced the flow's rule that a node which lags signs for nobody who lags. 
 **Timed epochs.** The healthy nodes are now ready to propose. The thin one is not, once its own changes have waited 10 s, since its clock would be the cut.
 
 **A shortcut.** The first form still left healthy nodes stale. One of them had 47 changes of a backlog that the others were getting as a run of 5 MB, so they trailed it for the whole 100 s. A node now streams such a short gap beside the run (`relay/shortcut.go`).
+It does so only beside a run of over 256 KiB. Beside any run, a burst of 240 kB on 64 kbit/s missed its minute in 4 of 71 seeds, against 1 with no shortcut. The cause of that was not found.
 
 | On real nodes | Before | After |
 |---|--:|--:|

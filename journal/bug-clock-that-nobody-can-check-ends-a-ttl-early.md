@@ -1,10 +1,10 @@
 # A wrong clock that nobody can check makes a document absent before its deadline, with no alarm
 
-**Status:** given up
+**Status:** limit
 
 **Rank:** 3, wrong answer
 
-**Exposed:** It takes a `ttl`, and a machine whose clock is put forward across a reboot: that of a depot which then starts cut off, or of a swarm of one depot. The lone depot's document is gone for good; the other shows again once its depot has heard the time.
+**Exposed:** It takes a `ttl`, and a machine whose clock is put forward across a reboot: that of a depot which then starts cut off, or of a swarm of one depot. The lone depot's document is kept as lapsed; the other shows again once its depot has heard the time.
 
 **Found by:** an audit of the documents against the promises.
 
@@ -47,4 +47,4 @@ Nothing.
 
 ## The test
 
-`lab/bugs/testdata/clock-that-nobody-can-check-ends-a-ttl-early`, which is expected to fail.
+`lab/bugs/testdata/clock-that-nobody-can-check-ends-a-ttl-early`, which is expected to fail. Nothing is lost any more, since the document is kept as lapsed: see `TestALoneDepotsClockThatIsSetWhileItsMachineIsOffLosesNoBooking` in `internal/daemon/node`.

@@ -1,10 +1,10 @@
 # A `ttl` is shortened if most voters' clocks are slow and are then mended
 
-**Status:** open
+**Status:** limit
 
-**Rank:** 3, lost data
+**Rank:** 3, wrong answer
 
-**Exposed:** It takes most of the voters being slow by about the same amount, as after a shared power cut with no time server. A `ttl` that is written meanwhile at one of them is shortened by their error, and the document is not listed. So is one from a depot with a right clock, if an epoch comes before they are mended, and another before that depot has heard of it.
+**Exposed:** It takes most of the voters being slow by about the same amount, as after a shared power cut with no time server. A `ttl` that is written meanwhile at one of them is shortened by their error. So is one from a depot with a right clock, if an epoch comes before they are mended, and another before that depot has heard of it. The document is kept as lapsed.
 
 **Found by:** the developer of [the fix for a depot that such a majority outvotes](bug-slow-majority-loses-a-right-depots-ttl-write.md).
 
@@ -51,4 +51,4 @@ A node that sees the time leap on a link which it had before the leap could put 
 
 ## The test
 
-`lab/bugs/testdata/slow-majority-shortens-a-ttl`, which is expected to fail.
+`lab/bugs/testdata/slow-majority-shortens-a-ttl`, which is expected to fail. Nothing is lost any more, since the document is kept as lapsed: see `TestASlowMajorityLosesNoBooking` in `internal/daemon/node`.

@@ -1,8 +1,8 @@
 # A clock that is a few seconds wrong shortens a `ttl` by as much, with no alarm
 
-**Status:** given up
+**Status:** limit
 
-**Rank:** 3, lost data
+**Rank:** 3, wrong answer
 
 **Exposed:** It takes a clock that is off by up to a second and a round trip, or up to 30 s at a depot that has had only one neighbour since it started, or where half or more of the clocks around it, counting its own, are off together. A document may go, or a hold be taken over, that much before its deadline. Use a `ttl` that is well above your clocks' error.
 
@@ -52,4 +52,4 @@ Nothing so far.
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/small-clock-error-shortens-a-ttl`, which is expected to fail.
+The reproduction is `lab/bugs/testdata/small-clock-error-shortens-a-ttl`, which is expected to fail. Nothing is lost any more, since the document is kept as lapsed: see `TestASmallClockErrorLosesNoPass` in `internal/replica`.

@@ -13,7 +13,7 @@ func TestAnOutageThatEndsAsTheMajorityFadesLeavesADepotCurrent(t *testing.T) {
 	d := region[0]
 	d.world.Run(time.Minute)
 	split(region...)
-	d.await("its majority fades", d.mesh.MajorityFading)
+	d.await("it has seen its majority fade", func() bool { return d.mesh.MajorityFading() && !d.catchup.HandsOnProof() })
 	d.world.Heal()
 	lackedProof := false
 	d.await("it has a new proof", func() bool {

@@ -96,7 +96,7 @@ func TestAnEmptyDiskThatAnEpochOvertakesServesStaleAndKeepsItsWrites(t *testing.
 	a.world.Heal()
 	empty.start()
 	empty.await("it serves", func() bool { return !empty.catchup.TurnsClientsAway() })
-	empty.busyFor = late // so it neither folds nor builds
+	empty.busyFor = late + 15*time.Second // so it neither folds nor builds, until a majority has the backlog
 	old := empty.epoch
 	a.compactNow()
 	empty.increment("own")

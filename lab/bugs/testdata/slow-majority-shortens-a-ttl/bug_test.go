@@ -3,8 +3,6 @@ package node_test
 import (
 	"testing"
 	"time"
-
-	"github.com/tidewater-freight/tideline/api"
 )
 
 func TestBugASlowMajorityShortensNoTimeToLive(t *testing.T) {
@@ -15,10 +13,8 @@ func TestBugASlowMajorityShortensNoTimeToLive(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second) // for a postponement
 		compact(s...)
-		_, _, absent := s[0].Get(t.Context(), "booking")
-		page, err := s[0].Quarantine(t.Context(), api.Query{Limit: 10})
-		if must(t, err); absent != nil && len(page.Entries) == 0 {
-			t.Error("a new booking for half an hour is gone, and is not listed")
+		if _, _, err := s[0].Get(t.Context(), "booking"); err != nil {
+			t.Error("a new booking for half an hour is absent before its deadline")
 		}
 	}
 	t.Run("all the clocks are slow, and are then set", func(t *testing.T) {
