@@ -23,13 +23,14 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	held := r.store.Clock()
 	vote := r.compact.Status()
 	s := api.Status{
-		Node: r.cfg.Store.Name, Writer: r.cfg.Store.Writer.String(), State: verdict.Shown,
-		View:   api.View{Epoch: view.APIEpoch(r.epoch), Stale: !verdict.Fresh()},
+		Node: r.cfg.Store.Name, Writer: r.cfg.Store.Writer.String(),
+		View:   api.View{Epoch: view.APIEpoch(r.epoch)},
 		Voters: r.members.VoterNames(), Clock: fmt.Sprintf("%016x", held.Fingerprint()), LagSeconds: r.catchup.Lag().Seconds(),
 		Compaction: api.Compaction{Needed: vote.Needed, Promised: vote.Promised, Accepted: vote.Accepted, Unsure: len(vote.Unsure)},
 		Rejoin:     r.progress(), LongestSwapSeconds: r.stats.LongestSwapPause.Seconds(),
 	}
 	s.Compaction.Uncounted, s.Compaction.Suspended = r.compact.Uncounted(), vote.Suspended
+	verdict.Show(&s)
 	if r.manifest != nil {
 		s.Format = int(r.manifest.Format)
 		if newest := r.cfg.Store.NewestFormat(); r.manifest.Format < newest {

@@ -209,7 +209,7 @@ func (n *Node) Status(ctx context.Context, fullClock bool) (s api.Status, err er
 	}
 	s.Alarms = slices.Clip(s.Alarms)
 	if hung != nil {
-		s.State, s.Stale = api.StateOffline, true
+		catchup.Hung.Show(&s)
 		s.Alarms = append(s.Alarms, fmt.Sprintf("%v. The rest of this status is from before that", hung))
 	}
 	n.addStanding(ctx, &s)

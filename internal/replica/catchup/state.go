@@ -19,6 +19,12 @@ type Verdict struct {
 // Fresh reports whether answers go out without the stale mark.
 func (v Verdict) Fresh() bool { return v.Shown == api.StateCurrent }
 
+// Hung stands in for the verdict while a disk holds up the loop. The node's links go silent, and the last word that it is fresh runs out.
+var Hung = Verdict{State: api.StateOffline, Shown: api.StateOffline}
+
+// Show puts the verdict in a status.
+func (v Verdict) Show(s *api.Status) { s.State, s.Stale = v.Shown, !v.Fresh() }
+
 // Decide works out what the node is now.
 func (t *Tracker) Decide() Verdict {
 	t.reviewProof()
