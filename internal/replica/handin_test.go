@@ -61,6 +61,7 @@ func TestSmallWritesLeaveADepotThatIsFetching(t *testing.T) {
 	own, count := clock.Dot{Writer: ship.store.Writer(), Seq: ship.store.Seq(ship.store.Writer())}, 0
 	ship.AwaitCopies(copies.Needs{Epoch: ship.epoch.Number, Changes: []clock.Dot{own}}, 3, 20*time.Second, func(n int) { count = n })
 	ship.await("the copies are counted", func() bool { return count > 0 })
+	ship.world.RunUntil(func() bool { return ship.Unshared().Changes == 0 }, 5*time.Second) // that word comes by another frame
 	if u := ship.Unshared(); count < 3 || u.Changes != 0 || ship.epoch == swarm[0].epoch {
 		t.Errorf("on epoch %s it counts %d copies, and %+v", ship.epoch, count, u)
 	}

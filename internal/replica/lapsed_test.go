@@ -79,10 +79,10 @@ func TestWhatLapsesOutlastsTheOnlyDepotThatFoldedIt(t *testing.T) {
 func TestASmallClockErrorLosesNoPass(t *testing.T) {
 	s := newSwarm(t, "a", "b", "c")
 	a, c := s[0], s[2]
-	c.skew = -5 * time.Second
+	c.skew = -900 * time.Millisecond // too little to be corrected
 	a.world.Run(10 * time.Second)
-	must(t, c.putFor("pass", `{"for":"Ada"}`, "4s", false))
-	a.world.Run(time.Second)
+	must(t, c.putFor("pass", `{"for":"Ada"}`, "1s", false))
+	a.world.Run(500 * time.Millisecond)
 	a.compactNow()
 	awaitLapsed(s, 3, "c", "pass", `{"for":"Ada"}`)
 }

@@ -284,8 +284,10 @@ func TestALargeWriteThatASwapOvertakesIsNotSentAgain(t *testing.T) {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			swarm := newSwarmOf(t, 5)
 			d := swarm[4]
-			d.putPhotos(1, 100_000) // so that the next is streamed
-			d.spread(swarm, time.Minute)
+			for tries := 0; tries < 10 && !d.transfer.UplinkIsWide(); tries++ { // so that the next is streamed
+				d.putPhotos(1, 100_000+20_000*tries)
+				d.spread(swarm, time.Minute)
+			}
 			d.node.Path.UplinkBytesPerSec, d.node.Path.Loss = 512_000/8, 0
 			d.putPhotosEvery(time.Second, 5, 10)
 			packed, before := d.relay.Stats().RunsPacked, d.epoch
