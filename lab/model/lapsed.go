@@ -51,7 +51,7 @@ func (k *key) checkWhatLapsed() {
 	}
 }
 
-// foundItGone reports whether a value's document had expired, or been deleted, for a later edit. That edit then cannot have replaced it.
+// foundItGone reports whether a value's document may have expired for a later edit, or for one that this had not seen lose. That edit then cannot have replaced it.
 func (e *edit) foundItGone(v *value) bool {
-	return !e.wasShown(v) && slices.ContainsFunc(v.edit.endedBy, func(d *edit) bool { return !d.existed && (d == e || e.holds(d)) })
+	return !e.wasShown(v) && slices.ContainsFunc(v.edit.endedBy, func(d *edit) bool { return d.mayClear && (d == e || !e.missed(d)) })
 }
