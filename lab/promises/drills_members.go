@@ -146,5 +146,34 @@ func (s *swarm) enrollAgain(i int) {
 	n := s.nodes[i]
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.depot = depot
+	n.depot, n.formerly = depot, append(n.formerly, n.depot)
+}
+
+// restartWithAThirdAway follows docs/runbooks/upgrade.md while a third of the voters are cut off: those in touch restart, a tenth of the swarm at a time,
+// until each has. No operator vouches, and the swarm must compact after every other batch.
+func restartWithAThirdAway(r *round) {
+	away, present := r.some(r.size() / 3)
+	r.seat(r.Perm(r.size()), P(72))
+	r.cutOff(away)
+	n := 0
+	for batch := range slices.Chunk(present, (r.size()+9)/10) {
+		run, _ := r.life(batch[0])
+		ask := []string{"members", "can-restart", "--timeout", "1m", "--url", "http://" + r.api(batch[0], run)}
+		for _, i := range batch {
+			ask = append(ask, r.depot(i))
+		}
+		if !r.demand(r.tideline(ask...), "^0 ", P(82), "a tenth of the swarm could not restart while a third was away") {
+			break
+		}
+		each(len(batch), func(k int) {
+			r.stop(batch[k], syscall.SIGTERM)
+			r.start(batch[k])
+			r.await(r.statusOf(batch[k]), `"state":"current".*"uncounted":false`, P(82), "a restarted voter was not counted again while a third was away")
+		})
+		if n++; n%2 == 1 {
+			r.demand(r.askForEpoch(batch[0]), "^200", P(82), "restarts stopped compaction while a third was away")
+		}
+	}
+	r.heal()
+	r.seat(r.Perm(r.size()), P(82))
 }

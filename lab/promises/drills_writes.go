@@ -3,6 +3,8 @@ package main
 import (
 	"crypto/rand"
 	"encoding/base64"
+	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -136,4 +138,99 @@ func largeWrite(r *round) {
 	each(r.size(), func(i int) {
 		r.demand(r.readAfter(i, "drill/none", change), "^404", P(31), "a write that needs seconds on the link took over a minute")
 	})
+}
+
+// restoreLapsed lets two documents expire, wipes their depot's disk once an epoch has taken them, and then retries one and discards the other.
+func restoreLapsed(r *round) {
+	all, prefix := r.Perm(r.size()), r.drillKey("lapsed")+"/"
+	owner, operator := all[0], all[1]
+	r.allCurrent(all...)
+	list := func(node int, key string) func() *Event {
+		return func() *Event {
+			return r.at(node).call("GET", "/v1/quarantine?reason=lapsed&node="+r.depot(owner)+"&prefix="+prefix+key, "")
+		}
+	}
+	for _, key := range []string{"kept", "dropped"} {
+		r.demand(r.at(owner).write("", edit{Op: "put", Key: prefix + key, Doc: doc{"v": key}, TTL: "4s"}), "^200", P(16), "a sound write was refused")
+	}
+	const taken = `^200 .*"final":true.*"final":true`
+	if !r.await(list(operator, ""), `^200 .*"v":"dropped".*"v":"kept"`, P(79), "a document that expired cannot be found from another node") ||
+		!r.await(func() *Event { r.askForEpoch(operator); sleep(1); return list(operator, "")() }, taken, P(79), "a document that an epoch took is not listed") {
+		return
+	}
+	r.demand(r.at(owner).get(prefix+"kept"), `^404 .*"quarantined":\[\]`, P(80), "a read shows a lapsed value")
+	r.demand(r.at(owner).call("GET", "/v1/quarantine/counts?prefix="+prefix, ""), `^200 .*"total":0`, P(80), "a lapsed value counts as quarantined")
+
+	r.kill(owner)
+	r.replaceDisk(owner, "wipe")
+	listed := r.poll(taken, list(operator, ""))
+	r.start(owner)
+	r.allCurrent(owner)
+	if r.demand(listed, taken, P(79), "lapsed values went with their depot's disk") {
+		dropped, kept := listed.A().Entries[0].ID, listed.A().Entries[1].ID
+		r.await(func() *Event { return r.at(operator).call("DELETE", "/v1/quarantine/"+dropped, "") }, "^200", P(80), "a lapsed value could not be discarded")
+		r.await(list(all[2], "dropped"), `^200 .*"entries":\[\]`, P(80), "a lapsed value that was discarded is still listed")
+		r.await(func() *Event { return r.at(operator).call("POST", "/v1/quarantine/"+kept+"/retry", "") }, "^200", P(80), "a lapsed value could not be retried")
+		r.await(func() *Event { return r.at(operator).get(prefix + "kept") }, `^200 .*"doc":\{"v":"kept"\}.*"expires"`, P(80), "a retry did not bring a lapsed document back with its ttl")
+	}
+	r.recover(owner)
+}
+
+// writeWhileFetching brings a depot back on links that need over 20 s for the epoch that it missed. Its writes must not wait for that.
+func writeWhileFetching(r *round) {
+	these, others := r.some(1)
+	i := these[0]
+	r.allCurrent(r.Perm(r.size())...)
+	r.cutOff(these)
+	for k := range 5 {
+		r.edit(others[0], "put", fmt.Sprint("spare/", k), doc{"text": noise(900_000)})
+	}
+	key := r.drillKey("handed")
+	change := r.edit(i, "increment", key, doc{"n": 1})
+	missed := r.askForEpoch(others[0])
+	r.demand(missed, "^200", P(14), "a majority could not compact")
+	r.net.setThin(i, true)
+	r.heal()
+	for n := 1; n <= 3; n++ { // the first was made offline, and the others while it fetches
+		read := r.at(others[n%len(others)]).call("GET", "/v1/docs/"+key+"?wait=15s", "", "Tideline-After", change)
+		if read.Status != 200 || r.statusOf(i)().epoch() < missed.epoch() {
+			r.demand(read, fmt.Sprintf(`^200 .*"doc":\{"n":%d\}`, n), P(81), "a write at a depot that was fetching an epoch did not reach another, once, in 15 s")
+		}
+		change = r.edit(i, "increment", key, doc{"n": 1})
+	}
+	r.net.setThin(i, false)
+	r.demand(r.readAfter(others[0], key, change), `^200 .*"doc":\{"n":4\}`, P(4, 81), "increments that were handed in do not count once")
+	r.allCurrent(i)
+	r.demand(r.at(i).get(key), `^200 .*"doc":\{"n":4\}`, P(4, 81), "increments that were handed in do not count once")
+}
+
+// retryLostHolds has two depots that are out of touch claim the same keys, and then retries all the lost claims by a filter.
+func retryLostHolds(r *round) {
+	const holds = 5
+	all, prefix := r.Perm(r.size()), r.drillKey("holds")+"/"
+	r.allCurrent(all...)
+	r.cutOff(all[:1])
+	var changes []string
+	for k := range holds {
+		for _, i := range []int{all[k%2], all[1-k%2]} {
+			claim := r.at(i).write("", edit{Op: "put", Key: fmt.Sprint(prefix, k), Doc: doc{"holder": name(i)}, IfAbsent: true})
+			r.demand(claim, "^200", P(16), "a sound write was refused")
+			changes = append(changes, claim.A().Change)
+		}
+	}
+	r.heal()
+	operator := r.any()
+	r.readAfter(operator, prefix, changes...)
+	if r.Intn(3) > 0 { // the holds are then final
+		r.askForEpoch(operator)
+	}
+	for _, dry := range []string{"&dry_run=true", ""} {
+		r.demand(r.at(operator).call("POST", "/v1/quarantine/retry?reason=lost-claim&prefix="+prefix+dry, ""),
+			fmt.Sprintf(`^200 .*"settled":0,.*"refused":\[(\{[^}]*"key":"%s\d"[^}]*\},?){%d}\]`, prefix, holds), P(83), "a retry by filter did not refuse and report each lost claim")
+	}
+	r.demand(r.at(operator).entries(prefix), fmt.Sprintf(`^200 (.*"reason":"lost-claim"){%d}`, holds), P(83), "a lost claim that was refused is no longer listed")
+	for _, entry := range r.at(operator).entries(prefix).A().Entries {
+		winner := all[1-slices.Index(all, nodeNamed(entry.Node))]
+		r.demand(r.at(operator).get(entry.Key), fmt.Sprintf(`^200 .*"doc":\{"holder":"%s"\}`, name(winner)), P(83), "a retry by filter took a hold from its winner")
+	}
 }

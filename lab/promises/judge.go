@@ -11,7 +11,7 @@ import (
 	"strings"
 )
 
-const promises = 78
+const promises = 84
 
 // A judge holds a record, and what can be worked out from it about who may have seen what.
 type judge struct {
@@ -426,6 +426,8 @@ func (j *judge) judge() *judge {
 	j.judgeDuels()
 	j.judgeLocks()
 	j.judgeMix()
+	j.judgeLapsed()
+	j.judgeFloods()
 	j.judgeFeeds()
 	j.judgeWatches()
 	j.judgeFaults()

@@ -16,6 +16,7 @@ type network struct {
 	up    [][]bool
 	delay time.Duration // one way
 	rate  float64       // bytes a second on each connection, or 0
+	thin  map[int]bool  // nodes whose connections carry only thinRate
 	hubs  int           // if not 0, only so many nodes can be dialled
 }
 
@@ -33,6 +34,24 @@ func (w *network) passes(a, b int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.up[a][b]
+}
+
+// thinRate is 256 kbit/s, in bytes a second.
+const thinRate = 32e3
+
+func (w *network) setThin(node int, thin bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.thin = map[int]bool{node: thin}
+}
+
+func (w *network) rateBetween(a, b int) float64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.thin[a] || w.thin[b] {
+		return thinRate
+	}
+	return w.rate
 }
 
 func (w *network) serve(from int, address string, nodeAt func(ip net.IP) int) {
@@ -103,11 +122,11 @@ func (w *network) carry(in, out net.Conn, a, b int) {
 		buf, free := make([]byte, 16<<10), time.Now()
 		for {
 			n, err := in.Read(buf)
-			if n > 0 && w.rate > 0 {
+			if rate := w.rateBetween(a, b); n > 0 && rate > 0 {
 				if time.Since(free) > 0 {
 					free = time.Now()
 				}
-				free = free.Add(time.Duration(float64(n) / w.rate * 1e9))
+				free = free.Add(time.Duration(float64(n) / rate * 1e9))
 				time.Sleep(time.Until(free) - 5*time.Millisecond)
 			}
 			queue <- piece{append([]byte(nil), buf[:n]...), time.Now().Add(w.delay)}

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/json"
+	"io"
 	"os"
 	"sort"
 	"sync"
@@ -30,6 +31,8 @@ type Event struct {
 	Err    string            `json:",omitempty"`
 	View   string            `json:",omitempty"` // the epoch, hash and stale headers
 	Answer json.RawMessage   `json:",omitempty"`
+
+	RetryAfter string `json:",omitempty"`
 
 	Demand *Demand `json:",omitempty"` // what a drill requires of the outcome in Note
 
@@ -148,8 +151,12 @@ func load(path string) []*Event {
 	defer file.Close()
 	zip, err := gzip.NewReader(file)
 	must(err)
+	return readEvents(zip)
+}
+
+func readEvents(record io.Reader) []*Event {
 	var lines [][]byte
-	for in := bufio.NewReaderSize(zip, 1<<20); ; {
+	for in := bufio.NewReaderSize(record, 1<<20); ; {
 		line, err := in.ReadBytes('\n')
 		if err != nil {
 			break

@@ -3,8 +3,10 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // A flaw is one wrong answer, planted in a real record. The judge must then report more breaches of that promise than it did before.
@@ -84,6 +86,21 @@ func both(a, b func(*Event) bool) func(*Event) bool {
 
 func wrote(who string) func(*Event) bool {
 	return func(e *Event) bool { return e.Who == who && e.Method != "GET" && e.A().Change != "" }
+}
+
+func flooded(status int) func(*Event) bool {
+	return func(e *Event) bool { return e.Who == "flood" && e.Status == status }
+}
+
+// inLapsed alters the lapsed entries of the keys with a prefix, and drops those for which alter returns false.
+func (p *planter) inLapsed(prefix string, alter func(entry doc) bool) bool {
+	return p.checked[79] > 0 && p.change(true, func(e *Event) bool {
+		return e.Who == "lapsed" && slices.ContainsFunc(e.A().Entries, func(entry *Answer) bool { return strings.HasPrefix(entry.Key, prefix) })
+	}, func(_ *Event, a doc) {
+		a["entries"] = slices.DeleteFunc(a["entries"].([]any), func(entry any) bool {
+			return strings.HasPrefix(entry.(doc)["key"].(string), prefix) && !alter(entry.(doc))
+		})
+	})
 }
 
 func notFound(e *Event, a doc) {
@@ -172,7 +189,7 @@ var flaws = []flaw{
 	}},
 	{26, "a claim does not show in the next read", func(p *planter) bool {
 		return p.someMove("claims", func(h *history, m *move, _ values) bool {
-			return m.path == "/s/" && m.certain && m.pre.Status == 200 && p.once(func(e *Event) bool {
+			return m.path == "/s/" && m.value != "" && m.certain && m.pre.Status == 200 && p.once(func(e *Event) bool {
 				return e.Op == m.Event.Op && keyOf(e) != "" && e.T0 > m.T1 && len(e.A().Quarantined) == 0 && h.still(m.pre, e, h.related)
 			}, func(_ *Event, a doc) { a["doc"] = m.pre.A().Doc })
 		})
@@ -251,7 +268,7 @@ var flaws = []flaw{
 		return p.once(both(got("feed", "/v1/changes"), func(e *Event) bool { return len(e.A().Changes) > 50 }), func(_ *Event, a doc) { a["changes"] = []any{} })
 	}},
 	{63, "a cursor is refused", func(p *planter) bool {
-		return p.once(got("feed", "/v1/changes"), func(e *Event, _ doc) { e.Status = 410 })
+		return p.once(both(got("feed", "/v1/changes"), func(e *Event) bool { return param(e, "since") != "" }), func(e *Event, _ doc) { e.Status = 410 })
 	}},
 	{64, "a watch drops its last events", func(p *planter) bool {
 		return p.change(true, func(e *Event) bool { return e.Who == "watch" && e.T0 > p.marks["quiet"].T0-2 }, func(_ *Event, a doc) { a["type"], a["keys"] = "view", nil })
@@ -263,6 +280,20 @@ var flaws = []flaw{
 		return p.change(true, func(e *Event) bool { return e.Method == "HASH" }, func(e *Event, _ doc) { e.Note += " f9 t0" })
 	}},
 	{70, "a Redis client's writes are lost", func(p *planter) bool { return p.atRest("redis/d0-0", "docs", drop) }},
+	{79, "leases that ran out are not listed", func(p *planter) bool { return p.inLapsed("lease/", drop) }},
+	{79, "shared documents that expired are not listed", func(p *planter) bool { return p.inLapsed("mix/", drop) }},
+	{5, "a lapsed value that nobody wrote", func(p *planter) bool {
+		return p.inLapsed("mix/", func(entry doc) bool { entry["doc"] = doc{"s": "t0"}; return true })
+	}},
+	{80, "a value lapses with no deadline", func(p *planter) bool {
+		return p.inLapsed("mix/", func(entry doc) bool { entry["key"] = p.someKey("mix/fields/", always); return true })
+	}},
+	{80, "a lapsed value is in the quarantine", func(p *planter) bool {
+		return p.atRest(p.someKey("mix/", func(row *Answer) bool { return len(row.Quarantined) > 0 }), "entries", func(entry doc) bool { entry["reason"] = "lapsed"; return true })
+	}},
+	{84, "a node refuses a write within its capacity", func(p *planter) bool {
+		return p.once(wrote("log"), func(e *Event, a doc) { clear(a); e.Status, e.RetryAfter, a["code"] = 503, "1", "unavailable" })
+	}},
 }
 
 // unmet plants a wrong outcome for a drill's first demand that bears on a promise.
@@ -276,7 +307,17 @@ func unmet(promise int) flaw {
 
 // rarerFlaws have a place only in the records of some scenarios.
 var rarerFlaws = []flaw{
-	unmet(15), unmet(68), unmet(72), unmet(74), unmet(76), unmet(77),
+	unmet(15), unmet(68), unmet(72), unmet(74), unmet(76), unmet(77), unmet(80), unmet(81), unmet(82), unmet(83),
+	{84, "an overloaded node makes a write that it refused", func(p *planter) bool {
+		return p.once(flooded(200), func(e *Event, a doc) { clear(a); e.Status, e.RetryAfter, a["code"] = 503, "1", "unavailable" })
+	}},
+	{84, "an overloaded node loses a write that it acknowledged", func(p *planter) bool { return p.atRest(p.someKey("flood/", always), "docs", drop) }},
+	{84, "an overloaded node does not say when to try again", func(p *planter) bool {
+		return p.once(flooded(503), func(e *Event, _ doc) { e.RetryAfter = "" })
+	}},
+	{84, "an overloaded node refuses slowly", func(p *planter) bool {
+		return p.change(true, flooded(503), func(e *Event, _ doc) { e.T1 += 20 })
+	}},
 	{44, "a change that waits holds back other documents", func(p *planter) bool {
 		return p.checked[44] > 0 && p.change(true, got("peek", "/v1/docs/"), notFound)
 	}},
@@ -308,8 +349,15 @@ var rarerFlaws = []flaw{
 	}},
 }
 
-func plantFlaws(events []*Event) bool {
-	sound := newJudge(events).judge()
+// The outcomes of planting a flaw.
+const (
+	caught  = "caught"
+	missed  = "MISSED"
+	noPlace = "no place"
+)
+
+// tryFlaws plants each flaw in a copy of a record that has been judged, and judges the copies side by side.
+func tryFlaws(sound *judge, flaws []flaw) []string {
 	count := func(j *judge, promise int) (n int) {
 		for _, b := range j.breaches {
 			if slices.Contains(b.promises, promise) {
@@ -318,20 +366,31 @@ func plantFlaws(events []*Event) bool {
 		}
 		return n
 	}
-	all, caught, missed := slices.Concat(flaws, rarerFlaws), 0, 0
-	for _, f := range all {
-		p := &planter{sound, slices.Clone(events)}
-		switch {
-		case !f.plant(p):
-			fmt.Printf("no place  P%-3d %s\n", f.promise, f.about)
-		case count(newJudge(p.events).judge(), f.promise) > count(sound, f.promise):
-			fmt.Printf("caught    P%-3d %s\n", f.promise, f.about)
-			caught++
-		default:
-			fmt.Printf("MISSED    P%-3d %s\n", f.promise, f.about)
-			missed++
+	outcomes, turns := make([]string, len(flaws)), make(chan bool, min(8, runtime.GOMAXPROCS(0)))
+	var judges sync.WaitGroup
+	for i, f := range flaws {
+		p := &planter{sound, slices.Clone(sound.events)}
+		if outcomes[i] = noPlace; !f.plant(p) { // not side by side, since it fills the sound judge's caches
+			continue
 		}
+		turns <- true
+		judges.Go(func() {
+			if outcomes[i] = missed; count(newJudge(p.events).judge(), f.promise) > count(sound, f.promise) {
+				outcomes[i] = caught
+			}
+			<-turns
+		})
 	}
-	fmt.Printf("of %d flaws, %d were caught, %d were missed, and %d had no place in this record\n", len(all), caught, missed, len(all)-caught-missed)
-	return missed == 0 && caught >= len(flaws)*3/4
+	judges.Wait()
+	return outcomes
+}
+
+func plantFlaws(events []*Event) bool {
+	all, total := slices.Concat(flaws, rarerFlaws), map[string]int{}
+	for i, outcome := range tryFlaws(newJudge(events).judge(), all) {
+		fmt.Printf("%-9s P%-3d %s\n", outcome, all[i].promise, all[i].about)
+		total[outcome]++
+	}
+	fmt.Printf("of %d flaws, %d were caught, %d were missed, and %d had no place in this record\n", len(all), total[caught], total[missed], total[noPlace])
+	return total[missed] == 0 && total[caught] >= len(flaws)*3/4
 }

@@ -33,6 +33,7 @@ type swarm struct {
 type node struct {
 	mu        sync.Mutex
 	depot     string
+	formerly  []string // the names that it had before it was enrolled again
 	run, disk int
 	process   *os.Process // nil while it is down
 	gone      chan struct{}
@@ -68,6 +69,14 @@ func (s *swarm) depot(i int) string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.depot
+}
+
+// depots returns every name that a node has had.
+func (s *swarm) depots(i int) []string {
+	n := s.nodes[i]
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return append([]string{n.depot}, n.formerly...)
 }
 
 func (s *swarm) credential(depot string) string { return filepath.Join(s.dir, "ca", depot+".pem") }
