@@ -73,7 +73,7 @@ func damage(patterns ...string) func(*round) {
 var (
 	damageOneFile = damage("")
 	// damageEveryPart spares one copy of each write, as docs/formats/store.md lays them out, so nothing may be lost.
-	damageEveryPart = damage("^superblock", "^snapshots/", "^overlay/", "^(log|ledger|receipts)/", "^derived/", "^superseded", "^(vote|time|traffic)")
+	damageEveryPart = damage("^superblock", "^snapshots/", "^overlay/", "^(log|ledger|receipts)/", "^derived/", "^aside/", "^lapsed/", "^(vote|time|traffic)")
 )
 
 // rerunWithOwnMounts runs this program again where it may mount file systems that nobody else sees, and exits as that does.
