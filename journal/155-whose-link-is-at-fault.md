@@ -37,7 +37,7 @@ It does so only beside a run of over 256 KiB. Beside any run, a burst of 240 kB 
 
 | On real nodes | Before | After |
 |---|--:|--:|
-| The hold behind photos: oldest at which the ship said fresh without it, s | 31 | 14.7 |
+| The hold behind photos: oldest at which the ship said fresh without it, s | 31 | 15 |
 | Healthy nodes' answers that are stale, % | 88 to 100 | 0 |
 | Nodes whose alarm names the thin depot, of 4 | 0 | 4 |
 

@@ -40,7 +40,7 @@ An earlier attempt at this failed twice. It gave the vote the time that each nod
 
 It did not end smaller: about 1,180 lines, against 1,130, with the three fixes. The predicates and the second reader went, and the named states and their comments came.
 
-Package `lab/model` knows only clients' writes. Once a key's deadline has been postponed, that key is judged only against the reference and by the last audit. That happened in about one history of a hundred.
+Package `lab/model` knows only clients' writes. Once a key's deadline has been postponed, that key is judged only against the reference and by the last audit. One deadline was postponed in 200 of the usual histories.
 
 The loop now waits for the store's commit when the time leaps or is first checked, which is one sync at most.
 
