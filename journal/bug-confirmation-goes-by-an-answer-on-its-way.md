@@ -27,3 +27,5 @@ Up to one more round trip to a keeper. At first it also [raised a false alarm](b
 ## The test
 
 `TestWordThatWasOnItsWayDoesNotConfirmACopy` in `internal/daemon/superseded`.
+
+The lists have since been [replaced](135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestAConfirmationDoesNotGoByAKeepersOldWord`.

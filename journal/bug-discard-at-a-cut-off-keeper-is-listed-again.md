@@ -28,3 +28,5 @@ One more request to the owner after such a discard. The request `settle` may now
 ## The test
 
 `TestADiscardAtACutOffKeeperReachesTheOwnerOnceTheyAreInTouch`, in `internal/daemon/superseded`.
+
+The lists have since been [replaced](135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestADiscardAtAKeeperHoldsWhileThatKeeperIsAway`.

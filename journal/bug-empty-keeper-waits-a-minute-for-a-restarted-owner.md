@@ -1,6 +1,6 @@
 # A depot with a new disk stays stale for a minute, if it keeps the superseded values of one that has just restarted
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -16,10 +16,10 @@ On real nodes it was `fetching superseded values` for 61 s. With nobody else res
 
 An owner that has restarted may be an old copy, so it sends its list to nobody until all its keepers have said how much they have, or it has waited a minute for them. A keeper fetches from a fellow only while the owner is out of touch.
 
-## What is left to try
+## The fix
 
-No fix has been tried. The keeper could fetch from a fellow whenever the owner has sent nothing for some seconds. The owner's pages and the fellow's could then arrive together, which nothing allows for today.
+[Segments never change](135-segments-for-values-kept-aside.md), so any copy is as good as the owner's. A keeper fetches what the catalog names from whichever holder has it, and an owner that has restarted has nothing to vet.
 
 ## The test
 
-`lab/bugs/testdata/empty-keeper-waits-a-minute-for-a-restarted-owner`, on real nodes, is expected to fail.
+`TestAKeeperWithAnEmptyDiskNeedsNoOwner` in `internal/replica`.

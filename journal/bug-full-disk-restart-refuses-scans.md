@@ -20,3 +20,5 @@ Nothing.
 
 ## The test
 `TestAListThatCannotBeWrittenIsStillRead`, in `internal/daemon/superseded`. The reproduction is `lab/bugs/testdata/full-disk-restart-refuses-scans/run`.
+
+The lists have since been [replaced](135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestAFailureAtAnyStepLeavesNothingThatLooksLikeDamage`.

@@ -25,3 +25,5 @@ One small write after each change of writer.
 ## The test
 
 `TestEachWriterSaysWhereTheListIsKept` in `internal/daemon/node`.
+
+The lists have since been [replaced](135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestCopiesAreConfirmedAfterTheWriterHasChanged`.

@@ -27,3 +27,5 @@ On a link of under 4 kB/s, every other piece is such a short one. This was not t
 `TestPiecesGrowAgainOnALongerRoute` in `internal/daemon/superseded`.
 
 A review read the fix and saw its test fail without it. It found nothing more, and tried no variants on real nodes.
+
+The lists have since been [replaced](135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestALongListIsCopiedAtTheSpeedOfItsLink`.

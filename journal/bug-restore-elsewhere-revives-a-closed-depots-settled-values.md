@@ -31,3 +31,5 @@ While an absent owner has several editions, each keeper asks the keepers of the 
 ## The test
 
 `TestABackupsOldEditionDoesNotReviveAClosedDepotsSettledValues`, in `internal/daemon/node/settled_test.go`. `TestEditionsTogetherListNoValueThatOneKnowsToHaveLeft`, in `internal/daemon/superseded`.
+
+The lists have since been [replaced](135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestABackupsOldEditionDoesNotReviveAClosedDepotsSettledValues`.

@@ -1,6 +1,6 @@
 # A superseded value that was settled is listed again, if no disk in touch knows that
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -32,12 +32,16 @@ To age a backup's values by the calendar would drop those that only the backup s
 
 **A discard at a keeper.** The notices mend it up to their bound.
 
-## What is left to try
+## The fix
 
-- A write over a listed value could record that in its own change, which every depot gets. That changes the format of a change.
-- A list could name for ever the editions that it has taken over whole, and a backup could give each value's serial number. A restore could then pass over exactly those values that a whole list had received.
-- Past the bound on notices, an owner could refuse its list until it has heard from a keeper that took the discards.
+[Lists are now segments](135-segments-for-values-kept-aside.md), and what has been settled is in the swarm's own documents, which every depot gets.
+
+- A write over a listed value creates its mark in the write's own change, so no disk has one without the other. That needed no new format.
+- A discard creates a mark wherever it is made. There is no bound on them.
+- A segment counts only while the catalog names it. A restored depot gets the catalog as it catches up, so its old files are ignored, however old they are.
+
+A backup of the previous release has no catalog, and can still list what was settled over 30 days before it is restored.
 
 ## The test
 
-`lab/bugs/testdata/settled-superseded-value-is-listed-again` stages all three cases, and is expected to fail.
+`TestAValueThatWasWrittenOverJustBeforeItsDiskWentStaysSettled` and `TestAnyNumberOfDiscardsHoldWhileTheirKeeperIsAway` in `internal/daemon/node`, and `TestASettledValueStaysSettledInABackupOfAnyAge` in `internal/daemon/lists`. They are the three cases of the old reproduction.

@@ -1,10 +1,10 @@
 # A superseded value that every depot once had is lost if four particular disks go at once
 
-**Status:** given up
+**Status:** limit
 
 **Rank:** 3, lost data
 
-**Exposed:** It takes a depot and all three that keep a copy of its superseded values losing their disks, or going back to old ones, before any has caught up. Fewer will do only while fewer than four depots are in touch. Only values that had already lost to a later write are gone. An alarm says so, and a backup brings them back.
+**Exposed:** It takes a swarm of eight or more, in which a depot and all three that keep a copy of its superseded values lose their disks, or go back to old ones, before any has caught up. Fewer will do only while fewer than four depots are in touch. Only values that had already lost to a later write are gone. An alarm says so, and a backup brings them back.
 
 ## How it showed
 
@@ -16,24 +16,22 @@ The contract promises a superseded value only two disks. But the first promise i
 
 It is by design. Once a list has been copied, all other depots forget its values, to save room. It had one copy.
 
-## The fix
+## What was done
 
-A list now has three keepers, and a value is withdrawn only once they all have it. If fewer other depots are in touch, all of those must have it, and the rest are sent it when they return.
-So up to four depots all keep every value, and up to seven can lose any minority of their disks. The list of a depot that is closed or away is kept on three. The case that first showed the bug now passes.
+A value is withdrawn only once three other depots have it, or all that are in touch if those are fewer. In a swarm of up to seven, every depot then keeps it, so it outlives any disks but one.
+That costs such a swarm up to six copies of each list, where it had three. A list is copied again when a holder has been away for a minute.
 
-The keepers share one edition of the list. A change of keeper used to start a new edition, which would now send the whole list three times whenever any of three depots was away for a minute.
-So an edition goes on, once all its keepers have said that they have no more than this disk has sent (`keeperVisits.vet`). Without that question, an owner on an old disk gave other values the serial numbers that an absent keeper had, and that keeper's values were never fetched back.
+## Why no program can remove the rest
 
-What is left cannot be fixed. To outlive the loss of any disks but one, a value must be whole on every disk, since any one may be the last. Coding it in parts does not help with that.
-Each depot would then keep 600 depots' lists for 30 days. If one write in 500 is superseded, at 30,000 writes a second and 100 bytes each, that is 15 GB beside 4 GB of documents. The contract chose that a superseded value need not be at every depot.
+Take any depot, and two histories. In the first, depot A wrote `"unsafe"`, which lost, and was withdrawn. In the second it wrote `"clear"`, and all else is the same. Every disk but that depot's is then destroyed.
+To list the right value, the last disk must differ between the two. That holds of every depot and every value, so each disk must keep all superseded values whole. A program that lets any depot forget one has two histories that it cannot tell apart.
 
-## What it cost
+We tried to break that in two ways.
 
-A depot sends its list three times, after its backlog, and keeps three others' lists on average where it kept one. The swarm's word on where the copies are has three fields for each list.
-A withdrawal waits for three copies in turn. In a swarm of up to four, one depot that is in touch and cannot take a copy holds up withdrawals, with an alarm: the values then stay listed as conflicts.
-After a restart, new values wait up to a minute for their first copy if any of the keepers is away. `?copies=` and the count of unshared changes still wait for one copy only. The list's format is now 3.
+- **Never forget.** That does remove the bug. But each of 600 depots would keep all their lists for 30 days. If one write in 500 is superseded, at 30,000 writes a second and 17 bytes each, that is 2.6 GB beside 4 GB of documents, and most of a returning depot's backlog would have to cross every link. The promises choose that a superseded value need not be at every depot.
+- **Code it in parts.** The room of four copies would hold 16 parts of which any four suffice, and outlive the loss of 12 disks. So four is not the most that this room can buy. But it only moves the number. Every read of an absent depot's list would need four depots, and a withdrawal would wait for 16. It was not built.
 
 ## The test
 
-`keepers_test.go` in `internal/daemon/node`, and first `TestAListOutlivesItsOwnersDiskAndTwoMore`.
-`lab/bugs/testdata/superseded-value-goes-with-two-disks/run` now takes the disks of all the keepers, on five real nodes, and is expected to fail.
+`lab/bugs/testdata/superseded-value-goes-with-two-disks/run` takes the disks of all the holders, on eight real nodes, and is expected to fail.
+`TestAListOutlivesItsOwnersDiskAndTwoMore` and `TestEveryDepotOfASmallSwarmKeepsEveryList` in `internal/daemon/node` hold the harm to that.

@@ -29,3 +29,5 @@ A piece has one more field. The first page to each depot after a start takes abo
 ## The review
 
 Reading found no fault in repeated pieces. But the pieces [stayed small on a route that had grown longer](bug-pieces-stay-small-on-a-longer-route.md).
+
+The lists have since been [replaced](135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestALongListIsCopiedAtTheSpeedOfItsLink`.

@@ -23,3 +23,5 @@ While neither file can be read, every document is refused, since nothing says wh
 
 ## The test
 `TestATableThatTheDiskWillNotReadIsMended`, in `internal/daemon/superseded`. The keeping of the second file has no test of its own. The reproduction is `lab/bugs/testdata/unreadable-sector-hides-superseded-values/run`.
+
+The lists have since been [replaced](135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestTwoFilesThatAreDamagedInDifferentPagesMendEachOther`.

@@ -20,3 +20,5 @@ It now reads both local databases and the second file, and reports them as `supe
 
 ## The test
 `TestInspectingFindsAListThatWillNotOpen` and `TestRotInEitherFileIsFoundWithoutARead`, in `internal/daemon/superseded`. The reproduction is `lab/bugs/testdata/verify-passes-a-destroyed-list-of-superseded-values/run`.
+
+The lists have since been [replaced](135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestVerifyFindsAShortSegmentAndABadRecordOfTheTime`.

@@ -27,3 +27,5 @@ It compares the spool's last line with the database, as a start does, and report
 ## The test
 
 `TestVerifyFindsAShortSpoolAndABadRecordOfTheTime` in `internal/daemon/superseded`.
+
+The lists have since been [replaced](135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestVerifyFindsAShortSegmentAndABadRecordOfTheTime`.

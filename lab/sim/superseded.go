@@ -34,10 +34,12 @@ const (
 
 // keptAside is what a history knows of the values that have been listed.
 type keptAside struct {
-	values []*keptValue
-	lapsed []*keptValue              // see lapsed.go
-	depots map[clock.WriterID]string // that the writers belong to
-	disks  []*disk                   // all that there have been
+	// keepers is the same for all depots, as it is no operator's to set. Three lets a small swarm do as a large one does.
+	keepers *int
+	values  []*keptValue
+	lapsed  []*keptValue              // see lapsed.go
+	depots  map[clock.WriterID]string // that the writers belong to
+	disks   []*disk                   // all that there have been
 	// contents has the values and the tombstones of each segment that has been seen.
 	contents map[segment.ID]map[segment.Serial]bool
 }
@@ -60,7 +62,10 @@ func valueOf(v store.Superseded) segment.Value {
 }
 
 func (s *swarm) asideOptions() aside.Options {
-	return aside.Options{Patience: pick(s, time.Second, 5*time.Second), Linger: pick(s, 3*time.Second, time.Hour)}
+	if s.aside.keepers == nil {
+		s.aside.keepers = new(pick(s, 0, 3, 3))
+	}
+	return aside.Options{Keepers: *s.aside.keepers, Patience: pick(s, time.Second, 5*time.Second), Linger: pick(s, 3*time.Second, time.Hour)}
 }
 
 // noteListed is told of the values that the depot has listed.

@@ -12,11 +12,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
@@ -577,4 +580,84 @@ func TestAConfirmationDoesNotGoByAKeepersOldWord(t *testing.T) {
 	if !s.gamma.Node.Lists().ConfirmCopies(t.Context()) || len(segmentsOf(s.alpha)) == 0 {
 		t.Fatal("the copy has not been made again")
 	}
+}
+
+func TestASettledValueStaysSettledInABackupOfAnyAge(t *testing.T) {
+	s := newSwarm(t)
+	s.list("k/", 2)
+	s.awaitCopied()
+	var saved bytes.Buffer
+	s.must(nil, s.gamma.Node.Backup(t.Context(), &saved))
+	s.must(s.gamma.Node.Discard(t.Context(), s.awaitListed(s.gamma, 2)[0].ID, ""))
+	s.age(s.gamma, 31*24*time.Hour)
+	s.must(s.gamma.Client.Put(t.Context(), "flush", struct{}{}, client.Copies(3, time.Minute)))
+	s.gamma.Stop()
+	s.must(nil, os.RemoveAll(s.gamma.DataDir()))
+	s.must(node.Restore(t.Context(), s.gamma.DataDir(), &saved))
+	s.gamma.Start()
+	s.converge()
+	if entries, ok := s.listed(s.gamma); !ok || len(entries) > 0 {
+		t.Errorf("a backup that is 31 days old lists %v (answered: %v)", entries, ok)
+	}
+}
+
+func TestASettledValueLeavesEveryDisk(t *testing.T) {
+	s := newSwarm(t)
+	s.list("k/", 5000) // too many to be written again at once
+	s.awaitCopied()
+	s.must(s.gamma.Node.Discard(t.Context(), s.awaitListed(s.gamma, 5000)[0].ID, ""))
+	s.age(s.gamma, 20*time.Hour)
+	nodetest.Eventually(t, "no file has the value", func() bool {
+		return !slices.ContainsFunc(slices.Concat(segmentsOf(s.alpha), segmentsOf(s.beta), segmentsOf(s.gamma)), func(name string) bool {
+			blob, _ := os.ReadFile(name)
+			parsed, err := segment.Parse(blob)
+			if err != nil {
+				return true // it is being deleted
+			}
+			values, _ := parsed.Of("k/0")
+			return len(values) > 0
+		})
+	})
+	s.awaitListed(s.alpha, 4999)
+}
+
+func TestVerifyFindsAShortSegmentAndABadRecordOfTheTime(t *testing.T) {
+	s := newSwarm(t)
+	s.list("k/", 100)
+	s.gamma.Stop()
+	verify := func() (found error) {
+		s.must(node.Verify(t.Context(), s.gamma.DataDir(), func(f store.Finding) { found = errors.Join(found, f.Err) }))
+		return found
+	}
+	list, times := segmentsOf(s.gamma)[0], filepath.Join(s.gamma.DataDir(), "time")
+	for _, file := range []string{list, list + ".mirror", times, times + ".2"} {
+		s.must(nil, verify())
+		whole, err := os.ReadFile(file)
+		s.must(nil, err)
+		for _, size := range []int{len(whole) / 2, 0} {
+			s.must(nil, os.WriteFile(file, whole[:size], 0o600))
+			if err := verify(); !errors.Is(err, vfs.ErrDamaged) {
+				t.Errorf("with %d of the %d bytes of %s, verifying found %v", size, len(whole), file, err)
+			}
+		}
+		s.must(nil, os.WriteFile(file, whole, 0o600))
+	}
+}
+
+func TestOneConfirmationDoesNotUndoAnother(t *testing.T) {
+	s := newSwarm(t)
+	s.list("k/", 20)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var waits sync.WaitGroup
+	for range 8 {
+		waits.Go(func() {
+			for range 5 {
+				if !s.gamma.Node.Lists().ConfirmCopies(ctx) {
+					t.Error("a confirmation has starved")
+				}
+			}
+		})
+	}
+	waits.Wait()
 }

@@ -53,7 +53,9 @@ func (d *depot) found(lines string) *depot {
 }
 
 // newSwarm starts depots that are all voters, named a, b, c and so on.
-func newSwarm(t *testing.T, size int) []*depot { return newSwarmWith(t, size, aside.Options{}) }
+func newSwarm(t *testing.T, size int) []*depot {
+	return newSwarmWith(t, size, aside.Options{Keepers: 3})
+}
 
 func newSwarmWith(t *testing.T, size int, lists aside.Options) []*depot {
 	t.Parallel()

@@ -16,7 +16,7 @@ import (
 )
 
 // impatient replaces a keeper that has been away for five seconds.
-var impatient = aside.Options{Patience: 5 * time.Second}
+var impatient = aside.Options{Keepers: 3, Patience: 5 * time.Second}
 
 func (d *depot) isKept() bool { return nodetest.IsKept(d.t, d.Node) }
 

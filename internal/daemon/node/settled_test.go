@@ -3,7 +3,9 @@ package node_test
 import (
 	"os"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -394,4 +396,52 @@ func TestAKeeperThatMissedADiscardDoesNotListItOnceTheOthersAreAway(t *testing.T
 	keepers[2].stop()
 	keepers[0].start()
 	rest[0].lists("e", 2)
+}
+
+func TestAValueThatWasWrittenOverJustBeforeItsDiskWentStaysSettled(t *testing.T) {
+	s := newSwarm(t, 3)
+	owner := s[2]
+	owner.listValues("k/", 5)
+	owner.keepers(s)
+	owner.write(api.Patch, "k/1", `{"state":"newest"}`)
+	if copies, err := owner.AwaitCopies(t.Context(), "", 2, time.Minute); copies < 2 {
+		t.Fatal("the write was not copied:", err)
+	}
+	owner.loseDisk(s).start().awaitCurrent()
+	owner.lists("c", 4)
+}
+
+func TestAnyNumberOfDiscardsHoldWhileTheirKeeperIsAway(t *testing.T) {
+	const discarded = 150
+	s := newSwarmWith(t, 5, oneKeeper)
+	owner, long := s[4], strings.Repeat("k", 900)
+	owner.listValues("kept/", 3)
+	owner.listValues(long, discarded)
+	keeper, rest := owner.keeper(s)
+	saved := owner.backup()
+	owner.loseDisk(rest)
+	keeper.awaitAway("e")
+	for range discarded {
+		keeper.discard("e", long)
+	}
+	converge(append([]*depot{keeper}, rest...)...)
+	keeper.stop()
+	owner.restore(saved).start().awaitCurrent()
+	owner.lists("e", 3)
+}
+
+func TestEveryDepotOfASmallSwarmKeepsEveryList(t *testing.T) {
+	s := newSwarmWith(t, 7, aside.Options{})
+	s[6].listValues("k/", 3)
+	nodetest.Eventually(t, "all have it", func() bool { return !slices.ContainsFunc(s, func(d *depot) bool { return len(d.segments()) == 0 }) })
+}
+
+func TestTheViewerOfABackupListsWhatThatHas(t *testing.T) {
+	s := newSwarm(t, 3)
+	s[2].listValues("k/", 3)
+	s[2].keepers(s)
+	viewer := enroll(t, newAuthority(t), "viewer").restore(s[2].backup())
+	viewer.cfg.JoinWithoutMajority = true
+	viewer.start().lists("c", 3)
+	viewer.lists("a", 0)
 }

@@ -50,7 +50,7 @@ func (l List) compare(other List) int {
 type Options struct {
 	// KeepFor is how long a superseded value stays, in running time.
 	KeepFor time.Duration
-	// Keepers is how many depots beside the first hold a list, if there are that many.
+	// Keepers is how many depots beside the first hold a list, if there are that many. By default it is three, or all of a small swarm.
 	Keepers int
 	// Patience is how long a holder may be away, or fail, before another is found.
 	Patience time.Duration
@@ -105,6 +105,9 @@ type Aside struct {
 	// incomplete, if set, is why the node has values that are not yet in any list.
 	incomplete atomic.Pointer[error]
 
+	// needed is how many other depots must have a draft. If the lists spread, a small swarm has more Keepers than that.
+	needed    int
+	spreads   bool
 	members   []Member
 	awaySince map[string]time.Time
 	// duties are the lists that this node holds, or has files of, in order. dutiesAsOf is the [Aside.version] that they follow.
@@ -124,9 +127,10 @@ type Aside struct {
 
 // Open reads the disk's segments, and changes nothing. [Aside.Attach] must follow.
 func Open(h host.Host, name string, disk vfs.FS, log *slog.Logger, o Options) (*Aside, error) {
+	spreads := o.Keepers == 0
 	o.KeepFor, o.Keepers = cmp.Or(o.KeepFor, DefaultKeepFor), cmp.Or(o.Keepers, defaultKeepers)
 	o.Patience, o.Linger = cmp.Or(o.Patience, defaultPatience), cmp.Or(o.Linger, defaultLinger)
-	a := &Aside{Options: o, host: h, name: name, fs: disk, log: log, awaySince: map[string]time.Time{}}
+	a := &Aside{Options: o, needed: o.Keepers, spreads: spreads, host: h, name: name, fs: disk, log: log, awaySince: map[string]time.Time{}}
 	a.catalog.init()
 	var err error
 	if a.folder, err = segment.Open(disk, name); err != nil {
@@ -269,12 +273,19 @@ func (a *Aside) startJob() {
 
 func (a *Aside) noteMembers() {
 	a.members, a.membersAt = a.node.Members(), a.host.Now()
+	depots := 0
 	for _, m := range a.members {
+		if !m.Removed {
+			depots++
+		}
 		if _, known := a.awaySince[m.Name]; m.InTouch || m.Name == a.name {
 			delete(a.awaySince, m.Name)
 		} else if !known {
 			a.awaySince[m.Name] = a.host.Now()
 		}
+	}
+	if a.Keepers = a.needed; a.spreads && depots <= smallSwarm {
+		a.Keepers = max(a.needed, depots-1)
 	}
 }
 

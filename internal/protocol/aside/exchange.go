@@ -242,9 +242,10 @@ func (a *Aside) pull(depot string, d *download, done func(error)) {
 				done(err)
 				return
 			}
-			if quickest = min(quickest, took); took-quickest > 2*partTime || took > 4*partTime {
+			isFirst := quickest == askWait
+			if quickest = min(quickest, took); took-quickest > partTime || isFirst && took > 2*partTime {
 				size = max(size/2, leastPartBytes)
-			} else if took-quickest < partTime/2 && took < 3*partTime {
+			} else if took-quickest < partTime/3 {
 				size = min(size*2, maxPartBytes)
 			}
 			a.takePart(d, answer, next, done)

@@ -118,10 +118,10 @@ func (a *Aside) copies(d *duty, id segment.ID, depots []string, since time.Time)
 	return count
 }
 
-// isKept reports that as many other depots have a segment as there are to be keepers, or else all that are in touch.
+// isKept reports that enough other depots have a segment, or else all that are in touch.
 func (a *Aside) isKept(d *duty, id segment.ID) bool {
 	wanted := 0
-	for i := 0; i < len(a.members) && wanted < a.Keepers; i++ {
+	for i := 0; i < len(a.members) && wanted < a.needed; i++ {
 		if m := a.members[i]; m.InTouch && !m.Removed && m.Name != a.name {
 			wanted++
 		}

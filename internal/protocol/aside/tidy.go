@@ -111,7 +111,7 @@ func (src *source) isSmall() bool {
 func (a *Aside) beginRewrite(d *duty, src source) {
 	now, r := a.host.Now(), d.record
 	// Marks that came with an epoch, or before a restart, have not been counted.
-	fold := a.catalog.countMarks(d.List, false) >= manyMarks || now.Sub(d.foldedAt) >= markPatiences*a.Patience
+	fold := d.purgeDue || a.catalog.countMarks(d.List, false) >= manyMarks || now.Sub(d.foldedAt) >= markPatiences*a.Patience
 	purge, inputs := d.purgeDue, a.mergeable(r)
 	if !fold && !purge && len(inputs) == 0 {
 		return

@@ -6,10 +6,10 @@ import "time"
 const (
 	// DefaultKeepFor is how long a superseded value stays listed, and the least for which a settled one is remembered.
 	DefaultKeepFor = 30 * 24 * time.Hour
-	// defaultKeepers puts a list on four disks: a majority of up to seven.
-	defaultKeepers  = 3
-	defaultPatience = time.Minute
-	defaultLinger   = time.Hour
+	// defaultKeepers puts a list on four disks. In a smallSwarm every depot has it, so that it outlives any disks but one.
+	defaultKeepers, smallSwarm = 3, 7
+	defaultPatience            = time.Minute
+	defaultLinger              = time.Hour
 	// lonePatience is all that a holder has while no other is in touch. It lets neighbours be found after a start.
 	lonePatience = 5 * time.Second
 	// slowPatiences is how many times its patience a node waits for a holder that answers, and reports no trouble, but gets no further.
@@ -27,9 +27,9 @@ const (
 	// askWait allows for a search and a request, each over several geostationary hops.
 	askWait = 20 * time.Second
 
-	// A part is one frame, which live changes wait behind. It grows until it adds about partTime to a round trip.
+	// A part is one frame, which live changes wait behind. It may add up to partTime to a round trip.
 	leastPartBytes, firstPartBytes, maxPartBytes = 1 << 10, 4 << 10, 128 << 10
-	partTime                                     = 500 * time.Millisecond
+	partTime                                     = time.Second
 	// busyPause is how long a holder is left alone when its uplink has nothing to spare.
 	busyPause = 100 * time.Millisecond
 

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	magic   = "tideline-backup"
-	version = 2
+	magic = "tideline-backup"
+	// Version 2 had the lists of the release before segments, and is otherwise the same.
+	version, oldestVersion = 3, 2
 	// maxPartBytes bounds what a reader holds at once. The overlay keeps its
 	// runs, and the snapshot its ranges, far below this.
 	maxPartBytes = 1 << 30
@@ -86,7 +87,7 @@ func (r *reader) start() error {
 		return err
 	case string(head[:len(magic)]) != magic:
 		return fmt.Errorf("%w: it does not start as a backup does", ErrDamaged)
-	case head[len(magic)] != version:
+	case head[len(magic)] < oldestVersion || head[len(magic)] > version:
 		return fmt.Errorf("the backup: %w %d (this build reads %d)", vfs.ErrVersion, head[len(magic)], version)
 	}
 	return nil

@@ -28,7 +28,7 @@ import (
 const (
 	version = 1
 	// blockBytes is about how much a read of one key decompresses.
-	blockBytes = 16 << 10
+	blockBytes = 4 << 10
 	// FullBytes is the [Value.Size] at which a segment is ended. Each is built, sent and checked in memory.
 	FullBytes = 8 << 20
 	// MaxBytes bounds a segment, and any block of one: a rewrite may join a few full ones.
