@@ -506,6 +506,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A retry by filter of superseded values brought an expired hold back with no deadline](bug-restored-superseded-value-makes-an-expired-hold-permanent.md) |
 | 3 | wrong answer | [A second retry shows a value that a client had replaced, if its depot had retried another for that field and deleted it on a condition](bug-retry-after-a-conditional-delete-keeps-a-replaced-twin.md) |
 | 3 | wrong answer | [An entry that had been retried or discarded came back, empty, when its document expired](bug-settled-orphan-is-listed-again-when-it-expires.md) |
+| 3 | wrong answer | [A superseded value that was settled is listed again, if no disk in touch knows that](bug-settled-superseded-value-is-listed-again.md) |
 | 3 | wrong answer | [In a PostgreSQL database that was not in UTF-8, the sink garbled text or stopped for good](bug-sink-garbles-or-stops-in-a-database-that-is-not-utf8.md) |
 | 3 | wrong answer | [After a slow write, the counts of lost and of unshared writes can be too high by a thousand or more](bug-skipped-change-numbers-are-counted-as-writes.md) |
 | 3 | wrong answer | [A slow conditional batch that a rival had beaten got 409, and was told that its condition held](bug-slow-claim-is-told-that-its-condition-holds.md) |
@@ -592,6 +593,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [An expired counter's entry has increments that raced nothing, beside those that raced the deadline](bug-due-increments-are-listed-with-those-that-raced.md) |
 | 3 | broken promise | [Earlier builds with protocol 8 could not be upgraded one at a time, and were not refused either](bug-earlier-builds-of-protocol-8-neither-upgrade-nor-are-refused.md) |
 | 3 | broken promise | [An edit shows in spite of a delete that it raced, if an epoch has brought back a creation that was quarantined when the delete was made](bug-edit-outlives-a-delete-in-a-creation-that-came-back.md) |
+| 3 | broken promise | [A depot with a new disk stays stale for a minute, if it keeps the superseded values of one that has just restarted](bug-empty-keeper-waits-a-minute-for-a-restarted-owner.md) |
 | 3 | broken promise | [A put that changed nothing and raced a delete was not listed, if its depot later retried an entry that had a twin](bug-empty-put-vanishes-with-its-depots-retry.md) |
 | 3 | broken promise | [An epoch took a fallen retry off the quarantine, if its document's deadline was unsure](bug-epoch-unlists-a-fallen-retry-of-an-expired-document.md) |
 | 3 | broken promise | [`export` gave no sign that its node was stale](bug-export-does-not-say-that-it-is-stale.md) |
