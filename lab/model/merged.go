@@ -51,16 +51,22 @@ func (k *key) wasOutlastedByALaterDeadline(t *edit) bool {
 				lacks := func(w *write) bool { return (w == r.write || r.write.needs.has(w)) && !epoch.Cut.Covers(w.ID) }
 				return epoch.Time+epoch.Doubt >= e.deadline() && slices.ContainsFunc(k.history.writes, lacks)
 			}
-			// A deadline that was set after r's takes its place, seen or not. An epoch that lacks t may end their document by it.
-			endedThemBoth := func(epoch Epoch) bool {
-				isLater := e != r && e.time()+int64(len(all)) >= r.time()
-				return isLater && epoch.Time >= e.deadline() && epoch.Cut.Covers(e.write.ID) && epoch.Cut.Covers(r.write.ID) && !epoch.Cut.Covers(t.write.ID)
-			}
 			cameTooLate := e.TTL > 0 && (e.deadline() <= r.time() || slices.ContainsFunc(k.history.epochs[:k.Epoch], passedWithoutIt) ||
-				slices.ContainsFunc(k.history.epochs[:k.Epoch], endedThemBoth) || e.holds(r) && k.expiredWithout(e, t))
+				k.endedBothWithout(e, r, t) || e.holds(r) && k.expiredWithout(e, t))
 			return e.write.isClaim() || e.deletes() || e.settles() || e.unreliableTime || e.write.UnsureClock || k.touchedByLoss(e.write) || cameTooLate
 		})
 	})
+}
+
+// endedBothWithout reports whether e's deadline was set after r's, and so took its place, seen or not,
+// and an epoch or a write that had those two and lacked t found it passed.
+func (k *key) endedBothWithout(e, r, t *edit) bool {
+	ended := func(epoch Epoch) bool {
+		return epoch.Time >= e.deadline() && epoch.Cut.Covers(e.write.ID) && epoch.Cut.Covers(r.write.ID) && !epoch.Cut.Covers(t.write.ID)
+	}
+	cleared := func(c *edit) bool { return e.wasClearedBy(c) && c.holds(r) && !c.holds(t) }
+	isLater := e != r && e.time()+int64(len(k.history.edits[k.name])) >= r.time()
+	return isLater && (slices.ContainsFunc(k.history.epochs[:k.Epoch], ended) || slices.ContainsFunc(k.edits, cleared))
 }
 
 // expiredWithout reports whether an epoch or a write that lacked t found e's deadline passed,
