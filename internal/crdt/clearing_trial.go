@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // Which deadline does an incarnation really have? Merged creations share the latest Expiry among them, but
@@ -154,12 +155,17 @@ func (s *State) mayRevive(e *Entry, l *incarnation) bool {
 }
 
 // isLastWord reports whether a companion's Expiry is the latest of those that may revive an incarnation.
-func (s *State) isLastWord(c companion, l *incarnation) bool {
+func (s *State) isLastWord(c companion, l *incarnation, tr *trial) bool {
 	supersedes := func(e *Entry) bool { return later(e, c.by) && s.mayRevive(e, l) }
 	for e := range s.expiriesIn([]*incarnation{c.incarnation}) {
 		if supersedes(e) {
 			return false
 		}
+	}
+	// One that lies in a creation which had merged with it counts too. It would otherwise be forgotten at the next renewal.
+	supersedesFromAnother := func(e *Entry) bool { return slices.Contains(lifetimeOf(e).incarnations, c.id) && supersedes(e) }
+	if s.outlook.Format() != epoch.Format8 && slices.ContainsFunc(tr.shared, supersedesFromAnother) {
+		return false
 	}
 	return !supersedes(c.expiry) && outlasts(c.expiry, endOfLife(l.expiry))
 }
@@ -189,7 +195,7 @@ func (s *State) judgeClearingsOf(l *incarnation, tr *trial) {
 		lastCleared, losers = max(lastCleared, s.entries[at].Time), joinContexts(losers, endingOf(&s.entries[at]).losers)
 	}
 	for _, c := range companions {
-		if c.fate == lost && c.until > lastCleared || !s.isLastWord(c, l) || c.cleared && (c.by != c.expiry || c.over.overruled) {
+		if c.fate == lost && c.until > lastCleared || !s.isLastWord(c, l, tr) || c.cleared && (c.by != c.expiry || c.over.overruled) {
 			continue
 		}
 		if !c.cleared && later(c.by, judgedBy) {
