@@ -75,7 +75,7 @@ func Problem(err error) error {
 		code = api.CodeDiskFailed
 	case errors.Is(err, compact.ErrNoQuorum):
 		code = api.CodeNoQuorum
-	case errors.Is(err, store.ErrBusy), errors.Is(err, compact.ErrBusy):
+	case errors.Is(err, store.ErrBusy), errors.Is(err, compact.ErrBusy), errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
 		code = api.CodeUnavailable
 	default:
 		return err
