@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // A retry that waits or has fallen takes nothing out of quarantine, so as a rule its originals are
@@ -158,7 +159,9 @@ func (s *State) wasReplaced(n *note, byItsWriter bool) bool {
 	for i := 0; l != nil && i < l.hi-l.lo; i++ {
 		e := &s.entries[l.lo+i]
 		// The End of a fold that expires a document also names what had been discarded.
-		names := e.Kind == End && e.Writer != 0 && covers(e.CausalContext, n.origin) || e.Path == n.path && overwrites(e, n.origin)
+		deletes := e.Kind == End && e.Writer != 0 && covers(e.CausalContext, n.origin) &&
+			(s.outlook.Format() == epoch.Format8 || !slices.Contains(endingOf(e).unshown, n.origin))
+		names := deletes || e.Path == n.path && overwrites(e, n.origin)
 		if names && s.inForce(l.lo+i) && (!byItsWriter || e.Writer == n.origin.Writer) {
 			return true
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // A sighting accounts for each running total from its beginning. But in a document that has expired, the
@@ -22,6 +23,11 @@ func (s *State) startOfStretch(lo, hi int, writer clock.WriterID) *sighting {
 	}
 	due := s.dueIncrements(s.accountedFor(lo, hi), lo, hi, over.takesUpTo())
 	if writer != 0 {
+		for i := lo; i < hi && s.outlook.Format() != epoch.Format8; i++ { // a series is due by a prefix, which has no readings
+			if e := &s.entries[i]; e.Kind == Shard && e.Writer == writer && due.hasInAPrefix(readingOf(e)) {
+				due.raise(readingOf(e))
+			}
+		}
 		due = sighting{open: slices.DeleteFunc(due.open, func(r reading) bool { return r.Writer != writer || r.joined || r.count == 0 })}
 	}
 	if writer == 0 && due.ofSum().count == 0 || writer != 0 && len(due.open) == 0 {
