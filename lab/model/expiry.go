@@ -123,7 +123,7 @@ func (k *key) renewedInTime(e *edit) bool {
 		tooLate := slices.ContainsFunc(k.history.epochs[:k.Epoch], func(epoch Epoch) bool {
 			return epoch.Time >= e.deadline() && epoch.Cut.Covers(e.write.ID) && !epoch.Cut.Covers(r.write.ID)
 		})
-		return (r.TTL > 0 || r.lifts()) && r.saw(e) && !tooLate && slices.ContainsFunc(e.values, wasShown) && k.stands(r) && !slices.ContainsFunc(k.edits, mayListIt)
+		return (r.TTL > 0 || r.lifts()) && r.saw(e) && !tooLate && !k.ranOutToo(e, r) && slices.ContainsFunc(e.values, wasShown) && k.stands(r) && !slices.ContainsFunc(k.edits, mayListIt)
 	})
 }
 
@@ -276,7 +276,7 @@ func (k *key) wasOutlastedUnseen(e, t *edit) bool {
 	return slices.ContainsFunc(k.edits, func(r *edit) bool {
 		wasShown := func(v *value) bool { return (r == e || r.wasShown(v)) && k.isOnlySource(v) }
 		hadADeadline := r.foundDeadline != 0 || r.TTL != 0
-		if !r.outlasts(t) || !hadADeadline || !k.stands(r) || k.wasSettled(r) || !slices.ContainsFunc(e.values, wasShown) {
+		if !r.outlasts(t) || !hadADeadline || !k.stands(r) || k.wasSettled(r) || !slices.ContainsFunc(e.values, wasShown) || r.saw(t) && k.ranOutToo(t, r) {
 			return false
 		}
 		tooLate := func(epoch Epoch) bool {

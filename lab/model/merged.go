@@ -40,7 +40,7 @@ func (o *outcomes) hasADeletedTwin(retry *edit, counts func(d, twin *edit) bool)
 func (k *key) wasOutlastedByALaterDeadline(t *edit) bool {
 	all := k.history.edits[k.name]
 	return slices.ContainsFunc(k.edits, func(r *edit) bool {
-		if r.TTL <= 0 || !r.outlasts(t) || r.time() <= t.time()+int64(len(all)) || k.lacksANeed(r.write) {
+		if r.TTL <= 0 || !r.outlasts(t) || r.time() <= t.time()+int64(len(all)) || k.lacksANeed(r.write) || k.ranOutToo(t, r) {
 			return false
 		}
 		return !slices.ContainsFunc(all, func(e *edit) bool {
@@ -56,6 +56,12 @@ func (k *key) wasOutlastedByALaterDeadline(t *edit) bool {
 			return e.write.isClaim() || e.deletes() || e.settles() || e.unreliableTime || e.write.UnsureClock || k.touchedByLoss(e.write) || cameTooLate
 		})
 	})
+}
+
+// ranOutToo reports whether a write found t's document expired when r's later deadline had passed as well.
+// The document is then rightly gone, even if the creation that r lies in was renewed afterwards.
+func (k *key) ranOutToo(t, r *edit) bool {
+	return r.TTL > 0 && slices.ContainsFunc(k.edits, func(c *edit) bool { return t.wasClearedBy(c) && c.time() >= r.deadline() })
 }
 
 // endedBothWithout reports whether e's deadline was set after r's, and so took its place, seen or not,
