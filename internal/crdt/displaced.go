@@ -5,12 +5,14 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
 // A renewal takes the slot of its writer's last Expiry, which may have been meant for a merged creation that has since been
 // cleared away. That would go by its own deadline again. As a rule this has passed too, but not if a fast clock did the clearing,
-// and then the renewal would bring the creation back. So the renewal carries what it displaces, and clearings are judged by both.
+// and then the renewal would bring the creation back. An epoch may also hold the Expiry that was displaced, and fell every
+// claim that goes by the older one. So the renewal carries what it displaces, and clearings are judged by both.
 
 // displacedExpiries is [lifetime.displaced], for an Expiry that the edit writes.
 func (ed *editor) displacedExpiries() (displaced []Entry) {
@@ -20,11 +22,11 @@ func (ed *editor) displacedExpiries() (displaced []Entry) {
 		if !l.mayStandAgain() || l.expiry == nil || CompareSlot(l.expiry, slot) != 0 || endOfLife(l.expiry) > ed.by.Time {
 			continue
 		}
-		isAhead := false
+		carries := s.outlook.Format() != epoch.Format8 // which does so only for a clearing from a clock that is ahead
 		for at := range s.clearings(l) {
-			isAhead = isAhead || s.entries[at].Time > ed.by.Time
+			carries = carries || s.entries[at].Time > ed.by.Time
 		}
-		if isAhead && !slices.ContainsFunc(displaced, func(e Entry) bool { return e.Dot() == l.expiry.Dot() }) {
+		if carries && !slices.ContainsFunc(displaced, func(e Entry) bool { return e.Dot() == l.expiry.Dot() }) {
 			e, t := *l.expiry, lifetimeOf(l.expiry)
 			t.displaced = nil
 			e.Value = t.encode()
