@@ -280,7 +280,7 @@ func (s *State) sumWith(lo, hi int, joining []reading) (v sighting) {
 func (ed *editor) sight(lo, hi int) sighting {
 	v := ed.takenForGood(lo, hi)
 	if over := ed.incarnation(ed.entries[lo].Incarnation).over; over != nil {
-		return ed.dueIncrements(v, lo, hi, over.takesUpTo())
+		return ed.arrivedOf(ed.dueIncrements(v.with(sighting{}), lo, hi, over.takesUpTo()), v, lo, hi)
 	}
 	v.includePrefixes(ed.prefixesIn(lo, hi), v.prefixes)
 	v.open = slices.DeleteFunc(v.open, v.hasInAPrefix)
@@ -291,6 +291,27 @@ func (ed *editor) sight(lo, hi int) sighting {
 		}
 	}
 	return v
+}
+
+// arrivedOf cuts a sighting of what is due, in the field from lo to hi, back to what is here or had been taken.
+// The deadline's writer may have seen more. A fold cannot hand those out as lapsed, so it must not take them.
+func (ed *editor) arrivedOf(due, taken sighting, lo, hi int) sighting {
+	if due.readsOnly(ed.outlook) || ed.outlook.Format() == epoch.Format8 {
+		return due
+	}
+	taken.include(sighting{sum: due.sum, summed: due.summed, portions: due.portions})
+	for _, r := range due.open {
+		if ed.outlook.Covers(r.Dot) {
+			taken.raise(r)
+		}
+	}
+	taken.includePrefixes(taken.prefixes, slices.DeleteFunc(slices.Clone(due.prefixes), func(p prefix) bool { return !ed.outlook.Covers(p.dot()) }))
+	for i := lo; i < hi; i++ {
+		if e := &ed.entries[i]; e.Kind == Shard && e.Writer != 0 && ed.inForce(i) && due.leaves(e).count == 0 {
+			taken.raise(readingOf(e))
+		}
+	}
+	return taken
 }
 
 // orphanMark records that an epoch holds some of a running total, but not its document's
