@@ -2,7 +2,7 @@
 
 **Status:** a record. The fixes are in use from format 9.
 
-**Summary:** the testing page listed 28 old seeds and seven other leads that nobody had traced. None is a loss in the present merge, as far as each could be replayed, and six seeds could not be. But following them up found six new faults, of which two lost a value. Varying the tales that once failed found three of those, at about a tenth of the cost of a random tale.
+**Summary:** the testing page listed 28 old seeds and seven other leads that nobody had traced. None is a loss in the present merge, as far as each could be replayed, and six seeds could not be. But following them up found seven new faults, of which three lost a value. Varying the tales that once failed found three of those, at about a tenth of the cost of a random tale.
 
 ## The 28 seeds
 
@@ -29,7 +29,7 @@ Three guesses at why those six do not replay were wrong: that the tale drops edi
 | Lead | Finding |
 |---|---|
 | In 17 of 100,000 mutated tales, an epoch shrank what a later deadline would list | The program that mutated them was not kept, so `TestMutatedTales` was written. A trial check for it fired in 11 of 40,000. The same tales pass the rule that every value shows, is listed or has lapsed once all deadlines are past. So it is no loss: in the one that was read, the value went on showing |
-| A deadline tore a batch | Once in 20,000 fresh tales with deadlines, by [a known issue](bug-lost-delete-lets-a-new-deadline-tear-a-batch.md) |
+| A deadline tore a batch | Twice in 40,000 fresh tales with deadlines, by [a known issue](bug-lost-delete-lets-a-new-deadline-tear-a-batch.md) |
 | A batch fell at its own depot | One cause was found and mended: the last row below |
 | A late batch stood beside an `expired` entry of its depot's | The model has a rule against it, which fired only for that known issue |
 | The model refuses `expired` for a batch that lost on another key | A false alarm, mended while the other part is still listed |
@@ -44,12 +44,13 @@ Each has a tale in `lab/sim/testdata/tales` that fails without its fix.
 |---|---|---|---|
 | `retry-takes-a-due-series` | **Lost data.** To retry or discard an increment that raced a deadline also took the earlier ones of its series, which were due. They never lapsed | A Taken's start counts what is due by a prefix, and not only by a reading | fresh tales |
 | `stranded-retry-passes-for-deleted` | **Lost data.** One depot retried an entry and another discarded it. The retry fell, and was not listed, since a delete seemed to have taken its original | That delete's `unshown` list counts there, as it does elsewhere | fresh tales |
+| `due-increment-arrives-after-its-deadline` | **Lost data.** An epoch ended a document by a deadline whose writer had seen an increment that the epoch lacked. It took that too, which then neither lapsed nor was listed | A fold takes only the due increments that it has. Handing them out when they arrive was rejected: the total may have grown, and nothing says how much of it has lapsed already | fresh tales |
 | `reset-and-taken-share-a-slot` | A fold listed an increment that had been deleted. It put one transaction's Reset and Taken in one slot | It unites them | fresh tales |
 | `own-reset-replaced-in-one-creation` | A fold brought back a removed increment, where creations had merged and a clock had gone back | A set also takes what its writer's later Resets saw | mutation |
 | `renewal-revives-a-shortened-deadline` | A put brought back a document that its own depot had cleared away | A companion's deadline stays superseded by one that lies in another creation | mutation |
 | `claim-falls-to-a-displaced-deadline` | Every claim on a key was refused until the next epoch | A renewal always carries the deadline that it displaces, and not only beside a fast clock | mutation |
 
-All six are one mechanism overlooking another, as most before them were. [A smaller merge](146-a-smaller-merge.md) would have none of these mechanisms.
+All seven are one mechanism overlooking another, as most before them were. [A smaller merge](146-a-smaller-merge.md) would have none of these mechanisms.
 
 ## The model
 
