@@ -50,6 +50,8 @@ Each has a tale in `lab/sim/testdata/tales` that fails without its fix.
 | `renewal-revives-a-shortened-deadline` | A put brought back a document that its own depot had cleared away | A companion's deadline stays superseded by one that lies in another creation | mutation |
 | `claim-falls-to-a-displaced-deadline` | Every claim on a key was refused until the next epoch | A renewal always carries the deadline that it displaces, and not only beside a fast clock | mutation |
 
+An eighth came from [the fix for retried increments](bug-deleted-increment-comes-back-with-its-creation.md). Its Taken, left by a conditional write in a lost creation, passed for an edit there, and turned that entry's reason to `deleted` (`taken-is-no-edit`).
+
 All seven are one mechanism overlooking another, as most before them were. [A smaller merge](146-a-smaller-merge.md) would have none of these mechanisms.
 
 ## The model
