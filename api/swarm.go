@@ -33,6 +33,8 @@ type Status struct {
 	Compaction Compaction `json:"compaction"`
 	Unshared   Unshared   `json:"unshared"`
 	Alarms     []string   `json:"alarms"` // what needs an operator, in plain words
+	// AlarmCodes has the code of each of Alarms, in the same order.
+	AlarmCodes []AlarmCode `json:"alarm_codes"`
 	// Revoked is the serial numbers of the certificates that the swarm has revoked.
 	Revoked []string `json:"revoked,omitempty"`
 	// Losses is the whole swarm's. Each has an alarm too.
@@ -123,6 +125,9 @@ type Member struct {
 	Epoch      uint64  `json:"epoch"`
 	State      string  `json:"state"`
 	LagSeconds float64 `json:"lag_seconds"`
+	// AlarmCodes are those of its alarms when it was last heard, each once. It is nil if they are
+	// not known, as for a depot that speaks only protocol 9, and empty if there are none.
+	AlarmCodes []AlarmCode `json:"alarm_codes,omitzero"`
 	// Seat is empty if it is no voter, or if the node that answers speaks only protocol 9.
 	Seat Seat `json:"seat,omitempty"`
 	// Restored says that it is a voter on a copied or new disk, and has yet to recover.

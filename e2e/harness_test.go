@@ -80,8 +80,14 @@ func newFleet(t *testing.T, nodes int) *fleet {
 
 func newFleetOf(ctx context.Context, t *testing.T, binary string, nodes int) *fleet {
 	t.Helper()
-	dir := t.ArtifactDir() // go test -artifacts keeps it
-	s, err := swarm.Start(ctx, swarm.Config{Binary: binary, Dir: dir, Nodes: nodes, Args: []string{"--compact-every", "0"}})
+	return startFleet(ctx, t, swarm.Config{Binary: binary, Nodes: nodes})
+}
+
+func startFleet(ctx context.Context, t *testing.T, cfg swarm.Config) *fleet {
+	t.Helper()
+	cfg.Dir = t.ArtifactDir() // go test -artifacts keeps it
+	cfg.Args = []string{"--compact-every", "0"}
+	s, err := swarm.Start(ctx, cfg)
 	if err != nil {
 		t.Fatal(err)
 	}

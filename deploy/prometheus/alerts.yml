@@ -55,8 +55,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has been catching up for ten minutes."
 
+      # The healthy neighbours of a thin uplink wait for its changes too, and are not stale.
       - alert: TidelineLagging
-        expr: tideline_lag_seconds > 5
+        expr: tideline_lag_seconds > 5 and tideline_stale == 1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -89,6 +90,39 @@ groups:
         annotations:
           summary: "The last change of epoch held up writers at {{ $labels.instance }} for {{ $value | humanizeDuration }}."
 
+  # What the hubs have heard of each depot, for those that cannot be scraped. Each is one alert, however many hubs say so.
+  - name: tideline-depots
+    rules:
+      # One hub that is cut off itself cannot raise it.
+      - alert: TidelineDepotOutOfTouch
+        expr: group by (depot) (tideline_depot_state{state="out_of_touch"}) unless group by (depot) (tideline_depot_state{state!="out_of_touch"})
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "No hub has word of {{ $labels.depot }}: the node is down, or its link is."
+
+      - alert: TidelineDepotNotCurrent
+        expr: group by (depot) (tideline_depot_state{state!="out_of_touch"}) unless group by (depot) (tideline_depot_state{state="current"})
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.depot }} is in touch, and has not been current for ten minutes."
+
+      - alert: TidelineDepotLagging
+        expr: min by (depot) (tideline_depot_lag_seconds) > 5 unless group by (depot) (tideline_depot_state{state="current"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.depot }} is {{ $value | humanizeDuration }} behind its neighbours."
+
+      # It leaves out the codes that many depots raise for one cause. The hubs raise those too, as TidelineAlarm.
+      - alert: TidelineDepotAlarm
+        expr: group by (depot, code) (tideline_depot_alarm{code!~"writes_lost|compaction_stalled|removal_unfinished|too_few_hubs|peer_writes_late|document_.*"})
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.depot }} has the alarm {{ $labels.code }}."
+
   - name: tideline-guards
     rules:
       - alert: TidelineDown
@@ -114,11 +148,11 @@ groups:
           summary: "Depots are writing, but no epoch has been agreed for three hours."
 
       - alert: TidelineAlarm
-        expr: tideline_alarms > 0
+        expr: tideline_alarm > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has an alarm. Its console, or `tideline status`, gives it in words."
+          summary: "{{ $labels.instance }} has the alarm {{ $labels.code }}. Its console, or `tideline status`, gives it in words."
 
       - alert: TidelineDamageUnrepaired
         expr: tideline_disk_damaged == 1

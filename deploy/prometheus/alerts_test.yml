@@ -68,3 +68,57 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "3 quarantine entries wait to be retried or discarded."}
+
+  - name: the neighbour of a thin uplink is not lagging
+    interval: 1m
+    input_series:
+      - {series: 'tideline_lag_seconds{instance="thin"}', values: 40x9}
+      - {series: 'tideline_stale{instance="thin"}', values: 1x9}
+      - {series: 'tideline_lag_seconds{instance="neighbour"}', values: 40x9}
+      - {series: 'tideline_stale{instance="neighbour"}', values: 0x9}
+    promql_expr_test:
+      - {eval_time: 8m, expr: *firing, exp_samples: [{labels: '{alertname="TidelineLagging", instance="thin"}', value: 1}]}
+
+  - name: a depot is out of touch only if no hub has word of it
+    interval: 1m
+    input_series:
+      - {series: 'tideline_depot_state{instance="hub", depot="ship", state="out_of_touch"}', values: 1x20}
+      - {series: 'tideline_depot_state{instance="hub", depot="quay", state="current"}', values: 1x20}
+      - {series: 'tideline_depot_state{instance="cut", depot="ship", state="out_of_touch"}', values: 1x20}
+      - {series: 'tideline_depot_state{instance="cut", depot="quay", state="out_of_touch"}', values: 1x20}
+    promql_expr_test:
+      - {eval_time: 10m, expr: &depots 'count by (alertname, depot, code) (ALERTS{alertstate="firing"})', exp_samples: []}
+      - {eval_time: 18m, expr: *depots, exp_samples: [{labels: '{alertname="TidelineDepotOutOfTouch", depot="ship"}', value: 1}]}
+
+  - name: a depot behind NAT lags, and then stays behind
+    interval: 1m
+    input_series:
+      - {series: 'tideline_depot_state{instance="a", depot="ship", state="rejoining"}', values: 1x20}
+      - {series: 'tideline_depot_state{instance="b", depot="ship", state="rejoining"}', values: 1x20}
+      - {series: 'tideline_depot_lag_seconds{instance="a", depot="ship"}', values: 40x20}
+      - {series: 'tideline_depot_lag_seconds{instance="b", depot="ship"}', values: 41x20}
+      - {series: 'tideline_depot_state{instance="a", depot="quay", state="current"}', values: 1x20}
+      - {series: 'tideline_depot_lag_seconds{instance="a", depot="quay"}', values: 8x20}
+    promql_expr_test:
+      - {eval_time: 7m, expr: *depots, exp_samples: [{labels: '{alertname="TidelineDepotLagging", depot="ship"}', value: 1}]}
+      - eval_time: 12m
+        expr: *depots
+        exp_samples:
+          - {labels: '{alertname="TidelineDepotLagging", depot="ship"}', value: 1}
+          - {labels: '{alertname="TidelineDepotNotCurrent", depot="ship"}', value: 1}
+
+  - name: a depot's alarm is raised once, and the swarm's not once for each depot
+    interval: 1m
+    input_series:
+      - {series: 'tideline_depot_alarm{instance="a", depot="ship", code="disk_failed"}', values: 1x9}
+      - {series: 'tideline_depot_alarm{instance="b", depot="ship", code="disk_failed"}', values: 1x9}
+      - {series: 'tideline_depot_alarm{instance="a", depot="ship", code="compaction_stalled"}', values: 1x9}
+      - {series: 'tideline_depot_alarm{instance="a", depot="quay", code="compaction_stalled"}', values: 1x9}
+      - {series: 'tideline_alarm{instance="a", code="compaction_stalled"}', values: 1x9}
+      - {series: 'tideline_alarm{instance="a", code="fork"}', values: 0x9}
+    promql_expr_test:
+      - eval_time: 5m
+        expr: *depots
+        exp_samples:
+          - {labels: '{alertname="TidelineDepotAlarm", depot="ship", code="disk_failed"}', value: 1}
+          - {labels: '{alertname="TidelineAlarm", code="compaction_stalled"}', value: 1}

@@ -365,9 +365,9 @@ test("with tokens it asks for one, and keeps to its role", async () => {
   await signIn(admin);
   await compact();
   await shows(away, ".notice", "is committed");
-  await away.route("**/metrics", (route) => route.fulfill({ status: 403, json: { code: "forbidden", detail: "limited" } }));
+  await away.route("**/metrics?*", (route) => route.fulfill({ status: 403, json: { code: "forbidden", detail: "limited" } }));
   await shows(away, ".banner", "limited to some prefixes");
-  await away.unroute("**/metrics");
+  await away.unroute("**/metrics?*");
 });
 
 test("a depot's disk is shown, and it can be removed", async () => {

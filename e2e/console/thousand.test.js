@@ -12,6 +12,8 @@ function member(i) {
   if (i === 776) return { ...well, in_touch: false, epoch: 2, last_heard: heard(29 * 3600) };
   if (i >= 410 && i < 434) return { ...well, in_touch: false, epoch: 4, last_heard: heard(3 * 3600) };
   if (i >= 620 && i < 629) return { ...well, state: "rejoining", epoch: 3 };
+  if (i === 880) return { ...well, alarm_codes: ["damage_found", "clock_wrong"] };
+  if (i === 881) return { ...well, alarm_codes: [] };
   if (i % 211 === 100) return { ...well, lag_seconds: 12 };
   if (i === 999) return { ...well, state: "joining", epoch: 0, voter: false };
   return i === 55 ? { ...well, epoch: 5 } : well;
@@ -50,6 +52,15 @@ test("all fit on one screen, with the worst named first", async () => {
   assert.ok((await boxes(page, ".depots tbody tr"))[4].bottom <= 900);
   await shows(page, ".depots tbody tr:first-child", /depot-777offline2–29 h ago/);
   assert.deepEqual(await page.locator(".depots .chip").allTextContents(), ["×25 offline", "+1 joining", "↑9 rejoining", "‹1 behind", "~5 lagging", "959 current"]);
+});
+
+test("each shows its alarms, or that they are unknown", async () => {
+  await shows(page, ".depots tbody tr:nth-child(42)", /depot-881current.*damage_found, clock_wrong/); // the first that is current
+  for (const [depot, alarms] of [["depot-882", "none"], ["depot-883", "unknown"]]) {
+    await page.getByLabel("Find a depot").fill(depot);
+    await shows(page, ".depots tbody tr:only-child", new RegExp(`${depot}.*${alarms}`));
+  }
+  await page.getByLabel("Find a depot").fill("");
 });
 
 test("any one can be found by state, square or name", async () => {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/server/httpapi"
 	"github.com/tidewater-freight/tideline/internal/server/resp"
 	"github.com/tidewater-freight/tideline/internal/server/token"
@@ -87,7 +88,7 @@ const leastCertificateWarning, certificateWarning = 7 * 24 * time.Hour, 60 * 24 
 
 func (a *access) certificateEnds() time.Time { return a.cert.Load().Leaf.NotAfter }
 
-func (a *access) alarms() []string {
+func (a *access) alarms() []api.Alarm {
 	if a.certFile == "" {
 		return nil
 	}
@@ -100,7 +101,7 @@ func (a *access) alarms() []string {
 	if left <= 0 {
 		verb = "expired"
 	}
-	return []string{fmt.Sprintf("the API's certificate %s at %s, and clients refuse it from then on. Put a new one in %s, and reload", verb, timestamp(cert.NotAfter), a.certFile)}
+	return []api.Alarm{api.Alarmf(api.AlarmAPICertificate, "the API's certificate %s at %s, and clients refuse it from then on. Put a new one in %s, and reload", verb, timestamp(cert.NotAfter), a.certFile)}
 }
 
 // tlsConfig is nil if clients speak in the clear.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tidewater-freight/tideline/api"
 )
 
 func TestACertificateThatIsEndingRaisesAnAlarm(t *testing.T) {
@@ -16,7 +18,8 @@ func TestACertificateThatIsEndingRaisesAnAlarm(t *testing.T) {
 	}{{825 * day, 70 * day, ""}, {825 * day, 50 * day, "expires"}, {90 * day, 30 * day, ""}, {5 * day, 5 * day, "expires"}, {825 * day, -day, "expired"}} {
 		a, ends := access{certFile: "api.crt"}, time.Now().Add(c.left)
 		a.cert.Store(&tls.Certificate{Leaf: &x509.Certificate{NotBefore: ends.Add(-c.life), NotAfter: ends}})
-		if got := strings.Join(a.alarms(), ""); !strings.Contains(got, c.want) || (got == "") != (c.want == "") {
+		got := a.alarms()
+		if (len(got) == 0) != (c.want == "") || len(got) > 0 && (got[0].Code != api.AlarmAPICertificate || !strings.Contains(got[0].Text, c.want)) {
 			t.Errorf("with %v left of %v: %q", c.left, c.life, got)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,10 +17,10 @@ func membersCommand() *cobra.Command {
 	list := func(use string) *cobra.Command {
 		return clientCommand(&cobra.Command{
 			Use:   use,
-			Short: "List the swarm's depots, and how far behind each is",
+			Short: "List the swarm's depots, how far behind each is, and its alarms",
 			Args:  cobra.NoArgs,
 		}, func(ctx context.Context, c *call) error {
-			return printList(c, listed(c.node.Members(ctx)), "NAME\tADDRESS\tVOTER\tSTATE\tEPOCH\tLAG\tHEARD\tNETWORK\tVERSION\tDISK", memberRow)
+			return printList(c, listed(c.node.Members(ctx)), "NAME\tADDRESS\tVOTER\tSTATE\tEPOCH\tLAG\tHEARD\tNETWORK\tVERSION\tDISK\tALARMS", memberRow)
 		})
 	}
 	cmd := list("members")
@@ -95,12 +96,23 @@ func memberRow(m api.Member) []string {
 	}
 	switch {
 	case m.Removed:
-		return []string{m.Name, m.Addr, voter, "removed", "-", "-", "-", "-", "-", "-"}
+		return []string{m.Name, m.Addr, voter, "removed", "-", "-", "-", "-", "-", "-", "-"}
 	case m.LastHeard.IsZero():
-		return []string{m.Name, m.Addr, voter, api.StateOffline, "-", "-", "never", "-", release, disk}
+		return []string{m.Name, m.Addr, voter, api.StateOffline, "-", "-", "never", "-", release, disk, alarmList(nil)}
 	case !m.InTouch:
 		m.State = api.StateOffline // what it last said may no longer be true
 	}
 	heard := seconds(max(0, time.Since(m.LastHeard).Seconds())) + " ago"
-	return []string{m.Name, m.Addr, voter, m.State, fmt.Sprint(m.Epoch), seconds(m.LagSeconds), heard, networkRole(m.Reachable), release, disk}
+	return []string{m.Name, m.Addr, voter, m.State, fmt.Sprint(m.Epoch), seconds(m.LagSeconds), heard, networkRole(m.Reachable), release, disk, alarmList(m.AlarmCodes)}
+}
+
+func alarmList(codes []api.AlarmCode) string {
+	if codes == nil {
+		return "unknown"
+	}
+	names := make([]string, len(codes))
+	for i, code := range codes {
+		names[i] = string(code)
+	}
+	return cmp.Or(strings.Join(names, ","), "none")
 }

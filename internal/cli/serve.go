@@ -153,7 +153,7 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 	}
 	started.Store(n)
 	for _, alarm := range s.access.alarms() {
-		log.Warn(alarm)
+		log.Warn(alarm.Text)
 	}
 	log.Info("serving", "api", listener.Addr().String(), "version", version(), "memory", (*memorySize)(&s.node.Memory).String())
 

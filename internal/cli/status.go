@@ -208,7 +208,10 @@ func printStatus(c *call, s api.Status) error {
 	if s.Compaction.Suspended > 0 {
 		printRow(table, "suspended", fmt.Sprintf("%d voters that are away", s.Compaction.Suspended))
 	}
-	for _, alarm := range s.Alarms {
+	for i, alarm := range s.Alarms {
+		if i < len(s.AlarmCodes) { // a node on an earlier release gives none
+			alarm = fmt.Sprintf("[%s] %s", s.AlarmCodes[i], alarm)
+		}
 		printRow(table, "ALARM", alarm)
 	}
 	return table.Flush()

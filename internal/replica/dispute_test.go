@@ -43,7 +43,7 @@ func TestADepotWithAWriteThatOthersGaveUpIsStaleUntilAnEpochDecides(t *testing.T
 					t.Fatal("the two do not differ")
 				}
 				status := ship.Status(false)
-				if _, read := ship.get("lost"); !read.Stale || !status.Stale || !slices.Contains(status.Alarms, ship.disputeAlarm()) {
+				if _, read := ship.get("lost"); !read.Stale || !status.Stale || !slices.Contains(status.AlarmCodes, api.AlarmWritesDisputed) {
 					t.Errorf("the ship's read is stale: %t, and its status is %+v", read.Stale, status)
 				}
 				if hurt.Status(false).Stale {

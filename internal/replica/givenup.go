@@ -124,12 +124,12 @@ func (r *Replica) lookForDispute() {
 // Clients are told that it is stale. To its peers it stays current, since that epoch may need it.
 func (r *Replica) inDispute() bool { return r.chores.dispute.holds }
 
-func (r *Replica) disputeAlarm() string {
+func (r *Replica) disputeAlarm() api.Alarm {
 	if !r.inDispute() {
-		return ""
+		return api.Alarm{}
 	}
-	return "this node has writes that other depots have given up for lost, so it is stale until the next epoch. " +
-		"They will then show everywhere, or be listed in the quarantine as recovered"
+	return api.Alarm{Code: api.AlarmWritesDisputed, Text: "this node has writes that other depots have given up for lost, so it is stale until the next epoch. " +
+		"They will then show everywhere, or be listed in the quarantine as recovered"}
 }
 
 // listGivenUp waits its turn after the node has caught up, and so hears of what others have listed.

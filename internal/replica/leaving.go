@@ -1,10 +1,10 @@
 package replica
 
 import (
-	"fmt"
 	"maps"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
@@ -36,10 +36,10 @@ func (r *Replica) watchLeaving() {
 	l.shared = r.sharing.shared
 }
 
-func (r *Replica) leavingAlarm() string {
+func (r *Replica) leavingAlarm() api.Alarm {
 	if r.leaving.stuckFor < maxTimeToLeave {
-		return ""
+		return api.Alarm{}
 	}
-	return fmt.Sprintf("this depot's writes are not leaving it: it has had neighbours for over %v, and none of them has taken any. "+
+	return api.Alarmf(api.AlarmWritesNotLeaving, "this depot's writes are not leaving it: it has had neighbours for over %v, and none of them has taken any. "+
 		"Up to %d changes exist nowhere else. Check its uplink, that --uplink is true, and its neighbours' disks", maxTimeToLeave, r.Unshared().Unsent)
 }

@@ -201,7 +201,7 @@ func (r *Replica) losses() (out []api.Loss) {
 // namesInAlarm bounds how many depots an alarm lists.
 const namesInAlarm = 5
 
-func lossAlarm(l api.Loss) string {
+func lossAlarm(l api.Loss) api.Alarm {
 	var b strings.Builder
 	switch {
 	case l.MaybeMore && l.Lost == 0:
@@ -220,5 +220,5 @@ func lossAlarm(l api.Loss) string {
 		b.WriteString(".")
 	}
 	fmt.Fprintf(&b, " Check that disk, and then run: tideline losses clear %s", l.ID)
-	return b.String()
+	return api.Alarm{Code: api.AlarmWritesLost, Text: b.String()}
 }

@@ -39,12 +39,15 @@ func (r *Replica) rosterChanged() {
 // Members is the roster, with the latest word of each member.
 func (r *Replica) Members() []api.Member { return r.members.Describe(r.TimeOfDay()) }
 
+// TellAlarms says which alarms the whole node has, for other depots' [Replica.Members].
+func (r *Replica) TellAlarms(codes []api.AlarmCode) { r.mesh.SetAlarms(codes) }
+
 // RemoveMember is [membership.Members.RemoveMember].
 func (r *Replica) RemoveMember(name string, done func(error)) { r.members.RemoveMember(name, done) }
 
-func (r *Replica) removalAlarm() string {
+func (r *Replica) removalAlarm() api.Alarm {
 	if !r.members.ShutOut() {
-		return ""
+		return api.Alarm{}
 	}
 	return membership.RemovalAlarm(r.Unshared().Unsent)
 }

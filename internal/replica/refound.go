@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
@@ -66,11 +67,11 @@ func (t Ticket) admits(m *snapshot.Manifest) error {
 }
 
 // ticketAlarm is for a ticket that was misheard, or was left in the settings from an earlier swarm.
-func (r *Replica) ticketAlarm() string {
+func (r *Replica) ticketAlarm() api.Alarm {
 	if !r.cfg.Follow.leadsFrom(r.manifest) || r.newest() != r.epoch || r.host.Now().Sub(r.startedAt) <= catchup.AlarmAfter {
-		return ""
+		return api.Alarm{}
 	}
-	return fmt.Sprintf("this node has been told to follow the ticket %s, and has met no depot of that swarm, so it is stale and makes no epoch. "+
+	return api.Alarmf(api.AlarmTicketUnmatched, "this node has been told to follow the ticket %s, and has met no depot of that swarm, so it is stale and makes no epoch. "+
 		"Check the ticket, and its links. If the swarm has been made afresh since, take follow out of its settings, and restart it", r.cfg.Follow)
 }
 

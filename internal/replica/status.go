@@ -48,34 +48,34 @@ func (r *Replica) Status(fullClock bool) api.Status {
 		}
 	}
 	health := r.store.Health()
-	s.Alarms = slices.Concat(health.Alarms, r.mesh.Alarms(), r.relay.Alarms(), vote.Alarms, r.ownAlarms())
+	s.Raise(slices.Concat(health.Alarms, r.mesh.Alarms(), r.relay.Alarms(), vote.Alarms, r.ownAlarms())...)
 	if vote.Stall != "" && r.catchup.MayBeOutgrown() { // the vote's own account would ask for this node to be brought back
 		vote.Stall = "compaction is stalled: this node is its epoch's only voter, and has met no other node since it started"
 	}
 	vote.Stall = cmp.Or(r.members.Stall(), r.copyStall(), vote.Stall)
 	if vote.Stall != "" && r.newest() == r.epoch { // a node that is behind knows nothing of the swarm's present vote
 		s.Compaction.Stalled = true
-		s.Alarms = append(s.Alarms, vote.Stall)
+		s.Raise(api.Alarm{Code: api.AlarmCompactionStalled, Text: vote.Stall})
 	}
-	s.Alarms = append(s.Alarms, r.transfer.Suspects.Alarms()...)
+	s.Raise(r.transfer.Suspects.Alarms()...)
 	if r.store.RoomForPeers() != nil {
-		s.Alarms = append(s.Alarms, "this node's disk is nearly full, so it takes its clients' writes but no changes from peers. Free some space")
+		s.Raise(api.Alarm{Code: api.AlarmDiskNearlyFull, Text: "this node's disk is nearly full, so it takes its clients' writes but no changes from peers. Free some space"})
 	}
 	// Nobody may have a mere proposal any more, and then no range will ever come to show that the disk has recovered.
 	if p := r.rejoin.Progress(); p.Failure != nil && (r.epochs.fetching || p.Retrying) {
-		s.Alarms = append(s.Alarms, fmt.Sprintf("this node cannot store the epoch that it is fetching, and keeps trying: %v", p.Failure))
+		s.Raise(api.Alarmf(api.AlarmCannotStore, "this node cannot store the epoch that it is fetching, and keeps trying: %v", p.Failure))
 	}
 	if health.Failure != nil {
-		s.Alarms = append(s.Alarms, health.Failure.Error())
+		s.Raise(api.Alarm{Code: api.AlarmDiskFailed, Text: health.Failure.Error()})
 	} else if health.Stuck != nil {
-		s.Alarms = append(s.Alarms, fmt.Sprintf("this node cannot move its changes from memory to its disk, and refuses writes once that memory is full: %v", health.Stuck))
+		s.Raise(api.Alarmf(api.AlarmCannotStore, "this node cannot move its changes from memory to its disk, and refuses writes once that memory is full: %v", health.Stuck))
 	}
 	s.Revoked, s.Losses = r.members.List().RevokedSerials(), r.losses()
 	for _, loss := range s.Losses {
-		s.Alarms = append(s.Alarms, lossAlarm(loss))
+		s.Raise(lossAlarm(loss))
 	}
 	if r.damaged() {
-		s.Alarms = append(s.Alarms, "part of this node's data is damaged on disk, and waits to be fetched from peers")
+		s.Raise(api.Alarm{Code: api.AlarmDamageUnrepaired, Text: "part of this node's data is damaged on disk, and waits to be fetched from peers"})
 	}
 	return s
 }

@@ -159,7 +159,7 @@ func TestADepotThatStartsAloneKnowsThatItsEpochIsPast(t *testing.T) {
 // checkDoubt requires that the depot has an alarm for its clock, and says whether it must be unsure of the time. It refuses nothing.
 func (d *depot) checkDoubt(when string, alarmed, unsure bool) {
 	d.t.Helper()
-	if alarm := d.clock.Alarm(d.mesh.Neighbours()); alarm != "" != alarmed {
+	if alarm := d.clock.Alarm(d.mesh.Neighbours()); alarm.Code == api.AlarmClockWrong != alarmed {
 		d.t.Errorf("%s, its alarm is %q", when, alarm)
 	}
 	for _, ttl := range []api.TTL{"", api.Persist, "2h"} {

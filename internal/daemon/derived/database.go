@@ -11,6 +11,7 @@ import (
 
 	"github.com/syndtr/goleveldb/leveldb"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
 )
@@ -60,7 +61,7 @@ func openDatabase(cfg *Config, spare *localdb.Spare, fork bool) (_ *database, er
 
 func (db *database) openWith(open func(localdb.Config) (*localdb.DB, error)) (err error) {
 	described := localdb.Config{Dir: db.cfg.Dir, Version: formatVersion, Mended: func(err error) {
-		db.cfg.Damaged(fmt.Sprintf("damage was found beside the indexes and change feeds (%v). It has been mended, and cost nothing", err))
+		db.cfg.Damaged(api.Alarmf(api.AlarmDamageFound, "damage was found beside the indexes and change feeds (%v). It has been mended, and cost nothing", err))
 	}}
 	db.DB, err = open(described)
 	if localdb.IsLasting(err) || errors.Is(err, vfs.ErrVersion) {
@@ -84,7 +85,7 @@ func (db *database) openOnDisk(described localdb.Config) (*localdb.DB, error) {
 func (db *database) discard(why error) {
 	text := fmt.Sprintf("indexes and change feeds could not be read from the disk (%v). Indexes are built again, and feeds' cursors get 410. No document is affected", why)
 	if localdb.IsDamage(why) {
-		db.cfg.Damaged(text)
+		db.cfg.Damaged(api.Alarm{Code: api.AlarmDamageFound, Text: text})
 	} else {
 		db.cfg.Log.Warn(text)
 	}

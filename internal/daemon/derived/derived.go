@@ -46,7 +46,7 @@ type Config struct {
 	// HasRoom returns an error if the disk is too full for anything but clients' writes.
 	HasRoom func() error
 	// Damaged raises an alarm.
-	Damaged func(string)
+	Damaged func(api.Alarm)
 	Log     *slog.Logger
 
 	calls *fileCalls

@@ -11,7 +11,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"path/filepath"
@@ -60,7 +59,7 @@ type Config struct {
 	// JoinWithoutMajority is as [replica.Config] explains.
 	JoinWithoutMajority bool
 	// Alarms, if set, gives those of the program around the node, for its status.
-	Alarms func() []string
+	Alarms func() []api.Alarm
 	// Superseded may set how long this depot's superseded values are kept, and how widely lists are copied.
 	Superseded aside.Options
 	// Lapsed may set how long the values that deadlines take are kept.
@@ -94,7 +93,7 @@ type Node struct {
 	stopped   chan struct{}
 	last      lastFigures
 	name      string
-	alarms    func() []string
+	alarms    func() []api.Alarm
 	tending   sync.WaitGroup // what runs beside the loop
 }
 
@@ -165,6 +164,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	n.tending.Go(func() { n.Tables.Run(ctx) })
 	n.tending.Go(func() { machine.run(ctx) })
 	n.tending.Go(func() { n.watchDisk(ctx) })
+	n.tending.Go(func() { n.tellAlarms(ctx) })
 	if !carried {
 		n.tending.Go(func() { n.keepCarrying(ctx, cfg.DataDir) })
 	}
@@ -207,22 +207,19 @@ func (n *Node) Status(ctx context.Context, fullClock bool) (s api.Status, err er
 	if err != nil {
 		return s, err
 	}
-	s.Alarms = slices.Clip(s.Alarms)
 	if hung != nil {
 		catchup.Hung.Show(&s)
-		s.Alarms = append(s.Alarms, fmt.Sprintf("%v. The rest of this status is from before that", hung))
+		s.Raise(api.Alarmf(api.AlarmDiskFailed, "%v. The rest of this status is from before that", hung))
 	}
 	n.addStanding(ctx, &s)
 	if t := n.replica.Clock().Read(); t.Trust > walltime.Doubted {
 		s.Time = t.Now.UTC()
 	}
 	if n.alarms != nil {
-		s.Alarms = append(s.Alarms, n.alarms()...)
+		s.Raise(n.alarms()...)
 	}
 	s.Traffic = n.meter.Report()
-	if alarm := n.meter.Alarm(); alarm != "" {
-		s.Alarms = append(s.Alarms, alarm)
-	}
+	s.Raise(n.meter.Alarm())
 	return s, nil
 }
 

@@ -16,7 +16,7 @@ func (n *Node) addStanding(ctx context.Context, s *api.Status) {
 	}
 	standing := n.lists.Standing(ctx)
 	s.Unshared.Superseded, s.Unshared.Lists = standing.Uncopied, standing.Unsafe
-	s.Alarms = append(s.Alarms, standing.Alarms...)
+	s.Raise(standing.Alarms...)
 	// Whoever replaces one disk after another goes on once the first is current.
 	if standing.Fetching && s.State == api.StateCurrent {
 		s.State, s.Stale = api.StateRejoining, true

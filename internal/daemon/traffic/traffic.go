@@ -8,7 +8,6 @@ package traffic
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"slices"
@@ -65,7 +64,7 @@ type Meter struct {
 	stats func() transport.Stats
 	wall  func() time.Time
 	log   *slog.Logger
-	alarm string
+	alarm api.Alarm
 
 	mu      sync.Mutex
 	days    []day // the most recently used last, so that a wrong date evicts only the stalest
@@ -81,14 +80,14 @@ func Open(disk vfs.FS, stats func() transport.Stats, wall func() time.Time, log 
 		m.days, err = decode(body)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		m.alarm = fmt.Sprintf("the count of past days' traffic could not be read, and starts again from zero. No data is affected, but check the disk: %v", err)
-		log.Warn(m.alarm)
+		m.alarm = api.Alarmf(api.AlarmDamageFound, "the count of past days' traffic could not be read, and starts again from zero. No data is affected, but check the disk: %v", err)
+		log.Warn(m.alarm.Text)
 	}
 	return m
 }
 
 // Alarm is empty unless the file could not be read.
-func (m *Meter) Alarm() string { return m.alarm }
+func (m *Meter) Alarm() api.Alarm { return m.alarm }
 
 // Run counts until ctx ends, and then saves the count.
 func (m *Meter) Run(ctx context.Context) {

@@ -94,7 +94,7 @@ func TestADamagedFileRaisesAnAlarm(t *testing.T) {
 		t.Fatal(err)
 	}
 	d.start()
-	if d.Alarm() == "" || d.Report() != (api.Traffic{}) {
+	if d.Alarm().Code != api.AlarmDamageFound || d.Report() != (api.Traffic{}) {
 		t.Fatalf("alarm %q, and %+v", d.Alarm(), d.Report())
 	}
 }

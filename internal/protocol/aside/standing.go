@@ -2,7 +2,6 @@ package aside
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -18,7 +17,7 @@ type Standing struct {
 	Unsafe []string
 	// Fetching says that the node has just started, and that a depot in touch may have values that it should hold and lacks.
 	Fetching bool
-	Alarms   []string
+	Alarms   []api.Alarm
 }
 
 // Doubt has every holder asked afresh, and returns the time to give [Aside.Standing] to go only by their new answers.
@@ -48,12 +47,12 @@ func (a *Aside) Standing(since time.Time) (st Standing) {
 		st.Unsafe = append(st.Unsafe, former) // until the catalog says that its lists are this depot's too
 	}
 	if why := a.incomplete.Load(); why != nil {
-		st.Unsafe, st.Alarms = append(st.Unsafe, a.name), append(st.Alarms, (*why).Error())
+		st.Unsafe, st.Alarms = append(st.Unsafe, a.name), append(st.Alarms, api.Alarm{Code: api.AlarmListIncomplete, Text: (*why).Error()})
 	} else if own := a.catalog.cached(a.Superseded()); len(a.catalog.uncarried(own)) > 0 {
-		st.Alarms = append(st.Alarms, fmt.Sprintf("this disk lacks some of %s's superseded values: %s", a.name, own.uncarriedAlarm()))
+		st.Alarms = append(st.Alarms, api.Alarmf(api.AlarmListIncomplete, "this disk lacks some of %s's superseded values: %s", a.name, own.uncarriedAlarm()))
 	}
 	if damage := a.folder.Damage(); damage != nil {
-		st.Alarms = append(st.Alarms, fmt.Sprintf("a list of superseded values was damaged on disk (%v). "+
+		st.Alarms = append(st.Alarms, api.Alarmf(api.AlarmDamageFound, "a list of superseded values was damaged on disk (%v). "+
 			"It is mended from its second file, or from another depot. Check this depot's disk", damage))
 	}
 	st.Unsafe, st.Alarms = slices.Compact(slices.Sorted(slices.Values(st.Unsafe))), slices.Compact(st.Alarms)
@@ -83,7 +82,7 @@ func (a *Aside) mayHave(d *duty, e entry) []string {
 func (a *Aside) assess(d *duty, since time.Time, current bool, st *Standing) {
 	present, own := a.inTouch(d.record), d.Owner == a.name
 	upgrading := slices.ContainsFunc(a.members, func(m Member) bool { return m.Old && !m.Removed })
-	var alarm string
+	var alarm api.Alarm
 	for _, e := range d.segments {
 		others := a.mayHave(d, e)
 		switch copied := a.copies(d, e.id, present, since) > 0; {
@@ -99,7 +98,7 @@ func (a *Aside) assess(d *duty, since time.Time, current bool, st *Standing) {
 			if len(others) == 0 && current {
 				st.Alarms = append(st.Alarms, d.lostAlarm())
 			} else if len(others) > 0 && (own || !a.fetched || !fetchable) {
-				alarm = fmt.Sprintf("this disk lacks some of %s's %s values, and has yet to get them from %s, which may have the only copy",
+				alarm = api.Alarmf(api.AlarmListIncomplete, "this disk lacks some of %s's %s values, and has yet to get them from %s, which may have the only copy",
 					d.Owner, d.Reason, strings.Join(others, " or "))
 			}
 		case a.isAlone(), e.stage == carried && upgrading:
@@ -108,23 +107,23 @@ func (a *Aside) assess(d *duty, since time.Time, current bool, st *Standing) {
 			if own && !copied && (!e.isOwed() || len(others) == 0) {
 				st.Uncopied += uint64(e.values)
 			}
-			if e.isOwed() && len(others) == 0 && len(d.reports) > 0 && !upgrading && alarm == "" {
-				alarm = fmt.Sprintf("the second copy of %s's %s values has gone. Until it has been made again, this disk has the only one", d.Owner, d.Reason)
+			if e.isOwed() && len(others) == 0 && len(d.reports) > 0 && !upgrading && alarm.Code == "" {
+				alarm = api.Alarmf(api.AlarmListUncopied, "the second copy of %s's %s values has gone. Until it has been made again, this disk has the only one", d.Owner, d.Reason)
 			}
 		}
 	}
-	if alarm != "" {
+	if alarm.Code != "" {
 		st.Alarms = append(st.Alarms, alarm)
 	}
 	for _, name := range present {
 		if r := d.reports[name]; own && a.isFailing(r) && !a.Kept(d.List) {
-			st.Alarms = append(st.Alarms, fmt.Sprintf("this depot's %s values cannot be copied to %s, so no more leave their documents. %s", d.Reason, name, r.trouble))
+			st.Alarms = append(st.Alarms, api.Alarmf(api.AlarmListUncopied, "this depot's %s values cannot be copied to %s, so no more leave their documents. %s", d.Reason, name, r.trouble))
 		}
 	}
 }
 
-func (l List) lostAlarm() string {
-	return fmt.Sprintf("some of %s's %s values have gone with all the disks that had them, so its list is refused. "+
+func (l List) lostAlarm() api.Alarm {
+	return api.Alarmf(api.AlarmListLost, "some of %s's %s values have gone with all the disks that had them, so its list is refused. "+
 		"Restore a backup at any depot, or give them up with: tideline losses clear %s", l.Owner, l.Reason, l.Tag())
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 )
@@ -42,7 +43,7 @@ type Status struct {
 	Suspended int  // seats
 	// Stall is empty, or says why there is no next epoch and what to do about it.
 	Stall  string
-	Alarms []string
+	Alarms []api.Alarm
 }
 
 // Status describes the vote.
@@ -109,18 +110,18 @@ func (c *Compact) ProposedVoters() (lists [][]epoch.Voter) {
 	return lists
 }
 
-func (c *Compact) alarms() (alarms []string) {
+func (c *Compact) alarms() (alarms []api.Alarm) {
 	if c.decision.forked {
-		alarms = append(alarms, forkAlarm)
+		alarms = append(alarms, api.Alarm{Code: api.AlarmFork, Text: forkAlarm})
 	}
 	if c.mismatchAlarm != "" {
-		alarms = append(alarms, c.mismatchAlarm)
+		alarms = append(alarms, api.Alarm{Code: api.AlarmFoldMismatch, Text: c.mismatchAlarm})
 	}
 	if c.votesLost() {
-		alarms = append(alarms, damagedAlarm)
+		alarms = append(alarms, api.Alarm{Code: api.AlarmDamageFound, Text: damagedAlarm})
 	}
 	if c.disk.err != nil {
-		alarms = append(alarms, fmt.Sprintf("this node cannot vote: %v", c.disk.err))
+		alarms = append(alarms, api.Alarmf(api.AlarmCannotStore, "this node cannot vote: %v", c.disk.err))
 	}
 	return alarms
 }

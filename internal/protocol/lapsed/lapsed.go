@@ -21,7 +21,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -29,6 +28,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -159,14 +159,14 @@ func (k *Keeper) Stats() Stats {
 func (k *Keeper) Listed(upto uint64) bool { return k.listedUpto.Load() >= upto }
 
 // Alarm is empty unless a spool has been damaged, or the disk has been failing them for a minute.
-func (k *Keeper) Alarm() string {
+func (k *Keeper) Alarm() api.Alarm {
 	if k.damage != nil {
-		return fmt.Sprintf("lapsed values were damaged before they had been listed (%v). Other depots' copies take their place, if there are any. Check this depot's disk", k.damage)
+		return api.Alarmf(api.AlarmDamageFound, "lapsed values were damaged before they had been listed (%v). Other depots' copies take their place, if there are any. Check this depot's disk", k.damage)
 	}
 	if k.job.failure == nil || k.host.Now().Sub(k.job.failingSince) < time.Minute {
-		return ""
+		return api.Alarm{}
 	}
-	return fmt.Sprintf("values that have expired cannot be listed as lapsed (%v). They stay in the folder %q meanwhile; check this depot's disk", k.job.failure, Dir)
+	return api.Alarmf(api.AlarmCannotStore, "values that have expired cannot be listed as lapsed (%v). They stay in the folder %q meanwhile; check this depot's disk", k.job.failure, Dir)
 }
 
 // start runs a job, unless one is running or has just failed. Damage is no failure, since to try again would not help.
@@ -187,7 +187,7 @@ func (k *Keeper) start(work func() error, done func(damage error)) {
 		}
 		if k.job = (job{}); err != nil {
 			k.damage = err
-			k.log.Error(k.Alarm())
+			k.log.Error(k.Alarm().Text)
 		}
 		if done != nil {
 			done(err)

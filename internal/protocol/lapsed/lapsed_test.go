@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -159,7 +160,7 @@ func TestTheOnlyFolderFoldsAgainIfItsSpoolIsDamagedBeforeItIsSent(t *testing.T) 
 		t.Fatal(err)
 	}
 	s.propose(disks)
-	if s.finish(); only.Alarm() == "" {
+	if s.finish(); only.Alarm().Code != api.AlarmDamageFound {
 		t.Error("there is no alarm")
 	}
 }

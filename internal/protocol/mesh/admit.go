@@ -1,10 +1,10 @@
 package mesh
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
@@ -60,7 +60,7 @@ func (m *Mesh) foreign(genesis epoch.Hash) bool {
 func (m *Mesh) refuse(l *link, why reason, now time.Time) {
 	r := refusal{name: l.peer.Name, reason: why, at: now}
 	if m.Admits(l.peer) { // log it only the first time
-		m.log.Warn(r.String(), "peer", r.name)
+		m.log.Warn(r.alarm().Text, "peer", r.name)
 	}
 	m.pardon(r.name)
 	if len(m.refusals) == maxRefusals {
@@ -77,44 +77,44 @@ func (m *Mesh) pardon(name string) {
 	m.refusals = slices.DeleteFunc(m.refusals, func(r refusal) bool { return r.name == name })
 }
 
-func (r refusal) String() string {
+func (r refusal) alarm() api.Alarm {
 	switch r.reason {
 	case nameRemoved:
-		return r.name + " says that this node has been removed from the swarm. Its new writes reach nobody."
+		return api.Alarm{Code: api.AlarmRemoved, Text: r.name + " says that this node has been removed from the swarm. Its new writes reach nobody."}
 	case certificateRevoked:
-		return r.name + " says that this node's certificate has been revoked. Its new writes reach nobody until it is enrolled again."
+		return api.Alarm{Code: api.AlarmCertificateRevoked, Text: r.name + " says that this node's certificate has been revoked. Its new writes reach nobody until it is enrolled again."}
 	case otherSwarm:
-		return r.name + " belongs to another swarm. Check the peer addresses, and that init was run only once."
+		return api.Alarm{Code: api.AlarmOtherSwarm, Text: r.name + " belongs to another swarm. Check the peer addresses, and that init was run only once."}
 	}
-	return r.name + " speaks another version of the peer protocol. Upgrade the older of the two."
+	return api.Alarm{Code: api.AlarmOtherProtocol, Text: r.name + " speaks another version of the peer protocol. Upgrade the older of the two."}
 }
 
 // Alarms lists what an operator must look into, in plain words.
-func (m *Mesh) Alarms() []string {
-	var alarms []string
+func (m *Mesh) Alarms() []api.Alarm {
+	var alarms []api.Alarm
 	now := m.host.Now()
 	for i, l := range m.neighbours {
 		theirs, ours := l.status.epoch, m.self.Epoch
 		if theirs.Number == ours.Number && theirs != ours || ours.Number > 0 && l.status.refused == ours {
-			alarms = append(alarms, fmt.Sprintf(
+			alarms = append(alarms, api.Alarmf(api.AlarmFork,
 				"fork: %s is on epoch %s and this node on %s, so they exchange no changes. See the runbook for a fork.",
 				l.peer.Name, theirs, ours))
 		}
 		// An older link that is still heard well after this one came up is no dead instance's.
 		liveTwin := func(o *link) bool { return o.depot == l.depot && o.heartbeatAt.Sub(l.since) > silenceLimit }
 		if l.depot.links > 1 && slices.ContainsFunc(m.neighbours[:i], liveTwin) {
-			alarms = append(alarms, fmt.Sprintf("two running nodes are named %s. Enroll one under a name of its own.", l.peer.Name))
+			alarms = append(alarms, api.Alarmf(api.AlarmDuplicateName, "two running nodes are named %s. Enroll one under a name of its own.", l.peer.Name))
 		}
 	}
 	if m.shutOutBy.inForce(now) {
-		alarms = append(alarms, m.shutOutBy.String())
+		alarms = append(alarms, m.shutOutBy.alarm())
 	}
 	for _, r := range m.refusals {
 		if r.inForce(now) {
-			alarms = append(alarms, r.String())
+			alarms = append(alarms, r.alarm())
 		}
 	}
-	if shortage := m.shortageAlarm(now); shortage != "" {
+	if shortage := m.shortageAlarm(now); shortage.Code != "" {
 		alarms = append(alarms, shortage)
 	}
 	return alarms

@@ -23,6 +23,8 @@ type directory struct {
 type depot struct {
 	name, addr string
 	sighting
+	lastAlarms  alarmSet // see noteAlarms
+	alarmsHeard time.Time
 
 	// From the roster.
 	member, removed bool
@@ -46,8 +48,9 @@ type depot struct {
 // sighting is the freshest word of a node.
 type sighting struct {
 	profile
-	lag   time.Duration
-	heard time.Time // on this node's clock; zero if never
+	lag    time.Duration
+	alarms alarmSet  // zero if this word came without them
+	heard  time.Time // on this node's clock; zero if never
 }
 
 // profile is the part of a sighting that many nodes have in common.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
@@ -22,6 +23,8 @@ type Presence struct {
 	Reachable bool
 	// Version is the newest of the peer protocol that the node speaks; zero if never heard.
 	Version host.Version
+	// Alarms is nil if they are not known.
+	Alarms []api.AlarmCode
 }
 
 // Presence lists every node known and not removed, this one too, by name. The
@@ -46,6 +49,7 @@ func (m *Mesh) Presence() []Presence {
 			InTouch:     d.present(now, horizon),
 			Reachable:   d.isHub(),
 			Version:     d.version,
+			Alarms:      d.knownAlarms(horizon),
 		})
 	}
 	slices.SortFunc(list, func(a, b Presence) int { return strings.Compare(a.Name, b.Name) })
@@ -63,7 +67,8 @@ func (m *Mesh) LastHeard(name string) (at time.Time) {
 func (m *Mesh) sightSelf(now time.Time) {
 	d := m.directory.byName[m.cfg.Name]
 	d.moveTo(m.addr)
-	d.sighting = sighting{profile: m.announced.profile(), lag: m.self.Lag, heard: now}
+	d.sighting = sighting{profile: m.announced.profile(), lag: m.self.Lag, alarms: m.alarms, heard: now}
+	d.noteAlarms(m.alarms, now)
 }
 
 // horizon is how long a member can go unheard before it counts as missing.
@@ -88,7 +93,9 @@ func (m *Mesh) gossip(now time.Time) {
 		}
 		m.gossipTurn = (m.gossipTurn + 1) % len(m.neighbours)
 		l := m.neighbours[m.gossipTurn]
-		m.gossipCredit -= m.send(l, m.gossipFor(l, now))
+		g := m.gossipFor(l, now)
+		m.gossipCredit -= m.tellAlarmChanges(l, g)
+		m.gossipCredit -= m.send(l, g)
 	}
 }
 
@@ -157,7 +164,7 @@ func (m *Mesh) onGossip(l *link, g *gossip, now time.Time) {
 	members := m.directory.members
 	if g.roster == m.announced.roster && len(g.table) == len(members) {
 		for i, r := range g.table {
-			members[i].update(r, delay, now)
+			members[i].update(r, l.alarmTable.at(g.roster, i), delay, now)
 		}
 	}
 	m.absorb(g.records, delay, now)
@@ -169,7 +176,7 @@ func (m *Mesh) absorb(records []record, delay time.Duration, now time.Time) {
 		if d == nil {
 			continue
 		}
-		fresher := d.update(r.row, delay, now)
+		fresher := d.update(r.row, 0, delay, now)
 		if fresher || d.addr == "" {
 			d.moveTo(r.addr)
 		}
@@ -178,11 +185,14 @@ func (m *Mesh) absorb(records []record, delay time.Duration, now time.Time) {
 
 // update takes a row if it is the fresher word. Ages are rounded up and charged
 // a whole round trip, so that word of a dead node cannot stay young by travelling.
-func (d *depot) update(r row, delay time.Duration, now time.Time) bool {
+func (d *depot) update(r row, alarms alarmSet, delay time.Duration, now time.Time) bool {
 	heard := now.Add(-r.age - delay)
 	fresher := r.known && d.links == 0 && heard.After(d.heard)
 	if fresher {
-		d.sighting = sighting{profile: r.profile, lag: r.lag, heard: heard}
+		d.sighting = sighting{profile: r.profile, lag: r.lag, alarms: alarms, heard: heard}
+	}
+	if r.known {
+		d.noteAlarms(alarms, heard)
 	}
 	return fresher
 }

@@ -1,10 +1,10 @@
 package mesh
 
 import (
-	"fmt"
 	"math"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
@@ -160,13 +160,13 @@ func (m *Mesh) hubsLacking() int {
 }
 
 // shortageAlarm is empty unless the hubs have been too few for some time.
-func (m *Mesh) shortageAlarm(now time.Time) string {
+func (m *Mesh) shortageAlarm(now time.Time) api.Alarm {
 	load := &m.load
 	if load.shortSince.IsZero() || now.Sub(load.shortSince) < shortageLasts {
-		return ""
+		return api.Alarm{}
 	}
 	megabits := func(bytesPerSec float64) float64 { return bytesPerSec * 8 / 1e6 }
-	return fmt.Sprintf("too few hubs: %d depots can only dial out, and need %.1f Mbit/s between them to keep up. "+
+	return api.Alarmf(api.AlarmTooFewHubs, "too few hubs: %d depots can only dial out, and need %.1f Mbit/s between them to keep up. "+
 		"The nodes that they can dial (%d) have %.1f Mbit/s to spare. Add %d more like this one, or give the hubs faster uplinks and more cores.",
 		load.dialOnly, megabits(float64(load.dialOnly)*load.bytesPerSecPerDepot()),
 		load.hubs, megabits(usableShare*float64(load.capacity)), m.hubsLacking())

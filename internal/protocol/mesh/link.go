@@ -44,7 +44,9 @@ type link struct {
 	sentFlow       int       // and the flow's
 	nextWallClock  time.Time // when a heartbeat should next carry the time of day
 	sentSure       bool      // what the last of those said of it
-	toldOfHubs     int       // how many this node knew of when it last named some
+	sentAlarms     alarmSet
+	sentAlarmTable alarmTable
+	toldOfHubs     int // how many this node knew of when it last named some
 	nextDialBack   time.Time
 	dialsBack      int
 	twoWay         bool // this node has dialled the neighbour: by this link, or while it stood
@@ -55,6 +57,8 @@ type link struct {
 	addr          string
 	instance      uint64
 	status        status
+	alarms        alarmSet
+	alarmTable    alarmTable
 	degree        int
 	hasSurplus    bool // it has more links to hubs than it wants
 	askedToMove   bool // it is crowded, and would like this node to leave
@@ -245,6 +249,7 @@ func (m *Mesh) sendHeartbeat(l *link, now time.Time) {
 		l.nextWallClock = now.Add(wallClockEvery)
 	}
 	m.reportFlow(l, &h, now)
+	m.tellAlarms(l)
 	m.send(l, &h)
 }
 
@@ -264,7 +269,8 @@ func (m *Mesh) onHeartbeat(l *link, h *heartbeat, now time.Time) {
 	l.degree = h.degree
 	l.hasSurplus = h.hasSurplus
 	l.askedToMove = h.pleaseMove
-	l.depot.sighting = sighting{profile: l.status.profile(), lag: h.lag, heard: now}
+	l.depot.sighting = sighting{profile: l.status.profile(), lag: h.lag, alarms: l.alarms, heard: now}
+	l.depot.noteAlarms(l.alarms, now)
 
 	// The heartbeat left after the neighbour had read what it echoes, or else our hello.
 	// Everything in it is dated from then, which can only make it seem older than it is.

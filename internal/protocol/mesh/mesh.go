@@ -25,6 +25,7 @@
 //	flow.go       whether it has been heard over links that keep up
 //	epochs.go     word of the newest epoch, and in rumours.go when to give it up
 //	gossip.go     word of every other node, kept in directory.go
+//	alarms.go     word of their alarms
 //	tuning.go     every timer and size
 //
 // A Mesh is a state machine on the loop of package host. Its caller must:
@@ -153,6 +154,7 @@ type Mesh struct {
 
 	self      Self
 	announced status // what every neighbour has been told
+	alarms    alarmSet
 
 	// Invariant: each of links is in exactly one of neighbours and pending.
 	links      map[host.Link]*link
@@ -271,6 +273,10 @@ func (m *Mesh) handle(l *link, msg message, now time.Time) error {
 		m.onHeartbeat(l, msg, now)
 	case *gossip:
 		m.onGossip(l, msg, now)
+	case *alarmSet:
+		l.alarms = *msg
+	case *alarmChanges:
+		l.alarmTable.apply(msg)
 	}
 	return nil
 }

@@ -6,13 +6,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
 func alarmed(word string) func(*testNode) bool {
-	return func(n *testNode) bool { return strings.Contains(strings.Join(n.mesh.Alarms(), "\n"), word) }
+	return func(n *testNode) bool {
+		return slices.ContainsFunc(n.mesh.Alarms(), func(a api.Alarm) bool { return strings.Contains(a.Text, word) })
+	}
 }
 
 func alone(n *testNode) bool { return len(n.told) == 0 }

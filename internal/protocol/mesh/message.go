@@ -18,6 +18,8 @@ const (
 	kindStatus
 	kindHeartbeat
 	kindGossip
+	kindAlarms
+	kindAlarmChanges
 )
 
 const (
@@ -283,6 +285,10 @@ func decode(body []byte) (message, error) {
 		msg = readHeartbeat(r)
 	case kindGossip:
 		msg = readGossip(r)
+	case kindAlarms:
+		msg = new(alarmSet(r.Uvarint()))
+	case kindAlarmChanges:
+		msg = readAlarmChanges(r)
 	default:
 		r.Fail()
 	}

@@ -2,9 +2,11 @@ package mesh
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
@@ -27,8 +29,17 @@ func sampleMessages() []message {
 	}
 }
 
+// alarmMessages are those that only protocol 10 has. There is one for each code, whose place must never change.
+func alarmMessages() []message {
+	messages := []message{&alarmChanges{4, []alarmChange{{0, 1}, {1, 0}, {300, 1<<40 | 1}}}}
+	for _, code := range slices.Sorted(slices.Values(alarmCodes)) {
+		messages = append(messages, new(alarmSetOf([]api.AlarmCode{code})))
+	}
+	return messages
+}
+
 func TestMessagesRoundTrip(t *testing.T) {
-	for _, msg := range sampleMessages() {
+	for _, msg := range append(sampleMessages(), alarmMessages()...) {
 		body := msg.appendTo(nil)
 		if got, err := decode(body); err != nil || !reflect.DeepEqual(got, msg) {
 			t.Errorf("%+v came back as %+v, %v", msg, got, err)
@@ -44,7 +55,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 // FuzzReceive requires that what decodes also encodes again, and that a mesh
 // which is sent it carries on, and sends only frames that its peers can read.
 func FuzzReceive(f *testing.F) {
-	for _, msg := range sampleMessages() {
+	for _, msg := range append(sampleMessages(), alarmMessages()...) {
 		f.Add(msg.appendTo(nil))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {

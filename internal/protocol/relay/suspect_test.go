@@ -38,7 +38,7 @@ func TestADepotWhoseRunsAreBadIsNamedAndBackedOff(t *testing.T) {
 
 	for i, n := range honest {
 		alarms := n.transfer.Suspects.Alarms()
-		named := len(alarms) == 1 && strings.Contains(alarms[0], "depot "+faulty.Name+" ")
+		named := len(alarms) == 1 && strings.Contains(alarms[0].Text, "depot "+faulty.Name+" ")
 		if isNeighbour := i < 3; isNeighbour && !named || !isNeighbour && len(alarms) > 0 {
 			t.Errorf("%s has the alarms %q", n.Name, alarms)
 		}

@@ -1,9 +1,9 @@
 package relay
 
 import (
-	"fmt"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -41,10 +41,10 @@ func (o *server) abandon(b *batch) {
 }
 
 // Alarms lists what an operator must look into, in plain words.
-func (r *Relay) Alarms() (alarms []string) {
+func (r *Relay) Alarms() (alarms []api.Alarm) {
 	for _, w := range r.writers {
 		if u := w.unsendable; u.upTo > r.cut[w.id] {
-			alarms = append(alarms, fmt.Sprintf("this node cannot send the changes of writer %s, and keeps trying: %v. "+
+			alarms = append(alarms, api.Alarmf(api.AlarmChangesUnsendable, "this node cannot send the changes of writer %s, and keeps trying: %v. "+
 				"Keep its disk, and take a backup. A compaction that is started here will carry them", w.id, u.err))
 		}
 	}

@@ -1,12 +1,12 @@
 package transfer
 
 import (
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
@@ -69,10 +69,10 @@ func (s *Suspects) Suspected(depot string) bool {
 }
 
 // Alarms has a sentence for the operator about each suspect.
-func (s *Suspects) Alarms() (alarms []string) {
+func (s *Suspects) Alarms() (alarms []api.Alarm) {
 	for _, depot := range slices.Sorted(maps.Keys(s.records)) {
 		if s.Suspected(depot) {
-			alarms = append(alarms, fmt.Sprintf("depot %s has sent data that cannot be read (%v). None of it was used, so writes that only "+
+			alarms = append(alarms, api.Alarmf(api.AlarmPeerSendsBadData, "depot %s has sent data that cannot be read (%v). None of it was used, so writes that only "+
 				"that depot holds may be missing here. Check its memory and disk, run tideline verify there, and restart it", depot, s.records[depot].reason))
 		}
 	}

@@ -219,7 +219,7 @@ func TestDamageStopsAtTheFirstHopAndNamesItsSource(t *testing.T) {
 	passedOn, got := middle.want("a", 20), last.want("a", 20)
 	s.Run(time.Minute)
 	alarms := middle.Suspects.Alarms()
-	if len(alarms) != 1 || !strings.Contains(alarms[0], faulty.Name) || last.counts.BytesIn > 100 || passedOn.missing != 20 {
+	if len(alarms) != 1 || !strings.Contains(alarms[0].Text, faulty.Name) || last.counts.BytesIn > 100 || passedOn.missing != 20 {
 		t.Fatalf("the alarms are %q, and the next hop got %d bytes", alarms, last.counts.BytesIn)
 	}
 	if middle.counts.BytesIn > 5_000_000 { // the link could have brought 96 MB

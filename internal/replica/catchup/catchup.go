@@ -21,6 +21,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
@@ -154,6 +155,6 @@ func (t *Tracker) Tick() (earned Stage) {
 func (t *Tracker) since(moment time.Time) time.Duration { return t.host.Now().Sub(moment) }
 
 // Alarms says what needs an operator. Some may be empty.
-func (t *Tracker) Alarms() []string {
-	return []string{t.joinAlarm(), t.outgrownAlarm(), t.copyAlarm(), t.lagAlarm(), t.leavingAlarm()}
+func (t *Tracker) Alarms() []api.Alarm {
+	return []api.Alarm{t.joinAlarm(), t.outgrownAlarm(), t.copyAlarm(), t.lagAlarm(), t.leavingAlarm()}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
@@ -164,20 +165,20 @@ func (t *Tracker) hasCaughtUp() bool {
 }
 
 // joinAlarm says what holds up a join, if that needs an operator.
-func (t *Tracker) joinAlarm() string {
+func (t *Tracker) joinAlarm() api.Alarm {
 	if t.stage == Waived {
-		return "this node joined without hearing from a majority, so it may lack committed writes, even its depot's own. " +
-			"It stays stale until a majority of the other voters is in touch"
+		return api.Alarm{Code: api.AlarmJoinedWithoutMajority, Text: "this node joined without hearing from a majority, so it may lack committed writes, even its depot's own. " +
+			"It stays stale until a majority of the other voters is in touch"}
 	}
 	longEnough := t.since(t.joinBegan) > AlarmAfter
 	if t.stage == Joining && longEnough && t.lacksShownWrites() {
 		holder := t.shownOwn[slices.Min(slices.Collect(maps.Keys(t.shownOwn)))].by
-		return "this node has an empty or an old disk, and waits for writes of its depot's that " + holder + " knows of. If they are not coming, " +
-			"see to that depot's alarms; or, to serve stale answers meanwhile, restart this node with --join-without-majority"
+		return api.Alarm{Code: api.AlarmJoinBlocked, Text: "this node has an empty or an old disk, and waits for writes of its depot's that " + holder + " knows of. If they are not coming, " +
+			"see to that depot's alarms; or, to serve stale answers meanwhile, restart this node with --join-without-majority"}
 	}
 	if t.stage == Joining && longEnough && t.manifest != nil && !t.InMajority() {
-		return "this node has an empty or an old disk, and cannot hear a majority of the voters, so it cannot tell what it lacks. " +
-			"Bring them back; or, to serve stale answers meanwhile, restart it with --join-without-majority"
+		return api.Alarm{Code: api.AlarmJoinBlocked, Text: "this node has an empty or an old disk, and cannot hear a majority of the voters, so it cannot tell what it lacks. " +
+			"Bring them back; or, to serve stale answers meanwhile, restart it with --join-without-majority"}
 	}
-	return ""
+	return api.Alarm{}
 }

@@ -1,12 +1,12 @@
 package catchup
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
@@ -190,28 +190,28 @@ func (t *Tracker) surveyLeaving(now time.Time) {
 }
 
 // lagAlarm names the depot whose link is too thin, as far as this node can tell.
-func (t *Tracker) lagAlarm() string {
+func (t *Tracker) lagAlarm() api.Alarm {
 	l := &t.lag
 	if len(l.late) == 0 {
-		return ""
+		return api.Alarm{}
 	}
 	depots := strings.Join(slices.Sorted(maps.Keys(l.late)), ", ")
 	waited := slices.Max(slices.Collect(maps.Values(l.late))).Round(time.Second)
 	switch {
 	case l.level && t.mesh.MajorityFlows():
-		return fmt.Sprintf("changes have been waiting for %v to leave %s, so this node lacks them. It keeps up with a majority, and is not stale. "+
+		return api.Alarmf(api.AlarmPeerWritesLate, "changes have been waiting for %v to leave %s, so this node lacks them. It keeps up with a majority, and is not stale. "+
 			"Check the uplink there, and how much is written there", waited, depots)
 	case waited > behindAlarmAfter:
-		return fmt.Sprintf("this depot, %s, is stale because it has been waiting for %v for changes that %s can supply. "+
+		return api.Alarmf(api.AlarmLagging, "this depot, %s, is stale because it has been waiting for %v for changes that %s can supply. "+
 			"Check its downlink, processor and disk; or, if other depots wait for the same ones, the uplink there", t.cfg.Self.Name, waited, depots)
 	}
-	return ""
+	return api.Alarm{}
 }
 
-func (t *Tracker) leavingAlarm() string {
+func (t *Tracker) leavingAlarm() api.Alarm {
 	if t.lag.leaving <= lateAfter {
-		return ""
+		return api.Alarm{}
 	}
-	return fmt.Sprintf("the writes of this depot, %s, have been waiting for %v to reach any other. Check its uplink, and how much is written here",
+	return api.Alarmf(api.AlarmWritesNotLeaving, "the writes of this depot, %s, have been waiting for %v to reach any other. Check its uplink, and how much is written here",
 		t.cfg.Self.Name, t.lag.leaving.Round(time.Second))
 }

@@ -3,6 +3,7 @@ package catchup
 import (
 	"maps"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
@@ -87,14 +88,14 @@ func (t *Tracker) meantToBeAlone() bool {
 	return !t.metAnother && t.facts.OnlyDepot && !t.mesh.ExpectsPeers()
 }
 
-func (t *Tracker) outgrownAlarm() string {
+func (t *Tracker) outgrownAlarm() api.Alarm {
 	if !t.MayBeOutgrown() || t.stage != Joined || t.since(t.startedAt) <= AlarmAfter {
-		return ""
+		return api.Alarm{}
 	}
 	cure := "Mend its link"
 	if t.facts.OnlyDepot {
 		cure = "If it is meant to be the only depot, take every peer out of its settings, and restart it. If not, mend its link"
 	}
-	return "this node is the only voter that it knows of, and has met no other node since it started. If its disk is an old copy, the swarm may have " +
-		"gone on without it, so it is stale and makes no epoch. " + cure + "; or, if its disk was never restored, run: tideline members vouch " + t.cfg.Self.Name
+	return api.Alarm{Code: api.AlarmSoleVoterAlone, Text: "this node is the only voter that it knows of, and has met no other node since it started. If its disk is an old copy, the swarm may have " +
+		"gone on without it, so it is stale and makes no epoch. " + cure + "; or, if its disk was never restored, run: tideline members vouch " + t.cfg.Self.Name}
 }

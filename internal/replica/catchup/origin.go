@@ -1,5 +1,7 @@
 package catchup
 
+import "github.com/tidewater-freight/tideline/api"
+
 // Origin says how far a data folder is known to be the one that its node last ran on. The file system can
 // tell a folder whose files were copied or restored from the one that was left. It cannot tell a whole disk that
 // was put back, so [Original] proves nothing, and the rules for a restart still apply.
@@ -26,10 +28,10 @@ func (t *Tracker) reviewOrigin() {
 	}
 }
 
-func (t *Tracker) copyAlarm() string {
+func (t *Tracker) copyAlarm() api.Alarm {
 	if t.origin != Copied || t.stage != Joined || !t.InMajority() || t.since(t.startedAt) <= AlarmAfter || t.allVotersInTouch() {
-		return ""
+		return api.Alarm{}
 	}
-	return "this node's data folder is a copy, and it has yet to catch up with a depot that is known to have missed nothing, so it is stale. " +
-		"Bring back the voters that are away; or, if the copy was made after this depot last ran, run: tideline members vouch " + t.cfg.Self.Name
+	return api.Alarm{Code: api.AlarmCopyUnconfirmed, Text: "this node's data folder is a copy, and it has yet to catch up with a depot that is known to have missed nothing, so it is stale. " +
+		"Bring back the voters that are away; or, if the copy was made after this depot last ran, run: tideline members vouch " + t.cfg.Self.Name}
 }

@@ -2,11 +2,11 @@ package membership
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
@@ -76,10 +76,10 @@ func (m *Members) dropDeadIntents() {
 }
 
 // IntentAlarms tells of the removals that were cut short.
-func (m *Members) IntentAlarms() (alarms []string) {
+func (m *Members) IntentAlarms() (alarms []api.Alarm) {
 	for _, intent := range m.intents.open {
 		if m.host.Now().Sub(intent.seenAt) > UnfinishedAfter {
-			alarms = append(alarms, fmt.Sprintf("%[1]s began to remove %[2]s and has not been heard to finish, so no epoch gives %[2]s a vote, or changes the voters if it has one. "+
+			alarms = append(alarms, api.Alarmf(api.AlarmRemovalUnfinished, "%[1]s began to remove %[2]s and has not been heard to finish, so no epoch gives %[2]s a vote, or changes the voters if it has one. "+
 				"To finish it, run: tideline members remove %[2]s. To take it back, bring %[1]s back, or remove that one if it is gone for good",
 				m.depotOf(intent.remover), intent.member))
 		}

@@ -28,7 +28,7 @@ func (m *Members) Describe(timeOfDay time.Time) []api.Member {
 		_, voter := slices.BinarySearch(voters, member.Name)
 		out[i] = api.Member{
 			Name: member.Name, Addr: member.Addr, Voter: voter, Removed: member.Removed, NewestFormat: int(member.Format),
-			Epoch: p.EpochNumber, State: p.State, LagSeconds: p.Lag.Seconds(), Neighbour: p.Neighbour, InTouch: p.InTouch,
+			Epoch: p.EpochNumber, State: p.State, LagSeconds: p.Lag.Seconds(), Neighbour: p.Neighbour, InTouch: p.InTouch, AlarmCodes: p.Alarms,
 			Reachable: p.Reachable, Seat: seatOf(member, seats), Restored: member.Restored,
 			Release: member.Machine.Release, DiskBytes: member.Machine.DiskBytes, DiskUsedPercent: member.Machine.DiskUsedPercent,
 		}
@@ -70,8 +70,8 @@ func (m *Members) VoterNames() []string {
 func (m *Members) Stall() string { return cmp.Or(m.removalStall(), m.rollStall()) }
 
 // RemovalAlarm is for a depot that has been shut out, with so many changes unsent.
-func RemovalAlarm(unsent uint64) string {
-	return fmt.Sprintf("this depot has been removed from the swarm, so it refuses writes. Up to %d of its changes exist nowhere else. "+
+func RemovalAlarm(unsent uint64) api.Alarm {
+	return api.Alarmf(api.AlarmRemoved, "this depot has been removed from the swarm, so it refuses writes. Up to %d of its changes exist nowhere else. "+
 		"To bring them in, enroll a new name, and start this same data folder with that credential", unsent)
 }
 

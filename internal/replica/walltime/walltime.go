@@ -14,11 +14,11 @@ package walltime
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 )
@@ -274,26 +274,26 @@ func (c *Clock) readAlone(own time.Time, past *fix) (time.Time, fault) {
 }
 
 // Alarm says what the node knows to be wrong with its wall clock, or with its neighbours'.
-func (c *Clock) Alarm(neighbours []mesh.Neighbour) string {
+func (c *Clock) Alarm(neighbours []mesh.Neighbour) api.Alarm {
 	const remedy = ". If that makes the ttl of its writes too short, it will put that right once it knows the time. Check the time service here"
 	r, offset := c.Read(), Offset(neighbours)
 	switch {
 	case r.fault == wentBack:
-		return "this node's clock has gone back while it was cut off. It goes by the time that its neighbours last gave it. Check the time service here"
+		return api.Alarm{Code: api.AlarmClockWrong, Text: "this node's clock has gone back while it was cut off. It goes by the time that its neighbours last gave it. Check the time service here"}
 	case r.fault == leaptAhead:
-		return "this node's clock has leapt ahead while it was cut off" + remedy
+		return api.Alarm{Code: api.AlarmClockWrong, Text: "this node's clock has leapt ahead while it was cut off" + remedy}
 	case r.fault == beforeThePast:
-		return "this node's clock is behind a time that has passed already" + remedy
+		return api.Alarm{Code: api.AlarmClockWrong, Text: "this node's clock is behind a time that has passed already" + remedy}
 	case r.Source == Neighbours && c.belief.Load().agreed.settled && r.Ahead-offset > maxOffset:
-		return fmt.Sprintf("most clocks around this node are %v ahead of the time that a majority had borne out, so it keeps to that. "+
+		return api.Alarmf(api.AlarmClockWrong, "most clocks around this node are %v ahead of the time that a majority had borne out, so it keeps to that. "+
 			"Check the time service here and at its neighbours. If those clocks are right, run: tideline compact", (r.Ahead - offset).Round(time.Second))
 	case offset.Abs() <= maxOffset:
-		return ""
+		return api.Alarm{}
 	}
 	direction := "ahead of"
 	if offset < 0 {
 		direction = "behind"
 	}
-	return fmt.Sprintf("this node's clock is %v %s its neighbours', so if it restarts out of touch, the wrong one of two concurrent writes may win, "+
+	return api.Alarmf(api.AlarmClockWrong, "this node's clock is %v %s its neighbours', so if it restarts out of touch, the wrong one of two concurrent writes may win, "+
 		"and documents may expire at the wrong time. Check the time service here, or at the neighbour if there is only one", offset.Abs().Round(time.Second), direction)
 }

@@ -32,7 +32,7 @@ func (s *Server) status(w http.ResponseWriter, r *http.Request, _ string) (err e
 	status.Unshared.Confirmed = confirmed
 	status.Voters = orEmpty(status.Voters)
 	status.Neighbours = orEmpty(status.Neighbours)
-	status.Alarms = orEmpty(status.Alarms)
+	status.Alarms, status.AlarmCodes = orEmpty(status.Alarms), orEmpty(status.AlarmCodes)
 	if s.checkKeys(r, token.Read, "") != nil { // the token is not for every key
 		status.Alarms = slices.Clone(status.Alarms)
 		for i, alarm := range status.Alarms {

@@ -11,8 +11,6 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
-
-	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
 const (
@@ -40,12 +38,13 @@ func TestEveryMetricNamedExistsAndIsDocumented(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("the process's own metrics differ by system")
 	}
-	m := measure(t, nodetest.Found(t))
+	m, _ := hubWithAnAlarmedDepot(t)
 	await(t, m, "tideline_conflicted_documents", 0)
 	served := map[string]string{} // from each name to all its labels
 	for _, series := range mention.FindAllStringSubmatch(scrape(t, m), -1) {
 		served[series[1]] += "," + series[2]
 	}
+	served["tideline_depot_state"] += `,state="out_of_touch"` // see TestAHubShowsEachDepot
 	served["tideline_request_seconds"] = served["tideline_request_seconds_count"]
 
 	scripts, err := filepath.Glob("../console/static/*.js")
@@ -64,7 +63,7 @@ func TestEveryMetricNamedExistsAndIsDocumented(t *testing.T) {
 		}
 	}
 
-	families, err := m.registry.Gather()
+	families, err := m.all().Gather()
 	must(t, err)
 	documented := read(t, guide)
 	for _, family := range families {
@@ -79,7 +78,7 @@ func TestEveryMetricNamedExistsAndIsDocumented(t *testing.T) {
 		}
 	}
 
-	problems, err := testutil.GatherAndLint(m.registry)
+	problems, err := testutil.GatherAndLint(m.all())
 	must(t, err)
 	for _, p := range problems {
 		t.Errorf("%s: %s", p.Metric, p.Text)

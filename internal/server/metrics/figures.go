@@ -18,6 +18,13 @@ func (out sink) standing(status api.Status, members []api.Member) {
 	out.flag("tideline_stale", "1 while the node marks its answers stale.", status.Stale)
 	out.gauge("tideline_lag_seconds", "How long the node has waited for the oldest change that a neighbour has.", status.LagSeconds)
 	out.gauge("tideline_alarms", "Alarms listed in the node's status.", float64(len(status.Alarms)))
+	raised := map[api.AlarmCode]float64{}
+	for _, code := range status.AlarmCodes {
+		raised[code]++
+	}
+	for _, code := range api.AlarmCodes() {
+		out.gauge("tideline_alarm", "Alarms listed in the node's status, by code.", raised[code], "code", string(code))
+	}
 	out.gauge("tideline_losses", "Losses of acknowledged writes, anywhere in the swarm, that no operator has cleared.", float64(len(status.Losses)))
 	out.gauge("tideline_neighbours", "Peers that the node syncs with directly.", float64(len(status.Neighbours)))
 	out.flag("tideline_reachable", "1 once a peer has dialled the node, which makes it a hub.", status.Reachable)
@@ -77,6 +84,7 @@ func (out sink) epochs(status api.Status, stats replica.Stats) {
 	out.gauge("tideline_votes_needed", "The quorum, in the last ballot.", float64(vote.Needed))
 	out.flag("tideline_compaction_stalled", "1 while an epoch is wanted and is not coming. An alarm says what to do.", vote.Stalled)
 	out.gauge("tideline_voters_unsure", "Voters in the last ballot that had restarted, and had yet to recover.", float64(vote.Unsure))
+	out.gauge("tideline_voters_suspended", "Voters whose seats are suspended while they are away.", float64(vote.Suspended))
 
 	const folds = "Attempts to build the next epoch from the node's own data."
 	out.counter("tideline_folds_total", folds, float64(stats.Folds), "result", "built")

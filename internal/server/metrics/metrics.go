@@ -4,8 +4,8 @@
 // Only clients' requests are measured as they happen (requests.go). The rest is
 // read at a scrape from what the node counts anyway (figures.go), except for the
 // counts that take a scan, which are rationed (census.go). A node that nobody
-// scrapes pays for neither. No label names a peer, a writer or a key, so the
-// number of series does not grow with the swarm.
+// scrapes pays for neither. No label names a writer or a key. Only a hub's
+// series grow with the swarm, by a few for each depot (depots.go).
 //
 // The caller must keep [Meter.Run] going while it serves [Meter.Handler].
 package metrics
@@ -41,6 +41,7 @@ type Backend interface {
 // Node is what is measured.
 type Node interface {
 	Backend
+	Name() string
 	Stats(context.Context) (replica.Stats, transport.Stats, error)
 	Census(context.Context) (view.Census, error)
 }
@@ -48,6 +49,7 @@ type Node interface {
 // Meter measures one node. It is safe for concurrent use.
 type Meter struct {
 	registry *prometheus.Registry
+	depots   *prometheus.Registry // apart, so that a scrape can leave them out
 	requests *requests
 	census   *census
 	refused  *prometheus.CounterVec
@@ -59,6 +61,7 @@ func New(node Node, version string, log *slog.Logger) *Meter {
 	auto := promauto.With(registry)
 	m := &Meter{
 		registry: registry,
+		depots:   prometheus.NewRegistry(),
 		requests: newRequests(node, auto),
 		census:   newCensus(unlessRejoining(node), log),
 		refused: auto.NewCounterVec(prometheus.CounterOpts{
@@ -72,8 +75,10 @@ func New(node Node, version string, log *slog.Logger) *Meter {
 	auto.NewGauge(prometheus.GaugeOpts{
 		Name: "tideline_build_info", Help: "The program's version.", ConstLabels: prometheus.Labels{"version": version},
 	}).Set(1)
+	s := scraper{node, m.census}
+	m.depots.MustRegister(collector(s.readDepots))
 	registry.MustRegister(
-		scraper{node, m.census},
+		collector(s.readNode),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		collectors.NewGoCollector(),
 	)
@@ -93,9 +98,21 @@ func (m *Meter) ShowCertificate(ends func() time.Time) {
 	}, func() float64 { return float64(ends().Unix()) })
 }
 
-// Handler answers scrapes.
+// Handler answers scrapes. One with ?depots=false is given only the node's own figures.
 func (m *Meter) Handler() http.Handler {
-	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
+	opts := promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}
+	own, all := promhttp.HandlerFor(m.registry, opts), promhttp.HandlerFor(m.all(), opts)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("depots") == "false" {
+			own.ServeHTTP(w, r)
+		} else {
+			all.ServeHTTP(w, r)
+		}
+	})
+}
+
+func (m *Meter) all() prometheus.Gatherer {
+	return prometheus.Gatherers{m.registry, m.depots}
 }
 
 // Run does the counting that scrapes ask for, until ctx ends.

@@ -12,25 +12,28 @@ import (
 // scrape, which Prometheus reports as the node being down.
 const scrapeTimeout = 5 * time.Second
 
-// scraper reads the node afresh for each scrape.
+// collector reads some figures afresh for each scrape.
+type collector func(context.Context, sink) error
+
+// Describe promises nothing, so that each figure is written down in one place.
+// The registry still checks every scrape for consistency.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (read collector) Collect(out chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	defer cancel()
+	if err := read(ctx, out); err != nil {
+		out <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), fmt.Errorf("read the node's figures: %w", err))
+	}
+}
+
+// scraper has the collectors of a node.
 type scraper struct {
 	node   Node
 	census *census
 }
 
-// Describe promises nothing, so that each figure is written down in one place.
-// The registry still checks every scrape for consistency.
-func (scraper) Describe(chan<- *prometheus.Desc) {}
-
-func (s scraper) Collect(out chan<- prometheus.Metric) {
-	if err := s.collect(out); err != nil {
-		out <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), fmt.Errorf("read the node's figures: %w", err))
-	}
-}
-
-func (s scraper) collect(out sink) error {
-	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
-	defer cancel()
+func (s scraper) readNode(ctx context.Context, out sink) error {
 	status, err := s.node.Status(ctx, false)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -99,7 +100,7 @@ func TestAnUnreadableSectorAmongGivenUpWritesIsAnAlarmAndCostsOnlyItsOwn(t *test
 		return len(page.Entries)
 	}
 	some := listed()
-	if alarms := strings.Join(d.Health().Alarms, "; "); some == 0 || listed() != some || !strings.Contains(alarms, file) {
+	if alarms := fmt.Sprint(d.Health().Alarms); some == 0 || listed() != some || !strings.Contains(alarms, file) {
 		t.Errorf("%d are listed, and the alarms are %q", some, alarms)
 	}
 	d.disk.HealSectors()

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
@@ -116,7 +117,7 @@ func (s *Store) openSnapshot() (err error) {
 	}
 	s.snapshot, err = s.shelf.Open(s.shown.id)
 	if missingOrDamaged(err) {
-		s.Raise(fmt.Sprintf("the snapshot of epoch %s will not open (%v); it will be fetched from peers. Check this depot's disk", s.shown.id, err))
+		s.Raise(api.Alarmf(api.AlarmDamageFound, "the snapshot of epoch %s will not open (%v); it will be fetched from peers. Check this depot's disk", s.shown.id, err))
 		return nil
 	}
 	if err == nil {
@@ -141,7 +142,7 @@ func (s *Store) openReceipts() (err error) {
 // loseReceipts is for damage that may have taken every copy of some. See [stage.add].
 func (s *Store) loseReceipts(damage error) {
 	s.receipts.NoteLoss()
-	s.Raise(fmt.Sprintf("%v. For ten minutes this node refuses writes with an Idempotency-Key that it does not know, "+
+	s.Raise(api.Alarmf(api.AlarmKeysLost, "%v. For ten minutes this node refuses writes with an Idempotency-Key that it does not know, "+
 		"since they may have taken effect already. It takes writes that have no key", damage))
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -63,7 +64,7 @@ func (s *Store) recover(tables overlay.Recovered) error {
 	s.overlay.SetFolder(s.files.folder)
 
 	if overlayDamaged {
-		s.Raise("part of the overlay was damaged on disk; it will be fetched from peers. Check this depot's disk")
+		s.Raise(api.Alarm{Code: api.AlarmDamageFound, Text: "part of the overlay was damaged on disk; it will be fetched from peers. Check this depot's disk"})
 		s.files.flushed = nil
 	} else if s.files.lacksTableList(tables) {
 		s.damageAlarm("the overlay's list of tables", vfs.ErrDamaged)

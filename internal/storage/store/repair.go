@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -157,7 +158,7 @@ func (s *Store) DropDamage() error {
 		return err
 	}
 	if s.overlay.Damaged() {
-		s.Raise("part of the overlay was damaged on disk; it is being fetched from peers. Check this depot's disk")
+		s.Raise(api.Alarm{Code: api.AlarmDamageFound, Text: "part of the overlay was damaged on disk; it is being fetched from peers. Check this depot's disk"})
 		s.spill() // so that the memtables are set aside too
 		err := s.overlay.Truncate()
 		s.judge.Reset()
@@ -284,7 +285,7 @@ func (s *Store) reportShortfall() {
 		missing += last - held[w]
 	}
 	if missing > 0 {
-		s.Raise(fmt.Sprintf("%d changes that this node held were damaged, and no depot in touch has given them back. Any that no other depot has are gone", missing))
+		s.Raise(api.Alarmf(api.AlarmChangesMissing, "%d changes that this node held were damaged, and no depot in touch has given them back. Any that no other depot has are gone", missing))
 	}
 }
 

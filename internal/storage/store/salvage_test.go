@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -56,7 +57,9 @@ func TestSoundTablesAfterADamagedOneAreKept(t *testing.T) {
 				harm(d, first)
 				d.salvageAll()
 				noError(t, errors.Join(d.Resume(), d.Checkpoint(t.Context())))
-				counted := slices.ContainsFunc(d.Health().Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, "15 changes") })
+				counted := slices.ContainsFunc(d.Health().Alarms, func(a api.Alarm) bool {
+					return a.Code == api.AlarmChangesMissing && strings.HasPrefix(a.Text, "15 changes")
+				})
 				if counted != (inDamaged > 0) {
 					t.Errorf("the alarms are %q", d.Health().Alarms)
 				}

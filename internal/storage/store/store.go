@@ -20,7 +20,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -28,6 +27,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -173,7 +173,7 @@ type Store struct {
 	unpublished []crdt.Span      // own changes that [Store.TakeOwn] has yet to return
 	ownChanges  clock.Vector     // replaced, and never changed in place
 	pastWriters []clock.WriterID // those that this start has had before the present one
-	alarms      []string
+	alarms      []api.Alarm
 	stuck       error // why the last checkpoint failed, if it did
 
 	// refusedBytes is the size of the last changes of peers for which the disk had no room.
@@ -260,7 +260,7 @@ type Health struct {
 	// Stuck is why the last checkpoint failed, if it did. Writes are refused once memory is full.
 	Stuck error
 	// Alarms lists the damage found since the store was opened.
-	Alarms []string
+	Alarms []api.Alarm
 }
 
 // Health is cheap, and does no I/O.
@@ -272,23 +272,24 @@ func (s *Store) Health() Health {
 	return h
 }
 
-// maxAlarms bounds what a failing disk can pile up. The log has them all.
+// maxAlarms bounds what a failing disk can pile up, but for the first of each code. The log has them all.
 const maxAlarms = 16
 
 // Raise logs an alarm about damage to the disk, and keeps it until the node stops.
-func (s *Store) Raise(text string) {
-	s.cfg.Log.Error(text)
+func (s *Store) Raise(alarm api.Alarm) {
+	s.cfg.Log.Error(alarm.Text)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.alarms) < maxAlarms && !slices.Contains(s.alarms, text) {
-		s.alarms = append(s.alarms, text)
+	newCode := !slices.ContainsFunc(s.alarms, func(a api.Alarm) bool { return a.Code == alarm.Code })
+	if newCode || len(s.alarms) < maxAlarms && !slices.Contains(s.alarms, alarm) {
+		s.alarms = append(s.alarms, alarm)
 	}
 }
 
 // damageAlarm tells of damage that has cost no write by itself. If any is lost, [Store.Losses] says so.
 func (s *Store) damageAlarm(part string, damage error) {
 	detail := strings.ReplaceAll(damage.Error(), "\n", "; ")
-	s.Raise(fmt.Sprintf("damage was found in %s (%s). The node is repairing it. Check this depot's disk", part, detail))
+	s.Raise(api.Alarmf(api.AlarmDamageFound, "damage was found in %s (%s). The node is repairing it. Check this depot's disk", part, detail))
 }
 
 // Close releases the files. Nothing else may be running, but for slow writes, which it turns away.

@@ -55,9 +55,11 @@ const matches = (d) => d.name.toLowerCase().includes(filter.name.toLowerCase()) 
 // Lag is measured against neighbours on the same epoch. With none it reads 0, which would mislead.
 const lag = (d) => (d.in_touch && (d.state === "current" || d.lag_seconds > 0) ? duration(d.lag_seconds) : "–");
 const heard = (d) => (d.last_heard ? ago(d.silence) : "never");
+const alarms = (d) => (d.removed ? "–" : d.alarm_codes ? d.alarm_codes.join(", ") || "none" : "unknown");
+const alarmed = (d) => Boolean(d.alarm_codes?.length);
 
 function tile(d, named) {
-  const title = `${d.name}: ${d.condition}, epoch ${d.epoch || "unknown"}, lag ${lag(d)}, heard ${heard(d)}`;
+  const title = `${d.name}: ${d.condition}, epoch ${d.epoch || "unknown"}, lag ${lag(d)}, heard ${heard(d)}, alarms ${alarms(d)}`;
   return h(`div.tile.${d.condition}${matches(d) ? "" : ".dim"}`,
     { title, onclick: () => pick(d) },
     named ? [h("strong", d.name), h("span.state", d.condition)] : conditions[d.condition].mark);
@@ -81,6 +83,7 @@ function row(d, someDialOnly) {
     h("td.number", d.epoch || "–"),
     h("td.number", lag(d)),
     h("td.number", heard(d)),
+    h(alarmed(d) ? "td.bad" : "td.muted", alarms(d)),
     h("td.address", d.release || "–"),
     h(d.disk_used_percent >= FULL_PERCENT ? "td.number.bad" : "td.number", d.disk_bytes ? `${d.disk_used_percent}% of ${bytes(d.disk_bytes)}` : "–"),
     h("td.muted.address", d.addr),
@@ -88,7 +91,7 @@ function row(d, someDialOnly) {
 }
 
 // Silence orders only those that are offline. Among the rest it would shuffle the rows at every poll.
-const worstFirst = (a, b) => order.indexOf(a.condition) - order.indexOf(b.condition) || (a.condition === "offline" && b.silence - a.silence) || 0;
+const worstFirst = (a, b) => order.indexOf(a.condition) - order.indexOf(b.condition) || (a.condition === "offline" && b.silence - a.silence) || alarmed(b) - alarmed(a);
 
 export function depotsCard(all) {
   const present = all.filter((d) => !d.removed);
@@ -104,7 +107,7 @@ export function depotsCard(all) {
     ),
     h(named ? "div.map.named" : "div.map", { "aria-hidden": "true" }, present.map((d) => tile(d, named))),
     h("div.scroll", { tabindex: 0 }, h("table",
-      h("thead", h("tr", h("th", "Depot"), h("th", "State"), h("th.number", "Epoch"), h("th.number", "Lag"), h("th.number", "Last heard"), h("th.address", "Version"), h("th.number", "Disk"), h("th.address", "Address"))),
+      h("thead", h("tr", h("th", "Depot"), h("th", "State"), h("th.number", "Epoch"), h("th.number", "Lag"), h("th.number", "Last heard"), h("th", "Alarms"), h("th.address", "Version"), h("th.number", "Disk"), h("th.address", "Address"))),
       h("tbody", rows.slice(0, MAX_ROWS).map((d) => row(d, someDialOnly))),
     )),
     picked && memberPanel(picked),

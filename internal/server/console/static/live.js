@@ -64,7 +64,7 @@ async function refresh() {
     membersAt = Date.now();
   }
   if (moved && status.epoch.number > 0) live.epochs = JSON.parse(await get("v1/epochs")).epochs;
-  const figures = parseMetrics(await get("metrics"));
+  const figures = parseMetrics(await get("metrics?depots=false"));
   const at = Date.now();
   // A restart sets the counters back, so the plots begin again.
   const history = status.writer === live.status?.writer ? live.history.filter((sample) => at - sample.at < HISTORY_MS) : [];

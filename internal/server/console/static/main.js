@@ -91,7 +91,7 @@ function view() {
   if (session.locked) return [header(), h("main", tokenForm())];
   return [header(), h("main",
     warning(),
-    h("div", live.status?.alarms.map((alarm) => h("p.banner.bad", { role: "alert" }, h("strong", "Alarm:"), " ", alarm))),
+    h("div", live.status?.alarms.map((alarm, i) => h("p.banner.bad", { role: "alert" }, h("strong", "Alarm:"), " ", alarm, " ", h("code", live.status.alarm_codes[i])))),
     page.view(),
   )];
 }
