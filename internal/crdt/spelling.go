@@ -124,6 +124,9 @@ func (s *State) respellCounters() {
 	}
 }
 
+// WholeNumber reads a value as an increment does, which takes 12.0 for 12.
+func WholeNumber(text string) (n int64, ok bool) { return integer(asInteger(text)) }
+
 // asInteger spells a whole number without a point or a power. It leaves any other text as it is.
 func asInteger(text string) string {
 	if _, ok := integer(text); ok || text == "" || text[0] > '9' || text[0] == '"' {

@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -201,7 +202,7 @@ func hincrby(r *request, args []string) error {
 		// If the field is no counter, or would overflow, the store refuses the edit
 		// and this answer is never sent.
 		value, _ := before.get(name)
-		n, _ := parseInteger(value)
+		n, _ := crdt.WholeNumber(value)
 		r.integer(n + total)
 		return nil
 	})

@@ -147,7 +147,7 @@ func TestExpireAtGoesByTheNodesTime(t *testing.T) {
 
 func TestAHashThatIsFilledAgainHasNoDeadline(t *testing.T) {
 	ctx, _, c := start(t)
-	for _, fill := range []string{"HSET", "HSETNX", "HINCRBY"} {
+	for _, fill := range []string{"HSET", "HSETNX", "HINCRBY", "HINCRBYFLOAT"} {
 		for _, command := range [][]any{{"HSET", fill, "a", 1, "b", 1}, {"EXPIRE", fill, 3600}, {"HDEL", fill, "a"}, {fill, fill, "a", 1}, {"HDEL", fill, "a", "b"}} {
 			must(t, c.Do(ctx, command...).Err())
 		}
@@ -342,4 +342,14 @@ func TestADeadlineDoesNotMoveWhileItsCommandWaits(t *testing.T) {
 	if _, got, _ = strings.Cut(got, "*8\r\n"); got != ":1\r\n:1\r\n:0\r\n:1\r\n:1\r\n:"+later+"\r\n:0\r\n:1\r\n" {
 		t.Errorf("with the deadline %s, EXEC answered %q", later, got)
 	}
+}
+
+func TestHIncrByAnswersWithTheSumOfAWholeFloat(t *testing.T) {
+	ctx, d, c := start(t)
+	_, err := d.Client.Put(ctx, "a", json.RawMessage(`{"n":12.0}`))
+	must(t, err)
+	if n := c.HIncrBy(ctx, "a", "n", 1); n.Val() != 13 {
+		t.Error(n)
+	}
+	wantDoc(t, d, "a", `{"n":13}`)
 }
