@@ -304,3 +304,45 @@ func TestRandomWritesAreCarriedOverAFork(t *testing.T) {
 		})
 	}
 }
+
+func TestACounterThatTheKeptSideRefusesStopsNoOther(t *testing.T) {
+	p := newParting(t)
+	p.play(`put full {"n":0}`, `put whole {"n":12.0}`)
+	p.part()
+	p.play(`increment full {"n":5000000000000000000}`, `increment whole {"n":1}`, "compact")
+	p.changeSides()
+	p.play(`increment full {"n":6000000000000000000}`, "compact", "carry-over --from "+p.forked)
+	p.has(map[string]string{"full": `{"n":6000000000000000000}`, "whole": `{"n":13}`}, `full {"n":5000000000000000000}`)
+}
+
+func TestIncrementsThatAreRetriedOnBothSidesOfAForkCountOnce(t *testing.T) {
+	p := newParting(t)
+	alpha, beta := p.depot, p.depot.Join("beta")
+	quarantineIncrements := func(keys ...string) {
+		for _, key := range keys {
+			p.play("put " + key + " {}")
+		}
+		nodetest.Converge(t, alpha, beta)
+		beta.Stop()
+		for _, key := range keys {
+			p.play("delete " + key)
+		}
+		alpha.Stop()
+		beta.Start()
+		for _, key := range keys {
+			shell{T: t, flags: "--url " + beta.URL}.run("increment "+key+` {"n":5}`, exitOK)
+		}
+		beta.Stop() // so that its later increments are another writer's
+		alpha.Start()
+		beta.Start()
+		nodetest.Converge(t, alpha, beta)
+	}
+	quarantineIncrements("both", "forked")
+	p.part()
+	quarantineIncrements("own")
+	p.play("quarantine retry --all", "compact")
+	beta.Stop()
+	p.changeSides()
+	p.play("quarantine retry --prefix both", "members remove beta --force", "compact", "carry-over --from "+p.forked, "quarantine retry --all")
+	p.has(map[string]string{"both": `{"n":5}`, "forked": `{"n":5}`, "own": `{"n":5}`}, "both/n 5", `forked {"n":5}`)
+}

@@ -37,6 +37,8 @@ type Total struct {
 	From clock.Seq
 	// Amount is what it adds to the field, or nil if it does not simply add all that it has.
 	Amount *big.Int
+	// Retried is empty unless a retry wrote it. It has a change that is no later than the increments which that took from the quarantine, for each run of those.
+	Retried []clock.Dot
 }
 
 // Lineage needs long values to be loaded. It shares their memory.
@@ -91,7 +93,9 @@ func (s *State) addCounter(f *Field) {
 				if e.Writer == 0 {
 					t = Total{Last: e.CausalContext}
 				}
-				if taken.leaves(e) == total(e) && s.copies.of(e) == nil {
+				if c := s.copies.of(e); c != nil {
+					t.Retried = beginningsOf(c.increments)
+				} else if taken.leaves(e) == total(e) {
 					t.Amount = total(e).big()
 				}
 				f.Totals = append(f.Totals, t)
@@ -100,6 +104,18 @@ func (s *State) addCounter(f *Field) {
 	}
 	slices.SortFunc(f.Set, clock.Dot.Compare)
 	f.Set = slices.Compact(f.Set)
+}
+
+func beginningsOf(parcels []parcel) (dots []clock.Dot) {
+	for _, pc := range parcels {
+		if pc.upto.sum.count > 0 {
+			dots = append(dots, pc.lay)
+		}
+		for _, r := range pc.upto.open {
+			dots = append(dots, clock.Dot{Writer: r.Writer, Seq: 1})
+		}
+	}
+	return dots
 }
 
 // Names are the members that lead to a field.

@@ -23,6 +23,11 @@ func (c clocks) addIncrement(p *plan, key string, f crdt.Field, kept *view.Trace
 	p.increments = append(p.increments, increment)
 }
 
+// repeats reports that the forked side has retried increments that the kept side may have too. To add them could count them twice.
+func (c clocks) repeats(f crdt.Field) bool {
+	return slices.ContainsFunc(f.Totals, func(t crdt.Total) bool { return anyBeyond(c.kept, t.Last...) && anyWithin(c.kept, t.Retried) })
+}
+
 // forkedShare is how much the forked side has added to a counter, or else why that cannot be carried over.
 //
 // It is the forked side's own totals, if no fold has mixed them with shared ones. Failing that, it is the difference from what the

@@ -31,6 +31,7 @@ const (
 	keptDeleted    = "the kept side deleted the document"
 	cannotBeTold   = "both sides have summed increments of the field; --base would tell them apart"
 	notACounter    = "the forked side incremented a field that the kept side has made something else"
+	retriedShared  = "the forked side retried increments that the kept side has too, shown or in its quarantine"
 	holdsNull      = "no patch can set a field to null"
 	changedAgain   = "the forked side changed the document again after it was carried over"
 	wasQuarantined = "the forked side had it in quarantine"
@@ -121,7 +122,9 @@ func (c clocks) plan(key string, forked, kept *view.Traced, base func() *view.Tr
 	case kept.Doc.Doc != nil:
 		return c.merge(key, forked, kept, base)
 	case !anyWithin(c.kept, forked.Created):
-		p.create, p.deadline = true, forked.Deadline
+		if p.create, p.deadline = true, forked.Deadline; slices.ContainsFunc(forked.Fields, c.repeats) {
+			p.dispute(whole(key, forked), retriedShared)
+		}
 	case hasNews(forked, c.kept):
 		p.dispute(whole(key, forked), keptDeleted)
 	}
@@ -139,6 +142,10 @@ func (c clocks) merge(key string, forked, kept *view.Traced, base func() *view.T
 	var why string
 	for _, f := range forked.Fields {
 		if !isChanged(f, c.kept) {
+			continue
+		}
+		if c.repeats(f) {
+			p.listed = append(p.listed, Listed{Key: key, Why: retriedShared, Field: f.Path.Pointer(), Value: json.RawMessage(f.JSON)})
 			continue
 		}
 		rivals := overlapping(kept.Fields, f.Path)
@@ -262,6 +269,9 @@ func nest(settings []setting) json.RawMessage {
 }
 
 func integer(text string) *big.Int {
-	n, _ := new(big.Int).SetString(text, 10)
+	if n, ok := crdt.WholeNumber(text); ok {
+		return big.NewInt(n)
+	}
+	n, _ := new(big.Int).SetString(text, 10) // merged increments may pass 64 bits
 	return n
 }
