@@ -64,6 +64,8 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 		return exitFailed, "Reads go on meanwhile. Look at the node's disk and its log."
 	}
 	switch {
+	case errors.Is(err, errSkipped):
+		return exitCondition, "Run the command again for those."
 	case errors.Is(err, importer.ErrBadLine):
 		return exitUsage, ""
 	case errors.Is(err, store.ErrNoSuperblock):

@@ -40,11 +40,20 @@ type reversion struct {
 	saved  *os.File
 	round  []plannedDoc
 	counts map[revert.Action]int
+
+	// here is the depot that is written to, and beaten the ids of the values that are known to have lost to it.
+	here      string
+	hasOthers bool
+	beaten    map[string]bool
+	written   map[string]revert.Written
 }
 
+var errSkipped = errors.New("some documents changed meanwhile")
+
 type plannedDoc struct {
-	live *api.Doc
-	edit api.Edit
+	live    *api.Doc
+	edit    api.Edit
+	written revert.Written
 }
 
 func revertCommand() *cobra.Command {
@@ -64,6 +73,7 @@ The backup is unpacked in the temporary folder. Only --url is dialled.`,
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, c *call) error {
 		r.call, r.out, r.counts = c, bufio.NewWriter(c.stdout), map[revert.Action]int{}
+		r.beaten, r.written = map[string]bool{}, map[string]revert.Written{}
 		err := r.run(ctx)
 		if r.saved != nil {
 			err = errors.Join(err, r.saved.Close())
@@ -101,6 +111,9 @@ func (r *reversion) run(ctx context.Context) error {
 	if err := r.checkSwarm(ctx, backup); err != nil {
 		return err
 	}
+	if err := r.lookAround(ctx, roster); err != nil {
+		return err
+	}
 	r.notef("A value from the backup may be older than the one that the mistake replaced, which nothing remembers.")
 	now := nodesClock(ctx, r.call)
 	err = inStep(r.withAuthors(ctx, backup.Scan), r.withAuthors(ctx, r.node.ScanPage), func(was, is *api.Doc) error {
@@ -114,6 +127,9 @@ func (r *reversion) run(ctx context.Context) error {
 	})
 	if err := cmp.Or(err, r.endRound(ctx)); err != nil {
 		return err
+	}
+	if err := r.giveWay(ctx); err != nil {
+		return fmt.Errorf("look for writes that lost to the revert: %w; `tideline outcome %s overwrote` lists them", err, r.here)
 	}
 	return r.summarise()
 }
@@ -175,7 +191,7 @@ func (r *reversion) take(ctx context.Context, doc *api.Doc, plan revert.Plan) er
 	if plan.Edit == nil || !r.yes {
 		return nil
 	}
-	if r.round = append(r.round, plannedDoc{doc, *plan.Edit}); len(r.round) < revertRound {
+	if r.round = append(r.round, plannedDoc{doc, *plan.Edit, plan.Written()}); len(r.round) < revertRound {
 		return nil
 	}
 	return r.endRound(ctx)
@@ -219,6 +235,9 @@ func (r *reversion) endRound(ctx context.Context) error {
 	}
 	_ = writers.Wait() // none fails
 	for i, err := range outcomes {
+		if err == nil && r.hasOthers {
+			r.written[round[i].edit.Key] = round[i].written
+		}
 		if code := api.CodeOf(err); code == api.CodePreconditionFailed || code == api.CodeConflict || code == api.CodeTooLarge {
 			err = r.print(round[i].edit.Key, revert.Step{Action: skipped, Why: err.Error()})
 		}
@@ -257,7 +276,7 @@ func (r *reversion) summarise() error {
 		r.notef("Done. The documents as they were are in %s.", r.save)
 	}
 	if n[skipped] > 0 {
-		return api.Errorf(api.CodePreconditionFailed, "%d documents were skipped, and the others were reverted; run the command again for those", n[skipped])
+		return fmt.Errorf("%w: %d were skipped, and the others were reverted", errSkipped, n[skipped])
 	}
 	return nil
 }

@@ -135,3 +135,57 @@ func TestRevertRefusesWhatItCannotMean(t *testing.T) {
 	m.good.run(m.flags+" --yes", exitUsage, "another swarm")
 	m.has(map[string]string{"a": `{"n":2}`})
 }
+
+func TestRevertGivesWayToAWriteThatWasOnItsWay(t *testing.T) {
+	t.Parallel()
+	m := newMishap(t, `put a {"n":1,"o":{"x/y":1},"m":1}`)
+	m.err(`patch a {"n":2,"o":{"x/y":2},"m":2,"junk":2}`)
+	gamma := m.alpha.Join("gamma") // so that alpha has a majority without beta
+	nodetest.Converge(t, m.alpha, gamma)
+	m.alpha.Stop()
+	gamma.Stop()
+	m.bad.run(`patch a {"n":3,"o":{"x/y":3},"junk":3}`, exitOK)
+	m.beta.Stop()
+	m.alpha.Start()
+	gamma.Start()
+	nodetest.Eventually(t, "alpha is current", func() bool {
+		status, err := m.alpha.Client.Status(t.Context())
+		return err == nil && !status.Stale
+	})
+	node, _ := url.Parse(m.alpha.URL)
+	proxy := httputil.NewSingleHostReverseProxy(node)
+	arrive := sync.OnceFunc(func() {
+		m.beta.Start()
+		nodetest.Converge(t, m.alpha, m.beta)
+	})
+	proxy.ModifyResponse = func(r *http.Response) error {
+		if r.Request.Method == http.MethodPost {
+			arrive()
+		}
+		return nil
+	}
+	slow := httptest.NewServer(proxy)
+	defer slow.Close()
+	shell{T: t, flags: "--url " + slow.URL}.run(m.flags+" --yes", exitOK, "Out of touch", "beta wrote it meanwhile")
+	m.has(map[string]string{"a": `{"junk":3,"m":1,"n":3,"o":{"x/y":3}}`})
+}
+
+func TestRevertRefusesAStaleNode(t *testing.T) {
+	t.Parallel()
+	m := newMishap(t, `put a {"n":1}`)
+	m.err(`patch a {"n":2}`)
+	m.alpha.Stop()
+	m.beta.Stop()
+	m.beta.Start()
+	m.bad.run(m.flags+" --yes", exitUnavailable, "stale")
+	m.bad.run("get a", exitOK, "2")
+}
+
+func TestRevertBringsBackNothingThatOthersHadEnded(t *testing.T) {
+	t.Parallel()
+	m := newMishap(t, `put remade {"ship":"Ada"}`, `put reused {"ship":"Ada"}`, `put confirmed {"a":1} --ttl 1h`)
+	m.play(m.good, "delete remade", "delete reused", `put reused {"ship":"Bea"}`, `patch confirmed {"paid":true} --ttl 720h`)
+	m.err(`put remade {"ship":"junk"}`, `patch reused {"ship":"junk"}`, `put confirmed {"a":2,"paid":true}`)
+	m.good.run(m.flags+" --yes", exitOK, "unsure   remade", "unsure   reused", "unsure   confirmed  expires")
+	m.has(map[string]string{"remade": `{"ship":"junk"}`, "reused": `{"ship":"junk"}`, "confirmed": `{"a":1,"paid":true}`})
+}

@@ -70,15 +70,21 @@ func (m Mistake) Plan(backup, live *api.Doc, now time.Time) Plan {
 	edit := &api.Edit{Op: api.Patch, Key: live.Key, IfMatch: api.Matching(live.Version)}
 	old := json.RawMessage("{}")
 	switch {
+	case backup != nil && !sharesACreation(backup, live):
+		if !p.touched {
+			return Plan{}
+		}
+		return Plan{Steps: []Step{{Action: Unsure, Now: live.Doc, Backup: backup.Doc, Why: "the backup has an earlier document with this key, and nothing says who deleted that"}}}
 	case backup != nil:
 		old, p.backup = backup.Doc, byField(backup)
+		p.othersWrote = !all(live.Authors, func(a api.Author) bool { return m.made(a) || has(backup.Authors, a) })
 		if slices.ContainsFunc(backup.Authors, m.made) {
 			p.steps = append(p.steps, Step{Action: Unsure, Why: "the backup has some of the mistake too"})
 		}
 	case !p.touched && !slices.ContainsFunc(live.Authors, m.mayHaveMade):
 		return Plan{}
 	case !p.created:
-		return Plan{Steps: []Step{{Action: Unsure, Now: live.Doc, Why: "the backup lacks it, and the mistake did not create it"}}}
+		return Plan{Steps: []Step{{Action: Unsure, Now: live.Doc, Why: "the backup lacks it or its deadline there has passed, and the mistake did not create it"}}}
 	case len(live.Conflicts) == 0 && all(live.Authors, m.made):
 		edit.Op = api.Delete
 		return Plan{Steps: []Step{{Action: Delete, Now: live.Doc}}, Edit: edit}
@@ -100,12 +106,23 @@ func (m Mistake) Plan(backup, live *api.Doc, now time.Time) Plan {
 	return Plan{Steps: p.steps, Edit: edit}
 }
 
+func sharesACreation(backup, live *api.Doc) bool {
+	return slices.ContainsFunc(live.Authors, func(a api.Author) bool { return a.Act == api.Created && has(backup.Authors, a) })
+}
+
+func has(authors []api.Author, a api.Author) bool {
+	return slices.ContainsFunc(authors, func(b api.Author) bool {
+		return a.Act == b.Act && a.Field == b.Field && a.Node == b.Node && a.Time.Equal(b.Time)
+	})
+}
+
 type planner struct {
 	Mistake
 	backup, live map[string][]api.Author // by field, each also under the objects that it lies in
 	conflicts    map[string][]api.Conflict
 	// touched says that some of the mistake surely shows, and created that it made the document.
 	touched, created bool
+	othersWrote      bool // since the backup
 	restoresNull     bool
 	steps            []Step
 }
@@ -190,6 +207,8 @@ func (p *planner) deadline(was, is *time.Time, now time.Time) (ttl api.TTL) {
 		step.Action, step.Why = Unsure, "it has gone, and nothing says who took it away"
 	case was == nil:
 		ttl = api.Persist
+	case (is == nil || was.Before(*is)) && p.othersWrote:
+		step.Action, step.Why = Unsure, "others have written since the backup, and may have put that deadline off"
 	default:
 		ttl = ttlUntil(*was, now)
 	}
