@@ -34,7 +34,7 @@ func TestBackupRestoreAndVerify(t *testing.T) {
 	sh.run(`verify`, exitUsage)
 	sh.run(`verify --data `+data, exitFailed, "no such file")
 	sh.fed(stream[:len(stream)-1]).run(`restore - --data `+data, exitDamaged, "another copy")
-	sh.fed(strings.Replace(stream, "backup\x02", "backup\x03", 1)).run(`restore - --data `+data, exitFailed, "version 3", "later release")
+	sh.fed(strings.Replace(stream, "backup\x03", "backup\x04", 1)).run(`restore - --data `+data, exitFailed, "version 4", "later release")
 	sh.run(`verify --data `+data, exitFailed, "holds no epoch")
 	sh.run(`restore `+file+` --data `+data, exitOK, "restored epoch 1")
 	sh.run(`restore `+file+` --data `+data, exitFailed, "Move it aside")
