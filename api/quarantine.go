@@ -29,6 +29,8 @@ type Settled struct {
 	Refused []Refusal `json:"refused"`
 	// Next is where the following page starts, or nil at the end.
 	Next *string `json:"next"`
+	// View is the one in which the entries were selected.
+	View
 }
 
 // Refusal says why one quarantine entry could not be settled.

@@ -89,7 +89,7 @@ func (c *Client) settleWhere(ctx context.Context, path string, filter Quarantine
 		page, err := call[api.Settled](ctx, c, request{method: http.MethodPost, path: listPath(path, q) + switches})
 		total.Settled += page.Settled
 		total.Refused = append(total.Refused, page.Refused...)
-		if err != nil || page.Next == nil {
+		if total.View = page.View; err != nil || page.Next == nil {
 			return total, err
 		}
 		q.After = *page.Next

@@ -171,7 +171,8 @@ func (s *Server) settleMany(settle, preview settler, inOrder bool) handler {
 		if err != nil {
 			return err
 		}
-		outcome.Next, outcome.DryRun = page.Next, dryRun
+		outcome.Next, outcome.DryRun, outcome.View = page.Next, dryRun, page.View
+		setView(w, page.View)
 		return sendJSON(w, outcome)
 	}
 }

@@ -52,6 +52,9 @@ func wantOutcome(t *testing.T, outcome api.Settled, err error, settled int, refu
 	if slices.Sort(keys); err != nil || outcome.Settled != settled || !slices.Equal(keys, refused) {
 		t.Fatalf("got %+v and %v; want %d settled, and %q refused", outcome, err, settled, refused)
 	}
+	if outcome.Epoch.Hash == "" {
+		t.Fatalf("%+v names no view", outcome)
+	}
 }
 
 func TestARetryByFilterTakesNoHoldFromItsWinner(t *testing.T) {
