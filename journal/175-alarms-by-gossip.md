@@ -33,6 +33,10 @@ With 600 depots and 12 hubs, a hub sends 28,658 before, 28,757 with no alarms an
 Over geostationary links all hubs knew of a new alarm in 2.3 s with 24 depots, and in 4.3 s with 600. Add up to 5 s until the node looks.
 The tests are `TestAlarmsCostADepotNextToNothing` and `TestEveryHubHearsOfADepotsAlarms` in `protocol/mesh`, with `TIDELINE_LONG=1`.
 
+On real processes, with 4 hubs and 8 idle depots behind NAT, of which 3 had an alarm, a depot's links carried 816, 816 and 815 bytes a second before, and 817, 818 and 817 after.
+That is both directions with TLS, in three spells of 40 s, with the two builds side by side. Its processor time went from 20.7-21.8 to 21.4-22.4 ms a second, on a busy machine.
+A hub takes 0.9 ms to give the series of 60 depots, and 7.5 ms for 600. What the look at its status every 5 s costs a node with 600 members has not been measured.
+
 ## Other choices
 
 - **Unknown is not none.** Word that has passed through a node on protocol 9 has no alarms. A node keeps the freshest word that had them, and calls them unknown once that trails the rest by the gossip horizon.
