@@ -51,6 +51,15 @@ If the swarm outruns the downlink, and outages of over a minute come more often 
 
 `status` said "0.0 MB/s, 0s left" for a whole minute, because it counted ranges and that fetch had one. It now divides the bytes that are lacking by the rate of the last 15 s. On real nodes at 256 kbit/s it said 65 s with 60 to go, and was within 3 s after that.
 
+## Whom to ask
+
+At first the giver asked one neighbour, and waited 30 s for it. In the check against the promises (`handin`, seed 1080133) one return of four then handed nothing in for 46 s, until the link was widened.
+The depot had been cut off for only 4 s, so its links had survived, and were suddenly thin. With more logging, first answers in such returns took 0.05, 0.14, 2.6 and 6.2 s at a round trip of 40 ms: an answer waits behind what its link has already taken.
+The 46 s did not come again with that logging, so that this was its cause is an inference.
+
+Moving on after a short wait would never end where all answers take 5 to 9 s. So the ask goes to the other neighbours too, from the next tick on, and the first answer wins. That is a frame each way for each neighbour, in a rollout where an answer takes over a tick.
+It does not help if every link is held up. Sending without any answer would, but needs a guess at what the taker holds.
+
 ## Tests
 
 `protocol/handin`'s own, and `handin_test.go` in `replica`. Every history of the simulator runs the protocol, and a long series must reach it.

@@ -61,6 +61,7 @@ type neighbour struct {
 	epoch     epoch.ID
 	refusals  int
 	restUntil time.Time
+	askedIn   uint64 // the last round in which it was asked
 }
 
 // round is a hand-in to one neighbour, from an ask until either end gives up.
@@ -131,7 +132,9 @@ func (g *Giver) Tick() {
 		g.rest(now)
 	case r == nil, r.isSettled() && best != nil && best.epoch.Number > r.to.epoch.Number: // one that is behind itself passes nothing on
 		g.begin(best, now)
-	case r.held != nil:
+	case r.held == nil:
+		g.askOthers(r, now)
+	default:
 		if r.isSettled() {
 			r.heardAt = now
 		}
@@ -169,7 +172,22 @@ func (g *Giver) begin(to *neighbour, now time.Time) {
 	}
 	g.rounds++
 	g.round = &round{number: g.rounds, to: to, writers: own, heardAt: now}
-	send(g.host, to.link, ask{g.rounds, g.epoch, g.source.Situation().Vetted, own})
+	g.ask(g.round, to)
+}
+
+func (g *Giver) ask(r *round, n *neighbour) {
+	n.askedIn = r.number
+	send(g.host, n.link, ask{r.number, g.epoch, g.source.Situation().Vetted, r.writers})
+}
+
+// askOthers offers a round that has no answer yet to every neighbour that is as far ahead, and the first to answer gets it.
+// An answer waits behind whatever its link had taken before, which is megabytes if the link has just become thin.
+func (g *Giver) askOthers(r *round, now time.Time) {
+	for _, n := range g.neighbours {
+		if n.askedIn != r.number && n.epoch.Number >= r.to.epoch.Number && !now.Before(n.restUntil) {
+			g.ask(r, n)
+		}
+	}
 }
 
 // end lets the taker drop a parcel that it has only part of.
@@ -192,8 +210,15 @@ func (g *Giver) Receive(link host.Link, body []byte) error {
 	f, err := decode(body)
 	a, isAnswer := f.(answer)
 	r := g.round
-	if !isAnswer || r == nil || r.to.link != link || r.number != a.round {
+	if !isAnswer || r == nil || r.number != a.round {
 		return err
+	}
+	if r.to.link != link {
+		i := slices.IndexFunc(g.neighbours, func(n *neighbour) bool { return n.link == link && n.askedIn == r.number && g.isAhead(n) })
+		if i < 0 || r.held != nil || a.refused {
+			return nil
+		}
+		r.to = g.neighbours[i]
 	}
 	r.heardAt, r.received = g.host.Now(), min(a.received, r.sent)
 	if a.refused {

@@ -2,7 +2,7 @@
 //
 // Nodes on different epochs do not sync, and on a thin link a fetch can take an hour. But a change means the
 // same on every later epoch. So a [Giver] asks one neighbour that is ahead how much of its writers that one
-// holds, and sends the rest. The neighbour's [Taker] applies them, and from there they spread like any others.
+// holds (or several, until one answers), and sends the rest. The neighbour's [Taker] applies them, and from there they spread like any others.
 // The giver takes nothing in return, and passes on no other depot's changes.
 //
 // The giver pushes, where package transfer would wait to be asked: the fetch has filled its downlink, so each round trip

@@ -182,6 +182,15 @@ func TestARefusedHandInGoesToAnotherNeighbour(t *testing.T) {
 	}
 }
 
+func TestANeighbourWhoseAnswerIsHeldUpIsPassedOver(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.ship.giver.end()
+	s.Cut(simnet.Machines(s.takers[:2]...), simnet.Machines(s.ship))
+	if s.ship.write(100); !s.arrives(patience+time.Second) || s.takers[2].held != 1 {
+		t.Error("the neighbour that can answer does not have it")
+	}
+}
+
 func TestATakerThatCannotTraceTheEpochGoesByAVettedOne(t *testing.T) {
 	s := newSwarm(t, 1)
 	s.takers[0].accepts = epoch.ID{Number: 2}
