@@ -12,7 +12,10 @@ trap 'rm -rf "$work"' EXIT
 
 go -C "$root" test -c -o "$work/sound" ./lab/sim
 missed=0
+start=$PWD
+cd "$root/lab/sim" # where the tests find their testdata
 for bug in "$@"; do
+	bug=$(cd "$start" && realpath "$bug")
 	file=$root/$(sed -n 's|^+++ b/||p' "$bug")
 	patch -s -o "$work/planted.go" "$file" "$bug"
 	printf '{"Replace": {"%s": "%s"}}' "$file" "$work/planted.go" >"$work/overlay.json"
@@ -38,6 +41,6 @@ for bug in "$@"; do
 		fi
 	fi
 	printf '%-32s %s\n' "$(basename "$bug" .patch)" "${caught:-NOT CAUGHT}"
-	[ -n "$caught" ] || missed=1
+	[ -n "$caught" ] || { missed=1; tail -n 5 "$work/out" >&2; }
 done
 exit $missed
