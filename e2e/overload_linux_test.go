@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"regexp"
 	"strconv"
 	"strings"
@@ -103,15 +104,20 @@ func BenchmarkOverload(b *testing.B) {
 	if err != nil || unix.SchedGetaffinity(0, &cpus) != nil {
 		b.Fatal(err)
 	}
-	last := 0
-	for seen := 0; seen < cpus.Count(); last++ {
-		if cpus.IsSet(last) {
-			seen++
+	var cores []string
+	for core := 0; len(cores) < cpus.Count(); core++ {
+		if cpus.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
 		}
+	}
+	last, _ := strconv.Atoi(cores[len(cores)-1])
+	// The clients must keep off the node's core, or their work would count as its own.
+	if out, err := exec.Command("taskset", "-apc", strings.Join(cores[:len(cores)-1], ","), strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
+		b.Fatalf("%v: %s", err, out)
 	}
 	for _, c := range []struct{ edits, load int }{{50, 2}, {50, 10}, {10, 2}, {1, 2}} {
 		b.Run(fmt.Sprintf("edits=%d/load=%d", c.edits, c.load), func(b *testing.B) {
-			s, err := swarm.Start(b.Context(), swarm.Config{Binary: binary, Dir: b.TempDir(), Nodes: 1, CPUs: []int{last - 1}, Args: []string{"--memory", "192MiB"}})
+			s, err := swarm.Start(b.Context(), swarm.Config{Binary: binary, Dir: b.TempDir(), Nodes: 1, CPUs: []int{last}, Args: []string{"--memory", "192MiB"}})
 			if err != nil {
 				b.Fatal(err)
 			}
