@@ -35,7 +35,14 @@ func OS(dir string) (FS, io.Closer, error) {
 		}
 		return nil, nil, errors.Join(fmt.Errorf("lock data folder %s: %w", dir, err), lock.Close())
 	}
-	return osFS(dir), lock, nil
+	return osFS(dir), folderLock{lock}, nil
+}
+
+type folderLock struct{ *os.File }
+
+// Close unlocks first, since a child that the program is just starting has the descriptor too.
+func (l folderLock) Close() error {
+	return errors.Join(unix.Flock(int(l.Fd()), unix.LOCK_UN), l.File.Close())
 }
 
 type osFS string

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -34,4 +35,22 @@ func TestAFileKeepsItsIdentityAndACopyHasAnother(t *testing.T) {
 			t.Errorf("after %q the identity is %x, and was %x", step.command, now, was)
 		}
 	}
+}
+
+func TestAChildProcessDoesNotKeepAFolderLocked(t *testing.T) {
+	dir := t.TempDir()
+	_, lock, err := OS(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	child := exec.CommandContext(t.Context(), "sleep", "60")
+	child.ExtraFiles = []*os.File{lock.(folderLock).File} // as every child has it, until it has started its program
+	if err := errors.Join(child.Start(), lock.Close()); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = child.Process.Kill(), child.Wait() }()
+	if _, lock, err = OS(dir); err != nil {
+		t.Fatal(err)
+	}
+	lock.Close()
 }
