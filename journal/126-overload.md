@@ -29,13 +29,20 @@ Short writes, long writes and pages each have a queue, so a flood of batches ref
 
 ## Figures
 
-`go test ./e2e -run xxx -bench Overload -benchtime 1x`, on a busy machine whose speed varied by a quarter between the capacity's measurement and the load. The target is 80%, under 512 MiB.
+`go test ./e2e -run xxx -bench Overload -benchtime 1x`. It measures the node's capacity for 6 s, offers a multiple of that for 30 s, and then half. The four cases ran side by side on one virtual machine of 32 cores.
+The target is 80% of the capacity answered in time, under 512 MiB. **The memory is met, and the 80% is missed.**
 
-| Edits in a request | Load | Answered in time over 30 s, of capacity | Peak MiB | Answered from 2 s after the load fell to half |
-|--:|--:|--:|--:|--:|
-| 50 | 2× | 70% | 238 | all |
-| 50 | 10× | 84% | 240 | all |
-| 10 | 2× | 109% | 291 | all |
-| 1 | 2× | 75% | 401 | all |
+| Edits in a request | Load | `450e2491`: in time, % | Peak MiB | `5e98dfca`: in time, % | Peak MiB |
+|--:|--:|--:|--:|--:|--:|
+| 50 | 2× | 3, 3, 3 | 990 to 1,012 | 70, 69, 61 | 229 to 239 |
+| 50 | 10× | never ended | | 44, 24, 33 | 244 to 254 |
+| 10 | 2× | 1, 8, 3 | 842 to 905 | 76, 59, 45 | 269 to 281 |
+| 1 | 2× | 73, 73, 51 | 775 to 810 | 133, 109, and one that never ended | 373 to 399 |
 
-To refuse a single edit costs a good part of making it, since both are mostly HTTP. So ten times a node's capacity in single edits is more than one core can even refuse.
+From 2 s after the load fell, the new build answered all in ten of those eleven runs, and 74% in one. The old one answered under 3% of batches.
+
+Those clients could use the node's core too. Three more runs kept them off it, on a machine that was short of processor itself, and were **worse**: 32, 25 and 71% in the first row, 5, 1 and 33% in the second, and 19, 8 and 113% in the third. The fourth ended once in three.
+Memory stayed under 310 MiB, and 68 to 100% were answered afterwards. In the bad runs the machine as a whole used twice the processor, which points at the clients, but that is not shown. A Python client at 2× got 92 to 103%.
+
+At ten times the capacity, a profile gives the writes 37% of the core. Most of the rest reads requests and sends refusals, at about 110 µs each, of which the kernel has a third. So that row cannot reach 80% while every request is read and answered by `net/http`.
+What is left to try is to stop reading from some connections while the node is overloaded, and to refuse without parsing headers. A write also gets dearer as the overlay's tables pile up, so the capacity of the first seconds is too high a base.

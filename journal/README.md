@@ -188,9 +188,38 @@ Some numbers were never used.
 | 120 | [The baseline](120-the-baseline.md) | the first design under every workload and outage | a record |
 | 122 | [The third check from outside](122-the-third-check.md) | every promise checked on slow links, behind hubs and under overload | a record |
 
+### Format 9
+
+| | Entry |
+|--:|---|
+| 125 | [Undoing a mistake](125-undoing-a-mistake.md) |
+| 126 | [Overload](126-overload.md) |
+| 130 | [Keeping nothing that has gone](130-what-has-gone.md) |
+| 131 | [A fold that can be cut at any key](131-a-fold-in-shares.md) |
+| 135 | [Values are kept aside in segments that never change](135-segments-for-values-kept-aside.md) |
+| 140 | [What a deadline takes is kept aside](140-lapsed-values.md) |
+| 141 | [An expired document leaves an epitaph](141-epitaphs.md) |
+| 142 | [A depot that knows the time rebuts a fast clock's takeover](142-rebuttals.md) |
+| 143 | [A slow clock's deadlines are put off](143-postponement.md) |
+| 145 | [The untraced leads in the merge](145-leads-in-the-merge.md) |
+| 146 | [A smaller merge, and why it waits](146-a-smaller-merge.md) |
+| 150 | [Suspending the seats of absent voters](150-suspending-absent-voters.md) |
+| 151 | [Carrying a fork's writes over](151-carrying-a-fork-over.md) |
+| 155 | [A node is stale for lagging behind a majority, and not behind one depot](155-whose-link-is-at-fault.md) |
+| 156 | [One owner for the time of day](156-one-owner-for-the-time.md) |
+| 160 | [A depot that is behind hands in its own changes](160-the-hand-in.md) |
+| 161 | [Tunnels that drop large packets, or fail over](161-tunnels-that-drop-or-fail-over.md) |
+| 162 | [Bytes spent on nothing, and proxies](162-bytes-spent-on-nothing.md) |
+| 165 | [One node among 600 writers](165-one-node-among-600-writers.md) |
+| 166 | [The machine, or the product?](166-the-machine-or-the-product.md) |
+| 167 | [A run outlives a machine](167-a-run-outlives-a-machine.md) |
+| 170 | [The check's self-test judges a record that is kept](170-a-self-test-on-a-kept-record.md) |
+| 173 | [A revert gives way, and a carry-over counts once](173-a-revert-gives-way.md) |
+| 175 | [Alarm codes, and how a hub hears of them](175-alarms-by-gossip.md) |
+
 ## Bugs that are fixed
 
-Each has an entry that says how it showed, its cause, the fix, what that cost, and its test. [The README](../README.md#known-issues) lists the open ones.
+Each has an entry that says how it showed, its cause, the fix, what that cost, and its test. [The known issues](../docs/known-issues.md) list the open ones.
 
 <!-- bugs: go test ./lab/bugs -update -->
 
