@@ -15,7 +15,7 @@ The voter's promise carried its accept, so every ballot had to propose a snapsho
 ## The fix
 Once an attempt that every voter took part in has ended with no accept, a voter that has lost that snapshot gives up its accept. It is then unsure for the rest of the term, like any disk that has forgotten, so the quorum rule keeps this safe.
 At first it also waited out that attempt's three rescues, which on geostationary links took over a minute. One ballot that falls silent is now enough (`TestADeadCandidateIsGivenUpAfterOneBallotThatAllTookPartIn`).
-That is not always enough for the 60 s. In history 301371 at `8a0ecbeb`, a voter accepted a candidate before it found the damage, which took one more ballot. It now gives the accept up after 54 s, but the ballot that is free comes too late.
+That was not enough for the 60 s in history 301371 at `8a0ecbeb`, where a voter accepted a candidate before it found the damage. It gave the accept up after 54 s, and the next rescuer waited 16 s more. Now the voter that gives up opens the next ballot at once (`TestTheVoterThatGivesUpACandidateOpensTheNextBallotAtOnce`), and that history passes.
 We did not let a ballot count the voters that had not accepted, as those were unsure too.
 
 ## What it cost

@@ -92,7 +92,12 @@ func (c *Compact) open(round uint64, now time.Time) {
 // can finish without anyone folding again. The stalled ballot's owner goes last, since
 // its cut may be the trouble. The wait grows with each rescue, in case the links are
 // slower than they measured.
+//
+// A voter that has just given up its accept goes before them all. Only it knows that the next ballot is free.
 func (c *Compact) rescueBackOff() time.Duration {
+	if c.disownedIn == c.seen.Ballot {
+		return 0
+	}
 	slots := (float64(c.turn) + c.jitter) * float64(1+c.rescues())
 	wait := time.Duration(slots * float64(c.spreadTime()))
 	if c.current == nil || !c.holds(c.current.result) {

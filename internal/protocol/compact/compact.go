@@ -190,6 +190,8 @@ type instance struct {
 	fetched   int64
 	headwayAt time.Time
 	compared  paxos.Proposal // the last to be checked against this node's fold
+	// disownedIn is the ballot whose silence made this node give up its accept.
+	disownedIn paxos.Ballot
 
 	unsent bool // some neighbour may lack something
 	sentAt time.Time

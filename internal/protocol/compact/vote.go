@@ -158,6 +158,7 @@ func (c *Compact) disownDeadCandidate(now time.Time) {
 	}
 	c.log.Warn("giving up a candidate that this node has lost, and no other can supply", "epoch", c.candidate(record.Accepted.Hash))
 	c.node.Disown()
+	c.disownedIn = c.seen.Ballot
 	c.disk.forgotIn = c.parent.Number
 	c.save(c.node.Record())
 }

@@ -237,6 +237,24 @@ func TestADeadCandidateIsGivenUpAfterOneBallotThatAllTookPartIn(t *testing.T) {
 	s.awaitEpoch(2, time.Minute)
 }
 
+func TestTheVoterThatGivesUpACandidateOpensTheNextBallotAtOnce(t *testing.T) {
+	s := newSwarm(t, 5, 3, simnet.LAN, 0)
+	unlucky := s.Members[0]
+	s.Members[1].inexact, s.Members[2].inexact = true, true
+	unlucky.request()
+	s.AwaitThat("an accept", 3*time.Second, func() bool { return unlucky.compact.Status().Accepted == 1 })
+	clear(unlucky.shelf)
+	unlucky.inexact = true
+	for _, d := range s.Members {
+		d.restart()
+	}
+	s.AwaitThat("it has given up its accept", time.Minute, func() bool { return unlucky.compact.disk.record.Accepted == paxos.Proposal{} })
+	for _, d := range s.Members {
+		d.inexact = false
+	}
+	s.awaitEpoch(2, unlucky.compact.ballotTimeout()) // which any other rescuer would wait, before it even began
+}
+
 func TestADamagedVoteCountsOnlyWithEveryOther(t *testing.T) {
 	s := newSwarm(t, 6, 3, simnet.LAN, 0)
 	d := s.Members[2]
