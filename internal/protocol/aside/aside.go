@@ -102,6 +102,8 @@ type Aside struct {
 	pages   pages
 	salt    atomic.Uint64
 	made    sync.Map // of the drafts that this start has added, by id
+	// awaited has the [List] of each draft that [Aside.Add] has named, by id, until the catalog is seen to owe it.
+	awaited sync.Map
 	// incomplete, if set, is why the node has values that are not yet in any list.
 	incomplete atomic.Pointer[error]
 
@@ -169,6 +171,9 @@ func (a *Aside) add(l List, values []segment.Value, st stage) error {
 		if err := a.catalog.change(l, a.holding(l).name(e)); err != nil {
 			return errors.Join(err, a.folder.Remove(e.id)) // if the change takes effect after all, it names a draft that nobody has
 		}
+		if st == waiting {
+			a.awaited.Store(e.id, l)
+		}
 	}
 	return nil
 }
@@ -227,6 +232,7 @@ func (a *Aside) review(state string) {
 	a.wasCurrent = a.wasCurrent || current
 	a.noteFetched(current)
 	a.noteHours()
+	a.noteOwed()
 	for _, d := range a.duties {
 		if len(a.members) > 0 {
 			a.tend(d, current)

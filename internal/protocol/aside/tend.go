@@ -140,6 +140,9 @@ func (a *Aside) Kept(l List) bool {
 	if a.isAlone() { // a second depot may have joined since the last review
 		a.noteMembers()
 	}
+	if len(a.forgotten(l)) > 0 {
+		return false
+	}
 	return d == nil && !a.catalog.isStale() || d != nil && !slices.ContainsFunc(d.segments, func(e entry) bool {
 		_, made := a.made.Load(e.id)
 		if !a.has(e.id) {
@@ -149,15 +152,42 @@ func (a *Aside) Kept(l List) bool {
 	})
 }
 
-// Lost reports, once, that damage has taken values that were added to a list before they were kept. They must be added again.
+// Lost reports, once, that damage has taken values that were added to a list, or their name in the catalog, before they were kept. They must be added again.
 func (a *Aside) Lost(l List) (lost bool) {
 	for _, e := range a.catalog.cached(l).segments {
 		if _, made := a.made.Load(e.id); made && !e.isOwed() && !a.has(e.id) {
 			a.made.Delete(e.id)
+			a.awaited.Delete(e.id)
 			lost = true
 		}
 	}
+	for _, id := range a.forgotten(l) {
+		a.awaited.Delete(id)
+		lost = true
+	}
 	return lost
+}
+
+// forgotten returns the drafts that left a list's catalog before they were seen to be owed. Damage can take the change that
+// named one, and nobody would then copy it. Or it has been merged meanwhile, and to add its values again does no harm.
+func (a *Aside) forgotten(l List) (ids []segment.ID) {
+	for id, list := range a.awaited.Range {
+		if list != l {
+			continue
+		}
+		if _, named := a.catalog.cached(l).find(id.(segment.ID)); !named {
+			ids = append(ids, id.(segment.ID))
+		}
+	}
+	return ids
+}
+
+func (a *Aside) noteOwed() {
+	for id, list := range a.awaited.Range {
+		if e, _ := a.catalog.cached(list.(List)).find(id.(segment.ID)); e.isOwed() {
+			a.awaited.Delete(id)
+		}
+	}
 }
 
 // tend takes the next steps for one list. It makes at most one change to the catalog, since each goes by the record as it is now.
