@@ -54,5 +54,8 @@ func namesALeaver(voters []epoch.Voter, list roster.Roster) bool {
 
 // NextFormat never goes back to an older format, even if a member does.
 func (m *Members) NextFormat() epoch.Format {
+	if m.unread { // any member may be unable to read a newer one
+		return m.manifest.Format
+	}
 	return max(m.manifest.Format, m.list.CommonFormat(m.cfg.NewestFormat))
 }
