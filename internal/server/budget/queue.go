@@ -20,6 +20,8 @@ const (
 	fewWaiters = 64
 	// While it is overloaded, it holds no more than this part of a period's work.
 	overloadedPart = 4
+	// After each period of overload comes a probe, of two periods this long.
+	probePeriod = period / 4
 	// waiterBytes is what a waiting request keeps beside its body: two stacks, and its connection's buffers.
 	waiterBytes = 32 << 10
 )
@@ -29,6 +31,9 @@ const (
 // A long queue is no sign of overload. A burst ends, and clients that each wait for their answer slow down by
 // themselves, so both are served in full. Overload is more coming than is done, for seconds on end. A queue would
 // then grow until every client gave up just before its turn, so it is kept short, and the excess is refused.
+//
+// Clients that ask again as soon as they are refused look like an overload for as long as they are refused. So an
+// overloaded queue keeps probing: it lets everybody wait for a moment, and sees whether they then stop coming.
 type queue struct {
 	allowance int64 // of work that may run at once
 	maxBytes  int64 // that waiters may keep
@@ -44,6 +49,7 @@ type queue struct {
 	refused             bool
 	behind              int   // periods in a row
 	overloadedAllowed   int64 // the work that may wait; zero unless it is overloaded
+	probe               int   // the periods that are left of one: the queue fills in the first, and is judged by the last
 }
 
 // request is what one client asks of a queue.
@@ -92,7 +98,9 @@ func (q *queue) join(r request) (*list.Element, error) {
 	return q.waiters.PushBack(&waiter{r, make(chan error, 1)}), nil
 }
 
-func (q *queue) isFull() bool { return q.overloadedAllowed > 0 && q.waitingWork > q.overloadedAllowed }
+func (q *queue) isFull() bool {
+	return q.overloadedAllowed > 0 && q.probe == 0 && q.waitingWork > q.overloadedAllowed
+}
 
 func (q *queue) await(ctx context.Context, place *list.Element) error {
 	w := place.Value.(*waiter)
@@ -138,18 +146,26 @@ func (q *queue) admit() {
 // review ends the period, if it is time.
 func (q *queue) review() {
 	took := time.Since(q.since)
-	if took < period {
+	if took < probePeriod || took < period && q.probe == 0 {
 		return
 	}
+	keptUp := q.waiters.Len() < fewWaiters || q.came <= q.useful+q.useful/20
 	switch {
+	case q.probe > 0:
+		if q.probe--; took >= period && !q.refused || q.probe == 0 && keptUp {
+			q.behind, q.overloadedAllowed, q.probe = 0, 0, 0
+		}
 	case q.overloadedAllowed > 0 && q.refused && took < 2*period:
-	case q.waiters.Len() < fewWaiters || q.came <= q.useful+q.useful/20:
-		q.behind = 0
-	case q.ended > 0: // if nothing was done at all, the disk or the node has paused, which says nothing of its capacity
-		q.behind++
-	}
-	if q.overloadedAllowed = 0; q.behind >= periodsBehind {
-		q.overloadedAllowed = max(q.ended/overloadedPart, 1)
+		q.overloadedAllowed, q.probe = max(q.ended/overloadedPart, 1), 2
+	case keptUp:
+		q.behind, q.overloadedAllowed = 0, 0
+	default:
+		if q.ended > 0 { // if nothing was done at all, the disk or the node has paused, which says nothing of its capacity
+			q.behind++
+		}
+		if q.behind >= periodsBehind {
+			q.overloadedAllowed = max(q.ended/overloadedPart, 1)
+		}
 	}
 	for place := q.waiters.Front(); place != nil && q.isFull(); {
 		oldest := place

@@ -124,3 +124,24 @@ func TestAFloodOfBatchesShutsOutNoSingleWrite(t *testing.T) {
 		}
 	})
 }
+
+// Such clients would be served in full, but while they are refused they send many times as much.
+func TestClientsThatRetryAtOnceDoNotKeepANodeOverloaded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode()
+		defer n.clients.Wait()
+		n.offer(2, 6)
+		for range 2 * capacity {
+			n.clients.Go(func() {
+				for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+					n.write(batch, time.Minute)
+				}
+			})
+		}
+		time.Sleep(3 * time.Second)
+		n.refused.Store(0)
+		if n.clients.Wait(); n.refused.Load() > 0 {
+			t.Errorf("%d were refused long after the overload", n.refused.Load())
+		}
+	})
+}
