@@ -198,7 +198,7 @@ func (d *depot) releaseRemains(b *Booking, view *bayPage, write func([]api.Edit)
 			edits = append(edits, api.Edit{Op: api.Delete, Key: doc.Key, IfMatch: api.Matching(doc.Version)})
 		}
 	}
-	b.Torn = true
+	d.note(func(*Record) { b.Torn = true })
 	_ = write(edits) // if it fails, the booking is taken back and tried again
 }
 
@@ -224,7 +224,7 @@ func (d *depot) claim(b *Booking, wanted []int, view *bayPage, write func([]api.
 		}
 	})
 	if err == nil {
-		b.AckedMs = time.Now().UnixMilli()
+		d.note(func(*Record) { b.AckedMs = time.Now().UnixMilli() })
 		d.hold(b)
 	}
 }
@@ -234,7 +234,7 @@ func (d *depot) renewOrRelease(b *Booking, renew bool, view *bayPage, write func
 	if renew {
 		edit = api.Edit{Op: api.Patch, Doc: fmt.Appendf(nil, `{"renewed":%d}`, view.EndedMs)}
 	} else {
-		b.ReleaseSentMs = time.Now().UnixMilli()
+		d.note(func(*Record) { b.ReleaseSentMs = time.Now().UnixMilli() })
 	}
 	var edits []api.Edit
 	for _, berth := range b.Berths {
@@ -244,7 +244,7 @@ func (d *depot) renewOrRelease(b *Booking, renew bool, view *bayPage, write func
 	}
 	err := write(edits)
 	if api.CodeOf(err) == api.CodePreconditionFailed {
-		b.ReleaseSentMs = 0
+		d.note(func(*Record) { b.ReleaseSentMs = 0 })
 		d.hold(b)
 		return
 	}
@@ -252,7 +252,7 @@ func (d *depot) renewOrRelease(b *Booking, renew bool, view *bayPage, write func
 	if renew {
 		d.hold(b)
 	} else {
-		b.Released = err == nil
+		d.note(func(*Record) { b.Released = err == nil })
 	}
 }
 
