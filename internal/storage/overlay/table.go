@@ -131,7 +131,8 @@ func (t *table) readIndex() (tableIndex, error) {
 	if checksum != binary.LittleEndian.Uint32(footer[4:]) {
 		return tableIndex{}, t.damage("index", start)
 	}
-	if b[0] != tableVersion {
+	// Other kinds of file end in the same footer. In every version, a table's number follows the first byte.
+	if number, _ := binary.Uvarint(b[1:]); b[0] != tableVersion && number == t.number {
 		return tableIndex{}, fmt.Errorf("table %s: %w %d (this build reads %d)", t.name, vfs.ErrVersion, b[0], tableVersion)
 	}
 	index, err := decodeIndex(share(b), t.number, start)
