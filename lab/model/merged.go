@@ -59,9 +59,9 @@ func (k *key) wasOutlastedByALaterDeadline(t *edit) bool {
 }
 
 // ranOutToo reports whether a write found t's document expired when r's later deadline had passed as well.
-// The document is then rightly gone, even if the creation that r lies in was renewed afterwards.
+// The document is then rightly gone, even if the creation that r lies in was renewed afterwards. A fast clock shows nothing.
 func (k *key) ranOutToo(t, r *edit) bool {
-	return r.TTL > 0 && slices.ContainsFunc(k.edits, func(c *edit) bool { return t.wasClearedBy(c) && c.time() >= r.deadline() })
+	return r.TTL > 0 && k.isPast(r.deadline()) && slices.ContainsFunc(k.edits, func(c *edit) bool { return t.wasClearedBy(c) && c.time() >= r.deadline() })
 }
 
 // endedBothWithout reports whether e's deadline was set after r's, and so took its place, seen or not,

@@ -236,6 +236,11 @@ var stories = map[string]string{
 		b shows - expired:{"by":"a again"}
 		b not NothingLost: -
 		b not Expires: {"by":"a again"} expires=66`,
+	"a fast clock that finds a renewed document expired ends nothing": `
+		a put+5 {"by":"a"}; a shows {"by":"a"} expires=6; a patch+60 {"x":"renewed"}; a > b
+		skew b; b shows -; b put {"y":"b"}; mend b; b > a; wait
+		a shows {"by":"a","x":"renewed","y":"b"} expires=63
+		a not ReadYourWrites: {"x":"renewed","y":"b"} expires=63`,
 	"what a deadline takes has lapsed, though its own depot has put another document there": `
 		a put+5 {"by":"a","n":S1}; a shows {"by":"a","n":S1} expires=6; a increment {"n":2}; wait; a shows -; a put {"by":"later"}; epoch a
 		a lapsed {"by":"later"} lapsed={"by":"a","n":S1+2}
