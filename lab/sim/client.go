@@ -20,6 +20,7 @@ const (
 type clients struct {
 	requests    []*request
 	untraceable map[string]bool // see [depot.noteUntraceableCounts]
+	postponed   map[string]bool // see [depot.notePostponement]
 }
 
 // request is what a client asks, perhaps more than once.

@@ -24,13 +24,13 @@ func (d *depot) clocks() walltime.Machine {
 const markPostponed = "time: a deadline was postponed"
 
 // notePostponement is told of each of a depot's own changes. Package model knows only clients' writes, so it cannot
-// judge a key once its deadline has been postponed. The reference still does, and so does the last audit.
+// say what a key must show once its deadline has been postponed. It still requires in the end that no value has been lost.
 func (d *depot) notePostponement(w *write) {
 	for _, c := range w.changes {
 		if w.request != nil || !slices.ContainsFunc(c.entries, func(e crdt.Entry) bool { return e.Kind == crdt.Expiry }) || c.isRecovery() {
 			continue
 		}
 		d.s.marks[markPostponed]++
-		d.s.clients.untraceable[c.key] = true
+		d.s.clients.postponed[c.key] = true
 	}
 }

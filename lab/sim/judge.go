@@ -52,7 +52,7 @@ func (o outlook) view(depot string, keys ...string) model.View {
 // judge holds a view to the rules for concurrent writes.
 func (s *swarm) judge(v model.View) {
 	for key := range v.Keys {
-		if !traceable(key) || s.clients.untraceable[key] {
+		if !traceable(key) || s.clients.untraceable[key] || s.clients.postponed[key] {
 			delete(v.Keys, key)
 		}
 	}

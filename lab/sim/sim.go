@@ -150,7 +150,7 @@ func newSwarm(seed uint64, trace io.Writer) *swarm {
 	s.aside.contents = map[segment.ID]map[segment.Serial]bool{}
 	s.aside.depots = map[clock.WriterID]string{}
 	s.upgrades = seed%4 == 2
-	s.clients.untraceable = map[string]bool{}
+	s.clients.untraceable, s.clients.postponed = map[string]bool{}, map[string]bool{}
 	s.path = pick(s, simnet.LAN, simnet.LAN, simnet.LEO, simnet.LEO, simnet.GEO)
 	s.compactEvery = pick(s, 0, 0, 3*time.Second, 10*time.Second)
 	s.world = simnet.NewWorld(seed, simnet.Config{

@@ -48,7 +48,7 @@ type keptValue struct {
 	segment.Value
 	list aside.List
 	disk *disk // that listed it
-	// sifted says that it left its document without waiting for a copy, and withdrawn that it did so after that.
+	// sifted says that it left its document before any other disk had it, and withdrawn that it waited for a copy.
 	sifted, withdrawn, forfeited bool
 	// discardedBy is the last change of a discard that was acknowledged. mayBeDiscarded is set by any attempt.
 	discardedBy    clock.Dot
@@ -78,7 +78,8 @@ func (d *depot) noteListed(values []store.Superseded) error {
 				machine.disk.listed.add(v.Key, v.Path.Pointer(), v.Value)
 			}
 		}
-		s.aside.values = append(s.aside.values, &keptValue{Value: valueOf(v), list: aside.List{Reason: api.ReasonSuperseded, Owner: d.Name}, disk: d.disk, sifted: !v.Waits})
+		isShared := slices.ContainsFunc(s.others(d), func(o *depot) bool { return o.Name != d.Name && o.disk.durable.Covers(v.Change) })
+		s.aside.values = append(s.aside.values, &keptValue{Value: valueOf(v), list: aside.List{Reason: api.ReasonSuperseded, Owner: d.Name}, disk: d.disk, sifted: !v.Waits && !isShared})
 	}
 	s.after(s.between(0, 3*time.Second), func() { s.meddle(aside.List{Reason: api.ReasonSuperseded, Owner: d.Name}) })
 	return nil
