@@ -1,6 +1,6 @@
 # A deadline that was set by a fast clock stays too late, even after that clock is mended
 
-**Status:** limit
+**Status:** open
 
 **Rank:** 3, wrong answer
 
@@ -46,6 +46,11 @@ If that promise is ever given up, the change is small: `Change.Postpone` takes b
 ## What it cost
 
 Nothing.
+
+## Why it is open
+
+The two histories need a reboot that mends a slow majority, and the reproduction has none. Wherever no such reboot follows, one answer is right for both, and a program can give it. So [a review](181-a-review-of-changed-checks.md) took this off the limits.
+The fix is to move a depot's unsure deadlines back when its own clock is put back to the swarm's. The promise that no deadline is made earlier would have to give way, now that what goes early is kept as lapsed.
 
 ## The test
 

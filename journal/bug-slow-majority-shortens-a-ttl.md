@@ -1,6 +1,6 @@
 # A `ttl` is shortened if most voters' clocks are slow and are then mended
 
-**Status:** limit
+**Status:** open
 
 **Rank:** 3, wrong answer
 
@@ -48,6 +48,11 @@ Three depots agree on the time, and one takes a booking for half an hour. All th
 
 That holds across a reboot, and for machines that are all paused together. It does not hold for clocks that are set while the nodes run, and no new heartbeat is needed to tell: a machine that is paused alone loses its links, and these keep theirs.
 A node that sees the time leap on a link which it had before the leap could put off all that it has written since its boot, as a lone depot does. That has not been built. Documents would still read as absent from the leap until their postponement arrived, and an epoch in between would take them.
+
+## Why it is open
+
+Only a mending across a reboot is a limit, and the reproduction's first case sets the clocks while the nodes run. So [a review](181-a-review-of-changed-checks.md) took this off the limits.
+The fix is the one just above: put deadlines off at a leap that is seen on a link which outlived it. The second case needs the epoch's second doubt.
 
 ## The test
 

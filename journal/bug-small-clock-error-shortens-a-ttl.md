@@ -1,6 +1,6 @@
 # A clock that is a few seconds wrong shortens a `ttl` by as much, with no alarm
 
-**Status:** limit
+**Status:** open
 
 **Rank:** 3, wrong answer
 
@@ -27,7 +27,7 @@ It also made a new one: a right depot beside two that were 3 s slow followed the
 
 A second look overturned that. A `ttl` needs the depots to agree, and not to be right: one that follows two slow ones has holds that last exactly as long as theirs. So the tolerance now does follow the link ([journal 156](156-one-owner-for-the-time.md)), and `TestAClockThatIsAFewSecondsWrongShortensNoTimeToLive` has the first case above.
 
-## Why it has no fix
+## What has no fix
 
 A node sees only when messages leave and arrive. A neighbour's clock that is ahead by some amount looks exactly like a link that is slower by as much in one direction, and quicker in the other. So no node can know the difference to better than half of a round trip. Of two clocks that differ, or of two against two, each side is as likely to be the wrong one. To follow the later side in a tie would let two fast clocks end the right ones' live holds.
 
@@ -49,6 +49,11 @@ A larger error between two depots alone can be measured, but not placed. To foll
 ## What it cost
 
 Nothing so far.
+
+## Why it is open
+
+The two histories cover only an error below a round trip. The reproduction has 5 s between two depots on a quick link. Whichever clock is wrong there, the right answer is the same: the pass lasts 4 s at both. Both can measure the difference, and neither has an alarm.
+So [a review](181-a-review-of-changed-checks.md) took this off the limits. The fix is for the sides of a tie to agree on one time by a fixed rule, such as the earlier, and to move the deadlines that they hold along with it.
 
 ## The test
 
