@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -19,54 +16,8 @@ import (
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
-// onSmallDisk runs the test again in a process whose temporary folder is a disk of its own.
-// It returns that folder in the new process, and nothing in the old.
-func onSmallDisk(t *testing.T) string {
-	const variable = "TEST_SMALL_DISK"
-	if dir := os.Getenv(variable); dir != "" {
-		if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=256m"); err != nil {
-			t.Skip("cannot mount a disk here:", err)
-		}
-		t.Setenv("TMPDIR", dir)
-		return dir
-	}
-	t.Parallel()
-	again := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v")
-	again.Env = append(os.Environ(), variable+"="+t.TempDir())
-	again.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags: syscall.CLONE_NEWUSER, Unshareflags: syscall.CLONE_NEWNS,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
-	}
-	output, err := again.CombinedOutput()
-	if _, ran := errors.AsType[*exec.ExitError](err); ran {
-		t.Errorf("%s", output)
-	} else if err != nil {
-		t.Skip("cannot make a namespace here:", err)
-	} else {
-		t.Logf("%s", output)
-	}
-	return ""
-}
-
-// fillDisk leaves no byte free.
-func fillDisk(t *testing.T, dir string) (free func()) {
-	file, err := os.Create(filepath.Join(dir, "filler"))
-	for block := make([]byte, 4096); err == nil; {
-		_, err = file.Write(block)
-	}
-	if !errors.Is(err, syscall.ENOSPC) {
-		t.Fatal(err)
-	}
-	return func() {
-		if err := errors.Join(file.Close(), os.Remove(file.Name())); err != nil {
-			t.Fatal(err)
-		}
-	}
-}
-
 func TestFeedIsServedOnAFullDisk(t *testing.T) {
-	dir := onSmallDisk(t)
+	dir := nodetest.OnSmallDisk(t)
 	if dir == "" {
 		return
 	}
@@ -75,7 +26,7 @@ func TestFeedIsServedOnAFullDisk(t *testing.T) {
 
 	// The first request ever comes when the disk is full, and its cursor goes on when there is room.
 	write(1)
-	free := fillDisk(t, dir)
+	free := nodetest.FillDisk(t, dir)
 	d.checkFeed()
 	free()
 	write(2)
@@ -92,7 +43,7 @@ func TestFeedIsServedOnAFullDisk(t *testing.T) {
 	write(3)
 	d.must(d.Client.Delete(t.Context(), "m/00007"))
 	d.put("m/new", `{}`)
-	free = fillDisk(t, dir)
+	free = nodetest.FillDisk(t, dir)
 	d.checkFeed()
 	d.checkQueries(false)
 	newDepot(t, d.Depot).checkFeed()
@@ -153,7 +104,7 @@ func (d *depot) wantLevelCopy() {
 }
 
 func TestFeedsOfAnySizeAreServedOnAFullDisk(t *testing.T) {
-	dir := onSmallDisk(t)
+	dir := nodetest.OnSmallDisk(t)
 	if dir == "" {
 		return
 	}
@@ -162,7 +113,7 @@ func TestFeedsOfAnySizeAreServedOnAFullDisk(t *testing.T) {
 	d.checkFeed()
 	d.editAll(api.Put, keys[200:], `{"v":1}`)
 	d.editAll(api.Delete, keys[:100], `{}`)
-	free := fillDisk(t, dir)
+	free := nodetest.FillDisk(t, dir)
 	d.spendTheSpare(12, len(keys)-100) // whose rows would take more than the memory that stands in for the disk
 	d.checkFeed()
 	late := newDepot(t, d.Depot)
@@ -192,13 +143,13 @@ func TestFeedsOfAnySizeAreServedOnAFullDisk(t *testing.T) {
 }
 
 func TestACursorThatNoRowBearsOutIsRefusedAfterARestart(t *testing.T) {
-	dir := onSmallDisk(t)
+	dir := nodetest.OnSmallDisk(t)
 	if dir == "" {
 		return
 	}
 	d, keys := newDepot(t, nodetest.Found(t)), longKeys()
 	d.editAll(api.Put, keys, `{}`)
-	free := fillDisk(t, dir)
+	free := nodetest.FillDisk(t, dir)
 	d.spendTheSpare(8, len(keys))
 	d.checkFeed()
 	free()
@@ -211,7 +162,7 @@ func TestACursorThatNoRowBearsOutIsRefusedAfterARestart(t *testing.T) {
 
 // Each opening has every feed compare all its rows again, which can take longer than the wait between two.
 func TestFeedsStayOpenOnADiskThatHasRoomAndTakesNoWrites(t *testing.T) {
-	if onSmallDisk(t) == "" { // for a process of its own
+	if nodetest.OnSmallDisk(t) == "" { // for a process of its own
 		return
 	}
 	d := newDepot(t, nodetest.Found(t))
@@ -234,7 +185,7 @@ func TestFeedsStayOpenOnADiskThatHasRoomAndTakesNoWrites(t *testing.T) {
 }
 
 func TestFeedsOutliveAPassingErrorOnADiskThatTakesNoWrites(t *testing.T) {
-	if onSmallDisk(t) == "" { // for a process of its own
+	if nodetest.OnSmallDisk(t) == "" { // for a process of its own
 		return
 	}
 	d := newDepot(t, nodetest.Found(t))

@@ -8,20 +8,27 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 	"github.com/tidewater-freight/tideline/lab/steps"
 )
 
+// holdLoop keeps a node from starting any work of its own, until what it returns is called.
+func holdLoop(t *testing.T, n *node.Node) (release func()) {
+	held, released := make(chan struct{}), make(chan struct{})
+	go func() { _ = n.Lists().OnLoop(t.Context(), func() { close(held); <-released }) }()
+	<-held
+	return func() { close(released) }
+}
+
 func TestAWideDocumentWithSupersededValuesCostsNoMoreThanItsFields(t *testing.T) {
 	steps.Linear(t, 150, func(fields int) {
 		s := newSwarm(t)
-		// A node that is cut off folds no marks, which would sort them in the larger run alone.
 		s.alpha.Stop()
 		s.beta.Stop()
-		s.awaitAway(s.gamma, "alpha")
-		s.awaitAway(s.gamma, "beta")
 		gamma := s.gamma.Node
+		defer holdLoop(t, gamma)() // or it would fold marks, in whichever run lasted long enough
 		edit := func(op api.Op, value int) api.Edit {
 			slots := map[string]int{}
 			for i := range fields {
