@@ -1,6 +1,6 @@
 # During an upgrade, a depot cannot list the superseded values of one that runs the other release
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -14,9 +14,12 @@ Three depots of five had been upgraded. One of those was asked for the list of a
 
 ## The cause
 
-The lists were [rewritten as segments](135-segments-for-values-kept-aside.md), with requests of their own. The new release neither sends nor serves the old ones (`pageOfPart` in `protocol/aside/remote.go`).
-Sending them would take about a hundred lines, and serving them more.
+The lists were [rewritten as segments](135-segments-for-values-kept-aside.md), with requests of their own. The new release neither sent nor served the old ones.
+
+## The fix
+
+It now does both, in `daemon/oldlist`. [Journal 179](179-lists-while-two-releases-run.md) has the options, and what is left.
 
 ## The test
 
-`lab/bugs/testdata/superseded-values-cannot-be-listed-across-releases`, which is expected to fail.
+`TestListsAreWholeAtEveryDepotThroughAnUpgrade` in `e2e`.

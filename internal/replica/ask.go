@@ -8,12 +8,12 @@ import (
 
 // A request's first byte says whom it is for.
 const (
-	_          = iota + 1 // the lists of the release before segments, which get an empty answer
-	askRoll               // see package membership
-	askLeavers            // likewise
-	askTokens             // see tokens.go
-	askAside              // see lists.go
-	askLapsed             // see lapsed.go
+	askOldLists = iota + 1 // see [Config.AnswerOldLists]
+	askRoll                // see package membership
+	askLeavers             // likewise
+	askTokens              // see tokens.go
+	askAside               // see lists.go
+	askLapsed              // see lapsed.go
 )
 
 func (r *Replica) newAsk() *ask.Ask {
@@ -30,6 +30,10 @@ func (r *Replica) newAsk() *ask.Ask {
 	}}
 	cfg.Answer = func(_ context.Context, request []byte) []byte {
 		switch request[0] {
+		case askOldLists:
+			if r.cfg.AnswerOldLists != nil {
+				return r.cfg.AnswerOldLists(request[1:])
+			}
 		case askTokens:
 			return r.answerTokens(request[1:])
 		case askAside:

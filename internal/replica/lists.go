@@ -35,6 +35,11 @@ func (r *Replica) attachLists() {
 	})
 }
 
+// AskOldLists sends a request to another depot's [Config.AnswerOldLists], or to the lists of the release before segments.
+func (r *Replica) AskOldLists(depot string, request []byte, wait time.Duration, done func([]byte, error)) {
+	r.ask.Ask(depot, append([]byte{askOldLists}, request...), wait, done)
+}
+
 func (r *Replica) tendLists() {
 	if r.keepsLists() {
 		r.aside.Tick()

@@ -96,6 +96,8 @@ type Config struct {
 	SiftEagerly bool
 	// Aside may set how long superseded values are kept, and how widely lists are copied.
 	Aside aside.Options
+	// AnswerOldLists, if set, serves the lists of the release before segments, off the loop.
+	AnswerOldLists func(request []byte) []byte
 	// Lapsed may set how long the values that deadlines take are kept.
 	Lapsed lapsed.Options
 	// Hub, if set, is told of every change.

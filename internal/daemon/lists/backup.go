@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -19,7 +20,7 @@ import (
 // fetchAtOnce is how many segments a backup asks for together.
 const fetchAtOnce = 8
 
-// ownPart is the body of the first part, whose owner is the depot that made the backup. Each other is a segment.
+// ownPart is the body of the first part, whose owner is the depot that made the backup. Each other is a segment, or else has the old form.
 const ownPart = "\x00"
 
 // Backup streams all that the node holds now, and every segment that its catalog names, as far
@@ -35,15 +36,20 @@ func (l *Lists) Backup(ctx context.Context, w io.Writer) error {
 	if err == nil && len(named) > 0 {
 		err = b.Add(backup.ListPart{Owner: l.Name, Body: []byte(ownPart)})
 	}
-	for i := 0; i < len(short) && err == nil; i++ {
-		err = b.Add(backup.ListPart{Owner: short[i]})
-	}
 	if err != nil {
 		return err
 	}
 	var writing sync.Mutex
+	write := func(part backup.ListPart) error {
+		writing.Lock()
+		defer writing.Unlock()
+		return b.Add(part)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(fetchAtOnce)
+	for _, owner := range slices.Compact(slices.Sorted(slices.Values(short))) {
+		group.Go(func() error { return l.Old.Backup(ctx, owner, write) })
+	}
 	for _, n := range named {
 		group.Go(func() error {
 			blob, err := await(ctx, l, func(done func([]byte, error)) { l.Aside.Fetch(n, done) })
@@ -52,9 +58,7 @@ func (l *Lists) Backup(ctx context.Context, w io.Writer) error {
 			} else if err != nil {
 				blob = nil
 			}
-			writing.Lock()
-			defer writing.Unlock()
-			return b.Add(backup.ListPart{Owner: n.List.Owner, Body: blob})
+			return write(backup.ListPart{Owner: n.List.Owner, Body: blob})
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -159,7 +159,7 @@ func (l *Lists) Restore(ctx context.Context, id ID, idempotencyKey string, inBul
 		return receipt, err
 	}
 	// The write stands whatever comes of this. If it fails, the value merely stays listed too.
-	_ = l.Aside.Settle(listed)
+	_ = l.settle(ctx, listed)
 	return receipt, nil
 }
 
@@ -190,7 +190,15 @@ func (l *Lists) Discard(ctx context.Context, id ID, idempotencyKey string) (rece
 			return receipt, err
 		}
 	}
-	return receipt, front.Problem(l.Aside.Settle(listed))
+	return receipt, front.Problem(l.settle(ctx, listed))
+}
+
+// settle leaves its mark last, since a repeat of the request does not find a value that has one.
+func (l *Lists) settle(ctx context.Context, listed []aside.Listed) error {
+	if err := l.Old.Discard(ctx, listed); err != nil {
+		return err
+	}
+	return l.Aside.Settle(listed)
 }
 
 var unescapePointer = strings.NewReplacer("~1", "/", "~0", "~")

@@ -28,6 +28,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/lists"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/daemon/memory"
+	"github.com/tidewater-freight/tideline/internal/daemon/oldlist"
 	"github.com/tidewater-freight/tideline/internal/daemon/traffic"
 	"github.com/tidewater-freight/tideline/internal/daemon/transport"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
@@ -138,7 +139,8 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Origin: loadOrigin(disk), SaveOrigin: func(o catchup.Origin) error { return saveOrigin(disk, o) },
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Aside: cfg.Superseded, Lapsed: cfg.Lapsed,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
-		Relay: relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
+		Relay:          relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
+		AnswerOldLists: func(request []byte) []byte { return n.lists.Old.Answer(request) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.transport.Close(), unlock.Close())
@@ -149,6 +151,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Rejoining: n.rejoining, HasRoom: hasRoom, Damaged: n.replica.Store().Raise,
 	})
 	n.lists = &lists.Lists{Name: sc.Name, Aside: n.replica.Aside(), Lapsed: n.replica.Lapsed(), Front: n.Front, OnLoop: n.onLoop, Stopped: n.stopped, Members: n.Members}
+	n.lists.Old = &oldlist.Peers{Name: sc.Name, Aside: n.lists.Aside, Front: n.Front, Members: n.Members, Ask: n.lists.Asking(n.replica.AskOldLists)}
 	carried := n.carryOver(cfg.DataDir)
 
 	var ctx context.Context
@@ -165,9 +168,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	n.tending.Go(func() { machine.run(ctx) })
 	n.tending.Go(func() { n.watchDisk(ctx) })
 	n.tending.Go(func() { n.tellAlarms(ctx) })
-	if !carried {
-		n.tending.Go(func() { n.keepCarrying(ctx, cfg.DataDir) })
-	}
+	n.tending.Go(func() { n.keepCarrying(ctx, cfg.DataDir, carried) })
 	<-n.replica.Clock().Ready()
 	return n, nil
 }

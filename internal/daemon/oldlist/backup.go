@@ -2,15 +2,12 @@ package oldlist
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
@@ -22,27 +19,16 @@ import (
 // part is some values of an edition, or else the word of whose they are, which comes after the last of them.
 type part struct {
 	ID       string    `json:"id"`
-	Values   []value   `json:"values"`
-	Progress *progress `json:"progress"`
+	Values   []value   `json:"values,omitempty"`
+	Progress *progress `json:"progress,omitempty"`
 }
 
 // IsPart reports whether a part of a backup's lists has the old form, which is a frame of Zstandard.
 func IsPart(body []byte) bool { return bytes.HasPrefix(body, []byte("\x28\xb5\x2f\xfd")) }
 
-func unpack(body []byte) (p part, err error) {
-	const maxPartBytes = 8 << 20
-	d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxPartBytes)) // the options are valid
-	defer d.Close()
-	text, err := d.DecodeAll(body, nil)
-	if err == nil {
-		err = json.Unmarshal(text, &p)
-	}
-	return p, err
-}
-
 // SavePart durably keeps a backup's n'th part for [Carry].
 func SavePart(disk vfs.FS, n int, body []byte) error {
-	if _, err := unpack(body); err != nil {
+	if _, err := unpack[part](body); err != nil {
 		return fmt.Errorf("%w: %w", backup.ErrDamaged, err)
 	}
 	if err := disk.MkdirAll(partsDir); err != nil {
@@ -65,7 +51,7 @@ func (c *carrier) readParts(dir string) error {
 		if err != nil {
 			return err
 		}
-		p, err := unpack(body)
+		p, err := unpack[part](body)
 		if err != nil {
 			return fmt.Errorf("%s is %w: %w", filepath.Join(dir, e.Name()), vfs.ErrDamaged, err)
 		}

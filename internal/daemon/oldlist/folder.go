@@ -172,7 +172,7 @@ func (c *carrier) readOwn(dataDir string, db *localdb.DB, s state, sound bool) e
 			l.editions = append(l.editions, aside.Edition{ID: id, Serial: serial})
 		}
 	}
-	settings, err := c.Settings("keepers")
+	settings, err := c.Settings(keepersGroup)
 	var copied uint64
 	for name, text := range settings {
 		if serial, _ := strconv.ParseUint(text, 10, 64); strings.HasPrefix(name, s.Owner+" "+s.ID+" ") {

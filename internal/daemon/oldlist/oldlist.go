@@ -1,5 +1,6 @@
 // Package oldlist carries over the superseded values of the release before segments, which kept them in LevelDB.
-// It reads a data folder's list and copies, and those of a backup. docs/formats/superseded.md gives their bytes.
+// It reads a data folder's list and copies, and those of a backup. While some depots have yet to be upgraded, it
+// asks them about lists (peers.go) and answers them (answer.go). docs/formats/superseded.md gives their bytes.
 //
 // The old files are deleted only once every value in them is in a segment that the catalog names. So after
 // a crash it starts again, and a value that is then in two segments is listed once.
@@ -59,13 +60,13 @@ type Node struct {
 type value struct {
 	Key    string          `json:"key"`
 	Field  string          `json:"field"`
-	Value  json.RawMessage `json:"value"`
+	Value  json.RawMessage `json:"value,omitempty"`
 	Change string          `json:"change"`
 	Time   int64           `json:"time"`
 	By     string          `json:"by"`
 	// Left, if set, is the place of a value that has left the list, and Earlier has other changes that wrote there.
-	Left    []byte   `json:"left"`
-	Earlier []string `json:"earlier"`
+	Left    []byte   `json:"left,omitempty"`
+	Earlier []string `json:"earlier,omitempty"`
 }
 
 // progress is what was known of a copy of another depot's list.
@@ -151,13 +152,26 @@ func Carry(dataDir string, node Node) error {
 
 // takeNotices adds what the swarm was told had been discarded in an owner's absence.
 func (c *carrier) takeNotices(owner string) error {
-	notices, err := c.Settings("discarded/" + owner)
-	for _, name := range slices.Sorted(maps.Keys(notices)) {
-		if left := new(value); json.Unmarshal([]byte(notices[name]), left) == nil && len(left.Left) > 0 {
-			err = errors.Join(err, c.lists[owner].take(left, 0))
-		}
+	notices, err := c.Settings(noticesGroup(owner))
+	for _, left := range noticed(notices) {
+		err = errors.Join(err, c.lists[owner].take(&left, 0))
 	}
 	return err
+}
+
+// keepersGroup is the swarm's settings that say where each edition's copies are, and how far they go.
+const keepersGroup = "keepers"
+
+func noticesGroup(owner string) string { return "discarded/" + owner }
+
+// noticed returns the records in an owner's notices.
+func noticed(notices map[string]string) (records []value) {
+	for _, name := range slices.Sorted(maps.Keys(notices)) {
+		if left := new(value); json.Unmarshal([]byte(notices[name]), left) == nil && len(left.Left) > 0 {
+			records = append(records, *left)
+		}
+	}
+	return records
 }
 
 // spentSuffix takes a folder out of use in one step, since half of one would be taken for damage.

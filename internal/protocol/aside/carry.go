@@ -67,6 +67,20 @@ func (c *catalog) uncarried(r *record) []Edition {
 	})
 }
 
+// Editions returns those of an owner's that have been carried over, and those that go further. It may be called on any goroutine.
+// None of this depot's own counts as carried while its disk lacks a segment that came of them: that may have been on one disk.
+func (a *Aside) Editions(owner string) (carried, uncarried []Edition, err error) {
+	r, err := a.catalog.get(List{api.ReasonSuperseded, owner})
+	if owner == a.name && len(a.lackedCarried(r)) > 0 {
+		r = &record{List: r.List}
+	}
+	return r.carried, a.catalog.uncarried(r), err
+}
+
+func (a *Aside) lackedCarried(r *record) []entry {
+	return slices.DeleteFunc(slices.Clone(r.segments), func(e entry) bool { return e.stage != carried || a.has(e.id) })
+}
+
 // Carrying moves what one disk has of a list from the old format to segments. Nothing shows until [Carrying.Finish].
 // To do it twice is harmless. It is used off the loop.
 type Carrying struct {
@@ -117,6 +131,17 @@ func (c *Carrying) Finish(editions []Edition, copied, wasOwn bool) error {
 		return nil
 	}
 	ch := c.a.holding(c.list)
+	r, err := c.a.catalog.get(c.list)
+	if err != nil {
+		return err
+	}
+	// An owner that has every edition needs nothing that other disks made of them, and those disks may have gone.
+	if c.list.Owner == c.a.name && len(editions) > 0 && len(c.a.catalog.uncarried(&record{List: c.list, carried: editions})) == 0 {
+		for _, e := range c.a.lackedCarried(r) {
+			e.stage = waiting
+			ch.name(e)
+		}
+	}
 	for _, e := range c.entries {
 		if copied {
 			e.stage = carried

@@ -162,10 +162,11 @@ func (a *Aside) Of(key string) (values []Listed, err error) {
 	if err != nil || len(values) == 0 {
 		return nil, err
 	}
-	return a.sortOut(values)
+	return a.Unsettled(values)
 }
 
-func (a *Aside) sortOut(values []Listed) ([]Listed, error) {
+// Unsettled orders values, and leaves out those that have a mark or are there twice. It may be called on any goroutine.
+func (a *Aside) Unsettled(values []Listed) ([]Listed, error) {
 	v, err := a.node.Store.RawView()
 	if err != nil {
 		return nil, err
@@ -175,11 +176,16 @@ func (a *Aside) sortOut(values []Listed) ([]Listed, error) {
 }
 
 // Read returns a page of what this disk has of a list, whether or not that is all. It may be called on any goroutine.
-func (a *Aside) Read(l List, q Query) (Page, error) {
+func (a *Aside) Read(l List, q Query) (Page, error) { return a.readParts(l, q, false) }
+
+// ReadWhole is [Aside.Read], but fails unless the disk has all of the list.
+func (a *Aside) ReadWhole(l List, q Query) (Page, error) { return a.readParts(l, q, true) }
+
+func (a *Aside) readParts(l List, q Query, whole bool) (Page, error) {
 	var pages []Page
 	for _, part := range a.parts(l) {
 		page, err := a.read(part, nil, q)
-		if err != nil && !errors.Is(err, errShort) {
+		if err != nil && (whole || !errors.Is(err, errShort)) {
 			return Page{}, err
 		}
 		pages = append(pages, page)
@@ -275,7 +281,7 @@ func (a *Aside) join(pages []Page, q Query) (all Page, err error) {
 		}
 	}
 	all.Values = slices.DeleteFunc(all.Values, func(l Listed) bool { return all.Next != "" && l.Place > all.Next })
-	if all.Values, err = a.sortOut(all.Values); q.Only != "" {
+	if all.Values, err = a.Unsettled(all.Values); q.Only != "" {
 		return all, err
 	}
 	if all.Values = Latest(all.Values); q.Limit > 0 && len(all.Values) > q.Limit {

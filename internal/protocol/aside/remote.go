@@ -64,7 +64,7 @@ func (a *Aside) pageOfPart(r *record, q Query, done func(Page, error)) {
 	ownerIsHere := r.Owner == a.name || owner.InTouch && !owner.Removed
 	switch {
 	case ownerIsHere && owner.Old && r.Owner != a.name:
-		done(Page{}, errors.New("that depot has yet to be upgraded, so ask it, or another of its release"))
+		done(Page{}, errors.New("that depot has yet to be upgraded, and did not answer. Try again, or ask at that depot itself"))
 		return
 	case len(a.catalog.uncarried(r)) > 0:
 		done(Page{}, errors.New(r.uncarriedAlarm()))

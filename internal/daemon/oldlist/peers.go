@@ -1,0 +1,261 @@
+package oldlist
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/backup"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
+)
+
+// Peers speaks to the depots that have yet to be upgraded. It is safe for concurrent use, off the loop.
+type Peers struct {
+	Name    string
+	Aside   *aside.Aside
+	Front   *front.Front
+	Members func(context.Context) ([]api.Member, error)
+	// Ask sends a request to another depot's lists.
+	Ask func(ctx context.Context, depot string, request []byte) ([]byte, error)
+
+	exchanges exchanges
+	heeded    map[string]string // the notices that [Peers.CatchUp] last acted on
+}
+
+// oldMembers says, of each other depot that runs the old release, whether it is in touch.
+func (p *Peers) oldMembers(ctx context.Context) (inTouch map[string]bool, err error) {
+	members, err := p.Members(ctx)
+	inTouch = map[string]bool{}
+	for _, m := range members {
+		if m.NewestFormat == int(epoch.Format8) && m.Name != p.Name {
+			inTouch[m.Name] = m.InTouch && !m.Removed
+		}
+	}
+	return inTouch, err
+}
+
+// edition is one of a list's, with the depots of the old release that should have it and are in touch.
+type edition struct {
+	aside.Edition
+	owner   string
+	holders []string
+}
+
+// uncarried returns the editions that go further than the segments of an owner's list.
+func (p *Peers) uncarried(ctx context.Context, owner string) (editions []edition, err error) {
+	_, uncarried, err := p.Aside.Editions(owner)
+	if err != nil || len(uncarried) == 0 {
+		return nil, err
+	}
+	inTouch, err := p.oldMembers(ctx)
+	settings, failure := p.Front.Settings(keepersGroup)
+	for _, lacked := range slices.CompactFunc(uncarried, func(a, b aside.Edition) bool { return a.ID == b.ID }) {
+		e := edition{lacked, owner, []string{owner}}
+		for _, name := range slices.Sorted(maps.Keys(settings)) {
+			if keeper, ok := strings.CutPrefix(name, owner+" "+e.ID+" "); ok {
+				serial, _ := strconv.ParseUint(settings[name], 10, 64) // zero asks for nothing
+				e.Serial, e.holders = max(e.Serial, serial), append(e.holders, keeper)
+			}
+		}
+		e.holders = slices.DeleteFunc(e.holders, func(name string) bool { return !inTouch[name] })
+		editions = append(editions, e)
+	}
+	return editions, cmp.Or(err, failure)
+}
+
+// askKeepers returns the first answer that comes from a whole copy.
+func (p *Peers) askKeepers(ctx context.Context, e edition, q request) (a answer, ok bool) {
+	q.Owner, q.Copy = e.owner, e.ID
+	for _, depot := range e.holders {
+		if a, err := p.ask(ctx, depot, q); err == nil && a.Kept >= e.Serial {
+			return a, true
+		}
+	}
+	return a, false
+}
+
+// Page returns a page of the list of a depot that runs the old release, from itself or from a keeper that does.
+// It reports false if it is for the segments to answer.
+func (p *Peers) Page(ctx context.Context, list aside.List, q aside.Query) (page aside.Page, asked bool, err error) {
+	if list.Reason != api.ReasonSuperseded || list.Owner == p.Name {
+		return page, false, nil
+	}
+	old := request{Op: opPage, Prefix: q.Prefix, After: []byte(q.After), Limit: cmp.Or(q.Limit, api.MaxPageLimit), By: q.By, Since: q.Since}
+	if q.Only != "" {
+		old = request{Op: opFind, Place: []byte(q.Only)}
+	}
+	posted, _ := p.Front.Settings(noticesGroup(list.Owner)) // first, since the owner takes one down once it has heeded it
+	a, asked, err := p.askAbout(ctx, list.Owner, old)
+	if !asked || err != nil {
+		return page, asked, err
+	}
+	for _, v := range a.Values {
+		if listed := v.carried(p.Aside.KeepFor); posted[noticeName(listed.Place(), v.Change)] == "" {
+			page.Values = append(page.Values, aside.Listed{Value: listed, List: list, Place: listed.Place()})
+		}
+	}
+	page.Next = segment.Place(a.Next)
+	page.Values, err = p.Aside.Unsettled(page.Values)
+	return page, true, front.Problem(err)
+}
+
+func (p *Peers) askAbout(ctx context.Context, owner string, q request) (a answer, asked bool, err error) {
+	members, err := p.oldMembers(ctx)
+	switch inTouch, isOld := members[owner]; {
+	case err != nil || !isOld:
+		return a, err != nil, err
+	case inTouch:
+		if a, err = p.ask(ctx, owner, q); err != nil {
+			err = api.Errorf(api.CodeUnavailable, "%s has yet to be upgraded, and did not list its superseded values (%v). Try again, or ask at that depot itself", owner, err)
+		}
+		return a, true, err
+	}
+	// One edition is the whole list only if there is no other, which a depot has for a while after it has had a new disk.
+	settings, _ := p.Front.Settings(keepersGroup)
+	editions, _ := p.uncarried(ctx, owner) // after an error, the segments refuse it
+	if len(editions) != 1 || slices.ContainsFunc(slices.Collect(maps.Keys(settings)), func(name string) bool {
+		return strings.HasPrefix(name, owner+" ") && !strings.HasPrefix(name, owner+" "+editions[0].ID+" ")
+	}) {
+		return a, false, nil
+	}
+	a, asked = p.askKeepers(ctx, editions[0], q)
+	return a, asked, nil
+}
+
+// A notice tells a depot of the old release that one of its values was discarded while it was away.
+// maxNoticeBytes bounds one owner's, as every depot stores them.
+const maxNoticeBytes = 128 << 10
+
+func noticeName(place segment.Place, change string) string {
+	return fmt.Sprintf("%x %s", xxh3.HashString128(string(place)).Bytes(), change)
+}
+
+// Discard tells those values' owners that run the old release, since they know nothing of marks.
+func (p *Peers) Discard(ctx context.Context, values []aside.Listed) error {
+	for _, v := range values {
+		if v.List.Reason != api.ReasonSuperseded || v.List.Owner == p.Name {
+			continue
+		}
+		members, err := p.oldMembers(ctx)
+		if inTouch, isOld := members[v.List.Owner]; isOld {
+			left := value{Key: v.Key, Change: v.Change.String(), Time: v.Time, Left: []byte(v.Place)}
+			if inTouch {
+				_, err = p.ask(ctx, v.List.Owner, request{Op: opDiscard, Place: left.Left})
+			}
+			if !inTouch || err != nil {
+				err = p.post(ctx, v.List.Owner, left)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// post does nothing once an owner has as many notices as the swarm will carry. The mark then holds there from its upgrade on.
+func (p *Peers) post(ctx context.Context, owner string, left value) error {
+	return p.Front.ChangeSettings(ctx, noticesGroup(owner), func(posted map[string]string) (map[string]*string, error) {
+		notice := string(marshal(left))
+		size := len(notice)
+		for name, other := range posted {
+			size += len(name) + len(other)
+		}
+		if size > maxNoticeBytes {
+			return nil, nil
+		}
+		return map[string]*string{noticeName(segment.Place(left.Left), left.Change): &notice}, nil
+	})
+}
+
+// readAll passes on every record of an edition, from holders that have it all. It returns how far they go.
+func (p *Peers) readAll(ctx context.Context, e edition, take func([]value) error) (whole progress, err error) {
+	whole = progress{Owner: e.owner, Kept: math.MaxUint64, Found: true}
+	for q := (request{Op: opPage, Left: true, Limit: api.MaxPageLimit}); ; {
+		a, ok := p.askKeepers(ctx, e, q)
+		if !ok {
+			return whole, errNoCopy
+		}
+		whole.Kept, whole.Until = min(whole.Kept, a.Kept), a.Stays
+		if err := take(a.Values); err != nil || len(a.Next) == 0 {
+			return whole, err
+		}
+		q.After = a.Next
+	}
+}
+
+var errNoCopy = errors.New("no depot in touch has a whole copy")
+
+// Backup writes, in their old form, the values that an owner's segments lack. Or else it writes that the backup lacks some.
+func (p *Peers) Backup(ctx context.Context, owner string, write func(backup.ListPart) error) error {
+	editions, err := p.uncarried(ctx, owner)
+	lacks := err != nil || len(editions) == 0 || owner == p.Name // whose own files may be what is in the way
+	for _, e := range editions {
+		save := func(saved part) error { return write(backup.ListPart{Owner: owner, Body: pack(saved)}) }
+		whole, err := p.readAll(ctx, e, func(values []value) error { return save(part{ID: e.ID, Values: values}) })
+		if errors.Is(err, errNoCopy) {
+			lacks = true
+		} else if err != nil {
+			return err
+		} else if err := save(part{ID: e.ID, Progress: &whole}); err != nil {
+			return err
+		}
+	}
+	if lacks {
+		return write(backup.ListPart{Owner: owner})
+	}
+	return nil
+}
+
+// CatchUp brings this depot's own list up to date with those of the old release. It fetches what only they have, as
+// after a lost disk, and settles what they have discarded in its absence. One goroutine at a time may call it.
+func (p *Peers) CatchUp(ctx context.Context) error {
+	editions, err := p.uncarried(ctx, p.Name)
+	if len(editions) > 0 && err == nil {
+		err = p.fetchBack(ctx, editions)
+	}
+	posted, failure := p.Front.Settings(noticesGroup(p.Name))
+	if err = errors.Join(err, failure); err != nil || maps.Equal(posted, p.heeded) || !p.Aside.Whole() {
+		return err
+	}
+	if err = p.settle(listOf(p.Name), noticed(posted)); err == nil {
+		p.heeded = posted
+	}
+	return err
+}
+
+// fetchBack keeps nothing unless it gets every edition, so that trying again adds no more segments.
+func (p *Peers) fetchBack(ctx context.Context, editions []edition) error {
+	for _, e := range editions {
+		if _, ok := p.askKeepers(ctx, e, request{Op: opCheck}); !ok {
+			return errNoCopy
+		}
+	}
+	l := &list{Carrying: p.Aside.Carry(p.Name)}
+	for _, e := range editions {
+		whole, err := p.readAll(ctx, e, func(values []value) (err error) {
+			for i := 0; i < len(values) && err == nil; i++ {
+				err = l.take(&values[i], p.Aside.KeepFor)
+			}
+			return err
+		})
+		if err != nil {
+			l.Abandon()
+			return err
+		}
+		l.editions = append(l.editions, aside.Edition{ID: e.ID, Serial: whole.Kept})
+	}
+	return l.Finish(l.editions, true, false)
+}
