@@ -677,6 +677,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A claim from a slow clock could revive a batch that it had seen lose, and be quarantined by it at once](bug-slow-claim-revives-the-batch-that-it-saw-lose.md) |
 | 3 | broken promise | [A write from a slow clock was listed as expired, though the document that it saw lived on](bug-slow-clock-writes-into-a-document-with-a-successor.md) |
 | 3 | broken promise | [`status --wait` gave up at a depot that was joining, if the token was swarm-wide](bug-status-wait-quits-at-a-joining-depot-with-a-swarm-wide-token.md) |
+| 3 | broken promise | [During an upgrade, a depot cannot list the superseded values of one that runs the other release](bug-superseded-values-cannot-be-listed-across-releases.md) |
 | 3 | broken promise | [A large write crosses a thin link two or three times, and later writes wait behind it for over 10 s](bug-swap-has-a-large-write-sent-twice.md) |
 | 3 | broken promise | [A depot on a thin uplink that it has not been told of takes minutes to send one large write](bug-thin-uplink-sends-a-large-write-many-times-over.md) |
 | 3 | broken promise | [A depot on a thin uplink takes minutes to send a burst of small writes](bug-thin-uplink-sends-small-writes-to-every-neighbour.md) |
