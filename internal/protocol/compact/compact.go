@@ -65,7 +65,7 @@ type Store interface {
 	Removed(name string) bool
 	// Away lists the members that are out of touch, the longest silent first.
 	Away() []string
-	// HeedsMarks reports that a depot last ran a release which knows of suspended and vacant seats.
+	// HeedsMarks reports that a depot knows of suspended and vacant seats, and cannot come back on a release that does not.
 	HeedsMarks(name string) bool
 	// NextFormat is the newest snapshot format that every member can build.
 	NextFormat() epoch.Format

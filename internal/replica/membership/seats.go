@@ -33,9 +33,11 @@ func (m *Members) MaySeat(voters []epoch.Voter) bool {
 // Removed reports that a depot has been shut out.
 func (m *Members) Removed(name string) bool { return m.list.Find(name).Removed }
 
-// HeedsMarks reports that a depot last ran a release which knows of suspended and vacant seats.
+// HeedsMarks reports that a depot knows of suspended and vacant seats, and cannot come back on a release that does not.
+// In format 8 any depot may go back to one, unless it has been removed.
 func (m *Members) HeedsMarks(name string) bool {
-	return m.list.Find(name).Format > epoch.Format8
+	member := m.list.Find(name)
+	return member.Format > epoch.Format8 && (member.Removed || m.manifest.Format > epoch.Format8)
 }
 
 // Away lists the members that are out of touch, the longest silent first.
