@@ -483,6 +483,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [A write that reads the time just as slow neighbours put it back gets a deadline that is never postponed](bug-time-put-back-during-a-write-leaves-its-deadline-unmarked.md) |
 | 3 | lost data | [One unreadable sector kept a whole file of recovered writes from being listed, with no alarm](bug-unreadable-sector-hides-all-recovered-writes.md) |
 | 3 | lost data | [The upgrade by export drops superseded values, swarm-wide tokens and indexes, and the runbook names none of them](bug-upgrade-runbook-drops-what-it-does-not-name.md) |
+| 3 | lost data | [A vouch for suspended depots that have gone back to the previous release can fork the swarm](bug-vouch-for-downgraded-suspended-depots-can-fork.md) |
 | 3 | wrong answer | [In two rare cases a write to an abridged document named other changes than it would have in the whole one](bug-abridged-document-gives-other-writes.md) |
 | 3 | wrong answer | [A depot that once failed to store a proposed epoch kept its alarm after the disk had recovered](bug-alarm-outlasts-a-failed-fetch-of-a-proposal.md) |
 | 3 | wrong answer | [With the overlay's list of tables lost, a table from another swarm was taken in](bug-another-swarms-table-is-salvaged.md) |
