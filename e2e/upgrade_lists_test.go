@@ -248,3 +248,25 @@ func TestListsOutliveTheDiskOfTheFirstDepotToBeUpgraded(t *testing.T) {
 	l.expect("after the upgrade", all...)
 	l.must(swarm.Await(ctx, all, func(s api.Status) bool { return len(s.Alarms) == 0 && !s.Stale }))
 }
+
+func TestListsOutliveAMistakenReturnToTheReleaseBefore(t *testing.T) {
+	ctx, next := prepare(t)
+	previous := buildPreviousRelease(ctx, t)
+	l := ledger{newFleetOf(ctx, t, previous, 3), map[*swarm.Node]map[string]string{}}
+	all := l.Nodes()
+	l.lose("before", 20, all[1], all[2])
+	l.awaitWithdrawn()
+	l.restartAs(all[1], next)
+	l.settle(all[1], all[1])
+	for _, program := range []string{previous, next} {
+		l.restartAs(all[1], program)
+		l.must(swarm.Converge(ctx, all))
+		l.must(swarm.Until(ctx, all, func(ctx context.Context) error {
+			_, _, err := listedAt(ctx, all[1], all[1])
+			return err
+		}))
+	}
+	l.restartAs(all[2], next)
+	l.restartAs(all[0], next)
+	l.expect("after the upgrade", all...)
+}
