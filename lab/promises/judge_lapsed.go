@@ -1,6 +1,7 @@
 package main
 
 import (
+	"maps"
 	"slices"
 	"strings"
 )
@@ -74,15 +75,17 @@ func (j *judge) judgeLapsedLeases(lists lapsedLists) {
 
 // judgeLapsed requires that a value which is gone at rest, and which no write or operator can have taken, is listed as lapsed.
 func (h *history) judgeLapsed(lists lapsedLists) {
-	entries, a := lists.all(h.key), h.audits[1]
+	entries := lists.all(h.key)
 	evidence := "lapsed: " + describe(entries)
 	h.judgeValues(entriesOf(entries), h.marks["end"].T0, evidence)
 	if len(entries) > 0 {
 		h.expect(h.some(func(k *move) bool { return strings.HasSuffix(k.TTL, "s") }), P(80), "a value is listed as lapsed, but there was no deadline", h.key, evidence)
 	}
-	kept := h.beaten(a).add(a.docs[0][h.key].content())
-	for _, e := range a.entries[0][h.key] {
-		kept.add(e.Doc)
+	// The lapsed values are read last. A beaten value in an expired document may have moved to the superseded ones by then, so every audit counts.
+	kept := values{}
+	for _, a := range h.audits[1:] {
+		maps.Copy(kept, h.beaten(a).add(a.docs[0][h.key].content()))
+		maps.Copy(kept, entriesOf(a.entries[0][h.key]))
 	}
 	if len(h.settles) > 0 || kept["?"] {
 		return
