@@ -215,7 +215,11 @@ Some numbers were never used.
 | 167 | [A run outlives a machine](167-a-run-outlives-a-machine.md) |
 | 170 | [The check's self-test judges a record that is kept](170-a-self-test-on-a-kept-record.md) |
 | 173 | [A revert gives way, and a carry-over counts once](173-a-revert-gives-way.md) |
+| 174 | [Probing an overload](174-probing-an-overload.md) |
 | 175 | [Alarm codes, and how a hub hears of them](175-alarms-by-gossip.md) |
+| 177 | [What histories 1 to 9,600 found after format 9](177-what-9600-histories-found.md) |
+| 179 | [Lists while two releases run](179-lists-while-two-releases-run.md) |
+| 181 | [A review of the changed checks, and of the limits](181-a-review-of-changed-checks.md) |
 
 ## Bugs that are fixed
 
