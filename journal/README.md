@@ -220,6 +220,7 @@ Some numbers were never used.
 | 177 | [What histories 1 to 9,600 found after format 9](177-what-9600-histories-found.md) |
 | 179 | [Lists while two releases run](179-lists-while-two-releases-run.md) |
 | 181 | [A review of the changed checks, and of the limits](181-a-review-of-changed-checks.md) |
+| 182 | [Hand-ins and suspended seats on real nodes, and what the fixes cost](182-hand-ins-and-seats-on-real-nodes.md) |
 
 ## Bugs that are fixed
 
