@@ -39,6 +39,10 @@ func (l *Lists) Backup(ctx context.Context, w io.Writer) error {
 	if err != nil {
 		return err
 	}
+	old, err := l.Old.InTouch(ctx)
+	if err != nil {
+		return err
+	}
 	var writing sync.Mutex
 	write := func(part backup.ListPart) error {
 		writing.Lock()
@@ -47,8 +51,8 @@ func (l *Lists) Backup(ctx context.Context, w io.Writer) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(fetchAtOnce)
-	for _, owner := range slices.Compact(slices.Sorted(slices.Values(short))) {
-		group.Go(func() error { return l.Old.Backup(ctx, owner, write) })
+	for _, owner := range slices.Compact(slices.Sorted(slices.Values(append(old, short...)))) {
+		group.Go(func() error { return l.Old.Backup(ctx, owner, slices.Contains(short, owner), write) })
 	}
 	for _, n := range named {
 		group.Go(func() error {

@@ -198,15 +198,33 @@ func (p *Peers) readAll(ctx context.Context, e edition, take func([]value) error
 
 var errNoCopy = errors.New("no depot in touch has a whole copy")
 
-// Backup writes, in their old form, the values that an owner's segments lack. Or else it writes that the backup lacks some.
-func (p *Peers) Backup(ctx context.Context, owner string, write func(backup.ListPart) error) error {
+// InTouch names the depots of the old release that can be asked. Each may have listed values of which it has yet to tell the swarm.
+func (p *Peers) InTouch(ctx context.Context) (names []string, err error) {
+	members, err := p.oldMembers(ctx)
+	for name, inTouch := range members {
+		if inTouch {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+// Backup writes, in their old form, the values that an owner's segments may lack. If they are
+// known to be short, and those values cannot be had, it writes that the backup lacks some.
+func (p *Peers) Backup(ctx context.Context, owner string, short bool, write func(backup.ListPart) error) error {
 	editions, err := p.uncarried(ctx, owner)
-	lacks := err != nil || len(editions) == 0 || owner == p.Name // whose own files may be what is in the way
+	lacks := short && (err != nil || len(editions) == 0 || owner == p.Name) // whose own files may be what is in the way
+	if !short && len(editions) == 0 {
+		carried, _, _ := p.Aside.Editions(owner) // after an error there are none
+		for _, had := range carried {
+			editions = append(editions, edition{had, owner, []string{owner}})
+		}
+	}
 	for _, e := range editions {
 		save := func(saved part) error { return write(backup.ListPart{Owner: owner, Body: pack(saved)}) }
 		whole, err := p.readAll(ctx, e, func(values []value) error { return save(part{ID: e.ID, Values: values}) })
 		if errors.Is(err, errNoCopy) {
-			lacks = true
+			lacks = lacks || short
 		} else if err != nil {
 			return err
 		} else if err := save(part{ID: e.ID, Progress: &whole}); err != nil {
