@@ -2,7 +2,7 @@
 
 **Status:** in use.
 
-**Summary:** three faults were fixed: a loss in `protocol/aside`, a conversion that old depots could not have read, and a node that refused to start. Six histories meet five open bugs of the merge, and `lab/sim/testdata/open.txt` names them.
+**Summary:** four faults were fixed: a loss in `protocol/aside`, a conversion that old depots could not have read, a node that refused to start, and a missing alarm. Six histories meet five open bugs of the merge, and `lab/sim/testdata/open.txt` names them.
 
 ## Fixed
 
@@ -15,6 +15,9 @@
 Histories 919, 1626 and 2486 are those of `16e2f626`. A [lost candidate](bug-damaged-candidate-stops-compaction-for-good.md) is also followed by the next ballot at once.
 
 We could have named a forgotten segment again, in place of adding its values again. That would also save values from `AddUnshared`, which have no other source: if damage takes their name before any copy is made, their sound file is swept an hour later. It was not built.
+
+History 3 of `TestHistoriesWithAThinUplink` showed a fourth. A depot whose full uplink made it fetch every epoch slowly was fresh in between, and raised no alarm, since only time on its neighbours' epoch counted toward the 30 s.
+The alarm now needs 30 s in all, of which 10 s on that epoch. When the depot may propose is unchanged.
 
 ## Open
 

@@ -63,6 +63,8 @@ type lag struct {
 	// late has the wait at each depot, if that is over lateAfter, and leaving is how long this node's own changes wait.
 	late    map[string]time.Duration
 	leaving time.Duration
+	// leavingInAll includes the time spent fetching epochs, which a full uplink makes long and frequent.
+	leavingInAll time.Duration
 }
 
 func newLag() lag {
@@ -176,7 +178,7 @@ func (l *lag) weigh(have clock.Dot, gaps []relay.Gap, most int, now time.Time) (
 // surveyLeaving times this disk's own changes until some neighbour has them.
 func (t *Tracker) surveyLeaving(now time.Time) {
 	l := &t.lag
-	if l.leaving = 0; t.facts.CountsAlone || t.relay.Stats().Neighbours == 0 {
+	if l.leaving, l.leavingInAll = 0, 0; t.facts.CountsAlone || t.relay.Stats().Neighbours == 0 {
 		return
 	}
 	for writer := range t.store.OwnChanges() {
@@ -184,7 +186,7 @@ func (t *Tracker) surveyLeaving(now time.Time) {
 		if last := t.store.Seq(writer); last > 0 && !hasLeft(last) {
 			w := l.waitFor(writer, t.cfg.Self.Name)
 			w.update(hasLeft, last, now)
-			l.leaving = max(l.leaving, w.ageInTouch())
+			l.leaving, l.leavingInAll = max(l.leaving, w.ageInTouch()), max(l.leavingInAll, w.age())
 		}
 	}
 }
@@ -209,9 +211,9 @@ func (t *Tracker) lagAlarm() api.Alarm {
 }
 
 func (t *Tracker) leavingAlarm() api.Alarm {
-	if t.lag.leaving <= lateAfter {
+	if t.lag.leaving <= trailAfter || t.lag.leavingInAll <= lateAfter { // an outage alone says nothing of the link's width
 		return api.Alarm{}
 	}
 	return api.Alarmf(api.AlarmWritesNotLeaving, "the writes of this depot, %s, have been waiting for %v to reach any other. Check its uplink, and how much is written here",
-		t.cfg.Self.Name, t.lag.leaving.Round(time.Second))
+		t.cfg.Self.Name, t.lag.leavingInAll.Round(time.Second))
 }
