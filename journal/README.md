@@ -221,6 +221,7 @@ Some numbers were never used.
 | 179 | [Lists while two releases run](179-lists-while-two-releases-run.md) |
 | 181 | [A review of the changed checks, and of the limits](181-a-review-of-changed-checks.md) |
 | 182 | [Hand-ins and suspended seats on real nodes, and what the fixes cost](182-hand-ins-and-seats-on-real-nodes.md) |
+| 183 | [Leads that have no reproduction](183-leads-that-have-no-reproduction.md) |
 
 ## Bugs that are fixed
 
