@@ -222,6 +222,7 @@ Some numbers were never used.
 | 181 | [A review of the changed checks, and of the limits](181-a-review-of-changed-checks.md) |
 | 182 | [Hand-ins and suspended seats on real nodes, and what the fixes cost](182-hand-ins-and-seats-on-real-nodes.md) |
 | 183 | [Leads that have no reproduction](183-leads-that-have-no-reproduction.md) |
+| 184 | [Six hundred nodes again](184-six-hundred-nodes-again.md) |
 
 ## Bugs that are fixed
 
