@@ -5,11 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/base/epoch"
-	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 )
@@ -202,14 +198,7 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 		w := o.byWriter[d.Writer]
 		held[w.id] = holding{have: w.have, tailFrom: w.tailFrom()}
 	}
-	store, pieceBytes, smallGap := o.store, o.transfer.BlockBytes(), o.cfg.SmallGap
-	id, always := o.epoch, o.cfg.AbridgeAlways
-	spellUpTo := map[clock.WriterID]clock.Seq{}
-	for _, w := range o.writers {
-		if w.spellUpTo > o.cut[w.id] {
-			spellUpTo[w.id] = w.spellUpTo
-		}
-	}
+	store, smallGap, encoding := o.store, o.cfg.SmallGap, o.encoding()
 	var made []packed
 	var refused []func() // to be noted on the loop
 	var err error
@@ -219,17 +208,8 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 		}
 		for bytes := 0; len(runs) > 0 && bytes < packBytes; runs = runs[1:] {
 			run := runs[0]
-			var body []byte
-			var keysOf uint64
-			if run.From >= spellUpTo[run.Writer] && (always || isWorthAbridging(run.Span)) {
-				body, keysOf = abridge(ctx, store, id, run.Span)
-			}
-			var failure error
-			if body == nil {
-				body, failure = codec.Pack(run.Span)
-			}
-			if failure == nil {
-				made = append(made, cutUp(run, string(body), keysOf, pieceBytes))
+			if one, failure := encoding.encode(ctx, run); failure == nil {
+				made = append(made, one)
 			} else {
 				refused = append(refused, func() { o.noteUnsendable(run.Span, failure) })
 			}
@@ -282,38 +262,6 @@ func scan(ctx context.Context, store Store, after []clock.Dot, held map[clock.Wr
 		runs[i] = scanned{span, endedEarly, endedEarly}
 	}
 	return runs, nil
-}
-
-func isWorthAbridging(run crdt.Span) bool {
-	bytes, keys := codec.SpellingBytes(run)
-	return bytes > max(keys*keyWorthBytes, pushBytes)
-}
-
-// abridge packs a run, by the epoch's keys if it has enough of them. It returns nil if they cannot be had.
-func abridge(ctx context.Context, store Store, id epoch.ID, run crdt.Span) (body []byte, keysOf uint64) {
-	// After an error no more keys are found. They are then spelt out, and the run is as good.
-	_ = store.UseKeys(ctx, id, func(keys codec.Keys) {
-		packed, abridged, err := codec.Abridge(run, keys)
-		if err != nil {
-			return // packing it plainly will say why
-		}
-		if body = packed; abridged {
-			keysOf = id.Number
-		}
-	})
-	return body, keysOf
-}
-
-func cutUp(run scanned, body string, keysOf uint64, pieceBytes int) packed {
-	name := runName{
-		writer: run.Writer, from: run.From, to: run.To, partial: run.partial, keysOf: keysOf,
-		size: len(body), pieceBytes: max(pieceBytes, len(body)/transfer.MaxPieces+1), hash: xxh3.HashString128(body),
-	}
-	pieces := make([]transfer.Blob, name.pieceCount())
-	for i := range pieces {
-		pieces[i] = transfer.NewBlob(name.piece(body, i))
-	}
-	return packed{name, pieces, run.endedEarly}
 }
 
 func (o *server) noteSequel(w *writerState, made packed) {
