@@ -3,6 +3,8 @@ package mesh
 import (
 	"slices"
 	"time"
+
+	"github.com/tidewater-freight/tideline/api"
 )
 
 // degrees says how many links to hubs a node keeps. Links from dial-only depots are
@@ -157,6 +159,10 @@ func (m *Mesh) askToMove(ofKind func(*link) bool, limit int) {
 func (m *Mesh) trim(now time.Time) {
 	inStep := func(l *link) bool { return l.lasting() && l.status.epoch == m.self.Epoch }
 	if now.Before(m.nextTrim) || countLinks(m.neighbours, inStep) <= m.degrees().easy {
+		return
+	}
+	// In a storm every link has runs on their way, and a new source would have to spell out every key again. See journal 201.
+	if slices.ContainsFunc(m.neighbours, func(l *link) bool { return l.toHub() && l.status.state == api.StateRejoining }) || m.self.State == api.StateRejoining {
 		return
 	}
 	m.nextTrim = now.Add(m.jitter(trimEvery))

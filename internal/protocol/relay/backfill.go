@@ -54,6 +54,7 @@ func (in *receiver) Joined(link host.Link, encoded string) error {
 		if wasAbandoned && w.on(p).has < name.to {
 			return nil
 		}
+		in.noteOffer(w, now)
 		u = in.openRun(name)
 		u.download = download{in: in, missing: name.pieceCount(), unproven: wasAbandoned}
 		u.set.SeedersOnly = wasAbandoned // an unfinished copy may still hold what spoilt it
@@ -66,6 +67,7 @@ func (in *receiver) Joined(link host.Link, encoded string) error {
 		w.lapses++
 	}
 	in.watch(w, now)
+	w.reviewedAt = time.Time{}
 	if w.state != unpacking && in.isWorthWaitingFor(u) {
 		in.backfill(w, now)
 	}
@@ -98,6 +100,7 @@ func (in *receiver) backfill(w *writerState, now time.Time) {
 	if w.state != backfilling {
 		w.becomeBackfilling(now)
 	}
+	in.leaveDeadEnd(w, now)
 	timeout := in.longestTimeout() * bulkTimeouts
 	if now.Sub(w.since) <= timeout<<min(w.timeouts, 10) {
 		return
@@ -123,6 +126,22 @@ func (in *receiver) backfill(w *writerState, now time.Time) {
 		u.overdue = true
 	}
 	in.subscribe(w, next, requestBackfill, now)
+}
+
+// leaveDeadEnd lets in the rivals of a run whose other pieces no neighbour has, if one of those is to be had whole.
+// The neighbour that it was coming through may have lost its own source.
+func (in *receiver) leaveDeadEnd(w *writerState, now time.Time) {
+	for _, u := range w.runs {
+		if len(w.runs) == 1 || !u.chosen || u.state != downloading || !u.extends(w.have) {
+			continue
+		}
+		// The more of it has come, the longer it is worth waiting for.
+		invested := time.Duration(float64(u.bytes) / (deadEndShare * in.transfer.Uplink.BytesPerSec()) * float64(time.Second))
+		isWhole := func(rival *run) bool { return rival != u && rival.set.Seeders() > 0 && in.isWorthWaitingFor(rival) }
+		if now.Sub(u.usedAt) > in.longestTimeout()/2+invested && !u.set.Obtainable() && slices.ContainsFunc(w.runs, isWhole) {
+			u.chosen = false
+		}
+	}
 }
 
 func (in *receiver) longestTimeout() (longest time.Duration) {
@@ -228,6 +247,7 @@ func (u *run) Deliver(p transfer.Piece, blob transfer.Blob, depot string) {
 	u.pieces[p.Index] = blob
 	u.addBytes(len(blob.Body))
 	u.usedAt = in.host.Now()
+	in.runs.movedAt = u.usedAt
 	u.missing--
 	if u.missing > 0 {
 		u.set.Have(p.Index)

@@ -32,7 +32,7 @@ func (r *Relay) Take(spans []crdt.Span) error {
 	taken, err := r.in.apply(spans)
 	for i := 0; i < len(spans) && taken; i++ {
 		w := r.byWriter[spans[i].Writer]
-		r.extend(w, spans[i])
+		r.extend(w, spans[i], r.host.Now())
 		w.noteProgress()
 		r.announce(w) // its neighbours' source for this writer may be the very node that is behind
 	}

@@ -102,7 +102,7 @@ func (o *server) pack(now time.Time) {
 		o.startJob(large, nil)
 	} else if len(after) > 0 && !now.Before(k.scanAt) && !o.store.HoldsBackRuns() {
 		o.stats.Scans++
-		o.startJob(nil, after)
+		o.startJob(nil, o.withShare(after))
 	}
 }
 

@@ -17,6 +17,7 @@ type receiver struct {
 	// behind lists the writers of which some neighbour may have more.
 	behind   []*writerState
 	unpacker unpacker
+	crowd    crowd
 	// abandoned has the runs that were bad or never ended, and until when that counts.
 	abandoned map[runName]time.Time
 	// chosenBytes is the size of the chosen runs that have yet to come, as of the last tick or since.
@@ -76,10 +77,11 @@ type reception struct {
 
 	// wanted is what some neighbour was known to have at wantedAt. It moves only
 	// once it is reached, so its age shows a slow source as well as a dead one.
-	wanted     clock.Seq
-	wantedAt   time.Time
-	reviewedAt time.Time
-	isBehind   bool // listed in receiver.behind
+	wanted      clock.Seq
+	wantedAt    time.Time
+	reviewedAt  time.Time
+	isBehind    bool // listed in receiver.behind
+	awaitsOffer bool // listed in crowd.waiting
 
 	// incoming is what the clock will be if the batch with this number is applied.
 	incoming clock.Seq
@@ -240,6 +242,7 @@ func (in *receiver) applyBatch(p *peer, spans []crdt.Span) error {
 	if err != nil {
 		return err
 	}
+	now := in.host.Now()
 	var w *writerState
 	for _, span := range spans {
 		if w == nil || w.id != span.Writer {
@@ -247,7 +250,7 @@ func (in *receiver) applyBatch(p *peer, spans []crdt.Span) error {
 		}
 		switch {
 		case taken:
-			in.extend(w, span)
+			in.extend(w, span, now)
 			w.noteProgress()
 		case w.source != nil && w.source.peer == p: // its cursor has moved past them
 			w.becomeIdle()

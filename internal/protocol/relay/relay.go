@@ -22,6 +22,7 @@
 // The parts are:
 //
 //	receive.go, source.go, backfill.go   the receiving half: what to ask for, and of whom
+//	crowd.go                             who packs which run, when many nodes lack the same
 //	serve.go, burst.go, pack.go          the serving half: what neighbours have asked for
 //	encode.go, unpack.go                 rows to the bytes of a run, and those bytes into the store
 //	report.go, report_codec.go           clocks, requests and notices on a link
@@ -261,7 +262,7 @@ func (r *Relay) Publish(own []crdt.Span) {
 	for _, span := range own {
 		if w := r.writer(span.Writer); span.To > w.have {
 			w.isOwn = true
-			r.extend(w, span)
+			r.extend(w, span, r.host.Now())
 		}
 	}
 }

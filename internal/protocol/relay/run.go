@@ -106,6 +106,7 @@ type runCache struct {
 	all       []*run // oldest first
 	bytes     int
 	trimmedAt time.Time
+	movedAt   time.Time // when a piece of any last came or was read
 }
 
 // runOverheadBytes is charged for each run that is held, so that tiny ones count.
@@ -169,7 +170,7 @@ func (u *run) Read(p transfer.Piece) (transfer.Blob, transfer.Availability) {
 		return transfer.Blob{}, transfer.Lacking
 	}
 	u.pin()
-	u.unread = false
+	u.unread, u.c.runs.movedAt = false, u.usedAt
 	return u.pieces[p.Index], transfer.Ready
 }
 

@@ -65,6 +65,9 @@ func (in *receiver) consider(s *subscription, now time.Time) {
 	if s.has-w.have > in.cfg.SmallGap || now.Sub(w.since) < w.source.peer.timeout() {
 		return // a switch is only for a stream that has settled
 	}
+	if len(in.runs.all) >= crowdWriters && now.Sub(in.runs.movedAt) < s.peer.timeout() {
+		return // a storm needs the uplinks more
+	}
 	gain := w.source.lastingCost() - s.lastingCost()
 	trip := s.peer.bestTrip
 	if gain > max(switchMargin, trip/2) && gain > time.Duration(in.host.Rand().Int64N(int64(max(sureMargin, 2*trip)))) {
@@ -94,7 +97,7 @@ func (in *receiver) heed(s *subscription, n notice, now time.Time) {
 	in.watch(w, now)
 }
 
-// watch has the writer reviewed at every tick, until no neighbour has more of it.
+// watch has the writer reviewed, until no neighbour has more of it.
 func (in *receiver) watch(w *writerState, now time.Time) {
 	if w.isBehind {
 		return
@@ -113,10 +116,13 @@ func (in *receiver) tick(now time.Time) {
 	}
 	in.busy = in.store.BusyForRuns()
 	in.unpack()
-	in.chosenBytes = 0
+	in.chosenBytes, in.crowd.offered = 0, 0
 	in.behind = slices.DeleteFunc(in.behind, func(w *writerState) bool {
-		if w.state != streaming || now.Sub(w.reviewedAt) >= reviewEvery {
+		if w.state == idle && !w.awaitsOffer || now.Sub(w.reviewedAt) >= reviewEvery {
 			w.isBehind = in.review(w, now)
+		}
+		if w.state >= backfilling {
+			in.crowd.offered++
 		}
 		for _, u := range w.runs {
 			if u.chosen && u.state < queued {
@@ -125,6 +131,7 @@ func (in *receiver) tick(now time.Time) {
 		}
 		return !w.isBehind
 	})
+	in.reviewCrowd(now)
 }
 
 // review finds a source or a run for a writer that has none, or has one that is not
@@ -149,7 +156,7 @@ func (in *receiver) review(w *writerState, now time.Time) (stillBehind bool) {
 		return true
 	case most == 0:
 	case w.state == idle:
-		in.subscribe(w, in.cheapest(w, now, nil), requestBackfill, now)
+		in.seek(w, most, now)
 	default:
 		in.checkSource(w, now)
 	}

@@ -132,8 +132,8 @@ func (w *writerState) on(p *peer) *subscription {
 func (c *shared) position(s *subscription) clock.Seq { return max(s.has, c.cut[s.writer.id]) }
 
 // extend records a span that the store has taken, and keeps it for subscribers.
-func (c *shared) extend(w *writerState, span crdt.Span) {
-	c.tail.add(w, span, c.host.Now())
+func (c *shared) extend(w *writerState, span crdt.Span, now time.Time) {
+	c.tail.add(w, span, now)
 	c.advance(w, span.To)
 	c.transfer.Uplink.NoteChange()
 }

@@ -32,6 +32,7 @@ func (t *Transfer) ask(l *link) {
 	for l.hasRoom() {
 		asked := t.continuePiece(l, true, now) || t.beginPiece(l) || t.continuePiece(l, false, now) || t.moveOverdue(l, now)
 		if !asked {
+			l.askedInVainAt = now
 			return
 		}
 	}

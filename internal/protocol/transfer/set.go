@@ -77,6 +77,7 @@ type Set struct {
 	name    string
 	keeper  Keeper // nil unless it is open here
 	members []*member
+	peers   int    // members that have joined
 	rank    uint64 // random, to break ties differently on each node
 
 	held holdings
@@ -126,6 +127,7 @@ func (m *member) offers(index int) bool {
 
 // list has the link look at this set when it next has room.
 func (m *member) list() {
+	m.link.askedInVainAt = time.Time{}
 	if !m.listed {
 		m.listed = true
 		m.link.useful = append(m.link.useful, m)
@@ -316,14 +318,7 @@ func (m *member) noteLack(index int) {
 }
 
 // Peers counts the links on which the peer has joined the set.
-func (s *Set) Peers() (n int) {
-	for _, m := range s.members {
-		if m.joined {
-			n++
-		}
-	}
-	return n
-}
+func (s *Set) Peers() int { return s.peers }
 
 // Downloaders counts the peers that have joined the set, and lack part of it.
 func (s *Set) Downloaders() (n int) {
@@ -412,6 +407,7 @@ func (t *Transfer) receiveJoin(l *link, topic host.Topic, name string, later []m
 	if !m.joined {
 		m.joined = true
 		l.joined++
+		s.peers++
 	}
 	m.held = holdings{all: len(later) > 0 && later[0].kind == kindHave && later[0].key == s.key.hash && later[0].all}
 	m.lacks = nil
@@ -445,6 +441,7 @@ func (s *Set) receiveLeave(l *link) {
 	}
 	m.joined = false
 	l.joined--
+	s.peers--
 	m.held = holdings{}
 	if !m.told {
 		s.remove(m)
@@ -483,6 +480,9 @@ func (s *Set) member(l *link) *member {
 }
 
 func (s *Set) remove(m *member) {
+	if m.joined {
+		s.peers--
+	}
 	m.held = holdings{} // so that its link drops it from the useful ones
 	s.members = slices.DeleteFunc(s.members, func(other *member) bool { return other == m })
 	s.forgetIfUnused()

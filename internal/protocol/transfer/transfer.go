@@ -217,11 +217,13 @@ func (t *Transfer) Tick() {
 // Advance asks for what has become wanted, and serves what has become ready.
 // Calling it after a job has ended saves waiting for the next tick.
 func (t *Transfer) Advance() {
+	now := t.host.Now()
 	for _, l := range t.links {
-		t.ask(l)
+		if len(l.useful) > 0 && now.Sub(l.askedInVainAt) >= min(time.Duration(len(l.useful)-1)*restPerSet, longestRest) {
+			t.ask(l)
+		}
 	}
 	t.serve()
-	now := t.host.Now()
 	for _, l := range t.links {
 		t.flush(l, !now.Before(l.flushedAt.Add(announceEvery)))
 	}

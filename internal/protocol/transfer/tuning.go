@@ -59,6 +59,8 @@ const (
 	pingEvery = 2 * time.Second
 	// announceEvery gathers news of single pieces into fewer packets.
 	announceEvery = 40 * time.Millisecond
+	// A link whose sets had nothing to ask for is left alone for restPerSet each, unless it has news.
+	restPerSet, longestRest = 2 * time.Millisecond, 200 * time.Millisecond
 	// pickAmong is how many of a set's pieces are compared to find a rare one.
 	pickAmong = 64
 

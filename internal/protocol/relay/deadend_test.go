@@ -1,0 +1,29 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/lab/simnet"
+)
+
+// The last node is getting one copy of a run through the middle one, which then loses its source.
+func TestARunThatHasStoppedComingGivesWayToAWholeOne(t *testing.T) {
+	s := newSwarm(t, 1, 5, simnet.Path{UplinkBytesPerSec: 1e6, Delay: scriptDelay}, sizes{})
+	writer, packer, holder, middle, last := s.nodes[0], s.nodes[1], s.nodes[2], s.nodes[3], s.nodes[4]
+	packer.clock[writer.writer] = writer.blob(100_000, 500_000).To
+	packer.Reset()
+	writer.edit(writer.depot)
+	writer.Reset()
+	holder.join(writer)
+	s.await([]*node{holder}, 5*time.Second)
+
+	middle.join(packer)
+	last.join(middle)
+	s.AwaitThat("the first piece", 5*time.Second, func() bool { return middle.Stats().RunBytesIn > 0 })
+	packer.Crash()
+	s.CutOff(packer)
+	s.AwaitThat("its passing on", time.Second, func() bool { return last.Stats().RunBytesIn > 0 })
+	last.join(holder)
+	s.await([]*node{last}, 3*time.Second)
+}
