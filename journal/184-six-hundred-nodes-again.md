@@ -12,3 +12,8 @@
    Six hundred idle nodes need more than 32 cores, so this takes 16 eight-core machines, and almost no data.
 2. Can an eight-core machine hold six full-size nodes, each on a core of its own, with their load and links on the other two? The last run had eight, and so gave each node only 0.7 of a core. Five machines answer that.
 3. With short sums and runs read in place, how long does the last of 600 nodes take on `freight`, and what is it waiting for?
+
+## Six hundred starved nodes
+
+At `dc6ee253`, with 60,000 documents and 600 writes a second, each node had 0.14 of a core. The swarm was founded, made its epochs, and the benchmark outlived a machine that we destroyed.
+But **the return never ended.** A node needed about 1 MB, and yet each sent 350 kB a second for six minutes, three of them after the last write. That raises another question, for the same machines with profiles: what are those bytes?
