@@ -223,6 +223,7 @@ Some numbers were never used.
 | 182 | [Hand-ins and suspended seats on real nodes, and what the fixes cost](182-hand-ins-and-seats-on-real-nodes.md) |
 | 183 | [Leads that have no reproduction](183-leads-that-have-no-reproduction.md) |
 | 184 | [Six hundred nodes again](184-six-hundred-nodes-again.md) |
+| 185 | [Searches that swamp the swarm](185-searches-that-swamp-the-swarm.md) |
 
 ## Bugs that are fixed
 

@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 )
 
@@ -42,6 +44,9 @@ func (r *Replica) newAsk() *ask.Ask {
 			return r.lapsed.Answer(request[1:])
 		}
 		return nil
+	}
+	cfg.Toward = func(depot string) host.Link {
+		return r.relay.SourceOf(clock.WriterID(r.members.List().Find(depot).Writer))
 	}
 	return ask.New(r.host, cfg)
 }

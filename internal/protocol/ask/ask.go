@@ -8,6 +8,10 @@
 // since a request that meets a node twice is dropped, and one that gets no answer
 // starts a new search.
 //
+// A search costs a frame on every link of the swarm, and searches that fill the links make
+// requests slow, which starts more searches. So a node that hears many holds back its own,
+// and sends its requests the way that the depot's changes come instead (routes.go).
+//
 // A request may arrive more than once, so it must be safe to repeat.
 package ask
 
@@ -45,14 +49,16 @@ type Config struct {
 	Answer func(ctx context.Context, request []byte) []byte
 	// AnswerAtOnce, if set, is offered each request first, on the loop. A request is never empty.
 	AnswerAtOnce func(request []byte) (answer []byte, taken bool)
+	// Toward, if set, returns a link that probably leads to a depot, or zero.
+	Toward func(depot string) host.Link
 }
 
 // Ask is one node's part in the protocol. Its methods belong to the loop.
 type Ask struct {
-	host       host.Host
-	cfg        Config
-	neighbours []host.Link
-	routes     map[string]host.Link // toward each depot that has answered through this node
+	host     host.Host
+	cfg      Config
+	routes   routes
+	searches searchPace
 	// passed is the requests and searches that this node has sent or passed on lately, by id.
 	passed  map[uint64]passage
 	calls   []*call
@@ -75,8 +81,11 @@ type call struct {
 	depot    string
 	request  []byte
 	deadline time.Time
-	retryAt  time.Time
-	done     func([]byte, error) // nil once called
+	// sentAt is when the request was last sent, by way of sentBy, and searchedAt when its depot was last searched for.
+	sentAt, searchedAt time.Time
+	sentBy             host.Link
+	resendAfter        time.Duration
+	done               func([]byte, error) // nil once called
 }
 
 func (c *call) finish(answer []byte, err error) {
@@ -88,21 +97,20 @@ func (c *call) finish(answer []byte, err error) {
 
 // New returns the protocol's state for one node.
 func New(h host.Host, cfg Config) *Ask {
-	return &Ask{host: h, cfg: cfg, routes: map[string]host.Link{}, passed: map[uint64]passage{}}
+	return &Ask{host: h, cfg: cfg, routes: routes{found: map[string]route{}, toward: cfg.Toward}, passed: map[uint64]passage{}}
 }
 
 // SetNeighbour notes a link over which requests may travel.
-func (a *Ask) SetNeighbour(link host.Link, name string) {
-	if !slices.Contains(a.neighbours, link) {
-		a.neighbours = append(a.neighbours, link)
-	}
-	a.routes[name] = link
-}
+func (a *Ask) SetNeighbour(link host.Link, name string) { a.routes.setNeighbour(link, name) }
 
 // DropNeighbour is the opposite of [Ask.SetNeighbour].
 func (a *Ask) DropNeighbour(link host.Link) {
-	a.neighbours = slices.DeleteFunc(a.neighbours, func(l host.Link) bool { return l == link })
-	maps.DeleteFunc(a.routes, func(_ string, l host.Link) bool { return l == link })
+	a.routes.dropNeighbour(link)
+	for _, c := range a.calls {
+		if c.sentBy == link {
+			c.sentAt = time.Time{}
+		}
+	}
 }
 
 // Ask sends another depot a request of 1 to MaxBytes bytes. It calls done on a later
@@ -110,44 +118,70 @@ func (a *Ask) DropNeighbour(link host.Link) {
 func (a *Ask) Ask(depot string, request []byte, wait time.Duration, done func(answer []byte, err error)) {
 	c := &call{depot: depot, request: request, deadline: a.host.Now().Add(wait), done: done}
 	a.calls = append(a.calls, c)
-	if _, known := a.routes[depot]; known {
-		a.start(c, request)
+	if a.routes.isKnown(depot) {
+		a.send(c)
 	}
 }
 
-// start sends a call's request, or with none a search for its depot.
-func (a *Ask) start(c *call, request []byte) {
+// send puts a call's request on its route, if there is one.
+func (a *Ask) send(c *call) {
 	now := a.host.Now()
-	c.retryAt = now.Add(retryAfter)
-	id := a.host.Rand().Uint64()
-	a.passed[id] = passage{depot: c.depot, expires: now.Add(passageLife), search: len(request) == 0, call: c}
-	a.forward(id, c.depot, request, 0)
-}
-
-// forward sends a request one step along its route, and a search to every neighbour but one.
-func (a *Ask) forward(id uint64, depot string, request []byte, except host.Link) {
-	if len(request) > MaxBytes {
+	if c.sentBy = a.routes.use(c.depot, now); c.sentBy == 0 {
 		return
 	}
-	body := wire.AppendString(wire.AppendUint64([]byte{frameRequest}, id), depot)
-	frame := host.Frame{Topic: host.TopicCopies, Body: wire.AppendString(body, string(request))}
-	for _, link := range a.neighbours {
-		if link != except && (len(request) == 0 || link == a.routes[depot]) {
-			a.host.Send(link, frame)
+	c.sentAt, c.resendAfter = now, min(max(2*c.resendAfter, retryAfter), passageLife)
+	a.sendRequest(c.sentBy, a.begin(c, false), c.depot, c.request)
+}
+
+// search serves all the calls to one depot.
+func (a *Ask) search(c *call) {
+	now := a.host.Now()
+	a.searches.lastOwn = now
+	for _, other := range a.calls {
+		if other.depot == c.depot && other.isLate(now) {
+			other.searchedAt = now
+		}
+	}
+	a.flood(a.begin(c, true), c.depot, 0)
+}
+
+func (c *call) isLate(now time.Time) bool { return c.done != nil && now.Sub(c.sentAt) >= retryAfter }
+
+// begin returns the id for a request or a search of this node's.
+func (a *Ask) begin(c *call, search bool) uint64 {
+	id := a.host.Rand().Uint64()
+	a.passed[id] = passage{depot: c.depot, expires: a.host.Now().Add(passageLife), search: search, call: c}
+	return id
+}
+
+func (a *Ask) flood(id uint64, depot string, except host.Link) {
+	for _, n := range a.routes.neighbours {
+		if n.link != except {
+			a.sendRequest(n.link, id, depot, nil)
 		}
 	}
 }
 
-// Tick searches for the depots that have not answered, and gives up on them in the end.
+func (a *Ask) sendRequest(link host.Link, id uint64, depot string, request []byte) {
+	if len(request) > MaxBytes {
+		return
+	}
+	body := wire.AppendString(wire.AppendUint64([]byte{frameRequest}, id), depot)
+	a.host.Send(link, host.Frame{Topic: host.TopicCopies, Body: wire.AppendString(body, string(request))})
+}
+
+// Tick tries again for the depots that have not answered, and gives up on them in the end.
 func (a *Ask) Tick() {
 	now := a.host.Now()
-	for _, c := range a.calls {
+	for _, c := range slices.Backward(a.calls) { // if searches are scarce, the newest call has the most use for one
 		switch {
-		case c.done == nil:
 		case !now.Before(c.deadline):
 			c.finish(nil, ErrNoAnswer)
-		case !now.Before(c.retryAt) && len(a.neighbours) > 0:
-			a.start(c, nil)
+		case !c.isLate(now) || now.Sub(c.searchedAt) < retryAfter || len(a.routes.neighbours) == 0:
+		case a.routes.direct(c.depot) == 0 && a.searches.allow(now):
+			a.search(c)
+		case now.Sub(c.sentAt) >= c.resendAfter:
+			a.send(c)
 		}
 	}
 	a.calls = slices.DeleteFunc(a.calls, func(c *call) bool { return c.done == nil })
@@ -172,7 +206,7 @@ func (a *Ask) Receive(link host.Link, body []byte) error {
 	switch {
 	case r.Done() != nil || kind > frameAnswer || len(content) > MaxBytes:
 		return errBadFrame
-	case !slices.Contains(a.neighbours, link):
+	case !a.routes.isNeighbour(link):
 	case kind == frameRequest:
 		a.takeRequest(link, id, depot, content)
 	default:
@@ -185,14 +219,20 @@ func (a *Ask) takeRequest(link host.Link, id uint64, depot string, request []byt
 	if _, met := a.passed[id]; met || len(a.passed) >= maxPassages {
 		return
 	}
-	a.passed[id] = passage{depot: depot, expires: a.host.Now().Add(passageLife), from: link}
+	now, isSearch := a.host.Now(), len(request) == 0
+	a.passed[id] = passage{depot: depot, expires: now.Add(passageLife), from: link}
 	switch {
-	case depot != a.cfg.Name:
-		a.forward(id, depot, request, link)
-	case len(request) == 0:
+	case depot == a.cfg.Name && isSearch:
 		a.sendAnswer(link, id, nil)
-	default:
+	case depot == a.cfg.Name:
 		a.serve(link, id, request)
+	case isSearch:
+		a.searches.hear(now)
+		a.flood(id, depot, link)
+	default:
+		if next := a.routes.use(depot, now); next != 0 && next != link {
+			a.sendRequest(next, id, depot, request)
+		}
 	}
 }
 
@@ -226,13 +266,17 @@ func (a *Ask) takeAnswer(link host.Link, id uint64, answer []byte) {
 	if !known {
 		return
 	}
-	a.routes[p.depot] = link
+	a.routes.found[p.depot] = route{link: link}
 	switch {
 	case p.call == nil:
 		a.sendAnswer(p.from, id, answer)
 	case !p.search:
 		p.call.finish(answer, nil)
-	case p.call.done != nil:
-		a.start(p.call, p.call.request)
+	default:
+		for _, c := range a.calls {
+			if c.depot == p.depot && c.done != nil && c.searchedAt.After(c.sentAt) {
+				a.send(c)
+			}
+		}
 	}
 }

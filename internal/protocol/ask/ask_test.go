@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -87,13 +88,64 @@ func TestRouteIsFoundKeptAndMended(t *testing.T) {
 	}
 }
 
+// Each depot of a large swarm keeps calling one that is dead, and one that lives.
+func TestCallsToDeadDepotsDoNotSwampTheSwarm(t *testing.T) {
+	const size, dead, lasts = 200, 20, time.Minute
+	s := newRing(t, size)
+	for i, d := range s.Members {
+		s.Link(d, s.Members[(i+14)%size])
+		d.protocol.routes.toward = func(name string) host.Link {
+			to := slices.IndexFunc(s.Members, func(m *depot) bool { return m.Name == name })
+			step := 1
+			if to < 0 {
+				return 0
+			} else if (to-i+size)%size >= 14 {
+				step = 14
+			}
+			return d.protocol.routes.direct(s.Members[(i+step)%size].Name)
+		}
+	}
+	s.Run(5 * time.Second)
+	failed, answered := 0, 0
+	for round := range int(lasts / (20 * time.Second)) {
+		for i, d := range s.Members {
+			d.protocol.Ask(fmt.Sprint("gone-", i%dead), []byte("hello"), 20*time.Second, func([]byte, error) {})
+			d.protocol.Ask(s.Members[(i+30+round)%size].Name, []byte("hello"), 20*time.Second, func(_ []byte, err error) {
+				if answered++; err != nil {
+					failed++
+				}
+			})
+			s.Run(20 * time.Second / size)
+		}
+	}
+	s.Run(20 * time.Second)
+	if failed > 0 || answered != 3*size {
+		t.Errorf("%d of %d calls to living depots failed", failed, answered)
+	}
+	// A search is three frames for each node. With one every three seconds for each call, that makes 14,000.
+	if frames := s.Members[0].frames; frames > 4500 {
+		t.Errorf("a node received %d frames", frames)
+	}
+}
+
+func TestASlowNeighbourIsNotSearchedFor(t *testing.T) {
+	s := newRing(t, 6)
+	s.Members[1].protocol.serving = maxServing
+	if _, err := s.ask("depot-1"); !errors.Is(err, ErrNoAnswer) {
+		t.Fatal(err)
+	}
+	if asked, bystander := s.Members[1].frames, s.Members[3].frames; asked != 3 || bystander > 0 {
+		t.Errorf("the neighbour was asked %d times, and a bystander received %d frames", asked, bystander)
+	}
+}
+
 func FuzzReceive(f *testing.F) {
 	f.Add([]byte("\x03request-\x07depot-0\x01x"))
 	f.Add([]byte("\x04request-\x01x"))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		s := newRing(t, 3)
 		first := s.Members[0].protocol
-		_ = first.Receive(first.neighbours[0], body)
+		_ = first.Receive(first.routes.neighbours[0].link, body)
 		s.Run(time.Second)
 	})
 }

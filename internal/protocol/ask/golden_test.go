@@ -18,7 +18,7 @@ func TestGoldenFrames(t *testing.T) {
 			return f
 		}
 		first := s.Members[0].protocol
-		if err := first.Receive(first.routes["depot-2"], []byte("\x03request-\x07depot-1\x05hello")); err != nil {
+		if err := first.Receive(first.routes.direct("depot-2"), []byte("\x03request-\x07depot-1\x05hello")); err != nil {
 			t.Fatal(err)
 		}
 		s.Run(5 * time.Second)

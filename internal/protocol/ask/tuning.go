@@ -2,11 +2,16 @@ package ask
 
 import "time"
 
-// These change how soon an answer comes and what it costs, never what it is. See journal 86.
+// These change how soon an answer comes and what it costs, never what it is. See journal 86 and 185.
 const (
 	// retryAfter is how long a request or a search goes unanswered before a new search
 	// starts. An answer that is merely slow still counts when it comes.
 	retryAfter = 3 * time.Second
+	// A node searches freely while it hears up to easySearches a second from others, averaged over searchMemory. For
+	// each more it leaves pausePerSearch between its own. So 600 nodes that all want to search make about 25 a second between them.
+	easySearches   = 5
+	searchMemory   = 10 * time.Second
+	pausePerSearch = time.Second
 	// passageLife is how long the way back is remembered. It outlasts any caller's wait.
 	passageLife = time.Minute
 	// maxPassages bounds what a node remembers for others.
