@@ -25,7 +25,7 @@ At about 22 bytes a frame and ten links, the bytes above are some 700 searches a
 | A fixed budget for each node | A roll call is one node searching for all the others, and should be quick |
 | **Pace a node's searches by those that it hears** | Kept. Every node hears every search, so no message is needed. The swarm's rate grows with the square root of its size. A small or quiet swarm behaves as before |
 | **Fall back on the relay's subscriptions** | Kept, since paced searches alone would leave most calls with no route. Those already form a tree toward each writer, and cost nothing. They may be missing or circular during a storm, so searches stay |
-| **Never search for a neighbour** | Kept. Most keepers are neighbours, and the mesh finds a dead link by itself. A search's answer could also replace a direct link with a detour |
+| **Send a search for a neighbour to it alone** | Kept. Most keepers are neighbours, and the mesh finds a dead link by itself. A search's answer could also replace a direct link with a detour. At first we just sent the request again, which doubled slow answers: a list took 41 s to copy on `geo`, and failed its test |
 
 In the test, 200 depots each keep calling a dead one and a living one for a minute. A node received 14,424 frames without the pacing, and 3,807 with it, and every call to a living depot was answered.
 

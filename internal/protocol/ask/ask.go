@@ -129,19 +129,23 @@ func (a *Ask) send(c *call) {
 	if c.sentBy = a.routes.use(c.depot, now); c.sentBy == 0 {
 		return
 	}
-	c.sentAt, c.resendAfter = now, min(max(2*c.resendAfter, retryAfter), passageLife)
+	c.sentAt, c.resendAfter = now, min(2*max(c.resendAfter, retryAfter), passageLife)
 	a.sendRequest(c.sentBy, a.begin(c, false), c.depot, c.request)
 }
 
 // search serves all the calls to one depot.
 func (a *Ask) search(c *call) {
 	now := a.host.Now()
-	a.searches.lastOwn = now
 	for _, other := range a.calls {
 		if other.depot == c.depot && other.isLate(now) {
 			other.searchedAt = now
 		}
 	}
+	if link := a.routes.direct(c.depot); link != 0 {
+		a.sendRequest(link, a.begin(c, true), c.depot, nil) // its reply queues behind an answer that is merely slow
+		return
+	}
+	a.searches.lastOwn = now
 	a.flood(a.begin(c, true), c.depot, 0)
 }
 
@@ -178,7 +182,7 @@ func (a *Ask) Tick() {
 		case !now.Before(c.deadline):
 			c.finish(nil, ErrNoAnswer)
 		case !c.isLate(now) || now.Sub(c.searchedAt) < retryAfter || len(a.routes.neighbours) == 0:
-		case a.routes.direct(c.depot) == 0 && a.searches.allow(now):
+		case a.routes.direct(c.depot) != 0 || a.searches.allow(now):
 			a.search(c)
 		case now.Sub(c.sentAt) >= c.resendAfter:
 			a.send(c)

@@ -128,13 +128,13 @@ func TestCallsToDeadDepotsDoNotSwampTheSwarm(t *testing.T) {
 	}
 }
 
-func TestASlowNeighbourIsNotSearchedFor(t *testing.T) {
+func TestASlowNeighbourIsAskedAgainWithNoFlood(t *testing.T) {
 	s := newRing(t, 6)
 	s.Members[1].protocol.serving = maxServing
 	if _, err := s.ask("depot-1"); !errors.Is(err, ErrNoAnswer) {
 		t.Fatal(err)
 	}
-	if asked, bystander := s.Members[1].frames, s.Members[3].frames; asked != 3 || bystander > 0 {
+	if asked, bystander := s.Members[1].frames, s.Members[3].frames; asked < 3 || bystander > 0 {
 		t.Errorf("the neighbour was asked %d times, and a bystander received %d frames", asked, bystander)
 	}
 }
