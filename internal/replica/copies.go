@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -11,6 +12,7 @@ func (r *Replica) newCopies() *copies.Copies {
 	epoch := func() uint64 { return r.epoch.Number }
 	return copies.New(r.host, copies.Config{
 		Name: r.cfg.Store.Name, Seq: r.store.Seq, Epoch: epoch, HasWhole: r.store.HasWhole, Sync: r.makeSureOfDisk, Falls: r.store.Falls,
+		Hurry: func(changes []clock.Dot) { r.relay.Hurry(changes) },
 	})
 }
 

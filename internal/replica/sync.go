@@ -157,6 +157,8 @@ func (r *Replica) publishOwn() {
 	}
 }
 
+func (r neighbours) NoteHeartbeat() { r.relay.NoteHeartbeat() }
+
 // noteBehind keeps behindSince.
 func (r *Replica) noteBehind() {
 	if r.state == api.StateCurrent || r.state == api.StateOffline || len(r.links) == 0 {

@@ -39,6 +39,8 @@ type Config struct {
 	Sync func() error
 	// Falls changes both before and after anything that lowers what Seq returns. Sync waits for the second of the two.
 	Falls func() uint64
+	// Hurry, if not nil, is told of the changes that somebody is waiting for.
+	Hurry func([]clock.Dot)
 }
 
 // Needs is what a depot must have to count as a copy: a write, and all that it rests on.
@@ -188,6 +190,9 @@ func (c *Copies) startRound(s *search, now time.Time) {
 
 // passOn asks so many more depots, by way of randomly chosen neighbours.
 func (c *Copies) passOn(q *question, budget int) {
+	if c.cfg.Hurry != nil {
+		c.cfg.Hurry(q.needs.Changes)
+	}
 	links := slices.DeleteFunc(slices.Clone(c.neighbours), func(l host.Link) bool { return l == q.from })
 	c.host.Rand().Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
 	links = links[:min(len(links), budget)]

@@ -229,6 +229,7 @@ func (m *Mesh) sendHeartbeats(now time.Time) {
 		m.roundTrip = max(m.roundTrip, l.roundTrip)
 		m.sendHeartbeat(l, now)
 	}
+	m.observer.NoteHeartbeat()
 }
 
 func (m *Mesh) sendHeartbeat(l *link, now time.Time) {

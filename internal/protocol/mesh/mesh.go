@@ -140,6 +140,8 @@ type Observer interface {
 	// NeighbourChanged reports a new neighbour, or one whose epoch has changed.
 	NeighbourChanged(Neighbour)
 	NeighbourDown(host.Link)
+	// NoteHeartbeat is called in each tick that sends heartbeats.
+	NoteHeartbeat()
 }
 
 // Mesh is one node's place in the swarm.

@@ -56,6 +56,8 @@ func (n *testNode) NeighbourDown(l host.Link) {
 	delete(n.told, l)
 }
 
+func (n *testNode) NoteHeartbeat() {}
+
 func (n *testNode) speak(l host.Link) {
 	n.Send(l, host.Frame{Topic: host.TopicRelay, Body: []byte{byte(n.self.Epoch.Number)}})
 }

@@ -114,6 +114,8 @@ type Relay struct {
 
 	report report // scratch
 
+	publishedAt time.Time
+
 	caughtUp bool
 	inStepAt time.Time // when a neighbour was last on this epoch
 }
@@ -132,6 +134,7 @@ type shared struct {
 	cut   clock.Vector
 
 	peers    []*peer
+	byLink   map[host.Link]*peer
 	writers  []*writerState
 	byWriter map[clock.WriterID]*writerState
 	// advances counts the times that the clock has moved, so idle links cost nothing.
@@ -155,6 +158,7 @@ func New(h host.Host, cfg Config, s Store, t *transfer.Transfer) *Relay {
 	}
 	c := &shared{
 		host: h, cfg: cfg, store: s, transfer: t, born: h.Now(),
+		byLink:   map[host.Link]*peer{},
 		byWriter: map[clock.WriterID]*writerState{},
 		tail:     tail{limitBytes: cfg.TailBytes},
 	}
@@ -227,7 +231,7 @@ func (r *Relay) SetNeighbour(link host.Link, depot string, id epoch.ID) {
 	p := r.peer(link)
 	if p == nil {
 		p = newPeer(link, depot)
-		r.peers = append(r.peers, p)
+		r.peers, r.byLink[link] = append(r.peers, p), p
 		r.transfer.AddLink(link, depot)
 	}
 	if p.epoch != id {
@@ -243,6 +247,7 @@ func (r *Relay) DropNeighbour(link host.Link) {
 		return
 	}
 	r.transfer.DropLink(link)
+	delete(r.byLink, link)
 	r.peers = slices.DeleteFunc(r.peers, func(q *peer) bool { return q == p })
 	for _, w := range r.writers {
 		if w.source != nil && w.source.peer == p {
@@ -259,11 +264,33 @@ func (r *Relay) DropNeighbour(link host.Link) {
 
 // Publish passes on local writes, which the store already holds durably.
 func (r *Relay) Publish(own []crdt.Span) {
+	now := r.host.Now()
 	for _, span := range own {
 		if w := r.writer(span.Writer); span.To > w.have {
+			if now.Sub(r.publishedAt) >= loneAfter {
+				w.hurryUpTo = max(w.hurryUpTo, span.To)
+			}
 			w.isOwn = true
-			r.extend(w, span, r.host.Now())
+			r.extend(w, span, now)
 		}
+	}
+	r.publishedAt = now
+}
+
+// Hurry has the changes up to these passed on without waiting for company, now or when they come.
+func (r *Relay) Hurry(changes []clock.Dot) {
+	for _, d := range changes {
+		if w := r.byWriter[d.Writer]; w != nil && d.Seq > w.hurryUpTo {
+			w.hurryUpTo = d.Seq
+			r.wakeSubscribers(w)
+		}
+	}
+}
+
+// NoteHeartbeat says that a packet is about to leave on every link, in this tick. What has been gathered can go with it.
+func (r *Relay) NoteHeartbeat() {
+	for _, p := range r.peers {
+		p.liveDueAt, p.hasPacket = time.Time{}, true
 	}
 }
 
@@ -314,14 +341,7 @@ func (r *Relay) Tick() {
 	r.updateCaughtUp(now)
 }
 
-func (c *shared) peer(link host.Link) *peer {
-	for _, p := range c.peers {
-		if p.link == link {
-			return p
-		}
-	}
-	return nil
-}
+func (c *shared) peer(link host.Link) *peer { return c.byLink[link] }
 
 // inStep reports whether changes may pass between this node and p.
 func (c *shared) inStep(p *peer) bool { return p.epoch == c.epoch && c.epoch.Number != 0 }

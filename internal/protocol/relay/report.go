@@ -31,6 +31,10 @@ func (r *Relay) sendReport(p *peer, now time.Time) {
 	}
 	p.greeted = true
 	clockMoved := p.toldAdvances != r.advances && !now.Before(p.clockDueAt)
+	if clockMoved && !p.hasPacket { // under load it is not worth a packet of its own
+		clockMoved = now.Sub(p.clockDueAt) >= 2*r.transfer.Uplink.Hold(p.bestTrip)
+	}
+	p.hasPacket = false
 	clockDue := inStep && (p.owesClock || clockMoved)
 	if !clockDue && !p.owesEcho && len(p.pending) == 0 || r.host.Queued(p.link) > maxReportQueue {
 		return
@@ -41,7 +45,7 @@ func (r *Relay) sendReport(p *peer, now time.Time) {
 		r.startAfresh(p)
 	}
 	if clockDue {
-		r.mentionClock(p, now)
+		r.mentionClock(p, out.afresh, now)
 	}
 	named := p.names
 	count := min(len(p.pending), maxReportItems)
@@ -80,14 +84,16 @@ func (r *Relay) startAfresh(p *peer) {
 }
 
 // mentionClock adds every writer that has moved since p was told, and lies beyond the cut.
-func (r *Relay) mentionClock(p *peer, now time.Time) {
+func (r *Relay) mentionClock(p *peer, afresh bool, now time.Time) {
 	for _, w := range r.writers {
-		s := w.on(p)
-		if w.have > s.told && (s.told > 0 || w.have > r.cut[w.id]) {
+		if !afresh && w.movedAt <= p.toldAdvances {
+			continue
+		}
+		if s := w.on(p); w.have > s.told && (s.told > 0 || w.have > r.cut[w.id]) {
 			s.mention()
 		}
 	}
-	gap := min(max(time.Duration(len(p.pending))*clockGapPerWriter, minClockGap, p.bestTrip/2), maxClockGap)
+	gap := min(max(time.Duration(len(p.pending))*clockGapPerWriter, minClockGap, p.bestTrip/2, holdsPerClock*r.transfer.Uplink.Hold(p.bestTrip)), maxClockGap)
 	// The jitter keeps links out of phase, so a stall is seen by one of them soon.
 	jitter := time.Duration(r.host.Rand().Int64N(int64(gap / 2)))
 	p.clockDueAt = now.Add(gap*3/4 + jitter)

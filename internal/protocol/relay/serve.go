@@ -120,7 +120,13 @@ func (c *shared) wakeSubscribers(w *writerState) {
 // behind waits for spare bandwidth, so that it does not delay live changes.
 func (c *shared) wake(s *subscription) {
 	p, have := s.peer, s.writer.have
-	if s.state != sending || s.isQueued || s.cursor >= have {
+	if s.state != sending || s.cursor >= have {
+		return
+	}
+	if s.cursor < s.writer.hurryUpTo {
+		p.liveDueAt = time.Time{}
+	}
+	if s.isQueued {
 		return
 	}
 	s.isQueued = true
@@ -150,8 +156,9 @@ func (o *server) sendLive(now time.Time) {
 				continue
 			}
 			o.gather(p, &p.live, maxLiveBytes)
+			p.hasPacket = true
 			if len(p.live) == 0 {
-				p.liveDueAt = now.Add(uplink.Hold())
+				p.liveDueAt = now.Add(uplink.Hold(p.bestTrip))
 			} else {
 				more = true
 			}

@@ -15,7 +15,10 @@ import (
 // covers needs none until somebody mentions it.
 type writerState struct {
 	id    clock.WriterID
-	isOwn bool // its changes come by [Relay.Publish]
+	index int // in shared.writers
+	// movedAt is shared.advances as of when have last rose.
+	movedAt uint64
+	isOwn   bool // its changes come by [Relay.Publish]
 	// have is the store's clock for the writer. Invariant: at least the cut.
 	have          clock.Seq
 	subscriptions []*subscription // at most one for each neighbour
@@ -30,6 +33,8 @@ type writerState struct {
 	unsendable unsendable
 	// Changes up to lostUpTo were streamed on a link that fell before they had arrived. See [server.frameBytes].
 	lostUpTo clock.Seq
+	// Changes up to hurryUpTo do not wait for company.
+	hurryUpTo clock.Seq
 
 	reception
 }
@@ -68,6 +73,8 @@ type peer struct {
 	depot   string
 	epoch   epoch.ID
 	heardAt time.Time
+	// subscriptions is by their writers' indexes. It may be short, and have gaps.
+	subscriptions []*subscription
 
 	// Its reports.
 	theirNames []*subscription // by the numbers that it uses
@@ -87,6 +94,7 @@ type peer struct {
 	owesEcho     bool
 	toldAdvances uint64
 	clockDueAt   time.Time
+	hasPacket    bool // something else leaves on the link in this tick
 
 	// The receiving half's.
 	decoder      codec.Decoder
@@ -109,7 +117,7 @@ func newPeer(link host.Link, depot string) *peer {
 func (c *shared) writer(id clock.WriterID) *writerState {
 	w := c.byWriter[id]
 	if w == nil {
-		w = &writerState{id: id, have: c.cut[id]}
+		w = &writerState{id: id, index: len(c.writers), have: c.cut[id]}
 		c.writers = append(c.writers, w)
 		c.byWriter[id] = w
 	}
@@ -118,14 +126,19 @@ func (c *shared) writer(id clock.WriterID) *writerState {
 
 // on returns the writer's subscription on a link, which it makes if need be.
 func (w *writerState) on(p *peer) *subscription {
-	for _, s := range w.subscriptions {
-		if s.peer == p {
-			return s
-		}
+	if w.index < len(p.subscriptions) && p.subscriptions[w.index] != nil {
+		return p.subscriptions[w.index]
 	}
 	s := &subscription{peer: p, writer: w}
 	w.subscriptions = append(w.subscriptions, s)
+	s.index()
 	return s
+}
+
+func (s *subscription) index() {
+	p, i := s.peer, s.writer.index
+	p.subscriptions = append(p.subscriptions, make([]*subscription, max(0, i+1-len(p.subscriptions)))...)
+	p.subscriptions[i] = s
 }
 
 // position is the last of the writer's changes that a neighbour on this epoch is known to hold.
@@ -148,6 +161,7 @@ func (c *shared) advance(w *writerState, to clock.Seq) {
 	}
 	w.have = to
 	c.advances++
+	w.movedAt = c.advances
 	c.wakeSubscribers(w)
 }
 
@@ -184,7 +198,7 @@ func (c *shared) retireIdleWriters() {
 		return s.state != unsubscribed || s.isNamed || s.isPending || s.number != 0
 	}
 	c.writers = slices.DeleteFunc(c.writers, func(w *writerState) bool {
-		if w.have > c.cut[w.id] || w.isBehind || len(w.runs) > 0 {
+		if w.have > c.cut[w.id] || w.isBehind || w.awaitsOffer || len(w.runs) > 0 {
 			return false
 		}
 		w.becomeIdle()
@@ -194,4 +208,13 @@ func (c *shared) retireIdleWriters() {
 		delete(c.byWriter, w.id)
 		return true
 	})
+	for _, p := range c.peers {
+		p.subscriptions = nil
+	}
+	for i, w := range c.writers {
+		w.index = i
+		for _, s := range w.subscriptions {
+			s.index()
+		}
+	}
 }

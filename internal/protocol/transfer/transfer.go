@@ -65,6 +65,7 @@ type Transfer struct {
 	blockBytes int
 	protocols  map[host.Topic]Protocol
 	links      []*link
+	byID       map[host.Link]*link
 	sets       map[setKey]*Set
 	traffic    map[host.Topic]*Traffic
 
@@ -101,6 +102,7 @@ func New(h host.Host, cfg Config) *Transfer {
 		host:       h,
 		blockBytes: min(cmp.Or(cfg.BlockBytes, blockBytesFor(cfg.UplinkBytesPerSec)), maxBlockBytes),
 		protocols:  map[host.Topic]Protocol{},
+		byID:       map[host.Link]*link{},
 		sets:       map[setKey]*Set{},
 		traffic:    map[host.Topic]*Traffic{},
 		tickedAt:   h.Now(),
@@ -120,7 +122,8 @@ func (t *Transfer) BlockBytes() int { return t.blockBytes }
 // AddLink starts using a link to the named depot. Adding it again does nothing.
 func (t *Transfer) AddLink(id host.Link, depot string) {
 	if t.link(id) == nil {
-		t.links = append(t.links, newLink(id, depot, t.blockBytes))
+		t.byID[id] = newLink(id, depot, t.blockBytes)
+		t.links = append(t.links, t.byID[id])
 	}
 }
 
@@ -130,6 +133,7 @@ func (t *Transfer) DropLink(id host.Link) {
 	if l == nil {
 		return
 	}
+	delete(t.byID, id)
 	t.links = slices.DeleteFunc(t.links, func(other *link) bool { return other == l })
 	t.endFlights(func(f *flight) bool { return f.link == l })
 	for len(l.requests) > 0 {
@@ -246,14 +250,7 @@ func (t *Transfer) IsStalled(id host.Link, timeout time.Duration) bool {
 	return l != nil && len(l.requests) > 0 && t.host.Now().Sub(l.heardAt) > timeout+4*t.took
 }
 
-func (t *Transfer) link(id host.Link) *link {
-	for _, l := range t.links {
-		if l.id == id {
-			return l
-		}
-	}
-	return nil
-}
+func (t *Transfer) link(id host.Link) *link { return t.byID[id] }
 
 // flush sends a link's control messages. News of single pieces alone is not worth
 // a packet each time, so it waits for other messages unless force is set.

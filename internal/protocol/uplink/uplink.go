@@ -21,11 +21,14 @@ const (
 	// burst is how much unused time bulk data may make up for.
 	burst = 60 * time.Millisecond
 
-	// maxHold is the longest that live changes wait for company. It is reached when
+	// maxHold is the longest that live changes wait for company on a short path. It is reached when
 	// they would fill heavyShare of the uplink, at bytesPerChange each. See journal 32.
 	maxHold        = 200 * time.Millisecond
 	heavyShare     = 0.1
 	bytesPerChange = 10
+	// From modestChangesPerSec on they wait for holdTrips round trips, up to longPathHold. That is
+	// half the time between heartbeats, so every other frame shares a packet with one. See journal 202.
+	modestChangesPerSec, holdTrips, longPathHold = 400, 3, 250 * time.Millisecond
 	// typicalCapacity, 15 Mbit/s, stands in for an uplink that is not known. It
 	// also caps a faster one when batching, which saves CPU as well as bytes.
 	typicalCapacity = 15e6 / 8
@@ -92,9 +95,14 @@ func (u *Uplink) KnownBytesPerSec() float64 { return u.capacity }
 // Hold is the time between live frames on a link. A frame costs a hundred bytes
 // and more before its first change, and a system call at each end. The square root
 // shares a rise in traffic evenly between more frames and fuller ones.
-func (u *Uplink) Hold() time.Duration {
+//
+// A long path is held for longer, even at a modest rate. It is likely to be paid for by the byte, most
+// of which would be headers, and nobody who uses it counts on milliseconds.
+func (u *Uplink) Hold(roundTrip time.Duration) time.Duration {
 	heavy := heavyShare * min(u.BytesPerSec(), typicalCapacity) / bytesPerChange
-	return time.Duration(float64(maxHold) * math.Sqrt(min(1, u.changes.PerSec/heavy)))
+	forLoad := float64(maxHold) * math.Sqrt(min(1, u.changes.PerSec/heavy))
+	forBill := float64(min(holdTrips*roundTrip, longPathHold)) * min(1, u.changes.PerSec/modestChangesPerSec)
+	return time.Duration(max(forLoad, forBill))
 }
 
 // Price is the delay that neighbours should accept to spare this node.
