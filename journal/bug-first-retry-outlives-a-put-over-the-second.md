@@ -1,6 +1,6 @@
 # A value that was retried twice shows again, if the document in which a client removed it loses
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -14,12 +14,13 @@ A retried an entry, into a document that lost to B's claim. It retried it again,
 
 ## The cause
 
-The put removed only the second retry, in B's creation. That creation has lost, and the put is listed with it, so the removal is not carried over to the first retry. This is read from the shrunk history, and was not followed through the code.
+The second retry had taken the first one's copy over, so the put had no cause to name that. It left a farewell to the original, but that spares the copies of a lost claim, which may be listed and retried again afterwards.
+When the second retry fell with B's claim, the first one's copy was free again.
 
-## What is left to try
+## The fix
 
-It must first be decided whether a put that is itself listed as lost should still remove anything. If not, the promise and `lab/model` need that exception.
+The model was right: a removal is listed nowhere, so it must hold. [The same rule](bug-removed-value-comes-back-with-its-retry.md) mends this too. The put names the copies that it holds, so a retry that is made later still shows.
 
 ## The test
 
-`lab/bugs/testdata/first-retry-outlives-a-put-over-the-second` is expected to fail.
+`TestTalesThatOnceFailed` in `lab/sim`, with the tale `first-retry-outlives-a-put-over-the-second`.

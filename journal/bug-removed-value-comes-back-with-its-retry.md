@@ -1,6 +1,6 @@
 # A value that a client has removed comes back, if another depot had retried it and the original then loses
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -16,10 +16,13 @@ B's batch set a field, and lost a claim to D. C saw that and retried the entry. 
 
 A's removal names the original alone in its causal context, although A held the retry too. That takes the retry only for as long as the original stands.
 
-## What is left to try
+## The fix
 
-Nothing has been tried. A write could name the copies that it holds of each value that it replaces. That changes what a write stores, so it belongs to format 9.
+In format 9, a write that removes or sets a value also names each copy of it that its depot holds and does not count: one whose retry waits, has fallen, or was taken over by a later retry (`takeLeaveOfUnshown` in `crdt/farewell.go`).
+It uses the farewell that already took a copy's original, so reading and folding are unchanged. A document with no retries pays nothing.
+
+The same history with an increment in place of the value failed too, and still did after the first fix. Increments have no names, so the write takes the copy's running total, if all that this copied is in force in the document.
 
 ## The test
 
-`lab/bugs/testdata/removed-value-comes-back-with-its-retry` is expected to fail.
+`TestTalesThatOnceFailed` in `lab/sim`, with the tales `removed-value-comes-back-with-its-retry`, `removed-object-comes-back-with-its-retry` and `removed-increment-comes-back-with-its-retry`.

@@ -13,7 +13,10 @@ import (
 // It takes the original if that lands after all, and it takes the twins even in a ring.
 // A write that sets the field leaves one only while the original may land, and that takes nothing else: a ring may pass through it.
 //
-// A farewell is a Removal that lies in the [txnGroup] of the original's change, and names that.
+// The writer may also hold copies that do not count for now: their retry waits or has fallen, or a later one has taken them over.
+// A verdict may put one of those in the place of the value that it saw, so each gets a farewell too.
+//
+// A farewell is a Removal that lies in the [txnGroup] of the change that wrote the value, and names that.
 // Increments have no names, so theirs is a Taken where they lie. It repeats the retry's own, which goes if that falls.
 
 // farewell is the detail of such a Removal.
@@ -60,16 +63,75 @@ func (ed *editor) takeLeave() {
 				}
 			}
 		}
+		if !c.carries() && !ed.retrying && s.outlook.Format() != epoch.Format8 {
+			ed.takeLeaveOfUnshown(c, written, taken)
+		}
 		if !c.isField() || !c.carries() || !s.isInDocument(c) || s.removedOriginals[originOf(&c.note)] == removed || c.origin.Seq == 0 {
 			continue
 		}
 		removes, sets := whatBecomesOf(c.path, written)
 		if removes || ended[c.by.into] || sets && !ed.retrying && s.isInSight(c) && s.originalMayLand(c) {
-			detail := farewell{into: c.by.into, sets: sets}
-			ed.emit(Entry{Incarnation: txnGroup(c.origin), Path: c.path, Kind: Removal, Tag: uint64(ed.by.Seq), Time: ed.by.Time, CausalContext: []clock.Dot{c.origin}, Value: detail.encode()})
+			ed.bidFarewell(originOf(&c.note), farewell{into: c.by.into, sets: sets})
 		}
 	}
 	ed.emitTaken(taken)
+}
+
+// takeLeaveOfUnshown does so for a copy that does not count for now.
+func (ed *editor) takeLeaveOfUnshown(c *copied, written map[Path]Kind, taken takings) {
+	s := ed.found
+	removes, sets := whatBecomesOf(c.path, written)
+	if !removes && !sets || c.at < 0 || !s.Exists() {
+		return
+	}
+	if into, shows := s.showsInPlaceOf(c); shows {
+		ed.bidFarewell(original{c.by.dot, c.path}, farewell{into: into, sets: sets})
+	} else if c.form == formCount && !c.by.stands && s.countsOriginalsOf(c) {
+		taken.add(fieldID{c.by.into, c.path}, sighting{}, sighting{open: []reading{readingOf(&s.entries[c.at])}})
+	}
+}
+
+// countsOriginalsOf reports whether all the increments that were copied are in force in the document.
+func (s *State) countsOriginalsOf(c *copied) bool {
+	return !slices.ContainsFunc(c.increments, func(pc parcel) bool {
+		if !pc.isOfATotal() || !s.isRoot(pc.lay) {
+			return true
+		}
+		i, found := s.slot(totalOf(&Entry{Incarnation: pc.lay, Path: c.path}, pc.upto.open[0]))
+		return !found || !s.isLive(i) || total(&s.entries[i]).count < pc.upto.open[0].count
+	})
+}
+
+func (ed *editor) bidFarewell(to original, detail farewell) {
+	ed.emit(Entry{Incarnation: txnGroup(to.change), Path: to.path, Kind: Removal, Tag: uint64(ed.by.Seq), Time: ed.by.Time, CausalContext: []clock.Dot{to.change}, Value: detail.encode()})
+}
+
+// showsInPlaceOf reports whether the document has the original, or a twin, of a copied value that does not count for now, and in which incarnation.
+func (s *State) showsInPlaceOf(c *copied) (into clock.Dot, shows bool) {
+	if !c.isField() {
+		return into, false
+	}
+	for _, e := range s.cellsAt(c.path) {
+		if e.Kind.class() != Value {
+			continue
+		}
+		// A retry copies the objects around its values, whoever wrote those.
+		if twin := s.copies.of(e.Entry); e.Dot() == c.origin || twin != nil && twin.origin == c.origin || e.Kind == Object && c.form == formObject && s.showsACopyWithin(c) {
+			return e.Incarnation, true
+		}
+	}
+	return into, false
+}
+
+// showsACopyWithin is [State.showsInPlaceOf] for any member that the retry of a copied object wrote.
+func (s *State) showsACopyWithin(object *copied) bool {
+	return slices.ContainsFunc(object.by.notes, func(n note) bool {
+		if n.form == formCount || n.path == object.path || !n.path.within(object.path) || object.path.toward(n.path) != n.path {
+			return false
+		}
+		_, shows := s.showsInPlaceOf(s.copies.byPlace[copyPlace{retry: object.by.dot, path: n.path}])
+		return shows
+	})
 }
 
 // mayFallFromTheDocument reports whether a retry wrote to the document, and may yet fall. Format 8 makes no allowance for that but in values.
