@@ -1,6 +1,6 @@
 # An epoch can take an `expired` entry out of the quarantine, or add one, when the deadline that it went by was another creation's
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -21,12 +21,14 @@ A creation that a write has cleared away goes by the latest deadline of the docu
 | 5112 | Another creation's deadline, overruled, so all is listed | Its own, so its value is due |
 | 4167 | Another creation's deadline, which takes its values | Its own, contested, so all is listed |
 
-`State.expire` records a contest, and copies such a deadline, only when it gets as far as its loop. In 5112 a transaction was waiting, so it returned at once. Why 4167 kept no copy is not known.
+`State.expire` records a contest, and copies such a deadline, only when it gets as far as its loop. In 5112 a transaction was waiting, so it returned at once.
+In 4167 the other creation was made after the cleared one's own deadline, and counted as merged with it only because an epoch held both and no clearing. Once the fold held the clearing, nothing said so.
 
-## What is left to try
+## The fix
 
-Nothing has been tried. The fold could keep the deadline of every cleared creation, whether or not it ends any. That changes hashes, so it belongs to format 9.
+In format 9, a fold that ends nothing because something waits now does what one does that is too soon: it records each contest, and copies each deadline that it would drop (`leaveTheCleared`).
+It also copies the deadline of a creation that was a companion only by the parent epoch's word (`expiryToInherit`). Other companions' deadlines are not copied, since those must stop counting if the companion is deleted alone.
 
 ## The test
 
-`lab/bugs/testdata/fold-changes-a-cleared-creations-deadline` is expected to fail.
+`TestAFoldKeepsAClearedCreationListed` in `lab/sim` is 5112, shrunk. History 4167 failed before the second change and passed after it, but has not been shrunk to a test.

@@ -38,7 +38,7 @@ func (s *State) mayBeTooSoon(at *Folding) bool {
 func (l *incarnation) mayExpire() bool { return l.fate == standing || l.cleared }
 
 // leaveTheCleared is for a fold that leaves cleared incarnations for later. One may go by an Expiry that lies in another
-// and has been replaced there, and so is about to be dropped. It gets a copy. A contest from elsewhere is recorded likewise.
+// and that it could not find after the fold. It gets a copy. A contest from elsewhere is recorded likewise.
 func (s *State) leaveTheCleared(at *Folding) {
 	ed := editor{State: s, found: s, change: new(Change), draft: new(draft)}
 	for i := range s.incarnations {
@@ -46,17 +46,31 @@ func (s *State) leaveTheCleared(at *Folding) {
 		if !l.cleared {
 			continue
 		}
-		inherits := l.expiry != nil && l.expiry.Incarnation != l.id && s.incarnation(l.expiry.Incarnation).expiry != l.expiry
-		if inherits {
-			ed.out = append(ed.out, s.inheritedBy(l, at))
+		inherited := s.expiryToInherit(l, at)
+		if inherited != nil {
+			ed.out = append(ed.out, s.inheritedBy(l, inherited, at))
 		}
-		if inherits && l.over.contested || s.isContestedByAnother(l) { // the copy may take a rival's slot
+		if inherited != nil && l.over.contested || s.isContestedByAnother(l) { // the copy may take a rival's slot
 			ed.recordContest(l)
 		}
 	}
 	if len(ed.out) > 0 {
 		s.weigh(Join(nil, s.entries, Squash(ed.out)), at, at.present())
 	}
+}
+
+// expiryToInherit is that Expiry, or nil. Either it has been replaced where it lies, and is about to be dropped.
+// Or it is a companion's, and only the parent epoch says that the two had merged: see [State.hadMerged].
+func (s *State) expiryToInherit(l *incarnation, at *Folding) *Entry {
+	if by := l.over.setBy; by != l.expiry && !l.over.overruled && at.NewFormat != epoch.Format8 {
+		if other := s.incarnation(by.Incarnation); !other.cleared && other.created != nil && other.created.Time >= endOfLife(l.expiry) {
+			return by
+		}
+	}
+	if l.expiry != nil && l.expiry.Incarnation != l.id && s.incarnation(l.expiry.Incarnation).expiry != l.expiry {
+		return l.expiry
+	}
+	return nil
 }
 
 // governsACleared reports whether some cleared incarnation goes by an Expiry, or by one that it has displaced.
