@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 )
@@ -39,6 +40,27 @@ func TestADiscardOutlastsAPowerCut(t *testing.T) {
 		if left := a.listed(); len(left) != want {
 			t.Fatalf("the list has %d values, want %d", len(left), want)
 		}
+	}
+}
+
+// Damage may take the change that names a segment, while both are on one disk. The test removes the name itself.
+func TestAnUnsharedSegmentOutlivesItsName(t *testing.T) {
+	a := newSwarm(t, "a", "b", "c")[0]
+	a.world.Isolate(a.node)
+	a.supersede(backlog(20))
+	must(t, a.store.DeleteSystem([]string{crdt.SystemPrefix + "aside/superseded/a"}))
+	a.world.Run(5 * time.Second)
+	a.node.Crash()
+	a.start()
+	a.world.Heal()
+	awaitCurrent(a)
+	a.world.Run(time.Minute)
+	a.awaitKept(time.Minute)
+	if left := a.listed(); len(left) != 20 {
+		t.Errorf("the list has %d values, want 20", len(left))
+	}
+	if files := strings.Join(a.disk.Files(), " "); strings.Contains(files, ".pin") {
+		t.Errorf("a pin is left though the list has been copied: %s", files)
 	}
 }
 

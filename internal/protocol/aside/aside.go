@@ -157,7 +157,7 @@ func (a *Aside) Superseded() List { return List{api.ReasonSuperseded, a.name} }
 // It is called off the loop.
 func (a *Aside) Add(l List, values []segment.Value) error { return a.add(l, values, waiting) }
 
-// AddUnshared is [Aside.Add] for values that have never left this disk, and that the caller lets go at once.
+// AddUnshared is [Aside.Add] for superseded values that have never left this disk, and that the caller lets go at once.
 // They count as unshared until another depot has them.
 func (a *Aside) AddUnshared(l List, values []segment.Value) error { return a.add(l, values, unshared) }
 
@@ -173,6 +173,8 @@ func (a *Aside) add(l List, values []segment.Value, st stage) error {
 		}
 		if st == waiting {
 			a.awaited.Store(e.id, l)
+		} else if err := a.folder.Pin(e.id); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -181,18 +183,24 @@ func (a *Aside) add(l List, values []segment.Value, st stage) error {
 // write stores a new segment, which the caller must then name.
 func (a *Aside) write(l List, c segment.Content, st stage) (e entry, err error) {
 	c.Owner, c.Salt = l.Owner, a.salt.Add(1)
-	e = entry{stage: st, values: len(c.Values), born: unborn}
+	e = entryFor(c, st)
+	s, err := a.folder.Put(c.Encode(), true)
+	if err == nil {
+		e.id = s.ID
+	}
+	return e, err
+}
+
+// entryFor leaves out the id.
+func entryFor(c segment.Content, st stage) entry {
+	e := entry{stage: st, values: len(c.Values), born: unborn}
 	for i := range c.Values {
 		e.hours = max(e.hours, segment.Hours(c.Values[i].Keep))
 	}
 	for _, t := range c.Tombstones {
 		e.hours = max(e.hours, segment.Hours(t.Keep))
 	}
-	s, err := a.folder.Put(c.Encode(), true)
-	if err == nil {
-		e.id = s.ID
-	}
-	return e, err
+	return e
 }
 
 // holding starts a change after which this node is among a list's holders.

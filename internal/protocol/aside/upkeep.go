@@ -72,6 +72,7 @@ func (a *Aside) tendFolder(current bool) {
 		}, nil)
 	}
 	if current {
+		a.tendPins()
 		a.sweep(all)
 	}
 	if former := *a.formerName.Load(); former != "" && former != a.name {
@@ -81,6 +82,7 @@ func (a *Aside) tendFolder(current bool) {
 
 // sweep deletes the files that the catalog has not named for a while. A file's name always reaches a node before the
 // file does, or is written by the node that makes it. So one that a current node finds unnamed has been let go, however old the disk is.
+// The exception is a name that damage has taken: see [Aside.tendPins].
 func (a *Aside) sweep(all []segment.ID) {
 	now := a.host.Now()
 	if version := a.version(); version != a.namedAsOf || len(all) == 0 {
@@ -93,6 +95,11 @@ func (a *Aside) sweep(all []segment.ID) {
 		for _, d := range a.duties {
 			for _, e := range d.segments {
 				delete(since, e.id)
+			}
+		}
+		for _, id := range a.folder.Pinned() {
+			if a.has(id) {
+				delete(since, id)
 			}
 		}
 		a.unnamedSince, a.namedAsOf = since, version

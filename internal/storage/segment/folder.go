@@ -21,6 +21,8 @@ const (
 	mirrorSuffix = ".mirror"
 	// A file with busySuffix is there while a segment's files are made or removed, so a crash that leaves one of two is not taken for damage.
 	busySuffix = ".busy"
+	// A file with pinSuffix says that a segment's values may be nowhere else: see [Folder.Pin].
+	pinSuffix = ".pin"
 )
 
 func fileOf(id ID) string { return Dir + "/" + id.String() }
@@ -40,15 +42,16 @@ type Folder struct {
 	sound map[ID]*Segment
 	// doubted are to be checked: a read has failed, or a file is missing or bad.
 	doubted map[ID]bool
+	pinned  map[ID]bool
 	damage  error // the last that was found
 }
 
 // Open reads every segment. Those of the owner are kept in two files, and are indexed by key.
 // It fails only if one has a version that this build does not know, or the folder cannot be listed.
 func Open(disk vfs.FS, owner string) (*Folder, error) {
-	f := &Folder{fs: disk, owner: owner, sound: map[ID]*Segment{}, doubted: map[ID]bool{}}
+	f := &Folder{fs: disk, owner: owner, sound: map[ID]*Segment{}, doubted: map[ID]bool{}, pinned: map[ID]bool{}}
 	f.Last, _ = LoadOwner(disk) // it only tells a depot that has been renamed of its old list, which stays listed under that name
-	ids, err := list(disk)
+	ids, err := f.list()
 	for _, id := range ids {
 		if _, err := f.load(id); errors.Is(err, vfs.ErrVersion) {
 			return nil, fmt.Errorf("open %s: %w", fileOf(id), err)
@@ -57,8 +60,9 @@ func Open(disk vfs.FS, owner string) (*Folder, error) {
 	return f, err
 }
 
-func list(disk vfs.FS) (ids []ID, err error) {
-	names, err := disk.List(Dir)
+// list finds the segments on the disk, and notes their pins.
+func (f *Folder) list() (ids []ID, err error) {
+	names, err := f.fs.List(Dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -66,6 +70,9 @@ func list(disk vfs.FS) (ids []ID, err error) {
 		stem, _, _ := strings.Cut(name, ".")
 		if id, ok := ParseID(stem); ok {
 			ids = append(ids, id)
+			if strings.HasSuffix(name, pinSuffix) {
+				f.pinned[id] = true
+			}
 		}
 	}
 	return slices.Compact(ids), err
@@ -263,15 +270,48 @@ func (f *Folder) Put(blob []byte, mirrored bool) (*Segment, error) {
 	return s, nil
 }
 
-func (f *Folder) whileBusy(id ID, change func() error) error {
+// Pin notes, durably, that a segment's values are on no other disk. The note is an empty file, so no bad sector can take it.
+func (f *Folder) Pin(id ID) error {
+	if err := f.createEmpty(fileOf(id) + pinSuffix); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.pinned[id] = true
+	return nil
+}
+
+// Unpin undoes that.
+func (f *Folder) Unpin(id ID) error {
+	if err := errors.Join(vfs.Discard(f.fs, fileOf(id)+pinSuffix), f.fs.SyncDir(Dir)); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.pinned, id)
+	return nil
+}
+
+// Pinned returns those segments, in order.
+func (f *Folder) Pinned() []ID {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(f.pinned), ID.Compare)
+}
+
+func (f *Folder) createEmpty(name string) error {
 	if err := f.fs.MkdirAll(Dir); err != nil {
 		return err
 	}
-	busy, err := f.fs.Create(fileOf(id) + busySuffix)
+	file, err := f.fs.Create(name)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(busy.Close(), f.fs.SyncDir(Dir)); err != nil {
+	return errors.Join(file.Close(), f.fs.SyncDir(Dir))
+}
+
+func (f *Folder) whileBusy(id ID, change func() error) error {
+	if err := f.createEmpty(fileOf(id) + busySuffix); err != nil {
 		return err
 	}
 	if err := change(); err != nil {
@@ -284,9 +324,10 @@ func (f *Folder) whileBusy(id ID, change func() error) error {
 func (f *Folder) Remove(id ID) error {
 	f.mu.Lock()
 	f.set(id, nil, true)
+	delete(f.pinned, id)
 	f.mu.Unlock()
 	err := f.whileBusy(id, func() (err error) {
-		for _, suffix := range []string{"", ".tmp", mirrorSuffix, mirrorSuffix + ".tmp"} {
+		for _, suffix := range []string{pinSuffix, "", ".tmp", mirrorSuffix, mirrorSuffix + ".tmp"} {
 			err = errors.Join(err, vfs.Discard(f.fs, fileOf(id)+suffix))
 		}
 		return errors.Join(err, f.fs.SyncDir(Dir))
