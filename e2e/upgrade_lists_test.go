@@ -270,3 +270,15 @@ func TestListsOutliveAMistakenReturnToTheReleaseBefore(t *testing.T) {
 	l.restartAs(all[0], next)
 	l.expect("after the upgrade", all...)
 }
+
+func TestABackupHasAnOldDepotsListThatWasNeverCopied(t *testing.T) {
+	ctx, next := prepare(t)
+	l := ledger{newFleetOf(ctx, t, buildPreviousRelease(ctx, t), 3), map[*swarm.Node]map[string]string{}}
+	all := l.Nodes()
+	l.restartAs(all[0], next)
+	l.restartAs(all[2], next)
+	l.must(swarm.Converge(ctx, all))
+	l.lose("box", 3, all[1])
+	l.expect("before the backup", all[1])
+	l.expectInBackup(all[0], next)
+}

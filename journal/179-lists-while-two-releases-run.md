@@ -40,4 +40,4 @@ After each step every depot must list exactly what the test's own record has. [O
 ## A backup that was short without saying so
 
 The upgrade test failed once on a busy machine: an upgraded depot's backup had 596 of an old depot's 646 values. The old release tells the swarm how far its list goes only once it has copied that much, which it may be unable to do half way through an upgrade. The backup took the carried segments for the whole list.
-Those 50 were still conflicts in the backup's documents, but sifted values would not have been. A backup now asks every old depot that is in touch for its list. One whose first values have never been copied has no edition to ask for, and is still missed.
+Those 50 were still conflicts in the backup's documents, but sifted values would not have been. A backup now asks every old depot that is in touch for its list. One whose first values have never been copied has no edition, so it is asked for its own list.

@@ -2,12 +2,10 @@
 
 **Status:** a record. Each row should become a bug with a reproduction, or be retired.
 
-**Summary:** these were seen once, or found by reading, while format 9 was opened. None is known to have lost a value. The first two could.
+**Summary:** these were seen once, or found by reading, while format 9 was opened. None is known to have lost a value. Two that could [have been mended](225-the-last-wrong-answers.md).
 
 | Lead | How it was met | What to try |
 |---|---|---|
-| A segment of values that no other depot has is swept, if damage takes its entry in the catalog first | By reading `AddUnshared`, after the like fault with drafts ([177](177-what-9600-histories-found.md)) | Damage the catalog's change in the simulator, straight after a sift. No sift listed a value in 400 histories, so that path is hardly played |
-| A backup misses an old depot's list, if that has never been copied | By reading ([179](179-lists-while-two-releases-run.md)) | Ask the owner with no edition |
 | A suspension was gone after an epoch, so one restart stalled compaction | One of 35 rounds on real nodes ([182](182-hand-ins-and-seats-on-real-nodes.md)) | See whether the epoch drops the mark, in which case `members can-restart` can pass wrongly |
 | A depot of `450e2491` has no lapsed list, and asking for it gets 503 "try again" | The check from outside, half way through an upgrade (P17, P84) | Answer with an empty list, or say why there is none |
 | Retries between two depots of `450e2491` got 503 during an upgrade | The same run (P16, P42) | Run the old release alone, to see whose fault it is |

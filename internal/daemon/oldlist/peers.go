@@ -219,15 +219,21 @@ func (p *Peers) Backup(ctx context.Context, owner string, short bool, write func
 		for _, had := range carried {
 			editions = append(editions, edition{had, owner, []string{owner}})
 		}
+		if len(editions) == 0 { // the swarm has never been told of one. Without an id, a request is for the depot's own list
+			editions = []edition{{owner: owner, holders: []string{owner}}}
+		}
 	}
 	for _, e := range editions {
-		save := func(saved part) error { return write(backup.ListPart{Owner: owner, Body: pack(saved)}) }
-		whole, err := p.readAll(ctx, e, func(values []value) error { return save(part{ID: e.ID, Values: values}) })
+		save := func(saved part) error {
+			saved.ID = cmp.Or(e.ID, "uncopied-"+owner)
+			return write(backup.ListPart{Owner: owner, Body: pack(saved)})
+		}
+		whole, err := p.readAll(ctx, e, func(values []value) error { return save(part{Values: values}) })
 		if errors.Is(err, errNoCopy) {
 			lacks = lacks || short
 		} else if err != nil {
 			return err
-		} else if err := save(part{ID: e.ID, Progress: &whole}); err != nil {
+		} else if err := save(part{Progress: &whole}); err != nil {
 			return err
 		}
 	}
