@@ -14,6 +14,10 @@ Its backup reads the same copies. [Journal 179](179-lists-while-two-releases-run
 ## What would remove it
 
 An upgraded owner could raise its edition's serial number in the settings once its list changes. Old keepers' copies would then be short, and be refused. But those depots would raise alarms of a lost copy, and fetch the list again at each change. That was not tried.
+
+It could instead announce a second edition that only it keeps. The old release would then have no whole copy, and refuse the list while the owner is away. That was written and taken out: an old depot must be able to list and settle an absent, upgraded depot's values, as `TestListsAreWholeAtEveryDepotThroughAnUpgrade` requires.
+
+So a fix needs two parts. Each value that is settled must be posted as a notice, which the old release already leaves out. And the second edition must be announced only when notices cannot tell the change: values were added, or the notices are full.
 It ends when the last depot is upgraded.
 
 ## The test
