@@ -6,7 +6,6 @@
 
 | Lead | How it was met | What to try |
 |---|---|---|
-| A fold adds an empty `deleted` entry, for an orphaned creation that was retried into a claim's document, which was then deleted | 2 of 25,000 mutated tales of retries | Vary the tales of retries again, and see why only the fold finds that creation listed |
 | A suspension was gone after an epoch, so one restart stalled compaction | One of 35 rounds on real nodes ([182](182-hand-ins-and-seats-on-real-nodes.md)) | See whether the epoch drops the mark, in which case `members can-restart` can pass wrongly |
 | A depot of `450e2491` has no lapsed list, and asking for it gets 503 "try again" | The check from outside, half way through an upgrade (P17, P84) | Answer with an empty list, or say why there is none |
 | Retries between two depots of `450e2491` got 503 during an upgrade | The same run (P16, P42) | Run the old release alone, to see whose fault it is |

@@ -1,0 +1,21 @@
+# A compaction can add an empty `deleted` entry for a creation that had been retried
+
+**Status:** open
+
+**Rank:** 3, broken promise
+
+**Exposed:** It takes an empty creation that an epoch holds while it still waits, a retry of it into a claim's document, and a delete of that document. Discard the empty entry. Nothing is lost.
+
+**Found by:** 2 of 25,000 mutated tales of retries.
+
+## How it showed
+
+A had B's second creation of a key, and not the delete before it. It claimed the key, retried that creation after an epoch, heard the rest, and deleted the document. The next fold listed B's creation again, with no values.
+
+## The cause
+
+It has not been traced.
+
+## The test
+
+`lab/bugs/testdata/fold-lists-a-retried-orphans-creation` is expected to fail.
