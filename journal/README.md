@@ -371,6 +371,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [An epoch could undo an acknowledged retry, and list its entry again, if it held the discard of the creation that the entry built on](bug-epoch-undoes-a-retry-after-a-sibling-was-discarded.md) |
 | 2 | wrong answer | [An epoch undoes the retry of a conditional edit that raced a delete or a deadline](bug-epoch-undoes-the-retry-of-a-conditional-edit.md) |
 | 2 | wrong answer | [Increments that had rightly expired were listed in the quarantine](bug-expired-increments-come-back-in-the-quarantine.md) |
+| 2 | wrong answer | [A value that was retried twice shows again, if the document in which a client removed it loses](bug-first-retry-outlives-a-put-over-the-second.md) |
+| 2 | wrong answer | [An epoch can take an `expired` entry out of the quarantine, or add one, when the deadline that it went by was another creation's](bug-fold-changes-a-cleared-creations-deadline.md) |
 | 2 | wrong answer | [After an epoch, a replaced set of a counter acted as a removal, or brought increments back](bug-fold-revives-a-replaced-set-of-a-counter.md) |
 | 2 | wrong answer | [An epoch brought back a counter that had been removed, after its depot's clock went back](bug-fold-undoes-a-removal-after-a-clock-went-back.md) |
 | 2 | wrong answer | [Two current depots differ in a write that one of them gave up, for as long as the swarm cannot compact](bug-given-up-write-splits-a-swarm-that-cannot-compact.md) |
@@ -388,6 +390,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A refused write that was repeated under its idempotency key could count twice, if a node was started from a copy of the failing disk](bug-refused-write-from-a-copy-counts-twice.md) |
 | 2 | wrong answer | [A retried value that a client has removed comes back if the retry falls](bug-removal-is-undone-when-its-retry-falls.md) |
 | 2 | wrong answer | [A removed counter came back for a while, if one clock was a few seconds off](bug-removed-counter-comes-back-for-a-while.md) |
+| 2 | wrong answer | [A value that a client has removed comes back, if another depot had retried it and the original then loses](bug-removed-value-comes-back-with-its-retry.md) |
 | 2 | wrong answer | [A renewal in a batch loses to a claim on the expired hold, which then loses too](bug-renewal-loses-to-a-takeover-that-loses.md) |
 | 2 | wrong answer | [A renewal in a batch lost to a claim on the expired hold, though that claim could not stand](bug-renewal-loses-to-a-takeover-that-met-a-final-claim.md) |
 | 2 | wrong answer | [Replicas with the same changes disagreed on a batch until the next epoch, if a retry reached one after the batch](bug-replicas-disagree-on-a-batch-if-a-retry-arrives-after-it.md) |
