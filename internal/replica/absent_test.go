@@ -100,6 +100,7 @@ func TestSuspendedVotersMakeNoSecondSuccessorThoughTheyAreVouchedFor(t *testing.
 }
 
 func TestAVoterOnANewDiskSaysSoUntilItsVoteCounts(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, restarted, replaced := s[0], s[2], s[3]
 	seats := func() (list []string) {
@@ -124,6 +125,7 @@ func TestAVoterOnANewDiskSaysSoUntilItsVoteCounts(t *testing.T) {
 }
 
 func TestStatusNamesTheDepotsThatHoldTheFormatBack(t *testing.T) {
+	t.Parallel()
 	list := roster.Roster{{Name: "a", Writer: 1, Format: 9}, {Name: "b", Writer: 2, Format: 8}, {Name: "c", Writer: 3, Format: 8, Removed: true}, {Name: "d"}}
 	if got := list.Lacking(9); !slices.Equal(got, []string{"b"}) {
 		t.Errorf("it names %q", got)

@@ -16,6 +16,7 @@ func (d *depot) hasAlarm(phrase string) bool {
 }
 
 func TestUnsharedWritesAreCountedAcrossRestarts(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	c := s[2]
 	c.world.Isolate(c.node)
@@ -48,6 +49,7 @@ func (d *depot) refusesWrites() bool {
 }
 
 func TestARemovedDepotRefusesWritesAndItsFolderCanBringInTheEarlierOnes(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d")
 	a, gone := s[0], s[3]
 	a.world.Isolate(gone.node)
@@ -84,6 +86,7 @@ func TestARemovedDepotRefusesWritesAndItsFolderCanBringInTheEarlierOnes(t *testi
 
 // It comes back with a renewed credential, and its writes then spread.
 func TestADepotWithARevokedCertificateGoesOnTakingWrites(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, c := s[0], s[2]
 	c.node.Crash()
@@ -97,6 +100,7 @@ func TestADepotWithARevokedCertificateGoesOnTakingWrites(t *testing.T) {
 }
 
 func TestTheAlarmAboutARevokedCertificateEndsWithItsRenewal(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d")
 	a, c, laggard := s[0], s[2], s[3]
 	c.node.Crash()
@@ -119,6 +123,7 @@ func TestTheAlarmAboutARevokedCertificateEndsWithItsRenewal(t *testing.T) {
 }
 
 func TestOnlyTheNodeWithAWrongClockRaisesTheAlarm(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	for _, skew := range []time.Duration{5 * time.Minute, -10 * 365 * 24 * time.Hour, 10 * time.Second, 0} {
 		s[2].skew = skew
@@ -132,6 +137,7 @@ func TestOnlyTheNodeWithAWrongClockRaisesTheAlarm(t *testing.T) {
 }
 
 func TestANodeSaysSinceWhenItsChangesHaveBeenUnshared(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	c := s[2]
 	c.writeBacklogAlone()
@@ -145,6 +151,7 @@ func TestANodeSaysSinceWhenItsChangesHaveBeenUnshared(t *testing.T) {
 }
 
 func TestTheLastCopyOfAnotherDepotsChangesCountsAsOnlyHere(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, b, c := s[0], s[1], s[2]
 	a.world.Isolate(a.node)
@@ -161,6 +168,7 @@ func TestTheLastCopyOfAnotherDepotsChangesCountsAsOnlyHere(t *testing.T) {
 }
 
 func TestADepotThatFollowsATicketWhichLeadsNowhereSaysSo(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b")
 	for _, d := range s {
 		d.follow = Ticket{First: 9, Nonce: 1}
@@ -182,6 +190,7 @@ func TestADepotThatFollowsATicketWhichLeadsNowhereSaysSo(t *testing.T) {
 }
 
 func TestTheOnlyDepotIsToldToDropItsPeersAndNotToRefound(t *testing.T) {
+	t.Parallel()
 	s := newlyFounded(t, "a", "gone")
 	a := s[0]
 	a.seed = s[1]
@@ -199,6 +208,7 @@ func TestTheOnlyDepotIsToldToDropItsPeersAndNotToRefound(t *testing.T) {
 }
 
 func TestEveryDepotListsTheRevokedSerialNumbers(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b")
 	for _, revoked := range [][2]string{{"b", "cd"}, {"never-started", "ab"}, {"a", "cd"}} {
 		must(t, s[0].Front().Revoke(t.Context(), revoked[0], revoked[1]))

@@ -19,6 +19,7 @@ func (d *depot) copiesOfAll(wait time.Duration) (count int) {
 }
 
 func TestADepotThatIsFetchingItsSnapshotAgainIsNoCopyOfIt(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b")
 	a, b := s[0], s[1]
 	a.writeBulk()
@@ -70,6 +71,7 @@ func (d *depot) copiesDrivenByHand() (*copies.Copies, *handDriven) {
 
 // The loop compares clocks, and a job then makes sure of the disk. A repair comes between the two.
 func TestADepotIsNoCopyOfWhatItsRepairHasJustDropped(t *testing.T) {
+	t.Parallel()
 	for _, repairs := range []bool{false, true} {
 		s := newSwarm(t, "a", "b")
 		a, b := s[0], s[1]

@@ -45,6 +45,7 @@ func (d *depot) crashAndSpoil(marker string) {
 }
 
 func TestAWriteWhoseDocumentWasDamagedIsNeverPassedOver(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "creator", "editor")
 	creator, editor := s[3], s[4]
 	world := editor.world
@@ -67,6 +68,7 @@ func TestAWriteWhoseDocumentWasDamagedIsNeverPassedOver(t *testing.T) {
 }
 
 func TestClearingALossDoesNotHideWritesThatWait(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "away", "hurt")
 	a, hurt := s[0], s[4]
 	s[3].node.Crash()
@@ -89,6 +91,7 @@ func TestClearingALossDoesNotHideWritesThatWait(t *testing.T) {
 }
 
 func TestALoneDepotMendsItsOwnSnapshot(t *testing.T) {
+	t.Parallel()
 	d := newSwarm(t, "a")[0]
 	d.sendEdit(api.Put, "manifest", bulky(""))
 	d.compactNow()

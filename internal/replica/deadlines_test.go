@@ -8,6 +8,7 @@ import (
 )
 
 func TestAnEpochSaysWhetherItHasDeadlinesToSearchFor(t *testing.T) {
+	t.Parallel()
 	a := newSwarm(t, "a")[0]
 	put := func(key string, ttl api.TTL) {
 		_, err := a.Front().Write(t.Context(), []api.Edit{{Op: api.Put, Key: key, Doc: []byte(`{}`), TTL: ttl}}, "")

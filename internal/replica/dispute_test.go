@@ -11,6 +11,7 @@ import (
 
 // A depot gives up a write that an absent one holds. The third fails before any epoch, and the absent one returns.
 func TestADepotWithAWriteThatOthersGaveUpIsStaleUntilAnEpochDecides(t *testing.T) {
+	t.Parallel()
 	// With many batches more, one mark stands for the write and for the changes after it, and the ship is sent that mark.
 	for _, lostBatches := range []int{0, 3} {
 		t.Run(fmt.Sprint(lostBatches, " batches follow"), func(t *testing.T) {

@@ -54,6 +54,7 @@ func epochsMadeByAReturn(t *testing.T, compactEvery, foldTakes time.Duration, wr
 }
 
 func TestAStormBringsOneCompactionForwardIfMuchHasChanged(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name   string
 		every  time.Duration
@@ -73,6 +74,7 @@ func TestAStormBringsOneCompactionForwardIfMuchHasChanged(t *testing.T) {
 }
 
 func TestManyUndecidedClaimsBringOneCompactionForward(t *testing.T) {
+	t.Parallel()
 	a := newSwarm(t, "a")[0]
 	a.node.Crash()
 	a.compactEvery = time.Hour

@@ -26,6 +26,7 @@ func forkFounder(s []*depot) {
 }
 
 func TestWordOfAnEpochThatNobodyHoldsIsGivenUp(t *testing.T) {
+	t.Parallel()
 	for _, refused := range []bool{false, true} {
 		s := newSwarm(t, "a", "b", "c", "d", "e")
 		founder, b, laggard := s[0], s[1], s[4]
@@ -49,6 +50,7 @@ func TestWordOfAnEpochThatNobodyHoldsIsGivenUp(t *testing.T) {
 }
 
 func TestRestartsDoNotWindTheTimerUpAgain(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	for _, d := range s {
 		d.compactEvery = time.Minute
@@ -65,6 +67,7 @@ func TestRestartsDoNotWindTheTimerUpAgain(t *testing.T) {
 }
 
 func TestASwarmRefoundedOnADiskThatNeverCaughtUpIsCurrent(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	kept, renewed := s[0], s[1]
 	for _, d := range s[2:] {
@@ -88,6 +91,7 @@ func TestASwarmRefoundedOnADiskThatNeverCaughtUpIsCurrent(t *testing.T) {
 }
 
 func TestTheAlarmAfterTooManyRemovalsDoesNotAskForTheRemoved(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d")
 	a, b := s[0], s[1]
 	must(t, a.Front().RemoveMember(t.Context(), "c", true))
@@ -100,6 +104,7 @@ func TestTheAlarmAfterTooManyRemovalsDoesNotAskForTheRemoved(t *testing.T) {
 }
 
 func TestADepotThatHasForkedCanBeLetInToExportItsWrites(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	founder := s[0]
 	forkFounder(s)

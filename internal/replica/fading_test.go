@@ -8,6 +8,7 @@ import (
 )
 
 func TestAnOutageThatEndsAsTheMajorityFadesLeavesADepotCurrent(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e", "f", "g")
 	region := s[4:]
 	d := region[0]

@@ -27,6 +27,7 @@ func (d *depot) writeNoise(changes int) {
 
 // Two depots reach the majority only through a third, whose link is thin. An outage too short to notice leaves it far behind.
 func TestDepotsBehindALaggingNeighbourAreStale(t *testing.T) {
+	t.Parallel()
 	t.Run("only the writer has the backlog", func(t *testing.T) { checkStaleBehindALaggard(t, 1) })
 	t.Run("a majority has it", func(t *testing.T) { checkStaleBehindALaggard(t, 4) })
 }
@@ -128,6 +129,7 @@ func newLaggingStar(t *testing.T, thin int) (hub *depot, spokes []*depot) {
 }
 
 func TestAHubThatWaitsForOneBacklogLeavesTheOthersFresh(t *testing.T) {
+	t.Parallel()
 	hub, spokes := newLaggingStar(t, 1)
 	if hub.synced() {
 		t.Fatal("the hub is not behind")
@@ -141,6 +143,7 @@ func TestAHubThatWaitsForOneBacklogLeavesTheOthersFresh(t *testing.T) {
 }
 
 func TestTheTimerProposesEpochsThoughAllAreStaleBehindAHub(t *testing.T) {
+	t.Parallel()
 	hub, spokes := newLaggingStar(t, 4)
 	for _, d := range append(spokes, hub) {
 		if d.state != api.StateRejoining {

@@ -45,6 +45,7 @@ func slowFoldCost(t *testing.T, slowFold, otherJobs time.Duration) (lag, commit 
 }
 
 func TestANodeWithASlowFoldFetchesTheEpochInstead(t *testing.T) {
+	t.Parallel()
 	lag, commit, fetched := slowFoldCost(t, 2*time.Minute, time.Second)
 	if lag > 5*time.Second || commit > 10*time.Second || fetched == 0 {
 		t.Errorf("writes took up to %v to show, the commit took %v, and it fetched %d bytes", lag, commit, fetched)
@@ -52,12 +53,14 @@ func TestANodeWithASlowFoldFetchesTheEpochInstead(t *testing.T) {
 }
 
 func TestTheCommitWaitsForAFoldThatIsALittleSlow(t *testing.T) {
+	t.Parallel()
 	if lag, _, fetched := slowFoldCost(t, 7*time.Second, time.Second); lag > time.Second || fetched != 0 {
 		t.Errorf("writes took up to %v to show, and it fetched %d bytes", lag, fetched)
 	}
 }
 
 func TestAFoldOfManyTransactionsDoesNotGiveWayToClients(t *testing.T) {
+	t.Parallel()
 	a := newSwarm(t, "a")[0]
 	for _, key := range []string{"k", "l"} {
 		_, err := a.Front().Write(t.Context(), []api.Edit{{Op: api.Put, Key: key, Doc: []byte(`{}`), IfAbsent: true}}, "")
@@ -68,6 +71,7 @@ func TestAFoldOfManyTransactionsDoesNotGiveWayToClients(t *testing.T) {
 }
 
 func TestADepotThatOnceFailedToStoreAProposalIsNotStuckForEver(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, b, c := s[0], s[1], s[2]
 	for i := range 2000 {

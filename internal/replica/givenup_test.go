@@ -90,6 +90,7 @@ func wantBatchOnce(s []*depot, wantListed string) {
 }
 
 func TestSoundWritesDoNotWaitForDepotsThatAreAwayWithTheLostOnes(t *testing.T) {
+	t.Parallel()
 	s := newSwarmWithDocuments(t, "a", "b", "c", "d", "hurt", "ship", "tug")
 	a, hurt, ships, world := s[0], s[4], s[5:], s[0].world
 	world.Partition([]*simnet.Node{hurt.node, ships[0].node, ships[1].node}, []*simnet.Node{a.node, s[1].node, s[2].node, s[3].node})
@@ -110,6 +111,7 @@ func TestSoundWritesDoNotWaitForDepotsThatAreAwayWithTheLostOnes(t *testing.T) {
 }
 
 func TestALostWriteThatABackupBringsBackEndsAlikeEverywhere(t *testing.T) {
+	t.Parallel()
 	// The epoch has the version that most voters hold.
 	for restored, wantListed := range map[int]string{1: lostBatch, 2: ""} {
 		s := newSwarmWithDocuments(t, "a", "b", "c")
@@ -139,6 +141,7 @@ func TestALostWriteThatABackupBringsBackEndsAlikeEverywhere(t *testing.T) {
 }
 
 func TestWritesThatTheDiskReadsAfterTheyWereGivenUpAreListed(t *testing.T) {
+	t.Parallel()
 	const writes = 100
 	s := newSwarm(t, "a", "b", "c")
 	a, d := s[0], s[2]

@@ -41,6 +41,7 @@ func (d *depot) handsIn(swarm []*depot, limit time.Duration) {
 }
 
 func TestSmallWritesLeaveADepotThatIsFetching(t *testing.T) {
+	t.Parallel()
 	swarm, ship := shipBehind(t, 2*time.Minute)
 	ship.increment("before a restart")
 	ship.restartOn(ship.disk)
@@ -73,6 +74,7 @@ func TestSmallWritesLeaveADepotThatIsFetching(t *testing.T) {
 }
 
 func TestAHandInOutlivesItsTaker(t *testing.T) {
+	t.Parallel()
 	swarm, ship := shipBehind(t, 2*time.Minute)
 	ship.world.Heal()
 	ship.increment("k")
@@ -84,6 +86,7 @@ func TestAHandInOutlivesItsTaker(t *testing.T) {
 }
 
 func TestALargeBacklogGoesEarlyOnlyIfTheFetchIsLong(t *testing.T) {
+	t.Parallel()
 	for fetchTakes, early := range map[time.Duration]bool{time.Minute: false, 4 * time.Minute: true} {
 		t.Run(fmt.Sprint(fetchTakes), func(t *testing.T) {
 			swarm, ship := shipBehind(t, fetchTakes)
@@ -104,6 +107,7 @@ func TestALargeBacklogGoesEarlyOnlyIfTheFetchIsLong(t *testing.T) {
 
 // A sift would withdraw the value before its list had been copied.
 func TestAValueThatWasHandedInIsNotSifted(t *testing.T) {
+	t.Parallel()
 	swarm, ship := shipBehind(t, time.Minute)
 	put := func(d *depot, value string) {
 		_, err := d.Front().Write(t.Context(), []api.Edit{{Op: api.Patch, Key: "crane", Doc: fmt.Appendf(nil, `{"by":"%0500s"}`, value)}}, "")
@@ -123,6 +127,7 @@ func TestAValueThatWasHandedInIsNotSifted(t *testing.T) {
 }
 
 func TestNothingIsHandedInToTheOldReleaseOrToAFork(t *testing.T) {
+	t.Parallel()
 	swarm, ship := shipBehind(t, 20*time.Second)
 	ship.node.NewestVersion = 9
 	ship.increment("k")
@@ -142,6 +147,7 @@ func TestNothingIsHandedInToTheOldReleaseOrToAFork(t *testing.T) {
 
 // All that there is takes 190 s to fetch, and is rewritten for each epoch, every 30 s.
 func TestAFetchThatNewerEpochsKeepOvertakingEnds(t *testing.T) {
+	t.Parallel()
 	for name, outages := range map[string]bool{"a steady link": false, "an outage each minute": true} {
 		t.Run(name, func(t *testing.T) {
 			swarm, ship := shipBehind(t, 190*time.Second)
@@ -165,6 +171,7 @@ func TestAFetchThatNewerEpochsKeepOvertakingEnds(t *testing.T) {
 }
 
 func TestTheTimeLeftIsRightOnAThinLink(t *testing.T) {
+	t.Parallel()
 	swarm, ship := shipBehind(t, time.Minute)
 	ship.world.Heal()
 	ship.world.Run(15 * time.Second)

@@ -9,6 +9,7 @@ import (
 
 // The paused depot begins to fetch the epoch, and has folded it by the time that its neighbours answer.
 func TestASwarmFallsQuietAfterAPauseInACompaction(t *testing.T) {
+	t.Parallel()
 	swarm := newSwarmOf(t, 5)
 	world, paused := swarm[0].world, swarm[4]
 	for round := range time.Duration(6) {

@@ -14,6 +14,7 @@ import (
 )
 
 func TestAnEmptyDiskWaitsToBeLevelWithANeighbourButNotForEveryBacklog(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, returner, empty := s[0], s[3], s[4]
 	a.world.Isolate(returner.node, empty.node)
@@ -41,6 +42,7 @@ func TestAnEmptyDiskWaitsToBeLevelWithANeighbourButNotForEveryBacklog(t *testing
 
 // Each is level with the other at once, and that says nothing of what they lack.
 func TestEmptyDisksDoNotServeForBeingLevelWithEachOther(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, full, empty := s[0], s[:3], s[3:]
 	for _, d := range empty {
@@ -81,6 +83,7 @@ func TestEmptyDisksDoNotServeForBeingLevelWithEachOther(t *testing.T) {
 }
 
 func TestAnEmptyDiskThatAnEpochOvertakesServesStaleAndKeepsItsWrites(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, returner, empty := s[0], s[3], s[4]
 	a.world.Isolate(returner.node, empty.node)
@@ -123,6 +126,7 @@ func TestAnEmptyDiskThatAnEpochOvertakesServesStaleAndKeepsItsWrites(t *testing.
 }
 
 func TestAnEmptyDiskDoesNotServeForBeingLevelOnAnEpochThatHasPassed(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, laggard, empty := s[0], s[3], s[4]
 	wipeBeside([]*depot{laggard}, empty)
@@ -185,6 +189,7 @@ func commitWithout(s []*depot, laggards ...*depot) {
 }
 
 func TestAnEmptyDiskAmongLaggardsNeverDeniesItsDepotsWrite(t *testing.T) {
+	t.Parallel()
 	// With two laggards, the empty disk would be the third of five voters.
 	for _, count := range []int{1, 2} {
 		s := newSwarm(t, "a", "b", "c", "d", "e")
@@ -210,6 +215,7 @@ func TestAnEmptyDiskAmongLaggardsNeverDeniesItsDepotsWrite(t *testing.T) {
 }
 
 func TestAWaivedEmptyDiskIsStaleAndUncountedEvenAfterARestart(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	laggards, empty := s[2:4], s[4]
 	commitWithout(s, laggards...)
@@ -238,6 +244,7 @@ func TestAWaivedEmptyDiskIsStaleAndUncountedEvenAfterARestart(t *testing.T) {
 
 // Its listing still says that it is joining, just as a waived node's does.
 func TestANodeThatStopsJustAfterCatchingUpIsNotTakenForWaived(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	empty := s[2]
 	wipeBeside(s[:2], empty)
@@ -257,6 +264,7 @@ func TestANodeThatStopsJustAfterCatchingUpIsNotTakenForWaived(t *testing.T) {
 
 // One voter of two is no majority, so here the operator must step in twice.
 func TestOneOfTwoDepotsLosesItsDisk(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b")
 	a, b := s[0], s[1]
 	b.increment("mine")
@@ -274,6 +282,7 @@ func TestOneOfTwoDepotsLosesItsDisk(t *testing.T) {
 
 // A depot that restarts alone does not list its new writer, so the roster still names the last one.
 func TestVouchingCountsThoughTheRosterHasNotHeardOfTheRestart(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, b := s[0], s[1]
 	for _, d := range s {
@@ -289,6 +298,7 @@ func TestVouchingCountsThoughTheRosterHasNotHeardOfTheRestart(t *testing.T) {
 
 // Were they made voters while they joined, the founder would be a minority for good.
 func TestEpochsDoNotMakeVotersOfThoseStillJoining(t *testing.T) {
+	t.Parallel()
 	a := newSwarm(t, "a")[0]
 	for _, name := range []string{"b", "c"} {
 		_, err := a.store.WriteSystem(roster.Member{Name: name, Writer: 7, Votes: true, Joining: true}.Introduction())
@@ -305,6 +315,7 @@ func (d *depot) levelWith(o *depot) bool { return d.store.Clock().Includes(o.sto
 
 // Each fetch takes longer than an epoch lasts, so it is never on the newest.
 func TestAnEmptyDiskServesThoughEpochsKeepOvertakingIt(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, empty := s[0], s[2]
 	empty.increment("mine")
@@ -328,6 +339,7 @@ func TestAnEmptyDiskServesThoughEpochsKeepOvertakingIt(t *testing.T) {
 
 // The returner has the newest epoch and hears a majority, but has yet to get what came after that epoch.
 func TestAnEmptyDiskThatIsLevelWithAReturnerStillWaitsForItsDepotsWrites(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, returner, empty := s[0], s[3], s[4]
 	a.world.Isolate(returner.node)

@@ -9,6 +9,7 @@ import (
 
 // The hold comes behind three photos, each of which takes about as long to cross as a node may lag.
 func TestADepotOnAThinLinkStaysStaleUntilItHasTheOldChangesThatItKnowsOf(t *testing.T) {
+	t.Parallel()
 	for _, flaps := range []bool{false, true} {
 		s := newSwarm(t, "hub", "ship")
 		hub, ship := s[0], s[1]
@@ -36,6 +37,7 @@ func TestADepotOnAThinLinkStaysStaleUntilItHasTheOldChangesThatItKnowsOf(t *test
 }
 
 func TestADepotThatRestartsBesideAThinUplinkDoesNotWaitForItsBacklog(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "ship")
 	a, ship := s[0], s[3]
 	ship.node.Path.UplinkBytesPerSec = 128_000 / 8
@@ -59,6 +61,7 @@ func TestADepotThatRestartsBesideAThinUplinkDoesNotWaitForItsBacklog(t *testing.
 }
 
 func TestADepotWhoseLinksAreAllClosedIsStaleAtOnce(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	c := s[2]
 	s[0].node.Kill()

@@ -35,6 +35,7 @@ func (d *depot) putFor(key, doc string, ttl api.TTL, ifAbsent bool) error {
 }
 
 func TestAValueThatLapsesWhileItsDepotIsAwayIsOnFourDisks(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e", "f")
 	away, rest := s[5], s[:5]
 	away.world.Run(10 * time.Second)
@@ -50,6 +51,7 @@ func TestAValueThatLapsesWhileItsDepotIsAwayIsOnFourDisks(t *testing.T) {
 
 // The others take so long to fold that they fetch the epoch.
 func TestWhatLapsesOutlastsTheOnlyDepotThatFoldedIt(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	only, rest := s[1], slices.Delete(slices.Clone(s), 1, 2)
 	only.world.Run(10 * time.Second)
@@ -77,6 +79,7 @@ func TestWhatLapsesOutlastsTheOnlyDepotThatFoldedIt(t *testing.T) {
 }
 
 func TestASmallClockErrorLosesNoPass(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, c := s[0], s[2]
 	c.skew = -900 * time.Millisecond // too little to be corrected
@@ -89,6 +92,7 @@ func TestASmallClockErrorLosesNoPass(t *testing.T) {
 
 // Two of five depots are an hour fast, and two right ones lose their links. Another client tries for a hold that has half an hour to live.
 func TestTwoFastClocksOfFiveLoseNoHold(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, c := s[0], s[2]
 	s[3].skew, s[4].skew = time.Hour, time.Hour

@@ -17,6 +17,7 @@ func (d *depot) patch(key, body string) error {
 
 // Every entry spells out its path, so many fields under one long name cost far more than their JSON.
 func TestLimitsApplyToWhatWritesMakeOfADocument(t *testing.T) {
+	t.Parallel()
 	a := newSwarm(t, "a")[0]
 	wide := func(n int) string {
 		var members []string
@@ -32,6 +33,7 @@ func TestLimitsApplyToWhatWritesMakeOfADocument(t *testing.T) {
 }
 
 func TestALongNameOverManyFieldsIsRefused(t *testing.T) {
+	t.Parallel()
 	a := newSwarm(t, "a")[0]
 	beneath := func(nameBytes int) string {
 		var members []string
@@ -47,6 +49,7 @@ func TestALongNameOverManyFieldsIsRefused(t *testing.T) {
 }
 
 func TestAnEpochRaisesTheAlarmForADocumentThatNobodyReads(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, b := s[0], s[1]
 	wantAlarms := func(when string, want bool) {
@@ -84,6 +87,7 @@ func TestAnEpochRaisesTheAlarmForADocumentThatNobodyReads(t *testing.T) {
 }
 
 func TestADocumentThatAMergeTakesPastTheLimitOnlyShrinks(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b")
 	a, b := s[0], s[1]
 	large := strings.Repeat("x", 700_000)
@@ -108,6 +112,7 @@ func TestADocumentThatAMergeTakesPastTheLimitOnlyShrinks(t *testing.T) {
 }
 
 func TestTheSizeAlarmOutlastsAnEpochThatLacksItsCause(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, c := s[0], s[2]
 	large := strings.Repeat("x", 700_000)

@@ -29,6 +29,7 @@ func (d *depot) listed() []aside.Listed {
 }
 
 func TestADiscardOutlastsAPowerCut(t *testing.T) {
+	t.Parallel()
 	a := newSwarm(t, "a", "b", "c")[0]
 	a.listAndCopy()
 	a.world.Isolate(a.node)
@@ -65,6 +66,7 @@ func TestAnUnsharedSegmentOutlivesItsName(t *testing.T) {
 }
 
 func TestAKeepersRequestThatWasHeldUpRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
 	a := newSwarm(t, "a", "b")[0]
 	a.listAndCopy()
 	// This is the probe that b sent before it had the segment.
@@ -85,6 +87,7 @@ func TestAKeepersRequestThatWasHeldUpRaisesNoAlarm(t *testing.T) {
 }
 
 func TestAConfirmationOfListsDoesNotWaitForABacklog(t *testing.T) {
+	t.Parallel()
 	s := newlyFounded(t, "a", "b", "c")
 	a := s[0]
 	a.uplink = 32 << 10

@@ -48,6 +48,7 @@ func (d *depot) segmentFiles() []string {
 }
 
 func TestALongListIsCopiedAtTheSpeedOfItsLink(t *testing.T) {
+	t.Parallel()
 	for count, path := range map[int]simnet.Path{200_000: simnet.LEO, 50_000: simnet.GEO, 5_000: {UplinkBytesPerSec: 64_000 / 8}} {
 		swarm := newSwarmOf(t, 4)
 		d := swarm[3]
@@ -66,6 +67,7 @@ func TestALongListIsCopiedAtTheSpeedOfItsLink(t *testing.T) {
 }
 
 func TestAKeeperWithAnEmptyDiskNeedsNoOwner(t *testing.T) {
+	t.Parallel()
 	swarm := newSwarmOf(t, 5)
 	owner := swarm[4]
 	owner.supersede(backlog(10))
@@ -86,6 +88,7 @@ func TestAKeeperWithAnEmptyDiskNeedsNoOwner(t *testing.T) {
 
 // Every depot gets these changes, from each of 600.
 func TestWhatTheSwarmHearsOfAListIsSmall(t *testing.T) {
+	t.Parallel()
 	swarm := newSwarmOf(t, 3)
 	d := swarm[2]
 	d.supersede(backlog(1))

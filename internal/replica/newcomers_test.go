@@ -25,6 +25,7 @@ func votersAndNewcomers(t *testing.T, voters int, names ...string) []*depot {
 }
 
 func TestAMajorityOfTheVotersGoesOnWithoutLostNewcomers(t *testing.T) {
+	t.Parallel()
 	s := votersAndNewcomers(t, 3, "a", "b", "c", "d")
 	a := s[0]
 	split(s[2:]...)
@@ -47,6 +48,7 @@ func TestAMajorityOfTheVotersGoesOnWithoutLostNewcomers(t *testing.T) {
 
 // The one voter that links the two sides has forgotten the epoch that seated the newcomers.
 func TestVotersThatMayHaveMissedAnEpochGoOnCountingNewcomers(t *testing.T) {
+	t.Parallel()
 	s := votersAndNewcomers(t, 3, "a", "b", "c", "d", "e", "f", "g")
 	a, b, c := s[0], s[1], s[2]
 	old := a.disk.Clone()
@@ -66,6 +68,7 @@ func TestVotersThatMayHaveMissedAnEpochGoOnCountingNewcomers(t *testing.T) {
 
 // From inside, this is the case above.
 func TestARestartedVoterAndMoreLostNewcomersNeedAVouch(t *testing.T) {
+	t.Parallel()
 	s := votersAndNewcomers(t, 3, "a", "b", "c", "d", "e")
 	a, b := s[0], s[1]
 	split(s[2:]...)
@@ -79,6 +82,7 @@ func TestARestartedVoterAndMoreLostNewcomersNeedAVouch(t *testing.T) {
 
 // The two that are lost could be no majority of any epoch.
 func TestARestartedVoterGoesOnWithoutOneLostNewcomer(t *testing.T) {
+	t.Parallel()
 	s := votersAndNewcomers(t, 3, "a", "b", "c", "d")
 	a, b := s[0], s[1]
 	split(s[2:]...)
@@ -90,6 +94,7 @@ func TestARestartedVoterGoesOnWithoutOneLostNewcomer(t *testing.T) {
 }
 
 func TestARestartedVoterGoesOnWithoutTwoLostNewcomersOnceTheLostVoterIsRemoved(t *testing.T) {
+	t.Parallel()
 	s := votersAndNewcomers(t, 3, "a", "b", "c", "d", "e")
 	a, b := s[0], s[1]
 	split(s[2:]...)
@@ -100,6 +105,7 @@ func TestARestartedVoterGoesOnWithoutTwoLostNewcomersOnceTheLostVoterIsRemoved(t
 }
 
 func TestANewcomerGetsNoSeatThatWouldOnlyRaiseTheQuorum(t *testing.T) {
+	t.Parallel()
 	s := votersAndNewcomers(t, 3, "a", "b", "c", "d")
 	a, away, newcomer := s[0], s[2], s[3]
 	away.node.Crash()
@@ -121,6 +127,7 @@ func TestANewcomerGetsNoSeatThatWouldOnlyRaiseTheQuorum(t *testing.T) {
 }
 
 func TestAFounderThatIsCutOffFromItsNewcomersStaysStale(t *testing.T) {
+	t.Parallel()
 	s := votersAndNewcomers(t, 1, "a", "b", "c", "d", "e")
 	split(s[:2]...)
 	if s[0].world.Run(3 * time.Minute); s[0].state != api.StateOffline {

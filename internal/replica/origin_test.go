@@ -16,6 +16,7 @@ func (d *depot) restartOnCopy(disk *memfs.FS) {
 }
 
 func TestAFounderOnACopyThatKnowsNobodyMakesNoEpoch(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"with no peer", "meeting only an empty disk"} {
 		t.Run(kind, func(t *testing.T) {
 			s := newlyFounded(t, "a", "b", "c")
@@ -56,6 +57,7 @@ func TestAFounderOnACopyThatKnowsNobodyMakesNoEpoch(t *testing.T) {
 
 // The copy's roll is answered in full by a laggard, which has not heard of the depot that has the forgotten epoch.
 func TestACopyOfASoleVoterMakesNoEpochThoughAllThatItKnowsHaveAnswered(t *testing.T) {
+	t.Parallel()
 	for _, copied := range []string{"before anybody joined", "once the laggard had", "never: the disk is empty"} {
 		t.Run(copied, func(t *testing.T) {
 			s := newlyFounded(t, "a", "b", "c")
@@ -91,6 +93,7 @@ func TestACopyOfASoleVoterMakesNoEpochThoughAllThatItKnowsHaveAnswered(t *testin
 }
 
 func TestACopyOfAFounderThatHasMissedNoEpochIsVouchedFor(t *testing.T) {
+	t.Parallel()
 	s := newlyFounded(t, "a", "b", "c")
 	old := s[0].disk.Clone()
 	for _, d := range s {
@@ -105,6 +108,7 @@ func TestACopyOfAFounderThatHasMissedNoEpochIsVouchedFor(t *testing.T) {
 
 // A backup of a running node would otherwise hold the very mark that the folder has, and pass when written over it.
 func TestTheFolderIsMarkedAnewAsItChanges(t *testing.T) {
+	t.Parallel()
 	a := newSwarm(t, "a")[0]
 	marks := 0
 	a.cfg.SaveOrigin = func(catchup.Origin) error { marks++; return nil }
@@ -122,6 +126,7 @@ func TestTheFolderIsMarkedAnewAsItChanges(t *testing.T) {
 }
 
 func TestALoneDepotThatWasMovedIsVouchedForOnce(t *testing.T) {
+	t.Parallel()
 	a := newSwarm(t, "a")[0]
 	a.restartOnCopy(a.disk.Clone())
 	a.neverCompacts(time.Second)
@@ -132,6 +137,7 @@ func TestALoneDepotThatWasMovedIsVouchedForOnce(t *testing.T) {
 }
 
 func TestACopyAndALaggardAreStale(t *testing.T) {
+	t.Parallel()
 	for _, wayOut := range []string{"the third returns", "a vouch"} {
 		s := newSwarm(t, "a", "b", "c")
 		laggard, owner := s[1], s[2]
@@ -163,6 +169,7 @@ func TestACopyAndALaggardAreStale(t *testing.T) {
 }
 
 func TestBothSidesOfAForkRaiseAnAlarm(t *testing.T) {
+	t.Parallel()
 	for _, epochs := range []int{1, 2, 3} { // behind the others, level with them, and ahead
 		s := newlyFounded(t, "a", "b", "c")
 		founder := s[0]

@@ -71,6 +71,7 @@ func (d *depot) cutFrom(others ...*depot) {
 }
 
 func TestARegionThatReturnsIsStaleUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	for _, missesAnEpoch := range []bool{false, true} {
 		s := newSwarm(t, "a", "b", "c", "d", "e", "f", "g")
 		a, region := s[0], s[4:]
@@ -111,6 +112,7 @@ func cutOffUntilOneNotices(t *testing.T) (s []*depot, noticed *depot, others []*
 }
 
 func TestADepotThatNoticedAShortOutageTakesNoProofFromOneThatDidNot(t *testing.T) {
+	t.Parallel()
 	for chained := range 2 {
 		s, noticed, others := cutOffUntilOneNotices(t)
 		a, region := s[0], s[4:]
@@ -131,6 +133,7 @@ func TestADepotThatNoticedAShortOutageTakesNoProofFromOneThatDidNot(t *testing.T
 }
 
 func TestADepotThatStartsJustAfterACutTakesNoProofFromOneThatHasYetToNoticeIt(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, d, e := s[0], s[3], s[4]
 	a.world.Run(time.Minute)
@@ -150,6 +153,7 @@ func TestADepotThatStartsJustAfterACutTakesNoProofFromOneThatHasYetToNoticeIt(t 
 }
 
 func TestASwarmInWhichNobodyIsFreshBecomesSoOverManyHops(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e", "f", "g")
 	for _, d := range s {
 		d.node.Crash()
@@ -162,6 +166,7 @@ func TestASwarmInWhichNobodyIsFreshBecomesSoOverManyHops(t *testing.T) {
 }
 
 func TestANewDiskDoesNotJoinThroughALaggard(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	laggard, owner := s[3], s[4]
 	laggard.node.Crash()
@@ -177,6 +182,7 @@ func TestANewDiskDoesNotJoinThroughALaggard(t *testing.T) {
 
 // Neither its neighbour nor that one's knows of the depot's writes, so only the want of a proof keeps it out.
 func TestANewDiskDoesNotJoinThroughAChainOfLaggards(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e", "f", "g", "h", "i")
 	chain, owner := s[5:8], s[8]
 	split(chain...)
@@ -207,6 +213,7 @@ func (d *depot) restored() *memfs.FS {
 }
 
 func TestAnOldDiskAnswersNothingOnceItCanKnow(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"restored", "copied", "copied, and an epoch behind"} {
 		t.Run(kind, func(t *testing.T) {
 			s := newSwarm(t, "a", "b", "c")
@@ -233,6 +240,7 @@ func TestAnOldDiskAnswersNothingOnceItCanKnow(t *testing.T) {
 }
 
 func TestADiskThatHasProvedOldStaysShutThroughARestart(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	owner := s[2]
 	old := owner.disk.Clone()
@@ -249,6 +257,7 @@ func TestADiskThatHasProvedOldStaysShutThroughARestart(t *testing.T) {
 }
 
 func TestARestoredDiskAndALaggardAreNoMajority(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	laggard, owner := s[1], s[2]
 	old := owner.restored()
@@ -265,6 +274,7 @@ func TestARestoredDiskAndALaggardAreNoMajority(t *testing.T) {
 }
 
 func TestARestoredDiskServesAloneIfItsSwarmHasNoOtherOrAnOperatorSaysSo(t *testing.T) {
+	t.Parallel()
 	alone := newSwarm(t, "a")[0]
 	alone.increment("last")
 	alone.restartOn(alone.restored())
@@ -283,6 +293,7 @@ func TestARestoredDiskServesAloneIfItsSwarmHasNoOtherOrAnOperatorSaysSo(t *testi
 }
 
 func TestRevokingAnUnusedCredentialLeavesALoneDepotAlone(t *testing.T) {
+	t.Parallel()
 	d := newSwarm(t, "a")[0]
 	must(t, d.Front().Revoke(t.Context(), "never-started", "1f"))
 	d.increment("last")
@@ -296,6 +307,7 @@ func TestRevokingAnUnusedCredentialLeavesALoneDepotAlone(t *testing.T) {
 }
 
 func TestNewcomersAreNoMajorityWithoutTheVoters(t *testing.T) {
+	t.Parallel()
 	voters := newSwarm(t, "a", "b", "c")
 	world := voters[0].world
 	var newcomers []*depot
@@ -316,6 +328,7 @@ func TestNewcomersAreNoMajorityWithoutTheVoters(t *testing.T) {
 }
 
 func TestDepotsBehindAHubThatCannotStoreAreStale(t *testing.T) {
+	t.Parallel()
 	for _, names := range [][]string{{"hub", "a", "b"}, {"hub", "a", "b", "c", "d"}} {
 		s := newSwarm(t, names...)
 		hub, writer, reader := s[0], s[1], s[2]
@@ -337,6 +350,7 @@ func TestDepotsBehindAHubThatCannotStoreAreStale(t *testing.T) {
 }
 
 func TestADepotWhoseNeighboursStayOnAnOlderEpochBecomesStale(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	hub, leaf := s[3], s[4]
 	hub.busyFor = time.Hour // so it neither folds nor builds
@@ -350,6 +364,7 @@ func TestADepotWhoseNeighboursStayOnAnOlderEpochBecomesStale(t *testing.T) {
 }
 
 func TestANewDiskThatMeetsItsDepotsLastWritesLateNeedsNoMajorityToServeAgain(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	heir, owner := s[3], s[4]
 	split(heir, owner)
@@ -368,6 +383,7 @@ func TestANewDiskThatMeetsItsDepotsLastWritesLateNeedsNoMajorityToServeAgain(t *
 }
 
 func TestADiskThatWaitsForWritesAtAStuckDepotSaysSoAndCanBeLetIn(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	heir, owner := s[3], s[4]
 	split(heir, owner)

@@ -43,6 +43,7 @@ func (d *depot) tryToCompact() (outcome error) {
 }
 
 func TestVotersOnOldDisksMakeNoSecondSuccessor(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, b, c, d, e := s[0], s[1], s[2], s[3], s[4]
 	oldA, oldB := a.disk.Clone(), b.disk.Clone()
@@ -62,6 +63,7 @@ func TestVotersOnOldDisksMakeNoSecondSuccessor(t *testing.T) {
 }
 
 func TestVotersThatRestartInTurnGoOnCompactingWithoutTheOnesAway(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	present := s[:4]
 	s[4].node.Crash()
@@ -77,6 +79,7 @@ func TestVotersThatRestartInTurnGoOnCompactingWithoutTheOnesAway(t *testing.T) {
 }
 
 func TestASwarmWithEveryVoterInTouchCompactsWhateverItsDisks(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		voters []string
 		story  func(s []*depot)
@@ -114,6 +117,7 @@ func TestASwarmWithEveryVoterInTouchCompactsWhateverItsDisks(t *testing.T) {
 }
 
 func TestAFounderOnACopyFromTheFirstDayMakesNoEpochAlone(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	founder := s[0]
 	founder.increment("before")
@@ -137,6 +141,7 @@ func TestAFounderOnACopyFromTheFirstDayMakesNoEpochAlone(t *testing.T) {
 }
 
 func TestAFounderOnAnOldCopyMakesNoEpochWithThoseThatMissedItsLast(t *testing.T) {
+	t.Parallel()
 	for _, started := range []int{0, 2, 5} {
 		t.Run(fmt.Sprint("copied when ", started, " had started"), func(t *testing.T) {
 			s := newlyFounded(t, "a", "b", "c", "d", "e")
@@ -176,6 +181,7 @@ func TestAFounderOnAnOldCopyMakesNoEpochWithThoseThatMissedItsLast(t *testing.T)
 }
 
 func TestAFounderDoesNotAbstainForLaggingBehindItsMembers(t *testing.T) {
+	t.Parallel()
 	s := newlyFounded(t, "a", "b")
 	founder, busy := s[0], s[1]
 	founder.start()
@@ -190,6 +196,7 @@ func TestAFounderDoesNotAbstainForLaggingBehindItsMembers(t *testing.T) {
 }
 
 func TestAFounderOnAnOverdueCopyGivesTheOthersTimeToDialIt(t *testing.T) {
+	t.Parallel()
 	s := newlyFounded(t, "a", "b", "c")
 	founder := s[0]
 	founder.compactEvery = time.Hour
@@ -214,6 +221,7 @@ func TestAFounderOnAnOverdueCopyGivesTheOthersTimeToDialIt(t *testing.T) {
 
 // A hub has no peer to dial, and its first-day copy knows of no member until it has fetched the newest epoch.
 func TestAHubOnACopyFromTheFirstDayStaysShutOnceItHasBeenShownItsWrites(t *testing.T) {
+	t.Parallel()
 	s := newlyFounded(t, "hub", "a", "b")
 	hub := s[0]
 	old := hub.disk.Clone()
@@ -232,6 +240,7 @@ func TestAHubOnACopyFromTheFirstDayStaysShutOnceItHasBeenShownItsWrites(t *testi
 }
 
 func TestASoleVoterWithNoPeersNeedsNobodyAfterARestart(t *testing.T) {
+	t.Parallel()
 	a := newSwarm(t, "a")[0]
 	a.restartOn(a.disk)
 	if a.state != api.StateCurrent {

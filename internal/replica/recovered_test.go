@@ -117,6 +117,7 @@ func newCountingConvoy(t *testing.T) *convoy {
 }
 
 func TestLostIncrementsThatTwoDepotsListCountOnce(t *testing.T) {
+	t.Parallel()
 	for _, order := range []string{"both are listed", "one is retried first", "the repeat is discarded"} {
 		t.Run(order, func(t *testing.T) {
 			t.Parallel()
@@ -142,6 +143,7 @@ func TestLostIncrementsThatTwoDepotsListCountOnce(t *testing.T) {
 
 // Each ship lists the same write, and has it retried, before it hears of the other.
 func TestLostIncrementsThatAreRetriedFromTwoListsAtOnceCountOnce(t *testing.T) {
+	t.Parallel()
 	c := newCountingConvoy(t)
 	c.doomed(add(2))
 	c.hurt.sendEdit(api.Put, "sound", `{}`)
@@ -166,6 +168,7 @@ func TestLostIncrementsThatAreRetriedFromTwoListsAtOnceCountOnce(t *testing.T) {
 }
 
 func TestALostIncrementIsListedAloneThoughItsTotalWasClosed(t *testing.T) {
+	t.Parallel()
 	for _, later := range []int{0, 4} {
 		c := newCountingConvoy(t)
 		c.doomed(add(2))
@@ -186,6 +189,7 @@ func TestALostIncrementIsListedAloneThoughItsTotalWasClosed(t *testing.T) {
 }
 
 func TestARecoveredIncrementCountsOnceIfALaterTotalBringsItToo(t *testing.T) {
+	t.Parallel()
 	c := newCountingConvoy(t)
 	c.doomed(add(2))
 	c.leaves(c.ship)
@@ -202,6 +206,7 @@ func TestARecoveredIncrementCountsOnceIfALaterTotalBringsItToo(t *testing.T) {
 }
 
 func TestASetThatSawALostIncrementTakesNoOtherInItsPlace(t *testing.T) {
+	t.Parallel()
 	c := newConvoy(t, func(home *depot) { home.sendEdit(api.Increment, "count", `{"n":100}`) })
 	c.doomed(add(2))
 	c.hurt.sendEdit(api.Put, "sound", `{}`)
@@ -229,6 +234,7 @@ func (d *depot) documents() map[string]string {
 
 // Whatever was lost, to retry what is listed must give the documents that its depot had shown.
 func TestRetryingWhatIsRecoveredGivesWhatWasLost(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2) {
 		checkRecoveryOfRandomEdits(t, rand.New(rand.NewPCG(seed, 2)), seed%2 == 0)
 	}
@@ -295,6 +301,7 @@ func checkRecoveryOfRandomEdits(t *testing.T, random *rand.Rand, withConditions 
 }
 
 func TestARecoveredEntryRemovesWhatItsWriterRemovedAndNoMore(t *testing.T) {
+	t.Parallel()
 	edit := func(op api.Op, key, doc string) api.Edit {
 		return api.Edit{Op: op, Key: "doc/" + key, Doc: []byte(doc)}
 	}
@@ -326,6 +333,7 @@ func TestARecoveredEntryRemovesWhatItsWriterRemovedAndNoMore(t *testing.T) {
 }
 
 func TestARecoveredPutTakesItsDocumentsDeadlineAway(t *testing.T) {
+	t.Parallel()
 	put := api.Edit{Op: api.Put, Key: "cargo", Doc: []byte(`{"tons":1}`)}
 	c := newConvoy(t, func(home *depot) {
 		forAnHour := put

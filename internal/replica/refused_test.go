@@ -12,6 +12,7 @@ import (
 )
 
 func TestARefusedWriteOnACopyDoesNotMakeItsOwnDiskAnOldOne(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	failing, other := s[1], s[2]
 	failing.increment("k")
@@ -34,6 +35,7 @@ func TestARefusedWriteOnACopyDoesNotMakeItsOwnDiskAnOldOne(t *testing.T) {
 }
 
 func TestTheWritesOfWritersThatAFlappingDiskReplacedAreStillCountedAndSent(t *testing.T) {
+	t.Parallel()
 	const flaps = 3
 	s := newSwarm(t, "a", "b", "c")
 	d := s[2]
@@ -84,6 +86,7 @@ func (h hookedDisk) Remove(name string) error {
 
 // A checkpoint that is about to end replaces the refused write's writer, and only the next one logs the write again.
 func TestARefusedWriteThatLandsAfterItsWriterWasReplacedIsSent(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	d := s[2]
 	d.increment("k")

@@ -28,6 +28,7 @@ func removeAtOnce(at []*depot, names ...string) []error {
 }
 
 func TestADepotThatIsCutOffRemovesNoVoterUnlessForced(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d")
 	a, b := s[0], s[1]
 	a.world.Isolate(b.node)
@@ -42,6 +43,7 @@ func TestADepotThatIsCutOffRemovesNoVoterUnlessForced(t *testing.T) {
 }
 
 func TestRemovalsAtOneMomentLeaveAMajority(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	removeAtOnce([]*depot{s[0], s[1], s[1]}, "c", "d", "e")
 	s[0].world.Run(20 * time.Second)
@@ -49,6 +51,7 @@ func TestRemovalsAtOneMomentLeaveAMajority(t *testing.T) {
 }
 
 func TestRemovalsAtOneMomentStandIfTheyLeaveAMajority(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	s[3].node.Crash()
 	s[4].node.Crash()
@@ -63,6 +66,7 @@ func TestRemovalsAtOneMomentStandIfTheyLeaveAMajority(t *testing.T) {
 
 // The epoch that is being folded would have two voters, of which one could never vote.
 func TestANewcomerIsNotRemovedFromUnderTheEpochThatSeatsIt(t *testing.T) {
+	t.Parallel()
 	s := newlyFounded(t, "a", "b")
 	a := s[0]
 	for _, d := range s {
@@ -80,6 +84,7 @@ func TestANewcomerIsNotRemovedFromUnderTheEpochThatSeatsIt(t *testing.T) {
 }
 
 func TestAnEpochSeatsNoNewcomerWhoseRemovalHasBeenBegun(t *testing.T) {
+	t.Parallel()
 	s := newlyFounded(t, "a", "b")
 	a := s[0]
 	for _, d := range s {
@@ -95,6 +100,7 @@ func TestAnEpochSeatsNoNewcomerWhoseRemovalHasBeenBegun(t *testing.T) {
 
 // The two that are left are a majority of this epoch's voters and of the next one's, though not of all four.
 func TestARemovedVoterAndALostNewcomerLeaveAMajority(t *testing.T) {
+	t.Parallel()
 	s := newlyFounded(t, "a", "b", "c", "d")
 	for _, d := range s[:3] {
 		d.start()
@@ -111,6 +117,7 @@ func TestARemovedVoterAndALostNewcomerLeaveAMajority(t *testing.T) {
 }
 
 func TestARemovalThatARestartCutShortIsTakenBack(t *testing.T) {
+	t.Parallel()
 	s := newlyFounded(t, "a", "b", "c")
 	a := s[0]
 	for _, d := range s {
@@ -130,6 +137,7 @@ func TestARemovalThatARestartCutShortIsTakenBack(t *testing.T) {
 
 // A voter and a newcomer are removed, with no force. A depot that has yet to get those changes is then asked to compact.
 func TestALaggingProposerSeatsNoRemovedNewcomer(t *testing.T) {
+	t.Parallel()
 	s := votersAndNewcomers(t, 3, "a", "b", "c", "d")
 	a, laggard := s[0], s[1]
 	split(laggard)
@@ -147,6 +155,7 @@ func TestALaggingProposerSeatsNoRemovedNewcomer(t *testing.T) {
 }
 
 func TestARemovalWhoseDepotNeverReturnsIsAnAlarmUntilThatIsRemoved(t *testing.T) {
+	t.Parallel()
 	s := votersAndNewcomers(t, 3, "a", "b", "c", "d")
 	a, remover := s[0], s[2]
 	_, err := remover.Front().BeginRemoval(t.Context(), "d")
@@ -167,6 +176,7 @@ func TestARemovalWhoseDepotNeverReturnsIsAnAlarmUntilThatIsRemoved(t *testing.T)
 }
 
 func TestARemovalThatIsCutShortUnseatsNoVoter(t *testing.T) {
+	t.Parallel()
 	for _, names := range [][]string{{"a", "b", "c"}, {"a", "b", "c", "d"}} {
 		s := votersAndNewcomers(t, 3, names...)
 		a, remover := s[0], s[2]
@@ -186,6 +196,7 @@ func TestARemovalThatIsCutShortUnseatsNoVoter(t *testing.T) {
 }
 
 func TestARemovalBringsTheNextEpochForward(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, b := s[0], s[1]
 	for _, d := range s {
@@ -204,6 +215,7 @@ func TestARemovalBringsTheNextEpochForward(t *testing.T) {
 }
 
 func TestTheVotersThatARemovalLeavesMayAllRestartBeforeTheNextEpoch(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, b := s[0], s[1]
 	must(t, a.remove("c"))
@@ -215,6 +227,7 @@ func TestTheVotersThatARemovalLeavesMayAllRestartBeforeTheNextEpoch(t *testing.T
 
 // There was no quorum even before the removal, so none can vacate the seat.
 func TestTheAlarmAfterARemovalAndARestartAsksOnlyForAVouch(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, b := s[0], s[1]
 	s[2].node.Crash()
@@ -229,6 +242,7 @@ func TestTheAlarmAfterARemovalAndARestartAsksOnlyForAVouch(t *testing.T) {
 }
 
 func TestADepotThatKnowsOfARemovalStartsOnAFullDisk(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, b := s[0], s[1]
 	a.increment("k")

@@ -14,6 +14,7 @@ import (
 )
 
 func TestThoseInTouchFoldAndTheOneAwayFetches(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, b, c := s[0], s[1], s[2]
 	joinFetches := c.Stats().Rejoin.Fetches
@@ -49,6 +50,7 @@ func TestThoseInTouchFoldAndTheOneAwayFetches(t *testing.T) {
 }
 
 func TestAPeersChangeReachesTheDiskOfANodeThatOnlyListens(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b")
 	a, b := s[0], s[1]
 	b.world.Run(time.Minute) // past the checkpoint that follows a swap
@@ -66,6 +68,7 @@ func TestAPeersChangeReachesTheDiskOfANodeThatOnlyListens(t *testing.T) {
 }
 
 func TestAFrameOnTheWrongLinkClosesIt(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b")
 	a := s[0]
 	link := a.mesh.Neighbours()[0].Link
@@ -81,6 +84,7 @@ func TestAFrameOnTheWrongLinkClosesIt(t *testing.T) {
 }
 
 func TestEachRemovalCountsThoseBeforeIt(t *testing.T) {
+	t.Parallel()
 	a := newSwarm(t, "a", "b", "c", "d", "e")[0]
 	remove := func(name string, force bool, want api.Code) {
 		t.Helper()
@@ -111,6 +115,7 @@ func TestEachRemovalCountsThoseBeforeIt(t *testing.T) {
 }
 
 func TestOnlyDescendantsAreFollowed(t *testing.T) {
+	t.Parallel()
 	ours := &snapshot.Manifest{Number: 5, Genesis: epoch.Hash{1}, Cut: clock.Vector{7: 10}}
 	us, other, ticket := ours.ID().Hash, epoch.Hash{2}, Ticket{First: 6, Nonce: 9}
 	next := func(number uint64, genesis epoch.Hash, seq clock.Seq, ancestors ...epoch.Hash) *snapshot.Manifest {
@@ -138,6 +143,7 @@ func TestOnlyDescendantsAreFollowed(t *testing.T) {
 }
 
 func TestATicketHasOneSpelling(t *testing.T) {
+	t.Parallel()
 	want := Ticket{First: 8, Nonce: 0xab}
 	var got Ticket
 	if err := got.UnmarshalText([]byte("8-00000000000000ab")); err != nil || got != want {
@@ -151,6 +157,7 @@ func TestATicketHasOneSpelling(t *testing.T) {
 }
 
 func TestALargeOverlayHurriesOneCompaction(t *testing.T) {
+	t.Parallel()
 	a := newSwarm(t, "a")[0]
 	for i := range 1000 {
 		a.increment(fmt.Sprint("k", i))
@@ -167,6 +174,7 @@ func TestALargeOverlayHurriesOneCompaction(t *testing.T) {
 }
 
 func TestAScrubGivesWayToARejoinAndIsStillDue(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, b, c := s[0], s[1], s[2]
 	c.world.Isolate(c.node)

@@ -6,6 +6,7 @@ import (
 )
 
 func TestRestartsThatTakeNoWriteCostTheSwarmNothing(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, c := s[0], s[2]
 	a.world.Isolate(c.node)

@@ -22,6 +22,7 @@ func (d *depot) neverCompacts(while time.Duration) {
 
 // The founder's copy knows of b and c. Only c knows of d and e, which have the epoch that the copy has forgotten.
 func TestAFounderOnAnOldCopyWaitsForThoseWhomALaterLaggardKnows(t *testing.T) {
+	t.Parallel()
 	for _, way := range []string{"as a neighbour", "through the first"} {
 		t.Run(way, func(t *testing.T) {
 			s := newlyFounded(t, "a", "b", "c", "d", "e")
@@ -63,6 +64,7 @@ func TestAFounderOnAnOldCopyWaitsForThoseWhomALaterLaggardKnows(t *testing.T) {
 }
 
 func TestASoleVoterOnAnOldCopyWaitsForDepotsThatHaveNoVote(t *testing.T) {
+	t.Parallel()
 	s := newlyFounded(t, "office", "laggard", "ship")
 	office, laggard, ship := s[0], s[1], s[2]
 	for _, d := range s {
@@ -90,6 +92,7 @@ func TestASoleVoterOnAnOldCopyWaitsForDepotsThatHaveNoVote(t *testing.T) {
 }
 
 func TestARefoundedVoterDoesNotWaitForTheDead(t *testing.T) {
+	t.Parallel()
 	s := newlyFounded(t, "a", "b", "c", "ship")
 	s[3].noVote = true
 	for _, d := range s {

@@ -16,6 +16,7 @@ func (d *depot) hasSpread(subject string) (held bool) {
 
 // The power fails everywhere at the moment of the answer, and the remover never starts again.
 func TestARemovalThatHasSpreadOutlastsItsRemover(t *testing.T) {
+	t.Parallel()
 	for _, subject := range []string{"a", "e"} {
 		s := newSwarm(t, "a", "b", "c", "d", "e")
 		must(t, s[0].remove(subject))
@@ -35,6 +36,7 @@ func TestARemovalThatHasSpreadOutlastsItsRemover(t *testing.T) {
 }
 
 func TestARemovalHasNotSpreadIfItsRemoverWasShutOutFirst(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, b := s[0], s[1]
 	s[2].node.Crash()
@@ -50,6 +52,7 @@ func TestARemovalHasNotSpreadIfItsRemoverWasShutOutFirst(t *testing.T) {
 }
 
 func TestADepotThatIsLeavingIsNoSecondCopyOfARemoval(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, b := s[0], s[1]
 	_, err := s[3].Front().BeginRemoval(t.Context(), "b")
@@ -69,6 +72,7 @@ func TestADepotThatIsLeavingIsNoSecondCopyOfARemoval(t *testing.T) {
 
 // A depot that has removed itself takes being turned away as word of that.
 func TestANodeHasARemovalOnDiskBeforeItActsOnIt(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	for i, d := range s[1:] {
 		name := fmt.Sprint("stolen", i)

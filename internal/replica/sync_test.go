@@ -20,6 +20,7 @@ import (
 
 // They may lie for hours, long after the tail has dropped them, and every node that starts asks for them.
 func TestManyDormantChangesDoNotKeepARestartedNodeStale(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b")
 	a, b := s[0], s[1]
 	a.node.Crash()
@@ -58,6 +59,7 @@ func (d *depot) entries(key string) []crdt.Entry {
 
 // Its beaten values are withdrawn only after the swap, and a fellow would pass them on.
 func TestAReturningDepotKeepsItsBacklogFromFellowsUntilItSwaps(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, d, e := s[0], s[3], s[4]
 	d.writeBacklogAlone()
@@ -81,6 +83,7 @@ func TestAReturningDepotKeepsItsBacklogFromFellowsUntilItSwaps(t *testing.T) {
 }
 
 func TestAFellowsBacklogWaitsForTheBuilder(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, d, e := s[0], s[3], s[4]
 	stayed := []*simnet.Node{a.node, s[1].node, s[2].node}
@@ -121,6 +124,7 @@ func TestAFellowsBacklogWaitsForTheBuilder(t *testing.T) {
 }
 
 func TestOnlyANodeThatIsOfferedABacklogIsCatchingUp(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, c := s[0], s[2]
 	c.writeBacklogAlone()
@@ -137,6 +141,7 @@ func TestOnlyANodeThatIsOfferedABacklogIsCatchingUp(t *testing.T) {
 }
 
 func TestASmallSwarmWithdrawsOnlyLongValuesBeforeTheyTravel(t *testing.T) {
+	t.Parallel()
 	for value, beatenRows := range map[string]int{"c": 1, strings.Repeat("c", 2*siftWorthBytes): 0} {
 		s := newSwarm(t, "a", "b", "c")
 		a, c := s[0], s[2]
@@ -173,6 +178,7 @@ func TestASmallSwarmWithdrawsOnlyLongValuesBeforeTheyTravel(t *testing.T) {
 }
 
 func TestMergingWaitsWhileANodeCatchesUpUnlessTablesPileUp(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, c := s[0], s[2]
 	c.node.Crash()
@@ -199,6 +205,7 @@ func TestMergingWaitsWhileANodeCatchesUpUnlessTablesPileUp(t *testing.T) {
 }
 
 func TestABacklogWaitsForAnEpochThatWouldHaveItJudgedTwice(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, c := s[0], s[2]
 	c.writeBacklogAlone()
@@ -254,6 +261,7 @@ func fellAChain(t *testing.T) (a, b, c *depot) {
 }
 
 func TestALongJudgementDoesNotRunOnTheLoop(t *testing.T) {
+	t.Parallel()
 	a, b, c := fellAChain(t)
 	a.world.Heal()
 	awaitCurrent(a, b, c)
@@ -266,6 +274,7 @@ func TestALongJudgementDoesNotRunOnTheLoop(t *testing.T) {
 
 // The relay was refused the claim, and nobody will offer it again.
 func TestWhatAJobHasJudgedIsPassedOnThoughItsSenderHasGone(t *testing.T) {
+	t.Parallel()
 	a, b, c := fellAChain(t)
 	c.node.Crash()
 	a.await("it shows the claim", func() bool { doc, _ := a.get("crane"); return doc == `{"by":"c"}` })
@@ -274,6 +283,7 @@ func TestWhatAJobHasJudgedIsPassedOnThoughItsSenderHasGone(t *testing.T) {
 
 // If the loop waited for the judgement, the test would hang.
 func TestASwapDoesNotStopTheLoopForAJudgement(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b")
 	a, b := s[0], s[1]
 	b.claimCrane(api.Edit{Op: api.Put, Doc: []byte(`{}`), IfAbsent: true})

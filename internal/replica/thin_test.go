@@ -54,6 +54,7 @@ func (d *depot) spread(swarm []*depot, limit time.Duration) (sentBytes int64) {
 
 // One copy of the write is 23 s of this uplink, which the depot has not been told of.
 func TestALargeWriteCrossesAnUnknownThinUplinkOnce(t *testing.T) {
+	t.Parallel()
 	swarm := newSwarmOf(t, 9)
 	thin := swarm[8]
 	thin.world.Run(10 * time.Second)
@@ -66,6 +67,7 @@ func TestALargeWriteCrossesAnUnknownThinUplinkOnce(t *testing.T) {
 
 // One copy of each burst is about 180 kB, and 23 s of this uplink.
 func TestABurstOfSmallWritesCrossesAnUnknownThinUplinkAboutOnce(t *testing.T) {
+	t.Parallel()
 	for _, path := range []simnet.Path{{}, simnet.GEO} {
 		for _, burst := range []struct {
 			count, bytes int
@@ -90,6 +92,7 @@ func TestABurstOfSmallWritesCrossesAnUnknownThinUplinkAboutOnce(t *testing.T) {
 
 // A shaper lets some kilobytes through at once, before it holds a link to its rate.
 func TestAFewQuickFramesDoNotProveAnUplink(t *testing.T) {
+	t.Parallel()
 	swarm := newSwarmOf(t, 9)
 	thin := swarm[8]
 	thin.world.Run(10 * time.Second)
@@ -102,6 +105,7 @@ func TestAFewQuickFramesDoNotProveAnUplink(t *testing.T) {
 
 // One copy of the writes takes three quarters of the uplink.
 func TestWritesThatNearlyFillAThinUplinkHaveSpreadAMinuteAfterTheLast(t *testing.T) {
+	t.Parallel()
 	for _, kbit := range []int{256, 512} {
 		t.Run(fmt.Sprint(kbit, " kbit/s"), func(t *testing.T) {
 			swarm := newSwarmOf(t, 9)
@@ -116,6 +120,7 @@ func TestWritesThatNearlyFillAThinUplinkHaveSpreadAMinuteAfterTheLast(t *testing
 
 // One copy of the writes takes the uplink almost as long as they take to make.
 func TestSteadyWritesCrossAGeostationaryUplinkInAMinute(t *testing.T) {
+	t.Parallel()
 	swarm := newSwarmOf(t, 9)
 	for _, d := range swarm {
 		d.node.Path = simnet.GEO
@@ -128,6 +133,7 @@ func TestSteadyWritesCrossAGeostationaryUplinkInAMinute(t *testing.T) {
 }
 
 func TestABusyWriterOnAWideUplinkGoesBackToStreaming(t *testing.T) {
+	t.Parallel()
 	for _, path := range []simnet.Path{simnet.LEO, simnet.GEO} {
 		swarm := newSwarmOf(t, 9)
 		for _, d := range swarm {
@@ -149,6 +155,7 @@ func TestABusyWriterOnAWideUplinkGoesBackToStreaming(t *testing.T) {
 }
 
 func TestSteadySmallWritesAreStreamedOnASoundLinkThoughANeighbourIsSilent(t *testing.T) {
+	t.Parallel()
 	swarm := newSwarmOf(t, 9)
 	d := swarm[8]
 	d.world.Run(10 * time.Second)
@@ -162,6 +169,7 @@ func TestSteadySmallWritesAreStreamedOnASoundLinkThoughANeighbourIsSilent(t *tes
 }
 
 func TestLargeWritesAreStreamedOnceTheUplinkHasShownItselfAmple(t *testing.T) {
+	t.Parallel()
 	swarm := newSwarmOf(t, 9)
 	d := swarm[8]
 	d.world.Run(10 * time.Second)
@@ -176,6 +184,7 @@ func TestLargeWritesAreStreamedOnceTheUplinkHasShownItselfAmple(t *testing.T) {
 
 // The depot is not told how thin its uplink has become.
 func TestALargeWriteLeavesOverAThinUplink(t *testing.T) {
+	t.Parallel()
 	for _, kbit := range []int64{256, 64} {
 		t.Run(fmt.Sprint(kbit, " kbit/s"), func(t *testing.T) {
 			swarm := newSwarmOf(t, 9)
@@ -194,6 +203,7 @@ func TestALargeWriteLeavesOverAThinUplink(t *testing.T) {
 // On a real link this thin, eight streams lose so many packets that TCP pauses for longer
 // than a link may be silent. So no link lasts as long as a large frame takes.
 func TestWritesLeaveThoughNoLinkOutlastsALargeFrame(t *testing.T) {
+	t.Parallel()
 	for name, photos := range map[string]struct{ count, bytes int }{"one large": {1, 240_000}, "many small": {60, 4000}} {
 		t.Run(name, func(t *testing.T) {
 			swarm := newSwarmOf(t, 9)
@@ -213,6 +223,7 @@ func TestWritesLeaveThoughNoLinkOutlastsALargeFrame(t *testing.T) {
 }
 
 func TestADepotThatKnowsItsThinUplinkLetsItsNeighboursShareALargeWrite(t *testing.T) {
+	t.Parallel()
 	swarm := newSwarmOf(t, 9)
 	thin := swarm[8]
 	thin.node.Kill()
@@ -228,6 +239,7 @@ func TestADepotThatKnowsItsThinUplinkLetsItsNeighboursShareALargeWrite(t *testin
 }
 
 func TestAFewLargeWritesConvergeOnAGeostationaryLink(t *testing.T) {
+	t.Parallel()
 	for _, bytes := range []int{240_000, 280_000} {
 		t.Run(fmt.Sprint(bytes), func(t *testing.T) {
 			swarm := newSwarmOf(t, 13)
@@ -246,6 +258,7 @@ func TestAFewLargeWritesConvergeOnAGeostationaryLink(t *testing.T) {
 }
 
 func TestWritesThatDoNotLeaveRaiseAnAlarm(t *testing.T) {
+	t.Parallel()
 	swarm := newSwarm(t, "a", "b", "c")
 	c := swarm[2]
 	alarmed := func() bool {
@@ -280,6 +293,7 @@ func TestWritesThatDoNotLeaveRaiseAnAlarm(t *testing.T) {
 
 // One copy for each neighbour takes 9.4 s of this uplink, and the swap comes while they are on their way.
 func TestALargeWriteThatASwapOvertakesIsNotSentAgain(t *testing.T) {
+	t.Parallel()
 	for _, after := range []time.Duration{0, 400 * time.Millisecond, 3 * time.Second} {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			swarm := newSwarmOf(t, 5)
@@ -306,6 +320,7 @@ func TestALargeWriteThatASwapOvertakesIsNotSentAgain(t *testing.T) {
 
 // The uplink proves ample, but a few seconds of it are not eight copies of one write.
 func TestLargeWritesThatCannotBeStreamedToAllAtOnceAreShared(t *testing.T) {
+	t.Parallel()
 	swarm := newSwarmOf(t, 9)
 	for _, d := range swarm {
 		d.node.Path = simnet.Path{UplinkBytesPerSec: 1_000_000 / 8}

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAWrongClockDoesNotDecideWhenDocumentsExpire(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		s := newSwarm(t, "a", "b", "c")
 		a, c := s[0], s[2]
@@ -45,6 +46,7 @@ func TestAWrongClockDoesNotDecideWhenDocumentsExpire(t *testing.T) {
 }
 
 func TestAClockThatIsSomeSecondsWrongShortensNoHold(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{28 * time.Second, -28 * time.Second, 7 * time.Second, -7 * time.Second} {
 		s := newSwarm(t, "a", "b", "c")
 		a, c := s[0], s[2]
@@ -72,6 +74,7 @@ func TestAClockThatIsSomeSecondsWrongShortensNoHold(t *testing.T) {
 }
 
 func TestOneNeighbourThatIsSomeSecondsWrongIsNotFollowed(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	s[2].skew = 28 * time.Second
 	s[0].world.Run(10 * time.Second)
@@ -82,6 +85,7 @@ func TestOneNeighbourThatIsSomeSecondsWrongIsNotFollowed(t *testing.T) {
 }
 
 func TestTwoClocksThatAreSomeSecondsSlowDoNotMoveTwoRightOnes(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	s[3].skew, s[4].skew = -20*time.Second, -20*time.Second
 	s[0].world.Run(10 * time.Second)
@@ -100,6 +104,7 @@ func (d *depot) staysUp() {
 }
 
 func TestARestartRemembersThatTheClockIsSomeSecondsWrong(t *testing.T) {
+	t.Parallel()
 	c := newSwarm(t, "a", "b", "c")[2]
 	c.staysUp()
 	c.skew = 20 * time.Second
@@ -119,6 +124,7 @@ func (d *depot) checkTime(when string, behind time.Duration) {
 }
 
 func TestADepotThatIsCutOffRemembersTheTime(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		c := newSwarm(t, "a", "b", "c")[2]
 		c.skew = skew
@@ -135,6 +141,7 @@ func TestADepotThatIsCutOffRemembersTheTime(t *testing.T) {
 
 // A machine's steady clock stands still while it sleeps, and its wall clock does not.
 func TestADepotThatIsCutOffBelievesThatItHasSlept(t *testing.T) {
+	t.Parallel()
 	c := newSwarm(t, "a", "b", "c")[2]
 	c.world.Run(10 * time.Second)
 	c.world.Isolate(c.node)
@@ -146,6 +153,7 @@ func TestADepotThatIsCutOffBelievesThatItHasSlept(t *testing.T) {
 }
 
 func TestADepotThatStartsAloneKnowsThatItsEpochIsPast(t *testing.T) {
+	t.Parallel()
 	c := newSwarm(t, "a", "b", "c")[2]
 	c.world.Run(time.Minute)
 	c.world.Isolate(c.node)
@@ -179,6 +187,7 @@ func (d *depot) checkDoubt(when string, alarmed, unsure bool) {
 }
 
 func TestADepotThatStartsBeforeItsEpochSetsUnsureDeadlines(t *testing.T) {
+	t.Parallel()
 	for _, names := range [][]string{{"a", "b"}, {"a", "b", "c"}} {
 		b := newSwarm(t, names...)[1]
 		b.world.Isolate(b.node)
@@ -197,6 +206,7 @@ func TestADepotThatStartsBeforeItsEpochSetsUnsureDeadlines(t *testing.T) {
 }
 
 func TestDepotsThatStartedTogetherDoNotBearOutEachOthersClocks(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	d, e := s[3], s[4]
 	split(d, e)
@@ -211,6 +221,7 @@ func TestDepotsThatStartedTogetherDoNotBearOutEachOthersClocks(t *testing.T) {
 
 // The two make a majority with the third, and outvote its clock. They must not be sure until they have met the rest.
 func TestSlowDepotsAreNotBorneOutByADepotThatContradictsThem(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	c, d, e := s[2], s[3], s[4]
 	d.world.Run(time.Minute)
@@ -236,6 +247,7 @@ func TestSlowDepotsAreNotBorneOutByADepotThatContradictsThem(t *testing.T) {
 
 // The last depot hears of the majority only through the other, which is as slow.
 func TestASlowDepotIsNotBorneOutByOneThatIsContradicted(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	d, e := s[3], s[4]
 	d.world.Run(time.Minute)
@@ -261,6 +273,7 @@ func TestASlowDepotIsNotBorneOutByOneThatIsContradicted(t *testing.T) {
 }
 
 func TestADepotThatIsCutOffTellsALeapFromASleep(t *testing.T) {
+	t.Parallel()
 	c := newSwarm(t, "a", "b", "c")[2]
 	var slept time.Duration
 	c.clocks.Slept = func() time.Duration { return slept }
@@ -279,6 +292,7 @@ func TestADepotThatIsCutOffTellsALeapFromASleep(t *testing.T) {
 }
 
 func TestADepotWithOneHubGoesByItOnlyIfOthersAgree(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		for wrong := range 2 {
 			s := newSwarm(t, "hub", "b", "c", "d")
@@ -300,6 +314,7 @@ func TestADepotWithOneHubGoesByItOnlyIfOthersAgree(t *testing.T) {
 }
 
 func TestWatchersHearOfExpiryWhileANodeWaitsToSwap(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, c := s[0], s[2]
 	c.cfg.Hub = watch.NewHub()
@@ -320,6 +335,7 @@ func TestWatchersHearOfExpiryWhileANodeWaitsToSwap(t *testing.T) {
 }
 
 func TestWatchersHearOfADocumentThatAnEpochExpires(t *testing.T) {
+	t.Parallel()
 	for name, hinder := range map[string]func(c *depot){
 		"its clock is slow":                     func(c *depot) { c.skew = -20 * time.Second },
 		"it is too little slow to be corrected": func(c *depot) { c.skew = -900 * time.Millisecond },
@@ -356,6 +372,7 @@ func TestWatchersHearOfADocumentThatAnEpochExpires(t *testing.T) {
 }
 
 func TestADepotThatKnowsTheTimeRebutsAClaimFromAFastClock(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, c := s[0], s[2]
 	claim := func(d *depot, edit api.Edit) {
@@ -388,6 +405,7 @@ func TestADepotThatKnowsTheTimeRebutsAClaimFromAFastClock(t *testing.T) {
 
 // Three depots lose their power together, and their clocks stand still meanwhile. They then bear each other out.
 func TestDepotsThatAgreeOnASlowTimeRebutNoHonestClaim(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		checked bool // the claimant's clock
 		inTouch int  // how many of the three get a link to the rest
@@ -436,6 +454,7 @@ func TestDepotsThatAgreeOnASlowTimeRebutNoHonestClaim(t *testing.T) {
 
 // The two are as many as most of the voters, but are none of them.
 func TestSlowDepotsThatHaveNoVoteDoNotBearEachOtherOut(t *testing.T) {
+	t.Parallel()
 	s := newlyFounded(t, "a", "b", "c", "d", "e")
 	d, e := s[3], s[4]
 	d.noVote, e.noVote = true, true
@@ -472,6 +491,7 @@ func TestSlowDepotsThatHaveNoVoteDoNotBearEachOtherOut(t *testing.T) {
 }
 
 func TestADepotThatSlowOnesOutvoteIsNotSureOfTheirTime(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "d", "e")
 	c, d, e := s[2], s[3], s[4]
 	c.await("it is sure", c.sureOfTime)
@@ -497,6 +517,7 @@ func TestADepotThatSlowOnesOutvoteIsNotSureOfTheirTime(t *testing.T) {
 
 // Each has two neighbours whose clocks are no further on than its own, or hears of the majority through one that has.
 func TestSlowDepotsThatMeetNoRightClockDoNotBelieveEachOther(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		behind []time.Duration // in minutes
 		linked bool            // the first has a link to a depot that is in the majority
@@ -540,6 +561,7 @@ func TestSlowDepotsThatMeetNoRightClockDoNotBelieveEachOther(t *testing.T) {
 
 // No depot has most of the voters for neighbours, and none is sure already. One stays away.
 func TestALargeSwarmIsSureOfTheTimeSoonAfterAllOfItRestarts(t *testing.T) {
+	t.Parallel()
 	s := newSwarmOf(t, 36)
 	for _, d := range s {
 		d.node.Crash()

@@ -30,6 +30,7 @@ func (d *depot) tokens() []string {
 }
 
 func TestADepotThatTakesNoChangesStillDropsARevokedTokenAndNoOther(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ folded, leftBehind bool }{"in the overlay": {}, "in the epoch": {true, false}, "on an older epoch": {true, true}} {
 		t.Run(name, func(t *testing.T) {
 			s := newSwarm(t, "a", "b", "c")
@@ -84,6 +85,7 @@ func (d *depot) makeTokens(kind string, count int) (hashes []string) {
 func (d *depot) fillDisk() { d.disk.SetCapacity(d.disk.Used()) }
 
 func TestAskingAboutManyTokensCostsFewBytes(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, full := s[0], s[2]
 	hashes := a.makeTokens("old", 1200)
@@ -113,6 +115,7 @@ func TestAskingAboutManyTokensCostsFewBytes(t *testing.T) {
 }
 
 func TestTokensThatCannotLeaveADepotDoNotHideARevokedOne(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, full := s[0], s[2]
 	a.setToken("leaked", new("x")) // which sorts last
@@ -132,6 +135,7 @@ func TestTokensThatCannotLeaveADepotDoNotHideARevokedOne(t *testing.T) {
 }
 
 func TestAFullDepotHearsOfARevocationFromANeighbourWithNoMajority(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b")
 	a, full := s[0], s[1]
 	a.setToken("good", new("x"))
@@ -152,6 +156,7 @@ func TestAFullDepotHearsOfARevocationFromANeighbourWithNoMajority(t *testing.T) 
 }
 
 func TestAFullHubPassesOnARevocation(t *testing.T) {
+	t.Parallel()
 	for _, hubHadIt := range []bool{true, false} {
 		t.Run(fmt.Sprint("the hub had the token: ", hubHadIt), func(t *testing.T) {
 			s := newSwarm(t, "a", "b", "c", "hub", "last")
@@ -180,6 +185,7 @@ func TestAFullHubPassesOnARevocation(t *testing.T) {
 }
 
 func TestADepotThatMayBeDamagedPassesOnOnlyTheRevocationsThatItWasTold(t *testing.T) {
+	t.Parallel()
 	a := newSwarm(t, "a")[0]
 	a.setToken("gone", new("x"))
 	a.setToken("told", new("x"))
@@ -196,6 +202,7 @@ func TestADepotThatMayBeDamagedPassesOnOnlyTheRevocationsThatItWasTold(t *testin
 
 // A depot gives up the write that made a token, so to the one that has it, it looks revoked. The next epoch brings it back.
 func TestATokenThatWasGivenUpAndCameBackIsHonouredAgain(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "ship", "hurt", "a")
 	ship, hurt, a, world := s[0], s[1], s[2], s[0].world
 	a.setToken("other", new("x"))

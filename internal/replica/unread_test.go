@@ -27,6 +27,7 @@ func (d *depot) foldManifest() {
 }
 
 func TestAReadErrorOnTheIndexThatPassesCostsNoDocument(t *testing.T) {
+	t.Parallel()
 	for _, names := range [][]string{{"a"}, {"a", "b", "c"}} {
 		d := newSwarm(t, names...)[0]
 		d.foldManifest()
@@ -44,6 +45,7 @@ func TestAReadErrorOnTheIndexThatPassesCostsNoDocument(t *testing.T) {
 }
 
 func TestALoneDepotOutlivesTheLossOfItsIndex(t *testing.T) {
+	t.Parallel()
 	d := newSwarm(t, "a")[0]
 	d.foldManifest()
 	zeroSector := func(name string) { must(t, d.disk.Zero(name, 0, 4096)) }
@@ -64,6 +66,7 @@ func TestALoneDepotOutlivesTheLossOfItsIndex(t *testing.T) {
 }
 
 func TestAReadErrorOnATableThatPassesCostsNoLastCopy(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	writer, keeper := s[0], s[1]
 	s[2].node.Crash()
@@ -84,6 +87,7 @@ func TestAReadErrorOnATableThatPassesCostsNoLastCopy(t *testing.T) {
 }
 
 func TestNoWriteIsGivenUpWhileADiskMayOnlyBeWakingUp(t *testing.T) {
+	t.Parallel()
 	const writes = 40
 	s := newSwarm(t, "a", "b", "c")
 	d := s[2]
@@ -114,6 +118,7 @@ func TestNoWriteIsGivenUpWhileADiskMayOnlyBeWakingUp(t *testing.T) {
 
 // Its backlog takes 23 s of its uplink, in which time it tries the table four times.
 func TestTriesAtAnUnreadableTableDoNotHoldUpADepotsWrites(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	d := s[2]
 	s[0].sendEdit(api.Put, "manifest", bulky(""))

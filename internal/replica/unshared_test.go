@@ -7,6 +7,7 @@ import (
 
 // Writes reach one other depot, which then comes back with an empty disk and cannot be reached.
 func TestTheLastCopyOfAWriteCountsAsUnshared(t *testing.T) {
+	t.Parallel()
 	for _, where := range []string{"overlay", "epoch"} {
 		t.Run(where, func(t *testing.T) {
 			s := newSwarm(t, "a", "b", "c")

@@ -19,6 +19,7 @@ func (d *depot) showsHold() bool {
 
 // Two of five clocks are an hour fast. Two right depots then leave, so that the fast clocks are most of those in touch.
 func TestTwoFastClocksOfFiveFreeNoLiveHold(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		meanwhile func(c, d, e *depot)
 		knowing   int // how many of the three must show the hold
@@ -68,6 +69,7 @@ func TestTwoFastClocksOfFiveFreeNoLiveHold(t *testing.T) {
 
 // No depot has most of the voters for neighbours. To its own steady clock, a machine that was paused is in the same plight as the last.
 func TestALargeSwarmWhoseClocksAreAllSetAheadFollowsThemAfterAnEpoch(t *testing.T) {
+	t.Parallel()
 	s := newSwarmOf(t, 36)
 	s[0].world.Run(30 * time.Second)
 	for _, d := range s[1:] {
@@ -88,6 +90,7 @@ func TestALargeSwarmWhoseClocksAreAllSetAheadFollowsThemAfterAnEpoch(t *testing.
 
 // All are off for an hour, in which a hold runs out, and one's clock stands still. That one hears the time, and then reboots alone.
 func TestASlowDepotThatRebootsAloneShowsNoExpiredHold(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, c := s[0], s[2]
 	must(t, a.claimHold("30m"))
@@ -113,6 +116,7 @@ func TestASlowDepotThatRebootsAloneShowsNoExpiredHold(t *testing.T) {
 
 // On quick links, an error of a second or two can be told from a delay.
 func TestAClockThatIsAFewSecondsWrongShortensNoTimeToLive(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{-5 * time.Second, -1500 * time.Millisecond, 1500 * time.Millisecond} {
 		s := newSwarm(t, "a", "b", "c")
 		a, c := s[0], s[2]

@@ -12,6 +12,7 @@ import (
 
 // These are the usual histories, with leases in all of them, and with clocks that go wrong often, above all at a reboot.
 func TestHistoriesWithWrongClocks(t *testing.T) {
+	t.Parallel()
 	for i := range max(*histories, usualHistories) / 4 {
 		seed := *firstSeed + i
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 )
 
 func TestFleetHistories(t *testing.T) {
+	t.Parallel()
 	for i := range max(*histories/50, 2) {
 		seed := *firstSeed + i
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {

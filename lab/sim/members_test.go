@@ -96,6 +96,7 @@ func TestAnOldCopyAndAnEmptyDiskBesideADestroyedVoter(t *testing.T) {
 
 // Two sound voters of four are no majority, but once all four have testified there is nothing more to be learned.
 func TestTwoOfFourVotersLoseTheirDisksAndNeedNoOperator(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		oldCopies       int
 		acrossAnEpoch   bool

@@ -8,6 +8,7 @@ import (
 
 // A patch that no longer applies shows nothing. Whoever moves its lines mends it, and sees testdata/planted/run.sh catch it.
 func TestEveryPlantedBugApplies(t *testing.T) {
+	t.Parallel()
 	patches, _ := filepath.Glob("testdata/planted/*.patch")
 	if len(patches) == 0 {
 		t.Fatal("there are no planted bugs")

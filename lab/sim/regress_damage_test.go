@@ -386,6 +386,7 @@ func TestALogInThePlaceOfAnOwnWritesFileAddsNothingToIt(t *testing.T) {
 
 // Chance seldom leaves the only copy of a lost write with a depot that stays away.
 func TestHistoriesInWhichALostWriteIsAway(t *testing.T) {
+	t.Parallel()
 	for i := range cmp.Or(*histories, usualHistories/25+1) {
 		seed := *firstSeed + i
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {

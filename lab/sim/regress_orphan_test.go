@@ -36,6 +36,7 @@ func (d *depot) mustListOrphan(doc string) api.QuarantineEntry {
 }
 
 func TestAWriteThatOutlivesWhatItBuiltOnIsQuarantined(t *testing.T) {
+	t.Parallel()
 	const old, fresh = contested + "old", contested + "new"
 	creation, claim := api.Edit{Op: api.Put, Key: fresh, Doc: []byte(`{}`)}, api.Edit{Op: api.Put, Key: old, Doc: []byte(`{}`), IfMatch: "*"}
 	for name, edits := range map[string][2]api.Edit{
@@ -65,6 +66,7 @@ func TestAWriteThatOutlivesWhatItBuiltOnIsQuarantined(t *testing.T) {
 
 // The account holds the counter to its two increments once a and b are back.
 func TestAnOrphanCountsOnceWhenItsBirthTurnsUp(t *testing.T) {
+	t.Parallel()
 	for name, retried := range map[string]bool{"left alone": false, "retried": true} {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(s *swarm) {
@@ -80,6 +82,7 @@ func TestAnOrphanCountsOnceWhenItsBirthTurnsUp(t *testing.T) {
 
 // The system is right in this story, and the model must know it.
 func TestADroppedEntryTakesAValueThatALostChangeHadReplaced(t *testing.T) {
+	t.Parallel()
 	for _, drop := range []api.Op{opDiscard, opRetry} {
 		t.Run(string(drop), func(t *testing.T) {
 			script(t, func(s *swarm) {

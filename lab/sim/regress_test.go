@@ -303,6 +303,7 @@ func TestSlowBeatsDoNotPutOffStaleness(t *testing.T) {
 
 // Seed 9048875. Those that are left have all restarted at once, so they need vouching.
 func TestAnEpochOutlivesTheOnlyDepotThatKnewOfIt(t *testing.T) {
+	t.Parallel()
 	for _, voters := range []int{3, 5} {
 		t.Run(fmt.Sprint(voters), func(t *testing.T) {
 			script(t, func(s *swarm) {

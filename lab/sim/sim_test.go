@@ -25,6 +25,7 @@ var (
 const longRun = 2000
 
 func TestHistories(t *testing.T) {
+	t.Parallel()
 	if *story {
 		if r := Run(*firstSeed, os.Stdout); r.Err != nil {
 			t.Fatalf("%v\nIn short:\n%s", r.Err, r.tale.shortStory())
@@ -87,6 +88,7 @@ func TestHistories(t *testing.T) {
 
 // These are the usual histories, where any kind of edit may set a deadline or take it away.
 func TestHistoriesWithDeadlines(t *testing.T) {
+	t.Parallel()
 	for i := range max(*histories, usualHistories) / 4 {
 		seed := *firstSeed + i
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
@@ -103,6 +105,7 @@ func TestHistoriesWithDeadlines(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	seen := map[uint64]bool{}
 	for seed := range max(*histories, usualHistories/20+1) {
 		first, again := Run(seed, nil), Run(seed, nil)

@@ -9,6 +9,7 @@ import (
 
 // These are the usual histories, where only one or two depots can be dialled.
 func TestHistoriesInAStar(t *testing.T) {
+	t.Parallel()
 	for seed := range max(*histories, usualHistories) / 2 {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()

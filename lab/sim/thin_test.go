@@ -25,10 +25,12 @@ const (
 )
 
 func TestHistoriesWithAThinUplink(t *testing.T) {
+	t.Parallel()
 	playThin(t, (*swarm).thinUplink, simnet.LAN, simnet.LEO)
 }
 
 func TestHistoriesWithAThinDownlink(t *testing.T) {
+	t.Parallel()
 	playThin(t, (*swarm).thinDownlink, simnet.LAN, simnet.LEO)
 }
 

@@ -16,6 +16,7 @@ import (
 // Each file in testdata/tales is a tale that once broke a rule, as [TestTales] printed it.
 // To add one, paste it in, with a comment that says what went wrong.
 func TestTalesThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	files, _ := filepath.Glob("testdata/tales/*.txt") // the pattern is valid
 	if len(files) == 0 {
 		t.Fatal("there are no tales")

@@ -96,6 +96,7 @@ func TestADepotDoesNotTireOfWaitingForABirthThatIsOnItsWay(t *testing.T) {
 // Seed 588078622 of the outside check. The link lasts long enough for an edit,
 // but not for the birth, which is behind a backlog of another writer's.
 func TestNoDepotGivesUpOnABirthThatIsOnlyOutOfReach(t *testing.T) {
+	t.Parallel()
 	for name, editor := range map[string]func(a, b *depot) *depot{
 		"the same depot's, before a restart": func(a, _ *depot) *depot { a.restart(false); return a },
 		"another depot's":                    func(a, b *depot) *depot { b.feedFrom(a); return b },
