@@ -51,7 +51,7 @@ or may not show. For an exact copy of a node, use backup.`,
 			defer backup.Close()
 			scan = backup.Scan
 		}
-		out := bufio.NewWriter(c.stdout)
+		out := bufio.NewWriterSize(c.stdout, 256<<10)
 		done := progress{call: c, verb: "exported", last: time.Now()}
 		for doc, err := range allDocs(ctx, c, c.optional(0, ""), scan) {
 			if err == nil {
@@ -202,6 +202,10 @@ func withoutOversized(all iter.Seq2[importer.Document, error], setAside func(imp
 }
 
 func isOversized(doc []byte) bool {
+	// Each field has a colon, and the names above it are shorter than the document. So most documents need no parsing.
+	if len(doc) <= crdt.SparePrefixBytes/max(1, bytes.Count(doc, []byte(":"))) {
+		return false
+	}
 	_, err := crdt.ParseEdit(crdt.Put, doc)
 	return errors.Is(err, crdt.ErrTooLarge)
 }
