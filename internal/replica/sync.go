@@ -31,6 +31,9 @@ type syncStore struct {
 	sifting    sifting
 	// behindSince is when the node, with a peer in reach, last began to join or rejoin.
 	behindSince time.Time
+	// aloneAt is when it last had no neighbour. AwaitsNews says that it has since met only others who were cut off.
+	aloneAt    time.Time
+	awaitsNews bool
 	// storing is whether it can store what neighbours send, and storedAt is when it last could.
 	storing  finding
 	storedAt time.Time
@@ -95,7 +98,7 @@ func (r *Replica) epochComesFirst() bool {
 
 // HoldsBackRuns implements [relay.Store]. A backlog that went to another returning depot before
 // the swap would take its beaten values along, and from there they would reach the whole swarm.
-func (s *syncStore) HoldsBackRuns() bool { return s.nearSwap() }
+func (s *syncStore) HoldsBackRuns() bool { return s.awaitsNews || s.nearSwap() }
 
 // UseKeys implements [relay.Store].
 func (s *syncStore) UseKeys(ctx context.Context, id epoch.ID, use func(codec.Keys)) error {
@@ -159,11 +162,20 @@ func (r *Replica) publishOwn() {
 
 func (r neighbours) NoteHeartbeat() { r.relay.NoteHeartbeat() }
 
-// noteBehind keeps behindSince.
+// A depot of a large swarm, whose first neighbours were cut off too, waits for newsWithin to hear of a newer epoch. See journal 201.
+const newsWithin, largeSwarm = 3 * time.Second, 8
+
+// noteBehind keeps behindSince and awaitsNews.
 func (r *Replica) noteBehind() {
 	if r.state == api.StateCurrent || r.state == api.StateOffline || len(r.links) == 0 {
 		r.sync.behindSince = r.host.Now()
 	}
+	if r.mesh.Degree() == 0 {
+		r.sync.aloneAt = r.host.Now()
+	}
+	isCurrent := func(n mesh.Neighbour) bool { return n.State == api.StateCurrent }
+	r.sync.awaitsNews = r.mesh.Degree() > 0 && r.host.Now().Sub(r.sync.aloneAt) < newsWithin &&
+		len(r.members.Counted()) > largeSwarm && !slices.ContainsFunc(r.mesh.Neighbours(), isCurrent)
 }
 
 // synced reports whether the store holds all that the neighbours have offered.

@@ -72,6 +72,9 @@ func (r *Replica) tendMerge() {
 	if r.state != api.StateCurrent || !t.withdraw.ready(r) || r.host.Now().Sub(t.withdraw.ended) < time.Second {
 		return
 	}
+	if !r.cfg.SiftEagerly && r.relay.InStorm() {
+		return
+	}
 	switch list := r.aside.Superseded(); {
 	case t.beaten.Len() == 0:
 		if t.surveyDue || t.beaten.Next != "" {

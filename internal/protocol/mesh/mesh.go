@@ -297,6 +297,9 @@ func (m *Mesh) Neighbours() []Neighbour {
 	return list
 }
 
+// Degree counts the working links.
+func (m *Mesh) Degree() int { return len(m.neighbours) }
+
 // Addr is the best known address of this node: as advertised, with an
 // unspecified host replaced once a peer has said which it sees.
 func (m *Mesh) Addr() string { return m.addr }

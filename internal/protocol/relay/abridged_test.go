@@ -39,6 +39,18 @@ func TestRandomKeysTravelByTheirPlaces(t *testing.T) {
 	}
 }
 
+func TestOneSwapDoesNotHaveASmallRunsKeysSpeltOut(t *testing.T) {
+	s := withABacklogOfRandomKeys(t, simnet.LEO)
+	s.AwaitThat("its packing", time.Minute, func() bool { return s.nodes[0].Stats().RunsPacked > 0 })
+	for _, n := range s.nodes {
+		n.swap(2, nil)
+	}
+	s.await(s.nodes, time.Minute)
+	if bytes := s.nodes[2].Stats().RunBytesIn; bytes > 3*randomKeyCount {
+		t.Errorf("%d keys and their values took %d bytes", randomKeyCount, bytes)
+	}
+}
+
 func TestARunArrivesThoughEpochsComeFasterThanItTravels(t *testing.T) {
 	thin := simnet.LEO
 	thin.UplinkBytesPerSec = 5000

@@ -43,6 +43,9 @@ func (in *receiver) reviewCrowd(now time.Time) {
 	c := &in.crowd
 	if c.until.IsZero() && len(c.waiting) > 0 && len(c.waiting)+c.offered >= crowdWriters && in.isInCrowd() {
 		c.until = now.Add(in.lull() + in.longestTimeout())
+		for _, p := range in.peers { // those that stayed need half as much, and have more to get it from
+			in.transfer.PutLast(p.link, p.metApartAt.Add(stormLasts))
+		}
 		for _, w := range c.waiting {
 			in.askWriter(w, now)
 		}
@@ -115,4 +118,16 @@ func (o *server) withShare(after []clock.Dot) []clock.Dot {
 		after = append(after, lacked[j])
 	}
 	return after
+}
+
+// InStorm reports that this node is in a large swarm, and that it or several of its neighbours have just returned.
+// Traffic that can wait should do so.
+func (r *Relay) InStorm() bool {
+	met, now := 0, r.host.Now()
+	for _, p := range r.peers {
+		if now.Sub(p.metApartAt) < stormLasts {
+			met++
+		}
+	}
+	return len(r.writers) >= crowdWriters && met >= max(2, len(r.peers)/sharesOfCrowd)
 }

@@ -136,12 +136,16 @@ func (c *shared) dropRun(u *run) {
 	}
 }
 
-// dropAbridgedRuns is called at a swap, after which nobody can read them. Their changes are not
-// abridged again, or a run that takes longer than an epoch to arrive would never do so.
+// dropAbridgedRuns is called at a swap, after which nobody can read them. A large one's changes are
+// not abridged again, or a run that takes longer than an epoch to arrive would never do so. A small one's get one more try.
 func (c *shared) dropAbridgedRuns() {
 	for _, u := range slices.Clone(c.runs.all) {
 		if u.keysOf != 0 {
-			u.writer.spellUpTo = max(u.writer.spellUpTo, u.to)
+			w := u.writer
+			if u.size > shortcutRunBytes || u.partial || u.from < w.droppedUpTo && w.droppedOn != c.epoch.Number {
+				w.spellUpTo = max(w.spellUpTo, u.to)
+			}
+			w.droppedUpTo, w.droppedOn = max(w.droppedUpTo, u.to), c.epoch.Number
 			c.dropRun(u)
 		}
 	}

@@ -95,8 +95,11 @@ func (o *server) fitsLive(w *writerState, span crdt.Span) bool {
 // Nor is an own one streamed if only some of its copies could set out. The other neighbours would wait for those, and
 // then be packed a run with it and the changes behind it, which would bring it a second time to those who had it.
 func (o *server) mayClog(w *writerState, span crdt.Span) bool {
+	if codec.Size(span) <= maxUnprovenBytes {
+		return false
+	}
 	unproven := len(o.peers) > 1 && !o.transfer.UplinkIsAmple()
-	if !unproven && !o.isWary(w) || codec.Size(span) <= maxUnprovenBytes {
+	if !unproven && !o.isWary(w) {
 		return false
 	}
 	bytes := codec.RoughlyPacked(span)
@@ -244,7 +247,7 @@ func (o *server) sendBatches() (bytes int) {
 func (o *server) take(b *batch, s *subscription, roomBytes int) int {
 	w, isWary := s.writer, o.isWary(s.writer)
 	s.cursor = max(s.cursor, o.cut[w.id])
-	for span := range w.spansAfter(s.cursor) {
+	for span := range w.spansFrom(s.cursor, &s.bookmark) {
 		if !o.fitsLive(w, span) || span.To == w.unsendable.upTo || o.goesByRun(s) {
 			o.supplyRun(s)
 			return roomBytes

@@ -287,7 +287,12 @@ func TestAStormKeepsTheUplinksFullAndScansOnce(t *testing.T) {
 	t.Parallel()
 	const size, shrink = 45, 4
 	s := newStorm(t, 1, size, size/3, shrink, simnet.LEO)
+	inStorm := func() int { return len(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.InStorm() })) }
+	before := inStorm()
 	took := s.heal()
+	if before > 0 || inStorm() < size*9/10 {
+		t.Errorf("%d nodes saw a storm before it began, and %d at its end", before, inStorm())
+	}
 	needed := float64(stormBacklogBytes + (stormRanges*stormRangeBytes+stormMissedBytes)/3)
 	links := needed / float64(simnet.LEO.UplinkBytesPerSec-stormLiveBytes)
 	scans, packed := s.sum(func(s Stats) uint64 { return s.Scans }), s.sum(func(s Stats) uint64 { return s.RunsPacked })

@@ -22,6 +22,7 @@ import (
 type tail struct {
 	queue             []*writerState // lists a writer once for each of its pages, oldest first
 	bytes, limitBytes int
+	opened            uint64 // pages
 	scratch           []byte
 }
 
@@ -35,6 +36,7 @@ type history struct {
 
 // page is some spans of one writer, rising by To. There may be holes between them.
 type page struct {
+	serial   uint64    // counts from 1
 	to       clock.Seq // of its last span
 	rowBytes int
 	// data has, for each span, its To, its number of changes and its rows. Bytes are
@@ -69,7 +71,8 @@ func (t *tail) add(w *writerState, span crdt.Span, now time.Time) {
 func (w *writerState) lastPage() *page { return w.pages[len(w.pages)-1] }
 
 func (t *tail) openPage(w *writerState) {
-	p := &page{}
+	t.opened++
+	p := &page{serial: t.opened}
 	if n := len(w.pages); n >= 2 {
 		t.compress(w.pages[n-2])
 		p.data = make([]byte, 0, min(pageBytes, t.limitBytes/16)) // a busy writer, which will fill it
@@ -131,7 +134,7 @@ func (t *tail) clear() {
 	for _, w := range t.queue {
 		w.pages = nil
 	}
-	*t = tail{limitBytes: t.limitBytes}
+	*t = tail{limitBytes: t.limitBytes, opened: t.opened}
 }
 
 func (w *writerState) pagesBeyond(cursor clock.Seq) []*page {
@@ -140,9 +143,25 @@ func (w *writerState) pagesBeyond(cursor clock.Seq) []*page {
 
 // spansAfter yields the kept spans that go on from cursor, as far as the first hole.
 func (w *writerState) spansAfter(cursor clock.Seq) iter.Seq[crdt.Span] {
+	return w.spansFrom(cursor, new(bookmark))
+}
+
+// bookmark is where a reader of the tail stopped, so that it need not go through that page again.
+type bookmark struct {
+	page   uint64 // its serial
+	offset int
+	after  clock.Seq // the To of the span before the offset
+}
+
+// spansFrom is [writerState.spansAfter] for a reader that keeps a bookmark.
+func (w *writerState) spansFrom(cursor clock.Seq, mark *bookmark) iter.Seq[crdt.Span] {
 	return func(yield func(crdt.Span) bool) {
 		for _, p := range w.pagesBeyond(cursor) {
-			in := wire.NewReader(p.plain())
+			data := p.plain()
+			in := wire.NewReader(data)
+			if mark.page == p.serial && mark.after <= cursor {
+				in.Fixed(mark.offset)
+			}
 			for in.Len() > 0 {
 				span := crdt.Span{Writer: w.id, To: clock.Seq(in.Uvarint())}
 				span.From = span.To - clock.Seq(in.Uvarint())
@@ -154,6 +173,7 @@ func (w *writerState) spansAfter(cursor clock.Seq) iter.Seq[crdt.Span] {
 					return
 				}
 				cursor = span.To
+				*mark = bookmark{p.serial, len(data) - in.Len(), cursor}
 			}
 		}
 	}

@@ -29,8 +29,11 @@ type writerState struct {
 	// sequel, unless it is zero, is where the last run packed here ended early.
 	sequel clock.Seq
 	// A run that begins before spellUpTo is not abridged.
-	spellUpTo  clock.Seq
-	unsendable unsendable
+	spellUpTo clock.Seq
+	// Runs that reached droppedUpTo were dropped when the node left the epoch droppedOn.
+	droppedUpTo clock.Seq
+	droppedOn   uint64
+	unsendable  unsendable
 	// Changes up to lostUpTo were streamed on a link that fell before they had arrived. See [server.frameBytes].
 	lostUpTo clock.Seq
 	// Changes up to hurryUpTo do not wait for company.
@@ -63,16 +66,19 @@ type subscription struct {
 	// What it has asked for. It holds, or has been sent, everything up to cursor.
 	state    sendState
 	cursor   clock.Seq
+	bookmark bookmark
 	streamed clock.Seq // the furthest that this link has been sent, though it may have asked again since
 	isQueued bool      // listed in peer.live, peer.catchingUp or burst.held
 }
 
 // peer is a neighbour.
 type peer struct {
-	link    host.Link
-	depot   string
-	epoch   epoch.ID
-	heardAt time.Time
+	link  host.Link
+	depot string
+	epoch epoch.ID
+	// metApartAt is when the link came up, if the two ends were then on different epochs.
+	metApartAt time.Time
+	heardAt    time.Time
 	// subscriptions is by their writers' indexes. It may be short, and have gaps.
 	subscriptions []*subscription
 

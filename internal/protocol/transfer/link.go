@@ -42,7 +42,8 @@ type link struct {
 	// What the peer asks of this node.
 	queue []queued // oldest first
 	// turn orders the links: it grows with the bytes served, and the lowest is served next.
-	turn uint64
+	turn      uint64
+	lastUntil time.Time // see [Transfer.PutLast]
 	// roomBytes is how far blocks may fill the link's queue.
 	roomBytes int
 	// unsentBytes is the link's queue at the last tick, plus the blocks sent since.

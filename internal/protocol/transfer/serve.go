@@ -3,6 +3,7 @@ package transfer
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
@@ -42,6 +43,13 @@ func (l *link) receiveCancel(topic host.Topic, m *message) {
 func (s *Set) Push(id host.Link, p Piece, blob Blob) {
 	if l := s.t.link(id); l != nil && len(blob.Body) <= s.t.blockBytes {
 		s.t.sendBlock(l, queued{set: s.key, piece: p, length: len(blob.Body), blob: blob})
+	}
+}
+
+// PutLast gives a link little of a contested uplink for a while, except for urgent sets and those that were made here.
+func (t *Transfer) PutLast(id host.Link, until time.Time) {
+	if l := t.link(id); l != nil {
+		l.lastUntil = until
 	}
 }
 
@@ -157,6 +165,9 @@ func (t *Transfer) sendBlock(l *link, q queued) {
 	cost := uint64(len(body))
 	if s := t.sets[q.set]; s == nil || !s.Urgent {
 		cost *= urgentWeight
+		if t.host.Now().Before(l.lastUntil) && (s == nil || s.firstSent == nil) {
+			cost *= lastWeight
+		}
 	}
 	t.servedUpTo = max(t.servedUpTo, l.turn)
 	l.turn = t.servedUpTo + cost

@@ -70,6 +70,8 @@ const (
 	lookAhead = 16
 	// urgentWeight is how many times the bandwidth of others an urgent set gets. See journal 32.
 	urgentWeight = 4
+	// lastWeight is how many times less a link gets that has been put last. See journal 201.
+	lastWeight = 4
 
 	// A depot that sent bad data is asked for no pieces during a pause that grows fourfold
 	// with each offence. The pause has a limit, because the fault may pass and the
