@@ -287,7 +287,9 @@ func TestAStormKeepsTheUplinksFullAndScansOnce(t *testing.T) {
 	t.Parallel()
 	const size, shrink = 45, 4
 	s := newStorm(t, 1, size, size/3, shrink, simnet.LEO)
-	inStorm := func() int { return len(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.InStorm() })) }
+	inStorm := func() int {
+		return len(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.InStorm() }))
+	}
 	before := inStorm()
 	took := s.heal()
 	if before > 0 || inStorm() < size*9/10 {
