@@ -55,6 +55,9 @@ const (
 	AlarmClockWrong        AlarmCode = "clock_wrong"
 	AlarmDocumentOversized AlarmCode = "document_oversized"
 	AlarmDocumentLittered  AlarmCode = "document_littered"
+
+	AlarmHomeClosed   AlarmCode = "home_closed"
+	AlarmForeignWrite AlarmCode = "foreign_write"
 )
 
 // AlarmCodes lists every code. Depots tell one another of a code by its place here, so a new one goes at the end.
@@ -66,7 +69,7 @@ func AlarmCodes() []AlarmCode {
 		AlarmLagging, AlarmWritesNotLeaving, AlarmPeerWritesLate, AlarmChangesUnsendable, AlarmPeerSendsBadData, AlarmTooFewHubs,
 		AlarmJoinBlocked, AlarmJoinedWithoutMajority, AlarmSoleVoterAlone, AlarmCopyUnconfirmed, AlarmTicketUnmatched,
 		AlarmRemoved, AlarmCertificateRevoked, AlarmAPICertificate, AlarmDuplicateName, AlarmOtherSwarm, AlarmOtherProtocol, AlarmUpgradeNeeded,
-		AlarmClockWrong, AlarmDocumentOversized, AlarmDocumentLittered,
+		AlarmClockWrong, AlarmDocumentOversized, AlarmDocumentLittered, AlarmHomeClosed, AlarmForeignWrite,
 	}
 }
 

@@ -63,7 +63,7 @@ type Doc struct {
 	// at most MaxListedQuarantine, and MoreQuarantined counts the rest.
 	Quarantined     []string `json:"quarantined"`
 	MoreQuarantined int      `json:"more_quarantined,omitempty"`
-	// Final says that a committed epoch holds all of this version.
+	// Final says that a committed epoch holds all of this version, or that the home of its zone granted it.
 	Final bool `json:"final"`
 	// Expires is when the document will read as absent, if it has a time to live.
 	Expires *time.Time `json:"expires,omitempty"`
@@ -198,6 +198,8 @@ type Receipt struct {
 	Version string `json:"version"` // of the document afterwards; in a batch, of the last one edited
 	// Copies is how many depots are known to have the write on disk, if that was asked.
 	Copies int `json:"copies,omitempty"`
+	// Final says that the home of a zone has granted the write, so no rival can undo it.
+	Final bool `json:"final,omitempty"`
 	View
 }
 

@@ -25,6 +25,7 @@ const (
 	CodePreconditionFailed  Code = "precondition_failed"
 	CodeTooLarge            Code = "too_large"
 	CodeIdempotencyMismatch Code = "idempotency_mismatch"
+	CodeTwoHomes            Code = "two_homes"   // a batch names two zones, or a zone and other keys
 	CodeCursorGone          Code = "cursor_gone" // start the change feed again, with no cursor
 )
 
@@ -41,10 +42,17 @@ const (
 	CodeDiskFull    Code = "disk_full"
 )
 
+// Why a zone's home gave no answer.
+const (
+	CodeHomeUnreachable Code = "home_unreachable" // nothing happened
+	CodeHomeClosed      Code = "home_closed"      // likewise
+	CodeOutcomeUnknown  Code = "outcome_unknown"  // send the write again, with the same idempotency key
+)
+
 // Status is the HTTP status that goes with the code.
 func (c Code) Status() int {
 	switch c {
-	case CodeBadRequest, CodeBadKey, CodeBadDocument:
+	case CodeBadRequest, CodeBadKey, CodeBadDocument, CodeTwoHomes:
 		return http.StatusBadRequest
 	case CodeUnauthorized:
 		return http.StatusUnauthorized
@@ -64,8 +72,10 @@ func (c Code) Status() int {
 		return http.StatusRequestEntityTooLarge
 	case CodeIdempotencyMismatch:
 		return http.StatusUnprocessableEntity
-	case CodeJoining, CodeRepairing, CodeKeysLost, CodeRemoved, CodeNoQuorum, CodeUnavailable, CodeDiskFailed:
+	case CodeJoining, CodeRepairing, CodeKeysLost, CodeRemoved, CodeNoQuorum, CodeUnavailable, CodeDiskFailed, CodeHomeUnreachable, CodeHomeClosed:
 		return http.StatusServiceUnavailable
+	case CodeOutcomeUnknown:
+		return http.StatusGatewayTimeout
 	case CodeDiskFull:
 		return http.StatusInsufficientStorage
 	}

@@ -1,12 +1,15 @@
 package api
 
-import "regexp"
-
 // DepotNameRule says in words what [IsDepotName] allows.
 const DepotNameRule = "use 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit"
 
-// depotName suits a file name, a URL, a metric label and a log line alike.
-var depotName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-
-// IsDepotName reports whether a depot can be enrolled under a name.
-func IsDepotName(name string) bool { return depotName.MatchString(name) }
+// IsDepotName reports whether a depot can be enrolled under a name. Such a name suits a file name, a URL, a metric label and a log line alike.
+func IsDepotName(name string) bool {
+	for i, c := range []byte(name) {
+		alphanumeric := 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
+		if !alphanumeric && (i == 0 || c != '.' && c != '_' && c != '-') {
+			return false
+		}
+	}
+	return 1 <= len(name) && len(name) <= 63
+}

@@ -131,8 +131,15 @@ func call[T any](ctx context.Context, c *Client, req request) (answer T, err err
 	began := time.Now()
 	var deadline time.Time
 	req.patience = answerWithin
+	inDoubt := false
 	for attempt := 0; ; attempt++ {
 		answer, err = callOnce[T](ctx, c, req)
+		switch code := api.CodeOf(err); {
+		case code == api.CodeOutcomeUnknown, errors.Is(err, ErrUnreachable) && req.header[api.HeaderIdempotencyKey] != nil:
+			inDoubt = true
+		case inDoubt && (code == api.CodeHomeUnreachable || code == api.CodeHomeClosed): // which would say that nothing has happened
+			err = api.Errorf(api.CodeOutcomeUnknown, "an earlier attempt may have been granted; now: %v", err)
+		}
 		if attempt == 0 { // the time counts from here, since a dead connection takes longer to notice than most callers allow
 			deadline = time.Now().Add(c.retryFor)
 		}
@@ -219,7 +226,7 @@ func (c *Client) open(ctx context.Context, req request) (io.ReadCloser, error) {
 // passing reports whether the same request might soon succeed.
 func passing(err error) bool {
 	switch api.CodeOf(err) {
-	case api.CodeJoining, api.CodeRepairing, api.CodeUnavailable:
+	case api.CodeJoining, api.CodeRepairing, api.CodeUnavailable, api.CodeOutcomeUnknown:
 		return true
 	}
 	return errors.Is(err, ErrUnreachable)

@@ -13,10 +13,14 @@ import (
 // Get reads a document, and says from which view. If there is none the error
 // is not_found, and the view and the key's quarantine entries are still given.
 func (c *Client) Get(ctx context.Context, key string) (api.Doc, api.View, error) {
+	return c.getDoc(ctx, key, "")
+}
+
+func (c *Client) getDoc(ctx context.Context, key, query string) (api.Doc, api.View, error) {
 	answer, err := call[struct {
 		api.Doc
 		api.View
-	}](ctx, c, get(docPath(key)))
+	}](ctx, c, get(docPath(key)+query))
 	if problem, ok := errors.AsType[*api.Error](err); ok && problem.Epoch != nil && problem.Stale != nil {
 		answer.Doc = api.Doc{Key: key, Quarantined: problem.Quarantined, MoreQuarantined: problem.MoreQuarantined}
 		answer.View = api.View{Epoch: *problem.Epoch, Stale: *problem.Stale}

@@ -37,6 +37,7 @@ func IfAbsent() WriteOption {
 
 // IdempotencyKey names a write, so that it takes effect once even if the
 // application itself sends it again, within ten minutes and to the same node.
+// A write to a zone may be sent again to any node.
 func IdempotencyKey(key string) WriteOption {
 	return func(o *writeOptions) { o.header.Set(api.HeaderIdempotencyKey, key) }
 }
@@ -60,6 +61,11 @@ func Copies(n int, wait time.Duration) WriteOption {
 		o.query.Set("copies", strconv.Itoa(n))
 		o.query.Set("wait", wait.String())
 	}
+}
+
+// Wait says how long a write to another depot's zone may wait for this node to show the grant. The grant is final either way.
+func Wait(d time.Duration) WriteOption {
+	return func(o *writeOptions) { o.query.Set("wait", d.String()) }
 }
 
 // Put replaces or creates a document. Here and in the other writes, the value

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
@@ -18,7 +19,20 @@ type depot struct {
 	node *client.Client
 }
 
-// hold claims a crane, and reports false if this depot can see that it is taken.
+// reserve asks for one of a depot's own cranes. That depot is its home, so yes and no are both final.
+func (d depot) reserve(ctx context.Context, owner, crane, ship string) (answer string, err error) {
+	key := api.ZonePrefix(owner) + holds + crane
+	_, err = d.node.Put(ctx, key, map[string]string{"depot": d.name, "ship": ship}, client.IfAbsent(), client.TTL(time.Hour))
+	switch api.CodeOf(err) {
+	case api.CodePreconditionFailed:
+		return "no", nil
+	case api.CodeHomeUnreachable:
+		return "its home is out of touch", nil
+	}
+	return "yes", err
+}
+
+// hold claims a floating crane, which has no home, and reports false if this depot can see that it is taken.
 // True is provisional: a depot that is out of reach may be claiming it too.
 func (d depot) hold(ctx context.Context, crane, ship string) (bool, error) {
 	_, err := d.node.Put(ctx, holds+crane, map[string]string{"depot": d.name, "ship": ship}, client.IfAbsent())

@@ -6,6 +6,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -64,9 +65,26 @@ func (st stage) play(s *swarm.Swarm) {
 	three := depot{island[0].Name, client.New(island[0].URL)}
 	losses := st.watch(three)
 
-	st.say("%s loses its link. Both depots go on working.", three.name)
+	st.say("%s is the home of its own quay cranes. Every answer about those is final.", three.name)
+	_, err := three.node.OpenHome(st.ctx, three.name)
+	st.check(err)
+	st.check(swarm.Converge(st.ctx, all))
+	st.reserve(one, three, "quay-1", "Ada")
+	st.reserve(three, three, "quay-1", "Bergen")
+
+	st.say("%s loses its link, and goes on granting them.", three.name)
 	s.Cut(island...)
 	st.await(island, true)
+	st.check(swarm.Until(st.ctx, mainland, func(ctx context.Context) error {
+		if zones, err := one.node.Homes(ctx); len(zones) == 0 || zones[0].State != api.ZoneUnreachable {
+			return errors.Join(errors.New("the mainland has yet to notice"), err)
+		}
+		return nil
+	}))
+	st.reserve(three, three, "quay-2", "Bergen")
+	st.reserve(one, three, "quay-2", "Cato")
+
+	st.say("The floating cranes have no home. Any depot can claim one, but only provisionally.")
 	st.hold(three, "crane-7", "Bergen")
 	st.hold(three, "crane-8", "Brage")
 	st.hold(one, "crane-7", "Ada")
@@ -118,6 +136,12 @@ func (st stage) say(format string, args ...any) {
 	if st.ctx.Err() == nil {
 		fmt.Fprintf(st.out, format+"\n", args...)
 	}
+}
+
+func (st stage) reserve(d, owner depot, crane, ship string) {
+	answer, err := d.reserve(st.ctx, owner.name, crane, ship)
+	st.check(err)
+	st.say("  %s asks for %s: %s", d.name, crane, answer)
 }
 
 func (st stage) hold(d depot, crane, ship string) {

@@ -44,7 +44,7 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 		return exitInterrupted, ""
 	}
 	switch api.CodeOf(err) {
-	case api.CodeBadRequest, api.CodeBadKey, api.CodeBadDocument, api.CodeTooLarge:
+	case api.CodeBadRequest, api.CodeBadKey, api.CodeBadDocument, api.CodeTooLarge, api.CodeTwoHomes:
 		return exitUsage, ""
 	case api.CodeNotFound:
 		return exitNotFound, ""
@@ -58,6 +58,10 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 		return exitUnavailable, "`tideline status --wait` returns once the node has caught up."
 	case api.CodeNoQuorum:
 		return exitUnavailable, "Writes go on meanwhile. `tideline members` shows which voters are out of touch, and `tideline status` says if one needs a vouch."
+	case api.CodeHomeUnreachable, api.CodeHomeClosed:
+		return exitUnavailable, "Nothing was changed. `tideline home list` shows each zone's home."
+	case api.CodeOutcomeUnknown:
+		return exitUnavailable, "Run it again with the same --idempotency-key. If it had none, look with `tideline get --at-home`."
 	case api.CodeUnavailable:
 		return exitUnavailable, ""
 	case api.CodeDiskFull, api.CodeDiskFailed:

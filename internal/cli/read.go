@@ -18,13 +18,21 @@ import (
 )
 
 func getCommand() *cobra.Command {
-	return clientCommand(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "get KEY",
 		Short: "Print a document",
 		Long:  "Print a document. With --json, print its version, conflicts, quarantine entries and epoch too.",
 		Args:  cobra.ExactArgs(1),
-	}, func(ctx context.Context, c *call) error {
-		doc, view, err := c.node.Get(ctx, c.args[0])
+	}
+	// Gives every grant so far. Off because it costs a round trip, and fails while the home is out of touch. Set it to
+	// learn the outcome of a write that had no answer. See journal/221-homes.md.
+	atHome := cmd.Flags().Bool("at-home", false, "ask the home of the key's zone")
+	return clientCommand(cmd, func(ctx context.Context, c *call) error {
+		get := c.node.Get
+		if *atHome {
+			get = c.node.GetAtHome
+		}
+		doc, view, err := get(ctx, c.args[0])
 		c.noteIfStale(view)
 		for _, conflict := range conflictsOf(doc) {
 			c.notef("Conflict: %s", printable(conflict))

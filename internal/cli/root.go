@@ -68,6 +68,7 @@ or in the file named by --config. Flags win over variables, and those over the f
 		quarantineCommand(),
 		outcomeCommand(),
 		membersCommand(),
+		homeCommand(),
 		lossesCommand(),
 	)
 	group("Back up and recover",

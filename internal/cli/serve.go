@@ -85,6 +85,8 @@ With an empty data folder the node joins through any one live peer.`,
 	// because those answers may lack committed writes. Turn it on to open a backup by itself, or to replace a disk in a
 	// swarm of two voters, and then off again. See journal/55-who-may-answer-and-who-counts.md.
 	flags.BoolVar(&s.node.JoinWithoutMajority, "join-without-majority", false, "let an empty or restored disk serve stale answers although no majority is in touch")
+	// Why this is off, and when to set it, is at [replica.Config.HomeWaits].
+	flags.BoolVar(&s.node.HomeWaits, "home-waits", false, "after a start, grant nothing in this depot's zones until it has caught up; for machines that may be put back from a snapshot")
 	// Lets a survivor compact again, with its writes, after most voters are gone; the time to cross has not been measured.
 	// Off because the node leaves its old swarm for good. Set it only after refound. See journal/20-a-lost-majority.md.
 	flags.TextVar(&s.node.Follow, "follow", s.node.Follow, "cross over to the swarm that refound made, named by its `ticket`")

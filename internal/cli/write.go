@@ -114,7 +114,7 @@ func writeCommand(cmd *cobra.Command, write func(context.Context, *call, []clien
 		if err != nil {
 			return err
 		}
-		if receipt.Stale {
+		if receipt.Stale && !receipt.Final {
 			c.notef("Stale: the write is durable here, and will spread once this node is current.")
 		}
 		if err := printReceipt(c, receipt); err != nil {
@@ -128,8 +128,12 @@ func writeCommand(cmd *cobra.Command, write func(context.Context, *call, []clien
 }
 
 func printReceipt(c *call, receipt api.Receipt) error {
-	if receipt.Version == "" {
-		return c.result(receipt, "ok: epoch %d", receipt.Epoch.Number)
+	var version, final string
+	if receipt.Version != "" {
+		version = "version " + receipt.Version + ", "
 	}
-	return c.result(receipt, "ok: version %s, epoch %d", receipt.Version, receipt.Epoch.Number)
+	if receipt.Final {
+		final = ", final"
+	}
+	return c.result(receipt, "ok: %sepoch %d%s", version, receipt.Epoch.Number, final)
 }

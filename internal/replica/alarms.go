@@ -16,6 +16,7 @@ func (r *Replica) ownAlarms() (alarms []api.Alarm) {
 		alarms = append(alarms, api.Alarm{Code: api.AlarmUpgradeNeeded, Text: text})
 	}
 	alarms = append(alarms, r.catchup.Alarms()...)
+	alarms = append(alarms, r.homes.Alarms()...)
 	alarms = append(alarms, r.ticketAlarm(), r.removalAlarm(), r.clock.Alarm(r.mesh.Neighbours()), r.sizeAlarm(), r.litterAlarm(), r.leavingAlarm(), r.disputeAlarm(), r.lapsed.Alarm())
 	return append(alarms, r.members.IntentAlarms()...)
 }

@@ -16,6 +16,7 @@ const (
 	askTokens              // see tokens.go
 	askAside               // see lists.go
 	askLapsed              // see lapsed.go
+	askHome                // see homes.go
 )
 
 func (r *Replica) newAsk() *ask.Ask {
@@ -30,7 +31,7 @@ func (r *Replica) newAsk() *ask.Ask {
 		}
 		return nil, false
 	}}
-	cfg.Answer = func(_ context.Context, request []byte) []byte {
+	cfg.Answer = func(ctx context.Context, request []byte) []byte {
 		switch request[0] {
 		case askOldLists:
 			if r.cfg.AnswerOldLists != nil {
@@ -40,6 +41,8 @@ func (r *Replica) newAsk() *ask.Ask {
 			return r.answerTokens(request[1:])
 		case askAside:
 			return r.aside.Answer(request[1:])
+		case askHome:
+			return r.homes.Answer(ctx, request[1:])
 		case askLapsed:
 			return r.lapsed.Answer(request[1:])
 		}

@@ -8,6 +8,7 @@
 //	handin   takes this node's own changes to the swarm meanwhile
 //	aside    keeps the values that have left the documents
 //	lapsed   brings it those that deadlines take
+//	home     gives final answers for the zones whose home this is, and asks for the others'
 //	transfer moves the bulk data of relay and rejoin
 //
 // A [Replica] is a [host.Handler], so the daemon and the simulator run the same
@@ -55,6 +56,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/replica/membership"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
@@ -73,6 +75,10 @@ type Config struct {
 	// JoinWithoutMajority lets an empty disk serve, marked stale, once it is level with
 	// any neighbour that serves; and a restored one also if none is on the newest epoch. It may then lack committed writes.
 	JoinWithoutMajority bool
+	// HomeWaits keeps the node's zones closed after each start until it is current, so that a machine which is put back from a snapshot cannot
+	// grant twice. It is off because a home that restarts while cut off could then grant nothing. Turn it on wherever
+	// machines may be put back. See journal/222-which-disk-is-the-home.md.
+	HomeWaits bool
 	// Follow, if set, is the refounded swarm that the node is in, or must cross to.
 	Follow Ticket
 	// CompactEvery is the time between epochs. Zero compacts only on request.
@@ -127,6 +133,7 @@ type Replica struct {
 	ask      *ask.Ask
 	aside    *aside.Aside
 	lapsed   *lapsed.Keeper
+	homes    *home.Homes
 	catchup  *catchup.Tracker
 	links    map[host.Link]host.Peer
 
@@ -179,7 +186,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.front = front.New(epoch.Voter{Name: sc.Name, Writer: sc.Writer}, r.store, r.fresh, cfg.Hub)
 	r.sync = syncStore{Store: r.store, host: h, self: sc.Writer, behindSince: h.Now(), storedAt: h.Now()}
 	_, manifest := r.store.Epoch()
-	if err = cfg.Follow.admits(manifest); err == nil {
+	if err = cmp.Or(cfg.Follow.admits(manifest), r.openHomes()); err == nil {
 		r.compact, err = compact.New(h, compact.Config{
 			Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: cfg.Store.Wall, Log: sc.Log, AnyBehind: r.anyBehind,
 			MayDiffer: r.mayFoldDifferently,
@@ -260,6 +267,7 @@ func (r *Replica) Tick() {
 	r.checkTokens()
 	r.tendLists()
 	r.lapsed.Tick()
+	r.homes.Tick()
 	r.ask.Tick()
 	r.rejoin.Tick()
 	r.advance()

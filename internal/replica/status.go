@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
+	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -125,6 +126,7 @@ type Stats struct {
 	Relay  relay.Stats
 	Rejoin rejoin.Stats
 	Lapsed lapsed.Stats
+	Homes  home.Stats
 }
 
 // Stats returns the present figures.
@@ -138,6 +140,6 @@ func (r *Replica) Stats() Stats {
 	s.Applied, s.Parcels = r.changes.Load(), r.taker.Parcels()
 	s.RejectedEpochs, s.Undecided, s.Damaged = len(r.epochs.rejected), r.store.Undecided(), r.damaged()
 	s.Store, s.Relay, s.Rejoin = r.store.Health(), r.relay.Stats(), r.rejoin.Stats()
-	s.Lapsed = r.lapsed.Stats()
+	s.Lapsed, s.Homes = r.lapsed.Stats(), r.homes.Stats()
 	return s
 }

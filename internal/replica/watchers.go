@@ -18,6 +18,9 @@ func (r *Replica) applied(spans []crdt.Span) {
 	if slices.ContainsFunc(spans, roster.Touches) {
 		r.members.Touch()
 	}
+	if r.homes != nil { // the store is opened first
+		r.homes.Applied(spans)
+	}
 	var changes uint64
 	for i := range spans {
 		changes += uint64(spans[i].To - spans[i].From)

@@ -13,6 +13,10 @@ import (
 
 // carry makes one key's writes. What the kept side refuses is listed instead.
 func (c *Carry) carry(ctx context.Context, t *task) error {
+	if api.ZoneOf(t.mark.Key) != "" && (t.overwrites() || len(t.increments) > 0) {
+		t.increments, t.settles = nil, nil
+		t.dispute(t.whole, "its key is in a zone, where only the kept side's home may grant")
+	}
 	for attempt := 0; ; attempt++ {
 		err := c.try(ctx, t)
 		switch api.CodeOf(err) {

@@ -58,7 +58,7 @@ func (l *Lists) reviving(ctx context.Context, v segment.Value, inBulk bool) ([]a
 	if !details.Final && len(details.Counters) > 0 {
 		return nil, api.Errorf(api.CodeConflict, "its document may yet come back, and its increments would then count twice; retry it once it is final")
 	}
-	doc, _, err := l.Front.Get(ctx, v.Key)
+	doc, _, err := l.Latest(ctx, v.Key)
 	if err != nil && api.CodeOf(err) != api.CodeNotFound {
 		return nil, err
 	}

@@ -14,10 +14,12 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/daemon/oldlist"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // Lists is safe for concurrent use.
@@ -27,6 +29,9 @@ type Lists struct {
 	Lapsed *lapsed.Keeper
 	Front  *front.Front
 	Old    *oldlist.Peers
+	// Latest and Write are [front.Front.Get] and [front.Front.WriteErrand], by way of the home if a key has one.
+	Latest func(context.Context, string) (api.Doc, api.View, error)
+	Write  func(context.Context, store.Errand, []api.Edit) (api.Receipt, error)
 	// OnLoop returns once the node's loop has called a function.
 	OnLoop func(context.Context, func()) error
 	// Stopped is closed when the loop has ended.
@@ -35,23 +40,8 @@ type Lists struct {
 }
 
 // await starts something on the loop, and waits for its result.
-func await[T any](ctx context.Context, l *Lists, start func(done func(T, error))) (zero T, err error) {
-	type result struct {
-		value T
-		err   error
-	}
-	results := make(chan result, 1)
-	if err := l.OnLoop(ctx, func() { start(func(value T, err error) { results <- result{value, err} }) }); err != nil {
-		return zero, err
-	}
-	select {
-	case r := <-results:
-		return r.value, r.err
-	case <-ctx.Done():
-		return zero, ctx.Err()
-	case <-l.Stopped:
-		return zero, api.Errorf(api.CodeUnavailable, "this node is stopping")
-	}
+func await[T any](ctx context.Context, l *Lists, start func(done func(T, error))) (T, error) {
+	return loop.Await(ctx, l.OnLoop, l.Stopped, start)
 }
 
 // askWait allows for a search and a request, each over several geostationary hops.

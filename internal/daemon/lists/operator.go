@@ -154,7 +154,7 @@ func (l *Lists) Restore(ctx context.Context, id ID, idempotencyKey string, inBul
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	receipt, err := l.Front.WriteErrand(ctx, errand, edits)
+	receipt, err := l.Write(ctx, errand, edits)
 	if err != nil || isConflict {
 		return receipt, err
 	}

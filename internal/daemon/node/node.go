@@ -57,8 +57,8 @@ type Config struct {
 	NoVote                                 bool
 	// Memory sizes the buffers and caches. Zero means [memory.Standard].
 	Memory memory.Budget
-	// JoinWithoutMajority is as [replica.Config] explains.
-	JoinWithoutMajority bool
+	// JoinWithoutMajority and HomeWaits are as [replica.Config] explains.
+	JoinWithoutMajority, HomeWaits bool
 	// Alarms, if set, gives those of the program around the node, for its status.
 	Alarms func() []api.Alarm
 	// Superseded may set how long this depot's superseded values are kept, and how widely lists are copied.
@@ -134,7 +134,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	sc.Overlay.MemtableBytes, sc.Sleep = shares.Memtable, time.Sleep
 	sc.Snapshot.CacheBytes, sc.Snapshot.ReplayBytes = shares.BlockCache, shares.Replay
 	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
-		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow,
+		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow, HomeWaits: cfg.HomeWaits,
 		Clocks: walltime.Machine{Slept: sleepClock(), Uptime: cfg.Uptime}, ClockWait: cfg.ClockWait,
 		Origin: loadOrigin(disk), SaveOrigin: func(o catchup.Origin) error { return saveOrigin(disk, o) },
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Aside: cfg.Superseded, Lapsed: cfg.Lapsed,
@@ -150,7 +150,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Dir: filepath.Join(cfg.DataDir, derivedDir), Front: n.Front, Log: sc.Log,
 		Rejoining: n.rejoining, HasRoom: hasRoom, Damaged: n.replica.Store().Raise,
 	})
-	n.lists = &lists.Lists{Name: sc.Name, Aside: n.replica.Aside(), Lapsed: n.replica.Lapsed(), Front: n.Front, OnLoop: n.onLoop, Stopped: n.stopped, Members: n.Members}
+	n.lists = &lists.Lists{Name: sc.Name, Aside: n.replica.Aside(), Lapsed: n.replica.Lapsed(), Front: n.Front, Latest: n.getLatest, Write: n.writeErrand, OnLoop: n.onLoop, Stopped: n.stopped, Members: n.Members}
 	n.lists.Old = &oldlist.Peers{Name: sc.Name, Aside: n.lists.Aside, Front: n.Front, Members: n.Members, Ask: n.lists.Asking(n.replica.AskOldLists)}
 	carried := n.carryOver(cfg.DataDir)
 

@@ -81,6 +81,7 @@ type call struct {
 	depot    string
 	request  []byte
 	deadline time.Time
+	sends    int
 	// sentAt is when the request was last sent, by way of sentBy, and searchedAt when its depot was last searched for.
 	sentAt, searchedAt time.Time
 	sentBy             host.Link
@@ -130,6 +131,7 @@ func (a *Ask) send(c *call) {
 		return
 	}
 	c.sentAt, c.resendAfter = now, min(2*max(c.resendAfter, retryAfter), passageLife)
+	c.sends++
 	a.sendRequest(c.sentBy, a.begin(c, false), c.depot, c.request)
 }
 

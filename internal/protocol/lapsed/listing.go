@@ -138,12 +138,8 @@ func (k *Keeper) add(d *duty, owner string) {
 	x, count := d.index, uint64(0)
 	k.start(func() error {
 		return x.each(k.folder.disk, owner, func(values []segment.Value) error {
-			for i := range values {
-				// The write was made before now, so when that much time has passed its ttl has surely run out.
-				values[i].Keep = max(k.opts.KeepFor, DetailsOf(&values[i]).TTL)
-			}
 			count += uint64(len(values))
-			return k.node.Add(owner, values)
+			return k.List(owner, values)
 		})
 	}, func(damage error) {
 		d.added[owner], d.tended, d.harmed = true, time.Time{}, d.harmed || damage != nil
@@ -153,6 +149,15 @@ func (k *Keeper) add(d *duty, owner string) {
 			k.stats.StoodIn += count
 		}
 	})
+}
+
+// List puts values in a depot's list, durably, for as long as they must be kept. It is called off the loop.
+func (k *Keeper) List(owner string, values []segment.Value) error {
+	for i := range values {
+		// The write was made before now, so when that much time has passed its ttl has surely run out.
+		values[i].Keep = max(k.opts.KeepFor, DetailsOf(&values[i]).TTL)
+	}
+	return k.node.Add(owner, values)
 }
 
 // isKept is for an owner whose values have been added. If they have been lost since, it has them added again.

@@ -31,6 +31,24 @@ func (f *Front) Quarantine(ctx context.Context, q api.Query) (page api.Quarantin
 	return page, err
 }
 
+// Entry returns one quarantine entry.
+func (f *Front) Entry(ctx context.Context, id string) (api.QuarantineEntry, error) {
+	wanted, _ := view.ParseQuarantineID(id)
+	for q := (api.Query{Prefix: wanted.Key, Limit: api.MaxListedQuarantine}); ; {
+		page, err := f.Quarantine(ctx, q)
+		if err != nil {
+			return api.QuarantineEntry{}, err
+		}
+		if i := slices.IndexFunc(page.Entries, func(e api.QuarantineEntry) bool { return e.ID == id }); i >= 0 {
+			return page.Entries[i], nil
+		}
+		if page.Next == nil || page.Entries[len(page.Entries)-1].Key != wanted.Key {
+			return api.QuarantineEntry{}, api.Errorf(api.CodeNotFound, "this node has no such quarantine entry")
+		}
+		q.After = *page.Next
+	}
+}
+
 func selects(q api.Query, e api.QuarantineEntry) bool {
 	reasonFits := q.Reason == "" || q.Reason == e.Reason
 	nodeFits := q.Node == "" || q.Node == e.Node

@@ -11,32 +11,32 @@ import (
 
 // Write makes the edits, all or none, durably.
 func (f *Front) Write(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {
-	return f.write(func() (store.Receipt, error) { return f.store.WriteFor(ctx, edits, idempotencyKey) })
+	return f.Commit(func() (store.Receipt, error) { return f.store.WriteFor(ctx, edits, idempotencyKey) })
 }
 
 // Retry writes a quarantine entry afresh.
 func (f *Front) Retry(ctx context.Context, id, idempotencyKey string) (api.Receipt, error) {
-	return f.write(func() (store.Receipt, error) { return f.store.Retry(ctx, id, idempotencyKey) })
+	return f.Commit(func() (store.Receipt, error) { return f.store.Retry(ctx, id, idempotencyKey) })
 }
 
 // RetryInBulk is [store.Store.RetryInBulk].
 func (f *Front) RetryInBulk(ctx context.Context, id, idempotencyKey string) (api.Receipt, error) {
-	return f.write(func() (store.Receipt, error) { return f.store.RetryInBulk(ctx, id, idempotencyKey) })
+	return f.Commit(func() (store.Receipt, error) { return f.store.RetryInBulk(ctx, id, idempotencyKey) })
 }
 
 // Discard drops a quarantine entry.
 func (f *Front) Discard(ctx context.Context, id, idempotencyKey string) (api.Receipt, error) {
-	return f.write(func() (store.Receipt, error) { return f.store.Discard(ctx, id, idempotencyKey) })
+	return f.Commit(func() (store.Receipt, error) { return f.store.Discard(ctx, id, idempotencyKey) })
 }
 
 // WriteErrand is [store.Store.WriteErrand].
 func (f *Front) WriteErrand(ctx context.Context, e store.Errand, edits []api.Edit) (api.Receipt, error) {
-	return f.write(func() (store.Receipt, error) { return f.store.WriteErrand(ctx, e, edits) })
+	return f.Commit(func() (store.Receipt, error) { return f.store.WriteErrand(ctx, e, edits) })
 }
 
 // NoteErrand is [store.Store.NoteErrand]. It returns the subject that the errand was first noted with.
 func (f *Front) NoteErrand(ctx context.Context, e store.Errand, subject uint64) (first uint64, err error) {
-	_, err = f.write(func() (store.Receipt, error) {
+	_, err = f.Commit(func() (store.Receipt, error) {
 		r, err := f.store.NoteErrand(ctx, e, subject)
 		first = r.Version
 		return r, err
@@ -49,15 +49,15 @@ func (f *Front) RecallErrand(ctx context.Context, e store.Errand) (answer api.Re
 	if e.IdempotencyKey == "" {
 		return answer, false, nil
 	}
-	answer, err = f.write(func() (store.Receipt, error) { return f.store.RecallErrand(ctx, e) })
+	answer, err = f.Commit(func() (store.Receipt, error) { return f.store.RecallErrand(ctx, e) })
 	if errors.Is(err, store.ErrNewErrand) {
 		return answer, false, nil
 	}
 	return answer, true, err
 }
 
-// write makes a write to the store, unless the depot has been removed.
-func (f *Front) write(do func() (store.Receipt, error)) (api.Receipt, error) {
+// Commit makes a write to the store, unless the depot has been removed.
+func (f *Front) Commit(do func() (store.Receipt, error)) (api.Receipt, error) {
 	if f.retired.Load() {
 		return api.Receipt{}, errRemoved()
 	}

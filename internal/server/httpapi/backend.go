@@ -25,6 +25,7 @@ import (
 // too. Nil slices and maps are fine: they are sent as empty ones.
 type Backend interface {
 	token.Settings
+	Homes
 
 	// Get fails with not_found if the key has no document. The Doc then still
 	// lists the key's quarantine entries.

@@ -11,12 +11,13 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/server/budget"
 	"github.com/tidewater-freight/tideline/internal/server/token"
 )
 
 func (s *Server) get(w http.ResponseWriter, r *http.Request, key string) error {
-	doc, view, err := s.backend.Get(r.Context(), key)
+	doc, view, err := s.read(w, r, key)
 	if problem, ok := errors.AsType[*api.Error](err); ok && problem.Code == api.CodeNotFound {
 		absent := *problem
 		absent.Quarantined, absent.MoreQuarantined = orEmpty(doc.Quarantined), doc.MoreQuarantined
@@ -157,12 +158,21 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, body []byte, pars
 	if err != nil {
 		return err
 	}
-	receipt, err := s.writeInTurn(w, r, body, parse, once)
+	receipt, err := s.writeInTurn(r, body, parse, once)
+	status, shown := http.StatusOK, true
+	if to, elsewhere := errors.AsType[*home.Elsewhere](err); elsewhere { // it has given up its turn, since it waits for a link
+		edits, _ := parse() // which has succeeded already
+		receipt, shown, err = s.forward(w, r, to, edits, once, wait)
+	}
 	if err != nil {
 		return inView(err, receipt.View)
 	}
-	status := http.StatusOK
-	if copies > 0 {
+	if edits, _ := parse(); len(edits) == 1 && edits[0].Op != api.Delete {
+		setETag(w, receipt.Version)
+	}
+	if !shown {
+		status, receipt.Copies = http.StatusAccepted, min(copies, 1)
+	} else if copies > 0 {
 		exchangeOf(w).releaseBody() // nothing refers to it any more, and other writes must not wait for the link
 		ctx, done := s.openEnded(w, r)
 		defer done()
@@ -176,7 +186,7 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, body []byte, pars
 	return nil
 }
 
-func (s *Server) writeInTurn(w http.ResponseWriter, r *http.Request, body []byte, parse func() ([]api.Edit, error), idempotencyKey string) (api.Receipt, error) {
+func (s *Server) writeInTurn(r *http.Request, body []byte, parse func() ([]api.Edit, error), idempotencyKey string) (api.Receipt, error) {
 	done, err := s.opts.Budget.AwaitWrite(r.Context(), budget.Write{Fields: budget.Fields(body), Bytes: len(body)})
 	if err != nil {
 		return api.Receipt{}, err
@@ -186,11 +196,7 @@ func (s *Server) writeInTurn(w http.ResponseWriter, r *http.Request, body []byte
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	receipt, err := s.backend.Write(r.Context(), edits, idempotencyKey)
-	if err == nil && len(edits) == 1 && edits[0].Op != api.Delete {
-		setETag(w, receipt.Version)
-	}
-	return receipt, err
+	return s.backend.Write(r.Context(), edits, idempotencyKey)
 }
 
 // pageInTurn reads a page when its turn has come.
@@ -207,6 +213,9 @@ func sendReceipt(w http.ResponseWriter, status int, receipt api.Receipt) {
 	sendAppended(w, status, receipt.View, func(b []byte) []byte {
 		b = appendString(append(b, `"change":`...), receipt.Change)
 		b = appendString(append(b, `,"version":`...), receipt.Version)
+		if receipt.Final {
+			b = append(b, `,"final":true`...)
+		}
 		if receipt.Copies > 0 {
 			b = strconv.AppendInt(append(b, `,"copies":`...), int64(receipt.Copies), 10)
 		}

@@ -52,7 +52,7 @@ func (s *Server) table() []route {
 		routes = append(routes, route{method, path, role, handle, parameters, headers, before, after})
 	}
 	conditional := []string{"If-Match", "If-None-Match", api.HeaderIdempotencyKey}
-	add("GET", "/v1/docs/{key}?wait", token.Read, s.get)
+	add("GET", "/v1/docs/{key}?at&wait", token.Read, s.get)
 	add("PATCH", "/v1/docs/{key}?ttl&copies&wait", token.Write, s.edit(api.Patch), conditional...)
 	add("POST", "/v1/increment/{key}?ttl&copies&wait", token.Write, s.edit(api.Increment), conditional...)
 	add("PUT", "/v1/docs/{key}?ttl&copies&wait", token.Write, s.edit(api.Put), conditional...)
@@ -82,6 +82,9 @@ func (s *Server) table() []route {
 	add("DELETE", "/v1/members/{name}?force&unlisted", token.Admin, s.remove)
 	add("POST", "/v1/members/{name}/vouch", token.Admin, s.named(s.backend.Vouch))
 	add("POST", "/v1/members/{name}/revoke?serial", token.Admin, s.revoke)
+	add("GET", "/v1/homes", token.Read, s.zones)
+	add("POST", "/v1/homes/{name}/move?to", token.Admin, s.moveZone)
+	add("POST", "/v1/homes/{name}?take_over", token.Admin, s.openZone)
 	add("DELETE", "/v1/losses/{id}", token.Admin, s.clearLoss)
 	add("GET", "/v1/tokens", token.Admin, s.tokens)
 	add("POST", "/v1/tokens", token.Admin, s.issueToken)
@@ -143,6 +146,7 @@ func (rt *route) checkParameters(r *http.Request) error {
 var choices = map[string][]string{
 	"all": {"true", "false"}, "force": {"true", "false"}, "unlisted": {"true", "false"}, "confirm": {"true", "false"},
 	"expired": {"true", "false"}, "bulk": {"true"}, "dry_run": {"true", "false"}, "clock": {"full"},
+	"at": {"home"}, "take_over": {"true", "false"},
 }
 
 // bindingHeaders limit whether a request may take effect, how often, or on what.

@@ -61,6 +61,15 @@ func (out sink) changes(stats replica.Stats, t *tally) {
 	out.counter("tideline_lapsed_spool_bytes_total", spooled, float64(stats.Lapsed.Spooled), "how", "written")
 	out.counter("tideline_lapsed_spool_bytes_total", spooled, float64(stats.Lapsed.Sent), "how", "sent")
 	out.gauge("tideline_lapsed_spools", "Folds whose expired values this node keeps until they are listed on enough disks.", float64(stats.Lapsed.Waiting))
+	const decided, forwarded = "Writes that this node has answered as the home of a zone.", "Requests for a home that got no answer, by what their clients were told."
+	out.gauge("tideline_home_zones", "Zones whose home this node is.", float64(stats.Homes.Held))
+	out.counter("tideline_home_writes_total", decided, float64(stats.Homes.Granted), "answer", "granted")
+	out.counter("tideline_home_writes_total", decided, float64(stats.Homes.Refused), "answer", "refused")
+	out.counter("tideline_home_expired_total", "Documents that this node has expired as their home.", float64(stats.Homes.Expired))
+	out.counter("tideline_home_foreign_total", "Documents of its zones in which this node has found a write that did not come from the home.", float64(stats.Homes.Foreign))
+	out.counter("tideline_home_forwarded_total", "Requests that this node has had for another depot's zones.", float64(stats.Homes.Forwarded))
+	out.counter("tideline_home_unanswered_total", forwarded, float64(stats.Homes.Unreachable), "outcome", "nothing")
+	out.counter("tideline_home_unanswered_total", forwarded, float64(stats.Homes.Unknown), "outcome", "unknown")
 	out.counter("tideline_lapsed_refolds_total", "Folds that this node repeated because no other depot had kept all that expired in them.", float64(stats.Lapsed.Refolds))
 	if t == nil {
 		return // no figure is better than a false zero

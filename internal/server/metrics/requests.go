@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -18,7 +19,7 @@ var latencyBuckets = []float64{.0001, .00025, .0005, .001, .0025, .005, .01, .02
 // requests measures what clients ask of a backend, whatever protocol they speak.
 type requests struct {
 	Backend
-	read, write, scan operation
+	read, write, scan, forward operation
 }
 
 // operation holds its series, so that a request looks up no labels.
@@ -41,7 +42,7 @@ func newRequests(backend Backend, auto promauto.Factory) *requests {
 	op := func(name string) operation {
 		return operation{seconds.WithLabelValues(name), stale.WithLabelValues(name), failed.WithLabelValues(name)}
 	}
-	return &requests{backend, op("read"), op("write"), op("scan")}
+	return &requests{backend, op("read"), op("write"), op("scan"), op("forward")}
 }
 
 func (o *operation) note(began time.Time, view api.View, err error) {
@@ -78,8 +79,17 @@ func (r *requests) Query(ctx context.Context, q api.Search) (api.Page, error) {
 func (r *requests) Write(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {
 	began := time.Now()
 	receipt, err := r.Backend.Write(ctx, edits, idempotencyKey)
-	r.write.note(began, receipt.View, err)
+	if _, elsewhere := errors.AsType[*home.Elsewhere](err); !elsewhere {
+		r.write.note(began, receipt.View, err)
+	}
 	return receipt, err
+}
+
+func (r *requests) Forward(ctx context.Context, to *home.Elsewhere, edits []api.Edit, idempotencyKey string, wait time.Duration) (api.Receipt, bool, error) {
+	began := time.Now()
+	receipt, shown, err := r.Backend.Forward(ctx, to, edits, idempotencyKey, wait)
+	r.forward.note(began, receipt.View, err)
+	return receipt, shown, err
 }
 
 func (r *requests) Look(steps []store.Step) (api.View, error) {

@@ -17,4 +17,7 @@ func DryRun(client context.Context) context.Context {
 	return context.WithValue(client, dryRunKey{}, true)
 }
 
-func (w *write) isDryRun() bool { return w.client != nil && w.client.Value(dryRunKey{}) != nil }
+func (w *write) isDryRun() bool { return w.client != nil && IsDryRun(w.client) }
+
+// IsDryRun reports whether a context comes from [DryRun].
+func IsDryRun(client context.Context) bool { return client.Value(dryRunKey{}) != nil }

@@ -56,6 +56,7 @@ type write struct {
 	sift      *sift               // likewise
 	listed    map[string][]Listed // see [Store.findListed]
 	rebuts    func() time.Time    // see [Store.Rebut]
+	script    *Script
 
 	// A slow write is drafted aside, on the terms that the queue's leader gave it: see [aside].
 	slow      bool
@@ -76,6 +77,7 @@ type write struct {
 type step struct {
 	key  string
 	make func(*crdt.Change, *crdt.State, crdt.Author) ([]crdt.Entry, error)
+	then func(after *crdt.State) (version uint64) // as [Act.Then]
 	// replaces says that the step adds nothing to what the document shows.
 	replaces bool
 	// needsWhole says that an abridged document has been found not to do.

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
@@ -38,7 +39,7 @@ func (r *Reader) JSON(key string) ([]byte, error) {
 // JSONWith is JSON for a caller that has the overlay's entries for the key already.
 func (r *Reader) JSONWith(key string, changes []crdt.Entry) (_ []byte, err error) {
 	v, c := r.view, r.cursor
-	if v.Oversized.has(key) { // only one of those is read at a time
+	if v.Oversized.has(key) || api.ZoneOf(key) != "" { // only one of the first is read at a time, and the second lies elsewhere
 		doc, err := v.Get(key)
 		return doc.Doc, err
 	}

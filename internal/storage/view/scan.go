@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+	"github.com/tidewater-freight/tideline/internal/storage/zone"
 )
 
 // A page ends early at either of these, and its Next says where to go on.
@@ -22,7 +23,7 @@ const (
 // Scan returns a page of the clients' documents.
 func (v *View) Scan(ctx context.Context, q api.Query) (api.Page, error) {
 	from, end := bounds(q, crdt.SystemPrefix)
-	page, err := v.page(v.walkLiving(ctx, from, end), q, (*crdt.State).Exists)
+	page, err := v.page(v.walkShown(ctx, from, end), q, (*crdt.State).Exists)
 	if err != nil {
 		return page, err
 	}
@@ -71,7 +72,8 @@ func (v *View) page(docs iter.Seq2[resolved, error], q api.Query, wanted func(*c
 		if !wanted(r.state) {
 			passed++
 			if passed == maxPassedKeys {
-				page.Next = new(strings.Clone(r.key))
+				key, _ := zone.ClientKey(r.key)
+				page.Next = new(strings.Clone(key))
 				break
 			}
 			continue
@@ -95,6 +97,9 @@ func (v *View) page(docs iter.Seq2[resolved, error], q api.Query, wanted func(*c
 			}
 		}
 		doc, err := v.present(r.record, r.state)
+		if err == nil && q.Prefix < crdt.SystemPrefix {
+			doc, err = v.forClient(doc)
+		}
 		if err != nil {
 			return page, err
 		}

@@ -145,6 +145,7 @@ export function documentsPage({ conflicts }) {
 
   return {
     enter(parameters, arriving) {
+      typed = parameters.get("prefix") ?? typed;
       if (arriving) load({ prefix: typed, selector: selector.trim() });
       draft = null;
       open = { key: parameters.get("key") };

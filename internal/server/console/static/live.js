@@ -12,6 +12,7 @@ export const HISTORY_MS = 180_000;
 export const live = {
   status: null,
   members: [],
+  zones: [],
   epochs: [],
   figures: new Map(), // from each metric's name to its series
   history: [], // {at, figures}, oldest first
@@ -61,6 +62,7 @@ async function refresh() {
   const moved = status.epoch.hash !== live.epochs.at(-1)?.hash;
   if (moved || status.state !== live.status?.state || Date.now() - membersAt >= (1000 * live.members.length) / MEMBERS_PER_SECOND) {
     live.members = JSON.parse(await get("v1/members")).members;
+    live.zones = await get("v1/homes").then((text) => JSON.parse(text).homes, () => live.zones); // a node that is joining has none to give
     membersAt = Date.now();
   }
   if (moved && status.epoch.number > 0) live.epochs = JSON.parse(await get("v1/epochs")).epochs;

@@ -8,6 +8,7 @@ import { figure, live, waiting } from "./live.js";
 import { plotsCard } from "./plots.js";
 import { Task } from "./task.js";
 import { trafficCard } from "./traffic.js";
+import { zonesCard } from "./zones.js";
 
 const OLD_COUNT_SECONDS = 30; // a count older than this says so
 
@@ -106,7 +107,7 @@ export const swarmPage = {
         censusVerdict("quarantine", "In quarantine", "No write is held back", "Kept until you retry or discard"),
         censusVerdict("conflicts", "Documents in conflict", "No field is disputed", "Every rival value is kept"),
       ),
-      h("div.column", live.status.rejoin && rejoinCard(live.status.rejoin), depotsCard(all)),
+      h("div.column", live.status.rejoin && rejoinCard(live.status.rejoin), depotsCard(all), live.zones.length > 0 && zonesCard()),
       h("div.column", plotsCard(), epochsCard(all), trafficCard()),
     );
   },

@@ -1,0 +1,166 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/loop"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/replica/home"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// await starts something on the loop, and waits for its result.
+func await[T any](ctx context.Context, n *Node, start func(done func(T, error))) (T, error) {
+	return loop.Await(ctx, n.onLoop, n.stopped, start)
+}
+
+// Write is [home.Homes.Write].
+func (n *Node) Write(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {
+	return n.replica.Homes().Write(ctx, edits, idempotencyKey)
+}
+
+// Transact is [home.Homes.Transact].
+func (n *Node) Transact(transactions []*store.Transaction) []api.View {
+	return n.replica.Homes().Transact(transactions)
+}
+
+// Forward has a write made by the home to which [Node.Write] has pointed. It then waits for this node to show the grant, durably.
+// A negative wait leaves it to the node how long.
+func (n *Node) Forward(ctx context.Context, to *home.Elsewhere, edits []api.Edit, idempotencyKey string, wait time.Duration) (r api.Receipt, shown bool, err error) {
+	began := time.Now()
+	a, err := await(ctx, n, func(done func(home.Answer, error)) {
+		n.replica.Homes().ForwardWrite(to, edits, idempotencyKey, wait, func(a home.Answer) { done(a, nil) })
+	})
+	if err != nil {
+		return r, false, api.Errorf(api.CodeOutcomeUnknown, "the write may have been granted; send it again with the same Idempotency-Key. The wait for its home ended: %v", err)
+	}
+	if a.Problem == nil {
+		r = api.Receipt{Change: a.Change, Version: a.Version, Final: true}
+		scope := front.Scope{Keys: make([]string, len(edits))}
+		for i := range edits {
+			scope.Keys[i] = edits[i].Key
+		}
+		shown = n.awaitGrant(ctx, a.Change, scope, began, wait) && n.replica.Store().Sync() == nil
+	}
+	r.View, _ = n.Look(nil) // the answer stands, even if this node has no view just now
+	return r, shown, a.Err()
+}
+
+// shortFetch is how long a grant waits behind the fetch of an epoch, unless its client has asked for more.
+const shortFetch = time.Second
+
+func (n *Node) awaitGrant(ctx context.Context, change string, scope front.Scope, began time.Time, wait time.Duration) (shown bool) {
+	if wait >= 0 {
+		return n.AwaitChange(ctx, change, scope, wait-time.Since(began)) == nil
+	}
+	for ; n.AwaitChange(ctx, change, scope, 0) != nil; time.Sleep(lookEvery) {
+		var left time.Duration
+		if n.onLoop(ctx, func() { left = n.replica.FetchLeft() }) != nil || left > shortFetch || time.Since(began) > api.DefaultWait {
+			return false
+		}
+	}
+	return true
+}
+
+// writeAnywhere is [Node.Write], and forwards if it must.
+func (n *Node) writeAnywhere(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {
+	r, err := n.Write(ctx, edits, idempotencyKey)
+	if to, elsewhere := errors.AsType[*home.Elsewhere](err); elsewhere && store.IsDryRun(ctx) {
+		err = store.ErrDryRun
+	} else if elsewhere {
+		r, _, err = n.Forward(ctx, to, edits, idempotencyKey, -1)
+	}
+	return r, err
+}
+
+// GetAtHome is [home.Homes.Read], wherever the key's home is.
+func (n *Node) GetAtHome(ctx context.Context, key string, wait time.Duration) (api.Doc, api.View, error) {
+	doc, about, err := n.replica.Homes().Read(ctx, key)
+	to, elsewhere := errors.AsType[*home.Elsewhere](err)
+	if !elsewhere {
+		return doc, about, err
+	}
+	a, err := await(ctx, n, func(done func(home.Answer, error)) {
+		n.replica.Homes().ForwardRead(to, key, wait, func(a home.Answer) { done(a, a.Err()) })
+	})
+	return a.Doc, a.View, err
+}
+
+// getUnexpired is [front.Front.Get], but a home does not show what it is about to expire.
+func (n *Node) getUnexpired(ctx context.Context, key string) (api.Doc, api.View, error) {
+	doc, about, err := n.Front.Get(ctx, key)
+	if doc.Expires != nil && api.ZoneOf(key) != "" && !n.TimeOfDay().Before(*doc.Expires) {
+		_, _, _ = n.replica.Homes().Read(ctx, key) // which expires it, if this is its home
+		return n.Front.Get(ctx, key)
+	}
+	return doc, about, err
+}
+
+// Zones is [home.Homes.List].
+func (n *Node) Zones(ctx context.Context) (api.Zones, error) {
+	return await(ctx, n, n.replica.Homes().List)
+}
+
+// OpenZone is [home.Homes.OpenZone].
+func (n *Node) OpenZone(ctx context.Context, name string, takeOver bool) (api.Zone, error) {
+	return await(ctx, n, func(done func(api.Zone, error)) { n.replica.Homes().OpenZone(ctx, name, takeOver, done) })
+}
+
+// MoveZone is [home.Homes.Move].
+func (n *Node) MoveZone(ctx context.Context, name, to string) (api.Zone, error) {
+	return await(ctx, n, func(done func(api.Zone, error)) { n.replica.Homes().Move(ctx, name, to, done) })
+}
+
+var errHomedInBulk = api.Errorf(api.CodeConflict, "its key is in a zone, where it might undo a grant; retry this entry by its id")
+
+func (n *Node) getLatest(ctx context.Context, key string) (api.Doc, api.View, error) {
+	if api.ZoneOf(key) == "" {
+		return n.Front.Get(ctx, key)
+	}
+	return n.GetAtHome(ctx, key, api.DefaultWait)
+}
+
+// writeErrand is [front.Front.WriteErrand], by way of the home if the edits have one.
+func (n *Node) writeErrand(ctx context.Context, e store.Errand, edits []api.Edit) (api.Receipt, error) {
+	if api.ZoneOf(edits[0].Key) == "" {
+		return n.WriteErrand(ctx, e, edits)
+	}
+	edits[0].IfAbsent = e.InBulk || edits[0].TTL != "" || edits[0].Op == api.Put // those are meant only for a document that it creates
+	r, err := n.writeAnywhere(ctx, edits, e.IdempotencyKey)
+	if api.CodeOf(err) == api.CodePreconditionFailed {
+		err = errHomedInBulk
+	} else if err == nil && e.IdempotencyKey != "" {
+		version, _ := strconv.ParseUint(r.Version, 16, 64)
+		_, err = n.NoteErrand(ctx, e, version)
+	}
+	return r, err
+}
+
+// retryAtHome has the home of a zone write one of its quarantine entries, and then discards that.
+func (n *Node) retryAtHome(ctx context.Context, id, idempotencyKey string) (api.Receipt, error) {
+	entry, err := n.Entry(ctx, id)
+	if api.CodeOf(err) == api.CodeNotFound {
+		return n.Front.Discard(ctx, id, idempotencyKey) // which knows a repeat
+	} else if err != nil {
+		return api.Receipt{}, err
+	}
+	edit := api.Edit{Op: api.Patch, Key: entry.Key, Doc: entry.Doc, TTL: entry.TTL}
+	if entry.Deletes {
+		edit = api.Edit{Op: api.Delete, Key: entry.Key}
+	}
+	r, err := n.writeAnywhere(ctx, []api.Edit{edit}, idempotencyKey)
+	if err == nil {
+		_, _ = n.Front.Discard(ctx, id, idempotencyKey) // if it fails, the entry merely stays listed too
+	}
+	return r, err
+}
+
+func isHomed(quarantineID string) bool {
+	id, ok := view.ParseQuarantineID(quarantineID)
+	return ok && api.ZoneOf(id.Key) != ""
+}

@@ -1,0 +1,211 @@
+package home
+
+import (
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+	"github.com/tidewater-freight/tideline/internal/storage/zone"
+)
+
+// edit is one that a client asks of a zone, by HTTP or by Redis.
+type edit struct {
+	*store.Step
+	condition api.Edit // has only IfMatch and IfAbsent
+	parsed    crdt.Edit
+	ttl       int64 // as [api.TTL.Millis]
+	halts     *bool // if not nil, is set with [errUntidy]
+
+	// The rest are about the last attempt.
+	grantKey string
+	skipped  bool
+	found    zone.Grant
+	left     zone.Grant
+}
+
+var deletion, _ = crdt.ParseEdit(crdt.Delete, nil) // it has nothing to parse
+
+var ops = map[api.Op]crdt.Op{api.Put: crdt.Put, api.Patch: crdt.Patch, api.Increment: crdt.Increment, api.Delete: crdt.Delete}
+
+// parse refuses what no state of the zone could allow.
+func (e *edit) parse() (err error) {
+	if err := store.CheckKey(e.Key); err != nil || e.Op == "" && e.See != nil {
+		return err
+	}
+	op, known := ops[e.Op]
+	if !known {
+		return api.Errorf(api.CodeBadRequest, "unknown op %q: use put, patch, increment or delete", e.Op)
+	}
+	if e.parsed, err = crdt.ParseEdit(op, e.Doc); err != nil {
+		return store.Refusal(e.Key, err)
+	}
+	if zone.NamesDeadline(e.Doc) {
+		return api.Errorf(api.CodeBadDocument, "%q: in a zone, the member %q is reserved", e.Key, zone.DeadlineMember)
+	}
+	e.ttl, err = e.TTL.Millis(e.Op)
+	return err
+}
+
+// acts edits the grant, and then makes its copy the same.
+func (e *edit) acts(z *zone.Record) []store.Act {
+	e.grantKey = z.GrantKey(e.Key)
+	return []store.Act{
+		{Key: e.grantKey, Make: e.grant, Unlimited: e.Op == api.Delete, Then: func(after *crdt.State) uint64 {
+			e.left = grantIn(after)
+			return after.Version()
+		}},
+		{Key: e.Key, Make: e.copy, Unlimited: true},
+	}
+}
+
+func docIn(s *crdt.State) []byte {
+	if !s.Exists() {
+		return nil
+	}
+	return s.JSON()
+}
+
+func grantIn(s *crdt.State) zone.Grant { return zone.ReadGrant(docIn(s)) }
+
+// errUntidy ends a write that has met a document which is due to expire, or a write that did not come from the home.
+// A client sees it only if those keep coming faster than they are cleared away.
+var errUntidy = api.Errorf(api.CodeUnavailable, "the home is busy tidying this document, and has not made the write")
+
+func (e *edit) untidy() error {
+	if e.halts != nil {
+		*e.halts = true
+	}
+	return errUntidy
+}
+
+type everyChange struct{}
+
+func (everyChange) Covers(clock.Dot) bool { return true }
+
+// checkWhole refuses a grant of which an earlier home's edit is hidden, since a change that it builds on is still on its way.
+func checkWhole(key string, s *crdt.State) error {
+	waits := s.Waiting(everyChange{})
+	for held := range s.Quarantined() {
+		waits = waits || held.Reason == crdt.Orphaned
+	}
+	if waits {
+		return api.Errorf(api.CodeHomeClosed, "the home has yet to get all that the last grant of %q builds on", key)
+	}
+	return nil
+}
+
+func (e *edit) grant(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+	if err := checkWhole(e.Key, s); err != nil {
+		return nil, err
+	}
+	if e.found = grantIn(s); e.found.Due(by.Time) {
+		return nil, e.untidy()
+	}
+	if c := &e.condition; (c.IfAbsent || c.IfMatch != "") && !c.Allows(s.Exists(), view.FormatVersion(s.Version())) {
+		return nil, api.Errorf(api.CodePreconditionFailed, "the condition on %q does not hold at its home", e.Key)
+	}
+	proceed, err := e.look(by.Time)
+	if e.skipped = !proceed; e.skipped || err != nil {
+		return nil, err
+	}
+	entries, err := e.entries(c, s, by)
+	return entries, store.Refusal(e.Key, err)
+}
+
+// look does for a Redis command what [store.Step] says.
+func (e *edit) look(now int64) (proceed bool, err error) {
+	if e.Now != nil {
+		*e.Now = now
+	}
+	if e.See == nil {
+		return true, nil
+	}
+	if e.Expires != nil {
+		*e.Expires = e.found.Until
+	}
+	proceed, err = e.See(e.found.Doc)
+	return proceed && e.Op != "", err
+}
+
+// entries makes the edit, with its time to live as a member.
+func (e *edit) entries(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+	ttl := e.ttl
+	switch {
+	case e.Until != 0 && e.Until <= by.Time:
+		return c.Edit(e.grantKey, s, deletion, by)
+	case e.Until != 0:
+		ttl = e.Until - by.Time
+	case e.Refills && string(e.found.Doc) == "{}":
+		ttl = -1
+	}
+	if ttl == 0 || e.Op == api.Increment || ttl < 0 && (e.Op == api.Put || e.found.Until == 0) {
+		return c.Edit(e.grantKey, s, e.parsed, by)
+	}
+	body := zone.WithoutDeadline(e.Doc)
+	if ttl > 0 {
+		body = zone.WithDeadline(e.Doc, by.Time+ttl, ttl)
+	}
+	timed, err := crdt.ParseEdit(ops[e.Op], body)
+	if err != nil {
+		return nil, err
+	}
+	return c.Edit(e.grantKey, s, timed, by)
+}
+
+func (e *edit) copy(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+	switch {
+	case e.skipped:
+		return nil, nil
+	case !isCopy(docIn(s), s.Expires() != 0 || s.HasConflicts(), e.found):
+		return nil, e.untidy()
+	}
+	return setTo(e.Key, e.left.Doc)(c, s, by)
+}
+
+// maker is a [store.Act.Make].
+type maker = func(*crdt.Change, *crdt.State, crdt.Author) ([]crdt.Entry, error)
+
+// setTo puts a document, or with nil deletes it.
+func setTo(key string, doc []byte) maker {
+	if doc == nil {
+		return editing(key, crdt.Delete, nil)
+	}
+	return editing(key, crdt.Put, doc)
+}
+
+func editing(key string, op crdt.Op, body []byte) maker {
+	return func(c *crdt.Change, s *crdt.State, by crdt.Author) (entries []crdt.Entry, err error) {
+		parsed, err := crdt.ParseEdit(op, body)
+		if err == nil {
+			entries, err = c.Edit(key, s, parsed, by)
+		}
+		shown, _ := zone.ClientKey(key)
+		return entries, store.Refusal(shown, err)
+	}
+}
+
+// editsOf checks steps, whose conditions may be given beside them. An increment can hold no deadline, so a patch follows it with that.
+func editsOf(steps []store.Step, conditions []api.Edit) (edits []*edit, err error) {
+	if len(steps) > api.MaxBatchEdits {
+		return nil, api.Errorf(api.CodeTooLarge, "a batch has at most %d edits", api.MaxBatchEdits)
+	}
+	for i := range steps {
+		e := &edit{Step: &steps[i]}
+		if conditions != nil {
+			e.condition = conditions[i]
+		}
+		if err := e.parse(); err != nil {
+			return nil, err
+		}
+		if edits = append(edits, e); e.Op != api.Increment || e.ttl == 0 && !e.Refills {
+			continue
+		}
+		timing := &edit{Step: &store.Step{Key: e.Key, Op: api.Patch, Doc: []byte("{}"), TTL: e.TTL}}
+		if timing.See = func([]byte) (bool, error) { return !e.skipped && (!e.Refills || string(e.found.Doc) == "{}"), nil }; e.Refills {
+			timing.TTL = api.Persist
+		}
+		edits, err = append(edits, timing), timing.parse()
+	}
+	return edits, err
+}

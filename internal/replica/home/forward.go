@@ -1,0 +1,170 @@
+package home
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/protocol/ask"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
+)
+
+const (
+	// leastWait is how long a request waits for the home, however little its client would wait for the grant to show.
+	// It allows for a search and a request, each over two geostationary hops, and for one of them to be lost.
+	leastWait = 10 * time.Second
+	// askAgainAfter spaces the requests that follow a zone while it moves.
+	askAgainAfter = 100 * time.Millisecond
+	// maxBytes bounds a request and an answer, with room for what carries them.
+	maxBytes = ask.MaxBytes - 16
+)
+
+// Answer serves another depot's request.
+func (h *Homes) Answer(ctx context.Context, encoded []byte) []byte {
+	q, err := decodeRequest(encoded)
+	if err != nil {
+		return nil
+	}
+	a := h.serve(ctx, q)
+	if encoded = a.encode(); len(encoded) > maxBytes {
+		return (&Answer{Problem: api.Errorf(api.CodeTooLarge, "the document is too large to fetch from its home; read it at %s", h.Name)}).encode()
+	}
+	return encoded
+}
+
+func (h *Homes) serve(ctx context.Context, q request) (a Answer) {
+	var err error
+	switch {
+	case q.kind == askWrite && len(q.edits) > 0 && api.ZoneOf(q.edits[0].Key) != "":
+		var r api.Receipt
+		r, err = h.Write(ctx, q.edits, q.subject)
+		a.Change, a.Version = r.Change, r.Version
+		if on, _ := h.Store.Epoch(); on == q.on { // after a refusal too, so that its client can read why
+			a.Carried = h.tail.pack(q.held)
+		}
+	case q.kind == askRead:
+		a.Doc, a.View, err = h.Read(ctx, q.subject)
+	case q.kind == askPermit:
+		a.Permit, err = h.permit.obtain(h.Store)
+	case q.kind == askChanges:
+		a.Changes = h.Store.WrittenBy(h.Store.Clock(), func(depot string) bool { return depot == q.subject })
+	default:
+		err = api.Errorf(api.CodeBadRequest, "%s does not understand the request", h.Name)
+	}
+	if other, ok := errors.AsType[*Elsewhere](err); ok {
+		a.Home = other.Home
+	} else if errors.Is(err, errMoving) {
+		a.Home = h.Name
+	}
+	if err != nil && !errors.As(front.Problem(err), &a.Problem) {
+		a.Problem = api.Errorf(api.CodeInternal, "%v", err)
+	}
+	return a
+}
+
+// call is a request on its way to a zone's home, wherever that is by now.
+type call struct {
+	request
+	zone     string
+	deadline time.Time
+	// inDoubt says that it was sent, and that some sending has had no answer to say that nothing happened.
+	inDoubt bool
+	hops    int
+	done    func(Answer)
+}
+
+// ForwardWrite has a write made by the home to which [Homes.Write] has pointed. It belongs to the loop, and may call done at once.
+func (h *Homes) ForwardWrite(to *Elsewhere, edits []api.Edit, idempotencyKey string, wait time.Duration, done func(Answer)) {
+	if idempotencyKey == "" { // it may arrive twice
+		idempotencyKey = fmt.Sprintf("\xff%x%x", h.host.Rand().Uint64(), h.host.Rand().Uint32())
+	}
+	h.forward(to, request{kind: askWrite, subject: idempotencyKey, edits: edits}, wait, done)
+}
+
+// ForwardRead does the same for [Homes.Read].
+func (h *Homes) ForwardRead(to *Elsewhere, key string, wait time.Duration, done func(Answer)) {
+	h.forward(to, request{kind: askRead, subject: key}, wait, done)
+}
+
+func (h *Homes) forward(to *Elsewhere, q request, wait time.Duration, done func(Answer)) {
+	if len(q.encode()) > maxBytes {
+		done(Answer{Problem: api.Errorf(api.CodeTooLarge, "a write of over %d bytes is not forwarded; split it, or send it to %s", maxBytes, to.Home)})
+		return
+	}
+	h.stats.forwarded.Add(1)
+	h.send(&call{request: q, zone: to.Zone, deadline: h.host.Now().Add(max(wait, leastWait)), done: done}, to.Home)
+}
+
+func (h *Homes) send(c *call, depot string) {
+	switch {
+	case depot == h.Name: // the zone is on its way here
+		var a Answer
+		h.host.GoUrgently(func(ctx context.Context) { a = h.serve(ctx, c.request) }, func() { h.take(c, depot, a) })
+	case h.Removed(depot):
+		h.giveUp(c, api.Errorf(api.CodeHomeClosed, "%s, the home of the zone %s, has been removed. At another depot, run: tideline home open %s --take-over", depot, c.zone, c.zone))
+	case !h.InTouch(depot) && !slices.ContainsFunc(h.Members(), func(m api.Member) bool { return m.Name == depot }):
+		h.giveUp(c, api.Errorf(api.CodeHomeClosed, "the zone %s has not been opened, and this node knows of no depot named %s", c.zone, depot))
+	case !h.InTouch(depot):
+		h.giveUp(c, api.Errorf(api.CodeHomeUnreachable, "%s, the home of the zone %s, is out of touch", depot, c.zone))
+	default:
+		c.on, _ = h.Store.Epoch()
+		c.held.Writer = h.WriterOf(depot)
+		c.held.Seq = h.Store.Seq(c.held.Writer)
+		h.Ask(depot, c.encode(), c.deadline.Sub(h.host.Now()), func(o ask.Outcome) {
+			c.inDoubt = c.inDoubt || o.Unanswered > 0
+			a := answerIn(o, depot)
+			h.applyCarried(a.Carried, c.on, func() { h.take(c, depot, a) })
+		})
+	}
+}
+
+// errOldRelease stands for the empty answer of a depot that does not know of homes.
+var errOldRelease = api.Errorf(api.CodeHomeClosed, "that depot runs a release that has no homes")
+
+func answerIn(o ask.Outcome, depot string) (a Answer) {
+	switch {
+	case o.Err != nil:
+		a.Problem = api.Errorf(api.CodeHomeUnreachable, "%s did not answer", depot)
+	case len(o.Answer) == 0:
+		a.Problem = errOldRelease
+	case json.Unmarshal(o.Answer, &a) != nil:
+		a = Answer{Problem: api.Errorf(api.CodeInternal, "the answer of %s cannot be read", depot)}
+	case a.Problem != nil:
+		a.Doc.Doc = nil // which came as null
+	}
+	return a
+}
+
+func (h *Homes) take(c *call, from string, a Answer) {
+	switch code := api.CodeOf(a.Err()); {
+	case a.Home != "" && h.host.Now().Before(c.deadline):
+		if c.hops++; c.hops == 1 && a.Home != from {
+			h.send(c, a.Home)
+		} else {
+			h.after(askAgainAfter, func() { h.send(c, a.Home) })
+		}
+	case a.Problem == nil || a.Problem.Status < 500:
+		c.done(a)
+	case code == api.CodeHomeClosed || code == api.CodeHomeUnreachable:
+		h.giveUp(c, a.Problem)
+	default:
+		// A write that a disk has refused may be in its log all the same.
+		c.inDoubt = c.inDoubt || !slices.Contains([]api.Code{api.CodeJoining, api.CodeRemoved, api.CodeUnavailable}, code)
+		h.giveUp(c, api.Errorf(api.CodeHomeClosed, "%s, the home of the zone %s, cannot answer: %v", from, c.zone, a.Problem))
+	}
+}
+
+// giveUp says that nothing has happened only if that is sure.
+func (h *Homes) giveUp(c *call, why *api.Error) {
+	if c.inDoubt && c.kind == askWrite {
+		h.stats.unknown.Add(1)
+		why = api.Errorf(api.CodeOutcomeUnknown, "the write may have been granted; send it again with the same Idempotency-Key. %s", why.Detail)
+	} else {
+		h.stats.unreachable.Add(1)
+	}
+	c.done(Answer{Problem: why})
+}

@@ -1,0 +1,326 @@
+// Package home gives final answers to conditional writes, by letting just one disk write to each zone.
+//
+// A zone's home checks each condition inside its own commit, and makes a plain write. Nothing can rival
+// that, so nothing has to be judged or agreed, and a home that is cut off goes on granting.
+//
+// It holds to three things:
+//   - At most one disk writes in a term. The zone's record names that disk's permit, which no copy
+//     of the disk keeps. Only that disk writes the next record, and every grant reads the record in its commit.
+//   - That disk holds every earlier grant of the term, and the answers to the last ten minutes' requests.
+//   - A term ends only on an operator's word that its disk is gone. Reads show one term's grants alone: see package zone.
+//
+// The files are:
+//
+//	grant.go    a write at the home, with edit.go
+//	forward.go  a request from any other node, with message.go
+//	permit.go   which disk this is
+//	open.go     the start of a term
+//	move.go     from one home to the next
+//	expire.go   deadlines, and the list of what they took
+//	survey.go   the home's round of its zones
+//	foreign.go  writes that did not come from the home
+//
+// Methods may be called on any goroutine, unless they say that they belong to the loop.
+package home
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/protocol/ask"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+	"github.com/tidewater-freight/tideline/internal/storage/zone"
+)
+
+// Config is the rest of the node.
+type Config struct {
+	Name  string
+	Disk  vfs.FS
+	Store *store.Store
+	Front *front.Front
+	Log   *slog.Logger
+	// Copied says that the data folder is not the one that the node last ran on.
+	Copied bool
+	// Waits keeps the node's zones closed from its start until it is current.
+	Waits bool
+	// Wall is the time by which deadlines go.
+	Wall func() time.Time
+	// Changes counts those that have become visible.
+	Changes func() uint64
+	// ListLapsed adds values to this depot's list, durably.
+	ListLapsed func([]segment.Value) error
+
+	// The rest are called on the loop.
+
+	// LapsedKept reports whether all of those are on enough disks, and, once, that damage has taken some first.
+	LapsedKept func() (kept, lost bool)
+	// Current reports that the node's answers are not stale.
+	Current func() bool
+	Members func() []api.Member
+	// InTouch and Removed say what Members would of one depot.
+	InTouch, Removed func(depot string) bool
+	// WriterOf is the writer that a depot last started as.
+	WriterOf func(depot string) clock.WriterID
+	// Offer has the relay pass on a writer's changes up to one, which the store has had by another way.
+	Offer func(clock.Dot)
+	// Ask sends a request to another depot's [Homes.Answer]. The answer is empty if that depot's release has no homes.
+	Ask func(depot string, request []byte, wait time.Duration, done func(ask.Outcome))
+}
+
+// Homes is one node's part in all zones.
+type Homes struct {
+	Config
+	host host.Host
+
+	permit permit
+	// waiting is set until [Config.Waits] has been satisfied.
+	waiting atomic.Bool
+	// granting is shared by requests, from their commit until their refusal is noted. A move takes it, to hand over every answer.
+	granting sync.RWMutex
+	// records has the last [parsed] record of each zone that has been written to here.
+	records   sync.Map
+	deadlines deadlines
+	tail      tail
+	// wrote says that this node has written a record, and lapsing that it may have values to list.
+	wrote, lapsing atomic.Bool
+	stats          counters
+
+	// These belong to the loop.
+	later              []postponed
+	survey             survey
+	expiry, listing    job
+	listed             map[string]bool // the keys of lapsed values that wait for their list to be copied
+	isOpening, wasBack bool
+}
+
+// Open reads the disk's permit.
+func Open(h host.Host, cfg Config) (*Homes, error) {
+	hs := &Homes{Config: cfg, host: h}
+	hs.waiting.Store(cfg.Waits)
+	hs.wrote.Store(true)
+	return hs, hs.permit.load(cfg.Disk, cfg.Copied)
+}
+
+// Tick does what is due. It belongs to the loop.
+func (h *Homes) Tick() {
+	if h.waiting.Load() && h.Current() {
+		h.waiting.Store(false)
+		h.wrote.Store(true)
+	}
+	h.runPostponed()
+	h.tendSurvey()
+	h.tendDeadlines()
+	h.tendLapsed()
+}
+
+// job is work off the loop, of which one runs at a time.
+type job struct {
+	running bool
+	next    time.Time
+}
+
+// retryAfter follows a job that has failed.
+const retryAfter = time.Second
+
+func (h *Homes) ready(j *job) bool { return !j.running && !h.host.Now().Before(j.next) }
+
+func (h *Homes) start(j *job, what string, work func(context.Context) error, done func(error)) {
+	var err error
+	j.running = true
+	h.host.GoUrgently(func(ctx context.Context) { err = work(ctx) }, func() {
+		if j.running = false; err != nil {
+			h.Log.Debug("could not "+what+"; will try again", "error", err)
+			j.next = h.host.Now().Add(retryAfter)
+		}
+		done(err)
+	})
+}
+
+type postponed struct {
+	until time.Time
+	do    func()
+}
+
+func (h *Homes) after(d time.Duration, do func()) {
+	h.later = append(h.later, postponed{h.host.Now().Add(d), do})
+}
+
+func (h *Homes) runPostponed() {
+	all := h.later
+	h.later = nil
+	for _, p := range all {
+		if h.host.Now().Before(p.until) {
+			h.later = append(h.later, p)
+		} else {
+			p.do()
+		}
+	}
+}
+
+// read runs a query on one view.
+func (h *Homes) read(query func(*view.View) error) error {
+	v, err := h.Store.View()
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	return query(v)
+}
+
+func (h *Homes) record(name string) (z zone.Record, err error) {
+	err = h.read(func(v *view.View) (err error) {
+		z, err = v.Zone(name)
+		return err
+	})
+	return z, err
+}
+
+// Elsewhere is the error of a request that only another depot can answer. Nothing has happened.
+type Elsewhere struct{ Zone, Home string }
+
+func (e *Elsewhere) Error() string { return e.Unwrap().Error() }
+
+// Unwrap is what a client is told if its request cannot be forwarded.
+func (e *Elsewhere) Unwrap() error {
+	return api.Errorf(api.CodeHomeUnreachable, "the home of the zone %s is %s; send this there", e.Zone, e.Home)
+}
+
+func closed(name, why string) error {
+	return api.Errorf(api.CodeHomeClosed, "the zone %s %s", name, why)
+}
+
+// checkNamed says why a record does not name this disk, if it does not.
+func (h *Homes) checkNamed(z *zone.Record) error {
+	switch {
+	case !z.Opened() && z.Name != h.Name:
+		return &Elsewhere{z.Name, z.Name}
+	case !z.Opened():
+		return closed(z.Name, "has not been opened. At "+z.Name+", run: tideline home open "+z.Name)
+	case z.Home != h.Name:
+		return &Elsewhere{z.Name, z.Home}
+	case z.Permit != h.permit.number(h.Store):
+		return closed(z.Name, "is closed, since its home's disk has been replaced, copied, restored or damaged. At "+z.Home+", run: tideline home open "+z.Name)
+	case h.waiting.Load():
+		return closed(z.Name, "is closed until its home, which has restarted with --home-waits, has caught up with the swarm")
+	case h.Store.HasUnread():
+		return closed(z.Name, "is closed while its home's disk refuses to be read")
+	}
+	id, _ := h.Store.Epoch()
+	lacks := id.Number < z.Epoch
+	for w, seq := range z.After {
+		lacks = lacks || h.Store.Seq(w) < seq
+	}
+	if lacks {
+		return closed(z.Name, "is closed until its home has all of the earlier grants")
+	}
+	return nil
+}
+
+// checkHeld says why this disk may not write to a zone, if it may not.
+func (h *Homes) checkHeld(z *zone.Record) error {
+	if err := h.checkNamed(z); err != nil || !z.Moving {
+		return err
+	}
+	return errMoving
+}
+
+var errMoving = api.Errorf(api.CodeHomeClosed, "the zone is moving, and its new home has yet to take it up")
+
+// List describes the zones that this node has heard of. It belongs to the loop, and calls done on a later turn.
+func (h *Homes) List(done func(api.Zones, error)) {
+	var records []zone.Record
+	list := api.Zones{Homes: []api.Zone{}}
+	h.start(new(job), "list the zones", func(ctx context.Context) error {
+		return h.read(func(v *view.View) (err error) {
+			list.View = h.Front.Describe(v.Epoch())
+			records, err = collect(v.Zones(ctx))
+			return err
+		})
+	}, func(err error) {
+		for i := range records {
+			list.Homes = append(list.Homes, h.describe(&records[i]))
+		}
+		slices.SortFunc(list.Homes, func(a, b api.Zone) int { return strings.Compare(a.Name, b.Name) })
+		done(list, front.Problem(err))
+	})
+}
+
+func (h *Homes) describe(z *zone.Record) api.Zone {
+	out := api.Zone{Name: z.Name, Home: z.Home, State: api.ZoneOpen, Term: z.Term.Number()}
+	switch isHere := z.Home == h.Name; {
+	case h.Removed(z.Home), isHere && z.Permit != h.permit.number(h.Store):
+		out.State = api.ZoneClosed
+	case !isHere && !h.InTouch(z.Home):
+		out.State = api.ZoneUnreachable
+	case z.Moving:
+		out.State = api.ZoneMoving
+	case isHere && h.checkHeld(z) != nil:
+		out.State = api.ZoneClosed
+	}
+	return out
+}
+
+func collect[T any](all iter.Seq2[T, error]) (list []T, err error) {
+	for one, err := range all {
+		if err != nil {
+			return nil, err
+		}
+		list = append(list, one)
+	}
+	return list, nil
+}
+
+// scriptsAtOnce bounds how long the home's own upkeep holds up its clients.
+const scriptsAtOnce = 64
+
+// performAll is for upkeep, which makes no promise to any client.
+func (h *Homes) performAll(ctx context.Context, scripts []store.Script) error {
+	for some := range slices.Chunk(scripts, scriptsAtOnce) {
+		_, errs := h.Store.PerformAll(ctx, some)
+		errs = slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, errNeedless) })
+		if err := cmp.Or(cmp.Or(errs...), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// errNeedless ends some upkeep that another goroutine has done first.
+var errNeedless = errors.New("there is nothing to do")
+
+// Stats counts from the node's start.
+type Stats struct {
+	// Granted and Refused count the writes that it has answered as a home, and Forwarded the requests that it has sent to one.
+	Granted, Refused, Forwarded uint64
+	// Unreachable and Unknown count those that it forwarded in vain, by what their clients were told.
+	Unreachable, Unknown uint64
+	// Expired counts documents, and Foreign those in which it has found a write that did not come from the home.
+	Expired, Foreign uint64
+	// Held is how many zones it is the home of now.
+	Held int
+}
+
+type counters struct {
+	granted, refused, forwarded, unreachable, unknown, expired, foreign atomic.Uint64
+}
+
+// Stats belongs to the loop.
+func (h *Homes) Stats() Stats {
+	c := &h.stats
+	return Stats{c.granted.Load(), c.refused.Load(), c.forwarded.Load(), c.unreachable.Load(), c.unknown.Load(), c.expired.Load(), c.foreign.Load(), len(h.survey.held)}
+}

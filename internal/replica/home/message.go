@@ -1,0 +1,84 @@
+package home
+
+import (
+	"bytes"
+	"encoding/json"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// A request's first byte says what it asks for. docs/formats/zones.md has the rest.
+const (
+	askWrite   = iota + 1
+	askRead    // of one key
+	askPermit  // of the depot to which a zone is to move
+	askChanges // that the depot holds of some other's
+)
+
+type request struct {
+	kind byte
+	// subject is a write's idempotency key, the key to read, or the depot whose changes are wanted.
+	subject string
+	// on and held are the asker's epoch, and the last that it has of the home's changes: see carry.go.
+	on    epoch.ID
+	held  clock.Dot
+	edits []api.Edit
+}
+
+func (q request) encode() []byte {
+	b := q.held.Append(q.on.Append(wire.AppendString([]byte{q.kind}, q.subject)))
+	for _, e := range q.edits {
+		for _, part := range []string{string(e.Op), e.Key, string(e.Doc), string(e.IfMatch), string(e.TTL)} {
+			b = wire.AppendString(b, part)
+		}
+		b = wire.AppendBool(b, e.IfAbsent)
+	}
+	return b
+}
+
+func decodeRequest(b []byte) (q request, err error) {
+	r := wire.NewReader(string(b))
+	q.kind, q.subject, q.on, q.held = r.Byte(), r.Text(), epoch.ReadID(r), clock.ReadDot(r)
+	for r.Len() > 0 && len(q.edits) < api.MaxBatchEdits {
+		q.edits = append(q.edits, api.Edit{Op: api.Op(r.Text()), Key: r.Text(), Doc: []byte(r.Text()), IfMatch: api.Condition(r.Text()), TTL: api.TTL(r.Text()), IfAbsent: r.Bool()})
+	}
+	return q, r.Done()
+}
+
+// Answer is a home's. It has a Problem, or else what the request asked for.
+type Answer struct {
+	Problem *api.Error `json:"problem,omitempty"`
+	// Home, beside a problem, names the depot to ask next. That may be the same one, a little later.
+	Home string `json:"home,omitempty"`
+
+	// Change and Version are those of a write's receipt.
+	Change  string `json:"change,omitempty"`
+	Version string `json:"version,omitempty"`
+	// Carried is some of the home's changes.
+	Carried []byte `json:"carried,omitempty"`
+	// Doc and View are what a read found.
+	Doc  api.Doc  `json:"doc,omitzero"`
+	View api.View `json:"view,omitzero"`
+
+	Permit  uint64       `json:"permit,omitempty"`
+	Changes clock.Vector `json:"changes,omitempty"`
+}
+
+// Err is the problem, if there is one.
+func (a *Answer) Err() error {
+	if a.Problem == nil {
+		return nil
+	}
+	return a.Problem
+}
+
+func (a *Answer) encode() []byte {
+	var b bytes.Buffer
+	enc := json.NewEncoder(&b)
+	enc.SetEscapeHTML(false) // a document passes byte for byte
+	_ = enc.Encode(a)        // its document is valid JSON
+	return b.Bytes()
+}

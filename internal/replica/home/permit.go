@@ -1,0 +1,112 @@
+package home
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// permit is a number that says: this disk has all that was ever granted under it. Records name that and not just
+// a depot, or else an empty or old disk would find its depot named, and grant what had been granted.
+// A disk that may have forgotten anything gives its permit up, and so closes all of its zones.
+type permit struct {
+	disk vfs.FS
+	held atomic.Pointer[issued]
+	// filing is held to change the file. stale says that the file has a permit which has been given up.
+	filing sync.Mutex
+	stale  atomic.Bool
+	drawn  uint64
+}
+
+type issued struct {
+	number uint64
+	// losses names the writers of which damage had taken some before then.
+	losses []clock.WriterID
+}
+
+const permitFile, permitVersion = "permit", 1
+
+// load takes a damaged file for none, which is the safe side.
+func (p *permit) load(disk vfs.FS, copied bool) error {
+	p.disk = disk
+	body, err := vfs.Load(disk, permitFile, permitVersion)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case copied || errors.Is(err, vfs.ErrDamaged): // at once, since the folder will soon pass for an original
+		p.stale.Store(true)
+		return p.tidy()
+	case err != nil:
+		return err
+	}
+	r := wire.NewReader(string(body))
+	held := &issued{number: r.Uint64()}
+	for r.Len() > 0 {
+		held.losses = append(held.losses, clock.WriterID(r.Uint64()))
+	}
+	p.held.Store(held)
+	return r.Err()
+}
+
+// number is zero if the disk has no permit.
+func (p *permit) number(s *store.Store) uint64 {
+	held := p.held.Load()
+	if held == nil {
+		return 0
+	}
+	if slices.ContainsFunc(s.Losses(), func(l store.Loss) bool { return !slices.Contains(held.losses, l.Writer) }) {
+		p.giveUp()
+		return 0
+	}
+	return held.number
+}
+
+// giveUp reports whether there was a permit. The next [permit.tidy] makes that durable.
+func (p *permit) giveUp() bool {
+	had := p.held.Swap(nil) != nil
+	if had {
+		p.stale.Store(true)
+	}
+	return had
+}
+
+func (p *permit) tidy() error {
+	p.filing.Lock()
+	defer p.filing.Unlock()
+	if !p.stale.Swap(false) || p.held.Load() != nil {
+		return nil
+	}
+	err := errors.Join(vfs.Discard(p.disk, permitFile), p.disk.SyncDir("."))
+	p.stale.Store(err != nil)
+	return err
+}
+
+// obtain returns the disk's permit, and first issues one if need be.
+func (p *permit) obtain(s *store.Store) (uint64, error) {
+	p.filing.Lock()
+	defer p.filing.Unlock()
+	if _, behind := s.Behind(); behind != nil {
+		return 0, behind
+	}
+	if number := p.number(s); number != 0 {
+		return number, nil
+	}
+	p.drawn++
+	fresh := &issued{number: max(uint64(s.Writer())+p.drawn, 1)} // a writer is random, and no other start has it
+	body := wire.AppendUint64(nil, fresh.number)
+	for _, l := range s.Losses() {
+		fresh.losses, body = append(fresh.losses, l.Writer), wire.AppendUint64(body, uint64(l.Writer))
+	}
+	if err := vfs.Save(p.disk, permitFile, permitVersion, body); err != nil {
+		return 0, err
+	}
+	p.held.Store(fresh)
+	return fresh.number, nil
+}

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"context"
+
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+)
+
+// Script is a write whose caller makes the entries, under any keys, from what it finds inside the commit.
+type Script struct {
+	Acts []Act
+	// Key may be an idempotency key, which then stands for the parts of the Request.
+	Key     receipt.Key
+	Request []string
+	// Claims is as for [crdt.NewChange].
+	Claims bool
+	// Receipts, which another node has made, become durable here with the write.
+	Receipts []receipt.Receipt
+}
+
+// Act is one part of a [Script]. Its functions may run on another goroutine while all writers wait, and more than once.
+type Act struct {
+	Key string
+	// See, if set, is shown the document, or nil. An error refuses the write.
+	See func(doc []byte) error
+	// Make, if set, returns the entries of one change.
+	Make func(*crdt.Change, *crdt.State, crdt.Author) ([]crdt.Entry, error)
+	// Then, if set, is shown what those leave. It returns the version for the write's receipt.
+	Then func(after *crdt.State) (version uint64)
+	// Unlimited lets the document pass the limits on size.
+	Unlimited bool
+}
+
+// Perform makes all of a script's changes or none, and returns once they are durable.
+func (s *Store) Perform(client context.Context, script Script) (Receipt, error) {
+	receipts, errs := s.PerformAll(client, []Script{script})
+	return receipts[0], errs[0]
+}
+
+// PerformAll performs scripts in order. Each succeeds or fails alone, but they share an fsync.
+func (s *Store) PerformAll(client context.Context, scripts []Script) ([]Receipt, []error) {
+	writes := make([]*write, len(scripts))
+	for i := range scripts {
+		writes[i] = scripts[i].write(client)
+	}
+	s.submitAll(writes)
+	receipts, errs := make([]Receipt, len(writes)), make([]error, len(writes))
+	for i, w := range writes {
+		receipts[i], errs[i] = w.receipt, w.err
+	}
+	return receipts, errs
+}
+
+func (sc *Script) write(client context.Context) *write {
+	w := &write{key: sc.Key, client: client, guard: GuardOf(client), claims: sc.Claims, script: sc}
+	w.note(sc.Request...)
+	for _, act := range sc.Acts {
+		next := step{key: act.Key, make: act.Make, then: act.Then, replaces: act.Unlimited}
+		if act.See != nil {
+			next.see = func(doc []byte) (bool, error) { return true, act.See(doc) }
+		}
+		w.steps = append(w.steps, next)
+	}
+	return w
+}
+
+// Noting is an act that changes nothing, and only gives a receipt a version.
+func Noting(version uint64) Act {
+	return Act{
+		Key:  errandKey,
+		Make: func(*crdt.Change, *crdt.State, crdt.Author) ([]crdt.Entry, error) { return nil, nil },
+		Then: func(*crdt.State) uint64 { return version },
+	}
+}
+
+// Refusal is what a client is told of an edit that package crdt has refused.
+func Refusal(key string, err error) error { return refusal(key, err) }
+
+// ReceiptsWithin is [receipt.Book.Within]. It fails if damage has taken some.
+func (s *Store) ReceiptsWithin(scope receipt.Scope) ([]receipt.Receipt, error) {
+	if s.receipts.Incomplete() {
+		return nil, errKeysLost
+	}
+	return s.receipts.Within(scope), nil
+}

@@ -1,0 +1,128 @@
+package view
+
+import (
+	"context"
+	"iter"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/storage/zone"
+)
+
+// Under a zone that has been opened, clients read its grants and not what their own keys hold: see package zone.
+
+// Get returns a key's document. If there is none, the result has a nil Doc, and
+// still lists the key's quarantine entries.
+func (v *View) Get(key string) (api.Doc, error) {
+	stored, err := v.Stored(key)
+	name := api.ZoneOf(key)
+	if name == "" || err != nil {
+		return stored, err
+	}
+	z, err := v.Zone(name)
+	if err != nil || !z.Opened() {
+		return stored, err
+	}
+	doc, err := v.Stored(z.GrantKey(key))
+	return asGranted(doc, &stored), err
+}
+
+// asGranted shows a grant under the key of its copy, and with the quarantine of that.
+func asGranted(doc api.Doc, itsCopy *api.Doc) api.Doc {
+	g := zone.ReadGrant(doc.Doc)
+	doc.Key, doc.Quarantined, doc.MoreQuarantined = itsCopy.Key, itsCopy.Quarantined, itsCopy.MoreQuarantined
+	if doc.Doc, doc.Final = g.Doc, g.Doc != nil; g.Until != 0 {
+		doc.Expires = new(timeOf(g.Until))
+	}
+	return doc
+}
+
+// forClient is for a document that a walk has met, which may be a grant.
+func (v *View) forClient(doc api.Doc) (api.Doc, error) {
+	key, isGrant := zone.ClientKey(doc.Key)
+	if !isGrant {
+		return doc, nil
+	}
+	stored, err := v.Stored(key)
+	return asGranted(doc, &stored), err
+}
+
+// Zone returns a zone's record.
+func (v *View) Zone(name string) (zone.Record, error) {
+	doc, err := v.Stored(zone.RecordKey(name))
+	if err != nil {
+		return zone.Record{}, err
+	}
+	return zone.ReadRecord(name, doc.Doc)
+}
+
+// Zones yields the records of the zones that have been opened, in the order of their keys.
+func (v *View) Zones(ctx context.Context) iter.Seq2[zone.Record, error] { return v.zonesFrom(ctx, "") }
+
+// zonesFrom leaves out most of those that lie before a key.
+func (v *View) zonesFrom(ctx context.Context, key string) iter.Seq2[zone.Record, error] {
+	var first string
+	if rest, homed := strings.CutPrefix(key, api.HomePrefix); homed {
+		first, _, _ = strings.Cut(rest, "/")
+	}
+	return func(yield func(zone.Record, error) bool) {
+		for r, err := range v.walkResolved(ctx, zone.RecordPrefix+first, zone.RecordPrefix+"\xff", everything) {
+			if err != nil {
+				yield(zone.Record{}, err)
+				return
+			}
+			if r.state.Exists() && !yield(v.Zone(strings.Clone(zone.NameOf(r.key)))) {
+				return
+			}
+		}
+	}
+}
+
+// walkShown is [View.walkLiving], with each zone's grants in the place of its keys.
+func (v *View) walkShown(ctx context.Context, from, end string) iter.Seq2[resolved, error] {
+	if end <= api.HomePrefix || from >= api.HomePrefix+"\xff" {
+		return v.walkLiving(ctx, from, end)
+	}
+	return func(yield func(resolved, error) bool) {
+		walk := func(from, end string) bool {
+			for r, err := range v.walkLiving(ctx, from, end) {
+				if !yield(r, err) {
+					return false
+				}
+			}
+			return true
+		}
+		for z, err := range v.zonesFrom(ctx, from) {
+			if err != nil {
+				yield(resolved{}, err)
+				return
+			}
+			prefix := api.ZonePrefix(z.Name)
+			if prefix >= end {
+				break
+			}
+			if lo, hi := max(from, prefix), min(end, prefix+"\xff"); lo < hi {
+				if !walk(from, lo) || !walk(z.GrantKey(lo), z.GrantKey(hi)) {
+					return
+				}
+				from = hi
+			}
+		}
+		walk(from, end)
+	}
+}
+
+// StoredKeys yields the keys in [from, end) that have a document or a quarantine entry, and pays no heed to zones.
+func (v *View) StoredKeys(ctx context.Context, from, end string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for r, err := range v.walkResolved(ctx, from, end, everything) {
+			if err != nil {
+				yield("", err)
+				return
+			}
+			if (r.state.Exists() || r.state.HasQuarantine()) && !yield(strings.Clone(r.key), nil) {
+				return
+			}
+		}
+	}
+}
