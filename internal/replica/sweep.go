@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
@@ -22,9 +23,9 @@ func (r *Replica) sweep() {
 	c.sweeping = doomed
 	// A later snapshot that appears while this runs is not among the doomed, and is kept.
 	c.sweep.start(r, "delete old epochs", func(context.Context) error {
-		return r.store.Shelf().Keep(func(id epoch.ID) bool {
+		return errors.Join(r.store.Slices().Tidy(), r.store.Shelf().Keep(func(id epoch.ID) bool {
 			return id == current || id.Number > current.Number && !slices.Contains(doomed, id)
-		})
+		}))
 	}, func(error) {
 		waiting := c.waiting
 		c.sweeping = nil

@@ -86,7 +86,7 @@ func benchmarkFold(b *testing.B, docs []crdt.Doc, plan epoch.Plan, names []strin
 		if role != "keeping-nothing" {
 			lapses = byWriter{spool, names}
 		}
-		next, err := shelf.FoldKeeping(b.Context(), first, changes, nil, plan, lapses)
+		next, err := shelf.FoldKeeping(b.Context(), first, snapshot.Changes{Docs: changes}, plan, lapses)
 		must(err)
 		must(spool.End(next.ID(), nil))
 		next.Close()

@@ -36,7 +36,15 @@ func (s *Shelf) Import(ctx context.Context, genesis epoch.Hash, docs iter.Seq2[c
 // [crdt.TxnPrefix] on, which are read first, or nil if there are none. If a batch with a
 // condition is among them, the changes are read twice.
 func (s *Shelf) Fold(ctx context.Context, parent *Snapshot, changes, txns iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Snapshot, error) {
-	return s.FoldKeeping(ctx, parent, changes, txns, plan, nil)
+	return s.FoldKeeping(ctx, parent, Changes{changes, txns, changes}, plan, nil)
+}
+
+// Changes is those between two cuts, in key order, as a fold of some keys needs them.
+type Changes struct {
+	Docs iter.Seq2[crdt.Doc, error] // all those to its keys
+	Txns iter.Seq2[crdt.Doc, error] // all from [crdt.TxnPrefix] on, or nil if there are none
+	// Endings has at least those, of any key, for which [crdt.Entry.BearsOnBatches]. It is read only if there is a batch with a condition.
+	Endings iter.Seq2[crdt.Doc, error]
 }
 
 // Lapses is given the values that a fold's deadlines take, in key order. It has no effect on the snapshot.
@@ -47,12 +55,12 @@ type Lapses interface {
 }
 
 // FoldKeeping is [Shelf.Fold] for a caller that keeps what lapses, unless lapses is nil.
-func (s *Shelf) FoldKeeping(ctx context.Context, parent *Snapshot, changes, txns iter.Seq2[crdt.Doc, error], plan epoch.Plan, lapses Lapses) (*Snapshot, error) {
+func (s *Shelf) FoldKeeping(ctx context.Context, parent *Snapshot, changes Changes, plan epoch.Plan, lapses Lapses) (*Snapshot, error) {
 	defer parent.Retain().Close()
-	f, err := parent.StartFold(changes, txns, plan)
+	f, err := parent.startFold(changes, plan)
 	var snap *Snapshot
 	if err == nil {
-		snap, err = f.whole(ctx, changes, lapses)
+		snap, err = f.whole(ctx, changes.Docs, lapses)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("fold the successor of epoch %s: %w", parent.id, err)
@@ -60,17 +68,16 @@ func (s *Shelf) FoldKeeping(ctx context.Context, parent *Snapshot, changes, txns
 	return snap, nil
 }
 
-// Folding is what a fold settles before it comes to any document. It is safe for concurrent use.
-type Folding struct {
+// folding is what a fold settles before it comes to any document.
+type folding struct {
 	parent *Snapshot
 	child  *Manifest // without all that depends on the documents
 	at     crdt.Folding
 }
 
-// StartFold judges the transactions, for a fold in shares. Its arguments are those of [Shelf.Fold].
-// The snapshot must stay open until the fold has ended.
-func (s *Snapshot) StartFold(changes, txns iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Folding, error) {
-	replay, closed, err := s.replayUntil(plan.Time+plan.Doubt, txns, func(iter.Seq[string]) iter.Seq2[crdt.Doc, error] { return changes }, plan.Cut)
+// startFold judges the transactions. The snapshot must stay open until the fold has ended.
+func (s *Snapshot) startFold(changes Changes, plan epoch.Plan) (*folding, error) {
+	replay, closed, err := s.replayUntil(plan.Time+plan.Doubt, changes.Txns, func(iter.Seq[string]) iter.Seq2[crdt.Doc, error] { return changes.Endings }, plan.Cut)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +85,7 @@ func (s *Snapshot) StartFold(changes, txns iter.Seq2[crdt.Doc, error], plan epoc
 	return newFolding(s, plan, replay.Verdicts(), closed)
 }
 
-func newFolding(parent *Snapshot, plan epoch.Plan, verdicts crdt.Verdicts, closed crdt.Closes) (*Folding, error) {
+func newFolding(parent *Snapshot, plan epoch.Plan, verdicts crdt.Verdicts, closed crdt.Closes) (*folding, error) {
 	if plan.Format != 0 && !Knows(plan.Format) {
 		return nil, fmt.Errorf("snapshot format: %w %d", vfs.ErrVersion, plan.Format)
 	}
@@ -93,27 +100,27 @@ func newFolding(parent *Snapshot, plan epoch.Plan, verdicts crdt.Verdicts, close
 		}
 		child.Writers = writers.writers
 	}
-	return &Folding{parent, child, crdt.Folding{
+	return &folding{parent, child, crdt.Folding{
 		Parent: p.Cut, Cut: child.Cut, Closes: child.Eras, Verdicts: verdicts,
 		Time: child.Time, Doubt: child.Doubt, ParentTime: p.Time, ParentFormat: p.Format, NewFormat: child.Format,
 	}}, nil
 }
 
-// whole is a fold in one share.
-func (f *Folding) whole(ctx context.Context, changes iter.Seq2[crdt.Doc, error], lapses Lapses) (*Snapshot, error) {
-	folder := f.newFolder(ctx, Carry{}, lapses)
+// whole is a fold in one shard.
+func (f *folding) whole(ctx context.Context, changes iter.Seq2[crdt.Doc, error], lapses Lapses) (*Snapshot, error) {
+	folder := f.newFolder(ctx, carry{}, lapses)
 	defer folder.job.end()
-	share, err := folder.fold("", "", changes)
+	blocks, err := folder.fold("", "", changes)
 	if err != nil {
 		return nil, err
 	}
-	return folder.conclude(f.parent, share.blocks)
+	return folder.conclude(f.parent, blocks)
 }
 
 // newFolder starts a job, which the caller must end.
-func (f *Folding) newFolder(ctx context.Context, carry Carry, lapses Lapses) *folder {
+func (f *folding) newFolder(ctx context.Context, given carry, lapses Lapses) *folder {
 	shelf, child := f.parent.shelf, *f.child
-	folder := &folder{parent: f.parent.manifest, child: &child, writers: newWriterList(child.Writers), at: f.at, gap: carry.Gap}
+	folder := &folder{parent: f.parent.manifest, child: &child, writers: newWriterList(child.Writers), at: f.at, gap: given.gap}
 	folder.rewriter = rewriter{
 		scanner: scanner{reader: f.parent.bulkReader(ctx), manifest: folder.parent, blocks: f.parent.blocks, sharing: true},
 		layout:  child.Layout, list: newPathList(folder.parent, child.Number), job: shelf.startJob(),
@@ -126,14 +133,13 @@ func (f *Folding) newFolder(ctx context.Context, carry Carry, lapses Lapses) *fo
 	if folder.lapses = lapses; lapses != nil {
 		folder.at.Lapses.Wanted = lapses.Wants
 	}
-	folder.list.addAll(carry.Paths)
-	*folder.at.Epitaphs() = carry.Epitaphs
+	folder.list.addAll(given.paths)
+	*folder.at.Epitaphs() = given.epitaphs
 	return folder
 }
 
 // fold writes the blocks of the keys from one up to another.
-func (f *folder) fold(from, to string, changes iter.Seq2[crdt.Doc, error]) (*Share, error) {
-	share := &Share{job: f.job, from: from, to: to, given: f.carry()}
+func (f *folder) fold(from, to string, changes iter.Seq2[crdt.Doc, error]) ([]block, error) {
 	for _, key := range f.parent.Oversized {
 		if key >= from && before(key, to) {
 			f.oversized = append(f.oversized, key)
@@ -167,25 +173,24 @@ func (f *folder) fold(from, to string, changes iter.Seq2[crdt.Doc, error]) (*Sha
 		return nil, err
 	}
 	f.finish()
-	share.blocks, share.tally = gather(append(done, f.out)...), f.tally
-	share.passedOn, share.missedPath = f.carry(), f.list.missed
-	return share, f.err
+	return gather(append(done, f.out)...), f.err
 }
 
-func (f *folder) carry() Carry { return Carry{slices.Clip(f.list.added), f.gap, *f.at.Epitaphs()} }
+func (f *folder) carry() carry { return carry{slices.Clip(f.list.added), f.gap, *f.at.Epitaphs()} }
 
 // conclude finishes the manifest, given all the blocks, and publishes the epoch.
 func (f *folder) conclude(parent *Snapshot, blocks []block) (*Snapshot, error) {
 	m, r, job := f.child, f.reader, f.job
-	m.Docs, m.Ranges = uint64(f.docs), f.layout.ranges(blocks)
-	m.Paths, m.Writers = f.list.paths, f.writers.writers
-	m.Digest, m.Oversized, m.Expiring = m.Digest.Add(f.digest), f.oversized, f.expiring
+	m.Docs, m.Ranges, m.Writers = uint64(f.docs), f.layout.ranges(blocks), f.writers.writers
 	if err := job.flush(); err != nil {
 		return nil, err
 	}
-	r.paths = m.Paths
-	if m.forgets() {
-		if err := f.forget(blocks); err != nil {
+	if err := f.countPaths(blocks); err != nil {
+		return nil, err
+	}
+	f.describe(m, f.parent, f.list)
+	if m.forgets() && f.parent.Number > 0 { // an import has learnt its phrases as it went
+		if err := f.renewPhrases(blocks); err != nil {
 			return nil, err
 		}
 	}
@@ -194,24 +199,32 @@ func (f *folder) conclude(parent *Snapshot, blocks []block) (*Snapshot, error) {
 	return job.publish(r, m, blocks, chosen, until)
 }
 
-// forget takes out of the manifest the paths and phrases that the blocks have no use for.
-func (f *folder) forget(blocks []block) error {
-	m, r := f.child, f.reader
-	for i, use := range f.parent.PathUses {
-		f.counts.of[i+1] += int64(use.Count)
+// countPaths gets ready to read the blocks that have been written. If the parent's uses of paths were never counted, it counts them all.
+func (f *folder) countPaths(blocks []block) error {
+	f.child.Paths, f.paths = f.list.paths, f.list.paths
+	if f.parent.forgets() || !f.child.forgets() {
+		return nil
 	}
-	if !f.parent.forgets() { // nothing has been counted, and its phrases are from epochs unknown
-		f.counts, m.Samples = new(pathCounts), []uint64{anyEpoch}
-		if err := f.counts.addAll(&scanner{reader: r, manifest: m, blocks: blocks}); err != nil {
-			return err
-		}
+	f.counts = new(pathCounts)
+	return f.counts.addAll(&scanner{reader: f.reader, manifest: f.child, blocks: blocks})
+}
+
+// describe puts a whole fold's tally into its manifest, and takes out the paths that nothing uses.
+func (t *tally) describe(m, parent *Manifest, list *pathList) {
+	m.Digest, m.Oversized, m.Expiring = m.Digest.Add(t.digest), t.oversized, t.expiring
+	if !m.forgets() {
+		return
 	}
-	m.Paths, m.PathUses = f.list.inUse(f.counts)
-	if f.parent.Number == 0 {
-		return nil // it has learnt its phrases as it went
+	for i, use := range parent.PathUses {
+		t.counts.of[i+1] += int64(use.Count)
 	}
-	before := m.Phrases
-	if err := renewPhrases(r, m, blocks, f.createdBytes); err != nil || slices.Equal(before, m.Phrases) {
+	m.Paths, m.PathUses = list.inUse(t.counts)
+}
+
+func (f *folder) renewPhrases(blocks []block) error {
+	m, r, before := f.child, f.reader, f.child.Phrases
+	sampleOf := func(number uint64) (string, error) { return takeSample(r, m, blocks, number) }
+	if err := renewPhrases(r, m, f.createdBytes, sampleOf); err != nil || slices.Equal(before, m.Phrases) {
 		return err
 	}
 	r.dictionaries = r.dictionaries.forBlocks(column.NewPhrases(m.Phrases), blocks)
@@ -227,6 +240,9 @@ func successor(parent *Snapshot, plan epoch.Plan) *Manifest {
 		Paths: p.Paths, Writers: p.Writers, Phrases: p.Phrases, Samples: p.Samples,
 	}
 	maps.Copy(m.Eras, p.Eras)
+	if m.forgets() && !p.forgets() { // its phrases are from epochs unknown
+		m.Samples = []uint64{anyEpoch}
+	}
 	if p.Number > 0 {
 		m.Ancestors = append([]epoch.Hash{parent.id.Hash}, p.Ancestors[:min(len(p.Ancestors), maxAncestors-1)]...)
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
-// folder is a fold under way, or a share of one.
+// folder is a fold under way, or a shard of one.
 type folder struct {
 	rewriter
 	tally

@@ -27,6 +27,7 @@ type job struct {
 	// These are guarded by shelf.mu, and keep files from being deleted.
 	own, borrowed []serial
 	progress      *listing
+	offered       *catalog // see [job.offer]
 }
 
 func (s *Shelf) startJob() *job {

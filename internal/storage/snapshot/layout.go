@@ -56,18 +56,34 @@ func (l *Layout) endsBlock(last string, docs, hotBytes, coldBytes int) bool {
 	return docs >= half && uint32(xxh3.HashString(last))%uint32(half) == 0
 }
 
-// ranges groups a snapshot's blocks.
-func (l *Layout) ranges(blocks []block) []Range {
-	var ranges []Range
+// group divides blocks into ranges. The rest are too few to end one.
+func (l *Layout) group(blocks []block) (ranges [][]block, rest []block) {
 	start, bytes := 0, 0
 	for i := range blocks {
 		b := &blocks[i]
 		bytes += b.bytes()
 		chosen := bytes >= l.RangeBytes/4 && (xxh3.HashString(b.last)>>32)%uint64(l.RangeBlocks) == 0
-		if chosen || bytes >= l.RangeBytes || i == len(blocks)-1 {
-			ranges = append(ranges, summarise(blocks[start:i+1]))
+		if chosen || bytes >= l.RangeBytes {
+			ranges = append(ranges, blocks[start:i+1])
 			start, bytes = i+1, 0
 		}
+	}
+	return ranges, blocks[start:]
+}
+
+// groupAll is group for blocks that no others follow.
+func (l *Layout) groupAll(blocks []block) [][]block {
+	ranges, rest := l.group(blocks)
+	if len(rest) > 0 {
+		ranges = append(ranges, rest)
+	}
+	return ranges
+}
+
+// ranges describes those of a snapshot's blocks.
+func (l *Layout) ranges(blocks []block) (ranges []Range) {
+	for _, group := range l.groupAll(blocks) {
+		ranges = append(ranges, summarise(group))
 	}
 	return ranges
 }

@@ -102,11 +102,11 @@ func takeSample(r *reader, m *Manifest, blocks []block, number uint64) (string, 
 
 // renewPhrases is the last step of a fold, once m has all else. It takes away the phrases
 // that are in no sample any more, and if the fold has created enough it may learn new ones.
-func renewPhrases(r *reader, m *Manifest, blocks []block, createdBytes int) error {
+func renewPhrases(r *reader, m *Manifest, createdBytes int, sampleOf func(number uint64) (string, error)) error {
 	var numbers []uint64
 	var samples []string
 	for _, number := range m.Samples {
-		sample, err := takeSample(r, m, blocks, number)
+		sample, err := sampleOf(number)
 		if err != nil {
 			return err
 		}
@@ -122,7 +122,7 @@ func renewPhrases(r *reader, m *Manifest, blocks []block, createdBytes int) erro
 		return nil
 	}
 
-	sample, err := takeSample(r, m, blocks, m.Number)
+	sample, err := sampleOf(m.Number)
 	if err != nil {
 		return err
 	}

@@ -57,6 +57,7 @@ func (b *Builder) resume(ctx context.Context) error {
 			b.older = append(b.older, c)
 		}
 	}
+	catalogs = append(catalogs, b.borrowOffers()...)
 	if base := b.base; base != nil {
 		c := &catalog{ranges: map[Range][]block{}}
 		for rng, r := range base.manifest.Ranges {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/storage/bundle"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
@@ -27,6 +28,10 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 	sparing, opts := vfs.SparingReserve(cfg.FS), cfg.Snapshot
 	opts.Scratch = timedDisk{sparing, &s.watch}
 	s.shelf, err = snapshot.OpenShelf(sparing, snapshotDir, opts)
+	if err != nil {
+		return nil, err
+	}
+	s.slices, err = bundle.Open(sparing, slicesDir, func() uint64 { id, _ := s.Epoch(); return id.Number })
 	if err != nil {
 		return nil, err
 	}

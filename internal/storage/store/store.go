@@ -32,6 +32,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/bundle"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
@@ -100,6 +101,7 @@ type Store struct {
 	cfg       Config
 	shelf     *snapshot.Shelf
 	overlay   *overlay.Overlay
+	slices    *bundle.Inbox
 	receipts  *receipt.Book
 	queue     commitQueue
 	aside     *aside

@@ -4,45 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/tidewater-freight/tideline/internal/base/epoch"
-	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
-
-// Pin keeps the cuts that can be folded now within reach for a while.
-func (s *Store) Pin() (release func()) { return s.overlay.Pin() }
-
-// Fold builds the candidate that a plan gives on top of parent. It
-// fails if the overlay cannot part its changes exactly at the cut.
-func (s *Store) Fold(ctx context.Context, parent epoch.ID, plan epoch.Plan) (epoch.ID, error) {
-	return s.FoldKeeping(ctx, parent, plan, nil)
-}
-
-// FoldKeeping is [Store.Fold] for a caller that keeps what lapses, unless lapses is nil.
-func (s *Store) FoldKeeping(ctx context.Context, parent epoch.ID, plan epoch.Plan, lapses Lapses) (epoch.ID, error) {
-	v, err := s.RawView()
-	if err != nil {
-		return epoch.ID{}, err
-	}
-	defer v.Close()
-	if v.Epoch() != parent {
-		return epoch.ID{}, context.Canceled
-	}
-	changes, err := v.Upto(ctx, plan.Cut)
-	if err != nil {
-		return epoch.ID{}, err
-	}
-	txns, err := v.Overlay.UptoFrom(ctx, plan.Cut, crdt.TxnPrefix)
-	if err != nil {
-		return epoch.ID{}, err
-	}
-	snap, err := s.shelf.FoldKeeping(ctx, v.Snapshot, changes, txns, plan, s.byDepot(v, lapses))
-	if err != nil {
-		return epoch.ID{}, err
-	}
-	defer snap.Close()
-	return snap.ID(), nil
-}
 
 // Adopt makes a committed epoch the one that this disk restarts on. Readers and
 // writers go on undisturbed with the old view until [Store.Swap], which must

@@ -3,6 +3,7 @@ package view
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 	"sync"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -20,7 +21,12 @@ type introduction struct {
 	Node string `json:"node"`
 }
 
-func introductionKey(w clock.WriterID) string { return crdt.SystemPrefix + "writer/" + w.String() }
+const introductionPrefix = crdt.SystemPrefix + "writer/"
+
+func introductionKey(w clock.WriterID) string { return introductionPrefix + w.String() }
+
+// IsIntroduction reports whether a key is that of some writer's [Introduction].
+func IsIntroduction(key string) bool { return strings.HasPrefix(key, introductionPrefix) }
 
 // NodeOf names a writer. Increments that a fold has added into a counter's sum have no name.
 func (v *View) NodeOf(w clock.WriterID) (string, error) {
@@ -31,8 +37,12 @@ func (v *View) NodeOf(w clock.WriterID) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	return v.learnName(w, entries, v)
+}
+
+func (v *View) learnName(w clock.WriterID, entries []crdt.Entry, outlook crdt.Outlook) (string, error) {
 	var intro introduction
-	if err := json.Unmarshal(crdt.Resolve(entries, v).JSON(), &intro); err != nil {
+	if err := json.Unmarshal(crdt.Resolve(entries, outlook).JSON(), &intro); err != nil {
 		return "", fmt.Errorf("name writer %s: %w", w, err)
 	}
 	if intro.Node != "" {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
@@ -91,27 +90,6 @@ func (v *View) walkUntil(ctx context.Context, from, end string, next reach) iter
 			}
 		}
 	}
-}
-
-// Upto is [overlay.View.Upto], with what the sifts among those changes withdraw from the snapshot.
-func (v *View) Upto(ctx context.Context, cut clock.Vector) (iter.Seq2[crdt.Doc, error], error) {
-	changes, err := v.Overlay.Upto(ctx, cut)
-	sifts := v.Overlay.SiftsInCut().Where(func(s *crdt.Sift) bool { return cut.Covers(s.Dot) })
-	if err != nil || len(sifts) == 0 {
-		return changes, err
-	}
-	return func(yield func(crdt.Doc, error) bool) {
-		c := v.Snapshot.Cursor()
-		for doc, err := range v.widen(changes, "", everything) {
-			if err == nil && c.Seek(doc.Key) && c.Key() == doc.Key {
-				doc.Entries = sifts.Remove(doc.Key, c.Entries(), doc.Entries)
-			}
-			err = cmp.Or(err, c.Err(), ctx.Err())
-			if (err != nil || len(doc.Entries) > 0) && !yield(doc, err) || err != nil {
-				return
-			}
-		}
-	}, nil
 }
 
 // Contested lists the keys that a swap may have changed, although this node had all that

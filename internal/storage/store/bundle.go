@@ -1,0 +1,52 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/bundle"
+)
+
+const slicesDir = "slices"
+
+// Slices holds those that other depots have handed in. A fold takes a writer's changes from there, if it can, and not from the overlay.
+func (s *Store) Slices() *bundle.Inbox { return s.slices }
+
+// Weigh describes the changes that follow each of some dots.
+func (s *Store) Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, error) {
+	runs, err := s.allRuns(ctx, after)
+	return bundle.Weigh(runs), err
+}
+
+// Seal makes a bundle of the changes that follow each of some dots. It first closes this
+// writer's running totals, so that the fold can add them up. The store may be on any earlier epoch than the fold's.
+func (s *Store) Seal(ctx context.Context, after []clock.Dot, shards bundle.Shards) (bundle.Bundle, error) {
+	_ = s.CloseTotals() // a disk that takes no writes has all the more need to hand its changes in
+	runs, err := s.allRuns(ctx, after)
+	if err != nil {
+		return bundle.Bundle{}, err
+	}
+	return bundle.Seal(ctx, runs, shards)
+}
+
+// allRuns is [Store.Runs], as often as it takes to reach the clock of one moment.
+func (s *Store) allRuns(ctx context.Context, after []clock.Dot) (all []crdt.Span, err error) {
+	v := s.overlay.View()
+	defer v.Close()
+	for after = slices.Clone(after); ; {
+		runs, err := v.Runs(ctx, after)
+		if err != nil {
+			return nil, fmt.Errorf("read the backlog: %w", err)
+		}
+		if len(runs) == 0 {
+			return all, nil
+		}
+		for _, run := range runs {
+			after[slices.IndexFunc(after, func(d clock.Dot) bool { return d.Writer == run.Writer })] = lastDot(run)
+		}
+		all = append(all, runs...)
+	}
+}

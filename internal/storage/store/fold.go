@@ -1,0 +1,75 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/bundle"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// Pin keeps the cuts that can be folded now within reach for a while.
+func (s *Store) Pin() (release func()) { return s.overlay.Pin() }
+
+// Fold builds the candidate that a plan gives on top of parent. It
+// fails if the overlay cannot part its changes exactly at the cut.
+func (s *Store) Fold(ctx context.Context, parent epoch.ID, plan epoch.Plan) (epoch.ID, error) {
+	return s.FoldKeeping(ctx, parent, plan, nil)
+}
+
+// FoldKeeping is [Store.Fold] for a caller that keeps what lapses, unless lapses is nil.
+func (s *Store) FoldKeeping(ctx context.Context, parent epoch.ID, plan epoch.Plan, lapses Lapses) (epoch.ID, error) {
+	v, err := s.viewOn(parent)
+	if err != nil {
+		return epoch.ID{}, err
+	}
+	defer v.Close()
+	changes, err := s.changesToFold(ctx, v, plan, bundle.Keys{})
+	if err != nil {
+		return epoch.ID{}, err
+	}
+	snap, err := s.shelf.FoldKeeping(ctx, v.Snapshot, changes, plan, s.byDepot(v, lapses))
+	if err != nil {
+		return epoch.ID{}, err
+	}
+	defer snap.Close()
+	return snap.ID(), nil
+}
+
+// viewOn fails as if it had been cancelled, once the store has left an epoch.
+func (s *Store) viewOn(id epoch.ID) (*view.View, error) {
+	v, err := s.RawView()
+	if err == nil && v.Epoch() != id {
+		v.Close()
+		return nil, context.Canceled
+	}
+	return v, err
+}
+
+// changesToFold is what the fold of some keys needs: of each writer, a slice if there is one, and otherwise what the overlay has.
+func (s *Store) changesToFold(ctx context.Context, v *view.View, plan epoch.Plan, keys bundle.Keys) (snapshot.Changes, error) {
+	sliced, err := s.slices.Changes(keys, v.Snapshot.Manifest().Cut, plan.Cut)
+	if err != nil {
+		return snapshot.Changes{}, err
+	}
+	all, err := v.Overlay.Upto(ctx, sliced.Rest)
+	if err != nil {
+		return snapshot.Changes{}, err
+	}
+	sifts := v.Overlay.SiftsInCut().Where(func(s *crdt.Sift) bool { return sliced.Rest.Covers(s.Dot) })
+	for doc, err := range sliced.System() {
+		if err != nil {
+			return snapshot.Changes{}, err
+		}
+		sifts = v.Foresee(doc, sifts)
+	}
+	docs, docsErr := v.Overlay.UptoFrom(ctx, sliced.Rest, keys.From)
+	txns, txnsErr := v.Overlay.UptoFrom(ctx, sliced.Rest, crdt.TxnPrefix)
+	return snapshot.Changes{
+		Docs: v.Withdrawing(ctx, sliced.Docs(docs), sifts, keys.From, keys.To),
+		Txns: sliced.Common(txns, crdt.TxnPrefix), Endings: sliced.Common(all, ""),
+	}, errors.Join(docsErr, txnsErr)
+}
