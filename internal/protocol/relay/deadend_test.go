@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -26,4 +27,22 @@ func TestARunThatHasStoppedComingGivesWayToAWholeOne(t *testing.T) {
 	s.AwaitThat("its passing on", time.Second, func() bool { return last.Stats().RunBytesIn > 0 })
 	last.join(holder)
 	s.await([]*node{last}, 3*time.Second)
+}
+
+// A run that comes a piece in several seconds soon stops shutting out its rivals, but is still being waited for.
+func TestAShortcutIsTakenBesideARunThatHasTimedOut(t *testing.T) {
+	s := newSwarm(t, 1, 3, simnet.Path{Delay: scriptDelay}, sizes{})
+	writer, waiting, other := s.nodes[0], s.nodes[1], s.nodes[2]
+	writer.Path.UplinkBytesPerSec = 2000
+	first := writer.edit(writer.depot)
+	writer.blob(100_000, 2*shortcutRunBytes)
+	writer.Reset()
+	waiting.join(writer)
+	s.Run(30 * time.Second)
+
+	if err := other.Take([]crdt.Span{first}); err != nil {
+		t.Fatal(err)
+	}
+	waiting.join(other)
+	s.AwaitThat("the change that a neighbour has", 2*time.Second, func() bool { return waiting.clock[writer.writer] == first.To })
 }

@@ -14,7 +14,7 @@ const shortcutRunBytes = 256 << 10
 // takesShortcut reports whether the writer is being streamed for that reason, and begins that if it is time.
 func (in *receiver) takesShortcut(w *writerState, now time.Time) bool {
 	i := slices.IndexFunc(w.runs, func(u *run) bool {
-		return u.chosen && u.state == downloading && u.size > shortcutRunBytes && in.isWorthWaitingFor(u)
+		return u.state == downloading && u.size > shortcutRunBytes && in.isWorthWaitingFor(u)
 	})
 	if i < 0 {
 		return false
