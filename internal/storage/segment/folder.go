@@ -341,6 +341,12 @@ func (f *Folder) Remove(id ID) error {
 // Check reads a segment's files from the disk, and mends either from the other. If both are bad the segment is no longer
 // here, and stays in doubt: the files are left alone, since a disk that refuses a page may give it later.
 func (f *Folder) Check(id ID) error {
+	f.mu.Lock()
+	removed := f.sound[id] == nil && !f.doubted[id]
+	f.mu.Unlock()
+	if removed { // since the check was planned
+		return nil
+	}
 	blob, err := f.load(id)
 	if blob != nil {
 		_, unmirrored := vfs.SizeOf(f.fs, fileOf(id)+mirrorSuffix)

@@ -139,3 +139,14 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestACheckThatComesAfterARemovalLeavesNothingInDoubt(t *testing.T) {
+	f, _ := Open(memfs.New(1), "oslo")
+	s, err := f.Put(sample().Encode(), false)
+	must(t, err)
+	f.Doubt(s.ID)
+	must(t, errors.Join(f.Remove(s.ID), f.Check(s.ID)))
+	if all, _ := f.List(); len(all) > 0 {
+		t.Errorf("the folder still lists %v", all)
+	}
+}
