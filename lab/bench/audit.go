@@ -209,7 +209,7 @@ func (d *depot) auditBays(audit *Audit) error {
 			return err
 		}
 		audit.Bays[bay] = view.BayView
-		err = d.quarantine(url.Values{"prefix": {workload.BayPrefix(bay)}}, func(entry api.QuarantineEntry) {
+		err = d.quarantine(url.Values{"prefix": {d.bayPrefix(bay)}}, func(entry api.QuarantineEntry) {
 			berth, _ := berthOf(entry.Key)
 			if id := gjson.GetBytes(entry.Doc, "booking").Int(); id != 0 {
 				audit.LostClaims = append(audit.LostClaims, Berth{id, berth})

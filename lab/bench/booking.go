@@ -62,7 +62,7 @@ func (d *depot) readBay(bay int) (view bayPage, err error) {
 	view.Bay = bay
 	var berthsOf [workload.BerthsPerBay][]int
 	pages := 0
-	err = d.scan(d.ctx, workload.BayPrefix(bay), func(page api.Page, _ readStart) {
+	err = d.scan(d.ctx, d.bayPrefix(bay), func(page api.Page, _ readStart) {
 		pages++
 		view.Epoch = page.Epoch.Number
 		for _, doc := range page.Docs {
@@ -75,7 +75,7 @@ func (d *depot) readBay(bay int) (view bayPage, err error) {
 			view.Holders[berth] = body.Booking
 			view.docs[berth] = doc
 			berthsOf[berth] = body.Berths
-			if doc.Final {
+			if doc.Final && !d.work.Homed() { // a grant is final before any epoch holds it
 				view.Final |= 1 << berth
 			}
 		}
@@ -98,8 +98,7 @@ func (d *depot) readBay(bay int) (view bayPage, err error) {
 }
 
 func berthOf(key string) (berth int, ok bool) {
-	_, number, _ := strings.Cut(key, "/")
-	berth, err := strconv.Atoi(number)
+	berth, err := strconv.Atoi(key[strings.LastIndex(key, "/")+1:])
 	return berth, err == nil && berth >= 0 && berth < workload.BerthsPerBay
 }
 
@@ -111,12 +110,11 @@ func (d *depot) nextBookingStep(due time.Time) func() {
 	index := d.take()
 	return func() {
 		// The write is due once the read that it depends on has been answered.
-		d.bookingStep(index, due, func(edits []api.Edit) error { return d.liveWrite(time.Now(), Write, edits...) })
+		d.bookingStep(index, d.work.Wish(d.index, index), due, func(edits []api.Edit) error { return d.liveWrite(time.Now(), Write, edits...) })
 	}
 }
 
-func (d *depot) bookingStep(index int64, due time.Time, write func([]api.Edit) error) {
-	wish := d.work.Wish(d.index, index)
+func (d *depot) bookingStep(index int64, wish workload.Wish, due time.Time, write func([]api.Edit) error) {
 	oldest := d.takeOldestBooking()
 	if oldest != nil {
 		wish.Bay = oldest.Bay
@@ -134,6 +132,8 @@ func (d *depot) bookingStep(index int64, due time.Time, write func([]api.Edit) e
 		d.claim(&Booking{ID: 1 + index*int64(d.Spec.Depots) + int64(d.index), Bay: wish.Bay}, wish.Berths, &view, write)
 	case view.shows(oldest.ID, oldest.Berths):
 		d.renewOrRelease(oldest, wish.Renew, &view, write)
+	case d.work.Homed() && d.work.HomeOf(oldest.Bay) != d.index:
+		d.hold(oldest) // it was answered with 202, and has yet to show here
 	case slices.Contains(view.Holders[:], oldest.ID):
 		d.releaseRemains(oldest, &view, write)
 		d.setOusted(oldest)
@@ -211,10 +211,10 @@ func (d *depot) claim(b *Booking, wanted []int, view *bayPage, write func([]api.
 	body, _ := json.Marshal(berthDoc{b.ID, b.Berths}) // cannot fail
 	var edits []api.Edit
 	for _, berth := range b.Berths {
-		edits = append(edits, api.Edit{Op: api.Put, Key: workload.BerthKey(b.Bay, berth), Doc: body, IfAbsent: true})
+		edits = append(edits, api.Edit{Op: api.Put, Key: d.zoneOf(b.Bay) + workload.BerthKey(b.Bay, berth), Doc: body, IfAbsent: true})
 	}
 	err := write(edits)
-	if api.CodeOf(err) == api.CodePreconditionFailed {
+	if turnedDown(err) {
 		return
 	}
 	d.note(func(r *Record) {
@@ -243,7 +243,7 @@ func (d *depot) renewOrRelease(b *Booking, renew bool, view *bayPage, write func
 		edits = append(edits, edit)
 	}
 	err := write(edits)
-	if api.CodeOf(err) == api.CodePreconditionFailed {
+	if turnedDown(err) {
 		d.note(func(*Record) { b.ReleaseSentMs = 0 })
 		d.hold(b)
 		return
@@ -305,6 +305,9 @@ func (j *judge) judgeBookings() {
 				}
 			}
 		}
+	}
+	if j.Scenario.Spec.Name == "homed" {
+		j.judgeGrants()
 	}
 }
 

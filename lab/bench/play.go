@@ -75,7 +75,11 @@ func (d *depot) playBookings(from, to int64) error {
 				if index >= to {
 					return nil
 				}
-				d.bookingStep(index, time.Now(), func(edits []api.Edit) error { return d.write(time.Now(), edits...) })
+				wish := d.work.Wish(d.index, index)
+				if d.work.Homed() { // to play hours of round trips would take hours
+					wish.Bay = d.work.OwnBay(d.index, wish.Bay)
+				}
+				d.bookingStep(index, wish, time.Now(), func(edits []api.Edit) error { return d.write(time.Now(), edits...) })
 			}
 			return d.ctx.Err()
 		})

@@ -146,6 +146,16 @@ func TestContestedClaims(t *testing.T) {
 	}
 }
 
+func TestHomedBerths(t *testing.T) {
+	s := small("homed", Split)
+	s.Flap = true
+	result := play(t, s)
+	requireSound(t, result)
+	if result.TracedBookings == 0 || result.Worst().WriteP999 == 0 {
+		t.Error("no booking was made, so nothing was shown")
+	}
+}
+
 func TestDeletesWithNoQuorum(t *testing.T) {
 	s := small("churn", Split)
 	s.Spec.Rate = 1

@@ -25,13 +25,13 @@ const (
 // idempotency key until it is answered. So a write is left in doubt only if its
 // node stays silent for the run's whole patience. The first failure counts as a refusal.
 func (d *depot) write(due time.Time, edits ...api.Edit) error {
-	key := client.IdempotencyKey(fmt.Sprint("bench-", d.requests.Add(1)))
+	key := client.IdempotencyKey(fmt.Sprint("bench-", d.index, "-", d.requests.Add(1)))
 	for try := 0; ; try++ {
 		err := d.writeOnce(edits, key)
-		if err == nil || api.CodeOf(err) == api.CodePreconditionFailed {
+		if err == nil || api.CodeOf(err) == api.CodePreconditionFailed || try == 0 && turnedDown(err) {
 			return err
 		}
-		if try == 0 {
+		if try == 0 && api.CodeOf(err) != api.CodeOutcomeUnknown { // a link has failed under it
 			d.refused(due, fmt.Errorf("%s %s: %w", edits[0].Op, edits[0].Key, err))
 		}
 		problem, answered := errors.AsType[*api.Error](err)

@@ -65,6 +65,7 @@ func (d *depot) found() {
 	d.settle()
 	d.step("vouch for the founder", d.vouchForFounder)
 	d.enlistVoters()
+	d.step("open the zones", d.openZone)
 }
 
 // vouchForFounder is needed since the first epoch's only voter runs on a copy of its folder.

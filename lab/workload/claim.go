@@ -19,10 +19,27 @@ type Wish struct {
 }
 
 // Contended reports whether depots book berths in place of their usual writes.
-func (w *Workload) Contended() bool { return w.Name == "contend" }
+func (w *Workload) Contended() bool { return w.Name == "contend" || w.Homed() }
+
+// Homed reports whether each bay lies in the zone of a depot, which alone grants its berths.
+func (w *Workload) Homed() bool { return w.Name == "homed" }
+
+// HomeOf returns that depot.
+func (w *Workload) HomeOf(bay int) int { return bay % w.Depots }
+
+// OwnBay returns one of a depot's own bays that is about as much wanted as another.
+func (w *Workload) OwnBay(depot, like int) int {
+	return min(like/w.Depots, (w.Bays()-1-depot)/w.Depots)*w.Depots + depot
+}
 
 // Bays returns how many bays there are.
-func (w *Workload) Bays() int { return max(4, w.Depots*w.Docs/w.shape.docsPerBay) }
+func (w *Workload) Bays() int {
+	bays := max(4, w.Depots*w.Docs/w.shape.docsPerBay)
+	if w.Homed() {
+		return max(bays, w.Depots)
+	}
+	return bays
+}
 
 // BookingsHeld returns how many bookings a depot keeps before it releases the
 // oldest. It leaves about a quarter of the berths taken.

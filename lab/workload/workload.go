@@ -23,7 +23,7 @@ const (
 )
 
 // Names lists the workloads.
-var Names = []string{"freight", "scatter", "hotfield", "large", "churn", "contend"}
+var Names = []string{"freight", "scatter", "hotfield", "large", "churn", "contend", "homed"}
 
 // A Spec names a workload at one scale.
 type Spec struct {
@@ -42,7 +42,7 @@ func RateShare(name string) float64 {
 	switch name {
 	case "large":
 		return 0.01
-	case "churn", "contend":
+	case "churn", "contend", "homed":
 		return 0.1
 	}
 	return 1

@@ -30,9 +30,12 @@ var ctx = context.Background()
 
 type swarm struct {
 	*simnet.World
-	t      *testing.T
+	t      testing.TB
 	rng    *rand.Rand
 	depots []*depot
+	// For benchmarks, roomy gives memtables their real size, and skew moves every wall clock while the world stands still.
+	roomy bool
+	skew  time.Duration
 }
 
 type depot struct {
@@ -45,7 +48,7 @@ type depot struct {
 }
 
 // found returns a swarm whose depots, named from a, are all current voters.
-func found(t *testing.T, seed uint64, size int, path simnet.Path, jobTime time.Duration) *swarm {
+func found(t testing.TB, seed uint64, size int, path simnet.Path, jobTime time.Duration) *swarm {
 	s := &swarm{t: t, World: simnet.NewWorld(seed, simnet.Config{TickEvery: 50 * time.Millisecond, JobTime: jobTime}), rng: rand.New(rand.NewPCG(seed, 2))}
 	for i := range size {
 		d := &depot{Node: s.AddNode(string(rune('a'+i)), fmt.Sprintf("10.0.0.%d:7000", i+1)), s: s, disk: memfs.New(s.rng.Uint64())}
@@ -81,10 +84,14 @@ func (d *depot) storeConfig() store.Config {
 	if *story {
 		log = slog.New(slog.NewTextHandler(d, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
-	return store.Config{
-		FS: d.disk, Name: d.Name, Writer: clock.WriterID(d.s.rng.Uint64() | 1), Now: d.Now, Wall: d.Now, Log: log,
-		Overlay: overlay.Options{MemtableChanges: pick(d.s, 64, 1000)},
+	cfg := store.Config{
+		FS: d.disk, Name: d.Name, Writer: clock.WriterID(d.s.rng.Uint64() | 1), Now: d.Now, Log: log,
+		Wall: func() time.Time { return d.Now().Add(d.s.skew) },
 	}
+	if !d.s.roomy {
+		cfg.Overlay = overlay.Options{MemtableChanges: pick(d.s, 64, 1000)}
+	}
+	return cfg
 }
 
 // Write takes a line of the depot's log.
