@@ -1,6 +1,10 @@
 package cli
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
 
 func TestAForkedSidesGrantsAreListed(t *testing.T) {
 	p := newParting(t)
@@ -10,4 +14,12 @@ func TestAForkedSidesGrantsAreListed(t *testing.T) {
 	p.changeSides()
 	p.play("compact", "carry-over --from "+p.forked)
 	p.has(map[string]string{"other": "{}"}, `@home/alpha/crane {"ship":"Ada"}`)
+}
+
+func TestAnImportGivesEachZoneItsOwnBatch(t *testing.T) {
+	p := newParting(t)
+	file := filepath.Join(t.TempDir(), "documents")
+	p.must(os.WriteFile(file, []byte(`{"key":"0","doc":{}} {"key":"@home/alpha/crane","doc":{},"ttl":"1h"} {"key":"z","doc":{}}`), 0o600))
+	p.play("home open alpha", "import "+file)
+	p.has(map[string]string{"0": "{}", "@home/alpha/crane": "{} expires", "z": "{}"})
 }

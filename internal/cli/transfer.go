@@ -249,6 +249,12 @@ func inBatches(lines iter.Seq2[importer.Document, error], clock func() (time.Tim
 		if err != nil {
 			return expired, err
 		}
+		// A batch has one home, and must be small enough to be forwarded there.
+		if zone := api.ZoneOf(d.Key); len(docs) > 0 && (zone != api.ZoneOf(docs[0].Key) || zone != "" && len(d.Doc) > importBatchBytes) {
+			if err := flush(); err != nil {
+				return expired, err
+			}
+		}
 		docs = append(docs, d)
 		size += len(d.Key) + len(d.Doc)
 		if size >= importBatchBytes || len(docs) == api.MaxBatchEdits {
