@@ -23,7 +23,7 @@ func (r *Replica) openHomes() (err error) {
 		Copied: r.cfg.Origin == catchup.Copied, Waits: r.cfg.HomeWaits, Wall: r.TimeOfDay,
 		Changes:    r.changes.Load,
 		ListLapsed: func(values []segment.Value) error { return r.lapsed.List(name, values) },
-		LapsedKept: func() (kept, lost bool) { return r.aside.Kept(lapsedOf(name)), r.aside.Lost(lapsedOf(name)) },
+		LapsedKept: func() bool { return r.lapsed.IsKept(name) },
 		Current:    func() bool { return r.state == api.StateCurrent },
 		Members:    r.Members,
 		InTouch:    func(depot string) bool { return r.mesh.InTouch(depot) },

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
+	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -61,7 +63,15 @@ func (r lapsing) Epoch() (epoch.ID, *snapshot.Manifest) { return r.epoch, r.mani
 func (r lapsing) Proposed(id epoch.ID) bool             { return r.compact.Needs(id) || r.newest() == id }
 func (r lapsing) InMajority() bool                      { return r.inMajority() }
 func (r lapsing) Kept(owner string) bool                { return r.aside.Kept(lapsedOf(owner)) }
-func (r lapsing) Lost(owner string) bool                { return r.aside.Lost(lapsedOf(owner)) }
+
+// Lost is told only once, and a home adds to its depot's list too.
+func (r lapsing) Lost(owner string) bool {
+	lost := r.aside.Lost(lapsedOf(owner))
+	if lost && owner == r.cfg.Store.Name {
+		r.homes.ListLost()
+	}
+	return lost
+}
 
 func (r lapsing) Add(owner string, values []segment.Value) error {
 	return r.aside.Add(lapsedOf(owner), values)
@@ -78,5 +88,6 @@ func pendingValues(v *view.View, l aside.List, prefix, from string, limit, bytes
 	for _, one := range found {
 		values = append(values, lapsed.ValueOf(one.Key, one.Lapsed, false))
 	}
-	return values, last, err
+	homed, lastHomed, homedErr := home.Pending(v, l.Owner, prefix, from, limit, bytes)
+	return append(values, homed...), cmp.Or(min(last, lastHomed), last, lastHomed), cmp.Or(err, homedErr)
 }

@@ -85,7 +85,7 @@ func play(t *testing.T, seed uint64) {
 	}
 	h.converge(h.depots...)
 	h.repeat(150*time.Millisecond, h.write, h.write, h.write, h.readAtHome, h.readHere, h.sendAgain)
-	faults := []func(*depot){h.isolate, h.cutOneLink, h.cutOneWay, h.kill, h.pause, h.failDisk, h.replaceDisk, h.writeForeign, h.writeForeign, h.compactAt}
+	faults := []func(*depot){h.isolate, h.cutOneLink, h.cutOneWay, h.kill, h.pause, h.failDisk, h.flipBit, h.replaceDisk, h.writeForeign, h.writeForeign, h.compactAt}
 	h.repeat(pick(h.swarm, time.Second, 3*time.Second), append(slices.DeleteFunc(faults, func(func(*depot)) bool { return h.rng.IntN(3) == 0 }), h.isolate)...)
 	h.repeat(pick(h.swarm, 500*time.Millisecond, 5*time.Second), h.moveZone, h.reopen)
 	h.Run(40 * time.Second)
@@ -236,6 +236,14 @@ func (h *history) failDisk(d *depot) {
 	h.tracef("%s has a failing disk", d.Name)
 	d.disk.FailAt(1 + h.rng.IntN(10))
 	h.After(h.spell(), d.disk.Heal)
+}
+
+// flipBit strikes once in a history, and so never takes every copy of a grant.
+func (h *history) flipBit(d *depot) {
+	if file := pick(h.swarm, d.disk.Files()...); h.replaced == nil {
+		h.tracef("%s has a bit of %s flipped: %v", d.Name, file, d.disk.FlipBit(file, h.rng.Uint64()))
+		h.replaced, h.replacedAt = d, never // it may lose its permit, whenever it finds out
+	}
 }
 
 func (h *history) compactAt(d *depot) { d.r.Compact(func(epoch.ID, error) {}) }

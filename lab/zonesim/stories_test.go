@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
+	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
@@ -341,4 +343,57 @@ func TestDocumentsJoinTheZone(t *testing.T) {
 	b.expect("", "", take(crane, `{"ship":"Brage"}`))
 	b.expect(api.CodeTwoHomes, "", release(crane), release("@home/b/x"))
 	b.expect(api.CodeTwoHomes, "", release("z"), release(crane))
+
+	c := s.depots[2]
+	s.must(c.writeAsOldRelease(put("@home/c/y", `{"@home/until":1}`)))
+	s.must(c.open("c", false))
+	s.await("a document that cannot join is quarantined", func() bool { return len(b.quarantine()) == 1 })
+}
+
+func TestDamageThatTakesAGrantClosesTheZone(t *testing.T) {
+	s, a, _, _ := opened(t)
+	s.Isolate(a.Node)
+	a.expect("", "", take(crane, `{"ship":"Ada"}`))
+	s.Run(20 * time.Second)
+	a.stop(false)
+	for _, file := range a.disk.Files() {
+		if strings.HasPrefix(file, "log/") || strings.HasPrefix(file, "ledger/") {
+			a.disk.Lose(file)
+		}
+	}
+	s.Heal()
+	s.converge(s.depots...)
+	a.expect(api.CodeHomeClosed, "", take(crane, `{"ship":"Brage"}`))
+}
+
+func TestWhatExpiresIsListedAtEveryMoment(t *testing.T) {
+	s, a, b, _ := opened(t)
+	want := []string{crane, crane + "\x00", crane + "/7", crane + "0"}
+	for _, key := range want {
+		b.expect("", "", lasting(take(key, `{"ship":"Ada"}`), "1s"))
+	}
+	s.await("the last expires", func() bool { return a.get(want[3]).Doc == nil })
+	for round := range 40 {
+		var listed []string
+		for q, more := (aside.Query{Limit: 1}), true; more; more = q.After != "" {
+			page, err := result(s, func(done func(aside.Page, error)) {
+				b.r.Aside().Page(aside.List{Reason: api.ReasonLapsed, Owner: "a"}, q, done)
+			})
+			s.must(err)
+			for _, v := range page.Values {
+				listed = append(listed, v.Key)
+			}
+			q.After = page.Next
+		}
+		if !slices.Equal(listed, want) {
+			t.Fatalf("after %d s the list has %q", round, listed)
+		}
+		s.Run(time.Second)
+	}
+	v, err := b.r.Store().View()
+	s.must(err)
+	defer v.Close()
+	if waiting, _, err := home.Pending(v, "a", "", "", 10, 1<<20); err != nil || len(waiting) > 0 {
+		t.Errorf("every node still keeps %d of them: %v", len(waiting), err)
+	}
 }

@@ -124,7 +124,7 @@ func (k *Keeper) list(d *duty) {
 		k.add(d, self)
 	case !isWhole && d.harmed: // so that a custodian stands in
 		k.start(func() error { return k.folder.remove(d.id, hasOwn) }, nil)
-	case hasOwnValues && has&(ownKept|hasOwn) != ownKept && !d.harmed && (d.kept[self] || k.isKept(self)):
+	case hasOwnValues && has&(ownKept|hasOwn) != ownKept && !d.harmed && (d.kept[self] || k.IsKept(self)):
 		k.mark(d, ownKept)
 	case !isWhole:
 		d.listed = true
@@ -160,8 +160,8 @@ func (k *Keeper) List(owner string, values []segment.Value) error {
 	return k.node.Add(owner, values)
 }
 
-// isKept is for an owner whose values have been added. If they have been lost since, it has them added again.
-func (k *Keeper) isKept(owner string) bool {
+// IsKept is for an owner whose values have been added. If they have been lost since, it has them added again.
+func (k *Keeper) IsKept(owner string) bool {
 	if !k.node.Lost(owner) {
 		return k.node.Kept(owner)
 	}
@@ -229,7 +229,7 @@ func (k *Keeper) seeTo(d *duty, owner string, canBeAsked bool, pause time.Durati
 	case p.has&ownKept != 0:
 		d.kept[owner] = true
 	case d.added[owner]:
-		d.kept[owner] = k.isKept(owner)
+		d.kept[owner] = k.IsKept(owner)
 	case canBeAsked && isAboutTo && k.host.Now().Sub(d.committed) < ownerWait:
 		k.poll(d, owner, pause)
 	default:

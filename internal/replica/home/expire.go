@@ -4,38 +4,27 @@ import (
 	"cmp"
 	"container/heap"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
-	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
-	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 	"github.com/tidewater-freight/tideline/internal/storage/zone"
 )
 
-// The home expires a document by deleting it, so no other node's clock matters. The same change moves the value to one
-// of the swarm's own keys. It stays there until the home's list of lapsed values has it, on enough disks.
+// The home expires a document by deleting it, so no other node's clock matters. For what becomes of the value, see lapsed.go.
 
-const (
-	// listEvery spaces the additions to that list, each of which makes a file on four disks.
-	listEvery = time.Second
-	// maxExpiring and maxListing bound one job's documents, and maxListingBytes their size.
-	maxExpiring, maxListing, maxListingBytes = 1024, 1 << 16, 16 << 20
-)
-
-func lapsingPrefix(name string) string { return crdt.SystemPrefix + "home-lapsed/" + name + "/" }
+// maxExpiring bounds one job's documents.
+const maxExpiring = 1024
 
 // expiring deletes a grant, if it still has some version.
 func (h *Homes) expiring(z *zone.Record, key, version string) store.Script {
 	var stored []byte
-	aside := lapsingPrefix(z.Name) + version + key
+	aside := lapsingKey(key, version)
 	counted := false
 	return store.Script{Acts: []store.Act{
 		h.holding(z),
@@ -139,80 +128,4 @@ func (h *Homes) tendDeadlines() {
 			h.wrote.Store(true) // a survey finds the deadlines again, if the zone is still here
 		}
 	})
-}
-
-func (h *Homes) tendLapsed() {
-	if !h.ready(&h.listing) {
-		return
-	}
-	var safe []string
-	if len(h.listed) > 0 {
-		if kept, lost := h.LapsedKept(); lost {
-			h.listed = nil
-			h.lapsing.Store(true)
-		} else if kept {
-			safe = slices.Sorted(maps.Keys(h.listed))
-		}
-	}
-	if len(safe) > 0 {
-		h.start(&h.listing, "let go of lapsed values", func(context.Context) error { return h.Store.DeleteSystem(safe) }, func(err error) {
-			if err == nil {
-				h.listed = nil
-			}
-		})
-		return
-	}
-	if !h.lapsing.Swap(false) {
-		return
-	}
-	var keys []string
-	held, listed := h.survey.held, h.listed // which only this job's end changes
-	h.start(&h.listing, "list lapsed values", func(ctx context.Context) (err error) {
-		var values []segment.Value
-		err = h.read(func(v *view.View) (err error) {
-			keys, values, err = lapsedIn(ctx, v, held, listed)
-			return err
-		})
-		if err != nil || len(values) == 0 {
-			return err
-		}
-		return h.ListLapsed(values)
-	}, func(err error) {
-		if err != nil || len(keys) > 0 { // there may be more
-			h.lapsing.Store(true)
-			h.listing.next = h.host.Now().Add(listEvery)
-		}
-		for i := 0; i < len(keys) && err == nil; i++ {
-			if h.listed == nil {
-				h.listed = map[string]bool{}
-			}
-			h.listed[keys[i]] = true
-		}
-	})
-}
-
-// lapsedIn returns some of the values that have expired in some zones, with the keys at which they wait.
-func lapsedIn(ctx context.Context, v *view.View, zones []string, except map[string]bool) (keys []string, values []segment.Value, err error) {
-	size := 0
-	for _, name := range zones {
-		prefix := lapsingPrefix(name)
-		for key, err := range v.StoredKeys(ctx, prefix, prefix+"\xff") {
-			if err != nil || len(keys) == maxListing || size > maxListingBytes {
-				return keys, values, err
-			} else if except[key] {
-				continue
-			}
-			entries, err := v.Entries(key)
-			if err != nil {
-				return nil, nil, fmt.Errorf("read a lapsed value: %w", err)
-			}
-			if s := crdt.Resolve(entries, v); s.Exists() {
-				g := grantIn(s)
-				l := crdt.Lapsed{Doc: g.Doc, Change: s.Authors()[0].Dot(), Time: g.Until - g.TTL, TTL: g.TTL, Deadline: g.Until}
-				keys, size = append(keys, key), size+len(g.Doc)
-				values = append(values, lapsed.ValueOf(key[strings.Index(key, api.HomePrefix):], l, true))
-			}
-		}
-	}
-	return keys, values, nil
 }

@@ -26,7 +26,7 @@ func TestGoldenZones(t *testing.T) {
 	file.Add("redirection", (&Answer{Problem: errMoving, Home: "bergen"}).encode())
 	file.Add("record", append([]byte(zone.RecordKey(z.Name)), z.Patch()...))
 	file.Add("stored grant", append([]byte(z.GrantKey("@home/oslo/crane")), zone.WithDeadline([]byte(`{"ship":"Ada"}`), 1_800_000_030_000, 30_000)...))
-	file.Add("other keys", []byte(lapsingPrefix(z.Name)+receiptsPrefix(z.Name)))
+	file.Add("other keys", []byte(lapsingKey("@home/oslo/crane", "00000000000000ff")+receiptsPrefix(z.Name)))
 	file.Add("idempotency key", key[:])
 	file.Check(t, "zones")
 }

@@ -67,8 +67,8 @@ type Config struct {
 
 	// The rest are called on the loop.
 
-	// LapsedKept reports whether all of those are on enough disks, and, once, that damage has taken some first.
-	LapsedKept func() (kept, lost bool)
+	// LapsedKept reports whether all of those are on enough disks, but for any of which [Homes.ListLost] has told.
+	LapsedKept func() bool
 	// Current reports that the node's answers are not stale.
 	Current func() bool
 	Members func() []api.Member
@@ -101,11 +101,12 @@ type Homes struct {
 	stats          counters
 
 	// These belong to the loop.
-	later              []postponed
-	survey             survey
-	expiry, listing    job
-	listed             map[string]bool // the keys of lapsed values that wait for their list to be copied
-	isOpening, wasBack bool
+	later               []postponed
+	survey              survey
+	expiry, listing     job
+	listed              []string // the keys of lapsed values that wait for their list to be copied
+	isOpening, listLost bool
+	wasBack             bool // a neighbour has shown that the disk is an old one
 }
 
 // Open reads the disk's permit.
@@ -131,7 +132,9 @@ func (h *Homes) Tick() {
 // job is work off the loop, of which one runs at a time.
 type job struct {
 	running bool
-	next    time.Time
+	// givesWay says that no client waits for it.
+	givesWay bool
+	next     time.Time
 }
 
 // retryAfter follows a job that has failed.
@@ -142,7 +145,11 @@ func (h *Homes) ready(j *job) bool { return !j.running && !h.host.Now().Before(j
 func (h *Homes) start(j *job, what string, work func(context.Context) error, done func(error)) {
 	var err error
 	j.running = true
-	h.host.GoUrgently(func(ctx context.Context) { err = work(ctx) }, func() {
+	run := h.host.GoUrgently
+	if j.givesWay {
+		run = h.host.Go
+	}
+	run(func(ctx context.Context) { err = work(ctx) }, func() {
 		if j.running = false; err != nil {
 			h.Log.Debug("could not "+what+"; will try again", "error", err)
 			j.next = h.host.Now().Add(retryAfter)

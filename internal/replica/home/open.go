@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -168,16 +169,17 @@ func (h *Homes) beginTerm(ctx context.Context, last *zone.Record, chance uint16)
 }
 
 func (h *Homes) grantAfresh(ctx context.Context, z *zone.Record, docs []api.Doc, now int64) error {
-	scripts := make([]store.Script, len(docs))
-	for i, doc := range docs {
-		if zone.NamesDeadline(doc.Doc) {
-			return api.Errorf(api.CodeConflict, "%q cannot join the zone, where the member %q is reserved", doc.Key, zone.DeadlineMember)
-		}
+	var scripts []store.Script
+	for _, doc := range docs {
+		isReserved := zone.NamesDeadline(doc.Doc)
 		if doc.Expires != nil {
 			doc.Doc = zone.WithDeadline(doc.Doc, doc.Expires.UnixMilli(), max(doc.Expires.UnixMilli()-now, 1))
 		}
 		key := z.GrantKey(doc.Key)
-		scripts[i].Acts = []store.Act{{Key: key, Make: setTo(key, doc.Doc)}}
+		// One that no client could write is left for the quarantine. To refuse would keep the zone closed for ever.
+		if _, err := crdt.ParseEdit(crdt.Put, doc.Doc); err == nil && !isReserved {
+			scripts = append(scripts, store.Script{Acts: []store.Act{{Key: key, Make: setTo(key, doc.Doc), Unlimited: true}}})
+		}
 	}
 	return h.performAll(ctx, scripts)
 }

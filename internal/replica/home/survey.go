@@ -19,6 +19,7 @@ import (
 const (
 	// The pause after a survey grows with the keys that it read, so that it takes a few hundredths of a core at the most.
 	leastSurveyPause, surveyPausePerKey = time.Second, time.Millisecond
+	keysPerRecord                       = 4
 	// namedKeys is how many an alarm lists.
 	namedKeys = 16
 )
@@ -57,7 +58,7 @@ func (h *Homes) tendSurvey() {
 		changes = h.Changes() - uint64(h.Store.Seq(h.Store.Writer()))
 		routine = changes != s.changes || s.allQuarantined > 0 || h.stats.foreign.Load() != s.foreign
 	}
-	if !h.wrote.Swap(false) && !routine && id.Number == s.epoch && !h.permit.stale.Load() {
+	if s.givesWay = !h.wrote.Swap(false); s.givesWay && !routine && id.Number == s.epoch && !h.permit.stale.Load() {
 		return
 	}
 	s.changes, s.epoch, s.foreign = changes, id.Number, h.stats.foreign.Load()
@@ -83,6 +84,7 @@ func (h *Homes) surveyAll(ctx context.Context, found *findings) error {
 		records, err = collect(v.Zones(ctx))
 		return err
 	})
+	found.keys = keysPerRecord * len(records)
 	for i := range records {
 		switch z := &records[i]; {
 		case z.Home != h.Name || h.Front.Retired():

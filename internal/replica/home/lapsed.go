@@ -1,0 +1,134 @@
+package home
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"strings"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// The change that expires a grant moves its value to one of the swarm's own keys, which every node
+// then has. It waits there until the home's list of lapsed values has it, on enough disks.
+
+const (
+	// listEvery spaces the additions to that list, each of which makes a file on four disks.
+	listEvery = 10 * time.Second
+	// maxListing and maxListingBytes bound one of them.
+	maxListing, maxListingBytes = 1 << 18, 32 << 20
+
+	lapsingPrefix = crdt.SystemPrefix + "home-lapsed/"
+)
+
+// lapsingUnder starts the keys at which the values under a prefix wait. They are spelt as a [segment.Place] is, to keep their order.
+func lapsingUnder(prefix string) string {
+	return lapsingPrefix + strings.ReplaceAll(prefix, "\x00", "\x00\xff")
+}
+
+func lapsingKey(key, version string) string { return lapsingUnder(key) + "\x00\x01" + version }
+
+// lapsing is a value that waits.
+type lapsing struct {
+	segment.Value
+	at string
+}
+
+func allLapsing(ctx context.Context, v *view.View, prefix, from string) iter.Seq2[lapsing, error] {
+	return func(yield func(lapsing, error) bool) {
+		for at, walkErr := range v.StoredKeys(ctx, lapsingUnder(max(prefix, from)), lapsingUnder(prefix)+"\xff") {
+			entries, err := v.Entries(at)
+			if err := cmp.Or(walkErr, err); err != nil {
+				yield(lapsing{}, err)
+				return
+			}
+			s := crdt.Resolve(entries, v)
+			if !s.Exists() {
+				continue
+			}
+			g := grantIn(s)
+			l := crdt.Lapsed{Doc: g.Doc, Change: s.Authors()[0].Dot(), Time: g.Until - g.TTL, TTL: g.TTL, Deadline: g.Until}
+			if !yield(lapsing{lapsed.ValueOf(segment.Place(at[len(lapsingPrefix):]).Key(), l, true), at}, nil) {
+				return
+			}
+		}
+	}
+}
+
+// Pending returns the values that a depot has expired and that still wait, as [aside.Pending] does.
+func Pending(v *view.View, depot, prefix, from string, limit, bytes int) (values []segment.Value, last string, err error) {
+	isDepots := v.WritersOf(depot)
+	for l, err := range allLapsing(context.Background(), v, prefix, from) {
+		if err != nil || (len(values) > limit || bytes < 0) && l.Key != last {
+			return values, last, err
+		}
+		if isDepots(l.Change.Writer) {
+			values, last, bytes = append(values, l.Value), l.Key, bytes-l.Size()
+		}
+	}
+	return values, "", nil
+}
+
+// tendLapsed lists some values, lets go of them once the list has been copied, and only then lists more.
+func (h *Homes) tendLapsed() {
+	if !h.ready(&h.listing) {
+		return
+	} else if len(h.listed) == 0 {
+		h.listLapsed()
+		return
+	}
+	if kept := h.LapsedKept(); h.listLost {
+		h.listed, h.listLost = nil, false
+	} else if safe := h.listed; kept {
+		h.start(&h.listing, "let go of lapsed values", func(context.Context) error { return h.Store.DeleteSystem(safe) }, func(error) { h.listed = nil })
+	}
+}
+
+// ListLost says that damage has taken some of what was added to the depot's list, before it was copied. It belongs to the loop.
+func (h *Homes) ListLost() { h.listLost = true }
+
+func (h *Homes) listLapsed() {
+	if !h.lapsing.Swap(false) {
+		return
+	}
+	var keys []string
+	held := h.survey.held
+	h.start(&h.listing, "list lapsed values", func(ctx context.Context) (err error) {
+		var values []segment.Value
+		err = h.read(func(v *view.View) (err error) {
+			keys, values, err = lapsedIn(ctx, v, held)
+			return err
+		})
+		if err != nil || len(values) == 0 {
+			return err
+		}
+		return h.ListLapsed(values)
+	}, func(err error) {
+		if err != nil || len(keys) > 0 { // there may be more
+			h.lapsing.Store(true)
+			h.listing.next = h.host.Now().Add(listEvery)
+		}
+		if err == nil {
+			h.listed = keys
+		}
+	})
+}
+
+// lapsedIn returns some of the values that have expired in some zones, with the keys at which they wait.
+func lapsedIn(ctx context.Context, v *view.View, zones []string) (keys []string, values []segment.Value, err error) {
+	size := 0
+	for _, name := range zones {
+		for l, err := range allLapsing(ctx, v, api.ZonePrefix(name), "") {
+			if err != nil || len(keys) == maxListing || size > maxListingBytes {
+				return keys, values, err
+			}
+			keys, values, size = append(keys, l.at), append(values, l.Value), size+l.Size()
+		}
+	}
+	return keys, values, nil
+}
