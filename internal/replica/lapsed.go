@@ -3,6 +3,8 @@ package replica
 import (
 	"cmp"
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -10,8 +12,10 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
+	"github.com/tidewater-freight/tideline/internal/storage/bundle"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
@@ -41,6 +45,49 @@ func (r *Replica) foldKeeping(parent epoch.ID, plan epoch.Plan, refold bool) (
 		return id, nil
 	}
 	return fold, func(id epoch.ID, took time.Duration, done func(bool)) { r.lapsed.Folded(spool, id, took, done) }
+}
+
+// keptShard is a shard whose fold keeps what lapses.
+type keptShard struct {
+	*store.Shard
+	keeper *lapsed.Keeper
+	id     lapsed.ID
+	// folding is held by an answer. failed is why the fold's spool could not be finished, which no later answer can mend.
+	folding sync.Mutex
+	failed  error
+	spool   atomic.Pointer[lapsed.Spool] // once it is durable
+	safe    bool
+}
+
+func (r *Replica) openShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys) (*keptShard, error) {
+	s, err := r.store.OpenShard(parent, plan, keys)
+	return &keptShard{Shard: s, keeper: r.lapsed, id: lapsed.ShardID(parent.Number+1, plan, keys.From, keys.To)}, err
+}
+
+// Answer is [store.Shard.Answer]. No answer may be used until the shard is [keptShard.Safe].
+func (s *keptShard) Answer(ctx context.Context, question []byte) ([]byte, error) {
+	s.folding.Lock()
+	defer s.folding.Unlock()
+	if s.spool.Load() == nil && s.failed == nil {
+		spool := s.keeper.BeginShard()
+		if _, err := s.Shard.Answer(ctx, nil, spool); err != nil {
+			return nil, spool.End(s.id, err)
+		}
+		if s.failed = spool.End(s.id, nil); s.failed == nil {
+			s.spool.Store(spool)
+		}
+	}
+	if s.failed != nil {
+		return nil, s.failed
+	}
+	return s.Shard.Answer(ctx, question, nil)
+}
+
+// Safe reports that what has lapsed in the shard is on enough disks. The loop must keep asking until it is.
+func (s *keptShard) Safe() bool {
+	spool := s.spool.Load()
+	s.safe = s.safe || spool != nil && s.keeper.ShardIsSafe(spool, s.id)
+	return s.safe
 }
 
 // lapsing is the replica as package lapsed sees it.

@@ -26,6 +26,7 @@ func (s *swarm) noteLapsed(e *modelEpoch) {
 	for _, key := range slices.Sorted(maps.Keys(e.lapsed)) {
 		for _, l := range e.lapsed[key] {
 			v := &keptValue{Value: lapsed.ValueOf(key, l, true), list: lapsedOf(s.aside.depots[l.Change.Writer]), spool: fmt.Sprintf("%s/%d-%s.", lapsed.Dir, e.Number, e.id.Hash)}
+			v.shards = lapsed.ShardFiles(e.Manifest)
 			s.aside.lapsed, v.withdrawn = append(s.aside.lapsed, v), e.Format != epoch.Format8
 			if v.forfeited = s.liveCopies(v) == 0; v.withdrawn && !slices.ContainsFunc(s.aside.disks, func(k *disk) bool { return s.holds(k, v) || k.asideWounded }) {
 				s.failf("promise 1: epoch %s is shown, and no disk has had %s of %s, which lapsed in it", e.id, l.Doc, key)
@@ -38,6 +39,9 @@ func (s *swarm) noteLapsed(e *modelEpoch) {
 func (k *disk) hasSpoolOf(v *keptValue) bool {
 	return v.spool != "" && slices.ContainsFunc(k.filesIn(v.spool), func(name string) bool {
 		return (name == v.spool+"whole" || name == v.spool+"own" && k.owner == v.list.Owner) && len(k.wounds[name]) == 0
+	}) || v.shards != "" && slices.ContainsFunc(k.filesIn(v.shards), func(name string) bool {
+		values, _ := lapsed.Read(k.FS, name, v.list.Owner) // which leaves out what is damaged
+		return slices.ContainsFunc(values, func(other segment.Value) bool { return other.Serial() == v.Serial() })
 	})
 }
 

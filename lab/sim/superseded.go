@@ -53,8 +53,8 @@ type keptValue struct {
 	// discardedBy is the last change of a discard that was acknowledged. mayBeDiscarded is set by any attempt.
 	discardedBy    clock.Dot
 	mayBeDiscarded bool
-	// spool starts the names of the files that have a lapsed value until it is listed.
-	spool string
+	// spool starts the names of the files that have a lapsed value until it is listed, and shards those if its epoch was folded in shards.
+	spool, shards string
 }
 
 func valueOf(v store.Superseded) segment.Value {

@@ -216,12 +216,12 @@ func (f *folder) remove(id ID, kinds holding) error {
 	return nil
 }
 
-// cameAfter counts the spools that were stored after a candidate's, for the same epoch.
+// cameAfter counts the spools that were stored after a candidate's, for the same epoch and keys.
 func (f *folder) cameAfter(id ID) (n int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, other := range f.arrivals[slices.Index(f.arrivals, id)+1:] {
-		if other.Number == id.Number {
+		if other.Number == id.Number && keysOf(other) == keysOf(id) {
 			n++
 		}
 	}

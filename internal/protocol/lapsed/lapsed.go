@@ -204,17 +204,18 @@ func (k *Keeper) look() []Peer {
 	return k.peers
 }
 
-// ranking returns the other depots that can be asked, in an order that changes with each epoch, and how many come before this one.
-func (k *Keeper) ranking(number uint64) (names []string, rank int) {
+// ranking returns the other depots that can be asked, in an order that changes with each epoch and shard, and how many come before this one.
+func (k *Keeper) ranking(id ID) (names []string, rank int) {
 	type ranked struct {
 		hash uint64
 		name string
 	}
 	var order []ranked
-	own := xxh3.HashStringSeed(k.name, number)
+	seed := id.Number ^ keysOf(id)
+	own := xxh3.HashStringSeed(k.name, seed)
 	for _, p := range k.look() {
 		if p.InTouch && !p.Outdated {
-			order = append(order, ranked{xxh3.HashStringSeed(p.Name, number), p.Name})
+			order = append(order, ranked{xxh3.HashStringSeed(p.Name, seed), p.Name})
 		}
 	}
 	slices.SortFunc(order, func(a, b ranked) int { return cmp.Compare(a.hash, b.hash) })

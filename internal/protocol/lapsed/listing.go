@@ -55,6 +55,9 @@ func (d *duty) peer(name string) *peer {
 
 // wasCommitted is for a candidate that is not newer than the node's epoch. One that is too old for the manifest to tell is taken to have been.
 func wasCommitted(id, shown ID, m *snapshot.Manifest) bool {
+	if keysOf(id) != 0 {
+		return followedPlan(id, m)
+	}
 	return id == shown || m.Descends(id) || m.Number-id.Number > uint64(len(m.Ancestors))
 }
 
@@ -185,7 +188,7 @@ func (k *Keeper) mark(d *duty, kept holding) {
 // seeToOthers is for a custodian. The first that is in touch, and has the spool, sees to every owner. The rest wait to hear that it has.
 func (k *Keeper) seeToOthers(d *duty) {
 	pause := min(max(k.host.Now().Sub(d.committed)/4, minPollPause), maxPollPause)
-	ranked, rank := k.ranking(d.id.Number)
+	ranked, rank := k.ranking(d.id)
 	leads, knows := true, true
 	for i, name := range ranked[:min(len(ranked), 2*custodians)] {
 		p := d.peer(name)
@@ -209,7 +212,7 @@ func (k *Keeper) seeToOthers(d *duty) {
 	d.listed = true
 	allAreKept := true
 	for _, owner := range d.index.owners {
-		k.seeTo(d, owner, slices.Contains(ranked, owner), pause)
+		k.seeTo(d, owner, keysOf(d.id) == 0 && slices.Contains(ranked, owner), pause)
 		allAreKept = allAreKept && d.kept[owner]
 		d.listed = d.listed && (d.kept[owner] || d.added[owner] || d.peer(owner).has&spooled != 0)
 	}

@@ -257,6 +257,19 @@ func (x *index) each(disk vfs.FS, owner string, take func([]segment.Value) error
 	return damage
 }
 
+// Read returns one depot's values in a spool's file.
+func Read(disk vfs.FS, name, owner string) (values []segment.Value, err error) {
+	x, err := readIndex(disk, name)
+	if err != nil {
+		return nil, err
+	}
+	err = x.each(disk, owner, func(more []segment.Value) error {
+		values = append(values, more...)
+		return nil
+	})
+	return values, err
+}
+
 func (x *index) valuesIn(disk vfs.FS, k block) ([]segment.Value, error) {
 	blob, err := x.read(disk, k)
 	if err != nil {

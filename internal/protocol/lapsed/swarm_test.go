@@ -229,7 +229,7 @@ func (s *swarm) finish() (repeats int) {
 func (s *swarm) ranked() []*depot {
 	order := make([]*depot, len(s.depots))
 	for _, d := range s.depots {
-		_, rank := d.ranking(candidate.Number)
+		_, rank := d.ranking(candidate)
 		order[rank] = d
 	}
 	return order

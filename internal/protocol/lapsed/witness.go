@@ -40,7 +40,7 @@ type witness struct {
 func (k *Keeper) Begin(number uint64, refold bool) *Spool {
 	k.isFolding.Store(true)
 	k.lookedAt = time.Time{}
-	_, rank := k.ranking(number)
+	_, rank := k.ranking(ID{Number: number})
 	return &Spool{folder: k.folder, self: k.name, whole: refold || rank < k.opts.Custodians, left: k.beyondItsMeans(), buffers: map[string]*buffer{}}
 }
 
@@ -70,7 +70,7 @@ func (k *Keeper) Folded(s *Spool, id ID, took time.Duration, done func(refold bo
 	delete(k.duties, id) // it may be about an earlier spool of this candidate
 	k.witness = &witness{id: id, ended: k.host.Now(), took: took, done: done}
 	if s.passedOver {
-		_, rank := k.ranking(id.Number)
+		_, rank := k.ranking(id)
 		groups := max(1, bits.Len(uint(rank/k.opts.Custodians)))
 		k.witness.refoldAt = k.witness.ended.Add(time.Duration(groups) * (4*took + refoldPatience))
 	}
@@ -112,7 +112,7 @@ func (k *Keeper) isOnEnoughDisks(w *witness) bool {
 		k.load(d)
 		return false
 	}
-	others, rank := k.ranking(w.id.Number)
+	others, rank := k.ranking(w.id)
 	before := slices.Clone(others[:rank])
 	others = slices.DeleteFunc(others, func(name string) bool { return d.peers[name] != nil && d.peers[name].failed })
 	others = others[:min(len(others), max(k.opts.Custodians, disks)-1)]

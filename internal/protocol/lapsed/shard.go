@@ -1,0 +1,61 @@
+package lapsed
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+)
+
+// An epoch that is folded in shards has a whole spool for each, with custodians of its own. A shard's folder
+// does not know the epoch's hash, so it names the spool by the plan and the keys. Nobody has a spool of just its own values.
+
+// The parts of a shard's [ID], in place of a hash.
+const (
+	shardMark     = "\x00\x00\x00shard"
+	cutAt, keysAt = 8, 24
+)
+
+// ShardID names the spool of some keys, in the fold of the epoch with a number.
+func ShardID(number uint64, plan epoch.Plan, from, to string) ID {
+	b := []byte(shardMark)
+	for _, part := range [...][]byte{plan.Cut.Append(nil), epoch.AppendTime(epoch.AppendTime(nil, plan.Time), plan.Doubt), append(wire.AppendString(nil, from), to...)} {
+		b = binary.BigEndian.AppendUint64(b, xxh3.Hash(part))
+	}
+	return ID{Number: number, Hash: epoch.Hash(b)}
+}
+
+// keysOf tells one shard from another. It is zero for a fold that was not in shards.
+func keysOf(id ID) uint64 {
+	if string(id.Hash[:cutAt]) != shardMark {
+		return 0
+	}
+	return binary.BigEndian.Uint64(id.Hash[keysAt:]) | 1
+}
+
+// followedPlan is [wasCommitted] for a shard. That of an earlier epoch is taken to have been.
+func followedPlan(id ID, m *snapshot.Manifest) bool {
+	want := ShardID(id.Number, m.Plan(), "", "")
+	return id.Number < m.Number || string(want.Hash[:keysAt]) == string(id.Hash[:keysAt])
+}
+
+// ShardFiles starts the names of the files of all the shards of an epoch.
+func ShardFiles(m *snapshot.Manifest) string {
+	id := ShardID(m.Number, m.Plan(), "", "")
+	return fmt.Sprintf("%s/%d-%x", Dir, id.Number, id.Hash[:keysAt])
+}
+
+// BeginShard returns the spool for one attempt to fold a shard. It is for any goroutine.
+func (k *Keeper) BeginShard() *Spool {
+	return &Spool{folder: k.folder, self: k.name, whole: true, buffers: map[string]*buffer{}}
+}
+
+// ShardIsSafe reports whether the node may bear witness to a shard, whose spool has ended. Each call takes the next steps toward that.
+func (k *Keeper) ShardIsSafe(s *Spool, id ID) bool {
+	// Its custodians are seldom its folders, so there is no fold of theirs to wait for.
+	return s.file == nil || k.isOnEnoughDisks(&witness{id: id})
+}
