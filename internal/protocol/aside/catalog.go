@@ -141,6 +141,7 @@ type catalog struct {
 
 	mu      sync.Mutex
 	records map[List]*record
+	sorted  []*record // the same, in order. It is replaced, and never changed
 	// editions has the old format's word on each owner's list.
 	editions   map[string][]Edition
 	editionsAt uint64
@@ -194,7 +195,17 @@ func (c *catalog) cached(l List) *record {
 func (c *catalog) all() []*record {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.SortedFunc(maps.Values(c.records), func(a, b *record) int { return a.compare(b.List) })
+	return slices.Clip(c.sorted)
+}
+
+// put is called with c.mu held.
+func (c *catalog) put(r *record) {
+	c.records[r.List], c.sorted = r, slices.Clone(c.sorted)
+	if i, found := slices.BinarySearchFunc(c.sorted, r.List, (*record).compare); found {
+		c.sorted[i] = r
+	} else {
+		c.sorted = slices.Insert(c.sorted, i, r)
+	}
 }
 
 // get returns a list's document as the store has it now.
@@ -283,7 +294,7 @@ func (c *catalog) note(key string, doc []byte, turn uint64) (err error) {
 	if r == nil && c.editionsAt < turn {
 		c.editions, c.editionsAt = editions, turn
 	} else if r != nil && (c.records[r.List] == nil || c.records[r.List].readAt < turn) {
-		c.records[r.List] = r
+		c.put(r)
 	}
 	if c.staleAt[key] < turn {
 		delete(c.staleAt, key)
