@@ -337,7 +337,7 @@ func (a *abridger) isOverwritten(i, next int) bool {
 			at, found := slices.BinarySearchFunc(last.open, r, compareTotals)
 			return (!found || r.count > last.open[at].count) && !last.hasInAPrefix(r)
 		}
-		if both := last.with(sighting{prefixes: earlier.prefixes}); both.encode() != last.encode() {
+		if both := last.with(sighting{prefixes: earlier.prefixes}, nil); both.encode() != last.encode() {
 			return false
 		}
 		isOutranked := e.Kind == Due || e.Time <= by.Time // see [editor.outrankResets]

@@ -87,13 +87,13 @@ func (all *copies) involve(e *Entry) bool {
 }
 
 // hasTwins reports whether another retry has copied some of the same.
-func (all *copies) hasTwins(c *copied) bool {
+func (all *copies) hasTwins(c *copied, cuts *Cuts) bool {
 	family := all.twins[originOf(&c.note)]
 	if c.form == formCount {
 		family = all.counters[c.path]
 	}
 	return slices.ContainsFunc(family, func(other *copied) bool {
-		return other != c && other.by.stands && (c.form != formCount || overlap(c.increments, other.increments))
+		return other != c && other.by.stands && (c.form != formCount || overlap(c.increments, other.increments, cuts))
 	})
 }
 

@@ -15,8 +15,8 @@ type copiedCounter struct {
 }
 
 // newCopiedCounter weighs some copies, in such a way that they can be compared with other parcels.
-func newCopiedCounter(family []*copied, others ...[]parcel) copiedCounter {
-	cc := copiedCounter{scaleOf(others...), family, map[*copied]increments{}}
+func (s *State) newCopiedCounter(family []*copied, others ...[]parcel) copiedCounter {
+	cc := copiedCounter{scaleOf(s.outlook.Cuts(), others...), family, map[*copied]increments{}}
 	for _, c := range family {
 		cc.add(c.increments)
 		cc.add(c.handed)
@@ -76,7 +76,7 @@ func (s *State) isHeldBack(c *copied) bool {
 // weighCopiedIncrements does for a field's increments what [State.weighTwins] does for a value. How
 // much each shard counts for depends on the counter's latest set, and is left to [State.unseenCopies].
 func (s *State) weighCopiedIncrements(family []*copied, takenWith map[*retried][]*retried) {
-	cc, replaced := newCopiedCounter(family), increments{}
+	cc, replaced := s.newCopiedCounter(family), increments{}
 	var deleted []*copied
 	for _, c := range family {
 		if c.by.stands && !s.hasLapsed(c.by) && (c.at < 0 || !s.isRoot(c.by.into) && !s.isHeldBack(c)) {
@@ -113,7 +113,7 @@ func (s *State) unseenCopies(p Path, set *Entry) map[*copied]increments {
 	if len(family) == 0 || len(family) == 1 && seenAtFirst == nil && family[0].handed == nil && carried == nil {
 		return nil
 	}
-	cc, sightings := newCopiedCounter(family, seenAtFirst, spared), map[clock.Dot]sighting{}
+	cc, sightings := s.newCopiedCounter(family, seenAtFirst, spared), map[clock.Dot]sighting{}
 	gone := cc.set(seenAtFirst).without(cc.set(spared))
 	for _, c := range family {
 		// An operator who then singles out some increments wants them added.
@@ -135,7 +135,7 @@ func (s *State) unseenCopies(p Path, set *Entry) map[*copied]increments {
 
 // leftOfCopies is like [State.unseenCopies], for the quarantine.
 func (s *State) leftOfCopies(p Path) (copiedCounter, map[*copied]increments) {
-	cc := newCopiedCounter(s.copies.counters[p])
+	cc := s.newCopiedCounter(s.copies.counters[p])
 	return cc, s.apportion(cc, increments{}, func(c *copied) bool { return !s.isHeldBack(c) })
 }
 

@@ -49,7 +49,7 @@ func (s *State) isEmptied(by *retried) (isEmpty, repeats bool) {
 		if n.form == formAbsent {
 			continue
 		}
-		isEmpty = isEmpty || s.copies.hasTwins(c)
+		isEmpty = isEmpty || s.copies.hasTwins(c, s.outlook.Cuts())
 		if c.at >= 0 && s.isLive(c.at) && (n.form != formCount || s.isHeldBack(c)) {
 			if repeats = true; !s.status[c.at].repeats {
 				return false, false

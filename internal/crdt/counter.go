@@ -25,8 +25,9 @@ import (
 // and A's total is gone, and it shows 0 + (108-100-5) = 3 as before.
 //
 // Two such sightings may have been made on different epochs. To unite them, one must know whether a
-// total that the first read is in the sum that the second saw. So the sum's causal context names each
-// writer's last increment in it, and a sighting repeats that.
+// total that the first read is in the sum that the second saw. It is, if the second's epoch had it and
+// did not keep it apart. So a sighting has the number of its epoch's cut, which [Cuts] remembers for all counters at once.
+// Only the increments that those leave out are named, in the sum's causal context, and a sighting repeats that.
 
 // Closes holds each writer's latest [Close] within a cut. Its totals that began
 // before that change can grow no more.
@@ -72,10 +73,11 @@ type sighting struct {
 	// deadline is, in a Due, the time from which expiry may take them.
 	deadline int64
 	// sum is the whole of some epoch's sum, or nothing, and summed is that sum's causal context.
+	// Writer zero's dot in that is the number of the epoch's cut.
 	sum    amount
 	summed []clock.Dot
-	// open has readings of totals that are not in that sum. It has every such total that summed
-	// would seem to cover, with an empty reading if need be.
+	// open has readings of totals that are not in that sum. It has every such total that the sum
+	// would seem to hold, with an empty reading if need be.
 	open []reading // Invariant: in order, one for each total
 	// portions is what that sum has of each series, and prefixes what it accounts for beyond those: see series.go.
 	portions portions
@@ -84,7 +86,16 @@ type sighting struct {
 	start *sighting
 	// stretches has the sightings with a start that went into a union. The rest of the union leaves them out. They are not stored.
 	stretches []sighting
+	cuts      *Cuts // by which to unite it with those
 }
+
+// reaches reports whether the sighting's sum has come as far as an increment.
+func (v *sighting) reaches(d clock.Dot, cuts *Cuts) bool {
+	return covers(v.summed, d) || cuts.covered(int(v.cut()), d)
+}
+
+// cut is the number of the cut that made its sum, or zero if it names every writer in that.
+func (v *sighting) cut() clock.Seq { return dotIn(v.summed, 0).Seq }
 
 func (v sighting) encode() string {
 	var b []byte
@@ -140,7 +151,7 @@ func (v *sighting) raise(r reading) {
 }
 
 // include adds all that another sighting accounts for.
-func (v *sighting) include(other sighting) {
+func (v *sighting) include(other sighting, cuts *Cuts) {
 	ours, theirs := v.prefixes, other.prefixes
 	if other.sum.count > v.sum.count {
 		v.sum, v.summed, v.portions, v.open, other = other.sum, other.summed, other.portions, slices.Clone(other.open), *v
@@ -148,7 +159,7 @@ func (v *sighting) include(other sighting) {
 	v.includePrefixes(ours, theirs)
 	for _, r := range other.open {
 		_, isOpen := slices.BinarySearchFunc(v.open, r, compareTotals)
-		if isOpen || other.sum.count == v.sum.count || !covers(v.summed, r.Dot) {
+		if isOpen || other.sum.count == v.sum.count || !v.reaches(r.Dot, cuts) {
 			v.raise(r)
 		}
 	}
@@ -193,10 +204,11 @@ func (v *sighting) of(shard *Entry) amount {
 
 // unite joins the sightings of those entries, in the field from lo to hi, that count.
 func (s *State) unite(lo, hi int, counts func(i int) bool) (all sighting) {
+	all.cuts = s.outlook.Cuts()
 	for i := lo; i < hi; i++ {
 		if e := &s.entries[i]; e.Kind >= Reset && counts(i) {
 			if v := sightingOf(e); v.start == nil {
-				all.include(v)
+				all.include(v, all.cuts)
 			} else {
 				all.stretches = append(all.stretches, s.withJoined(v, lo, hi))
 			}
@@ -224,7 +236,7 @@ func (s *State) withJoined(v sighting, lo, hi int) sighting {
 func (s *State) mayBeSummed(lo, hi int, r reading) bool {
 	field := &s.entries[lo]
 	i, found := findSlot(s.entries[lo:hi], &Entry{Incarnation: field.Incarnation, Path: field.Path, Kind: Shard})
-	return r.count == 0 || found && covers(s.entries[lo+i].CausalContext, r.Dot)
+	return r.count == 0 || found && (s.outlook.Cuts().Covers(r.Dot) || covers(s.entries[lo+i].CausalContext, r.Dot))
 }
 
 // hasTotal reports whether the field from lo to hi has the Shard that a reading is of.
@@ -245,10 +257,10 @@ func (s *State) takenForGood(lo, hi int) sighting {
 }
 
 // wholeSum is a sighting of the sum of the field from lo to hi, and of nothing else.
-func (s *State) wholeSum(lo, hi int) sighting { return s.sumWith(lo, hi, nil) }
+func (s *State) wholeSum(lo, hi int) sighting { return s.sumWith(lo, hi, nil, s.outlook.Cuts()) }
 
-// sumWith is what [State.wholeSum] will be once some totals, given in order, have joined the sum.
-func (s *State) sumWith(lo, hi int, joining []reading) (v sighting) {
+// sumWith is what [State.wholeSum] will be once some totals, given in order, have joined the sum at the latest of some cuts.
+func (s *State) sumWith(lo, hi int, joining []reading, cuts *Cuts) (v sighting) {
 	for i := lo; i < hi; i++ {
 		if e := &s.entries[i]; e.Kind == Shard && e.Writer == 0 {
 			v.sum, v.summed = total(e), slices.Clone(e.CausalContext)
@@ -260,9 +272,12 @@ func (s *State) sumWith(lo, hi int, joining []reading) (v sighting) {
 	for _, r := range joining {
 		v.sum, v.summed = v.sum.plus(r.amount), raise(v.summed, r.Dot)
 	}
+	if v.sum.count > 0 && cuts.Len() > 0 {
+		v.summed = slices.Insert(slices.DeleteFunc(v.summed, cuts.Covers), 0, clock.Dot{Seq: clock.Seq(cuts.Len())})
+	}
 	for i := lo; i < hi; i++ {
 		e := &s.entries[i]
-		if e.Kind != Shard || !covers(v.summed, clock.Dot{Writer: e.Writer, Seq: clock.Seq(e.Tag)}) {
+		if e.Kind != Shard || e.Writer == 0 || !v.reaches(clock.Dot{Writer: e.Writer, Seq: min(e.Seq, clock.Seq(e.Tag))}, cuts) {
 			continue
 		}
 		empty := reading{Dot: clock.Dot{Writer: e.Writer}, tag: e.Tag}
@@ -273,6 +288,17 @@ func (s *State) sumWith(lo, hi int, joining []reading) (v sighting) {
 	return v
 }
 
+// named is the causal context of the sighting's sum.
+func (v *sighting) named() []clock.Dot {
+	switch {
+	case v.cut() == 0:
+		return v.summed
+	case len(v.summed) == 1:
+		return nil
+	}
+	return v.summed[1:]
+}
+
 // sight is what a set or removal made now accounts for in the field from lo to hi:
 // every increment that has arrived, and those that earlier sets saw and we have not.
 // A set that may yet fall does not count, since the increments must then come back.
@@ -280,11 +306,11 @@ func (s *State) sumWith(lo, hi int, joining []reading) (v sighting) {
 func (ed *editor) sight(lo, hi int) sighting {
 	v := ed.takenForGood(lo, hi)
 	if over := ed.incarnation(ed.entries[lo].Incarnation).over; over != nil {
-		return ed.arrivedOf(ed.dueIncrements(v.with(sighting{}), lo, hi, over.takesUpTo()), v, lo, hi)
+		return ed.arrivedOf(ed.dueIncrements(v.with(sighting{}, nil), lo, hi, over.takesUpTo()), v, lo, hi)
 	}
 	v.includePrefixes(ed.prefixesIn(lo, hi), v.prefixes)
 	v.open = slices.DeleteFunc(v.open, v.hasInAPrefix)
-	v.include(ed.wholeSum(lo, hi))
+	v.include(ed.wholeSum(lo, hi), ed.outlook.Cuts())
 	for i := lo; i < hi; i++ {
 		if e := &ed.entries[i]; e.Kind == Shard && e.Writer != 0 && ed.inForce(i) && !v.hasInAPrefix(readingOf(e)) {
 			v.raise(readingOf(e))
@@ -299,7 +325,7 @@ func (ed *editor) arrivedOf(due, taken sighting, lo, hi int) sighting {
 	if due.readsOnly(ed.outlook) || ed.outlook.Format() == epoch.Format8 {
 		return due
 	}
-	taken.include(sighting{sum: due.sum, summed: due.summed, portions: due.portions})
+	taken.include(sighting{sum: due.sum, summed: due.summed, portions: due.portions}, ed.outlook.Cuts())
 	for _, r := range due.open {
 		if ed.outlook.Covers(r.Dot) {
 			taken.raise(r)

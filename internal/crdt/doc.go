@@ -64,6 +64,8 @@ type Outlook interface {
 	EpochTime() int64
 	// Format is that of the replica's epoch, and says which rules apply: see format.go.
 	Format() epoch.Format
+	// Cuts ends with that of the replica's epoch.
+	Cuts() *Cuts
 }
 
 // Committed is the outlook of a snapshot with nothing on top of it.

@@ -59,7 +59,7 @@ func (ed *editor) takeLeave() {
 			for _, pc := range c.increments {
 				// A set may lose with its document, and must then have replaced nothing in another.
 				if s.mayStand(pc.lay) && (removes || ended[c.by.into] || sets && !ed.retrying && s.isRoot(pc.lay)) {
-					taken.add(fieldID{pc.lay, c.path}, pc.from, pc.upto)
+					taken.add(fieldID{pc.lay, c.path}, pc.from, pc.upto, ed.outlook.Cuts())
 				}
 			}
 		}
@@ -87,7 +87,7 @@ func (ed *editor) takeLeaveOfUnshown(c *copied, written map[Path]Kind, taken tak
 	if into, shows := s.showsInPlaceOf(c); shows {
 		ed.bidFarewell(original{c.by.dot, c.path}, farewell{into: into, sets: sets})
 	} else if c.form == formCount && !c.by.stands && s.countsOriginalsOf(c) {
-		taken.add(fieldID{c.by.into, c.path}, sighting{}, sighting{open: []reading{readingOf(&s.entries[c.at])}})
+		taken.add(fieldID{c.by.into, c.path}, sighting{}, sighting{open: []reading{readingOf(&s.entries[c.at])}}, ed.outlook.Cuts())
 	}
 }
 

@@ -190,8 +190,14 @@ func (f *Folder) foldCounter(was, edits []Entry, at *Folding) bool {
 		if at.isClosed(e) {
 			added = added.plus(increments)
 			sum.Time = max(sum.Time, e.Time)
-			// The old sum comes first, so its context is copied before it is raised.
-			sum.CausalContext = raise(append(sum.CausalContext, e.CausalContext...), e.Dot())
+			for _, named := range e.CausalContext { // the old sum's, which comes first
+				if !at.NewCuts.Covers(named) {
+					sum.CausalContext = append(sum.CausalContext, named)
+				}
+			}
+			if !at.NewCuts.Covers(e.Dot()) {
+				sum.CausalContext = raise(sum.CausalContext, e.Dot())
+			}
 		} else {
 			f.out = append(f.out, *e)
 		}

@@ -12,13 +12,23 @@ import "github.com/tidewater-freight/tideline/internal/base/epoch"
 // Format implements [Outlook], with the newest rules. See [Committed.In] for a real snapshot.
 func (Committed) Format() epoch.Format { return epoch.Format9 }
 
-// In is the outlook of a snapshot in a format.
-func (c Committed) In(format epoch.Format) Outlook {
+// Cuts implements [Outlook], with none.
+func (Committed) Cuts() *Cuts { return nil }
+
+// In is the outlook of a snapshot in a format, with its past cuts.
+func (c Committed) In(format epoch.Format, cuts *Cuts) Outlook {
 	if format == epoch.Format8 {
 		return committedIn8{c}
 	}
-	return c
+	return &committedAfter{c, cuts}
 }
+
+type committedAfter struct {
+	snapshot
+	cuts *Cuts
+}
+
+func (c *committedAfter) Cuts() *Cuts { return c.cuts }
 
 // committedIn8 has no field for its format, because it would then cost an allocation as an [Outlook].
 type committedIn8 struct{ snapshot }
@@ -31,15 +41,18 @@ func (committedIn8) Format() epoch.Format { return epoch.Format8 }
 // Format implements [Outlook].
 func (f *Folding) Format() epoch.Format { return f.ParentFormat }
 
-// before and after are the outlooks of the two snapshots, each with nothing on top of it.
-func (f *Folding) before() Outlook { return Committed(f.Parent).In(f.ParentFormat) }
-func (f *Folding) after() Outlook  { return Committed(f.Cut).In(f.NewFormat) }
+// Cuts implements [Outlook].
+func (f *Folding) Cuts() *Cuts { return f.ParentCuts }
 
-// In gives the replay its snapshot's format. It must be called before any transaction is taken.
-func (r *Replay) In(format epoch.Format) *Replay {
-	r.format = format
+// before and after are the outlooks of the two snapshots, each with nothing on top of it.
+func (f *Folding) before() Outlook { return Committed(f.Parent).In(f.ParentFormat, f.ParentCuts) }
+func (f *Folding) after() Outlook  { return Committed(f.Cut).In(f.NewFormat, f.NewCuts) }
+
+// In gives the replay its snapshot's format and past cuts. It must be called before any transaction is taken.
+func (r *Replay) In(format epoch.Format, cuts *Cuts) *Replay {
+	r.format, r.cuts = format, cuts
 	return r
 }
 
 // committed is the outlook of the replay's snapshot.
-func (r *Replay) committed() Outlook { return Committed(r.cut).In(r.format) }
+func (r *Replay) committed() Outlook { return Committed(r.cut).In(r.format, r.cuts) }

@@ -166,7 +166,7 @@ func (s *State) dueCount(l *incarnation, lo, hi int) (count cell) {
 // onlyIn is those of a retry's increments that go with it, and with no other retry of them. It leaves
 // out those that another still has, or has had replaced. Of several that are due, the first has them.
 func (s *State) onlyIn(c *copied) amount {
-	cc, elsewhere, precedes := newCopiedCounter(s.copies.counters[c.path]), increments{}, true
+	cc, elsewhere, precedes := s.newCopiedCounter(s.copies.counters[c.path]), increments{}, true
 	for _, twin := range cc.family {
 		if precedes = precedes && twin != c; twin == c || !twin.by.stands {
 			continue

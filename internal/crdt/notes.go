@@ -186,7 +186,7 @@ func (s *State) sparedBy(set *Entry, n *note) []parcel {
 		}
 	}
 	atFirst := []parcel{{lay: n.lay, upto: n.seen}}
-	sc := scaleOf(atFirst, spared)
+	sc := scaleOf(s.outlook.Cuts(), atFirst, spared)
 	return sc.within(spared, sc.set(atFirst))
 }
 
@@ -246,7 +246,7 @@ func (s *State) handovers(h *Held, notes []note) (all []handover) {
 		case len(parcels) == 0:
 		case h.reaches(c) && c.at >= 0 && s.isHeldBack(c):
 			all = append(all, handover{retry: c.by.dot, path: c.path, increments: c.increments})
-		case s.status[c.by.at].verdict != Waits && overlap(parcels, c.increments):
+		case s.status[c.by.at].verdict != Waits && overlap(parcels, c.increments, s.outlook.Cuts()):
 			all = append(all, handover{retry: c.by.dot, path: c.path, ifFallen: s.hasFallen(c), increments: parcels})
 		}
 	}

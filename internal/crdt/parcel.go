@@ -69,22 +69,25 @@ type totalID struct {
 
 // scale has the highest reading of each total that some parcels tell of, by incarnation.
 // A sum that a total has joined holds all of that reading, so the scale lets them be compared.
-type scale map[clock.Dot]*sighting
+type scale struct {
+	highest map[clock.Dot]*sighting
+	cuts    *Cuts
+}
 
 func (sc scale) add(all []parcel) {
 	for _, pc := range all {
-		if sc[pc.lay] == nil {
-			sc[pc.lay] = new(sighting)
+		if sc.highest[pc.lay] == nil {
+			sc.highest[pc.lay] = new(sighting)
 		}
 		for _, r := range slices.Concat(pc.from.open, pc.upto.open) {
 			if r.count > 0 {
-				sc[pc.lay].raise(r)
+				sc.highest[pc.lay].raise(r)
 			}
 		}
 		for _, p := range slices.Concat(pc.from.prefixes, pc.upto.prefixes) {
 			for _, r := range p.missed {
 				if r.joined {
-					sc[pc.lay].raise(r)
+					sc.highest[pc.lay].raise(r)
 				}
 			}
 		}
@@ -92,14 +95,14 @@ func (sc scale) add(all []parcel) {
 }
 
 // reach is how much of a total a sighting accounts for, given the highest reading of it.
-func (v *sighting) reach(highest reading) (a amount, inSum bool) {
+func (v *sighting) reach(highest reading, cuts *Cuts) (a amount, inSum bool) {
 	if v.hasInAPrefix(highest) {
 		return highest.amount, false
 	}
 	if i, found := slices.BinarySearchFunc(v.open, highest, compareTotals); found {
 		return v.open[i].amount, false
 	}
-	if covers(v.summed, highest.Dot) {
+	if v.reaches(highest.Dot, cuts) {
 		return highest.amount, true
 	}
 	return amount{}, false
@@ -122,9 +125,9 @@ func (sc scale) set(all []parcel) increments {
 		}
 		rest := piece{pc.from.withoutSeries(), pc.upto.withoutSeries()}
 		sc.addSeries(set, &pc)
-		for _, highest := range sc[pc.lay].open {
-			from, wasSummed := pc.from.reach(highest)
-			upto, isSummed := pc.upto.reach(highest)
+		for _, highest := range sc.highest[pc.lay].open {
+			from, wasSummed := pc.from.reach(highest, sc.cuts)
+			upto, isSummed := pc.upto.reach(highest, sc.cuts)
 			if wasSummed && highest.series == 0 {
 				rest.from = rest.from.beyond(from)
 			}
@@ -167,7 +170,7 @@ func (sc scale) addSeries(set increments, pc *parcel) {
 	slices.SortFunc(all, seriesID.compare)
 	for _, id := range slices.Compact(all) {
 		from, upto := pc.from.summedOf(id), pc.upto.summedOf(id)
-		for _, highest := range sc[pc.lay].open {
+		for _, highest := range sc.highest[pc.lay].open {
 			at, isOpen := slices.BinarySearchFunc(pc.upto.open, highest, compareTotals)
 			if fell := isOpen && pc.upto.open[at].count == 0; fell || highest.seriesID() != id {
 				continue
@@ -259,8 +262,8 @@ func (sc scale) within(all []parcel, set increments) (kept []parcel) {
 	return kept
 }
 
-func scaleOf(lists ...[]parcel) scale {
-	sc := scale{}
+func scaleOf(cuts *Cuts, lists ...[]parcel) scale {
+	sc := scale{map[clock.Dot]*sighting{}, cuts}
 	for _, list := range lists {
 		sc.add(list)
 	}
@@ -268,7 +271,7 @@ func scaleOf(lists ...[]parcel) scale {
 }
 
 // overlap reports whether two lists of parcels share an increment.
-func overlap(a, b []parcel) bool {
-	sc := scaleOf(a, b)
+func overlap(a, b []parcel, cuts *Cuts) bool {
+	sc := scaleOf(cuts, a, b)
 	return sc.set(a).meets(sc.set(b))
 }

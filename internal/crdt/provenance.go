@@ -41,14 +41,14 @@ func compareCounts(a, b copiedCount) int { return strings.Compare(string(a.path)
 func (p provenance) isEmpty() bool { return len(p.origins)+len(p.counts) == 0 }
 
 // meets reports whether two retries have copied some of the same.
-func (p provenance) meets(other provenance) bool {
+func (p provenance) meets(other provenance, cuts *Cuts) bool {
 	sharesValue := func(origin clock.Dot) bool {
 		_, found := slices.BinarySearchFunc(p.origins, origin, clock.Dot.Compare)
 		return found
 	}
 	sharesIncrements := func(c copiedCount) bool {
 		i, found := slices.BinarySearchFunc(p.counts, c, compareCounts)
-		return found && overlap(p.counts[i].increments, c.increments)
+		return found && overlap(p.counts[i].increments, c.increments, cuts)
 	}
 	return slices.ContainsFunc(other.origins, sharesValue) || slices.ContainsFunc(other.counts, sharesIncrements)
 }

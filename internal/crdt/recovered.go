@@ -154,7 +154,8 @@ func shardOf(parcels []parcel) string {
 	return string(appendParcels(amountOf(parcels).append(nil), parcels))
 }
 
-func amountOf(parcels []parcel) amount { return scaleOf(parcels).set(parcels).amount() }
+// amountOf adds up some parcels, of which none is of a sum.
+func amountOf(parcels []parcel) amount { return scaleOf(nil, parcels).set(parcels).amount() }
 
 // recoveredFrom is the increments that such a Shard stands for, and nil for any other.
 func recoveredFrom(shard *Entry) []parcel {
@@ -191,7 +192,7 @@ func (s *State) leftOfRecovered(shard *Entry) []parcel {
 			elsewhere = append(elsewhere, recoveredFrom(e)...)
 		}
 	}
-	sc := scaleOf(own, elsewhere)
+	sc := scaleOf(s.outlook.Cuts(), own, elsewhere)
 	return sc.within(own, sc.set(own).without(sc.set(elsewhere)))
 }
 

@@ -431,12 +431,12 @@ func (ed *editor) takeFromTxn(h *Held, txn clock.Dot, notes []note) {
 	taken := takings{}
 	for i := 0; i < len(ed.entries) && h.Reason == Orphaned; i++ {
 		if e := &ed.entries[i]; e.Kind == Shard && e.Guarded && e.txn() == txn {
-			taken.add(fieldID{e.Incarnation, e.Path}, sighting{}, sighting{open: []reading{readingOf(e)}})
+			taken.add(fieldID{e.Incarnation, e.Path}, sighting{}, sighting{open: []reading{readingOf(e)}}, ed.outlook.Cuts())
 		}
 	}
 	for i := 0; i < len(notes) && ed.isSettling(txn); i++ {
 		for _, pc := range notes[i].increments {
-			taken.add(fieldID{pc.lay, notes[i].path}, pc.from, pc.upto)
+			taken.add(fieldID{pc.lay, notes[i].path}, pc.from, pc.upto, ed.outlook.Cuts())
 		}
 	}
 	ed.emitTaken(taken)
@@ -445,12 +445,12 @@ func (ed *editor) takeFromTxn(h *Held, txn clock.Dot, notes []note) {
 // takings is the increments that a write takes, by the field that they lie in.
 type takings map[fieldID]*sighting
 
-func (t takings) add(at fieldID, from, upto sighting) {
+func (t takings) add(at fieldID, from, upto sighting, cuts *Cuts) {
 	if t[at] == nil {
 		t[at] = &sighting{start: new(sighting)}
 	}
-	t[at].include(upto)
-	t[at].start.include(from)
+	t[at].include(upto, cuts)
+	t[at].start.include(from, cuts)
 }
 
 // emitTaken writes them in no order, since each has a slot of its own.

@@ -219,7 +219,7 @@ func (s *State) strandedIncrements(c *copied, listed []parcel) (u unstood, neede
 			here, undiscarded = s.originalIncrements(here, undiscarded, pc.lay, c.path)
 		}
 	}
-	cc := newCopiedCounter(s.copies.counters[c.path], here, undiscarded, listed)
+	cc := s.newCopiedCounter(s.copies.counters[c.path], here, undiscarded, listed)
 	elsewhere, inSight := cc.set(listed), cc.set(here)
 	for _, portion := range s.apportion(cc, elsewhere, func(twin *copied) bool { return !s.isHeldBack(twin) }) {
 		inSight.add(portion)
@@ -233,7 +233,7 @@ func (s *State) strandedIncrements(c *copied, listed []parcel) (u unstood, neede
 			if pc.isOfATotal() {
 				last = pc.upto.open[0].Dot
 			}
-			wasHandedOver := func(twin *copied) bool { return twin.by.stands && overlap(twin.handed, []parcel{pc}) }
+			wasHandedOver := func(twin *copied) bool { return twin.by.stands && overlap(twin.handed, []parcel{pc}, cc.cuts) }
 			discarded := slices.ContainsFunc(s.copies.settles, func(by *retried) bool { return s.mayHaveDiscarded(by, pc) })
 			// A snapshot keeps every discard of increments, so without one they have not gone that way. It keeps none that fell.
 			hadIncrementsHere := func(by *retried) bool { return by.stands && !by.is(retries) && by.is(hadIncrements) }

@@ -59,10 +59,10 @@ func (v *sighting) gaps(shard *Entry, whole sighting) iter.Seq2[sighting, sighti
 			return cmp.Compare(a.start.of(shard).count, b.start.of(shard).count)
 		})
 		isBefore := func(a, b sighting) bool { return a.of(shard).count < b.of(shard).count }
-		passed := v.with(sighting{})
+		passed := v.with(sighting{}, nil)
 		for _, stretch := range stretches {
-			start := passed.with(*stretch.start)
-			if end := start.with(stretch); isBefore(start, end) && isBefore(start, whole) {
+			start := passed.with(*stretch.start, v.cuts)
+			if end := start.with(stretch, v.cuts); isBefore(start, end) && isBefore(start, whole) {
 				if isBefore(passed, start) && !yield(passed, start) {
 					return
 				}
@@ -76,9 +76,9 @@ func (v *sighting) gaps(shard *Entry, whole sighting) iter.Seq2[sighting, sighti
 }
 
 // with is [sighting.include], on a copy.
-func (v sighting) with(other sighting) sighting {
+func (v sighting) with(other sighting, cuts *Cuts) sighting {
 	v.open = slices.Clone(v.open)
-	v.include(other)
+	v.include(other, cuts)
 	return v
 }
 

@@ -60,6 +60,7 @@ type testEpoch struct {
 	number uint64
 	time   int64
 	cut    clock.Vector
+	cuts   *Cuts
 	closes Closes
 	docs   docs
 	lapsed map[string][]Lapsed // by its fold
@@ -73,7 +74,7 @@ func (e *testEpoch) replay(changes docs, known Known) *Replay {
 }
 
 func (e *testEpoch) replayUntil(latest int64, changes docs, known Known) *Replay {
-	replay := NewReplay(e.cut).Until(latest)
+	replay := NewReplay(e.cut).In(epoch.Format9, e.cuts).Until(latest)
 	e.advance(replay, append(e.docs.records(), changes.records()...), changes, known)
 	return replay
 }
@@ -104,6 +105,7 @@ type replica struct {
 func (r *replica) Covers(d clock.Dot) bool       { return r.clock.Covers(d) }
 func (r *replica) Committed(d clock.Dot) bool    { return r.epoch.cut.Covers(d) }
 func (r *replica) Format() epoch.Format          { return cmp.Or(r.format, epoch.Format9) }
+func (r *replica) Cuts() *Cuts                   { return r.epoch.cuts }
 func (r *replica) EpochTime() int64              { return r.epoch.time }
 func (r *replica) Verdict(txn clock.Dot) Verdict { return r.verdicts.Verdict(txn) }
 func (r *replica) Delayed(txn clock.Dot) bool    { return r.verdicts.Delayed(txn) }
@@ -132,6 +134,9 @@ func (r *replica) adopt(e *testEpoch) {
 }
 
 type swarm struct {
+	// shortSumsFrom is the first epoch that has [Cuts]. Sums name their writers until then, as in format 8.
+	shortSumsFrom uint64
+
 	t        *testing.T
 	rng      *rand.Rand
 	replicas []*replica
@@ -322,14 +327,17 @@ func (s *swarm) fold(changes docs, cut clock.Vector) *testEpoch {
 			next.closes[e.Writer] = uint64(e.Seq)
 		}
 	}
-	at := &Folding{Parent: old.cut, Cut: cut, Closes: next.closes, Verdicts: old.replayUntil(s.now, changes, cut).Verdicts(), Time: s.now, ParentTime: old.time}
+	if next.number >= s.shortSumsFrom {
+		next.cuts = old.cuts.Then(cut, next.closes)
+	}
+	at := &Folding{Parent: old.cut, Cut: cut, ParentCuts: old.cuts, NewCuts: next.cuts, Closes: next.closes, Verdicts: old.replayUntil(s.now, changes, cut).Verdicts(), Time: s.now, ParentTime: old.time}
 	at.Lapses.Wanted, next.lapsed = func(clock.WriterID) bool { return true }, map[string][]Lapsed{}
 	fold := func(key string) {
 		next.docs[key] = foldBothWays(s.t, key, old.docs[key], changes[key], at)
 		next.lapsed[key], _ = at.Lapses.Take(nil)
 	}
 	for key, entries := range old.docs {
-		if next.docs[key] = entries; Resolve(entries, Committed(old.cut)).Unsettled() && changes[key] == nil {
+		if next.docs[key] = entries; Resolve(entries, Committed(old.cut).In(epoch.Format9, old.cuts)).Unsettled() && changes[key] == nil {
 			fold(key)
 		}
 	}

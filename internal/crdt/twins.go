@@ -91,7 +91,7 @@ func (ed *editor) noteHarmlessRetries() {
 		}
 		d.harmless.saw = raise(d.harmless.saw, by.dot)
 		hasTwins := func(n note) bool {
-			return s.copies.hasTwins(s.copies.byPlace[copyPlace{by.dot, n.path, n.form == formCount}])
+			return s.copies.hasTwins(s.copies.byPlace[copyPlace{by.dot, n.path, n.form == formCount}], s.outlook.Cuts())
 		}
 		hasHadItsEffect := by.is(takenByADelete) || len(s.takersOf(by)) > 0 && s.status[by.at].verdict != Waits
 		if !slices.Contains(d.edited, by.into) && !hasHadItsEffect && slices.ContainsFunc(by.notes, hasTwins) {
@@ -165,7 +165,9 @@ func (r *Replay) goesWithATwin(p *part, h holder) bool {
 		return false
 	}
 	copied := r.copiedBy(h.incarnation, p)
-	isTwin := func(retry clock.Dot) bool { return retry != h.incarnation && copied.meets(r.copiedBy(retry, p)) }
+	isTwin := func(retry clock.Dot) bool {
+		return retry != h.incarnation && copied.meets(r.copiedBy(retry, p), r.cuts)
+	}
 	return !copied.isEmpty() &&
 		(slices.ContainsFunc(p.ended, isTwin) || slices.ContainsFunc(p.base.retries.taken, isTwin) || h.shared && slices.ContainsFunc(p.ending, isTwin))
 }

@@ -222,8 +222,11 @@ func (m *reference) fold(parent, next *modelEpoch) error {
 			next.eras[writer] = crdt.Frozen
 		}
 	}
+	if next.Cuts == nil && next.Format != epoch.Format8 { // no depot made this manifest
+		next.Cuts = parent.Cuts.Then(next.Cut, next.eras)
+	}
 	at := &crdt.Folding{
-		Parent: parent.Cut, Cut: next.Cut, Closes: next.eras, Verdicts: before.verdicts,
+		Parent: parent.Cut, Cut: next.Cut, ParentCuts: parent.Cuts, NewCuts: next.Cuts, Closes: next.eras, Verdicts: before.verdicts,
 		Time: next.Time, Doubt: next.Doubt, ParentTime: parent.Time, ParentFormat: parent.Format, NewFormat: next.Format,
 	}
 	at.Lapses.Wanted, next.lapsed = everyWriter, map[string][]crdt.Lapsed{}
@@ -298,7 +301,7 @@ func (m *reference) outlookUntil(latest int64, on *modelEpoch, held clock.Vector
 			}
 		}
 	}
-	replay := crdt.NewReplay(on.Cut).In(on.Format).Until(latest)
+	replay := crdt.NewReplay(on.Cut).In(on.Format, on.Cuts).Until(latest)
 	for i := range records {
 		replay.Take(&records[i])
 	}
@@ -316,6 +319,9 @@ func (o outlook) Committed(d clock.Dot) bool { return o.epoch.Cut.Covers(d) }
 
 // EpochTime implements [crdt.Outlook].
 func (o outlook) EpochTime() int64 { return o.epoch.Time }
+
+// Cuts implements [crdt.Outlook].
+func (o outlook) Cuts() *crdt.Cuts { return o.epoch.Cuts }
 
 // Format implements [crdt.Outlook].
 func (o outlook) Format() epoch.Format { return o.epoch.Format }

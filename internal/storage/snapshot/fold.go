@@ -98,10 +98,10 @@ func newFolding(parent *Snapshot, plan epoch.Plan, verdicts crdt.Verdicts, close
 		for _, w := range slices.Sorted(maps.Keys(child.Cut)) {
 			writers.position(w)
 		}
-		child.Writers = writers.writers
+		child.Writers, child.Cuts = writers.writers, p.Cuts.Then(child.Cut, child.Eras)
 	}
 	return &folding{parent, child, crdt.Folding{
-		Parent: p.Cut, Cut: child.Cut, Closes: child.Eras, Verdicts: verdicts,
+		Parent: p.Cut, Cut: child.Cut, ParentCuts: p.Cuts, NewCuts: child.Cuts, Closes: child.Eras, Verdicts: verdicts,
 		Time: child.Time, Doubt: child.Doubt, ParentTime: p.Time, ParentFormat: p.Format, NewFormat: child.Format,
 	}}, nil
 }

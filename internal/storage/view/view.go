@@ -56,6 +56,9 @@ func (v *View) Committed(d clock.Dot) bool { return v.Snapshot.Manifest().Cut.Co
 // EpochTime implements [crdt.Outlook].
 func (v *View) EpochTime() int64 { return v.Snapshot.Manifest().Time }
 
+// Cuts implements [crdt.Outlook].
+func (v *View) Cuts() *crdt.Cuts { return v.Snapshot.Manifest().Cuts }
+
 // Format implements [crdt.Outlook].
 func (v *View) Format() epoch.Format { return v.Snapshot.Manifest().Format }
 

@@ -1,0 +1,203 @@
+package crdt
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+func TestCutsRememberEveryCutButForFrozenWriters(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var cuts *Cuts
+	cut, closes, want := clock.Vector{}, Closes{}, []clock.Vector{{}}
+	for range maxCachedCuts + 40 {
+		next := want[len(want)-1].Clone()
+		if random.IntN(40) == 0 {
+			closes[1+clock.WriterID(random.IntN(30))] = Frozen
+		}
+		for range random.IntN(6) {
+			w := 1 + clock.WriterID(random.IntN(30))
+			if cut[w] += 1 + clock.Seq(random.IntN(1000)); closes[w] != Frozen {
+				next[w] = cut[w]
+			}
+		}
+		before := cuts.Encoded(cuts.Len())
+		if cuts, want = cuts.Then(cut, closes), append(want, next); cuts.Encoded(cuts.Len()-1) != before {
+			t.Fatal("a new cut changed the encoding of the earlier ones")
+		}
+	}
+	for number, cut := range want {
+		for w := clock.WriterID(1); w <= 31; w++ {
+			for _, d := range []clock.Dot{{Writer: w, Seq: max(1, cut[w])}, {Writer: w, Seq: cut[w] + 1}} {
+				if got := cuts.covered(number, d); got != cut.Covers(d) {
+					t.Fatalf("cut %d covered %v: %v", number, d, got)
+				}
+			}
+		}
+	}
+}
+
+func FuzzDecodeCuts(f *testing.F) {
+	f.Add(new(Cuts).Then(clock.Vector{1: 5, 2: 7}, nil).Then(clock.Vector{1: 5, 2: 9, 3: 1}, nil).Encoded(2))
+	f.Fuzz(func(t *testing.T, encoded string) {
+		cuts, err := DecodeCuts(encoded)
+		if err != nil {
+			return
+		}
+		d, more := clock.Dot{Writer: 1, Seq: 3}, cuts.Then(clock.Vector{1: 9}, nil)
+		if more.covered(cuts.Len(), d) != cuts.Covers(d) {
+			t.Error("a new cut changed the one before")
+		}
+	})
+}
+
+// wander takes one random step that writes nothing: a depot hears some changes, compacts, or catches up.
+// Depots hear of single writers, and catch up seldom, so that they are spread over several epochs and totals miss cuts.
+func (s *swarm) wander() {
+	switch r, dice := s.anyone(), s.rng.IntN(20); {
+	case dice < 8:
+		s.send(r, s.anyone(), r.writer, s.rng.IntN(2) == 0)
+	case dice < 12:
+		s.sync(r, s.anyone())
+	case dice < 15:
+		s.closeTotals(r)
+	case dice < 18:
+		s.catchUp(r)
+	default:
+		r.adopt(s.newest)
+		s.compact(r)
+	}
+}
+
+// Each increment is known by name here, and each delete by those that its depot held.
+func TestTheQuarantineHasJustTheIncrementsThatNoDeleteSaw(t *testing.T) {
+	seeds(t, 36, func(t *testing.T, seed uint64) {
+		s := newSwarm(t, seed, []int{4, 8, 50}[seed%3])
+		s.shortSumsFrom = seed % 2 * s.rng.Uint64N(12)
+		_, _ = s.write(s.replicas[0], Put, `{"n":0}`, false)
+		s.heal()
+		unseen, deleted := map[clock.Dot]int{}, false
+		everyone := slices.Clone(s.replicas)
+		for step := 0; step < 30*len(everyone) && len(s.replicas) > 1; step++ {
+			switch r, dice := s.anyone(), s.rng.IntN(40); {
+			case dice > 12 || !r.state().Exists():
+				s.wander()
+			case dice > 0:
+				n := 1 + s.rng.IntN(1e9)
+				by, _ := s.write(r, Increment, fmt.Sprintf(`{"n":%d}`, n), false)
+				unseen[by.Dot] = n
+			default: // and its link fails, so that epochs go on summing
+				_, _ = s.write(r, Delete, "", false)
+				maps.DeleteFunc(unseen, func(d clock.Dot, _ int) bool { return r.Covers(d) })
+				s.replicas, deleted = slices.DeleteFunc(s.replicas, func(other *replica) bool { return other == r }), true
+			}
+		}
+		s.replicas = everyone
+		want := 0
+		for _, n := range unseen {
+			want += n
+		}
+		for range 2 {
+			got := 0
+			for _, h := range s.heal().Quarantine() {
+				var n int
+				_, _ = fmt.Sscanf(string(h.JSON()), `{"n":%d}`, &n)
+				got += n
+			}
+			if deleted && got != want {
+				t.Fatalf("the quarantine has %d, and not %d", got, want)
+			}
+			s.compact(s.anyone())
+		}
+	})
+}
+
+// A sum that names all its writers needs no cuts, and is the reference.
+func TestShortSumsShowWhatLongOnesDo(t *testing.T) {
+	play := func(t *testing.T, seed, shortSumsFrom uint64) (shown []string) {
+		s := newSwarm(t, seed, []int{3, 4, 5, 6, 8, 50}[seed%6])
+		s.shortSumsFrom = shortSumsFrom
+		_, _ = s.write(s.replicas[0], Put, `{"n":0}`, false)
+		s.heal()
+		for range 100 + 8*len(s.replicas) {
+			r, claim := s.anyone(), seed%5 == 0 && s.rng.IntN(3) == 0
+			var ttl int64
+			if seed%7 == 0 && s.rng.IntN(8) == 0 {
+				ttl = 1000 * s.rng.Int64N(60)
+			}
+			write := func(op Op, body string) { _, _ = s.run(r, claim, s.edit("k", op, body, claim, ttl)) }
+			switch dice, held := s.rng.IntN(60), r.state().Quarantine(); {
+			case dice < 14:
+				write(Increment, fmt.Sprintf(`{"n":%d}`, 1+s.rng.IntN(1e6)))
+			case dice < 16:
+				write(Patch, fmt.Sprintf(`{"n":%d}`, 1e9*s.rng.Int64N(1e3)))
+			case dice < 17:
+				write(Patch, `{"n":null}`)
+			case dice < 18:
+				ttl = 0
+				write(Delete, "")
+			case dice < 22 && len(held) > 0:
+				s.settle(r, "k", &held[s.rng.IntN(len(held))], dice < 21)
+			default:
+				s.wander()
+			}
+			shown = append(shown, describe(r.state().At(s.now)))
+		}
+		return append(shown, describe(s.heal().At(s.now)))
+	}
+	seeds(t, 60, func(t *testing.T, seed uint64) {
+		long, short := play(t, seed, 1<<60), play(t, seed, seed%11)
+		for i := range long {
+			if long[i] != short[i] {
+				t.Fatalf("step %d shows\n%s\nand with long sums\n%s", i, short[i], long[i])
+			}
+		}
+	})
+}
+
+func TestACounterAndWhatEndsItStaySmallWithManyWriters(t *testing.T) {
+	bytesOf := func(entries []Entry) (n int) {
+		for i := range entries {
+			if entries[i].Kind >= Shard {
+				n += len(AppendEntry(nil, &entries[i]))
+			}
+		}
+		return n
+	}
+	// The sizes are of the sum, a set and a delete, once one more increment has joined the sum.
+	sizes := func(shortSumsFrom uint64) []int {
+		s := newSwarm(t, 0, 600)
+		s.shortSumsFrom = shortSumsFrom
+		hub := s.replicas[0]
+		_, _ = s.write(hub, Put, `{"n":0}`, false)
+		for _, adders := range [][]*replica{s.replicas, {hub}} {
+			for _, r := range adders {
+				s.send(hub, r, hub.writer, true)
+				_, _ = s.write(r, Increment, `{"n":1}`, false)
+				s.closeTotals(r)
+				s.send(r, hub, r.writer, true)
+			}
+			s.compact(hub)
+		}
+		if got := describe(hub.state()); !strings.Contains(got, "601") {
+			t.Fatal(got)
+		}
+		s.replicas[1].adopt(s.newest)
+		set, _ := s.write(hub, Patch, `{"n":0}`, false)
+		deletion, _ := s.write(s.replicas[1], Delete, "", false)
+		return []int{bytesOf(s.newest.docs["k"]), bytesOf(s.changes[set.Dot]["k"]), bytesOf(s.changes[deletion.Dot]["k"])}
+	}
+	if long := sizes(4); slices.Min(long) < 5000 {
+		t.Errorf("with no cuts, they take only %v bytes", long)
+	}
+	for name, from := range map[string]uint64{"always short": 2, "converted": 3} {
+		if short := sizes(from); slices.Max(short) > 50 {
+			t.Errorf("%s: they take %v bytes", name, short)
+		}
+	}
+}
