@@ -60,10 +60,11 @@ type Ask struct {
 	routes   routes
 	searches searchPace
 	// passed is the requests and searches that this node has sent or passed on lately, by id.
-	passed  map[uint64]passage
-	calls   []*call
-	serving int
-	sweptAt time.Time
+	passed                map[uint64]passage
+	calls                 []*call
+	serving, waitingBytes int
+	waiting               []arrival
+	sweptAt               time.Time
 }
 
 // passage says where a request's answer must go.
@@ -226,11 +227,12 @@ func (a *Ask) takeRequest(link host.Link, id uint64, depot string, request []byt
 		return
 	}
 	now, isSearch := a.host.Now(), len(request) == 0
-	a.passed[id] = passage{depot: depot, expires: now.Add(passageLife), from: link}
+	a.passed[id] = passage{depot: depot, expires: now.Add(passageLife), search: isSearch, from: link}
 	switch {
 	case depot == a.cfg.Name && isSearch:
 		a.sendAnswer(link, id, nil)
 	case depot == a.cfg.Name:
+		delete(a.passed, id) // a request takes one way, so it cannot come again under this id
 		a.serve(link, id, request)
 	case isSearch:
 		a.searches.hear(now)
@@ -249,14 +251,33 @@ func (a *Ask) serve(link host.Link, id uint64, request []byte) {
 			return
 		}
 	}
-	if a.serving < maxServing && a.cfg.Answer != nil { // or else it will come again
-		a.serving++
-		var answer []byte
-		a.host.GoUrgently(func(ctx context.Context) { answer = a.cfg.Answer(ctx, request) }, func() {
-			a.serving--
-			a.sendAnswer(link, id, answer)
-		})
+	if a.cfg.Answer != nil && a.waitingBytes < maxWaitingBytes { // or else it will come again
+		a.waiting, a.waitingBytes = append(a.waiting, arrival{link, id, request}), a.waitingBytes+len(request)+arrivalBytes
+		a.serveWaiting()
 	}
+}
+
+// arrival is a request that waits for its turn.
+type arrival struct {
+	link    host.Link
+	id      uint64
+	request []byte
+}
+
+func (a *Ask) serveWaiting() {
+	if len(a.waiting) == 0 || a.serving >= maxServing {
+		return
+	}
+	next := a.waiting[0]
+	a.waiting[0] = arrival{}
+	a.waiting, a.waitingBytes = a.waiting[1:], a.waitingBytes-len(next.request)-arrivalBytes
+	a.serving++
+	var answer []byte
+	a.host.GoUrgently(func(ctx context.Context) { answer = a.cfg.Answer(ctx, next.request) }, func() {
+		a.serving--
+		a.sendAnswer(next.link, next.id, answer)
+		a.serveWaiting()
+	})
 }
 
 func (a *Ask) sendAnswer(link host.Link, id uint64, answer []byte) {
@@ -271,6 +292,9 @@ func (a *Ask) takeAnswer(link host.Link, id uint64, answer []byte) {
 	p, known := a.passed[id]
 	if !known {
 		return
+	}
+	if !p.search { // or else a busy way would fill the table within its minute
+		delete(a.passed, id)
 	}
 	a.routes.found[p.depot] = route{link: link}
 	switch {

@@ -18,4 +18,6 @@ const (
 	maxPassages = 1 << 16
 	// maxServing bounds the requests that a node works on at once.
 	maxServing = 256
+	// maxWaitingBytes bounds those that wait for that, each of which counts for arrivalBytes beside its own.
+	maxWaitingBytes, arrivalBytes = 8 << 20, 1 << 10
 )
