@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
@@ -395,5 +396,28 @@ func TestWhatExpiresIsListedAtEveryMoment(t *testing.T) {
 	defer v.Close()
 	if waiting, _, err := home.Pending(v, "a", "", "", 10, 1<<20); err != nil || len(waiting) > 0 {
 		t.Errorf("every node still keeps %d of them: %v", len(waiting), err)
+	}
+}
+
+func TestAGrantDoesNotShowBeforeItsTerm(t *testing.T) {
+	s, a, b, c := opened(t)
+	c.Pause()
+	a.stop(false)
+	a.origin = catchup.Copied
+	rest := []*depot{a, b, s.depots[3], s.depots[4]}
+	s.converge(rest...)
+	s.must(a.open("a", true))
+	a.stop(false)
+	s.converge(rest...)
+	edits := []api.Edit{take(crane, `{"ship":"Ada"}`)}
+	granted, err := result(s, func(done func(home.Answer, error)) {
+		b.r.Homes().ForwardWrite(&home.Elsewhere{Zone: "a", Home: "a"}, edits, "", 0, func(a home.Answer) { done(a, a.Err()) })
+	})
+	s.must(err)
+	latest, err := a.r.Store().Runs(ctx, []clock.Dot{{Writer: a.r.Store().Writer()}})
+	s.must(err)
+	s.must(c.r.Store().Apply(latest))
+	if c.shows(crane, ""); c.r.Homes().Shows(ctx, &granted, edits) || !b.r.Homes().Shows(ctx, &granted, edits) {
+		t.Error("a node is wrong about whether it shows the grant")
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
-	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -41,11 +40,7 @@ func (n *Node) Forward(ctx context.Context, to *home.Elsewhere, edits []api.Edit
 	}
 	if a.Problem == nil {
 		r = api.Receipt{Change: a.Change, Version: a.Version, Final: true}
-		scope := front.Scope{Keys: make([]string, len(edits))}
-		for i := range edits {
-			scope.Keys[i] = edits[i].Key
-		}
-		shown = n.awaitGrant(ctx, a.Change, scope, began, wait) && n.replica.Store().Sync() == nil
+		shown = n.awaitGrant(ctx, &a, edits, began, wait) && n.replica.Store().Sync() == nil
 	}
 	r.View, _ = n.Look(nil) // the answer stands, even if this node has no view just now
 	return r, shown, a.Err()
@@ -54,13 +49,16 @@ func (n *Node) Forward(ctx context.Context, to *home.Elsewhere, edits []api.Edit
 // shortFetch is how long a grant waits behind the fetch of an epoch, unless its client has asked for more.
 const shortFetch = time.Second
 
-func (n *Node) awaitGrant(ctx context.Context, change string, scope front.Scope, began time.Time, wait time.Duration) (shown bool) {
-	if wait >= 0 {
-		return n.AwaitChange(ctx, change, scope, wait-time.Since(began)) == nil
+func (n *Node) awaitGrant(ctx context.Context, granted *home.Answer, edits []api.Edit, began time.Time, wait time.Duration) (shown bool) {
+	isBehindAFetch := func() bool { return false }
+	if wait < 0 {
+		wait, isBehindAFetch = api.DefaultWait, func() bool {
+			var left time.Duration
+			return n.onLoop(ctx, func() { left = n.replica.FetchLeft() }) != nil || left > shortFetch
+		}
 	}
-	for ; n.AwaitChange(ctx, change, scope, 0) != nil; time.Sleep(lookEvery) {
-		var left time.Duration
-		if n.onLoop(ctx, func() { left = n.replica.FetchLeft() }) != nil || left > shortFetch || time.Since(began) > api.DefaultWait {
+	for ; !n.replica.Homes().Shows(ctx, granted, edits); time.Sleep(lookEvery) {
+		if ctx.Err() != nil || time.Since(began) >= wait || isBehindAFetch() {
 			return false
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 )
@@ -42,7 +43,7 @@ func (h *Homes) serve(ctx context.Context, q request) (a Answer) {
 	case q.kind == askWrite && len(q.edits) > 0 && api.ZoneOf(q.edits[0].Key) != "":
 		var r api.Receipt
 		r, err = h.Write(ctx, q.edits, q.subject)
-		a.Change, a.Version = r.Change, r.Version
+		a.Change, a.Version, a.Term = r.Change, r.Version, h.lastRecord(api.ZoneOf(q.edits[0].Key)).Term
 		if on, _ := h.Store.Epoch(); on == q.on { // after a refusal too, so that its client can read why
 			a.Carried = h.tail.pack(q.held)
 		}
@@ -167,4 +168,19 @@ func (h *Homes) giveUp(c *call, why *api.Error) {
 		h.stats.unreachable.Add(1)
 	}
 	c.done(Answer{Problem: why})
+}
+
+// Shows reports whether this node's reads now take account of a grant. It is not enough to hold its
+// change, since the record of its term may be an earlier writer's, and come by another way.
+func (h *Homes) Shows(ctx context.Context, granted *Answer, edits []api.Edit) bool {
+	z, err := h.record(api.ZoneOf(edits[0].Key))
+	dots, badChange := front.ParseChange(granted.Change)
+	changes := clock.Vector{}
+	for _, d := range dots {
+		changes.Raise(d)
+	}
+	return err == nil && badChange == nil && z.Term >= granted.Term && !slices.ContainsFunc(edits, func(e api.Edit) bool {
+		shown, err := h.Front.Shows(ctx, changes, front.Scope{Key: e.Key})
+		return err != nil || !shown
+	})
 }

@@ -11,12 +11,12 @@
 //
 // The files are:
 //
-//	grant.go    a write at the home, with edit.go
-//	forward.go  a request from any other node, with message.go
+//	grant.go    a write at the home, with edit.go and transact.go
+//	forward.go  a request from any other node, with message.go and carry.go
 //	permit.go   which disk this is
 //	open.go     the start of a term
 //	move.go     from one home to the next
-//	expire.go   deadlines, and the list of what they took
+//	expire.go   deadlines, with lapsed.go for what they take
 //	survey.go   the home's round of its zones
 //	foreign.go  writes that did not come from the home
 //
@@ -220,6 +220,8 @@ func (h *Homes) checkNamed(z *zone.Record) error {
 		return closed(z.Name, "has not been opened. At "+z.Name+", run: tideline home open "+z.Name)
 	case z.Home != h.Name:
 		return &Elsewhere{z.Name, z.Home}
+	case h.Front.Retired():
+		return closed(z.Name, "is closed here, since this depot has been removed from the swarm")
 	case z.Permit != h.permit.number(h.Store):
 		return closed(z.Name, "is closed, since its home's disk has been replaced, copied, restored or damaged. At "+z.Home+", run: tideline home open "+z.Name)
 	case h.waiting.Load():

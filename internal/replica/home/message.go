@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/zone"
 )
 
 // A request's first byte says what it asks for. docs/formats/zones.md has the rest.
@@ -57,6 +58,8 @@ type Answer struct {
 	// Change and Version are those of a write's receipt.
 	Change  string `json:"change,omitempty"`
 	Version string `json:"version,omitempty"`
+	// Term is the one in which the grant shows.
+	Term zone.Term `json:"term,omitempty"`
 	// Carried is some of the home's changes.
 	Carried []byte `json:"carried,omitempty"`
 	// Doc and View are what a read found.
