@@ -13,7 +13,7 @@ import (
 )
 
 // The manifest is piece 0 of a snapshot's set, and range n is piece n+1. The base
-// of the manifest's piece is how many of its phrases the fetcher has already.
+// of the manifest's piece is the fetcher's [snapshot.Held].
 const manifestIndex = 0
 
 func pieceOf(rng int, since uint64) transfer.Piece {
@@ -116,7 +116,7 @@ func (r *Rejoin) Fetch(id epoch.ID, base *snapshot.Snapshot, vet func(*snapshot.
 func (f *fetch) askBlind() {
 	manifest := transfer.Piece{Index: manifestIndex}
 	if f.base != nil {
-		manifest.Base = uint64(len(f.base.Manifest().Phrases))
+		manifest.Base = uint64(f.base.Manifest().Held())
 	}
 	f.offer.set.Want(manifest)
 	// After an earlier fetch, the disk may have much that a guess would ask for.
@@ -206,7 +206,7 @@ func (f *fetch) receive(p transfer.Piece, blob transfer.Blob, depot string) {
 		return
 	}
 	f.r.stats.BadPieces++
-	if p.Base == 0 { // otherwise the base may be no ancestor, and have other phrases
+	if p.Base == 0 { // otherwise the base may be no ancestor, and have other phrases or cuts
 		f.r.transfer.Suspects.Blame(depot, fmt.Errorf("the manifest of epoch %s: %w", f.id, err))
 	}
 	// Ranges are of no use without it, and must not use up the room that it needs.

@@ -3,7 +3,6 @@ package rejoin
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -162,7 +161,7 @@ func (o *offer) atHand(p transfer.Piece) (transfer.Blob, bool) {
 	if m == nil || p.Base == 0 {
 		return whole, m != nil
 	}
-	abridged := transfer.NewBlob(string(m.Abridge(int(min(p.Base, math.MaxInt32)))))
+	abridged := transfer.NewBlob(string(m.Abridge(snapshot.Held(p.Base))))
 	o.r.cache.put(key, abridged, o.r.host.Now())
 	return abridged, true
 }

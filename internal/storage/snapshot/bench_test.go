@@ -74,7 +74,7 @@ func BenchmarkEpochs(b *testing.B) {
 		}
 		transfer(b, "rejoin", last, behind, base)
 		transfer(b, "late-join", last, diskShelf(b), nil)
-		b.ReportMetric(float64(len(last.manifest.Abridge(len(base.manifest.Phrases))))/1e3, "manifest-kB")
+		b.ReportMetric(float64(len(last.manifest.Abridge(base.manifest.Held())))/1e3, "manifest-kB")
 
 		var stretches []workload.Stretch
 		from := int64(*benchAged) * w.WritesPerHour()

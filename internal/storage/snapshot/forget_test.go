@@ -198,7 +198,7 @@ func TestAManifestIsAbridgedThoughPhrasesHaveGone(t *testing.T) {
 	_, with, without := secretHistory()
 	first := must(with.fold(t, thrifty(memfs.New(1)), nil))
 	m := must(without.fold(t, first.shelf, first)).manifest
-	abridged := m.Abridge(len(first.manifest.Phrases))
+	abridged := m.Abridge(first.manifest.Held())
 	if _, err := DecodeManifest(first.manifest.Complete(abridged), m.ID()); err != nil || len(emptyAmong(m.Phrases)) == 0 || len(abridged) > len(m.Encode())-256 {
 		t.Errorf("%d phrases have gone, and %d bytes were abridged to %d: %v", len(emptyAmong(m.Phrases)), len(m.Encode()), len(abridged), err)
 	}

@@ -1,0 +1,83 @@
+package snapshot
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
+)
+
+// Held says how much of a later manifest an earlier one has: a count of past cuts, above 32 bits that count phrases.
+type Held uint64
+
+// Held is what a holder of this manifest need not be sent.
+func (m *Manifest) Held() Held { return Held(m.Cuts.Len())<<32 | Held(len(m.Phrases)) }
+
+func (h Held) phrases() int { return int(h & math.MaxInt32) }
+func (h Held) cuts() int    { return int(h >> 32 & math.MaxInt32) }
+
+// Abridge is [Manifest.Encode] for a reader that has an earlier epoch's. The phrases are most of a small swarm's
+// manifest, and seldom change. The past cuts are most of an old swarm's, and never do.
+// If any phrases have gone, a zero and a list of those come first.
+func (m *Manifest) Abridge(held Held) (b []byte) {
+	known := m.Phrases[:min(held.phrases(), len(m.Phrases))]
+	if gone := emptyAmong(known); len(gone) > 0 {
+		b = wire.AppendUvarint([]byte{0}, uint64(len(gone)))
+		previous := 0
+		for _, position := range gone {
+			b, previous = wire.AppendUvarint(b, uint64(position-previous)), position
+		}
+	}
+	b = append(b, leaveOut(m.Encode(), encodePhrases(known))...)
+	if held.cuts() > 0 {
+		b = leaveOut(b, column.BytesOf(m.Cuts.Encoded(held.cuts())))
+	}
+	return b
+}
+
+// Complete undoes a later manifest's [Manifest.Abridge], for m's [Manifest.Held].
+// Whether that one had the same phrases and cuts is for [DecodeManifest] to find.
+func (m *Manifest) Complete(abridged []byte) []byte {
+	if cuts := m.Cuts.Len(); cuts > 0 {
+		abridged = putBack(wire.NewReader(column.StringOf(abridged)), column.BytesOf(m.Cuts.Encoded(cuts)))
+	}
+	r, known := wire.NewReader(column.StringOf(abridged)), slices.Clone(m.Phrases)
+	if bytes.HasPrefix(abridged, []byte{0}) {
+		r.Byte()
+		for position, left := 0, r.Count(1); left > 0; left-- {
+			if position += readSize(r); position >= len(known) {
+				return nil
+			}
+			known[position] = ""
+		}
+	}
+	return putBack(r, encodePhrases(known))
+}
+
+// leaveOut gives the offset of a part, and then the whole without it. An empty part lies at the end.
+func leaveOut(whole, part []byte) []byte {
+	before, after := whole, []byte(nil)
+	if len(part) > 0 {
+		before, after, _ = bytes.Cut(whole, part)
+	}
+	return slices.Concat(wire.AppendUvarint(nil, uint64(len(before))), before, after)
+}
+
+// putBack is the inverse of leaveOut. It returns nil if the input is malformed.
+func putBack(r *wire.Reader, part []byte) []byte {
+	at := readSize(r)
+	rest := column.BytesOf(r.Rest())
+	if r.Err() != nil || at > len(rest) {
+		return nil
+	}
+	return slices.Concat(rest[:at], part, rest[at:])
+}
+
+func encodePhrases(phrases []string) (b []byte) {
+	for _, phrase := range phrases {
+		b = wire.AppendString(b, phrase)
+	}
+	return b
+}
