@@ -30,6 +30,7 @@ func (r *Replica) openHomes() (err error) {
 		Removed:    r.members.Removed,
 		WriterOf:   func(depot string) clock.WriterID { return clock.WriterID(r.members.List().Find(depot).Writer) },
 		Offer:      func(last clock.Dot) { r.relay.Offer(last) },
+		Hurry:      r.keepBypasses,
 		Ask: func(depot string, request []byte, wait time.Duration, done func(ask.Outcome)) {
 			if r.members.List().Find(depot).Format == epoch.Format8 { // its release would take this for another kind of request
 				r.host.GoUrgently(func(context.Context) {}, func() { done(ask.Outcome{}) })
@@ -43,3 +44,19 @@ func (r *Replica) openHomes() (err error) {
 
 // FetchLeft estimates how long the node will go on fetching an epoch, and so take no changes. It is zero if there is no telling.
 func (r *Replica) FetchLeft() time.Duration { return r.rejoin.Progress().Left }
+
+// worthABypass is how long a fetch must have to go, for a dial to pay.
+const worthABypass = 2 * time.Second
+
+// keepBypasses is [home.Config.Hurry].
+func (r *Replica) keepBypasses(hasSome bool) bool {
+	if r.FetchLeft() < worthABypass && (!hasSome || r.state != api.StateRejoining) { // backlogs follow the fetch
+		return false
+	}
+	for _, n := range r.mesh.Neighbours() {
+		if n.Reachable && n.Version > 9 {
+			r.ask.KeepBypass(n.Name, n.Addr)
+		}
+	}
+	return true
+}

@@ -290,7 +290,9 @@ func (r *Replica) LinkUp(link host.Link, peer host.Peer) {
 	case peer.Class == host.Live:
 		r.mesh.LinkUp(link, peer)
 	case r.mesh.Admits(peer):
-		r.rejoin.LinkUp(link, peer)
+		if !r.ask.LinkUp(link) {
+			r.rejoin.LinkUp(link, peer)
+		}
 	default:
 		r.host.Close(link)
 	}
@@ -300,6 +302,7 @@ func (r *Replica) LinkUp(link host.Link, peer host.Peer) {
 func (r *Replica) LinkDown(link host.Link) {
 	delete(r.links, link)
 	r.mesh.LinkDown(link)
+	r.ask.LinkDown(link)
 	r.rejoin.LinkDown(link)
 }
 
@@ -314,6 +317,10 @@ func (r *Replica) Receive(link host.Link, frame host.Frame) {
 
 func (r *Replica) route(link host.Link, frame host.Frame) error {
 	peer := r.links[link]
+	if peer.Class == host.Bulk && r.ask.IsBypass(link, frame) {
+		r.rejoin.LinkDown(link) // which may have taken it for a fetcher's
+		return r.ask.ReceiveByBypass(link, peer.Name, frame)
+	}
 	if peer.Class == host.Bulk && frame.Topic != host.TopicRejoin {
 		return fmt.Errorf("topic %d does not belong on this link", frame.Topic)
 	}

@@ -2,6 +2,7 @@ package zonesim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -419,5 +420,34 @@ func TestAGrantDoesNotShowBeforeItsTerm(t *testing.T) {
 	s.must(c.r.Store().Apply(latest))
 	if c.shows(crane, ""); c.r.Homes().Shows(ctx, &granted, edits) || !b.r.Homes().Shows(ctx, &granted, edits) {
 		t.Error("a node is wrong about whether it shows the grant")
+	}
+}
+
+func TestBypassesComeAndGoWithAFetchAndLoseNoRequest(t *testing.T) {
+	s, a, b, _ := opened(t)
+	s.Isolate(a.Node)
+	noise := make([]byte, 50_000)
+	for i := range 60 {
+		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(noise) // it never fails
+		b.expect("", "", put(fmt.Sprint("noise/", i), fmt.Sprintf(`{"noise":"%x"}`, noise)))
+	}
+	s.converge(s.depots[1:]...)
+	s.Run(20 * time.Second)
+	s.compact(b)
+	s.converge(s.depots[1:]...)
+	for _, d := range s.depots[1:] {
+		d.stop(false)
+		d.Path.UplinkBytesPerSec = 30_000
+		d.start()
+	}
+	s.Heal()
+	neighbours := len(s.depots) - 1
+	s.await("the home has a second link to each neighbour", func() bool { return a.Links() == 2*neighbours && a.r.FetchLeft() > 0 })
+	for a.Links() > neighbours {
+		began := s.Elapsed()
+		b.expect("", "", patch(crane, `{}`))
+		if wait := s.Elapsed() - began; wait > 2500*time.Millisecond || began > 5*time.Minute {
+			t.Fatalf("at %v the home has %d links, and a request took %v", began, a.Links(), wait)
+		}
 	}
 }

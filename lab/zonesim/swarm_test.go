@@ -105,6 +105,7 @@ func (d *depot) start() {
 		return
 	}
 	cfg := replica.Config{Store: d.storeConfig(), Advertise: d.Addr, Origin: d.origin, HomeWaits: d.waits}
+	cfg.UplinkBytesPerSec, cfg.DownlinkBytesPerSec = d.Path.UplinkBytesPerSec, d.Path.DownlinkBytesPerSec
 	cfg.SaveOrigin = func(o catchup.Origin) error { d.origin = o; return nil }
 	for _, other := range d.s.depots {
 		cfg.Seeds = append(cfg.Seeds, other.Addr)

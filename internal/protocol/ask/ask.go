@@ -37,6 +37,7 @@ var ErrNoAnswer = errors.New("no answer")
 const (
 	frameRequest = 3 + iota
 	frameAnswer
+	frameGreeting // see bypass.go
 )
 
 // Owns reports whether a frame of the shared topic is this protocol's.
@@ -59,6 +60,7 @@ type Ask struct {
 	cfg      Config
 	routes   routes
 	searches searchPace
+	bypasses []*bypass
 	// passed is the requests and searches that this node has sent or passed on lately, by id.
 	passed                map[uint64]passage
 	calls                 []*call
@@ -174,7 +176,7 @@ func (a *Ask) sendRequest(link host.Link, id uint64, depot string, request []byt
 		return
 	}
 	body := wire.AppendString(wire.AppendUint64([]byte{frameRequest}, id), depot)
-	a.host.Send(link, host.Frame{Topic: host.TopicCopies, Body: wire.AppendString(body, string(request))})
+	a.post(link, wire.AppendString(body, string(request)))
 }
 
 // Tick tries again for the depots that have not answered, and gives up on them in the end.
@@ -194,6 +196,7 @@ func (a *Ask) Tick() {
 	a.calls = slices.DeleteFunc(a.calls, func(c *call) bool { return c.done == nil })
 	if now.Sub(a.sweptAt) >= retryAfter {
 		a.sweptAt = now
+		a.endBypasses(now)
 		maps.DeleteFunc(a.passed, func(_ uint64, p passage) bool { return now.After(p.expires) })
 	}
 }
@@ -285,7 +288,7 @@ func (a *Ask) sendAnswer(link host.Link, id uint64, answer []byte) {
 		return
 	}
 	body := wire.AppendString(wire.AppendUint64([]byte{frameAnswer}, id), string(answer))
-	a.host.Send(link, host.Frame{Topic: host.TopicCopies, Body: body})
+	a.post(link, body)
 }
 
 func (a *Ask) takeAnswer(link host.Link, id uint64, answer []byte) {

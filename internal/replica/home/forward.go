@@ -20,6 +20,8 @@ const (
 	leastWait = 10 * time.Second
 	// askAgainAfter spaces the requests that follow a zone while it moves.
 	askAgainAfter = 100 * time.Millisecond
+	// A node expects more requests for askerFor after it has forwarded one. See [Config.Hurry].
+	askerFor, hurryEvery = time.Hour, 500 * time.Millisecond
 	// maxBytes bounds a request and an answer, with room for what carries them.
 	maxBytes = ask.MaxBytes - 16
 )
@@ -97,6 +99,7 @@ func (h *Homes) forward(to *Elsewhere, q request, wait time.Duration, done func(
 		return
 	}
 	h.stats.forwarded.Add(1)
+	h.forwardedAt = h.host.Now()
 	h.send(&call{request: q, zone: to.Zone, deadline: h.host.Now().Add(max(wait, leastWait)), done: done}, to.Home)
 }
 
@@ -120,6 +123,13 @@ func (h *Homes) send(c *call, depot string) {
 			a := answerIn(o, depot)
 			h.applyCarried(a.Carried, c.on, func() { h.take(c, depot, a) })
 		})
+	}
+}
+
+func (h *Homes) hurry() {
+	now := h.host.Now()
+	if now.Sub(h.hurriedAt) >= hurryEvery && (len(h.survey.held) > 0 || now.Sub(h.forwardedAt) < askerFor) {
+		h.hurriedAt, h.hurrying = now, h.Hurry(h.hurrying)
 	}
 }
 

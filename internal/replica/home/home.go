@@ -78,6 +78,8 @@ type Config struct {
 	WriterOf func(depot string) clock.WriterID
 	// Offer has the relay pass on a writer's changes up to one, which the store has had by another way.
 	Offer func(clock.Dot)
+	// Hurry lets requests overtake a fetch, if there is one. It is called twice a second while the node has to do with any zone, with its last result.
+	Hurry func(wasHurrying bool) bool
 	// Ask sends a request to another depot's [Homes.Answer]. The answer is empty if that depot's release has no homes.
 	Ask func(depot string, request []byte, wait time.Duration, done func(ask.Outcome))
 }
@@ -101,12 +103,14 @@ type Homes struct {
 	stats          counters
 
 	// These belong to the loop.
-	later               []postponed
-	survey              survey
-	expiry, listing     job
-	listed              []string // the keys of lapsed values that wait for their list to be copied
-	isOpening, listLost bool
-	wasBack             bool // a neighbour has shown that the disk is an old one
+	forwardedAt, hurriedAt time.Time
+	hurrying               bool
+	later                  []postponed
+	survey                 survey
+	expiry, listing        job
+	listed                 []string // the keys of lapsed values that wait for their list to be copied
+	isOpening, listLost    bool
+	wasBack                bool // a neighbour has shown that the disk is an old one
 }
 
 // Open reads the disk's permit.
@@ -124,6 +128,7 @@ func (h *Homes) Tick() {
 		h.wrote.Store(true)
 	}
 	h.runPostponed()
+	h.hurry()
 	h.tendSurvey()
 	h.tendDeadlines()
 	h.tendLapsed()
