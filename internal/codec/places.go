@@ -6,6 +6,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/codec/arith"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -21,6 +23,10 @@ type Keys interface {
 	Find(key string) (place int, found bool)
 	// At returns bytes that last until the next call.
 	At(place int) (key []byte, found bool)
+	// These are of the epoch whose keys they are.
+	ID() epoch.ID
+	Format() epoch.Format
+	Writers() []clock.WriterID
 }
 
 // The byte that follows a run's blocks, if anything does, says how its list is written.
@@ -105,7 +111,19 @@ func SpellingBytes(s crdt.Span) (bytes, keys int) {
 
 // Abridge is [Pack] for a receiver that has the same keys, and will [Expand] the run.
 // If few of the span's are among them, it packs the run as usual and reports false.
+//
+// From format 9 on, every member of the swarm can read runs in place, so it packs what it can for that.
 func Abridge(s crdt.Span, keys Keys) (packed []byte, abridged bool, err error) {
+	if keys.Format() != epoch.Format8 {
+		if packed, err = packInPlace(s, keys); packed != nil {
+			return packed, true, err
+		}
+	}
+	return listKeys(s, keys)
+}
+
+// listKeys packs a run with a list of places after its blocks, if that is worth while.
+func listKeys(s crdt.Span, keys Keys) (packed []byte, abridged bool, err error) {
 	list := &keyList{keys: keys}
 	packed, err = pack(s, list)
 	if err != nil || len(list.places) <= list.missed/4 {
@@ -122,12 +140,15 @@ func Abridge(s crdt.Span, keys Keys) (packed []byte, abridged bool, err error) {
 	return c.Append(packed), true, nil
 }
 
-// Expand turns an abridged run into one that [Unpack] takes. It fails unless
+// Expand turns an abridged run into one that [UnpackWith] takes. It fails unless
 // keys gives just the keys that the run was abridged with.
 func Expand(abridged string, keys Keys) (string, error) {
-	r := wire.NewReader(abridged)
+	r := wire.NewReader(Split(abridged).Rest)
 	r.Byte()
 	crdt.ReadSpan(r)
+	if IsInPlace(abridged) && r.Err() == nil && r.Len() == 0 {
+		return abridged, nil
+	}
 	blocks := abridged[:len(abridged)-r.Len()]
 	form, sum, count := r.Byte(), r.Uint64(), r.Uvarint()
 	c := arith.NewDecoder(r)

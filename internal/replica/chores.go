@@ -22,7 +22,9 @@ const (
 	// The scrub reads the disk at this average rate: a full depot in four hours.
 	scrubBytesPerSec = 100 << 10
 	minScrubPause    = 20 * time.Second
-	// maxScrubDelay is how long a fetch may hold it off. One that is cut off can last hours.
+	// minBusy is how long a node must have been catching up before it stops a scrub, which then has to start again.
+	minBusy = time.Second
+	// maxScrubDelay is how long a fetch or catching up may hold it off. One that is cut off can last hours.
 	maxScrubDelay = 10 * time.Minute
 )
 
@@ -68,6 +70,7 @@ type chores struct {
 	purge purging
 
 	stopScrub context.CancelFunc
+	busySince time.Time // when it was last [Replica.calm]
 	// rereads counts the tries at files that the disk would not read, of which the last ended at rereadAt.
 	rereads  int
 	rereadAt time.Time
@@ -159,13 +162,19 @@ func (r *Replica) scrub(diskBytes int64) {
 	if c.ended.IsZero() && pause > 10*time.Minute {
 		c.ended = r.host.Now().Add(-pause / 2)
 	}
-	// A scrub would halve the share of the processor that builds a snapshot,
-	// and in a large swarm somebody is always scrubbing.
+	// A scrub would halve the share of the processor that builds a snapshot or takes in
+	// backlogs, and in a large swarm somebody is always scrubbing.
+	now := r.host.Now()
+	if r.calm() || r.chores.busySince.IsZero() {
+		r.chores.busySince = now
+	}
+	busyFor := now.Sub(r.chores.busySince)
 	fetching := r.newest() != r.epoch && r.rejoin.Target() != (epoch.ID{}) && r.rejoin.Progress().Elapsed < maxScrubDelay
+	returning := fetching || pause > minScrubPause && minBusy < busyFor && busyFor < maxScrubDelay
 	switch {
-	case fetching && c.running:
+	case returning && c.running:
 		r.chores.stopScrub()
-	case !fetching && c.ready(r) && r.host.Now().Sub(c.ended) > max(pause, minScrubPause):
+	case !returning && c.ready(r) && r.host.Now().Sub(c.ended) > max(pause, minScrubPause):
 		r.startScrub()
 	}
 }

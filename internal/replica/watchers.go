@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // applied hears from the store, on any goroutine, of every span that has become visible.
@@ -39,7 +40,7 @@ func (r *Replica) applied(spans []crdt.Span) {
 
 // ingesting is the part of applied that watchers need, for runs that become a table.
 // There may be millions of keys, so each is kept as its difference from the one before.
-func (r *Replica) ingesting() (note func(crdt.Doc), shown func()) {
+func (r *Replica) ingesting() (note func(crdt.Doc), shown func(context.Context, store.Kept)) {
 	var keys []byte
 	var last string
 	var expiring []expiry
@@ -58,11 +59,12 @@ func (r *Replica) ingesting() (note func(crdt.Doc), shown func()) {
 		keys = wire.AppendString(wire.AppendUvarint(wire.AppendUvarint(keys, uint64(fields)), uint64(shared)), doc.Key[shared:])
 		last = doc.Key
 	}
-	return note, func() {
+	return note, func(ctx context.Context, kept store.Kept) {
 		hub := r.cfg.Hub
 		if hub == nil {
 			return
 		}
+		hub.PublishWatched(kept.KeptFields(), func(prefix string) iter.Seq2[crdt.Doc, error] { return kept.Kept(ctx, prefix) })
 		hub.PublishFields(func(yield func(string, watch.Fields) bool) {
 			key := ""
 			for in := wire.NewReader(string(keys)); in.Len() > 0; {

@@ -1,8 +1,13 @@
 package codectest
 
-import "slices"
+import (
+	"slices"
 
-// Keys stands for a snapshot's keys, and must be in order.
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+)
+
+// Keys stands for a snapshot's keys, and must be in order. Its epoch is in format 8.
 type Keys []string
 
 // Find returns a key's place.
@@ -15,3 +20,24 @@ func (k Keys) At(place int) (key []byte, found bool) {
 	}
 	return []byte(k[place]), true
 }
+
+// ID names no real epoch.
+func (Keys) ID() epoch.ID { return epoch.ID{Number: 1} }
+
+// Format is that of a swarm which cannot yet read runs in place.
+func (Keys) Format() epoch.Format { return epoch.Format8 }
+
+// Writers returns the first 600 of [Writer].
+func (Keys) Writers() []clock.WriterID {
+	writers := make([]clock.WriterID, 600)
+	for i := range writers {
+		writers[i] = Writer(i)
+	}
+	return writers
+}
+
+// NewKeys is [Keys] in the newest format.
+type NewKeys struct{ Keys }
+
+// Format is that of a swarm which reads runs in place.
+func (NewKeys) Format() epoch.Format { return epoch.Format9 }

@@ -59,7 +59,6 @@ func (n *node) scan(after []clock.Dot) (all []crdt.Span, err error) {
 func (n *node) pack(spans []crdt.Span) (runs []run, err error) {
 	snap := n.snapshot()
 	for _, span := range spans {
-		codec.SpellingBytes(span) // by which the relay decides to abridge
 		packed, abridged, err := codec.Abridge(span, snap.Keys(n.ctx))
 		if err != nil {
 			return nil, err
@@ -102,7 +101,7 @@ func (n *node) takeIn(runs []run) (err error) {
 }
 
 func (n *node) unpackAndApply(whole string) error {
-	span, err := codec.Unpack(whole, codec.MaxRunBytes)
+	span, err := codec.UnpackWith(whole, n.snapshot().Keys(n.ctx))
 	if err != nil {
 		return err
 	}

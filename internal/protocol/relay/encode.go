@@ -32,8 +32,8 @@ func (c *shared) encoding() encoding {
 }
 
 func (e encoding) encode(ctx context.Context, run scanned) (packed, error) {
-	if run.From >= e.spellUpTo[run.Writer] && (e.always || isWorthAbridging(run.Span)) {
-		if body, keysOf := abridge(ctx, e.store, e.epoch, run.Span); body != nil {
+	if run.From >= e.spellUpTo[run.Writer] && (e.always || len(run.Rows) >= inPlaceRowBytes || isWorthAbridging(run.Span)) {
+		if body, keysOf := e.abridge(ctx, run.Span); body != nil {
 			return cutUp(run, string(body), keysOf, e.pieceBytes), nil
 		}
 	}
@@ -44,21 +44,28 @@ func (e encoding) encode(ctx context.Context, run scanned) (packed, error) {
 	return cutUp(run, string(body), 0, e.pieceBytes), nil
 }
 
+// inPlaceRowBytes is some 400 rows. From there on, each receiver saves more by reading a run in place than its packer spends on the keys.
+const inPlaceRowBytes = 32 << 10
+
+// isWorthAbridging goes by the bytes that it would save.
 func isWorthAbridging(run crdt.Span) bool {
 	bytes, keys := codec.SpellingBytes(run)
 	return bytes > max(keys*keyWorthBytes, pushBytes)
 }
 
 // abridge packs a run, by the epoch's keys if it has enough of them. It returns nil if they cannot be had.
-func abridge(ctx context.Context, store Store, id epoch.ID, run crdt.Span) (body []byte, keysOf uint64) {
+func (e encoding) abridge(ctx context.Context, run crdt.Span) (body []byte, keysOf uint64) {
 	// After an error no more keys are found. They are then spelt out, and the run is as good.
-	_ = store.UseKeys(ctx, id, func(keys codec.Keys) {
+	_ = e.store.UseKeys(ctx, e.epoch, func(keys codec.Keys) {
+		if keys.Format() == epoch.Format8 && !e.always && !isWorthAbridging(run) {
+			return
+		}
 		packed, abridged, err := codec.Abridge(run, keys)
 		if err != nil {
 			return // packing it plainly will say why
 		}
 		if body = packed; abridged {
-			keysOf = id.Number
+			keysOf = e.epoch.Number
 		}
 	})
 	return body, keysOf

@@ -21,13 +21,15 @@ type unpacker struct {
 	queuedBytes int
 	running     bool
 	retryAt     time.Time // after the snapshot's keys could not be read
+	ingestedAt  time.Time // when the last job that made a table began
 	// unfit says that the store has failed to ingest some of the queue. It is not asked again until that has run empty.
 	unfit bool
 }
 
 // unpackable is a run in the unpacker's queue.
 type unpackable struct {
-	run *run
+	run     *run
+	inPlace bool // see [codec.IsInPlace]
 	// packed is its pieces joined, and whole is that with its keys spelt out. They are empty until it is prepared.
 	packed, whole string
 	// These are set once it has been unpacked, or the store has ingested it.
@@ -47,7 +49,7 @@ func (in *receiver) enqueue(w *writerState) {
 		if u.state == downloaded {
 			u.state = queued
 			u.chosen = true
-			in.unpacker.queue = append(in.unpacker.queue, &unpackable{run: u})
+			in.unpacker.queue = append(in.unpacker.queue, &unpackable{run: u, inPlace: u.keysOf != 0 && codec.IsInPlace(u.pieces[0].Body)})
 			in.unpacker.queuedBytes += u.size
 		}
 		w.becomeUnpacking()
@@ -63,14 +65,14 @@ func (in *receiver) unpack() {
 		next := k.queue[0]
 		next.done = next.done || next.run.state == dropped
 		if !next.done && (len(k.queue) > 1 || next.run.size > min(pushBytes, in.cfg.IngestBytes) || next.run.keysOf != 0) {
-			if !in.packingOwn && !in.host.Now().Before(k.retryAt) {
+			if !in.packingOwn && !in.host.Now().Before(k.retryAt) && !in.isGathering() {
 				in.startUnpacking()
 			}
 			return
 		}
 		if !next.done { // it is not worth a job
 			next.prepare(nil)
-			next.unpack()
+			next.unpack(nil)
 		}
 		if !in.applyRun(next) {
 			return
@@ -80,11 +82,33 @@ func (in *receiver) unpack() {
 	}
 }
 
+const (
+	// Runs that are read in place are worth a table at this fraction of [Config.IngestBytes]: by default, 500 rows.
+	inPlaceFraction = 128
+	// gatherFor is the least time between such small tables. Each costs half a dozen syncs of the disk.
+	gatherFor = 200 * time.Millisecond
+)
+
+// leastToIngest is how many bytes of the queue's runs are worth a table.
+func (in *receiver) leastToIngest() int {
+	if slices.ContainsFunc(in.unpacker.queue, func(next *unpackable) bool { return next.inPlace }) {
+		return in.cfg.IngestBytes / inPlaceFraction
+	}
+	return in.cfg.IngestBytes
+}
+
+// isGathering reports that the queue would make a small table, and should wait for more runs.
+func (in *receiver) isGathering() bool {
+	k := &in.unpacker
+	return in.host.Now().Before(k.ingestedAt.Add(gatherFor)) && k.queuedBytes < in.cfg.IngestBytes && k.queuedBytes >= in.leastToIngest() &&
+		len(k.queue) < maxIngestedRuns
+}
+
 func (in *receiver) startUnpacking() {
 	k := &in.unpacker
 	k.running = true
 	queue := slices.Clone(k.queue)
-	store, id, ingestBytes := in.store, in.epoch, in.cfg.IngestBytes
+	store, id, longBytes, ingestBytes, began := in.store, in.epoch, in.cfg.IngestBytes, in.leastToIngest(), in.host.Now()
 	var toIngest []*unpackable
 	if k.queuedBytes >= ingestBytes && !k.unfit {
 		toIngest = firstOfEachWriter(queue)
@@ -107,14 +131,19 @@ func (in *receiver) startUnpacking() {
 		if ingestErr = ingest(ctx, store, toIngest, ingestBytes); slices.ContainsFunc(toIngest, isIngested) {
 			// A short run that was left over probably closes a gap in a writer's live changes. Those
 			// stand still until it is applied, so it must not wait for the whole of a backlog.
-			queue = slices.DeleteFunc(slices.Clone(toIngest), func(next *unpackable) bool { return next.ingested || next.run.size >= ingestBytes })
+			queue = slices.DeleteFunc(slices.Clone(toIngest), func(next *unpackable) bool { return next.ingested || next.run.size >= longBytes })
 		}
 		packedBytes, rowBytes := 0, 0
 		for _, next := range queue {
 			if !prepare(next) {
 				return
 			}
-			next.unpack()
+			if !next.inPlace {
+				next.unpack(nil)
+			} else if err = store.UseKeys(ctx, id, next.unpack); err != nil {
+				next.packed, next.err, next.done = "", nil, false // the fault is this node's
+				return
+			}
 			packedBytes += len(next.packed)
 			rowBytes += len(next.span.Rows)
 			if packedBytes >= unpackBytes || rowBytes >= unpackedBytes {
@@ -124,6 +153,9 @@ func (in *receiver) startUnpacking() {
 	}, func() {
 		k.running = false
 		in.noteDropped(toIngest)
+		if slices.ContainsFunc(toIngest, isIngested) {
+			k.ingestedAt = began
+		}
 		k.unfit = ingestErr != nil || k.unfit && len(k.queue) > 1
 		// Those that are done were the first of their writers, so they can go first.
 		rest := slices.DeleteFunc(slices.Clone(k.queue), func(next *unpackable) bool { return next.done })
@@ -197,14 +229,15 @@ func (next *unpackable) prepare(keys codec.Keys) {
 			return
 		}
 	}
-	if span, _, err := codec.UnpackBlocks(next.whole); err != nil || span != (crdt.Span{Writer: name.writer, From: name.from, To: name.to}) {
+	span, _, err := codec.UnpackBlocks(codec.Split(next.whole).Rest)
+	if err != nil || next.inPlace != codec.IsInPlace(next.whole) || span != (crdt.Span{Writer: name.writer, From: name.from, To: name.to}) {
 		next.err = fmt.Errorf("a run is not what its name says: %w", wire.ErrMalformed)
 	}
 }
 
-func (next *unpackable) unpack() {
+func (next *unpackable) unpack(keys codec.Keys) {
 	if next.done = true; next.err == nil {
-		next.span, next.err = codec.Unpack(next.whole, codec.MaxRunBytes)
+		next.span, next.err = codec.UnpackWith(next.whole, keys)
 	}
 }
 

@@ -35,3 +35,11 @@ func FieldsOf(e *crdt.Entry) Fields {
 	}
 	return AllFields
 }
+
+// FieldsOfAll is [FieldsOf] for several entries.
+func FieldsOfAll(entries []crdt.Entry) (fields Fields) {
+	for i := range entries {
+		fields |= FieldsOf(&entries[i])
+	}
+	return fields
+}

@@ -33,6 +33,7 @@ type Hub struct {
 	mu        sync.Mutex
 	idPrefix  string // makes the ids of other hubs, such as that before a restart, invalid here
 	ring      ring
+	omissions []omission // oldest first
 	watchers  index
 	progress  progress
 	deadlines deadlines

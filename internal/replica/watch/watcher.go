@@ -76,7 +76,7 @@ func (h *Hub) subscribe(prefix string, fields Fields, lastID string) (*Watcher, 
 		return w, w.event(api.EventReady, h.ring.head), nil
 	}
 	at, ok := h.parseID(lastID)
-	if !ok {
+	if !ok || h.hasOmitted(prefix, at) {
 		return w, w.event(api.EventReset, h.ring.head), nil
 	}
 	w.scanFrom(at)

@@ -148,7 +148,7 @@ func (o *Overlay) Salvage(ctx context.Context, apply func(crdt.Span) error, sync
 }
 
 func (o *Overlay) salvage(ctx context.Context, ahead *aheadTable, held func(clock.WriterID) clock.Seq, apply func(crdt.Span) error) error {
-	t, err := openTable(o.catalog.fs, o.catalog.fileName(ahead.number, aheadSuffix), ahead.number)
+	t, err := o.catalog.openTable(o.catalog.fileName(ahead.number, aheadSuffix), ahead.number)
 	if err != nil {
 		return err
 	}
@@ -175,7 +175,14 @@ func (o *Overlay) salvage(ctx context.Context, ahead *aheadTable, held func(cloc
 
 // spans returns the wanted changes of as many writers as fit in about maxBytes, and of one at least.
 func (t *table) spans(ctx context.Context, wanted extent, maxBytes int) ([]crdt.Span, error) {
-	wanted = maps.Clone(wanted)
+	// Writers that have no kept runs go first, since they need no snapshot.
+	others := maps.Clone(wanted)
+	for _, k := range t.runs {
+		delete(others, k.Writer)
+	}
+	if wanted = maps.Clone(wanted); len(others) > 0 {
+		wanted = others
+	}
 	return gatherRuns(scan(ctx, []excerpt{{table: t, window: window{wanted: wanted}}}, nil, ""), wanted.writers(), wanted, maxBytes)
 }
 

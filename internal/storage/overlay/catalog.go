@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
@@ -69,6 +70,9 @@ func decodeList(b []byte) (list, error) {
 type catalog struct {
 	fs  vfs.FS
 	dir string
+	// See kept.go.
+	epochs Epochs
+	epoch  atomic.Pointer[epoch.ID]
 
 	// mu is held from working out a new list until the version that matches it
 	// is installed, so that lists and versions change in the same order.
@@ -115,7 +119,7 @@ func (c *catalog) load(cut clock.Vector) ([]layer, sifts, Recovered, error) {
 	var sifted sifts
 	reached := cut.Clone()
 	for i, number := range c.saved.tables {
-		t, err := openTable(c.fs, c.tableName(number), number)
+		t, err := c.openTable(c.tableName(number), number)
 		var withIts sifts
 		if err == nil {
 			if withIts, err = sifted.withTable(t); err != nil {
@@ -155,7 +159,7 @@ func (c *catalog) load(cut clock.Vector) ([]layer, sifts, Recovered, error) {
 
 // isForeign reports that a table is known not to be the one that the list names.
 func (c *catalog) isForeign(number uint64) bool {
-	t, err := openTable(c.fs, c.tableName(number), number)
+	t, err := c.openTable(c.tableName(number), number)
 	if err != nil {
 		return false
 	}

@@ -200,7 +200,7 @@ func FuzzTable(f *testing.F) {
 			w.refs = nil
 		}
 		must(t, w.finish(1, nil))
-		table, err := openTable(fs, "t", 1)
+		table, err := (&catalog{fs: fs}).openTable("t", 1)
 		must(t, err)
 		err = table.get(new(getter), "k", &window{})
 		for _, scanErr := range scan(t.Context(), []excerpt{{table: table}}, nil, "") {
@@ -214,12 +214,12 @@ func FuzzTable(f *testing.F) {
 
 func TestAnotherKindOfFileInATablesPlaceIsDamageAndNoOtherVersion(t *testing.T) {
 	for number, want := range map[byte]error{2: vfs.ErrVersion, 9: vfs.ErrDamaged} {
-		fs, index := memfs.New(1), []byte{tableVersion + 1, number}
+		fs, index := memfs.New(1), []byte{keepingVersion + 1, number}
 		file, err := fs.Create("t")
 		must(t, err)
 		_, err = file.Write(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(index, uint32(len(index))), vfs.Checksum(index)))
 		must(t, errors.Join(err, file.Close()))
-		if _, err := openTable(fs, "t", 2); !errors.Is(err, want) {
+		if _, err := (&catalog{fs: fs}).openTable("t", 2); !errors.Is(err, want) {
 			t.Errorf("table 2, whose index begins %v: %v", index, err)
 		}
 	}

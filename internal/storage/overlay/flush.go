@@ -66,14 +66,17 @@ func (o *Overlay) Merge(ctx context.Context) error {
 
 // nextMerge returns the adjacent layers that should become one, if any.
 func (o *Overlay) nextMerge(v *version) []layer {
-	v.planned.Do(func() { v.plan = planMerge(v, o.opts) })
+	v.planned.Do(func() { v.plan = o.planMerge(v) })
 	return v.plan
 }
 
-func planMerge(v *version, opts Options) []layer {
+func (o *Overlay) planMerge(v *version) []layer {
 	// First what the cut covers. Doing these one by one needs the least room,
 	// and a table that is wholly covered is dropped without being read.
 	if i := firstCovered(v); i >= 0 {
+		return v.layers[i : i+1]
+	}
+	if i := o.firstToSpellOut(v); i >= 0 {
 		return v.layers[i : i+1]
 	}
 
@@ -82,14 +85,14 @@ func planMerge(v *version, opts Options) []layer {
 	// the number of tables and the rewrites of an entry logarithmic. Layers that
 	// still have their memtables are left out, as they can still be cut; so
 	// are those that would make one writer's run too long to send.
-	tables := joinable(v.layers[:settled(v.layers)], v.cut, opts.PieceBytes)
+	tables := joinable(v.layers[:settled(v.layers)], v.cut, o.opts.PieceBytes)
 	var plan []layer
 	var newer int64
 	for i, l := range slices.Backward(tables) {
-		if len(tables)-i >= opts.MergeTables && newer >= l.table.fileBytes {
+		if len(tables)-i >= o.opts.MergeTables && newer >= l.table.mergeCost() {
 			plan = tables[i:]
 		}
-		newer += l.table.fileBytes
+		newer += l.table.mergeCost()
 	}
 	return plan
 }
@@ -120,7 +123,7 @@ func (o *Overlay) rewrite(ctx context.Context, v *version, inputs []layer) error
 	if err != nil {
 		return err
 	}
-	t, err := o.build(ctx, number, x, inputs)
+	t, err := o.build(ctx, v, number, x, inputs)
 	if err == nil {
 		defer t.release()
 		err = o.replace(inputs, t)
@@ -132,7 +135,7 @@ func (o *Overlay) rewrite(ctx context.Context, v *version, inputs []layer) error
 }
 
 // build writes the table that replaces some layers.
-func (o *Overlay) build(ctx context.Context, number uint64, x extent, inputs []layer) (*table, error) {
+func (o *Overlay) build(ctx context.Context, v *version, number uint64, x extent, inputs []layer) (*table, error) {
 	var excerpts []excerpt
 	var rawBytes int64
 	for _, l := range inputs {
@@ -144,11 +147,12 @@ func (o *Overlay) build(ctx context.Context, number uint64, x extent, inputs []l
 	o.mu.Lock()
 	sifts := o.sifts.among(x)
 	o.mu.Unlock()
-	return o.write(number, x, rawBytes, pruned(ctx, excerpts, sifts))
+	runs := o.carry(v, excerpts, sifts)
+	return o.write(ctx, number, x, rawBytes, pruned(ctx, excerpts, sifts), runs)
 }
 
 // write makes a table of about rawBytes, durable under its name, and opens it.
-func (o *Overlay) write(number uint64, x extent, rawBytes int64, docs iter.Seq2[crdt.Doc, error]) (*table, error) {
+func (o *Overlay) write(ctx context.Context, number uint64, x extent, rawBytes int64, docs iter.Seq2[crdt.Doc, error], runs carried) (*table, error) {
 	fs, name := o.catalog.fs, o.catalog.tableName(number)
 	file, err := fs.Create(name)
 	var w tableWriter
@@ -157,7 +161,7 @@ func (o *Overlay) write(number uint64, x extent, rawBytes int64, docs iter.Seq2[
 			file: file, folder: o.folder.Load(), blockBytes: max(o.opts.BlockBytes, int(rawBytes/maxBlocks)),
 			sampler: sampler{grain: o.opts.PieceBytes / samplesPerPiece},
 		}
-		err = w.fill(number, x, docs)
+		err = w.fill(ctx, number, x, docs, runs)
 	}
 	if err == nil {
 		err = fs.SyncDir(o.catalog.dir)
@@ -165,7 +169,7 @@ func (o *Overlay) write(number uint64, x extent, rawBytes int64, docs iter.Seq2[
 	if err != nil {
 		return nil, fmt.Errorf("write table %s: %w", name, err)
 	}
-	t, err := openTable(fs, name, number)
+	t, err := o.catalog.openTable(name, number)
 	if err == nil {
 		t.lacksDeadlines = !w.expiring
 	}

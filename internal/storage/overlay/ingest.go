@@ -3,10 +3,14 @@ package overlay
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/codec/inplace"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -27,6 +31,10 @@ type Run struct {
 	crdt.Span
 	// Next returns well-formed rows of the span, or none after the last.
 	Next func() (rows string, err error)
+	// InPlace has its other rows, if any, which are kept as they are. They must have passed [inplace.Run.Check].
+	InPlace []byte
+	Size    inplace.Size
+	Epoch   epoch.ID
 }
 
 // Takes reports whether a run goes on from what the tables hold of its writer. Later
@@ -66,7 +74,7 @@ type Ingestion struct {
 	listed  bool
 }
 
-// Ingest merges runs of different writers into a table. It shows each document to note, in key order.
+// Ingest merges runs of different writers into a table. It shows note their documents, in key order, but for the rows that are kept in place.
 func (o *Overlay) Ingest(ctx context.Context, runs []Run, note func(crdt.Doc)) (*Ingestion, error) {
 	v := o.View()
 	x := extent{}
@@ -80,8 +88,21 @@ func (o *Overlay) Ingest(ctx context.Context, runs []Run, note func(crdt.Doc)) (
 		return nil, ErrUnfit
 	}
 	var excerpts []excerpt
+	var kept carried
 	for _, run := range runs {
-		excerpts = append(excerpts, excerpt{run: &runCursor{run: run, held: x[run.Writer].from}})
+		held := x[run.Writer].from
+		excerpts = append(excerpts, excerpt{run: &runCursor{run: run, held: held}})
+		if run.InPlace == nil {
+			continue
+		}
+		if len(kept.runs) > 0 && kept.epoch != run.Epoch {
+			return nil, ErrUnfit
+		}
+		kept.epoch, kept.runs = run.Epoch, append(kept.runs, carriedRun{
+			keptRef: keptRef{held, len(run.InPlace), vfs.Checksum(run.InPlace), run.Size},
+			last:    clock.Dot{Writer: run.Writer, Seq: run.To},
+			read:    func([]byte) ([]byte, error) { return run.InPlace, nil },
+		})
 	}
 	number, err := o.catalog.reserve()
 	if err != nil {
@@ -95,7 +116,7 @@ func (o *Overlay) Ingest(ctx context.Context, runs []Run, note func(crdt.Doc)) (
 			}
 		}
 	}
-	if in.table, err = o.write(number, x, 0, docs); err != nil {
+	if in.table, err = o.write(ctx, number, x, 0, docs, kept); err != nil {
 		o.catalog.abandon(number)
 		return nil, err
 	}
@@ -163,6 +184,19 @@ func (in *Ingestion) Apply([]crdt.Span) error {
 	}
 	o.install(in.among(o.version.layers))
 	return nil
+}
+
+// Kept yields the rows that were kept in place, for the keys under a prefix. It must look those up.
+func (in *Ingestion) Kept(ctx context.Context, prefix string) iter.Seq2[crdt.Doc, error] {
+	return scanKeys(ctx, []excerpt{{table: in.table, onlyRuns: true}}, nil, keyRange{prefix, prefix + "\xff"})
+}
+
+// KeptFields returns an entry for each path and kind among those rows, some more than once, with nothing else set.
+func (in *Ingestion) KeptFields() (fields []crdt.Entry) {
+	for _, k := range in.table.runs {
+		fields = append(fields, k.Fields()...)
+	}
+	return fields
 }
 
 // View is [Overlay.View].

@@ -20,6 +20,8 @@
 //   - A writer's backlog of any size can be handed over in pieces ([View.Runs]),
 //     each of which leaves its receiver in a state that the writer was once in.
 //
+// Long runs from neighbours skip the memtable, and most of their rows are kept as they came: see ingest.go and kept.go.
+//
 // A [View] never changes, and shows all of an [Overlay.Apply] or none of it.
 // An entry may carry the causal contexts of earlier entries of its slot that the cut
 // covers. That is harmless, as the snapshot has already obeyed them.
@@ -79,6 +81,10 @@ type Options struct {
 	// PieceBytes is about the most of one writer that is joined, in a table or in
 	// a run (32 MiB). Half of it, from one writer, fills a memtable.
 	PieceBytes int
+	// KeptBytes is the memory that runs may take to be kept as they came (192 MiB, or three memtables).
+	KeptBytes int
+	// Epochs is needed to read those.
+	Epochs Epochs
 }
 
 func (o Options) withDefaults() Options {
@@ -91,6 +97,8 @@ func (o Options) withDefaults() Options {
 		MergeTables:     max(2, cmp.Or(o.MergeTables, 4)),
 		RunBytes:        cmp.Or(o.RunBytes, 64<<20),
 		PieceBytes:      cmp.Or(o.PieceBytes, 32<<20),
+		KeptBytes:       cmp.Or(o.KeptBytes, keptMemtables*cmp.Or(o.MemtableBytes, 64<<20)),
+		Epochs:          o.Epochs,
 	}
 }
 
@@ -294,7 +302,7 @@ type Recovered struct {
 // they are read. A cut older than one given before counts as damage, since
 // the changes between the two may have been deleted.
 func Open(fs vfs.FS, dir string, cut clock.Vector, opts Options) (*Overlay, Recovered, error) {
-	o := &Overlay{opts: opts.withDefaults(), catalog: catalog{fs: fs, dir: dir}}
+	o := &Overlay{opts: opts.withDefaults(), catalog: catalog{fs: fs, dir: dir, epochs: opts.Epochs}}
 	layers, sifts, recovered, err := o.catalog.load(cut)
 	if err != nil {
 		return nil, Recovered{}, err

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,12 @@ func (o *Overlay) Verify(ctx context.Context) error {
 		if _, err := l.table.readIndex(); err != nil {
 			return err
 		}
-		for _, err := range scan(ctx, []excerpt{{table: l.table}}, nil, "") {
+		for _, k := range l.table.runs {
+			if _, err := k.readWhole(nil); err != nil || ctx.Err() != nil {
+				return cmp.Or(err, ctx.Err())
+			}
+		}
+		for _, err := range scan(ctx, []excerpt{{table: l.table, skips: everyRun}}, nil, "") {
 			if err != nil {
 				return err
 			}

@@ -23,6 +23,9 @@ type excerpt struct {
 	mem    *memtable
 	window window
 	run    *runCursor
+	// skips, if not nil, picks some of the table's kept runs to leave out. With onlyRuns, its blocks are left out.
+	skips    func(*keptRun) bool
+	onlyRuns bool
 }
 
 // excerpt prefers the table, in which the joining has been done already.
@@ -80,7 +83,13 @@ func scanKeys(ctx context.Context, excerpts []excerpt, sifts crdt.Sifts, keys ke
 			if i == len(room.cursors) {
 				room.cursors = append(room.cursors, new(joiner))
 			}
-			s.heads = append(s.heads, head{cursor: excerpt.cursor(keys, room.cursors[i]), spent: true})
+			if !excerpt.onlyRuns {
+				s.heads = append(s.heads, head{cursor: excerpt.cursor(keys, room.cursors[i]), spent: true})
+			}
+		}
+		for _, c := range keptCursors(excerpts, keys) {
+			defer c.close()
+			s.heads = append(s.heads, head{cursor: c, spent: true})
 		}
 		for {
 			doc, ok, err := s.next()

@@ -15,14 +15,17 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
 const (
-	tableVersion = 4
-	footerBytes  = 8
+	// A table has the later version only if it keeps runs.
+	tableVersion, keepingVersion = 4, 5
+
+	footerBytes = 8
 	// Snappy's format cannot expand more than 22 times, so a block that claims
 	// more is refused before anything is allocated for it.
 	maxExpansion = 32
@@ -37,6 +40,13 @@ type table struct {
 	file      vfs.File // closed by the last release
 	fileBytes int64
 	tableIndex
+
+	// See kept.go.
+	runs         []*keptRun
+	places       []*placeIndex
+	keptMemBytes int
+	catalog      *catalog
+	releaseEpoch func() // nil if it keeps no runs
 
 	// lacksDeadlines is known only of a table that was written since the overlay was opened.
 	lacksDeadlines bool
@@ -53,9 +63,12 @@ type tableIndex struct {
 	rawBytes     int64 // of all blocks, uncompressed
 	samples      []sample
 	blocks       []blockRef
-	largestBlock int    // uncompressed, by estimate
-	encoded      string // the index as stored, which holds the blocks' first keys and prints
-	checksum     uint32 // of encoded, which has those of the blocks
+	largestBlock int      // uncompressed, by estimate
+	encoded      string   // the index as stored, which holds the blocks' first keys and prints
+	checksum     uint32   // of encoded, which has those of the blocks
+	blockBytes   int64    // as stored; the kept runs follow
+	epoch        epoch.ID // by whose places those name their keys
+	kept         []keptRef
 }
 
 // blockRef has no pointers, so that the collector need not visit it.
@@ -66,20 +79,26 @@ type blockRef struct {
 	prints           textRef // 16 bits of each key's hash
 }
 
-// openTable reads a table's index. The caller owns one reference.
-func openTable(fsys vfs.FS, name string, number uint64) (*table, error) {
-	file, err := vfs.Open(fsys, name)
+// openTable reads a table's index, and its kept runs. The caller owns one reference.
+func (c *catalog) openTable(name string, number uint64) (*table, error) {
+	file, err := vfs.Open(c.fs, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("table %s is missing: %w", name, vfs.ErrDamaged)
 	} else if err != nil {
 		return nil, fmt.Errorf("open table: %w", err)
 	}
-	t := &table{number: number, name: name, file: file}
+	t := &table{number: number, name: name, file: file, catalog: c}
 	if t.fileBytes, err = file.Size(); err == nil {
 		t.tableIndex, err = t.readIndex()
 	}
+	if err == nil {
+		err = t.openRuns()
+	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
+	}
+	if len(t.runs) > 0 && c.epochs != nil {
+		t.releaseEpoch = c.epochs.Hold(t.epoch)
 	}
 	t.refs.Store(1)
 	return t, nil
@@ -88,11 +107,20 @@ func openTable(fsys vfs.FS, name string, number uint64) (*table, error) {
 func (t *table) release() {
 	if t.refs.Add(-1) == 0 {
 		_ = t.file.Close() // it was only read
+		if t.releaseEpoch != nil {
+			t.releaseEpoch()
+		}
 	}
 }
 
 func (t *table) memBytes() int64 {
-	return int64(len(t.encoded) + len(t.blocks)*int(unsafe.Sizeof(blockRef{})) + len(t.samples)*int(unsafe.Sizeof(sample{})))
+	return int64(t.keptMemBytes + len(t.encoded) + len(t.blocks)*int(unsafe.Sizeof(blockRef{})) + len(t.samples)*int(unsafe.Sizeof(sample{})))
+}
+
+// mergeCost is in bytes of blocks. Kept runs need only be copied.
+func (t *table) mergeCost() int64 {
+	kept := t.fileBytes - t.blockBytes - int64(len(t.encoded)) - footerBytes
+	return t.fileBytes - kept + kept/4
 }
 
 // damage flags the table, and returns the error that says so.
@@ -132,8 +160,8 @@ func (t *table) readIndex() (tableIndex, error) {
 		return tableIndex{}, t.damage("index", start)
 	}
 	// Other kinds of file end in the same footer. In every version, a table's number follows the first byte.
-	if number, _ := binary.Uvarint(b[1:]); b[0] != tableVersion && number == t.number {
-		return tableIndex{}, fmt.Errorf("table %s: %w %d (this build reads %d)", t.name, vfs.ErrVersion, b[0], tableVersion)
+	if number, _ := binary.Uvarint(b[1:]); b[0] != tableVersion && b[0] != keepingVersion && number == t.number {
+		return tableIndex{}, fmt.Errorf("table %s: %w %d (this build reads %d)", t.name, vfs.ErrVersion, b[0], keepingVersion)
 	}
 	index, err := decodeIndex(share(b), t.number, start)
 	if err != nil {
@@ -143,9 +171,10 @@ func (t *table) readIndex() (tableIndex, error) {
 	return index, nil
 }
 
-func decodeIndex(encoded string, number uint64, blockBytes int64) (tableIndex, error) {
+func decodeIndex(encoded string, number uint64, bodyBytes int64) (tableIndex, error) {
 	r := wire.NewReader(encoded)
-	if r.Byte() != tableVersion || r.Uvarint() != number {
+	version := r.Byte()
+	if version != tableVersion && version != keepingVersion || r.Uvarint() != number {
 		r.Fail()
 	}
 	x := tableIndex{encoded: encoded, folder: r.Uint64(), extent: readExtent(r), entries: int64(r.Uvarint()), rawBytes: int64(r.Uvarint())}
@@ -156,14 +185,22 @@ func decodeIndex(encoded string, number uint64, blockBytes int64) (tableIndex, e
 		return textRef{uint32(len(encoded) - r.Len() - n), uint32(n)}
 	}
 	var offset int64
-	expansion := float64(x.rawBytes) / float64(max(blockBytes, 1))
+	var largest uint32
 	for i := range x.blocks {
 		first := text()
 		x.blocks[i] = blockRef{offset, uint32(r.Uvarint()), uint32(r.Uvarint()), first, text()}
 		offset += int64(x.blocks[i].length)
-		x.largestBlock = max(x.largestBlock, int(float64(x.blocks[i].length)*expansion))
+		largest = max(largest, x.blocks[i].length)
 	}
-	if offset != blockBytes {
+	x.blockBytes, x.largestBlock = offset, int(float64(largest)*float64(x.rawBytes)/float64(max(offset, 1)))
+	if version == keepingVersion {
+		x.epoch, x.kept = epoch.ReadID(r), make([]keptRef, r.Count(5))
+		for i := range x.kept {
+			x.kept[i] = readKeptRef(r)
+			offset += int64(x.kept[i].bytes)
+		}
+	}
+	if offset != bodyBytes {
 		r.Fail()
 	}
 	return x, r.Done()
@@ -198,7 +235,7 @@ func (t *table) mayExceed(key string, bytes int) bool {
 		return false
 	}
 	i := t.search(key)
-	return i >= 0 && t.mayHold(i, xxh3.HashString(key)) && float64(t.blocks[i].length)*float64(t.rawBytes)/float64(t.fileBytes) > float64(bytes)
+	return i >= 0 && t.mayHold(i, xxh3.HashString(key)) && float64(t.blocks[i].length)*float64(t.rawBytes)/float64(t.blockBytes) > float64(bytes)
 }
 
 // readBlock uses buf for the stored bytes and then the uncompressed ones, and

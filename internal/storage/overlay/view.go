@@ -53,6 +53,7 @@ type getter struct {
 	block  []byte
 	layers []crdt.Entry // the entries of each, end to end
 	joined pile
+	kept   keptGetter
 }
 
 var getters = sync.Pool{New: func() any { return new(getter) }}
@@ -78,9 +79,12 @@ func (v *View) get(key string, excerpts iter.Seq[excerpt]) ([]crdt.Entry, error)
 			g.layers = append(g.layers, s.mem.get(&g.joiner, key, s.window)...)
 		} else if err := s.table.get(g, key, &s.window); err != nil {
 			return nil, err
+		} else if err := g.kept.add(&s, key); err != nil {
+			return nil, err
 		}
 		g.joined.add(g.layers[start:])
 	}
+	g.joined.add(g.kept.take())
 	joined := v.sifts.late.Filter(key, g.joined.join())
 	if crdt.Bulky(joined) {
 		return joined, nil
@@ -130,7 +134,11 @@ func (v *View) Expiring(ctx context.Context) iter.Seq2[crdt.Doc, error] {
 		return v.Docs(ctx, "")
 	}
 	lacksDeadlines := func(s excerpt) bool { return s.table != nil && s.table.lacksDeadlines }
-	return scan(ctx, slices.DeleteFunc(slices.Collect(v.excerpts), lacksDeadlines), nil, "")
+	excerpts := slices.DeleteFunc(slices.Collect(v.excerpts), lacksDeadlines)
+	for i := range excerpts {
+		excerpts[i].skips = everyRun // kept runs have none
+	}
+	return scan(ctx, excerpts, nil, "")
 }
 
 // Keys is like Docs, but stops before end, unless that is empty. It also yields the keys whose
@@ -243,6 +251,9 @@ func gatherRuns(docs iter.Seq2[crdt.Doc, error], writers []clock.WriterID, wante
 		}
 		for i := range doc.Entries {
 			b := rows[doc.Entries[i].Writer]
+			if b == nil { // the reader of a kept run goes on with a writer that has been given up
+				continue
+			}
 			total -= cap(*b)
 			*b = crdt.AppendRow(*b, doc.Key, &doc.Entries[i])
 			total += cap(*b)

@@ -1,6 +1,8 @@
 package overlay
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"iter"
@@ -39,11 +41,12 @@ type tableWriter struct {
 	err              error
 
 	refs                      []byte // the blocks' part of the index
+	kept                      []byte // the runs'
 	blocks, entries, rawBytes uint64
 }
 
-// fill writes the documents to the file, syncs it and closes it.
-func (w *tableWriter) fill(number uint64, x extent, docs iter.Seq2[crdt.Doc, error]) error {
+// fill writes the documents and the runs to the file, syncs it and closes it.
+func (w *tableWriter) fill(ctx context.Context, number uint64, x extent, docs iter.Seq2[crdt.Doc, error], runs carried) error {
 	for doc, err := range docs {
 		if w.err = err; err == nil {
 			w.add(doc)
@@ -52,7 +55,26 @@ func (w *tableWriter) fill(number uint64, x extent, docs iter.Seq2[crdt.Doc, err
 			return errors.Join(w.err, w.file.Close())
 		}
 	}
+	w.endBlock()
+	w.addRuns(ctx, runs)
 	return w.finish(number, x)
+}
+
+func (w *tableWriter) addRuns(ctx context.Context, c carried) {
+	if len(c.runs) > 0 {
+		w.kept = wire.AppendUvarint(c.epoch.Append(nil), uint64(len(c.runs)))
+	}
+	var packed []byte
+	for _, run := range c.runs {
+		if w.err = cmp.Or(w.err, ctx.Err()); w.err != nil {
+			return
+		}
+		packed, w.err = run.read(packed)
+		w.out, w.kept = append(w.out, packed...), run.append(w.kept)
+		w.entries += uint64(run.size.Rows)
+		w.sampler.samples = append(w.sampler.samples, sample{run.last, xxh3.Hash(run.last.Append(nil)), run.size.Bytes})
+		w.writeIfDue()
+	}
 }
 
 func (w *tableWriter) finish(number uint64, x extent) error {
@@ -61,6 +83,10 @@ func (w *tableWriter) finish(number uint64, x extent) error {
 	index = wire.AppendUvarint(wire.AppendUvarint(index, w.entries), w.rawBytes)
 	index = appendSamples(index, w.sampler.samples)
 	index = append(wire.AppendUvarint(index, w.blocks), w.refs...)
+	if w.kept != nil {
+		index = append(index, w.kept...)
+		index[0] = keepingVersion
+	}
 	w.out = binary.LittleEndian.AppendUint32(append(w.out, index...), uint32(len(index)))
 	w.out = binary.LittleEndian.AppendUint32(w.out, vfs.Checksum(index))
 	w.write(true)
@@ -112,6 +138,10 @@ func (w *tableWriter) endBlock() {
 	w.blocks++
 	w.rawBytes += uint64(len(w.block))
 	w.block = w.block[:0]
+	w.writeIfDue()
+}
+
+func (w *tableWriter) writeIfDue() {
 	if len(w.out) >= writeBytes {
 		w.write(w.unsynced+len(w.out) >= syncBytes)
 	}

@@ -16,7 +16,7 @@ const maxUnfinished = 3
 // Keep deletes the snapshots that keep refuses, the unfinished builds that a
 // kept snapshot has overtaken, and all packs that nothing uses any more.
 //
-// It leaves alone whatever is open, whatever keep says: a later call gets it.
+// It leaves alone whatever is open or held, whatever keep says: a later call gets it.
 // So a snapshot that has just been made cannot be lost to a stale predicate.
 // With nothing to delete it does no I/O, and may be called often.
 func (s *Shelf) Keep(keep func(epoch.ID) bool) error {
@@ -51,7 +51,7 @@ func (s *Shelf) unlist(refused map[epoch.ID]bool) []*listing {
 	for _, l := range slices.Backward(listings) {
 		var stays bool
 		if l.progress == 0 {
-			stays = !refused[l.id] || l.snapshot.isOpen() ||
+			stays = !refused[l.id] || l.snapshot.isOpen() || slices.Contains(s.holds, l.id) ||
 				slices.ContainsFunc(s.replaced, func(old *Snapshot) bool { return old.id == l.id && old.isOpen() })
 		} else {
 			if l.id.Number > newestKept && len(unfinished) < maxUnfinished {

@@ -2,9 +2,12 @@ package snapshot
 
 import (
 	"context"
+	"slices"
 	"sort"
 	"sync"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
@@ -61,17 +64,39 @@ func (s *Snapshot) Keys(ctx context.Context) *Keys {
 	return &Keys{snapshot: s, table: t, reader: s.bulkReader(ctx), block: -1}
 }
 
+// Hold keeps an epoch's snapshot on the shelf, whichever copy of it is there, and even if none is yet.
+func (s *Shelf) Hold(id epoch.ID) (release func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.holds = append(s.holds, id)
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		i := slices.Index(s.holds, id)
+		s.holds = slices.Delete(s.holds, i, i+1)
+	}
+}
+
+// ID names the keys' epoch.
+func (k *Keys) ID() epoch.ID { return k.snapshot.id }
+
+// Format is that of the keys' epoch.
+func (k *Keys) Format() epoch.Format { return k.snapshot.manifest.Format }
+
+// Writers is [Manifest.Writers].
+func (k *Keys) Writers() []clock.WriterID { return k.snapshot.manifest.Writers }
+
 // ForgetKeys frees the memory that [Snapshot.Keys] has taken.
 func (s *Snapshot) ForgetKeys() { s.keys.Store(nil) }
 
 // Err is the first error of a read, if any.
 func (k *Keys) Err() error { return k.err }
 
-// Find returns a key's place.
+// Find returns a key's place, or the one that it would have.
 func (k *Keys) Find(key string) (place int, found bool) {
 	block := findBlock(k.snapshot.blocks, key)
 	if block == len(k.snapshot.blocks) || (block != k.block || key < string(k.key)) && !k.open(block) {
-		return 0, false
+		return k.table.firsts[block], false
 	}
 	for k.place < k.table.firsts[block] || string(k.key) < key {
 		k.next()

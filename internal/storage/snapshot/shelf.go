@@ -52,6 +52,7 @@ type Shelf struct {
 	listings   map[string]*listing // by file name
 	packs      map[serial]*pack
 	replaced   []*Snapshot // no longer listed, as after a repair, but perhaps still open
+	holds      []epoch.ID  // see [Shelf.Hold]
 	jobs       []*job
 	lastSerial serial
 }

@@ -3,10 +3,14 @@ package store
 import (
 	"cmp"
 	"context"
+	"iter"
+	"slices"
 
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
 // maxIngestedTxns bounds the transactions of runs that share a table. They are judged in
@@ -19,24 +23,37 @@ const maxIngestedTxns = 50_000
 // indexes of those that it took, which are then durable. After an error it has taken none.
 func (s *Store) Ingest(ctx context.Context, packed []string, leastBytes int) (taken []int, err error) {
 	var runs []overlay.Run
+	var parts []codec.Parts
 	txns := 0
 	for i := range packed {
-		span, next, err := codec.UnpackBlocks(packed[i])
+		p := codec.Split(packed[i])
+		span, next, err := codec.UnpackBlocks(p.Rest)
 		if err != nil {
 			return nil, err
 		}
-		more := codec.Transactions(packed[i])
+		more := codec.Transactions(p.Rest)
 		fits := more == 0 || txns == 0 || txns+more <= cmp.Or(s.cfg.MaxIngestedTxns, maxIngestedTxns)
 		if fits && span.Writer != s.Writer() && s.overlay.Takes(span) {
 			txns += more
-			runs, taken = append(runs, overlay.Run{Span: span, Next: next}), append(taken, i)
+			runs = append(runs, overlay.Run{Span: span, Next: next, InPlace: p.InPlace, Epoch: p.Epoch})
+			parts, taken = append(parts, p), append(taken, i)
 			leastBytes -= len(packed[i])
 		}
 	}
 	if failure := s.failed(); len(runs) == 0 || leastBytes > 0 || failure != nil {
 		return nil, failure
 	}
-	note, shown := func(crdt.Doc) {}, func() {}
+	if slices.ContainsFunc(runs, func(run overlay.Run) bool { return run.InPlace != nil }) {
+		snap := s.Snapshot()
+		if snap == nil {
+			return nil, ErrRepairing
+		}
+		defer snap.Close() // by then the table holds it
+		if err := checkInPlace(runs, parts, snap.Keys(ctx)); err != nil {
+			return nil, err
+		}
+	}
+	note, shown := func(crdt.Doc) {}, func(context.Context, Kept) {}
 	if s.cfg.Ingesting != nil {
 		note, shown = s.cfg.Ingesting()
 	}
@@ -48,10 +65,44 @@ func (s *Store) Ingest(ctx context.Context, packed []string, leastBytes int) (ta
 	if err := s.commitIngestion(in); err != nil {
 		return nil, err
 	}
-	shown()
+	shown(ctx, in)
 	s.announce(in.Spans)
 	return taken, nil
 }
+
+// checkInPlace also gives the runs their sizes.
+func checkInPlace(runs []overlay.Run, parts []codec.Parts, keys *snapshot.Keys) (err error) {
+	for i := 0; i < len(runs) && err == nil; i++ {
+		if runs[i].InPlace != nil {
+			_, runs[i].Size, err = parts[i].Check(keys)
+		}
+	}
+	return cmp.Or(keys.Err(), err)
+}
+
+// Kept is the rows of some runs that were kept as they came. See [overlay.Ingestion].
+type Kept interface {
+	KeptFields() []crdt.Entry
+	Kept(ctx context.Context, prefix string) iter.Seq2[crdt.Doc, error]
+}
+
+// shelfKeys implements [overlay.Epochs].
+type shelfKeys struct{ *snapshot.Shelf }
+
+func (s shelfKeys) Keys(id epoch.ID) (overlay.Keys, error) {
+	snap, err := s.Open(id)
+	if err != nil {
+		return nil, asDamage(err)
+	}
+	return openKeys{snap.Keys(context.Background()), snap}, nil
+}
+
+type openKeys struct {
+	*snapshot.Keys
+	snap *snapshot.Snapshot
+}
+
+func (k openKeys) Close() { k.snap.Close() }
 
 func (s *Store) commitIngestion(in *overlay.Ingestion) error {
 	s.checkpointMu.Lock()

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -43,9 +44,9 @@ func (d *depot) ingest(leastBytes int, runs ...crdt.Span) ([]int, error) {
 func TestRunsBecomeOneTableThatOutlivesACrash(t *testing.T) {
 	var told []string
 	d := newDepot(t, 1, func(c *store.Config) {
-		c.Ingesting = func() (func(crdt.Doc), func()) {
+		c.Ingesting = func() (func(crdt.Doc), func(context.Context, store.Kept)) {
 			var keys []string
-			return func(doc crdt.Doc) { keys = append(keys, doc.Key) }, func() { told = keys }
+			return func(doc crdt.Doc) { keys = append(keys, doc.Key) }, func(context.Context, store.Kept) { told = keys }
 		}
 	})
 	d.mustMove(1) // so that its document is cached, and the memtable has something

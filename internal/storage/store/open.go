@@ -36,6 +36,7 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 		return nil, err
 	}
 	var tables overlay.Recovered
+	cfg.Overlay.Epochs = shelfKeys{s.shelf}
 	s.overlay, tables, err = overlay.Open(cfg.FS, overlayDir, s.shown.cut(), cfg.Overlay)
 	if err != nil {
 		return nil, err
@@ -46,6 +47,7 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 		}
 	}()
 	s.overlay.SetFolder(s.files.folder)
+	s.overlay.SetEpoch(s.shown.id)
 	if err := errors.Join(s.openSnapshot(), s.openReceipts(), s.openVote()); err != nil {
 		return nil, err
 	}

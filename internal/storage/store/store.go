@@ -19,6 +19,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -67,7 +68,7 @@ type Config struct {
 	Applied func([]crdt.Span)
 	// Ingesting, if set, is called as [Store.Ingest] begins a table. Note is shown each of its documents.
 	// If they become visible, shown is called before Applied, whose spans have only deletes and the swarm's own keys.
-	Ingesting func() (note func(crdt.Doc), shown func())
+	Ingesting func() (note func(crdt.Doc), shown func(context.Context, Kept))
 	// Staged, if set, is told of this node's own changes before they are logged, and so
 	// also of those that a failing disk leaves in doubt. It is told again if they are logged again.
 	// The simulator needs to know them.

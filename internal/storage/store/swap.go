@@ -64,6 +64,7 @@ func (s *Store) Swap(snap *snapshot.Snapshot) (pause time.Duration) {
 	start, old := s.cfg.Now(), s.snapshot
 	s.shown = s.shown.on(snap.ID(), snap.Manifest())
 	s.snapshot = snap
+	s.overlay.SetEpoch(snap.ID())
 	advance()
 	s.mu.Unlock()
 	s.applyMu.Unlock()
