@@ -75,6 +75,8 @@ func (r *Replica) advance() {
 		// Only an upgrade can help.
 	case !r.chores.superblock.ready(r), r.chores.sweep.running:
 		// The disk is busy with what must come first.
+	case target != r.epoch && r.skipsParent():
+		// Its successor is expected.
 	case target != r.epoch && r.holds(target):
 		r.adopt(target, nil)
 	case r.epochs.fetching && (r.rejoin.Target() == target || r.worthFinishing()):
@@ -96,6 +98,8 @@ func (r *Replica) fetchCommitted(target epoch.ID) {
 		switch {
 		case err != nil:
 			r.reject(target, err)
+		case r.homecoming.Lingers():
+			r.absence.keepParent(snap)
 		case r.chores.superblock.running || r.chores.sweep.running:
 			snap.Close() // it stays on disk, and a later tick adopts it
 		default:
@@ -121,7 +125,19 @@ func (r *Replica) fetch(id epoch.ID, done func(*snapshot.Snapshot, error)) {
 	if base != nil {
 		defer base.Close()
 	}
-	r.rejoin.Fetch(id, base, func(m *snapshot.Manifest) error { return vet(r.manifest, m, r.cfg.Follow) }, done)
+	if parent := r.absence.parent; parent != nil && parent.ID().Number < id.Number {
+		base = parent
+	}
+	r.rejoin.Fetch(id, base, func(m *snapshot.Manifest) error {
+		err := vet(r.manifest, m, r.cfg.Follow)
+		if err == nil && id == r.newest() {
+			r.absence.sighted, r.absence.sightedID = m, id
+		}
+		return err
+	}, done)
+	if m := r.homecoming.ManifestOf(id); m != nil {
+		r.rejoin.Supply(m)
+	}
 }
 
 var errForeign = errors.New("it does not descend from this node's epoch")
@@ -218,6 +234,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 		r.rejoin.Cancel()
 		r.epochs.fetching = false
 	}
+	r.absence.keepParent(nil)
 	r.members.Touch()
 	r.store.Rejudge()
 	if len(r.store.Oversized()) > 0 {

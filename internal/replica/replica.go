@@ -6,6 +6,7 @@
 //	compact  agrees on the next epoch, which every node folds for itself
 //	rejoin   fetches an epoch that this node could not fold
 //	handin   takes this node's own changes to the swarm meanwhile
+//	homecoming folds a large return once, in shards
 //	aside    keeps the values that have left the documents
 //	lapsed   brings it those that deadlines take
 //	home     gives final answers for the zones whose home this is, and asks for the others'
@@ -49,6 +50,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/compact"
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 	"github.com/tidewater-freight/tideline/internal/protocol/handin"
+	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
@@ -100,6 +102,8 @@ type Config struct {
 	// histories. It is off because sifting short values took a return of six nodes from 32.9 s to 74.9. Turn it on only in
 	// tests. See journal/113-one-change-withdraws-a-backlog.md.
 	SiftEagerly bool
+	// Homecoming says whether, and when, a large return is folded in shards.
+	Homecoming homecoming.Options
 	// Aside may set how long superseded values are kept, and how widely lists are copied.
 	Aside aside.Options
 	// AnswerOldLists, if set, serves the lists of the release before segments, off the loop.
@@ -136,6 +140,9 @@ type Replica struct {
 	homes    *home.Homes
 	catchup  *catchup.Tracker
 	links    map[host.Link]host.Peer
+
+	homecoming *homecoming.Homecoming
+	absence    absence
 
 	// epoch and manifest change only in the turn of the loop that swaps the
 	// store, so no protocol ever acts for one epoch on the data of another.
@@ -185,21 +192,22 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.ask = r.newAsk()
 	r.front = front.New(epoch.Voter{Name: sc.Name, Writer: sc.Writer}, r.store, r.fresh, cfg.Hub)
 	r.sync = syncStore{Store: r.store, host: h, self: sc.Writer, behindSince: h.Now(), storedAt: h.Now()}
+	tc := cfg.Transfer
+	tc.UplinkBytesPerSec = cmp.Or(tc.UplinkBytesPerSec, cfg.UplinkBytesPerSec)
+	tc.Log = sc.Log
+	r.transfer = transfer.New(h, tc)
+	r.homecoming = r.newHomecoming()
 	_, manifest := r.store.Epoch()
 	if err = cmp.Or(cfg.Follow.admits(manifest), r.openHomes()); err == nil {
 		r.compact, err = compact.New(h, compact.Config{
 			Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: cfg.Store.Wall, Log: sc.Log, AnyBehind: r.anyBehind,
-			MayDiffer: r.mayFoldDifferently,
+			MayDiffer: r.mayFoldDifferently, Sharing: r.homecoming,
 		}, sc.FS, candidates{r, r.members})
 	}
 	if err != nil {
 		_ = r.store.Close() // the first error is the one to report
 		return nil, err
 	}
-	tc := cfg.Transfer
-	tc.UplinkBytesPerSec = cmp.Or(tc.UplinkBytesPerSec, cfg.UplinkBytesPerSec)
-	tc.Log = sc.Log
-	r.transfer = transfer.New(h, tc)
 	r.attachLists()
 	rc := cfg.Relay
 	rc.Self = sc.Writer
@@ -222,7 +230,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		Self: epoch.Voter{Name: sc.Name, Writer: sc.Writer}, Origin: cfg.Origin, WithoutMajority: cfg.JoinWithoutMajority, Log: sc.Log,
 	}, r.store, r.mesh, r.relay)
 	r.sync.epochFirst = r.epochComesFirst
-	r.sync.nearSwap = r.nearSwap
+	r.sync.nearSwap = func() bool { return r.nearSwap() || r.homecoming.HoldsBack() }
 	r.sync.judged = r.relay.NoteApplied
 
 	r.epochs.rejected = map[epoch.ID]string{}
@@ -246,6 +254,8 @@ func (r *Replica) Front() *front.Front { return r.front }
 // Close releases the disk. The loop and its jobs must have ended.
 func (r *Replica) Close() error {
 	r.rejoin.Close()
+	r.homecoming.Close()
+	r.absence.keepParent(nil)
 	r.clock.Close()
 	return r.store.Close()
 }
@@ -258,7 +268,10 @@ func (r *Replica) Tick() {
 	r.rebutFastClocks()
 	r.mesh.Tick()
 	r.transfer.Tick()
-	r.giver.Tick()
+	r.tendHomecoming()
+	if !r.homecoming.HoldsBack() {
+		r.giver.Tick()
+	}
 	r.relay.Tick()
 	r.compact.Tick()
 	r.copies.Tick()
@@ -291,7 +304,7 @@ func (r *Replica) LinkUp(link host.Link, peer host.Peer) {
 		r.mesh.LinkUp(link, peer)
 	case r.mesh.Admits(peer):
 		if !r.ask.LinkUp(link) {
-			r.rejoin.LinkUp(link, peer)
+			r.bulkLinkUp(link, peer)
 		}
 	default:
 		r.host.Close(link)
@@ -304,6 +317,7 @@ func (r *Replica) LinkDown(link host.Link) {
 	r.mesh.LinkDown(link)
 	r.ask.LinkDown(link)
 	r.rejoin.LinkDown(link)
+	r.homecoming.Links.LinkDown(link)
 }
 
 // Receive implements [host.Handler].
@@ -319,9 +333,10 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 	peer := r.links[link]
 	if peer.Class == host.Bulk && r.ask.IsBypass(link, frame) {
 		r.rejoin.LinkDown(link) // which may have taken it for a fetcher's
+		r.homecoming.Links.Release(link)
 		return r.ask.ReceiveByBypass(link, peer.Name, frame)
 	}
-	if peer.Class == host.Bulk && frame.Topic != host.TopicRejoin {
+	if peer.Class == host.Bulk && frame.Topic != host.TopicRejoin && frame.Topic != host.TopicHomecoming {
 		return fmt.Errorf("topic %d does not belong on this link", frame.Topic)
 	}
 	switch frame.Topic {
@@ -341,12 +356,15 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 	case host.TopicJoin:
 		r.mesh.Heard(link)
 		return r.receiveJoin(link, frame.Body)
-	case host.TopicRejoin:
+	case host.TopicRejoin, host.TopicHomecoming:
 		if !r.mesh.Admits(peer) {
 			return fmt.Errorf("%s is no longer a member", peer.Name)
 		}
 		r.mesh.Heard(link)
-		return r.rejoin.Receive(link, frame.Body)
+		if frame.Topic == host.TopicHomecoming {
+			return r.receiveHomecoming(link, frame.Body)
+		}
+		return r.receiveRejoin(link, frame.Body)
 	}
 	return fmt.Errorf("unknown topic %d", frame.Topic)
 }
@@ -359,6 +377,7 @@ func (r neighbours) NeighbourChanged(n mesh.Neighbour) {
 	r.rejoin.SetNeighbour(n.Link, n.Name, n.Addr, n.Epoch)
 	if n.Version > 9 {
 		r.giver.SetNeighbour(n.Link, n.Epoch)
+		r.homecoming.SetNeighbour(n.Link)
 	}
 	r.compact.SetNeighbour(n.Link, n.Epoch)
 	r.copies.SetNeighbour(n.Link)
@@ -374,6 +393,7 @@ func (r neighbours) NeighbourDown(link host.Link) {
 	r.relay.DropNeighbour(link)
 	r.giver.DropNeighbour(link)
 	r.taker.DropNeighbour(link)
+	r.homecoming.DropNeighbour(link)
 	r.compact.DropNeighbour(link)
 	r.copies.DropNeighbour(link)
 	r.ask.DropNeighbour(link)

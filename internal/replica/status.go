@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
@@ -127,6 +128,8 @@ type Stats struct {
 	Rejoin rejoin.Stats
 	Lapsed lapsed.Stats
 	Homes  home.Stats
+
+	Homecoming homecoming.Stats
 }
 
 // Stats returns the present figures.
@@ -141,5 +144,6 @@ func (r *Replica) Stats() Stats {
 	s.RejectedEpochs, s.Undecided, s.Damaged = len(r.epochs.rejected), r.store.Undecided(), r.damaged()
 	s.Store, s.Relay, s.Rejoin = r.store.Health(), r.relay.Stats(), r.rejoin.Stats()
 	s.Lapsed, s.Homes = r.lapsed.Stats(), r.homes.Stats()
+	s.Homecoming = r.homecoming.Stats()
 	return s
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
@@ -53,6 +54,7 @@ type depot struct {
 	seed            *depot // whom it dials first, if not the founder
 	overlay         overlay.Options
 	superseded      []store.Superseded
+	homecomings     homecoming.Options
 }
 
 // core is a depot's host.
@@ -154,7 +156,7 @@ func (d *depot) start() {
 	var err error
 	d.Replica, err = Open(d.t.Context(), core{d.node, d}, Config{
 		Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{seed}, CompactEvery: d.compactEvery, UplinkBytesPerSec: d.uplink,
-		Clocks: d.clocks, JoinWithoutMajority: d.withoutMajority, NoVote: d.noVote,
+		Clocks: d.clocks, JoinWithoutMajority: d.withoutMajority, NoVote: d.noVote, Homecoming: d.homecomings,
 		Origin: d.folder, SaveOrigin: saveOrigin, Follow: d.follow, Relay: relay.Config{TailBytes: d.tailBytes},
 	})
 	must(d.t, err)

@@ -87,7 +87,7 @@ func (s *syncStore) BusyForRuns() bool { return s.epochFirst() || s.Store.BusyFo
 // epochComesFirst reports that other depots' backlogs should wait until the node has its next epoch.
 func (r *Replica) epochComesFirst() bool {
 	// This node's own backlog, if it is large, waits for the swap.
-	if r.rejoin.Building() {
+	if r.rejoin.Building() || r.homecoming.HoldsBack() {
 		return true
 	}
 	// A swap judges afresh all the transactions that lie beyond the new cut. So those of a backlog

@@ -139,7 +139,7 @@ func (d *depot) start() {
 		Transfer: transfer.Config{BlockBytes: pick(s, 100, 4096)},
 	}
 	cfg.Aside, cfg.Lapsed = s.asideOptions(), s.lapsedOptions()
-	cfg.Clocks = d.clocks()
+	cfg.Clocks, cfg.Homecoming = d.clocks(), s.homecomings
 	cfg.SiftEagerly = !s.oneIn(3)
 	cfg.Relay.IngestBytes = pick(s, 1, 1, 256, 1<<20)
 	cfg.Relay.SmallGap = pick[clock.Seq](s, 2, 16, 1024)

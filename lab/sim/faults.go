@@ -32,6 +32,9 @@ func (s *swarm) startFaults() {
 	}
 	kinds = slices.DeleteFunc(kinds, func(func(*depot)) bool { return s.oneIn(2) })
 	kinds = append(kinds, s.isolate, s.crashAtStep)
+	if s.homecomings.On {
+		kinds = append(kinds, s.returnTogether, s.spoilHomecoming)
+	}
 	s.slowDisks = s.oneIn(2)
 
 	// Most histories let the swarm form first, so that every depot is a voter. One that

@@ -67,6 +67,12 @@ var logMarks = []struct{ phrase, mark string }{
 	{"cannot vote", "compact: could not save a vote"},
 	{"vote file is damaged", "compact: vote damaged"},
 	{logFetched, "rejoin: fetched"},
+	{logCalling, "homecoming: called"},
+	{logHandedIn, "homecoming: a bundle handed in"},
+	{logFoldedShard, "homecoming: a shard folded"},
+	{logJoined, "homecoming: joined"},
+	{"dropped out of a homecoming", "homecoming: a folder dropped out"},
+	{"giving up a homecoming", "homecoming: given up"},
 	{"sent bad data", "transfer: blamed a peer"},
 	{"old snapshot is damaged", "rejoin: base damaged"},
 	{"cannot store a fetched snapshot", "rejoin: could not store"},
@@ -89,7 +95,7 @@ var logMarks = []struct{ phrase, mark string }{
 // falseAlarms are never true inside the bounds that histories keep to, and the
 // rest only on a disk that has rotted.
 var (
-	falseAlarms = []string{"two successors", "has forked", "where others proposed"}
+	falseAlarms = []string{"two successors", "has forked", "where others proposed", "folded a shard differently"}
 	rotAlarms   = []string{"damaged", "will not open"}
 )
 
@@ -117,6 +123,7 @@ func (m Marks) count(s replica.Stats) {
 	m["relay: runs unpacked by a job"] += int(s.Relay.UnpackJobs)
 	m["relay: abridged runs received"] += int(s.Relay.AbridgedRunsIn)
 	m["relay: stalled sources left"] += int(s.Relay.Stalls)
+	m["homecoming: fell back on runs"] += s.Homecoming.FellBack
 	m["hand-in: parcels taken"] += int(s.Parcels)
 	m["lapsed: listed for another depot"] += int(s.Lapsed.StoodIn)
 	m["lapsed: bytes of spools sent"] += int(s.Lapsed.Sent)

@@ -41,6 +41,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/lab/model"
 	"github.com/tidewater-freight/tideline/lab/simnet"
@@ -71,6 +72,7 @@ func (s *swarm) history() {
 	if s.upgrades {
 		s.beginOnThePreviousRelease(size)
 	}
+	s.drawHomecomings()
 	s.found(size)
 	s.startClients()
 	s.startFaults()
@@ -100,6 +102,7 @@ type swarm struct {
 	path      simnet.Path
 	// compactEvery is the depots' timer; at zero, only clients compact.
 	compactEvery time.Duration
+	homecomings  homecoming.Options
 	hubs         int // if not zero, how many depots can be dialled; the rest are behind NAT
 	// deadlines says that any kind of edit may have a time to live. Otherwise only leases do.
 	deadlines bool

@@ -41,7 +41,7 @@ type Node struct {
 }
 
 // Traffic is a number of bytes for each topic.
-type Traffic [host.TopicCopies + 1]int64
+type Traffic [host.TopicHomecoming + 1]int64
 
 // Total adds up the topics.
 func (t Traffic) Total() (sum int64) {

@@ -32,6 +32,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/traffic"
 	"github.com/tidewater-freight/tideline/internal/daemon/transport"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/replica"
@@ -59,6 +60,8 @@ type Config struct {
 	Memory memory.Budget
 	// JoinWithoutMajority and HomeWaits are as [replica.Config] explains.
 	JoinWithoutMajority, HomeWaits bool
+	// Homecoming is as [replica.Config] explains.
+	Homecoming homecoming.Options
 	// Alarms, if set, gives those of the program around the node, for its status.
 	Alarms func() []api.Alarm
 	// Superseded may set how long this depot's superseded values are kept, and how widely lists are copied.
@@ -138,6 +141,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Clocks: walltime.Machine{Slept: sleepClock(), Uptime: cfg.Uptime}, ClockWait: cfg.ClockWait,
 		Origin: loadOrigin(disk), SaveOrigin: func(o catchup.Origin) error { return saveOrigin(disk, o) },
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Aside: cfg.Superseded, Lapsed: cfg.Lapsed,
+		Homecoming:        cfg.Homecoming,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 		Relay:          relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
 		AnswerOldLists: func(request []byte) []byte { return n.lists.Old.Answer(request) },

@@ -150,7 +150,7 @@ func columnOf(topic host.Topic) int {
 	switch topic {
 	case host.TopicRelay, host.TopicCopies:
 		return forSync
-	case host.TopicRejoin:
+	case host.TopicRejoin, host.TopicHomecoming:
 		return forCatchUp
 	case host.TopicCompact:
 		return forVotes

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 )
@@ -193,13 +194,13 @@ func (c *Compact) leadBallot(now time.Time) {
 	if c.forSeat && len(c.requests) == 0 {
 		c.proposeTerm()
 	} else if !c.awaitsClocks(now) && !c.awaitsSpareVoter(now) {
-		c.node.Draft(c.chooseValue)
+		c.draft(now)
 	}
 	c.observe(now)
 	c.noteVotersTime()
 
 	d := c.findDraft(c.seen.Draft)
-	if d == nil || c.seen.Named() || !c.mayPropose(d) {
+	if d == nil || c.seen.Named() || c.nameJoined(d, now) || !c.mayPropose(d) {
 		return
 	}
 	hash, corroborated := d.corroborated()
@@ -213,19 +214,21 @@ func (c *Compact) leadBallot(now time.Time) {
 	c.observe(now)
 }
 
-// chooseValue picks the value for a ballot that is free to have any. That is the one
-// that the swarm is already folding if this node can supply it, or else all that it holds.
-func (c *Compact) chooseValue() paxos.ValueID {
-	if d := c.current; d != nil && !c.disputed(d) && (c.folding == d || c.holds(d.result)) {
-		return d.id
-	}
+// canReuseDraft reports whether this node can supply the value that the swarm is already folding.
+// A ballot that is free to have any value then has that one.
+func (c *Compact) canReuseDraft() bool {
+	d := c.current
+	return d != nil && !c.disputed(d) && (c.folding == d || c.holds(d.result))
+}
+
+func (c *Compact) newDraft(cut clock.Vector) *draft {
 	voters, _ := c.markSeats(c.chooseVoters())
 	agreed, doubt := c.chooseTime(c.host.Now())
 	return c.learnValue(paxos.Value{
-		Advance: c.store.Clock().Beyond(c.cut),
+		Advance: cut.Beyond(c.cut),
 		Voters:  voters,
 		Time:    agreed,
 		Doubt:   doubt,
 		Format:  c.store.NextFormat(),
-	}).id
+	})
 }

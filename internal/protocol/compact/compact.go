@@ -15,6 +15,7 @@
 //   - clocks.go: the epoch's agreed time
 //   - seats.go: the next epoch's voters, and the present ones' review of them
 //   - fold.go: building the candidate, and checking it against other nodes' folds
+//   - sharing.go: ballots whose epoch is folded in shards
 //   - vote.go: the vote on disk
 //   - recover.go: how a voter that has restarted becomes sure again
 //   - absent.go: suspending the seats of voters that are away, so that others may restart
@@ -96,6 +97,8 @@ type Config struct {
 	AnyBehind func(number uint64) bool
 	// MayDiffer, if set, reports that sound nodes may hold different versions of some changes beyond the cut.
 	MayDiffer func() bool
+	// Sharing may be nil.
+	Sharing Sharing
 }
 
 // Compact is one node's part in compaction.
@@ -201,6 +204,9 @@ type instance struct {
 
 // New reads the node's vote from fs. Nothing happens until [Compact.SetEpoch].
 func New(h host.Host, cfg Config, fs vfs.FS, s Store) (*Compact, error) {
+	if cfg.Sharing == nil {
+		cfg.Sharing = noSharing{}
+	}
 	c := &Compact{host: h, cfg: cfg, store: s, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))}
 	if err := c.disk.load(fs); err != nil {
 		return nil, err

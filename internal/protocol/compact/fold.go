@@ -34,6 +34,7 @@ type draft struct {
 	witnesses []witness
 	review    review
 	reviewed  bool // by this node
+	joined    bool // it was folded in shards, and their hash has been proposed
 }
 
 // witness says that one node's fold gave a hash. It is not a vote.
@@ -115,7 +116,11 @@ func (c *Compact) build(now time.Time) {
 	if c.seen.Named() && c.holds(c.seen.Proposal.Hash) {
 		return
 	}
-	mayFold := d != nil && c.folding == nil && d.tried != c.seen.Ballot && !c.holds(d.result)
+	shared := d != nil && (d.joined || c.cfg.Sharing.Shares(d.id))
+	if shared && c.seen.Named() {
+		d.joined = true
+	}
+	mayFold := d != nil && !shared && c.folding == nil && d.tried != c.seen.Ballot && !c.holds(d.result)
 	if mayFold {
 		c.foldOnceCutArrives(d, now)
 		if c.folding == nil {
@@ -169,7 +174,13 @@ func (c *Compact) reportProgress(now time.Time) {
 		_, corroborated := c.current.corroborated()
 		awaited = !corroborated
 	}
-	if awaited && now.Sub(c.progressAt) >= progressEvery {
+	if awaited {
+		c.signalProgress(now)
+	}
+}
+
+func (c *Compact) signalProgress(now time.Time) {
+	if now.Sub(c.progressAt) >= progressEvery {
 		c.progress++
 		c.progressAt = now
 		c.markActive(now)

@@ -98,6 +98,12 @@ func (out sink) epochs(status api.Status, stats replica.Stats) {
 	const folds = "Attempts to build the next epoch from the node's own data."
 	out.counter("tideline_folds_total", folds, float64(stats.Folds), "result", "built")
 	out.counter("tideline_folds_total", folds, float64(stats.FailedFolds), "result", "failed")
+	const steps = "This node's part in homecomings, which fold a large return in shards."
+	out.counter("tideline_homecoming_steps_total", steps, float64(stats.Homecoming.Calls), "step", "called")
+	out.counter("tideline_homecoming_steps_total", steps, float64(stats.Homecoming.Bundles), "step", "handed_in")
+	out.counter("tideline_homecoming_steps_total", steps, float64(stats.Homecoming.Shards), "step", "folded")
+	out.counter("tideline_homecoming_steps_total", steps, float64(stats.Homecoming.FellBack), "step", "fell_back")
+	out.counter("tideline_homecoming_disagreements_total", "Folders whose shard differed from two others', in homecomings that this node led.", float64(stats.Homecoming.Disagreements))
 	out.gauge("tideline_last_fold_seconds", "How long the last fold took.", stats.LastFold.Seconds())
 	out.counter("tideline_swaps_total", "Swaps to a new or repaired snapshot.", float64(stats.Swaps))
 	out.gauge("tideline_last_swap_pause_seconds", "How long the last swap held up writers.", stats.LastSwapPause.Seconds())
@@ -129,7 +135,7 @@ func (out sink) disk(stats replica.Stats) {
 
 var (
 	classNames = map[host.Class]string{host.Live: "live", host.Bulk: "bulk"}
-	topicNames = map[host.Topic]string{host.TopicMesh: "mesh", host.TopicRelay: "relay", host.TopicCompact: "compact", host.TopicRejoin: "rejoin", host.TopicJoin: "join", host.TopicCopies: "copies"}
+	topicNames = map[host.Topic]string{host.TopicMesh: "mesh", host.TopicRelay: "relay", host.TopicCompact: "compact", host.TopicRejoin: "rejoin", host.TopicJoin: "join", host.TopicCopies: "copies", host.TopicHomecoming: "homecoming"}
 )
 
 func (out sink) links(links transport.Stats, stats replica.Stats) {

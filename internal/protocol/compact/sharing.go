@@ -1,0 +1,88 @@
+package compact
+
+import (
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
+)
+
+// Sharing has an epoch folded in shards, by a few nodes each, from changes that no one node holds. See package homecoming.
+// It chooses a ballot's cut and supplies its hash. The vote is the same as on any other.
+type Sharing interface {
+	// Gather is called at every tick by the owner of a ballot that is free to choose its cut, until it is ready.
+	// With a nil cut, the epoch is an ordinary one.
+	Gather(paxos.Ballot) (cut clock.Vector, ready bool)
+	// Drafted follows at once, if there was a cut.
+	Drafted(paxos.ValueID, epoch.Plan)
+	// Joined gives the owner the candidate, or else says whether it may yet come.
+	Joined(paxos.ValueID) (id epoch.ID, working bool)
+	// Shares tells any node that a value is being folded in shards.
+	Shares(paxos.ValueID) bool
+}
+
+type noSharing struct{}
+
+func (noSharing) Gather(paxos.Ballot) (clock.Vector, bool) { return nil, true }
+func (noSharing) Drafted(paxos.ValueID, epoch.Plan)        {}
+func (noSharing) Joined(paxos.ValueID) (epoch.ID, bool)    { return epoch.ID{}, false }
+func (noSharing) Shares(paxos.ValueID) bool                { return false }
+
+// Convene opens a ballot that has been wanted for so long, if this node's turn has come and no other is making progress.
+// Turns are shorter than the timer's, since depots are waiting.
+func (c *Compact) Convene(wanted time.Duration) {
+	if c.instance == nil || c.decided() || c.rescuable() {
+		return
+	}
+	now, round := c.host.Now(), c.seen.Ballot.Round
+	if round > 0 {
+		wanted = min(wanted, c.silence(now)-c.ballotTimeout())
+	}
+	if wanted >= time.Duration(c.turn)*c.spreadTime() {
+		c.openForEpoch(round+roundsPerAttempt-c.rescues(), now)
+	}
+}
+
+// draft gives this node's ballot a value, if it can have one yet.
+func (c *Compact) draft(now time.Time) {
+	g := c.node.Gossip()
+	free := !g.Drafted() && g.Prior == paxos.Proposal{} && c.node.Rule().Met(g.Promises)
+	if !free || c.canReuseDraft() {
+		c.node.Draft(func() paxos.ValueID { return c.current.id })
+		return
+	}
+	switch cut, ready := c.cfg.Sharing.Gather(g.Ballot); {
+	case !ready:
+		c.signalProgress(now)
+	case cut == nil:
+		c.node.Draft(func() paxos.ValueID { return c.newDraft(c.store.Clock()).id })
+	default:
+		d := c.newDraft(cut)
+		c.node.Draft(func() paxos.ValueID { return d.id })
+		c.cfg.Sharing.Drafted(d.id, d.value.Plan(c.cut))
+	}
+}
+
+// nameJoined proposes the hash that a draft's shards came to, and reports whether they have or may yet.
+func (c *Compact) nameJoined(d *draft, now time.Time) bool {
+	id, working := c.cfg.Sharing.Joined(d.id)
+	switch {
+	case working:
+		c.signalProgress(now)
+	case id == epoch.ID{}:
+		return false
+	case c.mayPropose(d):
+		c.node.Name(id.Hash)
+		c.observe(now)
+	}
+	return true
+}
+
+// Plan spells out a value that this node has heard of.
+func (c *Compact) Plan(id paxos.ValueID) (plan epoch.Plan, known bool) {
+	if c.instance == nil || c.findDraft(id) == nil {
+		return epoch.Plan{}, false
+	}
+	return c.findDraft(id).value.Plan(c.cut), true
+}

@@ -1,0 +1,197 @@
+package homecoming
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+)
+
+const (
+	// maxNotices bounds a board. Each start of each depot may add a few.
+	maxNotices = 1 << 15
+	// enoughFrameBytes ends a frame.
+	enoughFrameBytes = 32 << 10
+)
+
+// board is the notices about one parent. Each is flooded over the links between neighbours, whatever epochs those are on.
+type board struct {
+	notices map[slot]*notice
+	order   []slot // of first arrival
+	heardAt time.Time
+	// offeredAt is when a returner last made its first offer.
+	offeredAt time.Time
+	highest   *call
+}
+
+func newBoard() *board { return &board{notices: map[slot]*notice{}} }
+
+// add takes a notice that is newer than any in its slot.
+func (b *board) add(n *notice) {
+	if b.notices[n.slot] == nil {
+		if b.order = append(b.order, n.slot); n.kind == kindOffer {
+			b.offeredAt = n.heardAt
+		}
+	}
+	b.notices[n.slot], b.heardAt = n, n.heardAt
+	if c, ok := n.content.(*call); ok && (b.highest == nil || b.highest.id.less(c.id)) {
+		b.highest = c
+	}
+}
+
+// progress is how far a call has got.
+type progress struct {
+	*call
+	draft   *draft // nil until there is one
+	failed  bool
+	joined  epoch.ID
+	aliveAt time.Time
+}
+
+// latest returns the highest call, or nil.
+func (b *board) latest() *progress {
+	c := b.highest
+	if c == nil {
+		return nil
+	}
+	p := &progress{call: c}
+	if n := b.notices[slot{kindDraft, c.id.leader}]; n != nil && n.content.(*draft).call == c.id {
+		p.draft = n.content.(*draft)
+	}
+	if n := b.notices[slot{kindPulse, c.id.leader}]; n != nil && n.content.(*pulse).call == c.id {
+		p.failed, p.joined, p.aliveAt = n.content.(*pulse).failed, n.content.(*pulse).joined, n.heardAt
+	}
+	return p
+}
+
+// living returns the highest call, unless it has failed or its leader has gone silent.
+func (b *board) living(now time.Time) *progress {
+	if p := b.latest(); p != nil && !p.failed && now.Sub(p.aliveAt) < pulseWithin {
+		return p
+	}
+	return nil
+}
+
+// offers returns those that still count, and their rows.
+func (b *board) offers(now time.Time) (standing []*notice, rows int) {
+	for _, s := range b.order {
+		if s.kind != kindOffer {
+			continue
+		}
+		if n := b.notices[s]; n.offer().Rows > 0 && now.Sub(n.heardAt) < offerLife {
+			standing, rows = append(standing, n), rows+n.offer().Rows
+		}
+	}
+	return standing, rows
+}
+
+func (n *notice) offer() *offer { return n.content.(*offer) }
+
+// handedBy returns what a returner has handed in for a call, or nil.
+func (b *board) handedBy(author uint64, id callID) *handed {
+	if n := b.notices[slot{kindHanded, author}]; n != nil && n.content.(*handed).call == id && len(n.content.(*handed).upto) > 0 {
+		return n.content.(*handed)
+	}
+	return nil
+}
+
+type neighbour struct {
+	link   host.Link
+	unsent []*notice
+	sentAt time.Time
+}
+
+// SetNeighbour adds a neighbour that speaks this protocol. Adding it again does nothing.
+func (h *Homecoming) SetNeighbour(link host.Link) {
+	if slices.ContainsFunc(h.neighbours, func(n *neighbour) bool { return n.link == link }) {
+		return
+	}
+	to, now := &neighbour{link: link}, h.host.Now()
+	living := h.board.living(now) != nil
+	for _, s := range h.board.order { // it would take an old offer or pulse for a new one
+		if n := h.board.notices[s]; s.kind == kindCall || s.kind == kindOffer && now.Sub(n.heardAt) < offerEvery || s.kind != kindOffer && living {
+			to.unsent = append(to.unsent, n)
+		}
+	}
+	h.neighbours = append(h.neighbours, to)
+}
+
+// DropNeighbour forgets a link.
+func (h *Homecoming) DropNeighbour(link host.Link) {
+	h.neighbours = slices.DeleteFunc(h.neighbours, func(n *neighbour) bool { return n.link == link })
+}
+
+// post tells the swarm something.
+func (h *Homecoming) post(c content) {
+	n := &notice{slot: slot{c.kind(), h.self()}, serial: 1, body: string(c.append(nil)), content: c}
+	if earlier := h.board.notices[n.slot]; earlier != nil {
+		n.serial += earlier.serial
+	}
+	h.learn(n, 0)
+}
+
+// self is the author of this node's notices.
+func (h *Homecoming) self() uint64 {
+	for h.author == 0 {
+		h.author = h.host.Rand().Uint64()
+	}
+	return h.author
+}
+
+func (h *Homecoming) learn(n *notice, from host.Link) {
+	n.heardAt = h.host.Now()
+	h.board.add(n)
+	for _, to := range h.neighbours {
+		if to.link == from {
+			continue
+		}
+		if to.unsent = append(to.unsent, n); n.kind == kindDraft {
+			to.sentAt = time.Time{}
+		}
+	}
+}
+
+// Receive takes a neighbour's frame. After an error the caller closes the link.
+func (h *Homecoming) Receive(link host.Link, body []byte) error {
+	parent, notices, err := readFrame(body)
+	if err != nil {
+		return fmt.Errorf("read a homecoming's notices: %w", err)
+	}
+	at := slices.IndexFunc(h.neighbours, func(n *neighbour) bool { return n.link == link })
+	if parent != h.facts.Parent || at < 0 {
+		return nil
+	}
+	from := h.neighbours[at]
+	for _, n := range notices {
+		if known := h.board.notices[n.slot]; known != nil && known.serial >= n.serial {
+			from.unsent = slices.DeleteFunc(from.unsent, func(u *notice) bool { return u.slot == n.slot && u.serial <= n.serial })
+			continue
+		} else if known == nil && len(h.board.notices) >= maxNotices {
+			continue
+		}
+		if n.content, err = readContent(n.kind, n.body); err != nil {
+			return fmt.Errorf("read a homecoming's notice: %w", err)
+		}
+		h.learn(n, link)
+	}
+	return nil
+}
+
+// spread sends each neighbour the notices that it may lack.
+func (h *Homecoming) spread(now time.Time) {
+	for _, to := range h.neighbours {
+		if len(to.unsent) == 0 || now.Sub(to.sentAt) < spreadEvery {
+			continue
+		}
+		for len(to.unsent) > 0 {
+			body := startFrame(h.facts.Parent)
+			for len(to.unsent) > 0 && len(body) < enoughFrameBytes {
+				body, to.unsent = to.unsent[0].append(body), to.unsent[1:]
+			}
+			h.host.Send(to.link, host.Frame{Topic: host.TopicHomecoming, Body: body})
+		}
+		to.unsent, to.sentAt = nil, now
+	}
+}

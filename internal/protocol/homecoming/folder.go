@@ -1,0 +1,252 @@
+package homecoming
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
+	"github.com/tidewater-freight/tideline/internal/storage/bundle"
+)
+
+// maxFolds bounds the shards that a node has been asked about.
+const maxFolds = 4 * maxShards
+
+// folder is this node's work for others.
+type folder struct {
+	// arrived waits for the job that keeps slices, so that many share a sync of the disk.
+	arrived []arrival
+	keeping bool
+
+	begun paxos.ValueID // the last whose shards this node took up unasked
+	folds []*fold
+	jobs  int
+}
+
+type arrival struct {
+	slices []string
+	done   reply
+}
+
+// fold is one shard of one value.
+type fold struct {
+	value   paxos.ValueID
+	number  int
+	heardAt time.Time
+
+	// The slices are first looked for, and then those that are missing are borrowed.
+	sought  bool
+	seeking int // jobs and requests
+
+	shard     Shard // nil until it has all its inputs
+	resource  *resource
+	questions []question
+	withheld  func()             // gives its last answer, once it is safe
+	stop      context.CancelFunc // of its job
+	err       error              // once set, the answer to every question
+}
+
+type question struct {
+	body string
+	done reply
+}
+
+// keep makes slices durable.
+func (h *Homecoming) keep(slices []string, done reply) {
+	h.folder.arrived = append(h.folder.arrived, arrival{slices, done})
+	h.keepArrived()
+}
+
+func (h *Homecoming) keepArrived() {
+	f := &h.folder
+	if f.keeping || len(f.arrived) == 0 {
+		return
+	}
+	batch, store := f.arrived, h.node.Slices()
+	f.arrived, f.keeping = nil, true
+	var all []string
+	for _, a := range batch {
+		all = append(all, a.slices...)
+	}
+	var err error
+	h.host.GoUrgently(func(context.Context) { err = store.Keep(all...) }, func() {
+		f.keeping = false
+		for _, a := range batch {
+			a.done(nil, err)
+		}
+		h.keepArrived()
+	})
+}
+
+// lend answers with those of some bundles' slices that this node has.
+func (h *Homecoming) lend(keys bundle.Keys, bundles []clock.Vector, done reply) {
+	store := h.node.Slices()
+	var found []string
+	h.host.GoUrgently(func(context.Context) { found = store.Lend(keys, bundles) }, func() { done(wire.AppendStrings(nil, found), nil) })
+}
+
+// question may be the first that a node hears of a shard: it is a spare, or the draft is on its way.
+func (h *Homecoming) question(value paxos.ValueID, shard int, body string, done reply) {
+	i := slices.IndexFunc(h.folder.folds, func(f *fold) bool { return f.value == value && f.number == shard })
+	if i < 0 {
+		if i = len(h.folder.folds); i == maxFolds {
+			done(nil, errors.New("it has too many shards"))
+			return
+		}
+		h.folder.folds = append(h.folder.folds, &fold{value: value, number: shard, heardAt: h.host.Now()})
+		if body != "" {
+			h.question(value, shard, "", func([]byte, error) {})
+		}
+	}
+	f := h.folder.folds[i]
+	if f.questions = append(f.questions, question{body, done}); f.err != nil {
+		f.fail(f.err)
+	}
+}
+
+func (f *fold) fail(err error) {
+	questions := f.questions
+	f.err, f.questions = err, nil
+	if f.stop != nil {
+		f.stop()
+	}
+	f.release()
+	for _, q := range questions {
+		q.done(nil, err)
+	}
+}
+
+func (f *fold) release() {
+	if give := f.withheld; give != nil {
+		f.withheld = nil
+		give()
+	}
+}
+
+func (f *folder) dropAll() {
+	folds := f.folds
+	f.folds = nil
+	for _, one := range folds {
+		one.fail(errOver)
+	}
+}
+
+func (h *Homecoming) tendFolds(now time.Time) {
+	c := h.board.living(now)
+	if c != nil && c.draft != nil && c.draft.value != h.folder.begun && h.facts.OnParent {
+		h.folder.begun = c.draft.value
+		for shard := range c.shards.Count() {
+			if slices.ContainsFunc(c.foldersOf(shard), func(i int) bool { return c.folders[i].Name == h.cfg.Name }) {
+				h.question(c.draft.value, shard, "", func([]byte, error) {})
+			}
+		}
+	}
+	for _, f := range slices.Clone(h.folder.folds) {
+		overdue := now.Sub(f.heardAt) > inputsWithin
+		switch {
+		case !h.Shares(f.value) || f.number >= c.shards.Count():
+			if f.sought || overdue {
+				h.folder.folds = slices.DeleteFunc(h.folder.folds, func(other *fold) bool { return other == f })
+				f.fail(errOver)
+			}
+		case f.err != nil:
+		case !f.sought:
+			h.seek(f, c)
+		case f.shard == nil:
+			h.openShard(f, c, overdue)
+		case f.withheld != nil && !f.shard.Safe():
+		case f.withheld != nil:
+			f.release()
+		case len(f.questions) > 0 && !f.resource.busy && h.folder.jobs < max(1, h.cfg.Cores):
+			h.answer(f)
+		}
+	}
+}
+
+// seek borrows the slices that did not come from their returners. Two of the shard's folders have each.
+func (h *Homecoming) seek(f *fold, c *progress) {
+	f.sought, f.seeking = true, 1
+	store, keys := h.node.Slices(), c.shards.Keys(f.number)
+	missing := slices.Clone(c.draft.bundles)
+	h.host.GoUrgently(func(context.Context) {
+		missing = slices.DeleteFunc(missing, func(upto clock.Vector) bool { return store.Has(keys, upto) })
+	}, func() {
+		f.seeking--
+		for _, i := range c.foldersOf(f.number) {
+			if len(missing) == 0 || f.err != nil || c.folders[i].Name == h.cfg.Name {
+				continue
+			}
+			f.seeking++
+			h.ask(c.folders[i], h.lendRequest(keys, missing), func(answer string, _ error) { // the fold will say what is still missing
+				lent := wire.NewReader(answer).Texts()
+				h.keep(lent, func(_ []byte, err error) {
+					if f.seeking--; err == nil && len(lent) == len(missing) {
+						f.seeking = 0
+					}
+				})
+			})
+		}
+	})
+}
+
+// openShard waits for the plan, the slices, and the changes that no bundle has.
+func (h *Homecoming) openShard(f *fold, c *progress, overdue bool) {
+	plan, known := h.node.Plan(f.value)
+	switch {
+	case f.seeking > 0:
+	case known && h.node.Clock().Includes(unbundled(plan, c.draft.bundles)):
+		shard, err := h.node.OpenShard(h.facts.Parent, plan, c.shards.Keys(f.number))
+		if err != nil {
+			f.fail(err)
+			return
+		}
+		f.shard, f.resource = shard, h.track(f.value, shard.Close)
+	case overdue:
+		f.fail(errors.New("it lacks some of the cut's changes"))
+	}
+}
+
+func unbundled(plan epoch.Plan, bundles []clock.Vector) clock.Vector {
+	rest := plan.Cut.Clone()
+	for _, upto := range bundles {
+		for w := range upto {
+			delete(rest, w)
+		}
+	}
+	return rest
+}
+
+func (h *Homecoming) answer(f *fold) {
+	q, began := f.questions[0], h.host.Now()
+	ctx, stop := context.WithCancel(context.Background())
+	first := f.stop == nil
+	f.questions, f.stop, f.resource.busy = f.questions[1:], stop, true
+	h.folder.jobs++
+	var answer []byte
+	var err error
+	h.host.GoUrgently(func(node context.Context) {
+		defer context.AfterFunc(node, stop)()
+		answer, err = f.shard.Answer(ctx, []byte(q.body))
+	}, func() {
+		stop()
+		f.resource.busy = false
+		h.folder.jobs--
+		f.withheld = func() { q.done(answer, f.err) }
+		if err = cmp.Or(f.err, err); err != nil {
+			f.fail(err)
+			return
+		}
+		if first {
+			h.stats.Shards++
+			h.cfg.Log.Info("folded a shard", "epoch", f.resource.parent, "shard", f.number, "took", h.host.Now().Sub(began).Round(time.Millisecond))
+		}
+		if f.shard.Safe() {
+			f.release()
+		}
+	})
+}

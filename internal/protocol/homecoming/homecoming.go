@@ -1,0 +1,237 @@
+// Package homecoming folds a large return once, in shards, so that no node has to take in every backlog.
+//
+// A *returner* is a depot that was away, and the *parent* is the newest epoch. The keys are cut into *shards*,
+// and each has three *folders*. The *leader* is whichever node owns the ballot for the parent's successor.
+//
+//  1. Each returner *offers* its backlog, and holds back its runs.
+//  2. If the offers are large, the leader *calls*: it names the shards and their folders.
+//  3. Each returner seals a *bundle*, and sends its *slice* for each shard to one of that shard's folders, which passes it to the others.
+//  4. The leader *drafts* a cut: what it holds itself, and the bundles that have been handed in.
+//  5. The folders fold. The leader takes what two of each shard agree on, and joins that into a manifest.
+//  6. Package compact proposes its hash. Every node fetches that candidate, and at first only the folders have any of it.
+//
+// Nothing here bears on safety. The hash is that of an ordinary fold of the same cut, a voter still accepts only a whole
+// snapshot on its own disk, and a bundle is only a copy. When anything fails or takes too long, the returners send runs.
+//
+//	notice.go    what every node is told, and in board.go how that spreads
+//	request.go   what a folder is asked, through package direct
+//	returner.go  step 1
+//	handin.go    step 3
+//	leader.go    steps 2 and 4, with folders.go
+//	folder.go    step 5 at a folder, and in join.go at the leader
+//	tuning.go    every timer and size
+//
+// A [Homecoming] is a state machine on the loop of package host. The frames are specified in docs/formats/homecoming.md.
+package homecoming
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/protocol/direct"
+	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
+	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
+	"github.com/tidewater-freight/tideline/internal/storage/bundle"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+)
+
+// Options are what an operator or a test may set. A zero size takes its default.
+type Options struct {
+	// On has the node offer its backlog when it returns. Every node leads and folds for those that do.
+	// It spares each node the backlogs of a large return. It is off until it has been tried under faults at full
+	// size. Turn it on where many depots write the same keys and return together. See journal/216-the-homecoming.md.
+	On bool
+	// LeastRows is what the offers must come to, for a homecoming to be quicker than runs.
+	LeastRows int
+	// ShardRows is about the most that one shard should get of them.
+	ShardRows int
+}
+
+// Config describes the node.
+type Config struct {
+	Options
+	Name  string
+	Cores int
+	Log   *slog.Logger
+}
+
+// Facts is what the node is at one tick.
+type Facts struct {
+	// Parent is the newest epoch that it knows of, and OnParent says that it is there.
+	Parent   epoch.ID
+	OnParent bool
+	// Away says that it has been cut off or behind, and not current since. Back adds that it now hears a majority, or of a newer epoch.
+	Away, Back bool
+	// Storm says that many of its neighbours are on earlier epochs.
+	Storm bool
+	// Imminent says that a successor has been proposed, and the vote on it is alive.
+	Imminent bool
+}
+
+// Node is the rest of the replica. A method with a context, and every method of [Slices], is called off the loop.
+type Node interface {
+	// Backlog returns the node's own writers where the parent's cut leaves them, and where the swarm had them when it went away.
+	// Changes counts what lies beyond the latter. It is not known until the node has the parent's manifest.
+	Backlog() (cut, shared []clock.Dot, changes int, known bool)
+	Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, error)
+	Seal(ctx context.Context, after []clock.Dot, shards bundle.Shards) (bundle.Bundle, error)
+
+	// Folders lists, by name, the depots that can be dialled and seem to be on the parent. It is empty if the next fold cannot be shared out.
+	Folders() []direct.Depot
+	// Manifest is that of the node's epoch, and Clock a copy of what it holds.
+	Manifest() *snapshot.Manifest
+	Clock() clock.Vector
+	// Plan spells out a value of the vote, if the node has heard of it.
+	Plan(paxos.ValueID) (epoch.Plan, bool)
+	StartJoin(parent epoch.ID, plan epoch.Plan, shards bundle.Shards) (Join, error)
+
+	Slices() Slices
+	OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys) (Shard, error)
+}
+
+// Slices is where a folder keeps what it is handed.
+type Slices interface {
+	Keep(slices ...string) error
+	Has(keys bundle.Keys, upto clock.Vector) bool
+	Lend(keys bundle.Keys, bundles []clock.Vector) []string
+}
+
+// Shard is one shard's fold. The empty question has it folded. It serves its part of the candidate until it is closed.
+type Shard interface {
+	Answer(ctx context.Context, question []byte) ([]byte, error)
+	// Safe reports that what the fold dropped is on enough disks. It is called on the loop until then, and no answer is given before.
+	Safe() bool
+	Close()
+}
+
+// Join makes a manifest out of the shards' answers.
+type Join interface {
+	// Step returns the next questions, or else the manifest.
+	Step(ctx context.Context) ([]snapshot.Question, *snapshot.Manifest, error)
+	Take(q snapshot.Question, answer []byte)
+	Close()
+}
+
+// Stats counts what this node has done since it started.
+type Stats struct {
+	Calls, Bundles, Shards int // that it made, handed in and folded
+	// FellBack counts the times that it held its runs for a homecoming that was due, and then sent them after all.
+	FellBack int
+	// Disagreements counts the folders whose answer, to this node, differed from that of two others.
+	Disagreements int
+}
+
+// Homecoming is one node's part.
+type Homecoming struct {
+	host   host.Host
+	cfg    Config
+	node   Node
+	facts  Facts
+	stats  Stats
+	uplink *uplink.Uplink
+	// Links is where the caller sends the events of this topic's bulk links.
+	Links *direct.Direct
+
+	author     uint64 // of this start's notices
+	neighbours []*neighbour
+	board      *board
+
+	returner returner
+	folder   folder
+	leader   leader
+	// open is the shards and joins that have yet to be closed.
+	open []*resource
+}
+
+// New returns a Homecoming that knows of no epoch.
+func New(h host.Host, cfg Config, node Node, u *uplink.Uplink) *Homecoming {
+	cfg.LeastRows, cfg.ShardRows = cmp.Or(cfg.LeastRows, DefaultLeastRows), cmp.Or(cfg.ShardRows, shardRows)
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	hc := &Homecoming{host: h, cfg: cfg, node: node, uplink: u, board: newBoard()}
+	hc.Links = direct.New(h, host.TopicHomecoming, cfg.Name, u, hc.serve)
+	return hc
+}
+
+// Observe takes the present facts. A new parent ends all that was under way for the old.
+func (h *Homecoming) Observe(f Facts) {
+	moved := f.Parent != h.facts.Parent
+	h.facts = f
+	if !moved {
+		return
+	}
+	h.returner.start(h.board.latest())
+	h.board = newBoard()
+	for _, n := range h.neighbours {
+		n.unsent = nil
+	}
+	h.leader.gathering, h.leader.join = nil, nil
+	h.folder.dropAll()
+	h.Links.HangUp()
+}
+
+// Tick does whatever is due. It must come before the tick of package compact, so that a draft's notice travels ahead of its value.
+func (h *Homecoming) Tick() {
+	now := h.host.Now()
+	h.tendReturn(now)
+	h.tendLead(now)
+	h.tendFolds(now)
+	h.closeUnused()
+	h.Links.Tick()
+	h.spread(now)
+}
+
+// Expected reports that a peer's new bulk link may be for a homecoming.
+func (h *Homecoming) Expected() bool {
+	return len(h.board.notices) > 0 && h.host.Now().Sub(h.board.heardAt) < offerLife
+}
+
+// Shares reports whether a value is being folded in shards, so that no node need fold all of it.
+func (h *Homecoming) Shares(value paxos.ValueID) bool {
+	c := h.board.living(h.host.Now())
+	return c != nil && c.draft != nil && c.draft.value == value
+}
+
+// Stats returns the counts so far.
+func (h *Homecoming) Stats() Stats { return h.stats }
+
+// resource is a shard or a join. It outlasts its homecoming, since the node's own fetch may have yet to take its ranges.
+type resource struct {
+	close  func()
+	parent epoch.ID
+	value  paxos.ValueID
+	busy   bool // a job is using it
+}
+
+func (h *Homecoming) track(value paxos.ValueID, closeIt func()) *resource {
+	r := &resource{close: closeIt, parent: h.facts.Parent, value: value}
+	h.open = append(h.open, r)
+	return r
+}
+
+func (h *Homecoming) closeUnused() {
+	kept := h.open[:0]
+	for _, r := range h.open {
+		needed := h.Shares(r.value) || h.facts.Imminent
+		if r.parent != h.facts.Parent {
+			needed = !h.facts.OnParent
+		}
+		if r.busy || needed {
+			kept = append(kept, r)
+		} else {
+			r.close()
+		}
+	}
+	h.open = kept
+}
+
+// Close lets go of the disk. The loop and its jobs must have ended.
+func (h *Homecoming) Close() {
+	for _, r := range h.open {
+		r.close()
+	}
+	h.open = nil
+}

@@ -1,0 +1,188 @@
+package homecoming
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/protocol/direct"
+	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
+	"github.com/tidewater-freight/tideline/internal/storage/bundle"
+)
+
+const frameVersion = 1
+
+type kind uint8
+
+const (
+	kindOffer kind = iota + 1
+	kindCall
+	kindHanded
+	kindDraft
+	kindPulse
+)
+
+// notice is one thing that a node tells the swarm. It replaces the author's earlier one of its kind.
+type notice struct {
+	slot
+	serial  uint64
+	body    string
+	content content
+	heardAt time.Time
+}
+
+type slot struct {
+	kind   kind
+	author uint64
+}
+
+type content interface {
+	kind() kind
+	append(b []byte) []byte
+}
+
+// offer is a returner's backlog. One of no rows withdraws it.
+type offer struct {
+	depot string
+	bundle.Offer
+}
+
+// callID orders the calls for one parent: the higher attempt wins, and then the higher leader.
+type callID struct{ attempt, leader uint64 }
+
+func (a callID) less(b callID) bool {
+	return a.attempt < b.attempt || a.attempt == b.attempt && a.leader < b.leader
+}
+
+// call names the shards, and who folds them.
+type call struct {
+	id      callID
+	shards  bundle.Shards
+	folders []direct.Depot // see [call.foldersOf]
+}
+
+// handed says that enough folders of every shard have a returner's bundle. With no clock, it says only that more of them do.
+type handed struct {
+	call callID
+	upto clock.Vector
+}
+
+// draft names the value that the folders are to fold, and the bundles in it.
+type draft struct {
+	call    callID
+	value   paxos.ValueID
+	bundles []clock.Vector
+}
+
+// pulse says that a call's leader is alive, or that it has given up.
+type pulse struct {
+	call   callID
+	failed bool
+	joined epoch.ID // the candidate, once there is one
+}
+
+func (*offer) kind() kind  { return kindOffer }
+func (*call) kind() kind   { return kindCall }
+func (*handed) kind() kind { return kindHanded }
+func (*draft) kind() kind  { return kindDraft }
+func (*pulse) kind() kind  { return kindPulse }
+
+func (a callID) append(b []byte) []byte {
+	return wire.AppendUint64(wire.AppendUvarint(b, a.attempt), a.leader)
+}
+
+func (o *offer) append(b []byte) []byte {
+	return wire.AppendStrings(wire.AppendUvarint(wire.AppendString(b, o.depot), uint64(o.Rows)), o.Keys)
+}
+
+func (c *call) append(b []byte) []byte {
+	return appendDepots(wire.AppendStrings(c.id.append(b), c.shards), c.folders)
+}
+
+func appendDepots(b []byte, depots []direct.Depot) []byte {
+	b = wire.AppendUvarint(b, uint64(len(depots)))
+	for _, d := range depots {
+		b = wire.AppendString(wire.AppendString(b, d.Name), d.Addr)
+	}
+	return b
+}
+
+func readDepots(r *wire.Reader, most int) (depots []direct.Depot) {
+	for range r.Count(2) {
+		depots = append(depots, direct.Depot{Name: r.Text(), Addr: r.Text()})
+	}
+	if len(depots) > most {
+		r.Fail()
+	}
+	return depots
+}
+
+func (n *handed) append(b []byte) []byte { return n.upto.Append(n.call.append(b)) }
+
+func (d *draft) append(b []byte) []byte {
+	b = wire.AppendUvarint(append(d.call.append(b), d.value[:]...), uint64(len(d.bundles)))
+	for _, upto := range d.bundles {
+		b = upto.Append(b)
+	}
+	return b
+}
+
+func (p *pulse) append(b []byte) []byte {
+	return p.joined.Append(wire.AppendBool(p.call.append(b), p.failed))
+}
+
+func readCallID(r *wire.Reader) callID { return callID{r.Uvarint(), r.Uint64()} }
+
+func readCall(r *wire.Reader) *call {
+	c := &call{readCallID(r), r.Texts(), readDepots(r, maxShards*foldersPerShard)}
+	if len(c.folders) < corroboration || len(c.shards) >= maxShards || !slices.IsSorted(c.shards) {
+		r.Fail()
+	}
+	return c
+}
+
+func readContent(k kind, body string) (c content, err error) {
+	r := wire.NewReader(body)
+	switch k {
+	case kindOffer:
+		c = &offer{r.Text(), bundle.Offer{Rows: int(min(r.Uvarint(), math.MaxInt32)), Keys: r.Texts()}}
+	case kindCall:
+		c = readCall(r)
+	case kindHanded:
+		c = &handed{readCallID(r), clock.ReadVector(r)}
+	case kindDraft:
+		d := &draft{call: readCallID(r), value: paxos.ReadValueID(r)}
+		for range r.Count(1) {
+			d.bundles = append(d.bundles, clock.ReadVector(r))
+		}
+		c = d
+	case kindPulse:
+		c = &pulse{readCallID(r), r.Bool(), epoch.ReadID(r)}
+	default:
+		r.Fail()
+	}
+	return c, r.Done()
+}
+
+func startFrame(parent epoch.ID) []byte { return parent.Append([]byte{frameVersion}) }
+
+func (n *notice) append(b []byte) []byte {
+	return wire.AppendString(wire.AppendUvarint(wire.AppendUint64(append(b, byte(n.kind)), n.author), n.serial), n.body)
+}
+
+// readFrame leaves the notices' bodies unread, since most have come before by another route.
+func readFrame(body []byte) (parent epoch.ID, notices []*notice, err error) {
+	r := wire.NewReader(string(body))
+	if version := r.Byte(); version != frameVersion {
+		return parent, nil, fmt.Errorf("%w: version %d (this build reads %d)", wire.ErrMalformed, version, frameVersion)
+	}
+	parent = epoch.ReadID(r)
+	for r.Len() > 0 && r.Err() == nil {
+		notices = append(notices, &notice{slot: slot{kind(r.Byte()), r.Uint64()}, serial: r.Uvarint(), body: r.Text()})
+	}
+	return parent, notices, r.Done()
+}

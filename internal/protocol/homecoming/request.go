@@ -1,0 +1,103 @@
+package homecoming
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/protocol/direct"
+	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
+	"github.com/tidewater-freight/tideline/internal/storage/bundle"
+)
+
+// A request's first byte. The parent follows it.
+const (
+	askKeep     = iota + 1 // a returner's slice
+	askLend                // slices that another folder lacks
+	askQuestion            // the leader's, about a shard
+)
+
+// An answer's first byte. A refusal goes on to say why.
+const (
+	answered = iota + 1
+	refused
+)
+
+var (
+	errOtherEpoch = errors.New("it is not on that epoch")
+	errOver       = errors.New("that homecoming is over")
+)
+
+// reply ends one request.
+type reply func(answer []byte, err error)
+
+func (h *Homecoming) keepRequest(slice string, passTo []direct.Depot) []byte {
+	return append(appendDepots(h.facts.Parent.Append([]byte{askKeep}), passTo), slice...)
+}
+
+func (h *Homecoming) lendRequest(keys bundle.Keys, bundles []clock.Vector) []byte {
+	b := wire.AppendString(wire.AppendString(h.facts.Parent.Append([]byte{askLend}), keys.From), keys.To)
+	b = wire.AppendUvarint(b, uint64(len(bundles)))
+	for _, upto := range bundles {
+		b = upto.Append(b)
+	}
+	return b
+}
+
+func (h *Homecoming) questionRequest(value paxos.ValueID, shard int, question []byte) []byte {
+	return append(wire.AppendUvarint(append(h.facts.Parent.Append([]byte{askQuestion}), value[:]...), uint64(shard)), question...)
+}
+
+func (h *Homecoming) ask(to direct.Depot, request []byte, done func(answer string, err error)) {
+	h.Links.Ask(to, request, func(answer string, err error) {
+		switch {
+		case err != nil:
+			done("", err)
+		case answer == "" || answer[0] != answered:
+			done("", fmt.Errorf("refused: %q", answer[min(1, len(answer)):]))
+		default:
+			done(answer[1:], nil)
+		}
+	})
+}
+
+// serve is the node's [direct.Server].
+func (h *Homecoming) serve(request string, send func([]byte)) {
+	done := func(answer []byte, err error) {
+		if err != nil {
+			send(append([]byte{refused}, err.Error()...))
+		} else {
+			send(append([]byte{answered}, answer...))
+		}
+	}
+	r := wire.NewReader(request)
+	what, parent := r.Byte(), epoch.ReadID(r)
+	var act func()
+	switch what {
+	case askKeep:
+		passTo, slice := readDepots(r, foldersPerShard-1), r.Fixed(r.Len())
+		act = func() { h.keepAndPassOn(slice, passTo, done) }
+	case askLend:
+		keys := bundle.Keys{From: r.Text(), To: r.Text()}
+		var bundles []clock.Vector
+		for range r.Count(1) {
+			bundles = append(bundles, clock.ReadVector(r))
+		}
+		act = func() { h.lend(keys, bundles, done) }
+	case askQuestion:
+		value, shard, body := paxos.ReadValueID(r), int(min(r.Uvarint(), maxShards)), r.Fixed(r.Len())
+		act = func() { h.question(value, shard, body, done) }
+	default:
+		r.Fail()
+	}
+	switch {
+	case r.Done() != nil:
+		done(nil, r.Done())
+	case parent != h.facts.Parent || !h.facts.OnParent:
+		done(nil, errOtherEpoch)
+	default:
+		act()
+	}
+}

@@ -1,0 +1,203 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/protocol/direct"
+	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
+	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
+	"github.com/tidewater-freight/tideline/internal/storage/bundle"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+)
+
+// stayersFirst is how long a returning depot leaves the lead of a homecoming to those that stayed, whose cut has more in it.
+const stayersFirst = 3 * time.Second
+
+// absence is what the node knows of its own time away.
+type absence struct {
+	// settled says that it has been current since it started, or was last offline.
+	settled bool
+	// shared is where its own writers were when it was last current. It is nil while it is.
+	shared clock.Vector
+	// guessed says that it has never been current, and that shared is where they were when it started.
+	guessed bool
+	// sighted is the last manifest that it has begun to fetch.
+	sighted   *snapshot.Manifest
+	sightedID epoch.ID
+	// parent is an epoch that it has fetched, and has put off swapping to. Later fetches build on it.
+	parent *snapshot.Snapshot
+	// pursued is the last candidate that it began to fetch from an earlier epoch.
+	pursued epoch.ID
+	// unwantedAt is when a homecoming last had no need of a ballot.
+	unwantedAt time.Time
+}
+
+func (r *Replica) newHomecoming() *homecoming.Homecoming {
+	cfg := homecoming.Config{Options: r.cfg.Homecoming, Name: r.cfg.Store.Name, Cores: r.cfg.Cores, Log: r.log}
+	r.absence = absence{guessed: true, shared: r.ownClock(), unwantedAt: r.host.Now()}
+	return homecoming.New(r.host, cfg, comingHome{r}, r.transfer.Uplink)
+}
+
+func (r *Replica) ownClock() clock.Vector {
+	own := clock.Vector{}
+	for _, w := range r.store.OwnWriters() {
+		own.Raise(clock.Dot{Writer: w, Seq: r.store.Seq(w)})
+	}
+	return own
+}
+
+func (r *Replica) tendHomecoming() {
+	a, now := &r.absence, r.host.Now()
+	switch {
+	case r.state == api.StateCurrent:
+		a.settled, a.shared, a.guessed = true, nil, false
+	case a.shared == nil:
+		a.shared = r.ownClock()
+	case a.guessed && r.newest() != r.epoch:
+		clear(a.shared)
+	}
+	a.settled = a.settled && r.state != api.StateOffline
+	r.observeHomecoming()
+	r.homecoming.Tick()
+	switch {
+	case !r.homecoming.WantsBallot() || !r.catchup.InMajority() || !r.catchup.Stage().CaughtUp():
+		a.unwantedAt = now
+	case r.homecoming.HoldsBack():
+		r.compact.Convene(now.Sub(a.unwantedAt) - stayersFirst)
+	default:
+		r.compact.Convene(now.Sub(a.unwantedAt))
+	}
+}
+
+func (r *Replica) observeHomecoming() {
+	parent, away := r.newest(), !r.absence.settled
+	r.homecoming.Observe(homecoming.Facts{
+		Parent: parent, OnParent: parent == r.epoch && r.manifest != nil, Away: away, Back: away && (parent != r.epoch || r.catchup.InMajority()),
+		Storm: r.epochs.storm, Imminent: r.compact.Imminent(),
+	})
+}
+
+func (a *absence) keepParent(snap *snapshot.Snapshot) {
+	if a.parent != nil {
+		a.parent.Close()
+	}
+	a.parent = snap
+}
+
+// skipsParent has a returner go straight to a homecoming's candidate, and reports whether the parent must wait.
+// A fetch of the parent that is half done is finished first, since that makes the next one smaller.
+func (r *Replica) skipsParent() bool {
+	if !r.homecoming.Lingers() {
+		return false
+	}
+	id, p := r.homecoming.Candidate(), r.rejoin.Progress()
+	if id == (epoch.ID{}) || r.epochs.fetching && 2*p.RangesDone > p.RangesTotal {
+		return r.holds(r.newest())
+	}
+	if id != r.absence.pursued {
+		r.log.Info("fetching a homecoming's candidate", "epoch", id, "have", r.epoch)
+		r.absence.pursued, r.epochs.fetching = id, false
+		candidates{r, r.members}.Fetch(id, func(error) {}) // if it is committed, it is fetched again
+	}
+	return true
+}
+
+func (r *Replica) receiveHomecoming(link host.Link, body []byte) error {
+	r.observeHomecoming() // word of its epoch may have come just before it
+	if r.links[link].Class == host.Bulk {
+		return r.homecoming.Links.Receive(link, body)
+	}
+	return r.homecoming.Receive(link, body)
+}
+
+// bulkLinkUp finds a link its protocol. During a homecoming, only its first frame tells what a peer has dialled it for.
+func (r *Replica) bulkLinkUp(link host.Link, peer host.Peer) {
+	switch links := r.homecoming.Links; {
+	case links.Owns(link):
+		links.LinkUp(link, peer)
+	case peer.Dialled || !r.homecoming.Expected() || !links.Welcome(link):
+		r.rejoin.LinkUp(link, peer)
+	}
+}
+
+// receiveRejoin first hands over the link, if it was being kept for a homecoming.
+func (r *Replica) receiveRejoin(link host.Link, body []byte) error {
+	if r.homecoming.Links.Release(link) {
+		if r.rejoin.LinkUp(link, r.links[link]); !r.rejoin.IsGuest(link) {
+			return nil
+		}
+	}
+	return r.rejoin.Receive(link, body)
+}
+
+// comingHome is the replica as package homecoming sees it.
+type comingHome struct{ *Replica }
+
+func (r comingHome) Backlog() (cut, shared []clock.Dot, changes int, known bool) {
+	parent, id := r.manifest, r.epoch
+	if id != r.newest() {
+		parent, id = r.absence.sighted, r.absence.sightedID
+	}
+	if parent == nil || id != r.newest() || parent.Format == epoch.Format8 || !r.catchup.Stage().CaughtUp() || r.mayHoldAHole() {
+		return nil, nil, 0, false
+	}
+	own := handing(r).Own()
+	for _, last := range own {
+		at := clock.Dot{Writer: last.Writer, Seq: parent.Cut[last.Writer]}
+		if at.Seq < last.Seq {
+			cut = append(cut, at)
+		}
+		if at.Seq = max(at.Seq, r.absence.shared[at.Writer]); at.Seq < last.Seq {
+			shared, changes = append(shared, at), changes+int(last.Seq-at.Seq)
+		}
+	}
+	return cut, shared, changes, own != nil
+}
+
+func (r comingHome) Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, error) {
+	return r.store.Weigh(ctx, after)
+}
+
+// Seal keeps sifts out, since they may take only what has never left the node.
+func (r comingHome) Seal(ctx context.Context, after []clock.Dot, shards bundle.Shards) (bundle.Bundle, error) {
+	r.sync.sifting.mu.Lock()
+	defer r.sync.sifting.mu.Unlock()
+	sealed, err := r.store.Seal(ctx, after, shards)
+	if w := r.store.Writer(); err == nil {
+		r.store.NoteSent(clock.Dot{Writer: w, Seq: sealed.Upto[w]})
+	}
+	return sealed, err
+}
+
+// Folders goes by gossip, which in a large swarm may be from before the last swap.
+func (r comingHome) Folders() (folders []direct.Depot) {
+	if r.manifest == nil || r.manifest.Format == epoch.Format8 || r.mayHoldAHole() {
+		return nil
+	}
+	for _, p := range r.mesh.Presence() {
+		onParent := p.EpochNumber == r.epoch.Number || p.EpochNumber+1 == r.epoch.Number && p.State == api.StateCurrent
+		if onParent && p.InTouch && p.Reachable && p.Version > 9 && p.State != api.StateJoining {
+			folders = append(folders, direct.Depot{Name: p.Name, Addr: p.Addr})
+		}
+	}
+	return folders
+}
+
+func (r comingHome) Manifest() *snapshot.Manifest { return r.manifest }
+func (r comingHome) Clock() clock.Vector          { return r.store.Clock() }
+func (r comingHome) Slices() homecoming.Slices    { return r.store.Slices() }
+
+func (r comingHome) Plan(value paxos.ValueID) (epoch.Plan, bool) { return r.compact.Plan(value) }
+
+func (r comingHome) StartJoin(parent epoch.ID, plan epoch.Plan, shards bundle.Shards) (homecoming.Join, error) {
+	return r.store.StartJoin(parent, plan, shards)
+}
+
+func (r comingHome) OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys) (homecoming.Shard, error) {
+	return r.openShard(parent, plan, keys)
+}

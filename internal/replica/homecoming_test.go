@@ -1,0 +1,226 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
+	"github.com/tidewater-freight/tideline/lab/simnet"
+)
+
+const sharedCounters = 1500
+
+// comeback is a swarm of which some depots have been away. Every depot has added one to each of the same counters.
+type comeback struct {
+	t                       *testing.T
+	world                   *simnet.Swarm[*depot]
+	all, stayers, returners []*depot
+}
+
+func newComeback(t *testing.T, stayers, returners int, prepare func(i int, d *depot)) *comeback {
+	t.Parallel()
+	var names []string
+	for i := range stayers + returners {
+		names = append(names, fmt.Sprint("d", i))
+	}
+	all := newlyFounded(t, names...)
+	for i, d := range all {
+		d.tailBytes = 4096 // so that backlogs this short go as runs
+		if d.homecomings = (homecoming.Options{On: true, LeastRows: 3 * sharedCounters, ShardRows: sharedCounters}); prepare != nil {
+			prepare(i, d)
+		}
+		d.start()
+	}
+	awaitCurrent(all...)
+	all[0].compactNow()
+	awaitCurrent(all...)
+	return &comeback{t, all[0].world, all, all[:stayers], all[stayers:]}
+}
+
+// part takes the returners away, each alone or all together. The stayers compact if they can.
+func (c *comeback) part(together bool) *comeback {
+	c.world.Split(c.stayers, c.returners)
+	for _, d := range c.returners {
+		if !together {
+			c.world.Isolate(d.node)
+		}
+	}
+	c.world.Run(15 * time.Second)
+	if len(c.stayers) > len(c.returners) {
+		c.stayers[0].increment("before the parent")
+		c.stayers[0].compactNow()
+	}
+	for i := range sharedCounters {
+		for _, d := range c.all {
+			d.increment(fmt.Sprint("k", i))
+		}
+		c.world.Run(5 * time.Millisecond)
+	}
+	c.world.Run(10 * time.Second)
+	return c
+}
+
+func (c *comeback) total() (sum homecoming.Stats) {
+	for _, d := range c.all {
+		s := d.homecoming.Stats()
+		sum.Calls, sum.Bundles, sum.Shards, sum.FellBack = sum.Calls+s.Calls, sum.Bundles+s.Bundles, sum.Shards+s.Shards, sum.FellBack+s.FellBack
+	}
+	return sum
+}
+
+// healUntil stops at a step of the homecoming.
+func (c *comeback) healUntil(reached func(homecoming.Stats) bool) {
+	c.t.Helper()
+	c.world.Heal()
+	c.all[0].await("the homecoming gets so far", func() bool { return reached(c.total()) })
+}
+
+func (c *comeback) leader() *depot {
+	return c.all[slices.IndexFunc(c.all, func(d *depot) bool { return d.homecoming.Stats().Calls > 0 })]
+}
+
+func (c *comeback) without(not ...*depot) []*depot {
+	return slices.DeleteFunc(slices.Clone(c.all), func(d *depot) bool { return slices.Contains(not, d) })
+}
+
+// converge fails unless some depots agree within a minute, and show so many increments of every counter.
+func (c *comeback) converge(among []*depot, increments int) {
+	c.t.Helper()
+	awaitCurrent(among...)
+	for _, d := range among {
+		for i := range sharedCounters {
+			if doc, _ := d.get(fmt.Sprint("k", i)); doc != fmt.Sprintf(`{"n":%d}`, increments) {
+				c.t.Fatalf("%s shows k%d as %s, and not as %d", d.node.Name, i, doc, increments)
+			}
+		}
+	}
+}
+
+// wantBundled fails unless the returners' changes are all in an epoch, and none of them had to send runs.
+func (c *comeback) wantBundled() {
+	c.t.Helper()
+	for _, d := range c.returners {
+		if s := d.homecoming.Stats(); d.manifest.Cut[d.store.Writer()] < sharedCounters || s.Bundles == 0 || s.FellBack > 0 {
+			c.t.Errorf("the epoch has %d changes of %s, which counts %+v", d.manifest.Cut[d.store.Writer()], d.node.Name, s)
+		}
+	}
+}
+
+func TestAHomecomingSparesEveryDepotTheBacklogs(t *testing.T) {
+	behindNAT := func(i int, d *depot) { d.node.DialOnly = i >= 3 }
+	for name, build := range map[string]func(*testing.T) *comeback{
+		"each alone":    func(t *testing.T) *comeback { return newComeback(t, 7, 3, nil).part(false) },
+		"a region":      func(t *testing.T) *comeback { return newComeback(t, 7, 3, nil).part(true) },
+		"an even split": func(t *testing.T) *comeback { return newComeback(t, 4, 4, nil).part(true) },
+		"behind NAT":    func(t *testing.T) *comeback { return newComeback(t, 7, 3, behindNAT).part(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := build(t)
+			before := c.stayers[0].Stats()
+			c.world.Heal()
+			c.converge(c.all, len(c.all))
+			c.wantBundled()
+			if after := c.stayers[0].Stats(); after.Applied-before.Applied >= sharedCounters || after.Folds > before.Folds || c.total().Calls != 1 {
+				t.Errorf("a stayer took in %d changes and folded %d times, after %+v", after.Applied-before.Applied, after.Folds-before.Folds, c.total())
+			}
+		})
+	}
+}
+
+func TestASmallReturnCallsNoHomecoming(t *testing.T) {
+	c := newComeback(t, 7, 1, nil).part(false)
+	parent := c.stayers[0].epoch
+	c.world.Heal()
+	c.converge(c.all, len(c.all))
+	if c.total() != (homecoming.Stats{}) || c.stayers[0].epoch != parent {
+		t.Errorf("the swarm is on epoch %s, after %+v", c.stayers[0].epoch, c.total())
+	}
+}
+
+func TestAReturnerNeverNeedsTheParent(t *testing.T) {
+	c := newComeback(t, 7, 3, nil).part(false)
+	slow := c.returners[0]
+	slow.busyFor = 5 * time.Second
+	away, swaps := slow.epoch, slow.Stats().Swaps
+	c.healUntil(func(s homecoming.Stats) bool { return s.Bundles == 3 })
+	if slow.epoch != away {
+		t.Error("it has swapped already")
+	}
+	slow.await("it turns to the candidate", func() bool { return slow.absence.pursued.Number > 0 })
+	slow.busyFor = 0
+	c.converge(c.all, len(c.all))
+	if c.wantBundled(); slow.Stats().Swaps != swaps+1 || slow.epoch.Number != away.Number+2 {
+		t.Errorf("it went from %s to %s in %d swaps", away, slow.epoch, slow.Stats().Swaps-swaps)
+	}
+}
+
+var homecomingSteps = map[string]func(homecoming.Stats) bool{
+	"called":    func(s homecoming.Stats) bool { return s.Calls > 0 },
+	"handed in": func(s homecoming.Stats) bool { return s.Bundles == 3 },
+	"folding":   func(s homecoming.Stats) bool { return s.Shards > 0 },
+}
+
+func TestAHomecomingOutlivesItsLeaderOrAFolder(t *testing.T) {
+	for step, reached := range homecomingSteps {
+		for _, who := range []string{"leader", "folder"} {
+			t.Run(step+"/"+who, func(t *testing.T) {
+				c := newComeback(t, 9, 3, nil).part(false)
+				c.healUntil(reached)
+				victim := c.leader()
+				if who == "folder" {
+					victim = c.without(victim)[0]
+				}
+				victim.node.Crash()
+				c.converge(c.without(victim), len(c.all))
+				c.wantBundled()
+			})
+		}
+	}
+}
+
+func TestAReturnerThatDiesInAHomecomingLosesNothing(t *testing.T) {
+	for step, missing := range map[string]int{"called": 1, "folding": 0} {
+		t.Run(step, func(t *testing.T) {
+			c := newComeback(t, 7, 3, nil).part(false)
+			c.healUntil(homecomingSteps[step])
+			victim := c.returners[0]
+			victim.node.Crash()
+			c.converge(c.without(victim), len(c.all)-missing)
+			victim.restartOn(victim.disk)
+			c.converge(c.all, len(c.all))
+		})
+	}
+}
+
+func TestRunsFollowAHomecomingThatNobodyCanFold(t *testing.T) {
+	for _, step := range []string{"called", "handed in"} {
+		t.Run(step, func(t *testing.T) {
+			c := newComeback(t, 7, 3, nil).part(false)
+			c.healUntil(homecomingSteps[step])
+			for _, d := range c.stayers {
+				d.disk.SetCapacity(d.disk.Used())
+			}
+			c.healUntil(func(s homecoming.Stats) bool { return s.FellBack == 3 })
+			for _, d := range c.stayers {
+				d.disk.SetCapacity(0)
+			}
+			c.converge(c.all, len(c.all))
+		})
+	}
+}
+
+func TestASecondWaveHasAHomecomingOfItsOwn(t *testing.T) {
+	c := newComeback(t, 8, 6, nil).part(false)
+	c.world.Heal()
+	for _, d := range c.returners[3:] {
+		c.world.Isolate(d.node)
+	}
+	c.all[0].await("the first wave is being folded", func() bool { return c.total().Shards > 0 })
+	c.world.Heal()
+	c.converge(c.all, len(c.all))
+	if c.wantBundled(); c.total().Calls != 2 {
+		t.Errorf("%+v", c.total())
+	}
+}
