@@ -201,3 +201,26 @@ func TestACounterAndWhatEndsItStaySmallWithManyWriters(t *testing.T) {
 		}
 	}
 }
+
+func TestATotalThatDamageTookDoesNotPassForPartOfAShortSum(t *testing.T) {
+	s := newSwarm(t, 0, 4)
+	hub, damaged, away, other := s.replicas[0], s.replicas[1], s.replicas[2], s.replicas[3]
+	_, _ = s.write(hub, Put, `{"n":0}`, false)
+	s.heal()
+	lost, _ := s.write(damaged, Increment, `{"n":1}`, false)
+	s.sync(damaged, away)
+	set, _ := s.write(away, Patch, `{"n":1000}`, false)
+
+	_, _ = s.write(other, Increment, `{"n":20}`, false)
+	s.closeTotals(other)
+	s.sync(other, hub)
+	delete(s.changes, lost.Dot)
+	hub.receive(lost.Dot, nil)
+	s.newest.closes[damaged.writer] = Frozen
+	s.compact(hub)
+
+	hub.receive(set.Dot, s.changes[set.Dot])
+	if got := describe(hub.state()); got != `{"n":1020}` {
+		t.Error(got)
+	}
+}

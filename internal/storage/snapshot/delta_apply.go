@@ -145,17 +145,24 @@ func (dec *recordDecoder) field(field *crdt.Entry, start, end int) bool {
 		d.entries = append(d.entries, crdt.Entry{Incarnation: field.Incarnation, Path: field.Path})
 		e, a := &d.entries[len(d.entries)-1], age{field: stamp}
 		setHead(e, head)
-		if head&entryTagged != 0 {
+		code := dec.in.Cols[recordAges].Uvarint()
+		isTotal := code%valueCodes == valueShort && dec.dots.writers.sendsAsTotal(head)
+		if head&entryTagged != 0 && !isTotal {
 			e.Tag = extras.Uvarint()
 		}
 		if head&entryMarked != 0 {
 			e.CausalContext = clock.ReadDots(extras)
 		}
-		if code := dec.in.Cols[recordAges].Uvarint(); code != valueHeld {
-			a.value = stamp - code/valueCodes
+		switch a.value = stamp - code/valueCodes; {
+		case isTotal:
+			start := len(dec.made)
+			dec.made = column.AppendBinary(dec.made, dec.in.Cols[recordTotals:], &dec.bits)
+			e.Value = column.StringOf(dec.made[start:])
+			e.Tag = dec.dots.writers.guessTag(head, dec.change(e, a.value), 0) + uint64(dec.in.Cols[recordTags].Varint())
+		case code != valueHeld:
 			e.Value = dec.value(code % valueCodes)
 			dec.change(e, a.value)
-		} else {
+		default:
 			e.Writer = clock.WriterID(extras.Uint64())
 			i, found := dec.old.findSlot(start, end, e)
 			if !found {
@@ -188,10 +195,11 @@ func (dec *recordDecoder) value(code uint64) string {
 	return dec.in.Cols[recordExtras].Text()
 }
 
-func (dec *recordDecoder) change(e *crdt.Entry, stamp uint64) {
+func (dec *recordDecoder) change(e *crdt.Entry, stamp uint64) column.Change {
 	change := dec.dots.Get(&dec.in.Cols[recordWriters], dec.in.Cols[recordDots:], &dec.bits, stamp)
 	e.Seq, e.Time = change.Seq, change.Time
 	if change.Writer > 0 {
 		e.Writer = dec.primer.Writers[change.Writer-1]
 	}
+	return change
 }

@@ -198,8 +198,8 @@ func (enc *cellEncoder) cell(c cell, group int, previous uint64) bool {
 		}
 		change := column.Change{Writer: uint32(writer), Seq: clock.Seq(r.Uvarint()), Time: int64(r.Uvarint())}
 		enc.dots.Put(&cols[groupWriters], enc.cols[cellDots:], &enc.bits, change, stamp)
-		if head&entryTagged != 0 { // mostly an epoch's number
-			enc.cols[cellTags].Varint(int64(r.Uvarint() - stamp))
+		if head&entryTagged != 0 {
+			enc.cols[cellTags].Varint(int64(r.Uvarint() - enc.dots.writers.guessTag(head, change, stamp)))
 		}
 		if head&entryMarked != 0 {
 			extras := &enc.cols[cellExtras]
@@ -321,7 +321,7 @@ func (dec *cellDecoder) entry(b []byte, head byte, group int, cols []wire.Reader
 	change := dec.dots.Get(&cols[groupWriters], dec.in.Cols[cellDots:], &dec.bits, stamp)
 	b = appendChange(append(b, head), change.Writer, change.Seq, change.Time)
 	if head&entryTagged != 0 {
-		b = wire.AppendUvarint(b, stamp+uint64(dec.in.Cols[cellTags].Varint()))
+		b = wire.AppendUvarint(b, dec.dots.writers.guessTag(head, change, stamp)+uint64(dec.in.Cols[cellTags].Varint()))
 	}
 	if head&entryMarked != 0 {
 		b = clock.AppendDots(b, clock.ReadDots(&dec.in.Cols[cellExtras]))

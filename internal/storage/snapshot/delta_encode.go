@@ -25,8 +25,11 @@ const (
 	recordAges
 	recordWriters
 	recordDots
-	recordValues  = recordDots + column.DotColumns
-	recordColumns = recordValues + column.ValueColumns
+	recordValues = recordDots + column.DotColumns
+	// Format 8 has none of the rest, and sends all that among the extras.
+	recordTags    = recordValues + column.ValueColumns
+	recordTotals  = recordTags + 1
+	recordColumns = recordTotals + column.ValueColumns
 )
 
 func recordMethod(col int) column.Method {
@@ -35,7 +38,7 @@ func recordMethod(col int) column.Method {
 		return column.Plain
 	case recordProse:
 		return column.Text
-	case recordNames, recordExtras, recordValues + column.SpeltColumn:
+	case recordNames, recordExtras, recordValues + column.SpeltColumn, recordTotals + column.SpeltColumn:
 		return column.Dense
 	}
 	return column.Entropy
@@ -60,7 +63,7 @@ const (
 const (
 	valueHeld  = iota // the receiver has the entry, but for its causal context
 	valueProse        // its value is in recordProse
-	valueShort        // in recordValues
+	valueShort        // in recordValues; or if it is a running total, in recordTotals, with its tag in recordTags
 	valueOther        // in recordExtras
 	valueCodes        // this times the field's stamp less the value's is added
 )
@@ -211,6 +214,13 @@ func (enc *recordEncoder) entry(d *document, i int, last bool) error {
 	e, a, extras := &d.entries[i], d.ages[i], &enc.cols[recordExtras]
 	head := headOf(e, last)
 	enc.cols[recordHeads].Byte(head)
+	if enc.dots.writers.sendsAsTotal(head) && a.value > enc.since && e.ValuePointer == 0 {
+		enc.cols[recordAges].Uvarint(valueShort + valueCodes*(a.field-a.value))
+		column.PutBinary(enc.cols[recordTotals:], &enc.bits, e.Value)
+		change := enc.change(e, a.value)
+		enc.cols[recordTags].Varint(int64(e.Tag - enc.dots.writers.guessTag(head, change, 0)))
+		return nil
+	}
 	if head&entryTagged != 0 {
 		extras.Uvarint(e.Tag)
 	}
@@ -243,7 +253,12 @@ func (enc *recordEncoder) entry(d *document, i int, last bool) error {
 		enc.values.Put(enc.cols[recordValues:], &enc.bits, value)
 	}
 	enc.cols[recordAges].Uvarint(code + valueCodes*(a.field-a.value))
-	change := column.Change{Writer: enc.dots.writers.positions[e.Writer], Seq: e.Seq, Time: e.Time}
-	enc.dots.Put(&enc.cols[recordWriters], enc.cols[recordDots:], &enc.bits, change, a.value)
+	enc.change(e, a.value)
 	return nil
+}
+
+func (enc *recordEncoder) change(e *crdt.Entry, stamp uint64) column.Change {
+	change := column.Change{Writer: enc.dots.writers.positions[e.Writer], Seq: e.Seq, Time: e.Time}
+	enc.dots.Put(&enc.cols[recordWriters], enc.cols[recordDots:], &enc.bits, change, stamp)
+	return change
 }

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -52,6 +53,29 @@ func hashBytes(string) int { return valueHashBytes }
 // minCopyBytes keeps items that are all alike, such as no cells, from being matched far ahead.
 const minCopyBytes = 8
 
+// nearItems is how many old items a new one is usually compared with. To search them all for each that
+// has changed would be most of the work.
+const nearItems = 6
+
+// reachAfter is how far to search after some misses in a row. Now and then it is to the end, in case many items have gone.
+func reachAfter(misses int) int {
+	if misses >= 4 && misses&(misses-1) == 0 {
+		return math.MaxInt
+	}
+	return nearItems
+}
+
+// findItem returns where an item is among the first few of old[from:], or else len(old).
+func findItem(old string, from int, item string, few int, itemBytes func(string) int) int {
+	for ; few > 0 && from < len(old); few-- {
+		if strings.HasPrefix(old[from:], item) {
+			return from
+		}
+		from += itemBytes(old[from:])
+	}
+	return len(old)
+}
+
 // appendPatch adds the patch that makes text out of base. It reports false if that is over half of the text.
 func appendPatch(b []byte, base *source, text string, itemBytes func(string) int) (_ []byte, ok bool) {
 	limit := len(b) + len(text)/2
@@ -59,13 +83,18 @@ func appendPatch(b []byte, base *source, text string, itemBytes func(string) int
 	old := base.text
 	// text[:done] is in b, and text[done:at] is new. No more will be copied from old[:from].
 	done, at, from := 0, 0, 0
+	passed, missed := 0, 0 // items since the last copy, and those of them that were looked for
 	for at < len(text) && len(b)+at-done <= limit {
 		size := itemBytes(text[at:])
-		found := from
-		for size >= minCopyBytes && found < len(old) && !strings.HasPrefix(old[found:], text[at:at+size]) {
-			found += itemBytes(old[found:])
+		found := len(old)
+		if size >= minCopyBytes {
+			found = findItem(old, from, text[at:at+size], reachAfter(missed), itemBytes)
+			missed++
 		}
-		if size < minCopyBytes || found >= len(old) {
+		if found == len(old) {
+			if passed++; passed > nearItems/2 && from < len(old) { // most of them have replaced an old one
+				from += itemBytes(old[from:])
+			}
 			at += size
 			continue
 		}
@@ -81,6 +110,7 @@ func appendPatch(b []byte, base *source, text string, itemBytes func(string) int
 		b = wire.AppendUvarint(wire.AppendUvarint(b, uint64(found)), uint64(size))
 		at += size
 		done, from = at, found+size
+		passed, missed = 0, 0
 	}
 	if len(b)+len(text)-done > limit {
 		return b, false

@@ -4,6 +4,8 @@ import (
 	"sync"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
@@ -19,13 +21,34 @@ type primer struct {
 type primedWriters struct {
 	positions map[clock.WriterID]uint32
 	cuts      []clock.Seq // by position
+	eras      []uint64    // likewise. Format 8 goes by none
+}
+
+// guessTag is the likely tag of an entry with this head. A running total that a fold has left open began at its
+// writer's last Close, and a transaction shortly before its change. Format 8 has its own guess.
+func (w *primedWriters) guessTag(head byte, c column.Change, inFormat8 uint64) uint64 {
+	switch {
+	case w.eras == nil:
+		return inFormat8
+	case head&entryGuarded == 0 && crdt.Kind(head&kindMask) == crdt.Shard:
+		return w.eras[c.Writer]
+	}
+	return uint64(c.Seq)
+}
+
+// sendsAsTotal reports whether a record's entry with this head may go in the columns for running totals.
+func (w *primedWriters) sendsAsTotal(head byte) bool {
+	return w.eras != nil && head&(kindMask|entryMarked) == byte(crdt.Shard)
 }
 
 func newPrimer(m *Manifest) *primer {
 	return &primer{Manifest: m, phrases: column.NewPhrases(m.Phrases), writers: sync.OnceValue(func() *primedWriters {
-		w := &primedWriters{positions: newWriterList(m.Writers).positions, cuts: []clock.Seq{0}}
+		w := &primedWriters{positions: newWriterList(m.Writers).positions, cuts: []clock.Seq{0}, eras: []uint64{0}}
 		for _, id := range m.Writers {
-			w.cuts = append(w.cuts, m.Cut[id])
+			w.cuts, w.eras = append(w.cuts, m.Cut[id]), append(w.eras, m.Eras[id])
+		}
+		if m.Format == epoch.Format8 {
+			w.eras = nil
 		}
 		return w
 	})}
