@@ -117,6 +117,10 @@ func TestEveryKindOfWriteIsCarriedOverAForkOnce(t *testing.T) {
 		t.Error("a dry run wrote")
 	}
 	p.run("carry-over --from "+p.forked, exitOK, "token leaked", "certificate 1f")
+	if docs, listed := p.contents(); len(listed["count"]) != 1 || docs["fresh"] != `{"n":10}` || len(listed) != 5 {
+		t.Errorf("only the counter that both sides have summed should wait for the base; it has %q, and lists %+v", docs, listed)
+	}
+	p.play("carry-over --from " + p.forked + " --base " + p.image)
 	p.has(map[string]string{
 		"patched": `{"a":2,"n":11,"new":{"z":[null]}}`, "disputed": `{"a":3,"n":11,"o":{"x":1,"y":1}}`, "deleted-and-changed": `{"a":3,"n":10,"o":{"x":1,"y":1}}`,
 		"theirs": `{"a":3,"n":10}`, "remade": `{"b":1}`, "count": `{"a":1,"n":20,"o":{"x":1,"y":1}}`, "reset": `{"a":1,"n":5,"o":{"x":1,"y":1}}`, "fresh": `{"n":10}`,
@@ -154,6 +158,19 @@ func TestACounterThatBothSidesHaveSummedNeedsTheBase(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACounterThatOnlyOneSideHasSummedAgainNeedsNoBase(t *testing.T) {
+	p := newParting(t)
+	for _, key := range strings.Fields("forked kept deleted neither") {
+		p.play("increment " + key + ` {"n":100}`)
+	}
+	p.play("compact", "compact")
+	p.part()
+	p.play(`increment forked {"n":20}`, "delete deleted", "compact", "compact")
+	p.changeSides()
+	p.play(`increment kept {"n":3}`, "compact", "compact", "carry-over --from "+p.forked)
+	p.has(map[string]string{"forked": `{"n":120}`, "kept": `{"n":103}`, "neither": `{"n":100}`})
 }
 
 func TestNothingIsCarriedOverWhereThereIsNoFork(t *testing.T) {
@@ -311,7 +328,7 @@ func TestACounterThatTheKeptSideRefusesStopsNoOther(t *testing.T) {
 	p.part()
 	p.play(`increment full {"n":5000000000000000000}`, `increment whole {"n":1}`, "compact")
 	p.changeSides()
-	p.play(`increment full {"n":6000000000000000000}`, "compact", "carry-over --from "+p.forked)
+	p.play(`increment full {"n":6000000000000000000}`, "compact", "carry-over --from "+p.forked+" --base "+p.image)
 	p.has(map[string]string{"full": `{"n":6000000000000000000}`, "whole": `{"n":13}`}, `full {"n":5000000000000000000}`)
 }
 

@@ -83,19 +83,22 @@ func (c *Cuts) Then(cut clock.Vector, closes Closes) *Cuts {
 // DecodeCuts is the inverse of [Cuts.Encoded].
 func DecodeCuts(encoded string) (*Cuts, error) {
 	c, r := &Cuts{encoded: encoded, positions: map[clock.WriterID]int{}}, wire.NewReader(encoded)
+	var writers []clock.WriterID
 	for r.Len() > 0 && r.Err() == nil {
 		c.starts = append(c.starts, len(encoded)-r.Len())
-		for range r.Count(8) {
-			c.positions[clock.WriterID(r.Uint64())] = len(c.latest)
-			c.latest = append(c.latest, 0)
-		}
-		advance(c.latest, r)
+		writers, c.latest = readStep(writers, c.latest, r)
+	}
+	for at, w := range writers {
+		c.positions[w] = at
 	}
 	return c, r.Done()
 }
 
-// advance adds a step's advances to a cut.
-func advance(cut []clock.Seq, r *wire.Reader) {
+// readStep moves a cut, and the list of its writers, on to the next.
+func readStep(writers []clock.WriterID, cut []clock.Seq, r *wire.Reader) ([]clock.WriterID, []clock.Seq) {
+	for range r.Count(8) {
+		writers, cut = append(writers, clock.WriterID(r.Uint64())), append(cut, 0)
+	}
 	for at := 0; at < len(cut) && r.Err() == nil; at++ {
 		if by := r.Uvarint(); by != 0 {
 			cut[at] += clock.Seq(by)
@@ -105,6 +108,7 @@ func advance(cut []clock.Seq, r *wire.Reader) {
 			r.Fail()
 		}
 	}
+	return writers, cut
 }
 
 // Covers reports whether the latest cut does.
@@ -126,6 +130,21 @@ func (c *Cuts) covered(number int, d clock.Dot) bool {
 	return at < len(cut) && d.Seq <= cut[at]
 }
 
+// FirstBeyond returns the number of the first cut that has a change which a clock lacks, and such a change. The number is 0 if none has.
+func (c *Cuts) FirstBeyond(known clock.Vector) (number int, lacked clock.Dot) {
+	var writers []clock.WriterID
+	var cut []clock.Seq
+	for r := wire.NewReader(c.Encoded(c.Len())); r.Len() > 0; number++ {
+		writers, cut = readStep(writers, cut, r)
+		for at, w := range writers {
+			if cut[at] > known[w] {
+				return number + 1, clock.Dot{Writer: w, Seq: cut[at]}
+			}
+		}
+	}
+	return 0, clock.Dot{}
+}
+
 // numbered returns a cut before the latest, by position.
 func (c *Cuts) numbered(number int) []clock.Seq {
 	c.mu.Lock()
@@ -134,12 +153,9 @@ func (c *Cuts) numbered(number int) []clock.Seq {
 	if cached {
 		return cut
 	}
+	var writers []clock.WriterID
 	for r := wire.NewReader(c.Encoded(number)); r.Len() > 0; {
-		for range r.Count(8) {
-			r.Uint64()
-			cut = append(cut, 0)
-		}
-		advance(cut, r)
+		writers, cut = readStep(writers, cut, r)
 	}
 	if c.earlier == nil || len(c.earlier) == maxCachedCuts {
 		c.earlier = map[int][]clock.Seq{}

@@ -17,6 +17,8 @@ type Lineage struct {
 	Fields     []Field   // in path order
 	// Resets has the changes that removed each counter which does not show.
 	Resets map[Path][]clock.Dot
+	// Counters has the fields that have ever been incremented, whatever they show.
+	Counters map[Path]bool
 }
 
 // Field is a value, a counter or an empty object that shows.
@@ -33,6 +35,11 @@ type Field struct {
 // Total is one writer's running total, or a fold's sum of many.
 type Total struct {
 	Last []clock.Dot // each writer's latest increment in it
+	// Unnamed says that it is a sum, and that Last may leave out any increment which the epoch's [Cuts] cover.
+	Unnamed bool
+	// Incarnation is where it lies. Unshared is for a caller to set, if it knows that another history has none of it.
+	Incarnation clock.Dot
+	Unshared    bool
 	// From is a number that none of its increments is below. It is zero in a sum.
 	From clock.Seq
 	// Amount is what it adds to the field, or nil if it does not simply add all that it has.
@@ -43,10 +50,13 @@ type Total struct {
 
 // Lineage needs long values to be loaded. It shares their memory.
 func (s *State) Lineage() Lineage {
-	var lineage Lineage
+	lineage := Lineage{Counters: map[Path]bool{}}
 	for _, l := range s.roots {
 		lineage.Created = append(lineage.Created, l.id)
 		for i := l.lo; i < l.hi; i++ {
+			if e := &s.entries[i]; e.Kind == Shard {
+				lineage.Counters[e.Path] = true
+			}
 			if e := &s.entries[i]; e.Kind == Reset && s.inForce(i) && s.shown(e.Path) == nil {
 				if lineage.Resets == nil {
 					lineage.Resets = map[Path][]clock.Dot{}
@@ -91,7 +101,8 @@ func (s *State) addCounter(f *Field) {
 			case e.Kind == Shard && s.isLive(i):
 				t := Total{Last: []clock.Dot{e.Dot()}, From: clock.Seq(e.Tag)}
 				if e.Writer == 0 {
-					t = Total{Last: e.CausalContext}
+					cuts := s.outlook.Cuts() // a sum that names what those cover is as format 8 left it
+					t = Total{Last: e.CausalContext, Unnamed: cuts.Len() > 0 && !slices.ContainsFunc(e.CausalContext, cuts.Covers), Incarnation: e.Incarnation}
 				}
 				if c := s.copies.of(e); c != nil {
 					t.Retried = beginningsOf(c.increments)

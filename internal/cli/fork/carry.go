@@ -75,6 +75,7 @@ type Carry struct {
 	Report func(Step) error
 
 	clocks    clocks
+	sums      sums
 	reporting sync.Mutex
 }
 
@@ -106,6 +107,7 @@ func (c *Carry) Run(ctx context.Context) error {
 	if err := c.checkFork(); err != nil {
 		return err
 	}
+	c.sums = c.findPartings()
 	if err := c.carrySettings(ctx); err != nil {
 		return err
 	}
@@ -208,11 +210,15 @@ func (c *Carry) task(key string, forked, kept *view.Traced, held []Listed, older
 			return nil, err
 		}
 	}
-	p := c.clocks.plan(key, forked, kept, sync.OnceValue(func() *view.Traced {
+	base := sync.OnceValue(func() *view.Traced {
 		var then view.Traced
-		then, err = c.Base.Trace(key)
+		then, err = c.traceBase(key)
 		return &then
-	}))
+	})
+	if err := c.sums.blameSides(forked, kept, base); err != nil {
+		return nil, err
+	}
+	p := c.clocks.plan(key, forked, kept, base)
 	p.listed = slices.Concat(p.listed, conflictsOnlyIn(forked.Doc, kept.Doc), held)
 	isMarked := older.version != "" && !older.shared
 	if err != nil || !isMarked && !p.overwrites() && len(p.increments)+len(p.listed) == 0 {

@@ -71,6 +71,9 @@ func addedBeyond(f crdt.Field, known clock.Vector) *big.Int {
 			continue
 		}
 		mixed := slices.ContainsFunc(t.Last, func(d clock.Dot) bool { return known[d.Writer] >= max(t.From, 1) })
+		if t.Unnamed {
+			mixed = !t.Unshared && known.Covers(t.Incarnation)
+		}
 		if mixed || t.Amount == nil {
 			return nil
 		}
@@ -89,11 +92,21 @@ func since(f, other crdt.Field, known clock.Vector) *big.Int {
 }
 
 // baseHasAllSharedIncrements reports that the copy is late enough for a counter. A writer goes on at one side only, so the
-// other still names its last shared increment. If the kept side has removed the counter, the copy must have every shared change.
+// other still names its last shared increment. If the kept side has removed the counter, or a sum names nobody, the copy must have every shared change.
 func (c clocks) baseHasAllSharedIncrements(forked, kept crdt.Field) bool {
 	missed := func(d clock.Dot) bool { return c.forked.Covers(d) && c.kept.Covers(d) && !c.base.Covers(d) }
-	if !slices.Equal(forked.Set, kept.Set) || kept.Path == "" {
-		return !slices.ContainsFunc(c.forked.Dots(), func(d clock.Dot) bool { return min(d.Seq, c.kept[d.Writer]) > c.base[d.Writer] })
+	totals := slices.Concat(forked.Totals, kept.Totals)
+	if !slices.Equal(forked.Set, kept.Set) || kept.Path == "" || slices.ContainsFunc(totals, isSum) {
+		return c.baseHasAllSharedChanges()
 	}
-	return !slices.ContainsFunc(slices.Concat(forked.Totals, kept.Totals), func(t crdt.Total) bool { return slices.ContainsFunc(t.Last, missed) })
+	return !slices.ContainsFunc(totals, func(t crdt.Total) bool { return slices.ContainsFunc(t.Last, missed) })
+}
+
+func (c clocks) baseHasAllSharedChanges() bool {
+	for w, seq := range c.forked {
+		if min(seq, c.kept[w]) > c.base[w] {
+			return false
+		}
+	}
+	return true
 }

@@ -6,6 +6,7 @@
 //
 //	plan.go      what to do about one document
 //	counter.go   how much of a counter is the forked side's
+//	sums.go      whose increments a sum may hold
 //	carry.go     the pass over both sides
 //	write.go     one key's writes, beside those of the kept side's clients
 //	held.go      what the forked side had set aside
