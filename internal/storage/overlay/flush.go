@@ -201,6 +201,9 @@ func (o *Overlay) replace(inputs []layer, t *table) error {
 		var output []layer
 		if t != nil {
 			output = []layer{{mem: layers[i].mem, table: t, extent: t.extent}}
+			for _, l := range inputs {
+				output[0].applies = max(output[0].applies, l.applies)
+			}
 		}
 		return slices.Concat(layers[:i], output, layers[i+len(inputs):])
 	}

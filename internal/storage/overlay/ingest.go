@@ -145,7 +145,7 @@ func (in *Ingestion) Commit(show func() error) error {
 	if !fits {
 		return ErrUnfit
 	}
-	if err := o.catalog.save(listOf(o.catalog.saved.logPos, v.cut, in.among(v.layers))); err != nil {
+	if err := o.catalog.save(listOf(o.catalog.saved.logPos, v.cut, in.among(v.layers, 0))); err != nil {
 		return err
 	}
 	in.listed = true
@@ -163,8 +163,8 @@ func (in *Ingestion) fits() bool {
 	return true
 }
 
-func (in *Ingestion) among(layers []layer) []layer {
-	return slices.Insert(slices.Clone(layers), settled(layers), layer{table: in.table, extent: in.table.extent})
+func (in *Ingestion) among(layers []layer, applies uint64) []layer {
+	return slices.Insert(slices.Clone(layers), settled(layers), layer{table: in.table, extent: in.table.extent, applies: applies})
 }
 
 // Apply shows the runs, all or none. It does no I/O. It ignores its argument, which lets it stand in for [Overlay.Apply].
@@ -182,7 +182,7 @@ func (in *Ingestion) Apply([]crdt.Span) error {
 	for _, a := range in.sifts {
 		o.sifts = o.sifts.with(a.sift, a.held).within(o.clock)
 	}
-	o.install(in.among(o.version.layers))
+	o.install(in.among(o.version.layers, o.rank.applies))
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 // but none of a memtable's records.
 type window struct {
 	cut    clock.Vector // entries that it covers are left out
+	held   *frontier    // and so are those that this does, if it is not nil
 	wanted extent       // if not nil, the only changes to keep
 
 	// The rest applies to memtables.
@@ -29,7 +30,7 @@ func (w *window) keeps(entry string) bool {
 	if w.wanted != nil {
 		return w.wanted.contains(d)
 	}
-	return !w.cut.Covers(d)
+	return !w.cut.Covers(d) && (w.held == nil || w.held.seq(d.Writer) < d.Seq)
 }
 
 // decode appends to dst the entries of an encoded list that the window keeps.

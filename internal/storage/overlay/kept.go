@@ -85,6 +85,9 @@ func readKeptRef(r *wire.Reader) keptRef {
 
 // within returns the run's changes that a window keeps. There may be none.
 func (k *keptRun) within(w *window) interval {
+	if w.held != nil {
+		return interval{max(k.held, w.held.seq(k.Writer)), k.To}
+	}
 	if w.wanted == nil {
 		return interval{max(k.held, w.cut[k.Writer]), k.To}
 	}

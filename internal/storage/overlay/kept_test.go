@@ -125,6 +125,21 @@ func (r keepingRig) keptRuns() (n int) {
 	return n
 }
 
+func (r keepingRig) checkSince(m Moment, then clock.Vector) {
+	v, got := r.o.View(), docs{}
+	defer v.Close()
+	if !v.Extends(m) {
+		return
+	}
+	for _, key := range modelKeys {
+		entries, err := v.Since(m, key)
+		if must(r.t, err); len(entries) > 0 {
+			got[key] = entries
+		}
+	}
+	r.expect(r.t, "Since", got, then, r.now)
+}
+
 func TestRandomHistoriesWithKeptRunsMatchTheModel(t *testing.T) {
 	checked := 0
 	for seed := range uint64(100) {
@@ -152,6 +167,7 @@ func TestRandomHistoriesWithKeptRunsMatchTheModel(t *testing.T) {
 			default:
 				r.expectView(t, old, oldCut, oldNow)
 				r.checkRuns(old, oldCut, oldNow)
+				r.checkSince(old.Moment(), oldNow)
 				old.Close()
 				old, oldCut, oldNow = r.o.View(), r.cut.Clone(), r.now.Clone()
 				r.upto(old, r.cut, r.anyCut(0))

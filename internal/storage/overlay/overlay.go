@@ -122,6 +122,7 @@ type Overlay struct {
 	underway []position
 	clock    frontier // Invariant: its cut is the version's
 	rank     rank
+	freezes  uint64
 	pins     int
 	dead     *deadRanges // replaced by a swap, a repair or an ingestion
 	sifts    sifts
@@ -134,7 +135,7 @@ func (o *Overlay) View() *View {
 	o.version.refs.Add(1)
 	return &View{
 		overlay: o, version: o.version, active: o.active, limit: o.limit, settled: o.settled(),
-		start: o.start, clock: o.clock, rank: o.rank, dead: o.dead, sifts: o.sifts,
+		start: o.start, clock: o.clock, rank: o.rank, freezes: o.freezes, dead: o.dead, sifts: o.sifts,
 	}
 }
 
@@ -212,7 +213,8 @@ func (o *Overlay) activeSize() memtableSize {
 func (o *Overlay) Freeze(logPos uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	frozen := layer{mem: o.active, extent: o.clock.since(o.start), logPos: logPos}
+	frozen := layer{mem: o.active, extent: o.clock.since(o.start), logPos: logPos, applies: o.rank.applies, freezes: o.freezes}
+	o.freezes++
 	o.install(append(slices.Clone(o.version.layers), frozen))
 	o.active, o.start, o.limit = newMemtable(o.clock.cut, o.opts.ChainRows), o.clock, 0
 }

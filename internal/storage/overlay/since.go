@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"slices"
 	"unsafe"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -12,7 +11,7 @@ import (
 type Moment struct {
 	rank      rank
 	lateSifts uint64
-	version   uint64
+	freezes   uint64
 	settled   position
 	clock     frontier
 }
@@ -28,7 +27,7 @@ func (m Moment) Bytes() int { return len(m.clock.pages) * int(unsafe.Sizeof(*m.c
 
 // Moment is for [View.Since].
 func (v *View) Moment() Moment {
-	return Moment{v.rank, v.sifts.lateCount, v.version.serial, v.settled, v.clock}
+	return Moment{v.rank, v.sifts.lateCount, v.freezes, v.settled, v.clock}
 }
 
 // Follows reports whether this view has all that the one at m had. It does not
@@ -43,20 +42,23 @@ func (v *View) Extends(m Moment) bool { return v.Follows(m) && v.sifts.lateCount
 // Since returns what must be joined to a key's entries in a view that this one
 // [View.Extends] to give those in this one. It reads only the layers that are new.
 func (v *View) Since(m Moment, key string) ([]crdt.Entry, error) {
-	if v.version.serial == m.version {
-		return v.get(key, slices.Values([]excerpt{{mem: v.active, window: v.bound(window{cut: v.clock.cut, floor: m.settled})}}))
-	}
-	wanted := v.clock.since(m.clock)
-	excerpts, err := v.exactly(wanted) // never inexact: the intervals end with the clock
-	if err != nil {
-		return nil, err
-	}
-	for i := range excerpts {
-		if s := &excerpts[i]; s.table == nil {
-			s.window.floor = s.mem.floor(wanted)
+	return v.get(key, func(yield func(excerpt) bool) {
+		news := window{cut: v.clock.cut, held: &m.clock}
+		for _, l := range v.version.layers {
+			if l.applies > m.rank.applies && !yield(l.excerpt(m.narrow(news, l.freezes))) {
+				return
+			}
 		}
+		yield(excerpt{mem: v.active, window: v.bound(m.narrow(news, v.freezes))})
+	})
+}
+
+// narrow leaves out the start of a memtable, if it is the one that was active then.
+func (m *Moment) narrow(w window, freezes uint64) window {
+	if freezes == m.freezes {
+		w.floor = m.settled
 	}
-	return v.get(key, slices.Values(excerpts))
+	return w
 }
 
 // IsAt reports whether nothing has been applied since m, which this view [View.Follows].

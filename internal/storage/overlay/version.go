@@ -16,6 +16,10 @@ type layer struct {
 	table  *table
 	extent extent
 	logPos uint64 // given to Freeze
+	// applies is the [rank] by which all of its changes had come.
+	applies uint64
+	// freezes is how many memtables were frozen before its own. It is set only until the flush.
+	freezes uint64
 }
 
 func (l layer) frozen() bool  { return l.table == nil }
@@ -39,7 +43,6 @@ type version struct {
 	layers []layer
 	err    error // ErrClosed, or nil
 	refs   atomic.Int32
-	serial uint64 // one more than that of the version before
 
 	planned sync.Once
 	plan    []layer // see nextMerge
@@ -94,6 +97,5 @@ func (o *Overlay) install(layers []layer) {
 	}
 	old := o.version
 	o.version = newVersion(o.clock.cut, layers, old.err)
-	o.version.serial = old.serial + 1
 	old.release()
 }

@@ -26,6 +26,7 @@ type View struct {
 	settled      position
 	start, clock frontier
 	rank         rank
+	freezes      uint64
 	dead         *deadRanges
 	closed       atomic.Bool
 	sifts        sifts
