@@ -36,11 +36,13 @@ type Decoder struct {
 
 // Reader reads the keys of one run, and is quickest if their places rise.
 type Reader struct {
-	run    *Run
-	in     bitReader
-	trail  trail
-	group  int
-	places [groupKeys]uint32
+	run   *Run
+	in    bitReader
+	trail trail
+	// timedBy is the change whose guessed time must be added to the trail's, or zero. Rows that are passed over need no guess.
+	timedBy clock.Seq
+	group   int
+	places  [groupKeys]uint32
 	// next is the first of the group's keys that has not been read.
 	next, keys int
 }
@@ -79,7 +81,7 @@ func (r *Reader) Append(entries []crdt.Entry, place int, from Source, d *Decoder
 
 func (r *Reader) open(group int, from Source) error {
 	u := r.run
-	r.next, r.keys = 0, 0
+	r.next, r.keys, r.timedBy = 0, 0, 0
 	bytes, err := from.Bytes(int(u.groups[group].offset), int(u.groups[group+1].offset))
 	if err == nil {
 		r.in, r.trail, r.group = bitReader{in: bytes}, trail{seq: u.To}, group
@@ -147,10 +149,12 @@ func (r *Reader) readKey(entries []crdt.Entry, keep bool, d *Decoder) (_ []crdt.
 		}
 		if i == 0 || e.Seq != t.seq {
 			if v, same := in.number(&u.codes[codeTime]); !same {
-				t.time = u.pace.guess(e.Seq) + unzigzag(v)
+				r.timedBy, t.time = e.Seq, unzigzag(v)
 			}
 		}
-		t.seq, e.Time = e.Seq, t.time
+		if t.seq, e.Time = e.Seq, t.time; keep && r.timedBy != 0 {
+			e.Time += u.pace.guess(r.timedBy)
+		}
 		if f.ownTag {
 			v, _ := in.number(&u.codes[codeTag])
 			e.Tag = uint64(e.Seq) - v
