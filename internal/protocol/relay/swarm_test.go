@@ -25,6 +25,7 @@ import (
 // swarm is relays on a simulated network. It remembers every span written, so
 // a node's store need be no more than a clock that checks what it is given.
 type swarm struct {
+	readsInPlace bool // its epochs are in format 9
 	*simnet.Swarm[*node]
 	t       testing.TB
 	nodes   []*node
@@ -188,7 +189,7 @@ func (n *node) Ingest(_ context.Context, packed []string, leastBytes int) ([]int
 	if i < 0 || !n.ingests {
 		return nil, nil
 	}
-	run, err := codec.Unpack(packed[i], codec.MaxRunBytes)
+	run, err := codec.UnpackWith(packed[i], codectest.NewKeys{Keys: n.swarm.keys})
 	if err != nil {
 		return nil, err
 	}
@@ -209,6 +210,8 @@ func (n *node) UseKeys(_ context.Context, id epoch.ID, use func(codec.Keys)) err
 	n.holdsKeys = true
 	if n.noKeys != nil {
 		use(codectest.Keys{})
+	} else if n.swarm.readsInPlace {
+		use(codectest.NewKeys{Keys: n.swarm.keys})
 	} else {
 		use(n.swarm.keys)
 	}
