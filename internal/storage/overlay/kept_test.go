@@ -250,3 +250,24 @@ func TestALostSnapshotDamagesItsRunsOnlyOnceNobodyWillRepairIt(t *testing.T) {
 		t.Errorf("the clock has not fallen, or files are left: %s", files)
 	}
 }
+
+func TestAScanReadsWideDocumentsThatItHasNoRoomToReadAhead(t *testing.T) {
+	const fields = 200
+	var keys keyList
+	var rows []byte
+	for i := range 4 * mostEntriesAhead / fields {
+		keys = append(keys, fmt.Sprintf("%04d", i))
+		for f := range fields {
+			rows = crdt.AppendRow(rows, keys[i], &crdt.Entry{Path: crdt.Path("").Member(fmt.Sprint(100 + f)), Kind: crdt.Value, Writer: 1, Seq: 1, Value: fmt.Sprint(i * f)})
+		}
+	}
+	o := newRigWith(t, 1, Options{Epochs: oneEpoch{keys}}).o
+	part, rest := inplace.Pack(crdt.Span{Writer: 1, To: 1, Rows: string(rows)}, keys)
+	in, err := o.Ingest(t.Context(), []Run{{Span: rest, InPlace: part, Next: func() (string, error) { return "", nil }}}, func(crdt.Doc) {})
+	must(t, err)
+	defer in.Close()
+	must(t, in.Commit(func() error { return in.Apply(nil) }))
+	if runs, err := o.View().Runs(t.Context(), []clock.Dot{{Writer: 1}}); err != nil || runs[0].Rows != string(rows) {
+		t.Errorf("the rows came back changed: %v", err)
+	}
+}

@@ -94,7 +94,10 @@ func (k *Keys) Err() error { return k.err }
 
 // Find returns a key's place, or the one that it would have.
 func (k *Keys) Find(key string) (place int, found bool) {
-	block := findBlock(k.snapshot.blocks, key)
+	block := k.block
+	if block < 0 || key < string(k.key) || key > k.snapshot.blocks[block].last {
+		block = findBlock(k.snapshot.blocks, key)
+	}
 	if block == len(k.snapshot.blocks) || (block != k.block || key < string(k.key)) && !k.open(block) {
 		return k.table.firsts[block], false
 	}

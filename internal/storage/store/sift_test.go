@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
@@ -265,8 +266,15 @@ func (s *siftSwarm) backfill(to, from *twinned) {
 	noError(s.t, err)
 	if s.rng.IntN(2) == 0 { // those that become a table are then held already
 		var packed []string
-		for _, run := range runs {
+		snap := from.Snapshot()
+		defer snap.Close()
+		for i, run := range runs {
 			packed = append(packed, mustPack(s.t, run))
+			keys := snap.Keys(s.t.Context())
+			if abridged, _, _ := codec.Abridge(run, keys); codec.IsInPlace(string(abridged)) && run.To%3 > 0 {
+				packed[i], err = codec.Expand(string(abridged), keys)
+				noError(s.t, err)
+			}
 		}
 		taken, err := to.Ingest(s.t.Context(), packed, 0)
 		noError(s.t, err)
