@@ -214,13 +214,17 @@ const (
 	ReasonSuperseded = "superseded"
 	// ReasonLapsed is for values that went with their document at its deadline. These too are listed only on request.
 	ReasonLapsed = "lapsed"
+	// ReasonSpent is for a document that a depot claimed and released while it was cut off, so that no other judged the claim. Likewise.
+	ReasonSpent = "spent"
 )
 
 // Reasons lists them all.
-var Reasons = []string{ReasonDeleted, ReasonLostClaim, ReasonOrphaned, ReasonExpired, ReasonRecovered, ReasonSuperseded, ReasonLapsed}
+var Reasons = []string{ReasonDeleted, ReasonLostClaim, ReasonOrphaned, ReasonExpired, ReasonRecovered, ReasonSuperseded, ReasonLapsed, ReasonSpent}
 
 // IsKeptAside reports whether entries of a reason are in the list of one depot, and no part of the quarantine proper.
-func IsKeptAside(reason string) bool { return reason == ReasonSuperseded || reason == ReasonLapsed }
+func IsKeptAside(reason string) bool {
+	return reason == ReasonSuperseded || reason == ReasonLapsed || reason == ReasonSpent
+}
 
 // QuarantineEntry is one writer's held-back values for one creation of a document.
 type QuarantineEntry struct {

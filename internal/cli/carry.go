@@ -8,7 +8,6 @@ import (
 	"io"
 	"iter"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -119,7 +118,7 @@ func (c *call) copyOf(ctx context.Context, depot *client.Client) (*node.Backup, 
 // keptAside yields every depot's values that are listed only on request. It asks just once for those of
 // a depot that is out of touch, and passes over them if the side has no copy.
 func keptAside(ctx context.Context, side, once *client.Client) iter.Seq2[api.QuarantineEntry, error] {
-	reasons := api.Reasons[slices.Index(api.Reasons, api.ReasonSuperseded):] // they come last
+	reasons := []string{api.ReasonSuperseded, api.ReasonLapsed} // a spent claim is no write to carry
 	return func(yield func(api.QuarantineEntry, error) bool) {
 		members, err := side.Members(ctx)
 		if err != nil {

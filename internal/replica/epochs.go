@@ -78,7 +78,9 @@ func (r *Replica) advance() {
 	case target != r.epoch && r.skipsParent():
 		// Its successor is expected.
 	case target != r.epoch && r.holds(target):
-		r.adopt(target, nil)
+		if !r.spending.holdsBack() { // on the new epoch they would have to be judged, and many would fall
+			r.adopt(target, nil)
+		}
 	case r.epochs.fetching && (r.rejoin.Target() == target || r.worthFinishing()):
 		// The present fetch goes on.
 	default:
@@ -100,7 +102,7 @@ func (r *Replica) fetchCommitted(target epoch.ID) {
 			r.reject(target, err)
 		case r.homecoming.Lingers():
 			r.absence.keepParent(snap)
-		case r.chores.superblock.running || r.chores.sweep.running:
+		case r.chores.superblock.running || r.chores.sweep.running || r.spending.holdsBack():
 			snap.Close() // it stays on disk, and a later tick adopts it
 		default:
 			r.adopt(target, snap)

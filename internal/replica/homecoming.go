@@ -143,7 +143,7 @@ func (r comingHome) Backlog() (cut, shared []clock.Dot, changes int, known bool)
 	if id != r.newest() {
 		parent, id = r.absence.sighted, r.absence.sightedID
 	}
-	if parent == nil || id != r.newest() || parent.Format == epoch.Format8 || !r.catchup.Stage().CaughtUp() || r.mayHoldAHole() {
+	if parent == nil || id != r.newest() || parent.Format == epoch.Format8 || !r.catchup.Stage().CaughtUp() || r.mayHoldAHole() || r.spending.holdsBack() {
 		return nil, nil, 0, false
 	}
 	own := handing(r).Own()

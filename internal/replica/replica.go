@@ -104,6 +104,9 @@ type Config struct {
 	SiftEagerly bool
 	// Homecoming says whether, and when, a large return is folded in shards.
 	Homecoming homecoming.Options
+	// SiftSpentAt, if not zero, is how many releases make a node that is alone sift its spent claims. ListedSpent, if set, is told of those.
+	SiftSpentAt int
+	ListedSpent func([]store.Spent)
 	// Aside may set how long superseded values are kept, and how widely lists are copied.
 	Aside aside.Options
 	// AnswerOldLists, if set, serves the lists of the release before segments, off the loop.
@@ -156,6 +159,7 @@ type Replica struct {
 	spreads        []*spread
 	chores         chores
 	tidying        tidying
+	spending       spending
 	startedAt      time.Time
 	clock          *walltime.Clock
 	rebut          chore
@@ -230,7 +234,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		Self: epoch.Voter{Name: sc.Name, Writer: sc.Writer}, Origin: cfg.Origin, WithoutMajority: cfg.JoinWithoutMajority, Log: sc.Log,
 	}, r.store, r.mesh, r.relay)
 	r.sync.epochFirst = r.epochComesFirst
-	r.sync.nearSwap = func() bool { return r.nearSwap() || r.homecoming.HoldsBack() }
+	r.sync.holdsBack = func() bool { return r.nearSwap() || r.homecoming.HoldsBack() || r.spending.holdsBack() }
 	r.sync.judged = r.relay.NoteApplied
 
 	r.epochs.rejected = map[epoch.ID]string{}
@@ -265,6 +269,7 @@ func (r *Replica) Tick() {
 	r.publishOwn()
 	r.noteBehind()
 	r.tendMerge()
+	r.tendSpent()
 	r.rebutFastClocks()
 	r.mesh.Tick()
 	r.transfer.Tick()
@@ -373,6 +378,7 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 type neighbours struct{ *Replica }
 
 func (r neighbours) NeighbourChanged(n mesh.Neighbour) {
+	r.tendSpent()
 	r.relay.SetNeighbour(n.Link, n.Name, n.Epoch)
 	r.rejoin.SetNeighbour(n.Link, n.Name, n.Addr, n.Epoch)
 	if n.Version > 9 {

@@ -26,7 +26,7 @@ type syncStore struct {
 	self       clock.WriterID
 	published  clock.Seq
 	epochFirst func() bool
-	nearSwap   func() bool
+	holdsBack  func() bool
 	judged     func([]crdt.Span)
 	sifting    sifting
 	// behindSince is when the node, with a peer in reach, last began to join or rejoin.
@@ -86,8 +86,8 @@ func (s *syncStore) BusyForRuns() bool { return s.epochFirst() || s.Store.BusyFo
 
 // epochComesFirst reports that other depots' backlogs should wait until the node has its next epoch.
 func (r *Replica) epochComesFirst() bool {
-	// This node's own backlog, if it is large, waits for the swap.
-	if r.rejoin.Building() || r.homecoming.HoldsBack() {
+	// This node's own backlog, if it is large, waits for the swap. Its spent claims must not meet their rivals.
+	if r.rejoin.Building() || r.homecoming.HoldsBack() || r.spending.holdsBack() {
 		return true
 	}
 	// A swap judges afresh all the transactions that lie beyond the new cut. So those of a backlog
@@ -98,7 +98,7 @@ func (r *Replica) epochComesFirst() bool {
 
 // HoldsBackRuns implements [relay.Store]. A backlog that went to another returning depot before
 // the swap would take its beaten values along, and from there they would reach the whole swarm.
-func (s *syncStore) HoldsBackRuns() bool { return s.awaitsNews || s.nearSwap() }
+func (s *syncStore) HoldsBackRuns() bool { return s.awaitsNews || s.holdsBack() }
 
 // UseKeys implements [relay.Store].
 func (s *syncStore) UseKeys(ctx context.Context, id epoch.ID, use func(codec.Keys)) error {

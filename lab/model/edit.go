@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
 // writeSet is a set of writes, by index.
@@ -42,7 +44,8 @@ type write struct {
 	changes   []string // as entries spell them
 	edits     []*edit
 	retracted bool
-	held      *writeSet // by its depot, when it was made
+	spentBy   []clock.Dot // the changes that take it back
+	held      *writeSet   // by its depot, when it was made
 	// needs are the writes that it may have to wait for: those to its keys that its
 	// depot held, and those that they need in turn.
 	needs writeSet

@@ -27,6 +27,7 @@
 //	copies.go    the rule for what a retry has copied
 //	merged.go    the rules for creations of one key that merge
 //	expiry.go    the rules for documents that expire
+//	spent.go     the rule for claims that are never sent
 //	lapsed.go    the rule that no deadline loses a value
 package model
 
@@ -155,6 +156,7 @@ const (
 	FinalIsFinal     Rule = "a final outcome never changes"
 	FinalIsTrue      Rule = "final says that an epoch holds the version"
 	SettledIsGone    Rule = "a retried or discarded entry is gone"
+	SpentIsOver      Rule = "a write is taken back only with the whole life of its documents"
 	Expires          Rule = "a document expires when it says"
 )
 
@@ -222,6 +224,7 @@ func (h *History) Lose(id clock.Dot) {
 		if w.ID == id {
 			h.lost.add(w)
 		}
+		w.spentBy = slices.DeleteFunc(w.spentBy, func(by clock.Dot) bool { return by == id })
 	}
 }
 
@@ -229,6 +232,7 @@ func (h *History) Lose(id clock.Dot) {
 func (h *History) Retract(id clock.Dot) {
 	for _, w := range h.writes {
 		w.retracted = w.retracted || w.ID == id
+		w.spentBy = slices.DeleteFunc(w.spentBy, func(by clock.Dot) bool { return by == id })
 	}
 }
 

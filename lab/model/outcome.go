@@ -26,6 +26,7 @@ type outcomes struct {
 	View
 	history   *History
 	held      *writeSet
+	arrived   *writeSet // those, and the ones that have been taken back
 	inCut     *writeSet // of the view's epoch
 	keys      map[string]*key
 	byWrite   map[*write]outcome
@@ -64,12 +65,14 @@ type listing struct {
 }
 
 func (h *History) read(v View) *outcomes {
-	o := &outcomes{View: v, history: h, held: new(writeSet), inCut: new(writeSet), keys: map[string]*key{}, byWrite: map[*write]outcome{}, byEdit: map[*edit]outcome{}, mayLose: map[*edit]bool{}, tooSoon: map[*edit]bool{}}
+	o := &outcomes{View: v, history: h, held: new(writeSet), arrived: new(writeSet), inCut: new(writeSet), keys: map[string]*key{}, byWrite: map[*write]outcome{}, byEdit: map[*edit]outcome{}, mayLose: map[*edit]bool{}, tooSoon: map[*edit]bool{}}
 	for _, w := range slices.Backward(h.writes) {
 		if w.retracted || !v.Clock.Covers(w.ID) {
 			continue
 		}
-		o.held.add(w)
+		if o.arrived.add(w); !slices.ContainsFunc(w.spentBy, v.Clock.Covers) {
+			o.held.add(w)
+		}
 		if v.Epoch > 0 && h.epochs[v.Epoch-1].Cut.Covers(w.ID) {
 			o.inCut.add(w)
 		}
@@ -130,7 +133,7 @@ func (o *outcomes) decided(w *write) bool {
 	return o.inCut.has(w) && w.needs.within(o.inCut) && !o.touchedByLoss(w)
 }
 
-func (o *outcomes) lacksANeed(w *write) bool { return !w.needs.within(o.held) || o.touchedByLoss(w) }
+func (o *outcomes) lacksANeed(w *write) bool { return !w.needs.within(o.arrived) || o.touchedByLoss(w) }
 
 // touchedByLoss reports whether damage has taken the write, or one that it builds on.
 func (o *outcomes) touchedByLoss(w *write) bool {

@@ -129,6 +129,7 @@ func (d *depot) staged(spans []crdt.Span) {
 		d.notePostponement(w)
 		if strings.Contains(span.Rows, crdt.SiftPrefix) {
 			d.s.marks[markSifted]++
+			d.noteTakenBack(w, span.Rows)
 		}
 		d.doubtful = append(d.doubtful, w)
 	}

@@ -61,7 +61,11 @@ func (d *depot) edit() {
 		d.get() // which must say that it is joining
 		return
 	}
-	d.submit(&request{edits: d.s.anyEdits(d.outlook())})
+	draw := d.s.anyEdits
+	if d.s.books && !d.s.oneIn(4) {
+		draw = d.s.anyBooking
+	}
+	d.submit(&request{edits: draw(d.outlook())})
 }
 
 func (d *depot) settleEntry() {

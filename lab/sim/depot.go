@@ -141,6 +141,7 @@ func (d *depot) start() {
 	cfg.Aside, cfg.Lapsed = s.asideOptions(), s.lapsedOptions()
 	cfg.Clocks, cfg.Homecoming = d.clocks(), s.homecomings
 	cfg.SiftEagerly = !s.oneIn(3)
+	cfg.SiftSpentAt, cfg.ListedSpent = s.siftSpentAt, d.noteSpent
 	cfg.Relay.IngestBytes = pick(s, 1, 1, 256, 1<<20)
 	cfg.Relay.SmallGap = pick[clock.Seq](s, 2, 16, 1024)
 	cfg.Relay.AbridgeAlways = pick(s, false, true, true)

@@ -36,6 +36,7 @@ const (
 	markServedOldEpoch      = "client: answered from an old epoch"
 	markOvertaken           = "rejoin: overtaken by a newer epoch"
 	markWithdrawn           = "store: a beaten value was withdrawn"
+	markSpent               = "store: a spent claim was taken back"
 	markSifted              = "store: a backlog was sifted"
 	markVouched             = "compact: needed vouching"
 	markWaived              = "join: needed a waiver"
@@ -137,7 +138,7 @@ func (m Marks) Missed() []string {
 	want := []string{
 		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markHeldUp, markWiped, markWipedBesideLaggards, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
 		markConverted, markCrossedFormats, markStayedMixed,
-		markPostponed, markSpilled, markScratchFailed, markOneAway, markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markKeptAside, markDiscarded, markRewritten, markSifted, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
+		markPostponed, markSpilled, markScratchFailed, markOneAway, markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markKeptAside, markDiscarded, markRewritten, markSifted, markSpent, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
 	}
 	counted := Marks{}
 	counted.count(replica.Stats{})

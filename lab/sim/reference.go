@@ -58,7 +58,8 @@ type write struct {
 	changes  []*change
 	version  string // that it was first acknowledged with
 	// copied means that its disk was copied while it was in doubt.
-	copied bool
+	copied  bool
+	spentBy []*write // see spent.go
 }
 
 func (w *write) last() clock.Dot { return clock.Dot{Writer: w.writer, Seq: w.to} }
@@ -123,7 +124,7 @@ func (m *reference) spellOutSifts(rows string) string {
 	var removals []byte
 	for r := wire.NewReader(rows); r.Len() > 0; {
 		var row crdt.Entry
-		if !strings.HasPrefix(crdt.ReadRow(r, &row), crdt.SiftPrefix) {
+		if !strings.HasPrefix(crdt.ReadRow(r, &row), crdt.SiftPrefix) || crdt.ReadSift(&row).TakesTransactions() {
 			continue
 		}
 		sift := crdt.Sifts{}.With(crdt.ReadSift(&row))
@@ -266,7 +267,7 @@ func sameEntry(a, b crdt.Entry) bool {
 func (m *reference) between(key string, after, upto clock.Vector) (entries []crdt.Entry) {
 	for _, c := range m.changes[key] {
 		// Going by the write's last change makes part of a batch a mismatch.
-		if c.landedIn(upto) && !after.Covers(c.last()) {
+		if c.landedIn(upto) && !after.Covers(c.last()) && !m.isTakenBack(c.write, upto) {
 			entries = append(entries, c.entries...)
 		}
 	}

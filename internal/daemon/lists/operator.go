@@ -146,6 +146,9 @@ func (l *Lists) Restore(ctx context.Context, id ID, idempotencyKey string, inBul
 		}
 		v = listed[0].Value
 	}
+	if id.list.Reason == api.ReasonSpent {
+		return api.Receipt{}, api.Errorf(api.CodeConflict, "that claim was released by its own depot, so there is nothing to retry; claim the key afresh, or discard the entry")
+	}
 	restoring := l.restoring
 	if id.list.Reason == api.ReasonLapsed {
 		restoring = l.reviving

@@ -149,6 +149,9 @@ func (a *Aside) Attach(node Node) {
 	a.salt.Store(xxh3.HashString(node.Store.Writer().String()))
 }
 
+// Own is one of this depot's lists.
+func (a *Aside) Own(reason string) List { return List{reason, a.name} }
+
 // Superseded is this depot's list of values that lost to a later write.
 func (a *Aside) Superseded() List { return List{api.ReasonSuperseded, a.name} }
 

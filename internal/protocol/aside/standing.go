@@ -60,10 +60,10 @@ func (a *Aside) Standing(since time.Time) (st Standing) {
 	return st
 }
 
-// Shared reports that every superseded value which has left its document is on another disk too, and owed.
+// Shared reports that every superseded or spent value which has left its document is on another disk too, and owed.
 func (a *Aside) Shared() bool {
-	own := a.catalog.cached(a.Superseded())
-	return !a.catalog.isUnread() && !slices.ContainsFunc(own.segments, func(e entry) bool { return e.stage == unshared && a.has(e.id) })
+	own := slices.Concat(a.catalog.cached(a.Superseded()).segments, a.catalog.cached(a.Own(api.ReasonSpent)).segments)
+	return !a.catalog.isUnread() && !slices.ContainsFunc(own, func(e entry) bool { return e.stage == unshared && a.has(e.id) })
 }
 
 func (a *Aside) noteFetched(current bool) {

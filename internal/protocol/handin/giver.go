@@ -114,6 +114,9 @@ func (g *Giver) DropNeighbour(link host.Link) {
 // Acked reports whether the neighbour that takes the hand-in has said that it holds a change.
 func (g *Giver) Acked(dot clock.Dot) bool { return g.round != nil && g.round.held.Covers(dot) }
 
+// IsPacking reports that a job is reading changes, of which [Source.Leaving] has yet to be told.
+func (g *Giver) IsPacking() bool { return g.packing }
+
 func (g *Giver) isAhead(n *neighbour) bool {
 	return g.epoch.Number > 0 && n.epoch.Number > g.epoch.Number
 }

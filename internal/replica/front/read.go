@@ -214,6 +214,7 @@ func (f *Front) Backup(ctx context.Context, w io.Writer) error {
 // BeginBackup leaves the backup open, for the lists of superseded values. It shows look the view that it has written.
 func (f *Front) BeginBackup(ctx context.Context, w io.Writer, look func(*view.View) error) (b backup.Writer, err error) {
 	_, err = f.read(func(v *view.View) (err error) {
+		f.store.ClockToSend() // a backup that is restored may pass on any of its changes
 		if b, err = backup.Begin(ctx, w, v, f.store.OwnWriters()); err != nil {
 			return err
 		}

@@ -45,8 +45,8 @@ type sifts struct {
 	late crdt.Sifts
 	// inCut has those that reach back into the cut.
 	inCut crdt.Sifts
-	// lateCount counts all that have been late.
-	lateCount uint64
+	// lateCount counts all that have been late, and lateSpent those of them that took transactions.
+	lateCount, lateSpent uint64
 }
 
 // with adds a sift that came when the overlay held its writer's changes up to some point.
@@ -55,6 +55,9 @@ func (s sifts) with(sift *crdt.Sift, held clock.Seq) sifts {
 	if sift.From < held {
 		s.late = s.late.With(sift)
 		s.lateCount++
+		if sift.TakesTransactions() {
+			s.lateSpent++
+		}
 	}
 	return s
 }
@@ -93,6 +96,12 @@ func (s sifts) withTable(t *table) (sifts, error) {
 // There are none unless a backlog was shared before it was sifted, and an epoch took part of it.
 func (v *View) SiftsInCut() crdt.Sifts { return v.sifts.inCut }
 
+// SpentSifts counts the sifts that have taken back transactions which the overlay held.
+func (v *View) SpentSifts() uint64 { return v.sifts.lateSpent }
+
+// HasTakenBack reports whether an entry, or a notice, is of such a transaction.
+func (v *View) HasTakenBack(e *crdt.Entry) bool { return v.sifts.late.TakeBack(e) }
+
 // LateSifts counts the sifts that have come after some of their changes. Each may have
 // changed any key that those had written.
 func (o *Overlay) LateSifts() uint64 {
@@ -112,6 +121,12 @@ func reachSifts(pieces extent, layers []layer, all crdt.Sifts) {
 			}
 		}
 	}
+}
+
+// WeighsUnder reports whether all of a writer's changes beyond the cut would make a run of about so many bytes, at most.
+func (v *View) WeighsUnder(w clock.WriterID, bytes int) bool {
+	all := interval{v.clock.cut[w], v.Seq(w)}
+	return all.from == all.to || firstPieces(v.layers(), extent{w: all}, bytes)[w] == all
 }
 
 func endOfLayerWith(layers []layer, d clock.Dot) (end clock.Seq) {

@@ -211,8 +211,7 @@ func (v *View) exactly(wanted extent) ([]excerpt, error) {
 
 // FitsOneRun reports whether [View.Runs] would give all of a writer's changes beyond the cut at once.
 func (v *View) FitsOneRun(w clock.WriterID) bool {
-	all := interval{v.clock.cut[w], v.Seq(w)}
-	return all.from == all.to || firstPieces(v.layers(), extent{w: all}, v.overlay.opts.PieceBytes)[w] == all
+	return v.WeighsUnder(w, v.overlay.opts.PieceBytes)
 }
 
 // Runs returns, in one scan, a span for each writer in after that brings it

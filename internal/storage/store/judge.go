@@ -35,8 +35,8 @@ func (s *Store) Rejudge() {
 	// Callers take turns, so that none returns while another has yet to report its keys.
 	s.rejudgeMu.Lock()
 	defer s.rejudgeMu.Unlock()
-	if late := s.overlay.LateSifts(); late != s.lateSifts && s.cfg.Rejudged != nil {
-		s.lateSifts = late
+	if late, own := s.overlay.LateSifts(), s.spending.sifts.Load(); late > s.lateSifts+own && s.cfg.Rejudged != nil {
+		s.lateSifts = late - own
 		s.cfg.Rejudged(nil, errLateSift)
 	}
 	if s.judge.Idle() {
@@ -107,6 +107,7 @@ func (st *stage) rehearse(change *crdt.Change, rows string) error {
 	}
 	st.replay.Close()
 	st.replay, st.verdicts = trial, verdicts
+	st.store.spending.note(notices)
 	return nil
 }
 

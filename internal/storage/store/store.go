@@ -113,6 +113,7 @@ type Store struct {
 	judge     view.Judge
 	written   valueTally
 	sifting   siftBounds
+	spending  spending
 
 	rejudgeMu sync.Mutex // see [Store.Rejudge]
 	lateSifts uint64     // as many as it has reported

@@ -18,6 +18,8 @@ type admission struct {
 	// first and last end the first and the last of the spans that are new.
 	first, last clock.Dot
 	changed     []crdt.KeySet
+	// isSift says that it is for [Judge.TakeBack] instead, and has no spans.
+	isSift bool
 }
 
 // Admit is [Judge.Show] for a peer's spans. It judges them before they show, and without holding
@@ -107,7 +109,7 @@ func (j *Judge) goAhead(a *admission, spans []crdt.Span, take func() (*View, err
 		v.Close()
 		return nil, nil, nil
 	}
-	a.at, a.expected = j.current.at, slices.Clone(j.current.expected)
+	a.at, a.expected, a.sifted = j.current.at, slices.Clone(j.current.expected), j.current.sifted
 	j.ahead = a
 	if j.next != nil {
 		j.next.expect(a.records)
@@ -118,7 +120,7 @@ func (j *Judge) goAhead(a *admission, spans []crdt.Span, take func() (*View, err
 // admitIfShown ends the admission, once the overlay has any of its spans.
 func (j *Judge) admitIfShown(v *overlay.View) {
 	a, s := j.ahead, j.current
-	if a == nil || !v.Covers(a.first) {
+	if a == nil || !v.Covers(a.first) || a.isSift && v.SpentSifts() < a.sifted {
 		return
 	}
 	j.ahead = nil
@@ -127,7 +129,7 @@ func (j *Judge) admitIfShown(v *overlay.View) {
 		return
 	}
 	s.replay.Close()
-	s.replay, s.at, s.expected, a.replay = a.replay, a.at, a.expected, nil
+	s.replay, s.at, s.expected, s.sifted, a.replay = a.replay, a.at, a.expected, a.sifted, nil
 	for _, keys := range a.changed {
 		j.noteChanged(keys)
 	}

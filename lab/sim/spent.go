@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// anyBooking claims some contested keys, or renews or releases them.
+func (s *swarm) anyBooking(o outlook) (edits []api.Edit) {
+	for _, i := range s.rng.Perm(s.workload.contestedKeys + 1)[:pick(s, 1, 1, 2, 3)] {
+		e := api.Edit{Op: api.Put, Key: fmt.Sprintf("%s%02d", contested, i), Doc: body{"a": []byte(s.token())}.json()}
+		if current := o.answer(e.Key); current.Doc == "" {
+			e.IfAbsent = true
+		} else if e.IfMatch = api.Condition(current.Version); s.oneIn(4) {
+			e.Op = pick(s, api.Put, api.Patch)
+		} else {
+			e.Op, e.Doc = api.Delete, nil
+		}
+		edits = append(edits, s.withAnyDeadline(e))
+	}
+	return edits
+}
+
+// noteSpent is told of the documents that the depot has listed as spent.
+func (d *depot) noteSpent(docs []store.Spent) {
+	for _, doc := range docs {
+		d.s.tracef("%s lists %s=%s as spent", d.Name, doc.Key, doc.Doc)
+		value := segment.Value{Key: doc.Key, Value: doc.Doc, Change: doc.Created}
+		d.s.aside.values = append(d.s.aside.values, &keptValue{Value: value, list: aside.List{Reason: api.ReasonSpent, Owner: d.Name}, disk: d.disk, sifted: true})
+	}
+}
+
+// noteTakenBack marks the writes that a sift takes back, if the write is one. No other depot may have had them, and their documents must be listed.
+func (d *depot) noteTakenBack(by *write, rows string) {
+	var row crdt.Entry
+	if !strings.HasPrefix(crdt.ReadRow(wire.NewReader(rows), &row), crdt.SiftPrefix) {
+		return
+	}
+	s, sift := d.s, crdt.ReadSift(&row)
+	var ids []clock.Dot
+	for _, w := range s.model.writes[by.writer] {
+		if len(w.changes) == 0 || !w.changes[0].entries[0].Guarded || !sift.Spent(clock.Dot{Writer: w.writer, Seq: clock.Seq(w.changes[0].entries[0].Tag)}) {
+			continue
+		}
+		s.tracef("%s takes back %s by %s", d.Name, w.last(), by.last())
+		s.marks[markSpent]++
+		w.spentBy, ids = append(w.spentBy, by), append(ids, w.last())
+		for _, c := range w.changes {
+			for _, e := range c.entries {
+				isIt := func(v *keptValue) bool {
+					return v.list.Reason == api.ReasonSpent && v.Key == c.key && v.Change == e.Incarnation
+				}
+				if e.Kind == crdt.Create && !slices.ContainsFunc(s.aside.values, isIt) {
+					s.failf("promise 1: %s takes back its claim %s of %s, and has not listed it", d.Name, e.Dot(), c.key)
+				}
+			}
+		}
+		for _, other := range s.others(d) {
+			if other.run != nil && other.Name != d.Name && w.landedIn(other.clock) {
+				s.failf("%s takes back %s, which %s has", d.Name, w.last(), other.Name)
+			}
+		}
+	}
+	if err := s.rules.Spend(by.last(), ids); err != nil {
+		s.failRule(err)
+	}
+}
+
+// isTakenBack reports whether a depot with this clock has a sift of the write.
+func (m *reference) isTakenBack(w *write, held clock.Vector) bool {
+	return slices.ContainsFunc(w.spentBy, func(by *write) bool { return by.landedIn(held) && slices.Contains(m.writes[by.writer], by) })
+}

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// These are the usual faults, with clients that book keys, and depots that are often alone.
+func TestHistoriesWithSpentClaims(t *testing.T) {
+	var spent atomic.Int64
+	count := max(*histories/4, usualHistories/8, 1)
+	var trace io.Writer
+	if *story {
+		trace, count = os.Stdout, 1
+	}
+	t.Cleanup(func() {
+		if t.Logf("%d writes were spent", spent.Load()); spent.Load() == 0 && count >= 20 {
+			t.Error("that is too few")
+		}
+	})
+	for i := range count {
+		t.Run(fmt.Sprint("seed", *firstSeed+i), func(t *testing.T) {
+			t.Parallel()
+			r := play(*firstSeed+i, trace, func(s *swarm) {
+				s.books, s.deadlines = true, s.oneIn(3)
+				s.found(3 + s.rng.IntN(3))
+				s.workload.contestedKeys = pick(s, 3, 5, 12)
+				s.startClients()
+				s.startFaults()
+				s.repeat(5*time.Second, func() { s.partitionFor(s.between(12*time.Second, 20*time.Second), pick(s, s.depots...)) })
+				s.world.Run(25 * time.Second)
+				s.settle()
+			})
+			if spent.Add(int64(r.Marks[markSpent])); r.Err != nil {
+				t.Fatal(r.Err)
+			}
+		})
+	}
+}
