@@ -59,7 +59,7 @@ func (d *depot) audit() {
 	d.step("audit", func() error {
 		audit := &Audit{Sent: d.book.sent}
 		d.auditWatch()
-		err := errors.Join(d.auditDocuments(audit), d.auditTraces(), d.auditApps(), d.auditReplies(), d.auditHolds())
+		err := errors.Join(d.auditDocuments(audit), d.auditTraces(), d.auditApps(), d.auditReplies(), d.auditHolds(), d.auditSpent())
 		if d.leads() {
 			err = errors.Join(err, d.auditQuarantine(), d.auditBays(audit), d.auditImport())
 		}

@@ -36,7 +36,7 @@ func TestHistoriesWithSpentClaims(t *testing.T) {
 				s.settle()
 			})
 			if spent.Add(int64(r.Marks[markSpent])); r.Err != nil {
-				t.Fatal(r.Err)
+				t.Fatalf("%v\nIn short:\n%s", r.Err, r.tale.shortStory())
 			}
 		})
 	}

@@ -24,7 +24,9 @@ func (s *Store) Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, err
 // Seal makes a bundle of the changes that follow each of some dots. It first closes this
 // writer's running totals, so that the fold can add them up. The store may be on any earlier epoch than the fold's.
 func (s *Store) Seal(ctx context.Context, after []clock.Dot, shards bundle.Shards) (bundle.Bundle, error) {
-	_ = s.CloseTotals() // a disk that takes no writes has all the more need to hand its changes in
+	s.ClockToSend()
+	defer s.ClockToSend() // so that no sift takes back a claim that the bundle has
+	_ = s.CloseTotals()   // a disk that takes no writes has all the more need to hand its changes in
 	runs, err := s.allRuns(ctx, after)
 	if err != nil {
 		return bundle.Bundle{}, err
