@@ -55,7 +55,7 @@ The rest is flat: hashing is 15%, decoding cells 12%, reading old records 10%, a
 It now goes by the sum's stamp: a sum that grew after the sides parted may hold anything. So a counter that both sides have summed always needs `--base`, where the names sometimes spared it, and two tests now pass that flag.
 
 ## The checks
-`TestShortSumsShowWhatLongOnesDo` plays each history both ways, with up to 50 writers, sets, removals, deletes, retries, claims, deadlines and a conversion at any epoch. About 1,800 fresh ones agreed at every step.
+`TestShortSumsShowWhatLongOnesDo` plays each history both ways, with up to 50 writers, sets, removals, deletes, retries, claims, deadlines and a conversion at any epoch. About 6,400 fresh ones agreed at every step.
 `TestTheQuarantineHasJustTheIncrementsThatNoDeleteSaw` holds the merge to a model that knows each increment by name. Both fail if an old cut is answered with the newest.
 
 ## Limits
