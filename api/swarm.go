@@ -35,6 +35,8 @@ type Status struct {
 	Alarms     []string   `json:"alarms"` // what needs an operator, in plain words
 	// AlarmCodes has the code of each of Alarms, in the same order.
 	AlarmCodes []AlarmCode `json:"alarm_codes"`
+	// Homecoming is the step that one has reached, as far as this node knows. It is absent if there is none.
+	Homecoming string `json:"homecoming,omitempty"`
 	// Revoked is the serial numbers of the certificates that the swarm has revoked.
 	Revoked []string `json:"revoked,omitempty"`
 	// Losses is the whole swarm's. Each has an alarm too.
@@ -104,6 +106,14 @@ type Compaction struct {
 	// Stalled says that an epoch is wanted and is not coming. An alarm says why.
 	Stalled bool `json:"stalled"`
 }
+
+// The steps of a homecoming, which folds a large return into one epoch.
+const (
+	HomecomingOffered   = "offered"
+	HomecomingHandingIn = "handing_in"
+	HomecomingFolding   = "folding"
+	HomecomingFetching  = "fetching"
+)
 
 // Seat says how a voter's vote counts.
 type Seat string

@@ -202,6 +202,9 @@ func printStatus(c *call, s api.Status) error {
 	if v := s.Compaction; v.Promised+v.Accepted > 0 {
 		printRow(table, "compaction", fmt.Sprintf("%d promised and %d accepted of %d needed; %d unsure", v.Promised, v.Accepted, v.Needed, v.Unsure))
 	}
+	if s.Homecoming != "" {
+		printRow(table, "homecoming", strings.ReplaceAll(s.Homecoming, "_", " "))
+	}
 	if s.Compaction.Uncounted {
 		printRow(table, "vote", "does not count yet")
 	}

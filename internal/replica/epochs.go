@@ -253,6 +253,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 		r.epochs.stopFold()
 	}
 	r.enterEpoch()
+	r.observeHomecoming()
 	r.chores.swapped()
 	r.tidying.swapped(r.epoch, r.host.Now())
 	r.tellWatchers(folded)

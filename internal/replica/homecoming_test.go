@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
@@ -221,6 +222,62 @@ func TestASecondWaveHasAHomecomingOfItsOwn(t *testing.T) {
 	c.world.Heal()
 	c.converge(c.all, len(c.all))
 	if c.wantBundled(); c.total().Calls != 2 {
+		t.Errorf("%+v", c.total())
+	}
+}
+
+func TestStatusTellsEachStepOfAHomecoming(t *testing.T) {
+	c := newComeback(t, 7, 3, nil).part(false)
+	c.world.Heal()
+	var steps []string
+	want := []string{"", api.HomecomingOffered, api.HomecomingHandingIn, api.HomecomingFolding, api.HomecomingFetching, ""}
+	c.world.RunUntil(func() bool {
+		steps = slices.Compact(append(steps, c.returners[0].Status(false).Homecoming))
+		if stayer := c.stayers[0].Status(false); stayer.Homecoming != "" && stayer.Stale && c.stayers[0].newest() == c.stayers[0].epoch {
+			t.Fatalf("a depot that stayed is stale while the homecoming is %s", stayer.Homecoming)
+		}
+		return len(steps) == len(want)
+	}, time.Minute)
+	if !slices.Equal(steps, want) {
+		t.Errorf("the steps are %q", steps)
+	}
+}
+
+func TestAFolderBorrowsTheSlicesThatItWasNotSent(t *testing.T) {
+	c := newComeback(t, 5, 3, nil).part(false)
+	c.healUntil(homecomingSteps["called"])
+	full := c.without(c.leader())[0]
+	full.disk.SetCapacity(full.disk.Used())
+	c.healUntil(homecomingSteps["handed in"])
+	full.disk.SetCapacity(0)
+	c.converge(c.all, len(c.all))
+	if c.wantBundled(); full.homecoming.Stats().Shards == 0 {
+		t.Error("it folded no shard")
+	}
+}
+
+func TestACandidateThatNobodyCanSupplyIsGivenUp(t *testing.T) {
+	c := newComeback(t, 7, 3, nil).part(false)
+	c.healUntil(homecomingSteps["called"])
+	c.leader().await("its shards are joined", func() bool { return c.leader().homecoming.Step() == api.HomecomingFetching })
+	for _, d := range c.stayers {
+		d.restartOn(d.disk)
+	}
+	c.converge(c.all, len(c.all))
+}
+
+func TestWithNoQuorumReturnersSendRuns(t *testing.T) {
+	c := newComeback(t, 7, 3, nil).part(false)
+	for _, d := range c.stayers[2:] {
+		d.node.Crash()
+	}
+	c.world.Heal()
+	left := c.without(c.stayers[2:]...)
+	c.world.Await("every backlog spreads", time.Minute, left, func(d *depot) bool {
+		doc, _ := d.get(fmt.Sprint("k", sharedCounters-1))
+		return doc == `{"n":10}`
+	})
+	if c.total().Calls > 0 {
 		t.Errorf("%+v", c.total())
 	}
 }

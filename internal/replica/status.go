@@ -32,6 +32,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 		Rejoin:     r.progress(), LongestSwapSeconds: r.stats.LongestSwapPause.Seconds(),
 	}
 	s.Compaction.Uncounted, s.Compaction.Suspended = r.compact.Uncounted(), vote.Suspended
+	s.Homecoming = r.homecoming.Step()
 	verdict.Show(&s)
 	if r.manifest != nil {
 		s.Format = int(r.manifest.Format)

@@ -29,6 +29,7 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
@@ -193,6 +194,21 @@ func (h *Homecoming) Expected() bool {
 func (h *Homecoming) Shares(value paxos.ValueID) bool {
 	c := h.board.living(h.host.Now())
 	return c != nil && c.draft != nil && c.draft.value == value
+}
+
+// Step is [api.Status.Homecoming].
+func (h *Homecoming) Step() string {
+	switch c := h.board.living(h.host.Now()); {
+	case c == nil && h.returner.stage == offered:
+		return api.HomecomingOffered
+	case c == nil:
+		return ""
+	case c.draft == nil:
+		return api.HomecomingHandingIn
+	case c.joined == epoch.ID{}:
+		return api.HomecomingFolding
+	}
+	return api.HomecomingFetching
 }
 
 // Stats returns the counts so far.
