@@ -22,10 +22,9 @@ const stayersFirst = 3 * time.Second
 type absence struct {
 	// settled says that it has been current since it started, or was last offline.
 	settled bool
-	// shared is where its own writers were when it was last current. It is nil while it is.
+	// shared is where its own writers were when it started, or was last current. It is nil while it
+	// is current, and empty once it has heard of a newer epoch, whose cut says better what the swarm has.
 	shared clock.Vector
-	// guessed says that it has never been current, and that shared is where they were when it started.
-	guessed bool
 	// sighted is the last manifest that it has begun to fetch.
 	sighted   *snapshot.Manifest
 	sightedID epoch.ID
@@ -39,7 +38,7 @@ type absence struct {
 
 func (r *Replica) newHomecoming() *homecoming.Homecoming {
 	cfg := homecoming.Config{Options: r.cfg.Homecoming, Name: r.cfg.Store.Name, Cores: r.cfg.Cores, Log: r.log}
-	r.absence = absence{guessed: true, shared: r.ownClock(), unwantedAt: r.host.Now()}
+	r.absence = absence{shared: r.ownClock(), unwantedAt: r.host.Now()}
 	return homecoming.New(r.host, cfg, comingHome{r}, r.transfer.Uplink)
 }
 
@@ -55,10 +54,10 @@ func (r *Replica) tendHomecoming() {
 	a, now := &r.absence, r.host.Now()
 	switch {
 	case r.state == api.StateCurrent:
-		a.settled, a.shared, a.guessed = true, nil, false
+		a.settled, a.shared = true, nil
 	case a.shared == nil:
 		a.shared = r.ownClock()
-	case a.guessed && r.newest() != r.epoch:
+	case r.newest() != r.epoch:
 		clear(a.shared)
 	}
 	a.settled = a.settled && r.state != api.StateOffline

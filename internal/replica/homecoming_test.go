@@ -281,3 +281,16 @@ func TestWithNoQuorumReturnersSendRuns(t *testing.T) {
 		t.Errorf("%+v", c.total())
 	}
 }
+
+func TestTheLeaderDoesNotWaitForAReturnersEarlierStart(t *testing.T) {
+	c := newComeback(t, 7, 3, nil).part(false)
+	c.healUntil(homecomingSteps["called"])
+	for _, d := range c.returners {
+		d.restartOn(d.disk)
+	}
+	c.healUntil(homecomingSteps["handed in"])
+	if !c.world.RunUntil(func() bool { return c.total().Shards > 0 }, 3*time.Second) {
+		t.Error("every depot has handed in, and nothing is folded")
+	}
+	c.converge(c.all, len(c.all))
+}

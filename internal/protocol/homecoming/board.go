@@ -24,15 +24,17 @@ type board struct {
 	// offeredAt is when a returner last made its first offer.
 	offeredAt time.Time
 	highest   *call
+	// starts has the author of each depot's latest first offer. An earlier start will hand nothing in.
+	starts map[string]uint64
 }
 
-func newBoard() *board { return &board{notices: map[slot]*notice{}} }
+func newBoard() *board { return &board{notices: map[slot]*notice{}, starts: map[string]uint64{}} }
 
 // add takes a notice that is newer than any in its slot.
 func (b *board) add(n *notice) {
 	if b.notices[n.slot] == nil {
 		if b.order = append(b.order, n.slot); n.kind == kindOffer {
-			b.offeredAt = n.heardAt
+			b.offeredAt, b.starts[n.offer().depot] = n.heardAt, n.author
 		}
 	}
 	b.notices[n.slot], b.heardAt = n, n.heardAt
@@ -80,7 +82,7 @@ func (b *board) offers(now time.Time) (standing []*notice, rows int) {
 		if s.kind != kindOffer {
 			continue
 		}
-		if n := b.notices[s]; n.offer().Rows > 0 && now.Sub(n.heardAt) < offerLife {
+		if n := b.notices[s]; n.offer().Rows > 0 && now.Sub(n.heardAt) < offerLife && b.starts[n.offer().depot] == n.author {
 			standing, rows = append(standing, n), rows+n.offer().Rows
 		}
 	}
