@@ -9,6 +9,7 @@
 package direct
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,11 +23,13 @@ import (
 const (
 	// pieceBytes is the most in one frame, and a link's queue is kept under maxQueuedBytes.
 	pieceBytes, maxQueuedBytes = 16 << 10, 256 << 10
+	// firstPieceBytes of each message do not wait for the uplink, so that the other end knows of it and gives signs of life.
+	firstPieceBytes = 256
 	// maxPartialBytes bounds the messages that have arrived in part, on all links together.
 	maxPartialBytes = 256 << 20
 	// maxGuests bounds the links that others have dialled.
 	maxGuests = 4096
-	// The end that is asked sends a sign of life every aliveEvery while it owes an answer, and is given up after silentFor.
+	// An end sends a sign of life every aliveEvery while it owes an answer or the rest of a message, and is given up after silentFor.
 	aliveEvery, silentFor = 2 * time.Second, 8 * time.Second
 	// idleFor ends a link that has carried nothing.
 	idleFor = time.Minute
@@ -73,6 +76,7 @@ type line struct {
 	sentAt    time.Time
 
 	outbox  [][]byte
+	begun   bool // some of the first has been sent
 	partial []byte
 	asked   uint64
 	pending []request
@@ -187,13 +191,14 @@ func (d *Direct) Tick() {
 		f()
 	}
 	now := d.host.Now()
-	for _, l := range slices.Clone(d.lines) {
+	shortestFirst := func(a, b *line) int { return cmp.Compare(len(a.next()), len(b.next())) }
+	for _, l := range slices.SortedStableFunc(slices.Values(d.lines), shortestFirst) {
 		busy := len(l.pending) > 0 || l.owed > 0
 		switch {
 		case !d.Owns(l.link):
 		case len(l.pending) > 0 && min(now.Sub(l.pending[0].at), d.host.Quiet(l.link)) > silentFor, !busy && now.Sub(l.usedAt) > idleFor:
 			d.close(l)
-		case l.to == Depot{} && (busy || len(l.partial) > 0) && now.Sub(l.sentAt) > aliveEvery:
+		case (l.begun || l.to == Depot{} && (busy || len(l.partial) > 0)) && now.Sub(l.sentAt) > aliveEvery:
 			d.send(l, frameAlive, nil)
 		default:
 			d.push(l)
@@ -206,17 +211,35 @@ func (d *Direct) post(l *line, number uint64, body []byte) {
 	d.push(l)
 }
 
+// next is what is left of the message that is being sent.
+func (l *line) next() []byte {
+	if len(l.outbox) == 0 {
+		return nil
+	}
+	return l.outbox[0]
+}
+
 func (d *Direct) push(l *line) {
-	for l.up && len(l.outbox) > 0 && d.uplink.HasSpare() && d.host.Queued(l.link) < maxQueuedBytes {
-		l.usedAt = d.host.Now()
-		if next := l.outbox[0]; len(next) > pieceBytes {
-			d.send(l, frameMore, next[:pieceBytes])
-			l.outbox[0] = next[pieceBytes:]
+	for l.up && len(l.outbox) > 0 && (d.uplink.HasSpare() || !l.begun) && d.host.Queued(l.link) < maxQueuedBytes {
+		next, size := l.next(), pieceBytes
+		if l.usedAt = d.host.Now(); !d.uplink.HasSpare() {
+			size = firstPieceBytes
+		}
+		if l.begun = len(next) > size; l.begun {
+			d.send(l, frameMore, next[:size])
+			l.outbox[0] = next[size:]
 		} else {
 			d.send(l, frameLast, next)
 			l.outbox = slices.Delete(l.outbox, 0, 1)
 		}
 	}
+}
+
+// Receiving reports that some request is on its way in.
+func (d *Direct) Receiving() bool {
+	return slices.ContainsFunc(d.lines, func(l *line) bool {
+		return l.to == Depot{} && len(l.partial) > 0 && d.host.Quiet(l.link) < silentFor
+	})
 }
 
 func (d *Direct) send(l *line, kind byte, piece []byte) {

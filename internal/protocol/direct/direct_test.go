@@ -90,3 +90,20 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+func TestLargeRequestsNeitherDelayASmallOneNorFailOneAnother(t *testing.T) {
+	world := simnet.NewWorld(1, simnet.Config{Path: simnet.LEO})
+	a, answered := newEcho(world, "a"), map[string]time.Duration{}
+	for i, bytes := range []int{15 * bytesPerSec, 15 * bytesPerSec, 5000} {
+		to := newEcho(world, string(rune('b'+i))).node
+		a.Ask(Depot{to.Name, to.Addr}, make([]byte, bytes), func(_ string, err error) {
+			if answered[to.Name] = world.Elapsed(); err != nil {
+				t.Errorf("%s: %v", to.Name, err)
+			}
+		})
+		world.Run(time.Second)
+	}
+	if world.Run(time.Minute); len(answered) != 3 || answered["d"] > 4*time.Second {
+		t.Errorf("the answers came at %v", answered)
+	}
+}

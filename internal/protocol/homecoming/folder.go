@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/protocol/direct"
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 	"github.com/tidewater-freight/tideline/internal/storage/bundle"
 )
@@ -39,9 +40,10 @@ type fold struct {
 	number  int
 	heardAt time.Time
 
-	// The slices are first looked for, and then those that are missing are borrowed.
-	sought  bool
-	seeking int // jobs and requests
+	// missing is the bundles whose slices it lacks, and lenders those that it has yet to ask for them. Both are set once it is sought.
+	sought, borrowing bool
+	missing           []clock.Vector
+	lenders           []direct.Depot
 
 	shard     Shard // nil until it has all its inputs
 	resource  *resource
@@ -155,7 +157,7 @@ func (h *Homecoming) tendFolds(now time.Time) {
 				f.fail(errOver)
 			}
 		case f.err != nil:
-		case !f.sought:
+		case !f.sought || len(f.missing) > 0:
 			h.seek(f, c)
 		case f.shard == nil:
 			h.openShard(f, c, overdue)
@@ -168,37 +170,31 @@ func (h *Homecoming) tendFolds(now time.Time) {
 	}
 }
 
-// seek borrows the slices that did not come from their returners. Two of the shard's folders have each.
+// seek waits for the slices that are on their way, and borrows the rest. At least two of the shard's folders have each.
 func (h *Homecoming) seek(f *fold, c *progress) {
-	f.sought, f.seeking = true, 1
+	if !f.sought {
+		f.sought, f.missing = true, slices.Clone(c.draft.bundles)
+		f.lenders = slices.DeleteFunc(h.shuffled(c.call, f.number), func(d direct.Depot) bool { return d.Name == h.cfg.Name })
+	}
 	store, keys := h.node.Slices(), c.shards.Keys(f.number)
-	missing := slices.Clone(c.draft.bundles)
-	h.host.GoUrgently(func(context.Context) {
-		missing = slices.DeleteFunc(missing, func(upto clock.Vector) bool { return store.Has(keys, upto) })
-	}, func() {
-		f.seeking--
-		for _, i := range c.foldersOf(f.number) {
-			if len(missing) == 0 || f.err != nil || c.folders[i].Name == h.cfg.Name {
-				continue
-			}
-			f.seeking++
-			h.ask(c.folders[i], h.lendRequest(keys, missing), func(answer string, _ error) { // the fold will say what is still missing
-				lent := wire.NewReader(answer).Texts()
-				h.keep(lent, func(_ []byte, err error) {
-					if f.seeking--; err == nil && len(lent) == len(missing) {
-						f.seeking = 0
-					}
-				})
-			})
-		}
-	})
+	f.missing = slices.DeleteFunc(f.missing, func(upto clock.Vector) bool { return store.Has(keys, upto) })
+	switch {
+	case len(f.missing) == 0 || f.borrowing || h.folder.keeping || h.Links.Receiving():
+	case len(f.lenders) == 0:
+		f.missing = nil // the fold will fail, unless runs have brought those changes
+	default:
+		lender := f.lenders[0]
+		f.borrowing, f.lenders = true, f.lenders[1:]
+		h.ask(lender, h.lendRequest(keys, f.missing), func(answer string, _ error) {
+			h.keep(wire.NewReader(answer).Texts(), func([]byte, error) { f.borrowing = false })
+		})
+	}
 }
 
 // openShard waits for the plan, the slices, and the changes that no bundle has.
 func (h *Homecoming) openShard(f *fold, c *progress, overdue bool) {
 	plan, known := h.node.Plan(f.value)
 	switch {
-	case f.seeking > 0:
 	case known && h.node.Clock().Includes(unbundled(plan, c.draft.bundles)):
 		shard, err := h.node.OpenShard(h.facts.Parent, plan, c.shards.Keys(f.number))
 		if err != nil {

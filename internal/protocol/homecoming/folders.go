@@ -16,6 +16,14 @@ func (c *call) foldersOf(shard int) (positions []int) {
 	return positions
 }
 
+// shuffled returns a shard's folders in random order.
+func (h *Homecoming) shuffled(c *call, shard int) (folders []direct.Depot) {
+	for _, i := range c.foldersOf(shard) {
+		folders = slices.Insert(folders, h.host.Rand().IntN(len(folders)+1), c.folders[i])
+	}
+	return folders
+}
+
 // candidates lists those that could fold, in random order.
 //
 // The cut will have what the leader holds, which a returner lacks. But if the leader is a returner, as all

@@ -46,10 +46,7 @@ func (h *Homecoming) seal(c *call) {
 	// Each returner has an order of its own, so that every folder is kept busy.
 	order := h.host.Rand().Perm(c.shards.Count())
 	for _, shard := range order {
-		p := &parcel{triedAt: now}
-		for _, i := range c.foldersOf(shard) {
-			p.folders = slices.Insert(p.folders, h.host.Rand().IntN(len(p.folders)+1), c.folders[i])
-		}
+		p := &parcel{triedAt: now, folders: h.shuffled(c, shard)}
 		h.Links.Dial(p.folders[0])
 		in.parcels = append(in.parcels, p)
 	}
