@@ -46,5 +46,5 @@ func (h *Homecoming) divide(offers []*notice, rows, folders int) bundle.Shards {
 	}
 	teams := max(1, folders/foldersPerShard)
 	each := 1 + (rows-1)/(teams*h.cfg.ShardRows)
-	return bundle.Divide(weights, h.node.Manifest(), min(maxShards, teams*each))
+	return bundle.Divide(weights, h.node.Manifest(), min(maxShards, max(teams*each, min(leastShards, rows/leastShardRows))))
 }

@@ -18,6 +18,9 @@ const (
 	// maxSpares is how many more folders a shard may be given, when too few are left.
 	maxSpares = 3
 
+	// A folder passes on only whole slices, so even a small swarm has leastShards, if each would get leastShardRows.
+	leastShards, leastShardRows = 8, 50_000
+
 	// spreadEvery is how long notices gather before they are sent.
 	spreadEvery = 40 * time.Millisecond
 	// offerLife is how long an offer counts, unless it is made again, as it is every offerEvery.
