@@ -100,6 +100,26 @@ func TestReadingInPlaceCostsFewBytes(t *testing.T) {
 	}
 }
 
+func TestTheTimesOfBatchesCostFewBytesInPlace(t *testing.T) {
+	run := otherFleet(10_000, uuid, reading)
+	var rows []byte
+	for r := wire.NewReader(run.Rows); r.Len() > 0; {
+		var e crdt.Entry
+		key := crdt.ReadRow(r, &e)
+		e.Time = startMillis + int64(e.Seq/100%70)*60_000 // the clock is put back once
+		rows = crdt.AppendRow(rows, key, &e)
+	}
+	run.Rows = string(rows)
+	keys := codectest.NewKeys{Keys: keysAround(run, 100_000)}
+	packed := abridged(t, run, keys)
+	if got, err := unpackAbridged(packed, keys); err != nil || got != run {
+		t.Fatalf("it came back changed; error: %v", err)
+	}
+	if old := len(abridged(t, run, keys.Keys)); len(packed) > old*11/10 {
+		t.Errorf("%d bytes, against %d", len(packed), old)
+	}
+}
+
 type nextEpoch struct{ codectest.NewKeys }
 
 func (nextEpoch) ID() epoch.ID { return epoch.ID{Number: 2} }
