@@ -161,3 +161,13 @@ func atOnce(kinds ...[]func(*round)) func(*round) {
 		})
 	}
 }
+
+// inTurn has some faults happen one after another.
+func inTurn(faults ...func(*round)) func(*round) {
+	return func(r *round) {
+		for _, fault := range faults {
+			fault(r)
+			r.mend()
+		}
+	}
+}

@@ -11,7 +11,7 @@ import (
 	"strings"
 )
 
-const promises = 84
+const promises = 92
 
 // A judge holds a record, and what can be worked out from it about who may have seen what.
 type judge struct {
@@ -433,6 +433,7 @@ func (j *judge) judge() *judge {
 	j.judgeFaults()
 	j.judgeRedis()
 	j.judgeHashes()
+	j.judgeHomes()
 	j.judgeDemands()
 	return j
 }
@@ -441,7 +442,7 @@ func (j *judge) judge() *judge {
 func (j *judge) print(examples int, known map[string]string) bool {
 	faults, acked := map[string]int{}, 0
 	for _, f := range j.faults {
-		if !slices.Contains([]string{"start", "resume", "disk works", "clock right", "burst ends", "readmitted"}, f.Who) && f.Note != "heal" {
+		if !slices.Contains([]string{"start", "resume", "disk works", "clock right", "burst ends", "readmitted", "home settled"}, f.Who) && f.Note != "heal" {
 			faults[strings.Replace(f.Who, "links", "cut", 1)]++
 		}
 	}
@@ -541,7 +542,7 @@ func (j *judge) tell(prefix string) {
 		switch {
 		case e.Kind == "fault" || e.Kind == "mark":
 			fmt.Printf("%8.3f == %s d%d %s\n", e.T0, e.Who, e.Node, e.Note)
-		case e.Kind != "call" || strings.Contains(e.Err, "refused"):
+		case e.Kind != "call" && e.Kind != "zone" || strings.Contains(e.Err, "refused"):
 		case strings.HasPrefix(e.Who, "audit"):
 			for _, row := range append(e.A().Docs, e.A().Entries...) {
 				if strings.HasPrefix(row.Key, prefix) && (e.Node == 0 || len(row.Conflicts) > 0) {

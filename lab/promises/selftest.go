@@ -386,7 +386,7 @@ func tryFlaws(sound *judge, flaws []flaw) []string {
 }
 
 func plantFlaws(events []*Event) bool {
-	all, total := slices.Concat(flaws, rarerFlaws), map[string]int{}
+	all, total := slices.Concat(flaws, rarerFlaws, zoneFlaws), map[string]int{}
 	for i, outcome := range tryFlaws(newJudge(events).judge(), all) {
 		fmt.Printf("%-9s P%-3d %s\n", outcome, all[i].promise, all[i].about)
 		total[outcome]++

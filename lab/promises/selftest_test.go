@@ -8,9 +8,10 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// The record is a kept one, so the outcome depends on the judge alone. README.md says how to make another.
-func TestTheJudgeCatchesEachFlaw(t *testing.T) {
-	file, err := os.Open("testdata/sample.jsonl.zst")
+// judgeKept judges a kept record, so the outcome depends on the judge alone. README.md says how to make another.
+func judgeKept(t *testing.T, name string) *judge {
+	t.Helper()
+	file, err := os.Open("testdata/" + name + ".jsonl.zst")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -24,6 +25,19 @@ func TestTheJudgeCatchesEachFlaw(t *testing.T) {
 	for _, b := range sound.breaches {
 		t.Errorf("with no flaw planted: %s: %s", b.rule, b.example)
 	}
+	return sound
+}
+
+func TestTheJudgeCatchesEachFlawInAZone(t *testing.T) {
+	for i, outcome := range tryFlaws(judgeKept(t, "zones"), zoneFlaws) {
+		if outcome != caught {
+			t.Errorf("%s: P%d, %s", outcome, zoneFlaws[i].promise, zoneFlaws[i].about)
+		}
+	}
+}
+
+func TestTheJudgeCatchesEachFlaw(t *testing.T) {
+	sound := judgeKept(t, "sample")
 	all := slices.Concat(flaws, rarerFlaws)
 	for i, outcome := range tryFlaws(sound, all) {
 		if outcome == missed || outcome == noPlace && i < len(flaws) {
