@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -20,13 +21,14 @@ type depot struct {
 	*client.Client
 	name    string
 	port    *link.Port
+	serve   []string // its command line
 	process *exec.Cmd
 }
 
 const hubs, apiAddr, peerPort = 3, "127.0.0.1:7400", ":7300"
 
 // startSwarm starts three hubs, and two depots that can only dial out. The caller must stop those that it returns, even with an error.
-func startSwarm(ctx context.Context, binary, dir string, shape link.Shape) (depots []*depot, err error) {
+func startSwarm(ctx context.Context, binary, dir string) (depots []*depot, err error) {
 	authority := filepath.Join(dir, "authority")
 	command := func(args ...string) {
 		if out, failure := exec.CommandContext(ctx, binary, args...).CombinedOutput(); failure != nil {
@@ -53,15 +55,11 @@ func startSwarm(ctx context.Context, binary, dir string, shape link.Shape) (depo
 	}
 	for i, d := range depots {
 		d.port.Change(func(c *link.Conditions) { c.Peers, c.DialOnly = peers, i >= hubs })
-		args := []string{
-			"serve", "--api", apiAddr, "--listen", link.Addr(i).String() + peerPort, "--compact-every", "0",
-			"--uplink", fmt.Sprint(shape.UpBytesPerSec*8/1000, "kbit"), "--downlink", fmt.Sprint(shape.DownBytesPerSec*8/1000, "kbit"),
-		}
+		d.serve = append([]string{binary, "serve", "--api", apiAddr, "--listen", link.Addr(i).String() + peerPort, "--compact-every", "0"}, files(d)...)
 		for hub := range min(i, hubs) {
-			args = append(args, "--peer", link.Addr(hub).String()+peerPort)
+			d.serve = append(d.serve, "--peer", link.Addr(hub).String()+peerPort)
 		}
-		d.process = exec.CommandContext(ctx, binary, append(args, files(d)...)...)
-		if err := d.port.Inside(d.process.Start); err != nil {
+		if err := d.start(ctx); err != nil {
 			return depots, err
 		}
 	}
@@ -74,12 +72,23 @@ func startSwarm(ctx context.Context, binary, dir string, shape link.Shape) (depo
 	return depots, awaitState(ctx, api.StateCurrent, depots...)
 }
 
+func (d *depot) start(ctx context.Context, flags ...string) error {
+	d.process = exec.CommandContext(ctx, d.serve[0], slices.Concat(d.serve[1:], flags)...)
+	return d.port.Inside(d.process.Start)
+}
+
+// shape restarts the node behind a link whose speed it knows.
+func (d *depot) shape(ctx context.Context, s link.Shape) error {
+	d.stop()
+	d.port.Change(func(c *link.Conditions) { c.Shape = s })
+	return d.start(ctx, "--uplink", fmt.Sprint(s.UpBytesPerSec*8/1000, "kbit"), "--downlink", fmt.Sprint(s.DownBytesPerSec*8/1000, "kbit"))
+}
+
 func (d *depot) stop() {
 	if d.process != nil && d.process.Process != nil {
 		_ = d.process.Process.Kill() // it may have ended
 		_ = d.process.Wait()         // which reports the kill
 	}
-	_ = d.port.Close() // the program is ending
 }
 
 func (d *depot) setCutOff(cut bool) { d.port.Change(func(c *link.Conditions) { c.Down = cut }) }
