@@ -3,6 +3,7 @@ package zonesim
 import (
 	"flag"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -54,15 +55,31 @@ type history struct {
 	// heard has the last that any client was told of each key.
 	heard   map[string]sighting
 	numbers int
-	// replaced is the one depot whose disk has been, and at when. Its zones have new versions from then on.
-	replaced   *depot
-	replacedAt time.Duration
+	// replaced is the one depot whose disk has been, or has been damaged.
+	replaced *depot
+	terms    map[string]int
+}
+
+// termOf is the latest that any depot has had for a key's zone. Each term gives the key a new version.
+func (h *history) termOf(key string) int {
+	name := api.ZoneOf(key)
+	for _, d := range h.depots {
+		if d.r == nil {
+			continue
+		}
+		if v, err := d.r.Store().RawView(); err == nil {
+			z, _ := v.Zone(name) // after damage it has no term
+			h.terms[name] = max(h.terms[name], z.Term.Number())
+			v.Close()
+		}
+	}
+	return h.terms[name]
 }
 
 type sighting struct {
 	n       int
 	version string
-	at      time.Duration // when the request for it began
+	term    int // when the request for it began
 }
 
 type request struct {
@@ -74,12 +91,13 @@ type request struct {
 	// Its client has its answer, or has given up.
 	answered, abandoned bool
 	receipt             api.Receipt
-	oldestVersion       time.Duration
+	term                int // as it began
+	oldestTerm          int // of the versions that it names
 }
 
 func play(t *testing.T, seed uint64) {
 	paths, jobTimes := []simnet.Path{simnet.LAN, simnet.LEO, simnet.GEO}, []time.Duration{time.Millisecond, 100 * time.Millisecond}
-	h := &history{swarm: found(t, seed, 3+int(seed/6%3), paths[seed%3], jobTimes[seed/3%2]), heard: map[string]sighting{}}
+	h := &history{swarm: found(t, seed, 3+int(seed/6%3), paths[seed%3], jobTimes[seed/3%2]), heard: map[string]sighting{}, terms: map[string]int{}}
 	for i, name := range zones {
 		h.must(h.depots[i].open(name, false))
 	}
@@ -109,8 +127,9 @@ func (h *history) spell() time.Duration {
 }
 
 func (h *history) write(d *depot) {
-	r := &request{key: fmt.Sprint("request ", len(h.requests)), oldestVersion: never}
+	r := &request{key: fmt.Sprint("request ", len(h.requests)), oldestTerm: math.MaxInt}
 	first := h.rng.IntN(len(keys))
+	r.term = h.termOf(keys[first])
 	for _, key := range []string{keys[first], keys[first^1]}[:pick(h.swarm, 1, 1, 1, 2)] {
 		h.numbers++
 		last := h.heard[key]
@@ -126,7 +145,7 @@ func (h *history) write(d *depot) {
 			e, op.leaves = api.Edit{Op: api.Delete, Key: key}, 0
 			fallthrough
 		default:
-			e.IfMatch, op.found, r.oldestVersion = api.Matching(last.version), last.n, min(r.oldestVersion, last.at)
+			e.IfMatch, op.found, r.oldestTerm = api.Matching(last.version), last.n, min(r.oldestTerm, last.term)
 		}
 		r.edits, r.ops = append(r.edits, e), append(r.ops, op)
 	}
@@ -165,10 +184,10 @@ func (h *history) answer(r *request, o outcome, got api.Receipt) {
 	r.answered, r.receipt = true, got
 	for _, op := range r.ops {
 		op.outcome, op.to = o, h.Elapsed()
-		op.mayBeRefused = len(r.ops) > 1 || r.oldestVersion <= h.replacedAt
+		op.mayBeRefused = len(r.ops) > 1 || r.oldestTerm < h.termOf(op.key)
 	}
 	if last := r.ops[len(r.ops)-1]; o == granted {
-		h.heard[last.key] = sighting{last.leaves, got.Version, last.from}
+		h.heard[last.key] = sighting{last.leaves, got.Version, r.term}
 	}
 }
 
@@ -184,11 +203,11 @@ func (h *history) sendAgain(d *depot) {
 func (h *history) readAtHome(d *depot) { h.read(d, pick(h.swarm, keys...)) }
 
 func (h *history) read(d *depot, key string) {
-	from := h.Elapsed()
+	from, term := h.Elapsed(), h.termOf(key)
 	d.ask(key, func(doc api.Doc, err error) {
 		if err == nil || api.CodeOf(err) == api.CodeNotFound {
 			h.reads = append(h.reads, &operation{key: key, from: from, to: h.Elapsed(), outcome: granted, reads: true, found: numberIn(doc)})
-			h.heard[key] = sighting{numberIn(doc), doc.Version, from}
+			h.heard[key] = sighting{numberIn(doc), doc.Version, term}
 		}
 	})
 }
@@ -242,7 +261,7 @@ func (h *history) failDisk(d *depot) {
 func (h *history) flipBit(d *depot) {
 	if file := pick(h.swarm, d.disk.Files()...); h.replaced == nil {
 		h.tracef("%s has a bit of %s flipped: %v", d.Name, file, d.disk.FlipBit(file, h.rng.Uint64()))
-		h.replaced, h.replacedAt = d, never // it may lose its permit, whenever it finds out
+		h.replaced = d // it may lose its permit
 	}
 }
 
@@ -265,7 +284,7 @@ func (h *history) replaceDisk(d *depot) {
 		}
 		h.kill(d)
 		h.tracef("%s has its disk replaced", d.Name)
-		d.disk, d.origin, h.replaced, h.replacedAt = next, catchup.Copied, d, h.Elapsed()
+		d.disk, d.origin, h.replaced = next, catchup.Copied, d
 		for _, r := range h.requests {
 			r.abandoned = true // receipts go with their disk
 		}
