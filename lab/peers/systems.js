@@ -24,6 +24,9 @@ const tideline = {
           '--listen', `${site.address}:${PEER_PORT}`, ...roles[site.name], ...more,
         ])
         await replica.serving()
+      }
+      // An only voter that restarts is not current until the other depot has answered it.
+      for (const replica of Object.values(replicas)) {
         await replica.until(async () => (await replica.call('GET', '/v1/status')).state === 'current')
       }
     }

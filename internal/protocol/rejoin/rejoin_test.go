@@ -423,7 +423,7 @@ func TestHoldersHeardOfLateAreDialled(t *testing.T) {
 		}
 		d.get(1)
 	}
-	w.Run(10 * time.Second)
+	w.Run(6 * time.Second) // before the first has finished
 	for _, d := range crowd {
 		if seeders := d.fetch.offer.set.Seeders(); seeders != wantedSeeders {
 			t.Errorf("%s has %d seeders", d.node.Name, seeders)

@@ -46,3 +46,15 @@ func TestAShortcutIsTakenBesideARunThatHasTimedOut(t *testing.T) {
 	waiting.join(other)
 	s.AwaitThat("the change that a neighbour has", 2*time.Second, func() bool { return waiting.clock[writer.writer] == first.To })
 }
+
+func TestARunIsNotServedOnceAnEpochHoldsIt(t *testing.T) {
+	s := line(t, 2, simnet.Path{UplinkBytesPerSec: 100_000, Delay: scriptDelay}, sizes{})
+	writer, behind := s.nodes[0], s.nodes[1]
+	writer.blob(100_000, 1_000_000)
+	writer.Reset()
+	s.Run(2 * time.Second)
+	writer.swap(2, writer.Clock())
+	if s.Run(time.Minute); behind.Stats().RunBytesIn > 300_000 {
+		t.Errorf("it was sent %d bytes, and must still fetch the epoch", behind.Stats().RunBytesIn)
+	}
+}

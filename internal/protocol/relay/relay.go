@@ -185,6 +185,7 @@ func (r *Relay) SetEpoch(id epoch.ID, cut clock.Vector) {
 	if id != r.epoch {
 		r.dropAbridgedRuns()
 	}
+	r.dropRunsWithin(cut)
 	r.epoch = id
 	r.cut = cut.Clone()
 	held.Merge(cut)
@@ -293,8 +294,18 @@ func (r *Relay) Hurry(changes []clock.Dot) {
 // NoteHeartbeat says that a packet is about to leave on every link, in this tick. What has been gathered can go with it.
 func (r *Relay) NoteHeartbeat() {
 	for _, p := range r.peers {
-		p.liveDueAt, p.hasPacket = time.Time{}, true
+		p.liveDueAt = time.Time{}
+		r.notePacket(p)
 	}
+}
+
+// notePacket says that something leaves on a link in this tick. Offers of runs go with it.
+func (c *shared) notePacket(p *peer) {
+	if !p.hasPacket {
+		p.hasPacket = true
+		c.transfer.Uplink.NotePacket()
+	}
+	c.transfer.Flush(p.link)
 }
 
 // NoteApplied says that the store may since have taken some spans that it refused.
@@ -339,6 +350,7 @@ func (r *Relay) Tick() {
 	r.trimRuns(now)
 	for _, p := range r.peers {
 		r.sendReport(p, now)
+		p.hasPacket = false
 	}
 	r.transfer.Advance()
 	r.updateCaughtUp(now)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -34,9 +35,10 @@ func (r *Relay) sendReport(p *peer, now time.Time) {
 	if clockMoved && !p.hasPacket { // under load it is not worth a packet of its own
 		clockMoved = now.Sub(p.clockDueAt) >= 2*r.transfer.Uplink.Hold(p.bestTrip)
 	}
-	p.hasPacket = false
 	clockDue := inStep && (p.owesClock || clockMoved)
-	if !clockDue && !p.owesEcho && len(p.pending) == 0 || r.host.Queued(p.link) > maxReportQueue {
+	newsDue := len(p.pending) > 0 &&
+		(p.hasPacket || now.Sub(p.reportedAt) >= r.transfer.Uplink.NewsGap(len(r.peers)) || slices.ContainsFunc(p.pending, (*subscription).hasVerb))
+	if !clockDue && !p.owesEcho && !newsDue || r.host.Queued(p.link) > maxReportQueue {
 		return
 	}
 	out := &r.report
@@ -62,11 +64,14 @@ func (r *Relay) sendReport(p *peer, now time.Time) {
 	p.unechoed = 0
 
 	// Offers of runs go first, so that the neighbour does not ask for what is on offer.
-	r.transfer.Flush(p.link)
+	r.notePacket(p)
+	p.reportedAt = now
 	body := out.append(r.newFrame(frameReport), named)
 	r.transfer.Uplink.NoteLive(len(body))
 	r.send(p, body)
 }
+
+func (s *subscription) hasVerb() bool { return s.owesRequest || s.notice != noticeNone }
 
 // startAfresh forgets what a neighbour has been told, now that the two are on one epoch.
 func (r *Relay) startAfresh(p *peer) {

@@ -151,6 +151,16 @@ func (c *shared) dropAbridgedRuns() {
 	}
 }
 
+// dropRunsWithin lets go of the held runs that a new epoch covers. A neighbour that still
+// lacks one must now fetch that epoch, and would get the same changes twice.
+func (c *shared) dropRunsWithin(cut clock.Vector) {
+	for _, u := range slices.Clone(c.runs.all) {
+		if u.state == held && u.to <= cut[u.writer.id] {
+			c.dropRun(u)
+		}
+	}
+}
+
 // canRead reports whether a run suits this node's epoch.
 func (c *shared) canRead(n runName) bool { return n.keysOf == 0 || n.keysOf == c.epoch.Number }
 

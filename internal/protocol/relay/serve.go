@@ -159,7 +159,7 @@ func (o *server) sendLive(now time.Time) {
 				continue
 			}
 			o.gather(p, &p.live, maxLiveBytes)
-			p.hasPacket = true
+			o.notePacket(p)
 			if len(p.live) == 0 {
 				p.liveDueAt = now.Add(uplink.Hold(p.bestTrip))
 			} else {

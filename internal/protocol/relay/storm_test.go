@@ -262,6 +262,31 @@ func spread[T int | time.Duration](depots []*stormDepot, of func(*stormDepot) T)
 	return fmt.Sprint(all[0], " / ", all[len(all)/2], " / ", all[len(all)-1])
 }
 
+// countSmallPackets counts the moments at which something is sent on a link, and no block with it.
+func (s *swarm) countSmallPackets() *int {
+	count := 0
+	type sending struct {
+		at       time.Duration
+		hasBlock bool
+	}
+	last := map[[2]*simnet.Node]sending{}
+	s.Alter = func(from, to *simnet.Node, f host.Frame) host.Frame {
+		link := [2]*simnet.Node{from, to}
+		now := last[link]
+		if now.at != s.Elapsed() {
+			now = sending{at: s.Elapsed()}
+			count++
+		}
+		if len(f.Body) > 2000 && !now.hasBlock {
+			now.hasBlock = true
+			count--
+		}
+		last[link] = now
+		return f
+	}
+	return &count
+}
+
 // logUplinks logs, every second, what share of a group's uplinks was in use.
 func (s *storm) logUplinks(name string, group []*stormDepot) (report func()) {
 	sent := func() (total int64) {
@@ -290,7 +315,7 @@ func TestAStormKeepsTheUplinksFullAndScansOnce(t *testing.T) {
 	inStorm := func() int {
 		return len(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.InStorm() }))
 	}
-	before := inStorm()
+	before, packets := inStorm(), s.countSmallPackets()
 	took := s.heal()
 	if before > 0 || inStorm() < size*9/10 {
 		t.Errorf("%d nodes saw a storm before it began, and %d at its end", before, inStorm())
@@ -298,8 +323,8 @@ func TestAStormKeepsTheUplinksFullAndScansOnce(t *testing.T) {
 	needed := float64(stormBacklogBytes + (stormRanges*stormRangeBytes+stormMissedBytes)/3)
 	links := needed / float64(simnet.LEO.UplinkBytesPerSec-stormLiveBytes)
 	scans, packed := s.sum(func(s Stats) uint64 { return s.Scans }), s.sum(func(s Stats) uint64 { return s.RunsPacked })
-	t.Logf("it took %v, where the links need %.1fs, with %d scans for %d runs", took, links, scans, packed)
-	if took.Seconds() > 1.5*links || scans > size*5/4 || packed > 4*size {
+	t.Logf("it took %v, where the links need %.1fs, with %d scans for %d runs, and %d small packets a node", took, links, scans, packed, *packets/size)
+	if took.Seconds() > 1.5*links || scans > size*5/4 || packed > 4*size || *packets > 3500*size {
 		t.Error("that is too much")
 	}
 }
@@ -314,7 +339,9 @@ func TestScaleStorm(t *testing.T) {
 			stayed, back := s.logUplinks("stayed:  ", s.stayed), s.logUplinks("returned:", s.back)
 			p := s.period(s.nodes)
 			s.watchLag(s.nodes[size/3:])
+			packets := s.countSmallPackets()
 			took := s.heal()
+			t.Log("small packets that a node sent:", *packets/size)
 			stayed()
 			back()
 			t.Log("heard of the epoch:", spread(s.back, func(d *stormDepot) time.Duration { return d.metAt.Round(lagGrain) }))

@@ -99,6 +99,7 @@ type peer struct {
 	greeted      bool // it has had its chance of a first report
 	owesEcho     bool
 	toldAdvances uint64
+	reportedAt   time.Time
 	clockDueAt   time.Time
 	hasPacket    bool // something else leaves on the link in this tick
 
@@ -188,7 +189,7 @@ func (c *shared) announce(w *writerState) {
 	}
 }
 
-// mention puts the writer in the link's next report, and has that sent at the next tick.
+// mention puts the writer in the link's next report, and has that sent soon.
 func (s *subscription) mention() {
 	if !s.isPending {
 		s.isPending = true

@@ -158,7 +158,7 @@ func (t *Transfer) receiveCancelled(l *link, s *Set, m *message) {
 	successor := q.recalledFor
 	if t.link(successor.id) != nil && len(successor.requests) < maxRequests {
 		q.moveTo(successor)
-		t.flush(successor, true)
+		t.flushAlone(successor, true)
 	}
 }
 

@@ -91,7 +91,7 @@ func (t *Transfer) TimeFrame(id host.Link, topic host.Topic, bytes int) {
 		f := t.takeOff(nil, l, bytes, false)
 		f.isFrame = true
 		l.ping(topic, f)
-		t.flush(l, true)
+		t.flush(l)
 	}
 }
 

@@ -14,7 +14,7 @@ type link struct {
 	depot  string
 	joined int // how many sets the peer has joined
 
-	// outbox has each topic's unsealed control frames. Urgent says that they hold more than news of pieces.
+	// outbox has each topic's unsealed control frames. Urgent says that they hold more than news of what this node holds.
 	outbox    [host.TopicRejoin + 1][][]byte
 	urgent    bool
 	flushedAt time.Time
@@ -64,7 +64,7 @@ func (l *link) post(topic host.Topic, m *message) {
 	last := len(frames) - 1
 	frames[last] = m.append(frames[last])
 	l.outbox[topic] = frames
-	if m.kind != kindHave || m.all {
+	if m.kind != kindHave && m.kind != kindJoin && m.kind != kindLeave {
 		l.urgent = true
 	}
 }

@@ -152,11 +152,11 @@ func (t *Transfer) sendBlock(l *link, q queued) {
 		kind: kindBlock, key: q.set.hash, piece: q.piece, offset: q.offset,
 		size: size, sum: q.blob.Sum, data: q.blob.Body[q.offset:min(size, q.offset+q.length)],
 	})
-	t.flush(l, true)
+	t.flush(l)
 	t.send(l, q.set.topic, body)
 	if q.flight != nil {
 		l.ping(q.set.topic, q.flight)
-		t.flush(l, true)
+		t.flush(l)
 	}
 	t.Uplink.Spend(len(body))
 	l.unsentBytes += len(body)

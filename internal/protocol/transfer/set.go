@@ -451,6 +451,7 @@ func (s *Set) receiveLeave(l *link) {
 func (s *Set) post(l *link, m message) {
 	m.key = s.key.hash
 	l.post(s.key.topic, &m)
+	l.urgent = l.urgent || s.Urgent && (m.kind != kindHave || m.all)
 }
 
 func (s *Set) postHoldings(l *link) {

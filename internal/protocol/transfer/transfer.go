@@ -174,7 +174,7 @@ func (t *Transfer) Receive(id host.Link, f host.Frame) error {
 		t.ask(l)
 	}
 	t.serve()
-	t.flush(l, false)
+	t.flushAlone(l, false)
 	return nil
 }
 
@@ -228,15 +228,16 @@ func (t *Transfer) Advance() {
 		}
 	}
 	t.serve()
+	gap := t.Uplink.NewsGap(len(t.links))
 	for _, l := range t.links {
-		t.flush(l, !now.Before(l.flushedAt.Add(announceEvery)))
+		t.flushAlone(l, !now.Before(l.flushedAt.Add(gap)))
 	}
 }
 
 // Flush sends all that waits for a link, so that it arrives before the caller's next frame.
 func (t *Transfer) Flush(id host.Link) {
 	if l := t.link(id); l != nil {
-		t.flush(l, true)
+		t.flush(l)
 	}
 }
 
@@ -252,21 +253,26 @@ func (t *Transfer) IsStalled(id host.Link, timeout time.Duration) bool {
 
 func (t *Transfer) link(id host.Link) *link { return t.byID[id] }
 
-// flush sends a link's control messages. News of single pieces alone is not worth
+// flushAlone is flush when nothing else is about to leave. Mere news is not worth
 // a packet each time, so it waits for other messages unless force is set.
-func (t *Transfer) flush(l *link, force bool) {
-	if !l.urgent && !force {
-		return
+func (t *Transfer) flushAlone(l *link, force bool) {
+	if (l.urgent || force) && t.flush(l) {
+		t.Uplink.NotePacket()
 	}
+}
+
+// flush sends a link's control messages, and reports whether there were any.
+func (t *Transfer) flush(l *link) (sent bool) {
 	l.urgent = false
 	for topic, outbox := range l.outbox {
 		for _, body := range outbox {
 			t.Uplink.NoteLive(len(body))
 			t.send(l, host.Topic(topic), sealControl(body))
-			l.flushedAt = t.host.Now()
+			l.flushedAt, sent = t.host.Now(), true
 		}
 		l.outbox[topic] = nil
 	}
+	return sent
 }
 
 func (t *Transfer) send(l *link, topic host.Topic, body []byte) {

@@ -57,8 +57,6 @@ const (
 
 	// pingEvery is how often a link is timed while blocks are being asked of it.
 	pingEvery = 2 * time.Second
-	// announceEvery gathers news of single pieces into fewer packets.
-	announceEvery = 40 * time.Millisecond
 	// A link whose sets had nothing to ask for is left alone for restPerSet each, unless it has news.
 	restPerSet, longestRest = 2 * time.Millisecond, 200 * time.Millisecond
 	// pickAmong is how many of a set's pieces are compared to find a rare one.

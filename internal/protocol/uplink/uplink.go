@@ -15,7 +15,11 @@ const (
 	// usableShare of the uplink is payload. Headers take 5%, resending 1% or more,
 	// and acknowledging a download as fast as the upload up to 5%. Live changes
 	// share their links with bulk data, so any overrun adds to their lag. See journal 32.
-	usableShare = 0.85
+	usableShare = 0.88
+	// packetBytes is the headers of IP, TCP and TLS, and an acknowledgement of a like packet from the other end.
+	packetBytes = 130
+	// News of what a node holds may take newsShare of its uplink in packets of its own. See journal 201.
+	newsShare, longestNewsGap = 0.01, 500 * time.Millisecond
 	// leastShare goes to bulk data however heavy the live traffic is.
 	leastShare = 0.1
 	// burst is how much unused time bulk data may make up for.
@@ -67,6 +71,15 @@ func (u *Uplink) Tick(now time.Time) {
 
 // NoteLive counts bytes that were sent without waiting for the bucket.
 func (u *Uplink) NoteLive(bytes int) { u.live.Add(bytes) }
+
+// NotePacket counts what a small packet costs beyond its frames.
+func (u *Uplink) NotePacket() { u.live.Add(packetBytes) }
+
+// NewsGap is the least time between packets that carry only news, on each of so many links.
+func (u *Uplink) NewsGap(links int) time.Duration {
+	seconds := float64(links*packetBytes) / (newsShare * u.BytesPerSec())
+	return min(time.Duration(seconds*float64(time.Second)), longestNewsGap)
+}
 
 // NoteChange counts a change that neighbours may want.
 func (u *Uplink) NoteChange() { u.changes.Add(1) }
