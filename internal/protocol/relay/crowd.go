@@ -24,7 +24,7 @@ type crowd struct {
 
 // seek finds a source for a writer that has none, and of which some neighbour has that much.
 func (in *receiver) seek(w *writerState, most clock.Seq, now time.Time) {
-	if most-w.have <= longGap*in.cfg.SmallGap {
+	if !in.mayNeedRun(w, w.have, most) {
 		in.subscribe(w, in.cheapest(w, now, nil), requestBackfill, now)
 	} else if !w.awaitsOffer {
 		w.awaitsOffer = true
@@ -32,6 +32,11 @@ func (in *receiver) seek(w *writerState, most clock.Seq, now time.Time) {
 	} else {
 		in.askWriter(w, now)
 	}
+}
+
+// mayNeedRun guesses whether a gap is beyond the tails. One that goes back to the cut may be so though its changes are few, if they are batches.
+func (c *shared) mayNeedRun(w *writerState, from, to clock.Seq) bool {
+	return to > from+longGap*c.cfg.SmallGap || from <= c.cut[w.id] && to > from+c.cfg.SmallGap/longGap
 }
 
 func (in *receiver) askWriter(w *writerState, now time.Time) {
@@ -110,7 +115,7 @@ func (o *server) withShare(after []clock.Dot) []clock.Dot {
 	for _, w := range o.writers {
 		at := o.position(w.on(o.packer.waiting[i].peer))
 		isListed := func(d clock.Dot) bool { return d.Writer == w.id }
-		if w.have > at+longGap*o.cfg.SmallGap && len(w.runs) == 0 && w.unsendable.upTo == 0 && !slices.ContainsFunc(after, isListed) {
+		if o.mayNeedRun(w, at, w.have) && len(w.runs) == 0 && w.unsendable.upTo == 0 && !slices.ContainsFunc(after, isListed) {
 			lacked = append(lacked, clock.Dot{Writer: w.id, Seq: at})
 		}
 	}
