@@ -63,6 +63,13 @@ func (o *server) outruns(s *subscription) bool {
 	return t.Outlasts(bytes*float64(len(o.peers)), longestCatchUp)
 }
 
+// isNewcomer reports that a neighbour has come long after others that are being streamed to. Its gap then says nothing of the uplink.
+func (o *server) isNewcomer(s *subscription) bool {
+	return o.host.Now().Sub(s.peer.metAt) < stormLasts && slices.ContainsFunc(s.writer.subscriptions, func(other *subscription) bool {
+		return other.state == sending && s.peer.metAt.Sub(other.peer.metAt) > longestCatchUp
+	})
+}
+
 // startOfRun is where a run for s should begin. After a burst it begins early enough to do for
 // the other neighbours too, so long as most of it is still new to this one.
 func (o *server) startOfRun(s *subscription) clock.Seq {

@@ -59,3 +59,19 @@ func TestLoneAndAwaitedWritesDoNotWaitForCompany(t *testing.T) {
 		s.AwaitThat("an awaited write", 2*hop, reaches(s.nodes[3]))
 	}
 }
+
+func TestANewcomersLongGapDoesNotEndTheOthersStreams(t *testing.T) {
+	s := newSwarm(t, 1, 4, simnet.Path{UplinkBytesPerSec: 50_000, Delay: scriptDelay}, sizes{})
+	writer, newcomer := s.nodes[0], s.nodes[3]
+	s.nodes[1].join(writer)
+	s.nodes[2].join(writer)
+	s.load(s.nodes[:1], 100)
+	s.Run(time.Minute)
+	writer.out.burst.runsUpTo = clock.Dot{Writer: writer.writer, Seq: 1} // it had a burst long ago
+	newcomer.join(writer)
+	s.Run(5 * time.Second)
+	s.await(s.nodes, 5*time.Second)
+	if runs := s.nodes[1].Stats().RunsIn + s.nodes[2].Stats().RunsIn; runs > 0 {
+		t.Errorf("those that were level were sent %d runs", runs)
+	}
+}

@@ -232,8 +232,9 @@ func (r *Relay) SetNeighbour(link host.Link, depot string, id epoch.ID) {
 	p := r.peer(link)
 	if p == nil {
 		p = newPeer(link, depot)
+		p.metAt = r.host.Now()
 		if id.Number != r.epoch.Number && id.Number > 0 && r.epoch.Number > 0 {
-			p.metApartAt = r.host.Now()
+			p.metApartAt = p.metAt
 		}
 		r.peers, r.byLink[link] = append(r.peers, p), p
 		r.transfer.AddLink(link, depot)

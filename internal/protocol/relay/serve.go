@@ -46,7 +46,9 @@ func (o *server) heed(s *subscription, r request) {
 	_, inTail := w.spanAfter(s.cursor)
 	switch {
 	case r != requestStream && o.outruns(s):
-		o.burst.runsUpTo = clock.Dot{Writer: w.id, Seq: w.have}
+		if !o.isNewcomer(s) {
+			o.burst.runsUpTo = clock.Dot{Writer: w.id, Seq: w.have}
+		}
 		o.supplyRun(s)
 	case s.cursor >= w.have, inTail && (r == requestResume || !o.isLongGap(w, s.cursor)):
 		s.state = sending

@@ -76,9 +76,9 @@ type peer struct {
 	link  host.Link
 	depot string
 	epoch epoch.ID
-	// metApartAt is when the link came up, if the two ends were then on different epochs.
-	metApartAt time.Time
-	heardAt    time.Time
+	// metAt is when the link came up, and so is metApartAt if the two ends were then on different epochs.
+	metAt, metApartAt time.Time
+	heardAt           time.Time
 	// subscriptions is by their writers' indexes. It may be short, and have gaps.
 	subscriptions []*subscription
 
