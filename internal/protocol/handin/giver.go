@@ -100,6 +100,9 @@ func (g *Giver) SetNeighbour(link host.Link, id epoch.ID) {
 	if i < 0 {
 		i, g.neighbours = len(g.neighbours), append(g.neighbours, &neighbour{link: link})
 	}
+	if r := g.round; r != nil && r.to.link == link && r.to.epoch != id && r.isSettled() && r.sent == 0 && !g.packing {
+		g.end() // its new epoch may hold what it lacked when it answered
+	}
 	g.neighbours[i].epoch = id
 }
 
