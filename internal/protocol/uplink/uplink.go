@@ -14,7 +14,7 @@ import (
 const (
 	// usableShare of the uplink is payload. Headers take 5%, resending 1% or more,
 	// and acknowledging a download as fast as the upload up to 5%. Live changes
-	// share their links with bulk data, so any overrun adds to their lag. See journal 32.
+	// share their links with bulk data, so any overrun adds to their lag. See journals 32 and 201.
 	usableShare = 0.88
 	// packetBytes is the headers of IP, TCP and TLS, and an acknowledgement of a like packet from the other end.
 	packetBytes = 130
