@@ -1,6 +1,6 @@
 # A fold that can be cut at any key
 
-**Status:** built and tested in format 9 (`Snapshot.StartFold`, `Folding.Share`, `Folding.Join`). No node folds in shares yet, and shares cannot yet be sent: they are joined on the disk that folded them.
+**Status:** in use from format 9. Shares are now called shards, and [211](211-shards-on-different-disks.md) joins them across disks.
 
 **Summary:** to fold a large return once, on several nodes, a fold must give one hash however its keys are divided. Most of what a fold carried from key to key is now settled first, added up, or done last.
 Three small things are left. Each share goes by a guess at those, and is folded again if it relied on a wrong one.

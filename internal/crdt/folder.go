@@ -46,7 +46,8 @@ func (f *Folder) foldAny(key string, old, changes []Entry, at *Folding, load fun
 	if f.after.wasBulky {
 		f.joined, f.after = nil, State{} // the rest needs as much again
 	}
-	digest, err := digesting.Finish(f.after.Resolve(f.out, at.after()))
+	f.out = f.after.Drop(key, f.out, changes, at)
+	digest, err := digesting.Finish(&f.after)
 	return Folded{f.out, digest, f.after.Unsettled() || at.Doubts(f.out)}, err
 }
 

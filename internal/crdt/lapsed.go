@@ -30,10 +30,11 @@ type Lapsed struct {
 
 // Lapses gathers what a fold's deadlines take.
 type Lapses struct {
-	// Wanted chooses the writers whose values are handed out. It is asked only of what a deadline ends. If it is nil, none are.
+	// Wanted chooses the writers whose values are handed out. It is asked only of what a fold takes. If it is nil, none are.
 	Wanted func(clock.WriterID) bool
 
 	pending []lapsing
+	beaten  []Conflict
 }
 
 // lapsing is a [Lapsed] whose values have yet to be laid out.

@@ -145,6 +145,5 @@ func (s *State) stillReplaced(e *Entry) (context []clock.Dot) {
 
 // fieldOf returns the entries of the field that one of them is in.
 func (s *State) fieldOf(e *Entry) []Entry {
-	lo, _ := s.slot(&Entry{Incarnation: e.Incarnation, Path: e.Path})
-	return s.entries[lo:fieldEnd(s.entries, lo)]
+	return fieldIn(s.entries, e.Incarnation, e.Path)
 }

@@ -256,7 +256,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 	r.observeHomecoming()
 	r.chores.swapped()
 	r.tidying.swapped(r.epoch, r.host.Now())
-	r.tellWatchers(folded)
+	r.tellWatchers(folded && len(r.manifest.OwnBacklogs()) == 0) // or else any document may have lost a conflict
 }
 
 // enterEpoch tells every protocol of the store's epoch, the mesh first, so that

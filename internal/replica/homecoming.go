@@ -197,6 +197,6 @@ func (r comingHome) StartJoin(parent epoch.ID, plan epoch.Plan, shards bundle.Sh
 	return r.store.StartJoin(parent, plan, shards)
 }
 
-func (r comingHome) OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys) (homecoming.Shard, error) {
-	return r.openShard(parent, plan, keys)
+func (r comingHome) OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string) (homecoming.Shard, error) {
+	return r.openShard(parent, plan, keys, folders)
 }

@@ -56,12 +56,19 @@ type keptShard struct {
 	folding sync.Mutex
 	failed  error
 	spool   atomic.Pointer[lapsed.Spool] // once it is durable
-	safe    bool
+	// The rest belongs to the loop.
+	folded func(*lapsed.Spool) func() bool
+	isSafe func() bool
+	safe   bool
 }
 
-func (r *Replica) openShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys) (*keptShard, error) {
+// openShard takes the names of all the shard's folders, in an order that they share.
+func (r *Replica) openShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string) (*keptShard, error) {
 	s, err := r.store.OpenShard(parent, plan, keys)
-	return &keptShard{Shard: s, keeper: r.lapsed, id: lapsed.ShardID(parent.Number+1, plan, keys.From, keys.To)}, err
+	id, began := lapsed.ShardID(parent.Number+1, plan, keys.From, keys.To), r.host.Now()
+	return &keptShard{Shard: s, keeper: r.lapsed, id: id, folded: func(spool *lapsed.Spool) func() bool {
+		return r.lapsed.ShardFolded(spool, id, folders, r.host.Now().Sub(began))
+	}}, err
 }
 
 // Answer is [store.Shard.Answer]. No answer may be used until the shard is [keptShard.Safe].
@@ -83,10 +90,12 @@ func (s *keptShard) Answer(ctx context.Context, question []byte) ([]byte, error)
 	return s.Shard.Answer(ctx, question, nil)
 }
 
-// Safe reports that what has lapsed in the shard is on enough disks. The loop must keep asking until it is.
+// Safe reports that what the fold has taken is on enough disks. The loop must keep asking until it is.
 func (s *keptShard) Safe() bool {
-	spool := s.spool.Load()
-	s.safe = s.safe || spool != nil && s.keeper.ShardIsSafe(spool, s.id)
+	if spool := s.spool.Load(); spool != nil && s.isSafe == nil {
+		s.isSafe = s.folded(spool)
+	}
+	s.safe = s.safe || s.isSafe != nil && s.isSafe()
 	return s.safe
 }
 
@@ -109,11 +118,11 @@ func (r lapsing) Ask(depot string, request []byte, wait time.Duration, done func
 func (r lapsing) Epoch() (epoch.ID, *snapshot.Manifest) { return r.epoch, r.manifest }
 func (r lapsing) Proposed(id epoch.ID) bool             { return r.compact.Needs(id) || r.newest() == id }
 func (r lapsing) InMajority() bool                      { return r.inMajority() }
-func (r lapsing) Kept(owner string) bool                { return r.aside.Kept(lapsedOf(owner)) }
+func (r lapsing) Kept(owner string) bool                { return r.aside.Kept(listOf(owner)) }
 
 // Lost is told only once, and a home adds to its depot's list too.
 func (r lapsing) Lost(owner string) bool {
-	lost := r.aside.Lost(lapsedOf(owner))
+	lost := r.aside.Lost(listOf(owner))
 	if lost && owner == r.cfg.Store.Name {
 		r.homes.ListLost()
 	}
@@ -121,10 +130,21 @@ func (r lapsing) Lost(owner string) bool {
 }
 
 func (r lapsing) Add(owner string, values []segment.Value) error {
-	return r.aside.Add(lapsedOf(owner), values)
+	list := listOf(owner)
+	for i := 0; i < len(values) && list.Reason == api.ReasonSuperseded; i++ {
+		values[i].Keep = r.aside.KeepFor
+	}
+	return r.aside.Add(list, values)
 }
 
-func lapsedOf(owner string) aside.List { return aside.List{Reason: api.ReasonLapsed, Owner: owner} }
+func (r lapsing) HasListed(depot string, number uint64) bool { return r.store.HasListed(depot, number) }
+
+func listOf(owner string) aside.List {
+	if depot, beaten := lapsed.DepotOf(owner); beaten {
+		return aside.List{Reason: api.ReasonSuperseded, Owner: depot}
+	}
+	return aside.List{Reason: api.ReasonLapsed, Owner: owner}
+}
 
 // pendingValues is [aside.Pending]. A value counts as lapsed from its deadline on, so that none is ever out of every read and every list.
 func pendingValues(v *view.View, l aside.List, prefix, from string, limit, bytes int) (values []segment.Value, last string, err error) {

@@ -14,7 +14,7 @@ import (
 
 // hasLapsed reports whether the depot's own disk has a value in an owner's list.
 func (d *depot) hasLapsed(owner, key, doc string) bool {
-	page, err := d.aside.Read(lapsedOf(owner), aside.Query{Prefix: key})
+	page, err := d.aside.Read(listOf(owner), aside.Query{Prefix: key})
 	return err == nil && slices.ContainsFunc(page.Values, func(v aside.Listed) bool {
 		return v.Key == key && v.Value.Value == doc && lapsed.DetailsOf(&v.Value).Final
 	})

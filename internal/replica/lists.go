@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -66,7 +67,8 @@ func (r *Replica) holders() (members []aside.Member) {
 func (r *Replica) listSuperseded(beaten []store.Superseded) error {
 	values := make([]segment.Value, len(beaten))
 	for i, b := range beaten {
-		values[i] = segment.Value{Key: b.Key, Field: b.Path.Pointer(), Value: b.Value, Change: b.Change, Time: b.Time, By: b.By, Keep: r.aside.KeepFor}
+		values[i] = lapsed.ValueOfBeaten(b)
+		values[i].Keep = r.aside.KeepFor
 	}
 	add := r.aside.AddUnshared
 	if beaten[0].Waits {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,8 @@ type tidying struct {
 	surveyDue bool // a new epoch may have beaten any of this depot's values
 	// beaten is what a survey under way has listed, and where it goes on.
 	beaten store.Beaten
+	// listedIn is an epoch whose custodians wait to hear that this depot's list has been copied, or zero.
+	listedIn uint64
 }
 
 // ballotHeard is the best moment to close: the cut that follows will hold the change.
@@ -75,14 +78,23 @@ func (r *Replica) tendMerge() {
 	if !r.cfg.SiftEagerly && r.relay.InStorm() {
 		return
 	}
+	t.listedIn = cmp.Or(r.store.TakeListed(), t.listedIn)
 	switch list := r.aside.Superseded(); {
-	case t.beaten.Len() == 0:
+	case t.beaten.Len() == 0 && t.listedIn == 0:
 		if t.surveyDue || t.beaten.Next != "" {
 			r.listSome()
 		}
 	case r.aside.Lost(list):
-		t.beaten, t.surveyDue = store.Beaten{}, true
-	case r.aside.Kept(list):
+		t.beaten, t.surveyDue, t.listedIn = store.Beaten{}, true, 0
+	case !r.aside.Kept(list):
+	case t.listedIn != 0:
+		number := t.listedIn
+		t.withdraw.start(r, "say that dropped values are listed", func(context.Context) error { return r.store.SayListed(number) }, func(err error) {
+			if err == nil {
+				t.listedIn = 0
+			}
+		})
+	default:
 		r.withdrawSome()
 	}
 }

@@ -27,6 +27,9 @@ func (s *swarm) returnTogether(d *depot) {
 	s.rng.Shuffle(len(away), func(i, j int) { away[i], away[j] = away[j], away[i] })
 	away = away[:min(len(away), 1+s.rng.IntN(1+len(away)/2))]
 	spell := s.between(6*time.Second, 12*time.Second)
+	for range s.rng.IntN(8) {
+		s.vie(spell)
+	}
 	if s.oneIn(2) {
 		s.partitionFor(spell, away...)
 	} else {

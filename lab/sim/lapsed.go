@@ -23,24 +23,39 @@ func everyWriter(clock.WriterID) bool { return true }
 
 // noteLapsed is told of an epoch when the first depot shows it. One in format 8 may be the work of depots that keep nothing.
 func (s *swarm) noteLapsed(e *modelEpoch) {
+	s.noteDropped(e)
 	for _, key := range slices.Sorted(maps.Keys(e.lapsed)) {
 		for _, l := range e.lapsed[key] {
-			v := &keptValue{Value: lapsed.ValueOf(key, l, true), list: lapsedOf(s.aside.depots[l.Change.Writer]), spool: fmt.Sprintf("%s/%d-%s.", lapsed.Dir, e.Number, e.id.Hash)}
+			v := &keptValue{Value: lapsed.ValueOf(key, l, true), list: lapsedOf(s.aside.depots[l.Change.Writer]), spool: spoolsOf(e)}
 			v.shards = lapsed.ShardFiles(e.Manifest)
 			s.aside.lapsed, v.withdrawn = append(s.aside.lapsed, v), e.Format != epoch.Format8
-			if v.forfeited = s.liveCopies(v) == 0; v.withdrawn && !slices.ContainsFunc(s.aside.disks, func(k *disk) bool { return s.holds(k, v) || k.asideWounded }) {
-				s.failf("promise 1: epoch %s is shown, and no disk has had %s of %s, which lapsed in it", e.id, l.Doc, key)
-			}
+			s.checkWasSpooled(e, v)
 		}
 	}
 }
 
+func spoolsOf(e *modelEpoch) string { return fmt.Sprintf("%s/%d-%s.", lapsed.Dir, e.Number, e.id.Hash) }
+
+func (s *swarm) checkWasSpooled(e *modelEpoch, v *keptValue) {
+	if v.forfeited = s.liveCopies(v) == 0; v.withdrawn && !slices.ContainsFunc(s.aside.disks, func(k *disk) bool { return s.holds(k, v) || k.asideWounded }) {
+		s.failf("promise 1: epoch %s is shown, and no disk has had %s of %s, which its fold took", e.id, v.Value.Value, v.Key)
+	}
+}
+
+func (s *swarm) isSpooled(v *keptValue) bool {
+	return slices.ContainsFunc(s.depots, func(d *depot) bool { return d.disk.hasSpoolOf(v) })
+}
+
 // hasSpoolOf reports whether a disk has a sound spool with a lapsed value.
 func (k *disk) hasSpoolOf(v *keptValue) bool {
+	owner := v.list.Owner
+	if v.list.Reason == api.ReasonSuperseded {
+		owner = lapsed.BeatenOf(owner)
+	}
 	return v.spool != "" && slices.ContainsFunc(k.filesIn(v.spool), func(name string) bool {
-		return (name == v.spool+"whole" || name == v.spool+"own" && k.owner == v.list.Owner) && len(k.wounds[name]) == 0
+		return (name == v.spool+"whole" || name == v.spool+"own" && k.owner == owner) && len(k.wounds[name]) == 0
 	}) || v.shards != "" && slices.ContainsFunc(k.filesIn(v.shards), func(name string) bool {
-		values, _ := lapsed.Read(k.FS, name, v.list.Owner) // which leaves out what is damaged
+		values, _ := lapsed.Read(k.FS, name, owner) // which leaves out what is damaged
 		return slices.ContainsFunc(values, func(other segment.Value) bool { return other.Serial() == v.Serial() })
 	})
 }
@@ -54,8 +69,7 @@ func (s *swarm) checkLapsedAreListed() {
 	values := s.aside.lapsed // a timer may make more epochs meanwhile
 	s.awaitFor(4*settleWithin, "a lapsed value is not in a list on four disks, or on all", func() bool {
 		return !slices.ContainsFunc(values, func(v *keptValue) bool {
-			isSpooled := slices.ContainsFunc(s.depots, func(d *depot) bool { return d.disk.hasSpoolOf(v) })
-			return isSpooled || v.withdrawn && !v.forfeited && s.liveCopies(v) < min(4, len(s.depots))
+			return s.isSpooled(v) || v.withdrawn && !v.forfeited && s.liveCopies(v) < min(4, len(s.depots))
 		})
 	})
 	listed, reader := map[segment.Place]bool{}, pick(s, s.depots...)
@@ -111,5 +125,5 @@ func lapsedOf(owner string) aside.List { return aside.List{Reason: api.ReasonLap
 
 // lapsedOptions keeps values for as long as superseded ones, since a history makes the lists grow old by days.
 func (s *swarm) lapsedOptions() lapsed.Options {
-	return lapsed.Options{KeepFor: aside.DefaultKeepFor, Custodians: pick(s, 1, 2, 8)}
+	return lapsed.Options{KeepFor: aside.DefaultKeepFor, Custodians: pick(s, 1, 2, 8), StandInAfter: 20 * time.Second}
 }

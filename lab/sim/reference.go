@@ -39,7 +39,8 @@ type modelEpoch struct {
 	docs map[string][]crdt.Entry
 	eras crdt.Closes
 	// lapsed is what its fold took by deadlines, by key.
-	lapsed map[string][]crdt.Lapsed
+	lapsed  map[string][]crdt.Lapsed
+	dropped map[string][]crdt.Conflict
 }
 
 // write is one attempt at a request that reached a disk, or a change that a depot made by itself.
@@ -227,7 +228,7 @@ func (m *reference) fold(parent, next *modelEpoch) error {
 		next.Cuts = parent.Cuts.Then(next.Cut, next.eras)
 	}
 	at := &crdt.Folding{
-		Parent: parent.Cut, Cut: next.Cut, ParentCuts: parent.Cuts, NewCuts: next.Cuts, Closes: next.eras, Verdicts: before.verdicts,
+		Parent: parent.Cut, Cut: next.Cut, ParentCuts: parent.Cuts, NewCuts: next.Cuts, Closes: next.eras, Verdicts: before.verdicts, Backlogs: next.OwnBacklogs(),
 		Time: next.Time, Doubt: next.Doubt, ParentTime: parent.Time, ParentFormat: parent.Format, NewFormat: next.Format,
 	}
 	at.Lapses.Wanted, next.lapsed = everyWriter, map[string][]crdt.Lapsed{}
@@ -256,7 +257,7 @@ func (m *reference) fold(parent, next *modelEpoch) error {
 			return fmt.Errorf("folding %s changed %s from\n\t%s\nto\n\t%s", next.id, key, lasting(key, was), lasting(key, is))
 		}
 	}
-	return nil
+	return m.drop(parent, next, at)
 }
 
 func sameEntry(a, b crdt.Entry) bool {

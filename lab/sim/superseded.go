@@ -240,6 +240,7 @@ func (h *harm) hasTakenAny() bool { return h.rotting != nil || h.diskGone }
 
 // checkSomeDiskHasEach is called before a fault takes files away, and at the end.
 func (s *swarm) checkSomeDiskHasEach() {
+	s.releaseReplaced()
 	for _, v := range slices.Concat(s.aside.values, s.aside.lapsed) {
 		if v.withdrawn && !v.forfeited && s.liveCopies(v) == 0 {
 			s.failf("promise 1: no disk has %s=%s of %s, which %s withdrew, and no fault took the last copy", v.Field, v.Value.Value, v.Key, v.list.Owner)
@@ -281,6 +282,7 @@ func (d *depot) backUp(w io.Writer) (addLists func(*disk), err error) {
 
 // checkSupersededAreKept requires of a converged swarm that every beaten value is still in its document, or is listed.
 func (s *swarm) checkSupersededAreKept() supersededList {
+	s.awaitDroppedAreListed()
 	count := len(s.aside.values)
 	upgraded := slices.DeleteFunc(slices.Clone(s.depots), func(d *depot) bool { return s.unupgraded[d.Name] })
 	listed, serials := supersededList{}, map[aside.List]map[segment.Serial]bool{}

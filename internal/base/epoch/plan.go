@@ -22,6 +22,8 @@ type Plan struct {
 	Doubt int64
 	// Format is the snapshot format to build in. Zero keeps the parent's.
 	Format Format
+	// Returning lists, in order, the writers whose beaten values the fold drops, of those that it adds.
+	Returning []clock.WriterID
 }
 
 // Format numbers a way to build and hash a snapshot. Two builds of the program

@@ -2,6 +2,7 @@ package compact
 
 import (
 	"cmp"
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -225,10 +226,11 @@ func (c *Compact) newDraft(cut clock.Vector) *draft {
 	voters, _ := c.markSeats(c.chooseVoters())
 	agreed, doubt := c.chooseTime(c.host.Now())
 	return c.learnValue(paxos.Value{
-		Advance: cut.Beyond(c.cut),
-		Voters:  voters,
-		Time:    agreed,
-		Doubt:   doubt,
-		Format:  c.store.NextFormat(),
+		Advance:   cut.Beyond(c.cut),
+		Voters:    voters,
+		Time:      agreed,
+		Doubt:     doubt,
+		Format:    c.store.NextFormat(),
+		Returning: slices.Sorted(maps.Keys(cut.Beyond(c.store.Clock()))), // whose changes are in bundles
 	})
 }

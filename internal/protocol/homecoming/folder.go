@@ -196,7 +196,11 @@ func (h *Homecoming) openShard(f *fold, c *progress, overdue bool) {
 	plan, known := h.node.Plan(f.value)
 	switch {
 	case known && h.node.Clock().Includes(unbundled(plan, c.draft.bundles)):
-		shard, err := h.node.OpenShard(h.facts.Parent, plan, c.shards.Keys(f.number))
+		var folders []string
+		for _, i := range c.foldersOf(f.number) {
+			folders = append(folders, c.folders[i].Name)
+		}
+		shard, err := h.node.OpenShard(h.facts.Parent, plan, c.shards.Keys(f.number), folders)
 		if err != nil {
 			f.fail(err)
 			return

@@ -1,7 +1,7 @@
 // Package homecoming folds a large return once, in shards, so that no node has to take in every backlog.
 //
 // A *returner* is a depot that was away, and the *parent* is the newest epoch. The keys are cut into *shards*,
-// and each has three *folders*. The *leader* is whichever node owns the ballot for the parent's successor.
+// and each has five *folders*. The *leader* is whichever node owns the ballot for the parent's successor.
 //
 //  1. Each returner *offers* its backlog, and holds back its runs.
 //  2. If the offers are large, the leader *calls*: it names the shards and their folders.
@@ -91,7 +91,7 @@ type Node interface {
 	StartJoin(parent epoch.ID, plan epoch.Plan, shards bundle.Shards) (Join, error)
 
 	Slices() Slices
-	OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys) (Shard, error)
+	OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string) (Shard, error)
 }
 
 // Slices is where a folder keeps what it is handed.

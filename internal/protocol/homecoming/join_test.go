@@ -86,7 +86,7 @@ func TestTheLeaderTakesOnlyWhatTwoFoldersSay(t *testing.T) {
 			n, node := world.AddNode("leader", "leader:7300"), new(oneQuestion)
 			h := New(n, Config{Name: n.Name}, node, uplink.New(0, n.Now()))
 			n.Start(links{h.Links})
-			h.startJoin(&gathering{call: &call{folders: depots[:foldersPerShard]}, spares: depots[foldersPerShard:]}, paxos.ValueID{1}, epoch.Plan{})
+			h.startJoin(&gathering{call: &call{folders: depots[:3]}, spares: depots[3:]}, paxos.ValueID{1}, epoch.Plan{})
 			ended := world.RunUntil(func() bool {
 				_, working := h.Joined(paxos.ValueID{1})
 				if working {

@@ -11,8 +11,9 @@ const (
 	// All the offers together have about sampleKeys, and each at least leastSampleKeys.
 	sampleKeys, leastSampleKeys = 4096, 8
 
-	maxShards       = 64
-	foldersPerShard = 3
+	maxShards = 64
+	// foldersPerShard has one to spare, beyond the four disks that must have what a fold drops.
+	foldersPerShard = 5
 	// corroboration is how many folders must hold a slice, and how many must give the same answer.
 	corroboration = 2
 	// maxSpares is how many more folders a shard may be given, when too few are left.

@@ -1,6 +1,7 @@
 package lapsed
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,6 +38,8 @@ func (s byWriter) Wants(w clock.WriterID) bool { return s.Spool.Wants(s.names[w-
 func (s byWriter) Keep(key string, l crdt.Lapsed) error {
 	return s.Spool.Keep(s.names[l.Change.Writer-1], key, l)
 }
+
+func (byWriter) KeepBeaten(string, crdt.Conflict) error { return errors.ErrUnsupported }
 
 // BenchmarkFold folds documents that have been created and have expired since the last epoch, on a real disk.
 func BenchmarkFold(b *testing.B) {

@@ -11,6 +11,8 @@
 //     One custodian adds those of the depots that were away, or that fetched the epoch.
 //     The whole spools go when every list is on enough disks (listing.go).
 //
+// A homecoming's fold also drops beaten values (beaten.go), and has a spool for each shard (shard.go).
+//
 // As a rule no lapsed value crosses a link before step 3. Each step may be repeated, so after a crash the files say
 // where to go on. docs/formats/lapsed.md gives the bytes, and journal/140-lapsed-values.md the options that lost.
 //
@@ -78,6 +80,8 @@ type Node interface {
 	Kept(owner string) bool
 	// Lost reports, once, that damage has taken some of that first.
 	Lost(owner string) bool
+	// HasListed reports that a depot has said that all its beaten values of an epoch are in its list, and on enough disks.
+	HasListed(depot string, number uint64) bool
 }
 
 // Options are the settings that have defaults.
@@ -86,6 +90,8 @@ type Options struct {
 	KeepFor time.Duration
 	// Custodians is for tests, whose swarms are too small to have any depot that is not one.
 	Custodians int
+	// StandInAfter is how long a depot gets to list its own beaten values. It is for tests too.
+	StandInAfter time.Duration
 }
 
 // Stats counts from the node's start.
@@ -137,6 +143,7 @@ type job struct {
 // Open finds the spools that a disk has.
 func Open(h host.Host, name string, disk vfs.FS, log *slog.Logger, o Options, node Node) (*Keeper, error) {
 	o.KeepFor, o.Custodians = cmp.Or(o.KeepFor, DefaultKeepFor), cmp.Or(o.Custodians, custodians)
+	o.StandInAfter = cmp.Or(o.StandInAfter, defaultStandInAfter)
 	f, err := openFolder(disk)
 	return &Keeper{host: h, node: node, name: name, log: log, opts: o, folder: f, duties: map[ID]*duty{}}, err
 }

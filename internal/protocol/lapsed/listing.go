@@ -27,6 +27,8 @@ const (
 type duty struct {
 	id    ID
 	index *index // nil until it has been read
+	// folders are those of its shard, if this node is one. They are custodians whatever their ranks.
+	folders []string
 	// committed is when the node found that, and tended when it last went through the owners.
 	committed, tended time.Time
 	peers             map[string]*peer
@@ -190,7 +192,10 @@ func (k *Keeper) seeToOthers(d *duty) {
 	pause := min(max(k.host.Now().Sub(d.committed)/4, minPollPause), maxPollPause)
 	ranked, rank := k.ranking(d.id)
 	leads, knows := true, true
-	for i, name := range ranked[:min(len(ranked), 2*custodians)] {
+	for i, name := range ranked {
+		if i >= 2*custodians && !slices.Contains(d.folders, name) {
+			continue
+		}
 		p := d.peer(name)
 		if p.has&allKept != 0 {
 			k.mark(d, allKept)
@@ -198,7 +203,7 @@ func (k *Keeper) seeToOthers(d *duty) {
 		}
 		wait := ownerWait // for it to get the epoch
 		if p.has&acts != 0 {
-			wait = time.Duration(rank) * leaderWait
+			wait = time.Duration(min(rank, 2*custodians)) * leaderWait
 		}
 		if i < rank && p.has&hasWhole != 0 && k.host.Now().Sub(d.committed) < wait {
 			leads = false
@@ -212,9 +217,13 @@ func (k *Keeper) seeToOthers(d *duty) {
 	d.listed = true
 	allAreKept := true
 	for _, owner := range d.index.owners {
-		k.seeTo(d, owner, keysOf(d.id) == 0 && slices.Contains(ranked, owner), pause)
+		if depot, beaten := DepotOf(owner); beaten {
+			k.seeToBeaten(d, depot, pause)
+		} else {
+			k.seeTo(d, owner, keysOf(d.id) == 0 && slices.Contains(ranked, owner), pause)
+			d.listed = d.listed && (d.kept[owner] || d.added[owner] || d.peer(owner).has&spooled != 0)
+		}
 		allAreKept = allAreKept && d.kept[owner]
-		d.listed = d.listed && (d.kept[owner] || d.added[owner] || d.peer(owner).has&spooled != 0)
 	}
 	if allAreKept && d.harmed { // so that the next custodian leads
 		k.start(func() error { return k.folder.remove(d.id, spooled) }, nil)

@@ -3,6 +3,7 @@ package lapsed
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,7 +24,7 @@ const (
 // ShardID names the spool of some keys, in the fold of the epoch with a number.
 func ShardID(number uint64, plan epoch.Plan, from, to string) ID {
 	b := []byte(shardMark)
-	for _, part := range [...][]byte{plan.Cut.Append(nil), epoch.AppendTime(epoch.AppendTime(nil, plan.Time), plan.Doubt), append(wire.AppendString(nil, from), to...)} {
+	for _, part := range [...][]byte{plan.Cut.Append(nil), fmt.Append(nil, plan.Time, plan.Doubt, plan.Returning), append(wire.AppendString(nil, from), to...)} {
 		b = binary.BigEndian.AppendUint64(b, xxh3.Hash(part))
 	}
 	return ID{Number: number, Hash: epoch.Hash(b)}
@@ -54,8 +55,17 @@ func (k *Keeper) BeginShard() *Spool {
 	return &Spool{folder: k.folder, self: k.name, whole: true, buffers: map[string]*buffer{}}
 }
 
-// ShardIsSafe reports whether the node may bear witness to a shard, whose spool has ended. Each call takes the next steps toward that.
-func (k *Keeper) ShardIsSafe(s *Spool, id ID) bool {
-	// Its custodians are seldom its folders, so there is no fold of theirs to wait for.
-	return s.file == nil || k.isOnEnoughDisks(&witness{id: id})
+// ShardFolded is told that a shard's spool has ended, and who else folds it. It returns a test
+// of whether the node may bear witness to the shard. Each call of that takes the next steps.
+func (k *Keeper) ShardFolded(s *Spool, id ID, folders []string, took time.Duration) (isSafe func() bool) {
+	k.stats.Spooled += uint64(s.size)
+	delete(k.duties, id) // it may be about an earlier spool
+	w := &witness{id: id, ended: k.host.Now(), took: took}
+	return func() bool {
+		if s.file == nil {
+			return true
+		}
+		k.dutyOf(id).folders = folders
+		return k.isOnEnoughDisks(w)
+	}
 }

@@ -53,6 +53,7 @@ type depot struct {
 	disk           *memfs.FS
 	shown          ID
 	away, outdated bool
+	listedBeaten   bool
 	lost           map[string]bool
 	addedAt        map[string]time.Time
 	// These count what the depot has paid.
@@ -121,6 +122,8 @@ func (d *depot) Epoch() (epoch.ID, *snapshot.Manifest) {
 func (d *depot) Proposed(id epoch.ID) bool { return d.proposed == id }
 func (d *depot) InMajority() bool          { return !d.away }
 func (d *depot) Kept(owner string) bool    { return !d.away && d.Now().Sub(d.addedAt[owner]) >= copyTime }
+
+func (d *depot) HasListed(name string, _ uint64) bool { return d.byName[name].listedBeaten }
 
 func (d *depot) Lost(owner string) bool {
 	defer delete(d.lost, owner)

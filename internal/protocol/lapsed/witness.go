@@ -115,6 +115,7 @@ func (k *Keeper) isOnEnoughDisks(w *witness) bool {
 	others, rank := k.ranking(w.id)
 	before := slices.Clone(others[:rank])
 	others = slices.DeleteFunc(others, func(name string) bool { return d.peers[name] != nil && d.peers[name].failed })
+	slices.SortStableFunc(others, func(a, b string) int { return slices.Index(d.folders, b) - slices.Index(d.folders, a) })
 	others = others[:min(len(others), max(k.opts.Custodians, disks)-1)]
 	missing := min(disks-1, len(others))
 	leads := true // no custodian that comes before this one has the spool

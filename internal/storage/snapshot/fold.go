@@ -47,11 +47,12 @@ type Changes struct {
 	Endings iter.Seq2[crdt.Doc, error]
 }
 
-// Lapses is given the values that a fold's deadlines take, in key order. It has no effect on the snapshot.
+// Lapses is given the values that a fold's deadlines take, and the beaten ones that it drops, in key order. It has no effect on the snapshot.
 type Lapses interface {
 	// Wants is [crdt.Lapses.Wanted].
 	Wants(clock.WriterID) bool
 	Keep(key string, l crdt.Lapsed) error
+	KeepBeaten(key string, c crdt.Conflict) error
 }
 
 // FoldKeeping is [Shelf.Fold] for a caller that keeps what lapses, unless lapses is nil.
@@ -101,7 +102,7 @@ func newFolding(parent *Snapshot, plan epoch.Plan, verdicts crdt.Verdicts, close
 		child.Writers, child.Cuts = writers.writers, p.Cuts.Then(child.Cut, child.Eras)
 	}
 	return &folding{parent, child, crdt.Folding{
-		Parent: p.Cut, Cut: child.Cut, ParentCuts: p.Cuts, NewCuts: child.Cuts, Closes: child.Eras, Verdicts: verdicts,
+		Parent: p.Cut, Cut: child.Cut, ParentCuts: p.Cuts, NewCuts: child.Cuts, Closes: child.Eras, Verdicts: verdicts, Backlogs: child.OwnBacklogs(),
 		Time: child.Time, Doubt: child.Doubt, ParentTime: p.Time, ParentFormat: p.Format, NewFormat: child.Format,
 	}}, nil
 }
@@ -240,6 +241,7 @@ func successor(parent *Snapshot, plan epoch.Plan) *Manifest {
 		Paths: p.Paths, Writers: p.Writers, Phrases: p.Phrases, Samples: p.Samples,
 	}
 	maps.Copy(m.Eras, p.Eras)
+	m.Backlogs = m.backlogsAfter(p, plan.Returning)
 	if m.forgets() && !p.forgets() { // its phrases are from epochs unknown
 		m.Samples = []uint64{anyEpoch}
 	}

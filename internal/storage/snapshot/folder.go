@@ -98,6 +98,9 @@ func (f *folder) keepLapsed(key string, load func(pointer uint32) (string, error
 	for i := 0; i < len(lapsed) && err == nil; i++ {
 		err = f.lapses.Keep(key, lapsed[i])
 	}
+	for beaten := f.at.Lapses.TakeBeaten(); len(beaten) > 0 && err == nil; beaten = beaten[1:] {
+		err = f.lapses.KeepBeaten(key, beaten[0])
+	}
 	return err
 }
 

@@ -13,6 +13,7 @@ import (
 type Lapses interface {
 	Wants(depot string) bool
 	Keep(depot, key string, l crdt.Lapsed) error
+	KeepBeaten(depot string, v Superseded) error
 }
 
 // byDepot names the writers for a fold. One whose name has been lost to damage counts as this depot's, so that its values are kept.
@@ -42,4 +43,8 @@ func (b byDepot) Wants(w clock.WriterID) bool { return b.to.Wants(b.name(w)) }
 
 func (b byDepot) Keep(key string, l crdt.Lapsed) error {
 	return b.to.Keep(b.name(l.Change.Writer), key, l)
+}
+
+func (b byDepot) KeepBeaten(key string, c crdt.Conflict) error {
+	return b.to.KeepBeaten(b.name(c.Writer), supersededOf(b.view, key, c))
 }

@@ -17,6 +17,11 @@ type keptLapses []string
 
 func (k *keptLapses) Wants(string) bool { return true }
 
+func (k *keptLapses) KeepBeaten(depot string, v store.Superseded) error {
+	*k = append(*k, fmt.Sprint(depot, " ", v.Key, v.Path.Pointer(), "=", v.Value))
+	return nil
+}
+
 func (k *keptLapses) Keep(depot, key string, l crdt.Lapsed) error {
 	*k = append(*k, fmt.Sprint(depot, " ", key, " ", string(l.Doc)))
 	return nil

@@ -17,10 +17,17 @@ func (s *Store) Adopt(snap *snapshot.Snapshot) error {
 	if err := s.saveOverruled(context.Background(), snap); err != nil {
 		return err
 	}
+	foundAll, err := s.listDropped(context.Background(), snap)
+	if err != nil {
+		return err
+	}
 	// If this fails, the first view after the swap does the work instead.
 	_ = s.judge.Prepare(context.Background(), snap, s.overlay)
 	if err := s.restartOn(snap); err != nil {
 		return err
+	}
+	if foundAll {
+		s.listedIn.Store(snap.ID().Number)
 	}
 	s.judge.KeepUp(snap, s.overlay) // saving may have waited for a long flush
 	return nil

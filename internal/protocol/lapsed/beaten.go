@@ -1,0 +1,53 @@
+package lapsed
+
+import (
+	"strings"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// The beaten values that a fold drops go into its whole spools too, and so are on as many disks before the epoch
+// is agreed. Their depot finds them without any spool, and tells the swarm once its list has been copied. Failing that, a custodian stands in.
+
+// defaultStandInAfter allows for every returning depot to copy a long list at once. To stand in costs a segment for each shard.
+const defaultStandInAfter = 30 * time.Minute
+
+// beatenSuffix makes an owner of a depot's list of superseded values, apart from that of its lapsed ones.
+const beatenSuffix = "\x00superseded"
+
+// BeatenOf is the owner of a depot's beaten values, in a spool and to a [Node].
+func BeatenOf(depot string) string { return depot + beatenSuffix }
+
+// DepotOf is the inverse, and leaves any other owner as it is.
+func DepotOf(owner string) (depot string, beaten bool) { return strings.CutSuffix(owner, beatenSuffix) }
+
+// KeepBeaten implements [store.Lapses].
+func (s *Spool) KeepBeaten(depot string, v store.Superseded) error {
+	if !s.whole {
+		s.passedOver = true
+		return nil
+	}
+	v.Key, v.Value = strings.Clone(v.Key), strings.Clone(v.Value)
+	return s.keep(BeatenOf(depot), ValueOfBeaten(v))
+}
+
+// ValueOfBeaten is [ValueOf] for a superseded value.
+func ValueOfBeaten(v store.Superseded) segment.Value {
+	return segment.Value{Key: v.Key, Field: v.Path.Pointer(), Value: v.Value, Change: v.Change, Time: v.Time, By: v.By}
+}
+
+// seeToBeaten is [Keeper.seeTo] for those.
+func (k *Keeper) seeToBeaten(d *duty, depot string, pause time.Duration) {
+	owner, now := BeatenOf(depot), k.host.Now()
+	switch p := d.peer(owner); {
+	case d.kept[owner]:
+	case d.added[owner]:
+		d.kept[owner] = k.IsKept(owner)
+	case now.Sub(p.heard) >= pause+time.Second:
+		p.heard, d.kept[owner] = now, k.node.HasListed(depot, d.id.Number)
+	case now.Sub(d.committed) >= k.opts.StandInAfter:
+		k.add(d, owner)
+	}
+}

@@ -1,0 +1,110 @@
+package store_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// beatenAway has a depot write a and b, of which another then beats a. That one folds the first one's bundle, and so many epochs after.
+func beatenAway(t *testing.T, later int) (returner, folder *depot, listed *[]string) {
+	depots, listed := depotsApart(t, 2, 2), new([]string)
+	returner, folder = depots[0], depots[1]
+	returner.cfg.Superseded = func(values []store.Superseded) error {
+		for _, v := range values {
+			*listed = append(*listed, fmt.Sprint(v.Key, v.Path.Pointer(), "=", v.Value, " by ", v.By))
+		}
+		return nil
+	}
+	folder.cfg.Name, folder.cfg.Wall = "lima", func() time.Time { return time.UnixMilli(9000) }
+	returner.crash()
+	folder.crash()
+	patch := func(d *depot, key, doc string) {
+		_, err := d.Write([]api.Edit{{Op: api.Patch, Key: key, Doc: []byte(doc)}}, "")
+		noError(t, err)
+	}
+	patch(returner, "a", `{"s":"early"}`)
+	patch(returner, "b", `{"s":"alone","o":1}`)
+	patch(folder, "b", `{"o":{"x":1}}`)
+	patch(folder, "b", `{"o":{"x":2}}`) // what an object has beaten must stay
+	patch(folder, "a", `{"s":"late"}`)
+	b := returner.seal(0, nil)
+	noError(t, folder.Slices().Keep(b.Slices...))
+	parent, m := folder.Epoch()
+	plan := epoch.Plan{Cut: folder.Clock(), Voters: m.Voters, Returning: []clock.WriterID{returner.Writer()}}
+	plan.Cut.Merge(b.Upto)
+	var kept keptLapses
+	id, err := folder.FoldKeeping(t.Context(), parent, plan, &kept)
+	if noError(t, err); !slices.Equal(kept, []string{`oslo a/s="early"`}) {
+		t.Fatalf("the fold handed out %q", kept)
+	}
+	snap, err := folder.Shelf().Open(id)
+	noError(t, errors.Join(err, folder.Adopt(snap)))
+	folder.Swap(snap)
+	if entries, _ := snap.Get("a"); crdt.Resolve(entries, snap.Manifest().Outlook()).HasConflicts() {
+		t.Fatal("the beaten value is in the epoch")
+	}
+	for range later {
+		noError(t, folder.compact())
+	}
+	return returner, folder, listed
+}
+
+// adoptFrom fetches another depot's epoch.
+func (d *depot) adoptFrom(other *depot) error {
+	source, ctx := other.Snapshot(), d.t.Context()
+	defer source.Close()
+	b, err := d.Shelf().Build(ctx, source.Manifest(), nil)
+	noError(d.t, err)
+	defer b.Close()
+	for _, rng := range b.Missing() {
+		difference, err := source.Difference(ctx, rng, 0)
+		noError(d.t, errors.Join(err, b.Apply(ctx, rng, 0, difference)))
+	}
+	snap, err := b.Finish(ctx)
+	noError(d.t, err)
+	defer snap.Close()
+	return d.Adopt(snap)
+}
+
+func TestADepotListsWhatAFoldDroppedBeforeItAdoptsAnyLaterEpoch(t *testing.T) {
+	for later, wantSaid := range []uint64{2, 0} { // a later epoch may have deleted a document, so custodians must stand in
+		returner, folder, listed := beatenAway(t, later)
+		noError(t, returner.adoptFrom(folder))
+		if said := returner.TakeListed(); !slices.Equal(*listed, []string{`a/s="early" by lima`}) || said != wantSaid {
+			t.Errorf("%d epochs later, the depot lists %q, and would say that this is all of epoch %d", later, *listed, said)
+		}
+	}
+}
+
+func TestADepotThatCannotListStaysOnItsEpoch(t *testing.T) {
+	returner, folder, _ := beatenAway(t, 0)
+	full := errors.New("the disk is full")
+	returner.cfg.Superseded = func([]store.Superseded) error { return full }
+	returner.crash()
+	if err := returner.adoptFrom(folder); !errors.Is(err, full) {
+		t.Fatalf("adopting gave %v", err)
+	}
+	if returner.crash(); !strings.Contains(returner.shows("a"), "early") {
+		t.Error("the depot has lost sight of its value")
+	}
+}
+
+func TestADiskThatLacksTheBacklogDoesNotSayThatItHasListedIt(t *testing.T) {
+	returner, folder, _ := beatenAway(t, 0)
+	oldCopy := depotsApart(t, 2, 3)[2]
+	oldCopy.cfg.Superseded = returner.cfg.Superseded
+	oldCopy.crash()
+	if noError(t, oldCopy.adoptFrom(folder)); oldCopy.TakeListed() != 0 {
+		t.Error("the custodians would let go of a value that no list has")
+	}
+}
