@@ -1,6 +1,6 @@
 # Runs become tables
 
-**Status:** in use. It builds most of what [entry 74](74-deferred-flushes.md) left out.
+**Status:** in use for creations, deletes and transactions, and for all rows on format 8. Other rows are [read in place](195-runs-read-in-place.md). It builds most of what [entry 74](74-deferred-flushes.md) left out.
 
 **Summary:** a long run used to be unpacked whole, logged, hashed into the memtable on the loop, and sorted again by a flush. All the runs that are waiting are now merged straight into one table of the overlay, a block at a time and off the loop.
 

@@ -1,6 +1,6 @@
 # Naming a run's keys by their places
 
-**Status:** in use since `ab30976`.
+**Status:** in use since `ab30976`. On format 9 the receiver looks up few of the keys: see [entry 195](195-runs-read-in-place.md).
 
 **Summary:** keys with a random part, such as UUIDs, were half of a returning depot's backlog. Every receiver already has those keys in its snapshot. So a backlog now names each key by its position there, in about one byte.
 Sixty depots of the real size converged in 31 s, where they had taken 54. On 600 nodes the median node gained 10 s, and the last nothing.
