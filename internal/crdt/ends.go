@@ -108,7 +108,7 @@ func lifeOf(key string, incarnation clock.Dot) life {
 
 // isForgotten reports whether the snapshot has dropped an incarnation. Only one that has ended is ever dropped.
 func (r *Replay) isForgotten(l life, incarnation clock.Dot) bool {
-	return r.cut.Covers(incarnation) && !r.has(createdList+string(l))
+	return r.cut.Covers(incarnation) && !r.has(createdList, string(l))
 }
 
 // ender is an entry that ends an incarnation.
@@ -134,7 +134,7 @@ func (r *Replay) enders(l life) (all []ender) {
 	for by, value, found := r.items.After(prefix, ""); found; by, value, found = r.items.After(prefix, by) {
 		e := Entry{Kind: Kind(value[dotKeyBytes]), Value: value[dotKeyBytes+1:]}
 		// A writer's word that a creation lost is overruled by an epoch in which it stood.
-		if stood, _ := r.items.Get(createdList + string(l)); e.Kind == End || stood == "" {
+		if stood, _ := r.items.Get(createdList, string(l)); e.Kind == End || stood == "" {
 			end := ender{dotOfKey(value), endingOf(&e)}
 			end.took = slices.DeleteFunc(end.took, func(retry clock.Dot) bool { return r.endsNoTwin(l, retry) })
 			all = append(all, end)
@@ -163,7 +163,7 @@ func (r *Replay) noteEditor(rec *record) {
 			r.items.Set(editorList+string(l)+dotKey(rec.id), stake.detail())
 			watches = true
 		}
-		if watches && !r.has(watchedList+p.key) {
+		if watches && !r.has(watchedList, p.key) {
 			for _, list := range [...]string{watchedList, unfetchedList, unfoldedList} {
 				r.items.Set(list+p.key, "")
 			}
@@ -216,7 +216,7 @@ func (r *Replay) Fetch(changes Changes) error {
 		}
 	}
 	for key := range r.members(unfetchedList) {
-		r.items.Delete(unfetchedList + key)
+		r.items.Delete(unfetchedList, key)
 	}
 	return nil
 }
@@ -263,7 +263,7 @@ func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
 		}
 	}
 	for i := range r.arrived {
-		if e := &r.arrived[i]; !r.cut.Covers(e.Dot()) && r.has(watchedList+keyOf(e)) {
+		if e := &r.arrived[i]; !r.cut.Covers(e.Dot()) && r.has(watchedList, keyOf(e)) {
 			r.noteEnding(e)
 		}
 	}

@@ -113,7 +113,7 @@ func (t *txn) flags() [5]*bool {
 
 // find returns a copy of a transaction, or nil if the ledger lacks it.
 func (l ledger) find(id clock.Dot) *txn {
-	value, found := l.items.Get(txnList + dotKey(id))
+	value, found := l.items.Get(txnList, dotKey(id))
 	if !found {
 		return nil
 	}
@@ -145,19 +145,19 @@ func (l ledger) save(t *txn) {
 }
 
 func (l ledger) keepRecord(e *Entry) {
-	l.items.Set(recordList+dotKey(e.txn()), string(wire.AppendVarint(nil, e.Time))+e.Value)
+	l.items.SetIn(recordList, dotKey(e.txn()), string(wire.AppendVarint(make([]byte, 0, binary.MaxVarintLen64), e.Time))+e.Value)
 }
 
 // record overwrites what d last gave. One that does not decode has no parts, on every replica alike.
 func (l ledger) record(t *txn, d *recordDecoder) *record {
-	value, _ := l.items.Get(recordList + dotKey(t.id))
+	value, _ := l.items.Get(recordList, dotKey(t.id))
 	r := wire.NewReader(value)
 	rec, _ := d.decode(&Entry{Writer: t.id.Writer, Tag: uint64(t.id.Seq), Seq: t.last, Time: r.Varint(), Value: r.Rest()})
 	return rec
 }
 
-func (l ledger) has(key string) bool {
-	_, found := l.items.Get(key)
+func (l ledger) has(key ...string) bool {
+	_, found := l.items.Get(key...)
 	return found
 }
 
@@ -178,7 +178,7 @@ func (l ledger) drain(prefix string) iter.Seq[string] {
 			if !found {
 				return
 			}
-			if l.items.Delete(prefix + rest); !yield(rest) {
+			if l.items.Delete(prefix, rest); !yield(rest) {
 				return
 			}
 		}

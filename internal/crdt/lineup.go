@@ -90,7 +90,7 @@ func (r *Replay) reseat(rec *record, p *part, m move) {
 	}
 	for i, place := range p.places() {
 		if m.contends != m.contended {
-			r.include(place.seats()+string(m.at), "", m.contends)
+			r.include(place.seats(), m.at, "", m.contends)
 		}
 		value := ""
 		if i == 0 && place.holds && m.stands {
@@ -101,11 +101,11 @@ func (r *Replay) reseat(rec *record, p *part, m move) {
 	}
 }
 
-func (r *Replay) include(key, value string, wanted bool) {
+func (r *Replay) include(prefix string, at turn, value string, wanted bool) {
 	if wanted {
-		r.items.Set(key, value)
+		r.items.SetIn(prefix, string(at), value)
 	} else {
-		r.items.Delete(key)
+		r.items.Delete(prefix, string(at))
 	}
 }
 
@@ -113,7 +113,7 @@ func (r *Replay) include(key, value string, wanted bool) {
 func (r *Replay) passOn(line lineup, l lane, belongs bool, value string, m move) {
 	changes := belongs && (m.stood != m.stands || m.stands && m.hasNew)
 	if changes {
-		r.include(string(l)+string(m.at), value, m.stands)
+		r.include(string(l), m.at, value, m.stands)
 	}
 	toPass := 0
 	if r.passing > 0 {
@@ -234,7 +234,7 @@ func (r *Replay) walk(at turn, p *part, lanes []lane, paths []Path, yield func(h
 
 // yieldHolders yields what a transaction that stands holds of a key, and reports whether to go on.
 func (r *Replay) yieldHolders(at turn, key string, d *recordDecoder, yield func(holder) bool) bool {
-	value, found := r.items.Get(string(lineupOf(key, "").within()) + string(at))
+	value, found := r.items.Get(string(lineupOf(key, "").within()), string(at))
 	if !found { // the ledger has lost its items
 		return false
 	}

@@ -13,7 +13,7 @@ func TestAChangeIsPassedOnThoughEarlierTurnsArePlayedAgain(t *testing.T) {
 	turns := make([]turn, 5)
 	for i := range turns {
 		turns[i] = (&txn{id: clock.Dot{Writer: 1, Seq: clock.Seq(i + 1)}, rank: int64(i + 1)}).turn()
-		r.include(line.seats()+string(turns[i]), "", true)
+		r.include(line.seats(), turns[i], "", true)
 	}
 	play := func(i int, holds, stood bool) {
 		r.items.Delete(queueList + string(turns[i]))

@@ -44,11 +44,11 @@ func (r *Replay) reseatRelease(p *part, m move) {
 	}
 	for _, id := range p.incarnations {
 		l := string(lifeOf(p.key, id))
-		if r.include(releaseList+l+string(m.at), "", m.stands); !m.stands {
+		if r.include(releaseList+l, m.at, "", m.stands); !m.stands {
 			continue
 		}
 		for at, _, found := r.items.After(unreleasedList+l, string(m.at)); found; at, _, found = r.items.After(unreleasedList+l, at) {
-			if r.items.Delete(unreleasedList + l + at); r.txn(turn(at).txn()).contends {
+			if r.items.Delete(unreleasedList, l, at); r.txn(turn(at).txn()).contends {
 				r.enqueue(turn(at))
 			}
 		}

@@ -83,7 +83,7 @@ func (r *Replay) placeExpiries(known Known) {
 			break
 		}
 		if e := readNotice(value); known.Covers(e.Incarnation) {
-			r.items.Delete(unplacedList + item)
+			r.items.Delete(unplacedList, item)
 			r.placeExpiry(e)
 		} else {
 			r.lacksCreations = true
@@ -138,13 +138,13 @@ func (r *Replay) ownerOf(change clock.Dot) *txn {
 // releaseExpiries is for a transaction that no longer waits.
 func (r *Replay) releaseExpiries(id clock.Dot) {
 	for item, e := range r.notices(heldBackList + dotKey(id)) {
-		r.items.Delete(heldBackList + dotKey(id) + item)
+		r.items.Delete(heldBackList, dotKey(id), item)
 		r.noteExpiry(e)
 	}
 }
 
 func (r *Replay) firmExpiry(l life) *Entry {
-	value, _ := r.items.Get(firmList + string(l))
+	value, _ := r.items.Get(firmList, string(l))
 	return readNotice(value)
 }
 
@@ -214,20 +214,20 @@ func (r *Replay) reseatDeadlines(rec *record, m move) {
 		if _, earlier, _ := r.items.Before(governingList+l, string(m.at)); m.stands && later(e, readNotice(earlier)) {
 			value = noticeText(e)
 		}
-		if was, _ := r.items.Get(governingList + l + string(m.at)); was != value {
-			r.include(governingList+l+string(m.at), value, value != "")
+		if was, _ := r.items.Get(governingList, l, string(m.at)); was != value {
+			r.include(governingList+l, m.at, value, value != "")
 			r.stir(keyOf(e), true)
 		}
 	}
 	for i := range rec.parts {
 		p := &rec.parts[i]
 		if p.is(hasLifespan) && m.stood != m.stands {
-			r.include(standingBatches(p.kin(), rec.id.Writer)+string(m.at), "", m.stands)
+			r.include(standingBatches(p.kin(), rec.id.Writer), m.at, "", m.stands)
 			if _, _, isMortal := r.items.After(mortalList+string(p.kin()), ""); isMortal {
 				r.stir(p.key, true)
 			}
 		}
-		if r.stirred > 0 && r.has(stirredList+p.key) {
+		if r.stirred > 0 && r.has(stirredList, p.key) {
 			if next, _, found := r.items.After(lineupOf(p.key, "").seats(), string(m.at)); found {
 				r.enqueue(turn(next))
 			} else {
@@ -242,10 +242,10 @@ func standingBatches(k kin, w clock.WriterID) string {
 }
 
 func (r *Replay) stir(key string, stirred bool) {
-	if r.has(stirredList+key) == stirred {
+	if r.has(stirredList, key) == stirred {
 		return
 	}
-	if r.include(stirredList+key, "", stirred); stirred {
+	if r.include(stirredList+key, "", "", stirred); stirred {
 		r.stirred++
 	} else {
 		r.stirred--

@@ -85,8 +85,8 @@ func (r *Replay) TakeBack(txns []clock.Dot) {
 			return
 		}
 		r.vacate(t)
-		r.items.Delete(txnList + dotKey(id))
-		r.items.Delete(recordList + dotKey(id))
+		r.items.Delete(txnList, dotKey(id))
+		r.items.Delete(recordList, dotKey(id))
 		r.count--
 	}
 }

@@ -45,7 +45,7 @@ func (r *Replay) yields(at turn, batch *record) bool {
 // mayTakeOver reports whether a takeover of a part's key is worth a trial. After an outage
 // most have lost to a renewal in an epoch, and that needs none.
 func (r *Replay) mayTakeOver(t *txn, of *part) bool {
-	if r.has(overturnedList+dotKey(t.id)) || r.has(barredList+dotKey(t.id)) {
+	if r.has(overturnedList, dotKey(t.id)) || r.has(barredList, dotKey(t.id)) {
 		return false
 	}
 	rec := r.record(t, new(recordDecoder))
@@ -60,9 +60,9 @@ func (r *Replay) mayTakeOver(t *txn, of *part) bool {
 
 // stopYielding is for a transaction that is about to be judged again.
 func (r *Replay) stopYielding(id clock.Dot) {
-	if takeover, found := r.items.Get(yieldedList + dotKey(id)); found {
-		r.items.Delete(yieldedList + dotKey(id))
-		r.items.Delete(yielderList + takeover + dotKey(id))
+	if takeover, found := r.items.Get(yieldedList, dotKey(id)); found {
+		r.items.Delete(yieldedList, dotKey(id))
+		r.items.Delete(yielderList, takeover, dotKey(id))
 	}
 }
 

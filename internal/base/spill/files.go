@@ -47,8 +47,10 @@ func (p *Pool) unlocked(call func()) {
 // load returns a leaf's page, from the disk if need be. The caller's map must hold the leaf, so that nobody can change it.
 func (p *Pool) load(leaf *node) (*page, error) {
 	if pg := leaf.page; pg != nil {
-		p.unlink(pg)
-		p.link(pg)
+		if p.links-pg.linkedAt > p.budget/(8*pageBytes) && p.disk != nil { // or else it is far from the oldest
+			p.unlink(pg)
+			p.link(pg)
+		}
 		return pg, nil
 	}
 	pg, err := p.read(leaf.place)
@@ -105,6 +107,11 @@ func (p *Pool) Tidy() {
 	p.tidy()
 }
 
+// isTidy reports that [Pool.tidy] has nothing to do.
+func (p *Pool) isTidy() bool {
+	return p.disk == nil || p.resident <= p.budget && p.retryAt == 0 && len(p.spent) == 0
+}
+
 // tidy brings the memory within the budget, and closes the files that hold nothing. If
 // another goroutine is doing that, it does not wait: that one's disk may have stalled.
 func (p *Pool) tidy() {
@@ -147,7 +154,7 @@ func (p *Pool) extend() (err error) {
 		return p.startFile()
 	}
 	f, leaf := p.files[len(p.files)-1], p.oldest.leaf
-	p.leaving, p.buffer = leaf, append(p.buffer[:0], leaf.page.data...)
+	p.leaving, p.buffer = leaf, leaf.page.appendItems(p.buffer[:0], 0, len(leaf.page.slots))
 	f.calls++
 	p.unlocked(func() { _, err = f.Write(p.buffer) })
 	f.calls--

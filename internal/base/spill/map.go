@@ -1,27 +1,68 @@
 // Package spill has an ordered map for working data that may outgrow memory.
 //
-// A [Map] is a B+ tree whose leaves move to scratch files when its [Pool] is over budget.
+// A [Map] is a B+ tree for each first byte of its keys, whose leaves move to scratch files when its [Pool] is over budget.
 // About a twentieth of its size stays in memory. A copy takes constant time, since the two
 // share each node until one of them changes it. Nothing outlives the process.
 package spill
 
 import (
 	"slices"
-	"sort"
 	"strings"
 )
 
-const maxChildren = 16
+const maxChildren = 32
 
 // Map is not safe for concurrent use, but it and its copies may each have a goroutine.
 //
 // If a leaf cannot be read back, the map is empty from then on, and [Map.Err] says why.
 type Map struct {
 	pool *Pool
-	root *node // nil if it is empty
-	err  error
+	// trees[at[b]-1] has the keys that begin with b, if there have been any. No key is empty.
+	at    [256]uint8
+	trees []tree
+	// key is the one in hand.
+	key []byte
+	err error
 	// hurried is set by [Map.Hurry].
 	hurried bool
+}
+
+type tree struct {
+	root *node // nil if it is empty
+	// Most keys lie near the last. So it remembers that one's leaf, unless that is nil, and the bounds of the leaf's keys.
+	leaf     *node
+	from, to string // the second is empty for the last leaf
+	isOwned  bool   // no copy shares the leaf, or a branch above it
+}
+
+func (t *tree) isNear(key []byte) bool {
+	return t.leaf != nil && t.from <= string(key) && (t.to == "" || string(key) < t.to)
+}
+
+// enter narrows the bounds to those of the child in which a key belongs, and returns its position.
+func (t *tree) enter(n *node, key []byte) int {
+	c := n.childFor(key)
+	if c > 0 {
+		t.from = n.bounds[c-1]
+	}
+	if c < len(n.bounds) {
+		t.to = n.bounds[c]
+	}
+	return c
+}
+
+func (t *tree) forget() { *t = tree{root: t.root} }
+
+func (t *tree) leafFor(key []byte) *node {
+	if !t.isNear(key) {
+		t.forget()
+		n := t.root
+		for !n.isLeaf() {
+			n = n.children[t.enter(n, key)]
+		}
+		t.leaf = n
+	}
+	return t.leaf
 }
 
 // node is a branch if it has children, and else a leaf. Its pool's lock guards it.
@@ -31,19 +72,46 @@ type node struct {
 	children []*node
 	// bounds[i] is more than all keys of children[i], and no more than any of the next.
 	bounds []string
-	page   *page // nil while a leaf is only on disk
-	place  place
+	// heads are those of the bounds, past the skip bytes that they share. It is replaced whole, and so may be shared.
+	heads []uint64
+	skip  int
+	page  *page // nil while a leaf is only on disk
+	place place
 }
 
 func (n *node) isLeaf() bool { return n.children == nil }
 
 // childFor is the position of the child in which a key belongs.
-func (n *node) childFor(key string) int {
-	i := sort.SearchStrings(n.bounds, key)
-	if i < len(n.bounds) && n.bounds[i] == key {
-		i++
+func (n *node) childFor(key []byte) int {
+	lo, hi := 0, len(n.heads)
+	if hi == 0 {
+		return 0
 	}
-	return i
+	if prefix := n.bounds[0][:n.skip]; len(key) < n.skip || string(key[:n.skip]) != prefix {
+		if string(key) < prefix {
+			return 0
+		}
+		return hi
+	}
+	for head := headOf(key, n.skip); lo < hi; {
+		if mid := int(uint(lo+hi) / 2); n.heads[mid] < head || n.heads[mid] == head && n.bounds[mid] <= string(key) {
+			lo = mid + 1
+		} else {
+			hi = mid
+		}
+	}
+	return lo
+}
+
+// indexed brings a branch's heads up to date with its bounds.
+func (n *node) indexed() *node {
+	if n.heads = make([]uint64, len(n.bounds)); len(n.bounds) > 0 {
+		n.skip = shared(n.bounds[0], n.bounds[len(n.bounds)-1])
+	}
+	for i, bound := range n.bounds {
+		n.heads[i] = headOf(bound, n.skip)
+	}
+	return n
 }
 
 // NewMap returns an empty map, which the caller should close.
@@ -53,10 +121,14 @@ func (p *Pool) NewMap() *Map { return &Map{pool: p} }
 func (m *Map) Copy() *Map {
 	m.pool.mu.Lock()
 	defer m.pool.mu.Unlock()
-	if m.root != nil {
-		m.root.refs++
+	other := &Map{pool: m.pool, at: m.at, trees: make([]tree, len(m.trees)), err: m.err}
+	for i := range m.trees {
+		t := &m.trees[i]
+		if t.isOwned, other.trees[i].root = false, t.root; t.root != nil {
+			t.root.refs++
+		}
 	}
-	return &Map{pool: m.pool, root: m.root, err: m.err}
+	return other
 }
 
 // Hurry is for a map that is used while others wait. It then leaves all writing of files to the pool's
@@ -67,8 +139,14 @@ func (m *Map) Hurry() { m.hurried = true }
 func (m *Map) Close() {
 	m.lock()
 	defer m.unlock()
-	m.pool.release(m.root)
-	m.root = nil
+	m.empty()
+}
+
+func (m *Map) empty() {
+	for i := range m.trees {
+		m.pool.release(m.trees[i].root)
+	}
+	clear(m.trees)
 }
 
 // Err is why the map has lost its items, if it has.
@@ -79,10 +157,13 @@ func (m *Map) lock() { m.pool.mu.Lock() }
 // unlock ends an operation. Only now may leaves go to disk, since it has finished with them.
 func (m *Map) unlock() {
 	p := m.pool
+	if m.err == nil && p.isTidy() {
+		p.mu.Unlock()
+		return
+	}
 	defer p.mu.Unlock()
 	if m.err != nil {
-		p.release(m.root)
-		m.root = nil
+		m.empty()
 	}
 	if !m.hurried || p.resident > max(p.budget, p.retryAt)+p.budget/2 {
 		p.tidy()
@@ -100,60 +181,83 @@ func (m *Map) pageOf(leaf *node) *page {
 	return pg
 }
 
-// Get returns a key's value.
-func (m *Map) Get(key string) (value string, found bool) {
-	m.lock()
-	defer m.unlock()
-	n := m.root
-	if n == nil {
+// treeOf returns the tree for the keys that begin like one, unless that is empty.
+func (m *Map) treeOf(key string) *tree {
+	if i := m.at[key[0]]; i > 0 && m.trees[i-1].root != nil {
+		return &m.trees[i-1]
+	}
+	return nil
+}
+
+// spell joins the parts of a key, in memory that is good until the next call.
+func (m *Map) spell(parts ...string) []byte {
+	key := m.key[:0]
+	for _, part := range parts {
+		key = append(key, part...)
+	}
+	if cap(key) > cap(m.key) {
+		m.key = key
+	}
+	return key
+}
+
+// Get returns the value of a key, which may be given in parts.
+func (m *Map) Get(parts ...string) (value string, found bool) {
+	t := m.treeOf(parts[0])
+	if t == nil {
 		return "", false
 	}
-	for !n.isLeaf() {
-		n = n.children[n.childFor(key)]
-	}
-	pg := m.pageOf(n)
+	m.lock()
+	defer m.unlock()
+	key := m.spell(parts...)
+	pg := m.pageOf(t.leafFor(key))
 	i, found := pg.search(key)
 	if !found {
 		return "", false
 	}
-	_, held := pg.item(i)
-	return string(held), true
+	return string(pg.value(i)), true
 }
 
-// After returns the first item whose key is the prefix and then something more than
+// After returns the first item whose key is the prefix, which must not be empty, and then something more than
 // the bound. It gives the key without the prefix.
 func (m *Map) After(prefix, bound string) (rest, value string, found bool) {
-	return m.nearest(prefix, prefix+bound+"\x00", 1)
+	return m.nearest(prefix, bound, "\x00", 1)
 }
 
 // Before is like [Map.After], for the last item whose key goes on with something less than the bound.
 func (m *Map) Before(prefix, bound string) (rest, value string, found bool) {
-	return m.nearest(prefix, prefix+bound, -1)
+	return m.nearest(prefix, bound, "", -1)
 }
 
-func (m *Map) nearest(prefix, from string, step int) (rest, value string, found bool) {
-	m.lock()
-	defer m.unlock()
-	if m.root == nil {
+func (m *Map) nearest(prefix, bound, suffix string, step int) (rest, value string, found bool) {
+	t := m.treeOf(prefix)
+	if t == nil {
 		return "", "", false
 	}
-	pg, i := m.seek(m.root, from, step)
+	m.lock()
+	defer m.unlock()
+	from := m.spell(prefix, bound, suffix)
+	pg, i := m.seek(t.leafFor(from), from, step)
+	if edge := [...]string{t.from, t.to}[max(step, 0)]; pg == nil && m.err == nil && strings.HasPrefix(edge, prefix) {
+		pg, i = m.seek(t.root, from, step)
+	}
 	if pg == nil || m.err != nil {
 		return "", "", false
 	}
-	key, held := pg.item(i)
-	if !strings.HasPrefix(string(key), prefix) {
+	key := pg.key(i)
+	if len(key) < len(prefix) || string(key[:len(prefix)]) != prefix {
 		return "", "", false
 	}
-	return string(key[len(prefix):]), string(held), true
+	both := string(key[len(prefix) : len(key)+len(pg.value(i))]) // the value follows the key
+	return both[:len(key)-len(prefix)], both[len(key)-len(prefix):], true
 }
 
 // seek finds the first item from a key on, or with a step of -1 the last before it.
-func (m *Map) seek(n *node, from string, step int) (*page, int) {
+func (m *Map) seek(n *node, from []byte, step int) (*page, int) {
 	if n.isLeaf() {
 		pg := m.pageOf(n)
 		i, _ := pg.search(from)
-		if i += min(step, 0); i < 0 || i == len(pg.starts) {
+		if i += min(step, 0); i < 0 || i == len(pg.slots) {
 			return nil, 0
 		}
 		return pg, i
@@ -167,39 +271,59 @@ func (m *Map) seek(n *node, from string, step int) (*page, int) {
 }
 
 // Set gives a key a value.
-func (m *Map) Set(key, value string) {
+func (m *Map) Set(key, value string) { m.SetIn(key, "", value) }
+
+// SetIn is [Map.Set] for a key in two parts.
+func (m *Map) SetIn(prefix, rest, value string) {
 	m.lock()
 	defer m.unlock()
-	if m.root == nil {
-		m.root = m.pool.newLeaf()
+	key := m.spell(prefix, rest)
+	if m.at[key[0]] == 0 {
+		m.trees = append(m.trees, tree{})
+		m.at[key[0]] = uint8(len(m.trees))
 	}
-	if right, bound := m.set(&m.root, key, value); right != nil {
-		m.root = &node{refs: 1, children: []*node{m.root, right}, bounds: []string{bound}}
+	t := &m.trees[m.at[key[0]]-1]
+	if pg := m.ownedNear(t, key); pg != nil && len(pg.data)+lengthsBytes+len(key)+len(value) <= m.pool.leafBytes() {
+		pg.set(key, value)
+		m.pool.weigh(pg)
+		return
+	}
+	if t.forget(); t.root == nil {
+		t.root = m.pool.newLeaf()
+	}
+	if right, bound := m.set(t, &t.root, key, value); right != nil {
+		t.root = (&node{refs: 1, children: []*node{t.root, right}, bounds: []string{bound}}).indexed()
 	}
 }
 
+// ownedNear returns the page in which a key belongs, if that can be changed without a search from the root.
+func (m *Map) ownedNear(t *tree, key []byte) *page {
+	if !t.isOwned || !t.isNear(key) || t.leaf.page == nil {
+		return nil
+	}
+	m.pool.vacate(t.leaf)
+	return m.pageOf(t.leaf)
+}
+
 // set returns the node's new neighbour, if it had to be split.
-func (m *Map) set(at **node, key, value string) (right *node, bound string) {
+func (m *Map) set(t *tree, at **node, key []byte, value string) (right *node, bound string) {
 	n := m.own(at)
 	if m.err != nil {
 		return nil, ""
 	}
 	if n.isLeaf() {
-		defer m.pool.weigh(n.page)
-		keep := n.page.splitPoint(n.page.set(key, value), m.pool.leafBytes())
-		if keep == 0 {
-			return nil, ""
+		if right = m.pool.fit(n.page, n.page.set(key, value)); right != nil {
+			return right, string(right.page.key(0))
 		}
-		right = m.pool.newLeaf()
-		n.page.moveTo(right.page, keep)
-		m.pool.weigh(right.page)
-		first, _ := right.page.item(0)
-		return right, string(first)
+		t.leaf, t.isOwned = n, true
+		return nil, ""
 	}
-	c := n.childFor(key)
-	if right, bound = m.set(&n.children[c], key, value); right != nil {
-		n.children, n.bounds = slices.Insert(n.children, c+1, right), slices.Insert(n.bounds, c, bound)
+	c := t.enter(n, key)
+	if right, bound = m.set(t, &n.children[c], key, value); right == nil {
+		return nil, ""
 	}
+	n.children, n.bounds = slices.Insert(n.children, c+1, right), slices.Insert(n.bounds, c, bound)
+	defer n.indexed()
 	if len(n.children) <= maxChildren {
 		return nil, ""
 	}
@@ -207,33 +331,40 @@ func (m *Map) set(at **node, key, value string) (right *node, bound string) {
 	right = &node{refs: 1, children: slices.Clone(n.children[half:]), bounds: slices.Clone(n.bounds[half:])}
 	bound = n.bounds[half-1]
 	n.children, n.bounds = slices.Clone(n.children[:half]), slices.Clone(n.bounds[:half-1])
-	return right, bound
+	return right.indexed(), bound
 }
 
-// Delete takes a key out, if it is there.
-func (m *Map) Delete(key string) {
+// Delete takes a key out, if it is there. It may be given in parts.
+func (m *Map) Delete(parts ...string) {
+	t := m.treeOf(parts[0])
+	if t == nil {
+		return
+	}
 	m.lock()
 	defer m.unlock()
-	if m.root != nil && m.remove(&m.root, key) {
-		m.pool.release(m.root)
-		m.root = nil
+	key := m.spell(parts...)
+	if pg := m.ownedNear(t, key); pg != nil && len(pg.slots) > 1 {
+		pg.delete(key)
+	} else if t.forget(); m.remove(t, &t.root, key) {
+		m.pool.release(t.root)
+		t.root = nil
 	}
 }
 
 // remove reports whether it has left the node empty. Nodes that are merely thin are not merged.
-func (m *Map) remove(at **node, key string) (emptied bool) {
+func (m *Map) remove(t *tree, at **node, key []byte) (emptied bool) {
 	n := m.own(at)
 	if m.err != nil {
 		return false
 	}
 	if n.isLeaf() {
-		if i, found := n.page.search(key); found {
-			n.page.remove(i)
+		if n.page.delete(key); len(n.page.slots) > 0 {
+			t.leaf, t.isOwned = n, true
 		}
-		return len(n.page.starts) == 0
+		return t.leaf == nil
 	}
-	c := n.childFor(key)
-	if !m.remove(&n.children[c], key) {
+	c := t.enter(n, key)
+	if !m.remove(t, &n.children[c], key) {
 		return false
 	}
 	if len(n.children) == 1 {
@@ -242,6 +373,7 @@ func (m *Map) remove(at **node, key string) (emptied bool) {
 	m.pool.release(n.children[c])
 	bound := max(c-1, 0)
 	n.children, n.bounds = slices.Delete(n.children, c, c+1), slices.Delete(n.bounds, bound, bound+1)
+	n.indexed()
 	return false
 }
 
@@ -261,7 +393,7 @@ func (m *Map) own(at **node) *node {
 	case n.refs == 1:
 		return n
 	default:
-		*at = &node{refs: 1, children: slices.Clone(n.children), bounds: slices.Clone(n.bounds)}
+		*at = &node{refs: 1, children: slices.Clone(n.children), bounds: slices.Clone(n.bounds), heads: n.heads, skip: n.skip}
 		for _, child := range n.children {
 			child.refs++
 		}

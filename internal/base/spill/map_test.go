@@ -53,8 +53,10 @@ func (m twin) check(t *testing.T) {
 			up = append(up, prefix+rest)
 		}
 	}
-	for key, _, ok := m.Before("", "z"); ok; key, _, ok = m.Before("", key) {
-		down = append(down, key)
+	for _, prefix := range []string{"c", "b", "a"} {
+		for rest, _, ok := m.Before(prefix, "z"); ok; rest, _, ok = m.Before(prefix, rest) {
+			down = append(down, prefix+rest)
+		}
 	}
 	slices.Reverse(down)
 	if want := slices.Sorted(maps.Keys(m.want)); !slices.Equal(up, want) || !slices.Equal(down, want) || m.Err() != nil {
@@ -147,8 +149,8 @@ func TestAGarbledLeafIsNeverBelieved(t *testing.T) {
 			t.Fatalf("%s has the wrong value, and there is no error", key)
 		}
 	}
-	m.Set("a", "b")
-	if _, _, found := m.After("", ""); found || m.Err() == nil {
+	m.Set("aa", "b")
+	if _, _, found := m.After("a", ""); found || m.Err() == nil {
 		t.Errorf("the map has items, or no error: %v", m.Err())
 	}
 }

@@ -3,117 +3,168 @@ package spill
 import (
 	"encoding/binary"
 	"slices"
-	"sort"
 )
 
 // pageBytes is the usual size past which a leaf is split, unless it has only one item.
-const pageBytes = 8 << 10
+// With the item that takes it past, it mostly fits in roomBytes.
+const pageBytes, roomBytes = roomBytes - 128, 4 << 10
 
 // page is a leaf's items, in memory.
 type page struct {
-	// data has them end to end, in order: the lengths of the key and of the value, and then those two.
-	data   []byte
-	starts []int32
+	// data has each as the lengths of its key and of its value, and then those two. New ones go at the end, whatever their keys.
+	data  []byte
+	waste int // bytes of items that have gone
+	// slots has them in order. Their keys all begin with the same skip bytes.
+	slots []slot
+	skip  int
 
 	// The rest is its pool's.
-	leaf         *node
-	weight       int
-	older, newer *page
+	leaf             *node
+	weight, linkedAt int
+	older, newer     *page
 }
 
-// read returns the item that starts at an offset, and where it ends.
-func (p *page) read(at int) (key, value []byte, end int) {
-	keyBytes, n := binary.Uvarint(p.data[at:])
-	at += n
-	valueBytes, n := binary.Uvarint(p.data[at:])
-	at += n
-	mid := at + int(keyBytes)
-	end = mid + int(valueBytes)
-	return p.data[at:mid], p.data[mid:end], end
+// slot is where an item's key lies. Most comparisons need only its head.
+type slot struct {
+	head     uint64
+	from, to int32
 }
 
-func (p *page) item(i int) (key, value []byte) {
-	key, value, _ = p.read(int(p.starts[i]))
-	return key, value
+// headOf is the eight bytes of a key that follow some, or zeros past its end.
+func headOf[Key string | []byte](key Key, skip int) uint64 {
+	if k := key[skip:]; len(k) >= 8 {
+		return uint64(k[0])<<56 | uint64(k[1])<<48 | uint64(k[2])<<40 | uint64(k[3])<<32 | uint64(k[4])<<24 | uint64(k[5])<<16 | uint64(k[6])<<8 | uint64(k[7])
+	}
+	var head [8]byte
+	copy(head[:], key[skip:])
+	return binary.BigEndian.Uint64(head[:])
 }
 
-// index finds the items of data that has been read back.
+// shared counts the bytes with which two keys both begin.
+func shared[A, B string | []byte](a A, b B) (n int) {
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+func (p *page) key(i int) []byte { return p.data[p.slots[i].from:p.slots[i].to] }
+
+// bounds says where an item starts, and where its value ends.
+func (p *page) bounds(i int) (start, end int) {
+	s := p.slots[i]
+	return int(s.from) - lengthsBytes, int(s.to) + int(binary.LittleEndian.Uint32(p.data[s.from-4:]))
+}
+
+const lengthsBytes = 8
+
+func (p *page) value(i int) []byte {
+	_, end := p.bounds(i)
+	return p.data[p.slots[i].to:end]
+}
+
+// appendItems adds some of the items to b, in order.
+func (p *page) appendItems(b []byte, lo, hi int) []byte {
+	for i := lo; i < hi; i++ {
+		start, end := p.bounds(i)
+		b = append(b, p.data[start:end]...)
+	}
+	return b
+}
+
+// index finds the items of data that [page.appendItems] has made.
 func (p *page) index() {
-	for at := 0; at < len(p.data); _, _, at = p.read(at) {
-		p.starts = append(p.starts, int32(at))
+	p.slots, p.waste = p.slots[:0], 0
+	for at := 0; at < len(p.data); _, at = p.bounds(len(p.slots) - 1) {
+		from := int32(at + lengthsBytes)
+		p.slots = append(p.slots, slot{from: from, to: from + int32(binary.LittleEndian.Uint32(p.data[at:]))})
+	}
+	p.setSkip(shared(p.key(0), p.key(len(p.slots)-1)))
+}
+
+func (p *page) setSkip(skip int) {
+	p.skip = skip
+	for i := range p.slots {
+		p.slots[i].head = headOf(p.key(i), skip)
 	}
 }
 
 // search returns where a key is, or would be.
-func (p *page) search(key string) (i int, found bool) {
-	i = sort.Search(len(p.starts), func(i int) bool {
-		held, _ := p.item(i)
-		found = found || string(held) == key
-		return string(held) >= key
-	})
-	return i, found
-}
-
-// start is the offset of item i, or of the end if there is no such item.
-func (p *page) start(i int) int {
-	if i == len(p.starts) {
-		return len(p.data)
+func (p *page) search(key []byte) (i int, found bool) {
+	lo, hi := 0, len(p.slots)
+	if hi == 0 {
+		return 0, false
 	}
-	return int(p.starts[i])
+	if prefix := p.key(0)[:p.skip]; len(key) < p.skip || string(key[:p.skip]) != string(prefix) {
+		if string(key) < string(prefix) {
+			return 0, false
+		}
+		return hi, false
+	}
+	head := headOf(key, p.skip)
+	for lo < hi {
+		mid := int(uint(lo+hi) / 2)
+		if its := p.slots[mid].head; its < head || its == head && string(p.key(mid)) < string(key) {
+			lo = mid + 1
+		} else {
+			hi = mid
+		}
+	}
+	return lo, lo < len(p.slots) && p.slots[lo].head == head && string(p.key(lo)) == string(key)
 }
 
 // set returns the item's position.
-func (p *page) set(key, value string) int {
+func (p *page) set(key []byte, value string) int {
 	i, found := p.search(key)
-	if !found {
-		p.starts = slices.Insert(p.starts, i, int32(p.start(i)))
+	if found && len(p.value(i)) == len(value) {
+		copy(p.value(i), value)
+		return i
 	}
-	var room [2 * binary.MaxVarintLen64]byte
-	lengths := binary.AppendUvarint(binary.AppendUvarint(room[:0], uint64(len(key))), uint64(len(value)))
-	item := p.resize(i, len(lengths)+len(key)+len(value))
-	item = item[copy(item, lengths):]
-	copy(item[copy(item, key):], value)
+	if found {
+		p.remove(i)
+	}
+	if len(p.slots) == 0 {
+		p.data, p.waste, p.skip = p.data[:0], 0, len(key)
+	} else if i == 0 || i == len(p.slots) {
+		if skip := shared(key, p.key(0)[:p.skip]); skip < p.skip {
+			p.setSkip(skip)
+		}
+	}
+	if size := len(p.data) + lengthsBytes + len(key) + len(value); size > cap(p.data) { // append would overshoot the usual size
+		p.data = append(make([]byte, 0, max(size, min(2*size, roomBytes))), p.data...)
+	}
+	p.data = binary.LittleEndian.AppendUint64(p.data, uint64(len(key))|uint64(len(value))<<32)
+	from := int32(len(p.data))
+	p.data = append(append(p.data, key...), value...)
+	p.slots = append(p.slots, slot{})
+	copy(p.slots[i+1:], p.slots[i:])
+	p.slots[i] = slot{headOf(key, p.skip), from, from + int32(len(key))}
 	return i
 }
 
+func (p *page) delete(key []byte) {
+	if i, found := p.search(key); found {
+		p.remove(i)
+	}
+}
+
 func (p *page) remove(i int) {
-	p.resize(i, 0)
-	p.starts = slices.Delete(p.starts, i, i+1)
+	start, end := p.bounds(i)
+	p.waste += end - start
+	p.slots = slices.Delete(p.slots, i, i+1)
 }
 
-// resize gives item i so many bytes, and returns them.
-func (p *page) resize(i, size int) []byte {
-	lo, hi, end := p.start(i), p.start(i+1), len(p.data)
-	if more := size - (hi - lo); more != 0 {
-		p.data = slices.Grow(p.data, max(more, 0))[:end+more]
-		copy(p.data[lo+size:], p.data[hi:end])
-		for k := i + 1; k < len(p.starts); k++ {
-			p.starts[k] += int32(more)
-		}
-	}
-	return p.data[lo : lo+size]
-}
-
-// splitPoint is how many items should stay now that one has been set, or zero if all may.
+// splitPoint is how many items should stay now that one has been set.
 // Keys mostly come in rising runs, so a page that is split at the newest stays full.
-func (p *page) splitPoint(newest, limit int) int {
-	if len(p.data) <= limit {
-		return 0
+func (p *page) splitPoint(newest int) int {
+	if 4*p.waste > len(p.data) || len(p.slots) == 1 {
+		return len(p.slots)
 	}
-	return min(max(newest+1, len(p.starts)/2), len(p.starts)-1)
-}
-
-// moveTo gives an empty page the items from i on.
-func (p *page) moveTo(other *page, i int) {
-	from := p.starts[i]
-	other.data = append(other.data, p.data[from:]...)
-	for _, start := range p.starts[i:] {
-		other.starts = append(other.starts, start-from)
-	}
-	p.data, p.starts = p.data[:from], p.starts[:i]
+	return min(max(newest+1, len(p.slots)/2), len(p.slots)-1)
 }
 
 // copyTo gives an empty page all the items.
 func (p *page) copyTo(other *page) {
-	other.data, other.starts = append(other.data, p.data...), append(other.starts, p.starts...)
+	other.data, other.slots = append(other.data, p.data...), append(other.slots, p.slots...)
+	other.waste, other.skip = p.waste, p.skip
 }

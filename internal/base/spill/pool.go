@@ -20,8 +20,10 @@ type Pool struct {
 	// mu is never held during a call to the disk, so one that stalls holds up only its caller.
 	mu             sync.Mutex
 	resident       int   // bytes of pages
-	oldest, newest *page // by their last use
+	oldest, newest *page // by their last use, roughly
+	links          int   // counts the calls of [Pool.link]
 	spare          []*page
+	sorted         []byte  // scratch space for [Pool.fit]
 	files          []*file // the last takes new leaves
 	sparse         []*file // see [Pool.sweep]
 	spent          []*file // have yet to be closed
@@ -84,7 +86,7 @@ func (p *Pool) detach(leaf *node) {
 	pg := leaf.page
 	p.unlink(pg)
 	p.resident -= pg.weight
-	leaf.page, *pg = nil, page{data: pg.data[:0], starts: pg.starts[:0]}
+	leaf.page, *pg = nil, page{data: pg.data[:0], slots: pg.slots[:0]}
 	if len(p.spare) < maxSparePages && cap(pg.data) <= 2*pageBytes {
 		p.spare = append(p.spare, pg)
 	}
@@ -96,7 +98,8 @@ func (p *Pool) link(pg *page) {
 	} else {
 		p.oldest = pg
 	}
-	p.newest = pg
+	p.links++
+	p.newest, pg.linkedAt = pg, p.links
 }
 
 func (p *Pool) unlink(pg *page) {
@@ -112,9 +115,31 @@ func (p *Pool) unlink(pg *page) {
 	}
 }
 
+// fit is for a page in which an item has been set. If that has made it too large, it drops its waste, or else gives some items to a new leaf.
+func (p *Pool) fit(pg *page, newest int) (right *node) {
+	defer p.weigh(pg)
+	if len(pg.data) <= p.leafBytes() {
+		return nil
+	}
+	keep := pg.splitPoint(newest)
+	if keep < len(pg.slots) {
+		right = p.newLeaf()
+		p.sorted = pg.appendItems(p.sorted[:0], keep, len(pg.slots))
+		right.page.data = append(right.page.data, p.sorted...)
+		right.page.index()
+		p.weigh(right.page)
+	}
+	p.sorted = pg.appendItems(p.sorted[:0], 0, keep)
+	pg.data = append(pg.data[:0], p.sorted...)
+	if pg.index(); cap(p.sorted) > 4*pageBytes {
+		p.sorted = nil
+	}
+	return right
+}
+
 // weigh counts a page that may have grown.
 func (p *Pool) weigh(pg *page) {
-	weight := cap(pg.data) + 4*cap(pg.starts)
+	weight := cap(pg.data) + 16*cap(pg.slots)
 	p.resident, pg.weight = p.resident+weight-pg.weight, weight
 }
 
