@@ -106,6 +106,21 @@ func BenchmarkReplayAfterASplit(b *testing.B) {
 	b.ReportMetric((with[1]-without[1])/(2*txns), "scanned-bytes/txn")
 }
 
+// BenchmarkReplayOfPlainWrites has transactions with no condition, such as create a deleted key again.
+func BenchmarkReplayOfPlainWrites(b *testing.B) {
+	const txns, keys = 100_000, 10_000
+	var records []Entry
+	for i := range clock.Seq(txns) {
+		rec := record{id: clock.Dot{Writer: 1, Seq: i + 1}, last: i + 1, time: int64(i), parts: []part{{key: fmt.Sprint("key/", i%keys)}}}
+		rec.after = []dependency{{Dot: clock.Dot{Writer: 2, Seq: i + 1}}}
+		records = append(records, rec.entry())
+	}
+	for b.Loop() {
+		_, _ = NewReplay(clock.Vector{}).Add(records, clock.Vector{1: txns, 2: txns}, func(string) ([]Entry, error) { return nil, nil })
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/txns, "ns/txn")
+}
+
 // heapInUse returns the live bytes, and how many of them the collector must look through.
 func heapInUse() [2]float64 {
 	runtime.GC()

@@ -12,7 +12,20 @@ import (
 // ledger is where a [Replay] keeps all that it knows. A node may hold more transactions than
 // its memory could, and judges on copies, so it is one [spill.Map]. Each key starts with the
 // name of its list. Most lists are sets, and have no values.
-type ledger struct{ items *spill.Map }
+type ledger struct {
+	items *spill.Map
+	// lately has some transactions as they were last found or saved. A turn asks for the same few again and again.
+	lately *[latelyFound]txn
+}
+
+const latelyFound = 16
+
+func ledgerOf(items *spill.Map) ledger { return ledger{items, new([latelyFound]txn)} }
+
+func (l ledger) recall(id clock.Dot) *txn {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return &l.lately[(uint64(id.Writer)+uint64(id.Seq))*goldenRatio>>32%latelyFound]
+}
 
 // The lists, and what the rest of their keys are.
 const (
@@ -23,7 +36,10 @@ const (
 	watcherList = "w" // a transaction, and a contender that builds on it
 	readyList   = "y" // the turn, by its timestamp, of a transaction that may be due a real one
 	queueList   = "q" // a turn that is due a verdict
-	lineupList  = "l" // see lineup.go, which also has D and P
+
+	// These are for lineup.go.
+	seatList, withinList, exactlyList = "l", "h", "j"
+	depthList, toPassList             = "D", "P"
 
 	seriesList = "v" // a life, a path, and a transaction that adds to a series there: see series_claim.go
 
@@ -113,15 +129,32 @@ func (t *txn) flags() [5]*bool {
 
 // find returns a copy of a transaction, or nil if the ledger lacks it.
 func (l ledger) find(id clock.Dot) *txn {
+	if t := l.load(id); t != nil {
+		return new(*t)
+	}
+	return nil
+}
+
+func (l ledger) load(id clock.Dot) *txn {
+	t := l.recall(id)
+	if t.id == id && id.Seq != 0 {
+		return t
+	}
 	value, found := l.items.Get(txnList, dotKey(id))
 	if !found {
 		return nil
 	}
-	t := &txn{id: id, last: clock.Seq(numberOfKey(value)), rank: int64(numberOfKey(value[8:])), verdict: Verdict(value[16])}
+	*t = txn{id: id, last: clock.Seq(numberOfKey(value)), rank: int64(numberOfKey(value[8:])), verdict: Verdict(value[16])}
 	for i, flag := range t.flags() {
 		*flag = value[17]>>i&1 != 0
 	}
 	return t
+}
+
+func (l ledger) forget(id clock.Dot) {
+	*l.recall(id) = txn{}
+	l.items.Delete(txnList, dotKey(id))
+	l.items.Delete(recordList, dotKey(id))
 }
 
 // txn is find, for one that the ledger has taken. If it has lost its items since, the result means nothing.
@@ -141,7 +174,8 @@ func (l ledger) save(t *txn) {
 			b[17] |= 1 << i
 		}
 	}
-	l.items.Set(txnList+dotKey(t.id), string(b))
+	*l.recall(t.id) = *t
+	l.items.SetIn(txnList, dotKey(t.id), string(b))
 }
 
 func (l ledger) keepRecord(e *Entry) {

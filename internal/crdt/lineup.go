@@ -1,9 +1,11 @@
 package crdt
 
 import (
+	"cmp"
 	"container/heap"
 	"encoding/binary"
 	"iter"
+	"slices"
 	"strconv"
 
 	"github.com/zeebo/xxh3"
@@ -18,36 +20,37 @@ import (
 // Those of them that stand are also in its lanes, which is where a later contender looks for
 // its rivals. So a claim never meets the claims on other fields, however many those are.
 //
-// A lineup is the start of its items' keys in a [ledger].
+// A lineup follows the name of a list in its items' keys, in a [ledger].
 type lineup string
 
-// A lane is some of the turns that stand in a lineup. It too is the start of their keys.
+// A lane is some of the turns that stand in a lineup. It is the start of their keys.
 type lane string
 
 // lineupOf names the path by its hash. Should two paths share a lineup, that would only cost time.
 func lineupOf(key string, path Path) lineup {
-	b := wire.AppendBool(wire.AppendString(append(make([]byte, 0, 64), lineupList...), key), path != "")
+	b := wire.AppendBool(wire.AppendString(make([]byte, 0, 64), key), path != "")
 	if path != "" {
 		b = binary.BigEndian.AppendUint64(b, xxh3.HashString(string(path)))
 	}
 	return lineup(b)
 }
 
-func (l lineup) seats() string { return string(l) + "s" }
+// seats has the contenders that are in no lane.
+func (l lineup) seats() string { return seatList + string(l) }
 
 // within has all that hold anything. In the lineup of the empty path, their values are their parts.
-func (l lineup) within() lane { return lane(l + "h") }
+func (l lineup) within() lane { return lane(withinList + l) }
 
 // exactly has those that hold the path itself.
-func (l lineup) exactly() lane { return lane(l + "x") }
+func (l lineup) exactly() lane { return lane(exactlyList + l) }
 
 // depthKey has the most of a lane's turns that any contender has looked back through, if that is unusual.
-func (l lane) depthKey() string { return "D" + string(l) }
+func (l lane) depthKey() string { return depthList + string(l) }
 
 // toPassKey is set to the depth, for the next contender, when a lane changes. Later contenders need judging
 // until so many of them have been found to hold as before: none beyond can see the change.
 // The count goes from each to the next, since earlier turns may be played again meanwhile, and must not use it up.
-func (l lane) toPassKey(at turn) string { return "P" + string(l) + string(at) }
+func (l lane) toPassKey(at turn) string { return toPassList + string(l) + string(at) }
 
 const usualDepth = 2
 
@@ -89,15 +92,14 @@ func (r *Replay) reseat(rec *record, p *part, m move) {
 		return
 	}
 	for i, place := range p.places() {
-		if m.contends != m.contended {
-			r.include(place.seats(), m.at, "", m.contends)
+		if sat, sits := m.contended && !(place.holds && m.stood), m.contends && !(place.holds && m.stands); sat != sits {
+			r.include(place.seats(), m.at, "", sits)
 		}
 		value := ""
 		if i == 0 && place.holds && m.stands {
 			value = rec.ofOnePart(p)
 		}
-		r.passOn(place.lineup, place.within(), place.holds, value, m)
-		r.passOn(place.lineup, place.exactly(), place.holdsExactly, "", m)
+		r.passOn(place, value, m)
 	}
 }
 
@@ -109,45 +111,63 @@ func (r *Replay) include(prefix string, at turn, value string, wanted bool) {
 	}
 }
 
-// passOn is reseat for one lane, to which the part may or may not belong.
-func (r *Replay) passOn(line lineup, l lane, belongs bool, value string, m move) {
+// passOn is reseat for the lanes of one place.
+func (r *Replay) passOn(place place, value string, m move) {
+	within, exactly := place.within(), place.exactly()
+	passWithin, passExactly := r.enter(within, place.holds, value, m), r.enter(exactly, place.holdsExactly, "", m)
+	if passWithin <= 0 && passExactly <= 0 {
+		return
+	}
+	if next := r.nextIn(place.lineup, m.at); next != "" {
+		r.enqueue(next)
+		r.setToPass(within, next, passWithin)
+		r.setToPass(exactly, next, passExactly)
+	}
+}
+
+// nextIn returns the turn of a lineup's first contender after one, or else nothing.
+func (r *Replay) nextIn(l lineup, at turn) turn {
+	seated, _, _ := r.items.After(l.seats(), string(at))
+	holding, _, _ := r.items.After(string(l.within()), string(at))
+	return turn(cmp.Or(min(seated, holding), seated, holding))
+}
+
+// enter is that for one lane, to which the part may or may not belong. It returns the count for the next contender.
+func (r *Replay) enter(l lane, belongs bool, value string, m move) (toPass int) {
 	changes := belongs && (m.stood != m.stands || m.stands && m.hasNew)
 	if changes {
 		r.include(string(l), m.at, value, m.stands)
 	}
-	toPass := 0
 	if r.passing > 0 {
-		toPass = r.number(l.toPassKey(m.at), 0)
+		toPass = r.number(0, toPassList, string(l), string(m.at))
 	}
 	if toPass > 0 {
-		r.items.Delete(l.toPassKey(m.at))
+		r.items.Delete(toPassList, string(l), string(m.at))
 		r.passing--
 	}
 	switch {
 	case changes:
-		toPass = r.number(l.depthKey(), usualDepth)
+		toPass = r.number(usualDepth, depthList, string(l))
 	case belongs && m.stands:
 		toPass--
 	}
+	return toPass
+}
+
+func (r *Replay) setToPass(l lane, next turn, toPass int) {
 	if toPass <= 0 {
 		return
 	}
-	next, _, found := r.items.After(line.seats(), string(m.at))
-	if !found {
-		return
-	}
-	r.enqueue(turn(next))
-	pending := r.number(l.toPassKey(turn(next)), 0)
+	pending := r.number(0, toPassList, string(l), string(next))
 	if pending == 0 {
 		r.passing++
 	}
-	r.items.Set(l.toPassKey(turn(next)), strconv.Itoa(max(toPass, pending)))
+	r.items.Set(l.toPassKey(next), strconv.Itoa(max(toPass, pending)))
 }
 
-func (r *Replay) number(key string, usual int) int {
-	value, _ := r.items.Get(key)
-	if n, err := strconv.Atoi(value); err == nil {
-		return n
+func (r *Replay) number(usual int, key ...string) int {
+	if value, found := r.items.Get(key...); found {
+		usual, _ = strconv.Atoi(value) // it was a number when it was set
 	}
 	return usual
 }
@@ -184,6 +204,7 @@ func (r *Replay) keyHolders(at turn, p *part) iter.Seq[holder] {
 type cursor struct {
 	lane
 	at    turn
+	value string
 	depth int
 }
 
@@ -199,31 +220,42 @@ func (c *cursors) Pop() (last any) {
 	return last
 }
 
+// walker is the memory of a [Replay.walk]. One may begin within another.
+type walker struct {
+	all     []cursor
+	open    cursors
+	earlier recordDecoder
+}
+
 // walk yields the holders of some lanes before a turn, and then the snapshot's on the key and the paths. It notes how far it looked.
 func (r *Replay) walk(at turn, p *part, lanes []lane, paths []Path, yield func(holder) bool) {
-	all := make([]cursor, len(lanes))
+	if r.walks == len(r.walkers) {
+		r.walkers = append(r.walkers, new(walker))
+	}
+	w := r.walkers[r.walks]
+	w.all, w.open = slices.Grow(w.all[:0], len(lanes)), w.open[:0]
+	r.walks++
 	defer func() {
-		for _, c := range all {
-			if c.depth > usualDepth && c.depth > r.number(c.depthKey(), usualDepth) {
+		r.walks--
+		for _, c := range w.all {
+			if c.depth > usualDepth && c.depth > r.number(usualDepth, c.depthKey()) {
 				r.items.Set(c.depthKey(), strconv.Itoa(c.depth))
 			}
 		}
 	}()
-	var open cursors
 	stepBack := func(c *cursor) {
-		earlier, _, found := r.items.Before(string(c.lane), string(c.at))
-		if c.at, c.depth = turn(earlier), c.depth+1; found {
-			heap.Push(&open, c)
+		earlier, value, found := r.items.Before(string(c.lane), string(c.at))
+		if c.at, c.value, c.depth = turn(earlier), value, c.depth+1; found {
+			heap.Push(&w.open, c)
 		}
 	}
 	for i, l := range lanes {
-		all[i] = cursor{lane: l, at: at}
-		stepBack(&all[i])
+		w.all = append(w.all, cursor{lane: l, at: at})
+		stepBack(&w.all[i])
 	}
-	var earlier recordDecoder
-	for len(open) > 0 {
-		c := heap.Pop(&open).(*cursor)
-		if c.at != at && !r.yieldHolders(c.at, p.key, &earlier, yield) { // it may be in several lanes
+	for len(w.open) > 0 {
+		c := heap.Pop(&w.open).(*cursor)
+		if c.at != at && !r.yieldHolders(c, p.key, &w.earlier, yield) { // it may be in several lanes
 			return
 		}
 		at = c.at
@@ -233,12 +265,14 @@ func (r *Replay) walk(at turn, p *part, lanes []lane, paths []Path, yield func(h
 }
 
 // yieldHolders yields what a transaction that stands holds of a key, and reports whether to go on.
-func (r *Replay) yieldHolders(at turn, key string, d *recordDecoder, yield func(holder) bool) bool {
-	value, found := r.items.Get(string(lineupOf(key, "").within()), string(at))
-	if !found { // the ledger has lost its items
+func (r *Replay) yieldHolders(c *cursor, key string, d *recordDecoder, yield func(holder) bool) bool {
+	value, id := c.value, c.at.txn()
+	if value == "" {
+		value, _ = r.items.Get(string(lineupOf(key, "").within()), string(c.at))
+	}
+	if value == "" { // the ledger has lost its items
 		return false
 	}
-	id := at.txn()
 	rec, _ := d.decode(&Entry{Writer: id.Writer, Tag: uint64(id.Seq), Seq: clock.Seq(numberOfKey(value)), Value: value[8:]})
 	return rec.parts[0].holders(rec.dot(), yield)
 }

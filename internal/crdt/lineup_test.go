@@ -17,7 +17,7 @@ func TestAChangeIsPassedOnThoughEarlierTurnsArePlayedAgain(t *testing.T) {
 	}
 	play := func(i int, holds, stood bool) {
 		r.items.Delete(queueList + string(turns[i]))
-		r.passOn(line, line.within(), holds, "", move{at: turns[i], contended: true, contends: true, stood: stood, stands: true})
+		r.passOn(place{lineup: line, holds: holds}, "", move{at: turns[i], contended: true, contends: true, stood: stood, stands: true})
 	}
 	play(2, true, false)
 	play(0, true, true)

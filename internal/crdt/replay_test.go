@@ -58,7 +58,8 @@ func TestWhatBuildsOnALoserIsInNoLineup(t *testing.T) {
 		t.Fatalf("%d claims are in quarantine; want 50", len(held))
 	}
 	for _, key := range []string{"k", "other"} {
-		if seated := len(slices.Collect(r.replay.members(lineupOf(key, "").seats()))); seated == 0 || seated > 2 {
+		line := lineupOf(key, "")
+		if seated := len(slices.AppendSeq(slices.Collect(r.replay.members(line.seats())), r.replay.members(string(line.within())))); seated == 0 || seated > 2 {
 			t.Errorf("a new holder of %q would have %d transactions judged again; want at most the first of each depot", key, seated)
 		}
 	}

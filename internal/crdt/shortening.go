@@ -228,8 +228,8 @@ func (r *Replay) reseatDeadlines(rec *record, m move) {
 			}
 		}
 		if r.stirred > 0 && r.has(stirredList, p.key) {
-			if next, _, found := r.items.After(lineupOf(p.key, "").seats(), string(m.at)); found {
-				r.enqueue(turn(next))
+			if next := r.nextIn(lineupOf(p.key, ""), m.at); next != "" {
+				r.enqueue(next)
 			} else {
 				r.stir(p.key, false)
 			}

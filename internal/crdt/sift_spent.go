@@ -85,8 +85,7 @@ func (r *Replay) TakeBack(txns []clock.Dot) {
 			return
 		}
 		r.vacate(t)
-		r.items.Delete(txnList, dotKey(id))
-		r.items.Delete(recordList, dotKey(id))
+		r.forget(id)
 		r.count--
 	}
 }

@@ -57,7 +57,7 @@ func (t *tree) leafFor(key []byte) *node {
 	if !t.isNear(key) {
 		t.forget()
 		n := t.root
-		for !n.isLeaf() {
+		for t.isOwned = n.refs == 1; !n.isLeaf(); t.isOwned = t.isOwned && n.refs == 1 {
 			n = n.children[t.enter(n, key)]
 		}
 		t.leaf = n
