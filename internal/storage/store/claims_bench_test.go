@@ -30,6 +30,7 @@ type booker struct {
 	writer clock.WriterID
 	dice   *rand.Rand
 	held   []booking
+	cfg    store.Config
 
 	scanning, writing time.Duration
 }
@@ -52,6 +53,7 @@ func newBooker(b *testing.B, n uint64, now *time.Time) *booker {
 	_, err := store.Init(b.Context(), cfg, epoch.Hash{1}, func(func(crdt.Doc, error) bool) {}, founder)
 	d.check(err)
 	cfg.Writer = d.writer
+	d.cfg = cfg
 	d.Store, err = store.Open(b.Context(), cfg)
 	d.check(err)
 	return d
@@ -127,6 +129,19 @@ func (d *booker) compact() {
 	d.Swap(snap)
 }
 
+// restart returns once the store can answer.
+func (d *booker) restart() {
+	d.check(d.Close())
+	d.writer++
+	d.cfg.Writer = d.writer
+	var err error
+	d.Store, err = store.Open(d.b.Context(), d.cfg)
+	d.check(err)
+	v, err := d.View()
+	d.check(err)
+	v.Close()
+}
+
 // settle leaves the overlay in one table.
 func (d *booker) settle() {
 	d.check(d.Checkpoint(d.b.Context()))
@@ -187,6 +202,7 @@ func BenchmarkClaims(b *testing.B) {
 			b.ReportMetric(float64(took.Microseconds())/float64(claims), "backlog-µs/claim")
 		}
 		b.ReportMetric(float64(phase("settle", here.settle).Microseconds())/float64(claims), "settle-µs/claim")
+		b.ReportMetric(float64(phase("restart", here.restart).Microseconds())/float64(here.Undecided()), "restart-µs/claim")
 		rival.settle()
 		compete("returned", liveSteps/10)
 		claims = here.Undecided()
