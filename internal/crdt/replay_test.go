@@ -97,9 +97,12 @@ func TestRenewalsTakeNoMoreOfAReplaysMemory(t *testing.T) {
 	r := s.replicas[0]
 	s.must(r, Put, `{}`)
 	size := func() (bytes int) {
-		for key := range r.replay.members("") {
-			value, _ := r.replay.items.Get(key)
-			bytes += len(key) + len(value)
+		for first := range 256 {
+			list := string([]byte{byte(first)})
+			for rest := range r.replay.members(list) {
+				value, _ := r.replay.items.Get(list, rest)
+				bytes += len(list) + len(rest) + len(value)
+			}
 		}
 		return bytes
 	}
