@@ -76,6 +76,7 @@ func (p *part) places() []place {
 		}
 		previous = path
 	}
+	slices.SortFunc(places[1:], func(a, b place) int { return cmp.Compare(a.lineup, b.lineup) }) // the ledger is quickest in order
 	return places
 }
 
