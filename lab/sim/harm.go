@@ -160,6 +160,11 @@ func (s *swarm) copyOf(d *depot) *disk {
 	}
 	k := s.diskOf(d.disk.Clone())
 	k.empty, k.mayBeOld = d.disk.empty, d.disk.mayBeOld
+	for _, writer := range d.disk.writers {
+		for _, w := range s.model.writes[writer] {
+			s.copied.Raise(w.last())
+		}
+	}
 	return k
 }
 

@@ -31,6 +31,7 @@ type reference struct {
 	// revision counts the times that a write was taken back or lost.
 	revision int
 	disputed []*write // see givenup.go
+	leaked   []leakedSift
 }
 
 type modelEpoch struct {
@@ -272,7 +273,7 @@ func (m *reference) between(key string, after, upto clock.Vector) (entries []crd
 			entries = append(entries, c.entries...)
 		}
 	}
-	return crdt.Squash(entries)
+	return m.withReleases(key, after, upto, crdt.Squash(entries))
 }
 
 // outlook is what a depot should show. It is a [crdt.Outlook].

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -64,8 +65,16 @@ func (d *depot) noteTakenBack(by *write, rows string) {
 				}
 			}
 		}
+		// The depot cannot know what a copy of its disk has passed on. The reference still says what must show, but package model has no rule for it.
+		if w.copied || s.copied.Covers(w.last()) {
+			s.model.leaked = append(s.model.leaked, leakedSift{by, sift})
+			for _, c := range w.changes {
+				s.clients.untraceable[c.key] = true
+			}
+			continue
+		}
 		for _, other := range s.others(d) {
-			if other.run != nil && other.Name != d.Name && w.landedIn(other.clock) {
+			if other.run != nil && w.landedIn(other.clock) {
 				s.failf("%s takes back %s, which %s has", d.Name, w.last(), other.Name)
 			}
 		}
@@ -78,4 +87,23 @@ func (d *depot) noteTakenBack(by *write, rows string) {
 // isTakenBack reports whether a depot with this clock has a sift of the write.
 func (m *reference) isTakenBack(w *write, held clock.Vector) bool {
 	return slices.ContainsFunc(w.spentBy, func(by *write) bool { return by.landedIn(held) && slices.Contains(m.writes[by.writer], by) })
+}
+
+// leakedSift takes back a write that a copy of its disk has.
+type leakedSift struct {
+	*write
+	sift *crdt.Sift
+}
+
+// withReleases adds to a key's changes the deletes of any documents that an epoch holds by such a write.
+func (m *reference) withReleases(key string, after, upto clock.Vector, changes []crdt.Entry) []crdt.Entry {
+	for _, l := range m.leaked {
+		if !l.landedIn(upto) || after.Covers(l.last()) || !slices.Contains(m.writes[l.writer], l.write) {
+			continue
+		}
+		if i := slices.IndexFunc(m.epochs, func(e *modelEpoch) bool { return maps.Equal(e.Cut, after) }); i >= 0 {
+			changes = crdt.Sifts{}.With(l.sift).Remove(key, m.epochs[i].docs[key], changes)
+		}
+	}
+	return changes
 }

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tidewater-freight/tideline/api"
 )
 
 // These are the usual faults, with clients that book keys, and depots that are often alone.
@@ -32,11 +35,31 @@ func TestHistoriesWithSpentClaims(t *testing.T) {
 				s.startClients()
 				s.startFaults()
 				s.repeat(5*time.Second, func() { s.partitionFor(s.between(12*time.Second, 20*time.Second), pick(s, s.depots...)) })
+				s.repeat(150*time.Millisecond, func() { pick(s, s.depots...).bookAndRelease() })
 				s.world.Run(25 * time.Second)
 				s.settle()
 			})
 			if spent.Add(int64(r.Marks[markSpent])); r.Err != nil {
 				t.Fatalf("%v\nIn short:\n%s", r.Err, r.tale.shortStory())
+			}
+		})
+	}
+}
+
+// bookAndRelease plays the whole life of a booking, if the depot is offline.
+func (d *depot) bookAndRelease() {
+	if !d.awake() || d.disk.epoch == 0 || d.replica.Status(false).State != api.StateOffline {
+		return
+	}
+	edits := slices.DeleteFunc(d.s.anyBooking(d.outlook()), func(e api.Edit) bool { return !e.IfAbsent })
+	var releases []api.Edit
+	for _, e := range edits {
+		releases = append(releases, api.Edit{Op: api.Delete, Key: e.Key, IfMatch: "*"})
+	}
+	for i, edits := range [][]api.Edit{edits, releases} {
+		d.After(time.Duration(i)*d.s.between(0, 100*time.Millisecond), func() {
+			if len(edits) > 0 && d.disk.epoch > 0 {
+				d.serve(func() { d.submit(&request{edits: edits}) })
 			}
 		})
 	}
