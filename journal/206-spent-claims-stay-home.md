@@ -40,3 +40,9 @@ A copied disk can still do it. A node that holds the claim then judges afresh wh
 
 `TestWhichClaimsAreSpent` has the rule's cases. `TestSiftingSpentClaimsLeavesTheVerdictsOfAFreshReplay` compares the depot with one that never saw them. A fifth of the simulator's histories book keys, as do all of `TestHistoriesWithSpentClaims`.
 There the reference leaves the writes out whole, package `model` checks from the clients' side that each was released, and the lists are checked as superseded values are.
+
+## What failed
+
+- At first only 83 writes were spent in 150 histories, since random batches tie every claim to one that is held. With whole bookings it was 9,242 in 400, and two of those histories failed:
+  a restart read spent records from the log again, after a table had dropped them, and judged them. Standing claims then fell, at that depot alone (`TestASpentClaimThatComesAgainIsNotJudged`).
+- Held claims keep more than was expected where keys are few. On six real nodes with about 1,000 berths, each of a depot's first three sifts took 770 to 1,140 transactions, and left about as many. The full size has a hundred times the berths, and has not been measured.

@@ -99,8 +99,8 @@ func (v *View) SiftsInCut() crdt.Sifts { return v.sifts.inCut }
 // SpentSifts counts the sifts that have taken back transactions which the overlay held.
 func (v *View) SpentSifts() uint64 { return v.sifts.lateSpent }
 
-// HasTakenBack reports whether an entry, or a notice, is of such a transaction.
-func (v *View) HasTakenBack(e *crdt.Entry) bool { return v.sifts.late.TakeBack(e) }
+// HasTakenBack reports whether an entry, or a notice, is of a transaction that any sift has taken back.
+func (v *View) HasTakenBack(e *crdt.Entry) bool { return v.sifts.all.TakeBack(e) }
 
 // LateSifts counts the sifts that have come after some of their changes. Each may have
 // changed any key that those had written.

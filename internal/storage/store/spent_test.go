@@ -208,3 +208,14 @@ func TestSiftingSpentClaimsLeavesTheVerdictsOfAFreshReplay(t *testing.T) {
 		t.Error("none was spent")
 	}
 }
+
+// A log repeats them too, when the node starts.
+func TestASpentClaimThatComesAgainIsNotJudged(t *testing.T) {
+	b := newSpender(t, 1)
+	b.book(b.away, "+a+b -a-b")
+	again := b.away.TakeOwn()
+	b.siftSpent("")
+	b.send(b.away, b.home)
+	noError(t, b.home.Apply(again))
+	b.held()
+}
