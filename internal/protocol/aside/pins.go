@@ -2,7 +2,6 @@ package aside
 
 import (
 	"context"
-	"slices"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
@@ -16,31 +15,34 @@ func (a *Aside) tendPins() {
 		if s == nil {
 			continue
 		}
-		l := List{api.ReasonSuperseded, s.Owner}
 		var e entry
 		var named bool
-		if i := slices.IndexFunc(a.duties, func(d *duty) bool { return d.List == l }); i >= 0 {
+		for i := 0; i < len(a.duties) && !named; i++ {
 			e, named = a.duties[i].find(id)
 		}
 		if !named {
-			a.run("name a file of values kept aside again", func(context.Context) error { return a.nameAgain(l, s) }, nil)
+			a.run("name a file of values kept aside again", func(context.Context) error { return a.nameAgain(s) }, nil)
 		} else if e.isOwed() {
 			a.run("note that values kept aside have been copied", func(context.Context) error { return a.folder.Unpin(id) }, nil)
 		}
 	}
 }
 
-func (a *Aside) nameAgain(l List, s *segment.Segment) error {
+func (a *Aside) nameAgain(s *segment.Segment) error {
+	values, err := s.All()
+	if err != nil {
+		return err
+	}
+	l := List{api.ReasonSuperseded, s.Owner}
+	if len(values) > 0 && values[0].Field == "" { // a superseded value is never a whole document
+		l.Reason = api.ReasonSpent
+	}
 	r, err := a.catalog.get(l)
 	if err != nil {
 		return err
 	}
 	if _, named := r.find(s.ID); named { // it was being added
 		return nil
-	}
-	values, err := s.All()
-	if err != nil {
-		return err
 	}
 	e := entryFor(segment.Content{Values: values}, unshared)
 	e.id = s.ID
