@@ -38,8 +38,7 @@ func (h *Homecoming) seal(c *call) {
 	r, in := &h.returner, &handing{call: c, toldAt: now}
 	after, _, _, known := h.node.Backlog()
 	if !known {
-		h.fallBack("its own changes cannot be read", nil)
-		return
+		return // until a later tick. It may be taking back its spent claims
 	}
 	r.handing = in
 	r.calls++
