@@ -1,0 +1,58 @@
+# Folding a large return once
+
+**Status:** built, and off unless a depot has `--homecoming`. It is on in seven simulated histories of eight. **It has not been timed at the size that it is for, and at the only size timed it loses to runs.**
+
+**Summary:** when 200 depots return and they write one another's keys, each of 600 nodes takes in 52 million rows. In a *homecoming*, the returners hand their backlogs to a few folders for each shard of the keys,
+and everybody fetches one epoch (`protocol/homecoming`). The vote is unchanged, and whatever fails falls back on runs.
+
+## The problem
+
+`scatter` took 433 s on 30 nodes, and 136 s on 60 depots of the real size with the writes stopped ([journal 115](115-where-scatter-goes.md)). A model of the links and processors at 600 depots, fed with
+sizes that the product's own code gave, put the options as follows. It has no TCP, handshakes or stragglers.
+
+| Seconds for the last node | Writes stopped | Running |
+|---|--:|--:|
+| runs, with sums that name no writers | 98 | 160 |
+| and ingestion ten times cheaper | 86 | 118 |
+| merging runs by key range, with no epoch | 85 | 142 |
+| adding up totals on the relay tree | 78 | 134 |
+| a homecoming in one shard | 264 | 416 |
+| in 64, with returners waiting until they have the parent | 61 | 89 |
+| in 64, handing in at once | **46** | **63** |
+
+Only an epoch can add up each running total exactly once, which is why merging gains so little. The last three rows need the fold to drop beaten values; if it keeps them, and the sums' names, the model gives 356 s.
+
+## Where the design changed
+
+| Planned | Built | Why |
+|---|---|---|
+| a call, and then a ballot | the owner of any ballot that has its promises calls, if offers are waiting | no second election, no call without a quorum, and a timer's or an operator's epoch becomes the homecoming and does not race it |
+| the plan names shards and bundles | the hash is that of an ordinary fold of the plan | a node that gets the runs after all can still fold it |
+| a returner sends each slice to all its folders | to one, which passes it on | its uplink is the narrowest place, and it makes 64 handshakes in place of 192 or more |
+| folders gossip what they hold | the returner says when two of every shard do | one notice for each returner |
+| a rescuer keeps the call | it calls again | the case is rare, and this has no state to inherit. It costs a second hand-in |
+| new folders need a new ballot | the leader asks a spare, which borrows the slices | a folder needs borrowing in any case |
+| requests by `protocol/ask` | by links dialled for them (`protocol/direct`) | each of ask's searches floods the swarm |
+
+A returner fetches the parent meanwhile, since the links are idle and a small return must lose no time. But it does not swap to it: it fetches the candidate on top of that, or from its own epoch if the parent is under half done.
+If the leader is itself a returner, as in an even split, the cut has only bundles, so any node can fold.
+
+## Measured
+
+@@MEASURED@@
+
+## What failed
+
+- **Swapping to the parent while holding runs back.** The neighbours heard of the backlog, and were stale until the epoch came. A region's runs that were packed already left anyway.
+- **The ordinary hand-in** went on beside the bundle, and sent the same changes to every node. It now waits too.
+- **Offering again after the epoch.** What a returner wrote meanwhile called a second homecoming, and one history missed its 60 s. A return now has one bundle, and holds its runs for at most 20 s and twice what they would have taken.
+- **Sending to the oldest link first.** A leader that was still passing slices on sent no question for 8 s, and took nine folders for dead. The folders meanwhile borrowed, from all their fellows at once, what was on its way. That run fell back on runs, and took 107 s.
+  The simulator had not shown it, since its slices are small. Short messages now go first, and a folder borrows only what has stopped coming.
+- **An offer outlived its node's restart** by 45 s, and the leader waited for it until the others gave up.
+
+## Left
+
+- The threshold of 4 million rows comes from the model. It lies above `freight` at 600 depots, which has 2.6. The runs above suggest that it should count returners too.
+- A returner that missed no epoch is on the parent at once. Some of its runs leave before it hears a majority, and its neighbours are stale until the epoch comes.
+- Folders are drawn from gossip, which in a large swarm is tens of seconds old, and a hub with many cores gets no more shards than another.
+- A folder that two others contradict is logged and counted at the leader, but raises no alarm.
