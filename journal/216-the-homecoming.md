@@ -35,7 +35,7 @@ Only an epoch can add up each running total exactly once, which is why merging g
 | requests by `protocol/ask` | by links dialled for them (`protocol/direct`) | each of ask's searches floods the swarm |
 
 A returner fetches the parent meanwhile, since the links are idle and a small return must lose no time. But it does not swap to it: it fetches the candidate on top of that, or from its own epoch if the parent is under half done.
-If the leader is itself a returner, as in an even split, the cut has only bundles, so any node can fold.
+A returner leads only if every depot in touch has handed in a bundle, as may happen when an even split heals.
 
 ## Measured
 
@@ -43,6 +43,8 @@ If the leader is itself a returner, as in an even split, the cut has only bundle
 
 ## What failed
 
+- **A cut of nothing but bundles, which gave wrong answers.** It let a returner lead, and any node fold. But it left out all that the others had written since the parent, while its time moved on and its verdicts became final.
+  On real nodes a hold that had been renewed expired, and claims changed hands. Over a thousand simulated histories had passed, since their model accepts any cut. The test is `TestAReturnerDoesNotCutOutWhatTheOthersWrote`.
 - **Swapping to the parent while holding runs back.** The neighbours heard of the backlog, and were stale until the epoch came. A region's runs that were packed already left anyway.
 - **The ordinary hand-in** went on beside the bundle, and sent the same changes to every node. It now waits too.
 - **Offering again after the epoch.** What a returner wrote meanwhile called a second homecoming, and one history missed its 60 s. A return now has one bundle, and holds its runs for at most 20 s and twice what they would have taken.
@@ -54,5 +56,6 @@ If the leader is itself a returner, as in an even split, the cut has only bundle
 
 - The threshold of 4 million rows comes from the model. It lies above `freight` at 600 depots, which has 2.6. The runs above suggest that it should count returners too.
 - A returner that missed no epoch is on the parent at once. Some of its runs leave before it hears a majority, and its neighbours are stale until the epoch comes.
+- In a large even split some depot will nearly always be idle or late, and then there is no homecoming.
 - Folders are drawn from gossip, which in a large swarm is tens of seconds old, and a hub with many cores gets no more shards than another.
 - A folder that two others contradict is logged and counted at the leader, but raises no alarm.

@@ -15,13 +15,18 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
-// stayersFirst is how long a returning depot leaves the lead of a homecoming to those that stayed, whose cut has more in it.
-const stayersFirst = 3 * time.Second
+const (
+	// stayersFirst is how long a returning depot waits before it leads a homecoming, so that it hears of any depot that stayed.
+	stayersFirst = 3 * time.Second
+	// currentLately is how long a node may lead one after it was last current. Word of the backlogs can make it stale.
+	currentLately = 20 * time.Second
+)
 
 // absence is what the node knows of its own time away.
 type absence struct {
 	// settled says that it has been current since it started, or was last offline.
-	settled bool
+	settled   bool
+	currentAt time.Time
 	// shared is where its own writers were when it started, or was last current. It is nil while it
 	// is current, and empty once it has heard of a newer epoch, whose cut says better what the swarm has.
 	shared clock.Vector
@@ -54,7 +59,7 @@ func (r *Replica) tendHomecoming() {
 	a, now := &r.absence, r.host.Now()
 	switch {
 	case r.state == api.StateCurrent:
-		a.settled, a.shared = true, nil
+		a.settled, a.currentAt, a.shared = true, now, nil
 	case a.shared == nil:
 		a.shared = r.ownClock()
 	case r.newest() != r.epoch:
@@ -77,7 +82,7 @@ func (r *Replica) observeHomecoming() {
 	parent, away := r.newest(), !r.absence.settled
 	r.homecoming.Observe(homecoming.Facts{
 		Parent: parent, OnParent: parent == r.epoch && r.manifest != nil, Away: away, Back: away && (parent != r.epoch || r.catchup.InMajority()),
-		Storm: r.epochs.storm, Imminent: r.compact.Imminent(),
+		Stayed: !away && r.host.Now().Sub(r.absence.currentAt) < currentLately, Storm: r.epochs.storm, Imminent: r.compact.Imminent(),
 	})
 }
 
@@ -185,6 +190,15 @@ func (r comingHome) Folders() (folders []direct.Depot) {
 		}
 	}
 	return folders
+}
+
+func (r comingHome) InTouch() (names []string) {
+	for _, p := range r.mesh.Presence() {
+		if p.InTouch {
+			names = append(names, p.Name)
+		}
+	}
+	return names
 }
 
 func (r comingHome) Manifest() *snapshot.Manifest { return r.manifest }

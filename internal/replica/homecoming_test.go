@@ -294,3 +294,15 @@ func TestTheLeaderDoesNotWaitForAReturnersEarlierStart(t *testing.T) {
 	}
 	c.converge(c.all, len(c.all))
 }
+
+func TestAReturnerDoesNotCutOutWhatTheOthersWrote(t *testing.T) {
+	onlyOneStayerIsAHub := func(i int, d *depot) { d.node.DialOnly = 0 < i && i < 4 }
+	c := newComeback(t, 4, 3, onlyOneStayerIsAHub).part(false)
+	stayer := c.stayers[0]
+	parent, shared := stayer.epoch, stayer.store.Clock()
+	c.world.Heal()
+	c.world.Hold("no epoch lacks what the stayers had shared", time.Minute, c.stayers, func(d *depot) bool {
+		return d.epoch == parent || d.manifest.Cut.Includes(shared)
+	})
+	c.converge(c.all, len(c.all))
+}

@@ -169,6 +169,7 @@ type instance struct {
 	leading  bool         // this node opened a ballot, and has not given up on it
 	forSeat  bool         // it did so for a new term, and wants no epoch
 	openedAt time.Time    // when it did so
+	convened paxos.Ballot // the last that it opened for [Compact.Convene]
 	clocks   clockSample
 	// heardRoundAt is when this node first heard of that round.
 	heardRound   uint64

@@ -41,6 +41,7 @@ func (c *Compact) Convene(wanted time.Duration) {
 	}
 	if wanted >= time.Duration(c.turn)*c.spreadTime() {
 		c.openForEpoch(round+roundsPerAttempt-c.rescues(), now)
+		c.convened = c.seen.Ballot
 	}
 }
 
@@ -55,6 +56,8 @@ func (c *Compact) draft(now time.Time) {
 	switch cut, ready := c.cfg.Sharing.Gather(g.Ballot); {
 	case !ready:
 		c.signalProgress(now)
+	case cut == nil && c.convened == g.Ballot && c.readySince.IsZero():
+		c.leading = false // it would not have proposed an ordinary epoch, and its clock may be far behind
 	case cut == nil:
 		c.node.Draft(func() paxos.ValueID { return c.newDraft(c.store.Clock()).id })
 	default:

@@ -24,16 +24,17 @@ func (h *Homecoming) shuffled(c *call, shard int) (folders []direct.Depot) {
 	return folders
 }
 
-// candidates lists those that could fold, in random order.
-//
-// The cut will have what the leader holds, which a returner lacks. But if the leader is a returner, as all
-// are when an even split heals, the cut has nothing but bundles, and any node on the parent can fold it.
-func (h *Homecoming) candidates(offers []*notice, onlyBundles bool) []direct.Depot {
+// candidates lists those that could fold, in random order. The cut will have what the leader
+// holds, which a returner may lack, so they are turned to only if too few others are left.
+func (h *Homecoming) candidates(offers []*notice) []direct.Depot {
 	returning := map[string]bool{}
 	for _, n := range offers {
-		returning[n.offer().depot] = !onlyBundles
+		returning[n.offer().depot] = true
 	}
 	able := slices.DeleteFunc(h.node.Folders(), func(d direct.Depot) bool { return returning[d.Name] })
+	if len(able) < corroboration {
+		able = h.node.Folders()
+	}
 	h.host.Rand().Shuffle(len(able), func(i, j int) { able[i], able[j] = able[j], able[i] })
 	return able
 }

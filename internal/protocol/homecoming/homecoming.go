@@ -67,6 +67,8 @@ type Facts struct {
 	OnParent bool
 	// Away says that it has been cut off or behind, and not current since. Back adds that it now hears a majority, or of a newer epoch.
 	Away, Back bool
+	// Stayed says that it has not been away, and was current a moment ago.
+	Stayed bool
 	// Storm says that many of its neighbours are on earlier epochs.
 	Storm bool
 	// Imminent says that a successor has been proposed, and the vote on it is alive.
@@ -83,6 +85,8 @@ type Node interface {
 
 	// Folders lists, by name, the depots that can be dialled and seem to be on the parent. It is empty if the next fold cannot be shared out.
 	Folders() []direct.Depot
+	// InTouch names the depots that have lately been heard of, this one too.
+	InTouch() []string
 	// Manifest is that of the node's epoch, and Clock a copy of what it holds.
 	Manifest() *snapshot.Manifest
 	Clock() clock.Vector

@@ -3,6 +3,7 @@ package homecoming
 import (
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -26,9 +27,9 @@ type gathering struct {
 	// askedAt is when the ballot last wanted a cut. It stops when another outbids it.
 	askedAt time.Time
 
-	call        *call // nil until the offers have settled
-	spares      []direct.Depot
-	onlyBundles bool // see [Homecoming.candidates]
+	call   *call // nil until the offers have settled
+	spares []direct.Depot
+
 	// halfAt is when no more than half of the offers had been handed in.
 	calledAt, halfAt time.Time
 	bundles          []clock.Vector
@@ -46,7 +47,12 @@ func (h *Homecoming) Due() bool {
 
 // WantsBallot reports that a homecoming is due and has no leader, and that this node could be it.
 func (h *Homecoming) WantsBallot() bool {
-	return h.facts.OnParent && h.board.living(h.host.Now()) == nil && h.Due() && len(h.node.Folders()) >= corroboration
+	now := h.host.Now()
+	if !h.facts.OnParent || h.board.living(now) != nil || !h.Due() {
+		return false
+	}
+	offers, _ := h.board.offers(now)
+	return h.mayLead(offers) && len(h.node.Folders()) >= corroboration
 }
 
 // failedLately covers the time that the returners take to withdraw their offers.
@@ -80,7 +86,7 @@ func (h *Homecoming) Gather(ballot paxos.Ballot) (cut clock.Vector, ready bool) 
 		return nil, false
 	}
 	if cut = h.chooseCut(g, now); cut == nil {
-		h.fail(g.call, errors.New("no bundle was handed in"))
+		h.fail(g.call, errors.New("too few bundles were handed in"))
 	}
 	return cut, true
 }
@@ -96,12 +102,8 @@ func (h *Homecoming) awaitsOffers(waited time.Duration, now time.Time) bool {
 
 func (h *Homecoming) call(g *gathering, now time.Time) bool {
 	offers, rows := h.board.offers(now)
-	g.onlyBundles = h.HoldsBack()
-	able := h.candidates(offers, g.onlyBundles)
-	if len(able) < corroboration {
-		g.onlyBundles, able = true, h.candidates(offers, true)
-	}
-	if len(able) < corroboration {
+	able := h.candidates(offers)
+	if len(able) < corroboration || !h.mayLead(offers) {
 		return false
 	}
 	c := &call{id: callID{1, h.self()}, shards: h.divide(offers, rows, len(able))}
@@ -138,32 +140,45 @@ func (h *Homecoming) awaitsBundles(g *gathering, now time.Time) bool {
 	return quiet < bundlesWithin && now.Sub(g.halfAt) < max(g.halfAt.Sub(g.calledAt), stragglersWithin) && now.Sub(g.began) < longestCall/2
 }
 
-// chooseCut returns nil if no bundle can be used. A bundled writer's changes come from its slices alone, so the cut must end where they do.
-func (h *Homecoming) chooseCut(g *gathering, now time.Time) clock.Vector {
-	cut, bundled := h.node.Manifest().Cut.Clone(), clock.Vector{}
-	if !g.onlyBundles {
-		cut.Merge(h.node.Clock())
+// mayLead reports whether a cut of this node's, with some returners' bundles, would have all that the depots in touch have shared.
+// One that did not would still move the time on, and make verdicts final: a hold that had been renewed would expire, and an earlier claim would lose.
+// A returner lacks what was written while it was away. So it leads only if everybody else is one too, as when an even split heals.
+func (h *Homecoming) mayLead(bundled []*notice) bool {
+	if h.facts.Stayed {
+		return true
 	}
+	covered := map[string]bool{}
+	for _, n := range bundled {
+		covered[n.offer().depot] = true
+	}
+	return 2*len(covered) > len(h.node.Manifest().Voters) && !slices.ContainsFunc(h.node.InTouch(), func(name string) bool { return !covered[name] })
+}
+
+// chooseCut returns nil if too few bundles can be used. A bundled writer's changes come from its slices alone, so the
+// cut must end where they do. They were sealed after the ballot's time was read, so that leaves out nothing from before it.
+func (h *Homecoming) chooseCut(g *gathering, now time.Time) clock.Vector {
+	parent, cut, bundled := h.node.Manifest().Cut, h.node.Clock(), clock.Vector{}
 	offers, _ := h.board.offers(now)
+	var used []*notice
 	g.bundles = nil
 	for _, n := range offers {
 		in := h.board.handedBy(n.author, g.call.id)
-		if in == nil || cut.Includes(in.upto) {
+		if in == nil || h.facts.Stayed && cut.Includes(in.upto) {
 			continue
 		}
 		fits := true
 		for w, seq := range in.upto {
-			fits = fits && seq >= cut[w] && bundled[w] == 0
+			fits = fits && seq >= parent[w] && bundled[w] == 0
 		}
 		if fits {
 			maps.Copy(bundled, in.upto)
-			g.bundles = append(g.bundles, in.upto)
+			g.bundles, used = append(g.bundles, in.upto), append(used, n)
 		}
 	}
-	if len(g.bundles) == 0 {
+	if len(used) == 0 || !h.mayLead(used) {
 		return nil
 	}
-	cut.Merge(bundled)
+	maps.Copy(cut, bundled)
 	return cut
 }
 
