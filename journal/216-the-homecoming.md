@@ -39,7 +39,22 @@ A returner leads only if every depot in touch has handed in a bundle, as may hap
 
 ## Measured
 
-@@MEASURED@@
+    tideline-lab bench rejoin --workload scatter --outage stopped --seed 11 --depots 18 --scale 0.03 --link-scale 0.1 --age 1 --moment 0.1 --margin 5s [--serve=--homecoming,--homecoming-rows=500000]
+
+That is 18 real nodes on four shared cores, with uplinks of 1.5 Mbit/s. Six return with 0.8 million rows, a fifth of the default threshold. Each row is one run of another build, and the benchmark called all of them saturated, so trust the bytes more than the times.
+
+| | Seconds | Hand-in | Fold and join | The candidate's difference | A stayer sent |
+|---|--:|--:|--:|--:|--:|
+| runs | **35** | | | | 5.4 MB |
+| homecoming, three folders, sums with names, beaten values kept | 84 | 18 | 9 | 7.7 MB | 12.6 MB |
+| five folders, short sums, beaten values dropped | 163 | 27 | 39 | 2.4 MB | 12.9 MB |
+
+In the last, the returners stopped waiting just after the join, so their runs competed with the candidate, and tests ran on the same cores from then on. Undisturbed, at the links' speed, it might have ended at about 85 s.
+
+A slice crosses one link for each folder, and a run one for each depot, after a sift has taken some of it. Five folders among 18 depots can gain nothing. Among 600, by the model's sizes, the hand-in is 1.7 GB and the runs about 65.
+
+With eight or nine real nodes and the least scale, the audit was clean for an even split, for `contend` with a region that returns together, and for `flap,kill`. The first two ended by a homecoming, and the third fell back on runs.
+In 120 simulated histories there were 157 calls, of which 98 were joined.
 
 ## What failed
 
@@ -54,7 +69,8 @@ A returner leads only if every depot in touch has handed in a bundle, as may hap
 
 ## Left
 
-- The threshold of 4 million rows comes from the model. It lies above `freight` at 600 depots, which has 2.6. The runs above suggest that it should count returners too.
+- The threshold of 4 million rows comes from the model. It lies above `freight` at 600 depots, which has 2.6. The runs above suggest that it should count depots too.
+- A returner stops waiting even when the candidate has been named, which then only slows it.
 - A returner that missed no epoch is on the parent at once. Some of its runs leave before it hears a majority, and its neighbours are stale until the epoch comes.
 - In a large even split some depot will nearly always be idle or late, and then there is no homecoming.
 - Folders are drawn from gossip, which in a large swarm is tens of seconds old, and a hub with many cores gets no more shards than another.

@@ -43,8 +43,8 @@ import (
 // Options are what an operator or a test may set. A zero size takes its default.
 type Options struct {
 	// On has the node offer its backlog when it returns. Every node leads and folds for those that do.
-	// It spares each node the backlogs of a large return. It is off until it has been tried under faults at full
-	// size. Turn it on where many depots write the same keys and return together. See journal/216-the-homecoming.md.
+	// It spares each node the backlogs of a large return. It is off because it has not been timed at full size, and on 18 depots
+	// it lost to runs. Turn it on where hundreds of depots write the same keys and return together. See journal/216-the-homecoming.md.
 	On bool
 	// LeastRows is what the offers must come to, for a homecoming to be quicker than runs.
 	LeastRows int
