@@ -54,7 +54,7 @@ In the last, the returners stopped waiting just after the join, so their runs co
 A slice crosses one link for each folder, and a run one for each depot, after a sift has taken some of it. Five folders among 18 depots can gain nothing. Among 600, by the model's sizes, the hand-in is 1.7 GB and the runs about 65.
 
 With eight or nine real nodes and the least scale, the audit was clean for an even split, for `contend` with a region that returns together, and for `flap,kill`. The first two ended by a homecoming, and the third fell back on runs.
-In 120 simulated histories there were 157 calls, of which 98 were joined.
+In 100 simulated histories there were 104 calls, of which 32 were joined. Before the cut was mended (below) it was 98 of 157. The likely reason is that few of those swarms have two folders that stayed.
 
 ## What failed
 
