@@ -2,9 +2,10 @@
 
 2027-01-08
 
-**Status:** the questions are written; the runs follow.
+**Status:** the questions are answered. Two leads are open, under "What is left".
 
 **Summary:** one machine holds 60 depots of the real size, with a tenth of the data. The target is about 600 with all of it, so only many machines can say whether it is met.
+The last node took 123 s before short sums and runs read in place, and 39.3 s with them and with more of its core. That is within 60 s for the first time, and misses the target of 25. The uplinks are now the limit.
 
 ## The questions
 
@@ -48,3 +49,63 @@ At `62b4e4f0`, on 100 eight-core machines with six nodes each, with seed 11, a d
 - Inside two traced nodes, the slowest of 1,000 writes took 27 and 38 ms. Half of the slowest hundredth's time was in `fdatasync`, and about half of them met a collection.
 - `ask` carried 3 MB for a node in the whole run. But no depot died, so this does not test the cure.
 - Fourteen warnings showed a small fault: a segment that was removed just before its check stayed in doubt for ever. That is fixed.
+
+## With short sums and runs read in place
+
+At `0ee0889e` the last node took 39.3 s, and the median 30.9. [The results](../docs/results.md#six-hundred-nodes) have the table. It cost about 210 core-hours.
+
+**The two runs differ in their machines too, so the gain is not all the code's.** We found that a machine's disk and tunnel interrupt its last two cores, which the baseline had given to the returning nodes.
+So this run had five nodes on each of 120 machines, on the first five cores. Journal [190](190-short-sums.md) and those after it have each change's own gain, on one machine.
+
+| A returning node, at the median | Baseline | Now |
+|---|---|---|
+| the difference | 64.6 MB | 47.9 MB |
+| its core, while the runs came | 0.8, which was all that it could get | 0.45 to 0.7 |
+| its uplink was full until | 38 s | 33 s |
+| nine in ten said `current` after | about 87 s | about 38 s |
+
+### What is left
+
+- **The difference is twice the rig's,** which gives 23.6 MB. That is 8 MB of every uplink, or about 6 s. It shows on one machine: `--depots 72 --scale 0.024 --link-scale 1 --moment 0.5 --seed 11` gives 0.98 MB, which is 41 at full size.
+  There, about 78,000 fresh entries travelled in records and 45,000 as cells, where the rig has 24,000 and 64,000. The records also listed 22,000 running totals and sums that the receiver had already, and the rig's list almost none.
+  We have two guesses, and tested neither. A writer's closing of its totals may miss the cut in a large swarm, which the rig never lets happen. And withdrawals of values that were beaten during the ageing may spill into the outage's epochs, since a played hour lasts under a minute.
+- **Live sync takes 520 kB of each 1,800 a second** before the heal, where the baseline took 450.
+- The rebuild took 6.8 s of processor time, and filled the core from 4 to 15 s. Backlogs start only after it.
+- Writes waited 379 ms at p99.9. On two machines the benchmark's own small sync took 0.6 and 1.0 s, and their nodes had the longest waits, of 1.2 s. On the median machine the longest was 65 ms.
+- No run since the cure for the searches has lost a machine. So on real nodes that cure is untested.
+
+## The runs before these
+
+They were healed at the moment that their seed chose, and aged by a kinder rule.
+
+These ran on 75 eight-core VMs with injected delay and loss. Each depot's clients made 50 single writes and 50 reads a second, and each key ends in 64 random bits. Each column is one run, on a different set of VMs.
+
+    tideline-lab bench rejoin --hosts … --self … --seed 11 --scale 1 --depots 600 --cpus 0,1,2,3,4,5,6,7 --share-packs
+
+| | `27fa0ea` | `c6e7e6c` |
+|---|---|---|
+| converged: first node, median, nine in ten, last | 31.9, 37.9, 66.0, **108.0 s** | 42.1, 48.2, 69.2, **105.3 s** |
+| nodes that converged within 60 s | 85% | 75% |
+| floor, for a net change of 30.7 MB | 10.0 s | 10.0 s |
+| swapped: first, median, last | 9.9, 15.9, 24.9 s | 12.1, 16.2, 32.1 s |
+| the uplinks were full until | about 28 s | about 45 s |
+| received until the last had converged, with live sync: stayed, returned | 67 and 112 MB | 87 and 137 MB |
+| write to visible, p99 | 2.7 s | **6.0 s** |
+| read and write, p99.9 | **54 and 81 ms** | **166 and 446 ms** |
+| peak memory | 746 MiB | **889 MiB** |
+| rules broken | none | **one node took 31 s to call itself stale** |
+| what plain transfers carried, of 100 and 15 Mbit/s | 91.9 and 14.1 | 69.4 and 13.6 |
+
+**The last node was no quicker than before, so the promise is still missed.** The links are no longer the limit: [backlogs are half the size](117-naming-keys-by-place.md). The returning nodes' processors are.
+
+- **A returning node had about 0.7 of a core,** because the load, the links and the VM's own network shared the same eight. Its clients and live sync took about 0.4, and the return got the rest.
+  So this is harsher than the target, which gives each node a whole core. We have no run that shows what that would take.
+- **The time followed the speed of the VM.** On the eight fastest, returning nodes were current after 36 s on average, and on the eight slowest after 86 s. The same work cost the slowest 2.6 times as much processor time.
+- One returning node was profiled. It spent 8 s of processor on rebuilding the snapshot. In the next 20 s it spent 3.1 s on merging runs into tables, 2.5 s on looking up their keys, and 4.4 s on the loop. It was current after 64 s. [Journal 116](116-where-the-bytes-go-on-600-nodes.md#what-the-second-run-on-600-nodes-showed) has more.
+
+Measured from outside, 40 s after the heal, the median VM was 93% busy. That median includes 66 VMs with other work. None of the 75 used more than 54% of its 32 GiB, with the page cache.
+The benchmark [polls more lightly](116-where-the-bytes-go-on-600-nodes.md#the-processor) than in the earlier run, which may account for some of the gain in clients' waits.
+
+The first design took [24 to 37 s](54-first-results-on-vms.md) on 600 nodes. That benchmark was kinder: the swarm was new, the heal came just after a compaction, keys had no random part,
+and no core was spent on shaping packets. We have not run both designs at this size on one benchmark, so **we cannot rule out that the second design is slower here.**
+Eight nodes shared each VM's disk, and the first epoch's files and their cache.

@@ -224,6 +224,8 @@ Some numbers were never used.
 | 183 | [Leads that have no reproduction](183-leads-that-have-no-reproduction.md) |
 | 184 | [Six hundred nodes again](184-six-hundred-nodes-again.md) |
 | 185 | [Searches that swamp the swarm](185-searches-that-swamp-the-swarm.md) |
+| 190 | [Sums that name nobody](190-short-sums.md) |
+| 195 | [Runs are read in place](195-runs-read-in-place.md) |
 
 ## Bugs that are fixed
 
