@@ -113,10 +113,16 @@ func (r *round) zonesAt(node int) (found []int) {
 
 // replaceHomesDisk gives a home an empty disk, an old copy or a backup, perhaps after it has granted alone, and follows docs/homes.md.
 func replaceHomesDisk(r *round) {
-	_, home, _ := r.someZone()
-	how := []string{"wipe", "restore", "restore"}[r.Intn(3)]
+	_, home, others := r.someZone()
+	how := "restore"
+	if r.Intn(3) == 0 && !r.scenario.images {
+		how = "wipe"
+	}
 	if r.allCurrent(r.Perm(r.size())...); how == "restore" {
 		r.takeCopy(home)
+		r.allCurrent(home)
+		since := r.drillKey("since") // a whole disk that lacks nothing which another has is merely restarted, and rightly stays open
+		r.readAfter(others[0], since, r.edit(home, "put", since, doc{"v": 1}))
 		r.wait(1, 3)
 		r.compactTimes(r.Intn(2), r.Perm(r.size()))
 	}

@@ -83,6 +83,7 @@ func spendClaims(r *round) {
 		}
 		r.compact(others[0])
 	}
+	r.demand(r.at(i).call("GET", "/v1/quarantine?reason=superseded&prefix="+prefix, ""), `"entries":\[\]`, P(92), "a spent claim is listed as superseded")
 	list := "/v1/quarantine?reason=spent&prefix=" + prefix + "&node=" + r.depot(i)
 	own := r.at(i).pages(list)
 	r.mark("spent", "", float64(len(own)))
