@@ -35,6 +35,17 @@ The logs and timelines of such runs showed the following. Except where a figure 
   This needs an uplink of a few Mbit/s or less. We first blamed the ration on frames, and changing that did not cure it.
 - **A run was still served after an epoch had covered it,** beside that epoch's own fetch.
 
+The first of those and the last two were timed together, in one pair of runs on a saturated 32-core VM. The builds also differ by unrelated work. Both audits were clean.
+
+    tideline-lab bench rejoin --seed 11 --scale 0.1 --depots 60 --age 2 --margin 8s --moment 0.8 --share-packs
+
+| | First, median and last, s | Lag p99, s | Sent by one that stayed, MB |
+|---|---|--:|--:|
+| `0ee0889e` | 30.6, 32.9, 37.0 | 18.2 | 6.7 |
+| `3b0e6a4e` | 25.9, 29.0, 33.1 | 3.4 | 5.9 |
+
+The floor is 9.9 s. The uplinks are full from the first second to the 28th, but for two at the swap. We reckon that differences and runs are under half of those bytes, and have not divided up the rest.
+
 The reshuffled histories also showed an older fault: no [shortcut](155-whose-link-is-at-fault.md) was taken beside a slow run that had timed out.
 
 ## Not done
