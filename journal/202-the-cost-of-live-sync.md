@@ -2,7 +2,7 @@
 
 **Status:** in use. The aim of 1 µs to receive a change is missed.
 
-**Summary:** at 600 writes a second, a depot's link carries 36 GB a month, where it carried 176. Each depot now costs a hub about the same, however many there are. Receiving a change still takes about 3 µs.
+**Summary:** at 600 writes a second, a depot's link carries 36 GB a month, where it carried 176. Each depot now costs a hub about the same, however many there are. Receiving a change still takes 2 to 3 µs.
 
 ## Packets
 
@@ -46,5 +46,6 @@ One real node took 30,000 changes a second from 600 made-up writers, passed them
 
 No part is over three tenths of it, so tuning cannot reach 1 µs. That would need batches to be logged and kept as they came, and a batch can only be read with its link's dictionaries.
 We removed what was plain waste: a look at the clock for each span, and a walk from the start of the tail's page for each frame.
+One later profile, on a busy machine, gave 2.3 µs for receiving and 1.0 for sending. The whole node took 15% of a core in both.
 
 In a return, writers that wait for runs are now reviewed five times a second, not fifty. A link with hundreds of runs on offer, and none to ask for, is no longer searched at every tick.
