@@ -62,7 +62,7 @@ So this run had five nodes on each of 120 machines, on the first five cores. Jou
 | the difference | 64.6 MB | 47.9 MB |
 | its core, while the runs came | 0.8, which was all that it could get | 0.45 to 0.7 |
 | its uplink was full until | 38 s | 33 s |
-| nine in ten said `current` after | about 87 s | about 38 s |
+| nine in ten said `current` after | about 77 s | about 38 s |
 
 ### What is left
 
