@@ -18,7 +18,7 @@ The last node took 123 s before short sums and runs read in place, and 39.3 s wi
 
 At `dc6ee253`, with 60,000 documents and 600 writes a second, each node had 0.14 of a core. The swarm was founded, made its epochs, and the benchmark outlived a machine that we destroyed.
 But **the return never ended.** A node needed about 1 MB, and yet each sent 350 kB a second for six minutes, three of them after the last write. That raises another question, for the same machines with profiles: what are those bytes?
-They were [searches for routes](185-searches-that-swamp-the-swarm.md).
+They were [searches for routes](185-searches-that-swamp-the-swarm.md). At `55d9b3ad` the same run, with a machine destroyed at the same step, converged in 21.8 s with a clean audit.
 
 ## Six full-size nodes on a machine
 
@@ -72,7 +72,6 @@ So this run had five nodes on each of 120 machines, on the first five cores. Jou
 - **Live sync takes 520 kB of each 1,800 a second** before the heal, where the baseline took 450.
 - The rebuild took 6.8 s of processor time, and filled the core from 4 to 15 s. Backlogs start only after it.
 - Writes waited 379 ms at p99.9. On two machines the benchmark's own small sync took 0.6 and 1.0 s, and their nodes had the longest waits, of 1.2 s. On the median machine the longest was 65 ms.
-- No run since the cure for the searches has lost a machine. So on real nodes that cure is untested.
 
 ## The runs before these
 

@@ -28,6 +28,7 @@ At about 22 bytes a frame and ten links, the bytes above are some 700 searches a
 | **Send a search for a neighbour to it alone** | Kept. Most keepers are neighbours, and the mesh finds a dead link by itself. A search's answer could also replace a direct link with a detour. At first we just sent the request again, which doubled slow answers: a list took 41 s to copy on `geo`, and failed its test |
 
 In the test, 200 depots each keep calling a dead one and a living one for a minute. A node received 14,424 frames without the pacing, and 3,807 with it, and every call to a living depot was answered.
+On the 600 slow nodes, with 40 destroyed, the return then took 21.8 s. That build had the day's other changes too, but a node's bytes on this topic, up to 40 or 50 s after the heal, fell from 10 MB to under 1.
 
 ## A wrong guess
 
