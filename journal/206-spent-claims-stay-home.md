@@ -36,6 +36,14 @@ Every node took in all of them (195 MB packed), judged each against whoever held
 A spent claim must not leave without its sift: an epoch could make it final, and its release is gone. So the relay forgets its tail before a sift; runs, hand-ins and adoption wait for it; and a cut, a bundle or a backup counts as having sent what it names.
 A copied disk can still do it. A node that holds the claim then judges afresh when the sift comes, and if an epoch holds it, the sift deletes its document.
 
+## Measured
+
+Six nodes converged in 5.4 s, with a clean audit, and the build at 4bf518bc in 13.5 s. One returning depot had taken back 11,223 transactions. Each is one run on three busy cores, and the builds differ in much else, so not all of that gain is this change's.
+
+    tideline-lab bench rejoin --workload contend --outage stopped --seed 8101 --age 2 --hours 1 --margin 4s --moment 0.1 --scale 0.05 --link-scale 0.1 --rate 30 --bookings-every 1
+
+It has not been run on 60 or 600 depots.
+
 ## Checks
 
 `TestWhichClaimsAreSpent` has the rule's cases. `TestSiftingSpentClaimsLeavesTheVerdictsOfAFreshReplay` compares the depot with one that never saw them. A fifth of the simulator's histories book keys, as do all of `TestHistoriesWithSpentClaims`.
