@@ -46,3 +46,24 @@ func TestAWritersEarlierValueIsNoConflictWhileTheObjectThatReplacesItWaits(t *te
 	s.overhear(writer, reader)
 	s.wantAt(reader, "k", `{"a":1,"v":{"x":2}}`)
 }
+
+// The writer's set raced a removal, and what shows is its later increment. A fold forgets who made that.
+func TestAFoldKeepsTheConflictsBesideAWritersIncrementWhileItsSetWaits(t *testing.T) {
+	s := newSwarm(t, 1, 3)
+	reader, writer, unheard := s.replicas[0], s.replicas[1], s.replicas[2]
+	s.must(reader, Increment, `{"v":1}`)
+	s.must(unheard, Patch, `{"u":1}`)
+	s.overhear(reader, writer)
+	s.must(writer, Patch, `{"v":50}`)
+	s.must(reader, Patch, `{"v":null}`)
+	s.overhear(unheard, writer)
+	s.must(writer, Patch, `{"u":2,"v":60}`)
+	s.must(writer, Increment, `{"v":7}`)
+	s.closeTotals(writer)
+	s.overhear(writer, reader)
+	before := len(reader.state().Conflicts())
+	s.compact(reader)
+	if after := len(reader.state().Conflicts()); before != 1 || after != 1 {
+		t.Errorf("%d conflicts before the fold and %d after; want the set in both", before, after)
+	}
+}
