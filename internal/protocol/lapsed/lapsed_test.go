@@ -151,6 +151,19 @@ func TestAnotherCustodianTakesOverFromOneWhoseSpoolIsDamaged(t *testing.T) {
 	}
 }
 
+func TestAnotherCustodianTakesOverFromOneWhoseSpoolVanishesWhileItRuns(t *testing.T) {
+	s := newSwarm(t, 6, 100)
+	order := s.ranked()
+	s.propose(disks, order[:4]...)
+	s.Run(5 * time.Second)
+	if err := order[0].disk.Remove(fileOf(candidate, hasWhole)); err != nil {
+		t.Fatal(err)
+	}
+	if s.finish(); order[0].Alarm().Code != api.AlarmDamageFound {
+		t.Errorf("the alarm is %+v", order[0].Alarm())
+	}
+}
+
 func TestTheOnlyFolderFoldsAgainIfItsSpoolIsDamagedBeforeItIsSent(t *testing.T) {
 	s := newSwarm(t, 5, 500)
 	only := s.depots[0]

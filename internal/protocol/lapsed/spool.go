@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -164,10 +165,12 @@ type index struct {
 
 func damaged(name string) error { return fmt.Errorf("%s is %w", name, vfs.ErrDamaged) }
 
-// readAt returns some of a file's bytes.
+// readAt returns some of a spool's bytes. One that has vanished counts as damaged.
 func readAt(disk vfs.FS, name string, offset, size int64) ([]byte, error) {
 	f, err := vfs.Open(disk, name)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, errors.Join(damaged(name), err)
+	} else if err != nil {
 		return nil, err
 	}
 	b := make([]byte, size)
