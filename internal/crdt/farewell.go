@@ -18,6 +18,7 @@ import (
 //
 // A farewell is a Removal that lies in the [txnGroup] of the change that wrote the value, and names that.
 // Increments have no names, so theirs is a Taken where they lie. It repeats the retry's own, which goes if that falls.
+// Where it can, a set or removal adds them to its Reset instead.
 
 // farewell is the detail of such a Removal.
 type farewell struct {
@@ -74,7 +75,23 @@ func (ed *editor) takeLeave() {
 			ed.bidFarewell(originOf(&c.note), farewell{into: c.by.into, sets: sets})
 		}
 	}
+	ed.takeWithResets(taken, ended)
 	ed.emitTaken(taken)
+}
+
+// takeWithResets moves what a set or removal takes into its Reset, so that it counts again if a later set beats this one.
+func (ed *editor) takeWithResets(taken takings, ended map[clock.Dot]bool) {
+	for at, v := range taken {
+		if _, ends := ended[at.incarnation]; ends || ed.retrying || !ed.found.isRoot(at.incarnation) || !v.dropEmptyStart() {
+			continue
+		}
+		for i := range ed.out {
+			if e := &ed.out[i]; e.Kind == Reset && (fieldID{e.Incarnation, e.Path}) == at {
+				e.Value = sightingOf(e).with(*v, ed.outlook.Cuts()).encode()
+				delete(taken, at)
+			}
+		}
+	}
 }
 
 // takeLeaveOfUnshown does so for a copy that does not count for now.

@@ -112,3 +112,32 @@ func TestAFoldDoesNotListWhatARetriedSetHadSeen(t *testing.T) {
 		t.Errorf("the fold changed %s to %s", before, after)
 	}
 }
+
+// An increment is taken away only by the set that stands. Here that is b's, which had seen neither the increment nor its copy.
+func TestABeatenSetDoesNotTakeTheOriginalOfARetriedIncrement(t *testing.T) {
+	for _, edit := range []string{`{"n":null}`, `{"n":50}`} {
+		for beaten, want := range map[bool]string{true: `{"by":3,"n":1008}`, false: `{"by":3,"n":50}`} {
+			s := newSwarm(t, 1, 3)
+			a, b, c := s.replicas[0], s.replicas[1], s.replicas[2]
+			s.must(a, Increment, `{"n":1}`)
+			s.heal()
+			claim := func(by string) step { return s.edit("other", Put, `{"by":`+by+`}`, true, 0) }
+			_, _ = s.run(a, true, claim("1"))
+			_, _ = s.run(c, true, claim("3"), s.edit("k", Patch, `{"by":3}`, false, 0), s.edit("k", Increment, `{"n":8}`, false, 0))
+			s.overhear(a, c)
+			s.settle(c, "k", &c.state().Quarantine()[0], true)
+			s.must(c, Patch, edit)
+			_, _ = s.run(a, true, s.edit("other", Delete, "", true, 0))
+			if beaten {
+				s.must(b, Patch, `{"n":1000}`)
+			} else if edit == `{"n":null}` {
+				want = `{"by":3}`
+			}
+			before := string(s.heal().JSON())
+			s.compact(a)
+			if after := string(s.heal().JSON()); before != want || after != want {
+				t.Errorf("after %s (beaten: %t) it shows %s, and %s once folded; want %s", edit, beaten, before, after, want)
+			}
+		}
+	}
+}

@@ -453,12 +453,21 @@ func (t takings) add(at fieldID, from, upto sighting, cuts *Cuts) {
 	t[at].start.include(from, cuts)
 }
 
+// dropEmptyStart is for one of some [takings]. It reports whether that is left without a start.
+func (v *sighting) dropEmptyStart() bool {
+	if v.start == nil {
+		return true
+	}
+	if v.start.open = slices.DeleteFunc(v.start.open, func(r reading) bool { return r.count == 0 }); v.start.isEmpty() {
+		v.start = nil
+	}
+	return v.start == nil
+}
+
 // emitTaken writes them in no order, since each has a slot of its own.
 func (ed *editor) emitTaken(taken takings) {
 	for at, v := range taken {
-		if v.start.open = slices.DeleteFunc(v.start.open, func(r reading) bool { return r.count == 0 }); v.start.isEmpty() {
-			v.start = nil
-		}
+		v.dropEmptyStart()
 		ed.emit(Entry{Incarnation: at.incarnation, Path: at.path, Kind: Taken, Tag: uint64(ed.by.Seq), Time: ed.by.Time, Value: v.encode()})
 	}
 }
