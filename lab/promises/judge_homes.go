@@ -9,13 +9,19 @@ import (
 type zoneWrite struct {
 	zone      int
 	edits     []edit
-	attempts  []*Event // up to the answer
-	answer    *Event   // the first that the home decided, or nil
-	repeats   []*Event // after the answer
-	sightings []*Event // the local reads that showed it
+	attempts  []*Event   // up to the answer
+	answer    *Event     // the first that the home decided, or nil
+	repeats   []*Event   // after the answer
+	previous  *zoneWrite // its writer's grant before it, in its zone
+	sightings []*Event   // the local reads that showed it
 }
 
 func (w *zoneWrite) began() float64 { return w.attempts[0].T0 }
+
+func (w *zoneWrite) writer() string {
+	writer, _ := splitChange(w.answer.A().Change)
+	return writer
+}
 
 // zoneRecord is what a record says of the zones.
 type zoneRecord struct {

@@ -27,7 +27,8 @@ func craneOf(d doc) (c crane) {
 // cranes is one copy of a zone.
 type cranes struct {
 	keys [zoneKeys]crane
-	made string // the attempts in doubt that have taken effect in it
+	last *zoneWrite // the grant that it had last
+	made string     // the attempts in doubt that have taken effect in it
 }
 
 // zoneState is the model of a zone: one copy of its keys, which takes one request at a time.
@@ -143,14 +144,16 @@ func (z *zoneRecord) explain(zone int, e *Event, keys []edit, doubts []doubt, re
 	return func(s zoneState) []zoneState { return try(s, 0) }
 }
 
-// earliest returns when each grant can first have been made: not before a request that its writer numbered lower was sent. That only narrows the search.
+// earliest returns when each grant can first have been made: not before a request that its writer numbered lower was sent. It also links each to the one before.
 func (z *zoneRecord) earliest() map[*zoneWrite]float64 {
 	seqOf := func(w *zoneWrite) int { _, seq := splitChange(w.answer.A().Change); return seq }
 	grants := slices.DeleteFunc(slices.Clone(z.writes), func(w *zoneWrite) bool { return w.answer == nil || !w.answer.ok() })
 	slices.SortFunc(grants, func(a, b *zoneWrite) int { return seqOf(a) - seqOf(b) })
 	times, latest := map[*zoneWrite]float64{}, map[string]float64{}
+	last := map[string]*zoneWrite{}
 	for _, w := range grants {
-		writer, _ := splitChange(w.answer.A().Change)
+		writer := w.writer()
+		w.previous, last[writer+name(w.zone)] = last[writer+name(w.zone)], w
 		latest[writer] = max(latest[writer], w.began())
 		times[w] = latest[writer]
 	}
@@ -164,7 +167,9 @@ func (w *zoneWrite) outlives(l *Event) bool {
 }
 
 // history turns what the clients saw of a zone into steps of the model.
-func (z *zoneRecord) history(zone int) (ops []porcupine.Operation) {
+// If it is narrow, a write that was answered in a new term must have been decided in that term, and one writer's grants must come in the order of their changes.
+// That is stricter than the promise, and much quicker to search. So is leaving out the doubts that got no answer.
+func (z *zoneRecord) history(zone int, narrow, withDoubts bool) (ops []porcupine.Operation) {
 	add := func(t0, t1 float64, about any, s step) {
 		ops = append(ops, porcupine.Operation{Input: s, Output: about, Call: int64(t0 * 1e6), Return: int64(t1 * 1e6)})
 	}
@@ -175,7 +180,9 @@ func (z *zoneRecord) history(zone int) (ops []porcupine.Operation) {
 			continue
 		}
 		for _, e := range z.doubts(w) {
-			doubts = append(doubts, doubt{e, w})
+			if withDoubts || e.ok() {
+				doubts = append(doubts, doubt{e, w})
+			}
 		}
 		if w.answer != nil {
 			answered = append(answered, w)
@@ -201,9 +208,17 @@ func (z *zoneRecord) history(zone int) (ops []porcupine.Operation) {
 			if trial := *c; !e.ok() {
 				return !z.apply(&trial, w) || z.outdated(w)
 			}
-			return z.apply(c, w)
+			inOrder := !narrow || c.last == nil || c.last == w.previous || c.last.writer() != w.writer()
+			c.last = w
+			return inOrder && z.apply(c, w)
 		})
-		add(max(w.began(), earliest[w]), e.T1, e, func(s zoneState) []zoneState {
+		began := max(w.began(), earliest[w])
+		for _, l := range z.losses[zone] {
+			if narrow && e.T0 > l.T0 && e.T1 > l.opening {
+				began = max(began, l.opening)
+			}
+		}
+		add(began, e.T1, e, func(s zoneState) []zoneState {
 			if e.ok() && s.between != nil && w.outlives(s.between) {
 				return nil
 			}
@@ -226,7 +241,13 @@ func (z *zoneRecord) history(zone int) (ops []porcupine.Operation) {
 
 // judgeOrder requires that a zone's history is linearizable. A search that does not end is a breach too.
 func (z *zoneRecord) judgeOrder(zone int) {
-	ops := z.history(zone)
+	ops := z.history(zone, false, true)
+	z.checked[85] += len(ops)
+	for _, withDoubts := range []bool{false, true} {
+		if porcupine.CheckOperationsTimeout(zoneModel.ToModel(), z.history(zone, true, withDoubts), 10*time.Second) == porcupine.Ok {
+			return
+		}
+	}
 	result, info := porcupine.CheckOperationsVerbose(zoneModel.ToModel(), ops, time.Minute)
 	var longest []int
 	for _, order := range info.PartialLinearizations()[0] {
@@ -238,6 +259,5 @@ func (z *zoneRecord) judgeOrder(zone int) {
 		ops[i].Return = 1 << 62
 	}
 	stuck := slices.MinFunc(ops, func(a, b porcupine.Operation) int { return int(a.Return - b.Return) })
-	z.checked[85] += len(ops)
 	z.expect(result == porcupine.Ok, P(85), "a zone's history is not linearizable", name(zone), result, "no order gets past", stuck.Output)
 }
