@@ -15,3 +15,8 @@
 | A star missed the 60 s after heavy damage | One history, on a build that no longer plays it | Fresh stars |
 | The alarm for a thin uplink may fire in a slow, ordinary return | By reading `762b9595` | Watch the alarms in `bench rejoin` at full size |
 | A set of `20.0` that races an increment shows the increment alone, with a conflict | Real nodes | A rule of format 9: increments add to any whole number |
+| A healthy depot is stale for 10.5 s beside another's thin uplink | About one seed in 150 of `TestHistoriesWithAThinUplink`: 67 at `704987b2` | Trace that seed |
+| A vote that was left over from a partition turned provisional claims (P34, P53) | The scenario `hubs`, seed 2080308 ([230](230-the-check-after-homes.md)) | `docs/promises.md` allows it, and the words of P34 do not. Settle which is right |
+| A folder of a homecoming that skips its epoch takes the plan for committed | By reading | It could list as lapsed what no epoch took |
+| A bundle's fold gave another hash than its runs did | Once, on a test's first run, and never in 400 seeds after the first epoch had a fixed time | Vary that time again |
+| The simulator accepts any cut, and so missed one that left out an hour of renewals | The check from outside found it | Require that a cut has what its proposer has long held |
