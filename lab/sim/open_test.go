@@ -17,8 +17,9 @@ func (e expectedFailure) is(err error) bool {
 	return e.bug != "" && err != nil && strings.Contains(err.Error(), e.says)
 }
 
-// expectedFailures reads them by seed. A test in lab/bugs checks that each bug is open.
-func expectedFailures(t *testing.T) map[uint64]expectedFailure {
+// expectedFailures reads, by seed, those whose seed has a prefix, such as "star". The usual histories have none.
+// A test in lab/bugs checks that each bug is open.
+func expectedFailures(t *testing.T, prefix string) map[uint64]expectedFailure {
 	text, err := os.ReadFile("testdata/open.txt")
 	if err != nil {
 		t.Fatal(err)
@@ -29,11 +30,14 @@ func expectedFailures(t *testing.T) map[uint64]expectedFailure {
 		if len(words) < 3 {
 			t.Fatalf("%q is not a bug, a seed and a message", line)
 		}
-		seed, err := strconv.ParseUint(words[1], 10, 64)
+		kind := strings.TrimRight(words[1], "0123456789")
+		seed, err := strconv.ParseUint(words[1][len(kind):], 10, 64)
 		if err != nil {
 			t.Fatal(err)
 		}
-		all[seed] = expectedFailure{bug: words[0], says: words[2]}
+		if kind == prefix {
+			all[seed] = expectedFailure{bug: words[0], says: words[2]}
+		}
 	}
 	return all
 }

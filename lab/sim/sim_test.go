@@ -46,7 +46,7 @@ func TestHistories(t *testing.T) {
 		passed, failed int
 		simulated      time.Duration
 		marks          = Marks{}
-		expected       = expectedFailures(t)
+		expected       = expectedFailures(t, "")
 	)
 	record := func(seed uint64, r Result) (more bool) {
 		mu.Lock()

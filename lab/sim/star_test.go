@@ -10,6 +10,7 @@ import (
 // These are the usual histories, where only one or two depots can be dialled.
 func TestHistoriesInAStar(t *testing.T) {
 	t.Parallel()
+	expected := expectedFailures(t, "star")
 	for seed := range max(*histories, usualHistories) / 2 {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
@@ -17,7 +18,9 @@ func TestHistoriesInAStar(t *testing.T) {
 				s.hubs = pick(s, 1, 1, 2)
 				s.history()
 			}
-			if err := play(seed, nil, inAStar).Err; err != nil {
+			if err := play(seed, nil, inAStar).Err; expected[seed].is(err) && !*story {
+				t.Logf("it fails, as expected while %s is open", expected[seed].bug)
+			} else if err != nil {
 				if *story {
 					play(seed, os.Stdout, inAStar)
 				}
