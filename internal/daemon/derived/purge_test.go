@@ -27,6 +27,7 @@ func TestAnIndexedValueThatHasGoneLeavesTheDiskWithinADay(t *testing.T) {
 	d.put("m/1", `{"ship":"`+secret+`"}`)
 	d.must(d.Client.PutIndex(d.Context(), "ships", api.IndexSpec{Prefix: "m/", Fields: []string{"ship"}}))
 	nodetest.Eventually(t, "the index has the value", onDisk)
+	d.awaitIndexes(1) // a key is in the journal before it can be counted
 	keys := d.Node.Keys()
 	d.must(d.Client.Delete(d.Context(), "m/1"))
 	nodetest.Eventually(t, "the index has dropped it", func() bool { return d.Node.Keys() < keys })
