@@ -1,6 +1,6 @@
 # A homecoming's fold drops beaten values
 
-**Status:** in use in a homecoming's epoch, for the returning depots' values only.
+**Status:** in use in a homecoming's epoch. [Entry 260](260-both-sides-beaten-values.md) adds the other depots' values, and a digest.
 
 **Summary:** the fold leaves out those of a backlog's values that their depot could have withdrawn. They travel as [lapsed values](140-lapsed-values.md) do, so four disks have them before the hash is proposed.
 Their own depot lists them before it adopts the epoch. On `scatter` the difference from the parent comes to 62 MB at full size. The aim was 40, which needs the other depots' beaten values dropped too.

@@ -1,6 +1,6 @@
 # A value that a homecoming dropped can be in no list for 30 minutes, though its depot is back
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -12,4 +12,8 @@ The depot came back several epochs later, and at rest the value was neither supe
 A depot finds its dropped values by comparing its own changes with the snapshot that it adopts (`listDropped`). If the document has ended, nothing tells a value that was dropped from one that was deleted, so it lists neither.
 Since it skipped an epoch, it does not say that its list is complete, and the custodians add the value after 30 minutes. That is from the code and the simulator: the run on real nodes did not wait so long.
 
-The fix is for such a depot to say that it cannot find them all, so that the custodians stand in at once.
+## The fix
+
+The manifest has [a tally of each depot's dropped values](260-both-sides-beaten-values.md). If the values of the ended documents are just what the depot lacks of that, it lists them. Otherwise it says that it has missed some, and the custodians stand in at once.
+
+The tests are `TestCustodiansListAtOnceWhatADepotCannotFind` in `internal/replica`, and `TestADepotListsWhatWasDroppedFromAnEndedDocumentOrSaysThatItCannot` in `internal/storage/store`.

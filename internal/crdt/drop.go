@@ -3,19 +3,36 @@ package crdt
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// Most of a large return's values have been beaten. So the fold that takes in a backlog may drop those that their depot
-// could withdraw, and they never reach the other nodes. It hands them out as it does lapsed values. Their own depot
-// finds them for itself, by comparing its changes with the new snapshot. See journal 212.
+// Most of a large return's values have been beaten, and the rest beat many of the other depots'. So the fold that takes in
+// the backlogs may drop those that their depot could withdraw. It hands them out as it does lapsed values. Their own depot
+// finds them for itself, by comparing what it holds with the new snapshot, and a [Tally] tells it whether it has found them all. See journal 212.
 
 // Backlog is a writer's changes From+1 through To, whose beaten values the fold of one epoch drops.
+// They should be ones that the other side of the outage has not seen, or their depot would take those that it overwrote for beaten.
 type Backlog struct {
 	Epoch    uint64
 	Writer   clock.WriterID
 	From, To clock.Seq
+	Dropped  Tally
 }
+
+func (b *Backlog) has(e *Entry) bool { return e.Writer == b.Writer && b.From < e.Seq && e.Seq <= b.To }
+
+// Tally identifies a set of values.
+type Tally struct{ Count, Sum uint64 }
+
+// TallyOf is that of one value.
+func TallyOf(key string, c *Conflict) Tally {
+	return Tally{1, xxh3.HashStringSeed(key, xxh3.HashStringSeed(string(c.Path), uint64(c.Writer)+uint64(c.Seq)))}
+}
+
+// Plus is that of two sets together.
+func (t Tally) Plus(o Tally) Tally { return Tally{t.Count + o.Count, t.Sum + o.Sum} }
 
 // Backlogs has some of those, by writer.
 type Backlogs map[clock.WriterID][]Backlog
@@ -23,26 +40,39 @@ type Backlogs map[clock.WriterID][]Backlog
 // Add includes another.
 func (all Backlogs) Add(b Backlog) { all[b.Writer] = append(all[b.Writer], b) }
 
-// mayDrop reports whether an entry is a plain value of some backlog that has no transaction among a document's changes.
-// Without the verdicts, its depot could not tell whether that had replaced it.
+// mayDrop reports whether an entry is a plain value of some backlog, which none of a document's transactions
+// may have replaced. Without the verdicts, its depot could not tell whether one had.
 func (all Backlogs) mayDrop(e *Entry, guarded []*Entry) bool {
-	return e.Kind == Value && !e.Guarded && slices.ContainsFunc(all[e.Writer], func(b Backlog) bool {
-		return b.From < e.Seq && e.Seq <= b.To && !slices.ContainsFunc(guarded, func(g *Entry) bool {
-			return g.Writer == b.Writer && b.From < g.Seq && g.Seq <= b.To
-		})
-	})
+	if e.Kind != Value || e.Guarded || e.ValuePointer != 0 {
+		return false
+	}
+	ofWriter := all[e.Writer]
+	for i := range ofWriter {
+		b := &ofWriter[i]
+		if b.has(e) && !slices.ContainsFunc(guarded, func(g *Entry) bool { return b.has(g) || covers(g.CausalContext, e.Dot()) }) {
+			return true
+		}
+	}
+	return false
 }
 
-func guardedAmong(entries []Entry) (guarded []*Entry) {
+// mayDrop also spares the parent's values that some layout would leave on disk, unread.
+func (f *Folding) mayDrop(e *Entry, guarded []*Entry) bool {
+	const longestFirst, longestEdit = 24, 96
+	isShort := len(e.Value) <= longestFirst || len(e.Value) <= longestEdit && e.Dot() != e.Incarnation
+	return (isShort || !f.Committed(e.Dot())) && f.Backlogs.mayDrop(e, guarded)
+}
+
+func guardedAmong(entries []Entry, cut clock.Vector) (guarded []*Entry) {
 	for i := range entries {
-		if entries[i].Guarded {
+		if entries[i].Guarded && cut.Covers(entries[i].Dot()) {
 			guarded = append(guarded, &entries[i])
 		}
 	}
 	return guarded
 }
 
-// Drop takes the backlogs' beaten values out of what [State.Fold] has made of some changes, in place, and hands them out.
+// Drop takes the backlogs' beaten values out of what [State.Fold] has made of some entries, in place, and hands them out.
 // It overwrites s with the state of the result.
 func (s *State) Drop(key string, folded, changes []Entry, at *Folding) []Entry {
 	s.Resolve(folded, at.after())
@@ -50,14 +80,11 @@ func (s *State) Drop(key string, folded, changes []Entry, at *Folding) []Entry {
 		return folded
 	}
 	var dropped []int
-	guarded := guardedAmong(changes)
+	guarded := guardedAmong(changes, at.Cut)
 	for l := range s.hopeless(func(w clock.WriterID) bool { return at.Backlogs[w] != nil }) {
-		if !at.Backlogs.mayDrop(l.from, guarded) || s.setsACounter(l.from) || latestValue(s.fieldOf(l.from)).Dot() == l.from.Dot() {
-			continue
-		}
-		i, _ := s.slot(l.from)
-		if dropped = append(dropped, i); at.Lapses.Wanted != nil && at.Lapses.Wanted(l.from.Writer) {
-			at.Lapses.beaten = append(at.Lapses.beaten, s.conflict(l))
+		if at.mayDrop(l.from, guarded) && !s.setsACounter(l.from) && latestValue(s.fieldOf(l.from)).Dot() != l.from.Dot() {
+			i, _ := s.slot(l.from)
+			dropped, at.Lapses.beaten = append(dropped, i), append(at.Lapses.beaten, s.conflict(l))
 		}
 	}
 	if len(dropped) == 0 {
@@ -71,37 +98,48 @@ func (s *State) Drop(key string, folded, changes []Entry, at *Folding) []Entry {
 	return folded
 }
 
-// TakeBeaten returns the values that have been dropped since it was last called. They are valid until the next document.
+// TakeBeaten returns the values that have been dropped since it was last called, wanted or not. They are valid until the next document.
 func (p *Lapses) TakeBeaten() []Conflict {
 	beaten := p.beaten
 	p.beaten = p.beaten[:0]
 	return beaten
 }
 
-// MayHaveDropped is false only if [Backlogs.Dropped] would add nothing, whatever the snapshot has.
-func (all Backlogs) MayHaveDropped(changes []Entry) bool {
-	return slices.ContainsFunc(changes, func(e Entry) bool { return all.mayDrop(&e, nil) })
-}
-
-// Dropped appends the backlogs' values that nothing among a document's changes has replaced, and in place of which a later snapshot has another.
-// If that snapshot is of the backlogs' own epoch, these include all that its fold dropped and that are still wanted.
-func (all Backlogs) Dropped(found []Conflict, changes, folded []Entry) []Conflict {
-	guarded := guardedAmong(changes)
-	for i := range changes {
-		e := &changes[i]
-		if !all.mayDrop(e, guarded) {
-			continue
-		}
-		field := fieldIn(folded, e.Incarnation, e.Path)
-		winner, stays := latestValue(field), slices.ContainsFunc(field, func(kept Entry) bool { return kept.Kind == Value && kept.Dot() == e.Dot() })
-		replaces := func(by Entry) bool {
-			return !by.Guarded && (by.Kind.class() == Value || isTombstone(by) && !isSparing(&by) && !isClearing(&by)) && covers(by.CausalContext, e.Dot())
-		}
-		if winner != nil && !stays && !slices.ContainsFunc(fieldIn(changes, e.Incarnation, e.Path), replaces) && !slices.ContainsFunc(fieldIn(changes, e.Incarnation, ""), replaces) {
-			found = append(found, Conflict{Path: e.Path, Value: e.Value, Dot: e.Dot(), Time: e.Time, Winner: winner.Writer})
+// Unreplaced appends the backlogs' values that a fold may have dropped, of all that a depot holds of a document, and that nothing there has replaced.
+func (all Backlogs) Unreplaced(values, held []Entry, cut clock.Vector) []Entry {
+	guarded := guardedAmong(held, cut)
+	for i := range held {
+		if e := &held[i]; all.mayDrop(e, guarded) && !IsReplaced(e, held) {
+			values = append(values, *e)
 		}
 	}
-	return found
+	return values
+}
+
+// IsReplaced reports whether a plain write among some entries has replaced a value, having seen it.
+func IsReplaced(e *Entry, entries []Entry) bool {
+	replaces := func(field []Entry) bool {
+		for i := range field {
+			by := &field[i]
+			isValue := by.Kind.class() == Value
+			takes := isValue || isTombstone(*by) && !isSparing(by) && !isClearing(by)
+			if !by.Guarded && (takes && covers(by.CausalContext, e.Dot()) || isValue && by.Writer == e.Writer && by.Seq > e.Seq) {
+				return true
+			}
+		}
+		return false
+	}
+	return replaces(fieldIn(entries, e.Incarnation, e.Path)) || replaces(fieldIn(entries, e.Incarnation, ""))
+}
+
+// Fate says what a later snapshot has in place of a value. The conflict has no winner if that is nothing.
+func Fate(e *Entry, folded []Entry) (c Conflict, stays bool) {
+	field := fieldIn(folded, e.Incarnation, e.Path)
+	c = Conflict{Path: e.Path, Value: e.Value, Dot: e.Dot(), Time: e.Time}
+	if winner := latestValue(field); winner != nil {
+		c.Winner = winner.Writer
+	}
+	return c, slices.ContainsFunc(field, func(kept Entry) bool { return kept.Kind == Value && kept.Dot() == e.Dot() })
 }
 
 // latestValue is that of a field's plain ones, or nil. It is never dropped, even if an object has

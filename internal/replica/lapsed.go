@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,6 +65,9 @@ type keptShard struct {
 
 // openShard takes the names of all the shard's folders, in an order that they share.
 func (r *Replica) openShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string) (*keptShard, error) {
+	if len(plan.Dropping) == 0 { // no later manifest would say whether its spools are wanted
+		return nil, errors.New("the plan names no backlog")
+	}
 	s, err := r.store.OpenShard(parent, plan, keys)
 	id, began := lapsed.ShardID(parent.Number+1, plan, keys.From, keys.To), r.host.Now()
 	return &keptShard{Shard: s, keeper: r.lapsed, id: id, folded: func(spool *lapsed.Spool) func() bool {
@@ -137,7 +141,7 @@ func (r lapsing) Add(owner string, values []segment.Value) error {
 	return r.aside.Add(list, values)
 }
 
-func (r lapsing) HasListed(depot string, number uint64) bool { return r.store.HasListed(depot, number) }
+func (r lapsing) WordOf(depot string, number uint64) store.Word { return r.store.WordOf(depot, number) }
 
 func listOf(owner string) aside.List {
 	if depot, beaten := lapsed.DepotOf(owner); beaten {

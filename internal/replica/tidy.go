@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -35,8 +34,8 @@ type tidying struct {
 	surveyDue bool // a new epoch may have beaten any of this depot's values
 	// beaten is what a survey under way has listed, and where it goes on.
 	beaten store.Beaten
-	// listedIn is an epoch whose custodians wait to hear that this depot's list has been copied, or zero.
-	listedIn uint64
+	// saidUpto is the epoch up to which this depot has given its word on dropped values, and triedUpto that of its last attempt.
+	saidUpto, triedUpto uint64
 }
 
 // ballotHeard is the best moment to close: the cut that follows will hold the change.
@@ -78,25 +77,26 @@ func (r *Replica) tendMerge() {
 	if !r.cfg.SiftEagerly && r.relay.InStorm() {
 		return
 	}
-	t.listedIn = cmp.Or(r.store.TakeListed(), t.listedIn)
-	switch list := r.aside.Superseded(); {
-	case t.beaten.Len() == 0 && t.listedIn == 0:
+	switch {
+	case r.tendWord():
+	case t.beaten.Len() == 0:
 		if t.surveyDue || t.beaten.Next != "" {
 			r.listSome()
 		}
-	case r.aside.Lost(list):
-		t.beaten, t.surveyDue, t.listedIn = store.Beaten{}, true, 0
-	case !r.aside.Kept(list):
-	case t.listedIn != 0:
-		number := t.listedIn
-		t.withdraw.start(r, "say that dropped values are listed", func(context.Context) error { return r.store.SayListed(number) }, func(err error) {
-			if err == nil {
-				t.listedIn = 0
-			}
-		})
-	default:
+	case r.listIsKept():
 		r.withdrawSome()
 	}
+}
+
+// listIsKept reports that this depot's superseded values are on enough disks. If damage has taken some first, they must be found again.
+func (r *Replica) listIsKept() bool {
+	list := r.aside.Superseded()
+	if !r.aside.Lost(list) {
+		return r.aside.Kept(list)
+	}
+	r.store.ForgetListing()
+	r.tidying.beaten, r.tidying.surveyDue, r.tidying.triedUpto = store.Beaten{}, true, 0
+	return false
 }
 
 // Every Removal goes to every depot, and after a storm there may be millions. They are

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
@@ -67,7 +68,8 @@ type disk struct {
 	requests []*request
 	// listed is the values that have been listed under its depot's name while it was in use.
 	listed       supersededList
-	asideWounded bool // a file of theirs has been damaged
+	dropped      []store.Superseded // which a list shows only from their epoch on
+	asideWounded bool               // a file of theirs has been damaged
 
 	// owedEpoch is the oldest epoch that it may serve, if it began empty.
 	owedEpoch uint64

@@ -38,7 +38,13 @@ func (d *depot) noteUntraceableCounts(r *request) {
 
 // view is what the depot should now answer about the keys.
 func (d *depot) view(keys ...string) model.View {
-	return d.disk.listed.showIn(d.outlook().view(d.identity(), keys...))
+	v, dropped := d.outlook().view(d.identity(), keys...), supersededList{}
+	for _, one := range d.disk.dropped {
+		if one.Epoch <= v.Epoch {
+			dropped.add(one.Key, one.Path.Pointer(), one.Value)
+		}
+	}
+	return dropped.showIn(d.disk.listed.showIn(v))
 }
 
 func (o outlook) view(depot string, keys ...string) model.View {

@@ -74,7 +74,9 @@ func (d *depot) noteListed(values []store.Superseded) error {
 	for _, v := range values {
 		s.tracef("%s lists %s=%s of %s as superseded", d.Name, v.Path.Pointer(), v.Value, v.Key)
 		for _, machine := range s.depots {
-			if machine.Name == d.Name { // each must show what was written under its name
+			if machine.Name == d.Name && v.Epoch > 0 {
+				machine.disk.dropped = append(machine.disk.dropped, v)
+			} else if machine.Name == d.Name { // each must show what was written under its name
 				machine.disk.listed.add(v.Key, v.Path.Pointer(), v.Value)
 			}
 		}

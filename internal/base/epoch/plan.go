@@ -1,6 +1,8 @@
 package epoch
 
 import (
+	"github.com/zeebo/xxh3"
+
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
@@ -22,8 +24,16 @@ type Plan struct {
 	Doubt int64
 	// Format is the snapshot format to build in. Zero keeps the parent's.
 	Format Format
-	// Returning lists, in order, the writers whose beaten values the fold drops, of those that it adds.
-	Returning []clock.WriterID
+	// Dropping lists, in order, the writers whose beaten values the fold drops, each with the change after which it does.
+	Dropping []clock.Dot
+}
+
+// PlanID tells apart the plans whose folds of one parent may take different values out of the documents.
+type PlanID [16]byte
+
+// ID leaves out the voters and the format.
+func (p Plan) ID() PlanID {
+	return xxh3.Hash128(clock.AppendDots(AppendTime(AppendTime(p.Cut.Append(nil), p.Time), p.Doubt), p.Dropping)).Bytes()
 }
 
 // Format numbers a way to build and hash a snapshot. Two builds of the program

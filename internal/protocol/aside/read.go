@@ -19,6 +19,11 @@ type Listed struct {
 	Place segment.Place
 }
 
+// isAheadOf reports whether a superseded value may still show in a view, since only a later epoch has what beat it.
+func (l *Listed) isAheadOf(v *view.View) bool {
+	return l.List.Reason == api.ReasonSuperseded && l.BeatenIn() > v.Epoch().Number && v.Covers(l.Change)
+}
+
 // Query selects from a list. The zero value asks for the first page.
 type Query struct {
 	Prefix string
@@ -228,7 +233,7 @@ func (src *source) page(v *view.View, q Query) (page Page, err error) {
 		if err != nil || count == 0 || !strings.HasPrefix(key, q.Prefix) {
 			return page, err
 		}
-		values = slices.DeleteFunc(values, func(l Listed) bool { return l.Place <= q.After || q.Only != "" && l.Place != q.Only })
+		values = slices.DeleteFunc(values, func(l Listed) bool { return l.Place <= q.After || q.Only != "" && l.Place != q.Only || l.isAheadOf(v) })
 		if values, err = sortOut(v, values); err != nil || q.Only != "" {
 			return Page{Values: values}, err
 		}

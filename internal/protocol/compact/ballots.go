@@ -2,7 +2,6 @@ package compact
 
 import (
 	"cmp"
-	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -222,15 +221,15 @@ func (c *Compact) canReuseDraft() bool {
 	return d != nil && !c.disputed(d) && (c.folding == d || c.holds(d.result))
 }
 
-func (c *Compact) newDraft(cut clock.Vector) *draft {
+func (c *Compact) newDraft(cut clock.Vector, dropping []clock.Dot) *draft {
 	voters, _ := c.markSeats(c.chooseVoters())
 	agreed, doubt := c.chooseTime(c.host.Now())
 	return c.learnValue(paxos.Value{
-		Advance:   cut.Beyond(c.cut),
-		Voters:    voters,
-		Time:      agreed,
-		Doubt:     doubt,
-		Format:    c.store.NextFormat(),
-		Returning: slices.Sorted(maps.Keys(cut.Beyond(c.store.Clock()))), // whose changes are in bundles
+		Advance:  cut.Beyond(c.cut),
+		Voters:   voters,
+		Time:     agreed,
+		Doubt:    doubt,
+		Format:   c.store.NextFormat(),
+		Dropping: dropping,
 	})
 }

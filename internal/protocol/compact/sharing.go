@@ -14,7 +14,8 @@ type Sharing interface {
 	// Gather is called at every tick by the owner of a ballot that is free to choose its cut, until it is ready.
 	// With a nil cut, the epoch is an ordinary one.
 	Gather(paxos.Ballot) (cut clock.Vector, ready bool)
-	// Drafted follows at once, if there was a cut.
+	// Dropping and Drafted follow at once, if there was a cut. The first gives [epoch.Plan.Dropping].
+	Dropping() []clock.Dot
 	Drafted(paxos.ValueID, epoch.Plan)
 	// Joined gives the owner the candidate, or else says whether it may yet come.
 	Joined(paxos.ValueID) (id epoch.ID, working bool)
@@ -25,6 +26,7 @@ type Sharing interface {
 type noSharing struct{}
 
 func (noSharing) Gather(paxos.Ballot) (clock.Vector, bool) { return nil, true }
+func (noSharing) Dropping() []clock.Dot                    { return nil }
 func (noSharing) Drafted(paxos.ValueID, epoch.Plan)        {}
 func (noSharing) Joined(paxos.ValueID) (epoch.ID, bool)    { return epoch.ID{}, false }
 func (noSharing) Shares(paxos.ValueID) bool                { return false }
@@ -59,9 +61,9 @@ func (c *Compact) draft(now time.Time) {
 	case cut == nil && c.convened == g.Ballot && c.readySince.IsZero():
 		c.leading = false // it would not have proposed an ordinary epoch, and its clock may be far behind
 	case cut == nil:
-		c.node.Draft(func() paxos.ValueID { return c.newDraft(c.store.Clock()).id })
+		c.node.Draft(func() paxos.ValueID { return c.newDraft(c.store.Clock(), nil).id })
 	default:
-		d := c.newDraft(cut)
+		d := c.newDraft(cut, c.cfg.Sharing.Dropping())
 		c.node.Draft(func() paxos.ValueID { return d.id })
 		c.cfg.Sharing.Drafted(d.id, d.value.Plan(c.cut))
 	}

@@ -23,7 +23,7 @@ var (
 	}{
 		{"offer", &offer{"kiel", bundle.Offer{Rows: 260_000, Keys: []string{"crane/1", "crane/9"}}}},
 		{"call", &call{sampleCall, bundle.Shards{"crane/5"}, sampleFolders}},
-		{"handed", &handed{sampleCall, sampleBundles[0]}},
+		{"handed", &handed{sampleCall, sampleBundles[0], 3000}},
 		{"draft", &draft{sampleCall, paxos.ValueID{3}, sampleBundles}},
 		{"pulse", &pulse{sampleCall, false, epoch.ID{Number: 8, Hash: epoch.Hash{2}}}},
 	}

@@ -88,7 +88,7 @@ func (h *Homecoming) handIn(in *handing, now time.Time) {
 	case len(in.parcels) == 0:
 		in.headway = false
 		h.stats.Bundles++
-		h.post(&handed{in.call.id, in.upto})
+		h.post(&handed{in.call.id, in.upto, h.node.Seen()})
 		h.cfg.Log.Info("handed in a bundle", "epoch", h.facts.Parent)
 	case now.Sub(in.toldAt) >= headwayEvery:
 		in.headway, in.toldAt = false, now

@@ -33,6 +33,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/direct"
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
@@ -80,6 +81,8 @@ type Node interface {
 	// Backlog returns the node's own writers where the parent's cut leaves them, and where the swarm had them when it went away.
 	// Changes counts what lies beyond the latter. It is not known until the node has the parent's manifest.
 	Backlog() (cut, shared []clock.Dot, changes int, known bool)
+	// Seen bounds what the node holds of the other depots' changes, by the parent's past cuts.
+	Seen() crdt.Progress
 	Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, error)
 	Seal(ctx context.Context, after []clock.Dot, shards bundle.Shards) (bundle.Bundle, error)
 
@@ -87,6 +90,8 @@ type Node interface {
 	Folders() []direct.Depot
 	// InTouch names the depots that have lately been heard of, this one too.
 	InTouch() []string
+	// Listing has the present writers of those depots, if they keep lists of superseded values.
+	Listing() map[clock.WriterID]bool
 	// Manifest is that of the node's epoch, and Clock a copy of what it holds.
 	Manifest() *snapshot.Manifest
 	Clock() clock.Vector

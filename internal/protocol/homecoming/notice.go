@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/direct"
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 	"github.com/tidewater-freight/tideline/internal/storage/bundle"
@@ -69,6 +70,7 @@ type call struct {
 type handed struct {
 	call callID
 	upto clock.Vector
+	seen crdt.Progress // of the other depots' changes
 }
 
 // draft names the value that the folders are to fold, and the bundles in it.
@@ -121,7 +123,9 @@ func readDepots(r *wire.Reader, most int) (depots []direct.Depot) {
 	return depots
 }
 
-func (n *handed) append(b []byte) []byte { return n.upto.Append(n.call.append(b)) }
+func (n *handed) append(b []byte) []byte {
+	return wire.AppendUvarint(n.upto.Append(n.call.append(b)), uint64(n.seen))
+}
 
 func (d *draft) append(b []byte) []byte {
 	b = wire.AppendUvarint(append(d.call.append(b), d.value[:]...), uint64(len(d.bundles)))
@@ -153,7 +157,7 @@ func readContent(k kind, body string) (c content, err error) {
 	case kindCall:
 		c = readCall(r)
 	case kindHanded:
-		c = &handed{readCallID(r), clock.ReadVector(r)}
+		c = &handed{readCallID(r), clock.ReadVector(r), crdt.Progress(r.Uvarint())}
 	case kindDraft:
 		d := &draft{call: readCallID(r), value: paxos.ReadValueID(r)}
 		for range r.Count(1) {

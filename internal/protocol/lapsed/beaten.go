@@ -9,7 +9,8 @@ import (
 )
 
 // The beaten values that a fold drops go into its whole spools too, and so are on as many disks before the epoch
-// is agreed. Their depot finds them without any spool, and tells the swarm once its list has been copied. Failing that, a custodian stands in.
+// is agreed. Their depot finds them without any spool, and tells the swarm once its list has been copied. If it says that it
+// has missed some, or says nothing for long, a custodian stands in.
 
 // defaultStandInAfter allows for every returning depot to copy a long list at once. To stand in costs a segment for each shard.
 const defaultStandInAfter = 30 * time.Minute
@@ -35,7 +36,7 @@ func (s *Spool) KeepBeaten(depot string, v store.Superseded) error {
 
 // ValueOfBeaten is [ValueOf] for a superseded value.
 func ValueOfBeaten(v store.Superseded) segment.Value {
-	return segment.Value{Key: v.Key, Field: v.Path.Pointer(), Value: v.Value, Change: v.Change, Time: v.Time, By: v.By}
+	return segment.Value{Key: v.Key, Field: v.Path.Pointer(), Value: v.Value, Change: v.Change, Time: v.Time, By: v.By, Details: segment.BeatenIn(v.Epoch)}
 }
 
 // seeToBeaten is [Keeper.seeTo] for those.
@@ -46,8 +47,9 @@ func (k *Keeper) seeToBeaten(d *duty, depot string, pause time.Duration) {
 	case d.added[owner]:
 		d.kept[owner] = k.IsKept(owner)
 	case now.Sub(p.heard) >= pause+time.Second:
-		p.heard, d.kept[owner] = now, k.node.HasListed(depot, d.id.Number)
-	case now.Sub(d.committed) >= k.opts.StandInAfter:
+		p.heard, p.word = now, k.node.WordOf(depot, d.id.Number)
+		d.kept[owner] = p.word == store.AllListed
+	case p.word == store.SomeMissed || now.Sub(d.committed) >= k.opts.StandInAfter:
 		k.add(d, owner)
 	}
 }

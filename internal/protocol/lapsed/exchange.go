@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // There is one request. It names a fold, and may carry a chunk of its whole spool.
@@ -50,7 +51,8 @@ func decodeRequest(b []byte) (q request, ok bool) {
 // peer is what another depot last said of one fold.
 type peer struct {
 	has    holding
-	heard  time.Time // when it answered, or failed to
+	word   store.Word // of its beaten values
+	heard  time.Time  // when it answered, or failed to
 	failed bool
 	asking bool
 	// offset is how much of the spool it has been sent.

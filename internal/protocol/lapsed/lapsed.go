@@ -36,6 +36,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // DefaultKeepFor is the usual [Options.KeepFor].
@@ -80,8 +81,8 @@ type Node interface {
 	Kept(owner string) bool
 	// Lost reports, once, that damage has taken some of that first.
 	Lost(owner string) bool
-	// HasListed reports that a depot has said that all its beaten values of an epoch are in its list, and on enough disks.
-	HasListed(depot string, number uint64) bool
+	// WordOf is what a depot has said of its beaten values that an epoch dropped.
+	WordOf(depot string, number uint64) store.Word
 }
 
 // Options are the settings that have defaults.

@@ -57,10 +57,7 @@ func (d *duty) peer(name string) *peer {
 
 // wasCommitted is for a candidate that is not newer than the node's epoch. One that is too old for the manifest to tell is taken to have been.
 func wasCommitted(id, shown ID, m *snapshot.Manifest) bool {
-	if keysOf(id) != 0 {
-		return followedPlan(id, m)
-	}
-	return id == shown || m.Descends(id) || m.Number-id.Number > uint64(len(m.Ancestors))
+	return id == shown || m.Descends(id) || keysOf(id) != 0 && followedPlan(id, m) || m.Number-id.Number > uint64(len(m.Ancestors))
 }
 
 func (k *Keeper) tendSpools() {

@@ -17,36 +17,39 @@ import (
 
 // The parts of a shard's [ID], in place of a hash.
 const (
-	shardMark     = "\x00\x00\x00shard"
-	cutAt, keysAt = 8, 24
+	shardMark      = "\x00\x00\x00shard"
+	planAt, keysAt = 8, 24
 )
 
 // ShardID names the spool of some keys, in the fold of the epoch with a number.
 func ShardID(number uint64, plan epoch.Plan, from, to string) ID {
-	b := []byte(shardMark)
-	for _, part := range [...][]byte{plan.Cut.Append(nil), fmt.Append(nil, plan.Time, plan.Doubt, plan.Returning), append(wire.AppendString(nil, from), to...)} {
-		b = binary.BigEndian.AppendUint64(b, xxh3.Hash(part))
-	}
-	return ID{Number: number, Hash: epoch.Hash(b)}
+	id := shardsOf(number, plan.ID())
+	binary.BigEndian.PutUint64(id.Hash[keysAt:], xxh3.Hash(append(wire.AppendString(nil, from), to...)))
+	return id
+}
+
+func shardsOf(number uint64, plan epoch.PlanID) ID {
+	id := ID{Number: number}
+	copy(id.Hash[copy(id.Hash[:], shardMark):], plan[:])
+	return id
 }
 
 // keysOf tells one shard from another. It is zero for a fold that was not in shards.
 func keysOf(id ID) uint64 {
-	if string(id.Hash[:cutAt]) != shardMark {
+	if string(id.Hash[:planAt]) != shardMark {
 		return 0
 	}
 	return binary.BigEndian.Uint64(id.Hash[keysAt:]) | 1
 }
 
-// followedPlan is [wasCommitted] for a shard. That of an earlier epoch is taken to have been.
+// followedPlan reports whether a manifest has a shard's plan for that epoch.
 func followedPlan(id ID, m *snapshot.Manifest) bool {
-	want := ShardID(id.Number, m.Plan(), "", "")
-	return id.Number < m.Number || string(want.Hash[:keysAt]) == string(id.Hash[:keysAt])
+	return m.DropIn(id.Number).Plan == epoch.PlanID(id.Hash[planAt:keysAt])
 }
 
 // ShardFiles starts the names of the files of all the shards of an epoch.
 func ShardFiles(m *snapshot.Manifest) string {
-	id := ShardID(m.Number, m.Plan(), "", "")
+	id := shardsOf(m.Number, m.Plan().ID())
 	return fmt.Sprintf("%s/%d-%x", Dir, id.Number, id.Hash[:keysAt])
 }
 

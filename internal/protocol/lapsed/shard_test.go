@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -39,13 +40,23 @@ func TestAShardsBeatenValuesStayOnFourDisksUntilTheyAreListed(t *testing.T) {
 			t.Fatalf("one of %d folders bears witness when %d disks have the spool, and has sent %d bytes of it", folders, disks(), sent)
 		}
 		s.commit()
-		s.depots[20].listedBeaten = true
+		s.depots[20].word = store.AllListed
 		if s.Run(defaultStandInAfter - time.Minute); disks() < 4 || s.adds > 0 {
 			t.Fatalf("while a depot may yet list its values, %d disks have them, and %d lists have been added to", disks(), s.adds)
 		}
 		s.await("the spools have gone", func() bool { return disks() == 0 })
 		if len(s.listed) != 1000 {
 			t.Errorf("custodians listed %d values; want just the 1000 of the depot that did not", len(s.listed))
+		}
+	}
+}
+
+func TestAFolderThatSkipsAnEpochKnowsWhetherItsShardWasInIt(t *testing.T) {
+	chosen, outbid := epoch.Plan{Time: 1}, epoch.Plan{Time: 2}
+	m := &snapshot.Manifest{Number: 4, Ancestors: make([]epoch.Hash, 3), Drops: []snapshot.Drop{{Epoch: 2, Plan: chosen.ID()}}}
+	for id, want := range map[ID]bool{ShardID(2, chosen, "a", "m"): true, ShardID(2, outbid, "a", "m"): false, ShardID(3, chosen, "a", "m"): false} {
+		if wasCommitted(id, m.ID(), m) != want {
+			t.Errorf("%s is taken as committed: %v", id, !want)
 		}
 	}
 }

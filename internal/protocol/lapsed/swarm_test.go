@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
@@ -53,7 +54,7 @@ type depot struct {
 	disk           *memfs.FS
 	shown          ID
 	away, outdated bool
-	listedBeaten   bool
+	word           store.Word
 	lost           map[string]bool
 	addedAt        map[string]time.Time
 	// These count what the depot has paid.
@@ -116,14 +117,14 @@ func (d *depot) Ask(name string, request []byte, wait time.Duration, done func([
 }
 
 func (d *depot) Epoch() (epoch.ID, *snapshot.Manifest) {
-	return d.shown, &snapshot.Manifest{Number: d.shown.Number}
+	return d.shown, &snapshot.Manifest{Number: d.shown.Number, Drops: []snapshot.Drop{{Epoch: candidate.Number, Plan: epoch.Plan{}.ID()}}}
 }
 
 func (d *depot) Proposed(id epoch.ID) bool { return d.proposed == id }
 func (d *depot) InMajority() bool          { return !d.away }
 func (d *depot) Kept(owner string) bool    { return !d.away && d.Now().Sub(d.addedAt[owner]) >= copyTime }
 
-func (d *depot) HasListed(name string, _ uint64) bool { return d.byName[name].listedBeaten }
+func (d *depot) WordOf(name string, _ uint64) store.Word { return d.byName[name].word }
 
 func (d *depot) Lost(owner string) bool {
 	defer delete(d.lost, owner)

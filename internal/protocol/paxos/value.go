@@ -12,16 +12,16 @@ import (
 type Value struct {
 	// Advance is the part of the cut that is beyond the parent's. So no cut can
 	// fall short of its parent's, and finished writers cost nothing to send.
-	Advance   clock.Vector
-	Voters    []epoch.Voter // of the epoch after
-	Time      int64         // see [epoch.Plan]
-	Doubt     int64         // likewise
-	Format    epoch.Format
-	Returning []clock.WriterID // see [epoch.Plan]
+	Advance  clock.Vector
+	Voters   []epoch.Voter // of the epoch after
+	Time     int64         // see [epoch.Plan]
+	Doubt    int64         // likewise
+	Format   epoch.Format
+	Dropping []clock.Dot // see [epoch.Plan]
 }
 
-// hasReturning is a flag in the format's byte. It is never set while the parent is in format 8.
-const hasReturning = 0x80
+// hasDropping is a flag in the format's byte. It is never set while the parent is in format 8.
+const hasDropping = 0x80
 
 // ValueID stands for a value in votes, which are a thousand times smaller.
 type ValueID [16]byte
@@ -36,7 +36,7 @@ func (v Value) ID() ValueID {
 func (v Value) Plan(parentCut clock.Vector) epoch.Plan {
 	cut := parentCut.Clone()
 	cut.Merge(v.Advance)
-	return epoch.Plan{Cut: cut, Voters: v.Voters, Time: v.Time, Doubt: v.Doubt, Format: v.Format, Returning: v.Returning}
+	return epoch.Plan{Cut: cut, Voters: v.Voters, Time: v.Time, Doubt: v.Doubt, Format: v.Format, Dropping: v.Dropping}
 }
 
 // Append adds the value's canonical encoding to b.
@@ -44,24 +44,18 @@ func (v Value) Append(b []byte) []byte {
 	b = v.Advance.Append(b)
 	b = epoch.AppendVoters(b, v.Voters)
 	b = epoch.AppendTime(epoch.AppendTime(b, v.Time), v.Doubt)
-	if len(v.Returning) == 0 {
+	if len(v.Dropping) == 0 {
 		return append(b, byte(v.Format))
 	}
-	b = wire.AppendUvarint(append(b, byte(v.Format)|hasReturning), uint64(len(v.Returning)))
-	for _, w := range v.Returning {
-		b = wire.AppendUint64(b, uint64(w))
-	}
-	return b
+	return clock.AppendDots(append(b, byte(v.Format)|hasDropping), v.Dropping)
 }
 
 // ReadValue is the inverse of [Value.Append].
 func ReadValue(r *wire.Reader) Value {
 	v := Value{Advance: clock.ReadVector(r), Voters: epoch.ReadVoters(r), Time: epoch.ReadTime(r), Doubt: epoch.ReadTime(r), Format: epoch.Format(r.Byte())}
-	if v.Format&hasReturning != 0 {
-		v.Format &^= hasReturning
-		for range r.Count(8) {
-			v.Returning = append(v.Returning, clock.WriterID(r.Uint64()))
-		}
+	if v.Format&hasDropping != 0 {
+		v.Format &^= hasDropping
+		v.Dropping = clock.ReadDots(r)
 	}
 	return v
 }

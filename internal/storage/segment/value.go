@@ -79,3 +79,14 @@ func Hours(keep time.Duration) int64 {
 func After(key string) Place { return placesOf(key) + Place(strings.Repeat("\xff", 17)) }
 
 func placesOf(key string) Place { return Place(strings.ReplaceAll(key, "\x00", "\x00\xff") + keyEnd) }
+
+// BeatenIn is the details of a superseded value that was listed before its depot showed the epoch in which it has been beaten. Epoch zero gives none.
+func BeatenIn(number uint64) string {
+	if number == 0 {
+		return ""
+	}
+	return string(wire.AppendUvarint(nil, number))
+}
+
+// BeatenIn is the inverse.
+func (v *Value) BeatenIn() uint64 { return wire.NewReader(v.Details).Uvarint() }

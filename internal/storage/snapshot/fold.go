@@ -216,6 +216,7 @@ func (t *tally) describe(m, parent *Manifest, list *pathList) {
 	if !m.forgets() {
 		return
 	}
+	m.noteDropped(t.dropped)
 	for i, use := range parent.PathUses {
 		t.counts.of[i+1] += int64(use.Count)
 	}
@@ -241,7 +242,7 @@ func successor(parent *Snapshot, plan epoch.Plan) *Manifest {
 		Paths: p.Paths, Writers: p.Writers, Phrases: p.Phrases, Samples: p.Samples,
 	}
 	maps.Copy(m.Eras, p.Eras)
-	m.Backlogs = m.backlogsAfter(p, plan.Returning)
+	m.Drops = m.dropsAfter(p, plan)
 	if m.forgets() && !p.forgets() { // its phrases are from epochs unknown
 		m.Samples = []uint64{anyEpoch}
 	}

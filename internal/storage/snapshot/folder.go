@@ -99,7 +99,10 @@ func (f *folder) keepLapsed(key string, load func(pointer uint32) (string, error
 		err = f.lapses.Keep(key, lapsed[i])
 	}
 	for beaten := f.at.Lapses.TakeBeaten(); len(beaten) > 0 && err == nil; beaten = beaten[1:] {
-		err = f.lapses.KeepBeaten(key, beaten[0])
+		c := &beaten[0]
+		if f.noteDropped(c.Writer, crdt.TallyOf(key, c)); f.lapses != nil && f.lapses.Wants(c.Writer) {
+			err = f.lapses.KeepBeaten(key, *c)
+		}
 	}
 	return err
 }

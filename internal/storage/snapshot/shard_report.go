@@ -2,8 +2,10 @@ package snapshot
 
 import (
 	"crypto/sha256"
+	"maps"
 	"slices"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -95,12 +97,23 @@ type tally struct {
 	expiring     bool
 	counts       *pathCounts
 	createdBytes int
+	dropped      map[clock.WriterID]crdt.Tally
+}
+
+func (t *tally) noteDropped(w clock.WriterID, more crdt.Tally) {
+	if t.dropped == nil {
+		t.dropped = map[clock.WriterID]crdt.Tally{}
+	}
+	t.dropped[w] = t.dropped[w].Plus(more)
 }
 
 func (t *tally) add(o *tally) {
 	t.digest, t.expiring = t.digest.Add(o.digest), t.expiring || o.expiring
 	t.oversized = append(t.oversized, o.oversized...)
 	t.createdBytes += o.createdBytes
+	for w, more := range o.dropped {
+		t.noteDropped(w, more)
+	}
 	for i, count := range o.counts.of {
 		t.counts.of[i] += count
 	}
@@ -123,6 +136,10 @@ func (s *report) append(b []byte) []byte {
 	for _, sample := range s.samples {
 		b = append(wire.AppendUvarint(b, uint64(sample.bytes)), sample.hash[:]...)
 	}
+	b = wire.AppendUvarint(b, uint64(len(s.dropped)))
+	for _, w := range slices.Sorted(maps.Keys(s.dropped)) {
+		b = appendTally(wire.AppendUint64(b, uint64(w)), s.dropped[w])
+	}
 	for position, count := range s.counts.of {
 		if count != 0 && position != 0 {
 			b = wire.AppendVarint(wire.AppendUvarint(b, uint64(position)), count)
@@ -138,6 +155,9 @@ func readReport(answer string) (*report, error) {
 	s.ranges = readRanges(r)
 	for range r.Count(sha256.Size) {
 		s.samples = append(s.samples, sampleSummary{readSize(r), epoch.ReadHash(r)})
+	}
+	for range r.Count(9) {
+		s.noteDropped(clock.WriterID(r.Uint64()), readTally(r))
 	}
 	for r.Len() > 0 {
 		if position := r.Uvarint(); position <= maxPaths {

@@ -40,7 +40,7 @@ func beatenAway(t *testing.T, later int) (returner, folder *depot, listed *[]str
 	b := returner.seal(0, nil)
 	noError(t, folder.Slices().Keep(b.Slices...))
 	parent, m := folder.Epoch()
-	plan := epoch.Plan{Cut: folder.Clock(), Voters: m.Voters, Returning: []clock.WriterID{returner.Writer()}}
+	plan := epoch.Plan{Cut: folder.Clock(), Voters: m.Voters, Dropping: []clock.Dot{{Writer: returner.Writer()}}}
 	plan.Cut.Merge(b.Upto)
 	var kept keptLapses
 	id, err := folder.FoldKeeping(t.Context(), parent, plan, &kept)
@@ -76,12 +76,43 @@ func (d *depot) adoptFrom(other *depot) error {
 	return d.Adopt(snap)
 }
 
+// word swaps to an epoch that the depot has adopted, and returns what it then says of the one that dropped values.
+func (d *depot) word(folder *depot, copiedUpto uint64) store.Word {
+	id, _ := folder.Epoch()
+	if shown, _ := d.Epoch(); shown != id {
+		snap, err := d.Shelf().Open(id)
+		noError(d.t, err)
+		d.Swap(snap)
+	}
+	_, err := d.SayListed(copiedUpto)
+	noError(d.t, err)
+	return d.WordOf("oslo", 2)
+}
+
 func TestADepotListsWhatAFoldDroppedBeforeItAdoptsAnyLaterEpoch(t *testing.T) {
-	for later, wantSaid := range []uint64{2, 0} { // a later epoch may have deleted a document, so custodians must stand in
+	for later := range 2 {
 		returner, folder, listed := beatenAway(t, later)
 		noError(t, returner.adoptFrom(folder))
-		if said := returner.TakeListed(); !slices.Equal(*listed, []string{`a/s="early" by lima`}) || said != wantSaid {
-			t.Errorf("%d epochs later, the depot lists %q, and would say that this is all of epoch %d", later, *listed, said)
+		if !slices.Equal(*listed, []string{`a/s="early" by lima`}) {
+			t.Errorf("%d epochs later, the depot lists %q", later, *listed)
+		}
+		if before, after := returner.word(folder, 0), returner.word(folder, 3); before != store.NoWord || after != store.AllListed {
+			t.Errorf("%d epochs later, its word is %d before its list is copied, and %d after", later, before, after)
+		}
+	}
+}
+
+func TestADepotListsWhatWasDroppedFromAnEndedDocumentOrSaysThatItCannot(t *testing.T) {
+	for deleted, want := range map[string]store.Word{"a": store.AllListed, "ab": store.SomeMissed} {
+		returner, folder, listed := beatenAway(t, 0)
+		for _, key := range deleted {
+			_, err := folder.Write([]api.Edit{{Op: api.Delete, Key: string(key)}}, "")
+			noError(t, err)
+		}
+		noError(t, folder.compact())
+		noError(t, returner.adoptFrom(folder))
+		if said := returner.word(folder, 3); said != want || (len(*listed) == 1) != (want == store.AllListed) {
+			t.Errorf("with %s deleted, it lists %q and its word is %d", deleted, *listed, said)
 		}
 	}
 }
@@ -104,7 +135,7 @@ func TestADiskThatLacksTheBacklogDoesNotSayThatItHasListedIt(t *testing.T) {
 	oldCopy := depotsApart(t, 2, 3)[2]
 	oldCopy.cfg.Superseded = returner.cfg.Superseded
 	oldCopy.crash()
-	if noError(t, oldCopy.adoptFrom(folder)); oldCopy.TakeListed() != 0 {
+	if noError(t, oldCopy.adoptFrom(folder)); oldCopy.word(folder, 2) != store.SomeMissed {
 		t.Error("the custodians would let go of a value that no list has")
 	}
 }

@@ -162,8 +162,8 @@ type Store struct {
 	numberSpent atomic.Bool
 	refused     atomic.Pointer[refusedGroup]
 	watch       stopwatch
-	listedIn    atomic.Uint64 // see [Store.TakeListed]
-	falls       atomic.Uint64 // see [Store.Falls]
+	finding     atomic.Pointer[finding] // see [Store.SayListed]
+	falls       atomic.Uint64           // see [Store.Falls]
 	// snapshotAlarmed means that an alarm has been raised about the present snapshot.
 	snapshotAlarmed atomic.Bool
 

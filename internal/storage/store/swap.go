@@ -17,7 +17,7 @@ func (s *Store) Adopt(snap *snapshot.Snapshot) error {
 	if err := s.saveOverruled(context.Background(), snap); err != nil {
 		return err
 	}
-	foundAll, err := s.listDropped(context.Background(), snap)
+	found, err := s.listDropped(context.Background(), snap)
 	if err != nil {
 		return err
 	}
@@ -26,8 +26,8 @@ func (s *Store) Adopt(snap *snapshot.Snapshot) error {
 	if err := s.restartOn(snap); err != nil {
 		return err
 	}
-	if foundAll {
-		s.listedIn.Store(snap.ID().Number)
+	if found != (finding{}) {
+		s.finding.Store(&found)
 	}
 	s.judge.KeepUp(snap, s.overlay) // saving may have waited for a long flush
 	return nil

@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"context"
+	"math"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// The node's part in a fold's dropping of beaten values: see crdt/drop.go.
+
+func (r comingHome) Seen() crdt.Progress {
+	if r.epoch == r.newest() || r.absence.sightedID != r.newest() {
+		return math.MaxUint64
+	}
+	others := r.store.Clock()
+	for _, w := range r.store.OwnWriters() {
+		delete(others, w)
+	}
+	return r.absence.sighted.Cuts.ProgressOf(others)
+}
+
+func (r comingHome) Listing() map[clock.WriterID]bool {
+	writers := map[clock.WriterID]bool{}
+	for _, m := range r.holders() {
+		writers[clock.WriterID(m.Run)] = m.InTouch && !m.Removed && !m.Old
+	}
+	return writers
+}
+
+// tendWord tells the custodians of dropped values whether this depot has listed its own. It reports whether that takes this turn of the chore.
+func (r *Replica) tendWord() bool {
+	t, copiedUpto := &r.tidying, uint64(0)
+	if t.saidUpto == r.epoch.Number || len(r.manifest.Drops) == 0 {
+		return false
+	}
+	if r.listIsKept() {
+		copiedUpto = r.epoch.Number
+	} else if t.triedUpto == r.epoch.Number {
+		return false
+	}
+	number, again := r.epoch.Number, false
+	t.withdraw.start(r, "say whether dropped values are listed", func(context.Context) (err error) {
+		again, err = r.store.SayListed(copiedUpto)
+		return err
+	}, func(err error) {
+		if err != nil {
+			return
+		}
+		if t.triedUpto = number; !again {
+			t.saidUpto = number
+		}
+	})
+	return true
+}

@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+func (d *depot) setStatus(key, status string) {
+	d.t.Helper()
+	_, err := d.Front().Write(d.t.Context(), []api.Edit{{Op: api.Patch, Key: key, Doc: fmt.Appendf(nil, `{"s":%q}`, status)}}, "")
+	must(d.t, err)
+	d.world.Run(time.Second)
+}
+
+func (d *depot) spellListed() (listed []string) {
+	for _, v := range d.listed() {
+		listed = append(listed, v.Key+"="+v.Value.Value)
+	}
+	return listed
+}
+
+// rivals has a stayer and a returner beat, and overwrite, each other's values.
+func rivals(t *testing.T) (c *comeback, stayer, returner *depot) {
+	c = newComeback(t, 7, 3, nil)
+	stayer, returner = c.stayers[1], c.returners[0]
+	for _, key := range []string{"away", "overwritten", "parent", "rewritten", "tail"} {
+		stayer.setStatus(key, "seen")
+	}
+	c.part(false)
+	returner.setStatus("away", "beaten")
+	stayer.setStatus("away", "wins")
+	stayer.setStatus("parent", "beaten")
+	stayer.setStatus("rewritten", "beaten")
+	stayer.compactNow()
+	stayer.setStatus("tail", "beaten")
+	for _, key := range []string{"overwritten", "parent", "rewritten", "tail"} {
+		returner.setStatus(key, "wins")
+	}
+	return c, stayer, returner
+}
+
+// awaitNoSpools returns how many values custodians have listed for others.
+func (c *comeback) awaitNoSpools() (stoodIn uint64) {
+	c.all[0].await("the spools go", func() bool {
+		return !slices.ContainsFunc(c.all, func(d *depot) bool { return d.lapsed.Stats().Waiting > 0 })
+	})
+	for _, d := range c.all {
+		stoodIn += d.lapsed.Stats().StoodIn
+	}
+	return stoodIn
+}
+
+func TestAHomecomingDropsTheBeatenValuesOfBothSidesAndTheirDepotsListThem(t *testing.T) {
+	c, stayer, returner := rivals(t)
+	c.healUntil(func(s homecoming.Stats) bool { return s.Shards > 0 })
+	stayer.setStatus("rewritten", "after the cut")
+	c.converge(c.all, len(c.all))
+	c.wantBundled()
+	for d, want := range map[*depot][]string{stayer: {`parent="beaten"`, `tail="beaten"`}, returner: {`away="beaten"`}} {
+		if listed := d.spellListed(); !slices.Equal(listed, want) {
+			t.Errorf("%s lists %q, and not %q", d.node.Name, listed, want)
+		}
+	}
+	if b := stayer.manifest.OwnBacklogs()[stayer.store.Writer()]; len(b) != 1 || b[0].Dropped.Count != 3 {
+		t.Errorf("of the stayer's values the fold dropped %+v, and not three", b)
+	}
+	if stoodIn := c.awaitNoSpools(); stoodIn > 0 {
+		t.Errorf("custodians had to list %d values", stoodIn)
+	}
+}
+
+func TestCustodiansListAtOnceWhatADepotCannotFind(t *testing.T) {
+	c, stayer, returner := rivals(t)
+	c.healUntil(func(s homecoming.Stats) bool { return s.Shards > 0 })
+	c.world.Isolate(returner.node)
+	c.converge(c.without(returner), len(c.all))
+	_, err := stayer.Front().Write(t.Context(), []api.Edit{{Op: api.Delete, Key: "away"}, {Op: api.Delete, Key: "tail"}}, "")
+	must(t, err)
+	stayer.compactNow()
+	c.world.Heal()
+	c.converge(c.all, len(c.all))
+	c.awaitNoSpools()
+	returner.await("it has its list", func() bool { return slices.Equal(returner.spellListed(), []string{`away="beaten"`}) })
+}
+
+func TestAValueIsNotListedAsSupersededBeforeTheEpochThatBeatIt(t *testing.T) {
+	t.Parallel()
+	d := newSwarm(t, "a", "b", "c")[0]
+	d.setStatus("k", "early")
+	change := clock.Dot{Writer: d.store.Writer(), Seq: d.store.Seq(d.store.Writer())}
+	must(t, d.listSuperseded([]store.Superseded{{Key: "k", Value: `"early"`, Change: change, Waits: true, Epoch: d.epoch.Number + 1}}))
+	if listed := d.spellListed(); len(listed) > 0 {
+		t.Errorf("before the swap it lists %q", listed)
+	}
+	if d.compactNow(); len(d.spellListed()) != 1 {
+		t.Errorf("after the swap it lists %q", d.spellListed())
+	}
+}

@@ -1,0 +1,120 @@
+package store
+
+import (
+	"encoding/json"
+	"maps"
+	"strconv"
+
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// A depot tells a fold's custodians, in one of the swarm's own documents, what it has made of the values that were dropped.
+
+// Word is what a depot has said of one epoch's.
+type Word uint8
+
+// It has said nothing; or they are all in its list, which is on enough disks; or it could not find them all.
+const (
+	NoWord Word = iota
+	AllListed
+	SomeMissed
+)
+
+// finding is what came of looking for the values that were dropped after one epoch, and up to another.
+type finding struct {
+	after, upto uint64
+	found, want crdt.Tally
+}
+
+// wordOn is for an epoch that dropped some of the depot's values. One that has found more than were dropped has probably
+// missed none, though nothing proves it. It says nothing, and so leaves the custodians to make sure when they have time.
+func (f *finding) wordOn(number uint64) Word {
+	switch {
+	case f == nil || number <= f.after || number > f.upto:
+		return SomeMissed
+	case f.found == f.want:
+		return AllListed
+	case f.found.Count > f.want.Count && number == f.upto:
+		return NoWord
+	}
+	return SomeMissed
+}
+
+func droppedKey(depot string) string { return crdt.SystemPrefix + "dropped/" + depot }
+
+// missed is what the document has for [SomeMissed]. For [AllListed] it has the sum of the values' tally.
+const missed = "missed"
+
+func spellTally(t crdt.Tally) string { return strconv.FormatUint(t.Sum, 16) }
+
+// saidBy returns a depot's document, by epoch.
+func saidBy(v *view.View, depot string) (said map[uint64]string, err error) {
+	entries, err := v.Entries(droppedKey(depot))
+	if state := crdt.Resolve(entries, v); err == nil && state.Exists() {
+		err = json.Unmarshal(state.JSON(), &said)
+	}
+	return said, err
+}
+
+// ForgetListing is told that damage has taken some of this depot's list before that was copied.
+func (s *Store) ForgetListing() { s.finding.Store(nil) }
+
+// SayListed gives this depot's word on each epoch that lacks it. It reports whether that must be done again once its list has been copied.
+func (s *Store) SayListed(copiedUpto uint64) (again bool, err error) {
+	v, err := s.layers()
+	if err != nil {
+		return true, err
+	}
+	defer v.Close()
+	said, err := saidBy(v, s.cfg.Name)
+	dropped, patch, found := map[uint64]crdt.Tally{}, map[uint64]*string{}, s.finding.Load()
+	for _, b := range s.ownBacklogs(v, 0) {
+		dropped[b.Epoch] = dropped[b.Epoch].Plus(b.Dropped)
+	}
+	for number, tally := range dropped {
+		switch word := found.wordOn(number); {
+		case said[number] != "":
+		case word == SomeMissed:
+			patch[number] = new(missed)
+		case word == AllListed && number <= copiedUpto:
+			patch[number] = new(spellTally(tally))
+		case word == AllListed:
+			again = true
+		}
+	}
+	if len(patch) == 0 || err != nil {
+		return again, err
+	}
+	for number := range maps.Keys(said) {
+		if _, remembered := dropped[number]; !remembered && number < v.Epoch().Number {
+			patch[number] = nil
+		}
+	}
+	doc, _ := json.Marshal(patch) // strings always encode
+	_, err = s.WriteSystem(droppedKey(s.cfg.Name), doc)
+	return again, err
+}
+
+// WordOf returns what a depot has said of an epoch. It holds [AllListed] to the tally of all the writers that this node knows by that name.
+func (s *Store) WordOf(depot string, number uint64) Word {
+	v, err := s.layers()
+	if err != nil {
+		return NoWord
+	}
+	defer v.Close()
+	said, _ := saidBy(v, depot) // after an error there is nothing
+	if said[number] == "" {
+		return NoWord
+	}
+	var dropped crdt.Tally
+	for _, b := range v.Snapshot.Manifest().DropIn(number).Backlogs {
+		if name, _ := v.NodeOf(b.Writer); name == depot || name == "" { // a fold takes one with no name for its own depot's
+			dropped = dropped.Plus(b.Dropped)
+		}
+	}
+	if said[number] == spellTally(dropped) {
+		return AllListed
+	}
+	return SomeMissed
+}
