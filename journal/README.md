@@ -562,6 +562,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A conditional write can turn a `lost-claim` entry into an `expired` one](bug-takeover-of-a-lost-hold-changes-a-reason.md) |
 | 3 | wrong answer | [A token whose write was given up and came back was refused at one depot until a restart](bug-token-that-came-back-is-refused-until-a-restart.md) |
 | 3 | wrong answer | [Two depots that retry by filter at once can leave a field with its older value](bug-two-bulk-retries-show-the-older-value.md) |
+| 3 | wrong answer | [Just before it swaps to a homecoming's epoch, a depot lists a value as superseded that it still shows](bug-value-is-listed-as-superseded-while-it-still-shows.md) |
 | 3 | wrong answer | [One waiting change kept every swap in a sink's table waiting](bug-waiting-delete-blocks-every-swap-in-the-sink.md) |
 | 3 | wrong answer | [Withdrawing a superseded value changed what an expired document listed in the quarantine](bug-withdrawal-changes-what-an-expired-document-lists.md) |
 | 3 | wrong answer | [The simulator held a new majority to what only a majority of the former voters had](bug-write-at-a-depot-that-cannot-swap-is-not-waited-for.md) |
@@ -633,6 +634,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [The digest counted expired documents, so nodes with equal documents could have different digests](bug-digest-counts-expired-documents.md) |
 | 3 | broken promise | [The restore runbook's check passes at every later depot, once one disk has been declared gone](bug-disk-gone-stays-set-for-the-next-restore.md) |
 | 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bug-documents-withheld-after-their-writes-are-back.md) |
+| 3 | broken promise | [A value that a homecoming dropped can be in no list for 30 minutes, though its depot is back](bug-dropped-value-of-an-ended-document-is-unlisted-for-a-while.md) |
 | 3 | broken promise | [An expired counter's entry has increments that raced nothing, beside those that raced the deadline](bug-due-increments-are-listed-with-those-that-raced.md) |
 | 3 | broken promise | [Earlier builds with protocol 8 could not be upgraded one at a time, and were not refused either](bug-earlier-builds-of-protocol-8-neither-upgrade-nor-are-refused.md) |
 | 3 | broken promise | [An edit shows in spite of a delete that it raced, if an epoch has brought back a creation that was quarantined when the delete was made](bug-edit-outlives-a-delete-in-a-creation-that-came-back.md) |
