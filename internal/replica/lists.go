@@ -57,7 +57,8 @@ func (r *Replica) holders() (members []aside.Member) {
 	for _, m := range r.Members() {
 		listing := r.members.List().Find(m.Name)
 		members = append(members, aside.Member{
-			Name: m.Name, Run: uint64(listing.Writer), InTouch: m.InTouch, Removed: m.Removed, Old: listing.Format == epoch.Format8, Near: m.Neighbour && isHub,
+			Name: m.Name, Run: uint64(listing.Writer), InTouch: m.InTouch, Removed: m.Removed, Old: listing.Format == epoch.Format8,
+			Neighbour: m.Neighbour, Near: m.Neighbour && isHub,
 		})
 	}
 	return members
@@ -71,7 +72,9 @@ func (r *Replica) listSuperseded(beaten []store.Superseded) error {
 		values[i].Keep = r.aside.KeepFor
 	}
 	add := r.aside.AddUnshared
-	if beaten[0].Waits {
+	if beaten[0].Everywhere {
+		add = r.aside.AddEverywhere
+	} else if beaten[0].Waits {
 		add = r.aside.Add
 	}
 	err := add(r.aside.Superseded(), values)

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -23,7 +25,7 @@ import (
 //
 //   - A value leaves its document only once another disk has it.
 //   - From then on some disk always has it, until a fault takes the last. It is then forfeited.
-//   - A healed swarm has every value on four disks again, lists it at any depot, and lists none that was discarded.
+//   - A healed swarm has every value on four disks again, or on all if all once had it, lists it at any depot, and lists none that was discarded.
 
 const (
 	markForfeited = "aside: a fault took the last copy of a value"
@@ -50,6 +52,8 @@ type keptValue struct {
 	disk *disk // that listed it
 	// sifted says that it left its document before any other disk had it, and withdrawn that it waited for a copy.
 	sifted, withdrawn, forfeited bool
+	// everywhere says that a healed swarm must have it on every disk.
+	everywhere bool
 	// discardedBy is the last change of a discard that was acknowledged. mayBeDiscarded is set by any attempt.
 	discardedBy    clock.Dot
 	mayBeDiscarded bool
@@ -81,7 +85,7 @@ func (d *depot) noteListed(values []store.Superseded) error {
 			}
 		}
 		isShared := slices.ContainsFunc(s.others(d), func(o *depot) bool { return o.Name != d.Name && o.disk.durable.Covers(v.Change) })
-		s.aside.values = append(s.aside.values, &keptValue{Value: valueOf(v), list: aside.List{Reason: api.ReasonSuperseded, Owner: d.Name}, disk: d.disk, sifted: !v.Waits && !isShared})
+		s.aside.values = append(s.aside.values, &keptValue{Value: valueOf(v), list: aside.List{Reason: api.ReasonSuperseded, Owner: d.Name}, disk: d.disk, sifted: !v.Waits && !isShared, everywhere: v.Everywhere})
 	}
 	s.after(s.between(0, 3*time.Second), func() { s.meddle(aside.List{Reason: api.ReasonSuperseded, Owner: d.Name}) })
 	return nil
@@ -118,9 +122,9 @@ func (s *swarm) meddle(list aside.List) {
 // holds reports whether a disk has a sound file with a value, or with its tombstone.
 func (s *swarm) holds(k *disk, v *keptValue) bool {
 	serial := v.Serial()
-	return k.hasSpoolOf(v) || slices.ContainsFunc(k.filesIn(segment.Dir), func(name string) bool {
-		id, named := segment.ParseID(name[len(segment.Dir)+1:][:min(32, len(name)-len(segment.Dir)-1)])
-		if known := s.aside.contents[id]; !named || known != nil && !known[serial] || len(name) > len(segment.Dir)+33 && name[len(segment.Dir)+33:] != ".mirror" {
+	return k.hasSpoolOf(v) || slices.ContainsFunc(slices.Concat(k.filesIn(segment.Dir), k.filesIn(segment.ShelfDir)), func(name string) bool {
+		id, named := segment.ParseID(strings.TrimSuffix(path.Base(name), ".mirror"))
+		if known := s.aside.contents[id]; !named || known != nil && !known[serial] {
 			return false
 		}
 		blob, err := vfs.ReadAll(k.FS, name)
@@ -211,7 +215,14 @@ func (s *swarm) putAside() {
 		kept = append(kept, &keptValue{Value: values[len(values)-1], list: list, disk: d.disk})
 	}
 	run, lists := d.run, d.replica.Aside()
-	err := lists.Add(list, values)
+	add := lists.Add
+	if s.oneIn(2) {
+		add = lists.AddEverywhere
+		for _, v := range kept {
+			v.everywhere = true
+		}
+	}
+	err := add(list, values)
 	s.tracef("%s adds %s and %d more to %v: %v", d.Name, kept[0].Key, len(kept)-1, list, err)
 	s.aside.values = append(s.aside.values, kept...)
 	d.observe()
@@ -300,7 +311,11 @@ func (s *swarm) checkSupersededAreKept() supersededList {
 	}
 	for began := s.now(); ; s.world.Run(time.Second) {
 		i := slices.IndexFunc(s.aside.values, func(v *keptValue) bool {
-			return serials[v.list][v.Serial()] && s.liveCopies(v) < min(4, len(upgraded))
+			wanted := min(4, len(upgraded))
+			if v.everywhere && v.withdrawn && !v.forfeited && len(upgraded) == len(s.depots) {
+				wanted = len(s.depots)
+			}
+			return serials[v.list][v.Serial()] && s.liveCopies(v) < wanted
 		})
 		if i < 0 {
 			break

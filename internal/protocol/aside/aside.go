@@ -14,6 +14,8 @@
 // A segment is first named as a draft. Once enough holders have answered that they have it, it becomes part of what the list
 // must have (tend.go). Only then may its values leave their documents, or the segments that it replaces go.
 //
+// Values that every depot has had stay on every disk, as spare copies that no list is read from (spares.go).
+//
 // Every decision is safe if two nodes make it at once, since a list is only a union: at worst a value is in two segments.
 //
 // Methods belong to the loop of package host, unless they say otherwise.
@@ -34,6 +36,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/protocol/spare"
 	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -66,8 +69,8 @@ type Member struct {
 	InTouch, Removed bool
 	// Old says that its release knows nothing of segments.
 	Old bool
-	// Near makes it a better keeper than others, since no depot need pass its copy on.
-	Near bool
+	// Neighbour says that the node has a link to it. Near makes it a better keeper than others, since no depot need pass its copy on.
+	Neighbour, Near bool
 }
 
 // Node is the rest of the node.
@@ -125,6 +128,11 @@ type Aside struct {
 	// wasCurrent says that the node has been current since it started, and fetched that it has then had all that was to be had.
 	wasCurrent, fetched bool
 	upkeep
+
+	spares *spare.Spares
+	// anySpares says that the catalog names some. orphanedSince has the lists of those that have no holder.
+	anySpares     bool
+	orphanedSince map[List]time.Time
 }
 
 // Open reads the disk's segments, and changes nothing. [Aside.Attach] must follow.
@@ -138,6 +146,7 @@ func Open(h host.Host, name string, disk vfs.FS, log *slog.Logger, o Options) (*
 	if a.folder, err = segment.Open(disk, name); err != nil {
 		return nil, err
 	}
+	a.openSpares()
 	a.agedAt = h.Now()
 	a.formerName.Store(&a.folder.Last)
 	return a, nil
@@ -158,18 +167,26 @@ func (a *Aside) Superseded() List { return List{api.ReasonSuperseded, a.name} }
 // Add puts values in a list, which may be any depot's, and returns once they are in two files. It may reorder them.
 // A value that is given twice is listed once. The caller must keep them elsewhere too, until [Aside.Kept].
 // It is called off the loop.
-func (a *Aside) Add(l List, values []segment.Value) error { return a.add(l, values, waiting) }
+func (a *Aside) Add(l List, values []segment.Value) error { return a.add(l, values, waiting, false) }
+
+// AddEverywhere is [Aside.Add] for values that every depot has. They are not kept until every depot in touch has a copy.
+func (a *Aside) AddEverywhere(l List, values []segment.Value) error {
+	return a.add(l, values, waiting, true)
+}
 
 // AddUnshared is [Aside.Add] for superseded values that have never left this disk, and that the caller lets go at once.
 // They count as unshared until another depot has them.
-func (a *Aside) AddUnshared(l List, values []segment.Value) error { return a.add(l, values, unshared) }
+func (a *Aside) AddUnshared(l List, values []segment.Value) error {
+	return a.add(l, values, unshared, false)
+}
 
-func (a *Aside) add(l List, values []segment.Value, st stage) error {
+func (a *Aside) add(l List, values []segment.Value, st stage, everywhere bool) error {
 	for some := range segment.Split(values, segment.FullBytes) {
 		e, err := a.write(l, segment.Content{Values: some}, st)
 		if err != nil {
 			return err
 		}
+		e.everywhere = everywhere
 		a.made.Store(e.id, true)
 		if err := a.catalog.change(l, a.holding(l).name(e)); err != nil {
 			return errors.Join(err, a.folder.Remove(e.id)) // if the change takes effect after all, it names a draft that nobody has
@@ -237,7 +254,7 @@ func (a *Aside) Tick() {
 
 func (a *Aside) review(state string) {
 	current := state == api.StateCurrent
-	if a.noteDuties(); len(a.duties) > 0 {
+	if a.noteDuties(); len(a.duties) > 0 || a.anySpares {
 		a.noteMembers()
 	}
 	a.wasCurrent = a.wasCurrent || current
@@ -250,6 +267,7 @@ func (a *Aside) review(state string) {
 		}
 	}
 	a.tendFolder(current)
+	a.tendSpares(current)
 }
 
 // version changes whenever the catalog or the folder does. It may be called on any goroutine.

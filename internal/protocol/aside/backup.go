@@ -58,8 +58,8 @@ func (a *Aside) Fetch(n Named, done func([]byte, error)) {
 		a.pull(depots[0], d, func(err error) { try(depots[1:], err) })
 	}
 	a.promptly(func(ctx context.Context) (err error) {
-		if s := a.folder.Get(n.ID); s != nil {
-			d.blob, err = a.folder.Read(s)
+		if a.sizeOf(n.ID) > 0 {
+			d.blob, err = a.readSegment(n.ID)
 			return err
 		}
 		return errors.Join(errShort, a.catalog.refreshAll(ctx))

@@ -58,7 +58,11 @@ type entry struct {
 	values int
 	// hours is how long the last of its contents stays, from when the list's age was born.
 	hours, born int64
+	// everywhere has every depot keep a spare copy.
+	everywhere bool
 }
+
+const everywhereSuffix = " e"
 
 // unborn is for a segment whose time has yet to start. A node that adds one may not know the list's true age.
 const unborn = -1
@@ -86,7 +90,7 @@ func parseRecord(l List, doc []byte, readAt uint64) (*record, error) {
 		kind, rest := name[:min(2, len(name))], name[min(2, len(name)):]
 		switch id, isID := segment.ParseID(rest); {
 		case kind == segmentField && isID:
-			e := entry{id: id, stage: owed, born: unborn} // whatever else it says, the list needs it
+			e := entry{id: id, stage: owed, born: unborn, everywhere: strings.HasSuffix(fields[name], everywhereSuffix)} // whatever else it says, the list needs it
 			_, _ = fmt.Sscanf(fields[name], "%c %d %d %d", &e.stage, &e.values, &e.hours, &e.born)
 			r.segments = append(r.segments, e)
 		case kind == keeperField:
@@ -128,7 +132,11 @@ func (c change) set(field, text string) change {
 }
 
 func (c change) name(e entry) change {
-	return c.set(segmentField+e.id.String(), fmt.Sprintf("%c %d %d %d", e.stage, e.values, e.hours, e.born))
+	text := fmt.Sprintf("%c %d %d %d", e.stage, e.values, e.hours, e.born)
+	if e.everywhere {
+		text += everywhereSuffix
+	}
+	return c.set(segmentField+e.id.String(), text)
 }
 
 func (c change) drop(id segment.ID) { c[segmentField+id.String()] = nil }

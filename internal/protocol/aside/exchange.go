@@ -18,9 +18,10 @@ import (
 
 // A request's first byte.
 const (
-	askProbe = iota + 1 // which of these segments have you?
-	askPart             // some bytes of one
-	askPage             // see remote.go
+	askProbe  = iota + 1 // which of these segments have you?
+	askPart              // some bytes of one
+	askPage              // see remote.go
+	askSpares            // see package spare
 )
 
 // An answer's first byte.
@@ -42,6 +43,21 @@ func readList(r *wire.Reader) List { return List{r.Text(), r.Text()} }
 func readID(r *wire.Reader) (id segment.ID) {
 	copy(id[:], r.Fixed(len(id)))
 	return id
+}
+
+func appendIDs(b []byte, ids []segment.ID) []byte {
+	for _, id := range ids {
+		b = append(b, id[:]...)
+	}
+	return b
+}
+
+// readIDs reads to the end.
+func readIDs(r *wire.Reader) (ids []segment.ID) {
+	for r.Len() > 0 && r.Err() == nil {
+		ids = append(ids, readID(r))
+	}
+	return ids
 }
 
 // call is a request that has yet to be answered.
@@ -108,15 +124,33 @@ func (a *Aside) AnswerAtOnce(request []byte) (answer []byte, taken bool) {
 	switch r.Byte() {
 	case askProbe:
 		return a.answerProbe(r), true
+	case askSpares:
+		return a.answerSpares(r), true
 	case askPart: // segments get what live changes, runs and snapshots leave of the uplink
-		if s, offset, most := a.folder.Get(readID(r)), r.Uvarint(), r.Uvarint(); s != nil && offset < uint64(s.Bytes) {
+		if size, offset, most := uint64(a.sizeOf(readID(r))), r.Uvarint(), r.Uvarint(); offset < size {
 			if !a.node.Uplink.HasSpare() {
 				return []byte{answerBusy}, true
 			}
-			a.node.Uplink.Spend(int(min(most, maxPartBytes, uint64(s.Bytes)-offset)))
+			a.node.Uplink.Spend(int(min(most, maxPartBytes, size-offset)))
 		}
 	}
 	return nil, false
+}
+
+// sizeOf is zero for a segment that this disk lacks.
+func (a *Aside) sizeOf(id segment.ID) int {
+	if s := a.folder.Get(id); s != nil {
+		return s.Bytes
+	}
+	return a.spares.Shelf.Size(id)
+}
+
+// readSegment returns a segment from this disk, checked.
+func (a *Aside) readSegment(id segment.ID) ([]byte, error) {
+	if s := a.folder.Get(id); s != nil {
+		return a.folder.Read(s)
+	}
+	return a.spares.Shelf.Read(id)
 }
 
 // Answer serves the other requests, off the loop.
@@ -277,28 +311,36 @@ func (a *Aside) answerPart(r *wire.Reader) ([]byte, error) {
 	if r.Done() != nil {
 		return nil, errMalformed
 	}
-	s, blob := a.folder.Get(id), a.pages.get(id)
+	s, size, blob := a.folder.Get(id), a.sizeOf(id), a.pages.get(id)
 	var err error
 	switch {
 	case blob != nil:
-	case s == nil:
+		return appendPart([]byte{answerOK}, blob, offset, most), nil
+	case size == 0:
 		return nil, fmt.Errorf("it lacks segment %s", id)
 	case offset == 0: // so that damage is found here, where it can be mended
-		blob, err = a.folder.Read(s)
-	default:
+		blob, err = a.readSegment(id)
+		return appendPart([]byte{answerOK}, blob, offset, most), err
+	case s != nil:
 		blob, err = a.folder.ReadPart(s, offset, most)
-		return append(wire.AppendUvarint([]byte{answerOK}, uint64(s.Bytes)), blob...), err
+	default:
+		blob, err = a.spares.Shelf.ReadPart(id, offset, most)
 	}
-	return appendPart([]byte{answerOK}, blob, offset, most), err
+	return append(wire.AppendUvarint([]byte{answerOK}, uint64(size)), blob...), err
 }
 
 func appendPart(b, blob []byte, offset, most int) []byte {
 	return append(wire.AppendUvarint(b, uint64(len(blob))), blob[min(offset, len(blob)):min(offset+most, len(blob))]...)
 }
 
-// fetchNext starts on one of the list's segments that this disk lacks and another holder has.
+// fetchNext starts on one of the list's segments that this disk lacks, and that it has a spare of or another holder has.
 func (a *Aside) fetchNext(d *duty, present []string) {
 	if d.fetching || a.host.Now().Before(d.fetchAt) {
+		return
+	}
+	if i := slices.IndexFunc(d.segments, func(e entry) bool { return a.hasSpare(e) && !a.has(e.id) }); i >= 0 {
+		id := d.segments[i].id
+		a.store(d, func() ([]byte, error) { return a.spares.Shelf.Read(id) })
 		return
 	}
 	type offer struct {
@@ -320,34 +362,36 @@ func (a *Aside) fetchNext(d *duty, present []string) {
 	}
 	o := offers[a.host.Rand().IntN(len(offers))]
 	d.download, d.fetching = cmp.Or(d.download, &download{id: o.id}), true
-	ended := func(err error) {
-		if d.fetching = false; err != nil {
-			d.fetchAt = a.host.Now().Add(retryAfter)
-		} else {
-			a.reviewAt = time.Time{}
-		}
-	}
 	a.pull(o.depot, d.download, func(err error) {
-		if r := d.reports[o.depot]; err != nil {
-			if ended(err); r != nil {
+		if err != nil {
+			d.fetching, d.fetchAt = false, a.host.Now().Add(retryAfter)
+			if r := d.reports[o.depot]; r != nil {
 				r.next = time.Time{}
 			}
 			return
 		}
 		blob := d.download.blob
 		d.download = nil
-		a.run("store a copy of values kept aside", func(context.Context) error {
-			// The catalog's word of it must outlast a power cut too, or the file would be taken for litter.
-			err := a.node.Store.Sync()
-			if err == nil {
-				_, err = a.folder.Put(blob, false)
-			}
-			return err
-		}, func(err error) {
-			if ended(err); err != nil {
-				d.fetchAt = a.host.Now().Add(min(a.Patience, lackingProbeEvery))
-			}
-			a.trouble = err
-		})
+		a.store(d, func() ([]byte, error) { return blob, nil })
+	})
+}
+
+// store ends a fetch.
+func (a *Aside) store(d *duty, read func() ([]byte, error)) {
+	a.run("store a copy of values kept aside", func(context.Context) error {
+		blob, err := read()
+		if err == nil { // the catalog's word of it must outlast a power cut too, or the file would be taken for litter
+			err = a.node.Store.Sync()
+		}
+		if err == nil {
+			_, err = a.folder.Put(blob, false)
+		}
+		return err
+	}, func(err error) {
+		if d.fetching, a.trouble = false, err; err != nil {
+			d.fetchAt = a.host.Now().Add(min(a.Patience, lackingProbeEvery))
+		} else {
+			a.reviewAt = time.Time{}
+		}
 	})
 }

@@ -121,10 +121,7 @@ func (a *Aside) pageFrom(depot string, l List, needed []segment.ID, q Query, don
 		request = wire.AppendString(request, text)
 	}
 	request = wire.AppendVarint(wire.AppendUvarint(request, uint64(q.Limit)), q.Since)
-	for _, id := range needed {
-		request = append(request, id[:]...)
-	}
-	a.call(depot, request, func(answer *wire.Reader, _ time.Duration, err error) {
+	a.call(depot, appendIDs(request, needed), func(answer *wire.Reader, _ time.Duration, err error) {
 		if err != nil {
 			done(page, err)
 			return
@@ -157,10 +154,7 @@ func (a *Aside) answerPage(r *wire.Reader) ([]byte, error) {
 	l := readList(r)
 	q := Query{Prefix: r.Text(), After: segment.Place(r.Text()), By: r.Text(), Only: segment.Place(r.Text())}
 	q.Limit, q.Since = int(min(r.Uvarint(), maxExamined)), r.Varint()
-	var needed []segment.ID
-	for r.Len() > 0 && r.Err() == nil {
-		needed = append(needed, readID(r))
-	}
+	needed := readIDs(r)
 	if r.Done() != nil {
 		return nil, errMalformed
 	}

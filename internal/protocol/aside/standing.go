@@ -38,8 +38,9 @@ func (a *Aside) Standing(since time.Time) (st Standing) {
 	for _, d := range a.duties {
 		a.assess(d, since, current, &st)
 	}
+	isLost := func(e entry) bool { return e.isOwed() && !a.spares.MayCome(e.id) }
 	for _, r := range a.catalog.all() {
-		if current && len(a.members) > 0 && a.dutyFor(r.List) == nil && slices.ContainsFunc(r.segments, entry.isOwed) && len(a.holders(r)) == 0 {
+		if current && len(a.members) > 0 && a.dutyFor(r.List) == nil && len(a.holders(r)) == 0 && slices.ContainsFunc(r.segments, isLost) {
 			st.Alarms = append(st.Alarms, r.lostAlarm())
 		}
 	}
@@ -95,7 +96,9 @@ func (a *Aside) assess(d *duty, since time.Time, current bool, st *Standing) {
 			if fetchable && (own || !a.fetched) {
 				st.Unsafe = append(st.Unsafe, d.Owner)
 			}
-			if len(others) == 0 && current {
+			if len(others) == 0 && a.spares.MayCome(e.id) {
+				alarm = api.Alarmf(api.AlarmListIncomplete, "no holder has some of %s's %s values, so this depot is looking for a spare copy", d.Owner, d.Reason)
+			} else if len(others) == 0 && current {
 				st.Alarms = append(st.Alarms, d.lostAlarm())
 			} else if len(others) > 0 && (own || !a.fetched || !fetchable) {
 				alarm = api.Alarmf(api.AlarmListIncomplete, "this disk lacks some of %s's %s values, and has yet to get them from %s, which may have the only copy",

@@ -65,11 +65,12 @@ func (a *Aside) noteDuties() {
 	}
 	old := a.duties
 	a.duties, a.dutiesAsOf = nil, version
+	a.nameSpares()
 	for _, r := range a.catalog.all() {
 		if len(r.segments) == 0 || !r.names(a.name) && !a.hasAny(r) {
 			continue
 		}
-		d := &duty{reports: map[string]*report{}}
+		d := &duty{reports: map[string]*report{}, tidying: tidying{purgeDue: map[bool]bool{}}}
 		if i, found := slices.BinarySearchFunc(old, r, func(d *duty, r *record) int { return d.compare(r.List) }); found {
 			d = old[i]
 		}
@@ -293,7 +294,7 @@ func (a *Aside) promote(d *duty, ch change) {
 		if e.stage == merged || !a.has(e.id) {
 			continue
 		}
-		kept := a.isKept(d, e.id)
+		kept := a.isKept(d, e.id) && (e.isOwed() || a.hasSpread(e))
 		if e.stage != owed && (kept || e.stage == unshared && a.copies(d, e.id, a.inTouch(d.record), time.Time{}) > 0) {
 			e.stage = owed
 			ch.name(e)

@@ -16,7 +16,8 @@ import (
 
 type tidying struct {
 	hoursDue int64
-	purgeDue bool
+	// purgeDue is by [entry.everywhere]. The two sorts are never merged, or a whole backlog would go to every depot.
+	purgeDue map[bool]bool
 	foldedAt time.Time
 	// rewrite is the one whose draft is being copied. A restart forgets it, and the draft is then dropped.
 	rewrite *rewrite
@@ -26,6 +27,8 @@ type rewrite struct {
 	inputs []entry
 	marks  []string
 	output entry // it has no id if nothing was left
+	// everywhere is that of the inputs and the output.
+	everywhere bool
 }
 
 func (a *Aside) tidy(d *duty, current bool) {
@@ -45,13 +48,20 @@ func (a *Aside) tidy(d *duty, current bool) {
 		purge := d.age/purgeHours != (d.age+hours)/purgeHours || src.isSmall()
 		done = func(err error) {
 			if err == nil {
-				d.hoursDue, d.purgeDue = d.hoursDue-hours, d.purgeDue || purge
+				d.hoursDue -= hours
+			}
+			if err == nil && purge {
+				d.purgeDue[false], d.purgeDue[true] = true, true
 			}
 		}
 	case d.rewrite != nil:
 		marks = a.endRewrite(d, ch)
 	case current && !src.short:
-		a.beginRewrite(d, src)
+		// A tombstone must be wherever its value is.
+		spread := slices.ContainsFunc(d.segments, func(e entry) bool { return e.everywhere && e.values > 0 })
+		if !a.beginRewrite(d, src, spread, true) && spread {
+			a.beginRewrite(d, src, false, false)
+		}
 	}
 	if len(ch)+len(marks) == 0 {
 		return
@@ -87,7 +97,7 @@ func (a *Aside) endRewrite(d *duty, ch change) (marks []string) {
 	case !named || !a.has(e.id):
 		d.rewrite = nil
 		return nil
-	case !a.isKept(d, e.id):
+	case !a.isKept(d, e.id) || !a.hasSpread(e):
 		return nil
 	default:
 		e.stage = owed
@@ -108,19 +118,20 @@ func (src *source) isSmall() bool {
 	return bytes < smallListBytes
 }
 
-func (a *Aside) beginRewrite(d *duty, src source) {
+// beginRewrite starts on the segments of one sort, and with mayFold on the marks, if anything is due.
+func (a *Aside) beginRewrite(d *duty, src source, everywhere, mayFold bool) (begun bool) {
 	now, r := a.host.Now(), d.record
 	// Marks that came with an epoch, or before a restart, have not been counted.
-	fold := d.purgeDue || a.catalog.countMarks(d.List, false) >= manyMarks || now.Sub(d.foldedAt) >= markPatiences*a.Patience
-	purge, inputs := d.purgeDue, a.mergeable(r)
+	fold := mayFold && (d.purgeDue[everywhere] || a.catalog.countMarks(d.List, false) >= manyMarks || now.Sub(d.foldedAt) >= markPatiences*a.Patience)
+	purge, inputs := d.purgeDue[everywhere], a.mergeable(r, everywhere)
 	if !fold && !purge && len(inputs) == 0 {
-		return
+		return false
 	}
 	if fold {
 		a.catalog.countMarks(d.List, true)
 		d.foldedAt = now
 	}
-	w := &rewrite{inputs: inputs}
+	w := &rewrite{inputs: inputs, everywhere: everywhere}
 	a.run("rewrite a list of values kept aside", func(ctx context.Context) (err error) {
 		if fold {
 			w.marks, err = a.marksOf(ctx, r.List)
@@ -130,17 +141,21 @@ func (a *Aside) beginRewrite(d *duty, src source) {
 		}
 		return err
 	}, func(err error) {
-		if d.purgeDue = purge && err == nil; err == nil && len(w.inputs)+len(w.marks) > 0 {
+		if d.purgeDue[everywhere] = purge && err == nil; err == nil && len(w.inputs)+len(w.marks) > 0 {
 			d.rewrite = w
 		}
+		if everywhere && len(w.marks) > 0 && src.isSmall() {
+			d.purgeDue[false] = true
+		}
 	})
+	return true
 }
 
 // mergeable returns the smallest segments, if there are enough of about one size. So a value is sent again only a few times.
-func (a *Aside) mergeable(r *record) (inputs []entry) {
+func (a *Aside) mergeable(r *record, everywhere bool) (inputs []entry) {
 	bytes := map[segment.ID]int{}
 	for _, e := range r.segments {
-		if s := a.folder.Get(e.id); s != nil && e.stage == owed && s.Bytes < largeBytes && s.Size < segment.FullBytes/mergeAtOnce {
+		if s := a.folder.Get(e.id); s != nil && e.stage == owed && e.everywhere == everywhere && s.Bytes < largeBytes && s.Size < segment.FullBytes/mergeAtOnce {
 			inputs, bytes[e.id] = append(inputs, e), s.Bytes
 		}
 	}
@@ -182,7 +197,7 @@ func (a *Aside) rewrite(ctx context.Context, r *record, src source, w *rewrite, 
 		s, chosen := a.folder.Get(e.id), slices.Contains(w.inputs, e)
 		if s == nil && chosen || ctx.Err() != nil {
 			return false, cmp.Or(ctx.Err(), errShort)
-		} else if !chosen && (!purge || e.stage != owed || s == nil) {
+		} else if !chosen && (!purge || e.stage != owed || e.everywhere != w.everywhere || s == nil) {
 			continue
 		}
 		values, err := s.All()
@@ -217,7 +232,7 @@ func (a *Aside) rewrite(ctx context.Context, r *record, src source, w *rewrite, 
 	if w.output, err = a.write(r.List, out, merged); err != nil {
 		return false, err
 	}
-	w.output.born = r.age
+	w.output.born, w.output.everywhere = r.age, w.everywhere
 	return more, a.catalog.change(r.List, change{}.name(w.output))
 }
 

@@ -201,16 +201,21 @@ func (f *Folder) parse(blob []byte) (*Segment, error) {
 	return s, nil
 }
 
+func readAt(disk vfs.FS, name string, part []byte, offset int) error {
+	file, err := vfs.Open(disk, name)
+	if err == nil {
+		_, err = file.ReadAt(part, int64(offset))
+		_ = file.Close() // it was only read
+	}
+	return err
+}
+
 // readPart takes the first file whose bytes are right.
 func (f *Folder) readPart(id ID, offset, size int, right func([]byte) bool) ([]byte, error) {
 	part := make([]byte, size)
 	var first error
 	for _, name := range []string{fileOf(id), fileOf(id) + mirrorSuffix} {
-		file, err := vfs.Open(f.fs, name)
-		if err == nil {
-			_, err = file.ReadAt(part, int64(offset))
-			_ = file.Close() // it was only read
-		}
+		err := readAt(f.fs, name, part, offset)
 		if err == nil && right(part) {
 			return part, nil
 		}
