@@ -1,6 +1,6 @@
 # The simulator's model misses a superseded value that its own depot has written over, if that depot's disk was restored
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -12,12 +12,12 @@ In history 8534 a depot's set was beaten. The depot was restored from an old cop
 
 ## The cause
 
-A depot's write takes its own superseded values of that field off its list, and `needsNoListing` in `lab/model` allows for that. But it tells depots by name and disk, and the list goes by name alone. With names compared, the history passes.
+A depot's write takes its own superseded values of that field off its list, and `needsNoListing` in `lab/model` allows for that. But it told depots by name and disk, and the list goes by name alone.
 
-## What is left to try
+## The fix
 
-Give the model the name and the disk apart, and have the change to the check reviewed.
+That one rule compares names. The write must still hold the value's change, and all other rules still tell disks apart.
 
 ## The test
 
-History 8534 is expected to fail, and `lab/sim/testdata/open.txt` names it.
+The story "only its own depot writes a value off a list, on any disk" of `TestStories` in `lab/model`. It also requires that another depot's write excuses nothing.

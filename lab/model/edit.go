@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
@@ -139,6 +140,13 @@ func (e *edit) settles() bool { return e.Op == Retry || e.Op == Discard }
 func (e *edit) deletes() bool { return e.Op == Delete || e.Op == Retry && e.Entry.Op == Delete }
 
 func (e *edit) sameDepot(other *edit) bool { return e.write.Before.Depot == other.write.Before.Depot }
+
+// sameList reports whether two edits were made under one name, on whichever disks. A list of superseded values goes by that alone.
+func (e *edit) sameList(other *edit) bool {
+	name, _, _ := strings.Cut(e.write.Before.Depot, " ")
+	others, _, _ := strings.Cut(other.write.Before.Depot, " ")
+	return name == others
+}
 
 // ends reports whether the edit does away with the document that it found.
 func (e *edit) ends() bool { return e.existed && e.deletes() }

@@ -78,7 +78,7 @@ type Write struct {
 
 // View is what one depot answers about some keys at one moment.
 type View struct {
-	Depot string
+	Depot string // its name. After a space may follow what tells this disk from its others
 	Epoch uint64
 	Now   int64        // the depot's wall clock, in Unix milliseconds
 	Clock clock.Vector // the changes that the depot holds

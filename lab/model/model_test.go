@@ -19,6 +19,7 @@ import (
 //	                        "put+5" expires in 5 s, and " & " joins the edits of a batch
 //	a retry ID              likewise, of an entry that a was last said to show
 //	a tidies                a makes a change that no client asked for, such as a withdrawal
+//	a restores              a goes on with another disk, which has all that it held
 //	a > b                   b receives all that a holds; "a >> b" only a's own writes
 //	epoch a b               an epoch holds all that a does, and a and b are on it
 //	a shows ANSWER          the model must allow this answer, and a's next write finds it
@@ -35,6 +36,12 @@ var stories = map[string]string{
 		a shows {} deleted:{"x":"b"}; b shows {} deleted:{"x":"b"}; a retry deleted; b retry deleted; a shows {"x":"b"}; a delete; a > b
 		b shows -
 		b not ListedForACause: - deleted@b:{}`,
+	"only its own depot writes a value off a list, on any disk": `
+		a put {}; a > b; b shows {}; a patch {"v":"first"}; b patch {"v":"second"}; a > b; b > a; b > c; epoch a b c; a tidies; a > b; a > c
+		c shows {"v":"second"}; c patch {"v":"third"}
+		c unkept {"v":"third"}
+		a restores; c > a; a shows {"v":"third"}; a patch {"v":"fourth"}
+		a kept {"v":"fourth"}`,
 	"a ring of any length keeps a value": `
 		a put {}; a > b; b shows {}; a delete; a shows -; a put {}; b patch {"x":"b"}; a > b; b > a; b > c
 		a shows {} deleted:{"x":"b"}; a retry deleted; a shows {"x":"b"}; a patch {"x":"second"}; a > c; c shows {"x":"second"}
@@ -345,6 +352,8 @@ func (s *story) play(line string) {
 	case d == nil:
 	case verb == "tidies":
 		d.clock[d.writer]++
+	case verb == "restores":
+		d.name += " anew"
 	case verb == ">":
 		s.depots[rest].clock.Merge(d.clock)
 	case verb == ">>":

@@ -420,7 +420,7 @@ func (k *key) mayBeGoneOtherwiseThanBeaten(v *value) bool {
 // needsNoListing reports whether a beaten value may be dropped: because its own depot has
 // written over it, or because a concurrent write of the very same value stood in for it.
 func (k *key) needsNoListing(v *value) bool {
-	if slices.ContainsFunc(k.beaters(v), func(b *edit) bool { return b.sameDepot(v.edit) && b.holds(v.edit) }) {
+	if slices.ContainsFunc(k.beaters(v), func(b *edit) bool { return b.sameList(v.edit) && b.holds(v.edit) }) {
 		return true
 	}
 	return slices.ContainsFunc(k.sources[v.atom], func(twin *value) bool {
