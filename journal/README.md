@@ -493,6 +493,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [A slow clock that is mended between two starts can still shorten a `ttl`](bug-slow-clock-mended-between-starts-shortens-a-ttl.md) |
 | 3 | lost data | [Three depots with slow clocks, and no neighbour ahead of them, are sure of their time](bug-slow-depots-that-meet-no-right-clock-believe-each-other.md) |
 | 3 | lost data | [A write with a `ttl` at a depot with a right clock is lost, if most voters' clocks are slow and are then mended](bug-slow-majority-loses-a-right-depots-ttl-write.md) |
+| 3 | lost data | [A superseded value that every depot once had is lost if four particular disks go at once](bug-superseded-value-goes-with-two-disks.md) |
 | 3 | lost data | [A write that reads the time just as slow neighbours put it back gets a deadline that is never postponed](bug-time-put-back-during-a-write-leaves-its-deadline-unmarked.md) |
 | 3 | lost data | [One unreadable sector kept a whole file of recovered writes from being listed, with no alarm](bug-unreadable-sector-hides-all-recovered-writes.md) |
 | 3 | lost data | [The upgrade by export drops superseded values, swarm-wide tokens and indexes, and the runbook names none of them](bug-upgrade-runbook-drops-what-it-does-not-name.md) |
@@ -532,6 +533,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A compaction adds the values of an expired creation to a document that several depots had created](bug-fold-revives-one-more-cleared-creation.md) |
 | 3 | wrong answer | [After a lost answer, the Go client reported a revocation that took effect as refused](bug-go-client-calls-its-own-removal-refused.md) |
 | 3 | wrong answer | [A lone depot whose clock goes slow and is mended brings back holds that had expired before](bug-lone-depots-mended-clock-revives-expired-holds.md) |
+| 3 | wrong answer | [The simulator's model misses a superseded value that its own depot has written over, if that depot's disk was restored](bug-model-takes-a-restored-disk-for-another-depot.md) |
 | 3 | wrong answer | [A depot's claim felled a batch that the depot had seen standing](bug-own-claim-fells-a-batch-that-it-saw.md) |
 | 3 | wrong answer | [A field that only one depot has written can show that depot's earlier value as a conflict](bug-own-earlier-value-shows-as-a-conflict.md) |
 | 3 | wrong answer | [A postponed deadline can overrule another depot's renewal](bug-postponement-overrules-a-renewal.md) |
