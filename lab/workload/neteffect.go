@@ -9,8 +9,7 @@ import "slices"
 // writes in [from, to): the last value of each field, the sum of each counter,
 // and no document that was both created and deleted.
 func (w *Workload) NetEffect(depot int, from, to int64) []Write {
-	s := w.summarize(depot, from, to)
-	return slices.DeleteFunc(s.writes, func(write Write) bool { return s.shortLived[write.Doc] })
+	return w.summarize(depot, from, to).lasting()
 }
 
 // NetEffectWithDeletes is NetEffect, except that a document that was both
@@ -30,65 +29,56 @@ func (w *Workload) NetEffectWithDeletes(depot int, from, to int64) []Write {
 // earlier values, so the patches are only those of the first two minutes of each
 // hour, which reach most of that hour's busy documents.
 //
-// Where any depot writes any key, those patches would all race one another. So each
-// depot patches its own documents, as in freight, and the others' for four seconds.
+// Where any depot writes any key, each patches its own documents, as in freight, and the others' for four seconds.
+// As in [Workload.GroupEffect], values that are replaced are left out.
 func (w *Workload) History(depot, firstHour, hours int) []Write {
 	const longAgo = 1000 // these hours are numbered apart from any that a run reaches
-	s := newSummary()
-	take := func(from *Workload, op Op, seconds int) {
+	firstSeconds := func(of *Workload, seconds int) (all []stretch) {
 		for hour := range hours {
 			first := int64(longAgo+firstHour+hour) * w.WritesPerHour()
-			for i := range int64(seconds * w.Rate) {
-				if write := from.Write(depot, first+i); write.Op == op {
-					s.add(write)
-				}
-			}
+			all = append(all, stretch{of, first, first + int64(seconds*w.Rate)})
 		}
+		return all
 	}
-	take(w, Increment, 3600)
+	var patches []stretch
 	own := *w
 	if w.anywhere {
-		take(w, Patch, 4)
+		patches = firstSeconds(w, 4)
 		own.anywhere = false
 		own.weighRanks(w.Docs / busyEvery)
 	}
-	take(&own, Patch, 120)
+	patches = append(patches, firstSeconds(&own, 120)...)
+
+	s := newSummary()
+	for _, write := range writesIn(firstSeconds(w, 3600), depot) {
+		if write.Op == Increment {
+			s.add(write)
+		}
+	}
+	everyone := make([]int, w.Depots)
+	for i := range everyone {
+		everyone[i] = i
+	}
+	for write := range w.unreplaced(patches, depot, everyone) {
+		if write.Op == Patch {
+			s.add(write)
+		}
+	}
 	return s.writes
 }
 
-// GroupEffect returns a depot's share of what a group's writes in [from, to)
-// leave in the next epoch, if its depots are in touch. Each field is sent only
-// by the last of them to write it. Each sends its own increments.
+// GroupEffect returns a depot's share of what a group's writes in [from, to) leave in the next epoch,
+// if its depots are in touch. Each field is sent only by the last of them to write it, and by any that
+// raced that one: see [SpreadSeconds]. Each sends its own increments.
 func (w *Workload) GroupEffect(depot int, group []int, from, to int64) []Write {
-	net := w.NetEffect(depot, from, to)
-	if !w.anywhere || len(group) < 2 {
-		return net // there would be next to nothing to leave out
+	if len(group) < 2 {
+		return w.NetEffect(depot, from, to)
 	}
-	lastWriters := make([][Fields]uint16, w.Depots*w.Docs)
-	lastWriter := func(d Doc, field int) *uint16 { return &lastWriters[int(d.Depot)*w.Docs+int(d.Number)][field] }
-	for index := from; index < to; index++ {
-		for _, writer := range group {
-			write := w.Write(writer, index)
-			for f, v := range write.Set {
-				if v != 0 {
-					*lastWriter(write.Doc, f) = uint16(writer)
-				}
-			}
-		}
+	s := newSummary()
+	for write := range w.unreplaced([]stretch{{w, from, to}}, depot, group) {
+		s.add(write)
 	}
-
-	var share []Write
-	for _, write := range net {
-		for f, v := range write.Set {
-			if v != 0 && int(*lastWriter(write.Doc, f)) != depot {
-				write.Set[f] = 0
-			}
-		}
-		if replaced := (write.Op == Patch && write.Set == [Fields]Value{}); !replaced {
-			share = append(share, write)
-		}
-	}
-	return share
+	return s.lasting()
 }
 
 // A summary has one write of each kind for each document, in the order that they began.
@@ -131,4 +121,8 @@ func (s *summary) add(write Write) {
 			s.writes[at].Set[f] = v
 		}
 	}
+}
+
+func (s *summary) lasting() []Write {
+	return slices.DeleteFunc(s.writes, func(write Write) bool { return s.shortLived[write.Doc] })
 }

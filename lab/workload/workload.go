@@ -76,6 +76,8 @@ type Workload struct {
 	ranks    int       // how many documents the Zipf law ranges over
 	total    float64   // the weight of all ranks
 	prose    *prose
+
+	shared *sharedTurns
 }
 
 // New checks spec and prepares its workload.
@@ -90,7 +92,7 @@ func New(spec Spec) (*Workload, error) {
 	case spec.Rate < 1:
 		return nil, fmt.Errorf("a depot makes at least one write a second, not %d", spec.Rate)
 	}
-	w := &Workload{Spec: spec, turnover: 10_000, prose: newProse()}
+	w := &Workload{Spec: spec, turnover: 10_000, prose: newProse(), shared: new(sharedTurns)}
 
 	order := make([]int32, spec.Docs)
 	r := w.dice(forLayout, 0, 0)

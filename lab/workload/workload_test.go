@@ -255,47 +255,58 @@ func TestKeysOfEveryShapeParseAndKeepTheirOrder(t *testing.T) {
 	}
 }
 
-func TestGroupEffectKeepsEachFieldsLastValueAndEachCountersSum(t *testing.T) {
+func TestGroupEffectKeepsEachValueThatNobodyReplacedAndEachCountersSum(t *testing.T) {
 	const writes = 3000
-	w := mustNew(t, Spec{Name: "scatter", Seed: 8, Depots: 3, Docs: 200, Rate: 1})
 	type slot struct {
-		doc   Doc
-		field int
+		doc          Doc
+		field, depot int
 	}
-	each := func(write Write, f func(slot, Value)) {
+	each := func(write Write, depot int, f func(slot, Value)) {
 		for field, v := range write.Set {
 			if v != 0 {
-				f(slot{write.Doc, field}, v)
+				f(slot{write.Doc, field, depot}, v)
 			}
 		}
 	}
-	owed := map[Doc]int64{}
-	want, got := map[slot]Value{}, map[slot]Value{}
-	for index := range int64(writes) {
-		for depot := range 3 {
+	races := 0
+	for _, name := range []string{"freight", "scatter", "hotfield"} {
+		w := mustNew(t, Spec{Name: name, Seed: 8, Depots: 3, Docs: 200, Rate: 10})
+		owed, writtenAt := map[Doc]int64{}, map[slot]int64{}
+		want, got := map[slot]Value{}, map[slot]Value{}
+		for turn := range int64(3 * writes) {
+			depot, index := int(turn%3), turn/3
 			write := w.Write(depot, index)
 			owed[write.Doc] += write.By
-			each(write, func(s slot, v Value) { want[s] = v })
-		}
-	}
-	for depot := range 3 {
-		for _, write := range w.GroupEffect(depot, []int{0, 1, 2}, 0, writes) {
-			owed[write.Doc] -= write.By
-			each(write, func(s slot, v Value) {
-				if got[s] != 0 {
-					t.Fatalf("two depots write %v", s)
+			each(write, depot, func(s slot, v Value) {
+				for rival := (slot{s.doc, s.field, 0}); rival.depot < 3; rival.depot++ {
+					if writtenAt[rival] <= index-int64(SpreadSeconds*w.Rate) {
+						delete(want, rival)
+					}
 				}
-				got[s] = v
+				want[s], writtenAt[s] = v, index
 			})
 		}
-	}
-	for doc, amount := range owed {
-		if amount != 0 {
-			t.Fatalf("the counter of %v is short by %d", doc, amount)
+		for depot := range 3 {
+			for _, write := range w.GroupEffect(depot, []int{0, 1, 2}, 0, writes) {
+				owed[write.Doc] -= write.By
+				each(write, depot, func(s slot, v Value) {
+					if got[s] = v; depot > 0 && got[slot{s.doc, s.field, 0}] != 0 {
+						races++
+					}
+				})
+			}
+		}
+		for doc, amount := range owed {
+			if amount != 0 {
+				t.Fatalf("%s: the counter of %v is short by %d", name, doc, amount)
+			}
+		}
+		if !maps.Equal(got, want) {
+			t.Errorf("%s: the values differ from those that every write leaves", name)
 		}
 	}
-	if !maps.Equal(got, want) {
-		t.Error("the values differ from those that every write leaves")
+	if races == 0 {
+		t.Error("no two writes raced")
 	}
 }
 
