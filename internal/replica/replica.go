@@ -260,6 +260,7 @@ func (r *Replica) Close() error {
 	r.rejoin.Close()
 	r.homecoming.Close()
 	r.absence.keepParent(nil)
+	_ = r.store.CloseTotals() // the next start has a new writer, which cannot. Left open, they only take room
 	r.clock.Close()
 	return r.store.Close()
 }

@@ -193,7 +193,7 @@ func (c *Compact) leadBallot(now time.Time) {
 	}
 	if c.forSeat && len(c.requests) == 0 {
 		c.proposeTerm()
-	} else if !c.awaitsClocks(now) && !c.awaitsSpareVoter(now) {
+	} else if !c.awaitsClocks(now) && !c.awaitsSpareVoter(now) && !c.awaitsCloses(now) {
 		c.draft(now)
 	}
 	c.observe(now)
@@ -212,6 +212,12 @@ func (c *Compact) leadBallot(now time.Time) {
 		c.node.Name(cmp.Or(d.result, d.witnesses[0].hash))
 	}
 	c.observe(now)
+}
+
+// awaitsCloses holds back the cut. Each writer closes its running totals as it hears of a ballot, and those whose
+// change misses the cut stay in the snapshot, unsummed. In a large swarm most are on their way when the quorum is met.
+func (c *Compact) awaitsCloses(now time.Time) bool {
+	return c.rescues() == 0 && !c.alone() && now.Sub(c.openedAt) < c.closingTime()
 }
 
 // canReuseDraft reports whether this node can supply the value that the swarm is already folding.

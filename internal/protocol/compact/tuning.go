@@ -66,6 +66,10 @@ func (c *Compact) spreadTime() time.Duration {
 	return time.Duration(hops) * (c.roundTrip/2 + c.sendEvery() + host.TickEvery)
 }
 
+// closingTime is how long word of a ballot takes to reach nearly every writer, and its next change to come back.
+// Among up to 20 voters that change keeps pace with their promises, so there is nothing to wait for [240].
+func (c *Compact) closingTime() time.Duration { return 40 * (c.sendEvery() - 20*time.Millisecond) }
+
 // turnLength is how long one node has to propose, before the next in line does.
 func (c *Compact) turnLength() time.Duration {
 	return min(c.cfg.Every/4, 2*time.Second) + 2*c.spreadTime()
