@@ -17,8 +17,8 @@ import (
 
 // A fleet makes up the entries that 600 stores would make of the workload's writes.
 //
-// It departs from them in one way. A stretch has only each depot's last write of a field, and that
-// replaces the last one before it by any depot in touch. So such depots never race one another.
+// It departs from them in two ways. A stretch has only each depot's last write of a field, so causal
+// contexts are shorter than they would be. And a depot in touch never withdraws a value that lost a race.
 type fleet struct {
 	*Rig
 	owners []*owner
@@ -28,8 +28,9 @@ type fleet struct {
 
 // An owner is the history of one depot's documents. Owners share nothing, so they are played side by side.
 type owner struct {
-	newest       map[place]version // among the depots that stay
-	atLeaving    map[place]version // what the others last saw
+	standing     map[place][]version     // what no depot in touch has replaced, oldest first
+	atLeaving    map[place][]version     // what the others last saw
+	named        map[valueID][]clock.Dot // the causal contexts of the values that no epoch holds
 	incarnations map[int32]clock.Dot
 	totals       map[totalID]total // those that have not been closed
 	sums         map[int32]int64   // all that has been added to each counter
@@ -51,6 +52,13 @@ type version struct {
 	clock.Dot
 	time int64
 }
+
+type valueID struct {
+	place
+	depot int16
+}
+
+const spreadMs = 1000 * workload.SpreadSeconds
 
 type totalID struct{ number, depot int32 }
 
@@ -88,7 +96,8 @@ func newFleet(r *Rig) *fleet {
 	f := &fleet{Rig: r}
 	for range Depots {
 		f.owners = append(f.owners, &owner{
-			newest: map[place]version{}, incarnations: map[int32]clock.Dot{}, totals: map[totalID]total{}, sums: map[int32]int64{},
+			standing: map[place][]version{}, named: map[valueID][]clock.Dot{},
+			incarnations: map[int32]clock.Dot{}, totals: map[totalID]total{}, sums: map[int32]int64{},
 		})
 	}
 	return f
@@ -210,10 +219,13 @@ func (f *fleet) entries(depot int, writes []lastWrite, s stretch) (map[int]map[s
 	})
 	o := f.owners[depot]
 	made := map[int]map[string][]crdt.Entry{}
+	last := 0 // of the writes to one place
 	for i, w := range writes {
-		isValue := w.field < counterField
-		replaced := i+1 < len(writes) && writes[i+1].place == w.place
-		if isValue && (s.folded && replaced || s.alone && o.newest[w.place].time > w.time) {
+		for last = max(last, i); last+1 < len(writes) && writes[last+1].place == w.place; {
+			last++
+		}
+		isValue, replaced := w.field < counterField, writes[last].time >= w.time+spreadMs
+		if isValue && (s.folded && replaced || s.alone && newestTime(o.standing[w.place]) > w.time) {
 			continue
 		}
 		doc := workload.Doc{Depot: int32(depot), Number: w.number}
@@ -229,8 +241,52 @@ func (f *fleet) entries(depot int, writes []lastWrite, s stretch) (map[int]map[s
 	}
 	if s.folded {
 		maps.DeleteFunc(o.totals, func(id totalID, _ total) bool { return s.of(int(id.depot)) })
+		clear(o.named)
 	}
 	return made, nil
+}
+
+func newestTime(versions []version) int64 {
+	if len(versions) == 0 {
+		return 0
+	}
+	return versions[len(versions)-1].time
+}
+
+// replace notes a write, and returns the versions that it has seen.
+func (o *owner) replace(at place, by version, s stretch) (seen []version) {
+	if s.alone {
+		return o.atLeaving[at]
+	}
+	var raced []version
+	for _, v := range o.standing[at] {
+		if v.Writer == by.Writer || v.time+spreadMs <= by.time {
+			seen = append(seen, v)
+		} else {
+			raced = append(raced, v)
+		}
+	}
+	o.standing[at] = append(raced, by)
+	return seen
+}
+
+// contextOf names the others' values that a new one replaces. It takes the slot of its writer's last, so it names what that did too.
+func (o *owner) contextOf(id valueID, seen []version, s stretch) []clock.Dot {
+	named := clock.Vector{}
+	for _, dot := range o.named[id] {
+		named[dot.Writer] = dot.Seq
+	}
+	for _, v := range seen {
+		named[v.Writer] = v.Seq
+	}
+	if delete(named, writerOf(int(id.depot))); len(named) == 0 {
+		return nil
+	}
+	context := named.Dots()
+	if !s.folded {
+		o.named[id] = context
+	}
+	return context
 }
 
 var counterPath = crdt.Path("").Member(workload.Counter)
@@ -239,10 +295,7 @@ func (f *fleet) entriesOf(doc workload.Doc, w lastWrite, s stretch) ([]crdt.Entr
 	o := f.owners[doc.Depot]
 	dot := clock.Dot{Writer: writerOf(int(w.depot)), Seq: f.seqOf(w.index)}
 	incarnation := cmp.Or(o.incarnations[w.number], importer)
-	seen := o.atLeaving[w.place]
-	if !s.alone {
-		seen, o.newest[w.place] = o.newest[w.place], version{dot, w.time}
-	}
+	seen := o.replace(w.place, version{dot, w.time}, s)
 	e := crdt.Entry{Incarnation: incarnation, Writer: dot.Writer, Seq: dot.Seq, Time: w.time}
 	switch w.field {
 	case birthField:
@@ -260,9 +313,10 @@ func (f *fleet) entriesOf(doc workload.Doc, w lastWrite, s stretch) ([]crdt.Entr
 	default:
 		field := workload.Field(w.field)
 		e.Kind, e.Path, e.Value = crdt.Value, crdt.Path("").Member(field.String()), string(f.work.AppendValue(nil, field, w.value))
-		if replaces := cmp.Or(seen.Dot, incarnation); replaces.Writer != e.Writer {
-			e.CausalContext = []clock.Dot{replaces}
+		if len(seen) == 0 {
+			seen = []version{{Dot: incarnation}}
 		}
+		e.CausalContext = o.contextOf(valueID{w.place, w.depot}, seen, s)
 	}
 	return []crdt.Entry{e}, nil
 }
@@ -270,15 +324,15 @@ func (f *fleet) entriesOf(doc workload.Doc, w lastWrite, s stretch) ([]crdt.Entr
 // leave notes what the depots that are about to be cut off have seen.
 func (f *fleet) leave() {
 	for _, o := range f.owners {
-		o.atLeaving = maps.Clone(o.newest)
+		o.atLeaving = maps.Clone(o.standing)
 	}
 }
 
 // changedSince counts the places that the depots in touch have written since a time.
 func (f *fleet) changedSince(ms int64) (count int) {
 	for _, o := range f.owners {
-		for _, v := range o.newest {
-			if v.time >= ms {
+		for _, versions := range o.standing {
+			if newestTime(versions) >= ms {
 				count++
 			}
 		}
