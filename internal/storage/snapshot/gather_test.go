@@ -7,6 +7,9 @@ import (
 	"runtime/metrics"
 	"slices"
 	"testing"
+	"weak"
+
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
 func sampleBlocks(n int) (blocks []block) {
@@ -57,5 +60,20 @@ func TestGatherKnowsEveryPointerOfABlock(t *testing.T) {
 	got := slices.Concat(pointers("", reflect.TypeFor[block]()), pointers("", reflect.TypeFor[extent]()))
 	if !slices.Equal(got, []string{"last", "cold"}) {
 		t.Errorf("these fields hold pointers: %v", got)
+	}
+}
+
+func TestACatalogKeepsNothingOfItsFile(t *testing.T) {
+	_, snaps := history(t, 1, 200, 1)
+	phrases := []string{"crane"}
+	for b := range 256 {
+		phrases = append(phrases, string([]byte{byte(b)}))
+	}
+	snap, former := snaps[0], map[serial]*column.Phrases{1: column.NewPhrases(phrases)}
+	file := appendRangeFrame(appendManifestFrame(nil, snap.manifest, dictionaries{former: former}), snap.blocks)
+	c, kept := must(parseCatalog(column.StringOf(file), snap.id, &pacer{ctx: t.Context()})), weak.Make(&file[0])
+	runtime.GC()
+	if kept.Value() != nil || len(c.former) != 1 || len(c.ranges) != 1 {
+		t.Errorf("with %d dictionaries and %d ranges, the file is in memory: %v", len(c.former), len(c.ranges), kept.Value() != nil)
 	}
 }

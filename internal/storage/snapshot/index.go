@@ -139,13 +139,18 @@ type catalog struct {
 
 func parseCatalog(data string, id epoch.ID, pace *pacer) (*catalog, error) {
 	c := &catalog{id: id, ranges: map[Range][]block{}}
+	seen := map[string]bool{}
 	for frame, rest := nextFrame(data); frame != ""; frame, rest = nextFrame(rest) {
 		if frame[0] != version {
 			return nil, fmt.Errorf("%w %d", vfs.ErrVersion, frame[0])
 		}
-		c.frames++
+		if c.frames++; seen[frame] {
+			continue
+		}
+		seen[frame] = true
 		switch r := wire.NewReader(frame[2:]); frame[1] {
 		case manifestFrame, formerFrame:
+			r = wire.NewReader(strings.Clone(frame[2:])) // its phrases pass from epoch to epoch, and would keep the whole file in memory
 			var former map[serial]*column.Phrases
 			if frame[1] == formerFrame {
 				former = readFormer(r)

@@ -130,7 +130,10 @@ func (s *Shelf) readFrames(ctx context.Context, l *listing, names ...string) (c 
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !vfs.Refused(err) { // a file that is gone lists nothing
 			return nil, false, fmt.Errorf("read %s: %w", s.path(name), err)
 		}
-		all, refused = append(all, data...), refused || partly || vfs.Refused(err)
+		if all != nil {
+			data = append(all, data...)
+		}
+		all, refused = data, refused || partly || vfs.Refused(err)
 	}
 	if c, err = parseCatalog(column.StringOf(all), l.id, &pacer{ctx: ctx}); err != nil {
 		return nil, false, fmt.Errorf("read %s: %w", s.path(l.name()), err)
