@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -19,51 +20,70 @@ func parseBatch(body []byte) ([]api.Edit, error) {
 	if !utf8.Valid(body) { // the decoder would quietly repair a key
 		return nil, api.Errorf(api.CodeBadRequest, "the batch is not UTF-8")
 	}
-	var batch struct {
-		Edits editList `json:"edits"`
-	}
-	dec := strictDecoder(body)
-	if err := dec.Decode(&batch); api.CodeOf(err) != "" {
+	b := batchReader{body: body, Decoder: strictDecoder(body)}
+	if err := b.readObject(); api.CodeOf(err) != "" {
 		return nil, err
 	} else if err != nil {
 		return nil, api.Errorf(api.CodeBadRequest, `a batch is {"edits": [...]}: %v`, err)
 	}
-	if _, err := dec.Token(); err != io.EOF {
+	if _, err := b.Token(); err != io.EOF {
 		return nil, api.Errorf(api.CodeBadRequest, "more follows the batch")
 	}
-	if len(batch.Edits) == 0 {
+	if len(b.edits) == 0 {
 		return nil, api.Errorf(api.CodeBadRequest, "the batch has no edits")
 	}
-	return batch.Edits, nil
+	return b.edits, nil
 }
 
-// editList stops decoding at the limit, where a plain slice would first
-// allocate millions of empty edits.
-type editList []api.Edit
+// batchReader decodes one edit at a time. So it stops at the limit, where a plain slice would first allocate
+// millions of empty edits, and it scans the text half as often as a [json.Unmarshaler] would.
+type batchReader struct {
+	*json.Decoder
+	body  []byte
+	edits []api.Edit
+}
 
-func (l *editList) UnmarshalJSON(data []byte) error {
-	dec := strictDecoder(data)
-	if open, _ := dec.Token(); open != json.Delim('[') {
-		return errors.New(`"edits" is not a list`)
+func (b *batchReader) readObject() error {
+	return b.readEach('{', "it is not an object", func() error {
+		token, err := b.Token()
+		if name, _ := token.(string); err != nil || !strings.EqualFold(name, "edits") {
+			return cmp.Or(err, fmt.Errorf("unknown field %q", name))
+		}
+		return b.readEach('[', `"edits" is not a list`, b.readEdit)
+	})
+}
+
+// readEach reads the members of an object, or the items of a list.
+func (b *batchReader) readEach(open json.Delim, otherwise string, read func() error) error {
+	if token, err := b.Token(); token != open {
+		return cmp.Or(err, errors.New(otherwise))
 	}
-	for dec.More() {
-		if len(*l) == api.MaxBatchEdits {
-			return api.Errorf(api.CodeTooLarge, "the batch has over %d edits", api.MaxBatchEdits)
+	for b.More() {
+		if err := read(); err != nil {
+			return err
 		}
-		start := dec.InputOffset()
-		var e sentEdit
-		err := dec.Decode(&e)
-		if err == nil {
-			err = e.readOptions()
-		}
-		if err == nil {
-			err = checkEdit(&e.Edit, data[start:dec.InputOffset()])
-		}
-		if err != nil {
-			return api.Errorf(api.CodeBadRequest, "edit %d: %v", len(*l), err)
-		}
-		*l = append(*l, e.Edit)
 	}
+	_, err := b.Token()
+	return err
+}
+
+func (b *batchReader) readEdit() error {
+	if len(b.edits) == api.MaxBatchEdits {
+		return api.Errorf(api.CodeTooLarge, "the batch has over %d edits", api.MaxBatchEdits)
+	}
+	start := b.InputOffset()
+	var e sentEdit
+	err := b.Decode(&e)
+	if err == nil {
+		err = e.readOptions()
+	}
+	if err == nil {
+		err = checkEdit(&e.Edit, b.body[start:b.InputOffset()])
+	}
+	if err != nil {
+		return api.Errorf(api.CodeBadRequest, "edit %d: %v", len(b.edits), err)
+	}
+	b.edits = append(b.edits, e.Edit)
 	return nil
 }
 

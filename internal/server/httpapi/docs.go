@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -80,7 +81,12 @@ func (s *Server) list(read func(context.Context, api.Query) (api.Page, error)) h
 
 func sendPage(w http.ResponseWriter, r *http.Request, page api.Page) {
 	sendAppended(compressing(w, r), http.StatusOK, page.View, func(b []byte) []byte {
-		b = append(b, `"docs":[`...)
+		const framing = 200 // about what a document's version, view and names take
+		size := 0
+		for i := range page.Docs {
+			size += len(page.Docs[i].Key) + len(page.Docs[i].Doc) + framing
+		}
+		b = append(slices.Grow(b, size), `"docs":[`...)
 		for i := range page.Docs {
 			// Each is as a GET would give it, view included.
 			b = appendDoc(append(comma(b, i), '{'), &page.Docs[i])
