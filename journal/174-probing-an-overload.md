@@ -28,3 +28,18 @@ The same clients now get 1,841 batches a second, after 680 refusals. These are t
 
 The measured capacity varied by a third between those runs, so they show only that probes cost nothing that can be seen. Neither reached the target of 80% at ten times. The peak was at most 257 MiB there.
 A refusal may now take half a second. Clients that obey `Retry-After`, and are more than a quarter of a second's work, may still go on being refused: they return too slowly for a probe to gather them.
+
+## Why ten times the capacity stays under 80%
+
+At ten times, nine requests are refused for each that is served, so a refusal may cost a thirty-sixth of a write. A profile gave the kernel's sending of refusals alone 9% of the core, and the writes 53%.
+The rest reads and parses the refused requests, and collects their stacks. The cheaper a write becomes, the worse this is. So 80% means leaving most requests unread.
+
+We tried that: each refusal was held for 2 s ([the patch](patches/hold-refusals.patch)), so that the flood fills the node's connections and no more are accepted. Meanwhile a new connection asked for `/healthz`, six times in each run. The machine was busy with other work.
+
+| | Answered in time, % of capacity | Answered from 2 s after the flood, % | Health checks answered within 3 s | Peak MiB |
+|---|---|---|---|---|
+| Refused at once | 58, 62, 53 | 100, 100, 100 | 10 of 10, within 2 ms | 257 to 270 |
+| Held back | 77, 60 | 44, 68 | 2 of 12 | 378 |
+
+A connection that has not been read cannot be told from the flood's. So holding back shuts out readers, operators and health checks too, and what waits in the kernel spoils the recovery. We kept the quick refusal.
+At twice its capacity the same build answered 93% in time.
