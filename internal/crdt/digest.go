@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -118,16 +119,24 @@ func (d *digester) leaf(sign uint64, scope []byte, l *leaf) {
 	d.fact(sign, append(wire.AppendString(append(scope, 0), string(l.path)), text...))
 }
 
-// replace digests a shown value's change from one text to another.
-func (d *digester) replace(scope []byte, path Path, before, after string) {
-	d.leaf(subtract, scope, &leaf{path: path, text: before})
-	d.leaf(add, scope, &leaf{path: path, text: after})
+// number digests a counter's leaf.
+func (d *digester) number(sign uint64, scope []byte, path Path, n amount) {
+	fact := wire.AppendString(append(scope, 0), string(path))
+	if n.fitsInt64() {
+		d.fact(sign, strconv.AppendInt(fact, int64(n.lo), 10))
+	} else {
+		d.fact(sign, append(fact, n.String()...))
+	}
+}
+
+func (d *digester) existence(sign uint64, scope []byte, expires int64) {
+	d.fact(sign, wire.AppendVarint(append(scope, 1), expires))
 }
 
 // frame digests all but the document's own leaves: that it exists, and its quarantine.
 func (d *digester) frame(sign uint64, scope []byte, s *State) {
 	if s.Exists() {
-		d.fact(sign, wire.AppendVarint(append(scope, 1), s.Expires()))
+		d.existence(sign, scope, s.Expires())
 	}
 	for _, h := range s.Quarantine() {
 		const quarantined = 2 // where a leaf has 0

@@ -58,9 +58,12 @@ func (all Backlogs) mayDrop(e *Entry, guarded []*Entry) bool {
 
 // mayDrop also spares the parent's values that some layout would leave on disk, unread.
 func (f *Folding) mayDrop(e *Entry, guarded []*Entry) bool {
+	return (isShort(e) || !f.Committed(e.Dot())) && f.Backlogs.mayDrop(e, guarded)
+}
+
+func isShort(e *Entry) bool {
 	const longestFirst, longestEdit = 24, 96
-	isShort := len(e.Value) <= longestFirst || len(e.Value) <= longestEdit && e.Dot() != e.Incarnation
-	return (isShort || !f.Committed(e.Dot())) && f.Backlogs.mayDrop(e, guarded)
+	return len(e.Value) <= longestFirst || len(e.Value) <= longestEdit && e.Dot() != e.Incarnation
 }
 
 func guardedAmong(entries []Entry, cut clock.Vector) (guarded []*Entry) {

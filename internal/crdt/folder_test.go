@@ -1,9 +1,11 @@
 package crdt
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -12,8 +14,13 @@ import (
 // compareWays fails if the short cut applies to a document, and gives another result than the long way.
 func compareWays(t *testing.T, key string, old, changes []Entry, at *Folding) (want Folded, short bool) {
 	t.Helper()
-	want, _ = new(Folder).foldAny(key, old, changes, at, func(uint32) (string, error) { return `"long"`, nil })
-	got, short := new(Folder).foldPlain(key, old, changes, at)
+	load := func(pointer uint32) (string, error) { return fmt.Sprintf(`"long %d"`, pointer), nil }
+	got, short := new(Folder).foldPlain(key, old, changes, at, load)
+	dropped := slices.Clone(at.Lapses.TakeBeaten())
+	want, _ = new(Folder).foldAny(key, old, changes, at, load)
+	if beaten := at.Lapses.TakeBeaten(); (short || len(dropped) > 0) && !slices.EqualFunc(dropped, beaten, func(a, b Conflict) bool { return reflect.DeepEqual(a, b) }) {
+		t.Fatalf("folding\n%+v\ninto\n%+v\nthe short cut dropped %+v, and the long way %+v", changes, old, dropped, beaten)
+	}
 	if short && !reflect.DeepEqual(got, want) {
 		t.Fatalf("folding\n%+v\ninto\n%+v\nthe short cut gave\n%+v\nand the long way\n%+v", changes, old, got, want)
 	}
@@ -36,10 +43,21 @@ func TestTheShortCutAgreesWithTheLongWay(t *testing.T) {
 	for seed := range uint64(documents) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		rarely := func() bool { return random.IntN(60) == 0 }
-		at := &Folding{Parent: clock.Vector{}, Cut: clock.Vector{}, Closes: Closes{}, Time: 1000 * random.Int64N(2)}
+		sometimes := func() bool { return random.IntN(6) == 0 }
+		at := &Folding{Parent: clock.Vector{}, Cut: clock.Vector{}, Closes: Closes{}, Backlogs: Backlogs{}, Time: 1000 * random.Int64N(2)}
 		for w := range clock.WriterID(8) {
 			at.Parent[w+1], at.Cut[w+1] = 10, 20
 			at.Closes[w+1] = random.Uint64N(3)
+			if rarely() {
+				at.Closes[w+1] = Frozen
+			}
+			if seed%2 == 0 && !sometimes() {
+				at.Backlogs.Add(Backlog{Writer: w + 1, From: clock.Seq(random.IntN(14)), To: 20})
+			}
+		}
+		if !sometimes() {
+			at.ParentCuts = at.ParentCuts.Then(at.Parent, nil)
+			at.NewCuts = at.ParentCuts.Then(at.Cut, at.Closes)
 		}
 		writer := func() clock.WriterID { return clock.WriterID(1 + random.IntN(8)) }
 		entry := func(path Path, kind Kind, after clock.Seq) Entry {
@@ -57,7 +75,7 @@ func TestTheShortCutAgreesWithTheLongWay(t *testing.T) {
 				e.CausalContext = []clock.Dot{{Writer: writer(), Seq: 15 + clock.Seq(random.IntN(10))}}
 			}
 			if e.Kind == Value {
-				e.Value = []string{"0", "-0", "7", "9223372036854775807", `"text"`}[random.IntN(5)]
+				e.Value = []string{"0", "-0", "7", "9223372036854775807", `"text"`, `"` + strings.Repeat("long", 25) + `"`}[random.IntN(6)]
 			} else if e.Kind == Shard {
 				e.Tag = max(e.Tag, random.Uint64N(2))
 				e.Value = string(AppendShard(nil, uint64(random.IntN(40)), random.Int64N(9)-4))
@@ -77,8 +95,14 @@ func TestTheShortCutAgreesWithTheLongWay(t *testing.T) {
 			} else if last.Kind == Value && rarely() {
 				last.Value, last.ValuePointer = "", 1
 			}
-			if path != paths[3] && !rarely() || random.IntN(2) == 0 {
+			if path != paths[3] && !sometimes() || random.IntN(2) == 0 {
 				old = append(old, last)
+			}
+			for path == paths[2] && sometimes() || rarely() {
+				old = append(old, entry(path, Value, 0))
+			}
+			if rarely() {
+				old = append(old, Entry{Incarnation: incarnation, Path: path, Kind: Removal, CausalContext: []clock.Dot{{Writer: writer(), Seq: 9 + clock.Seq(random.IntN(15))}}})
 			}
 			switch {
 			case path == paths[3] || rarely():
@@ -89,14 +113,25 @@ func TestTheShortCutAgreesWithTheLongWay(t *testing.T) {
 					changes = append(changes, entry(path, Shard, 10))
 				}
 			case path != paths[0] || rarely():
-				for range random.IntN(4) {
+				apart := sometimes()
+				for range random.IntN(4) + random.IntN(2)*random.IntN(6) {
 					e := entry(path, Value, 10)
-					if e.Writer != last.Writer && e.CausalContext == nil && !rarely() {
+					if e.Writer != last.Writer && e.CausalContext == nil && !apart {
 						e.CausalContext = []clock.Dot{last.Dot()}
+					}
+					if sometimes() {
+						removal := entry(path, Removal, 10)
+						if removal.CausalContext = []clock.Dot{last.Dot()}; random.IntN(2) == 0 {
+							removal.Writer = last.Writer
+						}
+						changes = append(changes, removal)
 					}
 					changes, last = append(changes, e), e
 				}
 			}
+		}
+		if sometimes() { // it is created in this epoch
+			old, changes = nil, append(changes, old...)
 		}
 		if _, short := compareWays(t, "k", Squash(old), Squash(slices.Clip(changes)), at); short {
 			shortCuts++

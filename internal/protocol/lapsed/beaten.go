@@ -24,16 +24,6 @@ func BeatenOf(depot string) string { return depot + beatenSuffix }
 // DepotOf is the inverse, and leaves any other owner as it is.
 func DepotOf(owner string) (depot string, beaten bool) { return strings.CutSuffix(owner, beatenSuffix) }
 
-// KeepBeaten implements [store.Lapses].
-func (s *Spool) KeepBeaten(depot string, v store.Superseded) error {
-	if !s.whole {
-		s.passedOver = true
-		return nil
-	}
-	v.Key, v.Value = strings.Clone(v.Key), strings.Clone(v.Value)
-	return s.keep(BeatenOf(depot), ValueOfBeaten(v))
-}
-
 // ValueOfBeaten is [ValueOf] for a superseded value.
 func ValueOfBeaten(v store.Superseded) segment.Value {
 	return segment.Value{Key: v.Key, Field: v.Path.Pointer(), Value: v.Value, Change: v.Change, Time: v.Time, By: v.By, Details: segment.BeatenIn(v.Epoch)}

@@ -55,7 +55,7 @@ func ShardFiles(m *snapshot.Manifest) string {
 
 // BeginShard returns the spool for one attempt to fold a shard. It is for any goroutine.
 func (k *Keeper) BeginShard() *Spool {
-	return &Spool{folder: k.folder, self: k.name, whole: true, buffers: map[string]*buffer{}}
+	return &Spool{folder: k.folder, self: k.name, whole: true, buffers: map[string]*buffer{}, beaten: map[string]*beatenBlock{}}
 }
 
 // ShardFolded is told that a shard's spool has ended, and who else folds it. It returns a test

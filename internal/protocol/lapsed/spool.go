@@ -16,7 +16,7 @@ import (
 )
 
 // A spool is one file with what one fold has handed out. It is a version byte, some blocks,
-// their index, and then the index's length and checksum. A block is a segment with one depot's values.
+// their index, and then the index's length and checksum. A block is a segment with one depot's lapsed values, or a [beatenBlock].
 
 const (
 	version     = 1
@@ -46,6 +46,8 @@ type Spool struct {
 
 	buffers  map[string]*buffer
 	buffered int
+	beaten   map[string]*beatenBlock
+	packed   []byte
 	file     vfs.File // nil until there is a block
 	name     string
 	size     int64
@@ -69,11 +71,7 @@ func (s *Spool) Wants(depot string) bool {
 
 // Keep implements [store.Lapses].
 func (s *Spool) Keep(depot, key string, l crdt.Lapsed) error {
-	return s.keep(depot, ValueOf(strings.Clone(key), l, true))
-}
-
-func (s *Spool) keep(depot string, v segment.Value) error {
-	b := s.buffers[depot]
+	b, v := s.buffers[depot], ValueOf(strings.Clone(key), l, true)
 	if b == nil {
 		b = new(buffer)
 		s.buffers[depot] = b
@@ -97,7 +95,14 @@ func (s *Spool) flushAll() error {
 	return nil
 }
 
-func (s *Spool) flush(depot string) (err error) {
+func (s *Spool) flush(depot string) error {
+	b := s.buffers[depot]
+	delete(s.buffers, depot)
+	s.buffered -= b.bytes
+	return s.addBlock(depot, segment.Content{Owner: depot, Values: b.values}.Encode())
+}
+
+func (s *Spool) addBlock(owner string, blob []byte) (err error) {
 	if s.file == nil {
 		if s.file, s.name, err = s.folder.createTemp(); err != nil {
 			return err
@@ -106,11 +111,7 @@ func (s *Spool) flush(depot string) (err error) {
 			return err
 		}
 	}
-	b := s.buffers[depot]
-	delete(s.buffers, depot)
-	s.buffered -= b.bytes
-	blob := segment.Content{Owner: depot, Values: b.values}.Encode()
-	s.blocks = append(s.blocks, block{depot, s.size, int64(len(blob)), vfs.Checksum(blob)})
+	s.blocks = append(s.blocks, block{owner, s.size, int64(len(blob)), vfs.Checksum(blob)})
 	return s.write(blob)
 }
 
@@ -128,7 +129,12 @@ func (s *Spool) End(id ID, foldErr error) error {
 	if err == nil {
 		err = s.flushAll()
 	}
-	if s.file == nil {
+	for _, depot := range slices.Sorted(maps.Keys(s.beaten)) {
+		if err == nil {
+			err = s.flushBeaten(depot)
+		}
+	}
+	if s.beaten = nil; s.file == nil {
 		return err
 	}
 	if err == nil {
@@ -281,6 +287,12 @@ func (x *index) valuesIn(disk vfs.FS, k block) ([]segment.Value, error) {
 	blob, err := x.read(disk, k)
 	if err != nil {
 		return nil, err
+	}
+	if _, beaten := DepotOf(k.owner); beaten {
+		if values, ok := decodeBeaten(blob); ok {
+			return values, nil
+		}
+		return nil, damaged(x.name)
 	}
 	s, err := segment.Parse(blob)
 	if err != nil {

@@ -41,7 +41,7 @@ func (k *Keeper) Begin(number uint64, refold bool) *Spool {
 	k.isFolding.Store(true)
 	k.lookedAt = time.Time{}
 	_, rank := k.ranking(ID{Number: number})
-	return &Spool{folder: k.folder, self: k.name, whole: refold || rank < k.opts.Custodians, left: k.beyondItsMeans(), buffers: map[string]*buffer{}}
+	return &Spool{folder: k.folder, self: k.name, whole: refold || rank < k.opts.Custodians, left: k.beyondItsMeans(), buffers: map[string]*buffer{}, beaten: map[string]*beatenBlock{}}
 }
 
 // beyondItsMeans returns the depots on an earlier release, while so few have been upgraded that those would hold many times their share.

@@ -21,30 +21,32 @@ type byDepot struct {
 	to    Lapses
 	view  *view.View
 	self  string
-	names map[clock.WriterID]string
+	names clock.Memo[string]
 }
 
 func (s *Store) byDepot(v *view.View, to Lapses) snapshot.Lapses {
 	if to == nil {
 		return nil
 	}
-	return byDepot{to, v, s.cfg.Name, map[clock.WriterID]string{}}
+	return &byDepot{to: to, view: v, self: s.cfg.Name}
 }
 
-func (b byDepot) name(w clock.WriterID) string {
-	if b.names[w] == "" {
-		name, _ := b.view.NodeOf(w) // after an error it has none
-		b.names[w] = cmp.Or(name, b.self)
+func (b *byDepot) name(w clock.WriterID) string { return cmp.Or(b.nodeOf(w), b.self) }
+
+func (b *byDepot) nodeOf(w clock.WriterID) string {
+	if name := b.names.Get(w); name != nil {
+		return *name
 	}
-	return b.names[w]
+	name, _ := b.view.NodeOf(w) // after an error it has none
+	return *b.names.Add(w, name)
 }
 
-func (b byDepot) Wants(w clock.WriterID) bool { return b.to.Wants(b.name(w)) }
+func (b *byDepot) Wants(w clock.WriterID) bool { return b.to.Wants(b.name(w)) }
 
-func (b byDepot) Keep(key string, l crdt.Lapsed) error {
+func (b *byDepot) Keep(key string, l crdt.Lapsed) error {
 	return b.to.Keep(b.name(l.Change.Writer), key, l)
 }
 
-func (b byDepot) KeepBeaten(key string, c crdt.Conflict) error {
-	return b.to.KeepBeaten(b.name(c.Writer), supersededOf(b.view, key, c))
+func (b *byDepot) KeepBeaten(key string, c crdt.Conflict) error {
+	return b.to.KeepBeaten(b.name(c.Writer), supersededBy(b.nodeOf(c.Winner), key, c))
 }
