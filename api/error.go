@@ -16,6 +16,7 @@ const (
 	CodeBadDocument         Code = "bad_document"
 	CodeUnauthorized        Code = "unauthorized"
 	CodeForbidden           Code = "forbidden"
+	CodeOutsideShare        Code = "outside_share" // a partial leaf does not hold the key, or may not write it
 	CodeNotFound            Code = "not_found"
 	CodeUnknownRoute        Code = "unknown_route"
 	CodeMethodNotAllowed    Code = "method_not_allowed"
@@ -56,7 +57,7 @@ func (c Code) Status() int {
 		return http.StatusBadRequest
 	case CodeUnauthorized:
 		return http.StatusUnauthorized
-	case CodeForbidden:
+	case CodeForbidden, CodeOutsideShare:
 		return http.StatusForbidden
 	case CodeNotFound, CodeUnknownRoute:
 		return http.StatusNotFound

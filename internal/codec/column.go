@@ -76,6 +76,12 @@ func AppendColumn(b, column []byte) []byte {
 	}
 }
 
+// AppendTextColumn is [AppendColumn] for bytes that do repeat.
+func AppendTextColumn(b, column []byte) []byte { return appendZstdColumn(b, column, &quickWriters) }
+
+// SharedPrefix is how many of a key's first bytes a column of keys can leave out, given the one before.
+func SharedPrefix(previous, key string) int { return sharedPrefix(previous, key) }
+
 func appendZstdColumn(b, column []byte, writers *sync.Pool) []byte {
 	if len(column) < minZstdBytes {
 		return AppendColumn(b, column)

@@ -63,7 +63,10 @@ func NewSwarm(dir string) error {
 // Enroll writes dir/NAME.pem for each name, signed by the authority in dir.
 // A name that is already enrolled gets a new key and serial number. If any
 // name is unsafe, nothing is written.
-func Enroll(dir string, names ...string) error {
+func Enroll(dir string, names ...string) error { return enroll(dir, names, func(*x509.Certificate) {}) }
+
+// enroll lets amend change each certificate before it is signed.
+func enroll(dir string, names []string, amend func(*x509.Certificate)) error {
 	for _, name := range names {
 		if err := CheckName(name); err != nil {
 			return err
@@ -80,7 +83,7 @@ func Enroll(dir string, names ...string) error {
 	var group errgroup.Group
 	group.SetLimit(enrollAtOnce)
 	for _, name := range names {
-		group.Go(func() error { return issue(authority, name, filepath.Join(dir, name+".pem")) })
+		group.Go(func() error { return issue(authority, name, filepath.Join(dir, name+".pem"), amend) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -88,7 +91,7 @@ func Enroll(dir string, names ...string) error {
 	return syncDir(dir)
 }
 
-func issue(authority bundle, name, path string) error {
+func issue(authority bundle, name, path string, amend func(*x509.Certificate)) error {
 	public, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return fmt.Errorf("make a key for %s: %w", name, err)
@@ -98,6 +101,7 @@ func issue(authority bundle, name, path string) error {
 		NotBefore: time.Now(),
 		NotAfter:  noExpiry,
 	}
+	amend(template)
 	root := authority.certs[0]
 	cert, err := x509.CreateCertificate(rand.Reader, template, root, public, authority.key)
 	if err != nil {

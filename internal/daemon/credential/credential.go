@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"sync/atomic"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -37,11 +38,18 @@ func CheckName(name string) error {
 type Identity struct {
 	Name   string
 	Serial string // in hex; every enrolment has its own
+	// Leaf says that its holder may only be a leaf, and Share is then its keys, as package share encodes them.
+	Leaf  bool
+	Share string
 }
 
 // IdentityOf reads whom a certificate names, without checking it.
 func IdentityOf(cert *x509.Certificate) Identity {
-	return Identity{cert.Subject.CommonName, cert.SerialNumber.Text(16)}
+	id := Identity{Serial: cert.SerialNumber.Text(16)}
+	if id.Name, id.Leaf = strings.CutPrefix(cert.Subject.CommonName, leafMark); id.Leaf && len(cert.URIs) > 0 {
+		id.Share = cert.URIs[0].RawQuery
+	}
+	return id
 }
 
 // Credential is one depot's file. It is safe for concurrent use.
@@ -72,7 +80,7 @@ func parse(text []byte) (*Credential, error) {
 	}
 	leaf := b.certs[0]
 	c := &Credential{authority: b.certs[1]}
-	if _, err := c.Verify(leaf); err != nil {
+	if _, err := c.VerifyLeaf(leaf); err != nil {
 		return nil, err
 	}
 	// Every peer has the authority's certificate, so handshakes leave it out.
@@ -100,6 +108,8 @@ func (c *Credential) Reload() error {
 		return fmt.Errorf("credential %s is now for another swarm", c.path)
 	case next.Name() != c.Name():
 		return fmt.Errorf("credential %s is now for %s, not %s", c.path, next.Name(), c.Name())
+	case next.Identity().Leaf != c.Identity().Leaf || next.Identity().Share != c.Identity().Share:
+		return fmt.Errorf("credential %s is now for other keys; restart the node to take it up", c.path)
 	}
 	c.current.Store(next.Certificate())
 	return nil
@@ -108,9 +118,9 @@ func (c *Credential) Reload() error {
 // Verify checks that the swarm's authority issued cert to a depot. That the
 // peer holds the certificate's key is for the TLS handshake to prove.
 func (c *Credential) Verify(cert *x509.Certificate) (Identity, error) {
-	id := IdentityOf(cert)
-	if cert.IsCA || CheckName(id.Name) != nil || cert.CheckSignatureFrom(c.authority) != nil {
-		return Identity{}, fmt.Errorf("%.64q is %w", id.Name, ErrForeign)
+	id, err := c.VerifyLeaf(cert)
+	if id.Leaf {
+		return Identity{}, fmt.Errorf("%s is a leaf, and as a depot is %w", id.Name, ErrForeign)
 	}
-	return id, nil
+	return id, err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
+	"github.com/tidewater-freight/tideline/internal/storage/zone"
 )
 
 // The change that expires a grant moves its value to one of the swarm's own keys, which every node
@@ -22,13 +23,11 @@ const (
 	listEvery = 10 * time.Second
 	// maxListing and maxListingBytes bound one of them.
 	maxListing, maxListingBytes = 1 << 18, 32 << 20
-
-	lapsingPrefix = crdt.SystemPrefix + "home-lapsed/"
 )
 
 // lapsingUnder starts the keys at which the values under a prefix wait. They are spelt as a [segment.Place] is, to keep their order.
 func lapsingUnder(prefix string) string {
-	return lapsingPrefix + strings.ReplaceAll(prefix, "\x00", "\x00\xff")
+	return zone.LapsingPrefix + strings.ReplaceAll(prefix, "\x00", "\x00\xff")
 }
 
 func lapsingKey(key, version string) string { return lapsingUnder(key) + "\x00\x01" + version }
@@ -53,7 +52,7 @@ func allLapsing(ctx context.Context, v *view.View, prefix, from string) iter.Seq
 			}
 			g := grantIn(s)
 			l := crdt.Lapsed{Doc: g.Doc, Change: s.Authors()[0].Dot(), Time: g.Until - g.TTL, TTL: g.TTL, Deadline: g.Until}
-			if !yield(lapsing{lapsed.ValueOf(segment.Place(at[len(lapsingPrefix):]).Key(), l, true), at}, nil) {
+			if !yield(lapsing{lapsed.ValueOf(segment.Place(at[len(zone.LapsingPrefix):]).Key(), l, true), at}, nil) {
 				return
 			}
 		}

@@ -29,7 +29,7 @@ import (
 // receiptsPerDoc keeps a document of receipts well under the limit on size.
 const receiptsPerDoc = 2048
 
-func receiptsPrefix(name string) string { return crdt.SystemPrefix + "home-receipts/" + name + "/" }
+func receiptsPrefix(name string) string { return zone.ReceiptsPrefix + name + "/" }
 
 type receiptsDoc struct {
 	Receipts []byte `json:"receipts"`

@@ -26,7 +26,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-const prefix = crdt.SystemPrefix + "member/"
+const prefix = view.RosterPrefix
 
 // Member is one depot's listing.
 type Member struct {

@@ -112,7 +112,7 @@ func (v *View) NoteDead(from, to string, keys int) {
 	o := v.overlay
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if from >= to || o.active != v.active || o.dead != v.dead {
+	if from >= to || o.active != v.active || o.dead != v.dead || v.beside != nil {
 		return // it is no longer cheap to tell what has changed since this view
 	}
 	mem := v.active

@@ -1,6 +1,9 @@
 package overlay
 
 import (
+	"context"
+	"iter"
+	"slices"
 	"unsafe"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -14,12 +17,14 @@ type Moment struct {
 	freezes   uint64
 	settled   position
 	clock     frontier
+	beside    *Moment // see [View.Join]
 }
 
 // rank puts views in order.
 type rank struct {
 	swaps   uint64 // and repairs, after either of which changes may be gone
 	applies uint64
+	beside  uint64 // the applies of the overlay that has been joined to it
 }
 
 // Bytes is the most that it keeps alive by itself.
@@ -27,13 +32,17 @@ func (m Moment) Bytes() int { return len(m.clock.pages) * int(unsafe.Sizeof(*m.c
 
 // Moment is for [View.Since].
 func (v *View) Moment() Moment {
-	return Moment{v.rank, v.sifts.lateCount, v.freezes, v.settled, v.clock}
+	m := Moment{v.rank, v.sifts.lateCount, v.freezes, v.settled, v.clock, nil}
+	if v.beside != nil {
+		m.beside = new(v.beside.Moment())
+	}
+	return m
 }
 
 // Follows reports whether this view has all that the one at m had. It does not
 // if it is older, or if a swap or a repair has come between.
 func (v *View) Follows(m Moment) bool {
-	return v.version.err == nil && v.rank.swaps == m.rank.swaps && v.rank.applies >= m.rank.applies
+	return v.version.err == nil && v.rank.swaps == m.rank.swaps && v.rank.applies >= m.rank.applies && v.rank.beside >= m.rank.beside
 }
 
 // Extends is [View.Follows], and also requires that no sift has since taken entries away.
@@ -43,14 +52,24 @@ func (v *View) Extends(m Moment) bool { return v.Follows(m) && v.sifts.lateCount
 // [View.Extends] to give those in this one. It reads only the layers that are new.
 func (v *View) Since(m Moment, key string) ([]crdt.Entry, error) {
 	return v.get(key, func(yield func(excerpt) bool) {
-		news := window{cut: v.clock.cut, held: &m.clock}
-		for _, l := range v.version.layers {
-			if l.applies > m.rank.applies && !yield(l.excerpt(m.narrow(news, l.freezes))) {
-				return
-			}
-		}
-		yield(excerpt{mem: v.active, window: v.bound(m.narrow(news, v.freezes))})
+		_ = v.excerptsSince(&m, yield) && v.beside != nil && v.beside.excerptsSince(m.beside, yield)
 	})
+}
+
+// KeysSince is [View.Since] for the keys that [View.Keys] would yield. Most may come with no entries.
+func (v *View) KeysSince(ctx context.Context, m Moment, from, end string) iter.Seq2[crdt.Doc, error] {
+	excerpts := slices.Collect(func(yield func(excerpt) bool) { v.excerptsSince(&m, yield) })
+	return scanKeys(ctx, excerpts, v.sifts.late, keyRange{from, end})
+}
+
+func (v *View) excerptsSince(m *Moment, yield func(excerpt) bool) bool {
+	news := window{cut: v.clock.cut, held: &m.clock}
+	for _, l := range v.version.layers {
+		if l.applies > m.rank.applies && !yield(l.excerpt(m.narrow(news, l.freezes))) {
+			return false
+		}
+	}
+	return yield(excerpt{mem: v.active, window: v.bound(m.narrow(news, v.freezes))})
 }
 
 // narrow leaves out the start of a memtable, if it is the one that was active then.
@@ -66,8 +85,10 @@ func (v *View) IsAt(m Moment) bool { return v.rank == m.rank }
 
 // Precedes reports whether the view at m was taken before one that differs from it.
 func (m Moment) Precedes(other Moment) bool {
-	return m.rank.swaps < other.rank.swaps || m.rank.swaps == other.rank.swaps && m.rank.applies < other.rank.applies
+	return m.rank.swaps < other.rank.swaps || m.rank.swaps == other.rank.swaps && m.rank.applies+m.rank.beside < other.rank.applies+other.rank.beside
 }
 
 // Covers reports whether the view at that moment had a change.
-func (m Moment) Covers(d clock.Dot) bool { return d.Seq <= m.clock.seq(d.Writer) }
+func (m Moment) Covers(d clock.Dot) bool {
+	return d.Seq <= m.clock.seq(d.Writer) || m.beside != nil && m.beside.Covers(d)
+}

@@ -30,23 +30,38 @@ type View struct {
 	dead         *deadRanges
 	closed       atomic.Bool
 	sifts        sifts
+	beside       *View // see [View.Join]
 }
 
 // Close releases the view. Calling it again does nothing.
 func (v *View) Close() {
 	if !v.closed.Swap(true) {
 		v.version.release()
+		if v.beside != nil {
+			v.beside.version.release()
+		}
 	}
 }
 
 // Seq is the writer's last change, whether in the overlay or in the cut.
-func (v *View) Seq(w clock.WriterID) clock.Seq { return v.clock.seq(w) }
+func (v *View) Seq(w clock.WriterID) clock.Seq {
+	if v.beside != nil {
+		return max(v.clock.seq(w), v.beside.clock.seq(w))
+	}
+	return v.clock.seq(w)
+}
 
 // Covers reports whether the change is in the overlay or in the cut.
-func (v *View) Covers(d clock.Dot) bool { return d.Seq <= v.clock.seq(d.Writer) }
+func (v *View) Covers(d clock.Dot) bool { return d.Seq <= v.Seq(d.Writer) }
 
 // Clock returns a fresh copy of the clock, which includes the cut.
-func (v *View) Clock() clock.Vector { return v.clock.vector() }
+func (v *View) Clock() clock.Vector {
+	all := v.clock.vector()
+	if v.beside != nil {
+		all.Merge(v.beside.Clock())
+	}
+	return all
+}
 
 // getter is the scratch space of one Get.
 type getter struct {
@@ -112,12 +127,16 @@ func (v *View) bound(w window) window {
 
 // excerpts yields everything beyond the cut, oldest first.
 func (v *View) excerpts(yield func(excerpt) bool) {
+	_ = v.ownExcerpts(yield) && v.beside != nil && v.beside.ownExcerpts(yield)
+}
+
+func (v *View) ownExcerpts(yield func(excerpt) bool) bool {
 	for _, l := range v.version.layers {
 		if !yield(l.excerpt(window{cut: v.clock.cut})) {
-			return
+			return false
 		}
 	}
-	yield(excerpt{mem: v.active, window: v.bound(window{cut: v.clock.cut})})
+	return yield(excerpt{mem: v.active, window: v.bound(window{cut: v.clock.cut})})
 }
 
 // Docs yields the documents from a key on, in key order. Each slice of entries

@@ -40,8 +40,9 @@ func (l *Layout) withDefaults() Layout {
 // isLong reports whether an entry's value belongs in a cold part.
 // A field that has been edited once is likely to be edited again, so it has to
 // be four times as long.
-func (l *Layout) isLong(e *crdt.Entry) bool {
-	size := len(e.Value)
+func (l *Layout) isLong(e *crdt.Entry) bool { return l.isLongAt(e, len(e.Value)) }
+
+func (l *Layout) isLongAt(e *crdt.Entry, size int) bool {
 	return size > l.InlineBytes && e.Kind == crdt.Value && (size/4 > l.InlineBytes || e.Dot() == e.Incarnation)
 }
 

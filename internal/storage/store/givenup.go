@@ -25,9 +25,9 @@ import (
 // Either way they go into a file with this suffix, and from there to the quarantine.
 const givenUpSuffix = ".given-up"
 
-// listedPrefix starts the key of a document that says that some such changes have been listed,
+// ListedPrefix starts the key of a document that says that some such changes have been listed,
 // since other depots may have them too. The rest of the key is a hash of them.
-const listedPrefix = crdt.SystemPrefix + "recovered/"
+const ListedPrefix = crdt.SystemPrefix + "recovered/"
 
 // OpenHoles lists the filled holes that the node holds, on which no epoch has decided.
 func (s *Store) OpenHoles(ctx context.Context) (crdt.Marks, error) {
@@ -236,7 +236,7 @@ func listedKey(key string, entries []crdt.Entry) string {
 	for i := range entries {
 		_, _ = sum.Write(entries[i].Dot().Append(crdt.AppendSlot([]byte(key), &entries[i]))) // it cannot fail
 	}
-	return fmt.Sprintf("%s%016x", listedPrefix, sum.Sum64())
+	return fmt.Sprintf("%s%016x", ListedPrefix, sum.Sum64())
 }
 
 func listingOf(key string, left []crdt.Entry) *write {

@@ -24,6 +24,9 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 	if err := s.openSuperblock(); err != nil {
 		return nil, err
 	}
+	if err := s.checkKind(); err != nil {
+		return nil, err
+	}
 	s.skips.list = s.files.skips
 	sparing, opts := vfs.SparingReserve(cfg.FS), cfg.Snapshot
 	opts.Scratch = timedDisk{sparing, &s.watch}

@@ -22,6 +22,9 @@ func (s *Store) Verify(ctx context.Context) error {
 	if s.overlay.ListRenewed() {
 		s.damageAlarm("the overlay's list of tables", vfs.ErrDamaged)
 	}
+	if s.cfg.Partial != nil {
+		err = errors.Join(err, s.cfg.Partial.Verify(ctx))
+	}
 	if snap := s.Snapshot(); snap != nil {
 		defer snap.Close()
 		err = errors.Join(err, s.mendFromTwins(ctx, snap), snap.Verify(ctx))

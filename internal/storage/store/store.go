@@ -84,7 +84,9 @@ type Config struct {
 	Listed func(key string) []Listed
 	// Withdrawing, if set, is told of listed values just before they are taken out of their documents. The simulator needs to know them.
 	Withdrawing func([]Superseded)
-	Log         *slog.Logger
+	// Partial is nil, but on a partial leaf.
+	Partial Partial
+	Log     *slog.Logger
 
 	// These two are for tests. Zero means the default.
 	MaxIngestedTxns, MaxPromptTurns int
@@ -235,7 +237,7 @@ func (s *Store) viewLocked() (*view.View, error) {
 	}) {
 		v.Withheld = s.withheld
 	}
-	return v, nil
+	return s.complete(v)
 }
 
 // Writer names this node's next changes. It is that of the [Config], unless damage has

@@ -258,5 +258,5 @@ func (s *Store) amendSuperblock(amend func(*superblock)) error {
 // Epoch returns the adopted epoch and its manifest, which is nil on an empty disk.
 func (s *Store) Epoch() (epoch.ID, *snapshot.Manifest) {
 	b := s.superblock()
-	return b.id, b.manifest
+	return b.manifest.Epoch(b.id), b.manifest
 }

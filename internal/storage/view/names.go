@@ -14,26 +14,28 @@ import (
 // node it belongs to. Whoever holds any of its values therefore holds this too.
 func Introduction(w clock.WriterID, node string) (key string, doc []byte) {
 	doc, _ = json.Marshal(introduction{node}) // a struct of strings cannot fail
-	return introductionKey(w), doc
+	return IntroductionKey(w), doc
 }
 
 type introduction struct {
 	Node string `json:"node"`
 }
 
-const introductionPrefix = crdt.SystemPrefix + "writer/"
+// IntroductionPrefix starts the key of each [Introduction].
+const IntroductionPrefix = crdt.SystemPrefix + "writer/"
 
-func introductionKey(w clock.WriterID) string { return introductionPrefix + w.String() }
+// IntroductionKey is that of one writer.
+func IntroductionKey(w clock.WriterID) string { return IntroductionPrefix + w.String() }
 
 // IsIntroduction reports whether a key is that of some writer's [Introduction].
-func IsIntroduction(key string) bool { return strings.HasPrefix(key, introductionPrefix) }
+func IsIntroduction(key string) bool { return strings.HasPrefix(key, IntroductionPrefix) }
 
 // NodeOf names a writer. Increments that a fold has added into a counter's sum have no name.
 func (v *View) NodeOf(w clock.WriterID) (string, error) {
 	if name, ok := v.Names.get(w); ok || w == 0 {
 		return name, nil
 	}
-	entries, err := v.Entries(introductionKey(w))
+	entries, err := v.Entries(IntroductionKey(w))
 	if err != nil {
 		return "", err
 	}

@@ -34,6 +34,8 @@ type View struct {
 
 	// Now is the node's wall clock in Unix milliseconds, by which documents expire.
 	Now int64
+	// Told is nil, but on a partial leaf.
+	Told *Told
 
 	verdicts crdt.Verdicts // see [Judge]
 }
@@ -45,7 +47,7 @@ func (v *View) Close() {
 }
 
 // Epoch names the view's snapshot.
-func (v *View) Epoch() epoch.ID { return v.Snapshot.ID() }
+func (v *View) Epoch() epoch.ID { return v.Snapshot.Epoch() }
 
 // Covers implements [crdt.Outlook].
 func (v *View) Covers(d clock.Dot) bool { return v.Overlay.Covers(d) }
@@ -63,16 +65,16 @@ func (v *View) Cuts() *crdt.Cuts { return v.Snapshot.Manifest().Cuts }
 func (v *View) Format() epoch.Format { return v.Snapshot.Manifest().Format }
 
 // Verdict implements [crdt.Outlook].
-func (v *View) Verdict(txn clock.Dot) crdt.Verdict { return v.verdicts.Verdict(txn) }
+func (v *View) Verdict(txn clock.Dot) crdt.Verdict { return v.Told.Verdict(txn, &v.verdicts) }
 
 // Delayed implements [crdt.Outlook].
-func (v *View) Delayed(txn clock.Dot) bool { return v.verdicts.Delayed(txn) }
+func (v *View) Delayed(txn clock.Dot) bool { return v.Told.Delayed(txn, &v.verdicts) }
 
 // Shortened implements [crdt.Outlook].
-func (v *View) Shortened(txn clock.Dot) bool { return v.verdicts.Shortened(txn) }
+func (v *View) Shortened(txn clock.Dot) bool { return v.Told.Shortened(txn, &v.verdicts) }
 
 // Overturned implements [crdt.Outlook].
-func (v *View) Overturned() []clock.Dot { return v.verdicts.Overturned() }
+func (v *View) Overturned() []clock.Dot { return v.Told.Overturned(&v.verdicts) }
 
 // APIEpoch is how clients see an epoch.
 func APIEpoch(id epoch.ID) api.Epoch {

@@ -27,7 +27,12 @@ import (
 // RecordPrefix starts the keys of all records, which sort as their zones' keys do.
 const RecordPrefix = crdt.SystemPrefix + "home/"
 
-const grantPrefix = crdt.SystemPrefix + "zone/"
+// These start the other keys that a home writes: its grants, the values that it has expired and not yet listed, and the receipts that a move hands over.
+const (
+	GrantPrefix    = crdt.SystemPrefix + "zone/"
+	LapsingPrefix  = crdt.SystemPrefix + "home-lapsed/"
+	ReceiptsPrefix = crdt.SystemPrefix + "home-receipts/"
+)
 
 // RecordKey is where a zone's record lies.
 func RecordKey(name string) string { return RecordPrefix + name + "/" }
@@ -36,7 +41,7 @@ func RecordKey(name string) string { return RecordPrefix + name + "/" }
 func NameOf(recordKey string) string { return recordKey[len(RecordPrefix) : len(recordKey)-1] }
 
 // AllGrants starts the keys of a zone's grants, of whatever term. Earlier terms come first.
-func AllGrants(name string) string { return grantPrefix + name + "/" }
+func AllGrants(name string) string { return GrantPrefix + name + "/" }
 
 // Term names one opening of a zone. Of two, the greater counts.
 type Term string
@@ -84,7 +89,7 @@ func (r *Record) GrantKey(key string) string {
 
 // ClientKey is the inverse of [Record.GrantKey]. It returns any other key as it is.
 func ClientKey(key string) (client string, isGrant bool) {
-	rest, isGrant := strings.CutPrefix(key, grantPrefix)
+	rest, isGrant := strings.CutPrefix(key, GrantPrefix)
 	if !isGrant {
 		return key, false
 	}

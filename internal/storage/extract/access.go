@@ -1,0 +1,48 @@
+package extract
+
+import (
+	"strings"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/share"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+func (h *Holder) noteExtracted() {
+	if _, m := h.store.Epoch(); m != nil {
+		extracted, _ := share.Parse(m.Extract.Keys) // after an error it has none, and is fetched again
+		h.extracted.Store(new(keysOf(extracted)))
+	}
+}
+
+func errNotFetched(key string) error {
+	return api.Errorf(api.CodeJoining, "this leaf's prefixes have changed, and it has yet to fetch %.200q", key)
+}
+
+// CheckRead implements [store.Partial].
+func (h *Holder) CheckRead(key string, isPrefix bool) error {
+	held := h.extracted.Load().Read
+	if !isPrefix || h.keys.Read.Has(key) {
+		if err := h.keys.CheckRead(key); err != nil || held.Has(key) {
+			return err
+		}
+		return errNotFetched(key)
+	}
+	for _, prefix := range h.keys.Read {
+		if strings.HasPrefix(prefix, key) && !held.Has(prefix) {
+			return errNotFetched(prefix)
+		}
+	}
+	return h.keys.CheckScan(key)
+}
+
+// CheckWrite implements [store.Partial].
+func (h *Holder) CheckWrite(key string) error {
+	if key == view.RosterPrefix+h.name { // only its own reports of losses come here: see [reportsLoss]
+		return nil
+	}
+	if err := h.keys.checkWrite(key); err != nil || h.extracted.Load().has(key) {
+		return err
+	}
+	return errNotFetched(key)
+}

@@ -1,0 +1,224 @@
+package extract
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// refill is one that has begun. Nothing of it shows until it is committed.
+type refill struct {
+	layer   *layer
+	outline *snapshot.Manifest // of a new extract, or nil if the present one stays
+}
+
+var (
+	errOutOfTurn = fmt.Errorf("a part has come out of turn: %w", wire.ErrMalformed)
+	errRefilled  = errors.New("a refill may have changed any key")
+)
+
+// Apply takes the next of a source's parts. It may swap the store to another epoch. After an error the source needs a new position.
+func (h *Holder) Apply(ctx context.Context, part string) (err error) {
+	switch r := wire.NewReader(part); r.Byte() {
+	case partNews:
+		err = h.takeNews(ctx, part)
+	case partBegin:
+		err = h.begin(r)
+	case partPiece:
+		err = h.takePiece(part)
+	case partCommit:
+		err = h.commit(ctx, r)
+	default:
+		err = errOutOfTurn
+	}
+	if err != nil {
+		h.abandon()
+	}
+	return err
+}
+
+func (h *Holder) abandon() {
+	if h.refill != nil {
+		h.refill.layer.close()
+	}
+	h.refill = nil
+}
+
+func (h *Holder) takeNews(ctx context.Context, part string) error {
+	n, err := decodeNews(part)
+	if err != nil {
+		return err
+	}
+	if h.refill != nil {
+		l := h.refill.layer
+		if _, err := l.add(&n); err != nil || !l.changes.Full() {
+			return err
+		}
+		return l.flush(ctx)
+	}
+	l := h.soundLayer()
+	if l == nil {
+		return store.ErrRepairing
+	}
+	held := h.find(l.extract).changes
+	if slices.ContainsFunc(n.spans, func(s crdt.Span) bool { return s.From > held.Seq(s.Writer) && s.From > h.store.Seq(s.Writer) }) {
+		return overlay.ErrGap
+	}
+	if err := l.record(ctx, part); err != nil {
+		return err
+	}
+	doubted := h.doubtedOwn(n.told.Rulings)
+	reversed, err := l.add(&n)
+	if err != nil {
+		return err
+	}
+	reversed = append(reversed, doubted...)
+	h.show(l, len(reversed) > 0)
+	rejudged, err := h.keysWith(ctx, reversed)
+	h.store.AnnounceTold(n.spans, rejudged, err)
+	return nil
+}
+
+// doubtedOwn picks the leaf's own transactions that it may have taken to have landed, and that have not.
+func (h *Holder) doubtedOwn(rulings []view.Ruling) (txns []clock.Dot) {
+	own := h.store.OwnChanges()
+	for _, r := range rulings {
+		if own.Covers(r.Txn) && r.Verdict != crdt.Landed {
+			txns = append(txns, r.Txn)
+		}
+	}
+	return txns
+}
+
+// keysWith finds the keys that some transactions have written.
+func (h *Holder) keysWith(ctx context.Context, txns []clock.Dot) (found []string, err error) {
+	if len(txns) == 0 {
+		return nil, nil
+	}
+	v, err := h.store.RawView()
+	if err != nil {
+		return nil, err
+	}
+	defer v.Close()
+	slices.SortFunc(txns, clock.Dot.Compare)
+	visit := func(key string, txn clock.Dot) {
+		if _, is := slices.BinarySearchFunc(txns, txn, clock.Dot.Compare); is && (len(found) == 0 || found[len(found)-1] != key) {
+			found = append(found, strings.Clone(key))
+		}
+	}
+	for doc, err := range v.Overlay.Docs(ctx, "") {
+		if err != nil {
+			return found, err
+		}
+		visitTxns(doc, visit)
+	}
+	return found, h.keys.carried(v, visit)
+}
+
+func (h *Holder) begin(r *wire.Reader) (err error) {
+	h.abandon()
+	next := new(refill)
+	_, m := h.store.Epoch()
+	if r.Len() > 0 {
+		if next.outline, err = readOutline(r, h.pastCuts()); err != nil {
+			return fmt.Errorf("the outline of an extract: %w", err)
+		}
+		if o := next.outline; o.Extract.Keys != h.keys.Encode() || m != nil && (o.Genesis != m.Genesis || o.Number < m.Number || !o.Cut.Includes(m.Cut)) {
+			return fmt.Errorf("the extract of epoch %d does not follow on from this leaf's", o.Number)
+		}
+		m = next.outline
+	} else if m == nil {
+		return errOutOfTurn
+	}
+	if err := h.sweep(); err != nil {
+		return err
+	}
+	h.lastNumber++
+	next.layer, err = newLayer(h.disk, h.lastNumber, m.Cut, h.sizes)
+	h.refill = next
+	return err
+}
+
+func (h *Holder) takePiece(part string) error {
+	if h.refill == nil || h.refill.outline == nil {
+		return errOutOfTurn
+	}
+	o := h.refill.outline
+	return h.drafts.add(epoch.ID{Number: o.Number, Hash: o.Extract.Of}, part)
+}
+
+func (h *Holder) commit(ctx context.Context, r *wire.Reader) (err error) {
+	if h.refill == nil {
+		return errOutOfTurn
+	}
+	l := h.refill.layer
+	l.extract = h.store.SnapshotID()
+	var built *snapshot.Snapshot
+	if h.refill.outline != nil {
+		if built, err = h.build(ctx, epoch.ReadHash(r)); err != nil {
+			return err
+		}
+		defer built.Close()
+		l.extract = built.ID()
+	}
+	h.headInDoubt = true
+	if err := l.checkpoint(ctx); err != nil {
+		return err
+	}
+	h.refill = nil
+	if h.show(l, false); built != nil {
+		if err := h.store.Adopt(built); err != nil {
+			return err
+		}
+		h.store.Swap(built.Retain())
+		h.distrusts = false
+		h.noteExtracted()
+	}
+	h.headInDoubt = false
+	h.keepOnly(l)
+	var ends []crdt.Span
+	for _, d := range l.clock().Dots() {
+		ends = append(ends, crdt.Span{Writer: d.Writer, From: d.Seq, To: d.Seq})
+	}
+	h.store.AnnounceTold(ends, nil, errRefilled)
+	return cmp.Or(h.drafts.clear(), h.sweep())
+}
+
+// build makes the new extract from the old one and the drafts, and reads it back to check its hash.
+func (h *Holder) build(ctx context.Context, want epoch.Hash) (*snapshot.Snapshot, error) {
+	var base *snapshot.Snapshot
+	if !h.distrusts {
+		if base = h.store.Snapshot(); base != nil {
+			defer base.Close()
+		}
+	}
+	built, err := h.store.Shelf().BuildExtract(ctx, h.refill.outline, h.drafts.over(ctx, base))
+	if err == nil {
+		var hash epoch.Hash
+		if hash, err = h.keys.hash(ctx, built); err == nil && hash == want {
+			return built, nil
+		}
+		built.Close()
+		err = cmp.Or(err, snapshot.ErrMismatch)
+	}
+	for _, bad := range []error{snapshot.ErrMismatch, wire.ErrMalformed, vfs.ErrDamaged, fs.ErrNotExist} {
+		if errors.Is(err, bad) {
+			h.distrust()
+		}
+	}
+	return nil, fmt.Errorf("build the extract of epoch %d: %w", h.refill.outline.Number, err)
+}

@@ -1,0 +1,158 @@
+package extract
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+)
+
+// drafts keeps pieces on disk until an extract can be built from them. A thin link may fail many times before that, and
+// the swarm may move on meanwhile. The next refill then brings only what has changed in the keys that were done.
+type drafts struct {
+	disk   vfs.FS
+	list   []draft // oldest first
+	pieces int     // in all. They are numbered in order
+}
+
+type draft struct {
+	draftEnd
+	first, end int // its pieces
+}
+
+const draftDir = dir + "/draft"
+
+func pieceName(number int) string { return fmt.Sprint(draftDir, "/", number) }
+
+func (d *drafts) ends() (ends []draftEnd) {
+	for _, one := range d.list {
+		ends = append(ends, one.draftEnd)
+	}
+	return ends
+}
+
+// add takes the next piece of a refill.
+func (d *drafts) add(of epoch.ID, part string) error {
+	if err := d.disk.MkdirAll(draftDir); err != nil {
+		return err
+	}
+	if err := vfs.Save(d.disk, pieceName(d.pieces), version, []byte(part)); err != nil {
+		return err
+	}
+	if len(d.list) == 0 || d.list[len(d.list)-1].epoch != of {
+		d.list = append(d.list, draft{draftEnd: draftEnd{epoch: of}, first: d.pieces})
+	}
+	d.pieces++
+	newest := &d.list[len(d.list)-1]
+	newest.last, newest.end = strings.Clone(wire.NewReader(part[1:]).Text()), d.pieces
+	return nil
+}
+
+// forget does no I/O. The files are written over, or go at the next [drafts.clear].
+func (d *drafts) forget() { d.list, d.pieces = nil, 0 }
+
+func (d *drafts) clear() error {
+	d.forget()
+	return removeDir(d.disk, draftDir)
+}
+
+// nextDoc gives documents in key order, with all their values, and then one with the key [pastAllKeys].
+type nextDoc func() (crdt.Doc, error)
+
+// over yields the documents of an extract, which may be nil, as all the drafts leave them.
+func (d *drafts) over(ctx context.Context, base *snapshot.Snapshot) iter.Seq2[crdt.Doc, error] {
+	next := docsOf(ctx, base)
+	for _, one := range d.list {
+		next = (&amender{disk: d.disk, draft: one, source: next}).next
+	}
+	return func(yield func(crdt.Doc, error) bool) {
+		for {
+			if doc, err := next(); err == nil && doc.Key == pastAllKeys || !yield(doc, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func docsOf(ctx context.Context, snap *snapshot.Snapshot) nextDoc {
+	if snap == nil {
+		return func() (crdt.Doc, error) { return crdt.Doc{Key: pastAllKeys}, nil }
+	}
+	w := snap.Walker(ctx)
+	return func() (crdt.Doc, error) {
+		if !w.Seek("") {
+			return crdt.Doc{Key: pastAllKeys}, w.Err()
+		}
+		doc := crdt.Doc{Key: strings.Clone(w.Doc().Key), Entries: slices.Clone(w.Doc().Entries)}
+		for i := range doc.Entries {
+			e := &doc.Entries[i]
+			e.Path, e.Value, e.ValuePointer = crdt.Path(strings.Clone(string(e.Path))), strings.Clone(w.Load(e)), 0
+		}
+		if w.Err() == nil {
+			w.Pass()
+		}
+		return doc, w.Err()
+	}
+}
+
+// amender applies one draft to the documents that pass through it.
+type amender struct {
+	disk   vfs.FS
+	draft  draft // without the pieces that have been opened
+	source nextDoc
+
+	piece *pieceReader
+	// These two have been read and not used, unless they are zero.
+	doc       crdt.Doc
+	amendment *amendment
+}
+
+func (m *amender) next() (crdt.Doc, error) {
+	for {
+		if err := m.readAhead(); err != nil {
+			return crdt.Doc{}, err
+		}
+		doc, a := m.doc, m.amendment
+		if a == nil || doc.Key < a.key {
+			if m.doc = (crdt.Doc{}); a == nil || !a.follows || doc.Key <= a.previous || doc.Key == pastAllKeys {
+				return doc, nil
+			}
+			continue
+		}
+		var old []crdt.Entry
+		if m.amendment = nil; doc.Key == a.key {
+			old, m.doc = doc.Entries, crdt.Doc{}
+		}
+		return crdt.Doc{Key: a.key, Entries: a.applyTo(old)}, nil
+	}
+}
+
+func (m *amender) readAhead() (err error) {
+	if m.doc.Key == "" {
+		m.doc, err = m.source()
+	}
+	for err == nil && m.amendment == nil && (m.piece != nil || m.draft.first < m.draft.end) {
+		if m.piece == nil {
+			m.piece, err = m.openNext()
+		} else if m.amendment, err = m.piece.next(); m.amendment == nil {
+			m.piece = nil
+		}
+	}
+	return err
+}
+
+func (m *amender) openNext() (*pieceReader, error) {
+	part, err := vfs.Load(m.disk, pieceName(m.draft.first), version)
+	if err != nil {
+		return nil, err
+	}
+	m.draft.first++
+	return openPiece(string(part))
+}

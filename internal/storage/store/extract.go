@@ -1,0 +1,102 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// Partial is the rest of a partial leaf's data: see package extract. Its store's snapshot is an
+// extract, and its log and overlay have only its own changes.
+type Partial interface {
+	// Complete adds the other writers' changes to a view, and their verdicts. It is called under the store's locks.
+	Complete(*view.View) error
+	// CheckWrite refuses a key that no upstream would take, so that it cannot hold up the changes after it.
+	CheckWrite(key string) error
+	// CheckRead refuses a client's key that the leaf does not hold, or a prefix for which it cannot speak.
+	CheckRead(key string, isPrefix bool) error
+	// Verify is its part in [Store.Verify].
+	Verify(context.Context) error
+}
+
+// These refuse a data folder that a node of the other kind has made.
+var (
+	ErrExtract = errors.New("this data folder is a partial leaf's, and has only some keys. Start it with a partial leaf's credential. " +
+		"To have every key, wait until its status shows no unshared writes, and then start on an empty folder")
+	ErrNoExtract = errors.New("this data folder has every key, and the credential is a partial leaf's. Start it with the old credential " +
+		"until its status shows no unshared writes, and then start the leaf on an empty folder")
+)
+
+func (s *Store) checkKind() error {
+	switch m := s.shown.manifest; {
+	case m == nil:
+	case m.Extract != nil && s.cfg.Partial == nil:
+		return ErrExtract
+	case m.Extract == nil && s.cfg.Partial != nil:
+		return ErrNoExtract
+	}
+	return nil
+}
+
+func (s *Store) complete(v *view.View) (*view.View, error) {
+	if s.cfg.Partial == nil {
+		return v, nil
+	}
+	if err := s.cfg.Partial.Complete(v); err != nil {
+		v.Close()
+		return nil, err
+	}
+	return v, nil
+}
+
+// AnnounceTold tells the store's owner of a change to what [Partial.Complete] adds. The arguments are those of [Config.Applied] and [Config.Rejudged].
+func (s *Store) AnnounceTold(spans []crdt.Span, rejudged []string, anyOther error) {
+	if s.cfg.Rejudged != nil && (len(rejudged) > 0 || anyOther != nil) {
+		s.cfg.Rejudged(rejudged, anyOther)
+	}
+	s.announce(spans)
+}
+
+// ErrCannotJudge is a partial leaf's answer to a write that is otherwise in order, and has a condition or settles a quarantine entry.
+var ErrCannotJudge = api.Errorf(api.CodeUnavailable, "this is a partial leaf, and only a depot can judge this write. "+
+	"Without one, it makes conditional writes only in a zone whose home it is. Nothing was written")
+
+// IsPartial reports whether the store is a partial leaf's.
+func (s *Store) IsPartial() bool { return s.cfg.Partial != nil }
+
+func (s *Store) checkShare(w *write) error {
+	if !s.IsPartial() {
+		return nil
+	}
+	for i := range w.steps {
+		var err error
+		switch step := &w.steps[i]; {
+		case step.make != nil && step.key != errandKey:
+			err = s.cfg.Partial.CheckWrite(step.key)
+		case step.key < crdt.SystemPrefix:
+			err = s.CheckRead(step.key, false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if isClients := w.client != nil && w.script == nil; w.claims && isClients && !w.isDryRun() {
+		return ErrCannotJudge
+	}
+	return nil
+}
+
+// SnapshotID is the name of the adopted snapshot on the shelf. Only an extract's differs from [Store.Epoch].
+func (s *Store) SnapshotID() epoch.ID { return s.superblock().id }
+
+// CheckRead is [Partial.CheckRead], and allows everything on any other node.
+func (s *Store) CheckRead(key string, isPrefix bool) error {
+	if s.cfg.Partial == nil {
+		return nil
+	}
+	return s.cfg.Partial.CheckRead(key, isPrefix)
+}
