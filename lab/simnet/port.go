@@ -14,7 +14,7 @@ type port struct {
 	begin       func(*pipe) (bytes int)
 	end         func(*pipe)
 
-	waiting [host.Bulk + 1]fifo[*pipe]
+	waiting [host.Leaf + 1]fifo[*pipe]
 	serving *pipe
 	finish  func() // bound once, to spare an allocation per segment
 }

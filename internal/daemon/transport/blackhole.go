@@ -93,7 +93,9 @@ func (t *Transport) widenSegments(now time.Time) {
 
 // setSegments needs the limit's lock. Accepted sockets inherit it from the listener.
 func (t *Transport) setSegments(bytes int) {
-	t.segments.bytes = bytes
+	if t.segments.bytes = bytes; t.listener == nil {
+		return
+	}
 	if raw, err := t.listener.(*net.TCPListener).SyscallConn(); err == nil {
 		limitSegments(raw, bytes)
 	}

@@ -15,7 +15,7 @@ import (
 
 // dial fails a live link if another is in its handshake with that address. A dial is repeated every second,
 // to find a healed path at once. But on a thin uplink, all those handshakes would crowd each other out for good.
-func (t *Transport) dial(l *link, addr string) {
+func (t *Transport) dial(l *link, addr string, class host.Class) {
 	defer t.retire(l)
 	if _, busy := t.greeting.Load(addr); busy && l.class == host.Live {
 		return
@@ -35,7 +35,7 @@ func (t *Transport) dial(l *link, addr string) {
 			return
 		}
 	}
-	conn, peer, err := t.handshake(l.ctx, s, stream, tls.Client, t.protocolsFor(l.class))
+	conn, peer, err := t.handshake(l.ctx, s, stream, tls.Client, t.protocolsFor(class))
 	if err != nil {
 		t.refused(addr, err)
 		if isRefusal(err) { // each further try would cost a whole handshake
@@ -71,7 +71,7 @@ func (t *Transport) acceptAll() {
 		}
 		t.tasks.Go(func() {
 			s := &socket{TCPConn: raw.(*net.TCPConn), counters: &t.counters}
-			conn, peer, err := t.handshake(ctx, s, s, tls.Server, t.protocolsFor(host.Live, host.Bulk))
+			conn, peer, err := t.handshake(ctx, s, s, tls.Server, t.protocolsFor(host.Live, host.Bulk, host.Leaf))
 			end()
 			waiting.leave(caller)
 			if err == nil {
@@ -93,7 +93,7 @@ func (t *Transport) admit(conn *tls.Conn, s *socket, peer host.Peer) error {
 		return fmt.Errorf("%d links are open already", maxAccepted)
 	}
 	t.accepted[peer.Class]++
-	l := t.addLink(peer.Class)
+	l := t.addLink(carriedAs(peer.Class))
 	t.mu.Unlock()
 
 	l.run(conn, s, peer)
@@ -153,7 +153,7 @@ func (t *Transport) handshake(ctx context.Context, s *socket, stream net.Conn, s
 		s.close()
 		return nil, host.Peer{}, fmt.Errorf("handshake: %w", err)
 	}
-	s.class, s.upAt = peer.Class, time.Now()
+	s.class, s.upAt = carriedAs(peer.Class), time.Now()
 	return conn, peer, nil
 }
 

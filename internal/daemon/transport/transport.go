@@ -39,13 +39,14 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 )
 
-// classes is the number of values of [host.Class].
+// classes is the number of values of [carriedAs].
 const classes = 2
 
 // Config says who a node is and what its link can carry.
 type Config struct {
 	Credential *credential.Credential
-	Listen     string
+	// Listen is empty for a node that only dials.
+	Listen string
 	// The capacity of the node's link. Zero means unknown: bulk links then run
 	// at full speed for as long as they do not delay the live ones.
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
@@ -83,7 +84,7 @@ type Transport struct {
 	mu        sync.Mutex
 	lastID    host.Link
 	links     map[host.Link]*link // until the Down event is taken
-	accepted  [classes]int
+	accepted  [len(classNames)]int
 	turns     []*link // those with a non-empty inbox, in the order they are served
 	unflushed []*link // those to wake at the next Flush
 }
@@ -123,13 +124,15 @@ func Listen(cfg Config) (*Transport, error) {
 	// would choose, supports only some of them.
 	config := net.ListenConfig{Control: t.tuneSocket}
 	config.SetMultipathTCP(false)
-	listener, err := config.Listen(context.Background(), "tcp", cfg.Listen)
-	if err != nil {
-		return nil, fmt.Errorf("listen for peers: %w", err)
+	if cfg.Listen != "" {
+		if t.listener, err = config.Listen(context.Background(), "tcp", cfg.Listen); err != nil {
+			return nil, fmt.Errorf("listen for peers: %w", err)
+		}
 	}
-	t.listener = listener
 	t.ctx, t.stop = context.WithCancel(context.Background())
-	t.tasks.Go(t.acceptAll)
+	if t.listener != nil {
+		t.tasks.Go(t.acceptAll)
+	}
 	t.tasks.Go(t.watchStalls)
 	var unknown []*pacer
 	if cfg.UplinkBytesPerSec == 0 {
@@ -146,15 +149,23 @@ func Listen(cfg Config) (*Transport, error) {
 	return t, nil
 }
 
-// Addr is where the node listens, with the port filled in.
-func (t *Transport) Addr() string { return t.listener.Addr().String() }
+// Addr is where the node listens, with the port filled in. It is empty if the node only dials.
+func (t *Transport) Addr() string {
+	if t.listener == nil {
+		return ""
+	}
+	return t.listener.Addr().String()
+}
 
 // Close drops every link and waits for all goroutines. It may be called twice.
 func (t *Transport) Close() error {
 	t.mu.Lock()
 	t.stop() // under the lock, so that Dial starts nothing once we are waiting
 	t.mu.Unlock()
-	err := t.listener.Close()
+	var err error
+	if t.listener != nil {
+		err = t.listener.Close()
+	}
 	t.tasks.Wait()
 	if err != nil && !errors.Is(err, net.ErrClosed) {
 		return fmt.Errorf("stop listening for peers: %w", err)
@@ -166,11 +177,11 @@ func (t *Transport) Close() error {
 func (t *Transport) Dial(addr string, class host.Class) host.Link {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	l := t.addLink(class)
+	l := t.addLink(carriedAs(class))
 	if t.ctx.Err() != nil {
 		t.end(l)
 	} else {
-		t.tasks.Go(func() { t.dial(l, addr) })
+		t.tasks.Go(func() { t.dial(l, addr, class) })
 	}
 	return l.id
 }

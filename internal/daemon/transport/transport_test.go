@@ -89,7 +89,7 @@ func frame(size int) host.Frame {
 
 func TestBothEndsLearnNameAndClass(t *testing.T) {
 	a, b := pair(t)
-	for _, class := range []host.Class{host.Live, host.Bulk} {
+	for _, class := range []host.Class{host.Live, host.Bulk, host.Leaf} {
 		atA, atB := connect(t, a, b, class)
 		want := host.Peer{Name: "b", Serial: b.credential.Identity().Serial, OwnSerial: a.credential.Identity().Serial, Addr: b.Addr(), Class: class, Dialled: true, Version: host.NewestVersion}
 		if *atA.Peer != want {

@@ -13,7 +13,15 @@ type protocol struct {
 	class   host.Class
 }
 
-var classNames = [classes]string{host.Live: "live", host.Bulk: "bulk"}
+var classNames = [...]string{host.Live: "live", host.Bulk: "bulk", host.Leaf: "leaf"}
+
+// carriedAs is the class by which a link is paced and counted.
+func carriedAs(class host.Class) host.Class {
+	if class == host.Leaf {
+		return host.Live
+	}
+	return class
+}
 
 // String is the protocol's ALPN name, such as "tideline/6/live".
 func (p protocol) String() string {
@@ -28,7 +36,7 @@ func (p protocol) String() string {
 func (t *Transport) protocolsFor(wanted ...host.Class) []protocol {
 	var offer []protocol
 	for _, class := range wanted {
-		for version := t.newestVersion; version >= t.oldestVersion; version-- {
+		for version := t.newestVersion; version >= t.oldestVersion && (class != host.Leaf || version > 9); version-- {
 			offer = append(offer, protocol{version, class})
 		}
 		if class == host.Live {
