@@ -58,6 +58,9 @@ const (
 
 	AlarmHomeClosed   AlarmCode = "home_closed"
 	AlarmForeignWrite AlarmCode = "foreign_write"
+
+	AlarmBudgetSpent     AlarmCode = "budget_spent"
+	AlarmUpstreamRefuses AlarmCode = "upstream_refuses"
 )
 
 // AlarmCodes lists every code. Depots tell one another of a code by its place here, so a new one goes at the end.
@@ -70,6 +73,7 @@ func AlarmCodes() []AlarmCode {
 		AlarmJoinBlocked, AlarmJoinedWithoutMajority, AlarmSoleVoterAlone, AlarmCopyUnconfirmed, AlarmTicketUnmatched,
 		AlarmRemoved, AlarmCertificateRevoked, AlarmAPICertificate, AlarmDuplicateName, AlarmOtherSwarm, AlarmOtherProtocol, AlarmUpgradeNeeded,
 		AlarmClockWrong, AlarmDocumentOversized, AlarmDocumentLittered, AlarmHomeClosed, AlarmForeignWrite,
+		AlarmBudgetSpent, AlarmUpstreamRefuses,
 	}
 }
 

@@ -49,6 +49,9 @@ type Status struct {
 	// writers since the node started.
 	LongestSwapSeconds float64 `json:"longest_swap_seconds"`
 	Traffic            Traffic `json:"traffic"`
+	// Leaf is present if the node is one. Leaves counts those whose upstream it is.
+	Leaf   *LeafStatus `json:"leaf,omitempty"`
+	Leaves int         `json:"leaves,omitempty"`
 }
 
 // Unshared is what may exist only on this node's disk. It may overstate, but never understates.

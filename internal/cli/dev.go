@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/dev/demo"
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
+	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 )
 
 // redisPortOffset is how far a node's Redis port lies above its API's.
@@ -29,7 +30,7 @@ const redisPortOffset = 100
 func devCommand() *cobra.Command {
 	var cfg swarm.Config
 	var story bool
-	var compactEvery time.Duration
+	var compactEvery, pace time.Duration
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local swarm, one process per node, with no set-up",
@@ -42,19 +43,25 @@ Redis 100 ports above its API, and a depot's link can be cut and healed, here or
 			if story && cfg.Nodes < demo.MinNodes {
 				return usagef("the demo needs at least %d nodes", demo.MinNodes)
 			}
+			if story && cfg.Leaves > 0 || cfg.Leaves < 0 {
+				return usagef("--leaves cannot be negative, or go with --demo")
+			}
 			cfg.Binary, err = os.Executable()
 			if err != nil {
 				return err
 			}
-			cmd.PrintErrf("Starting %d nodes...\n", cfg.Nodes)
+			cmd.PrintErrf("Starting %d nodes...\n", cfg.Nodes+cfg.Leaves)
 			return swarm.InScratch(cmd.Context(), "", func(dir string) error {
 				cfg.Dir = dir
 				cfg.Args = []string{"--compact-every", compactEvery.String()}
+				cfg.LeafArgs = []string{"--pace", pace.String()}
 				return runDev(cmd.Context(), cfg, story, cmd.OutOrStdout())
 			})
 		},
 	}
 	cmd.Flags().IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to run")
+	cmd.Flags().IntVar(&cfg.Leaves, "leaves", 0, "how many leaves to run beside those")
+	cmd.Flags().DurationVar(&pace, "pace", leaf.DefaultPace, "the time between the leaves' updates")
 	cmd.Flags().IntVar(&cfg.APIPort, "port", 7400, "the first node's API port, which the others follow; 0 picks free ones")
 	cmd.Flags().DurationVar(&compactEvery, "compact-every", time.Hour, "the time between epochs; a short one makes claims final sooner")
 	cmd.Flags().BoolVar(&story, "demo", false, "first cut a depot off, compact without it, heal it, and check the outcome")
@@ -73,7 +80,7 @@ func runDev(ctx context.Context, cfg swarm.Config, story bool, out io.Writer) er
 	secret := "/" + rand.Text()
 	cfg.Args = append(cfg.Args, "--allow-local-pages", "--dev-control", "http://"+control.Addr().String()+secret)
 	cfg.Redis = true
-	if cfg.APIPort != 0 && cfg.Nodes <= redisPortOffset {
+	if cfg.APIPort != 0 && cfg.Nodes+cfg.Leaves <= redisPortOffset {
 		cfg.RedisPort = cfg.APIPort + redisPortOffset
 	}
 

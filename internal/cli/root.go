@@ -69,6 +69,7 @@ or in the file named by --config. Flags win over variables, and those over the f
 		outcomeCommand(),
 		membersCommand(),
 		homeCommand(),
+		leavesCommand(),
 		lossesCommand(),
 	)
 	group("Back up and recover",

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -53,9 +54,15 @@ func serveCommand() *cobra.Command {
 		Use:   "serve --data DIR --credential FILE [--peer ADDR]...",
 		Short: "Run a node",
 		Long: `Run a node, until SIGINT or SIGTERM. SIGHUP rereads the tokens and the API's certificate.
-With an empty data folder the node joins through any one live peer.`,
+With an empty data folder the node joins through any one live peer.
+With --upstream it is a leaf, which takes updates at a pace that it can afford: see docs/leaves.md.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return s.run(cmd.Context(), cmd.ErrOrStderr()) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := checkLeaf(cmd.Flags(), s.node.Leaf); err != nil {
+				return err
+			}
+			return s.run(cmd.Context(), cmd.ErrOrStderr())
+		},
 	}
 	addDepotFlags(cmd, &s.node.DataDir, &s.node.CredentialFile)
 	flags := cmd.Flags()
@@ -68,6 +75,7 @@ With an empty data folder the node joins through any one live peer.`,
 	flags.StringVar(&s.node.Listen, "listen", defaultListen, "the `address` for peers")
 	flags.StringVar(&s.node.Advertise, "advertise", "", "the `address` at which peers reach this node, if not --listen")
 	flags.StringSliceVar(&s.node.Seeds, "peer", nil, "the `address` of another node; may be repeated")
+	addLeafFlags(flags, &s.node.Leaf)
 	flags.DurationVar(&s.node.CompactEvery, "compact-every", time.Hour, "the time between epochs; 0 compacts only on request")
 	flags.DurationVar(&s.node.Superseded.KeepFor, "keep-superseded", aside.DefaultKeepFor, "how long to keep this depot's values that lost to a later write")
 	flags.DurationVar(&s.node.Lapsed.KeepFor, "keep-lapsed", lapsed.DefaultKeepFor, "how long to keep values that have expired, unless their ttl was longer")
@@ -165,7 +173,7 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 	meter := metrics.New(n, version(), log)
 	options := s.access.apiOptions(log)
 	options.Metrics = meter.Handler()
-	options.Refused, options.Stuck = meter.Refused, n.Stuck
+	options.Refused, options.Stuck, options.AsOf = meter.Refused, n.Stuck, n.AsOf
 	if options.TLS != nil {
 		meter.ShowCertificate(s.access.certificateEnds)
 	}
@@ -220,13 +228,13 @@ func (s *server) check() error {
 	if s.node.Lapsed.KeepFor < time.Hour {
 		return usagef("--keep-lapsed is at least 1h")
 	}
-	addrs := s.node.Seeds
+	addrs := slices.Concat(s.node.Seeds, s.node.Leaf.Upstreams)
 	if s.node.Advertise != "" {
 		addrs = append([]string{s.node.Advertise}, addrs...)
 	}
 	for _, addr := range addrs {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
-			return usagef("--peer and --advertise take HOST:PORT: %w", err)
+			return usagef("--peer, --upstream and --advertise take HOST:PORT: %w", err)
 		}
 	}
 	return nil

@@ -26,12 +26,17 @@ func (s *memorySize) Set(text string) error {
 		return nil
 	}
 	for unit, bytes := range map[string]float64{"mib": 1 << 20, "gib": 1 << 30} {
-		number, ok := strings.CutSuffix(strings.ToLower(text), unit)
-		n, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
-		if ok && err == nil && n*bytes >= float64(memory.Least) && n*bytes <= 1<<50 {
-			*s = memorySize(n * bytes)
+		if n, ok := parseSize(text, unit, bytes); ok && n >= float64(memory.Least) {
+			*s = memorySize(n)
 			return nil
 		}
 	}
 	return errors.New("want a size such as 512MiB or 2GiB, and at least 192MiB")
+}
+
+// parseSize reads a number of bytes, if it is given in a unit.
+func parseSize(text, unit string, unitBytes float64) (bytes float64, ok bool) {
+	number, ok := strings.CutSuffix(strings.ToLower(text), unit)
+	n, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
+	return n * unitBytes, ok && err == nil && n*unitBytes <= 1<<50
 }

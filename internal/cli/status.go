@@ -75,7 +75,7 @@ func (h *handover) done(s api.Status, asked time.Time) bool {
 	u := s.Unshared
 	h.seemsDone = false
 	switch {
-	case s.State != api.StateCurrent || s.Stale || s.Compaction.Uncounted || len(u.Lists) > 0:
+	case (s.State != api.StateCurrent || s.Stale) && s.State != api.StatePaced || s.Compaction.Uncounted || len(u.Lists) > 0:
 		h.since = time.Time{}
 	case u.Alone:
 		return true
@@ -193,8 +193,15 @@ func printStatus(c *call, s api.Status) error {
 	if len(s.HeldBackBy) > 0 {
 		printRow(table, "format", fmt.Sprintf("%d, until these are upgraded: %s", s.Format, someNames(s.HeldBackBy)))
 	}
-	printRow(table, "neighbours", someNames(neighbours))
-	printRow(table, "network", networkRole(s.Reachable))
+	if s.Leaf != nil {
+		printLeaf(table, s.Leaf)
+	} else {
+		printRow(table, "neighbours", someNames(neighbours))
+		printRow(table, "network", networkRole(s.Reachable))
+	}
+	if s.Leaves > 0 {
+		printRow(table, "leaves", fmt.Sprint(s.Leaves))
+	}
 	printRow(table, "sent today", describeBytes(s.Traffic.Today.Sent))
 	printRow(table, "received today", describeBytes(s.Traffic.Today.Received))
 	printRow(table, "yesterday", describeUsage(s.Traffic.Yesterday))

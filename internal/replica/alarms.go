@@ -15,9 +15,11 @@ func (r *Replica) ownAlarms() (alarms []api.Alarm) {
 	if text := r.epochs.unreadable; text != "" {
 		alarms = append(alarms, api.Alarm{Code: api.AlarmUpgradeNeeded, Text: text})
 	}
-	alarms = append(alarms, r.catchup.Alarms()...)
+	if r.leaf == nil {
+		alarms = append(alarms, r.catchup.Alarms()...)
+	}
 	alarms = append(alarms, r.homes.Alarms()...)
-	alarms = append(alarms, r.ticketAlarm(), r.removalAlarm(), r.clock.Alarm(r.mesh.Neighbours()), r.sizeAlarm(), r.litterAlarm(), r.leavingAlarm(), r.disputeAlarm(), r.lapsed.Alarm())
+	alarms = append(alarms, r.ticketAlarm(), r.removalAlarm(), r.clock.Alarm(r.company.Neighbours()), r.sizeAlarm(), r.litterAlarm(), r.leavingAlarm(), r.disputeAlarm(), r.lapsed.Alarm())
 	return append(alarms, r.members.IntentAlarms()...)
 }
 

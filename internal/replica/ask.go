@@ -49,7 +49,18 @@ func (r *Replica) newAsk() *ask.Ask {
 		return nil
 	}
 	cfg.Toward = func(depot string) host.Link {
+		if r.leaf != nil && r.leaf.Upstream() != nil {
+			return r.leaf.Upstream().Link
+		}
 		return r.relay.SourceOf(clock.WriterID(r.members.List().Find(depot).Writer))
 	}
 	return ask.New(r.host, cfg)
+}
+
+// receiveQuestion sorts the frames of [host.TopicCopies].
+func (r *Replica) receiveQuestion(link host.Link, body []byte) error {
+	if ask.Owns(body) {
+		return r.ask.Receive(link, body)
+	}
+	return r.copies.Receive(link, body)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -12,7 +13,8 @@ func (r *Replica) newCopies() *copies.Copies {
 	epoch := func() uint64 { return r.epoch.Number }
 	return copies.New(r.host, copies.Config{
 		Name: r.cfg.Store.Name, Seq: r.store.Seq, Epoch: epoch, HasWhole: r.store.HasWhole, Sync: r.makeSureOfDisk, Falls: r.store.Falls,
-		Hurry: func(changes []clock.Dot) { r.relay.Hurry(changes) },
+		Hurry:  func(changes []clock.Dot) { r.relay.Hurry(changes); r.giver.Hurry() },
+		IsLeaf: func(link host.Link) bool { return r.leaf == nil && r.links[link].Class == host.Leaf },
 	})
 }
 

@@ -44,7 +44,7 @@ func (r *Replica) mayFoldDifferently() bool {
 // None may come for long, so it first names the filled holes on the roster.
 func (r *Replica) askVerdict() {
 	c := &r.chores
-	if !c.verdict.ready(r) || r.state != api.StateCurrent || !r.mayHoldAHole() {
+	if r.leaf != nil || !c.verdict.ready(r) || r.state != api.StateCurrent || !r.mayHoldAHole() {
 		return
 	}
 	var open crdt.Marks

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
-	"github.com/tidewater-freight/tideline/internal/storage/segment"
 )
 
 // Homes is the node's part in the zones.
@@ -18,19 +17,22 @@ func (r *Replica) Homes() *home.Homes { return r.homes }
 
 func (r *Replica) openHomes() (err error) {
 	name := r.cfg.Store.Name
-	r.homes, err = home.Open(r.host, home.Config{
+	cfg := home.Config{
 		Name: name, Disk: r.cfg.Store.FS, Store: r.store, Front: r.front, Log: r.log,
 		Copied: r.cfg.Origin == catchup.Copied, Waits: r.cfg.HomeWaits, Wall: r.TimeOfDay,
 		Changes:    r.changes.Load,
-		ListLapsed: func(values []segment.Value) error { return r.lapsed.List(name, values) },
-		LapsedKept: func() bool { return r.lapsed.IsKept(name) },
+		ListLapsed: r.lapsed.List,
+		LapsedKept: r.lapsed.IsKept,
+		Leaves:     func() []api.Leaf { return r.upstream.Leaves() },
 		Current:    func() bool { return r.state == api.StateCurrent },
 		Members:    r.Members,
-		InTouch:    func(depot string) bool { return r.mesh.InTouch(depot) },
-		Removed:    r.members.Removed,
-		WriterOf:   func(depot string) clock.WriterID { return clock.WriterID(r.members.List().Find(depot).Writer) },
-		Offer:      func(last clock.Dot) { r.relay.Offer(last) },
-		Hurry:      r.keepBypasses,
+		InTouch: func(depot string) bool {
+			return r.company.InTouch(depot) || r.members.IsLeaf(depot) && r.leaf == nil && r.upstream.mayReach(depot)
+		},
+		Removed:  r.members.Removed,
+		WriterOf: func(depot string) clock.WriterID { return clock.WriterID(r.members.List().Find(depot).Writer) },
+		Offer:    func(last clock.Dot) { r.relay.Offer(last) },
+		Hurry:    r.keepBypasses,
 		Ask: func(depot string, request []byte, wait time.Duration, done func(ask.Outcome)) {
 			if r.members.List().Find(depot).Format == epoch.Format8 { // its release would take this for another kind of request
 				r.host.GoUrgently(func(context.Context) {}, func() { done(ask.Outcome{}) })
@@ -38,7 +40,11 @@ func (r *Replica) openHomes() (err error) {
 			}
 			r.ask.Call(depot, append([]byte{askHome}, request...), wait, done)
 		},
-	})
+	}
+	if r.cfg.isLeaf() {
+		cfg.ListLapsed = nil
+	}
+	r.homes, err = home.Open(r.host, cfg)
 	return err
 }
 

@@ -127,7 +127,7 @@ func (r lapsing) Kept(owner string) bool                { return r.aside.Kept(li
 // Lost is told only once, and a home adds to its depot's list too.
 func (r lapsing) Lost(owner string) bool {
 	lost := r.aside.Lost(listOf(owner))
-	if lost && owner == r.cfg.Store.Name {
+	if lost && (owner == r.cfg.Store.Name || r.members.IsLeaf(owner)) {
 		r.homes.ListLost()
 	}
 	return lost

@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
@@ -16,7 +19,7 @@ func (r *Replica) Aside() *aside.Aside { return r.aside }
 // openLists comes before the store is opened, and attachLists after.
 func (r *Replica) openLists(sc *store.Config) (err error) {
 	r.aside, err = aside.Open(r.host, sc.Name, sc.FS, sc.Log, r.cfg.Aside)
-	if sc.Superseded = nil; err == nil && r.keepsLists() {
+	if sc.Superseded = nil; err == nil && r.keepsLists() && !r.cfg.isLeaf() {
 		sc.Superseded, sc.Listed = r.listSuperseded, r.aside.Overwritable
 	}
 	return err
@@ -27,7 +30,13 @@ func (r *Replica) keepsLists() bool { return r.cfg.Store.Format != epoch.Format8
 
 func (r *Replica) attachLists() {
 	r.aside.Attach(aside.Node{
-		Store: r.store, Uplink: r.transfer.Uplink, Members: r.holders, State: func() string { return r.state },
+		Store: r.store, Uplink: r.transfer.Uplink, Members: r.holders,
+		State: func() string {
+			if r.leaf != nil { // it holds no list, and only reads others'
+				return api.StateRejoining
+			}
+			return r.state
+		},
 		Ask: func(depot string, request []byte, wait time.Duration, done func([]byte, error)) {
 			r.ask.Ask(depot, append([]byte{askAside}, request...), wait, done)
 		},
@@ -57,10 +66,17 @@ func (r *Replica) holders() (members []aside.Member) {
 	for _, m := range r.Members() {
 		listing := r.members.List().Find(m.Name)
 		members = append(members, aside.Member{
-			Name: m.Name, Run: uint64(listing.Writer), InTouch: m.InTouch, Removed: m.Removed, Old: listing.Format == epoch.Format8,
+			Name: m.Name, Run: uint64(listing.Writer), InTouch: m.InTouch || r.leaf != nil && r.leaf.InTouch(m.Name), Removed: m.Removed, Old: listing.Format == epoch.Format8,
 			Neighbour: m.Neighbour, Near: m.Neighbour && isHub,
 		})
 	}
+	// A leaf keeps no list. Its lapsed values are looked after as a removed depot's are.
+	for _, name := range r.members.Leaves() {
+		if r.members.IsLeaf(name) && !r.members.Removed(name) {
+			members = append(members, aside.Member{Name: name, Removed: true})
+		}
+	}
+	slices.SortFunc(members, func(a, b aside.Member) int { return strings.Compare(a.Name, b.Name) })
 	return members
 }
 

@@ -46,7 +46,7 @@ func (r *Replica) tendLosses() {
 		}
 	}
 	for _, loss := range r.members.Losses() {
-		if r.answerLoss(loss) || r.closeReport(loss) {
+		if r.leaf == nil && r.answerLoss(loss) || r.closeReport(loss) {
 			return
 		}
 	}
@@ -174,7 +174,7 @@ func (r *Replica) closeOldLinks(loss roster.Reported) (closed bool) {
 // awaitsMoreOf reports that a neighbour has more of a writer's changes, or that some have
 // arrived and are not in the store yet.
 func (r *Replica) awaitsMoreOf(writer clock.WriterID) bool {
-	return r.relay.Offered(writer) || r.taker.Applying(writer) || r.store.SalvageDue()
+	return r.relay.Offered(writer) || r.taker.Applying(writer) || r.leaf == nil && r.upstream.taker.Applying(writer) || r.store.SalvageDue()
 }
 
 // losses lists the swarm's losses that no operator has cleared. This node's own show

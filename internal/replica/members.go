@@ -19,7 +19,7 @@ func (r *Replica) newMembers() *membership.Members {
 	sc := r.cfg.Store
 	return membership.New(r.host, membership.Config{
 		Self: epoch.Voter{Name: sc.Name, Writer: sc.Writer}, NewestFormat: sc.NewestFormat(), NoVote: r.cfg.NoVote,
-		Copied: r.cfg.Origin == catchup.Copied, DialsNobody: r.cfg.isViewer(), Machine: r.cfg.Machine,
+		Copied: r.cfg.Origin == catchup.Copied, DialsNobody: r.cfg.isViewer(), IsLeaf: r.cfg.isLeaf(), Machine: r.cfg.Machine,
 		Newest: r.newest, Changed: r.rosterChanged, NewChore: func() membership.Chore { return &lentChore{r: r} },
 		AskRoll: askRoll, AskLeavers: askLeavers, Log: sc.Log,
 	})
@@ -29,7 +29,7 @@ func (r *Replica) rosterChanged() {
 	r.clock.SetAlone(r.members.Alone())
 	// The mesh has closed its own links. A bulk link may owe many more pieces.
 	for _, link := range slices.Sorted(maps.Keys(r.links)) {
-		if peer := r.links[link]; peer.Class == host.Bulk && !r.mesh.Admits(peer) {
+		if peer := r.links[link]; peer.Class != host.Live && !r.mesh.Admits(peer) {
 			r.host.Close(link)
 		}
 	}
@@ -37,13 +37,29 @@ func (r *Replica) rosterChanged() {
 }
 
 // Members is the roster, with the latest word of each member.
-func (r *Replica) Members() []api.Member { return r.members.Describe(r.TimeOfDay()) }
+func (r *Replica) Members() []api.Member {
+	members := r.members.Describe(r.TimeOfDay())
+	if r.leaf != nil {
+		r.leaf.markUpstream(members)
+	}
+	return members
+}
 
 // TellAlarms says which alarms the whole node has, for other depots' [Replica.Members].
-func (r *Replica) TellAlarms(codes []api.AlarmCode) { r.mesh.SetAlarms(codes) }
+func (r *Replica) TellAlarms(codes []api.AlarmCode) {
+	if r.mesh.SetAlarms(codes); r.leaf != nil {
+		r.leaf.alarms = codes
+	}
+}
 
 // RemoveMember is [membership.Members.RemoveMember].
-func (r *Replica) RemoveMember(name string, done func(error)) { r.members.RemoveMember(name, done) }
+func (r *Replica) RemoveMember(name string, done func(error)) {
+	if r.leaf != nil {
+		done(api.Errorf(api.CodeBadRequest, "this node is a leaf, and cannot ask the voters. Remove %s at a full node", name))
+		return
+	}
+	r.members.RemoveMember(name, done)
+}
 
 func (r *Replica) removalAlarm() api.Alarm {
 	if !r.members.ShutOut() {

@@ -25,7 +25,7 @@ func (r *Replica) repair() {
 	}
 	// Cut off, a node does better to serve what is undamaged than nothing.
 	_, overlayDamaged := r.store.Damage()
-	cutOff := len(r.mesh.Neighbours()) == 0 && !r.members.Alone()
+	cutOff := len(r.company.Neighbours()) == 0 && !r.members.Alone()
 	if c.dropping || overlayDamaged && !cutOff {
 		r.dropDamage()
 	} else {
@@ -51,7 +51,7 @@ func (r *Replica) resume() {
 		return
 	}
 	// A node that is cut off has its own writes, and nobody to wait for. It serves, marked stale.
-	calm := !r.mesh.InMajority() || r.newest() == r.epoch && (r.synced() || r.members.Alone())
+	calm := !r.company.InMajority() || r.newest() == r.epoch && (r.leaf == nil && r.synced() || r.leaf != nil && !r.leaf.AsOf().IsZero() || r.members.Alone())
 	if !calm {
 		c.calmSince = time.Time{}
 	} else if c.calmSince.IsZero() {

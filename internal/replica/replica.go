@@ -10,6 +10,7 @@
 //	aside    keeps the values that have left the documents
 //	lapsed   brings it those that deadlines take
 //	home     gives final answers for the zones whose home this is, and asks for the others'
+//	leaf     serves leaves, or on a leaf stands in for the first three
 //	transfer moves the bulk data of relay and rejoin
 //
 // A [Replica] is a [host.Handler], so the daemon and the simulator run the same
@@ -36,6 +37,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -52,6 +54,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/handin"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
+	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
@@ -74,6 +77,8 @@ type Config struct {
 	Advertise string
 	Seeds     []string
 	NoVote    bool
+	// Leaf makes the node one, if it names an upstream.
+	Leaf leaf.Options
 	// JoinWithoutMajority lets an empty disk serve, marked stale, once it is level with
 	// any neighbour that serves; and a restored one also if none is on the newest epoch. It may then lack committed writes.
 	JoinWithoutMajority bool
@@ -143,6 +148,11 @@ type Replica struct {
 	homes    *home.Homes
 	catchup  *catchup.Tracker
 	links    map[host.Link]host.Peer
+
+	leaf     *leafing // nil at a full node
+	upstream upstream // unused at a leaf
+	leafEnd  leafEnd
+	company  company
 
 	homecoming *homecoming.Homecoming
 	absence    absence
@@ -233,6 +243,11 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.catchup = catchup.New(h, catchup.Config{
 		Self: epoch.Voter{Name: sc.Name, Writer: sc.Writer}, Origin: cfg.Origin, WithoutMajority: cfg.JoinWithoutMajority, Log: sc.Log,
 	}, r.store, r.mesh, r.relay)
+	if cfg.isLeaf() {
+		r.becomeLeaf()
+	} else {
+		r.upstream.open(r)
+	}
 	r.sync.epochFirst = r.epochComesFirst
 	r.sync.holdsBack = func() bool { return r.nearSwap() || r.homecoming.HoldsBack() || r.spending.holdsBack() }
 	r.sync.judged = r.relay.NoteApplied
@@ -240,6 +255,9 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.epochs.rejected = map[epoch.ID]string{}
 	// The roster comes first, or a founder would count itself a majority for a while.
 	r.members.Open(ctx, membership.Parts{Store: r.store, Front: r.front, Mesh: r.mesh, Relay: r.relay, Compact: r.compact, Ask: r.ask, Catchup: r.catchup})
+	if r.leaf != nil && r.members.Listing().Belongs() { // the swarm would go on counting on its vote and its lists
+		return nil, errors.Join(leaf.ErrMember, r.store.Close())
+	}
 	r.enterEpoch()
 	if cfg.Hub != nil {
 		cfg.Hub.Swapped(r.epoch.Number, r.store.Clock())() // nobody was watching before this
@@ -267,6 +285,10 @@ func (r *Replica) Close() error {
 
 // Tick implements [host.Handler].
 func (r *Replica) Tick() {
+	if r.leaf != nil {
+		r.leaf.tick()
+		return
+	}
 	r.publishOwn()
 	r.noteBehind()
 	r.tendMerge()
@@ -300,12 +322,15 @@ func (r *Replica) Tick() {
 	r.saveOrigin()
 	r.compactEarly()
 	r.updateState()
+	r.upstream.tick()
 }
 
 // LinkUp implements [host.Handler].
 func (r *Replica) LinkUp(link host.Link, peer host.Peer) {
 	r.links[link] = peer
 	switch {
+	case peer.Class == host.Leaf || r.leaf != nil:
+		r.leafEnd.LinkUp(link, peer)
 	case peer.Class == host.Live:
 		r.mesh.LinkUp(link, peer)
 	case r.mesh.Admits(peer):
@@ -320,6 +345,7 @@ func (r *Replica) LinkUp(link host.Link, peer host.Peer) {
 // LinkDown implements [host.Handler].
 func (r *Replica) LinkDown(link host.Link) {
 	delete(r.links, link)
+	r.leafEnd.LinkDown(link)
 	r.mesh.LinkDown(link)
 	r.ask.LinkDown(link)
 	r.rejoin.LinkDown(link)
@@ -337,13 +363,16 @@ func (r *Replica) Receive(link host.Link, frame host.Frame) {
 
 func (r *Replica) route(link host.Link, frame host.Frame) error {
 	peer := r.links[link]
+	if peer.Class == host.Leaf {
+		return r.leafEnd.route(link, frame)
+	}
 	if peer.Class == host.Bulk && r.ask.IsBypass(link, frame) {
 		r.rejoin.LinkDown(link) // which may have taken it for a fetcher's
 		r.homecoming.Links.Release(link)
 		return r.ask.ReceiveByBypass(link, peer.Name, frame)
 	}
 	if peer.Class == host.Bulk && frame.Topic != host.TopicRejoin && frame.Topic != host.TopicHomecoming {
-		return fmt.Errorf("topic %d does not belong on this link", frame.Topic)
+		return errMisplaced(frame)
 	}
 	switch frame.Topic {
 	case host.TopicMesh:
@@ -352,10 +381,7 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 		r.mesh.Heard(link)
 		return r.receiveChanges(link, frame.Body)
 	case host.TopicCopies:
-		if ask.Owns(frame.Body) {
-			return r.ask.Receive(link, frame.Body)
-		}
-		return r.copies.Receive(link, frame.Body)
+		return r.receiveQuestion(link, frame.Body)
 	case host.TopicCompact:
 		r.mesh.Heard(link)
 		return r.compact.Receive(link, frame.Body)

@@ -42,9 +42,15 @@ func (r *Replica) knowsAVoter() bool {
 
 // updateState tells clients, peers and the vote what the node is.
 func (r *Replica) updateState() catchup.Verdict {
-	r.updateStanding()
-	r.observe()
-	v := r.catchup.Decide()
+	var v catchup.Verdict
+	if r.leaf != nil {
+		r.leaf.tellFront()
+		v = r.leaf.decide()
+	} else {
+		r.updateStanding()
+		r.observe()
+		v = r.catchup.Decide()
+	}
 	if v.State != r.state {
 		r.log.Info("the node is "+v.State, "epoch", r.epoch)
 		r.state = v.State
@@ -153,10 +159,16 @@ func (r *Replica) describeSelf() {
 	self := mesh.Self{Epoch: r.epoch, Voters: r.members.Counted(), State: r.state, Lag: r.catchup.OwnLag(), LiveBytes: r.relay.Stats().SpanBytesIn}
 	self.Joining, self.Stuck = !r.catchup.Stage().CaughtUp(), r.stuck()
 	self.Newcomers, self.Removed = r.members.Newcomers()
-	if r.cfg.Follow.leadsFrom(r.manifest) {
-		self.Genesis = r.cfg.Follow.genesis()
-	} else if r.manifest != nil {
-		self.Genesis = r.manifest.Genesis
-	}
+	self.Genesis = r.genesis()
 	r.mesh.SetSelf(self)
+}
+
+// genesis names the swarm that the node is in, or is crossing to. It is zero on an empty disk.
+func (r *Replica) genesis() epoch.Hash {
+	if r.cfg.Follow.leadsFrom(r.manifest) {
+		return r.cfg.Follow.genesis()
+	} else if r.manifest != nil {
+		return r.manifest.Genesis
+	}
+	return epoch.Hash{}
 }

@@ -10,8 +10,10 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
+	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
+	"github.com/tidewater-freight/tideline/internal/protocol/rounds"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
@@ -41,7 +43,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 		}
 	}
 	s.Reachable, s.Unshared = r.mesh.Reachable(), r.onlyHere()
-	for _, n := range r.mesh.Neighbours() {
+	for _, n := range r.company.Neighbours() {
 		s.Neighbours = append(s.Neighbours, api.Neighbour{Name: n.Name, Addr: n.Addr, Epoch: n.Epoch.Number})
 	}
 	if fullClock {
@@ -56,7 +58,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 		vote.Stall = "compaction is stalled: this node is its epoch's only voter, and has met no other node since it started"
 	}
 	vote.Stall = cmp.Or(r.members.Stall(), r.copyStall(), vote.Stall)
-	if vote.Stall != "" && r.newest() == r.epoch { // a node that is behind knows nothing of the swarm's present vote
+	if vote.Stall != "" && r.newest() == r.epoch && r.leaf == nil { // a node that is behind knows nothing of the swarm's present vote
 		s.Compaction.Stalled = true
 		s.Raise(api.Alarm{Code: api.AlarmCompactionStalled, Text: vote.Stall})
 	}
@@ -79,6 +81,11 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	}
 	if r.damaged() {
 		s.Raise(api.Alarm{Code: api.AlarmDamageUnrepaired, Text: "part of this node's data is damaged on disk, and waits to be fetched from peers"})
+	}
+	if r.leaf != nil {
+		r.leaf.show(&s)
+	} else {
+		s.Leaves = r.upstream.Stats().Leaves
 	}
 	return s
 }
@@ -133,6 +140,9 @@ type Stats struct {
 	Homes  home.Stats
 
 	Homecoming homecoming.Stats
+	// These are of the leaves that it serves.
+	Leaves leaf.ServerStats
+	Rounds rounds.Stats
 }
 
 // Stats returns the present figures.
@@ -142,11 +152,16 @@ func (r *Replica) Stats() Stats {
 	unshared := r.Unshared()
 	s.Unshared, s.Unsent = unshared.Changes, unshared.Unsent
 	s.Joined = r.catchup.Stage() == catchup.Joined
-	s.ClockOffset = walltime.Offset(r.mesh.Neighbours())
+	s.ClockOffset = walltime.Offset(r.company.Neighbours())
 	s.Applied, s.Parcels = r.changes.Load(), r.taker.Parcels()
 	s.RejectedEpochs, s.Undecided, s.Damaged = len(r.epochs.rejected), r.store.Undecided(), r.damaged()
 	s.Store, s.Relay, s.Rejoin = r.store.Health(), r.relay.Stats(), r.rejoin.Stats()
 	s.Lapsed, s.Homes = r.lapsed.Stats(), r.homes.Stats()
 	s.Homecoming = r.homecoming.Stats()
+	if r.leaf != nil {
+		s.Joined = r.state != api.StateJoining
+	} else {
+		s.Leaves, s.Rounds = r.upstream.Stats(), r.upstream.rounds.Stats()
+	}
 	return s
 }

@@ -129,7 +129,7 @@ func (r *Replica) nearSwap() bool {
 		return false
 	}
 	hasIt := func(n mesh.Neighbour) bool { return n.Epoch == r.newest() }
-	return !r.epochs.fetching || r.rejoin.Promising() || slices.ContainsFunc(r.mesh.Neighbours(), hasIt)
+	return !r.epochs.fetching || r.rejoin.Promising() || slices.ContainsFunc(r.company.Neighbours(), hasIt)
 }
 
 // Clock implements [relay.Store].

@@ -56,14 +56,18 @@ func (t *tidying) swapped(now epoch.ID, at time.Time) {
 	}
 }
 
+func (r *Replica) closeTotals() {
+	if t := &r.tidying; t.closeDue && t.close.ready(r) {
+		t.closeDue, t.close.urgent = false, true
+		t.close.start(r, "close the running totals", func(context.Context) error { return r.store.CloseTotals() }, nil)
+	}
+}
+
 // tendMerge starts the two chores that the merge rules need of a writer: closing its
 // counters' running totals, and withdrawing its beaten values.
 func (r *Replica) tendMerge() {
 	t := &r.tidying
-	if t.closeDue && t.close.ready(r) {
-		t.closeDue, t.close.urgent = false, true
-		t.close.start(r, "close the running totals", func(context.Context) error { return r.store.CloseTotals() }, nil)
-	}
+	r.closeTotals()
 	if r.cfg.SiftEagerly && r.sync.sifting.due.Load() && t.sift.ready(r) {
 		t.sift.start(r, "sift the backlog", func(ctx context.Context) error { r.sync.sift(ctx); return nil }, nil)
 	}

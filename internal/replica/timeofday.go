@@ -14,7 +14,7 @@ func (r *Replica) Clock() *walltime.Clock { return r.clock }
 func (r *Replica) TimeOfDay() time.Time { return r.clock.Read().Now }
 
 func (r *Replica) surveyClocks() walltime.Survey {
-	return walltime.Survey{Neighbours: r.mesh.Neighbours(), Voters: r.members.Counted(), InMajority: r.mesh.InMajority(), Ballot: r.compact.VotersTime()}
+	return walltime.Survey{Neighbours: r.company.Neighbours(), Voters: r.members.Counted(), InMajority: r.company.InMajority(), Ballot: r.compact.VotersTime()}
 }
 
 // rebutFastClocks fells the claims that have taken over a hold which is still live. A slow clock would

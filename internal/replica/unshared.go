@@ -62,13 +62,13 @@ func (r *Replica) epochWasShared() bool { return len(r.manifest.Voters) > 1 }
 
 // epochIsInTouch reports whether a neighbour has this node's epoch or a later one.
 func (r *Replica) epochIsInTouch() bool {
-	return slices.ContainsFunc(r.mesh.Neighbours(), func(n mesh.Neighbour) bool { return n.Epoch == r.epoch || n.Epoch.Number > r.epoch.Number })
+	return slices.ContainsFunc(r.company.Neighbours(), func(n mesh.Neighbour) bool { return n.Epoch == r.epoch || n.Epoch.Number > r.epoch.Number })
 }
 
 // onlyHere adds other depots' changes that no neighbour is known to hold. If their own disks have gone, these are the last copies.
 func (r *Replica) onlyHere() api.Unshared {
 	u := r.Unshared()
-	if r.manifest == nil {
+	if r.manifest == nil || r.leaf != nil {
 		return u
 	}
 	own := r.store.OwnChanges()

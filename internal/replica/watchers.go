@@ -19,9 +19,13 @@ func (r *Replica) applied(spans []crdt.Span) {
 	if slices.ContainsFunc(spans, roster.Touches) {
 		r.members.Touch()
 	}
+	if slices.ContainsFunc(spans, roster.TouchesLeaves) {
+		r.members.TouchLeaves()
+	}
 	if r.homes != nil { // the store is opened first
 		r.homes.Applied(spans)
 	}
+	r.upstream.applied(spans)
 	var changes uint64
 	for i := range spans {
 		changes += uint64(spans[i].To - spans[i].From)

@@ -34,6 +34,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
+	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
@@ -51,6 +52,8 @@ type Config struct {
 	Listen, Advertise string
 	// Seeds are other nodes' addresses. Any one that is live is enough.
 	Seeds []string
+	// Leaf makes the node one, if it names an upstream. It then does not listen. Its UsedBytes is set here.
+	Leaf leaf.Options
 	// CompactEvery is the time between epochs. Zero compacts only on request.
 	CompactEvery time.Duration
 	// The link's capacity. Zero means unknown.
@@ -124,6 +127,9 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	}
 	n := &Node{name: sc.Name, unlock: unlock, alarms: cfg.Alarms, stopped: make(chan struct{})}
 	hasRoom := func() error { return vfs.CheckRoom(disk, 0) }
+	if len(cfg.Leaf.Upstreams) > 0 {
+		cfg.Listen = ""
+	}
 	n.transport, err = transport.Listen(transport.Config{
 		Credential: cred, Listen: cfg.Listen, Log: sc.Log,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
@@ -131,6 +137,8 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	if err != nil {
 		return nil, errors.Join(err, unlock.Close())
 	}
+	n.meter = traffic.Open(disk, n.transport.Stats, func() time.Time { return n.replica.TimeOfDay() }, sc.Log)
+	cfg.Leaf.UsedBytes = n.meter.MonthBytes
 	machine := newMachine(cfg.Release, disk)
 	n.loop = loop.New(n.transport)
 	shares := cfg.Memory.Shares()
@@ -141,7 +149,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Clocks: walltime.Machine{Slept: sleepClock(), Uptime: cfg.Uptime}, ClockWait: cfg.ClockWait,
 		Origin: loadOrigin(disk), SaveOrigin: func(o catchup.Origin) error { return saveOrigin(disk, o) },
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Aside: cfg.Superseded, Lapsed: cfg.Lapsed,
-		Homecoming:        cfg.Homecoming,
+		Homecoming: cfg.Homecoming, Leaf: cfg.Leaf,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 		Relay:          relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
 		AnswerOldLists: func(request []byte) []byte { return n.lists.Old.Answer(request) },
@@ -160,7 +168,6 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 
 	var ctx context.Context
 	ctx, n.stop = context.WithCancel(context.Background())
-	n.meter = traffic.Open(disk, n.transport.Stats, sc.Wall, sc.Log)
 	go func() {
 		defer close(n.stopped)
 		var metering sync.WaitGroup

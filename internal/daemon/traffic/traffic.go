@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/daemon/transport"
+	"github.com/tidewater-freight/tideline/internal/protocol/allowance"
 )
 
 const (
@@ -113,11 +114,10 @@ func dayNumber(t time.Time) int64 { return t.Unix() / (24 * 60 * 60) }
 
 // sample adds to today what the transport has counted since the last sample.
 func (m *Meter) sample() {
-	totals := usageOf(m.stats())
-	today := day{number: dayNumber(m.wall())}
-
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	totals := usageOf(m.stats())
+	today := day{number: dayNumber(m.wall())}
 	i := slices.IndexFunc(m.days, func(d day) bool { return d.number == today.number })
 	if i >= 0 {
 		today = m.days[i]
@@ -168,6 +168,16 @@ func (m *Meter) Report() api.Traffic {
 		Yesterday:  m.between(today-1, today-1),
 		Last30Days: m.between(today-29, today),
 	}
+}
+
+// MonthBytes is all that has been sent and received, up to this moment, in the calendar month of a time.
+func (m *Meter) MonthBytes(t time.Time) int64 {
+	m.sample()
+	start, end := allowance.MonthOf(t)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	month := m.between(dayNumber(start), dayNumber(end)-1)
+	return month.Sent.Total + month.Received.Total
 }
 
 // between adds up the days from first to last. It needs m.mu.

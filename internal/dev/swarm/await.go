@@ -119,18 +119,18 @@ func Compact(ctx context.Context, nodes []*Node) (api.Epoch, error) {
 // EnlistVoters compacts until an epoch names every node, as it now runs, as a
 // voter. Nodes that have joined or restarted count for less until then.
 func (s *Swarm) EnlistVoters(ctx context.Context) error {
-	if err := Await(ctx, s.nodes, func(s api.Status) bool { return s.State == api.StateCurrent }); err != nil {
+	if err := Await(ctx, s.Depots(), func(s api.Status) bool { return s.State == api.StateCurrent }); err != nil {
 		return err
 	}
-	return Until(ctx, s.nodes, func(ctx context.Context) error {
-		if err := Settle(ctx, s.nodes); err != nil {
+	return Until(ctx, s.Depots(), func(ctx context.Context) error {
+		if err := Settle(ctx, s.Depots()); err != nil {
 			return err
 		}
-		if _, err := Compact(ctx, s.nodes); err != nil {
+		if _, err := Compact(ctx, s.Depots()); err != nil {
 			return err
 		}
 		status, err := s.nodes[0].Client.Status(ctx)
-		if err == nil && len(status.Voters) < len(s.nodes) {
+		if err == nil && len(status.Voters) < len(s.Depots()) {
 			return fmt.Errorf("the only voters are %v", status.Voters)
 		}
 		return err

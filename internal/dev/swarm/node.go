@@ -22,6 +22,7 @@ const logTailBytes = 4 << 10
 // A Node is one depot: a data folder, and the process serving it, if any.
 type Node struct {
 	Name      string
+	IsLeaf    bool
 	URL       string         // of the client API; the same after a restart
 	Client    *client.Client // never retries, so that no failure is hidden
 	RedisAddr string         // empty unless [Config.Redis] is set

@@ -17,6 +17,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -26,13 +27,15 @@ import (
 
 // Config describes a swarm.
 type Config struct {
-	Binary string    // the tideline executable
-	Dir    string    // holds credentials, data and logs; must not hold an earlier swarm
-	Nodes  int       // how many to start
-	Import io.Reader // the first epoch's documents, as init --import reads them; may be nil
-	Args   []string  // added to each node's serve command
-	CPUs   []int     // if set, node i is held to CPUs[i%len(CPUs)], using taskset
-	Redis  bool      // has each node serve the Redis protocol too
+	Binary   string    // the tideline executable
+	Dir      string    // holds credentials, data and logs; must not hold an earlier swarm
+	Nodes    int       // how many to start
+	Leaves   int       // how many leaves to start after those
+	Import   io.Reader // the first epoch's documents, as init --import reads them; may be nil
+	Args     []string  // added to each node's serve command
+	LeafArgs []string  // added to each leaf's
+	CPUs     []int     // if set, node i is held to CPUs[i%len(CPUs)], using taskset
+	Redis    bool      // has each node serve the Redis protocol too
 	// Hubs, if set, is how many of the first nodes can be dialled. The rest are as if behind NAT.
 	Hubs int
 	// APIPort, if set, is the first node's API port, and the others follow it.
@@ -70,7 +73,7 @@ func (s *Swarm) found(ctx context.Context) error {
 		return err
 	}
 	for range s.cfg.Nodes {
-		if _, err := s.enroll(ctx); err != nil {
+		if _, err := s.enroll(ctx, false); err != nil {
 			return err
 		}
 	}
@@ -88,22 +91,39 @@ func (s *Swarm) found(ctx context.Context) error {
 	if err := Each(ctx, s.nodes[1:], func(ctx context.Context, n *Node) error { return n.Start(ctx) }); err != nil {
 		return err
 	}
-	return s.EnlistVoters(ctx)
+	err := s.EnlistVoters(ctx)
+	for i := 0; i < s.cfg.Leaves && err == nil; i++ {
+		_, err = s.AddLeaf(ctx)
+	}
+	return err
 }
 
 // Add starts one more node, with an empty disk, and returns once it serves.
 func (s *Swarm) Add(ctx context.Context) (*Node, error) {
-	n, err := s.enroll(ctx)
+	n, err := s.enroll(ctx, false)
 	if err != nil {
 		return nil, err
 	}
 	return n, n.Start(ctx)
 }
 
+// AddLeaf is [Swarm.Add] for a leaf, with some more arguments. Every full node is among its upstreams.
+func (s *Swarm) AddLeaf(ctx context.Context, args ...string) (*Node, error) {
+	n, err := s.enroll(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	n.argv = slices.Concat(n.argv, s.cfg.LeafArgs, args)
+	return n, n.Start(ctx)
+}
+
 // enroll gives the next node its credential, its ports and its command line.
-func (s *Swarm) enroll(ctx context.Context) (*Node, error) {
-	index := len(s.nodes)
-	name := fmt.Sprintf("depot-%d", index+1)
+func (s *Swarm) enroll(ctx context.Context, asLeaf bool) (*Node, error) {
+	index, depots := len(s.nodes), s.Depots()
+	name := fmt.Sprintf("depot-%d", len(depots)+1)
+	if asLeaf {
+		name = fmt.Sprintf("leaf-%d", index-len(depots)+1)
+	}
 	if err := s.command(ctx, nil, "swarm", "enroll", s.authority(), name); err != nil {
 		return nil, err
 	}
@@ -119,6 +139,7 @@ func (s *Swarm) enroll(ctx context.Context) (*Node, error) {
 	}
 	n := &Node{
 		Name:       name,
+		IsLeaf:     asLeaf,
 		Binary:     s.cfg.Binary,
 		URL:        "http://" + api,
 		DataDir:    filepath.Join(s.cfg.Dir, name),
@@ -143,15 +164,24 @@ func (s *Swarm) enroll(ctx context.Context) (*Node, error) {
 
 	// One peer each, as an operator would give. The first node needs its one
 	// only to come back from a wiped disk.
-	if index > 0 {
+	if asLeaf {
+		for i := range depots {
+			n.argv = append(n.argv, "--upstream", depots[(index+i)%len(depots)].listen)
+		}
+	} else if index > 0 {
 		n.seed = s.nodes[0].listen
-		s.nodes[0].seed = s.nodes[1].listen
+		s.nodes[0].seed = s.Depots()[1].listen
 	}
 	return n, nil
 }
 
 // Nodes returns the nodes in the order they were added, running or not.
 func (s *Swarm) Nodes() []*Node { return s.nodes[:len(s.nodes):len(s.nodes)] }
+
+// Depots is those of them that are not leaves.
+func (s *Swarm) Depots() []*Node {
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *Node) bool { return n.IsLeaf })
+}
 
 // Close kills the nodes and closes the network. It leaves the files.
 func (s *Swarm) Close() {

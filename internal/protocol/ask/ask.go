@@ -61,6 +61,7 @@ type Ask struct {
 	routes   routes
 	searches searchPace
 	bypasses []*bypass
+	silent   map[string]bool // see [Ask.Call]
 	// passed is the requests and searches that this node has sent or passed on lately, by id.
 	passed                map[uint64]passage
 	calls                 []*call
@@ -101,13 +102,20 @@ func (c *call) finish(answer []byte, err error) {
 
 // New returns the protocol's state for one node.
 func New(h host.Host, cfg Config) *Ask {
-	return &Ask{host: h, cfg: cfg, routes: routes{found: map[string]route{}, toward: cfg.Toward}, passed: map[uint64]passage{}}
+	return &Ask{host: h, cfg: cfg, routes: routes{found: map[string]route{}, toward: cfg.Toward}, passed: map[uint64]passage{}, silent: map[string]bool{}}
 }
 
 // SetNeighbour notes a link over which requests may travel.
-func (a *Ask) SetNeighbour(link host.Link, name string) { a.routes.setNeighbour(link, name) }
+func (a *Ask) SetNeighbour(link host.Link, name string) {
+	a.routes.setNeighbour(neighbour{link: link, name: name})
+}
 
-// DropNeighbour is the opposite of [Ask.SetNeighbour].
+// SetLeaf notes a link to a leaf, which hears only of requests and searches for itself.
+func (a *Ask) SetLeaf(link host.Link, name string) {
+	a.routes.setNeighbour(neighbour{link, name, true})
+}
+
+// DropNeighbour is the opposite of either.
 func (a *Ask) DropNeighbour(link host.Link) {
 	a.routes.dropNeighbour(link)
 	for _, c := range a.calls {
@@ -165,7 +173,7 @@ func (a *Ask) begin(c *call, search bool) uint64 {
 
 func (a *Ask) flood(id uint64, depot string, except host.Link) {
 	for _, n := range a.routes.neighbours {
-		if n.link != except {
+		if n.link != except && (!n.isLeaf || n.name == depot) {
 			a.sendRequest(n.link, id, depot, nil)
 		}
 	}

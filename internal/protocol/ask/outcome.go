@@ -11,14 +11,18 @@ type Outcome struct {
 }
 
 // Call is [Ask.Ask] for a caller that must know whether its request may have been served unseen.
+// If the last such call to the depot had no answer, this one waits for a search to find it, and so is not left in doubt too.
 func (a *Ask) Call(depot string, request []byte, wait time.Duration, done func(Outcome)) {
-	var c *call
-	a.Ask(depot, request, wait, func(answer []byte, err error) {
+	c := &call{depot: depot, request: request, deadline: a.host.Now().Add(wait)}
+	c.done = func(answer []byte, err error) {
 		o := Outcome{answer, err, c.sends}
-		if err == nil {
+		if a.silent[depot] = true; err == nil {
 			o.Unanswered--
+			delete(a.silent, depot)
 		}
 		done(o)
-	})
-	c = a.calls[len(a.calls)-1]
+	}
+	if a.calls = append(a.calls, c); a.routes.isKnown(depot) && !a.silent[depot] {
+		a.send(c)
+	}
 }

@@ -17,8 +17,9 @@ type routes struct {
 }
 
 type neighbour struct {
-	link host.Link
-	name string
+	link   host.Link
+	name   string
+	isLeaf bool
 }
 
 type route struct {
@@ -27,9 +28,9 @@ type route struct {
 	silentSince time.Time
 }
 
-func (r *routes) setNeighbour(link host.Link, name string) {
-	if !r.isNeighbour(link) {
-		r.neighbours = append(r.neighbours, neighbour{link, name})
+func (r *routes) setNeighbour(n neighbour) {
+	if !r.isNeighbour(n.link) {
+		r.neighbours = append(r.neighbours, n)
 	}
 }
 

@@ -41,6 +41,8 @@ type Config struct {
 	Falls func() uint64
 	// Hurry, if not nil, is told of the changes that somebody is waiting for.
 	Hurry func([]clock.Dot)
+	// IsLeaf, if not nil, reports whether a link is from a leaf, which may ask but is never asked.
+	IsLeaf func(host.Link) bool
 }
 
 // Needs is what a depot must have to count as a copy: a write, and all that it rests on.
@@ -280,7 +282,8 @@ func (c *Copies) Receive(link host.Link, body []byte) error {
 		if r.Done() != nil || budget == 0 || budget > maxBudget {
 			return errBadFrame
 		}
-		if known != nil || len(c.questions) >= maxQuestions/max(1, len(needs.Changes)/dotsPerQuestion) || !slices.Contains(c.neighbours, link) {
+		mayAsk := slices.Contains(c.neighbours, link) || c.cfg.IsLeaf != nil && c.cfg.IsLeaf(link)
+		if known != nil || len(c.questions) >= maxQuestions/max(1, len(needs.Changes)/dotsPerQuestion) || !mayAsk {
 			return nil // a later round will ask somebody else
 		}
 		q := &question{id: id, needs: needs, expires: c.host.Now().Add(questionLife), from: link}

@@ -41,6 +41,7 @@ type Giver struct {
 	source Source
 	uplink *uplink.Uplink
 	log    *slog.Logger
+	isLeaf bool
 
 	epoch      epoch.ID
 	neighbours []*neighbour
@@ -82,6 +83,20 @@ func NewGiver(h host.Host, s Source, u *uplink.Uplink, log *slog.Logger) *Giver 
 	return &Giver{host: h, source: s, uplink: u, log: log, tickedAt: h.Now()}
 }
 
+// NewLeafGiver returns the giver of a leaf, whose changes have no other way out. It hands in all of them at once, also to a neighbour on its own epoch.
+func NewLeafGiver(h host.Host, s Source, u *uplink.Uplink, log *slog.Logger) *Giver {
+	g := NewGiver(h, s, u, log)
+	g.isLeaf = true
+	return g
+}
+
+// Hurry has a leaf's next parcel leave without waiting for company.
+func (g *Giver) Hurry() {
+	if g.isLeaf && g.round != nil {
+		g.round.nextParcelAt = time.Time{}
+	}
+}
+
 // SetEpoch is called at each swap, and says whether the node knows of a newer epoch still.
 func (g *Giver) SetEpoch(id epoch.ID, stillBehind bool) {
 	g.epoch, g.large, g.takes = id, false, 0
@@ -121,7 +136,7 @@ func (g *Giver) Acked(dot clock.Dot) bool { return g.round != nil && g.round.hel
 func (g *Giver) IsPacking() bool { return g.packing }
 
 func (g *Giver) isAhead(n *neighbour) bool {
-	return g.epoch.Number > 0 && n.epoch.Number > g.epoch.Number
+	return g.epoch.Number > 0 && (n.epoch.Number > g.epoch.Number || g.isLeaf && n.epoch == g.epoch)
 }
 
 // Tick does all the asking and packing.
@@ -144,7 +159,7 @@ func (g *Giver) Tick() {
 		if r.isSettled() {
 			r.heardAt = now
 		}
-		if g.waited >= patience && !g.packing && len(r.parcels) == 0 && !now.Before(r.nextParcelAt) {
+		if (g.isLeaf || g.waited >= patience) && !g.packing && len(r.parcels) == 0 && !now.Before(r.nextParcelAt) {
 			r.nextParcelAt = now.Add(gatherFor)
 			g.pack(r)
 		}
@@ -207,7 +222,9 @@ func (g *Giver) end() {
 func (g *Giver) rest(now time.Time) {
 	n := g.round.to
 	n.restUntil = now.Add(min(firstRest<<min(n.refusals, 16), longestRest))
-	n.refusals++
+	if !g.isLeaf || n.refusals < leafRefusals {
+		n.refusals++
+	}
 	g.end()
 }
 

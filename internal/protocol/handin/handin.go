@@ -11,6 +11,8 @@
 // A few changes go at once. A large backlog is cheaper after the swap, when the node can leave out its beaten
 // values and its neighbours share the work. So it goes early only if the fetch is far from done: see [Situation].
 //
+// A leaf has no relay, so it hands in all its changes, whether or not it is behind.
+//
 // Nothing rests on a hand-in. Whatever a taker loses, the giver still has, and offers again after its swap.
 //
 // Both are state machines on the loop of package host. The caller tells them of neighbours, ticks them, and gives each the frames
@@ -23,8 +25,8 @@ import "time"
 const (
 	// patience is how long a node may be behind before it hands anything in. An ordinary rollout is over by then.
 	patience = 2 * time.Second
-	// gatherFor is the least time between parcels.
-	gatherFor = 200 * time.Millisecond
+	// gatherFor is the least time between parcels. A leaf pays for each packet, month after month, so it waits longer.
+	gatherFor, leafGathersFor = 200 * time.Millisecond, 500 * time.Millisecond
 	// A backlog is small up to these.
 	smallChanges, smallRowBytes = 4096, 256 << 10
 	// A large one goes once the node has been behind for judgeAfter, if the fetch needs over longFetch more. An estimate
@@ -37,8 +39,8 @@ const (
 	leastWindowBytes, windowTime, mostWindowBytes = 32 << 10, 2 * time.Second, 1 << 20
 	// answerWithin is how long a taker may say nothing while it owes an answer.
 	answerWithin = 30 * time.Second
-	// A neighbour that has refused is left alone for a time that doubles.
-	firstRest, longestRest = time.Second, 2 * time.Minute
+	// A neighbour that has refused is left alone for a time that doubles. A leaf has no other, so it doubles that only leafRefusals times.
+	firstRest, longestRest, leafRefusals = time.Second, 2 * time.Minute, 2
 
 	// maxHeldBytes bounds a parcel, and all that a taker holds and has yet to apply.
 	maxHeldBytes = 64 << 20

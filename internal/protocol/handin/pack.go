@@ -33,6 +33,7 @@ func (g *Giver) pack(r *round) {
 	}
 	if changes == 0 {
 		g.large, g.takes = false, 0
+		g.Hurry()
 		return
 	}
 	g.large = g.large || changes > smallChanges
@@ -46,8 +47,8 @@ func (g *Giver) pack(r *round) {
 
 // mayGoEarly reports whether a large backlog should not wait for the swap.
 func (g *Giver) mayGoEarly() bool {
-	if g.waited < judgeAfter || g.takes == host.Forever {
-		return false
+	if g.isLeaf || g.waited < judgeAfter || g.takes == host.Forever {
+		return g.isLeaf
 	}
 	left := g.source.Situation().Left
 	if g.waited >= longWait {
@@ -118,7 +119,9 @@ func (g *Giver) packRuns(r *round, after []clock.Dot, changes clock.Seq) {
 }
 
 func (g *Giver) post(r *round, parcels ...parcel) {
-	if r.sent == 0 {
+	if g.isLeaf {
+		r.nextParcelAt = g.host.Now().Add(leafGathersFor)
+	} else if r.sent == 0 {
 		g.log.Info("handing in this depot's changes while it is behind", "epoch", g.epoch, "to", r.to.epoch)
 	}
 	for _, p := range parcels {

@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // A node that is started on a plain copy of its folder may look to itself like one that has restarted, or one that has been
@@ -19,23 +20,32 @@ type shown struct {
 
 // showOwnWrites tells a neighbour what this node knows of the changes of that neighbour's depot.
 func (t *Tracker) showOwnWrites(link host.Link, depot string) {
+	t.send(link, ownWrites(t.KnownWritesOf(depot)).encode()) // even if there are none, since it replaces what was shown before
+}
+
+// KnownWritesOf is the last change that this node holds, or has been offered, of each of a depot's writers.
+func (t *Tracker) KnownWritesOf(depot string) clock.Vector {
 	known := t.store.Clock()
 	known.Merge(t.relay.Offers())
-	own := t.store.WrittenBy(known, func(name string) bool { return name == depot })
-	t.send(link, ownWrites(own).encode()) // even if there are none, since it replaces what was shown before
+	return t.store.WrittenBy(known, func(name string) bool { return name == depot })
+}
+
+// MayLack lists the depot's own writers of which a disk may lack changes without being an old one. Damage may have taken
+// some. Those of this start can only be writes that the disk refused, and that a copy of it has handed to the swarm.
+func MayLack(s *store.Store) []clock.WriterID {
+	writers := s.WritersSinceStart()
+	for _, loss := range s.Losses() {
+		writers = append(writers, loss.Writer)
+	}
+	return writers
 }
 
 // lacksShownWrites reports whether a neighbour has shown changes of this depot's that the disk lacks.
-// Those that damage has taken are another matter: see losses.go. So are those of this start, which
-// can only be writes that the disk refused, and that a copy of it has handed to the swarm.
 func (t *Tracker) lacksShownWrites() bool {
 	if len(t.shownOwn) == 0 {
 		return false
 	}
-	have, explained := t.store.Clock(), t.store.WritersSinceStart()
-	for _, loss := range t.store.Losses() {
-		explained = append(explained, loss.Writer)
-	}
+	have, explained := t.store.Clock(), MayLack(t.store)
 	maps.DeleteFunc(t.shownOwn, func(_ host.Link, s shown) bool {
 		for _, writer := range explained {
 			delete(s.changes, writer)

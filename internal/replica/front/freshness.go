@@ -14,12 +14,15 @@ const freshFor = 3 * time.Second
 type Freshness struct {
 	now   func() time.Time
 	lease atomic.Pointer[lease] // nil while stale
+	age   atomic.Pointer[age]   // nil unless the node is a leaf
 }
 
 type lease struct {
 	epoch uint64
 	until time.Time
 }
+
+type age struct{ asOf, freshUntil time.Time }
 
 // NewFreshness returns a Freshness that runs on a steady clock.
 func NewFreshness(now func() time.Time) *Freshness { return &Freshness{now: now} }
@@ -30,7 +33,18 @@ func (f *Freshness) Renew(epoch uint64) { f.lease.Store(&lease{epoch, f.now().Ad
 // Revoke marks all answers stale from now on.
 func (f *Freshness) Revoke() { f.lease.Store(nil) }
 
+// SetAsOf gives the time of day as of which a leaf has its view, and the steady time after which that is stale in any case.
+func (f *Freshness) SetAsOf(asOf, freshUntil time.Time) { f.age.Store(&age{asOf, freshUntil}) }
+
+// AsOf is [api.LeafStatus.AsOf]. It is zero at a full node.
+func (f *Front) AsOf() time.Time {
+	if a := f.fresh.age.Load(); a != nil {
+		return a.asOf
+	}
+	return time.Time{}
+}
+
 func (f *Freshness) stale(epoch uint64) bool {
-	l := f.lease.Load()
-	return l == nil || epoch < l.epoch || f.now().After(l.until)
+	l, a := f.lease.Load(), f.age.Load()
+	return l == nil || epoch < l.epoch || f.now().After(l.until) || a != nil && f.now().After(a.freshUntil)
 }

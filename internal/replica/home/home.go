@@ -62,13 +62,15 @@ type Config struct {
 	Wall func() time.Time
 	// Changes counts those that have become visible.
 	Changes func() uint64
-	// ListLapsed adds values to this depot's list, durably.
-	ListLapsed func([]segment.Value) error
+	// ListLapsed adds values to a depot's list, durably. It is nil at a leaf, which leaves that to its upstream.
+	ListLapsed func(owner string, values []segment.Value) error
 
 	// The rest are called on the loop.
 
 	// LapsedKept reports whether all of those are on enough disks, but for any of which [Homes.ListLost] has told.
-	LapsedKept func() bool
+	LapsedKept func(owner string) bool
+	// Leaves lists those whose upstream this node is.
+	Leaves func() []api.Leaf
 	// Current reports that the node's answers are not stale.
 	Current func() bool
 	Members func() []api.Member
@@ -109,6 +111,8 @@ type Homes struct {
 	survey                 survey
 	expiry, listing        job
 	listed                 []string // the keys of lapsed values that wait for their list to be copied
+	listedFor              string   // the owner of that list
+	leavesListedAt         time.Time
 	isOpening, listLost    bool
 	wasBack                bool // a neighbour has shown that the disk is an old one
 }

@@ -75,13 +75,13 @@ func Pending(v *view.View, depot, prefix, from string, limit, bytes int) (values
 
 // tendLapsed lists some values, lets go of them once the list has been copied, and only then lists more.
 func (h *Homes) tendLapsed() {
-	if !h.ready(&h.listing) {
+	if !h.ready(&h.listing) || h.ListLapsed == nil {
 		return
 	} else if len(h.listed) == 0 {
 		h.listLapsed()
 		return
 	}
-	if kept := h.LapsedKept(); h.listLost {
+	if kept := h.LapsedKept(h.listedFor); h.listLost {
 		h.listed, h.listLost = nil, false
 	} else if safe := h.listed; kept {
 		h.start(&h.listing, "let go of lapsed values", func(context.Context) error { return h.Store.DeleteSystem(safe) }, func(error) { h.listed = nil })
@@ -92,30 +92,67 @@ func (h *Homes) tendLapsed() {
 func (h *Homes) ListLost() { h.listLost = true }
 
 func (h *Homes) listLapsed() {
-	if !h.lapsing.Swap(false) {
+	var leaves []api.Leaf
+	if now := h.host.Now(); now.Sub(h.leavesListedAt) >= listEvery {
+		leaves, h.leavesListedAt = h.Leaves(), now
+	}
+	if !h.lapsing.Swap(false) && len(leaves) == 0 {
 		return
 	}
 	var keys []string
-	held := h.survey.held
+	held, owner := h.survey.held, h.Name
+	h.host.Rand().Shuffle(len(leaves), func(i, j int) { leaves[i], leaves[j] = leaves[j], leaves[i] })
+	leavesFirst := len(leaves) > 0 && h.listedFor == h.Name
 	h.start(&h.listing, "list lapsed values", func(ctx context.Context) (err error) {
 		var values []segment.Value
 		err = h.read(func(v *view.View) (err error) {
 			keys, values, err = lapsedIn(ctx, v, held)
+			if err != nil || len(keys) > 0 && !leavesFirst {
+				return err
+			}
+			leaf, zone, err := lapsingAt(ctx, v, leaves)
+			if leaf != "" {
+				owner = leaf
+				keys, values, err = lapsedIn(ctx, v, []string{zone})
+			}
 			return err
 		})
 		if err != nil || len(values) == 0 {
 			return err
 		}
-		return h.ListLapsed(values)
+		return h.ListLapsed(owner, values)
 	}, func(err error) {
 		if err != nil || len(keys) > 0 { // there may be more
 			h.lapsing.Store(true)
 			h.listing.next = h.host.Now().Add(listEvery)
 		}
 		if err == nil {
-			h.listed = keys
+			h.listed, h.listedFor = keys, owner
 		}
 	})
+}
+
+// lapsingAt finds the first of some leaves that is the home of a zone in which values wait.
+func lapsingAt(ctx context.Context, v *view.View, leaves []api.Leaf) (leaf, zone string, err error) {
+	zones := map[string]string{}
+	for z, err := range v.Zones(ctx) {
+		if err != nil || len(leaves) == 0 {
+			return "", "", err
+		}
+		for _, err := range allLapsing(ctx, v, api.ZonePrefix(z.Name), "") {
+			if err != nil {
+				return "", "", err
+			}
+			zones[z.Home] = z.Name
+			break
+		}
+	}
+	for _, l := range leaves {
+		if zone, waits := zones[l.Name]; waits {
+			return l.Name, zone, nil
+		}
+	}
+	return "", "", nil
 }
 
 // lapsedIn returns some of the values that have expired in some zones, with the keys at which they wait.

@@ -57,7 +57,7 @@ func (h *Homes) Move(client context.Context, name, to string, done func(api.Zone
 			fail(err)
 		case z.Home == to:
 			done(h.describe(&z), nil)
-		case h.Removed(to) || !slices.ContainsFunc(h.Members(), func(m api.Member) bool { return m.Name == to }):
+		case h.Removed(to) || !h.InTouch(to) && !slices.ContainsFunc(h.Members(), func(m api.Member) bool { return m.Name == to }):
 			fail(api.Errorf(api.CodeNotFound, "no member is named %q", to))
 		case !h.InTouch(to):
 			fail(api.Errorf(api.CodeHomeUnreachable, "%s is out of touch, so the zone stays here", to))

@@ -71,7 +71,7 @@ func (h *Homes) OpenZone(client context.Context, name string, takeOver bool, don
 		for _, m := range h.Members() {
 			switch {
 			case m.Name == h.Name || m.Removed || !o.last.Opened() && name == h.Name:
-			case m.InTouch:
+			case h.InTouch(m.Name):
 				o.unasked = append(o.unasked, m.Name)
 			default:
 				o.silent = append(o.silent, m.Name)

@@ -40,6 +40,8 @@ func (m *Members) correctListing(current bool) {
 		return
 	case m.removed:
 		key, patch = roster.Removal(want.Name) // so that a restart does not forget it
+	case m.cfg.IsLeaf:
+		return
 	case have.Says(want) && have.Restored && !want.Restored:
 		key, patch = roster.Recovery(want.Name)
 	case have.Says(want) && m.catchup.Stage() != catchup.Enlisting:

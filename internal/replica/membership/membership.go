@@ -7,6 +7,7 @@
 //	newcomers.go  going on without newcomers that are lost
 //	removal.go    shutting a depot out, with intents.go
 //	rollcall.go   how a sole voter rules out an epoch that it has forgotten
+//	leaves.go     the names of the leaves
 //	status.go     what operators are told
 //
 // Every method belongs to the loop, but for [Members.Touch].
@@ -39,6 +40,8 @@ type Config struct {
 	NoVote       bool
 	// Copied says that the data folder is a copy, and DialsNobody that the roster's addresses must not be used.
 	Copied, DialsNobody bool
+	// IsLeaf says that the node only reads the roster, and is not on it.
+	IsLeaf bool
 	// Machine, if set, is for the node's listing.
 	Machine func() roster.Machine
 	// Newest is the latest epoch known to be committed.
@@ -105,6 +108,7 @@ type Members struct {
 	// vacancy says that a voter has been removed, and that the next epoch would take its seat away.
 	vacancy  bool
 	deferral deferral
+	leaves   leaves
 	intents  intents
 	// unread says that the roster has not been read since the node started.
 	unread bool
@@ -133,6 +137,8 @@ type call struct {
 func New(h host.Host, cfg Config) *Members {
 	m := &Members{cfg: cfg, host: h, log: cfg.Log, startedAt: h.Now(), restored: cfg.Copied, roll: roll{calls: map[string]call{}}}
 	m.read, m.announce, m.deferral.write, m.intents.drop = cfg.NewChore(), cfg.NewChore(), cfg.NewChore(), cfg.NewChore()
+	m.leaves.chore = cfg.NewChore()
+	m.TouchLeaves()
 	return m
 }
 
@@ -150,6 +156,7 @@ func (m *Members) Start() { m.setRoster(m.list) }
 // SetEpoch moves to an epoch, whose manifest is nil on an empty disk.
 func (m *Members) SetEpoch(id epoch.ID, manifest *snapshot.Manifest) {
 	m.epoch, m.manifest = id, manifest
+	m.TouchLeaves()
 	m.countVoters()
 }
 
@@ -161,8 +168,10 @@ func (m *Members) Poll() {
 
 // Tick reads and writes the roster. current is the node's state.
 func (m *Members) Tick(current bool) {
-	m.tendRoster(current)
-	m.deferAbsentNewcomers()
+	m.tendLeaves(current)
+	if m.tendRoster(current); !m.cfg.IsLeaf {
+		m.deferAbsentNewcomers()
+	}
 }
 
 // Touch says that the roster may have changed. Any goroutine may call it.

@@ -33,7 +33,7 @@ func (m *Members) countVoters() {
 // Alone reports that the swarm has never had a second member.
 func (m *Members) Alone() bool {
 	first := slices.IndexFunc(m.list, roster.Member.HasJoined)
-	return first >= 0 && !slices.ContainsFunc(m.list[first+1:], roster.Member.HasJoined)
+	return !m.cfg.IsLeaf && first >= 0 && !slices.ContainsFunc(m.list[first+1:], roster.Member.HasJoined)
 }
 
 func (m *Members) readRoster(ctx context.Context) (roster.Roster, error) {
@@ -85,7 +85,14 @@ func (m *Members) setRoster(list roster.Roster) {
 // noticeRemoval stops clients' writes once the node knows that they would reach nobody.
 // A depot that was away when it was removed learns of it when a peer turns it away.
 func (m *Members) noticeRemoval() {
-	if m.removed || !m.Listing().Removed && !m.mesh.Removed() {
+	if m.Listing().Removed || m.mesh.Removed() {
+		m.NoteRemoval()
+	}
+}
+
+// NoteRemoval says that this node has been removed from the swarm.
+func (m *Members) NoteRemoval() {
+	if m.removed {
 		return
 	}
 	m.removed = true

@@ -68,6 +68,7 @@ type Backend interface {
 	Compact(ctx context.Context) (api.Epoch, error)
 
 	Members(ctx context.Context) ([]api.Member, error)
+	Leaves(ctx context.Context) ([]api.Leaf, error)
 	// RemoveMember fails with conflict if no epoch could follow, unless forced.
 	RemoveMember(ctx context.Context, name string, force bool) error
 	// BarName removes a depot that has never joined.

@@ -82,6 +82,7 @@ func (s *Server) table() []route {
 	add("DELETE", "/v1/members/{name}?force&unlisted", token.Admin, s.remove)
 	add("POST", "/v1/members/{name}/vouch", token.Admin, s.named(s.backend.Vouch))
 	add("POST", "/v1/members/{name}/revoke?serial", token.Admin, s.revoke)
+	add("GET", "/v1/leaves", token.Read, s.leaves)
 	add("GET", "/v1/homes", token.Read, s.zones)
 	add("POST", "/v1/homes/{name}/move?to", token.Admin, s.moveZone)
 	add("POST", "/v1/homes/{name}?take_over", token.Admin, s.openZone)
@@ -249,6 +250,9 @@ func (s *Server) take(rt *route, w http.ResponseWriter, r *http.Request, arg str
 	}
 	if rt.changes() {
 		r = r.WithContext(store.Guarded(r.Context(), exchangeOf(w).authorizeAgain))
+	}
+	if rt.role != token.None {
+		s.setAsOf(w)
 	}
 	return rt.handle(w, r, arg)
 }

@@ -64,7 +64,9 @@ type Options struct {
 	Refused func(api.Code)
 	// Stuck, if not nil, fails when the node needs a restart.
 	Stuck func() error
-	Log   *slog.Logger
+	// AsOf, if set, is zero unless the node is a leaf that has a view.
+	AsOf func() time.Time
+	Log  *slog.Logger
 }
 
 // Server is the API of one node.

@@ -12,7 +12,7 @@ import (
 
 // standing is the node's place in the swarm.
 func (out sink) standing(status api.Status, members []api.Member) {
-	for _, state := range []string{api.StateJoining, api.StateCurrent, api.StateOffline, api.StateRejoining} {
+	for _, state := range []string{api.StateJoining, api.StateCurrent, api.StateOffline, api.StateRejoining, api.StatePaced} {
 		out.flag("tideline_state", "1 for the state that the node is in.", status.State == state, "state", state)
 	}
 	out.flag("tideline_stale", "1 while the node marks its answers stale.", status.Stale)

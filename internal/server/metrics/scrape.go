@@ -56,6 +56,7 @@ func (s scraper) readNode(ctx context.Context, out sink) error {
 	out.rejoin(status.Rejoin, stats)
 	out.disk(stats)
 	out.links(links, stats)
+	out.leaves(status.Leaf, stats)
 	out.traffic(status.Traffic)
 	return nil
 }

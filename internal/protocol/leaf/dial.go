@@ -1,0 +1,139 @@
+package leaf
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+)
+
+// dialler finds the leaf an upstream. It tries the addresses in turn, and the first to answer gets the link.
+type dialler struct {
+	addresses []*address
+	next      int
+	dials     []dial
+	dialledAt time.Time
+	// vainSince is when the leaf last had an upstream.
+	vainSince time.Time
+	// left counts the upstreams that have been of no use, since one last was.
+	left int
+	// After a pause of its own, the leaf gives the link's reader until excusedUntil to see what has come.
+	tickedAt, excusedUntil time.Time
+}
+
+type address struct {
+	addr      string
+	restUntil time.Time
+	// refusal stands until the node there takes the leaf.
+	refusal api.Alarm
+}
+
+type dial struct {
+	link host.Link
+	to   *address
+}
+
+func (c *Client) tendLink(now time.Time) {
+	if now.Sub(c.tickedAt) > time.Second {
+		c.excusedUntil = now.Add(time.Second)
+	}
+	c.tickedAt = now
+	l := c.line
+	switch {
+	case l == nil:
+		c.dial(now)
+	case !c.node.Admits(l.peer):
+		c.refused(api.Alarmf(api.AlarmUpstreamRefuses, "%s cannot be this leaf's upstream: it has been removed from the swarm, or its certificate revoked", l.Name))
+	case min(c.host.Quiet(l.Link), now.Sub(l.upAt)) > upstreamSilence && now.After(c.excusedUntil):
+		c.log.Info("the upstream has gone silent", "peer", l.Name)
+		c.hangUp()
+	case l.Current && c.node.Follows(l.Epoch):
+		if l.usefulAt, c.left = now, 0; l.usefulSince.IsZero() {
+			l.usefulSince = now
+		}
+	case l.heard && len(c.addresses) > 1 && c.hasLostPatience(l, now):
+		c.log.Info("leaving an upstream that is not current, for the next", "peer", l.Name, "epoch", l.Epoch)
+		c.left++
+		c.hangUp()
+	}
+}
+
+func (c *Client) hasLostPatience(l *line, now time.Time) bool {
+	if !l.usefulAt.IsZero() {
+		return now.Sub(l.usefulAt) > usualPatience
+	}
+	limit := usualPatience
+	if c.node.Follows(l.Epoch) {
+		limit = longestPatience
+	}
+	return now.Sub(l.upAt) > min(firstPatience<<min(c.left/len(c.addresses), 16), limit)
+}
+
+func (c *Client) dial(now time.Time) {
+	gap := dialEvery
+	if now.Sub(c.vainSince) > longOutage {
+		gap = slowDial
+	}
+	if len(c.dials) > 0 && now.Sub(c.dialledAt) < gap {
+		return
+	}
+	for range c.addresses {
+		a := c.addresses[c.next]
+		if c.next = (c.next + 1) % len(c.addresses); !now.Before(a.restUntil) {
+			a.restUntil, c.dialledAt = now.Add(gap), now
+			c.dials = append(c.dials, dial{c.host.Dial(a.addr, host.Leaf), a})
+			return
+		}
+	}
+}
+
+// LinkUp takes a link that the leaf has dialled.
+func (c *Client) LinkUp(link host.Link, peer host.Peer) {
+	i := slices.IndexFunc(c.dials, func(d dial) bool { return d.link == link })
+	if i < 0 {
+		c.host.Close(link)
+		return
+	}
+	to, now := c.dials[i].to, c.host.Now()
+	for _, other := range slices.Delete(c.dials, i, i+1) {
+		c.host.Close(other.link)
+	}
+	c.dials, c.next = nil, (slices.Index(c.addresses, to)+1)%len(c.addresses)
+	c.line = &line{Upstream: Upstream{Link: link, Name: peer.Name, Addr: to.addr}, peer: peer, address: to, upAt: now, moved: true}
+	if c.tendLink(now); c.line != nil {
+		send(c.host, link, hello{c.node.Self().Genesis, c.instance})
+		c.sendWant(c.line, now)
+	}
+}
+
+// LinkDown takes the end of any link.
+func (c *Client) LinkDown(link host.Link) {
+	c.dials = slices.DeleteFunc(c.dials, func(d dial) bool { return d.link == link })
+	l := c.line
+	if l == nil || l.Link != link {
+		return
+	}
+	c.line, c.partial, c.ended, c.receiving = nil, nil, nil, false // the whole parts have been paid for, and are still applied
+	if l.heard {
+		c.vainSince = c.host.Now()
+		c.node.UpstreamDown(link)
+	}
+}
+
+func (c *Client) hangUp() {
+	if l := c.line; l != nil {
+		c.host.Close(l.Link)
+		c.LinkDown(l.Link)
+	}
+}
+
+// refused ends the link, for a reason that only an operator can mend.
+func (c *Client) refused(why api.Alarm) {
+	a := c.line.address
+	if a.refusal != why {
+		c.log.Warn(why.Text)
+	}
+	a.refusal, a.restUntil = why, c.host.Now().Add(refusedPause)
+	c.hangUp()
+}

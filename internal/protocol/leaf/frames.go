@@ -1,0 +1,217 @@
+package leaf
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// The kinds of frame. A piece is counted as changes are, so it shares their topic.
+const (
+	frameHello = 1 + iota
+	frameWelcome
+	frameGoodbye
+	frameWant
+	framePulse
+	frameEnd
+	framePiece = 64
+)
+
+// Owns reports whether a frame of a leaf's link is this package's.
+func Owns(f host.Frame) bool {
+	return f.Topic == host.TopicLeaf || f.Topic == host.TopicRelay && len(f.Body) > 0 && f.Body[0] == framePiece
+}
+
+// A moment is a time on the leaf's steady clock, since the link came up. So the two ends need not agree on the time of day.
+type moment = time.Duration
+
+type hello struct {
+	genesis  epoch.Hash // zero on an empty disk
+	instance uint64     // tells one start of the leaf from another
+}
+
+// welcome is sent again when the upstream first becomes current.
+type welcome struct {
+	// own is the last change that the upstream knows of each writer that has had the leaf's name.
+	own []clock.Dot
+}
+
+type goodbye struct {
+	why Refusal
+	// detail explains a refusal that has no number.
+	detail string
+}
+
+type want struct {
+	at moment
+	// The terms count only if the leaf is ready, and has seen the end of every update.
+	ready, prompt bool
+	seen          uint64
+	wait, pace    time.Duration
+	roomBytes     uint64
+	position      string // empty if it is as the upstream left it
+	// These are for operators.
+	epoch  uint64
+	age    time.Duration
+	alarms []string
+}
+
+type pulse struct {
+	at        moment // errs early
+	timeOfDay int64  // in Unix milliseconds
+	// level says that the leaf holds all that the upstream does, if it has applied so many updates.
+	current, sureOfTime, level bool
+	updates, tokens            uint64
+	epoch                      epoch.ID // zero if it has not changed
+	lacks                      []clock.Dot
+}
+
+type piece struct {
+	last bool // of its part
+	data string
+}
+
+type end struct {
+	at             moment
+	whole, current bool
+	// unaffordable says that the next part was larger than the leaf's room.
+	unaffordable bool
+}
+
+type frame interface{ encode() []byte }
+
+func (h hello) encode() []byte {
+	return wire.AppendUint64(append([]byte{frameHello}, h.genesis[:]...), h.instance)
+}
+
+func (w welcome) encode() []byte { return clock.AppendDots([]byte{frameWelcome}, w.own) }
+
+func (g goodbye) encode() []byte {
+	return wire.AppendString([]byte{frameGoodbye, byte(g.why)}, g.detail)
+}
+
+func (w want) encode() []byte {
+	b := appendDurations([]byte{frameWant, flags(w.ready, w.prompt)}, w.at, w.wait, w.pace, w.age)
+	b = wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(b, w.seen), w.roomBytes), w.epoch)
+	return wire.AppendStrings(wire.AppendString(b, w.position), w.alarms)
+}
+
+func (p pulse) encode() []byte {
+	hasEpoch := p.epoch != epoch.ID{}
+	b := appendDurations([]byte{framePulse, flags(p.current, p.sureOfTime, p.level, hasEpoch)}, p.at)
+	b = wire.AppendUvarint(wire.AppendUvarint(wire.AppendVarint(b, p.timeOfDay), p.updates), p.tokens)
+	if b = clock.AppendDots(b, p.lacks); hasEpoch {
+		b = p.epoch.Append(b)
+	}
+	return b
+}
+
+func (p piece) encode() []byte { return append([]byte{framePiece, flags(p.last)}, p.data...) }
+
+func (e end) encode() []byte {
+	return appendDurations([]byte{frameEnd, flags(e.whole, e.current, e.unaffordable)}, e.at)
+}
+
+func decode(body []byte) (f frame, err error) {
+	r := wire.NewReader(string(body))
+	switch r.Byte() {
+	case frameHello:
+		f = hello{epoch.ReadHash(r), r.Uint64()}
+	case frameWelcome:
+		f = welcome{clock.ReadDots(r)}
+	case frameGoodbye:
+		f = goodbye{Refusal(r.Byte()), r.Text()}
+	case frameWant:
+		f = readWant(r)
+	case framePulse:
+		f = readPulse(r)
+	case framePiece:
+		var p piece
+		readFlags(r, &p.last)
+		p.data = r.Fixed(r.Len())
+		f = p
+	case frameEnd:
+		var e end
+		readFlags(r, &e.whole, &e.current, &e.unaffordable)
+		e.at = readDuration(r)
+		f = e
+	default:
+		r.Fail()
+	}
+	if err := r.Done(); err != nil {
+		return nil, fmt.Errorf("read a frame of a leaf's link: %w", err)
+	}
+	return f, nil
+}
+
+func readWant(r *wire.Reader) (w want) {
+	readFlags(r, &w.ready, &w.prompt)
+	w.at, w.wait, w.pace, w.age = readDuration(r), readDuration(r), readDuration(r), readDuration(r)
+	w.seen, w.roomBytes, w.epoch = r.Uvarint(), r.Uvarint(), r.Uvarint()
+	if w.position, w.alarms = r.Text(), r.Texts(); w.pace < LeastPace || w.wait < 0 {
+		r.Fail()
+	}
+	return w
+}
+
+func readPulse(r *wire.Reader) (p pulse) {
+	var hasEpoch bool
+	readFlags(r, &p.current, &p.sureOfTime, &p.level, &hasEpoch)
+	p.at, p.timeOfDay, p.updates, p.tokens = readDuration(r), r.Varint(), r.Uvarint(), r.Uvarint()
+	if p.lacks = clock.ReadDots(r); hasEpoch {
+		p.epoch = epoch.ReadID(r)
+	}
+	return p
+}
+
+// flags puts the first in the lowest bit.
+func flags(all ...bool) (b byte) {
+	for i, set := range all {
+		if set {
+			b |= 1 << i
+		}
+	}
+	return b
+}
+
+func readFlags(r *wire.Reader, all ...*bool) {
+	b := r.Byte()
+	for i, flag := range all {
+		*flag = b>>i&1 != 0
+	}
+	if b>>len(all) != 0 {
+		r.Fail()
+	}
+}
+
+func appendDurations(b []byte, all ...time.Duration) []byte {
+	for _, d := range all {
+		b = wire.AppendVarint(b, min(max(d.Milliseconds(), -maxMilliseconds), maxMilliseconds))
+	}
+	return b
+}
+
+// maxMilliseconds is 35 years, so that no sum of a few overflows.
+const maxMilliseconds = 1 << 40
+
+func readDuration(r *wire.Reader) time.Duration {
+	ms := r.Varint()
+	if ms > maxMilliseconds || ms < -maxMilliseconds {
+		r.Fail()
+	}
+	return time.Duration(ms) * time.Millisecond
+}
+
+func send(h host.Host, link host.Link, f frame) {
+	topic := host.TopicLeaf
+	if _, isPiece := f.(piece); isPiece {
+		topic = host.TopicRelay
+	}
+	h.Send(link, host.Frame{Topic: topic, Body: f.encode()})
+}
+
+func outOfTurn(f frame) error { return fmt.Errorf("%w: %T is out of turn", wire.ErrMalformed, f) }

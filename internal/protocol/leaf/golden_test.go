@@ -1,0 +1,54 @@
+package leaf
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/lab/golden"
+)
+
+var dots = []clock.Dot{{Writer: 0x0102030405060708, Seq: 41}}
+
+var samples = []struct {
+	name  string
+	frame frame
+}{
+	{"hello", hello{epoch.Hash{1}, 77}},
+	{"welcome", welcome{dots}},
+	{"goodbye", goodbye{why: ErrRemoved}},
+	{"goodbye in words", goodbye{detail: "no"}},
+	{"want", want{at: time.Hour, ready: true, seen: 3, wait: time.Second, pace: time.Minute, roomBytes: 1e9, position: "here", epoch: 7, age: -time.Millisecond, alarms: []string{"lagging"}}},
+	{"pulse", pulse{at: time.Hour, timeOfDay: 1_800_000_000_000, current: true, level: true, updates: 3, tokens: 2}},
+	{"pulse with news", pulse{at: time.Second, sureOfTime: true, epoch: epoch.ID{Number: 7, Hash: epoch.Hash{2}}, lacks: dots}},
+	{"piece", piece{true, "rows"}},
+	{"end", end{at: -time.Second, whole: true, current: true}},
+}
+
+func TestGoldenFrames(t *testing.T) {
+	var frames golden.File
+	for _, sample := range samples {
+		frames.Add(sample.name, sample.frame.encode())
+		if got, err := decode(sample.frame.encode()); err != nil || !reflect.DeepEqual(got, sample.frame) {
+			t.Errorf("%s came back as %+v, %v", sample.name, got, err)
+		}
+	}
+	frames.Check(t, "frames.10") // version 9 has none
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, sample := range samples {
+		f.Add(sample.frame.encode())
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		first, err := decode(body)
+		if err != nil {
+			return
+		}
+		if again, err := decode(first.encode()); err != nil || !reflect.DeepEqual(first, again) {
+			t.Fatalf("%+v came back as %+v, %v", first, again, err)
+		}
+	})
+}

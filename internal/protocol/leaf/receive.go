@@ -1,0 +1,117 @@
+package leaf
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// inflow is the update that a leaf is taking.
+type inflow struct {
+	// receiving says that one has begun on the present link, and has yet to be applied.
+	receiving bool
+	bytes     int
+	partial   []byte
+	parts     []string // whole, and in order; a job may have the first few
+	ended     *end
+
+	applying bool
+	retryAt  time.Time
+	// failure is why the last try failed, if it did, and they all have since failingSince.
+	failure      error
+	failingSince time.Time
+	// spoilt says that some of the update's parts have been dropped.
+	spoilt bool
+	// unfinished says that the last update ended early.
+	unfinished bool
+	updates    uint64
+}
+
+func (in *inflow) isIdle() bool { return !in.receiving && !in.applying && len(in.parts) == 0 }
+
+func (c *Client) beginUpdate() {
+	if !c.receiving {
+		c.receiving, c.bytes, c.spoilt = true, 0, false
+	}
+}
+
+func (c *Client) takePiece(p piece) error {
+	c.beginUpdate()
+	if c.bytes += len(p.data); c.ended != nil || c.bytes > maxUpdateBytes+maxPartBytes {
+		return fmt.Errorf("%w: an update is too long", wire.ErrMalformed)
+	}
+	if c.partial = append(c.partial, p.data...); p.last {
+		if !c.spoilt {
+			c.parts = append(c.parts, string(c.partial))
+		}
+		c.partial = nil
+	}
+	return nil
+}
+
+func (c *Client) takeEnd(e end) error {
+	if c.beginUpdate(); c.ended != nil {
+		return outOfTurn(e)
+	}
+	c.ended = &e
+	c.advance()
+	return nil
+}
+
+// advance applies what has come, and asks for more once that is done.
+func (c *Client) advance() {
+	now, l := c.host.Now(), c.line
+	switch {
+	case c.applying:
+	case len(c.parts) > 0:
+		if !now.Before(c.retryAt) || c.failure == nil && (c.ended != nil || !c.receiving) {
+			c.apply()
+		}
+	case c.ended != nil:
+		c.conclude(l, *c.ended, now)
+	}
+	if l != nil && (c.isIdle() && !l.wanting || now.Sub(l.wantedAt) >= keepAliveEvery) {
+		c.sendWant(l, now)
+	}
+}
+
+func (c *Client) apply() {
+	c.applying = true
+	parts, from := slices.Clone(c.parts), c.line
+	var err error
+	c.host.Go(func(ctx context.Context) { err = c.sink.Apply(ctx, parts) }, func() {
+		now, isBad := c.host.Now(), errors.Is(err, wire.ErrMalformed)
+		if c.failure == nil {
+			c.failingSince = now
+		}
+		c.applying, c.failure, c.retryAt = false, nil, now.Add(gatherFor)
+		switch {
+		case err == nil:
+			c.parts = slices.Delete(c.parts, 0, len(parts))
+		case isBad || errors.Is(err, ErrOutdated):
+			c.parts, c.spoilt = nil, true
+			if isBad && from != nil && c.line == from {
+				c.refused(api.Alarmf(api.AlarmPeerSendsBadData, "%s has sent this leaf an update that cannot be read (%v). If this repeats, check that depot's memory and disk", from.Name, err))
+			}
+		default:
+			c.failure, c.retryAt = err, now.Add(lookAgain)
+		}
+		c.advance()
+	})
+}
+
+func (c *Client) conclude(l *line, e end, now time.Time) {
+	c.receiving, c.ended, c.unfinished = false, nil, !e.whole || c.spoilt
+	l.seen++
+	l.moved, l.unsure, l.wanting = l.moved || l.unsure || c.unfinished, false, false
+	if !c.unfinished {
+		c.updates++
+		c.holdsAllOf(l.timeOf(e.at, now), e.current)
+	}
+	c.paid(now, e.unaffordable)
+}

@@ -1,0 +1,111 @@
+package leaf
+
+import "time"
+
+// outflow is the updates of one session.
+type outflow struct {
+	// waiting says that the leaf wants one, and sending that one has begun. Updates counts those that have ended.
+	waiting, sending bool
+	updates          uint64
+	// The update must have all that the node held at due. It is looked for at lookAt.
+	due, lookAt time.Time
+	// rest is what has yet to be sent of a part, and bytes counts the update's parts so far, which may come to roomBytes.
+	rest      string
+	bytes     int
+	roomBytes uint64
+	// queueBytes is how long the link's queue may be.
+	queueBytes int
+}
+
+func (sv *Server) takeWant(s *session, w want) error {
+	now := sv.host.Now()
+	s.want, s.wantAt, s.origin = w, now, now.Add(-w.at)
+	if !w.ready || s.sending || w.seen != s.updates { // it has crossed an update, and the leaf will say it again
+		return nil
+	}
+	due := now.Add(w.wait)
+	switch {
+	case w.prompt && w.wait == 0:
+		due = now.Add(-min(promptSlack, w.pace, now.Sub(s.upAt)))
+	case !w.prompt && w.pace < epochsAlone:
+		due = sv.nextBeat(due, w.pace)
+	}
+	if !s.waiting || w.wait > 0 || due.Before(s.due) {
+		s.waiting, s.due, s.lookAt = true, due, due
+	}
+	if w.position == "" {
+		return nil
+	}
+	if !s.pulseAt.IsZero() {
+		s.pulseAt = now // it may be level
+	}
+	return s.feed.Seek(w.position)
+}
+
+// nextBeat is the first multiple of a pace after a time.
+func (sv *Server) nextBeat(after time.Time, pace time.Duration) time.Time {
+	return sv.started.Add(after.Sub(sv.started).Truncate(pace) + pace)
+}
+
+func (sv *Server) update(s *session, now time.Time) {
+	if s.waiting && !now.Before(s.lookAt) {
+		switch s.feed.Standing() {
+		case NotNow:
+			s.lookAt = now.Add(lookAgain)
+		case Level:
+			s.due = sv.nextBeat(now, s.want.pace)
+			s.lookAt = s.due
+		case Behind:
+			s.waiting, s.sending, s.bytes, s.roomBytes = false, true, 0, s.want.roomBytes
+			s.feed.Begin(s.due)
+		}
+	}
+	if s.sending {
+		sv.push(s)
+	}
+}
+
+// push sends what the link and the uplink have room for. An update that fits one piece does not wait for the uplink.
+func (sv *Server) push(s *session) {
+	queued := sv.host.Queued(s.link)
+	if queued > 0 {
+		s.queueBytes -= s.queueBytes / 8
+	} else if s.rest != "" {
+		s.queueBytes *= 2
+	}
+	s.queueBytes = min(max(s.queueBytes, leastRoomBytes), mostRoomBytes)
+	for queued < s.queueBytes && (s.rest != "" || sv.takePart(s)) && (s.bytes <= pieceBytes || sv.cfg.Uplink.HasSpare()) {
+		n := min(len(s.rest), pieceBytes)
+		send(sv.host, s.link, piece{last: n == len(s.rest), data: s.rest[:n]})
+		sv.cfg.Uplink.Spend(n)
+		s.rest, s.sentBytes, queued = s.rest[n:], s.sentBytes+int64(n), queued+n
+		sv.stats.SentBytes += uint64(n)
+	}
+}
+
+// takePart reports false if the next is not ready, or the update has ended.
+func (sv *Server) takePart(s *session) bool {
+	if s.bytes >= maxUpdateBytes {
+		sv.end(s, end{})
+		return false
+	}
+	part, e := s.feed.Next()
+	switch {
+	case e != nil && e.Whole:
+		sv.end(s, end{at: e.At.Sub(s.origin), whole: true, current: sv.self.Current && !e.At.Before(sv.currentSince)})
+	case e != nil:
+		sv.end(s, end{})
+	case uint64(s.bytes+len(part)) > s.roomBytes:
+		sv.end(s, end{unaffordable: true})
+	default:
+		s.rest, s.bytes = part, s.bytes+len(part)
+	}
+	return s.rest != ""
+}
+
+func (sv *Server) end(s *session, e end) {
+	s.sending = false
+	s.updates++
+	sv.stats.Updates++
+	send(sv.host, s.link, e)
+}

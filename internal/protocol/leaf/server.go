@@ -1,0 +1,245 @@
+package leaf
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
+)
+
+// ServerConfig is what an upstream needs of its node. All of it is called on the loop.
+type ServerConfig struct {
+	// Feed admits a leaf. Its error becomes the leaf's alarm, and may be a [Refusal].
+	Feed func(host.Link, host.Peer) (Feed, error)
+	Self func() Source
+	// WrittenBy is the last change that the node knows of each writer that has had a name.
+	WrittenBy func(name string) []clock.Dot
+	Uplink    *uplink.Uplink
+}
+
+// Source is what an upstream tells its leaves of itself.
+type Source struct {
+	Genesis epoch.Hash
+	Epoch   epoch.ID
+	// Current says that its answers are not stale, and that it takes changes.
+	Current    bool
+	TimeOfDay  time.Time
+	SureOfTime bool
+	// Tokens rises whenever a token may have been revoked.
+	Tokens uint64
+}
+
+// Server is a full node's end of all its leaves' links.
+type Server struct {
+	host     host.Host
+	cfg      ServerConfig
+	sessions []*session // oldest first
+	byLink   map[host.Link]*session
+	// Updates fall due at multiples of their pace from started, so that leaves can share them.
+	started time.Time
+	self    Source
+	// currentSince is zero unless the node is current.
+	currentSince time.Time
+	turn         int
+	stats        ServerStats
+}
+
+// ServerStats counts from the node's start.
+type ServerStats struct {
+	Leaves             int // that are linked now
+	Updates, SentBytes uint64
+}
+
+// session is one leaf's link.
+type session struct {
+	link     host.Link
+	peer     host.Peer
+	instance uint64
+	feed     Feed // nil until the hello
+	upAt     time.Time
+	// origin is when the leaf's link came up, and errs late. It is zero until the first want.
+	origin time.Time
+	want   want
+	wantAt time.Time
+
+	// welcomedAsCurrent says that the leaf has had a welcome that can be relied on.
+	welcomedAsCurrent bool
+	told              Source
+	pulseAt           time.Time
+	lacks             []clock.Dot // as of lacksAt
+	lacksAt           time.Time
+	sentBytes         int64
+	outflow
+}
+
+// NewServer returns one with no leaves.
+func NewServer(h host.Host, cfg ServerConfig) *Server {
+	return &Server{host: h, cfg: cfg, byLink: map[host.Link]*session{}, started: h.Now()}
+}
+
+// LinkUp takes a link that a leaf has dialled.
+func (sv *Server) LinkUp(link host.Link, peer host.Peer) {
+	s := &session{link: link, peer: peer, upAt: sv.host.Now()}
+	sv.sessions, sv.byLink[link] = append(sv.sessions, s), s
+}
+
+// LinkDown takes the end of any link.
+func (sv *Server) LinkDown(link host.Link) {
+	s := sv.byLink[link]
+	if s == nil {
+		return
+	}
+	if s.feed != nil {
+		s.feed.Close()
+	}
+	delete(sv.byLink, link)
+	sv.sessions = slices.DeleteFunc(sv.sessions, func(other *session) bool { return other == s })
+}
+
+// FeedOf returns the feed of a leaf that has been admitted, or nil. Until then no other protocol may use its link.
+func (sv *Server) FeedOf(link host.Link) Feed {
+	if s := sv.byLink[link]; s != nil {
+		return s.feed
+	}
+	return nil
+}
+
+// Receive handles a frame that the package [Owns].
+func (sv *Server) Receive(link host.Link, body []byte) error {
+	s := sv.byLink[link]
+	f, err := decode(body)
+	if err != nil || s == nil {
+		return err
+	}
+	if h, ok := f.(hello); ok && s.feed == nil {
+		sv.admit(s, h)
+		return nil
+	} else if w, ok := f.(want); ok && s.feed != nil {
+		return sv.takeWant(s, w)
+	}
+	return outOfTurn(f)
+}
+
+func (sv *Server) admit(s *session, h hello) {
+	var err error
+	if ours := sv.cfg.Self().Genesis; h.genesis != ours && h.genesis != (epoch.Hash{}) && ours != (epoch.Hash{}) {
+		err = errOtherSwarm
+	} else {
+		s.feed, err = sv.cfg.Feed(s.link, s.peer)
+	}
+	if err != nil {
+		send(sv.host, s.link, goodbyeFor(err))
+		s.feed = nil
+		sv.close(s)
+		return
+	}
+	s.instance = h.instance
+	for _, old := range slices.Clone(sv.sessions) {
+		if old != s && old.peer.Name == s.peer.Name && old.instance == s.instance {
+			sv.close(old)
+		}
+	}
+}
+
+func (sv *Server) close(s *session) {
+	sv.host.Close(s.link)
+	sv.LinkDown(s.link)
+}
+
+// HangUp closes every link, so that each leaf finds out afresh what this node holds.
+func (sv *Server) HangUp() {
+	for len(sv.sessions) > 0 {
+		sv.close(sv.sessions[0])
+	}
+}
+
+// Tick sends what is due.
+func (sv *Server) Tick() {
+	if len(sv.sessions) == 0 {
+		sv.currentSince = time.Time{}
+		return
+	}
+	now := sv.host.Now()
+	if sv.self = sv.cfg.Self(); !sv.self.Current {
+		sv.currentSince = time.Time{}
+	} else if sv.currentSince.IsZero() {
+		sv.currentSince = now
+	}
+	sv.turn = (sv.turn + 1) % len(sv.sessions) // the first may take all that the uplink has to spare
+	for _, s := range slices.Concat(sv.sessions[sv.turn:], sv.sessions[:sv.turn]) {
+		switch {
+		case now.Sub(cmp.Or(s.wantAt, s.upAt)) > leafSilence && sv.host.Quiet(s.link) > leafSilence:
+			sv.close(s)
+		case !s.origin.IsZero():
+			sv.tell(s, now)
+			sv.update(s, now)
+		}
+	}
+}
+
+// tell sends a pulse if one is due, or there is news.
+func (sv *Server) tell(s *session, now time.Time) {
+	self, isFirst := sv.self, s.pulseAt.IsZero()
+	if isFirst || self.Current && !s.welcomedAsCurrent {
+		s.welcomedAsCurrent = self.Current
+		send(sv.host, s.link, welcome{sv.cfg.WrittenBy(s.peer.Name)})
+	}
+	hasNews := self.Epoch != s.told.Epoch || self.Current != s.told.Current || self.Tokens != s.told.Tokens
+	if !hasNews && now.Before(s.pulseAt) {
+		return
+	}
+	p := pulse{
+		at: now.Sub(s.origin), timeOfDay: self.TimeOfDay.UnixMilli(), current: self.Current, sureOfTime: self.SureOfTime,
+		level: s.waiting && s.feed.Standing() == Level, updates: s.updates, tokens: self.Tokens,
+	}
+	if self.Epoch != s.told.Epoch {
+		p.epoch = self.Epoch
+	}
+	if self.Current && now.Sub(s.lacksAt) >= pulseEvery { // whatever has not moved since the last look is not on its way here
+		before := s.lacks
+		s.lacks, s.lacksAt = s.feed.Lacks(), now
+		p.lacks = slices.DeleteFunc(before, func(d clock.Dot) bool { return !slices.Contains(s.lacks, d) })
+	}
+	s.told, s.pulseAt = self, now.Add(pulseEvery)
+	send(sv.host, s.link, p)
+}
+
+// Stats returns the present figures.
+func (sv *Server) Stats() ServerStats {
+	sv.stats.Leaves = len(sv.sessions)
+	return sv.stats
+}
+
+// Leaves describes the links, newest first.
+func (sv *Server) Leaves() (leaves []api.Leaf) {
+	now := sv.host.Now()
+	for _, s := range slices.Backward(sv.sessions) {
+		if s.origin.IsZero() {
+			continue
+		}
+		l := api.Leaf{
+			Name: s.peer.Name, Linked: true, Addr: s.peer.Addr, Epoch: s.want.epoch, PaceSeconds: s.want.pace.Seconds(),
+			LinkedSeconds: now.Sub(s.upAt).Seconds(), SentBytes: s.sentBytes,
+		}
+		if s.want.age >= 0 {
+			l.AgeSeconds = new(s.want.age.Seconds())
+		}
+		for _, code := range s.want.alarms {
+			l.AlarmCodes = append(l.AlarmCodes, known(api.AlarmCode(code)))
+		}
+		leaves = append(leaves, l)
+	}
+	return leaves
+}
+
+func known(code api.AlarmCode) api.AlarmCode {
+	if slices.Contains(api.AlarmCodes(), code) {
+		return code
+	}
+	return api.AlarmOther
+}

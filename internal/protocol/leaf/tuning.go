@@ -1,0 +1,49 @@
+package leaf
+
+import "time"
+
+// These are promised in docs/leaves.md.
+const (
+	// DefaultPace keeps a leaf current.
+	DefaultPace = time.Second
+	// A pace may be from LeastPace to LongestPace.
+	LeastPace, LongestPace = 100 * time.Millisecond, 24 * time.Hour
+	// FreshFor is how old a leaf's view may be before its answers are stale.
+	FreshFor = 12 * time.Second
+)
+
+// Journal 270 explains the rest.
+const (
+	// pulseEvery leaves a geostationary link time to lose a pulse, and still deliver it within FreshFor.
+	pulseEvery = 8 * time.Second
+	// A leaf repeats its want every keepAliveEvery. Each end gives the other up after a silence.
+	keepAliveEvery, upstreamSilence, leafSilence = 45 * time.Second, 14 * time.Second, 2 * time.Minute
+
+	// Dials begin dialEvery apart, or slowDial once they have been in vain for longOutage. An upstream that has refused rests for refusedPause.
+	dialEvery, slowDial, longOutage, refusedPause = time.Second, 3 * time.Second, 2 * time.Minute, 20 * time.Second
+	// An upstream that is of no use is left for the next after firstPatience, which doubles each time that all have been tried.
+	// One that has served well gets usualPatience, which is also the most for one that cannot even take the leaf's writes.
+	firstPatience, usualPatience, longestPatience = time.Second, 10 * time.Second, 2 * time.Minute
+
+	// From epochsAlone on, a pace is met by the hourly epochs, each of which may be epochGrace late.
+	epochsAlone, epochGrace = time.Hour, 5 * time.Minute
+	// promptSlack is how old an update may be that a leaf has asked for at once, so that others can share it.
+	promptSlack = time.Second
+	// lookAgain spaces the tries at an update that cannot begin, or be applied.
+	lookAgain = 200 * time.Millisecond
+	// gatherFor is how long the parts of an update wait for more, since each application costs some syncs of the disk.
+	gatherFor = 2 * time.Second
+	// brokeFor is how long a leaf waits before it asks again for what it could not afford. Some of that may have been overwritten by then.
+	brokeFor = time.Hour
+	// epochTimeError is how much older than its time an epoch is taken to be. That time is by other clocks, and its cut by a node that may lag.
+	epochTimeError = time.Minute
+	// lagAlarmAfter is how far a leaf may fall behind its pace, while it has an upstream.
+	lagAlarmAfter = 15 * time.Minute
+
+	// pieceBytes is the most that the link's other frames wait behind.
+	pieceBytes = 4 << 10
+	// A link's queue may hold between these, by how fast it drains.
+	leastRoomBytes, mostRoomBytes = 4 << 10, 512 << 10
+	// maxUpdateBytes is what a leaf may have to hold unapplied, give or take a part.
+	maxUpdateBytes, maxPartBytes = 32 << 20, 1 << 30
+)

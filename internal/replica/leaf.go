@@ -1,0 +1,210 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/protocol/handin"
+	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
+	"github.com/tidewater-freight/tideline/internal/protocol/rounds"
+)
+
+// A leaf is a replica whose mesh, relay and vote have no neighbours. This file gives it an upstream in
+// their place, and leafstate.go decides what it is. The other end of its link is in upstream.go.
+
+// company is whom a node is in touch with. That is the mesh's to say, or on a leaf, its link's.
+type company interface {
+	Neighbours() []mesh.Neighbour
+	InMajority() bool
+	InTouch(depot string) bool
+	// Newest is the epoch to move to.
+	Newest() epoch.ID
+}
+
+// leafEnd is either end of leaves' links.
+type leafEnd interface {
+	LinkUp(host.Link, host.Peer)
+	LinkDown(host.Link)
+	route(host.Link, host.Frame) error
+}
+
+// leafing is the part of a replica that only a leaf has.
+type leafing struct {
+	*leaf.Client
+	r      *Replica
+	target epoch.ID
+	// These are as of the last tick.
+	epoch  epoch.ID
+	writer clock.WriterID
+	falls  uint64 // see [store.Store.Falls]
+	alarms []api.AlarmCode
+	entrance
+	// The tokens were last found to need a check on tokensOn, at the upstream's count tokensAt. That goes on until the check's turn is tokensUntil.
+	tokensOn    host.Link
+	tokensAt    uint64
+	tokensUntil int
+}
+
+func (c *Config) isLeaf() bool { return len(c.Leaf.Upstreams) > 0 }
+
+func (r *Replica) becomeLeaf() {
+	l := &leafing{r: r, falls: r.store.Falls()}
+	l.joiningSince = r.host.Now()
+	l.Client = leaf.NewClient(r.host, r.cfg.Leaf, l, rounds.Sink{Store: r.store, Keys: &r.sync}, r.log)
+	r.leaf, r.leafEnd, r.company = l, l, l
+	r.giver = handin.NewLeafGiver(r.host, handingBack{handing{r}}, r.transfer.Uplink, r.log)
+}
+
+// tick stands in for [Replica.Tick].
+func (l *leafing) tick() {
+	r := l.r
+	r.publishOwn()
+	r.relay.Tick() // whose tail the hand-in reads
+	if falls := r.store.Falls(); falls != l.falls {
+		l.falls = falls
+		l.Doubt()
+	}
+	if l.epoch != r.epoch || l.writer != r.sync.self {
+		l.epoch, l.writer = r.epoch, r.sync.self
+		l.Moved()
+	}
+	r.transfer.Tick()
+	r.giver.Tick()
+	l.Tick()
+	if l.target = l.Target(); l.IsRemoved() {
+		r.members.NoteRemoval()
+	}
+	r.closeTotals()
+	r.copies.Tick()
+	r.tendSpreads()
+	l.checkTokens()
+	r.aside.Tick()
+	r.homes.Tick()
+	r.ask.Tick()
+	r.rejoin.Tick()
+	r.advance()
+	r.members.Tick(false)
+	r.clock.Tick(r.surveyClocks)
+	r.tendDeadlines()
+	r.tendDisk()
+	r.watchLeaving()
+	l.join()
+	r.saveOrigin()
+	r.updateState()
+}
+
+func (l *leafing) route(link host.Link, frame host.Frame) error {
+	switch r, up := l.r, l.Upstream(); {
+	case leaf.Owns(frame):
+		return l.Receive(link, frame.Body)
+	case up == nil || up.Link != link:
+	case frame.Topic == host.TopicRelay && handin.ForGiver(frame.Body):
+		return r.giver.Receive(link, frame.Body)
+	case frame.Topic == host.TopicRejoin:
+		return r.rejoin.Receive(link, frame.Body)
+	case frame.Topic == host.TopicCopies:
+		return r.receiveQuestion(link, frame.Body)
+	}
+	return errMisplaced(frame)
+}
+
+func errMisplaced(f host.Frame) error {
+	return fmt.Errorf("topic %d does not belong on this link", f.Topic)
+}
+
+// Self implements [leaf.Node].
+func (l *leafing) Self() leaf.Self {
+	r := l.r
+	_, behind := r.store.Behind()
+	self := leaf.Self{Genesis: r.genesis(), Epoch: r.epoch, TimeOfDay: r.TimeOfDay(), Joining: behind != nil, Alarms: l.alarms}
+	if r.manifest != nil {
+		self.EpochTime = time.UnixMilli(r.manifest.Time)
+	}
+	return self
+}
+
+// Admits implements [leaf.Node].
+func (l *leafing) Admits(peer host.Peer) bool { return l.r.mesh.Admits(peer) }
+
+// Follows implements [leaf.Node].
+func (l *leafing) Follows(id epoch.ID) bool {
+	return id.Number > 0 && (id == l.r.epoch || id.Number > l.r.epoch.Number && l.r.epochs.rejected[id] == "")
+}
+
+// UpstreamChanged implements [leaf.Node].
+func (l *leafing) UpstreamChanged(up *leaf.Upstream) {
+	r := l.r
+	r.rejoin.SetNeighbour(up.Link, up.Name, up.Addr, up.Epoch)
+	r.giver.SetNeighbour(up.Link, up.Epoch)
+	r.copies.SetNeighbour(up.Link)
+	r.ask.SetNeighbour(up.Link, up.Name)
+	if up.Epoch.Number > r.epoch.Number && r.sync.published > 0 { // it hears of no ballot, and may not be able to afford the swap
+		r.tidying.ballotHeard(epoch.ID{Number: up.Epoch.Number - 1})
+	}
+}
+
+// UpstreamDown implements [leaf.Node].
+func (l *leafing) UpstreamDown(link host.Link) { neighbours{l.r}.NeighbourDown(link) }
+
+// Neighbours implements [company]. The upstream gives the time that it goes by, so that is right if it is sure.
+func (l *leafing) Neighbours() []mesh.Neighbour {
+	up := l.Upstream()
+	if up == nil {
+		return nil
+	}
+	n := mesh.Neighbour{
+		Link: up.Link, Name: up.Name, Addr: up.Addr, Epoch: up.Epoch, State: api.StateRejoining, Version: l.r.links[up.Link].Version,
+		ClockOffset: up.TimeOfDay.Add(l.r.host.Now().Sub(up.TimeAt)).Sub(l.r.cfg.Store.Wall()), ClockError: up.TimeError,
+		ClockKnown: true, ClockRight: up.SureOfTime, ClockSure: up.SureOfTime,
+	}
+	if up.Current {
+		n.State = api.StateCurrent
+	}
+	return []mesh.Neighbour{n}
+}
+
+// InMajority implements [company].
+func (l *leafing) InMajority() bool { return l.Upstream() != nil && l.Upstream().Current }
+
+// InTouch implements [company]. Only a question can show that the upstream does not reach a depot.
+func (l *leafing) InTouch(string) bool { return l.Upstream() != nil }
+
+// Newest implements [company].
+func (l *leafing) Newest() epoch.ID { return l.target }
+
+// checkTokens asks about them when the upstream says that one may have gone, since the next update may be hours away.
+func (l *leafing) checkTokens() {
+	r, up, c := l.r, l.Upstream(), &l.r.tokenCheck
+	if !l.InMajority() || r.state == api.StateJoining {
+		return
+	}
+	if up.Link != l.tokensOn || up.Tokens != l.tokensAt {
+		l.tokensOn, l.tokensAt, l.tokensUntil, c.dueAt = up.Link, up.Tokens, c.turn+2, time.Time{}
+	}
+	if now := r.host.Now(); c.turn < l.tokensUntil && !now.Before(c.dueAt) && !c.open && c.read.ready(r) {
+		c.dueAt = now.Add(checkTokensEvery)
+		r.askAboutTokens(up.Name)
+	}
+}
+
+// handingBack also hands in other depots' changes that the swarm has lost. The leaf would otherwise show them for ever, and alone.
+type handingBack struct{ handing }
+
+// Own implements [handin.Source].
+func (r handingBack) Own() []clock.Dot {
+	own := r.handing.Own()
+	if up := r.leaf.Upstream(); up != nil && len(own) > 0 {
+		for _, w := range up.Lacks {
+			if !slices.ContainsFunc(own, func(d clock.Dot) bool { return d.Writer == w }) {
+				own = append(own, clock.Dot{Writer: w, Seq: r.store.Seq(w)})
+			}
+		}
+	}
+	return own
+}

@@ -1,0 +1,109 @@
+package leafsim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/replica/home"
+)
+
+// claim creates a document of a zone, as a node does for its client, and returns the error's code.
+func (d *depot) claim(key string, ttl api.TTL) api.Code {
+	edits := []api.Edit{{Op: api.Put, Key: key, Doc: []byte(`{"by":"` + d.Name + `"}`), IfAbsent: true, TTL: ttl}}
+	_, err := d.r.Homes().Write(ctx, edits, "")
+	if to, elsewhere := errors.AsType[*home.Elsewhere](err); elsewhere {
+		_, err = result(d.s, func(done func(home.Answer, error)) {
+			d.r.Homes().ForwardWrite(to, edits, "", 0, func(a home.Answer) { done(a, a.Err()) })
+		})
+	}
+	return api.CodeOf(err)
+}
+
+func (d *depot) expectClaim(key string, want api.Code) {
+	d.s.t.Helper()
+	if got := d.claim(key, ""); got != want {
+		d.s.fatalf("%s's claim of %s got %q, want %q", d.Name, key, got, want)
+	}
+}
+
+func (d *depot) openZone() {
+	d.s.t.Helper()
+	_, err := result(d.s, func(done func(api.Zone, error)) { d.r.Homes().OpenZone(ctx, d.Name, false, done) })
+	d.s.must(err)
+}
+
+func (d *depot) moveZone(name string, to *depot) {
+	d.s.t.Helper()
+	_, err := result(d.s, func(done func(api.Zone, error)) { d.r.Homes().Move(ctx, name, to.Name, done) })
+	d.s.must(err)
+}
+
+func TestALeafForwardsToAHome(t *testing.T) {
+	s, ship := withShip(t, time.Minute)
+	c := s.hubs[2]
+	c.openZone()
+	s.converge()
+	ship.expectClaim("@home/c/berth", "")
+	s.awaitKey(ship, "@home/c/berth", 0)
+	c.expectClaim("@home/c/crane", "")
+	ship.expectClaim("@home/c/crane", api.CodePreconditionFailed)
+	s.Isolate(ship.Node)
+	s.Run(20 * time.Second)
+	ship.expectClaim("@home/c/tug", api.CodeHomeUnreachable)
+}
+
+func TestALeafIsAHome(t *testing.T) {
+	s, ship := withShip(t, 0)
+	c := s.hubs[2]
+	ship.openZone()
+	c.openZone()
+	c.moveZone("c", ship)
+	s.converge()
+	c.expectClaim("@home/ship/hold/1", "")
+	c.expectClaim("@home/c/hold/1", "")
+	s.Isolate(ship.Node)
+	ship.expectClaim("@home/c/hold/1", api.CodePreconditionFailed)
+	ship.expectClaim("@home/ship/hold/2", "")
+	c.expectClaim("@home/ship/hold/2", api.CodeOutcomeUnknown)
+	c.expectClaim("@home/ship/hold/2", api.CodeHomeUnreachable)
+	s.Heal()
+	s.converge()
+	c.expectClaim("@home/ship/hold/2", api.CodePreconditionFailed)
+	ship.moveZone("c", c)
+	s.converge()
+
+	ship.wipe()
+	s.converge()
+	ship.expectClaim("@home/ship/hold/3", api.CodeHomeClosed)
+	ship.openZone()
+	ship.expectClaim("@home/ship/hold/2", api.CodePreconditionFailed)
+	ship.expectClaim("@home/c/hold/2", "")
+}
+
+func TestFullNodesKeepALeafsLapsedValues(t *testing.T) {
+	s, ship := withShip(t, 0)
+	ship.openZone()
+	if ship.claim("@home/ship/hold", "1s") != "" || ship.claim("note", "1s") != "" {
+		s.fatalf("a write was refused")
+	}
+	s.Run(15 * time.Minute)
+	s.compact()
+	s.Run(time.Minute)
+	v, err := s.hubs[1].r.Store().View()
+	s.must(err)
+	defer v.Close()
+	if waiting, _, _ := home.Pending(v, "ship", "", "", 10, 1000); len(waiting) > 0 {
+		s.fatalf("the zone's value has not been listed")
+	}
+	for _, d := range s.all() {
+		page, err := result(s, func(done func(aside.Page, error)) {
+			d.r.Aside().Page(aside.List{Reason: api.ReasonLapsed, Owner: "ship"}, aside.Query{Limit: 10}, done)
+		})
+		if s.must(err); len(page.Values) != 2 || len(d.status().Alarms) > 0 {
+			s.fatalf("%s lists %+v", d.Name, page.Values)
+		}
+	}
+}
