@@ -17,13 +17,13 @@ type blanker struct {
 	slots slots
 	// hides has, for the path of each of a document's cells, which of the record's entries in that field is the next
 	// to be hidden, counting from 1. It is zero for other paths.
-	hides []uint8
+	hides *[1 << labelPathBits]uint8
 }
 
 // blank blanks a block's records, and reports whether that has changed any.
 func (b *blanker) blank(hot []byte, cells string, paths []crdt.Path) (changed bool) {
 	if b.hides == nil {
-		b.hides = make([]uint8, 1<<labelPathBits)
+		b.hides = new([1 << labelPathBits]uint8)
 	}
 	r := bodyReader{body: column.StringOf(hot)}
 	for cells != "" && r.at < len(hot) {
@@ -44,7 +44,9 @@ func (b *blanker) blankBody(body []byte, cells string, paths []crdt.Path) (chang
 			labels, b.hides[l.path()] = append(labels, l), uint8(l.kept()+1)
 		}
 	}
-	b.slots.read(column.StringOf(body))
+	if b.slots.readSome(column.StringOf(body), b.hides) > 1 {
+		b.slots.read(column.StringOf(body)) // to find the main one
+	}
 	for _, e := range b.slots.main() {
 		for i := 0; e.listed == 0 && e.path.start < e.path.end && i < len(labels); i++ {
 			if string(body[e.path.start:e.path.end]) == string(paths[labels[i].path()-1]) {

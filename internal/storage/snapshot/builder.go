@@ -168,8 +168,6 @@ func (b *Builder) decode(pace *pacer, rng int, since uint64, in *wire.Reader) ([
 		r.paths = old.manifest.Paths
 	}
 	w.restart(scanner{reader: r, manifest: old.manifest, blocks: old.blocks, sharing: true})
-
-	w.out = slices.Grow(w.out, b.manifest.Ranges[rng].Docs/b.manifest.Layout.BlockDocs*9/8)
 	b.cells.start(in, b.primer, b.manifest.Ranges[rng])
 	var err error
 	if since == 0 {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
@@ -123,6 +124,17 @@ func TestADeltaIsTheSameFromEverySource(t *testing.T) {
 	for rng := range built.manifest.Ranges {
 		if !bytes.Equal(must(built.Difference(t.Context(), rng, 1)), must(snaps[3].Difference(t.Context(), rng, 1))) {
 			t.Fatalf("range %d differs", rng)
+		}
+	}
+}
+
+func TestAChangeIsThreeOrdinaryVarints(t *testing.T) {
+	for width := range 65 {
+		for _, v := range []uint64{1 << width, 1<<width - 1, 0xa5c3_96e1_7b2d_48f5 >> width} {
+			want := wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint([]byte{7}, uint64(uint32(v))), v), v/3)
+			if got := appendChange([]byte{7}, uint32(v), clock.Seq(v), int64(v/3)); !slices.Equal(got, want) {
+				t.Fatalf("%#x gave %x, want %x", v, got, want)
+			}
 		}
 	}
 }

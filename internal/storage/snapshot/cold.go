@@ -91,11 +91,15 @@ func (w *rewriter) storeValueHashes(b *block) (err error) {
 	}
 	b.valuesHash = sha256.Sum256(w.scratch)
 	if len(w.scratch) > 0 {
-		var base source
-		if old := w.lastRead; old != nil && old.valueHashes.part == w.coldOf {
-			base = source{old.valueHashes, w.coldText}
+		w.hashCopies.reset()
+		at := 0
+		for _, x := range w.valueHashes.extents {
+			if old := w.lastRead; old != nil && !x.isFresh() && old.valueHashes.part == x.part {
+				w.hashCopies.add(&old.valueHashes, copied{at, int(x.from), int(x.size)})
+			}
+			at += int(x.size)
 		}
-		b.valueHashes, err = w.storeOver(base, &w.job.valueHashes, w.scratch, column.Plain, hashBytes)
+		b.valueHashes, err = w.storeOver(&w.hashCopies, &w.job.valueHashes, w.scratch, column.Plain)
 	}
 	return err
 }
@@ -134,6 +138,9 @@ func (w *rewriter) storeValues(b *block) error {
 	return nil
 }
 
+// minFastBytes is the least prose in which [column.Fast] finds enough repeats to be worth its time.
+const minFastBytes = 2 << 10
+
 // storeCold writes some of the drafted values, of that size in all, as one part.
 func (w *rewriter) storeCold(extents []extent, size uint32) (part, error) {
 	spliced, err := w.splice(extents)
@@ -144,7 +151,11 @@ func (w *rewriter) storeCold(extents []extent, size uint32) (part, error) {
 		return part{size, w.job.cold.addStored(w.scratch)}, w.job.spill()
 	}
 	if x := extents[0]; len(extents) == 1 && x.isFresh() {
-		return w.store(&w.job.cold, w.values.fresh[x.from:][:x.size], w.coldMethod)
+		how := w.coldMethod
+		if how == column.Fast && size < minFastBytes {
+			how = column.Plain
+		}
+		return w.store(&w.job.cold, w.values.fresh[x.from:][:x.size], how)
 	}
 	if err := w.assemble(&w.values, extents); err != nil {
 		return part{}, err

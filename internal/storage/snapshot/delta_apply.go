@@ -47,7 +47,6 @@ func (dec *recordDecoder) apply(in *wire.Reader, p *primer, rng int, w *rewriter
 	for skips := &dec.in.Cols[recordSkips]; skips.Len() > 0; {
 		position := w.docs + readSize(skips)
 		w.copyUntil(min(position, want.Docs))
-		w.stopBorrowing()
 		plausible := w.docs == position && position < want.Docs && w.bytes < want.bytes()
 		if !plausible || !dec.document(w) {
 			return w.errOr(ErrMismatch)

@@ -215,7 +215,7 @@ func (enc *cellEncoder) cell(c cell, group int, previous uint64) bool {
 }
 
 // cellDecoder is the inverse of [cellEncoder]. It lays the new cells over the old
-// ones of each block, as a rewriter finishes it. A nil decoder has no new cells.
+// ones of each document, as a rewriter comes to it. A nil decoder has no new cells.
 type cellDecoder struct {
 	number   uint64
 	in       column.Readers
@@ -223,14 +223,10 @@ type cellDecoder struct {
 	dots     primedDots
 	values   [groups]column.ValueDecoder
 	patterns patterns
-	// next is the position in the range of the next document that has new cells.
-	next       int
-	failed     bool
-	newest     uint64
-	fresh, out []byte
+	// skip is how many documents come before the next that has new cells.
+	skip          int
+	ended, failed bool
 }
-
-const noDocument = math.MaxInt
 
 // start reads the columns. The caller checks the range's hash; the checks here
 // only keep a wrong difference from taking more memory or time than a right one.
@@ -243,64 +239,58 @@ func (dec *cellDecoder) start(in *wire.Reader, p *primer, want Range) {
 	for i := range dec.values {
 		dec.values[i].Reset()
 	}
-	dec.next = -1
 	dec.advance()
 }
 
 func (dec *cellDecoder) advance() {
-	if skips := &dec.in.Cols[cellSkips]; skips.Len() > 0 && !dec.failed {
-		dec.next += 1 + readSize(skips)
-	} else {
-		dec.next = noDocument
+	skips := &dec.in.Cols[cellSkips]
+	if dec.skip, dec.ended = math.MaxInt, skips.Len() == 0 || dec.failed; !dec.ended {
+		dec.skip = readSize(skips)
 	}
 }
 
-// touches reports whether any document before the position end has new cells.
-func (dec *cellDecoder) touches(end int) bool { return dec != nil && dec.next < end }
+// pass moves beyond so many documents, or to the first that has new cells, and returns how far it got.
+func (dec *cellDecoder) pass(docs int) int {
+	if dec != nil {
+		docs = min(docs, dec.skip)
+		dec.skip -= docs
+	}
+	return docs
+}
+
+// passes moves beyond so many documents if none has new cells, and reports whether it did.
+func (dec *cellDecoder) passes(docs int) bool {
+	return dec == nil || dec.skip >= docs && dec.pass(docs) == docs
+}
 
 // done reports whether the columns made sense, and have been used up.
 func (dec *cellDecoder) done() bool {
-	return !dec.failed && dec.next == noDocument && dec.in.Done() && dec.bits.Done()
+	return !dec.failed && dec.ended && dec.in.Done() && dec.bits.Done()
 }
 
-// amend returns the cells of the block of the documents from first to end, given
-// its old ones, the greatest stamp of the new, and whether any [hidesMore]. The result is valid until the next call.
-func (dec *cellDecoder) amend(old string, first, end int) (_ []byte, stamp uint64, hides bool) {
-	dec.newest = 0
-	out := dec.out[:0]
-	for position := first; position < end; position++ {
-		cells, rest := splitDoc(old)
-		old = rest
-		if position != dec.next {
-			out = appendDoc(out, cells)
-			continue
+// amend appends the next document's cells, the new in place of the old. It also
+// returns the greatest stamp of the new, and whether any [hidesMore].
+func (dec *cellDecoder) amend(b []byte, old string) (_ []byte, newest uint64, hides bool) {
+	docStart, stamp := len(b), dec.number
+	b = append(b, 0, 0)
+	for _, f := range dec.pattern() {
+		earlier := old
+		o, rest := splitCell(old)
+		for o != "" && o.path() < f.label.path() {
+			old = rest
+			o, rest = splitCell(old)
 		}
-		start := len(out)
-		fresh := dec.document()
-		out, hides = mergeCells(appendDoc(out, ""), cells, fresh), hides || cells == "" || hidesMore(cells, fresh)
-		size := len(out) - start - docHeadBytes
-		binary.LittleEndian.PutUint16(out[start:], uint16(size))
-		dec.failed = dec.failed || size > maxDocCellBytes
-		dec.advance()
-	}
-	dec.out = out
-	return out, dec.newest, hides
-}
+		if len(earlier) > len(old) {
+			b = append(b, earlier[:len(earlier)-len(old)]...)
+		}
+		if o != "" && o.path() == f.label.path() {
+			old = rest
+		}
+		hides = hides || o == "" || readLabel(string(o)) != f.label
 
-// document decodes the next document's new cells.
-func (dec *cellDecoder) document() string {
-	var fields pattern
-	if code := int(dec.in.Cols[cellPatterns].Byte()); code == 0 || code > len(dec.patterns.known) {
-		spelt := dec.in.Cols[cellExtras].Text()
-		fields = dec.patterns.learn(spelt[:min(len(spelt), maxDocCellBytes)])
-	} else {
-		fields = dec.patterns.known[code-1]
-	}
-	b, stamp := dec.fresh[:0], dec.number
-	for _, f := range fields {
 		cols := dec.in.Cols[firstGroup+f.group*groupColumns:][:groupColumns]
 		stamp -= uint64(cols[groupStamps].Varint())
-		dec.newest = max(dec.newest, stamp)
+		newest = max(newest, stamp)
 		start := len(b)
 		b = beginCell(b, f.label, stamp)
 		for more := true; more && len(b)-start <= maxCellBytes; {
@@ -310,11 +300,26 @@ func (dec *cellDecoder) document() string {
 		}
 		if !endCell(b, start) {
 			dec.failed = true
-			return ""
+			break
 		}
 	}
-	dec.fresh = b
-	return column.StringOf(b)
+	b = append(b, old...)
+	size := len(b) - docStart - docHeadBytes
+	if dec.failed = dec.failed || size > maxDocCellBytes; dec.failed {
+		b, size = b[:docStart+docHeadBytes], 0
+	}
+	binary.LittleEndian.PutUint16(b[docStart:], uint16(size))
+	dec.advance()
+	return b, newest, hides
+}
+
+// pattern reads the next document's.
+func (dec *cellDecoder) pattern() pattern {
+	if code := int(dec.in.Cols[cellPatterns].Byte()); code != 0 && code <= len(dec.patterns.known) {
+		return dec.patterns.known[code-1]
+	}
+	spelt := dec.in.Cols[cellExtras].Text()
+	return dec.patterns.learn(spelt[:min(len(spelt), maxDocCellBytes)])
 }
 
 func (dec *cellDecoder) entry(b []byte, head byte, group int, cols []wire.Reader, stamp uint64) []byte {

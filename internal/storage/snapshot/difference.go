@@ -28,6 +28,7 @@ type encoder struct {
 	cells   cellEncoder
 	records recordEncoder
 	whole   [1]column.Writer
+	buffers reader // one that has nothing else
 }
 
 // spareEncoders saves growing a hundred slices afresh for each of a thousand ranges.
@@ -36,8 +37,10 @@ var spareEncoders = sync.Pool{New: func() any { return new(encoder) }}
 // difference is the range's new cells, and then its new records.
 func difference(r *reader, p *primer, rng int, blocks []block, since uint64) ([]byte, error) {
 	enc := spareEncoders.Get().(*encoder)
+	r.takeBuffers(&enc.buffers)
 	defer func() {
 		if !enc.records.metBulk {
+			enc.buffers.takeBuffers(r)
 			spareEncoders.Put(enc)
 		}
 	}()
@@ -131,7 +134,8 @@ func (dec *recordDecoder) applyWhole(in *wire.Reader, want Range, w *rewriter) e
 			b.valueHashes.part = w.job.valueHashes.compress(valueHashes, column.Plain, nil)
 		}
 		w.docs += int(b.docs)
-		w.emit(b, w.amendCells(&b, ""))
+		w.carryCells("", int(b.docs))
+		w.emit(b, column.StringOf(w.cells))
 		if err := w.pace.spend(b.hotBytes() + b.coldBytes()); err != nil {
 			return err
 		}

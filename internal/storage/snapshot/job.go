@@ -208,24 +208,40 @@ func (j *job) vacate(r *reader, blocks []block, chosen map[serial]bool) error {
 // liveBytes is how much of each pack the blocks use.
 func liveBytes(blocks []block) map[serial]int64 {
 	live := map[serial]int64{}
+	// Neighbouring blocks share a few packs, so most additions are spared the map.
+	var recent [32]struct {
+		pack  serial
+		bytes int64
+	}
+	add := func(pack serial, bytes int64) {
+		r := &recent[pack%serial(len(recent))]
+		if r.pack != pack {
+			live[r.pack] += r.bytes
+			r.pack, r.bytes = pack, 0
+		}
+		r.bytes += bytes
+	}
 	for i := range blocks {
 		b := &blocks[i]
 		for _, p := range b.patchables() {
 			if p.rawBytes > 0 {
-				live[p.pack] += int64(p.bytes)
+				add(p.pack, int64(p.bytes))
 			}
 			if p.isPatch() { // its base has what it replaces too, and it copies about half at least
-				live[p.base.pack] += int64(p.base.bytes) / 2
+				add(p.base.pack, int64(p.base.bytes)/2)
 			}
 		}
 		for k := range b.cold {
-			live[b.cold[k].pack] += b.cold[k].share()
+			add(b.cold[k].pack, b.cold[k].share())
 		}
 	}
+	for _, r := range recent {
+		live[r.pack] += r.bytes
+	}
+	delete(live, 0)
 	return live
 }
 
-// packsOf is the set of packs that the blocks use.
 func packsOf(blocks []block) map[serial]bool {
 	packs := map[serial]bool{}
 	for n := range liveBytes(blocks) {

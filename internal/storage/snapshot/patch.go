@@ -1,9 +1,7 @@
 package snapshot
 
 import (
-	"math"
 	"slices"
-	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
@@ -36,86 +34,50 @@ type source struct {
 	text string
 }
 
-// An item is what a patch copies whole or not at all. These give the size of a text's first.
-func recordBytes(text string) int {
-	r := bodyReader{body: text}
-	r.record()
-	return r.at
+// copies says which stretches of a part that is being written came from an old one.
+type copies struct {
+	base patchable
+	list []copied
 }
 
-func docCellBytes(text string) int {
-	_, rest := splitDoc(text)
-	return len(text) - len(rest)
+type copied struct{ at, from, size int }
+
+func (c *copies) reset() { c.list = c.list[:0] }
+
+// add notes a stretch. A patch has one base, so it forgets those of any other.
+func (c *copies) add(base *patchable, next copied) {
+	n := len(c.list) - 1
+	if n < 0 || c.base.place != base.place {
+		c.base, c.list = *base, append(c.list[:0], next)
+	} else if last := &c.list[n]; last.at+last.size == next.at && last.from+last.size == next.from {
+		last.size += next.size
+	} else {
+		c.list = append(c.list, next)
+	}
 }
 
-func hashBytes(string) int { return valueHashBytes }
-
-// minCopyBytes keeps items that are all alike, such as no cells, from being matched far ahead.
+// minCopyBytes is the least that is worth naming.
 const minCopyBytes = 8
 
-// nearItems is how many old items a new one is usually compared with. To search them all for each that
-// has changed would be most of the work.
-const nearItems = 6
-
-// reachAfter is how far to search after some misses in a row. Now and then it is to the end, in case many items have gone.
-func reachAfter(misses int) int {
-	if misses >= 4 && misses&(misses-1) == 0 {
-		return math.MaxInt
+// appendPatch adds the patch that makes the text. It reports false if that is over half of it, or there can be none.
+func (c *copies) appendPatch(b, text []byte) (_ []byte, ok bool) {
+	fresh := len(text)
+	for _, x := range c.list {
+		fresh -= x.size
 	}
-	return nearItems
-}
-
-// findItem returns where an item is among the first few of old[from:], or else len(old).
-func findItem(old string, from int, item string, few int, itemBytes func(string) int) int {
-	for ; few > 0 && from < len(old); few-- {
-		if strings.HasPrefix(old[from:], item) {
-			return from
-		}
-		from += itemBytes(old[from:])
-	}
-	return len(old)
-}
-
-// appendPatch adds the patch that makes text out of base. It reports false if that is over half of the text.
-func appendPatch(b []byte, base *source, text string, itemBytes func(string) int) (_ []byte, ok bool) {
-	limit := len(b) + len(text)/2
-	b = base.place.append(wire.AppendUvarint(append(b, patchForm), uint64(base.rawBytes)))
-	old := base.text
-	// text[:done] is in b, and text[done:at] is new. No more will be copied from old[:from].
-	done, at, from := 0, 0, 0
-	passed, missed := 0, 0 // items since the last copy, and those of them that were looked for
-	for at < len(text) && len(b)+at-done <= limit {
-		size := itemBytes(text[at:])
-		found := len(old)
-		if size >= minCopyBytes {
-			found = findItem(old, from, text[at:at+size], reachAfter(missed), itemBytes)
-			missed++
-		}
-		if found == len(old) {
-			if passed++; passed > nearItems/2 && from < len(old) { // most of them have replaced an old one
-				from += itemBytes(old[from:])
-			}
-			at += size
-			continue
-		}
-		for at+size < len(text) {
-			next := text[at+size:]
-			next = next[:itemBytes(next)]
-			if !strings.HasPrefix(old[found+size:], next) {
-				break
-			}
-			size += len(next)
-		}
-		b = wire.AppendString(b, text[done:at])
-		b = wire.AppendUvarint(wire.AppendUvarint(b, uint64(found)), uint64(size))
-		at += size
-		done, from = at, found+size
-		passed, missed = 0, 0
-	}
-	if len(b)+len(text)-done > limit {
+	if len(c.list) == 0 || c.base.isPatch() || fresh > len(text)/2 {
 		return b, false
 	}
-	return wire.AppendString(b, text[done:]), true
+	limit, done := len(b)+len(text)/2, 0
+	b = c.base.place.append(wire.AppendUvarint(append(b, patchForm), uint64(c.base.rawBytes)))
+	for _, x := range c.list {
+		if x.size >= minCopyBytes {
+			b = wire.AppendString(b, text[done:x.at])
+			b, done = wire.AppendUvarint(wire.AppendUvarint(b, uint64(x.from)), uint64(x.size)), x.at+x.size
+		}
+	}
+	b = wire.AppendString(b, text[done:])
+	return b, len(b) <= limit
 }
 
 // unpatch is [reader.raw] for a part whose stored form is a patch.
@@ -148,14 +110,14 @@ func (r *reader) unpatch(p *part, stored []byte, room *[]byte) (string, error) {
 }
 
 // storeOver stores a part, as a patch of an old one if the rewriter makes those and that is worthwhile.
-func (w *rewriter) storeOver(base source, to *packWriter, raw []byte, how column.Method, itemBytes func(string) int) (p patchable, err error) {
-	ok := w.patching && base.text != "" && !base.isPatch()
+func (w *rewriter) storeOver(old *copies, to *packWriter, raw []byte, how column.Method) (p patchable, err error) {
+	ok := w.patching
 	if ok {
-		w.newPatch, ok = appendPatch(w.newPatch[:0], &base, column.StringOf(raw), itemBytes)
+		w.newPatch, ok = old.appendPatch(w.newPatch[:0], raw)
 	}
 	if !ok {
 		p.part, err = w.store(to, raw, how)
 		return p, err
 	}
-	return patchable{part{uint32(len(raw)), to.addStored(w.newPatch)}, base.place}, w.pace.spend(len(raw))
+	return patchable{part{uint32(len(raw)), to.addStored(w.newPatch)}, old.base.place}, w.pace.spend(len(raw))
 }

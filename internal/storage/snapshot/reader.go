@@ -34,6 +34,12 @@ type reader struct {
 	hotRead, cellsRead source
 
 	hotAhead, cellsAhead readAhead
+	packs                *[32]knownPack // spares [reader.vouch] the shelf's lock
+}
+
+type knownPack struct {
+	serial serial
+	pack   *pack
 }
 
 // forget drops what the reader has read, and keeps its memory.
@@ -41,6 +47,16 @@ func (r *reader) forget() {
 	r.coldOf, r.coldText = part{}, ""
 	r.hotRead, r.cellsRead = source{}, source{}
 	r.hotAhead.at, r.cellsAhead.at = place{}, place{}
+}
+
+// takeBuffers moves the large ones from another reader, which must not be read from again until it has been given some.
+func (r *reader) takeBuffers(from *reader) {
+	rooms := func(r *reader) [6]*[]byte {
+		return [...]*[]byte{&r.buf, &r.hotRoom, &r.cellRoom, &r.coldRoom, &r.hotAhead.bytes, &r.cellsAhead.bytes}
+	}
+	for i, room := range rooms(from) {
+		*rooms(r)[i], *room = emptied(*room), nil
+	}
 }
 
 // emptied returns a buffer for its next use, or nothing if one huge document has made it grow.
@@ -292,13 +308,15 @@ func (r *reader) hashed(p *part, want epoch.Hash) (string, error) {
 // all would cost more than the rest of a fold, so they are taken on trust
 // unless one of their packs has shown damage.
 func (r *reader) vouch(b *block) error {
-	var pk *pack
-	var n serial
+	if r.packs == nil {
+		r.packs = new([32]knownPack)
+	}
 	for p := range b.places {
-		if p.pack != n {
-			n, pk = p.pack, r.shelf.pack(p.pack)
+		known := &r.packs[p.pack%serial(len(r.packs))]
+		if known.serial != p.pack {
+			known.serial, known.pack = p.pack, r.shelf.pack(p.pack)
 		}
-		if !pk.holds(p) || pk.suspect.Load() {
+		if !known.pack.holds(p) || known.pack.suspect.Load() {
 			return r.verify(b)
 		}
 	}

@@ -19,7 +19,8 @@ type recorder struct {
 
 	file      vfs.File // created by the first commit
 	batch     [][]block
-	committed int // job.written at the last commit
+	frames    []byte // kept for its memory
+	committed int    // job.written at the last commit
 }
 
 // add takes a range whose parts have been flushed.
@@ -49,7 +50,7 @@ func (r *recorder) write() error {
 	s := r.job.shelf
 	s.disk.Lock()
 	defer s.disk.Unlock()
-	var frames []byte
+	frames := r.frames[:0]
 	first := r.file == nil
 	if first {
 		s.mu.Lock()
@@ -68,6 +69,7 @@ func (r *recorder) write() error {
 		frames = appendRangeFrame(frames, blocks)
 		maps.Copy(l.packs, packsOf(blocks))
 	}
+	r.frames = emptied(frames)
 	s.mu.Lock()
 	l.bytes += int64(len(frames))
 	s.mu.Unlock()

@@ -22,7 +22,7 @@ type rewriter struct {
 	layout  Layout
 	list    *pathList // for the new blocks
 	job     *job
-	// newCells amends each block as it is finished. It is nil in a fold, which gives
+	// newCells are laid over the old ones. It is nil in a fold, which gives
 	// each document its cells as it goes.
 	newCells *cellDecoder
 	// coldMethod is for new cold parts. They last for many epochs, so a fold takes
@@ -47,11 +47,13 @@ type rewriter struct {
 	mayHide             bool   // its cells may hide values that its records, as they were copied, still have
 	values, valueHashes draft
 	scratch, newPatch   []byte
+
+	hotCopies, cellCopies, hashCopies copies
 }
 
 // restart forgets all that was written, and turns to other old blocks.
 func (w *rewriter) restart(old scanner) {
-	w.scanner, w.out = old, nil
+	w.scanner, w.out = old, w.out[:0]
 	w.docs, w.bytes = 0, 0
 	w.startBlock()
 }
@@ -61,6 +63,8 @@ func (w *rewriter) startBlock() {
 	w.hot, w.cells = emptied(w.hot), w.cells[:0]
 	w.values.reset()
 	w.valueHashes.reset()
+	w.hotCopies.reset()
+	w.cellCopies.reset()
 }
 
 // errOr returns the error that stopped the rewriter, or else the one given.
@@ -81,7 +85,7 @@ func (w *rewriter) shareBlock(b *block) bool {
 		return w.fail(err)
 	}
 	w.docs += int(b.docs)
-	if !w.newCells.touches(w.docs) && !w.converting() {
+	if !w.converting() && w.newCells.passes(int(b.docs)) {
 		w.out = append(w.out, *b)
 		w.skipBlocks(1)
 		return true
@@ -91,7 +95,10 @@ func (w *rewriter) shareBlock(b *block) bool {
 	if err != nil {
 		return w.fail(err)
 	}
-	w.skipBlocks(1)
+	if w.skipBlocks(1); w.newCells != nil {
+		w.carryCells(cells, int(b.docs))
+		cells = column.StringOf(w.cells)
+	}
 	w.emitShared(rest, cells)
 	return w.err == nil
 }
@@ -116,7 +123,7 @@ func (w *rewriter) copySettled(key string) {
 // before reports whether key comes before limit. The empty limit is the very end.
 func before(key, limit string) bool { return limit == "" || key < limit }
 
-// copyUntil copies old documents until the output has docs, or none are left.
+// copyUntil is for a builder. It copies old documents until the output has docs, or none are left.
 func (w *rewriter) copyUntil(docs int) {
 	for w.docs < docs {
 		if b := w.untouched(); b != nil && int(b.docs) <= docs-w.docs && w.shareBlock(b) {
@@ -125,7 +132,37 @@ func (w *rewriter) copyUntil(docs int) {
 		if !w.peek() {
 			return
 		}
-		w.keepRecord(w.currentCells())
+		if w.currentCells(); w.err == nil {
+			w.carryCells(w.cellsLeft, 1)
+			w.copyRecord()
+		}
+	}
+}
+
+// carryCells gives the next few documents their new cells, over their old ones. Those start
+// what is left of the part that was read last, or there are none.
+func (w *rewriter) carryCells(old string, docs int) {
+	for dec := w.newCells; ; docs-- {
+		same, rest := dec.pass(docs), old
+		if old == "" {
+			w.cells = append(w.cells, make([]byte, docHeadBytes*same)...)
+		} else if same > 0 {
+			for range same {
+				_, rest = splitDoc(rest)
+			}
+			size := len(old) - len(rest)
+			w.cellCopies.add(&w.cellsRead.patchable, copied{len(w.cells), len(w.cellsRead.text) - len(old), size})
+			w.cells = append(w.cells, old[:size]...)
+		}
+		if docs -= same; docs == 0 {
+			return
+		}
+		var cells string
+		var stamp uint64
+		var hides bool
+		cells, old = splitDoc(rest)
+		w.cells, stamp, hides = dec.amend(w.cells, cells)
+		w.newCellStamp, w.mayHide = max(w.newCellStamp, stamp), w.mayHide || hides
 	}
 }
 
@@ -166,6 +203,9 @@ func (w *rewriter) stopBorrowing() {
 }
 
 func (w *rewriter) copyRecord() {
+	if size := len(w.rec.raw); w.patching {
+		w.hotCopies.add(&w.lastRead.hot, copied{len(w.hot), len(w.hotText) - w.records.Len() - size, size})
+	}
 	w.hot = append(w.hot, w.rec.raw...)
 	w.mayHide = w.mayHide || w.blocks[0].unblanked || w.converting()
 	if w.rec.long.size > 0 {
@@ -200,7 +240,7 @@ func (w *rewriter) put(d *document) {
 	start := len(w.hot)
 	w.hot = wire.AppendString(rec.appendHead(w.hot), w.scratch)
 	w.scratch = emptied(w.scratch)
-	w.cells = appendDoc(w.cells, "")
+	w.carryCells("", 1)
 	switch {
 	case rec.long.size == 0:
 	case sameLong:
@@ -237,7 +277,7 @@ func (w *rewriter) endBlock() {
 	}
 	b := w.next
 	b.last = string(w.lastKey) // its old block may be gone
-	cells, hashed := w.amendCells(&b, column.StringOf(w.cells)), w.hot
+	cells, hashed := column.StringOf(w.cells), w.hot
 	if w.blanking && w.mayHide {
 		if w.patching { // so that the records stay as they are in the base
 			w.blankRoom = append(emptied(w.blankRoom), w.hot...)
@@ -247,7 +287,7 @@ func (w *rewriter) endBlock() {
 	}
 	b.hotHash = sha256.Sum256(hashed)
 	var err error
-	b.hot, err = w.storeOver(w.hotRead, &w.job.hot, w.hot, column.Fast, recordBytes) // every fold reads nearly all of these
+	b.hot, err = w.storeOver(&w.hotCopies, &w.job.hot, w.hot, column.Fast) // every fold reads nearly all of these
 	if err == nil {
 		err = w.storeValueHashes(&b)
 	}
@@ -261,20 +301,9 @@ func (w *rewriter) endBlock() {
 	w.emit(b, cells)
 }
 
-// amendCells returns a block's cells, given those that its documents had. They have been counted.
-func (w *rewriter) amendCells(b *block, carried string) string {
-	if !w.newCells.touches(w.docs) {
-		return carried
-	}
-	cells, stamp, hidesMore := w.newCells.amend(carried, w.docs-int(b.docs), w.docs)
-	w.newCellStamp, w.mayHide = stamp, w.mayHide || hidesMore
-	return column.StringOf(cells)
-}
-
 // emitShared is emit for the first of some old blocks, which keeps all of its parts but its cells.
-func (w *rewriter) emitShared(old []block, carried string) {
+func (w *rewriter) emitShared(old []block, cells string) {
 	b := old[0]
-	cells := w.amendCells(&b, carried)
 	if w.blanking && cells != "" && (w.mayHide || w.converting()) {
 		if w.hotRead.part != b.hot.part {
 			if _, err := w.recordsOf(old); err != nil {
@@ -317,7 +346,7 @@ func (w *rewriter) storeCells(b *block, cells []byte) (err error) {
 		return nil
 	}
 	// Nearly all cell parts are written again by the next fold, and they are mostly noise.
-	b.cells, err = w.storeOver(w.cellsRead, &w.job.cells, cells, column.Plain, docCellBytes)
+	b.cells, err = w.storeOver(&w.cellCopies, &w.job.cells, cells, column.Plain)
 	return err
 }
 

@@ -56,18 +56,34 @@ func (r *bodyReader) record() (body stretch) {
 }
 
 // read follows [document.decode]. Of a body that is malformed it gives nonsense that lies within it.
-func (s *slots) read(body string) {
+func (s *slots) read(body string) { s.readSome(body, nil) }
+
+// readSome may leave out the slots of a listed path for which wanted has zero. It returns how many incarnations the record has.
+func (s *slots) readSome(body string, wanted *[1 << labelPathBits]uint8) (incarnations int32) {
 	const writerBytes = 8
 	r, out := bodyReader{body: body}, (*s)[:0]
 	r.skip(2)
 	var e slot
 	var lastListed int32
 	for r.at < len(body) {
-		// Most entries are a short value that the document was created with, in the next path.
-		if start := r.at + 2; start <= len(body) && body[r.at]&^kindMask == nextPath && body[r.at+1] < 0x80 && lastListed < maxPaths {
-			lastListed, e.listed, r.at = lastListed+1, lastListed+1, min(start+int(body[r.at+1]), len(body))
-			out = append(out, slot{e.incarnation, e.listed, stretch{}, stretch{int32(start), int32(r.at)}})
-			continue
+		// Most entries are a value that the document was created with, in the next path.
+		for at := r.at; at+2 < len(body) && body[at]&^(kindMask|isLong) == nextPath && lastListed < maxPaths; r.at = at {
+			size, start := int(body[at+1]), at+2
+			if body[at]&isLong != 0 {
+				if size&int(body[start]) >= 0x80 {
+					break
+				}
+				start, size = start+size>>7, 0
+			} else if size >= 0x80 {
+				break
+			}
+			lastListed++
+			if e.listed, at = lastListed, min(start+size, len(body)); wanted == nil || wanted[lastListed] != 0 {
+				out = append(out, slot{e.incarnation, lastListed, stretch{}, stretch{int32(start), int32(at)}})
+			}
+		}
+		if r.at == len(body) {
+			break
 		}
 		head := r.number()
 		if head&hasIncarnation != 0 {
@@ -101,6 +117,7 @@ func (s *slots) read(body string) {
 		out = append(out, e)
 	}
 	*s = out
+	return e.incarnation
 }
 
 func (r *bodyReader) countIf(present bool) int {

@@ -28,8 +28,8 @@ type Phrases struct {
 	compared atomic.Pointer[comparison]
 }
 
-// word is what one instruction copies. Most phrases are shorter.
-type word [16]byte
+// word is what two instructions copy. Nearly all phrases are shorter.
+type word [32]byte
 
 // ValidPhrases reports whether [NewPhrases] can use a list: it is empty, or within
 // the limits and has every single byte.
@@ -60,16 +60,23 @@ func NewPhrases(list []string) *Phrases {
 	return p
 }
 
-// put copies a phrase to raw[at:], and returns where it ends. Both must be in
-// bounds, and raw must have slackBytes after at.
-func (p *Phrases) put(raw []byte, at, phrase int) int {
-	start, end := int(p.starts[phrase]), int(p.starts[phrase+1])
-	if end-start <= len(word{}) {
-		*(*word)(raw[at:]) = word(p.text[start:])
-	} else {
-		copy(raw[at:], p.text[start:end])
+// A run is some phrases, as their bounds in [Phrases.text]. To look up many before copying any lets their cache misses overlap.
+type run [128]struct{ start, end uint32 }
+
+// put copies the first n phrases of a run to room[at:], and returns where they end. It reports false if one would start in the room's slack.
+func (p *Phrases) put(room []byte, at int, r *run, n int) (_ int, ok bool) {
+	for _, phrase := range r[:n] {
+		if at >= len(room)-slackBytes {
+			return 0, false
+		}
+		size, to, from := int(phrase.end-phrase.start), (*word)(room[at:]), (*word)(p.text[phrase.start:])
+		*(*[16]byte)(to[:]), *(*[16]byte)(to[16:]) = [16]byte(from[:]), [16]byte(from[16:])
+		if size > len(word{}) {
+			copy(room[at:], p.text[phrase.start:phrase.end])
+		}
+		at += size
 	}
-	return at + end - start
+	return at, true
 }
 
 // appendText writes the form [Text]: each position as a width and bits.
@@ -98,13 +105,23 @@ func (p *Phrases) expandText(room []byte, body string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	size := 0
-	for i := range len(widths) {
-		phrase := bits.Unsigned(widths[i])
-		if phrase >= uint64(len(p.starts)-1) || size >= len(room)-slackBytes {
+	var r run
+	var size int
+	var ok bool
+	for some := range slices.Chunk(BytesOf(widths), len(r)) {
+		for i, width := range some {
+			n := uint(width-1) & 15 // or 15 for the first phrase, which has no bits
+			isFirst := (n + 1) >> 4
+			n &= isFirst - 1
+			phrase := (1<<n | bits.Bits(int(n))) - uint64(isFirst)
+			if phrase >= uint64(len(p.starts)-1) {
+				return nil, wire.ErrMalformed
+			}
+			r[i].start, r[i].end = p.starts[phrase], p.starts[phrase+1]
+		}
+		if size, ok = p.put(room, size, &r, len(some)); !ok {
 			return nil, wire.ErrMalformed
 		}
-		size = p.put(room, size, int(phrase))
 	}
 	if !bits.Done() {
 		return nil, wire.ErrMalformed
@@ -140,25 +157,30 @@ func (t *trie) appendCodes(dst []byte, text string) []byte {
 
 // readCode returns the phrase that is named at codes[at], and where the next code is.
 func (p *Phrases) readCode(codes []byte, at int) (phrase, next int, ok bool) {
-	phrase, next = int(codes[at]), at+1
-	if phrase >= shortCodes {
-		if next == len(codes) {
-			return 0, 0, false
-		}
-		phrase, next = (phrase-shortCodes)<<8|int(codes[next]), next+1
-	}
-	return phrase, next, phrase < len(p.starts)-1
+	first := int(codes[at])
+	long := first >> 7 // a branch on this would be guessed wrong a third of the time
+	second := int(codes[min(at+1, len(codes)-1)])
+	phrase, next = first&^shortCodes<<(8*long&8)|second&-long, at+1+long
+	return phrase, next, phrase < len(p.starts)-1 && next <= len(codes)
 }
 
 // expandSliceable fills all of room but its slack.
 func (p *Phrases) expandSliceable(room, codes []byte) ([]byte, error) {
-	size := 0
+	var r run
+	var size int
+	var ok bool
 	for at := 0; at < len(codes); {
-		phrase, next, ok := p.readCode(codes, at)
-		if !ok || size >= len(room)-slackBytes {
+		n := 0
+		for ; n < len(r) && at < len(codes); n++ {
+			var phrase int
+			if phrase, at, ok = p.readCode(codes, at); !ok {
+				return nil, wire.ErrMalformed
+			}
+			r[n].start, r[n].end = p.starts[phrase], p.starts[phrase+1]
+		}
+		if size, ok = p.put(room, size, &r, n); !ok {
 			return nil, wire.ErrMalformed
 		}
-		size, at = p.put(room, size, phrase), next
 	}
 	return room[:size], nil
 }

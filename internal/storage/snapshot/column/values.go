@@ -36,16 +36,33 @@ const (
 
 // ValueEncoder codes the values of one field. Its zero value is ready for use.
 type ValueEncoder struct {
-	codes map[shape]byte
-	// last spares most numbers a look into the map.
-	last     shape
-	lastCode byte
+	codes map[shape]codedShape
+	// recent spares nearly all values a look into the map.
+	recent [64]codedShape
+}
+
+type codedShape struct {
+	shape
+	code byte
+}
+
+// codeOf is 0 for a shape that is new.
+func (e *ValueEncoder) codeOf(s shape) byte {
+	hash := uint(len(s.before)*5 + s.digits*3 + len(s.after))
+	if len(s.after) > 2 {
+		hash += uint(s.after[1])*7 + uint(s.after[2])*11
+	}
+	known := &e.recent[hash%uint(len(e.recent))]
+	if known.code == 0 || known.shape != s {
+		*known = e.codes[s]
+	}
+	return known.code
 }
 
 // Reset forgets the shapes.
 func (e *ValueEncoder) Reset() {
 	clear(e.codes)
-	e.lastCode = 0
+	clear(e.recent[:])
 }
 
 // Put adds a value to the field's [ValueColumns].
@@ -55,11 +72,7 @@ func (e *ValueEncoder) Put(cols []Writer, bits *BitWriter, value string) {
 	var code byte
 	if len(value) <= maxShapeBytes {
 		s, number = shapeOf(value)
-		if e.lastCode != 0 && s == e.last {
-			code = e.lastCode
-		} else {
-			code = e.codes[s]
-		}
+		code = e.codeOf(s)
 	}
 	cols[shapeColumn].Byte(code)
 	if code != 0 {
@@ -71,11 +84,10 @@ func (e *ValueEncoder) Put(cols []Writer, bits *BitWriter, value string) {
 	cols[SpeltColumn].Text(value)
 	if isLearnt(value, len(e.codes)) {
 		if e.codes == nil {
-			e.codes = map[shape]byte{}
+			e.codes = map[shape]codedShape{}
 		}
-		e.last, _ = shapeOf(strings.Clone(value))
-		e.lastCode = byte(len(e.codes) + 1)
-		e.codes[e.last] = e.lastCode
+		s, _ = shapeOf(strings.Clone(value))
+		e.codes[s] = codedShape{s, byte(len(e.codes) + 1)}
 	}
 }
 
