@@ -187,6 +187,7 @@ type status struct {
 	State              string    `json:"state"`
 	Epoch              api.Epoch `json:"epoch"`
 	Voters             []string  `json:"voters"`
+	Clock              string    `json:"clock"`
 	LongestSwapSeconds float64   `json:"longest_swap_seconds"`
 }
 

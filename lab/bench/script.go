@@ -130,6 +130,7 @@ func (d *depot) declareLinks() {
 	d.measureLink()
 	d.step("restart the nodes", func() error { return d.startNode(d.ctx, true) })
 	d.step("vouch for the nodes", d.vouchForSelf)
+	d.awaitOneClock()
 	d.enlistVoters() // a voter that has restarted counts for less until the next epoch
 	d.startApps()
 	d.step("start the readers", func() error {
