@@ -31,3 +31,5 @@ Two fifths of an import's time at the node went on `encoding/json`, which scanne
 - **A wide document.** Its version, its size and the check of its limits each cover every field, so an edit resolves it twice. No step takes over a quarter of that.
   To cost only the field, the merge would need a second, incremental form of each. Edits of one document in a batch or a pipeline are combined already, and share the cost.
 - **The command's own time** is presumably `encoding/json` too; we did not profile it. The Go client depends on nothing but the standard library, which we value more.
+- **Fewer of Go's processors on one core.** In three of four traces from the run on 600 nodes, nearly all of the slowest writes met a collection, which marks on all eight.
+  So we fed one node 600 writers' live changes, and ran it with eight, four and three, in turn, three times each. A write's p99.9 was 18 to 39, 23 to 30 and 16 to 36 ms, and a read's 5 to 9 throughout. That is no gain that we can see.
