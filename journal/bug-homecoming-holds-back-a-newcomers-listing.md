@@ -1,6 +1,6 @@
 # A newcomer that offers its first changes for a homecoming does not finish joining until that is over
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -16,10 +16,10 @@ In 7373 four empty disks set off two in a row once the faults had ended, and the
 A newcomer has never been current, so it passes for a returner as soon as it may serve. Once it has offered its backlog it holds back its runs. Its listing as a full member is among those changes, and it has joined only when a neighbour has that.
 In 3003 one depot just missed a homecoming of 17 s, and then held its runs for 20 s more in its own.
 
-## What is left to try
+## The fix
 
-`comingHome.Backlog` in `internal/replica/homecoming.go` should require the stage `Joined`, and not just `CaughtUp`. The test below then passes. But that changes the start of many histories, so all 9,600 must be played again.
+A depot now offers nothing until it has joined.
 
 ## The test
 
-`lab/bugs/testdata/homecoming-holds-back-a-newcomers-listing` is expected to fail.
+`TestANewcomerJoinsWithoutWaitingForAHomecoming` in `lab/sim`.

@@ -1,6 +1,6 @@
 # Where only one depot can be dialled, returning depots hold back their changes for 15 s in vain
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -14,10 +14,10 @@ In history 89 of `TestHistoriesInAStar`, three depots waited 15 s once the fault
 
 A call needs two folders that can be dialled, so no node asks for a ballot. A returner offers without looking at that, and gives up only after `callWithin`.
 
-## What is left to try
+## The fix
 
-A returner could give up as soon as it has heard a majority, and knows of too few depots that can be dialled. That changes other histories too, so all must be played again.
+A returner now offers only if it knows of two depots that can be dialled. And where too few of those have stayed, the call is general, so that any can fold ([journal 251](251-a-homecoming-where-nobody-stayed.md)).
 
 ## The test
 
-That history is expected to fail, and `lab/sim/testdata/open.txt` names it.
+`TestNobodyWaitsForAHomecomingWhereOnlyOneDepotCouldFold` in `internal/replica`.

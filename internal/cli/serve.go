@@ -25,7 +25,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/memory"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
-	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/server/budget"
 	"github.com/tidewater-freight/tideline/internal/server/console"
@@ -94,7 +93,7 @@ With --upstream it is a leaf, which takes updates at a pace that it can afford: 
 	// because those answers may lack committed writes. Turn it on to open a backup by itself, or to replace a disk in a
 	// swarm of two voters, and then off again. See journal/55-who-may-answer-and-who-counts.md.
 	flags.BoolVar(&s.node.Homecoming.On, "homecoming", false, "after a long absence with many others, have this depot's backlog folded by a few nodes, and not sent to all")
-	flags.IntVar(&s.node.Homecoming.LeastRows, "homecoming-rows", homecoming.DefaultLeastRows, "how many changed fields the returning depots must bring between them for that")
+	flags.IntVar(&s.node.Homecoming.LeastRows, "homecoming-rows", 0, "how many changed fields the returning depots must bring between them for that (default by the swarm's size, its documents and the uplink)")
 	flags.BoolVar(&s.node.JoinWithoutMajority, "join-without-majority", false, "let an empty or restored disk serve stale answers although no majority is in touch")
 	// Why this is off, and when to set it, is at [replica.Config.HomeWaits].
 	flags.BoolVar(&s.node.HomeWaits, "home-waits", false, "after a start, grant nothing in this depot's zones until it has caught up; for machines that may be put back from a snapshot")

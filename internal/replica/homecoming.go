@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -10,23 +11,20 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/direct"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/storage/bundle"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
-const (
-	// stayersFirst is how long a returning depot waits before it leads a homecoming, so that it hears of any depot that stayed.
-	stayersFirst = 3 * time.Second
-	// currentLately is how long a node may lead one after it was last current. Word of the backlogs can make it stale.
-	currentLately = 20 * time.Second
-)
+// stayersFirst is how long a depot that is not current waits before it leads a homecoming. Its call would be general, which costs more.
+const stayersFirst = 2 * time.Second
 
 // absence is what the node knows of its own time away.
 type absence struct {
 	// settled says that it has been current since it started, or was last offline.
-	settled   bool
-	currentAt time.Time
+	settled bool
 	// shared is where its own writers were when it started, or was last current. It is nil while it
 	// is current, and empty once it has heard of a newer epoch, whose cut says better what the swarm has.
 	shared clock.Vector
@@ -59,7 +57,7 @@ func (r *Replica) tendHomecoming() {
 	a, now := &r.absence, r.host.Now()
 	switch {
 	case r.state == api.StateCurrent:
-		a.settled, a.currentAt, a.shared = true, now, nil
+		a.settled, a.shared = true, nil
 	case a.shared == nil:
 		a.shared = r.ownClock()
 	case r.newest() != r.epoch:
@@ -71,7 +69,7 @@ func (r *Replica) tendHomecoming() {
 	switch {
 	case !r.homecoming.WantsBallot() || !r.catchup.InMajority() || !r.catchup.Stage().CaughtUp():
 		a.unwantedAt = now
-	case r.homecoming.HoldsBack():
+	case r.state != api.StateCurrent:
 		r.compact.Convene(now.Sub(a.unwantedAt) - stayersFirst)
 	default:
 		r.compact.Convene(now.Sub(a.unwantedAt))
@@ -79,11 +77,14 @@ func (r *Replica) tendHomecoming() {
 }
 
 func (r *Replica) observeHomecoming() {
-	parent, away := r.newest(), !r.absence.settled
-	r.homecoming.Observe(homecoming.Facts{
-		Parent: parent, OnParent: parent == r.epoch && r.manifest != nil, Away: away, Back: away && (parent != r.epoch || r.catchup.InMajority()),
-		Stayed: !away && r.host.Now().Sub(r.absence.currentAt) < currentLately, Storm: r.epochs.storm, Imminent: r.compact.Imminent(),
-	})
+	f := homecoming.Facts{
+		Parent: r.newest(), Away: !r.absence.settled, InMajority: r.catchup.InMajority(), Current: r.state == api.StateCurrent,
+		Storm: r.epochs.storm, Imminent: r.compact.Imminent(),
+	}
+	isCurrent := func(n mesh.Neighbour) bool { return n.State == api.StateCurrent }
+	f.OnParent = f.Parent == r.epoch && r.manifest != nil
+	f.Back = f.Away && (f.Parent != r.epoch || f.InMajority || r.host.Now().Sub(r.sync.aloneAt) < newsWithin && slices.ContainsFunc(r.mesh.Neighbours(), isCurrent))
+	r.homecoming.Observe(f)
 }
 
 func (a *absence) keepParent(snap *snapshot.Snapshot) {
@@ -142,25 +143,27 @@ func (r *Replica) receiveRejoin(link host.Link, body []byte) error {
 // comingHome is the replica as package homecoming sees it.
 type comingHome struct{ *Replica }
 
-func (r comingHome) Backlog() (cut, shared []clock.Dot, changes int, known bool) {
+// Backlog is not known to a newcomer. Its listing as a member is among its changes, and must not be held back.
+func (r comingHome) Backlog() (b homecoming.Backlog, known bool) {
 	parent, id := r.manifest, r.epoch
 	if id != r.newest() {
 		parent, id = r.absence.sighted, r.absence.sightedID
 	}
-	if parent == nil || id != r.newest() || parent.Format == epoch.Format8 || !r.catchup.Stage().CaughtUp() || r.mayHoldAHole() || r.spending.holdsBack() {
-		return nil, nil, 0, false
+	if parent == nil || id != r.newest() || parent.Format == epoch.Format8 || r.catchup.Stage() != catchup.Joined || r.mayHoldAHole() || r.spending.holdsBack() {
+		return b, false
 	}
+	b.Parent, b.Writer, b.Whole = parent, r.store.Writer(), r.catchup.Whole()
 	own := handing(r).Own()
 	for _, last := range own {
 		at := clock.Dot{Writer: last.Writer, Seq: parent.Cut[last.Writer]}
 		if at.Seq < last.Seq {
-			cut = append(cut, at)
+			b.Cut = append(b.Cut, at)
 		}
 		if at.Seq = max(at.Seq, r.absence.shared[at.Writer]); at.Seq < last.Seq {
-			shared, changes = append(shared, at), changes+int(last.Seq-at.Seq)
+			b.Shared, b.Changes = append(b.Shared, at), b.Changes+int(last.Seq-at.Seq)
 		}
 	}
-	return cut, shared, changes, own != nil
+	return b, own != nil
 }
 
 func (r comingHome) Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, error) {
@@ -172,34 +175,36 @@ func (r comingHome) Seal(ctx context.Context, after []clock.Dot, shards bundle.S
 	r.sync.sifting.mu.Lock()
 	defer r.sync.sifting.mu.Unlock()
 	sealed, err := r.store.Seal(ctx, after, shards)
-	if w := r.store.Writer(); err == nil {
+	if w := r.store.Writer(); sealed.Upto[w] > 0 {
 		r.store.NoteSent(clock.Dot{Writer: w, Seq: sealed.Upto[w]})
 	}
 	return sealed, err
 }
 
 // Folders goes by gossip, which in a large swarm may be from before the last swap.
-func (r comingHome) Folders() (folders []direct.Depot) {
+func (r comingHome) Folders() (folders []homecoming.Folder) {
 	if r.manifest == nil || r.manifest.Format == epoch.Format8 || r.mayHoldAHole() {
 		return nil
 	}
 	for _, p := range r.mesh.Presence() {
 		onParent := p.EpochNumber == r.epoch.Number || p.EpochNumber+1 == r.epoch.Number && p.State == api.StateCurrent
 		if onParent && p.InTouch && p.Reachable && p.Version > 9 && p.State != api.StateJoining {
-			folders = append(folders, direct.Depot{Name: p.Name, Addr: p.Addr})
+			folders = append(folders, homecoming.Folder{Depot: direct.Depot{Name: p.Name, Addr: p.Addr}, Current: p.State == api.StateCurrent})
 		}
 	}
 	return folders
 }
 
-func (r comingHome) InTouch() (names []string) {
+func (r comingHome) Hubs() (n int) {
 	for _, p := range r.mesh.Presence() {
-		if p.InTouch {
-			names = append(names, p.Name)
+		if p.Reachable {
+			n++
 		}
 	}
-	return names
+	return n
 }
+
+func (r comingHome) Consulted(request []byte) []byte { return r.lapsed.Answer(request) }
 
 func (r comingHome) Manifest() *snapshot.Manifest { return r.manifest }
 func (r comingHome) Clock() clock.Vector          { return r.store.Clock() }

@@ -18,6 +18,7 @@ type comeback struct {
 	t                       *testing.T
 	world                   *simnet.Swarm[*depot]
 	all, stayers, returners []*depot
+	idle                    []*depot // write nothing
 }
 
 func newComeback(t *testing.T, stayers, returners int, prepare func(i int, d *depot)) *comeback {
@@ -37,7 +38,7 @@ func newComeback(t *testing.T, stayers, returners int, prepare func(i int, d *de
 	awaitCurrent(all...)
 	all[0].compactNow()
 	awaitCurrent(all...)
-	return &comeback{t, all[0].world, all, all[:stayers], all[stayers:]}
+	return &comeback{t, all[0].world, all, all[:stayers], all[stayers:], nil}
 }
 
 // part takes the returners away, each alone or all together. The stayers compact if they can.
@@ -54,7 +55,7 @@ func (c *comeback) part(together bool) *comeback {
 		c.stayers[0].compactNow()
 	}
 	for i := range sharedCounters {
-		for _, d := range c.all {
+		for _, d := range c.without(c.idle...) {
 			d.increment(fmt.Sprint("k", i))
 		}
 		c.world.Run(5 * time.Millisecond)
@@ -115,7 +116,11 @@ func TestAHomecomingSparesEveryDepotTheBacklogs(t *testing.T) {
 		"each alone":    func(t *testing.T) *comeback { return newComeback(t, 7, 3, nil).part(false) },
 		"a region":      func(t *testing.T) *comeback { return newComeback(t, 7, 3, nil).part(true) },
 		"an even split": func(t *testing.T) *comeback { return newComeback(t, 4, 4, nil).part(true) },
-		"behind NAT":    func(t *testing.T) *comeback { return newComeback(t, 7, 3, behindNAT).part(false) },
+		"nobody stayed": func(t *testing.T) *comeback { return newComeback(t, 1, 7, nil).part(false) },
+		"a split behind NAT": func(t *testing.T) *comeback {
+			return newComeback(t, 4, 4, func(i int, d *depot) { d.node.DialOnly = i%4 > 0 }).part(true)
+		},
+		"behind NAT": func(t *testing.T) *comeback { return newComeback(t, 7, 3, behindNAT).part(false) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := build(t)
@@ -305,4 +310,71 @@ func TestAReturnerDoesNotCutOutWhatTheOthersWrote(t *testing.T) {
 		return d.epoch == parent || d.manifest.Cut.Includes(shared)
 	})
 	c.converge(c.all, len(c.all))
+}
+
+func TestAHomecomingHasTheChangesOfDepotsThatAreGone(t *testing.T) {
+	for name, stayers := range map[string]int{"an even split": 5, "a region": 7} {
+		t.Run(name, func(t *testing.T) {
+			c := newComeback(t, stayers, 5, nil).part(true)
+			gone := []*depot{c.stayers[3], c.returners[3], c.returners[4]}
+			shared := c.stayers[0].store.Clock()
+			shared.Merge(c.returners[0].store.Clock())
+			for _, d := range gone {
+				d.node.Crash()
+			}
+			c.world.Run(time.Minute)
+			c.world.Heal()
+			c.converge(c.without(gone...), len(c.all))
+			if d, s := c.stayers[0], c.total(); !d.manifest.Cut.Includes(shared) || s.Calls != 1 || s.FellBack > 0 {
+				t.Errorf("the epoch lacks %v, after %+v", shared.Beyond(d.manifest.Cut), s)
+			}
+		})
+	}
+}
+
+func TestDepotsThatWroteNothingDoNotHoldUpAHomecoming(t *testing.T) {
+	c := newComeback(t, 4, 4, nil)
+	c.idle = slices.Concat(c.stayers[2:], c.returners[2:])
+	c.part(true).world.Heal()
+	c.converge(c.all, len(c.all)-len(c.idle))
+	c.returners = c.without(c.idle...)
+	c.wantBundled()
+}
+
+func TestNobodyWaitsForAHomecomingWhereOnlyOneDepotCouldFold(t *testing.T) {
+	c := newComeback(t, 7, 3, func(i int, d *depot) { d.node.DialOnly = i > 0 }).part(false)
+	c.world.Heal()
+	c.world.Hold("no backlog is held back", 20*time.Second, c.returners, func(d *depot) bool { return !d.homecoming.HoldsBack() })
+	c.converge(c.all, len(c.all))
+}
+
+func TestAReturnerWaitsForACandidateThatIsSlowToSpread(t *testing.T) {
+	c := newComeback(t, 7, 3, func(_ int, d *depot) { d.blockBytes = 256 }).part(false)
+	c.healUntil(homecomingSteps["called"])
+	c.leader().await("its shards are joined", func() bool { return c.leader().homecoming.Step() == api.HomecomingFetching })
+	for _, d := range c.stayers {
+		d.node.Path.DownlinkBytesPerSec = 3000
+	}
+	c.world.Run(22 * time.Second)
+	if c.leader().homecoming.Step() != api.HomecomingFetching {
+		t.Fatal("the candidate was not slow enough to show anything")
+	}
+	for _, d := range c.stayers {
+		d.node.Path.DownlinkBytesPerSec = 0
+	}
+	c.converge(c.all, len(c.all))
+	c.wantBundled()
+}
+
+func TestAHomecomingTakesInDepotsWhoseLinksFlap(t *testing.T) {
+	c := newComeback(t, 9, 6, nil).part(false)
+	c.world.Heal()
+	for range 4 {
+		c.world.Run(100 * time.Millisecond)
+		c.world.CutOff(c.returners...)
+		c.world.Run(3 * time.Second)
+		c.world.Heal()
+	}
+	c.converge(c.all, len(c.all))
+	c.wantBundled()
 }

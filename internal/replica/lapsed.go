@@ -116,7 +116,9 @@ func (r lapsing) Peers() (peers []lapsed.Peer) {
 }
 
 func (r lapsing) Ask(depot string, request []byte, wait time.Duration, done func([]byte, error)) {
-	r.ask.Ask(depot, append([]byte{askLapsed}, request...), wait, done)
+	if !r.homecoming.Consult(depot, request, done) {
+		r.ask.Ask(depot, append([]byte{askLapsed}, request...), wait, done)
+	}
 }
 
 func (r lapsing) Epoch() (epoch.ID, *snapshot.Manifest) { return r.epoch, r.manifest }

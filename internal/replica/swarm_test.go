@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
+	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
@@ -37,24 +38,24 @@ type depot struct {
 	// beforeRemove, if set, is called before its store deletes a file.
 	beforeRemove func(name string)
 	// foldTakes is added to the time of each fold, however urgently it runs.
-	foldTakes       time.Duration
-	foldBegun       bool
-	compactEvery    time.Duration
-	tailBytes       int
-	promptTurns     int
-	judgedAside     int   // jobs that took spans over from the loop
-	uplink          int64 // in bytes a second, if it is told
-	withoutMajority bool
-	folder          catchup.Origin // as if the file system showed it; a disk that is cloned does not
-	noVote          bool
-	follow          Ticket
-	skew            time.Duration // of its wall clock
-	clocks          walltime.Machine
-	onWall          func() // if set, is called when its store reads that, as it does for each view
-	seed            *depot // whom it dials first, if not the founder
-	overlay         overlay.Options
-	superseded      []store.Superseded
-	homecomings     homecoming.Options
+	foldTakes             time.Duration
+	foldBegun             bool
+	compactEvery          time.Duration
+	tailBytes, blockBytes int
+	promptTurns           int
+	judgedAside           int   // jobs that took spans over from the loop
+	uplink                int64 // in bytes a second, if it is told
+	withoutMajority       bool
+	folder                catchup.Origin // as if the file system showed it; a disk that is cloned does not
+	noVote                bool
+	follow                Ticket
+	skew                  time.Duration // of its wall clock
+	clocks                walltime.Machine
+	onWall                func() // if set, is called when its store reads that, as it does for each view
+	seed                  *depot // whom it dials first, if not the founder
+	overlay               overlay.Options
+	superseded            []store.Superseded
+	homecomings           homecoming.Options
 }
 
 // core is a depot's host.
@@ -158,6 +159,7 @@ func (d *depot) start() {
 		Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{seed}, CompactEvery: d.compactEvery, UplinkBytesPerSec: d.uplink,
 		Clocks: d.clocks, JoinWithoutMajority: d.withoutMajority, NoVote: d.noVote, Homecoming: d.homecomings,
 		Origin: d.folder, SaveOrigin: saveOrigin, Follow: d.follow, Relay: relay.Config{TailBytes: d.tailBytes},
+		Transfer: transfer.Config{BlockBytes: d.blockBytes},
 	})
 	must(d.t, err)
 	d.node.Start(d.Replica)

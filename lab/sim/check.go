@@ -44,6 +44,7 @@ func (d *depot) observe() {
 		}
 		if isNew {
 			s.checkFormat(manifest)
+			s.checkHomecomingCut(id, manifest.Cut)
 			s.recordEpoch(manifest)
 			s.noteLapsed(s.model.newest())
 			s.noteSeats(s.model.newest())

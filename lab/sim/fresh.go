@@ -85,12 +85,16 @@ func (d *depot) heldByTheSwarm() catchUp {
 
 // heldByAMajority is what any majority of an epoch's voters holds between them.
 func (s *swarm) heldByAMajority(e *modelEpoch) catchUp {
+	return s.inAMajority(e, func(d *depot) catchUp { return catchUp{d.disk.epoch, d.disk.durable} })
+}
+
+func (s *swarm) inAMajority(e *modelEpoch, holds func(*depot) catchUp) catchUp {
 	var seats []catchUp
 	all := clock.Vector{}
 	for _, v := range e.Voters {
 		var seat catchUp
 		for i, d := range slices.DeleteFunc(slices.Clone(s.depots), func(d *depot) bool { return d.Name != v.Name }) {
-			if held := (catchUp{d.disk.epoch, d.disk.durable}); i == 0 {
+			if held := holds(d); i == 0 {
 				seat = held
 			} else {
 				seat = seat.within(held) // either twin may speak

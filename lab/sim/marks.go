@@ -72,6 +72,7 @@ var logMarks = []struct{ phrase, mark string }{
 	{logHandedIn, "homecoming: a bundle handed in"},
 	{logFoldedShard, "homecoming: a shard folded"},
 	{logJoined, "homecoming: joined"},
+	{"handing in other depots' changes", "homecoming: a proxy's bundle"},
 	{"dropped out of a homecoming", "homecoming: a folder dropped out"},
 	{"giving up a homecoming", "homecoming: given up"},
 	{"sent bad data", "transfer: blamed a peer"},
@@ -137,7 +138,7 @@ func (m Marks) count(s replica.Stats) {
 func (m Marks) Missed() []string {
 	want := []string{
 		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markHeldUp, markWiped, markWipedBesideLaggards, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
-		markConverted, markCrossedFormats, markStayedMixed,
+		markConverted, markCrossedFormats, markStayedMixed, markCameHome,
 		markPostponed, markSpilled, markScratchFailed, markOneAway, markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markDropped, markKeptAside, markDiscarded, markRewritten, markSifted, markSpent, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
 	}
 	counted := Marks{}
@@ -219,6 +220,7 @@ func (l *listener) Handle(_ context.Context, r slog.Record) error {
 			return true
 		})
 	}
+	d.followHomecoming(r)
 	if says(logFetched) {
 		d.noteFetch()
 	}

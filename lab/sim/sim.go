@@ -83,6 +83,7 @@ func (s *swarm) history() {
 	if s.upgrades {
 		s.startUpgrades(length)
 	}
+	s.planReturn(length)
 	s.world.Run(length)
 	s.settle()
 	s.checkTheUpgradeEnded()
@@ -118,6 +119,8 @@ type swarm struct {
 	// upgrades says that the history begins on the previous release, and unupgraded names the depots that still run it.
 	upgrades   bool
 	unupgraded map[string]bool
+
+	homecomingCuts homecomingCuts
 
 	faults   faults
 	harm     harm

@@ -49,6 +49,8 @@ func (c *Compact) stragglerWait() time.Duration {
 		return 0
 	case c.current == nil || c.seen.Accepts.Includes(c.seen.Promises):
 		return minStragglerWait // the other voters seem to be away
+	case c.current.joined:
+		return minStragglerWait + c.spreadTime() // depots that have returned are waiting, and every node has had as long to fetch
 	}
 	lastTook := c.decision.lastAcceptAt.Sub(c.current.heardAt)
 	return min(minStragglerWait+lastTook/2, maxStragglerWait)

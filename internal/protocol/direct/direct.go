@@ -1,7 +1,7 @@
 // Package direct carries large requests and answers between two depots, on a bulk link that is dialled for them.
 //
 // Package ask reaches any depot, but by a flooded search and over the links of live changes. This package reaches
-// only those that can be dialled, and costs no other node anything. Its messages go in pieces, in the bandwidth that live changes leave.
+// only those that can be dialled, and costs no other node anything. Its messages go in pieces, in the bandwidth that live changes leave, and ahead of other bulk data.
 //
 // A request is sent once. If its link fails, so does the request, and the caller decides what follows.
 //
@@ -220,9 +220,9 @@ func (l *line) next() []byte {
 }
 
 func (d *Direct) push(l *line) {
-	for l.up && len(l.outbox) > 0 && (d.uplink.HasSpare() || !l.begun) && d.host.Queued(l.link) < maxQueuedBytes {
+	for l.up && len(l.outbox) > 0 && (d.uplink.HasUrgentSpare() || !l.begun) && d.host.Queued(l.link) < maxQueuedBytes {
 		next, size := l.next(), pieceBytes
-		if l.usedAt = d.host.Now(); !d.uplink.HasSpare() {
+		if l.usedAt = d.host.Now(); !d.uplink.HasUrgentSpare() {
 			size = firstPieceBytes
 		}
 		if l.begun = len(next) > size; l.begun {

@@ -2,9 +2,11 @@ package homecoming
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
@@ -76,27 +78,47 @@ func (b *board) living(now time.Time) *progress {
 	return nil
 }
 
-// offers returns those that still count, and their rows.
-func (b *board) offers(now time.Time) (standing []*notice, rows int) {
+// offered is the offers that still count, and their sums.
+type offered struct {
+	standing          []*notice
+	rows, worth, keys int
+	weighing          int // depots, that are not among those
+}
+
+func (b *board) offers(now time.Time) (all offered) {
 	for _, s := range b.order {
 		if s.kind != kindOffer {
 			continue
 		}
-		if n := b.notices[s]; n.offer().Rows > 0 && now.Sub(n.heardAt) < offerLife && b.starts[n.offer().depot] == n.author {
-			standing, rows = append(standing, n), rows+n.offer().Rows
+		n := b.notices[s]
+		switch o := n.offer(); {
+		case now.Sub(n.heardAt) >= offerLife || b.starts[o.depot] != n.author:
+		case o.weighing:
+			all.weighing++
+		case o.Rows > 0:
+			all.standing, all.rows, all.worth, all.keys = append(all.standing, n), all.rows+o.Rows, all.worth+o.worth, all.keys+len(o.Keys)
 		}
 	}
-	return standing, rows
+	return all
 }
 
 func (n *notice) offer() *offer { return n.content.(*offer) }
 
-// handedBy returns what a returner has handed in for a call, or nil.
-func (b *board) handedBy(author uint64, id callID) *handed {
-	if n := b.notices[slot{kindHanded, author}]; n != nil && n.content.(*handed).call == id && len(n.content.(*handed).upto) > 0 {
-		return n.content.(*handed)
+// handedBy returns what a returner has said of its bundles for a call, which may be nothing.
+func (b *board) handedBy(author uint64, id callID) handed {
+	if n := b.notices[slot{kindHanded, author}]; n != nil && n.handed().call == id {
+		return *n.handed()
 	}
-	return nil
+	return handed{}
+}
+
+// isDrafted reports whether its own bundle is in the call's cut.
+func (b *board) isDrafted(author uint64, c *progress) bool {
+	if c == nil || c.draft == nil {
+		return false
+	}
+	own := b.handedBy(author, c.id).own
+	return slices.ContainsFunc(c.draft.bundles, func(upto clock.Vector) bool { return maps.Equal(upto, own) })
 }
 
 type neighbour struct {

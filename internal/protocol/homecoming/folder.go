@@ -24,9 +24,10 @@ type folder struct {
 	arrived []arrival
 	keeping bool
 
-	begun paxos.ValueID // the last whose shards this node took up unasked
-	folds []*fold
-	jobs  int
+	dialled *call         // the last for which it has made its links
+	begun   paxos.ValueID // the last whose shards this node took up unasked
+	folds   []*fold
+	jobs    int
 }
 
 type arrival struct {
@@ -140,10 +141,14 @@ func (f *folder) dropAll() {
 
 func (h *Homecoming) tendFolds(now time.Time) {
 	c := h.board.living(now)
+	if c != nil && c.call != h.folder.dialled && c.draft == nil {
+		h.folder.dialled = c.call
+		h.dialAhead(c.call)
+	}
 	if c != nil && c.draft != nil && c.draft.value != h.folder.begun && h.facts.OnParent {
 		h.folder.begun = c.draft.value
 		for shard := range c.shards.Count() {
-			if slices.ContainsFunc(c.foldersOf(shard), func(i int) bool { return c.folders[i].Name == h.cfg.Name }) {
+			if h.folds(c.call, shard) {
 				h.question(c.draft.value, shard, "", func([]byte, error) {})
 			}
 		}
@@ -214,8 +219,10 @@ func (h *Homecoming) openShard(f *fold, c *progress, overdue bool) {
 func unbundled(plan epoch.Plan, bundles []clock.Vector) clock.Vector {
 	rest := plan.Cut.Clone()
 	for _, upto := range bundles {
-		for w := range upto {
-			delete(rest, w)
+		for w, seq := range upto {
+			if rest[w] == seq {
+				delete(rest, w)
+			}
 		}
 	}
 	return rest
@@ -243,7 +250,7 @@ func (h *Homecoming) answer(f *fold) {
 		}
 		if first {
 			h.stats.Shards++
-			h.cfg.Log.Info("folded a shard", "epoch", f.resource.parent, "shard", f.number, "took", h.host.Now().Sub(began).Round(time.Millisecond))
+			h.cfg.Log.Info("folded a shard", "epoch", f.resource.parent, "shard", f.number, "took", h.since(began), "waited", began.Sub(f.heardAt).Round(time.Millisecond))
 		}
 		if f.shard.Safe() {
 			f.release()

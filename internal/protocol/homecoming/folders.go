@@ -24,28 +24,33 @@ func (h *Homecoming) shuffled(c *call, shard int) (folders []direct.Depot) {
 	return folders
 }
 
-// candidates lists those that could fold, in random order. The cut will have what the leader
-// holds, which a returner may lack, so they are turned to only if too few others are left.
-func (h *Homecoming) candidates(offers []*notice) []direct.Depot {
+// candidates lists those that could fold, in random order. If the cut is to have what the leader holds, they must
+// have stayed. Where too few have, or the leader itself is behind, the call is general, and any will do.
+func (h *Homecoming) candidates(offers offered) (able []direct.Depot, general bool) {
 	returning := map[string]bool{}
-	for _, n := range offers {
+	for _, n := range offers.standing {
 		returning[n.offer().depot] = true
 	}
-	able := slices.DeleteFunc(h.node.Folders(), func(d direct.Depot) bool { return returning[d.Name] })
-	if len(able) < corroboration {
-		able = h.node.Folders()
+	var all []direct.Depot
+	for _, f := range h.node.Folders() {
+		if all = append(all, f.Depot); f.Current && !returning[f.Name] {
+			able = append(able, f.Depot)
+		}
+	}
+	if general = !h.facts.Current || len(able) < corroboration; general {
+		able = all
 	}
 	h.host.Rand().Shuffle(len(able), func(i, j int) { able[i], able[j] = able[j], able[i] })
-	return able
+	return able, general
 }
 
 // divide cuts the keys so that each folder has one shard, or several if there are few folders for the rows.
-func (h *Homecoming) divide(offers []*notice, rows, folders int) bundle.Shards {
+func (h *Homecoming) divide(offers offered, folders int) bundle.Shards {
 	var weights []bundle.Offer
-	for _, n := range offers {
+	for _, n := range offers.standing {
 		weights = append(weights, n.offer().Offer)
 	}
 	teams := max(1, folders/foldersPerShard)
-	each := 1 + (rows-1)/(teams*h.cfg.ShardRows)
-	return bundle.Divide(weights, h.node.Manifest(), min(maxShards, max(teams*each, min(leastShards, rows/leastShardRows))))
+	each := 1 + (offers.rows-1)/(teams*h.cfg.ShardRows)
+	return bundle.Divide(weights, h.node.Manifest(), min(maxShards, max(teams*each, min(leastShards, offers.rows/leastShardRows))))
 }

@@ -10,14 +10,24 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/bundle"
 )
 
-// handing is a bundle on its way to the folders of one call.
+// handing is a depot's answer to one call.
 type handing struct {
-	call    *call
+	call *call
+	// said is what the leader was last told, at toldAt.
+	said     handed
+	toldAt   time.Time
+	shipment *shipment // nil unless a bundle is on its way
+	vouching *vouching // nil once it has vouched, or cannot
+	lookedAt time.Time
+}
+
+// shipment is one bundle, on its way to the folders.
+type shipment struct {
+	proxy   bool
+	began   time.Time
 	upto    clock.Vector // nil until it is sealed
 	parcels []*parcel    // that have yet to be delivered
-	// toldAt is when the leader was last told how far it has got, and headway says that it has got further.
-	toldAt  time.Time
-	headway bool
+	headway bool         // since the leader was last told
 }
 
 // parcel is one shard's slice. It goes to only one folder, since a returner's uplink is the narrowest place on its way.
@@ -33,74 +43,113 @@ func (p *parcel) tryNext(now time.Time) {
 	p.folders, p.triedAt = append(p.folders[1:], p.folders[0]), now
 }
 
-func (h *Homecoming) seal(c *call) {
-	now := h.host.Now()
-	r, in := &h.returner, &handing{call: c, toldAt: now}
-	after, _, _, known := h.node.Backlog()
+// tendHandIn answers the living call, if it is for this depot and its cut is still open.
+func (h *Homecoming) tendHandIn(now time.Time) {
+	c, in := h.board.living(now), h.handing
+	switch {
+	case c == nil || c.draft != nil:
+	case in == nil || in.call != c.call:
+		if c.general || h.returner.stage == holding {
+			h.answerCall(c.call, now)
+		}
+	case in.shipment != nil:
+		h.ship(in, now)
+	case in.vouching != nil && now.Sub(in.lookedAt) >= retryAfter:
+		if in.lookedAt = now; !h.vouch(in, now) {
+			h.actAsProxy(in, now)
+		}
+	}
+}
+
+func (h *Homecoming) answerCall(c *call, now time.Time) {
+	b, known := h.node.Backlog()
 	if !known {
 		return // until a later tick. It may be taking back its spent claims
 	}
-	r.handing = in
-	r.calls++
+	in := &handing{call: c, said: handed{call: c.id, writer: b.Writer, seen: h.node.Seen()}, toldAt: now}
+	if h.handing = in; b.Whole || !c.general {
+		in.vouching = h.newVouching(c, b, now)
+	}
+	if h.returner.stage != holding { // the leader has no offer to go by
+		h.tell(in, now)
+	}
+	if h.returner.calls++; len(b.Cut) > 0 {
+		h.seal(in, b.Cut, false)
+	}
+}
+
+func (h *Homecoming) tell(in *handing, now time.Time) {
+	in.toldAt = now
+	h.post(new(in.said))
+}
+
+func (h *Homecoming) seal(in *handing, after []clock.Dot, proxy bool) {
+	c, s := in.call, &shipment{proxy: proxy, began: h.host.Now()}
+	in.shipment = s
 	// Each returner has an order of its own, so that every folder is kept busy.
 	order := h.host.Rand().Perm(c.shards.Count())
 	for _, shard := range order {
-		p := &parcel{triedAt: now, folders: h.shuffled(c, shard)}
+		p := &parcel{triedAt: s.began, folders: h.shuffled(c, shard)}
 		h.Links.Dial(p.folders[0])
-		in.parcels = append(in.parcels, p)
+		s.parcels = append(s.parcels, p)
 	}
 	var sealed bundle.Bundle
 	var err error
 	h.host.GoUrgently(func(ctx context.Context) { sealed, err = h.node.Seal(ctx, after, c.shards) }, func() {
 		switch {
-		case r.handing != in:
+		case h.handing != in:
 		case err != nil:
-			h.fallBack("its backlog cannot be sealed", err)
+			if in.shipment, in.vouching = nil, nil; !proxy && h.returner.stage == holding {
+				h.fallBack("its backlog cannot be sealed", err)
+			}
 		default:
 			bytes := 0
 			for i, shard := range order {
-				in.parcels[i].slice, bytes = sealed.Slices[shard], bytes+len(sealed.Slices[shard])
+				s.parcels[i].slice, bytes = sealed.Slices[shard], bytes+len(sealed.Slices[shard])
 			}
-			in.upto, in.headway = sealed.Upto, true
-			h.cfg.Log.Info("sealed a bundle", "epoch", h.facts.Parent, "rows", sealed.Rows, "bytes", bytes)
+			s.upto, s.headway = sealed.Upto, true
+			h.cfg.Log.Info("sealed a bundle", "epoch", h.facts.Parent, "rows", sealed.Rows, "bytes", bytes, "took", h.since(s.began))
 		}
 	})
 }
 
-// handIn sends the slices, and tells the leader how that goes.
-func (h *Homecoming) handIn(in *handing, now time.Time) {
-	if in.upto == nil {
+// ship sends the slices, and tells the leader how that goes.
+func (h *Homecoming) ship(in *handing, now time.Time) {
+	s := in.shipment
+	if s.upto == nil {
 		return
 	}
-	for _, p := range in.parcels {
+	for _, p := range s.parcels {
 		switch {
 		case p.sending || now.Before(p.retryAt):
 		case h.Links.Dial(p.folders[0]):
-			h.send(in, p)
+			h.send(s, p)
 		case now.Sub(p.triedAt) > dialWithin:
 			p.tryNext(now)
-		default:
-			p.retryAt = now.Add(retryAfter)
 		}
 	}
 	switch {
-	case !in.headway:
-	case len(in.parcels) == 0:
-		in.headway = false
-		h.stats.Bundles++
-		h.post(&handed{in.call.id, in.upto, h.node.Seen()})
-		h.cfg.Log.Info("handed in a bundle", "epoch", h.facts.Parent)
-	case now.Sub(in.toldAt) >= headwayEvery:
-		in.headway, in.toldAt = false, now
-		h.post(&handed{call: in.call.id})
+	case len(s.parcels) == 0:
+		if in.shipment = nil; s.proxy {
+			in.said.proxied = append(slices.Clip(in.said.proxied), s.upto)
+		} else {
+			in.said.own = s.upto
+		}
+		if h.stats.Bundles++; in.vouching == nil || !h.vouch(in, now) {
+			h.tell(in, now)
+		}
+		h.cfg.Log.Info("handed in a bundle", "epoch", h.facts.Parent, "took", h.since(s.began))
+	case s.headway && now.Sub(in.toldAt) >= headwayEvery:
+		s.headway = false
+		h.tell(in, now)
 	}
 }
 
-func (h *Homecoming) send(in *handing, p *parcel) {
+func (h *Homecoming) send(s *shipment, p *parcel) {
 	p.sending = true
 	h.ask(p.folders[0], h.keepRequest(p.slice, p.folders[1:]), func(_ string, err error) {
 		if p.sending = false; err == nil {
-			in.parcels, in.headway = slices.DeleteFunc(in.parcels, func(other *parcel) bool { return other == p }), true
+			s.parcels, s.headway = slices.DeleteFunc(s.parcels, func(other *parcel) bool { return other == p }), true
 			return
 		}
 		h.cfg.Log.Debug("a folder did not take a slice", "peer", p.folders[0].Name, "error", err)

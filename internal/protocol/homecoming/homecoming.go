@@ -6,7 +6,7 @@
 //  1. Each returner *offers* its backlog, and holds back its runs.
 //  2. If the offers are large, the leader *calls*: it names the shards and their folders.
 //  3. Each returner seals a *bundle*, and sends its *slice* for each shard to one of that shard's folders, which passes it to the others.
-//  4. The leader *drafts* a cut: what it holds itself, and the bundles that have been handed in.
+//  4. The leader *drafts* a cut: what it holds itself, and the bundles that have been handed in. If nobody stayed, see cut.go.
 //  5. The folders fold. The leader takes what two of each shard agree on, and joins that into a manifest.
 //  6. Package compact proposes its hash. Every node fetches that candidate, and at first only the folders have any of it.
 //
@@ -15,10 +15,10 @@
 //
 //	notice.go    what every node is told, and in board.go how that spreads
 //	request.go   what a folder is asked, through package direct
-//	returner.go  step 1
-//	handin.go    step 3
-//	leader.go    steps 2 and 4, with folders.go
-//	folder.go    step 5 at a folder, and in join.go at the leader
+//	returner.go  step 1, and in worth.go what is large
+//	handin.go    step 3, with vouch.go
+//	leader.go    steps 2 and 4, with folders.go and cut.go
+//	folder.go    step 5 at a folder, with fellows.go, and in join.go at the leader
 //	tuning.go    every timer and size
 //
 // A [Homecoming] is a state machine on the loop of package host. The frames are specified in docs/formats/homecoming.md.
@@ -28,6 +28,8 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -47,7 +49,7 @@ type Options struct {
 	// It spares each node the backlogs of a large return. It is off because it has not been timed at full size, and on 18 depots
 	// it lost to runs. Turn it on where hundreds of depots write the same keys and return together. See journal/216-the-homecoming.md.
 	On bool
-	// LeastRows is what the offers must come to, for a homecoming to be quicker than runs.
+	// LeastRows, if not zero, is what the offers must come to. It takes the place of the rule in worth.go.
 	LeastRows int
 	// ShardRows is about the most that one shard should get of them.
 	ShardRows int
@@ -66,31 +68,46 @@ type Facts struct {
 	// Parent is the newest epoch that it knows of, and OnParent says that it is there.
 	Parent   epoch.ID
 	OnParent bool
-	// Away says that it has been cut off or behind, and not current since. Back adds that it now hears a majority, or of a newer epoch.
-	Away, Back bool
-	// Stayed says that it has not been away, and was current a moment ago.
-	Stayed bool
+	// Away says that it has been cut off or behind, and not current since. Back adds that it now hears a majority, a node that is current, or of a newer epoch.
+	Away, Back          bool
+	InMajority, Current bool
 	// Storm says that many of its neighbours are on earlier epochs.
 	Storm bool
 	// Imminent says that a successor has been proposed, and the vote on it is alive.
 	Imminent bool
 }
 
+// Backlog is a node's own changes that the parent lacks.
+type Backlog struct {
+	Parent *snapshot.Manifest
+	Writer clock.WriterID // its present one
+	// Cut has its writers where the parent leaves them, and Shared where the swarm had them when it went away.
+	Cut, Shared []clock.Dot
+	Changes     int // beyond Shared
+	// Whole says that its disk is not known to have forgotten anything. Otherwise it cannot vouch.
+	Whole bool
+}
+
+// Folder is a depot that could fold a shard.
+type Folder struct {
+	direct.Depot
+	Current bool
+}
+
 // Node is the rest of the replica. A method with a context, and every method of [Slices], is called off the loop.
 type Node interface {
-	// Backlog returns the node's own writers where the parent's cut leaves them, and where the swarm had them when it went away.
-	// Changes counts what lies beyond the latter. It is not known until the node has the parent's manifest.
-	Backlog() (cut, shared []clock.Dot, changes int, known bool)
+	// Backlog is not known until the node has joined the swarm, and has the parent's manifest and a sound disk.
+	Backlog() (b Backlog, known bool)
 	// Seen bounds what the node holds of the other depots' changes, by the parent's past cuts.
 	Seen() crdt.Progress
 	Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, error)
 	Seal(ctx context.Context, after []clock.Dot, shards bundle.Shards) (bundle.Bundle, error)
 
 	// Folders lists, by name, the depots that can be dialled and seem to be on the parent. It is empty if the next fold cannot be shared out.
-	Folders() []direct.Depot
-	// InTouch names the depots that have lately been heard of, this one too.
-	InTouch() []string
-	// Listing has the present writers of those depots, if they keep lists of superseded values.
+	Folders() []Folder
+	// Hubs counts the depots that could be dialled when they were last heard of.
+	Hubs() int
+	// Listing has the present writers of the depots in touch, if they keep lists of superseded values.
 	Listing() map[clock.WriterID]bool
 	// Manifest is that of the node's epoch, and Clock a copy of what it holds.
 	Manifest() *snapshot.Manifest
@@ -101,6 +118,8 @@ type Node interface {
 
 	Slices() Slices
 	OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string) (Shard, error)
+	// Consulted answers [Homecoming.Consult], off the loop.
+	Consulted(request []byte) []byte
 }
 
 // Slices is where a folder keeps what it is handed.
@@ -150,18 +169,23 @@ type Homecoming struct {
 	neighbours []*neighbour
 	board      *board
 
+	// These are when it last heard a majority, and last heard no neighbour.
+	inMajorityAt, aloneAt time.Time
+
 	returner returner
+	handing  *handing // for the last call that it answered
 	folder   folder
 	leader   leader
+	odd      map[string]time.Time // when each folder was last contradicted
 	// open is the shards and joins that have yet to be closed.
 	open []*resource
 }
 
 // New returns a Homecoming that knows of no epoch.
 func New(h host.Host, cfg Config, node Node, u *uplink.Uplink) *Homecoming {
-	cfg.LeastRows, cfg.ShardRows = cmp.Or(cfg.LeastRows, DefaultLeastRows), cmp.Or(cfg.ShardRows, shardRows)
+	cfg.ShardRows = cmp.Or(cfg.ShardRows, shardRows)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	hc := &Homecoming{host: h, cfg: cfg, node: node, uplink: u, board: newBoard()}
+	hc := &Homecoming{host: h, cfg: cfg, node: node, uplink: u, board: newBoard(), odd: map[string]time.Time{}}
 	hc.Links = direct.New(h, host.TopicHomecoming, cfg.Name, u, hc.serve)
 	return hc
 }
@@ -173,8 +197,8 @@ func (h *Homecoming) Observe(f Facts) {
 	if !moved {
 		return
 	}
-	h.returner.start(h.board.latest())
-	h.board = newBoard()
+	h.restart(f.Parent)
+	h.board, h.handing = newBoard(), nil
 	for _, n := range h.neighbours {
 		n.unsent = nil
 	}
@@ -186,7 +210,11 @@ func (h *Homecoming) Observe(f Facts) {
 // Tick does whatever is due. It must come before the tick of package compact, so that a draft's notice travels ahead of its value.
 func (h *Homecoming) Tick() {
 	now := h.host.Now()
+	if !slices.ContainsFunc(h.neighbours, func(n *neighbour) bool { return h.host.Quiet(n.link) < silentLink }) {
+		h.aloneAt = now
+	}
 	h.tendReturn(now)
+	h.tendHandIn(now)
 	h.tendLead(now)
 	h.tendFolds(now)
 	h.closeUnused()
@@ -208,7 +236,7 @@ func (h *Homecoming) Shares(value paxos.ValueID) bool {
 // Step is [api.Status.Homecoming].
 func (h *Homecoming) Step() string {
 	switch c := h.board.living(h.host.Now()); {
-	case c == nil && h.returner.stage == offered:
+	case c == nil && h.returner.stage == holding:
 		return api.HomecomingOffered
 	case c == nil:
 		return ""
@@ -218,6 +246,10 @@ func (h *Homecoming) Step() string {
 		return api.HomecomingFolding
 	}
 	return api.HomecomingFetching
+}
+
+func (h *Homecoming) since(t time.Time) time.Duration {
+	return h.host.Now().Sub(t).Round(time.Millisecond)
 }
 
 // Stats returns the counts so far.

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/direct"
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
@@ -18,8 +21,10 @@ type joining struct {
 	*resource
 	call  *call
 	began time.Time
-	join  Join
-	teams []team // by shard
+	// headwayAt is when a question was last settled, or a step taken.
+	headwayAt time.Time
+	join      Join
+	teams     []team // by shard
 	// spares is all that could fold, in the order that they are turned to.
 	spares    []direct.Depot
 	inquiries []*inquiry // of the present round
@@ -55,7 +60,7 @@ func (h *Homecoming) startJoin(g *gathering, value paxos.ValueID, plan epoch.Pla
 		h.fail(g.call, err)
 		return
 	}
-	j := &joining{resource: h.track(value, join.Close), call: g.call, began: g.began, join: join, spares: g.spares}
+	j := &joining{resource: h.track(value, join.Close), call: g.call, began: g.began, headwayAt: h.host.Now(), join: join, spares: g.spares}
 	for shard := range g.call.shards.Count() {
 		t := team{lastError: errors.New("their answers differ")}
 		for _, i := range g.call.foldersOf(shard) {
@@ -68,6 +73,7 @@ func (h *Homecoming) startJoin(g *gathering, value paxos.ValueID, plan epoch.Pla
 
 func (h *Homecoming) tendJoin(j *joining, now time.Time) {
 	if j.busy {
+		j.headwayAt = now
 		return
 	}
 	settled := true
@@ -89,8 +95,10 @@ func (h *Homecoming) tendJoin(j *joining, now time.Time) {
 // step gives the join a round's answers, and gets the next round.
 func (h *Homecoming) step(j *joining) {
 	var taken []inquiry
+	began, bytes := h.host.Now(), 0
 	for _, q := range j.inquiries {
 		taken = append(taken, inquiry{Question: q.Question, result: q.result})
+		bytes += len(q.result.body)
 	}
 	j.busy, j.inquiries = true, nil
 	var questions []snapshot.Question
@@ -113,9 +121,9 @@ func (h *Homecoming) step(j *joining) {
 		case manifest != nil:
 			j.manifest, j.id = manifest, id
 			h.pulse(j.call, h.host.Now())
-			h.cfg.Log.Info("joined a homecoming's shards", "epoch", id, "took", h.host.Now().Sub(j.began).Round(time.Millisecond))
+			h.cfg.Log.Info("joined a homecoming's shards", "epoch", id, "took", h.since(j.began), "bytes_taken", bytes, "last_step", h.since(began))
 		default:
-			h.cfg.Log.Info("asking a homecoming's folders", "epoch", h.facts.Parent, "questions", len(questions))
+			h.cfg.Log.Info("asking a homecoming's folders", "epoch", h.facts.Parent, "questions", len(questions), "bytes_taken", bytes, "took", h.since(began))
 			for _, q := range questions {
 				j.inquiries = append(j.inquiries, &inquiry{Question: q})
 			}
@@ -168,7 +176,7 @@ func (h *Homecoming) inquire(j *joining, q *inquiry, folder direct.Depot, now ti
 		}
 		q.answers = append(q.answers, answer{folder, body})
 		if q.result == nil && q.alike(body) >= q.needs() {
-			q.result = &answer{folder, body}
+			q.result, j.headwayAt = &answer{folder, body}, h.host.Now()
 			t.prefer(q.answers)
 		}
 		h.dismissOdd(t, q)
@@ -183,10 +191,21 @@ func (h *Homecoming) dismissOdd(t *team, q *inquiry) {
 	for _, a := range q.answers {
 		if a.body != q.result.body && slices.Contains(t.able, a.from) {
 			h.stats.Disagreements++
+			h.odd[a.from.Name] = h.host.Now()
 			h.cfg.Log.Warn("a depot folded a shard differently from two others; check its memory, disk and version", "peer", a.from.Name, "shard", q.Shard)
 			t.dismiss(a.from, fmt.Errorf("%s folded it differently", a.from.Name))
 		}
 	}
+}
+
+// Alarm names the folders that others have lately contradicted, in homecomings that this node led. It is zero if there are none.
+func (h *Homecoming) Alarm() api.Alarm {
+	maps.DeleteFunc(h.odd, func(_ string, at time.Time) bool { return h.since(at) > alarmLasts })
+	if len(h.odd) == 0 {
+		return api.Alarm{}
+	}
+	return api.Alarmf(api.AlarmFoldMismatch, "in a homecoming, %.300s folded differently from two other depots; check the memory, disk and version there",
+		strings.Join(slices.Sorted(maps.Keys(h.odd)), ", "))
 }
 
 func (t *team) dismiss(folder direct.Depot, why error) {

@@ -95,7 +95,7 @@ func TestTheLeaderTakesOnlyWhatTwoFoldersSay(t *testing.T) {
 				return !working
 			}, time.Minute)
 			world.Run(time.Second)
-			if !ended || node.taken != c.want || h.stats.Disagreements != c.disagreements {
+			if !ended || node.taken != c.want || h.stats.Disagreements != c.disagreements || (h.Alarm().Text != "") != (c.disagreements > 0) {
 				t.Errorf("it took %q, and counts %+v; ended: %v", node.taken, h.stats, ended)
 			}
 		})

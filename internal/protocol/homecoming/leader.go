@@ -2,7 +2,6 @@ package homecoming
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -30,29 +29,24 @@ type gathering struct {
 	call   *call // nil until the offers have settled
 	spares []direct.Depot
 
-	// halfAt is when no more than half of the offers had been handed in.
-	calledAt, halfAt time.Time
-	bundles          []clock.Vector
+	calledAt time.Time
+	// in counts the bundles and the vouchers. The first took firstTook, and the last came at lastInAt.
+	in        int
+	firstTook time.Duration
+	lastInAt  time.Time
+	// The cut has these, which their own depots and others have sealed.
+	bundles, proxied []clock.Vector
 }
 
 // Due reports that enough has been offered for a homecoming.
 func (h *Homecoming) Due() bool {
 	now := h.host.Now()
-	if !h.Expected() || h.failedLately(now) {
-		return false
-	}
-	_, rows := h.board.offers(now)
-	return rows >= h.cfg.LeastRows
+	return h.Expected() && !h.failedLately(now) && h.board.offers(now).worth >= enough
 }
 
 // WantsBallot reports that a homecoming is due and has no leader, and that this node could be it.
 func (h *Homecoming) WantsBallot() bool {
-	now := h.host.Now()
-	if !h.facts.OnParent || h.board.living(now) != nil || !h.Due() {
-		return false
-	}
-	offers, _ := h.board.offers(now)
-	return h.mayLead(offers) && len(h.node.Folders()) >= corroboration
+	return h.facts.OnParent && h.board.living(h.host.Now()) == nil && h.Due() && len(h.node.Folders()) >= corroboration
 }
 
 // failedLately covers the time that the returners take to withdraw their offers.
@@ -85,8 +79,10 @@ func (h *Homecoming) Gather(ballot paxos.Ballot) (cut clock.Vector, ready bool) 
 	if h.awaitsBundles(g, now) {
 		return nil, false
 	}
-	if cut = h.chooseCut(g, now); cut == nil {
-		h.fail(g.call, errors.New("too few bundles were handed in"))
+	if !h.cutWillDo(g) {
+		h.fail(g.call, errors.New("its cut might lack what the swarm has shared"))
+	} else if cut = h.chooseCut(g); cut == nil {
+		h.fail(g.call, errors.New("no bundle was handed in"))
 	}
 	return cut, true
 }
@@ -96,99 +92,41 @@ func (h *Homecoming) awaitsOffers(waited time.Duration, now time.Time) bool {
 	if h.Due() {
 		return false // latecomers can still join
 	}
-	arriving := now.Sub(h.board.offeredAt) < offersSettle
+	arriving := now.Sub(h.board.offeredAt) < offersSettle || h.board.offers(now).weighing > 0
 	return arriving && waited < offersWithin || h.cfg.On && h.facts.Storm && waited < firstOfferWithin
 }
 
 func (h *Homecoming) call(g *gathering, now time.Time) bool {
-	offers, rows := h.board.offers(now)
-	able := h.candidates(offers)
-	if len(able) < corroboration || !h.mayLead(offers) {
+	offers := h.board.offers(now)
+	able, general := h.candidates(offers)
+	if len(able) < corroboration {
 		return false
 	}
-	c := &call{id: callID{1, h.self()}, shards: h.divide(offers, rows, len(able))}
+	c := &call{id: callID{1, h.self()}, shards: h.divide(offers, len(able)), general: general}
+	if !general {
+		c.tail = h.node.Clock().Beyond(h.node.Manifest().Cut)
+	}
 	if last := h.board.highest; last != nil {
 		c.id.attempt += last.id.attempt
 	}
 	named := min(len(able), c.shards.Count()*foldersPerShard)
 	c.folders = able[:named]
-	g.call, g.calledAt, g.halfAt, g.spares = c, now, now, append(able[named:len(able):len(able)], c.folders...)
+	g.call, g.calledAt, g.in, g.spares = c, now, 0, append(able[named:len(able):len(able)], c.folders...)
 	h.post(c)
 	h.pulse(c, now)
 	h.stats.Calls++
-	h.cfg.Log.Info("calling a homecoming", "epoch", h.facts.Parent, "offers", len(offers), "rows", rows, "shards", c.shards.Count(), "folders", named)
+	h.cfg.Log.Info("calling a homecoming", "epoch", h.facts.Parent, "offers", len(offers.standing), "rows", offers.rows,
+		"shards", c.shards.Count(), "folders", named, "general", general)
 	return true
-}
-
-func (h *Homecoming) awaitsBundles(g *gathering, now time.Time) bool {
-	offers, _ := h.board.offers(now)
-	in, quiet := 0, min(now.Sub(g.calledAt), now.Sub(h.board.offeredAt))
-	for _, n := range offers {
-		if h.board.handedBy(n.author, g.call.id) != nil {
-			in++
-		}
-		if headway := h.board.notices[slot{kindHanded, n.author}]; headway != nil {
-			quiet = min(quiet, now.Sub(headway.heardAt))
-		}
-	}
-	if 2*in <= len(offers) {
-		g.halfAt = now
-	}
-	if in == len(offers) {
-		return now.Sub(h.board.offeredAt) < offersSettle
-	}
-	return quiet < bundlesWithin && now.Sub(g.halfAt) < max(g.halfAt.Sub(g.calledAt), stragglersWithin) && now.Sub(g.began) < longestCall/2
-}
-
-// mayLead reports whether a cut of this node's, with some returners' bundles, would have all that the depots in touch have shared.
-// One that did not would still move the time on, and make verdicts final: a hold that had been renewed would expire, and an earlier claim would lose.
-// A returner lacks what was written while it was away. So it leads only if everybody else is one too, as when an even split heals.
-func (h *Homecoming) mayLead(bundled []*notice) bool {
-	if h.facts.Stayed {
-		return true
-	}
-	covered := map[string]bool{}
-	for _, n := range bundled {
-		covered[n.offer().depot] = true
-	}
-	return 2*len(covered) > len(h.node.Manifest().Voters) && !slices.ContainsFunc(h.node.InTouch(), func(name string) bool { return !covered[name] })
-}
-
-// chooseCut returns nil if too few bundles can be used. A bundled writer's changes come from its slices alone, so the
-// cut must end where they do. They were sealed after the ballot's time was read, so that leaves out nothing from before it.
-func (h *Homecoming) chooseCut(g *gathering, now time.Time) clock.Vector {
-	parent, cut, bundled := h.node.Manifest().Cut, h.node.Clock(), clock.Vector{}
-	offers, _ := h.board.offers(now)
-	var used []*notice
-	g.bundles = nil
-	for _, n := range offers {
-		in := h.board.handedBy(n.author, g.call.id)
-		if in == nil || h.facts.Stayed && cut.Includes(in.upto) {
-			continue
-		}
-		fits := true
-		for w, seq := range in.upto {
-			fits = fits && seq >= parent[w] && bundled[w] == 0
-		}
-		if fits {
-			maps.Copy(bundled, in.upto)
-			g.bundles, used = append(g.bundles, in.upto), append(used, n)
-		}
-	}
-	if len(used) == 0 || !h.mayLead(used) {
-		return nil
-	}
-	maps.Copy(cut, bundled)
-	return cut
 }
 
 // Drafted has the folders start on the value that was made of [Homecoming.Gather]'s cut.
 func (h *Homecoming) Drafted(value paxos.ValueID, plan epoch.Plan) {
 	g := h.leader.gathering
 	h.leader.gathering = nil
-	h.post(&draft{g.call.id, value, g.bundles})
+	h.post(&draft{g.call.id, value, slices.Concat(g.bundles, g.proxied)})
 	h.spread(h.host.Now())
-	h.cfg.Log.Info("drafted a homecoming", "epoch", h.facts.Parent, "bundles", len(g.bundles))
+	h.cfg.Log.Info("drafted a homecoming", "epoch", h.facts.Parent, "bundles", len(g.bundles), "by_proxy", len(g.proxied), "took", h.since(g.calledAt))
 	h.startJoin(g, value, plan)
 }
 
@@ -216,9 +154,9 @@ func (h *Homecoming) tendLead(now time.Time) {
 	case j == nil:
 	case !h.Shares(j.value):
 		h.leader.join = nil
-	case j.manifest == nil && now.Sub(j.began) > longestCall:
+	case j.manifest == nil && (now.Sub(j.began) > longestCall || now.Sub(j.headwayAt) > leastHold+2*h.asRuns(h.board.offers(now).rows)):
 		h.fail(j.call, errors.New("the folds took too long"))
-	case j.manifest == nil && !h.anyOffers(now):
+	case j.manifest == nil && h.board.offers(now).rows == 0:
 		h.fail(j.call, errors.New("the returning depots have stopped waiting"))
 	case j.manifest == nil:
 		if h.tendJoin(j, now); h.leader.join == j {
@@ -230,11 +168,6 @@ func (h *Homecoming) tendLead(now time.Time) {
 	if leads != nil && now.Sub(h.leader.pulsedAt) >= pulseEvery {
 		h.pulse(leads, now)
 	}
-}
-
-func (h *Homecoming) anyOffers(now time.Time) bool {
-	_, rows := h.board.offers(now)
-	return rows > 0
 }
 
 func (h *Homecoming) pulse(c *call, now time.Time) {

@@ -46,9 +46,11 @@ type content interface {
 	append(b []byte) []byte
 }
 
-// offer is a returner's backlog. One of no rows withdraws it.
+// offer is a returner's backlog. One of no rows withdraws it, unless it is still being weighed.
 type offer struct {
-	depot string
+	depot    string
+	weighing bool
+	worth    int // see worth.go
 	bundle.Offer
 }
 
@@ -64,14 +66,21 @@ type call struct {
 	id      callID
 	shards  bundle.Shards
 	folders []direct.Depot // see [call.foldersOf]
+	general bool           // see cut.go
+	tail    clock.Vector   // what the leader holds beyond the parent's cut, unless the call is general
 }
 
-// handed says that enough folders of every shard have a returner's bundle. With no clock, it says only that more of them do.
+// handed names the bundles of one depot's that enough folders of every shard have. Each new one shows that the depot is getting on.
 type handed struct {
-	call callID
-	upto clock.Vector
-	seen crdt.Progress // of the other depots' changes
+	call    callID
+	writer  clock.WriterID // its present one
+	own     clock.Vector   // empty until that bundle is in
+	proxied []clock.Vector
+	voucher string        // its name, once it vouches for the call's bundles
+	seen    crdt.Progress // of the other depots' changes
 }
+
+func (n *handed) bundles() []clock.Vector { return append([]clock.Vector{n.own}, n.proxied...) }
 
 // draft names the value that the folders are to fold, and the bundles in it.
 type draft struct {
@@ -98,11 +107,12 @@ func (a callID) append(b []byte) []byte {
 }
 
 func (o *offer) append(b []byte) []byte {
-	return wire.AppendStrings(wire.AppendUvarint(wire.AppendString(b, o.depot), uint64(o.Rows)), o.Keys)
+	b = wire.AppendUvarint(wire.AppendBool(wire.AppendString(b, o.depot), o.weighing), uint64(o.worth))
+	return wire.AppendStrings(wire.AppendUvarint(b, uint64(o.Rows)), o.Keys)
 }
 
 func (c *call) append(b []byte) []byte {
-	return appendDepots(wire.AppendStrings(c.id.append(b), c.shards), c.folders)
+	return c.tail.Append(wire.AppendBool(appendDepots(wire.AppendStrings(c.id.append(b), c.shards), c.folders), c.general))
 }
 
 func appendDepots(b []byte, depots []direct.Depot) []byte {
@@ -124,15 +134,27 @@ func readDepots(r *wire.Reader, most int) (depots []direct.Depot) {
 }
 
 func (n *handed) append(b []byte) []byte {
-	return wire.AppendUvarint(n.upto.Append(n.call.append(b)), uint64(n.seen))
+	b = n.own.Append(wire.AppendUint64(n.call.append(b), uint64(n.writer)))
+	return wire.AppendUvarint(wire.AppendString(appendClocks(b, n.proxied), n.voucher), uint64(n.seen))
 }
 
 func (d *draft) append(b []byte) []byte {
-	b = wire.AppendUvarint(append(d.call.append(b), d.value[:]...), uint64(len(d.bundles)))
-	for _, upto := range d.bundles {
-		b = upto.Append(b)
+	return appendClocks(append(d.call.append(b), d.value[:]...), d.bundles)
+}
+
+func appendClocks(b []byte, clocks []clock.Vector) []byte {
+	b = wire.AppendUvarint(b, uint64(len(clocks)))
+	for _, c := range clocks {
+		b = c.Append(b)
 	}
 	return b
+}
+
+func readClocks(r *wire.Reader) (clocks []clock.Vector) {
+	for range r.Count(1) {
+		clocks = append(clocks, clock.ReadVector(r))
+	}
+	return clocks
 }
 
 func (p *pulse) append(b []byte) []byte {
@@ -142,7 +164,7 @@ func (p *pulse) append(b []byte) []byte {
 func readCallID(r *wire.Reader) callID { return callID{r.Uvarint(), r.Uint64()} }
 
 func readCall(r *wire.Reader) *call {
-	c := &call{readCallID(r), r.Texts(), readDepots(r, maxShards*foldersPerShard)}
+	c := &call{readCallID(r), r.Texts(), readDepots(r, maxShards*foldersPerShard), r.Bool(), clock.ReadVector(r)}
 	if len(c.folders) < corroboration || len(c.shards) >= maxShards || !slices.IsSorted(c.shards) {
 		r.Fail()
 	}
@@ -153,17 +175,13 @@ func readContent(k kind, body string) (c content, err error) {
 	r := wire.NewReader(body)
 	switch k {
 	case kindOffer:
-		c = &offer{r.Text(), bundle.Offer{Rows: int(min(r.Uvarint(), math.MaxInt32)), Keys: r.Texts()}}
+		c = &offer{r.Text(), r.Bool(), int(min(r.Uvarint(), enough)), bundle.Offer{Rows: int(min(r.Uvarint(), math.MaxInt32)), Keys: r.Texts()}}
 	case kindCall:
 		c = readCall(r)
 	case kindHanded:
-		c = &handed{readCallID(r), clock.ReadVector(r), crdt.Progress(r.Uvarint())}
+		c = &handed{readCallID(r), clock.WriterID(r.Uint64()), clock.ReadVector(r), readClocks(r), r.Text(), crdt.Progress(r.Uvarint())}
 	case kindDraft:
-		d := &draft{call: readCallID(r), value: paxos.ReadValueID(r)}
-		for range r.Count(1) {
-			d.bundles = append(d.bundles, clock.ReadVector(r))
-		}
-		c = d
+		c = &draft{readCallID(r), paxos.ReadValueID(r), readClocks(r)}
 	case kindPulse:
 		c = &pulse{readCallID(r), r.Bool(), epoch.ReadID(r)}
 	default:

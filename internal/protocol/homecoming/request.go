@@ -17,6 +17,7 @@ const (
 	askKeep     = iota + 1 // a returner's slice
 	askLend                // slices that another folder lacks
 	askQuestion            // the leader's, about a shard
+	askConsult             // one folder's, of another
 )
 
 // An answer's first byte. A refusal goes on to say why.
@@ -39,15 +40,15 @@ func (h *Homecoming) keepRequest(slice string, passTo []direct.Depot) []byte {
 
 func (h *Homecoming) lendRequest(keys bundle.Keys, bundles []clock.Vector) []byte {
 	b := wire.AppendString(wire.AppendString(h.facts.Parent.Append([]byte{askLend}), keys.From), keys.To)
-	b = wire.AppendUvarint(b, uint64(len(bundles)))
-	for _, upto := range bundles {
-		b = upto.Append(b)
-	}
-	return b
+	return appendClocks(b, bundles)
 }
 
 func (h *Homecoming) questionRequest(value paxos.ValueID, shard int, question []byte) []byte {
 	return append(wire.AppendUvarint(append(h.facts.Parent.Append([]byte{askQuestion}), value[:]...), uint64(shard)), question...)
+}
+
+func (h *Homecoming) consultRequest(request []byte) []byte {
+	return append(h.facts.Parent.Append([]byte{askConsult}), request...)
 }
 
 func (h *Homecoming) ask(to direct.Depot, request []byte, done func(answer string, err error)) {
@@ -81,14 +82,14 @@ func (h *Homecoming) serve(request string, send func([]byte)) {
 		act = func() { h.keepAndPassOn(slice, passTo, done) }
 	case askLend:
 		keys := bundle.Keys{From: r.Text(), To: r.Text()}
-		var bundles []clock.Vector
-		for range r.Count(1) {
-			bundles = append(bundles, clock.ReadVector(r))
-		}
+		bundles := readClocks(r)
 		act = func() { h.lend(keys, bundles, done) }
 	case askQuestion:
 		value, shard, body := paxos.ReadValueID(r), int(min(r.Uvarint(), maxShards)), r.Fixed(r.Len())
 		act = func() { h.question(value, shard, body, done) }
+	case askConsult:
+		body := r.Fixed(r.Len())
+		act = func() { h.consulted(body, done) }
 	default:
 		r.Fail()
 	}

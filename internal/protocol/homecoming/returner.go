@@ -2,8 +2,6 @@ package homecoming
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -18,7 +16,7 @@ const (
 	unweighed stage = iota
 	weighing
 	modest  // its backlog is no reason for a homecoming, but may join one
-	offered // it holds back its runs
+	holding // it has offered, and holds back its runs
 	done    // until its next return, whatever the parent
 )
 
@@ -26,33 +24,44 @@ const (
 type returner struct {
 	stage stage
 	// turn counts the fresh starts, so that a job can tell that it is of no use any more.
-	turn      int
-	offer     bundle.Offer
+	turn    int
+	offer   offer
+	brought clock.Vector // all that it held when it weighed that
+	// offeredAt is when it last posted that, or else when it began to weigh.
 	offeredAt time.Time
 	// hopefulAt is when there was last a living call, or the offers were too few for one.
 	hopefulAt time.Time
-	handing   *handing
 	// These last for the whole return.
 	mayHold       time.Duration
 	heldSince     time.Time
 	offers, calls int
+	// straggles says that it has missed a homecoming, with too few others for a second.
+	straggles bool
 }
 
-// start begins again, for a new parent, given the last call for the old. One bundle is enough for a return: what has been written since goes as a run.
-func (r *returner) start(last *progress) {
+// restart begins the return again, as the parent changes. One bundle is enough: what has been written since goes as a run.
+func (h *Homecoming) restart(successor epoch.ID) {
+	r, last := &h.returner, h.board.latest()
 	r.turn++
-	isOwn := func(upto clock.Vector) bool { return maps.Equal(upto, r.handing.upto) }
-	if r.handing != nil && last != nil && last.draft != nil && slices.ContainsFunc(last.draft.bundles, isOwn) {
-		r.stage = done
+	if last != nil && last.draft != nil && last.joined == successor {
+		missed := 0
+		for _, n := range h.board.offers(h.host.Now()).standing {
+			if !h.board.isDrafted(n.author, last) {
+				missed += n.offer().worth
+			}
+		}
+		if r.straggles = r.stage == holding && missed < enough; h.board.isDrafted(h.author, last) {
+			r.stage = done
+		}
 	}
-	if r.handing = nil; r.stage != done {
+	if r.stage != done {
 		r.stage = unweighed
 	}
 }
 
 // HoldsBack reports that the node should neither send runs nor take any: the next epoch is expected to bring the same changes.
 func (h *Homecoming) HoldsBack() bool {
-	return h.returner.stage == weighing || h.returner.stage == offered
+	return h.returner.stage == weighing || h.returner.stage == holding
 }
 
 // Lingers reports that a returner should not swap to the parent yet. There its neighbours would hear of its backlog,
@@ -62,7 +71,7 @@ func (h *Homecoming) Lingers() bool {
 	if r.stage == unweighed { // the parent's manifest may have come since the last tick
 		h.tendReturn(now)
 	}
-	return !h.facts.OnParent && (r.stage == weighing || r.stage == offered && (h.board.living(now) != nil || now.Sub(r.heldSince) < lingerFor))
+	return !h.facts.OnParent && (r.stage == weighing || r.stage == holding && (h.board.living(now) != nil || now.Sub(r.heldSince) < lingerFor))
 }
 
 // Candidate is what the shards of a living homecoming have been joined into, or else zero.
@@ -75,11 +84,21 @@ func (h *Homecoming) Candidate() epoch.ID {
 
 func (h *Homecoming) tendReturn(now time.Time) {
 	r := &h.returner
+	if h.facts.InMajority {
+		if now.Sub(h.inMajorityAt) > offerLife && !h.HoldsBack() { // this return is a new one, whatever became of the last
+			*r = returner{turn: r.turn}
+		}
+		h.inMajorityAt = now
+	}
 	switch {
 	case !h.cfg.On:
-	case r.stage == offered:
+	case r.stage == holding:
 		h.tendOffer(now)
 	case r.stage == weighing:
+		if !r.offer.weighing && now.Sub(r.offeredAt) > slowWeighing && h.board.offers(now).weighing < leastReturners && !h.Due() {
+			r.offer.weighing = true
+			h.post(new(r.offer))
+		}
 	case !h.facts.Away:
 		*r = returner{turn: r.turn}
 	case r.stage == unweighed && h.facts.Back:
@@ -95,47 +114,33 @@ func (h *Homecoming) mayJoin(now time.Time) bool {
 	return h.Due() && (c == nil || c.draft == nil)
 }
 
-// isLarge reports whether a homecoming would be due if half of the swarm came back with so many rows.
-func (h *Homecoming) isLarge(rows int) bool {
-	return rows*max(1, len(h.node.Manifest().Voters)/2) >= h.cfg.LeastRows
-}
-
 func (h *Homecoming) weigh(now time.Time) {
 	r := &h.returner
-	_, shared, changes, known := h.node.Backlog()
-	if !known || changes == 0 || !h.isLarge(changes*mostRowsPerChange) && !h.mayJoin(now) {
+	b, known := h.node.Backlog()
+	if !known || b.Changes == 0 || !h.isLarge(b.Changes*mostRowsPerChange, b.Parent) && !h.mayJoin(now) || h.node.Hubs() < corroboration {
 		return
 	}
-	r.stage = weighing
+	r.stage, r.offer, r.offeredAt, r.brought = weighing, offer{depot: h.cfg.Name}, now, h.node.Clock()
 	turn := r.turn
 	var weighed bundle.Offer
 	var err error
-	h.host.GoUrgently(func(ctx context.Context) { weighed, err = h.node.Weigh(ctx, shared) }, func() {
+	h.host.GoUrgently(func(ctx context.Context) { weighed, err = h.node.Weigh(ctx, b.Shared) }, func() {
 		now := h.host.Now()
 		switch {
 		case r.turn != turn:
 		case err != nil:
 			h.giveUp("its backlog cannot be read", err)
 		default:
+			announced := r.offer.weighing
 			weighed.Rows = max(weighed.Rows, 1)
-			weighed.Keys = h.thin(weighed.Keys, max(leastSampleKeys, sampleKeys/max(1, len(h.node.Manifest().Voters))))
-			if r.offer, r.stage = weighed, modest; h.isLarge(weighed.Rows) || h.mayJoin(now) {
+			r.stage, r.offer = modest, offer{depot: h.cfg.Name, worth: h.worthOf(weighed.Rows, b.Parent), Offer: weighed}
+			if h.isLarge(weighed.Rows, b.Parent) && !r.straggles || h.mayJoin(now) {
 				h.makeOffer(now)
+			} else if announced {
+				h.post(&offer{depot: h.cfg.Name})
 			}
 		}
 	})
-}
-
-// thin keeps at most n keys, evenly spaced from a random start.
-func (h *Homecoming) thin(keys []string, n int) (kept []string) {
-	if len(keys) <= n {
-		return keys
-	}
-	start := h.host.Rand().IntN(len(keys))
-	for i := range n {
-		kept = append(kept, keys[(start+i*len(keys))/n])
-	}
-	return kept
 }
 
 func (h *Homecoming) makeOffer(now time.Time) {
@@ -144,43 +149,51 @@ func (h *Homecoming) makeOffer(now time.Time) {
 		h.fallBack("epochs keep passing it by", nil)
 		return
 	}
-	r.stage, r.offeredAt, r.hopefulAt = offered, now, now
+	h.cfg.Log.Info("offering this depot's backlog for a homecoming", "epoch", h.facts.Parent, "rows", r.offer.Rows, "took", h.since(r.offeredAt))
+	r.stage, r.offeredAt, r.hopefulAt = holding, now, now
 	if r.heldSince.IsZero() {
 		r.heldSince = now
 	}
-	h.post(&offer{h.cfg.Name, r.offer})
-	h.cfg.Log.Info("offering this depot's backlog for a homecoming", "epoch", h.facts.Parent, "rows", r.offer.Rows)
+	if h.board.offers(now).keys >= sampleKeys {
+		r.offer.Keys = nil
+	}
+	h.post(new(r.offer))
 }
 
-// tendOffer answers calls, for as long as there is hope.
+// tendOffer keeps the offer up, for as long as there is hope.
 func (h *Homecoming) tendOffer(now time.Time) {
-	r, c := &h.returner, h.board.living(now)
-	if last := h.board.latest(); c != nil || !h.Due() || h.facts.Imminent && last != nil && last.draft != nil {
+	r, c, last := &h.returner, h.board.living(now), h.board.latest()
+	if c != nil || !h.Due() || h.facts.Imminent || h.aloneAt.Equal(now) {
 		r.hopefulAt = now
 	}
-	_, rows := h.board.offers(now)
-	r.mayHold = max(r.mayHold, leastHold+2*time.Duration(float64(rows)*runBytesPerRow/h.uplink.BytesPerSec()*float64(time.Second)))
-	isNew := c != nil && c.draft == nil && (r.handing == nil || r.handing.call != c.call)
+	r.mayHold = max(r.mayHold, leastHold+2*h.asRuns(h.board.offers(now).rows))
+	limit, named := r.mayHold, last != nil && last.joined != epoch.ID{}
+	isNew := c != nil && c.draft == nil && (h.handing == nil || h.handing.call != c.call)
+	if c != nil && !isNew || named && h.facts.Imminent { // runs could only slow it, and its leader gives up if it stands still
+		limit += longestCall
+	}
 	switch {
 	case h.failedLately(now):
 		h.fallBack("its leader gave up", nil)
 	case now.Sub(r.hopefulAt) > callWithin:
 		h.fallBack("nobody leads it", nil)
-	case now.Sub(r.heldSince) > r.mayHold, isNew && r.calls == maxCalls:
+	case now.Sub(r.heldSince) > limit, isNew && r.calls >= maxCalls:
 		h.fallBack("it has taken too long", nil)
-	case isNew:
-		h.seal(c.call)
-	case c == nil && !h.Due() && now.Sub(h.board.offeredAt) > othersWithin && now.Sub(r.offeredAt) > othersWithin:
+	case c == nil && !(named && h.facts.Imminent) && h.tooFew(now):
 		h.giveUp("too little has returned", nil)
-	default:
-		if c != nil && c.draft == nil {
-			h.handIn(r.handing, now)
-		}
-		if now.Sub(r.offeredAt) > offerEvery {
-			r.offeredAt = now
-			h.post(&offer{h.cfg.Name, r.offer})
-		}
+	case now.Sub(r.offeredAt) > offerEvery && !(named && h.board.isDrafted(h.author, c)):
+		r.offeredAt = now
+		h.post(new(r.offer))
 	}
+}
+
+// tooFew reports that the offers are not enough, and that no more are to be expected.
+func (h *Homecoming) tooFew(now time.Time) bool {
+	within := othersWithin
+	if h.board.offers(now).weighing > 0 {
+		within = offersWithin
+	}
+	return !h.Due() && now.Sub(h.board.offeredAt) > within && now.Sub(h.returner.offeredAt) > within && now.Sub(h.aloneAt) > othersWithin
 }
 
 func (h *Homecoming) fallBack(why string, err error) {
@@ -190,9 +203,9 @@ func (h *Homecoming) fallBack(why string, err error) {
 
 func (h *Homecoming) giveUp(why string, err error) {
 	r := &h.returner
-	if r.stage == offered {
+	if r.stage == holding || r.offer.weighing {
 		h.post(&offer{depot: h.cfg.Name})
 	}
-	r.stage, r.handing = done, nil
+	r.stage = done
 	h.cfg.Log.Info("sending this depot's backlog as runs, without a homecoming", "epoch", h.facts.Parent, "why", why, "error", err)
 }

@@ -2,14 +2,14 @@ package homecoming
 
 import "time"
 
-// None of these affects safety. Journal 216 explains them.
+// None of these affects safety. Journals 216 and 250 explain them.
 const (
-	// DefaultLeastRows and shardRows are the defaults of [Options].
-	DefaultLeastRows, shardRows = 4_000_000, 1_000_000
+	// shardRows is the default of [Options].
+	shardRows = 1_000_000
 	// mostRowsPerChange bounds a usual backlog's weight, so that a small one need not be read.
-	mostRowsPerChange = 64
-	// All the offers together have about sampleKeys, and each at least leastSampleKeys.
-	sampleKeys, leastSampleKeys = 4096, 8
+	mostRowsPerChange = 256
+	// An offer has no sample, if those before it have sampleKeys between them.
+	sampleKeys = 1024
 
 	maxShards = 64
 	// foldersPerShard has one to spare, beyond the four disks that must have what a fold drops.
@@ -26,15 +26,23 @@ const (
 	spreadEvery = 40 * time.Millisecond
 	// offerLife is how long an offer counts, unless it is made again, as it is every offerEvery.
 	offerLife, offerEvery = 45 * time.Second, 30 * time.Second
-	// The leader calls when no offer has come for offersSettle, or after offersWithin. In a storm it waits firstOfferWithin for any.
-	offersSettle, offersWithin, firstOfferWithin = time.Second, 4 * time.Second, 2 * time.Second
-	// It drafts when every offer is handed in, or none has made headway for bundlesWithin. Once
-	// over half are in, the rest get as long again as those took, and at least stragglersWithin.
-	stragglersWithin, bundlesWithin = 3 * time.Second, 10 * time.Second
+	// A returner that has been weighing its backlog for slowWeighing says so.
+	slowWeighing = 250 * time.Millisecond
+	// A ballot does without a homecoming when no offer has come for offersSettle and none is being weighed, or after offersWithin.
+	// In a storm it waits firstOfferWithin for any.
+	offersSettle, offersWithin, firstOfferWithin = time.Second, 10 * time.Second, 2 * time.Second
+	// The leader gives the next bundle at least stragglersWithin, and stops waiting when none has made headway for bundlesWithin.
+	stragglersWithin, bundlesWithin = 2 * time.Second, 12 * time.Second
+	// Proxies take turns of proxyTurn. One that has written little itself still bundles leastProxyChanges at a time.
+	proxyTurn, leastProxyChanges = 500 * time.Millisecond, 1000
+	// silentLink is the silence of all its neighbours from which a returner takes its own link to be down, and so expects no news.
+	silentLink = 1500 * time.Millisecond
 	// It says that it is alive every pulseEvery, and is given up after pulseWithin.
 	pulseEvery, pulseWithin = 2 * time.Second, 10 * time.Second
-	// It gives a whole call up after longestCall, unless it has a manifest by then.
+	// It gives a whole call up after longestCall, or if the folds stand still for leastHold and twice what runs would take.
 	longestCall = 5 * time.Minute
+	// alarmLasts is how long it names a folder that others have contradicted.
+	alarmLasts = 24 * time.Hour
 	// hedgeAfter is how long it waits for an answer that any folder can give, before it asks another too.
 	hedgeAfter = 3 * time.Second
 
@@ -42,8 +50,8 @@ const (
 	othersWithin, callWithin = 4 * time.Second, 15 * time.Second
 	// With no call, it swaps to the parent after lingerFor.
 	lingerFor = 5 * time.Second
-	// It also gives up after maxCalls in one return, or after leastHold and twice what the runs would have taken, at runBytesPerRow.
-	maxCalls, leastHold, runBytesPerRow = 3, 20 * time.Second, 6
+	// It also gives up after maxCalls in one return, or if none is alive after leastHold and twice what the runs would have taken.
+	maxCalls, leastHold = 3, 20 * time.Second
 	// retryAfter is how long it waits before it sends a slice to another folder, and headwayEvery how often it says that it is getting on.
 	retryAfter, headwayEvery = 300 * time.Millisecond, 4 * time.Second
 	// dialWithin is how long it waits for a link to a folder, before it dials the shard's others too.

@@ -172,10 +172,16 @@ func (t *Tracker) testify() {
 		return
 	}
 	known := testimony{whole, t.host.Now()}
-	if _, behind := t.store.Behind(); behind != nil || !t.stage.CaughtUp() || t.origin != Original {
+	if !t.Whole() {
 		known.worth = partial
 	}
 	t.proof.testimony[seat] = known
+}
+
+// Whole reports that the node is not making up for an empty, old or damaged disk, so that its word counts toward a majority.
+func (t *Tracker) Whole() bool {
+	_, behind := t.store.Behind()
+	return behind == nil && t.stage.CaughtUp() && t.origin == Original
 }
 
 // witnesses is the testimony that this node can pass on.

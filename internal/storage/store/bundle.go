@@ -12,6 +12,9 @@ import (
 
 const slicesDir = "slices"
 
+// maxBundleBytes bounds the rows of a bundle, which is made in memory. A larger backlog goes as runs.
+const maxBundleBytes = 256 << 20
+
 // Slices holds those that other depots have handed in. A fold takes a writer's changes from there, if it can, and not from the overlay.
 func (s *Store) Slices() *bundle.Inbox { return s.slices }
 
@@ -38,7 +41,8 @@ func (s *Store) Seal(ctx context.Context, after []clock.Dot, shards bundle.Shard
 func (s *Store) allRuns(ctx context.Context, after []clock.Dot) (all []crdt.Span, err error) {
 	v := s.overlay.View()
 	defer v.Close()
-	for after = slices.Clone(after); ; {
+	bytes := 0
+	for after = slices.Clone(after); bytes <= maxBundleBytes; {
 		runs, err := v.Runs(ctx, after)
 		if err != nil {
 			return nil, fmt.Errorf("read the backlog: %w", err)
@@ -48,7 +52,9 @@ func (s *Store) allRuns(ctx context.Context, after []clock.Dot) (all []crdt.Span
 		}
 		for _, run := range runs {
 			after[slices.IndexFunc(after, func(d clock.Dot) bool { return d.Writer == run.Writer })] = lastDot(run)
+			bytes += len(run.Rows)
 		}
 		all = append(all, runs...)
 	}
+	return nil, fmt.Errorf("the backlog has over %d MiB of rows", maxBundleBytes>>20)
 }

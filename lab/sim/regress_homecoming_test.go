@@ -9,7 +9,8 @@ import (
 )
 
 // A newcomer must offer in the moment before it is first current, so several swarms are founded.
-func TestBugANewcomerJoinsWithoutWaitingForAHomecoming(t *testing.T) {
+func TestANewcomerJoinsWithoutWaitingForAHomecoming(t *testing.T) {
+	t.Parallel()
 	for i := range uint64(20) {
 		r := play(4*i+1, nil, func(s *swarm) {
 			s.path, s.homecomings = simnet.GEO, homecoming.Options{On: true, LeastRows: 1, ShardRows: 30}
