@@ -661,6 +661,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [The fork runbook carries nothing over if both sides changed a key of over 1,019 bytes](bug-fork-runbook-stops-at-a-long-disputed-key.md) |
 | 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bug-fourth-hub-is-given-no-load.md) |
 | 3 | broken promise | [On a full disk, a large change feed gets 507, and then so does a small one](bug-full-disk-refuses-the-change-feed.md) |
+| 3 | broken promise | [A newcomer that offers its first changes for a homecoming does not finish joining until that is over](bug-homecoming-holds-back-a-newcomers-listing.md) |
 | 3 | broken promise | [By HTTP/2, a large batch could never cross a geostationary link](bug-large-batch-by-http2-never-crosses-a-satellite-link.md) |
 | 3 | broken promise | [A large write that had reached other depots could be sifted as if it had never left](bug-large-write-that-has-left-is-sifted.md) |
 | 3 | broken promise | [A swarm that was shrunk to one depot is `offline` after every restart, and is told to refound](bug-last-depot-is-offline-after-every-restart.md) |
@@ -684,6 +685,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A swarm whose nodes restarted more often than its interval never compacted on its timer](bug-restarts-put-off-compaction-for-ever.md) |
 | 3 | broken promise | [The restore runbook's check succeeds if the depot's node is not answering](bug-restore-gate-passes-at-a-stopped-only-depot.md) |
 | 3 | broken promise | [A retry that an epoch holds without what it builds on is neither shown nor listed](bug-retry-that-waits-in-an-epoch-is-not-listed.md) |
+| 3 | broken promise | [Where only one depot can be dialled, returning depots hold back their changes for 15 s in vain](bug-returners-wait-for-a-homecoming-that-nobody-can-lead.md) |
 | 3 | broken promise | [A depot went on saying that its certificate was revoked, after it had been renewed](bug-revoked-alarm-outlasts-the-renewal.md) |
 | 3 | broken promise | [A depot with a right clock can have its expired documents quarantined, though they raced nothing](bug-right-clock-is-doubted-and-expired-values-are-listed.md) |
 | 3 | broken promise | [A depot that keeps retrying an unreadable table can take over a minute to hand over its writes](bug-salvage-retries-hold-up-a-damaged-depots-writes.md) |
