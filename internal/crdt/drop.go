@@ -18,7 +18,9 @@ type Backlog struct {
 	Epoch    uint64
 	Writer   clock.WriterID
 	From, To clock.Seq
-	Dropped  Tally
+	// Shared says that it begins inside the parent's cut, so every depot has had it.
+	Shared  bool
+	Dropped Tally
 }
 
 func (b *Backlog) has(e *Entry) bool { return e.Writer == b.Writer && b.From < e.Seq && e.Seq <= b.To }

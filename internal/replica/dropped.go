@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"math"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -27,6 +28,20 @@ func (r comingHome) Listing() map[clock.WriterID]bool {
 		writers[clock.WriterID(m.Run)] = m.InTouch && !m.Removed && !m.Old
 	}
 	return writers
+}
+
+// lookAheadEvery bounds how much of a fetch is left for the swap to search.
+const lookAheadEvery = 250 * time.Millisecond
+
+// lookAhead searches an epoch for this depot's dropped values while it arrives.
+func (r *Replica) lookAhead() {
+	c, id, b := &r.tidying.lookAhead, r.rejoin.Target(), r.rejoin.Builder()
+	if b == nil || !c.ready(r) || r.host.Now().Sub(c.ended) < lookAheadEvery {
+		return
+	}
+	if drops := b.Manifest().Drops; len(drops) > 0 && drops[len(drops)-1].Epoch > r.epoch.Number {
+		c.start(r, "look for dropped values", func(ctx context.Context) error { r.store.LookAhead(ctx, id, b); return nil }, nil)
+	}
 }
 
 // tendWord tells the custodians of dropped values whether this depot has listed its own. It reports whether that takes this turn of the chore.

@@ -25,7 +25,7 @@ const withdrawalsPerSec, leastWithdrawalsPerSec = 10_000, 32
 const docsPerListing = 4096
 
 type tidying struct {
-	close, withdraw, sift chore
+	close, withdraw, sift, lookAhead chore
 	// A writer closes its running totals once in each epoch. Doing so more often would
 	// give every busy counter more totals in the overlay.
 	closeDue bool
@@ -68,6 +68,7 @@ func (r *Replica) closeTotals() {
 func (r *Replica) tendMerge() {
 	t := &r.tidying
 	r.closeTotals()
+	r.lookAhead()
 	if r.cfg.SiftEagerly && r.sync.sifting.due.Load() && t.sift.ready(r) {
 		t.sift.start(r, "sift the backlog", func(ctx context.Context) error { r.sync.sift(ctx); return nil }, nil)
 	}

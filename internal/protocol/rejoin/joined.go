@@ -21,3 +21,11 @@ func (r *Rejoin) Supply(m *snapshot.Manifest) {
 func (r *Rejoin) IsGuest(link host.Link) bool {
 	return slices.ContainsFunc(r.guests, func(g *guest) bool { return g.link == link })
 }
+
+// Builder is that of the present fetch, or nil. It may be closed at any time.
+func (r *Rejoin) Builder() *snapshot.Builder {
+	if r.fetch == nil {
+		return nil
+	}
+	return r.fetch.builder
+}

@@ -1,9 +1,7 @@
 package snapshot
 
 import (
-	"context"
 	"slices"
-	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
@@ -32,7 +30,8 @@ func (m *Manifest) dropsAfter(parent *Manifest, plan epoch.Plan) (list []Drop) {
 	}
 	own := Drop{Epoch: m.Number, Plan: plan.ID()}
 	for _, from := range plan.Dropping {
-		own.Backlogs = append(own.Backlogs, crdt.Backlog{Epoch: m.Number, Writer: from.Writer, From: from.Seq, To: max(from.Seq, m.Cut[from.Writer])})
+		w := from.Writer
+		own.Backlogs = append(own.Backlogs, crdt.Backlog{Epoch: m.Number, Writer: w, From: from.Seq, To: max(from.Seq, m.Cut[w]), Shared: from.Seq < parent.Cut[w]})
 	}
 	return append(list, own)
 }
@@ -94,7 +93,7 @@ func appendDrops(out []byte, list []Drop) []byte {
 		out = wire.AppendUvarint(append(wire.AppendUvarint(out, d.Epoch), d.Plan[:]...), uint64(len(d.Backlogs)))
 		for _, b := range d.Backlogs {
 			out = clock.Dot{Writer: b.Writer, Seq: b.From}.Append(out)
-			out = appendTally(wire.AppendUvarint(out, uint64(b.To-b.From)), b.Dropped)
+			out = appendTally(wire.AppendBool(wire.AppendUvarint(out, uint64(b.To-b.From)), b.Shared), b.Dropped)
 		}
 	}
 	return out
@@ -106,44 +105,11 @@ func readDrops(r *wire.Reader) (list []Drop) {
 		copy(d.Plan[:], r.Fixed(len(d.Plan)))
 		for range r.Count(11) {
 			from := clock.ReadDot(r)
-			d.Backlogs = append(d.Backlogs, crdt.Backlog{Epoch: d.Epoch, Writer: from.Writer, From: from.Seq, To: from.Seq + clock.Seq(r.Uvarint()), Dropped: readTally(r)})
+			d.Backlogs = append(d.Backlogs, crdt.Backlog{
+				Epoch: d.Epoch, Writer: from.Writer, From: from.Seq, To: from.Seq + clock.Seq(r.Uvarint()), Shared: r.Bool(), Dropped: readTally(r),
+			})
 		}
 		list = append(list, d)
 	}
 	return list
-}
-
-// BulkCursor is for a walk over much of the snapshot. It spares the cache, so the strings that it gives last only until its next move.
-func (s *Snapshot) BulkCursor(ctx context.Context) *Cursor {
-	c := s.Cursor()
-	c.reader = *s.bulkReader(ctx)
-	return c
-}
-
-// Finder returns a move to the first document, from the cursor's own on, that may have an entry by one of some writers. It decodes none.
-func (c *Cursor) Finder(writers []clock.WriterID) func() bool {
-	var spelt []string
-	for _, w := range writers {
-		spelt = append(spelt, string(wire.AppendUint64(nil, uint64(w))))
-	}
-	var e crdt.Entry
-	return func() bool {
-		for found := c.scan.peek(); found; found = c.scan.peek() {
-			if slices.ContainsFunc(spelt, func(w string) bool { return strings.Contains(c.scan.rec.body, w) }) {
-				return true
-			}
-			for one, rest := splitCell(c.scan.currentCells()); one != ""; one, rest = splitCell(rest) {
-				for r := one.entries(); r.Len() > 0; {
-					e.Writer = 0
-					if readCellEntry(&r, &e, c.scan.manifest.Writers); slices.Contains(writers, e.Writer) {
-						return true
-					}
-				}
-			}
-			if c.scan.err == nil {
-				c.scan.pass()
-			}
-		}
-		return false
-	}
 }

@@ -20,9 +20,9 @@ import (
 // them, so its own reads always have them. The fold's custodians keep them too, until they have its word (dropped_word.go).
 
 // ownBacklogs returns this depot's of which something was dropped, in the epochs after one.
-func (s *Store) ownBacklogs(v *view.View, after uint64) (own []crdt.Backlog) {
+func (s *Store) ownBacklogs(v *view.View, m *snapshot.Manifest, after uint64) (own []crdt.Backlog) {
 	madeHere := s.OwnChanges()
-	for _, d := range v.Snapshot.Manifest().Drops {
+	for _, d := range m.Drops {
 		for _, b := range d.Backlogs {
 			if d.Epoch <= after || b.Dropped.Count == 0 {
 				continue
@@ -38,30 +38,40 @@ func (s *Store) ownBacklogs(v *view.View, after uint64) (own []crdt.Backlog) {
 // listDropped lists this depot's values that folds have dropped, up to an epoch, and says how that went.
 func (s *Store) listDropped(ctx context.Context, next *snapshot.Snapshot) (finding, error) {
 	shown, m := s.superblock().id.Number, next.Manifest()
-	if len(m.Drops) == 0 || s.cfg.Superseded == nil {
-		return finding{}, nil
-	}
 	v := &view.View{Snapshot: next.Retain(), Overlay: s.overlay.View(), Names: &s.names}
 	defer v.Close()
-	own, want := crdt.Backlogs{}, crdt.Tally{}
-	for _, b := range s.ownBacklogs(v, shown) {
-		own.Add(b)
-		want = want.Plus(b.Dropped)
+	began, own := s.cfg.Now(), s.ownBacklogs(v, m, shown)
+	d := &droppedSearch{lister: lister{store: s, view: v, like: Superseded{Waits: true, Epoch: m.Number}}, next: next.BulkCursor(ctx)}
+	for _, b := range own {
+		d.want, d.like.Everywhere = d.want.Plus(b.Dropped), d.like.Everywhere || b.Shared
 	}
-	if len(own) == 0 {
+	gone := s.finishAhead(d, own)
+	if len(own) == 0 || s.cfg.Superseded == nil {
 		return finding{}, nil
 	}
-	began, search := s.cfg.Now(), droppedSearch{lister: lister{store: s, view: v, waits: true, epoch: m.Number}, next: next.BulkCursor(ctx), want: want}
-	err := s.eachUnreplaced(ctx, v.Overlay, own, m.Cut, search.examine)
-	if err == nil && search.found.Plus(search.ended) == want {
-		search.values, search.found = append(search.values, search.ofEnded...), want
+	err := d.noteAll(gone)
+	if gone == nil {
+		err = s.eachUnreplaced(ctx, v.Overlay, own, m.Cut, d.examine)
 	}
-	s.cfg.Log.Info("listed the values that folds have dropped", "dropped", want.Count, "found", search.found.Count, "same", search.found == want, "took", s.cfg.Now().Sub(began))
-	return finding{shown, m.Number, search.found, want}, cmp.Or(unlessDamage(err), search.flush()) // the custodians will list the rest
+	if err == nil && d.found.Plus(d.ended) == d.want {
+		d.values, d.found = append(d.values, d.ofEnded...), d.want
+	}
+	// Damage must not keep the depot from the epoch that would repair it. The custodians will list the rest.
+	if failure := cmp.Or(unlessDamage(err), d.flush()); unlessDamage(failure) != nil && !errors.Is(failure, ErrRepairing) {
+		return finding{}, failure
+	} else if failure != nil || err != nil {
+		d.found = crdt.Tally{}
+	}
+	s.cfg.Log.Info("listed the values that folds have dropped", "dropped", d.want.Count, "found", d.found.Count, "same", d.found == d.want, "ahead", gone != nil, "took", s.cfg.Now().Sub(began))
+	return finding{shown, m.Number, d.found, d.want}, nil
 }
 
 // eachUnreplaced visits each document with the values of some backlogs that a cut would have left in it, for all that this disk knows.
-func (s *Store) eachUnreplaced(ctx context.Context, o *overlay.View, own crdt.Backlogs, cut clock.Vector, visit func(crdt.Doc) error) error {
+func (s *Store) eachUnreplaced(ctx context.Context, o *overlay.View, backlogs []crdt.Backlog, cut clock.Vector, visit func(crdt.Doc) error) error {
+	own := crdt.Backlogs{}
+	for _, b := range backlogs {
+		own.Add(b)
+	}
 	var held, folded, values []crdt.Entry
 	examine := func(key string, entries []crdt.Entry) error {
 		if values = own.Unreplaced(values[:0], entries, cut); len(values) == 0 || key >= crdt.SystemPrefix {
@@ -73,9 +83,7 @@ func (s *Store) eachUnreplaced(ctx context.Context, o *overlay.View, own crdt.Ba
 	writers := slices.Sorted(maps.Keys(own))
 	if snap := s.Snapshot(); snap != nil {
 		defer snap.Close()
-		if slices.ContainsFunc(writers, func(w clock.WriterID) bool {
-			return slices.ContainsFunc(own[w], func(b crdt.Backlog) bool { return b.From < snap.Manifest().Cut[w] })
-		}) {
+		if slices.ContainsFunc(backlogs, func(b crdt.Backlog) bool { return b.From < snap.Manifest().Cut[b.Writer] }) {
 			old = snap.BulkCursor(ctx)
 			find = old.Finder(writers)
 			more = find()
@@ -106,14 +114,18 @@ func (s *Store) eachUnreplaced(ctx context.Context, o *overlay.View, own crdt.Ba
 
 // asOf yields as much of a cut as an overlay has. If that cannot be parted from the later changes, it yields those too.
 func asOf(ctx context.Context, o *overlay.View, cut clock.Vector) iter.Seq2[crdt.Doc, error] {
-	held := o.Clock()
-	for w, seq := range held {
-		held[w] = min(seq, cut[w])
-	}
-	if docs, err := o.Upto(ctx, held); err == nil {
+	if docs, err := o.Upto(ctx, heldOf(o, cut)); err == nil {
 		return docs
 	}
 	return o.Docs(ctx, "")
+}
+
+func heldOf(o *overlay.View, cut clock.Vector) clock.Vector {
+	held := clock.Vector{}
+	for w, seq := range cut {
+		held[w] = min(seq, o.Seq(w))
+	}
+	return held
 }
 
 // droppedSearch compares a depot's values with a new snapshot.
@@ -121,6 +133,9 @@ type droppedSearch struct {
 	lister
 	next   *snapshot.Cursor
 	folded []crdt.Entry
+	// now is all that the overlay has of the last key that was noted.
+	key string
+	now []crdt.Entry
 	// found is the values in place of which it has others, and ended those whose fields have gone.
 	// Only the tally can tell whether the latter were dropped first.
 	want, found, ended crdt.Tally
@@ -128,29 +143,36 @@ type droppedSearch struct {
 	endedBytes         int
 }
 
-func (d *droppedSearch) examine(doc crdt.Doc) error {
-	if d.folded = d.folded[:0]; d.next.Seek(doc.Key) && d.next.Key() == doc.Key {
-		d.folded = d.next.EntriesInto(d.folded)
+// entriesAt overwrites a buffer with a key's entries, if there are any.
+func entriesAt(c *snapshot.Cursor, key string, buffer []crdt.Entry) []crdt.Entry {
+	if c.Seek(key) && c.Key() == key {
+		return c.EntriesInto(buffer)
 	}
-	var now []crdt.Entry
-	key, err := "", d.next.Err()
-	for i := 0; i < len(doc.Entries) && err == nil; i++ {
-		c, stays := crdt.Fate(&doc.Entries[i], d.folded)
-		if stays {
-			continue
+	return buffer[:0]
+}
+
+func (d *droppedSearch) examine(doc crdt.Doc) error {
+	key := strings.Clone(doc.Key)
+	d.folded = entriesAt(d.next, key, d.folded)
+	err := d.next.Err()
+	for _, e := range doc.Entries {
+		if c, stays := crdt.Fate(&e, d.folded); !stays && err == nil {
+			e.Path, e.Value = crdt.Path(strings.Clone(string(e.Path))), strings.Clone(e.Value)
+			err = d.note(key, &e, c.Winner)
 		}
-		if key == "" {
-			key = strings.Clone(doc.Key)
-			now, err = d.view.Overlay.Get(key)
-		}
-		err = errors.Join(err, d.note(key, c, !crdt.IsReplaced(&doc.Entries[i], now)))
 	}
 	return err
 }
 
-// note counts a value, and lists it if no write since the cut has replaced it.
-func (d *droppedSearch) note(key string, c crdt.Conflict, wanted bool) error {
-	c.Path, c.Value = crdt.Path(strings.Clone(string(c.Path))), strings.Clone(c.Value)
+// note counts a value that has gone, and lists it if no write since the cut has replaced it. It keeps its strings.
+func (d *droppedSearch) note(key string, e *crdt.Entry, winner clock.WriterID) (err error) {
+	if key != d.key {
+		if d.now, err = d.view.Overlay.Get(key); err != nil {
+			return err
+		}
+		d.key = key
+	}
+	c, wanted := crdt.Conflict{Path: e.Path, Value: e.Value, Dot: e.Dot(), Time: e.Time, Winner: winner}, !crdt.IsReplaced(e, d.now)
 	if c.Winner != 0 {
 		if d.found = d.found.Plus(crdt.TallyOf(key, &c)); wanted {
 			return d.add(key, []crdt.Conflict{c})
@@ -167,8 +189,7 @@ func (d *droppedSearch) note(key string, c crdt.Conflict, wanted bool) error {
 type lister struct {
 	store  *Store
 	view   *view.View
-	waits  bool
-	epoch  uint64
+	like   Superseded // has what all the values share
 	values []Superseded
 	bytes  int
 }
@@ -189,7 +210,7 @@ func (l *lister) flush() error {
 		return nil
 	}
 	for i := range values {
-		values[i].Waits, values[i].Epoch = l.waits, l.epoch
+		values[i].Waits, values[i].Epoch, values[i].Everywhere = l.like.Waits, l.like.Epoch, l.like.Everywhere
 	}
 	return l.store.cfg.Superseded(values)
 }

@@ -3,6 +3,7 @@ package store_test
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -60,7 +62,7 @@ func beatenAway(t *testing.T, later int) (returner, folder *depot, listed *[]str
 }
 
 // adoptFrom fetches another depot's epoch.
-func (d *depot) adoptFrom(other *depot) error {
+func (d *depot) adoptFrom(other *depot, built ...func(epoch.ID, *snapshot.Builder)) error {
 	source, ctx := other.Snapshot(), d.t.Context()
 	defer source.Close()
 	b, err := d.Shelf().Build(ctx, source.Manifest(), nil)
@@ -69,6 +71,9 @@ func (d *depot) adoptFrom(other *depot) error {
 	for _, rng := range b.Missing() {
 		difference, err := source.Difference(ctx, rng, 0)
 		noError(d.t, errors.Join(err, b.Apply(ctx, rng, 0, difference)))
+	}
+	for _, then := range built {
+		then(source.ID(), b)
 	}
 	snap, err := b.Finish(ctx)
 	noError(d.t, err)
@@ -137,5 +142,33 @@ func TestADiskThatLacksTheBacklogDoesNotSayThatItHasListedIt(t *testing.T) {
 	oldCopy.crash()
 	if noError(t, oldCopy.adoptFrom(folder)); oldCopy.word(folder, 2) != store.SomeMissed {
 		t.Error("the custodians would let go of a value that no list has")
+	}
+}
+
+func TestADepotWithNoSnapshotAdoptsTheEpochAndLeavesTheListingToCustodians(t *testing.T) {
+	returner, folder, _ := beatenAway(t, 0)
+	returner.cfg.Superseded = func([]store.Superseded) error { return store.ErrRepairing }
+	returner.crash()
+	if noError(t, returner.adoptFrom(folder)); returner.word(folder, 2) != store.SomeMissed {
+		t.Error("the custodians would let go of a value that no list has")
+	}
+}
+
+func TestASearchAheadListsNothingBeforeTheEpochIsAdoptedNorWhatIsOverwrittenMeanwhile(t *testing.T) {
+	for key, want := range map[string]int{"a": 0, "b": 1} {
+		returner, folder, listed := beatenAway(t, 0)
+		var log strings.Builder
+		returner.cfg.Log = slog.New(slog.NewTextHandler(&log, nil))
+		returner.crash()
+		noError(t, returner.adoptFrom(folder, func(id epoch.ID, b *snapshot.Builder) {
+			if returner.LookAhead(t.Context(), id, b); len(*listed) > 0 {
+				t.Errorf("it lists %q of a mere candidate", *listed)
+			}
+			_, err := returner.Write([]api.Edit{{Op: api.Patch, Key: key, Doc: []byte(`{"s":"later"}`)}}, "")
+			noError(t, err)
+		}))
+		if len(*listed) != want || returner.word(folder, 2) != store.AllListed || !strings.Contains(log.String(), "ahead=true") {
+			t.Errorf("after a write to %s it lists %q, and logs %s", key, *listed, &log)
+		}
 	}
 }

@@ -69,7 +69,7 @@ func (s *Store) SayListed(copiedUpto uint64) (again bool, err error) {
 	defer v.Close()
 	said, err := saidBy(v, s.cfg.Name)
 	dropped, patch, found := map[uint64]crdt.Tally{}, map[uint64]*string{}, s.finding.Load()
-	for _, b := range s.ownBacklogs(v, 0) {
+	for _, b := range s.ownBacklogs(v, v.Snapshot.Manifest(), 0) {
 		dropped[b.Epoch] = dropped[b.Epoch].Plus(b.Dropped)
 	}
 	for number, tally := range dropped {

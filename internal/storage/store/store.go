@@ -165,7 +165,8 @@ type Store struct {
 	refused     atomic.Pointer[refusedGroup]
 	watch       stopwatch
 	finding     atomic.Pointer[finding] // see [Store.SayListed]
-	falls       atomic.Uint64           // see [Store.Falls]
+	ahead       lookingAhead
+	falls       atomic.Uint64 // see [Store.Falls]
 	// snapshotAlarmed means that an alarm has been raised about the present snapshot.
 	snapshotAlarmed atomic.Bool
 
