@@ -24,7 +24,7 @@ const (
 type Phrases struct {
 	text     []byte   // the phrases end to end, with a word to spare; small enough to stay in the cache
 	starts   []uint32 // and then the end of the last
-	trie     func() *trie
+	matcher  func() matcher
 	compared atomic.Pointer[comparison]
 }
 
@@ -51,7 +51,7 @@ func NewPhrases(list []string) *Phrases {
 	if len(list) == 0 {
 		return nil
 	}
-	p := &Phrases{starts: []uint32{0}, trie: sync.OnceValue(func() *trie { return newTrie(list, len(list)) })}
+	p := &Phrases{starts: []uint32{0}, matcher: sync.OnceValue(func() matcher { return newMatcher(newTrie(list, len(list))) })}
 	for _, phrase := range list {
 		p.text = append(p.text, phrase...)
 		p.starts = append(p.starts, uint32(len(p.text)))
@@ -81,11 +81,11 @@ func (p *Phrases) put(room []byte, at int, r *run, n int) (_ int, ok bool) {
 
 // appendText writes the form [Text]: each position as a width and bits.
 func (p *Phrases) appendText(dst []byte, text string) []byte {
-	trie := p.trie()
+	m := p.matcher()
 	widths := make([]byte, 0, len(text)/4)
 	bits := BitWriter{out: make([]byte, 0, len(text)/4)}
 	for text != "" {
-		phrase, size := trie.match(text)
+		phrase, size := m.match(text)
 		widths = append(widths, bits.Unsigned(uint64(phrase)))
 		text = text[size:]
 	}
@@ -139,12 +139,12 @@ func (p *Phrases) AppendCodes(dst []byte, text string) []byte {
 	if text == "" {
 		return dst
 	}
-	return p.trie().appendCodes(dst, text)
+	return p.matcher().appendCodes(dst, text)
 }
 
-func (t *trie) appendCodes(dst []byte, text string) []byte {
+func (m matcher) appendCodes(dst []byte, text string) []byte {
 	for text != "" {
-		phrase, size := t.match(text)
+		phrase, size := m.match(text)
 		if phrase < shortCodes {
 			dst = append(dst, byte(phrase))
 		} else {

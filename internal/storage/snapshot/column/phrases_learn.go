@@ -29,7 +29,7 @@ func ExtendPhrases(ctx context.Context, list []string, sample string) ([]string,
 	}
 	t := newTrie(known, MaxPhrases)
 	if len(list) > 0 {
-		before = min(before, len(t.appendCodes(nil, sample)))
+		before = min(before, len(newMatcher(t).appendCodes(nil, sample)))
 	}
 	if IsGood(before, len(sample)) {
 		return list, nil
@@ -39,7 +39,7 @@ func ExtendPhrases(ctx context.Context, list []string, sample string) ([]string,
 	}
 	added := t.rank(sample, len(list))
 	longer := slices.Concat(list, added)
-	after := len(newTrie(longer, len(longer)).appendCodes(nil, sample))
+	after := len(newMatcher(newTrie(longer, len(longer))).appendCodes(nil, sample))
 	for _, phrase := range added {
 		after += 1 + len(phrase) // every later manifest will carry it
 	}

@@ -52,7 +52,7 @@ func (p *Phrases) Within(texts []string) []string {
 		return nil
 	}
 	list, found := p.List(), make([]bool, p.count())
-	all := p.trie()
+	all := p.matcher()
 	for _, text := range texts {
 		for text != "" {
 			phrase, size := all.match(text)
