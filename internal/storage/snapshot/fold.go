@@ -36,7 +36,7 @@ func (s *Shelf) Import(ctx context.Context, genesis epoch.Hash, docs iter.Seq2[c
 // [crdt.TxnPrefix] on, which are read first, or nil if there are none. If a batch with a
 // condition is among them, the changes are read twice.
 func (s *Shelf) Fold(ctx context.Context, parent *Snapshot, changes, txns iter.Seq2[crdt.Doc, error], plan epoch.Plan) (*Snapshot, error) {
-	return s.FoldKeeping(ctx, parent, Changes{changes, txns, changes}, plan, nil)
+	return s.FoldKeeping(ctx, parent, Changes{Docs: changes, Txns: txns, Endings: changes}, plan, nil)
 }
 
 // Changes is those between two cuts, in key order, as a fold of some keys needs them.
@@ -45,6 +45,8 @@ type Changes struct {
 	Txns iter.Seq2[crdt.Doc, error] // all from [crdt.TxnPrefix] on, or nil if there are none
 	// Endings has at least those, of any key, for which [crdt.Entry.BearsOnBatches]. It is read only if there is a batch with a condition.
 	Endings iter.Seq2[crdt.Doc, error]
+	// Deletes, unless it is nil, reports whether a key has a plain delete among them.
+	Deletes func(key string) (bool, error)
 }
 
 // Lapses is given the values that a fold's deadlines take, and the beaten ones that it drops, in key order. It has no effect on the snapshot.

@@ -26,7 +26,7 @@ type Question struct {
 type Join struct {
 	parent  *Snapshot
 	plan    epoch.Plan
-	guesses []carry // by shard
+	guesses []*carry // by shard
 	answers map[asked]string
 	wanted  []Question
 	// ahead is how many ranges it asks for beyond one that it needs. It doubles with each round, so that rounds are few.
@@ -42,7 +42,7 @@ type asked struct {
 
 // NewJoin is for so many shards, which must cover all keys in order. It must be closed.
 func (s *Snapshot) NewJoin(plan epoch.Plan, shards int) *Join {
-	return &Join{parent: s.Retain(), plan: plan, guesses: make([]carry, shards), answers: map[asked]string{}, ahead: 2}
+	return &Join{parent: s.Retain(), plan: plan, guesses: make([]*carry, shards), answers: map[asked]string{}, ahead: 2}
 }
 
 // Close leaves its packs for [Shelf.Keep] to delete, unless a snapshot uses them. It writes nothing.
@@ -136,7 +136,11 @@ func (j *Join) settleCarries() ([]*report, *pathList) {
 			j.ask(i, question{}, func(answer string) bool {
 				var err error
 				reports[i], err = readReport(answer)
-				return err == nil && reports[i].given.equal(j.guesses[i])
+				if err == nil && j.guesses[i] == nil { // from now on, the shard's own is spelt out
+					j.guesses[i] = &reports[i].given
+					j.answers[asked{i, string(question{carry: j.guesses[i]}.encode())}] = answer
+				}
+				return err == nil && reports[i].given.equal(*j.guesses[i])
 			})
 		}
 		if len(j.wanted) > 0 {
@@ -146,7 +150,7 @@ func (j *Join) settleCarries() ([]*report, *pathList) {
 		var c carry
 		for i, s := range reports {
 			if !s.holdsFor(c) {
-				j.guesses[i], settled = c, false
+				j.guesses[i], settled = new(c), false
 			}
 			list.addAll(s.passedOn.paths[len(s.given.paths):])
 			c = carry{slices.Clip(list.added), s.passedOn.gap || c.gap && len(s.ranges) == 0, c.epitaphs.Advance(s.given.epitaphs, s.passedOn.epitaphs)}
@@ -198,7 +202,7 @@ func (j *Join) takeSamples(reports []*report, m *Manifest, createdBytes int) map
 			}
 			j.ask(shard, question{kind: askSample, which: which}, func(answer string) bool {
 				var in column.Readers
-				in.Read(wire.NewReader(answer), want.bytes, nil)
+				in.Read(wire.NewReader(answer), want.bytes, j.parent.primer.phrases)
 				text := in.Cols[0].Rest()
 				for values := wire.NewReader(text); values.Len() > 0 && len(sample) < enough; {
 					sample = wire.AppendString(sample, values.Text())

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -30,6 +31,7 @@ type Shard struct {
 	from, to string
 
 	folding *folding // once the transactions have been judged
+	guess   *carry   // its own, once it has made one
 	kept    bool     // a fold has handed out all that it dropped
 
 	// These are of the last fold, if job is not nil.
@@ -61,8 +63,8 @@ func (s *Shard) forget() {
 // supposes. Lapses may be nil, and is given nothing once a fold has succeeded.
 func (s *Shard) Answer(ctx context.Context, body []byte, changes func() (Changes, error), lapses Lapses) ([]byte, error) {
 	q, err := readQuestion(body)
-	if err == nil && (s.job == nil || !q.carry.equal(s.report.given)) {
-		err = s.fold(ctx, q.carry, changes, lapses)
+	if given := cmp.Or(q.carry, s.guess); err == nil && (s.job == nil || given == nil || !given.equal(s.report.given)) {
+		err = s.fold(ctx, given, changes, lapses)
 	}
 	var answer []byte
 	if err == nil {
@@ -74,10 +76,14 @@ func (s *Shard) Answer(ctx context.Context, body []byte, changes func() (Changes
 	return answer, nil
 }
 
-func (s *Shard) fold(ctx context.Context, guess carry, read func() (Changes, error), lapses Lapses) error {
+func (s *Shard) fold(ctx context.Context, given *carry, read func() (Changes, error), lapses Lapses) error {
 	changes, err := read()
 	if err == nil && s.folding == nil {
 		s.folding, err = s.parent.startFold(changes, s.plan)
+	}
+	if err == nil && given == nil {
+		s.guess, err = s.guessCarry(ctx, changes)
+		given = s.guess
 	}
 	if err != nil {
 		return err
@@ -88,15 +94,30 @@ func (s *Shard) fold(ctx context.Context, guess carry, read func() (Changes, err
 	if s.forget(); s.kept {
 		lapses = nil
 	}
-	f := s.folding.newFolder(ctx, guess, lapses)
+	f := s.folding.newFolder(ctx, *given, lapses)
 	s.job = f.job
 	if s.blocks, err = f.fold(s.from, s.to, changes.Docs); err == nil {
-		err = s.conclude(f, guess)
+		err = s.conclude(f, *given)
 	}
 	if s.kept = s.kept || err == nil; err != nil {
 		s.forget()
 	}
 	return err
+}
+
+// guessCarry expects a gap if the parent's key before the shard's has been deleted. Among 64 shards, one usually has.
+func (s *Shard) guessCarry(ctx context.Context, changes Changes) (*carry, error) {
+	keys, guess := s.parent.Keys(ctx), new(carry)
+	place, _ := keys.Find(s.from)
+	previous, found := keys.At(place - 1)
+	err := keys.Err()
+	if found && changes.Deletes != nil {
+		guess.gap, err = changes.Deletes(string(previous))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return guess, nil
 }
 
 // conclude makes the blocks durable, and writes the report.
@@ -141,7 +162,7 @@ func (s *Shard) answer(ctx context.Context, q question) ([]byte, error) {
 		return s.folding.outline(), nil
 	case q.kind == askSample && q.which < len(numbers):
 		sample, err := takeSample(r, s.manifest, s.blocks, numbers[q.which])
-		return column.AppendAll(nil, []column.Writer{{Bytes: []byte(sample)}}, func(int) column.Method { return column.Dense }, nil), err
+		return column.AppendAll(nil, []column.Writer{{Bytes: []byte(sample)}}, func(int) column.Method { return column.Text }, s.parent.primer.phrases), err
 	case q.kind == askRange && q.which < len(s.report.ranges):
 		m := *s.manifest
 		m.Ranges = []Range{{Last: q.after}, s.report.ranges[q.which]}

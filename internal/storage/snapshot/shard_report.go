@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
-// carry is what a fold has met before some key, as far as that bears on the keys from there on. The zero value is the first guess.
+// carry is what a fold has met before some key, as far as that bears on the keys from there on.
 type carry struct {
 	paths    []crdt.Path // that it has listed, in order
 	gap      bool        // a key has vanished since the last document written
@@ -49,7 +49,7 @@ const (
 // question is about the shard as it comes out with some carry. So any of its folders can answer, whatever it has been asked before.
 type question struct {
 	kind  byte
-	carry carry
+	carry *carry // nil in the first, which leaves the shard to guess
 	which int    // of the shard's samples or ranges
 	after string // the last key before that range, in any shard
 	since uint64
@@ -57,7 +57,7 @@ type question struct {
 
 // encode gives nothing for the first question.
 func (q question) encode() []byte {
-	if q.kind == askReport && q.carry.equal(carry{}) {
+	if q.carry == nil {
 		return nil
 	}
 	b := wire.AppendUvarint(q.carry.append([]byte{q.kind}), uint64(q.which))
@@ -69,7 +69,7 @@ func readQuestion(body []byte) (question, error) {
 		return question{}, nil
 	}
 	r := wire.NewReader(string(body))
-	q := question{r.Byte(), readCarry(r), readSize(r), r.Text(), r.Uvarint()}
+	q := question{r.Byte(), new(readCarry(r)), readSize(r), r.Text(), r.Uvarint()}
 	return q, r.Done()
 }
 

@@ -18,7 +18,10 @@ import (
 func (s step) only(from, to string) func() (Changes, error) {
 	own := step{changes: maps.Clone(s.changes)}
 	maps.DeleteFunc(own.changes, func(key string, _ []crdt.Entry) bool { return key < from || !before(key, to) })
-	return func() (Changes, error) { return Changes{Docs: own.docs()}, nil }
+	deletes := func(key string) (bool, error) {
+		return slices.ContainsFunc(s.changes[key], func(e crdt.Entry) bool { return e.Kind == crdt.End }), nil
+	}
+	return func() (Changes, error) { return Changes{Docs: own.docs(), Deletes: deletes}, nil }
 }
 
 // foldInShards cuts a step at some keys. The first of some copies of its parent joins the shards, and the others take
@@ -183,12 +186,12 @@ func TestShardsThatDoNotFitAreRefused(t *testing.T) {
 
 func FuzzReportsAndQuestions(f *testing.F) {
 	f.Add((&report{tally: tally{counts: new(pathCounts)}, ranges: []Range{{Last: "a", Docs: 1}}}).append(nil))
-	f.Add(question{kind: askRange, carry: carry{paths: []crdt.Path{"a"}}, after: "k"}.encode())
+	f.Add(question{kind: askRange, carry: &carry{paths: []crdt.Path{"a"}}, after: "k"}.encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if s, err := readReport(string(b)); err == nil {
 			must(readReport(string(s.append(nil))))
 		}
-		if q, err := readQuestion(b); err == nil && !must(readQuestion(q.encode())).carry.equal(q.carry) {
+		if q, err := readQuestion(b); err == nil && q.carry != nil && !must(readQuestion(q.encode())).carry.equal(*q.carry) {
 			t.Error("a question's carry changed on its way")
 		}
 	})

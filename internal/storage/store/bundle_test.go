@@ -173,3 +173,30 @@ func TestASliceIsKeptUntilTheNextEpochUnlessItIsDamaged(t *testing.T) {
 		t.Errorf("%s outlasts its epoch", file)
 	}
 }
+
+func TestAShardIsNotFoldedAgainBecauseTheKeyBeforeItWasDeleted(t *testing.T) {
+	depots := depotsApart(t, 2, 2)
+	returner, folder := depots[0], depots[1]
+	_, err := returner.Write([]api.Edit{{Op: api.Delete, Key: "a"}}, "")
+	shards := bundle.Shards{"a\x00"}
+	b := returner.seal(0, shards)
+	noError(t, errors.Join(err, folder.Slices().Keep(b.Slices...)))
+	parent, m := folder.Epoch()
+	plan := epoch.Plan{Cut: folder.Clock(), Voters: m.Voters}
+	plan.Cut.Merge(b.Upto)
+	join, err := folder.StartJoin(parent, plan, shards)
+	noError(t, err)
+	defer join.Close()
+	for i := range shards.Count() {
+		shard, err := folder.OpenShard(parent, plan, shards.Keys(i))
+		noError(t, err)
+		defer shard.Close()
+		report, err := shard.Answer(t.Context(), nil, nil)
+		noError(t, err)
+		join.Take(store.Question{Shard: i}, report)
+	}
+	questions, _, err := join.Step(t.Context())
+	if noError(t, err); slices.ContainsFunc(questions, func(q store.Question) bool { return q.Compare }) {
+		t.Errorf("the join asks for another report: %v", questions)
+	}
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -71,5 +72,15 @@ func (s *Store) changesToFold(ctx context.Context, v *view.View, plan epoch.Plan
 	return snapshot.Changes{
 		Docs: v.Withdrawing(ctx, sliced.Docs(docs), sifts, keys.From, keys.To),
 		Txns: sliced.Common(txns, crdt.TxnPrefix), Endings: sliced.Common(all, ""),
+		Deletes: func(key string) (bool, error) {
+			held, err := v.Overlay.UptoFrom(ctx, sliced.Rest, key)
+			if err != nil {
+				return false, err
+			}
+			for doc, err := range sliced.Common(held, key) {
+				return doc.Key == key && slices.ContainsFunc(doc.Entries, func(e crdt.Entry) bool { return e.Kind == crdt.End && !e.Guarded }), err
+			}
+			return false, nil
+		},
 	}, errors.Join(docsErr, txnsErr)
 }
