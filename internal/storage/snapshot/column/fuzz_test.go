@@ -3,6 +3,7 @@ package column
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -102,4 +103,28 @@ func FuzzBinary(f *testing.F) {
 			t.Fatalf("%q came back as %q", value, got)
 		}
 	})
+}
+
+func TestAMatcherAgreesWithItsTrie(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, alphabet := range []int{2, 20, 256} {
+		text := make([]byte, 200_000)
+		for i := range text {
+			text[i] = byte(255 * random.IntN(alphabet) / (alphabet - 1))
+		}
+		var list []string
+		for i := range MaxPhrases {
+			if list = append(list, string([]byte{byte(i)})); i >= 256 {
+				list[i] = string(text[random.IntN(len(text)-maxPhraseBytes):][:random.IntN(16)])
+			}
+		}
+		trie := newTrie(list, len(list))
+		m := newMatcher(trie)
+		for at := range text {
+			want, wantSize := trie.match(StringOf(text[at:]))
+			if got, size := m.match(StringOf(text[at:])); got != want || size != wantSize {
+				t.Fatalf("of %d letters, byte %d starts phrase %d, and not %d", alphabet, at, got, want)
+			}
+		}
+	}
 }
