@@ -16,7 +16,8 @@ import (
 type Cuts struct {
 	// encoded has a step for each cut: the writers that are new in it, and how far each writer has advanced.
 	encoded   string
-	starts    []int // of the steps
+	starts    []int            // of the steps
+	writers   []clock.WriterID // by position
 	positions map[clock.WriterID]int
 	latest    []clock.Seq // by position
 
@@ -73,8 +74,8 @@ func (c *Cuts) Then(cut clock.Vector, closes Closes) *Cuts {
 		}
 		advances = advances[n:]
 	}
-	next, err := DecodeCuts(c.encoded + string(step))
-	if err != nil {
+	next := &Cuts{encoded: c.encoded + string(step), starts: slices.Clip(c.starts), writers: slices.Clip(c.writers), latest: slices.Clone(c.latest)}
+	if next.readFrom(len(c.encoded)) != nil {
 		panic("crdt: cuts do not decode as they were encoded")
 	}
 	return next
@@ -82,16 +83,22 @@ func (c *Cuts) Then(cut clock.Vector, closes Closes) *Cuts {
 
 // DecodeCuts is the inverse of [Cuts.Encoded].
 func DecodeCuts(encoded string) (*Cuts, error) {
-	c, r := &Cuts{encoded: encoded, positions: map[clock.WriterID]int{}}, wire.NewReader(encoded)
-	var writers []clock.WriterID
+	c := &Cuts{encoded: encoded}
+	return c, c.readFrom(0)
+}
+
+// readFrom takes in the steps that start at an offset of the encoding.
+func (c *Cuts) readFrom(offset int) error {
+	r := wire.NewReader(c.encoded[offset:])
 	for r.Len() > 0 && r.Err() == nil {
-		c.starts = append(c.starts, len(encoded)-r.Len())
-		writers, c.latest = readStep(writers, c.latest, r)
+		c.starts = append(c.starts, len(c.encoded)-r.Len())
+		c.writers, c.latest = readStep(c.writers, c.latest, r)
 	}
-	for at, w := range writers {
+	c.positions = make(map[clock.WriterID]int, len(c.writers))
+	for at, w := range c.writers {
 		c.positions[w] = at
 	}
-	return c, r.Done()
+	return r.Done()
 }
 
 // readStep moves a cut, and the list of its writers, on to the next.
@@ -99,16 +106,28 @@ func readStep(writers []clock.WriterID, cut []clock.Seq, r *wire.Reader) ([]cloc
 	for range r.Count(8) {
 		writers, cut = append(writers, clock.WriterID(r.Uint64())), append(cut, 0)
 	}
+	advance(cut, r, 1)
+	return writers, cut
+}
+
+// undoStep moves a cut back to the one before.
+func undoStep(cut []clock.Seq, r *wire.Reader) []clock.Seq {
+	fresh := r.Count(8)
+	r.Fixed(8 * fresh)
+	advance(cut, r, -1)
+	return cut[:len(cut)-fresh]
+}
+
+func advance(cut []clock.Seq, r *wire.Reader, sign int) {
 	for at := 0; at < len(cut) && r.Err() == nil; at++ {
 		if by := r.Uvarint(); by != 0 {
-			cut[at] += clock.Seq(by)
+			cut[at] += clock.Seq(by) * clock.Seq(sign)
 		} else if more := r.Uvarint(); more < uint64(len(cut)-at) {
 			at += int(more)
 		} else {
 			r.Fail()
 		}
 	}
-	return writers, cut
 }
 
 // Covers reports whether the latest cut does.
@@ -153,9 +172,9 @@ func (c *Cuts) numbered(number int) []clock.Seq {
 	if cached {
 		return cut
 	}
-	var writers []clock.WriterID
-	for r := wire.NewReader(c.Encoded(number)); r.Len() > 0; {
-		writers, cut = readStep(writers, cut, r)
+	cut = slices.Clone(c.latest) // most that are asked for are recent
+	for _, start := range slices.Backward(c.starts[min(number, c.Len()):]) {
+		cut = undoStep(cut, wire.NewReader(c.encoded[start:]))
 	}
 	if c.earlier == nil || len(c.earlier) == maxCachedCuts {
 		c.earlier = map[int][]clock.Seq{}

@@ -224,3 +224,22 @@ func TestATotalThatDamageTookDoesNotPassForPartOfAShortSum(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func BenchmarkAnEpochAfterAYearOfCuts(b *testing.B) {
+	cut := clock.Vector{}
+	later := func(c *Cuts) *Cuts {
+		for w := range clock.WriterID(600) {
+			cut[w+1] += 180_000
+		}
+		return c.Then(cut, nil)
+	}
+	two := later(later(nil))
+	first := two.Encoded(1)
+	year, err := DecodeCuts(first + strings.Repeat(two.Encoded(2)[len(first):], 365*24))
+	if err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		later(year).numbered(year.Len() - 3)
+	}
+}

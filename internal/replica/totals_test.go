@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -35,5 +37,23 @@ func TestADepotThatStopsLeavesNoTotalOpen(t *testing.T) {
 	a.compactNow()
 	if doc, _ := a.get("k"); a.unsummed("k") > 0 || doc != `{"n":1}` {
 		t.Errorf("the document is %s, with %d totals apart from its sum", doc, a.unsummed("k"))
+	}
+}
+
+func TestTheSuperblockDoesNotRepeatThePastCuts(t *testing.T) {
+	t.Parallel()
+	a := newSwarm(t, "a")[0]
+	for range 10 {
+		a.increment("k")
+		a.compactNow()
+	}
+	cuts := a.manifest.Cuts.Encoded(a.manifest.Cuts.Len())
+	saved, _, err := vfs.ReadSome(a.disk, "superblock")
+	if must(t, err); strings.Contains(string(saved), cuts) {
+		t.Error("every checkpoint writes them again")
+	}
+	a.node.Crash()
+	if a.start(); a.manifest.ID() != a.epoch {
+		t.Errorf("after a restart the manifest has %d cuts, and not its epoch's hash", a.manifest.Cuts.Len())
 	}
 }

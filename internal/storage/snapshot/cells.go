@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"slices"
 	"sort"
 
@@ -177,26 +176,8 @@ func appendCell(b []byte, l label, stamp uint64, field []crdt.Entry, writers *wr
 	return b, endCell(b, start)
 }
 
-// appendChange may write to b's spare capacity, beyond what it adds.
 func appendChange(b []byte, writer uint32, seq clock.Seq, time int64) []byte {
-	if (uint64(seq)|uint64(time))>>56 != 0 {
-		return wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(b, uint64(writer)), uint64(seq)), uint64(time))
-	}
-	const most = 3 * 8
-	at := len(b)
-	b = slices.Grow(b, most)[:at+most]
-	at += putUvarint(b[at:], uint64(writer))
-	at += putUvarint(b[at:], uint64(seq))
-	return b[:at+putUvarint(b[at:], uint64(time))]
-}
-
-// putUvarint writes a number of up to 56 bits as one word, with no branch to be guessed, and returns its size.
-func putUvarint(word []byte, v uint64) int {
-	more := uint(bits.Len64(v>>1)) * 37 >> 8 // a division by 7
-	v = v&0xfffffff | v>>28<<32
-	v += v & 0x0fffc000_0fffc000 * 3
-	binary.LittleEndian.PutUint64(word, v+v&0x3f803f80_3f803f80|0x80808080_80808080&(1<<(8*more&63)-1))
-	return int(more) + 1
+	return appendThree(b, uint64(writer), uint64(seq), uint64(time))
 }
 
 // mainIncarnation is the incarnation that a record's cells belong to: the first of those that

@@ -65,8 +65,7 @@ func appendRangeFrame(b []byte, blocks []block) []byte {
 			}
 			b = wire.AppendUvarint(b, uint64(len(blocks[i].cold)))
 			for _, x := range blocks[i].cold {
-				b = wire.AppendUvarint(x.place.append(b), uint64(x.rawBytes))
-				b = wire.AppendUvarint(wire.AppendUvarint(b, uint64(x.from)), uint64(x.size))
+				b = appendThree(x.place.append(b), uint64(x.rawBytes), uint64(x.from), uint64(x.size))
 			}
 		}
 		return b
@@ -102,8 +101,7 @@ func readRangeFrame(r *wire.Reader) []block {
 }
 
 func (p place) append(b []byte) []byte {
-	b = wire.AppendUvarint(wire.AppendUvarint(b, uint64(p.pack)), uint64(p.offset))
-	return wire.AppendUvarint(wire.AppendUvarint(b, uint64(p.bytes)), uint64(p.crc))
+	return appendThree(wire.AppendUvarint(b, uint64(p.pack)), uint64(p.offset), uint64(p.bytes), uint64(p.crc))
 }
 
 func readPlace(r *wire.Reader) place {

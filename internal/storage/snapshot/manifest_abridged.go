@@ -2,9 +2,11 @@ package snapshot
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"math"
 	"slices"
 
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
@@ -54,6 +56,21 @@ func (m *Manifest) Complete(abridged []byte) []byte {
 		}
 	}
 	return putBack(r, encodePhrases(known))
+}
+
+// EncodeWithoutCuts is for a copy that is written often. It does not grow with the swarm's age, but has not the epoch's hash.
+func (m *Manifest) EncodeWithoutCuts() []byte {
+	short := *m
+	short.Cuts = nil
+	return short.Encode()
+}
+
+// DecodeWithoutCuts is the inverse, for bytes that have passed a checksum.
+func DecodeWithoutCuts(b []byte, of epoch.ID) (*Manifest, error) {
+	if !bytes.HasPrefix(b, []byte{byte(epoch.Format8)}) {
+		of.Hash = sha256.Sum256(b)
+	}
+	return DecodeManifest(b, of)
 }
 
 // leaveOut gives the offset of a part, and then the whole without it. An empty part lies at the end.

@@ -33,8 +33,8 @@ type reader struct {
 	// The records and the cells that were read last.
 	hotRead, cellsRead source
 
-	hotAhead, cellsAhead readAhead
-	packs                *[32]knownPack // spares [reader.vouch] the shelf's lock
+	hotAhead, cellsAhead, hashesAhead readAhead
+	packs                             *[32]knownPack // spares [reader.vouch] the shelf's lock
 }
 
 type knownPack struct {
@@ -46,7 +46,7 @@ type knownPack struct {
 func (r *reader) forget() {
 	r.coldOf, r.coldText = part{}, ""
 	r.hotRead, r.cellsRead = source{}, source{}
-	r.hotAhead.at, r.cellsAhead.at = place{}, place{}
+	r.hotAhead.at, r.cellsAhead.at, r.hashesAhead.at = place{}, place{}, place{}
 }
 
 // takeBuffers moves the large ones from another reader, which must not be read from again until it has been given some.
@@ -91,7 +91,7 @@ func (r *reader) stored(p *part) ([]byte, error) {
 	if err := r.pace.spend(int(p.bytes)); err != nil {
 		return nil, err
 	}
-	for _, ahead := range [...]*readAhead{&r.hotAhead, &r.cellsAhead} {
+	for _, ahead := range [...]*readAhead{&r.hotAhead, &r.cellsAhead, &r.hashesAhead} {
 		if stored := ahead.find(p.place); stored != nil && vfs.Checksum(stored) == p.crc {
 			return stored, nil
 		}

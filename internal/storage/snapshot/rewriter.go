@@ -132,6 +132,9 @@ func (w *rewriter) copyUntil(docs int) {
 		if !w.peek() {
 			return
 		}
+		if w.passed == 0 && w.rec.long.size > 0 {
+			w.hashesAhead.fill(w.shelf, w.blocks, func(b *block) *part { return &b.valueHashes.part })
+		}
 		if w.currentCells(); w.err == nil {
 			w.carryCells(w.cellsLeft, 1)
 			w.copyRecord()

@@ -175,7 +175,7 @@ func (s *Shard) answer(ctx context.Context, q question) ([]byte, error) {
 func (f *folding) outline() []byte {
 	m := *f.child
 	m.Paths, m.Phrases = nil, nil
-	return m.Encode()
+	return m.EncodeWithoutCuts()
 }
 
 // sampled lists the epochs whose samples the end of a fold may need.

@@ -131,6 +131,7 @@ func (s *Store) openSnapshot() (err error) {
 		return nil
 	}
 	if err == nil {
+		s.shown.manifest = s.snapshot.Manifest()
 		s.oversized.Include(s.snapshot.Manifest().Oversized)
 	}
 	return err

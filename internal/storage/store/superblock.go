@@ -20,7 +20,7 @@ import (
 type superblock struct {
 	name     string
 	id       epoch.ID
-	manifest *snapshot.Manifest // nil on an empty disk
+	manifest *snapshot.Manifest // nil on an empty disk. It has its past cuts only if the snapshot has opened
 	behind   behind
 	// waived says that an operator has let the node serve, and that it has yet to catch up.
 	waived bool
@@ -78,7 +78,7 @@ func (b superblock) save(disk vfs.FS, files *inventory) error {
 func (s *savedSuperblock) encode() []byte {
 	b := wire.AppendString(nil, s.name)
 	b = s.id.Append(b)
-	b = wire.AppendString(b, s.manifest.Encode())
+	b = wire.AppendString(b, s.manifest.EncodeWithoutCuts())
 	b = append(b, byte(s.behind))
 	b = wire.AppendBool(b, s.waived)
 	b = s.floor.Append(b)
@@ -108,7 +108,7 @@ func readSuperblock(disk vfs.FS, name string) (s savedSuperblock, err error) {
 	if r.Done() != nil || s.behind > behindRepairing {
 		return s, fmt.Errorf("%s: %w", name, vfs.ErrDamaged)
 	}
-	s.manifest, err = snapshot.DecodeManifest([]byte(manifest), s.id)
+	s.manifest, err = snapshot.DecodeWithoutCuts([]byte(manifest), s.id)
 	return s, err
 }
 
