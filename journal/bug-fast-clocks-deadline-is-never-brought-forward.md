@@ -1,6 +1,6 @@
 # A deadline that was set by a fast clock stays too late, even after that clock is mended
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -43,15 +43,11 @@ It would then be wrong only in the second history above, and no more so than [an
 So one of the two must be wrong, but the choice is ours, and this is its price. The promises say that no deadline is ever made earlier than its write made it. A hold that ends early can be granted twice, and one that ends late can be seen in `expires`, and renewed.
 If that promise is ever given up, the change is small: `Change.Postpone` takes back no more than was put off, and would lose that bound.
 
-## What it cost
+## The second fix
 
-Nothing.
-
-## Why it is open
-
-The two histories need a reboot that mends a slow majority, and the reproduction has none. Wherever no such reboot follows, one answer is right for both, and a program can give it. So [a review](181-a-review-of-changed-checks.md) took this off the limits.
-The fix is to move a depot's unsure deadlines back when its own clock is put back to the swarm's. The promise that no deadline is made earlier would have to give way, now that what goes early is kept as lapsed.
+What goes early is now kept as lapsed, so that promise has been given up in format 9. A depot brings its deadlines forward once the time has held for a while, and puts them off again if the time leaps ahead after all.
+No epoch takes the document before its first deadline, or for a day. See [journal 266](266-a-ttl-keeps-its-length.md).
 
 ## The test
 
-`lab/bugs/testdata/fast-clocks-deadline-is-never-brought-forward`, which is expected to fail.
+`TestADeadlineFromAFastClockDoesNoLastingHarm` and `TestADepotThatSlowClocksOutvoteKeepsItsDeadlines` in `internal/daemon/node`, and `TestAHoldFromAClockThatBootedWrongLastsAsLongAsItWasAskedTo` in `internal/replica`.

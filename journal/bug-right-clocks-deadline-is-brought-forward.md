@@ -22,8 +22,8 @@ That fix is undone: no deadline is made earlier than its write made it. An Expir
 
 ## What it cost
 
-A fast clock's deadline stays too late again. An Expiry or Touch that has lists is a byte longer.
+A fast clock's deadline stayed too late again, [until format 9](266-a-ttl-keeps-its-length.md). An Expiry or Touch that has lists is a byte longer.
 
 ## The test
 
-`TestADepotThatSlowClocksOutvoteKeepsItsDeadlines` in `internal/daemon/node`, and `TestAClockSeemsFastOnlyUntilTheTimeLeapsAheadAgain` in `internal/replica/walltime`, and `TestNoDeadlineIsMadeEarlierThanItsWriteMadeIt` in `internal/crdt`. The reproduction is `lab/bugs/testdata/right-clocks-deadline-is-brought-forward`.
+`TestADepotThatSlowClocksOutvoteKeepsItsDeadlines` in `internal/daemon/node`, and `TestAClockSeemsFastOnlyUntilTheTimeLeapsAheadAgain` in `internal/replica/walltime`, and `TestNoEpochTakesADocumentBeforeTheDeadlineThatItsMachinesClockGave` in `internal/crdt`. The reproduction is `lab/bugs/testdata/right-clocks-deadline-is-brought-forward`.

@@ -1,6 +1,6 @@
 # A `ttl` is shortened if most voters' clocks are slow and are then mended
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -47,13 +47,13 @@ Three depots agree on the time, and one takes a booking for half an hour. All th
 ## A second look
 
 That holds across a reboot, and for machines that are all paused together. It does not hold for clocks that are set while the nodes run, and no new heartbeat is needed to tell: a machine that is paused alone loses its links, and these keep theirs.
-A node that sees the time leap on a link which it had before the leap could put off all that it has written since its boot, as a lone depot does. That has not been built. Documents would still read as absent from the leap until their postponement arrived, and an epoch in between would take them.
+A node that sees the time leap on a link which it had before the leap could put off all that it has written since its boot, as a lone depot does. Documents would still read as absent from the leap until their postponement arrived, and an epoch in between would take them.
 
-## Why it is open
+## The fix
 
-Only a mending across a reboot is a limit, and the reproduction's first case sets the clocks while the nodes run. So [a review](181-a-review-of-changed-checks.md) took this off the limits.
-The fix is the one just above: put deadlines off at a leap that is seen on a link which outlived it. The second case needs the epoch's second doubt.
+[A review](181-a-review-of-changed-checks.md) took this off the limits. A depot now moves all its deadlines since its boot with a leap that a neighbour's past shows to be no pause of its own. And an outvoted depot's Expiry says how far its own clock was ahead, for which epochs wait.
+[Journal 266](266-a-ttl-keeps-its-length.md) has both. What [cannot be told from a stop or a pause of all the machines](bug-clocks-that-leap-together-look-like-a-pause.md) is a limit.
 
 ## The test
 
-`lab/bugs/testdata/slow-majority-shortens-a-ttl`, which is expected to fail. Nothing is lost any more, since the document is kept as lapsed: see `TestASlowMajorityLosesNoBooking` in `internal/daemon/node`.
+`TestSlowClocksThatAreMendedShortenNoTimeToLive` in `internal/daemon/node` has both cases, and `TestAHoldLastsAsLongAsItWasAskedToWhenClocksAreSet` in `internal/replica` has many more.

@@ -1,6 +1,6 @@
 # A clock that is a few seconds wrong shortens a `ttl` by as much, with no alarm
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -46,15 +46,11 @@ Every frame carries the same times, and arrives at the same reading of its recei
 
 A larger error between two depots alone can be measured, but not placed. To follow the other would let one wrong clock mislead a right one, so each keeps its own. The reproduction has that case.
 
-## What it cost
+## The fix
 
-Nothing so far.
-
-## Why it is open
-
-The two histories cover only an error below a round trip. The reproduction has 5 s between two depots on a quick link. Whichever clock is wrong there, the right answer is the same: the pass lasts 4 s at both. Both can measure the difference, and neither has an alarm.
-So [a review](181-a-review-of-changed-checks.md) took this off the limits. The fix is for the sides of a tie to agree on one time by a fixed rule, such as the earlier, and to move the deadlines that they hold along with it.
+The two histories cover only an error below a round trip, which is [a limit of its own](bug-clock-error-below-a-round-trip-shortens-a-ttl.md). So [a review](181-a-review-of-changed-checks.md) reopened the rest.
+The sides of a tie now both go by the earlier time, and each moves its deadlines with any leap of over 2 s ([journal 266](266-a-ttl-keeps-its-length.md)).
 
 ## The test
 
-The reproduction is `lab/bugs/testdata/small-clock-error-shortens-a-ttl`, which is expected to fail. Nothing is lost any more, since the document is kept as lapsed: see `TestASmallClockErrorLosesNoPass` in `internal/replica`.
+`TestASmallClockErrorShortensNoTimeToLive` and `TestAHoldLastsAsLongAsItWasAskedToWhenClocksAreSet` in `internal/replica`.

@@ -13,6 +13,8 @@ type Author struct {
 	Closed clock.Seq // the writer's last [Close], or zero
 	Time   int64     // wall clock, Unix milliseconds
 	Unsure bool      // nothing bears that clock out, or the machine's own is ahead of it, so it may be slow
+	// Outvoted is how far the machine's own is ahead of it, if slower clocks have outvoted that.
+	Outvoted int64
 	// Checked says that other depots have borne it out, so no rebuttal fells its takeovers.
 	Checked bool
 	// SeriesAtOnce is for tests, in which few writers would add to a counter often enough: see series.go.

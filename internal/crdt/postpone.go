@@ -9,11 +9,15 @@ import (
 
 // A deadline is its writer's time plus a time to live, so a slow clock makes it too early. A depot that
 // starts out of touch cannot know whether its clock is slow. It marks the deadlines that it sets as unsure,
-// and postpones them if it later finds that it was. It may take a postponement back. But no deadline is ever made earlier
-// than its write had made it, since a clock that seems to have been fast may have been the only right one.
+// and postpones them if it later finds that it was. It brings them forward if it was fast. Format 8, which may keep
+// no lapsed values, only lets it take a postponement back.
 //
 // An epoch may come between the two. But a write was made before the first epoch that holds it, so no
-// fold takes a document by an unsure deadline until the time to live has run out since that epoch.
+// fold takes a document by an unsure deadline until the time to live has run out since that epoch. And a clock that seems to have
+// been fast may have been the only right one, so no fold does so before the deadline that this clock gave, either.
+
+// longestDissent bounds that wait, since a document that takes the expired one's place is not final meanwhile.
+const longestDissent = 24 * 3_600_000
 
 // untilFolded is [lifetime.unsureUntil] before any fold has had the entry.
 const untilFolded = 1
@@ -25,7 +29,7 @@ func (s *State) mayBeTooSoon(at *Folding) bool {
 		l := []*incarnation{&s.incarnations[k]}
 		for e := range s.expiriesIn(l) {
 			t := lifetimeOf(e)
-			unsure := t.unsureUntil == untilFolded || t.unsureUntil > at.Time
+			unsure := t.unsureUntil == untilFolded || t.unsureUntil > at.Time || t.deadline+min(-t.putOff, longestDissent) > at.Time
 			if unsure && t.deadline <= at.Time && l[0].mayExpire() {
 				return true
 			}
@@ -96,21 +100,18 @@ type Slowness struct {
 	Known int64
 	// Possible is how much further behind it may have been, for all that anybody can tell.
 	Possible int64
-	// Lone says that its depot was the whole swarm. That marks no deadline as unsure, since its own epochs follow no leap of its clock.
-	Lone bool
+	// EvenIfSure says that it goes for deadlines that are not marked as unsure too: the clocks that bore those out have been set.
+	EvenIfSure bool
 }
 
-// MayNeedMending reports whether an entry has an unsure deadline that may be too early, or was put off too far, and has not surely passed.
+// MayNeedMending reports whether an entry has an unsure deadline that may be too early, or too late, and has not surely passed.
 // What expired by the slow clock's own count really has, since that ran no faster than time.
 func (e *Entry) MayNeedMending(slow func(clock.Dot) Slowness, now int64) bool {
 	if e.Deadline() == 0 {
 		return false
 	}
 	by := slow(e.Dot())
-	if by.Known < 0 && lifetimeOf(e).putOff == 0 {
-		return false
-	}
-	return by != Slowness{} && (by.Lone || e.IsUnsure()) && e.Deadline()+max(by.Known+by.Possible, 0) > now
+	return by != Slowness{} && (by.EvenIfSure || e.IsUnsure()) && e.Deadline()+max(by.Known+by.Possible, 0) > now
 }
 
 // IsUnsure reports whether an entry has a deadline whose writer could not check its clock.
@@ -134,6 +135,7 @@ func (s *State) toMend(own func(clock.WriterID) bool, slow func(clock.Dot) Slown
 		}
 		behind := slow(last.Dot())
 		isMoot := behind.Known < 0 && (!s.Exists() || last != s.latestExpiry()) // too late, but the document does not go by it
+		isMoot = isMoot || behind.Known < 0 && s.mayBringForward(lifetimeOf(last), -behind.Known) == 0
 		isMoot = isMoot || behind.Known == 0 && !s.contestsOnADoubt()
 		if !isMoot && (s.timeOfCopy(last, behind, by.Writer) >= last.Time || !s.hasLosingCopy(l, last, own)) {
 			wrong = append(wrong, last)
@@ -199,14 +201,14 @@ func (c *Change) Postpone(key string, s *State, own func(clock.WriterID) bool, s
 	for _, e := range wrong {
 		behind := slow(e.Dot())
 		t, at, context := lifetimeOf(e), s.timeOfCopy(e, behind, by.Writer), e.CausalContext
-		if t.unsureUntil = 0; by.Unsure { // its clock has leapt ahead, and may be slow still
-			t.unsureUntil = untilFolded
-		}
 		if behind.Known >= 0 {
 			step := max(0, min(behind.Known+behind.Possible, by.Time+t.ttl-t.deadline))
 			t.deadline, t.putOff = t.deadline+step, t.putOff+step
 		} else {
-			context = ed.bringForward(e, &t, min(-behind.Known, t.putOff))
+			context = ed.bringForward(e, &t, s.mayBringForward(t, -behind.Known))
+		}
+		if t.unsureUntil = 0; by.Unsure || t.putOff < -clockSlack { // the time that it now goes by may be slow
+			t.unsureUntil = untilFolded
 		}
 		// What it wrote by the same fast clock was meant to last only for the time to live.
 		meantToGo := func(d clock.Dot) bool { return behind.Known < 0 && d.Writer == e.Writer && slow(d) == behind }
@@ -220,7 +222,15 @@ func (c *Change) Postpone(key string, s *State, own func(clock.WriterID) bool, s
 	return ed.finish()
 }
 
-// bringForward takes back some of an Expiry's postponement, and returns the causal context of its copy.
+// mayBringForward returns how much of a clock's lead may be taken off a deadline.
+func (s *State) mayBringForward(t lifetime, ahead int64) int64 {
+	if s.outlook.Format() == epoch.Format8 {
+		return min(ahead, t.putOff)
+	}
+	return ahead
+}
+
+// bringForward makes an Expiry's deadline earlier, and returns the causal context of its copy.
 // That makes nothing due that other depots have written since. They trusted the later deadline, so their values are listed.
 func (ed *editor) bringForward(e *Entry, t *lifetime, ahead int64) (context []clock.Dot) {
 	t.deadline, t.putOff = t.deadline-ahead, t.putOff-ahead

@@ -51,7 +51,7 @@ func (d *slowDepot) write(r *replica, claims bool) {
 	if r == d.first && !d.sure {
 		d.lastUnsure = by.Dot
 		if setBy != nil && setBy.IsUnsure() && r.skew > 0 { // a fast clock's write meant only what was left of the time to live
-			until -= lifetimeOf(setBy).putOff
+			until -= lifetimeOf(setBy).putOff - d.slow.Known
 		}
 	}
 	if ttl > 0 {
@@ -218,6 +218,17 @@ func TestBringingADeadlineForwardTakesNoValueBeforeItsTime(t *testing.T) {
 		by := []int64{10_000, 3_600_000}[s.rng.IntN(2)]
 		d.play(5+s.rng.IntN(30), seed%2 == 1)
 		d.leapAhead(by) // its clock was right
+		d.playOut(seed%2 == 1)
+	})
+}
+
+func TestAFastClocksDeadlineThatIsBroughtForwardTakesNoValueBeforeItsTime(t *testing.T) {
+	seeds(t, 1000, func(t *testing.T, seed uint64) {
+		s := newSwarm(t, seed, 4)
+		s.keys = []string{"k", "other"}
+		d := &slowDepot{swarm: s, first: s.replicas[2], now: s.replicas[2+s.rng.IntN(2)], owed: map[string]int64{}}
+		d.first.skew = []int64{10_000, 3_600_000}[s.rng.IntN(2)]
+		d.slow.Known = -d.first.skew
 		d.playOut(seed%2 == 1)
 	})
 }

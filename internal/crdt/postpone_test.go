@@ -247,15 +247,33 @@ func TestAFoldThatSparesAClearedDocumentDoesNotReviveIt(t *testing.T) {
 	o.ends(`{"ship":"Cleo"}`)
 }
 
-// The depot's clock was right, and only seems to have been fast.
-func TestNoDeadlineIsMadeEarlierThanItsWriteMadeIt(t *testing.T) {
+// The clock that seemed fast may have been the only right one. Its depot then puts the deadline off again.
+func TestNoEpochTakesADocumentBeforeTheDeadlineThatItsMachinesClockGave(t *testing.T) {
 	o := newSlowOutage(t)
+	o.bookAhead(o.away, slowBy, Put, `{"ship":"Bea"}`, false)
+	o.postpone(o.away, o.away, Slowness{Known: -slowBy})
+	if left := o.heal().Expires() - o.now; left > bookedFor || left < bookedFor-clockSlack {
+		t.Fatalf("it has %d ms to run", left)
+	}
+	for range 2 {
+		o.compact(o.office)
+		o.heal()
+		o.now += slowBy
+	}
+	o.now -= slowBy
+	o.postpone(o.away, o.away, Slowness{Known: slowBy})
+	o.ends(`{"ship":"Bea"}`)
+}
+
+func TestInFormat8NoDeadlineIsMadeEarlierThanItsWriteMadeIt(t *testing.T) {
+	o := newSlowOutage(t)
+	o.away.format = epoch.Format8
 	o.bookAhead(o.away, 0, Put, `{"ship":"Bea"}`, false)
 	o.postpone(o.away, o.away, Slowness{Known: -slowBy})
 	o.ends(`{"ship":"Bea"}`)
 }
 
-// A lone depot's clock leaps ahead, and then back by more.
+// A lone depot's clock leaps ahead, and then back.
 func TestAPostponementIsTakenBack(t *testing.T) {
 	for name, test := range map[string]struct {
 		meanwhile func(o outage)
@@ -270,11 +288,11 @@ func TestAPostponementIsTakenBack(t *testing.T) {
 				o := newSlowOutage(t)
 				o.bookAhead(o.away, 0, Put, `{"ship":"Bea"}`, claim)
 				o.away.skew = slowBy
-				o.postpone(o.away, o.away, Slowness{Known: slowBy, Lone: true})
+				o.postpone(o.away, o.away, Slowness{Known: slowBy, EvenIfSure: true})
 				o.away.skew = 0
 				o.heal()
 				test.meanwhile(o)
-				o.postpone(o.away, o.away, Slowness{Known: -2 * slowBy, Lone: true})
+				o.postpone(o.away, o.away, Slowness{Known: -slowBy, EvenIfSure: true})
 				if doc := o.away.state().At(o.now); !doc.Exists() {
 					t.Fatal("it has expired at once")
 				}

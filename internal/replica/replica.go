@@ -192,7 +192,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.members = r.newMembers()
 	r.clock = walltime.New(walltime.Config{Machine: cfg.Clocks, Name: sc.Name, Wall: sc.Wall, Steady: sc.Now, Wait: cfg.ClockWait, FS: sc.FS, Log: sc.Log})
 	sc.UnsureOfTime = func() bool { return r.clock.Read().Trust < walltime.Sure }
-	sc.ClockOutvoted = func() bool { return r.clock.Read().Outvoted() }
+	sc.ClockOutvoted = func() time.Duration { return r.clock.Read().OutvotedBy() }
 	sc.Applied, sc.Ingesting, sc.Rejudged, sc.Wall = r.applied, r.ingesting, r.rejudged, r.TimeOfDay
 
 	err := cmp.Or(r.openLists(&sc), r.openLapsed())
@@ -233,7 +233,8 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, Cores: cfg.Cores, Wall: cfg.Store.Wall,
 		ClockRight: func() bool { return r.clock.Read().Wall.Right }, ClockSure: func() bool { return r.clock.Read().Wall.Sure },
-		Trails: func(link host.Link) bool { return r.catchup.Trails(link) }, Log: sc.Log,
+		ClockCorrection: func() time.Duration { return r.clock.Read().Correction },
+		Trails:          func(link host.Link) bool { return r.catchup.Trails(link) }, Log: sc.Log,
 	}, neighbours{r})
 	r.rejoin = rejoin.New(h, rejoin.Config{
 		Holders:   r.mesh.Holders,

@@ -105,6 +105,8 @@ type edit struct {
 	settledBy []*edit
 	// settled are the values that it retries or discards.
 	settled []*value
+	// broughtForward is the most by which its depot has made its deadline earlier.
+	broughtForward int64
 }
 
 // value is one atom, as written by one edit.
@@ -142,10 +144,11 @@ func (e *edit) deletes() bool { return e.Op == Delete || e.Op == Retry && e.Entr
 func (e *edit) sameDepot(other *edit) bool { return e.write.Before.Depot == other.write.Before.Depot }
 
 // sameList reports whether two edits were made under one name, on whichever disks. A list of superseded values goes by that alone.
-func (e *edit) sameList(other *edit) bool {
+func (e *edit) sameList(other *edit) bool { return e.depotName() == other.depotName() }
+
+func (e *edit) depotName() string {
 	name, _, _ := strings.Cut(e.write.Before.Depot, " ")
-	others, _, _ := strings.Cut(other.write.Before.Depot, " ")
-	return name == others
+	return name
 }
 
 // ends reports whether the edit does away with the document that it found.

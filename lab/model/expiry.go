@@ -5,6 +5,16 @@ import "slices"
 // deadline is when the edit asks for its document to expire.
 func (e *edit) deadline() int64 { return e.time() + e.TTL }
 
+// MoveDeadline records that a depot whose clock was wrong has written its deadline for a key again.
+// Its edits may then be overdue from that time on. Only [History.CheckKept] and [History.CheckLapsed] can still judge the key.
+func (h *History) MoveDeadline(key, depot string, to int64) {
+	for _, e := range h.edits[key] {
+		if e.TTL > 0 && e.depotName() == depot {
+			e.broughtForward = max(e.broughtForward, e.deadline()-to)
+		}
+	}
+}
+
 // leftDeadline is the one that the document had at the edit's depot, just after the edit. It is zero for none.
 func (e *edit) leftDeadline() int64 {
 	switch {
@@ -135,7 +145,7 @@ func (k *key) mayHaveExpired(e *edit) bool {
 // findOverdue returns the edits whose deadlines may have passed.
 func (k *key) findOverdue() (overdue []*edit) {
 	for _, t := range k.edits {
-		if t.TTL > 0 && k.isPast(t.deadline()) && k.mayStand(t) && !k.renewedInTime(t) {
+		if t.TTL > 0 && k.isPast(t.deadline()-t.broughtForward) && k.mayStand(t) && !k.renewedInTime(t) {
 			overdue = append(overdue, t)
 		}
 	}

@@ -32,5 +32,10 @@ func (d *depot) notePostponement(w *write) {
 		}
 		d.s.marks[markPostponed]++
 		d.s.clients.postponed[c.key] = true
+		for _, e := range c.entries {
+			if e.Kind == crdt.Expiry {
+				d.s.rules.MoveDeadline(c.key, d.Name, e.Deadline())
+			}
+		}
 	}
 }

@@ -220,9 +220,14 @@ func TestADepotThatSlowClocksOutvoteKeepsItsDeadlines(t *testing.T) {
 	s[1].startAhead(0)
 	s[0].awaitBooking("booking")
 	set(0)
-	nodetest.Eventually(t, "the postponement is taken back", func() bool { return left() < 121*time.Minute })
-	if left() < 110*time.Minute {
-		t.Errorf("a booking for two hours has only %v", left())
+	nodetest.Eventually(t, "it has two hours by the slow clocks", func() bool { return left() < 61*time.Minute })
+	compact(s...)
+	set(time.Hour)
+	s[0].startAhead(time.Hour)
+	s[1].startAhead(time.Hour)
+	nodetest.Eventually(t, "it is put off once they are mended", func() bool { return left() > 61*time.Minute })
+	if left() < 110*time.Minute || left() > 121*time.Minute {
+		t.Errorf("a booking for two hours has %v", left())
 	}
 }
 

@@ -44,6 +44,7 @@ type link struct {
 	sentFlow       int       // and the flow's
 	nextWallClock  time.Time // when a heartbeat should next carry the time of day
 	sentSure       bool      // what the last of those said of it
+	sentSetting    clockSetting
 	sentAlarms     alarmSet
 	sentAlarmTable alarmTable
 	toldOfHubs     int // how many this node knew of when it last named some
@@ -67,6 +68,8 @@ type link struct {
 	clockError    time.Duration // see [Neighbour.ClockError]
 	clockRight    bool          // its own neighbours bore that out
 	clockSure     bool          // see [Config.ClockSure]
+	setting       clockSetting
+	started       time.Time     // see [Neighbour.Started]
 	heartbeatSent time.Duration // on its clock, of the last heartbeat
 	heartbeatAt   time.Time     // when that came
 
@@ -244,14 +247,30 @@ func (m *Mesh) sendHeartbeat(l *link, now time.Time) {
 	if !l.heartbeatAt.IsZero() {
 		h.echo = l.heartbeatSent + now.Sub(l.heartbeatAt)
 	}
-	if sure := m.cfg.ClockSure != nil && m.cfg.ClockSure(); sure != l.sentSure || !now.Before(l.nextWallClock) {
-		h.wallClock, h.clockSure, l.sentSure = m.cfg.Wall(), sure, sure
+	wall := m.cfg.Wall()
+	setting := clockSetting{atStart: wall.Round(0).Add(-h.sent)}
+	if m.cfg.ClockCorrection != nil && l.peer.Version > 9 {
+		setting.correction = m.cfg.ClockCorrection()
+	}
+	if sure := m.cfg.ClockSure != nil && m.cfg.ClockSure(); sure != l.sentSure || setting.differs(l.sentSetting) || !now.Before(l.nextWallClock) {
+		h.wallClock, h.clockSure, l.sentSure = wall, sure, sure
+		h.correction, l.sentSetting = setting.correction, setting
 		h.clockRight = m.cfg.ClockRight != nil && m.cfg.ClockRight()
 		l.nextWallClock = now.Add(wallClockEvery)
 	}
 	m.reportFlow(l, &h, now)
 	m.tellAlarms(l)
 	m.send(l, &h)
+}
+
+// clockSetting stays the same while a node's clock just runs. Neighbours are told at once if it changes.
+type clockSetting struct {
+	atStart    time.Time     // see [Neighbour.ClockAtStart]
+	correction time.Duration // see [Config.ClockCorrection]
+}
+
+func (s clockSetting) differs(other clockSetting) bool {
+	return s.atStart.Sub(other.atStart).Abs() > time.Second || (s.correction-other.correction).Abs() > time.Second
 }
 
 // reportTo leaves out signatures that the neighbour has been sent already, or cannot read.
@@ -287,6 +306,7 @@ func (m *Mesh) onHeartbeat(l *link, h *heartbeat, now time.Time) {
 		l.clockError = now.Sub(notBefore) / 2
 		l.timeOfDay = h.wallClock.Add(l.clockError - now.Sub(m.started))
 		l.clockRight, l.clockSure = h.clockRight, h.clockSure
+		l.setting, l.started = clockSetting{h.wallClock.Add(-h.sent), h.correction}, now.Add(-l.clockError-h.sent)
 	}
 	m.renewLease(l, h, notBefore, now)
 }

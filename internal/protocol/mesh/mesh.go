@@ -67,6 +67,8 @@ type Config struct {
 	ClockRight func() bool
 	// ClockSure, if not nil, reports whether it is known not to be slow, by word that goes back to a majority. They are told that too.
 	ClockSure func() bool
+	// ClockCorrection, if not nil, is how far the time that the node goes by is ahead of Wall. So are they told that.
+	ClockCorrection func() time.Duration
 	// Trails, if not nil, reports that changes do not keep up on a link: see [Mesh.MajorityFlows].
 	Trails func(host.Link) bool
 	Log    *slog.Logger
@@ -133,6 +135,10 @@ type Neighbour struct {
 	// ClockKnown says that there has been a reading, and ClockRight that the neighbour's own neighbours bore it out.
 	// ClockSure is its [Config.ClockSure] at that reading.
 	ClockKnown, ClockRight, ClockSure bool
+	ClockCorrection                   time.Duration // its [Config.ClockCorrection]; zero before version 10
+	// Run tells its starts apart. Started is when this one was, by this node's steady clock, and ClockAtStart by its own wall clock as that is set now.
+	Run                   uint64
+	Started, ClockAtStart time.Time
 }
 
 // Observer is told about neighbours. It may call the Mesh back.
@@ -292,6 +298,7 @@ func (m *Mesh) Neighbours() []Neighbour {
 		if !l.timeOfDay.IsZero() {
 			list[i].ClockOffset, list[i].ClockError = l.timeOfDay.Sub(started), l.clockError
 			list[i].ClockKnown, list[i].ClockRight, list[i].ClockSure = true, l.clockRight, l.clockSure
+			list[i].ClockCorrection, list[i].Run, list[i].Started, list[i].ClockAtStart = l.setting.correction, l.instance, l.started, l.setting.atStart
 		}
 	}
 	return list

@@ -165,6 +165,7 @@ type heartbeat struct {
 	wallClock  time.Time     // the sender's time of day; zero in most
 	clockRight bool          // with that: the sender's own neighbours bear its clock out
 	clockSure  bool          // with that too: see [Config.ClockSure]
+	correction time.Duration // likewise: see [Config.ClockCorrection]
 	degree     int           // how many neighbours the sender has
 	hasSurplus bool          // it has more links to hubs than it wants
 	pleaseMove bool          // it is crowded, and would like the receiver to leave
@@ -210,6 +211,9 @@ func (h *heartbeat) appendTo(b []byte) []byte {
 	if h.flowApart {
 		b = h.flow.appendTo(b)
 	}
+	if ms := h.correction.Milliseconds(); ms != 0 {
+		b = wire.AppendVarint(b, ms)
+	}
 	return b
 }
 
@@ -248,6 +252,10 @@ func readHeartbeat(r *wire.Reader) *heartbeat {
 	h.lease = readLeaseReport(r, flags&flagHeardMajority != 0)
 	if flags&flagFlowApart != 0 {
 		h.flowApart, h.flow = true, readLeaseReport(r, false)
+	}
+	if r.Len() > 0 {
+		const most = math.MaxInt64 / int64(time.Millisecond)
+		h.correction = time.Duration(max(-most, min(r.Varint(), most))) * time.Millisecond
 	}
 	return h
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -22,7 +23,7 @@ func sampleMessages() []message {
 		&goodbye{reason: otherSwarm},
 		&goodbye{reason: nameRemoved, genesis: epoch.Hash{1}},
 		&s,
-		&heartbeat{time.Hour, time.Minute, time.UnixMilli(1_800_000_000_000), true, true, 300, true, true, time.Second, report, false, true, report.proof()},
+		&heartbeat{time.Hour, time.Minute, time.UnixMilli(1_800_000_000_000), true, true, 0, 300, true, true, time.Second, report, false, true, report.proof()},
 		&heartbeat{lease: report, lagging: true},
 		&heartbeat{lease: leaseReport{signed: []byte{}}},
 		&gossip{4, rows, records},
@@ -75,4 +76,11 @@ func FuzzReceive(f *testing.F) {
 		}
 		s.Run(2 * time.Second)
 	})
+}
+
+func TestAHeartbeatCarriesItsClocksCorrection(t *testing.T) {
+	body := (&heartbeat{wallClock: time.UnixMilli(1), correction: -5 * time.Second}).appendTo(nil)
+	if h := readHeartbeat(wire.NewReader(string(body[1:]))); h.correction != -5*time.Second {
+		t.Errorf("it reads back as %v", h.correction)
+	}
 }

@@ -49,17 +49,20 @@ func (r *record) encode() []byte {
 	b := wire.AppendVarint(wire.AppendVarint(wire.AppendVarint(nil, r.ranUntil), r.reading), r.sureAt)
 	b = wire.AppendUvarint(b, uint64(len(r.unsure)))
 	for _, u := range r.unsure {
-		b = wire.AppendBool(wire.AppendBool(wire.AppendBool(u.appendTo(b), u.Lone), u.checked), u.beforeReset)
+		b = wire.AppendBool(wire.AppendBool(wire.AppendBool(u.appendTo(b), u.EvenIfSure), u.checked), u.beforeReset)
 	}
 	b = wire.AppendVarint(wire.AppendUvarint(b, r.boot.id), r.boot.up)
 	b = wire.AppendVarint(wire.AppendBool(b, r.boot.heard), r.boot.ahead)
-	b = wire.AppendUvarint(b, uint64(len(r.boot.loneWriters)))
-	for _, w := range r.boot.loneWriters {
+	b = wire.AppendUvarint(b, uint64(len(r.boot.writers)))
+	for _, w := range r.boot.writers {
 		b = wire.AppendUvarint(b, uint64(w))
 	}
 	b = wire.AppendUvarint(b, uint64(len(r.outvoted)))
 	for _, o := range r.outvoted {
 		b = wire.AppendVarint(wire.AppendVarint(o.appendTo(b), o.lostAt), o.lead)
+	}
+	if r.boot.wentBack != 0 || r.boot.unfollowed != 0 {
+		b = wire.AppendVarint(wire.AppendVarint(b, r.boot.wentBack), r.boot.unfollowed)
 	}
 	return b
 }
@@ -70,15 +73,18 @@ func decodeRecord(body string) (record, error) {
 	r := record{ranUntil: in.Varint(), reading: in.Varint(), sureAt: in.Varint()}
 	for range in.Count(leastRangeBytes) {
 		c := readChanges(in)
-		c.Lone = in.Bool()
+		c.EvenIfSure = in.Bool()
 		r.unsure = append(r.unsure, unsureChanges{c, in.Bool(), in.Bool()})
 	}
 	r.boot = bootRecord{id: in.Uvarint(), up: in.Varint(), heard: in.Bool(), ahead: in.Varint()}
 	for range in.Count(1) {
-		r.boot.loneWriters = append(r.boot.loneWriters, clock.WriterID(in.Uvarint()))
+		r.boot.writers = append(r.boot.writers, clock.WriterID(in.Uvarint()))
 	}
 	for range in.Count(leastRangeBytes) {
 		r.outvoted = append(r.outvoted, outvotedChanges{readChanges(in), in.Varint(), in.Varint()})
+	}
+	if in.Len() > 0 {
+		r.boot.wentBack, r.boot.unfollowed = in.Varint(), in.Varint()
 	}
 	return r, in.Done()
 }

@@ -25,6 +25,9 @@ const (
 	pauseAfterFailure = 5 * time.Second
 	// postponementsAtOnce is how many may share a sync. Each is a write of its own, so that none falls with another.
 	postponementsAtOnce = 64
+	// A deadline is brought forward only once the time has held for a while since it went back: for long enough that the others
+	// have followed, and longer if the machine's clock is against it, since a neighbour's old reading may have misled the node.
+	holdsFor, holdsAgainstClockFor = 2 * time.Second, 30 * time.Second
 	// usualWait is twice what it takes to dial a neighbour over a geostationary link, and hear its time.
 	usualWait = 5 * time.Second
 )
@@ -46,8 +49,10 @@ type keeper struct {
 	// These are as of the last time that it followed the clock.
 	last       Reading
 	followedAt time.Time
-	hadSlept   time.Duration
-	written    clock.Dot
+	// unheardAt is when no neighbour had yet been heard since the boot.
+	unheardAt, leaptAt time.Time
+	hadSlept           time.Duration
+	written            clock.Dot
 
 	saving, mending bool
 	saveAt, mendAt  time.Time
@@ -76,7 +81,7 @@ func (c *Clock) Start(h host.Host, s *store.Store) {
 		c.cfg.Log.Info("this node asks its neighbours the time before it answers", "for at most", c.cfg.Wait)
 		c.askUntil = c.cfg.Steady().Add(c.cfg.Wait)
 	}
-	boot.loneWriters = slices.DeleteFunc(boot.loneWriters, func(w clock.WriterID) bool { return s.Seq(w) == 0 })
+	boot.writers = slices.DeleteFunc(boot.writers, func(w clock.WriterID) bool { return s.Seq(w) == 0 })
 	c.followedAt, c.hadSlept, c.written = c.cfg.Steady(), c.slept(), clock.Dot{Writer: s.Writer()}
 	c.follow()
 	c.saveAt = c.cfg.Steady().Add(saveEvery)
@@ -141,7 +146,11 @@ func (c *Clock) follow() {
 	if c.written = (clock.Dot{Writer: writer, Seq: c.store.Seq(writer)}); earlier.Writer != writer {
 		earlier = clock.Dot{Writer: writer}
 	}
-	r, steady, slept, alone := c.Read(), c.cfg.Steady(), c.slept(), c.belief.Load().alone
+	before, r, slept, steady := c.cfg.Steady(), c.Read(), c.slept(), c.cfg.Steady()
+	if steady.Sub(before) > atOnce { // the process was held up, which would pass for a leap
+		r, slept, steady = c.Read(), c.slept(), c.cfg.Steady()
+	}
+	alone := c.belief.Load().alone
 	now, passed := r.Now.UnixMilli(), steady.Sub(c.followedAt)+slept-c.hadSlept
 	if r.Wall.Sure && !c.last.Wall.Sure {
 		c.mendSoon()
@@ -149,17 +158,30 @@ func (c *Clock) follow() {
 	c.last, c.followedAt, c.hadSlept = r, steady, slept
 	_, boot.up = c.uptime()
 	boot.heard, boot.ahead = r.Source != Nobody && !alone, r.Ahead.Milliseconds()
-	// Where a sleep passes for a leap, it is the likelier.
-	if (alone || len(boot.loneWriters) > 0) && c.cfg.Slept != nil && !slices.Contains(boot.loneWriters, writer) {
-		boot.loneWriters = append(boot.loneWriters, writer)
+	if !slices.Contains(boot.writers, writer) {
+		boot.writers = append(boot.writers, writer)
 	}
-	leap := rec.advance(now, r.Trust > Doubted, passed)
-	if leap != 0 {
-		if earlier = c.store.LastWritten(); max(leap, -leap) > leastLeap { // the store does not notice a small one
-			earlier = c.store.LastBeforeLeap()
+	if !heard {
+		c.unheardAt = steady
+	}
+	step := rec.stepTo(now, passed)
+	leap, stepped := rec.advance(now, r.Trust > Doubted, passed), max(step, -step) > leastStep
+	if stepped {
+		if last := c.store.LastBeforeLeap(); last.Writer == writer { // it knows nothing of sleep, and so may mean an earlier leap
+			earlier.Seq = max(earlier.Seq, last.Seq)
 		}
+		paused, explained := c.known.explain(time.Duration(step)*time.Millisecond, r.Now, steady)
+		if steady.Sub(c.unheardAt) <= longKnown && c.cfg.Slept != nil { // a clock that nobody had checked was probably wrong, unless a sleep passes for a leap
+			paused, explained = 0, true
+		}
+		rec.follow(boot.toFollow(step, paused.Milliseconds(), explained), earlier)
+		c.leaptAt, c.saveAt = steady, time.Time{}
+		c.mendSoon()
+	} else if leap != 0 { // the store does not notice a small one
+		earlier = c.store.LastWritten()
+	}
+	if leap != 0 {
 		rec.leapt(leap, earlier)
-		rec.leaptAlone(leap, earlier)
 		rec.outvoted.leapt(leap, earlier)
 		c.mendSoon()
 	}
@@ -167,7 +189,7 @@ func (c *Clock) follow() {
 		rec.outvoted.addAfter(earlier)
 	}
 	if r.Trust == Sure {
-		c.followSure(now, alone)
+		c.followSure(now)
 	} else {
 		rec.doubtAfter(earlier)
 	}
@@ -176,11 +198,9 @@ func (c *Clock) follow() {
 	}
 }
 
-func (c *Clock) followSure(now int64, alone bool) {
+func (c *Clock) followSure(now int64) {
 	rec := &c.record
-	if rec.sureAt = now; !alone {
-		rec.boot.loneWriters = nil
-	}
+	rec.sureAt = now
 	if rec.outvoted.regainTrack(now, rec.boot.ahead) {
 		c.mendSoon()
 	}
@@ -203,7 +223,7 @@ func (c *Clock) mend() {
 			c.cfg.Log.Debug("could not yet mend the deadlines that a wrong clock had set", "error", err)
 			c.mendAt = now.Add(pauseAfterFailure)
 		case documents == 0 && c.last.Trust == Sure:
-			c.record.forget()
+			c.record.unsure = nil
 			c.saveAt, c.mendAt = now, now.Add(longestPause)
 		default:
 			if c.pause == 0 && documents > 0 {
@@ -215,13 +235,28 @@ func (c *Clock) mend() {
 	})
 }
 
+// timeHolds reports whether deadlines may be brought forward.
+func (c *Clock) timeHolds() bool {
+	wait := holdsAgainstClockFor
+	if c.last.Wall.Sure && c.last.Correction == 0 {
+		wait = holdsFor
+	}
+	return c.belief.Load().alone || c.last.Source == Neighbours && c.followedAt.Sub(c.leaptAt) >= wait
+}
+
 // postpone is the job. It returns how many documents have a deadline that may be wrong, whether or not it is in force.
 func (c *Clock) postpone(ctx context.Context) (documents int, err error) {
 	rec, sure := &c.record, c.last.Trust == Sure
-	// No postponement is taken back until the machine's clock agrees with the swarm's. It may be the only one that is right.
-	// And until the node is sure of the time, it only follows the leaps ahead that it has seen.
+	holds := c.timeHolds()
+	// Until the node is sure of the time, it only follows the leaps ahead that it has seen.
 	slow := func(change clock.Dot) crdt.Slowness {
-		if by := rec.slowness(change); by.Known > 0 || sure && (by.Known == 0 || by.Lone || c.last.Wall.Sure) {
+		if step := rec.stepTo(c.Read().Now.UnixMilli(), c.cfg.Steady().Sub(c.followedAt)); max(step, -step) > leastStep {
+			return crdt.Slowness{} // the record has yet to hear of this leap, and would take the copy to allow for it
+		}
+		by := rec.slowness(change)
+		// If most clocks had borne a deadline out, and this machine's still does, it is likelier that the others have gone wrong since.
+		by.EvenIfSure = by.EvenIfSure && (by.Known > 0 || c.last.Correction.Abs() <= maxOffset)
+		if by.Known > 0 || sure && (by.Known == 0 || holds) {
 			return by
 		}
 		return crdt.Slowness{}

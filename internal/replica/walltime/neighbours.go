@@ -54,7 +54,11 @@ func (c *Clock) hear(survey func() Survey) {
 	}
 	c.heardAt = now
 	p := poll{survey(), c.cfg.Name, c.cfg.Wall().Round(0)}
+	if c.cfg.Steady().Sub(now) > atOnce { // the process was held up, which would pass for a leap
+		return
+	}
 	p.Neighbours = slices.DeleteFunc(p.Neighbours, func(n mesh.Neighbour) bool { return !n.ClockKnown })
+	c.known.meet(p, now)
 	// One clock cannot say which of two is wrong, unless others bear it out.
 	if n := p.Neighbours; len(n) == 0 || len(n) == 1 && !n[0].ClockRight && n[0].ClockOffset.Abs() > maxOffset {
 		if hadWitnesses {
@@ -67,6 +71,9 @@ func (c *Clock) hear(survey func() Survey) {
 
 	f := &fix{timeOfDay: p.wall.Add(-Offset(p.Neighbours)), at: now, slept: c.slept(), witnesses: len(p.Neighbours)}
 	f.firm = p.showsWrong(p.wall.Sub(f.timeOfDay))
+	if behind := p.tiedBehind(); !f.firm && behind > 0 {
+		f.timeOfDay, f.firm, f.tied = p.wall.Add(-behind), true, true
+	}
 	putBack := false
 	if last != nil {
 		kept := last.then(now).Add(f.slept - last.slept)
@@ -75,7 +82,8 @@ func (c *Clock) hear(survey func() Survey) {
 		case moved > maxOffset && last.settled && !epochIsLater && !p.overrules(kept):
 			f.timeOfDay, f.firm = kept, true
 		case moved.Abs() <= p.noise(): // each step back starts a search for documents that are no longer expired
-			f.timeOfDay, f.firm = kept, f.firm || last.firm && (p.wall.Sub(kept)-last.ahead).Abs() <= maxDrift
+			f.timeOfDay, f.tied = kept, f.tied && (last.tied || !last.firm)
+			f.firm = f.firm || last.firm && !last.tied && (p.wall.Sub(kept)-last.ahead).Abs() <= maxDrift
 		}
 		f.settled, putBack = last.settled && agree(f.timeOfDay, kept), kept.Sub(f.timeOfDay) > maxOffset
 	}
@@ -140,14 +148,35 @@ func (p poll) bearsOut(t time.Time) bool {
 
 // showsWrong reports whether most clocks, counting this machine's, show it to be off in the
 // direction in which it seems to be, and by more than the delays on their links could explain.
+// Half that are ahead will do, if one of the rest goes by them already: they then see no tie.
 func (p poll) showsWrong(ahead time.Duration) bool {
-	against := 0
+	against, joined := 0, false
 	for _, n := range p.Neighbours {
 		if n.ClockOffset.Abs()-n.ClockError > maxDrift && (n.ClockOffset < 0) == (ahead > 0) {
 			against++
+		} else if ahead < 0 && n.ClockCorrection > maxDrift {
+			joined = true
 		}
 	}
-	return 2*against > len(p.Neighbours)+1
+	return 2*against > len(p.Neighbours)+1 || 2*against == len(p.Neighbours)+1 && joined
+}
+
+// tiedBehind is how far half of the clocks, counting this machine's, are behind it, if that raises no alarm. Nothing says which half
+// is right, but a time to live needs only that they agree. The earlier time wins, since going back to that ends no hold early.
+// A neighbour that does not go by its clock, having found it slow, counts by the time that it does go by.
+func (p poll) tiedBehind() time.Duration {
+	var lags []time.Duration
+	for _, n := range p.Neighbours {
+		if lag := -n.ClockOffset - max(n.ClockCorrection, 0); n.Version > 9 && lag-n.ClockError > maxDrift && -n.ClockOffset <= maxOffset {
+			lags = append(lags, lag)
+		}
+	}
+	half := len(p.Neighbours)/2 + 1
+	if len(lags) < half {
+		return 0
+	}
+	slices.Sort(lags)
+	return lags[len(lags)-half]
 }
 
 // noise is how far those delays can move the median.

@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	// leastLeap is the least error that is worth correcting. Depots' clocks may differ by so much anyway.
+	// leastStep is the least leap that deadlines follow. A clock that drifts is corrected by less, and was right when it set most of them.
+	leastStep = 2000
+	// leastLeap is the least error that is remembered across a reboot.
 	leastLeap = 30_000
 	// leastLag stands in for that when the node has gone by the time at which it last ran, which is sure to be slow.
 	leastLag = 500
@@ -43,8 +45,11 @@ type bootRecord struct {
 	// heard says that this reading went back to neighbours' word, and ahead how far the machine's clock was from that.
 	heard bool
 	ahead int64
-	// loneWriters are the depot's while it was the whole swarm, unless another has borne its clock out since.
-	loneWriters []clock.WriterID
+	// writers are the depot's since the boot. The clocks may have been set otherwise before that.
+	writers []clock.WriterID
+	// wentBack sums the leaps back that their deadlines have followed, and unfollowed the leaps ahead that those have not,
+	// for want of a witness. A leap that undoes either is treated as that was.
+	wentBack, unfollowed int64
 }
 
 // changes is some of one writer's, between which the time did not leap.
@@ -81,7 +86,7 @@ type unsureChanges struct {
 
 // reconsider is for a leap of the time after a check. If it is ahead, the depots that made this clock seem fast may have been slow.
 func (u *unsureChanges) reconsider(leap int64) {
-	if u.Known < 0 && leap > 0 && !u.Lone {
+	if u.Known < 0 && leap > 0 && !u.EvenIfSure {
 		u.Known = min(u.Known+leap, 0)
 	}
 }
@@ -114,9 +119,14 @@ func (r *record) restart(now int64, known bool) {
 	r.reading = now
 }
 
-// advance takes a reading when some time has passed, and returns how far the clock has leapt, if it has.
+// stepTo is how far a reading is from the last, beyond the time that has passed.
+func (r *record) stepTo(now int64, passed time.Duration) int64 {
+	return now - r.reading - passed.Milliseconds()
+}
+
+// advance takes a reading when some time has passed, and returns how far the clock has leapt, unless that is little.
 func (r *record) advance(now int64, known bool, passed time.Duration) (leap int64) {
-	leap = now - r.reading - passed.Milliseconds()
+	leap = r.stepTo(now, passed)
 	endsDoubt := known && r.doubted
 	r.doubted = !known
 	if r.reading = now; known {
@@ -161,36 +171,47 @@ func (r *record) doubtAllOf(w clock.WriterID) {
 	r.unsure = append(r.unsure, unsureChanges{changes: changes{clock.Dot{Writer: w}, stillWriting, crdt.Slowness{Possible: anyError}}, checked: true})
 }
 
-// leaptAlone notes a leap after the changes that a swarm's only depot has made since its machine booted. Nobody
-// can tell it whether that mended its clock or broke it, but either way no time to live has run out meanwhile.
-func (r *record) leaptAlone(leap int64, written clock.Dot) {
-	for _, w := range r.boot.loneWriters {
+// toFollow returns how far deadlines move with a leap. If it is ahead and explained, paused is how much of it was time that really passed.
+func (b *bootRecord) toFollow(leap, paused int64, explained bool) (followed int64) {
+	switch {
+	case leap < 0:
+		undone := min(-leap, b.unfollowed)
+		followed, b.unfollowed = leap+undone, b.unfollowed-undone
+	case explained:
+		followed = leap - paused
+	default:
+		followed = min(leap, b.wentBack)
+		b.unfollowed += leap - followed
+	}
+	b.wentBack = max(b.wentBack-followed, 0)
+	return followed
+}
+
+// follow notes that clocks have been set, after all the changes that the depot has made since its machine booted. Nobody
+// can tell it whether that mended them or broke them, but either way no time to live has run out meanwhile.
+func (r *record) follow(leap int64, written clock.Dot) {
+	if max(leap, -leap) <= leastStep {
+		return
+	}
+	for _, w := range r.boot.writers {
 		if w == written.Writer {
-			r.moveLone(leap, written)
+			r.followFor(leap, written)
 		} else {
-			r.moveLone(leap, clock.Dot{Writer: w, Seq: stillWriting})
+			r.followFor(leap, clock.Dot{Writer: w, Seq: stillWriting})
 		}
 	}
 }
 
-func (r *record) moveLone(leap int64, written clock.Dot) {
+func (r *record) followFor(leap int64, written clock.Dot) {
 	isNoted := false
 	for i := range r.unsure {
-		if u := &r.unsure[i]; u.Lone && u.after.Writer == written.Writer {
+		if u := &r.unsure[i]; u.EvenIfSure && u.after.Writer == written.Writer {
 			u.Known, isNoted = u.Known+leap, u.upto >= written.Seq
 		}
 	}
 	if !isNoted {
-		r.unsure = append(r.unsure, unsureChanges{changes: changes{clock.Dot{Writer: written.Writer}, written.Seq, crdt.Slowness{Known: leap, Lone: true}}, checked: true})
+		r.unsure = append(r.unsure, unsureChanges{changes: changes{clock.Dot{Writer: written.Writer}, written.Seq, crdt.Slowness{Known: leap, EvenIfSure: true}}, checked: true})
 	}
-}
-
-// forget is for when no deadline is left to mend. It keeps a lone depot's leaps for as long as one back has not been undone,
-// since the leap ahead that does so must put nothing off.
-func (r *record) forget() {
-	isFollowed := func(u unsureChanges) bool { return u.Lone && slices.Contains(r.boot.loneWriters, u.after.Writer) }
-	wentBack := slices.ContainsFunc(r.unsure, func(u unsureChanges) bool { return isFollowed(u) && u.Known < -leastLeap })
-	r.unsure = slices.DeleteFunc(r.unsure, func(u unsureChanges) bool { return !wentBack || !isFollowed(u) })
 }
 
 // hasKnownSlowness reports whether some deadlines are too early even by the present clock, be that right or not.
@@ -206,7 +227,7 @@ func (r *record) hasUnchecked() bool {
 // check notes that the present clock is right, and forgets the changes for which it was not wrong.
 func (r *record) check(written clock.Dot) {
 	r.leapt(0, written)
-	r.unsure = slices.DeleteFunc(r.unsure, func(u unsureChanges) bool { return !u.Lone && u.slowness() == crdt.Slowness{} })
+	r.unsure = slices.DeleteFunc(r.unsure, func(u unsureChanges) bool { return !u.EvenIfSure && u.slowness() == crdt.Slowness{} })
 	for i := range r.unsure {
 		r.unsure[i].checked = true
 	}
@@ -219,7 +240,7 @@ func (r *record) slowness(change clock.Dot) crdt.Slowness {
 		return by
 	}
 	known := max(by.Known, outvoted.Known)
-	return crdt.Slowness{Known: known, Possible: max(by.Known+by.Possible, outvoted.Known+outvoted.Possible) - known, Lone: by.Lone}
+	return crdt.Slowness{Known: known, Possible: max(by.Known+by.Possible, outvoted.Known+outvoted.Possible) - known, EvenIfSure: by.EvenIfSure}
 }
 
 func (r *record) uncheckedSlowness(change clock.Dot) crdt.Slowness {
@@ -230,13 +251,13 @@ func (r *record) uncheckedSlowness(change clock.Dot) crdt.Slowness {
 	if by == (crdt.Slowness{}) || alone.Known >= by.Known+by.Possible {
 		return alone
 	}
-	by.Lone = true
+	by.EvenIfSure = true
 	return by
 }
 
 func (r *record) account(change clock.Dot, lone bool) crdt.Slowness {
 	for _, u := range r.unsure {
-		if u.Lone == lone && u.covers(change) {
+		if u.EvenIfSure == lone && u.covers(change) {
 			return u.slowness()
 		}
 	}
@@ -244,16 +265,16 @@ func (r *record) account(change clock.Dot, lone bool) crdt.Slowness {
 }
 
 func (u unsureChanges) slowness() crdt.Slowness {
-	if u.Known > leastLeap {
+	if u.Known > leastLeap || u.EvenIfSure && u.Known < -leastStep {
 		return u.Slowness
 	}
 	switch most := u.Known + u.Possible; {
 	case most > leastLeap:
 		return crdt.Slowness{Possible: most}
 	case u.Known > leastLag:
-		return crdt.Slowness{Known: most, Lone: u.Lone}
+		return crdt.Slowness{Known: most, EvenIfSure: u.EvenIfSure}
 	case most < -leastTimeOff:
-		return crdt.Slowness{Known: most, Lone: u.Lone}
+		return crdt.Slowness{Known: most, EvenIfSure: u.EvenIfSure}
 	}
 	return crdt.Slowness{}
 }

@@ -61,28 +61,24 @@ func TestAClockSeemsFastOnlyUntilTheTimeLeapsAheadAgain(t *testing.T) {
 // It became sure, and so marked no more deadlines, but was killed before its record said so.
 func TestALoneDepotsLeapCountsForChangesThatItsRecordStillDoubts(t *testing.T) {
 	r := stoodStill()
-	r.boot.loneWriters = []clock.WriterID{firstChange.Writer}
+	r.boot.writers = []clock.WriterID{firstChange.Writer}
 	next, leap := clock.Dot{Writer: 2}, r.advance(2*hourMs, true, 0)
 	r.leapt(leap, next)
-	r.leaptAlone(leap, next)
-	if got, want := r.slowness(firstChange), (crdt.Slowness{Known: hourMs, Lone: true}); got != want {
+	r.follow(leap, next)
+	if got, want := r.slowness(firstChange), (crdt.Slowness{Known: hourMs, EvenIfSure: true}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
 
 // The clock leaps ahead after the first change, and back and ahead again after the second.
 func TestALoneDepotFollowsTheSumOfTheLeapsSinceEachChange(t *testing.T) {
-	r, second := &record{boot: bootRecord{loneWriters: []clock.WriterID{1}}}, clock.Dot{Writer: 1, Seq: 2}
-	r.leaptAlone(hourMs, firstChange)
-	r.leaptAlone(-hourMs, second)
+	r, second := &record{boot: bootRecord{writers: []clock.WriterID{1}}}, clock.Dot{Writer: 1, Seq: 2}
+	r.follow(hourMs, firstChange)
+	r.follow(-hourMs, second)
 	r.check(second)
-	r.forget()
-	r.leaptAlone(hourMs, second)
+	r.follow(hourMs, second)
 	if a, b := r.slowness(firstChange), r.slowness(second); a.Known != hourMs || b.Known != 0 {
 		t.Errorf("got %+v and %+v", a, b)
-	}
-	if r.forget(); len(r.unsure) > 0 {
-		t.Errorf("it keeps %+v", r.unsure)
 	}
 }
 

@@ -5,7 +5,8 @@
 //
 //	walltime.go    the [Reading]: the machine's clock, against the neighbours' last word and against the past
 //	neighbours.go  what the neighbours' clocks say, and when to believe them
-//	keeper.go      following the time's leaps, and putting off the deadlines that a slow clock has set
+//	keeper.go      following the time's leaps, and moving the node's deadlines with them
+//	witness.go     which leaps were only a pause of this machine
 //	record.go      what is remembered for that across restarts, with outvoted.go
 //
 // [Clock.Read] is safe for concurrent use, and the rest belongs to the loop. The caller must call SetEpoch and SetAlone
@@ -29,6 +30,8 @@ const (
 	maxOffset = 30 * time.Second
 	// maxDrift is the most that it may be shown to be off and still be gone by, since a deadline is wrong by as much as its writer's clock.
 	maxDrift = time.Second
+	// atOnce is the most that may pass between readings of the two clocks that are taken for one moment.
+	atOnce = 200 * time.Millisecond
 	// enoughForAMedian is how many clocks it takes to outvote a wrong one.
 	enoughForAMedian = 3
 )
@@ -84,6 +87,8 @@ type Reading struct {
 	Source Source
 	// Ahead is how far the wall clock was ahead of the neighbours' time, when they were last heard.
 	Ahead time.Duration
+	// Correction is how far Now is ahead of the wall clock.
+	Correction time.Duration
 	// Latest is the later of the wall clock and that time.
 	Latest time.Time
 	// Wall is what neighbours are told of the wall clock: that two of them agree with it, and that it is itself sure.
@@ -94,6 +99,14 @@ type Reading struct {
 
 // Outvoted reports whether neighbours have put the time back from the wall clock's. That clock is probably fast, but they may all be slow.
 func (r Reading) Outvoted() bool { return r.Ahead > maxOffset }
+
+// OutvotedBy is how far, or zero.
+func (r Reading) OutvotedBy() time.Duration {
+	if !r.Outvoted() {
+		return 0
+	}
+	return r.Ahead
+}
 
 // fault is what a node with nobody to ask knows to be wrong with its wall clock.
 type fault uint8
@@ -114,6 +127,7 @@ type Clock struct {
 	// belief is replaced whole, so that no reading mixes a time with the trust that belongs to another.
 	belief  atomic.Pointer[belief]
 	heardAt time.Time // when the neighbours' clocks were last looked at
+	known   acquaintances
 	keeper
 }
 
@@ -134,6 +148,8 @@ type fix struct {
 	witnesses int
 	// firm says that most clocks, counting this machine's, showed it to be wrong. So one neighbour is never enough.
 	firm bool
+	// tied says that it is firm only since half of them are behind: see [poll.tiedBehind].
+	tied bool
 	// settled says that it goes back, by the steady clock alone, to a time that was [Sure].
 	settled bool
 }
@@ -142,7 +158,7 @@ type fix struct {
 // starts as one that has just been cut off, except that nobody has borne its time out.
 func New(cfg Config) *Clock {
 	cfg.Wait = cmp.Or(cfg.Wait, usualWait)
-	c := &Clock{cfg: cfg, keeper: keeper{ready: make(chan struct{})}}
+	c := &Clock{cfg: cfg, known: acquaintances{}, keeper: keeper{ready: make(chan struct{})}}
 	c.record, c.hadRecord = loadRecord(cfg.FS)
 	wasSure := c.record.sureAt == c.record.reading
 	c.resumed = c.record.resume(c.uptime())
@@ -225,6 +241,7 @@ func (c *Clock) Read() (r Reading) {
 	default:
 		r.Trust = Unchecked
 	}
+	r.Correction = r.Now.Sub(wall)
 	r.Wall.Sure = b.borneOut && r.fault == noFault && agree(wall, r.Now)
 	return r
 }
@@ -233,9 +250,12 @@ func (c *Clock) Read() (r Reading) {
 func (c *Clock) readAgainst(own, theirs time.Time, f *fix) (time.Time, fault) {
 	wall, found := own.Round(0), noFault
 	if ahead := wall.Sub(theirs); ahead.Abs() <= maxOffset {
-		// A clock that has moved while nobody could be asked may be right, since the machine may have slept.
-		if f.firm && ahead.Abs() > maxDrift && (f.witnesses > 0 || (ahead-f.ahead).Abs() <= maxDrift) {
+		switch moved := ahead - f.ahead; {
+		case moved > maxDrift && f.witnesses == 0: // the machine may have slept, and nobody can be asked
+		case f.firm && ahead.Abs() > maxDrift:
 			return theirs, noFault
+		case !f.firm && moved.Abs() > maxDrift && f.ahead.Abs() <= maxOffset: // it has been set, which the neighbours have yet to judge
+			return theirs.Add(f.ahead), noFault
 		}
 		return own, noFault
 	}

@@ -167,7 +167,7 @@ func (st *stage) mayGoOn(w *write, work int) bool {
 }
 
 // maxClockLeap is well under the least error for which the node postpones deadlines.
-const maxClockLeap = 10 * time.Second
+const maxClockLeap = time.Second
 
 // addSlow stages a slow write's draft, or else gives it the terms for another.
 func (st *stage) addSlow(w *write) error {
@@ -192,6 +192,6 @@ func (st *stage) canLog(a *draft, then terms) bool {
 	damaged := then.falls != st.falls
 	expired := a.deadline != 0 && a.deadline <= st.EpochTime() && a.epoch != st.view.Epoch()
 	// The node goes over its deadlines when it learns the time, and does not see a draft's.
-	learntTheTime := hasLeapt(st.now-then.now, st.steady.Sub(then.steady)) || then.unsure && !st.unsure || then.outvoted && !st.outvoted
+	learntTheTime := hasLeapt(st.now-then.now, st.steady.Sub(then.steady)) || then.unsure && !st.unsure || then.outvoted > 0 && st.outvoted == 0
 	return !damaged && !expired && !learntTheTime
 }

@@ -59,8 +59,8 @@ type Config struct {
 	Now, Wall func() time.Time
 	// UnsureOfTime, if set, reports that nothing bears Wall out. A deadline that is set then may need [Store.Postpone].
 	UnsureOfTime func() bool
-	// ClockOutvoted, if set, reports that Wall is behind the machine's own clock. A deadline may then need it too, although Wall has been borne out.
-	ClockOutvoted func() bool
+	// ClockOutvoted, if set, is how far Wall is behind the machine's own clock. A deadline may then need it too, although Wall has been borne out.
+	ClockOutvoted func() time.Duration
 	// Sleep, if set, lets writes wait for room in memory, where they would get [ErrBusy] at once.
 	// It also lets [Store.ApplyPromptly] stop waiting for another goroutine.
 	Sleep func(time.Duration)

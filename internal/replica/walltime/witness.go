@@ -1,0 +1,62 @@
+package walltime
+
+import (
+	"time"
+)
+
+// The time that a node goes by leaps ahead if slow clocks are set, and then no time to live has run out meanwhile. But it does
+// the same when a machine that was paused hears its neighbours, and then some have. Only a neighbour's past can tell which.
+
+// longKnown is how long a neighbour must have been known to speak for a leap, unless its clock was seen to be set. A machine
+// that was paused goes by its new neighbours sooner than that.
+const longKnown = 30 * time.Second
+
+// steadyClocksDifferOneIn is far more than the rates of any two do.
+const steadyClocksDifferOneIn = 1000
+
+// acquaintance is what a node remembers of one run of another depot, across any number of links.
+type acquaintance struct {
+	run           uint64
+	metAt, seenAt time.Time
+	// These are as of seenAt. See [mesh.Neighbour].
+	timeOfDay, started, clockAtStart time.Time
+	clockError                       time.Duration
+
+	wasSet bool
+	// paused is how much more time its steady clock has counted than this node's, since the last leap.
+	paused time.Duration
+}
+
+// acquaintances are by name.
+type acquaintances map[string]*acquaintance
+
+func (all acquaintances) meet(p poll, now time.Time) {
+	for _, n := range p.Neighbours {
+		a := all[n.Name]
+		if n.Started.IsZero() {
+			continue
+		} else if a == nil || a.run != n.Run {
+			a = &acquaintance{run: n.Run, metAt: now}
+			all[n.Name] = a
+		} else {
+			a.wasSet = a.wasSet || n.ClockAtStart.Sub(a.clockAtStart).Abs() > maxDrift
+			if gained := a.started.Sub(n.Started); gained > maxDrift+a.clockError+n.ClockError+now.Sub(a.seenAt)/steadyClocksDifferOneIn {
+				a.paused += gained
+			}
+		}
+		a.seenAt, a.timeOfDay, a.started, a.clockAtStart, a.clockError = now, p.wall.Add(n.ClockOffset), n.Started, n.ClockAtStart, n.ClockError
+	}
+}
+
+// explain returns how much of a leap ahead was a pause of this machine, if any neighbour whose clock shows the new time can say.
+func (all acquaintances) explain(leap time.Duration, to, now time.Time) (paused time.Duration, known bool) {
+	paused = leap
+	for _, a := range all {
+		since := now.Sub(a.seenAt)
+		if since <= 2*hearEvery && a.timeOfDay.Add(since).Sub(to.Round(0)).Abs() <= min(leap/2, maxOffset) && (a.wasSet || a.paused > 0 || now.Sub(a.metAt) >= longKnown) {
+			paused, known = min(paused, a.paused), true
+		}
+		a.paused = 0
+	}
+	return paused, known
+}
