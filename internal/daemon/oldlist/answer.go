@@ -2,6 +2,7 @@ package oldlist
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
@@ -28,7 +29,9 @@ func (p *Peers) Answer(piece []byte) []byte {
 
 func (p *Peers) serve(q request) (a answer, err error) {
 	list := listOf(cmp.Or(q.Owner, p.Name))
-	if q.Copy != "" {
+	if q.Copy == list.LaterEdition() {
+		q.Copy, a.Stays = "", segment.Hours(p.Aside.KeepFor)
+	} else if q.Copy != "" {
 		carried, _, err := p.Aside.Editions(list.Owner)
 		if err != nil {
 			return a, err
@@ -61,7 +64,9 @@ func (p *Peers) serve(q request) (a answer, err error) {
 		}
 		a.Next = []byte(page.Next)
 	case opDiscard:
-		err = p.Aside.Settle(page.Values)
+		if err = p.Discard(context.Background(), page.Values); err == nil {
+			err = p.Aside.Settle(page.Values)
+		}
 	case opSettle:
 		err = p.settle(list, q.Values)
 	case opCheck, opKeep:

@@ -4,14 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
@@ -31,7 +28,8 @@ type Peers struct {
 	Ask func(ctx context.Context, depot string, request []byte) ([]byte, error)
 
 	exchanges exchanges
-	heeded    map[string]string // the notices that [Peers.CatchUp] last acted on
+	heeded    map[string]string       // the notices that [Peers.CatchUp] last acted on
+	told      map[segment.Serial]bool // and the marks
 }
 
 // oldMembers says, of each other depot that runs the old release, whether it is in touch.
@@ -134,52 +132,6 @@ func (p *Peers) askAbout(ctx context.Context, owner string, q request) (a answer
 	return a, asked, nil
 }
 
-// A notice tells a depot of the old release that one of its values was discarded while it was away.
-// maxNoticeBytes bounds one owner's, as every depot stores them.
-const maxNoticeBytes = 128 << 10
-
-func noticeName(place segment.Place, change string) string {
-	return fmt.Sprintf("%x %s", xxh3.HashString128(string(place)).Bytes(), change)
-}
-
-// Discard tells those values' owners that run the old release, since they know nothing of marks.
-func (p *Peers) Discard(ctx context.Context, values []aside.Listed) error {
-	for _, v := range values {
-		if v.List.Reason != api.ReasonSuperseded || v.List.Owner == p.Name {
-			continue
-		}
-		members, err := p.oldMembers(ctx)
-		if inTouch, isOld := members[v.List.Owner]; isOld {
-			left := value{Key: v.Key, Change: v.Change.String(), Time: v.Time, Left: []byte(v.Place)}
-			if inTouch {
-				_, err = p.ask(ctx, v.List.Owner, request{Op: opDiscard, Place: left.Left})
-			}
-			if !inTouch || err != nil {
-				err = p.post(ctx, v.List.Owner, left)
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// post does nothing once an owner has as many notices as the swarm will carry. The mark then holds there from its upgrade on.
-func (p *Peers) post(ctx context.Context, owner string, left value) error {
-	return p.Front.ChangeSettings(ctx, noticesGroup(owner), func(posted map[string]string) (map[string]*string, error) {
-		notice := string(marshal(left))
-		size := len(notice)
-		for name, other := range posted {
-			size += len(name) + len(other)
-		}
-		if size > maxNoticeBytes {
-			return nil, nil
-		}
-		return map[string]*string{noticeName(segment.Place(left.Left), left.Change): &notice}, nil
-	})
-}
-
 // readAll passes on every record of an edition, from holders that have it all. It returns how far they go.
 func (p *Peers) readAll(ctx context.Context, e edition, take func([]value) error) (whole progress, err error) {
 	whole = progress{Owner: e.owner, Kept: math.MaxUint64, Found: true}
@@ -244,12 +196,14 @@ func (p *Peers) Backup(ctx context.Context, owner string, short bool, write func
 }
 
 // CatchUp brings this depot's own list up to date with those of the old release. It fetches what only they have, as
-// after a lost disk, and settles what they have discarded in its absence. One goroutine at a time may call it.
+// after a lost disk, settles what they have discarded in its absence, and tells them what it has settled.
+// One goroutine at a time may call it.
 func (p *Peers) CatchUp(ctx context.Context) error {
 	editions, err := p.uncarried(ctx, p.Name)
 	if len(editions) > 0 && err == nil {
 		err = p.fetchBack(ctx, editions)
 	}
+	err = errors.Join(err, p.tellOfMarks(ctx))
 	posted, failure := p.Front.Settings(noticesGroup(p.Name))
 	if err = errors.Join(err, failure); err != nil || maps.Equal(posted, p.heeded) || !p.Aside.Whole() {
 		return err

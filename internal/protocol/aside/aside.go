@@ -181,6 +181,11 @@ func (a *Aside) AddUnshared(l List, values []segment.Value) error {
 }
 
 func (a *Aside) add(l List, values []segment.Value, st stage, everywhere bool) error {
+	if l == a.Superseded() {
+		if err := a.Outdate(l); err != nil {
+			return err
+		}
+	}
 	for some := range segment.Split(values, segment.FullBytes) {
 		e, err := a.write(l, segment.Content{Values: some}, st)
 		if err != nil {

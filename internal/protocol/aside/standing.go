@@ -82,7 +82,7 @@ func (a *Aside) mayHave(d *duty, e entry) []string {
 
 func (a *Aside) assess(d *duty, since time.Time, current bool, st *Standing) {
 	present, own := a.inTouch(d.record), d.Owner == a.name
-	upgrading := slices.ContainsFunc(a.members, func(m Member) bool { return m.Old && !m.Removed })
+	upgrading := a.isUpgrading()
 	var alarm api.Alarm
 	for _, e := range d.segments {
 		others := a.mayHave(d, e)
