@@ -25,7 +25,7 @@ The last applies in format 9, as does bringing a deadline forward past where its
 - A node went by its own clock for up to a second after a small step, until it next looked at its neighbours'. That would have been two leaps. It now keeps the time until they have judged the step.
 - Of four depots, two were set back one after the other. The first was outvoted and corrected, so the second was in a tie that nobody else saw. It now joins the first.
 - A depot that booted 20 s slow heard one neighbour before two, and so counted as checked when it was corrected. A leap within 30 s of first hearing anybody needs no witness.
-- At first sure deadlines followed every leap back. In histories with wrong clocks, two slow depots then dragged a right one's deadlines back by months. Those now wait until the machine's own clock has been set back too.
+- At first sure deadlines followed every leap back. In histories with wrong clocks, two slow depots then dragged a right one's deadlines back by months. Those now wait until the machine's own clock has been set back too, or a neighbour's was seen to be. Otherwise the others have probably rebooted slow and will be mended, and until then the hold lasts too long, with an alarm.
 
 ## What it costs
 

@@ -215,7 +215,9 @@ func (c *Clock) mend() {
 	var documents int
 	var err error
 	c.mending = true
-	c.host.GoUrgently(func(ctx context.Context) { documents, err = c.postpone(ctx) }, func() {
+	// Clocks that come back from a stop far behind this machine's are likelier to be wrong than it is, unlike those that somebody sets.
+	othersFell := c.last.Outvoted() && !c.known.anySetTo(c.last.Now, c.followedAt)
+	c.host.GoUrgently(func(ctx context.Context) { documents, err = c.postpone(ctx, othersFell) }, func() {
 		c.mending = false
 		now := c.cfg.Steady()
 		switch {
@@ -245,7 +247,8 @@ func (c *Clock) timeHolds() bool {
 }
 
 // postpone is the job. It returns how many documents have a deadline that may be wrong, whether or not it is in force.
-func (c *Clock) postpone(ctx context.Context) (documents int, err error) {
+// With keepSure, it brings no sure one forward.
+func (c *Clock) postpone(ctx context.Context, keepSure bool) (documents int, err error) {
 	rec, sure := &c.record, c.last.Trust == Sure
 	holds := c.timeHolds()
 	// Until the node is sure of the time, it only follows the leaps ahead that it has seen.
@@ -254,8 +257,7 @@ func (c *Clock) postpone(ctx context.Context) (documents int, err error) {
 			return crdt.Slowness{} // the record has yet to hear of this leap, and would take the copy to allow for it
 		}
 		by := rec.slowness(change)
-		// If most clocks had borne a deadline out, and this machine's still does, it is likelier that the others have gone wrong since.
-		by.EvenIfSure = by.EvenIfSure && (by.Known > 0 || c.last.Correction.Abs() <= maxOffset)
+		by.EvenIfSure = by.EvenIfSure && (by.Known > 0 || !keepSure)
 		if by.Known > 0 || sure && (by.Known == 0 || holds) {
 			return by
 		}

@@ -48,12 +48,27 @@ func (all acquaintances) meet(p poll, now time.Time) {
 	}
 }
 
+// shows reports whether it is a neighbour now, and its clock is about at a time.
+func (a *acquaintance) shows(timeOfDay time.Time, within time.Duration, now time.Time) bool {
+	since := now.Sub(a.seenAt)
+	return since <= 2*hearEvery && a.timeOfDay.Add(since).Sub(timeOfDay.Round(0)).Abs() <= within
+}
+
+// anySetTo reports whether a neighbour's clock was set while it ran, and now shows a time.
+func (all acquaintances) anySetTo(timeOfDay, now time.Time) bool {
+	for _, a := range all {
+		if a.wasSet && a.shows(timeOfDay, maxOffset, now) {
+			return true
+		}
+	}
+	return false
+}
+
 // explain returns how much of a leap ahead was a pause of this machine, if any neighbour whose clock shows the new time can say.
 func (all acquaintances) explain(leap time.Duration, to, now time.Time) (paused time.Duration, known bool) {
 	paused = leap
 	for _, a := range all {
-		since := now.Sub(a.seenAt)
-		if since <= 2*hearEvery && a.timeOfDay.Add(since).Sub(to.Round(0)).Abs() <= min(leap/2, maxOffset) && (a.wasSet || a.paused > 0 || now.Sub(a.metAt) >= longKnown) {
+		if a.shows(to, min(leap/2, maxOffset), now) && (a.wasSet || a.paused > 0 || now.Sub(a.metAt) >= longKnown) {
 			paused, known = min(paused, a.paused), true
 		}
 		a.paused = 0
