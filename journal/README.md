@@ -382,6 +382,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A hold that had been replaced twice came back, and ousted one part of a conditional batch](bug-hold-cleared-long-before-ousts-part-of-a-batch.md) |
 | 2 | wrong answer | [A claim that had lost to a late rival could go on showing at one node](bug-late-rival-leaves-a-claim-standing-at-one-node.md) |
 | 2 | wrong answer | [New depots that were cut off from every voter said that they were fresh](bug-newcomers-cut-off-from-every-voter-say-fresh.md) |
+| 2 | wrong answer | [A depot that has yet to be upgraded can show an offline, upgraded depot's superseded values as they were at its upgrade](bug-old-release-shows-an-upgraded-depots-earlier-list.md) |
 | 2 | wrong answer | [Postponing a deadline after a restart quarantines the depot's own batch, and all that was built on it](bug-postponement-fells-its-own-batch.md) |
 | 2 | wrong answer | [A put that gave a number other digits is acknowledged, and the old digits stay](bug-put-keeps-the-old-digits-of-a-number.md) |
 | 2 | wrong answer | [With no restart, `Tideline-After` showed half of a put, and showed a document that the client had deleted](bug-put-that-leans-on-a-third-depot-is-shown-in-part.md) |
@@ -526,6 +527,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [An epoch takes increments that lost a conflict off their depot's list of lost writes](bug-epoch-takes-beaten-increments-off-their-depots-list.md) |
 | 3 | wrong answer | [A delete by `EXPIREAT` left the document's superseded values listed](bug-expireat-in-the-past-leaves-superseded-values.md) |
 | 3 | wrong answer | [A hold that expired while its depot was off comes back if that depot boots with a reset clock](bug-expired-hold-comes-back-after-a-reset-clock.md) |
+| 3 | wrong answer | [A deadline that was set by a fast clock stays too late, even after that clock is mended](bug-fast-clocks-deadline-is-never-brought-forward.md) |
 | 3 | wrong answer | [An epoch whose voters' clocks disagree lists a lost claim as `expired`, though its document lives](bug-fold-in-doubt-changes-an-entrys-reason.md) |
 | 3 | wrong answer | [An epoch can add a quarantine entry for a retry whose first write stood after all](bug-fold-lists-a-retry-whose-write-stood.md) |
 | 3 | wrong answer | [An epoch can list increments that a retried value had replaced](bug-fold-lists-increments-that-a-discarded-copy-replaced.md) |
@@ -557,6 +559,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A slow conditional batch that a rival had beaten got 409, and was told that its condition held](bug-slow-claim-is-told-that-its-condition-holds.md) |
 | 3 | wrong answer | [A depot that restarts quickly with a very slow clock cuts up to 30 s off a `ttl`](bug-slow-clock-at-a-quick-restart-shortens-a-ttl.md) |
 | 3 | wrong answer | [A slow depot that reboots cut off shows an expired hold again](bug-slow-depot-that-reboots-alone-shows-an-expired-hold.md) |
+| 3 | wrong answer | [A `ttl` is shortened if most voters' clocks are slow and are then mended](bug-slow-majority-shortens-a-ttl.md) |
+| 3 | wrong answer | [A clock that is a few seconds wrong shortens a `ttl` by as much, with no alarm](bug-small-clock-error-shortens-a-ttl.md) |
 | 3 | wrong answer | [A fold that waits for an unsure deadline brings an expired document back](bug-spared-document-comes-back-at-a-fold.md) |
 | 3 | wrong answer | [After a start that could not flush, writes that damage then took from the log were reported without a count](bug-start-does-not-record-the-writes-that-it-read.md) |
 | 3 | wrong answer | [`status --wait` at a busy depot raised a false alarm that a copy had gone, and stalled for ten seconds](bug-status-wait-raises-a-false-alarm-of-a-lost-copy.md) |
@@ -668,6 +672,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Two disks of seven leave a list of superseded values refused as lost, and its depot stale, though no value is lost](bug-list-is-refused-as-lost-though-no-value-is.md) |
 | 3 | broken promise | [A conditional batch stands in part if it raced a delete that damage has destroyed](bug-lost-delete-tears-a-provisional-batch.md) |
 | 3 | broken promise | [A majority of the voters says that it is offline, because depots that have only just joined are gone](bug-lost-newcomers-keep-a-majority-stale.md) |
+| 3 | broken promise | [Listing the lapsed values of a depot that has yet to be upgraded gets 503, and is told to try again](bug-old-depots-lapsed-list-is-refused.md) |
 | 3 | broken promise | [A single put could make a document of 3 MB](bug-one-put-makes-an-oversized-document.md) |
 | 3 | broken promise | [A counter that had passed 64 bits refused an increment whose result would fit](bug-overflowed-counter-refuses-a-decrement.md) |
 | 3 | broken promise | [Once the route to a depot had grown longer, superseded values went to it at 4 KiB a round trip until a restart](bug-pieces-stay-small-on-a-longer-route.md) |
