@@ -137,8 +137,8 @@ func (r *Replica) fetch(id epoch.ID, done func(*snapshot.Snapshot, error)) {
 		}
 		return err
 	}, done)
-	if m := r.homecoming.ManifestOf(id); m != nil {
-		r.rejoin.Supply(m)
+	if m := r.homecoming.ManifestOf(id); m != nil || r.homecoming.Step() != "" && id != r.newest() {
+		r.rejoin.FromShards(m)
 	}
 }
 

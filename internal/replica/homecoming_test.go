@@ -378,3 +378,12 @@ func TestAHomecomingTakesInDepotsWhoseLinksFlap(t *testing.T) {
 	c.converge(c.all, len(c.all))
 	c.wantBundled()
 }
+
+func TestAFolderWithAThinUplinkHoldsUpNoBundle(t *testing.T) {
+	c := newComeback(t, 10, 6, nil).part(false)
+	c.healUntil(homecomingSteps["called"])
+	c.without(c.leader())[0].node.Path.UplinkBytesPerSec = 5000
+	if !c.world.RunUntil(func() bool { return c.total().Bundles == len(c.returners) }, 4*time.Second) {
+		t.Errorf("%+v", c.total())
+	}
+}

@@ -126,7 +126,7 @@ func (l *link) readAll(conn *tls.Conn) error {
 		}
 		l.t.deliver(l, frame)
 		// Not reading is how a download is paced: TCP then holds the sender back.
-		if wait := charge(l.t.down, l.t.up, l.class, len(frame.Body)); wait > 0 {
+		if wait := charge(l.t.down, l.t.up, pacedAs(l.class, frame.Topic), len(frame.Body)); wait > 0 {
 			sleep(l.ctx, wait)
 		}
 	}
@@ -163,7 +163,7 @@ func (l *link) writeAll(conn *tls.Conn) error {
 
 func (l *link) writeBatch(w *bufio.Writer, batch []host.Frame) error {
 	for _, frame := range batch {
-		if wait := charge(l.t.up, l.t.down, l.class, len(frame.Body)); wait > 0 {
+		if wait := charge(l.t.up, l.t.down, pacedAs(l.class, frame.Topic), len(frame.Body)); wait > 0 {
 			if err := w.Flush(); err != nil {
 				return err
 			}

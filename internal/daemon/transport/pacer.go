@@ -19,6 +19,15 @@ func charge(forward, back *pacer, class host.Class, n int) time.Duration {
 	return forward.reserve(now, n)
 }
 
+// pacedAs lets a homecoming's frames through. Their protocol paces them, and here
+// they would give way to the differences on the live links, which are less urgent (journal 250).
+func pacedAs(class host.Class, topic host.Topic) host.Class {
+	if topic == host.TopicHomecoming {
+		return host.Live
+	}
+	return class
+}
+
 // pacer is a token bucket for one direction of the node's link. All traffic
 // spends from it, but only bulk waits, so bulk gets what live traffic leaves.
 // Waiters are served in order of arrival, which shares it fairly among links.

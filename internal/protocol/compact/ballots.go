@@ -217,7 +217,7 @@ func (c *Compact) leadBallot(now time.Time) {
 // awaitsCloses holds back the cut. Each writer closes its running totals as it hears of a ballot, and those whose
 // change misses the cut stay in the snapshot, unsummed. In a large swarm most are on their way when the quorum is met.
 func (c *Compact) awaitsCloses(now time.Time) bool {
-	return c.rescues() == 0 && !c.alone() && now.Sub(c.openedAt) < c.closingTime()
+	return c.rescues() == 0 && !c.alone() && now.Sub(c.openedAt) < c.closingTime() && !c.cfg.Sharing.Due() // whose hand-in takes as long
 }
 
 // canReuseDraft reports whether this node can supply the value that the swarm is already folding.

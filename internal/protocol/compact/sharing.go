@@ -11,6 +11,8 @@ import (
 // Sharing has an epoch folded in shards, by a few nodes each, from changes that no one node holds. See package homecoming.
 // It chooses a ballot's cut and supplies its hash. The vote is the same as on any other.
 type Sharing interface {
+	// Due reports that depots are waiting for such an epoch.
+	Due() bool
 	// Gather is called at every tick by the owner of a ballot that is free to choose its cut, until it is ready.
 	// With a nil cut, the epoch is an ordinary one.
 	Gather(paxos.Ballot) (cut clock.Vector, ready bool)
@@ -25,6 +27,7 @@ type Sharing interface {
 
 type noSharing struct{}
 
+func (noSharing) Due() bool                                { return false }
 func (noSharing) Gather(paxos.Ballot) (clock.Vector, bool) { return nil, true }
 func (noSharing) Dropping() []clock.Dot                    { return nil }
 func (noSharing) Drafted(paxos.ValueID, epoch.Plan)        {}
@@ -36,6 +39,9 @@ func (noSharing) Shares(paxos.ValueID) bool                { return false }
 func (c *Compact) Convene(wanted time.Duration) {
 	if c.instance == nil || c.decided() || c.rescuable() {
 		return
+	}
+	if c.leading && c.forSeat && c.node.Owns() && !c.seen.Drafted() && !c.readySince.IsZero() { // an epoch renews the seats too
+		c.forSeat, c.convened = false, c.seen.Ballot
 	}
 	now, round := c.host.Now(), c.seen.Ballot.Round
 	if round > 0 {

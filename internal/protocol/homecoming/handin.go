@@ -23,11 +23,13 @@ type handing struct {
 
 // shipment is one bundle, on its way to the folders.
 type shipment struct {
-	proxy   bool
-	began   time.Time
-	upto    clock.Vector // nil until it is sealed
-	parcels []*parcel    // that have yet to be delivered
-	headway bool         // since the leader was last told
+	proxy    bool
+	shards   int
+	began    time.Time
+	halfTook time.Duration // to deliver; zero until then
+	upto     clock.Vector  // nil until it is sealed
+	parcels  []*parcel     // that have yet to be delivered
+	headway  bool          // since the leader was last told
 }
 
 // parcel is one shard's slice. It goes to only one folder, since a returner's uplink is the narrowest place on its way.
@@ -35,8 +37,9 @@ type parcel struct {
 	slice   string
 	folders []direct.Depot // the first is the one to try
 	triedAt time.Time      // when that became so
-	sending bool
-	retryAt time.Time
+	// sending counts the folders that have yet to answer. The last was sent it at sentAt.
+	sending         int
+	sentAt, retryAt time.Time
 }
 
 func (p *parcel) tryNext(now time.Time) {
@@ -84,7 +87,7 @@ func (h *Homecoming) tell(in *handing, now time.Time) {
 }
 
 func (h *Homecoming) seal(in *handing, after []clock.Dot, proxy bool) {
-	c, s := in.call, &shipment{proxy: proxy, began: h.host.Now()}
+	c, s := in.call, &shipment{proxy: proxy, shards: in.call.shards.Count(), began: h.host.Now()}
 	in.shipment = s
 	// Each returner has an order of its own, so that every folder is kept busy.
 	order := h.host.Rand().Perm(c.shards.Count())
@@ -120,8 +123,12 @@ func (h *Homecoming) ship(in *handing, now time.Time) {
 		return
 	}
 	for _, p := range s.parcels {
+		// A link may stall for many seconds on one lost packet, or a folder on its disk.
+		overdue := s.halfTook > 0 && now.Sub(p.sentAt) > max(s.halfTook, stragglersWithin)*time.Duration(p.sending)
 		switch {
-		case p.sending || now.Before(p.retryAt):
+		case p.sending > 0 && !overdue, p.sending >= len(p.folders), now.Before(p.retryAt):
+		case p.sending > 0 && !p.triedAt.After(p.sentAt):
+			p.tryNext(now)
 		case h.Links.Dial(p.folders[0]):
 			h.send(s, p)
 		case now.Sub(p.triedAt) > dialWithin:
@@ -146,13 +153,17 @@ func (h *Homecoming) ship(in *handing, now time.Time) {
 }
 
 func (h *Homecoming) send(s *shipment, p *parcel) {
-	p.sending = true
-	h.ask(p.folders[0], h.keepRequest(p.slice, p.folders[1:]), func(_ string, err error) {
-		if p.sending = false; err == nil {
+	to := p.folders[0]
+	p.sending, p.sentAt = p.sending+1, h.host.Now()
+	h.ask(to, h.keepRequest(p.slice, p.folders[1:]), func(_ string, err error) {
+		if p.sending--; err == nil {
 			s.parcels, s.headway = slices.DeleteFunc(s.parcels, func(other *parcel) bool { return other == p }), true
+			if s.halfTook == 0 && 2*len(s.parcels) <= s.shards {
+				s.halfTook = h.since(s.began)
+			}
 			return
 		}
-		h.cfg.Log.Debug("a folder did not take a slice", "peer", p.folders[0].Name, "error", err)
+		h.cfg.Log.Debug("a folder did not take a slice", "peer", to.Name, "error", err)
 		p.retryAt = h.host.Now().Add(retryAfter)
 		p.tryNext(h.host.Now())
 	})

@@ -123,7 +123,8 @@ func (h *Homecoming) step(j *joining) {
 			h.pulse(j.call, h.host.Now())
 			h.cfg.Log.Info("joined a homecoming's shards", "epoch", id, "took", h.since(j.began), "bytes_taken", bytes, "last_step", h.since(began))
 		default:
-			h.cfg.Log.Info("asking a homecoming's folders", "epoch", h.facts.Parent, "questions", len(questions), "bytes_taken", bytes, "took", h.since(began))
+			h.cfg.Log.Info("asking a homecoming's folders", "epoch", h.facts.Parent, "questions", len(questions), "first_shard", questions[0].Shard,
+				"bytes_taken", bytes, "took", h.since(began))
 			for _, q := range questions {
 				j.inquiries = append(j.inquiries, &inquiry{Question: q})
 			}

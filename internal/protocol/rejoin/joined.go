@@ -8,10 +8,17 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
-// Supply gives the fetch that has just begun its target's manifest. It is for a snapshot that
-// was folded in shards, of which only this node has the manifest, and no node has every range.
-func (r *Rejoin) Supply(m *snapshot.Manifest) {
-	if f := r.fetch; f != nil && f.manifest == nil && !f.shelved {
+// FromShards says that the fetch which has just begun is of a snapshot that was folded in shards. At first no node has every
+// range, and only one has the manifest, which is nil at the others. They ask for nothing else until it has come, so that it spreads quickly.
+func (r *Rejoin) FromShards(m *snapshot.Manifest) {
+	f := r.fetch
+	switch {
+	case f == nil || f.manifest != nil || f.shelved:
+	case m == nil:
+		for rng := range f.guessed {
+			f.offer.set.Unwant(pieceOf(rng, 0).Index)
+		}
+	default:
 		f.offer.set.Unwant(manifestIndex)
 		f.learn(m, transfer.NewBlob(string(m.Encode())))
 	}
