@@ -80,18 +80,20 @@ func (r *Replay) readBaselines(at turn, rec *record, folded func(key string) ([]
 func (r *Replay) readAhead(at turn, rec *record, folded func(key string) ([]Entry, error)) {
 	var keys []string
 	note := func(at turn, rec *record) {
-		r.readTo = at
+		r.readTo = max(r.readTo, at)
 		for i, conditional := 0, rec.conditional(); conditional && i < len(rec.parts); i++ {
 			keys = append(keys, rec.parts[i].key)
 		}
 	}
 	note(at, rec)
 	var later recordDecoder
-	for next := range r.members(queueList) {
-		if len(keys) >= readAheadKeys {
-			break
+	for _, list := range [...]string{queueList, readyList} {
+		for next := range r.members(list) {
+			if len(keys) >= readAheadKeys {
+				break
+			}
+			note(turn(next), r.record(r.txn(turn(next).txn()), &later))
 		}
-		note(turn(next), r.record(r.txn(turn(next).txn()), &later))
 	}
 	slices.Sort(keys)
 	for _, key := range slices.Compact(keys) {
@@ -103,14 +105,18 @@ func (r *Replay) readBaseline(name baselineName, folded func(key string) ([]Entr
 	if b := r.bases.find(name); b != nil {
 		return b, nil
 	}
-	entries, err := folded(name.key)
+	entries, err := folded(strings.Clone(name.key)) // the ledger will use its memory again
 	if err != nil {
 		return nil, err
 	}
+	return r.keepBaseline(name, r.state.Resolve(entries, r.committed())), nil
+}
+
+func (r *Replay) keepBaseline(name baselineName, folded *State) *baseline {
 	b := &noBaseline
-	if len(entries) > 0 {
-		b = r.state.Resolve(entries, r.committed()).baseline(name.withQuarantine)
+	if len(folded.entries) > 0 {
+		b = folded.baseline(name.withQuarantine)
 	}
-	r.bases.keep(name, weighedBaseline{b, 1 + len(entries)/entriesPerWeight})
-	return b, nil
+	r.bases.keep(name, weighedBaseline{b, 1 + len(folded.entries)/entriesPerWeight})
+	return b
 }

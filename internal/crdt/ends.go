@@ -103,7 +103,7 @@ func (e *Entry) BearsOnBatches() bool {
 type life string
 
 func lifeOf(key string, incarnation clock.Dot) life {
-	return life(appendDotKey(wire.AppendString(nil, key), incarnation))
+	return life(appendDotKey(wire.AppendString(make([]byte, 0, 96), key), incarnation))
 }
 
 // isForgotten reports whether the snapshot has dropped an incarnation. Only one that has ended is ever dropped.
@@ -154,26 +154,47 @@ func (r *Replay) endedBy(id clock.Dot) iter.Seq[life] {
 	}
 }
 
-// noteEditor watches the incarnations that a transaction edits in a batch, or may cut short.
+// noteEditor watches the keys that a transaction edits in a batch, or may cut short.
 func (r *Replay) noteEditor(rec *record) {
 	for i := range rec.parts {
 		p := &rec.parts[i]
 		watches := p.is(hasLifespan | cutsShort)
-		for l, stake := range rec.stakes(p) {
-			r.items.Set(editorList+string(l)+dotKey(rec.id), stake.detail())
+		for range rec.stakes(p) {
 			watches = true
 		}
-		if watches && !r.has(watchedList, p.key) {
-			for _, list := range [...]string{watchedList, unfetchedList, unfoldedList} {
-				r.items.Set(list+p.key, "")
-			}
+		if watches {
+			r.toWatch.add(p.key)
 		}
 		if len(p.edited) > 0 {
 			r.wholes.set(rec.id, Landed)
 		}
-		if p.is(hasLifespan) {
-			r.items.Set(dependantList+string(p.kin())+dotKey(rec.id), "")
+		if r.toWatch.Len() >= maxSetKeys/4 {
+			r.watchKeys()
 		}
+	}
+}
+
+// watchKeys tells the ledger of those. It is quickest in order.
+func (r *Replay) watchKeys() {
+	keys, _ := r.toWatch.List()
+	slices.Sort(keys)
+	for _, key := range keys {
+		if !r.has(watchedList, keyItem(key)) {
+			r.items.SetIn(watchedList, keyItem(key), "")
+			r.items.SetIn(unfetchedList, key, "")
+			r.items.SetIn(unfoldedList, key, "")
+		}
+	}
+	r.toWatch = KeySet{}
+}
+
+// noteStakes lists a contender under the incarnations that one of its parts edits.
+func (r *Replay) noteStakes(rec *record, p *part) {
+	for l, stake := range rec.stakes(p) {
+		r.items.Set(editorList+string(l)+dotKey(rec.id), stake.detail())
+	}
+	if p.is(hasLifespan) {
+		r.items.Set(dependantList+string(p.kin())+dotKey(rec.id), "")
 	}
 }
 
@@ -196,6 +217,7 @@ func ChangesByKey(get func(key string) ([]Entry, error)) Changes {
 // Fetch reads the deletes and deadlines that came before the batches that have just been taken. It must be
 // called between [Replay.Take] and [Replay.Judge], unless the replay has just taken all the [Notices] that there are.
 func (r *Replay) Fetch(changes Changes) error {
+	r.watchKeys()
 	next, _, more := r.items.After(unfetchedList, "")
 	if !more {
 		return nil
@@ -230,12 +252,15 @@ func noticeAt(key string, e *Entry) *Entry {
 
 // readEndings takes in what the snapshot says of newly watched keys, and then the notices that have arrived.
 func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
+	r.watchKeys()
 	for key := range r.drain(unfoldedList) {
+		r.items.Pause()
 		entries, err := folded(key)
 		if err != nil {
 			return err
 		}
 		s := r.state.Resolve(entries, r.committed())
+		r.keepBaseline(baselineName{key: key}, s)
 		for _, l := range s.incarnations {
 			if l.fate == standing {
 				r.items.Set(createdList+string(lifeOf(key, l.id)), "stands")
@@ -247,6 +272,7 @@ func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
 			if entries[i].BearsOnBatches() && s.status[i].verdict != Falls {
 				r.noteEnding(noticeAt(key, &entries[i]))
 			} else if seal := &entries[i]; seal.Kind == Seal {
+				r.rouse(key)
 				r.items.Set(sealList+string(lifeOf(key, seal.Incarnation))+dotKey(seal.Dot()), noticeText(seal))
 				if s.isCreatedByARetry(seal.Incarnation) {
 					r.items.Set(sealList+string(anyTwin(key))+dotKey(seal.Incarnation)+dotKey(seal.Dot()), noticeText(seal))
@@ -259,11 +285,12 @@ func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
 			}
 		}
 		if took := s.takenByForgottenDeletes(); len(took) > 0 {
+			r.rouse(key)
 			r.noteEnder(anyTwin(key), dotKey(clock.Dot{}), End, ender{ending: ending{took: took}})
 		}
 	}
 	for i := range r.arrived {
-		if e := &r.arrived[i]; !r.cut.Covers(e.Dot()) && r.has(watchedList, keyOf(e)) {
+		if e := &r.arrived[i]; !r.cut.Covers(e.Dot()) && r.has(watchedList, keyItem(keyOf(e))) {
 			r.noteEnding(e)
 		}
 	}
@@ -273,6 +300,10 @@ func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
 
 // noteEnding takes a notice on a watched key.
 func (r *Replay) noteEnding(e *Entry) {
+	r.items.Pause()
+	if r.keepsQuietly(e) {
+		return
+	}
 	if e.Kind == Expiry {
 		r.noteExpiry(e)
 		return
@@ -300,6 +331,14 @@ func (r *Replay) noteEnding(e *Entry) {
 
 // noteEnder adds one to a life's, unless it has one by that name. It reports whether it did.
 func (r *Replay) noteEnder(l life, name string, kind Kind, end ender) bool {
+	isNew := r.keepEnder(l, name, kind, end)
+	if isNew {
+		r.rejudgeRaced(l, end)
+	}
+	return isNew
+}
+
+func (r *Replay) keepEnder(l life, name string, kind Kind, end ender) bool {
 	item := enderList + string(l) + name
 	if r.has(item) {
 		return false
@@ -308,7 +347,6 @@ func (r *Replay) noteEnder(l life, name string, kind Kind, end ender) bool {
 		r.items.Set(endedList+dotKey(end.txn)+string(l), "")
 	}
 	r.items.Set(item, string(append(appendDotKey(nil, end.txn), byte(kind)))+end.encode())
-	r.rejudgeRaced(l, end)
 	return true
 }
 
@@ -383,6 +421,9 @@ func (r *Replay) tearsABatch(at turn, rec *record) bool {
 	}
 	for i := range rec.parts {
 		p := &rec.parts[i]
+		if p.quiet {
+			continue
+		}
 		isGone := func(incarnation clock.Dot) bool {
 			l := lifeOf(p.key, incarnation)
 			isDue := p.cameInTime(incarnation) && r.firmExpiry(l) == nil // see [State.applyEpitaph]

@@ -60,6 +60,7 @@ func (r *Replay) noteDead(rec *record) {
 	for i := range rec.parts {
 		p := &rec.parts[i]
 		for k := 0; k < len(p.dead) && p.claimsKey(); k++ {
+			r.rouse(p.key)
 			item := deadList + string(lifeOf(p.key, p.dead[k]))
 			if least, found := r.items.Get(item); !found || dotKey(rec.id) <= least {
 				r.items.Set(item, dotKey(rec.id))

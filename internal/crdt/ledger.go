@@ -3,6 +3,7 @@ package crdt
 import (
 	"encoding/binary"
 	"iter"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/spill"
@@ -10,17 +11,17 @@ import (
 )
 
 // ledger is where a [Replay] keeps all that it knows. A node may hold more transactions than
-// its memory could, and judges on copies, so it is one [spill.Map]. Each key starts with the
+// its memory could, and judges on copies, so it is one [spill.Grouped]. Each key starts with the
 // name of its list. Most lists are sets, and have no values.
 type ledger struct {
-	items *spill.Map
+	items *spill.Grouped
 	// lately has some transactions as they were last found or saved. A turn asks for the same few again and again.
 	lately *[latelyFound]txn
 }
 
 const latelyFound = 16
 
-func ledgerOf(items *spill.Map) ledger { return ledger{items, new([latelyFound]txn)} }
+func ledgerOf(items *spill.Grouped) ledger { return ledger{items, new([latelyFound]txn)} }
 
 func (l ledger) recall(id clock.Dot) *txn {
 	const goldenRatio = 0x9e3779b97f4a7c15
@@ -40,6 +41,10 @@ const (
 	// These are for lineup.go.
 	seatList, withinList, exactlyList = "l", "h", "j"
 	depthList, toPassList             = "D", "P"
+
+	// These are for quiet.go.
+	rousedList   = "A" // a key
+	quietEndList = "Q" // a life on a quiet key, and a change that ends it, whose value is its transaction's number and its [ending]
 
 	seriesList = "v" // a life, a path, and a transaction that adds to a series there: see series_claim.go
 
@@ -84,6 +89,31 @@ const (
 	barredList     = "J" // one to which none ever will
 )
 
+// ledgerLayout groups the lists by what their keys begin with: a transaction, a document's key, or a [life].
+// A life is stored beside the transaction that created it, which those that write to it build on.
+var ledgerLayout = spill.NewLayout(
+	spill.Family{
+		Lists:        txnList + recordList + sleeperList + watcherList + endedList + setterList,
+		SubjectBytes: func([]byte) int { return dotKeyBytes },
+	},
+	spill.Family{
+		Lists:        seatList + withinList + exactlyList + depthList + toPassList + rousedList + quietEndList + watchedList + editorList + sealList + deadList,
+		SubjectBytes: keyItemBytes,
+	},
+	spill.Family{
+		Lists:        releaseList + createdList + enderList + firmList + governingList + mortalList + dependantList + standingList,
+		SubjectBytes: func(b []byte) int { return keyItemBytes(b) + dotKeyBytes }, BesideBytes: dotKeyBytes,
+	},
+)
+
+// keyItem is a document's key, within those of a ledger.
+func keyItem(key string) string { return string(wire.AppendString(make([]byte, 0, 64), key)) }
+
+func keyItemBytes(b []byte) int {
+	size, n := binary.Uvarint(b)
+	return n + int(size)
+}
+
 // dotKeyBytes is the size of a dot within a key. Such keys are in the order of [clock.Dot.Compare].
 const dotKeyBytes = 16
 
@@ -103,6 +133,8 @@ func numberOfKey(key string) uint64 { return binary.BigEndian.Uint64([]byte(key[
 type turn string
 
 const rankSign = 1 << 63
+
+var afterAllTurns = turn(strings.Repeat("\xff", 8+dotKeyBytes+1))
 
 func (at turn) txn() clock.Dot { return dotOfKey(string(at[8:])) }
 
@@ -163,6 +195,17 @@ func (l ledger) txn(id clock.Dot) *txn {
 		return t
 	}
 	return &txn{id: id}
+}
+
+// before yields the transactions whose names come before a change, last first.
+func (l ledger) before(change clock.Dot) iter.Seq[*txn] {
+	return func(yield func(*txn) bool) {
+		for id, found := l.items.SubjectBefore(dotKey(change)); found; id, found = l.items.SubjectBefore(id) {
+			if t := l.find(dotOfKey(id)); t != nil && !yield(t) {
+				return
+			}
+		}
+	}
 }
 
 // save writes back a transaction that has been changed.

@@ -44,13 +44,16 @@ func (l lineup) within() lane { return lane(withinList + l) }
 // exactly has those that hold the path itself.
 func (l lineup) exactly() lane { return lane(exactlyList + l) }
 
+// name is what follows the name of another list. The key must come first there.
+func (l lane) name() string { return string(l[1:] + l[:1]) }
+
 // depthKey has the most of a lane's turns that any contender has looked back through, if that is unusual.
-func (l lane) depthKey() string { return depthList + string(l) }
+func (l lane) depthKey() string { return depthList + l.name() }
 
 // toPassKey is set to the depth, for the next contender, when a lane changes. Later contenders need judging
 // until so many of them have been found to hold as before: none beyond can see the change.
 // The count goes from each to the next, since earlier turns may be played again meanwhile, and must not use it up.
-func (l lane) toPassKey(at turn) string { return toPassList + string(l) + string(at) }
+func (l lane) toPassKey(at turn) string { return toPassList + l.name() + string(at) }
 
 const usualDepth = 2
 
@@ -92,13 +95,17 @@ func (r *Replay) reseat(rec *record, p *part, m move) {
 	if !m.contended && !m.contends {
 		return
 	}
+	if p.quiet {
+		r.include(string(lineupOf(p.key, "").within()), m.at, rec.ofOnePart(p, &r.encoder), true)
+		return
+	}
 	for i, place := range p.places() {
 		if sat, sits := m.contended && !(place.holds && m.stood), m.contends && !(place.holds && m.stands); sat != sits {
 			r.include(place.seats(), m.at, "", sits)
 		}
 		value := ""
 		if i == 0 && place.holds && m.stands {
-			value = rec.ofOnePart(p)
+			value = rec.ofOnePart(p, &r.encoder)
 		}
 		r.passOn(place, value, m)
 	}
@@ -140,15 +147,15 @@ func (r *Replay) enter(l lane, belongs bool, value string, m move) (toPass int) 
 		r.include(string(l), m.at, value, m.stands)
 	}
 	if r.passing > 0 {
-		toPass = r.number(0, toPassList, string(l), string(m.at))
+		toPass = r.number(0, toPassList, l.name(), string(m.at))
 	}
 	if toPass > 0 {
-		r.items.Delete(toPassList, string(l), string(m.at))
+		r.items.Delete(toPassList, l.name(), string(m.at))
 		r.passing--
 	}
 	switch {
 	case changes:
-		toPass = r.number(usualDepth, depthList, string(l))
+		toPass = r.number(usualDepth, depthList, l.name())
 	case belongs && m.stands:
 		toPass--
 	}
@@ -159,7 +166,7 @@ func (r *Replay) setToPass(l lane, next turn, toPass int) {
 	if toPass <= 0 {
 		return
 	}
-	pending := r.number(0, toPassList, string(l), string(next))
+	pending := r.number(0, toPassList, l.name(), string(next))
 	if pending == 0 {
 		r.passing++
 	}
@@ -174,16 +181,30 @@ func (r *Replay) number(usual int, key ...string) int {
 }
 
 // ofOnePart encodes the record as if it had only that part, so that a rival need not decode a whole batch.
-func (r *record) ofOnePart(p *part) string {
-	alone := record{id: r.id, parts: []part{*p}}
-	alone.parts[0].key, alone.parts[0].flags = "", p.flags&^hasLifespan
-	return string(binary.BigEndian.AppendUint64(nil, uint64(r.last))) + alone.entry().Value
+func (r *record) ofOnePart(p *part, x *recordEncoder) string {
+	alone := *p
+	alone.key, alone.flags, alone.follows = "", p.flags&^hasLifespan, nil
+	x.id, x.Dots, x.Keys, x.form = r.id, x.Dots[:0], x.Keys[:0], x.form[:0]
+	x.number(0) // of dependencies
+	x.part(&alone)
+	return string(append(x.Append(binary.BigEndian.AppendUint64(make([]byte, 0, 128), uint64(r.last)), r.id), x.form...))
+}
+
+// ofOnePart is the inverse of [record.ofOnePart].
+func (d *recordDecoder) ofOnePart(at turn, value string) *record {
+	id := at.txn()
+	rec, _ := d.decode(&Entry{Writer: id.Writer, Tag: uint64(id.Seq), Seq: clock.Seq(numberOfKey(value)), Value: value[8:]})
+	return rec
 }
 
 // holdersOn yields, newest first, the claims on a part's key that stand before its turn, and that
 // overlap any of the paths. It may yield others too. The paths must be the part's own, or lie above those.
 func (r *Replay) holdersOn(at turn, p *part, paths []Path) iter.Seq[holder] {
 	return func(yield func(holder) bool) {
+		if p.quiet {
+			r.walk(at, p, []lane{lineupOf(p.key, "").within()}, paths, yield)
+			return
+		}
 		var lanes []lane
 		for _, place := range (&part{key: p.key, paths: paths}).places() {
 			if place.holdsExactly {
@@ -267,13 +288,13 @@ func (r *Replay) walk(at turn, p *part, lanes []lane, paths []Path, yield func(h
 
 // yieldHolders yields what a transaction that stands holds of a key, and reports whether to go on.
 func (r *Replay) yieldHolders(c *cursor, key string, d *recordDecoder, yield func(holder) bool) bool {
-	value, id := c.value, c.at.txn()
+	value := c.value
 	if value == "" {
 		value, _ = r.items.Get(string(lineupOf(key, "").within()), string(c.at))
 	}
 	if value == "" { // the ledger has lost its items
 		return false
 	}
-	rec, _ := d.decode(&Entry{Writer: id.Writer, Tag: uint64(id.Seq), Seq: clock.Seq(numberOfKey(value)), Value: value[8:]})
+	rec := d.ofOnePart(c.at, value)
 	return rec.parts[0].holders(rec.dot(), yield)
 }

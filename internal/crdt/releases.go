@@ -39,7 +39,7 @@ func (r *Replay) isReleasedBefore(at turn, p *part) bool {
 
 // reseatRelease brings the list up to date for one part, and queues the later contenders that counted on there being none.
 func (r *Replay) reseatRelease(p *part, m move) {
-	if !p.claimsKey() || m.stood == m.stands {
+	if p.quiet || !p.claimsKey() || m.stood == m.stands {
 		return
 	}
 	for _, id := range p.incarnations {

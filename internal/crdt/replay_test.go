@@ -98,9 +98,8 @@ func TestRenewalsTakeNoMoreOfAReplaysMemory(t *testing.T) {
 	s.must(r, Put, `{}`)
 	size := func() (bytes int) {
 		for first := range 256 {
-			list := string([]byte{byte(first)})
-			for rest := range r.replay.members(list) {
-				value, _ := r.replay.items.Get(list, rest)
+			list, stored := string([]byte{byte(first)}), r.replay.items.Stored()
+			for rest, value, found := stored.After(list, ""); found; rest, value, found = stored.After(list, rest) {
 				bytes += len(list) + len(rest) + len(value)
 			}
 		}

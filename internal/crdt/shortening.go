@@ -96,9 +96,11 @@ func (r *Replay) placeExpiries(known Known) {
 }
 
 func (r *Replay) placeExpiry(e *Entry) {
-	t := r.ownerOf(e.Incarnation)
+	var t *txn
 	if e.Guarded {
 		t = r.txn(e.txn())
+	} else if r.parked > 0 { // or else none waits
+		t = r.ownerOf(e.Incarnation)
 	}
 	l := string(lifeAt(e))
 	if t != nil && !t.hasTurn {
@@ -125,12 +127,11 @@ func exemptWriter(e *Entry) clock.WriterID {
 
 // ownerOf returns the undecided transaction that a change belongs to, or nil.
 func (r *Replay) ownerOf(change clock.Dot) *txn {
-	first, _, found := r.items.Before(txnList, dotKey(clock.Dot{Writer: change.Writer, Seq: change.Seq + 1}))
-	if !found {
-		return nil
-	}
-	if t := r.txn(dotOfKey(first)); t.id.Writer == change.Writer && change.Seq <= t.last {
-		return t
+	for t := range r.before(clock.Dot{Writer: change.Writer, Seq: change.Seq + 1}) {
+		if t.id.Writer == change.Writer && change.Seq <= t.last {
+			return t
+		}
+		break
 	}
 	return nil
 }
@@ -204,8 +205,6 @@ func (r *Replay) rejudgeUnseenBy(e *Entry) {
 	}
 }
 
-func keyItem(key string) string { return string(wire.AppendString(nil, key)) }
-
 // reseatDeadlines brings the lists of what stands up to date with a transaction's verdict. If that changes
 // them, every later contender for the key is judged again, each by the one before it.
 func (r *Replay) reseatDeadlines(rec *record, m move) {
@@ -221,7 +220,7 @@ func (r *Replay) reseatDeadlines(rec *record, m move) {
 	}
 	for i := range rec.parts {
 		p := &rec.parts[i]
-		if p.is(hasLifespan) && m.stood != m.stands {
+		if p.is(hasLifespan) && !p.quiet && m.stood != m.stands {
 			r.include(standingBatches(p.kin(), rec.id.Writer), m.at, "", m.stands)
 			if _, _, isMortal := r.items.After(mortalList+string(p.kin()), ""); isMortal {
 				r.stir(p.key, true)
@@ -255,7 +254,7 @@ func (r *Replay) stir(key string, stirred bool) {
 // shortensABatch reports whether some batch would expire in part, if this transaction stood at its turn.
 func (r *Replay) shortensABatch(at turn, rec *record) bool {
 	for i := range rec.parts {
-		if p := &rec.parts[i]; p.is(hasLifespan) && r.isShortened(at, rec, p) {
+		if p := &rec.parts[i]; p.is(hasLifespan) && !p.quiet && r.isShortened(at, rec, p) {
 			r.items.Set(shortenedList+keyItem(p.key)+dotKey(rec.id), "")
 			r.shortenings.set(rec.id, Falls)
 			return true

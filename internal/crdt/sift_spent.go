@@ -93,6 +93,7 @@ func (r *Replay) TakeBack(txns []clock.Dot) {
 // vacate takes a transaction that stands out of its lineups.
 func (r *Replay) vacate(t *txn) {
 	rec, m := r.spelledOut(t), move{at: t.turn(), contended: true, stood: true}
+	r.rouseAll(rec)
 	for i := range rec.parts {
 		r.reseat(rec, &rec.parts[i], m)
 		r.reseatRelease(&rec.parts[i], m)

@@ -101,6 +101,8 @@ const (
 type part struct {
 	key  string
 	base *baseline // of the key, while a [Replay] judges it
+	// quiet is set by [Replay.findQuiet], for as long.
+	quiet bool
 	// paths is what it claims, in order, with none inside another. The empty path
 	// is the whole key. An edit without a condition claims nothing.
 	paths []Path

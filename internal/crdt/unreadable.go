@@ -2,9 +2,12 @@ package crdt
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
 // Damage may keep a replay from reading a document that a transaction is about. It can then guess that
@@ -101,8 +104,8 @@ func (r *Replay) followGuesses() {
 func (r *Replay) tiedTo(keys []string) []string {
 	next := map[string][]string{}
 	var decoder recordDecoder
-	for id := range r.members(recordList) {
-		parts := r.record(r.txn(dotOfKey(id)), &decoder).parts
+	for t := range r.before(clock.Dot{Writer: math.MaxUint64, Seq: math.MaxUint64}) {
+		parts := r.record(t, &decoder).parts
 		for i := 0; i < len(parts) && len(parts) > 1; i++ { // a ring joins them all
 			key := strings.Clone(parts[i].key)
 			next[key] = append(next[key], strings.Clone(parts[(i+1)%len(parts)].key))

@@ -22,6 +22,9 @@ func (r *Replay) yields(at turn, batch *record) bool {
 	var first turn
 	for i := range batch.parts {
 		p := &batch.parts[i]
+		if p.quiet {
+			continue
+		}
 		for _, incarnation := range p.edited {
 			for _, end := range r.enders(lifeOf(p.key, incarnation)) {
 				if !end.takesOver || end.sawStanding(batch.id) {

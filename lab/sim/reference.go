@@ -304,7 +304,7 @@ func (m *reference) outlookUntil(latest int64, on *modelEpoch, held clock.Vector
 			}
 		}
 	}
-	replay := crdt.NewReplay(on.Cut).In(on.Format, on.Cuts).Until(latest)
+	replay := crdt.NewReplay(on.Cut).In(on.Format, on.Cuts).Until(latest).TheLongWay()
 	for i := range records {
 		replay.Take(&records[i])
 	}

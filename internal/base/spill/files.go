@@ -47,7 +47,7 @@ func (p *Pool) unlocked(call func()) {
 // load returns a leaf's page, from the disk if need be. The caller's map must hold the leaf, so that nobody can change it.
 func (p *Pool) load(leaf *node) (*page, error) {
 	if pg := leaf.page; pg != nil {
-		if p.links-pg.linkedAt > p.budget/(8*pageBytes) && p.disk != nil { // or else it is far from the oldest
+		if p.links-pg.linkedAt > p.budget/(8*pageBytes) && p.disk != nil && p.resident > p.budget/4*3 { // or else it is far from leaving
 			p.unlink(pg)
 			p.link(pg)
 		}

@@ -70,12 +70,12 @@ type node struct {
 	// refs counts the maps and branches that point here. Only a sole owner may change it.
 	refs     int32
 	children []*node
+	page     *page // nil while a leaf is only on disk
 	// bounds[i] is more than all keys of children[i], and no more than any of the next.
 	bounds []string
 	// heads are those of the bounds, past the skip bytes that they share. It is replaced whole, and so may be shared.
-	heads []uint64
+	heads []head
 	skip  int
-	page  *page // nil while a leaf is only on disk
 	place place
 }
 
@@ -94,7 +94,7 @@ func (n *node) childFor(key []byte) int {
 		return hi
 	}
 	for head := headOf(key, n.skip); lo < hi; {
-		if mid := int(uint(lo+hi) / 2); n.heads[mid] < head || n.heads[mid] == head && n.bounds[mid] <= string(key) {
+		if mid := int(uint(lo+hi) / 2); n.heads[mid].less(head) || n.heads[mid] == head && n.bounds[mid] <= string(key) {
 			lo = mid + 1
 		} else {
 			hi = mid
@@ -105,7 +105,7 @@ func (n *node) childFor(key []byte) int {
 
 // indexed brings a branch's heads up to date with its bounds.
 func (n *node) indexed() *node {
-	if n.heads = make([]uint64, len(n.bounds)); len(n.bounds) > 0 {
+	if n.heads = make([]head, len(n.bounds)); len(n.bounds) > 0 {
 		n.skip = shared(n.bounds[0], n.bounds[len(n.bounds)-1])
 	}
 	for i, bound := range n.bounds {
@@ -203,19 +203,25 @@ func (m *Map) spell(parts ...string) []byte {
 
 // Get returns the value of a key, which may be given in parts.
 func (m *Map) Get(parts ...string) (value string, found bool) {
-	t := m.treeOf(parts[0])
+	if m.treeOf(parts[0]) != nil {
+		m.look(stringOf(m.spell(parts...)), func(b []byte) { value, found = string(b), true })
+	}
+	return value, found
+}
+
+// look shows a key's value, if it has one, to a function that must not keep it.
+func (m *Map) look(whole string, at func(value []byte)) {
+	t := m.treeOf(whole)
 	if t == nil {
-		return "", false
+		return
 	}
 	m.lock()
 	defer m.unlock()
-	key := m.spell(parts...)
+	key := m.spell(whole)
 	pg := m.pageOf(t.leafFor(key))
-	i, found := pg.search(key)
-	if !found {
-		return "", false
+	if i, found := pg.search(key); found {
+		at(pg.value(i))
 	}
-	return string(pg.value(i)), true
 }
 
 // After returns the first item whose key is the prefix, which must not be empty, and then something more than

@@ -1,6 +1,7 @@
 package spill
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 )
@@ -17,6 +18,8 @@ type page struct {
 	// slots has them in order. Their keys all begin with the same skip bytes.
 	slots []slot
 	skip  int
+	// start has those, if they are few. A search then reads no data but what it finds.
+	start [24]byte
 
 	// The rest is its pool's.
 	leaf             *node
@@ -26,19 +29,20 @@ type page struct {
 
 // slot is where an item's key lies. Most comparisons need only its head.
 type slot struct {
-	head     uint64
+	head     head
 	from, to int32
 }
 
-// headOf is the eight bytes of a key that follow some, or zeros past its end.
-func headOf[Key string | []byte](key Key, skip int) uint64 {
-	if k := key[skip:]; len(k) >= 8 {
-		return uint64(k[0])<<56 | uint64(k[1])<<48 | uint64(k[2])<<40 | uint64(k[3])<<32 | uint64(k[4])<<24 | uint64(k[5])<<16 | uint64(k[6])<<8 | uint64(k[7])
-	}
-	var head [8]byte
-	copy(head[:], key[skip:])
-	return binary.BigEndian.Uint64(head[:])
+// head is the sixteen bytes of a key that follow some, or zeros past its end. That is enough to tell any two changes apart.
+type head struct{ high, low uint64 }
+
+func headOf[Key string | []byte](key Key, skip int) head {
+	var b [16]byte
+	copy(b[:], key[skip:])
+	return head{binary.BigEndian.Uint64(b[:]), binary.BigEndian.Uint64(b[8:])}
 }
+
+func (h head) less(o head) bool { return h.high < o.high || h.high == o.high && h.low < o.low }
 
 // shared counts the bytes with which two keys both begin.
 func shared[A, B string | []byte](a A, b B) (n int) {
@@ -84,9 +88,17 @@ func (p *page) index() {
 
 func (p *page) setSkip(skip int) {
 	p.skip = skip
+	copy(p.start[:], p.key(0))
 	for i := range p.slots {
 		p.slots[i].head = headOf(p.key(i), skip)
 	}
+}
+
+func (p *page) prefix() []byte {
+	if p.skip <= len(p.start) {
+		return p.start[:p.skip]
+	}
+	return p.key(0)[:p.skip]
 }
 
 // search returns where a key is, or would be.
@@ -95,7 +107,7 @@ func (p *page) search(key []byte) (i int, found bool) {
 	if hi == 0 {
 		return 0, false
 	}
-	if prefix := p.key(0)[:p.skip]; len(key) < p.skip || string(key[:p.skip]) != string(prefix) {
+	if prefix := p.prefix(); len(key) < p.skip || string(key[:p.skip]) != string(prefix) {
 		if string(key) < string(prefix) {
 			return 0, false
 		}
@@ -104,13 +116,20 @@ func (p *page) search(key []byte) (i int, found bool) {
 	head := headOf(key, p.skip)
 	for lo < hi {
 		mid := int(uint(lo+hi) / 2)
-		if its := p.slots[mid].head; its < head || its == head && string(p.key(mid)) < string(key) {
+		isBefore := p.slots[mid].head.less(head)
+		if p.slots[mid].head == head {
+			order := bytes.Compare(p.key(mid), key)
+			if isBefore = order < 0; order == 0 {
+				return mid, true
+			}
+		}
+		if isBefore {
 			lo = mid + 1
 		} else {
 			hi = mid
 		}
 	}
-	return lo, lo < len(p.slots) && p.slots[lo].head == head && string(p.key(lo)) == string(key)
+	return lo, false
 }
 
 // set returns the item's position.
@@ -125,8 +144,9 @@ func (p *page) set(key []byte, value string) int {
 	}
 	if len(p.slots) == 0 {
 		p.data, p.waste, p.skip = p.data[:0], 0, len(key)
+		copy(p.start[:], key)
 	} else if i == 0 || i == len(p.slots) {
-		if skip := shared(key, p.key(0)[:p.skip]); skip < p.skip {
+		if skip := shared(key, p.prefix()); skip < p.skip {
 			p.setSkip(skip)
 		}
 	}
@@ -166,5 +186,5 @@ func (p *page) splitPoint(newest int) int {
 // copyTo gives an empty page all the items.
 func (p *page) copyTo(other *page) {
 	other.data, other.slots = append(other.data, p.data...), append(other.slots, p.slots...)
-	other.waste, other.skip = p.waste, p.skip
+	other.waste, other.skip, other.start = p.waste, p.skip, p.start
 }

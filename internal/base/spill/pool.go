@@ -61,6 +61,14 @@ func (p *Pool) leafBytes() int {
 	return min(pageBytes, p.budget/8)
 }
 
+// openBytes is how much a [Grouped] may keep open, beside the budget.
+func (p *Pool) openBytes() int {
+	if p.disk == nil {
+		return maxOpenBytes
+	}
+	return min(maxOpenBytes, p.budget/4)
+}
+
 func (p *Pool) newLeaf() *node {
 	leaf := &node{refs: 1}
 	p.attach(leaf, p.emptyPage())

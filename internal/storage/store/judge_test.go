@@ -267,7 +267,7 @@ func TestClientsDoNotWaitWhileWokenClaimsAreJudged(t *testing.T) {
 	office.make(plainEdit(api.Put, "booking", `{}`))
 	creation := office.TakeOwn()
 	yard.take(creation)
-	yard.make(ifPresent(api.Patch, "booking", `{"berth":1}`), ifPresent(api.Patch, "a", `{"n":1}`))
+	yard.make(ifPresent(api.Patch, "booking", `{"berth":1}`), plainEdit(api.Delete, "a", "")) // only its verdict needs that key read
 	here.take(yard.TakeOwn())
 
 	endJudging := here.packReads.stop(t, func() { here.take(creation) })
@@ -284,7 +284,7 @@ func TestClientsDoNotWaitWhileWokenClaimsAreJudged(t *testing.T) {
 	}
 	endJudging()
 	checkpoint.Wait()
-	if got, want := here.shows("weather", "booking", "a"), `{"wind":3}|{"berth":1}|{"n":1}`; got != want {
+	if got, want := here.shows("weather", "booking", "a"), `{"wind":3}|{"berth":1}|`; got != want {
 		t.Errorf("afterwards a view shows %s; want %s", got, want)
 	}
 }

@@ -1,0 +1,66 @@
+//go:build unix
+
+package store_test
+
+import (
+	"context"
+	"runtime/debug"
+	"runtime/pprof"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/codec"
+)
+
+// perClaim reports the processor time of one phase, and labels it in a profile.
+func perClaim(b *testing.B, phase string, claims int, f func()) {
+	pprof.Do(b.Context(), pprof.Labels("phase", phase), func(context.Context) {
+		b.ReportMetric(float64(processorTime(f).Microseconds())/float64(claims), phase+"-µs/claim")
+	})
+}
+
+// BenchmarkClaimsOf600Depots has the contend workload at its full size, for one epoch that its claims end early.
+// Give it one core: taskset -c 0 go test -bench ClaimsOf600 -benchtime 1x.
+func BenchmarkClaimsOf600Depots(b *testing.B) {
+	const claims, bays, perSec, perFrame = 200_000, 6000, 3000, 8
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(1 << 30)) // as a node does
+	for b.Loop() {
+		f := newFleet(b, 1, 600, bays, 1.7e12, perSec)
+		earlier, spans := f.book(claims/10), f.book(claims)
+		now := time.UnixMilli(f.nowMs())
+		stayer, returner := newBooker(b, 1, &now), newBooker(b, 2, &now)
+		for _, d := range []*booker{stayer, returner} {
+			d.check(d.Apply(earlier))
+			d.compact()
+		}
+		perClaim(b, "live", claims, func() {
+			for frame := range slices.Chunk(spans, perFrame) {
+				stayer.check(stayer.Apply(frame))
+				stayer.tidy()
+			}
+		})
+		perClaim(b, "restart", claims, stayer.restart)
+
+		var packed []string
+		bytes := 0
+		for _, run := range runsOf(spans) {
+			one, err := codec.Pack(run)
+			stayer.check(err)
+			packed, bytes = append(packed, string(one)), bytes+len(one)
+		}
+		b.ReportMetric(float64(bytes)/claims, "bytes/claim")
+		perClaim(b, "runs", claims, func() {
+			for some := range slices.Chunk(packed, 50) {
+				_, err := returner.Ingest(b.Context(), some, 0)
+				returner.check(err)
+			}
+		})
+		if got, want := returner.Undecided(), stayer.Undecided(); got != want {
+			b.Fatalf("the runs brought %d claims of %d", got, want)
+		}
+		perClaim(b, "fold", claims, stayer.compact)
+	}
+	b.ReportMetric(0, "ns/op")
+}
