@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
+	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/server/console"
 	"github.com/tidewater-freight/tideline/internal/server/httpapi"
 	"github.com/tidewater-freight/tideline/internal/server/metrics"
@@ -54,6 +55,11 @@ type Config struct {
 	Advertise string
 	// Peers are other nodes' addresses. Any one that is live is enough.
 	Peers []string
+	// Upstreams, if there are any, make the node a leaf of those, which needs none of the three above. See docs/leaves.md.
+	Upstreams []string
+	// Pace is the time between a leaf's updates, and zero means a second. MonthlyBudgetBytes is the traffic that it keeps within, if not zero.
+	Pace               time.Duration
+	MonthlyBudgetBytes int64
 	// CompactEvery is the time between epochs. Zero means an hour, and less than zero only on request.
 	CompactEvery time.Duration
 	// The link's capacity, by which bulk transfers are paced. Zero means unknown, since only the operator can know it. Set
@@ -79,7 +85,10 @@ type Node struct {
 // Start opens the data folder and sets the node going. With an empty folder the node
 // must first join, and the client's requests wait for that for [client.DefaultRetryFor].
 func Start(cfg Config) (*Node, error) {
-	if cfg.Listen == "" {
+	if cfg.Pace != 0 && (cfg.Pace < leaf.LeastPace || cfg.Pace > leaf.LongestPace) || cfg.MonthlyBudgetBytes < 0 {
+		return nil, errors.New("embedded: Config.Pace is from 100 ms to 24 hours, and the budget cannot be negative")
+	}
+	if cfg.Listen == "" && len(cfg.Upstreams) == 0 {
 		return nil, errors.New("embedded: Config.Listen must name an address for peers")
 	}
 	if cfg.Log == nil {
@@ -91,6 +100,7 @@ func Start(cfg Config) (*Node, error) {
 	inner, err := node.Start(node.Config{
 		DataDir: cfg.DataDir, CredentialFile: cfg.CredentialFile,
 		Listen: cfg.Listen, Advertise: cfg.Advertise, Seeds: cfg.Peers,
+		Leaf:         leaf.Options{Upstreams: cfg.Upstreams, Pace: cfg.Pace, MonthlyBytes: cfg.MonthlyBudgetBytes},
 		CompactEvery: max(cfg.CompactEvery, 0), NoVote: cfg.NoVote, Log: cfg.Log, Release: "embedded",
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 	})
@@ -98,7 +108,7 @@ func Start(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	meter := metrics.New(inner, "embedded", cfg.Log)
-	server := httpapi.New(meter.Backend(), httpapi.Options{Metrics: meter.Handler(), Refused: meter.Refused, Console: console.Handler(), Log: cfg.Log})
+	server := httpapi.New(meter.Backend(), httpapi.Options{Metrics: meter.Handler(), Refused: meter.Refused, AsOf: inner.AsOf, Console: console.Handler(), Log: cfg.Log})
 	pipes := newPipeListener()
 	transport := &http.Transport{DialContext: pipes.dial, MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, DisableCompression: true}
 

@@ -13,9 +13,9 @@ const { CONSOLE_SCRATCH: scratch, CONSOLE_SCREENSHOTS: screenshots, CHROME } = p
 const binary = join(scratch, "tideline");
 const PATIENCE_MS = 60_000;
 
-export async function startSwarm(size) {
+export async function startSwarm(size, leaves = 0) {
   const dir = mkdtempSync(join(scratch, "swarm-"));
-  const rig = spawn(join(scratch, "rig"), [binary, dir, size], { stdio: ["pipe", "pipe", "inherit"] });
+  const rig = spawn(join(scratch, "rig"), [binary, dir, size, leaves], { stdio: ["pipe", "pipe", "inherit"] });
   const lines = createInterface(rig.stdout)[Symbol.asyncIterator]();
   const answer = async () => (await lines.next()).value ?? assert.fail("the rig failed");
   const urls = JSON.parse(await answer());

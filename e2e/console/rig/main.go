@@ -1,7 +1,7 @@
 // Command rig runs a swarm of real nodes for the console's browser test, and
 // plays the network between them.
 //
-//	rig BINARY DIR NODES
+//	rig BINARY DIR NODES LEAVES
 //
 // It prints the nodes' URLs as one line of JSON. Then it obeys one command for
 // each line of its input, printing "ok" after each, and ends with that input.
@@ -11,6 +11,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -38,16 +39,17 @@ func main() {
 }
 
 func run(args []string) error {
-	if len(args) != 3 {
-		return fmt.Errorf("usage: rig BINARY DIR NODES")
+	if len(args) != 4 {
+		return fmt.Errorf("usage: rig BINARY DIR NODES LEAVES")
 	}
 	size, err := strconv.Atoi(args[2])
-	if err != nil {
+	leaves, leavesErr := strconv.Atoi(args[3])
+	if err := errors.Join(err, leavesErr); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	s, err := swarm.Start(ctx, swarm.Config{Binary: args[0], Dir: args[1], Nodes: size})
+	s, err := swarm.Start(ctx, swarm.Config{Binary: args[0], Dir: args[1], Nodes: size, Leaves: leaves})
 	if err != nil {
 		return err
 	}

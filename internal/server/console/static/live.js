@@ -13,6 +13,7 @@ export const live = {
   status: null,
   members: [],
   zones: [],
+  leaves: [],
   epochs: [],
   figures: new Map(), // from each metric's name to its series
   history: [], // {at, figures}, oldest first
@@ -60,9 +61,10 @@ export function refreshMembers() {
 async function refresh() {
   const status = JSON.parse(await get("v1/status"));
   const moved = status.epoch.hash !== live.epochs.at(-1)?.hash;
-  if (moved || status.state !== live.status?.state || Date.now() - membersAt >= (1000 * live.members.length) / MEMBERS_PER_SECOND) {
+  if (moved || status.state !== live.status?.state || Date.now() - membersAt >= (1000 * (live.members.length + live.leaves.length)) / MEMBERS_PER_SECOND) {
     live.members = JSON.parse(await get("v1/members")).members;
     live.zones = await get("v1/homes").then((text) => JSON.parse(text).homes, () => live.zones); // a node that is joining has none to give
+    live.leaves = JSON.parse(await get("v1/leaves")).leaves;
     membersAt = Date.now();
   }
   if (moved && status.epoch.number > 0) live.epochs = JSON.parse(await get("v1/epochs")).epochs;

@@ -57,8 +57,10 @@ function warning() {
   switch (status.state) {
     case "joining":
       return banner("info", "This node is joining.", "Its disk is empty, and it serves no documents until it has caught up.");
+    case "paced":
+      return banner("info", "This leaf is waiting for its next update.", "Its own writes leave at once. Other depots may have changed what you see here.");
     case "offline":
-      return banner("warn", "This node is stale: it is cut off from a majority.",
+      return banner("warn", `This node is stale: it ${status.leaf ? "has no upstream that is current" : "is cut off from a majority"}.`,
         `It still takes writes and answers from epoch ${status.epoch.number}. Other depots may be fine, and may have changed what you see here.`);
     default:
       return banner("warn", "This node is stale: it is catching up.",

@@ -4,6 +4,7 @@ import { call } from "./api.js";
 import { depots, depotsCard } from "./depots.js";
 import { confirm, h } from "./dom.js";
 import { ago, bitRate, bytes, count, duration, plural } from "./format.js";
+import { leavesCard, ownLeafCard } from "./leaves.js";
 import { figure, live, waiting } from "./live.js";
 import { plotsCard } from "./plots.js";
 import { Task } from "./task.js";
@@ -25,10 +26,16 @@ function depotsVerdict(all) {
     members.length === 0 ? "The roster has yet to arrive" : detail || "Nobody is behind");
 }
 
+function ageVerdict(leaf) {
+  const detail = { current: "It is current", paced: "It keeps to its pace", offline: "It has no upstream that is current" }[live.status.state];
+  return verdict("div", {}, "Age of this view", ["current", "paced"].includes(live.status.state) ? "good" : "warn",
+    leaf.as_of ? duration(leaf.age_seconds) : "–", detail ?? "It is catching up");
+}
+
 function unsharedVerdict() {
   const unshared = figure("tideline_changes_unsent");
   const say = (tone, detail) => verdict("div", {}, "Writes held only here", tone, count(unshared), detail);
-  if (!live.status.stale) return say("good", unshared > 0 ? "Safe on this disk, and on their way" : "None waits to be sent");
+  if (!live.status.stale || live.status.state === "paced") return say("good", unshared > 0 ? "Safe on this disk, and on their way" : "None waits to be sent");
   // The count starts again with the node, so it is no reassurance after a restart.
   return unshared > 0 ? say("warn", "Safe on this disk, and sent once it is back") : say("muted", "None waits to be sent");
 }
@@ -100,14 +107,15 @@ export const swarmPage = {
   view() {
     if (!live.status) return null;
     const all = depots();
+    const { leaf, rejoin } = live.status;
     return h("div.swarm",
       h("div.verdicts",
-        depotsVerdict(all),
+        leaf ? ageVerdict(leaf) : depotsVerdict(all),
         unsharedVerdict(),
         censusVerdict("quarantine", "In quarantine", "No write is held back", "Kept until you retry or discard"),
         censusVerdict("conflicts", "Documents in conflict", "No field is disputed", "Every rival value is kept"),
       ),
-      h("div.column", live.status.rejoin && rejoinCard(live.status.rejoin), depotsCard(all), live.zones.length > 0 && zonesCard()),
+      h("div.column", rejoin && rejoinCard(rejoin), leaf ? ownLeafCard(leaf) : [depotsCard(all), live.leaves.length > 0 && leavesCard()], live.zones.length > 0 && zonesCard()),
       h("div.column", plotsCard(), epochsCard(all), trafficCard()),
     );
   },
