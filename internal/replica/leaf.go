@@ -44,6 +44,7 @@ type leafing struct {
 	writer clock.WriterID
 	falls  uint64 // see [store.Store.Falls]
 	alarms []api.AlarmCode
+	age    ageRecord
 	entrance
 	// The tokens were last found to need a check on tokensOn, at the upstream's count tokensAt. That goes on until the check's turn is tokensUntil.
 	tokensOn    host.Link
@@ -57,6 +58,7 @@ func (r *Replica) becomeLeaf() {
 	l := &leafing{r: r, falls: r.store.Falls()}
 	l.joiningSince = r.host.Now()
 	l.Client = leaf.NewClient(r.host, r.cfg.Leaf, l, rounds.Sink{Store: r.store, Keys: &r.sync}, r.log)
+	l.loadAge()
 	r.leaf, r.leafEnd, r.company = l, l, l
 	r.giver = handin.NewLeafGiver(r.host, handingBack{handing{r}}, r.transfer.Uplink, r.log)
 }
@@ -68,7 +70,7 @@ func (l *leafing) tick() {
 	r.relay.Tick() // whose tail the hand-in reads
 	if falls := r.store.Falls(); falls != l.falls {
 		l.falls = falls
-		l.Doubt()
+		l.doubt()
 	}
 	if l.epoch != r.epoch || l.writer != r.sync.self {
 		l.epoch, l.writer = r.epoch, r.sync.self
@@ -95,6 +97,7 @@ func (l *leafing) tick() {
 	r.tendDisk()
 	r.watchLeaving()
 	l.join()
+	l.saveAge()
 	r.saveOrigin()
 	r.updateState()
 }
@@ -122,11 +125,10 @@ func errMisplaced(f host.Frame) error {
 func (l *leafing) Self() leaf.Self {
 	r := l.r
 	_, behind := r.store.Behind()
-	self := leaf.Self{Genesis: r.genesis(), Epoch: r.epoch, TimeOfDay: r.TimeOfDay(), Joining: behind != nil, Alarms: l.alarms}
-	if r.manifest != nil {
-		self.EpochTime = time.UnixMilli(r.manifest.Time)
+	return leaf.Self{
+		Genesis: r.genesis(), Epoch: r.epoch, HeldAsOf: l.heldAsOf(), TimeOfDay: r.TimeOfDay(),
+		Joining: behind != nil, Midway: r.giver.IsMidway(), Alarms: l.alarms,
 	}
-	return self
 }
 
 // Admits implements [leaf.Node].

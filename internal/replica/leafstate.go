@@ -24,7 +24,7 @@ func (l *leafing) join() {
 		r.log.Warn("the upstream has writes of this leaf's that this disk lacks, so the disk is an old copy. It turns clients away until it has caught up")
 		r.store.JoinAgain()
 		l.entrance = entrance{joiningSince: r.host.Now()}
-		l.Doubt()
+		l.doubt()
 	}
 	if !r.catchup.TurnsClientsAway() || !l.InMajority() {
 		return
@@ -70,15 +70,6 @@ func (l *leafing) decide() catchup.Verdict {
 		return catchup.Verdict{State: state, Shown: api.StatePaced}
 	}
 	return catchup.Verdict{State: state, Shown: state}
-}
-
-// tellFront gives it what every answer says of the view's age.
-func (l *leafing) tellFront() {
-	var asOf time.Time
-	if age := l.Age(); age >= 0 {
-		asOf = l.r.TimeOfDay().Add(-age)
-	}
-	l.r.fresh.SetAsOf(asOf, l.AsOf().Add(leaf.FreshFor))
 }
 
 // show adds the leaf's part to a status.

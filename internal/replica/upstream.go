@@ -33,9 +33,12 @@ type upstream struct {
 	hadLeaf atomic.Bool
 }
 
+// maxKeptEpochs bounds the disk that slow leaves can hold on to: the present epoch, and four more.
+const maxKeptEpochs = 5
+
 func (u *upstream) open(r *Replica) {
 	u.r, u.falls, r.leafEnd, r.company = r, r.store.Falls(), u, r.mesh
-	u.rounds, u.taker = rounds.New(r.host, feeding{handing{r}}, r.log), handin.NewTaker(r.host, feeding{handing{r}}, r.log)
+	u.rounds, u.taker = rounds.New(r.host, feeding{handing{r}}, r.log), handin.NewLeafTaker(r.host, feeding{handing{r}}, r.log)
 	u.Server = leaf.NewServer(r.host, leaf.ServerConfig{Feed: u.feed, Self: u.self, Uplink: r.transfer.Uplink, WrittenBy: func(name string) []clock.Dot {
 		return r.catchup.KnownWritesOf(name).Dots()
 	}})
@@ -94,6 +97,7 @@ func (u *upstream) tick() {
 		u.rounds.Forget()
 	}
 	u.Tick()
+	u.taker.Tick()
 	u.fetching = slices.DeleteFunc(u.fetching, func(link host.Link) bool {
 		f, _ := u.FeedOf(link).(*rounds.Feed)
 		if f != nil && (!f.IsOnEpoch() || u.r.rejoin.Serves(link)) {
@@ -102,6 +106,9 @@ func (u *upstream) tick() {
 		u.r.rejoin.LinkDown(link)
 		return true
 	})
+	if len(u.fetching) > 0 {
+		u.r.rejoin.KeepFew(maxKeptEpochs)
+	}
 	u.rounds.Tick()
 }
 

@@ -134,3 +134,25 @@ func TestAMonthEndsOnItsBudget(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// Each way, the changes need two minutes of a link that never lasts for more than twenty seconds.
+func TestLargeChangesCrossALinkThatKeepsFailing(t *testing.T) {
+	s, ship := withShip(t, time.Minute)
+	s.Isolate(ship.Node)
+	for _, d := range []*depot{ship, s.hubs[2]} {
+		d.churn(20, 1<<30, 64_000)
+		d.write(api.Put, "last of "+d.Name, `{}`)
+	}
+	ship.Path, ship.Sent, ship.Received = thin, simnet.Traffic{}, simnet.Traffic{}
+	for range 12 {
+		s.Run(30 * time.Second)
+		s.Heal()
+		s.Run(20 * time.Second)
+		s.Isolate(ship.Node)
+		ship.churn(1, 1<<30, 10)
+		s.hubs[2].churn(1, 1<<30, 10)
+	}
+	if !ship.has("last of c") || !s.hubs[2].has("last of ship") {
+		s.fatalf("they have not crossed, although the leaf has sent %d bytes and received %d", ship.Sent.Total(), ship.Received.Total())
+	}
+}

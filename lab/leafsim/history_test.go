@@ -171,7 +171,7 @@ func (h *history) fault(d *depot) {
 	case n < 16:
 		d.stop(n%2 == 0)
 		h.copies[d] = d.disk.Clone()
-		h.After(pick(h.swarm, 0, 10*time.Second), d.start)
+		h.After(pick(h.swarm, 0, 10*time.Second), func() { d.start(); h.sample() })
 	case n < 17 && d.isLeaf():
 		h.damage(d)
 	case n < 19 && d.isLeaf() && h.copies[d] != nil:

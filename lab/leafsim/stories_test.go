@@ -1,6 +1,7 @@
 package leafsim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -162,10 +163,12 @@ func TestWritesLeaveALeafThatCanAffordNothing(t *testing.T) {
 	if status := ship.status(); status.Epoch != on || status.State != api.StatePaced || !ship.hasAlarm(api.AlarmBudgetSpent) {
 		s.fatalf("the leaf should be held back")
 	}
+	s.hubs[2].write(api.Increment, "count", `{"n":1}`) // a fold looks only at what has changed
+	s.compact()
 	snap := s.hubs[2].r.Store().Snapshot()
 	defer snap.Close()
 	c := snap.Cursor()
-	if c.Seek("count"); slices.ContainsFunc(c.EntriesInto(nil), func(e crdt.Entry) bool { return e.Kind == crdt.Shard && e.Writer != 0 }) {
+	if c.Seek("count"); slices.ContainsFunc(c.EntriesInto(nil), func(e crdt.Entry) bool { return e.Kind == crdt.Shard && e.Writer == ship.r.Store().Writer() }) {
 		s.fatalf("the leaf's running total has not been added into the sum")
 	}
 }
@@ -246,4 +249,39 @@ func TestAnOldDiskStopsAnsweringUntilItHasItsWrites(t *testing.T) {
 	s.await("it finds out", 5*time.Second, func() bool { return ship.status().State == api.StateJoining })
 	s.await("it serves", time.Minute, func() bool { return ship.status().State != api.StateJoining })
 	s.awaitKey(ship, "forgotten", 0)
+}
+
+func TestALeafThatRestartsAtSeaKnowsTheAgeOfItsView(t *testing.T) {
+	s, ship := withShip(t, 0)
+	s.Run(10 * time.Minute)
+	s.Isolate(ship.Node)
+	s.Run(time.Minute)
+	for range 2 {
+		ship.stop(true)
+		ship.start()
+		s.Run(30 * time.Second)
+	}
+	if age := ship.status().Leaf.AgeSeconds; age < 120 || age > 130 {
+		s.fatalf("two minutes after it was cut off, it says that its view is %.0f s old", age)
+	}
+}
+
+func TestAnUpstreamKeepsFewEpochsForSlowLeaves(t *testing.T) {
+	t.Parallel()
+	s := found(t, 1)
+	hub := s.hubs[0]
+	var epochBytes, most int64
+	for i := range 16 {
+		for doc := range 300 { // so that no two epochs share a file
+			hub.write(api.Put, fmt.Sprint(doc), fmt.Sprintf(`{"v":%q}`, s.noise(10_000)))
+		}
+		s.compact()
+		s.addLeaf(fmt.Sprint("ship", i), simnet.Path{DownlinkBytesPerSec: 4000}, 0).start()
+		s.Run(40 * time.Second)
+		most = max(most, hub.r.Store().Health().SnapshotBytes)
+		epochBytes = cmp.Or(epochBytes, most)
+	}
+	if most > 7*epochBytes {
+		s.fatalf("its snapshots have taken %d bytes, and one takes %d", most, epochBytes)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 )
 
 // The kinds of frame. They share a topic with packages relay and transfer, which have 1 to 4.
@@ -45,7 +46,12 @@ type piece struct {
 	form form
 	left int // bytes of the parcel that follow these
 	data string
+	// resumes says that these follow the partial parcel of the round's first answer.
+	resumes bool
 }
+
+// resumesFlag is added to a piece's form.
+const resumesFlag = 0x80
 
 // answer follows an ask, each piece, and each parcel that has been applied.
 type answer struct {
@@ -53,6 +59,8 @@ type answer struct {
 	refused  bool
 	received uint64 // bytes of this round's parcels
 	held     []clock.Dot
+	// partial is what the taker has kept of a parcel whose link failed. Only a round's first answer has it.
+	partial resume.Point
 }
 
 func (a ask) encode() []byte {
@@ -61,12 +69,15 @@ func (a ask) encode() []byte {
 }
 
 func (p piece) encode() []byte {
+	if p.resumes {
+		p.form |= resumesFlag
+	}
 	return wire.AppendString(wire.AppendUvarint([]byte{framePiece, byte(p.form)}, uint64(p.left)), p.data)
 }
 
 func (a answer) encode() []byte {
 	b := wire.AppendBool(wire.AppendUvarint([]byte{frameAnswer}, a.round), a.refused)
-	return clock.AppendDots(wire.AppendUvarint(b, a.received), a.held)
+	return a.partial.Append(clock.AppendDots(wire.AppendUvarint(b, a.received), a.held))
 }
 
 type frame interface{ encode() []byte }
@@ -77,13 +88,14 @@ func decode(body []byte) (f frame, err error) {
 	case frameAsk:
 		f = ask{r.Uvarint(), epoch.ReadID(r), epoch.ReadID(r), clock.ReadDots(r)}
 	case framePiece:
-		form, left, data := form(r.Byte()), r.Uvarint(), r.Text()
+		flagged, left, data := r.Byte(), r.Uvarint(), r.Text()
+		form := form(flagged &^ resumesFlag)
 		if form != formBatch && form != formRun || left > maxHeldBytes || data == "" {
 			r.Fail()
 		}
-		f = piece{form, int(left), data}
+		f = piece{form, int(left), data, flagged&resumesFlag != 0}
 	case frameAnswer:
-		f = answer{r.Uvarint(), r.Bool(), r.Uvarint(), clock.ReadDots(r)}
+		f = answer{r.Uvarint(), r.Bool(), r.Uvarint(), clock.ReadDots(r), resume.Read(r)}
 	default:
 		r.Fail()
 	}

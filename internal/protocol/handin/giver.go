@@ -55,6 +55,8 @@ type Giver struct {
 	round   *round // nil if there is none
 	rounds  uint64
 	packing bool
+	// unlanded is a leaf's last runs, until a taker holds them.
+	unlanded []parcel
 }
 
 type neighbour struct {
@@ -248,7 +250,8 @@ func (g *Giver) Receive(link host.Link, body []byte) error {
 		g.rest(r.heardAt)
 		return nil
 	}
-	if r.held == nil {
+	isFirst := r.held == nil
+	if isFirst {
 		r.held, r.cursor = clock.Vector{}, clock.Vector{}
 	} else if len(a.held) > 0 {
 		r.to.refusals = 0
@@ -256,6 +259,9 @@ func (g *Giver) Receive(link host.Link, body []byte) error {
 	for _, d := range a.held {
 		r.held.Raise(d)
 		r.cursor.Raise(d)
+	}
+	if g.dropLanded(r); isFirst {
+		g.resend(r, a.partial)
 	}
 	g.push(r)
 	return nil
@@ -270,10 +276,10 @@ func (g *Giver) push(r *round) {
 		if n < len(p.rest) && !g.uplink.HasSpare() {
 			return
 		}
-		send(g.host, r.to.link, piece{p.form, len(p.rest) - n, p.rest[:n]})
+		send(g.host, r.to.link, piece{p.form, len(p.rest) - n, p.rest[:n], p.resumes})
 		g.uplink.Spend(n)
 		r.sent += uint64(n)
-		if p.rest = p.rest[n:]; p.rest == "" {
+		if p.rest, p.resumes = p.rest[n:], false; p.rest == "" {
 			r.parcels = slices.Delete(r.parcels, 0, 1)
 		}
 	}

@@ -13,9 +13,11 @@ import (
 
 // parcel is some changes that are applied together.
 type parcel struct {
-	form form
-	rest string      // what has yet to be sent of it
-	ends []clock.Dot // of its spans
+	form    form
+	rest    string      // what has yet to be sent of it
+	ends    []clock.Dot // of its spans
+	from    clock.Seq   // where a run begins
+	resumes bool        // see [piece]
 }
 
 // pack makes the next parcels, if the taker lacks anything that should go now.
@@ -73,7 +75,7 @@ func (g *Giver) packRecent(r *round, after, own []clock.Dot) bool {
 	}
 	body, err := new(codec.Encoder).Append(nil, spans)
 	if err == nil {
-		g.post(r, parcel{formBatch, string(body), ends})
+		g.post(r, parcel{form: formBatch, rest: string(body), ends: ends})
 	}
 	return err == nil
 }
@@ -92,7 +94,7 @@ func (g *Giver) packRuns(r *round, after []clock.Dot, changes clock.Seq) {
 		for i := 0; i < len(runs) && err == nil && bytes < maxHeldBytes/2; i++ {
 			var body []byte
 			body, err = codec.Pack(runs[i])
-			parcels = append(parcels, parcel{formRun, string(body), []clock.Dot{{Writer: runs[i].Writer, Seq: runs[i].To}}})
+			parcels = append(parcels, parcel{form: formRun, rest: string(body), from: runs[i].From, ends: []clock.Dot{{Writer: runs[i].Writer, Seq: runs[i].To}}})
 			packed, rowBytes, bytes = packed+runs[i].To-runs[i].From, rowBytes+len(runs[i].Rows), bytes+len(body)
 		}
 	}, func() {
@@ -110,6 +112,9 @@ func (g *Giver) packRuns(r *round, after []clock.Dot, changes clock.Seq) {
 		g.takes = time.Duration(float64(bytes) * float64(changes) / float64(packed) / g.uplink.BytesPerSec() * float64(time.Second))
 		if bytes > maxHeldBytes {
 			g.takes = host.Forever
+		}
+		if g.isLeaf {
+			g.unlanded = parcels
 		}
 		if !g.large || g.mayGoEarly() {
 			g.post(r, parcels...)

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 )
 
 // Sink is the node that changes are handed in to. Its methods are called on the loop, except for TakeRun.
@@ -37,6 +38,8 @@ type Taker struct {
 	// applying has the writer of each job's run.
 	applying []clock.WriterID
 	parcels  uint64
+	ofLeaves bool
+	remnants []remnant // oldest first
 }
 
 // intake is a round, as the taker knows it.
@@ -45,6 +48,7 @@ type intake struct {
 	ask      ask
 	received uint64
 	partial  []byte
+	left     int      // of that parcel
 	queue    []parcel // whole, and in order; a job may have the first
 	busy     bool
 }
@@ -52,6 +56,11 @@ type intake struct {
 // NewTaker returns a taker with nothing under way.
 func NewTaker(h host.Host, s Sink, log *slog.Logger) *Taker {
 	return &Taker{host: h, sink: s, log: log}
+}
+
+// NewLeafTaker returns one for the givers of leaves.
+func NewLeafTaker(h host.Host, s Sink, log *slog.Logger) *Taker {
+	return &Taker{host: h, sink: s, log: log, ofLeaves: true}
 }
 
 // Parcels counts those that have been applied.
@@ -62,7 +71,10 @@ func (t *Taker) Applying(w clock.WriterID) bool { return slices.Contains(t.apply
 
 // DropNeighbour forgets what a link has brought, unless it has been applied.
 func (t *Taker) DropNeighbour(link host.Link) {
-	t.intakes = slices.DeleteFunc(t.intakes, func(in *intake) bool { return in.link == link })
+	if i := slices.IndexFunc(t.intakes, func(in *intake) bool { return in.link == link }); i >= 0 {
+		t.keepRemnant(t.intakes[i])
+		t.intakes = slices.Delete(t.intakes, i, i+1)
+	}
 }
 
 // Receive handles a frame that is [ForTaker].
@@ -103,7 +115,13 @@ func (t *Taker) answer(in *intake, about []clock.Dot) {
 	for _, d := range about {
 		held.Raise(clock.Dot{Writer: d.Writer, Seq: t.sink.Seq(d.Writer)})
 	}
-	send(t.host, in.link, answer{round: in.ask.round, received: in.received, held: held.Dots()})
+	a := answer{round: in.ask.round, received: in.received, held: held.Dots()}
+	if in.received == 0 {
+		if i := t.remnantFor(in); i >= 0 {
+			a.partial = resume.At(t.remnants[i].partial)
+		}
+	}
+	send(t.host, in.link, a)
 }
 
 func (t *Taker) refuse(in *intake) {
@@ -112,11 +130,19 @@ func (t *Taker) refuse(in *intake) {
 }
 
 func (t *Taker) add(in *intake, p piece) error {
-	if t.heldBytes()+len(p.data)+p.left > maxHeldBytes {
+	if !t.hasRoom(in, p) {
 		t.refuse(in)
 		return nil
 	}
-	in.received += uint64(len(p.data))
+	if in.received == 0 {
+		if partial := t.takeRemnant(in); p.resumes && partial == nil { // it has just been dropped
+			t.refuse(in)
+			return nil
+		} else if p.resumes {
+			in.partial = partial
+		}
+	}
+	in.received, in.left = in.received+uint64(len(p.data)), p.left
 	if in.partial = append(in.partial, p.data...); p.left == 0 {
 		in.queue, in.partial = append(in.queue, parcel{form: p.form, rest: string(in.partial)}), nil
 	}
@@ -126,12 +152,24 @@ func (t *Taker) add(in *intake, p piece) error {
 	return t.apply(in)
 }
 
-func (t *Taker) heldBytes() (bytes int) {
-	for _, in := range t.intakes {
-		bytes += len(in.partial)
-		for _, p := range in.queue {
-			bytes += len(p.rest)
-		}
+func (t *Taker) hasRoom(in *intake, p piece) bool {
+	more, held, promised := len(p.data)+p.left, 0, 0
+	if t.ofLeaves && (more == in.left || in.heldBytes()+more <= smallRowBytes) {
+		return true
+	}
+	for _, other := range t.intakes {
+		held, promised = held+other.heldBytes(), promised+other.left
+	}
+	if t.ofLeaves {
+		return held+promised+more <= maxPromisedBytes && in.heldBytes()+more <= 2*maxHeldBytes
+	}
+	return held+more <= maxHeldBytes
+}
+
+func (in *intake) heldBytes() int {
+	bytes := len(in.partial)
+	for _, p := range in.queue {
+		bytes += len(p.rest)
 	}
 	return bytes
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/allowance"
+	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 )
 
 // Options are an operator's settings for a leaf.
@@ -41,11 +42,13 @@ type Node interface {
 type Self struct {
 	Genesis epoch.Hash
 	Epoch   epoch.ID
-	// EpochTime is the time of day at which the vote on that epoch began.
-	EpochTime, TimeOfDay time.Time
+	// HeldAsOf is a time of day as of which it has its view, by what its disk shows.
+	HeldAsOf, TimeOfDay time.Time
 	// Joining says that it turns clients away, so that neither its pace nor its budget holds.
 	Joining bool
-	Alarms  []api.AlarmCode
+	// Midway says that it has begun to hand in a backlog.
+	Midway bool
+	Alarms []api.AlarmCode
 }
 
 // Upstream is what a leaf knows of the node at the far end.
@@ -97,6 +100,8 @@ type line struct {
 	// wanting says that the upstream has the terms for the next update, as of wantedAt.
 	wanting  bool
 	wantedAt time.Time
+	// receivedBytes counts the pieces' data, of which a receipt has told toldBytes.
+	receivedBytes, toldBytes uint64
 	// seen counts the updates that have ended.
 	seen uint64
 	// moved says that the upstream is wrong about the leaf's position. Unsure says that the want which told it may have crossed an update.
@@ -147,6 +152,10 @@ func (c *Client) Tick() {
 	}
 	c.tendLink(now)
 	c.advance()
+	if l := c.line; l != nil && l.receivedBytes-l.toldBytes >= receiptBytes {
+		l.toldBytes = l.receivedBytes
+		send(c.host, l.Link, receipt{l.toldBytes})
+	}
 }
 
 // Receive handles a frame that the package [Owns].
@@ -164,6 +173,7 @@ func (c *Client) Receive(link host.Link, body []byte) error {
 	case pulse:
 		c.takePulse(l, f)
 	case piece:
+		l.receivedBytes += uint64(len(f.data))
 		return c.takePiece(f)
 	case end:
 		return c.takeEnd(f)
@@ -224,7 +234,7 @@ func (c *Client) sendWant(l *line, now time.Time) {
 		w.alarms = append(w.alarms, string(code))
 	}
 	if w.ready && l.moved {
-		w.position, l.moved = string(c.sink.Position()), false
+		w.position, w.partial, l.moved = string(c.sink.Position()), resume.At(c.remnant), false
 	}
 	l.wanting, l.wantedAt = w.ready, now
 	send(c.host, l.Link, w)
@@ -235,7 +245,7 @@ func (c *Client) age(self Self) time.Duration {
 	if self.Epoch.Number == 0 {
 		return -time.Millisecond
 	}
-	age := max(self.TimeOfDay.Sub(self.EpochTime), 0) + epochTimeError
+	age := max(self.TimeOfDay.Sub(self.HeldAsOf), 0)
 	if !c.asOf.IsZero() {
 		age = min(age, c.host.Now().Sub(c.asOf))
 	}

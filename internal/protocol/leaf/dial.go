@@ -16,6 +16,10 @@ type dialler struct {
 	dialledAt time.Time
 	// vainSince is when the leaf last had an upstream.
 	vainSince time.Time
+	// midwayWith is the upstream that has part of a transfer. Others have been passed over for it so many times, last at passedOverAt.
+	midwayWith   *address
+	passedOver   int
+	passedOverAt time.Time
 	// left counts the upstreams that have been of no use, since one last was.
 	left int
 	// After a pause of its own, the leaf gives the link's reader until excusedUntil to see what has come.
@@ -100,11 +104,25 @@ func (c *Client) LinkUp(link host.Link, peer host.Peer) {
 		c.host.Close(other.link)
 	}
 	c.dials, c.next = nil, (slices.Index(c.addresses, to)+1)%len(c.addresses)
+	if c.passesOver(to, now) {
+		c.host.Close(link)
+		return
+	}
 	c.line = &line{Upstream: Upstream{Link: link, Name: peer.Name, Addr: to.addr}, peer: peer, address: to, upAt: now, moved: true}
 	if c.tendLink(now); c.line != nil {
 		send(c.host, link, hello{c.node.Self().Genesis, c.instance})
 		c.sendWant(c.line, now)
 	}
+}
+
+// passesOver gives the upstream that has part of a transfer one more try, if another answers first. It may be the leaf's own link that had failed.
+func (c *Client) passesOver(other *address, now time.Time) bool {
+	if c.midwayWith == nil || c.midwayWith == other || c.passedOver == maxPassedOver || now.Sub(c.passedOverAt) < usualPatience {
+		return false
+	}
+	c.passedOver, c.passedOverAt, c.dialledAt = c.passedOver+1, now, now.Add(slowDial)
+	c.dials = append(c.dials, dial{c.host.Dial(c.midwayWith.addr, host.Leaf), c.midwayWith})
+	return true
 }
 
 // LinkDown takes the end of any link.
@@ -113,6 +131,14 @@ func (c *Client) LinkDown(link host.Link) {
 	l := c.line
 	if l == nil || l.Link != link {
 		return
+	}
+	if len(c.partial) > 0 {
+		c.remnant = c.partial
+	}
+	if c.host.Now().Sub(l.usefulAt) < firstPatience && (len(c.remnant) > 0 || c.node.Self().Midway) {
+		c.midwayWith, c.passedOver = l.address, 0
+	} else if l.heard {
+		c.midwayWith = nil
 	}
 	c.line, c.partial, c.ended, c.receiving = nil, nil, nil, false // the whole parts have been paid for, and are still applied
 	if l.heard {

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 )
 
 // The kinds of frame. A piece is counted as changes are, so it shares their topic.
@@ -18,6 +19,7 @@ const (
 	frameWant
 	framePulse
 	frameEnd
+	frameReceipt
 	framePiece = 64
 )
 
@@ -54,6 +56,8 @@ type want struct {
 	wait, pace    time.Duration
 	roomBytes     uint64
 	position      string // empty if it is as the upstream left it
+	// partial is what it has kept of a part whose link failed. It goes with a position.
+	partial resume.Point
 	// These are for operators.
 	epoch  uint64
 	age    time.Duration
@@ -71,8 +75,9 @@ type pulse struct {
 }
 
 type piece struct {
-	last bool // of its part
-	data string
+	// last says that it ends its part, and resumes that it follows the want's partial one.
+	last, resumes bool
+	data          string
 }
 
 type end struct {
@@ -81,6 +86,9 @@ type end struct {
 	// unaffordable says that the next part was larger than the leaf's room.
 	unaffordable bool
 }
+
+// receipt counts the data of all the pieces that the leaf has had on this link.
+type receipt struct{ bytes uint64 }
 
 type frame interface{ encode() []byte }
 
@@ -97,7 +105,7 @@ func (g goodbye) encode() []byte {
 func (w want) encode() []byte {
 	b := appendDurations([]byte{frameWant, flags(w.ready, w.prompt)}, w.at, w.wait, w.pace, w.age)
 	b = wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(b, w.seen), w.roomBytes), w.epoch)
-	return wire.AppendStrings(wire.AppendString(b, w.position), w.alarms)
+	return wire.AppendStrings(w.partial.Append(wire.AppendString(b, w.position)), w.alarms)
 }
 
 func (p pulse) encode() []byte {
@@ -110,11 +118,15 @@ func (p pulse) encode() []byte {
 	return b
 }
 
-func (p piece) encode() []byte { return append([]byte{framePiece, flags(p.last)}, p.data...) }
+func (p piece) encode() []byte {
+	return append([]byte{framePiece, flags(p.last, p.resumes)}, p.data...)
+}
 
 func (e end) encode() []byte {
 	return appendDurations([]byte{frameEnd, flags(e.whole, e.current, e.unaffordable)}, e.at)
 }
+
+func (r receipt) encode() []byte { return wire.AppendUvarint([]byte{frameReceipt}, r.bytes) }
 
 func decode(body []byte) (f frame, err error) {
 	r := wire.NewReader(string(body))
@@ -131,7 +143,7 @@ func decode(body []byte) (f frame, err error) {
 		f = readPulse(r)
 	case framePiece:
 		var p piece
-		readFlags(r, &p.last)
+		readFlags(r, &p.last, &p.resumes)
 		p.data = r.Fixed(r.Len())
 		f = p
 	case frameEnd:
@@ -139,6 +151,8 @@ func decode(body []byte) (f frame, err error) {
 		readFlags(r, &e.whole, &e.current, &e.unaffordable)
 		e.at = readDuration(r)
 		f = e
+	case frameReceipt:
+		f = receipt{r.Uvarint()}
 	default:
 		r.Fail()
 	}
@@ -152,7 +166,7 @@ func readWant(r *wire.Reader) (w want) {
 	readFlags(r, &w.ready, &w.prompt)
 	w.at, w.wait, w.pace, w.age = readDuration(r), readDuration(r), readDuration(r), readDuration(r)
 	w.seen, w.roomBytes, w.epoch = r.Uvarint(), r.Uvarint(), r.Uvarint()
-	if w.position, w.alarms = r.Text(), r.Texts(); w.pace < LeastPace || w.wait < 0 {
+	if w.position, w.partial, w.alarms = r.Text(), resume.Read(r), r.Texts(); w.pace < LeastPace || w.wait < 0 {
 		r.Fail()
 	}
 	return w

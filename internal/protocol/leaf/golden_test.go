@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 	"github.com/tidewater-freight/tideline/lab/golden"
 )
 
@@ -20,10 +21,11 @@ var samples = []struct {
 	{"welcome", welcome{dots}},
 	{"goodbye", goodbye{why: ErrRemoved}},
 	{"goodbye in words", goodbye{detail: "no"}},
-	{"want", want{at: time.Hour, ready: true, seen: 3, wait: time.Second, pace: time.Minute, roomBytes: 1e9, position: "here", epoch: 7, age: -time.Millisecond, alarms: []string{"lagging"}}},
+	{"want", want{at: time.Hour, ready: true, seen: 3, wait: time.Second, pace: time.Minute, roomBytes: 1e9, position: "here", partial: resume.At([]byte("some")), epoch: 7, age: -time.Millisecond, alarms: []string{"lagging"}}},
 	{"pulse", pulse{at: time.Hour, timeOfDay: 1_800_000_000_000, current: true, level: true, updates: 3, tokens: 2}},
 	{"pulse with news", pulse{at: time.Second, sureOfTime: true, epoch: epoch.ID{Number: 7, Hash: epoch.Hash{2}}, lacks: dots}},
-	{"piece", piece{true, "rows"}},
+	{"piece", piece{last: true, data: "rows"}},
+	{"receipt", receipt{70_000}},
 	{"end", end{at: -time.Second, whole: true, current: true}},
 }
 

@@ -17,6 +17,7 @@ type inflow struct {
 	receiving bool
 	bytes     int
 	partial   []byte
+	remnant   []byte   // the partial part of a link that has failed
 	parts     []string // whole, and in order; a job may have the first few
 	ended     *end
 
@@ -45,6 +46,10 @@ func (c *Client) takePiece(p piece) error {
 	if c.bytes += len(p.data); c.ended != nil || c.bytes > maxUpdateBytes+maxPartBytes {
 		return fmt.Errorf("%w: an update is too long", wire.ErrMalformed)
 	}
+	if p.resumes {
+		c.partial = c.remnant
+	}
+	c.remnant = nil
 	if c.partial = append(c.partial, p.data...); p.last {
 		if !c.spoilt {
 			c.parts = append(c.parts, string(c.partial))

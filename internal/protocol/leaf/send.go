@@ -1,6 +1,10 @@
 package leaf
 
-import "time"
+import (
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/protocol/resume"
+)
 
 // outflow is the updates of one session.
 type outflow struct {
@@ -13,8 +17,10 @@ type outflow struct {
 	rest      string
 	bytes     int
 	roomBytes uint64
-	// queueBytes is how long the link's queue may be.
-	queueBytes int
+	// partial is what the leaf has of the next part, if that is the one that it was being sent. Resumes says that it was.
+	partial resume.Point
+	resumes bool
+	window  window
 }
 
 func (sv *Server) takeWant(s *session, w want) error {
@@ -36,7 +42,7 @@ func (sv *Server) takeWant(s *session, w want) error {
 	if w.position == "" {
 		return nil
 	}
-	if !s.pulseAt.IsZero() {
+	if s.partial = w.partial; !s.pulseAt.IsZero() {
 		s.pulseAt = now // it may be level
 	}
 	return s.feed.Seek(w.position)
@@ -61,24 +67,18 @@ func (sv *Server) update(s *session, now time.Time) {
 		}
 	}
 	if s.sending {
-		sv.push(s)
+		sv.push(s, now)
 	}
 }
 
 // push sends what the link and the uplink have room for. An update that fits one piece does not wait for the uplink.
-func (sv *Server) push(s *session) {
-	queued := sv.host.Queued(s.link)
-	if queued > 0 {
-		s.queueBytes -= s.queueBytes / 8
-	} else if s.rest != "" {
-		s.queueBytes *= 2
-	}
-	s.queueBytes = min(max(s.queueBytes, leastRoomBytes), mostRoomBytes)
-	for queued < s.queueBytes && (s.rest != "" || sv.takePart(s)) && (s.bytes <= pieceBytes || sv.cfg.Uplink.HasSpare()) {
+func (sv *Server) push(s *session, now time.Time) {
+	for (s.rest != "" || sv.takePart(s)) && s.window.isOpen() && (s.bytes <= pieceBytes || sv.cfg.Uplink.HasSpare()) {
 		n := min(len(s.rest), pieceBytes)
-		send(sv.host, s.link, piece{last: n == len(s.rest), data: s.rest[:n]})
+		send(sv.host, s.link, piece{last: n == len(s.rest), resumes: s.resumes, data: s.rest[:n]})
 		sv.cfg.Uplink.Spend(n)
-		s.rest, s.sentBytes, queued = s.rest[n:], s.sentBytes+int64(n), queued+n
+		s.window.noteSent(n, now)
+		s.rest, s.resumes = s.rest[n:], false
 		sv.stats.SentBytes += uint64(n)
 	}
 }
@@ -90,6 +90,10 @@ func (sv *Server) takePart(s *session) bool {
 		return false
 	}
 	part, e := s.feed.Next()
+	if part != "" {
+		part, s.resumes = s.partial.Rest(part)
+		s.partial = resume.Point{}
+	}
 	switch {
 	case e != nil && e.Whole:
 		sv.end(s, end{at: e.At.Sub(s.origin), whole: true, current: sv.self.Current && !e.At.Before(sv.currentSince)})

@@ -73,7 +73,6 @@ type session struct {
 	pulseAt           time.Time
 	lacks             []clock.Dot // as of lacksAt
 	lacksAt           time.Time
-	sentBytes         int64
 	outflow
 }
 
@@ -121,6 +120,9 @@ func (sv *Server) Receive(link host.Link, body []byte) error {
 		return nil
 	} else if w, ok := f.(want); ok && s.feed != nil {
 		return sv.takeWant(s, w)
+	} else if r, ok := f.(receipt); ok {
+		s.window.noteReceived(r.bytes, sv.host.Now())
+		return nil
 	}
 	return outOfTurn(f)
 }
@@ -224,7 +226,7 @@ func (sv *Server) Leaves() (leaves []api.Leaf) {
 		}
 		l := api.Leaf{
 			Name: s.peer.Name, Linked: true, Addr: s.peer.Addr, Epoch: s.want.epoch, PaceSeconds: s.want.pace.Seconds(),
-			LinkedSeconds: now.Sub(s.upAt).Seconds(), SentBytes: s.sentBytes,
+			LinkedSeconds: now.Sub(s.upAt).Seconds(), SentBytes: int64(s.window.sent),
 		}
 		if s.want.age >= 0 {
 			l.AgeSeconds = new(s.want.age.Seconds())

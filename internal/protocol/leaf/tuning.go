@@ -21,6 +21,8 @@ const (
 
 	// Dials begin dialEvery apart, or slowDial once they have been in vain for longOutage. An upstream that has refused rests for refusedPause.
 	dialEvery, slowDial, longOutage, refusedPause = time.Second, 3 * time.Second, 2 * time.Minute, 20 * time.Second
+	// maxPassedOver bounds the links that a leaf gives up, in the hope of resuming a transfer.
+	maxPassedOver = 3
 	// An upstream that is of no use is left for the next after firstPatience, which doubles each time that all have been tried.
 	// One that has served well gets usualPatience, which is also the most for one that cannot even take the leaf's writes.
 	firstPatience, usualPatience, longestPatience = time.Second, 10 * time.Second, 2 * time.Minute
@@ -35,15 +37,13 @@ const (
 	gatherFor = 2 * time.Second
 	// brokeFor is how long a leaf waits before it asks again for what it could not afford. Some of that may have been overwritten by then.
 	brokeFor = time.Hour
-	// epochTimeError is how much older than its time an epoch is taken to be. That time is by other clocks, and its cut by a node that may lag.
-	epochTimeError = time.Minute
 	// lagAlarmAfter is how far a leaf may fall behind its pace, while it has an upstream.
 	lagAlarmAfter = 15 * time.Minute
 
 	// pieceBytes is the most that the link's other frames wait behind.
 	pieceBytes = 4 << 10
-	// A link's queue may hold between these, by how fast it drains.
-	leastRoomBytes, mostRoomBytes = 4 << 10, 512 << 10
+	// The [window] is between these, and lets a queue of about queueFor build up. The leaf sends a receipt for every receiptBytes.
+	leastWindowBytes, mostWindowBytes, queueFor, receiptBytes = 20 << 10, 8 << 20, 300 * time.Millisecond, 8 << 10
 	// maxUpdateBytes is what a leaf may have to hold unapplied, give or take a part.
 	maxUpdateBytes, maxPartBytes = 32 << 20, 1 << 30
 )

@@ -21,7 +21,9 @@ type Feed struct {
 	// waiting says that no round suits it.
 	waiting bool
 	round   *round
-	next    int // of that round's parts
+	// last is the latest that it has begun on, which may still be on its way.
+	last *round
+	next int // of that round's parts
 }
 
 // Feed returns the feed of a leaf that has just linked.
@@ -33,6 +35,9 @@ func (rs *Rounds) Feed() *Feed {
 
 // Close implements [leaf.Feed].
 func (f *Feed) Close() {
+	if f.last != nil {
+		f.last.life = resumeWithin
+	}
 	f.rounds.feeds = slices.DeleteFunc(f.rounds.feeds, func(other *Feed) bool { return other == f })
 }
 
@@ -150,7 +155,7 @@ func (f *Feed) find() (found bool) {
 }
 
 func (f *Feed) take(r *round) {
-	f.round, f.next = r, 0
+	f.round, f.last, f.next = r, r, 0
 	f.rounds.stats.Taken++
 }
 

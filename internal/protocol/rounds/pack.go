@@ -73,10 +73,11 @@ func (rs *Rounds) pack() {
 // step has a job make parts of some spans, or of those that a scan finds after some dots.
 func (rs *Rounds) step(r *round, running *bool, spans []crdt.Span, after []clock.Dot) {
 	*running, r.busy, r.stepAt = true, true, rs.host.Now()
-	p := packer{keys: rs.source, epoch: r.epoch, apart: r.apart}
+	p := packer{keys: rs.source, epoch: r.epoch, apart: r.apart, runRowBytes: liveRunRowBytes}
 	var err error
 	rs.host.Go(func(ctx context.Context) {
 		if after != nil {
+			p.runRowBytes = runRowBytes
 			spans, err = rs.source.Runs(ctx, after)
 		}
 		if err == nil {

@@ -73,10 +73,11 @@ func unseal(body string) (form byte, epochNumber uint64, data string, err error)
 
 // packer turns spans into parts, off the loop.
 type packer struct {
-	keys  Keys
-	epoch epoch.ID
-	apart map[clock.WriterID]bool
-	parts []part
+	keys        Keys
+	epoch       epoch.ID
+	apart       map[clock.WriterID]bool
+	runRowBytes int
+	parts       []part
 
 	batch      []crdt.Span
 	batchBytes int
@@ -89,7 +90,7 @@ func (p *packer) pack(ctx context.Context, spans []crdt.Span) error {
 			if p.apart[s.Writer] != isApart {
 				continue
 			}
-			isLarge, startsAnother := len(s.Rows) >= runRowBytes, isApart && (i == 0 || spans[i-1].Writer != s.Writer)
+			isLarge, startsAnother := len(s.Rows) >= p.runRowBytes, isApart && (i == 0 || spans[i-1].Writer != s.Writer)
 			followsBatch := len(p.batch) > 0 && p.batch[len(p.batch)-1].Writer == s.Writer
 			if isLarge && followsBatch || startsAnother || p.batchBytes >= batchRowBytes {
 				if err := p.flush(); err != nil {

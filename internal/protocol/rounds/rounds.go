@@ -28,16 +28,16 @@ import (
 )
 
 const (
-	// A round is kept for roundLife after it was last read, and all of them within maxHeldBytes.
-	roundLife, maxHeldBytes = time.Minute, 96 << 20
+	// A round is kept for roundLife after it was last read, or for resumeWithin if a leaf's link has failed since it began on it. All are kept within maxHeldBytes.
+	roundLife, resumeWithin, maxHeldBytes = time.Minute, 30 * time.Minute, 96 << 20
 	// leadBytes is how far packing runs ahead of the fastest reader.
 	leadBytes = 4 << 20
 	// Up to liveFor, a round has the changes one by one, from memory. Few have overwritten each other, and it needs no scan.
-	liveFor = 15 * time.Second
+	liveFor = 3 * time.Second
 	// Those may come to maxLiveBytes of rows, and to maxLiveWriterBytes for each writer.
 	maxLiveBytes, maxLiveWriterBytes = 48 << 20, 1 << 20
-	// A span with less than runRowBytes goes in a batch with others, of about batchRowBytes.
-	runRowBytes, batchRowBytes = 8 << 10, 2 << 20
+	// A span goes in a batch with others, of about batchRowBytes, unless it has runRowBytes; or if it is from memory, liveRunRowBytes.
+	runRowBytes, liveRunRowBytes, batchRowBytes = 2 << 10, 32 << 10, 2 << 20
 	// A round at hand must bring one part in leastShare of what a leaf lacks, since many small rounds cost more than one large.
 	leastShare = 4
 	// retryAfter follows a step that has failed.
@@ -102,6 +102,7 @@ type round struct {
 	readAt    time.Time
 	readBytes int
 	dropped   bool
+	life      time.Duration
 	packing
 }
 
@@ -152,7 +153,7 @@ func (rs *Rounds) plan() {
 // begin makes a round that has just what a leaf lacks, and as much of that leaf's own changes as others lack.
 func (rs *Rounds) begin(f *Feed) *round {
 	now := rs.holding()
-	r := &round{epoch: now.epoch, at: now.at, readAt: now.at, held: now.beyond, from: clock.Vector{}}
+	r := &round{epoch: now.epoch, at: now.at, readAt: now.at, life: roundLife, held: now.beyond, from: clock.Vector{}}
 	for w, seq := range now.beyond {
 		from := f.seq(w)
 		if w == f.writer {
@@ -190,7 +191,7 @@ func (rs *Rounds) evict() {
 	for _, r := range slices.Backward(rs.rounds) {
 		// A round that is too large by itself goes only once it has been read, or its leaf would never get further.
 		isSurplus := bytes+r.bytes > maxHeldBytes && r.readBytes > 0 && (bytes > 0 || r.readBytes == r.bytes)
-		if r.dropped = r.epoch != id || now.Sub(r.readAt) > roundLife || isSurplus; r.dropped {
+		if r.dropped = r.epoch != id || now.Sub(r.readAt) > r.life || isSurplus; r.dropped {
 			r.parts, r.live = nil, nil
 		} else {
 			bytes += r.bytes
