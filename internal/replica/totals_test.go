@@ -53,7 +53,18 @@ func TestTheSuperblockDoesNotRepeatThePastCuts(t *testing.T) {
 		t.Error("every checkpoint writes them again")
 	}
 	a.node.Crash()
+	if a.start(); a.manifest.Cuts.Encoded(a.manifest.Cuts.Len()) != cuts {
+		t.Errorf("after a restart the manifest has %d cuts", a.manifest.Cuts.Len())
+	}
+	a.node.Crash()
+	names, err := a.disk.List("snapshots")
+	must(t, err)
+	for _, name := range names {
+		if strings.Contains(name, ".index") {
+			must(t, a.disk.Remove("snapshots/"+name))
+		}
+	}
 	if a.start(); a.manifest.ID() != a.epoch {
-		t.Errorf("after a restart the manifest has %d cuts, and not its epoch's hash", a.manifest.Cuts.Len())
+		t.Error("without its snapshot, the node's manifest passes for another epoch's, and every successor for a fork")
 	}
 }

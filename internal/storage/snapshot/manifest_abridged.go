@@ -65,12 +65,13 @@ func (m *Manifest) EncodeWithoutCuts() []byte {
 	return short.Encode()
 }
 
-// DecodeWithoutCuts is the inverse, for bytes that have passed a checksum.
-func DecodeWithoutCuts(b []byte, of epoch.ID) (*Manifest, error) {
-	if !bytes.HasPrefix(b, []byte{byte(epoch.Format8)}) {
-		of.Hash = sha256.Sum256(b)
+// DecodeWithoutCuts is the inverse, for bytes that have passed a checksum. The result still has the epoch's ID.
+func DecodeWithoutCuts(b []byte, id epoch.ID) (*Manifest, error) {
+	m, err := DecodeManifest(b, epoch.ID{Number: id.Number, Hash: sha256.Sum256(b)})
+	if err == nil {
+		m.standsFor = id
 	}
-	return DecodeManifest(b, of)
+	return m, err
 }
 
 // leaveOut gives the offset of a part, and then the whole without it. An empty part lies at the end.
