@@ -46,7 +46,7 @@ func (b *block) key(odds *stringOdds, last, key string) string {
 	if shaped, ok := b.shaped(&odds.shapes, key); ok {
 		return shaped
 	}
-	shared := b.Number(&odds.shared, uint64(sharedPrefix(last, key)))
+	shared := b.Number(&odds.shared, uint64(SharedPrefix(last, key)))
 	if shared > uint64(len(last)) {
 		b.fail()
 		return ""
@@ -60,7 +60,8 @@ func (b *block) key(odds *stringOdds, last, key string) string {
 	return key
 }
 
-func sharedPrefix[S, T string | []byte](a S, b T) (n int) {
+// SharedPrefix is how many bytes two strings begin with in common.
+func SharedPrefix[S, T string | []byte](a S, b T) (n int) {
 	for n < min(len(a), len(b)) && a[n] == b[n] {
 		n++
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/lab/codectest"
 )
 
 // undecided is the outlook of a depot that has all changes, and no epoch.
@@ -24,7 +25,7 @@ func bookings(r *rand.Rand, count int) (run crdt.Span, txns int) {
 	docs := map[string][]crdt.Entry{}
 	own, rival := crdt.Author{Dot: clock.Dot{Writer: 2}}, crdt.Author{Dot: clock.Dot{Writer: 3}}
 	write := func(keys []string, op crdt.Op, body string) {
-		by := pick(r, &own, &own, &own, &own, &own, &own, &own, &rival)
+		by := codectest.Pick(r, &own, &own, &own, &own, &own, &own, &own, &rival)
 		change, edit := crdt.NewChange(true), must(crdt.ParseEdit(op, []byte(body)))
 		edit.Claim = true
 		own.Time += r.Int64N(20)

@@ -3,7 +3,6 @@ package codec
 import (
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -11,45 +10,10 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/codec/dictionary"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/lab/codectest"
 )
-
-// awkward values look like numbers or shards, but must come back as they are.
-var awkward = []string{
-	"", "0", "-0", "00", "01", "-", "-1", "1e3", "1.0", "+1", "999999999999999999", "-999999999999999999",
-	"9223372036854775808", "\x01\x02", "\x81\x00\x02", "\x01\x02\x03", "\xff\xff\xff\xff\xff\xff\xff\xff\xff\x7f\x02",
-	"\x01" + strings.Repeat("\xff", 17) + "\x01", `"held"`, strings.Repeat("long ", 600),
-}
-
-func pick[T any](r *rand.Rand, of ...T) T { return of[r.IntN(len(of))] }
-
-// randomSpan draws from enough names that every dictionary both hits and overflows.
-func randomSpan(r *rand.Rand, seqs clock.Vector) crdt.Span {
-	w := clock.WriterID(1 + r.IntN(3))
-	s := crdt.Span{Writer: w, From: pick(r, seqs[w], seqs[w], seqs[w], clock.Seq(r.Uint64()>>1))}
-	s.To = s.From + pick[clock.Seq](r, 1, 1, 2, 1000)
-	seqs[w] = s.To
-	var rows []byte
-	for range r.IntN(4) {
-		e := crdt.Entry{
-			Incarnation: clock.Dot{Writer: pick(r, w, 0, 77), Seq: pick[clock.Seq](r, 1, math.MaxUint64)},
-			Writer:      w, Seq: s.To - clock.Seq(r.Uint64N(uint64(s.To-s.From))),
-			Time: pick(r, 0, r.Int64N(1000), math.MinInt64, math.MaxInt64),
-			Kind: crdt.Kind(r.IntN(int(crdt.Kinds))), Guarded: r.IntN(4) == 0,
-			Value: pick(r, pick(r, awkward...), fmt.Sprint(r.IntN(99)), fmt.Sprintf(`"%d"`, r.IntN(3000))),
-		}
-		e.Tag = pick(r, 0, 5, uint64(e.Seq), r.Uint64())
-		if e.Kind >= crdt.Value {
-			e.Path = crdt.Path("").Member(pick(r, "a", fmt.Sprint(r.IntN(3000)), pick(r, awkward...)))
-		}
-		for m := range pick[clock.WriterID](r, 0, 0, 1, 6) {
-			e.CausalContext = append(e.CausalContext, clock.Dot{Writer: m, Seq: clock.Seq(r.Uint64())})
-		}
-		rows = crdt.AppendRow(rows, pick(r, "k", fmt.Sprint("key/", r.IntN(2000)), pick(r, awkward...)), &e)
-	}
-	s.Rows = string(rows)
-	return s
-}
 
 func roundTrip(t *testing.T, enc *Encoder, dec *Decoder, spans []crdt.Span) (bytes int) {
 	t.Helper()
@@ -73,9 +37,9 @@ func TestAnySpansComeBackExactly(t *testing.T) {
 	var enc Encoder
 	var dec Decoder
 	for range 200 {
-		spans := make([]crdt.Span, pick(r, 0, 1, 10, 200))
+		spans := make([]crdt.Span, codectest.Pick(r, 0, 1, 10, 200))
 		for i := range spans {
-			spans[i] = randomSpan(r, seqs)
+			spans[i] = codectest.RandomSpan(r, seqs)
 		}
 		if r.IntN(50) == 0 {
 			enc.Forget(1)
@@ -88,9 +52,9 @@ func TestFreightTakesUnderSixAndAHalfBytes(t *testing.T) {
 	t.Parallel()
 	var enc Encoder
 	var dec Decoder
-	l, changes, bytes := newLink(0, false), 0, 0
+	l, changes, bytes := codectest.NewLink(0, codectest.Habits{}), 0, 0
 	for i := range 100 {
-		spans := l.batch(200)
+		spans := l.Batch(200)
 		if n := roundTrip(t, &enc, &dec, spans); i >= 75 {
 			changes, bytes = changes+len(spans), bytes+n
 		}
@@ -113,7 +77,7 @@ func TestMemoryIsBoundedAndFreed(t *testing.T) {
 		roundTrip(t, &enc, &dec, []crdt.Span{{Writer: w, To: 1, Rows: string(rows)}})
 		most = max(most, dec.bytes)
 	}
-	if most < maxMemoryBytes || most > maxMemoryBytes+2*maxItemBytes {
+	if most < maxMemoryBytes || most > maxMemoryBytes+2*dictionary.MaxBytes {
 		t.Errorf("remembered at most %d bytes, want about %d", most, maxMemoryBytes)
 	}
 	for w := range clock.WriterID(901) {
@@ -196,7 +160,7 @@ func FuzzDecode(f *testing.F) {
 		var enc Encoder
 		spans := make([]crdt.Span, n)
 		for i := range spans {
-			spans[i] = randomSpan(r, seqs)
+			spans[i] = codectest.RandomSpan(r, seqs)
 		}
 		f.Add(must(enc.Append(nil, spans)), must(enc.Append(nil, spans)))
 	}
@@ -215,7 +179,7 @@ func FuzzDecode(f *testing.F) {
 func FuzzUnpack(f *testing.F) {
 	r := rand.New(rand.NewPCG(1, 3))
 	for range 8 {
-		f.Add(must(Pack(randomSpan(r, clock.Vector{}))))
+		f.Add(must(Pack(codectest.RandomSpan(r, clock.Vector{}))))
 	}
 	f.Fuzz(func(t *testing.T, packed []byte) {
 		span, err := Unpack(string(packed), blockBytes)

@@ -79,9 +79,6 @@ func AppendColumn(b, column []byte) []byte {
 // AppendTextColumn is [AppendColumn] for bytes that do repeat.
 func AppendTextColumn(b, column []byte) []byte { return appendZstdColumn(b, column, &quickWriters) }
 
-// SharedPrefix is how many of a key's first bytes a column of keys can leave out, given the one before.
-func SharedPrefix(previous, key string) int { return sharedPrefix(previous, key) }
-
 func appendZstdColumn(b, column []byte, writers *sync.Pool) []byte {
 	if len(column) < minZstdBytes {
 		return AppendColumn(b, column)
@@ -98,7 +95,7 @@ func appendStored(b, column []byte, how uint64, packed []byte) []byte {
 	return wire.AppendString(wire.AppendUvarint(b, uint64(len(column))<<2|how), packed)
 }
 
-// ReadColumn is the inverse of [AppendColumn]. It fails r if the column is
+// ReadColumn is the inverse of [AppendColumn] and [AppendTextColumn]. It fails r if the column is
 // longer than limit.
 func ReadColumn(r *wire.Reader, limit int) string {
 	head := r.Uvarint()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/codec/dictionary"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -87,15 +88,15 @@ func (x *batchReader) text(col int) string {
 }
 
 // name is the inverse of [batchWriter.name].
-func (x *batchReader) name(col int, d *dictionary) (item string, sent uint64) {
+func (x *batchReader) name(col int, d *dictionary.Dictionary) (item string, sent uint64) {
 	sent = x.cols[col].Uvarint()
 	switch {
 	case sent == 0:
 		item = x.text(colText)
 		x.item = append(x.item[:0], item...)
-		d.add(x.item)
-	case sent <= uint64(d.len()):
-		item = d.item(int(sent - 1))
+		d.Add(x.item)
+	case sent <= uint64(d.Len()):
+		item = d.Item(int(sent - 1))
 	default:
 		x.cols[col].Fail()
 	}
@@ -235,10 +236,10 @@ func (x *batchReader) doc(w *writer, head byte) (ok bool) {
 		return x.hasDoc
 	case docKnown:
 		n := x.cols[colDocs].Uvarint()
-		if n >= uint64(w.docs.len()) {
+		if n >= uint64(w.docs.Len()) {
 			return false
 		}
-		r := wire.NewReader(w.docs.item(int(n)))
+		r := wire.NewReader(w.docs.Item(int(n)))
 		x.incarnation = clock.ReadDot(r)
 		x.key = r.Rest()
 	case docNew:
@@ -251,7 +252,7 @@ func (x *batchReader) doc(w *writer, head byte) (ok bool) {
 		w.incarnationSeq += clock.Seq(x.cols[colDots].Varint())
 		x.key, x.incarnation = string(w.key), clock.Dot{Writer: creator.id, Seq: w.incarnationSeq}
 		x.item = append(x.incarnation.Append(x.item[:0]), w.key...)
-		w.docs.add(x.item)
+		w.docs.Add(x.item)
 	default:
 		return false
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/codec/dictionary"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -53,7 +54,7 @@ func (e *Encoder) Append(b []byte, spans []crdt.Span) ([]byte, error) {
 		if i < colKeys {
 			b = AppendColumn(b, column)
 		} else {
-			b = appendZstdColumn(b, column, &quickWriters)
+			b = AppendTextColumn(b, column)
 		}
 	}
 	return b, nil
@@ -89,8 +90,8 @@ func (x *batchWriter) text(col int, s string) {
 }
 
 // name writes x.item as its number plus one, or as zero and then in full.
-func (x *batchWriter) name(col int, d *dictionary) (sent uint64) {
-	if n, known := d.intern(x.item); known {
+func (x *batchWriter) name(col int, d *dictionary.Dictionary) (sent uint64) {
+	if n, known := d.Intern(x.item); known {
 		x.uvarint(col, uint64(n+1))
 		return uint64(n + 1)
 	}
@@ -237,11 +238,11 @@ func (x *batchWriter) doc(w *writer, key string, incarnation clock.Dot) (head by
 	x.key, x.incarnation = key, incarnation
 	x.hasDoc = true
 	x.item = append(incarnation.Append(x.item[:0]), key...)
-	if n, known := w.docs.intern(x.item); known {
+	if n, known := w.docs.Intern(x.item); known {
 		x.uvarint(colDocs, uint64(n))
 		return docKnown
 	}
-	shared := sharedPrefix(w.key, key)
+	shared := SharedPrefix(w.key, key)
 	x.uvarint(colLengths, uint64(shared))
 	x.text(colKeys, key[shared:])
 	x.writer(colDots, incarnation.Writer)
@@ -257,7 +258,7 @@ func (x *batchWriter) value(field uint64, e *crdt.Entry) (head byte) {
 			x.varint(colShards, sum-int64(count)) // most counters count by ones
 			return valueShard
 		}
-	} else if n, ok := parseInteger(e.Value); ok {
+	} else if n, ok := ParseInteger(e.Value); ok {
 		last := x.lastInteger(field)
 		x.varint(colIntegers, n-*last)
 		*last = n

@@ -2,13 +2,12 @@ package codec
 
 import "strings"
 
-// Values must come back byte for byte. So this parser accepts only the one
-// spelling that the decoder will give, and any other travels as text.
-
 // maxIntegerDigits always fit an int64.
 const maxIntegerDigits = 18
 
-func parseInteger(value string) (n int64, ok bool) {
+// ParseInteger accepts only the one spelling that a decoder will give, since values
+// must come back byte for byte. Any other travels as text.
+func ParseInteger(value string) (n int64, ok bool) {
 	digits, negative := strings.CutPrefix(value, "-")
 	if digits == "" || len(digits) > maxIntegerDigits || digits[0] == '0' && value != "0" {
 		return 0, false

@@ -20,8 +20,8 @@ import (
 // width and with zeros in front.
 func randomShape(r *rand.Rand) string {
 	var s strings.Builder
-	for range pick(r, 1, 1, 2, 2, maxShapeNumbers, maxShapeNumbers+1) {
-		fmt.Fprintf(&s, "%s%0*d", pick(r, "-", "-", "-", "-", ""), pick(r, 1, 1, 3, 18, 19), r.Uint64()>>pick(r, 0, 5, 55, 60, 63))
+	for range codectest.Pick(r, 1, 1, 2, 2, maxShapeNumbers, maxShapeNumbers+1) {
+		fmt.Fprintf(&s, "%s%0*d", codectest.Pick(r, "-", "-", "-", "-", ""), codectest.Pick(r, 1, 1, 3, 18, 19), r.Uint64()>>codectest.Pick(r, 0, 5, 55, 60, 63))
 	}
 	return s.String()
 }
@@ -29,16 +29,16 @@ func randomShape(r *rand.Rand) string {
 // randomRun gives the rows of random spans to one writer.
 func randomRun(r *rand.Rand, rows int) crdt.Span {
 	run := crdt.Span{Writer: 2, From: clock.Seq(r.Uint64N(1000))}
-	run.To = pick(r, run.From+1, run.From+100_000, math.MaxUint64)
+	run.To = codectest.Pick(r, run.From+1, run.From+100_000, math.MaxUint64)
 	var b []byte
 	var e crdt.Entry
 	for key := ""; rows > 0; {
-		for in := wire.NewReader(randomSpan(r, clock.Vector{}).Rows); in.Len() > 0; rows-- {
-			key = pick(r, key, crdt.ReadRow(in, &e), randomShape(r))
-			e.Writer, e.Seq = run.Writer, pick(r, run.To, run.From+1, run.To-clock.Seq(r.Uint64N(uint64(run.To-run.From))))
-			e.Value, e.Tag = pick(r, e.Value, randomShape(r)), pick(r, e.Tag, uint64(e.Seq))
-			e.Incarnation = pick(r, e.Incarnation, e.Incarnation, e.Dot())
-			e.CausalContext = pick(r, e.CausalContext, e.CausalContext, []clock.Dot{e.Incarnation})
+		for in := wire.NewReader(codectest.RandomSpan(r, clock.Vector{}).Rows); in.Len() > 0; rows-- {
+			key = codectest.Pick(r, key, crdt.ReadRow(in, &e), randomShape(r))
+			e.Writer, e.Seq = run.Writer, codectest.Pick(r, run.To, run.From+1, run.To-clock.Seq(r.Uint64N(uint64(run.To-run.From))))
+			e.Value, e.Tag = codectest.Pick(r, e.Value, randomShape(r)), codectest.Pick(r, e.Tag, uint64(e.Seq))
+			e.Incarnation = codectest.Pick(r, e.Incarnation, e.Incarnation, e.Dot())
+			e.CausalContext = codectest.Pick(r, e.CausalContext, e.CausalContext, []clock.Dot{e.Incarnation})
 			b = crdt.AppendRow(b, key, &e)
 		}
 	}
@@ -70,7 +70,7 @@ func TestAnyRunComesBackExactly(t *testing.T) {
 	t.Parallel()
 	r := rand.New(rand.NewPCG(1, 4))
 	for range 300 {
-		packedSize(t, randomRun(r, pick(r, 1, 10, 1000)))
+		packedSize(t, randomRun(r, codectest.Pick(r, 1, 10, 1000)))
 	}
 	packedSize(t, randomRun(r, blockRows+10))
 }

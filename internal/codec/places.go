@@ -61,7 +61,7 @@ func (l *keyList) add(key string) bool {
 }
 
 func (l *keyList) spell(key []byte) {
-	shared := sharedPrefix(l.last, key)
+	shared := SharedPrefix(l.last, key)
 	l.spelt = wire.AppendString(wire.AppendUvarint(l.spelt, uint64(shared)), key[shared:])
 	l.last = append(l.last[:shared], key[shared:]...)
 }

@@ -39,19 +39,46 @@ var zipf = func() (sums [busyDocs]float64) {
 // Depot is one writer among several. Seven of its edits in ten patch a field or
 // two and the rest increment; one in a hundred goes to another depot's document.
 type Depot struct {
-	// Scatter sends every edit to any document of any depot.
-	Scatter bool
+	Habits
 	// Seq is the last change made.
 	Seq clock.Seq
 
 	number, of int
 	rand       *rand.Rand
 	shards     map[int]uint64
+	rivals     map[[2]int][]clock.Dot // by document and field, oldest first
+}
+
+// Habits are ways in which a depot may differ.
+type Habits struct {
+	// Scatter sends every edit to any document of any depot.
+	Scatter bool
+	// RandomKeys ends each key with 64 random bits.
+	RandomKeys bool
+	// Rivals has each value name the last few visitors to its field, as it would half an hour into an epoch.
+	Rivals bool
+}
+
+// rivalsOf returns the causal context of a new value in a field of the depot's own.
+func (d *Depot) rivalsOf(doc, rank, field int) []clock.Dot {
+	const visitsSoFar, mostNamed = 260, 4 // to each field of all its documents
+	named, begun := d.rivals[[2]int{doc, field}]
+	visits := 0.01
+	if !begun {
+		visits = visitsSoFar / zipf[busyDocs-1] / float64(rank+1)
+	}
+	for visits -= d.rand.ExpFloat64(); visits > 0; visits -= d.rand.ExpFloat64() {
+		visitor := Writer(d.rand.IntN(d.of))
+		named = slices.DeleteFunc(named, func(n clock.Dot) bool { return n.Writer == visitor })
+		named = append(named[max(0, len(named)+1-mostNamed):], clock.Dot{Writer: visitor, Seq: clock.Seq(1 + d.rand.IntN(90_000))})
+	}
+	d.rivals[[2]int{doc, field}] = named
+	return slices.SortedFunc(slices.Values(named), clock.Dot.Compare)
 }
 
 // NewDepot returns the depot with that number, out of so many.
 func NewDepot(number, of int) *Depot {
-	return &Depot{number: number, of: of, rand: rand.New(rand.NewPCG(uint64(number), 1)), shards: map[int]uint64{}}
+	return &Depot{number: number, of: of, rand: rand.New(rand.NewPCG(uint64(number), 1)), shards: map[int]uint64{}, rivals: map[[2]int][]clock.Dot{}}
 }
 
 // Writer is the id of the depot with that number.
@@ -70,6 +97,9 @@ func (d *Depot) Edit(ms int64) crdt.Span {
 		doc = owner*docsPerDepot + d.rand.IntN(docsPerDepot)
 	}
 	key := fmt.Sprintf("depot/%04d/manifest/%08d", owner, doc)
+	if d.RandomKeys {
+		key += fmt.Sprintf("-%016x", rand.NewPCG(uint64(doc), 0).Uint64())
+	}
 	e := crdt.Entry{Incarnation: clock.Dot{Writer: importer, Seq: clock.Seq(doc + 1)}, Writer: Writer(d.number), Seq: d.Seq, Time: startMs + ms}
 	span := crdt.Span{Writer: e.Writer, From: d.Seq - 1, To: d.Seq}
 	if d.rand.IntN(10) < 3 {
@@ -92,6 +122,9 @@ func (d *Depot) Edit(ms int64) crdt.Span {
 			e.Path, e.Value = "\x00eta", strconv.FormatInt(e.Time/1000+d.rand.Int64N(86400), 10)
 		case 2:
 			e.Path, e.Value = "\x00status", statuses[d.rand.IntN(len(statuses))]
+		}
+		if d.Rivals && owner == d.number {
+			e.CausalContext = d.rivalsOf(doc, rank, field)
 		}
 		rows = crdt.AppendRow(rows, key, &e)
 	}

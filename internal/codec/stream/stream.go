@@ -1,0 +1,103 @@
+// Package stream codes the live changes of one link, in about four bytes each.
+//
+// A change is some hundred bytes of rows, and nearly all of them repeat what the link has carried before. So both
+// ends remember each writer's documents, and what it last said of their fields: which values it replaced, and how far
+// it had counted. What is left is coded with odds that both ends learn as they go (see package arith). No batch carries
+// a table, so a batch of ten changes costs hardly more for each than one of a thousand.
+//
+// An [Encoder] and its [Decoder] must see the same batches in the same order: a batch that is not wanted must
+// still be decoded. Decoding never panics, bounds what it allocates, and yields only spans that keep the invariants of [crdt.Span].
+//
+// The format is written once, as methods of a coder that runs either way. Each takes what an encoder
+// is to say, which a decoder ignores, and returns what was said. docs/formats/stream.md specifies it, and journal 246 has the reasons.
+package stream
+
+import (
+	"fmt"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/codec"
+	"github.com/tidewater-freight/tideline/internal/codec/arith"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+const (
+	// version follows that of a [codec.Encoder]'s batches.
+	version = 2
+	// flagRestart, in a batch's first byte, empties the link's memory.
+	flagRestart = 0x80
+)
+
+// Encoder is the sending end of a link. Its zero value is ready for use.
+type Encoder struct {
+	memory    *memory   // nil if the next batch is to start afresh
+	forgotten []*author // and not yet announced
+}
+
+// Forget frees the documents remembered for a writer that has left the link.
+// Both ends do so at the next batch, which may be empty.
+func (e *Encoder) Forget(id clock.WriterID) {
+	if e.memory == nil {
+		return
+	}
+	if a := e.memory.authorsByID[id]; a != nil && a.docs.Len() > 0 && !a.isForgotten {
+		a.isForgotten = true
+		e.forgotten = append(e.forgotten, a)
+	}
+}
+
+// Forgetful reports whether a batch is worth sending even with no spans, because of a Forget.
+func (e *Encoder) Forgetful() bool { return len(e.forgotten) > 0 }
+
+// Append adds one batch to b. It is shortest when each writer's spans stand together and in order.
+// After an error the batch must not be sent, but the encoder may still be used.
+func (e *Encoder) Append(b []byte, spans []crdt.Span) ([]byte, error) {
+	size := 0
+	for _, s := range spans {
+		size += codec.Size(s)
+	}
+	if size > codec.MaxBatchBytes {
+		return nil, fmt.Errorf("encode a batch of %d bytes: the limit is %d", size, codec.MaxBatchBytes)
+	}
+	head := byte(version)
+	if e.memory == nil || e.memory.bytes > maxMemoryBytes {
+		*e = Encoder{memory: newEncoderMemory()}
+		head |= flagRestart
+	}
+	x := newCoder(arith.NewEncoder(), e.memory)
+	defer x.release()
+	x.batch(e.forgotten, spans)
+	if e.forgotten = nil; x.failed {
+		e.memory = nil
+		return nil, fmt.Errorf("encode a batch of changes: %w", wire.ErrMalformed)
+	}
+	return codec.AppendTextColumn(x.Append(append(b, head)), x.textOut), nil
+}
+
+// Decoder is the receiving end of a link. Its zero value is ready for use.
+type Decoder struct{ memory *memory }
+
+// Decode reads one batch. The spans' rows share one allocation, and nothing
+// with the input. An error wraps [wire.ErrMalformed], and ends the decoder's use.
+func (d *Decoder) Decode(batch string) ([]crdt.Span, error) {
+	r := wire.NewReader(batch)
+	head := r.Byte()
+	if head&flagRestart != 0 || d.memory == nil {
+		d.memory = new(memory)
+	}
+	x := newCoder(arith.NewDecoder(r), d.memory)
+	defer x.release()
+	x.textIn = *wire.NewReader(codec.ReadColumn(r, codec.MaxBatchBytes))
+	x.failed = r.Done() != nil || head&^flagRestart != version || x.bytes > maxMemoryBytes
+	x.batch(nil, nil)
+	if x.failed || !x.UsedUp() || x.textIn.Done() != nil {
+		return nil, fmt.Errorf("decode a batch of changes: %w", wire.ErrMalformed)
+	}
+	spans := make([]crdt.Span, len(x.spans))
+	rows, start := string(x.rows), 0
+	for i, s := range x.spans {
+		spans[i], start = crdt.Span{Writer: s.writer, From: s.from, To: s.to, Rows: rows[start:s.end]}, s.end
+	}
+	return spans, nil
+}
