@@ -124,6 +124,7 @@ type Record struct {
 	SwapPauseMs    float64                         `json:"swap_pause_ms"` // by the node's own account
 	ReceivedAtHeal int64                           `json:"received_at_heal"`
 	SentAtHeal     int64                           `json:"sent_at_heal"`
+	Account        []Item                          `json:"account,omitempty"` // of what it sent during the return
 	Machine        *MachineRecord                  `json:"machine,omitempty"`
 	Link           LinkCheck                       `json:"link"`
 	Join           Join                            `json:"join"`

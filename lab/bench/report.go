@@ -104,6 +104,7 @@ func (r *Result) Report() string {
 		line("%s\t%s\t%s\t%s", side.name, side.ReceivedBytes.text(1e6), side.SentBytes.text(1e6), side.CPUMs.text(1e3))
 	}
 	line("")
+	r.reportAccounts(line)
 	line("p99.9, ms\t\tread\twrite\tscan\tbatch\tlongest\tlag, p99\tMiB")
 	for _, side := range sides {
 		for _, g := range side.Phases {

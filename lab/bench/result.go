@@ -52,6 +52,7 @@ type Side struct {
 	// These are for one depot, from the heal until all had converged.
 	ReceivedBytes Spread  `json:"received_bytes"`
 	SentBytes     Spread  `json:"sent_bytes"`
+	Account       []Item  `json:"account,omitempty"`
 	CPUMs         Spread  `json:"cpu_ms"`
 	Phases        []Guard `json:"phases"`
 }
@@ -204,7 +205,7 @@ func (j *judge) side(from, to int) Side {
 			}
 		}
 	}
-	side := Side{ReceivedBytes: spreadOf(received), SentBytes: spreadOf(sent), CPUMs: spreadOf(cpu)}
+	side := Side{ReceivedBytes: spreadOf(received), SentBytes: spreadOf(sent), CPUMs: spreadOf(cpu), Account: meanAccount(j.records[from:to])}
 	for phase := Played; phase <= After; phase++ {
 		w := waits[phase]
 		side.Phases = append(side.Phases, Guard{

@@ -245,6 +245,7 @@ func (d *depot) heal() {
 	}
 	d.step("hand over the last writes", d.handOver)
 	newest := uint64(d.greatest("share the newest epoch", int64(d.lastSeen().epoch)))
+	settleAccount := d.openAccount()
 	const notice = 500 // milliseconds, for all to hear of the moment in time
 	healAt := time.UnixMilli(d.greatest("agree on the heal", time.Now().UnixMilli()+notice))
 
@@ -270,6 +271,7 @@ func (d *depot) heal() {
 		return err
 	})
 	d.enter(After)
+	settleAccount()
 	d.announce(healAt)
 	if !d.Stopped {
 		d.say("running on")
