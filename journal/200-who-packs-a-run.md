@@ -36,6 +36,8 @@ On 600 simulated nodes it took 22.2 s, with 1.17 scans and 26 runs for each node
 **If only the writers pack, it is slower.** We had not foreseen that. Nodes that stayed have no use for those runs, so only returning nodes hold them, and their uplinks must carry every copy.
 One with three fellows for neighbours finished two seconds after the rest.
 
+The third row is [a patch](patches/favour-returners.patch) to `f89eb7cd`, in which `FAV` sets the factor. [Entry 247](247-no-idle-links.md) weighs neighbours by what they lack instead.
+
 Two designs were not built.
 
 - Passing a request up the writer's tree has nodes that stayed download runs which they do not need. We reckon a tenth more bytes.

@@ -407,7 +407,7 @@ type neighbours struct{ *Replica }
 
 func (r neighbours) NeighbourChanged(n mesh.Neighbour) {
 	r.tendSpent()
-	r.relay.SetNeighbour(n.Link, n.Name, n.Epoch)
+	r.relay.SetNeighbour(n.Link, n.Name, n.Version, n.Epoch)
 	r.rejoin.SetNeighbour(n.Link, n.Name, n.Addr, n.Epoch)
 	if n.Version > 9 {
 		r.giver.SetNeighbour(n.Link, n.Epoch)

@@ -165,8 +165,12 @@ func (r neighbours) NoteHeartbeat() { r.relay.NoteHeartbeat() }
 // A depot of a large swarm, whose first neighbours were cut off too, waits for newsWithin to hear of a newer epoch. See journal 201.
 const newsWithin, largeSwarm = 3 * time.Second, 8
 
-// noteBehind keeps behindSince and awaitsNews.
+// noteBehind keeps behindSince and awaitsNews, and tells the relay when to expect a swap.
 func (r *Replica) noteBehind() {
+	if p := r.rejoin.Progress(); r.epochs.fetching && p.RangesDone > 0 && p.Failure == nil && !r.homecoming.HoldsBack() {
+		byRanges := p.Elapsed * time.Duration(p.RangesTotal-p.RangesDone) / time.Duration(p.RangesDone)
+		r.relay.ExpectSwap(p.Vetted, byRanges, r.mesh.RoundTrip())
+	}
 	if r.state == api.StateCurrent || r.state == api.StateOffline || len(r.links) == 0 {
 		r.sync.behindSince = r.host.Now()
 	}

@@ -41,6 +41,12 @@ func (in *receiver) Joined(link host.Link, encoded string) error {
 	if err != nil || p == nil {
 		return err
 	}
+	if p.epoch.Number > in.epoch.Number {
+		if len(p.offers) < maxEarlyOffers {
+			p.offers = append(p.offers, encoded)
+		}
+		return nil
+	}
 	now := in.host.Now()
 	w := in.writer(name.writer)
 	if name.to <= w.have || !in.canRead(name) {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -48,9 +49,6 @@ func (in *receiver) reviewCrowd(now time.Time) {
 	c := &in.crowd
 	if c.until.IsZero() && len(c.waiting) > 0 && len(c.waiting)+c.offered >= crowdWriters && in.isInCrowd() {
 		c.until = now.Add(in.lull() + in.longestTimeout())
-		for _, p := range in.peers { // those that stayed need half as much, and have more to get it from
-			in.transfer.PutLast(p.link, p.metApartAt.Add(stormLasts))
-		}
 		for _, w := range c.waiting {
 			in.askWriter(w, now)
 		}
@@ -107,7 +105,7 @@ func (in *receiver) lull() time.Duration {
 // that asked lacks theirs too. The scan costs no more for that. Otherwise only the crowd would hold those
 // runs, and its uplinks would have to carry every copy.
 func (o *server) withShare(after []clock.Dot) []clock.Dot {
-	i := slices.IndexFunc(o.packer.waiting, func(s *subscription) bool { return s.writer.id == o.cfg.Self && o.inStep(s.peer) })
+	i := slices.IndexFunc(o.packer.waiting, func(s *subscription) bool { return s.writer.id == o.cfg.Self && o.mayOffer(s.peer) })
 	if i < 0 {
 		return after
 	}
@@ -125,14 +123,40 @@ func (o *server) withShare(after []clock.Dot) []clock.Dot {
 	return after
 }
 
+// favourLaggards shares out the uplink by how many runs each neighbour lacks. With equal shares, a node
+// that has half as many links as the others would get half as much, and finish long after them. See journal 247.
+func (o *server) favourLaggards(now time.Time) {
+	if now.Sub(o.favouredAt) < reviewEvery || len(o.peers) == 0 {
+		return
+	}
+	o.favouredAt = now
+	lacks := make([]int, len(o.peers))
+	for i := 0; i < len(o.writers) && len(o.runs.all) >= crowdWriters && now.Sub(o.runs.movedAt) < baseTimeout; i++ {
+		w := o.writers[i]
+		known := w.have
+		for _, u := range w.runs {
+			known = max(known, u.to)
+		}
+		for j, p := range o.peers {
+			if o.inStep(p) && o.mayNeedRun(w, o.position(w.on(p)), known) {
+				lacks[j]++
+			}
+		}
+	}
+	most := slices.Max(lacks)
+	for i, p := range o.peers {
+		o.transfer.SetShare(p.link, math.Pow(float64(lacks[i]+1)/float64(most+1), lackPower))
+	}
+}
+
 // InStorm reports that this node is in a large swarm, and that it or several of its neighbours have just returned.
 // Traffic that can wait should do so.
-func (r *Relay) InStorm() bool {
-	met, now := 0, r.host.Now()
-	for _, p := range r.peers {
+func (c *shared) InStorm() bool {
+	met, now := 0, c.host.Now()
+	for _, p := range c.peers {
 		if now.Sub(p.metApartAt) < stormLasts {
 			met++
 		}
 	}
-	return len(r.writers) >= crowdWriters && met >= max(2, len(r.peers)/sharesOfCrowd)
+	return len(c.writers) >= crowdWriters && met >= max(2, len(c.peers)/sharesOfCrowd)
 }

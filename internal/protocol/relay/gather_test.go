@@ -75,3 +75,20 @@ func TestANewcomersLongGapDoesNotEndTheOthersStreams(t *testing.T) {
 		t.Errorf("those that were level were sent %d runs", runs)
 	}
 }
+
+func TestChangesThatALinkHeldUpAreNotHeldAgain(t *testing.T) {
+	s := modest(t, scriptDelay)
+	writer, middle, next := s.nodes[0].writer, s.nodes[1], s.nodes[2]
+	s.load(s.nodes[1:2], 600)
+	for i := range time.Duration(5) {
+		s.CutOff(s.nodes[0])
+		s.Run(time.Second + 50*i*time.Millisecond)
+		had := middle.clock[writer]
+		s.Heal()
+		s.RunUntil(func() bool { return middle.clock[writer] > had }, time.Minute)
+		if !s.RunUntil(func() bool { return next.clock[writer] > had }, scriptDelay+2*host.TickEvery) {
+			t.Errorf("try %d: they waited for company", i)
+		}
+		s.Run(3 * time.Second)
+	}
+}

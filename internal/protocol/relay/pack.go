@@ -43,7 +43,7 @@ func (o *server) supplyRun(s *subscription) {
 	for _, u := range s.writer.runs {
 		// One that is mostly a repeat costs this node nothing, so long as other neighbours are fetching it.
 		isShared := u.extends(s.cursor) && o.goesByRun(s) && slices.ContainsFunc(o.peers, u.isOfUseTo)
-		if u.state == held && (u.suits(s.cursor) || isShared) && o.inStep(s.peer) {
+		if u.state == held && (u.suits(s.cursor) || isShared) && o.mayOffer(s.peer) {
 			o.handOver(u, s)
 			offerSequels(u, s.peer)
 			return
@@ -73,7 +73,7 @@ func offerSequels(u *run, p *peer) {
 func (o *server) handOver(u *run, s *subscription) {
 	u.pin()
 	u.set.Tell(s.peer.link)
-	if u.size <= pushBytes && len(u.pieces) == 1 {
+	if u.size <= pushBytes && len(u.pieces) == 1 && o.inStep(s.peer) {
 		u.set.Push(s.peer.link, transfer.Piece{}, u.pieces[0])
 	}
 	s.lapse()
@@ -118,8 +118,9 @@ func (o *server) unreadBytes(now time.Time) (bytes int) {
 
 func (o *server) isAwaited(run crdt.Span) bool {
 	w := o.writer(run.Writer)
+	isOfShare := len(w.runs) == 0 && o.InStorm()
 	return w.sequel != 0 && w.sequel == run.From || slices.ContainsFunc(w.subscriptions, func(s *subscription) bool {
-		return s.state == packing && run.From <= s.cursor && s.cursor < run.To
+		return s.state == packing && run.From <= s.cursor && s.cursor < run.To || isOfShare && o.mayOffer(s.peer) && o.position(s) == run.From
 	})
 }
 
@@ -132,7 +133,7 @@ func (o *server) wanted() (large []scanned, after []clock.Dot) {
 	seen := map[*writerState]bool{}
 	for _, s := range o.packer.waiting {
 		w := s.writer
-		if seen[w] || !o.inStep(s.peer) || o.host.Now().Before(w.unsendable.retryAt) {
+		if seen[w] || !o.mayOffer(s.peer) || o.host.Now().Before(w.unsendable.retryAt) {
 			continue
 		}
 		s.cursor = max(s.cursor, o.cut[w.id])
@@ -304,7 +305,7 @@ func (o *server) keep(made packed) {
 	}
 	u.pin()
 	for _, s := range w.subscriptions {
-		if s.state == packing && o.inStep(s.peer) && u.extends(s.cursor) {
+		if s.state == packing && o.mayOffer(s.peer) && u.extends(s.cursor) {
 			o.handOver(u, s)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -147,7 +148,12 @@ func (in *receiver) receiveBatch(p *peer, epochNumber uint64, batch string) erro
 			in.setAside(p, epochNumber, spans)
 			return nil
 		}
-		err = in.applyBatch(p, in.useful(append(p.takeOvertaken(), spans...)))
+		if len(p.overtaken) > 0 {
+			spans = append(p.takeOvertaken(), spans...)
+		}
+		useful := in.useful(spans)
+		in.stats.WastedSpanBytes += uint64(len(batch) * (len(spans) - len(useful)) / max(len(spans), 1))
+		err = in.applyBatch(p, useful)
 	}
 	if err != nil {
 		in.blame(p, err)
@@ -243,6 +249,7 @@ func (in *receiver) applyBatch(p *peer, spans []crdt.Span) error {
 		return err
 	}
 	now := in.host.Now()
+	isLate := now.Sub(p.resumedAt) < host.TickEvery
 	var w *writerState
 	for _, span := range spans {
 		if w == nil || w.id != span.Writer {
@@ -250,6 +257,9 @@ func (in *receiver) applyBatch(p *peer, spans []crdt.Span) error {
 		}
 		switch {
 		case taken:
+			if isLate {
+				w.hurryUpTo = max(w.hurryUpTo, span.To)
+			}
 			in.extend(w, span, now)
 			w.noteProgress()
 		case w.source != nil && w.source.peer == p: // its cursor has moved past them

@@ -23,6 +23,7 @@
 //
 //	receive.go, source.go, backfill.go   the receiving half: what to ask for, and of whom
 //	crowd.go                             who packs which run, when many nodes lack the same
+//	ahead.go                             runs that are packed while their receiver ends its fetch
 //	serve.go, burst.go, pack.go          the serving half: what neighbours have asked for
 //	encode.go, unpack.go                 rows to the bytes of a run, and those bytes into the store
 //	report.go, report_codec.go           clocks, requests and notices on a link
@@ -190,6 +191,7 @@ func (r *Relay) SetEpoch(id epoch.ID, cut clock.Vector) {
 	r.cut = cut.Clone()
 	held.Merge(cut)
 	r.adopt(held)
+	r.arrive()
 }
 
 // Reset starts again from the store's clock, which has gone back.
@@ -228,10 +230,10 @@ func (r *Relay) adopt(held clock.Vector) {
 }
 
 // SetNeighbour adds a neighbour, or notes that its epoch has changed.
-func (r *Relay) SetNeighbour(link host.Link, depot string, id epoch.ID) {
+func (r *Relay) SetNeighbour(link host.Link, depot string, version host.Version, id epoch.ID) {
 	p := r.peer(link)
 	if p == nil {
-		p = newPeer(link, depot)
+		p = newPeer(link, depot, version)
 		p.metAt = r.host.Now()
 		if id.Number != r.epoch.Number && id.Number > 0 && r.epoch.Number > 0 {
 			p.metApartAt = p.metAt
@@ -240,7 +242,7 @@ func (r *Relay) SetNeighbour(link host.Link, depot string, id epoch.ID) {
 		r.transfer.AddLink(link, depot)
 	}
 	if p.epoch != id {
-		p.epoch = id
+		p.epoch, p.approach = id, approach{}
 		p.heardAt = r.host.Now()
 	}
 }
@@ -323,7 +325,11 @@ func (r *Relay) Receive(link host.Link, body []byte) error {
 	if p == nil {
 		return fmt.Errorf("relay frame on link %d, which has no neighbour", link)
 	}
-	p.heardAt = r.host.Now()
+	now := r.host.Now()
+	if now.Sub(p.heardAt) > lateAfter {
+		p.resumedAt = now
+	}
+	p.heardAt = now
 	if transfer.Carries(body) {
 		err := r.transfer.Receive(link, host.Frame{Topic: host.TopicRelay, Body: body})
 		r.in.unpack()
@@ -367,6 +373,5 @@ func (c *shared) newFrame(kind byte) []byte {
 }
 
 func (c *shared) send(p *peer, body []byte) {
-	c.stats.BytesOut += uint64(len(body))
 	c.host.Send(p.link, host.Frame{Topic: host.TopicRelay, Body: body})
 }

@@ -38,7 +38,7 @@ func (r *Relay) sendReport(p *peer, now time.Time) {
 	clockDue := inStep && (p.owesClock || clockMoved)
 	newsDue := len(p.pending) > 0 &&
 		(p.hasPacket || now.Sub(p.reportedAt) >= r.transfer.Uplink.NewsGap(len(r.peers)) || slices.ContainsFunc(p.pending, (*subscription).hasVerb))
-	if !clockDue && !p.owesEcho && !newsDue || r.host.Queued(p.link) > maxReportQueue {
+	if !clockDue && !p.owesEcho && !p.owesWarning && !newsDue || r.host.Queued(p.link) > maxReportQueue {
 		return
 	}
 	out := &r.report
@@ -60,7 +60,10 @@ func (r *Relay) sendReport(p *peer, now time.Time) {
 	out.echo = p.unechoed
 	out.held = uint64(now.Sub(p.unechoedAt).Milliseconds())
 	out.price = unitsOf(r.transfer.Uplink.Price())
-	p.owesEcho = false
+	if p.owesWarning {
+		out.warning = p.asked
+	}
+	p.owesEcho, p.owesWarning = false, false
 	p.unechoed = 0
 
 	// Offers of runs go first, so that the neighbour does not ask for what is on offer.
@@ -68,6 +71,7 @@ func (r *Relay) sendReport(p *peer, now time.Time) {
 	p.reportedAt = now
 	body := out.append(r.newFrame(frameReport), named)
 	r.transfer.Uplink.NoteLive(len(body))
+	r.stats.ReportBytesOut += uint64(len(body))
 	r.send(p, body)
 }
 
@@ -170,6 +174,9 @@ func (r *Relay) receiveReport(p *peer, epochNumber uint64, in *wire.Reader) erro
 		r.out.heed(s, it.request)
 		r.in.heed(s, it.notice, now)
 		r.in.consider(s, now)
+	}
+	if got.warning.of > 0 {
+		r.out.packAhead(p, got.warning)
 	}
 	if got.whole && p.clockEpoch == 0 {
 		p.clockEpoch = epochNumber

@@ -44,7 +44,9 @@ type report struct {
 	// sent is the sender's time, and echo the last that it received, held milliseconds ago.
 	sent, echo, held uint64
 	price            uint64 // in delayUnits
-	items            []item
+	// warning, unless it is zero, says that the sender is about to reach the receiver's epoch.
+	warning portion
+	items   []item
 }
 
 // item is what a report says of one writer.
@@ -61,6 +63,7 @@ type item struct {
 const (
 	flagAfresh = 1 << iota
 	flagWhole
+	flagWarning
 )
 
 const (
@@ -83,6 +86,9 @@ func (r *report) append(b []byte, named int) []byte {
 	if r.whole {
 		flags |= flagWhole
 	}
+	if r.warning.of > 0 {
+		flags |= flagWarning
+	}
 	b = append(b, flags)
 	b = wire.AppendUvarint(b, r.sent)
 	b = wire.AppendUvarint(b, r.echo)
@@ -90,6 +96,9 @@ func (r *report) append(b []byte, named int) []byte {
 		b = wire.AppendUvarint(b, r.held)
 	}
 	b = wire.AppendUvarint(b, r.price)
+	if r.warning.of > 0 {
+		b = wire.AppendUvarint(wire.AppendUvarint(b, r.warning.number), r.warning.of)
+	}
 
 	var names, seqs, distances, verbs []byte
 	previous := 0
@@ -120,6 +129,9 @@ func (r *report) read(in *wire.Reader, named int) error {
 		r.held = in.Uvarint()
 	}
 	r.price = in.Uvarint()
+	if flags&flagWarning != 0 {
+		r.warning = portion{in.Uvarint(), in.Uvarint()}
+	}
 	if r.afresh {
 		named = 0
 	}

@@ -197,11 +197,11 @@ func (u *run) pin() {
 // isOfUseTo reports whether a neighbour may want the run, now or after an earlier one.
 func (u *run) isOfUseTo(p *peer) bool {
 	at := u.c.position(u.writer.on(p))
-	return u.c.inStep(p) && (u.suits(at) || at < u.from)
+	return u.c.mayOffer(p) && (u.suits(at) || at < u.from)
 }
 
 // offer tells a neighbour of the run, if it may want it. Only a neighbour on this epoch
-// is told, so no run ever reaches a node that is on an earlier epoch than its packer was.
+// heeds that, so no run ever reaches a node that is on an earlier epoch than its packer was.
 func (u *run) offer(p *peer) {
 	if u.bytes > 0 && !u.unproven && u.isOfUseTo(p) && !u.set.Told(p.link) {
 		u.set.Tell(p.link)

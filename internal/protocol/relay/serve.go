@@ -16,6 +16,7 @@ type server struct {
 	batches []batch // that have yet to be sent; at most one for each neighbour
 	// nextToCatchUp takes the neighbours in turn.
 	nextToCatchUp int
+	favouredAt    time.Time
 }
 
 // sendState is what a neighbour is getting of one writer.
@@ -51,7 +52,7 @@ func (o *server) heed(s *subscription, r request) {
 		}
 		o.supplyRun(s)
 	case s.cursor >= w.have, inTail && (r == requestResume || !o.isLongGap(w, s.cursor)):
-		s.state = sending
+		s.state, s.liveFrom = sending, w.have
 		o.wake(s)
 	case r == requestStream:
 		s.lapse()
@@ -148,6 +149,7 @@ func (o *server) tick(now time.Time) {
 	o.sendLive(now)
 	o.catchUp()
 	o.pack(now)
+	o.favourLaggards(now)
 }
 
 // sendLive sends each neighbour what is new from the writers that it subscribes to.
@@ -197,10 +199,10 @@ func (o *server) catchUp() {
 type batch struct {
 	to    *peer
 	spans []crdt.Span
-	// rowBytes is the size of the spans, and ownBytes of those that this node made.
-	rowBytes, ownBytes int
-	body               []byte
-	err                error
+	// rowBytes is the size of the spans, ownBytes of those that this node made, and lateBytes of those from before their subscriptions.
+	rowBytes, ownBytes, lateBytes int
+	body                          []byte
+	err                           error
 }
 
 // gather makes a batch of up to about roomBytes of rows, for the first subscriptions in a queue.
@@ -237,6 +239,9 @@ func (o *server) sendBatches() (bytes int) {
 		}
 		o.send(b.to, b.body)
 		o.noteSent(&b)
+		late := len(b.body) * b.lateBytes / max(b.rowBytes, 1)
+		o.stats.CatchUpBytesOut += uint64(late)
+		o.stats.LiveBytesOut += uint64(len(b.body) - late)
 		bytes += len(b.body)
 	}
 	o.burst.gatheredBytes = 0
@@ -261,6 +266,9 @@ func (o *server) take(b *batch, s *subscription, roomBytes int) int {
 		o.noteLeaving(span)
 		size := codec.Size(span)
 		b.spans, b.rowBytes = append(b.spans, span), b.rowBytes+size
+		if span.To <= s.liveFrom {
+			b.lateBytes += size
+		}
 		if w.isOwn {
 			b.ownBytes += size
 			o.burst.gatheredBytes += size

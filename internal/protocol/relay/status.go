@@ -12,10 +12,12 @@ import (
 // Stats describes the relay. Unsigned fields count from its start; bytes are
 // those of frames' bodies.
 type Stats struct {
-	BytesOut                                uint64
-	ControlBytesIn, SpanBytesIn, RunBytesIn uint64
+	// BytesOut is the sum of the next five. CatchUpBytesOut are the streamed changes that a neighbour lacked when it subscribed.
+	BytesOut                                                                  uint64
+	LiveBytesOut, CatchUpBytesOut, ReportBytesOut, RunBytesOut, OfferBytesOut uint64
+	ControlBytesIn, SpanBytesIn, RunBytesIn                                   uint64
 	// SpansIn were applied, runs included. WastedSpans were repeats, or came out of turn.
-	SpansIn, WastedSpans uint64
+	SpansIn, WastedSpans, WastedSpanBytes uint64
 	// RunsIn were downloaded whole. WastedRunBytes came, and were never applied.
 	RunsIn, WastedRunBytes, UnpackJobs uint64
 	// Switches went to a better source; Stalls left one that was not delivering.
@@ -32,7 +34,8 @@ type Stats struct {
 // Stats returns the present figures.
 func (r *Relay) Stats() Stats {
 	stats := r.stats
-	stats.BytesOut += uint64(r.traffic.BytesOut)
+	stats.RunBytesOut, stats.OfferBytesOut = uint64(r.traffic.BytesOut-r.traffic.ControlBytesOut), uint64(r.traffic.ControlBytesOut)
+	stats.BytesOut = stats.LiveBytesOut + stats.CatchUpBytesOut + stats.ReportBytesOut + stats.RunBytesOut + stats.OfferBytesOut
 	stats.RunBytesIn = uint64(r.traffic.BytesIn - r.traffic.ControlBytesIn)
 	stats.ControlBytesIn += uint64(r.traffic.ControlBytesIn)
 	stats.WastedRunBytes += uint64(r.traffic.DuplicateBytes)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -26,8 +27,8 @@ import (
 // and scheduler. Snapshots and stores are stand-ins, with the sizes and processor times of `freight` at full size.
 const (
 	stormRanges, stormRangeBytes        = 1125, 21_000
-	stormBacklogBytes, stormMissedBytes = 11_000_000, 12_000_000
-	stormChangesPerSec, stormLiveBytes  = 50, 300_000 // of each depot; a second, of the swarm
+	stormBacklogBytes, stormMissedBytes = 15_000_000, 7_000_000
+	stormChangesPerSec, stormLiveBytes  = 50, 200_000 // of each depot; a second, of the swarm
 
 	stormBuildTime, stormScanTime = 3 * time.Millisecond, 600 * time.Millisecond
 	stormPackTime                 = 400 * time.Nanosecond // for each byte
@@ -36,6 +37,7 @@ const (
 type storm struct {
 	*swarm
 	depots, back, stayed []*stormDepot
+	lonely               []*stormDepot // of back, those that meet no fellow and few others, as some real nodes do
 	shrink               int
 	difference           transfer.Blob
 	healedAt             time.Duration
@@ -114,6 +116,13 @@ func (s *storm) write(depots []*stormDepot) {
 // heal plays the storm until all have what was written before it, and returns how long that took.
 func (s *storm) heal() time.Duration {
 	s.Heal()
+	for _, lonely := range s.lonely {
+		for _, other := range s.depots[:len(s.depots)*2/3] {
+			if other != lonely {
+				s.Cut([]*simnet.Node{lonely.Node}, []*simnet.Node{other.Node})
+			}
+		}
+	}
 	s.healedAt = s.Elapsed()
 	want := s.all()
 	s.write(s.back)
@@ -194,6 +203,9 @@ func (d *stormDepot) Tick() {
 			d.snapshot.Want(transfer.Piece{Index: i})
 		}
 	}
+	if done := time.Duration(len(d.built)); done > 0 && d.HoldsBackRuns() {
+		d.ExpectSwap(d.mesh.Newest(), (d.storm.since()-d.metAt)*(time.Duration(stormRanges/d.storm.shrink)-done)/done, d.mesh.RoundTrip())
+	}
 	d.node.Tick()
 }
 
@@ -202,7 +214,7 @@ func (d *stormDepot) LinkDown(link host.Link)               { d.mesh.LinkDown(li
 func (d *stormDepot) NeighbourDown(link host.Link)          { d.DropNeighbour(link) }
 
 func (d *stormDepot) NeighbourChanged(n mesh.Neighbour) {
-	d.SetNeighbour(n.Link, n.Name, n.Epoch)
+	d.SetNeighbour(n.Link, n.Name, n.Version, n.Epoch)
 	if d.node.epoch.Number == 1 && d.storm.healedAt > 0 && !d.snapshot.Told(n.Link) {
 		d.snapshot.Tell(n.Link)
 	}
@@ -329,6 +341,17 @@ func TestAStormKeepsTheUplinksFullAndScansOnce(t *testing.T) {
 	}
 }
 
+func TestADepotWithFewNeighboursKeepsUpInAStorm(t *testing.T) {
+	t.Parallel()
+	s := newStorm(t, 1, 60, 20, 4, simnet.LEO)
+	s.lonely = s.back[:2]
+	took := s.heal()
+	slices.SortFunc(s.depots, func(a, b *stormDepot) int { return cmp.Compare(a.convergedAt, b.convergedAt) })
+	if median := s.depots[len(s.depots)/2].convergedAt; took > median+1500*time.Millisecond {
+		t.Errorf("the median node took %v, and the last %v", median, took)
+	}
+}
+
 // TestScaleStorm measures a storm at full size. TIDELINE_RELAY_SEED picks another.
 func TestScaleStorm(t *testing.T) {
 	size := scaleNodes(t)
@@ -336,6 +359,7 @@ func TestScaleStorm(t *testing.T) {
 	for name, path := range map[string]simnet.Path{"leo": simnet.LEO, "geo": simnet.GEO} {
 		t.Run(name, func(t *testing.T) {
 			s := newStorm(t, seed, size, size/3, 1, path)
+			s.lonely = s.back[:len(s.back)/10]
 			stayed, back := s.logUplinks("stayed:  ", s.stayed), s.logUplinks("returned:", s.back)
 			p := s.period(s.nodes)
 			s.watchLag(s.nodes[size/3:])

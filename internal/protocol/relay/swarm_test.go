@@ -172,7 +172,7 @@ func (n *node) LinkDown(link host.Link) {
 
 func (n *node) Receive(link host.Link, f host.Frame) {
 	if f.Topic == host.TopicMesh {
-		n.SetNeighbour(link, n.links[link], epoch.ReadID(wire.NewReader(string(f.Body))))
+		n.SetNeighbour(link, n.links[link], cmp.Or(n.NewestVersion, host.NewestVersion), epoch.ReadID(wire.NewReader(string(f.Body))))
 	} else if err := n.Relay.Receive(link, f.Body); err != nil {
 		if n.blamed++; n.swarm.Alter == nil && n.refuse == nil {
 			n.swarm.t.Errorf("%s refused a good frame: %v", n.Name, err)

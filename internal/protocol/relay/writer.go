@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/codec"
+	"github.com/tidewater-freight/tideline/internal/codec/stream"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -66,6 +67,7 @@ type subscription struct {
 	// What it has asked for. It holds, or has been sent, everything up to cursor.
 	state    sendState
 	cursor   clock.Seq
+	liveFrom clock.Seq // what this node had when it was asked
 	bookmark bookmark
 	streamed clock.Seq // the furthest that this link has been sent, though it may have asked again since
 	isQueued bool      // listed in peer.live, peer.catchingUp or burst.held
@@ -73,14 +75,18 @@ type subscription struct {
 
 // peer is a neighbour.
 type peer struct {
-	link  host.Link
-	depot string
-	epoch epoch.ID
+	link    host.Link
+	depot   string
+	version host.Version
+	epoch   epoch.ID
 	// metAt is when the link came up, and so is metApartAt if the two ends were then on different epochs.
 	metAt, metApartAt time.Time
 	heardAt           time.Time
+	resumedAt         time.Time // after a silence of lateAfter
 	// subscriptions is by their writers' indexes. It may be short, and have gaps.
 	subscriptions []*subscription
+
+	approach
 
 	// Its reports.
 	theirNames []*subscription // by the numbers that it uses
@@ -104,7 +110,7 @@ type peer struct {
 	hasPacket    bool // something else leaves on the link in this tick
 
 	// The receiving half's.
-	decoder      codec.Decoder
+	decoder      batchDecoder
 	backOffUntil time.Time
 	// overtaken came after this node had left the epoch that they were sent on. See [receiver.setAside].
 	// They go with the link, like its buffers: a node closes links to be sure that no lost write is still on its way.
@@ -112,13 +118,29 @@ type peer struct {
 	overtakenBytes int
 
 	// The serving half's. Live and catchingUp list the subscriptions that may have something to be sent.
-	encoder          codec.Encoder
+	encoder          batchEncoder
 	live, catchingUp []*subscription
 	liveDueAt        time.Time
 }
 
-func newPeer(link host.Link, depot string) *peer {
-	return &peer{link: link, depot: depot, owesClock: true, roundTrip: assumedRoundTrip, bestTrip: assumedRoundTrip}
+// batchEncoder and batchDecoder are those of package stream, or of package codec on a link of version 9.
+type (
+	batchEncoder interface {
+		Append(b []byte, spans []crdt.Span) ([]byte, error)
+		Forget(clock.WriterID)
+		Forgetful() bool
+	}
+	batchDecoder interface {
+		Decode(batch string) ([]crdt.Span, error)
+	}
+)
+
+func newPeer(link host.Link, depot string, version host.Version) *peer {
+	p := &peer{link: link, depot: depot, version: version, owesClock: true, roundTrip: assumedRoundTrip, bestTrip: assumedRoundTrip}
+	if p.encoder, p.decoder = new(stream.Encoder), new(stream.Decoder); version <= 9 {
+		p.encoder, p.decoder = new(codec.Encoder), new(codec.Decoder)
+	}
+	return p
 }
 
 func (c *shared) writer(id clock.WriterID) *writerState {

@@ -42,8 +42,8 @@ type link struct {
 	// What the peer asks of this node.
 	queue []queued // oldest first
 	// turn orders the links: it grows with the bytes served, and the lowest is served next.
-	turn      uint64
-	lastUntil time.Time // see [Transfer.PutLast]
+	turn  uint64
+	share float64 // see [Transfer.SetShare]
 	// roomBytes is how far blocks may fill the link's queue.
 	roomBytes int
 	// unsentBytes is the link's queue at the last tick, plus the blocks sent since.
@@ -51,7 +51,7 @@ type link struct {
 }
 
 func newLink(id host.Link, depot string, blockBytes int) *link {
-	return &link{id: id, depot: depot, window: firstWindowBlocks * blockBytes, roomBytes: 2 * blockBytes}
+	return &link{id: id, depot: depot, window: firstWindowBlocks * blockBytes, roomBytes: 2 * blockBytes, share: 1}
 }
 
 // post adds a control message to the outbox.

@@ -3,7 +3,6 @@ package transfer
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
@@ -46,10 +45,10 @@ func (s *Set) Push(id host.Link, p Piece, blob Blob) {
 	}
 }
 
-// PutLast gives a link little of a contested uplink for a while, except for urgent sets and those that were made here.
-func (t *Transfer) PutLast(id host.Link, until time.Time) {
+// SetShare gives a link that much, up to 1, of what others get of a contested uplink. Urgent sets, and those that were made here, are exempt.
+func (t *Transfer) SetShare(id host.Link, share float64) {
 	if l := t.link(id); l != nil {
-		l.lastUntil = until
+		l.share = max(share, leastShare)
 	}
 }
 
@@ -165,8 +164,8 @@ func (t *Transfer) sendBlock(l *link, q queued) {
 	cost := uint64(len(body))
 	if s := t.sets[q.set]; s == nil || !s.Urgent {
 		cost *= urgentWeight
-		if t.host.Now().Before(l.lastUntil) && (s == nil || s.firstSent == nil) {
-			cost *= lastWeight
+		if s == nil || s.firstSent == nil {
+			cost = uint64(float64(cost) / l.share)
 		}
 	}
 	t.servedUpTo = max(t.servedUpTo, l.turn)

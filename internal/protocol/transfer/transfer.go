@@ -85,10 +85,10 @@ type Transfer struct {
 
 // Traffic counts one protocol's bytes since the start.
 type Traffic struct {
-	BytesIn, BytesOut int64 // of whole frames
-	ControlBytesIn    int64 // the part of BytesIn that was not blocks
-	DuplicateBytes    int64 // of blocks that were not needed when they came
-	BadPieces         int64 // that failed their checksum
+	BytesIn, BytesOut               int64 // of whole frames
+	ControlBytesIn, ControlBytesOut int64 // the parts of those that were not blocks
+	DuplicateBytes                  int64 // of blocks that were not needed when they came
+	BadPieces                       int64 // that failed their checksum
 }
 
 // New returns a scheduler with no links.
@@ -267,7 +267,9 @@ func (t *Transfer) flush(l *link) (sent bool) {
 	for topic, outbox := range l.outbox {
 		for _, body := range outbox {
 			t.Uplink.NoteLive(len(body))
-			t.send(l, host.Topic(topic), sealControl(body))
+			body = sealControl(body)
+			t.traffic[host.Topic(topic)].ControlBytesOut += int64(len(body))
+			t.send(l, host.Topic(topic), body)
 			l.flushedAt, sent = t.host.Now(), true
 		}
 		l.outbox[topic] = nil

@@ -68,8 +68,8 @@ const (
 	lookAhead = 16
 	// urgentWeight is how many times the bandwidth of others an urgent set gets. See journal 32.
 	urgentWeight = 4
-	// lastWeight is how many times less a link gets that has been put last. See journal 201.
-	lastWeight = 4
+	// leastShare keeps a link's requests from seeming overdue, however little it is given. See journal 247.
+	leastShare = 1.0 / 16
 
 	// A depot that sent bad data is asked for no pieces during a pause that grows fourfold
 	// with each offence. The pause has a limit, because the fault may pass and the

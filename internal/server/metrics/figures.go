@@ -54,6 +54,15 @@ func (out sink) changes(stats replica.Stats, t *tally) {
 	out.gauge("tideline_changes_unsent", "Those of them that no other depot has ever been known to hold.", float64(stats.Unsent))
 	out.gauge("tideline_clock_offset_seconds", "How far this node's clock is ahead of most of its neighbours'.", stats.ClockOffset.Seconds())
 	out.counter("tideline_sync_stalls_total", "Times that live sync left a source that was not delivering.", float64(stats.Relay.Stalls))
+	for kind, bytes := range map[string]uint64{
+		"live": stats.Relay.LiveBytesOut, "catching_up": stats.Relay.CatchUpBytesOut, "runs": stats.Relay.RunBytesOut,
+		"clocks": stats.Relay.ReportBytesOut, "offers": stats.Relay.OfferBytesOut,
+	} {
+		out.counter("tideline_sync_sent_bytes_total", "Payload that live sync has sent.", float64(bytes), "kind", kind)
+	}
+	for kind, bytes := range map[string]uint64{"live": stats.Relay.WastedSpanBytes, "runs": stats.Relay.WastedRunBytes} {
+		out.counter("tideline_sync_duplicate_bytes_total", "Payload of changes that came and were not needed.", float64(bytes), "kind", kind)
+	}
 	out.counter("tideline_spent_claims_total", "Conditional writes that were never sent, because this depot released their documents while it was cut off.", float64(stats.SpentClaims))
 	const lapsed = "Entries of expired values that this node has put in a list: its own depot's, or that of one which did not fold the epoch."
 	out.counter("tideline_lapsed_listed_total", lapsed, float64(stats.Lapsed.Own), "list", "own")
