@@ -21,8 +21,21 @@ func SameValue(a, b string) bool {
 	if a[0] == '"' && !strings.Contains(a, `\`) && !strings.Contains(b, `\`) {
 		return false // most values: there is nothing to respell
 	}
+	if differInADigit(a, b) {
+		return false
+	}
 	x, y := speller{rest: a}, speller{rest: b}
 	return x.value(0) == y.value(0)
+}
+
+// differInADigit reports whether that is the first difference between two texts, in which no power, escape or order of members could make up for it.
+func differInADigit(a, b string) bool {
+	i := 0
+	for i < min(len(a), len(b))-1 && a[i] == b[i] {
+		i++
+	}
+	const respelling = `eE\{`
+	return a[i] != b[i] && a[i]-'0' < 10 && b[i]-'0' < 10 && !strings.ContainsAny(a, respelling) && !strings.ContainsAny(b, respelling)
 }
 
 // sameDigits reports whether two texts that have the [SameValue] also spell their numbers alike.

@@ -126,10 +126,10 @@ func (f *folding) newFolder(ctx context.Context, given carry, lapses Lapses) *fo
 	folder := &folder{parent: f.parent.manifest, child: &child, writers: newWriterList(child.Writers), at: f.at, gap: given.gap}
 	folder.rewriter = rewriter{
 		scanner: scanner{reader: f.parent.bulkReader(ctx), manifest: folder.parent, blocks: f.parent.blocks, sharing: true},
-		layout:  child.Layout, list: newPathList(folder.parent, child.Number), job: shelf.startJob(),
+		layout:  child.Layout, list: newPathList(folder.parent, child.Number, child.Format), job: shelf.startJob(),
 		coldMethod: column.Sliceable, tidyBytes: shelf.opts.MoveBytes, blanking: child.forgets(),
 	}
-	if child.forgets() {
+	if folder.keys = &f.parent.keys; child.forgets() {
 		folder.counts = new(pathCounts)
 		folder.written = folder.counts
 	}

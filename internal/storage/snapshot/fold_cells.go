@@ -56,7 +56,7 @@ func (f *folder) findEdits(entries []crdt.Entry) bool {
 		for kept < min(same, len(field)-1, maxKept) && old.ages[at+kept].value <= old.stamp {
 			kept++
 		}
-		path := f.list.find(field[0].Path)
+		path := f.list.of(old.key).find(field[0].Path)
 		if path == 0 || field[0].Incarnation != old.incarnation || f.hasLong(was[kept:]) || f.hasLong(field[kept:]) {
 			return false
 		}

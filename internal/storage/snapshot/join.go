@@ -146,7 +146,7 @@ func (j *Join) settleCarries() ([]*report, *pathList) {
 		if len(j.wanted) > 0 {
 			break
 		}
-		list, settled := newPathList(j.parent.manifest, j.parent.id.Number+1), true
+		list, settled := newPathList(j.parent.manifest, j.parent.id.Number+1, NewestFormat), true
 		var c carry
 		for i, s := range reports {
 			if !s.holdsFor(c) {

@@ -24,6 +24,25 @@ type keyTable struct {
 	lists  []keyList // by block
 	chunks [][]byte  // whose bytes are never overwritten
 	room   int
+	// read is the records that were last read for their keys, and readRoom has them. A fold wants them next.
+	read     source
+	readRoom []byte
+}
+
+// swapRead trades that for a reader's own records.
+func (t *keyTable) swapRead(r *reader) {
+	t.read, r.hotRead, t.readRoom, r.hotRoom = r.hotRead, t.read, r.hotRoom, t.readRoom
+}
+
+// lend gives a reader a block's records, if it has them.
+func (t *keyTable) lend(r *reader, b *block) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	has := t.read.patchable == b.hot
+	if has {
+		t.swapRead(r)
+	}
+	return has
 }
 
 // keyList is where a block's keys lie, each as the number of bytes that it shares
@@ -158,7 +177,7 @@ func (k *Keys) readBlock(block int) []byte {
 	}
 	k.err = scan.err
 	if k.err == nil {
-		k.table.put(block, k.read)
+		k.table.put(block, k.read, k.reader)
 	}
 	return k.read
 }
@@ -172,10 +191,10 @@ func (t *keyTable) get(block int) []byte {
 	return nil
 }
 
-func (t *keyTable) put(block int, list []byte) {
+func (t *keyTable) put(block int, list []byte, r *reader) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(list) > t.room {
+	if t.swapRead(r); len(list) > t.room {
 		return
 	}
 	last := len(t.chunks) - 1

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -37,6 +38,7 @@ type pathList struct {
 	paths     []crdt.Path
 	since     []uint64
 	positions map[crdt.Path]int // counting from 1
+	system    *pathList         // see [pathList.of]; nil in format 8
 
 	// The rest is for a fold.
 	growingIn uint64      // its epoch's number, or 0 if the list is fixed
@@ -45,7 +47,8 @@ type pathList struct {
 	missed    bool        // some path that could be listed was looked for, and was not there
 }
 
-func newPathList(m *Manifest, growingIn uint64) *pathList {
+// newPathList is for records that are written in some format.
+func newPathList(m *Manifest, growingIn uint64, format epoch.Format) *pathList {
 	l := &pathList{paths: slices.Clone(m.Paths), since: make([]uint64, len(m.Paths)), positions: make(map[crdt.Path]int, len(m.Paths)), growingIn: growingIn}
 	for i, path := range m.Paths {
 		if path != "" {
@@ -54,6 +57,24 @@ func newPathList(m *Manifest, growingIn uint64) *pathList {
 	}
 	for i, use := range m.PathUses {
 		l.since[i] = use.Since
+	}
+	if format != epoch.Format8 {
+		old := slices.Clone(m.Paths)
+		for i := range old {
+			if l.since[i] > 0 {
+				old[i] = ""
+			}
+		}
+		l.system = newPathList(&Manifest{Paths: old}, 0, epoch.Format8)
+	}
+	return l
+}
+
+// of returns the list for a document. The swarm's own have only the paths that format 8 listed. Their members are named
+// after depots and segments, which would leave clients' paths no room, and have the last shard of every fold depend on the others.
+func (l *pathList) of(key string) *pathList {
+	if l.system != nil && strings.HasPrefix(key, crdt.SystemPrefix) {
+		return l.system
 	}
 	return l
 }

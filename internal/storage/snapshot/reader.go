@@ -22,7 +22,8 @@ type reader struct {
 	cache        *cache       // nil for bulk work, which would only flush it
 	pace         *pacer
 	dictionaries dictionaries
-	paths        []crdt.Path // of the blocks that it reads, for blanking
+	paths        []crdt.Path               // of the blocks that it reads, for blanking
+	keys         *atomic.Pointer[keyTable] // of a fold's parent, or nil
 
 	buf, sliced                 []byte
 	hotRoom, cellRoom, coldRoom []byte
@@ -156,6 +157,11 @@ func (a *readAhead) fill(shelf *Shelf, blocks []block, kind func(*block) *part) 
 
 // recordsOf returns the first block's hot part. Bulk work reads ahead in the others.
 func (r *reader) recordsOf(blocks []block) (string, error) {
+	if r.keys != nil {
+		if t := r.keys.Load(); t != nil && t.lend(r, &blocks[0]) {
+			return r.hotRead.text, nil
+		}
+	}
 	if r.cache == nil {
 		r.hotAhead.fill(r.shelf, blocks, func(b *block) *part { return &b.hot.part })
 	}

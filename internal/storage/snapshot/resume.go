@@ -30,7 +30,7 @@ func (s *Shelf) Build(ctx context.Context, m *Manifest, base *Snapshot) (*Builde
 	b.job.holding = true
 	b.dictionaries.current = b.primer.phrases
 	b.scratch = rewriter{
-		layout: m.Layout, list: newPathList(m, 0), job: b.job, newCells: &b.cells,
+		layout: m.Layout, list: newPathList(m, 0, m.Format), job: b.job, newCells: &b.cells,
 		coldMethod: column.Fast, patching: true, blanking: m.forgets(),
 	}
 	b.recorder = recorder{job: b.job, id: b.id, manifest: m, dictionaries: &b.dictionaries}

@@ -238,7 +238,7 @@ func (w *rewriter) put(d *document) {
 	}
 	rec := record{key: d.key, stamp: d.stamp, unsettled: d.unsettled}
 	var sameLong bool
-	w.scratch, rec.long.size, sameLong = d.appendBody(w.scratch[:0], &w.layout, w.list)
+	w.scratch, rec.long.size, sameLong = d.appendBody(w.scratch[:0], &w.layout, w.list.of(d.key))
 	w.written.addRecord(column.StringOf(w.scratch), 1)
 	start := len(w.hot)
 	w.hot = wire.AppendString(rec.appendHead(w.hot), w.scratch)

@@ -196,3 +196,23 @@ func FuzzReportsAndQuestions(f *testing.F) {
 		}
 	})
 }
+
+func TestTheSwarmsOwnDocumentsListNoPathsAndSoAreNotFoldedAgain(t *testing.T) {
+	create := func(seq clock.Seq, docs map[string]string) step {
+		s := step{changes: map[string][]crdt.Entry{}, cut: clock.Vector{1: seq}}
+		for key, doc := range docs {
+			s.changes[key] = must(crdt.Import([]byte(doc), clock.Dot{Writer: 1, Seq: seq}, 1000))
+		}
+		return s
+	}
+	parent := must(create(1, map[string]string{"b": `{"old":1}`}).fold(t, memShelf(memfs.New(1)), nil))
+	next, folds := create(2, map[string]string{"a": `{"new":1}`, crdt.SystemPrefix + "list": `{"depot-1":1}`}), 0
+	children, _ := next.foldInShards(t, threeCopies(t, 1, parent), epoch.Plan{Cut: next.cut}, []string{"c"}, func(q Question, _ []byte) {
+		if q.Compare {
+			folds++
+		}
+	})
+	if paths := children[0].manifest.Paths; folds != 2 || len(paths) != 2 {
+		t.Errorf("two shards took %d folds, and listed %q", folds, paths)
+	}
+}
