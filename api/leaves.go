@@ -8,8 +8,15 @@ const HeaderAsOf = "Tideline-As-Of"
 // StatePaced is that of a leaf whose view is too old to be current, only because its pace or its budget holds the next update back.
 const StatePaced = "paced"
 
+// Share is the prefixes that a partial leaf's credential lets it read and write. A leaf with every key has no Read.
+type Share struct {
+	Read  []string `json:"read,omitempty"`
+	Write []string `json:"write,omitempty"`
+}
+
 // LeafStatus is what a leaf adds to its [Status].
 type LeafStatus struct {
+	Share
 	// Upstream names the full node that it is linked to, if there is one.
 	Upstream string `json:"upstream,omitempty"`
 	// It holds all that a current upstream did at AsOf, which was AgeSeconds ago. AsOf is absent on an empty disk.
@@ -38,6 +45,7 @@ type Leaf struct {
 	PaceSeconds   float64     `json:"pace_seconds,omitempty"`
 	AgeSeconds    *float64    `json:"age_seconds,omitempty"`
 	AlarmCodes    []AlarmCode `json:"alarm_codes,omitempty"`
+	Share
 	// SentBytes counts the updates that it has been sent on this link.
 	SentBytes int64 `json:"sent_bytes,omitempty"`
 }

@@ -54,6 +54,8 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 		return exitCondition, "Nothing was written. Read the document again, and decide afresh."
 	case api.CodeUnauthorized, api.CodeForbidden:
 		return exitDenied, "Set TIDELINE_TOKEN to a token made by `tideline token new`, with a role that allows this."
+	case api.CodeOutsideShare:
+		return exitDenied, "`tideline status` shows the leaf's prefixes. Use a depot, or enroll the leaf again with others."
 	case api.CodeJoining, api.CodeRepairing, api.CodeKeysLost:
 		return exitUnavailable, "`tideline status --wait` returns once the node has caught up."
 	case api.CodeNoQuorum:

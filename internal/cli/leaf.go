@@ -60,6 +60,7 @@ func (s *trafficSize) Set(text string) error {
 
 func printLeaf(table io.Writer, l *api.LeafStatus) {
 	printRow(table, "upstream", cmp.Or(l.Upstream, "none"))
+	printShare(table, l.Share)
 	pace := seconds(l.PaceSeconds)
 	if l.PaceSeconds > l.LeastPaceSeconds {
 		pace += ", slowed from " + seconds(l.LeastPaceSeconds) + " by the budget"

@@ -46,12 +46,13 @@ type enrolment struct {
 
 func enrollCommand() *cobra.Command {
 	var apiHosts []string
+	var leaves leafEnrolment
 	cmd := command(&cobra.Command{
 		Use:   "enroll DIR NAME...",
 		Short: "Write DIR/NAME.pem, all that a depot needs to be let in",
 		Long: "Write DIR/NAME.pem, all that a depot needs to be let in.\nEnrolling a name again renews its credential.\n\n" +
 			"With --api-host it also writes DIR/NAME.api.crt and DIR/NAME.api.key, for serve --tls-cert and --tls-key.\nClients then trust DIR/" + credential.APIAuthorityFile + ".",
-		Example: "  tideline swarm enroll ca oslo bergen --api-host '{name}.example'",
+		Example: "  tideline swarm enroll ca oslo bergen --api-host '{name}.example'\n  tideline swarm enroll ca ada --leaf --read ship/ada/ --read port/ --write ship/ada/",
 		Args:    cobra.MinimumNArgs(2),
 	}, func(_ context.Context, c *call) error {
 		dir, names := c.args[0], c.args[1:]
@@ -62,7 +63,7 @@ func enrollCommand() *cobra.Command {
 				enrolments[i].OldSerial = old.Identity().Serial
 			}
 		}
-		if err := credential.Enroll(dir, names...); err != nil {
+		if err := leaves.enroll(dir, names); err != nil {
 			return err
 		}
 		for _, e := range enrolments {
@@ -81,6 +82,7 @@ func enrollCommand() *cobra.Command {
 		}
 		return nil
 	})
+	leaves.addFlags(cmd.Flags())
 	cmd.Flags().StringSliceVar(&apiHosts, "api-host", nil, "also issue a certificate for the API under this `name` or address, in which {name} stands for the depot's; may be repeated")
 	return cmd
 }

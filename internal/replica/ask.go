@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
+	"github.com/tidewater-freight/tideline/internal/replica/proxy"
 )
 
 // A request's first byte says whom it is for.
@@ -17,6 +18,7 @@ const (
 	askAside               // see lists.go
 	askLapsed              // see lapsed.go
 	askHome                // see homes.go
+	askProxy               // see partial.go
 )
 
 func (r *Replica) newAsk() *ask.Ask {
@@ -43,6 +45,8 @@ func (r *Replica) newAsk() *ask.Ask {
 			return r.aside.Answer(request[1:])
 		case askHome:
 			return r.homes.Answer(ctx, request[1:])
+		case askProxy:
+			return proxy.Answer(ctx, r.front, request[1:])
 		case askLapsed:
 			return r.lapsed.Answer(request[1:])
 		}

@@ -140,11 +140,14 @@ func (r *Replica) tendDisk() {
 	}
 	health := r.store.Health()
 	r.scrub(health.Overlay.DiskBytes + health.SnapshotBytes)
-	r.sweep()
-	r.purge()
-	r.repair()
-	r.reopen()
-	r.tendTwins()
+	if r.holder == nil { // which looks after a partial leaf's snapshots
+		r.sweep()
+		r.purge()
+	}
+	if r.repair(); r.holder == nil {
+		r.reopen()
+		r.tendTwins()
+	}
 	r.salvage()
 	r.reread()
 	r.settleOwed(len(health.Alarms))

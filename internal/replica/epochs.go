@@ -252,11 +252,16 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 	if r.epochs.folding {
 		r.epochs.stopFold()
 	}
+	r.afterNewEpoch(folded && len(r.manifest.OwnBacklogs()) == 0) // or else any document may have lost a conflict
+}
+
+// afterNewEpoch follows the store's swap. Folded is as for [Replica.tellWatchers].
+func (r *Replica) afterNewEpoch(folded bool) {
 	r.enterEpoch()
 	r.observeHomecoming()
 	r.chores.swapped()
 	r.tidying.swapped(r.epoch, r.host.Now())
-	r.tellWatchers(folded && len(r.manifest.OwnBacklogs()) == 0) // or else any document may have lost a conflict
+	r.tellWatchers(folded)
 }
 
 // enterEpoch tells every protocol of the store's epoch, the mesh first, so that

@@ -38,7 +38,12 @@ func (r *Replica) openHomes() (err error) {
 				r.host.GoUrgently(func(context.Context) {}, func() { done(ask.Outcome{}) })
 				return
 			}
-			r.ask.Call(depot, append([]byte{askHome}, request...), wait, done)
+			r.ask.Call(depot, append([]byte{askHome}, request...), wait, func(o ask.Outcome) {
+				if r.holder != nil && o.Err == nil { // no answer carries changes to a partial leaf
+					r.Hurry()
+				}
+				done(o)
+			})
 		},
 	}
 	if r.cfg.isLeaf() {

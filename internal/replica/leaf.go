@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/handin"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
-	"github.com/tidewater-freight/tideline/internal/protocol/rounds"
 )
 
 // A leaf is a replica whose mesh, relay and vote have no neighbours. This file gives it an upstream in
@@ -46,6 +45,7 @@ type leafing struct {
 	alarms []api.AlarmCode
 	age    ageRecord
 	entrance
+	following
 	// The tokens were last found to need a check on tokensOn, at the upstream's count tokensAt. That goes on until the check's turn is tokensUntil.
 	tokensOn    host.Link
 	tokensAt    uint64
@@ -57,7 +57,7 @@ func (c *Config) isLeaf() bool { return len(c.Leaf.Upstreams) > 0 }
 func (r *Replica) becomeLeaf() {
 	l := &leafing{r: r, falls: r.store.Falls()}
 	l.joiningSince = r.host.Now()
-	l.Client = leaf.NewClient(r.host, r.cfg.Leaf, l, rounds.Sink{Store: r.store, Keys: &r.sync}, r.log)
+	l.Client = leaf.NewClient(r.host, r.cfg.Leaf, l, r.newSink(), r.log)
 	l.loadAge()
 	r.leaf, r.leafEnd, r.company = l, l, l
 	r.giver = handin.NewLeafGiver(r.host, handingBack{handing{r}}, r.transfer.Uplink, r.log)
@@ -90,7 +90,11 @@ func (l *leafing) tick() {
 	r.homes.Tick()
 	r.ask.Tick()
 	r.rejoin.Tick()
-	r.advance()
+	if r.holder != nil {
+		l.followHolder()
+	} else {
+		r.advance()
+	}
 	r.members.Tick(false)
 	r.clock.Tick(r.surveyClocks)
 	r.tendDeadlines()
@@ -142,7 +146,9 @@ func (l *leafing) Follows(id epoch.ID) bool {
 // UpstreamChanged implements [leaf.Node].
 func (l *leafing) UpstreamChanged(up *leaf.Upstream) {
 	r := l.r
-	r.rejoin.SetNeighbour(up.Link, up.Name, up.Addr, up.Epoch)
+	if r.holder == nil {
+		r.rejoin.SetNeighbour(up.Link, up.Name, up.Addr, up.Epoch)
+	}
 	r.giver.SetNeighbour(up.Link, up.Epoch)
 	r.copies.SetNeighbour(up.Link)
 	r.ask.SetNeighbour(up.Link, up.Name)

@@ -45,7 +45,7 @@ func (l *leafing) lacksOwn() bool {
 		return false
 	}
 	explained := catchup.MayLack(s)
-	up.Own = slices.DeleteFunc(up.Own, func(d clock.Dot) bool { return s.Seq(d.Writer) >= d.Seq || slices.Contains(explained, d.Writer) })
+	up.Own = slices.DeleteFunc(up.Own, func(d clock.Dot) bool { return s.Shows(d) || slices.Contains(explained, d.Writer) })
 	return len(up.Own) > 0
 }
 
@@ -76,6 +76,7 @@ func (l *leafing) decide() catchup.Verdict {
 func (l *leafing) show(s *api.Status) {
 	r := l.r
 	s.Leaf, s.Compaction = l.Status(), api.Compaction{}
+	s.Leaf.Share = api.Share{Read: r.cfg.Share.Read, Write: r.cfg.Share.Write}
 	if s.Raise(l.Alarms()...); s.State == api.StatePaced {
 		s.Rejoin = nil
 	}

@@ -46,6 +46,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
@@ -66,6 +67,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
+	"github.com/tidewater-freight/tideline/internal/storage/extract"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -79,6 +81,9 @@ type Config struct {
 	NoVote    bool
 	// Leaf makes the node one, if it names an upstream.
 	Leaf leaf.Options
+	// Share is the keys that its certificate allows. Extracts is for tests, at either end of a partial leaf's link.
+	Share    share.Share
+	Extracts extract.Sizes
 	// JoinWithoutMajority lets an empty disk serve, marked stale, once it is level with
 	// any neighbour that serves; and a restored one also if none is on the newest epoch. It may then lack committed writes.
 	JoinWithoutMajority bool
@@ -127,12 +132,13 @@ type Config struct {
 
 // Replica is a node's state machine.
 type Replica struct {
-	cfg   Config
-	host  host.Host
-	log   *slog.Logger
-	store *store.Store
-	front *front.Front
-	fresh *front.Freshness
+	cfg    Config
+	host   host.Host
+	log    *slog.Logger
+	store  *store.Store
+	holder *extract.Holder // nil, but at a partial leaf
+	front  *front.Front
+	fresh  *front.Freshness
 
 	mesh     *mesh.Mesh
 	relay    *relay.Relay
@@ -199,7 +205,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.store, err = store.Open(ctx, sc); err != nil {
+	if err = r.openStore(ctx, sc); err != nil {
 		return nil, err
 	}
 	r.copies = r.newCopies()
@@ -219,7 +225,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		}, sc.FS, candidates{r, r.members})
 	}
 	if err != nil {
-		_ = r.store.Close() // the first error is the one to report
+		_ = r.closeStore() // the first error is the one to report
 		return nil, err
 	}
 	r.attachLists()
@@ -257,11 +263,11 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	// The roster comes first, or a founder would count itself a majority for a while.
 	r.members.Open(ctx, membership.Parts{Store: r.store, Front: r.front, Mesh: r.mesh, Relay: r.relay, Compact: r.compact, Ask: r.ask, Catchup: r.catchup})
 	if r.leaf != nil && r.members.Listing().Belongs() { // the swarm would go on counting on its vote and its lists
-		return nil, errors.Join(leaf.ErrMember, r.store.Close())
+		return nil, errors.Join(leaf.ErrMember, r.closeStore())
 	}
 	r.enterEpoch()
 	if cfg.Hub != nil {
-		cfg.Hub.Swapped(r.epoch.Number, r.store.Clock())() // nobody was watching before this
+		cfg.Hub.Swapped(r.epoch.Number, r.store.ShownClock())() // nobody was watching before this
 	}
 	r.members.Start()
 	r.clock.Start(h, r.store)
@@ -281,7 +287,7 @@ func (r *Replica) Close() error {
 	r.absence.keepParent(nil)
 	_ = r.store.CloseTotals() // the next start has a new writer, which cannot. Left open, they only take room
 	r.clock.Close()
-	return r.store.Close()
+	return r.closeStore()
 }
 
 // Tick implements [host.Handler].

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/handin"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
+	"github.com/tidewater-freight/tideline/internal/protocol/partial"
 	"github.com/tidewater-freight/tideline/internal/protocol/rounds"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
@@ -22,9 +23,10 @@ import (
 // upstream is the part of a full node that serves leaves.
 type upstream struct {
 	*leaf.Server
-	r      *Replica
-	rounds *rounds.Rounds
-	taker  *handin.Taker
+	r       *Replica
+	rounds  *rounds.Rounds
+	partial *partial.Feeds
+	taker   *handin.Taker
 	// fetching has the links that package transfer knows. The more it knows, the more slowly it spreads its news, so it forgets each after the swap.
 	fetching []host.Link
 	falls    uint64 // see [store.Store.Falls]
@@ -39,6 +41,7 @@ const maxKeptEpochs = 5
 func (u *upstream) open(r *Replica) {
 	u.r, u.falls, r.leafEnd, r.company = r, r.store.Falls(), u, r.mesh
 	u.rounds, u.taker = rounds.New(r.host, feeding{handing{r}}, r.log), handin.NewLeafTaker(r.host, feeding{handing{r}}, r.log)
+	u.partial, u.taker.Guard, u.taker.Failed = u.newFeeds(), u.guard, u.failed
 	u.Server = leaf.NewServer(r.host, leaf.ServerConfig{Feed: u.feed, Self: u.self, Uplink: r.transfer.Uplink, WrittenBy: func(name string) []clock.Dot {
 		return r.catchup.KnownWritesOf(name).Dots()
 	}})
@@ -56,6 +59,10 @@ func (u *upstream) feed(link host.Link, peer host.Peer) (leaf.Feed, error) {
 	u.hadLeaf.Store(true)
 	u.r.members.MeetLeaf(peer.Name)
 	u.r.ask.SetLeaf(link, peer.Name)
+	if keys := u.r.shareOn(link); keys.IsPartial() {
+		u.r.ask.SetScreen(link, screenOf(peer.Name, keys))
+		return u.partial.Feed(keys), nil
+	}
 	return u.rounds.Feed(), nil
 }
 
@@ -126,7 +133,7 @@ func (u *upstream) route(link host.Link, frame host.Frame) error {
 	case u.FeedOf(link) == nil:
 	case frame.Topic == host.TopicRelay && handin.ForTaker(frame.Body):
 		return u.taker.Receive(link, frame.Body)
-	case frame.Topic == host.TopicRejoin:
+	case frame.Topic == host.TopicRejoin && r.links[link].Share == "":
 		if !slices.Contains(u.fetching, link) {
 			u.fetching = append(u.fetching, link)
 			r.transfer.AddLink(link, r.links[link].Name)

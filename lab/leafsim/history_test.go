@@ -2,6 +2,7 @@ package leafsim
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
@@ -71,14 +73,17 @@ func TestHistories(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*histories; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			play(t, seed)
+			play(t, seed, false)
 		})
 	}
 }
 
-func play(t *testing.T, seed uint64) {
+func play(t *testing.T, seed uint64, partial bool) {
 	s := newSwarm(t, seed, simnet.Config{TickEvery: 50 * time.Millisecond, JobTime: []time.Duration{0, 30 * time.Millisecond, 300 * time.Millisecond}[seed%3]})
 	s.overlay = overlay.Options{MemtableChanges: pick(s, 64, 1000), RunBytes: pick(s, 0, 16<<10), PieceBytes: pick(s, 0, 64<<10)}
+	if partial {
+		s.beginPartial()
+	}
 	docs := []importer.Document{{Key: "counter", Doc: []byte(`{"n":0}`)}}
 	for i := range 400 {
 		docs = append(docs, importer.Document{Key: fmt.Sprintf("crate/%03d", i), Doc: []byte(`{"at":0}`)})
@@ -88,12 +93,19 @@ func play(t *testing.T, seed uint64) {
 		upstreams := slices.Clone(s.hubs)
 		s.rng.Shuffle(len(upstreams), func(i, j int) { upstreams[i], upstreams[j] = upstreams[j], upstreams[i] })
 		pace := pick(s, 0, 0, 5*time.Second, 20*time.Second, 20*time.Second, time.Minute)
-		s.addLeaf(fmt.Sprint("ship", i), pick(s, simnet.LAN, simnet.LEO, simnet.GEO, thin), pace, upstreams[:1+s.rng.IntN(len(upstreams))]...).start()
+		d := s.addLeaf(fmt.Sprint("ship", i), pick(s, simnet.LAN, simnet.LEO, simnet.GEO, thin), pace, upstreams[:1+s.rng.IntN(len(upstreams))]...)
+		if partial {
+			s.makePartial(d)
+		}
+		d.start()
 	}
 	h := &history{swarm: s, epochs: map[uint64]epoch.ID{}, copies: map[*depot]*memfs.FS{}}
 	for range 800 {
 		if d := pick(s, s.all()...); d.awake() {
 			h.work(d)
+		}
+		if partial {
+			h.workPartial()
 		}
 		if s.rng.IntN(20) == 0 {
 			h.fault(pick(s, s.all()...))
@@ -110,7 +122,9 @@ func play(t *testing.T, seed uint64) {
 		}
 	}
 	s.converge()
-	h.checkEnd()
+	if h.checkEnd(); partial && s.searched == 0 {
+		s.fatalf("no update was searched")
+	}
 }
 
 func (h *history) work(d *depot) {
@@ -133,6 +147,9 @@ func (h *history) work(d *depot) {
 		}
 	}
 	r, err := d.r.Front().Write(ctx, edits[:1], "")
+	if errors.Is(err, store.ErrCannotJudge) {
+		h.forward(w, edits)
+	}
 	if code := api.CodeOf(err); code == api.CodeJoining || code == api.CodeRepairing || code == api.CodeUnavailable || code == api.CodePreconditionFailed {
 		return
 	}
@@ -221,11 +238,11 @@ func (h *history) sample() {
 
 // holdsAllOf reports whether a leaf has all that some full node had, at a time or since.
 func (h *history) holdsAllOf(d *depot, since time.Time) bool {
-	held := d.r.Store().Clock()
+	held, missing := d.r.Store().Clock(), h.missingAt(d)
 	for _, s := range slices.Backward(h.samples) {
 		if s.at.Before(since.Add(-step)) {
 			return false
-		} else if len(s.held) > 0 && held.Includes(s.held) {
+		} else if len(s.held) > 0 && (held.Includes(s.held) || d.share.IsPartial() && !slices.ContainsFunc(missing, s.held.Covers)) {
 			return true
 		}
 	}
@@ -278,7 +295,9 @@ func (h *history) checkEnd() {
 			got, err = d.r.Front().Digest(ctx)
 			return api.CodeOf(err) != api.CodeRepairing && !got.Stale
 		})
-		if h.must(err); got != want {
+		if h.must(err); d.share.IsPartial() {
+			continue // to converge, it has had to show the same documents
+		} else if got != want {
 			h.converge() // the full nodes may have withdrawn values meanwhile
 			want, _ = hub.r.Front().Digest(ctx)
 			got, _ = d.r.Front().Digest(ctx)

@@ -14,10 +14,12 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/protocol/allowance"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
+	"github.com/tidewater-freight/tideline/internal/storage/extract"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -38,6 +40,8 @@ type swarm struct {
 	rng          *rand.Rand
 	hubs, leaves []*depot
 	overlay      overlay.Options
+	extracts     extract.Sizes
+	searched     int           // bytes: see [swarm.keepSecrets]
 	skew         time.Duration // of every wall clock
 }
 
@@ -48,6 +52,7 @@ type depot struct {
 	disk   *memfs.FS
 	origin catchup.Origin
 	leaf   leaf.Options
+	share  share.Share
 	skew   time.Duration    // of its wall clock
 	r      *replica.Replica // nil while it is down
 	// billed has the bytes of each month, in both directions.
@@ -172,7 +177,8 @@ func (d *depot) Write(line []byte) (int, error) {
 }
 
 func (d *depot) open() (err error) {
-	cfg := replica.Config{Store: d.storeConfig(), Origin: d.origin, Leaf: d.leaf}
+	cfg := replica.Config{Store: d.storeConfig(), Origin: d.origin, Leaf: d.leaf, Share: d.share, Extracts: d.s.extracts}
+	d.Keys = d.share.Encode()
 	cfg.SaveOrigin = func(o catchup.Origin) error { d.origin = o; return nil }
 	if !d.isLeaf() {
 		cfg.Advertise = d.Addr
@@ -245,7 +251,7 @@ func (s *swarm) converge() {
 		first := s.hubs[0].status()
 		if first.Clock != level || slices.ContainsFunc(s.all(), func(d *depot) bool {
 			status := d.status()
-			return status.Stale || status.Epoch != first.Epoch || status.Clock != first.Clock
+			return status.Stale || status.Epoch != first.Epoch || status.Clock != first.Clock && !d.share.IsPartial() || d.lacksAnyOf(s.hubs[0])
 		}) {
 			level, since = first.Clock, s.Elapsed()
 		}

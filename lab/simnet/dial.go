@@ -60,7 +60,7 @@ func (n *Node) connect(p *pipe, addr string, retry time.Duration) {
 			n.Close(p.link)
 		default:
 			p.peer = host.Peer{Name: to.Name, Serial: to.Serial, OwnSerial: n.Serial, Addr: addr, Class: p.class, Dialled: true, Version: commonVersion(n, to)}
-			seen := host.Peer{Name: n.Name, Serial: n.Serial, OwnSerial: to.Serial, Addr: n.sourceAddr(), Class: p.class, Version: p.peer.Version}
+			seen := host.Peer{Name: n.Name, Serial: n.Serial, Share: n.Keys, OwnSerial: to.Serial, Addr: n.sourceAddr(), Class: p.class, Version: p.peer.Version}
 			p.back = &pipe{node: to, class: p.class, back: p, run: to.crashes, peer: seen}
 			p.send(segment{kind: opening})
 			n.handler.LinkUp(p.link, p.peer)

@@ -15,6 +15,7 @@ type Node struct {
 	Name   string
 	Addr   string
 	Serial string // of its certificate; its name at first
+	Keys   string // its [host.Peer.Share]
 	Path   Path   // may be changed at any time
 	// DialOnly drops every attempt to connect to the node in silence, as a NAT
 	// does. Links that are open already stay. It may be changed at any time.

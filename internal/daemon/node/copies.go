@@ -23,6 +23,10 @@ func (n *Node) AwaitCopies(ctx context.Context, change string, want int, wait ti
 		return 1, nil
 	}
 	deadline, st := time.Now().Add(wait), n.replica.Store()
+	if st.IsPartial() && change != "" && st.Seq(needs.Changes[0].Writer) < needs.Changes[0].Seq { // it was forwarded, and this leaf could not hand it in
+		count, err := n.countCopies(ctx, needs, want+1, wait)
+		return max(count-1, 1), err
+	}
 	count, err := n.countCopies(ctx, needs, want, wait)
 	if count == 1 || change != "" && !st.MayHaveSifted(needs.Changes[0]) || n.lists.Aside.IsUnused() {
 		return count, err
@@ -89,6 +93,11 @@ const lookEvery = 10 * time.Millisecond
 
 // AwaitChange waits until this node shows some writes that any node acknowledged. Their names are separated by commas.
 func (n *Node) AwaitChange(ctx context.Context, change string, scope front.Scope, wait time.Duration) error {
+	defer n.whileWaiting(ctx, n.replica.ExpectOthers)()
+	return n.awaitChange(ctx, change, scope, wait)
+}
+
+func (n *Node) awaitChange(ctx context.Context, change string, scope front.Scope, wait time.Duration) error {
 	dots, err := front.ParseChange(change)
 	if err != nil {
 		return err

@@ -57,6 +57,7 @@ func (n *Node) awaitGrant(ctx context.Context, granted *home.Answer, edits []api
 			return n.onLoop(ctx, func() { left = n.replica.FetchLeft() }) != nil || left > shortFetch
 		}
 	}
+	defer n.whileWaiting(ctx, n.replica.Hurry)()
 	for ; !n.replica.Homes().Shows(ctx, granted, edits); time.Sleep(lookEvery) {
 		if ctx.Err() != nil || time.Since(began) >= wait || isBehindAFetch() {
 			return false
@@ -143,7 +144,7 @@ func (n *Node) writeErrand(ctx context.Context, e store.Errand, edits []api.Edit
 func (n *Node) retryAtHome(ctx context.Context, id, idempotencyKey string) (api.Receipt, error) {
 	entry, err := n.Entry(ctx, id)
 	if api.CodeOf(err) == api.CodeNotFound {
-		return n.Front.Discard(ctx, id, idempotencyKey) // which knows a repeat
+		return n.Discard(ctx, id, idempotencyKey) // which knows a repeat
 	} else if err != nil {
 		return api.Receipt{}, err
 	}
@@ -153,7 +154,7 @@ func (n *Node) retryAtHome(ctx context.Context, id, idempotencyKey string) (api.
 	}
 	r, err := n.writeAnywhere(ctx, []api.Edit{edit}, idempotencyKey)
 	if err == nil {
-		_, _ = n.Front.Discard(ctx, id, idempotencyKey) // if it fails, the entry merely stays listed too
+		_, _ = n.Discard(ctx, id, idempotencyKey) // if it fails, the entry merely stays listed too
 	}
 	return r, err
 }

@@ -28,6 +28,9 @@ func Init(ctx context.Context, cfg InitConfig) (epoch.ID, error) {
 	if err != nil {
 		return epoch.ID{}, err
 	}
+	if cred.Identity().Leaf {
+		return epoch.ID{}, errOnlyALeaf
+	}
 	disk, unlock, err := vfs.OS(cfg.DataDir)
 	if err != nil {
 		return epoch.ID{}, err

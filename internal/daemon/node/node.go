@@ -112,6 +112,9 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	if err != nil {
 		return nil, err
 	}
+	if cred.Identity().Leaf && len(cfg.Leaf.Upstreams) == 0 {
+		return nil, errOnlyALeaf
+	}
 	disk, unlock, err := openDisk(cfg.DataDir)
 	if err != nil {
 		return nil, err
@@ -149,7 +152,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Clocks: walltime.Machine{Slept: sleepClock(), Uptime: cfg.Uptime}, ClockWait: cfg.ClockWait,
 		Origin: loadOrigin(disk), SaveOrigin: func(o catchup.Origin) error { return saveOrigin(disk, o) },
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Aside: cfg.Superseded, Lapsed: cfg.Lapsed,
-		Homecoming: cfg.Homecoming, Leaf: cfg.Leaf,
+		Homecoming: cfg.Homecoming, Leaf: cfg.Leaf, Share: cred.Share(),
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 		Relay:          relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
 		AnswerOldLists: func(request []byte) []byte { return n.lists.Old.Answer(request) },

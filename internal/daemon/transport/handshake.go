@@ -116,6 +116,7 @@ func (t *Transport) retire(l *link) {
 func (t *Transport) handshake(ctx context.Context, s *socket, stream net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, offer []protocol) (*tls.Conn, host.Peer, error) {
 	peer := host.Peer{Addr: s.RemoteAddr().String()}
 	names := alpnNames(offer)
+	accepts := false // or else it dials, and no leaf may pass for its upstream
 	show := func() (*tls.Certificate, error) {
 		cert := t.certificate()
 		peer.OwnSerial = credential.IdentityOf(cert.Leaf).Serial
@@ -128,7 +129,7 @@ func (t *Transport) handshake(ctx context.Context, s *socket, stream net.Conn, s
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return show() },
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { accepts = true; return show() },
 		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return show() },
 		// The standard check wants a host name and a right clock, and depots have
 		// neither. VerifyConnection replaces it, on both sides.
@@ -139,8 +140,12 @@ func (t *Transport) handshake(ctx context.Context, s *socket, stream net.Conn, s
 			if chosen < 0 || len(state.PeerCertificates) == 0 {
 				return errors.New("it does not speak the peer protocol")
 			}
-			id, err := t.credential.Verify(state.PeerCertificates[0])
-			peer.Name = id.Name
+			verify := t.credential.Verify
+			if offer[chosen].class == host.Leaf && accepts {
+				verify = t.credential.VerifyLeaf
+			}
+			id, err := verify(state.PeerCertificates[0])
+			peer.Name, peer.Share = id.Name, id.Share
 			peer.Serial = id.Serial
 			peer.Class = offer[chosen].class
 			peer.Version = offer[chosen].version

@@ -109,7 +109,12 @@ func (s *Swarm) Add(ctx context.Context) (*Node, error) {
 
 // AddLeaf is [Swarm.Add] for a leaf, with some more arguments. Every full node is among its upstreams.
 func (s *Swarm) AddLeaf(ctx context.Context, args ...string) (*Node, error) {
-	n, err := s.enroll(ctx, true)
+	return s.AddLeafWith(ctx, nil, args...)
+}
+
+// AddLeafWith is [Swarm.AddLeaf], with some arguments for [Swarm.Enroll] too.
+func (s *Swarm) AddLeafWith(ctx context.Context, enrolment []string, args ...string) (*Node, error) {
+	n, err := s.enroll(ctx, true, enrolment...)
 	if err != nil {
 		return nil, err
 	}
@@ -117,14 +122,19 @@ func (s *Swarm) AddLeaf(ctx context.Context, args ...string) (*Node, error) {
 	return n, n.Start(ctx)
 }
 
+// Enroll writes a node's credential, for its next start. The arguments are those of `swarm enroll`.
+func (s *Swarm) Enroll(ctx context.Context, name string, args ...string) error {
+	return s.command(ctx, nil, append([]string{"swarm", "enroll", s.authority(), name}, args...)...)
+}
+
 // enroll gives the next node its credential, its ports and its command line.
-func (s *Swarm) enroll(ctx context.Context, asLeaf bool) (*Node, error) {
+func (s *Swarm) enroll(ctx context.Context, asLeaf bool, enrolment ...string) (*Node, error) {
 	index, depots := len(s.nodes), s.Depots()
 	name := fmt.Sprintf("depot-%d", len(depots)+1)
 	if asLeaf {
 		name = fmt.Sprintf("leaf-%d", index-len(depots)+1)
 	}
-	if err := s.command(ctx, nil, "swarm", "enroll", s.authority(), name); err != nil {
+	if err := s.Enroll(ctx, name, enrolment...); err != nil {
 		return nil, err
 	}
 	proxy, api, listen, redis, err := claimPorts()

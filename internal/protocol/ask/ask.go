@@ -61,6 +61,7 @@ type Ask struct {
 	routes   routes
 	searches searchPace
 	bypasses []*bypass
+	screens  map[host.Link]*Screen
 	silent   map[string]bool // see [Ask.Call]
 	// passed is the requests and searches that this node has sent or passed on lately, by id.
 	passed                map[uint64]passage
@@ -102,7 +103,7 @@ func (c *call) finish(answer []byte, err error) {
 
 // New returns the protocol's state for one node.
 func New(h host.Host, cfg Config) *Ask {
-	return &Ask{host: h, cfg: cfg, routes: routes{found: map[string]route{}, toward: cfg.Toward}, passed: map[uint64]passage{}, silent: map[string]bool{}}
+	return &Ask{screens: map[host.Link]*Screen{}, host: h, cfg: cfg, routes: routes{found: map[string]route{}, toward: cfg.Toward}, passed: map[uint64]passage{}, silent: map[string]bool{}}
 }
 
 // SetNeighbour notes a link over which requests may travel.
@@ -117,6 +118,7 @@ func (a *Ask) SetLeaf(link host.Link, name string) {
 
 // DropNeighbour is the opposite of either.
 func (a *Ask) DropNeighbour(link host.Link) {
+	delete(a.screens, link)
 	a.routes.dropNeighbour(link)
 	for _, c := range a.calls {
 		if c.sentBy == link {
@@ -180,7 +182,8 @@ func (a *Ask) flood(id uint64, depot string, except host.Link) {
 }
 
 func (a *Ask) sendRequest(link host.Link, id uint64, depot string, request []byte) {
-	if len(request) > MaxBytes {
+	request, passes := a.screens[link].request(request, false)
+	if !passes || len(request) > MaxBytes {
 		return
 	}
 	body := wire.AppendString(wire.AppendUint64([]byte{frameRequest}, id), depot)
@@ -226,7 +229,11 @@ func (a *Ask) Receive(link host.Link, body []byte) error {
 		return errBadFrame
 	case !a.routes.isNeighbour(link):
 	case kind == frameRequest:
-		a.takeRequest(link, id, depot, content)
+		if content, passes := a.screens[link].request(content, true); passes {
+			a.takeRequest(link, id, depot, content)
+		}
+	case a.screens[link] != nil:
+		a.takeScreenedAnswer(link, id, content)
 	default:
 		a.takeAnswer(link, id, content)
 	}

@@ -31,6 +31,11 @@ type Sink interface {
 
 // Taker is the part of a node that takes what its neighbours hand in.
 type Taker struct {
+	// Guard, if set, returns a check that a link's spans must pass, or nil. The check may be called off the loop.
+	Guard func(host.Link) func([]crdt.Span) error
+	// Failed, if set, is told why a link's parcel was not taken. The error may be nil.
+	Failed func(host.Link, error)
+
 	host    host.Host
 	sink    Sink
 	log     *slog.Logger
@@ -187,7 +192,7 @@ func (t *Taker) apply(in *intake) error {
 		case !t.accepts(in):
 			t.refuse(in)
 		case p.form == formBatch:
-			if err := t.conclude(in, spans, t.sink.Take(spans)); err != nil {
+			if err := t.conclude(in, spans, t.takeBatch(in, spans)); err != nil {
 				return err
 			}
 		case spans[0].From > t.sink.Seq(spans[0].Writer): // a repair has taken what it follows
@@ -225,7 +230,9 @@ func (t *Taker) conclude(in *intake, spans []crdt.Span, err error) error {
 	}
 	if slices.ContainsFunc(ends.Dots(), func(end clock.Dot) bool { return t.sink.Seq(end.Writer) < end.Seq }) {
 		t.log.Debug("cannot take changes that were handed in", "error", err)
-		t.refuse(in)
+		if t.refuse(in); t.Failed != nil {
+			t.Failed(in.link, err)
+		}
 		return nil
 	}
 	t.parcels++
@@ -237,7 +244,8 @@ func (t *Taker) conclude(in *intake, spans []crdt.Span, err error) error {
 func (t *Taker) startJob(in *intake, run crdt.Span, packed string) {
 	in.busy, t.applying = true, append(t.applying, run.Writer)
 	var err error
-	t.host.Go(func(ctx context.Context) { err = t.sink.TakeRun(ctx, packed) }, func() {
+	check := t.guardOf(in)
+	t.host.Go(func(ctx context.Context) { err = t.takeRun(ctx, check, packed) }, func() {
 		i := slices.Index(t.applying, run.Writer)
 		in.busy, t.applying = false, slices.Delete(t.applying, i, i+1)
 		t.sink.Took()

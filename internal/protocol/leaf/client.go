@@ -138,6 +138,14 @@ func (c *Client) Moved() {
 	}
 }
 
+// Hurry asks for the next update at once, whatever the pace. It is for a client that waits to see a write which another node has made for it.
+func (c *Client) Hurry() {
+	c.hurried = true
+	if l := c.line; l != nil && c.isIdle() {
+		c.sendWant(l, c.host.Now())
+	}
+}
+
 // Doubt says that the leaf may hold less than it did. It starts afresh, on a new link.
 func (c *Client) Doubt() {
 	c.hangUp()

@@ -59,6 +59,8 @@ type End struct {
 	// Whole says that it brings the leaf all that the upstream held at At. Otherwise the leaf gives its position, and asks again.
 	Whole bool
 	At    time.Time
+	// Empty says that it had no parts, so that the leaf need not always be told of it.
+	Empty bool
 }
 
 // Sink takes a leaf's updates.

@@ -16,7 +16,8 @@ type spending struct {
 	// brokeUntil follows a part that was larger than all that is left of the budget.
 	brokeUntil time.Time
 	// target is the latest epoch that the leaf has decided to pay for.
-	target epoch.ID
+	target  epoch.ID
+	hurried bool // see [Client.Hurry]
 }
 
 func (c *Client) count(now time.Time) {
@@ -55,6 +56,8 @@ func (c *Client) setTerms(w *want, self Self, now time.Time) {
 	switch {
 	case self.Joining:
 		w.wait, w.prompt, w.roomBytes = 0, w.prompt || l.Current, allowance.Unlimited
+	case c.hurried && w.ready:
+		w.wait, w.prompt, c.hurried = 0, true, false
 	case c.pace >= epochsAlone && !c.unfinished && !since.IsZero():
 		w.wait, w.prompt = max(w.wait, c.pace+epochGrace-min(c.age(self), now.Sub(since))), false
 	}

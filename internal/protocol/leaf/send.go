@@ -11,6 +11,9 @@ type outflow struct {
 	// waiting says that the leaf wants one, and sending that one has begun. Updates counts those that have ended.
 	waiting, sending bool
 	updates          uint64
+	// endedAt is when the last did. Crossed says that a want has been passed over since.
+	endedAt time.Time
+	crossed bool
 	// The update must have all that the node held at due. It is looked for at lookAt.
 	due, lookAt time.Time
 	// rest is what has yet to be sent of a part, and bytes counts the update's parts so far, which may come to roomBytes.
@@ -27,6 +30,7 @@ func (sv *Server) takeWant(s *session, w want) error {
 	now := sv.host.Now()
 	s.want, s.wantAt, s.origin = w, now, now.Add(-w.at)
 	if !w.ready || s.sending || w.seen != s.updates { // it has crossed an update, and the leaf will say it again
+		s.crossed = true
 		return nil
 	}
 	due := now.Add(w.wait)
@@ -59,8 +63,7 @@ func (sv *Server) update(s *session, now time.Time) {
 		case NotNow:
 			s.lookAt = now.Add(lookAgain)
 		case Level:
-			s.due = sv.nextBeat(now, s.want.pace)
-			s.lookAt = s.due
+			sv.skipBeat(s)
 		case Behind:
 			s.waiting, s.sending, s.bytes, s.roomBytes = false, true, 0, s.want.roomBytes
 			s.feed.Begin(s.due)
@@ -69,6 +72,12 @@ func (sv *Server) update(s *session, now time.Time) {
 	if s.sending {
 		sv.push(s, now)
 	}
+}
+
+// skipBeat is for a leaf for which there is nothing new.
+func (sv *Server) skipBeat(s *session) {
+	s.due = sv.nextBeat(sv.host.Now(), s.want.pace)
+	s.lookAt = s.due
 }
 
 // push sends what the link and the uplink have room for. An update that fits one piece does not wait for the uplink.
@@ -95,6 +104,9 @@ func (sv *Server) takePart(s *session) bool {
 		s.partial = resume.Point{}
 	}
 	switch {
+	case e != nil && e.Empty && !s.crossed && !s.want.prompt && sv.host.Now().Sub(s.endedAt)+2*s.want.pace < pulseEvery:
+		s.sending, s.waiting = false, true
+		sv.skipBeat(s)
 	case e != nil && e.Whole:
 		sv.end(s, end{at: e.At.Sub(s.origin), whole: true, current: sv.self.Current && !e.At.Before(sv.currentSince)})
 	case e != nil:
@@ -108,7 +120,7 @@ func (sv *Server) takePart(s *session) bool {
 }
 
 func (sv *Server) end(s *session, e end) {
-	s.sending = false
+	s.sending, s.crossed, s.endedAt = false, false, sv.host.Now()
 	s.updates++
 	sv.stats.Updates++
 	send(sv.host, s.link, e)

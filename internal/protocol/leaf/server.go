@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
 )
 
@@ -135,9 +136,8 @@ func (sv *Server) admit(s *session, h hello) {
 		s.feed, err = sv.cfg.Feed(s.link, s.peer)
 	}
 	if err != nil {
-		send(sv.host, s.link, goodbyeFor(err))
 		s.feed = nil
-		sv.close(s)
+		sv.Refuse(s.link, err)
 		return
 	}
 	s.instance = h.instance
@@ -145,6 +145,14 @@ func (sv *Server) admit(s *session, h hello) {
 		if old != s && old.peer.Name == s.peer.Name && old.instance == s.instance {
 			sv.close(old)
 		}
+	}
+}
+
+// Refuse ends a leaf's link, for a reason that becomes its alarm.
+func (sv *Server) Refuse(link host.Link, why error) {
+	if s := sv.byLink[link]; s != nil {
+		send(sv.host, link, goodbyeFor(why))
+		sv.close(s)
 	}
 }
 
@@ -228,6 +236,8 @@ func (sv *Server) Leaves() (leaves []api.Leaf) {
 			Name: s.peer.Name, Linked: true, Addr: s.peer.Addr, Epoch: s.want.epoch, PaceSeconds: s.want.pace.Seconds(),
 			LinkedSeconds: now.Sub(s.upAt).Seconds(), SentBytes: int64(s.window.sent),
 		}
+		keys, _ := share.Parse(s.peer.Share) // the handshake has checked it
+		l.Share = api.Share{Read: keys.Read, Write: keys.Write}
 		if s.want.age >= 0 {
 			l.AgeSeconds = new(s.want.age.Seconds())
 		}

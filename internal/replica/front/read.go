@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -65,12 +66,20 @@ func (f *Front) AwaitPageTurn(ctx context.Context) (leave func(), err error) {
 	return f.pages.enter(ctx)
 }
 
+// CheckKey refuses a key that no client may use, or that a partial leaf does not hold.
+func (f *Front) CheckKey(key string) error {
+	return cmp.Or(store.CheckKey(key), f.store.CheckRead(key, false))
+}
+
 // Get returns a document. With not_found, the result still lists the key's quarantine.
 func (f *Front) Get(ctx context.Context, key string) (doc api.Doc, about api.View, err error) {
 	if err := store.CheckKey(key); err != nil {
 		return doc, about, err
 	}
 	about, err = f.readIn(ctx, f.documents, func(v *view.View) (err error) {
+		if err := f.store.CheckRead(key, false); err != nil {
+			return err
+		}
 		doc, err = v.Get(key)
 		if err == nil && doc.Doc == nil {
 			return api.Errorf(api.CodeNotFound, "no document has the key %q", key)
@@ -84,7 +93,7 @@ func (f *Front) Get(ctx context.Context, key string) (doc api.Doc, about api.Vie
 func (f *Front) Look(steps []store.Step) (api.View, error) {
 	return f.readIn(context.Background(), f.documents, func(v *view.View) error {
 		for _, step := range steps {
-			if err := store.CheckKey(step.Key); err != nil {
+			if err := f.CheckKey(step.Key); err != nil {
 				return err
 			}
 			doc, err := v.Get(step.Key)
@@ -155,6 +164,9 @@ func (f *Front) ConflictsAnd(ctx context.Context, q api.Query, others func() (ke
 }
 
 func (f *Front) page(ctx context.Context, q api.Query, list func(*view.View, context.Context, api.Query) (api.Page, error)) (page api.Page, err error) {
+	if err := f.store.CheckRead(q.Prefix, true); err != nil {
+		return page, err
+	}
 	about, err := f.readIn(ctx, f.pages, func(v *view.View) (err error) {
 		page, err = list(v, ctx, q)
 		return err
@@ -213,6 +225,9 @@ func (f *Front) Backup(ctx context.Context, w io.Writer) error {
 
 // BeginBackup leaves the backup open, for the lists of superseded values. It shows look the view that it has written.
 func (f *Front) BeginBackup(ctx context.Context, w io.Writer, look func(*view.View) error) (b backup.Writer, err error) {
+	if f.store.IsPartial() {
+		return b, api.Errorf(api.CodeOutsideShare, "a partial leaf has only some keys, so it makes no backup. Back up a depot, or use: tideline export")
+	}
 	_, err = f.read(func(v *view.View) (err error) {
 		f.store.ClockToSend() // a backup that is restored may pass on any of its changes
 		if b, err = backup.Begin(ctx, w, v, f.store.OwnWriters()); err != nil {

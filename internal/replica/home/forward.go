@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/zone"
 )
 
 const (
@@ -52,7 +53,9 @@ func (h *Homes) serve(ctx context.Context, q request) (a Answer) {
 	case q.kind == askRead:
 		a.Doc, a.View, err = h.Read(ctx, q.subject)
 	case q.kind == askPermit:
-		a.Permit, err = h.permit.obtain(h.Store)
+		if err = h.Store.CheckWrite(zone.RecordKey(q.subject)); err == nil {
+			a.Permit, err = h.permit.obtain(h.Store)
+		}
 	case q.kind == askChanges:
 		a.Changes = h.Store.WrittenBy(h.Store.Clock(), func(depot string) bool { return depot == q.subject })
 	default:

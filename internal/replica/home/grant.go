@@ -40,12 +40,19 @@ func (h *Homes) Write(ctx context.Context, edits []api.Edit, idempotencyKey stri
 	}
 	steps, script := make([]store.Step, len(edits)), store.Script{Key: receipt.ScopeOf(name).KeyOf(idempotencyKey)}
 	for i, e := range edits {
+		if err := h.Store.CheckWrite(e.Key); err != nil {
+			return api.Receipt{}, err
+		}
 		steps[i] = store.Step{Key: e.Key, Op: e.Op, Doc: e.Doc, TTL: e.TTL}
 		script.Request = append(script.Request, string(e.Op), e.Key, string(e.IfMatch), strconv.FormatBool(e.IfAbsent), string(e.Doc), string(e.TTL))
 	}
 	parsed, err := editsOf(steps, edits)
 	if err != nil {
 		return api.Receipt{}, err
+	}
+	if outside := h.Store.CheckWrite(zone.RecordKey(name)); outside != nil { // a leaf with only part of a zone cannot be its home
+		z, err := h.record(name)
+		return api.Receipt{}, cmp.Or(front.Problem(err), h.checkNamed(&z), outside)
 	}
 	answer, err := h.Front.Commit(func() (store.Receipt, error) { return h.decide(ctx, name, parsed, script) })
 	answer.Final = err == nil
@@ -172,7 +179,7 @@ func (h *Homes) Read(ctx context.Context, key string) (doc api.Doc, about api.Vi
 	if name == "" {
 		return doc, about, api.Errorf(api.CodeBadRequest, "%q has no home: only keys under %sNAME/ do", key, api.HomePrefix)
 	}
-	if err := store.CheckKey(key); err != nil {
+	if err := h.Front.CheckKey(key); err != nil {
 		return doc, about, err
 	}
 	for range maxAttempts {

@@ -102,6 +102,7 @@ type Homes struct {
 	tail      tail
 	// wrote says that this node has written a record, and lapsing that it may have values to list.
 	wrote, lapsing atomic.Bool
+	lacked         atomic.Bool // see [Homes.HasLacked]
 	stats          counters
 
 	// These belong to the loop.
@@ -241,9 +242,10 @@ func (h *Homes) checkNamed(z *zone.Record) error {
 	id, _ := h.Store.Epoch()
 	lacks := id.Number < z.Epoch
 	for w, seq := range z.After {
-		lacks = lacks || h.Store.Seq(w) < seq
+		lacks = lacks || !h.Store.Shows(clock.Dot{Writer: w, Seq: seq})
 	}
 	if lacks {
+		h.lacked.Store(true)
 		return closed(z.Name, "is closed until its home has all of the earlier grants")
 	}
 	return nil

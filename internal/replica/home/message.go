@@ -21,7 +21,7 @@ const (
 
 type request struct {
 	kind byte
-	// subject is a write's idempotency key, the key to read, or the depot whose changes are wanted.
+	// subject is a write's idempotency key, the key to read, the zone to move, or the depot whose changes are wanted.
 	subject string
 	// on and held are the asker's epoch, and the last that it has of the home's changes: see carry.go.
 	on    epoch.ID
@@ -30,8 +30,12 @@ type request struct {
 }
 
 func (q request) encode() []byte {
-	b := q.held.Append(q.on.Append(wire.AppendString([]byte{q.kind}, q.subject)))
-	for _, e := range q.edits {
+	return AppendEdits(q.held.Append(q.on.Append(wire.AppendString([]byte{q.kind}, q.subject))), q.edits)
+}
+
+// AppendEdits ends a request with a client's edits, byte for byte.
+func AppendEdits(b []byte, edits []api.Edit) []byte {
+	for _, e := range edits {
 		for _, part := range []string{string(e.Op), e.Key, string(e.Doc), string(e.IfMatch), string(e.TTL)} {
 			b = wire.AppendString(b, part)
 		}
@@ -43,10 +47,16 @@ func (q request) encode() []byte {
 func decodeRequest(b []byte) (q request, err error) {
 	r := wire.NewReader(string(b))
 	q.kind, q.subject, q.on, q.held = r.Byte(), r.Text(), epoch.ReadID(r), clock.ReadDot(r)
-	for r.Len() > 0 && len(q.edits) < api.MaxBatchEdits {
-		q.edits = append(q.edits, api.Edit{Op: api.Op(r.Text()), Key: r.Text(), Doc: []byte(r.Text()), IfMatch: api.Condition(r.Text()), TTL: api.TTL(r.Text()), IfAbsent: r.Bool()})
-	}
+	q.edits = ReadEdits(r)
 	return q, r.Done()
+}
+
+// ReadEdits is the inverse of [AppendEdits].
+func ReadEdits(r *wire.Reader) (edits []api.Edit) {
+	for r.Len() > 0 && len(edits) < api.MaxBatchEdits {
+		edits = append(edits, api.Edit{Op: api.Op(r.Text()), Key: r.Text(), Doc: []byte(r.Text()), IfMatch: api.Condition(r.Text()), TTL: api.TTL(r.Text()), IfAbsent: r.Bool()})
+	}
+	return edits
 }
 
 // Answer is a home's. It has a Problem, or else what the request asked for.

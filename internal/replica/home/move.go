@@ -62,7 +62,7 @@ func (h *Homes) Move(client context.Context, name, to string, done func(api.Zone
 		case !h.InTouch(to):
 			fail(api.Errorf(api.CodeHomeUnreachable, "%s is out of touch, so the zone stays here", to))
 		default:
-			h.Ask(to, request{kind: askPermit}.encode(), leastWait, func(o ask.Outcome) {
+			h.Ask(to, request{kind: askPermit, subject: name}.encode(), leastWait, func(o ask.Outcome) {
 				a := answerIn(o, to)
 				if a.Problem != nil {
 					fail(api.Errorf(api.CodeHomeUnreachable, "the zone stays here, since %s cannot take it: %s", to, a.Problem.Detail))

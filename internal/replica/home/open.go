@@ -129,7 +129,7 @@ func (h *Homes) callRoll(o *opening) {
 
 func (h *Homes) awaitOwed(o *opening, looks int) {
 	switch {
-	case h.Store.Clock().Includes(o.owed):
+	case h.Store.ShownClock().Includes(o.owed):
 		var z zone.Record
 		chance := uint16(h.host.Rand().Uint32())
 		h.start(new(job), "open a zone", func(ctx context.Context) (err error) {
@@ -139,6 +139,7 @@ func (h *Homes) awaitOwed(o *opening, looks int) {
 	case looks == 0:
 		o.done(api.Zone{}, api.Errorf(api.CodeUnavailable, "other depots have writes of %s that have yet to arrive here; try again", o.lastHome()))
 	default:
+		h.lacked.Store(true)
 		h.after(askAgainAfter, func() { h.awaitOwed(o, looks-1) })
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/server/budget"
 	"github.com/tidewater-freight/tideline/internal/server/token"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 func (s *Server) get(w http.ResponseWriter, r *http.Request, key string) error {
@@ -169,6 +170,9 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, body []byte, pars
 	if to, elsewhere := errors.AsType[*home.Elsewhere](err); elsewhere { // it has given up its turn, since it waits for a link
 		edits, _ := parse() // which has succeeded already
 		receipt, shown, err = s.forward(w, r, to, edits, once, wait)
+	} else if errors.Is(err, store.ErrCannotJudge) {
+		edits, _ := parse() // likewise
+		receipt, shown, err = s.forwardToDepot(w, r, edits, once)
 	}
 	if err != nil {
 		return inView(err, receipt.View)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"slices"
@@ -42,10 +43,11 @@ func (s *Server) query(w http.ResponseWriter, r *http.Request, _ string) error {
 	if q.Limit < 1 || q.Limit > api.MaxPageLimit {
 		return api.Errorf(api.CodeBadRequest, "limit must be from 1 to %d", api.MaxPageLimit)
 	}
-	if err := s.checkKeys(r, token.Read, q.Prefix); err != nil {
+	scope := front.Scope{Key: q.Prefix, IsPrefix: true}
+	if err := cmp.Or(s.checkKeys(r, token.Read, q.Prefix), s.checkShare(scope)); err != nil {
 		return err
 	}
-	if err := s.awaitAfter(w, r, front.Scope{Key: q.Prefix, IsPrefix: true}); err != nil {
+	if err := s.awaitAfter(w, r, scope); err != nil {
 		return err
 	}
 	page, err := pageInTurn(r.Context(), s.opts.Budget, q, s.backend.Query)

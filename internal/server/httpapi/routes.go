@@ -239,6 +239,11 @@ func (s *Server) take(rt *route, w http.ResponseWriter, r *http.Request, arg str
 	if err := rt.checkScope(r, arg, grant); err != nil {
 		return err
 	}
+	if s.partial != nil { // to find the scope would cost every other node a little
+		if err := s.checkShare(rt.scope(r, arg)); err != nil {
+			return err
+		}
+	}
 	awaitsByItself := rt.path == queryPath // once it has read its prefix from the body
 	if r.Header[api.HeaderAfter] != nil && rt.role != token.None && !awaitsByItself {
 		if err := s.awaitAfter(w, r, rt.scope(r, arg)); err != nil {

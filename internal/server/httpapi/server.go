@@ -71,6 +71,7 @@ type Options struct {
 
 // Server is the API of one node.
 type Server struct {
+	partial Partial
 	backend Backend
 	opts    Options
 	routes  []route
@@ -93,7 +94,7 @@ func New(backend Backend, opts Options) *Server {
 	if opts.Budget == nil {
 		opts.Budget = budget.New(0)
 	}
-	s := &Server{backend: backend, opts: opts, gate: cmp.Or(opts.Gate, token.NewGate(opts.Tokens, backend))}
+	s := &Server{partial: asPartial(backend), backend: backend, opts: opts, gate: cmp.Or(opts.Gate, token.NewGate(opts.Tokens, backend))}
 	s.arrivedBodies, s.largeBodies = semaphore.NewWeighted(bodyPoolBytes), semaphore.NewWeighted(bodyPoolBytes)
 	s.watches = semaphore.NewWeighted(int64(opts.Budget.Connections() * 5 / 8))
 	s.streams, s.stopStreams = context.WithCancel(context.Background())

@@ -149,7 +149,7 @@ func (s *Server) healthy(w http.ResponseWriter, _ *http.Request, _ string) error
 
 // ready asks the question itself, "would a read be answered?", by reading.
 func (s *Server) ready(w http.ResponseWriter, r *http.Request, _ string) error {
-	if _, _, err := s.backend.Get(r.Context(), "readyz"); err != nil && api.CodeOf(err) != api.CodeNotFound {
+	if _, _, err := s.backend.Get(r.Context(), "readyz"); err != nil && api.CodeOf(err) != api.CodeNotFound && api.CodeOf(err) != api.CodeOutsideShare {
 		return err
 	}
 	return s.healthy(w, r, "")

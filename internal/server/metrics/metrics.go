@@ -35,6 +35,7 @@ const maxScrapes = 8
 // Backend is a node as its clients' protocols see it.
 type Backend interface {
 	httpapi.Backend
+	httpapi.Partial
 	resp.Backend
 }
 

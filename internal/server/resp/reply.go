@@ -101,6 +101,8 @@ func (s *Server) explain(err error) string {
 		return "ERR increment or decrement would overflow"
 	case api.CodeUnauthorized:
 		return "NOAUTH " + err.Error()
+	case api.CodeOutsideShare:
+		return "NOPERM " + err.Error()
 	case api.CodeJoining:
 		return "LOADING " + err.Error()
 	case api.CodeRepairing, api.CodeUnavailable:

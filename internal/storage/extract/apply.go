@@ -137,7 +137,7 @@ func (h *Holder) begin(r *wire.Reader) (err error) {
 		if next.outline, err = readOutline(r, h.pastCuts()); err != nil {
 			return fmt.Errorf("the outline of an extract: %w", err)
 		}
-		if o := next.outline; o.Extract.Keys != h.keys.Encode() || m != nil && (o.Genesis != m.Genesis || o.Number < m.Number || !o.Cut.Includes(m.Cut)) {
+		if o := next.outline; o.Extract.Keys != h.keys.Encode() || m != nil && (o.Genesis != m.Genesis && o.Genesis != h.follows || o.Number < m.Number || !o.Cut.Includes(m.Cut)) {
 			return fmt.Errorf("the extract of epoch %d does not follow on from this leaf's", o.Number)
 		}
 		m = next.outline
@@ -190,6 +190,7 @@ func (h *Holder) commit(ctx context.Context, r *wire.Reader) (err error) {
 	}
 	h.headInDoubt = false
 	h.keepOnly(l)
+	h.refills.Add(1)
 	var ends []crdt.Span
 	for _, d := range l.clock().Dots() {
 		ends = append(ends, crdt.Span{Writer: d.Writer, From: d.Seq, To: d.Seq})

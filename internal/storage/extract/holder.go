@@ -29,6 +29,8 @@ type Holder struct {
 	keys  keys
 	sizes Sizes
 	store *store.Store
+	// follows is the genesis of a refounded swarm, if the operator has named one.
+	follows epoch.Hash
 
 	lastNumber uint64 // of any layer
 	refill     *refill
@@ -40,6 +42,7 @@ type Holder struct {
 
 	// extracted is the keys of the extract that shows. They are not the share's until a refill has followed a change to that.
 	extracted atomic.Pointer[keys]
+	refills   atomic.Uint64
 
 	mu sync.Mutex
 	// shown has the layer of the store's extract, if that is sound. At a start or a swap it has the other one too.
@@ -109,6 +112,12 @@ func (h *Holder) layerNumbers() (numbers []uint64, err error) {
 func (h *Holder) raiseDamage() {
 	h.store.Raise(api.Alarm{Code: api.AlarmDamageFound, Text: "damage was found in the other depots' changes, which will be fetched again. Check this leaf's disk"})
 }
+
+// MayCrossTo lets the leaf take the epochs of a refounded swarm.
+func (h *Holder) MayCrossTo(genesis epoch.Hash) { h.follows = genesis }
+
+// Refills counts those that have shown. It may be called beside any other method.
+func (h *Holder) Refills() uint64 { return h.refills.Load() }
 
 // Close releases the files.
 func (h *Holder) Close() {

@@ -85,3 +85,9 @@ func decodePosition(encoded string) (p position, err error) {
 	}
 	return p, nil
 }
+
+// CheckPosition fails if [Source.Seek] would.
+func CheckPosition(encoded string) error {
+	_, err := decodePosition(encoded)
+	return err
+}

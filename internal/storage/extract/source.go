@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
@@ -79,6 +80,15 @@ func (s *Source) Close() {
 // Overrule has the next update take from the leaf whatever this node lacks, but for the leaf's own changes.
 func (s *Source) Overrule() { s.leaf.told, s.leaf.sound = nil, false }
 
+// IsLevel reports that the store has not changed since the last update. It does no I/O.
+func (s *Source) IsLevel() bool { return !s.commitDue && s.seen != nil && s.store.IsAt(*s.seen) }
+
+// Refills reports that the next part is known to be a refill's. It does no I/O.
+func (s *Source) Refills() bool {
+	on, _ := s.store.Epoch()
+	return s.commitDue || !s.leaf.sound || !s.hasExtractOf(on)
+}
+
 // Next returns the next part of an update, and begins one from the present view if none is under way. The last
 // part is nil if nothing has changed. After any error but this package's two, the source needs a new position.
 func (s *Source) Next(ctx context.Context) (part []byte, isLast bool, err error) {
@@ -112,7 +122,7 @@ func (s *Source) begin(ctx context.Context, v *view.View) (part []byte, isLast b
 	}
 	w := s.store.Writer()
 	s.store.NoteNamed(clock.Dot{Writer: w, Seq: v.Overlay.Seq(w)}) // the leaf may build on them
-	if s.leaf.sound && s.hasExtractOf(v) && (s.seen != nil || !s.isSifted(v)) {
+	if s.leaf.sound && s.hasExtractOf(v.Epoch()) && (s.seen != nil || !s.isSifted(v)) {
 		g := s.gathering(v)
 		if err := g.gather(s.keys.changes(ctx, v, s.seen), s.sizes.NewsBytes); err != nil {
 			return nil, false, err
@@ -136,9 +146,9 @@ func (s *Source) checkAhead(v *view.View) error {
 	return nil
 }
 
-func (s *Source) hasExtractOf(v *view.View) bool {
+func (s *Source) hasExtractOf(id epoch.ID) bool {
 	has := &s.leaf.extracted
-	return s.leaf.epoch == v.Epoch() && slices.Equal(has.Read, s.keys.Read) && slices.Equal(has.Write, s.keys.Write)
+	return s.leaf.epoch == id && slices.Equal(has.Read, s.keys.Read) && slices.Equal(has.Write, s.keys.Write)
 }
 
 func (s *Source) gathering(v *view.View) *gathering {
@@ -187,7 +197,7 @@ func (s *Source) tell(g *gathering) (part []byte, err error) {
 // beginRefill takes over the view. The part has the outline of a new extract, if the leaf needs one.
 func (s *Source) beginRefill(v *view.View) []byte {
 	part := []byte{partBegin}
-	if !s.hasExtractOf(v) {
+	if !s.hasExtractOf(v.Epoch()) {
 		s.difference = &difference{keys: &s.keys, from: s.leaf, to: v.Snapshot.Retain(), hash: newContentHash()}
 		part, s.leaf.cuts = appendOutline(part, v.Snapshot.Outline(s.keys.Encode(), s.keys.has), s.leaf.cuts)
 	}

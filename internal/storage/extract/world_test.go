@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -242,23 +241,13 @@ func (n *node) pullSome(from *node, parts int) error {
 func (n *node) inspect(part string) {
 	n.received += len(part)
 	n.w.counts[[]string{partNews: "news", partBegin: "refills", partPiece: "pieces", partCommit: "commits"}[part[0]]]++
-	texts := []string{part}
-	switch part[0] {
-	case partNews:
-		told := must(decodeNews(part))
-		for _, span := range told.spans {
-			texts = append(texts, span.Rows)
-		}
+	if told, err := decodeNews(part); err == nil {
 		for _, r := range told.told.Rulings {
 			n.w.counts[fmt.Sprint("verdict ", r.Verdict)]++
 		}
-	case partPiece:
-		for _, col := range must(openPiece(part)).cols {
-			texts = append(texts, col.Rest())
-		}
 	}
-	if i := slices.IndexFunc(texts, func(text string) bool { return strings.Contains(text, secret) }); i >= 0 {
-		n.w.t.Fatalf("the leaf was sent %q", texts[i])
+	if text := must(Plain(part)); strings.Contains(text, secret) {
+		n.w.t.Fatalf("the leaf was sent %q", text)
 	}
 }
 

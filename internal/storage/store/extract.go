@@ -5,8 +5,10 @@ import (
 	"errors"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
@@ -76,7 +78,7 @@ func (s *Store) checkShare(w *write) error {
 		var err error
 		switch step := &w.steps[i]; {
 		case step.make != nil && step.key != errandKey:
-			err = s.cfg.Partial.CheckWrite(step.key)
+			err = s.CheckWrite(step.key)
 		case step.key < crdt.SystemPrefix:
 			err = s.CheckRead(step.key, false)
 		}
@@ -99,4 +101,41 @@ func (s *Store) CheckRead(key string, isPrefix bool) error {
 		return nil
 	}
 	return s.cfg.Partial.CheckRead(key, isPrefix)
+}
+
+// CheckWrite is [Partial.CheckWrite], and allows everything on any other node.
+func (s *Store) CheckWrite(key string) error {
+	if s.cfg.Partial == nil {
+		return nil
+	}
+	return s.cfg.Partial.CheckWrite(key)
+}
+
+// ShownClock is the clock of a view. It differs from [Store.Clock] only on a partial leaf, where it has other writers too.
+func (s *Store) ShownClock() clock.Vector {
+	if s.IsPartial() {
+		if v, err := s.layers(); err == nil {
+			defer v.Close()
+			return v.Overlay.Clock()
+		}
+	}
+	return s.Clock()
+}
+
+// Shows reports whether that clock covers a change.
+func (s *Store) Shows(change clock.Dot) bool {
+	if s.IsPartial() {
+		if v, err := s.layers(); err == nil {
+			defer v.Close()
+			return v.Covers(change)
+		}
+	}
+	return change.Seq <= s.Seq(change.Writer)
+}
+
+// IsAt reports that nothing has changed since a view.
+func (s *Store) IsAt(m overlay.Moment) bool {
+	v := s.overlay.View()
+	defer v.Close()
+	return v.IsAt(m)
 }

@@ -44,7 +44,7 @@ func (st *stage) nameReliance(change *crdt.Change, restsOn reliance) string {
 // noteEarlierReliance is for a start. What earlier writes rested on is not kept, but the store holds it all.
 func (s *Store) noteEarlierReliance() {
 	if len(s.ownChanges) > 1 { // the present writer is always there
-		s.reliedOn.Vector = s.Clock()
+		s.reliedOn.Vector = s.ShownClock()
 	}
 }
 
@@ -65,7 +65,7 @@ func (s *Store) AllWrites() (epochNumber uint64, beyond clock.Vector) {
 }
 
 func (s *Store) writesBeyondEpoch() (epochNumber uint64, beyond clock.Vector) {
-	held, own := s.Clock(), s.OwnWriters()
+	held, own := s.ShownClock(), s.OwnWriters()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reliedOn.Vector = s.reliedOn.Beyond(s.shown.cut())
@@ -81,7 +81,7 @@ func (s *Store) writesBeyondEpoch() (epochNumber uint64, beyond clock.Vector) {
 
 // AllChanges is like [Store.AllWrites], for everything that the store holds.
 func (s *Store) AllChanges() (epochNumber uint64, beyond clock.Vector) {
-	held := s.Clock()
+	held := s.ShownClock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.shown.id.Number, held.Beyond(s.shown.cut())

@@ -12,11 +12,18 @@ function condition(leaf) {
   return leaf.removed ? [3, "muted", "removed"] : [2, "muted", "not linked here"];
 }
 
+/** Sums up a partial leaf's prefixes. A leaf with every key has no list. */
+function keys(prefixes) {
+  if (!prefixes) return "all";
+  return prefixes.slice(0, 3).join(", ") + (prefixes.length > 3 ? `, and ${count(prefixes.length - 3)} more` : "");
+}
+
 export function leavesCard() {
   const row = (leaf) => {
     const [, tone, words] = condition(leaf);
     return h("tr",
       h("td", leaf.name),
+      h("td", { title: leaf.read?.join("\n") ?? "" }, leaf.linked ? keys(leaf.read) : "–"),
       h("td", h(`span.state.${tone}`, words)),
       h("td.number", leaf.linked ? duration(leaf.pace_seconds) : "–"),
       h("td.number", leaf.age_seconds === undefined ? "–" : duration(leaf.age_seconds)),
@@ -28,7 +35,7 @@ export function leavesCard() {
   return h("section.card.leaves",
     h("div.heading", h("h2", "Leaves")),
     h("table",
-      h("thead", h("tr", h("th", "Leaf"), h("th", "State"), h("th.number", "Pace"), h("th.number", "Age of view"), h("th.number", "Sent"))),
+      h("thead", h("tr", h("th", "Leaf"), h("th", "Keys"), h("th", "State"), h("th.number", "Pace"), h("th.number", "Age of view"), h("th.number", "Sent"))),
       h("tbody", live.leaves.toSorted(worstFirst).slice(0, MAX_ROWS).map(row)),
     ),
     h("p.foot", `${count(linked)} of ${count(live.leaves.length)} linked to this node.`, live.leaves.length > MAX_ROWS && " `tideline leaves` shows them all."),
@@ -42,6 +49,8 @@ export function ownLeafCard(leaf) {
     leaf.budget_bytes > 0 && h("progress", { max: leaf.budget_bytes, value: leaf.month_bytes }),
     h("dl",
       fact("Upstream", leaf.upstream ?? "none"),
+      leaf.read && fact("Reads", keys(leaf.read)),
+      leaf.read && fact("Writes", leaf.write ? keys(leaf.write) : "nothing"),
       fact("Pace", duration(leaf.pace_seconds)),
       fact("This month", bytes(leaf.month_bytes)),
       fact("Forecast", bytes(leaf.forecast_bytes)),

@@ -1,0 +1,220 @@
+// Package partial carries a partial leaf's updates over the link of package leaf. What they hold is for package
+// extract to say. This one decides when the upstream works on which, and what either end does after a failure.
+package partial
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/share"
+	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
+	"github.com/tidewater-freight/tideline/internal/storage/extract"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// Journal 276 explains these.
+const (
+	// patience is how long a current upstream waits for changes that only the leaf has been sent, before it has the leaf drop them.
+	patience = 20 * time.Second
+	// retryAfter spaces the tries at an update that cannot be made.
+	retryAfter = 250 * time.Millisecond
+	// aheadBytes is about how much of an update is made before the link has room for it.
+	aheadBytes = 256 << 10
+)
+
+// Config is what an upstream's feeds need of their node.
+type Config struct {
+	Store *store.Store
+	// Standing says whether the node may serve leaves, and whether it is current. It is called on the loop.
+	Standing func() (serves, current bool)
+	// Jobs is how many may make news at once. As many again may make refills, which take far longer.
+	Jobs  int
+	Sizes extract.Sizes
+	Log   *slog.Logger
+}
+
+// Feeds shares an upstream's processor among its partial leaves. It belongs to the loop.
+type Feeds struct {
+	host          host.Host
+	cfg           Config
+	news, refills lane
+}
+
+// lane is the feeds that wait for a job, with those whose updates began first at the front. After an epoch every leaf needs a
+// refill, and if they took equal turns none would have it until all did.
+type lane struct {
+	waiting []*Feed
+	running int
+}
+
+// NewFeeds returns one with no feeds.
+func NewFeeds(h host.Host, cfg Config) *Feeds { return &Feeds{host: h, cfg: cfg} }
+
+// Feed implements [leaf.Feed].
+type Feed struct {
+	all    *Feeds
+	source *extract.Source // a job's, while busy
+	busy   bool
+	// position is for the source to seek, once it is free.
+	position string
+	closed   bool
+
+	// The update under way, if there is one.
+	began   time.Time
+	at      time.Time // of its view, or zero until that has been taken
+	parts   []string
+	end     *leaf.End
+	retryAt time.Time
+	// lackingSince is when the node, being current, first found that the leaf is ahead of it.
+	lackingSince time.Time
+}
+
+// Feed returns one for a leaf with a share.
+func (fs *Feeds) Feed(of share.Share) *Feed {
+	return &Feed{all: fs, source: extract.NewSource(fs.cfg.Store, of, fs.cfg.Sizes)}
+}
+
+// Seek implements [leaf.Feed].
+func (f *Feed) Seek(position string) error {
+	f.position, f.parts, f.end, f.began = position, nil, nil, time.Time{}
+	if err := extract.CheckPosition(position); err != nil {
+		f.Close()
+		return err
+	}
+	f.catchUp()
+	return nil
+}
+
+// Close implements [leaf.Feed].
+func (f *Feed) Close() {
+	f.closed = true
+	f.catchUp()
+}
+
+// catchUp does to the source what could not be done while a job had it, and reports whether there was any such thing.
+func (f *Feed) catchUp() bool {
+	switch {
+	case f.busy:
+	case f.closed:
+		f.source.Close()
+	case f.position != "":
+		_ = f.source.Seek(f.position) // it has been checked
+		f.position = ""
+	default:
+		return false
+	}
+	return true
+}
+
+// Standing implements [leaf.Feed].
+func (f *Feed) Standing() leaf.Standing {
+	switch serves, _ := f.all.cfg.Standing(); {
+	case !serves || f.busy || f.closed:
+		return leaf.NotNow
+	case f.began.IsZero() && f.source.IsLevel():
+		return leaf.Level
+	}
+	return leaf.Behind
+}
+
+// Begin implements [leaf.Feed].
+func (f *Feed) Begin(time.Time) { f.began, f.at = f.all.host.Now(), time.Time{} }
+
+// Lacks implements [leaf.Feed]. The leaf has only some rows of others' changes, so it can hand none back.
+func (f *Feed) Lacks() []clock.Dot { return nil }
+
+// Next implements [leaf.Feed].
+func (f *Feed) Next() (part string, end *leaf.End) {
+	if len(f.parts) > 0 {
+		part, f.parts[0], f.parts = f.parts[0], "", f.parts[1:]
+	} else if f.end != nil && !f.all.host.Now().Before(f.retryAt) {
+		end, f.end, f.began = f.end, nil, time.Time{}
+		return "", end
+	}
+	if len(f.parts) == 0 && f.end == nil && !f.busy && !f.all.host.Now().Before(f.retryAt) {
+		f.all.enqueue(f)
+	}
+	return part, nil
+}
+
+func (fs *Feeds) enqueue(f *Feed) {
+	l := &fs.news
+	if f.source.Refills() {
+		l = &fs.refills
+	}
+	at := len(l.waiting)
+	for at > 0 && l.waiting[at-1].began.After(f.began) {
+		at--
+	}
+	f.busy, l.waiting = true, slices.Insert(l.waiting, at, f)
+	fs.run(l)
+}
+
+func (fs *Feeds) run(l *lane) {
+	for l.running < max(fs.cfg.Jobs, 1) && len(l.waiting) > 0 {
+		f := l.waiting[0]
+		l.waiting[0], l.waiting = nil, l.waiting[1:]
+		if f.busy = false; f.catchUp() {
+			continue
+		}
+		var made batch
+		at := fs.host.Now()
+		f.busy = true
+		l.running++
+		fs.host.Go(func(ctx context.Context) { made = f.make(ctx, l == &fs.refills) }, func() {
+			l.running--
+			if f.busy = false; !f.catchUp() {
+				f.take(made, at)
+			}
+			fs.run(l)
+		})
+	}
+}
+
+// batch is what one job has made.
+type batch struct {
+	parts  []string
+	isLast bool
+	err    error
+}
+
+func (f *Feed) make(ctx context.Context, refills bool) (b batch) {
+	for bytes := 0; bytes < aheadBytes && !b.isLast && b.err == nil && (refills || bytes == 0); {
+		var part []byte
+		if part, b.isLast, b.err = f.source.Next(ctx); b.err == nil && part != nil {
+			b.parts, bytes = append(b.parts, string(part)), bytes+len(part)
+		}
+	}
+	return b
+}
+
+// take is given the result of a job that began at a time.
+func (f *Feed) take(b batch, at time.Time) {
+	now := f.all.host.Now()
+	if _, current := f.all.cfg.Standing(); !current || !errors.Is(b.err, extract.ErrLacking) {
+		f.lackingSince = time.Time{}
+	} else if f.lackingSince.IsZero() {
+		f.lackingSince = now
+	} else if now.Sub(f.lackingSince) >= patience {
+		f.source.Overrule()
+	}
+	if errors.Is(b.err, extract.ErrLacking) || errors.Is(b.err, extract.ErrOlderEpoch) {
+		f.retryAt = now.Add(retryAfter)
+		return
+	}
+	isFirst := f.at.IsZero()
+	if f.parts = b.parts; isFirst {
+		f.at = at
+	}
+	if b.err != nil {
+		f.all.cfg.Log.Warn("could not make an update for a partial leaf; will try again", "error", b.err)
+		f.end, f.retryAt = new(leaf.End), now.Add(patience/4)
+	} else if b.isLast {
+		f.end = &leaf.End{Whole: true, At: f.at, Empty: isFirst && len(b.parts) == 0}
+	}
+}

@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/share"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/ask"
+	"github.com/tidewater-freight/tideline/internal/protocol/copies"
+	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
+	"github.com/tidewater-freight/tideline/internal/protocol/partial"
+	"github.com/tidewater-freight/tideline/internal/protocol/rounds"
+	"github.com/tidewater-freight/tideline/internal/replica/home"
+	"github.com/tidewater-freight/tideline/internal/replica/proxy"
+	"github.com/tidewater-freight/tideline/internal/storage/extract"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+)
+
+// A partial leaf is a leaf whose updates, epochs included, go to an [extract.Holder]. This file has what else differs, at both ends of its link.
+
+func (r *Replica) openStore(ctx context.Context, sc store.Config) (err error) {
+	if r.cfg.Share.IsPartial() {
+		r.store, r.holder, err = extract.Open(ctx, sc, r.cfg.Share, r.cfg.Extracts)
+	} else {
+		r.store, err = store.Open(ctx, sc)
+	}
+	return err
+}
+
+func (r *Replica) closeStore() error {
+	if r.holder != nil {
+		defer r.holder.Close()
+	}
+	return r.store.Close()
+}
+
+func (r *Replica) newSink() leaf.Sink {
+	if r.holder == nil {
+		return rounds.Sink{Store: r.store, Keys: &r.sync}
+	}
+	if r.cfg.Follow != (Ticket{}) {
+		r.holder.MayCrossTo(r.cfg.Follow.genesis())
+	}
+	return &partial.Sink{Holder: r.holder, Now: r.cfg.Store.Now, Log: r.log, HasRoom: func() error {
+		return vfs.CheckRoom(r.cfg.Store.FS, r.store.Shelf().DiskBytes())
+	}}
+}
+
+// following is the part of [leafing] that only a partial leaf uses.
+type following struct {
+	refills  uint64 // see [extract.Holder.Refills]
+	damageAt time.Time
+	// expected is the number of the update that is to name every writer.
+	expected uint64
+}
+
+// damageEvery spaces the requests for a refill that damage calls for.
+const damageEvery = 5 * time.Second
+
+// followHolder stands in for [Replica.advance]. The holder has swapped the store by itself.
+func (l *leafing) followHolder() {
+	r := l.r
+	if now := r.host.Now(); r.holder.Damaged() && now.Sub(l.damageAt) > damageEvery {
+		l.damageAt = now
+		l.Moved()
+		l.Hurry()
+	}
+	if r.homes.HasLacked() {
+		r.ExpectOthers()
+	}
+	refills := r.holder.Refills()
+	if refills == l.refills {
+		return
+	}
+	l.refills = refills
+	r.members.Touch()
+	r.homes.Refilled()
+	if id, _ := r.store.Epoch(); id != r.epoch {
+		r.stats.Swaps++
+		r.log.Info("swapped to an epoch", "epoch", id, "from", r.epoch)
+		r.afterNewEpoch(false)
+	}
+}
+
+// Forward is [proxy.Forwarder.Forward].
+func (r *Replica) Forward(q proxy.Request, wait time.Duration, done func(api.Receipt, error)) {
+	proxy.New(r.host, proxy.Config{
+		Store: r.store, Members: r.Members, Hurry: r.leaf.Hurry, AwaitSafe: r.awaitTwoDepots,
+		Upstream: func() string {
+			if !r.leaf.InMajority() {
+				return ""
+			}
+			return r.leaf.Upstream().Name
+		},
+		Ask: func(depot string, request []byte, wait time.Duration, done func(ask.Outcome)) {
+			r.ask.Call(depot, append([]byte{askProxy}, request...), wait, done)
+		},
+	}).Forward(q, wait, done)
+}
+
+// soleVoterWait is how long a write at a swarm's only voter waits for a second copy. No other depot need be up.
+const soleVoterWait = 2 * time.Second
+
+func (r *Replica) awaitTwoDepots(changes []clock.Dot, wait time.Duration, done func(bool)) {
+	const withTheLeaf = 3
+	hasOneVoter := len(r.manifest.Voters) == 1
+	if hasOneVoter && len(r.Members()) <= 1 {
+		done(true)
+		return
+	} else if hasOneVoter {
+		wait = soleVoterWait
+	}
+	r.copies.Await(copies.Needs{Changes: changes}, withTheLeaf, wait, func(count int) { done(count >= withTheLeaf || hasOneVoter) })
+}
+
+// ExpectOthers is for a client that waits for other writers' changes. A partial leaf hears of those that have none of its keys only if it asks.
+func (r *Replica) ExpectOthers() {
+	if l := r.leaf; l.expected <= l.Status().Updates {
+		l.expected = l.Status().Updates + 1
+		l.Moved()
+	}
+}
+
+// Hurry is [leaf.Client.Hurry].
+func (r *Replica) Hurry() { r.leaf.Hurry() }
+
+// shareOn is that of the node at the far end of a link.
+func (r *Replica) shareOn(link host.Link) share.Share {
+	keys, _ := share.Parse(r.links[link].Share) // the handshake has checked it
+	return keys
+}
+
+func (u *upstream) newFeeds() *partial.Feeds {
+	r := u.r
+	return partial.NewFeeds(r.host, partial.Config{
+		Store: r.store, Jobs: r.cfg.Cores - 1, Sizes: r.cfg.Extracts, Log: r.log,
+		Standing: func() (serves, current bool) { return u.knowsWhoMayLink(), r.state == api.StateCurrent },
+	})
+}
+
+// guard is [handin.Taker.Guard].
+func (u *upstream) guard(link host.Link) func([]crdt.Span) error {
+	name, keys := u.r.links[link].Name, u.r.shareOn(link)
+	if !keys.IsPartial() {
+		return nil
+	}
+	return func(spans []crdt.Span) error {
+		v, err := u.r.store.View()
+		if err != nil {
+			return err
+		}
+		defer v.Close()
+		return extract.CheckSpans(v, name, keys, spans)
+	}
+}
+
+// failed is [handin.Taker.Failed].
+func (u *upstream) failed(link host.Link, err error) {
+	if errors.Is(err, extract.ErrRefused) {
+		u.r.log.Warn("refusing a partial leaf's changes", "peer", u.r.links[link].Name, "error", err)
+		u.Refuse(link, errors.New(err.Error()+". Its writes stay on its disk. If its --write prefixes have been narrowed, enroll it with the old ones until they have left"))
+	}
+}
+
+// screenOf lets only the requests of homes, and forwarded writes, cross a partial leaf's link. The others would tell it of other keys.
+func screenOf(name string, keys share.Share) *ask.Screen {
+	return &ask.Screen{Answer: home.ScreenAnswer, Request: func(request []byte, isLeafs bool) (screened []byte) {
+		switch kind, rest := request[0], request[1:]; {
+		case kind == askHome:
+			screened = home.ScreenRequest(keys, rest)
+		case kind == askProxy && isLeafs:
+			screened = proxy.Screen(name, keys, rest)
+		}
+		if screened == nil {
+			return nil
+		}
+		return append([]byte{request[0]}, screened...)
+	}}
+}
