@@ -72,6 +72,11 @@ type Scenario struct {
 	WrongClocks bool `json:"wrong_clocks"`
 	// Hubs, unless it is 0, is how many depots can be dialled. They have fast links.
 	Hubs int `json:"hubs"`
+	// Leaves is how many of the depots are leaves, at a Pace. The rest then have fast links.
+	Leaves int           `json:"leaves"`
+	Pace   time.Duration `json:"pace_ns"`
+	// Behind cuts one full node off too, which is the first upstream of the leaves that are.
+	Behind bool `json:"behind"`
 	// Stopped stops the writes just before the heal.
 	Stopped bool `json:"stopped"`
 	// Apps adds an index, and a client of the change feed at each depot.

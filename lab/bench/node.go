@@ -60,7 +60,7 @@ func (d *depot) serveCommand(paced bool) []string {
 		kbit := func(bytesPerSec int64) string { return fmt.Sprint(bytesPerSec*8/1000, "kbit") }
 		argv = append(argv, "--uplink", kbit(shape.UpBytesPerSec), "--downlink", kbit(shape.DownBytesPerSec))
 	}
-	return append(argv, d.ServeArgs...)
+	return slices.Concat(argv, d.leafArgs(d.index), d.ServeArgs)
 }
 
 // environment is this process's, less the settings that are not meant for a node.

@@ -33,7 +33,7 @@ func (s *Scenario) validate() error {
 		return fmt.Errorf("unknown outage %q: choose from %v", s.Outage, Outages)
 	case s.Outage == Split && depots%2 == 1:
 		return errors.New("a split needs an even number of depots")
-	case s.Outage != Split && (s.Away < 1 || 2*s.Away >= depots):
+	case s.Outage != Split && (s.Away < 1 || s.Leaves == 0 && 2*s.Away >= depots):
 		return fmt.Errorf("cannot cut off %d of %d depots: one must leave, and a majority must stay", s.Away, depots)
 	case s.Spec.Rate > s.ownRate() && s.batchTakers() == 0:
 		return errors.New("two depots cannot stand for more than two")
@@ -48,7 +48,7 @@ func (s *Scenario) validate() error {
 	case s.Replies && s.Stopped:
 		return errors.New("replies are writes, so they do not go with stopped")
 	}
-	return nil
+	return s.validateLeaves()
 }
 
 func (s *Scenario) firstAway() int {
@@ -122,7 +122,7 @@ func (s *Scenario) hasWrongClock(depot int) bool {
 // times faster than a satellite's: a gigabit each way, in the case of leo.
 func (s *Scenario) linkOf(depot int) link.Shape {
 	shape := s.Link
-	if depot < s.Hubs {
+	if depot < s.Hubs || s.Leaves > 0 && depot < s.firstLeaf() {
 		shape.DownBytesPerSec *= 10
 		shape.UpBytesPerSec = shape.DownBytesPerSec
 	}

@@ -119,6 +119,13 @@ func TestSharedKeysThroughFlappingLinksAndKills(t *testing.T) {
 	}
 }
 
+func TestLeavesReturnToUpstreamsThatAreBehindAndWiped(t *testing.T) {
+	s := small("scatter", Alone)
+	s.Spec.Depots, s.Leaves, s.Away, s.Pace = 8, 4, 3, time.Second
+	s.Behind, s.Wipe = true, true
+	requireSound(t, play(t, s))
+}
+
 func TestSharedKeysWithAWrongClock(t *testing.T) {
 	s := small("scatter", Alone)
 	s.WrongClocks = true

@@ -39,7 +39,7 @@ func (r *Result) bound() float64 {
 // Describe names the scenario in a few words.
 func (s *Scenario) Describe() string {
 	words := []string{s.Spec.Name, string(s.Outage)}
-	for word, applies := range map[string]bool{"flap": s.Flap, "kill": s.Kill, "wipe": s.Wipe, "clocks": s.WrongClocks, "replies": s.Replies, "takeover": s.Takeover, "hubs": s.Hubs > 0, "stopped": s.Stopped, "apps": s.Apps} {
+	for word, applies := range map[string]bool{"flap": s.Flap, "kill": s.Kill, "wipe": s.Wipe, "clocks": s.WrongClocks, "replies": s.Replies, "takeover": s.Takeover, "hubs": s.Hubs > 0, "leaves": s.Leaves > 0, "behind": s.Behind, "stopped": s.Stopped, "apps": s.Apps} {
 		if applies {
 			words = append(words, word)
 		}
@@ -58,6 +58,9 @@ func (r *Result) Report() string {
 
 	line("%s, seed %d: %d depots, %d documents, %d writes a second", s.Describe(), s.Spec.Seed, s.Spec.Depots, s.Spec.Depots*s.Spec.Docs, s.Spec.Depots*s.Spec.Rate)
 	line("%d hours old; %d depots away for %d hours; healed %.0f minutes into an epoch", s.AgeHours, s.Spec.Depots-s.firstAway(), s.Hours, 60*s.Moment)
+	if s.Leaves > 0 {
+		line("%d of the depots are leaves, at a pace of %v", s.Leaves, s.Pace)
+	}
 	line("links of %.4g/%.4g Mbit/s, %v, %g%% loss", mbit(s.Link.DownBytesPerSec), mbit(s.Link.UpBytesPerSec), s.Link.RoundTrip, 100*s.Link.Loss)
 	if r.Link != (LinkCheck{}) {
 		line("plain transfers carried %.3g/%.3g Mbit/s", mbit(r.Link.DownBytesPerSec), mbit(r.Link.UpBytesPerSec))

@@ -92,7 +92,7 @@ func (d *depot) enlistVoters() {
 		missing := 0
 		d.step("count the voters", func() error {
 			status, err := d.status(d.ctx)
-			missing = len(slices.DeleteFunc(d.present(), func(depot int) bool { return slices.Contains(status.Voters, nameOf(depot)) }))
+			missing = len(slices.DeleteFunc(d.present(), func(depot int) bool { return d.isLeaf(depot) || slices.Contains(status.Voters, nameOf(depot)) }))
 			if err == nil && missing > 0 && try == mostTries {
 				return fmt.Errorf("the only voters are %v", status.Voters)
 			}

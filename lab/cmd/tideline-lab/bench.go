@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -62,7 +63,7 @@ func benchRejoinCommand() *cobra.Command {
 	flags, s, m := cmd.Flags(), &b.scenario, &b.machine
 	flags.SortFlags = false
 	flags.StringVar(&s.Spec.Name, "workload", "freight", "one of "+strings.Join(workload.Names, ", "))
-	flags.StringSliceVar(&b.outage, "outage", nil, "alone (the default), together, staggered or split; and any of flap, kill, wipe, clocks, replies, takeover, stopped")
+	flags.StringSliceVar(&b.outage, "outage", nil, "alone (the default), together, staggered or split; and any of flap, kill, wipe, clocks, replies, takeover, stopped, behind")
 	flags.Uint64Var(&s.Spec.Seed, "seed", 0, "picks the documents, the requests and the faults (default a new one)")
 	flags.IntVar(&s.Spec.Depots, "depots", 6, "how many nodes share the swarm's documents and writes")
 	flags.Float64Var(&b.scale, "scale", 0.1, "the share of 3 million documents, of 30,000 writes a second, and of the links' speed")
@@ -74,6 +75,8 @@ func benchRejoinCommand() *cobra.Command {
 	flags.Float64Var(&s.Moment, "moment", 0, "how far into an epoch the heal comes, from 0 to 1 (default by the seed)")
 	flags.IntVar(&s.AgeHours, "age", 24, "the swarm's age at the outage, in hours")
 	flags.IntVar(&s.BookingsEvery, "bookings-every", 5, "in the played hours of contend, make one in this many bookings")
+	flags.IntVar(&s.Leaves, "leaves", 0, "run this many of the depots as leaves, and give the rest fast links")
+	flags.DurationVar(&s.Pace, "pace", time.Second, "the time between those leaves' updates")
 	flags.IntVar(&s.Hubs, "hubs", 0, "let only this many depots be dialled, and give them fast links")
 	// Also audits indexes and change feeds through a return. Off because their work changes the times. Turn it on after
 	// changing either. journal/111-a-slow-index-and-a-slow-digest.md has runs with and without it.
@@ -114,7 +117,7 @@ func benchRejoinCommand() *cobra.Command {
 func (b *benchFlags) completeScenario(flags *pflag.FlagSet) error {
 	s := &b.scenario
 	s.Outage = bench.Alone
-	options := map[string]*bool{"flap": &s.Flap, "kill": &s.Kill, "wipe": &s.Wipe, "clocks": &s.WrongClocks, "replies": &s.Replies, "takeover": &s.Takeover, "stopped": &s.Stopped}
+	options := map[string]*bool{"flap": &s.Flap, "kill": &s.Kill, "wipe": &s.Wipe, "clocks": &s.WrongClocks, "replies": &s.Replies, "takeover": &s.Takeover, "stopped": &s.Stopped, "behind": &s.Behind}
 	for _, word := range b.outage {
 		switch {
 		case options[word] != nil:
@@ -140,7 +143,7 @@ func (b *benchFlags) completeScenario(flags *pflag.FlagSet) error {
 		s.Moment = math.Round(100*rand.New(rand.NewPCG(s.Spec.Seed, 0)).Float64()) / 100
 	}
 	if !flags.Changed("away") {
-		s.Away = (s.Spec.Depots + 1) / 3
+		s.Away = (cmp.Or(s.Leaves, s.Spec.Depots) + 1) / 3
 	}
 	if !flags.Changed("link-scale") {
 		b.linkScale = b.scale

@@ -30,6 +30,7 @@ func benchRigCommand() *cobra.Command {
 	flags.Float64Var(&cfg.Moment, "moment", 0.5, "how far into an epoch the heal comes")
 	flags.StringVar(&scratch, "scratch", "", "a `folder` on the disk that the stores should use (default the temporary one)")
 	flags.StringVar(&profile, "profile", "", "save a profile to this `file`; read one phase with pprof's -tagfocus phase=NAME")
+	leaf := flags.Bool("leaf", false, "measure a leaf's updates at several paces, and not a return")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if !flags.Changed("seed") {
 			cfg.Seed = rand.Uint64N(1e6)
@@ -53,6 +54,11 @@ func benchRigCommand() *cobra.Command {
 				return err
 			}
 			defer pprof.StopCPUProfile()
+		}
+		if *leaf {
+			result, err := r.RunLeaf()
+			fmt.Fprint(cmd.OutOrStdout(), result.Report())
+			return err
 		}
 		result, err := r.Run()
 		if result != nil {
