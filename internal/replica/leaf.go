@@ -131,7 +131,7 @@ func (l *leafing) Self() leaf.Self {
 	_, behind := r.store.Behind()
 	return leaf.Self{
 		Genesis: r.genesis(), Epoch: r.epoch, HeldAsOf: l.heldAsOf(), TimeOfDay: r.TimeOfDay(),
-		Joining: behind != nil, Midway: r.giver.IsMidway(), Alarms: l.alarms,
+		Joining: behind != nil || r.damaged(), Midway: r.giver.IsMidway(), Alarms: l.alarms,
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
@@ -31,12 +30,7 @@ func (r *Replica) keepsLists() bool { return r.cfg.Store.Format != epoch.Format8
 func (r *Replica) attachLists() {
 	r.aside.Attach(aside.Node{
 		Store: r.store, Uplink: r.transfer.Uplink, Members: r.holders,
-		State: func() string {
-			if r.leaf != nil { // it holds no list, and only reads others'
-				return api.StateRejoining
-			}
-			return r.state
-		},
+		State: func() string { return r.state }, IsLeaf: r.cfg.isLeaf(),
 		Ask: func(depot string, request []byte, wait time.Duration, done func([]byte, error)) {
 			r.ask.Ask(depot, append([]byte{askAside}, request...), wait, done)
 		},

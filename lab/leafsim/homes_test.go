@@ -7,7 +7,9 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
+	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
 // claim creates a document of a zone, as a node does for its client, and returns the error's code.
@@ -105,5 +107,28 @@ func TestFullNodesKeepALeafsLapsedValues(t *testing.T) {
 		if s.must(err); len(page.Values) != 2 || len(d.status().Alarms) > 0 {
 			s.fatalf("%s lists %+v", d.Name, page.Values)
 		}
+		if standing := d.r.Aside().Standing(time.Time{}); len(standing.Unsafe)+len(standing.Alarms) > 0 || standing.Fetching {
+			s.fatalf("%s has the standing %+v", d.Name, standing)
+		}
+	}
+}
+
+func TestALeafThatIsSeededWithADepotsFolderOwesNoList(t *testing.T) {
+	t.Parallel()
+	s := found(t, 3)
+	s.hubs[0].claim("note", "1s")
+	s.Run(15 * time.Minute)
+	s.compact()
+	s.Run(time.Minute)
+	ship := s.addLeaf("ship", simnet.LEO, 0)
+	ship.disk, ship.origin = s.hubs[0].disk.Clone(), catchup.Copied
+	s.converge()
+	if standing := ship.r.Aside().Standing(time.Time{}); len(standing.Unsafe)+len(standing.Alarms) > 0 || standing.Fetching {
+		s.fatalf("it has the standing %+v", standing)
+	}
+	s.Run(time.Hour)
+	ship.Received = simnet.Traffic{}
+	if s.Run(time.Hour); ship.Received.Total() > 10_000 {
+		s.fatalf("it receives %v bytes in an idle hour", ship.Received)
 	}
 }

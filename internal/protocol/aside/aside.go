@@ -81,6 +81,8 @@ type Node struct {
 	Members func() []Member
 	// State is the node's [api.Status.State].
 	State func() string
+	// IsLeaf says that it holds no list, even under its own name.
+	IsLeaf bool
 	// Ask sends a request to another depot's [Aside.AnswerAtOnce], or else to its [Aside.Answer].
 	Ask func(depot string, request []byte, wait time.Duration, done func([]byte, error))
 	// Changed is told, on any goroutine, of a key whose reads have lost a value.
@@ -272,7 +274,9 @@ func (a *Aside) review(state string) {
 		}
 	}
 	a.tendFolder(current)
-	a.tendSpares(current)
+	if !a.node.IsLeaf {
+		a.tendSpares(current)
+	}
 }
 
 // version changes whenever the catalog or the folder does. It may be called on any goroutine.

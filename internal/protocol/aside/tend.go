@@ -67,7 +67,7 @@ func (a *Aside) noteDuties() {
 	a.duties, a.dutiesAsOf = nil, version
 	a.nameSpares()
 	for _, r := range a.catalog.all() {
-		if len(r.segments) == 0 || !r.names(a.name) && !a.hasAny(r) {
+		if len(r.segments) == 0 || (a.node.IsLeaf || !r.names(a.name)) && !a.hasAny(r) {
 			continue
 		}
 		d := &duty{reports: map[string]*report{}, tidying: tidying{purgeDue: map[bool]bool{}}}

@@ -44,7 +44,7 @@ type Self struct {
 	Epoch   epoch.ID
 	// HeldAsOf is a time of day as of which it has its view, by what its disk shows.
 	HeldAsOf, TimeOfDay time.Time
-	// Joining says that it turns clients away, so that neither its pace nor its budget holds.
+	// Joining says that its disk is empty, old or damaged, so that neither its pace nor its budget holds.
 	Joining bool
 	// Midway says that it has begun to hand in a backlog.
 	Midway bool
