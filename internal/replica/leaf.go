@@ -52,6 +52,9 @@ type leafing struct {
 	tokensUntil int
 }
 
+// A leaf fetches in small blocks unless its link is known to be fast. Two of the usual size are a queue of 4 s at 64 kbit/s.
+const leafBlockBytes, fastLeafBytesPerSec = 4 << 10, 1 << 20
+
 func (c *Config) isLeaf() bool { return len(c.Leaf.Upstreams) > 0 }
 
 func (r *Replica) becomeLeaf() {

@@ -214,6 +214,9 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.sync = syncStore{Store: r.store, host: h, self: sc.Writer, behindSince: h.Now(), storedAt: h.Now()}
 	tc := cfg.Transfer
 	tc.UplinkBytesPerSec = cmp.Or(tc.UplinkBytesPerSec, cfg.UplinkBytesPerSec)
+	if cfg.isLeaf() && cfg.DownlinkBytesPerSec < fastLeafBytesPerSec {
+		tc.BlockBytes = cmp.Or(tc.BlockBytes, leafBlockBytes)
+	}
 	tc.Log = sc.Log
 	r.transfer = transfer.New(h, tc)
 	r.homecoming = r.newHomecoming()

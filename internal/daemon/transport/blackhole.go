@@ -58,7 +58,11 @@ func (s *socket) isStalled() bool {
 	if !ok {
 		return s.stall.Load() != nil
 	}
-	return stats.timeouts >= stallTimeouts || time.Since(*s.lastRead.Load()) > stallQuiet+stats.minRTT
+	quiet := stallQuiet
+	if s.ofLeaf {
+		quiet = leafStallQuiet
+	}
+	return stats.timeouts >= stallTimeouts || time.Since(*s.lastRead.Load()) > quiet+stats.minRTT
 }
 
 // narrowSegments is called as a link ends, before the node can dial another.

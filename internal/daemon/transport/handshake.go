@@ -158,7 +158,7 @@ func (t *Transport) handshake(ctx context.Context, s *socket, stream net.Conn, s
 		s.close()
 		return nil, host.Peer{}, fmt.Errorf("handshake: %w", err)
 	}
-	s.class, s.upAt = carriedAs(peer.Class), time.Now()
+	s.class, s.ofLeaf, s.upAt = carriedAs(peer.Class), peer.Class == host.Leaf, time.Now()
 	return conn, peer, nil
 }
 

@@ -21,7 +21,8 @@ type socket struct {
 	floor    floor
 	lastRead atomic.Pointer[time.Time]
 
-	upAt time.Time
+	upAt   time.Time
+	ofLeaf bool
 	// These are set if this node dialled it.
 	dialled      string
 	segmentBytes int

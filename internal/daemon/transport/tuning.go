@@ -96,6 +96,8 @@ const (
 	// Either leaves time to open a second connection before the mesh drops the link.
 	stallTimeouts = 2
 	stallQuiet    = 2 * time.Second
+	// A leaf hears from its upstream only every 8 s, and gives it up after 14.
+	leafStallQuiet = 10 * time.Second
 	// smallSegmentBytes fits the 1,280 bytes that every IPv6 path carries, and leastSegmentBytes IPv4's 576.
 	smallSegmentBytes, leastSegmentBytes = 1200, 536
 	// stallsAtOnce is the age of a link at which it has been sent whatever was waiting for it, and has been seen to stall.

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
+	"github.com/tidewater-freight/tideline/internal/protocol/window"
 )
 
 // Source is the node whose changes are handed in. Its methods are called on the loop, except for Runs.
@@ -76,6 +77,7 @@ type round struct {
 	held, cursor   clock.Vector
 	parcels        []parcel // that have yet to be sent in full
 	sent, received uint64
+	window         window.Window // for a leaf
 	// heardAt is the last answer, or the last time that none was owed.
 	heardAt, nextParcelAt time.Time
 }
@@ -246,6 +248,7 @@ func (g *Giver) Receive(link host.Link, body []byte) error {
 		r.to = g.neighbours[i]
 	}
 	r.heardAt, r.received = g.host.Now(), min(a.received, r.sent)
+	r.window.NoteReceived(r.received, r.heardAt)
 	if a.refused {
 		g.rest(r.heardAt)
 		return nil
@@ -269,16 +272,21 @@ func (g *Giver) Receive(link host.Link, body []byte) error {
 
 // push sends pieces while there is room. The last of a parcel does not wait for spare bandwidth, so a small write never does.
 func (g *Giver) push(r *round) {
-	window := uint64(min(max(g.uplink.KnownBytesPerSec()*windowTime.Seconds(), leastWindowBytes), mostWindowBytes))
-	for len(r.parcels) > 0 && r.sent-r.received < window {
+	fixed := uint64(min(max(g.uplink.KnownBytesPerSec()*windowTime.Seconds(), leastWindowBytes), mostWindowBytes))
+	for len(r.parcels) > 0 && (g.isLeaf && r.window.IsOpen() || !g.isLeaf && r.sent-r.received < fixed) {
 		p := &r.parcels[0]
 		n := min(len(p.rest), pieceBytes)
+		if g.isLeaf {
+			n = min(len(p.rest), r.window.PieceBytes())
+		}
 		if n < len(p.rest) && !g.uplink.HasSpare() {
 			return
 		}
 		send(g.host, r.to.link, piece{p.form, len(p.rest) - n, p.rest[:n], p.resumes})
 		g.uplink.Spend(n)
-		r.sent += uint64(n)
+		if r.sent += uint64(n); g.isLeaf {
+			r.window.NoteSent(n, g.host.Now())
+		}
 		if p.rest, p.resumes = p.rest[n:], false; p.rest == "" {
 			r.parcels = slices.Delete(r.parcels, 0, 1)
 		}

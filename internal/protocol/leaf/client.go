@@ -100,8 +100,8 @@ type line struct {
 	// wanting says that the upstream has the terms for the next update, as of wantedAt.
 	wanting  bool
 	wantedAt time.Time
-	// receivedBytes counts the pieces' data, of which a receipt has told toldBytes.
-	receivedBytes, toldBytes uint64
+	// receivedBytes counts the pieces' data.
+	receivedBytes uint64
 	// seen counts the updates that have ended.
 	seen uint64
 	// moved says that the upstream is wrong about the leaf's position. Unsure says that the want which told it may have crossed an update.
@@ -160,10 +160,6 @@ func (c *Client) Tick() {
 	}
 	c.tendLink(now)
 	c.advance()
-	if l := c.line; l != nil && l.receivedBytes-l.toldBytes >= receiptBytes {
-		l.toldBytes = l.receivedBytes
-		send(c.host, l.Link, receipt{l.toldBytes})
-	}
 }
 
 // Receive handles a frame that the package [Owns].
@@ -181,7 +177,9 @@ func (c *Client) Receive(link host.Link, body []byte) error {
 	case pulse:
 		c.takePulse(l, f)
 	case piece:
-		l.receivedBytes += uint64(len(f.data))
+		if l.receivedBytes += uint64(len(f.data)); f.wantsReceipt {
+			send(c.host, link, receipt{l.receivedBytes})
+		}
 		return c.takePiece(f)
 	case end:
 		return c.takeEnd(f)

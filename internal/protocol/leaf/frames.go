@@ -76,8 +76,8 @@ type pulse struct {
 
 type piece struct {
 	// last says that it ends its part, and resumes that it follows the want's partial one.
-	last, resumes bool
-	data          string
+	last, resumes, wantsReceipt bool
+	data                        string
 }
 
 type end struct {
@@ -119,7 +119,7 @@ func (p pulse) encode() []byte {
 }
 
 func (p piece) encode() []byte {
-	return append([]byte{framePiece, flags(p.last, p.resumes)}, p.data...)
+	return append([]byte{framePiece, flags(p.last, p.resumes, p.wantsReceipt)}, p.data...)
 }
 
 func (e end) encode() []byte {
@@ -143,7 +143,7 @@ func decode(body []byte) (f frame, err error) {
 		f = readPulse(r)
 	case framePiece:
 		var p piece
-		readFlags(r, &p.last, &p.resumes)
+		readFlags(r, &p.last, &p.resumes, &p.wantsReceipt)
 		p.data = r.Fixed(r.Len())
 		f = p
 	case frameEnd:

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/protocol/resume"
+	"github.com/tidewater-freight/tideline/internal/protocol/window"
 )
 
 // outflow is the updates of one session.
@@ -23,7 +24,9 @@ type outflow struct {
 	// partial is what the leaf has of the next part, if that is the one that it was being sent. Resumes says that it was.
 	partial resume.Point
 	resumes bool
-	window  window
+	window  window.Window
+	// receiptAt is how much had been sent when a receipt was last asked for.
+	receiptAt uint64
 }
 
 func (sv *Server) takeWant(s *session, w want) error {
@@ -80,13 +83,17 @@ func (sv *Server) skipBeat(s *session) {
 	s.lookAt = s.due
 }
 
-// push sends what the link and the uplink have room for. An update that fits one piece does not wait for the uplink.
+// push sends what the link and the uplink have room for. A small update does not wait for the uplink.
 func (sv *Server) push(s *session, now time.Time) {
-	for (s.rest != "" || sv.takePart(s)) && s.window.isOpen() && (s.bytes <= pieceBytes || sv.cfg.Uplink.HasSpare()) {
-		n := min(len(s.rest), pieceBytes)
-		send(sv.host, s.link, piece{last: n == len(s.rest), resumes: s.resumes, data: s.rest[:n]})
+	for (s.rest != "" || sv.takePart(s)) && s.window.IsOpen() && (s.bytes <= smallBytes || sv.cfg.Uplink.HasSpare()) {
+		n := min(len(s.rest), s.window.PieceBytes())
+		s.window.NoteSent(n, now)
+		wantsReceipt := s.window.SentBytes()-s.receiptAt >= uint64(s.window.PieceBytes()) || !s.window.IsOpen()
+		if wantsReceipt {
+			s.receiptAt = s.window.SentBytes()
+		}
+		send(sv.host, s.link, piece{last: n == len(s.rest), resumes: s.resumes, wantsReceipt: wantsReceipt, data: s.rest[:n]})
 		sv.cfg.Uplink.Spend(n)
-		s.window.noteSent(n, now)
 		s.rest, s.resumes = s.rest[n:], false
 		sv.stats.SentBytes += uint64(n)
 	}

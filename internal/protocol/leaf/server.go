@@ -122,7 +122,7 @@ func (sv *Server) Receive(link host.Link, body []byte) error {
 	} else if w, ok := f.(want); ok && s.feed != nil {
 		return sv.takeWant(s, w)
 	} else if r, ok := f.(receipt); ok {
-		s.window.noteReceived(r.bytes, sv.host.Now())
+		s.window.NoteReceived(r.bytes, sv.host.Now())
 		return nil
 	}
 	return outOfTurn(f)
@@ -234,7 +234,7 @@ func (sv *Server) Leaves() (leaves []api.Leaf) {
 		}
 		l := api.Leaf{
 			Name: s.peer.Name, Linked: true, Addr: s.peer.Addr, Epoch: s.want.epoch, PaceSeconds: s.want.pace.Seconds(),
-			LinkedSeconds: now.Sub(s.upAt).Seconds(), SentBytes: int64(s.window.sent),
+			LinkedSeconds: now.Sub(s.upAt).Seconds(), SentBytes: int64(s.window.SentBytes()),
 		}
 		keys, _ := share.Parse(s.peer.Share) // the handshake has checked it
 		l.Share = api.Share{Read: keys.Read, Write: keys.Write}

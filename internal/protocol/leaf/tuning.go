@@ -40,10 +40,8 @@ const (
 	// lagAlarmAfter is how far a leaf may fall behind its pace, while it has an upstream.
 	lagAlarmAfter = 15 * time.Minute
 
-	// pieceBytes is the most that the link's other frames wait behind.
-	pieceBytes = 4 << 10
-	// The [window] is between these, and lets a queue of about queueFor build up. The leaf sends a receipt for every receiptBytes.
-	leastWindowBytes, mostWindowBytes, queueFor, receiptBytes = 20 << 10, 8 << 20, 300 * time.Millisecond, 8 << 10
+	// An update of up to smallBytes does not wait for spare bandwidth.
+	smallBytes = 4 << 10
 	// maxUpdateBytes is what a leaf may have to hold unapplied, give or take a part.
 	maxUpdateBytes, maxPartBytes = 32 << 20, 1 << 30
 )
