@@ -55,6 +55,9 @@ type Scenario struct {
 	// BookingsEvery makes the played hours take one in so many of the contend
 	// workload's steps. Each depends on the last, so they have no net effect to send.
 	BookingsEvery int `json:"bookings_every"`
+	// FoldedBookingsEvery, unless it is zero, takes its place in the hours that an epoch takes before
+	// the heal. Their bookings are in no backlog, and nearly all have been released by then.
+	FoldedBookingsEvery int `json:"folded_bookings_every"`
 	// ImportBytes is the size of a bulk import that one depot takes while it is cut off.
 	ImportBytes int64 `json:"import_bytes"`
 

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
@@ -30,8 +31,10 @@ func (d *depot) playUntil(hours float64, folded bool) {
 	to := max(from, int64(hours*float64(d.work.WritesPerHour())))
 	d.step("play", func() error {
 		switch {
+		case d.work.Contended() && folded:
+			return d.playBookings(from, to, cmp.Or(d.FoldedBookingsEvery, d.BookingsEvery))
 		case d.work.Contended():
-			return d.playBookings(from, to)
+			return d.playBookings(from, to, d.BookingsEvery)
 		case folded:
 			return d.play(d.work.GroupEffect(d.index, d.inTouch(d.index, d.hour), from, to))
 		}
@@ -65,13 +68,13 @@ func (d *depot) play(writes []workload.Write) error {
 	return lanes.Wait()
 }
 
-func (d *depot) playBookings(from, to int64) error {
+func (d *depot) playBookings(from, to int64, every int) error {
 	var lanes errgroup.Group
 	var taken atomic.Int64
 	for range playLanes {
 		lanes.Go(func() error {
 			for d.ctx.Err() == nil {
-				index := from + (taken.Add(1)-1)*int64(max(1, d.BookingsEvery))
+				index := from + (taken.Add(1)-1)*int64(max(1, every))
 				if index >= to {
 					return nil
 				}

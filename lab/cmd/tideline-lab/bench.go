@@ -75,6 +75,7 @@ func benchRejoinCommand() *cobra.Command {
 	flags.Float64Var(&s.Moment, "moment", 0, "how far into an epoch the heal comes, from 0 to 1 (default by the seed)")
 	flags.IntVar(&s.AgeHours, "age", 24, "the swarm's age at the outage, in hours")
 	flags.IntVar(&s.BookingsEvery, "bookings-every", 5, "in the played hours of contend, make one in this many bookings")
+	flags.IntVar(&s.FoldedBookingsEvery, "folded-bookings-every", 0, "the same, for hours that an epoch takes before the heal (default --bookings-every)")
 	flags.IntVar(&s.Leaves, "leaves", 0, "run this many of the depots as leaves, and give the rest fast links")
 	flags.DurationVar(&s.Pace, "pace", time.Second, "the time between those leaves' updates")
 	flags.IntVar(&s.Hubs, "hubs", 0, "let only this many depots be dialled, and give them fast links")
