@@ -45,6 +45,7 @@ type Change struct {
 	// waits says that a plain write would mislead without its dependencies.
 	waits      bool
 	increments bool
+	opened     Opened
 	renews     bool // it edits a document that has a deadline
 	// borrowsADeadline says that it must be made again if it has several keys, and spansKeys that it has: see [editor.holdOnToTheDeadline].
 	borrowsADeadline, spansKeys bool

@@ -26,8 +26,8 @@ const docsPerListing = 4096
 
 type tidying struct {
 	close, withdraw, sift, lookAhead chore
-	// A writer closes its running totals once in each epoch. Doing so more often would
-	// give every busy counter more totals in the overlay.
+	// A writer closes its running totals once in each epoch, or when it has [crdt.ManyTotals].
+	// Doing so more often would give every busy counter more totals in the overlay.
 	closeDue bool
 	closedIn uint64
 
@@ -57,7 +57,7 @@ func (t *tidying) swapped(now epoch.ID, at time.Time) {
 }
 
 func (r *Replica) closeTotals() {
-	if t := &r.tidying; t.closeDue && t.close.ready(r) {
+	if t := &r.tidying; t.close.ready(r) && (t.closeDue || r.state != api.StateOffline && r.store.TakeManyTotals()) {
 		t.closeDue, t.close.urgent = false, true
 		t.close.start(r, "close the running totals", func(context.Context) error { return r.store.CloseTotals() }, nil)
 	}

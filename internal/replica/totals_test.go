@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
@@ -66,5 +68,36 @@ func TestTheSuperblockDoesNotRepeatThePastCuts(t *testing.T) {
 	}
 	if a.start(); a.manifest.ID() != a.epoch {
 		t.Error("without its snapshot, the node's manifest passes for another epoch's, and every successor for a fork")
+	}
+}
+
+// incrementMany adds to as many counters as are worth closing.
+func (d *depot) incrementMany() {
+	for batch := range crdt.ManyTotals / 256 {
+		var edits []api.Edit
+		for i := range 256 {
+			edits = append(edits, api.Edit{Op: api.Increment, Key: fmt.Sprint("k", batch*256+i), Doc: []byte(`{"n":1}`)})
+		}
+		_, err := d.Front().Write(d.t.Context(), edits, "")
+		must(d.t, err)
+	}
+}
+
+func TestADepotWithManyTotalsClosesThemBeforeItCanBeLost(t *testing.T) {
+	t.Parallel()
+	swarm := newSwarm(t, "a", "b", "c")
+	a, c := swarm[0], swarm[2]
+	for range 3 { // it comes to no new counter after the first round, so the rest share one total
+		c.incrementMany()
+		awaitCurrent(swarm...)
+	}
+	c.node.Crash()
+	a.compactNow()
+	snap := a.store.Snapshot()
+	defer snap.Close()
+	summed, err := snap.SummedBy("k7")
+	must(t, err)
+	if doc, _ := a.get("k7"); len(summed) != 1 || a.unsummed("k7") != 1 || doc != `{"n":3}` {
+		t.Errorf("the document is %s, with %d sums and %d totals apart", doc, len(summed), a.unsummed("k7"))
 	}
 }

@@ -21,9 +21,8 @@ import (
 // contexts are shorter than they would be. And a depot in touch never withdraws a value that lost a race.
 type fleet struct {
 	*Rig
-	owners []*owner
-	// closed holds the change that last closed each depot's totals. It is the tag of those that follow.
-	closed [Depots]clock.Seq
+	owners  []*owner
+	closing [Depots]closer
 }
 
 // An owner is the history of one depot's documents. Owners share nothing, so they are played side by side.
@@ -60,7 +59,10 @@ type valueID struct {
 
 const spreadMs = 1000 * workload.SpreadSeconds
 
-type totalID struct{ number, depot int32 }
+type totalID struct {
+	number, depot int32
+	tag           clock.Seq
+}
 
 type total struct{ count, sum int64 }
 
@@ -71,6 +73,7 @@ type lastWrite struct {
 	value       workload.Value
 	index, time int64
 	total
+	tag clock.Seq
 }
 
 // A stretch is some depots' writes in [from, to).
@@ -149,9 +152,12 @@ func (f *fleet) play(s stretch) ([]crdt.Span, error) {
 		}
 		span := crdt.Span{Writer: writerOf(depot), From: f.seqOf(s.from) - 1, To: f.seqOf(s.to) - 1}
 		parts := rows[depot][:] // owners are in the order of their keys
+		c := &f.closing[depot]
 		if s.folded {
-			parts = slices.Insert(parts, 0, closingRows(depot, span.To))
-			f.closed[depot] = span.To
+			*c = closer{closed: span.To}
+		}
+		if c.closed > span.From {
+			parts = slices.Insert(parts, 0, closingRows(depot, c.closed))
 		}
 		span.Rows, rows[depot] = strings.Join(parts, ""), [Depots]string{}
 		spans = append(spans, span)
@@ -186,10 +192,14 @@ func (f *fleet) lastWrites(depot int, s stretch) (byOwner [Depots][]lastWrite) {
 		note := func(field uint8, value workload.Value) {
 			id := uint64(write.Doc.Depot)<<40 | uint64(write.Doc.Number)<<8 | uint64(field)
 			at, known := positions[id]
-			if !known {
+			var tag clock.Seq
+			if field == counterField {
+				tag = f.tagFor(depot, write.Doc, index, s)
+			}
+			if !known || (*list)[at].tag != tag {
 				at = int32(len(*list))
 				positions[id] = at
-				*list = append(*list, lastWrite{place: place{write.Doc.Number, field}, depot: int16(depot)})
+				*list = append(*list, lastWrite{place: place{write.Doc.Number, field}, depot: int16(depot), tag: tag})
 			}
 			last := &(*list)[at]
 			last.value, last.index, last.time, last.total = value, index, time, total{last.count + 1, last.sum + write.By}
@@ -304,11 +314,11 @@ func (f *fleet) entriesOf(doc workload.Doc, w lastWrite, s stretch) ([]crdt.Entr
 	case endField:
 		e.Kind, e.CausalContext = crdt.End, []clock.Dot{incarnation}
 	case counterField:
-		id := totalID{w.number, int32(w.depot)}
+		id := totalID{w.number, int32(w.depot), w.tag}
 		running := total{o.totals[id].count + w.count, o.totals[id].sum + w.sum}
 		o.totals[id] = running
 		o.sums[w.number] += w.sum
-		e.Kind, e.Path, e.Tag = crdt.Shard, counterPath, uint64(max(1, f.closed[w.depot]))
+		e.Kind, e.Path, e.Tag = crdt.Shard, counterPath, uint64(w.tag)
 		e.Value = string(crdt.AppendShard(nil, uint64(running.count), running.sum))
 	default:
 		field := workload.Field(w.field)

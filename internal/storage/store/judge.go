@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/spill"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -109,29 +108,4 @@ func (st *stage) rehearse(change *crdt.Change, rows string) error {
 	st.replay, st.verdicts = trial, verdicts
 	st.store.spending.note(notices)
 	return nil
-}
-
-// totals is the state of this writer's running totals of increments.
-type totals struct {
-	writer clock.WriterID // the rest is void if the store has taken a new one
-	closed clock.Seq      // its last change that closed them
-	open   bool           // it has incremented since
-}
-
-// CloseTotals ends this writer's running totals, so that a fold whose cut holds the change
-// can add them into their counters' sums. It does nothing if there are none.
-func (s *Store) CloseTotals() error {
-	_, err := s.submit(&write{system: true, closes: true})
-	return err
-}
-
-func (st *stage) closeTotals() {
-	if !st.totals.open {
-		return
-	}
-	by := st.author()
-	by.Seq++
-	doc := crdt.CloseTotals(by)
-	st.addRows(by, crdt.AppendRow(nil, doc.Key, &doc.Entries[0]))
-	st.totals.closed, st.totals.open = by.Seq, false
 }

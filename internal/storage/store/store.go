@@ -155,8 +155,9 @@ type Store struct {
 
 	fullSince time.Time // see [Store.awaitRoom]. Only the leader of the queue uses it
 
-	unsynced atomic.Bool // the log has grown since [Store.Sync]
-	renewDue atomic.Bool // a damaged file waits for a checkpoint to replace it
+	unsynced   atomic.Bool // the log has grown since [Store.Sync]
+	renewDue   atomic.Bool // a damaged file waits for a checkpoint to replace it
+	manyTotals atomic.Bool // see [Store.TakeManyTotals]
 	// These are what the methods of the same names report.
 	endUnrecorded, hasUnread, refusing, overruled atomic.Bool
 	noGivenUp                                     atomic.Bool // see [Store.MayHaveGivenUp]
