@@ -164,6 +164,17 @@ func (c *Cuts) FirstBeyond(known clock.Vector) (number int, lacked clock.Dot) {
 	return 0, clock.Dot{}
 }
 
+// AdvanceSince returns how far each writer has come between a cut and the latest, unless that is nothing.
+func (c *Cuts) AdvanceSince(number int) map[clock.WriterID]clock.Seq {
+	advances, then := map[clock.WriterID]clock.Seq{}, c.numbered(number)
+	for at, w := range c.writers {
+		if by := c.latest[at] - seqAt(then, at); by > 0 {
+			advances[w] = by
+		}
+	}
+	return advances
+}
+
 // numbered returns a cut before the latest, by position.
 func (c *Cuts) numbered(number int) []clock.Seq {
 	c.mu.Lock()

@@ -22,6 +22,7 @@ type primedWriters struct {
 	positions map[clock.WriterID]uint32
 	cuts      []clock.Seq // by position
 	eras      []uint64    // likewise. Format 8 goes by none
+	recent    column.Recent
 }
 
 // guessTag is the likely tag of an entry with this head. A running total that a fold has left open began at its
@@ -50,8 +51,21 @@ func newPrimer(m *Manifest) *primer {
 		if m.Format == epoch.Format8 {
 			w.eras = nil
 		}
+		w.recent.Number = m.Number
+		for age := range min(m.Cuts.Len(), column.RecentCuts) {
+			w.recent.Cuts = append(w.recent.Cuts, cutBefore(m, age))
+		}
 		return w
 	})}
+}
+
+// cutBefore is the cut of some epochs before m's, by position. For a frozen writer it may be more.
+func cutBefore(m *Manifest, epochs int) []clock.Seq {
+	cut, since := []clock.Seq{0}, m.Cuts.AdvanceSince(m.Cuts.Len()-epochs)
+	for _, id := range m.Writers {
+		cut = append(cut, m.Cut[id]-since[id])
+	}
+	return cut
 }
 
 // primedDots is a coder of changes that is kept from one range to the next.
@@ -63,7 +77,7 @@ type primedDots struct {
 // start forgets the last range, which may have been another epoch's.
 func (d *primedDots) start(p *primer) {
 	if w := p.writers(); w != d.writers {
-		d.Dots, d.writers = column.NewDots(w.cuts), w
+		d.Dots, d.writers = column.NewDots(w.cuts, w.recent), w
 	}
 	d.Reset()
 }

@@ -23,6 +23,11 @@ func (w *BitWriter) Reset() { *w = BitWriter{out: w.out[:0]} }
 // Signed packs a number that may be negative, and returns its width.
 func (w *BitWriter) Signed(v int64) byte { return w.Unsigned(uint64(v<<1 ^ v>>63)) }
 
+// Lopsided is Signed for numbers that mostly have one sign. It returns twice the width, plus 1 if the number is negative.
+func (w *BitWriter) Lopsided(v int64) byte {
+	return w.Unsigned(uint64(v^v>>63))<<1 | byte(uint64(v)>>63)
+}
+
 // Unsigned packs a number, and returns its width.
 func (w *BitWriter) Unsigned(v uint64) byte {
 	width := bits.Len64(v)
@@ -61,6 +66,9 @@ func (r *BitReader) Signed(width byte) int64 {
 	zigzag := r.Unsigned(width)
 	return int64(zigzag>>1) ^ -int64(zigzag&1)
 }
+
+// Lopsided is the inverse of [BitWriter.Lopsided].
+func (r *BitReader) Lopsided(code byte) int64 { return int64(r.Unsigned(code>>1)) ^ -int64(code&1) }
 
 // Unsigned unpacks a number of that width.
 func (r *BitReader) Unsigned(width byte) uint64 {

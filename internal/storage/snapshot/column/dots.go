@@ -50,18 +50,33 @@ const (
 //   - Neighbouring keys tend to be one depot's. That is the favourite writer,
 //     chosen by a running vote.
 //   - A lag is a sequence number counted back from the cut. The changes that
-//     survive from one epoch have lags that lie close together.
+//     survive from one epoch have lags that lie close together. If that epoch's
+//     own cut is known, they lie just before it.
 //   - A writer's times rise with its numbers, so a time is guessed along the
 //     line through two of its changes that were sent before.
 type Dots struct {
-	writers []writerState  // by position
-	seen    []*writerState // those that have samples
-	lowBits int            // of a position, beneath those that otherWriter carries
+	writers  []writerState  // by position
+	seen     []*writerState // those that have samples
+	lowBits  int            // of a position, beneath those that otherWriter carries
+	recent   Recent
+	pool     writerState       // the samples of all writers, if there are recent cuts
+	sumTimes [RecentCuts]int64 // for each recent epoch, the latest time of its fold's entries
 
 	favourite *writerState
 	votes     int
 	lags      [16]uint64 // for each stamp, that of the favourite's last change
 	last      Change
+	// nearer is how many bits the guess by lags would have saved, against that by the epoch's cut. It is about the sum for the last eight.
+	nearer int
+}
+
+// RecentCuts is the most that [Recent] has.
+const RecentCuts = 32
+
+// Recent is the cuts of an epoch and those before it, newest first, each by position. Format 8 has none.
+type Recent struct {
+	Number uint64
+	Cuts   [][]clock.Seq
 }
 
 type writerState struct {
@@ -79,8 +94,8 @@ type sample struct {
 }
 
 // NewDots takes the cut of each writer by position, starting with the fold's 0.
-func NewDots(cuts []clock.Seq) *Dots {
-	d := &Dots{writers: make([]writerState, len(cuts)), lowBits: max(bits.Len(uint(len(cuts)-1))-otherWriterBits, 0)}
+func NewDots(cuts []clock.Seq, recent Recent) *Dots {
+	d := &Dots{writers: make([]writerState, len(cuts)), lowBits: max(bits.Len(uint(len(cuts)-1))-otherWriterBits, 0), recent: recent}
 	for i, cut := range cuts {
 		d.writers[i] = writerState{position: uint32(i), cut: cut}
 	}
@@ -95,7 +110,7 @@ func (d *Dots) Reset() {
 		w.samples = w.samples[:0]
 		w.lastTime = 0
 	}
-	*d = Dots{writers: d.writers, seen: d.seen[:0], lowBits: d.lowBits, favourite: &d.writers[0]}
+	*d = Dots{writers: d.writers, seen: d.seen[:0], lowBits: d.lowBits, recent: d.recent, pool: writerState{samples: d.pool.samples[:0]}, favourite: &d.writers[0]}
 }
 
 // Put codes a change that the epoch numbered stamp folded, into codes and the
@@ -118,7 +133,17 @@ func (d *Dots) Put(codes *Writer, cols []Writer, bits *BitWriter, c Change, stam
 		bits.Bits(uint64(c.Writer), d.lowBits)
 	}
 	cols = cols[d.pair(w):]
-	cols[seqColumn].Byte(bits.Signed(int64(c.Seq - d.guessSeq(w, stamp))))
+	age, isRecent := d.ageOf(stamp)
+	if isRecent && !d.inStep() {
+		cols[seqColumn].Byte(bits.Unsigned(uint64(d.recent.Cuts[age][w.position] - c.Seq)))
+	} else {
+		cols[seqColumn].Byte(bits.Signed(int64(c.Seq - d.guessSeq(w, stamp))))
+	}
+	if isRecent && w.position == 0 {
+		cols[timeColumn].Byte(bits.Lopsided(d.sumTimes[age] - c.Time))
+		d.sumTimes[age], d.last = max(d.sumTimes[age], c.Time), c
+		return
+	}
 	guess, at := d.guessTime(w, c.Seq)
 	cols[timeColumn].Byte(bits.Signed(c.Time - guess))
 	d.learn(w, at, c, stamp)
@@ -140,12 +165,30 @@ func (d *Dots) Get(codes *wire.Reader, cols []wire.Reader, bits *BitReader, stam
 		w = &d.writers[min(position, uint64(len(d.writers)-1))]
 	}
 	cols = cols[d.pair(w):]
-	c := Change{Writer: w.position, Seq: d.guessSeq(w, stamp) + clock.Seq(bits.Signed(cols[seqColumn].Byte()))}
+	c := Change{Writer: w.position}
+	age, isRecent := d.ageOf(stamp)
+	if isRecent && !d.inStep() {
+		c.Seq = d.recent.Cuts[age][w.position] - clock.Seq(bits.Unsigned(cols[seqColumn].Byte()))
+	} else {
+		c.Seq = d.guessSeq(w, stamp) + clock.Seq(bits.Signed(cols[seqColumn].Byte()))
+	}
+	if isRecent && w.position == 0 {
+		c.Time = d.sumTimes[age] - bits.Lopsided(cols[timeColumn].Byte())
+		d.sumTimes[age], d.last = max(d.sumTimes[age], c.Time), c
+		return c
+	}
 	guess, at := d.guessTime(w, c.Seq)
 	c.Time = guess + bits.Signed(cols[timeColumn].Byte())
 	d.learn(w, at, c, stamp)
 	return c
 }
+
+func (d *Dots) ageOf(stamp uint64) (age uint64, isRecent bool) {
+	return d.recent.Number - stamp, d.recent.Number-stamp < uint64(len(d.recent.Cuts))
+}
+
+// inStep reports that neighbouring keys were written at about the same time, as by a program that goes through them in order.
+func (d *Dots) inStep() bool { return d.nearer > 8*2 }
 
 func (d *Dots) pair(w *writerState) int {
 	switch {
@@ -166,7 +209,8 @@ func (d *Dots) guessSeq(w *writerState, stamp uint64) clock.Seq {
 
 // guessTime follows the line through the samples on either side of a change, or
 // else through the first and the last. A writer with too few samples is supposed
-// to keep the favourite's pace. It also returns where the change's sample belongs.
+// to keep the favourite's pace, or if there is no clear one, everybody's.
+// It also returns where the change's sample belongs.
 func (d *Dots) guessTime(w *writerState, seq clock.Seq) (time int64, at int) {
 	if w.position == 0 {
 		return w.lastTime, 0
@@ -175,7 +219,9 @@ func (d *Dots) guessTime(w *writerState, seq clock.Seq) (time int64, at int) {
 	at = locate(w.samples, lag)
 	model, i := w, at
 	if len(w.samples) < minSamples {
-		model = d.favourite
+		if model = d.favourite; d.recent.Cuts != nil && d.votes < maxVotes/2 {
+			model = &d.pool
+		}
 		if len(model.samples) < minSamples {
 			return d.last.Time, at
 		}
@@ -209,13 +255,16 @@ func less(a, b uint32) int { return int((int64(a) - int64(b)) >> 63) }
 func (d *Dots) learn(w *writerState, at int, c Change, stamp uint64) {
 	lag := uint64(w.cut - c.Seq)
 	d.last = c
-	w.lastTime = c.Time
+	if age, isRecent := d.ageOf(stamp); isRecent {
+		miss := int64(c.Seq - d.guessSeq(w, stamp))
+		d.nearer += bits.Len64(uint64(d.recent.Cuts[age][w.position]-c.Seq)) - bits.Len64(uint64(miss<<1^miss>>63)) - d.nearer/8
+	}
 	if len(w.samples) == 0 {
 		d.seen = append(d.seen, w)
 	}
-	isNew := at == len(w.samples) || w.samples[at].lag != uint32(lag)
-	if isNew && len(w.samples) < maxSamples {
-		w.samples = slices.Insert(w.samples, at, sample{uint32(lag), int32(c.Time)})
+	w.add(at, uint32(lag), c.Time)
+	if w.position != 0 && d.votes < maxVotes/2 && len(d.pool.samples) < maxSamples {
+		d.pool.add(locate(d.pool.samples, uint32(lag)), uint32(lag), c.Time)
 	}
 	switch {
 	case w.position == 0:
@@ -226,5 +275,13 @@ func (d *Dots) learn(w *writerState, at int, c Change, stamp uint64) {
 		d.votes--
 	default:
 		d.favourite = w
+	}
+}
+
+// add takes a sample, given where it belongs.
+func (w *writerState) add(at int, lag uint32, time int64) {
+	w.lastTime = time
+	if len(w.samples) < maxSamples && (at == len(w.samples) || w.samples[at].lag != lag) {
+		w.samples = slices.Insert(w.samples, at, sample{lag, int32(time)})
 	}
 }
