@@ -6,8 +6,8 @@ package crdt
 // So a writer in touch also closes them once it has a great many. That costs a second total in each counter that it
 // then adds to again, which is why it must have come to at least as many new ones. See journal 242.
 
-// ManyTotals is twice what a depot opens in an hour of the target's freight.
-const ManyTotals = 2048
+// ManyTotals is four times what a depot opens in an hour of freight. With fewer, a counter that all add to gets dear to read.
+const ManyTotals = 4096
 
 // Opened counts the running totals that a writer has begun.
 type Opened struct {
