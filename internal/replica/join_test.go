@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
+	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 	"github.com/tidewater-freight/tideline/lab/simnet"
@@ -102,6 +103,9 @@ func TestAnEmptyDiskThatAnEpochOvertakesServesStaleAndKeepsItsWrites(t *testing.
 	empty.busyFor = late + 15*time.Second // so it neither folds nor builds, until a majority has the backlog
 	old := empty.epoch
 	a.compactNow()
+	for _, d := range []*depot{returner, empty} { // only a job that has been started is held up
+		d.await("it starts to build", func() bool { return d.rejoin.Progress().Phase == rejoin.Preparing })
+	}
 	empty.increment("own")
 	for _, key := range []string{"before", "own"} {
 		if doc, view := empty.get(key); doc != `{"n":1}` || !view.Stale || view.Epoch.Number != old.Number {
