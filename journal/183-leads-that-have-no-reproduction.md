@@ -7,7 +7,6 @@
 | Lead | How it was met | What to try |
 |---|---|---|
 | A suspension was gone after an epoch, so one restart stalled compaction | One of 35 rounds on real nodes ([182](182-hand-ins-and-seats-on-real-nodes.md)) | See whether the epoch drops the mark, in which case `members can-restart` can pass wrongly |
-| A depot of `450e2491` has no lapsed list, and asking for it gets 503 "try again" | The check from outside, half way through an upgrade (P17, P84) | Answer with an empty list, or say why there is none |
 | Retries between two depots of `450e2491` got 503 during an upgrade | The same run (P16, P42) | Run the old release alone, to see whose fault it is |
 | Batches waited over 30 s in the scenario `overload` | Twice, on crowded cores. Alone it took 16 s, and the old release 17 | Run it on a quiet machine |
 | A hand-in's first write waited 21 s, and confirmations of copies 28 s | Real nodes on 256 kbit/s. The 21 s was before a depot asked all its neighbours | Answers queue behind a fetch's blocks |
@@ -20,3 +19,5 @@
 | A folder of a homecoming that skips its epoch takes the plan for committed | By reading | It could list as lapsed what no epoch took |
 | A bundle's fold gave another hash than its runs did | Once, on a test's first run, and never in 400 seeds after the first epoch had a fixed time | Vary that time again |
 | The simulator accepts any cut, and so missed one that left out an hour of renewals | The check from outside found it | Require that a cut has what its proposer has long held |
+| The model calls a claim wrongly spent if a plain, empty patch came between it and its release | Seed 162 of `TestHistoriesWithWrongClocks` ([267](267-a-second-reading-of-the-merges-last-fixes.md)) | See whether that patch leaves any entry. If not, the model should pass over it |
+| The simulator wants a write that was given up listed, though its value had been retried | One history ([267](267-a-second-reading-of-the-merges-last-fixes.md)) | Have `needsListing` count a retry as it does a replacement |

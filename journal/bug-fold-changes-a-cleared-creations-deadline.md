@@ -31,4 +31,4 @@ It also copies the deadline of a creation that was a companion only by the paren
 
 ## The test
 
-`TestAFoldKeepsAClearedCreationListed` in `lab/sim` is 5112, shrunk. History 4167 failed before the second change and passed after it, but has not been shrunk to a test.
+`TestAFoldKeepsAClearedCreationListed` in `lab/sim` is 5112, shrunk. `TestAClearedCreationKeepsTheDeadlineOfOneThatAnEpochHadMergedItWith` in `internal/crdt` fails without the second change.

@@ -326,3 +326,25 @@ func TestAPostponementLosesToARenewalThatSawTheOldDeadline(t *testing.T) {
 		}
 	}
 }
+
+// The last creation was made after the first's own deadline. Only an epoch says that they merged, and so that
+// the first goes by the last's deadline, which the second contests. The next epoch holds the clearing, and no longer says so.
+func TestAClearedCreationKeepsTheDeadlineOfOneThatAnEpochHadMergedItWith(t *testing.T) {
+	s := newSwarm(t, 1, 3)
+	last, first, second := s.replicas[0], s.replicas[1], s.replicas[2]
+	_, _ = s.run(first, false, s.edit("k", Put, `{"ship":"Ada"}`, false, 4000))
+	s.writeUnsure(second, Put, `{"ship":"Bea"}`, false, 15_000)
+	s.now += 5000
+	s.writeUnsure(last, Patch, `{"ship":"Cleo"}`, false, 1000)
+	s.overhear(first, last)
+	s.overhear(second, last)
+	s.compact(last)
+	_, _ = s.run(first, false, s.edit("k", Put, `{"ship":"Dora"}`, false, 4000))
+	first.adopt(s.newest)
+	s.overhear(first, last)
+	before := describe(last.state().At(s.now))
+	s.compact(last)
+	if after := describe(last.state().At(s.now)); after != before {
+		t.Errorf("the fold changed %s to %s", before, after)
+	}
+}
