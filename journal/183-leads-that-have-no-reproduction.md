@@ -20,4 +20,3 @@
 | A bundle's fold gave another hash than its runs did | Once, on a test's first run, and never in 400 seeds after the first epoch had a fixed time | Vary that time again |
 | The simulator accepts any cut, and so missed one that left out an hour of renewals | The check from outside found it | Require that a cut has what its proposer has long held |
 | The model calls a claim wrongly spent if a plain, empty patch came between it and its release | Seed 162 of `TestHistoriesWithWrongClocks` ([267](267-a-second-reading-of-the-merges-last-fixes.md)) | See whether that patch leaves any entry. If not, the model should pass over it |
-| The simulator wants a write that was given up listed, though its value had been retried | One history ([267](267-a-second-reading-of-the-merges-last-fixes.md)) | Have `needsListing` count a retry as it does a replacement |

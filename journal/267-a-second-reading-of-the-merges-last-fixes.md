@@ -2,7 +2,7 @@
 
 **Status:** a record.
 
-**Summary:** the three fixes of [233](233-what-the-histories-found-after-the-homecoming.md) hold. Of six failures that had not been traced, two were fixed already and four look like false alarms. No check was changed for them.
+**Summary:** the three fixes of [233](233-what-the-histories-found-after-the-homecoming.md) hold. Of six failures that had not been traced, two were fixed already and four look like false alarms. One check was changed.
 
 ## The fixes
 
@@ -21,7 +21,7 @@
 | History 113: a put does not replace a retry's copy | [A removed value that came back with its retry](bug-removed-value-comes-back-with-its-retry.md). Written out as a tale, it passes |
 | A tale in which a retried value is gone, though no write that saw it replaced it | The depot has the removal of what replaced the value's twin, and lacks the two writes between. The value is only gone early: it is gone once they arrive too |
 | A tale in which an increment shows in spite of its own depot's set | That depot's clock was an hour slow, and had found the document expired. The old creation came back, and its removal beat the set by timestamp. The set is listed as a conflict |
-| A write was given up and is not listed as recovered | An operator had retried an entry of that document that rested on the write, which would have settled the value. `TestARetriedValueOutlivesAnOriginalThatIsGivenUp` requires that the copy stays or the original is recovered; in its two cases it is the latter. The history itself was not replayed |
+| A write was given up and is not listed as recovered | An operator had retried it, and the epoch has the copy. The check now accepts just that. If such a retry falls, the original is recovered (`TestARetriedValueOutlivesAnOriginalThatIsGivenUp`) |
 | A claim is taken back as spent, though an empty patch followed it | By reading, any entry of that patch would have kept the claim, so it made none |
 
-The last two stay among [the leads](183-leads-that-have-no-reproduction.md) until the checks allow for them.
+The last stays among [the leads](183-leads-that-have-no-reproduction.md) until the model allows for it.

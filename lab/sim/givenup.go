@@ -196,7 +196,7 @@ func (m *reference) needsListing(c *change, e *crdt.Entry) bool {
 	}
 	switch e.Kind {
 	case crdt.Value:
-		return !replacedByAnother(e, e)
+		return !replacedByAnother(e, e) && !m.hasRetriedCopy(c.key, e)
 	case crdt.Removal, crdt.End:
 		shown := m.newest().committed(c.key)
 		return shown.Exists() && slices.ContainsFunc(m.newest().docs[c.key], func(value crdt.Entry) bool {
@@ -205,6 +205,15 @@ func (m *reference) needsListing(c *change, e *crdt.Entry) bool {
 		})
 	}
 	return false
+}
+
+// hasRetriedCopy reports whether the newest epoch has a value as the copy that a retry of its incarnation's entry made.
+func (m *reference) hasRetriedCopy(key string, value *crdt.Entry) bool {
+	return slices.ContainsFunc(m.newest().docs[key], func(e crdt.Entry) bool {
+		return e.Kind == crdt.Value && e.Path == value.Path && e.Value == value.Value && m.hasEntry(key, func(_ *change, settle *crdt.Entry) bool {
+			return settle.Kind == crdt.Settle && settle.Dot() == e.Dot() && settle.Incarnation == value.Incarnation
+		})
+	})
 }
 
 // replaces reports whether an entry's writer had seen a value, and wrote over it, removed it or deleted its document.
