@@ -19,6 +19,7 @@ There were many, of one kind: a rule told apart some entries that the cache took
 - A write did not remove a value that another's Removal had spared, or did not go on naming one that it had replaced. That value could show again.
 - A claim did not rest on a Removal, or on the fall of a lost creation. A Reset did not outrank one from before a clock went back, or did not name one from before a lost value.
 - A read left out a quarantine entry, since the Expiry that contested a cleared document's deadline had been dropped. This showed only in the last 1,300 of some 4,900 histories played after the other fixes.
+- A read left out the entry of a put that changed nothing, which a delete had spared while it took that writer's later ones.
 - A read counted one mark of two merged creations twice, and lost the sign that a document is provisional.
 - Some writes named more than they needed to.
 
@@ -42,4 +43,4 @@ One thing got cheaper: renewals of a hold no longer grow with its lost renewals.
 
 ## The test
 
-`TestHistoriesInWhichACacheDiffered` and the four stories beside it, in `internal/crdt/abridge_regress_test.go`. `TestRenewalsCostNoMoreAsLostRenewalsPileUp` in `internal/storage/store`.
+`TestHistoriesInWhichACacheDiffered` and the stories beside it, in `internal/crdt/abridge_regress_test.go`. `TestRenewalsCostNoMoreAsLostRenewalsPileUp` in `internal/storage/store`.

@@ -446,6 +446,14 @@ func (a *abridger) thinLifetimes(l *incarnation, head int) {
 			shows[a.status[i].guard] = true
 		}
 	}
+	unshown := map[clock.Dot]bool{} // a delete may leave these in quarantine, and take the next
+	for i := l.lo; i < head; i++ {
+		if a.entries[i].Kind == End {
+			for _, d := range endingOf(&a.entries[i]).unshown {
+				unshown[d] = true
+			}
+		}
+	}
 	a.eachSort(l.lo, head, func(sort []int) {
 		a.thinSort(sort, func(i, next int) bool {
 			e, by := &a.entries[i], &a.entries[next]
@@ -453,7 +461,7 @@ func (a *abridger) thinLifetimes(l *incarnation, head int) {
 			isAsEarly := func(deadline int64) bool { return deadline == 0 || u.earliest != 0 && u.earliest <= deadline }
 			renewed := e.Kind == Expiry && later(by, e) && isAsEarly(t.deadline) && isAsEarly(t.earliest)
 			touchedAgain := e.Kind == Touch && e.hasLifetime() == by.hasLifetime() && (a.isOfARetry(e) || !a.isOfARetry(by)) // see [folder.placeTouch]
-			return (renewed || touchedAgain) && !shows[a.status[i].guard] && t.namesAs(u) && spared[e.Dot()] == spared[by.Dot()]
+			return (renewed || touchedAgain) && !unshown[e.Dot()] && !shows[a.status[i].guard] && t.namesAs(u) && spared[e.Dot()] == spared[by.Dot()]
 		})
 	})
 	// What is left stays due by the earliest deadline that its writer has accepted for it.

@@ -3,6 +3,8 @@ package crdt
 import (
 	"fmt"
 	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
 // In each of these histories a cached document once differed from the whole one.
@@ -126,4 +128,23 @@ func TestAValueThatARemovalSparesIsNotLeftOut(t *testing.T) {
 	s.overhear(remover, here)
 	s.checkReads(here, "k", cached)
 	s.checkWrite(here, map[string]*cachedDoc{"k": cached}, false, s.edit("k", Patch, `{"f":null}`, false, 0))
+}
+
+// The delete's writer held the first of four puts that changed nothing, but was not shown it.
+func TestACacheKeepsATouchThatADeleteSpares(t *testing.T) {
+	id := clock.Dot{Writer: 1, Seq: 1}
+	detail := ending{unshown: []clock.Dot{{Writer: 3, Seq: 1}}}
+	entries := []Entry{
+		{Incarnation: id, Kind: Create, Writer: 1, Seq: 1},
+		{Incarnation: id, Kind: End, Writer: 2, Seq: 1, CausalContext: []clock.Dot{id, {Writer: 3, Seq: 4}}, Value: detail.encode()},
+	}
+	for seq := range uint64(4) {
+		entries = append(entries, Entry{Incarnation: id, Kind: Touch, Writer: 3, Guarded: true, Tag: seq + 1, Seq: clock.Seq(seq + 1)})
+	}
+	outlook := &Folding{Cut: clock.Vector{1: 1, 2: 1, 3: 4}}
+	whole := Resolve(entries, outlook)
+	kept, _ := whole.Abridge(Abridgement{}, Verdicts{})
+	if got, want := len(Resolve(kept, outlook).Quarantine()), len(whole.Quarantine()); kept == nil || got != want || want != 1 {
+		t.Errorf("with %d of its %d entries the document lists %d writes, and whole it lists %d", len(kept), len(entries), got, want)
+	}
 }
