@@ -216,14 +216,16 @@ const (
 	ReasonLapsed = "lapsed"
 	// ReasonSpent is for a document that a depot claimed and released while it was cut off, so that no other judged the claim. Likewise.
 	ReasonSpent = "spent"
+	// ReasonReleased is for a document that a depot claimed and released, in claims that lost when a large return was judged. Likewise.
+	ReasonReleased = "released"
 )
 
 // Reasons lists them all.
-var Reasons = []string{ReasonDeleted, ReasonLostClaim, ReasonOrphaned, ReasonExpired, ReasonRecovered, ReasonSuperseded, ReasonLapsed, ReasonSpent}
+var Reasons = []string{ReasonDeleted, ReasonLostClaim, ReasonOrphaned, ReasonExpired, ReasonRecovered, ReasonSuperseded, ReasonLapsed, ReasonSpent, ReasonReleased}
 
 // IsKeptAside reports whether entries of a reason are in the list of one depot, and no part of the quarantine proper.
 func IsKeptAside(reason string) bool {
-	return reason == ReasonSuperseded || reason == ReasonLapsed || reason == ReasonSpent
+	return reason == ReasonSuperseded || reason == ReasonLapsed || reason == ReasonSpent || reason == ReasonReleased
 }
 
 // QuarantineEntry is one writer's held-back values for one creation of a document.

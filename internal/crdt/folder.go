@@ -36,7 +36,7 @@ func (f *Folder) foldAny(key string, old, changes []Entry, at *Folding, load fun
 	if f.after.wasBulky {
 		f.joined, f.after = nil, State{} // the rest needs as much again
 	}
-	f.out = f.after.Drop(key, f.out, changes, at)
+	f.out = f.after.Drop(key, f.after.DropReleased(key, f.out, at), changes, at)
 	digest, err := digesting.Finish(&f.after)
 	return Folded{f.out, digest, f.after.Unsettled() || at.Doubts(f.out)}, err
 }

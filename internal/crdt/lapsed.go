@@ -33,8 +33,9 @@ type Lapses struct {
 	// Wanted chooses the writers whose values are handed out. It is asked only of what a fold takes. If it is nil, none are.
 	Wanted func(clock.WriterID) bool
 
-	pending []lapsing
-	beaten  []Conflict
+	pending  []lapsing
+	beaten   []Conflict
+	released []Released
 }
 
 // lapsing is a [Lapsed] whose values have yet to be laid out.

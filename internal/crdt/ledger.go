@@ -68,9 +68,10 @@ const (
 	retriedList   = "i" // a key's [anyTwin], and a retry that stands in the snapshot
 	deadList      = "g" // a life that claims call dead, whose value is the least of those: see ends_lost.go
 
-	// These do so against deadlines: see shortening.go. The values of the first five are notices of Expiry entries.
+	// These do so against deadlines: see shortening.go. Those of them that have values have notices of Expiry entries.
 	unplacedList  = "U" // an incarnation, its key and the Expiry's transaction, if it has yet to be placed
 	heldBackList  = "H" // a transaction that waits, and a life and a change whose Expiry must wait with it
+	waitingList   = "W" // a key, and a transaction that writes only it and has no turn
 	firmList      = "F" // a life, for the latest Expiry that cannot fall
 	setterList    = "S" // a conditional transaction, and a life that it gives an Expiry
 	governingList = "G" // a life, and the turn of such a transaction that stands, if no earlier one's Expiry is later

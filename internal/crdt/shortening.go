@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
@@ -100,7 +101,7 @@ func (r *Replay) placeExpiry(e *Entry) {
 	if e.Guarded {
 		t = r.txn(e.txn())
 	} else if r.parked > 0 { // or else none waits
-		t = r.ownerOf(e.Incarnation)
+		t = r.ownerOf(keyOf(e), e.Incarnation)
 	}
 	l := string(lifeAt(e))
 	if t != nil && !t.hasTurn {
@@ -125,15 +126,30 @@ func exemptWriter(e *Entry) clock.WriterID {
 	return e.Writer
 }
 
-// ownerOf returns the undecided transaction that a change belongs to, or nil.
-func (r *Replay) ownerOf(change clock.Dot) *txn {
-	for t := range r.before(clock.Dot{Writer: change.Writer, Seq: change.Seq + 1}) {
-		if t.id.Writer == change.Writer && change.Seq <= t.last {
-			return t
-		}
-		break
+// ownerOf returns the transaction that a change to a key belongs to, or may return nil if that does not wait.
+// Format 8 goes by the numbers alone, and so may take a chain of claims on another key for it.
+func (r *Replay) ownerOf(key string, change clock.Dot) (owner *txn) {
+	next := clock.Dot{Writer: change.Writer, Seq: change.Seq + 1}
+	spans := func(t *txn) bool { return t != nil && t.id.Writer == change.Writer && change.Seq <= t.last }
+	r.before(next)(func(t *txn) bool { owner = t; return false })
+	if spans(owner) && (r.format == epoch.Format8 || len(r.record(owner, &r.beside).parts) > 1) { // a batch has all its numbers to itself
+		return owner
+	}
+	if id, _, found := r.items.Before(waitingList+keyItem(key), dotKey(next)); found && spans(r.find(dotOfKey(id))) {
+		return r.find(dotOfKey(id))
 	}
 	return nil
+}
+
+// noteWaiting keeps the [waitingList], for a transaction that has yet to have a verdict.
+func (r *Replay) noteWaiting(rec *record, waits bool) {
+	if waited := r.verdicts.get(rec.id) == Waits; waited == waits {
+		return
+	}
+	if len(rec.parts) == 1 && r.format != epoch.Format8 {
+		r.include(waitingList+keyItem(rec.parts[0].key), turn(dotKey(rec.id)), "", waits)
+	}
+	r.verdicts.set(rec.id, Waits)
 }
 
 // releaseExpiries is for a transaction that no longer waits.

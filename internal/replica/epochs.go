@@ -100,7 +100,7 @@ func (r *Replica) fetchCommitted(target epoch.ID) {
 		switch {
 		case err != nil:
 			r.reject(target, err)
-		case r.homecoming.Lingers():
+		case r.lingers():
 			r.absence.keepParent(snap)
 		case r.chores.superblock.running || r.chores.sweep.running || r.spending.holdsBack():
 			snap.Close() // it stays on disk, and a later tick adopts it
@@ -188,6 +188,7 @@ func (r *Replica) adopt(id epoch.ID, snap *snapshot.Snapshot) {
 			_ = r.store.Shelf().Twin(ctx, snap) // with no room for it, tendTwins tries again once the old epoch has gone
 		}
 		if err == nil {
+			r.listReleased(ours, snap.Manifest())
 			err = r.store.Adopt(snap)
 		}
 		if err != nil {

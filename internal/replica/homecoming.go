@@ -94,10 +94,15 @@ func (a *absence) keepParent(snap *snapshot.Snapshot) {
 	a.parent = snap
 }
 
+// lingers also goes on for as long as the node holds its backlog back, if a swap to the parent would first judge a great many claims.
+func (r *Replica) lingers() bool {
+	return r.homecoming.Lingers() || r.homecoming.HoldsBack() && r.newest() != r.epoch && r.hasManyUndecided()
+}
+
 // skipsParent has a returner go straight to a homecoming's candidate, and reports whether the parent must wait.
 // A fetch of the parent that is half done is finished first, since that makes the next one smaller.
 func (r *Replica) skipsParent() bool {
-	if !r.homecoming.Lingers() {
+	if !r.lingers() {
 		return false
 	}
 	id, p := r.homecoming.Candidate(), r.rejoin.Progress()

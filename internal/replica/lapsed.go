@@ -81,8 +81,8 @@ func (s *keptShard) Answer(ctx context.Context, question []byte) ([]byte, error)
 	defer s.folding.Unlock()
 	if s.spool.Load() == nil && s.failed == nil {
 		spool := s.keeper.BeginShard()
-		if _, err := s.Shard.Answer(ctx, nil, spool); err != nil {
-			return nil, spool.End(s.id, err)
+		if survey, err := s.Shard.Answer(ctx, store.FirstOf(question), spool); err != nil || !s.Folded() {
+			return survey, spool.End(s.id, err)
 		}
 		if s.failed = spool.End(s.id, nil); s.failed == nil {
 			s.spool.Store(spool)
@@ -100,7 +100,7 @@ func (s *keptShard) Safe() bool {
 		s.isSafe = s.folded(spool)
 	}
 	s.safe = s.safe || s.isSafe != nil && s.isSafe()
-	return s.safe
+	return s.safe || !s.Folded()
 }
 
 // lapsing is the replica as package lapsed sees it.
@@ -137,7 +137,7 @@ func (r lapsing) Lost(owner string) bool {
 
 func (r lapsing) Add(owner string, values []segment.Value) error {
 	list := listOf(owner)
-	for i := 0; i < len(values) && list.Reason == api.ReasonSuperseded; i++ {
+	for i := 0; i < len(values) && list.Reason != api.ReasonLapsed; i++ {
 		values[i].Keep = r.aside.KeepFor
 	}
 	return r.aside.Add(list, values)
@@ -148,6 +148,9 @@ func (r lapsing) WordOf(depot string, number uint64) store.Word { return r.store
 func listOf(owner string) aside.List {
 	if depot, beaten := lapsed.DepotOf(owner); beaten {
 		return aside.List{Reason: api.ReasonSuperseded, Owner: depot}
+	}
+	if depot, released := lapsed.ReleasedBy(owner); released {
+		return aside.List{Reason: api.ReasonReleased, Owner: depot}
 	}
 	return aside.List{Reason: api.ReasonLapsed, Owner: owner}
 }

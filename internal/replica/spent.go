@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -62,7 +63,8 @@ func (r *Replica) tendSpent() {
 func (r *Replica) listSpent(docs []store.Spent) error {
 	values := make([]segment.Value, len(docs))
 	for i, d := range docs {
-		values[i] = segment.Value{Key: d.Key, Value: d.Doc, Change: d.Created, Time: d.Time, Keep: r.aside.KeepFor}
+		values[i] = lapsed.ValueOfClaim(d.Key, d.Spent)
+		values[i].Keep = r.aside.KeepFor
 	}
 	err := r.aside.AddUnshared(r.aside.Own(api.ReasonSpent), values)
 	if told := r.cfg.ListedSpent; told != nil && err == nil {

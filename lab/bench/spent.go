@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"errors"
 	"net/url"
 	"slices"
 
@@ -10,21 +11,25 @@ import (
 	"github.com/tidewater-freight/tideline/lab/workload"
 )
 
-// auditSpent requires that a booking which the depot lists as spent is its own, was released, and is listed on all of its berths.
 func (d *depot) auditSpent() error {
+	return errors.Join(d.auditBookingsListedAs(api.ReasonSpent), d.auditBookingsListedAs(api.ReasonReleased))
+}
+
+// auditBookingsListedAs requires that each in one of the depot's lists is its own, was released, and is listed on all of its berths.
+func (d *depot) auditBookingsListedAs(reason string) error {
 	listed := map[int64][]int{}
 	for bay := range d.work.Bays() {
 		if !d.work.Contended() || !d.isTracedBay(bay) {
 			continue
 		}
-		err := d.quarantine(url.Values{"reason": {api.ReasonSpent}, "prefix": {workload.BayPrefix(bay)}}, func(entry api.QuarantineEntry) {
+		err := d.quarantine(url.Values{"reason": {reason}, "prefix": {workload.BayPrefix(bay)}}, func(entry api.QuarantineEntry) {
 			berth, _ := berthOf(entry.Key)
 			if id := gjson.GetBytes(entry.Doc, "booking").Int(); id != 0 {
 				listed[id] = append(listed[id], berth)
 			}
 		})
 		if api.CodeOf(err) == api.CodeBadRequest {
-			return nil // this build sends every claim
+			return nil // this build has no such list
 		} else if err != nil {
 			return err
 		}
@@ -37,7 +42,7 @@ func (d *depot) auditSpent() error {
 		}
 	})
 	for id, berths := range listed {
-		d.broke(NothingLost, "booking %d is listed as spent on berths %v, but this depot released no such booking", id, berths)
+		d.broke(NothingLost, "booking %d is listed as %s on berths %v, but this depot released no such booking", id, reason, berths)
 	}
 	return nil
 }

@@ -110,7 +110,7 @@ func (d *depot) storeConfig(k *disk) store.Config {
 	return store.Config{
 		Format: d.takeRelease(),
 		FS:     k, Name: d.Name, Writer: writer, Now: d.Now, Wall: d.wall, Log: d.logger(), Staged: d.staged, Superseded: d.noteListed,
-		Withdrawing: d.checkWithdrawal, AbridgeEagerly: writer>>59&1 == 0, SeriesAtOnce: writer>>57&1 == 0,
+		Withdrawing: d.checkWithdrawal, AbridgeEagerly: writer>>59&1 == 0, SeriesAtOnce: writer>>57&1 == 0, CommonNotices: s.commonNotices,
 		Overlay: overlay.Options{
 			MemtableChanges: pick(s, 4, 16, 64, 1000), PinnedMemtables: pick(s, 1, 2), ChainRows: pick(s, 2, 8, 256),
 			BlockBytes: pick(s, 64, 512), MergeTables: pick(s, 2, 4), RunBytes: pick(s, 256, 1<<20),

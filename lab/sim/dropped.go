@@ -23,6 +23,9 @@ func (m *reference) drop(parent, next *modelEpoch, at *crdt.Folding) error {
 	if len(at.Backlogs) == 0 {
 		return nil
 	}
+	if err := m.dropReleased(next, at); err != nil {
+		return err
+	}
 	next.dropped = map[string][]crdt.Conflict{}
 	shown := func(key string) string {
 		state := crdt.Resolve(next.docs[key], next.Outlook())
@@ -57,7 +60,7 @@ func (s *swarm) noteDropped(e *modelEpoch) {
 	}
 }
 
-// releaseReplaced lets go of the dropped values that a plain write has since replaced, having seen them. Their depot lists no such value.
+// releaseReplaced lets go of the dropped values that a plain write has since replaced, having seen them, for as long as that write survives. Their depot lists no such value.
 func (s *swarm) releaseReplaced() {
 	for _, v := range s.aside.values {
 		replaces := func(e crdt.Entry) bool {
@@ -65,10 +68,15 @@ func (s *swarm) releaseReplaced() {
 			inItsSlot := (e.Kind == crdt.Value || e.Kind == crdt.Object) && e.Writer == v.Change.Writer && e.Seq > v.Change.Seq
 			return !e.Guarded && (named || inItsSlot) && (e.Kind == crdt.End || e.Path.Pointer() == v.Field)
 		}
-		if v.shards != "" && slices.ContainsFunc(s.model.changes[v.Key], func(c *change) bool { return slices.ContainsFunc(c.entries, replaces) }) {
-			v.withdrawn = false
+		if v.shards != "" && v.list.Reason == api.ReasonSuperseded {
+			v.withdrawn = !slices.ContainsFunc(s.model.changes[v.Key], func(c *change) bool { return slices.ContainsFunc(c.entries, replaces) && s.isStillHeld(c.write) })
 		}
 	}
+}
+
+// isStillHeld reports whether an epoch has a write, or a depot that is still here.
+func (s *swarm) isStillHeld(w *write) bool {
+	return w.landedIn(s.model.newest().Cut) || slices.ContainsFunc(s.depots, func(d *depot) bool { return w.landedIn(d.clock) || w.landedIn(d.disk.durable) })
 }
 
 func (s *swarm) awaitDroppedAreListed() {

@@ -57,6 +57,7 @@ func (o outlook) view(depot string, keys ...string) model.View {
 
 // judge holds a view to the rules for concurrent writes.
 func (s *swarm) judge(v model.View) {
+	s.noteLeaks(v)
 	for key := range v.Keys {
 		if !traceable(key) || s.clients.untraceable[key] || s.clients.postponed[key] {
 			delete(v.Keys, key)
@@ -163,7 +164,7 @@ func (o outlook) answer(key string) model.Answer {
 			a.Conflicts[at] = append(a.Conflicts[at], string(c.Value))
 		}
 	}
-	for _, e := range o.quarantine(key) {
+	for _, e := range append(o.quarantine(key), o.released(key)...) {
 		a.Entries = append(a.Entries, asEntry(e))
 	}
 	return a

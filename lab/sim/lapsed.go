@@ -24,6 +24,7 @@ func everyWriter(clock.WriterID) bool { return true }
 // noteLapsed is told of an epoch when the first depot shows it. One in format 8 may be the work of depots that keep nothing.
 func (s *swarm) noteLapsed(e *modelEpoch) {
 	s.noteDropped(e)
+	s.noteReleased(e)
 	for _, key := range slices.Sorted(maps.Keys(e.lapsed)) {
 		for _, l := range e.lapsed[key] {
 			v := &keptValue{Value: lapsed.ValueOf(key, l, true), list: lapsedOf(s.aside.depots[l.Change.Writer]), spool: spoolsOf(e)}
@@ -51,6 +52,8 @@ func (k *disk) hasSpoolOf(v *keptValue) bool {
 	owner := v.list.Owner
 	if v.list.Reason == api.ReasonSuperseded {
 		owner = lapsed.BeatenOf(owner)
+	} else if v.list.Reason == api.ReasonReleased {
+		owner = lapsed.ReleasedOf(owner)
 	}
 	return v.spool != "" && slices.ContainsFunc(k.filesIn(v.spool), func(name string) bool {
 		return (name == v.spool+"whole" || name == v.spool+"own" && k.owner == owner) && len(k.wounds[name]) == 0

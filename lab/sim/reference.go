@@ -40,8 +40,9 @@ type modelEpoch struct {
 	docs map[string][]crdt.Entry
 	eras crdt.Closes
 	// lapsed is what its fold took by deadlines, by key.
-	lapsed  map[string][]crdt.Lapsed
-	dropped map[string][]crdt.Conflict
+	lapsed   map[string][]crdt.Lapsed
+	dropped  map[string][]crdt.Conflict
+	released map[string]releasedClaims
 }
 
 // write is one attempt at a request that reached a disk, or a change that a depot made by itself.

@@ -92,9 +92,9 @@ func (s *swarm) history() {
 // swarm is one history in progress.
 type swarm struct {
 	// books says that clients mostly claim keys and release them, so that many claims are spent.
-	books       bool
-	siftSpentAt int
-	copied      clock.Vector // the changes that were on their own disks when those were copied
+	books                      bool
+	siftSpentAt, commonNotices int
+	copied                     clock.Vector // the changes that were on their own disks when those were copied
 
 	world     *simnet.World
 	rng       *rand.Rand
@@ -157,7 +157,7 @@ func play(seed uint64, trace io.Writer, story func(*swarm)) (r Result) {
 }
 
 func newSwarm(seed uint64, trace io.Writer) *swarm {
-	s := &swarm{copied: clock.Vector{}, books: seed%5 == 3, siftSpentAt: 1 + int(seed%3), rng: rand.New(rand.NewPCG(seed, 1)), trace: trace, hash: xxh3.New(), marks: Marks{}, model: newReference(), decisions: map[uint64]epoch.ID{}}
+	s := &swarm{copied: clock.Vector{}, books: seed%5 == 3, siftSpentAt: 1 + int(seed%3), commonNotices: int(seed / 4 % 2), rng: rand.New(rand.NewPCG(seed, 1)), trace: trace, hash: xxh3.New(), marks: Marks{}, model: newReference(), decisions: map[uint64]epoch.ID{}}
 	s.aside.contents = map[segment.ID]map[segment.Serial]bool{}
 	s.aside.depots = map[clock.WriterID]string{}
 	s.upgrades = seed%4 == 2

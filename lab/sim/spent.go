@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/lab/model"
 )
 
 // anyBooking claims some contested keys, or renews or releases them.
@@ -65,16 +66,12 @@ func (d *depot) noteTakenBack(by *write, rows string) {
 				}
 			}
 		}
-		// The depot cannot know what a copy of its disk has passed on. The reference still says what must show, but package model has no rule for it.
-		if w.copied || s.copied.Covers(w.last()) {
-			s.model.leaked = append(s.model.leaked, leakedSift{by, sift})
-			for _, c := range w.changes {
-				s.clients.untraceable[c.key] = true
-			}
-			continue
+		isCopied := w.copied || s.copied.Covers(w.last())
+		if isCopied {
+			s.model.leaked = append(s.model.leaked, leakedSift{by, sift, w, d.identity()})
 		}
 		for _, other := range s.others(d) {
-			if other.run != nil && w.landedIn(other.clock) {
+			if !isCopied && other.run != nil && w.landedIn(other.clock) {
 				s.failf("%s takes back %s, which %s has", d.Name, w.last(), other.Name)
 			}
 		}
@@ -92,7 +89,23 @@ func (m *reference) isTakenBack(w *write, held clock.Vector) bool {
 // leakedSift takes back a write that a copy of its disk has.
 type leakedSift struct {
 	*write
-	sift *crdt.Sift
+	sift  *crdt.Sift
+	spent *write
+	at    string // the original disk
+}
+
+// noteLeaks is for a view that is about to be judged. A depot cannot know what a copy of its disk has done with a spent claim. Once a
+// copy has shown it, an epoch has taken it, or another writer has written beside it, only the reference says what must show: package model has no rule for that.
+func (s *swarm) noteLeaks(v model.View) {
+	for _, l := range s.model.leaked {
+		lacksTheSift := func(held clock.Vector) bool { return l.spent.landedIn(held) && !l.landedIn(held) }
+		isOut := v.Depot != l.at && lacksTheSift(v.Clock) || slices.ContainsFunc(s.model.epochs, func(e *modelEpoch) bool { return lacksTheSift(e.Cut) })
+		for _, c := range l.spent.changes {
+			if isOut || slices.ContainsFunc(s.model.changes[c.key], func(o *change) bool { return o.writer != l.writer && lacksTheSift(o.saw) }) {
+				s.clients.untraceable[c.key] = true
+			}
+		}
+	}
 }
 
 // withReleases adds to a key's changes the deletes of any documents that an epoch holds by such a write.

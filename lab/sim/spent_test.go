@@ -14,14 +14,31 @@ import (
 
 // These are the usual faults, with clients that book keys, and depots that are often alone.
 func TestHistoriesWithSpentClaims(t *testing.T) {
-	var spent atomic.Int64
+	playBookings(t, markSpent, func(s *swarm) {
+		s.found(3 + s.rng.IntN(3))
+		s.workload.contestedKeys = pick(s, 3, 5, 12)
+		s.startClients()
+		s.startFaults()
+		s.repeat(5*time.Second, func() { s.partitionFor(s.between(12*time.Second, 20*time.Second), pick(s, s.depots...)) })
+		s.repeat(150*time.Millisecond, func() {
+			if d := pick(s, s.depots...); d.awake() && d.replica.Status(false).State == api.StateOffline {
+				d.bookAndRelease()
+			}
+		})
+		s.world.Run(25 * time.Second)
+	})
+}
+
+// playBookings requires that some of the histories reach a mark.
+func playBookings(t *testing.T, mark string, history func(*swarm)) {
+	var reached atomic.Int64
 	count := max(*histories/4, usualHistories/8, 1)
 	var trace io.Writer
 	if *story {
 		trace, count = os.Stdout, 1
 	}
 	t.Cleanup(func() {
-		if t.Logf("%d writes were spent", spent.Load()); spent.Load() == 0 && count >= 20 {
+		if t.Logf("%d times, %s", reached.Load(), mark); reached.Load() == 0 && count >= 20 {
 			t.Error("that is too few")
 		}
 	})
@@ -30,25 +47,19 @@ func TestHistoriesWithSpentClaims(t *testing.T) {
 			t.Parallel()
 			r := play(*firstSeed+i, trace, func(s *swarm) {
 				s.books, s.deadlines = true, s.oneIn(3)
-				s.found(3 + s.rng.IntN(3))
-				s.workload.contestedKeys = pick(s, 3, 5, 12)
-				s.startClients()
-				s.startFaults()
-				s.repeat(5*time.Second, func() { s.partitionFor(s.between(12*time.Second, 20*time.Second), pick(s, s.depots...)) })
-				s.repeat(150*time.Millisecond, func() { pick(s, s.depots...).bookAndRelease() })
-				s.world.Run(25 * time.Second)
+				history(s)
 				s.settle()
 			})
-			if spent.Add(int64(r.Marks[markSpent])); r.Err != nil {
+			if reached.Add(int64(r.Marks[mark])); r.Err != nil {
 				t.Fatalf("%v\nIn short:\n%s", r.Err, r.tale.shortStory())
 			}
 		})
 	}
 }
 
-// bookAndRelease plays the whole life of a booking, if the depot is offline.
+// bookAndRelease plays the whole life of a booking.
 func (d *depot) bookAndRelease() {
-	if !d.awake() || d.disk.epoch == 0 || d.replica.Status(false).State != api.StateOffline {
+	if !d.awake() || d.disk.epoch == 0 {
 		return
 	}
 	edits := slices.DeleteFunc(d.s.anyBooking(d.outlook()), func(e api.Edit) bool { return !e.IfAbsent })

@@ -146,7 +146,7 @@ func (l *Lists) Restore(ctx context.Context, id ID, idempotencyKey string, inBul
 		}
 		v = listed[0].Value
 	}
-	if id.list.Reason == api.ReasonSpent {
+	if id.list.Reason == api.ReasonSpent || id.list.Reason == api.ReasonReleased {
 		return api.Receipt{}, api.Errorf(api.CodeConflict, "that claim was released by its own depot, so there is nothing to retry; claim the key afresh, or discard the entry")
 	}
 	restoring := l.restoring

@@ -1,6 +1,7 @@
 package lists
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -30,6 +31,9 @@ func unreadable(err error) error {
 // a client always finds its own write in a read. The document must have been read first:
 // a value is listed before it is withdrawn, so in this order it cannot be missed in both places.
 func (l *Lists) AddConflicts(doc *api.Doc) error {
+	if err := l.addReleased(doc); err != nil {
+		return err
+	}
 	values, err := l.Of(doc.Key)
 	if len(values) == 0 {
 		return err
@@ -70,14 +74,25 @@ func (l *Lists) AddConflictsToPage(page *api.Page) error {
 // conflicts to show them among, that is how a client finds its own write.
 func (l *Lists) AddQuarantined(doc *api.Doc) error {
 	values, err := l.Of(doc.Key)
+	name(doc, l.Aside.Superseded(), values)
+	return cmp.Or(err, l.addReleased(doc))
+}
+
+// addReleased names this depot's lost claims that a fold has taken out of the quarantine.
+func (l *Lists) addReleased(doc *api.Doc) error {
+	values, err := l.Aside.ReleasedOf(doc.Key)
+	name(doc, l.Aside.Own(api.ReasonReleased), aside.Latest(values))
+	return unreadable(err)
+}
+
+func name(doc *api.Doc, list aside.List, values []aside.Listed) {
 	for _, v := range values {
 		if len(doc.Quarantined) < api.MaxListedQuarantine {
-			doc.Quarantined = append(doc.Quarantined, ID{l.Aside.Superseded(), v.Place}.String())
+			doc.Quarantined = append(doc.Quarantined, ID{list, v.Place}.String())
 		} else {
 			doc.MoreQuarantined++
 		}
 	}
-	return err
 }
 
 // Conflicts returns a page of the documents that a read at this depot shows with conflicts.

@@ -101,12 +101,12 @@ type Aside struct {
 	node Node
 
 	// These are safe for concurrent use.
-	folder  *segment.Folder
-	catalog catalog
-	own     atomic.Pointer[ownList]
-	pages   pages
-	salt    atomic.Uint64
-	made    sync.Map // of the drafts that this start has added, by id
+	folder        *segment.Folder
+	catalog       catalog
+	own, released atomic.Pointer[ownList]
+	pages         pages
+	salt          atomic.Uint64
+	made          sync.Map // of the drafts that this start has added, by id
 	// awaited has the [List] of each draft that [Aside.Add] has named, by id, until the catalog is seen to owe it.
 	awaited sync.Map
 	// incomplete, if set, is why the node has values that are not yet in any list.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -117,25 +118,27 @@ func (a *Aside) parts(l List) []List {
 	return parts
 }
 
-// ownList is this depot's superseded values, as of some [Aside.version]. Every read of a document looks there.
+// ownList is one of this depot's lists, as of some [Aside.version]. Every read of a document looks there.
 type ownList struct {
 	version uint64
 	sources []source
 }
 
-func (a *Aside) ownSources() ([]source, error) {
+func (a *Aside) ownSources() ([]source, error) { return a.sourcesOf(a.Superseded(), &a.own) }
+
+func (a *Aside) sourcesOf(list List, cache *atomic.Pointer[ownList]) ([]source, error) {
 	own := &ownList{version: a.version()}
-	if old := a.own.Load(); old != nil && old.version == own.version {
+	if old := cache.Load(); old != nil && old.version == own.version {
 		return old.sources, nil
 	}
-	for _, l := range a.parts(a.Superseded()) {
+	for _, l := range a.parts(list) {
 		r, err := a.catalog.get(l)
 		if err != nil {
 			return nil, err
 		}
 		own.sources = append(own.sources, a.sourceOf(r))
 	}
-	a.own.Store(own)
+	cache.Store(own)
 	return own.sources, nil
 }
 
@@ -155,6 +158,16 @@ func (a *Aside) IsUnused() bool {
 // Of returns this depot's superseded values of one key, in the order of a page. It may be called on any goroutine.
 func (a *Aside) Of(key string) (values []Listed, err error) {
 	sources, err := a.ownSources()
+	return a.ofKey(key, sources, err)
+}
+
+// ReleasedOf is [Aside.Of] for this depot's released claims.
+func (a *Aside) ReleasedOf(key string) ([]Listed, error) {
+	sources, err := a.sourcesOf(a.Own(api.ReasonReleased), &a.released)
+	return a.ofKey(key, sources, err)
+}
+
+func (a *Aside) ofKey(key string, sources []source, err error) (values []Listed, _ error) {
 	for _, src := range sources {
 		for i, s := range src.segments {
 			found, failure := s.Of(key)

@@ -40,6 +40,7 @@ func sampleRequests() [][]byte {
 		h.keepRequest("slice", sampleFolders),
 		h.lendRequest(bundle.Keys{From: "crane/5"}, sampleBundles),
 		h.questionRequest(paxos.ValueID{3}, 1, []byte("question")),
+		h.collectRequest(paxos.ValueID{3}, 1),
 	}
 }
 

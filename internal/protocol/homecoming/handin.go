@@ -110,7 +110,9 @@ func (h *Homecoming) seal(in *handing, after []clock.Dot, proxy bool) {
 			for i, shard := range order {
 				s.parcels[i].slice, bytes = sealed.Slices[shard], bytes+len(sealed.Slices[shard])
 			}
-			s.upto, s.headway = sealed.Upto, true
+			if s.upto, s.headway = sealed.Upto, true; !proxy {
+				h.startCollecting(c, sealed.Releases)
+			}
 			h.cfg.Log.Info("sealed a bundle", "epoch", h.facts.Parent, "rows", sealed.Rows, "bytes", bytes, "took", h.since(s.began))
 		}
 	})

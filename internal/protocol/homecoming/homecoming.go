@@ -19,6 +19,7 @@
 //	handin.go    step 3, with vouch.go
 //	leader.go    steps 2 and 4, with folders.go and cut.go
 //	folder.go    step 5 at a folder, with fellows.go, and in join.go at the leader
+//	collect.go   a returner's lost claims, from step 5
 //	tuning.go    every timer and size
 //
 // A [Homecoming] is a state machine on the loop of package host. The frames are specified in docs/formats/homecoming.md.
@@ -120,6 +121,8 @@ type Node interface {
 	OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string) (Shard, error)
 	// Consulted answers [Homecoming.Consult], off the loop.
 	Consulted(request []byte) []byte
+	// Collected takes an answer of [Shard.Released].
+	Collected(answer string)
 }
 
 // Slices is where a folder keeps what it is handed.
@@ -134,6 +137,8 @@ type Shard interface {
 	Answer(ctx context.Context, question []byte) ([]byte, error)
 	// Safe reports that what the fold dropped is on enough disks. It is called on the loop until then, and no answer is given before.
 	Safe() bool
+	// Released is for collect.go. It gives nothing until the shard has been folded, and is called off the loop, beside any other call.
+	Released(depot string) ([]byte, error)
 	Close()
 }
 
@@ -172,11 +177,12 @@ type Homecoming struct {
 	// These are when it last heard a majority, and last heard no neighbour.
 	inMajorityAt, aloneAt time.Time
 
-	returner returner
-	handing  *handing // for the last call that it answered
-	folder   folder
-	leader   leader
-	odd      map[string]time.Time // when each folder was last contradicted
+	returner   returner
+	handing    *handing // for the last call that it answered
+	collecting collecting
+	folder     folder
+	leader     leader
+	odd        map[string]time.Time // when each folder was last contradicted
 	// open is the shards and joins that have yet to be closed.
 	open []*resource
 }
@@ -215,6 +221,7 @@ func (h *Homecoming) Tick() {
 	}
 	h.tendReturn(now)
 	h.tendHandIn(now)
+	h.tendCollecting(now)
 	h.tendLead(now)
 	h.tendFolds(now)
 	h.closeUnused()

@@ -108,7 +108,7 @@ func (a callID) append(b []byte) []byte {
 
 func (o *offer) append(b []byte) []byte {
 	b = wire.AppendUvarint(wire.AppendBool(wire.AppendString(b, o.depot), o.weighing), uint64(o.worth))
-	return wire.AppendStrings(wire.AppendUvarint(b, uint64(o.Rows)), o.Keys)
+	return wire.AppendBool(wire.AppendStrings(wire.AppendUvarint(b, uint64(o.Rows)), o.Keys), o.Exact)
 }
 
 func (c *call) append(b []byte) []byte {
@@ -175,7 +175,7 @@ func readContent(k kind, body string) (c content, err error) {
 	r := wire.NewReader(body)
 	switch k {
 	case kindOffer:
-		c = &offer{r.Text(), r.Bool(), int(min(r.Uvarint(), enough)), bundle.Offer{Rows: int(min(r.Uvarint(), math.MaxInt32)), Keys: r.Texts()}}
+		c = &offer{r.Text(), r.Bool(), int(min(r.Uvarint(), enough)), bundle.Offer{Rows: int(min(r.Uvarint(), math.MaxInt32)), Keys: r.Texts(), Exact: r.Bool()}}
 	case kindCall:
 		c = readCall(r)
 	case kindHanded:

@@ -18,6 +18,7 @@ const (
 	askLend                // slices that another folder lacks
 	askQuestion            // the leader's, about a shard
 	askConsult             // one folder's, of another
+	askReleased            // a returner's, for its lost claims
 )
 
 // An answer's first byte. A refusal goes on to say why.
@@ -90,6 +91,9 @@ func (h *Homecoming) serve(request string, send func([]byte)) {
 	case askConsult:
 		body := r.Fixed(r.Len())
 		act = func() { h.consulted(body, done) }
+	case askReleased:
+		value, shard, depot := paxos.ReadValueID(r), int(min(r.Uvarint(), maxShards)), r.Text()
+		act = func() { h.handOut(value, shard, depot, done) }
 	default:
 		r.Fail()
 	}

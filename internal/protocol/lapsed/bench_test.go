@@ -39,7 +39,8 @@ func (s byWriter) Keep(key string, l crdt.Lapsed) error {
 	return s.Spool.Keep(s.names[l.Change.Writer-1], key, l)
 }
 
-func (byWriter) KeepBeaten(string, crdt.Conflict) error { return errors.ErrUnsupported }
+func (byWriter) KeepReleased(string, crdt.Released) error { return errors.ErrUnsupported }
+func (byWriter) KeepBeaten(string, crdt.Conflict) error   { return errors.ErrUnsupported }
 
 // BenchmarkFold folds documents that have been created and have expired since the last epoch, on a real disk.
 func BenchmarkFold(b *testing.B) {

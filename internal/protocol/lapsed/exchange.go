@@ -50,11 +50,13 @@ func decodeRequest(b []byte) (q request, ok bool) {
 
 // peer is what another depot last said of one fold.
 type peer struct {
-	has    holding
-	word   store.Word // of its beaten values
-	heard  time.Time  // when it answered, or failed to
-	failed bool
-	asking bool
+	has  holding
+	word store.Word // of its beaten values
+	// hasSpoken says that it has given its receipts.
+	hasSpoken bool
+	heard     time.Time // when it answered, or failed to
+	failed    bool
+	asking    bool
 	// offset is how much of the spool it has been sent.
 	offset, chunkBytes int64
 	roundTrip          time.Duration // the shortest

@@ -11,7 +11,7 @@
 //     One custodian adds those of the depots that were away, or that fetched the epoch.
 //     The whole spools go when every list is on enough disks (listing.go).
 //
-// A homecoming's fold also drops beaten values (beaten.go), and has a spool for each shard (shard.go).
+// A homecoming's fold also drops beaten values (beaten.go) and lost claims (released.go), and has a spool for each shard (shard.go).
 //
 // As a rule no lapsed value crosses a link before step 3. Each step may be repeated, so after a crash the files say
 // where to go on. docs/formats/lapsed.md gives the bytes, and journal/140-lapsed-values.md the options that lost.
@@ -83,6 +83,9 @@ type Node interface {
 	Lost(owner string) bool
 	// WordOf is what a depot has said of its beaten values that an epoch dropped.
 	WordOf(depot string, number uint64) store.Word
+	// GiveReceipts, which is called off the loop, and ReceiptsOf are for released.go.
+	GiveReceipts(number uint64, receipts []string) error
+	ReceiptsOf(depot string) (number uint64, receipts []string)
 }
 
 // Options are the settings that have defaults.
@@ -109,13 +112,14 @@ type Stats struct {
 
 // Keeper is one node's part.
 type Keeper struct {
-	host   host.Host
-	node   Node
-	name   string
-	log    *slog.Logger
-	opts   Options
-	folder *folder
-	inbox  inbox
+	host       host.Host
+	node       Node
+	name       string
+	log        *slog.Logger
+	opts       Options
+	folder     *folder
+	inbox      inbox
+	collection collection
 
 	peers    []Peer
 	lookedAt time.Time
@@ -152,6 +156,7 @@ func Open(h host.Host, name string, disk vfs.FS, log *slog.Logger, o Options, no
 // Tick does whatever is due.
 func (k *Keeper) Tick() {
 	k.tendWitness()
+	k.tendReceipts()
 	k.tendSpools()
 	k.expireInbox()
 }

@@ -167,10 +167,14 @@ func (k *Keeper) IsKept(owner string) bool {
 	if !k.node.Lost(owner) {
 		return k.node.Kept(owner)
 	}
+	k.addAgain(owner)
+	return false
+}
+
+func (k *Keeper) addAgain(owner string) {
 	for _, d := range k.duties {
 		delete(d.added, owner)
 	}
-	return false
 }
 
 func (k *Keeper) mark(d *duty, kept holding) {
@@ -216,6 +220,8 @@ func (k *Keeper) seeToOthers(d *duty) {
 	for _, owner := range d.index.owners {
 		if depot, beaten := DepotOf(owner); beaten {
 			k.seeToBeaten(d, depot, pause)
+		} else if depot, released := ReleasedBy(owner); released {
+			k.seeToReleased(d, depot, pause)
 		} else {
 			k.seeTo(d, owner, keysOf(d.id) == 0 && slices.Contains(ranked, owner), pause)
 			d.listed = d.listed && (d.kept[owner] || d.added[owner] || d.peer(owner).has&spooled != 0)

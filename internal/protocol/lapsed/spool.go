@@ -71,7 +71,11 @@ func (s *Spool) Wants(depot string) bool {
 
 // Keep implements [store.Lapses].
 func (s *Spool) Keep(depot, key string, l crdt.Lapsed) error {
-	b, v := s.buffers[depot], ValueOf(strings.Clone(key), l, true)
+	return s.keep(depot, ValueOf(strings.Clone(key), l, true))
+}
+
+func (s *Spool) keep(depot string, v segment.Value) error {
+	b := s.buffers[depot]
 	if b == nil {
 		b = new(buffer)
 		s.buffers[depot] = b

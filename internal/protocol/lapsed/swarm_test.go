@@ -55,6 +55,8 @@ type depot struct {
 	shown          ID
 	away, outdated bool
 	word           store.Word
+	receipts       []string
+	receiptsFor    uint64
 	lost           map[string]bool
 	addedAt        map[string]time.Time
 	// These count what the depot has paid.
@@ -125,6 +127,15 @@ func (d *depot) InMajority() bool          { return !d.away }
 func (d *depot) Kept(owner string) bool    { return !d.away && d.Now().Sub(d.addedAt[owner]) >= copyTime }
 
 func (d *depot) WordOf(name string, _ uint64) store.Word { return d.byName[name].word }
+
+func (d *depot) GiveReceipts(number uint64, receipts []string) error {
+	d.receiptsFor, d.receipts = number, receipts
+	return nil
+}
+
+func (d *depot) ReceiptsOf(name string) (uint64, []string) {
+	return d.byName[name].receiptsFor, d.byName[name].receipts
+}
 
 func (d *depot) Lost(owner string) bool {
 	defer delete(d.lost, owner)

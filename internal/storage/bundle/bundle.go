@@ -24,25 +24,28 @@ type Bundle struct {
 	After, Upto clock.Vector
 	Rows        int
 	Slices      []string // one for each shard, encoded
+	Releases    []bool   // says which of those have a delete with a condition
 }
 
 // Slice is what one shard needs of a bundle.
 type Slice struct {
 	Keys        Keys
 	After, Upto clock.Vector
-	pieces      []piece
+	// divided says that the bundle has transactions, deletes or deadlines that are not among its common rows.
+	divided bool
+	pieces  []piece
 }
 
 // piece is some consecutive changes of one writer, as two packed runs. A run that would have no rows is empty.
 type piece struct {
 	writer clock.WriterID
-	rows   string // of the slice's keys
+	rows   string // of the slice's keys, and the records of their transactions that are not common
 	common string // the rows that every shard needs, whatever their keys
 }
 
 func (s *Slice) encode() string {
 	b := wire.AppendString(wire.AppendString([]byte{version}, s.Keys.From), s.Keys.To)
-	b = s.Upto.Append(s.After.Append(b))
+	b = wire.AppendBool(s.Upto.Append(s.After.Append(b)), s.divided)
 	for _, p := range s.pieces {
 		b = wire.AppendString(wire.AppendString(wire.AppendUint64(b, uint64(p.writer)), p.rows), p.common)
 	}
@@ -56,7 +59,7 @@ func Read(encoded string) (Slice, error) {
 		return Slice{}, fmt.Errorf("read a slice: %w", wire.ErrMalformed)
 	}
 	r := wire.NewReader(encoded[1:end])
-	s := Slice{Keys: Keys{r.Text(), r.Text()}, After: clock.ReadVector(r), Upto: clock.ReadVector(r)}
+	s := Slice{Keys: Keys{r.Text(), r.Text()}, After: clock.ReadVector(r), Upto: clock.ReadVector(r), divided: r.Bool()}
 	for r.Len() > 0 {
 		p := piece{clock.WriterID(r.Uint64()), r.Text(), r.Text()}
 		if s.pieces = append(s.pieces, p); s.Upto[p.writer] <= s.After[p.writer] {

@@ -30,7 +30,7 @@ func TestShardsHaveEqualLoadsAndEndWithRangesThatAreNear(t *testing.T) {
 // The checksum is made to fit, so that the rest is reached.
 func FuzzSlice(f *testing.F) {
 	e := crdt.Entry{Incarnation: clock.Dot{Writer: 1, Seq: 1}, Kind: crdt.End, Writer: 1, Seq: 2}
-	b, err := Seal(f.Context(), []crdt.Span{{Writer: 1, From: 1, To: 2, Rows: string(crdt.AppendRow(nil, "a", &e))}}, Shards{"m"})
+	b, err := Seal(f.Context(), []crdt.Span{{Writer: 1, From: 1, To: 2, Rows: string(crdt.AppendRow(nil, "a", &e))}}, Shards{"m"}, 0)
 	if err != nil {
 		f.Fatal(err)
 	}

@@ -22,31 +22,41 @@ type Changes struct {
 	keys   Keys
 	parent clock.Vector
 	pieces []piece
+	// divided has the writers whose slices are.
+	divided clock.Vector
 }
 
 // Docs joins the changes to the shard's keys with some others, which must start at its first key.
 func (c *Changes) Docs(others Docs) Docs {
-	return c.join(others, c.keys, func(p piece) string { return p.rows })
+	if c.keys.hasRecords() {
+		return c.join(others, c.keys, piece.own, piece.shared)
+	}
+	return c.join(others, c.keys, piece.own)
 }
 
-// Common joins the rows that every shard needs with some other changes, from a key on.
-func (c *Changes) Common(others Docs, from string) Docs {
-	return c.join(others, Keys{From: from}, func(p piece) string { return p.common })
+// Notices joins at least the rows that bear on the shard's verdicts with some other changes, from a key on.
+func (c *Changes) Notices(others Docs, from string) Docs {
+	return c.join(others, Keys{From: from}, piece.own, piece.shared)
 }
 
 // System yields the common rows of the swarm's own keys.
 func (c *Changes) System() Docs {
-	return c.Common(func(func(crdt.Doc, error) bool) {}, crdt.SystemPrefix)
+	return c.join(func(func(crdt.Doc, error) bool) {}, Keys{From: crdt.SystemPrefix}, piece.shared)
 }
 
-func (c *Changes) join(others Docs, keys Keys, runOf func(piece) string) Docs {
+func (p piece) own() string    { return p.rows }
+func (p piece) shared() string { return p.common }
+
+func (c *Changes) join(others Docs, keys Keys, runs ...func(piece) string) Docs {
 	if len(c.pieces) == 0 && keys.To == "" {
 		return others
 	}
 	return func(yield func(crdt.Doc, error) bool) {
 		m := merger{parent: c.parent, keys: keys}
 		for _, p := range c.pieces {
-			m.add(runOf(p))
+			for _, runOf := range runs {
+				m.add(runOf(p))
+			}
 		}
 		// The slices' documents before a limit go first. The empty limit is the very end.
 		yieldBefore := func(limit string) bool {
@@ -82,7 +92,7 @@ func (c *Changes) join(others Docs, keys Keys, runOf func(piece) string) Docs {
 // merger reads many runs as one. It is a heap, by each run's next key.
 type merger struct {
 	parent   clock.Vector // the rows that it covers are left out
-	keys     Keys         // and so are those before these
+	keys     Keys         // and so are those outside these
 	runs     []*cursor
 	entries  []crdt.Entry
 	contexts crdt.Contexts
@@ -135,8 +145,11 @@ func (m *merger) advance(c *cursor) bool {
 			c.rows = *wire.NewReader(rows)
 		}
 		key := c.rows.Text()
-		if m.contexts.ReadEntry(&c.rows, &c.entry); key == "" || key < c.key || m.keys.endBefore(key) {
+		if m.contexts.ReadEntry(&c.rows, &c.entry); key == "" || key < c.key {
 			m.fail(fmt.Errorf("a slice has the key %q out of place: %w", key, wire.ErrMalformed))
+		}
+		if m.keys.endBefore(key) {
+			break
 		}
 		if c.key = key; key >= m.keys.From && !m.parent.Covers(c.entry.Dot()) {
 			return true

@@ -146,14 +146,16 @@ func (in *Inbox) read(file string) ([]string, error) {
 
 // Changes returns those of each writer that a slice for these keys brings from the parent's cut to exactly another.
 func (in *Inbox) Changes(keys Keys, parent, cut clock.Vector) (*Changes, error) {
-	c := &Changes{Rest: cut.Clone(), keys: keys, parent: parent}
+	c := &Changes{Rest: cut.Clone(), keys: keys, parent: parent, divided: clock.Vector{}}
 	files := map[string][]string{}
 	for _, k := range *in.kept.Load() {
 		var writers []clock.WriterID
 		for _, last := range k.Upto.Dots() {
 			if w := last.Writer; k.Keys == keys && k.After[w] <= parent[w] && parent[w] < last.Seq && last.Seq == c.Rest[w] {
 				writers = append(writers, w)
-				delete(c.Rest, w)
+				if delete(c.Rest, w); k.divided {
+					c.divided.Raise(last)
+				}
 			}
 		}
 		if len(writers) == 0 {

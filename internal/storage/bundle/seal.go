@@ -12,44 +12,62 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-// Seal makes a bundle of some runs. Each writer's must be consecutive, and in order.
-func Seal(ctx context.Context, runs []crdt.Span, shards Shards) (Bundle, error) {
-	b := Bundle{After: clock.Vector{}, Upto: clock.Vector{}}
-	pieces := make([][]piece, shards.Count())
+// DefaultCommonNotices is how many transactions, deletes and deadlines cost less to send to every shard than a survey would.
+const DefaultCommonNotices = 512
+
+// Seal makes a bundle of some runs. Each writer's must be consecutive, and in order. It is divided if it has more than commonNotices.
+func Seal(ctx context.Context, runs []crdt.Span, shards Shards, commonNotices int) (Bundle, error) {
+	b, groups, notices := Bundle{After: clock.Vector{}, Upto: clock.Vector{}, Releases: make([]bool, shards.Count())}, newGroups(shards.Of), 0
 	for _, run := range runs {
 		if b.Upto[run.Writer] == 0 && run.From > 0 {
 			b.After[run.Writer] = run.From
 		}
 		b.Upto[run.Writer] = run.To
-		var commonRows []byte
-		sizes := make([]int, shards.Count())
-		for key, e := range rowsOf(run.Rows) {
-			b.Rows++
-			sizes[shards.Of(key)] += len(e.encoded)
-			if isCommon(key, e.Entry) {
-				commonRows = append(commonRows, e.encoded...)
+		for e := range crdt.Notices(run) {
+			if notices++; e.Kind == crdt.Record {
+				groups.tie(&e)
 			}
 		}
+	}
+	pieces, divided := make([][]piece, shards.Count()), false
+	for _, run := range runs {
+		own, commonRows := make([][]byte, shards.Count()), []byte(nil)
+		for key, e := range rowsOf(run.Rows) {
+			b.Rows++
+			isRecord := crdt.IsRecord(key, e.Entry)
+			isNotice := isRecord || e.BearsOnBatches()
+			common := !isRecord && isCommon(key) || isNotice && (notices <= commonNotices || groups.isNeededElsewhere(key, e.Entry))
+			if divided = divided || isNotice && !common && len(shards) > 0; common {
+				commonRows = append(commonRows, e.encoded...)
+			}
+			if isRecord && common {
+				continue
+			} else if isRecord {
+				key = groups.reader.Read(e.Entry).Keys[0]
+			}
+			shard := shards.Of(key)
+			own[shard], b.Releases[shard] = append(own[shard], e.encoded...), b.Releases[shard] || crdt.IsRelease(*e.Entry)
+		}
 		common, err := pack(ctx, run, string(commonRows))
-		for shard, rest := 0, run.Rows; shard < len(sizes) && err == nil; shard++ {
+		for shard := 0; shard < len(own) && err == nil; shard++ {
 			p := piece{writer: run.Writer, common: common}
-			p.rows, err = pack(ctx, run, rest[:sizes[shard]])
-			pieces[shard], rest = append(pieces[shard], p), rest[sizes[shard]:]
+			p.rows, err = pack(ctx, run, string(own[shard]))
+			pieces[shard] = append(pieces[shard], p)
 		}
 		if err != nil {
 			return Bundle{}, err
 		}
 	}
 	for shard := range pieces {
-		s := Slice{shards.Keys(shard), b.After, b.Upto, pieces[shard]}
+		s := Slice{shards.Keys(shard), b.After, b.Upto, divided, pieces[shard]}
 		b.Slices = append(b.Slices, s.encode())
 	}
 	return b, nil
 }
 
-// isCommon reports whether a row bears on other keys than its own: on verdicts, on totals, on which values are withdrawn, or on whose they are.
-func isCommon(key string, e *crdt.Entry) bool {
-	return e.BearsOnBatches() || strings.HasPrefix(key, crdt.TxnPrefix) || strings.HasPrefix(key, crdt.SiftPrefix) || view.IsIntroduction(key)
+// isCommon reports whether a key bears on every other: on totals, on which values are withdrawn, or on whose they are.
+func isCommon(key string) bool {
+	return strings.HasPrefix(key, crdt.TxnPrefix) || strings.HasPrefix(key, crdt.SiftPrefix) || view.IsIntroduction(key)
 }
 
 func pack(ctx context.Context, run crdt.Span, rows string) (string, error) {

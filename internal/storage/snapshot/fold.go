@@ -49,12 +49,13 @@ type Changes struct {
 	Deletes func(key string) (bool, error)
 }
 
-// Lapses is given the values that a fold's deadlines take, and the beaten ones that it drops, in key order. It has no effect on the snapshot.
+// Lapses is given the values that a fold's deadlines take, and the beaten ones and lost claims that it drops, in key order. It has no effect on the snapshot.
 type Lapses interface {
 	// Wants is [crdt.Lapses.Wanted].
 	Wants(clock.WriterID) bool
 	Keep(key string, l crdt.Lapsed) error
 	KeepBeaten(key string, c crdt.Conflict) error
+	KeepReleased(key string, doc crdt.Released) error
 }
 
 // FoldKeeping is [Shelf.Fold] for a caller that keeps what lapses, unless lapses is nil.

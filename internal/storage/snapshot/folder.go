@@ -98,6 +98,11 @@ func (f *folder) keepLapsed(key string, load func(pointer uint32) (string, error
 	for i := 0; i < len(lapsed) && err == nil; i++ {
 		err = f.lapses.Keep(key, lapsed[i])
 	}
+	for _, doc := range f.at.Lapses.TakeReleased() {
+		if err == nil && f.lapses != nil && f.lapses.Wants(doc.Created.Writer) {
+			err = f.lapses.KeepReleased(key, doc)
+		}
+	}
 	for beaten := f.at.Lapses.TakeBeaten(); len(beaten) > 0 && err == nil; beaten = beaten[1:] {
 		c := &beaten[0]
 		if f.noteDropped(c.Writer, crdt.TallyOf(key, c)); f.lapses != nil && f.lapses.Wants(c.Writer) {

@@ -36,23 +36,19 @@ func (s *Snapshot) judge(replay *crdt.Replay, changes iter.Seq2[crdt.Doc, error]
 	}()
 	closed := crdt.Closes{}
 	note := func(key string, entries []crdt.Entry) {
-		for _, e := range entries {
-			if e.Kind == crdt.Close {
-				closed.Note(&e)
-			} else if crdt.IsRecord(key, &e) {
-				replay.Take(&e)
+		for i := range entries {
+			if e := &entries[i]; e.Kind == crdt.Close {
+				closed.Note(e)
+			} else if crdt.IsRecord(key, e) {
+				replay.Take(e)
 			}
 		}
 	}
-	c := s.Cursor() // a record that waits is unsettled, so there is seldom a block to read, or to find damaged
-	for more := c.NextUnsettled(crdt.TxnPrefix); more && strings.HasPrefix(c.Key(), crdt.TxnPrefix); more = c.NextUnsettled(c.Key() + "\x00") {
-		note(c.Key(), c.Entries())
-	}
-	if err := c.Err(); err != nil {
-		return nil, nil, err
-	}
-	if changes != nil {
-		for doc, err := range changes {
+	for _, txns := range []iter.Seq2[crdt.Doc, error]{s.Undecided(), changes} {
+		if txns == nil {
+			break
+		}
+		for doc, err := range txns {
 			if err != nil {
 				return nil, nil, err
 			}
@@ -67,6 +63,21 @@ func (s *Snapshot) judge(replay *crdt.Replay, changes iter.Seq2[crdt.Doc, error]
 	}
 	_, err = replay.Judge(known, s.Get)
 	return replay, closed, err
+}
+
+// Undecided yields the records of the transactions that wait in the snapshot.
+func (s *Snapshot) Undecided() iter.Seq2[crdt.Doc, error] {
+	return func(yield func(crdt.Doc, error) bool) {
+		c := s.Cursor() // such a record is unsettled, so there is seldom a block to read, or to find damaged
+		for more := c.NextUnsettled(crdt.TxnPrefix); more && strings.HasPrefix(c.Key(), crdt.TxnPrefix); more = c.NextUnsettled(c.Key() + "\x00") {
+			if !yield(crdt.Doc{Key: c.Key(), Entries: c.Entries()}, nil) {
+				return
+			}
+		}
+		if err := c.Err(); err != nil {
+			yield(crdt.Doc{}, err)
+		}
+	}
 }
 
 // Scratch is the memory and the disk that replays share, for whatever else grows with undecided transactions.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -34,7 +35,7 @@ func (s *Store) Seal(ctx context.Context, after []clock.Dot, shards bundle.Shard
 	if err != nil {
 		return bundle.Bundle{}, err
 	}
-	return bundle.Seal(ctx, runs, shards)
+	return bundle.Seal(ctx, runs, shards, cmp.Or(s.cfg.CommonNotices, bundle.DefaultCommonNotices))
 }
 
 // allRuns is [Store.Runs], as often as it takes to reach the clock of one moment.

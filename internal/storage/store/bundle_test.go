@@ -23,6 +23,7 @@ func depotsApart(t *testing.T, seed uint64, n int) (depots []*depot) {
 	for i := range n {
 		d := newDepot(t, seed, func(c *store.Config) {
 			c.Overlay.PieceBytes, c.Wall = 1+int(seed%2)<<20, func() time.Time { return time.UnixMilli(1) }
+			c.CommonNotices = []int{1, 1, 1000}[(int(seed)+i)%3]
 		})
 		d.cfg.Writer = clock.WriterID(1000 * (i + 1))
 		var now atomic.Int64
@@ -70,26 +71,26 @@ func (d *depot) seal(after clock.Seq, shards bundle.Shards) bundle.Bundle {
 }
 
 // join has the shards folded, each by the depot of its number, and returns the epoch that they make.
-func (d *depot) join(plan epoch.Plan, shards bundle.Shards, folders []*depot) epoch.ID {
+func (d *depot) join(t testing.TB, plan epoch.Plan, shards bundle.Shards, folders []*depot) epoch.ID {
 	parent, _ := d.Epoch()
 	open := make([]*store.Shard, shards.Count())
 	for i := range open {
 		var err error
 		open[i], err = folders[i].OpenShard(parent, plan, shards.Keys(i))
-		noError(d.t, err)
+		noError(t, err)
 		defer open[i].Close()
 	}
 	j, err := d.StartJoin(parent, plan, shards)
-	noError(d.t, err)
+	noError(t, err)
 	defer j.Close()
 	for {
-		questions, m, err := j.Step(d.t.Context())
-		if noError(d.t, err); m != nil {
+		questions, m, err := j.Step(t.Context())
+		if noError(t, err); m != nil {
 			return m.ID()
 		}
 		for _, q := range questions {
-			answer, err := open[q.Shard].Answer(d.t.Context(), q.Body, nil)
-			noError(d.t, err)
+			answer, err := open[q.Shard].Answer(t.Context(), q.Body, nil)
+			noError(t, err)
 			j.Take(q, answer)
 		}
 	}
@@ -136,7 +137,7 @@ func TestBundlesFoldToTheSameEpochAsRuns(t *testing.T) {
 		returners[1].sendRuns(folders[0])
 		noError(t, folders[0].Sync())
 		folders[0].crash()
-		if got := writer.join(plan, shards, folders); got != want {
+		if got := writer.join(t, plan, shards, folders); got != want {
 			t.Fatalf("seed %d: shards cut at %q give %s, and runs give %s", seed, shards, got, want)
 		}
 		if got, err := folders[0].Fold(t.Context(), parent, plan); (got == want) != (len(shards) == 0) || (err == nil) != (len(shards) == 0) {

@@ -10,7 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/codec"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/bundle"
 )
 
 // perClaim reports the processor time of one phase, and labels it in a profile.
@@ -61,6 +65,34 @@ func BenchmarkClaimsOf600Depots(b *testing.B) {
 			b.Fatalf("the runs brought %d claims of %d", got, want)
 		}
 		perClaim(b, "fold", claims, stayer.compact)
+	}
+	b.ReportMetric(0, "ns/op")
+}
+
+// BenchmarkShardOfClaims folds one shard in 64, of the claims that 200 depots have made while they were cut off together for three hours.
+func BenchmarkShardOfClaims(b *testing.B) {
+	const claims, bays, beganMs = 7_800_000 / 64, 6000 / 64, 1.7e12
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(1 << 30))
+	for b.Loop() {
+		away, shards := newFleet(b, 1, 200, bays, beganMs, 1000/64), bundle.Shards{"c"}
+		runs := runsOf(away.book(claims))
+		stayed, now := newFleet(b, 2, 400, bays, away.nowMs(), 2000/64), time.UnixMilli(away.nowMs())
+		folder := newBooker(b, 1, &now)
+		folder.check(folder.Apply(stayed.book(3000)))
+		folder.compact()
+		folder.check(folder.Apply(stayed.book(3000)))
+		_, m := folder.Epoch()
+		plan, bytes := epoch.Plan{Cut: folder.Clock(), Voters: m.Voters}, 0
+		for _, run := range runs {
+			sealed, err := bundle.Seal(b.Context(), []crdt.Span{run}, shards, 0)
+			folder.check(err)
+			folder.check(folder.Slices().Keep(sealed.Slices...))
+			plan.Cut[run.Writer], plan.Dropping, bytes = run.To, append(plan.Dropping, clock.Dot{Writer: run.Writer}), bytes+len(sealed.Slices[0])
+		}
+		b.ReportMetric(float64(bytes)/claims, "bytes/claim")
+		d := &depot{Store: folder.Store}
+		perClaim(b, "fold", claims, func() { d.join(b, plan, shards, []*depot{d, d}) })
 	}
 	b.ReportMetric(0, "ns/op")
 }

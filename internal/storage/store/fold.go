@@ -28,7 +28,7 @@ func (s *Store) FoldKeeping(ctx context.Context, parent epoch.ID, plan epoch.Pla
 		return epoch.ID{}, err
 	}
 	defer v.Close()
-	changes, err := s.changesToFold(ctx, v, plan, bundle.Keys{})
+	changes, err := s.changesToFold(ctx, v, plan, bundle.Keys{}, nil)
 	if err != nil {
 		return epoch.ID{}, err
 	}
@@ -51,8 +51,13 @@ func (s *Store) viewOn(id epoch.ID) (*view.View, error) {
 }
 
 // changesToFold is what the fold of some keys needs: of each writer, a slice if there is one, and otherwise what the overlay has.
-func (s *Store) changesToFold(ctx context.Context, v *view.View, plan epoch.Plan, keys bundle.Keys) (snapshot.Changes, error) {
+func (s *Store) changesToFold(ctx context.Context, v *view.View, plan epoch.Plan, keys bundle.Keys, imports *string) (snapshot.Changes, error) {
 	sliced, err := s.slices.Changes(keys, v.Snapshot.Manifest().Cut, plan.Cut)
+	if err == nil && imports != nil {
+		err = sliced.Import(*imports)
+	} else if err == nil && sliced.IsDivided() {
+		err = errUnsurveyed
+	}
 	if err != nil {
 		return snapshot.Changes{}, err
 	}
@@ -69,18 +74,24 @@ func (s *Store) changesToFold(ctx context.Context, v *view.View, plan epoch.Plan
 	}
 	docs, docsErr := v.Overlay.UptoFrom(ctx, sliced.Rest, keys.From)
 	txns, txnsErr := v.Overlay.UptoFrom(ctx, sliced.Rest, crdt.TxnPrefix)
-	return snapshot.Changes{
+	changes := snapshot.Changes{
 		Docs: v.Withdrawing(ctx, sliced.Docs(docs), sifts, keys.From, keys.To),
-		Txns: sliced.Common(txns, crdt.TxnPrefix), Endings: sliced.Common(all, ""),
+		Txns: sliced.Notices(txns, crdt.TxnPrefix), Endings: sliced.Notices(all, ""),
 		Deletes: func(key string) (bool, error) {
 			held, err := v.Overlay.UptoFrom(ctx, sliced.Rest, key)
 			if err != nil {
 				return false, err
 			}
-			for doc, err := range sliced.Common(held, key) {
+			for doc, err := range sliced.Notices(held, key) {
 				return doc.Key == key && slices.ContainsFunc(doc.Entries, func(e crdt.Entry) bool { return e.Kind == crdt.End && !e.Guarded }), err
 			}
 			return false, nil
 		},
-	}, errors.Join(docsErr, txnsErr)
+	}
+	if records := changes.Txns; keys != (bundle.Keys{}) {
+		changes = onlyFor(changes, sliced.Docs(docs), func() (*bundle.Census, error) {
+			return bundle.TakeCensus(keys, plan.Cut, v.Snapshot.Undecided(), records)
+		})
+	}
+	return changes, errors.Join(docsErr, txnsErr)
 }

@@ -14,6 +14,7 @@ type Lapses interface {
 	Wants(depot string) bool
 	Keep(depot, key string, l crdt.Lapsed) error
 	KeepBeaten(depot string, v Superseded) error
+	KeepReleased(depot, key string, doc crdt.Released) error
 }
 
 // byDepot names the writers for a fold. One whose name has been lost to damage counts as this depot's, so that its values are kept.
@@ -45,6 +46,10 @@ func (b *byDepot) Wants(w clock.WriterID) bool { return b.to.Wants(b.name(w)) }
 
 func (b *byDepot) Keep(key string, l crdt.Lapsed) error {
 	return b.to.Keep(b.name(l.Change.Writer), key, l)
+}
+
+func (b *byDepot) KeepReleased(key string, doc crdt.Released) error {
+	return b.to.KeepReleased(b.name(doc.Created.Writer), key, doc)
 }
 
 func (b *byDepot) KeepBeaten(key string, c crdt.Conflict) error {

@@ -17,6 +17,11 @@ type keptLapses []string
 
 func (k *keptLapses) Wants(string) bool { return true }
 
+func (k *keptLapses) KeepReleased(depot, key string, doc crdt.Released) error {
+	*k = append(*k, depot+" "+key+" "+doc.Doc)
+	return nil
+}
+
 func (k *keptLapses) KeepBeaten(depot string, v store.Superseded) error {
 	*k = append(*k, fmt.Sprint(depot, " ", v.Key, v.Path.Pointer(), "=", v.Value))
 	return nil

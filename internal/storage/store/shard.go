@@ -19,6 +19,7 @@ type Shard struct {
 	plan   epoch.Plan
 	keys   bundle.Keys
 	shard  *snapshot.Shard
+	folded atomic.Bool
 	view   *view.View // once one has had all the changes, so that they can be folded again
 }
 
@@ -51,7 +52,7 @@ func (s *Store) snapshotOf(id epoch.ID) (*snapshot.Snapshot, error) {
 	return snap, nil
 }
 
-// Answer is [snapshot.Shard.Answer]. The empty question has the shard folded, which fails as [Store.Fold] does.
+// Answer is [snapshot.Shard.Answer]. The empty question has the shard surveyed or folded, which fails as [Store.Fold] does.
 func (sh *Shard) Answer(ctx context.Context, question []byte, keep Lapses) (answer []byte, err error) {
 	err = sh.take(func() (err error) {
 		v := sh.view
@@ -60,8 +61,7 @@ func (sh *Shard) Answer(ctx context.Context, question []byte, keep Lapses) (answ
 				return err
 			}
 		}
-		changes := func() (snapshot.Changes, error) { return sh.store.changesToFold(ctx, v, sh.plan, sh.keys) }
-		if answer, err = sh.shard.Answer(ctx, question, changes, sh.store.byDepot(v, keep)); err == nil {
+		if answer, err = sh.answer(ctx, v, question, keep); err == nil {
 			sh.view = v
 		} else if sh.view == nil {
 			v.Close()
@@ -71,13 +71,40 @@ func (sh *Shard) Answer(ctx context.Context, question []byte, keep Lapses) (answ
 	return answer, err
 }
 
+func (sh *Shard) answer(ctx context.Context, v *view.View, body []byte, keep Lapses) ([]byte, error) {
+	imports, question, err := unwrapQuestion(body)
+	if err != nil {
+		return nil, err
+	}
+	if len(body) == 0 {
+		if survey, err := sh.survey(ctx, v); survey != nil || err != nil {
+			return survey, err
+		}
+	}
+	changes := func() (snapshot.Changes, error) { return sh.store.changesToFold(ctx, v, sh.plan, sh.keys, imports) }
+	answer, err := sh.shard.Answer(ctx, question, changes, sh.store.byDepot(v, keep))
+	if err != nil {
+		return nil, err
+	}
+	if sh.folded.Store(true); len(body) == 0 {
+		answer = append([]byte{reported}, answer...)
+	}
+	return answer, nil
+}
+
+// Folded reports that some answer has been more than a survey.
+func (sh *Shard) Folded() bool { return sh.folded.Load() }
+
 // Question is what a [Join] asks of a [Shard].
 type Question = snapshot.Question
 
 // Join is a [snapshot.Join] that may be closed during a step.
 type Join struct {
 	turns
-	join *snapshot.Join
+	join   *snapshot.Join
+	shards bundle.Shards
+	// These are by shard, and nil unless the shards have been surveyed.
+	surveys, imports []string
 }
 
 // StartJoin does no I/O. The join must be closed.
@@ -87,7 +114,7 @@ func (s *Store) StartJoin(parent epoch.ID, plan epoch.Plan, shards bundle.Shards
 		return nil, err
 	}
 	defer snap.Close()
-	j := &Join{join: snap.NewJoin(plan, shards.Count())}
+	j := &Join{join: snap.NewJoin(plan, shards.Count()), shards: shards}
 	j.release = sync.OnceFunc(j.join.Close)
 	return j, nil
 }
@@ -95,14 +122,23 @@ func (s *Store) StartJoin(parent epoch.ID, plan epoch.Plan, shards bundle.Shards
 // Step is [snapshot.Join.Step].
 func (j *Join) Step(ctx context.Context) (questions []Question, m *snapshot.Manifest, err error) {
 	err = j.take(func() (err error) {
-		questions, m, err = j.join.Step(ctx)
-		return err
+		if questions, m, err = j.join.Step(ctx); err != nil {
+			return err
+		}
+		return j.addImports(questions)
 	})
 	return questions, m, err
 }
 
 // Take is [snapshot.Join.Take]. It must not run beside a step.
-func (j *Join) Take(q Question, answer []byte) { j.join.Take(q, answer) }
+func (j *Join) Take(q Question, answer []byte) {
+	if len(q.Body) == 0 {
+		j.takeFirst(q, answer)
+		return
+	}
+	_, q.Body, _ = unwrapQuestion(q.Body) // it is this join's own
+	j.join.Take(q, answer)
+}
 
 // turns runs calls one at a time, on something that the loop must be able to close without waiting for them.
 type turns struct {

@@ -88,8 +88,8 @@ type Config struct {
 	Partial Partial
 	Log     *slog.Logger
 
-	// These two are for tests. Zero means the default.
-	MaxIngestedTxns, MaxPromptTurns int
+	// These three are for tests. Zero means the default.
+	MaxIngestedTxns, MaxPromptTurns, CommonNotices int
 	// So are these: see [view.Recent.Eager] and [crdt.Author].
 	AbridgeEagerly, SeriesAtOnce bool
 	// Format, unless it is zero, makes the node stand in for a release that builds none newer.

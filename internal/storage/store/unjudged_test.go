@@ -108,11 +108,11 @@ func TestAKeyIsJudgedAgainOnceAnEpochHasMadeItsDamagedTableNeedless(t *testing.T
 			table := d.lastFile(".table")
 			parent, m := d.Epoch()
 			id, err := d.Fold(t.Context(), parent, epoch.Plan{Cut: d.Clock(), Voters: m.Voters})
-			noError(t, errors.Join(err, d.claimNotes(0, 1)))
-			noError(t, d.disk.SpoilSector(table, 0))
+			noError(t, err)
 			snap, err := d.Shelf().Open(id)
 			noError(t, err)
-			noError(t, d.Adopt(snap))
+			noError(t, errors.Join(d.Adopt(snap), d.claimNotes(0, 1), d.disk.SpoilSector(table, 0)))
+			d.AwaitApplying(snap) // which judges that claim on the new epoch
 			d.Swap(snap)
 			if readsMeanwhile {
 				d.refusedNotes(notes)

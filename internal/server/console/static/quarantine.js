@@ -20,6 +20,7 @@ const reasons = {
   "lost-claim": { tag: "lost a claim", story: (who) => `${who} claimed this while another depot did too, and the other’s claim stands.` },
   expired: { tag: "came too late", story: (who) => `${who} wrote this, but before it arrived the document had expired, or had been claimed by another depot.` },
   superseded: { tag: "lost to a later write", story: (who) => `${who} wrote this while another depot wrote the same field later. Only ${who} and one other depot keep it, for a limited time.` },
+  released: { tag: "lost, and released", story: (who) => `${who} claimed this and released it during an outage, and the claim lost when the depots met again. It is kept for a limited time, as a record.` },
   spent: { tag: "released unseen", story: (who) => `${who} claimed this and released it while cut off, so no other depot judged the claim. It is kept for a limited time, as a record.` },
   lapsed: { tag: "expired in time", story: (who) => `${who} wrote this, and its document’s time to live ran out. It is kept for a limited time, in case a clock was wrong.` },
   recovered: { tag: "was lost", story: (who) => `Damage to a disk took this write, and it was given up. ${who} has found it since. It may have been entered again meanwhile.` },
