@@ -79,7 +79,7 @@ func (r *Replica) tendHomecoming() {
 func (r *Replica) observeHomecoming() {
 	f := homecoming.Facts{
 		Parent: r.newest(), Away: !r.absence.settled, InMajority: r.catchup.InMajority(), Current: r.state == api.StateCurrent,
-		Storm: r.epochs.storm, Imminent: r.compact.Imminent(),
+		Storm: r.epochs.storm, Imminent: r.compact.Imminent(), Advancing: r.compact.Advancing(),
 	}
 	isCurrent := func(n mesh.Neighbour) bool { return n.State == api.StateCurrent }
 	f.OnParent = f.Parent == r.epoch && r.manifest != nil
@@ -209,6 +209,7 @@ func (r comingHome) Hubs() (n int) {
 	return n
 }
 
+func (r comingHome) RoundTrip() time.Duration        { return r.mesh.RoundTrip() }
 func (r comingHome) Consulted(request []byte) []byte { return r.lapsed.Answer(request) }
 
 func (r comingHome) Manifest() *snapshot.Manifest { return r.manifest }

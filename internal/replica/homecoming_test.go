@@ -38,6 +38,7 @@ func newComeback(t *testing.T, stayers, returners int, prepare func(i int, d *de
 	awaitCurrent(all...)
 	all[0].compactNow()
 	awaitCurrent(all...)
+	all[0].world.Run(time.Minute) // until then a tail may be kept whole, for the sake of a run that founding needed
 	return &comeback{t, all[0].world, all, all[:stayers], all[stayers:], nil}
 }
 
@@ -384,6 +385,14 @@ func TestAFolderWithAThinUplinkHoldsUpNoBundle(t *testing.T) {
 	c.healUntil(homecomingSteps["called"])
 	c.without(c.leader())[0].node.Path.UplinkBytesPerSec = 5000
 	if !c.world.RunUntil(func() bool { return c.total().Bundles == len(c.returners) }, 4*time.Second) {
+		t.Errorf("%+v", c.total())
+	}
+}
+
+func TestOnALongPathAHomecomingIsCalledOnlyIfRunsWouldTakeLonger(t *testing.T) {
+	c := newComeback(t, 7, 3, func(_ int, d *depot) { d.node.Path = simnet.GEO }).part(false)
+	c.world.Heal()
+	if c.converge(c.all, len(c.all)); c.total() != (homecoming.Stats{}) {
 		t.Errorf("%+v", c.total())
 	}
 }

@@ -91,22 +91,24 @@ func (s *swarm) checkHomecomingCut(id epoch.ID, cut clock.Vector) {
 
 // drawHomecomings has most histories call one for the least backlog.
 func (s *swarm) drawHomecomings() {
-	s.homecomings = homecoming.Options{On: !s.oneIn(8), LeastRows: pick(s, 1, 1, 1, 20), ShardRows: pick(s, 5, 30, 1000)}
+	s.homecomings = homecoming.Options{On: !s.oneIn(20), LeastRows: pick(s, 1, 1, 1, 20), ShardRows: pick(s, 5, 30, 1000)}
 }
 
-// planReturn has most histories end with a return, since the faults spoil many of those in their midst.
+// planReturn has a history end with a return, since the faults spoil many of those in their midst.
 func (s *swarm) planReturn(length time.Duration) {
-	if s.homecomings.On && !s.oneIn(6) {
-		s.after(length-s.between(6*time.Second, 10*time.Second), func() { s.returnTogether(pick(s, s.depots...)) })
+	if s.homecomings.On {
+		spell := s.between(8*time.Second, 10*time.Second)
+		s.after(length-spell, func() { s.leaveFor(spell, pick(s, s.depots...)) })
 	}
 }
 
 // returnTogether takes up to half of the depots away, alone or as a region, for long enough to know it. They may miss an epoch.
-func (s *swarm) returnTogether(d *depot) {
+func (s *swarm) returnTogether(d *depot) { s.leaveFor(s.between(6*time.Second, 12*time.Second), d) }
+
+func (s *swarm) leaveFor(spell time.Duration, d *depot) {
 	away := s.others(d)
 	s.rng.Shuffle(len(away), func(i, j int) { away[i], away[j] = away[j], away[i] })
 	away = away[:min(len(away), 1+s.rng.IntN(1+len(away)/2))]
-	spell := s.between(6*time.Second, 12*time.Second)
 	for range s.rng.IntN(8) {
 		s.vie(spell)
 	}

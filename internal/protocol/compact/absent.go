@@ -29,6 +29,7 @@ const (
 type reseating struct {
 	checkedAt time.Time
 	dueSince  time.Time // zero while they are as they should be
+	givesBack bool      // all that is due is to end suspensions
 }
 
 // suspensions is how many of the seats must be suspended for the voters that are present to have so many to spare.
@@ -112,13 +113,19 @@ func (c *Compact) reseatingDue(now time.Time) bool {
 		return false
 	}
 	if now.Sub(r.checkedAt) >= c.spreadTime() {
-		if r.checkedAt = now; !c.wantsOtherMarks() && !c.ownerMissedItsQuorum() {
+		more, fewer := c.wantsOtherMarks()
+		more = more || c.ownerMissedItsQuorum()
+		if r.checkedAt, r.givesBack = now, !more; !more && !fewer {
 			r.dueSince = time.Time{}
 		} else if r.dueSince.IsZero() {
 			r.dueSince = now
 		}
 	}
-	return !r.dueSince.IsZero() && now.Sub(r.dueSince) >= time.Duration(2*c.turn)*c.spreadTime()+c.recoveryPause()
+	pause := time.Duration(2*c.turn)*c.spreadTime() + c.recoveryPause()
+	if r.givesBack {
+		pause += giveBackWait
+	}
+	return !r.dueSince.IsZero() && now.Sub(r.dueSince) >= pause
 }
 
 // Vacating reports that a voter has been removed, and that its seat has yet to be marked, in a way that outlasts a restart.
@@ -138,13 +145,13 @@ func (c *Compact) wantsVacancy() bool {
 }
 
 // wantsOtherMarks leaves a gap between suspending seats and giving them back, so that a link which comes and goes costs no term.
-func (c *Compact) wantsOtherMarks() bool {
+func (c *Compact) wantsOtherMarks() (more, fewer bool) {
 	rule := c.node.Rule()
 	if c.wantsVacancy() {
-		return true
+		return true, false
 	}
 	if len(c.voters) < leastToSuspend || rule.Suspended() == 0 && len(c.store.Away()) == 0 {
-		return false
+		return false, false
 	}
 	seats := c.Seats()
 	if rule.Suspended() > 0 { // only then is it worth what may be a reading of the roster
@@ -152,7 +159,7 @@ func (c *Compact) wantsOtherMarks() bool {
 	}
 	marked, short := c.markSeats(seats)
 	next := paxos.NewRule(marked, paxos.Term{})
-	return short && next.Suspended() > rule.Suspended() || rule.Suspended() > 0 && next.Suspended() == 0
+	return short && next.Suspended() > rule.Suspended(), rule.Suspended() > 0 && next.Suspended() == 0
 }
 
 // ownerMissedItsQuorum reports a ballot that may belong to a node of protocol 9, which knows of no marks and so waits for

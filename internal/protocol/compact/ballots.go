@@ -45,6 +45,8 @@ func (c *Compact) openBallot(now time.Time) {
 	switch {
 	case round > 0 && c.silence(now) < c.ballotTimeout():
 		return
+	case round == 0 && c.cfg.Sharing.Led(): // its neighbours may all be on earlier epochs, and have no word of that ballot
+		return
 	case c.rescuable():
 		if c.silence(now) < c.ballotTimeout()+c.rescueBackOff() {
 			return

@@ -11,8 +11,9 @@ import (
 // Sharing has an epoch folded in shards, by a few nodes each, from changes that no one node holds. See package homecoming.
 // It chooses a ballot's cut and supplies its hash. The vote is the same as on any other.
 type Sharing interface {
-	// Due reports that depots are waiting for such an epoch.
+	// Due reports that depots are waiting for such an epoch, and Led that some ballot's owner is at work on one.
 	Due() bool
+	Led() bool
 	// Gather is called at every tick by the owner of a ballot that is free to choose its cut, until it is ready.
 	// With a nil cut, the epoch is an ordinary one.
 	Gather(paxos.Ballot) (cut clock.Vector, ready bool)
@@ -28,6 +29,7 @@ type Sharing interface {
 type noSharing struct{}
 
 func (noSharing) Due() bool                                { return false }
+func (noSharing) Led() bool                                { return false }
 func (noSharing) Gather(paxos.Ballot) (clock.Vector, bool) { return nil, true }
 func (noSharing) Dropping() []clock.Dot                    { return nil }
 func (noSharing) Drafted(paxos.ValueID, epoch.Plan)        {}
@@ -88,6 +90,11 @@ func (c *Compact) nameJoined(d *draft, now time.Time) bool {
 		c.observe(now)
 	}
 	return true
+}
+
+// Advancing reports that a successor is [Compact.Imminent], and that its ballot has not stalled.
+func (c *Compact) Advancing() bool {
+	return c.Imminent() && c.silence(c.host.Now()) < c.ballotTimeout()
 }
 
 // Plan spells out a value that this node has heard of.

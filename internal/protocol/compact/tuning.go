@@ -32,6 +32,8 @@ const (
 	soleVoterWait = 5 * time.Minute
 	// maxRecoveryPause bounds the pause between a voter's attempts to recover.
 	maxRecoveryPause = 30 * time.Second
+	// giveBackWait puts off a term that only ends suspensions. The depots that have returned may need an epoch, which it would hold up [250].
+	giveBackWait = 8 * time.Second
 	// wordTakesPerVoter is how much longer word of who is in touch takes to spread, for each voter [150].
 	wordTakesPerVoter = 80 * time.Millisecond
 	// errorPause follows a failed save or fetch.

@@ -1,6 +1,7 @@
 package homecoming
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -101,6 +102,8 @@ func (b *board) offers(now time.Time) (all offered) {
 	}
 	return all
 }
+
+func byAuthor(a, b *notice) int { return cmp.Compare(a.author, b.author) }
 
 func (n *notice) offer() *offer { return n.content.(*offer) }
 

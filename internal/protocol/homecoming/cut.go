@@ -40,6 +40,11 @@ func (b *board) quietFor(id callID, since, now time.Time) time.Duration {
 	return quiet
 }
 
+// proxyIsAtWork reports that one has lately said so.
+func (b *board) proxyIsAtWork(id callID, now time.Time) bool {
+	return slices.ContainsFunc(b.handIns(id), func(n *notice) bool { return n.handed().proxying && now.Sub(n.heardAt) < 2*headwayEvery })
+}
+
 // awaitsBundles reports whether a later cut would be worth the wait.
 func (h *Homecoming) awaitsBundles(g *gathering, now time.Time) bool {
 	in, missingRows, patience := 0, 0, max(g.firstTook, stragglersWithin)
@@ -52,7 +57,7 @@ func (h *Homecoming) awaitsBundles(g *gathering, now time.Time) bool {
 	offers := h.board.offers(now).standing
 	for _, n := range offers {
 		if said := h.board.handedBy(n.author, g.call.id); said.voucher == "" {
-			if missingRows += n.offer().Rows; len(said.own) > 0 { // it awaits a proxy
+			if missingRows += n.offer().Rows; len(said.own) > 0 && !g.call.general { // it awaits a proxy
 				patience = max(patience, bundlesWithin)
 			}
 		}

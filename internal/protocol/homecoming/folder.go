@@ -179,7 +179,7 @@ func (h *Homecoming) tendFolds(now time.Time) {
 func (h *Homecoming) seek(f *fold, c *progress) {
 	if !f.sought {
 		f.sought, f.missing = true, slices.Clone(c.draft.bundles)
-		f.lenders = slices.DeleteFunc(h.shuffled(c.call, f.number), func(d direct.Depot) bool { return d.Name == h.cfg.Name })
+		f.lenders = slices.DeleteFunc(c.inTurn(f.number, h.host.Rand().IntN(foldersPerShard)), func(d direct.Depot) bool { return d.Name == h.cfg.Name })
 	}
 	store, keys := h.node.Slices(), c.shards.Keys(f.number)
 	f.missing = slices.DeleteFunc(f.missing, func(upto clock.Vector) bool { return store.Has(keys, upto) })

@@ -1,8 +1,6 @@
 package homecoming
 
 import (
-	"slices"
-
 	"github.com/tidewater-freight/tideline/internal/protocol/direct"
 	"github.com/tidewater-freight/tideline/internal/storage/bundle"
 )
@@ -16,10 +14,11 @@ func (c *call) foldersOf(shard int) (positions []int) {
 	return positions
 }
 
-// shuffled returns a shard's folders in random order.
-func (h *Homecoming) shuffled(c *call, shard int) (folders []direct.Depot) {
-	for _, i := range c.foldersOf(shard) {
-		folders = slices.Insert(folders, h.host.Rand().IntN(len(folders)+1), c.folders[i])
+// inTurn returns a shard's folders, with the one whose turn it is first.
+func (c *call) inTurn(shard, turn int) (folders []direct.Depot) {
+	positions := c.foldersOf(shard)
+	for i := range positions {
+		folders = append(folders, c.folders[positions[(i+turn)%len(positions)]])
 	}
 	return folders
 }

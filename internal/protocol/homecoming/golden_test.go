@@ -23,7 +23,7 @@ var (
 	}{
 		{"offer", &offer{"kiel", false, 1900, bundle.Offer{Rows: 260_000, Keys: []string{"crane/1", "crane/9"}}}},
 		{"call", &call{sampleCall, bundle.Shards{"crane/5"}, sampleFolders, false, clock.Vector{4: 70}}},
-		{"handed", &handed{sampleCall, 5, sampleBundles[0], sampleBundles[1:], "kiel", 3000}},
+		{"handed", &handed{sampleCall, 5, sampleBundles[0], sampleBundles[1:], true, "kiel", 3000}},
 		{"draft", &draft{sampleCall, paxos.ValueID{3}, sampleBundles}},
 		{"pulse", &pulse{sampleCall, false, epoch.ID{Number: 8, Hash: epoch.Hash{2}}}},
 	}

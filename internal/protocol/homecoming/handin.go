@@ -89,10 +89,11 @@ func (h *Homecoming) tell(in *handing, now time.Time) {
 func (h *Homecoming) seal(in *handing, after []clock.Dot, proxy bool) {
 	c, s := in.call, &shipment{proxy: proxy, shards: in.call.shards.Count(), began: h.host.Now()}
 	in.shipment = s
-	// Each returner has an order of its own, so that every folder is kept busy.
+	// Each returner has an order of its own, so that every folder is kept busy. They take turns at a shard's folders, so that each has as much to pass on.
 	order := h.host.Rand().Perm(c.shards.Count())
+	turn := slices.IndexFunc(slices.SortedFunc(slices.Values(h.board.offers(s.began).standing), byAuthor), func(n *notice) bool { return n.author >= h.self() })
 	for _, shard := range order {
-		p := &parcel{triedAt: s.began, folders: h.shuffled(c, shard)}
+		p := &parcel{triedAt: s.began, folders: c.inTurn(shard, shard+turn+1)}
 		h.Links.Dial(p.folders[0])
 		s.parcels = append(s.parcels, p)
 	}
@@ -122,11 +123,14 @@ func (h *Homecoming) seal(in *handing, after []clock.Dot, proxy bool) {
 func (h *Homecoming) ship(in *handing, now time.Time) {
 	s := in.shipment
 	if s.upto == nil {
+		if now.Sub(in.toldAt) >= headwayEvery && now.Sub(s.began) < longestSealing {
+			h.tell(in, now)
+		}
 		return
 	}
 	for _, p := range s.parcels {
 		// A link may stall for many seconds on one lost packet, or a folder on its disk.
-		overdue := s.halfTook > 0 && now.Sub(p.sentAt) > max(s.halfTook, stragglersWithin)*time.Duration(p.sending)
+		overdue := s.halfTook > 0 && now.Sub(p.sentAt) > max(s.halfTook, stalledAfter)*time.Duration(p.sending)
 		switch {
 		case p.sending > 0 && !overdue, p.sending >= len(p.folders), now.Before(p.retryAt):
 		case p.sending > 0 && !p.triedAt.After(p.sentAt):
@@ -140,7 +144,7 @@ func (h *Homecoming) ship(in *handing, now time.Time) {
 	switch {
 	case len(s.parcels) == 0:
 		if in.shipment = nil; s.proxy {
-			in.said.proxied = append(slices.Clip(in.said.proxied), s.upto)
+			in.said.proxied, in.said.proxying = append(slices.Clip(in.said.proxied), s.upto), false
 		} else {
 			in.said.own = s.upto
 		}

@@ -74,8 +74,8 @@ type Facts struct {
 	InMajority, Current bool
 	// Storm says that many of its neighbours are on earlier epochs.
 	Storm bool
-	// Imminent says that a successor has been proposed, and the vote on it is alive.
-	Imminent bool
+	// Imminent says that a successor has been proposed, and the vote on it is alive. Advancing adds that voters are getting nearer to having it.
+	Imminent, Advancing bool
 }
 
 // Backlog is a node's own changes that the parent lacks.
@@ -108,6 +108,8 @@ type Node interface {
 	Folders() []Folder
 	// Hubs counts the depots that could be dialled when they were last heard of.
 	Hubs() int
+	// RoundTrip is that to a typical neighbour, without queues.
+	RoundTrip() time.Duration
 	// Listing has the present writers of the depots in touch, if they keep lists of superseded values.
 	Listing() map[clock.WriterID]bool
 	// Manifest is that of the node's epoch, and Clock a copy of what it holds.

@@ -2,6 +2,7 @@ package homecoming
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -44,9 +45,12 @@ func (h *Homecoming) Due() bool {
 	return h.Expected() && !h.failedLately(now) && h.board.offers(now).worth >= enough
 }
 
+// Led reports that a call is alive.
+func (h *Homecoming) Led() bool { return h.board.living(h.host.Now()) != nil }
+
 // WantsBallot reports that a homecoming is due and has no leader, and that this node could be it.
 func (h *Homecoming) WantsBallot() bool {
-	return h.facts.OnParent && h.board.living(h.host.Now()) == nil && h.Due() && len(h.node.Folders()) >= corroboration
+	return h.facts.OnParent && !h.Led() && h.Due() && len(h.node.Folders()) >= corroboration
 }
 
 // failedLately covers the time that the returners take to withdraw their offers.
@@ -90,10 +94,11 @@ func (h *Homecoming) Gather(ballot paxos.Ballot) (cut clock.Vector, ready bool) 
 // awaitsOffers holds the ballot back while returners are still arriving. An epoch without them would only be one more to fetch.
 func (h *Homecoming) awaitsOffers(waited time.Duration, now time.Time) bool {
 	if h.Due() {
-		return false // latecomers can still join
+		// Latecomers can still join. But a leader that stayed, and lags for a moment, would make a general call.
+		return !h.facts.Current && !h.facts.Away && waited < othersWithin
 	}
 	arriving := now.Sub(h.board.offeredAt) < offersSettle || h.board.offers(now).weighing > 0
-	return arriving && waited < offersWithin || h.cfg.On && h.facts.Storm && waited < firstOfferWithin
+	return arriving && waited < offersWithin || h.cfg.On && h.facts.Storm && waited < firstOfferWithin && h.isLarge(math.MaxInt32, h.node.Manifest())
 }
 
 func (h *Homecoming) call(g *gathering, now time.Time) bool {
@@ -162,7 +167,7 @@ func (h *Homecoming) tendLead(now time.Time) {
 		if h.tendJoin(j, now); h.leader.join == j {
 			leads = j.call
 		}
-	case h.facts.Imminent:
+	case h.facts.Advancing:
 		leads = j.call
 	}
 	if leads != nil && now.Sub(h.leader.pulsedAt) >= pulseEvery {

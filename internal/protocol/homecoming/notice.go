@@ -72,12 +72,13 @@ type call struct {
 
 // handed names the bundles of one depot's that enough folders of every shard have. Each new one shows that the depot is getting on.
 type handed struct {
-	call    callID
-	writer  clock.WriterID // its present one
-	own     clock.Vector   // empty until that bundle is in
-	proxied []clock.Vector
-	voucher string        // its name, once it vouches for the call's bundles
-	seen    crdt.Progress // of the other depots' changes
+	call     callID
+	writer   clock.WriterID // its present one
+	own      clock.Vector   // empty until that bundle is in
+	proxied  []clock.Vector
+	proxying bool          // one more is on its way
+	voucher  string        // its name, once it vouches for the call's bundles
+	seen     crdt.Progress // of the other depots' changes
 }
 
 func (n *handed) bundles() []clock.Vector { return append([]clock.Vector{n.own}, n.proxied...) }
@@ -135,7 +136,7 @@ func readDepots(r *wire.Reader, most int) (depots []direct.Depot) {
 
 func (n *handed) append(b []byte) []byte {
 	b = n.own.Append(wire.AppendUint64(n.call.append(b), uint64(n.writer)))
-	return wire.AppendUvarint(wire.AppendString(appendClocks(b, n.proxied), n.voucher), uint64(n.seen))
+	return wire.AppendUvarint(wire.AppendString(wire.AppendBool(appendClocks(b, n.proxied), n.proxying), n.voucher), uint64(n.seen))
 }
 
 func (d *draft) append(b []byte) []byte {
@@ -179,7 +180,7 @@ func readContent(k kind, body string) (c content, err error) {
 	case kindCall:
 		c = readCall(r)
 	case kindHanded:
-		c = &handed{readCallID(r), clock.WriterID(r.Uint64()), clock.ReadVector(r), readClocks(r), r.Text(), crdt.Progress(r.Uvarint())}
+		c = &handed{readCallID(r), clock.WriterID(r.Uint64()), clock.ReadVector(r), readClocks(r), r.Bool(), r.Text(), crdt.Progress(r.Uvarint())}
 	case kindDraft:
 		c = &draft{readCallID(r), paxos.ReadValueID(r), readClocks(r)}
 	case kindPulse:

@@ -37,6 +37,8 @@ type returner struct {
 	offers, calls int
 	// straggles says that it has missed a homecoming, with too few others for a second.
 	straggles bool
+	// longAway tells an outage from a lapse under load.
+	longAway bool
 }
 
 // restart begins the return again, as the parent changes. One bundle is enough: what has been written since goes as a run.
@@ -84,12 +86,13 @@ func (h *Homecoming) Candidate() epoch.ID {
 
 func (h *Homecoming) tendReturn(now time.Time) {
 	r := &h.returner
+	longAway := now.Sub(h.inMajorityAt) > leastOutage
 	if h.facts.InMajority {
-		if now.Sub(h.inMajorityAt) > offerLife && !h.HoldsBack() { // this return is a new one, whatever became of the last
+		if h.inMajorityAt = now; longAway && r.stage != weighing && r.stage != holding { // this return is a new one, whatever became of the last
 			*r = returner{turn: r.turn}
 		}
-		h.inMajorityAt = now
 	}
+	r.longAway = r.longAway || longAway
 	switch {
 	case !h.cfg.On:
 	case r.stage == holding:
@@ -108,6 +111,11 @@ func (h *Homecoming) tendReturn(now time.Time) {
 	}
 }
 
+// mayBegin reports whether a depot with so many rows should offer them before it knows that a homecoming is due.
+func (h *Homecoming) mayBegin(rows int, b Backlog) bool {
+	return !h.returner.straggles && (h.returner.longAway || h.cfg.LeastRows > 0) && h.isLarge(rows, b.Parent)
+}
+
 // mayJoin reports that others have offered enough for a homecoming, whose cut is still open.
 func (h *Homecoming) mayJoin(now time.Time) bool {
 	c := h.board.living(now)
@@ -117,7 +125,7 @@ func (h *Homecoming) mayJoin(now time.Time) bool {
 func (h *Homecoming) weigh(now time.Time) {
 	r := &h.returner
 	b, known := h.node.Backlog()
-	if !known || b.Changes == 0 || !h.isLarge(b.Changes*mostRowsPerChange, b.Parent) && !h.mayJoin(now) || h.node.Hubs() < corroboration {
+	if !known || b.Changes == 0 || !h.mayBegin(b.Changes*mostRowsPerChange, b) && !h.mayJoin(now) || h.node.Hubs() < corroboration {
 		return
 	}
 	r.stage, r.offer, r.offeredAt, r.brought = weighing, offer{depot: h.cfg.Name}, now, h.node.Clock()
@@ -134,7 +142,7 @@ func (h *Homecoming) weigh(now time.Time) {
 			announced := r.offer.weighing
 			weighed.Rows = max(weighed.Rows, 1)
 			r.stage, r.offer = modest, offer{depot: h.cfg.Name, worth: h.worthOf(weighed.Rows, b.Parent), Offer: weighed}
-			if h.isLarge(weighed.Rows, b.Parent) && !r.straggles || h.mayJoin(now) {
+			if h.mayBegin(weighed.Rows, b) || h.mayJoin(now) {
 				h.makeOffer(now)
 			} else if announced {
 				h.post(&offer{depot: h.cfg.Name})
@@ -169,7 +177,7 @@ func (h *Homecoming) tendOffer(now time.Time) {
 	r.mayHold = max(r.mayHold, leastHold+2*h.asRuns(h.board.offers(now).rows))
 	limit, named := r.mayHold, last != nil && last.joined != epoch.ID{}
 	isNew := c != nil && c.draft == nil && (h.handing == nil || h.handing.call != c.call)
-	if c != nil && !isNew || named && h.facts.Imminent { // runs could only slow it, and its leader gives up if it stands still
+	if c != nil && !isNew || named && h.facts.Advancing { // runs could only slow it, and its leader gives up if it stands still
 		limit += longestCall
 	}
 	switch {

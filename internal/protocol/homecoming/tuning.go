@@ -9,9 +9,9 @@ const (
 	// mostRowsPerChange bounds a usual backlog's weight, so that a small one need not be read.
 	mostRowsPerChange = 256
 	// An offer has no sample, if those before it have sampleKeys between them.
-	sampleKeys = 1024
+	sampleKeys = 1600
 
-	maxShards = 64
+	maxShards = 100
 	// foldersPerShard has one to spare, beyond the four disks that must have what a fold drops.
 	foldersPerShard = 5
 	// corroboration is how many folders must hold a slice, and how many must give the same answer.
@@ -26,13 +26,17 @@ const (
 	spreadEvery = 40 * time.Millisecond
 	// offerLife is how long an offer counts, unless it is made again, as it is every offerEvery.
 	offerLife, offerEvery = 45 * time.Second, 30 * time.Second
+	// A depot has been away once it has heard no majority for leastOutage.
+	leastOutage = 45 * time.Second
 	// A returner that has been weighing its backlog for slowWeighing says so.
 	slowWeighing = 250 * time.Millisecond
 	// A ballot does without a homecoming when no offer has come for offersSettle and none is being weighed, or after offersWithin.
 	// In a storm it waits firstOfferWithin for any.
 	offersSettle, offersWithin, firstOfferWithin = time.Second, 10 * time.Second, 2 * time.Second
 	// The leader gives the next bundle at least stragglersWithin, and stops waiting when none has made headway for bundlesWithin.
-	stragglersWithin, bundlesWithin = 2 * time.Second, 12 * time.Second
+	stragglersWithin, bundlesWithin = 2 * stalledAfter, 12 * time.Second
+	// A slice that takes stalledAfter goes to another folder too, and when the hand-ins stand still for as long, proxies step in.
+	stalledAfter = 2 * time.Second
 	// Proxies take turns of proxyTurn. One that has written little itself still bundles leastProxyChanges at a time.
 	proxyTurn, leastProxyChanges = 500 * time.Millisecond, 1000
 	// silentLink is the silence of all its neighbours from which a returner takes its own link to be down, and so expects no news.
@@ -54,6 +58,8 @@ const (
 	maxCalls, leastHold = 3, 20 * time.Second
 	// retryAfter is how long it waits before it sends a slice to another folder, and headwayEvery how often it says that it is getting on.
 	retryAfter, headwayEvery = 300 * time.Millisecond, 4 * time.Second
+	// It does so while it is sealing too, for up to longestSealing.
+	longestSealing = time.Minute
 	// dialWithin is how long it waits for a link to a folder, before it dials the shard's others too.
 	dialWithin = 2 * time.Second
 

@@ -27,7 +27,7 @@ func (h *Homecoming) newVouching(c *call, b Backlog, now time.Time) *vouching {
 	turn := bits.Len(uint(h.host.Rand().IntN(max(1, len(b.Parent.Voters)))))
 	return &vouching{
 		owed: held.Beyond(b.Parent.Cut).Beyond(c.tail), parent: b.Parent.Cut,
-		patience: stragglersWithin + time.Duration(turn)*proxyTurn, heardAt: now, enoughChanges: max(b.Changes, leastProxyChanges),
+		patience: stalledAfter + time.Duration(turn)*max(proxyTurn, h.node.RoundTrip()), heardAt: now, enoughChanges: max(b.Changes, leastProxyChanges),
 	}
 }
 
@@ -57,7 +57,7 @@ func (h *Homecoming) vouch(in *handing, now time.Time) bool {
 // actAsProxy hands in some of what is owed, if this depot's turn has come.
 func (h *Homecoming) actAsProxy(in *handing, now time.Time) {
 	v := in.vouching
-	if h.board.quietFor(in.call.id, v.heardAt, now) < v.patience {
+	if h.board.quietFor(in.call.id, v.heardAt, now) < v.patience || h.board.proxyIsAtWork(in.call.id, now) {
 		return
 	}
 	if _, sound := h.node.Backlog(); !sound || !h.node.Clock().Includes(v.owed) {
@@ -71,7 +71,7 @@ func (h *Homecoming) actAsProxy(in *handing, now time.Time) {
 		}
 	}
 	h.cfg.Log.Info("handing in other depots' changes for a homecoming", "epoch", h.facts.Parent, "writers", len(after))
-	v.patience = 0
+	v.patience, in.said.proxying = 0, true
 	h.tell(in, now) // so that the others wait
 	h.seal(in, after, true)
 }

@@ -1,6 +1,10 @@
 package homecoming
 
-import "github.com/tidewater-freight/tideline/internal/storage/snapshot"
+import (
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+)
 
 // A homecoming costs a dozen seconds before any node can fetch, and sends each row over five links. It wins only if runs would
 // take longer than that, if the depots are many, and if they have written over one another, so that the fold leaves far less than they bring.
@@ -10,18 +14,28 @@ const (
 	enough = 1 << 16
 	// The offers must be from leastReturners, and have rowsPerDocument for each of the parent's. Depots that keep to their own documents stay under that.
 	leastReturners, rowsPerDocument = 16, 3
-	// As runs of runBytesPerRow, they must also fill the uplink for leastSeconds. On any link, ampleRows take a core as long to store.
-	runBytesPerRow, leastSeconds, ampleRows = 6, 15, 8_000_000
+	// As runs of runBytesPerRow, they must also fill the uplink for usualTime. On any link, ampleRows take a core as long to store.
+	runBytesPerRow, usualTime, ampleRows = 6, 15 * time.Second, 8_000_000
+	// On a long path they must fill it for the roundTrips that the steps take, even if the operator has set a number of rows.
+	// Over a geostationary satellite those alone are most of the minute that a return is promised.
+	roundTrips = 40
 )
 
 // worthOf is the part of [enough] that so many rows of one depot's make.
 func (h *Homecoming) worthOf(rows int, parent *snapshot.Manifest) int {
 	least, most := h.cfg.LeastRows, enough
 	if least == 0 {
-		byLink := min(int(leastSeconds*h.uplink.BytesPerSec()/runBytesPerRow), ampleRows)
-		least, most = max(byLink, rowsPerDocument*int(parent.Docs), 1), enough/leastReturners
+		least, most = max(min(h.rowsIn(usualTime), ampleRows), rowsPerDocument*int(parent.Docs), 1), enough/leastReturners
+	}
+	if took := roundTrips * h.node.RoundTrip(); took > usualTime {
+		least = max(least, h.rowsIn(took))
 	}
 	return int(min((int64(rows)*enough+int64(least)-1)/int64(least), int64(most)))
+}
+
+// rowsIn is the opposite of [Homecoming.asRuns].
+func (h *Homecoming) rowsIn(d time.Duration) int {
+	return int(d.Seconds() * h.uplink.BytesPerSec() / runBytesPerRow)
 }
 
 // isLarge reports whether a homecoming would be due if half of the swarm came back with so many rows.

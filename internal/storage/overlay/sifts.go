@@ -96,6 +96,9 @@ func (s sifts) withTable(t *table) (sifts, error) {
 // There are none unless a backlog was shared before it was sifted, and an epoch took part of it.
 func (v *View) SiftsInCut() crdt.Sifts { return v.sifts.inCut }
 
+// HasSifts reports whether a writer has any beyond the cut.
+func (v *View) HasSifts(w clock.WriterID) bool { return len(v.sifts.all[w]) > 0 }
+
 // SpentSifts counts the sifts that have taken back transactions which the overlay held.
 func (v *View) SpentSifts() uint64 { return v.sifts.lateSpent }
 

@@ -43,7 +43,13 @@ func (s *Store) allRuns(ctx context.Context, after []clock.Dot) (all []crdt.Span
 	v := s.overlay.View()
 	defer v.Close()
 	bytes := 0
-	for after = slices.Clone(after); bytes <= maxBundleBytes; {
+	after = slices.Clone(after)
+	for i, from := range after {
+		if run := s.loggedRun(ctx, v, from); run.To > run.From {
+			all, after[i], bytes = append(all, run), lastDot(run), bytes+len(run.Rows)
+		}
+	}
+	for bytes <= maxBundleBytes {
 		runs, err := v.Runs(ctx, after)
 		if err != nil {
 			return nil, fmt.Errorf("read the backlog: %w", err)

@@ -1,0 +1,42 @@
+package homecoming
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+)
+
+type onPath struct {
+	Node
+	bytesPerSec int64
+	roundTrip   time.Duration
+}
+
+func (p onPath) RoundTrip() time.Duration { return p.roundTrip }
+
+func TestAHomecomingIsDueOnlyWhereItWins(t *testing.T) {
+	leo, geo := onPath{nil, 15e6 / 8, 90 * time.Millisecond}, onPath{nil, 3e6 / 8, 1260 * time.Millisecond}
+	for name, c := range map[string]struct {
+		path                              onPath
+		voters, docs, returners, rowsEach int
+		due                               bool
+	}{
+		"a third return, and share their keys":    {leo, 600, 3e6, 200, 210_000, true},
+		"a third return, with keys of their own":  {leo, 600, 3e6, 200, 13_000, false},
+		"a split heals, with keys of their own":   {leo, 600, 3e6, 600, 13_000, false},
+		"a few return with very much":             {leo, 600, 3e6, 15, 3e6, false},
+		"a small swarm splits":                    {leo, 30, 1e5, 30, 1e6, false},
+		"runs would take a few seconds":           {leo, 600, 1000, 200, 5000, false},
+		"runs would take less than a long path":   {geo, 600, 1000, 200, 10_000, false},
+		"runs would take longer than a long path": {geo, 600, 1000, 200, 20_000, true},
+	} {
+		h := Homecoming{node: c.path, uplink: uplink.New(c.path.bytesPerSec, time.Time{})}
+		parent := &snapshot.Manifest{Voters: make([]epoch.Voter, c.voters), Docs: uint64(c.docs)}
+		if due := h.isLarge(c.rowsEach, parent) && c.returners*h.worthOf(c.rowsEach, parent) >= enough; due != c.due {
+			t.Errorf("%s: due is %v", name, due)
+		}
+	}
+}
