@@ -11,6 +11,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
@@ -78,6 +79,16 @@ func TestAPartialLeafHasItsKeysAndNoOthers(t *testing.T) {
 	elsewhere, err := depots[2].Client.Put(ctx, "ship/bo/2", map[string]int{})
 	f.must(err)
 	expect("200", "idle", "GET /v1/docs/port/oslo?wait=30s", api.HeaderAfter, elsewhere.Change)
+	for event, err := range ship.Client.Watch(ctx, client.WatchOptions{}) {
+		if f.must(err); event.Type == api.EventReady {
+			f.request(depots[1], `POST /v1/batch {"edits":[{"op":"put","key":"port/bergen","doc":{}},{"op":"put","key":"x","doc":{}}]}`)
+		} else if event.Type == api.EventChange {
+			if len(event.Keys) != 1 || event.Keys[0] != "port/bergen" {
+				t.Errorf("a watch names %q", event.Keys)
+			}
+			break
+		}
+	}
 
 	f.Cut(ship)
 	ship.Kill()

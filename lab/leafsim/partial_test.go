@@ -31,6 +31,7 @@ func (d *depot) enroll(read, write []string) *depot {
 // keepSecrets searches every frame that a partial leaf is sent, and all that its updates unpack to.
 func (s *swarm) keepSecrets() {
 	bill, parts := s.Alter, map[[2]*simnet.Node][]byte{}
+	inspectors := map[[2]*simnet.Node]extract.Inspector{}
 	s.Alter = func(from, to *simnet.Node, f host.Frame) host.Frame {
 		way, text := [2]*simnet.Node{from, to}, string(f.Body)
 		if isHello := f.Topic == host.TopicLeaf && f.Body[0] == 1; isHello {
@@ -38,7 +39,9 @@ func (s *swarm) keepSecrets() {
 		}
 		if isPiece := to.Keys != "" && f.Topic != host.TopicLeaf && leaf.Owns(f); isPiece {
 			if parts[way] = append(parts[way], f.Body[2:]...); f.Body[1]&1 == 1 {
-				text, _ = extract.Plain(string(parts[way])) // it fails for the end of a part whose link has died
+				inspector := inspectors[way]
+				text, _ = inspector.Plain(string(parts[way])) // it fails for the end of a part whose link has died
+				inspectors[way] = inspector
 				s.searched += len(text)
 				delete(parts, way)
 			}

@@ -34,7 +34,7 @@ type node struct {
 func (n *node) config(disk vfs.FS, writer clock.WriterID) store.Config {
 	now := func() time.Time { return time.UnixMilli(n.nowMs) }
 	cfg := store.Config{
-		FS: disk, Name: "oslo", Writer: writer, Now: now, Wall: now, Log: slog.New(slog.DiscardHandler),
+		FS: disk, Name: UpstreamName, Writer: writer, Now: now, Wall: now, Log: slog.New(slog.DiscardHandler),
 		Applied: func([]crdt.Span) {}, Superseded: func([]store.Superseded) error { return nil },
 	}
 	cfg.Snapshot.CacheBytes = 24 << 20 // what a node with 4 GiB gives it

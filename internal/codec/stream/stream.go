@@ -50,6 +50,14 @@ func (e *Encoder) Forget(id clock.WriterID) {
 // Forgetful reports whether a batch is worth sending even with no spans, because of a Forget.
 func (e *Encoder) Forgetful() bool { return len(e.forgotten) > 0 }
 
+// Remembered is about how many bytes each end keeps between batches.
+func (e *Encoder) Remembered() int {
+	if e.memory == nil {
+		return 0
+	}
+	return e.memory.bytes
+}
+
 // Append adds one batch to b. It is shortest when each writer's spans stand together and in order.
 // After an error the batch must not be sent, but the encoder may still be used.
 func (e *Encoder) Append(b []byte, spans []crdt.Span) ([]byte, error) {

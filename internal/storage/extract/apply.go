@@ -34,7 +34,7 @@ var (
 // Apply takes the next of a source's parts. It may swap the store to another epoch. After an error the source needs a new position.
 func (h *Holder) Apply(ctx context.Context, part string) (err error) {
 	switch r := wire.NewReader(part); r.Byte() {
-	case partNews:
+	case partNews, partLive:
 		err = h.takeNews(ctx, part)
 	case partBegin:
 		err = h.begin(r)
@@ -59,7 +59,7 @@ func (h *Holder) abandon() {
 }
 
 func (h *Holder) takeNews(ctx context.Context, part string) error {
-	n, err := decodeNews(part)
+	n, err := decodeLive(&h.live, part)
 	if err != nil {
 		return err
 	}
@@ -78,7 +78,13 @@ func (h *Holder) takeNews(ctx context.Context, part string) error {
 	if slices.ContainsFunc(n.spans, func(s crdt.Span) bool { return s.From > held.Seq(s.Writer) && s.From > h.store.Seq(s.Writer) }) {
 		return overlay.ErrGap
 	}
-	if err := l.record(ctx, part); err != nil {
+	logged := []byte(part)
+	if part[0] == partLive { // which a restart could not read
+		if logged, err = n.encode(); err != nil {
+			return err
+		}
+	}
+	if err := l.record(ctx, logged); err != nil {
 		return err
 	}
 	doubted := h.doubtedOwn(n.told.Rulings)

@@ -26,6 +26,7 @@ const (
 	partBegin  // of a refill. News for its told layer follows, and then any pieces
 	partPiece  // of the difference between two extracts
 	partCommit // ends a refill
+	partLive   // news that is coded by what came before it
 )
 
 // version starts a position, and each of the leaf's files.

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/codec/stream"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -35,7 +36,10 @@ func samples() []sample {
 	l.extract = id
 	must(l.add(&n))
 	p := position{id, keys, true, pastCutsOf("cuts"), clock.Vector{9: 40}, clock.Vector{5: 2}, []draftEnd{{id, "in/1"}}}
-	return []sample{{"position", p.encode()}, {"news", must(n.encode())}, {"begin", begin}, {"piece", piece.finish("in/1")}, {"head", l.encodeHead(3)}}
+	return []sample{
+		{"position", p.encode()}, {"news", must(n.encode())}, {"begin", begin}, {"piece", piece.finish("in/1")}, {"head", l.encodeHead(3)},
+		{"live news", must(n.encodeLive(new(stream.Encoder)))},
+	}
 }
 
 func TestGoldenExtracts(t *testing.T) {
@@ -54,7 +58,7 @@ func FuzzParts(f *testing.F) {
 		if p, err := decodePosition(part); err == nil {
 			must(decodePosition(string(p.encode())))
 		}
-		if n, err := decodeNews(part); err == nil {
+		if n, err := decodeLive(new(stream.Decoder), part); err == nil {
 			if told, _ := n.after(&n.told); len(told.Rulings) != len(n.told.Rulings) {
 				t.Errorf("%d rulings became %d when they were told again", len(n.told.Rulings), len(told.Rulings))
 			}

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/codec/stream"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -33,6 +34,7 @@ type Holder struct {
 	follows epoch.Hash
 
 	lastNumber uint64 // of any layer
+	live       stream.Decoder
 	refill     *refill
 	drafts     drafts
 	// distrusts says that a difference from the extract has failed, so the next must be from nothing.

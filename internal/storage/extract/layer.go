@@ -126,13 +126,13 @@ func (l *layer) add(n *news) (reversed []clock.Dot, err error) {
 const maxLogBytes = 8 << 20
 
 // record makes news durable. That must come before it shows, since the leaf's next write may build on it.
-func (l *layer) record(ctx context.Context, part string) error {
+func (l *layer) record(ctx context.Context, part []byte) error {
 	if l.log == nil || l.log.Err() != nil || l.log.Size() > maxLogBytes || l.changes.Full() {
 		if err := l.checkpoint(ctx); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(l.log.Append([]byte(part)), l.log.SyncWithMarker())
+	return cmp.Or(l.log.Append(part), l.log.SyncWithMarker())
 }
 
 // flush moves the rows that are in memory to tables.

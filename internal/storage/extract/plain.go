@@ -6,18 +6,25 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/codec"
+	"github.com/tidewater-freight/tideline/internal/codec/stream"
 )
 
-// Plain returns a part, followed by all that it unpacks to. It is for checks of what a leaf has been sent.
-func Plain(part string) (string, error) {
+// Inspector is for checks of what a leaf has been sent. It must be given all of one source's parts, in order.
+type Inspector struct {
+	live stream.Decoder
+	last news
+}
+
+// Plain returns a part, followed by all that it unpacks to.
+func (in *Inspector) Plain(part string) (_ string, err error) {
 	texts := []string{part}
+	in.last = news{}
 	switch r := wire.NewReader(part); r.Byte() {
-	case partNews:
-		n, err := decodeNews(part)
-		if err != nil {
+	case partNews, partLive:
+		if in.last, err = decodeLive(&in.live, part); err != nil {
 			return "", err
 		}
-		for _, span := range n.spans {
+		for _, span := range in.last.spans {
 			texts = append(texts, span.Rows)
 		}
 	case partBegin:

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/share"
+	"github.com/tidewater-freight/tideline/internal/codec/stream"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -46,6 +47,7 @@ type Source struct {
 	told *view.Told
 	// seen is the view that the leaf was last brought up to. It is nil after a seek.
 	seen *overlay.Moment
+	live stream.Encoder
 
 	// A refill under way holds its view until all of the told layer has been made, and then only its snapshot.
 	refill     *view.View
@@ -61,7 +63,7 @@ func NewSource(s *store.Store, of share.Share, sizes Sizes) *Source {
 // Seek takes what [Holder.Position] gave, and abandons any update that is under way.
 func (s *Source) Seek(encoded string) (err error) {
 	s.Close()
-	s.told, s.seen = new(view.Told), nil
+	s.told, s.seen, s.live = new(view.Told), nil, stream.Encoder{}
 	s.leaf, err = decodePosition(encoded)
 	return err
 }
@@ -190,8 +192,10 @@ func (s *Source) tell(g *gathering) (part []byte, err error) {
 	}
 	if n.isEmpty() {
 		return nil, nil
+	} else if isFirst {
+		return n.encode()
 	}
-	return n.encode()
+	return n.encodeLive(&s.live)
 }
 
 // beginRefill takes over the view. The part has the outline of a new extract, if the leaf needs one.

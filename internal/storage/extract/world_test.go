@@ -73,11 +73,12 @@ type node struct {
 	cfg  store.Config
 	disk *memfs.FS
 
-	share    share.Share
-	holder   *Holder
-	upstream *node
-	source   *Source
-	received int
+	share     share.Share
+	holder    *Holder
+	upstream  *node
+	source    *Source
+	received  int
+	inspector Inspector
 	// announced has the keys of which watchers would have heard. With the empty key, they would have read all afresh.
 	announced map[string]bool
 }
@@ -240,14 +241,12 @@ func (n *node) pullSome(from *node, parts int) error {
 // inspect searches a part, as it came and as it unpacks, for anything of another key's.
 func (n *node) inspect(part string) {
 	n.received += len(part)
-	n.w.counts[[]string{partNews: "news", partBegin: "refills", partPiece: "pieces", partCommit: "commits"}[part[0]]]++
-	if told, err := decodeNews(part); err == nil {
-		for _, r := range told.told.Rulings {
-			n.w.counts[fmt.Sprint("verdict ", r.Verdict)]++
-		}
-	}
-	if text := must(Plain(part)); strings.Contains(text, secret) {
+	n.w.counts[[]string{partNews: "news", partLive: "live news", partBegin: "refills", partPiece: "pieces", partCommit: "commits"}[part[0]]]++
+	if text := must(n.inspector.Plain(part)); strings.Contains(text, secret) {
 		n.w.t.Fatalf("the leaf was sent %q", text)
+	}
+	for _, r := range n.inspector.last.told.Rulings {
+		n.w.counts[fmt.Sprint("verdict ", r.Verdict)]++
 	}
 }
 
