@@ -253,7 +253,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 	if r.epochs.folding {
 		r.epochs.stopFold()
 	}
-	r.afterNewEpoch(folded && len(r.manifest.OwnBacklogs()) == 0) // or else any document may have lost a conflict
+	r.afterNewEpoch(folded && len(snap.Manifest().OwnBacklogs()) == 0) // or else any document may have lost a conflict
 }
 
 // afterNewEpoch follows the store's swap. Folded is as for [Replica.tellWatchers].

@@ -157,7 +157,7 @@ func (r comingHome) Backlog() (b homecoming.Backlog, known bool) {
 	if parent == nil || id != r.newest() || parent.Format == epoch.Format8 || r.catchup.Stage() != catchup.Joined || r.mayHoldAHole() || r.spending.holdsBack() {
 		return b, false
 	}
-	b.Parent, b.Writer, b.Whole = parent, r.store.Writer(), r.catchup.Whole()
+	b.Parent, b.Writer, b.Whole, b.RoundTrip = parent, r.store.Writer(), r.catchup.Whole(), r.mesh.RoundTrip()
 	own := handing(r).Own()
 	for _, last := range own {
 		at := clock.Dot{Writer: last.Writer, Seq: parent.Cut[last.Writer]}
@@ -209,7 +209,6 @@ func (r comingHome) Hubs() (n int) {
 	return n
 }
 
-func (r comingHome) RoundTrip() time.Duration        { return r.mesh.RoundTrip() }
 func (r comingHome) Consulted(request []byte) []byte { return r.lapsed.Answer(request) }
 
 func (r comingHome) Manifest() *snapshot.Manifest { return r.manifest }
@@ -222,6 +221,6 @@ func (r comingHome) StartJoin(parent epoch.ID, plan epoch.Plan, shards bundle.Sh
 	return r.store.StartJoin(parent, plan, shards)
 }
 
-func (r comingHome) OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string) (homecoming.Shard, error) {
-	return r.openShard(parent, plan, keys, folders)
+func (r comingHome) OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string, bundles []clock.Vector) (homecoming.Shard, error) {
+	return r.openShard(parent, plan, keys, folders, bundles)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
@@ -64,11 +65,11 @@ type keptShard struct {
 }
 
 // openShard takes the names of all the shard's folders, in an order that they share.
-func (r *Replica) openShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string) (*keptShard, error) {
+func (r *Replica) openShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string, bundles []clock.Vector) (*keptShard, error) {
 	if len(plan.Dropping) == 0 { // no later manifest would say whether its spools are wanted
 		return nil, errors.New("the plan names no backlog")
 	}
-	s, err := r.store.OpenShard(parent, plan, keys)
+	s, err := r.store.OpenShard(parent, plan, keys, bundles...)
 	id, began := lapsed.ShardID(parent.Number+1, plan, keys.From, keys.To), r.host.Now()
 	return &keptShard{Shard: s, keeper: r.lapsed, id: id, folded: func(spool *lapsed.Spool) func() bool {
 		return r.lapsed.ShardFolded(spool, id, folders, r.host.Now().Sub(began))

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
@@ -29,4 +30,29 @@ func TestANewcomerJoinsWithoutWaitingForAHomecoming(t *testing.T) {
 			t.Fatalf("swarm %d: %v", i, r.Err)
 		}
 	}
+}
+
+// A backlog this short is streamed too, so the others hold the whole cut.
+func TestWatchersHearOfTheConflictsThatAHomecomingDrops(t *testing.T) {
+	script(t, func(s *swarm) {
+		s.homecomings = homecoming.Options{On: true, LeastRows: 1}
+		a, b, c := s.three()
+		patch := func(d *depot, doc string) {
+			d.mustSend(&request{edits: []api.Edit{{Op: api.Patch, Key: "plain/01", Doc: []byte(doc)}}})
+		}
+		patch(a, `{"b":"first"}`)
+		s.mustCompact(a)
+		s.await("the swarm did not converge", s.converged)
+		s.partitionFor(15*time.Second, c)
+		s.world.Run(10 * time.Second)
+		patch(c, `{"a":"beaten"}`)
+		s.world.Run(time.Second)
+		patch(a, `{"a":"later"}`)
+		parent := b.disk.epoch
+		s.await("no value was dropped", func() bool {
+			b.observe()
+			b.watch()
+			return s.marks[markDropped] > 0 && b.disk.epoch > parent && b.jobs.pending == 0
+		})
+	})
 }

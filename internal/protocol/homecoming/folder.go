@@ -186,7 +186,7 @@ func (h *Homecoming) seek(f *fold, c *progress) {
 	switch {
 	case len(f.missing) == 0 || f.borrowing || h.folder.keeping || h.Links.Receiving():
 	case len(f.lenders) == 0:
-		f.missing = nil // the fold will fail, unless runs have brought those changes
+		f.fail(errors.New("it lacks some of the slices"))
 	default:
 		lender := f.lenders[0]
 		f.borrowing, f.lenders = true, f.lenders[1:]
@@ -205,7 +205,7 @@ func (h *Homecoming) openShard(f *fold, c *progress, overdue bool) {
 		for _, i := range c.foldersOf(f.number) {
 			folders = append(folders, c.folders[i].Name)
 		}
-		shard, err := h.node.OpenShard(h.facts.Parent, plan, c.shards.Keys(f.number), folders)
+		shard, err := h.node.OpenShard(h.facts.Parent, plan, c.shards.Keys(f.number), folders, c.draft.bundles)
 		if err != nil {
 			f.fail(err)
 			return

@@ -87,6 +87,8 @@ type Backlog struct {
 	Changes     int // beyond Shared
 	// Whole says that its disk is not known to have forgotten anything. Otherwise it cannot vouch.
 	Whole bool
+	// RoundTrip is that to a typical neighbour, without queues.
+	RoundTrip time.Duration
 }
 
 // Folder is a depot that could fold a shard.
@@ -108,8 +110,6 @@ type Node interface {
 	Folders() []Folder
 	// Hubs counts the depots that could be dialled when they were last heard of.
 	Hubs() int
-	// RoundTrip is that to a typical neighbour, without queues.
-	RoundTrip() time.Duration
 	// Listing has the present writers of the depots in touch, if they keep lists of superseded values.
 	Listing() map[clock.WriterID]bool
 	// Manifest is that of the node's epoch, and Clock a copy of what it holds.
@@ -120,7 +120,7 @@ type Node interface {
 	StartJoin(parent epoch.ID, plan epoch.Plan, shards bundle.Shards) (Join, error)
 
 	Slices() Slices
-	OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string) (Shard, error)
+	OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string, bundles []clock.Vector) (Shard, error)
 	// Consulted answers [Homecoming.Consult], off the loop.
 	Consulted(request []byte) []byte
 	// Collected takes an answer of [Shard.Released].

@@ -104,7 +104,7 @@ func (h *Homecoming) tendReturn(now time.Time) {
 		}
 	case !h.facts.Away:
 		*r = returner{turn: r.turn}
-	case r.stage == unweighed && h.facts.Back:
+	case r.stage == unweighed && h.facts.Back && len(h.neighbours) > 0:
 		h.weigh(now)
 	case r.stage == modest && h.mayJoin(now):
 		h.makeOffer(now)
@@ -113,7 +113,7 @@ func (h *Homecoming) tendReturn(now time.Time) {
 
 // mayBegin reports whether a depot with so many rows should offer them before it knows that a homecoming is due.
 func (h *Homecoming) mayBegin(rows int, b Backlog) bool {
-	return !h.returner.straggles && (h.returner.longAway || h.cfg.LeastRows > 0) && h.isLarge(rows, b.Parent)
+	return !h.returner.straggles && (h.returner.longAway || h.cfg.LeastRows > 0) && h.isLarge(rows, b)
 }
 
 // mayJoin reports that others have offered enough for a homecoming, whose cut is still open.
@@ -141,7 +141,7 @@ func (h *Homecoming) weigh(now time.Time) {
 		default:
 			announced := r.offer.weighing
 			weighed.Rows = max(weighed.Rows, 1)
-			r.stage, r.offer = modest, offer{depot: h.cfg.Name, worth: h.worthOf(weighed.Rows, b.Parent), Offer: weighed}
+			r.stage, r.offer = modest, offer{depot: h.cfg.Name, worth: h.worthOf(weighed.Rows, b), Offer: weighed}
 			if h.mayBegin(weighed.Rows, b) || h.mayJoin(now) {
 				h.makeOffer(now)
 			} else if announced {

@@ -27,7 +27,7 @@ func (h *Homecoming) newVouching(c *call, b Backlog, now time.Time) *vouching {
 	turn := bits.Len(uint(h.host.Rand().IntN(max(1, len(b.Parent.Voters)))))
 	return &vouching{
 		owed: held.Beyond(b.Parent.Cut).Beyond(c.tail), parent: b.Parent.Cut,
-		patience: stalledAfter + time.Duration(turn)*max(proxyTurn, h.node.RoundTrip()), heardAt: now, enoughChanges: max(b.Changes, leastProxyChanges),
+		patience: stalledAfter + time.Duration(turn)*max(proxyTurn, b.RoundTrip), heardAt: now, enoughChanges: max(b.Changes, leastProxyChanges),
 	}
 }
 

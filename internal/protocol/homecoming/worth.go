@@ -1,10 +1,6 @@
 package homecoming
 
-import (
-	"time"
-
-	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
-)
+import "time"
 
 // A homecoming costs a dozen seconds before any node can fetch, and sends each row over five links. It wins only if runs would
 // take longer than that, if the depots are many, and if they have written over one another, so that the fold leaves far less than they bring.
@@ -22,12 +18,12 @@ const (
 )
 
 // worthOf is the part of [enough] that so many rows of one depot's make.
-func (h *Homecoming) worthOf(rows int, parent *snapshot.Manifest) int {
+func (h *Homecoming) worthOf(rows int, b Backlog) int {
 	least, most := h.cfg.LeastRows, enough
 	if least == 0 {
-		least, most = max(min(h.rowsIn(usualTime), ampleRows), rowsPerDocument*int(parent.Docs), 1), enough/leastReturners
+		least, most = max(min(h.rowsIn(usualTime), ampleRows), rowsPerDocument*int(b.Parent.Docs), 1), enough/leastReturners
 	}
-	if took := roundTrips * h.node.RoundTrip(); took > usualTime {
+	if took := roundTrips * b.RoundTrip; took > usualTime {
 		least = max(least, h.rowsIn(took))
 	}
 	return int(min((int64(rows)*enough+int64(least)-1)/int64(least), int64(most)))
@@ -39,6 +35,6 @@ func (h *Homecoming) rowsIn(d time.Duration) int {
 }
 
 // isLarge reports whether a homecoming would be due if half of the swarm came back with so many rows.
-func (h *Homecoming) isLarge(rows int, parent *snapshot.Manifest) bool {
-	return h.worthOf(rows, parent)*max(1, len(parent.Voters)/2) >= enough
+func (h *Homecoming) isLarge(rows int, b Backlog) bool {
+	return h.worthOf(rows, b)*max(1, len(b.Parent.Voters)/2) >= enough
 }

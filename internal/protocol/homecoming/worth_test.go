@@ -10,15 +10,12 @@ import (
 )
 
 type onPath struct {
-	Node
 	bytesPerSec int64
 	roundTrip   time.Duration
 }
 
-func (p onPath) RoundTrip() time.Duration { return p.roundTrip }
-
 func TestAHomecomingIsDueOnlyWhereItWins(t *testing.T) {
-	leo, geo := onPath{nil, 15e6 / 8, 90 * time.Millisecond}, onPath{nil, 3e6 / 8, 1260 * time.Millisecond}
+	leo, geo := onPath{15e6 / 8, 90 * time.Millisecond}, onPath{3e6 / 8, 1260 * time.Millisecond}
 	for name, c := range map[string]struct {
 		path                              onPath
 		voters, docs, returners, rowsEach int
@@ -33,9 +30,9 @@ func TestAHomecomingIsDueOnlyWhereItWins(t *testing.T) {
 		"runs would take less than a long path":   {geo, 600, 1000, 200, 10_000, false},
 		"runs would take longer than a long path": {geo, 600, 1000, 200, 20_000, true},
 	} {
-		h := Homecoming{node: c.path, uplink: uplink.New(c.path.bytesPerSec, time.Time{})}
-		parent := &snapshot.Manifest{Voters: make([]epoch.Voter, c.voters), Docs: uint64(c.docs)}
-		if due := h.isLarge(c.rowsEach, parent) && c.returners*h.worthOf(c.rowsEach, parent) >= enough; due != c.due {
+		h := Homecoming{uplink: uplink.New(c.path.bytesPerSec, time.Time{})}
+		b := Backlog{Parent: &snapshot.Manifest{Voters: make([]epoch.Voter, c.voters), Docs: uint64(c.docs)}, RoundTrip: c.path.roundTrip}
+		if due := h.isLarge(c.rowsEach, b) && c.returners*h.worthOf(c.rowsEach, b) >= enough; due != c.due {
 			t.Errorf("%s: due is %v", name, due)
 		}
 	}

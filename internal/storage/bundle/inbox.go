@@ -144,11 +144,27 @@ func (in *Inbox) read(file string) ([]string, error) {
 	return encoded, err
 }
 
+func (in *Inbox) slicesOf(bundles []clock.Vector) (found []kept) {
+	all := *in.kept.Load()
+	if bundles == nil {
+		return all
+	}
+	for _, upto := range bundles {
+		for _, k := range all {
+			if maps.Equal(k.Upto, upto) {
+				found = append(found, k)
+			}
+		}
+	}
+	return found
+}
+
 // Changes returns those of each writer that a slice for these keys brings from the parent's cut to exactly another.
-func (in *Inbox) Changes(keys Keys, parent, cut clock.Vector) (*Changes, error) {
+// If bundles are given, it is the slice of the first of those that does, so that all folders use the same.
+func (in *Inbox) Changes(keys Keys, parent, cut clock.Vector, bundles []clock.Vector) (*Changes, error) {
 	c := &Changes{Rest: cut.Clone(), keys: keys, parent: parent, divided: clock.Vector{}}
 	files := map[string][]string{}
-	for _, k := range *in.kept.Load() {
+	for _, k := range in.slicesOf(bundles) {
 		var writers []clock.WriterID
 		for _, last := range k.Upto.Dots() {
 			if w := last.Writer; k.Keys == keys && k.After[w] <= parent[w] && parent[w] < last.Seq && last.Seq == c.Rest[w] {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/bundle"
@@ -28,7 +29,7 @@ func (s *Store) FoldKeeping(ctx context.Context, parent epoch.ID, plan epoch.Pla
 		return epoch.ID{}, err
 	}
 	defer v.Close()
-	changes, err := s.changesToFold(ctx, v, plan, bundle.Keys{}, nil)
+	changes, err := s.changesToFold(ctx, v, plan, bundle.Keys{}, nil, nil)
 	if err != nil {
 		return epoch.ID{}, err
 	}
@@ -51,8 +52,8 @@ func (s *Store) viewOn(id epoch.ID) (*view.View, error) {
 }
 
 // changesToFold is what the fold of some keys needs: of each writer, a slice if there is one, and otherwise what the overlay has.
-func (s *Store) changesToFold(ctx context.Context, v *view.View, plan epoch.Plan, keys bundle.Keys, imports *string) (snapshot.Changes, error) {
-	sliced, err := s.slices.Changes(keys, v.Snapshot.Manifest().Cut, plan.Cut)
+func (s *Store) changesToFold(ctx context.Context, v *view.View, plan epoch.Plan, keys bundle.Keys, bundles []clock.Vector, imports *string) (snapshot.Changes, error) {
+	sliced, err := s.slices.Changes(keys, v.Snapshot.Manifest().Cut, plan.Cut, bundles)
 	if err == nil && imports != nil {
 		err = sliced.Import(*imports)
 	} else if err == nil && sliced.IsDivided() {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/storage/bundle"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
@@ -14,23 +15,24 @@ import (
 // Shard is a [snapshot.Shard] that folds the store's slices and overlay. It is safe for concurrent use.
 type Shard struct {
 	turns
-	store  *Store
-	parent epoch.ID
-	plan   epoch.Plan
-	keys   bundle.Keys
-	shard  *snapshot.Shard
-	folded atomic.Bool
-	view   *view.View // once one has had all the changes, so that they can be folded again
+	store   *Store
+	parent  epoch.ID
+	plan    epoch.Plan
+	keys    bundle.Keys
+	bundles []clock.Vector // see [bundle.Inbox.Changes]
+	shard   *snapshot.Shard
+	folded  atomic.Bool
+	view    *view.View // once one has had all the changes, so that they can be folded again
 }
 
 // OpenShard does no I/O. The shard must be closed.
-func (s *Store) OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys) (*Shard, error) {
+func (s *Store) OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, bundles ...clock.Vector) (*Shard, error) {
 	snap, err := s.snapshotOf(parent)
 	if err != nil {
 		return nil, err
 	}
 	defer snap.Close()
-	sh := &Shard{store: s, parent: parent, plan: plan, keys: keys, shard: snap.NewShard(plan, keys.From, keys.To)}
+	sh := &Shard{store: s, parent: parent, plan: plan, keys: keys, bundles: bundles, shard: snap.NewShard(plan, keys.From, keys.To)}
 	sh.release = sync.OnceFunc(func() {
 		if sh.shard.Close(); sh.view != nil {
 			sh.view.Close()
@@ -81,7 +83,9 @@ func (sh *Shard) answer(ctx context.Context, v *view.View, body []byte, keep Lap
 			return survey, err
 		}
 	}
-	changes := func() (snapshot.Changes, error) { return sh.store.changesToFold(ctx, v, sh.plan, sh.keys, imports) }
+	changes := func() (snapshot.Changes, error) {
+		return sh.store.changesToFold(ctx, v, sh.plan, sh.keys, sh.bundles, imports)
+	}
 	answer, err := sh.shard.Answer(ctx, question, changes, sh.store.byDepot(v, keep))
 	if err != nil {
 		return nil, err

@@ -43,7 +43,7 @@ func FirstOf(body []byte) []byte {
 
 // survey returns nil if the shard needs none.
 func (sh *Shard) survey(ctx context.Context, v *view.View) ([]byte, error) {
-	sliced, err := sh.store.slices.Changes(sh.keys, v.Snapshot.Manifest().Cut, sh.plan.Cut)
+	sliced, err := sh.store.slices.Changes(sh.keys, v.Snapshot.Manifest().Cut, sh.plan.Cut, sh.bundles)
 	if err != nil || !sliced.IsDivided() {
 		return nil, err
 	}
