@@ -110,9 +110,10 @@ func (p *Lapses) TakeBeaten() []Conflict {
 	return beaten
 }
 
-// Unreplaced appends the backlogs' values that a fold may have dropped, of all that a depot holds of a document, and that nothing there has replaced.
-func (all Backlogs) Unreplaced(values, held []Entry, cut clock.Vector) []Entry {
-	guarded := guardedAmong(held, cut)
+// Unreplaced appends the backlogs' values that a fold may have dropped, of all that a depot holds
+// of a document, and that nothing there has replaced. Changes is the part of that which no epoch has.
+func (all Backlogs) Unreplaced(values, held, changes []Entry, cut clock.Vector) []Entry {
+	guarded := guardedAmong(changes, cut)
 	for i := range held {
 		if e := &held[i]; all.mayDrop(e, guarded) && !IsReplaced(e, held) {
 			values = append(values, *e)
@@ -128,7 +129,8 @@ func IsReplaced(e *Entry, entries []Entry) bool {
 			by := &field[i]
 			isValue := by.Kind.class() == Value
 			takes := isValue || isTombstone(*by) && !isSparing(by) && !isClearing(by)
-			if !by.Guarded && (takes && covers(by.CausalContext, e.Dot()) || isValue && by.Writer == e.Writer && by.Seq > e.Seq) {
+			names := takes && covers(by.CausalContext, e.Dot()) && (!isValue || !removedByItsWriter(entries, by))
+			if !by.Guarded && (names || isValue && by.Writer == e.Writer && by.Seq > e.Seq) {
 				return true
 			}
 		}

@@ -22,7 +22,8 @@ func TestADepotFindsADroppedValueUnlessItKnowsWhatReplacedIt(t *testing.T) {
 		"an earlier claim, extended after it all": {Entry{Kind: Claim, Guarded: true, Writer: 1, Tag: 5, Seq: 25}, 1},
 	} {
 		backlogs := Backlogs{1: {{Writer: 1, From: 10, To: 20}}}
-		if found := backlogs.Unreplaced(nil, Squash([]Entry{own, c.other}), clock.Vector{1: 20}); len(found) != c.want {
+		held := Squash([]Entry{own, c.other})
+		if found := backlogs.Unreplaced(nil, held, held, clock.Vector{1: 20}); len(found) != c.want {
 			t.Errorf("beside %s, it finds %v", name, found)
 		}
 	}

@@ -21,6 +21,12 @@ func compareWays(t *testing.T, key string, old, changes []Entry, at *Folding) (w
 	if beaten := at.Lapses.TakeBeaten(); (short || len(dropped) > 0) && !slices.EqualFunc(dropped, beaten, func(a, b Conflict) bool { return reflect.DeepEqual(a, b) }) {
 		t.Fatalf("folding\n%+v\ninto\n%+v\nthe short cut dropped %+v, and the long way %+v", changes, old, dropped, beaten)
 	}
+	suspects := at.Backlogs.Unreplaced(nil, Join(nil, old, changes), changes, at.Cut)
+	for _, c := range dropped {
+		if !slices.ContainsFunc(suspects, func(e Entry) bool { return e.Path == c.Path && e.Dot() == c.Dot }) {
+			t.Fatalf("folding\n%+v\ninto\n%+v\ndropped %+v, which its depot would not find", changes, old, c)
+		}
+	}
 	if short && !reflect.DeepEqual(got, want) {
 		t.Fatalf("folding\n%+v\ninto\n%+v\nthe short cut gave\n%+v\nand the long way\n%+v", changes, old, got, want)
 	}

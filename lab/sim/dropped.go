@@ -16,7 +16,10 @@ import (
 
 // The reference says which beaten values each epoch's fold dropped. They are held to the same as those that their depot withdrew.
 
-const markDropped = "homecoming: a fold dropped a beaten value"
+const (
+	markDropped       = "homecoming: a fold dropped a beaten value"
+	markDroppedShared = "homecoming: a fold dropped a stayer's beaten value"
+)
 
 // drop ends a fold. It requires that this changes nothing but documents' conflicts.
 func (m *reference) drop(parent, next *modelEpoch, at *crdt.Folding) error {
@@ -53,7 +56,9 @@ func (s *swarm) noteDropped(e *modelEpoch) {
 				spool: spoolsOf(e), shards: lapsed.ShardFiles(e.Manifest), withdrawn: true,
 			}
 			s.tracef("epoch %s drops %s=%s of %s", e.id, v.Field, c.Value, key)
-			s.marks[markDropped]++
+			if s.marks[markDropped]++; e.OwnBacklogs()[c.Writer][0].Shared {
+				s.marks[markDroppedShared]++
+			}
 			s.aside.values = append(s.aside.values, v)
 			s.checkWasSpooled(e, v)
 		}

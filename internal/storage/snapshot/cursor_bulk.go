@@ -31,8 +31,8 @@ func (c *Cursor) Finder(writers []clock.WriterID) func() bool {
 			}
 			for one, rest := splitCell(c.scan.currentCells()); one != ""; one, rest = splitCell(rest) {
 				for r := one.entries(); r.Len() > 0; {
-					e.Writer = 0
-					if readCellEntry(&r, &e, c.scan.manifest.Writers); slices.Contains(writers, e.Writer) {
+					e = crdt.Entry{Incarnation: clock.Dot{Writer: 1, Seq: 1}, Path: "\x00"} // any field will do
+					if readCellEntry(&r, &e, c.scan.manifest.Writers); r.Err() != nil || slices.Contains(writers, e.Writer) {
 						return true
 					}
 				}

@@ -73,8 +73,8 @@ func (s *Store) eachUnreplaced(ctx context.Context, o *overlay.View, backlogs []
 		own.Add(b)
 	}
 	var held, folded, values []crdt.Entry
-	examine := func(key string, entries []crdt.Entry) error {
-		if values = own.Unreplaced(values[:0], entries, cut); len(values) == 0 || key >= crdt.SystemPrefix {
+	examine := func(key string, entries, changes []crdt.Entry) error {
+		if values = own.Unreplaced(values[:0], entries, changes, cut); len(values) == 0 || key >= crdt.SystemPrefix {
 			return nil
 		}
 		return visit(crdt.Doc{Key: key, Entries: values})
@@ -92,7 +92,7 @@ func (s *Store) eachUnreplaced(ctx context.Context, o *overlay.View, backlogs []
 	passUntil := func(key string) (err error) {
 		for ; err == nil && more && old.Key() < key; more = old.Next() && find() {
 			folded = old.EntriesInto(folded)
-			err = examine(old.Key(), folded)
+			err = examine(old.Key(), folded, nil)
 		}
 		return cmp.Or(err, old.Err())
 	}
@@ -100,10 +100,10 @@ func (s *Store) eachUnreplaced(ctx context.Context, o *overlay.View, backlogs []
 		if err = cmp.Or(err, passUntil(doc.Key)); err == nil && more && old.Key() == doc.Key {
 			folded = old.EntriesInto(folded)
 			held = crdt.Join(held[:0], folded, o.SiftsInCut().Remove(doc.Key, folded, doc.Entries))
-			err = examine(doc.Key, held)
+			err = examine(doc.Key, held, doc.Entries)
 			more = old.Next() && find()
 		} else if err == nil && slices.ContainsFunc(doc.Entries, func(e crdt.Entry) bool { return slices.Contains(writers, e.Writer) }) {
-			err = examine(doc.Key, doc.Entries)
+			err = examine(doc.Key, doc.Entries, doc.Entries)
 		}
 		if err != nil {
 			return err
