@@ -26,6 +26,7 @@ The last applies in format 9, as does bringing a deadline forward past where its
 - Of four depots, two were set back one after the other. The first was outvoted and corrected, so the second was in a tie that nobody else saw. It now joins the first.
 - A depot that booted 20 s slow heard one neighbour before two, and so counted as checked when it was corrected. A leap within 30 s of first hearing anybody needs no witness.
 - At first sure deadlines followed every leap back. In histories with wrong clocks, two slow depots then dragged a right one's deadlines back by months. Those now wait until the machine's own clock has been set back too, or a neighbour's was seen to be. Otherwise the others have probably rebooted slow and will be mended, and until then the hold lasts too long, with an alarm.
+- At first a deadline from `EXPIREAT` was brought forward like any other. At a depot that was an hour fast, a document then went an hour before the time that its client had named, which 450e2491 never did. Its Expiry now has a flag, and keeps the old promise.
 
 ## What it costs
 

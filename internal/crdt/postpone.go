@@ -224,7 +224,7 @@ func (c *Change) Postpone(key string, s *State, own func(clock.WriterID) bool, s
 
 // mayBringForward returns how much of a clock's lead may be taken off a deadline.
 func (s *State) mayBringForward(t lifetime, ahead int64) int64 {
-	if s.outlook.Format() == epoch.Format8 {
+	if s.outlook.Format() == epoch.Format8 || t.absolute {
 		return min(ahead, t.putOff)
 	}
 	return ahead

@@ -285,9 +285,9 @@ func (ed *editor) retryLifetime(ttl int64) {
 	deadline, present := ed.by.Time+ttl, ed.found.Expires()
 	switch {
 	case ttl > 0 && (!ed.found.Exists() || present != 0 && present < deadline):
-		ed.setExpiry(deadline)
+		ed.setExpiry(deadline, false)
 	case ttl < 0:
-		ed.setExpiry(0)
+		ed.setExpiry(0, false)
 	default:
 		ed.acceptDeadline()
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // holdEnds requires that every depot shows the hold until just before a moment, and none just after.
@@ -111,4 +112,23 @@ func TestASmallClockErrorShortensNoTimeToLive(t *testing.T) {
 	if _, _, err := a.Front().Get(t.Context(), "pass"); err != nil {
 		t.Errorf("a pass for 4 s is absent before its deadline: %v", err)
 	}
+}
+
+// The client's clock may be right though the depot's is not.
+func TestADeadlineThatNamesATimeOfDayIsNeverMadeEarlier(t *testing.T) {
+	t.Parallel()
+	s := newSwarmOf(t, 3)
+	c := s[2]
+	c.world.Isolate(c.node)
+	c.skew, c.clocks.Slept = time.Hour, func() time.Duration { return 0 }
+	c.restartOn(c.disk)
+	c.world.Run(10 * time.Second)
+	ends := s[0].node.Now().Add(65 * time.Minute)
+	hold := &store.Transaction{Steps: []store.Step{{Key: "hold", Op: api.Put, Doc: []byte(`{}`), Until: ends.UnixMilli()}}}
+	c.Front().Transact([]*store.Transaction{hold})
+	must(t, hold.Err)
+	c.world.Heal()
+	awaitCurrent(s...)
+	setClocks(0, c)
+	holdEnds(s, ends)
 }

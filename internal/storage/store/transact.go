@@ -105,7 +105,7 @@ func (s *step) setTime(now int64) {
 		e.Edit, _ = crdt.ParseEdit(crdt.Delete, nil) // a delete has nothing to parse
 	} else {
 		e.Edit = *e.inTime
-		e.TTL = e.until - now
+		e.TTL, e.Absolute = e.until-now, true
 	}
 }
 
