@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
+	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/replica/proxy"
@@ -234,6 +235,29 @@ func TestAPartialLeafDropsWhatItsUpstreamAloneHad(t *testing.T) {
 	s.converge()
 	if doc := ship.get("in/lost"); len(doc.Quarantined) != 1 {
 		s.fatalf("the leaf's edit is not listed: %+v", doc)
+	}
+}
+
+func TestLeavesFollowARefoundedSwarm(t *testing.T) {
+	s, ship := withPartialShip(t, 0, in, in)
+	whole, survivor := s.addLeaf("whole", simnet.LEO, 0), s.hubs[0]
+	s.converge()
+	for _, hub := range s.hubs {
+		hub.stop(false)
+	}
+	ticket, err := replica.Refound(ctx, survivor.storeConfig())
+	s.must(err)
+	s.hubs, s.hubs[1].follow = s.hubs[:2], ticket
+	for _, d := range s.leaves {
+		d.write(api.Put, "in/"+d.Name, `{}`)
+		d.stop(false)
+		d.follow = ticket
+	}
+	s.converge()
+	s.compact()
+	s.converge()
+	if !ship.has("in/whole") || !whole.has("in/ship") {
+		s.fatalf("a leaf's write has not crossed")
 	}
 }
 

@@ -53,6 +53,7 @@ type depot struct {
 	origin catchup.Origin
 	leaf   leaf.Options
 	share  share.Share
+	follow replica.Ticket
 	skew   time.Duration    // of its wall clock
 	r      *replica.Replica // nil while it is down
 	// billed has the bytes of each month, in both directions.
@@ -177,7 +178,7 @@ func (d *depot) Write(line []byte) (int, error) {
 }
 
 func (d *depot) open() (err error) {
-	cfg := replica.Config{Store: d.storeConfig(), Origin: d.origin, Leaf: d.leaf, Share: d.share, Extracts: d.s.extracts}
+	cfg := replica.Config{Store: d.storeConfig(), Origin: d.origin, Leaf: d.leaf, Share: d.share, Follow: d.follow, Extracts: d.s.extracts}
 	d.Keys = d.share.Encode()
 	cfg.SaveOrigin = func(o catchup.Origin) error { d.origin = o; return nil }
 	if !d.isLeaf() {

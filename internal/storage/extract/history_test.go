@@ -30,7 +30,7 @@ func TestLeafShowsWhatItsUpstreamDoes(t *testing.T) {
 		})
 	}
 	t.Log(counts)
-	for _, event := range []string{"verdict 1", "verdict 2", "verdict 3", "overruled", "spent", "sifts", "withdrawals", "settled", "cut short", "drafts of two epochs"} {
+	for _, event := range []string{"verdict 1", "verdict 2", "verdict 3", "overruled", "spent", "sifts", "withdrawals", "dropped", "settled", "cut short", "drafts of two epochs"} {
 		if counts[event] == 0 && counts["comparisons"] > 1000 {
 			t.Errorf("no history had any of these: %s", event)
 		}
@@ -170,7 +170,7 @@ func (h *history) act(d *node) {
 		if h.step > 80 {
 			h.format = snapshot.NewestFormat
 		}
-		d.compact()
+		d.compact(h.depots[:h.step%4]...)
 	case n < 13:
 		d.hear(pick(h, h.depots...))
 	case n < 20: // one writer's changes overtake the others'

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -183,13 +184,23 @@ func (n *node) swap(snap *snapshot.Snapshot) {
 	n.Swap(snap)
 }
 
-func (n *node) compact() {
+// compact drops the beaten values of any returners, as a homecoming does.
+func (n *node) compact(returners ...*node) {
 	n.rejoin()
 	check(n.CloseTotals())
 	parent, m := n.Epoch()
 	cut := n.ClockToSend()
 	n.NoteSent(clock.Dot{Writer: n.Writer(), Seq: cut[n.Writer()]})
-	snap := must(n.Shelf().Open(must(n.Fold(ctx, parent, epoch.Plan{Cut: cut, Voters: m.Voters, Time: n.w.now, Format: n.w.format}))))
+	plan := epoch.Plan{Cut: cut, Voters: m.Voters, Time: n.w.now, Format: n.w.format}
+	for _, d := range cut.Beyond(m.Cut).Dots() {
+		if m.Format != epoch.Format8 && slices.ContainsFunc(returners, func(r *node) bool { return r.Writer() == d.Writer }) {
+			plan.Dropping = append(plan.Dropping, clock.Dot{Writer: d.Writer, Seq: m.Cut[d.Writer]})
+		}
+	}
+	snap := must(n.Shelf().Open(must(n.Fold(ctx, parent, plan))))
+	for _, b := range snap.Manifest().DropIn(snap.ID().Number).Backlogs {
+		n.w.counts["dropped"] += int(b.Dropped.Count)
+	}
 	n.w.manifest, n.w.ranges = snap.Manifest(), nil
 	for rng := range snap.Manifest().Ranges {
 		n.w.ranges = append(n.w.ranges, must(snap.Difference(ctx, rng, 0)))

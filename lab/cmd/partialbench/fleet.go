@@ -51,6 +51,12 @@ func (f *fleet) check(err error) {
 	}
 }
 
+func (f *fleet) report(format string, args ...any) {
+	if f.ctx.Err() == nil {
+		fmt.Printf(format, args...)
+	}
+}
+
 // open starts the upstream and the first leaf, which is cut off, on copies of the rig's stores.
 func (f *fleet) open(stores string) {
 	var peers []netip.AddrPort

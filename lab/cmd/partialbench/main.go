@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"log"
 	"os"
 	"os/signal"
@@ -86,16 +85,21 @@ func (f *fleet) comeBack() {
 	linked := time.Since(began)
 	f.await(ship, isCurrent)
 	received, _ := ship.port.Traffic()
-	fmt.Printf("three epochs behind, on leo: linked in %.2f s, current in %.2f s, for %.2f MB\n", linked.Seconds(), time.Since(began).Seconds(), float64(received)/1e6)
+	f.report("three epochs behind, on leo: linked in %.2f s, current in %.2f s, for %.2f MB\n", linked.Seconds(), time.Since(began).Seconds(), float64(received)/1e6)
 }
 
 func isCurrent(s api.Status) bool { return s.State == api.StateCurrent }
 
 // serveMany compares the upstream's work with one leaf and with many, and then makes an epoch.
 func (f *fleet) serveMany() {
-	length := time.Duration(*seconds) * time.Second
+	aWhile := func() {
+		select {
+		case <-time.After(time.Duration(*seconds) * time.Second):
+		case <-f.ctx.Done():
+		}
+	}
 	f.readAll()
-	f.underLoad(func() { time.Sleep(length) })
+	f.underLoad(aWhile)
 	began := time.Now()
 	for len(f.leaves) < *leaves && f.ctx.Err() == nil {
 		f.addLeaf(f.upstream.port, "")
@@ -103,9 +107,9 @@ func (f *fleet) serveMany() {
 	for _, l := range f.leaves {
 		f.await(l, isCurrent)
 	}
-	fmt.Printf("%d new leaves are all current after %.0f s\n", len(f.leaves)-1, time.Since(began).Seconds())
+	f.report("%d new leaves are all current after %.0f s\n", len(f.leaves)-1, time.Since(began).Seconds())
 	var memory, disk int64
-	f.underLoad(func() { time.Sleep(length) })
+	f.underLoad(aWhile)
 	f.underLoad(func() {
 		epoch, err := f.upstream.Compact(f.ctx)
 		f.check(err)
@@ -116,12 +120,12 @@ func (f *fleet) serveMany() {
 				return isCurrent(s) && s.Epoch.Number >= epoch.Number
 			})
 		}
-		fmt.Printf("the last leaf is current %.1f s after an epoch. Meanwhile:\n", time.Since(began).Seconds())
+		f.report("the last leaf is current %.1f s after an epoch. Meanwhile:\n", time.Since(began).Seconds())
 	})
 	for _, l := range f.leaves {
 		memory = max(memory, l.peakBytes())
 	}
-	fmt.Printf("peaks: %d MiB of memory and %d MB of disk at any leaf, and %d MiB at the upstream\n", memory>>20, disk/1e6, f.upstream.peakBytes()>>20)
+	f.report("peaks: %d MiB of memory and %d MB of disk at any leaf, and %d MiB at the upstream\n", memory>>20, disk/1e6, f.upstream.peakBytes()>>20)
 }
 
 // readAll fills the first leaf's caches.
@@ -129,7 +133,9 @@ func (f *fleet) readAll() {
 	for depot := 0; depot < rig.Depots; depot += 100 {
 		for number := 0; number < f.work.Docs && f.ctx.Err() == nil; number++ {
 			_, _, err := f.leaves[0].Get(f.ctx, f.work.Key(workload.Doc{Depot: int32(depot), Number: int32(number)}))
-			f.check(err)
+			if api.CodeOf(err) != api.CodeNotFound { // the workload deletes a few
+				f.check(err)
+			}
 		}
 	}
 }
@@ -152,12 +158,12 @@ func (f *fleet) underLoad(wait func()) {
 		f.await(l, func(s api.Status) bool { ages = append(ages, s.Leaf.AgeSeconds); return true })
 	}
 	stop()
-	if f.check(writers.Wait()); f.ctx.Err() != nil {
+	if f.check(writers.Wait()); len(ages) == 0 {
 		return
 	}
 	slices.Sort(ages)
 	month := 30 * 24 * 3600 / elapsed / 1e9
-	fmt.Printf("%4d leaves, %.0f writes/s: upstream %.2f cores; views %.1f s old, at most %.1f; a month on leo %.2f GB down, %.2f up\n", len(f.leaves),
+	f.report("%4d leaves, %.0f writes/s: upstream %.2f cores; views %.1f s old, at most %.1f; a month on leo %.2f GB down, %.2f up\n", len(f.leaves),
 		float64(rounds*rig.Depots)/elapsed, busy.Seconds()/elapsed, ages[len(ages)/2], ages[len(ages)-1], month*float64(nowReceived-received), month*float64(nowSent-sent))
 }
 
