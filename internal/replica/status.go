@@ -24,11 +24,14 @@ import (
 // Status is the node's account of itself.
 func (r *Replica) Status(fullClock bool) api.Status {
 	verdict := r.updateState()
-	held := r.store.Clock()
+	on, held := r.epoch, r.store.ShownClock()
+	if r.holder != nil { // which swaps off the loop
+		on, _ = r.store.Epoch()
+	}
 	vote := r.compact.Status()
 	s := api.Status{
 		Node: r.cfg.Store.Name, Writer: r.cfg.Store.Writer.String(),
-		View:   api.View{Epoch: view.APIEpoch(r.epoch)},
+		View:   api.View{Epoch: view.APIEpoch(on)},
 		Voters: r.members.VoterNames(), Clock: fmt.Sprintf("%016x", held.Fingerprint()), LagSeconds: r.catchup.Lag().Seconds(),
 		Compaction: api.Compaction{Needed: vote.Needed, Promised: vote.Promised, Accepted: vote.Accepted, Unsure: len(vote.Unsure)},
 		Rejoin:     r.progress(), LongestSwapSeconds: r.stats.LongestSwapPause.Seconds(),

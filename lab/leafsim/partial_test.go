@@ -277,4 +277,7 @@ func TestOtherKeysCostAPartialLeafNothing(t *testing.T) {
 	changes, _ := front.ParseChange(last.Change)
 	ship.r.ExpectOthers()
 	s.await("the leaf's clock has the write", 2*time.Second, func() bool { return ship.r.Store().Shows(changes[0]) })
+	if applied := ship.r.Status(true).Applied; applied[changes[0].Writer.String()] < uint64(changes[0].Seq) {
+		s.fatalf("its status has %v, and lacks %v", applied, changes[0])
+	}
 }
