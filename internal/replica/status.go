@@ -26,7 +26,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	verdict := r.updateState()
 	on, held := r.epoch, r.store.ShownClock()
 	if r.holder != nil { // which swaps off the loop
-		on = r.store.ShownEpoch()
+		on, _ = r.store.Epoch()
 	}
 	vote := r.compact.Status()
 	s := api.Status{

@@ -111,13 +111,6 @@ func (s *Store) CheckWrite(key string) error {
 	return s.cfg.Partial.CheckWrite(key)
 }
 
-// ShownEpoch is that of a view. Until the swap, it is older than [Store.Epoch].
-func (s *Store) ShownEpoch() epoch.ID {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.shown.manifest.Epoch(s.shown.id)
-}
-
 // ShownClock is the clock of a view. It differs from [Store.Clock] only on a partial leaf, where it has other writers too.
 func (s *Store) ShownClock() clock.Vector {
 	if s.IsPartial() {
