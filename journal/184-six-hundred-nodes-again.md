@@ -69,6 +69,7 @@ So this run had five nodes on each of 120 machines, on the first five cores. Jou
 - **The difference is twice the rig's,** which gives 23.6 MB. That is 8 MB of every uplink, or about 6 s. It shows on one machine: `--depots 72 --scale 0.024 --link-scale 1 --moment 0.5 --seed 11` gives 0.98 MB, which is 41 at full size.
   There, about 78,000 fresh entries travelled in records and 45,000 as cells, where the rig has 24,000 and 64,000. The records also listed 22,000 running totals and sums that the receiver had already, and the rig's list almost none.
   We have two guesses, and tested neither. A writer's closing of its totals may miss the cut in a large swarm, which the rig never lets happen. And withdrawals of values that were beaten during the ageing may spill into the outage's epochs, since a played hour lasts under a minute.
+  [Journal 240](240-why-the-difference-was-twice-the-rigs.md) has the causes.
 - **Live sync takes 520 kB of each 1,800 a second** before the heal, where the baseline took 450.
 - The rebuild took 6.8 s of processor time, and filled the core from 4 to 15 s. Backlogs start only after it.
 - Writes waited 379 ms at p99.9. On two machines the benchmark's own small sync took 0.6 and 1.0 s, and their nodes had the longest waits, of 1.2 s. On the median machine the longest was 65 ms.

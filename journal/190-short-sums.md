@@ -1,6 +1,6 @@
 # Sums that name nobody
 
-**Status:** built, in format 9. The past cuts are never thinned, and `scatter` misses its target.
+**Status:** built, in format 9. The past cuts are [never thinned](244-keeping-every-cut.md). `scatter` missed its target until [totals were closed sooner](242-closing-totals-sooner.md).
 
 **Summary:** a counter's sum named every writer that had ever added to it, so differences grew with the swarm's age. Now the manifest remembers each epoch's cut, once for all counters, and a set or delete gives a cut's number.
 A difference of `freight` halves, and one of `scatter` falls to a fourteenth. The cost is 1.8 kB of manifest for each epoch, which a returning node does not fetch again.

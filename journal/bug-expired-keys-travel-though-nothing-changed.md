@@ -18,7 +18,7 @@ That fix made it. Epitaphs are part of the snapshot, and so of the net change.
 
 ## The fix
 
-None has been tried. Every node must have the same epitaphs, since they decide verdicts. They could name a key by a short hash, which would bound the bytes and hide the key. The fix is kept, because its bug quarantined bookings in an ordinary outage.
+None has been tried. Every node must have the same epitaphs, since they decide verdicts. They could name a key by a short hash, which would bound the bytes and hide the key. That alone would not do: the test allows five bytes for each, and a hash that never spared the wrong write would need eight or more. The fix is kept, because its bug quarantined bookings in an ordinary outage.
 
 ## What it cost
 

@@ -1,6 +1,6 @@
 # Each restart of a depot leaves a running total, for good, in the counters that it had just incremented
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -16,10 +16,11 @@ One real node incremented 10,000 counters and compacted, in each of 13 rounds. I
 
 A fold adds a total into its counter's sum only after its writer has closed it. Every start draws a new writer, and nobody closes the totals of the old one.
 
-## What is left to try
+## The fix
 
-No fix has been tried. A node could close its totals as it stops, which would not cover a crash. Or a new writer could close those of its disk's earlier ones, up to the last change that it has. That changes the fold, and must allow for a disk that is an old copy, whose writer went on beyond that.
+A node closes its totals as it stops. That takes one more write to its log, and only if it has any open. It does not cover [a crash](bug-crashes-leave-totals-in-counters.md), or the totals that earlier releases have left.
+With late closes, this bug was [a fifth of a difference](240-why-the-difference-was-twice-the-rigs.md) in the benchmark, which restarts every node.
 
 ## The test
 
-`lab/bugs/testdata/restarts-leave-totals-in-counters`, on a real node, is expected to fail.
+`TestADepotThatStopsLeavesNoTotalOpen` in `internal/replica`.
