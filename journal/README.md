@@ -687,6 +687,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A late renewal in a batch beats a rival batch that had claimed the expired hold](bug-renewing-batch-beats-a-batch-that-claimed-the-expired-hold.md) |
 | 3 | broken promise | [On a full or failing disk, a repeat of a stored write was refused if it came together with a new write](bug-repeat-of-a-stored-write-is-refused-with-its-group.md) |
 | 3 | broken promise | [A depot that restarts with a fast clock grants a claim on a hold that is still live, and the claim is then quarantined](bug-restarted-fast-clock-grants-a-claim-on-a-live-hold.md) |
+| 3 | broken promise | [Each restart of a depot leaves a running total, for good, in the counters that it had just incremented](bug-restarts-leave-totals-in-counters.md) |
 | 3 | broken promise | [A swarm whose nodes restarted more often than its interval never compacted on its timer](bug-restarts-put-off-compaction-for-ever.md) |
 | 3 | broken promise | [The restore runbook's check succeeds if the depot's node is not answering](bug-restore-gate-passes-at-a-stopped-only-depot.md) |
 | 3 | broken promise | [A retry that an epoch holds without what it builds on is neither shown nor listed](bug-retry-that-waits-in-an-epoch-is-not-listed.md) |
