@@ -396,3 +396,30 @@ func TestOnALongPathAHomecomingIsCalledOnlyIfRunsWouldTakeLonger(t *testing.T) {
 		t.Errorf("%+v", c.total())
 	}
 }
+
+func TestAHomecomingOutlivesMostOfAShardsFolders(t *testing.T) {
+	for step, reached := range homecomingSteps {
+		t.Run(step, func(t *testing.T) {
+			onlyFiveHubs := func(i int, d *depot) { d.node.DialOnly = i >= 5 }
+			c := newComeback(t, 12, 3, onlyFiveHubs).part(false)
+			c.healUntil(reached)
+			victims := c.without(c.leader())[:3]
+			for _, d := range victims {
+				d.node.Crash()
+			}
+			c.converge(c.without(victims...), len(c.all))
+			c.wantBundled()
+		})
+	}
+}
+
+func TestOfTwoLeadersTheHigherBallotMakesTheHomecoming(t *testing.T) {
+	c := newComeback(t, 7, 3, nil).part(false)
+	c.healUntil(homecomingSteps["handed in"])
+	first := c.leader()
+	first.node.Pause()
+	c.all[0].await("another calls", func() bool { return c.total().Calls == 2 })
+	first.node.Resume()
+	c.converge(c.all, len(c.all))
+	c.wantBundled()
+}
