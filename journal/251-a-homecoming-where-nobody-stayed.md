@@ -28,3 +28,7 @@ They also act when the leader is current, for a region that returns together.
 ## The check
 
 At each call the simulator notes what any majority of the voters holds, and every depot that is current. If that call's candidate is committed, its cut must include that.
+With the old fault planted, it fails the 135th history. Its one false alarm took a damaged disk to hold what it had once synced, which it no longer does.
+
+Each history now ends with a return, and 452 of 1,000 commit a homecoming, where about a third did. A fifth are on geostationary links, where none is called, and a quarter begin on the previous release.
+They showed two more faults. A folder that held a proxy's slice as well as the owner's could answer differently from the others, so folders now use just the drafted bundles. And a depot that held the whole cut did not tell its watchers of the dropped conflicts.
