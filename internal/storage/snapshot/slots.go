@@ -1,5 +1,7 @@
 package snapshot
 
+import "math"
+
 // slot is where one entry's value lies in a record's body, and which field it belongs to.
 type slot struct {
 	incarnation int32 // counts those of the record
@@ -26,7 +28,7 @@ func (r *bodyReader) number() (n int) {
 	for shift := 0; r.at < len(r.body); shift += 7 {
 		c := r.body[r.at]
 		r.at++
-		if n |= int(c&0x7f) << (shift & 31); c < 0x80 {
+		if n |= int(uint32(c&0x7f) << shift & math.MaxInt32); c < 0x80 {
 			break
 		}
 	}
