@@ -50,6 +50,12 @@ func (r *Replica) tendWord() bool {
 	if t.saidUpto == r.epoch.Number || len(r.manifest.Drops) == 0 {
 		return false
 	}
+	if !t.recalled {
+		t.withdraw.start(r, "recall whether dropped values are listed", func(context.Context) error {
+			return r.store.RecallFinding(func(drafts []string) error { return r.aside.Await(r.aside.Superseded(), drafts) })
+		}, func(err error) { t.recalled = err == nil })
+		return true
+	}
 	if r.listIsKept() {
 		copiedUpto = r.epoch.Number
 	} else if t.triedUpto == r.epoch.Number {

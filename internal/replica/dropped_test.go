@@ -103,3 +103,18 @@ func TestAValueIsNotListedAsSupersededBeforeTheEpochThatBeatIt(t *testing.T) {
 		t.Errorf("after the swap it lists %q", d.spellListed())
 	}
 }
+
+func TestADepotThatIsKilledAsItSwapsNeedsNoCustodian(t *testing.T) {
+	c, _, returner := rivals(t)
+	away := returner.epoch
+	c.world.Heal()
+	for steps := 0; returner.epoch == away && steps < 20_000; steps++ {
+		c.world.Run(5 * time.Millisecond)
+	}
+	returner.node.Crash()
+	returner.start()
+	c.converge(c.all, len(c.all))
+	if stoodIn := c.awaitNoSpools(); stoodIn > 0 || len(returner.listed()) != 1 {
+		t.Errorf("it lists %q, and custodians had to list %d values", returner.spellListed(), stoodIn)
+	}
+}

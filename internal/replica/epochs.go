@@ -191,6 +191,9 @@ func (r *Replica) adopt(id epoch.ID, snap *snapshot.Snapshot) {
 			r.listReleased(ours, snap.Manifest())
 			err = r.store.Adopt(snap)
 		}
+		if err == nil {
+			r.store.NoteFinding(id.Number, r.aside.Awaited(r.aside.Superseded()))
+		}
 		if err != nil {
 			snap.Close()
 		}

@@ -36,6 +36,7 @@ type tidying struct {
 	beaten store.Beaten
 	// saidUpto is the epoch up to which this depot has given its word on dropped values, and triedUpto that of its last attempt.
 	saidUpto, triedUpto uint64
+	recalled            bool // what it had found of those before it started
 }
 
 // ballotHeard is the best moment to close: the cut that follows will hold the change.

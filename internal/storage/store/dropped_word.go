@@ -2,8 +2,10 @@ package store
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"strconv"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -57,8 +59,37 @@ func saidBy(v *view.View, depot string) (said map[uint64]string, err error) {
 	return said, err
 }
 
+// noteMember is where the document has a finding until the word is given, so that a restart need not make custodians stand in.
+const noteMember = 0
+
+// NoteFinding follows [Store.Adopt], if that has listed values. It takes the list's drafts that have yet to be copied.
+func (s *Store) NoteFinding(number uint64, drafts []string) {
+	if f := s.finding.Load(); f != nil && f.upto == number && f.found == f.want {
+		doc, _ := json.Marshal(map[uint64]string{noteMember: fmt.Sprint(f.after, f.upto, " ", strings.Join(drafts, " "))}) // strings always encode
+		_, _ = s.WriteSystem(droppedKey(s.cfg.Name), doc)                                                                  // without it, custodians stand in
+	}
+}
+
+// RecallFinding is the inverse, for a node that has started since. The finding counts only if await succeeds.
+func (s *Store) RecallFinding(await func(drafts []string) error) error {
+	v, err := s.layers()
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	said, err := saidBy(v, s.cfg.Name)
+	var f finding
+	if _, none := fmt.Sscan(said[noteMember], &f.after, &f.upto); none != nil || s.finding.Load() != nil {
+		return err
+	}
+	if err = await(strings.Fields(said[noteMember])[2:]); err == nil {
+		s.finding.CompareAndSwap(nil, &f)
+	}
+	return err
+}
+
 // ForgetListing is told that damage has taken some of this depot's list before that was copied.
-func (s *Store) ForgetListing() { s.finding.Store(nil) }
+func (s *Store) ForgetListing() { s.finding.Store(new(finding)) }
 
 // SayListed gives this depot's word on each epoch that lacks it. It reports whether that must be done again once its list has been copied.
 func (s *Store) SayListed(copiedUpto uint64) (again bool, err error) {
