@@ -81,7 +81,7 @@ func (s *swarm) releaseReplaced() {
 
 // isStillHeld reports whether an epoch has a write, or a depot that is still here.
 func (s *swarm) isStillHeld(w *write) bool {
-	return w.landedIn(s.model.newest().Cut) || slices.ContainsFunc(s.depots, func(d *depot) bool { return w.landedIn(d.clock) || w.landedIn(d.disk.durable) })
+	return w.landedIn(s.model.newest().Cut) || slices.ContainsFunc(s.depots, func(d *depot) bool { return d.run != nil && w.landedIn(d.clock) || w.landedIn(d.disk.durable) })
 }
 
 func (s *swarm) awaitDroppedAreListed() {
