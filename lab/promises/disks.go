@@ -53,28 +53,26 @@ func (s *swarm) damageFile(i int, among string, r *rand.Rand) {
 }
 
 // damage harms a node that has been killed, often while it holds writes that no other node has. It takes one file for each pattern.
-func damage(patterns ...string) func(*round) {
-	return func(r *round) {
-		i := r.any()
-		if r.Intn(2) == 0 {
-			r.cutOff([]int{i})
-			r.wait(1, 3)
-		}
-		r.kill(i)
-		for _, among := range patterns {
-			r.damageFile(i, among, r.Rand)
-		}
-		r.start(i)
-		r.wait(0.5, 3)
-		r.recover(i)
+func (r *round) damage(i int, patterns ...string) {
+	if r.Intn(2) == 0 {
+		r.cutOff([]int{i})
+		r.wait(1, 3)
 	}
+	r.kill(i)
+	for _, among := range patterns {
+		r.damageFile(i, among, r.Rand)
+	}
+	r.start(i)
+	r.wait(0.5, 3)
+	r.recover(i)
 }
 
-var (
-	damageOneFile = damage("")
-	// damageEveryPart spares one copy of each write, as docs/formats/store.md lays them out, so nothing may be lost.
-	damageEveryPart = damage("^superblock", "^snapshots/", "^overlay/", "^(log|ledger|receipts)/", "^derived/", "^aside/", "^lapsed/", "^(vote|time|traffic)")
-)
+func damageOneFile(r *round) { r.damage(r.any(), "") }
+
+// damageEveryPart spares one copy of each write, as docs/formats/store.md lays them out, so nothing may be lost.
+func damageEveryPart(r *round) {
+	r.damage(r.any(), "^superblock", "^snapshots/", "^overlay/", "^(log|ledger|receipts)/", "^derived/", "^aside/", "^lapsed/", "^(vote|time|traffic)")
+}
 
 // rerunWithOwnMounts runs this program again where it may mount file systems that nobody else sees, and exits as that does.
 // It returns at once if this is that second run.

@@ -24,11 +24,14 @@ type outsider struct {
 }
 
 func (r *round) startOutsider(depot, credential string, flags ...string) *outsider {
+	return r.startBeside(depot, credential, append(flags, "--no-vote", "--compact-every", "0", "--listen", fmt.Sprintf("%s.250:%d", r.subnet, peerPort+r.outsiders), "--peer", r.peer(0))...)
+}
+
+func (r *round) startBeside(depot, credential string, flags ...string) *outsider {
 	r.outsiders++
 	address := func(port int) string { return fmt.Sprintf("%s.250:%d", r.subnet, port+r.outsiders) }
 	o := &outsider{api: address(apiPort), redis: address(redisPort)}
-	o.cmd = exec.Command(r.binary, append([]string{"serve", "--data", filepath.Join(r.dir, depot), "--credential", credential, "--no-vote", "--compact-every", "0",
-		"--api", o.api, "--redis", o.redis, "--listen", address(peerPort), "--peer", r.peer(0)}, flags...)...)
+	o.cmd = exec.Command(r.binary, append([]string{"serve", "--data", filepath.Join(r.dir, depot), "--credential", credential, "--api", o.api, "--redis", o.redis}, flags...)...)
 	o.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(o.cmd.Start())
 	r.poll("^200", func() *Event { return o.ask("", "GET", "/healthz", "") })

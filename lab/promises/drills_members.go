@@ -129,14 +129,18 @@ func upgradeOne(r *round) {
 		r.cutOff([]int{i})
 		r.compactTimes(1, []int{(i + 1) % r.size()})
 	}
+	r.upgrade(i)
+	r.heal()
+	r.awaitShared(i)
+}
+
+func (r *round) upgrade(i int) {
 	r.stop(i, syscall.SIGTERM)
 	if n := r.swarm.nodes[i]; !n.upgraded && r.previous != "" {
 		n.upgraded = true
 		r.fault("upgrade", i, "")
 	}
 	r.start(i)
-	r.heal()
-	r.awaitShared(i)
 }
 
 // enrollAgain gives a stopped node a credential under a name that it has not had.
@@ -176,4 +180,22 @@ func restartWithAThirdAway(r *round) {
 	}
 	r.heal()
 	r.seat(r.Perm(r.size()), P(82))
+}
+
+// upgradeWithOneAway upgrades all depots but one, which is cut off through that and some epochs. It returns on the old program, and is upgraded last.
+func upgradeWithOneAway(r *round) {
+	away, others := r.some(1)
+	r.cutOff(away)
+	for _, i := range others {
+		r.upgrade(i)
+		r.await(r.statusOf(i), `"state":"current"`, P(75), "an upgraded depot did not become current while another was away")
+		r.compactTimes(1, others)
+	}
+	r.demand(r.askForEpoch(others[0]), "^200", P(75, 14), "upgraded depots could not compact while one was away")
+	r.heal()
+	r.awaitShared(away[0])
+	r.compactTimes(1, away)
+	r.upgrade(away[0])
+	r.seat(r.Perm(r.size()), P(75))
+	r.compactTimes(2, others)
 }

@@ -23,6 +23,15 @@ type yard struct {
 	last   map[int]string // each node's last change to them
 }
 
+func (r *round) openYard() {
+	if r.yard == nil {
+		r.yard = &yard{last: map[int]string{}}
+		for n := range yardKeys {
+			r.yard.fields[n] = doc{}
+		}
+	}
+}
+
 // someValue returns a value of one of many shapes, or nil, which removes a field.
 func someValue(r *rand.Rand) any {
 	return []any{nil, r.Intn(2000) - 1000, r.Intn(2) == 0, fmt.Sprintf("bay-%03d/%d", r.Intn(1200), r.Intn(12)), fmt.Sprintf("%020d", r.Uint64()), "", "Å\"\n0",
@@ -117,12 +126,7 @@ func (r *round) compareYard(node int, want []string) *Event {
 // largeReturn has a minority return with large backlogs, after epochs that summed the counters. One node, on either side, has set some of those.
 // Then, before any epoch need have folded the backlogs, a node that holds them is killed, damaged or restored from a copy.
 func largeReturn(r *round) {
-	if r.yard == nil {
-		r.yard = &yard{last: map[int]string{}}
-		for n := range yardKeys {
-			r.yard.fields[n] = doc{}
-		}
-	}
+	r.openYard()
 	away, others := r.few()
 	all := slices.Concat(away, others)
 	if r.Intn(2) == 0 {

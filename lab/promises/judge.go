@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"regexp"
 	"slices"
@@ -11,12 +12,13 @@ import (
 	"strings"
 )
 
-const promises = 92
+const promises = 104
 
 // A judge holds a record, and what can be worked out from it about who may have seen what.
 type judge struct {
-	events      []*Event
-	calls       []*Event
+	events []*Event
+	calls  []*Event
+	shape
 	size        int
 	title       string
 	wall        float64 // the Unix time at which the run began
@@ -99,6 +101,7 @@ func newJudge(events []*Event) *judge {
 		case "mark":
 			if j.marks[e.Who] = e; e.Who == "begin" {
 				j.size, j.title, j.wall, j.clocks = e.Node, e.Note, e.Value, make([][]*Event, e.Node)
+				j.shape = *cmp.Or(e.Shape, &shape{Full: e.Node})
 			}
 		case "fault":
 			if j.faults = append(j.faults, e); e.Who == "links" {
@@ -125,6 +128,9 @@ func newJudge(events []*Event) *judge {
 				j.attempt(byKey, key, e)
 			}
 		}
+	}
+	for n := slices.Max(append(slices.Collect(maps.Keys(j.born)), 0)) - 1; n > 0; n-- {
+		j.born[n] = cmp.Or(j.born[n], j.born[n+1]) // all nodes may skip an epoch that another follows at once
 	}
 	for _, w := range j.writes {
 		w.owed = w.acked && j.survives(w)
@@ -243,7 +249,7 @@ func (j *judge) survives(w *write) bool {
 			return true
 		}
 	}
-	for other := range j.size {
+	for other := range j.Full + j.Whole { // a partial leaf cannot hand back what it was sent
 		wentToo := together && j.lostWithAnother(other, lost.T0-1) && j.next(other, lost.T0-1, "together").T0 < lost.T0+1
 		if other != w.Node && !wentToo && holds(j.clockBefore(other, -1, lost.T0+1), w) {
 			return true
@@ -348,12 +354,12 @@ func (j *judge) reach(from int, t0, t1 float64) []bool {
 // hearsMajority says whether word from a majority could have reached a node between two times.
 func (j *judge) hearsMajority(node int, t0, t1 float64) bool {
 	heard := 0
-	for other := range j.size {
+	for other := range j.Full {
 		if j.reach(other, t0, t1)[node] {
 			heard++
 		}
 	}
-	return 2*heard > j.size
+	return 2*heard > j.Full
 }
 
 // clockAfter returns the first list of held changes that a process gave when asked after t, or nil.
@@ -434,6 +440,7 @@ func (j *judge) judge() *judge {
 	j.judgeRedis()
 	j.judgeHashes()
 	j.judgeHomes()
+	j.judgeLeaves()
 	j.judgeDemands()
 	return j
 }

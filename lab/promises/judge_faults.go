@@ -16,6 +16,9 @@ func (j *judge) lostWithAnother(node int, t float64) bool {
 
 // outlived returns the promises that a write tests by outliving the faults that came after it.
 func (j *judge) outlived(w *write) (promises []int) {
+	if j.isLeaf(w.Node) {
+		promises = P(93)
+	}
 	for _, f := range j.faults {
 		promise := map[string]int{"damage": 9, "readmitted": 72, "refound": 74, "upgrade": 75}[f.Who]
 		if promise != 0 && f.T0 >= w.t0 && (f.Node == w.Node || f.Who == "refound") && !slices.Contains(promises, promise) {

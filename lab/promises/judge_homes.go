@@ -154,9 +154,9 @@ func (z *zoneRecord) judgeRead(e *Event) {
 	}
 }
 
-// wasTakenOver says whether a key is in a zone that may have late grants.
-func (j *judge) wasTakenOver(key string) bool {
+// isLateGrant says whether an entry is in a zone that was taken over, and is the deposed home's.
+func (j *judge) isLateGrant(entry *Answer) bool {
 	return slices.ContainsFunc(j.faults, func(f *Event) bool {
-		return f.Who == "home deposed" && strings.HasPrefix(key, zonePrefix(nodeNamed(f.Note)))
+		return f.Who == "home deposed" && f.Node == nodeNamed(entry.Node) && strings.HasPrefix(entry.Key, zonePrefix(nodeNamed(f.Note)))
 	})
 }

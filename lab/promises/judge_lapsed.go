@@ -12,7 +12,7 @@ import (
 func (r *round) listLapsed() {
 	for pass := range 2 {
 		sleep(5 * float64(pass))
-		c := r.client("lapsed", r.any())
+		c := r.client("lapsed", r.Intn(r.Full+r.Whole))
 		for i := range r.size() {
 			for _, depot := range r.depots(i) {
 				c.pages("/v1/quarantine?reason=lapsed&node=" + depot)

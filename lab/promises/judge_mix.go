@@ -275,6 +275,12 @@ func (j *judge) askedFor(n int) float64 {
 				break
 			}
 		}
+		// Nobody asks for a homecoming. Its epoch has what each depot held as it handed in.
+		if i := slices.IndexFunc(j.calls, func(e *Event) bool {
+			return e.A().Homecoming != "" && e.A().Homecoming != "fetching" && e.epoch() < n && e.T0 < j.born[n].T1 && (e.T1 > j.born[n-1].T1 || j.born[n-1] == j.born[n])
+		}); i >= 0 {
+			j.asked[n] = min(j.asked[n], j.calls[i].T0-epochSlack)
+		}
 	}
 	return j.asked[n]
 }

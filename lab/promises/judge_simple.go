@@ -158,7 +158,7 @@ func (j *judge) judgeLog() {
 				if row.Final && (finalIn[row.Key] == 0 || e.epoch() < finalIn[row.Key]) {
 					finalIn[row.Key] = e.epoch()
 				}
-				if e.Node != w.Node && shown[row.Key] == nil {
+				if e.Node != w.Node && !j.isPartial(e.Node) && shown[row.Key] == nil {
 					shown[row.Key] = e
 				}
 			}
@@ -222,7 +222,7 @@ func (j *judge) judgeLog() {
 		if w.Status == 200 && strings.Contains(w.Path, "copies") && w.run != -1 {
 			reached := j.reach(w.Node, w.t0, w.T1)
 			reached[w.Node] = false
-			j.expect(slices.Contains(reached, true), P(8), "a node that was alone claimed a second copy", w)
+			j.expect(slices.Contains(reached[:j.Full], true), P(8), "a node that was alone claimed a second copy", w)
 		}
 	}
 }
@@ -246,9 +246,9 @@ func (j *judge) somethingWaits(before, after *Event, resting map[string][]*write
 
 // judgeLag requires that a write crosses a sound link in 10 s, whatever other nodes are fetching.
 func (j *judge) judgeLag(w *write) {
-	for other := range j.size {
+	for other := range j.Full {
 		t0, t1 := w.t0-10, w.T1+10
-		sound := w.acked && !w.stale() && other != w.Node && !strings.HasPrefix(j.title, "hubs") && j.size <= 6 && j.linked(other, w.Node, t0, t1)
+		sound := w.acked && !w.stale() && other != w.Node && j.canLink(other, w.Node) && j.size <= 6 && j.linked(other, w.Node, t0, t1)
 		for _, f := range j.faults {
 			if f.Who != "links" && f.T0 > t0-15 && f.T0 < t1 && (f.Node == other || f.Node == w.Node || f.Who == "stall") && f.T0 > j.marks["load"].T0 {
 				sound = false

@@ -101,7 +101,7 @@ func record(sc scenario, seed int64, seconds float64, binary, previous string, f
 	delay := []time.Duration{0, 5, 20, 45, 45, 120, 300}[seed%7] * time.Millisecond
 	r := &round{scenario: sc, seed: seed, Rand: rand.New(rand.NewSource(seed)),
 		swarm: &swarm{recorder: newRecorder(path), binary: binary, previous: previous, dir: dir, flags: flags, smallDisks: sc.smallDisks, images: sc.images,
-			net: &network{delay: delay, hubs: sc.hubs, rate: sc.rate}}}
+			shape: shape{sc.nodes, sc.leaves, sc.partials, sc.hubs}, net: &network{delay: delay, hubs: sc.hubs, rate: sc.rate}}}
 	cleanUp = func() {
 		cleanUp = func() {}
 		r.close()

@@ -33,6 +33,8 @@ type Event struct {
 	Answer json.RawMessage   `json:",omitempty"`
 
 	RetryAfter string `json:",omitempty"`
+	AsOf       string `json:",omitempty"`
+	Shape      *shape `json:",omitempty"` // of the swarm, in the mark "begin"
 
 	Demand *Demand `json:",omitempty"` // what a drill requires of the outcome in Note
 
@@ -52,7 +54,7 @@ type Epoch struct {
 type Answer struct {
 	Key, Version, Change, Code, Detail, Expires string
 	ID, Reason, Node, State, Digest, Type, Time string
-	Secret                                      string
+	Secret, Homecoming                          string
 	Doc                                         map[string]any
 	Conflicts                                   map[string][]struct{ Value any }
 	Quarantined, Keys, Alarms, Voters           []string

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 // A flaw is one wrong answer, planted in a real record. The judge must then report more breaches of that promise than it did before.
@@ -308,6 +309,20 @@ func unmet(promise int) flaw {
 // rarerFlaws have a place only in the records of some scenarios.
 var rarerFlaws = []flaw{
 	unmet(15), unmet(68), unmet(72), unmet(74), unmet(76), unmet(77), unmet(80), unmet(81), unmet(82), unmet(83),
+	unmet(95), unmet(96), unmet(97), unmet(98), unmet(99), unmet(100), unmet(101), unmet(102), unmet(103), unmet(104),
+	{93, "a leaf loses a write", func(p *planter) bool {
+		writes := p.writesBy("log")
+		i := slices.IndexFunc(writes, func(w *write) bool { return w.owed && p.isLeaf(w.Node) })
+		return i >= 0 && p.atRest(writes[i].edits[0].Key, "docs", drop)
+	}},
+	{94, "a leaf says that an old answer is of this moment", func(p *planter) bool {
+		return p.change(true, func(e *Event) bool { return e.AsOf != "" }, func(e *Event, _ doc) {
+			e.AsOf = time.UnixMilli(int64((p.wall + e.T0) * 1e3)).Format(time.RFC3339Nano)
+		})
+	}},
+	{94, "a leaf calls an old answer fresh", func(p *planter) bool {
+		return p.change(true, func(e *Event) bool { return e.AsOf != "" }, func(e *Event, _ doc) { e.AsOf = "2020-01-01T00:00:00Z" })
+	}},
 	{84, "an overloaded node makes a write that it refused", func(p *planter) bool {
 		return p.once(flooded(200), func(e *Event, a doc) { clear(a); e.Status, e.RetryAfter, a["code"] = 503, "1", "unavailable" })
 	}},

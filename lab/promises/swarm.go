@@ -18,6 +18,7 @@ import (
 // A swarm is the real processes, one for each node, and the means to harm them. Every fault is written to the record.
 type swarm struct {
 	*recorder
+	shape
 	binary, dir string
 	previous    string // the program that nodes run until they are upgraded, if that is another
 	flags       []string
@@ -43,7 +44,7 @@ type node struct {
 	clients   sync.RWMutex // locked while the depot's clients are stopped
 }
 
-const proxyPort, peerPort, apiPort, redisPort = 25080, 25300, 25400, 25700
+const proxyPort, peerPort, apiPort, redisPort = 22080, 22300, 22400, 22700
 
 func name(i int) string            { return fmt.Sprintf("d%d", i) }
 func (s *swarm) ip(i int) string   { return fmt.Sprintf("%s.%d", s.subnet, i+1) }
@@ -95,7 +96,11 @@ func (s *swarm) command(words ...string) {
 }
 
 func (s *swarm) enroll(depot string) {
-	s.command(s.binary, "swarm", "enroll", filepath.Join(s.dir, "ca"), depot)
+	words := []string{s.binary, "swarm", "enroll", filepath.Join(s.dir, "ca"), depot}
+	if s.isPartial(nodeNamed(depot)) {
+		words = append(words, shareFlags()...)
+	}
+	s.command(words...)
 }
 
 func (s *swarm) program(i int) string {
@@ -144,19 +149,14 @@ func (s *swarm) startWith(i int, binary string) {
 	}
 	n.run++
 	words := []string{"serve", "--data", s.data(i), "--credential", s.credential(n.depot),
-		"--api", s.api(i, n.run), "--redis", s.redis(i, n.run), "--listen", s.peer(i), "--compact-every", "0"}
-	for p := range min(3, len(s.nodes)) {
-		if p != i && (s.net.hubs == 0 || p < s.net.hubs) {
-			words = append(words, "--peer", s.peer(p))
-		}
-	}
+		"--api", s.api(i, n.run), "--redis", s.redis(i, n.run)}
 	if s.ticket != "" {
 		words = append(words, "--follow", s.ticket)
 	}
 	log, err := os.OpenFile(s.data(i)+".log", os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
 	must(err)
 	defer log.Close()
-	cmd := exec.Command(binary, append(words, s.flags...)...)
+	cmd := exec.Command(binary, append(words, s.linkFlags(i)...)...)
 	cmd.Env = append(os.Environ(), fmt.Sprintf("ALL_PROXY=socks5://%s:%d", s.ip(i), proxyPort), "NO_PROXY=", "no_proxy=")
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

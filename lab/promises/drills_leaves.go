@@ -1,0 +1,109 @@
+package main
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"sync/atomic"
+)
+
+// ask sends a request whose answer only a drill can judge.
+func (r *round) ask(node int, method, path, body string, head ...string) *Event {
+	return r.at(node).askZone(node, 0, method, path, body, head...)
+}
+
+// trespass asks a partial leaf for what is not in its share, and then searches its disk for the hidden half of a batch.
+func trespass(r *round) {
+	leaf, shown := r.size()-1, r.drillKey("half")
+	secret := noise(24)
+	hidden := "hidden/" + secret
+	made := r.at(0).write("", edit{Op: "put", Key: hidden, Doc: doc{secret: secret}, IfAbsent: true}, edit{Op: "put", Key: shown, Doc: doc{"v": 1}})
+	r.demand(r.readAfter(leaf, shown, made.A().Change), "^200", P(99), "a partial leaf does not show its part of a batch")
+	for _, try := range [][3]string{
+		{"GET", "/v1/docs/" + hidden}, {"GET", "/v1/docs?prefix=hidden/"}, {"GET", "/v1/changes?prefix=hidden/"}, {"GET", "/v1/watch?prefix=hidden/"},
+		{"GET", "/v1/quarantine?prefix=hidden/"}, {"GET", "/v1/quarantine?reason=superseded&node=d0"}, {"GET", "/v1/quarantine?reason=lapsed&node=d0"},
+		{"GET", "/v1/quarantine?reason=spent&node=d0"}, {"GET", "/v1/quarantine?reason=released&node=d0"}, {"GET", "/v1/backup"},
+		{"POST", "/v1/query", `{"prefix":"hidden/","where":{"v":1}}`}, {"POST", "/v1/tokens", `{"name":"mine","role":"admin"}`},
+		{"PUT", "/v1/docs/" + hidden, "{}"}, {"DELETE", "/v1/docs/" + hidden}, {"PUT", "/v1/docs/lease/x", "{}"}, {"POST", "/v1/increment/lease/x", `{"n":1}`},
+		{"POST", "/v1/batch", encode(doc{"edits": []edit{{Op: "delete", Key: shown}, {Op: "delete", Key: hidden}}})},
+		{"POST", "/v1/batch", encode(doc{"edits": []edit{{Op: "delete", Key: shown}, {Op: "put", Key: "lease/x", Doc: doc{"v": 1}, IfAbsent: true}}})},
+		{"PUT", "/v1/indexes/mine", `{"prefix":"drill/","fields":["v"]}`},
+	} {
+		r.demand(r.ask(leaf, try[0], try[1], try[2]), `^403 .*"outside_share"`, P(98), "a partial leaf did not refuse what is outside its share")
+	}
+	for range 2 { // before an epoch, and after
+		r.demand(r.at(leaf).get(shown), "^200", P(98, 51), "a batch that was refused took effect")
+		files, _ := exec.Command("grep", "-rlF", "-e", secret, r.data(leaf), r.data(leaf)+".log").Output()
+		r.demand(&Event{Node: leaf, Method: "grep", Err: string(files)}, "^0 $", P(97), "a partial leaf's disk has a key outside its share")
+		r.compact(0)
+		sleep(2)
+	}
+	r.cutOff([]int{leaf})
+	r.await(r.statusOf(leaf), `"state":"offline"`, P(19), "a leaf that is cut off does not say so")
+	r.demand(r.take(leaf, shown+"/offline", "nobody"), `^503 .*"unavailable"`, P(100), "a partial leaf took a claim while it was offline")
+}
+
+// claimThroughUpstream has a partial leaf make conditional increments while full nodes, and the leaf itself, are killed and cut off. Each must count as it was answered.
+func claimThroughUpstream(r *round) {
+	leaf, key := r.size()-1, r.drillKey("through")
+	change := r.edit(0, "put", key, doc{"n": 0})
+	each(r.size(), func(i int) { r.readAfter(i, key, change) })
+	var granted atomic.Int64
+	var over atomic.Bool
+	each(7, func(k int) {
+		for n := 0; k == 0 && n < 5; n++ {
+			sleep(1 + r.Float64())
+			if victim := r.any(); r.Intn(3) == 0 {
+				r.cutOff([]int{victim})
+			} else {
+				r.kill(victim)
+			}
+			sleep(2 * r.Float64())
+			r.mend()
+			over.Store(n == 4)
+		}
+		for ; !over.Load(); sleep(0.02) {
+			id := fmt.Sprint("through", r.ops.Add(1))
+			send := func() *Event {
+				return r.ask(leaf, "POST", "/v1/increment/"+key, `{"n":1}`, "If-Match", "*", "Idempotency-Key", id)
+			}
+			e := send()
+			if inDoubt(e) {
+				e = r.poll("^20", send)
+			}
+			if r.demand(e, `^(20|503 .*"unavailable")`, P(100), "a partial leaf's claim got no answer that the contract has"); e.ok() {
+				granted.Add(1)
+			}
+		}
+	})
+	each(r.size(), func(i int) {
+		r.await(r.reader(i, key), fmt.Sprintf(`^200 .*"doc":\{"n":%d\}`, granted.Load()), P(100, 4, 1), "a partial leaf's claims did not each count as they were answered")
+	})
+}
+
+// shutOutLeaf starts a leaf of each kind, and then removes it or revokes its certificate.
+func shutOutLeaf(r *round) {
+	for _, share := range [][]string{nil, {"--leaf", "--read", "drill/", "--write", "drill/"}} {
+		depot, first, secret, planted := fmt.Sprint("ship", r.ops.Add(1)), r.drillKey("first"), r.drillKey("secret"), r.drillKey("planted")
+		r.command(append([]string{r.binary, "swarm", "enroll", filepath.Join(r.dir, "ca"), depot}, share...)...)
+		o := r.startBeside(depot, r.credential(depot), "--upstream", r.peer(0), "--upstream", r.peer(2))
+		r.await(func() *Event { return o.ask("", "PUT", "/v1/docs/"+first, "{}") }, "^200", P(95), "a new leaf did not join")
+		r.await(r.reader(1, first), "^200", P(93), "a new leaf's write did not arrive")
+		r.await(func() *Event { return r.at(1).call("GET", "/v1/leaves", "") }, regexp.QuoteMeta(depot), P(96), "a leaf is not listed")
+		if r.Intn(2) == 0 {
+			r.demand(r.at(1).call("POST", "/v1/members/"+depot+"/revoke?serial="+serialOf(r.credential(depot)), ""), "^20", P(96), "a leaf's certificate could not be revoked")
+		} else {
+			r.demand(r.at(1).call("DELETE", "/v1/members/"+depot, ""), "^20", P(96), "a leaf could not be removed")
+		}
+		heard := r.edit(1, "put", first, doc{"v": 2})
+		each(r.Full, func(i int) { r.readAfter(i, first, heard) })
+		sleep(1)
+		r.edit(0, "put", secret, doc{"v": 1})
+		o.ask("", "PUT", "/v1/docs/"+planted, "{}")
+		sleep(4)
+		r.demand(o.ask("", "GET", "/v1/docs/"+secret, ""), "^404", P(96), "a leaf that was shut out got a document")
+		r.demand(r.at(0).get(planted), "^404", P(96), "a leaf that was shut out planted a document")
+		o.stop()
+	}
+}
