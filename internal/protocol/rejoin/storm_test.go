@@ -24,7 +24,7 @@ type storm struct {
 // processor is not simulated, beyond about 20 ms for every job.
 func TestStorms(t *testing.T) {
 	if os.Getenv("TIDELINE_STORMS") == "" {
-		t.Skip("a measurement that takes minutes and up to 16 GB; set TIDELINE_STORMS")
+		t.Skip("a measurement that takes minutes and up to 16 GB; set TIDELINE_STORMS, to 1 or to stalls")
 	}
 	changed := shape{ranges: 1000, docsPerRange: 1, valueBytes: 5000, changeEvery: 1} // 30 MB / 6
 	whole := shape{ranges: 100, docsPerRange: 50, valueBytes: 28_000, changeEvery: 1000}
@@ -33,6 +33,7 @@ func TestStorms(t *testing.T) {
 		"plenty": {400, 200, 1, changed, simnet.LEO, 6},
 		"scarce": {5, 595, 1, changed, simnet.LEO, 6},
 		"empty":  {40, 20, 0, whole, simnet.LEO, 1},
+		"target": {40, 20, 1, shape{ranges: 1000, docsPerRange: 1, valueBytes: 18_000, changeEvery: 1}, simnet.LEO, 1},
 		"geo":    {40, 20, 1, changed, simnet.GEO, 1},
 	} {
 		t.Run(name, s.measure)
@@ -65,6 +66,13 @@ func (s storm) measure(t *testing.T) {
 		w.Ring(w.depots)
 	}
 	holders, fetchers := w.depots[:s.holders], w.depots[s.holders:]
+	if os.Getenv("TIDELINE_STORMS") == "stalls" { // as of links that lose one packet several times, or of starved machines
+		for _, d := range holders {
+			at := time.Duration(w.Rand().Int64N(int64(6 * time.Second)))
+			w.After(at, d.node.Pause)
+			w.After(at+400*time.Millisecond<<w.Rand().IntN(4), d.node.Resume)
+		}
+	}
 	w.await(2, fetchers...)
 
 	var times []time.Duration
