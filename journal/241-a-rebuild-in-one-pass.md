@@ -3,7 +3,7 @@
 **Status:** built. It misses its aim of 1.5 s.
 
 **Summary:** a returning node's rebuild filled its core for 11 s on 600 nodes. Much of that came from [a difference that was too large](240-why-the-difference-was-twice-the-rigs.md). The rest is flat, and about half of it is hashing, decompressing and system calls.
-Removing searches and second passes took a quarter off. No format changed.
+Removing searches and second passes took 15 to 25% off. No format changed.
 
 ## The limit
 
@@ -27,6 +27,8 @@ One write in 5,000 creates or deletes a document, but the keys are random, so th
 | before | 3.58, 3.71, 3.57; later 3.66, 3.49 |
 | patches from noted copies; new cells laid straight over the old; blanking that reads only hidden fields | 3.41, 3.10, 3.16, 3.06 |
 | and phrases looked up in runs; varints as words; small new documents stored plain; fewer maps, locks and buffers | 2.56, 2.91, 2.57, 2.93, 2.90 |
+
+Later, with the machine far busier, ten runs of the first build and of the last at the same moment averaged 3.65 and 3.10 s. Two runs of each in turn showed no gain at all.
 
 Single changes were smaller than the noise, so these are their shares of profiles. Making patches fell from 7% to 1%: a builder knows what it copies, and used to find that out again by comparing.
 Expanding phrases fell from 0.24 s to 0.15. S2 took 0.08 s on new documents, and gained little on so few bytes. Allocation fell from 360 MB to 220.
