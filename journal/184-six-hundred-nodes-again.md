@@ -13,6 +13,8 @@ The last node took 123 s before short sums and runs read in place, and 39.3 s wi
    Six hundred idle nodes need more than 32 cores, so this takes 16 eight-core machines, and almost no data.
 2. Can an eight-core machine hold six full-size nodes, each on a core of its own, with their load and links on the other two? The last run had eight, and so gave each node only 0.7 of a core. Five machines answer that.
 3. With short sums and runs read in place, how long does the last of 600 nodes take on `freight`, and what is it waiting for?
+4. With half the difference and a denser live stream, is that 25 s? Do spare copies, or the leader's wait for closed totals, cost anything that only 600 show?
+5. Does a homecoming reach its targets at the only size at which it should win, on `scatter` and on `contend`?
 
 ## Six hundred starved nodes
 
