@@ -49,6 +49,7 @@ func (s *Store) listDropped(ctx context.Context, next *snapshot.Snapshot) (findi
 	if len(own) == 0 || s.cfg.Superseded == nil {
 		return finding{}, nil
 	}
+	d.beyondCut = v.Overlay.Beyond(m.Cut).Get
 	err := d.noteAll(gone)
 	if gone == nil {
 		err = s.eachUnreplaced(ctx, v.Overlay, own, m.Cut, d.examine)
@@ -133,9 +134,10 @@ type droppedSearch struct {
 	lister
 	next   *snapshot.Cursor
 	folded []crdt.Entry
-	// now is all that the overlay has of the last key that was noted.
-	key string
-	now []crdt.Entry
+	// now is what beyondCut gave for the last key that was noted.
+	beyondCut func(key string) ([]crdt.Entry, error)
+	key       string
+	now       []crdt.Entry
 	// found is the values in place of which it has others, and ended those whose fields have gone.
 	// Only the tally can tell whether the latter were dropped first.
 	want, found, ended crdt.Tally
@@ -167,7 +169,7 @@ func (d *droppedSearch) examine(doc crdt.Doc) error {
 // note counts a value that has gone, and lists it if no write since the cut has replaced it. It keeps its strings.
 func (d *droppedSearch) note(key string, e *crdt.Entry, winner clock.WriterID) (err error) {
 	if key != d.key {
-		if d.now, err = d.view.Overlay.Get(key); err != nil {
+		if d.now, err = d.beyondCut(key); err != nil {
 			return err
 		}
 		d.key = key
