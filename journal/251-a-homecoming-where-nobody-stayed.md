@@ -32,3 +32,5 @@ With the old fault planted, it fails the 135th history. Its one false alarm took
 
 Each history now ends with a return, and 452 of 1,000 commit a homecoming, where about a third did. A fifth are on geostationary links, where none is called, and a quarter begin on the previous release.
 They showed two more faults. A folder that held a proxy's slice as well as the owner's could answer differently from the others, so folders now use just the drafted bundles. And a depot that held the whole cut did not tell its watchers of the dropped conflicts.
+
+On real nodes, a depot that had stayed was restarted in mid-call, held more than the call's clock, and bundled the other stayers one by one while the leader waited. Now only a depot that cannot have had their later changes is a proxy.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -28,6 +29,8 @@ type absence struct {
 	// shared is where its own writers were when it started, or was last current. It is nil while it
 	// is current, and empty once it has heard of a newer epoch, whose cut says better what the swarm has.
 	shared clock.Vector
+	// roundTrip is as it was then. The first dial after an outage may have had to be repeated, and so seem slow.
+	roundTrip time.Duration
 	// sighted is the last manifest that it has begun to fetch.
 	sighted   *snapshot.Manifest
 	sightedID epoch.ID
@@ -57,7 +60,7 @@ func (r *Replica) tendHomecoming() {
 	a, now := &r.absence, r.host.Now()
 	switch {
 	case r.state == api.StateCurrent:
-		a.settled, a.shared = true, nil
+		a.settled, a.shared, a.roundTrip = true, nil, cmp.Or(r.mesh.RoundTrip(), a.roundTrip)
 	case a.shared == nil:
 		a.shared = r.ownClock()
 	case r.newest() != r.epoch:
@@ -157,7 +160,7 @@ func (r comingHome) Backlog() (b homecoming.Backlog, known bool) {
 	if parent == nil || id != r.newest() || parent.Format == epoch.Format8 || r.catchup.Stage() != catchup.Joined || r.mayHoldAHole() || r.spending.holdsBack() {
 		return b, false
 	}
-	b.Parent, b.Writer, b.Whole, b.RoundTrip = parent, r.store.Writer(), r.catchup.Whole(), r.mesh.RoundTrip()
+	b.Parent, b.Writer, b.Whole, b.RoundTrip = parent, r.store.Writer(), r.catchup.Whole(), cmp.Or(r.absence.roundTrip, r.mesh.RoundTrip())
 	own := handing(r).Own()
 	for _, last := range own {
 		at := clock.Dot{Writer: last.Writer, Seq: parent.Cut[last.Writer]}

@@ -423,3 +423,21 @@ func TestOfTwoLeadersTheHigherBallotMakesTheHomecoming(t *testing.T) {
 	c.converge(c.all, len(c.all))
 	c.wantBundled()
 }
+
+func TestAStayerThatRestartsInAHomecomingIsNoProxyForTheOthers(t *testing.T) {
+	c := newComeback(t, 7, 4, nil).part(false)
+	c.healUntil(homecomingSteps["called"])
+	slow, restarted := c.returners[0], c.without(c.leader())[0]
+	slow.node.Path.UplinkBytesPerSec = 2000
+	for _, d := range c.stayers {
+		d.increment("after the call")
+	}
+	c.world.Run(1500 * time.Millisecond)
+	restarted.restartOn(restarted.disk)
+	restarted.increment("after the restart")
+	restarted.await("it hands in its own changes", func() bool { return restarted.homecoming.Stats().Bundles > 0 })
+	c.healUntil(homecomingSteps["folding"])
+	if s := restarted.homecoming.Stats(); s.Bundles > 1 {
+		t.Errorf("it counts %+v", s)
+	}
+}

@@ -24,9 +24,10 @@ const (
 type returner struct {
 	stage stage
 	// turn counts the fresh starts, so that a job can tell that it is of no use any more.
-	turn    int
-	offer   offer
-	brought clock.Vector // all that it held when it weighed that
+	turn  int
+	offer offer
+	// brought is all that it held when it weighed that. It is nil if some of that may have been written by those who stayed, since the call.
+	brought clock.Vector
 	// offeredAt is when it last posted that, or else when it began to weigh.
 	offeredAt time.Time
 	// hopefulAt is when there was last a living call, or the offers were too few for one.
@@ -128,7 +129,11 @@ func (h *Homecoming) weigh(now time.Time) {
 	if !known || b.Changes == 0 || !h.mayBegin(b.Changes*mostRowsPerChange, b) && !h.mayJoin(now) || h.node.Hubs() < corroboration {
 		return
 	}
-	r.stage, r.offer, r.offeredAt, r.brought = weighing, offer{depot: h.cfg.Name}, now, h.node.Clock()
+	r.stage, r.offer, r.offeredAt, r.brought = weighing, offer{depot: h.cfg.Name}, now, nil
+	var held clock.Vector
+	if !h.facts.OnParent || !h.Led() {
+		held = h.node.Clock()
+	}
 	turn := r.turn
 	var weighed bundle.Offer
 	var err error
@@ -142,6 +147,9 @@ func (h *Homecoming) weigh(now time.Time) {
 			announced := r.offer.weighing
 			weighed.Rows = max(weighed.Rows, 1)
 			r.stage, r.offer = modest, offer{depot: h.cfg.Name, worth: h.worthOf(weighed.Rows, b), Offer: weighed}
+			if h.isLarge(weighed.Rows, b) || !h.facts.OnParent {
+				r.brought = held
+			}
 			if h.mayBegin(weighed.Rows, b) || h.mayJoin(now) {
 				h.makeOffer(now)
 			} else if announced {
