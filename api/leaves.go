@@ -31,6 +31,16 @@ type LeafStatus struct {
 	BudgetBytes   int64 `json:"budget_bytes"`
 	MonthBytes    int64 `json:"month_bytes"`
 	ForecastBytes int64 `json:"forecast_bytes"`
+	// Urgent is present if it has such prefixes. The rest is then of its other keys, but for the bytes.
+	Urgent *UrgentStatus `json:"urgent,omitempty"`
+}
+
+// UrgentStatus is that of a leaf's urgent prefixes.
+type UrgentStatus struct {
+	Prefixes []string `json:"prefixes"`
+	// State is as a node's. It is joining while they are new, or being changed.
+	State      string  `json:"state"`
+	AgeSeconds float64 `json:"age_seconds"`
 }
 
 // Leaf is a leaf, as another node knows it.

@@ -108,7 +108,11 @@ func Start(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	meter := metrics.New(inner, "embedded", cfg.Log)
-	server := httpapi.New(meter.Backend(), httpapi.Options{Metrics: meter.Handler(), Refused: meter.Refused, AsOf: inner.AsOf, Console: console.Handler(), Log: cfg.Log})
+	options := httpapi.Options{Metrics: meter.Handler(), Refused: meter.Refused, Console: console.Handler(), Log: cfg.Log}
+	if len(cfg.Upstreams) > 0 {
+		options.Leaf = inner
+	}
+	server := httpapi.New(meter.Backend(), options)
 	pipes := newPipeListener()
 	transport := &http.Transport{DialContext: pipes.dial, MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, DisableCompression: true}
 

@@ -13,21 +13,44 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
+	"github.com/tidewater-freight/tideline/internal/daemon/urgent"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
+	"github.com/tidewater-freight/tideline/internal/server/httpapi"
+	"github.com/tidewater-freight/tideline/internal/server/metrics"
 )
 
-func addLeafFlags(flags *pflag.FlagSet, o *leaf.Options) {
+// runningNode is a [node.Node], or an [urgent.Leaf].
+type runningNode interface {
+	metrics.Node
+	httpapi.Leaf
+	io.Closer
+	Stuck() error
+}
+
+func (s *server) start() (runningNode, error) {
+	if len(s.node.Leaf.Upstreams) > 0 && (len(s.urgent) > 0 || node.HasLane(s.node.DataDir)) {
+		return urgent.Start(s.node, s.urgent)
+	}
+	return node.Start(s.node)
+}
+
+func (s *server) addLeafFlags(flags *pflag.FlagSet) {
+	o := &s.node.Leaf
 	// Cuts a site's traffic to what it can afford. Off because a leaf has no vote, is no copy of others' writes, and lags by its pace. Set it
 	// at a ship, or any site whose link is thin or dear. See journal/270-leaves.md.
 	flags.StringSliceVar(&o.Upstreams, "upstream", nil, "run as a leaf of the full node at this `address`; may be repeated, and one is used at a time")
 	flags.DurationVar(&o.Pace, "pace", leaf.DefaultPace, "at a leaf, the time between updates; a longer one costs fewer bytes")
 	// Holds the month's bill. Off because only the operator knows it. Set it on a metered link. See journal/271-a-monthly-budget.md.
 	flags.Var((*trafficSize)(&o.MonthlyBytes), "monthly-budget", "at a leaf, the traffic to keep within, such as 60GB; updates slow down to fit")
+	// Takes a hold across a full link of 64 kbit/s in a second or two, where it would wait for minutes. Off because those keys are
+	// then as at a partial leaf, and cannot share a batch with others. Set it for a few small ones. See journal/273-urgent-prefixes.md.
+	flags.StringArrayVar(&s.urgent, "urgent", nil, "at a leaf, a `prefix` whose changes wait for neither the pace nor other keys; may be repeated")
 }
 
 // checkLeaf refuses the settings that would seem to do what they do not. A leaf ignores the mesh's, so that it can share a config file with depots.
 func checkLeaf(flags *pflag.FlagSet, o leaf.Options) error {
-	useless, why := []string{"pace", "monthly-budget"}, "is for a leaf, so it needs --upstream"
+	useless, why := []string{"pace", "monthly-budget", "urgent"}, "is for a leaf, so it needs --upstream"
 	if len(o.Upstreams) > 0 {
 		useless, why = []string{"join-without-majority"}, "is for a full node, so it cannot go with --upstream"
 	}
@@ -68,6 +91,9 @@ func printLeaf(table io.Writer, l *api.LeafStatus) {
 	printRow(table, "pace", pace)
 	if !l.AsOf.IsZero() {
 		printRow(table, "view", fmt.Sprintf("%s old, as of %s", seconds(l.AgeSeconds), l.AsOf.Format("2006-01-02 15:04:05 UTC")))
+	}
+	if u := l.Urgent; u != nil {
+		printRow(table, "urgent", fmt.Sprintf("%s, %s old: %s", u.State, seconds(u.AgeSeconds), someNames(u.Prefixes)))
 	}
 	month := fmt.Sprintf("%s used, forecast %s", byteCount(l.MonthBytes), byteCount(l.ForecastBytes))
 	if l.BudgetBytes > 0 {

@@ -39,6 +39,7 @@ const defaultListen = ":7300"
 // server is the settings of serve.
 type server struct {
 	node       node.Config
+	urgent     []string
 	api        string
 	redis      string
 	access     access
@@ -74,7 +75,7 @@ With --upstream it is a leaf, which takes updates at a pace that it can afford: 
 	flags.StringVar(&s.node.Listen, "listen", defaultListen, "the `address` for peers")
 	flags.StringVar(&s.node.Advertise, "advertise", "", "the `address` at which peers reach this node, if not --listen")
 	flags.StringSliceVar(&s.node.Seeds, "peer", nil, "the `address` of another node; may be repeated")
-	addLeafFlags(flags, &s.node.Leaf)
+	s.addLeafFlags(flags)
 	flags.DurationVar(&s.node.CompactEvery, "compact-every", time.Hour, "the time between epochs; 0 compacts only on request")
 	flags.DurationVar(&s.node.Superseded.KeepFor, "keep-superseded", aside.DefaultKeepFor, "how long to keep this depot's values that lost to a later write")
 	flags.DurationVar(&s.node.Lapsed.KeepFor, "keep-lapsed", lapsed.DefaultKeepFor, "how long to keep values that have expired, unless their ttl was longer")
@@ -150,20 +151,20 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 	s.node.Release = version()
 	s.node.Alarms = s.access.alarms
 	// A start or a stop may rightly take minutes, so the watchdog is fed through both.
-	var started atomic.Pointer[node.Node]
+	var started atomic.Pointer[runningNode]
 	feeding, stopFeeding := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopFeeding()
 	go feedWatchdog(feeding, func() error {
 		if n := started.Load(); n != nil {
-			return n.Stuck()
+			return (*n).Stuck()
 		}
 		return nil
 	})
-	n, err := node.Start(s.node)
+	n, err := s.start()
 	if err != nil {
 		return err
 	}
-	started.Store(n)
+	started.Store(&n)
 	for _, alarm := range s.access.alarms() {
 		log.Warn(alarm.Text)
 	}
@@ -172,7 +173,10 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 	meter := metrics.New(n, version(), log)
 	options := s.access.apiOptions(log)
 	options.Metrics = meter.Handler()
-	options.Refused, options.Stuck, options.AsOf = meter.Refused, n.Stuck, n.AsOf
+	options.Refused, options.Stuck = meter.Refused, n.Stuck
+	if len(s.node.Leaf.Upstreams) > 0 {
+		options.Leaf = n
+	}
 	if options.TLS != nil {
 		meter.ShowCertificate(s.access.certificateEnds)
 	}
@@ -265,7 +269,7 @@ func tuneRuntime(ctx context.Context, budget memory.Budget) {
 }
 
 // warnOfUnshared is the last word to whoever is stopping a node in order to give up its disk.
-func warnOfUnshared(n *node.Node, log *slog.Logger) {
+func warnOfUnshared(n runningNode, log *slog.Logger) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
 	if s, err := n.Status(ctx, false); err == nil && !s.Unshared.Alone && (s.Unshared.Changes > 0 || len(s.Unshared.Lists) > 0) {

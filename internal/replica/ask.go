@@ -44,7 +44,7 @@ func (r *Replica) newAsk() *ask.Ask {
 		case askAside:
 			return r.aside.Answer(request[1:])
 		case askHome:
-			return r.homes.Answer(ctx, request[1:])
+			return r.answerAsHome(ctx, request[1:])
 		case askProxy:
 			return proxy.Answer(ctx, r.front, request[1:])
 		case askLapsed:

@@ -53,7 +53,7 @@ type leafing struct {
 }
 
 // A leaf fetches in small blocks unless its link is known to be fast. Two of the usual size are a queue of 4 s at 64 kbit/s.
-const leafBlockBytes, fastLeafBytesPerSec = 4 << 10, 1 << 20
+const leafBlockBytes, fastLeafBytesPerSec = 2 << 10, 1 << 20
 
 func (c *Config) isLeaf() bool { return len(c.Leaf.Upstreams) > 0 }
 

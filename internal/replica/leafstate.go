@@ -45,6 +45,11 @@ func (l *leafing) lacksOwn() bool {
 		return false
 	}
 	explained := catchup.MayLack(s)
+	if other, settled := l.r.sibling(); other != nil { // it writes under the same name
+		up.Own = slices.DeleteFunc(up.Own, func(d clock.Dot) bool { return other.store.Seq(d.Writer) >= d.Seq })
+	} else if !settled {
+		return false
+	}
 	up.Own = slices.DeleteFunc(up.Own, func(d clock.Dot) bool { return s.Shows(d) || slices.Contains(explained, d.Writer) })
 	return len(up.Own) > 0
 }

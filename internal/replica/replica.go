@@ -81,6 +81,8 @@ type Config struct {
 	NoVote    bool
 	// Leaf makes the node one, if it names an upstream.
 	Leaf leaf.Options
+	// Sibling is set at a leaf with urgent prefixes: see lane.go. It is called on any goroutine.
+	Sibling func() (other *Replica, settled bool)
 	// Share is the keys that its certificate allows. Extracts is for tests, at either end of a partial leaf's link.
 	Share    share.Share
 	Extracts extract.Sizes
@@ -214,7 +216,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.sync = syncStore{Store: r.store, host: h, self: sc.Writer, behindSince: h.Now(), storedAt: h.Now()}
 	tc := cfg.Transfer
 	tc.UplinkBytesPerSec = cmp.Or(tc.UplinkBytesPerSec, cfg.UplinkBytesPerSec)
-	if cfg.isLeaf() && cfg.DownlinkBytesPerSec < fastLeafBytesPerSec {
+	if tc.ShortQueues = cfg.isLeaf(); cfg.isLeaf() && cfg.DownlinkBytesPerSec < fastLeafBytesPerSec {
 		tc.BlockBytes = cmp.Or(tc.BlockBytes, leafBlockBytes)
 	}
 	tc.Log = sc.Log

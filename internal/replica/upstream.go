@@ -47,7 +47,7 @@ func (u *upstream) open(r *Replica) {
 	}})
 }
 
-func (u *upstream) feed(link host.Link, peer host.Peer) (leaf.Feed, error) {
+func (u *upstream) feed(link host.Link, peer host.Peer, lane string) (leaf.Feed, error) {
 	switch listing := u.r.members.List().Find(peer.Name); {
 	case listing.Removed:
 		return nil, leaf.ErrRemoved
@@ -58,7 +58,13 @@ func (u *upstream) feed(link host.Link, peer host.Peer) (leaf.Feed, error) {
 	}
 	u.hadLeaf.Store(true)
 	u.r.members.MeetLeaf(peer.Name)
-	u.r.ask.SetLeaf(link, peer.Name)
+	if lane == "" {
+		u.r.ask.SetLeaf(link, peer.Name)
+	} else if err := u.narrow(link, lane); err != nil {
+		return nil, err
+	} else {
+		u.r.ask.SetLeaf(link, "") // it asks, and is never asked
+	}
 	if keys := u.r.shareOn(link); keys.IsPartial() {
 		u.r.ask.SetScreen(link, screenOf(peer.Name, keys))
 		return u.partial.Feed(keys), nil

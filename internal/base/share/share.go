@@ -111,3 +111,15 @@ func (s Share) check(allowed bool, rule string, p Prefixes, key string) error {
 	}
 	return api.Errorf(api.CodeOutsideShare, "this leaf %s %s, not %.200q", rule, list, key)
 }
+
+// Part returns as much of the share as lies under some prefixes, all of which it must read. With none it is the zero Share.
+func (s Share) Part(prefixes []string) (Share, error) {
+	part, err := New(prefixes, prefixes)
+	if err != nil || !s.IsPartial() {
+		return part, err
+	}
+	if i := slices.IndexFunc(prefixes, func(prefix string) bool { return !s.Read.Has(prefix) }); i >= 0 {
+		return Share{}, s.CheckRead(prefixes[i])
+	}
+	return New(prefixes, slices.DeleteFunc(slices.Concat(s.Write, part.Read), func(prefix string) bool { return !s.Write.Has(prefix) || !part.Read.Has(prefix) }))
+}

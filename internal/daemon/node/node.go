@@ -54,6 +54,8 @@ type Config struct {
 	Seeds []string
 	// Leaf makes the node one, if it names an upstream. It then does not listen. Its UsedBytes is set here.
 	Leaf leaf.Options
+	// Sibling is [replica.Config.Sibling].
+	Sibling func() (other *Node, settled bool)
 	// CompactEvery is the time between epochs. Zero compacts only on request.
 	CompactEvery time.Duration
 	// The link's capacity. Zero means unknown.
@@ -115,6 +117,9 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	if cred.Identity().Leaf && len(cfg.Leaf.Upstreams) == 0 {
 		return nil, errOnlyALeaf
 	}
+	if cfg.Sibling == nil && HasLane(cfg.DataDir) {
+		return nil, errHasLane
+	}
 	disk, unlock, err := openDisk(cfg.DataDir)
 	if err != nil {
 		return nil, err
@@ -147,7 +152,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	shares := cfg.Memory.Shares()
 	sc.Overlay.MemtableBytes, sc.Sleep = shares.Memtable, time.Sleep
 	sc.Snapshot.CacheBytes, sc.Snapshot.ReplayBytes = shares.BlockCache, shares.Replay
-	n.replica, err = replica.Open(context.Background(), n.loop, replica.Config{
+	rc := replica.Config{
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow, HomeWaits: cfg.HomeWaits,
 		Clocks: walltime.Machine{Slept: sleepClock(), Uptime: cfg.Uptime}, ClockWait: cfg.ClockWait,
 		Origin: loadOrigin(disk), SaveOrigin: func(o catchup.Origin) error { return saveOrigin(disk, o) },
@@ -156,8 +161,9 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 		Relay:          relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
 		AnswerOldLists: func(request []byte) []byte { return n.lists.Old.Answer(request) },
-	})
-	if err != nil {
+	}
+	n.pair(cfg, &rc)
+	if n.replica, err = replica.Open(context.Background(), n.loop, rc); err != nil {
 		return nil, errors.Join(err, n.transport.Close(), unlock.Close())
 	}
 	n.Front = n.replica.Front()

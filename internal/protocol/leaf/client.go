@@ -22,6 +22,8 @@ type Options struct {
 	Pace time.Duration
 	// MonthlyBytes is the budget for both directions together. Zero means that there is none.
 	MonthlyBytes int64
+	// Lane is set for the second link of a leaf with urgent prefixes. It is their encoded share.
+	Lane string
 	// UsedBytes is how much the node's links have carried in the month of a time. It is called on the loop.
 	UsedBytes func(month time.Time) int64
 }

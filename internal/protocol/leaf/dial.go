@@ -110,7 +110,7 @@ func (c *Client) LinkUp(link host.Link, peer host.Peer) {
 	}
 	c.line = &line{Upstream: Upstream{Link: link, Name: peer.Name, Addr: to.addr}, peer: peer, address: to, upAt: now, moved: true}
 	if c.tendLink(now); c.line != nil {
-		send(c.host, link, hello{c.node.Self().Genesis, c.instance})
+		send(c.host, link, hello{c.node.Self().Genesis, c.instance, c.opts.Lane})
 		c.sendWant(c.line, now)
 	}
 }

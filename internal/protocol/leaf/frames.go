@@ -34,6 +34,7 @@ type moment = time.Duration
 type hello struct {
 	genesis  epoch.Hash // zero on an empty disk
 	instance uint64     // tells one start of the leaf from another
+	lane     string     // see [Options.Lane]
 }
 
 // welcome is sent again when the upstream first becomes current.
@@ -93,7 +94,7 @@ type receipt struct{ bytes uint64 }
 type frame interface{ encode() []byte }
 
 func (h hello) encode() []byte {
-	return wire.AppendUint64(append([]byte{frameHello}, h.genesis[:]...), h.instance)
+	return wire.AppendString(wire.AppendUint64(append([]byte{frameHello}, h.genesis[:]...), h.instance), h.lane)
 }
 
 func (w welcome) encode() []byte { return clock.AppendDots([]byte{frameWelcome}, w.own) }
@@ -132,7 +133,7 @@ func decode(body []byte) (f frame, err error) {
 	r := wire.NewReader(string(body))
 	switch r.Byte() {
 	case frameHello:
-		f = hello{epoch.ReadHash(r), r.Uint64()}
+		f = hello{epoch.ReadHash(r), r.Uint64(), r.Text()}
 	case frameWelcome:
 		f = welcome{clock.ReadDots(r)}
 	case frameGoodbye:

@@ -17,7 +17,7 @@ var samples = []struct {
 	name  string
 	frame frame
 }{
-	{"hello", hello{epoch.Hash{1}, 77}},
+	{"hello", hello{epoch.Hash{1}, 77, "read=hold%2F"}},
 	{"welcome", welcome{dots}},
 	{"goodbye", goodbye{why: ErrRemoved}},
 	{"goodbye in words", goodbye{detail: "no"}},

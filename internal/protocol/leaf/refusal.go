@@ -21,7 +21,7 @@ const (
 func (r Refusal) Error() string {
 	switch r {
 	case errOtherSwarm:
-		return "it belongs to another swarm. Check the addresses, and that init was run only once"
+		return "it belongs to another swarm. If the swarm has been refounded, restart the leaf with --follow and the ticket. Otherwise check the addresses"
 	case ErrRemoved:
 		return "the leaf has been removed from the swarm. Its new writes reach nobody"
 	case ErrRevoked:

@@ -16,7 +16,7 @@ import (
 // ServerConfig is what an upstream needs of its node. All of it is called on the loop.
 type ServerConfig struct {
 	// Feed admits a leaf. Its error becomes the leaf's alarm, and may be a [Refusal].
-	Feed func(host.Link, host.Peer) (Feed, error)
+	Feed func(link host.Link, peer host.Peer, lane string) (Feed, error)
 	Self func() Source
 	// WrittenBy is the last change that the node knows of each writer that has had a name.
 	WrittenBy func(name string) []clock.Dot
@@ -61,6 +61,7 @@ type session struct {
 	link     host.Link
 	peer     host.Peer
 	instance uint64
+	isLane   bool
 	feed     Feed // nil until the hello
 	upAt     time.Time
 	// origin is when the leaf's link came up, and errs late. It is zero until the first want.
@@ -133,14 +134,14 @@ func (sv *Server) admit(s *session, h hello) {
 	if ours := sv.cfg.Self().Genesis; h.genesis != ours && h.genesis != (epoch.Hash{}) && ours != (epoch.Hash{}) {
 		err = errOtherSwarm
 	} else {
-		s.feed, err = sv.cfg.Feed(s.link, s.peer)
+		s.feed, err = sv.cfg.Feed(s.link, s.peer, h.lane)
 	}
 	if err != nil {
 		s.feed = nil
 		sv.Refuse(s.link, err)
 		return
 	}
-	s.instance = h.instance
+	s.instance, s.isLane = h.instance, h.lane != ""
 	for _, old := range slices.Clone(sv.sessions) {
 		if old != s && old.peer.Name == s.peer.Name && old.instance == s.instance {
 			sv.close(old)
@@ -221,7 +222,7 @@ func (sv *Server) tell(s *session, now time.Time) {
 
 // Stats returns the present figures.
 func (sv *Server) Stats() ServerStats {
-	sv.stats.Leaves = len(sv.sessions)
+	sv.stats.Leaves = len(slices.DeleteFunc(slices.Clone(sv.sessions), func(s *session) bool { return s.isLane }))
 	return sv.stats
 }
 
@@ -229,7 +230,7 @@ func (sv *Server) Stats() ServerStats {
 func (sv *Server) Leaves() (leaves []api.Leaf) {
 	now := sv.host.Now()
 	for _, s := range slices.Backward(sv.sessions) {
-		if s.origin.IsZero() {
+		if s.origin.IsZero() || s.isLane {
 			continue
 		}
 		l := api.Leaf{

@@ -26,6 +26,7 @@ type link struct {
 	askedBytes int        // Invariant: the sum of the requests' charges.
 	// unsizedBytes is what the pieces are expected to come to, whose first blocks have been asked for.
 	unsizedBytes int
+	shortQueue   bool      // see [Config.ShortQueues]
 	window       int       // bytes
 	heardAt      time.Time // when a request was last answered, or the first fell due
 	// askedInVainAt is when it last had room, and nothing to be asked for. Ticks pass it over for a while then.
@@ -107,6 +108,9 @@ func (l *link) notePong(now time.Time) {
 func (l *link) adaptWindow(q *request, took time.Duration, blockBytes int) {
 	l.perBlock = average(l.perBlock, max(1, (took-l.roundTrip)*time.Duration(q.chargeBytes)/time.Duration(max(q.aheadBytes, 1))))
 	aim := time.Duration(windowTrips*float64(l.roundTrip)) + queueAllowance
+	if l.shortQueue && l.window <= leastFlyingBytes/2 {
+		aim = l.leastTrip + l.leastTrip/4 + queueAllowance
+	}
 	growth := min(float64(aim)/float64(max(took, 1)), maxGrowth)
 	fits := int(growth * float64(q.aheadBytes))
 	// A late answer to one of a few requests says nothing of what the link could carry.

@@ -46,7 +46,9 @@ type Config struct {
 	UplinkBytesPerSec int64
 	// BlockBytes is the most that is asked for at once. Zero takes about 25 ms of the uplink.
 	BlockBytes int
-	Log        *slog.Logger
+	// ShortQueues asks less of a slow link at a time, so that small frames cross it sooner. It costs about a tenth of the link.
+	ShortQueues bool
+	Log         *slog.Logger
 }
 
 // Protocol is a user of the scheduler. Its sets travel under its own topic.
@@ -61,13 +63,14 @@ type Transfer struct {
 	Uplink   *uplink.Uplink
 	Suspects *Suspects
 
-	host       host.Host
-	blockBytes int
-	protocols  map[host.Topic]Protocol
-	links      []*link
-	byID       map[host.Link]*link
-	sets       map[setKey]*Set
-	traffic    map[host.Topic]*Traffic
+	host        host.Host
+	blockBytes  int
+	shortQueues bool
+	protocols   map[host.Topic]Protocol
+	links       []*link
+	byID        map[host.Link]*link
+	sets        map[setKey]*Set
+	traffic     map[host.Topic]*Traffic
 
 	tickedAt time.Time
 	inflow   uplink.Meter  // bytes of blocks received
@@ -97,15 +100,16 @@ func New(h host.Host, cfg Config) *Transfer {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	return &Transfer{
-		Uplink:     uplink.New(cfg.UplinkBytesPerSec, h.Now()),
-		Suspects:   NewSuspects(h, cfg.Log),
-		host:       h,
-		blockBytes: min(cmp.Or(cfg.BlockBytes, blockBytesFor(cfg.UplinkBytesPerSec)), maxBlockBytes),
-		protocols:  map[host.Topic]Protocol{},
-		byID:       map[host.Link]*link{},
-		sets:       map[setKey]*Set{},
-		traffic:    map[host.Topic]*Traffic{},
-		tickedAt:   h.Now(),
+		Uplink:      uplink.New(cfg.UplinkBytesPerSec, h.Now()),
+		Suspects:    NewSuspects(h, cfg.Log),
+		host:        h,
+		blockBytes:  min(cmp.Or(cfg.BlockBytes, blockBytesFor(cfg.UplinkBytesPerSec)), maxBlockBytes),
+		shortQueues: cfg.ShortQueues,
+		protocols:   map[host.Topic]Protocol{},
+		byID:        map[host.Link]*link{},
+		sets:        map[setKey]*Set{},
+		traffic:     map[host.Topic]*Traffic{},
+		tickedAt:    h.Now(),
 	}
 }
 
@@ -123,6 +127,7 @@ func (t *Transfer) BlockBytes() int { return t.blockBytes }
 func (t *Transfer) AddLink(id host.Link, depot string) {
 	if t.link(id) == nil {
 		t.byID[id] = newLink(id, depot, t.blockBytes)
+		t.byID[id].shortQueue = t.shortQueues
 		t.links = append(t.links, t.byID[id])
 	}
 }

@@ -10,10 +10,10 @@ import "time"
 
 const (
 	// A window begins at firstBytes, and stays between the other two.
-	firstBytes, leastBytes, mostBytes = 12 << 10, 4 << 10, 8 << 20
+	firstBytes, leastBytes, mostBytes = 8 << 10, 3 << 10, 8 << 20
 	// It lets a queue of queueFor build up. A link of over fastBytesPerSec loses a packet in most
 	// round trips, which holds up all behind it for one more. So that gets two round trips extra.
-	queueFor, fastBytesPerSec = 500 * time.Millisecond, 24 << 10
+	queueFor, fastBytesPerSec = 250 * time.Millisecond, 24 << 10
 	// rateLasts is how long the best rate is believed.
 	rateLasts = 10 * time.Second
 	// A piece is a quarter of the window, between one packet and one TLS record.

@@ -95,3 +95,20 @@ func (a *Answer) encode() []byte {
 	_ = enc.Encode(a)        // its document is valid JSON
 	return b.Bytes()
 }
+
+// ZoneOf names the zone that another depot's request is about, if any.
+func ZoneOf(encoded []byte) string {
+	switch q, _ := decodeRequest(encoded); {
+	case q.kind == askPermit:
+		return q.subject
+	case len(q.edits) > 0:
+		return api.ZoneOf(q.edits[0].Key)
+	default:
+		return api.ZoneOf(q.subject)
+	}
+}
+
+// Unavailable is the answer to any request of a node that can serve none just now.
+func Unavailable(why string) []byte {
+	return (&Answer{Problem: api.Errorf(api.CodeUnavailable, "%s", why)}).encode()
+}

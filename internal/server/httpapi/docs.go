@@ -39,7 +39,7 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, key string) error {
 	setETag(w, doc.Version)
 	// The version does not cover the lists of what lost, and a writer must hear of those.
 	if held && len(doc.Conflicts) == 0 && len(doc.Quarantined) == 0 {
-		setView(w, view)
+		setView(w, &view)
 		w.Header()[api.HeaderFinal], w.Header()["Cache-Control"] = booleans[doc.Final], noStore
 		w.WriteHeader(http.StatusNotModified)
 		return nil
@@ -242,6 +242,6 @@ func (s *Server) digest(w http.ResponseWriter, r *http.Request, _ string) error 
 	if err != nil {
 		return inView(err, digest.View)
 	}
-	setView(w, digest.View)
+	setView(w, &digest.View)
 	return sendJSON(w, digest)
 }

@@ -17,6 +17,8 @@ type exchange struct {
 	answer  budget.Share
 	// awaitsUntil ends its wait for Tideline-After, once that has begun.
 	awaitsUntil time.Time
+	// beganStale says that a leaf's view was too old when the request began to read. An update may have come since, too late for it.
+	beganStale bool
 	// These are its parts of [Server.arrivedBodies] and [Server.largeBodies]. A write stays in the queue even if its client hangs up.
 	arrivedBytes, bodyBytes int64
 }

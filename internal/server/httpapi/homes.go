@@ -50,7 +50,7 @@ func (s *Server) zones(w http.ResponseWriter, r *http.Request, _ string) error {
 		return err
 	}
 	zones.Homes = orEmpty(zones.Homes)
-	setView(w, zones.View)
+	setView(w, &zones.View)
 	return sendJSON(w, zones)
 }
 

@@ -29,6 +29,6 @@ func (s *Server) outcome(w http.ResponseWriter, r *http.Request, name string) er
 		return inView(err, page.View)
 	}
 	page.Values = orEmpty(page.Values)
-	setView(w, page.View)
+	setView(w, &page.View)
 	return sendJSON(compressing(w, r), page)
 }

@@ -45,7 +45,7 @@ func (s *Server) quarantine(w http.ResponseWriter, r *http.Request, _ string) er
 		return inView(err, page.View)
 	}
 	page.Entries = orEmpty(page.Entries)
-	setView(w, page.View)
+	setView(w, &page.View)
 	return sendJSON(w, page)
 }
 
@@ -73,7 +73,7 @@ func (s *Server) countQuarantine(w http.ResponseWriter, r *http.Request, _ strin
 			count(&counts, q.Prefix, entry)
 		}
 		if page.Next == nil {
-			setView(w, counts.View)
+			setView(w, &counts.View)
 			return sendJSON(w, counts)
 		}
 		q.After = *page.Next
@@ -172,7 +172,7 @@ func (s *Server) settleMany(settle, preview settler, inOrder bool) handler {
 			return err
 		}
 		outcome.Next, outcome.DryRun, outcome.View = page.Next, dryRun, page.View
-		setView(w, page.View)
+		setView(w, &outcome.View)
 		return sendJSON(w, outcome)
 	}
 }

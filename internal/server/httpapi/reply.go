@@ -69,8 +69,8 @@ func recycle(buf *[]byte) {
 // and then the view.
 func sendAppended(w http.ResponseWriter, status int, view api.View, fill func([]byte) []byte) {
 	buf := buffers.Get().(*[]byte)
+	setView(w, &view)
 	*buf = append(appendView(fill(append((*buf)[:0], '{')), view), '}', '\n')
-	setView(w, view)
 	send(w, status, jsonType, *buf)
 	recycle(buf)
 }
@@ -94,8 +94,10 @@ func marshal(v any) ([]byte, error) {
 	return buf.Bytes(), nil
 }
 
-func setView(w http.ResponseWriter, view api.View) {
+// setView also marks the view stale if the answer's Tideline-As-Of is too old, so it must come before the body is encoded.
+func setView(w http.ResponseWriter, view *api.View) {
 	h := w.Header()
+	view.Stale = view.Stale || exchangeOf(w).beganStale
 	values := []string{strconv.FormatUint(view.Epoch.Number, 10), view.Epoch.Hash}
 	h[api.HeaderEpoch] = values[:1:1]
 	h[api.HeaderEpochHash] = values[1:]
@@ -128,7 +130,10 @@ func (s *Server) refuse(w http.ResponseWriter, r *http.Request, err error) {
 		s.opts.Refused(problem.Code)
 	}
 	if problem.Epoch != nil && problem.Stale != nil {
-		setView(w, api.View{Epoch: *problem.Epoch, Stale: *problem.Stale})
+		view := api.View{Epoch: *problem.Epoch, Stale: *problem.Stale}
+		setView(w, &view)
+		problem = new(*problem)
+		problem.Stale = &view.Stale
 	}
 	switch problem.Status {
 	case http.StatusUnauthorized:

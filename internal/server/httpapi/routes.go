@@ -256,8 +256,8 @@ func (s *Server) take(rt *route, w http.ResponseWriter, r *http.Request, arg str
 	if rt.changes() {
 		r = r.WithContext(store.Guarded(r.Context(), exchangeOf(w).authorizeAgain))
 	}
-	if rt.role != token.None {
-		s.setAsOf(w)
+	if rt.role != token.None && s.opts.Leaf != nil {
+		s.setAsOf(w, rt.scope(r, arg))
 	}
 	return rt.handle(w, r, arg)
 }

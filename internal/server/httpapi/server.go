@@ -64,8 +64,8 @@ type Options struct {
 	Refused func(api.Code)
 	// Stuck, if not nil, fails when the node needs a restart.
 	Stuck func() error
-	// AsOf, if set, is zero unless the node is a leaf that has a view.
-	AsOf func() time.Time
+	// Leaf is set if the node is one.
+	Leaf Leaf
 	Log  *slog.Logger
 }
 

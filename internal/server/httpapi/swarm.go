@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/server/token"
 )
 
@@ -39,7 +40,9 @@ func (s *Server) status(w http.ResponseWriter, r *http.Request, _ string) (err e
 			status.Alarms[i] = listOfKeys.ReplaceAllString(alarm, "(this token may not see their keys)")
 		}
 	}
-	setView(w, status.View)
+	s.setAsOf(w, front.Scope{})
+	exchangeOf(w).beganStale = false // its mark goes with its state
+	setView(w, &status.View)
 	return sendJSON(w, status)
 }
 

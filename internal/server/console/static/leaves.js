@@ -52,6 +52,7 @@ export function ownLeafCard(leaf) {
       leaf.read && fact("Reads", keys(leaf.read)),
       leaf.read && fact("Writes", leaf.write ? keys(leaf.write) : "nothing"),
       fact("Pace", duration(leaf.pace_seconds)),
+      leaf.urgent && fact("Urgent prefixes", leaf.urgent.state),
       fact("This month", bytes(leaf.month_bytes)),
       fact("Forecast", bytes(leaf.forecast_bytes)),
       fact("Budget", leaf.budget_bytes > 0 ? bytes(leaf.budget_bytes) : "none"),

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/share"
+	"github.com/tidewater-freight/tideline/internal/replica"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
+)
+
+// This file has what package urgent needs of the two nodes that it joins.
+
+// LaneDir is the folder, within a leaf's, of the node that has its urgent prefixes.
+const LaneDir = "urgent"
+
+// HasLane reports whether a data folder has one.
+func HasLane(dataDir string) bool {
+	_, err := os.Stat(filepath.Join(dataDir, LaneDir))
+	return err == nil
+}
+
+var errHasLane = errors.New("this data folder has been used with --urgent, and may have writes under those prefixes that have yet to leave. " +
+	"Run it with --upstream and no --urgent until its folder " + LaneDir + " has gone")
+
+// pair completes a replica's settings.
+func (n *Node) pair(cfg Config, rc *replica.Config) {
+	if cfg.Sibling == nil {
+		return
+	}
+	if cfg.Leaf.Lane != "" {
+		rc.Share, _ = share.Parse(cfg.Leaf.Lane) // its caller has encoded it
+	}
+	rc.Sibling = func() (*replica.Replica, bool) {
+		other, settled := cfg.Sibling()
+		if other == nil {
+			return nil, settled
+		}
+		return other.replica, settled
+	}
+	rc.Leaf.UsedBytes = func(month time.Time) int64 {
+		bytes := n.meter.MonthBytes(month)
+		if other, _ := cfg.Sibling(); other != nil {
+			bytes += other.meter.MonthBytes(month)
+		}
+		return bytes
+	}
+}
+
+// AwaitWritesOf waits until this leaf shows all that has been written at another node of this process. It asks for an update at once.
+func (n *Node) AwaitWritesOf(ctx context.Context, other *Node, wait time.Duration) error {
+	number, beyond := other.replica.Store().AllWrites()
+	changes := strings.ReplaceAll(strings.Trim(fmt.Sprint(beyond.Dots()), "[]"), " ", ",")
+	return n.hurryUntil(ctx, wait, func() bool {
+		id, _ := n.replica.Store().Epoch()
+		return id.Number >= number && (changes == "" || n.awaitChange(ctx, changes, front.Scope{}, 0) == nil)
+	})
+}
+
+// AwaitViewOf waits until this leaf's view is as new as a time of day.
+func (n *Node) AwaitViewOf(ctx context.Context, t time.Time, wait time.Duration) error {
+	return n.hurryUntil(ctx, wait, func() bool { return n.AsOf().After(t) })
+}
+
+func (n *Node) hurryUntil(ctx context.Context, wait time.Duration, holds func() bool) error {
+	var askedAt time.Time
+	for began := time.Now(); !holds(); time.Sleep(lookEvery) {
+		if ctx.Err() != nil || time.Since(began) > wait {
+			return api.Errorf(api.CodeUnavailable, "some of this leaf's writes under its urgent prefixes have yet to come back with its other keys")
+		} else if time.Since(askedAt) > time.Second {
+			askedAt = time.Now()
+			_ = n.onLoop(ctx, func() { n.replica.ExpectOthers(); n.replica.Hurry() }) // if the node is stopping, the wait ends by itself
+		}
+	}
+	return nil
+}

@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/share"
+	"github.com/tidewater-freight/tideline/internal/replica/home"
+)
+
+// A leaf with urgent prefixes runs a second replica for them, its *lane*: a partial leaf under the same name, with a link of its own.
+
+// sibling returns the other of the two, or nil. It reports false while that is being started, or their prefixes are changing.
+func (r *Replica) sibling() (_ *Replica, settled bool) {
+	if r.cfg.Sibling == nil {
+		return nil, true
+	}
+	return r.cfg.Sibling()
+}
+
+// answerAsHome is [home.Homes.Answer] for either, since all requests come by the first one's link.
+func (r *Replica) answerAsHome(ctx context.Context, request []byte) []byte {
+	switch lane, settled := r.sibling(); {
+	case !settled:
+		return home.Unavailable("its urgent prefixes are changing")
+	case lane != nil && lane.cfg.Share.Read.Has(api.ZonePrefix(home.ZoneOf(request))):
+		return lane.homes.Answer(ctx, request)
+	}
+	return r.homes.Answer(ctx, request)
+}
+
+// narrow holds a lane's link to the share that it has asked for.
+func (u *upstream) narrow(link host.Link, lane string) error {
+	keys, err := share.Parse(lane)
+	if err != nil {
+		return err
+	} else if allowed, err := u.r.shareOn(link).Part(keys.Read); err != nil || allowed.Encode() != lane {
+		return errors.New("the leaf's urgent prefixes are not within those of its certificate. Restart it")
+	}
+	peer := u.r.links[link]
+	peer.Share = lane
+	u.r.links[link] = peer
+	return nil
+}
