@@ -14,6 +14,9 @@ var readAheadKeys = 50_000
 // than that. A document counts once more for every so many entries.
 const entriesPerWeight = 64
 
+// To read ahead costs a look at every record, so it is done only while more than one baseline in five is missing.
+const hitsPerMiss, manyMisses = 4, 128
+
 // baselines is a cache, which a replay shares with its forks.
 type baselines struct {
 	mu       sync.Mutex
@@ -66,9 +69,10 @@ func (r *Replay) readBaselines(at turn, rec *record, folded func(key string) ([]
 		p := &rec.parts[i]
 		name := baselineName{p.key, p.is(settles)}
 		if p.base = r.bases.find(name); p.base != nil {
+			r.misses = max(r.misses-1, 0)
 			continue
 		}
-		if at > r.readTo {
+		if r.misses = min(r.misses+hitsPerMiss, manyMisses); r.misses == manyMisses && at > r.readTo {
 			r.readAhead(at, rec, folded)
 		}
 		p.base, err = r.readBaseline(name, folded)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 )
 
 // maxSetKeys is about twice as many keys as make a swarm compact early. Only tests change it.
@@ -13,7 +15,7 @@ var maxSetKeys = 400_000
 // memory: if it is given too many, it stands for every key. Its zero value is empty.
 type KeySet struct {
 	list  []string
-	has   map[string]bool
+	has   map[xxh3.Uint128]bool // by hash, so that a search need not fetch any key
 	every bool
 }
 
@@ -35,16 +37,16 @@ func (s *KeySet) addKeysOf(rec *record) {
 }
 
 func (s *KeySet) add(key string) {
-	switch {
-	case s.every || s.has[key]:
+	switch hash := xxh3.HashString128(key); {
+	case s.every || s.has[hash]:
 	case len(s.list) == maxSetKeys:
 		*s = KeySet{every: true}
 	default:
 		if s.has == nil {
-			s.has = map[string]bool{}
+			s.has = map[xxh3.Uint128]bool{}
 		}
 		key = strings.Clone(key) // it would keep a whole record in memory
-		s.list, s.has[key] = append(s.list, key), true
+		s.list, s.has[hash] = append(s.list, key), true
 	}
 }
 

@@ -63,8 +63,8 @@ type desk struct {
 var desks = sync.Pool{New: func() any { return &desk{byName: map[string]*group{}} }}
 
 const (
-	// maxOpenBytes is about what fits in a processor's own cache.
-	maxOpenBytes = 512 << 10
+	// maxOpenBytes has the groups stored while a processor's own cache still has the way to their leaves.
+	maxOpenBytes = 48 << 10
 	textBytes    = 256 << 10
 )
 

@@ -1,7 +1,7 @@
 // Package spill has an ordered map for working data that may outgrow memory.
 //
 // A [Map] is a B+ tree for each first byte of its keys, whose leaves move to scratch files when its [Pool] is over budget.
-// About a twentieth of its size stays in memory. A copy takes constant time, since the two
+// About a thirtieth of its size stays in memory. A copy takes constant time, since the two
 // share each node until one of them changes it. Nothing outlives the process.
 package spill
 
@@ -65,21 +65,36 @@ func (t *tree) leafFor(key []byte) *node {
 	return t.leaf
 }
 
-// node is a branch if it has children, and else a leaf. Its pool's lock guards it.
+// node is a branch or a leaf. Its pool's lock guards it. It is small, since every leaf's stays in memory.
 type node struct {
 	// refs counts the maps and branches that point here. Only a sole owner may change it.
-	refs     int32
+	refs int32
+	*branch
+	page  *page // nil while a leaf is only on disk
+	place place
+}
+
+type branch struct {
 	children []*node
-	page     *page // nil while a leaf is only on disk
 	// bounds[i] is more than all keys of children[i], and no more than any of the next.
 	bounds []string
 	// heads are those of the bounds, past the skip bytes that they share. It is replaced whole, and so may be shared.
 	heads []head
 	skip  int
-	place place
+	start start
 }
 
-func (n *node) isLeaf() bool { return n.children == nil }
+// newBranch keeps the two side by side in memory.
+func newBranch(b branch) *node {
+	both := &struct {
+		node   node
+		branch branch
+	}{node{refs: 1}, b}
+	both.node.branch = &both.branch
+	return &both.node
+}
+
+func (n *node) isLeaf() bool { return n.branch == nil }
 
 // childFor is the position of the child in which a key belongs.
 func (n *node) childFor(key []byte) int {
@@ -87,7 +102,7 @@ func (n *node) childFor(key []byte) int {
 	if hi == 0 {
 		return 0
 	}
-	if prefix := n.bounds[0][:n.skip]; len(key) < n.skip || string(key[:n.skip]) != prefix {
+	if prefix := n.prefix(); len(key) < n.skip || string(key[:n.skip]) != prefix {
 		if string(key) < prefix {
 			return 0
 		}
@@ -103,10 +118,18 @@ func (n *node) childFor(key []byte) int {
 	return lo
 }
 
+func (n *node) prefix() string {
+	if n.skip <= len(n.start) {
+		return stringOf(n.start[:n.skip])
+	}
+	return n.bounds[0][:n.skip]
+}
+
 // indexed brings a branch's heads up to date with its bounds.
 func (n *node) indexed() *node {
 	if n.heads = make([]head, len(n.bounds)); len(n.bounds) > 0 {
 		n.skip = shared(n.bounds[0], n.bounds[len(n.bounds)-1])
+		copy(n.start[:], n.bounds[0])
 	}
 	for i, bound := range n.bounds {
 		n.heads[i] = headOf(bound, n.skip)
@@ -298,7 +321,7 @@ func (m *Map) SetIn(prefix, rest, value string) {
 		t.root = m.pool.newLeaf()
 	}
 	if right, bound := m.set(t, &t.root, key, value); right != nil {
-		t.root = (&node{refs: 1, children: []*node{t.root, right}, bounds: []string{bound}}).indexed()
+		t.root = newBranch(branch{children: []*node{t.root, right}, bounds: []string{bound}}).indexed()
 	}
 }
 
@@ -334,7 +357,7 @@ func (m *Map) set(t *tree, at **node, key []byte, value string) (right *node, bo
 		return nil, ""
 	}
 	const half = maxChildren / 2
-	right = &node{refs: 1, children: slices.Clone(n.children[half:]), bounds: slices.Clone(n.bounds[half:])}
+	right = newBranch(branch{children: slices.Clone(n.children[half:]), bounds: slices.Clone(n.bounds[half:])})
 	bound = n.bounds[half-1]
 	n.children, n.bounds = slices.Clone(n.children[:half]), slices.Clone(n.bounds[:half-1])
 	return right.indexed(), bound
@@ -399,7 +422,7 @@ func (m *Map) own(at **node) *node {
 	case n.refs == 1:
 		return n
 	default:
-		*at = &node{refs: 1, children: slices.Clone(n.children), bounds: slices.Clone(n.bounds), heads: n.heads, skip: n.skip}
+		*at = newBranch(branch{slices.Clone(n.children), slices.Clone(n.bounds), n.heads, n.skip, n.start})
 		for _, child := range n.children {
 			child.refs++
 		}

@@ -18,14 +18,16 @@ type page struct {
 	// slots has them in order. Their keys all begin with the same skip bytes.
 	slots []slot
 	skip  int
-	// start has those, if they are few. A search then reads no data but what it finds.
-	start [24]byte
+	start start
 
 	// The rest is its pool's.
 	leaf             *node
 	weight, linkedAt int
 	older, newer     *page
 }
+
+// start has the bytes that a node's keys share, if they are few. A search then fetches no key but the one that it finds.
+type start [24]byte
 
 // slot is where an item's key lies. Most comparisons need only its head.
 type slot struct {

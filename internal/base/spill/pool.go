@@ -2,6 +2,7 @@ package spill
 
 import (
 	"sync"
+	"unsafe"
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 )
@@ -147,7 +148,7 @@ func (p *Pool) fit(pg *page, newest int) (right *node) {
 
 // weigh counts a page that may have grown.
 func (p *Pool) weigh(pg *page) {
-	weight := cap(pg.data) + 16*cap(pg.slots)
+	weight := cap(pg.data) + int(unsafe.Sizeof(slot{}))*cap(pg.slots)
 	p.resident, pg.weight = p.resident+weight-pg.weight, weight
 }
 
@@ -159,8 +160,10 @@ func (p *Pool) release(n *node) {
 	if n.refs--; n.refs > 0 {
 		return
 	}
-	for _, child := range n.children {
-		p.release(child)
+	if !n.isLeaf() {
+		for _, child := range n.children {
+			p.release(child)
+		}
 	}
 	if n.page != nil {
 		p.detach(n)

@@ -61,7 +61,7 @@ func (s *Snapshot) judge(replay *crdt.Replay, changes iter.Seq2[crdt.Doc, error]
 	if err := replay.Fetch(docs); err != nil {
 		return nil, nil, err
 	}
-	_, err = replay.Judge(known, s.Get)
+	err = replay.JudgeAfresh(known, s.Get)
 	return replay, closed, err
 }
 
