@@ -45,6 +45,8 @@ const (
 	// These are for quiet.go.
 	rousedList   = "A" // a key
 	quietEndList = "Q" // a life on a quiet key, and a change that ends it, whose value is its transaction's number and its [ending]
+	pastList     = "V" // a turn and a quiet key, whose value is the turn of the one before, and then some of the key's items
+	lastPastList = "L" // a quiet key, whose value is the last such turn
 
 	seriesList = "v" // a life, a path, and a transaction that adds to a series there: see series_claim.go
 
@@ -98,7 +100,7 @@ var ledgerLayout = spill.NewLayout(
 		SubjectBytes: func([]byte) int { return dotKeyBytes },
 	},
 	spill.Family{
-		Lists:        seatList + withinList + exactlyList + depthList + toPassList + rousedList + quietEndList + watchedList + editorList + sealList + deadList,
+		Lists:        seatList + withinList + exactlyList + depthList + toPassList + rousedList + quietEndList + lastPastList + watchedList + editorList + sealList + deadList,
 		SubjectBytes: keyItemBytes,
 	},
 	spill.Family{

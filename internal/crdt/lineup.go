@@ -97,6 +97,9 @@ func (r *Replay) reseat(rec *record, p *part, m move) {
 	}
 	if p.quiet {
 		r.include(string(lineupOf(p.key, "").within()), m.at, rec.ofOnePart(p, &r.encoder), true)
+		if p.is(foundEmpty) && !m.stood {
+			r.putPastAway(m.at, p.key)
+		}
 		return
 	}
 	for i, place := range p.places() {

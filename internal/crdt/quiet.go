@@ -27,7 +27,8 @@ func (r *Replay) findQuiet(t *txn, at turn, rec *record) {
 	for i := range rec.parts {
 		p := &rec.parts[i]
 		isAsBefore := t.contends && !t.grown
-		if p.quiet = r.isQuiet(p.key) && (isAsBefore || !r.cut.Covers(t.id) && p.isOrdinary() && r.comesNext(at, p)); !p.quiet {
+		p.quiet = r.isQuiet(p.key) && !r.needsThePast(at, p.key) && (isAsBefore || !r.cut.Covers(t.id) && p.isOrdinary() && r.comesNext(at, p))
+		if !p.quiet {
 			r.rouse(p.key)
 		}
 	}
@@ -106,6 +107,7 @@ func (r *Replay) rouse(key string) {
 		return
 	}
 	r.items.SetIn(rousedList, keyItem(key), "")
+	r.bringPastBack(key)
 	ends := quietEndList + keyItem(key)
 	for rest, value, found := r.items.After(ends, ""); found; rest, value, found = r.items.After(ends, rest) {
 		name := rest[dotKeyBytes:]
