@@ -231,7 +231,7 @@ func unbundled(plan epoch.Plan, bundles []clock.Vector) clock.Vector {
 func (h *Homecoming) answer(f *fold) {
 	q, began := f.questions[0], h.host.Now()
 	ctx, stop := context.WithCancel(context.Background())
-	first := f.stop == nil
+	wasFolded := f.shard.Folded()
 	f.questions, f.stop, f.resource.busy = f.questions[1:], stop, true
 	h.folder.jobs++
 	var answer []byte
@@ -248,7 +248,7 @@ func (h *Homecoming) answer(f *fold) {
 			f.fail(err)
 			return
 		}
-		if first {
+		if !wasFolded && f.shard.Folded() {
 			h.stats.Shards++
 			h.cfg.Log.Info("folded a shard", "epoch", f.resource.parent, "shard", f.number, "took", h.since(began), "waited", began.Sub(f.heardAt).Round(time.Millisecond))
 		}

@@ -134,9 +134,11 @@ type Slices interface {
 	Lend(keys bundle.Keys, bundles []clock.Vector) []string
 }
 
-// Shard is one shard's fold. The empty question has it folded. It serves its part of the candidate until it is closed.
+// Shard is one shard's fold. The empty question has it folded, unless it must be surveyed first. It serves its part of the candidate until it is closed.
 type Shard interface {
 	Answer(ctx context.Context, question []byte) ([]byte, error)
+	// Folded reports that some answer has needed the fold.
+	Folded() bool
 	// Safe reports that what the fold dropped is on enough disks. It is called on the loop until then, and no answer is given before.
 	Safe() bool
 	// Released is for collect.go. It gives nothing until the shard has been folded, and is called off the loop, beside any other call.
