@@ -18,7 +18,9 @@ func (h *History) Spend(by clock.Dot, ids []clock.Dot) error {
 		w.spentBy = append(w.spentBy, by)
 		for _, e := range w.edits {
 			// The depot's next word on a document that it leaves must be spent, and so must its last on one that it finds.
-			own := slices.DeleteFunc(slices.Clone(h.edits[e.Key]), func(o *edit) bool { return o.write.retracted || o.write.ID.Writer != by.Writer })
+			own := slices.DeleteFunc(slices.Clone(h.edits[e.Key]), func(o *edit) bool {
+				return o.write.retracted || o.write.ID.Writer != by.Writer || o.saysNothing() && !isSpent(o)
+			})
 			at := slices.Index(own, e)
 			created := !e.existed || at > 0 && isSpent(own[at-1]) && !own[at-1].deletes()
 			deleted := e.deletes() || at+1 < len(own) && isSpent(own[at+1]) && own[at+1].existed
@@ -28,4 +30,8 @@ func (h *History) Spend(by clock.Dot, ids []clock.Dot) error {
 		}
 	}
 	return nil
+}
+
+func (e *edit) saysNothing() bool {
+	return e.Op == Patch && e.Doc == "{}" && e.TTL == 0 && e.existed && e.foundDeadline == 0 && !e.write.isClaim()
 }

@@ -75,3 +75,27 @@ func (d *depot) bookAndRelease() {
 		})
 	}
 }
+
+// A patch with no members writes nothing, so no other depot could tell which document it found.
+func TestAnEmptyPatchKeepsNoClaimFromBeingSpent(t *testing.T) {
+	t.Parallel()
+	r := play(3, nil, func(s *swarm) {
+		s.found(3)
+		s.world.Run(30 * time.Second)
+		d, key := s.depots[2], contested+"new"
+		s.partitionFor(40*time.Second, d)
+		s.world.Run(30 * time.Second)
+		for _, e := range []api.Edit{
+			{Op: api.Put, Key: key, Doc: []byte(`{"a":"held"}`), IfAbsent: true},
+			{Op: api.Patch, Key: key, Doc: []byte(`{}`)},
+			{Op: api.Delete, Key: key, IfMatch: "*"},
+		} {
+			d.serve(func() { d.submit(&request{edits: []api.Edit{e}}) })
+			s.world.Run(time.Second)
+		}
+		s.settle()
+	})
+	if r.Err != nil || r.Marks[markSpent] != 2 {
+		t.Fatalf("%d writes were spent: %v", r.Marks[markSpent], r.Err)
+	}
+}
