@@ -1,6 +1,6 @@
 # 207. The ledger's map
 
-**Status:** built. The target of 5 µs a claim is missed.
+**Status:** built. The target of 5 µs a claim is missed. [Entry 255](255-quiet-keys-and-grouped-lists.md) goes on from here.
 
 **Summary:** judging a claim in `BenchmarkReplayAfterASplit` takes half as long as it did, and a transaction with no condition two fifths. Real bookings gain 0 to 25%.
 The rest is some fifty searches of an ordered map for each claim, and no map will make those cost 5 µs.

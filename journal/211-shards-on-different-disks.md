@@ -1,6 +1,6 @@
 # Joining shards that other disks have folded
 
-**Status:** in use by [the homecoming](216-the-homecoming.md). It finishes [131](131-a-fold-in-shares.md).
+**Status:** in use by [the homecoming](216-the-homecoming.md). It finishes [131](131-a-fold-in-shares.md). Verdicts by groups have [since been built](256-verdicts-by-groups.md).
 
 **Summary:** a returning depot cuts its backlog into slices by key, a few nodes fold each shard, and one node joins the results by asking them questions. The hash is that of an ordinary fold of the same cut, wherever the keys are cut.
 The joining node fetches only the ranges at the seams. Every folder still judges every transaction.

@@ -32,10 +32,9 @@ The played hours are slow for a second reason. Each booking scans its keys first
 
 ## The fix
 
-None that removes the cause has been tried. One piece of waste has gone: the loop judged a long run up to its limit, for a second or more, and then threw that away for a job to do again. It now counts the run's claims first.
+A depot that was alone now [sends few claims](206-spent-claims-stay-home.md), and in a homecoming only [a shard's folders judge](256-verdicts-by-groups.md). Otherwise every node still judges each, and [that is cheaper](255-quiet-keys-and-grouped-lists.md) only where keys are many.
+One piece of waste has gone: the loop judged a long run up to its limit, for a second or more, and then threw that away for a job to do again. It now counts the run's claims first.
 That saves about 2 s at a returning depot, so it does not explain the step from 75 s to 58.
-
-Left to try: keeping the transactions in hand decoded beside the map, and a cursor that need not start from the root for each step along a list.
 
 ## What it cost
 
