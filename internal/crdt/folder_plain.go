@@ -85,6 +85,8 @@ func (f *shortCut) fold(key string, old, changes []Entry) bool {
 			was, old = cutField(old)
 		} else if edits, changes = cutField(changes); len(old) > 0 && old[0].Path == edits[0].Path {
 			was, old = cutField(old)
+		} else if len(old) > 0 && old[0].Path.within(edits[0].Path) {
+			return false // its members have made it an object already, and the digest has that
 		}
 		at := len(f.out)
 		if !f.foldField(was, edits) || !mayFollow(&f.out[at-1], f.out[at].Path, was == nil) {

@@ -103,6 +103,9 @@ func TestTheShortCutAgreesWithTheLongWay(t *testing.T) {
 			}
 			if path != paths[3] && !sometimes() || random.IntN(2) == 0 {
 				old = append(old, last)
+			} else if last.Kind == Object && random.IntN(2) == 0 { // its members may be older
+				last.Seq += 10
+				changes = append(changes, last)
 			}
 			for path == paths[2] && sometimes() || rarely() {
 				old = append(old, entry(path, Value, 0))
