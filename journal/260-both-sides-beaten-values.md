@@ -46,4 +46,14 @@ The rig, on `scatter` at a fiftieth of full size (seed 11, one hour old, six min
 | the backlogs' | 45.5 | 60.4 MB | 103.2 MB | 57% |
 | both sides' | 48.4 | 43.0 MB | 75.4 MB | 0.3% |
 
-The rig takes the bound from the workload. It also saves the 2.9 million withdrawals that followed. The cost is that every stayer reads its old snapshot before it swaps, which takes about 2 s.
+The rig takes the bound from the workload. It also saves the 2.9 million withdrawals that followed. The cost is that every stayer reads its old snapshot before it swaps, while it fetches the new one ([261](261-a-faster-fold.md)). Its dropped values were on every disk, so they become [spare copies](../docs/formats/superseded.md): about 70 MB for each depot by estimate, in spare bandwidth.
+
+Dropping the values that equal their winner too would give 40.1 and 73.4 MB. We did not, since the promises say that equal values are no conflict, and they would be listed.
+
+## What went wrong
+- **The digest found a fault at once.** On 48 real nodes a third of the stayers found one or two values too few, of 10,000. The search that skips other writers' documents stopped at a cell's first entry, so it missed the second of two equal values.
+  Nothing was lost, since custodians stood in. We first blamed withdrawals, and then cuts that the overlay could not part. Three smaller runs did not show it, and a fourth that printed both lists did. The simulator had not: it drops one stayer's value in 15 histories.
+- A depot whose old snapshot had been destroyed could not write to its list, and so never adopted the epoch that would repair it. It now adopts, and says that it missed some.
+- At first any restart made a depot say that. Every shard's custodian then added a segment, and the list was short until it had them all. It now notes which segments it waits for.
+
+With a second compaction in every absence, 700 histories had 784 listings. Of those 688 matched, 86 found more than were dropped, and 10 fewer. We did not trace the 96; depots that skip the epoch or lose their disks are expected to differ.

@@ -36,12 +36,23 @@ func (c *Changes) Docs(others Docs) Docs {
 
 // Notices joins at least the rows that bear on the shard's verdicts with some other changes, from a key on.
 func (c *Changes) Notices(others Docs, from string) Docs {
-	return c.join(others, Keys{From: from}, piece.own, piece.shared)
+	own := func(p piece) string { // to unpack these is a third of a fold
+		if c.divided[p.writer] == 0 && c.keys != (Keys{}) {
+			return ""
+		}
+		return p.rows
+	}
+	return c.join(others, Keys{From: from}, own, piece.shared)
+}
+
+// Common joins the rows that every shard has with some other changes, from a key on.
+func (c *Changes) Common(others Docs, from string) Docs {
+	return c.join(others, Keys{From: from}, piece.shared)
 }
 
 // System yields the common rows of the swarm's own keys.
 func (c *Changes) System() Docs {
-	return c.join(func(func(crdt.Doc, error) bool) {}, Keys{From: crdt.SystemPrefix}, piece.shared)
+	return c.Common(func(func(crdt.Doc, error) bool) {}, crdt.SystemPrefix)
 }
 
 func (p piece) own() string    { return p.rows }

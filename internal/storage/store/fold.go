@@ -83,7 +83,7 @@ func (s *Store) changesToFold(ctx context.Context, v *view.View, plan epoch.Plan
 			if err != nil {
 				return false, err
 			}
-			for doc, err := range sliced.Notices(held, key) {
+			for doc, err := range sliced.Common(held, key) {
 				return doc.Key == key && slices.ContainsFunc(doc.Entries, func(e crdt.Entry) bool { return e.Kind == crdt.End && !e.Guarded }), err
 			}
 			return false, nil
