@@ -57,3 +57,7 @@ Dropping the values that equal their winner too would give 40.1 and 73.4 MB. We 
 - At first any restart made a depot say that. Every shard's custodian then added a segment, and the list was short until it had them all. It now notes which segments it waits for.
 
 With a second compaction in every absence, 700 histories had 784 listings. Of those 688 matched, 86 found more than were dropped, and 10 fewer. We did not trace the 96; depots that skip the epoch or lose their disks are expected to differ.
+
+## What is left
+After a split, or a region's return with flapping links, most of 12 real nodes found about 1% more than was dropped. We take those to be values that another returner had seen and overwritten.
+They are listed needlessly, and the digests then differ, so custodians add every such depot's values again after 30 minutes. That is safe, but takes a segment for each shard and depot.

@@ -61,3 +61,7 @@ The swarm's own documents name their members after depots and segments, so the l
 A stayer's search takes 2 to 3 s, multiplied up from 0.02, and is nearly all done while it fetches.
 
 Unpacking slices is now a third of a shard's fold.
+
+## What went wrong
+The wider short cut put an object into the digest twice, if a write made it where an old member had implied it. 1.5 million random documents had missed that, since none added an object, and a simulated history found it.
+`TestTheShortCutAgreesOnEveryShapeOfDocument` now tries every shape of four nested paths.
