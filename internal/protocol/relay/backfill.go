@@ -74,7 +74,7 @@ func (in *receiver) Joined(link host.Link, encoded string) error {
 	}
 	in.watch(w, now)
 	w.reviewedAt = time.Time{}
-	if w.state != unpacking && in.isWorthWaitingFor(u) {
+	if w.state != unpacking && in.isWorthWaitingFor(u) && !in.takesShortcut(w, now) {
 		in.backfill(w, now)
 	}
 	return nil

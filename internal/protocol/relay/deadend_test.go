@@ -29,22 +29,48 @@ func TestARunThatHasStoppedComingGivesWayToAWholeOne(t *testing.T) {
 	s.await([]*node{last}, 3*time.Second)
 }
 
-// A run that comes a piece in several seconds soon stops shutting out its rivals, but is still being waited for.
-func TestAShortcutIsTakenBesideARunThatHasTimedOut(t *testing.T) {
-	s := newSwarm(t, 1, 3, simnet.Path{Delay: scriptDelay}, sizes{})
-	writer, waiting, other := s.nodes[0], s.nodes[1], s.nodes[2]
+// besideASlowRun has a node wait for a run that comes a piece in several seconds. Two others, which it has yet to meet, hold the run's first change.
+func besideASlowRun(t *testing.T) (s *swarm, waiting *node, holders []*node, first crdt.Span) {
+	s = newSwarm(t, 1, 4, simnet.Path{Delay: scriptDelay}, sizes{})
+	writer, waiting, holders := s.nodes[0], s.nodes[1], s.nodes[2:]
 	writer.Path.UplinkBytesPerSec = 2000
-	first := writer.edit(writer.depot)
+	first = writer.edit(writer.depot)
 	writer.blob(100_000, 2*shortcutRunBytes)
 	writer.Reset()
 	waiting.join(writer)
 	s.Run(30 * time.Second)
-
-	if err := other.Take([]crdt.Span{first}); err != nil {
-		t.Fatal(err)
+	for _, holder := range holders {
+		if err := holder.Take([]crdt.Span{first}); err != nil {
+			t.Fatal(err)
+		}
 	}
-	waiting.join(other)
-	s.AwaitThat("the change that a neighbour has", 2*time.Second, func() bool { return waiting.clock[writer.writer] == first.To })
+	return s, waiting, holders, first
+}
+
+// Such a run soon stops shutting out its rivals, but is still being waited for.
+func TestAShortcutIsTakenBesideARunThatHasTimedOut(t *testing.T) {
+	s, waiting, holders, first := besideASlowRun(t)
+	waiting.join(holders[0])
+	s.AwaitThat("the change that a neighbour has", 2*time.Second, func() bool { return waiting.clock[first.Writer] == first.To })
+}
+
+func TestAShortcutThatFailsIsTriedAtAnotherNeighbour(t *testing.T) {
+	s, waiting, holders, first := besideASlowRun(t)
+	holders[0].Reset() // so its tail is empty
+	waiting.join(holders[0])
+	s.Run(2 * time.Second)
+	waiting.join(holders[1])
+	s.AwaitThat("the change that a neighbour has", 2*time.Second, func() bool { return waiting.clock[first.Writer] == first.To })
+}
+
+func TestAnotherOfferOfTheRunDoesNotEndAShortcut(t *testing.T) {
+	s, waiting, holders, first := besideASlowRun(t)
+	w := waiting.byWriter[first.Writer]
+	waiting.join(holders[0])
+	s.AwaitThat("a shortcut", 2*time.Second, func() bool { return w.state == streaming })
+	if err := waiting.in.Joined(w.source.peer.link, w.runs[0].encode()); err != nil || w.state != streaming {
+		t.Errorf("the writer is in state %d, with the error %v", w.state, err)
+	}
 }
 
 func TestARunIsNotServedOnceAnEpochHoldsIt(t *testing.T) {

@@ -64,8 +64,6 @@ type reception struct {
 	former *subscription
 	// goal ends the gap that the source was asked to close, if that was not small.
 	goal clock.Seq
-	// shortcutTo is the furthest that a neighbour has been asked for beside a run: see [receiver.takesShortcut].
-	shortcutTo clock.Seq
 	// distance estimates how long the writer's changes take to come here.
 	distance time.Duration
 	// reaskedIn is the last epoch whose arrival made this node drop the source's frames.

@@ -24,15 +24,15 @@ func (in *receiver) takesShortcut(w *writerState, now time.Time) bool {
 		// Word of a seeder's clock may be stuck behind the run itself.
 		return s.has >= slow.to || slow.set.IsSeeder(s.peer.link) || s.has > w.have+in.cfg.SmallGap || now.Sub(slow.chosenAt) <= bulkTimeouts*s.peer.timeout()
 	}
-	if w.state == streaming && w.have < w.shortcutTo {
+	if w.state == streaming && w.have < w.source.shortcutTo {
 		return in.isAhead(w.source) && !unfit(w.source) && now.Sub(w.since) <= bulkTimeouts*w.source.peer.timeout()
 	}
 	// A neighbour that could not stream them is not asked for the same ones again.
-	next := in.cheapest(w, now, func(s *subscription) bool { return unfit(s) || s.has <= w.shortcutTo })
+	next := in.cheapest(w, now, func(s *subscription) bool { return unfit(s) || s.has <= s.shortcutTo })
 	if next == nil {
 		return false
 	}
-	w.shortcutTo = next.has
+	next.shortcutTo = next.has
 	in.subscribe(w, next, requestStream, now)
 	return true
 }

@@ -63,6 +63,8 @@ type subscription struct {
 	owesRequest bool
 	notice      notice
 	isPending   bool // listed in peer.pending
+	// shortcutTo is the furthest that it has been asked for beside a run: see [receiver.takesShortcut].
+	shortcutTo clock.Seq
 
 	// What it has asked for. It holds, or has been sent, everything up to cursor.
 	state    sendState
