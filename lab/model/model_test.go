@@ -22,6 +22,7 @@ import (
 //	a restores              a goes on with another disk, which has all that it held
 //	a > b                   b receives all that a holds; "a >> b" only a's own writes
 //	epoch a b               an epoch holds all that a does, and a and b are on it
+//	guess a b               likewise, but its time may be anything from the story's start until now
 //	a shows ANSWER          the model must allow this answer, and a's next write finds it
 //	a not RULE: ANSWER      the model must refuse this answer, for that rule
 //	a lapsed ANSWER         like "shows", after every deadline, with a lapsed=DOC for each entry; "unlapsed" is like "not"
@@ -222,6 +223,11 @@ var stories = map[string]string{
 		b patch {"v":"earlier"}; a patch {"v":"latest"}; a > b
 		b shows {"v":"latest"} /v="earlier"
 		b not LaterShows: {"v":"earlier"} /v="latest"`,
+	"an epoch that doubts its time leaves an honest timestamp alone": `
+		a put {}; a > b; b shows {}; wait; wait; wait; wait; wait; wait
+		b patch {"v":"first"}; wait; a patch {"v":"second"}; guess a; b > a
+		a shows {"v":"second"} /v="first"
+		a not LaterShows: {"v":"first"} /v="second"`,
 	"a deadline that lost takes no value with it": `
 		a put {"v":"old"}; a > b; a > c; b shows {"v":"old"}; c shows {"v":"old"}
 		a patch {"x":"a"}; a patch!+2 {"by":"a"}; b patch!+5 {"by":"b"}; a > c; b > c; wait
@@ -344,8 +350,9 @@ func (s *story) play(line string) {
 		s.depots[verb].skew = 365 * 86400_000
 	case subject == "mend":
 		s.depots[verb].skew = 0
-	case subject == "epoch":
-		s.AddEpoch(Epoch{Cut: s.depots[verb].clock.Clone(), Time: s.now})
+	case subject == "epoch" || subject == "guess":
+		doubt := map[string]int64{"guess": s.now}[subject]
+		s.AddEpoch(Epoch{Cut: s.depots[verb].clock.Clone(), Time: s.now - doubt, Doubt: doubt})
 		for _, name := range strings.Fields(predicate) {
 			s.depots[name].epoch = uint64(len(s.epochs))
 		}

@@ -310,7 +310,8 @@ func (k *key) wasMendedBefore(wrong, e *edit) bool {
 		mayBeAsLate := func(other *edit) bool {
 			return epoch.Cut.Covers(other.write.ID) && other.time() <= epoch.Time+slack && other.time()+int64(len(k.edits)) >= e.time()
 		}
-		mends := !epoch.WrongClock && epoch.Cut.Covers(wrong.write.ID) && wrong.time() > epoch.Time+slack
+		isHonest := !wrong.unreliableTime && wrong.time() <= epoch.Time+epoch.Doubt+slack
+		mends := !epoch.WrongClock && epoch.Cut.Covers(wrong.write.ID) && wrong.time() > epoch.Time+slack && !isHonest
 		return mends && e.time() > epoch.Time+int64(len(k.edits)) && !epoch.Cut.Covers(e.write.ID) &&
 			!slices.ContainsFunc(k.edits, mayBeAsLate) && !slices.ContainsFunc(k.history.writes, isUndecided)
 	})
