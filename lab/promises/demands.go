@@ -91,6 +91,7 @@ func (r *round) allCurrent(nodes ...int) {
 // seat has some nodes, which are all in touch, make an epoch, and demands that they are then the voters.
 func (r *round) seat(nodes []int, promises []int) {
 	r.allCurrent(nodes...)
+	nodes = slices.DeleteFunc(slices.Clone(nodes), r.isLeaf)
 	var depots []string
 	for _, i := range nodes { // so that the one that is asked has heard from each
 		key := r.drillKey("present")

@@ -149,7 +149,7 @@ func outliveHolders(r *round) {
 func troubledReturn(r *round) {
 	r.openYard()
 	c := r.newContest()
-	away, others := r.some(r.size()/2 - r.Intn(2))
+	away, others := r.some((r.size()+1)/2 - r.Intn(3))
 	all := slices.Concat(away, others)
 	r.cutOff(away)
 	r.workYard()
@@ -157,8 +157,9 @@ func troubledReturn(r *round) {
 		r.compact(others[0])
 	}
 	r.race(c, away[0], others[0])
-	held := r.holdAndRelease(others[0], away[0])
-	r.poll(`"state":"offline"`, r.statusOf(away[0]))
+	winner := slices.Min(others[1:]) // it is no leaf, and is spared: a claim that missed the epoch would not win
+	held := r.holdAndRelease(winner, away[0])
+	r.awaitAnyOffline(away[0], others[0])
 	if r.Intn(2) == 0 {
 		r.kill(away[r.Intn(2)]) // another must hand in its backlog
 	}
@@ -167,7 +168,7 @@ func troubledReturn(r *round) {
 	for end, victims := r.now()+20, 1+r.Intn(2); r.now() < end; sleep(0.02) {
 		r.watchOwn(c)
 		for _, i := range rand.Perm(r.size()) {
-			if victims == 0 || r.statusOf(i)().A().Homecoming != step {
+			if victims == 0 || i == winner || r.statusOf(i)().A().Homecoming != step {
 				continue
 			}
 			switch victims--; r.Intn(3) {
@@ -188,6 +189,11 @@ func troubledReturn(r *round) {
 	r.inspectYard("a document is wrong after a homecoming that lost depots", all...)
 	at := r.any()
 	r.demand(r.readAfter(at, c.prefix, c.changes...), "^404", P(101, 31), "a backlog did not arrive")
+	if i := c.rivals[r.Intn(2)]; r.Intn(2) == 0 {
+		r.kill(i)
+		r.replaceDisk(i, "wipe")
+		r.start(i)
+	}
 	r.findBeaten(c, at, P(102, 42), "a value that lost in a homecoming cannot be found")
 	r.allCurrent(all...)
 	r.findReleased(held, away[0], at)

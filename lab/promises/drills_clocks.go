@@ -6,10 +6,10 @@ import (
 	"time"
 )
 
-// setDeadlinesAstray has a depot start alone with a wrong clock, and set one deadline by a ttl and one by a time of day. Both must be right once it has met the others.
+// setDeadlinesAstray has a node start alone with a wrong clock, and set one deadline by a ttl and one by a time of day. Both must be right once it has met the others.
 func setDeadlinesAstray(r *round) {
-	for _, seconds := range skews {
-		astray, others := r.some(1)
+	for turn := range 2 * (1 + r.Whole + r.Partial) { // one depot and each leaf, both ways
+		astray, others, seconds := []int{r.Full - 1 + turn/2}, r.Perm(r.Full-1), skews[turn%2]
 		i, relative, absolute := astray[0], r.drillKey("relative"), r.drillKey("absolute")
 		r.seat(r.Perm(r.size()), P(72))
 		r.kill(i)

@@ -82,6 +82,44 @@ func claimThroughUpstream(r *round) {
 	})
 }
 
+// changeUrgency kills a leaf again and again, and often starts it with other urgent prefixes. Each of its clients counts up a key of its own meanwhile.
+func changeUrgency(r *round) {
+	leaf, base := r.Full, r.drillKey("urgent")
+	key := func(k int) string { return fmt.Sprint(base, "/", k%3, "/", k) }
+	var counts [6]int
+	var over atomic.Bool
+	each(len(counts)+1, func(k int) {
+		for ; k == len(counts) && !over.Load(); over.Store(!r.going()) {
+			if r.wait(0.2, 4); r.Intn(3) == 0 {
+				r.cutOff([]int{leaf})
+				r.wait(0, 2)
+			}
+			if r.kill(leaf); r.Intn(3) > 0 {
+				r.swarm.nodes[leaf].urgent = nil
+				for _, n := range r.Perm(3)[:r.Intn(3)] {
+					r.swarm.nodes[leaf].urgent = append(r.swarm.nodes[leaf].urgent, fmt.Sprint(base, "/", n, "/"))
+				}
+				r.fault("urgent", leaf, fmt.Sprint(r.swarm.nodes[leaf].urgent))
+			}
+			r.start(leaf)
+			r.wait(0, 1)
+			r.heal()
+		}
+		for sound := true; sound && !over.Load(); sleep(0.01) {
+			counts[k]++
+			for n := counts[k]; n >= max(1, counts[k]-1); n-- { // the new write, and then the one before it again
+				r.await(func() *Event {
+					return r.ask(leaf, "POST", "/v1/increment/"+key(k), `{"n":1}`, "Idempotency-Key", fmt.Sprint(key(k), "#", n))
+				}, "^200", P(105, 16), "a leaf with urgent prefixes took no write for a minute")
+			}
+			sound = r.demand(r.poll("^[24]", r.reader(leaf, key(k))), fmt.Sprintf(`^200 .*"doc":\{"n":%d\}`, counts[k]), P(105, 25, 56), "a counter is wrong at the leaf that alone adds to it")
+		}
+	})
+	each(len(counts), func(k int) {
+		r.await(r.reader(0, key(k)), fmt.Sprintf(`^200 .*"doc":\{"n":%d\}`, counts[k]), P(105, 93, 4), "a leaf's increments did not each count once")
+	})
+}
+
 // shutOutLeaf starts a leaf of each kind, and then removes it or revokes its certificate.
 func shutOutLeaf(r *round) {
 	for _, share := range [][]string{nil, {"--leaf", "--read", "drill/", "--write", "drill/"}} {

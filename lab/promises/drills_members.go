@@ -193,9 +193,10 @@ func upgradeWithOneAway(r *round) {
 	}
 	r.demand(r.askForEpoch(others[0]), "^200", P(75, 14), "upgraded depots could not compact while one was away")
 	r.heal()
-	r.awaitShared(away[0])
+	r.await(r.statusOf(away[0]), `"state":"current"`, P(75, 31), "an old depot could not rejoin upgraded ones")
 	r.compactTimes(1, away)
 	r.upgrade(away[0])
+	r.awaitShared(away[0]) // until now, nobody could take a copy of its superseded values
 	r.seat(r.Perm(r.size()), P(75))
 	r.compactTimes(2, others)
 }

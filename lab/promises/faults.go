@@ -145,6 +145,18 @@ func wrongClock(r *round) {
 	r.wait(4, 6)
 }
 
+// stopAndReplace stops a node cleanly, so that it closes its running totals, and then loses that last change with its disk, or brings it back in an old copy.
+func stopAndReplace(r *round) {
+	i, how := r.any(), []string{"wipe", "restore"}[r.Intn(2)]
+	r.cutOff([]int{i})
+	r.stop(i, syscall.SIGTERM)
+	r.copyDisk(i)
+	r.mend()
+	r.compactTimes(r.Intn(3), r.Perm(r.size()))
+	r.stop(i, syscall.SIGTERM)
+	r.replace(i, how)
+}
+
 // atOnce has a fault of each kind happen at the same time.
 func atOnce(kinds ...[]func(*round)) func(*round) {
 	return func(r *round) {

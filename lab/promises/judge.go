@@ -12,7 +12,7 @@ import (
 	"strings"
 )
 
-const promises = 104
+const promises = 105
 
 // A judge holds a record, and what can be worked out from it about who may have seen what.
 type judge struct {
@@ -235,7 +235,10 @@ func (j *judge) previous(node int, t float64, kinds ...string) (last *Event) {
 
 // survives says whether a write outlives the replacement of its disk, if there was one: because the copy had it,
 // because the runbook was followed, because it waited for a second copy, or because another node held it.
-func (j *judge) survives(w *write) bool {
+// A partial leaf cannot hand back what it was sent.
+func (j *judge) survives(w *write) bool { return j.survivesAmong(w, j.Full+j.Whole) }
+
+func (j *judge) survivesAmong(w *write, holders int) bool {
 	lost := j.next(w.Node, w.t0, "wipe", "restore")
 	if lost == nil || j.next(w.Node, w.t0, "drained", "wipe", "restore").Who == "drained" {
 		return true
@@ -249,7 +252,7 @@ func (j *judge) survives(w *write) bool {
 			return true
 		}
 	}
-	for other := range j.Full + j.Whole { // a partial leaf cannot hand back what it was sent
+	for other := range holders {
 		wentToo := together && j.lostWithAnother(other, lost.T0-1) && j.next(other, lost.T0-1, "together").T0 < lost.T0+1
 		if other != w.Node && !wentToo && holds(j.clockBefore(other, -1, lost.T0+1), w) {
 			return true

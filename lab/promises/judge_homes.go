@@ -154,9 +154,9 @@ func (z *zoneRecord) judgeRead(e *Event) {
 	}
 }
 
-// isLateGrant says whether an entry is in a zone that was taken over, and is the deposed home's.
+// isLateGrant says whether an entry is in a zone that was taken over, and is the deposed home's. The successor lists its deletes as recovered.
 func (j *judge) isLateGrant(entry *Answer) bool {
 	return slices.ContainsFunc(j.faults, func(f *Event) bool {
-		return f.Who == "home deposed" && f.Node == nodeNamed(entry.Node) && strings.HasPrefix(entry.Key, zonePrefix(nodeNamed(f.Note)))
+		return f.Who == "home deposed" && (f.Node == nodeNamed(entry.Node) || entry.Reason == "recovered") && strings.HasPrefix(entry.Key, zonePrefix(nodeNamed(f.Note)))
 	})
 }

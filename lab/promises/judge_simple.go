@@ -189,7 +189,7 @@ func (j *judge) judgeLog() {
 		j.expect(!final || e.epoch() > w.epoch() || w.run == -1, P(20), "a write is final in an epoch that came before it", w, e)
 		if w.before(e) {
 			j.expect(found, P(25), "a node denied its own write", w, e)
-		} else if w.Node == e.Node && w.Disk < e.Disk && w.owed {
+		} else if w.Node == e.Node && w.Disk < e.Disk && w.acked && j.survivesAmong(w, j.Full) { // nobody waits for what only a leaf has
 			if j.previous(e.Node, e.T1, "wipe", "restore").Who == "wipe" {
 				j.expect(found, P(29), "a node that began with an empty disk denied a write of its depot that the swarm has", w, e)
 			} else {

@@ -55,6 +55,9 @@ func (s *swarm) linkFlags(i int) (flags []string) {
 		for p := range s.Full {
 			flags = append(flags, "--upstream", s.peer((i+p)%s.Full))
 		}
+		for _, prefix := range s.nodes[i].urgent {
+			flags = append(flags, "--urgent", prefix)
+		}
 		return append(flags, "--pace", []string{"200ms", "1s"}[i%2])
 	}
 	flags = append([]string{"--listen", s.peer(i), "--compact-every", "0"}, s.flags...)

@@ -40,6 +40,7 @@ type node struct {
 	gone      chan struct{}
 	paused    bool
 	upgraded  bool
+	urgent    []string // the prefixes that it is next started with, if it is a leaf
 	http      *http.Client
 	clients   sync.RWMutex // locked while the depot's clients are stopped
 }

@@ -1,0 +1,43 @@
+# 281. Leaves and homecomings are checked from outside, by the old rules
+
+**Status:** in use.
+
+**Summary:** in `lab/promises` a leaf is one more node, with the same clients and rules. That found three wrong answers, and a drill found a write that counted twice. Homecomings broke no promise.
+
+## The choice
+
+A drill knows each answer, but tests only what its author thought of. The old rules know what any write may do to any other, so leaves run under those, and drills cover only what they cannot judge.
+
+- A partial leaf's share has every other key of the batches, and one key in three of the locks. So most of its verdicts depend on keys that it lacks.
+- Its conditional writes are a drill, since the judge takes a write to be made where it was sent.
+- Five nodes fold a homecoming in one shard. Most runs therefore used a build with `shardRows` at 1,500, `leastShardRows` at 100 and `DefaultCommonNotices` at 8, made with `go build -overlay`. It has seams, surveys and crossing batches under a small load.
+
+## What it found
+
+| Fault | How |
+|---|---|
+| A partial leaf's status had a clock without what its updates had brought | The judge narrows by that clock, and so reported hundreds of values as lost |
+| For some milliseconds of a swap, that status named an older epoch than a read had | P12 |
+| An answer was fresh, with a `Tideline-As-Of` that was 16 s old | P94, in about one request of a run |
+| A write that was repeated after `--urgent` had changed counted twice, since its key stayed in the other store | The scenario `urgent`, at the first change |
+
+By hand, leaves also kept their writes across a change of format, a refounding, and a second machine that ran a copy of their folders. While depots took 2 MB under other keys, in batches that also wrote its own, a partial leaf was sent 514 bytes.
+
+## Rules that were wrong
+
+Each was changed after it had failed, and wants a second reader.
+
+| The rule | Why it asked too much |
+|---|---|
+| An epoch holds only what was there when somebody asked for it | Nobody asks for a homecoming. It now counts from the first status that names one |
+| Some answer names every epoch | All nodes may skip one that another follows at once |
+| A write crosses a sound link in 10 s | Two depots that only dial out have no link. The scenario `hubs` had been let off altogether, and no longer is |
+| A node that calls itself fresh has what a majority had 3 s before its links returned | A leaf is fresh if it is 12 s behind a current upstream, which P94 tests |
+| An old disk denies no write that another node has | If only a leaf has it, no depot can know. The leaf must still hand it back |
+| `status --wait` returns at the last depot on the old release | Nobody can take a copy of its superseded values. It must now return once that depot is upgraded |
+| Of two claims, the later is listed as lost | Not if the earlier one's depot was cut off before the epoch. The drill now spares that depot |
+| Each entry in a zone that was taken over is the old home's | Its deletes are listed under the new one, as `docs/homes.md` says |
+
+## Not checked
+
+The upstream's guard met only a leaf whose prefixes had been narrowed, and no altered program. The budget, paces of over a second under load, and pauses of a whole machine were not tried.
