@@ -22,7 +22,8 @@ type row struct {
 type block struct {
 	*arith.Coder
 	*blockBuffers
-	run crdt.Span
+	run     crdt.Span
+	version byte
 	// room is how many more bytes of rows a decoder may make. It is charged before
 	// anything is allocated, and is negative once the block has proved malformed.
 	room int
@@ -43,6 +44,7 @@ type block struct {
 	density      int
 	areas        [2]areaOdds
 	incarnations dotOdds
+	creations    queueOdds
 	context      dotOdds
 	txns         txnOdds
 	// The writers that incarnations and causal contexts have named.
@@ -113,6 +115,7 @@ type fieldOdds struct {
 	nextField arith.Number
 
 	sameIncarnation, sameSeq [2]arith.Flag // as the previous row's, by whether the key is new
+	seqs                     queueOdds
 	values                   valueOdds
 
 	tag             uint64

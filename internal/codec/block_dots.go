@@ -24,18 +24,35 @@ func (b *block) seq(f *fieldOdds, newKey bool, last, r *row) {
 		r.Seq = last.Seq
 	case r.Incarnation.Writer == r.Writer && b.Flag(&odds.born, r.Seq == r.Incarnation.Seq):
 		r.Seq = r.Incarnation.Seq
-	case b.Flag(&odds.near, clock.Seq(max(step, -step)) <= (b.run.To-b.run.From)/nearShare):
-		r.Seq = last.Seq + clock.Seq(b.Signed(&odds.step, step))
 	default:
-		r.Seq = b.run.To - clock.Seq(b.Number(&odds.beforeEnd, uint64(b.run.To-r.Seq)))
+		r.Seq = b.otherSeq(f, odds, last.Seq, r.Seq)
+		f.seqs.note(r.Seq)
 	}
+}
+
+func (b *block) otherSeq(f *fieldOdds, odds *seqOdds, last, seq clock.Seq) clock.Seq {
+	if seq, ok := b.follow(&f.seqs, seq); ok {
+		return seq
+	}
+	if step := int64(seq - last); b.Flag(&odds.near, clock.Seq(max(step, -step)) <= (b.run.To-b.run.From)/nearShare) {
+		return last + clock.Seq(b.Signed(&odds.step, step))
+	}
+	return b.run.To - clock.Seq(b.Number(&odds.beforeEnd, uint64(b.run.To-seq)))
 }
 
 func (b *block) incarnation(f *fieldOdds, newKey bool, last, r *row) {
 	if b.Flag(&f.sameIncarnation[index(newKey)], r.Incarnation == last.Incarnation) {
 		r.Incarnation = last.Incarnation
+		return
+	}
+	own := r.Incarnation.Seq * clock.Seq(index(r.Incarnation.Writer == r.Writer)) // zero follows nothing
+	if seq, ok := b.follow(&b.creations, own); ok {
+		r.Incarnation = clock.Dot{Writer: r.Writer, Seq: seq}
 	} else {
 		r.Incarnation = b.dot(&b.incarnations, r.Incarnation)
+	}
+	if r.Incarnation.Writer == r.Writer {
+		b.creations.note(r.Incarnation.Seq)
 	}
 }
 

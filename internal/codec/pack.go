@@ -13,6 +13,8 @@ import (
 const (
 	// RunVersion is a packed run's first byte. The log holds runs too, so it is part of that format.
 	RunVersion = 7
+	// queuesVersion is that of runs which only a swarm in format 9 makes. See block_queues.go.
+	queuesVersion = 9
 
 	// A run is packed in blocks that share nothing, which bounds the memory that
 	// either end needs. A block ends with the row that reaches either limit.
@@ -27,12 +29,15 @@ const (
 // This compiles only if a run has room for the largest write, beside as much again of others.
 const _ = uint(MaxRunBytes - 2*crdt.MaxWriteBytes)
 
+// IsRunVersion reports whether [Unpack] reads runs that start with this byte.
+func IsRunVersion(first byte) bool { return first == RunVersion || first == queuesVersion }
+
 // Pack encodes a span of any size so that it can be read with no other state.
 // It is shortest when the rows are in key order, as a run's are.
-func Pack(s crdt.Span) ([]byte, error) { return pack(s, nil) }
+func Pack(s crdt.Span) ([]byte, error) { return pack(s, RunVersion, nil) }
 
 // pack leaves out of the blocks the keys that list takes, unless that is nil.
-func pack(s crdt.Span, list *keyList) ([]byte, error) {
+func pack(s crdt.Span, version byte, list *keyList) ([]byte, error) {
 	records := uint64(0)
 	for range crdt.Records(s) {
 		records++
@@ -40,13 +45,13 @@ func pack(s crdt.Span, list *keyList) ([]byte, error) {
 	blocks := wire.AppendUvarint(nil, records)
 	r := wire.NewReader(s.Rows)
 	for r.Len() > 0 {
-		blocks = packBlock(blocks, s, list, r)
+		blocks = packBlock(blocks, s, version, list, r)
 	}
 	if r.Err() != nil || s.To <= s.From {
 		return nil, fmt.Errorf("pack changes %d to %d of %s: %w", s.From+1, s.To, s.Writer, wire.ErrMalformed)
 	}
 	s.Rows = string(blocks)
-	return s.Append([]byte{RunVersion}), nil
+	return s.Append([]byte{version}), nil
 }
 
 // blockLimit is how many bytes of rows a block may have. A long row has a block to itself.
@@ -58,9 +63,9 @@ func blockLimit(rows uint64) int {
 }
 
 // packBlock takes rows from r, and fails it if one does not belong in the run.
-func packBlock(packed []byte, run crdt.Span, list *keyList, r *wire.Reader) []byte {
+func packBlock(packed []byte, run crdt.Span, version byte, list *keyList, r *wire.Reader) []byte {
 	b := newBlock(arith.NewEncoder(), run)
-	b.list = list
+	b.version, b.list = version, list
 	defer b.release()
 	for start := r.Len(); r.Len() > 0 && start-r.Len() < blockBytes && len(b.rows) < blockRows; {
 		var next row
@@ -126,11 +131,11 @@ func openRun(packed string) (*unpacker, *wire.Reader) {
 		}
 		list = &keyList{in: *wire.NewReader(r.Fixed(r.Len()))}
 	}
-	if r.Done() != nil || format != RunVersion || run.From >= run.To {
+	if r.Done() != nil || !IsRunVersion(format) || run.From >= run.To {
 		blocks.Fail()
 	}
 	run.Rows = ""
-	return &unpacker{run: run, list: list, records: int(min(blocks.Uvarint(), MaxRunBytes))}, blocks
+	return &unpacker{run: run, version: format, list: list, records: int(min(blocks.Uvarint(), MaxRunBytes))}, blocks
 }
 
 // Transactions is how many a packed run says that it has. It unpacks nothing.
@@ -153,6 +158,7 @@ func (u *unpacker) failure(r *wire.Reader) error {
 // unpacker reads a run's rows and gathers their outline, block by block.
 type unpacker struct {
 	run     crdt.Span
+	version byte
 	list    *keyList // nil if it has none
 	records int
 	bytes   int // of the rows so far
@@ -164,7 +170,7 @@ func (u *unpacker) block(r *wire.Reader, limit int) (rows string) {
 	count := r.Uvarint()
 	limit = min(limit, blockLimit(count))
 	b := newBlock(arith.NewDecoder(r), u.run)
-	b.list = u.list
+	b.version, b.list = u.version, u.list
 	defer b.release()
 	for _, t := range []*text{&b.keyText, &b.valueText} {
 		t.in = *wire.NewReader(ReadColumn(r, limit))

@@ -24,7 +24,10 @@ func packInPlace(s crdt.Span, keys Keys) ([]byte, error) {
 		return nil, nil
 	}
 	rest, _, err := listKeys(others, keys)
-	return append(wire.AppendString(keys.ID().Append([]byte{inPlaceVersion}), part), rest...), err
+	if err != nil {
+		return nil, err
+	}
+	return append(wire.AppendString(keys.ID().Append([]byte{inPlaceVersion}), part), withProse(rest, keys)...), nil
 }
 
 // Parts is a packed run of either version.

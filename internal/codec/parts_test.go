@@ -6,8 +6,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/codec/inplace"
@@ -117,6 +119,60 @@ func TestTheTimesOfBatchesCostFewBytesInPlace(t *testing.T) {
 	}
 	if old := len(abridged(t, run, keys.Keys)); len(packed) > old*11/10 {
 		t.Errorf("%d bytes, against %d", len(packed), old)
+	}
+}
+
+func TestARivalCostsABacklogLittleMoreThanItsWriter(t *testing.T) {
+	run, random := otherFleet(10_000, uuid, reading), rand.New(rand.NewPCG(1, 1))
+	keys := codectest.NewKeys{Keys: keysAround(run, 100_000)}
+	without, dots := len(abridged(t, run, keys)), 0
+	var rows []byte
+	for r := wire.NewReader(run.Rows); r.Len() > 0; dots++ {
+		var e crdt.Entry
+		key, rival := crdt.ReadRow(r, &e), codectest.Writer(random.IntN(600))
+		e.CausalContext = []clock.Dot{{Writer: rival, Seq: clock.Seq(rival%1_000_000) + clock.Seq(random.IntN(100)/99)}}
+		rows = crdt.AppendRow(rows, key, &e)
+	}
+	run.Rows = string(rows)
+	packed := abridged(t, run, keys)
+	if got, err := unpackAbridged(packed, keys); err != nil || got != run {
+		t.Fatalf("it came back changed; error: %v", err)
+	}
+	each := float64(len(packed)-without) / float64(dots)
+	if t.Logf("%.2f bytes for each", each); each > 1.9 {
+		t.Error("that is too many")
+	}
+}
+
+func TestNewDocumentsTravelAsTheEpochsPhrases(t *testing.T) {
+	run := otherFleet(100, uuid, reading)
+	keys := codectest.NewKeys{Keys: keysAround(run, 1000)}
+	created := crdt.Entry{Writer: run.Writer, Seq: run.To, Kind: crdt.Value, Path: "\x00goods", Value: `"~ ` + codectest.Phrase + `"`}
+	run.Rows += string(crdt.AppendRow(nil, "~new", &created))
+	packed := abridged(t, run, keys)
+	if got, err := unpackAbridged(packed, keys); err != nil || got != run || strings.Contains(packed, "general cargo") {
+		t.Errorf("it came back changed, or was spelt out; error: %v", err)
+	}
+}
+
+func TestAQueuesFinishedJobsCostUnderAByteEach(t *testing.T) {
+	const jobs, perBatch, waiting = 20_000, 50, 3000
+	for _, workers := range []int{1, 5} {
+		run := crdt.Span{Writer: 1, To: 3 * jobs}
+		var rows []byte
+		for job := range jobs {
+			round, within := job/(workers*perBatch), job%(workers*perBatch)
+			made := clock.Dot{Writer: 1, Seq: clock.Seq(1 + 2*((round*workers+within%workers)*perBatch+within/workers))}
+			key := fmt.Sprintf("job/%08d", job)
+			rows = crdt.AppendRow(rows, key, &crdt.Entry{Incarnation: made, Writer: 1, Seq: made.Seq})
+			rows = crdt.AppendRow(rows, key, &crdt.Entry{Incarnation: made, Writer: 1, Seq: made.Seq + 2*waiting + 1, Kind: crdt.End})
+		}
+		run.Rows = string(rows)
+		packed, _, _ := Abridge(run, codectest.NewKeys{})
+		if got, err := Unpack(string(packed), MaxRunBytes); err != nil || got.Rows != run.Rows || len(packed) > jobs {
+			t.Errorf("%d workers: %d bytes, or it came back changed; error: %v", workers, len(packed), err)
+		}
+		t.Log(workers, "workers:", len(packed), "bytes, and in version 7", len(must(Pack(run))))
 	}
 }
 

@@ -27,6 +27,9 @@ type Keys interface {
 	ID() epoch.ID
 	Format() epoch.Format
 	Writers() []clock.WriterID
+	// These two go by the phrases of its long values.
+	Compress(text []byte) []byte
+	Decompress(packed []byte, size int) ([]byte, error)
 }
 
 // The byte that follows a run's blocks, if anything does, says how its list is written.
@@ -125,9 +128,13 @@ func Abridge(s crdt.Span, keys Keys) (packed []byte, abridged bool, err error) {
 // listKeys packs a run with a list of places after its blocks, if that is worth while.
 func listKeys(s crdt.Span, keys Keys) (packed []byte, abridged bool, err error) {
 	list := &keyList{keys: keys}
-	packed, err = pack(s, list)
+	version := byte(queuesVersion)
+	if keys.Format() == epoch.Format8 {
+		version = RunVersion
+	}
+	packed, err = pack(s, version, list)
 	if err != nil || len(list.places) <= list.missed/4 {
-		packed, err = Pack(s)
+		packed, err = pack(s, version, nil)
 		return packed, false, err
 	}
 	packed = wire.AppendUint64(append(packed, listPlaces), xxh3.Hash(list.spelt))
@@ -143,6 +150,14 @@ func listKeys(s crdt.Span, keys Keys) (packed []byte, abridged bool, err error) 
 // Expand turns an abridged run into one that [UnpackWith] takes. It fails unless
 // keys gives just the keys that the run was abridged with.
 func Expand(abridged string, keys Keys) (string, error) {
+	if IsInPlace(abridged) {
+		rest := Split(abridged).Rest
+		plain, ok := withoutProse(rest, keys)
+		if !ok {
+			return "", fmt.Errorf("spell out a run's text: %w", wire.ErrMalformed)
+		}
+		abridged = abridged[:len(abridged)-len(rest)] + string(plain)
+	}
 	r := wire.NewReader(Split(abridged).Rest)
 	r.Byte()
 	crdt.ReadSpan(r)

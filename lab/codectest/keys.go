@@ -2,6 +2,7 @@ package codectest
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
@@ -19,6 +20,19 @@ func (k Keys) At(place int) (key []byte, found bool) {
 		return nil, false
 	}
 	return []byte(k[place]), true
+}
+
+// Phrase is the only one that the epoch has learnt.
+const Phrase = "said to contain general cargo, shipped on board in apparent good order"
+
+// Compress knows only [Phrase].
+func (Keys) Compress(text []byte) []byte {
+	return []byte(strings.NewReplacer(Phrase, "~p", "~", "~~").Replace(string(text)))
+}
+
+// Decompress is the inverse of [Keys.Compress].
+func (Keys) Decompress(packed []byte, _ int) ([]byte, error) {
+	return []byte(strings.NewReplacer("~p", Phrase, "~~", "~").Replace(string(packed))), nil
 }
 
 // ID names no real epoch.

@@ -21,6 +21,7 @@ type trail struct {
 	seq     clock.Seq
 	time    int64
 	dotSeqs [2]clock.Seq // by role
+	place   int          // of the last writer that was named by one
 	busy    int          // 1 if the key is
 }
 
@@ -110,7 +111,7 @@ func (p *packer) addKey(t *trail, rows []row) {
 		}
 		switch {
 		case i > 0 && r.Seq == t.seq:
-		case r.Time == t.time:
+		case r.Time == t.time && r.Time != p.pace.guess(r.Seq):
 			p.number(codeTime, 0, true)
 		default:
 			p.number(codeTime, zigzag(r.Time-p.pace.guess(r.Seq)), false)
@@ -133,12 +134,17 @@ func (p *packer) addKey(t *trail, rows []row) {
 }
 
 func (p *packer) addDot(t *trail, role int, d clock.Dot) {
-	if place := p.writerCodes[d.Writer]; place < 0 {
-		p.symbol(codeWriter+role, 1+^place, 0, 0)
-	} else {
-		p.symbol(codeWriter+role, 0, uint64(place), p.writerBits())
+	number := p.writerNumbers[d.Writer]
+	switch place := number - len(p.writers); {
+	case place < 0:
+		p.symbol(codeWriter+role, firstListed+number, 0, 0)
+	case place == t.place && p.repeatsPlaces:
+		p.symbol(codeWriter+role, samePlace, 0, 0)
+	default:
+		t.place = place
+		p.symbol(codeWriter+role, byPlace, uint64(place), p.writerBits())
 	}
-	if step := zigzag(int64(d.Seq - t.dotSeqs[role])); step < uint64(d.Seq)/4 {
+	if step := zigzag(int64(d.Seq - p.namedAt.guess(t, role, number))); step <= uint64(d.Seq)/4 {
 		p.number(codeDotSeq+role, step, false)
 	} else {
 		p.number(codeDotSeq+role, uint64(d.Seq), true)

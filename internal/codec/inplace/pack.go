@@ -33,6 +33,7 @@ func Pack(s crdt.Span, epoch Epoch) (packed []byte, rest crdt.Span) {
 	if p.chooseWriters(epoch.Writers()); len(p.forms) > maxForms || len(p.writers) > maxWriters {
 		return nil, s
 	}
+	p.namedAt = usualNamesOf(p.rows, p.writerNumbers)
 	s.Rows, s.Outline = others, nil
 	return p.encode(), s
 }
@@ -65,9 +66,10 @@ func (r *room) release() {
 type packer struct {
 	*room
 	head
-	// writerCodes has a writer's place in the epoch's list, or the complement of its place in the head's.
-	writerCodes map[clock.WriterID]int
-	counts      [][]uint32 // of each code's symbols
+	// writerNumbers count through the head's list of writers, and on through the epoch's.
+	writerNumbers map[clock.WriterID]int
+	repeatsPlaces bool       // often enough to pay the bit that this choice adds to each
+	counts        [][]uint32 // of each code's symbols
 }
 
 // divide fills rows, docs and fields, and returns the rows that it leaves.
@@ -221,10 +223,15 @@ func (p *packer) chooseForms() {
 
 // chooseWriters gives the head those that the epoch lacks, and those that are named often enough to deserve short codes.
 func (p *packer) chooseWriters(listed []clock.WriterID) {
-	p.epochWriters, p.writerCodes = len(listed), map[clock.WriterID]int{}
+	p.epochWriters, p.writerNumbers = len(listed), map[clock.WriterID]int{}
 	var named []clock.WriterID
 	uses, total := map[clock.WriterID]int{}, 0
+	repeats, last := map[clock.WriterID]int{}, clock.WriterID(0)
 	note := func(w clock.WriterID) {
+		if w == last {
+			repeats[w]++
+		}
+		last = w
 		if uses[w]++; len(uses) > len(named) {
 			named = append(named, w)
 		}
@@ -241,14 +248,20 @@ func (p *packer) chooseWriters(listed []clock.WriterID) {
 			}
 		}
 	}
+	places, savedBits := map[clock.WriterID]int{}, 0
 	for i, w := range listed {
 		if n := uses[w]; 0 < n && n < max(16, total/64) {
-			p.writerCodes[w] = i
+			places[w] = i
+			savedBits += repeats[w]*int(p.writerBits()) - n
 		}
 	}
+	p.repeatsPlaces = savedBits > 0
 	for _, w := range named {
-		if _, ok := p.writerCodes[w]; !ok {
-			p.writerCodes[w], p.writers = ^len(p.writers), append(p.writers, w)
+		if _, ok := places[w]; !ok {
+			p.writerNumbers[w], p.writers = len(p.writers), append(p.writers, w)
 		}
+	}
+	for w, place := range places {
+		p.writerNumbers[w] = len(p.writers) + place
 	}
 }

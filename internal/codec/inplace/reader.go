@@ -174,16 +174,21 @@ func (r *Reader) readKey(entries []crdt.Entry, keep bool, d *Decoder) (_ []crdt.
 
 func (r *Reader) readDot(role int, d *Decoder) (dot clock.Dot, ok bool) {
 	u := r.run
-	if s := r.in.symbol(&u.codes[codeWriter+role]); s > 0 {
-		dot.Writer = u.writers[s-1]
-	} else if place := r.in.bits(u.writerBits()); place < uint64(len(d.Writers)) {
-		dot.Writer = d.Writers[place]
+	symbol := r.in.symbol(&u.codes[codeWriter+role])
+	if symbol == byPlace {
+		r.trail.place = int(r.in.bits(u.writerBits()))
+	}
+	number := symbol - firstListed
+	if number >= 0 {
+		dot.Writer = u.writers[number]
+	} else if place := r.trail.place; place < len(d.Writers) {
+		dot.Writer, number = d.Writers[place], len(u.writers)+place
 	} else {
 		return dot, false
 	}
 	v, whole := r.in.number(&u.codes[codeDotSeq+role])
 	if dot.Seq = clock.Seq(v); !whole {
-		dot.Seq = r.trail.dotSeqs[role] + clock.Seq(unzigzag(v))
+		dot.Seq = u.namedAt.guess(&r.trail, role, number) + clock.Seq(unzigzag(v))
 	}
 	r.trail.dotSeqs[role] = dot.Seq
 	return dot, true

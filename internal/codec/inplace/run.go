@@ -69,6 +69,13 @@ const (
 	inContext
 )
 
+// A dot's writer is one of these symbols. Those of the head's list follow.
+const (
+	byPlace   = iota // in the epoch's list
+	samePlace        // as the group's last that was
+	firstListed
+)
+
 const shortGap = 32
 
 // field is a path and a kind of entry.
@@ -111,7 +118,8 @@ type head struct {
 	keys         int
 	epochWriters int              // how many the epoch lists
 	writers      []clock.WriterID // those that it does not, or that are named often
-	usual        clock.Dot        // incarnation
+	namedAt      usualNames
+	usual        clock.Dot // incarnation
 	fields       []field
 	forms        []form
 	pace         pace
@@ -126,7 +134,7 @@ func (h *head) symbols(code int) int {
 	case code == codeFirst, code == codeFirst+1, code >= codeFields && ofField == fieldNext:
 		return 4 * len(h.forms)
 	case code == codeWriter, code == codeWriter+1:
-		return 1 + len(h.writers)
+		return firstListed + len(h.writers)
 	case ofField == fieldShape:
 		return firstShape + len(h.fields[(code-codeFields)/fieldCodes].shapes)
 	case ofField == fieldByte:
@@ -142,6 +150,7 @@ func (h *head) append(b []byte) []byte {
 	for _, w := range h.writers {
 		b = wire.AppendUint64(b, uint64(w))
 	}
+	b = h.namedAt.append(b)
 	b = wire.AppendUvarint(h.usual.Append(b), uint64(len(h.fields)))
 	for _, f := range h.fields {
 		b = wire.AppendUvarint(append(wire.AppendString(b, string(f.path)), byte(f.kind)), uint64(len(f.shapes)))
@@ -175,6 +184,7 @@ func readHead(r *wire.Reader) (h head) {
 	for i := range h.writers {
 		h.writers[i] = clock.WriterID(r.Uint64())
 	}
+	h.namedAt = readUsualNames(r)
 	h.usual = clock.ReadDot(r)
 	h.fields = make([]field, count(r, maxFields))
 	for i := range h.fields {
@@ -281,7 +291,7 @@ func (u *Run) Bytes() int { return int(u.groups[len(u.groups)-1].offset) }
 // MemBytes is roughly the memory that it takes.
 func (u *Run) MemBytes() int {
 	const perHeadByte = 16
-	return perHeadByte*u.headBytes + len(u.codes)*int(unsafe.Sizeof(code{})) + len(u.groups)*int(unsafe.Sizeof(group{}))
+	return perHeadByte*u.headBytes + 4*len(u.namedAt) + len(u.codes)*int(unsafe.Sizeof(code{})) + len(u.groups)*int(unsafe.Sizeof(group{}))
 }
 
 // Fields returns an entry for each path and kind that the run writes, with nothing else set.

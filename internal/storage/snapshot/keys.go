@@ -105,6 +105,17 @@ func (k *Keys) Format() epoch.Format { return k.snapshot.manifest.Format }
 // Writers is [Manifest.Writers].
 func (k *Keys) Writers() []clock.WriterID { return k.snapshot.manifest.Writers }
 
+// Compress shortens a text by the epoch's phrases.
+func (k *Keys) Compress(text []byte) []byte {
+	return column.Compress(nil, text, column.Text, k.snapshot.primer.phrases)
+}
+
+// Decompress is the inverse of [Keys.Compress].
+func (k *Keys) Decompress(packed []byte, size int) ([]byte, error) {
+	text, err := column.Decompress(nil, packed, size, k.snapshot.primer.phrases)
+	return column.BytesOf(text), err
+}
+
 // ForgetKeys frees the memory that [Snapshot.Keys] has taken.
 func (s *Snapshot) ForgetKeys() { s.keys.Store(nil) }
 

@@ -69,7 +69,7 @@ func readLogged(r *wire.Reader) (crdt.Span, error) {
 	if span.Writer != 0 || r.Err() != nil {
 		return span, r.Err()
 	}
-	if span.Rows != "" && span.Rows[0] != codec.RunVersion {
+	if span.Rows != "" && !codec.IsRunVersion(span.Rows[0]) {
 		return crdt.Span{}, fmt.Errorf("a run: %w %d (this build reads %d). Nothing is lost: start the release that wrote it "+
 			"once more, which empties the log, and then stop it", vfs.ErrVersion, span.Rows[0], codec.RunVersion)
 	}
