@@ -49,6 +49,7 @@ type Node interface {
 
 // Meter measures one node. It is safe for concurrent use.
 type Meter struct {
+	node     Node
 	registry *prometheus.Registry
 	depots   *prometheus.Registry // apart, so that a scrape can leave them out
 	requests *requests
@@ -61,6 +62,7 @@ func New(node Node, version string, log *slog.Logger) *Meter {
 	registry := prometheus.NewRegistry()
 	auto := promauto.With(registry)
 	m := &Meter{
+		node:     node,
 		registry: registry,
 		depots:   prometheus.NewRegistry(),
 		requests: newRequests(node, auto),
@@ -99,17 +101,29 @@ func (m *Meter) ShowCertificate(ends func() time.Time) {
 	}, func() float64 { return float64(ends().Unix()) })
 }
 
-// Handler answers scrapes. One with ?depots=false is given only the node's own figures.
+// Handler answers scrapes. One with ?depots=false is given only the node's own figures, and one with ?census=false starts no census.
 func (m *Meter) Handler() http.Handler {
 	opts := promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}
 	own, all := promhttp.HandlerFor(m.registry, opts), promhttp.HandlerFor(m.all(), opts)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("census") != "false" {
+			m.refreshCensus(r.Context())
+		}
 		if r.URL.Query().Get("depots") == "false" {
 			own.ServeHTTP(w, r)
 		} else {
 			all.ServeHTTP(w, r)
 		}
 	})
+}
+
+// refreshCensus spares a node that is catching up, which has better uses for its processor.
+func (m *Meter) refreshCensus(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	if status, err := m.node.Status(ctx, false); err == nil && status.Rejoin == nil {
+		m.census.refresh()
+	}
 }
 
 func (m *Meter) all() prometheus.Gatherer {

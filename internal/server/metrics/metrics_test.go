@@ -36,6 +36,18 @@ func scrape(t testing.TB, m *Meter) string {
 	return w.Body.String()
 }
 
+func TestAScrapeMayAskForNoCensus(t *testing.T) {
+	t.Parallel()
+	alpha, _ := nodetest.Raced(t)
+	m := New(alpha.Node, "test", slog.New(slog.DiscardHandler))
+	m.census.asks = make(chan chan struct{}, 1)
+	for want, path := range []string{"/metrics?census=false", "/metrics"} {
+		if m.Handler().ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", path, nil)); len(m.census.asks) != want {
+			t.Errorf("%s asked for %d", path, len(m.census.asks))
+		}
+	}
+}
+
 // value is that of one series, or -1 if it is absent.
 func value(t *testing.T, m *Meter, series string) float64 {
 	t.Helper()

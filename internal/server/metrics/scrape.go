@@ -46,10 +46,6 @@ func (s scraper) readNode(ctx context.Context, out sink) error {
 	if err != nil {
 		return err
 	}
-	// A node that is catching up has better uses for its processor.
-	if status.Rejoin == nil {
-		s.census.refresh()
-	}
 	out.standing(status, members)
 	out.changes(stats, s.census.last.Load())
 	out.epochs(status, stats)
