@@ -33,5 +33,7 @@ They pack and offer, and it asks for the first blocks as it swaps. It also begin
 That gains a quarter of a second in a storm, less than we had hoped, and two round trips between [two nodes](248-two-nodes-again.md).
 Packing as soon as the link came up would have needed no message, but each second earlier leaves 20,000 more changes to be streamed.
 
+On 600 real nodes, the last then took 2.8 s longer than the median. In that run the slowest tenth of the fetches stood idle for two or three seconds before their last pieces.
+
 We also found that a node packed only the first megabyte of rows of the [eighth of the writers](200-who-packs-a-run.md) that it scanned for, since nobody was waiting for the rest. At full size that is about four runs of fifty.
 The simulator's rows are no larger than its runs, so it had packed most of them.

@@ -248,6 +248,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		Trails:          func(link host.Link) bool { return r.catchup.Trails(link) }, Log: sc.Log,
 	}, neighbours{r})
 	r.rejoin = rejoin.New(h, rejoin.Config{
+		RoundTrip: r.mesh.RoundTrip,
 		Holders:   r.mesh.Holders,
 		CheckRoom: func(bytes int64) error { return vfs.CheckRoom(sc.FS, bytes) },
 		Log:       sc.Log,

@@ -247,6 +247,9 @@ func (g *Giver) Receive(link host.Link, body []byte) error {
 		}
 		r.to = g.neighbours[i]
 	}
+	if r.held == nil && g.host.Now().Sub(r.heardAt) >= patience/2 { // on so long a path no fetch ends that soon
+		g.waited = max(g.waited, patience)
+	}
 	r.heardAt, r.received = g.host.Now(), min(a.received, r.sent)
 	r.window.NoteReceived(r.received, r.heardAt)
 	if a.refused {

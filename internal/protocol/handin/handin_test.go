@@ -253,3 +253,12 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+func TestOnALongPathAFewChangesFollowTheFirstAnswerAtOnce(t *testing.T) {
+	s := newSwarm(t, 1)
+	s.ship.giver.end()
+	s.ship.Path.Delay = simnet.GEO.Delay
+	if s.ship.write(100); !s.arrives(3*simnet.GEO.Delay + 200*time.Millisecond) {
+		t.Error("they waited")
+	}
+}

@@ -139,7 +139,9 @@ func (m *Mesh) promote(l *link, h *hello, now time.Time) {
 	l.stage = established
 	l.since = now
 	l.status = h.status
-	l.bestTrip = l.roundTrip
+	if l.bestTrip = l.roundTrip; l.peer.Dialled {
+		l.bestTrip = now.Sub(l.helloAt)
+	}
 	l.depot.links++
 	m.pause.vainSince = time.Time{}
 	l.depot.resetBackOff()

@@ -312,6 +312,9 @@ func (m *Mesh) onHeartbeat(l *link, h *heartbeat, now time.Time) {
 }
 
 func (l *link) sampleRoundTrip(sample time.Duration) {
+	if l.lastTrip == 0 && !l.peer.Dialled { // it had only the dialler's guess, which goes by paths that may have changed
+		l.bestTrip = sample
+	}
 	l.lastTrip = sample
 	l.bestTrip = min(l.bestTrip, sample)
 	// One stall must not stretch every limit, so a sample counts as at most about twice the estimate.

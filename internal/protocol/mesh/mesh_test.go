@@ -266,3 +266,17 @@ func TestTheRoundTripIsThePathsAndNotTheQueues(t *testing.T) {
 		t.Errorf("got %v on a path of %v", got, want)
 	}
 }
+
+func TestTheRoundTripFollowsAPathThatGrewDuringAnOutage(t *testing.T) {
+	s := settledSwarm(t, 1, 2, simnet.LAN)
+	s.CutOff(s.Members[0])
+	s.Run(time.Minute)
+	s.Members[0].Path.Delay = simnet.GEO.Delay
+	s.Heal()
+	s.Run(time.Minute)
+	for _, n := range s.Members {
+		if got := n.mesh.RoundTrip(); got < 2*simnet.GEO.Delay*9/10 {
+			t.Errorf("%s takes it for %v", n.Name, got)
+		}
+	}
+}

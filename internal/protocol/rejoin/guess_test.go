@@ -22,6 +22,23 @@ func TestASmallFetchFromANeighbourTakesOneRoundTrip(t *testing.T) {
 	}
 }
 
+func TestOnlyALongWidePathToASoleNeighbourGetsMoreConnections(t *testing.T) {
+	thin := simnet.GEO
+	thin.UplinkBytesPerSec = 32_000
+	for path, want := range map[simnet.Path]int{simnet.GEO: minGuests, simnet.LEO: 0, thin: 0} {
+		w := smallWorld(t, path)
+		w.toldUplink = path.UplinkBytesPerSec
+		holder, d := w.add(3), w.add(1)
+		w.Link(holder, d)
+		w.Run(10 * time.Second)
+		if d.get(3); len(d.fetch.dialled) != want {
+			t.Errorf("%d more on %+v", len(d.fetch.dialled), path)
+		}
+		w.await(3, d)
+		d.fetchedAtMost(1.3, 1, 3)
+	}
+}
+
 func TestAGuessAtTheNumberOfRangesMayBeWrong(t *testing.T) {
 	for _, extra := range []int{-50, 200} {
 		w := smallWorld(t, simnet.GEO)

@@ -36,6 +36,8 @@ import (
 
 // Config describes the node.
 type Config struct {
+	// RoundTrip, if set, is that to the neighbours.
+	RoundTrip func() time.Duration
 	// Holders lists the addresses worth dialling for a snapshot, likeliest first.
 	Holders func(epoch.ID) []string
 	// CheckRoom, if set, fails unless the disk can spare that many bytes for a snapshot.

@@ -17,6 +17,7 @@ type search struct {
 	dialled []*dialled
 	rests   map[string]rest // by address
 	seekAt  time.Time
+	widened bool
 }
 
 // dialled is a bulk link that this node's fetch has dialled.
@@ -103,6 +104,21 @@ func (f *fetch) seek(now time.Time) {
 			f.dialled = append(f.dialled, &dialled{link: r.host.Dial(addr, host.Bulk), addr: addr, at: now})
 			room--
 		}
+	}
+	f.widen(room, now)
+}
+
+// widen dials a node's only neighbour a few times more, once, if the path is long and wide. One
+// connection would take many round trips to gather speed, and stand still for one at each lost packet. See journal 248.
+func (f *fetch) widen(room int, now time.Time) {
+	r := f.r
+	if f.widened || r.cfg.RoundTrip == nil || len(r.neighbours) != 1 || r.neighbours[0].epoch != f.id || max(f.guessed, f.left) < widenRanges {
+		return
+	}
+	only := r.neighbours[0]
+	f.widened = r.transfer.Uplink.KnownBytesPerSec()*r.cfg.RoundTrip().Seconds() >= widenBytes && r.cfg.RoundTrip() >= widenTrip
+	for i := 0; f.widened && i < min(room, minGuests); i++ {
+		f.dialled = append(f.dialled, &dialled{link: r.host.Dial(only.addr, host.Bulk), addr: only.addr, at: now})
 	}
 }
 

@@ -49,6 +49,8 @@ const (
 	// maxDialled bounds the links, up or not, that a fetch has dialled.
 	maxDialled = 32
 	seekEvery  = 100 * time.Millisecond
+	// A fetch of widenRanges or more is widened if a round trip takes widenTrip, and the uplink could send widenBytes in one.
+	widenRanges, widenTrip, widenBytes = 16, 400 * time.Millisecond, 128 << 10
 	// An address rests after a link to it ends. The rest stays short even after
 	// hours of failure, since it delays noticing that a cut has healed.
 	firstRest, longestRest = 500 * time.Millisecond, 4 * time.Second

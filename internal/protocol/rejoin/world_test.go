@@ -117,9 +117,10 @@ func (h *history) netBytes(from, to int) (total int64) {
 type world struct {
 	*simnet.Swarm[*depot]
 	*history
-	t      *testing.T
-	depots []*depot
-	listed []string // what each depot is told to try
+	t          *testing.T
+	depots     []*depot
+	toldUplink int64
+	listed     []string // what each depot is told to try
 }
 
 func newWorld(t *testing.T, h *history, cfg simnet.Config) *world {
@@ -193,8 +194,8 @@ func (d *depot) boot(number int) {
 }
 
 func (d *depot) start(shelf *snapshot.Shelf) {
-	scheduler := transfer.New(d.node, transfer.Config{})
-	d.Rejoin = New(d.node, Config{Holders: func(epoch.ID) []string { return d.w.listed }}, shelf, scheduler)
+	scheduler := transfer.New(d.node, transfer.Config{UplinkBytesPerSec: d.w.toldUplink})
+	d.Rejoin = New(d.node, Config{Holders: func(epoch.ID) []string { return d.w.listed }, RoundTrip: func() time.Duration { return 2 * d.node.Path.Delay }}, shelf, scheduler)
 	d.node.Start(d)
 }
 
