@@ -53,4 +53,4 @@ There the reference leaves the writes out whole, package `model` checks from the
 
 - At first only 83 writes were spent in 150 histories, since random batches tie every claim to one that is held. With whole bookings it was 9,242 in 400, and two of those histories failed:
   a restart read spent records from the log again, after a table had dropped them, and judged them. Standing claims then fell, at that depot alone (`TestASpentClaimThatComesAgainIsNotJudged`).
-- Held claims keep more than was expected where keys are few. On six real nodes with about 1,000 berths, each of a depot's first three sifts took 770 to 1,140 transactions, and left about as many. The full size has a hundred times the berths, and has not been measured.
+- Held claims keep more than was expected where keys are few. On six real nodes with about 1,000 berths, each of a depot's first three sifts took 770 to 1,140 transactions, and left about as many. The full size has a hundred times the berths. There one store, with three hours of bookings and no renewals, was left with 15.

@@ -47,6 +47,19 @@ Three things keep the joining node's uplink out of it.
 | of which unpacking the slices, six times over | 1.4 s |
 | Their slices | 21 bytes each, 2.5 MB |
 
+Real nodes gave these, with writes running and clean audits. They shared two busy cores, so each folder folded all eight shards on a fifth of one, and the times say little of a real swarm.
+Each had `--workload contend --seed 8101 --age 0 --link-scale 1`, and a real depot's share of the documents.
+
+| Nodes | Outage | Bookings played | Seconds |
+|--:|---|---|--:|
+| 9 | three `together` for an hour | one in four | 10.9 |
+| 9 | four `together` for an hour | all | 38.5 |
+| 8 | `split,kill`, for an hour | one in six | 15.9 |
+| 6 | two `alone` for three hours, with no homecoming | all | 9.1 |
+
+**There is no figure for 60 depots.** Both runs ran out of time before the heal. In the second, each played hour of a region took 340 s: every booking first scans its bay, and
+[a scan takes each document whole](bug-busy-document-must-fit-in-memory-after-a-restart.md). Its writes probably also race far more often than in real time.
+
 ## Checks
 
 `TestShardsThatJudgeOnlyTheirOwnGroupsFoldTheSameEpoch` compares the hash with that of a whole fold, in 120 epochs with stray batches, deadlines and a missing writer. Half of the simulator's histories divide even the smallest bundles.
