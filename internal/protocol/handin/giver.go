@@ -276,7 +276,7 @@ func (g *Giver) Receive(link host.Link, body []byte) error {
 // push sends pieces while there is room. The last of a parcel does not wait for spare bandwidth, so a small write never does.
 func (g *Giver) push(r *round) {
 	fixed := uint64(min(max(g.uplink.KnownBytesPerSec()*windowTime.Seconds(), leastWindowBytes), mostWindowBytes))
-	for len(r.parcels) > 0 && (g.isLeaf && r.window.IsOpen() || !g.isLeaf && r.sent-r.received < fixed) {
+	for len(r.parcels) > 0 && (g.isLeaf && r.window.IsOpen(g.host.Now()) || !g.isLeaf && r.sent-r.received < fixed) {
 		p := &r.parcels[0]
 		n := min(len(p.rest), pieceBytes)
 		if g.isLeaf {

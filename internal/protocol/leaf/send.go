@@ -85,10 +85,10 @@ func (sv *Server) skipBeat(s *session) {
 
 // push sends what the link and the uplink have room for. A small update does not wait for the uplink.
 func (sv *Server) push(s *session, now time.Time) {
-	for (s.rest != "" || sv.takePart(s)) && s.window.IsOpen() && (s.bytes <= smallBytes || sv.cfg.Uplink.HasSpare()) {
+	for (s.rest != "" || sv.takePart(s)) && s.window.IsOpen(now) && (s.bytes <= smallBytes || sv.cfg.Uplink.HasSpare()) {
 		n := min(len(s.rest), s.window.PieceBytes())
 		s.window.NoteSent(n, now)
-		wantsReceipt := s.window.SentBytes()-s.receiptAt >= uint64(s.window.PieceBytes()) || !s.window.IsOpen()
+		wantsReceipt := s.window.SentBytes()-s.receiptAt >= uint64(s.window.PieceBytes()) || !s.window.IsOpen(now)
 		if wantsReceipt {
 			s.receiptAt = s.window.SentBytes()
 		}

@@ -18,6 +18,12 @@ const (
 	rateLasts = 10 * time.Second
 	// A piece is a quarter of the window, between one packet and one TLS record.
 	leastPieceBytes, mostPieceBytes = 1300, 16_000
+	// On a thin link, pieces are at least this far apart. Sent together they would share a TLS record, and all arrive with the last.
+	pieceGap = 10 * time.Millisecond
+	// A full, thin link never shows its least round trip. So it is drained now and then for a *probe*, a piece of probeBytes
+	// that goes alone. That costs about two round trips, so the pause before one is pauseTrips of them, and leastPause more.
+	// The first piece is as small, and has a gap after it, but nothing waits for its receipt.
+	probeBytes, pauseTrips, leastPause = 256, 30, 20 * time.Second
 )
 
 // Window is one direction of a link. Its zero value is ready for use.
@@ -28,13 +34,17 @@ type Window struct {
 	leastTrip   time.Duration
 	bytesPerSec float64
 	ratedAt     time.Time
+	shutUntil   time.Time
+	probing     bool
+	probeAt     time.Time
 }
 
 type mark struct {
 	sent, received uint64
 	at             time.Time
 	// filled says that the window was in use, so that a low rate is the link's doing.
-	filled bool
+	filled  bool
+	isProbe bool
 }
 
 func (w *Window) bytes() uint64 {
@@ -49,10 +59,23 @@ func (w *Window) bytes() uint64 {
 }
 
 // IsOpen reports whether another piece may be sent.
-func (w *Window) IsOpen() bool { return w.sent-w.received < w.bytes() }
+func (w *Window) IsOpen(now time.Time) bool {
+	if w.probing {
+		return w.sent == w.received
+	}
+	return !w.isFull() && !now.Before(w.shutUntil)
+}
 
-// PieceBytes is the most to send at once. The receiver must say what it has at least that often.
-func (w *Window) PieceBytes() int { return int(min(max(w.bytes()/4, leastPieceBytes), mostPieceBytes)) }
+func (w *Window) isFull() bool { return w.sent-w.received >= w.bytes() }
+func (w *Window) isThin() bool { return !w.ratedAt.IsZero() && w.bytesPerSec <= fastBytesPerSec }
+
+// PieceBytes is the most to send at once. The receiver must say what it has at least that often, and after any piece that shuts the window.
+func (w *Window) PieceBytes() int {
+	if w.probing || w.sent == 0 {
+		return probeBytes
+	}
+	return int(min(max(w.bytes()/4, leastPieceBytes), mostPieceBytes))
+}
 
 // SentBytes counts all that has been sent.
 func (w *Window) SentBytes() uint64 { return w.sent }
@@ -60,7 +83,14 @@ func (w *Window) SentBytes() uint64 { return w.sent }
 // NoteSent counts a piece.
 func (w *Window) NoteSent(bytes int, now time.Time) {
 	w.sent += uint64(bytes)
-	w.marks = append(w.marks, mark{w.sent, w.received, now, !w.IsOpen()})
+	w.marks = append(w.marks, mark{w.sent, w.received, now, w.isFull(), w.probing})
+	if isFirst := w.sent == uint64(bytes); isFirst || w.isThin() && bytes >= leastPieceBytes {
+		w.shutUntil = now.Add(pieceGap)
+	}
+	if w.isFull() && w.probeAt.IsZero() {
+		w.probeAt = now.Add(leastPause)
+	}
+	w.probing = w.probing || w.isFull() && w.isThin() && now.After(w.probeAt)
 }
 
 // NoteReceived takes the receiver's word of how much it has had in all.
@@ -77,7 +107,9 @@ func (w *Window) NoteReceived(bytes uint64, now time.Time) {
 	if w.received == 0 || trip < w.leastTrip {
 		w.leastTrip = trip
 	}
-	w.received = bytes
+	if w.received = bytes; m.isProbe && w.probing {
+		w.probing, w.probeAt = false, now.Add(leastPause+pauseTrips*w.leastTrip)
+	}
 	if rate := float64(bytes-m.received) / trip.Seconds(); (filled || m.filled) && (rate >= w.bytesPerSec || now.Sub(w.ratedAt) > rateLasts) {
 		w.bytesPerSec, w.ratedAt = rate, now
 	}

@@ -28,7 +28,7 @@ func TestALinkIsKeptFullWithAShortQueue(t *testing.T) {
 			if idleAt.Before(now) {
 				idleAt = now
 			}
-			for w.IsOpen() {
+			for w.IsOpen(now) {
 				idleAt = idleAt.Add(time.Duration(float64(w.PieceBytes()) / link.bytesPerSec * float64(time.Second)))
 				w.NoteSent(w.PieceBytes(), now)
 				answers = append(answers, answer{idleAt.Add(link.roundTrip), w.SentBytes()})

@@ -63,10 +63,6 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	ship.Change(func(c *link.Conditions) {
-		c.Shape = link.Shape{DownBytesPerSec: bytesPerSec, UpBytesPerSec: bytesPerSec, RoundTrip: *roundTrip, Loss: 0.01}
-	})
-	hub.Change(func(c *link.Conditions) { c.Shape = link.Shape{RoundTrip: *roundTrip, Loss: 0.01} })
 	if *scene == "idle" {
 		return idle(ctx, ship)
 	} else if err := fill(ctx, hub, ship); err != nil {
@@ -111,6 +107,10 @@ func start(ctx context.Context, dir string, nodes *sync.WaitGroup) (hub, ship si
 		}
 		nodes.Go(func() { _ = cmd.Wait() }) // it ends by being killed
 	}
+	ship.Change(func(c *link.Conditions) {
+		c.Shape = link.Shape{DownBytesPerSec: bytesPerSec, UpBytesPerSec: bytesPerSec, RoundTrip: *roundTrip, Loss: 0.01}
+	})
+	hub.Change(func(c *link.Conditions) { c.Shape = link.Shape{RoundTrip: *roundTrip, Loss: 0.01} })
 	for _, s := range []site{hub, ship} {
 		s.Change(func(c *link.Conditions) { c.Peers = peers })
 	}
