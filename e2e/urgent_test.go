@@ -138,9 +138,12 @@ func TestUrgentPrefixesChangeWithWritesAboard(t *testing.T) {
 	ship, err := f.AddLeaf(f.ctx, "--pace", "30m")
 	f.must(err)
 	for i, args := range []string{"--urgent a/", "--urgent b/", ""} {
+		count := func(key string) {
+			f.expect(ship, "200", "", "POST /v1/increment/"+key+` {"n":1}`, "Idempotency-Key", fmt.Sprint(key, i))
+		}
 		f.Cut(ship)
 		for _, key := range []string{"a/n", "b/n", "c/n"} {
-			f.expect(ship, "200", "", `POST /v1/batch {"edits":[{"op":"increment","key":"`+key+`","doc":{"n":1}}]}`)
+			count(key)
 		}
 		total := fmt.Sprintf(`{"n":%d}`, i+1)
 		for range 2 {
@@ -152,11 +155,31 @@ func TestUrgentPrefixesChangeWithWritesAboard(t *testing.T) {
 		for _, key := range []string{"a/n", "b/n", "c/n"} {
 			f.awaitKey(ship, key)
 			f.expect(ship, "200", total, "GET /v1/docs/"+key)
+			count(key)
+			f.expect(ship, "200", total, "GET /v1/docs/"+key)
 		}
 		f.command(ship, "status --wait", 0, "")
 		f.compact(f.Depots()...)
 	}
 	if node.HasLane(ship.DataDir) {
 		t.Error("its folder still has a lane")
+	}
+}
+
+func TestALeafStaysAHomeAsItsZoneBecomesUrgent(t *testing.T) {
+	f := newFleet(t, 1)
+	ship, err := f.AddLeaf(f.ctx)
+	f.must(err)
+	f.command(ship, "home open leaf-1", 0, "is open")
+	for i, args := range []string{"--urgent @home/leaf-1/", "--urgent @home/leaf-1/ --urgent a/", ""} {
+		key := fmt.Sprint("@home/leaf-1/", i)
+		f.expect(ship, "200", "", "PUT /v1/docs/"+key+" {}", "If-None-Match", "*", "Idempotency-Key", key)
+		f.crashInto(ship, args)
+		f.awaitKey(ship, key)
+		f.command(ship, "status --wait", 0, "")
+		f.command(ship, "home list", 0, "closed")
+		f.command(ship, "home open leaf-1", 0, "is open")
+		f.expect(ship, "200", "", "PUT /v1/docs/"+key+" {}", "If-None-Match", "*", "Idempotency-Key", key)
+		f.expect(ship, "412", "", "PUT /v1/docs/"+key+" {}", "If-None-Match", "*")
 	}
 }

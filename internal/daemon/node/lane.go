@@ -63,6 +63,11 @@ func (n *Node) AwaitWritesOf(ctx context.Context, other *Node, wait time.Duratio
 	})
 }
 
+// TakeKeysOf is [store.Store.TakeKeysOf].
+func (n *Node) TakeKeysOf(ctx context.Context, other *Node) error {
+	return n.replica.Store().TakeKeysOf(ctx, other.replica.Store())
+}
+
 // AwaitViewOf waits until this leaf's view is as new as a time of day.
 func (n *Node) AwaitViewOf(ctx context.Context, t time.Time, wait time.Duration) error {
 	return n.hurryUntil(ctx, wait, func() bool { return n.AsOf().After(t) })

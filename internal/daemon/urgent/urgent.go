@@ -201,7 +201,10 @@ func handOver(ctx context.Context, from, to *node.Node) error {
 		return errors.Join(err, errors.New("the leaf's writes have yet to leave it"))
 	}
 	// The view's age stands for the writes that other depots have made for its clients.
-	return errors.Join(to.AwaitViewOf(ctx, to.TimeOfDay(), tryFor), to.AwaitWritesOf(ctx, from, tryFor))
+	if err := errors.Join(to.AwaitViewOf(ctx, to.TimeOfDay(), tryFor), to.AwaitWritesOf(ctx, from, tryFor)); err != nil {
+		return err
+	}
+	return to.TakeKeysOf(ctx, from)
 }
 
 // Close stops both nodes. Clients' requests must have ended.

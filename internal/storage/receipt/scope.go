@@ -27,12 +27,17 @@ func (s Scope) KeyOf(key string) Key {
 func (s Scope) has(key Key) bool { return Scope(key[len(key)-len(s):]) == s }
 
 // Within returns the unexpired receipts of a scope, in order of key. It reads the whole book.
-func (b *Book) Within(s Scope) (found []Receipt) {
+func (b *Book) Within(s Scope) []Receipt { return b.where(s.has) }
+
+// All is [Book.Within], for every key.
+func (b *Book) All() []Receipt { return b.where(func(Key) bool { return true }) }
+
+func (b *Book) where(wanted func(Key) bool) (found []Receipt) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	addAll := func(receipts map[Key]Outcome) {
 		for key, out := range receipts {
-			if s.has(key) {
+			if wanted(key) {
 				found = append(found, Receipt{key, out})
 			}
 		}
@@ -44,7 +49,7 @@ func (b *Book) Within(s Scope) (found []Receipt) {
 			continue
 		}
 		for i := range p.saved.rows {
-			if row := &p.saved.rows[i]; s.has(row.key) {
+			if row := &p.saved.rows[i]; wanted(row.key) {
 				found = append(found, Receipt{row.key, p.saved.outcome(row)})
 			}
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
@@ -83,4 +84,18 @@ func (s *Store) ReceiptsWithin(scope receipt.Scope) ([]receipt.Receipt, error) {
 		return nil, errKeysLost
 	}
 	return s.receipts.Within(scope), nil
+}
+
+// TakeKeysOf durably copies another store's idempotency keys. This one must already have their writes.
+func (s *Store) TakeKeysOf(ctx context.Context, other *Store) error {
+	if other.receipts.Incomplete() {
+		return errKeysLost
+	}
+	const perRecord = 10_000
+	for some := range slices.Chunk(other.receipts.All(), perRecord) {
+		if _, err := s.Perform(ctx, Script{Acts: []Act{Noting(0)}, Receipts: some}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
