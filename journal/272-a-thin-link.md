@@ -2,7 +2,7 @@
 
 **Status:** in use.
 
-**Summary:** On 64 kbit/s, a leaf's own writes reach its upstream within 1.8 s at p99 while it fetches an epoch, because bulk data is held to a window of about one round trip. Long transfers go on where their link failed. An idle leaf receives 35 MB a month.
+**Summary:** On 64 kbit/s, a leaf's own writes reach its upstream within 1.5 s at p99 while it fetches an epoch, because bulk data is held to a window of about one round trip. Long transfers go on where their link failed. An idle leaf receives 35 MB a month.
 
 `lab/cmd/leafbench` runs two real nodes over real TCP, at 64 kbit/s with a round trip of 600 ms and 1% loss. Each figure is one run of 410 writes, so its p99 rests on four of them.
 
@@ -14,9 +14,10 @@ We guessed that a download could not delay writes, which go the other way. But t
 |---|--:|--:|
 | A fixed window of 20 kB | 4.07 s | |
 | A window from the link's rate and least round trip | 2.73 s | 2.96 s and 3.63 s |
-| The same, with 250 ms of queue, and fetches in blocks of 2 KiB with short queues | **1.42 s** | **1.76 s** |
+| The same, with 250 ms of queue, and fetches in blocks of 2 KiB with short queues | 1.42 s | 1.76 s |
+| The same, with [probes of the round trip](273-urgent-prefixes.md#measured) | **1.55 s** | **1.50 s** |
 
-The price is an idle link at times. In the last row it was 70% full during the update, and 90% during the fetch.
+The price is an idle link at times. In the last row it was 85% full. One shorter run of a fetch filled only 47%.
 
 ## A link that keeps failing
 

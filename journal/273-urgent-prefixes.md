@@ -2,7 +2,7 @@
 
 **Status:** in use.
 
-**Summary:** A leaf runs a second, partial leaf for its urgent prefixes, with a writer and a link of its own. A hold behind a photo of 1 MB on 256 kbit/s arrives in 0.9 s, and took 36.5. On a full, lossy link of 64 kbit/s the p99 is 4 to 7 s, against an aim of 3 s.
+**Summary:** A leaf runs a second, partial leaf for its urgent prefixes, with a writer and a link of its own. A hold behind a photo of 1 MB on 256 kbit/s arrives in 0.9 s, and took 36.5. On a full, lossy link of 64 kbit/s the p99 is 2.2 to 3.7 s outward and 3.6 to 4.4 s inward, against an aim of 3 s.
 
 ## The problem
 
@@ -22,13 +22,24 @@ Urgent keys cross the link twice, once for each node. A batch cannot have both k
 A partial leaf makes no provisional claims, so an urgent claim needs either a link or the leaf's own zone.
 
 A change of prefixes moves keys from one node to the other, and a client must still see its own writes. So nobody answers for those keys until the writes have gone to an upstream and come back.
+The idempotency keys are then copied over. At first they were not, and a write that was repeated across the change counted twice.
 
 ## Measured
 
 `leafbench -scene photos -- --urgent hold/` sends photos both ways over [journal 272's link](272-a-thin-link.md), and times 410 urgent writes each way.
 
-| Round trip | Outward: median, p99 | Inward |
-|---|---|---|
-| 600 ms | 0.68 s, 3.76 s | 1.69 s, 3.91 s |
-| 600 ms, again | 1.24 s, 4.31 s | 1.87 s, 5.40 s |
-| 90 ms | 0.30 s, 5.73 s | 1.64 s, 7.30 s |
+| p99, run by run | Round trip | Outward | Inward |
+|---|---|---|---|
+| At first | 600 ms | 3.8 s, 4.3 s | 3.9 s, 5.4 s |
+| | 90 ms | 5.7 s | 7.3 s |
+| With probes | 600 ms | 2.4 s, 2.7 s | 3.1 s, 4.3 s |
+| | 90 ms | 5.9 s | 5.3 s |
+| With a small first piece too, as now | 600 ms | **2.2 s, 3.7 s** | **3.6 s, 4.4 s** |
+| | 90 ms | **2.6 s** | **4.4 s** |
+
+In the last two rows the link was thin from the nodes' start, and in the others only once they had met.
+
+The shorter round trip being worse gave the cause away. On a link that is full from the first byte, the window took 1.4 to 1.8 s for its least round trip, and kept that much queued. So it now measures with small pieces that go alone.
+
+The aim is still missed. The medians at 600 ms are 0.9 s outward and 1.4 s inward, and we take the tail to be TCP mending lost packets. Inward is slower because the lane asks for each update only once it has the last. To let two be on their way is the next thing to try.
+The short queues also leave the link only 44% full inward, against 87% outward.
