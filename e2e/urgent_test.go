@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -117,6 +118,10 @@ func TestALeafWithUrgentPrefixesAnswersAsOneNode(t *testing.T) {
 	f.command(ship, "status --wait", 0, "")
 	if got := f.keysAt(hub, 100); !slices.Equal(got, want) {
 		t.Errorf("the hub has %q", got)
+	}
+	ship.Kill()
+	if out, err := exec.CommandContext(ctx, ship.Binary, "verify", "--data", ship.DataDir).CombinedOutput(); err != nil || !strings.Contains(string(out), "urgent/log") {
+		t.Errorf("verify ends with %v, and prints:\n%s", err, out)
 	}
 }
 

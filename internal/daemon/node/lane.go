@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,17 +14,27 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // This file has what package urgent needs of the two nodes that it joins.
 
-// LaneDir is the folder, within a leaf's, of the node that has its urgent prefixes.
-const LaneDir = "urgent"
+// LaneDir is the folder, within a leaf's, for its urgent prefixes. The node that has them is in LaneStoreDir within that.
+const LaneDir, LaneStoreDir = "urgent", "store"
 
 // HasLane reports whether a data folder has one.
 func HasLane(dataDir string) bool {
 	_, err := os.Stat(filepath.Join(dataDir, LaneDir))
 	return err == nil
+}
+
+func verifyLane(ctx context.Context, dataDir string, progress func(store.Finding)) error {
+	dir := filepath.Join(dataDir, LaneDir, LaneStoreDir)
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	_, err := Verify(ctx, dir, func(f store.Finding) { progress(store.Finding{Part: LaneDir + "/" + f.Part, Err: f.Err}) })
+	return err
 }
 
 var errHasLane = errors.New("this data folder has been used with --urgent, and may have writes under those prefixes that have yet to leave. " +

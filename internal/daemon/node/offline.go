@@ -54,7 +54,7 @@ func Verify(ctx context.Context, dataDir string, progress func(store.Finding)) (
 	progress(store.Finding{Part: "superseded", Err: errors.Join(segment.Inspect(disk), oldlist.Inspect(ctx, dataDir))})
 	progress(store.Finding{Part: derivedDir, Err: derived.Inspect(ctx, filepath.Join(dataDir, derivedDir))})
 	progress(store.Finding{Part: walltime.File, Err: walltime.Inspect(disk)})
-	return id, ctx.Err()
+	return id, errors.Join(verifyLane(ctx, dataDir, progress), ctx.Err())
 }
 
 // Refound makes a stopped node the founder of a new swarm, with all that it holds.

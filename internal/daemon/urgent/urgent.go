@@ -33,8 +33,8 @@ import (
 
 const (
 	lanePace = 100 * time.Millisecond
-	// The lane's folder has its node's in storeDir, and sharesFile, which has its share from before its first client until after its last.
-	storeDir, sharesFile, sharesVersion = "store", "share", 1
+	// sharesFile has the lane's share, from before its first client until after its last.
+	sharesFile, sharesVersion = "share", 1
 	// tryFor bounds each step of a hand-over, which is then tried again.
 	tryFor = 10 * time.Second
 )
@@ -140,7 +140,7 @@ func (l *Leaf) saveShare(keys share.Share) error {
 
 func (l *Leaf) startLane(keys share.Share) (*node.Node, error) {
 	cfg := l.cfg
-	cfg.DataDir, cfg.Memory, cfg.Alarms, cfg.Log = filepath.Join(l.dir, storeDir), memory.Least, nil, cfg.Log.With("lane", "urgent")
+	cfg.DataDir, cfg.Memory, cfg.Alarms, cfg.Log = filepath.Join(l.dir, node.LaneStoreDir), memory.Least, nil, cfg.Log.With("lane", "urgent")
 	cfg.Leaf.Lane, cfg.Leaf.Pace, cfg.Leaf.MonthlyBytes = keys.Encode(), lanePace, 0
 	cfg.Sibling = func() (*node.Node, bool) { return l.Node, true }
 	return node.Start(cfg)
@@ -172,7 +172,7 @@ func (l *Leaf) retireLane(ctx context.Context, _ share.Share) error {
 	if err := l.saveShare(share.Share{}); err != nil {
 		return err
 	}
-	return os.RemoveAll(filepath.Join(l.dir, storeDir))
+	return os.RemoveAll(filepath.Join(l.dir, node.LaneStoreDir))
 }
 
 // beginLane gives clients a new lane, once that has all that they have written to the bulk.
