@@ -36,6 +36,7 @@ Each was changed after it had failed, and wants a second reader.
 | An old disk denies no write that another node has | If only a leaf has it, no depot can know. The leaf must still hand it back |
 | `status --wait` returns at the last depot on the old release | Nobody can take a copy of its superseded values. It must now return once that depot is upgraded |
 | Of two claims, the later is listed as lost | Not if the earlier one's depot was cut off before the epoch. The drill now spares that depot |
+| A home that is cut off lists what it has expired | A leaf keeps no list. A full node must list it once the leaf is back |
 | Each entry in a zone that was taken over is the old home's | Its deletes are listed under the new one, as `docs/homes.md` says |
 
 ## Not checked

@@ -67,13 +67,21 @@ func cutOffHome(r *round) {
 	if inTime {
 		r.demand(r.reader(others[0], hold)(), "^200", P(89), "a hold ran out by a clock that is not its home's")
 	}
-	r.await(func() *Event { return r.at(home).call("GET", "/v1/quarantine?reason=lapsed&prefix="+hold, "") }, `"v":"brief"`, P(89, 79), "what a home expired is not listed as lapsed")
+	lister := home
+	if r.isLeaf(home) { // full nodes keep a leaf's lapsed values
+		lister = 0
+		r.heal()
+	}
+	r.await(func() *Event { return r.at(lister).call("GET", "/v1/quarantine?reason=lapsed&prefix="+hold, "") }, `"v":"brief"`, P(89, 79), "what a home expired is not listed as lapsed")
 }
 
 // moveZone hands a zone over. Often one of the two depots is killed, paused or cut off just then.
 func moveZone(r *round) {
 	zone, home, others := r.someZone()
 	to := others[0]
+	if r.Full < r.size() && !r.isLeaf(home) {
+		to = r.anyLeaf()
+	}
 	r.allCurrent(home, to)
 	move := func() *Event { return r.at(home).call("POST", "/v1/homes/"+name(zone)+"/move?to="+r.depot(to), "") }
 	each(2, func(k int) {

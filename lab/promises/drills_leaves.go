@@ -101,6 +101,11 @@ func changeUrgency(r *round) {
 				}
 				r.fault("urgent", leaf, fmt.Sprint(r.swarm.nodes[leaf].urgent))
 			}
+			if r.Intn(4) == 0 {
+				r.damageFile(leaf, "^urgent/", r.Rand)
+				r.mend()
+				r.allCurrent(leaf)
+			}
 			r.start(leaf)
 			r.wait(0, 1)
 			r.heal()
