@@ -2,7 +2,7 @@
 
 **Status:** in use.
 
-**Summary:** in `lab/promises` a leaf is one more node, with the same clients and rules. That found three wrong answers, and a drill found a write that counted twice. Homecomings broke no promise.
+**Summary:** in `lab/promises` a leaf is one more node, with the same clients and rules. That found three wrong answers. Drills found a write that counted twice, and a home that closed for no cause. Homecomings broke no promise.
 
 ## The choice
 
@@ -20,6 +20,7 @@ A drill knows each answer, but tests only what its author thought of. The old ru
 | For some milliseconds of a swap, that status named an older epoch than a read had | P12 |
 | An answer was fresh, with a `Tideline-As-Of` that was 16 s old | P94, in about one request of a run |
 | A write that was repeated after `--urgent` had changed counted twice, since its key stayed in the other store | The scenario `urgent`, at the first change |
+| A leaf whose folder had once been copied closed its zones at every later start, since only a vote's proof cleared that mark | The scenario `leafhomes`. The test is `TestALeafThatBeganOnACopyStaysAHomeThroughRestarts` |
 
 By hand, leaves also kept their writes across a change of format, a refounding, and a second machine that ran a copy of their folders. While depots took 2 MB under other keys, in batches that also wrote its own, a partial leaf was sent 514 bytes.
 

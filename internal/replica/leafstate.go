@@ -26,6 +26,9 @@ func (l *leafing) join() {
 		l.entrance = entrance{joiningSince: r.host.Now()}
 		l.doubt()
 	}
+	if !r.catchup.TurnsClientsAway() && !lacksOwn && !l.AsOf().IsZero() {
+		r.catchup.MadeUpForCopy()
+	}
 	if !r.catchup.TurnsClientsAway() || !l.InMajority() {
 		return
 	}

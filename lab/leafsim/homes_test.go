@@ -132,3 +132,19 @@ func TestALeafThatIsSeededWithADepotsFolderOwesNoList(t *testing.T) {
 		s.fatalf("it receives %v bytes in an idle hour", ship.Received)
 	}
 }
+
+func TestALeafThatBeganOnACopyStaysAHomeThroughRestarts(t *testing.T) {
+	s, ship := withShip(t, 0)
+	ship.openZone()
+	ship.stop(false)
+	ship.origin = catchup.Copied
+	ship.start()
+	s.converge()
+	ship.expectClaim("@home/ship/hold", api.CodeHomeClosed)
+	ship.openZone()
+	s.Run(5 * time.Second)
+	s.Isolate(ship.Node)
+	ship.stop(true)
+	ship.start()
+	ship.expectClaim("@home/ship/hold", "")
+}

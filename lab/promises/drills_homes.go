@@ -72,7 +72,9 @@ func cutOffHome(r *round) {
 		lister = 0
 		r.heal()
 	}
-	r.await(func() *Event { return r.at(lister).call("GET", "/v1/quarantine?reason=lapsed&prefix="+hold, "") }, `"v":"brief"`, P(89, 79), "what a home expired is not listed as lapsed")
+	r.await(func() *Event {
+		return r.at(lister).call("GET", "/v1/quarantine?reason=lapsed&prefix="+hold+"&node="+r.depot(home), "")
+	}, `"v":"brief"`, P(89, 79), "what a home expired is not listed as lapsed")
 }
 
 // moveZone hands a zone over. Often one of the two depots is killed, paused or cut off just then.

@@ -18,6 +18,9 @@ const (
 // Origin is what the folder should show of itself from now on.
 func (t *Tracker) Origin() Origin { return t.origin }
 
+// MadeUpForCopy is for a leaf, which gets no proof. It has caught up with a current upstream instead.
+func (t *Tracker) MadeUpForCopy() { t.origin = Original }
+
 func (t *Tracker) reviewOrigin() {
 	switch {
 	case t.manifest == nil:
