@@ -1,6 +1,6 @@
 # The homecoming on many nodes
 
-**Status:** in use.
+**Status:** built, and off unless a depot has `--homecoming`. **No run has yet shown it beating runs,** since none above 18 nodes has been timed both ways, and none has ended by a homecoming at full size.
 
 **Summary:** the homecoming had run on 18 nodes, and lost ([journal 216](216-the-homecoming.md)). On hundreds, its handshakes, its gossip and its leader's load proved harmless, and the candidate spreads at 95% of all the uplinks.
 The time went in waits: returners that gave up on a healthy call, slices that yielded to differences, one stalled link, a rival ballot, and a manifest that was crowded out. It is now called only where it should win.
@@ -44,6 +44,14 @@ None of these was timed by itself. The cost is what the step took in those runs.
 | not seen; 1,280 flooded searches, by reading | A shard's folders asked one another for their spools through `ask` | They use the links that they have |
 
 The folders and the leader now dial at the call, which saves six round trips. Returners take turns at a shard's folders, and there may be 100 shards.
+
+## At full size
+
+One run on 600 machines had no homecoming, and was stopped unconverged. An early compaction had been proposed 79 s before the heal, and was still not committed 130 s after it: its folds took 57 s at the median, and the slowest over 200.
+All 200 returners offered, nine in ten within 6 s. They heard nothing of that ballot, gave up after 15 s, and sent runs. The parent's difference was 71 MB, and took 35 s at the median and 77 at worst.
+
+Now the nodes on the parent tell them that a ballot is getting on. Once it has its quorum it is committed within about 2 s, and only voters that had accepted it, or are known to have swapped, are named as folders.
+That has been tried only in the simulator. Such a return still takes the rest of that compaction, and then the homecoming, so it will miss its minute. A ballot that has named no hash could be outbid instead, which is not built.
 
 ## When it is called
 

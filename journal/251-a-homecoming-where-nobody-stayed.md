@@ -1,6 +1,6 @@
 # A homecoming where nobody stayed
 
-**Status:** in use.
+**Status:** in use wherever a homecoming is.
 
 **Summary:** a homecoming's cut was the leader's clock plus the bundles, which is right only if the leader is current. After an even split nobody is. Such a leader now makes a *general* call: every depot hands in a bundle,
 the cut is those alone, and a majority of the voters must vouch that it has all that they hold. A depot that is gone or late is bundled by another that has its changes.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
@@ -439,5 +440,25 @@ func TestAStayerThatRestartsInAHomecomingIsNoProxyForTheOthers(t *testing.T) {
 	c.healUntil(homecomingSteps["folding"])
 	if s := restarted.homecoming.Stats(); s.Bundles > 1 {
 		t.Errorf("it counts %+v", s)
+	}
+}
+
+func TestAHomecomingFollowsAnEpochThatWasBeingFoldedAtTheReturn(t *testing.T) {
+	c := newComeback(t, 9, 3, nil).part(false)
+	for i, d := range c.stayers {
+		if d.foldTakes = 17 * time.Second; i >= 7 {
+			d.foldTakes, d.busyFor = time.Minute, time.Minute
+		}
+	}
+	parent := c.stayers[0].epoch
+	c.stayers[0].Compact(func(epoch.ID, error) {})
+	c.world.Run(500 * time.Millisecond)
+	c.healUntil(func(s homecoming.Stats) bool { return s.Shards+s.FellBack > 0 })
+	for _, d := range c.stayers {
+		d.foldTakes, d.busyFor = 0, 0
+	}
+	c.converge(c.without(c.stayers[7:]...), len(c.all))
+	if c.wantBundled(); c.stayers[0].epoch.Number != parent.Number+2 {
+		t.Errorf("the swarm went from epoch %s to %s", parent, c.stayers[0].epoch)
 	}
 }

@@ -1,6 +1,11 @@
 package compact
 
-import "time"
+import (
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
+)
 
 // decision is the state between a quorum of accepts and the swap. The successor is
 // chosen at that quorum, but a node announces it only once the slower voters have
@@ -31,6 +36,9 @@ func (c *Compact) commit(now time.Time) {
 		d.lastAcceptAt = now
 	}
 	awaitsStragglers := now.Sub(d.lastAcceptAt) < c.stragglerWait() && now.Sub(d.at) < maxCommitDelay
+	if c.cfg.Sharing.Due() || c.current != nil && c.current.joined { // depots that have returned are waiting
+		awaitsStragglers = awaitsStragglers && now.Sub(d.at) < minStragglerWait+2*c.spreadTime()
+	}
 	if d.committed || awaitsStragglers {
 		return
 	}
@@ -38,7 +46,21 @@ func (c *Compact) commit(now time.Time) {
 	c.sendGossip(now) // the swap ends this instance, and its gossip with it
 	id := c.candidate(decided.Hash)
 	c.log.Info("epoch committed", "epoch", id, "ballot", decided.Ballot, "accepted", c.seen.Accepts.Count())
+	c.lastVote = lastVote{id, c.voters, c.seen.Accepts}
 	c.store.Committed(id)
+}
+
+// lastVote is how the last epoch that this node saw committed was chosen.
+type lastVote struct {
+	id      epoch.ID
+	voters  []epoch.Voter
+	accepts paxos.VoteSet
+}
+
+// Lagged reports that a voter is known not to have had an epoch when that was committed.
+func (c *Compact) Lagged(name string, id epoch.ID) bool {
+	seat := epoch.Seat(c.lastVote.voters, name)
+	return c.lastVote.id == id && seat >= 0 && !c.lastVote.accepts.Has(seat)
 }
 
 // stragglerWait is how long a decision waits for one more accept: half as long as
@@ -49,8 +71,6 @@ func (c *Compact) stragglerWait() time.Duration {
 		return 0
 	case c.current == nil || c.seen.Accepts.Includes(c.seen.Promises):
 		return minStragglerWait // the other voters seem to be away
-	case c.current.joined:
-		return minStragglerWait + c.spreadTime() // depots that have returned are waiting, and every node has had as long to fetch
 	}
 	lastTook := c.decision.lastAcceptAt.Sub(c.current.heardAt)
 	return min(minStragglerWait+lastTook/2, maxStragglerWait)

@@ -121,6 +121,7 @@ type Compact struct {
 	lastRound  uint64
 	proposed   reckoning // the time in its last value
 	requests   []*request
+	lastVote   lastVote
 	votersTime reckoning // see [Compact.VotersTime]
 	// folding is the draft being folded. At most one fold runs at a time, and it
 	// may outlive the instance that started it.

@@ -20,6 +20,7 @@
 //	leader.go    steps 2 and 4, with folders.go and cut.go
 //	folder.go    step 5 at a folder, with fellows.go, and in join.go at the leader
 //	collect.go   a returner's lost claims, from step 5
+//	delay.go     the wait for an epoch that was under way already
 //	tuning.go    every timer and size
 //
 // A [Homecoming] is a state machine on the loop of package host. The frames are specified in docs/formats/homecoming.md.
@@ -47,8 +48,8 @@ import (
 // Options are what an operator or a test may set. A zero size takes its default.
 type Options struct {
 	// On has the node offer its backlog when it returns. Every node leads and folds for those that do.
-	// It spares each node the backlogs of a large return. It is off because it has not been timed at full size, and on 18 depots
-	// it lost to runs. Turn it on where hundreds of depots write the same keys and return together. See journal/216-the-homecoming.md.
+	// It spares each node the backlogs of a large return. It is off because no timing has yet shown it beating runs, and none has ended at
+	// full size. Turn it on where hundreds of depots write the same keys and return together. See journal/250-the-homecoming-on-600-nodes.md.
 	On bool
 	// LeastRows, if not zero, is what the offers must come to. It takes the place of the rule in worth.go.
 	LeastRows int
@@ -227,6 +228,7 @@ func (h *Homecoming) Tick() {
 	h.tendHandIn(now)
 	h.tendCollecting(now)
 	h.tendLead(now)
+	h.tellOfDelay(now)
 	h.tendFolds(now)
 	h.closeUnused()
 	h.Links.Tick()

@@ -179,7 +179,7 @@ func (h *Homecoming) makeOffer(now time.Time) {
 // tendOffer keeps the offer up, for as long as there is hope.
 func (h *Homecoming) tendOffer(now time.Time) {
 	r, c, last := &h.returner, h.board.living(now), h.board.latest()
-	if c != nil || !h.Due() || h.facts.Imminent || h.aloneAt.Equal(now) {
+	if c != nil || !h.Due() || h.facts.Imminent || h.aloneAt.Equal(now) || h.board.isDelayed(now) {
 		r.hopefulAt = now
 	}
 	r.mayHold = max(r.mayHold, leastHold+2*h.asRuns(h.board.offers(now).rows))
