@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
@@ -19,7 +20,7 @@ func (h *History) Spend(by clock.Dot, ids []clock.Dot) error {
 		for _, e := range w.edits {
 			// The depot's next word on a document that it leaves must be spent, and so must its last on one that it finds.
 			own := slices.DeleteFunc(slices.Clone(h.edits[e.Key]), func(o *edit) bool {
-				return o.write.retracted || o.write.ID.Writer != by.Writer || o.saysNothing() && !isSpent(o)
+				return o.write.retracted || o.write.ID.Writer != by.Writer || !isSpent(o) && o.saysNothing(h.edits[e.Key][:o.index])
 			})
 			at := slices.Index(own, e)
 			created := !e.existed || at > 0 && isSpent(own[at-1]) && !own[at-1].deletes()
@@ -32,6 +33,11 @@ func (h *History) Spend(by clock.Dot, ids []clock.Dot) error {
 	return nil
 }
 
-func (e *edit) saysNothing() bool {
-	return e.Op == Patch && e.Doc == "{}" && e.TTL == 0 && e.existed && e.foundDeadline == 0 && !e.write.isClaim()
+// saysNothing reports whether an edit has no condition of its own, and at most removes fields that its document never had.
+func (e *edit) saysNothing(earlier []*edit) bool {
+	wroteThere := func(o *edit) bool {
+		return e.holds(o) && !slices.ContainsFunc(o.endedBy, e.saw) && slices.ContainsFunc(o.values, func(v *value) bool { return overlapsAny(e.named, v.path) })
+	}
+	onlyRemoves := e.Op == Patch && !slices.ContainsFunc(e.named, func(p path) bool { return !slices.Contains(e.removals, p) || strings.Count(string(p), "/") > 2 })
+	return onlyRemoves && e.TTL == 0 && e.existed && e.foundDeadline == 0 && !e.Conditional && !slices.ContainsFunc(earlier, wroteThere)
 }

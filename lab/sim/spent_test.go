@@ -76,7 +76,7 @@ func (d *depot) bookAndRelease() {
 	}
 }
 
-// A patch with no members writes nothing, so no other depot could tell which document it found.
+// A patch with no members, or that removes an absent one, writes nothing, so no other depot could tell which document it found.
 func TestAnEmptyPatchKeepsNoClaimFromBeingSpent(t *testing.T) {
 	t.Parallel()
 	r := play(3, nil, func(s *swarm) {
@@ -85,12 +85,13 @@ func TestAnEmptyPatchKeepsNoClaimFromBeingSpent(t *testing.T) {
 		d, key := s.depots[2], contested+"new"
 		s.partitionFor(40*time.Second, d)
 		s.world.Run(30 * time.Second)
-		for _, e := range []api.Edit{
-			{Op: api.Put, Key: key, Doc: []byte(`{"a":"held"}`), IfAbsent: true},
-			{Op: api.Patch, Key: key, Doc: []byte(`{}`)},
-			{Op: api.Delete, Key: key, IfMatch: "*"},
+		for _, edits := range [][]api.Edit{
+			{{Op: api.Put, Key: key, Doc: []byte(`{"a":"held"}`), IfAbsent: true}},
+			{{Op: api.Patch, Key: key, Doc: []byte(`{}`)}},
+			{{Op: api.Patch, Key: key, Doc: []byte(`{"b":null}`)}, {Op: api.Put, Key: contested + "kept", Doc: []byte(`{}`), IfAbsent: true}},
+			{{Op: api.Delete, Key: key, IfMatch: "*"}},
 		} {
-			d.serve(func() { d.submit(&request{edits: []api.Edit{e}}) })
+			d.serve(func() { d.submit(&request{edits: edits}) })
 			s.world.Run(time.Second)
 		}
 		s.settle()
