@@ -224,6 +224,6 @@ func (r comingHome) StartJoin(parent epoch.ID, plan epoch.Plan, shards bundle.Sh
 	return r.store.StartJoin(parent, plan, shards)
 }
 
-func (r comingHome) OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string, bundles []clock.Vector) (homecoming.Shard, error) {
+func (r comingHome) OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string, bundles []bundle.ID) (homecoming.Shard, error) {
 	return r.openShard(parent, plan, keys, folders, bundles)
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
@@ -65,7 +64,7 @@ type keptShard struct {
 }
 
 // openShard takes the names of all the shard's folders, in an order that they share.
-func (r *Replica) openShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string, bundles []clock.Vector) (*keptShard, error) {
+func (r *Replica) openShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string, bundles []bundle.ID) (*keptShard, error) {
 	if len(plan.Dropping) == 0 { // no later manifest would say whether its spools are wanted
 		return nil, errors.New("the plan names no backlog")
 	}

@@ -3,11 +3,9 @@ package homecoming
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
@@ -120,8 +118,7 @@ func (b *board) isDrafted(author uint64, c *progress) bool {
 	if c == nil || c.draft == nil {
 		return false
 	}
-	own := b.handedBy(author, c.id).own
-	return slices.ContainsFunc(c.draft.bundles, func(upto clock.Vector) bool { return maps.Equal(upto, own) })
+	return slices.ContainsFunc(c.draft.bundles, b.handedBy(author, c.id).own.Equal)
 }
 
 type neighbour struct {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/storage/bundle"
 )
 
 // An epoch moves the time on, and makes verdicts final. If its cut lacked what the swarm had shared, a hold that had been
@@ -49,7 +50,7 @@ func (b *board) proxyIsAtWork(id callID, now time.Time) bool {
 func (h *Homecoming) awaitsBundles(g *gathering, now time.Time) bool {
 	in, missingRows, patience := 0, 0, max(g.firstTook, stragglersWithin)
 	for _, n := range h.board.handIns(g.call.id) {
-		in += min(len(n.handed().own), 1) + len(n.handed().proxied) + min(len(n.handed().voucher), 1)
+		in += min(len(n.handed().own.Upto), 1) + len(n.handed().proxied) + min(len(n.handed().voucher), 1)
 		if g.call.general && n.handed().voucher == "" {
 			missingRows++
 		}
@@ -57,7 +58,7 @@ func (h *Homecoming) awaitsBundles(g *gathering, now time.Time) bool {
 	offers := h.board.offers(now).standing
 	for _, n := range offers {
 		if said := h.board.handedBy(n.author, g.call.id); said.voucher == "" {
-			if missingRows += n.offer().Rows; len(said.own) > 0 && !g.call.general { // it awaits a proxy
+			if missingRows += n.offer().Rows; len(said.own.Upto) > 0 && !g.call.general { // it awaits a proxy
 				patience = max(patience, bundlesWithin)
 			}
 		}
@@ -110,8 +111,8 @@ func (h *Homecoming) chooseCut(g *gathering) clock.Vector {
 	}
 	all := h.board.handIns(g.call.id)
 	for _, n := range all {
-		for _, upto := range n.handed().bundles() {
-			for w, seq := range upto {
+		for _, id := range n.handed().bundles() {
+			for w, seq := range id.Upto {
 				if seq > parent[w] && (seq > cut[w] || w == n.handed().writer) {
 					bundled.Raise(clock.Dot{Writer: w, Seq: seq})
 				}
@@ -123,9 +124,9 @@ func (h *Homecoming) chooseCut(g *gathering) clock.Vector {
 	}
 	maps.Copy(cut, bundled)
 	// Of two bundles that end at the same changes, the folders need only one.
-	isNeedless := func(upto clock.Vector) bool {
+	isNeedless := func(id bundle.ID) bool {
 		before := len(bundled)
-		for w, seq := range upto {
+		for w, seq := range id.Upto {
 			if bundled[w] == seq {
 				delete(bundled, w)
 			}

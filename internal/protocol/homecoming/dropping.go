@@ -20,8 +20,8 @@ func (h *Homecoming) Dropping() (from []clock.Dot) {
 	}
 	after, listing := parent.Cuts.ClockAt(seen), h.node.Listing()
 	maps.DeleteFunc(after, func(w clock.WriterID, seq clock.Seq) bool { return !listing[w] || seq == parent.Cut[w] })
-	for _, upto := range g.bundles {
-		for w := range upto {
+	for _, id := range g.bundles {
+		for w := range id.Upto {
 			after[w] = parent.Cut[w]
 		}
 	}

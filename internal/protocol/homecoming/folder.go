@@ -43,7 +43,7 @@ type fold struct {
 
 	// missing is the bundles whose slices it lacks, and lenders those that it has yet to ask for them. Both are set once it is sought.
 	sought, borrowing bool
-	missing           []clock.Vector
+	missing           []bundle.ID
 	lenders           []direct.Depot
 
 	shard     Shard // nil until it has all its inputs
@@ -87,7 +87,7 @@ func (h *Homecoming) keepArrived() {
 }
 
 // lend answers with those of some bundles' slices that this node has.
-func (h *Homecoming) lend(keys bundle.Keys, bundles []clock.Vector, done reply) {
+func (h *Homecoming) lend(keys bundle.Keys, bundles []bundle.ID, done reply) {
 	store := h.node.Slices()
 	var found []string
 	h.host.GoUrgently(func(context.Context) { found = store.Lend(keys, bundles) }, func() { done(wire.AppendStrings(nil, found), nil) })
@@ -182,7 +182,7 @@ func (h *Homecoming) seek(f *fold, c *progress) {
 		f.lenders = slices.DeleteFunc(c.inTurn(f.number, h.host.Rand().IntN(foldersPerShard)), func(d direct.Depot) bool { return d.Name == h.cfg.Name })
 	}
 	store, keys := h.node.Slices(), c.shards.Keys(f.number)
-	f.missing = slices.DeleteFunc(f.missing, func(upto clock.Vector) bool { return store.Has(keys, upto) })
+	f.missing = slices.DeleteFunc(f.missing, func(id bundle.ID) bool { return store.Has(keys, id) })
 	switch {
 	case len(f.missing) == 0 || f.borrowing || h.folder.keeping || h.Links.Receiving():
 	case len(f.lenders) == 0:
@@ -216,10 +216,10 @@ func (h *Homecoming) openShard(f *fold, c *progress, overdue bool) {
 	}
 }
 
-func unbundled(plan epoch.Plan, bundles []clock.Vector) clock.Vector {
+func unbundled(plan epoch.Plan, bundles []bundle.ID) clock.Vector {
 	rest := plan.Cut.Clone()
-	for _, upto := range bundles {
-		for w, seq := range upto {
+	for _, id := range bundles {
+		for w, seq := range id.Upto {
 			if rest[w] == seq {
 				delete(rest, w)
 			}

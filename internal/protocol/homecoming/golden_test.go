@@ -16,7 +16,7 @@ var (
 	sampleParent  = epoch.ID{Number: 7, Hash: epoch.Hash{1}}
 	sampleCall    = callID{2, 0xabc}
 	sampleFolders = []direct.Depot{{Name: "oslo", Addr: "oslo:7300"}, {Name: "lima", Addr: "lima:7300"}}
-	sampleBundles = []clock.Vector{{5: 41}, {6: 300, 9: 2}}
+	sampleBundles = []bundle.ID{{Upto: clock.Vector{5: 41}, Sum: 7}, {Upto: clock.Vector{6: 300, 9: 2}, Sum: 8}}
 	samples       = []struct {
 		name string
 		content

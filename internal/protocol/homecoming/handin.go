@@ -27,7 +27,7 @@ type shipment struct {
 	shards   int
 	began    time.Time
 	halfTook time.Duration // to deliver; zero until then
-	upto     clock.Vector  // nil until it is sealed
+	id       bundle.ID     // zero until it is sealed
 	parcels  []*parcel     // that have yet to be delivered
 	headway  bool          // since the leader was last told
 }
@@ -111,7 +111,7 @@ func (h *Homecoming) seal(in *handing, after []clock.Dot, proxy bool) {
 			for i, shard := range order {
 				s.parcels[i].slice, bytes = sealed.Slices[shard], bytes+len(sealed.Slices[shard])
 			}
-			if s.upto, s.headway = sealed.Upto, true; !proxy {
+			if s.id, s.headway = sealed.ID, true; !proxy {
 				h.startCollecting(c, sealed.Releases)
 			}
 			h.cfg.Log.Info("sealed a bundle", "epoch", h.facts.Parent, "rows", sealed.Rows, "bytes", bytes, "took", h.since(s.began))
@@ -122,7 +122,7 @@ func (h *Homecoming) seal(in *handing, after []clock.Dot, proxy bool) {
 // ship sends the slices, and tells the leader how that goes.
 func (h *Homecoming) ship(in *handing, now time.Time) {
 	s := in.shipment
-	if s.upto == nil {
+	if s.id.Upto == nil {
 		if now.Sub(in.toldAt) >= headwayEvery && now.Sub(s.began) < longestSealing {
 			h.tell(in, now)
 		}
@@ -144,9 +144,9 @@ func (h *Homecoming) ship(in *handing, now time.Time) {
 	switch {
 	case len(s.parcels) == 0:
 		if in.shipment = nil; s.proxy {
-			in.said.proxied, in.said.proxying = append(slices.Clip(in.said.proxied), s.upto), false
+			in.said.proxied, in.said.proxying = append(slices.Clip(in.said.proxied), s.id), false
 		} else {
-			in.said.own = s.upto
+			in.said.own = s.id
 		}
 		if h.stats.Bundles++; in.vouching == nil || !h.vouch(in, now) {
 			h.tell(in, now)

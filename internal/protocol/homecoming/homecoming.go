@@ -121,7 +121,7 @@ type Node interface {
 	StartJoin(parent epoch.ID, plan epoch.Plan, shards bundle.Shards) (Join, error)
 
 	Slices() Slices
-	OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string, bundles []clock.Vector) (Shard, error)
+	OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string, bundles []bundle.ID) (Shard, error)
 	// Consulted answers [Homecoming.Consult], off the loop.
 	Consulted(request []byte) []byte
 	// Collected takes an answer of [Shard.Released].
@@ -131,8 +131,8 @@ type Node interface {
 // Slices is where a folder keeps what it is handed.
 type Slices interface {
 	Keep(slices ...string) error
-	Has(keys bundle.Keys, upto clock.Vector) bool
-	Lend(keys bundle.Keys, bundles []clock.Vector) []string
+	Has(keys bundle.Keys, id bundle.ID) bool
+	Lend(keys bundle.Keys, bundles []bundle.ID) []string
 }
 
 // Shard is one shard's fold. The empty question has it folded, unless it must be surveyed first. It serves its part of the candidate until it is closed.

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/direct"
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
+	"github.com/tidewater-freight/tideline/internal/storage/bundle"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
@@ -36,7 +37,7 @@ type gathering struct {
 	firstTook time.Duration
 	lastInAt  time.Time
 	// The cut has these, which their own depots and others have sealed.
-	bundles, proxied []clock.Vector
+	bundles, proxied []bundle.ID
 }
 
 // Due reports that enough has been offered for a homecoming.

@@ -74,20 +74,20 @@ type call struct {
 type handed struct {
 	call     callID
 	writer   clock.WriterID // its present one
-	own      clock.Vector   // empty until that bundle is in
-	proxied  []clock.Vector
+	own      bundle.ID      // empty until that bundle is in
+	proxied  []bundle.ID
 	proxying bool          // one more is on its way
 	voucher  string        // its name, once it vouches for the call's bundles
 	seen     crdt.Progress // of the other depots' changes
 }
 
-func (n *handed) bundles() []clock.Vector { return append([]clock.Vector{n.own}, n.proxied...) }
+func (n *handed) bundles() []bundle.ID { return append([]bundle.ID{n.own}, n.proxied...) }
 
 // draft names the value that the folders are to fold, and the bundles in it.
 type draft struct {
 	call    callID
 	value   paxos.ValueID
-	bundles []clock.Vector
+	bundles []bundle.ID
 }
 
 // pulse says that a call's leader is alive, or that it has given up.
@@ -136,26 +136,26 @@ func readDepots(r *wire.Reader, most int) (depots []direct.Depot) {
 
 func (n *handed) append(b []byte) []byte {
 	b = n.own.Append(wire.AppendUint64(n.call.append(b), uint64(n.writer)))
-	return wire.AppendUvarint(wire.AppendString(wire.AppendBool(appendClocks(b, n.proxied), n.proxying), n.voucher), uint64(n.seen))
+	return wire.AppendUvarint(wire.AppendString(wire.AppendBool(appendBundles(b, n.proxied), n.proxying), n.voucher), uint64(n.seen))
 }
 
 func (d *draft) append(b []byte) []byte {
-	return appendClocks(append(d.call.append(b), d.value[:]...), d.bundles)
+	return appendBundles(append(d.call.append(b), d.value[:]...), d.bundles)
 }
 
-func appendClocks(b []byte, clocks []clock.Vector) []byte {
-	b = wire.AppendUvarint(b, uint64(len(clocks)))
-	for _, c := range clocks {
-		b = c.Append(b)
+func appendBundles(b []byte, ids []bundle.ID) []byte {
+	b = wire.AppendUvarint(b, uint64(len(ids)))
+	for _, id := range ids {
+		b = id.Append(b)
 	}
 	return b
 }
 
-func readClocks(r *wire.Reader) (clocks []clock.Vector) {
+func readBundles(r *wire.Reader) (ids []bundle.ID) {
 	for range r.Count(1) {
-		clocks = append(clocks, clock.ReadVector(r))
+		ids = append(ids, bundle.ReadID(r))
 	}
-	return clocks
+	return ids
 }
 
 func (p *pulse) append(b []byte) []byte {
@@ -180,9 +180,9 @@ func readContent(k kind, body string) (c content, err error) {
 	case kindCall:
 		c = readCall(r)
 	case kindHanded:
-		c = &handed{readCallID(r), clock.WriterID(r.Uint64()), clock.ReadVector(r), readClocks(r), r.Bool(), r.Text(), crdt.Progress(r.Uvarint())}
+		c = &handed{readCallID(r), clock.WriterID(r.Uint64()), bundle.ReadID(r), readBundles(r), r.Bool(), r.Text(), crdt.Progress(r.Uvarint())}
 	case kindDraft:
-		c = &draft{readCallID(r), paxos.ReadValueID(r), readClocks(r)}
+		c = &draft{readCallID(r), paxos.ReadValueID(r), readBundles(r)}
 	case kindPulse:
 		c = &pulse{readCallID(r), r.Bool(), epoch.ReadID(r)}
 	default:

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/protocol/direct"
@@ -39,9 +38,9 @@ func (h *Homecoming) keepRequest(slice string, passTo []direct.Depot) []byte {
 	return append(appendDepots(h.facts.Parent.Append([]byte{askKeep}), passTo), slice...)
 }
 
-func (h *Homecoming) lendRequest(keys bundle.Keys, bundles []clock.Vector) []byte {
+func (h *Homecoming) lendRequest(keys bundle.Keys, bundles []bundle.ID) []byte {
 	b := wire.AppendString(wire.AppendString(h.facts.Parent.Append([]byte{askLend}), keys.From), keys.To)
-	return appendClocks(b, bundles)
+	return appendBundles(b, bundles)
 }
 
 func (h *Homecoming) questionRequest(value paxos.ValueID, shard int, question []byte) []byte {
@@ -83,7 +82,7 @@ func (h *Homecoming) serve(request string, send func([]byte)) {
 		act = func() { h.keepAndPassOn(slice, passTo, done) }
 	case askLend:
 		keys := bundle.Keys{From: r.Text(), To: r.Text()}
-		bundles := readClocks(r)
+		bundles := readBundles(r)
 		act = func() { h.lend(keys, bundles, done) }
 	case askQuestion:
 		value, shard, body := paxos.ReadValueID(r), int(min(r.Uvarint(), maxShards)), r.Fixed(r.Len())

@@ -35,8 +35,8 @@ func (h *Homecoming) newVouching(c *call, b Backlog, now time.Time) *vouching {
 func (h *Homecoming) vouch(in *handing, now time.Time) bool {
 	owed := in.vouching.owed
 	settle := func(said *handed) {
-		for _, upto := range said.bundles() {
-			for w, seq := range upto {
+		for _, id := range said.bundles() {
+			for w, seq := range id.Upto {
 				if seq >= owed[w] || w == said.writer {
 					delete(owed, w)
 				}

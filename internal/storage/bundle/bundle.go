@@ -10,6 +10,8 @@ package bundle
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -19,18 +21,36 @@ import (
 
 const version, checksumBytes = 1, 8
 
+// ID names a bundle. Its clock alone would not: two depots may seal the same changes, or one may for
+// two sets of shards, and a slice of one such bundle cannot stand in for the other's.
+type ID struct {
+	Upto clock.Vector
+	Sum  uint32 // of all its slices
+}
+
+// Equal reports whether both name the same.
+func (id ID) Equal(other ID) bool { return id.Sum == other.Sum && maps.Equal(id.Upto, other.Upto) }
+
+// Append encodes it.
+func (id ID) Append(b []byte) []byte { return wire.AppendUvarint(id.Upto.Append(b), uint64(id.Sum)) }
+
+// ReadID is the inverse.
+func ReadID(r *wire.Reader) ID { return ID{clock.ReadVector(r), uint32(r.Uvarint())} }
+
 // Bundle is the changes of some writers after one clock, and up to another.
 type Bundle struct {
-	After, Upto clock.Vector
-	Rows        int
-	Slices      []string // one for each shard, encoded
-	Releases    []bool   // says which of those have a delete with a condition
+	ID
+	After    clock.Vector
+	Rows     int
+	Slices   []string // one for each shard, encoded
+	Releases []bool   // says which of those have a delete with a condition
 }
 
 // Slice is what one shard needs of a bundle.
 type Slice struct {
-	Keys        Keys
-	After, Upto clock.Vector
+	Keys  Keys
+	After clock.Vector
+	ID
 	// divided says that the bundle has transactions, deletes or deadlines that are not among its common rows.
 	divided bool
 	pieces  []piece
@@ -45,9 +65,11 @@ type piece struct {
 
 func (s *Slice) encode() string {
 	b := wire.AppendString(wire.AppendString([]byte{version}, s.Keys.From), s.Keys.To)
-	b = wire.AppendBool(s.Upto.Append(s.After.Append(b)), s.divided)
+	b = wire.AppendBool(s.ID.Append(s.After.Append(b)), s.divided)
+	writers := slices.Sorted(maps.Keys(s.Upto))
 	for _, p := range s.pieces {
-		b = wire.AppendString(wire.AppendString(wire.AppendUint64(b, uint64(p.writer)), p.rows), p.common)
+		place, _ := slices.BinarySearch(writers, p.writer)
+		b = wire.AppendString(wire.AppendString(wire.AppendUvarint(b, uint64(place)), p.rows), p.common)
 	}
 	return string(binary.BigEndian.AppendUint64(b, xxh3.Hash(b)))
 }
@@ -59,12 +81,15 @@ func Read(encoded string) (Slice, error) {
 		return Slice{}, fmt.Errorf("read a slice: %w", wire.ErrMalformed)
 	}
 	r := wire.NewReader(encoded[1:end])
-	s := Slice{Keys: Keys{r.Text(), r.Text()}, After: clock.ReadVector(r), Upto: clock.ReadVector(r), divided: r.Bool()}
+	s := Slice{Keys: Keys{r.Text(), r.Text()}, After: clock.ReadVector(r), ID: ReadID(r), divided: r.Bool()}
+	writers := slices.Sorted(maps.Keys(s.Upto))
 	for r.Len() > 0 {
-		p := piece{clock.WriterID(r.Uint64()), r.Text(), r.Text()}
-		if s.pieces = append(s.pieces, p); s.Upto[p.writer] <= s.After[p.writer] {
+		place := r.Uvarint()
+		if place >= uint64(len(writers)) || s.Upto[writers[place]] <= s.After[writers[place]] {
 			r.Fail()
+			break
 		}
+		s.pieces = append(s.pieces, piece{writers[place], r.Text(), r.Text()})
 	}
 	if err := r.Err(); err != nil {
 		return Slice{}, fmt.Errorf("read a slice: %w", err)

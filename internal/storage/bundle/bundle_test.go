@@ -2,6 +2,7 @@ package bundle
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
 func TestShardsHaveEqualLoadsAndEndWithRangesThatAreNear(t *testing.T) {
@@ -24,6 +26,28 @@ func TestShardsHaveEqualLoadsAndEndWithRangesThatAreNear(t *testing.T) {
 	}
 	if got := Divide([]Offer{{Rows: 9, Keys: []string{"hot", "hot"}}, {}}, parent, 4); len(got) > 1 {
 		t.Errorf("one key was divided at %q", got)
+	}
+}
+
+// The first shard has the same keys in both. But the delete is a common row only in the second, so only that has it there.
+func TestASliceOfAnotherSealingDoesNotStandIn(t *testing.T) {
+	e := crdt.Entry{Incarnation: clock.Dot{Writer: 1, Seq: 1}, Kind: crdt.End, Writer: 1, Seq: 2}
+	runs := []crdt.Span{{Writer: 1, From: 1, To: 2, Rows: string(crdt.AppendRow(nil, "z", &e))}}
+	earlier, earlierErr := Seal(t.Context(), runs, Shards{"m"}, 0)
+	drafted, draftedErr := Seal(t.Context(), runs, Shards{"m", "t"}, 1)
+	in, err := Open(memfs.New(1), "slices", func() uint64 { return 1 })
+	if err := errors.Join(earlierErr, draftedErr, err, in.Keep(earlier.Slices[0])); err != nil {
+		t.Fatal(err)
+	}
+	keys, wanted := Keys{To: "m"}, []ID{drafted.ID}
+	if in.Has(keys, drafted.ID) || len(in.Lend(keys, wanted)) > 0 {
+		t.Error("the earlier slice passes for the drafted one")
+	}
+	if err := in.Keep(drafted.Slices[0]); err != nil {
+		t.Fatal(err)
+	}
+	if c, err := in.Changes(keys, drafted.After, drafted.Upto, wanted); err != nil || len(c.pieces) != 1 || c.pieces[0].common == "" {
+		t.Errorf("the shard would fold %+v (%v)", c, err)
 	}
 }
 

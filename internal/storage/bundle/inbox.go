@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -125,11 +124,11 @@ func (in *Inbox) Tidy() error {
 	return nil
 }
 
-// Has reports whether it has a shard's slice of the bundle that ends at a clock. It does no I/O, and waits for none.
-func (in *Inbox) Has(keys Keys, upto clock.Vector) bool {
+// Has reports whether it has a shard's slice of a bundle. It does no I/O, and waits for none.
+func (in *Inbox) Has(keys Keys, id ID) bool {
 	prefix := in.prefix()
 	return slices.ContainsFunc(*in.kept.Load(), func(k kept) bool {
-		return k.Keys == keys && len(upto) > 0 && maps.Equal(k.Upto, upto) && strings.HasPrefix(k.file, prefix)
+		return k.Keys == keys && len(id.Upto) > 0 && id.Equal(k.ID) && strings.HasPrefix(k.file, prefix)
 	})
 }
 
@@ -144,14 +143,14 @@ func (in *Inbox) read(file string) ([]string, error) {
 	return encoded, err
 }
 
-func (in *Inbox) slicesOf(bundles []clock.Vector) (found []kept) {
+func (in *Inbox) slicesOf(bundles []ID) (found []kept) {
 	all := *in.kept.Load()
 	if bundles == nil {
 		return all
 	}
-	for _, upto := range bundles {
+	for _, id := range bundles {
 		for _, k := range all {
-			if maps.Equal(k.Upto, upto) {
+			if id.Equal(k.ID) {
 				found = append(found, k)
 			}
 		}
@@ -161,7 +160,7 @@ func (in *Inbox) slicesOf(bundles []clock.Vector) (found []kept) {
 
 // Changes returns those of each writer that a slice for these keys brings from the parent's cut to exactly another.
 // If bundles are given, it is the slice of the first of those that does, so that all folders use the same.
-func (in *Inbox) Changes(keys Keys, parent, cut clock.Vector, bundles []clock.Vector) (*Changes, error) {
+func (in *Inbox) Changes(keys Keys, parent, cut clock.Vector, bundles []ID) (*Changes, error) {
 	c := &Changes{Rest: cut.Clone(), keys: keys, parent: parent, divided: clock.Vector{}}
 	files := map[string][]string{}
 	for _, k := range in.slicesOf(bundles) {

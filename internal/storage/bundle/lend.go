@@ -1,17 +1,12 @@
 package bundle
 
-import (
-	"maps"
-	"slices"
+import "slices"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
-)
-
-// Lend returns a shard's encoded slices of the bundles that end at some clocks, as far as it has them and can read them.
-func (in *Inbox) Lend(keys Keys, bundles []clock.Vector) (encoded []string) {
+// Lend returns a shard's encoded slices of some bundles, as far as it has them and can read them.
+func (in *Inbox) Lend(keys Keys, bundles []ID) (encoded []string) {
 	all, files := *in.kept.Load(), map[string][]string{}
-	for _, upto := range bundles {
-		i := slices.IndexFunc(all, func(k kept) bool { return k.Keys == keys && len(upto) > 0 && maps.Equal(k.Upto, upto) })
+	for _, id := range bundles {
+		i := slices.IndexFunc(all, func(k kept) bool { return k.Keys == keys && len(id.Upto) > 0 && id.Equal(k.ID) })
 		if i < 0 {
 			continue
 		}

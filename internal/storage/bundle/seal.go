@@ -5,6 +5,8 @@ import (
 	"iter"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/codec"
@@ -17,7 +19,7 @@ const DefaultCommonNotices = 512
 
 // Seal makes a bundle of some runs. Each writer's must be consecutive, and in order. It is divided if it has more than commonNotices.
 func Seal(ctx context.Context, runs []crdt.Span, shards Shards, commonNotices int) (Bundle, error) {
-	b, groups, notices := Bundle{After: clock.Vector{}, Upto: clock.Vector{}, Releases: make([]bool, shards.Count())}, newGroups(shards.Of), 0
+	b, groups, notices := Bundle{After: clock.Vector{}, ID: ID{Upto: clock.Vector{}}, Releases: make([]bool, shards.Count())}, newGroups(shards.Of), 0
 	for _, run := range runs {
 		if b.Upto[run.Writer] == 0 && run.From > 0 {
 			b.After[run.Writer] = run.From
@@ -58,8 +60,14 @@ func Seal(ctx context.Context, runs []crdt.Span, shards Shards, commonNotices in
 			return Bundle{}, err
 		}
 	}
+	unnamed, sum := make([]Slice, len(pieces)), xxh3.New()
 	for shard := range pieces {
-		s := Slice{shards.Keys(shard), b.After, b.Upto, divided, pieces[shard]}
+		unnamed[shard] = Slice{shards.Keys(shard), b.After, b.ID, divided, pieces[shard]}
+		_, _ = sum.WriteString(unnamed[shard].encode()) // a hash never fails
+	}
+	b.Sum = uint32(sum.Sum64())
+	for _, s := range unnamed {
+		s.ID = b.ID
 		b.Slices = append(b.Slices, s.encode())
 	}
 	return b, nil

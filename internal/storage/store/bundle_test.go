@@ -153,20 +153,20 @@ func TestASliceIsKeptUntilTheNextEpochUnlessItIsDamaged(t *testing.T) {
 	b := returner.seal(0, nil)
 	parent, m := d.Epoch()
 	plan := epoch.Plan{Cut: returner.Clock(), Voters: m.Voters}
-	if cut := b.Slices[0][1:]; d.Slices().Keep(b.Slices[0], cut) == nil || d.Slices().Has(bundle.Keys{}, b.Upto) {
+	if cut := b.Slices[0][1:]; d.Slices().Keep(b.Slices[0], cut) == nil || d.Slices().Has(bundle.Keys{}, b.ID) {
 		t.Fatal("a malformed slice was not refused, with those beside it")
 	}
 	noError(t, d.Slices().Keep(b.Slices...))
 	d.rot("slices/", 200)
 	for _, want := range []error{vfs.ErrDamaged, overlay.ErrBehind} {
-		if _, err := d.Fold(t.Context(), parent, plan); !errors.Is(err, want) || d.Slices().Has(bundle.Keys{}, b.Upto) {
+		if _, err := d.Fold(t.Context(), parent, plan); !errors.Is(err, want) || d.Slices().Has(bundle.Keys{}, b.ID) {
 			t.Fatalf("folding a damaged slice gave %v; want %v", err, want)
 		}
 	}
 	noError(t, d.Slices().Keep(b.Slices...))
 	d.crash()
 	noError(t, d.Slices().Tidy())
-	if !d.Slices().Has(bundle.Keys{}, b.Upto) {
+	if !d.Slices().Has(bundle.Keys{}, b.ID) {
 		t.Fatal("a slice did not outlast a crash")
 	}
 	noError(t, errors.Join(d.compact(), d.Slices().Tidy()))

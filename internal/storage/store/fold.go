@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/bundle"
@@ -52,7 +51,7 @@ func (s *Store) viewOn(id epoch.ID) (*view.View, error) {
 }
 
 // changesToFold is what the fold of some keys needs: of each writer, a slice if there is one, and otherwise what the overlay has.
-func (s *Store) changesToFold(ctx context.Context, v *view.View, plan epoch.Plan, keys bundle.Keys, bundles []clock.Vector, imports *string) (snapshot.Changes, error) {
+func (s *Store) changesToFold(ctx context.Context, v *view.View, plan epoch.Plan, keys bundle.Keys, bundles []bundle.ID, imports *string) (snapshot.Changes, error) {
 	sliced, err := s.slices.Changes(keys, v.Snapshot.Manifest().Cut, plan.Cut, bundles)
 	if err == nil && imports != nil {
 		err = sliced.Import(*imports)

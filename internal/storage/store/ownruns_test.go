@@ -62,7 +62,7 @@ func TestFoldersAnswerAlikeThoughOneHasASliceThatWasNotDrafted(t *testing.T) {
 	var answers [2][]byte
 	for i, d := range folders {
 		noError(t, d.Slices().Keep(own.Slices[0]))
-		shard, err := d.OpenShard(parent, epoch.Plan{Cut: owner.Clock(), Voters: m.Voters}, shards.Keys(0), own.Upto)
+		shard, err := d.OpenShard(parent, epoch.Plan{Cut: owner.Clock(), Voters: m.Voters}, shards.Keys(0), own.ID)
 		noError(t, err)
 		defer shard.Close()
 		answers[i], err = shard.Answer(t.Context(), nil, nil)

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/storage/bundle"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
@@ -19,14 +18,14 @@ type Shard struct {
 	parent  epoch.ID
 	plan    epoch.Plan
 	keys    bundle.Keys
-	bundles []clock.Vector // see [bundle.Inbox.Changes]
+	bundles []bundle.ID // see [bundle.Inbox.Changes]
 	shard   *snapshot.Shard
 	folded  atomic.Bool
 	view    *view.View // once one has had all the changes, so that they can be folded again
 }
 
 // OpenShard does no I/O. The shard must be closed.
-func (s *Store) OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, bundles ...clock.Vector) (*Shard, error) {
+func (s *Store) OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, bundles ...bundle.ID) (*Shard, error) {
 	snap, err := s.snapshotOf(parent)
 	if err != nil {
 		return nil, err
