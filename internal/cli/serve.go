@@ -129,7 +129,7 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
-	s.node.Memory = cmp.Or(s.node.Memory, memory.OfMachine())
+	s.node.Memory = cmp.Or(s.node.Memory, node.DefaultMemory(s.node.CredentialFile))
 	tuneRuntime(ctx, s.node.Memory)
 
 	// Listen first. A bad address then fails before the disk is touched, and a

@@ -22,8 +22,10 @@ const (
 	// Standard is the budget of a depot with one core and 4 GiB. It leaves the rest
 	// to the kernel's cache, which then holds the whole snapshot. See journal 73.
 	Standard Budget = 768 << 20
-	// Least is the smallest budget whose shares are still of use.
+	// Least is the smallest budget whose shares are still of use to a node with every key.
 	Least Budget = 192 << 20
+	// OfPartialLeaf is enough for a hundredth of a standard depot's keys. See journal 277.
+	OfPartialLeaf Budget = 128 << 20
 )
 
 // OfMachine returns the budget for this machine, or for this container if that is smaller.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/credential"
+	"github.com/tidewater-freight/tideline/internal/daemon/memory"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/proxy"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -80,4 +82,12 @@ func (n *Node) whileWaiting(ctx context.Context, ask func()) (stop func()) {
 		}
 	}()
 	return stop
+}
+
+// DefaultMemory is the budget of a node that has been given none. It leaves a bad credential for [Start] to report.
+func DefaultMemory(credentialFile string) memory.Budget {
+	if cred, err := credential.Load(credentialFile); err == nil && cred.Share().IsPartial() {
+		return memory.OfPartialLeaf
+	}
+	return memory.OfMachine()
 }
