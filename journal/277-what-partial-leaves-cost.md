@@ -22,6 +22,16 @@ The stream has three costs:
 - The leaf packs the news again for its log, since a restart has no stream. That doubles its work.
 - Two ends that remembered different things would read wrong rows, and nothing would notice until the next epoch. So each part has a checksum of its rows.
 
+## Memory
+
+With a depot's budget a leaf peaked at 89 MiB after half a minute, which seemed to settle it. After reading all its keys and following for nine minutes, it reached 140. With a budget of 128 MiB, the same run peaked at 104. So that is its default.
+
+## Five hundred leaves
+
+The upstream took fewer writes from clients with 500 leaves than with one, so its processor time understates their cost. Its rate also falls with one leaf as its overlay grows, and these runs do not tell the two apart. Feeding it from other depots would.
+
+Four times the cores did not speed the refills after an epoch, and only two were busy. The limit was probably the leaves, which were 23 to a core. That has not been checked.
+
 ## Ten thousand writers
 
 The worry was the relay's reports, which have an entry for each writer. They grew fourfold, and the processor threefold, but lag hardly moved: see [the table](../docs/scale.md#ten-thousand-sites). Where that time goes has not been profiled.
