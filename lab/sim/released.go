@@ -62,14 +62,19 @@ func (m *reference) isOf(key string, doc crdt.Released, entry api.QuarantineEntr
 			}
 			return e.Incarnation == doc.Created
 		}
-		if c.writer != doc.Created.Writer || c.request == nil || !slices.ContainsFunc(c.entries, isIn) {
+		if c.writer != doc.Created.Writer || !slices.ContainsFunc(c.entries, isIn) {
+			continue
+		}
+		isNamed := slices.ContainsFunc(c.entries, func(e crdt.Entry) bool { return e.Dot().String() == entry.Change })
+		if c.request == nil { // its depot may have put off the deadline
+			holds = holds || isNamed && !slices.ContainsFunc(c.entries, func(e crdt.Entry) bool { return e.Kind != crdt.Expiry && e.Kind != crdt.Claim })
 			continue
 		}
 		for _, e := range c.request.edits {
 			claimed = claimed || e.Key == key && isConditional(e) && c.from < doc.Created.Seq && doc.Created.Seq <= c.to
 			released = released || e.Key == key && e.Op == api.Delete
 		}
-		holds = holds || slices.ContainsFunc(c.entries, func(e crdt.Entry) bool { return e.Dot().String() == entry.Change })
+		holds = holds || isNamed
 	}
 	return claimed && released && holds
 }
