@@ -45,7 +45,7 @@ func (c *Compact) openBallot(now time.Time) {
 	switch {
 	case round > 0 && c.silence(now) < c.ballotTimeout():
 		return
-	case round == 0 && c.cfg.Sharing.Led(): // its neighbours may all be on earlier epochs, and have no word of that ballot
+	case c.yieldsToACall():
 		return
 	case c.rescuable():
 		if c.silence(now) < c.ballotTimeout()+c.rescueBackOff() {
@@ -62,6 +62,9 @@ func (c *Compact) openBallot(now time.Time) {
 	}
 	c.openForEpoch(round, now)
 }
+
+// yieldsToACall reports that a homecoming is being led, by a ballot that this node has not heard of. Its neighbours may all be on earlier epochs.
+func (c *Compact) yieldsToACall() bool { return c.seen.Ballot.Round == 0 && c.cfg.Sharing.Led() }
 
 // ProposeNow opens a ballot without waiting for this node's turn, unless one has been
 // opened in this term. Many nodes may do so at once; the highest ballot wins. It does

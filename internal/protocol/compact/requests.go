@@ -55,12 +55,12 @@ func (c *Compact) expireRequests(now time.Time) {
 	}
 	// The promise of a neighbour that is rejoining may yet complete the quorum.
 	hasQuorum := c.node.Rule().Met(c.seen.Promises)
-	if hasQuorum || c.awaitsRejoiner(now, quorumWait) {
+	if hasQuorum || c.awaitsRejoiner(now, quorumWait) || c.yieldsToACall() {
 		for _, r := range c.requests {
 			r.waitingSince = now
 		}
 	}
-	stalled := c.silence(now) >= c.requestTimeout() && !c.rescuable() && !c.defersRequests(now)
+	stalled := c.silence(now) >= c.requestTimeout() && !c.rescuable() && !c.defersRequests(now) && !c.yieldsToACall()
 	expired := c.takeRequests(func(r *request) bool { return stalled || now.Sub(r.waitingSince) >= c.promiseTimeout() })
 	if len(c.requests) == 0 && !c.seen.Drafted() {
 		c.leading = false // a quorum that turns up now must not start a compaction

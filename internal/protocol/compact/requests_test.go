@@ -25,6 +25,24 @@ func TestARequestOutlastsVotersThatFetchSlowly(t *testing.T) {
 	}
 }
 
+// ledElsewhere is a homecoming's call that has outlived its ballot.
+type ledElsewhere struct{ noSharing }
+
+func (ledElsewhere) Led() bool { return true }
+
+func TestARequestOutlastsACallThatKeepsItsBallotFromOpening(t *testing.T) {
+	s := newSwarm(t, 1, 3, simnet.LAN, 0)
+	s.Run(time.Minute)
+	d := s.Members[0]
+	d.compact.cfg.Sharing = ledElsewhere{}
+	a := d.request()
+	s.Run(10 * time.Second)
+	d.compact.cfg.Sharing = noSharing{}
+	if s.AwaitThat("an answer", 10*time.Second, a.given); a.err != nil {
+		t.Error(a.err)
+	}
+}
+
 func TestARequestIsAnsweredAtADepotCutOffBetweenADecisionAndItsSnapshot(t *testing.T) {
 	for inTouch, want := range map[bool]error{false: ErrNoQuorum, true: ErrBusy} {
 		s := newSwarm(t, 1, 3, simnet.LAN, 0)
