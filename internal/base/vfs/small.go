@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path"
+	"slices"
 	"strings"
 )
 
@@ -60,8 +61,8 @@ func writeDurably(fs FS, name string, b []byte) error {
 	return errors.Join(err, f.Close())
 }
 
-// Load returns the body that [Save] stored.
-func Load(fs FS, name string, version byte) ([]byte, error) {
+// Load returns the body that [Save] stored under one of some versions, of which the newest comes first.
+func Load(fs FS, name string, version byte, older ...byte) ([]byte, error) {
 	b, err := ReadAll(fs, name)
 	if err != nil {
 		return nil, err
@@ -70,7 +71,7 @@ func Load(fs FS, name string, version byte) ([]byte, error) {
 	if n < 1 || namedChecksum(name, b[:n]) != binary.LittleEndian.Uint32(b[n:]) {
 		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
 	}
-	if b[0] != version {
+	if b[0] != version && !slices.Contains(older, b[0]) {
 		return nil, fmt.Errorf("%s: %w %d (this build reads %d)", name, ErrVersion, b[0], version)
 	}
 	return b[1:n], nil

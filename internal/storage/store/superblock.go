@@ -45,7 +45,15 @@ func (b behind) err() error { return [...]error{nil, ErrJoining, ErrRepairing}[b
 // written in this order, and nothing acts on a new one until both are.
 var superblockFiles = [...]string{"superblock", "superblock.copy"}
 
-const superblockVersion = 2
+// The two have one layout. The later may leave out past cuts, which a release that reads only the earlier would take for damage.
+const superblockVersion, format8SuperblockVersion = 3, 2
+
+func (b *superblock) version() byte {
+	if b.manifest.Format == epoch.Format8 {
+		return format8SuperblockVersion
+	}
+	return superblockVersion
+}
 
 // savedSuperblock is what each of those files holds.
 type savedSuperblock struct {
@@ -59,11 +67,11 @@ func (b superblock) save(disk vfs.FS, files *inventory) error {
 	next.saves++
 	body := next.encode()
 	for i, name := range superblockFiles {
-		err := vfs.Save(disk, name, superblockVersion, body)
+		err := vfs.Save(disk, name, b.version(), body)
 		if other := superblockFiles[1-i]; err != nil && vfs.Stuck(disk, name) && !vfs.Stuck(disk, other) {
 			// One must do. It skips a number, so as not to pass for a save that never ended, should the other come back.
 			next.saves++
-			if err = vfs.Save(disk, other, superblockVersion, next.encode()); err == nil {
+			if err = vfs.Save(disk, other, b.version(), next.encode()); err == nil {
 				break
 			}
 		}
@@ -90,7 +98,7 @@ func (s *savedSuperblock) encode() []byte {
 }
 
 func readSuperblock(disk vfs.FS, name string) (s savedSuperblock, err error) {
-	body, err := vfs.Load(disk, name, superblockVersion)
+	body, err := vfs.Load(disk, name, superblockVersion, format8SuperblockVersion)
 	if err != nil {
 		return s, err
 	}
