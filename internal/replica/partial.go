@@ -54,21 +54,28 @@ func (r *Replica) newSink() leaf.Sink {
 
 // following is the part of [leafing] that only a partial leaf uses.
 type following struct {
-	refills  uint64 // see [extract.Holder.Refills]
-	damageAt time.Time
+	refills uint64 // see [extract.Holder.Refills]
+	// These are when it last asked for a refill, because of damage and of new prefixes.
+	damageAt, hurriedAt time.Time
 	// expected is the number of the update that is to name every writer.
 	expected uint64
 }
 
-// damageEvery spaces the requests for a refill that damage calls for.
-const damageEvery = 5 * time.Second
+// refillEvery spaces the requests for a refill.
+const refillEvery = 5 * time.Second
+
+func (l *leafing) lacksPrefixes() bool { return l.r.holder != nil && l.r.holder.LacksPrefixes() }
 
 // followHolder stands in for [Replica.advance]. The holder has swapped the store by itself.
 func (l *leafing) followHolder() {
 	r := l.r
-	if now := r.host.Now(); r.holder.Damaged() && now.Sub(l.damageAt) > damageEvery {
+	if now := r.host.Now(); r.holder.Damaged() && now.Sub(l.damageAt) > refillEvery {
 		l.damageAt = now
 		l.Moved()
+		l.Hurry()
+	}
+	if l.lacksPrefixes() && !l.IsHeldBack() && r.host.Now().Sub(l.hurriedAt) > refillEvery {
+		l.hurriedAt = r.host.Now()
 		l.Hurry()
 	}
 	if r.homes.HasLacked() {

@@ -281,3 +281,23 @@ func TestOtherKeysCostAPartialLeafNothing(t *testing.T) {
 		s.fatalf("its status has %v, and lacks %v", applied, changes[0])
 	}
 }
+
+// status --wait returns once a leaf is current or paced.
+func TestALeafFetchesNewPrefixesAtOnceAndIsNotPacedUntilThen(t *testing.T) {
+	for _, pace := range []time.Duration{time.Second, time.Minute, 2 * time.Hour} {
+		t.Run(pace.String(), func(t *testing.T) {
+			s, ship := withPartialShip(t, pace, in, in)
+			s.hubs[0].write(api.Put, "new/1", `{}`)
+			ship.stop(false)
+			ship.leaf.MonthlyBytes = 2e9 // its greeting puts it in debt for a moment
+			ship.enroll([]string{"in/", "new/"}, in).start()
+			s.await("the leaf has caught up", 10*time.Second, func() bool {
+				state := ship.status().State
+				return state == api.StateCurrent || state == api.StatePaced
+			})
+			if _, _, err := ship.r.Front().Get(ctx, "new/1"); err != nil {
+				s.fatalf("the leaf is %s, and answers %v", ship.status().State, err)
+			}
+		})
+	}
+}

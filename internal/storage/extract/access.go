@@ -1,6 +1,7 @@
 package extract
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -45,4 +46,10 @@ func (h *Holder) CheckWrite(key string) error {
 		return err
 	}
 	return errNotFetched(key)
+}
+
+// LacksPrefixes reports that the share has grown, and that some of its keys are yet to be fetched.
+func (h *Holder) LacksPrefixes() bool {
+	held := h.extracted.Load()
+	return slices.ContainsFunc(h.keys.stored, func(prefix string) bool { return !held.stored.Has(prefix) })
 }
