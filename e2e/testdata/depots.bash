@@ -2,7 +2,7 @@
 # $DEPOTS and an address under $SUBNET; its service is a real process.
 
 address() {
-	local names=(oslo bergen tromso bodo vardo) i
+	local names=(oslo bergen tromso bodo vardo ada bea cora) i
 	for i in "${!names[@]}"; do [ "${names[i]}" != "$1" ] || echo "$SUBNET.$((i + 2))"; done
 }
 
