@@ -55,6 +55,14 @@ func (p *parting) part() {
 	p.depot.Start()
 }
 
+// sum has two folds add up every counter. The restart closes the running totals first, since the close
+// that a ballot brings about may miss its cut, and a third fold would then be needed.
+func (p *parting) sum() {
+	p.depot.Stop()
+	p.depot.Start()
+	p.play("members vouch alpha", "compact", "compact")
+}
+
 func (p *parting) changeSides() {
 	p.play("backup " + p.forked)
 	p.depot.Stop()
@@ -107,10 +115,12 @@ func TestEveryKindOfWriteIsCarriedOverAForkOnce(t *testing.T) {
 	p.part()
 	p.play(`patch patched {"a":2,"o":null,"new":{"z":[null]}}`, `patch disputed {"a":2,"b":2}`, `increment disputed {"n":1}`, "delete deleted", "delete deleted-and-changed",
 		`patch gone {"a":2}`, "delete remade", `put remade {"b":1}`, `increment count {"n":5}`, `increment reset {"n":5}`, `increment fresh {"n":5}`, `put claim {"by":"f"} --if-absent`,
-		`put new {"v":null,"id":12345678901234567890} --ttl 1h`, `put held {}`, `patch timed {} --ttl 1h`, "token revoke leaked", "members revoke alpha 1f", "compact", "compact")
+		`put new {"v":null,"id":12345678901234567890} --ttl 1h`, `put held {}`, `patch timed {} --ttl 1h`, "token revoke leaked", "members revoke alpha 1f")
+	p.sum()
 	p.changeSides()
 	p.play(`patch patched {"n":11}`, `patch disputed {"a":3}`, `patch deleted-and-changed {"a":3}`, "delete gone", `patch theirs {"a":3,"o":null}`,
-		`increment count {"n":5}`, `patch reset {"n":0}`, `increment fresh {"n":5}`, `put claim {"by":"k"} --if-absent`, "compact", "compact")
+		`increment count {"n":5}`, `patch reset {"n":0}`, `increment fresh {"n":5}`, `put claim {"by":"k"} --if-absent`)
+	p.sum()
 
 	before := p.run("digest", exitOK)
 	if p.run("carry-over --dry-run --from "+p.forked, exitOK, "created     new"); p.run("digest", exitOK) != before {
@@ -141,11 +151,14 @@ func TestACounterThatBothSidesHaveSummedNeedsTheBase(t *testing.T) {
 	for _, withBase := range []bool{false, true} {
 		t.Run(fmt.Sprint(withBase), func(t *testing.T) {
 			p := newParting(t)
-			p.play(`increment k {"n":100}`, "compact", "compact")
+			p.play(`increment k {"n":100}`)
+			p.sum()
 			p.part()
-			p.play(`increment k {"n":20}`, "compact", "compact")
+			p.play(`increment k {"n":20}`)
+			p.sum()
 			p.changeSides()
-			p.play(`increment k {"n":3}`, "compact", "compact")
+			p.play(`increment k {"n":3}`)
+			p.sum()
 			if !withBase {
 				p.run("carry-over --from "+p.forked, exitOK, "--base")
 				p.has(map[string]string{"k": `{"n":103}`}, "k/n 120")
@@ -165,11 +178,14 @@ func TestACounterThatOnlyOneSideHasSummedAgainNeedsNoBase(t *testing.T) {
 	for _, key := range strings.Fields("forked kept deleted neither") {
 		p.play("increment " + key + ` {"n":100}`)
 	}
-	p.play("compact", "compact")
+	p.sum()
 	p.part()
-	p.play(`increment forked {"n":20}`, "delete deleted", "compact", "compact")
+	p.play(`increment forked {"n":20}`, "delete deleted")
+	p.sum()
 	p.changeSides()
-	p.play(`increment kept {"n":3}`, "compact", "compact", "carry-over --from "+p.forked)
+	p.play(`increment kept {"n":3}`)
+	p.sum()
+	p.play("carry-over --from " + p.forked)
 	p.has(map[string]string{"forked": `{"n":120}`, "kept": `{"n":103}`, "neither": `{"n":100}`})
 }
 
