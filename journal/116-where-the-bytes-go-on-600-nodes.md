@@ -84,7 +84,7 @@ Dialling holders beyond the neighbours gained no time in any of these storms. It
 
 ## What the second run on 600 nodes showed
 
-[That run](../docs/results.md#six-hundred-nodes) profiled one node of each kind. It corrects what is said above: taking in runs cost about three times what the benchmark of one store had predicted, on cores that were all busy.
+[That run](236-the-results-of-earlier-builds.md#six-hundred-nodes) profiled one node of each kind. It corrects what is said above: taking in runs cost about three times what the benchmark of one store had predicted, on cores that were all busy.
 These are processor seconds, and are where we would look next.
 
 | Work | Returned: 0 to 20 s | 21 to 41 s | Stayed: 0 to 20 s | 21 to 41 s |

@@ -45,7 +45,7 @@ One run each, on three eight-core VMs with injected delay and loss: `tideline-la
 | runs received by a depot that stayed, kB | 2,580 | 1,310 |
 | runs received by one that returned, kB | 4,150 | 2,090 |
 
-[The results page](../docs/results.md#six-hundred-nodes) has the run on 600 nodes.
+[The results page](236-the-results-of-earlier-builds.md#six-hundred-nodes) has the run on 600 nodes.
 
 **There it did not shorten the return.** The uplinks were free after 28 s and not 45, and the median node gained 10 s. But the last took 108 s, against 105, because returning nodes are bound by their processors.
 Looking keys up adds to that: one of them spent 2.5 s on it in 20 s, where we had expected under 1 s in all. So we had measured the right cause of the bytes, and been too hopeful about the processor.

@@ -65,7 +65,7 @@ Claims on fields are played by [the simulator](../docs/testing.md) and [the chec
 
 ## An earlier comparison
 
-This was made as [the present one](../docs/results.md#old-against-new-on-one-machine) was, with an earlier commit of the second design. The figures are the median seconds of three runs, and their range.
+This was made as [the present one](236-the-results-of-earlier-builds.md#old-against-new-on-one-machine) was, with an earlier commit of the second design. The figures are the median seconds of three runs, and their range.
 
 | Flags | First design (`d43f095`) | Second design (`8fec638`) |
 |---|---|---|

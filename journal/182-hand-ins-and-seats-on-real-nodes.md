@@ -38,7 +38,7 @@ The other stall was in a first script that killed a voter at the moment of the c
 
 ## What the fixes cost
 
-[The results](../docs/results.md#what-the-fixes-cost) have the command. These are the runs of `freight`, in the order that they ran.
+[The results](236-the-results-of-earlier-builds.md#what-the-fixes-cost) have the command. These are the runs of `freight`, in the order that they ran.
 
 | Build | Seconds | Last swap | Returned: MB in, out | Processor, s: stayed, returned | Read, write at p99.9, ms | Lag, s | MiB |
 |---|--:|--:|--:|--:|--:|--:|--:|

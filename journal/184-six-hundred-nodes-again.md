@@ -2,10 +2,10 @@
 
 2027-01-08
 
-**Status:** the questions are answered. Two leads are open, under "What is left".
+**Status:** `freight` meets its target. `scatter` and `contend` do not, so the fifth question is open.
 
 **Summary:** one machine holds 60 depots of the real size, with a tenth of the data. The target is about 600 with all of it, so only many machines can say whether it is met.
-The last node took 123 s before short sums and runs read in place, and 39.3 s with them and with more of its core. That is within 60 s for the first time, and misses the target of 25. The uplinks are now the limit.
+The last node took 123 s before short sums and runs read in place, and 39.3 s with them and with more of its core. With half the difference and a denser live stream it took 23.2 s.
 
 ## The questions
 
@@ -54,7 +54,7 @@ At `62b4e4f0`, on 100 eight-core machines with six nodes each, with seed 11, a d
 
 ## With short sums and runs read in place
 
-At `0ee0889e` the last node took 39.3 s, and the median 30.9. [The results](../docs/results.md#six-hundred-nodes) have the table. It cost about 210 core-hours.
+At `0ee0889e` the last node took 39.3 s, and the median 30.9. [The results](236-the-results-of-earlier-builds.md#six-hundred-nodes) have the table. It cost about 210 core-hours.
 
 **The two runs differ in their machines too, so the gain is not all the code's.** We found that a machine's disk and tunnel interrupt its last two cores, which the baseline had given to the returning nodes.
 So this run had five nodes on each of 120 machines, on the first five cores. Journal [190](190-short-sums.md) and those after it have each change's own gain, on one machine.
@@ -66,7 +66,7 @@ So this run had five nodes on each of 120 machines, on the first five cores. Jou
 | its uplink was full until | 38 s | 33 s |
 | nine in ten said `current` after | about 77 s | about 38 s |
 
-### What is left
+### What was left
 
 - **The difference is twice the rig's,** which gives 23.6 MB. That is 8 MB of every uplink, or about 6 s. It shows on one machine: `--depots 72 --scale 0.024 --link-scale 1 --moment 0.5 --seed 11` gives 0.98 MB, which is 41 at full size.
   There, about 78,000 fresh entries travelled in records and 45,000 as cells, where the rig has 24,000 and 64,000. The records also listed 22,000 running totals and sums that the receiver had already, and the rig's list almost none.
@@ -75,6 +75,36 @@ So this run had five nodes on each of 120 machines, on the first five cores. Jou
 - **Live sync takes 520 kB of each 1,800 a second** before the heal, where the baseline took 450.
 - The rebuild took 6.8 s of processor time, and filled the core from 4 to 15 s. Backlogs start only after it.
 - Writes waited 379 ms at p99.9. On two machines the benchmark's own small sync took 0.6 and 1.0 s, and their nodes had the longest waits, of 1.2 s. On the median machine the longest was 65 ms.
+
+## With half the difference
+
+At `be7a5cec` the same command took 23.2 s, and the median node 20.4. [The results](../docs/results.md#six-hundred-nodes) have the table. It cost about 180 core-hours.
+**Part of the gain is the benchmark's:** its played hours had made races that real time would not, and [journal 240](240-why-the-difference-was-twice-the-rigs.md) divides the difference between that and the product.
+
+| Sent by a node that stayed, in the return | MB |
+|---|--:|
+| runs | 16.8 |
+| differences | 6.4 |
+| live changes, and those that follow a run | 4.7 |
+| headers, acknowledgements and resends | 3.0 |
+| everything else | 1.3 |
+
+Live sync took 190 kB a second before the heal, where it had taken 520. Peak memory fell from 982 to 745 MiB; 53 of that was an index file that a dictionary had kept in memory since the start.
+The benchmark scraped every node just at the heal, which began a scan of 1.7 s at a stayer. It no longer does.
+
+## Shared keys: two runs that we stopped
+
+**`scatter`,** at `5ddb66c3` with `--homecoming`, cost about 510 core-hours, of which 470 went on reaching the heal. We had expected 290.
+
+- The played hours were bound by the shaped links. With the uplinks overfull, all 400 stayers said `offline` for 80 s.
+- An hour's fold took 33 s on an ordinary machine. Under live load the rollout took 342 s, since it waits for the slowest: one that lost a third of its time to the hypervisor needed 90 s to fetch 44 MB.
+- The last played half hour set off an early compaction, which was still open at the heal. So nobody could call a homecoming, and all 200 returners sent runs after 15 s.
+  Returners now wait for an open ballot ([journal 251](251-a-homecoming-where-nobody-stayed.md)), which has run only in the simulator.
+- The parent's difference was 71 MB, and took a typical returner 35 s. We stopped the run 130 s after the heal, with few nodes current, to spend what was left on `contend`.
+
+**`contend`,** at `bd53be7a`, cost about 140. Spent claims stayed at home, and all returners had swapped within 8 s. There were then about 190,000 undecided claims, nearly all the stayers'.
+From there every core was full of playing claims again, two thirds of it on the loop at first. So nodes said `offline`, and no epoch was proposed. None was current after 130 s.
+We suppose that each of the 200 small backlogs brings old claims to busy berths, and replays all that came after them. We had expected 15 to 25 s, from the cost of judging each claim once.
 
 ## The runs before these
 

@@ -67,6 +67,6 @@ We had also suspected the collector of thrashing at the [memory budget](73-one-m
 
 - **The return is bound by the returning node's core.** It needs 8 s to build the snapshot and 7 s to take in the runs, on the half of a core that clients and live sync leave.
   A fifth to a third of the building is the kernel finding fresh pages for the new files.
-- **Putting off merges has a price that we have not measured.** A read looks into every table, and on [`scatter`](../docs/results.md#thirty-nodes) a node catches up for minutes.
+- **Putting off merges has a price that we have not measured.** A read looks into every table, and on [`scatter`](236-the-results-of-earlier-builds.md#thirty-nodes) a node catches up for minutes.
 - **Writes miss their guard.** In a trace, the collector's marking took 120 to 260 ms each time, about once a second in a storm, and a write needs several turns on the core.
   The other long waits were for the watchers' lock, which a backlog held for up to 156 ms. It now lets go every 2,048 keys. [Entry 107](107-where-a-slow-request-waits.md) goes on from here.

@@ -44,7 +44,7 @@ The main job was played once on `geo`, at `1c03399`. It had 24 nodes on one mach
 
     tideline-lab bench rejoin --depots 24 --scale 0.3 --link geo --seed 504
 
-All had converged after **64.1 s,** for a floor of 24.8 s, and every answer was right. The returning nodes swapped after 36 to 39 s. At full size on 30 VMs it later took [57.1 s](../docs/results.md#thirty-nodes). The target is 45 s at 600 nodes, which has not been run.
+All had converged after **64.1 s,** for a floor of 24.8 s, and every answer was right. The returning nodes swapped after 36 to 39 s. At full size on 30 VMs it later took [57.1 s](236-the-results-of-earlier-builds.md#thirty-nodes). The target is 45 s at 600 nodes, which has not been run.
 
 Here round trips are not the limit. The depots that stayed sent 5.8 MB each, which kept their uplinks 80% full throughout. A returning depot received 8.1 MB, of which the net change was 4.8 MB. We did not divide up the rest,
 which includes live sync, headers and resends. So reaching 45 s needs about a third fewer bytes.

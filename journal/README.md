@@ -226,6 +226,52 @@ Some numbers were never used.
 | 185 | [Searches that swamp the swarm](185-searches-that-swamp-the-swarm.md) |
 | 190 | [Sums that name nobody](190-short-sums.md) |
 | 195 | [Runs are read in place](195-runs-read-in-place.md) |
+| 200 | [Who packs a run in a storm](200-who-packs-a-run.md) |
+| 201 | [Where a storm's seconds go](201-where-a-storms-seconds-go.md) |
+| 202 | [The cost of live sync: packets, hubs and the processor](202-the-cost-of-live-sync.md) |
+| 206 | [Spent claims stay home](206-spent-claims-stay-home.md) |
+| 207 | [The ledger's map](207-the-ledger-s-map.md) |
+| 211 | [Joining shards that other disks have folded](211-shards-on-different-disks.md) |
+| 212 | [A homecoming's fold drops beaten values](212-a-fold-drops-beaten-values.md) |
+| 216 | [Folding a large return once](216-the-homecoming.md) |
+| 221 | [A final answer comes from one writer](221-homes.md) |
+| 222 | [A zone names a disk, and not a depot](222-which-disk-is-the-home.md) |
+| 223 | [A grant in one round trip](223-a-grant-in-one-round-trip.md) |
+| 225 | [Three wrong answers, and two ways to lose a superseded value](225-the-last-wrong-answers.md) |
+| 229 | [Zones are checked from outside, with a lost disk as two steps of the history](229-zones-checked-from-outside.md) |
+| 230 | [The outside check after homes, short sums, runs in place, spent claims and the homecoming](230-the-check-after-homes.md) |
+| 233 | [What the histories found after the homecoming](233-what-the-histories-found-after-the-homecoming.md) |
+| 234 | [The other paths](234-the-other-paths.md) |
+| 235 | [The builds before `450e2491`](235-the-builds-before-450e2491.md) |
+| 236 | [The results of earlier builds](236-the-results-of-earlier-builds.md) |
+| 240 | [Why the difference was twice the rig's](240-why-the-difference-was-twice-the-rigs.md) |
+| 241 | [A rebuild in one pass](241-a-rebuild-in-one-pass.md) |
+| 242 | [Closing totals sooner](242-closing-totals-sooner.md) |
+| 243 | [Coding changes from each epoch's cut](243-coding-from-each-epochs-cut.md) |
+| 244 | [Keeping every cut](244-keeping-every-cut.md) |
+| 245 | [Every byte of a return](245-every-byte-of-a-return.md) |
+| 246 | [A stream that remembers](246-a-stream-that-remembers.md) |
+| 247 | [No idle links in a storm](247-no-idle-links.md) |
+| 248 | [Two nodes again](248-two-nodes-again.md) |
+| 250 | [The homecoming on many nodes](250-the-homecoming-on-600-nodes.md) |
+| 251 | [A homecoming where nobody stayed](251-a-homecoming-where-nobody-stayed.md) |
+| 255 | [Quiet keys, and lists in groups](255-quiet-keys-and-grouped-lists.md) |
+| 256 | [A shard judges only its own transactions](256-verdicts-by-groups.md) |
+| 257 | [Lost claims that were released go to their own depots](257-released-claims-go-home.md) |
+| 260 | [A homecoming drops the beaten values of both sides](260-both-sides-beaten-values.md) |
+| 261 | [A faster fold, and less of it on a homecoming's path](261-a-faster-fold.md) |
+| 265 | [No depot forgets a superseded value that it has had](265-spare-copies.md) |
+| 266 | [A `ttl` keeps its length when clocks are set](266-a-ttl-keeps-its-length.md) |
+| 267 | [A second reading of the merge's last fixes, and of six leads](267-a-second-reading-of-the-merges-last-fixes.md) |
+| 270 | [Leaves](270-leaves.md) |
+| 271 | [A monthly budget](271-a-monthly-budget.md) |
+| 272 | [A leaf on a thin link](272-a-thin-link.md) |
+| 273 | [Urgent prefixes](273-urgent-prefixes.md) |
+| 275 | [A partial leaf keeps other writers' rows apart, and is told the verdicts](275-extracts.md) |
+| 276 | [Serving partial leaves](276-serving-partial-leaves.md) |
+| 277 | [What partial leaves cost](277-what-partial-leaves-cost.md) |
+| 280 | [A second reading of the changed checks, and of three limits](280-a-second-reading-of-the-changed-checks.md) |
+| 281 | [Leaves and homecomings are checked from outside, by the old rules](281-leaves-and-homecomings-checked-from-outside.md) |
 
 ## Bugs that are fixed
 
