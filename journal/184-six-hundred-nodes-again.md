@@ -99,7 +99,7 @@ The benchmark scraped every node just at the heal, which began a scan of 1.7 s a
 - The played hours were bound by the shaped links. With the uplinks overfull, all 400 stayers said `offline` for 80 s.
 - An hour's fold took 33 s on an ordinary machine. Under live load the rollout took 342 s, since it waits for the slowest: one that lost a third of its time to the hypervisor needed 90 s to fetch 44 MB.
 - The last played half hour set off an early compaction, which was still open at the heal. So nobody could call a homecoming, and all 200 returners sent runs after 15 s.
-  Returners now wait for an open ballot ([journal 251](251-a-homecoming-where-nobody-stayed.md)), which has run only in the simulator.
+  Returners now wait for an open ballot ([journal 250](250-the-homecoming-on-600-nodes.md)), which has run only in the simulator.
 - The parent's difference was 71 MB, and took a typical returner 35 s. We stopped the run 130 s after the heal, with few nodes current, to spend what was left on `contend`.
 
 **`contend`,** at `bd53be7a`, cost about 140. Spent claims stayed at home, and all returners had swapped within 8 s. There were then about 190,000 undecided claims, nearly all the stayers'.

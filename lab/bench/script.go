@@ -237,7 +237,7 @@ func (d *depot) pause(length time.Duration) {
 // heal joins the links under load, and waits for every node to converge.
 func (d *depot) heal() {
 	d.say("outage: running the load at its real rate")
-	// A node's first scrape starts a scan, after which it rests. Otherwise all would begin theirs at the heal.
+	// An older build's first scrape starts a scan, after which it rests. That must not count against it at the heal.
 	d.step("scrape the nodes", func() error { d.readCounters(); return nil })
 	d.startLoad(Offline)
 	d.pause(d.Margin)
