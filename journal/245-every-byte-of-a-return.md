@@ -31,6 +31,8 @@ Nodes count what they send by its kind, and the benchmark reads that at the heal
 The rows come to a little more than the link's count, which we put down to the packets that it drops. Sixty depots have a tenth of the links' speed and as many neighbours, so small packets weigh more there.
 The last two columns also have [entry 247](247-no-idle-links.md), and the same day's work on differences and on the benchmark's races. So only the first step is one change's own gain.
 
+With writes stopped, 60 depots took 17.4 s at `07a38bf1`, with a clean audit. An earlier try had not ended after eight minutes, on a machine whose hypervisor withheld over half of its work, and left no report.
+
 **We had guessed wrong.** Entry 201 suspected repeats, acknowledgements and resends. Repeats are a hundredth, and resends fell by themselves once live changes left room.
 
 ## Inside a backlog
