@@ -48,7 +48,7 @@ The median fetch took 6.7 s, and nine in ten were within 8.1. The slowest two, a
 ## What we left
 
 - **The last few pieces.** The slowest tenth of those nodes received almost nothing, and had little to do, for their last 2 to 3 s. We suppose that they waited on stalled sources, and did not prove it.
-  `TIDELINE_STORMS=stalls` gives `TestStorms/target` such a tail: over four seeds the slowest took 9.2, 8.6, 8.3 and 9.3 s. Repeating a silent link's requests at once, in a fetch's last sixteenth, gave 8.2, 9.2, 8.2 and 8.0.
+  `TIDELINE_STORMS=stalls` gives `TestStorms/target` such a tail: over four seeds the slowest took 9.2, 8.6, 8.3 and 9.3 s. [Repeating a silent link's requests at once](patches/repeat-last-requests.patch), in a fetch's last sixteenth, gave 8.2, 9.2, 8.2 and 8.0.
   Repeating any overdue one gave 7.8, 8.8, 8.4 and 9.2, and 3% more bytes on `geo`. That is too near the noise, so neither is in use.
 - **Making differences** still takes 1.7 to 2.8 s for all ranges, though it allocates a third as much. Two fifths of that is expanding new documents and finding their phrases again.
   To copy the stored phrases would save most of that, but cost about 2.5% more bytes of prose by estimate, since no phrase could then span a value's length. On 600 nodes those that stayed had a third of their core to spare during the fetch, and nothing of their uplinks. So we kept the bytes.
