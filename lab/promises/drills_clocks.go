@@ -39,7 +39,7 @@ func setDeadlinesAstray(r *round) {
 	}
 }
 
-// clockError is by how much docs/promises.md lets a corrected clock be wrong.
+// clockError is by how much docs/formats/rules-time.md lets a corrected clock be wrong.
 const clockError = 2 * time.Second
 
 func (r *round) awaitDeadline(node int, key string, earliest, latest time.Time) {
