@@ -30,3 +30,29 @@ With the home fetching, a grant through a hub took 2.0 and 2.9 round trips befor
 The likely cause is the queue in that neighbour's full uplink, which no second connection avoids. That has not been traced. To empty the queue would slow every return.
 
 At the home, p99 was 3, 9 and −1% over a plain write's with 10,000 pairs, and 2 and 16% with 3,000. One `geo` run stopped early, when a link that had just healed dropped again and a request got `home_unreachable`.
+
+## The figures
+
+Five real nodes on one 32-core AMD EPYC machine, behind [the benchmark's links](../docs/bench.md), three runs: `go run ./lab/cmd/homebench -fetch 80`, and with `-link geo -fetch 30`, of which two runs finished.
+
+| A grant | Target | `leo` | `geo` |
+|---|---|---|---|
+| At the home, cut off: p99 over a plain write's | 10% | −1 to 9% | 2 and **16%** |
+| From a neighbour: the median, in round trips | 1.2 | 1.09 to 1.20 | 1.02 |
+| Through a hub | 1.2 | 1.07 to 1.15 | 1.01 |
+| Through a hub, while the asker fetches an epoch | 1.2 | 1.10 to 1.14 | 1.02 |
+| While the home fetches one, from a neighbour whose uplink that fills | 1.2 | **2.1 to 3.8** | 1.16 and **1.65** |
+
+The same bookings cost the swarm far less with homes. The first two rows are `go test ./lab/zonesim -run - -bench Bystander -benchtime 1x`, three runs on one core.
+The rest are one run each of `tideline-lab bench rejoin --workload NAME --age 0 --hours 2 --moment 0.3 --bookings-every 10 --margin 8s --seed 7`, on six nodes.
+
+| | `contend` | `homed` |
+|---|--:|--:|
+| Another node's processor, to apply and fold one write | 103 to 159 µs | 6.5 to 9.7 µs |
+| Its bytes on a link | 60 | 31 |
+| Seconds to converge | 28.0 | 11.1 |
+| All of a node's processor meanwhile, its own clients included | 12.9 s | 3.6 s |
+| A compaction under load | 9.5 s | 1.4 s |
+| Peak memory | 689 MiB | 374 MiB |
+| Berths granted and then lost, in about 50,000 bookings | 28,614 | 0 |
+| A write's wait at p99.9, around the heal | 0.06 s | 5.4 s |
