@@ -84,17 +84,7 @@ func TestFailuresAreExpectedOnlyOfOpenBugs(t *testing.T) {
 
 func TestTheKnownIssuesListEveryOpenBugAndLimit(t *testing.T) {
 	_, open := readAll(t)
-	var issues, limits strings.Builder
-	for _, b := range open {
-		list := &issues
-		if b.Limit {
-			list = &limits
-		}
-		fmt.Fprintf(list, "| %d | %s | [%s](../journal/bug-%s.md) | %s |\n", b.Rank, b.Kind, b.Title, b.Name, b.Exposed)
-	}
-	const columns = "| Rank | Kind | What happens | Who is exposed |\n|--:|---|---|---|\n"
-	checkList(t, "docs/known-issues.md", "## Open bugs\n\n"+columns+issues.String()+
-		"\n## Limits\n\nNo program can remove these. Each entry gives two histories that look the same and need opposite answers.\n\n"+columns+limits.String())
+	checkList(t, "docs/known-issues.md", knownIssues(open))
 }
 
 func TestTheReadmeNamesEveryWayToLoseData(t *testing.T) {
