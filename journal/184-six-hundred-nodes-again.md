@@ -102,9 +102,10 @@ The benchmark scraped every node just at the heal, which began a scan of 1.7 s a
   Returners now wait for an open ballot ([journal 250](250-the-homecoming-on-600-nodes.md)), which has run only in the simulator.
 - The parent's difference was 71 MB, and took a typical returner 35 s. We stopped the run 130 s after the heal, with few nodes current, to spend what was left on `contend`.
 
-**`contend`,** at `bd53be7a`, cost about 140. Spent claims stayed at home, and all returners had swapped within 8 s. There were then about 190,000 undecided claims, nearly all the stayers'.
+**`contend`,** at `bd53be7a`, cost about 140. Most spent claims stayed at home, and all returners had swapped within 8 s. There were then about 190,000 undecided claims, nearly all the stayers'.
 From there every core was full of playing claims again, two thirds of it on the loop at first. So nodes said `offline`, and no epoch was proposed. None was current after 130 s.
-We suppose that each of the 200 small backlogs brings old claims to busy berths, and replays all that came after them. We had expected 15 to 25 s, from the cost of judging each claim once.
+We had expected 15 to 25 s, from tiny backlogs and the cost of judging each claim once. But a depot played 20 minutes in the 9 s before its links timed out. Those claims went into dead links, so they counted as sent and could not be spent.
+By one depot's counts that left about 940,000 in all. A real outage would leave far fewer, so the run was harsher than the target. We also suppose that each backlog replays all that came after its claims.
 
 ## The runs before these
 

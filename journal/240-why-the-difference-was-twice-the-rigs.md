@@ -7,7 +7,7 @@ The other half was the product's: running totals that were never closed, or clos
 
 ## How we found it
 
-We kept one node's snapshots from [the run on 72 depots](184-six-hundred-nodes-again.md#what-is-left), and counted the entries of the difference by kind, writer and document. It shows on four cores too, in a minute:
+We kept one node's snapshots from [the run on 72 depots](184-six-hundred-nodes-again.md#what-was-left), and counted the entries of the difference by kind, writer and document. It shows on four cores too, in a minute:
 
     tideline-lab bench rejoin --depots 24 --scale 0.008 --link-scale 1 --moment 0.5 --seed 11 --margin 3s --unpinned
 
