@@ -8,7 +8,7 @@ test("an upstream lists its leaves, and a leaf shows its link", async (t) => {
   const browser = await startBrowser();
   t.after(() => Promise.all([browser.close(), swarm.close()]));
   const hub = await browser.open(swarm.urls[0]);
-  await shows(hub, ".leaves tbody tr", /leaf-1linked here/);
+  await shows(hub, ".leaves tbody tr", /leaf-1alllinked here/);
   await photograph(hub, "leaves");
   const ship = await browser.open(swarm.urls[1]);
   await shows(ship, ".leaf dl", /Upstreamdepot-1/);
