@@ -51,7 +51,7 @@ One run each. The two changes were made together, and were not measured apart.
 
 The last two depots shared their VM with the hub that was being refilled. All the others had converged by 27 s.
 
-Later builds took [24.4 s on 30 nodes and 36.0 s on 24](../docs/networks.md#what-has-been-measured). Those figures are not to be set against the 116 s alone, since the hubs had more cores and the rest of the code had changed too.
+Later builds took [24.4 s on 30 nodes and 36.0 s on 24](101-what-holds-a-hub-back.md#later-runs-with-hubs). Those figures are not to be set against the 116 s alone, since the hubs had more cores and the rest of the code had changed too.
 
 ## An empty hub that answered too soon
 
@@ -62,3 +62,33 @@ A hub meets every such depot, so it is the likeliest to be misled. A small test 
 
 Waiting for all neighbours would keep a node out for as long as any backlog lasted, which [entry 55](55-who-may-answer-and-who-counts.md) rejected. So it now also waits for just its own depot's changes, if any neighbour has said that it holds them.
 If every neighbour that it has heard from has itself just returned, it can still answer without them, marked stale.
+
+## Later runs with hubs
+
+[The benchmark](../docs/bench.md) played the main job on `leo`, with real nodes on one 32-core machine. A third of the depots returned after three hours. Each row is one run, and every answer was right.
+The data, the writes and the links' speed were all cut to the share that is shown. A hub's link was ten times a depot's downlink, both ways.
+
+| Nodes | Hubs | Share of the full size | During the return | Seconds to converge | Write to visible, p99 | Commit |
+|--:|--:|--:|---|--:|--:|---|
+| 60 | 3 | 10% | nothing fails | 13.7 | 1.6 s | `bf19919` |
+| 60 | 3 | 10% | a hub and seven returning depots are killed and restarted | 17.9 | 1.4 s | `bf19919` |
+| 60 | 3 | 10% | a hub dies in silence, and returns with an empty disk | 17.5 | 1.2 s | `1c03399` |
+| 24 | 2 | 30% | the same | 17.4 | 2.6 s | `1c03399` |
+
+    tideline-lab bench rejoin --depots 60 --hubs 3 --scale 0.1 --outage wipe
+
+The emptied hub is left out of that time. It was full again 21 and 23 s after it started. **Clients' waits missed their bound of 50 ms in all four runs.** At the 99.9th percentile they were up to 720 ms with 60 nodes
+on the 32 cores, and 177 ms with 24 nodes that shared only the disk. These runs cannot say how much of that the sharing caused.
+
+At full size we ran two hubs, one of which dies in mid-storm and returns with an empty disk. The nodes were six to an eight-core VM. Each depot had one core, and a hub could use about three. Each row is one run.
+
+    tideline-lab bench rejoin --hosts … --self … --seed 7 --scale 1 --depots 30 --cpus 2,3,4,5,6,7 --share-packs --hubs 2 --outage wipe --moment 0.5 --age 2
+
+| Nodes | Seconds to converge (median node) | Write to visible, p99 | Read / write, p99.9 ms | The hub is full again after | Build |
+|--:|--:|--:|--:|--:|---|
+| 30 | 24.4 (16.8) | 0.7 s | 31 / **218** | 40 s | just before `1bc6034` |
+| 24 | 36.0 (33.2) | 2.6 s | 29 / **95** | 37 s | `5c54f17` |
+
+**Writes missed their bound of 50 ms in both.** In the second run the emptied hub also began to answer some seconds too soon, without its own depot's latest writes. [That is mended](101-what-holds-a-hub-back.md#an-empty-hub-that-answered-too-soon), and the run has not been repeated.
+
+**Give a hub several cores.** An earlier build took 116 s, with a lag of 28 s, when each hub had a two-core VM that also ran its load and its imitation link. We have not tried such small hubs since. Hubs have not been run on 600 real nodes.

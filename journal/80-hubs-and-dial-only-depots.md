@@ -63,7 +63,7 @@ A third of the depots, returning at once, each had three hubs on the newest epoc
 the figures of entry 9 still hold, and 1,000 nodes now settle in 2.6 s and not 3.6.
 
 The whole job was played too, on 600 simulated replicas with [a fiftieth of the data](60-first-results-simulated.md#behind-nat). A third of the dial-only depots returned, and one of the 30 hubs went silent
-4 s later. All had converged 25.9 s after the heal, for a floor of 7.6 s. It was later played [on 60 real nodes](../docs/networks.md#what-has-been-measured).
+4 s later. All had converged 25.9 s after the heal, for a floor of 7.6 s. It was later played [on 60 real nodes](101-what-holds-a-hub-back.md#later-runs-with-hubs).
 
 ## What went wrong
 
