@@ -45,10 +45,10 @@ All at full size: 3 million documents, one core for each node, and `leo` links u
 | `freight` from three epochs, with flapping links and kills for 30 s | 60 s | not run | 54.7 |
 | `freight` on `geo`, at a tenth of the rate | 45 s | not run | **54.6** on [18 nodes](#other-networks-and-applications) |
 | the same on 600 nodes | 45 s | not run on this benchmark | **83.5**; the median node took 76.4 |
-| `freight` through two hubs, one of which is wiped | 60 s | not run | 24.4 on 30 nodes and 36.0 on 24, with [more cores for the hubs](../docs/networks.md#what-has-been-measured) |
+| `freight` through two hubs, one of which is wiped | 60 s | not run | 24.4 on 30 nodes and 36.0 on 24, with [more cores for the hubs](101-what-holds-a-hub-back.md#later-runs-with-hubs) |
 | an empty disk | 1.2 GB | | 1.09 GB, in 142 s, on [six nodes](#other-networks-and-applications) |
 | `large`, a net change of 270 MB | 2 floors | not run | 1.6 floors (127.2 s) |
-| net change that converges in 60 s | 100 MB | | **about 45 MB** of small edits on 30 nodes, [by estimate](../docs/scale.md#sizing) |
+| net change that converges in 60 s | 100 MB | | **about 45 MB** of small edits on 30 nodes, [by estimate](#the-sizing-guide) |
 | write to visible, p99 | 5 s | 2.0 to 2.2 | 0.7 to 2.2 on 30 nodes; 0.7 to 2.6 with a hub wiped; **13** on `scatter` |
 | a read, p99.9, on `freight` | 10 ms | **28** | **34** on 30 nodes |
 | a write, p99.9, on `freight` | 25 ms | **166** | **275** on 30 nodes |
@@ -153,8 +153,8 @@ Each figure is one run. The first row ran on one machine at less than full size,
 
 | Case | Target | Result |
 |---|---|---|
-| 95% of 60 depots can only dial out; also with a hub killed, or emptied | 60 s, and the guards | 13.7 to 17.9 s. **Clients' waits missed their bound,** on shared cores. [The runs](../docs/networks.md#what-has-been-measured) |
-| two hubs, one of which is emptied | 60 s, and the guards | 24.4 s on 30 nodes and 36.0 s on 24, with a lag of 0.7 and 2.6 s. **Writes waited 218 and 95 ms** at p99.9, and **the second run broke a rule,** since mended. [The runs](../docs/networks.md#what-has-been-measured) |
+| 95% of 60 depots can only dial out; also with a hub killed, or emptied | 60 s, and the guards | 13.7 to 17.9 s. **Clients' waits missed their bound,** on shared cores. [The runs](101-what-holds-a-hub-back.md#later-runs-with-hubs) |
+| two hubs, one of which is emptied | 60 s, and the guards | 24.4 s on 30 nodes and 36.0 s on 24, with a lag of 0.7 and 2.6 s. **Writes waited 218 and 95 ms** at p99.9, and **the second run broke a rule,** since mended. [The runs](101-what-holds-a-hub-back.md#later-runs-with-hubs) |
 | `geo`, 18 nodes, at `7620eee` | 45 s | **54.6 s,** for a floor of 25.6, with a lag of 4.5 s. Four runs on earlier builds took 54.7 to 55.9 s. [Where the time goes](102-a-long-path-again.md#the-main-job) |
 | an index and a change feed on every node | no worse | **27.8 s,** against 19.5 s without |
 
@@ -177,3 +177,72 @@ on a 32-core VM that ran these cases side by side and nothing else. The figures 
 
 Clients' writes waited 20 to 41 ms at p99.9. With the first design they waited 30 to 117 ms, which was longer in seven of the nine pairs, and with the release 115 to 151 ms.
 The gain after a split is small, and the new build was no faster there than at [the last comparison](120-the-baseline.md#an-earlier-comparison).
+
+## The sizing guide
+
+The manual's guide was first fitted to these builds, as below. It is now fitted to [the run at `be7a5cec`](184-six-hundred-nodes-again.md#with-half-the-difference), on which a node sent 22.7 MB of differences and runs for a net change of 30.8, so *k* is 1.3.
+That one factor hides two: the difference was 0.9 of its share of the net change, and the backlogs 1.6 of theirs. A returning node used 16.5 s of processor time at the median, and 20.1 at most.
+From 30 to 39 s after the heal, with all 600 writing, the mean node received 280 kB a second. The 190 before the heal was for the 400 depots that were then in touch.
+
+Let *C* be the net change, *f* the share of the depots that return together, and *W* the swarm's writes a second.
+
+    U = 0.88 × uplink − 14 W       bytes a second that live sync leaves: 1.2 MB on leo at the full rate
+    D = (1 − f) C k                what each returning depot fetches of the others' changes
+    B = f C k                      the returning depots' backlog, which every depot receives
+
+    links      ≈  2 + 10 round trips + max(D / downlink, (f D + B) / U)    seconds
+    processor  ≈  1.2 to 1.8 seconds for each MB of C
+
+The factor *k* is how much more is sent than the net change. It depends on the data, and each value below is fitted to the run beside it.
+
+| Data | *k* | The links' estimate | Measured |
+|---|---|---|---|
+| long values (`large`, *C* = 270 MB, 30 nodes) | 1.2 | 116 s | 127 s |
+| small edits, and keys that follow a pattern (`freight`, 27 MB, 30 nodes) | 1.6 | 23 s | 27 s for the median node, and 33 s for the last |
+| small edits, and random keys (`freight`, 31 MB, 600 nodes) | 2 | 31 s | [20 s for the median node, and 23 s for the last](../docs/results.md#six-hundred-nodes) |
+
+On `geo`, with *k* = 2, the formula gives 82 s for the 600 nodes that took 83.5.
+
+The processor's figure is for small edits, on one core of a VM that also serves clients. Long values cost far less for each MB. On 600 nodes, each had only 0.7 of a core.
+The returning ones then took 1.2 s for each MB on the fastest VMs, 2.1 s on the middling ones, and 3.5 s at worst.
+
+So on `leo`, at the full rate, these are about the largest net changes of small edits that converge in 60 s:
+
+| Share returning | The links allow, with *k* = 1.6 | With *k* = 2 | One core allows |
+|---|---|---|---|
+| a tenth | 220 MB | 180 MB | 35 to 50 MB |
+| a third | 75 MB | 60 MB | the same |
+| a half | 56 MB | 45 MB | the same |
+
+**The aim of 60 s for any net change up to 100 MB is not met.** A second core should help more than a faster link.
+
+**The formula does not hold if every depot writes the same keys,** as in `scatter`. Each returning depot then sends its own last value of each field, and most of those have been beaten.
+So the backlog is many times the net change. At full size that workload [took seven minutes](236-the-results-of-earlier-builds.md#against-the-targets), and two and a half for the median node.
+
+### What a month cost
+
+The table gives what one depot received, in whole IP packets. It sent about as much. Each row is one run of `freight` on 3 million documents, on VMs with injected delay and loss (`leo`).
+Each rate was averaged over 12 to 75 s, and multiplied up to 30 days.
+
+| Build | Nodes | Keys | At 20,000 writes a second | At 30,000 |
+|---|--:|---|---|---|
+| `27fa0ea` | 600 | each ends in 64 random bits | 500 kB/s, or 1.30 TB, soon after a compaction | 400 kB/s, or 1.04 TB |
+| `c6e7e6c` | 600 | each ends in 64 random bits | 327 kB/s, or 0.85 TB | 483 kB/s, or **1.25 TB** |
+| just before `28568c4` | 30 | with no random part | 233 kB/s, or 0.60 TB | 345 kB/s, or 0.89 TB |
+| the first design, `d43f095` | 30 | with no random part | 209 kB/s, or 0.54 TB | 296 kB/s, or 0.77 TB |
+
+The first two rows are the nearest to a real fleet, as every write there was a request of its own. On 30 nodes most writes came in batches. The last column was measured just after a return.
+The first row's first figure is high. We think that is because depots were still withdrawing the values that the compaction had beaten, which they do at a limited pace.
+The present merge costs 11 to 17% more than the first design's, because a write says which value it replaced. Until `c805e52` that was 55% or more.
+
+A return after three hours adds 55 to 90 MB, far less than the gigabytes that live sync would have taken meanwhile.
+
+### Ten thousand full nodes
+
+This is arithmetic, and not a measurement.
+
+1. **Everyone holds everything.** At the same load for each depot there are 500,000 changes a second. That is over 20 Mbit/s up on a 15 Mbit/s link, and about two cores.
+   The data would be 67 GB, and a fold over two minutes. Only [partial leaves](../docs/scale.md#ten-thousand-sites) cure this.
+2. **A commit waits for folds,** and a node that is still folding when it comes is out of live sync until it has folded or fetched the epoch. The more nodes, the slower the slowest.
+3. **Clocks and cuts have an entry for each writer.** Their traffic is budgeted, so they would be reported less often, and stalls noticed later. Every start adds one [for good](48-what-grows.md#writers).
+4. **Presence and the quorum lease grow with the roster.** Word of a depot would be [minutes old](09-finding-the-swarm.md), and each tally of votes 2.5 kB.
