@@ -61,4 +61,4 @@ Each exception needs the very epoch or write that ended the document, and the ru
 
 One rule was added, for [what a retry has copied](bug-deleted-increment-comes-back-with-its-creation.md). Its first three forms were too strict. They took a delete of the original for one of the copy, a retry that waited for one that showed, and overlooked a concurrent set that had not seen the increment.
 
-[The testing page](../docs/testing.md#what-still-fails) has the false alarms that are left.
+[The simulator's page](../lab/sim/README.md#failures-that-are-known) has the false alarms that are left.

@@ -90,7 +90,7 @@ The old merge's nearest benchmark, one field with 600 writers and no counter, to
 
 ## What went wrong on the way
 
-A model, written from the documented rules alone ([`lab/model`](../lab/model)), judged every view of random histories. It and the older property tests found these in the first draft:
+A model, written from the documented rules alone (`lab/model`), judged every view of random histories. It and the older property tests found these in the first draft:
 
 - Removing a counter in a document that two depots had both created brought its old increments back. The removal named the earlier reset without making a new one.
 - Any retry made the counter's folded sum vanish. The sum has sequence number zero, which "up to change zero" covered.

@@ -9,7 +9,7 @@ in some places and too lenient in two. This entry lists both kinds, and three fi
 ## How we knew
 
 A *history* is one run of [the simulator](../docs/testing.md): a few depots, random writes, and random faults of disks and links. A *tale* is a much shorter run of the merge alone, with no disks or network,
-so any step can be left out and a failing tale can be shrunk. Both are judged by [`lab/model`](../lab/model), which was written from the documented rules and shares no code with the merge.
+so any step can be left out and a failing tale can be shrunk. Both are judged by `lab/model`, which was written from the documented rules and shares no code with the merge.
 
 At commit `52d3de2`, 26 of 11,411 histories failed, and 21 of 77,869 tales. The few hundred that CI played had all passed. The [independent check](93-the-second-check.md) of real nodes found three more faults.
 
@@ -22,7 +22,7 @@ A shrunk tale reads like this one, in which `!` marks a condition:
     d takes c0-1 alone                              d now sees c's document, but not its delete
     d: d0-4 patch! contested/00 {"b":"v21"}         and claims it, in a batch
 
-Both c's conditional delete and d's batch stood. Each such tale is now a file in [`lab/sim/testdata/tales`](../lab/sim/testdata/tales), with a comment that says what went wrong.
+Both c's conditional delete and d's batch stood. Each such tale is now a file in `lab/sim/testdata/tales`, with a comment that says what went wrong.
 
 ## What was wrong in the merge
 

@@ -81,7 +81,7 @@ The other four are given the usual remedy for counters: each replica adds to a f
 ### All the figures
 
 Measured on 2027-01-05, on six VMs of three cores each. One VM played all five systems in turn, for one link and one seed. A figure is the median of three runs unless it says otherwise, and the last three rows are totals.
-A write is *shown* by a read, *listed* among the conflicts at either replica, or *gone*. Bytes are those of whole packets. The raw lines are in [`lab/peers/results`](../lab/peers/results).
+A write is *shown* by a read, *listed* among the conflicts at either replica, or *gone*. Bytes are those of whole packets. The raw lines are in `lab/peers/results`.
 
 | 100,000 documents, `leo` | Tideline | Yjs | cr-sqlite | PouchDB | NATS |
 | --- | --: | --: | --: | --: | --: |

@@ -40,7 +40,7 @@ So the rule is simple to check: **if any part of a conditional write is listed a
 
 ## What went wrong on the way
 
-Each of these was found by random tales within minutes, and the last three are kept in [`lab/sim/testdata/tales`](../lab/sim/testdata/tales).
+Each of these was found by random tales within minutes, and the last three are kept in `lab/sim/testdata/tales`.
 
 - The batch fell to any release that it had not seen, even one of an unrelated document. A release now says which creations it saw lose, and only those count.
 - A batch whose edit wrote nothing did not wait for the creation. It then blocked a claim at a depot that had never heard of that creation.

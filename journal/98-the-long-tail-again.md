@@ -40,7 +40,7 @@ Only the last was built.
 
 ## The other faults
 
-Each has a tale in [`lab/sim/testdata/tales`](../lab/sim/testdata/tales), or a test in `internal/crdt`, that fails without its fix. [Entry 97](97-a-batch-and-a-creation-that-loses.md) has those of batches.
+Each has a tale in `lab/sim/testdata/tales`, or a test in `internal/crdt`, that fails without its fix. [Entry 97](97-a-batch-and-a-creation-that-loses.md) has those of batches.
 
 | Kind | Example |
 |---|---|
@@ -74,7 +74,7 @@ The eleventh, 89234, was a fault of the simulator's, though it shows a real limi
 The depot's list is then split between them, and throwing one of them away loses its part.
 
 With those fixed, 100,000 histories in a row passed. We then played 881,272 more, and 36 failed. Six showed that a rebuilt snapshot could store a patch against a block that did not exist, which is fixed.
-[The testing page](../docs/testing.md#what-still-fails) lists the rest. So a clean run of 100,000 is partly luck: at that rate, about three would fail.
+[The simulator's page](../lab/sim/README.md#failures-that-are-known) lists the rest. So a clean run of 100,000 is partly luck: at that rate, about three would fail.
 
 ## What went wrong on the way
 

@@ -39,7 +39,7 @@ const (
 	requestKinds
 )
 
-// A Rule is one thing that a swarm must do. docs/bench.md says how each is checked.
+// A Rule is one thing that a swarm must do. README.md says how each is checked.
 type Rule string
 
 // The rules. Those that the outside check has too go by its names.
