@@ -17,7 +17,7 @@ contents:
   - {src: deploy/debian/tideline.toml, dst: /etc/tideline/tideline.toml, type: config, file_info: {mode: 0644}}
   - {src: dist/completion/tideline, dst: /usr/share/bash-completion/completions/tideline}
   - {src: LICENSE, dst: /usr/share/doc/tideline/copyright, file_info: {mode: 0644}}
-  - {src: docs, dst: /usr/share/doc/tideline/docs, type: tree}
+  - {src: dist/doc, dst: /usr/share/doc/tideline, type: tree}
 scripts:
   postinstall: deploy/debian/postinst
   preremove: deploy/debian/prerm
