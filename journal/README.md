@@ -272,6 +272,8 @@ Some numbers were never used.
 | 277 | [What partial leaves cost](277-what-partial-leaves-cost.md) |
 | 280 | [A second reading of the changed checks, and of three limits](280-a-second-reading-of-the-changed-checks.md) |
 | 281 | [Leaves and homecomings are checked from outside, by the old rules](281-leaves-and-homecomings-checked-from-outside.md) |
+| 290 | [Trying the packages](290-trying-the-packages.md) |
+| 291 | [Samples from the simulator](291-samples-from-the-simulator.md) |
 
 ## Bugs that are fixed
 
