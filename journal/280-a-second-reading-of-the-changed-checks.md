@@ -2,7 +2,7 @@
 
 **Status:** read by somebody who wrote none of them.
 
-**Summary:** most of the checks that changed after 8fe890bf are as strict as they were. One was too loose and has been tightened, and one is looser for a reason. Giving up "a deadline is never made earlier" had broken `EXPIREAT`, which is mended. Two of the three new limits are partly choices.
+**Summary:** most of the checks that changed after 8fe890bf are as strict as they were. One was too loose and has been tightened, and three are looser for a reason. Giving up "a deadline is never made earlier" had broken `EXPIREAT`, which is mended. Two of the three new limits are partly choices.
 
 ## The checks
 
@@ -17,6 +17,13 @@
 | The three tests of deadlines that were never made earlier | They ask for the exact new deadline, from both sides |
 | The waits in the tests of an overtaken empty disk, and of a homecoming | Yes: the assertions are the same. The second no longer covers a cut within a minute of founding, when one backlog may still be streamed. That costs only bytes |
 | The test of woken claims deletes a key that it used to patch | Yes. It still hangs if clients wait |
+| The model lets a patch that writes nothing lie between a spent claim and its release | Looser, and harmless: it takes no condition, deadline or value, so nothing can be lost with it |
+| The cut of a homecoming need not hold what a damaged disk has lost | Yes. It is a new check, and sound disks still bind it |
+| Survey rounds went from nearly all histories to half, after two had missed their minute | Those two were never played again, which they should have been. But half of every run still has such rounds, under the same limit |
+| A leaf's age is also held to what a hub had at its restart; an upstream's disk is bounded by seven of its first epoch | Yes. The hub did hold that, and the bound is far below the sixteen epochs that are made |
+| An honest timestamp within an epoch's doubt is not taken for a wrong clock's | Yes. The model then demands the true order |
+| A released claim takes its own depot's postponement with it | Yes. That holds no value, and the claim and its release are still required |
+| The tests of a fork restart their depot, to close its totals | The assertions are the same. They no longer meet a close that a ballot brings about |
 | [Zones](229-zones-checked-from-outside.md): lazy doubts, a stricter search first, a deposed home's copy | Yes. Each admits only histories that the promise does. One gap: a doubt may take effect within a request that began before it, but another rule refuses a value that is read before it was sent |
 | Zones: `homeback` shares a write after the snapshot | The case that it gave up cannot be told from a restart |
 | **Zones: entries in a zone that was taken over** | **It was too loose,** since it allowed any depot's. It now allows only the deposed home's |
