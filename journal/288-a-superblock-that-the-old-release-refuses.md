@@ -1,6 +1,6 @@
 # 288. A superblock that the release before refuses by name
 
-**Status:** done.
+**Status:** built.
 
 **Summary:** Format 9's superblock has its own version byte, so that 450e2491 says `unknown format version` and does not call the folder damaged. A timeout on a crowded machine had hidden the test that showed this.
 

@@ -26,6 +26,20 @@ func (d *depot) unsummed(key string) (totals int) {
 	return totals
 }
 
+func TestABallotLeavesNoTotalOpen(t *testing.T) {
+	t.Parallel()
+	swarm := newSwarm(t, "a", "b", "c")
+	a := swarm[0]
+	a.increment("k")
+	awaitCurrent(swarm...)
+	for range 2 { // the close may miss the first cut
+		a.compactNow()
+	}
+	if doc, _ := a.get("k"); a.unsummed("k") > 0 || doc != `{"n":1}` {
+		t.Errorf("the document is %s, with %d totals apart from its sum", doc, a.unsummed("k"))
+	}
+}
+
 func TestADepotThatStopsLeavesNoTotalOpen(t *testing.T) {
 	t.Parallel()
 	swarm := newSwarm(t, "a", "b", "c")
