@@ -173,11 +173,14 @@ func (s *Store) listFile(name string) (done bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	late, undecided := map[lateWrites][]crdt.Entry{}, false
+	late := map[lateWrites][]crdt.Entry{}
+	var undecided []crdt.Span
 	var anyFolder uint64
 	found, err := readRecords(readOnly{s.cfg.FS}, &anyFolder, name, func(rec record) error {
 		for _, span := range rec.spans {
-			undecided = undecided || !v.Committed(lastDot(span))
+			if !v.Committed(lastDot(span)) {
+				undecided = append(undecided, span)
+			}
 			for r := wire.NewReader(span.Rows); r.Len() > 0 && r.Err() == nil; {
 				var e crdt.Entry
 				if key := crdt.ReadRow(r, &e); key < crdt.SystemPrefix && marks.Covers(e.Dot()) {
@@ -187,7 +190,10 @@ func (s *Store) listFile(name string) (done bool, err error) {
 		}
 		return nil
 	})
-	if err != nil || undecided {
+	if err == nil && len(undecided) > 0 {
+		undecided, err = s.takeBackLost(undecided)
+	}
+	if err != nil || len(undecided) > 0 {
 		return false, err
 	}
 	if found.Damaged || found.Torn || found.Refused {
@@ -197,6 +203,30 @@ func (s *Store) listFile(name string) (done bool, err error) {
 		return false, err
 	}
 	return true, cmp.Or(s.cfg.FS.Remove(name), s.cfg.FS.SyncDir(path.Dir(name)))
+}
+
+// takeBackLost strands those of some spans that this node has lost, for [Store.Release], and returns the rest.
+// A file may have been made in doubt, of writes that nobody had given up, and be their last copy by now.
+func (s *Store) takeBackLost(spans []crdt.Span) (rest []crdt.Span, _ error) {
+	s.checkpointMu.Lock()
+	defer s.checkpointMu.Unlock()
+	var lost []crdt.Span
+	for _, span := range spans {
+		isOwn := slices.ContainsFunc(s.superblock().losses, func(l loss) bool { return l.writer == span.Writer })
+		if isOwn && span.To > s.Seq(span.Writer) && !s.gaveUp(span) && !s.isStranded([]crdt.Span{span}) {
+			lost = append(lost, span)
+		} else {
+			rest = append(rest, span)
+		}
+	}
+	if len(lost) == 0 {
+		return rest, nil
+	}
+	s.commitMu.Lock()
+	lost = s.takeBack([]record{{spans: lost}})
+	s.commitMu.Unlock()
+	s.strand(lost)
+	return rest, s.checkpointLocked(context.Background())
 }
 
 func (s *Store) listLate(v *view.View, late map[lateWrites][]crdt.Entry) error {

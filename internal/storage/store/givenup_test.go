@@ -108,3 +108,26 @@ func TestAnUnreadableSectorAmongGivenUpWritesIsAnAlarmAndCostsOnlyItsOwn(t *test
 		t.Errorf("%d were listed, and then %d; the files are %v", some, all, d.disk.Files())
 	}
 }
+
+// While its snapshot is damaged a store cannot tell what has been given up, so it makes such a file of whatever it reads at last.
+func TestLostWritesAreTakenBackFromAFileOfGivenUpOnes(t *testing.T) {
+	const writes = 20
+	d := newDepot(t, 1)
+	d.putNotes(0, writes)
+	noError(t, d.Checkpoint(t.Context()))
+	const own = "ledger/0000000000000001"
+	noError(t, errors.Join(d.disk.Rename(own+".a", own+".given-up"), d.disk.SyncDir("ledger")))
+	d.disk.Lose(own + ".b")
+	d.disk.Lose(d.lastFile(".table"))
+	d.crash()
+	noError(t, d.Resume())
+	if loss := d.onlyLoss(); loss.Lost != writes {
+		t.Fatalf("at first the loss is %+v", loss)
+	}
+	noError(t, d.ListGivenUp())
+	d.crash()
+	noError(t, errors.Join(d.Resume(), d.ListGivenUp()))
+	if d.wantAllNotes(writes); d.MayHaveGivenUp() {
+		t.Errorf("the files are %v", d.disk.Files())
+	}
+}
