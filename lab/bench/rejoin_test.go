@@ -100,6 +100,9 @@ func TestAReturnMovesLittleMoreThanTheNetChange(t *testing.T) {
 	s.Stopped, s.Join = true, true
 	result := play(t, s)
 	requireSound(t, result)
+	if len(result.Stayed.Account) == 0 || len(result.Returned.Account) == 0 {
+		t.Error("the nodes gave no account of what they sent")
+	}
 	// The allowance is for handshakes, the manifest and heartbeats. The data is 25 MB.
 	const allowance = 300_000
 	if got := result.Returned.ReceivedBytes.Max; got > 3*result.NetChangeBytes+allowance {
