@@ -24,6 +24,7 @@
 | An honest timestamp within an epoch's doubt is not taken for a wrong clock's | Yes. The model then demands the true order |
 | A released claim takes its own depot's postponement with it | Yes. That holds no value, and the claim and its release are still required |
 | The tests of a fork restart their depot, to close its totals | The assertions are the same. They no longer meet a close that a ballot brings about |
+| The reproductions of totals that stay use 4,000 counters, not 10,000; two tests of the console know of leaves | Yes. Above 4,096 the first would pass whatever a stop did |
 | [Zones](229-zones-checked-from-outside.md): lazy doubts, a stricter search first, a deposed home's copy | Yes. Each admits only histories that the promise does. One gap: a doubt may take effect within a request that began before it, but another rule refuses a value that is read before it was sent |
 | Zones: `homeback` shares a write after the snapshot | The case that it gave up cannot be told from a restart |
 | **Zones: entries in a zone that was taken over** | **It was too loose,** since it allowed any depot's. It now allows only the deposed home's |

@@ -38,6 +38,8 @@ Each was changed after it had failed, and wants a second reader.
 | `status --wait` returns at the last depot on the old release | Nobody can take a copy of its superseded values. It must now return once that depot is upgraded |
 | Of two claims, the later is listed as lost | Not if the earlier one's depot was cut off before the epoch. The drill now spares that depot |
 | A home that is cut off lists what it has expired | A leaf keeps no list. A full node must list it once the leaf is back |
+| The quick search of a zone puts every answer after a take-over in the new term | A deposed home's are in the old one. The full search is unchanged |
+| A node takes a write at the instant that it is started | `astray` now waits until it listens |
 | Each entry in a zone that was taken over is the old home's | Its deletes are listed under the new one, as `docs/homes.md` says |
 
 ## Not checked

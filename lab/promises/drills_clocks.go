@@ -16,6 +16,7 @@ func setDeadlinesAstray(r *round) {
 		r.cutOff(astray)
 		r.fault("clock wrong", i, seconds)
 		r.startWith(i, r.skewed(seconds))
+		r.poll("^200", r.statusOf(i))
 		r.edit(i, "put", absolute, doc{"v": 1})
 		began, named := time.Now(), time.Now().Add(2*time.Hour)
 		r.demand(r.at(i).write("", edit{Op: "put", Key: relative, Doc: doc{"v": 1}, TTL: "30m"}), "^200", P(16), "a sound write was refused")

@@ -214,7 +214,8 @@ func (z *zoneRecord) history(zone int, narrow, withDoubts bool) (ops []porcupine
 		})
 		began := max(w.began(), earliest[w])
 		for _, l := range z.losses[zone] {
-			if narrow && e.T0 > l.T0 && e.T1 > l.opening {
+			byDeposed := l.Who == "home deposed" && e.Node == l.Node && e.T0 < l.settled // it is still in the old term
+			if narrow && !byDeposed && e.T0 > l.T0 && e.T1 > l.opening {
 				began = max(began, l.opening)
 			}
 		}
