@@ -272,6 +272,8 @@ Some numbers were never used.
 | 277 | [What partial leaves cost](277-what-partial-leaves-cost.md) |
 | 280 | [A second reading of the changed checks, and of three limits](280-a-second-reading-of-the-changed-checks.md) |
 | 281 | [Leaves and homecomings are checked from outside, by the old rules](281-leaves-and-homecomings-checked-from-outside.md) |
+| 285 | [What the histories found after proxies, surveys and the one-pass fold](285-what-the-histories-found-after-the-proxies.md) |
+| 288 | [A superblock that the release before refuses by name](288-a-superblock-that-the-old-release-refuses.md) |
 | 290 | [Trying the packages](290-trying-the-packages.md) |
 | 291 | [Samples from the simulator](291-samples-from-the-simulator.md) |
 

@@ -101,7 +101,7 @@ func (s *Server) table() []route {
 		add("POST", "/dev/{path}", token.Admin, mount(s.opts.Dev))
 	}
 	if s.opts.Metrics != nil {
-		add("GET", "/metrics?depots", token.Read, mount(s.opts.Metrics))
+		add("GET", "/metrics?depots&census", token.Read, mount(s.opts.Metrics))
 	}
 	return routes
 }
