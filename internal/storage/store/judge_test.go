@@ -351,6 +351,10 @@ func TestTheLoopDoesNotWaitLongForAJudgement(t *testing.T) {
 	if err := here.ApplyPromptly(next); !errors.Is(err, store.ErrJudging) {
 		t.Errorf("while a job judges, the loop gets %v", err)
 	}
+	before := slept.Load()
+	if err := here.ApplyPromptly(next); !errors.Is(err, store.ErrJudging) || slept.Load() != before {
+		t.Errorf("the next frame waited %v for the same judgement, and got %v", time.Duration(slept.Load()-before), err)
+	}
 	endJudging()
 	noError(t, here.ApplyPromptly(next))
 }

@@ -16,7 +16,7 @@ import (
 const applyBytes = 128 << 10
 
 // The loop judges for about half a second at the most, and waits as long for another judgement.
-const maxPromptTurns, maxPromptWait = 20_000, 500 * time.Millisecond
+const maxPromptTurns, maxPromptWait = 8_000, 500 * time.Millisecond
 
 // Apply logs and shows spans from a peer on the same epoch. It does not wait for
 // the disk: a local write's fsync covers them, or else the next [Store.Sync].
@@ -92,10 +92,12 @@ func (s *Store) lockToApply(terms application) error {
 		s.applyMu.Lock()
 	} else {
 		for began := s.cfg.Now(); !s.applyMu.TryLock(); s.cfg.Sleep(time.Millisecond) {
-			if s.cfg.Now().Sub(began) > maxPromptWait {
+			if s.keptLoopWaiting.Load() || s.cfg.Now().Sub(began) > maxPromptWait {
+				s.keptLoopWaiting.Store(true)
 				return ErrJudging
 			}
 		}
+		s.keptLoopWaiting.Store(false)
 	}
 	if shown, _ := s.Epoch(); terms.epoch != (epoch.ID{}) && terms.epoch != shown {
 		s.applyMu.Unlock()

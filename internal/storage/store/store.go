@@ -187,6 +187,8 @@ type Store struct {
 
 	// refusedBytes is the size of the last changes of peers for which the disk had no room.
 	refusedBytes atomic.Int64
+	// keptLoopWaiting says that the loop has waited for applyMu in vain. It must not do so again for each frame that has come.
+	keptLoopWaiting atomic.Bool
 }
 
 // stopChanges takes both applyMu and commitMu. A long judgement may hold the first, so nobody
