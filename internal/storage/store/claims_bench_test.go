@@ -26,7 +26,7 @@ const benchBays = 300
 // booker is a depot that books berths and releases them, as in the contend workload.
 type booker struct {
 	*store.Store
-	b      *testing.B
+	b      testing.TB
 	writer clock.WriterID
 	dice   *rand.Rand
 	held   []booking
@@ -46,7 +46,7 @@ func (d *booker) check(err error) {
 	}
 }
 
-func newBooker(b *testing.B, n uint64, now *time.Time) *booker {
+func newBooker(b testing.TB, n uint64, now *time.Time) *booker {
 	d := &booker{b: b, writer: clock.WriterID(n * 0x9e3779b97f4a7c15), dice: rand.New(rand.NewPCG(n, 0))}
 	cfg := plainConfig(memfs.New(n), founder.Writer)
 	cfg.Wall = func() time.Time { return *now }

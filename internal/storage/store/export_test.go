@@ -60,3 +60,14 @@ func (s *Store) WithdrawBeaten(ctx context.Context, from string, most int) (next
 	}
 	return b.Next, err
 }
+
+// Plays counts the verdicts that the present replay has worked out.
+func (s *Store) Plays() int {
+	v, replay, err := s.judge.ViewToWrite(s.layers)
+	if err != nil {
+		panic(err)
+	}
+	defer v.Close()
+	defer replay.Close()
+	return replay.Plays()
+}

@@ -17,11 +17,14 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/bundle"
 )
 
-// perClaim reports the processor time of one phase, and labels it in a profile.
+// labelled returns the processor time of one phase, and labels it in a profile.
+func labelled(b *testing.B, phase string, f func()) (took time.Duration) {
+	pprof.Do(b.Context(), pprof.Labels("phase", phase), func(context.Context) { took = processorTime(f) })
+	return took
+}
+
 func perClaim(b *testing.B, phase string, claims int, f func()) {
-	pprof.Do(b.Context(), pprof.Labels("phase", phase), func(context.Context) {
-		b.ReportMetric(float64(processorTime(f).Microseconds())/float64(claims), phase+"-µs/claim")
-	})
+	b.ReportMetric(float64(labelled(b, phase, f).Microseconds())/float64(claims), phase+"-µs/claim")
 }
 
 // BenchmarkClaimsOf600Depots has the contend workload at its full size, for one epoch that its claims end early.

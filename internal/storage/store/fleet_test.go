@@ -21,6 +21,7 @@ type fleet struct {
 	tb      testing.TB
 	dice    *rand.Rand
 	bays    int
+	holds   int // bookings at a time
 	perSec  int64
 	beganMs int64
 	steps   int64
@@ -38,6 +39,7 @@ type fleetBooking struct {
 
 func newFleet(tb testing.TB, seed uint64, depots, bays int, beganMs, perSec int64) *fleet {
 	f := &fleet{Outlook: crdt.Committed{}, tb: tb, dice: rand.New(rand.NewPCG(seed, 0)), bays: bays, perSec: perSec, beganMs: beganMs, berths: map[string][]crdt.Entry{}, taken: map[string]bool{}}
+	f.holds = bays * workload.BerthsPerBay / 9
 	for range depots {
 		f.last = append(f.last, clock.Dot{Writer: clock.WriterID(f.dice.Uint64())})
 	}
@@ -52,7 +54,7 @@ func (f *fleet) nowMs() int64 { return f.beganMs + f.steps*1000/f.perSec }
 // book returns so many transactions, with a span for each.
 func (f *fleet) book(txns int) (spans []crdt.Span) {
 	for len(spans) < txns {
-		if f.steps++; len(f.held) < f.bays*workload.BerthsPerBay/9 {
+		if f.steps++; len(f.held) < f.holds {
 			if b := f.wish(); len(b.keys) > 0 {
 				f.held = append(f.held, b)
 				spans = append(spans, f.write(b, crdt.Put, fmt.Sprintf(`{"booking":%d,"berths":[1,2]}`, f.steps)))
