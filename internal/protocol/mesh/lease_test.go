@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -41,5 +42,43 @@ func TestANodeThatHearsNobodyKnowsItWithinFifteenSeconds(t *testing.T) {
 	s.Isolate(alone.Node)
 	if s.Run(15 * time.Second); inMajority(alone) {
 		t.Error("it still believes in a majority")
+	}
+}
+
+// queueing is a node whose frames wait before they leave, on one link in every so many.
+type queueing struct {
+	*simnet.Node
+	every host.Link
+	wait  *time.Duration
+}
+
+func (q queueing) Send(link host.Link, f host.Frame) {
+	if *q.wait == 0 || link/2%q.every != 0 {
+		q.Node.Send(link, f)
+	} else {
+		q.After(*q.wait, func() { q.Node.Send(link, f) })
+	}
+}
+
+// Word that comes by a link is dated a whole round trip back. A few such signatures made every node's proof seem too old.
+func TestLongQueuesOnSomeLinksCostNobodyTheMajority(t *testing.T) {
+	s, wait := newSwarm(t, 1, 120, simnet.LEO), time.Duration(0)
+	stayed := s.Members[:80]
+	for _, n := range stayed {
+		n.host = queueing{n.Node, 2, &wait}
+	}
+	s.start()
+	s.Run(30 * time.Second)
+	for _, n := range s.Members[len(stayed):] {
+		n.Crash()
+	}
+	without := 0
+	for range 90 {
+		wait = min(wait+500*time.Millisecond, 10*time.Second)
+		s.Run(time.Second)
+		without += len(stayed) - count(stayed, inMajority)
+	}
+	if without > 0 {
+		t.Errorf("nodes lacked a majority for %d seconds between them", without)
 	}
 }

@@ -64,6 +64,7 @@ type link struct {
 	hasSurplus    bool // it has more links to hubs than it wants
 	askedToMove   bool // it is crowded, and would like this node to leave
 	heardMajority time.Time
+	waiting       *slowWord
 	timeOfDay     time.Time     // on its wall clock, when this node started
 	clockError    time.Duration // see [Neighbour.ClockError]
 	clockRight    bool          // its own neighbours bore that out
@@ -102,6 +103,15 @@ func (m *Mesh) send(l *link, msg message) int {
 	body := msg.appendTo(nil)
 	m.host.Send(l.id, host.Frame{Topic: host.TopicMesh, Body: body})
 	return len(body)
+}
+
+// AllSilent reports that every neighbour is overdue. That is the first sign of a cut, seconds before a link is given up, and may be false.
+func (m *Mesh) AllSilent() bool {
+	limit := heartbeatEvery * 3 / 2
+	if len(m.neighbours) >= wantDegree/2 { // their heartbeats are not in step
+		limit = heartbeatEvery / 2
+	}
+	return len(m.neighbours) > 0 && !slices.ContainsFunc(m.neighbours, func(l *link) bool { return m.host.Quiet(l.id) <= limit })
 }
 
 // Heard notes that a frame of another protocol came on the link. Heartbeats
@@ -332,8 +342,7 @@ func (m *Mesh) renewLease(l *link, h *heartbeat, notBefore, now time.Time) {
 	}
 	held := m.lease.holds(now)
 	m.lease.heardAnyone = now
-	m.takeReport(l, &m.lease, h.lease, notBefore, now)
-	m.signFor(l, &m.lease, notBefore, now)
+	m.takeWord(l, h.lease, notBefore, now)
 	m.renewFlow(l, h, notBefore, now)
 	if !held && m.lease.holds(now) {
 		m.lease.resumed = now

@@ -22,6 +22,7 @@
 //	hubs.go       who is a hub, and what share of the dial-only depots it takes
 //	link.go       heartbeats, and noticing that a link is dead
 //	lease.go      the quorum lease: whether a majority has been heard lately
+//	slowword.go   signatures that come by slow links
 //	flow.go       whether it has been heard over links that keep up
 //	epochs.go     word of the newest epoch, and in rumours.go when to give it up
 //	gossip.go     word of every other node, kept in directory.go

@@ -59,7 +59,7 @@ func (n *testNode) NeighbourDown(l host.Link) {
 func (n *testNode) NoteHeartbeat() {}
 
 func (n *testNode) speak(l host.Link) {
-	n.Send(l, host.Frame{Topic: host.TopicRelay, Body: []byte{byte(n.self.Epoch.Number)}})
+	n.host.Send(l, host.Frame{Topic: host.TopicRelay, Body: []byte{byte(n.self.Epoch.Number)}})
 }
 
 func (n *testNode) start() {
