@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -30,5 +31,49 @@ func TestASpentClaimStaysInItsOwnList(t *testing.T) {
 		if files := strings.Join(a.disk.Files(), " "); strings.Contains(files, ".pin") {
 			t.Errorf("a pin is left though the list has been copied: %s", files)
 		}
+	}
+}
+
+// book claims a key and releases it 700 times a second.
+func (d *depot) book(lasting time.Duration) (claims int) {
+	for end := d.world.Now().Add(lasting); d.world.Now().Before(end); d.world.Run(time.Second / 700) {
+		claims++
+		key := fmt.Sprint("berth/", claims)
+		for _, edit := range []api.Edit{{Op: api.Put, Key: key, Doc: fmt.Appendf(nil, `{"booking":%d}`, d.world.Rand().Uint32()), IfAbsent: true}, {Op: api.Delete, Key: key, IfMatch: "*"}} {
+			_, err := d.Front().Write(d.t.Context(), []api.Edit{edit}, "")
+			must(d.t, err)
+		}
+	}
+	return claims
+}
+
+// Its links take seconds to be given up. All that it streamed or packed for them counted as sent, and every depot had to judge that.
+func TestABusyDepotSpendsWhatItClaimsWhileItsLinksDie(t *testing.T) {
+	t.Parallel()
+	swarm := newSwarm(t, "a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l")
+	a, b := swarm[0], swarm[1]
+	before := a.book(100 * time.Millisecond)
+	awaitCurrent(swarm...)
+	a.world.Isolate(a.node)
+	made := a.book(6 * time.Second)
+	a.world.Heal()
+	awaitCurrent(swarm...)
+	if judged := b.store.Undecided() - before; judged > made/10 {
+		t.Errorf("the others had to judge %d of its %d claims", judged, made)
+	}
+}
+
+func TestABusyDepotStreamsAgainAfterAShortSilence(t *testing.T) {
+	t.Parallel()
+	swarm := newSwarm(t, "a", "b", "c")
+	a, b := swarm[0], swarm[1]
+	a.book(100 * time.Millisecond)
+	awaitCurrent(swarm...)
+	a.world.Isolate(a.node)
+	a.book(1500 * time.Millisecond)
+	a.world.Heal()
+	a.world.Run(3 * time.Second)
+	if w := a.store.Writer(); b.store.Seq(w) != a.store.Seq(w) {
+		t.Errorf("a neighbour has %d changes of %d", b.store.Seq(w), a.store.Seq(w))
 	}
 }

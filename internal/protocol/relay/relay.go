@@ -99,6 +99,8 @@ type Config struct {
 	AbridgeAlways bool
 	// Streaming, if set, is told of each span just before it is sent from the tail, and not by way of [Store.Runs].
 	Streaming func(crdt.Span)
+	// AllSilent, if set, reports that the node may just have been cut off.
+	AllSilent func() bool
 }
 
 // A frame's first byte says what it is. Higher numbers belong to packages transfer and handin.
@@ -277,7 +279,7 @@ func (r *Relay) Publish(own []crdt.Span) {
 			if now.Sub(r.publishedAt) >= loneAfter {
 				w.hurryUpTo = max(w.hurryUpTo, span.To)
 			}
-			w.isOwn = true
+			w.isOwn, r.out.published = true, clock.Dot{Writer: span.Writer, Seq: span.To}
 			r.extend(w, span, now)
 		}
 	}

@@ -17,6 +17,8 @@ type server struct {
 	// nextToCatchUp takes the neighbours in turn.
 	nextToCatchUp int
 	favouredAt    time.Time
+	// published is the last change that this node made, and ownBeforeSilence the last while it heard a neighbour.
+	published, ownBeforeSilence clock.Dot
 }
 
 // sendState is what a neighbour is getting of one writer.
@@ -143,7 +145,19 @@ func (c *shared) wake(s *subscription) {
 	}
 }
 
+// awaitsWord reports that this node has made many changes since it heard anybody, and should send nothing until it does.
+// What is written to a dead link may have arrived, for all that it can tell, so no sift could take it back. See journal 294.
+func (o *server) awaitsWord() bool {
+	if o.cfg.AllSilent == nil || o.published.Writer != o.ownBeforeSilence.Writer || !o.cfg.AllSilent() {
+		o.ownBeforeSilence = o.published
+	}
+	return o.published.Seq > o.ownBeforeSilence.Seq+maxSentInSilence
+}
+
 func (o *server) tick(now time.Time) {
+	if o.awaitsWord() {
+		return
+	}
 	o.reviewBurst(now)
 	o.resumeHeld()
 	o.sendLive(now)

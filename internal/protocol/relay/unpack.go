@@ -22,6 +22,8 @@ type unpacker struct {
 	running     bool
 	retryAt     time.Time // after the snapshot's keys could not be read
 	ingestedAt  time.Time // when the last job that made a table began
+	// applying is how long the loop has spent on runs since the last tick.
+	applying time.Duration
 	// unfit says that the store has failed to ingest some of the queue. It is not asked again until that has run empty.
 	unfit bool
 }
@@ -61,7 +63,7 @@ func (in *receiver) enqueue(w *writerState) {
 // store is busy they wait: refusing them would waste the uplinks that brought them.
 func (in *receiver) unpack() {
 	k := &in.unpacker
-	for len(k.queue) > 0 && !k.running && !in.host.Now().Before(in.askAfter) && !in.store.BusyForRuns() {
+	for len(k.queue) > 0 && !k.running && k.applying < maxApplying && !in.host.Now().Before(in.askAfter) && !in.store.BusyForRuns() {
 		next := k.queue[0]
 		next.done = next.done || next.run.state == dropped
 		if !next.done && (len(k.queue) > 1 || next.run.size > min(pushBytes, in.cfg.IngestBytes) || next.run.keysOf != 0) {
@@ -74,9 +76,11 @@ func (in *receiver) unpack() {
 			next.prepare(nil)
 			next.unpack(nil)
 		}
+		began := in.host.Now()
 		if !in.applyRun(next) {
 			return
 		}
+		k.applying += in.host.Now().Sub(began)
 		k.queuedBytes -= next.run.size
 		k.queue = slices.Delete(k.queue, 0, 1)
 	}
