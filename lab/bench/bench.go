@@ -44,6 +44,11 @@ type Scenario struct {
 	Link link.Shape    `json:"link"`
 	// AgeHours is how much history the swarm is given before the outage.
 	AgeHours int `json:"age_hours"`
+	// Condense plays the age, and the outage's hours before the last, by fewer writes that leave the same epochs.
+	Condense bool `json:"condense"`
+	// Earlier counts the heals that the swarm has had, and FirstHour is the workload's hour in which depots leave. The run sets both.
+	Earlier   int `json:"earlier"`
+	FirstHour int `json:"first_hour"`
 
 	Outage Outage `json:"outage"`
 	// Away is how many depots are cut off. A Split ignores it.
@@ -82,6 +87,8 @@ type Scenario struct {
 	Behind bool `json:"behind"`
 	// Stopped stops the writes just before the heal.
 	Stopped bool `json:"stopped"`
+	// HalfCore pauses each node for half of the time, from just before the heal.
+	HalfCore bool `json:"half_core"`
 	// Apps adds an index, and a client of the change feed at each depot.
 	Apps bool `json:"apps"`
 	// Join ends the run by emptying the last depot's disk, and timing its join.
@@ -131,24 +138,30 @@ type Machine struct {
 
 // A site is the part of a run that the depots on one machine share.
 type site struct {
-	Scenario
+	Scenario // the first, for what all have in common
 	Machine
-	work  *workload.Workload
-	gauge *gauge.Gauge
-	began time.Time
+	scenarios []Scenario
+	work      *workload.Workload
+	gauge     *gauge.Gauge
+	began     time.Time
 	// abandon ends the work of all these depots, when one of their nodes has crashed.
 	abandon context.CancelCauseFunc
+
+	planning sync.Mutex
+	plans    []*plan // one for each heal so far
+	planners sync.WaitGroup
 }
 
-// Run plays this machine's part. Only the first machine that is left gets a Result. An
-// error means that nothing could be measured; the Result says what the swarm got wrong.
-func Run(ctx context.Context, scenario Scenario, machine Machine) (*Result, error) {
+// Run plays this machine's part of one or more outages, which befall one swarm in turn. The first machine that is left is given each
+// Result as soon as it is known. An error means that no more could be measured; a Result says what the swarm got wrong.
+func Run(ctx context.Context, scenarios []Scenario, machine Machine, give func(*Result)) error {
+	scenario := scenarios[0]
 	work, err := workload.New(scenario.Spec)
 	if err == nil {
-		err = errors.Join(scenario.validate(), os.MkdirAll(machine.OutDir, 0o755))
+		err = errors.Join(validateAll(scenarios), os.MkdirAll(machine.OutDir, 0o755))
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if len(machine.Hosts) == 0 {
 		machine.Hosts = []string{"127.0.0.1"}
@@ -156,14 +169,14 @@ func Run(ctx context.Context, scenario Scenario, machine Machine) (*Result, erro
 		machine.Silence = time.Hour // a stall must not part a process from itself
 	}
 	if machine.Silence < time.Second {
-		return nil, errors.New("a machine must be allowed at least a second of silence")
+		return errors.New("a machine must be allowed at least a second of silence")
 	}
 	if machine.Self < 0 || machine.Self >= len(machine.Hosts) || len(machine.Hosts) > scenario.Spec.Depots {
-		return nil, errors.New("this machine must be one of the hosts, and each host needs a depot")
+		return errors.New("this machine must be one of the hosts, and each host needs a depot")
 	}
 	allowed, err := allowedCPUs()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	nodeCPUs, loadCPUs := machine.CPUs, machine.LoadCPUs
 	if len(nodeCPUs) == 0 {
@@ -172,16 +185,17 @@ func Run(ctx context.Context, scenario Scenario, machine Machine) (*Result, erro
 	if len(loadCPUs) == 0 {
 		loadCPUs = allowed
 	}
-	s := &site{Scenario: scenario, Machine: machine, work: work, gauge: gauge.New(nodeCPUs, loadCPUs), began: time.Now()}
-	return s.run(ctx)
+	s := &site{Scenario: scenario, scenarios: scenarios, Machine: machine, work: work, gauge: gauge.New(nodeCPUs, loadCPUs), began: time.Now()}
+	return s.run(ctx, give)
 }
 
-func (s *site) run(ctx context.Context) (*Result, error) {
+func (s *site) run(ctx context.Context, give func(*Result)) error {
+	defer s.planners.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	subject, err := json.Marshal(s.Scenario)
+	subject, err := json.Marshal(s.scenarios)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	terms := meeting.Terms{Depots: s.Spec.Depots, Subject: string(subject), Silence: s.Silence}
 	var mu sync.Mutex
@@ -204,7 +218,7 @@ func (s *site) run(ctx context.Context) (*Result, error) {
 	if s.Self < len(hosts) {
 		listener, err := net.Listen("tcp4", s.listenAddr(s.Self))
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if s.Port == 0 {
 			hosts[0] = listener.Addr().String()
@@ -214,7 +228,7 @@ func (s *site) run(ctx context.Context) (*Result, error) {
 			gone = append(gone, s.depotsOn(earlier)...)
 		}
 		var hosting sync.WaitGroup
-		hosting.Go(func() { fail(meeting.Host(ctx, listener, terms, gone)) })
+		hosting.Go(func() { fail(meeting.Host(ctx, listener, terms, gone, s.tellOfWait)) })
 		stopHosting = func() {
 			_ = listener.Close() // the host may have closed it
 			hosting.Wait()
@@ -225,24 +239,22 @@ func (s *site) run(ctx context.Context) (*Result, error) {
 	working, s.abandon = context.WithCancelCause(ctx)
 	defer s.abandon(nil)
 	var running sync.WaitGroup
-	var records map[int]*Record
 	for _, index := range s.depotsOn(s.Self) {
 		running.Go(func() {
 			seat := meeting.Join(ctx, hosts, index, terms)
 			defer seat.Close()
-			all, err := runDepot(working, s, index, seat)
-			fail(err)
-			if len(all) > 0 {
-				records = all
-			}
+			fail(runDepot(working, s, index, seat, give))
 		})
 	}
 	running.Wait()
 	stopHosting()
-	if firstErr != nil || records == nil {
-		return nil, firstErr
-	}
-	return newResult(s.Scenario, records), nil
+	return firstErr
+}
+
+// tellOfWait shows how a long step is going. For the step "converge", that is how many have converged.
+func (s *site) tellOfWait(step string, done int, awaited []int) {
+	const mostNamed = 8
+	s.tell("    %s: %d of %d are done; not %v", step, done, done+len(awaited), awaited[:min(len(awaited), mostNamed)])
 }
 
 // meetingHosts is how many machines can hold the meeting, each if those before it are lost.

@@ -20,6 +20,8 @@ import (
 // A depot is one node, its link and its clients.
 type depot struct {
 	*site
+	// Scenario is that of the present outage. It changes only while the script's goroutine is the depot's only one.
+	Scenario
 	index  int
 	ctx    context.Context // ends if the run is interrupted, or a node on this machine crashes
 	seat   *meeting.Seat
@@ -30,15 +32,18 @@ type depot struct {
 	mirror mirror
 
 	// These belong to the script's goroutine.
-	halted   error // why the script cannot go on; all depots halt at the same step
-	hour     int   // of the outage; -1 before and after it
-	marks    int   // how many each depot has written
-	loaded   bool  // the writes are running at their real rate, so nothing should disturb the clients
-	savedAt  time.Time
-	observer *activity
-	beacons  *activity
-	readers  *activity
-	writers  *activity
+	halted    error // why the script cannot go on; all depots halt at the same step
+	hour      int   // of the outage; -1 before and after it
+	marks     int   // how many each depot has written
+	loaded    bool  // the writes are running at their real rate, so nothing should disturb the clients
+	savedAt   time.Time
+	plan      *plan
+	runsAhead bool // see [depot.runAhead]
+	player    *activity
+	observer  *activity
+	beacons   *activity
+	readers   *activity
+	writers   *activity
 
 	// next is the number of the depot's next write. The script hands it to the
 	// load, and takes it back when that ends.
@@ -69,11 +74,11 @@ type depot struct {
 	longestWait time.Duration
 }
 
-// runDepot follows the script. It returns all the records to the depot that leads at the end.
-func runDepot(ctx context.Context, s *site, index int, seat *meeting.Seat) (map[int]*Record, error) {
+// runDepot follows the script, once for each scenario. If the depot leads at the end of one, it gives the Result.
+func runDepot(ctx context.Context, s *site, index int, seat *meeting.Seat, give func(*Result)) error {
 	port, err := link.Open(index, s.listenAddr(meetingHosts+index))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer port.Close()
 	transport := &http.Transport{DialContext: port.Dial, MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute}
@@ -81,30 +86,48 @@ func runDepot(ctx context.Context, s *site, index int, seat *meeting.Seat) (map[
 	defer transport.CloseIdleConnections()
 
 	d := &depot{
-		site: s, index: index, ctx: ctx, seat: seat, port: port, hour: -1,
+		site: s, Scenario: s.scenarios[0], index: index, ctx: ctx, seat: seat, port: port, hour: -1,
 		http: &http.Client{Transport: transport}, book: newBook(s.work, index), record: newRecord(), ousted: map[int64]*Booking{},
 		lags: make([]heldLags, s.Spec.Depots),
 	}
 	d.api = client.New(apiAddr, client.WithHTTPClient(d.http), client.WithRetryFor(0))
-	d.script()
+	defer d.stopNode(false)
+	for i, scenario := range s.scenarios {
+		if i == 0 {
+			d.begin()
+		} else {
+			d.beginAgain(scenario)
+		}
+		d.script()
+		records, err := d.collect()
+		if len(records) > 0 {
+			give(newResult(d.Scenario, records))
+		}
+		if err != nil || d.halted != nil {
+			return err
+		}
+	}
+	return nil
+}
 
+// collect ends the depot's clients, and returns all the records to the depot that leads.
+func (d *depot) collect() (map[int]*Record, error) {
 	if d.halted != nil {
+		d.save(d.phase.String())    // at once, as whoever interrupts a run may soon kill it
 		d.abandon(context.Canceled) // so that writes to a stalled node are not sent again
 	}
-	for _, a := range []*activity{d.writers, d.readers, d.beacons, d.observer} {
+	for _, a := range []*activity{d.player, d.writers, d.readers, d.beacons, d.observer} {
 		a.end()
 	}
-	d.stopNode(false)
 	d.countHeldLags()
 	if errors.Is(d.halted, meeting.ErrEnded) {
-		d.save(d.phase.String())
 		return nil, d.halted
 	}
 	if d.halted != nil {
 		d.record.Halted = d.halted.Error()
 	}
 	d.save("")
-	return meeting.Collect(seat, "collect the records", d.record)
+	return meeting.Collect(d.seat, "collect the records", d.record)
 }
 
 // step has every depot do something, and waits for them all. If any fails, all
@@ -195,12 +218,17 @@ func (d *depot) broke(rule Rule, format string, args ...any) {
 	d.mu.Unlock()
 	// A swarm that has stopped answering may take hours to reach the report.
 	if breaches.Count == 1 {
-		fmt.Fprintf(d.Progress, "%6.1fs  BROKEN %s: %.300s\n", time.Since(d.began).Seconds(), rule, breaches.Examples[0])
+		d.tell("BROKEN %s: %.300s", rule, breaches.Examples[0])
 	}
 }
 
 func (d *depot) say(format string, args ...any) {
 	if d.halted == nil && d.leads() {
-		fmt.Fprintf(d.Progress, "%6.1fs  %s\n", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...))
+		d.tell(format, args...)
 	}
+}
+
+// tell writes a line of this machine's progress.
+func (s *site) tell(format string, args ...any) {
+	fmt.Fprintf(s.Progress, "%6.1fs  %s\n", time.Since(s.began).Seconds(), fmt.Sprintf(format, args...))
 }

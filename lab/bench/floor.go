@@ -19,24 +19,28 @@ func (s *Scenario) cohort(depot int) int {
 	return s.firstAway() + s.leavesInHour(depot)
 }
 
-// measureNetChange has the first depot of each cohort work out what it missed.
-func (d *depot) measureNetChange() {
-	d.step("measure the net change", func() error {
-		present := d.present()
-		first := present[slices.IndexFunc(present, func(other int) bool { return d.cohort(other) == d.cohort(d.index) })]
-		if first != d.index || d.work.Contended() {
-			return nil
-		}
-		var missed []workload.Stretch
-		for _, other := range present {
-			hour := slices.IndexFunc(d.groupsByHour(), func(groups []int) bool { return groups[other] != groups[d.index] })
-			if hour >= 0 {
-				missed = append(missed, workload.Stretch{Depot: other, From: d.record.Hours[hour].Write, To: d.record.Heal.Write})
-			}
-		}
-		d.record.Missed = d.work.NetChange(missed)
+// measureNetChange has the first depot of each cohort begin to work out what it missed, which takes about as long as the audit.
+func (d *depot) measureNetChange() *activity {
+	if d.halted != nil || d.work.Contended() {
 		return nil
+	}
+	present := d.present()
+	if d.index != present[slices.IndexFunc(present, func(other int) bool { return d.cohort(other) == d.cohort(d.index) })] {
+		return nil
+	}
+	var missed []workload.Stretch
+	for _, other := range present {
+		hour := slices.IndexFunc(d.groupsByHour(), func(groups []int) bool { return groups[other] != groups[d.index] })
+		if hour >= 0 {
+			missed = append(missed, workload.Stretch{Depot: other, From: d.record.Hours[hour].Write, To: d.record.Heal.Write})
+		}
+	}
+	measuring := newActivity(d.ctx)
+	measuring.Go(func() {
+		change := d.work.NetChange(missed)
+		d.note(func(r *Record) { r.Missed = change })
 	})
+	return measuring
 }
 
 func (s *Scenario) groupsByHour() [][]int {

@@ -105,6 +105,9 @@ func (d *depot) pace(a *activity, perSecond int, prepare func(due time.Time) fun
 // startLoad begins the writes at their real rate.
 func (d *depot) startLoad(phase Phase) {
 	d.step("start the load", func() error {
+		if d.runsAhead {
+			return nil
+		}
 		d.enter(phase)
 		d.writers, d.loaded = newActivity(d.ctx), true
 		if d.work.Contended() {

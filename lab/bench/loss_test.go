@@ -74,8 +74,7 @@ func TestARunOutlivesAMachine(t *testing.T) {
 					ctx = doomed
 				}
 				all.Go(func() {
-					var err error
-					if results[self], err = Run(ctx, s, m); (err != nil) != (self == c.lost) {
+					if err := Run(ctx, []Scenario{s}, m, func(r *Result) { results[self] = r }); (err != nil) != (self == c.lost) {
 						t.Errorf("machine %d: %v", self, err)
 					}
 				})
@@ -90,11 +89,11 @@ func TestARunOutlivesAMachine(t *testing.T) {
 			if !result.Sound() || len(result.Losses) != 1 || result.Losses[0].Depot != c.lost || len(result.Converged) != machines-1 || result.FloorSeconds == 0 {
 				t.Error("the report should be sound, name the one loss, and have the others' figures")
 			}
-			if loaded, err := Load(out); err != nil || loaded.Report() != result.Report() {
+			if loaded, err := Load(1, out); err != nil || loaded.Report() != result.Report() {
 				t.Errorf("the saved records give another report, or %v", err)
 			}
 			os.RemoveAll(filepath.Join(out, fmt.Sprint(machines-1)))
-			if loaded, err := Load(out); err != nil || len(loaded.Losses) != 2 || loaded.Seconds == 0 {
+			if loaded, err := Load(1, out); err != nil || len(loaded.Losses) != 2 || loaded.Seconds == 0 {
 				t.Errorf("without one more machine's folder they give no figure, or %v", err)
 			}
 		})

@@ -37,7 +37,9 @@ func peerAddr(depot int) string { return fmt.Sprint(link.Addr(depot), ":", peerP
 
 func (d *depot) dataDir() string { return filepath.Join(d.DataDir, nameOf(d.index)) }
 
-func (d *depot) outFile(suffix string) string { return filepath.Join(d.OutDir, nameOf(d.index)+suffix) }
+func (d *depot) outFile(suffix string) string {
+	return filepath.Join(d.OutDirIn(d.OutDir), nameOf(d.index)+suffix)
+}
 
 // serveCommand returns the node's command line. With paced set, it tells the node its link's speed.
 func (d *depot) serveCommand(paced bool) []string {
@@ -73,7 +75,7 @@ func environment() []string {
 
 // startNode runs the node, and returns once it serves.
 func (d *depot) startNode(ctx context.Context, paced bool) error {
-	log, err := os.OpenFile(d.outFile(".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	log, err := os.OpenFile(filepath.Join(d.OutDir, nameOf(d.index)+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,10 @@ func processAttributes(ownSession bool) *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: ownSession}
 }
 
+// These signals fail only if the process has exited.
+func (p *process) pause()  { _ = p.Signal(syscall.SIGSTOP) }
+func (p *process) resume() { _ = p.Signal(syscall.SIGCONT) }
+
 func allowedCPUs() (cpus []int, err error) {
 	var set unix.CPUSet
 	err = unix.SchedGetaffinity(0, &set)

@@ -9,6 +9,9 @@ import (
 
 func processAttributes(bool) *syscall.SysProcAttr { return nil }
 
+func (*process) pause()  {}
+func (*process) resume() {}
+
 func allowedCPUs() ([]int, error) { return nil, errors.ErrUnsupported }
 
 func keepTo([]int) error { return errors.ErrUnsupported }

@@ -45,6 +45,8 @@ func (s *Scenario) validate() error {
 		return errors.New("wipe does not go with kill, stopped, split, --apps or --join")
 	case s.Takeover && s.Outage == Split:
 		return errors.New("a takeover must become final, so it does not go with split")
+	case s.Condense && s.Outage == Staggered:
+		return errors.New("staggered depots keep the outage's earlier epochs, so those cannot be condensed")
 	case s.Replies && s.Stopped:
 		return errors.New("replies are writes, so they do not go with stopped")
 	}

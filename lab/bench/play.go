@@ -22,21 +22,21 @@ const (
 	playBatch = 100
 )
 
-// playUntil makes the writes up to some hours after write number 0, as fast as
-// the node takes them, and waits until they have spread through the depot's
-// group. folded says that the node will compact before the heal, so that what
-// leaves no trace in an epoch need not be sent.
-func (d *depot) playUntil(hours float64, folded bool) {
+// playHour makes the writes of an hour of the outage as fast as the node takes them, and waits until they
+// have spread through the depot's group. Hour -1 is the stretch before the outage, and the last ends at the heal.
+func (d *depot) playHour(hour int) {
 	from := d.next
-	to := max(from, int64(hours*float64(d.work.WritesPerHour())))
+	to := max(from, d.bounds(d.work)[hour+2])
 	d.step("play", func() error {
 		switch {
-		case d.work.Contended() && folded:
+		case d.runsAhead:
+			return nil
+		case d.work.Contended() && d.isFolded(d.index, hour):
 			return d.playBookings(from, to, cmp.Or(d.FoldedBookingsEvery, d.BookingsEvery))
 		case d.work.Contended():
 			return d.playBookings(from, to, d.BookingsEvery)
-		case folded:
-			return d.play(d.work.GroupEffect(d.index, d.inTouch(d.index, d.hour), from, to))
+		case hour < d.Hours:
+			return d.play(d.plan.outage[hour+1].take(d.index))
 		}
 		return d.play(d.work.NetEffectWithDeletes(d.index, from, to))
 	})
@@ -45,22 +45,42 @@ func (d *depot) playUntil(hours float64, folded bool) {
 	d.settle()
 }
 
+// runAhead lets a depot that is alone make its hours of bookings without a pause, while the others compact.
+// It returns the step that waits for that. Other writes must keep in step, since their times decide which of them win.
+func (d *depot) runAhead() (wait func() error) {
+	if !d.Condense || !d.work.Contended() || d.Outage != Alone || !d.leaves(d.index) || d.halted != nil {
+		return func() error { return nil }
+	}
+	from, to := d.next, d.bounds(d.work)[d.Hours+1]
+	var err error
+	d.player, d.runsAhead = newActivity(d.ctx), true
+	d.player.Go(func() { err = d.playBookings(from, to, d.BookingsEvery) })
+	return func() error {
+		d.player.Wait()
+		d.next, d.runsAhead = to, false
+		return err
+	}
+}
+
 func (d *depot) play(writes []workload.Write) error {
 	var lanes errgroup.Group
 	for lane := range int32(playLanes) {
 		lanes.Go(func() error {
 			var batch []workload.Write
+			places := 0 // counts the writes that were dropped too
 			for i, w := range writes {
 				if w.Doc.Number%playLanes == lane {
-					batch = append(batch, w)
+					if places++; w.Op != "" {
+						batch = append(batch, w)
+					}
 				}
-				if len(batch) < playBatch && i+1 < len(writes) {
+				if places < playBatch && i+1 < len(writes) {
 					continue
 				}
 				if err := d.send(batch, func(edits []api.Edit) error { return d.write(time.Now(), edits...) }); err != nil {
 					return err
 				}
-				batch = batch[:0]
+				batch, places = batch[:0], 0
 			}
 			return nil
 		})

@@ -64,8 +64,13 @@ func binary(t *testing.T) string {
 
 func play(t *testing.T, s Scenario) *Result {
 	t.Helper()
+	return playAll(t, s)[0]
+}
+
+func playAll(t *testing.T, all ...Scenario) (results []*Result) {
+	t.Helper()
 	machine := Machine{Binary: binary(t), DataDir: t.TempDir(), OutDir: t.ArtifactDir(), Progress: t.Output()}
-	if s.WrongClocks {
+	if all[0].WrongClocks {
 		machine.SkewedBinary = filepath.Join(t.TempDir(), "tideline")
 		cmd := exec.Command("scripts/build-skewed", machine.SkewedBinary)
 		cmd.Dir = "../.."
@@ -73,18 +78,22 @@ func play(t *testing.T, s Scenario) *Result {
 			t.Fatalf("build tideline with a wrong clock: %v\n%s", err, out)
 		}
 	}
-	result, err := Run(t.Context(), s, machine)
-	if err != nil {
+	if err := Run(t.Context(), all, machine, func(r *Result) { results = append(results, r) }); err != nil {
 		t.Fatal(err)
 	}
-	t.Log("\n" + result.Report())
-	if err := result.Save(machine.OutDir); err != nil {
-		t.Error(err)
+	for _, result := range results {
+		t.Log("\n" + result.Report())
+		if err := result.Save(result.Scenario.OutDirIn(machine.OutDir)); err != nil {
+			t.Error(err)
+		}
+		if result.Halted != "" || result.Seconds == 0 {
+			t.Fatal("the run halted, or some node did not converge under load")
+		}
 	}
-	if result.Halted != "" || result.Seconds == 0 {
-		t.Fatal("the run halted, or some node did not converge under load")
+	if len(results) != len(all) {
+		t.Fatalf("%d heals gave %d results", len(all), len(results))
 	}
-	return result
+	return results
 }
 
 func requireSound(t *testing.T, result *Result) {

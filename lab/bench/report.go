@@ -39,7 +39,7 @@ func (r *Result) bound() float64 {
 // Describe names the scenario in a few words.
 func (s *Scenario) Describe() string {
 	words := []string{s.Spec.Name, string(s.Outage)}
-	for word, applies := range map[string]bool{"flap": s.Flap, "kill": s.Kill, "wipe": s.Wipe, "clocks": s.WrongClocks, "replies": s.Replies, "takeover": s.Takeover, "hubs": s.Hubs > 0, "leaves": s.Leaves > 0, "behind": s.Behind, "stopped": s.Stopped, "apps": s.Apps} {
+	for word, applies := range map[string]bool{"flap": s.Flap, "kill": s.Kill, "wipe": s.Wipe, "clocks": s.WrongClocks, "replies": s.Replies, "takeover": s.Takeover, "hubs": s.Hubs > 0, "leaves": s.Leaves > 0, "behind": s.Behind, "stopped": s.Stopped, "half-core": s.HalfCore, "apps": s.Apps} {
 		if applies {
 			words = append(words, word)
 		}
@@ -66,6 +66,16 @@ func (r *Result) Report() string {
 		line("plain transfers carried %.3g/%.3g Mbit/s", mbit(r.Link.DownBytesPerSec), mbit(r.Link.UpBytesPerSec))
 	}
 	line("the hours were played faster than real time, and the age before the links were shaped")
+	if s.Condense {
+		line("condensed: the age took one epoch, with one writer to a counter; hours that were folded before the last left out what later ones replace;")
+		line("lone depots' bookings were played through the rollout")
+	}
+	if s.Earlier > 0 {
+		line("this is the swarm's heal number %d, so it is %d hours older than that, and the same depots have returned before", s.Earlier+1, s.FirstHour)
+	}
+	if s.HalfCore {
+		line("from just before the heal, each depot's node was paused for %v in every %v", halfCoreSlice, 2*halfCoreSlice)
+	}
 	if takers := s.batchTakers(); takers > 0 {
 		line("each node stands for several depots; waits are judged on the %d that take only one depot's load", s.Spec.Depots-takers)
 	}
@@ -75,7 +85,7 @@ func (r *Result) Report() string {
 	line("")
 
 	if r.Seconds == 0 {
-		line("seconds to converge\tonly %d of %d did in %v\tMISSED", len(r.Converged), s.Spec.Depots-len(r.Losses), s.Patience)
+		line("seconds to converge\tonly %d of %d did in %v\tMISSED", len(r.Converged), s.Spec.Depots-len(r.Losses), r.watched())
 	} else {
 		line("seconds to converge\t%.1f\t%s", r.Seconds, verdict(r.Seconds, r.bound()))
 	}
@@ -146,6 +156,18 @@ func (r *Result) Report() string {
 	return out.String()
 }
 
+// watched returns how long the return was followed.
+func (r *Result) watched() (longest time.Duration) {
+	for _, record := range r.records {
+		for _, s := range record.Samples {
+			if s.Phase == Return {
+				longest = max(longest, time.Duration(s.UnixMs-record.Heal.UnixMs)*time.Millisecond)
+			}
+		}
+	}
+	return longest.Round(time.Second)
+}
+
 func verdict(value, bound float64) string {
 	if value > bound {
 		return fmt.Sprintf("MISSED %.0f", bound)
@@ -167,6 +189,7 @@ func (s Spread) text(unit float64) string {
 // Save writes the report, the Result as JSON, each depot's and each machine's samples, and two plots.
 func (r *Result) Save(dir string) error {
 	encoded, err := json.MarshalIndent(r, "", " ")
+	err = errors.Join(err, os.MkdirAll(dir, 0o755))
 	converged := series{name: "depots"}
 	for i, at := range r.Converged {
 		converged.points = append(converged.points, point{at, float64(i)}, point{at, float64(i + 1)})

@@ -49,8 +49,8 @@ func (d *depot) save(step string) {
 	}
 }
 
-// Load judges the records of one run that lie anywhere under some folders. A depot that has none counts as lost.
-func Load(dirs ...string) (*Result, error) {
+// Load judges the records of one run's nth heal, from 1, that lie anywhere under some folders. A depot that has none counts as lost.
+func Load(nth int, dirs ...string) (*Result, error) {
 	var found []saved
 	for _, dir := range dirs {
 		err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
@@ -60,6 +60,9 @@ func Load(dirs ...string) (*Result, error) {
 			one, err := loadRecord(path)
 			if err != nil {
 				return fmt.Errorf("%s: %w", path, err)
+			}
+			if one.Scenario.Earlier+1 != nth {
+				return nil
 			}
 			if found = append(found, one); one.Scenario != found[0].Scenario {
 				return fmt.Errorf("%s is of another run than the records before it", path)
@@ -71,7 +74,7 @@ func Load(dirs ...string) (*Result, error) {
 		}
 	}
 	if len(found) == 0 {
-		return nil, fmt.Errorf("there is no file *%s under %s", recordSuffix, strings.Join(dirs, " or "))
+		return nil, fmt.Errorf("there is no file *%s of heal %d under %s", recordSuffix, nth, strings.Join(dirs, " or "))
 	}
 	// A depot that has not finished was lost, if any other has finished or says so.
 	finished := slices.ContainsFunc(found, func(s saved) bool { return s.Step == "" })

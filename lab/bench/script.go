@@ -14,19 +14,25 @@ import (
 	"github.com/tidewater-freight/tideline/lab/bench/link"
 )
 
-// script is the whole run, as every depot follows it.
-func (d *depot) script() {
+// begin takes the swarm to the start of the first outage's epoch.
+func (d *depot) begin() {
+	d.plan = d.planAhead(d.ctx, d.Scenario)
 	d.connect()
 	d.found()
 	d.age()
 	d.declareLinks()
+	d.startApps()
+	d.startClients()
+}
+
+// script is one outage and its heal, as every depot follows it.
+func (d *depot) script() {
 	d.outage()
 	d.heal()
+	measuring := d.measureNetChange()
 	d.audit()
+	measuring.end()
 	d.join()
-	d.observer.end()
-	d.stopNode(false) // the floor takes a while, and can use its processor
-	d.measureNetChange()
 }
 
 // connect tells the depot's link where the others are.
@@ -56,16 +62,20 @@ func (d *depot) found() {
 	d.step("copy the first epoch", d.copyFirstEpoch)
 	d.step("keep cores for the load", d.keepToLoadCPUs)
 	d.step("start the nodes", func() error { return d.startNode(d.ctx, false) })
+	d.startObserving()
+	d.settle()
+	d.step("vouch for the founder", d.vouchForFounder)
+	d.enlistVoters()
+	d.step("open the zones", d.openZone)
+}
+
+func (d *depot) startObserving() {
 	d.observer, d.beacons = newActivity(d.ctx), newActivity(d.ctx)
 	d.observer.Go(d.observe)
 	d.observer.Go(d.sample)
 	if d.index == d.Self {
 		d.observer.Go(d.watchMachine)
 	}
-	d.settle()
-	d.step("vouch for the founder", d.vouchForFounder)
-	d.enlistVoters()
-	d.step("open the zones", d.openZone)
 }
 
 // vouchForFounder is needed since the first epoch's only voter runs on a copy of its folder.
@@ -104,18 +114,17 @@ func (d *depot) enlistVoters() {
 	}
 }
 
-// age gives the swarm a history, in two epochs. declareLinks ends the second.
+// age gives the swarm a history, with an epoch for each part. declareLinks ends the last.
 func (d *depot) age() {
-	if d.AgeHours == 0 {
-		return
+	for i, part := range d.plan.age {
+		if i == 0 {
+			d.say("playing %d hours of history", d.AgeHours)
+		} else {
+			d.compact()
+		}
+		d.step("play the history", func() error { return d.play(part.take(d.index)) })
+		d.settle()
 	}
-	d.say("playing %d hours of history", d.AgeHours)
-	half := d.AgeHours / 2
-	d.step("play old history", func() error { return d.play(d.work.History(d.index, 0, half)) })
-	d.settle()
-	d.compact()
-	d.step("play recent history", func() error { return d.play(d.work.History(d.index, half, d.AgeHours-half)) })
-	d.settle()
 }
 
 // declareLinks shapes the links, and restarts the nodes knowing their speed. Had
@@ -132,7 +141,9 @@ func (d *depot) declareLinks() {
 	d.step("vouch for the nodes", d.vouchForSelf)
 	d.awaitOneClock()
 	d.enlistVoters() // a voter that has restarted counts for less until the next epoch
-	d.startApps()
+}
+
+func (d *depot) startClients() {
 	d.step("start the readers", func() error {
 		d.enter(Played)
 		d.startReaders()
@@ -146,13 +157,16 @@ func (d *depot) declareLinks() {
 func (d *depot) outage() {
 	d.say("playing %.0f minutes of the epoch in which depots leave", 60*d.Moment)
 	d.step("take the holds", d.takeHolds)
-	d.playUntil(d.Moment, d.Outage != Split)
+	d.playHour(-1)
+	var awaitAhead func() error
 	for hour := range d.Hours {
-		d.cut(hour)
+		if d.cut(hour); hour == 0 {
+			awaitAhead = d.runAhead()
+		}
 		d.step("take the holds over", d.takeOver)
 		d.say("outage: playing hour %d of %d", hour+1, d.Hours)
 		compacts := d.Outage != Split
-		d.playUntil(float64(hour+1), compacts && d.inMainGroup())
+		d.playHour(hour)
 		switch {
 		case compacts && hour+1 < d.Hours:
 			d.compact()
@@ -160,9 +174,10 @@ func (d *depot) outage() {
 			d.rollout()
 		}
 	}
+	d.step("play the lone depots' hours", awaitAhead)
 	d.say("outage: playing the last %.0f minutes", 60*d.Moment)
 	d.step("take the import", d.takeImport)
-	d.playUntil(float64(d.Hours)+d.Moment, false)
+	d.playHour(d.Hours)
 	d.step("post the notices", d.postNotice)
 	d.step("use the stale holds", d.useStaleHolds)
 }
@@ -251,6 +266,7 @@ func (d *depot) heal() {
 	const notice = 500 // milliseconds, for all to hear of the moment in time
 	healAt := time.UnixMilli(d.greatest("agree on the heal", time.Now().UnixMilli()+notice))
 
+	halving := d.halveCore()
 	d.say("healing")
 	d.step("converge", func() error {
 		sleep(d.ctx, time.Until(healAt))
@@ -265,6 +281,9 @@ func (d *depot) heal() {
 		at, err := d.awaitSeen(d.inTouch(d.index, -1), newest)
 		if err == nil {
 			d.note(func(r *Record) { r.ConvergedMs = at.UnixMilli() })
+			if len(d.Hosts) > 1 {
+				d.tell("depot %d has converged, after %.1f s", d.index, at.Sub(healAt).Seconds())
+			}
 			faults.Wait()
 		}
 		if !d.Stopped {
@@ -287,6 +306,7 @@ func (d *depot) heal() {
 		})
 	}
 	d.readers.end()
+	halving.end()
 }
 
 // announce gives the main number at once, in case the run goes no further.

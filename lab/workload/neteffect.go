@@ -1,6 +1,9 @@
 package workload
 
-import "slices"
+import (
+	"iter"
+	"slices"
+)
 
 // Hours of writes cannot be sent one by one in the minutes that a benchmark
 // has. The functions here shorten them, and each says what it leaves out.
@@ -59,7 +62,7 @@ func (w *Workload) History(depot, firstHour, hours int) []Write {
 	for i := range everyone {
 		everyone[i] = i
 	}
-	for write := range w.unreplaced(patches, depot, everyone) {
+	for write := range w.unreplaced(patches, depot, w.lastTurns(patches, everyone)) {
 		if write.Op == Patch {
 			s.add(write)
 		}
@@ -74,11 +77,8 @@ func (w *Workload) GroupEffect(depot int, group []int, from, to int64) []Write {
 	if len(group) < 2 {
 		return w.NetEffect(depot, from, to)
 	}
-	s := newSummary()
-	for write := range w.unreplaced([]stretch{{w, from, to}}, depot, group) {
-		s.add(write)
-	}
-	return s.lasting()
+	played := []stretch{{w, from, to}}
+	return summaryOf(w.unreplaced(played, depot, w.lastTurns(played, group))).lasting()
 }
 
 // A summary has one write of each kind for each document, in the order that they began.
@@ -94,6 +94,14 @@ type summaryKey struct {
 }
 
 func newSummary() *summary { return &summary{places: map[summaryKey]int{}, shortLived: map[Doc]bool{}} }
+
+func summaryOf(writes iter.Seq[Write]) *summary {
+	s := newSummary()
+	for write := range writes {
+		s.add(write)
+	}
+	return s
+}
 
 func (w *Workload) summarize(depot int, from, to int64) *summary {
 	s := newSummary()

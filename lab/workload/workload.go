@@ -73,6 +73,7 @@ type Workload struct {
 	finished []int32   // the others, in the order they are deleted
 	doomable []bool    // by number, whether it is among finished
 	popular  []float64 // cumulative Zipf weights of the first ranks
+	guide    []uint16  // for each step of weight, the first rank that reaches it
 	ranks    int       // how many documents the Zipf law ranges over
 	total    float64   // the weight of all ranks
 	prose    *prose
@@ -131,6 +132,9 @@ func (w *Workload) WritesPerHour() int64 { return int64(w.Rate) * 3600 }
 // replaced by its integral, which there is right to seven digits.
 const tabledRanks = 1024
 
+// guideSteps to a unit of weight are so many that few hold a second rank.
+const guideSteps = 2048
+
 func (w *Workload) weighRanks(ranks int) {
 	w.ranks = ranks
 	w.popular = nil
@@ -138,6 +142,11 @@ func (w *Workload) weighRanks(ranks int) {
 	for rank := range min(w.ranks, tabledRanks) {
 		w.total += math.Pow(float64(rank+1), -zipfExponent)
 		w.popular = append(w.popular, w.total)
+	}
+	w.guide = make([]uint16, int(w.total*guideSteps)+1)
+	for step := range w.guide {
+		rank, _ := slices.BinarySearch(w.popular, float64(step)/guideSteps)
+		w.guide[step] = uint16(rank)
 	}
 	if w.ranks > tabledRanks {
 		w.total += zipfIntegral(float64(w.ranks)) - tailStart
@@ -156,6 +165,9 @@ func (w *Workload) rank(r *dice) int {
 	if beyond := weight - w.popular[len(w.popular)-1]; beyond > 0 {
 		return min(w.ranks-1, int(math.Pow((beyond+tailStart)*(1-zipfExponent), 1/(1-zipfExponent))-0.5))
 	}
-	rank, _ := slices.BinarySearch(w.popular, weight)
+	rank := int(w.guide[int(weight*guideSteps)])
+	for w.popular[rank] < weight {
+		rank++
+	}
 	return rank
 }

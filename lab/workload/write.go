@@ -92,8 +92,7 @@ func (w *Workload) Deletable(d Doc) bool {
 	if int(d.Number) >= w.Docs {
 		return true
 	}
-	turn := int(d.Depot) * 7919 % w.Docs // undoes placed
-	return w.doomable[(int(d.Number)+w.Docs-turn)%w.Docs]
+	return w.doomable[w.unplaced(d)]
 }
 
 // busy draws a document for a depot to work on.
@@ -118,6 +117,11 @@ func (w *Workload) liveDoc(depot, place int) Doc {
 // two have their busy documents at the same keys.
 func (w *Workload) placed(depot int, number int32) Doc {
 	return Doc{int32(depot), int32((int(number) + depot*7919) % w.Docs)}
+}
+
+// unplaced undoes placed.
+func (w *Workload) unplaced(d Doc) int32 {
+	return int32((int(d.Number) + w.Docs - int(d.Depot)*7919%w.Docs) % w.Docs)
 }
 
 // doomed returns what a depot's nth delete takes.

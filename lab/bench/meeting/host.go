@@ -30,6 +30,7 @@ type host struct {
 	Terms
 	events  chan event
 	present map[int]*guest
+	long    *time.Ticker // restarts with each step
 	// lost is nil until the meeting opens.
 	lost atomic.Pointer[[]int]
 }
@@ -37,9 +38,11 @@ type host struct {
 // Host holds a meeting, if depots come for one. It returns once that has ended, or if the listener is closed
 // before it opens. A later host is given the depots that were beside the earlier ones, and does not wait for
 // those. It returns an error only if the depots did not agree on what they were doing.
-func Host(ctx context.Context, listener net.Listener, terms Terms, gone []int) error {
+// While some depots wait long for others, it calls waiting every few seconds.
+func Host(ctx context.Context, listener net.Listener, terms Terms, gone []int, waiting func(step string, done int, awaited []int)) error {
 	ended := make(chan struct{})
-	h := &host{Terms: terms, events: make(chan event), present: map[int]*guest{}}
+	h := &host{Terms: terms, events: make(chan event), present: map[int]*guest{}, long: time.NewTicker(longWait)}
+	defer h.long.Stop()
 	var talking sync.WaitGroup
 	closed := make(chan struct{})
 	go func() {
@@ -54,6 +57,8 @@ func Host(ctx context.Context, listener net.Listener, terms Terms, gone []int) e
 			select {
 			case e := <-h.events:
 				h.handle(e)
+			case <-h.long.C:
+				h.tell(waiting)
 			case <-ctx.Done():
 			}
 		}
@@ -216,6 +221,21 @@ func (h *host) noteLost() {
 	h.lost.Store(&lost)
 }
 
+func (h *host) tell(waiting func(step string, done int, awaited []int)) {
+	var step string
+	var awaited []int
+	for _, depot := range slices.Sorted(maps.Keys(h.present)) {
+		if given := h.present[depot].given; given != nil {
+			step = given.Step
+		} else {
+			awaited = append(awaited, depot)
+		}
+	}
+	if step != "" {
+		waiting(step, len(h.present)-len(awaited), awaited)
+	}
+}
+
 // answer ends the step, if all have given their values.
 func (h *host) answer() error {
 	for _, g := range h.present {
@@ -225,6 +245,7 @@ func (h *host) answer() error {
 	}
 	depots := slices.Sorted(maps.Keys(h.present))
 	first := h.present[depots[0]].given
+	h.long.Reset(longWait)
 	a := answer{Turn: first.Turn, Values: map[int]json.RawMessage{}, Lost: h.lostSoFar()}
 	for depot, g := range h.present {
 		if g.given.Step != first.Step || g.given.Turn != first.Turn {

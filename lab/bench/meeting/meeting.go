@@ -33,6 +33,8 @@ type Terms struct {
 const (
 	// openingPatience is how far apart the machines may be started.
 	openingPatience = 5 * time.Minute
+	// longWait is how often the host tells of a step that has not ended.
+	longWait = 5 * time.Second
 	// beatsPerSilence is how many heartbeats must be missed.
 	beatsPerSilence = 10
 )

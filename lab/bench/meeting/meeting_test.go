@@ -28,7 +28,7 @@ func listen(t *testing.T) net.Listener {
 func start(t *testing.T, gone ...int) (string, context.CancelFunc) {
 	ctx, kill := context.WithCancel(t.Context())
 	listener := listen(t)
-	go Host(ctx, listener, terms, gone)
+	go Host(ctx, listener, terms, gone, func(string, int, []int) {})
 	return listener.Addr().String(), kill
 }
 

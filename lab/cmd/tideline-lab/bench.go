@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -39,10 +40,13 @@ type benchFlags struct {
 	linkName  string
 	linkScale float64
 	outage    []string
-	importMB  int64
-	scratch   string
-	keep      bool
-	unpinned  bool
+	then      []string
+	// all is scenario, and then one for each later heal.
+	all      []bench.Scenario
+	importMB int64
+	scratch  string
+	keep     bool
+	unpinned bool
 }
 
 func benchRejoinCommand() *cobra.Command {
@@ -63,7 +67,11 @@ func benchRejoinCommand() *cobra.Command {
 	flags, s, m := cmd.Flags(), &b.scenario, &b.machine
 	flags.SortFlags = false
 	flags.StringVar(&s.Spec.Name, "workload", "freight", "one of "+strings.Join(workload.Names, ", "))
-	flags.StringSliceVar(&b.outage, "outage", nil, "alone (the default), together, staggered or split; and any of flap, kill, wipe, clocks, replies, takeover, stopped, behind")
+	flags.StringSliceVar(&b.outage, "outage", nil, "alone (the default), together, staggered or split; and any of flap, kill, wipe, clocks, replies, takeover, stopped, behind, half-core")
+	flags.StringArrayVar(&b.then, "then", nil, "after the audit, play another outage on the same swarm: `words` as for --outage, and moment=0.9 to change that; may be repeated")
+	// Has each node take in and fold a fraction of the played writes. Off because a counter then has few writers but in the last hour, which would
+	// hide a build whose sums remember theirs, as 450e2491's do. Turn it on where machines are paid for. See journal/293-reaching-the-heal.md.
+	flags.BoolVar(&s.Condense, "condense", false, "reach the heal sooner, by fewer played writes that leave the same epochs")
 	flags.Uint64Var(&s.Spec.Seed, "seed", 0, "picks the documents, the requests and the faults (default a new one)")
 	flags.IntVar(&s.Spec.Depots, "depots", 6, "how many nodes share the swarm's documents and writes")
 	flags.Float64Var(&b.scale, "scale", 0.1, "the share of 3 million documents, of 30,000 writes a second, and of the links' speed")
@@ -117,17 +125,8 @@ func benchRejoinCommand() *cobra.Command {
 
 func (b *benchFlags) completeScenario(flags *pflag.FlagSet) error {
 	s := &b.scenario
-	s.Outage = bench.Alone
-	options := map[string]*bool{"flap": &s.Flap, "kill": &s.Kill, "wipe": &s.Wipe, "clocks": &s.WrongClocks, "replies": &s.Replies, "takeover": &s.Takeover, "stopped": &s.Stopped, "behind": &s.Behind}
-	for _, word := range b.outage {
-		switch {
-		case options[word] != nil:
-			*options[word] = true
-		case slices.Contains(bench.Outages, bench.Outage(word)):
-			s.Outage = bench.Outage(word)
-		default:
-			return fmt.Errorf("--outage does not take %q", word)
-		}
+	if err := setOutage(s, b.outage); err != nil {
+		return err
 	}
 	shape, ok := link.Named[b.linkName]
 	if !ok {
@@ -160,6 +159,48 @@ func (b *benchFlags) completeScenario(flags *pflag.FlagSet) error {
 	s.Spec.Rate = max(1, b.rate/s.Spec.Depots)
 	s.Spec.Varied = true
 	s.ImportBytes = b.importMB << 20
+
+	b.all = []bench.Scenario{*s}
+	for _, words := range b.then {
+		next, err := laterHeal(*s, words)
+		if err != nil {
+			return fmt.Errorf("--then %s: %w", words, err)
+		}
+		b.all = append(b.all, next)
+	}
+	return nil
+}
+
+func laterHeal(s bench.Scenario, words string) (_ bench.Scenario, err error) {
+	s.Flap, s.Kill, s.Stopped, s.HalfCore = false, false, false, false
+	var outage []string
+	for word := range strings.SplitSeq(words, ",") {
+		if moment, ok := strings.CutPrefix(word, "moment="); !ok {
+			outage = append(outage, word)
+		} else if s.Moment, err = strconv.ParseFloat(moment, 64); err != nil {
+			return s, err
+		}
+	}
+	err = setOutage(&s, outage)
+	return s, err
+}
+
+func setOutage(s *bench.Scenario, words []string) error {
+	s.Outage = bench.Alone
+	options := map[string]*bool{
+		"flap": &s.Flap, "kill": &s.Kill, "wipe": &s.Wipe, "clocks": &s.WrongClocks, "replies": &s.Replies,
+		"takeover": &s.Takeover, "stopped": &s.Stopped, "behind": &s.Behind, "half-core": &s.HalfCore,
+	}
+	for _, word := range words {
+		switch {
+		case options[word] != nil:
+			*options[word] = true
+		case slices.Contains(bench.Outages, bench.Outage(word)):
+			s.Outage = bench.Outage(word)
+		default:
+			return fmt.Errorf("an outage does not take %q", word)
+		}
+	}
 	return nil
 }
 
@@ -196,33 +237,35 @@ func (b *benchFlags) run(cmd *cobra.Command) (err error) {
 	}
 	cmd.PrintErrf("%s, seed %d; the logs and the report go to %s\n", b.scenario.Describe(), b.scenario.Spec.Seed, m.OutDir)
 
-	result, err := bench.Run(cmd.Context(), b.scenario, *m)
-	if result == nil {
-		return err
-	}
-	return report(cmd, result, m.OutDir)
+	var failed error
+	err = bench.Run(cmd.Context(), b.all, *m, func(result *bench.Result) { failed = errors.Join(failed, report(cmd, result, m.OutDir)) })
+	cmd.SilenceErrors = cmd.SilenceErrors && err == nil
+	return errors.Join(err, failed)
 }
 
 func benchReportCommand() *cobra.Command {
-	return &cobra.Command{
+	var heal int
+	cmd := &cobra.Command{
 		Use:   "report FOLDER...",
 		Short: "Make a run's report from the records that its machines saved as it went",
 		Long: "Make a run's report from the records that its machines saved as it went.\n\n" +
 			"Give it the machines' --out folders, or one that holds them all. The report's files go to the first.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
-			result, err := bench.Load(dirs...)
+			result, err := bench.Load(heal, dirs...)
 			if err != nil {
 				return err
 			}
 			return report(cmd, result, dirs[0])
 		},
 	}
+	cmd.Flags().IntVar(&heal, "heal", 1, "which of the run's heals, if it had --then")
+	return cmd
 }
 
 func report(cmd *cobra.Command, result *bench.Result, dir string) error {
 	fmt.Fprint(cmd.OutOrStdout(), result.Report())
-	err := result.Save(dir)
+	err := result.Save(result.Scenario.OutDirIn(dir))
 	if !result.Sound() {
 		cmd.SilenceErrors = err == nil // the report has said it, and ends with the line for scripts
 		return errors.Join(err, errors.New("the run halted, or the swarm broke a rule"))
