@@ -13,6 +13,9 @@ func TestOneSwarmIsHealedSeveralTimes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			first := small(name, Alone)
 			first.Condense, first.Spec.Rate = true, 2
+			if name == "contend" {
+				first.RealRateFor = time.Second
+			}
 			second := first
 			second.Stopped, second.HalfCore, second.Moment = true, true, 0.1
 			for i, result := range playAll(t, first, second) {

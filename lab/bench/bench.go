@@ -63,6 +63,9 @@ type Scenario struct {
 	// FoldedBookingsEvery, unless it is zero, takes its place in the hours that an epoch takes before
 	// the heal. Their bookings are in no backlog, and nearly all have been released by then.
 	FoldedBookingsEvery int `json:"folded_bookings_every"`
+	// RealRateFor is how long after each cut bookings come at their real rate. A node counts all that it writes as sent
+	// until it finds its links dead. In those seconds a depot would otherwise play twenty minutes.
+	RealRateFor time.Duration `json:"real_rate_for_ns"`
 	// ImportBytes is the size of a bulk import that one depot takes while it is cut off.
 	ImportBytes int64 `json:"import_bytes"`
 
@@ -162,6 +165,9 @@ func Run(ctx context.Context, scenarios []Scenario, machine Machine, give func(*
 	}
 	if err != nil {
 		return err
+	}
+	if scenario.RealRateFor > 0 && !work.Contended() {
+		return errors.New("only bookings can come at their real rate after a cut, since other writes are planned ahead")
 	}
 	if len(machine.Hosts) == 0 {
 		machine.Hosts = []string{"127.0.0.1"}

@@ -67,8 +67,11 @@ func (r *Result) Report() string {
 	}
 	line("the hours were played faster than real time, and the age before the links were shaped")
 	if s.Condense {
-		line("condensed: the age took one epoch, with one writer to a counter; hours that were folded before the last left out what later ones replace;")
-		line("lone depots' bookings were played through the rollout")
+		line("condensed: the age took one epoch, with one writer to a counter; the stayers' hours before the last left out what later ones replace;")
+		line("    any bookings of lone depots were played through the others' compactions")
+	}
+	if s.RealRateFor > 0 {
+		line("for %v after the cut, bookings came at their real rate", s.RealRateFor)
 	}
 	if s.Earlier > 0 {
 		line("this is the swarm's heal number %d, so it is %d hours older than that, and the same depots have returned before", s.Earlier+1, s.FirstHour)

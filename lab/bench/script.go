@@ -197,6 +197,11 @@ func (d *depot) cut(hour int) {
 		d.record.Hours = append(d.record.Hours, Moment{UnixMs: time.Now().UnixMilli(), Write: d.next})
 		return nil
 	})
+	if d.RealRateFor > 0 && !slices.Equal(d.groups(hour), d.groups(hour-1)) {
+		d.startLoad(Played)
+		d.pause(d.RealRateFor)
+		d.stopLoad()
+	}
 }
 
 // compact has one depot ask for an epoch, and waits until all that it reaches have it.

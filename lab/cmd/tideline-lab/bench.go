@@ -84,6 +84,9 @@ func benchRejoinCommand() *cobra.Command {
 	flags.IntVar(&s.AgeHours, "age", 24, "the swarm's age at the outage, in hours")
 	flags.IntVar(&s.BookingsEvery, "bookings-every", 5, "in the played hours of contend, make one in this many bookings")
 	flags.IntVar(&s.FoldedBookingsEvery, "folded-bookings-every", 0, "the same, for hours that an epoch takes before the heal (default --bookings-every)")
+	// Keeps played claims from going into links that are not yet known to be dead, where they can never be spent: some 940,000 did on 600 nodes. Off because
+	// it makes the backlogs smaller than in the published runs. Turn it on to judge contend as a real outage would leave it. See journal/293-reaching-the-heal.md.
+	flags.DurationVar(&s.RealRateFor, "real-rate-for", 0, "in contend, book at the real rate for this long after the cut, while the nodes find their links dead")
 	flags.IntVar(&s.Leaves, "leaves", 0, "run this many of the depots as leaves, and give the rest fast links")
 	flags.DurationVar(&s.Pace, "pace", time.Second, "the time between those leaves' updates")
 	flags.IntVar(&s.Hubs, "hubs", 0, "let only this many depots be dialled, and give them fast links")
