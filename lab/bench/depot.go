@@ -197,10 +197,11 @@ func (d *depot) whileDown(f func()) {
 
 func (d *depot) wasDown(due time.Time) bool { return due.UnixNano() < d.upSince.Load() }
 
+// enter begins a phase. A run that has halted stays in the one that it had reached.
 func (d *depot) enter(phase Phase) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.phase = phase
+	if d.halted == nil {
+		d.note(func(*Record) { d.phase = phase })
+	}
 }
 
 // note changes the record under the lock.

@@ -48,15 +48,15 @@ func (s *Scenario) bounds(work *workload.Workload) []int64 {
 
 // planAhead returns the machine's plan, and starts work on it if no other depot has.
 // The last stretch is not in it, as the rollout's live load decides where that begins.
-func (m *site) planAhead(ctx context.Context, s Scenario) *plan {
-	m.planning.Lock()
-	defer m.planning.Unlock()
-	if s.Earlier < len(m.plans) {
-		return m.plans[s.Earlier]
+func (s *site) planAhead(ctx context.Context, scenario Scenario) *plan {
+	s.planning.Lock()
+	defer s.planning.Unlock()
+	if scenario.Earlier < len(s.plans) {
+		return s.plans[scenario.Earlier]
 	}
-	p := &plan{age: m.planAge(&s), outage: m.planOutage(&s)}
-	m.plans = append(m.plans, p)
-	m.planners.Go(func() {
+	p := &plan{age: s.planAge(&scenario), outage: s.planOutage(&scenario)}
+	s.plans = append(s.plans, p)
+	s.planners.Go(func() {
 		for _, part := range slices.Concat(p.age, p.outage) {
 			if ctx.Err() == nil {
 				part.workOut()
@@ -66,49 +66,49 @@ func (m *site) planAhead(ctx context.Context, s Scenario) *plan {
 	return p
 }
 
-func (m *site) newPart(writesOf func(depot int) []workload.Write) *part {
+func (s *site) newPart(writesOf func(depot int) []workload.Write) *part {
 	return &part{workOut: sync.OnceValue(func() map[int][]workload.Write {
 		writes := map[int][]workload.Write{}
-		for _, depot := range m.depotsOn(m.Self) {
+		for _, depot := range s.depotsOn(s.Self) {
 			writes[depot] = writesOf(depot)
 		}
 		return writes
 	})}
 }
 
-func (m *site) planAge(s *Scenario) []*part {
+func (s *site) planAge(scenario *Scenario) []*part {
 	switch {
-	case s.AgeHours == 0 || s.Earlier > 0:
+	case scenario.AgeHours == 0 || scenario.Earlier > 0:
 		return nil
-	case s.Condense:
-		return []*part{m.newPart(func(depot int) []workload.Write { return m.work.CondensedHistory(depot, s.AgeHours) })}
+	case scenario.Condense:
+		return []*part{s.newPart(func(depot int) []workload.Write { return s.work.CondensedHistory(depot, scenario.AgeHours) })}
 	}
-	half := s.AgeHours / 2
+	half := scenario.AgeHours / 2
 	return []*part{
-		m.newPart(func(depot int) []workload.Write { return m.work.History(depot, 0, half) }),
-		m.newPart(func(depot int) []workload.Write { return m.work.History(depot, half, s.AgeHours-half) }),
+		s.newPart(func(depot int) []workload.Write { return s.work.History(depot, 0, half) }),
+		s.newPart(func(depot int) []workload.Write { return s.work.History(depot, half, scenario.AgeHours-half) }),
 	}
 }
 
-func (m *site) planOutage(s *Scenario) (parts []*part) {
-	if m.work.Contended() {
+func (s *site) planOutage(scenario *Scenario) (parts []*part) {
+	if s.work.Contended() {
 		return nil // each booking depends on what its node shows
 	}
-	bounds := s.bounds(m.work)
+	bounds := scenario.bounds(s.work)
 	condensed := sync.OnceValue(func() []map[int][]workload.Write {
-		return m.work.CondensedEffects(slices.DeleteFunc(m.depotsOn(m.Self), s.leaves), s.inTouch(0, 0), bounds[1:s.Hours+2])
+		return s.work.CondensedEffects(slices.DeleteFunc(s.depotsOn(s.Self), scenario.leaves), scenario.inTouch(0, 0), bounds[1:scenario.Hours+2])
 	})
-	for hour := -1; hour < s.Hours; hour++ {
+	for hour := -1; hour < scenario.Hours; hour++ {
 		from, to := bounds[hour+1], bounds[hour+2]
-		parts = append(parts, m.newPart(func(depot int) []workload.Write {
+		parts = append(parts, s.newPart(func(depot int) []workload.Write {
 			switch {
-			case !s.isFolded(depot, hour):
-				return m.work.NetEffectWithDeletes(depot, from, to)
-			case s.Condense && hour >= 0:
+			case !scenario.isFolded(depot, hour):
+				return s.work.NetEffectWithDeletes(depot, from, to)
+			case scenario.Condense && hour >= 0:
 				defer delete(condensed()[hour], depot)
 				return condensed()[hour][depot]
 			}
-			return m.work.GroupEffect(depot, s.inTouch(depot, hour), from, to)
+			return s.work.GroupEffect(depot, scenario.inTouch(depot, hour), from, to)
 		}))
 	}
 	return parts
