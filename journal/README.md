@@ -276,6 +276,9 @@ Some numbers were never used.
 | 288 | [A superblock that the release before refuses by name](288-a-superblock-that-the-old-release-refuses.md) |
 | 290 | [Trying the packages](290-trying-the-packages.md) |
 | 291 | [Samples from the simulator](291-samples-from-the-simulator.md) |
+| 293 | [Reaching the heal for less](293-reaching-the-heal.md) |
+| 294 | [A storm of claims that should have stayed at home](294-claims-sent-into-dead-links.md) |
+| 295 | [Signatures that come by slow links](295-signatures-by-slow-links.md) |
 
 ## Bugs that are fixed
 
