@@ -1,6 +1,6 @@
 # What expiry may take
 
-**Status:** in use since 2027-01-05, but what it says of clearing a document away, and of clocks that leap, has [given way](bug-returning-depot-erases-a-renewed-document.md). It corrects the rule for expiry in [entry 67](67-a-long-tail-of-wrong-answers.md), and adds to [entry 56](56-an-agreed-time.md).
+**Status:** in use since 2027-01-05, but what it says of clearing a document away, and of clocks that leap, has [given way](bugs/returning-depot-erases-a-renewed-document.md). It corrects the rule for expiry in [entry 67](67-a-long-tail-of-wrong-answers.md), and adds to [entry 56](56-an-agreed-time.md).
 
 **Summary:** a write could vanish with a document whose deadline it had never heard of. Expiry now works like a delete: it takes what the deadline's writer had seen, and what was written in sight of a deadline.
 It quarantines the rest. The same work corrected five wrong reasons in the quarantine, and lets a node with one neighbour, or none, correct its clock.

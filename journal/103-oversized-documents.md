@@ -4,7 +4,7 @@
 
 **Summary:** no write can take a document past 1 MiB, but a merge of concurrent writes can. Six patches of 40 kB then took a node to over 1 GiB.
 We made the limit on paths grow with the fields, removed most copies of a large document, and had each epoch list such documents, so that the alarm needs no read.
-Memory is now in proportion to the document: about three times its text, and 500 bytes for each field. It is still not a fixed amount. ([Since cut](bug-merged-document-needs-unbounded-memory.md) to between 270 and 400.)
+Memory is now in proportion to the document: about three times its text, and 500 bytes for each field. It is still not a fixed amount. ([Since cut](bugs/merged-document-needs-unbounded-memory.md) to between 270 and 400.)
 
 ## The problem
 

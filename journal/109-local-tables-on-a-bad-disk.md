@@ -15,7 +15,7 @@ The price is that one such document stops a feed.
 
 A scan refuses a write whose document was lost only while the depot is stale. We tried refusing until an epoch lists the write as `orphaned` (`7e0f191`), and the simulator's history 2401016 failed:
 a swarm that had converged could not scan for up to an hour, over a change that no depot had any more. So a depot that has caught up with a majority leaves such a write out of scans, as it will once it is listed. A read of it is still refused.
-That was a wrong answer, and has since been [put right](bug-scan-omits-own-write-after-one-bad-block.md).
+That was a wrong answer, and has since been [put right](bugs/scan-omits-own-write-after-one-bad-block.md).
 
 ## A feed on a full disk
 

@@ -9,7 +9,7 @@
 A node with one core and `--memory 192MiB` was sent batches of 50 edits at twice its capacity, by clients that gave up after 3 s. After 20 s it answered none in time, and had 944 to 1,115 MiB. With single edits it answered 2% of its capacity.
 It parsed every request before it queued it, queued without bound, and served the oldest first, whose client had just gone.
 
-An earlier build had refused any write that waited 5 s. That turned away 228 of 600 batches that came at once during a rejoin ([the bug](bug-rejoining-depot-refuses-a-burst-of-clients.md)), and the cure was to refuse nothing.
+An earlier build had refused any write that waited 5 s. That turned away 228 of 600 batches that came at once during a rejoin ([the bug](bugs/rejoining-depot-refuses-a-burst-of-clients.md)), and the cure was to refuse nothing.
 
 ## Options
 

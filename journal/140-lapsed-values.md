@@ -53,7 +53,7 @@ The lists took 3.1 to 7.8 MB of each disk, where the share is 1.5 MB. Epochs so 
 ## What failed, and wrong guesses
 
 - **Twins of increments.** The first rule subtracted what the quarantine lists from what it would list with no deadline. Two retries of one increment each deferred to the other, and neither lapsed. The model found it in 18 of 10,000 tales.
-- **A takeover by a fast clock.** We took it that a fold ends whatever a claim has taken over. It did so only at the old deadline. So in [the case of two fast clocks](bug-two-fast-clocks-of-five-free-a-live-hold.md) the first hold was in no list for just the half hour in which it mattered. From format 9 on, the fold that makes a takeover final ends the hold.
+- **A takeover by a fast clock.** We took it that a fold ends whatever a claim has taken over. It did so only at the old deadline. So in [the case of two fast clocks](bugs/two-fast-clocks-of-five-free-a-live-hold.md) the first hold was in no list for just the half hour in which it mattered. From format 9 on, the fold that makes a takeover final ends the hold.
 - **Listing only what a fold has taken.** That was the first design, and a lone depot's test failed. Its epochs follow no leap of its clock, so a booking that the leap had hidden was in no list until its `ttl` had really run out. The same gap follows every unsure deadline, and every other for up to an hour. So a list now also shows what deadlines hide in the present view, as not `final`.
   Such a page looks at up to 100,000 documents, as a page of the quarantine would. Its increments cannot be retried until it is final, since the document may come back with them.
 - **A stand-in that never let go.** Once its segment was on enough disks, it asked only the list's leader, and so never heard enough to call it kept. It held its spool for ever in 7 of 790 histories. A rename whose folder could not be synced left another behind.

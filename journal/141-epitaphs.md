@@ -6,7 +6,7 @@
 
 ## The problem
 
-A snapshot keeps no tombstones. So a depot that confirmed a hold in time, and returned after an epoch had expired that hold, looked just like one that had raced a delete or a rival. Its [batch fell](bug-batch-falls-because-its-hold-expired-later.md), and its [plain writes were listed](bug-due-write-from-an-absent-depot-is-listed.md), in an ordinary outage.
+A snapshot keeps no tombstones. So a depot that confirmed a hold in time, and returned after an epoch had expired that hold, looked just like one that had raced a delete or a rival. Its [batch fell](bugs/batch-falls-because-its-hold-expired-later.md), and its [plain writes were listed](bugs/due-write-from-an-absent-depot-is-listed.md), in an ordinary outage.
 
 ## The options
 
@@ -18,10 +18,10 @@ A snapshot keeps no tombstones. So a depot that confirmed a hold in time, and re
 | Keep an epitaph until every member has passed its epoch | No bound while a depot is away |
 | **Keep a bounded number, by age** | Chosen |
 
-An epitaph names the incarnation, the write that set the deadline, and the last claims. It only ever spares a write from the quarantine, so it is dropped whenever there is doubt or no room, and [the write is then listed](bug-late-write-is-listed-once-its-epitaph-has-gone.md). A write that it spares lapses.
+An epitaph names the incarnation, the write that set the deadline, and the last claims. It only ever spares a write from the quarantine, so it is dropped whenever there is doubt or no room, and [the write is then listed](bugs/late-write-is-listed-once-its-epitaph-has-gone.md). A write that it spares lapses.
 
 ## What it costs
 
-At most 45,056 entries of a key and about 30 bytes, which every fold goes through and which [travel in a rejoin](bug-expired-keys-travel-though-nothing-changed.md).
+At most 45,056 entries of a key and about 30 bytes, which every fold goes through and which [travel in a rejoin](bugs/expired-keys-travel-though-nothing-changed.md).
 
 A claim on a field puts that field's name in the epitaph. From format 9 on such an epitaph gives up its claims after a week, when the values leave their list, so that no name outlasts them. A batch that is later than that falls, and is listed.

@@ -6,7 +6,7 @@
 
 ## The problem
 
-All depots must give a claim one verdict, so none may judge it by its own clock. Only an epoch's time was agreed, and an epoch may be an hour away. Until then [the holder could not renew](bug-claim-from-a-fast-clock-displaces-a-live-hold.md).
+All depots must give a claim one verdict, so none may judge it by its own clock. Only an epoch's time was agreed, and an epoch may be an hour away. Until then [the holder could not renew](bugs/claim-from-a-fast-clock-displaces-a-live-hold.md).
 
 ## The options
 
@@ -14,7 +14,7 @@ All depots must give a claim one verdict, so none may judge it by its own clock.
 |---|---|
 | Each depot judges by its own clock | Depots with the same changes would disagree, and a batch would show in part |
 | Wait for the fold | The hold is gone for up to an hour, which is longer than most last |
-| Any one witness may rebut | Built first. [Two slow depots bore each other out](bug-slow-depots-rebut-honest-claims.md), and felled honest claims |
+| Any one witness may rebut | Built first. [Two slow depots bore each other out](bugs/slow-depots-rebut-honest-claims.md), and felled honest claims |
 | A majority of the voters must witness | In a large swarm no node has those for neighbours |
 | **A depot that is sure of the time rebuts only claims whose clocks nobody had checked** | Chosen. A fold applies the same test to all the rest |
 | Delete rebuttals, now that a hold which is taken over lapses | Its values would be safe, but the wrong client would have the hold. Rebuttals decide who holds, and not what is kept |

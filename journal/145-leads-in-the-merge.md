@@ -29,7 +29,7 @@ Three guesses at why those six do not replay were wrong: that the tale drops edi
 | Lead | Finding |
 |---|---|
 | In 17 of 100,000 mutated tales, an epoch shrank what a later deadline would list | The program that mutated them was not kept, so `TestMutatedTales` was written. A trial check for it fired in 11 of 40,000. The same tales pass the rule that every value shows, is listed or has lapsed once all deadlines are past. So it is no loss: in the one that was read, the value went on showing |
-| A deadline tore a batch | Twice in 40,000 fresh tales with deadlines, by [a known issue](bug-lost-delete-lets-a-new-deadline-tear-a-batch.md) |
+| A deadline tore a batch | Twice in 40,000 fresh tales with deadlines, by [a known issue](bugs/lost-delete-lets-a-new-deadline-tear-a-batch.md) |
 | A batch fell at its own depot | One cause was found and mended: the last row below |
 | A late batch stood beside an `expired` entry of its depot's | The model has a rule against it, which fired only for that known issue |
 | The model refuses `expired` for a batch that lost on another key | A false alarm, mended while the other part is still listed |
@@ -50,7 +50,7 @@ Each has a tale in `lab/sim/testdata/tales` that fails without its fix.
 | `renewal-revives-a-shortened-deadline` | A put brought back a document that its own depot had cleared away | A companion's deadline stays superseded by one that lies in another creation | mutation |
 | `claim-falls-to-a-displaced-deadline` | Every claim on a key was refused until the next epoch | A renewal always carries the deadline that it displaces, and not only beside a fast clock | mutation |
 
-An eighth came from [the fix for retried increments](bug-deleted-increment-comes-back-with-its-creation.md). Its Taken, left by a conditional write in a lost creation, passed for an edit there, and turned that entry's reason to `deleted` (`taken-is-no-edit`).
+An eighth came from [the fix for retried increments](bugs/deleted-increment-comes-back-with-its-creation.md). Its Taken, left by a conditional write in a lost creation, passed for an edit there, and turned that entry's reason to `deleted` (`taken-is-no-edit`).
 
 All seven are one mechanism overlooking another, as most before them were. [A smaller merge](146-a-smaller-merge.md) would have none of these mechanisms.
 
@@ -59,6 +59,6 @@ All seven are one mechanism overlooking another, as most before them were. [A sm
 `wasOutlastedByALaterDeadline` was wrong in three ways, not one. A third deadline can end the document first though its writer had not seen the later one. A write can find that so, as well as an epoch. And the later deadline may itself have passed before its own creation was renewed.
 Each exception needs the very epoch or write that ended the document, and the rule that nothing is lost to a clock does not use any of them.
 
-One rule was added, for [what a retry has copied](bug-deleted-increment-comes-back-with-its-creation.md). Its first three forms were too strict. They took a delete of the original for one of the copy, a retry that waited for one that showed, and overlooked a concurrent set that had not seen the increment.
+One rule was added, for [what a retry has copied](bugs/deleted-increment-comes-back-with-its-creation.md). Its first three forms were too strict. They took a delete of the original for one of the copy, a retry that waited for one that showed, and overlooked a concurrent set that had not seen the increment.
 
 [The simulator's page](../lab/sim/README.md#failures-that-are-known) has the false alarms that are left.

@@ -69,4 +69,4 @@ These simpler rules failed:
 
 ## What would reopen it
 
-The bugs that make a document's cost grow, such as [lost claims that pile up](bug-lost-claims-and-claimed-members-slow-a-document.md), come from records that name other claims. Patches have not ended them, and rule 2 should. Add sums and pruning to the model first. Then build the four rules as one format, since the old ones depend on each other, and compare it with the model history by history.
+The bugs that make a document's cost grow, such as [lost claims that pile up](bugs/lost-claims-and-claimed-members-slow-a-document.md), come from records that name other claims. Patches have not ended them, and rule 2 should. Add sums and pruning to the model first. Then build the four rules as one format, since the old ones depend on each other, and compare it with the model history by history.

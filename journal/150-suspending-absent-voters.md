@@ -42,7 +42,7 @@ A mark is a writer id that no node has, so no frame or file changes. An old node
 
 Our first design suspended any depot. But a vouch makes an old node's vote sure, whatever its seat. With one voter rolled back, the model then finds two successors. So a depot that last ran the old release is never suspended.
 In the first upgrade, that is most of the absent. `members can-restart` is for that case, and works from the list of members, so the node that it asks may be an old one.
-That left [a gap](bug-vouch-for-downgraded-suspended-depots-can-fork.md): a depot that is suspended, goes back to the old release, and is then vouched for. So no seat is suspended in format 8 at all. The second run below is from before that rule, and would now need smaller batches.
+That left [a gap](bugs/vouch-for-downgraded-suspended-depots-can-fork.md): a depot that is suspended, goes back to the old release, and is then vouched for. So no seat is suspended in format 8 at all. The second run below is from before that rule, and would now need smaller batches.
 
 ## The model
 

@@ -2,7 +2,7 @@
 
 **Status:** in use.
 
-**Summary:** [a fork](bug-sole-voter-on-an-old-copy-still-forks.md) cannot always be prevented. `tideline carry-over` now makes each write of the forked side at the kept one, or lists it. It tells whose work a value is by the two sides' clocks, so it needs no copy from before the fork, except for a counter that both have summed.
+**Summary:** [a fork](bugs/sole-voter-on-an-old-copy-still-forks.md) cannot always be prevented. `tideline carry-over` now makes each write of the forked side at the kept one, or lists it. It tells whose work a value is by the two sides' clocks, so it needs no copy from before the fork, except for a counter that both have summed.
 
 ## The problem
 

@@ -27,7 +27,7 @@ It is kept by the depot's name, so a link that flaps does not reset it.
 **Whose fault.** A change that cannot leave its depot is like one at a depot that is cut off, which has never made anybody stale. So a node is behind only if *most* of its neighbours have held something for 15 s, or hold a long gap.
 It stays so until that wait is under 10 s. A node that has just started gives even a lone holder 5 s. Such a holder is named in an alarm after 30 s.
 
-Counting neighbours is not enough, since two ships behind one thin link are level with each other. So a node takes no [flow](bug-depots-behind-a-lagging-neighbour-say-fresh.md) from a neighbour that it has trailed for 10 s, and is stale if there is no majority without those.
+Counting neighbours is not enough, since two ships behind one thin link are level with each other. So a node takes no [flow](bugs/depots-behind-a-lagging-neighbour-say-fresh.md) from a neighbour that it has trailed for 10 s, and is stale if there is no majority without those.
 That replaced the flow's rule that a node which lags signs for nobody who lags. With it, three healthy nodes that all waited for one ship were no majority.
 
 **Timed epochs.** The healthy nodes are now ready to propose. The thin one is not, once its own changes have waited 10 s, since its clock would be the cut.
@@ -52,7 +52,7 @@ It does so only beside a run of over 256 KiB. Beside any run, a burst of 240 kB 
 
 - With one neighbour, a node cannot tell which end is thin. It is stale, unless it is a majority by itself.
 - If the links to most depots are thin and the writer's is not, those are the majority. They are fresh, give their true lag, and name the writer.
-- [On geostationary paths a thin link can still slow the others](bug-thin-link-slows-a-geostationary-swarm.md).
+- [On geostationary paths a thin link can still slow the others](bugs/thin-link-slows-a-geostationary-swarm.md).
 
 ## The tests
 

@@ -15,7 +15,7 @@ The two halves spoke through seven predicates, each of which read the clocks aga
 
 **On the loop.** Following the clock takes no disk. Saving the record and postponing are jobs, and 64 postponements go to the store in one call, where 64 goroutines made them. The file is as it was, at version 5. The reader of version 4 has gone.
 
-**A sure time is kept.** "Sure" has always meant "not slow, by word that goes back to a majority". Yet each second a node took the median of its neighbours afresh, so [two fast clocks of five](bug-two-fast-clocks-of-five-free-a-live-hold.md) moved it an hour ahead once two right depots were away.
+**A sure time is kept.** "Sure" has always meant "not slow, by word that goes back to a majority". Yet each second a node took the median of its neighbours afresh, so [two fast clocks of five](bugs/two-fast-clocks-of-five-free-a-live-hold.md) moved it an hour ahead once two right depots were away.
 A sure time now gives way to a later one only for one of these:
 
 | Reason | It is for |

@@ -12,7 +12,7 @@
 | 2486 | A node that could not read the roster had an empty one, in which nobody lacked format 9, and proposed that | It keeps the format until it has read the roster | `TestANodeThatCannotReadTheRosterProposesNoNewFormat` |
 | 1191 | A spool of lapsed values changed places with an overlay table. Both end in the same footer, so it passed for a table of an unknown version | Another version counts only if the table's number follows it | `TestAnotherKindOfFileInATablesPlaceIsDamageAndNoOtherVersion` |
 
-Histories 919, 1626 and 2486 are those of `16e2f626`. A [lost candidate](bug-damaged-candidate-stops-compaction-for-good.md) is also followed by the next ballot at once.
+Histories 919, 1626 and 2486 are those of `16e2f626`. A [lost candidate](bugs/damaged-candidate-stops-compaction-for-good.md) is also followed by the next ballot at once.
 
 We could have named a forgotten segment again, in place of adding its values again. That would also save values from `AddUnshared`, which have no other source: if damage takes their name before any copy is made, their sound file is swept an hour later. It was not built.
 
@@ -21,11 +21,11 @@ The alarm now needs 30 s in all, of which 10 s on that epoch. When the depot may
 
 ## Open
 
-- [A fold changes the deadline that a cleared creation goes by](bug-fold-changes-a-cleared-creations-deadline.md): 4167 and 5112.
-- [A removed value comes back with its retry](bug-removed-value-comes-back-with-its-retry.md): 9518.
-- [A first retry outlives a put over the second](bug-first-retry-outlives-a-put-over-the-second.md): 8067.
-- [A write on a beaten creation is listed as `deleted`](bug-write-on-a-beaten-creation-is-listed-as-deleted.md): 8952.
-- [A lost delete lists part of a batch](bug-lost-delete-lists-part-of-a-batch.md): 5250.
+- [A fold changes the deadline that a cleared creation goes by](bugs/fold-changes-a-cleared-creations-deadline.md): 4167 and 5112.
+- [A removed value comes back with its retry](bugs/removed-value-comes-back-with-its-retry.md): 9518.
+- [A first retry outlives a put over the second](bugs/first-retry-outlives-a-put-over-the-second.md): 8067.
+- [A write on a beaten creation is listed as `deleted`](bugs/write-on-a-beaten-creation-is-listed-as-deleted.md): 8952.
+- [A lost delete lists part of a batch](bugs/lost-delete-lists-part-of-a-batch.md): 5250.
 
 ## Slow, on earlier commits
 

@@ -32,7 +32,7 @@ Going back was left unguarded. A stub that the old release refuses would have to
 ## Tests
 
 `TestListsAreWholeAtEveryDepotThroughAnUpgrade` runs the real 450e2491 on five depots, two behind NAT, with 1,800 values. It kills the first depot nine times as it starts, settles across the releases with owners present and away, wipes a disk, follows the runbook, and opens three backups as the viewer.
-After each step every depot must list exactly what the test's own record has. [One fault was left, and has been mended](bug-old-release-shows-an-upgraded-depots-earlier-list.md).
+After each step every depot must list exactly what the test's own record has. [One fault was left, and has been mended](bugs/old-release-shows-an-upgraded-depots-earlier-list.md).
 
 `TestListsAreExactWhileDisksFailUnderLoad` has eight depots of this release, five behind NAT. Operators discard and retry, and check each list that they get, while six depots are killed, two are wiped, and one is restored from an old backup. It found nothing.
 `TestListsOutliveAMistakenReturnToTheReleaseBefore` holds the runbook to its word on going back.

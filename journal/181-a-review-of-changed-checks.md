@@ -29,7 +29,7 @@ With these, 400 histories pass, and 300 with wrong clocks. Of 100 of the latter,
 
 - The thin-link histories are new. They leave out geostationary links, and allow 5 minutes to drain, so they say nothing of the 60 s. `thin-link-slows-a-geostationary-swarm` is open for that.
 - The upgrade's last check is new too. It may compact once more, which is right, since a proposal from before the upgrade must be finished. But it is skipped if any depot was destroyed. `TestUpgradeOneDepotAtATime` has neither allowance.
-- `forget_test.go` passes over some names, which is now [a bug](bug-removed-fields-names-stay-in-backups.md).
+- `forget_test.go` passes over some names, which is now [a bug](bugs/removed-fields-names-stay-in-backups.md).
 - The benchmark's audit is stricter with no loss, as it tallies by owner. With a lost machine it cannot see a double count, and that machine's increments can hide lost ones, yet it may print `sound=true`. Only a run with `lost=0` is a clean audit. Its waits now leave out the nodes that take batches, so they do not compare with earlier figures.
 - The rig's record took a fold that costs 22% more statements, and said so.
 - Nothing tests that a request which was held up raises no false alarm of a short list, or a confirmation beside a backlog. The test of a wide document's cost no longer covers the folding of its marks.
@@ -44,14 +44,14 @@ A limit stands if its two histories need opposite answers, and its reproduction 
 | `sole-voter-on-an-old-copy-still-forks`, `plain-copy-and-a-laggard-say-fresh`, `restarted-voter-and-lost-newcomers-stay-stale` | Stand: a whole disk that is put back leaves no witness |
 | `clock-that-nobody-can-check-ends-a-ttl-early`, `clock-that-stands-still-revives-an-expired-hold` | Stand: nor does a stop |
 | `cut-off-depot-says-fresh-for-some-seconds` | Stands for some delay. Its length is a choice |
-| `newcomer-lost-before-its-seat-stops-compaction` | Stands. But a newcomer that had been dead for 40 s was seated too, which is [a bug of its own](bug-silent-newcomer-gets-a-seat.md) |
-| [`slow-majority-shortens-a-ttl`](bug-slow-majority-shortens-a-ttl.md) | Open: its reproduction is the case that its entry says can be told |
-| [`fast-clocks-deadline-is-never-brought-forward`](bug-fast-clocks-deadline-is-never-brought-forward.md) | Open: with no reboot, both histories want one answer |
-| [`small-clock-error-shortens-a-ttl`](bug-small-clock-error-shortens-a-ttl.md) | Open: the argument is for errors below a round trip, and the reproduction has 5 s |
-| [`superseded-value-goes-with-two-disks`](bug-superseded-value-goes-with-two-disks.md) | Open: four copies are a choice of cost |
+| `newcomer-lost-before-its-seat-stops-compaction` | Stands. But a newcomer that had been dead for 40 s was seated too, which is [a bug of its own](bugs/silent-newcomer-gets-a-seat.md) |
+| [`slow-majority-shortens-a-ttl`](bugs/slow-majority-shortens-a-ttl.md) | Open: its reproduction is the case that its entry says can be told |
+| [`fast-clocks-deadline-is-never-brought-forward`](bugs/fast-clocks-deadline-is-never-brought-forward.md) | Open: with no reboot, both histories want one answer |
+| [`small-clock-error-shortens-a-ttl`](bugs/small-clock-error-shortens-a-ttl.md) | Open: the argument is for errors below a round trip, and the reproduction has 5 s |
+| [`superseded-value-goes-with-two-disks`](bugs/superseded-value-goes-with-two-disks.md) | Open: four copies are a choice of cost |
 
 ## Faults that had no entry
 
-Besides the two above, they are [a fork after a downgrade and a vouch](bug-vouch-for-downgraded-suspended-depots-can-fork.md), [a fold that changes a version](bug-fold-changes-an-empty-documents-version.md), and needless empty entries [for a retry](bug-fallen-retry-outlasts-its-discarded-original.md) and [for a creation](bug-emptied-creation-is-listed-as-expired.md).
+Besides the two above, they are [a fork after a downgrade and a vouch](bugs/vouch-for-downgraded-suspended-depots-can-fork.md), [a fold that changes a version](bugs/fold-changes-an-empty-documents-version.md), and needless empty entries [for a retry](bugs/fallen-retry-outlasts-its-discarded-original.md) and [for a creation](bugs/emptied-creation-is-listed-as-expired.md).
 
 Of 80,000 mutated tales, those last two failed once each. Two more listed part of a lost batch as `expired`, after the part that lost had been discarded. That is a false alarm: the model allows the same entry until the discard takes its evidence away.

@@ -60,4 +60,4 @@ It now goes by the sum's stamp: a sum that grew after the sides parted may hold 
 
 ## Limits
 - With 600 busy writers and hourly epochs, the past cuts grow by 16 MB a year, in each manifest on disk and in memory. An empty depot fetches them all.
-- A removed counter still keeps its sum, and so [its field's name](bug-removed-fields-names-stay-in-backups.md). This form does nothing for that.
+- A removed counter still keeps its sum, and so [its field's name](bugs/removed-fields-names-stay-in-backups.md). This form does nothing for that.

@@ -37,7 +37,7 @@ The budget is unchanged, so the larger pages spill about a quarter sooner.
 
 - That the map was slow only in its code. With real keys most of the time is cache misses: neighbouring items share a long key, so their heads tie, and each booking touches a dozen lists in different places.
 - That `churn` after a split was slow for judging. On six nodes at a tenth of the size it took 41 s for a floor of 8.3, with no undecided transaction and cores 20% busy. Its uplinks were full:
-  each node sent 6 MB for a net change of 1.6, since [deleted documents travel](bug-deleted-documents-travel-though-nothing-changed.md).
+  each node sent 6 MB for a net change of 1.6, since [deleted documents travel](bugs/deleted-documents-travel-though-nothing-changed.md).
 
 ## What would reach the targets
 

@@ -8,15 +8,15 @@
 
 | Bug | Cause | Change |
 |---|---|---|
-| [A removed value comes back](bug-removed-value-comes-back-with-its-retry.md), and [a first retry outlives a put](bug-first-retry-outlives-a-put-over-the-second.md) | A write named only the copies that counted at the time | It names the others too |
-| [A fold changes a deadline](bug-fold-changes-a-cleared-creations-deadline.md) | A fold that ended nothing still dropped the evidence | It records that first |
+| [A removed value comes back](bugs/removed-value-comes-back-with-its-retry.md), and [a first retry outlives a put](bugs/first-retry-outlives-a-put-over-the-second.md) | A write named only the copies that counted at the time | It names the others too |
+| [A fold changes a deadline](bugs/fold-changes-a-cleared-creations-deadline.md) | A fold that ended nothing still dropped the evidence | It records that first |
 
 The second bug had been put down to the model, perhaps. It was the first one again.
 
 The first fix was wrong twice. It left out increments, which a variant of the tale showed. It then took only those that a retry had put in the document that shows, and 22 of 25,000 mutated tales had a retry that created its own.
 After that, 20,000 mutations of those tales passed.
 
-A delete still does not name such copies. They are then [listed](bug-delete-of-a-claim-lists-its-retry-with-values-that-it-saw.md), and to take their values alone could leave a retry's document standing empty.
+A delete still does not name such copies. They are then [listed](bugs/delete-of-a-claim-lists-its-retry-with-values-that-it-saw.md), and to take their values alone could leave a retry's document standing empty.
 
 ## A segment whose name is lost
 

@@ -10,7 +10,7 @@
 |---|---|---|
 | `merge` 2080508 and `hubdisks` 2080509, with `--homecoming` | If a returner led, the cut left out the stayers' changes, but had the present time. Renewed documents expired, and later claims won | Fixed in eb164f12. Both seeds then held |
 | `spent` 2080710 | Every spent claim was also listed as superseded, and its retry panicked. The drill had missed that: it showed only when the audit chanced to retry one | Fixed in 353e1454. The drill now asks |
-| `outage` 2080801, with `--homecoming` | A dropped value was in no list | [Open](bug-dropped-value-of-an-ended-document-is-unlisted-for-a-while.md). The first guess, that it was lost, was wrong |
+| `outage` 2080801, with `--homecoming` | A dropped value was in no list | [Open](bugs/dropped-value-of-an-ended-document-is-unlisted-for-a-while.md). The first guess, that it was lost, was wrong |
 
 The scenario `returns` compares 8,000 documents with an exact model. A build that counts them showed 12 runs kept in place in 40 s of it. It has five writers, so it says little of sums with hundreds.
 
@@ -19,7 +19,7 @@ The scenario `returns` compares 8,000 documents with an exact model. A build tha
 | Check | Runs | Broken in them |
 |---|--:|---|
 | The one before, at 6a9e8b60 to 54edf4dc | 59 | P16, P17, P24, P63, P84 |
-| At 02ff76f2, seeds 2080301 to 2080313 | 13 | P17 and P84 (`upgrade`, [open](bug-old-depots-lapsed-list-is-refused.md)), P21 (`backlog`, 2.1 s), P34 and P53 (`hubs`) |
+| At 02ff76f2, seeds 2080301 to 2080313 | 13 | P17 and P84 (`upgrade`, [open](bugs/old-depots-lapsed-list-is-refused.md)), P21 (`backlog`, 2.1 s), P34 and P53 (`hubs`) |
 | At cf5c7a9b and 8e493622 | 39 | P16, P21, P24, P63 |
 
 In `hubs` 2080308, a candidate folded before the cuts was committed 68 s later, after the first audit. The claims in it then beat earlier ones that it lacked. `docs/promises.md` allows that of a provisional claim, but P34's words do not.

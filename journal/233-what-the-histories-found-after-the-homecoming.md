@@ -17,11 +17,11 @@ Format 8 keeps the second fault, as its rules are fixed.
 
 ## Open
 
-- [A newcomer's homecoming holds back its listing](bug-homecoming-holds-back-a-newcomers-listing.md): 3003, 7172, 7373, 8080 and 8236.
-- [A value is listed as superseded while it still shows](bug-value-is-listed-as-superseded-while-it-still-shows.md): 4037.
-- [In format 8 a removed value comes back with its retry](bug-removed-value-comes-back-in-format-8.md): 7822.
-- [The model takes a restored disk for another depot](bug-model-takes-a-restored-disk-for-another-depot.md): 8534.
-- [Returners wait for a homecoming that nobody can lead](bug-returners-wait-for-a-homecoming-that-nobody-can-lead.md): 89 of `TestHistoriesInAStar`.
+- [A newcomer's homecoming holds back its listing](bugs/homecoming-holds-back-a-newcomers-listing.md): 3003, 7172, 7373, 8080 and 8236.
+- [A value is listed as superseded while it still shows](bugs/value-is-listed-as-superseded-while-it-still-shows.md): 4037.
+- [In format 8 a removed value comes back with its retry](bugs/removed-value-comes-back-in-format-8.md): 7822.
+- [The model takes a restored disk for another depot](bugs/model-takes-a-restored-disk-for-another-depot.md): 8534.
+- [Returners wait for a homecoming that nobody can lead](bugs/returners-wait-for-a-homecoming-that-nobody-can-lead.md): 89 of `TestHistoriesInAStar`.
 
 ## What a run costs
 

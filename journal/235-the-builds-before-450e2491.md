@@ -106,7 +106,7 @@ The two figures for the processor are medians of `BenchmarkReplayAfterASplit` an
 Reading an ordinary or a crowded document did not change beyond the noise, and a much claimed one took 189 µs against 157.
 From `2a06f4d` to `379338e`, measured in the same way, merging a document for a read became 12% slower (1.37 to 1.53 µs, or 77 to 86 µs for a crowded one), and an HTTP write took 6% more processor (108 to 115 µs). Judging claims did not change beyond the noise.
 From `8010449` to `1739f4e`, reading a much claimed document went from 204 to 289 µs (ranges 198 to 249, and 275 to 292). The other reads, the judging of claims and an HTTP write did not change beyond the noise.
-Of the rejoin benchmarks, `contend` was run twice at a tenth of full size, and [converged in 75 s and 58 s](bug-backlog-of-claims-takes-over-60-s-to-converge.md), against 52 s at `63debed`. None has been run at full size on this build.
+Of the rejoin benchmarks, `contend` was run twice at a tenth of full size, and [converged in 75 s and 58 s](bugs/backlog-of-claims-takes-over-60-s-to-converge.md), against 52 s at `63debed`. None has been run at full size on this build.
 
 ## Concurrent writes behave differently
 

@@ -23,7 +23,7 @@ One `tideline-lab`, that of `fde841d2`, judged both. The figures are the median 
 
 So the fixes since `450e2491` cost nothing that this size shows. The links are the limit here, and six writers hide what grows with their number. **`scatter`, `contend` and the full size have not been timed since.**
 
-The fixes between `63debed` and that release did cost. At a tenth, `freight` went from 13.7 to 15.3 s and `scatter` from 48.7 to 58.9 s. `contend` went from 52 s to 58 and **75 s** on a busy machine, which is [a known issue](bug-backlog-of-claims-takes-over-60-s-to-converge.md).
+The fixes between `63debed` and that release did cost. At a tenth, `freight` went from 13.7 to 15.3 s and `scatter` from 48.7 to 58.9 s. `contend` went from 52 s to 58 and **75 s** on a busy machine, which is [a known issue](bugs/backlog-of-claims-takes-over-60-s-to-converge.md).
 At full size `freight` took 0 to 7% longer, and a tenth more processor time. [Journal 182](182-hand-ins-and-seats-on-real-nodes.md) has every run.
 
 ## Against the targets

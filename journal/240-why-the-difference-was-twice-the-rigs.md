@@ -13,7 +13,7 @@ We kept one node's snapshots from [the run on 72 depots](184-six-hundred-nodes-a
 
 1. **Twelve documents in a hundred held conflicts,** and those had 73% of the entries that travelled in records. One edit in a hundred goes to another depot's document, which sounds like few. But a depot's own edits mostly replace one another, so those are much of an hour's net effect.
    Sent within seconds, they all raced. The benchmark left out replaced values only for `scatter`.
-2. **70,000 counters held 160,000 totals of writers that had ended.** The benchmark restarts every node after half a day of increments, and [nobody closed those](bug-restarts-leave-totals-in-counters.md). Each went again with every change of its counter. Neither of our two guesses was this.
+2. **70,000 counters held 160,000 totals of writers that had ended.** The benchmark restarts every node after half a day of increments, and [nobody closed those](bugs/restarts-leave-totals-in-counters.md). Each went again with every change of its counter. Neither of our two guesses was this.
 3. **Most writers' Close missed the cut.** A writer closes as it hears of the ballot, and the leader cut as soon as a majority had promised. Promises travel faster than live changes.
 
 ## What changed

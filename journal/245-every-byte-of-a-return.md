@@ -57,7 +57,7 @@ We did not time these three apart. Together with the fewer races they are the si
 
 ## `churn` after an even split
 
-Runs were three fifths of its bytes, and half of those were documents that had been created and deleted again. [They cannot safely be left out](bug-deleted-documents-travel-though-nothing-changed.md).
+Runs were three fifths of its bytes, and half of those were documents that had been created and deleted again. [They cannot safely be left out](bugs/deleted-documents-travel-though-nothing-changed.md).
 But nearly all of such a document's three bytes were its two change numbers. A queue's follow one another, or one of the last few if it has several workers, so runs of version 9 say that. A made-up queue's finished jobs fell from 2.6 bytes each to 0.1.
 The benchmark's queue is as regular as that one. One with random arrivals would gain less, and one with random keys almost nothing.
 

@@ -58,7 +58,7 @@ Each had `--workload contend --seed 8101 --age 0 --link-scale 1`, and a real dep
 | 6 | two `alone` for three hours, with no homecoming | all | 9.1 |
 
 **There is no figure for 60 depots.** Both runs ran out of time before the heal. In the second, each played hour of a region took 340 s: every booking first scans its bay, and
-[a scan takes each document whole](bug-busy-document-must-fit-in-memory-after-a-restart.md). Its writes probably also race far more often than in real time.
+[a scan takes each document whole](bugs/busy-document-must-fit-in-memory-after-a-restart.md). Its writes probably also race far more often than in real time.
 
 ## Checks
 

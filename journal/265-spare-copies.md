@@ -2,7 +2,7 @@
 
 **Status:** in use.
 
-**Summary:** a value that is withdrawn from every depot's documents now stays on every disk, as a spare copy of its segment, for about 18 bytes. Before, [four disks could lose it](bug-superseded-value-goes-with-two-disks.md). A returning depot's backlog is not copied so, since no other disk ever had it.
+**Summary:** a value that is withdrawn from every depot's documents now stays on every disk, as a spare copy of its segment, for about 18 bytes. Before, [four disks could lose it](bugs/superseded-value-goes-with-two-disks.md). A returning depot's backlog is not copied so, since no other disk ever had it.
 
 ## The problem
 

@@ -6,7 +6,7 @@
 
 ## The problem
 
-A deadline stayed where it was when [a slow majority was mended](bug-slow-majority-shortens-a-ttl.md), and when [a fast clock was](bug-fast-clocks-deadline-is-never-brought-forward.md). And [two depots that were 5 s apart](bug-small-clock-error-shortens-a-ttl.md) could not agree, since whichever gave way would have spoilt its own deadlines.
+A deadline stayed where it was when [a slow majority was mended](bugs/slow-majority-shortens-a-ttl.md), and when [a fast clock was](bugs/fast-clocks-deadline-is-never-brought-forward.md). And [two depots that were 5 s apart](bugs/small-clock-error-shortens-a-ttl.md) could not agree, since whichever gave way would have spoilt its own deadlines.
 
 ## What the rule needs
 
@@ -36,7 +36,7 @@ While one depot's clock is over 30 s fast, which has an alarm, its expired docum
 
 ## What is left
 
-[Clocks that leap together](bug-clocks-that-leap-together-look-like-a-pause.md), and [errors below a round trip](bug-clock-error-below-a-round-trip-shortens-a-ttl.md). Two halves that are over 30 s apart each keep their own time, with an alarm. A zone's `ttl` goes by its home's clock, and is not moved.
+[Clocks that leap together](bugs/clocks-that-leap-together-look-like-a-pause.md), and [errors below a round trip](bugs/clock-error-below-a-round-trip-shortens-a-ttl.md). Two halves that are over 30 s apart each keep their own time, with an alarm. A zone's `ttl` goes by its home's clock, and is not moved.
 Where the system cannot tell a sleep from a leap, a leap ahead with no neighbour to ask is still taken for a sleep.
 
 ## The tests

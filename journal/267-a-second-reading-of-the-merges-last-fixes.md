@@ -18,7 +18,7 @@
 | Failure | What it is |
 |---|---|
 | History 1072 at `de2028e3` | The second of those fixes |
-| History 113: a put does not replace a retry's copy | [A removed value that came back with its retry](bug-removed-value-comes-back-with-its-retry.md). Written out as a tale, it passes |
+| History 113: a put does not replace a retry's copy | [A removed value that came back with its retry](bugs/removed-value-comes-back-with-its-retry.md). Written out as a tale, it passes |
 | A tale in which a retried value is gone, though no write that saw it replaced it | The depot has the removal of what replaced the value's twin, and lacks the two writes between. The value is only gone early: it is gone once they arrive too |
 | A tale in which an increment shows in spite of its own depot's set | That depot's clock was an hour slow, and had found the document expired. The old creation came back, and its removal beat the set by timestamp. The set is listed as a conflict |
 | A write was given up and is not listed as recovered | An operator had retried it, and the epoch has the copy. The check now accepts just that. If such a retry falls, the original is recovered (`TestARetriedValueOutlivesAnOriginalThatIsGivenUp`) |

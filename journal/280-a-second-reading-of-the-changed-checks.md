@@ -47,6 +47,6 @@ One that was set in format 8 has no flag, so it can still be brought forward onc
 
 | Limit | Does the argument hold? |
 |---|---|
-| [Clocks that leap together](bug-clocks-that-leap-together-look-like-a-pause.md) | The two histories are alike, so some answer must be wrong in one. But the program is wrong in both: the writer acts on the first, and the others on the second. A program could be right in either one |
-| [An error below a round trip](bug-clock-error-below-a-round-trip-shortens-a-ttl.md) | Only up to half a round trip. The further second is a choice, as the entry says. So is ignoring a step of under 2 s, which the machine's own steady clock shows |
-| [A removed value in format 8](bug-removed-value-comes-back-in-format-8.md) | Yes, given that format 8 keeps its rules |
+| [Clocks that leap together](bugs/clocks-that-leap-together-look-like-a-pause.md) | The two histories are alike, so some answer must be wrong in one. But the program is wrong in both: the writer acts on the first, and the others on the second. A program could be right in either one |
+| [An error below a round trip](bugs/clock-error-below-a-round-trip-shortens-a-ttl.md) | Only up to half a round trip. The further second is a choice, as the entry says. So is ignoring a step of under 2 s, which the machine's own steady clock shows |
+| [A removed value in format 8](bugs/removed-value-comes-back-in-format-8.md) | Yes, given that format 8 keeps its rules |

@@ -26,8 +26,8 @@ The first fix does not reach a loss that an operator has cleared meanwhile, sinc
 
 ## Open
 
-- [Many small shards outlast the minute](bug-many-small-shards-outlast-the-minute.md): 2720 at `281df16b`. Histories 89 and 97 had missed the minute with 16 to 20 small shards, when nearly all had a survey round. With that round forced, both pass now, but they are other histories by now.
-- [In format 8 a removed value comes back](bug-removed-value-comes-back-in-format-8.md): 3702. It passes if format 9's rule is forced.
+- [Many small shards outlast the minute](bugs/many-small-shards-outlast-the-minute.md): 2720 at `281df16b`. Histories 89 and 97 had missed the minute with 16 to 20 small shards, when nearly all had a survey round. With that round forced, both pass now, but they are other histories by now.
+- [In format 8 a removed value comes back](bugs/removed-value-comes-back-in-format-8.md): 3702. It passes if format 9's rule is forced.
 
 Two more were seen once each, on commits that are not kept.
 
@@ -47,5 +47,5 @@ These were played at `b0400048`, before most of the fixes.
 | tales of retries, with deadlines | 500000000 | 4,000 | 2 |
 | variations on the tales that once failed | 2000000 | 100,000 | 5 |
 
-Two of those histories are above, and the third met [a lost delete that lists part of a batch](bug-lost-delete-lists-part-of-a-batch.md).
+Two of those histories are above, and the third met [a lost delete that lists part of a batch](bugs/lost-delete-lists-part-of-a-batch.md).
 The tales' seeds are [those of the last sample](291-samples-from-the-simulator.md), two of whose failures were mended, so they flatter us. Their messages are all of known kinds.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**Status:** in use, but the wait is now [20 s at the most](bug-sound-writes-wait-for-every-depot.md), and writes that turn up later [are listed](bug-restoring-a-lost-write-splits-the-replicas.md).
+**Status:** in use, but the wait is now [20 s at the most](bugs/sound-writes-wait-for-every-depot.md), and writes that turn up later [are listed](bugs/restoring-a-lost-write-splits-the-replicas.md).
 
 **Summary:** when damage takes every copy of some changes, the same writer's later ones are sound but cannot be applied. The node keeps them, asks every member whether it has the missing ones, and
 fills the hole with an empty span only when none has. Nothing is counted twice and no replicas differ. The price is a wait for the depot that has been away longest.

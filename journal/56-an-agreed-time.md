@@ -23,7 +23,7 @@ The readings travel beside the vote, and package `paxos` knows nothing of them. 
 ## Corners
 
 - **Two readings that disagree.** Two promises are a quorum of three voters. The proposer waits about a second for a third reading. If none comes, the earlier wins, since
-  a time that is too early only delays expiry (it did [more harm](bug-slow-voter-makes-the-earlier-write-win.md), until epochs said how much later it might be). So with only two depots in touch, one slow clock can hold the time still, but no clock can push it ahead.
+  a time that is too early only delays expiry (it did [more harm](bugs/slow-voter-makes-the-earlier-write-win.md), until epochs said how much later it might be). So with only two depots in touch, one slow clock can hold the time still, but no clock can push it ahead.
 - **Going back.** We first meant the time never to go back. But a founder with a wrong clock would then fix the swarm ten years ahead for ever, and every new document with a lifetime would be
   born expired. So it does go back if most readings are more than 30 s before the parent's time, and otherwise stands still. What an epoch has expired stays expired.
 - **The time is a little early.** Clocks are read as the ballot opens, and the cut is fixed once a quorum has promised. Honest timestamps in the cut can be some seconds later than the epoch's time.

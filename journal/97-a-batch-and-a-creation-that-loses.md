@@ -1,6 +1,6 @@
 # A batch, and a creation that loses
 
-**Status:** in use since 2027-01-05. It reverses a retreat in [entry 67](67-a-long-tail-of-wrong-answers.md#what-we-built-and-took-out). What it says of deletes has been [replaced](bug-conditional-batch-stands-in-part.md).
+**Status:** in use since 2027-01-05. It reverses a retreat in [entry 67](67-a-long-tail-of-wrong-answers.md#what-we-built-and-took-out). What it says of deletes has been [replaced](bugs/conditional-batch-stands-in-part.md).
 
 **Summary:** a batch with a condition must stand or fall whole. It could stand in part, if it also edited a document without a condition and that document's creation then lost to a claim.
 Now such a batch competes with that claim, and one of the two falls whole. A race with a *delete* is still settled document by document, because no other outcome is possible once the batch is final.

@@ -288,484 +288,484 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 
 | Rank | Kind | Bug |
 |--:|---|---|
-| 1 | lost data | [An acknowledged retry vanished if another depot discarded the entry and an epoch passed](bug-acknowledged-retry-vanishes-after-a-discard.md) |
-| 1 | lost data | [A backup left out every superseded value, even those that its own depot showed as conflicts](bug-backup-leaves-out-superseded-values.md) |
-| 1 | lost data | [A retry by filter could write an older quarantined value over a newer one](bug-bulk-retry-lets-an-older-value-erase-a-newer.md) |
-| 1 | lost data | [A claim from a fast clock erased a document that had been renewed, and listed it nowhere](bug-claim-from-a-fast-clock-erases-a-renewed-document.md) |
-| 1 | lost data | [A write at a cut-off depot erases that depot's fields from a merged document that has not expired](bug-clearing-erases-half-of-a-merged-document.md) |
-| 1 | lost data | [A conditional write erased beaten values that it had not written over](bug-conditional-writes-erase-values-that-they-never-saw.md) |
-| 1 | lost data | [A confirmed booking was erased, unlisted, by the `ttl` of a depot that never saw it](bug-confirmed-hold-is-erased-by-a-rival-deadline.md) |
-| 1 | lost data | [A depot is counted as a copy of writes that its repair has just dropped](bug-copy-is-counted-as-a-repair-drops-it.md) |
-| 1 | lost data | [A put that was confirmed on two disks was lost with one, since the second depot had it but could not show it](bug-copy-is-counted-while-the-write-waits-there.md) |
-| 1 | lost data | [A copy of a running node's folder, written back over that folder, was not seen to be a copy](bug-copy-written-over-its-folder-passes-for-the-original.md) |
-| 1 | lost data | [A returning depot said `current` before it had sent its backlog, so the runbook for replacing a disk lost the whole outage](bug-current-depot-has-not-handed-over-its-writes.md) |
-| 1 | lost data | [A deleted document came back, unlisted, when another depot saved it with If-Match](bug-delete-vanishes-under-a-conditional-put.md) |
-| 1 | lost data | [A retry or discard of an expired entry erased its writer's other values from a document that had been renewed](bug-discard-of-an-expired-entry-erases-a-renewed-document.md) |
-| 1 | lost data | [One write at a depot whose clock was ahead destroyed a live document everywhere](bug-fast-clock-destroys-live-documents.md) |
-| 1 | lost data | [A founder on a copy from before the first compaction forked the swarm, with depots that had missed that compaction](bug-founder-on-an-old-copy-forks-with-laggards.md) |
-| 1 | lost data | [A founder with no `--peer`, on an old copy, forked the swarm before any depot could dial it](bug-founder-on-an-overdue-copy-forks-at-once.md) |
-| 1 | lost data | [A founder on an old copy could fork the swarm in the moment after it met a second laggard](bug-founder-votes-before-it-has-a-later-neighbours-roster.md) |
-| 1 | lost data | [`status --wait` counted a depot whose snapshot had been destroyed, and which was fetching it from the very disk to be given up](bug-handover-counts-a-depot-under-repair.md) |
-| 1 | lost data | [`status --wait` counted a disk that had since been lost, so replacing a second disk lost writes that only it had](bug-handover-counts-a-disk-that-has-gone.md) |
-| 1 | lost data | [An increment with an empty object erased the value that the field held](bug-increment-erases-a-value.md) |
-| 1 | lost data | [Nothing told an operator that a disk had the last copy of another depot's writes](bug-last-copy-of-another-depots-writes-is-not-counted.md) |
-| 1 | lost data | [The `ttl` of a claim that had lost erased a permanent document](bug-lost-claims-deadline-erases-a-permanent-document.md) |
-| 1 | lost data | [After a failure of its log, a depot confirms copies without making sure that the word of its list's keeper has left](bug-new-writer-does-not-say-where-the-list-is.md) |
-| 1 | lost data | [A read error that passed, during a start, made the node delete a sound log](bug-passing-read-error-destroys-sound-writes.md) |
-| 1 | lost data | [A put that was confirmed on two disks lost fields with the first disk, and `Tideline-After` showed it in part](bug-put-confirmed-on-two-disks-is-half-lost.md) |
-| 1 | lost data | [A recovered entry left out lost deletes, and listed values that their writer had removed](bug-recovered-entry-omits-a-lost-delete.md) |
-| 1 | lost data | [A recovered entry removed other depots' fields, and left out some removals that were lost](bug-recovered-entry-removes-what-its-writer-never-saw.md) |
-| 1 | lost data | [A removed field came back, unlisted, when another depot saved the document with If-Match](bug-removal-vanishes-under-a-conditional-put.md) |
-| 1 | lost data | [A write that was confirmed on three disks was lost with one, because a beaten value was withdrawn before its list was copied](bug-replaced-disk-loses-a-shared-write.md) |
-| 1 | lost data | [A founder on a copy from the first day made epochs alone, and its writes never reached the swarm](bug-restored-founder-forks-a-grown-swarm.md) |
-| 1 | lost data | [If two depots retry two entries for one field in opposite orders, the field loses both values](bug-retries-in-opposite-orders-lose-both-values.md) |
-| 1 | lost data | [A field loses both values if a retry writes over a set that had replaced another depot's retry of the same entry](bug-retry-and-set-that-replace-each-other-empty-a-field.md) |
-| 1 | lost data | [A retry could give a permanent document a deadline that the entry did not show](bug-retry-gives-a-permanent-document-a-hidden-deadline.md) |
-| 1 | lost data | [A quarantined delete was listed as an entry with no values, and a retry by filter deleted the live document](bug-retry-of-an-empty-looking-entry-deletes-a-live-document.md) |
-| 1 | lost data | [A plain edit at a cut-off depot erased a document that the others had renewed](bug-returning-depot-erases-a-renewed-document.md) |
-| 1 | lost data | [Retries in opposite orders empty a field, if an epoch has dropped a third depot's copy before they meet](bug-ring-that-closes-after-an-epoch-empties-a-field.md) |
-| 1 | lost data | [A field loses every value if a retry writes over a set whose past has not arrived, or over a retry of such a set](bug-ring-through-unheard-writes-empties-a-field.md) |
-| 1 | lost data | [Retries in opposite orders still emptied a field, if another write lay between two of them](bug-ring-with-a-write-in-between-loses-every-value.md) |
-| 1 | lost data | [Replacing two disks one after the other, each by the runbook, lost superseded values that were safely on both](bug-rolling-disk-change-loses-beaten-values.md) |
-| 1 | lost data | [Setting a counter in sight of an increment that was later given up erased another depot's increment](bug-set-that-saw-a-lost-increment-erases-another.md) |
-| 1 | lost data | [A depot that restarted alone with its clock reset set deadlines that had passed already](bug-slow-clock-loses-writes-with-a-ttl.md) |
-| 1 | lost data | [Redis's `WAIT` counted a depot that could not show the write, since its epoch held a transaction that still waited](bug-wait-counts-a-depot-whose-epoch-hides-the-write.md) |
-| 1 | lost data | [If both files of the log ended in zeros, acknowledged writes were lost with no alarm](bug-zeroed-ends-of-the-log-lose-writes-with-no-alarm.md) |
-| 1 | wrong answer | [After one batch, every claim on a free key was acknowledged and lost at once](bug-claims-on-a-free-key-are-acknowledged-and-lost.md) |
-| 1 | wrong answer | [In a batch, an empty `if_match` made the write unconditional, and an empty `ttl` made it permanent](bug-empty-condition-in-a-batch-is-ignored.md) |
-| 1 | wrong answer | [An export and an import took away deadlines, so holds never expired](bug-export-and-import-make-holds-permanent.md) |
-| 1 | wrong answer | [A new disk that joined through a returning depot denied its own depot's write](bug-new-disk-joins-through-a-laggard-and-denies-own-write.md) |
-| 1 | wrong answer | [Two depots both read their rival claims as final](bug-provisional-claim-reads-as-final.md) |
-| 1 | wrong answer | [A put that only respells a number can undo a final claim, a removal or a counter, and erase a conflict](bug-put-that-respells-a-number-undoes-other-writes.md) |
-| 1 | wrong answer | [The quarantine entry of a lost claim had values that nobody sent, and retrying it deleted data](bug-retried-claim-writes-what-nobody-sent.md) |
-| 1 | wrong answer | [Depots that returned together said that they were fresh before they had caught up](bug-returning-region-says-fresh-while-behind.md) |
-| 1 | wrong answer | [One read showed part of each of two rival batches, while a peer's claims were being judged](bug-rival-batches-both-show-in-part.md) |
-| 1 | wrong answer | [Putting a document back rewrote the fields that the client's JSON library spelt differently](bug-saving-a-document-undoes-edits-to-non-ascii-fields.md) |
-| 1 | wrong answer | [A value that its own depot had written over showed again at other depots, once that depot sifted its backlog](bug-sift-brings-back-an-overwritten-value.md) |
-| 1 | wrong answer | [One unreadable sector in the list of superseded values made reads leave out the depot's own writes](bug-unreadable-sector-hides-superseded-values.md) |
-| 1 | security | [A revoked token went on reading through its open watch](bug-revoked-token-keeps-reading-through-its-watch.md) |
-| 1 | security | [A leaked credential could not be revoked until its depot had joined](bug-unused-credential-cannot-be-revoked.md) |
-| 1 | crash or hang | [Conditional writes to one busy document got slower with each, until a cut-off depot refused all writes](bug-busy-document-with-claims-stops-a-cut-off-depot.md) |
-| 1 | crash or hang | [One conflict on a document with many fields stopped a returning depot's writes for a minute](bug-conflict-on-a-wide-document-stalls-a-return.md) |
-| 1 | crash or hang | [On a disk that could make no new files, a node took writes into memory without bound](bug-disk-out-of-inodes-exhausts-memory.md) |
-| 1 | crash or hang | [One large conditional patch was acknowledged, and then crashed its node at every start](bug-large-conditional-patch-crashes-the-node-for-good.md) |
-| 1 | crash or hang | [One large write could take a hub's depots offline, or never leave a depot on a thin uplink](bug-one-large-write-wedges-slow-links.md) |
-| 1 | crash or hang | [One small query stopped all other scans for minutes, even after its client had gone](bug-one-query-stops-all-scans.md) |
-| 1 | crash or hang | [One query of 62 KB, with only a read token, took a node past 4 GiB](bug-one-query-takes-gigabytes.md) |
-| 1 | crash or hang | [A cut-off depot that sent plain batches to a recently created document got slower with each, and refused writes within minutes](bug-plain-batches-stop-a-cut-off-depot.md) |
-| 1 | crash or hang | [After a new disk and a restart, a swarm with every voter in touch never compacted again](bug-replaced-disks-stop-compaction-for-good.md) |
-| 1 | crash or hang | [A depot on a very thin uplink could lose its links, and never get one back](bug-thin-uplink-drowns-in-handshakes.md) |
-| 1 | crash or hang | [About three million claimed keys between two epochs took every node past 4 GiB, and again after each restart](bug-undecided-claims-exhaust-every-nodes-memory.md) |
-| 1 | crash or hang | [After one conflict on a document with many fields, each read of it at the losing depot took half a minute](bug-wide-document-with-superseded-values-hangs-reads.md) |
-| 1 | broken promise | [Builds that could not work together claimed the same versions, and no test noticed a change to the merge](bug-builds-that-cannot-work-together-claim-one-version.md) |
-| 1 | broken promise | [A batch with a condition stood in part, if another depot deleted one of its documents](bug-conditional-batch-stands-in-part.md) |
-| 1 | broken promise | [A batch with a condition stands in part, if a deadline that it had not seen takes one of its documents](bug-deadline-tears-a-provisional-batch.md) |
-| 1 | broken promise | [A hub on a copy from the first day went on denying its own writes, after it had been shown them](bug-hub-on-a-first-day-copy-denies-its-own-writes.md) |
-| 1 | broken promise | [A depot on an old disk answered at once, and denied its own final writes](bug-old-disk-answers-before-it-has-caught-up.md) |
-| 1 | broken promise | [Two voters on old copies of their disks gave an epoch a second successor](bug-two-restored-voters-fork-the-swarm.md) |
-| 1 | broken promise | [After one more restart, vouching made a voter sure although it had forgotten a vote](bug-vouching-after-a-restart-trusts-a-forgotten-vote.md) |
-| 2 | lost data | [Superseded values that only a backup has are dropped if it is restored at another depot](bug-backups-unsent-superseded-values-are-dropped.md) |
-| 2 | lost data | [A retry by filter drops a value in favour of the one that it had replaced, if its writer's clock was behind](bug-bulk-retry-drops-a-value-for-the-one-that-it-replaced.md) |
-| 2 | lost data | [A retry by filter wrote an older value over a newer one that had been retried before the older arrived](bug-bulk-retry-erases-a-value-retried-earlier.md) |
-| 2 | lost data | [A depot whose clock stood still while it was off gives its writes too short a `ttl`](bug-clock-that-stood-still-shortens-a-ttl.md) |
-| 2 | lost data | [A clock that was slow by under 30 s lost a write with a short `ttl`, with no alarm](bug-clock-under-30-s-slow-loses-a-ttl-write.md) |
-| 2 | lost data | [Once a depot was closed, its superseded values were on one disk for good, and the list read as empty when that disk went](bug-closed-depots-beaten-values-have-one-copy.md) |
-| 2 | lost data | [Five fast clocks of eleven destroy live documents, with every depot in touch](bug-five-fast-clocks-of-eleven-destroy-live-documents.md) |
-| 2 | lost data | [A hole in the middle of the log hid the loss of its last writes](bug-hole-in-the-log-hides-the-loss-of-its-end.md) |
-| 2 | lost data | [A depot dropped its copy of another's superseded values by its own `--keep-superseded`, and the owner never sent them again](bug-keeper-drops-its-copy-by-its-own-setting.md) |
-| 2 | lost data | [A swarm's only depot lost every document to one bad sector in its snapshot's index](bug-lone-depot-loses-everything-with-its-index.md) |
-| 2 | lost data | [A swarm's only depot lost acknowledged writes to one flipped bit in its snapshot](bug-lone-depot-loses-writes-to-one-flipped-bit.md) |
-| 2 | lost data | [Writes that the disk could not read for over fifteen seconds were given up, and did not come back when it could](bug-long-read-error-loses-sound-writes.md) |
-| 2 | lost data | [A conditional write that lost was listed without its removal of a counter, so a retry left the counter in place](bug-losing-write-omits-the-counter-that-it-removed.md) |
-| 2 | lost data | [One bad bit in an old table made a depot throw away its sound later tables](bug-one-bad-bit-discards-sound-last-copies.md) |
-| 2 | lost data | [A depot whose clock is right takes the time of two slow neighbours, and is sure of it](bug-outvoted-depot-is-sure-of-a-slow-time.md) |
-| 2 | lost data | [A postponed deadline lets expiry take writes that were made in sight of a longer one](bug-postponement-makes-later-writes-due.md) |
-| 2 | lost data | [Behind a proxy that redirected, the Go client and the command line reported writes that were never made](bug-redirect-turns-a-write-into-a-read-that-succeeds.md) |
-| 2 | lost data | [A removed depot that returned under a new name set its own superseded values aside, and no node listed them any more](bug-renamed-depot-hides-its-superseded-values.md) |
-| 2 | lost data | [Renewing or deleting a document erases the entry of an expired creation that had merged with it](bug-renewal-erases-the-listed-half-of-a-document.md) |
-| 2 | lost data | [After a restore, the writes that only the backup had were in one file, were not counted as unshared, and could be lost with no report](bug-restored-writes-are-neither-counted-nor-protected.md) |
-| 2 | lost data | [To "restore" a lost delete from `outcome`, or from the console's Outcome page, deleted the live document](bug-restoring-a-lost-value-from-the-outcome-deletes-the-document.md) |
-| 2 | lost data | [Restoring one superseded member of an object erased the object's other superseded members](bug-restoring-one-beaten-field-erases-its-siblings.md) |
-| 2 | lost data | [A retry erases increments that an earlier double retry had restored to the same counter](bug-retry-erases-increments-that-a-double-retry-restored.md) |
-| 2 | lost data | [A retry or discard of expired increments takes their whole total, so a document that was renewed comes back without it](bug-retry-of-expired-increments-takes-the-due-ones.md) |
-| 2 | lost data | [A depot with a right clock cuts its own deadlines short when its neighbours' slow clocks are mended](bug-right-clocks-deadline-is-brought-forward.md) |
-| 2 | lost data | [A depot with a right clock followed two slow ones of four, and lost a write with a short `ttl`](bug-right-depot-follows-a-slow-minority-and-loses-a-ttl-write.md) |
-| 2 | lost data | [A shorter deadline from another depot destroys a write whose `ttl` a slow clock had cut short](bug-rival-deadline-takes-a-slow-clocks-write.md) |
-| 2 | lost data | [A patch at a depot whose clock was slow vanished, with the permanent value that it replaced](bug-slow-clock-writes-into-a-cleared-document.md) |
-| 2 | lost data | [Two depots with slow clocks become sure of the time on meeting a third that contradicts them](bug-slow-depots-bear-each-other-out.md) |
-| 2 | lost data | [Two slow depots that have no vote pass for most of the voters, and become sure of the time](bug-slow-depots-without-a-vote-pass-for-a-majority.md) |
-| 2 | lost data | [A slow batch was acknowledged and never showed, if damage or an epoch had taken its document meanwhile](bug-slow-write-edits-a-document-that-has-gone.md) |
-| 2 | lost data | [A slow batch set its deadlines by a clock that had been corrected meanwhile, and nothing postponed them](bug-slow-write-keeps-a-corrected-clock.md) |
-| 2 | lost data | [An epoch at a sole voter whose clock was ahead deleted every document whose deadline that clock had passed](bug-sole-voter-with-a-fast-clock-expires-live-documents.md) |
-| 2 | lost data | [Two fast clocks of five destroy live documents everywhere, once two right depots are offline](bug-two-fast-clocks-of-five-destroy-live-documents.md) |
-| 2 | lost data | [Two fast clocks of five hide live documents and free a live hold, while two right depots are offline](bug-two-fast-clocks-of-five-free-a-live-hold.md) |
-| 2 | lost data | [In two rare races, an acknowledged value ended up neither shown nor listed](bug-value-vanishes-from-the-quarantine.md) |
-| 2 | lost data | [A deadline from a slow clock is never postponed if a later verdict brings it back into force](bug-verdict-brings-back-a-slow-deadline.md) |
-| 2 | lost data | [A damaged depot gave up a write that then reached another depot, and the replicas differed](bug-write-given-up-though-a-depot-holds-it.md) |
-| 2 | lost data | [A write that raced a deadline vanished by the deadline of a claim that lost](bug-write-vanishes-by-a-lost-claims-deadline.md) |
-| 2 | wrong answer | [A busy document's cached form could give another read, or another write, than the whole document](bug-cached-document-differs-from-the-whole-one.md) |
-| 2 | wrong answer | [A node showed changes that needed a long judgement, but did not pass them on if their sender had gone](bug-changes-judged-in-a-job-are-not-passed-on.md) |
-| 2 | wrong answer | [A claim on an expired document lost at once, to a renewal that its own depot had seen deleted](bug-claim-falls-to-a-renewal-that-was-deleted.md) |
-| 2 | wrong answer | [A claim from a depot whose clock is ahead displaces a final hold that has not expired, until the next epoch](bug-claim-from-a-fast-clock-displaces-a-live-hold.md) |
-| 2 | wrong answer | [A claim on an empty key was acknowledged, and lost at once to a creation that had gone](bug-claim-is-acknowledged-and-lost-to-a-creation-that-is-gone.md) |
-| 2 | wrong answer | [A claim on two fields was acknowledged and lost at once, if another depot's clock was slightly slow](bug-claim-on-two-fields-is-acknowledged-and-lost.md) |
-| 2 | wrong answer | [A claim on an empty key lost, though nobody else wanted the key](bug-claim-with-no-rival-loses.md) |
-| 2 | wrong answer | [A clock that was fast by under 30 s took a live, final hold, with no alarm](bug-clock-under-30-s-fast-takes-a-live-hold.md) |
-| 2 | wrong answer | [A batch on a wide document could answer with another document's version, or merge otherwise than its edits in turn](bug-combined-batch-answers-with-another-version.md) |
-| 2 | wrong answer | [In two corners, a compaction changed what a document showed](bug-compaction-changes-a-document.md) |
-| 2 | wrong answer | [A compaction changes which of two values shows, after both were retried by filter](bug-compaction-changes-a-value-that-was-retried-in-bulk.md) |
-| 2 | wrong answer | [A depot started from a copy of a failing disk showed a refused write in place of an acknowledged one](bug-copy-of-a-failing-disk-splits-the-replicas.md) |
-| 2 | wrong answer | [If two depots retry one entry, what the second depot then deletes, removes or resets comes back](bug-delete-after-a-double-retry-is-undone.md) |
-| 2 | wrong answer | [A delete brought back, for good, values that had expired](bug-delete-brings-back-an-expired-creation.md) |
-| 2 | wrong answer | [A deleted document stays if two depots had retried it, and a conditional batch has edited the other's copy](bug-delete-misses-a-twin-that-a-batch-edited.md) |
-| 2 | wrong answer | [A plain delete of a busy document quarantined batches that it had seen](bug-delete-of-an-abridged-document-fells-batches.md) |
-| 2 | wrong answer | [Depots whose only way to the majority was a neighbour that had fallen far behind still said that they were fresh](bug-depots-behind-a-lagging-neighbour-say-fresh.md) |
-| 2 | wrong answer | [Depots whose only hub could not store changes said that they were fresh](bug-depots-behind-a-stuck-hub-say-fresh.md) |
-| 2 | wrong answer | [Settling a quarantine entry brings a deleted document back, if two depots had retried the same increments](bug-discard-brings-back-a-deleted-counter-document.md) |
-| 2 | wrong answer | [Increments that an operator had discarded returned to the quarantine](bug-discarded-increments-are-listed-again.md) |
-| 2 | wrong answer | [An epoch could undo an acknowledged retry, and list its entry again, if it held the discard of the creation that the entry built on](bug-epoch-undoes-a-retry-after-a-sibling-was-discarded.md) |
-| 2 | wrong answer | [An epoch undoes the retry of a conditional edit that raced a delete or a deadline](bug-epoch-undoes-the-retry-of-a-conditional-edit.md) |
-| 2 | wrong answer | [Increments that had rightly expired were listed in the quarantine](bug-expired-increments-come-back-in-the-quarantine.md) |
-| 2 | wrong answer | [A value that was retried twice shows again, if the document in which a client removed it loses](bug-first-retry-outlives-a-put-over-the-second.md) |
-| 2 | wrong answer | [An epoch can take an `expired` entry out of the quarantine, or add one, when the deadline that it went by was another creation's](bug-fold-changes-a-cleared-creations-deadline.md) |
-| 2 | wrong answer | [After an epoch, a replaced set of a counter acted as a removal, or brought increments back](bug-fold-revives-a-replaced-set-of-a-counter.md) |
-| 2 | wrong answer | [An epoch brought back a counter that had been removed, after its depot's clock went back](bug-fold-undoes-a-removal-after-a-clock-went-back.md) |
-| 2 | wrong answer | [Two current depots differ in a write that one of them gave up, for as long as the swarm cannot compact](bug-given-up-write-splits-a-swarm-that-cannot-compact.md) |
-| 2 | wrong answer | [In a batch from the Go client, the empty version of an absent document makes the write unconditional](bug-go-batch-drops-an-empty-condition.md) |
-| 2 | wrong answer | [A hold that had been replaced twice came back, and ousted one part of a conditional batch](bug-hold-cleared-long-before-ousts-part-of-a-batch.md) |
-| 2 | wrong answer | [A claim that had lost to a late rival could go on showing at one node](bug-late-rival-leaves-a-claim-standing-at-one-node.md) |
-| 2 | wrong answer | [New depots that were cut off from every voter said that they were fresh](bug-newcomers-cut-off-from-every-voter-say-fresh.md) |
-| 2 | wrong answer | [A depot that has yet to be upgraded can show an offline, upgraded depot's superseded values as they were at its upgrade](bug-old-release-shows-an-upgraded-depots-earlier-list.md) |
-| 2 | wrong answer | [Postponing a deadline after a restart quarantines the depot's own batch, and all that was built on it](bug-postponement-fells-its-own-batch.md) |
-| 2 | wrong answer | [A put that gave a number other digits is acknowledged, and the old digits stay](bug-put-keeps-the-old-digits-of-a-number.md) |
-| 2 | wrong answer | [With no restart, `Tideline-After` showed half of a put, and showed a document that the client had deleted](bug-put-that-leans-on-a-third-depot-is-shown-in-part.md) |
-| 2 | wrong answer | [A deleted counter's quarantine entry had increments that the delete had seen](bug-quarantine-lists-increments-that-the-delete-saw.md) |
-| 2 | wrong answer | [`Tideline-After` answered without the write, if that rested on a transaction which an epoch had left waiting](bug-read-after-a-write-misses-a-folded-transaction.md) |
-| 2 | wrong answer | [Retrying the increments of a write that had been given up could count them twice](bug-recovered-increments-count-twice.md) |
-| 2 | wrong answer | [After a restart, Redis `WAIT` reported copies of this node's writes that no other depot had](bug-redis-wait-counts-copies-that-do-not-exist.md) |
-| 2 | wrong answer | [A refused write that was repeated under its idempotency key could count twice, if a node was started from a copy of the failing disk](bug-refused-write-from-a-copy-counts-twice.md) |
-| 2 | wrong answer | [A retried value that a client has removed comes back if the retry falls](bug-removal-is-undone-when-its-retry-falls.md) |
-| 2 | wrong answer | [A removed counter came back for a while, if one clock was a few seconds off](bug-removed-counter-comes-back-for-a-while.md) |
-| 2 | wrong answer | [A value that a client has removed comes back, if another depot had retried it and the original then loses](bug-removed-value-comes-back-with-its-retry.md) |
-| 2 | wrong answer | [A renewal in a batch loses to a claim on the expired hold, which then loses too](bug-renewal-loses-to-a-takeover-that-loses.md) |
-| 2 | wrong answer | [A renewal in a batch lost to a claim on the expired hold, though that claim could not stand](bug-renewal-loses-to-a-takeover-that-met-a-final-claim.md) |
-| 2 | wrong answer | [Replicas with the same changes disagreed on a batch until the next epoch, if a retry reached one after the batch](bug-replicas-disagree-on-a-batch-if-a-retry-arrives-after-it.md) |
-| 2 | wrong answer | [A restart forgot that the clock was 6 to 30 s off, so a depot freed its own live hold](bug-restart-forgets-a-small-clock-error-and-frees-a-hold.md) |
-| 2 | wrong answer | [Restoring a depot from a backup brings back its superseded values that were since discarded, retried or written over](bug-restore-brings-back-settled-superseded-values.md) |
-| 2 | wrong answer | [A restored depot and a laggard made a majority, and said that an old epoch was fresh](bug-restored-disk-and-a-laggard-call-themselves-current.md) |
-| 2 | wrong answer | [Restoring a backup to recover a lost write left the replicas different, and the next epoch dropped the write again](bug-restoring-a-lost-write-splits-the-replicas.md) |
-| 2 | wrong answer | [An increment that was retried was listed again, and a second retry counted it twice](bug-retried-increment-counts-twice.md) |
-| 2 | wrong answer | [A retry of a quarantine entry ignored its condition, and so replaced a final claim](bug-retry-of-an-entry-ignores-its-condition.md) |
-| 2 | wrong answer | [After a short outage, a depot that knew it was offline says that it is fresh before it has caught up](bug-returning-depot-takes-a-proof-from-one-that-missed-the-cut.md) |
-| 2 | wrong answer | [A scan or a query of a document with very many recent changes left out its long values](bug-scan-of-a-wide-document-drops-its-long-values.md) |
-| 2 | wrong answer | [After one bad block, a current depot left its own write out of scans, and listed it nowhere](bug-scan-omits-own-write-after-one-bad-block.md) |
-| 2 | wrong answer | [A compaction on a slow link failed with `no_quorum`, and an alarm blamed sound disks](bug-slow-candidate-is-reported-as-no-quorum.md) |
-| 2 | wrong answer | [A few depots whose clocks are slow together make honest claims lose everywhere](bug-slow-depots-rebut-honest-claims.md) |
-| 2 | wrong answer | [One voter's slow clock made the earlier of two other depots' writes win](bug-slow-voter-makes-the-earlier-write-win.md) |
-| 2 | wrong answer | [A sole voter counted its writes as shared once it had compacted, though no other depot had them](bug-sole-voters-epoch-counts-as-a-copy.md) |
-| 2 | wrong answer | [The superseded values of an absent depot were listed in part, with 200, when they lay in two copies](bug-superseded-list-is-read-from-one-copy-of-several.md) |
-| 2 | wrong answer | [A read with `Tideline-After` answered 200 without the write that it was told to wait for](bug-tideline-after-answers-without-the-write.md) |
-| 2 | wrong answer | [`tideline_changes_unshared` and a plain status leave out a write whose only other copy has been lost](bug-unshared-count-trusts-a-disk-that-has-gone.md) |
-| 2 | wrong answer | [Two depots with the same writes give a batch different verdicts, after a deadline has been renewed](bug-verdict-depends-on-which-deadlines-a-replay-met.md) |
-| 2 | wrong answer | [`Tideline-After` showed a removed value in place of the write, or left out an object that a patch had asked for](bug-write-is-hidden-by-a-value-that-was-removed.md) |
-| 2 | wrong answer | [Writes that raced nothing were quarantined, if an epoch lacked one earlier write](bug-write-that-raced-nothing-is-quarantined.md) |
-| 2 | wrong answer | [After three creations with different deadlines, a key reads as absent and a plain write to it is at once listed as expired](bug-writes-to-an-expired-key-are-listed-at-once.md) |
-| 2 | security | [A request that was begun before its token was revoked could still take effect](bug-request-outlives-its-revoked-token.md) |
-| 2 | security | [A revoked token goes on working at a depot that is in touch, if its disk is nearly full](bug-revoked-token-works-at-a-depot-whose-disk-is-nearly-full.md) |
-| 2 | security | [An upgrade by export lets a revoked credential in again](bug-upgrade-by-export-readmits-a-revoked-credential.md) |
-| 2 | crash or hang | [One batch of small patches to a wide document can stop every write at its depot for seconds, or be refused](bug-batch-on-a-wide-document-stops-all-writes.md) |
-| 2 | crash or hang | [The first claim on a document that a plain put created goes through every claim that its key has had](bug-claim-on-a-plain-creation-looks-at-every-earlier-claim.md) |
-| 2 | crash or hang | [A few thousand conditional patches that added members to one object kept every node from converging for minutes](bug-claims-on-a-shared-set-take-minutes-to-judge.md) |
-| 2 | crash or hang | [One page could take a gigabyte, if its documents had large conflicts or superseded values](bug-conflicts-make-a-page-of-any-size.md) |
-| 2 | crash or hang | [One damaged block under an undecided claim stopped every read and write at a depot, and slowed its own repair](bug-damaged-block-under-a-claim-stops-every-request.md) |
-| 2 | crash or hang | [If the only copy of an accepted candidate was damaged, the swarm never compacted again](bug-damaged-candidate-stops-compaction-for-good.md) |
-| 2 | crash or hang | [A key that conditional batches keep deleting makes each such delete twice as large as the last](bug-deletes-in-batches-double-in-size.md) |
-| 2 | crash or hang | [A depot that started on a full disk crashed, if its swarm had ever removed a member](bug-depot-that-starts-on-a-full-disk-crashes.md) |
-| 2 | crash or hang | [A depot that had forked turned clients away for good, so its writes could not be exported](bug-forked-depot-cannot-be-opened.md) |
-| 2 | crash or hang | [When a disk hung, writes waited for ever, and the status and the metrics never answered](bug-hung-disk-hangs-writes-status-and-metrics.md) |
-| 2 | crash or hang | [A new disk waited for its depot's writes at a stuck neighbour, with no alarm and no way in](bug-join-waits-in-silence-for-a-stuck-depot.md) |
-| 2 | crash or hang | [One odd document stopped the SQLite sink for good](bug-one-odd-document-stops-the-sqlite-sink.md) |
-| 2 | crash or hang | [One file that would not open kept a node from starting](bug-one-unopenable-file-stops-the-node.md) |
-| 2 | crash or hang | [A read error on the index or a table, during a start, kept a depot from serving until it was restarted](bug-passing-read-error-keeps-a-depot-down.md) |
-| 2 | crash or hang | [A few Redis transactions of reads could hold up every read at a node for minutes](bug-redis-reads-keep-their-turn-for-minutes.md) |
-| 2 | crash or hang | [One Redis transaction can stop every write at a depot for many seconds, or be refused](bug-redis-transaction-stops-all-writes.md) |
-| 2 | crash or hang | [A refounded swarm cannot compact if a dead depot had restarted or joined unknown to the founder, and a vouch can then seat the dead](bug-refounded-swarm-waits-for-the-dead.md) |
-| 2 | crash or hang | [Regions whose depots could dial only each other and a hub kept dropping out of the swarm](bug-regions-behind-nat-keep-cutting-themselves-off.md) |
-| 2 | crash or hang | [After repairing a lost table, a depot with a large backlog could neither send it nor be backed up](bug-repaired-backlog-can-never-be-sent.md) |
-| 2 | crash or hang | [Eight large batches, or about 220 slow readers, took a node past 4 GiB](bug-requests-in-flight-have-no-memory-bound.md) |
-| 2 | crash or hang | [Voters that were restarted in turn during a long fold used up the quorum](bug-restarts-during-a-long-fold-stop-compaction.md) |
-| 2 | crash or hang | [A lone depot that revoked an unused credential waited for that depot for ever](bug-revoking-an-unused-credential-strands-a-lone-depot.md) |
-| 2 | crash or hang | [Setting, deleting or claiming a total that many batches have added to costs more with each of those batches](bug-setting-a-busy-total-names-every-batch.md) |
-| 2 | crash or hang | [With a unique index on its table, the sink stopped for good when a value passed from one document to another](bug-sink-stops-for-good-at-a-unique-index.md) |
-| 2 | crash or hang | [Eight tiny batches that waited for copies stalled other writes and queries at a depot that was cut off](bug-small-chunked-batches-stall-a-cut-off-depot.md) |
-| 2 | crash or hang | [One stalled write to a scratch file stops all reads and writes, and the disk is not reported as hung](bug-stalled-scratch-file-stops-reads-and-writes.md) |
-| 2 | crash or hang | [A depot that was behind with other depots' claims gave no answer to `/v1/status` or `/metrics`](bug-status-gets-no-answer-from-a-busy-depot.md) |
-| 2 | crash or hang | [A depot's superseded values could fill a thin uplink for minutes, and not reach their keeper](bug-superseded-values-never-cross-a-thin-uplink.md) |
-| 2 | crash or hang | [Word of a higher epoch that nobody held was never forgotten, and kept the swarm from converging](bug-word-of-a-vanished-epoch-wedges-the-swarm.md) |
-| 2 | broken promise | [A cut-off depot's batch is quarantined with no rival, if a document that it touched expires before it returns](bug-batch-falls-because-its-hold-expired-later.md) |
-| 2 | broken promise | [A claim stood beside the renewal of a hold that it had seen lose, and that batch stood in part](bug-claim-passes-a-lost-hold-that-comes-back.md) |
-| 2 | broken promise | [A delete with a condition takes one document from a batch that is already final, though it had not seen that batch](bug-conditional-delete-tears-a-final-batch.md) |
-| 2 | broken promise | [During a checkpoint a depot reported a copy that it had not synced, so `?copies=2` could answer 200 with one durable copy](bug-copies-are-counted-before-their-fsync.md) |
-| 2 | broken promise | [Converged depots' digests never agree while documents are expiring](bug-digests-never-agree-while-documents-expire.md) |
-| 2 | broken promise | [A write made in sight of a deadline is quarantined, if an epoch expires its document before it arrives](bug-due-write-from-an-absent-depot-is-listed.md) |
-| 2 | broken promise | [A depot with a failing disk stopped answering reads when a copy of that disk joined the swarm](bug-failing-disk-is-taken-for-an-old-copy.md) |
-| 2 | broken promise | [A node that restarted on a full disk refused scans, and every document with a superseded value](bug-full-disk-restart-refuses-scans.md) |
-| 2 | broken promise | [A late claim on an expired hold ousted claims that were made before it](bug-later-claim-on-an-expired-hold-wins.md) |
-| 2 | broken promise | [One flipped bit in the snapshot's index made a cut-off depot refuse everything](bug-one-bad-bit-in-the-index-stops-a-cut-off-depot.md) |
-| 2 | broken promise | [One superseded value that did not compress stopped its depot's list from being copied or read elsewhere, with no alarm](bug-one-large-beaten-value-blocks-the-whole-list.md) |
-| 2 | broken promise | [One odd document stopped the PostgreSQL sink for good](bug-one-odd-document-stops-the-postgresql-sink.md) |
-| 2 | broken promise | [A refused write that took effect later could stay on its own depot, which called itself current](bug-refused-write-of-a-replaced-writer-is-never-sent.md) |
-| 2 | broken promise | [A rejoining depot refused writes and scans with 503 when its clients sent a burst](bug-rejoining-depot-refuses-a-burst-of-clients.md) |
-| 2 | broken promise | [In two cases a returning depot's claims were judged while every client of the node waited](bug-returning-claims-are-judged-under-the-clients-lock.md) |
-| 2 | broken promise | [A returning site with two nodes could take minutes to dial the hub that it was given](bug-returning-depot-takes-minutes-to-find-the-hub.md) |
-| 2 | broken promise | [A batch with a condition was torn if it shared an fsync with the write that created its document](bug-shared-fsync-tears-a-conditional-batch.md) |
-| 2 | broken promise | [After damage to a few writes, a depot's later writes stayed hidden for as long as any one depot was away](bug-sound-writes-wait-for-every-depot.md) |
-| 2 | broken promise | [A claim from a cut-off depot undid a final claim, by giving the document a time to live](bug-stale-claim-with-a-ttl-undoes-a-final-claim.md) |
-| 2 | broken promise | [A swap that came during a long judgement stopped the loop until that ended](bug-swap-stops-the-loop-during-a-judgement.md) |
-| 2 | broken promise | [A returning depot filled its thin uplink with its list of tokens, and did not catch up](bug-token-check-fills-a-thin-uplink.md) |
-| 2 | broken promise | [One unreadable sector stopped the change feed for good, with no alarm](bug-unreadable-sector-stops-the-change-feed.md) |
-| 3 | lost data | [A retry by filter can replace increments that were retried earlier, though the set that it writes had not seen them](bug-bulk-retry-drops-increments-that-a-late-set-had-not-seen.md) |
-| 3 | lost data | [Saving a document in the console moved its deadline by the error of the browser's clock, and could destroy it](bug-console-save-ends-a-ttl-by-the-browsers-clock.md) |
-| 3 | lost data | [A delete takes the values of a cleared creation, though another depot had renewed it](bug-delete-takes-a-cleared-value-that-another-depot-renewed.md) |
-| 3 | lost data | [An epoch took a fallen retry of increments off the quarantine, and the retry was then nowhere](bug-epoch-unlists-a-fallen-retry-of-increments.md) |
-| 3 | lost data | [An epoch can list a fallen retry, or drop its entry, though nothing has happened to it](bug-fold-lists-or-drops-a-fallen-retry.md) |
-| 3 | lost data | [A retry of an orphan vanishes if another depot discards the entry, and an epoch forgets that before the retry arrives](bug-forgotten-discard-undoes-a-late-retry.md) |
-| 3 | lost data | [The runbook for a fork rounds large numbers, misses changes to them, and can delete the wrong document](bug-fork-runbook-alters-numbers-and-deletes-other-keys.md) |
-| 3 | lost data | [A lone depot with a slow clock that is killed just after an epoch loses its last writes with a `ttl`](bug-lone-depot-killed-after-an-epoch-loses-a-ttl-write.md) |
-| 3 | lost data | [A swarm of one depot loses its writes with a `ttl` when its slow clock is set](bug-lone-depot-whose-clock-is-set-shortens-a-ttl.md) |
-| 3 | lost data | [A retry can vanish if another depot retried a part of its entry and discarded the rest](bug-longer-retry-falls-to-a-shorter-one.md) |
-| 3 | lost data | [A recovered put that had made its document permanent is listed as empty, and the document expires though it is retried](bug-recovered-put-does-not-lift-the-deadline.md) |
-| 3 | lost data | [A node that restarts takes a change of its machine's clock for a long stop, though the machine never went down](bug-restart-forgets-the-time.md) |
-| 3 | lost data | [The runbooks took `status --wait` at a swarm's only depot for leave to give up its disk](bug-restore-runbook-gives-up-the-only-depots-disk.md) |
-| 3 | lost data | [A retry drops an increment that its entry lists](bug-retry-drops-an-increment-that-its-entry-lists.md) |
-| 3 | lost data | [A retry can vanish if the claim that had quarantined its entry loses, while another depot discards the entry](bug-retry-falls-with-its-cause-beside-a-discard.md) |
-| 3 | lost data | [A claim that loses and then stands again can expire unlisted, by a deadline that it had not heard of](bug-revived-claim-expires-unlisted.md) |
-| 3 | lost data | [The sink wiped the office's own columns in rows that swapped nothing](bug-sink-wipes-added-columns-of-rows-that-swap-nothing.md) |
-| 3 | lost data | [A sink's delete cascaded to the row of a live document](bug-sinks-delete-cascades-to-a-live-documents-row.md) |
-| 3 | lost data | [A sink's delete cascades to a live document's row that row-level security hides from it](bug-sinks-delete-cascades-to-a-row-that-row-security-hides.md) |
-| 3 | lost data | [A sink's delete cascaded to a live document's row, if that row's sink used another schema](bug-sinks-delete-cascades-to-a-sink-in-another-schema.md) |
-| 3 | lost data | [A slow clock that is mended between two starts can still shorten a `ttl`](bug-slow-clock-mended-between-starts-shortens-a-ttl.md) |
-| 3 | lost data | [Three depots with slow clocks, and no neighbour ahead of them, are sure of their time](bug-slow-depots-that-meet-no-right-clock-believe-each-other.md) |
-| 3 | lost data | [A write with a `ttl` at a depot with a right clock is lost, if most voters' clocks are slow and are then mended](bug-slow-majority-loses-a-right-depots-ttl-write.md) |
-| 3 | lost data | [A superseded value that every depot once had is lost if four particular disks go at once](bug-superseded-value-goes-with-two-disks.md) |
-| 3 | lost data | [A write that reads the time just as slow neighbours put it back gets a deadline that is never postponed](bug-time-put-back-during-a-write-leaves-its-deadline-unmarked.md) |
-| 3 | lost data | [One unreadable sector kept a whole file of recovered writes from being listed, with no alarm](bug-unreadable-sector-hides-all-recovered-writes.md) |
-| 3 | lost data | [The upgrade by export drops superseded values, swarm-wide tokens and indexes, and the runbook names none of them](bug-upgrade-runbook-drops-what-it-does-not-name.md) |
-| 3 | lost data | [A vouch for suspended depots that have gone back to the previous release can fork the swarm](bug-vouch-for-downgraded-suspended-depots-can-fork.md) |
-| 3 | wrong answer | [In two rare cases a write to an abridged document named other changes than it would have in the whole one](bug-abridged-document-gives-other-writes.md) |
-| 3 | wrong answer | [A depot that once failed to store a proposed epoch kept its alarm after the disk had recovered](bug-alarm-outlasts-a-failed-fetch-of-a-proposal.md) |
-| 3 | wrong answer | [With the overlay's list of tables lost, a table from another swarm was taken in](bug-another-swarms-table-is-salvaged.md) |
-| 3 | wrong answer | [A batch with `Tideline-After` was judged in a view that did not show the write](bug-batch-does-not-wait-for-tideline-after.md) |
-| 3 | wrong answer | [A batch that lost was listed as `deleted`, though nobody else had deleted its document](bug-batch-is-listed-as-deleted-by-its-own-delete.md) |
-| 3 | wrong answer | [A retry by filter adds to a counter's set an increment that the set had already replaced](bug-bulk-retry-counts-an-increment-that-a-late-set-had-seen.md) |
-| 3 | wrong answer | [A busy counter with a time to live leaves an empty quarantine entry](bug-busy-counter-leaves-an-empty-quarantine-entry.md) |
-| 3 | wrong answer | [A cut-off depot whose slow clock is set reads its own live documents as absent until it meets the others](bug-clock-set-while-cut-off-hides-live-documents.md) |
-| 3 | wrong answer | [A list of superseded values could be confirmed as copied by an answer from before its keeper lost it](bug-confirmation-goes-by-an-answer-on-its-way.md) |
-| 3 | wrong answer | [A delete that arrives ahead of the retry that it took leaves another depot's restored document empty](bug-delete-empties-a-twin-before-it-can-end-it.md) |
-| 3 | wrong answer | [A delete can leave an empty document showing at its own depot, after retries beside a slow clock](bug-delete-leaves-an-empty-document-beside-a-slow-clock.md) |
-| 3 | wrong answer | [A sink's table that is emptied with `DELETE` while documents change does not get its rows back](bug-delete-of-all-rows-races-the-sink.md) |
-| 3 | wrong answer | [A deleted document came back, by a retry of the claim that had made it](bug-deleted-claim-comes-back-by-its-retry.md) |
-| 3 | wrong answer | [An increment that was retried and then deleted comes back, if the creation that it had lost with stands after all](bug-deleted-increment-comes-back-with-its-creation.md) |
-| 3 | wrong answer | [A depot that starts just after a cut says that it is fresh, though it has heard no majority](bug-depot-that-starts-just-after-a-cut-says-fresh.md) |
-| 3 | wrong answer | [A superseded value that was discarded at a cut-off keeper is listed again when the link is back](bug-discard-at-a-cut-off-keeper-is-listed-again.md) |
-| 3 | wrong answer | [A discard at a cut-off keeper was undone, if the keeper's answer to the owner was lost](bug-discard-at-a-keeper-is-lost-with-a-stalled-answer.md) |
-| 3 | wrong answer | [A superseded value of a closed depot that is discarded while one keeper is away stays listed at that keeper](bug-discard-from-a-closed-depots-list-misses-an-absent-keeper.md) |
-| 3 | wrong answer | [A superseded value that was discarded in its depot's absence was listed again while the keeper was away](bug-discard-is-undone-while-its-keeper-is-away.md) |
-| 3 | wrong answer | [Discarding superseded values raised a false alarm that some were lost](bug-discard-raises-a-false-alarm-of-lost-values.md) |
-| 3 | wrong answer | [A request that a link had held up raised a false alarm that a copy of superseded values had gone](bug-discards-over-flapping-links-still-raise-a-false-alarm.md) |
-| 3 | wrong answer | [An entry that two depots retry, and that one then deletes, leaves an empty entry](bug-double-retry-and-a-delete-leave-an-empty-entry.md) |
-| 3 | wrong answer | [A retry brought back a replaced value, because it might have closed a ring in another field](bug-doubt-about-one-field-brings-back-a-value-in-another.md) |
-| 3 | wrong answer | [A sink's table that was emptied by hand never got its rows back](bug-emptied-sink-table-stays-short.md) |
-| 3 | wrong answer | [An epoch can end a twice-retried document that a batch had kept alive](bug-epoch-ends-a-document-that-a-batch-kept.md) |
-| 3 | wrong answer | [An epoch takes increments that lost a conflict off their depot's list of lost writes](bug-epoch-takes-beaten-increments-off-their-depots-list.md) |
-| 3 | wrong answer | [A delete by `EXPIREAT` left the document's superseded values listed](bug-expireat-in-the-past-leaves-superseded-values.md) |
-| 3 | wrong answer | [A hold that expired while its depot was off comes back if that depot boots with a reset clock](bug-expired-hold-comes-back-after-a-reset-clock.md) |
-| 3 | wrong answer | [A deadline that was set by a fast clock stays too late, even after that clock is mended](bug-fast-clocks-deadline-is-never-brought-forward.md) |
-| 3 | wrong answer | [An epoch whose voters' clocks disagree lists a lost claim as `expired`, though its document lives](bug-fold-in-doubt-changes-an-entrys-reason.md) |
-| 3 | wrong answer | [An epoch can add a quarantine entry for a retry whose first write stood after all](bug-fold-lists-a-retry-whose-write-stood.md) |
-| 3 | wrong answer | [An epoch can list increments that a retried value had replaced](bug-fold-lists-increments-that-a-discarded-copy-replaced.md) |
-| 3 | wrong answer | [After an epoch, retried increments that were due can be listed as expired](bug-fold-lists-retried-increments-that-were-due.md) |
-| 3 | wrong answer | [A compaction adds the values of an expired creation to a document that several depots had created](bug-fold-revives-one-more-cleared-creation.md) |
-| 3 | wrong answer | [After a lost answer, the Go client reported a revocation that took effect as refused](bug-go-client-calls-its-own-removal-refused.md) |
-| 3 | wrong answer | [A lone depot whose clock goes slow and is mended brings back holds that had expired before](bug-lone-depots-mended-clock-revives-expired-holds.md) |
-| 3 | wrong answer | [The simulator's model misses a superseded value that its own depot has written over, if that depot's disk was restored](bug-model-takes-a-restored-disk-for-another-depot.md) |
-| 3 | wrong answer | [A depot's claim felled a batch that the depot had seen standing](bug-own-claim-fells-a-batch-that-it-saw.md) |
-| 3 | wrong answer | [A field that only one depot has written can show that depot's earlier value as a conflict](bug-own-earlier-value-shows-as-a-conflict.md) |
-| 3 | wrong answer | [A postponed deadline can overrule another depot's renewal](bug-postponement-overrules-a-renewal.md) |
-| 3 | wrong answer | [The receipt of a batch can name a change before the batch's last](bug-receipt-names-a-change-before-the-batchs-last.md) |
-| 3 | wrong answer | [`EXPIREAT` in a `MULTI` set a deadline that was late by the time until `EXEC`](bug-redis-expireat-in-a-transaction-is-late.md) |
-| 3 | wrong answer | [A conditional delete of a hold that had come back was refused, until the next epoch](bug-release-of-a-revived-hold-is-refused.md) |
-| 3 | wrong answer | [A removed field comes back with its older value, if another depot retried the same two entries in the opposite order](bug-removal-is-undone-by-a-ring-of-retries.md) |
-| 3 | wrong answer | [A value that was settled under one name of a renamed depot stayed listed under the other, once that depot was closed](bug-renamed-and-closed-depots-settled-values-stay-listed.md) |
-| 3 | wrong answer | [After a removed depot returns under a new name, superseded values that it discards or writes over stay listed under its old name](bug-renamed-depots-settled-values-stay-listed.md) |
-| 3 | wrong answer | [A renewal brings back the fields of a creation that a fast clock had cleared away](bug-renewal-shows-a-value-that-a-fast-clock-had-cleared.md) |
-| 3 | wrong answer | [Restoring any depot lists a closed depot's settled values again, if that list took a new edition after the backup](bug-restore-elsewhere-revives-a-closed-depots-settled-values.md) |
-| 3 | wrong answer | [A restore brings back a discarded value, if an equal one had lost before the backup](bug-restore-revives-a-value-that-lost-twice.md) |
-| 3 | wrong answer | [A restored depot listed superseded values that were settled, while all the keepers of its list were away](bug-restored-depot-lists-settled-values-while-its-keepers-are-away.md) |
-| 3 | wrong answer | [After a depot has been renamed, another that is restored from a backup lists its settled values under the old name](bug-restored-keeper-lists-a-renamed-depots-settled-values.md) |
-| 3 | wrong answer | [A retry by filter of superseded values brought an expired hold back with no deadline](bug-restored-superseded-value-makes-an-expired-hold-permanent.md) |
-| 3 | wrong answer | [A second retry shows a value that a client had replaced, if its depot had retried another for that field and deleted it on a condition](bug-retry-after-a-conditional-delete-keeps-a-replaced-twin.md) |
-| 3 | wrong answer | [An entry that had been retried or discarded came back, empty, when its document expired](bug-settled-orphan-is-listed-again-when-it-expires.md) |
-| 3 | wrong answer | [A superseded value that was settled is listed again, if no disk in touch knows that](bug-settled-superseded-value-is-listed-again.md) |
-| 3 | wrong answer | [In a PostgreSQL database that was not in UTF-8, the sink garbled text or stopped for good](bug-sink-garbles-or-stops-in-a-database-that-is-not-utf8.md) |
-| 3 | wrong answer | [After a slow write, the counts of lost and of unshared writes can be too high by a thousand or more](bug-skipped-change-numbers-are-counted-as-writes.md) |
-| 3 | wrong answer | [A slow conditional batch that a rival had beaten got 409, and was told that its condition held](bug-slow-claim-is-told-that-its-condition-holds.md) |
-| 3 | wrong answer | [A depot that restarts quickly with a very slow clock cuts up to 30 s off a `ttl`](bug-slow-clock-at-a-quick-restart-shortens-a-ttl.md) |
-| 3 | wrong answer | [A slow depot that reboots cut off shows an expired hold again](bug-slow-depot-that-reboots-alone-shows-an-expired-hold.md) |
-| 3 | wrong answer | [A `ttl` is shortened if most voters' clocks are slow and are then mended](bug-slow-majority-shortens-a-ttl.md) |
-| 3 | wrong answer | [A clock that is a few seconds wrong shortens a `ttl` by as much, with no alarm](bug-small-clock-error-shortens-a-ttl.md) |
-| 3 | wrong answer | [A fold that waits for an unsure deadline brings an expired document back](bug-spared-document-comes-back-at-a-fold.md) |
-| 3 | wrong answer | [After a start that could not flush, writes that damage then took from the log were reported without a count](bug-start-does-not-record-the-writes-that-it-read.md) |
-| 3 | wrong answer | [`status --wait` at a busy depot raised a false alarm that a copy had gone, and stalled for ten seconds](bug-status-wait-raises-a-false-alarm-of-a-lost-copy.md) |
-| 3 | wrong answer | [A removed depot's successor, started from its backup, lists values that were settled since](bug-successor-from-a-backup-lists-settled-values.md) |
-| 3 | wrong answer | [A conditional write can turn a `lost-claim` entry into an `expired` one](bug-takeover-of-a-lost-hold-changes-a-reason.md) |
-| 3 | wrong answer | [A token whose write was given up and came back was refused at one depot until a restart](bug-token-that-came-back-is-refused-until-a-restart.md) |
-| 3 | wrong answer | [Two depots that retry by filter at once can leave a field with its older value](bug-two-bulk-retries-show-the-older-value.md) |
-| 3 | wrong answer | [Just before it swaps to a homecoming's epoch, a depot lists a value as superseded that it still shows](bug-value-is-listed-as-superseded-while-it-still-shows.md) |
-| 3 | wrong answer | [One waiting change kept every swap in a sink's table waiting](bug-waiting-delete-blocks-every-swap-in-the-sink.md) |
-| 3 | wrong answer | [Withdrawing a superseded value changed what an expired document listed in the quarantine](bug-withdrawal-changes-what-an-expired-document-lists.md) |
-| 3 | wrong answer | [The simulator held a new majority to what only a majority of the former voters had](bug-write-at-a-depot-that-cannot-swap-is-not-waited-for.md) |
-| 3 | wrong answer | [A write that loses to a hold which had not expired after all is listed as `deleted`](bug-write-that-lost-to-a-revived-hold-is-listed-as-deleted.md) |
-| 3 | wrong answer | [A write that missed a deadline can be listed as deleted](bug-write-to-an-expired-creation-is-listed-as-deleted.md) |
-| 3 | security | [A removal was reported as done and never took effect, if its depot was removed or stopped at that moment](bug-acknowledged-removal-vanishes-with-its-remover.md) |
-| 3 | security | [The status showed a token that is limited to prefixes the keys of other documents](bug-alarms-show-keys-to-a-limited-token.md) |
-| 3 | security | [The console said "Removed" of a removal that no other depot had](bug-console-reports-a-removal-that-no-other-depot-has.md) |
-| 3 | security | [While the swarm's tokens could not be read, a port that had been idle honoured one that was revoked long before](bug-damage-brings-back-a-revoked-token.md) |
-| 3 | security | [The fork runbook silently undoes the forked side's revocations and removals](bug-fork-runbook-undoes-revocations.md) |
-| 3 | security | [The Go client turned an empty list of prefixes into a token for every key](bug-go-client-turns-no-prefixes-into-every-key.md) |
-| 3 | security | [16,384 silent connections kept every client out of the HTTP API](bug-idle-connections-shut-out-the-api.md) |
-| 3 | security | [One token that is limited to a prefix could take all of a node's change feeds for eight days](bug-limited-token-takes-every-change-feed.md) |
-| 3 | security | [The indexes and superseded values could be read by every user of the machine](bug-local-databases-are-readable-by-all.md) |
-| 3 | security | [One machine with no credential could keep every new peer out of a node](bug-one-stranger-holds-every-handshake.md) |
-| 3 | security | [Any token that may read could make a node ask the swarm to confirm its data, as often as it liked](bug-read-token-restarts-a-handover.md) |
-| 3 | security | [A revoked token still worked at a depot behind a full hub, and at a full depot that its neighbour needed for a majority](bug-revoked-token-works-behind-a-full-disk.md) |
-| 3 | security | [For up to 100 ms, Redis takes a revoked token that the same node has already refused by HTTP](bug-revoked-token-works-by-redis-after-http-refuses-it.md) |
-| 3 | security | [A write that waited behind a slow batch was made long after its token was revoked](bug-waiting-write-outlives-its-revoked-token.md) |
-| 3 | crash or hang | [At a depot that was cut off, `WAIT`s whose clients had gone shut every Redis client out](bug-abandoned-waits-shut-redis-clients-out.md) |
-| 3 | crash or hang | [A request to compact was never answered at a depot that was cut off between a decision and its snapshot](bug-compact-hangs-at-a-depot-cut-off-in-mid-rollout.md) |
-| 3 | crash or hang | [Two removals at different depots, each allowed by itself, could leave a swarm that could not compact](bug-concurrent-removals-end-compaction.md) |
-| 3 | crash or hang | [A removal that was cut short unseated a sound voter, so the loss of one depot in three ended compaction](bug-cut-short-removal-unseats-a-sound-voter.md) |
-| 3 | crash or hang | [On a disk that has turned read-only, a large change feed never catches up](bug-failing-disk-keeps-a-large-feed-from-catching-up.md) |
-| 3 | crash or hang | [The fork runbook leaves the forked side's depots `joining`, if it has several](bug-fork-runbook-rejoins-the-forked-side.md) |
-| 3 | crash or hang | [A full disk could hang every change feed of a node for good, and the node could then not be stopped](bug-full-disk-hangs-every-change-feed-for-good.md) |
-| 3 | crash or hang | [On a hung disk the change feed never answered, and four such requests stopped the digest too](bug-hung-disk-hangs-the-change-feed-and-the-digest.md) |
-| 3 | crash or hang | [Documents stayed refused as `repairing` though their damaged table was gone](bug-keys-stay-withheld-after-their-damaged-table-is-dropped.md) |
-| 3 | crash or hang | [A founder that lagged behind busy members did not vote, so a sound swarm could not make its first epoch](bug-lagging-founder-never-votes.md) |
-| 3 | crash or hang | [A depot that lags, and is asked to compact, can seat a newcomer that has been removed](bug-lagging-proposer-seats-a-removed-newcomer.md) |
-| 3 | crash or hang | [Large writes on one HTTP/2 connection starved each other, and were refused after two minutes](bug-large-writes-on-one-http2-connection-starve-each-other.md) |
-| 3 | crash or hang | [A `follow` ticket from an earlier refounding keeps a new swarm `rejoining` for ever, with no alarm](bug-old-follow-ticket-wedges-an-upgraded-swarm.md) |
-| 3 | crash or hang | [While a hub waited for one depot's backlog, all its depots were stale and the timer made no epoch](bug-one-backlog-at-a-hub-stops-compaction.md) |
-| 3 | crash or hang | [Several `status --wait` at one depot can keep each other from returning](bug-overlapping-status-waits-starve-each-other.md) |
-| 3 | crash or hang | [Once one document's record passed 256 MiB, no empty disk could join](bug-oversized-document-stops-every-join.md) |
-| 3 | crash or hang | [One passing error kept the change feeds out of use until the disk took writes again](bug-passing-error-stops-feeds-until-the-disk-takes-writes.md) |
-| 3 | crash or hang | [A long Redis command was parsed again from its start after every read](bug-redis-command-is-parsed-again-at-each-read.md) |
-| 3 | crash or hang | [A Redis client could have a length that never ends searched again after every byte](bug-redis-length-is-searched-again-at-each-read.md) |
-| 3 | crash or hang | [Removing a newcomer while the epoch that seats it was being folded could end compaction](bug-removal-during-a-fold-ends-compaction.md) |
-| 3 | crash or hang | [With one voter removed and its replacement away, a majority of the voters called itself offline](bug-removed-voter-and-lost-newcomer-leave-a-majority-stale.md) |
-| 3 | crash or hang | [Restarted voters kept proposing a snapshot that no longer existed, and compaction stood still for many minutes](bug-restarted-voters-keep-a-dead-candidate-alive.md) |
-| 3 | crash or hang | [After reading everything again, the sink stopped at a row that a foreign key held](bug-sink-stops-at-a-foreign-key-after-reading-everything-again.md) |
-| 3 | crash or hang | [A delete stops the sink, if another sink's table refers to it from a schema that it may not use](bug-sink-stops-at-a-schema-that-it-may-not-use.md) |
-| 3 | crash or hang | [In a SQL_ASCII database, one escaped letter stopped the sink for good](bug-sink-stops-at-an-escaped-letter-in-sql-ascii.md) |
-| 3 | crash or hang | [With a foreign key on its table, the PostgreSQL sink stopped for good](bug-sink-stops-for-good-at-a-foreign-key.md) |
-| 3 | crash or hang | [A node that was stopping closed its store while a slow batch was still using it](bug-store-closes-beneath-a-slow-write.md) |
-| 3 | crash or hang | [A PostgreSQL trigger that refused one row stopped the sink for good](bug-trigger-that-refuses-a-row-stops-the-sink.md) |
-| 3 | crash or hang | [A trigger that refused a row with `RAISE(ROLLBACK)` stopped the SQLite sink for good](bug-trigger-that-rolls-back-stops-the-sqlite-sink.md) |
-| 3 | crash or hang | [A PostgreSQL trigger that refuses a row with an error code of its own stops the sink](bug-trigger-with-its-own-error-code-stops-the-sink.md) |
-| 3 | crash or hang | [Withdrawing beaten values held thousands of whole documents in memory, however large they were](bug-withdrawing-holds-thousands-of-large-documents.md) |
-| 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bug-a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |
-| 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bug-background-check-reads-the-cache-and-not-the-disk.md) |
-| 3 | broken promise | [A batch with a condition was quarantined at once, for a delete that its own depot had already seen](bug-batch-falls-to-a-delete-of-a-forgotten-retry.md) |
-| 3 | broken promise | [A large batch with a long `Tideline-After` took 17 s of processor time](bug-batch-looks-for-each-write-under-each-key.md) |
-| 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bug-batch-yields-to-a-takeover-that-it-saw-lose.md) |
-| 3 | broken promise | [A browser's watch ended for good if it reconnected while its node was joining](bug-browser-watch-ends-for-good-while-a-node-joins.md) |
-| 3 | broken promise | [Two nodes could fold one cut to different snapshots, after an epoch had cut a chain of claims in two](bug-chain-cut-by-an-epoch-folds-differently.md) |
-| 3 | broken promise | [A claim on a deleted key loses to another depot's retry of the document that was deleted](bug-claim-loses-to-a-twin-of-what-it-saw-deleted.md) |
-| 3 | broken promise | [A late claim stands though the batch that it built on has lost, if their document was deleted](bug-claim-outlives-a-batch-on-a-deleted-document.md) |
-| 3 | broken promise | [A late claim stands though the batch that it built on has lost, if that was discarded and the hold has expired](bug-claim-outlives-a-lost-batch-once-its-hold-expires.md) |
-| 3 | broken promise | [A closed depot's empty list of superseded values got 503 for ever](bug-closed-depots-empty-list-is-refused-for-ever.md) |
-| 3 | broken promise | [A batch on a wide document passed for a single edit, and could be listed as part of an earlier claim](bug-combined-edits-change-a-quarantine-entry.md) |
-| 3 | broken promise | [A delete with a condition takes one document from a final batch, if 64 other writers' batches on it became final later](bug-conditional-delete-tears-a-batch-whose-seal-is-dropped.md) |
-| 3 | broken promise | [With both superblocks damaged, a cut-off depot would not start](bug-cut-off-depot-with-two-bad-superblocks-cannot-serve.md) |
-| 3 | broken promise | [A conditional deadline from a clock before 1970 tore a final batch](bug-deadline-from-before-1970-tears-a-final-batch.md) |
-| 3 | broken promise | [A batch that deletes a document and claims its key gets 409, after a write from a slow clock has lost there](bug-delete-and-claim-in-one-batch-is-refused-beside-a-slow-clock.md) |
-| 3 | broken promise | [A batch with a condition stands in part, if a delete takes the creation whose deadline it went by](bug-delete-of-one-creation-brings-back-a-deadline-that-tears-a-batch.md) |
-| 3 | broken promise | [A depot that knows its clock is wrong, and has nobody to ask, refuses writes with a ttl](bug-depot-with-a-wrong-clock-refuses-a-ttl.md) |
-| 3 | broken promise | [The digest counted expired documents, so nodes with equal documents could have different digests](bug-digest-counts-expired-documents.md) |
-| 3 | broken promise | [The restore runbook's check passes at every later depot, once one disk has been declared gone](bug-disk-gone-stays-set-for-the-next-restore.md) |
-| 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bug-documents-withheld-after-their-writes-are-back.md) |
-| 3 | broken promise | [A value that a homecoming dropped can be in no list for 30 minutes, though its depot is back](bug-dropped-value-of-an-ended-document-is-unlisted-for-a-while.md) |
-| 3 | broken promise | [An expired counter's entry has increments that raced nothing, beside those that raced the deadline](bug-due-increments-are-listed-with-those-that-raced.md) |
-| 3 | broken promise | [Earlier builds with protocol 8 could not be upgraded one at a time, and were not refused either](bug-earlier-builds-of-protocol-8-neither-upgrade-nor-are-refused.md) |
-| 3 | broken promise | [An edit shows in spite of a delete that it raced, if an epoch has brought back a creation that was quarantined when the delete was made](bug-edit-outlives-a-delete-in-a-creation-that-came-back.md) |
-| 3 | broken promise | [A depot with a new disk stays stale for a minute, if it keeps the superseded values of one that has just restarted](bug-empty-keeper-waits-a-minute-for-a-restarted-owner.md) |
-| 3 | broken promise | [A put that changed nothing and raced a delete was not listed, if its depot later retried an entry that had a twin](bug-empty-put-vanishes-with-its-depots-retry.md) |
-| 3 | broken promise | [An epoch took a fallen retry off the quarantine, if its document's deadline was unsure](bug-epoch-unlists-a-fallen-retry-of-an-expired-document.md) |
-| 3 | broken promise | [`export` gave no sign that its node was stale](bug-export-does-not-say-that-it-is-stale.md) |
-| 3 | broken promise | [An export that has one document which a merge took past 1 MiB is refused by both imports](bug-export-with-a-merged-document-cannot-be-imported.md) |
-| 3 | broken promise | [A depot that once failed to store a proposed epoch kept its neighbour stale for good](bug-failed-fetch-of-a-proposal-leaves-a-depot-stuck.md) |
-| 3 | broken promise | [A compaction adds values to an expired document's quarantine entries, or takes some off](bug-fold-changes-what-an-expired-document-lists.md) |
-| 3 | broken promise | [A compaction can add an empty entry to the quarantine of a document that has expired](bug-fold-lists-a-copied-deadline-as-an-empty-entry.md) |
-| 3 | broken promise | [A compaction listed increments that a removal had taken, in a document that a claim had taken over](bug-fold-lists-increments-that-a-replaced-removal-took.md) |
-| 3 | broken promise | [A compaction lists, as `expired`, increments that were due to go with their document](bug-fold-lists-increments-that-were-due.md) |
-| 3 | broken promise | [A compaction lists a fallen retry whose value another depot had removed](bug-fold-lists-the-fallen-retry-of-a-removed-value.md) |
-| 3 | broken promise | [A compaction listed increments that a delete had seen, if a retry that had copied them had fallen](bug-fold-lists-the-increments-of-a-fallen-retry.md) |
-| 3 | broken promise | [A compaction lists increments that a set had replaced, once a retry of that set has been removed](bug-fold-lists-what-a-retried-set-had-seen.md) |
-| 3 | broken promise | [A compaction changes the reason of a quarantine entry from `lost-claim` to `deleted`](bug-fold-relabels-a-lost-creation-as-deleted.md) |
-| 3 | broken promise | [A compaction takes an empty `expired` entry off the quarantine](bug-fold-takes-an-empty-entry-off-the-list.md) |
-| 3 | broken promise | [A compaction takes an empty `expired` entry off the quarantine, after a discard left an earlier renewal behind](bug-fold-takes-an-overtaken-renewal-off-the-list.md) |
-| 3 | broken promise | [A fallen discard got a fallen retry's increments listed until the next epoch](bug-fold-unlists-a-retry-with-a-fallen-discard.md) |
-| 3 | broken promise | [The fork runbook revokes good tokens that were made before the fork](bug-fork-runbook-revokes-tokens-made-before-the-fork.md) |
-| 3 | broken promise | [The fork runbook carries nothing over if both sides changed a key of over 1,019 bytes](bug-fork-runbook-stops-at-a-long-disputed-key.md) |
-| 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bug-fourth-hub-is-given-no-load.md) |
-| 3 | broken promise | [On a full disk, a large change feed gets 507, and then so does a small one](bug-full-disk-refuses-the-change-feed.md) |
-| 3 | broken promise | [A newcomer that offers its first changes for a homecoming does not finish joining until that is over](bug-homecoming-holds-back-a-newcomers-listing.md) |
-| 3 | broken promise | [By HTTP/2, a large batch could never cross a geostationary link](bug-large-batch-by-http2-never-crosses-a-satellite-link.md) |
-| 3 | broken promise | [A large write that had reached other depots could be sifted as if it had never left](bug-large-write-that-has-left-is-sifted.md) |
-| 3 | broken promise | [A swarm that was shrunk to one depot is `offline` after every restart, and is told to refound](bug-last-depot-is-offline-after-every-restart.md) |
-| 3 | broken promise | [Two disks of seven leave a list of superseded values refused as lost, and its depot stale, though no value is lost](bug-list-is-refused-as-lost-though-no-value-is.md) |
-| 3 | broken promise | [A conditional batch stands in part if it raced a delete that damage has destroyed](bug-lost-delete-tears-a-provisional-batch.md) |
-| 3 | broken promise | [A majority of the voters says that it is offline, because depots that have only just joined are gone](bug-lost-newcomers-keep-a-majority-stale.md) |
-| 3 | broken promise | [Listing the lapsed values of a depot that has yet to be upgraded gets 503, and is told to try again](bug-old-depots-lapsed-list-is-refused.md) |
-| 3 | broken promise | [A single put could make a document of 3 MB](bug-one-put-makes-an-oversized-document.md) |
-| 3 | broken promise | [A counter that had passed 64 bits refused an increment whose result would fit](bug-overflowed-counter-refuses-a-decrement.md) |
-| 3 | broken promise | [Once the route to a depot had grown longer, superseded values went to it at 4 KiB a round trip until a restart](bug-pieces-stay-small-on-a-longer-route.md) |
-| 3 | broken promise | [A plain delete or deadline changes a provisional verdict at its own depot, so that the same write may be quarantined at once](bug-plain-write-reopens-a-trial-and-loses-at-once.md) |
-| 3 | broken promise | [A rebuttal waited for any slow batch, and so could come too late to defend a hold](bug-rebuttal-waits-for-a-slow-write.md) |
-| 3 | broken promise | [A depot proposed a fold of its own that a filled hole had made void, and then blamed its memory](bug-refold-after-lost-write-raises-a-false-alarm.md) |
-| 3 | broken promise | [Refounding on a disk that had joined by a waiver gave a swarm that stayed offline](bug-refounding-on-a-replaced-disk-gives-a-dead-swarm.md) |
-| 3 | broken promise | [If a voter restarts between a removal and the next epoch, a small swarm cannot compact until an operator vouches for it](bug-removal-and-a-restart-stop-compaction.md) |
-| 3 | broken promise | [A removal that a restart cuts short keeps a newcomer from ever getting a vote](bug-removal-cut-short-keeps-a-newcomer-from-its-seat.md) |
-| 3 | broken promise | [A removal whose depot never returned kept a newcomer from its vote for ever, with no alarm](bug-removal-whose-depot-never-returns-unseats-a-newcomer.md) |
-| 3 | broken promise | [A counter is listed as expired though a plain renewal had seen it, if the claim before that renewal loses](bug-renewal-leaves-a-sum-to-a-claim-that-falls.md) |
-| 3 | broken promise | [A late renewal in a batch beats a rival batch that had claimed the expired hold](bug-renewing-batch-beats-a-batch-that-claimed-the-expired-hold.md) |
-| 3 | broken promise | [On a full or failing disk, a repeat of a stored write was refused if it came together with a new write](bug-repeat-of-a-stored-write-is-refused-with-its-group.md) |
-| 3 | broken promise | [A depot that restarts with a fast clock grants a claim on a hold that is still live, and the claim is then quarantined](bug-restarted-fast-clock-grants-a-claim-on-a-live-hold.md) |
-| 3 | broken promise | [Each restart of a depot leaves a running total, for good, in the counters that it had just incremented](bug-restarts-leave-totals-in-counters.md) |
-| 3 | broken promise | [A swarm whose nodes restarted more often than its interval never compacted on its timer](bug-restarts-put-off-compaction-for-ever.md) |
-| 3 | broken promise | [The restore runbook's check succeeds if the depot's node is not answering](bug-restore-gate-passes-at-a-stopped-only-depot.md) |
-| 3 | broken promise | [A retry that an epoch holds without what it builds on is neither shown nor listed](bug-retry-that-waits-in-an-epoch-is-not-listed.md) |
-| 3 | broken promise | [Where only one depot can be dialled, returning depots hold back their changes for 15 s in vain](bug-returners-wait-for-a-homecoming-that-nobody-can-lead.md) |
-| 3 | broken promise | [A depot went on saying that its certificate was revoked, after it had been renewed](bug-revoked-alarm-outlasts-the-renewal.md) |
-| 3 | broken promise | [A depot with a right clock can have its expired documents quarantined, though they raced nothing](bug-right-clock-is-doubted-and-expired-values-are-listed.md) |
-| 3 | broken promise | [A depot that keeps retrying an unreadable table can take over a minute to hand over its writes](bug-salvage-retries-hold-up-a-damaged-depots-writes.md) |
-| 3 | broken promise | [The runbook for a lost majority left a survivor unable to start, if its third step was run twice](bug-second-follow-line-stops-a-survivor.md) |
-| 3 | broken promise | [A write that was due is listed as expired if its depot writes again in sight of a shorter deadline](bug-second-write-gets-a-due-write-listed.md) |
-| 3 | broken promise | [Discards of superseded values ignored the `Idempotency-Key`, and retries took one that had been used](bug-settling-ignores-the-idempotency-key.md) |
-| 3 | broken promise | [The sink makes no swap of unique values, if PostgreSQL logs a failed statement's parameters](bug-sink-makes-no-swap-if-postgresql-logs-parameters.md) |
-| 3 | broken promise | [The alarm for an oversized document ended at a swap, though the document was as large as before](bug-size-alarm-ends-at-a-swap.md) |
-| 3 | broken promise | [A claim from a slow clock could revive a batch that it had seen lose, and be quarantined by it at once](bug-slow-claim-revives-the-batch-that-it-saw-lose.md) |
-| 3 | broken promise | [A write from a slow clock was listed as expired, though the document that it saw lived on](bug-slow-clock-writes-into-a-document-with-a-successor.md) |
-| 3 | broken promise | [`status --wait` gave up at a depot that was joining, if the token was swarm-wide](bug-status-wait-quits-at-a-joining-depot-with-a-swarm-wide-token.md) |
-| 3 | broken promise | [During an upgrade, a depot cannot list the superseded values of one that runs the other release](bug-superseded-values-cannot-be-listed-across-releases.md) |
-| 3 | broken promise | [A large write crosses a thin link two or three times, and later writes wait behind it for over 10 s](bug-swap-has-a-large-write-sent-twice.md) |
-| 3 | broken promise | [A depot on a thin uplink that it has not been told of takes minutes to send one large write](bug-thin-uplink-sends-a-large-write-many-times-over.md) |
-| 3 | broken promise | [A depot on a thin uplink takes minutes to send a burst of small writes](bug-thin-uplink-sends-small-writes-to-every-neighbour.md) |
-| 3 | broken promise | [After long faults with corrupted frames, two depots had not caught up a minute after the links healed](bug-two-depots-do-not-catch-up-after-a-long-bad-spell.md) |
-| 3 | broken promise | [Two changes that an office's trigger refuses get past it, once both wait](bug-two-refused-deletes-get-past-the-offices-trigger.md) |
-| 3 | broken promise | [The runbook says that builds after 63debed upgrade one depot at a time, but this build refuses their folders and links](bug-upgrade-runbook-misleads-for-protocol-7-builds.md) |
-| 3 | broken promise | [`tideline verify` called a folder sound although its superseded values were destroyed](bug-verify-passes-a-destroyed-list-of-superseded-values.md) |
-| 3 | broken promise | [`tideline verify` passed a shortened `superseded.spool`, and a damaged record of the time](bug-verify-passes-a-short-spool.md) |
-| 3 | broken promise | [In a sink's table, a swap under a `DEFERRABLE` constraint waited beside an unrelated change that had to](bug-waiting-change-holds-up-a-deferrable-swap.md) |
-| 3 | broken promise | [A write to an expired key has the old document listed, if an earlier creation with longer to live has lost](bug-write-to-an-expired-key-lists-what-was-due.md) |
+| 1 | lost data | [An acknowledged retry vanished if another depot discarded the entry and an epoch passed](bugs/acknowledged-retry-vanishes-after-a-discard.md) |
+| 1 | lost data | [A backup left out every superseded value, even those that its own depot showed as conflicts](bugs/backup-leaves-out-superseded-values.md) |
+| 1 | lost data | [A retry by filter could write an older quarantined value over a newer one](bugs/bulk-retry-lets-an-older-value-erase-a-newer.md) |
+| 1 | lost data | [A claim from a fast clock erased a document that had been renewed, and listed it nowhere](bugs/claim-from-a-fast-clock-erases-a-renewed-document.md) |
+| 1 | lost data | [A write at a cut-off depot erases that depot's fields from a merged document that has not expired](bugs/clearing-erases-half-of-a-merged-document.md) |
+| 1 | lost data | [A conditional write erased beaten values that it had not written over](bugs/conditional-writes-erase-values-that-they-never-saw.md) |
+| 1 | lost data | [A confirmed booking was erased, unlisted, by the `ttl` of a depot that never saw it](bugs/confirmed-hold-is-erased-by-a-rival-deadline.md) |
+| 1 | lost data | [A depot is counted as a copy of writes that its repair has just dropped](bugs/copy-is-counted-as-a-repair-drops-it.md) |
+| 1 | lost data | [A put that was confirmed on two disks was lost with one, since the second depot had it but could not show it](bugs/copy-is-counted-while-the-write-waits-there.md) |
+| 1 | lost data | [A copy of a running node's folder, written back over that folder, was not seen to be a copy](bugs/copy-written-over-its-folder-passes-for-the-original.md) |
+| 1 | lost data | [A returning depot said `current` before it had sent its backlog, so the runbook for replacing a disk lost the whole outage](bugs/current-depot-has-not-handed-over-its-writes.md) |
+| 1 | lost data | [A deleted document came back, unlisted, when another depot saved it with If-Match](bugs/delete-vanishes-under-a-conditional-put.md) |
+| 1 | lost data | [A retry or discard of an expired entry erased its writer's other values from a document that had been renewed](bugs/discard-of-an-expired-entry-erases-a-renewed-document.md) |
+| 1 | lost data | [One write at a depot whose clock was ahead destroyed a live document everywhere](bugs/fast-clock-destroys-live-documents.md) |
+| 1 | lost data | [A founder on a copy from before the first compaction forked the swarm, with depots that had missed that compaction](bugs/founder-on-an-old-copy-forks-with-laggards.md) |
+| 1 | lost data | [A founder with no `--peer`, on an old copy, forked the swarm before any depot could dial it](bugs/founder-on-an-overdue-copy-forks-at-once.md) |
+| 1 | lost data | [A founder on an old copy could fork the swarm in the moment after it met a second laggard](bugs/founder-votes-before-it-has-a-later-neighbours-roster.md) |
+| 1 | lost data | [`status --wait` counted a depot whose snapshot had been destroyed, and which was fetching it from the very disk to be given up](bugs/handover-counts-a-depot-under-repair.md) |
+| 1 | lost data | [`status --wait` counted a disk that had since been lost, so replacing a second disk lost writes that only it had](bugs/handover-counts-a-disk-that-has-gone.md) |
+| 1 | lost data | [An increment with an empty object erased the value that the field held](bugs/increment-erases-a-value.md) |
+| 1 | lost data | [Nothing told an operator that a disk had the last copy of another depot's writes](bugs/last-copy-of-another-depots-writes-is-not-counted.md) |
+| 1 | lost data | [The `ttl` of a claim that had lost erased a permanent document](bugs/lost-claims-deadline-erases-a-permanent-document.md) |
+| 1 | lost data | [After a failure of its log, a depot confirms copies without making sure that the word of its list's keeper has left](bugs/new-writer-does-not-say-where-the-list-is.md) |
+| 1 | lost data | [A read error that passed, during a start, made the node delete a sound log](bugs/passing-read-error-destroys-sound-writes.md) |
+| 1 | lost data | [A put that was confirmed on two disks lost fields with the first disk, and `Tideline-After` showed it in part](bugs/put-confirmed-on-two-disks-is-half-lost.md) |
+| 1 | lost data | [A recovered entry left out lost deletes, and listed values that their writer had removed](bugs/recovered-entry-omits-a-lost-delete.md) |
+| 1 | lost data | [A recovered entry removed other depots' fields, and left out some removals that were lost](bugs/recovered-entry-removes-what-its-writer-never-saw.md) |
+| 1 | lost data | [A removed field came back, unlisted, when another depot saved the document with If-Match](bugs/removal-vanishes-under-a-conditional-put.md) |
+| 1 | lost data | [A write that was confirmed on three disks was lost with one, because a beaten value was withdrawn before its list was copied](bugs/replaced-disk-loses-a-shared-write.md) |
+| 1 | lost data | [A founder on a copy from the first day made epochs alone, and its writes never reached the swarm](bugs/restored-founder-forks-a-grown-swarm.md) |
+| 1 | lost data | [If two depots retry two entries for one field in opposite orders, the field loses both values](bugs/retries-in-opposite-orders-lose-both-values.md) |
+| 1 | lost data | [A field loses both values if a retry writes over a set that had replaced another depot's retry of the same entry](bugs/retry-and-set-that-replace-each-other-empty-a-field.md) |
+| 1 | lost data | [A retry could give a permanent document a deadline that the entry did not show](bugs/retry-gives-a-permanent-document-a-hidden-deadline.md) |
+| 1 | lost data | [A quarantined delete was listed as an entry with no values, and a retry by filter deleted the live document](bugs/retry-of-an-empty-looking-entry-deletes-a-live-document.md) |
+| 1 | lost data | [A plain edit at a cut-off depot erased a document that the others had renewed](bugs/returning-depot-erases-a-renewed-document.md) |
+| 1 | lost data | [Retries in opposite orders empty a field, if an epoch has dropped a third depot's copy before they meet](bugs/ring-that-closes-after-an-epoch-empties-a-field.md) |
+| 1 | lost data | [A field loses every value if a retry writes over a set whose past has not arrived, or over a retry of such a set](bugs/ring-through-unheard-writes-empties-a-field.md) |
+| 1 | lost data | [Retries in opposite orders still emptied a field, if another write lay between two of them](bugs/ring-with-a-write-in-between-loses-every-value.md) |
+| 1 | lost data | [Replacing two disks one after the other, each by the runbook, lost superseded values that were safely on both](bugs/rolling-disk-change-loses-beaten-values.md) |
+| 1 | lost data | [Setting a counter in sight of an increment that was later given up erased another depot's increment](bugs/set-that-saw-a-lost-increment-erases-another.md) |
+| 1 | lost data | [A depot that restarted alone with its clock reset set deadlines that had passed already](bugs/slow-clock-loses-writes-with-a-ttl.md) |
+| 1 | lost data | [Redis's `WAIT` counted a depot that could not show the write, since its epoch held a transaction that still waited](bugs/wait-counts-a-depot-whose-epoch-hides-the-write.md) |
+| 1 | lost data | [If both files of the log ended in zeros, acknowledged writes were lost with no alarm](bugs/zeroed-ends-of-the-log-lose-writes-with-no-alarm.md) |
+| 1 | wrong answer | [After one batch, every claim on a free key was acknowledged and lost at once](bugs/claims-on-a-free-key-are-acknowledged-and-lost.md) |
+| 1 | wrong answer | [In a batch, an empty `if_match` made the write unconditional, and an empty `ttl` made it permanent](bugs/empty-condition-in-a-batch-is-ignored.md) |
+| 1 | wrong answer | [An export and an import took away deadlines, so holds never expired](bugs/export-and-import-make-holds-permanent.md) |
+| 1 | wrong answer | [A new disk that joined through a returning depot denied its own depot's write](bugs/new-disk-joins-through-a-laggard-and-denies-own-write.md) |
+| 1 | wrong answer | [Two depots both read their rival claims as final](bugs/provisional-claim-reads-as-final.md) |
+| 1 | wrong answer | [A put that only respells a number can undo a final claim, a removal or a counter, and erase a conflict](bugs/put-that-respells-a-number-undoes-other-writes.md) |
+| 1 | wrong answer | [The quarantine entry of a lost claim had values that nobody sent, and retrying it deleted data](bugs/retried-claim-writes-what-nobody-sent.md) |
+| 1 | wrong answer | [Depots that returned together said that they were fresh before they had caught up](bugs/returning-region-says-fresh-while-behind.md) |
+| 1 | wrong answer | [One read showed part of each of two rival batches, while a peer's claims were being judged](bugs/rival-batches-both-show-in-part.md) |
+| 1 | wrong answer | [Putting a document back rewrote the fields that the client's JSON library spelt differently](bugs/saving-a-document-undoes-edits-to-non-ascii-fields.md) |
+| 1 | wrong answer | [A value that its own depot had written over showed again at other depots, once that depot sifted its backlog](bugs/sift-brings-back-an-overwritten-value.md) |
+| 1 | wrong answer | [One unreadable sector in the list of superseded values made reads leave out the depot's own writes](bugs/unreadable-sector-hides-superseded-values.md) |
+| 1 | security | [A revoked token went on reading through its open watch](bugs/revoked-token-keeps-reading-through-its-watch.md) |
+| 1 | security | [A leaked credential could not be revoked until its depot had joined](bugs/unused-credential-cannot-be-revoked.md) |
+| 1 | crash or hang | [Conditional writes to one busy document got slower with each, until a cut-off depot refused all writes](bugs/busy-document-with-claims-stops-a-cut-off-depot.md) |
+| 1 | crash or hang | [One conflict on a document with many fields stopped a returning depot's writes for a minute](bugs/conflict-on-a-wide-document-stalls-a-return.md) |
+| 1 | crash or hang | [On a disk that could make no new files, a node took writes into memory without bound](bugs/disk-out-of-inodes-exhausts-memory.md) |
+| 1 | crash or hang | [One large conditional patch was acknowledged, and then crashed its node at every start](bugs/large-conditional-patch-crashes-the-node-for-good.md) |
+| 1 | crash or hang | [One large write could take a hub's depots offline, or never leave a depot on a thin uplink](bugs/one-large-write-wedges-slow-links.md) |
+| 1 | crash or hang | [One small query stopped all other scans for minutes, even after its client had gone](bugs/one-query-stops-all-scans.md) |
+| 1 | crash or hang | [One query of 62 KB, with only a read token, took a node past 4 GiB](bugs/one-query-takes-gigabytes.md) |
+| 1 | crash or hang | [A cut-off depot that sent plain batches to a recently created document got slower with each, and refused writes within minutes](bugs/plain-batches-stop-a-cut-off-depot.md) |
+| 1 | crash or hang | [After a new disk and a restart, a swarm with every voter in touch never compacted again](bugs/replaced-disks-stop-compaction-for-good.md) |
+| 1 | crash or hang | [A depot on a very thin uplink could lose its links, and never get one back](bugs/thin-uplink-drowns-in-handshakes.md) |
+| 1 | crash or hang | [About three million claimed keys between two epochs took every node past 4 GiB, and again after each restart](bugs/undecided-claims-exhaust-every-nodes-memory.md) |
+| 1 | crash or hang | [After one conflict on a document with many fields, each read of it at the losing depot took half a minute](bugs/wide-document-with-superseded-values-hangs-reads.md) |
+| 1 | broken promise | [Builds that could not work together claimed the same versions, and no test noticed a change to the merge](bugs/builds-that-cannot-work-together-claim-one-version.md) |
+| 1 | broken promise | [A batch with a condition stood in part, if another depot deleted one of its documents](bugs/conditional-batch-stands-in-part.md) |
+| 1 | broken promise | [A batch with a condition stands in part, if a deadline that it had not seen takes one of its documents](bugs/deadline-tears-a-provisional-batch.md) |
+| 1 | broken promise | [A hub on a copy from the first day went on denying its own writes, after it had been shown them](bugs/hub-on-a-first-day-copy-denies-its-own-writes.md) |
+| 1 | broken promise | [A depot on an old disk answered at once, and denied its own final writes](bugs/old-disk-answers-before-it-has-caught-up.md) |
+| 1 | broken promise | [Two voters on old copies of their disks gave an epoch a second successor](bugs/two-restored-voters-fork-the-swarm.md) |
+| 1 | broken promise | [After one more restart, vouching made a voter sure although it had forgotten a vote](bugs/vouching-after-a-restart-trusts-a-forgotten-vote.md) |
+| 2 | lost data | [Superseded values that only a backup has are dropped if it is restored at another depot](bugs/backups-unsent-superseded-values-are-dropped.md) |
+| 2 | lost data | [A retry by filter drops a value in favour of the one that it had replaced, if its writer's clock was behind](bugs/bulk-retry-drops-a-value-for-the-one-that-it-replaced.md) |
+| 2 | lost data | [A retry by filter wrote an older value over a newer one that had been retried before the older arrived](bugs/bulk-retry-erases-a-value-retried-earlier.md) |
+| 2 | lost data | [A depot whose clock stood still while it was off gives its writes too short a `ttl`](bugs/clock-that-stood-still-shortens-a-ttl.md) |
+| 2 | lost data | [A clock that was slow by under 30 s lost a write with a short `ttl`, with no alarm](bugs/clock-under-30-s-slow-loses-a-ttl-write.md) |
+| 2 | lost data | [Once a depot was closed, its superseded values were on one disk for good, and the list read as empty when that disk went](bugs/closed-depots-beaten-values-have-one-copy.md) |
+| 2 | lost data | [Five fast clocks of eleven destroy live documents, with every depot in touch](bugs/five-fast-clocks-of-eleven-destroy-live-documents.md) |
+| 2 | lost data | [A hole in the middle of the log hid the loss of its last writes](bugs/hole-in-the-log-hides-the-loss-of-its-end.md) |
+| 2 | lost data | [A depot dropped its copy of another's superseded values by its own `--keep-superseded`, and the owner never sent them again](bugs/keeper-drops-its-copy-by-its-own-setting.md) |
+| 2 | lost data | [A swarm's only depot lost every document to one bad sector in its snapshot's index](bugs/lone-depot-loses-everything-with-its-index.md) |
+| 2 | lost data | [A swarm's only depot lost acknowledged writes to one flipped bit in its snapshot](bugs/lone-depot-loses-writes-to-one-flipped-bit.md) |
+| 2 | lost data | [Writes that the disk could not read for over fifteen seconds were given up, and did not come back when it could](bugs/long-read-error-loses-sound-writes.md) |
+| 2 | lost data | [A conditional write that lost was listed without its removal of a counter, so a retry left the counter in place](bugs/losing-write-omits-the-counter-that-it-removed.md) |
+| 2 | lost data | [One bad bit in an old table made a depot throw away its sound later tables](bugs/one-bad-bit-discards-sound-last-copies.md) |
+| 2 | lost data | [A depot whose clock is right takes the time of two slow neighbours, and is sure of it](bugs/outvoted-depot-is-sure-of-a-slow-time.md) |
+| 2 | lost data | [A postponed deadline lets expiry take writes that were made in sight of a longer one](bugs/postponement-makes-later-writes-due.md) |
+| 2 | lost data | [Behind a proxy that redirected, the Go client and the command line reported writes that were never made](bugs/redirect-turns-a-write-into-a-read-that-succeeds.md) |
+| 2 | lost data | [A removed depot that returned under a new name set its own superseded values aside, and no node listed them any more](bugs/renamed-depot-hides-its-superseded-values.md) |
+| 2 | lost data | [Renewing or deleting a document erases the entry of an expired creation that had merged with it](bugs/renewal-erases-the-listed-half-of-a-document.md) |
+| 2 | lost data | [After a restore, the writes that only the backup had were in one file, were not counted as unshared, and could be lost with no report](bugs/restored-writes-are-neither-counted-nor-protected.md) |
+| 2 | lost data | [To "restore" a lost delete from `outcome`, or from the console's Outcome page, deleted the live document](bugs/restoring-a-lost-value-from-the-outcome-deletes-the-document.md) |
+| 2 | lost data | [Restoring one superseded member of an object erased the object's other superseded members](bugs/restoring-one-beaten-field-erases-its-siblings.md) |
+| 2 | lost data | [A retry erases increments that an earlier double retry had restored to the same counter](bugs/retry-erases-increments-that-a-double-retry-restored.md) |
+| 2 | lost data | [A retry or discard of expired increments takes their whole total, so a document that was renewed comes back without it](bugs/retry-of-expired-increments-takes-the-due-ones.md) |
+| 2 | lost data | [A depot with a right clock cuts its own deadlines short when its neighbours' slow clocks are mended](bugs/right-clocks-deadline-is-brought-forward.md) |
+| 2 | lost data | [A depot with a right clock followed two slow ones of four, and lost a write with a short `ttl`](bugs/right-depot-follows-a-slow-minority-and-loses-a-ttl-write.md) |
+| 2 | lost data | [A shorter deadline from another depot destroys a write whose `ttl` a slow clock had cut short](bugs/rival-deadline-takes-a-slow-clocks-write.md) |
+| 2 | lost data | [A patch at a depot whose clock was slow vanished, with the permanent value that it replaced](bugs/slow-clock-writes-into-a-cleared-document.md) |
+| 2 | lost data | [Two depots with slow clocks become sure of the time on meeting a third that contradicts them](bugs/slow-depots-bear-each-other-out.md) |
+| 2 | lost data | [Two slow depots that have no vote pass for most of the voters, and become sure of the time](bugs/slow-depots-without-a-vote-pass-for-a-majority.md) |
+| 2 | lost data | [A slow batch was acknowledged and never showed, if damage or an epoch had taken its document meanwhile](bugs/slow-write-edits-a-document-that-has-gone.md) |
+| 2 | lost data | [A slow batch set its deadlines by a clock that had been corrected meanwhile, and nothing postponed them](bugs/slow-write-keeps-a-corrected-clock.md) |
+| 2 | lost data | [An epoch at a sole voter whose clock was ahead deleted every document whose deadline that clock had passed](bugs/sole-voter-with-a-fast-clock-expires-live-documents.md) |
+| 2 | lost data | [Two fast clocks of five destroy live documents everywhere, once two right depots are offline](bugs/two-fast-clocks-of-five-destroy-live-documents.md) |
+| 2 | lost data | [Two fast clocks of five hide live documents and free a live hold, while two right depots are offline](bugs/two-fast-clocks-of-five-free-a-live-hold.md) |
+| 2 | lost data | [In two rare races, an acknowledged value ended up neither shown nor listed](bugs/value-vanishes-from-the-quarantine.md) |
+| 2 | lost data | [A deadline from a slow clock is never postponed if a later verdict brings it back into force](bugs/verdict-brings-back-a-slow-deadline.md) |
+| 2 | lost data | [A damaged depot gave up a write that then reached another depot, and the replicas differed](bugs/write-given-up-though-a-depot-holds-it.md) |
+| 2 | lost data | [A write that raced a deadline vanished by the deadline of a claim that lost](bugs/write-vanishes-by-a-lost-claims-deadline.md) |
+| 2 | wrong answer | [A busy document's cached form could give another read, or another write, than the whole document](bugs/cached-document-differs-from-the-whole-one.md) |
+| 2 | wrong answer | [A node showed changes that needed a long judgement, but did not pass them on if their sender had gone](bugs/changes-judged-in-a-job-are-not-passed-on.md) |
+| 2 | wrong answer | [A claim on an expired document lost at once, to a renewal that its own depot had seen deleted](bugs/claim-falls-to-a-renewal-that-was-deleted.md) |
+| 2 | wrong answer | [A claim from a depot whose clock is ahead displaces a final hold that has not expired, until the next epoch](bugs/claim-from-a-fast-clock-displaces-a-live-hold.md) |
+| 2 | wrong answer | [A claim on an empty key was acknowledged, and lost at once to a creation that had gone](bugs/claim-is-acknowledged-and-lost-to-a-creation-that-is-gone.md) |
+| 2 | wrong answer | [A claim on two fields was acknowledged and lost at once, if another depot's clock was slightly slow](bugs/claim-on-two-fields-is-acknowledged-and-lost.md) |
+| 2 | wrong answer | [A claim on an empty key lost, though nobody else wanted the key](bugs/claim-with-no-rival-loses.md) |
+| 2 | wrong answer | [A clock that was fast by under 30 s took a live, final hold, with no alarm](bugs/clock-under-30-s-fast-takes-a-live-hold.md) |
+| 2 | wrong answer | [A batch on a wide document could answer with another document's version, or merge otherwise than its edits in turn](bugs/combined-batch-answers-with-another-version.md) |
+| 2 | wrong answer | [In two corners, a compaction changed what a document showed](bugs/compaction-changes-a-document.md) |
+| 2 | wrong answer | [A compaction changes which of two values shows, after both were retried by filter](bugs/compaction-changes-a-value-that-was-retried-in-bulk.md) |
+| 2 | wrong answer | [A depot started from a copy of a failing disk showed a refused write in place of an acknowledged one](bugs/copy-of-a-failing-disk-splits-the-replicas.md) |
+| 2 | wrong answer | [If two depots retry one entry, what the second depot then deletes, removes or resets comes back](bugs/delete-after-a-double-retry-is-undone.md) |
+| 2 | wrong answer | [A delete brought back, for good, values that had expired](bugs/delete-brings-back-an-expired-creation.md) |
+| 2 | wrong answer | [A deleted document stays if two depots had retried it, and a conditional batch has edited the other's copy](bugs/delete-misses-a-twin-that-a-batch-edited.md) |
+| 2 | wrong answer | [A plain delete of a busy document quarantined batches that it had seen](bugs/delete-of-an-abridged-document-fells-batches.md) |
+| 2 | wrong answer | [Depots whose only way to the majority was a neighbour that had fallen far behind still said that they were fresh](bugs/depots-behind-a-lagging-neighbour-say-fresh.md) |
+| 2 | wrong answer | [Depots whose only hub could not store changes said that they were fresh](bugs/depots-behind-a-stuck-hub-say-fresh.md) |
+| 2 | wrong answer | [Settling a quarantine entry brings a deleted document back, if two depots had retried the same increments](bugs/discard-brings-back-a-deleted-counter-document.md) |
+| 2 | wrong answer | [Increments that an operator had discarded returned to the quarantine](bugs/discarded-increments-are-listed-again.md) |
+| 2 | wrong answer | [An epoch could undo an acknowledged retry, and list its entry again, if it held the discard of the creation that the entry built on](bugs/epoch-undoes-a-retry-after-a-sibling-was-discarded.md) |
+| 2 | wrong answer | [An epoch undoes the retry of a conditional edit that raced a delete or a deadline](bugs/epoch-undoes-the-retry-of-a-conditional-edit.md) |
+| 2 | wrong answer | [Increments that had rightly expired were listed in the quarantine](bugs/expired-increments-come-back-in-the-quarantine.md) |
+| 2 | wrong answer | [A value that was retried twice shows again, if the document in which a client removed it loses](bugs/first-retry-outlives-a-put-over-the-second.md) |
+| 2 | wrong answer | [An epoch can take an `expired` entry out of the quarantine, or add one, when the deadline that it went by was another creation's](bugs/fold-changes-a-cleared-creations-deadline.md) |
+| 2 | wrong answer | [After an epoch, a replaced set of a counter acted as a removal, or brought increments back](bugs/fold-revives-a-replaced-set-of-a-counter.md) |
+| 2 | wrong answer | [An epoch brought back a counter that had been removed, after its depot's clock went back](bugs/fold-undoes-a-removal-after-a-clock-went-back.md) |
+| 2 | wrong answer | [Two current depots differ in a write that one of them gave up, for as long as the swarm cannot compact](bugs/given-up-write-splits-a-swarm-that-cannot-compact.md) |
+| 2 | wrong answer | [In a batch from the Go client, the empty version of an absent document makes the write unconditional](bugs/go-batch-drops-an-empty-condition.md) |
+| 2 | wrong answer | [A hold that had been replaced twice came back, and ousted one part of a conditional batch](bugs/hold-cleared-long-before-ousts-part-of-a-batch.md) |
+| 2 | wrong answer | [A claim that had lost to a late rival could go on showing at one node](bugs/late-rival-leaves-a-claim-standing-at-one-node.md) |
+| 2 | wrong answer | [New depots that were cut off from every voter said that they were fresh](bugs/newcomers-cut-off-from-every-voter-say-fresh.md) |
+| 2 | wrong answer | [A depot that has yet to be upgraded can show an offline, upgraded depot's superseded values as they were at its upgrade](bugs/old-release-shows-an-upgraded-depots-earlier-list.md) |
+| 2 | wrong answer | [Postponing a deadline after a restart quarantines the depot's own batch, and all that was built on it](bugs/postponement-fells-its-own-batch.md) |
+| 2 | wrong answer | [A put that gave a number other digits is acknowledged, and the old digits stay](bugs/put-keeps-the-old-digits-of-a-number.md) |
+| 2 | wrong answer | [With no restart, `Tideline-After` showed half of a put, and showed a document that the client had deleted](bugs/put-that-leans-on-a-third-depot-is-shown-in-part.md) |
+| 2 | wrong answer | [A deleted counter's quarantine entry had increments that the delete had seen](bugs/quarantine-lists-increments-that-the-delete-saw.md) |
+| 2 | wrong answer | [`Tideline-After` answered without the write, if that rested on a transaction which an epoch had left waiting](bugs/read-after-a-write-misses-a-folded-transaction.md) |
+| 2 | wrong answer | [Retrying the increments of a write that had been given up could count them twice](bugs/recovered-increments-count-twice.md) |
+| 2 | wrong answer | [After a restart, Redis `WAIT` reported copies of this node's writes that no other depot had](bugs/redis-wait-counts-copies-that-do-not-exist.md) |
+| 2 | wrong answer | [A refused write that was repeated under its idempotency key could count twice, if a node was started from a copy of the failing disk](bugs/refused-write-from-a-copy-counts-twice.md) |
+| 2 | wrong answer | [A retried value that a client has removed comes back if the retry falls](bugs/removal-is-undone-when-its-retry-falls.md) |
+| 2 | wrong answer | [A removed counter came back for a while, if one clock was a few seconds off](bugs/removed-counter-comes-back-for-a-while.md) |
+| 2 | wrong answer | [A value that a client has removed comes back, if another depot had retried it and the original then loses](bugs/removed-value-comes-back-with-its-retry.md) |
+| 2 | wrong answer | [A renewal in a batch loses to a claim on the expired hold, which then loses too](bugs/renewal-loses-to-a-takeover-that-loses.md) |
+| 2 | wrong answer | [A renewal in a batch lost to a claim on the expired hold, though that claim could not stand](bugs/renewal-loses-to-a-takeover-that-met-a-final-claim.md) |
+| 2 | wrong answer | [Replicas with the same changes disagreed on a batch until the next epoch, if a retry reached one after the batch](bugs/replicas-disagree-on-a-batch-if-a-retry-arrives-after-it.md) |
+| 2 | wrong answer | [A restart forgot that the clock was 6 to 30 s off, so a depot freed its own live hold](bugs/restart-forgets-a-small-clock-error-and-frees-a-hold.md) |
+| 2 | wrong answer | [Restoring a depot from a backup brings back its superseded values that were since discarded, retried or written over](bugs/restore-brings-back-settled-superseded-values.md) |
+| 2 | wrong answer | [A restored depot and a laggard made a majority, and said that an old epoch was fresh](bugs/restored-disk-and-a-laggard-call-themselves-current.md) |
+| 2 | wrong answer | [Restoring a backup to recover a lost write left the replicas different, and the next epoch dropped the write again](bugs/restoring-a-lost-write-splits-the-replicas.md) |
+| 2 | wrong answer | [An increment that was retried was listed again, and a second retry counted it twice](bugs/retried-increment-counts-twice.md) |
+| 2 | wrong answer | [A retry of a quarantine entry ignored its condition, and so replaced a final claim](bugs/retry-of-an-entry-ignores-its-condition.md) |
+| 2 | wrong answer | [After a short outage, a depot that knew it was offline says that it is fresh before it has caught up](bugs/returning-depot-takes-a-proof-from-one-that-missed-the-cut.md) |
+| 2 | wrong answer | [A scan or a query of a document with very many recent changes left out its long values](bugs/scan-of-a-wide-document-drops-its-long-values.md) |
+| 2 | wrong answer | [After one bad block, a current depot left its own write out of scans, and listed it nowhere](bugs/scan-omits-own-write-after-one-bad-block.md) |
+| 2 | wrong answer | [A compaction on a slow link failed with `no_quorum`, and an alarm blamed sound disks](bugs/slow-candidate-is-reported-as-no-quorum.md) |
+| 2 | wrong answer | [A few depots whose clocks are slow together make honest claims lose everywhere](bugs/slow-depots-rebut-honest-claims.md) |
+| 2 | wrong answer | [One voter's slow clock made the earlier of two other depots' writes win](bugs/slow-voter-makes-the-earlier-write-win.md) |
+| 2 | wrong answer | [A sole voter counted its writes as shared once it had compacted, though no other depot had them](bugs/sole-voters-epoch-counts-as-a-copy.md) |
+| 2 | wrong answer | [The superseded values of an absent depot were listed in part, with 200, when they lay in two copies](bugs/superseded-list-is-read-from-one-copy-of-several.md) |
+| 2 | wrong answer | [A read with `Tideline-After` answered 200 without the write that it was told to wait for](bugs/tideline-after-answers-without-the-write.md) |
+| 2 | wrong answer | [`tideline_changes_unshared` and a plain status leave out a write whose only other copy has been lost](bugs/unshared-count-trusts-a-disk-that-has-gone.md) |
+| 2 | wrong answer | [Two depots with the same writes give a batch different verdicts, after a deadline has been renewed](bugs/verdict-depends-on-which-deadlines-a-replay-met.md) |
+| 2 | wrong answer | [`Tideline-After` showed a removed value in place of the write, or left out an object that a patch had asked for](bugs/write-is-hidden-by-a-value-that-was-removed.md) |
+| 2 | wrong answer | [Writes that raced nothing were quarantined, if an epoch lacked one earlier write](bugs/write-that-raced-nothing-is-quarantined.md) |
+| 2 | wrong answer | [After three creations with different deadlines, a key reads as absent and a plain write to it is at once listed as expired](bugs/writes-to-an-expired-key-are-listed-at-once.md) |
+| 2 | security | [A request that was begun before its token was revoked could still take effect](bugs/request-outlives-its-revoked-token.md) |
+| 2 | security | [A revoked token goes on working at a depot that is in touch, if its disk is nearly full](bugs/revoked-token-works-at-a-depot-whose-disk-is-nearly-full.md) |
+| 2 | security | [An upgrade by export lets a revoked credential in again](bugs/upgrade-by-export-readmits-a-revoked-credential.md) |
+| 2 | crash or hang | [One batch of small patches to a wide document can stop every write at its depot for seconds, or be refused](bugs/batch-on-a-wide-document-stops-all-writes.md) |
+| 2 | crash or hang | [The first claim on a document that a plain put created goes through every claim that its key has had](bugs/claim-on-a-plain-creation-looks-at-every-earlier-claim.md) |
+| 2 | crash or hang | [A few thousand conditional patches that added members to one object kept every node from converging for minutes](bugs/claims-on-a-shared-set-take-minutes-to-judge.md) |
+| 2 | crash or hang | [One page could take a gigabyte, if its documents had large conflicts or superseded values](bugs/conflicts-make-a-page-of-any-size.md) |
+| 2 | crash or hang | [One damaged block under an undecided claim stopped every read and write at a depot, and slowed its own repair](bugs/damaged-block-under-a-claim-stops-every-request.md) |
+| 2 | crash or hang | [If the only copy of an accepted candidate was damaged, the swarm never compacted again](bugs/damaged-candidate-stops-compaction-for-good.md) |
+| 2 | crash or hang | [A key that conditional batches keep deleting makes each such delete twice as large as the last](bugs/deletes-in-batches-double-in-size.md) |
+| 2 | crash or hang | [A depot that started on a full disk crashed, if its swarm had ever removed a member](bugs/depot-that-starts-on-a-full-disk-crashes.md) |
+| 2 | crash or hang | [A depot that had forked turned clients away for good, so its writes could not be exported](bugs/forked-depot-cannot-be-opened.md) |
+| 2 | crash or hang | [When a disk hung, writes waited for ever, and the status and the metrics never answered](bugs/hung-disk-hangs-writes-status-and-metrics.md) |
+| 2 | crash or hang | [A new disk waited for its depot's writes at a stuck neighbour, with no alarm and no way in](bugs/join-waits-in-silence-for-a-stuck-depot.md) |
+| 2 | crash or hang | [One odd document stopped the SQLite sink for good](bugs/one-odd-document-stops-the-sqlite-sink.md) |
+| 2 | crash or hang | [One file that would not open kept a node from starting](bugs/one-unopenable-file-stops-the-node.md) |
+| 2 | crash or hang | [A read error on the index or a table, during a start, kept a depot from serving until it was restarted](bugs/passing-read-error-keeps-a-depot-down.md) |
+| 2 | crash or hang | [A few Redis transactions of reads could hold up every read at a node for minutes](bugs/redis-reads-keep-their-turn-for-minutes.md) |
+| 2 | crash or hang | [One Redis transaction can stop every write at a depot for many seconds, or be refused](bugs/redis-transaction-stops-all-writes.md) |
+| 2 | crash or hang | [A refounded swarm cannot compact if a dead depot had restarted or joined unknown to the founder, and a vouch can then seat the dead](bugs/refounded-swarm-waits-for-the-dead.md) |
+| 2 | crash or hang | [Regions whose depots could dial only each other and a hub kept dropping out of the swarm](bugs/regions-behind-nat-keep-cutting-themselves-off.md) |
+| 2 | crash or hang | [After repairing a lost table, a depot with a large backlog could neither send it nor be backed up](bugs/repaired-backlog-can-never-be-sent.md) |
+| 2 | crash or hang | [Eight large batches, or about 220 slow readers, took a node past 4 GiB](bugs/requests-in-flight-have-no-memory-bound.md) |
+| 2 | crash or hang | [Voters that were restarted in turn during a long fold used up the quorum](bugs/restarts-during-a-long-fold-stop-compaction.md) |
+| 2 | crash or hang | [A lone depot that revoked an unused credential waited for that depot for ever](bugs/revoking-an-unused-credential-strands-a-lone-depot.md) |
+| 2 | crash or hang | [Setting, deleting or claiming a total that many batches have added to costs more with each of those batches](bugs/setting-a-busy-total-names-every-batch.md) |
+| 2 | crash or hang | [With a unique index on its table, the sink stopped for good when a value passed from one document to another](bugs/sink-stops-for-good-at-a-unique-index.md) |
+| 2 | crash or hang | [Eight tiny batches that waited for copies stalled other writes and queries at a depot that was cut off](bugs/small-chunked-batches-stall-a-cut-off-depot.md) |
+| 2 | crash or hang | [One stalled write to a scratch file stops all reads and writes, and the disk is not reported as hung](bugs/stalled-scratch-file-stops-reads-and-writes.md) |
+| 2 | crash or hang | [A depot that was behind with other depots' claims gave no answer to `/v1/status` or `/metrics`](bugs/status-gets-no-answer-from-a-busy-depot.md) |
+| 2 | crash or hang | [A depot's superseded values could fill a thin uplink for minutes, and not reach their keeper](bugs/superseded-values-never-cross-a-thin-uplink.md) |
+| 2 | crash or hang | [Word of a higher epoch that nobody held was never forgotten, and kept the swarm from converging](bugs/word-of-a-vanished-epoch-wedges-the-swarm.md) |
+| 2 | broken promise | [A cut-off depot's batch is quarantined with no rival, if a document that it touched expires before it returns](bugs/batch-falls-because-its-hold-expired-later.md) |
+| 2 | broken promise | [A claim stood beside the renewal of a hold that it had seen lose, and that batch stood in part](bugs/claim-passes-a-lost-hold-that-comes-back.md) |
+| 2 | broken promise | [A delete with a condition takes one document from a batch that is already final, though it had not seen that batch](bugs/conditional-delete-tears-a-final-batch.md) |
+| 2 | broken promise | [During a checkpoint a depot reported a copy that it had not synced, so `?copies=2` could answer 200 with one durable copy](bugs/copies-are-counted-before-their-fsync.md) |
+| 2 | broken promise | [Converged depots' digests never agree while documents are expiring](bugs/digests-never-agree-while-documents-expire.md) |
+| 2 | broken promise | [A write made in sight of a deadline is quarantined, if an epoch expires its document before it arrives](bugs/due-write-from-an-absent-depot-is-listed.md) |
+| 2 | broken promise | [A depot with a failing disk stopped answering reads when a copy of that disk joined the swarm](bugs/failing-disk-is-taken-for-an-old-copy.md) |
+| 2 | broken promise | [A node that restarted on a full disk refused scans, and every document with a superseded value](bugs/full-disk-restart-refuses-scans.md) |
+| 2 | broken promise | [A late claim on an expired hold ousted claims that were made before it](bugs/later-claim-on-an-expired-hold-wins.md) |
+| 2 | broken promise | [One flipped bit in the snapshot's index made a cut-off depot refuse everything](bugs/one-bad-bit-in-the-index-stops-a-cut-off-depot.md) |
+| 2 | broken promise | [One superseded value that did not compress stopped its depot's list from being copied or read elsewhere, with no alarm](bugs/one-large-beaten-value-blocks-the-whole-list.md) |
+| 2 | broken promise | [One odd document stopped the PostgreSQL sink for good](bugs/one-odd-document-stops-the-postgresql-sink.md) |
+| 2 | broken promise | [A refused write that took effect later could stay on its own depot, which called itself current](bugs/refused-write-of-a-replaced-writer-is-never-sent.md) |
+| 2 | broken promise | [A rejoining depot refused writes and scans with 503 when its clients sent a burst](bugs/rejoining-depot-refuses-a-burst-of-clients.md) |
+| 2 | broken promise | [In two cases a returning depot's claims were judged while every client of the node waited](bugs/returning-claims-are-judged-under-the-clients-lock.md) |
+| 2 | broken promise | [A returning site with two nodes could take minutes to dial the hub that it was given](bugs/returning-depot-takes-minutes-to-find-the-hub.md) |
+| 2 | broken promise | [A batch with a condition was torn if it shared an fsync with the write that created its document](bugs/shared-fsync-tears-a-conditional-batch.md) |
+| 2 | broken promise | [After damage to a few writes, a depot's later writes stayed hidden for as long as any one depot was away](bugs/sound-writes-wait-for-every-depot.md) |
+| 2 | broken promise | [A claim from a cut-off depot undid a final claim, by giving the document a time to live](bugs/stale-claim-with-a-ttl-undoes-a-final-claim.md) |
+| 2 | broken promise | [A swap that came during a long judgement stopped the loop until that ended](bugs/swap-stops-the-loop-during-a-judgement.md) |
+| 2 | broken promise | [A returning depot filled its thin uplink with its list of tokens, and did not catch up](bugs/token-check-fills-a-thin-uplink.md) |
+| 2 | broken promise | [One unreadable sector stopped the change feed for good, with no alarm](bugs/unreadable-sector-stops-the-change-feed.md) |
+| 3 | lost data | [A retry by filter can replace increments that were retried earlier, though the set that it writes had not seen them](bugs/bulk-retry-drops-increments-that-a-late-set-had-not-seen.md) |
+| 3 | lost data | [Saving a document in the console moved its deadline by the error of the browser's clock, and could destroy it](bugs/console-save-ends-a-ttl-by-the-browsers-clock.md) |
+| 3 | lost data | [A delete takes the values of a cleared creation, though another depot had renewed it](bugs/delete-takes-a-cleared-value-that-another-depot-renewed.md) |
+| 3 | lost data | [An epoch took a fallen retry of increments off the quarantine, and the retry was then nowhere](bugs/epoch-unlists-a-fallen-retry-of-increments.md) |
+| 3 | lost data | [An epoch can list a fallen retry, or drop its entry, though nothing has happened to it](bugs/fold-lists-or-drops-a-fallen-retry.md) |
+| 3 | lost data | [A retry of an orphan vanishes if another depot discards the entry, and an epoch forgets that before the retry arrives](bugs/forgotten-discard-undoes-a-late-retry.md) |
+| 3 | lost data | [The runbook for a fork rounds large numbers, misses changes to them, and can delete the wrong document](bugs/fork-runbook-alters-numbers-and-deletes-other-keys.md) |
+| 3 | lost data | [A lone depot with a slow clock that is killed just after an epoch loses its last writes with a `ttl`](bugs/lone-depot-killed-after-an-epoch-loses-a-ttl-write.md) |
+| 3 | lost data | [A swarm of one depot loses its writes with a `ttl` when its slow clock is set](bugs/lone-depot-whose-clock-is-set-shortens-a-ttl.md) |
+| 3 | lost data | [A retry can vanish if another depot retried a part of its entry and discarded the rest](bugs/longer-retry-falls-to-a-shorter-one.md) |
+| 3 | lost data | [A recovered put that had made its document permanent is listed as empty, and the document expires though it is retried](bugs/recovered-put-does-not-lift-the-deadline.md) |
+| 3 | lost data | [A node that restarts takes a change of its machine's clock for a long stop, though the machine never went down](bugs/restart-forgets-the-time.md) |
+| 3 | lost data | [The runbooks took `status --wait` at a swarm's only depot for leave to give up its disk](bugs/restore-runbook-gives-up-the-only-depots-disk.md) |
+| 3 | lost data | [A retry drops an increment that its entry lists](bugs/retry-drops-an-increment-that-its-entry-lists.md) |
+| 3 | lost data | [A retry can vanish if the claim that had quarantined its entry loses, while another depot discards the entry](bugs/retry-falls-with-its-cause-beside-a-discard.md) |
+| 3 | lost data | [A claim that loses and then stands again can expire unlisted, by a deadline that it had not heard of](bugs/revived-claim-expires-unlisted.md) |
+| 3 | lost data | [The sink wiped the office's own columns in rows that swapped nothing](bugs/sink-wipes-added-columns-of-rows-that-swap-nothing.md) |
+| 3 | lost data | [A sink's delete cascaded to the row of a live document](bugs/sinks-delete-cascades-to-a-live-documents-row.md) |
+| 3 | lost data | [A sink's delete cascades to a live document's row that row-level security hides from it](bugs/sinks-delete-cascades-to-a-row-that-row-security-hides.md) |
+| 3 | lost data | [A sink's delete cascaded to a live document's row, if that row's sink used another schema](bugs/sinks-delete-cascades-to-a-sink-in-another-schema.md) |
+| 3 | lost data | [A slow clock that is mended between two starts can still shorten a `ttl`](bugs/slow-clock-mended-between-starts-shortens-a-ttl.md) |
+| 3 | lost data | [Three depots with slow clocks, and no neighbour ahead of them, are sure of their time](bugs/slow-depots-that-meet-no-right-clock-believe-each-other.md) |
+| 3 | lost data | [A write with a `ttl` at a depot with a right clock is lost, if most voters' clocks are slow and are then mended](bugs/slow-majority-loses-a-right-depots-ttl-write.md) |
+| 3 | lost data | [A superseded value that every depot once had is lost if four particular disks go at once](bugs/superseded-value-goes-with-two-disks.md) |
+| 3 | lost data | [A write that reads the time just as slow neighbours put it back gets a deadline that is never postponed](bugs/time-put-back-during-a-write-leaves-its-deadline-unmarked.md) |
+| 3 | lost data | [One unreadable sector kept a whole file of recovered writes from being listed, with no alarm](bugs/unreadable-sector-hides-all-recovered-writes.md) |
+| 3 | lost data | [The upgrade by export drops superseded values, swarm-wide tokens and indexes, and the runbook names none of them](bugs/upgrade-runbook-drops-what-it-does-not-name.md) |
+| 3 | lost data | [A vouch for suspended depots that have gone back to the previous release can fork the swarm](bugs/vouch-for-downgraded-suspended-depots-can-fork.md) |
+| 3 | wrong answer | [In two rare cases a write to an abridged document named other changes than it would have in the whole one](bugs/abridged-document-gives-other-writes.md) |
+| 3 | wrong answer | [A depot that once failed to store a proposed epoch kept its alarm after the disk had recovered](bugs/alarm-outlasts-a-failed-fetch-of-a-proposal.md) |
+| 3 | wrong answer | [With the overlay's list of tables lost, a table from another swarm was taken in](bugs/another-swarms-table-is-salvaged.md) |
+| 3 | wrong answer | [A batch with `Tideline-After` was judged in a view that did not show the write](bugs/batch-does-not-wait-for-tideline-after.md) |
+| 3 | wrong answer | [A batch that lost was listed as `deleted`, though nobody else had deleted its document](bugs/batch-is-listed-as-deleted-by-its-own-delete.md) |
+| 3 | wrong answer | [A retry by filter adds to a counter's set an increment that the set had already replaced](bugs/bulk-retry-counts-an-increment-that-a-late-set-had-seen.md) |
+| 3 | wrong answer | [A busy counter with a time to live leaves an empty quarantine entry](bugs/busy-counter-leaves-an-empty-quarantine-entry.md) |
+| 3 | wrong answer | [A cut-off depot whose slow clock is set reads its own live documents as absent until it meets the others](bugs/clock-set-while-cut-off-hides-live-documents.md) |
+| 3 | wrong answer | [A list of superseded values could be confirmed as copied by an answer from before its keeper lost it](bugs/confirmation-goes-by-an-answer-on-its-way.md) |
+| 3 | wrong answer | [A delete that arrives ahead of the retry that it took leaves another depot's restored document empty](bugs/delete-empties-a-twin-before-it-can-end-it.md) |
+| 3 | wrong answer | [A delete can leave an empty document showing at its own depot, after retries beside a slow clock](bugs/delete-leaves-an-empty-document-beside-a-slow-clock.md) |
+| 3 | wrong answer | [A sink's table that is emptied with `DELETE` while documents change does not get its rows back](bugs/delete-of-all-rows-races-the-sink.md) |
+| 3 | wrong answer | [A deleted document came back, by a retry of the claim that had made it](bugs/deleted-claim-comes-back-by-its-retry.md) |
+| 3 | wrong answer | [An increment that was retried and then deleted comes back, if the creation that it had lost with stands after all](bugs/deleted-increment-comes-back-with-its-creation.md) |
+| 3 | wrong answer | [A depot that starts just after a cut says that it is fresh, though it has heard no majority](bugs/depot-that-starts-just-after-a-cut-says-fresh.md) |
+| 3 | wrong answer | [A superseded value that was discarded at a cut-off keeper is listed again when the link is back](bugs/discard-at-a-cut-off-keeper-is-listed-again.md) |
+| 3 | wrong answer | [A discard at a cut-off keeper was undone, if the keeper's answer to the owner was lost](bugs/discard-at-a-keeper-is-lost-with-a-stalled-answer.md) |
+| 3 | wrong answer | [A superseded value of a closed depot that is discarded while one keeper is away stays listed at that keeper](bugs/discard-from-a-closed-depots-list-misses-an-absent-keeper.md) |
+| 3 | wrong answer | [A superseded value that was discarded in its depot's absence was listed again while the keeper was away](bugs/discard-is-undone-while-its-keeper-is-away.md) |
+| 3 | wrong answer | [Discarding superseded values raised a false alarm that some were lost](bugs/discard-raises-a-false-alarm-of-lost-values.md) |
+| 3 | wrong answer | [A request that a link had held up raised a false alarm that a copy of superseded values had gone](bugs/discards-over-flapping-links-still-raise-a-false-alarm.md) |
+| 3 | wrong answer | [An entry that two depots retry, and that one then deletes, leaves an empty entry](bugs/double-retry-and-a-delete-leave-an-empty-entry.md) |
+| 3 | wrong answer | [A retry brought back a replaced value, because it might have closed a ring in another field](bugs/doubt-about-one-field-brings-back-a-value-in-another.md) |
+| 3 | wrong answer | [A sink's table that was emptied by hand never got its rows back](bugs/emptied-sink-table-stays-short.md) |
+| 3 | wrong answer | [An epoch can end a twice-retried document that a batch had kept alive](bugs/epoch-ends-a-document-that-a-batch-kept.md) |
+| 3 | wrong answer | [An epoch takes increments that lost a conflict off their depot's list of lost writes](bugs/epoch-takes-beaten-increments-off-their-depots-list.md) |
+| 3 | wrong answer | [A delete by `EXPIREAT` left the document's superseded values listed](bugs/expireat-in-the-past-leaves-superseded-values.md) |
+| 3 | wrong answer | [A hold that expired while its depot was off comes back if that depot boots with a reset clock](bugs/expired-hold-comes-back-after-a-reset-clock.md) |
+| 3 | wrong answer | [A deadline that was set by a fast clock stays too late, even after that clock is mended](bugs/fast-clocks-deadline-is-never-brought-forward.md) |
+| 3 | wrong answer | [An epoch whose voters' clocks disagree lists a lost claim as `expired`, though its document lives](bugs/fold-in-doubt-changes-an-entrys-reason.md) |
+| 3 | wrong answer | [An epoch can add a quarantine entry for a retry whose first write stood after all](bugs/fold-lists-a-retry-whose-write-stood.md) |
+| 3 | wrong answer | [An epoch can list increments that a retried value had replaced](bugs/fold-lists-increments-that-a-discarded-copy-replaced.md) |
+| 3 | wrong answer | [After an epoch, retried increments that were due can be listed as expired](bugs/fold-lists-retried-increments-that-were-due.md) |
+| 3 | wrong answer | [A compaction adds the values of an expired creation to a document that several depots had created](bugs/fold-revives-one-more-cleared-creation.md) |
+| 3 | wrong answer | [After a lost answer, the Go client reported a revocation that took effect as refused](bugs/go-client-calls-its-own-removal-refused.md) |
+| 3 | wrong answer | [A lone depot whose clock goes slow and is mended brings back holds that had expired before](bugs/lone-depots-mended-clock-revives-expired-holds.md) |
+| 3 | wrong answer | [The simulator's model misses a superseded value that its own depot has written over, if that depot's disk was restored](bugs/model-takes-a-restored-disk-for-another-depot.md) |
+| 3 | wrong answer | [A depot's claim felled a batch that the depot had seen standing](bugs/own-claim-fells-a-batch-that-it-saw.md) |
+| 3 | wrong answer | [A field that only one depot has written can show that depot's earlier value as a conflict](bugs/own-earlier-value-shows-as-a-conflict.md) |
+| 3 | wrong answer | [A postponed deadline can overrule another depot's renewal](bugs/postponement-overrules-a-renewal.md) |
+| 3 | wrong answer | [The receipt of a batch can name a change before the batch's last](bugs/receipt-names-a-change-before-the-batchs-last.md) |
+| 3 | wrong answer | [`EXPIREAT` in a `MULTI` set a deadline that was late by the time until `EXEC`](bugs/redis-expireat-in-a-transaction-is-late.md) |
+| 3 | wrong answer | [A conditional delete of a hold that had come back was refused, until the next epoch](bugs/release-of-a-revived-hold-is-refused.md) |
+| 3 | wrong answer | [A removed field comes back with its older value, if another depot retried the same two entries in the opposite order](bugs/removal-is-undone-by-a-ring-of-retries.md) |
+| 3 | wrong answer | [A value that was settled under one name of a renamed depot stayed listed under the other, once that depot was closed](bugs/renamed-and-closed-depots-settled-values-stay-listed.md) |
+| 3 | wrong answer | [After a removed depot returns under a new name, superseded values that it discards or writes over stay listed under its old name](bugs/renamed-depots-settled-values-stay-listed.md) |
+| 3 | wrong answer | [A renewal brings back the fields of a creation that a fast clock had cleared away](bugs/renewal-shows-a-value-that-a-fast-clock-had-cleared.md) |
+| 3 | wrong answer | [Restoring any depot lists a closed depot's settled values again, if that list took a new edition after the backup](bugs/restore-elsewhere-revives-a-closed-depots-settled-values.md) |
+| 3 | wrong answer | [A restore brings back a discarded value, if an equal one had lost before the backup](bugs/restore-revives-a-value-that-lost-twice.md) |
+| 3 | wrong answer | [A restored depot listed superseded values that were settled, while all the keepers of its list were away](bugs/restored-depot-lists-settled-values-while-its-keepers-are-away.md) |
+| 3 | wrong answer | [After a depot has been renamed, another that is restored from a backup lists its settled values under the old name](bugs/restored-keeper-lists-a-renamed-depots-settled-values.md) |
+| 3 | wrong answer | [A retry by filter of superseded values brought an expired hold back with no deadline](bugs/restored-superseded-value-makes-an-expired-hold-permanent.md) |
+| 3 | wrong answer | [A second retry shows a value that a client had replaced, if its depot had retried another for that field and deleted it on a condition](bugs/retry-after-a-conditional-delete-keeps-a-replaced-twin.md) |
+| 3 | wrong answer | [An entry that had been retried or discarded came back, empty, when its document expired](bugs/settled-orphan-is-listed-again-when-it-expires.md) |
+| 3 | wrong answer | [A superseded value that was settled is listed again, if no disk in touch knows that](bugs/settled-superseded-value-is-listed-again.md) |
+| 3 | wrong answer | [In a PostgreSQL database that was not in UTF-8, the sink garbled text or stopped for good](bugs/sink-garbles-or-stops-in-a-database-that-is-not-utf8.md) |
+| 3 | wrong answer | [After a slow write, the counts of lost and of unshared writes can be too high by a thousand or more](bugs/skipped-change-numbers-are-counted-as-writes.md) |
+| 3 | wrong answer | [A slow conditional batch that a rival had beaten got 409, and was told that its condition held](bugs/slow-claim-is-told-that-its-condition-holds.md) |
+| 3 | wrong answer | [A depot that restarts quickly with a very slow clock cuts up to 30 s off a `ttl`](bugs/slow-clock-at-a-quick-restart-shortens-a-ttl.md) |
+| 3 | wrong answer | [A slow depot that reboots cut off shows an expired hold again](bugs/slow-depot-that-reboots-alone-shows-an-expired-hold.md) |
+| 3 | wrong answer | [A `ttl` is shortened if most voters' clocks are slow and are then mended](bugs/slow-majority-shortens-a-ttl.md) |
+| 3 | wrong answer | [A clock that is a few seconds wrong shortens a `ttl` by as much, with no alarm](bugs/small-clock-error-shortens-a-ttl.md) |
+| 3 | wrong answer | [A fold that waits for an unsure deadline brings an expired document back](bugs/spared-document-comes-back-at-a-fold.md) |
+| 3 | wrong answer | [After a start that could not flush, writes that damage then took from the log were reported without a count](bugs/start-does-not-record-the-writes-that-it-read.md) |
+| 3 | wrong answer | [`status --wait` at a busy depot raised a false alarm that a copy had gone, and stalled for ten seconds](bugs/status-wait-raises-a-false-alarm-of-a-lost-copy.md) |
+| 3 | wrong answer | [A removed depot's successor, started from its backup, lists values that were settled since](bugs/successor-from-a-backup-lists-settled-values.md) |
+| 3 | wrong answer | [A conditional write can turn a `lost-claim` entry into an `expired` one](bugs/takeover-of-a-lost-hold-changes-a-reason.md) |
+| 3 | wrong answer | [A token whose write was given up and came back was refused at one depot until a restart](bugs/token-that-came-back-is-refused-until-a-restart.md) |
+| 3 | wrong answer | [Two depots that retry by filter at once can leave a field with its older value](bugs/two-bulk-retries-show-the-older-value.md) |
+| 3 | wrong answer | [Just before it swaps to a homecoming's epoch, a depot lists a value as superseded that it still shows](bugs/value-is-listed-as-superseded-while-it-still-shows.md) |
+| 3 | wrong answer | [One waiting change kept every swap in a sink's table waiting](bugs/waiting-delete-blocks-every-swap-in-the-sink.md) |
+| 3 | wrong answer | [Withdrawing a superseded value changed what an expired document listed in the quarantine](bugs/withdrawal-changes-what-an-expired-document-lists.md) |
+| 3 | wrong answer | [The simulator held a new majority to what only a majority of the former voters had](bugs/write-at-a-depot-that-cannot-swap-is-not-waited-for.md) |
+| 3 | wrong answer | [A write that loses to a hold which had not expired after all is listed as `deleted`](bugs/write-that-lost-to-a-revived-hold-is-listed-as-deleted.md) |
+| 3 | wrong answer | [A write that missed a deadline can be listed as deleted](bugs/write-to-an-expired-creation-is-listed-as-deleted.md) |
+| 3 | security | [A removal was reported as done and never took effect, if its depot was removed or stopped at that moment](bugs/acknowledged-removal-vanishes-with-its-remover.md) |
+| 3 | security | [The status showed a token that is limited to prefixes the keys of other documents](bugs/alarms-show-keys-to-a-limited-token.md) |
+| 3 | security | [The console said "Removed" of a removal that no other depot had](bugs/console-reports-a-removal-that-no-other-depot-has.md) |
+| 3 | security | [While the swarm's tokens could not be read, a port that had been idle honoured one that was revoked long before](bugs/damage-brings-back-a-revoked-token.md) |
+| 3 | security | [The fork runbook silently undoes the forked side's revocations and removals](bugs/fork-runbook-undoes-revocations.md) |
+| 3 | security | [The Go client turned an empty list of prefixes into a token for every key](bugs/go-client-turns-no-prefixes-into-every-key.md) |
+| 3 | security | [16,384 silent connections kept every client out of the HTTP API](bugs/idle-connections-shut-out-the-api.md) |
+| 3 | security | [One token that is limited to a prefix could take all of a node's change feeds for eight days](bugs/limited-token-takes-every-change-feed.md) |
+| 3 | security | [The indexes and superseded values could be read by every user of the machine](bugs/local-databases-are-readable-by-all.md) |
+| 3 | security | [One machine with no credential could keep every new peer out of a node](bugs/one-stranger-holds-every-handshake.md) |
+| 3 | security | [Any token that may read could make a node ask the swarm to confirm its data, as often as it liked](bugs/read-token-restarts-a-handover.md) |
+| 3 | security | [A revoked token still worked at a depot behind a full hub, and at a full depot that its neighbour needed for a majority](bugs/revoked-token-works-behind-a-full-disk.md) |
+| 3 | security | [For up to 100 ms, Redis takes a revoked token that the same node has already refused by HTTP](bugs/revoked-token-works-by-redis-after-http-refuses-it.md) |
+| 3 | security | [A write that waited behind a slow batch was made long after its token was revoked](bugs/waiting-write-outlives-its-revoked-token.md) |
+| 3 | crash or hang | [At a depot that was cut off, `WAIT`s whose clients had gone shut every Redis client out](bugs/abandoned-waits-shut-redis-clients-out.md) |
+| 3 | crash or hang | [A request to compact was never answered at a depot that was cut off between a decision and its snapshot](bugs/compact-hangs-at-a-depot-cut-off-in-mid-rollout.md) |
+| 3 | crash or hang | [Two removals at different depots, each allowed by itself, could leave a swarm that could not compact](bugs/concurrent-removals-end-compaction.md) |
+| 3 | crash or hang | [A removal that was cut short unseated a sound voter, so the loss of one depot in three ended compaction](bugs/cut-short-removal-unseats-a-sound-voter.md) |
+| 3 | crash or hang | [On a disk that has turned read-only, a large change feed never catches up](bugs/failing-disk-keeps-a-large-feed-from-catching-up.md) |
+| 3 | crash or hang | [The fork runbook leaves the forked side's depots `joining`, if it has several](bugs/fork-runbook-rejoins-the-forked-side.md) |
+| 3 | crash or hang | [A full disk could hang every change feed of a node for good, and the node could then not be stopped](bugs/full-disk-hangs-every-change-feed-for-good.md) |
+| 3 | crash or hang | [On a hung disk the change feed never answered, and four such requests stopped the digest too](bugs/hung-disk-hangs-the-change-feed-and-the-digest.md) |
+| 3 | crash or hang | [Documents stayed refused as `repairing` though their damaged table was gone](bugs/keys-stay-withheld-after-their-damaged-table-is-dropped.md) |
+| 3 | crash or hang | [A founder that lagged behind busy members did not vote, so a sound swarm could not make its first epoch](bugs/lagging-founder-never-votes.md) |
+| 3 | crash or hang | [A depot that lags, and is asked to compact, can seat a newcomer that has been removed](bugs/lagging-proposer-seats-a-removed-newcomer.md) |
+| 3 | crash or hang | [Large writes on one HTTP/2 connection starved each other, and were refused after two minutes](bugs/large-writes-on-one-http2-connection-starve-each-other.md) |
+| 3 | crash or hang | [A `follow` ticket from an earlier refounding keeps a new swarm `rejoining` for ever, with no alarm](bugs/old-follow-ticket-wedges-an-upgraded-swarm.md) |
+| 3 | crash or hang | [While a hub waited for one depot's backlog, all its depots were stale and the timer made no epoch](bugs/one-backlog-at-a-hub-stops-compaction.md) |
+| 3 | crash or hang | [Several `status --wait` at one depot can keep each other from returning](bugs/overlapping-status-waits-starve-each-other.md) |
+| 3 | crash or hang | [Once one document's record passed 256 MiB, no empty disk could join](bugs/oversized-document-stops-every-join.md) |
+| 3 | crash or hang | [One passing error kept the change feeds out of use until the disk took writes again](bugs/passing-error-stops-feeds-until-the-disk-takes-writes.md) |
+| 3 | crash or hang | [A long Redis command was parsed again from its start after every read](bugs/redis-command-is-parsed-again-at-each-read.md) |
+| 3 | crash or hang | [A Redis client could have a length that never ends searched again after every byte](bugs/redis-length-is-searched-again-at-each-read.md) |
+| 3 | crash or hang | [Removing a newcomer while the epoch that seats it was being folded could end compaction](bugs/removal-during-a-fold-ends-compaction.md) |
+| 3 | crash or hang | [With one voter removed and its replacement away, a majority of the voters called itself offline](bugs/removed-voter-and-lost-newcomer-leave-a-majority-stale.md) |
+| 3 | crash or hang | [Restarted voters kept proposing a snapshot that no longer existed, and compaction stood still for many minutes](bugs/restarted-voters-keep-a-dead-candidate-alive.md) |
+| 3 | crash or hang | [After reading everything again, the sink stopped at a row that a foreign key held](bugs/sink-stops-at-a-foreign-key-after-reading-everything-again.md) |
+| 3 | crash or hang | [A delete stops the sink, if another sink's table refers to it from a schema that it may not use](bugs/sink-stops-at-a-schema-that-it-may-not-use.md) |
+| 3 | crash or hang | [In a SQL_ASCII database, one escaped letter stopped the sink for good](bugs/sink-stops-at-an-escaped-letter-in-sql-ascii.md) |
+| 3 | crash or hang | [With a foreign key on its table, the PostgreSQL sink stopped for good](bugs/sink-stops-for-good-at-a-foreign-key.md) |
+| 3 | crash or hang | [A node that was stopping closed its store while a slow batch was still using it](bugs/store-closes-beneath-a-slow-write.md) |
+| 3 | crash or hang | [A PostgreSQL trigger that refused one row stopped the sink for good](bugs/trigger-that-refuses-a-row-stops-the-sink.md) |
+| 3 | crash or hang | [A trigger that refused a row with `RAISE(ROLLBACK)` stopped the SQLite sink for good](bugs/trigger-that-rolls-back-stops-the-sqlite-sink.md) |
+| 3 | crash or hang | [A PostgreSQL trigger that refuses a row with an error code of its own stops the sink](bugs/trigger-with-its-own-error-code-stops-the-sink.md) |
+| 3 | crash or hang | [Withdrawing beaten values held thousands of whole documents in memory, however large they were](bugs/withdrawing-holds-thousands-of-large-documents.md) |
+| 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bugs/a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |
+| 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bugs/background-check-reads-the-cache-and-not-the-disk.md) |
+| 3 | broken promise | [A batch with a condition was quarantined at once, for a delete that its own depot had already seen](bugs/batch-falls-to-a-delete-of-a-forgotten-retry.md) |
+| 3 | broken promise | [A large batch with a long `Tideline-After` took 17 s of processor time](bugs/batch-looks-for-each-write-under-each-key.md) |
+| 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bugs/batch-yields-to-a-takeover-that-it-saw-lose.md) |
+| 3 | broken promise | [A browser's watch ended for good if it reconnected while its node was joining](bugs/browser-watch-ends-for-good-while-a-node-joins.md) |
+| 3 | broken promise | [Two nodes could fold one cut to different snapshots, after an epoch had cut a chain of claims in two](bugs/chain-cut-by-an-epoch-folds-differently.md) |
+| 3 | broken promise | [A claim on a deleted key loses to another depot's retry of the document that was deleted](bugs/claim-loses-to-a-twin-of-what-it-saw-deleted.md) |
+| 3 | broken promise | [A late claim stands though the batch that it built on has lost, if their document was deleted](bugs/claim-outlives-a-batch-on-a-deleted-document.md) |
+| 3 | broken promise | [A late claim stands though the batch that it built on has lost, if that was discarded and the hold has expired](bugs/claim-outlives-a-lost-batch-once-its-hold-expires.md) |
+| 3 | broken promise | [A closed depot's empty list of superseded values got 503 for ever](bugs/closed-depots-empty-list-is-refused-for-ever.md) |
+| 3 | broken promise | [A batch on a wide document passed for a single edit, and could be listed as part of an earlier claim](bugs/combined-edits-change-a-quarantine-entry.md) |
+| 3 | broken promise | [A delete with a condition takes one document from a final batch, if 64 other writers' batches on it became final later](bugs/conditional-delete-tears-a-batch-whose-seal-is-dropped.md) |
+| 3 | broken promise | [With both superblocks damaged, a cut-off depot would not start](bugs/cut-off-depot-with-two-bad-superblocks-cannot-serve.md) |
+| 3 | broken promise | [A conditional deadline from a clock before 1970 tore a final batch](bugs/deadline-from-before-1970-tears-a-final-batch.md) |
+| 3 | broken promise | [A batch that deletes a document and claims its key gets 409, after a write from a slow clock has lost there](bugs/delete-and-claim-in-one-batch-is-refused-beside-a-slow-clock.md) |
+| 3 | broken promise | [A batch with a condition stands in part, if a delete takes the creation whose deadline it went by](bugs/delete-of-one-creation-brings-back-a-deadline-that-tears-a-batch.md) |
+| 3 | broken promise | [A depot that knows its clock is wrong, and has nobody to ask, refuses writes with a ttl](bugs/depot-with-a-wrong-clock-refuses-a-ttl.md) |
+| 3 | broken promise | [The digest counted expired documents, so nodes with equal documents could have different digests](bugs/digest-counts-expired-documents.md) |
+| 3 | broken promise | [The restore runbook's check passes at every later depot, once one disk has been declared gone](bugs/disk-gone-stays-set-for-the-next-restore.md) |
+| 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bugs/documents-withheld-after-their-writes-are-back.md) |
+| 3 | broken promise | [A value that a homecoming dropped can be in no list for 30 minutes, though its depot is back](bugs/dropped-value-of-an-ended-document-is-unlisted-for-a-while.md) |
+| 3 | broken promise | [An expired counter's entry has increments that raced nothing, beside those that raced the deadline](bugs/due-increments-are-listed-with-those-that-raced.md) |
+| 3 | broken promise | [Earlier builds with protocol 8 could not be upgraded one at a time, and were not refused either](bugs/earlier-builds-of-protocol-8-neither-upgrade-nor-are-refused.md) |
+| 3 | broken promise | [An edit shows in spite of a delete that it raced, if an epoch has brought back a creation that was quarantined when the delete was made](bugs/edit-outlives-a-delete-in-a-creation-that-came-back.md) |
+| 3 | broken promise | [A depot with a new disk stays stale for a minute, if it keeps the superseded values of one that has just restarted](bugs/empty-keeper-waits-a-minute-for-a-restarted-owner.md) |
+| 3 | broken promise | [A put that changed nothing and raced a delete was not listed, if its depot later retried an entry that had a twin](bugs/empty-put-vanishes-with-its-depots-retry.md) |
+| 3 | broken promise | [An epoch took a fallen retry off the quarantine, if its document's deadline was unsure](bugs/epoch-unlists-a-fallen-retry-of-an-expired-document.md) |
+| 3 | broken promise | [`export` gave no sign that its node was stale](bugs/export-does-not-say-that-it-is-stale.md) |
+| 3 | broken promise | [An export that has one document which a merge took past 1 MiB is refused by both imports](bugs/export-with-a-merged-document-cannot-be-imported.md) |
+| 3 | broken promise | [A depot that once failed to store a proposed epoch kept its neighbour stale for good](bugs/failed-fetch-of-a-proposal-leaves-a-depot-stuck.md) |
+| 3 | broken promise | [A compaction adds values to an expired document's quarantine entries, or takes some off](bugs/fold-changes-what-an-expired-document-lists.md) |
+| 3 | broken promise | [A compaction can add an empty entry to the quarantine of a document that has expired](bugs/fold-lists-a-copied-deadline-as-an-empty-entry.md) |
+| 3 | broken promise | [A compaction listed increments that a removal had taken, in a document that a claim had taken over](bugs/fold-lists-increments-that-a-replaced-removal-took.md) |
+| 3 | broken promise | [A compaction lists, as `expired`, increments that were due to go with their document](bugs/fold-lists-increments-that-were-due.md) |
+| 3 | broken promise | [A compaction lists a fallen retry whose value another depot had removed](bugs/fold-lists-the-fallen-retry-of-a-removed-value.md) |
+| 3 | broken promise | [A compaction listed increments that a delete had seen, if a retry that had copied them had fallen](bugs/fold-lists-the-increments-of-a-fallen-retry.md) |
+| 3 | broken promise | [A compaction lists increments that a set had replaced, once a retry of that set has been removed](bugs/fold-lists-what-a-retried-set-had-seen.md) |
+| 3 | broken promise | [A compaction changes the reason of a quarantine entry from `lost-claim` to `deleted`](bugs/fold-relabels-a-lost-creation-as-deleted.md) |
+| 3 | broken promise | [A compaction takes an empty `expired` entry off the quarantine](bugs/fold-takes-an-empty-entry-off-the-list.md) |
+| 3 | broken promise | [A compaction takes an empty `expired` entry off the quarantine, after a discard left an earlier renewal behind](bugs/fold-takes-an-overtaken-renewal-off-the-list.md) |
+| 3 | broken promise | [A fallen discard got a fallen retry's increments listed until the next epoch](bugs/fold-unlists-a-retry-with-a-fallen-discard.md) |
+| 3 | broken promise | [The fork runbook revokes good tokens that were made before the fork](bugs/fork-runbook-revokes-tokens-made-before-the-fork.md) |
+| 3 | broken promise | [The fork runbook carries nothing over if both sides changed a key of over 1,019 bytes](bugs/fork-runbook-stops-at-a-long-disputed-key.md) |
+| 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bugs/fourth-hub-is-given-no-load.md) |
+| 3 | broken promise | [On a full disk, a large change feed gets 507, and then so does a small one](bugs/full-disk-refuses-the-change-feed.md) |
+| 3 | broken promise | [A newcomer that offers its first changes for a homecoming does not finish joining until that is over](bugs/homecoming-holds-back-a-newcomers-listing.md) |
+| 3 | broken promise | [By HTTP/2, a large batch could never cross a geostationary link](bugs/large-batch-by-http2-never-crosses-a-satellite-link.md) |
+| 3 | broken promise | [A large write that had reached other depots could be sifted as if it had never left](bugs/large-write-that-has-left-is-sifted.md) |
+| 3 | broken promise | [A swarm that was shrunk to one depot is `offline` after every restart, and is told to refound](bugs/last-depot-is-offline-after-every-restart.md) |
+| 3 | broken promise | [Two disks of seven leave a list of superseded values refused as lost, and its depot stale, though no value is lost](bugs/list-is-refused-as-lost-though-no-value-is.md) |
+| 3 | broken promise | [A conditional batch stands in part if it raced a delete that damage has destroyed](bugs/lost-delete-tears-a-provisional-batch.md) |
+| 3 | broken promise | [A majority of the voters says that it is offline, because depots that have only just joined are gone](bugs/lost-newcomers-keep-a-majority-stale.md) |
+| 3 | broken promise | [Listing the lapsed values of a depot that has yet to be upgraded gets 503, and is told to try again](bugs/old-depots-lapsed-list-is-refused.md) |
+| 3 | broken promise | [A single put could make a document of 3 MB](bugs/one-put-makes-an-oversized-document.md) |
+| 3 | broken promise | [A counter that had passed 64 bits refused an increment whose result would fit](bugs/overflowed-counter-refuses-a-decrement.md) |
+| 3 | broken promise | [Once the route to a depot had grown longer, superseded values went to it at 4 KiB a round trip until a restart](bugs/pieces-stay-small-on-a-longer-route.md) |
+| 3 | broken promise | [A plain delete or deadline changes a provisional verdict at its own depot, so that the same write may be quarantined at once](bugs/plain-write-reopens-a-trial-and-loses-at-once.md) |
+| 3 | broken promise | [A rebuttal waited for any slow batch, and so could come too late to defend a hold](bugs/rebuttal-waits-for-a-slow-write.md) |
+| 3 | broken promise | [A depot proposed a fold of its own that a filled hole had made void, and then blamed its memory](bugs/refold-after-lost-write-raises-a-false-alarm.md) |
+| 3 | broken promise | [Refounding on a disk that had joined by a waiver gave a swarm that stayed offline](bugs/refounding-on-a-replaced-disk-gives-a-dead-swarm.md) |
+| 3 | broken promise | [If a voter restarts between a removal and the next epoch, a small swarm cannot compact until an operator vouches for it](bugs/removal-and-a-restart-stop-compaction.md) |
+| 3 | broken promise | [A removal that a restart cuts short keeps a newcomer from ever getting a vote](bugs/removal-cut-short-keeps-a-newcomer-from-its-seat.md) |
+| 3 | broken promise | [A removal whose depot never returned kept a newcomer from its vote for ever, with no alarm](bugs/removal-whose-depot-never-returns-unseats-a-newcomer.md) |
+| 3 | broken promise | [A counter is listed as expired though a plain renewal had seen it, if the claim before that renewal loses](bugs/renewal-leaves-a-sum-to-a-claim-that-falls.md) |
+| 3 | broken promise | [A late renewal in a batch beats a rival batch that had claimed the expired hold](bugs/renewing-batch-beats-a-batch-that-claimed-the-expired-hold.md) |
+| 3 | broken promise | [On a full or failing disk, a repeat of a stored write was refused if it came together with a new write](bugs/repeat-of-a-stored-write-is-refused-with-its-group.md) |
+| 3 | broken promise | [A depot that restarts with a fast clock grants a claim on a hold that is still live, and the claim is then quarantined](bugs/restarted-fast-clock-grants-a-claim-on-a-live-hold.md) |
+| 3 | broken promise | [Each restart of a depot leaves a running total, for good, in the counters that it had just incremented](bugs/restarts-leave-totals-in-counters.md) |
+| 3 | broken promise | [A swarm whose nodes restarted more often than its interval never compacted on its timer](bugs/restarts-put-off-compaction-for-ever.md) |
+| 3 | broken promise | [The restore runbook's check succeeds if the depot's node is not answering](bugs/restore-gate-passes-at-a-stopped-only-depot.md) |
+| 3 | broken promise | [A retry that an epoch holds without what it builds on is neither shown nor listed](bugs/retry-that-waits-in-an-epoch-is-not-listed.md) |
+| 3 | broken promise | [Where only one depot can be dialled, returning depots hold back their changes for 15 s in vain](bugs/returners-wait-for-a-homecoming-that-nobody-can-lead.md) |
+| 3 | broken promise | [A depot went on saying that its certificate was revoked, after it had been renewed](bugs/revoked-alarm-outlasts-the-renewal.md) |
+| 3 | broken promise | [A depot with a right clock can have its expired documents quarantined, though they raced nothing](bugs/right-clock-is-doubted-and-expired-values-are-listed.md) |
+| 3 | broken promise | [A depot that keeps retrying an unreadable table can take over a minute to hand over its writes](bugs/salvage-retries-hold-up-a-damaged-depots-writes.md) |
+| 3 | broken promise | [The runbook for a lost majority left a survivor unable to start, if its third step was run twice](bugs/second-follow-line-stops-a-survivor.md) |
+| 3 | broken promise | [A write that was due is listed as expired if its depot writes again in sight of a shorter deadline](bugs/second-write-gets-a-due-write-listed.md) |
+| 3 | broken promise | [Discards of superseded values ignored the `Idempotency-Key`, and retries took one that had been used](bugs/settling-ignores-the-idempotency-key.md) |
+| 3 | broken promise | [The sink makes no swap of unique values, if PostgreSQL logs a failed statement's parameters](bugs/sink-makes-no-swap-if-postgresql-logs-parameters.md) |
+| 3 | broken promise | [The alarm for an oversized document ended at a swap, though the document was as large as before](bugs/size-alarm-ends-at-a-swap.md) |
+| 3 | broken promise | [A claim from a slow clock could revive a batch that it had seen lose, and be quarantined by it at once](bugs/slow-claim-revives-the-batch-that-it-saw-lose.md) |
+| 3 | broken promise | [A write from a slow clock was listed as expired, though the document that it saw lived on](bugs/slow-clock-writes-into-a-document-with-a-successor.md) |
+| 3 | broken promise | [`status --wait` gave up at a depot that was joining, if the token was swarm-wide](bugs/status-wait-quits-at-a-joining-depot-with-a-swarm-wide-token.md) |
+| 3 | broken promise | [During an upgrade, a depot cannot list the superseded values of one that runs the other release](bugs/superseded-values-cannot-be-listed-across-releases.md) |
+| 3 | broken promise | [A large write crosses a thin link two or three times, and later writes wait behind it for over 10 s](bugs/swap-has-a-large-write-sent-twice.md) |
+| 3 | broken promise | [A depot on a thin uplink that it has not been told of takes minutes to send one large write](bugs/thin-uplink-sends-a-large-write-many-times-over.md) |
+| 3 | broken promise | [A depot on a thin uplink takes minutes to send a burst of small writes](bugs/thin-uplink-sends-small-writes-to-every-neighbour.md) |
+| 3 | broken promise | [After long faults with corrupted frames, two depots had not caught up a minute after the links healed](bugs/two-depots-do-not-catch-up-after-a-long-bad-spell.md) |
+| 3 | broken promise | [Two changes that an office's trigger refuses get past it, once both wait](bugs/two-refused-deletes-get-past-the-offices-trigger.md) |
+| 3 | broken promise | [The runbook says that builds after 63debed upgrade one depot at a time, but this build refuses their folders and links](bugs/upgrade-runbook-misleads-for-protocol-7-builds.md) |
+| 3 | broken promise | [`tideline verify` called a folder sound although its superseded values were destroyed](bugs/verify-passes-a-destroyed-list-of-superseded-values.md) |
+| 3 | broken promise | [`tideline verify` passed a shortened `superseded.spool`, and a damaged record of the time](bugs/verify-passes-a-short-spool.md) |
+| 3 | broken promise | [In a sink's table, a swap under a `DEFERRABLE` constraint waited beside an unrelated change that had to](bugs/waiting-change-holds-up-a-deferrable-swap.md) |
+| 3 | broken promise | [A write to an expired key has the old document listed, if an earlier creation with longer to live has lost](bugs/write-to-an-expired-key-lists-what-was-due.md) |
 
 <!-- end of bugs -->

@@ -60,10 +60,10 @@ It stops being a voter at the next epoch, and its name cannot be used again.`,
 	})
 	// Shuts a depot out without asking the voters, who can take 25 s to refuse. Off because it can leave the swarm unable to
 	// compact. Turn it on for a stolen depot while no majority is in touch. See
-	// journal/bug-concurrent-removals-end-compaction.md.
+	// journal/bugs/concurrent-removals-end-compaction.md.
 	cmd.Flags().BoolVar(&force, "force", false, "even if the voters that are left are no majority, or no majority is in touch")
 	// Shuts out a credential that was never used. Off because a misspelt name would pass for a removal. Turn it on for such
-	// a credential alone. It has no gain to measure. See journal/bug-unused-credential-cannot-be-revoked.md.
+	// a credential alone. It has no gain to measure. See journal/bugs/unused-credential-cannot-be-revoked.md.
 	cmd.Flags().BoolVar(&unlisted, "unlisted", false, "the depot is enrolled, and has never joined")
 	return cmd
 }

@@ -46,7 +46,7 @@ func statusCommand() *cobra.Command {
 	})
 	// Tells when a disk may be given up. Off because it takes as long as the upload and 200 ms more, and does not return
 	// while the node is cut off. Turn it on before replacing, restoring or closing a depot. The gain has not been measured.
-	// See journal/bug-current-depot-has-not-handed-over-its-writes.md.
+	// See journal/bugs/current-depot-has-not-handed-over-its-writes.md.
 	cmd.Flags().BoolVar(&wait, "wait", false, "return only once the node is current, its vote counts, and nothing that it had by then exists only there")
 	cmd.Flags().DurationVar(&timeout, "timeout", 0, "give up after this long (default never)")
 	return cmd

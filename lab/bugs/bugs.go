@@ -1,7 +1,7 @@
 // Package bugs keeps the reproduction of each proven bug, and holds the
 // journal and the known issues to them.
 //
-// A bug called NAME is described in journal/bug-NAME.md, and the script
+// A bug called NAME is described in journal/bugs/NAME.md, and the script
 // testdata/NAME/run stages it. The journal's status line is the one place that
 // says whether a bug is fixed. Until it does, the reproduction is expected to
 // fail, and docs/known-issues.md must name the bug. README.md in this folder has the rest.
@@ -36,7 +36,7 @@ var head = regexp.MustCompile(`^# (.+)\n\n\*\*Status:\*\* (fixed|open|given up|l
 
 // Read returns the bugs in the journal of the project at root, worst first.
 func Read(root string) ([]Bug, error) {
-	paths, err := filepath.Glob(filepath.Join(root, "journal", "bug-*.md"))
+	paths, err := filepath.Glob(filepath.Join(root, "journal", "bugs", "*.md"))
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func Read(root string) ([]Bug, error) {
 			return nil, fmt.Errorf("%s does not begin as lab/bugs/README.md says", path)
 		}
 		all = append(all, Bug{
-			Name:    strings.TrimSuffix(strings.TrimPrefix(filepath.Base(path), "bug-"), ".md"),
+			Name:    strings.TrimSuffix(filepath.Base(path), ".md"),
 			Title:   m[1],
 			Fixed:   m[2] == "fixed",
 			Limit:   m[2] == "limit",

@@ -131,7 +131,7 @@ func causeOf(b Bug) cause {
 func knownIssues(open []Bug) string {
 	lists := map[string]string{}
 	for _, b := range open {
-		line := fmt.Sprintf("- [%s](../journal/bug-%s.md)", b.Title, b.Name)
+		line := fmt.Sprintf("- [%s](../journal/bugs/%s.md)", b.Title, b.Name)
 		switch {
 		case b.Rank < 3:
 			line += fmt.Sprintf(" (**rank %d, %s**).\n  %s\n", b.Rank, b.Kind, b.Exposed)
@@ -165,7 +165,7 @@ func TestCausesNameOnlyBugsInTheJournal(t *testing.T) {
 
 func TestABugThatNoCauseNamesIsListed(t *testing.T) {
 	page := knownIssues([]Bug{{Name: "new", Title: "It breaks", Rank: 3, Kind: "wrong answer"}})
-	if want := "- [It breaks](../journal/bug-new.md) (wrong answer).\n"; !strings.HasSuffix(page, want) {
+	if want := "- [It breaks](../journal/bugs/new.md) (wrong answer).\n"; !strings.HasSuffix(page, want) {
 		t.Errorf("the list does not end with %q:\n%s", want, page)
 	}
 }

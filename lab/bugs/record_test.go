@@ -33,7 +33,7 @@ func TestEveryReproductionIsInTheJournal(t *testing.T) {
 	fixed, open := readAll(t)
 	for _, r := range reproductions(t) {
 		if !has(fixed, string(r)) && !has(open, string(r)) {
-			t.Errorf("there is no journal/bug-%s.md", r)
+			t.Errorf("there is no journal/bugs/%s.md", r)
 		}
 	}
 }
@@ -92,7 +92,7 @@ func TestTheReadmeNamesEveryWayToLoseData(t *testing.T) {
 	var list strings.Builder
 	for _, b := range open {
 		if b.Kind == "lost data" {
-			fmt.Fprintf(&list, "- [%s](journal/bug-%s.md).\n", b.Title, b.Name)
+			fmt.Fprintf(&list, "- [%s](journal/bugs/%s.md).\n", b.Title, b.Name)
 		}
 	}
 	checkList(t, "README.md", list.String())
@@ -103,7 +103,7 @@ func TestTheJournalListsEveryFixedBug(t *testing.T) {
 	var list strings.Builder
 	list.WriteString("| Rank | Kind | Bug |\n|--:|---|---|\n")
 	for _, b := range fixed {
-		fmt.Fprintf(&list, "| %d | %s | [%s](bug-%s.md) |\n", b.Rank, b.Kind, b.Title, b.Name)
+		fmt.Fprintf(&list, "| %d | %s | [%s](bugs/%s.md) |\n", b.Rank, b.Kind, b.Title, b.Name)
 	}
 	checkList(t, "journal/README.md", list.String())
 }

@@ -127,7 +127,7 @@ func (s *swarm) overload(writer, weak *depot, bytesPerSec int64) {
 	}
 }
 
-// drain widens the link. How soon the backlog then crosses is no part of these histories: see bug-thin-link-slows-a-geostationary-swarm.md.
+// drain widens the link. How soon the backlog then crosses is no part of these histories: see journal/bugs/thin-link-slows-a-geostationary-swarm.md.
 func (s *swarm) drain() {
 	for _, d := range s.depots {
 		d.Path = s.path

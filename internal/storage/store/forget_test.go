@@ -72,7 +72,7 @@ func TestTwoEpochsLeaveNoWordThatDoesNotShow(t *testing.T) {
 
 // withoutTracesOfFields leaves out the names that docs/security.md says stay: those of a field that was claimed or counted
 // in, or removed under a deadline. A depot that has been away may yet send a write that must be judged by them.
-// See journal/bug-removed-fields-names-stay-in-backups.md.
+// See journal/bugs/removed-fields-names-stay-in-backups.md.
 func withoutTracesOfFields(entries []crdt.Entry) []crdt.Entry {
 	for i := range entries {
 		if e := &entries[i]; e.Kind == crdt.Claim || e.Kind >= crdt.Shard {

@@ -43,7 +43,7 @@ const (
 type Recent struct {
 	// Eager has it leave out all that it can at every step, so that a simulator's small documents are abridged too. It is
 	// off because a small document has little to leave out; neither gain nor cost has been measured. Turn it on only in
-	// tests. See journal/bug-busy-document-with-claims-stops-a-cut-off-depot.md.
+	// tests. See journal/bugs/busy-document-with-claims-stops-a-cut-off-depot.md.
 	Eager bool
 
 	mu     sync.Mutex

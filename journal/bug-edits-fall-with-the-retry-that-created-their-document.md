@@ -1,31 +1,0 @@
-# A plain edit is listed as `lost-claim` if the retry that created its document falls
-
-**Status:** open
-
-**Rank:** 3, broken promise
-
-**Exposed:** It takes a retry that restores a document after a conditional delete which then loses; edits of the restored document are listed, and can be retried.
-
-## How it showed
-
-A conditional delete quarantined an edit, which an operator retried. A client then patched the restored document. The delete lost to a rival, and the patch was listed, though it had no condition and raced nothing. After a put in the retry's place it lands.
-
-## The cause
-
-The retry falls with the delete, and its creation with it. Before [twins](bug-delete-after-a-double-retry-is-undone.md) such a document stood again once somebody wrote to it, and the patch landed. That rule hid deletes, and was removed.
-
-## The fix
-
-None has landed. A trial let such a document stand whenever a plain write had edited it. The reproduction passed, but 3 of 2,000 tales gave wrong answers: a delete left the document standing, and a claim on it fell at once, since the replay and some forty other places take a creation that has fallen for a document that is lost.
-Nor would that be enough. An epoch that holds the fall, and not yet the edit, forgets the creation, so it would have to keep every such creation for good.
-
-What is left to try is to write the creation as a plain change of its own, which stands whatever becomes of the copies, and merges as a put's would. While it has nothing in it, it must not show, and yet every delete must end it.
-Meanwhile the edit is listed and can be retried, and [a removal holds](bug-removal-is-undone-when-its-retry-falls.md).
-
-## What it cost
-
-Nothing.
-
-## The test
-
-The reproduction is `lab/bugs/testdata/edits-fall-with-the-retry-that-created-their-document`.

@@ -1,35 +1,0 @@
-# A write that was due is listed as expired if its depot writes again in sight of a longer deadline
-
-**Status:** open
-
-**Rank:** 3, broken promise
-
-**Exposed:** It takes a deadline that is put off and then shortened, and another depot that writes both before and after it hears of the longer one. The `expired` entry then has the earlier values or increments too, so look at it before you retry it. Nothing is lost.
-
-**Found by:** a tester of the fixes for expiry, on real nodes.
-
-## How it showed
-
-A document had 30 s to live. B wrote a field, heard of a renewal for an hour, and wrote another. A, which had seen neither, set 34 s. Both fields were listed, though B had written the first knowing that the document would be gone by then. So were both increments of a counter.
-
-## The cause
-
-A writer has one Touch in a document, which says what deadline it knew, and speaks for its earlier writes too. The second took the place of the first, and so the first write seemed to have trusted the hour.
-It is the mirror of [a bug that is fixed](bug-second-write-gets-a-due-write-listed.md), and is older than that fix.
-
-## The fix
-
-There is none yet. The same fix was tried: a Touch kept, for each earlier change that is still live, the first deadline that its writer had accepted for it. That mended the fields, and was left out for two reasons.
-
-- It did not mend the counter. Increments lie in one running total, which would need an amount for each deadline that its writer has known.
-- A deadline is seldom shortened, but often renewed. After 200 renewals, with a new field between each two, the Touch had 2,881 bytes, which every write sent again.
-
-It may do to keep only the last few, and to start a new total at each of those.
-
-## What it cost
-
-Nothing yet.
-
-## The test
-
-`lab/bugs/testdata/longer-deadline-gets-a-due-write-listed`, which is expected to fail. Its script `on-real-nodes` shows the same there.

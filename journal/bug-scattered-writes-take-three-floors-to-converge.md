@@ -1,28 +1,0 @@
-# When depots write one another's keys, a return takes 80 to 114 s where the links need 30
-
-**Status:** open
-
-**Rank:** 3, broken promise
-
-**Exposed:** Swarms in which many depots write the same documents during an outage miss the 60 s to converge, though nothing is lost.
-
-## How it showed
-
-With a third of 12 depots away for three hours on the workload `scatter`, and writes stopped at the heal, the digests were equal after 84 s. The net change needed 28.
-
-## The cause
-
-Each returning depot sends its own last value of each field, so the bytes grow with the number of those depots and not with the net change. None may leave until its depot has fetched the epoch.
-At full size a sift also ran for 35 s, and was then thrown away for its size.
-
-## The fix
-
-None has been tried yet. Ending a sift as soon as it is too large would save that time. To reach 60 s, backlogs must be merged by key range before they spread ([entry 115](115-where-scatter-goes.md)).
-
-## What it cost
-
-Nothing yet.
-
-## The test
-
-The reproduction, which is expected to fail. Its small version counts bytes in a simulated swarm.

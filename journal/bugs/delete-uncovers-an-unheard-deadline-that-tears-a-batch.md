@@ -1,0 +1,29 @@
+# A batch stands in part, if a delete of one creation brings back a deadline that the batch had not heard of
+
+**Status:** open
+
+**Rank:** 3, broken promise
+
+**Exposed:** It takes three creations of one key with different deadlines, and a delete of just one. One edit of a batch with a condition is then listed as `expired`, while the rest shows. Nothing is lost.
+
+**Found by:** a tester who attacked the fix for [a deadline that a delete brings back](delete-of-one-creation-brings-back-a-deadline-that-tears-a-batch.md), in a tale and then on real nodes.
+
+## How it showed
+
+One depot created a slot with no deadline, a second for 4 s, and a third for an hour. The first had heard only of the third when its batch claimed a crane and patched the slot. The third deleted its own creation. The 4 s then governed, and the patch was listed while the crane stayed held.
+
+## The cause
+
+A batch ties itself to the creation that holds its deadline only if its writer knows of an earlier deadline. The build before that fix does the same.
+
+## The fix
+
+None has been tried. The batch could always tie itself to that creation, but it would then fall to deletes that do it no harm.
+
+## What it cost
+
+Nothing so far.
+
+## The test
+
+`lab/bugs/testdata/delete-uncovers-an-unheard-deadline-that-tears-a-batch`, which is expected to fail.

@@ -1,0 +1,26 @@
+# A homecoming of many small shards, on few and slow depots, can outlast the minute
+
+**Status:** open
+
+**Rank:** 3, broken promise
+
+**Exposed:** It takes `--homecoming`, and a swarm so small that each depot folds some dozens of shards. A real shard has up to a million rows, so this has shown only with the simulator's sizes. The returning depots stay stale for longer. Nothing is lost.
+
+**Found by:** history 2720 at `281df16b`.
+
+## How it showed
+
+Five depots, whose every job took up to 300 ms, had one homecoming of 27 shards and then one of 19. Those took 28 and 24 s, and the last swap came just after the minute. Nothing stood still.
+
+## The cause
+
+A folder answers one question in each job, and a shard gets several: a survey, its fold, and those of its seams. With five folders or fewer, each has every shard.
+[The rule for calling one](../../internal/protocol/homecoming/worth.go) counts rows and round trips, and not these jobs.
+
+## What is left to try
+
+A folder could answer all its cheap questions in one job. That must not delay a large shard's first answer, by which the leader knows that the folds are getting on.
+
+## The test
+
+`lab/bugs/testdata/many-small-shards-outlast-the-minute` plays one return twice, and is expected to fail. With the real size of shards it takes 11 s, and with five rows to a shard over 60.

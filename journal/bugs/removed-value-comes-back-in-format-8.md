@@ -1,0 +1,26 @@
+# Until a swarm is in format 9, a removed value can come back with its retry
+
+**Status:** limit
+
+**Rank:** 2, wrong answer
+
+**Exposed:** It takes a swarm that is still in format 8, and a client that removes a value at a depot which has its retry, but not yet the claim that made the original lose.
+
+## How it showed
+
+In history 7822 a depot put a document without a field, while it held a retry of that value which did not count. The original then lost, and the field showed again.
+
+## The cause
+
+The removal names only the original. [The fix](removed-value-comes-back-with-its-retry.md) changes the entries that a write makes, so it applies only in format 9.
+
+## Why it is a limit
+
+It has no two histories. The rule is frozen: depots of 450e2491 make such writes whatever this release does, and all must fold them alike. Finishing the upgrade ends it.
+
+We tried having upgraded depots alone write the fix's entries in format 8, since the old release has the code that reads them. `TestGoldenFoldsOfFormat8` then fails, as the same writes give other epochs.
+Nothing would then show that both releases fold those entries to one hash, and a swarm that is half upgraded could stop compacting. That is worse than the fault, which it would mend at only some depots.
+
+## The test
+
+`lab/bugs/testdata/removed-value-comes-back-in-format-8` tells the fix's tale in format 8, and is expected to fail.
