@@ -33,7 +33,7 @@ type Sift struct {
 	kept map[Path][]uint32
 	// exempt is the keys, in order, on which it withdraws nothing: see [Sifter.isExempt].
 	exempt []string
-	// spent is nil, but in the sort of sift_spent.go. It has ranges of changes, as the one before each and its last.
+	// spent is nil, but in the sort of aside_sift_spent.go. It has ranges of changes, as the one before each and its last.
 	spent []clock.Seq
 }
 

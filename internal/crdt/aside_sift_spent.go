@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
-// A sift of the second sort takes back whole transactions, which are spent: see spent.go. It is for format 9.
+// A sift of the second sort takes back whole transactions, which are spent: see aside_spent.go. It is for format 9.
 
 // spentDetails encodes a sift of some changes, which are in order.
 func spentDetails(changes []clock.Seq) string {

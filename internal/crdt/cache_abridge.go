@@ -20,7 +20,7 @@ import (
 //   - A write must name what was left out. The oldest entry of each sort is marked as standing in
 //     for those. A write that goes through them all comes to that one: see [Change.NeedsWhole].
 //
-// The cache must then read the whole document again. See annex.go for what cannot be left out in this way.
+// The cache must then read the whole document again. See cache_annex.go for what cannot be left out in this way.
 
 // keptIncarnations is how many of the latest dead ones of each sort are kept, besides the first.
 const keptIncarnations = 4

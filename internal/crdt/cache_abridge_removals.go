@@ -6,7 +6,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// A Removal that spares something speaks of one stretch of each writer's values: see sparing.go. No
+// A Removal that spares something speaks of one stretch of each writer's values: see merge_sparing.go. No
 // later one says as much. But once a stretch has been left out, the Removal only sets a floor, and later ones set a higher.
 
 // sparedButStanding has the entries, in the field from lo to hi, that are in force though a Removal spared them. They must stay: see [editor.floorsIn].

@@ -13,9 +13,9 @@ import (
 // busy document, and some write may yet need any one of them: fields that have come and gone, and claims
 // that have lost. No read needs more than their number. So a cache moves them to an annex, which may spill to disk:
 //
-//   - A field goes there with its claims, once nothing at or beneath it shows: see annex_fields.go.
+//   - A field goes there with its claims, once nothing at or beneath it shows: see cache_annex_fields.go.
 //     It comes back when an entry arrives for it, or an edit reaches it.
-//   - A lost claim goes there unless a read would name it: see annex_lost.go.
+//   - A lost claim goes there unless a read would name it: see cache_annex_lost.go.
 //     They all come back if a sample of them makes any difference to an edit.
 
 // Annex is the part of a cached document that is seldom needed. Nil is an empty one. It is not safe
@@ -43,7 +43,7 @@ const (
 	// These have the paths that an edit must see even if it names only a path above them.
 	openToClaimsList = "c"
 	openToPlainList  = "p"
-	// These are for deadlines: see annex_deadlines.go.
+	// These are for deadlines: see cache_annex_deadlines.go.
 	openToDeadlinesList = "d" // a path
 	lingeringList       = "v" // an incarnation, a change and a path
 	lostList            = "l" // a number, whose value is some entries

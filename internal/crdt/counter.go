@@ -38,7 +38,7 @@ type reading struct {
 	clock.Dot // the last increment seen
 	tag       uint64
 	amount
-	series clock.Seq // the number of the one that it is in, or zero: see series.go
+	series clock.Seq // the number of the one that it is in, or zero: see counter_series.go
 	// joined says that a fold has since added the total to the sum. It is worked out by [State.unite], and not stored.
 	joined bool
 }
@@ -79,10 +79,10 @@ type sighting struct {
 	// open has readings of totals that are not in that sum. It has every such total that the sum
 	// would seem to hold, with an empty reading if need be.
 	open []reading // Invariant: in order, one for each total
-	// portions is what that sum has of each series, and prefixes what it accounts for beyond those: see series.go.
+	// portions is what that sum has of each series, and prefixes what it accounts for beyond those: see counter_series.go.
 	portions portions
 	prefixes []prefix // in order. It is shared, and never changed
-	// start is, in a Taken, the increments that it leaves: see stretch.go. It is nil if there are none.
+	// start is, in a Taken, the increments that it leaves: see counter_stretch.go. It is nil if there are none.
 	start *sighting
 	// stretches has the sightings with a start that went into a union. The rest of the union leaves them out. They are not stored.
 	stretches []sighting

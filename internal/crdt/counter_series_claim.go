@@ -6,7 +6,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// A claim on a counter falls with any batch whose increments it saw. It names those of a series (see series.go) by two
+// A claim on a counter falls with any batch whose increments it saw. It names those of a series (see counter_series.go) by two
 // bounds. Each batch's record says which series it adds to, so the replay can spell out the dependencies for itself.
 
 // section is the transactions that add to one writer's series in a field, between two bounds.

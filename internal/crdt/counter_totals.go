@@ -12,7 +12,7 @@ import (
 //
 // But a claim falls with the one that it follows. So each says, by a [witness] at the end of its value,
 // which of those batches it rests on. The next names only the others,
-// and those in a series by its bounds: see series_claim.go.
+// and those in a series by its bounds: see counter_series_claim.go.
 
 // restedOn is the witness of a claim on one path. It speaks only of the totals in that claim's incarnation.
 type restedOn struct {

@@ -13,7 +13,7 @@ import (
 // When damage takes every known copy of some changes, their depot gives them up: it fills their numbers with a
 // span that has only marks. The real changes may yet turn up, at a depot that was away or in a backup. Two
 // nodes with equal clocks then differ, until an epoch holds one version or the other, and meanwhile those with the
-// real changes are stale. If it holds a mark, whoever has the real changes beneath that mark lists them in the quarantine: see recovered.go.
+// real changes are stale. If it holds a mark, whoever has the real changes beneath that mark lists them in the quarantine: see damage_recovered.go.
 
 // GivenUpPrefix starts the key of each mark, and GivenUpEnd is the first key past those.
 const GivenUpPrefix, GivenUpEnd = SystemPrefix + "given-up/", SystemPrefix + "given-up0"

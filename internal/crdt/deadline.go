@@ -12,8 +12,8 @@ import (
 )
 
 // A document expires in two steps. Once a node's own clock passes the deadline, that node
-// reads the document as absent, and may put another in its place: see clearing.go. Only when an
-// epoch's agreed time passes the deadline does a fold take anything, and it hands that out to be kept: see lapsed.go.
+// reads the document as absent, and may put another in its place: see deadline_clearing.go. Only when an
+// epoch's agreed time passes the deadline does a fold take anything, and it hands that out to be kept: see deadline_lapsed.go.
 //
 // Like a delete, expiry takes only the writes that it did not race. A write is due, and
 // goes with its document, in two cases:
@@ -35,7 +35,7 @@ type lifetime struct {
 	ttl      int64 // that the write asked for. A retry needs it, and the entry's Time may be raised.
 	// earliest is the first deadline that the write may have had to beat, or zero: see [State.earliestDeadline].
 	earliest int64
-	// unsureUntil is not zero in an Expiry whose writer could not check its clock: see postpone.go.
+	// unsureUntil is not zero in an Expiry whose writer could not check its clock: see deadline_postpone.go.
 	unsureUntil int64
 	// putOff is how much later the deadline is than its machine's clock made it: see [Change.Postpone]. From format 9 on it may be negative.
 	putOff int64
@@ -55,14 +55,14 @@ type lifetime struct {
 	cleared []clock.Dot
 	// heads has, for a Touch, the start of each of its writer's totals that it does not make due.
 	heads []head
-	// In an Expiry, exclusive says that a claim made its incarnation. The witness is for batches: see lifespan.go.
+	// In an Expiry, exclusive says that a claim made its incarnation. The witness is for batches: see deadline_lifespan.go.
 	exclusive bool
 	witness
 	// inherited says that a fold copied the Expiry from another incarnation. Its writer did not write it here, so it is never listed here.
 	inherited bool
 	// felled lists the batches that its writer saw fallen to a deadline. To put that off must not bring them back.
 	felled []clock.Dot
-	// displaced has, for an Expiry, the earlier ones in its slot that a cleared incarnation still goes by: see displaced.go.
+	// displaced has, for an Expiry, the earlier ones in its slot that a cleared incarnation still goes by: see deadline_displaced.go.
 	displaced []Entry
 }
 
@@ -703,7 +703,7 @@ func (s *State) isEmptyPut(i int) bool {
 // staysApart reports whether entry i is a total that the deadline keeps out of the sum. The sum does not say
 // who made its increments, nor what each of them knew. So a total that raced the deadline waits for a renewal
 // that has seen it, and none joins once the time is over, since they may then be listed by writer.
-// Nor does one join while its counter is a conflict: see beaten_counter.go.
+// Nor does one join while its counter is a conflict: see counter_beaten.go.
 func (f *folder) staysApart(l *incarnation, i int) bool {
 	e := &f.entries[i]
 	switch {

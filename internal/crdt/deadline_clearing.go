@@ -13,7 +13,7 @@ import (
 //
 // A clearing holds if the deadline that the incarnation really has bears it out. The incarnation
 // is then hidden like any that has expired, until a fold ends it. Otherwise the clearing is void.
-// The old document stands, and the new one meets it as any concurrent creation would. See clearing_trial.go.
+// The old document stands, and the new one meets it as any concurrent creation would. See deadline_clearing_trial.go.
 //
 // A write with a condition cannot leave that open, or two claims could hold one key. So it takes
 // the incarnation over: its clearing is never void, and instead the write falls if an epoch

@@ -28,7 +28,7 @@ type epitaph struct {
 	deadline    int64
 	// takesClaims says that holders has all the claims on the key, newest first. Nothing has been claimed or created there since.
 	takesClaims bool
-	sealed      bool // a conditional delete might tear a final batch: see seal.go
+	sealed      bool // a conditional delete might tear a final batch: see txn_seal.go
 	holders     []holder
 }
 

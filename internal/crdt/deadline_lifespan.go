@@ -8,10 +8,10 @@ import (
 
 // A deadline is a delete that has yet to take effect. If it raced a batch with a condition, it would
 // quarantine one part of that batch when it passed. Verdicts cannot go by the time of day, so the
-// rules in ends.go apply from the moment that the deadline is set.
+// rules in txn_ends.go apply from the moment that the deadline is set.
 //
 // This file has what the two writers say: the batch how long it took each document to live, and
-// the Expiry which transactions it saw. What the replay makes of that is in shortening.go.
+// the Expiry which transactions it saw. What the replay makes of that is in deadline_shortening.go.
 
 // lifespan is how long a batch with a condition takes one of its documents to live.
 type lifespan struct {

@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
-// A batch with a condition falls to a deadline that shortens the life of one of its documents: see lifespan.go.
+// A batch with a condition falls to a deadline that shortens the life of one of its documents: see deadline_lifespan.go.
 // As with a delete, one that cannot fall wins whichever came first, and a conditional one is a rival.
 //
 // A hold may be renewed thousands of times between epochs, so no transaction looks at them all. A batch looks

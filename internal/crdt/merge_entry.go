@@ -45,7 +45,7 @@ const (
 	Value
 	// Object says that the path is an object, even if it has no members.
 	Object
-	// Removal is a field's tombstone. Its causal context says what it takes, but see sparing.go.
+	// Removal is a field's tombstone. Its causal context says what it takes, but see merge_sparing.go.
 	Removal
 
 	// Shard is a part of a counter: one writer's running total of increments.
@@ -100,7 +100,7 @@ type Entry struct {
 	// Guarded entries belong to a transaction, and count only while it stands.
 	// They have slots of their own, so they hide nothing for good if it falls.
 	Guarded bool
-	// StandsIn says that a cache has left out earlier entries like this one: see abridge.go.
+	// StandsIn says that a cache has left out earlier entries like this one: see cache_abridge.go.
 	// It is no part of an entry's encoding.
 	StandsIn bool
 }

@@ -10,7 +10,7 @@ import (
 
 // Values are kept as the text that was sent, and JSON libraries spell one value in many ways:
 // "ø" or "\u00f8", 1.50 or 1.5, an object's members in any order. A client that reads a
-// document and puts it back has not changed the fields that its library respelt. But see spelling.go.
+// document and puts it back has not changed the fields that its library respelt. But see merge_spelling.go.
 
 // SameValue reports whether two texts spell one JSON value. Numbers are compared
 // exactly, and never rounded. The empty text equals only itself.

@@ -51,7 +51,7 @@ const exclusive = "x"
 type ending struct {
 	claimed bool // the edit was conditional
 	expired bool // the document's time had run out
-	// clears says that it is a clearing, which takes nothing: see clearing.go. One that takesOver is never
+	// clears says that it is a clearing, which takes nothing: see deadline_clearing.go. One that takesOver is never
 	// void. One that deletes was left by a delete, and not on the way to a new document.
 	clears, takesOver, deletes bool
 	setBy                      clock.Dot // in a clearing, the change whose deadline it went by
@@ -65,7 +65,7 @@ type ending struct {
 	// transactions waited or had fallen. The End's causal context does not replace those.
 	unshown []clock.Dot
 	witness
-	// took lists the retries whose copies its writer was shown there: see twins.go.
+	// took lists the retries whose copies its writer was shown there: see retry_twins.go.
 	took []clock.Dot
 }
 

@@ -25,7 +25,7 @@ type leaf struct {
 	beaten bool
 	// added is the increments among the text, if any.
 	added amount
-	note  *Entry // that gave it its text, if any: see spelling.go
+	note  *Entry // that gave it its text, if any: see merge_spelling.go
 }
 
 type form uint8

@@ -191,3 +191,7 @@ func (e *Entry) WellFormed() bool {
 	}
 	return e.Kind < Kinds && e.Path != "" && e.Path[0] == 0
 }
+
+// SystemPrefix starts the keys of the swarm's own documents. It is never valid
+// UTF-8, so no client can name them, and they sort after all that clients can.
+const SystemPrefix = "\xff"

@@ -30,7 +30,7 @@ type status struct {
 	void    bool // it is a clearing that does not hold
 	// repeats says that it is a copy for which a twin stands, and spent that it is a shard whose twins have been replaced.
 	repeats, spent bool
-	// withTwin says that it is a copy that only the replacement of a twin has shadowed: see rings.go.
+	// withTwin says that it is a copy that only the replacement of a twin has shadowed: see retry_rings.go.
 	withTwin bool
 	guard    int32 // if it is guarded, its position in [guards]
 }
@@ -52,7 +52,7 @@ type State struct {
 
 	guards guards
 	copies copies
-	// removedOriginals says how firmly clients have removed them: see farewell.go.
+	// removedOriginals says how firmly clients have removed them: see retry_farewell.go.
 	removedOriginals map[original]wear
 
 	// Scratch space.

@@ -38,27 +38,27 @@ const (
 	readyList   = "y" // the turn, by its timestamp, of a transaction that may be due a real one
 	queueList   = "q" // a turn that is due a verdict
 
-	// These are for lineup.go.
+	// These are for replay_lineup.go.
 	seatList, withinList, exactlyList = "l", "h", "j"
 	depthList, toPassList             = "D", "P"
 
-	// These are for quiet.go.
+	// These are for replay_quiet.go.
 	rousedList   = "A" // a key
 	quietEndList = "Q" // a life on a quiet key, and a change that ends it, whose value is its transaction's number and its [ending]
 	pastList     = "V" // a turn and a quiet key, whose value is the turn of the one before, and then some of the key's items
 	lastPastList = "L" // a quiet key, whose value is the last such turn
 
-	seriesList = "v" // a life, a path, and a transaction that adds to a series there: see series_claim.go
+	seriesList = "v" // a life, a path, and a transaction that adds to a series there: see counter_series_claim.go
 
-	// These are for releases.go.
+	// These are for replay_releases.go.
 	releaseList    = "E" // a life, and the turn of a standing claim on its key that found it
 	unreleasedList = "K" // a life, and the turn of a contender that found no such claim before it
 
-	// These are for rebuttal.go.
+	// These are for deadline_rebuttal.go.
 	takeoverList = "o" // a [takeover]
 	rebuttedList = "x" // a transaction that took a document over too soon
 
-	// These keep batches whole: see ends.go.
+	// These keep batches whole: see txn_ends.go.
 	watchedList   = "k" // a key that some batch edits
 	unfetchedList = "c" // such a key, that has yet to be read from the changes
 	unfoldedList  = "f" // or from the snapshot
@@ -68,9 +68,9 @@ const (
 	sealList      = "a" // a life, and a final batch whose [Seal] is its value
 	endedList     = "d" // a transaction, and a life that it ends
 	retriedList   = "i" // a key's [anyTwin], and a retry that stands in the snapshot
-	deadList      = "g" // a life that claims call dead, whose value is the least of those: see ends_lost.go
+	deadList      = "g" // a life that claims call dead, whose value is the least of those: see txn_ends_lost.go
 
-	// These do so against deadlines: see shortening.go. Those of them that have values have notices of Expiry entries.
+	// These do so against deadlines: see deadline_shortening.go. Those of them that have values have notices of Expiry entries.
 	unplacedList  = "U" // an incarnation, its key and the Expiry's transaction, if it has yet to be placed
 	heldBackList  = "H" // a transaction that waits, and a life and a change whose Expiry must wait with it
 	waitingList   = "W" // a key, and a transaction that writes only it and has no turn
@@ -84,7 +84,7 @@ const (
 	shortenedList = "X" // a key, and a transaction that has at some time fallen over its deadline
 	stirredList   = "R" // a key whose later contenders must all be judged again
 
-	// These put takeovers on trial: see yield.go.
+	// These put takeovers on trial: see deadline_yield.go.
 	yielderList    = "Y" // a takeover, and a batch that yields to it
 	yieldedList    = "Z" // such a batch, whose value is that takeover
 	failedList     = "I" // the turn of a takeover that may have to be overturned

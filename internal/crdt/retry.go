@@ -10,7 +10,7 @@ import (
 )
 
 // A retry or discard is a transaction that leaves a Settle, which takes an entry's values out of
-// quarantine. A retry also writes copies of them. Those of two retries are one: see copies.go.
+// quarantine. A retry also writes copies of them. Those of two retries are one: see retry_copies.go.
 //
 // A retry may arrive many epochs after its entry has gone. It must then fall if the entry's write has landed
 // after all, and stand if the entry was only retried or discarded. A snapshot cannot tell those apart
@@ -36,13 +36,13 @@ const (
 	// A fold sets these in a retry's Settle, to say what became of the document that it wrote to.
 	documentDeleted
 	documentExpired
-	// takenByADelete says that it was deleted there, and not only ended with a twin's: see twins.go.
+	// takenByADelete says that it was deleted there, and not only ended with a twin's: see retry_twins.go.
 	takenByADelete
-	// copiesRecovered says that the entry's increments had been given up, and so are Taken from no total: see recovered.go.
+	// copiesRecovered says that the entry's increments had been given up, and so are Taken from no total: see damage_recovered.go.
 	copiesRecovered
-	// mayFollowAny says that the retry may have come after copies that it does not name: see rings.go.
+	// mayFollowAny says that the retry may have come after copies that it does not name: see retry_rings.go.
 	mayFollowAny
-	// followsATwinsDelete says that the document had an End that was worked out from copies, which this may hand over: see twins.go.
+	// followsATwinsDelete says that the document had an End that was worked out from copies, which this may hand over: see retry_twins.go.
 	followsATwinsDelete
 	// namesClaims is only in the encoding, and says that [settling.claims] follows.
 	namesClaims
@@ -54,12 +54,12 @@ type settling struct {
 	flags settleFlags
 	// unshown lists earlier changes that it leaves, as the entry did not have them: see [State.notInEntry].
 	unshown []clock.Dot
-	// claims is the transactions that it takes even if they fall: see settled_claims.go.
+	// claims is the transactions that it takes even if they fall: see retry_settled_claims.go.
 	claims settledClaims
 	// into is the incarnation that a retry wrote to.
 	into      clock.Dot
 	handovers []handover
-	// overwrote is the earlier retries' copies that it wrote over: see rings.go.
+	// overwrote is the earlier retries' copies that it wrote over: see retry_rings.go.
 	overwrote []copyPlace
 	notes     []note
 }

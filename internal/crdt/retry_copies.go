@@ -12,12 +12,12 @@ import (
 //
 //   - Only one of them shows or is listed.
 //   - Whatever replaces one replaces them all, even those that arrive epochs later. A retry's
-//     notes outlast its copies, so a note without its copy tells that this has been replaced. But see rings.go.
-//   - If a delete takes one, it also ends any document that was created for another: see twins.go.
+//     notes outlast its copies, so a note without its copy tells that this has been replaced. But see retry_rings.go.
+//   - If a delete takes one, it also ends any document that was created for another: see retry_twins.go.
 //
 // Twins are matched one by one, so one retry may have had more of the entry than the other.
 // Expiry takes no twins, since each copy was promised the life of its own document.
-// Increments follow the same rules, in copies_counter.go. For retries that do not stand, see stranded.go.
+// Increments follow the same rules, in retry_copies_counter.go. For retries that do not stand, see retry_stranded.go.
 
 // retried is one of a document's retries or discards.
 type retried struct {

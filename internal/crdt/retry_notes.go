@@ -10,7 +10,7 @@ import (
 )
 
 // A retry's Settle has a note of each thing that it wrote, which says what that is a copy of.
-// A snapshot keeps the notes for good. See copies.go for what follows from them.
+// A snapshot keeps the notes for good. See retry_copies.go for what follows from them.
 
 // note describes one copy.
 type note struct {
@@ -23,7 +23,7 @@ type note struct {
 	origin, lay clock.Dot
 	// lost says that the original was listed as part of a transaction.
 	lost bool
-	// stranded is set by a fold, in a retry that has fallen: see stranded.go.
+	// stranded is set by a fold, in a retry that has fallen: see retry_stranded.go.
 	stranded bool
 	// replaced is set by the fold that expires the retry's document, if the copy had gone already.
 	replaced bool

@@ -93,7 +93,7 @@ const (
 	// mustHold is mustStand, for a claim on a field of the document that the writer saw. A snapshot
 	// keeps such a claim until another displaces it, so its absence shows that it fell.
 	mustHold
-	// wasHeld asks for no verdict, and makes the transaction a rebuttal: see rebuttal.go.
+	// wasHeld asks for no verdict, and makes the transaction a rebuttal: see deadline_rebuttal.go.
 	wasHeld
 )
 
@@ -113,21 +113,21 @@ type part struct {
 	// dead has, for each writer, the last of its incarnations that an unconditional
 	// delete was seen to end. Claims on those, and on earlier ones, no longer hold anything.
 	dead []clock.Dot
-	// deleted repeats, in a claim on the key, those deletes that its epoch lacked: see ends_lost.go.
+	// deleted repeats, in a claim on the key, those deletes that its epoch lacked: see txn_ends_lost.go.
 	deleted []repeatedEnd
 	// doubtful is the plain creations that were seen to lose to a claim rather than be deleted,
 	// and so are exceptions to that. An epoch that lacks that claim lets them stand.
 	doubtful []clock.Dot
-	// edited is, in a batch with a condition, the incarnations that it writes to or claims, and does not end: see ends.go.
+	// edited is, in a batch with a condition, the incarnations that it writes to or claims, and does not end: see txn_ends.go.
 	edited []clock.Dot
-	// lifespan is, in such a batch, that of the document which it leaves: see lifespan.go.
+	// lifespan is, in such a batch, that of the document which it leaves: see deadline_lifespan.go.
 	lifespan lifespan
 	// incarnation is the one that its claims belong to.
 	incarnation clock.Dot
 	// In a retry or discard, group is the quarantine entry's Incarnation, and oldest its first change.
 	group, oldest clock.Dot
 	settling      settleFlags
-	// copied is what a retry has made copies of. That and the next three are for twins.go.
+	// copied is what a retry has made copies of. That and the next three are for retry_twins.go.
 	copied provenance
 	// ending and ended are, in a claim on the whole key, the retries whose copies it takes, and those that it saw plain deletes take.
 	ending, ended []clock.Dot
@@ -137,12 +137,12 @@ type part struct {
 	lapses []lapse
 	// sealed is, if it cuts its document short, how far its writer's epoch had sealed the key's incarnations.
 	sealed []sealRound
-	// barred is, in a write with no condition, the takeovers that its writer saw overturned: see yield.go.
+	// barred is, in a write with no condition, the takeovers that its writer saw overturned: see deadline_yield.go.
 	barred []clock.Dot
-	// series is the fields where it adds to one, and sections is those of others' that it falls with: see series_claim.go.
+	// series is the fields where it adds to one, and sections is those of others' that it falls with: see counter_series_claim.go.
 	series   []fieldID
 	sections sections
-	// deadlineSetBy is the change that gave its document the deadline which it keeps to: see epitaph.go.
+	// deadlineSetBy is the change that gave its document the deadline which it keeps to: see deadline_epitaph.go.
 	deadlineSetBy clock.Dot
 	// retaken is, in a chain of claims, the last change that took the key again after a release.
 	retaken clock.Seq
@@ -163,10 +163,10 @@ const (
 	listsEdited                         // it has a list of edited incarnations
 	hasLapses                           // it has a list of lapses
 	hasLifespan                         // it has a lifespan
-	cutsShort                           // an edit with a condition deletes its document, or gives it a deadline: see seal.go
+	cutsShort                           // an edit with a condition deletes its document, or gives it a deadline: see txn_seal.go
 	recovers                            // it always falls: see [Change.Recover]
 	endsRetries                         // it has lists of the retries that are ending and ended
-	clockChecked                        // its lapses go by a clock that others had borne out: see rebuttal.go
+	clockChecked                        // its lapses go by a clock that others had borne out: see deadline_rebuttal.go
 	bars                                // it has a list of barred takeovers
 	repeatsEnds                         // it has a list of deleted incarnations
 	hasCopied                           // it says what it has copied

@@ -12,7 +12,7 @@ import (
 // that had not seen it, that part would be quarantined alone. So until an epoch has made it final:
 //
 //   - It falls to such a delete if the delete cannot fall, whichever came first.
-//   - If the delete is part of a conditional write too, they are rivals, and the later one falls. But see yield.go.
+//   - If the delete is part of a conditional write too, they are rivals, and the later one falls. But see deadline_yield.go.
 //
 // Most deletes are not transactions and leave no record, so the replay looks at the End entries
 // themselves, on just those keys that such a batch edits. The batch's record names the
@@ -363,7 +363,7 @@ func (r *Replay) rejudgeRaced(l life, end ender) {
 }
 
 // rejudge queues a transaction, unless it will have its turn in any case. One that
-// sleeps may have contended during a trial, which must then be held again: see yield.go.
+// sleeps may have contended during a trial, which must then be held again: see deadline_yield.go.
 func (r *Replay) rejudge(id clock.Dot) {
 	if t := r.find(id); t != nil && (t.contends || t.hasTurn && t.turn() <= r.lastOverturned) {
 		r.enqueue(t.turn())

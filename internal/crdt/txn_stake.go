@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
-// stake is what a batch with a condition has in one [life]: a part that an End could take alone. See ends.go.
+// stake is what a batch with a condition has in one [life]: a part that an End could take alone. See txn_ends.go.
 type stake struct {
 	batch clock.Dot
 	// creates says that the batch made the incarnation, with no condition on its key.

@@ -17,7 +17,7 @@ type Author struct {
 	Outvoted int64
 	// Checked says that other depots have borne it out, so no rebuttal fells its takeovers.
 	Checked bool
-	// SeriesAtOnce is for tests, in which few writers would add to a counter often enough: see series.go.
+	// SeriesAtOnce is for tests, in which few writers would add to a counter often enough: see counter_series.go.
 	SeriesAtOnce bool
 	// Holds returns the last change of a writer that the author's documents reflect. It may be nil.
 	Holds func(clock.WriterID) clock.Seq
@@ -53,7 +53,7 @@ type Change struct {
 	needsWhole bool
 	// extended is the record that this change continues, if any.
 	extended *record
-	// barring is the part that bars takeovers, if any: see yield.go.
+	// barring is the part that bars takeovers, if any: see deadline_yield.go.
 	barring *draft
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
-// The node's part in a fold's dropping of beaten values: see crdt/drop.go.
+// The node's part in a fold's dropping of beaten values: see crdt/aside_drop.go.
 
 func (r comingHome) Seen() crdt.Progress {
 	if r.epoch == r.newest() || r.absence.sightedID != r.newest() {

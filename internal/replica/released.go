@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
-// The node's part in a fold's dropping of lost claims: see crdt/released.go.
+// The node's part in a fold's dropping of lost claims: see crdt/aside_released.go.
 
 // Released implements [homecoming.Shard].
 func (s *keptShard) Released(depot string) ([]byte, error) {

@@ -17,7 +17,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
-// The lost claims that a fold drops are spooled too: see crdt/released.go. Only a fold can tell which they are. So their depot *collects* them
+// The lost claims that a fold drops are spooled too: see crdt/aside_released.go. Only a fold can tell which they are. So their depot *collects* them
 // from each shard's folders, lists them before it adopts the epoch, and gives a *receipt* for each spool once its list has been copied.
 // A custodian that gets none stands in.
 

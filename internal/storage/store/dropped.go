@@ -16,7 +16,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-// A fold may drop beaten values: see crdt/drop.go. Their depot lists them before it adopts any epoch that lacks
+// A fold may drop beaten values: see crdt/aside_drop.go. Their depot lists them before it adopts any epoch that lacks
 // them, so its own reads always have them. The fold's custodians keep them too, until they have its word (dropped_word.go).
 
 // ownBacklogs returns this depot's of which something was dropped, in the epochs after one.
