@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
+	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -74,14 +75,14 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 		return exitCondition, "Run the command again for those."
 	case errors.Is(err, importer.ErrBadLine):
 		return exitUsage, ""
-	case errors.Is(err, store.ErrNoSuperblock):
+	case errors.Is(err, commitlog.ErrNoSuperblock):
 		return exitDamaged, "Nothing was deleted. To keep those changes, copy the file `superblock` from a current depot's folder into this one, and serve.\n" +
 			"If they are only what an interrupted restore left, empty the folder."
 	case errors.Is(err, vfs.ErrDamaged):
 		return exitDamaged, "Do not wipe the folder: a node repairs itself from its peers, and keeps its own writes. See docs/runbooks/lost-disk.md."
 	case errors.Is(err, backup.ErrDamaged), errors.Is(err, snapshot.ErrMismatch):
 		return exitDamaged, "Use another copy, or take a new backup."
-	case errors.Is(err, store.ErrFirstFormat):
+	case errors.Is(err, commitlog.ErrFirstFormat):
 		return exitUsage, "Start that build on it again, run `tideline export`, and give the result to `tideline init --import` with an empty folder.\n" +
 			"See \"From a build before 0.2.0\" in docs/runbooks/upgrade.md."
 	case errors.Is(err, vfs.ErrVersion):

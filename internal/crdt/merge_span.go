@@ -39,6 +39,9 @@ type Outline struct {
 	Ends   []uint32 // where each row ends
 }
 
+// Last names the span's last change.
+func (s Span) Last() clock.Dot { return clock.Dot{Writer: s.Writer, Seq: s.To} }
+
 // Append adds the span's plain encoding to b.
 func (s Span) Append(b []byte) []byte {
 	b = clock.Dot{Writer: s.Writer, Seq: s.From}.Append(b)

@@ -17,8 +17,8 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
+	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
-	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 func TestABackupUnderWritesAndSwapsIsOneMoment(t *testing.T) {
@@ -137,7 +137,7 @@ func TestAPeersSuperblockSavesAFolderThatLostItsOwn(t *testing.T) {
 
 	superblock := filepath.Join(b.cfg.DataDir, "superblock")
 	must(t, errors.Join(os.Remove(superblock), os.Remove(superblock+".copy"), os.Remove(filepath.Join(b.cfg.DataDir, "snapshots", "adopted"))))
-	if _, err := node.Start(b.cfg); !errors.Is(err, store.ErrNoSuperblock) {
+	if _, err := node.Start(b.cfg); !errors.Is(err, commitlog.ErrNoSuperblock) {
 		t.Fatalf("starting without a superblock gave %v", err)
 	}
 	text, err := os.ReadFile(filepath.Join(a.cfg.DataDir, "superblock"))
@@ -180,7 +180,7 @@ func TestAFolderOfAnotherReleaseKeepsItsListAsItWas(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(d.cfg.DataDir, "anchor"), nil, 0o600)) // as the first release had
 	files := filepath.Join(d.cfg.DataDir, segment.Dir, "*")
 	before, _ := filepath.Glob(files)
-	if _, err := node.Start(d.cfg); !errors.Is(err, store.ErrFirstFormat) {
+	if _, err := node.Start(d.cfg); !errors.Is(err, commitlog.ErrFirstFormat) {
 		t.Fatalf("starting gave %v", err)
 	}
 	if after, _ := filepath.Glob(files); !slices.Equal(before, after) {

@@ -41,6 +41,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
+	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -124,7 +125,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	if err != nil {
 		return nil, err
 	}
-	if err := store.CheckFormat(disk); err != nil {
+	if err := commitlog.CheckFormat(disk); err != nil {
 		return nil, errors.Join(err, unlock.Close())
 	}
 	sc := storeConfig(disk, cred.Name(), cfg.Log)

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -224,7 +225,7 @@ func TestNoNodeStartsOnPartOfARestore(t *testing.T) {
 		}
 		disk.Crash()
 		s, err := store.Open(t.Context(), config(disk.Clone(), 9))
-		if errors.Is(err, store.ErrNoSuperblock) {
+		if errors.Is(err, commitlog.ErrNoSuperblock) {
 			continue
 		}
 		must(t, err)

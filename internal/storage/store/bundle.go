@@ -46,7 +46,7 @@ func (s *Store) allRuns(ctx context.Context, after []clock.Dot) (all []crdt.Span
 	after = slices.Clone(after)
 	for i, from := range after {
 		if run := s.loggedRun(ctx, v, from); run.To > run.From {
-			all, after[i], bytes = append(all, run), lastDot(run), bytes+len(run.Rows)
+			all, after[i], bytes = append(all, run), run.Last(), bytes+len(run.Rows)
 		}
 	}
 	for bytes <= maxBundleBytes {
@@ -58,7 +58,7 @@ func (s *Store) allRuns(ctx context.Context, after []clock.Dot) (all []crdt.Span
 			return all, nil
 		}
 		for _, run := range runs {
-			after[slices.IndexFunc(after, func(d clock.Dot) bool { return d.Writer == run.Writer })] = lastDot(run)
+			after[slices.IndexFunc(after, func(d clock.Dot) bool { return d.Writer == run.Writer })] = run.Last()
 			bytes += len(run.Rows)
 		}
 		all = append(all, runs...)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 )
 
 // Local writes share fsyncs. Each joins a queue, and whoever finds no leader
@@ -218,33 +220,33 @@ func (st *stage) addGroup(writes []*write) (done int, err error) {
 
 // enact makes a stage durable, and then shows it.
 func (s *Store) enact(st *stage) error {
-	if len(st.spans) == 0 {
+	if len(st.Spans) == 0 {
 		return nil
 	}
 	if s.cfg.Staged != nil && s.failed() == nil {
-		s.cfg.Staged(st.spans)
+		s.cfg.Staged(st.Spans)
 	}
 	began := s.cfg.Now()
-	if err := s.logOwn(&st.record); err != nil {
+	if err := s.logOwn(&st.Record); err != nil {
 		return err
 	}
 	s.lastSync = s.cfg.Now().Sub(began)
 
 	s.seq, s.totals = st.seq, st.totals
-	s.showOwn(&st.record)
+	s.showOwn(&st.Record)
 	return nil
 }
 
 // showOwn puts into effect a record that has been made durable. The caller holds commitMu.
-func (s *Store) showOwn(rec *record) {
-	s.receipts.Add(rec.receipts)
-	err := s.show(rec.spans)
-	s.own = append(s.own, rec.spans...)
+func (s *Store) showOwn(rec *commitlog.Record) {
+	s.receipts.Add(rec.Receipts)
+	err := s.show(rec.Spans)
+	s.own = append(s.own, rec.Spans...)
 	s.mu.Lock()
-	s.unpublished = append(s.unpublished, rec.spans...)
+	s.unpublished = append(s.unpublished, rec.Spans...)
 	s.mu.Unlock()
 	if err != nil {
 		panic(errors.Join(errors.New("store: the overlay refused a durable local write"), err))
 	}
-	s.announce(rec.spans)
+	s.announce(rec.Spans)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -15,6 +14,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -22,8 +22,7 @@ import (
 
 // A node may find that it has changes which the swarm has given up: see [crdt.Mark]. It had them in its overlay
 // all along, and is about to adopt an epoch that has marks in their place. Or its disk has read them at last.
-// Either way they go into a file with this suffix, and from there to the quarantine.
-const givenUpSuffix = ".given-up"
+// Either way they go into a file of their own, and from there to the quarantine.
 
 // ListedPrefix starts the key of a document that says that some such changes have been listed,
 // since other depots may have them too. The rest of the key is a hash of them.
@@ -64,7 +63,7 @@ func (s *Store) saveOverruled(ctx context.Context, next *snapshot.Snapshot) erro
 	if err != nil {
 		return unlessDamage(err)
 	}
-	theirs = slices.DeleteFunc(theirs, func(m crdt.Mark) bool { return shown.cut().Covers(m.Dot()) || held.Seq(m.Writer) <= m.From })
+	theirs = slices.DeleteFunc(theirs, func(m crdt.Mark) bool { return shown.Cut().Covers(m.Dot()) || held.Seq(m.Writer) <= m.From })
 	ours, err := view.OpenMarks(ctx, held)
 	if unlessDamage(err) != nil {
 		return err
@@ -80,7 +79,7 @@ func (s *Store) saveOverruled(ctx context.Context, next *snapshot.Snapshot) erro
 	}
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
-	return s.saveGivenUp(spans)
+	return s.files.SaveGivenUp(spans)
 }
 
 // changesBeneath returns what the overlay has of clients' writes whose numbers the marks have taken.
@@ -106,23 +105,6 @@ func unlessDamage(err error) error {
 	return err
 }
 
-// saveGivenUp makes a file of spans, if there are any. The caller holds checkpointMu.
-func (s *Store) saveGivenUp(spans []crdt.Span) error {
-	if len(spans) == 0 {
-		return nil
-	}
-	number := s.draw()
-	partial := numberedName(ownDir, number, ".tmp") // which the sweep takes, if this fails
-	if _, err := writeRecords(s.cfg.FS, s.files.folder, partial, encodeOwn(spans)); err != nil {
-		return err
-	}
-	if err := s.cfg.FS.Rename(partial, numberedName(ownDir, number, givenUpSuffix)); err != nil {
-		return err
-	}
-	s.noGivenUp.Store(false)
-	return s.cfg.FS.SyncDir(ownDir)
-}
-
 // givenUpTest tells which spans may have been given up. It errs toward yes.
 func (s *Store) givenUpTest(ctx context.Context) func(crdt.Span) bool {
 	v, err := s.layers()
@@ -133,26 +115,26 @@ func (s *Store) givenUpTest(ctx context.Context) func(crdt.Span) bool {
 	final, finalErr := view.FinalMarks(v.Snapshot)
 	open, openErr := view.OpenMarks(ctx, v.Overlay)
 	return func(span crdt.Span) bool {
-		return cmp.Or(finalErr, openErr) != nil || s.gaveUp(span) ||
+		return cmp.Or(finalErr, openErr) != nil || s.superblock().Losses.GaveUp(span) ||
 			final.Overlap(span.Writer, span.From, span.To) || open.Overlap(span.Writer, span.From, span.To)
 	}
 }
 
 // MayHaveGivenUp reports that [Store.ListGivenUp] may have something to do. It does no I/O.
-func (s *Store) MayHaveGivenUp() bool { return !s.noGivenUp.Load() }
+func (s *Store) MayHaveGivenUp() bool { return !s.files.NoGivenUp.Load() }
 
 // ListGivenUp lists in the quarantine what those files hold, once an epoch has given it up for good.
 // Only one call may run at a time.
 func (s *Store) ListGivenUp() error {
-	s.noGivenUp.Store(true)
-	numbers, err := listNumbers(s.cfg.FS, ownDir, givenUpSuffix)
+	s.files.NoGivenUp.Store(true)
+	numbers, err := s.files.GivenUp()
 	left := false
 	for _, number := range numbers {
-		done, fileErr := s.listFile(numberedName(ownDir, number, givenUpSuffix))
+		done, fileErr := s.listFile(number)
 		left, err = left || !done, cmp.Or(err, fileErr)
 	}
 	if left || err != nil {
-		s.noGivenUp.Store(false)
+		s.files.NoGivenUp.Store(false)
 	}
 	return err
 }
@@ -163,7 +145,7 @@ type lateWrites struct {
 	writer clock.WriterID
 }
 
-func (s *Store) listFile(name string) (done bool, err error) {
+func (s *Store) listFile(number uint64) (done bool, err error) {
 	v, err := s.View()
 	if err != nil {
 		return false, err
@@ -175,10 +157,9 @@ func (s *Store) listFile(name string) (done bool, err error) {
 	}
 	late := map[lateWrites][]crdt.Entry{}
 	var undecided []crdt.Span
-	var anyFolder uint64
-	found, err := readRecords(readOnly{s.cfg.FS}, &anyFolder, name, func(rec record) error {
-		for _, span := range rec.spans {
-			if !v.Committed(lastDot(span)) {
+	found, err := s.files.ReadGivenUp(number, func(rec commitlog.Record) error {
+		for _, span := range rec.Spans {
+			if !v.Committed(span.Last()) {
 				undecided = append(undecided, span)
 			}
 			for r := wire.NewReader(span.Rows); r.Len() > 0 && r.Err() == nil; {
@@ -197,12 +178,12 @@ func (s *Store) listFile(name string) (done bool, err error) {
 		return false, err
 	}
 	if found.Damaged || found.Torn || found.Refused {
-		s.damageAlarm("a file of writes that had been given up", fmt.Errorf("%s is %w", name, vfs.ErrDamaged))
+		s.damageAlarm("a file of writes that had been given up", fmt.Errorf("%s is %w", found.Name, vfs.ErrDamaged))
 	}
 	if err := s.listLate(v, late); err != nil || found.Refused { // the disk may yet read the rest
 		return false, err
 	}
-	return true, cmp.Or(s.cfg.FS.Remove(name), s.cfg.FS.SyncDir(path.Dir(name)))
+	return true, s.files.RemoveGivenUp(number)
 }
 
 // takeBackLost strands those of some spans that this node has lost, for [Store.Release], and returns the rest.
@@ -212,8 +193,8 @@ func (s *Store) takeBackLost(spans []crdt.Span) (rest []crdt.Span, _ error) {
 	defer s.checkpointMu.Unlock()
 	var lost []crdt.Span
 	for _, span := range spans {
-		isOwn := slices.ContainsFunc(s.superblock().losses, func(l loss) bool { return l.writer == span.Writer })
-		if isOwn && span.To > s.Seq(span.Writer) && !s.gaveUp(span) && !s.isStranded([]crdt.Span{span}) {
+		isOwn := slices.ContainsFunc(s.superblock().Losses, func(l commitlog.Loss) bool { return l.Writer == span.Writer })
+		if isOwn && span.To > s.Seq(span.Writer) && !s.superblock().Losses.GaveUp(span) && !s.superblock().Losses.AreStranded([]crdt.Span{span}) {
 			lost = append(lost, span)
 		} else {
 			rest = append(rest, span)
@@ -222,9 +203,7 @@ func (s *Store) takeBackLost(spans []crdt.Span) (rest []crdt.Span, _ error) {
 	if len(lost) == 0 {
 		return rest, nil
 	}
-	s.commitMu.Lock()
-	lost = s.takeBack([]record{{spans: lost}})
-	s.commitMu.Unlock()
+	lost = s.takeBack([]commitlog.Record{{Spans: lost}})
 	s.strand(lost)
 	return rest, s.checkpointLocked(context.Background())
 }

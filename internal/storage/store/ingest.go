@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
@@ -92,7 +93,7 @@ type shelfKeys struct{ *snapshot.Shelf }
 func (s shelfKeys) Keys(id epoch.ID) (overlay.Keys, error) {
 	snap, err := s.Open(id)
 	if err != nil {
-		return nil, asDamage(err)
+		return nil, vfs.AsDamage(err)
 	}
 	return openKeys{snap.Keys(context.Background()), snap}, nil
 }
@@ -115,14 +116,14 @@ func (s *Store) commitIngestion(in *overlay.Ingestion) error {
 	if err != nil {
 		return err
 	}
-	s.skips.note(in.Spans)
+	s.files.Skips.Note(in.Spans)
 	// No log has these runs, so only the superblock can tell if the overlay is ever put back to before them.
-	s.files.flushed = s.files.flushed.Clone()
+	s.files.Flushed = s.files.Flushed.Clone()
 	for _, span := range in.Spans {
-		s.files.flushed.Raise(lastDot(span))
+		s.files.Flushed.Raise(span.Last())
 	}
 	if s.saveSuperblock(s.superblock()) != nil {
-		s.renewDue.Store(true)
+		s.files.RenewDue.Store(true)
 	}
 	return nil
 }

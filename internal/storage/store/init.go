@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"path"
 	"slices"
@@ -13,15 +12,13 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
 // ErrNotEmpty refuses to start a swarm on a disk that belongs to one.
 var ErrNotEmpty = errors.New("the data folder already holds an epoch")
-
-// ErrNoSuperblock refuses a disk that holds changes, but not which epoch they follow.
-var ErrNoSuperblock = fmt.Errorf("the data folder is %w: it holds changes, but both of its superblocks are missing", vfs.ErrDamaged)
 
 // NewestFormat is the newest snapshot format that the node builds.
 func (c Config) NewestFormat() epoch.Format { return cmp.Or(c.Format, snapshot.NewestFormat) }
@@ -40,8 +37,8 @@ func Init(ctx context.Context, cfg Config, genesis epoch.Hash, docs iter.Seq2[cr
 		return epoch.ID{}, err
 	}
 	defer snap.Close()
-	a := superblock{name: cfg.Name}.on(snap.ID(), snap.Manifest())
-	return snap.ID(), a.saveFirst(cfg.FS)
+	a := commitlog.Superblock{Name: cfg.Name}.On(snap.ID(), snap.Manifest())
+	return snap.ID(), a.SaveFirst(cfg.FS)
 }
 
 // Restore fills an empty disk with a snapshot and the runs beyond it. The superblock
@@ -59,16 +56,12 @@ func Restore(ctx context.Context, cfg Config, build func(*snapshot.Shelf) (*snap
 	}
 	defer snap.Close()
 	if err := restoreOverlay(ctx, cfg, snap.Manifest().Cut, keepingOwn(cfg, own, runs)); err != nil {
-		return errors.Join(err, clearOverlay(cfg.FS), clearDir(cfg.FS, ownDir)) // or the next try would not dare to
+		return errors.Join(err, clearOverlay(cfg.FS), clearDir(cfg.FS, commitlog.OwnDir)) // or the next try would not dare to
 	}
 	// Whichever depot starts here lacks what it has written since, so it must join first.
-	a := superblock{behind: behindJoining}.on(snap.ID(), snap.Manifest())
-	return a.saveFirst(cfg.FS)
+	a := commitlog.Superblock{Behind: commitlog.Joining}.On(snap.ID(), snap.Manifest())
+	return a.SaveFirst(cfg.FS)
 }
-
-// saveFirst gives a folder that no node has run on its superblock. A node excuses the
-// absence of the copy after its very first save, so this does not count as that one.
-func (b superblock) saveFirst(disk vfs.FS) error { return b.save(disk, &inventory{saves: 1}) }
 
 // keepingOwn passes runs on, and stores those of some writers as files of the own-writes log. The first start takes those in.
 func keepingOwn(cfg Config, own []clock.WriterID, runs iter.Seq2[crdt.Span, error]) iter.Seq2[crdt.Span, error] {
@@ -77,9 +70,7 @@ func keepingOwn(cfg Config, own []clock.WriterID, runs iter.Seq2[crdt.Span, erro
 		for run, err := range runs {
 			if err == nil && slices.Contains(own, run.Writer) {
 				files++
-				if err = cfg.FS.MkdirAll(ownDir); err == nil {
-					_, err = writeOwnFile(cfg.FS, max(uint64(cfg.Writer), 1), files, []crdt.Span{run})
-				}
+				err = commitlog.RestoreOwn(cfg.FS, max(uint64(cfg.Writer), 1), files, run)
 			}
 			if !yield(run, err) {
 				return
@@ -119,16 +110,16 @@ func restoreOverlay(ctx context.Context, cfg Config, cut clock.Vector, runs iter
 // emptyShelf opens the shelf of a disk that holds no epoch, and clears away
 // whatever an earlier try left.
 func emptyShelf(cfg Config) (*snapshot.Shelf, error) {
-	a, _, err := loadSuperblock(cfg.FS, cfg.Name)
+	a, _, err := commitlog.LoadSuperblock(cfg.FS, cfg.Name)
 	if err != nil {
 		return nil, err
-	} else if a.manifest != nil {
+	} else if a.Manifest != nil {
 		return nil, ErrNotEmpty
 	}
 	if err := startAfresh(cfg.FS); err != nil {
 		return nil, err
 	}
-	shelf, err := snapshot.OpenShelf(cfg.FS, snapshotDir, cfg.Snapshot)
+	shelf, err := snapshot.OpenShelf(cfg.FS, commitlog.SnapshotDir, cfg.Snapshot)
 	if err != nil {
 		return nil, err
 	}
@@ -151,27 +142,14 @@ func startAfresh(disk vfs.FS) error {
 // change before it has an epoch, so one that holds any has lost its superblock, and
 // the changes may be the only copies.
 func checkNoChanges(disk vfs.FS) error {
-	tables, err := readOnly{disk}.List(overlayDir)
+	tables, err := vfs.ReadOnly(disk).List(overlayDir)
 	if err != nil {
 		return err
 	}
 	if slices.ContainsFunc(tables, func(name string) bool { return path.Ext(name) == ".table" }) {
-		return ErrNoSuperblock
+		return commitlog.ErrNoSuperblock
 	}
-	for _, dir := range []string{logDir, ownDir} {
-		names, err := readOnly{disk}.List(dir)
-		if err != nil {
-			return err
-		}
-		for _, name := range names {
-			var anyFolder uint64
-			_, err := readRecords(readOnly{disk}, &anyFolder, path.Join(dir, name), func(record) error { return ErrNoSuperblock })
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return commitlog.CheckEmpty(disk)
 }
 
 func clearOverlay(disk vfs.FS) error { return clearDir(disk, overlayDir) }

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
@@ -125,7 +126,7 @@ func TestChangesWithNoSuperblockAreRefusedAndKept(t *testing.T) {
 		_, founded := store.Init(t.Context(), plainConfig(disk, 3), epoch.Hash{2}, nil, clock.Dot{})
 		_, inspected := inspect(t, disk)
 		for _, err := range []error{opened, founded, inspected} {
-			if !errors.Is(err, store.ErrNoSuperblock) || disk.Ops() != before {
+			if !errors.Is(err, commitlog.ErrNoSuperblock) || disk.Ops() != before {
 				t.Errorf("with only the %s: %v, and %d writes", only, err, disk.Ops()-before)
 			}
 		}
@@ -225,7 +226,7 @@ func TestAFolderOfTheFirstReleaseIsRefusedAndKept(t *testing.T) {
 	_, founded := store.Init(t.Context(), plainConfig(disk, 3), epoch.Hash{2}, nil, clock.Dot{})
 	_, inspected := inspect(t, disk)
 	for _, err := range []error{opened, founded, inspected} {
-		if !errors.Is(err, store.ErrFirstFormat) || disk.Ops() != 0 {
+		if !errors.Is(err, commitlog.ErrFirstFormat) || disk.Ops() != 0 {
 			t.Errorf("%v, and %d writes", err, disk.Ops())
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 // show adds spans to the overlay.
 func (s *Store) show(spans []crdt.Span) error {
-	s.skips.note(spans)
+	s.files.Skips.Note(spans)
 	return s.judge.Show(spans, s.overlay)
 }
 

@@ -28,17 +28,16 @@ func (s *Store) loggedRun(ctx context.Context, v *overlay.View, after clock.Dot)
 		return run
 	}
 	s.checkpointMu.Lock()
-	files, folder := slices.Clone(s.files.own), s.files.folder
+	files := s.files.OwnReaders()
 	s.checkpointMu.Unlock()
 
 	docs, bytes := map[string][]crdt.Entry{}, 0
 	for _, f := range files {
-		if f.last[run.Writer] <= run.To || bytes > maxLoggedBytes || ctx.Err() != nil {
+		if f.Last(run.Writer) <= run.To || bytes > maxLoggedBytes || ctx.Err() != nil {
 			continue
 		}
-		spans, _, _ := f.read(s.cfg.FS, &folder) // after a gap, no span fits
-		for _, span := range spans {
-			if span.Writer != run.Writer || span.From != run.To || span.To > v.Seq(run.Writer) || s.gaveUp(span) {
+		for _, span := range f.Spans() { // after a gap, no span fits
+			if span.Writer != run.Writer || span.From != run.To || span.To > v.Seq(run.Writer) || s.superblock().Losses.GaveUp(span) {
 				continue
 			}
 			run.To, bytes = span.To, bytes+len(span.Rows)

@@ -46,8 +46,6 @@ func (s *Store) LastWritten() clock.Dot {
 	return s.lastDot()
 }
 
-func (s *Store) lastDot() clock.Dot { return clock.Dot{Writer: s.cfg.Writer, Seq: s.seq} }
-
 // LastBeforeLeap is for a caller that has just seen the time of day leap. It returns the last change that went by the time before.
 func (s *Store) LastBeforeLeap() clock.Dot {
 	s.commitMu.Lock()

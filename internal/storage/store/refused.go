@@ -2,11 +2,8 @@ package store
 
 import (
 	"cmp"
-	"slices"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/crdt"
-	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 )
 
 // A write that was never acknowledged may lie whole in the log, and so in a copy of the data folder. If this disk
@@ -21,22 +18,22 @@ import (
 
 // refusedGroup is a record with receipts that the log has failed to make durable.
 type refusedGroup struct {
-	*record
+	*commitlog.Record
 	segment uint64 // the first that it was sent to
 }
 
 // noteRefused is for a record that may be whole in the log. The caller holds commitMu.
-func (s *Store) noteRefused(rec *record) {
+func (s *Store) noteRefused(rec *commitlog.Record) {
 	s.numberSpent.Store(true)
-	if len(rec.receipts) > 0 && s.refused.Load() == nil {
-		s.refused.Store(&refusedGroup{rec, s.log.number})
+	if len(rec.Receipts) > 0 && s.refused.Load() == nil {
+		s.refused.Store(&refusedGroup{rec, s.log.Number})
 	}
 }
 
 // awaitsSegment reports that a refused write has nowhere to go until the present segment has been replaced.
 // The caller holds checkpointMu.
 func (s *Store) awaitsSegment() bool {
-	return s.refused.Load() != nil && cmp.Or(s.log.main.Err(), s.log.mirror.Err()) != nil
+	return s.refused.Load() != nil && s.log.Err() != nil
 }
 
 // logRefusedAgain must succeed before a flush drops its segments. All that the writes build on
@@ -49,48 +46,25 @@ func (s *Store) logRefusedAgain() error {
 	if s.awaitsSegment() {
 		return cmp.Or(s.failed(), ErrDisk)
 	}
-	onDisk := s.mayBeOnDisk(group)
+	onDisk := s.files.MayBeOnDisk(group.segment, group.Last())
 	s.commitMu.Lock()
 	defer s.commitMu.Unlock()
-	switch first := group.spans[0]; {
+	switch first := group.Spans[0]; {
 	case !onDisk:
 	case s.Seq(first.Writer) < first.From: // damage has left a hole before them, so a repeat is told that they are lost
-		s.receipts.Add(group.receipts)
+		s.receipts.Add(group.Receipts)
 	default:
 		if s.cfg.Staged != nil {
-			s.cfg.Staged(group.spans)
+			s.cfg.Staged(group.Spans)
 		}
-		if err := s.appendOwn(group.record); err != nil {
+		if err := s.appendOwn(group.Record); err != nil {
 			return err
 		}
 		if first.Writer == s.cfg.Writer {
-			s.seq = group.last().Seq
+			s.seq = group.Last().Seq
 		}
-		s.showOwn(group.record)
+		s.showOwn(group.Record)
 	}
 	s.refused.Store(nil)
 	return nil
-}
-
-// mayBeOnDisk looks past the cache, and so sees what a snapshot of the whole volume would have.
-func (s *Store) mayBeOnDisk(group *refusedGroup) (found bool) {
-	name := segmentNames(group.segment)[mainFile]
-	read, err := readRecords(readOnly{s.cfg.FS}, &s.files.folder, name, func(rec record) error {
-		found = found || rec.own && rec.last() == group.last()
-		return nil
-	})
-	return found || err != nil || read.damage(1) != nil
-}
-
-// leaveToTheOriginal drops a record that only the main file has, if this is a copy and nothing shows that the first disk has it.
-// The mirror is written after the main file is synced, so if it is untouched then the writes were never acknowledged.
-func (c *segmentContents) leaveToTheOriginal(rec *record) {
-	main, mirror := &c.files[mainFile], &c.files[mirrorFile]
-	if !main.copied || main.lastWriteSynced || len(rec.receipts) == 0 || mirror.Torn || c.damage() != nil {
-		return
-	}
-	last := rec.last()
-	isIn := func(d clock.Dot) bool { return d.Writer == last.Writer && d.Seq > rec.spans[0].From }
-	c.own = slices.DeleteFunc(c.own, func(span crdt.Span) bool { return isIn(lastDot(span)) })
-	c.receipts = slices.DeleteFunc(c.receipts, func(r receipt.Receipt) bool { return isIn(r.Change) })
 }

@@ -68,7 +68,7 @@ func (s *Store) writesBeyondEpoch() (epochNumber uint64, beyond clock.Vector) {
 	held, own := s.ShownClock(), s.OwnWriters()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.reliedOn.Vector = s.reliedOn.Beyond(s.shown.cut())
+	s.reliedOn.Vector = s.reliedOn.Beyond(s.shown.Cut())
 	beyond = clock.Vector{}
 	for w, seq := range s.reliedOn.Vector {
 		beyond[w] = min(seq, held[w])
@@ -76,7 +76,7 @@ func (s *Store) writesBeyondEpoch() (epochNumber uint64, beyond clock.Vector) {
 	for _, w := range own {
 		beyond[w] = held[w]
 	}
-	return s.shown.id.Number, beyond.Beyond(s.shown.cut())
+	return s.shown.Id.Number, beyond.Beyond(s.shown.Cut())
 }
 
 // AllChanges is like [Store.AllWrites], for everything that the store holds.
@@ -84,7 +84,7 @@ func (s *Store) AllChanges() (epochNumber uint64, beyond clock.Vector) {
 	held := s.ShownClock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.shown.id.Number, held.Beyond(s.shown.cut())
+	return s.shown.Id.Number, held.Beyond(s.shown.Cut())
 }
 
 // HasWhole is [view.View.HasWhole]. A store that cannot be read has nothing.

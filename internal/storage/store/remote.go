@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 )
 
@@ -69,7 +70,7 @@ func (s *Store) apply(spans []crdt.Span, terms application) error {
 }
 
 func (s *Store) applySome(spans []crdt.Span, terms application) error {
-	encoded := (&record{spans: spans}).encode()
+	encoded := (&commitlog.Record{Spans: spans}).Encode()
 	if err := s.lockToApply(terms); err != nil {
 		return err
 	}
@@ -77,7 +78,7 @@ func (s *Store) applySome(spans []crdt.Span, terms application) error {
 		s.applyMu.Unlock()
 		return err
 	}
-	s.skips.note(spans)
+	s.files.Skips.Note(spans)
 	err := s.judge.Admit(spans, terms.limit, s.layers, s.overlay)
 	s.applyMu.Unlock()
 	if !errors.Is(err, crdt.ErrTooLong) {

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
@@ -63,17 +64,15 @@ func (s *Store) mendFromTwins(ctx context.Context, snap *snapshot.Snapshot) erro
 func (s *Store) verifySmallFiles() error {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
-	if s.failed() != nil || s.superblock().manifest == nil {
+	if s.failed() != nil || s.superblock().Manifest == nil {
 		return nil
 	}
-	_, damage, err := loadSuperblock(s.cfg.FS, s.cfg.Name)
-	var adoptionDamage error
-	s.savedAdoption, adoptionDamage = s.files.checkAdoption(s.cfg.FS)
+	_, damage, err := commitlog.LoadSuperblock(s.cfg.FS, s.cfg.Name)
 	return errors.Join(
-		s.renewIfDamaged("the file that names the epoch", adoptionDamage),
+		s.renewIfDamaged("the file that names the epoch", s.files.VerifyAdoption()),
 		s.renewIfDamaged("a superblock", cmp.Or(damage, err)),
 		s.renewIfDamaged("the receipts", s.receipts.Verify()),
-		s.renewIfDamaged("the log", checkLengths(s.cfg.FS, segmentNames(s.log.number), s.log.durable())),
+		s.renewIfDamaged("the log", s.files.CheckSegment(s.log)),
 	)
 }
 
@@ -82,39 +81,28 @@ func (s *Store) renewIfDamaged(part string, err error) error {
 		return err
 	}
 	s.damageAlarm(part, err)
-	s.renewDue.Store(true)
+	s.files.RenewDue.Store(true)
 	return nil
 }
 
 // verifyOwnLog lets checkpoints in between the files, of which a long outage leaves many.
 func (s *Store) verifyOwnLog(ctx context.Context) error {
 	for i := 0; ctx.Err() == nil; i++ {
-		if more, err := s.verifyOwnFile(i); !more || err != nil {
+		s.checkpointMu.Lock()
+		more, err := s.files.VerifyOwnFile(i)
+		s.checkpointMu.Unlock()
+		if !more || err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-func (s *Store) verifyOwnFile(i int) (exists bool, err error) {
-	s.checkpointMu.Lock()
-	defer s.checkpointMu.Unlock()
-	if i >= len(s.files.own) {
-		return false, nil
-	}
-	f := &s.files.own[i]
-	_, found, err := f.read(s.cfg.FS, &s.files.folder)
-	if err != nil {
-		return true, err
-	}
-	return true, s.reportOwnFile(f, found)
-}
-
 // Damage reports which parts need repair. A snapshot is repaired by fetching
 // and swapping to it again, and the overlay by [Store.DropDamage].
 func (s *Store) Damage() (snapshot, overlay bool) {
 	s.mu.Lock()
-	snap, hasEpoch := s.snapshot, s.shown.manifest != nil
+	snap, hasEpoch := s.snapshot, s.shown.Manifest != nil
 	s.mu.Unlock()
 	return hasEpoch && (snap == nil || s.noticeDamage(snap)), s.overlay.Damaged()
 }
@@ -123,7 +111,7 @@ func (s *Store) Damage() (snapshot, overlay bool) {
 func (s *Store) LacksSnapshot() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.shown.manifest != nil && s.snapshot == nil
+	return s.shown.Manifest != nil && s.snapshot == nil
 }
 
 // noticeDamage raises an alarm if a read of the snapshot has met damage. The repair
@@ -156,8 +144,8 @@ func (s *Store) DropDamage() error {
 	defer s.falls.Add(1)
 
 	held := s.Clock()
-	s.files.flushed = nil
-	if err := s.amendSuperblock(func(b *superblock) { b.fallBehind(held) }); err != nil {
+	s.files.Flushed = nil
+	if err := s.amendSuperblock(func(b *commitlog.Superblock) { b.FallBehind(held) }); err != nil {
 		return err
 	}
 	if s.overlay.Damaged() {
@@ -174,12 +162,7 @@ func (s *Store) DropDamage() error {
 		s.unflushed.clock = nil
 		inMemory = slices.Concat(s.unflushed.own, s.own)
 	}
-	r := newRecovery()
-	r.made.Raise(clock.Dot{Writer: s.cfg.Writer, Seq: s.seq})
-	if err := errors.Join(s.replayOwnLog(r), s.replayOwn(r, inMemory)); err != nil {
-		return err
-	}
-	losses, err := s.finishRecovery(r)
+	losses, err := s.files.RecoverOwn(s.target(func() error { return nil }), inMemory, s.lastDot())
 	if err != nil {
 		return err
 	}
@@ -189,14 +172,6 @@ func (s *Store) DropDamage() error {
 		s.TakeOwn() // they are stranded
 	}
 	return s.saveSuperblock(s.superblock())
-}
-
-// spill moves the overlay's memtables to tables, while nothing is being applied. On a disk that
-// takes no tables they stay in memory, for the next checkpoint.
-func (s *Store) spill() {
-	if err := s.overlay.Spill(context.Background()); err != nil {
-		s.cfg.Log.Warn("could not flush the overlay during a repair", "error", err)
-	}
 }
 
 // SalvageDue reports that sound tables which damage had cut off have something to give back.
@@ -220,48 +195,13 @@ func (s *Store) applyMakingRoom(span crdt.Span) error {
 	return s.Apply([]crdt.Span{span})
 }
 
-// takeNewWriter lets writes go on when the present writer's next change would follow a
-// hole, or would have the number of a refused one. The caller holds checkpointMu and commitMu.
-func (s *Store) takeNewWriter() {
-	next := clock.WriterID(s.draw())
-	s.cfg.Log.Warn("taking a new writer", "writer", next)
-	s.seq = 0
-	s.renewDue.Store(true) // the superblock names each segment's writer
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.pastWriters = append(s.pastWriters, s.cfg.Writer)
-	s.cfg.Writer = next
-	s.ownChanges = andAllOf(s.ownChanges, next)
-}
-
-// WritersSinceStart lists the present writer, and those that it has replaced since the store was opened.
-func (s *Store) WritersSinceStart() []clock.WriterID {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return append(slices.Clip(s.pastWriters), s.cfg.Writer)
-}
-
-// fallBehind notes that changes up to floor are gone. A nil floor is unknown.
-func (b *superblock) fallBehind(floor clock.Vector) {
-	earlierFloorKnown := b.behind == notBehind || len(b.floor) > 0
-	if floor != nil && earlierFloorKnown {
-		floor.Merge(b.floor)
-		b.floor = floor
-	} else {
-		b.floor = nil
-	}
-	if b.behind == notBehind {
-		b.behind = behindRepairing
-	}
-}
-
 // Behind is [ErrJoining] or [ErrRepairing] while the store turns clients away
 // for lack of changes. Regained says that it is known to have them all by now;
 // otherwise the owner must judge from its peers. Either way it ends with
 // [Store.Resume].
 func (s *Store) Behind() (regained bool, why error) {
 	a := s.superblock()
-	return a.behind != notBehind && len(a.floor) > 0 && s.Clock().Includes(a.floor), a.behind.err()
+	return a.Behind != commitlog.NotBehind && len(a.Floor) > 0 && s.Clock().Includes(a.Floor), errBehind(a.Behind)
 }
 
 // Resume lets clients in, once what was fetched for them is durable.
@@ -271,20 +211,20 @@ func (s *Store) Resume() error {
 	if failure := s.Health().Failure; failure != nil {
 		return failure
 	}
-	if err := s.log.sync(); err != nil {
-		return s.fail(s.log.number, err)
+	if err := s.log.Sync(); err != nil {
+		return s.fail(s.log.Number, err)
 	}
 	s.reportShortfall()
-	return s.amendSuperblock(func(b *superblock) {
-		b.behind = notBehind
-		b.floor = nil
+	return s.amendSuperblock(func(b *commitlog.Superblock) {
+		b.Behind = commitlog.NotBehind
+		b.Floor = nil
 	})
 }
 
 // reportShortfall counts the changes that a repair ends without, if it knows what was held.
 func (s *Store) reportShortfall() {
 	held, missing := s.Clock(), clock.Seq(0)
-	for w, last := range s.superblock().floor.Beyond(held) {
+	for w, last := range s.superblock().Floor.Beyond(held) {
 		missing += last - held[w]
 	}
 	if missing > 0 {
@@ -297,16 +237,16 @@ func (s *Store) reportShortfall() {
 func (s *Store) JoinAgain() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.shown.behind = behindJoining
-	s.renewDue.Store(true)
+	s.shown.Behind = commitlog.Joining
+	s.files.RenewDue.Store(true)
 }
 
 // SetWaived records, durably, whether this disk serves on an operator's word, without having caught up.
 func (s *Store) SetWaived(waived bool) error {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
-	return s.amendSuperblock(func(b *superblock) { b.waived = waived })
+	return s.amendSuperblock(func(b *commitlog.Superblock) { b.Waived = waived })
 }
 
 // Waived is what [Store.SetWaived] last recorded.
-func (s *Store) Waived() bool { return s.superblock().waived }
+func (s *Store) Waived() bool { return s.superblock().Waived }

@@ -34,6 +34,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/bundle"
+	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
@@ -108,7 +109,6 @@ type Store struct {
 	receipts  *receipt.Book
 	queue     commitQueue
 	aside     *aside
-	skips     skips
 	names     view.Names
 	recent    view.Recent
 	oversized view.Oversized
@@ -123,18 +123,11 @@ type Store struct {
 	// checkpointMu guards the files that outlive the log.
 	checkpointMu sync.Mutex
 	unflushed    *frozen
-	// onlyInOverlay has the last of this node's changes that a start found in the overlay, where
-	// damage had taken them from the log. The own-writes log must still tell of them.
-	onlyInOverlay clock.Vector
-	// files is the inventory that the next superblock will hold.
-	files inventory
+	files        *commitlog.Files
 	// adopted has the epoch that the disk restarts on, from [Store.Adopt] on.
-	adopted                  superblock
-	savedAdoption            adoption
-	next                     *segment // made, and not yet in use
-	lastSegment, lastOwnFile uint64
-	draws                    uint64
-	toKeep                   []string // see [Store.noteUnread]
+	adopted commitlog.Superblock
+	next    *commitlog.Segment // made, and not yet in use
+	draws   uint64
 
 	// commitMu is held from staging a group of writes until it shows, so that
 	// the log never changes segment between a write's record and its effect.
@@ -148,7 +141,7 @@ type Store struct {
 	// applyMu does the same for peers' changes. Local writes do not take it, so
 	// they never wait for a long run.
 	applyMu sync.Mutex
-	log     *segment // changed under all three locks above, so any one lets it be read
+	log     *commitlog.Segment // changed under all three locks above, so any one lets it be read
 
 	// closingMu is held from before log changes until the old segment is closed. Nothing else is taken to wait for it.
 	closingMu sync.Mutex
@@ -156,11 +149,8 @@ type Store struct {
 	fullSince time.Time // see [Store.awaitRoom]. Only the leader of the queue uses it
 
 	unsynced   atomic.Bool // the log has grown since [Store.Sync]
-	renewDue   atomic.Bool // a damaged file waits for a checkpoint to replace it
 	manyTotals atomic.Bool // see [Store.TakeManyTotals]
-	// These are what the methods of the same names report.
-	endUnrecorded, hasUnread, refusing, overruled atomic.Bool
-	noGivenUp                                     atomic.Bool // see [Store.MayHaveGivenUp]
+	overruled  atomic.Bool // see [Store.Overruled]
 	// numberSpent means that a refused write may be in the log, under the writer's next number.
 	numberSpent atomic.Bool
 	refused     atomic.Pointer[refusedGroup]
@@ -172,7 +162,7 @@ type Store struct {
 	snapshotAlarmed atomic.Bool
 
 	mu       sync.Mutex
-	shown    superblock
+	shown    commitlog.Superblock
 	withheld view.Withheld
 	reliedOn reliance           // by any of this disk's writes
 	snapshot *snapshot.Snapshot // nil if the disk is empty, or the snapshot will not open
@@ -208,7 +198,7 @@ func (s *Store) View() (*view.View, error) {
 	return s.judge.View(func() (*view.View, error) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if err := s.shown.behind.err(); err != nil {
+		if err := errBehind(s.shown.Behind); err != nil {
 			return nil, err
 		}
 		return s.viewLocked()
@@ -229,27 +219,19 @@ func (s *Store) layers() (*view.View, error) {
 
 func (s *Store) viewLocked() (*view.View, error) {
 	switch {
-	case s.shown.manifest == nil:
+	case s.shown.Manifest == nil:
 		return nil, ErrJoining
 	case s.snapshot == nil:
 		return nil, ErrRepairing
 	}
 	v := &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Names: &s.names, Recent: &s.recent, Oversized: &s.oversized, Now: s.cfg.Wall().UnixMilli()}
 	// A peer may have brought the stranded changes back before they could be released.
-	if slices.ContainsFunc(s.shown.losses, func(l loss) bool {
-		return len(l.stranded) > 0 && !v.Overlay.Covers(lastDot(l.stranded[len(l.stranded)-1]))
+	if slices.ContainsFunc(s.shown.Losses, func(l commitlog.Loss) bool {
+		return len(l.Stranded) > 0 && !v.Overlay.Covers(l.Stranded[len(l.Stranded)-1].Last())
 	}) {
 		v.Withheld = s.withheld
 	}
 	return s.complete(v)
-}
-
-// Writer names this node's next changes. It is that of the [Config], unless damage has
-// since left a hole in that one's changes. It is replaced under commitMu and mu.
-func (s *Store) Writer() clock.WriterID {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.cfg.Writer
 }
 
 // Shelf holds the snapshots on this disk.
@@ -308,14 +290,14 @@ func (s *Store) Close() (err error) {
 	s.aside.stop()
 	if s.log != nil {
 		// With the log's exact end on record, the next start can tell just what is gone from it.
-		err = s.closeSegment(s.log)
+		err = s.files.CloseSegment(s.log, s.lastDot())
 		if s.failed() == nil {
 			err = errors.Join(err, s.saveSuperblock(s.superblock()))
 		}
 		s.log = nil
 	}
 	if s.next != nil {
-		_ = s.next.close() // it is empty
+		_ = s.next.Close() // it is empty
 	}
 	s.judge.Reset()
 	s.recent.Clear()

@@ -36,8 +36,8 @@ func (s *Store) Adopt(snap *snapshot.Snapshot) error {
 func (s *Store) restartOn(snap *snapshot.Snapshot) error {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
-	next := s.superblock().on(snap.ID(), snap.Manifest())
-	if err := s.saveWithInventory(next); err != nil {
+	next := s.superblock().On(snap.ID(), snap.Manifest())
+	if err := s.files.Save(next, s.log); err != nil {
 		return err
 	}
 	s.adopted = next
@@ -69,7 +69,7 @@ func (s *Store) Swap(snap *snapshot.Snapshot) (pause time.Duration) {
 	advance := s.overlay.PrepareAdvance(snap.Manifest().Cut)
 	s.mu.Lock()
 	start, old := s.cfg.Now(), s.snapshot
-	s.shown = s.shown.on(snap.ID(), snap.Manifest())
+	s.shown = s.shown.On(snap.ID(), snap.Manifest())
 	s.snapshot = snap
 	s.overlay.SetEpoch(snap.ID())
 	advance()

@@ -1,4 +1,4 @@
-package store
+package commitlog
 
 import (
 	"errors"
@@ -14,7 +14,7 @@ import (
 // say which of its snapshots was adopted, since a candidate looks the same. So a small file in another folder does.
 // It is written before the superblock, and seldom. The epoch in it is committed, and never older than the one shown.
 const (
-	adoptedFile    = snapshotDir + "/adopted"
+	adoptedFile    = SnapshotDir + "/adopted"
 	adoptedVersion = 1
 )
 
@@ -22,11 +22,11 @@ const (
 type adoption struct {
 	name   string
 	id     epoch.ID
-	behind behind
+	behind Behind
 	waived bool
 }
 
-func (b *superblock) adoption() adoption { return adoption{b.name, b.id, b.behind, b.waived} }
+func (b *Superblock) adoption() adoption { return adoption{b.Name, b.Id, b.Behind, b.Waived} }
 
 func readAdoption(disk vfs.FS) (adoption, error) {
 	body, err := vfs.Load(disk, adoptedFile, adoptedVersion)
@@ -34,44 +34,50 @@ func readAdoption(disk vfs.FS) (adoption, error) {
 		return adoption{}, err
 	}
 	r := wire.NewReader(string(body))
-	a := adoption{r.Text(), epoch.ReadID(r), behind(r.Byte()), r.Bool()}
-	if r.Done() != nil || a.behind > behindRepairing {
+	a := adoption{r.Text(), epoch.ReadID(r), Behind(r.Byte()), r.Bool()}
+	if r.Done() != nil || a.behind > Repairing {
 		return adoption{}, fmt.Errorf("%s: %w", adoptedFile, vfs.ErrDamaged)
 	}
 	return a, nil
 }
 
-// saveAdoption does nothing if the file is known to be right. The caller holds checkpointMu.
-func (s *Store) saveAdoption(a adoption) error {
-	if a == s.savedAdoption {
+// saveAdoption does nothing if the file is known to be right.
+func (f *Files) saveAdoption(a adoption) error {
+	if a == f.savedAdoption {
 		return nil
 	}
-	s.savedAdoption = adoption{}
+	f.savedAdoption = adoption{}
 	body := wire.AppendBool(append(a.id.Append(wire.AppendString(nil, a.name)), byte(a.behind)), a.waived)
-	if err := vfs.Save(s.cfg.FS, adoptedFile, adoptedVersion, body); err != nil && !vfs.Stuck(s.cfg.FS, adoptedFile) {
+	if err := vfs.Save(f.disk, adoptedFile, adoptedVersion, body); err != nil && !vfs.Stuck(f.disk, adoptedFile) {
 		return err
 	}
-	s.savedAdoption = a
-	s.files.seen |= seenAdoption
+	f.savedAdoption = a
+	f.seen |= seenAdoption
 	return nil
 }
 
-// checkAdoption returns what the file says, and any damage to it.
-func (inv *inventory) checkAdoption(disk vfs.FS) (adoption, error) {
+// CheckAdoption returns what the file says, and any damage to it.
+func (inv *inventory) CheckAdoption(disk vfs.FS) (adoption, error) {
 	a, err := readAdoption(disk)
 	if inv.seen&seenAdoption == 0 && !errors.Is(err, vfs.ErrDamaged) {
 		return a, nil
 	}
-	return a, asDamage(err)
+	return a, vfs.AsDamage(err)
+}
+
+// VerifyAdoption returns any damage to the file. The next [Files.Save] then writes it afresh.
+func (f *Files) VerifyAdoption() (damage error) {
+	f.savedAdoption, damage = f.CheckAdoption(f.disk)
+	return damage
 }
 
 // rebuildSuperblock makes one with an empty inventory, so that the other files are taken as found.
-func (s *Store) rebuildSuperblock() (saved savedSuperblock, ok bool) {
-	a, err := readAdoption(s.cfg.FS)
+func (f *Files) rebuildSuperblock(opts snapshot.Options) (saved SavedSuperblock, ok bool) {
+	a, err := readAdoption(f.disk)
 	if err != nil {
 		return saved, false
 	}
-	shelf, err := snapshot.OpenShelf(readOnly{s.cfg.FS}, snapshotDir, s.cfg.Snapshot)
+	shelf, err := snapshot.OpenShelf(vfs.ReadOnly(f.disk), SnapshotDir, opts)
 	if err != nil {
 		return saved, false
 	}
@@ -81,6 +87,6 @@ func (s *Store) rebuildSuperblock() (saved savedSuperblock, ok bool) {
 		return saved, false
 	}
 	defer snap.Close()
-	saved.superblock = superblock{name: a.name, behind: a.behind, waived: a.waived}.on(a.id, snap.Manifest())
+	saved.Superblock = Superblock{Name: a.name, Behind: a.behind, Waived: a.waived}.On(a.id, snap.Manifest())
 	return saved, true
 }

@@ -1,4 +1,4 @@
-package store
+package commitlog
 
 import (
 	"errors"
@@ -14,43 +14,44 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/wal"
 )
 
-// record is the unit of the log. A group of local writes is a single record,
+// Record is the unit of the log. A group of local writes is a single record,
 // so a full disk keeps all of it or none.
-type record struct {
-	own      bool
-	spans    []crdt.Span
-	receipts []receipt.Receipt
+type Record struct {
+	Own      bool
+	Spans    []crdt.Span
+	Receipts []receipt.Receipt
 }
 
-// last is the last of its changes. It must have some.
-func (rec *record) last() clock.Dot { return lastDot(rec.spans[len(rec.spans)-1]) }
+// Last is the last of its changes. It must have some.
+func (rec *Record) Last() clock.Dot { return rec.Spans[len(rec.Spans)-1].Last() }
 
-func (rec *record) encode() []byte {
-	size := 16 + 48*len(rec.receipts)
-	for _, span := range rec.spans {
+// Encode gives the bytes that a log stores.
+func (rec *Record) Encode() []byte {
+	size := 16 + 48*len(rec.Receipts)
+	for _, span := range rec.Spans {
 		size += 24 + len(logged(span).Rows)
 	}
-	b := wire.AppendUvarint(wire.AppendBool(make([]byte, 0, size), rec.own), uint64(len(rec.spans)))
-	for _, span := range rec.spans {
+	b := wire.AppendUvarint(wire.AppendBool(make([]byte, 0, size), rec.Own), uint64(len(rec.Spans)))
+	for _, span := range rec.Spans {
 		b = logged(span).Append(b)
 	}
-	for _, r := range rec.receipts {
+	for _, r := range rec.Receipts {
 		b = r.Append(b)
 	}
 	return b
 }
 
-func decodeRecord(text string) (record, error) {
+func decodeRecord(text string) (Record, error) {
 	r := wire.NewReader(text)
-	rec := record{own: r.Bool(), spans: make([]crdt.Span, r.Count(11))}
-	for i := range rec.spans {
+	rec := Record{Own: r.Bool(), Spans: make([]crdt.Span, r.Count(11))}
+	for i := range rec.Spans {
 		var err error
-		if rec.spans[i], err = readLogged(r); err != nil {
-			return record{}, err
+		if rec.Spans[i], err = readLogged(r); err != nil {
+			return Record{}, err
 		}
 	}
 	for r.Len() > 0 {
-		rec.receipts = append(rec.receipts, receipt.Read(r))
+		rec.Receipts = append(rec.Receipts, receipt.Read(r))
 	}
 	return rec, r.Done()
 }
@@ -76,7 +77,7 @@ func readLogged(r *wire.Reader) (crdt.Span, error) {
 	return codec.Unpack(span.Rows, codec.MaxRunBytes)
 }
 
-// A record's first byte is 0 or 1 if it holds changes, and is then [record.own].
+// A record's first byte is 0 or 1 if it holds changes, and is then [record.Own].
 // Two other kinds speak of the files themselves.
 const (
 	// kindLabel starts every file, and names the data folder and the file, and has its [vfs.FS.Identity].
@@ -107,7 +108,7 @@ func witnessRecord(durable int64, lastOwn clock.Dot) []byte {
 // reading is what came of reading one file of records.
 type reading struct {
 	wal.Result
-	name    string
+	Name    string
 	missing bool
 	// misplaced means that its label has another name, and stray that it has another
 	// data folder too. A stray file's records are not used.
@@ -128,8 +129,8 @@ var errStray = errors.New("the file belongs to another data folder")
 
 // readRecords passes on the sound records of changes in a file, which need not exist.
 // If the folder's number is not known yet, it is taken from the file's label.
-func readRecords(disk vfs.FS, folder *uint64, name string, each func(record) error) (reading, error) {
-	found := reading{name: name}
+func readRecords(disk vfs.FS, folder *uint64, name string, each func(Record) error) (reading, error) {
+	found := reading{Name: name}
 	records, throughLastOwn, throughLastWrite := 0, 0, 0
 	var err error
 	found.Result, err = wal.Read(disk, name, func(text string) error {
@@ -156,8 +157,8 @@ func readRecords(disk vfs.FS, folder *uint64, name string, each func(record) err
 		if err != nil {
 			return err
 		}
-		if rec.own && len(rec.spans) > 0 {
-			found.lastOwn, throughLastOwn, throughLastWrite = rec.last(), records, records
+		if rec.Own && len(rec.Spans) > 0 {
+			found.lastOwn, throughLastOwn, throughLastWrite = rec.Last(), records, records
 		}
 		return each(rec)
 	})
@@ -201,5 +202,5 @@ func (f *reading) damage(durable int64) error {
 	default:
 		return nil
 	}
-	return fmt.Errorf("%s %s, so it is %w", f.name, problem, vfs.ErrDamaged)
+	return fmt.Errorf("%s %s, so it is %w", f.Name, problem, vfs.ErrDamaged)
 }

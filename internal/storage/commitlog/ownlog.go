@@ -1,11 +1,9 @@
-package store
+package commitlog
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -44,7 +42,7 @@ const (
 var ownSuffixes = [2]string{".a", ".b"}
 
 func ownFileNames(number uint64) [2]string {
-	return [2]string{numberedName(ownDir, number, ownSuffixes[0]), numberedName(ownDir, number, ownSuffixes[1])}
+	return [2]string{numberedName(OwnDir, number, ownSuffixes[0]), numberedName(OwnDir, number, ownSuffixes[1])}
 }
 
 // writeOwnFile stores spans durably. The second copy has the records in reverse, so that
@@ -71,7 +69,7 @@ func encodeOwn(spans []crdt.Span) (records [][]byte) {
 		for ; n < len(spans) && size < ownRecordBytes; n++ {
 			size += len(spans[n].Rows)
 		}
-		records = append(records, (&record{own: true, spans: spans[:n]}).encode())
+		records = append(records, (&Record{Own: true, Spans: spans[:n]}).Encode())
 		spans = spans[n:]
 	}
 	return records
@@ -92,9 +90,9 @@ func writeRecords(disk vfs.FS, folder uint64, name string, records [][]byte) (si
 // read returns every span that is sound in either copy, in order.
 func (f *ownFile) read(disk vfs.FS, folder *uint64) (spans []crdt.Span, found [2]reading, err error) {
 	for i, name := range ownFileNames(f.number) {
-		found[i], err = readRecords(readOnly{disk}, folder, name, func(rec record) error {
-			if rec.own {
-				spans = append(spans, rec.spans...)
+		found[i], err = readRecords(vfs.ReadOnly(disk), folder, name, func(rec Record) error {
+			if rec.Own {
+				spans = append(spans, rec.Spans...)
 			}
 			return nil
 		})
@@ -102,7 +100,7 @@ func (f *ownFile) read(disk vfs.FS, folder *uint64) (spans []crdt.Span, found [2
 			return nil, found, err
 		}
 	}
-	return inOrder(spans), found, nil
+	return InOrder(spans), found, nil
 }
 
 func (f *ownFile) damage(found [2]reading) error {
@@ -114,7 +112,7 @@ func checkLengths(disk vfs.FS, names [2]string, least lengths) error {
 	for i, name := range names {
 		size, err := vfs.SizeOf(disk, name)
 		if err != nil {
-			return asDamage(err)
+			return vfs.AsDamage(err)
 		}
 		if size < least[i] {
 			return fmt.Errorf("%s has lost its end, so it is %w", name, vfs.ErrDamaged)
@@ -123,119 +121,117 @@ func checkLengths(disk vfs.FS, names [2]string, least lengths) error {
 	return nil
 }
 
-// inOrder sorts this node's spans by writer and number, and drops the repeats.
-func inOrder(spans []crdt.Span) []crdt.Span {
-	slices.SortFunc(spans, func(a, b crdt.Span) int { return lastDot(a).Compare(lastDot(b)) })
-	return slices.CompactFunc(spans, func(a, b crdt.Span) bool { return lastDot(a) == lastDot(b) })
+// InOrder sorts this node's spans by writer and number, and drops the repeats.
+func InOrder(spans []crdt.Span) []crdt.Span {
+	slices.SortFunc(spans, func(a, b crdt.Span) int { return a.Last().Compare(b.Last()) })
+	return slices.CompactFunc(spans, func(a, b crdt.Span) bool { return a.Last() == b.Last() })
 }
 
-func lastDot(span crdt.Span) clock.Dot { return clock.Dot{Writer: span.Writer, Seq: span.To} }
-
-// keepOwn adds spans to the own-writes log. The caller holds checkpointMu.
-func (s *Store) keepOwn(spans []crdt.Span, cut clock.Vector) error {
-	s.files.own = slices.DeleteFunc(s.files.own, func(f ownFile) bool {
-		folded := cut.Includes(f.last)
+// KeepOwn adds spans to the own-writes log.
+func (f *Files) KeepOwn(spans []crdt.Span, cut clock.Vector) error {
+	f.own = slices.DeleteFunc(f.own, func(file ownFile) bool {
+		folded := cut.Includes(file.last)
 		if folded {
-			s.keepIfHoled(&f)
+			f.keepIfHoled(&file)
 		}
 		return folded
 	})
-	if len(spans)+len(s.onlyInOverlay) == 0 {
+	if len(spans)+len(f.onlyInOverlay) == 0 {
 		return nil
 	}
-	end := len(s.files.own)
-	if end > 0 && s.files.own[end-1].size[0] < smallOwnFileBytes {
-		if err := s.rewriteOwn(end-1, spans, cut); !errors.Is(err, errUnread) {
+	end := len(f.own)
+	if end > 0 && f.own[end-1].size[0] < smallOwnFileBytes {
+		if err := f.rewriteOwn(end-1, spans, cut); !errors.Is(err, errUnread) {
 			return err
 		}
 	}
-	return s.rewriteOwn(end, spans, cut)
+	return f.rewriteOwn(end, spans, cut)
 }
 
 var errUnread = errors.New("neither copy can be read whole, so both are kept")
 
 // rewriteOwn replaces the listed file at an index, if there is one, with a new file
-// that has its spans and more. The caller holds checkpointMu.
-func (s *Store) rewriteOwn(at int, more []crdt.Span, cut clock.Vector) error {
+// that has its spans and more.
+func (f *Files) rewriteOwn(at int, more []crdt.Span, cut clock.Vector) error {
 	last := clock.Vector{}
-	last.Merge(s.onlyInOverlay)
+	last.Merge(f.onlyInOverlay)
 	var spans []crdt.Span
-	if at < len(s.files.own) {
-		old := &s.files.own[at]
+	if at < len(f.own) {
+		old := &f.own[at]
 		var found [2]reading
 		var err error
-		spans, found, err = old.read(s.cfg.FS, &s.files.folder)
+		spans, found, err = old.read(f.disk, &f.Folder)
 		if err != nil {
 			return err
 		}
-		if err := s.reportOwnFile(old, found); err != nil {
+		if err := f.reportOwnFile(old, found); err != nil {
 			return err
 		}
 		if old.unread {
 			return errUnread
 		}
 		// A copy that has changed places with the log may have later changes, which the store does not hold.
-		spans = slices.DeleteFunc(spans, func(span crdt.Span) bool { return !old.last.Covers(lastDot(span)) })
+		spans = slices.DeleteFunc(spans, func(span crdt.Span) bool { return !old.last.Covers(span.Last()) })
 		last.Merge(old.last) // even if those changes are gone, a repair must know of them
 	}
-	hadGivenUp := slices.ContainsFunc(spans, s.gaveUp)
-	spans = inOrder(append(slices.DeleteFunc(spans, s.gaveUp), more...))
-	spans = slices.DeleteFunc(spans, func(span crdt.Span) bool { return cut.Covers(lastDot(span)) })
+	hadGivenUp := slices.ContainsFunc(spans, f.owner.Losses().GaveUp)
+	spans = InOrder(append(slices.DeleteFunc(spans, f.owner.Losses().GaveUp), more...))
+	spans = slices.DeleteFunc(spans, func(span crdt.Span) bool { return cut.Covers(span.Last()) })
 	for _, span := range spans {
-		last.Raise(lastDot(span))
+		last.Raise(span.Last())
 	}
 	last = last.Beyond(cut)
 
 	var fresh []ownFile
 	if len(last) > 0 {
-		s.lastOwnFile++
-		f, err := writeOwnFile(s.cfg.FS, s.files.folder, s.lastOwnFile, spans)
+		f.lastOwnFile++
+		file, err := writeOwnFile(f.disk, f.Folder, f.lastOwnFile, spans)
 		if err != nil {
 			return err
 		}
-		f.last = last
-		fresh = append(fresh, f)
+		file.last = last
+		fresh = append(fresh, file)
 	}
 	if hadGivenUp {
-		s.keepIfHoled(&s.files.own[at])
+		f.keepIfHoled(&f.own[at])
 	}
-	s.files.own = slices.Replace(s.files.own, at, min(at+1, len(s.files.own)), fresh...)
-	s.onlyInOverlay = nil
+	f.own = slices.Replace(f.own, at, min(at+1, len(f.own)), fresh...)
+	f.onlyInOverlay = nil
 	return nil
 }
 
-// renewSuspects writes afresh the files that have a bad copy, before the other goes bad too.
-func (s *Store) renewSuspects(cut clock.Vector) {
-	for i := len(s.files.own) - 1; i >= 0; i-- {
-		if f := &s.files.own[i]; !f.suspect || f.unread {
+// RenewSuspects writes afresh the files that have a bad copy, before the other goes bad too.
+func (f *Files) RenewSuspects(cut clock.Vector) {
+	for i := len(f.own) - 1; i >= 0; i-- {
+		if file := &f.own[i]; !file.suspect || file.unread {
 			continue
 		}
 		// A disk with no room for this may still have room for clients' writes.
-		if err := s.rewriteOwn(i, nil, cut); err != nil {
-			s.cfg.Log.Warn("could not renew a file of the own-writes log; the next checkpoint will try again", "error", err)
+		if err := f.rewriteOwn(i, nil, cut); err != nil {
+			f.owner.Log.Warn("could not renew a file of the own-writes log; the next checkpoint will try again", "error", err)
 			return
 		}
 	}
 }
 
-// reportOwnFile raises the alarm if reading a file met damage. The caller holds checkpointMu.
-func (s *Store) reportOwnFile(f *ownFile, found [2]reading) error {
-	if damage := f.damage(found); damage != nil {
-		s.suspectOwnFile(f, damage)
+// reportOwnFile raises the alarm if reading a file met damage.
+func (f *Files) reportOwnFile(file *ownFile, found [2]reading) error {
+	if damage := file.damage(found); damage != nil {
+		f.suspectOwnFile(file, damage)
 	}
-	f.unread = (found[0].Refused || found[1].Refused) && found[0].incomplete(f.size[0]) && found[1].incomplete(f.size[1])
-	if f.unread {
-		s.hasUnread.Store(true)
-		s.refusing.Store(true)
+	file.unread = (found[0].Refused || found[1].Refused) && found[0].incomplete(file.size[0]) && found[1].incomplete(file.size[1])
+	if file.unread {
+		f.HasUnread.Store(true)
+		f.Refusing.Store(true)
 	}
-	return s.setStraysAside(found)
+	return f.setStraysAside(found)
 }
 
-func (s *Store) suspectOwnFile(f *ownFile, damage error) {
-	if !f.suspect {
-		f.suspect = true
-		s.renewDue.Store(true)
-		s.damageAlarm("the own-writes log", damage)
+func (f *Files) suspectOwnFile(file *ownFile, damage error) {
+	if !file.suspect {
+		file.suspect = true
+		f.RenewDue.Store(true)
+		f.owner.Alarm("the own-writes log", damage)
 	}
 }
 
@@ -243,32 +239,52 @@ func (s *Store) suspectOwnFile(f *ownFile, damage error) {
 // operator, since it may be the only copy of something.
 const straySuffix = ".stray"
 
-func (s *Store) setStraysAside(found [2]reading) error {
-	for _, f := range found {
-		if !f.stray {
+func (f *Files) setStraysAside(found [2]reading) error {
+	for _, file := range found {
+		if !file.stray {
 			continue
 		}
-		if err := s.cfg.FS.Rename(f.name, f.name+straySuffix); err != nil {
+		if err := f.disk.Rename(file.Name, file.Name+straySuffix); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// OwnChanges covers the changes beyond the cut that were made on this disk, and all that
-// the present writer will make. Nobody may change the result.
-func (s *Store) OwnChanges() clock.Vector {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.ownChanges
+// VerifyOwnFile reads both copies of the file at an index, if there are that many.
+func (f *Files) VerifyOwnFile(i int) (exists bool, err error) {
+	if i >= len(f.own) {
+		return false, nil
+	}
+	file := &f.own[i]
+	_, found, err := file.read(f.disk, &f.Folder)
+	if err != nil {
+		return true, err
+	}
+	return true, f.reportOwnFile(file, found)
 }
 
-// OwnWriters lists the writers of [Store.OwnChanges], in order.
-func (s *Store) OwnWriters() []clock.WriterID { return slices.Sorted(maps.Keys(s.OwnChanges())) }
+// OwnReaders returns the files of the own-writes log, oldest first.
+func (f *Files) OwnReaders() []OwnReader {
+	var readers []OwnReader
+	for _, file := range f.own {
+		readers = append(readers, OwnReader{f.disk, f.Folder, file})
+	}
+	return readers
+}
 
-// andAllOf returns a copy of v that covers whatever a writer may do.
-func andAllOf(v clock.Vector, w clock.WriterID) clock.Vector {
-	v = v.Clone()
-	v[w] = math.MaxUint64
-	return v
+// OwnReader reads a file of the own-writes log beside any other work. The file may be gone by then.
+type OwnReader struct {
+	disk   vfs.FS
+	folder uint64
+	file   ownFile
+}
+
+// Last is a writer's last change in the file.
+func (r OwnReader) Last(w clock.WriterID) clock.Seq { return r.file.last[w] }
+
+// Spans returns those that can be read, in order.
+func (r OwnReader) Spans() []crdt.Span {
+	spans, _, _ := r.file.read(r.disk, &r.folder) // the background check reports damage
+	return spans
 }

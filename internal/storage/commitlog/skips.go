@@ -1,4 +1,4 @@
-package store
+package commitlog
 
 import (
 	"slices"
@@ -9,9 +9,9 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
-// skips remembers the numbers that slow writes have left unused, so that no count takes them for changes.
+// Skips remembers the numbers that slow writes have left unused, so that no count takes them for changes.
 // The superblock keeps them too, since the span that tells of one may be the very one that damage takes.
-type skips struct {
+type Skips struct {
 	mu   sync.Mutex
 	list []skip // in the order of their arrival
 }
@@ -24,7 +24,8 @@ type skip struct {
 // maxSkips bounds their share of the superblock. Past it the oldest are forgotten, and counts err upward.
 const maxSkips = 4096
 
-func (k *skips) note(spans []crdt.Span) {
+// Note looks for skips in some spans.
+func (k *Skips) Note(spans []crdt.Span) {
 	for _, span := range spans {
 		for _, found := range span.Skips() {
 			k.add(found)
@@ -32,7 +33,8 @@ func (k *skips) note(spans []crdt.Span) {
 	}
 }
 
-func (k *skips) add(found crdt.Skip) {
+// add may be given a skip twice.
+func (k *Skips) add(found crdt.Skip) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if !slices.ContainsFunc(k.list, func(known skip) bool { return known.Last == found.Last }) {
@@ -41,7 +43,7 @@ func (k *skips) add(found crdt.Skip) {
 }
 
 // toSave forgets the skips of other depots that the cut covers, and returns the rest.
-func (k *skips) toSave(own, cut clock.Vector) []skip {
+func (k *Skips) toSave(own, cut clock.Vector) []skip {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for i := range k.list {
@@ -53,26 +55,17 @@ func (k *skips) toSave(own, cut clock.Vector) []skip {
 }
 
 // CountChanges says how many changes a writer made with the numbers from+1 through to. It does no I/O.
-func (s *Store) CountChanges(w clock.WriterID, from, to clock.Seq) uint64 {
-	s.skips.mu.Lock()
-	defer s.skips.mu.Unlock()
+func (k *Skips) CountChanges(w clock.WriterID, from, to clock.Seq) uint64 {
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	count := uint64(to - min(from, to))
-	for _, known := range s.skips.list {
+	for _, known := range k.list {
 		if last := known.Last; last.Writer == w {
 			first := max(from, last.Seq-clock.Seq(known.Count))
 			count -= min(count, uint64(max(min(to, last.Seq), first)-first))
 		}
 	}
 	return count
-}
-
-// saveSkips keeps a write's skip apart from the write, before that is acknowledged.
-// It does not wait for a checkpoint, which ends with a save of its own.
-func (s *Store) saveSkips() {
-	if s.checkpointMu.TryLock() {
-		defer s.checkpointMu.Unlock()
-		_ = s.saveSuperblock(s.superblock()) // the write stands, and [Store.RecordEnd] tries again
-	}
 }
 
 func (k skip) append(b []byte) []byte {

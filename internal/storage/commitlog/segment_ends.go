@@ -1,4 +1,4 @@
-package store
+package commitlog
 
 import (
 	"slices"
@@ -15,26 +15,16 @@ import (
 //   - The superblock is saved soon after each write, with how far the log had got. That
 //     counts the writes that are gone.
 
-// EndUnrecorded reports that this node has made writes of which only the log tells.
-func (s *Store) EndUnrecorded() bool { return s.endUnrecorded.Load() }
-
-// RecordEnd saves in the superblock how far the log has got. Its owner calls it every few seconds.
-func (s *Store) RecordEnd() error {
-	s.checkpointMu.Lock()
-	defer s.checkpointMu.Unlock()
-	return s.saveSuperblock(s.superblock())
-}
-
-// noteEnd brings the inventory's account of the open segment up to date. The caller holds checkpointMu.
-func (s *Store) noteEnd() {
-	s.endUnrecorded.Store(false)
-	if s.log == nil {
+// noteEnd brings the inventory's account of the open segment up to date.
+func (f *Files) noteEnd(open *Segment) {
+	f.EndUnrecorded.Store(false)
+	if open == nil {
 		return
 	}
-	i := slices.IndexFunc(s.files.segments, func(seg listedSegment) bool { return seg.number == s.log.number && !seg.closed })
-	if last := s.log.lastDurable.Load(); i >= 0 && last != nil {
-		s.files.segments[i].last = *last
-		s.files.segments[i].durable = s.log.durable()
+	i := slices.IndexFunc(f.segments, func(seg listedSegment) bool { return seg.number == open.Number && !seg.closed })
+	if last := open.lastDurable.Load(); i >= 0 && last != nil {
+		f.segments[i].last = *last
+		f.segments[i].durable = open.durable()
 	}
 }
 
@@ -53,7 +43,7 @@ var maxWitnessBytes = len(witnessRecord(1<<48, clock.Dot{Seq: 1 << 48}))
 // mirrorLostItsEnd reports that more of the mirror is gone than a crash can explain. All
 // that may be unsynced there is a witness, and a write that is already durable in the main file.
 // Unmirrored is that write, if the main file has one that the mirror lacks.
-func (c *segmentContents) mirrorLostItsEnd(unmirrored *record) bool {
+func (c *segmentContents) mirrorLostItsEnd(unmirrored *Record) bool {
 	mirror := &c.files[mirrorFile]
 	if !mirror.Padded && c.durable[mirrorFile] > 0 { // or else a crash may have come while it was being made
 		return true
@@ -63,7 +53,7 @@ func (c *segmentContents) mirrorLostItsEnd(unmirrored *record) bool {
 	}
 	unsynced := [][]byte{make([]byte, maxWitnessBytes)}
 	if unmirrored != nil {
-		unsynced = append(unsynced, unmirrored.encode())
+		unsynced = append(unsynced, unmirrored.Encode())
 	}
 	return mirror.TornBytes > wal.LongestTear(mirror.End, unsynced)
 }

@@ -1,4 +1,4 @@
-package store
+package commitlog
 
 import (
 	"errors"
@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	snapshotDir = "snapshots"
-	overlayDir  = "overlay"
+	// SnapshotDir holds the shelf.
+	SnapshotDir = "snapshots"
 	logDir      = "log"
-	// ownDir holds the own-writes log.
-	ownDir = "ledger"
+	// OwnDir holds the own-writes log.
+	OwnDir = "ledger"
 	// voteFile belongs to package compact. The store only notices if it goes.
 	voteFile = "vote"
 )
@@ -35,13 +35,13 @@ const (
 type inventory struct {
 	// saves counts the superblocks that have been saved in full.
 	saves uint64
-	// folder is drawn at random, and labels this folder's logs. It is zero until the first start.
-	folder uint64
-	// flushed is a clock that the overlay's tables and the cut are known to reach.
-	flushed  clock.Vector
+	// Folder is drawn at random, and labels this folder's logs. It is zero until the first start.
+	Folder uint64
+	// Flushed is a clock that the overlay's tables and the cut are known to reach.
+	Flushed  clock.Vector
 	segments []listedSegment // oldest first
 	own      []ownFile       // oldest first
-	receipts []receipt.File
+	Receipts []receipt.File
 	seen     byte // which of the files below there have been
 	skips    []skip
 }
@@ -55,8 +55,8 @@ const (
 
 func (inv *inventory) append(b []byte) []byte {
 	b = wire.AppendUvarint(b, inv.saves)
-	b = wire.AppendUint64(b, inv.folder)
-	b = inv.flushed.Append(b)
+	b = wire.AppendUint64(b, inv.Folder)
+	b = inv.Flushed.Append(b)
 	b = wire.AppendUvarint(b, uint64(len(inv.segments)))
 	for _, seg := range inv.segments {
 		b = wire.AppendUvarint(b, seg.number)
@@ -70,8 +70,8 @@ func (inv *inventory) append(b []byte) []byte {
 		b = f.size.append(b)
 		b = f.last.Append(b)
 	}
-	b = wire.AppendUvarint(b, uint64(len(inv.receipts)))
-	for _, f := range inv.receipts {
+	b = wire.AppendUvarint(b, uint64(len(inv.Receipts)))
+	for _, f := range inv.Receipts {
 		b = wire.AppendUvarint(wire.AppendUvarint(b, f.Number), uint64(f.Checksum))
 	}
 	b = append(b, inv.seen)
@@ -82,7 +82,7 @@ func (inv *inventory) append(b []byte) []byte {
 }
 
 func readInventory(r *wire.Reader) inventory {
-	inv := inventory{saves: r.Uvarint(), folder: r.Uint64(), flushed: clock.ReadVector(r)}
+	inv := inventory{saves: r.Uvarint(), Folder: r.Uint64(), Flushed: clock.ReadVector(r)}
 	for range r.Count(4) {
 		inv.segments = append(inv.segments, listedSegment{number: r.Uvarint(), durable: readLengths(r), last: clock.ReadDot(r), closed: r.Bool()})
 	}
@@ -90,7 +90,7 @@ func readInventory(r *wire.Reader) inventory {
 		inv.own = append(inv.own, ownFile{number: r.Uvarint(), size: readLengths(r), last: clock.ReadVector(r)})
 	}
 	for range r.Count(1) {
-		inv.receipts = append(inv.receipts, receipt.File{Number: r.Uvarint(), Checksum: uint32(r.Uvarint())})
+		inv.Receipts = append(inv.Receipts, receipt.File{Number: r.Uvarint(), Checksum: uint32(r.Uvarint())})
 	}
 	inv.seen = r.Byte()
 	for r.Len() > 0 && r.Err() == nil {
@@ -117,24 +117,34 @@ func (inv *inventory) noteVote(disk vfs.FS) {
 	}
 }
 
-// lacksTableList reports that the overlay's list of tables is gone, even if it named none.
-func (inv *inventory) lacksTableList(found overlay.Recovered) bool {
+// NoteTableList is for when the overlay has saved a list of its tables.
+func (inv *inventory) NoteTableList() { inv.seen |= seenTableList }
+
+// NoteFlush stops listing the segments up to one, since other files now have all that was in them.
+func (inv *inventory) NoteFlush(segment uint64, flushed clock.Vector, receipts []receipt.File) {
+	inv.Flushed = flushed
+	inv.Receipts = receipts
+	inv.segments = slices.DeleteFunc(inv.segments, func(seg listedSegment) bool { return seg.number <= segment })
+}
+
+// LacksTableList reports that the overlay's list of tables is gone, even if it named none.
+func (inv *inventory) LacksTableList(found overlay.Recovered) bool {
 	return found.LogPos == 0 && inv.seen&seenTableList != 0
 }
 
-// checkVote reports a vote file that is damaged, or that was there and is not.
-func (inv *inventory) checkVote(disk vfs.FS) error {
+// CheckVote reports a vote file that is damaged, or that was there and is not.
+func (inv *inventory) CheckVote(disk vfs.FS) error {
 	const anyVersion = 0 // the checksum is tested first, and the rest is not the store's business
 	_, err := vfs.Load(disk, voteFile, anyVersion)
 	if errors.Is(err, vfs.ErrVersion) || inv.seen&seenVote == 0 && !errors.Is(err, vfs.ErrDamaged) {
 		return nil
 	}
-	return asDamage(err)
+	return vfs.AsDamage(err)
 }
 
 // listNumbers returns, in order, the numbers of a folder's files that have any of these suffixes.
 func listNumbers(disk vfs.FS, dir string, suffixes ...string) ([]uint64, error) {
-	names, err := readOnly{disk}.List(dir)
+	names, err := vfs.ReadOnly(disk).List(dir)
 	var numbers []uint64
 	for _, name := range names {
 		if number, suffix, ok := splitName(name); ok && slices.Contains(suffixes, suffix) {
@@ -154,22 +164,21 @@ func splitName(name string) (number uint64, suffix string, ok bool) {
 	return number, name[len(digits):], err == nil && len(digits) == 16
 }
 
-// sweep deletes the numbered files that the inventory does not list. The inventory
-// must be durable, and the caller holds checkpointMu.
-func (s *Store) sweep() error {
+// Sweep deletes the numbered files that the inventory does not list. It must be durable.
+func (f *Files) Sweep() error {
 	listed := map[string]bool{}
 	list := func(names [2]string) { listed[names[0]], listed[names[1]] = true, true }
-	for _, seg := range s.files.segments {
+	for _, seg := range f.segments {
 		list(segmentNames(seg.number))
 	}
-	for _, f := range s.files.own {
-		list(ownFileNames(f.number))
+	for _, file := range f.own {
+		list(ownFileNames(file.number))
 	}
-	for _, f := range s.files.receipts {
-		list(receipt.FileNames(f.Number))
+	for _, file := range f.Receipts {
+		list(receipt.FileNames(file.Number))
 	}
-	for _, dir := range []string{logDir, ownDir, receipt.Dir} {
-		names, err := s.cfg.FS.List(dir)
+	for _, dir := range []string{logDir, OwnDir, receipt.Dir} {
+		names, err := f.disk.List(dir)
 		if err != nil {
 			return err
 		}
@@ -178,10 +187,10 @@ func (s *Store) sweep() error {
 			if !numbered || slices.Contains([]string{straySuffix, unreadSuffix, givenUpSuffix}, path.Ext(suffix)) || listed[path.Join(dir, name)] {
 				continue
 			}
-			if err := vfs.Discard(s.cfg.FS, path.Join(dir, name)); err != nil {
+			if err := vfs.Discard(f.disk, path.Join(dir, name)); err != nil {
 				return err
 			}
 		}
 	}
-	return s.cfg.FS.SyncDir(logDir)
+	return f.disk.SyncDir(logDir)
 }

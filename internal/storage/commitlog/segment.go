@@ -1,0 +1,174 @@
+package commitlog
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/storage/wal"
+)
+
+// The log is a series of segments, and a checkpoint starts the next. A segment is two
+// files. The main file has every change that the node takes. The mirror has this node's
+// own writes again, since no peer may have them: a write is acknowledged only once it
+// is durable in both, so whatever befalls one file costs no write.
+//
+// Each file also bears witness to the other. Read alone, a file that has lost its end
+// looks just like one that a crash has cut short.
+type Segment struct {
+	Number       uint64
+	main, mirror *wal.Log
+
+	// mu keeps a witness from coming between the two copies of a write.
+	mu      sync.Mutex
+	lastOwn clock.Dot // the last of this node's changes that was sent to the main file
+	// lastDurable is the last that is durable in both files, if any is.
+	lastDurable atomic.Pointer[clock.Dot]
+	// syncing keeps the mirror to one unsynced witness. See [segmentContents.mirrorLostItsEnd].
+	syncing sync.Mutex
+}
+
+// These index the names and the lengths of a segment's files.
+const (
+	mainFile = iota
+	mirrorFile
+)
+
+const mirrorSuffix = ".mirror"
+
+func segmentNames(number uint64) [2]string {
+	return [2]string{numberedName(logDir, number, ""), numberedName(OwnDir, number, mirrorSuffix)}
+}
+
+// listedSegment is what the inventory knows of a segment.
+type listedSegment struct {
+	number  uint64
+	durable lengths
+	// last names the writer that the segment was made for, and the last change that was known to
+	// be durable in it. Only if the segment is closed is it sure that none came after.
+	last   clock.Dot
+	closed bool
+}
+
+// createSegment makes both files durable, each with its label.
+func createSegment(disk vfs.FS, folder, number uint64) (*Segment, error) {
+	names := segmentNames(number)
+	main, err := createLabelled(disk, folder, names[mainFile])
+	if err != nil {
+		return nil, err
+	}
+	mirror, err := createLabelled(disk, folder, names[mirrorFile])
+	if err != nil {
+		return nil, errors.Join(err, main.Close())
+	}
+	seg := &Segment{Number: number, main: main, mirror: mirror}
+	main.KeepPadded()
+	mirror.KeepPadded()
+	// A sync can succeed and yet leave the file unusable, if its marker could not be written.
+	if err := cmp.Or(main.Sync(), mirror.Sync(), mirror.Reserve(0), main.Err(), mirror.Err()); err != nil {
+		_ = seg.Close() // it would only repeat the error
+		return nil, err
+	}
+	return seg, nil
+}
+
+func (seg *Segment) durable() lengths { return lengths{seg.main.Durable(), seg.mirror.Durable()} }
+
+// Close makes both files durable.
+func (seg *Segment) Close() error {
+	_ = seg.witness(seg.main, seg.mirror) // closing repeats any error
+	return errors.Join(seg.main.Close(), seg.mirror.Close())
+}
+
+// witness has one file say how far the other is durable, and which of this node's writes
+// came last. Should damage take that write, the witness is left to count it by.
+func (seg *Segment) witness(file, other *wal.Log) error {
+	seg.mu.Lock()
+	defer seg.mu.Unlock()
+	witness := witnessRecord(other.Durable(), seg.lastOwn)
+	if file == seg.mirror {
+		if err := file.Reserve(len(witness)); err != nil {
+			return err
+		}
+	}
+	return file.Append(witness)
+}
+
+// Sync ends each file with a witness, and makes it durable.
+func (seg *Segment) Sync() error {
+	seg.syncing.Lock()
+	defer seg.syncing.Unlock()
+	if err := cmp.Or(seg.witness(seg.main, seg.mirror), seg.main.SyncWithMarker()); err != nil {
+		return err
+	}
+	// A file can fail just after it has synced. Finding that out now saves refusing the next write.
+	return cmp.Or(seg.witness(seg.mirror, seg.main), seg.mirror.Sync(), seg.main.Err(), seg.mirror.Err())
+}
+
+// Append writes an encoded record of peers' changes, without syncing it.
+func (seg *Segment) Append(encoded []byte) error { return seg.main.Append(encoded) }
+
+// AppendOwn makes a record of this node's writes durable in both files.
+// After an error, mayBeWhole says that a restart might find the record all the same.
+//
+// The main file goes first. Every peer's change that the writes saw was appended to it
+// before it showed, so that fsync covers them all. A record in the mirror is then proof
+// that the main file held it too, and all that it builds on.
+func (seg *Segment) AppendOwn(rec *Record) (mayBeWhole bool, _ error) {
+	encoded := rec.Encode()
+	seg.mu.Lock()
+	defer seg.mu.Unlock()
+	if err := seg.mirror.Reserve(len(encoded)); err != nil {
+		return false, err
+	}
+	seg.lastOwn = rec.Last()
+	for _, file := range []*wal.Log{seg.main, seg.mirror} {
+		appendErr := file.Append(encoded)
+		if err := cmp.Or(appendErr, file.Sync()); err != nil {
+			return file == seg.mirror || appendErr == nil, err
+		}
+	}
+	last := seg.lastOwn
+	seg.lastDurable.Store(&last)
+	return true, nil
+}
+
+// Err is why one of the files takes no more, if that is so.
+func (seg *Segment) Err() error { return cmp.Or(seg.main.Err(), seg.mirror.Err()) }
+
+// AddSegment makes the next segment through disk, and lists it. No write may depend on it before the next [Files.Save].
+func (f *Files) AddSegment(disk vfs.FS) (*Segment, error) {
+	next, err := createSegment(disk, f.Folder, f.LastSegment+1)
+	if err != nil {
+		return nil, err
+	}
+	f.LastSegment = next.Number
+	f.segments = append(f.segments, listedSegment{number: next.Number, durable: next.durable()})
+	return next, nil
+}
+
+// SetWriter names the writer that the newest segment is for.
+func (f *Files) SetWriter(w clock.WriterID) {
+	f.segments[len(f.segments)-1].last = clock.Dot{Writer: w}
+}
+
+// CloseSegment notes in the inventory how a segment ended. Last is this node's last change.
+func (f *Files) CloseSegment(seg *Segment, last clock.Dot) error {
+	err := seg.Close()
+	for i := range f.segments {
+		if listed := &f.segments[i]; listed.number == seg.Number {
+			listed.durable = seg.durable()
+			listed.last = last
+			listed.closed = true
+		}
+	}
+	return err
+}
+
+// CheckSegment notices that a file of the open segment is gone, or has lost its end.
+func (f *Files) CheckSegment(seg *Segment) error {
+	return checkLengths(f.disk, segmentNames(seg.Number), seg.durable())
+}
