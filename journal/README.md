@@ -581,6 +581,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A delete by `EXPIREAT` left the document's superseded values listed](bugs/expireat-in-the-past-leaves-superseded-values.md) |
 | 3 | wrong answer | [A hold that expired while its depot was off comes back if that depot boots with a reset clock](bugs/expired-hold-comes-back-after-a-reset-clock.md) |
 | 3 | wrong answer | [A deadline that was set by a fast clock stays too late, even after that clock is mended](bugs/fast-clocks-deadline-is-never-brought-forward.md) |
+| 3 | wrong answer | [An `expired` entry is called final, and then goes when a late write revives its document](bugs/final-expired-entry-goes-when-its-document-revives.md) |
 | 3 | wrong answer | [An epoch whose voters' clocks disagree lists a lost claim as `expired`, though its document lives](bugs/fold-in-doubt-changes-an-entrys-reason.md) |
 | 3 | wrong answer | [An epoch can add a quarantine entry for a retry whose first write stood after all](bugs/fold-lists-a-retry-whose-write-stood.md) |
 | 3 | wrong answer | [An epoch can list increments that a retried value had replaced](bugs/fold-lists-increments-that-a-discarded-copy-replaced.md) |

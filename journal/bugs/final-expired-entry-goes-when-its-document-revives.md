@@ -1,6 +1,6 @@
 # An `expired` entry is called final, and then goes when a late write revives its document
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -13,9 +13,16 @@ It needs no leaf. Whether 450e2491 does the same has not been tried.
 
 ## The cause
 
-This is by reading. A fold leaves a document alone while its deadline is unsure, so a later deadline from a merged creation can still revive it. But the entry is called final as soon as an epoch holds its write.
-With a deadline that was sure, a history like it kept the entry. The entry should probably not be final until a fold has ended its document.
+A fold leaves a cleared document unended while its deadline is unsure, or a renewal may be waiting, so a later deadline can still revive it. But its entries were called final as soon as an epoch held their writes.
+Nothing in the simulator could see that: the model held only claims to their final outcomes, and no tale had an unsure deadline.
+
+## The fix
+
+An entry is final only once a fold has ended its incarnation. That is worked out at each read, so it holds in both formats, and no epoch changes.
+
+The model now requires that a value in a final entry stays listed, on that epoch and all later ones, until a write settles or replaces it (`lab/model/final.go`). In some tales depots cannot check their clocks.
+Without the fix, 4 of 1,500 random tales with deadlines broke that rule.
 
 ## The test
 
-`lab/bugs/testdata/final-expired-entry-goes-when-its-document-revives` has five simulated depots, and is expected to fail.
+`TestTalesThatOnceFailed/final-entry-of-a-revived-document` in `lab/sim`.

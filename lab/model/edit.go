@@ -122,6 +122,8 @@ type value struct {
 	copies []*value
 	// twins are the other retries' copies of what it is a copy of. They are all the same write.
 	twins []*value
+	// listedForGoodIn is the earliest epoch in which a view had it in a final entry, or zero.
+	listedForGoodIn uint64
 }
 
 // isPartOfASet reports whether an increment's atom is in a number that was set, as when a client puts back a counter that it read.

@@ -27,6 +27,7 @@
 //	copies.go    the rule for what a retry has copied
 //	merged.go    the rules for creations of one key that merge
 //	expiry.go    the rules for documents that expire
+//	final.go     the rule for entries that are called final
 //	spent.go     the rule for claims that are never sent
 //	lapsed.go    the rule that no deadline loses a value
 package model
@@ -248,11 +249,15 @@ func (h *History) Check(v View) error {
 		k.checkListed()
 		k.checkDocument()
 		k.checkExpiry()
+		k.checkFinalEntries()
 	}
 	if o.violation != nil {
 		return o.violation
 	}
 	o.rememberFinalOutcomes()
+	for _, k := range o.keys {
+		k.rememberFinalEntries()
+	}
 	return nil
 }
 

@@ -383,7 +383,8 @@ func (o outlook) quarantine(key string) []api.QuarantineEntry {
 	committed := o.epoch.committed(key).Quarantine()
 	for i, now := range o.state(key).Quarantine() {
 		entries[i].Final = slices.ContainsFunc(committed, func(then crdt.Held) bool {
-			return then.Incarnation == now.Incarnation && then.Writer == now.Writer && then.Apart == now.Apart && then.Reason != crdt.Orphaned && then.Seq >= now.Seq
+			isDecided := then.Reason != crdt.Orphaned && !then.Unended
+			return then.Incarnation == now.Incarnation && then.Writer == now.Writer && then.Apart == now.Apart && isDecided && then.Seq >= now.Seq
 		})
 	}
 	return entries

@@ -35,6 +35,7 @@ const (
 	verbRestart       // takes a new writer
 	verbLook          // only has what it shows judged
 	verbSkew          // sets its clock off by so much, or right
+	verbDoubt         // has nobody to check its clock from now on, so the deadlines that it sets are unsure
 	verbRebut         // rebuts claims from a fast clock. In a tale that was not recorded, a depot with a right clock does so after every step
 )
 
@@ -70,6 +71,7 @@ type actor struct {
 	clock      clock.Vector
 	epoch      *modelEpoch
 	skew       time.Duration
+	unsure     bool
 	superseded supersededList
 	// lastOutlook saves judging every transaction again.
 	lastOutlook outlook
@@ -128,6 +130,8 @@ func drawTale(seed uint64, deadlines, retries bool) (steps tale, err error) {
 			s.edits = []api.Edit{{Op: pick(t.swarm, opRetry, opDiscard), Key: t.anyKey()}}
 		case s.verb == verbSkew && skews:
 			s.skew = pick(t.swarm, 0, 0, time.Hour, -time.Hour)
+		case s.verb == verbSkew && deadlines && seed%3 == 0:
+			s.verb = verbDoubt
 		}
 		steps = append(steps, s)
 		if err := t.play(s); err != nil {
@@ -244,6 +248,9 @@ func (t *teller) play(s step) (err error) {
 	case verbSkew:
 		t.say("%s has its clock off by %v", a.name, s.skew)
 		a.skew, t.hasSkewed = s.skew, t.hasSkewed || s.skew != 0
+	case verbDoubt:
+		t.say("%s cannot check its clock", a.name)
+		a.unsure = true
 	}
 	knowsTheTime := s.recorded == nil && a.skew == 0
 	if knowsTheTime || s.verb == verbRebut {
@@ -263,7 +270,7 @@ func (t *teller) play(s step) (err error) {
 
 func (t *teller) nextChange(a *actor) crdt.Author {
 	return crdt.Author{
-		Dot: clock.Dot{Writer: a.writer(), Seq: a.clock[a.writer()] + 1}, Closed: a.closed, Time: t.nowMs + a.skew.Milliseconds(),
+		Dot: clock.Dot{Writer: a.writer(), Seq: a.clock[a.writer()] + 1}, Closed: a.closed, Time: t.nowMs + a.skew.Milliseconds(), Unsure: a.unsure,
 		Holds: func(w clock.WriterID) clock.Seq { return a.clock[w] }, SeriesAtOnce: (a.writer()>>4^a.writer())&1 == 0,
 	}
 }
@@ -313,6 +320,7 @@ func (t *teller) write(a *actor, s step) error {
 		r.entry = entries[s.nth%len(entries)].ID
 	}
 	described := describe(r, t.viewOf(a, keys...), a.skew != 0)
+	described.UnsureClock = a.unsure
 	docs, last, err := t.stage(a, o, r)
 	if err != nil {
 		return err

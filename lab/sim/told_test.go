@@ -79,6 +79,8 @@ func parseTale(text string) (steps tale, err error) {
 		case skew != nil:
 			s.verb = verbSkew
 			s.skew, err = time.ParseDuration(skew[1])
+		case strings.Contains(line, "cannot check its clock"):
+			s.verb = verbDoubt
 		case strings.Contains(line, "folds all"):
 			s.verb = verbCompact
 		case strings.Contains(line, "closes its totals"):
