@@ -19,7 +19,7 @@ import (
 
 // keepSettling discards and retries an owner's values at a depot, until half are left or done is closed.
 // It checks every list that it is given on the way, since the depot knows all that has been settled.
-func (l ledger) keepSettling(at, owner *swarm.Node, done <-chan struct{}) error {
+func (l expectedLists) keepSettling(at, owner *swarm.Node, done <-chan struct{}) error {
 	want := l.want[owner]
 	patient := client.New(at.URL, client.WithRetryFor(patience))
 	for least, lists := len(want)/2, 0; ; lists++ {
@@ -54,7 +54,7 @@ func (l ledger) keepSettling(at, owner *swarm.Node, done <-chan struct{}) error 
 // With eight depots, only four have each list.
 func TestListsAreExactWhileDisksFailUnderLoad(t *testing.T) {
 	ctx, binary := prepare(t)
-	l := ledger{startFleet(ctx, t, swarm.Config{Binary: binary, Nodes: 8, Hubs: 3}), map[*swarm.Node]map[string]string{}}
+	l := expectedLists{startFleet(ctx, t, swarm.Config{Binary: binary, Nodes: 8, Hubs: 3}), map[*swarm.Node]map[string]string{}}
 	all := l.Nodes()
 	steady, owners := all[:2], all[5:]
 	l.lose("box", 400, owners...)

@@ -20,15 +20,15 @@ import (
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
-// ledger is the superseded values that each depot should list, by key.
-type ledger struct {
+// expectedLists is the superseded values that each depot should list, by key.
+type expectedLists struct {
 	*fleet
 	want map[*swarm.Node]map[string]string
 }
 
 // lose has each of some depots write values that the first depot then supersedes.
 // They do not compress, so that a page is several pieces long.
-func (l ledger) lose(round string, count int, losers ...*swarm.Node) {
+func (l expectedLists) lose(round string, count int, losers ...*swarm.Node) {
 	l.t.Helper()
 	all := l.Nodes()
 	edits := func(loser *swarm.Node, op api.Op, value func(key string) string) (edits []api.Edit) {
@@ -66,7 +66,7 @@ func (l ledger) lose(round string, count int, losers ...*swarm.Node) {
 }
 
 // awaitWithdrawn returns once the values are only in the lists.
-func (l ledger) awaitWithdrawn() {
+func (l expectedLists) awaitWithdrawn() {
 	l.t.Helper()
 	ctx, cancel := context.WithTimeout(l.ctx, 2*time.Minute)
 	defer cancel()
@@ -90,8 +90,8 @@ func listedAt(ctx context.Context, at, owner *swarm.Node) (docs, ids map[string]
 	return docs, ids, nil
 }
 
-// expect waits until each of some depots shows exactly what the ledger has.
-func (l ledger) expect(when string, nodes ...*swarm.Node) {
+// expect waits until each of some depots shows exactly what is expected.
+func (l expectedLists) expect(when string, nodes ...*swarm.Node) {
 	l.t.Helper()
 	ctx, cancel := context.WithTimeout(l.ctx, time.Minute)
 	defer cancel()
@@ -108,7 +108,7 @@ func (l ledger) expect(when string, nodes ...*swarm.Node) {
 }
 
 // settle discards one of each depot's values at a depot, and retries another.
-func (l ledger) settle(at *swarm.Node, owners ...*swarm.Node) {
+func (l expectedLists) settle(at *swarm.Node, owners ...*swarm.Node) {
 	l.t.Helper()
 	for _, owner := range owners {
 		_, ids, err := listedAt(l.ctx, at, owner)
@@ -122,8 +122,8 @@ func (l ledger) settle(at *swarm.Node, owners ...*swarm.Node) {
 	}
 }
 
-// expectInBackup opens a depot's backup as the runbook says, and holds its lists to the ledger.
-func (l ledger) expectInBackup(at *swarm.Node, program string) {
+// expectInBackup opens a depot's backup as the runbook says, and holds its lists to what is expected.
+func (l expectedLists) expectInBackup(at *swarm.Node, program string) {
 	l.t.Helper()
 	dir := l.t.TempDir()
 	var saved bytes.Buffer
@@ -142,7 +142,7 @@ func (l ledger) expectInBackup(at *swarm.Node, program string) {
 	l.expect("in "+at.Name+"'s backup", viewer)
 }
 
-func (l ledger) run(program string, args ...string) string {
+func (l expectedLists) run(program string, args ...string) string {
 	l.t.Helper()
 	out, err := exec.CommandContext(l.ctx, program, args...).CombinedOutput()
 	if err != nil {
@@ -152,7 +152,7 @@ func (l ledger) run(program string, args ...string) string {
 }
 
 // upgrade takes the runbook's steps for one depot.
-func (l ledger) upgrade(n *swarm.Node, next string) {
+func (l expectedLists) upgrade(n *swarm.Node, next string) {
 	l.t.Helper()
 	l.run(next, "members", "can-restart", n.Name, "--timeout", "1m", "--url", l.Nodes()[1].URL)
 	l.restartAs(n, next)
@@ -162,7 +162,7 @@ func (l ledger) upgrade(n *swarm.Node, next string) {
 func TestListsAreWholeAtEveryDepotThroughAnUpgrade(t *testing.T) {
 	ctx, next := prepare(t)
 	previous := buildPreviousRelease(ctx, t)
-	l := ledger{startFleet(ctx, t, swarm.Config{Binary: previous, Nodes: 5, Hubs: 3}), map[*swarm.Node]map[string]string{}}
+	l := expectedLists{startFleet(ctx, t, swarm.Config{Binary: previous, Nodes: 5, Hubs: 3}), map[*swarm.Node]map[string]string{}}
 	all := l.Nodes()
 	a, b, c, d, e := all[0], all[1], all[2], all[3], all[4]
 	l.lose("before", 600, b, d, e)
@@ -233,7 +233,7 @@ func TestListsAreWholeAtEveryDepotThroughAnUpgrade(t *testing.T) {
 
 func TestListsOutliveTheDiskOfTheFirstDepotToBeUpgraded(t *testing.T) {
 	ctx, next := prepare(t)
-	l := ledger{newFleetOf(ctx, t, buildPreviousRelease(ctx, t), 3), map[*swarm.Node]map[string]string{}}
+	l := expectedLists{newFleetOf(ctx, t, buildPreviousRelease(ctx, t), 3), map[*swarm.Node]map[string]string{}}
 	all := l.Nodes()
 	first := all[1]
 	l.lose("box", 20, first, all[2])
@@ -252,7 +252,7 @@ func TestListsOutliveTheDiskOfTheFirstDepotToBeUpgraded(t *testing.T) {
 func TestListsOutliveAMistakenReturnToTheReleaseBefore(t *testing.T) {
 	ctx, next := prepare(t)
 	previous := buildPreviousRelease(ctx, t)
-	l := ledger{newFleetOf(ctx, t, previous, 3), map[*swarm.Node]map[string]string{}}
+	l := expectedLists{newFleetOf(ctx, t, previous, 3), map[*swarm.Node]map[string]string{}}
 	all := l.Nodes()
 	l.lose("before", 20, all[1], all[2])
 	l.awaitWithdrawn()
@@ -273,7 +273,7 @@ func TestListsOutliveAMistakenReturnToTheReleaseBefore(t *testing.T) {
 
 func TestABackupHasAnOldDepotsListThatWasNeverCopied(t *testing.T) {
 	ctx, next := prepare(t)
-	l := ledger{newFleetOf(ctx, t, buildPreviousRelease(ctx, t), 3), map[*swarm.Node]map[string]string{}}
+	l := expectedLists{newFleetOf(ctx, t, buildPreviousRelease(ctx, t), 3), map[*swarm.Node]map[string]string{}}
 	all := l.Nodes()
 	l.restartAs(all[0], next)
 	l.restartAs(all[2], next)

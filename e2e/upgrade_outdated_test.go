@@ -15,7 +15,7 @@ import (
 )
 
 // writeOver settles some of a depot's values by writes.
-func (l ledger) writeOver(n *swarm.Node, count int) {
+func (l expectedLists) writeOver(n *swarm.Node, count int) {
 	var edits []api.Edit
 	for _, key := range slices.Sorted(maps.Keys(l.want[n]))[:count] {
 		edits = append(edits, api.Edit{Op: api.Patch, Key: key, Doc: json.RawMessage(`{"f":2}`)})
@@ -26,7 +26,7 @@ func (l ledger) writeOver(n *swarm.Node, count int) {
 }
 
 // whileAway stops a depot, and looks at its list at another. It does so again until that is right, since the depot tells of writes only now and then.
-func (l ledger) whileAway(n, at *swarm.Node, isRight func(listed map[string]string, err error) bool) {
+func (l expectedLists) whileAway(n, at *swarm.Node, isRight func(listed map[string]string, err error) bool) {
 	l.t.Helper()
 	var listed map[string]string
 	var refusal error
@@ -49,13 +49,13 @@ func (l ledger) whileAway(n, at *swarm.Node, isRight func(listed map[string]stri
 }
 
 func TestAnOldDepotShowsAnAbsentUpgradedDepotsListAsItIsOrNotAtAll(t *testing.T) {
-	for name, outdate := range map[string]func(ledger, *swarm.Node){
-		"values are added":     func(l ledger, n *swarm.Node) { l.lose("later", 2, n) },
-		"the notices are full": func(l ledger, n *swarm.Node) { l.writeOver(n, 900) },
+	for name, outdate := range map[string]func(expectedLists, *swarm.Node){
+		"values are added":     func(l expectedLists, n *swarm.Node) { l.lose("later", 2, n) },
+		"the notices are full": func(l expectedLists, n *swarm.Node) { l.writeOver(n, 900) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, next := prepare(t)
-			l := ledger{newFleetOf(ctx, t, buildPreviousRelease(ctx, t), 3), map[*swarm.Node]map[string]string{}}
+			l := expectedLists{newFleetOf(ctx, t, buildPreviousRelease(ctx, t), 3), map[*swarm.Node]map[string]string{}}
 			old, upgraded := l.Nodes()[0], l.Nodes()[1]
 			l.lose("box", 920, upgraded)
 			l.awaitWithdrawn()

@@ -62,7 +62,7 @@ func (c *chore) start(r *Replica, what string, work func(context.Context) error,
 
 // chores is the upkeep of the disk.
 type chores struct {
-	sync, checkpoint, merge, scrub, sweep, loss, recordEnd, salvage, owed, twins, reopen, verdict, disputing, givenUp chore
+	sync, checkpoint, merge, scrub, sweep, loss, recordEnd, salvage, owed, mirrors, reopen, verdict, disputing, givenUp chore
 	// superblock covers all that rewrites the store's superblock: an adoption up to its
 	// swap, and the start and end of a repair.
 	superblock chore
@@ -74,7 +74,7 @@ type chores struct {
 	// rereads counts the tries at files that the disk would not read, of which the last ended at rereadAt.
 	rereads  int
 	rereadAt time.Time
-	twinned  epoch.ID // the last whose snapshot has been given a second copy
+	mirrored epoch.ID // the last whose snapshot has been given a second copy
 	// See [Replica.settleOwed].
 	alarmsSeen   int
 	settlingOwed bool
@@ -146,7 +146,7 @@ func (r *Replica) tendDisk() {
 	}
 	if r.repair(); r.holder == nil {
 		r.reopen()
-		r.tendTwins()
+		r.tendMirrors()
 	}
 	r.salvage()
 	r.reread()

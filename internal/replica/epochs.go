@@ -185,7 +185,7 @@ func (r *Replica) adopt(id epoch.ID, snap *snapshot.Snapshot) {
 		}
 		err = vet(ours, snap.Manifest(), r.cfg.Follow)
 		if err == nil && alone {
-			_ = r.store.Shelf().Twin(ctx, snap) // with no room for it, tendTwins tries again once the old epoch has gone
+			_ = r.store.Shelf().Mirror(ctx, snap) // with no room for it, tendMirrors tries again once the old epoch has gone
 		}
 		if err == nil {
 			r.listReleased(ours, snap.Manifest())
@@ -282,6 +282,6 @@ func (r *Replica) enterEpoch() {
 	r.publishOwn()
 	r.relay.SetEpoch(r.epoch, r.manifest.Cut)
 	r.giver.SetEpoch(r.epoch, r.newest() != r.epoch)
-	r.updateStanding()
+	r.updateTrust()
 	r.compact.SetEpoch(r.epoch, r.manifest.Plan())
 }

@@ -79,8 +79,8 @@ func TestAKeepersRequestThatWasHeldUpRaisesNoAlarm(t *testing.T) {
 		t.Fatalf("the probe was answered with %q", answer)
 	}
 	for range 50 {
-		if st := a.aside.Standing(time.Time{}); len(st.Alarms)+len(st.Unsafe) > 0 {
-			t.Fatalf("its standing is %+v", st)
+		if st := a.aside.Assessment(time.Time{}); len(st.Alarms)+len(st.Unsafe) > 0 {
+			t.Fatalf("its assessment is %+v", st)
 		}
 		a.world.Run(100 * time.Millisecond)
 	}
@@ -106,10 +106,10 @@ func TestAConfirmationOfListsDoesNotWaitForABacklog(t *testing.T) {
 	}
 	a.world.Run(2 * time.Second)
 	since := a.aside.Doubt()
-	if len(a.aside.Standing(since).Unsafe) == 0 {
+	if len(a.aside.Assessment(since).Unsafe) == 0 {
 		t.Fatal("it goes by what its keepers once said")
 	}
-	a.await("the keepers have answered", func() bool { return len(a.aside.Standing(since).Unsafe) == 0 })
+	a.await("the keepers have answered", func() bool { return len(a.aside.Assessment(since).Unsafe) == 0 })
 	if a.Status(false).Clock == s[1].Status(false).Clock {
 		t.Error("the backlog went first")
 	}

@@ -37,7 +37,7 @@ func (d *depot) supersede(values []segment.Value) {
 func (d *depot) awaitKept(within time.Duration) {
 	d.t.Helper()
 	if !d.world.RunUntil(func() bool { return d.aside.Kept(d.aside.Superseded()) }, within) {
-		d.t.Fatalf("the list has not been copied in %v: %+v", within, d.aside.Standing(time.Time{}))
+		d.t.Fatalf("the list has not been copied in %v: %+v", within, d.aside.Assessment(time.Time{}))
 	}
 }
 
@@ -81,8 +81,8 @@ func TestAKeeperWithAnEmptyDiskNeedsNoOwner(t *testing.T) {
 	owner.start()
 	empty.start()
 	awaitCurrent(empty)
-	if !empty.world.RunUntil(func() bool { return len(empty.segmentFiles()) == 1 && !empty.aside.Standing(time.Time{}).Fetching }, 10*time.Second) {
-		t.Errorf("it stands at %+v", empty.aside.Standing(time.Time{}))
+	if !empty.world.RunUntil(func() bool { return len(empty.segmentFiles()) == 1 && !empty.aside.Assessment(time.Time{}).Fetching }, 10*time.Second) {
+		t.Errorf("it stands at %+v", empty.aside.Assessment(time.Time{}))
 	}
 }
 

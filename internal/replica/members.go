@@ -33,7 +33,7 @@ func (r *Replica) rosterChanged() {
 			r.host.Close(link)
 		}
 	}
-	r.updateStanding()
+	r.updateTrust()
 }
 
 // Members is the roster, with the latest word of each member.

@@ -147,7 +147,7 @@ func (u *upstream) newFeeds() *partial.Feeds {
 	r := u.r
 	return partial.NewFeeds(r.host, partial.Config{
 		Store: r.store, Jobs: r.cfg.Cores - 1, Sizes: r.cfg.Extracts, Log: r.log,
-		Standing: func() (serves, current bool) { return u.knowsWhoMayLink(), r.state == api.StateCurrent },
+		State: func() (serves, current bool) { return u.knowsWhoMayLink(), r.state == api.StateCurrent },
 	})
 }
 

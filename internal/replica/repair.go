@@ -156,29 +156,29 @@ func (r *Replica) settleOwed(alarms int) {
 
 const settleOwedEvery = 10 * time.Second
 
-// mendTwinsEvery spaces the tries at damage that both copies of a snapshot share.
-const mendTwinsEvery = 10 * time.Second
+// mendMirrorsEvery spaces the tries at damage that both copies of a snapshot share.
+const mendMirrorsEvery = 10 * time.Second
 
-// tendTwins keeps the snapshot twice for as long as no other depot is known to have it.
-func (r *Replica) tendTwins() {
+// tendMirrors keeps the snapshot twice for as long as no other depot is known to have it.
+func (r *Replica) tendMirrors() {
 	c, shelf, id := &r.chores, r.store.Shelf(), r.epoch
-	if !c.twins.ready(r) || r.members.Unread() {
+	if !c.mirrors.ready(r) || r.members.Unread() {
 		return
 	}
 	if len(r.manifest.Voters) > 1 {
-		if shelf.HasTwins() {
-			c.twins.start(r, "drop the snapshot's second copy", func(context.Context) error { return shelf.DropTwins() }, nil)
+		if shelf.HasMirrors() {
+			c.mirrors.start(r, "drop the snapshot's second copy", func(context.Context) error { return shelf.DropMirrors() }, nil)
 		}
 		return
 	}
 	damaged, _ := r.store.Damage()
-	if r.members.Alone() && c.twinned != id || damaged && shelf.HasTwins() {
-		c.twins.start(r, "keep a second copy of the snapshot", r.store.TendTwins, func(err error) {
+	if r.members.Alone() && c.mirrored != id || damaged && shelf.HasMirrors() {
+		c.mirrors.start(r, "keep a second copy of the snapshot", r.store.TendMirrors, func(err error) {
 			if err == nil {
-				c.twinned = id
+				c.mirrored = id
 			}
 			if stillDamaged, _ := r.store.Damage(); stillDamaged || err != nil {
-				c.twins.notBefore = r.host.Now().Add(mendTwinsEvery)
+				c.mirrors.notBefore = r.host.Now().Add(mendMirrorsEvery)
 			}
 		})
 	}

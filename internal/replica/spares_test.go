@@ -41,7 +41,7 @@ func (d *depot) awaitWholeList(l aside.List, count int) {
 		err := errors.New("no answer yet")
 		d.aside.Page(l, aside.Query{}, func(p aside.Page, failure error) { page, err = p, failure })
 		d.world.Run(time.Second)
-		if slices.ContainsFunc(d.aside.Standing(time.Time{}).Alarms, func(a api.Alarm) bool { return a.Code == api.AlarmListLost }) {
+		if slices.ContainsFunc(d.aside.Assessment(time.Time{}).Alarms, func(a api.Alarm) bool { return a.Code == api.AlarmListLost }) {
 			d.t.Fatal("the list has been given up")
 		} else if err == nil && len(page.Values) != count {
 			d.t.Fatalf("it lists %d values, not %d", len(page.Values), count)

@@ -47,7 +47,7 @@ func (r *Replica) updateState() catchup.Verdict {
 		r.leaf.tellFront()
 		v = r.leaf.decide()
 	} else {
-		r.updateStanding()
+		r.updateTrust()
 		r.observe()
 		v = r.catchup.Decide()
 	}

@@ -17,13 +17,13 @@ import (
 //
 //   - "at", the time, written again several times a second. Its age at another
 //     node is the lag from a write to its being visible there. The same batch
-//     writes it to a twin document, so every page also tests that batches are whole.
+//     writes it to a partner document, so every page also tests that batches are whole.
 //   - a mark ("m1", "m2", ...) for each stretch of the run, written once all the
 //     stretch's writes have been acknowledged. A node that shows all of a depot's
 //     marks is taken to hold the writes between them. The audit checks that it did.
 const (
-	beaconPrefix = "beacon/"
-	twinSuffix   = "/twin"
+	beaconPrefix  = "beacon/"
+	partnerSuffix = "/twin"
 	// beaconsPerPage is how many depots' beacons one request reads.
 	beaconsPerPage = 50
 )
@@ -93,7 +93,7 @@ func (d *depot) writeBeacons() {
 		now := time.Now()
 		body := fmt.Appendf(nil, `{"at":%d}`, now.UnixMilli())
 		// A failure is on record as a refusal, and the next beacon makes up for it.
-		_ = d.write(now, api.Edit{Op: api.Patch, Key: key, Doc: body}, api.Edit{Op: api.Patch, Key: key + twinSuffix, Doc: body})
+		_ = d.write(now, api.Edit{Op: api.Patch, Key: key, Doc: body}, api.Edit{Op: api.Patch, Key: key + partnerSuffix, Doc: body})
 	})
 }
 
@@ -185,7 +185,7 @@ func (d *depot) readBeaconPage(number int, inTurn bool, seen *sighting) error {
 	first := number * beaconsPerPage
 	query := api.Query{Prefix: beaconPrefix, Limit: 2 * beaconsPerPage}
 	if first > 0 {
-		query.After = beaconKey(first-1) + twinSuffix
+		query.After = beaconKey(first-1) + partnerSuffix
 	}
 	page, _, err := d.page(d.observer.ctx, query)
 	if err != nil {
@@ -242,18 +242,18 @@ func (d *depot) countHeldLags() {
 // readBeacons notes each depot's count of marks, and the time that it last wrote.
 func (d *depot) readBeacons(docs []api.Doc, marks []int, written []int64) {
 	for i, doc := range docs {
-		name, isTwin := strings.CutSuffix(strings.TrimPrefix(doc.Key, beaconPrefix), twinSuffix)
+		name, isPartner := strings.CutSuffix(strings.TrimPrefix(doc.Key, beaconPrefix), partnerSuffix)
 		other, err := strconv.Atoi(name)
 		if err != nil || other < 0 || other >= len(marks) {
 			d.broke(NothingInvented, "nobody wrote %s", doc.Key)
 			continue
 		}
 		at := gjson.GetBytes(doc.Doc, "at").Int()
-		if !isTwin {
+		if !isPartner {
 			marks[other] = strings.Count(string(doc.Doc), `"m`)
 			written[other] = at
 		} else if i > 0 && at != written[other] {
-			d.broke(BatchesAtomic, "one page has the time %d in %s, and %d in its twin", written[other], beaconKey(other), at)
+			d.broke(BatchesAtomic, "one page has the time %d in %s, and %d in its partner", written[other], beaconKey(other), at)
 		}
 	}
 }

@@ -107,8 +107,8 @@ func TestFullNodesKeepALeafsLapsedValues(t *testing.T) {
 		if s.must(err); len(page.Values) != 2 || len(d.status().Alarms) > 0 {
 			s.fatalf("%s lists %+v", d.Name, page.Values)
 		}
-		if standing := d.r.Aside().Standing(time.Time{}); len(standing.Unsafe)+len(standing.Alarms) > 0 || standing.Fetching {
-			s.fatalf("%s has the standing %+v", d.Name, standing)
+		if assessment := d.r.Aside().Assessment(time.Time{}); len(assessment.Unsafe)+len(assessment.Alarms) > 0 || assessment.Fetching {
+			s.fatalf("%s has the assessment %+v", d.Name, assessment)
 		}
 	}
 }
@@ -123,8 +123,8 @@ func TestALeafThatIsSeededWithADepotsFolderOwesNoList(t *testing.T) {
 	ship := s.addLeaf("ship", simnet.LEO, 0)
 	ship.disk, ship.origin = s.hubs[0].disk.Clone(), catchup.Copied
 	s.converge()
-	if standing := ship.r.Aside().Standing(time.Time{}); len(standing.Unsafe)+len(standing.Alarms) > 0 || standing.Fetching {
-		s.fatalf("it has the standing %+v", standing)
+	if assessment := ship.r.Aside().Assessment(time.Time{}); len(assessment.Unsafe)+len(assessment.Alarms) > 0 || assessment.Fetching {
+		s.fatalf("it has the assessment %+v", assessment)
 	}
 	s.Run(time.Hour)
 	ship.Received = simnet.Traffic{}

@@ -128,7 +128,7 @@ func isMadeUp(depot int) bool { return depot != self }
 
 // play gives the store some more of the swarm's writes: one by one, if they are few.
 func (u *upstream) play(length time.Duration) error {
-	u.feed.Standing() // so that it knows since when the leaf has waited
+	u.feed.Lag() // so that it knows since when the leaf has waited
 	u.rounds.Tick()
 	from := u.hours()
 	u.played, u.tail = u.played+length, map[clock.WriterID][]crdt.Span{}

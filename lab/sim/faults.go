@@ -28,7 +28,7 @@ func (s *swarm) startFaults() {
 		kinds = append(kinds, s.damageDisk, s.damageDisk, s.damageDisk, s.damageDisk, s.damageDisk, s.damageDisk, s.punchHole, s.spoilOwnLog)
 	case 2, 3:
 		s.harm.forgetting = true
-		kinds = append(kinds, s.wipe, s.wipe, s.wipeBesideLaggards, s.restoreCopy, s.restoreCopy, s.restoreBackup, s.startTwin, s.destroyWithHeir)
+		kinds = append(kinds, s.wipe, s.wipe, s.wipeBesideLaggards, s.restoreCopy, s.restoreCopy, s.restoreBackup, s.startNamesake, s.destroyWithHeir)
 	}
 	kinds = slices.DeleteFunc(kinds, func(func(*depot)) bool { return s.oneIn(2) })
 	kinds = append(kinds, s.isolate, s.crashAtStep)

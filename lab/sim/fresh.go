@@ -97,7 +97,7 @@ func (s *swarm) inAMajority(e *modelEpoch, holds func(*depot) catchUp) catchUp {
 			if held := holds(d); i == 0 {
 				seat = held
 			} else {
-				seat = seat.within(held) // either twin may speak
+				seat = seat.within(held) // either namesake may speak
 			}
 		}
 		seats = append(seats, seat)

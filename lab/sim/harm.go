@@ -26,7 +26,7 @@ type harm struct {
 	// forgotIn has, for each depot whose seat may have cast votes that its disk knows
 	// nothing of, the newest epoch when that last happened.
 	forgotIn map[string]uint64
-	twin     *depot // a second machine under some depot's name
+	namesake *depot // a second machine under some depot's name
 	depotOf  map[clock.WriterID]string
 }
 
@@ -96,7 +96,7 @@ func (s *swarm) mayDestroy(d *depot) bool { return s.spareCopy(d) && s.survives(
 func (s *swarm) survives(lost *depot, forGood bool) bool {
 	newest := s.model.newest()
 	hasNewest := func(o *depot) bool { return o.disk.epoch == newest.Number }
-	if s.harm.twin != nil || newest == nil || !slices.Contains(s.depots, lost) || !slices.ContainsFunc(s.others(lost), hasNewest) {
+	if s.harm.namesake != nil || newest == nil || !slices.Contains(s.depots, lost) || !slices.ContainsFunc(s.others(lost), hasNewest) {
 		return false
 	}
 	return !slices.ContainsFunc(s.model.epochs, func(e *modelEpoch) bool { return !s.remembers(e, lost, forGood) })
@@ -201,26 +201,26 @@ func (s *swarm) cloneAsNewcomer(d *depot) {
 	}
 }
 
-// startTwin runs a copy of a depot beside it, under the same name, until
+// startNamesake runs a copy of a depot beside it, under the same name, until
 // somebody notices.
-func (s *swarm) startTwin(d *depot) {
+func (s *swarm) startNamesake(d *depot) {
 	k := s.copyOf(d)
 	if k == nil || !s.mayForget(d) || !s.spareCopy(d) {
 		return
 	}
-	s.marks[markTwin]++
-	s.harm.twin = s.addDepot(d.Name, k)
+	s.marks[markNamesake]++
+	s.harm.namesake = s.addDepot(d.Name, k)
 	s.forget(d) // its seat may get votes that it knows nothing of
-	s.forget(s.harm.twin)
-	s.harm.twin.start()
-	s.after(s.spell(), s.endTwin)
+	s.forget(s.harm.namesake)
+	s.harm.namesake.start()
+	s.after(s.spell(), s.endNamesake)
 }
 
-func (s *swarm) endTwin() {
-	if s.harm.twin != nil {
-		s.destroy(s.harm.twin)
-		s.forget(s.harm.twin)
-		s.harm.twin = nil
+func (s *swarm) endNamesake() {
+	if s.harm.namesake != nil {
+		s.destroy(s.harm.namesake)
+		s.forget(s.harm.namesake)
+		s.harm.namesake = nil
 	}
 }
 

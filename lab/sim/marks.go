@@ -31,7 +31,7 @@ const (
 	markRolledBack          = "fault: old copy restored"
 	markRestored            = "fault: backup restored"
 	markCloned              = "fault: folder cloned for a new member"
-	markTwin                = "fault: two machines under one name"
+	markNamesake            = "fault: two machines under one name"
 	markDestroyed           = "fault: depot destroyed"
 	markServedOldEpoch      = "client: answered from an old epoch"
 	markOvertaken           = "rejoin: overtaken by a newer epoch"
@@ -137,7 +137,7 @@ func (m Marks) count(s replica.Stats) {
 // Missed lists the paths that a long series of histories should have reached, and did not.
 func (m Marks) Missed() []string {
 	want := []string{
-		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markHeldUp, markWiped, markWipedBesideLaggards, markRolledBack, markRestored, markCloned, markTwin, markDestroyed,
+		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markHeldUp, markWiped, markWipedBesideLaggards, markRolledBack, markRestored, markCloned, markNamesake, markDestroyed,
 		markConverted, markCrossedFormats, markStayedMixed, markCameHome,
 		markPostponed, markSpilled, markScratchFailed, markOneAway, markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markDropped, markDroppedShared, markReleased, markKeptAside, markDiscarded, markRewritten, markSifted, markSpent, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
 	}

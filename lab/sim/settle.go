@@ -162,7 +162,7 @@ func (d *depot) asksFor(remedy string) bool {
 
 func (s *swarm) heal() {
 	s.tracef("all faults end")
-	s.endTwin()
+	s.endNamesake()
 	s.settling, s.faults, s.healedAt = true, faults{}, s.now()
 	s.world.Heal()
 	if !slices.ContainsFunc(s.depots, func(d *depot) bool { return !d.DialOnly }) {

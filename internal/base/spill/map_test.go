@@ -18,13 +18,13 @@ import (
 
 const testBudget = 64 << 10
 
-// twin is a map, and what it should hold.
-type twin struct {
+// checkedMap is a map, and what it should hold.
+type checkedMap struct {
 	*Map
 	want map[string]string
 }
 
-func (m twin) churn(dice *rand.Rand, steps int) {
+func (m checkedMap) churn(dice *rand.Rand, steps int) {
 	for range steps {
 		key := fmt.Sprintf("%c%04d", 'a'+dice.IntN(3), dice.IntN(3000))
 		switch roll := dice.IntN(1000); {
@@ -42,7 +42,7 @@ func (m twin) churn(dice *rand.Rand, steps int) {
 	}
 }
 
-func (m twin) check(t *testing.T) {
+func (m checkedMap) check(t *testing.T) {
 	t.Helper()
 	var up, down []string
 	for _, prefix := range []string{"a", "b", "c"} {
@@ -66,11 +66,11 @@ func (m twin) check(t *testing.T) {
 
 func TestCopiesGoTheirOwnWaysWithinOneBudget(t *testing.T) {
 	pool := NewPool(memfs.New(1), "scratch", testBudget)
-	first := twin{pool.NewMap(), map[string]string{}}
+	first := checkedMap{pool.NewMap(), map[string]string{}}
 	for round := range uint64(4) {
-		second := twin{first.Copy(), maps.Clone(first.want)}
+		second := checkedMap{first.Copy(), maps.Clone(first.want)}
 		var both sync.WaitGroup
-		for i, m := range []twin{first, second} {
+		for i, m := range []checkedMap{first, second} {
 			both.Go(func() { m.churn(rand.New(rand.NewPCG(round, uint64(i))), 3000) })
 		}
 		both.Wait()
@@ -129,7 +129,7 @@ func (f badFile) ReadAt(b []byte, at int64) (int, error) {
 func TestAFullDiskCostsOnlyMemory(t *testing.T) {
 	disk, dice := &badDisk{FS: memfs.New(1)}, rand.New(rand.NewPCG(1, 1))
 	pool := NewPool(disk, "scratch", testBudget)
-	m := twin{pool.NewMap(), map[string]string{}}
+	m := checkedMap{pool.NewMap(), map[string]string{}}
 	for _, disk.full = range []bool{false, true, false} {
 		m.churn(dice, 3000)
 		m.check(t)
@@ -141,7 +141,7 @@ func TestAFullDiskCostsOnlyMemory(t *testing.T) {
 
 func TestAGarbledLeafIsNeverBelieved(t *testing.T) {
 	disk := &badDisk{FS: memfs.New(1)}
-	m := twin{NewPool(disk, "scratch", testBudget).NewMap(), map[string]string{}}
+	m := checkedMap{NewPool(disk, "scratch", testBudget).NewMap(), map[string]string{}}
 	m.churn(rand.New(rand.NewPCG(1, 1)), 3000)
 	disk.garbles = true
 	for key, want := range m.want {
@@ -213,11 +213,11 @@ func (f slowFile) Close() error {
 func TestManyCopiesChangeWhileTheDiskIsCalled(t *testing.T) {
 	disk := &slowDisk{FS: memfs.New(1)}
 	pool := NewPool(disk, "scratch", testBudget/4)
-	first := twin{pool.NewMap(), map[string]string{}}
+	first := checkedMap{pool.NewMap(), map[string]string{}}
 	first.churn(rand.New(rand.NewPCG(1, 1)), 1000)
 	var all sync.WaitGroup
 	for i := range uint64(6) {
-		m := twin{first.Copy(), maps.Clone(first.want)}
+		m := checkedMap{first.Copy(), maps.Clone(first.want)}
 		all.Go(func() {
 			for round := range uint64(4) {
 				earlier := m.Map

@@ -90,15 +90,15 @@ func (l *Lists) page(ctx context.Context, list aside.List, q aside.Query) (aside
 // assessWithin keeps a disk that hangs from holding up the node's status.
 const assessWithin = 2 * time.Second
 
-// Standing is [aside.Aside.Standing], by whatever the other holders last said. If the node cannot tell, its own list is unsafe.
-func (l *Lists) Standing(ctx context.Context) aside.Standing {
-	return l.standingSince(ctx, time.Time{})
+// Assessment is [aside.Aside.Assessment], by whatever the other holders last said. If the node cannot tell, its own list is unsafe.
+func (l *Lists) Assessment(ctx context.Context) aside.Assessment {
+	return l.assessSince(ctx, time.Time{})
 }
 
-func (l *Lists) standingSince(ctx context.Context, since time.Time) aside.Standing {
+func (l *Lists) assessSince(ctx context.Context, since time.Time) aside.Assessment {
 	ctx, cancel := context.WithTimeout(ctx, assessWithin)
 	defer cancel()
-	st, err := await(ctx, l, func(done func(aside.Standing, error)) { done(l.Aside.Standing(since), nil) })
+	st, err := await(ctx, l, func(done func(aside.Assessment, error)) { done(l.Aside.Assessment(since), nil) })
 	if err != nil {
 		st.Unsafe = []string{l.Name}
 	}
@@ -112,7 +112,7 @@ const lookEvery = 50 * time.Millisecond
 // It reports false if ctx ends first.
 func (l *Lists) ConfirmCopies(ctx context.Context) bool {
 	since, err := await(ctx, l, func(done func(time.Time, error)) { done(l.Aside.Doubt(), nil) })
-	return err == nil && until(ctx, func() bool { return len(l.standingSince(ctx, since).Unsafe) == 0 })
+	return err == nil && until(ctx, func() bool { return len(l.assessSince(ctx, since).Unsafe) == 0 })
 }
 
 // AwaitShared waits until no superseded value is only on this disk. It reports false if ctx ends first.

@@ -233,7 +233,7 @@ func (n *Node) Status(ctx context.Context, fullClock bool) (s api.Status, err er
 		catchup.Hung.Show(&s)
 		s.Raise(api.Alarmf(api.AlarmDiskFailed, "%v. The rest of this status is from before that", hung))
 	}
-	n.addStanding(ctx, &s)
+	n.addLists(ctx, &s)
 	if t := n.replica.Clock().Read(); t.Trust > walltime.Doubted {
 		s.Time = t.Now.UTC()
 	}
@@ -266,7 +266,7 @@ func (n *Node) Stats(ctx context.Context) (s replica.Stats, links transport.Stat
 	s, hung, err := figures(ctx, n.onLoop, n.replica.Store().Hung, &n.last.stats, n.replica.Stats)
 	s.Store.Failure = cmp.Or(hung, s.Store.Failure)
 	if err == nil && hung == nil {
-		uncopied := n.lists.Standing(ctx).Uncopied
+		uncopied := n.lists.Assessment(ctx).Uncopied
 		s.Unshared, s.Unsent = s.Unshared+uncopied, s.Unsent+uncopied
 	}
 	return s, n.transport.Stats(), err

@@ -8,17 +8,17 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 )
 
-// addStanding completes the replica's status with what only the lists of superseded values can say.
+// addLists completes the replica's status with what only the lists of superseded values can say.
 // The replica must have been asked first: a sift lists its values before the backlog leaves without them.
-func (n *Node) addStanding(ctx context.Context, s *api.Status) {
+func (n *Node) addLists(ctx context.Context, s *api.Status) {
 	if s.State == api.StateJoining {
 		return
 	}
-	standing := n.lists.Standing(ctx)
-	s.Unshared.Superseded, s.Unshared.Lists = standing.Uncopied, standing.Unsafe
-	s.Raise(standing.Alarms...)
+	assessment := n.lists.Assessment(ctx)
+	s.Unshared.Superseded, s.Unshared.Lists = assessment.Uncopied, assessment.Unsafe
+	s.Raise(assessment.Alarms...)
 	// Whoever replaces one disk after another goes on once the first is current.
-	if standing.Fetching && s.State == api.StateCurrent {
+	if assessment.Fetching && s.State == api.StateCurrent {
 		s.State, s.Stale = api.StateRejoining, true
 		s.Rejoin = &api.Rejoin{Phase: "fetching superseded values", Target: s.Epoch}
 	}

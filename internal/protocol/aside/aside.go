@@ -9,7 +9,7 @@
 //
 // Nobody is ever told to keep or drop anything. Each node compares its disk with the catalog. It fetches what it should
 // hold and lacks (exchange.go), and deletes what is no longer named (upkeep.go). So a disk that is new, old, damaged or
-// restored needs no protocol of its own, and a list that is short is known to be so (read.go, standing.go).
+// restored needs no protocol of its own, and a list that is short is known to be so (read.go, assessment.go).
 //
 // A segment is first named as a draft. Once enough holders have answered that they have it, it becomes part of what the list
 // must have (tend.go). Only then may its values leave their documents, or the segments that it replaces go.

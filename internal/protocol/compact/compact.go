@@ -42,10 +42,10 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 )
 
-// Standing is what a node knows about its own disk.
-type Standing = paxos.Standing
+// Trust is how far a node can rely on its own disk.
+type Trust = paxos.Trust
 
-// The standings, as package paxos explains them.
+// The degrees of trust, as package paxos explains them.
 const (
 	Normal  = paxos.Normal
 	Abstain = paxos.Abstain
@@ -111,7 +111,7 @@ type Compact struct {
 	*instance // nil while the node has no epoch
 
 	disk       voteFile
-	standing   Standing
+	trust      Trust
 	readySince time.Time // zero while not ready: see [Compact.SetReady]
 	recovery   recovery
 	links      []*link       // in order of arrival
@@ -268,11 +268,11 @@ func (c *Compact) enterTerm(of succession, term paxos.Term) {
 	c.resumeVote()
 }
 
-// SetStanding says how far this node's disk can be trusted. It starts Normal.
-func (c *Compact) SetStanding(s Standing) {
-	c.standing = s
+// SetTrust says how far this node's disk can be trusted. It starts Normal.
+func (c *Compact) SetTrust(s Trust) {
+	c.trust = s
 	if c.instance != nil {
-		c.applyStanding()
+		c.applyTrust()
 	}
 }
 

@@ -57,7 +57,7 @@ func TestReviewsAndInquiriesUnderFaults(t *testing.T) {
 		}
 		// A newcomer that was seated never votes, so the others must count as sure.
 		for _, d := range s.Members {
-			d.compact.SetStanding(Vouched)
+			d.compact.SetTrust(Vouched)
 			d.objects = false
 		}
 		s.awaitEpoch(uint64(len(s.chain)+2), 90*time.Second)

@@ -51,7 +51,7 @@ func TestEveryNodeAsksForVouching(t *testing.T) {
 	s.Members[2].powerOff()
 	s.Members[1].restart()
 	s.AwaitThat("the alarm", time.Minute, func() bool { return allSay(s.Members, "restarted: depot-001", "members vouch") })
-	s.Members[1].compact.SetStanding(Vouched)
+	s.Members[1].compact.SetTrust(Vouched)
 	s.awaitEpoch(2, time.Minute)
 	if !allSay(s.Members) {
 		t.Error("the alarm outlasted the stall")

@@ -95,18 +95,18 @@ func (c *Compact) resumeVote() {
 		c.disk.lostIn, c.disk.forgotIn = c.parent, c.parent.Number
 		c.log.Error(damagedAlarm, "epoch", c.parent)
 	}
-	c.applyStanding()
+	c.applyTrust()
 }
 
 // votesLost reports whether this node is known to have lost whatever it said of this epoch's successor.
 func (c *Compact) votesLost() bool { return c.parent.Number <= c.disk.lostIn.Number }
 
-func (c *Compact) applyStanding() {
-	if c.standing == Vouched && c.parent.Number <= c.disk.forgotIn {
+func (c *Compact) applyTrust() {
+	if c.trust == Vouched && c.parent.Number <= c.disk.forgotIn {
 		// A genuine disk that has lost its vote is no better than an old one.
-		c.node.SetStanding(Normal)
+		c.node.SetTrust(Normal)
 	} else {
-		c.node.SetStanding(c.standing)
+		c.node.SetTrust(c.trust)
 	}
 }
 

@@ -87,13 +87,13 @@ func TestRestartedVoterCountsOnceVouchedFor(t *testing.T) {
 	if got := s.Members[0].compact.Status(); got.Needed != 3 || !slices.Equal(got.Unsure, []string{"depot-001"}) {
 		t.Errorf("status %+v", got)
 	}
-	s.Members[1].compact.SetStanding(Vouched)
+	s.Members[1].compact.SetTrust(Vouched)
 	s.Members[0].request()
 	s.awaitEpoch(2, time.Second)
 
-	s.Members[1].compact.SetStanding(Abstain)
+	s.Members[1].compact.SetTrust(Abstain)
 	s.refused(s.Members[0])
-	s.Members[1].compact.SetStanding(Normal) // epoch 2 names its writer
+	s.Members[1].compact.SetTrust(Normal) // epoch 2 names its writer
 	s.Members[0].request()
 	s.awaitEpoch(3, time.Second)
 }
@@ -166,12 +166,12 @@ func TestVouchingNeverMakesALostVoteSure(t *testing.T) {
 	}
 	d.restart()
 	for range 2 { // the second time, a promise has replaced the damaged file
-		d.compact.SetStanding(Normal)
-		d.compact.SetStanding(Vouched)
+		d.compact.SetTrust(Normal)
+		d.compact.SetTrust(Vouched)
 		s.refused(s.Members[0])
 	}
 	d.restart() // on a file that is sound again
-	d.compact.SetStanding(Vouched)
+	d.compact.SetTrust(Vouched)
 	s.refused(s.Members[0])
 	s.Members[1].restart()
 	s.Members[0].request()
@@ -191,7 +191,7 @@ func TestVouchingNeverMakesAVoterSureThatHasGivenUpItsAccept(t *testing.T) {
 	s.Members[1].restart()
 	s.AwaitThat("it has given up its accept", 5*time.Minute, func() bool { return unlucky.compact.disk.record.Accepted == paxos.Proposal{} })
 	unlucky.restart()
-	if unlucky.compact.SetStanding(Vouched); sure(unlucky) {
+	if unlucky.compact.SetTrust(Vouched); sure(unlucky) {
 		t.Error("its votes are sure")
 	}
 }

@@ -32,8 +32,8 @@ import (
 type Feed interface {
 	// Seek takes a [Sink.Position]. Until the next, the leaf is taken to have applied every part that it has been given.
 	Seek(position string) error
-	Standing() Standing
-	// Begin starts an update, in place of any other, that has all that the node held at due. It follows a standing of [Behind].
+	Lag() Lag
+	// Begin starts an update, in place of any other, that has all that the node held at due. It follows a lag of [Behind].
 	Begin(due time.Time)
 	// Next returns the update's next part, or its end, or neither if it is not ready.
 	Next() (part string, end *End)
@@ -42,12 +42,12 @@ type Feed interface {
 	Close()
 }
 
-// Standing is how a leaf compares with its upstream.
-type Standing uint8
+// Lag is how a leaf compares with its upstream.
+type Lag uint8
 
 const (
 	// NotNow means that no update can begin, as when the leaf must first fetch an epoch.
-	NotNow Standing = iota
+	NotNow Lag = iota
 	// Behind means that one can.
 	Behind
 	// Level means that the leaf holds all that the upstream has for it.

@@ -62,7 +62,7 @@ func (sv *Server) nextBeat(after time.Time, pace time.Duration) time.Time {
 
 func (sv *Server) update(s *session, now time.Time) {
 	if s.waiting && !now.Before(s.lookAt) {
-		switch s.feed.Standing() {
+		switch s.feed.Lag() {
 		case NotNow:
 			s.lookAt = now.Add(lookAgain)
 		case Level:

@@ -206,7 +206,7 @@ func (sv *Server) tell(s *session, now time.Time) {
 	}
 	p := pulse{
 		at: now.Sub(s.origin), timeOfDay: self.TimeOfDay.UnixMilli(), current: self.Current, sureOfTime: self.SureOfTime,
-		level: s.waiting && s.feed.Standing() == Level, updates: s.updates, tokens: self.Tokens,
+		level: s.waiting && s.feed.Lag() == Level, updates: s.updates, tokens: self.Tokens,
 	}
 	if self.Epoch != s.told.Epoch {
 		p.epoch = self.Epoch

@@ -101,8 +101,8 @@ func (m *Mesh) Alarms() []api.Alarm {
 				l.peer.Name, theirs, ours))
 		}
 		// An older link that is still heard well after this one came up is no dead instance's.
-		liveTwin := func(o *link) bool { return o.depot == l.depot && o.heartbeatAt.Sub(l.since) > silenceLimit }
-		if l.depot.links > 1 && slices.ContainsFunc(m.neighbours[:i], liveTwin) {
+		liveDuplicate := func(o *link) bool { return o.depot == l.depot && o.heartbeatAt.Sub(l.since) > silenceLimit }
+		if l.depot.links > 1 && slices.ContainsFunc(m.neighbours[:i], liveDuplicate) {
 			alarms = append(alarms, api.Alarmf(api.AlarmDuplicateName, "two running nodes are named %s. Enroll one under a name of its own.", l.peer.Name))
 		}
 	}

@@ -30,8 +30,8 @@ const (
 // Config is what an upstream's feeds need of their node.
 type Config struct {
 	Store *store.Store
-	// Standing says whether the node may serve leaves, and whether it is current. It is called on the loop.
-	Standing func() (serves, current bool)
+	// State says whether the node may serve leaves, and whether it is current. It is called on the loop.
+	State func() (serves, current bool)
 	// Jobs is how many may make news at once. As many again may make refills, which take far longer.
 	Jobs  int
 	Sizes extract.Sizes
@@ -111,9 +111,9 @@ func (f *Feed) catchUp() bool {
 	return true
 }
 
-// Standing implements [leaf.Feed].
-func (f *Feed) Standing() leaf.Standing {
-	switch serves, _ := f.all.cfg.Standing(); {
+// Lag implements [leaf.Feed].
+func (f *Feed) Lag() leaf.Lag {
+	switch serves, _ := f.all.cfg.State(); {
 	case !serves || f.busy || f.closed:
 		return leaf.NotNow
 	case f.began.IsZero() && f.source.IsLevel():
@@ -196,7 +196,7 @@ func (f *Feed) make(ctx context.Context, refills bool) (b batch) {
 // take is given the result of a job that began at a time.
 func (f *Feed) take(b batch, at time.Time) {
 	now := f.all.host.Now()
-	if _, current := f.all.cfg.Standing(); !current || !errors.Is(b.err, extract.ErrLacking) {
+	if _, current := f.all.cfg.State(); !current || !errors.Is(b.err, extract.ErrLacking) {
 		f.lackingSince = time.Time{}
 	} else if f.lackingSince.IsZero() {
 		f.lackingSince = now

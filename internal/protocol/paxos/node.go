@@ -5,12 +5,12 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
-// Standing is what a node knows about its own disk.
-type Standing uint8
+// Trust is how far a node can rely on its own disk.
+type Trust uint8
 
 const (
 	// Normal votes are sure if the term seats this writer, else unsure.
-	Normal Standing = iota
+	Normal Trust = iota
 	// Abstain casts no votes: the node has yet to catch up.
 	Abstain
 	// Vouched votes are sure: the operator says that the disk is genuine.
@@ -37,7 +37,7 @@ type Node struct {
 	seated bool
 	// disowned says that it has forgotten on purpose: see [Node.Disown].
 	disowned bool
-	standing Standing
+	trust    Trust
 
 	// record is on disk. Invariant: gossip.Ballot is not below record.Promised.
 	record  Record
@@ -72,15 +72,15 @@ func New(cfg Config, stored Record) *Node {
 	return n
 }
 
-// SetStanding applies to votes from now on. Those already cast stand.
-func (n *Node) SetStanding(s Standing) { n.standing = s }
+// SetTrust applies to votes from now on. Those already cast stand.
+func (n *Node) SetTrust(s Trust) { n.trust = s }
 
 // Voting reports whether this node casts votes.
-func (n *Node) Voting() bool { return n.seat != noSeat && n.standing != Abstain }
+func (n *Node) Voting() bool { return n.seat != noSeat && n.trust != Abstain }
 
 // Sure reports whether its votes count as sure.
 func (n *Node) Sure() bool {
-	return n.Voting() && !n.disowned && !n.rule.suspended.has(n.seat) && (n.seated || n.standing == Vouched)
+	return n.Voting() && !n.disowned && !n.rule.suspended.has(n.seat) && (n.seated || n.trust == Vouched)
 }
 
 // Rule says what makes a quorum in this term.

@@ -69,8 +69,8 @@ func (f *Feed) lacking() (changes clock.Seq) {
 	return changes
 }
 
-// Standing implements [leaf.Feed].
-func (f *Feed) Standing() leaf.Standing {
+// Lag implements [leaf.Feed].
+func (f *Feed) Lag() leaf.Lag {
 	switch {
 	case !f.isFed():
 		return leaf.NotNow

@@ -10,8 +10,8 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica"
 )
 
-// standing is the node's place in the swarm.
-func (out sink) standing(status api.Status, members []api.Member) {
+// place is the node's place in the swarm.
+func (out sink) place(status api.Status, members []api.Member) {
 	for _, state := range []string{api.StateJoining, api.StateCurrent, api.StateOffline, api.StateRejoining, api.StatePaced} {
 		out.flag("tideline_state", "1 for the state that the node is in.", status.State == state, "state", state)
 	}

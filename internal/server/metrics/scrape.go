@@ -46,7 +46,7 @@ func (s scraper) readNode(ctx context.Context, out sink) error {
 	if err != nil {
 		return err
 	}
-	out.standing(status, members)
+	out.place(status, members)
 	out.changes(stats, s.census.last.Load())
 	out.epochs(status, stats)
 	out.rejoin(status.Rejoin, stats)

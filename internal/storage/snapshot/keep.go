@@ -75,7 +75,7 @@ func (s *Shelf) deleteListings(doubtful []*listing) error {
 	}
 	for _, l := range doubtful {
 		if s.listing(l.name()) == nil { // or else it has been made again since
-			if err := errors.Join(s.dropIndexTwin(l), s.remove(s.path(l.name()))); err != nil {
+			if err := errors.Join(s.dropIndexMirror(l), s.remove(s.path(l.name()))); err != nil {
 				return err
 			}
 		}
@@ -97,7 +97,7 @@ func (s *Shelf) deletePacks() error {
 	}
 	for _, n := range s.unusedPacks(used) {
 		p := s.pack(n)
-		if err := p.dropTwin(); err != nil {
+		if err := p.dropMirror(); err != nil {
 			return err
 		}
 		if err := s.remove(p.path); err != nil {

@@ -16,11 +16,11 @@ func (n serial) packName() string { return fmt.Sprintf("%08d%s", n, packSuffix) 
 
 // pack is a file of stored parts, end to end. Any number of snapshots share it.
 type pack struct {
-	fs      vfs.FS
-	path    string
-	size    atomic.Int64
-	suspect atomic.Bool // a read has found damage somewhere in it
-	twinned atomic.Bool // see [twinSuffix]
+	fs       vfs.FS
+	path     string
+	size     atomic.Int64
+	suspect  atomic.Bool // a read has found damage somewhere in it
+	mirrored atomic.Bool // see [mirrorSuffix]
 
 	mu       sync.Mutex
 	file     vfs.File   // opened by the first read

@@ -40,8 +40,8 @@ type Shelf struct {
 	// Lock order: disk, then mu.
 	disk sync.Mutex
 
-	// twinning is held while twins are made, compared or dropped. It is taken before mu.
-	twinning sync.Mutex
+	// mirroring is held while mirrors are made, compared or dropped. It is taken before mu.
+	mirroring sync.Mutex
 
 	// doubtful are files that are not listed, yet may be on disk. No pack is
 	// deleted until they are durably gone. Guarded by disk.
@@ -65,7 +65,7 @@ type listing struct {
 	packs    map[serial]bool // nil until the file has been read; guarded by disk
 	snapshot *Snapshot       // nil until it has been opened
 	damaged  bool            // it would not open
-	twinned  atomic.Bool     // see [twinSuffix]
+	mirrored atomic.Bool     // see [mirrorSuffix]
 }
 
 func (l *listing) name() string {
@@ -114,12 +114,12 @@ func (s *Shelf) survey() error {
 		if err != nil && !vfs.Refused(err) { // one that will not open counts as empty
 			return err
 		}
-		original, isTwin := strings.CutSuffix(name, twinSuffix)
+		original, isMirror := strings.CutSuffix(name, mirrorSuffix)
 		if n, _ := strconv.ParseUint(strings.TrimSuffix(original, packSuffix), 10, 32); serial(n).packName() == original {
-			s.notePack(serial(n), size, isTwin)
+			s.notePack(serial(n), size, isMirror)
 		} else if l := parseListing(original); l != nil {
 			l.bytes, s.listings[original] = size, l
-			l.twinned.Store(isTwin) // which comes second
+			l.mirrored.Store(isMirror) // which comes second
 			s.lastSerial = max(s.lastSerial, l.progress)
 		}
 	}
@@ -131,12 +131,12 @@ func (s *Shelf) survey() error {
 	return s.syncDir()
 }
 
-// notePack records a pack or its twin. The names come in order, so the pack is first, unless it is gone.
-func (s *Shelf) notePack(n serial, size int64, isTwin bool) {
+// notePack records a pack or its mirror. The names come in order, so the pack is first, unless it is gone.
+func (s *Shelf) notePack(n serial, size int64, isMirror bool) {
 	if s.packs[n] == nil {
 		s.addPack(n)
 	}
-	if s.packs[n].twinned.Store(isTwin); !isTwin {
+	if s.packs[n].mirrored.Store(isMirror); !isMirror {
 		s.packs[n].size.Store(size)
 	}
 	s.lastSerial = max(s.lastSerial, n)
@@ -204,12 +204,12 @@ func (s *Shelf) DiskBytes() int64 {
 	defer s.mu.RUnlock()
 	var total int64
 	for _, l := range s.listings {
-		if total += l.bytes; l.twinned.Load() {
+		if total += l.bytes; l.mirrored.Load() {
 			total += l.bytes
 		}
 	}
 	for _, p := range s.packs {
-		if total += p.size.Load(); p.twinned.Load() {
+		if total += p.size.Load(); p.mirrored.Load() {
 			total += p.size.Load()
 		}
 	}

@@ -97,13 +97,13 @@ func (s *Shelf) readIndex(ctx context.Context, l *listing) (*catalog, error) {
 	return c, err
 }
 
-// readCatalog reads what it can of a listed file, and of its twin if that is not all. The caller holds s.disk.
+// readCatalog reads what it can of a listed file, and of its mirror if that is not all. The caller holds s.disk.
 func (s *Shelf) readCatalog(ctx context.Context, l *listing) (*catalog, error) {
 	c, refused, err := s.readFrames(ctx, l, l.name())
-	if err == nil && !c.complete() && l.twinned.Load() {
-		c, refused, err = s.readFrames(ctx, l, l.name(), l.name()+twinSuffix)
+	if err == nil && !c.complete() && l.mirrored.Load() {
+		c, refused, err = s.readFrames(ctx, l, l.name(), l.name()+mirrorSuffix)
 		if err == nil {
-			c.frames = 0 // the twin's are not the spare ones
+			c.frames = 0 // the mirror's are not the spare ones
 		}
 	}
 	if err != nil {
@@ -169,9 +169,9 @@ func (s *Shelf) add(snap *Snapshot, pace *pacer) (err error) {
 		maps.Copy(old.packs, l.packs)
 	}
 	if old != nil && old.snapshot == snap {
-		l.twinned.Store(old.twinned.Load())
-	} else if old != nil { // its twin names other places
-		if err := s.dropIndexTwin(old); err != nil {
+		l.mirrored.Store(old.mirrored.Load())
+	} else if old != nil { // its mirror names other places
+		if err := s.dropIndexMirror(old); err != nil {
 			return err
 		}
 	}

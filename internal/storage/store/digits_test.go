@@ -19,7 +19,7 @@ func TestAPutsDigitsReachEveryDepot(t *testing.T) {
 		s.record(first, nil)
 		s.hear(other, first)
 		for range 2 {
-			for _, d := range []*twinned{first, other} {
+			for _, d := range []*paired{first, other} {
 				if got := string(s.answers(d.depot).docs["a"].Doc); got != doc {
 					t.Fatalf("put %s, and read %.40s", digits, got)
 				}

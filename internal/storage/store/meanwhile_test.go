@@ -145,7 +145,7 @@ func TestWhatHappensDuringASlowWriteMightAsWellHappenBeforeOrAfterIt(t *testing.
 	for seed := range *combinedHistories / 3 { // each is longer
 		var fates []slowFate
 		store.DraftAsideFrom(t, 0)
-		told := playSlowBatches(t, seed, func(d *twinned, edits []api.Edit, overtake, meanwhile func()) bool {
+		told := playSlowBatches(t, seed, func(d *paired, edits []api.Edit, overtake, meanwhile func()) bool {
 			drafts := 0
 			_, err := d.WriteWhile(edits, func() {
 				switch drafts++; drafts {
@@ -162,7 +162,7 @@ func TestWhatHappensDuringASlowWriteMightAsWellHappenBeforeOrAfterIt(t *testing.
 			return err == nil
 		})
 		store.DraftAsideFrom(t, 1<<30)
-		want := playSlowBatches(t, seed, func(d *twinned, edits []api.Edit, overtake, meanwhile func()) bool {
+		want := playSlowBatches(t, seed, func(d *paired, edits []api.Edit, overtake, meanwhile func()) bool {
 			fate := fates[0]
 			if fates = fates[1:]; fate.overtaken {
 				overtake()
@@ -182,10 +182,10 @@ func TestWhatHappensDuringASlowWriteMightAsWellHappenBeforeOrAfterIt(t *testing.
 // slowFate is what became of a slow write. First says that it takes its place before what happened meanwhile.
 type slowFate struct{ overtaken, first bool }
 
-func playSlowBatches(t *testing.T, seed uint64, write func(d *twinned, edits []api.Edit, overtake, meanwhile func()) bool) (told []string) {
+func playSlowBatches(t *testing.T, seed uint64, write func(d *paired, edits []api.Edit, overtake, meanwhile func()) bool) (told []string) {
 	s, rng := newSiftSwarm(t, seed, new(siftCases)), rand.New(rand.NewPCG(seed, 2))
 	// act has any depot do something. A slow writer's own changes stay with it, and its keys are reserved.
-	act := func(slow *twinned) {
+	act := func(slow *paired) {
 		s.now = s.now.Add(time.Second)
 		d, other := s.depots[rng.IntN(3)], s.depots[rng.IntN(3)]
 		switch n, edits := rng.IntN(20), drawBatch(rng, &s.values); {

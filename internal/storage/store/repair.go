@@ -28,28 +28,28 @@ func (s *Store) Verify(ctx context.Context) error {
 	}
 	if snap := s.Snapshot(); snap != nil {
 		defer snap.Close()
-		err = errors.Join(err, s.mendFromTwins(ctx, snap), snap.Verify(ctx))
+		err = errors.Join(err, s.mendFromMirrors(ctx, snap), snap.Verify(ctx))
 	}
 	return errors.Join(err, s.verifySmallFiles(), s.verifyOwnLog(ctx))
 }
 
-// TendTwins gives the snapshot a second copy on this disk, and mends any known damage from that.
+// TendMirrors gives the snapshot a second copy on this disk, and mends any known damage from that.
 // It is for a depot that is the whole swarm, and so has nobody to fetch from.
-func (s *Store) TendTwins(ctx context.Context) error {
+func (s *Store) TendMirrors(ctx context.Context) error {
 	snap := s.Snapshot()
 	if snap == nil {
 		return nil
 	}
 	defer snap.Close()
-	err := s.shelf.Twin(ctx, snap)
+	err := s.shelf.Mirror(ctx, snap)
 	if s.noticeDamage(snap) {
-		err = errors.Join(err, s.mendFromTwins(ctx, snap))
+		err = errors.Join(err, s.mendFromMirrors(ctx, snap))
 	}
 	return err
 }
 
-func (s *Store) mendFromTwins(ctx context.Context, snap *snapshot.Snapshot) error {
-	if !s.shelf.HasTwins() {
+func (s *Store) mendFromMirrors(ctx context.Context, snap *snapshot.Snapshot) error {
+	if !s.shelf.HasMirrors() {
 		return nil
 	}
 	found, err := s.shelf.Mend(ctx, snap)

@@ -26,7 +26,7 @@ import (
 
 var siftHistories = flag.Uint64("sift-histories", 100, "how many random histories with sifts to play")
 
-// A sift must mean just what a Removal of each value would. So every depot here has a twin,
+// A sift must mean just what a Removal of each value would. So every depot here has a control,
 // which is given the same changes one by one, with those Removals in place of each sift.
 // The two must answer alike at every step, and fold the same snapshots.
 func TestASiftMeansWhatRemovalsWould(t *testing.T) {
@@ -46,28 +46,28 @@ type siftSwarm struct {
 	t      *testing.T
 	rng    *rand.Rand
 	met    *siftCases
-	depots []*twinned
-	// made and forTwins are each writer's changes, as they were made and with no sifts.
-	made, forTwins map[clock.WriterID][]crdt.Span
-	newest         *depot // a twin that is on the newest epoch
-	values         int
-	now            time.Time
+	depots []*paired
+	// made and forControls are each writer's changes, as they were made and with no sifts.
+	made, forControls map[clock.WriterID][]crdt.Span
+	newest            *depot // a control that is on the newest epoch
+	values            int
+	now               time.Time
 }
 
-type twinned struct {
+type paired struct {
 	*depot
-	twin   *depot
-	listed []store.Superseded
+	control *depot
+	listed  []store.Superseded
 }
 
 var siftKeys = []string{"a", "b", "c"}
 
 func newSiftSwarm(t *testing.T, seed uint64, met *siftCases) *siftSwarm {
-	s := &siftSwarm{t: t, rng: rand.New(rand.NewPCG(seed, 0)), met: met, made: map[clock.WriterID][]crdt.Span{}, forTwins: map[clock.WriterID][]crdt.Span{}}
+	s := &siftSwarm{t: t, rng: rand.New(rand.NewPCG(seed, 0)), met: met, made: map[clock.WriterID][]crdt.Span{}, forControls: map[clock.WriterID][]crdt.Span{}}
 	s.now = time.UnixMilli(1e6)
 	wall := func() time.Time { return s.now }
 	for i := range clock.WriterID(3) {
-		d := new(twinned)
+		d := new(paired)
 		d.depot = newDepot(t, seed, func(c *store.Config) {
 			c.Name, c.Writer, c.Wall = fmt.Sprint("depot ", i), 1000*(i+1), wall
 			c.Overlay = overlay.Options{MergeTables: 2, ChainRows: 2 + s.rng.IntN(9), PieceBytes: 256 << s.rng.IntN(8)}
@@ -76,7 +76,7 @@ func newSiftSwarm(t *testing.T, seed uint64, met *siftCases) *siftSwarm {
 				return nil
 			}
 		})
-		d.twin = newDepot(t, seed, func(c *store.Config) { c.Writer, c.Wall = 1000*(i+11), wall })
+		d.control = newDepot(t, seed, func(c *store.Config) { c.Writer, c.Wall = 1000*(i+11), wall })
 		s.depots = append(s.depots, d)
 	}
 	s.newest = newDepot(t, seed)
@@ -86,7 +86,7 @@ func newSiftSwarm(t *testing.T, seed uint64, met *siftCases) *siftSwarm {
 	return s
 }
 
-func (s *siftSwarm) patch(d *twinned, key, body string) {
+func (s *siftSwarm) patch(d *paired, key, body string) {
 	s.now = s.now.Add(time.Second)
 	_, err := d.Write([]api.Edit{{Op: api.Patch, Key: key, Doc: []byte(body)}}, "")
 	noError(s.t, err)
@@ -95,7 +95,7 @@ func (s *siftSwarm) patch(d *twinned, key, body string) {
 }
 
 // hear gives a depot all of another's own changes so far.
-func (s *siftSwarm) hear(to, from *twinned) {
+func (s *siftSwarm) hear(to, from *paired) {
 	noError(s.t, to.Apply(s.made[from.Writer()]))
 	s.compare(to)
 }
@@ -132,7 +132,7 @@ func TestASiftedBacklogTravelsAsOneRun(t *testing.T) {
 	away, home := s.depots[0], s.depots[1]
 	away.cfg.Overlay = overlay.Options{PieceBytes: 256, MergeTables: 100}
 	away.crash()
-	for _, d := range []*twinned{away, home} {
+	for _, d := range []*paired{away, home} {
 		for field := range 20 {
 			s.patch(d, "a", fmt.Sprintf(`{"%d":"written by %s"}`, field, d.cfg.Name))
 			noError(t, d.Checkpoint(t.Context()))
@@ -178,7 +178,7 @@ func playSifts(t *testing.T, seed uint64, met *siftCases) {
 	}
 }
 
-func (s *siftSwarm) write(d *twinned) {
+func (s *siftSwarm) write(d *paired) {
 	s.values++
 	value := fmt.Sprintf(`"value %d, which is long enough to be worth a sift"`, s.values)
 	// No two values are equal, even after increments, so all that are withdrawn are also listed.
@@ -198,19 +198,19 @@ func (s *siftSwarm) write(d *twinned) {
 	}
 }
 
-// record notes a depot's new changes. Twins get other rows in their place, if any are given.
-func (s *siftSwarm) record(d *twinned, forTwins []byte) {
+// record notes a depot's new changes. Controls get other rows in their place, if any are given.
+func (s *siftSwarm) record(d *paired, forControls []byte) {
 	for _, span := range d.TakeOwn() {
 		s.made[span.Writer] = append(s.made[span.Writer], span)
 		if strings.Contains(span.Rows, crdt.SiftPrefix) {
-			span.Rows = string(forTwins)
+			span.Rows = string(forControls)
 			s.met.sifts++
 		}
-		s.forTwins[span.Writer] = append(s.forTwins[span.Writer], span)
+		s.forControls[span.Writer] = append(s.forControls[span.Writer], span)
 	}
 }
 
-func (s *siftSwarm) sift(d *twinned) {
+func (s *siftSwarm) sift(d *paired) {
 	before, err := d.View()
 	noError(s.t, err)
 	defer before.Close()
@@ -231,14 +231,14 @@ func (s *siftSwarm) sift(d *twinned) {
 	s.record(d, rows)
 }
 
-func inStep(a, b *twinned) bool {
+func inStep(a, b *paired) bool {
 	one, _ := a.Epoch()
 	other, _ := b.Epoch()
 	return one == other
 }
 
 // stream gives a depot some of another's changes as they were made, which may stop short of a sift.
-func (s *siftSwarm) stream(to, from *twinned) {
+func (s *siftSwarm) stream(to, from *paired) {
 	if !inStep(to, from) {
 		return
 	}
@@ -254,7 +254,7 @@ func between(spans []crdt.Span, after, upto clock.Seq) []crdt.Span {
 	return slices.DeleteFunc(slices.Clone(spans), func(s crdt.Span) bool { return s.To <= after || s.To > upto })
 }
 
-func (s *siftSwarm) backfill(to, from *twinned) {
+func (s *siftSwarm) backfill(to, from *paired) {
 	if !inStep(to, from) {
 		return
 	}
@@ -283,7 +283,7 @@ func (s *siftSwarm) backfill(to, from *twinned) {
 	noError(s.t, to.Apply(runs))
 }
 
-func (s *siftSwarm) compact(d *twinned) {
+func (s *siftSwarm) compact(d *paired) {
 	parent, _ := d.Epoch()
 	if newest, _ := s.newest.Epoch(); parent != newest {
 		return
@@ -292,10 +292,10 @@ func (s *siftSwarm) compact(d *twinned) {
 	noError(s.t, err)
 	s.met.foldedFromCut += len(v.Overlay.SiftsInCut())
 	v.Close()
-	noError(s.t, errors.Join(d.compact(), d.twin.compact()))
-	s.newest = d.twin
-	if got, _ := d.Epoch(); got != epochOf(d.twin) {
-		s.t.Fatalf("%s folds %s, and its twin %s", d.cfg.Name, got, epochOf(d.twin))
+	noError(s.t, errors.Join(d.compact(), d.control.compact()))
+	s.newest = d.control
+	if got, _ := d.Epoch(); got != epochOf(d.control) {
+		s.t.Fatalf("%s folds %s, and its control %s", d.cfg.Name, got, epochOf(d.control))
 	}
 }
 
@@ -304,14 +304,14 @@ func epochOf(d *depot) epoch.ID {
 	return id
 }
 
-func (s *siftSwarm) rejoin(d *twinned) {
+func (s *siftSwarm) rejoin(d *paired) {
 	if epochOf(d.depot) == epochOf(s.newest) {
 		return
 	}
 	newest := s.newest.Snapshot()
 	defer newest.Close()
 	d.fetch(newest)
-	d.twin.fetch(newest)
+	d.control.fetch(newest)
 }
 
 // fetch swaps to a copy of another depot's snapshot.
@@ -357,12 +357,12 @@ func (s *siftSwarm) page(v *view.View, list func(*view.View, context.Context, ap
 	return page.Docs
 }
 
-func (s *siftSwarm) compare(d *twinned) {
+func (s *siftSwarm) compare(d *paired) {
 	for _, last := range d.Clock().Dots() {
-		noError(s.t, d.twin.Apply(between(s.forTwins[last.Writer], d.twin.Seq(last.Writer), last.Seq)))
+		noError(s.t, d.control.Apply(between(s.forControls[last.Writer], d.control.Seq(last.Writer), last.Seq)))
 	}
-	if got, want := s.answers(d.depot), s.answers(d.twin); !reflect.DeepEqual(got, want) {
-		s.t.Fatalf("%s answers\n%s\nand its twin\n%s", d.cfg.Name, got, want)
+	if got, want := s.answers(d.depot), s.answers(d.control); !reflect.DeepEqual(got, want) {
+		s.t.Fatalf("%s answers\n%s\nand its control\n%s", d.cfg.Name, got, want)
 	}
 }
 
@@ -371,7 +371,7 @@ func (a siftAnswers) String() string {
 	return string(text)
 }
 
-func (s *siftSwarm) claim(d *twinned, edit api.Edit) {
+func (s *siftSwarm) claim(d *paired, edit api.Edit) {
 	s.now = s.now.Add(time.Second)
 	edit.IfMatch = api.Condition(s.answers(d.depot).docs[edit.Key].Version)
 	_, err := d.Write([]api.Edit{edit}, "")

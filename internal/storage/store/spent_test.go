@@ -18,7 +18,7 @@ import (
 // spender is a depot that claims and releases keys, with another that hears of it only when told.
 type spender struct {
 	*siftSwarm
-	away, home *twinned
+	away, home *paired
 	listed     []string
 }
 
@@ -28,7 +28,7 @@ func newSpender(t *testing.T, seed uint64) *spender {
 }
 
 // book makes one write for each word. In that, +k claims a key, ~k renews it and -k releases it; =k patches it with no condition.
-func (b *spender) book(d *twinned, words string) {
+func (b *spender) book(d *paired, words string) {
 	for _, word := range strings.Fields(words) {
 		var edits []api.Edit
 		for ; word != ""; word = word[2:] {
@@ -62,7 +62,7 @@ func (b *spender) siftSpent(meanwhile string) (txns int) {
 }
 
 // send gives one depot another's changes as runs, and counts their transactions.
-func (b *spender) send(from, to *twinned) (txns int) {
+func (b *spender) send(from, to *paired) (txns int) {
 	for w := from.Writer(); to.Seq(w) < from.Seq(w); {
 		runs, err := from.Runs(b.t.Context(), []clock.Dot{{Writer: w, Seq: to.Seq(w)}})
 		noError(b.t, errors.Join(err, to.Apply(runs)))
@@ -72,7 +72,7 @@ func (b *spender) send(from, to *twinned) (txns int) {
 	return txns
 }
 
-func (b *spender) doc(d *twinned, key string) api.Doc {
+func (b *spender) doc(d *paired, key string) api.Doc {
 	v, err := d.View()
 	noError(b.t, err)
 	defer v.Close()
@@ -175,7 +175,7 @@ func TestSiftingSpentClaimsLeavesTheVerdictsOfAFreshReplay(t *testing.T) {
 	spent := 0
 	for seed := range *siftHistories {
 		b, rng := newSpender(t, seed), rand.New(rand.NewPCG(seed, 1))
-		anyWrite := func(d *twinned) (word string) {
+		anyWrite := func(d *paired) (word string) {
 			for _, i := range rng.Perm(3)[:1+rng.IntN(2)] {
 				verb := "+"
 				if b.doc(d, siftKeys[i]).Doc != nil {

@@ -72,7 +72,7 @@ func TestOnePassOfWithdrawalsHoldsFewLargeDocuments(t *testing.T) {
 	s := newSiftSwarm(t, 1, new(siftCases))
 	away, home := s.depots[0], s.depots[1]
 	const docs = 20
-	patchAll := func(d *twinned, value string) {
+	patchAll := func(d *paired, value string) {
 		s.now = s.now.Add(time.Second)
 		for i := range docs {
 			_, err := d.Write([]api.Edit{{Op: api.Patch, Key: fmt.Sprint(i), Doc: []byte(`{"f":"` + strings.Repeat(value, 1_000_000) + `"}`)}}, "")

@@ -9,8 +9,8 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 )
 
-// Standing says which values this disk may be the only one to have, and which it lacks.
-type Standing struct {
+// Assessment says which values this disk may be the only one to have, and which it lacks.
+type Assessment struct {
 	// Uncopied counts the values of this depot's own lists that no other disk is known ever to have had.
 	Uncopied uint64
 	// Unsafe names the depots whose lists this one has a part in, and that are not known to be on two disks.
@@ -20,14 +20,14 @@ type Standing struct {
 	Alarms   []api.Alarm
 }
 
-// Doubt has every holder asked afresh, and returns the time to give [Aside.Standing] to go only by their new answers.
+// Doubt has every holder asked afresh, and returns the time to give [Aside.Assessment] to go only by their new answers.
 func (a *Aside) Doubt() time.Time {
 	a.doubtedAt, a.reviewAt = a.host.Now().Add(time.Nanosecond), time.Time{}
 	return a.doubtedAt
 }
 
-// Standing goes by what other holders have said when asked at or after a time.
-func (a *Aside) Standing(since time.Time) (st Standing) {
+// Assessment goes by what other holders have said when asked at or after a time.
+func (a *Aside) Assessment(since time.Time) (st Assessment) {
 	current := a.node.State() == api.StateCurrent
 	if !a.fetched && a.catalog.refreshAll(context.Background()) != nil {
 		st.Unsafe, current = []string{a.name}, false
@@ -80,7 +80,7 @@ func (a *Aside) mayHave(d *duty, e entry) []string {
 	return slices.DeleteFunc(a.holders(d.record), func(name string) bool { return name == a.name || d.reports[name].lacks(e.id) })
 }
 
-func (a *Aside) assess(d *duty, since time.Time, current bool, st *Standing) {
+func (a *Aside) assess(d *duty, since time.Time, current bool, st *Assessment) {
 	present, own := a.inTouch(d.record), d.Owner == a.name
 	upgrading := a.isUpgrading()
 	var alarm api.Alarm

@@ -12,25 +12,25 @@ import (
 )
 
 // A damaged snapshot is normally fetched again. A depot that is the whole swarm has nobody
-// to fetch from, so it keeps a twin of each pack and of the index, and mends either file from the other.
-const twinSuffix = ".twin"
+// to fetch from, so it keeps a mirror of each pack and of the index, and mends either file from the other.
+const mirrorSuffix = ".twin"
 
-// Twin gives each of a snapshot's files a twin, if it has none.
-func (s *Shelf) Twin(ctx context.Context, snap *Snapshot) error {
-	_, _, err := s.reconcile(ctx, snap, func(p *pack) bool { return !p.twinned.Load() })
+// Mirror gives each of a snapshot's files a mirror, if it has none.
+func (s *Shelf) Mirror(ctx context.Context, snap *Snapshot) error {
+	_, _, err := s.reconcile(ctx, snap, func(p *pack) bool { return !p.mirrored.Load() })
 	if err == nil {
-		_, err = s.renewIndexTwin(ctx, snap, false)
+		_, err = s.renewIndexMirror(ctx, snap, false)
 	}
 	return err
 }
 
-// Mend reads the packs that have twins, and puts right what either file of a pair can tell of the other.
+// Mend reads the packs that have mirrors, and puts right what either file of a pair can tell of the other.
 // Found says that anything was wrong. If that was all, the snapshot is no longer [Snapshot.Damaged].
 func (s *Shelf) Mend(ctx context.Context, snap *Snapshot) (found bool, err error) {
-	found, lost, err := s.reconcile(ctx, snap, func(p *pack) bool { return p.twinned.Load() })
+	found, lost, err := s.reconcile(ctx, snap, func(p *pack) bool { return p.mirrored.Load() })
 	if err == nil {
 		var renewed bool
-		renewed, err = s.renewIndexTwin(ctx, snap, true)
+		renewed, err = s.renewIndexMirror(ctx, snap, true)
 		found = found || renewed
 	}
 	if err != nil || lost || !snap.Damaged() {
@@ -43,15 +43,15 @@ func (s *Shelf) Mend(ctx context.Context, snap *Snapshot) (found bool, err error
 	return true, snap.Verify(ctx)
 }
 
-// renewIndexTwin writes the index's twin from memory. It either makes a first one, or mends one that is damaged.
-func (s *Shelf) renewIndexTwin(ctx context.Context, snap *Snapshot, mend bool) (written bool, err error) {
+// renewIndexMirror writes the index's mirror from memory. It either makes a first one, or mends one that is damaged.
+func (s *Shelf) renewIndexMirror(ctx context.Context, snap *Snapshot, mend bool) (written bool, err error) {
 	s.disk.Lock()
 	defer s.disk.Unlock()
 	l := s.listing(indexName(snap.id))
-	if l == nil || l.snapshot != snap || l.twinned.Load() != mend {
+	if l == nil || l.snapshot != snap || l.mirrored.Load() != mend {
 		return false, nil
 	}
-	name := l.name() + twinSuffix
+	name := l.name() + mirrorSuffix
 	if mend {
 		if c, _, err := s.readFrames(ctx, l, name); err != nil || c.complete() && !c.worn() {
 			return false, err
@@ -63,57 +63,57 @@ func (s *Shelf) renewIndexTwin(ctx context.Context, snap *Snapshot, mend bool) (
 	if err != nil {
 		return false, errors.Join(err, s.remove(s.path(draftName)))
 	}
-	l.twinned.Store(true)
+	l.mirrored.Store(true)
 	return true, s.syncDir()
 }
 
-// dropIndexTwin needs s.disk.
-func (s *Shelf) dropIndexTwin(l *listing) error {
-	if !l.twinned.Load() {
+// dropIndexMirror needs s.disk.
+func (s *Shelf) dropIndexMirror(l *listing) error {
+	if !l.mirrored.Load() {
 		return nil
 	}
-	err := s.remove(s.path(l.name() + twinSuffix))
-	l.twinned.Store(err != nil)
+	err := s.remove(s.path(l.name() + mirrorSuffix))
+	l.mirrored.Store(err != nil)
 	return err
 }
 
-func (s *Shelf) dropIndexTwins() (err error) {
+func (s *Shelf) dropIndexMirrors() (err error) {
 	s.disk.Lock()
 	defer s.disk.Unlock()
 	for _, l := range s.sortedListings() {
-		err = errors.Join(err, s.dropIndexTwin(l))
+		err = errors.Join(err, s.dropIndexMirror(l))
 	}
 	return err
 }
 
-// DropTwins deletes them all, once another depot has the data.
-func (s *Shelf) DropTwins() error {
-	if err := s.dropIndexTwins(); err != nil {
+// DropMirrors deletes them all, once another depot has the data.
+func (s *Shelf) DropMirrors() error {
+	if err := s.dropIndexMirrors(); err != nil {
 		return err
 	}
-	s.twinning.Lock()
-	defer s.twinning.Unlock()
-	for _, p := range s.twinned() {
-		if err := p.dropTwin(); err != nil {
+	s.mirroring.Lock()
+	defer s.mirroring.Unlock()
+	for _, p := range s.mirrored() {
+		if err := p.dropMirror(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// HasTwins does no I/O.
-func (s *Shelf) HasTwins() bool {
+// HasMirrors does no I/O.
+func (s *Shelf) HasMirrors() bool {
 	s.mu.RLock()
-	ofIndex := slices.ContainsFunc(slices.Collect(maps.Values(s.listings)), func(l *listing) bool { return l.twinned.Load() })
+	ofIndex := slices.ContainsFunc(slices.Collect(maps.Values(s.listings)), func(l *listing) bool { return l.mirrored.Load() })
 	s.mu.RUnlock()
-	return ofIndex || len(s.twinned()) > 0
+	return ofIndex || len(s.mirrored()) > 0
 }
 
-func (s *Shelf) twinned() (packs []*pack) {
+func (s *Shelf) mirrored() (packs []*pack) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, p := range s.packs {
-		if p.twinned.Load() {
+		if p.mirrored.Load() {
 			packs = append(packs, p)
 		}
 	}
@@ -121,19 +121,19 @@ func (s *Shelf) twinned() (packs []*pack) {
 	return packs
 }
 
-func (p *pack) dropTwin() error {
-	if !p.twinned.Load() {
+func (p *pack) dropMirror() error {
+	if !p.mirrored.Load() {
 		return nil
 	}
-	err := vfs.Discard(p.fs, p.path+twinSuffix)
-	p.twinned.Store(err != nil)
+	err := vfs.Discard(p.fs, p.path+mirrorSuffix)
+	p.mirrored.Store(err != nil)
 	return err
 }
 
-// reconcile makes the chosen packs and their twins agree. Lost means that some part is bad in both.
+// reconcile makes the chosen packs and their mirrors agree. Lost means that some part is bad in both.
 func (s *Shelf) reconcile(ctx context.Context, snap *Snapshot, choose func(*pack) bool) (found, lost bool, err error) {
-	s.twinning.Lock()
-	defer s.twinning.Unlock()
+	s.mirroring.Lock()
+	defer s.mirroring.Unlock()
 	places := map[serial][]place{}
 	for i := range snap.blocks {
 		for at := range snap.blocks[i].places {
@@ -157,7 +157,7 @@ func (s *Shelf) reconcile(ctx context.Context, snap *Snapshot, choose func(*pack
 }
 
 func (s *Shelf) reconcilePack(p *pack, places []place) (found, lost bool, err error) {
-	names := [2]string{p.path, p.path + twinSuffix}
+	names := [2]string{p.path, p.path + mirrorSuffix}
 	var files [2][]byte
 	for i, name := range names {
 		if files[i], err = vfs.ReadAll(p.fs, name); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrDamaged) {
@@ -176,9 +176,9 @@ func (s *Shelf) reconcilePack(p *pack, places []place) (found, lost bool, err er
 		}
 		lost = lost || parts[0] == nil && parts[1] == nil
 	}
-	found = lacking[0] || lacking[1] && p.twinned.Load()
+	found = lacking[0] || lacking[1] && p.mirrored.Load()
 	// A part that neither file gives may only have been refused for now, so then neither is replaced.
-	if lost && p.twinned.Load() {
+	if lost && p.mirrored.Load() {
 		return found, lost, nil
 	}
 	for i, name := range names {
@@ -189,7 +189,7 @@ func (s *Shelf) reconcilePack(p *pack, places []place) (found, lost bool, err er
 			return found, lost, err
 		}
 	}
-	p.twinned.Store(lacking[1] || p.twinned.Load())
+	p.mirrored.Store(lacking[1] || p.mirrored.Load())
 	if lacking[0] {
 		p.reopen(int64(len(merged)))
 	}
