@@ -213,7 +213,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.copies = r.newCopies()
 	r.ask = r.newAsk()
 	r.front = front.New(epoch.Voter{Name: sc.Name, Writer: sc.Writer}, r.store, r.fresh, cfg.Hub)
-	r.sync = syncStore{Store: r.store, host: h, self: sc.Writer, behindSince: h.Now(), storedAt: h.Now()}
+	r.sync = syncStore{Store: r.store, host: h, self: sc.Writer, storedAt: h.Now()}
 	tc := cfg.Transfer
 	tc.UplinkBytesPerSec = cmp.Or(tc.UplinkBytesPerSec, cfg.UplinkBytesPerSec)
 	if tc.ShortQueues = cfg.isLeaf(); cfg.isLeaf() && cfg.DownlinkBytesPerSec < fastLeafBytesPerSec {

@@ -29,8 +29,6 @@ type syncStore struct {
 	holdsBack  func() bool
 	judged     func([]crdt.Span)
 	sifting    sifting
-	// behindSince is when the node, with a peer in reach, last began to join or rejoin.
-	behindSince time.Time
 	// aloneAt is when it last had no neighbour. AwaitsNews says that it has since met only others who were cut off.
 	aloneAt    time.Time
 	awaitsNews bool
@@ -165,14 +163,11 @@ func (r neighbours) NoteHeartbeat() { r.relay.NoteHeartbeat() }
 // A depot of a large swarm, whose first neighbours were cut off too, waits for newsWithin to hear of a newer epoch. See journal 201.
 const newsWithin, largeSwarm = 3 * time.Second, 8
 
-// noteBehind keeps behindSince and awaitsNews, and tells the relay when to expect a swap.
+// noteBehind keeps awaitsNews, and tells the relay when to expect a swap.
 func (r *Replica) noteBehind() {
 	if p := r.rejoin.Progress(); r.epochs.fetching && p.RangesDone > 0 && p.Failure == nil && !r.homecoming.HoldsBack() {
 		byRanges := p.Elapsed * time.Duration(p.RangesTotal-p.RangesDone) / time.Duration(p.RangesDone)
 		r.relay.ExpectSwap(p.Vetted, byRanges, r.mesh.RoundTrip())
-	}
-	if r.state == api.StateCurrent || r.state == api.StateOffline || len(r.links) == 0 {
-		r.sync.behindSince = r.host.Now()
 	}
 	if r.mesh.Degree() == 0 {
 		r.sync.aloneAt = r.host.Now()

@@ -32,7 +32,6 @@ const (
 type Status struct {
 	Phase    Phase
 	Ballot   string
-	Voters   int
 	Promised int
 	Accepted int
 	Needed   int
@@ -54,7 +53,6 @@ func (c *Compact) Status() Status {
 	gossip := c.node.Gossip()
 	s := Status{
 		Phase:     c.phase(),
-		Voters:    len(c.voters),
 		Promised:  gossip.Promises.Count(),
 		Needed:    c.node.Rule().Needed(gossip.Promises),
 		Unsure:    c.voterNames(gossip.Promises.Unsure),

@@ -28,7 +28,6 @@ type Stats struct {
 
 	Neighbours int // on this epoch
 	Writers    int
-	TailBytes  int // spans and runs
 }
 
 // Stats returns the present figures.
@@ -40,7 +39,6 @@ func (r *Relay) Stats() Stats {
 	stats.ControlBytesIn += uint64(r.traffic.ControlBytesIn)
 	stats.WastedRunBytes += uint64(r.traffic.DuplicateBytes)
 	stats.Writers = len(r.writers)
-	stats.TailBytes = r.tail.bytes + r.runs.bytes
 	for _, p := range r.peers {
 		if r.inStep(p) {
 			stats.Neighbours++

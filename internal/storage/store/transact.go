@@ -29,14 +29,6 @@ type Step struct {
 	Refills bool
 }
 
-// MadeAs is the Op that a step came to, once its transaction has succeeded. A step with Until must have had Now.
-func (s *Step) MadeAs() api.Op {
-	if s.Until != 0 && s.Until <= *s.Now {
-		return api.Delete
-	}
-	return s.Op
-}
-
 // Transaction is a batch whose steps see what they change, for protocols in
 // which a write answers with what it found.
 type Transaction struct {
