@@ -190,7 +190,7 @@ func (r *Replica) startScrub() {
 	lastEnded := c.ended
 	c.start(r, "verify the disk", func(node context.Context) error {
 		defer context.AfterFunc(node, stop)()
-		if err := r.store.Verify(ctx); ctx.Err() == nil {
+		if err := r.store.Repairs.Verify(ctx); ctx.Err() == nil {
 			return err
 		}
 		return nil

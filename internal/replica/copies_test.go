@@ -81,7 +81,7 @@ func TestADepotIsNoCopyOfWhatItsRepairHasJustDropped(t *testing.T) {
 		for _, name := range b.filesEnding(".table") {
 			must(t, b.disk.SpoilSector(name, 0))
 		}
-		if _ = b.store.Verify(t.Context()); !b.damaged() {
+		if _ = b.store.Repairs.Verify(t.Context()); !b.damaged() {
 			t.Fatal("the damage went unnoticed")
 		}
 		asker, there := a.copiesDrivenByHand()
@@ -93,7 +93,7 @@ func TestADepotIsNoCopyOfWhatItsRepairHasJustDropped(t *testing.T) {
 		must(t, answerer.Receive(1, there.sent[0]))
 		answerer.Tick()
 		if repairs {
-			must(t, b.store.DropDamage())
+			must(t, b.store.Repairs.DropDamage())
 		}
 		back.work(t.Context())
 		back.done()

@@ -60,7 +60,7 @@ func (r *Replica) newest() epoch.ID {
 // that epoch, it fetches the epoch as well, and takes whichever is done first.
 func (r *Replica) advance() {
 	target := r.newest()
-	damaged, _ := r.store.Damage()
+	damaged, _ := r.store.Repairs.Damage()
 	if r.epochs.fetching && (r.rejoin.Promising() || !r.rejoin.HasNeighbours()) {
 		r.epochs.hopefulAt = r.host.Now()
 	}
@@ -226,7 +226,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 	}
 	// Holding all of the cut is not enough to know what changes: an epoch that was
 	// skipped may have made final a claim that, here, had lost.
-	folded := snap.ID().Number <= r.epoch.Number+1 && r.store.Clock().Includes(snap.Manifest().Cut) && !r.store.Overruled()
+	folded := snap.ID().Number <= r.epoch.Number+1 && r.store.Clock().Includes(snap.Manifest().Cut) && !r.store.Repairs.Overruled()
 	if !folded {
 		r.fresh.Revoke() // before any client can read the new view
 		r.catchup.Skipped()

@@ -51,7 +51,7 @@ func (r *Replica) askVerdict() {
 	dueOn, known, losses := c.verdictDueOn, r.filledHoles(), r.members.Losses()
 	hasWaited := dueOn == r.epoch
 	c.verdict.start(r, "look for filled holes", func(ctx context.Context) (err error) {
-		if open, err = r.store.OpenHoles(ctx); err != nil || !hasWaited {
+		if open, err = r.store.Repairs.OpenHoles(ctx); err != nil || !hasWaited {
 			return err
 		}
 		return r.nameHoles(known.Lack(open), losses)
@@ -110,7 +110,7 @@ func (r *Replica) lookForDispute() {
 		c.dispute = dispute{}
 	} else if c.disputing.ready(r) && (!slices.Equal(next.holes, c.dispute.holes) || next.falls != c.dispute.falls) {
 		c.disputing.start(r, "look for writes that others have given up", func(ctx context.Context) (err error) {
-			next.holds, err = r.store.HoldsBeneath(ctx, next.holes)
+			next.holds, err = r.store.Repairs.HoldsBeneath(ctx, next.holes)
 			return err
 		}, func(err error) {
 			if err == nil {
@@ -136,13 +136,13 @@ func (r *Replica) disputeAlarm() api.Alarm {
 func (r *Replica) listGivenUp() {
 	c, now := &r.chores, r.host.Now()
 	switch {
-	case r.state == api.StateOffline || !r.store.MayHaveGivenUp():
+	case r.state == api.StateOffline || !r.store.Repairs.MayHaveGivenUp():
 		c.givenUpSince = time.Time{}
 	case r.state != api.StateCurrent || !c.givenUp.ready(r):
 	case c.givenUpSince.IsZero():
 		c.givenUpSince = now
 	case now.Sub(c.givenUpSince) >= r.givenUpPause():
 		c.givenUpSince = time.Time{}
-		c.givenUp.start(r, "list writes that had been given up", func(context.Context) error { return r.store.ListGivenUp() }, nil)
+		c.givenUp.start(r, "list writes that had been given up", func(context.Context) error { return r.store.Repairs.ListGivenUp() }, nil)
 	}
 }

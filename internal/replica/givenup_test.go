@@ -163,7 +163,7 @@ func TestWritesThatTheDiskReadsAfterTheyWereGivenUpAreListed(t *testing.T) {
 	was := d.epoch
 	d.await("an epoch has given them up for good", func() bool { return d.epoch != was })
 	must(t, a.Front().ClearLoss(t.Context(), a.Status(false).Losses[0].ID))
-	d.await("the loss is forgotten", func() bool { return len(d.store.Losses()) == 0 })
+	d.await("the loss is forgotten", func() bool { return len(d.store.Repairs.Losses()) == 0 })
 	d.node.Crash()
 	d.disk.HealSectors()
 	d.start()

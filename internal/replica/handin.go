@@ -26,7 +26,7 @@ func (r handing) Situation() handin.Situation {
 
 // Own implements [handin.Source]. A disk that is being repaired may have holes in its own changes.
 func (r handing) Own() (own []clock.Dot) {
-	if _, overlayDamaged := r.store.Damage(); overlayDamaged || !r.canHand() || r.spending.holdsBack() {
+	if _, overlayDamaged := r.store.Repairs.Damage(); overlayDamaged || !r.canHand() || r.spending.holdsBack() {
 		return nil
 	}
 	for _, w := range r.store.OwnWriters() {

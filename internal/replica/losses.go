@@ -40,7 +40,7 @@ func (r *Replica) tendLosses() {
 	if !r.chores.loss.ready(r) || !rosterFresh {
 		return
 	}
-	for _, loss := range r.store.Losses() {
+	for _, loss := range r.store.Repairs.Losses() {
 		if r.tendOwnLoss(loss) {
 			return
 		}
@@ -61,15 +61,15 @@ func (r *Replica) tendOwnLoss(loss store.Loss) (started bool) {
 	mayFill := loss.Stranded > 0 && knowsAllMembers && !r.awaitsReread() && !r.awaitsMoreOf(loss.Writer)
 	switch {
 	case loss.Releasable:
-		r.release(func() error { return r.store.Release(loss, false) })
+		r.release(func() error { return r.store.Repairs.Release(loss, false) })
 	case listed.Report == nil || *listed.Report != *want.Report:
 		r.writeLoss(want)
 	case mayFill && r.hasWaited(loss):
-		r.release(func() error { return r.store.GiveUp(loss) })
+		r.release(func() error { return r.store.Repairs.GiveUp(loss) })
 	case mayFill && r.members.List().NobodyHoldsMore(listed, loss.Held):
-		r.release(func() error { return r.store.Release(loss, true) })
+		r.release(func() error { return r.store.Repairs.Release(loss, true) })
 	case loss.Stranded == 0 && !listed.Alarming():
-		r.chores.loss.start(r, "forget a loss", func(context.Context) error { return r.store.Forget(loss) }, func(error) {
+		r.chores.loss.start(r, "forget a loss", func(context.Context) error { return r.store.Repairs.Forget(loss) }, func(error) {
 			r.chores.rereadAt = time.Time{} // a last try, before the files that were kept for it go
 		})
 	default:
@@ -84,7 +84,7 @@ func (r *Replica) noteAsked() {
 		clear(r.chores.askedAt)
 		return
 	}
-	for _, loss := range r.store.Losses() {
+	for _, loss := range r.store.Repairs.Losses() {
 		if _, begun := r.chores.askedAt[loss.Round]; !begun {
 			r.chores.askedAt[loss.Round] = r.host.Now()
 		}
@@ -107,7 +107,7 @@ func (r *Replica) reportOf(loss store.Loss) roster.Reported {
 func (r *Replica) writeLoss(l roster.Reported) {
 	r.chores.loss.start(r, "record a loss on the roster", func(context.Context) error {
 		for _, answer := range l.Answers {
-			if err := r.store.CheckCandidates(clock.Dot{Writer: clock.WriterID(l.Writer), Seq: answer.Held}); err != nil {
+			if err := r.store.Repairs.CheckCandidates(clock.Dot{Writer: clock.WriterID(l.Writer), Seq: answer.Held}); err != nil {
 				return err
 			}
 		}
@@ -128,7 +128,7 @@ func (r *Replica) release(how func() error) {
 // nothing of. The disk has been replaced, or damage has taken the report's last revision.
 func (r *Replica) closeReport(loss roster.Reported) (started bool) {
 	isIt := func(l store.Loss) bool { return l.Writer == clock.WriterID(loss.Writer) }
-	if loss.Member != r.cfg.Store.Name || loss.Report.Stranded == 0 || r.state != api.StateCurrent || slices.ContainsFunc(r.store.Losses(), isIt) {
+	if loss.Member != r.cfg.Store.Name || loss.Report.Stranded == 0 || r.state != api.StateCurrent || slices.ContainsFunc(r.store.Repairs.Losses(), isIt) {
 		return false
 	}
 	closed := *loss.Report
@@ -174,14 +174,14 @@ func (r *Replica) closeOldLinks(loss roster.Reported) (closed bool) {
 // awaitsMoreOf reports that a neighbour has more of a writer's changes, or that some have
 // arrived and are not in the store yet.
 func (r *Replica) awaitsMoreOf(writer clock.WriterID) bool {
-	return r.relay.Offered(writer) || r.taker.Applying(writer) || r.leaf == nil && r.upstream.taker.Applying(writer) || r.store.SalvageDue()
+	return r.relay.Offered(writer) || r.taker.Applying(writer) || r.leaf == nil && r.upstream.taker.Applying(writer) || r.store.Repairs.SalvageDue()
 }
 
 // losses lists the swarm's losses that no operator has cleared. This node's own show
 // even if it cannot write its report.
 func (r *Replica) losses() (out []api.Loss) {
 	all := slices.Clone(r.members.Losses())
-	for _, loss := range r.store.Losses() {
+	for _, loss := range r.store.Repairs.Losses() {
 		own := r.reportOf(loss)
 		i := slices.IndexFunc(all, func(l roster.Reported) bool { return l.Member == own.Member && l.Writer == own.Writer })
 		if i < 0 {

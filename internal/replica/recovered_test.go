@@ -154,7 +154,7 @@ func TestLostIncrementsThatAreRetriedFromTwoListsAtOnceCountOnce(t *testing.T) {
 		d.start()
 		d.await("it has the epoch", func() bool { return d.epoch == c.home.epoch })
 		d.world.Isolate(d.node)
-		must(t, d.store.ListGivenUp())
+		must(t, d.store.Repairs.ListGivenUp())
 		for _, e := range d.quarantine() {
 			_, err := d.Front().Retry(t.Context(), e.ID, "")
 			must(t, err)

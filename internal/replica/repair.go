@@ -12,7 +12,7 @@ import (
 
 // damaged reports that some reads will fail until peers have made up for the disk.
 func (r *Replica) damaged() bool {
-	snapshot, overlay := r.store.Damage()
+	snapshot, overlay := r.store.Repairs.Damage()
 	return snapshot || overlay
 }
 
@@ -24,7 +24,7 @@ func (r *Replica) repair() {
 		return
 	}
 	// Cut off, a node does better to serve what is undamaged than nothing.
-	_, overlayDamaged := r.store.Damage()
+	_, overlayDamaged := r.store.Repairs.Damage()
 	cutOff := len(r.company.Neighbours()) == 0 && !r.members.Alone()
 	if c.dropping || overlayDamaged && !cutOff {
 		r.dropDamage()
@@ -37,7 +37,7 @@ func (r *Replica) dropDamage() {
 	c := &r.chores
 	c.dropping = true
 	c.calmSince = time.Time{}
-	c.superblock.start(r, "drop a damaged overlay", func(context.Context) error { return r.store.DropDamage() }, func(err error) {
+	c.superblock.start(r, "drop a damaged overlay", func(context.Context) error { return r.store.Repairs.DropDamage() }, func(err error) {
 		c.dropping = err != nil
 		r.resync()
 	})
@@ -57,7 +57,7 @@ func (r *Replica) resume() {
 	} else if c.calmSince.IsZero() {
 		c.calmSince = r.host.Now()
 	}
-	if regained || calm && !r.store.SalvageDue() && r.host.Now().Sub(c.calmSince) >= settleRepair {
+	if regained || calm && !r.store.Repairs.SalvageDue() && r.host.Now().Sub(c.calmSince) >= settleRepair {
 		r.resumeStore(r.catchup.Stage() == catchup.Waived, func() { c.calmSince = time.Time{} })
 	}
 }
@@ -69,7 +69,7 @@ const maxRereadDoublings, rereadsBeforeGivingUp = 9, 5
 // reread shares the chore of the losses, since it changes them.
 func (r *Replica) reread() {
 	c := &r.chores
-	if !r.store.HasUnread() {
+	if !r.store.Repairs.HasUnread() {
 		c.rereads = 0
 		return
 	}
@@ -79,7 +79,7 @@ func (r *Replica) reread() {
 	}
 	var found bool
 	c.loss.start(r, "read again what the disk had refused", func(ctx context.Context) (err error) {
-		found, err = r.store.Reread(ctx)
+		found, err = r.store.Repairs.Reread(ctx)
 		return err
 	}, func(error) {
 		c.rereads, c.rereadAt = c.rereads+1, r.host.Now()
@@ -91,7 +91,7 @@ func (r *Replica) reread() {
 
 // awaitsReread reports that it is too soon to say that what the disk has refused is lost.
 func (r *Replica) awaitsReread() bool {
-	return r.store.Refusing() && r.chores.rereads < rereadsBeforeGivingUp
+	return r.store.Repairs.Refusing() && r.chores.rereads < rereadsBeforeGivingUp
 }
 
 // reopenEvery spaces the tries at a snapshot that would not open.
@@ -100,7 +100,7 @@ const reopenEvery = 5 * time.Second
 // reopen tries it again, since the disk may only have been waking up, and there may be nobody to fetch it from.
 func (r *Replica) reopen() {
 	c, id := &r.chores, r.epoch
-	if !c.reopen.ready(r) || !r.store.LacksSnapshot() {
+	if !c.reopen.ready(r) || !r.store.Repairs.LacksSnapshot() {
 		return
 	}
 	var snap *snapshot.Snapshot
@@ -111,7 +111,7 @@ func (r *Replica) reopen() {
 		c.reopen.notBefore = r.host.Now().Add(reopenEvery)
 		switch {
 		case snap == nil:
-		case r.store.LacksSnapshot() && !c.superblock.running && !c.sweep.running:
+		case r.store.Repairs.LacksSnapshot() && !c.superblock.running && !c.sweep.running:
 			r.adopt(id, snap)
 		default:
 			snap.Close()
@@ -121,8 +121,8 @@ func (r *Replica) reopen() {
 
 // salvage takes back what it can from the tables that damage has cut off.
 func (r *Replica) salvage() {
-	if c := &r.chores; c.salvage.ready(r) && !c.dropping && r.store.SalvageDue() {
-		c.salvage.start(r, "salvage sound tables", r.store.Salvage, func(error) {
+	if c := &r.chores; c.salvage.ready(r) && !c.dropping && r.store.Repairs.SalvageDue() {
+		c.salvage.start(r, "salvage sound tables", r.store.Repairs.Salvage, func(error) {
 			r.publishOwn()
 			r.relay.NoteHeld() // a reset would drop the runs that neighbours are fetching, at every try
 		})
@@ -171,13 +171,13 @@ func (r *Replica) tendMirrors() {
 		}
 		return
 	}
-	damaged, _ := r.store.Damage()
+	damaged, _ := r.store.Repairs.Damage()
 	if r.members.Alone() && c.mirrored != id || damaged && shelf.HasMirrors() {
-		c.mirrors.start(r, "keep a second copy of the snapshot", r.store.TendMirrors, func(err error) {
+		c.mirrors.start(r, "keep a second copy of the snapshot", r.store.Repairs.TendMirrors, func(err error) {
 			if err == nil {
 				c.mirrored = id
 			}
-			if stillDamaged, _ := r.store.Damage(); stillDamaged || err != nil {
+			if stillDamaged, _ := r.store.Repairs.Damage(); stillDamaged || err != nil {
 				c.mirrors.notBefore = r.host.Now().Add(mendMirrorsEvery)
 			}
 		})

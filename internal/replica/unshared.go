@@ -33,7 +33,7 @@ func (r *Replica) Unsent() (count uint64, seconds float64) {
 }
 
 func (r *Replica) stranded() (count uint64) {
-	for _, loss := range r.store.Losses() {
+	for _, loss := range r.store.Repairs.Losses() {
 		count += loss.Stranded
 	}
 	return count

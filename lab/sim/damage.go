@@ -465,12 +465,12 @@ func (d *depot) mayBeRepairing() bool {
 	}
 	st := d.replica.Store()
 	_, behind := st.Behind()
-	badSnapshot, badOverlay := st.Damage()
+	badSnapshot, badOverlay := st.Repairs.Damage()
 	if behind != nil || badSnapshot || badOverlay || d.holdsStranded() {
 		return true
 	}
 	owes, err := d.replica.Front().OwesAny(context.Background())
-	badSnapshot, badOverlay = st.Damage() // looking may have met some before it came to the write
+	badSnapshot, badOverlay = st.Repairs.Damage() // looking may have met some before it came to the write
 	return owes || badSnapshot || badOverlay || errors.Is(err, memfs.ErrInjected)
 }
 
@@ -527,6 +527,8 @@ func (s *swarm) accountDamage(final clock.Vector) {
 		for _, loss := range operator.replica.Status(false).Losses {
 			_ = operator.replica.Front().ClearLoss(context.Background(), loss.ID) // it is tried until it works
 		}
-		return s.converged() && !slices.ContainsFunc(s.depots, func(d *depot) bool { return len(d.replica.Store().Losses())+len(d.replica.Status(false).Losses) > 0 })
+		return s.converged() && !slices.ContainsFunc(s.depots, func(d *depot) bool {
+			return len(d.replica.Store().Repairs.Losses())+len(d.replica.Status(false).Losses) > 0
+		})
 	})
 }

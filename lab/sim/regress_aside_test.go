@@ -31,7 +31,7 @@ func TestValuesWhoseNameIsDamagedAreNotTakenForKept(t *testing.T) {
 				s.damageFile(a, name, unreadable)
 			}
 		}
-		if a.replica.Store().Verify(context.Background()) == nil {
+		if a.replica.Store().Repairs.Verify(context.Background()) == nil {
 			s.failf("nothing was damaged")
 		}
 		mend()

@@ -188,7 +188,7 @@ func TestADepotThatLosesItsOwnWritesWhileRunningGoesOnWriting(t *testing.T) {
 			}
 		}
 		s.flipIn(a, "overlay/0")
-		_ = a.replica.Store().Verify(context.Background()) // so that it knows before any peer asks
+		_ = a.replica.Store().Repairs.Verify(context.Background()) // so that it knows before any peer asks
 		mend()
 		s.await("a took no new writer", func() bool { return a.replica.Store().Writer() != a.writer })
 		s.await("the swarm did not converge", s.converged)

@@ -37,8 +37,8 @@ func TestAWriteOnAStalledLinkCannotArriveAfterItIsGivenUp(t *testing.T) {
 				s.wound(a, name, wholeFile, zeroed)
 			}
 		}
-		_ = a.replica.Store().Verify(t.Context()) // as its scrub would
-		s.world.RunUntil(func() bool { return len(a.replica.Store().Losses()) > 0 }, time.Second)
+		_ = a.replica.Store().Repairs.Verify(t.Context()) // as its scrub would
+		s.world.RunUntil(func() bool { return len(a.replica.Store().Repairs.Losses()) > 0 }, time.Second)
 		mendAB()
 
 		// a's report reaches b, and from there c. Both answer that they lack the write, and a has yet to hear that.

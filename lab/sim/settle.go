@@ -219,7 +219,7 @@ func (s *swarm) convergedOn(number uint64) bool {
 			return false
 		}
 		owes, _ := d.replica.Front().OwesAny(context.Background()) // any other trouble fails the reads that follow
-		return owes || d.replica.Store().Verify(context.Background()) != nil
+		return owes || d.replica.Store().Repairs.Verify(context.Background()) != nil
 	})
 }
 

@@ -34,7 +34,7 @@ func (t *Tracker) KnownWritesOf(depot string) clock.Vector {
 // some. Those of this start can only be writes that the disk refused, and that a copy of it has handed to the swarm.
 func MayLack(s *store.Store) []clock.WriterID {
 	writers := s.WritersSinceStart()
-	for _, loss := range s.Losses() {
+	for _, loss := range s.Repairs.Losses() {
 		writers = append(writers, loss.Writer)
 	}
 	return writers

@@ -236,7 +236,7 @@ func (h *Homes) checkNamed(z *zone.Record) error {
 		return closed(z.Name, "is closed, since its home's disk has been replaced, copied, restored or damaged. At "+z.Home+", run: tideline home open "+z.Name)
 	case h.waiting.Load():
 		return closed(z.Name, "is closed until its home, which has restarted with --home-waits, has caught up with the swarm")
-	case h.Store.HasUnread():
+	case h.Store.Repairs.HasUnread():
 		return closed(z.Name, "is closed while its home's disk refuses to be read")
 	}
 	id, _ := h.Store.Epoch()

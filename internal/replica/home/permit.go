@@ -61,7 +61,7 @@ func (p *permit) number(s *store.Store) uint64 {
 	if held == nil {
 		return 0
 	}
-	if slices.ContainsFunc(s.Losses(), func(l store.Loss) bool { return !slices.Contains(held.losses, l.Writer) }) {
+	if slices.ContainsFunc(s.Repairs.Losses(), func(l store.Loss) bool { return !slices.Contains(held.losses, l.Writer) }) {
 		p.giveUp()
 		return 0
 	}
@@ -101,7 +101,7 @@ func (p *permit) obtain(s *store.Store) (uint64, error) {
 	p.drawn++
 	fresh := &issued{number: max(uint64(s.Writer())+p.drawn, 1)} // a writer is random, and no other start has it
 	body := wire.AppendUint64(nil, fresh.number)
-	for _, l := range s.Losses() {
+	for _, l := range s.Repairs.Losses() {
 		fresh.losses, body = append(fresh.losses, l.Writer), wire.AppendUint64(body, uint64(l.Writer))
 	}
 	if err := vfs.Save(p.disk, permitFile, permitVersion, body); err != nil {

@@ -22,7 +22,7 @@ import (
 //  3. Otherwise the store's owner asks every member how much of that writer it holds.
 //     Once none that is in touch has more than this node, even in a candidate for the next
 //     epoch, the lost changes are given up, and a [crdt.Filler] takes their place.
-//  4. If they turn up after all, they are listed in the quarantine: see store/givenup.go.
+//  4. If they turn up after all, they are listed in the quarantine: see store/repair_givenup.go.
 
 // A Loss is the durable record of those steps, for one writer.
 type Loss struct {

@@ -90,13 +90,13 @@ func TestDamageToAnyFileIsRefilled(t *testing.T) {
 			}
 			leaf.crash()
 			if v, err := leaf.View(); err == nil {
-				if v.Close(); leaf.Verify(ctx) == nil && leaf.shows(in) != before {
+				if v.Close(); leaf.Repairs.Verify(ctx) == nil && leaf.shows(in) != before {
 					t.Errorf("%s: damage went unnoticed, and changed what shows", name)
 				}
 			}
 			check(leaf.pull(depot))
 			leaf.mustMatch(depot)
-			if err := leaf.Verify(ctx); err != nil || leaf.holder.Damaged() || len(leaf.Health().Alarms) == 0 {
+			if err := leaf.Repairs.Verify(ctx); err != nil || leaf.holder.Damaged() || len(leaf.Health().Alarms) == 0 {
 				t.Errorf("%s: after the refill: %v, with alarms %v", name, err, leaf.Health().Alarms)
 			}
 		}

@@ -214,7 +214,7 @@ func (h *Holder) Verify(ctx context.Context) error {
 // Damaged reports that the extract or the told layer needs a refill, of which a source must hear by a new position.
 // It does no I/O, and may be called beside any other method.
 func (h *Holder) Damaged() bool {
-	extractDamaged, _ := h.store.Damage()
+	extractDamaged, _ := h.store.Repairs.Damage()
 	l := h.layer()
 	return extractDamaged || l != nil && l.changes.Damaged()
 }
@@ -237,7 +237,7 @@ func (h *Holder) Position() []byte {
 	p := position{epoch: id, own: clock.Vector{}, drafts: h.drafts.ends()}
 	if m != nil {
 		p.cuts, p.own = pastCutsOf(h.pastCuts()), h.store.Clock().Beyond(m.Cut)
-		if damaged, _ := h.store.Damage(); damaged && !h.distrusts {
+		if damaged, _ := h.store.Repairs.Damage(); damaged && !h.distrusts {
 			h.distrust()
 			p.drafts = nil
 		}

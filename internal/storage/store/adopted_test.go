@@ -35,8 +35,8 @@ func TestADiskOutlivesBothSuperblocks(t *testing.T) {
 			if d.crash(); n == 1 && len(d.Health().Alarms) == 0 {
 				t.Error("there is no alarm")
 			}
-			if id, _ := d.Epoch(); id != adopted || len(d.Losses()) > 0 {
-				t.Fatalf("after step %d it is on %s and not %s, with the losses %+v", n, id, adopted, d.Losses())
+			if id, _ := d.Epoch(); id != adopted || len(d.Repairs.Losses()) > 0 {
+				t.Fatalf("after step %d it is on %s and not %s, with the losses %+v", n, id, adopted, d.Repairs.Losses())
 			}
 			for id := range sent + 1 {
 				d.mustMove(id)

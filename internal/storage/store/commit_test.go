@@ -31,7 +31,7 @@ func TestEverythingAtOnce(t *testing.T) {
 		func() error { return d.hear(int(heard.Add(1))) },
 		func() error { return d.Checkpoint(t.Context()) },
 		func() error { return d.Merge(t.Context()) },
-		func() error { return d.Verify(t.Context()) },
+		func() error { return d.Repairs.Verify(t.Context()) },
 		func() error { own = append(own, d.TakeOwn()...); return d.Sync() },
 		func() error {
 			if err := d.compact(); !errors.Is(err, overlay.ErrInexact) { // checkpoints can outrun a pin

@@ -68,7 +68,7 @@ func (d *depot) notes(n int) (shown, withheld, absent []int) {
 func (d *depot) wantAllNotes(n int) {
 	d.t.Helper()
 	if shown, _, _ := d.notes(n); len(shown) != n {
-		d.t.Fatalf("%d of %d writes show; losses %+v", len(shown), n, d.Losses())
+		d.t.Fatalf("%d of %d writes show; losses %+v", len(shown), n, d.Repairs.Losses())
 	}
 }
 
@@ -96,10 +96,10 @@ func (d *depot) zeroBlockOf(name string, note int) {
 
 func (d *depot) onlyLoss() store.Loss {
 	d.t.Helper()
-	if len(d.Losses()) != 1 {
-		d.t.Fatalf("the losses are %+v", d.Losses())
+	if len(d.Repairs.Losses()) != 1 {
+		d.t.Fatalf("the losses are %+v", d.Repairs.Losses())
 	}
-	return d.Losses()[0]
+	return d.Repairs.Losses()[0]
 }
 
 // busyDepot has made 60 writes, and has something in every kind of file. It has been killed.
@@ -153,21 +153,21 @@ func TestAnyHarmToOneFileIsNoticedAndCostsNoWrite(t *testing.T) {
 				t.Errorf("%s %s: inspecting found %v", file, how, err)
 			}
 			d.open()
-			_ = d.Verify(t.Context()) // as its owner does soon after a start
-			badSnapshot, badOverlay := d.Damage()
+			_ = d.Repairs.Verify(t.Context()) // as its owner does soon after a start
+			badSnapshot, badOverlay := d.Repairs.Damage()
 			if file != "vote" && len(d.Health().Alarms) == 0 && !badOverlay {
 				t.Errorf("%s %s: the node noticed nothing", file, how) // package compact tells of a bad vote
 			}
 			if badOverlay {
-				noError(t, d.DropDamage())
+				noError(t, d.Repairs.DropDamage())
 			}
 			if badSnapshot {
 				continue // only a peer can mend that
 			}
 			// With neither file of the log in its place, the node rightly doubts that it has seen their ends.
 			mayDoubt := partOf(file) == "log" && partOf(strings.TrimPrefix(how, "swapped with ")) == "log"
-			if shown, _, _ := d.notes(60); len(shown) != 60 || len(d.Losses()) > 0 && !mayDoubt {
-				t.Errorf("%s %s: %d writes show, and the losses are %+v", file, how, len(shown), d.Losses())
+			if shown, _, _ := d.notes(60); len(shown) != 60 || len(d.Repairs.Losses()) > 0 && !mayDoubt {
+				t.Errorf("%s %s: %d writes show, and the losses are %+v", file, how, len(shown), d.Repairs.Losses())
 			}
 			noError(t, errors.Join(d.Resume(), d.Checkpoint(t.Context())))
 			before := d.Clock()
@@ -185,7 +185,7 @@ func TestTheScrubRenewsAFileThatGoesWhileTheNodeRuns(t *testing.T) {
 	for _, part := range []string{"log/", ".mirror", "ledger/0000000000000002.a", "receipts/", "superblock.copy", "overlay/tables"} {
 		d := busyDepot(t, 1000)
 		d.disk.Lose(d.lastFile(part))
-		noError(t, d.Verify(t.Context()))
+		noError(t, d.Repairs.Verify(t.Context()))
 		if len(d.Health().Alarms) != 1 || !d.CheckpointDue() && part != "overlay/tables" { // which is renewed at once
 			t.Fatalf("without %s the alarms are %q", part, d.Health().Alarms)
 		}
@@ -209,8 +209,8 @@ func TestDamageThatCostsNothingIsNoticedToo(t *testing.T) {
 		d := newDepot(t, 1)
 		noError(t, d.Checkpoint(t.Context()))
 		harm(d)
-		if d.open(); len(d.Health().Alarms) != 1 || len(d.Losses()) > 0 {
-			t.Errorf("%s: the alarms are %q, and the losses %+v", how, d.Health().Alarms, d.Losses())
+		if d.open(); len(d.Health().Alarms) != 1 || len(d.Repairs.Losses()) > 0 {
+			t.Errorf("%s: the alarms are %q, and the losses %+v", how, d.Health().Alarms, d.Repairs.Losses())
 		}
 		if d.open(); len(d.Health().Alarms) > 0 {
 			t.Errorf("%s: the next start raises %q", how, d.Health().Alarms)
@@ -244,12 +244,12 @@ func TestWritesAreSalvagedFromCopiesThatAreAllDamaged(t *testing.T) {
 	d.zeroBlockOf(d.lastFile("log/"), 450)
 	d.zeroBlockOf(d.lastFile(".mirror"), 550)
 	d.crash()
-	if d.Verify(t.Context()) == nil {
+	if d.Repairs.Verify(t.Context()) == nil {
 		t.Fatal("the table is sound")
 	}
-	noError(t, d.DropDamage())
-	if d.wantAllNotes(600); len(d.Losses()) > 0 {
-		t.Errorf("the losses are %+v", d.Losses())
+	noError(t, d.Repairs.DropDamage())
+	if d.wantAllNotes(600); len(d.Repairs.Losses()) > 0 {
+		t.Errorf("the losses are %+v", d.Repairs.Losses())
 	}
 }
 
@@ -294,7 +294,7 @@ func TestAHoleCostsOnlyTheWritesThatLayInIt(t *testing.T) {
 	_, err = d.Write(notePut(200), "")
 	noError(t, err)
 
-	noError(t, d.Release(loss, true))
+	noError(t, d.Repairs.Release(loss, true))
 	noError(t, d.Sync())
 	d.crash()
 	if _, withheld, stillAbsent := d.notes(201); len(withheld) > 0 || !slices.Equal(stillAbsent, absent) {
@@ -303,16 +303,16 @@ func TestAHoleCostsOnlyTheWritesThatLayInIt(t *testing.T) {
 	if after := d.onlyLoss(); after.Lost != loss.Lost || after.Stranded > 0 || after.Round != loss.Round {
 		t.Fatalf("the loss is now %+v", after)
 	}
-	noError(t, d.Forget(d.onlyLoss()))
-	if d.crash(); len(d.Losses()) > 0 {
-		t.Errorf("it came back as %+v", d.Losses())
+	noError(t, d.Repairs.Forget(d.onlyLoss()))
+	if d.crash(); len(d.Repairs.Losses()) > 0 {
+		t.Errorf("it came back as %+v", d.Repairs.Losses())
 	}
 }
 
 func TestAPeerClosesAHoleAndNothingIsLost(t *testing.T) {
 	d, peer := holedDepot(t)
 	loss := d.onlyLoss()
-	noError(t, d.Release(loss, false)) // which must not fill it
+	noError(t, d.Repairs.Release(loss, false)) // which must not fill it
 	if d.onlyLoss() != loss {
 		t.Fatalf("%+v became %+v", loss, d.onlyLoss())
 	}
@@ -321,7 +321,7 @@ func TestAPeerClosesAHoleAndNothingIsLost(t *testing.T) {
 	if !d.onlyLoss().Releasable {
 		t.Fatalf("the loss is %+v", d.onlyLoss())
 	}
-	noError(t, d.Release(d.onlyLoss(), false))
+	noError(t, d.Repairs.Release(d.onlyLoss(), false))
 	if d.wantAllNotes(200); d.onlyLoss().Lost+d.onlyLoss().Stranded > 0 {
 		t.Errorf("the loss is %+v", d.onlyLoss())
 	}
@@ -331,10 +331,10 @@ func TestAPeerClosesAHoleAndNothingIsLost(t *testing.T) {
 func TestNewDamageStartsANewRound(t *testing.T) {
 	d, _ := holedDepot(t)
 	first := d.onlyLoss()
-	noError(t, errors.Join(d.Release(first, true), d.Checkpoint(t.Context())))
+	noError(t, errors.Join(d.Repairs.Release(first, true), d.Checkpoint(t.Context())))
 	d.disk.Lose("overlay/tables")
 	d.crash()
-	if again := d.onlyLoss(); again.Round == first.Round || again.Lost != first.Lost || d.Release(first, true) == nil {
+	if again := d.onlyLoss(); again.Round == first.Round || again.Lost != first.Lost || d.Repairs.Release(first, true) == nil {
 		t.Errorf("%+v became %+v", first, again)
 	}
 }
@@ -467,16 +467,16 @@ func TestARunningNodeThatLosesItsOwnWritesTakesANewWriter(t *testing.T) {
 	d.disk.Lose("ledger/0000000000000001.b")
 	d.rot(".table", 20)
 	old := d.Writer()
-	if d.Verify(t.Context()) == nil {
+	if d.Repairs.Verify(t.Context()) == nil {
 		t.Fatal("the table is sound")
 	}
-	noError(t, errors.Join(d.DropDamage(), d.Resume()))
+	noError(t, errors.Join(d.Repairs.DropDamage(), d.Resume()))
 	d.putNotes(8, 9)
 	if shown, withheld, _ := d.notes(9); d.Writer() == old || !slices.Equal(shown, []int{8}) || !slices.Equal(withheld, []int{5, 6, 7}) {
 		t.Fatalf("%v show and %v are withheld", shown, withheld)
 	}
 	d.crash()
-	noError(t, d.Release(d.onlyLoss(), true))
+	noError(t, d.Repairs.Release(d.onlyLoss(), true))
 	if shown, _, _ := d.notes(9); !slices.Equal(shown, []int{5, 6, 7, 8}) {
 		t.Errorf("%v show", shown)
 	}
@@ -499,17 +499,17 @@ func TestALostWriteIsNotAcknowledgedAgain(t *testing.T) {
 	}
 	for _, step := range []func() error{
 		func() error { return d.Resume() },
-		func() error { return d.Release(d.onlyLoss(), true) },
-		func() error { return d.Forget(d.onlyLoss()) },
+		func() error { return d.Repairs.Release(d.onlyLoss(), true) },
+		func() error { return d.Repairs.Forget(d.onlyLoss()) },
 		func() error { return nil },
 	} {
 		d.crash()
 		noError(t, step())
 		if api.CodeOf(d.putNote(4)) != api.CodeKeysLost {
-			t.Fatalf("with the losses %+v, a repeat got %v", d.Losses(), d.putNote(4))
+			t.Fatalf("with the losses %+v, a repeat got %v", d.Repairs.Losses(), d.putNote(4))
 		}
 		if err := recall(); api.CodeOf(err) != api.CodeKeysLost {
-			t.Fatalf("with the losses %+v, an errand is recalled with %v", d.Losses(), err)
+			t.Fatalf("with the losses %+v, an errand is recalled with %v", d.Repairs.Losses(), err)
 		}
 		noError(t, d.Sync())
 	}

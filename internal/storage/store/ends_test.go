@@ -98,8 +98,8 @@ func TestALogThatIsCutShortAtOnceIsNoticedWhereverItIsCut(t *testing.T) {
 			d := &depot{t: t, disk: sound.disk.Clone(), cfg: sound.cfg}
 			d.cfg.FS = d.disk
 			noError(t, errors.Join(d.disk.Truncate(log[0], mainCut+more), d.disk.Truncate(log[1], mirrorCut+more)))
-			if d.open(); len(d.Losses()) != 1 || !d.onlyLoss().MaybeMore {
-				t.Fatalf("with %d and %d bytes left, the losses are %+v", mainCut+more, mirrorCut+more, d.Losses())
+			if d.open(); len(d.Repairs.Losses()) != 1 || !d.onlyLoss().MaybeMore {
+				t.Fatalf("with %d and %d bytes left, the losses are %+v", mainCut+more, mirrorCut+more, d.Repairs.Losses())
 			}
 		}
 	}
@@ -134,8 +134,8 @@ func TestAPowerCutDuringALongWriteIsNoDamage(t *testing.T) {
 			_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(noise)
 			_, _ = d.Write([]api.Edit{{Op: api.Put, Key: "long", Doc: fmt.Appendf(nil, `{"text":"%x"}`, noise)}}, "") // the last fails
 		}
-		if d.open(); len(d.Health().Alarms)+len(d.Losses()) > 0 {
-			t.Fatalf("seed %d: the alarms are %q, and the losses %+v", seed, d.Health().Alarms, d.Losses())
+		if d.open(); len(d.Health().Alarms)+len(d.Repairs.Losses()) > 0 {
+			t.Fatalf("seed %d: the alarms are %q, and the losses %+v", seed, d.Health().Alarms, d.Repairs.Losses())
 		}
 	}
 }

@@ -21,7 +21,7 @@ type Partial interface {
 	CheckWrite(key string) error
 	// CheckRead refuses a client's key that the leaf does not hold, or a prefix for which it cannot speak.
 	CheckRead(key string, isPrefix bool) error
-	// Verify is its part in [Store.Verify].
+	// Verify is its part in [Repairs.Verify].
 	Verify(context.Context) error
 }
 

@@ -185,10 +185,10 @@ func TestADamagedOverlayKeepsOwnWritesAndWaitsForPeers(t *testing.T) {
 	for name, discover := range map[string]func(*depot){
 		"by the scrub": func(d *depot) {
 			d.rot(".table", 20)
-			if err := d.Verify(t.Context()); !errors.Is(err, vfs.ErrDamaged) {
+			if err := d.Repairs.Verify(t.Context()); !errors.Is(err, vfs.ErrDamaged) {
 				t.Fatalf("the scrub found %v", err)
 			}
-			noError(t, d.DropDamage())
+			noError(t, d.Repairs.DropDamage())
 		},
 		"at a start": func(d *depot) {
 			noError(t, d.disk.Remove("overlay/00000001.table"))

@@ -27,16 +27,16 @@ func TestWritesThatAreReadOnlyAfterTheyWereGivenUpAreListed(t *testing.T) {
 				}
 			}
 			d.crash()
-			noError(t, errors.Join(d.Resume(), d.Release(d.onlyLoss(), true), d.compact(), d.Checkpoint(t.Context())))
+			noError(t, errors.Join(d.Resume(), d.Repairs.Release(d.onlyLoss(), true), d.compact(), d.Checkpoint(t.Context())))
 
 			d.disk.HealSectors()
 			for range 2 {
-				_, err := d.Reread(t.Context())
+				_, err := d.Repairs.Reread(t.Context())
 				noError(t, errors.Join(err, d.Checkpoint(t.Context())))
 			}
-			noError(t, d.Forget(d.onlyLoss()))
+			noError(t, d.Repairs.Forget(d.onlyLoss()))
 			d.crash()
-			noError(t, errors.Join(d.ListGivenUp(), d.ListGivenUp()))
+			noError(t, errors.Join(d.Repairs.ListGivenUp(), d.Repairs.ListGivenUp()))
 			v, err := d.View()
 			noError(t, err)
 			defer v.Close()
@@ -49,7 +49,7 @@ func TestWritesThatAreReadOnlyAfterTheyWereGivenUpAreListed(t *testing.T) {
 					t.Errorf("note %d shows as %.20s, and is listed: %t", note, doc.Doc, listed)
 				}
 			}
-			if d.HasUnread() || d.MayHaveGivenUp() {
+			if d.Repairs.HasUnread() || d.Repairs.MayHaveGivenUp() {
 				t.Errorf("the files are %v", d.disk.Files())
 			}
 		})
@@ -83,15 +83,15 @@ func TestAnUnreadableSectorAmongGivenUpWritesIsAnAlarmAndCostsOnlyItsOwn(t *test
 		}
 	}
 	d.crash()
-	noError(t, errors.Join(d.Resume(), d.Release(d.onlyLoss(), true), d.compact(), d.Checkpoint(t.Context())))
+	noError(t, errors.Join(d.Resume(), d.Repairs.Release(d.onlyLoss(), true), d.compact(), d.Checkpoint(t.Context())))
 	d.disk.HealSectors()
-	_, err := d.Reread(t.Context())
+	_, err := d.Repairs.Reread(t.Context())
 	noError(t, err)
 	file := d.lastFile(".given-up")
 	noError(t, d.disk.SpoilSector(file, len(d.contents(file))/2))
 
 	listed := func() int {
-		noError(t, d.ListGivenUp())
+		noError(t, d.Repairs.ListGivenUp())
 		v, err := d.View()
 		noError(t, err)
 		defer v.Close()
@@ -104,7 +104,7 @@ func TestAnUnreadableSectorAmongGivenUpWritesIsAnAlarmAndCostsOnlyItsOwn(t *test
 		t.Errorf("%d are listed, and the alarms are %q", some, alarms)
 	}
 	d.disk.HealSectors()
-	if all := listed(); all <= some || d.MayHaveGivenUp() {
+	if all := listed(); all <= some || d.Repairs.MayHaveGivenUp() {
 		t.Errorf("%d were listed, and then %d; the files are %v", some, all, d.disk.Files())
 	}
 }
@@ -124,10 +124,10 @@ func TestLostWritesAreTakenBackFromAFileOfGivenUpOnes(t *testing.T) {
 	if loss := d.onlyLoss(); loss.Lost != writes {
 		t.Fatalf("at first the loss is %+v", loss)
 	}
-	noError(t, d.ListGivenUp())
+	noError(t, d.Repairs.ListGivenUp())
 	d.crash()
-	noError(t, errors.Join(d.Resume(), d.ListGivenUp()))
-	if d.wantAllNotes(writes); d.MayHaveGivenUp() {
+	noError(t, errors.Join(d.Resume(), d.Repairs.ListGivenUp()))
+	if d.wantAllNotes(writes); d.Repairs.MayHaveGivenUp() {
 		t.Errorf("the files are %v", d.disk.Files())
 	}
 }

@@ -81,10 +81,10 @@ func TestASlowWriteDoesNotBuildOnWhatDamageHasTakenMeanwhile(t *testing.T) {
 	const doc = `{"more":2,"n":1}`
 	noError(t, d.writeAcross(api.Edit{Op: api.Put, Key: "peer/1", Doc: []byte(doc)}, func() {
 		d.rot(".table", 20)
-		if d.Verify(t.Context()) == nil {
+		if d.Repairs.Verify(t.Context()) == nil {
 			t.Fatal("no damage was found")
 		}
-		noError(t, d.DropDamage())
+		noError(t, d.Repairs.DropDamage())
 		noError(t, d.Resume()) // no depot in touch has the peer's change
 	}))
 	if got := d.shows("peer/1"); got != doc {

@@ -27,6 +27,7 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 		Losses:  func() commitlog.Losses { return s.superblock().Losses },
 		Changes: s.OwnChanges, Alarm: s.damageAlarm, Draw: s.draw, Wall: cfg.Wall, Log: cfg.Log,
 	})
+	s.Repairs = &Repairs{store: s, files: s.files}
 	if s.shown, err = s.files.Load(cfg.Name, cfg.Snapshot, startAfresh); err != nil {
 		return nil, err
 	}

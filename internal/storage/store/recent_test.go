@@ -139,10 +139,10 @@ func (c *crowd) write() {
 // repair rots a table, and sends everything again once the store has dropped it.
 func (c *crowd) repair() {
 	c.rot(".table", 100)
-	if err := c.Verify(c.t.Context()); !errors.Is(err, vfs.ErrDamaged) {
+	if err := c.Repairs.Verify(c.t.Context()); !errors.Is(err, vfs.ErrDamaged) {
 		c.t.Fatalf("found no damage: %v", err)
 	}
-	noError(c.t, c.DropDamage())
+	noError(c.t, c.Repairs.DropDamage())
 	noError(c.t, c.compareReads())
 	noError(c.t, c.Apply(c.sent))
 	noError(c.t, c.Resume())

@@ -21,12 +21,12 @@ func (d *depot) hearAll(from, to int) {
 
 func (d *depot) salvageAll() {
 	d.t.Helper()
-	for tries := 0; d.SalvageDue(); tries++ {
-		if noError(d.t, d.Salvage(d.t.Context())); tries > 3 {
+	for tries := 0; d.Repairs.SalvageDue(); tries++ {
+		if noError(d.t, d.Repairs.Salvage(d.t.Context())); tries > 3 {
 			d.t.Fatal("the salvage does not end")
 		}
 	}
-	_, err := d.Reread(d.t.Context())
+	_, err := d.Repairs.Reread(d.t.Context())
 	noError(d.t, err)
 }
 
@@ -35,10 +35,10 @@ func TestSoundTablesAfterADamagedOneAreKept(t *testing.T) {
 		"found by a start": func(d *depot, table string) { d.disk.Lose(table); d.crash() },
 		"found by the scrub": func(d *depot, table string) {
 			noError(d.t, d.disk.FlipBit(table, 20))
-			if d.Verify(d.t.Context()) == nil {
+			if d.Repairs.Verify(d.t.Context()) == nil {
 				d.t.Fatal("the table is sound")
 			}
-			noError(d.t, d.DropDamage())
+			noError(d.t, d.Repairs.DropDamage())
 		},
 	}
 	for how, harm := range harms {
@@ -111,7 +111,7 @@ func TestOneBadBitInTheIndexCostsNoDocument(t *testing.T) {
 		noError(t, d.disk.FlipBit(index, uint64(8*at)))
 		d.open()
 		d.mustMove(1)
-		if damaged, _ := d.Damage(); !damaged || !errors.Is(d.Verify(t.Context()), vfs.ErrDamaged) {
+		if damaged, _ := d.Repairs.Damage(); !damaged || !errors.Is(d.Repairs.Verify(t.Context()), vfs.ErrDamaged) {
 			t.Fatalf("a bad bit in byte %d goes unnoticed", at)
 		}
 	}
@@ -129,7 +129,7 @@ func TestTheScrubReadsPastTheCache(t *testing.T) {
 		}
 		return false
 	}
-	noError(t, d.Verify(t.Context()))
+	noError(t, d.Repairs.Verify(t.Context()))
 	if !read[d.lastFile(".pack")] || !read[d.lastFile(".table")] {
 		t.Errorf("only %v were read", read)
 	}
@@ -149,8 +149,8 @@ func TestWithTheListLostOnlyThisFoldersTablesAreSalvaged(t *testing.T) {
 		d.disk.Lose("overlay/tables")
 		d.crash()
 		d.crash() // the table has been set aside by now
-		noError(t, d.Salvage(t.Context()))
-		if held := d.Clock(); held[stranger.Writer()] > 0 || (held[peer] == 0) != foreign || (d.lastFile(".stray") != "") != foreign || d.SalvageDue() {
+		noError(t, d.Repairs.Salvage(t.Context()))
+		if held := d.Clock(); held[stranger.Writer()] > 0 || (held[peer] == 0) != foreign || (d.lastFile(".stray") != "") != foreign || d.Repairs.SalvageDue() {
 			t.Errorf("it holds %v, and has the files %v", held, d.disk.Files())
 		}
 	}

@@ -11,10 +11,10 @@
 //     beyond the new cut, whoever wrote it, and that is the whole of replay.
 //
 // The store starts no goroutines. Its owner runs [Store.Sync],
-// [Store.Checkpoint] and [Store.Merge] when they are due, and decides when to swap
-// and to repair.
+// [Store.Checkpoint] and [Store.Merge] when they are due, and decides when to swap.
+// It tends damage through [Repairs]. The logs themselves, and reading them back, are in package commitlog.
 //
-// Lock order: checkpointMu, applyMu, commitMu, the judge's, mu. See [Store.stopChanges].
+// Lock order: checkpointMu, applyMu, commitMu, closingMu, rejudgeMu, the judge's, mu. See [Store.stopChanges].
 package store
 
 import (
@@ -102,6 +102,8 @@ type Config struct {
 
 // Store is safe for concurrent use.
 type Store struct {
+	Repairs *Repairs
+
 	cfg       Config
 	shelf     *snapshot.Shelf
 	overlay   *overlay.Overlay
@@ -150,7 +152,6 @@ type Store struct {
 
 	unsynced   atomic.Bool // the log has grown since [Store.Sync]
 	manyTotals atomic.Bool // see [Store.TakeManyTotals]
-	overruled  atomic.Bool // see [Store.Overruled]
 	// numberSpent means that a refused write may be in the log, under the writer's next number.
 	numberSpent atomic.Bool
 	refused     atomic.Pointer[refusedGroup]
@@ -158,8 +159,6 @@ type Store struct {
 	finding     atomic.Pointer[finding] // see [Store.SayListed]
 	ahead       lookingAhead
 	falls       atomic.Uint64 // see [Store.Falls]
-	// snapshotAlarmed means that an alarm has been raised about the present snapshot.
-	snapshotAlarmed atomic.Bool
 
 	mu       sync.Mutex
 	shown    commitlog.Superblock
@@ -279,7 +278,7 @@ func (s *Store) Raise(alarm api.Alarm) {
 	}
 }
 
-// damageAlarm tells of damage that has cost no write by itself. If any is lost, [Store.Losses] says so.
+// damageAlarm tells of damage that has cost no write by itself. If any is lost, [Repairs.Losses] says so.
 func (s *Store) damageAlarm(part string, damage error) {
 	detail := strings.ReplaceAll(damage.Error(), "\n", "; ")
 	s.Raise(api.Alarmf(api.AlarmDamageFound, "damage was found in %s (%s). The node is repairing it. Check this depot's disk", part, detail))

@@ -14,7 +14,7 @@ import (
 // Nothing needs to be replayed first. The log and the overlay mean the same on
 // either epoch, so a crash on either side of this step loses nothing.
 func (s *Store) Adopt(snap *snapshot.Snapshot) error {
-	if err := s.saveOverruled(context.Background(), snap); err != nil {
+	if err := s.Repairs.saveOverruled(context.Background(), snap); err != nil {
 		return err
 	}
 	found, err := s.listDropped(context.Background(), snap)
@@ -79,10 +79,10 @@ func (s *Store) Swap(snap *snapshot.Snapshot) (pause time.Duration) {
 	s.recent.Clear()
 	s.oversized.Include(snap.Manifest().Oversized)
 	if old != nil {
-		s.noticeDamage(old)
+		s.Repairs.noticeDamage(old)
 		old.Close()
 	}
-	s.snapshotAlarmed.Store(false)
+	s.Repairs.snapshotAlarmed.Store(false)
 	return pause
 }
 

@@ -75,7 +75,7 @@ func TestDamageUnderAClaimWithholdsOnlyTheKeysThatAreTiedToIt(t *testing.T) {
 	}
 
 	flip()
-	_ = d.Verify(t.Context())
+	_ = d.Repairs.Verify(t.Context())
 	if refused := d.refusedNotes(notes); len(refused) > 0 {
 		t.Errorf("once the disk reads well, %v are refused", refused)
 	}
@@ -117,11 +117,11 @@ func TestAKeyIsJudgedAgainOnceAnEpochHasMadeItsDamagedTableNeedless(t *testing.T
 			if readsMeanwhile {
 				d.refusedNotes(notes)
 			}
-			if _, damaged := d.Damage(); !damaged {
+			if _, damaged := d.Repairs.Damage(); !damaged {
 				t.Fatal("the judge did not meet the damage")
 			}
 			noError(t, d.Merge(t.Context()))
-			if _, damaged := d.Damage(); damaged {
+			if _, damaged := d.Repairs.Damage(); damaged {
 				t.Fatal("the merge kept the table")
 			}
 			if refused := d.refusedNotes(notes); len(refused) > 0 {

@@ -25,10 +25,10 @@ func TestAReadErrorThatPassesCostsNoWrite(t *testing.T) {
 	cures := map[string]func(*depot){
 		"a restart": (*depot).crash,
 		"another try": func(d *depot) {
-			_, err := d.Reread(t.Context())
+			_, err := d.Repairs.Reread(t.Context())
 			noError(d.t, err)
-			for _, loss := range d.Losses() {
-				noError(d.t, d.Release(loss, false))
+			for _, loss := range d.Repairs.Losses() {
+				noError(d.t, d.Repairs.Release(loss, false))
 			}
 		},
 	}
@@ -46,21 +46,21 @@ func TestAReadErrorThatPassesCostsNoWrite(t *testing.T) {
 					noError(t, d.Resume())
 					_, err := d.Write(notePut(writes), "")
 					noError(t, errors.Join(err, d.Checkpoint(t.Context())))
-					if _, err := d.Reread(t.Context()); err != nil || len(d.Losses()) == 0 || !d.HasUnread() {
-						t.Fatalf("during the fault the losses are %+v (%v)", d.Losses(), err)
+					if _, err := d.Repairs.Reread(t.Context()); err != nil || len(d.Repairs.Losses()) == 0 || !d.Repairs.HasUnread() {
+						t.Fatalf("during the fault the losses are %+v (%v)", d.Repairs.Losses(), err)
 					}
 				}
 				disk.refusesRead = nil
 				apply(d)
 				d.wantAllNotes(writes)
-				if slices.ContainsFunc(d.Losses(), func(l store.Loss) bool { return l.Lost+l.Stranded > 0 }) || d.Seq(peer) != 1 {
-					t.Errorf("the losses are %+v, and %d of the peer's changes are held", d.Losses(), d.Seq(peer))
+				if slices.ContainsFunc(d.Repairs.Losses(), func(l store.Loss) bool { return l.Lost+l.Stranded > 0 }) || d.Seq(peer) != 1 {
+					t.Errorf("the losses are %+v, and %d of the peer's changes are held", d.Repairs.Losses(), d.Seq(peer))
 				}
 
 				// Once they have been read, the kept files go, and the writes are as safe as any others.
-				_, err := d.Reread(t.Context())
+				_, err := d.Repairs.Reread(t.Context())
 				noError(t, err)
-				if kept := d.lastFile(".unread"); kept != "" || d.HasUnread() {
+				if kept := d.lastFile(".unread"); kept != "" || d.Repairs.HasUnread() {
 					t.Errorf("%q is still kept", kept)
 				}
 				d.disk.Lose("overlay/tables")

@@ -29,8 +29,8 @@ import (
 const ListedPrefix = crdt.SystemPrefix + "recovered/"
 
 // OpenHoles lists the filled holes that the node holds, on which no epoch has decided.
-func (s *Store) OpenHoles(ctx context.Context) (crdt.Marks, error) {
-	held := s.overlay.View()
+func (r *Repairs) OpenHoles(ctx context.Context) (crdt.Marks, error) {
+	held := r.store.overlay.View()
 	defer held.Close()
 	open, err := view.OpenMarks(ctx, held)
 	return open.Holes(), err
@@ -38,8 +38,8 @@ func (s *Store) OpenHoles(ctx context.Context) (crdt.Marks, error) {
 
 // HoldsBeneath reports whether the node has any of the real changes in some holes that others have filled.
 // They must lie between its cut and its clock.
-func (s *Store) HoldsBeneath(ctx context.Context, holes crdt.Marks) (bool, error) {
-	held := s.overlay.View()
+func (r *Repairs) HoldsBeneath(ctx context.Context, holes crdt.Marks) (bool, error) {
+	held := r.store.overlay.View()
 	defer held.Close()
 	ours, err := view.OpenMarks(ctx, held)
 	if err != nil {
@@ -53,11 +53,11 @@ func (s *Store) HoldsBeneath(ctx context.Context, holes crdt.Marks) (bool, error
 }
 
 // Overruled reports that the last epoch to be adopted has another version of some changes than this node had.
-func (s *Store) Overruled() bool { return s.overruled.Load() }
+func (r *Repairs) Overruled() bool { return r.overruled.Load() }
 
 // saveOverruled saves the changes in the overlay that an epoch has given up, before its cut hides them.
-func (s *Store) saveOverruled(ctx context.Context, next *snapshot.Snapshot) error {
-	shown, held := s.superblock(), s.overlay.View()
+func (r *Repairs) saveOverruled(ctx context.Context, next *snapshot.Snapshot) error {
+	shown, held := r.store.superblock(), r.store.overlay.View()
 	defer held.Close()
 	theirs, err := view.FinalMarks(next)
 	if err != nil {
@@ -70,16 +70,16 @@ func (s *Store) saveOverruled(ctx context.Context, next *snapshot.Snapshot) erro
 	}
 	ours = slices.DeleteFunc(ours, func(m crdt.Mark) bool { return !next.Manifest().Cut.Covers(m.Dot()) })
 	differs := !slices.Equal(ours, theirs) || theirs.AreCoarse()
-	if s.overruled.Store(differs); !differs || len(theirs) == 0 {
+	if r.overruled.Store(differs); !differs || len(theirs) == 0 {
 		return nil
 	}
 	spans, err := changesBeneath(ctx, held, theirs)
 	if err != nil {
 		return err
 	}
-	s.checkpointMu.Lock()
-	defer s.checkpointMu.Unlock()
-	return s.files.SaveGivenUp(spans)
+	r.store.checkpointMu.Lock()
+	defer r.store.checkpointMu.Unlock()
+	return r.files.SaveGivenUp(spans)
 }
 
 // changesBeneath returns what the overlay has of clients' writes whose numbers the marks have taken.
@@ -106,8 +106,8 @@ func unlessDamage(err error) error {
 }
 
 // givenUpTest tells which spans may have been given up. It errs toward yes.
-func (s *Store) givenUpTest(ctx context.Context) func(crdt.Span) bool {
-	v, err := s.layers()
+func (r *Repairs) givenUpTest(ctx context.Context) func(crdt.Span) bool {
+	v, err := r.store.layers()
 	if err != nil {
 		return func(crdt.Span) bool { return true }
 	}
@@ -115,26 +115,26 @@ func (s *Store) givenUpTest(ctx context.Context) func(crdt.Span) bool {
 	final, finalErr := view.FinalMarks(v.Snapshot)
 	open, openErr := view.OpenMarks(ctx, v.Overlay)
 	return func(span crdt.Span) bool {
-		return cmp.Or(finalErr, openErr) != nil || s.superblock().Losses.GaveUp(span) ||
+		return cmp.Or(finalErr, openErr) != nil || r.store.superblock().Losses.GaveUp(span) ||
 			final.Overlap(span.Writer, span.From, span.To) || open.Overlap(span.Writer, span.From, span.To)
 	}
 }
 
-// MayHaveGivenUp reports that [Store.ListGivenUp] may have something to do. It does no I/O.
-func (s *Store) MayHaveGivenUp() bool { return !s.files.NoGivenUp.Load() }
+// MayHaveGivenUp reports that [Repairs.ListGivenUp] may have something to do. It does no I/O.
+func (r *Repairs) MayHaveGivenUp() bool { return !r.files.NoGivenUp.Load() }
 
 // ListGivenUp lists in the quarantine what those files hold, once an epoch has given it up for good.
 // Only one call may run at a time.
-func (s *Store) ListGivenUp() error {
-	s.files.NoGivenUp.Store(true)
-	numbers, err := s.files.GivenUp()
+func (r *Repairs) ListGivenUp() error {
+	r.files.NoGivenUp.Store(true)
+	numbers, err := r.files.GivenUp()
 	left := false
 	for _, number := range numbers {
-		done, fileErr := s.listFile(number)
+		done, fileErr := r.listFile(number)
 		left, err = left || !done, cmp.Or(err, fileErr)
 	}
 	if left || err != nil {
-		s.files.NoGivenUp.Store(false)
+		r.files.NoGivenUp.Store(false)
 	}
 	return err
 }
@@ -145,8 +145,8 @@ type lateWrites struct {
 	writer clock.WriterID
 }
 
-func (s *Store) listFile(number uint64) (done bool, err error) {
-	v, err := s.View()
+func (r *Repairs) listFile(number uint64) (done bool, err error) {
+	v, err := r.store.View()
 	if err != nil {
 		return false, err
 	}
@@ -157,14 +157,14 @@ func (s *Store) listFile(number uint64) (done bool, err error) {
 	}
 	late := map[lateWrites][]crdt.Entry{}
 	var undecided []crdt.Span
-	found, err := s.files.ReadGivenUp(number, func(rec commitlog.Record) error {
+	found, err := r.files.ReadGivenUp(number, func(rec commitlog.Record) error {
 		for _, span := range rec.Spans {
 			if !v.Committed(span.Last()) {
 				undecided = append(undecided, span)
 			}
-			for r := wire.NewReader(span.Rows); r.Len() > 0 && r.Err() == nil; {
+			for rows := wire.NewReader(span.Rows); rows.Len() > 0 && rows.Err() == nil; {
 				var e crdt.Entry
-				if key := crdt.ReadRow(r, &e); key < crdt.SystemPrefix && marks.Covers(e.Dot()) {
+				if key := crdt.ReadRow(rows, &e); key < crdt.SystemPrefix && marks.Covers(e.Dot()) {
 					late[lateWrites{key, e.Writer}] = append(late[lateWrites{key, e.Writer}], e)
 				}
 			}
@@ -172,29 +172,29 @@ func (s *Store) listFile(number uint64) (done bool, err error) {
 		return nil
 	})
 	if err == nil && len(undecided) > 0 {
-		undecided, err = s.takeBackLost(undecided)
+		undecided, err = r.takeBackLost(undecided)
 	}
 	if err != nil || len(undecided) > 0 {
 		return false, err
 	}
 	if found.Damaged || found.Torn || found.Refused {
-		s.damageAlarm("a file of writes that had been given up", fmt.Errorf("%s is %w", found.Name, vfs.ErrDamaged))
+		r.store.damageAlarm("a file of writes that had been given up", fmt.Errorf("%s is %w", found.Name, vfs.ErrDamaged))
 	}
-	if err := s.listLate(v, late); err != nil || found.Refused { // the disk may yet read the rest
+	if err := r.listLate(v, late); err != nil || found.Refused { // the disk may yet read the rest
 		return false, err
 	}
-	return true, s.files.RemoveGivenUp(number)
+	return true, r.files.RemoveGivenUp(number)
 }
 
-// takeBackLost strands those of some spans that this node has lost, for [Store.Release], and returns the rest.
+// takeBackLost strands those of some spans that this node has lost, for [Repairs.Release], and returns the rest.
 // A file may have been made in doubt, of writes that nobody had given up, and be their last copy by now.
-func (s *Store) takeBackLost(spans []crdt.Span) (rest []crdt.Span, _ error) {
-	s.checkpointMu.Lock()
-	defer s.checkpointMu.Unlock()
+func (r *Repairs) takeBackLost(spans []crdt.Span) (rest []crdt.Span, _ error) {
+	r.store.checkpointMu.Lock()
+	defer r.store.checkpointMu.Unlock()
 	var lost []crdt.Span
 	for _, span := range spans {
-		isOwn := slices.ContainsFunc(s.superblock().Losses, func(l commitlog.Loss) bool { return l.Writer == span.Writer })
-		if isOwn && span.To > s.Seq(span.Writer) && !s.superblock().Losses.GaveUp(span) && !s.superblock().Losses.AreStranded([]crdt.Span{span}) {
+		isOwn := slices.ContainsFunc(r.store.superblock().Losses, func(l commitlog.Loss) bool { return l.Writer == span.Writer })
+		if isOwn && span.To > r.store.Seq(span.Writer) && !r.store.superblock().Losses.GaveUp(span) && !r.store.superblock().Losses.AreStranded([]crdt.Span{span}) {
 			lost = append(lost, span)
 		} else {
 			rest = append(rest, span)
@@ -203,12 +203,12 @@ func (s *Store) takeBackLost(spans []crdt.Span) (rest []crdt.Span, _ error) {
 	if len(lost) == 0 {
 		return rest, nil
 	}
-	lost = s.takeBack([]commitlog.Record{{Spans: lost}})
-	s.strand(lost)
-	return rest, s.checkpointLocked(context.Background())
+	lost = r.takeBack([]commitlog.Record{{Spans: lost}})
+	r.strand(lost)
+	return rest, r.store.checkpointLocked(context.Background())
 }
 
-func (s *Store) listLate(v *view.View, late map[lateWrites][]crdt.Entry) error {
+func (r *Repairs) listLate(v *view.View, late map[lateWrites][]crdt.Entry) error {
 	var listings, notes []*write
 	byKey := func(a, b lateWrites) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.writer, b.writer)) }
 	for _, id := range slices.SortedFunc(maps.Keys(late), byKey) {
@@ -224,7 +224,7 @@ func (s *Store) listLate(v *view.View, late map[lateWrites][]crdt.Entry) error {
 		}
 	}
 	// Writes may overtake each other in the queue, and a note without its listing would lose that for good.
-	s.submitAll(listings)
+	r.store.submitAll(listings)
 	var err error
 	var due []*write
 	for i, w := range listings {
@@ -233,8 +233,8 @@ func (s *Store) listLate(v *view.View, late map[lateWrites][]crdt.Entry) error {
 		}
 	}
 	if len(due) > 0 {
-		s.cfg.Log.Warn("writes that were given up have turned up, and are now in the quarantine", "documents", len(due))
-		s.submitAll(due) // one that fails costs only a repeated entry
+		r.store.cfg.Log.Warn("writes that were given up have turned up, and are now in the quarantine", "documents", len(due))
+		r.store.submitAll(due) // one that fails costs only a repeated entry
 	}
 	return err
 }

@@ -28,23 +28,23 @@ type Loss struct {
 	Stranded uint64
 	// Held is the writer's last change that the store holds.
 	Held clock.Seq
-	// Releasable means that the first hole has closed, and [Store.Release] is due.
+	// Releasable means that the first hole has closed, and [Repairs.Release] is due.
 	Releasable bool
 }
 
 // Losses describes the losses that have not been forgotten. It does no I/O.
-func (s *Store) Losses() []Loss {
+func (r *Repairs) Losses() []Loss {
 	var all []Loss
-	for _, l := range s.superblock().Losses {
-		held := s.Seq(l.Writer)
+	for _, l := range r.store.superblock().Losses {
+		held := r.store.Seq(l.Writer)
 		out := Loss{Writer: l.Writer, Round: l.Round, Found: time.UnixMilli(l.Found).UTC(), MaybeMore: l.Unsure, Held: held}
 		for _, span := range l.Stranded {
-			out.Stranded += s.CountChanges(l.Writer, max(span.From, held), span.To)
+			out.Stranded += r.store.CountChanges(l.Writer, max(span.From, held), span.To)
 		}
 		// A writer's first change only says what node it belongs to.
-		out.Lost = s.CountChanges(l.Writer, max(held, 1), l.Last) - out.Stranded
+		out.Lost = r.store.CountChanges(l.Writer, max(held, 1), l.Last) - out.Stranded
 		for _, h := range l.Filled {
-			out.Lost += s.CountChanges(l.Writer, max(h.From, 1), min(h.To, held))
+			out.Lost += r.store.CountChanges(l.Writer, max(h.From, 1), min(h.To, held))
 		}
 		out.Releasable = len(l.Stranded) > 0 && l.Stranded[0].From <= held
 		all = append(all, out)
@@ -57,9 +57,9 @@ var ErrInCandidate = errors.New("a candidate for the next epoch holds more of th
 
 // CheckCandidates returns [ErrInCandidate] if a snapshot on this disk goes beyond the given change.
 // A node may have folded its own changes before it lost them, and others may have fetched the result.
-func (s *Store) CheckCandidates(held clock.Dot) error {
-	for _, id := range s.shelf.Held() {
-		snap, err := s.shelf.Open(id)
+func (r *Repairs) CheckCandidates(held clock.Dot) error {
+	for _, id := range r.store.shelf.Held() {
+		snap, err := r.store.shelf.Open(id)
 		if vfs.MissingOrDamaged(err) {
 			continue
 		} else if err != nil {
@@ -81,25 +81,25 @@ var errLossChanged = errors.New("more damage has been found meanwhile")
 // Release applies the stranded changes that no longer follow a hole. With fill, it first
 // gives up the changes in the writer's holes. The caller should first have asked the other members, in this
 // round, whether they hold more of the writer than [Loss.Held].
-func (s *Store) Release(of Loss, fill bool) error {
+func (r *Repairs) Release(of Loss, fill bool) error {
 	if fill {
-		if err := s.CheckCandidates(clock.Dot{Writer: of.Writer, Seq: s.Seq(of.Writer)}); err != nil {
+		if err := r.CheckCandidates(clock.Dot{Writer: of.Writer, Seq: r.store.Seq(of.Writer)}); err != nil {
 			return err
 		}
 	}
-	return s.release(of, fill)
+	return r.release(of, fill)
 }
 
-// GiveUp is [Store.Release] with fill, for a caller that has waited long enough. If a vote
+// GiveUp is [Repairs.Release] with fill, for a caller that has waited long enough. If a vote
 // that is still open brings the lost changes back, its epoch overrules this.
-func (s *Store) GiveUp(of Loss) error { return s.release(of, true) }
+func (r *Repairs) GiveUp(of Loss) error { return r.release(of, true) }
 
-func (s *Store) release(of Loss, fill bool) error {
-	s.checkpointMu.Lock()
-	defer s.checkpointMu.Unlock()
-	losses := slices.Clone(s.superblock().Losses)
+func (r *Repairs) release(of Loss, fill bool) error {
+	r.store.checkpointMu.Lock()
+	defer r.store.checkpointMu.Unlock()
+	losses := slices.Clone(r.store.superblock().Losses)
 	i := slices.IndexFunc(losses, func(l commitlog.Loss) bool { return l.Writer == of.Writer && l.Round == of.Round })
-	reached := s.Seq(of.Writer)
+	reached := r.store.Seq(of.Writer)
 	if i < 0 || reached < of.Held {
 		return errLossChanged
 	}
@@ -112,9 +112,9 @@ func (s *Store) release(of Loss, fill bool) error {
 				break
 			}
 			spans = append(spans, crdt.Filler(l.Writer, reached, span.From))
-			s.cfg.Log.Warn("filling a hole that no member can supply", "after", clock.Dot{Writer: l.Writer, Seq: reached}, "through", clock.Dot{Writer: l.Writer, Seq: span.From})
+			r.store.cfg.Log.Warn("filling a hole that no member can supply", "after", clock.Dot{Writer: l.Writer, Seq: reached}, "through", clock.Dot{Writer: l.Writer, Seq: span.From})
 			l.NoteFilled(commitlog.Hole{From: reached, To: span.From})
-			voided = s.receipts.Void(l.Writer, reached, span.From) || voided
+			voided = r.store.receipts.Void(l.Writer, reached, span.From) || voided
 		}
 		spans = append(spans, span)
 		reached = max(reached, span.To)
@@ -122,22 +122,22 @@ func (s *Store) release(of Loss, fill bool) error {
 	}
 	// Once a hole is filled, the clock no longer shows that the writes in it are gone.
 	if voided {
-		if err := s.checkpointLocked(context.Background()); err != nil {
+		if err := r.store.checkpointLocked(context.Background()); err != nil {
 			return err
 		}
 	}
 	// Peers may get these changes as soon as they show, so that is recorded first.
 	l.Sent = max(l.Sent, reached)
-	if err := s.amendSuperblock(func(b *commitlog.Superblock) { b.Losses = losses }); err != nil {
+	if err := r.store.amendSuperblock(func(b *commitlog.Superblock) { b.Losses = losses }); err != nil {
 		return err
 	}
 	for some := range slices.Chunk(spans, releasedAtOnce) {
 		var err error
-		if s.overlay.Full() { // all of them may fit neither in memory, nor in one run
-			err = s.checkpointLocked(context.Background())
+		if r.store.overlay.Full() { // all of them may fit neither in memory, nor in one run
+			err = r.store.checkpointLocked(context.Background())
 		}
 		if err == nil {
-			err = s.Apply(some)
+			err = r.store.Apply(some)
 		}
 		if err != nil {
 			return fmt.Errorf("release stranded changes: %w", err)
@@ -145,19 +145,19 @@ func (s *Store) release(of Loss, fill bool) error {
 	}
 	losses = slices.Clone(losses)
 	losses[i].Stranded = l.Stranded[released:]
-	s.showLosses(losses)
+	r.store.showLosses(losses)
 	return nil
 }
 
 // Forget drops the record of a loss that has no stranded changes left.
-func (s *Store) Forget(of Loss) error {
-	s.checkpointMu.Lock()
-	defer s.checkpointMu.Unlock()
-	losses := slices.Clone(s.superblock().Losses)
+func (r *Repairs) Forget(of Loss) error {
+	r.store.checkpointMu.Lock()
+	defer r.store.checkpointMu.Unlock()
+	losses := slices.Clone(r.store.superblock().Losses)
 	i := slices.IndexFunc(losses, func(l commitlog.Loss) bool { return l.Writer == of.Writer && l.Round == of.Round })
 	if i < 0 || len(losses[i].Stranded) > 0 {
 		return errLossChanged
 	}
-	s.files.Disown(of.Writer, s.Seq(of.Writer))
-	return s.amendSuperblock(func(b *commitlog.Superblock) { b.Losses = slices.Delete(losses, i, i+1) })
+	r.files.Disown(of.Writer, r.store.Seq(of.Writer))
+	return r.store.amendSuperblock(func(b *commitlog.Superblock) { b.Losses = slices.Delete(losses, i, i+1) })
 }
