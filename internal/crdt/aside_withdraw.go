@@ -56,22 +56,17 @@ func (s *State) setsACounter(e *Entry) bool {
 func (s *State) hopeless(own func(clock.WriterID) bool) iter.Seq[*leaf] {
 	return func(yield func(*leaf) bool) {
 		matters := s.mattersAtTheDeadline()
-		for lo := 0; lo < len(s.leaves); {
-			hi := lo + 1
-			for hi < len(s.leaves) && s.leaves[hi].path == s.leaves[lo].path {
-				hi++
-			}
-			for i := lo; i < hi && hi-lo > 1; i++ {
-				l := &s.leaves[i]
+		for field, winner := range s.rivals {
+			for i := 0; i < len(field) && len(field) > 1; i++ {
+				l := &field[i]
 				isPlainValue := l.from.Kind == Value && l.text != "" && !l.from.Guarded && l.added.count == 0 && s.copies.of(l.from) == nil
-				if !l.beaten || !isPlainValue || !own(l.from.Writer) || !s.isHopeless(l.from, s.leaves[lo:hi]) {
+				if !l.beaten || !isPlainValue || !own(l.from.Writer) || !s.isHopeless(l.from, field) {
 					continue
 				}
-				if (s.isConflict(l) || hi-lo > maxRivalsNamed) && !matters(l.from) && !yield(l) {
+				if (s.isConflict(l, winner) || len(field) > maxRivalsNamed) && !matters(l.from) && !yield(l) {
 					return
 				}
 			}
-			lo = hi
 		}
 	}
 }

@@ -21,7 +21,7 @@ type shortCut struct {
 	unsettled bool
 
 	field       []*Entry
-	named       []bool
+	fields      uint64 // counts those with rival values
 	scope, text []byte
 }
 
@@ -31,6 +31,9 @@ type foldedWriter struct {
 	inCuts      clock.Seq // at most what its NewCuts cover
 	closes      uint64    // totals with a lower tag are closed
 	backlog     Backlog
+	// named is its last change that any entry names, in the field that [shortCut.fields] counted as namedIn.
+	named   clock.Seq
+	namedIn uint64
 }
 
 func (f *shortCut) writer(w clock.WriterID) *foldedWriter {
@@ -237,44 +240,35 @@ func (f *shortCut) unnamed() (values []*Entry, pending []clock.Dot, ok bool) {
 			return nil, nil, false
 		}
 	}
-	values, f.named = f.field[:count], append(f.named[:0], make([]bool, count)...)
-	removals := f.field[count:]
+	values, removals := f.field[:count], f.field[count:]
+	f.fields++
 	for _, e := range f.field {
 		if e.Tag != 0 || count == 0 {
 			return nil, nil, false
 		}
-		if e.Kind == Value && len(removals) > 0 { // see [Prune]
-			if own := removals[placeOfWriter(removals, e.Writer)]; own.Writer == e.Writer && covers(own.CausalContext, e.Dot()) {
-				continue
-			}
+		for len(removals) > 0 && removals[0].Writer < e.Writer {
+			removals = removals[1:]
+		}
+		if e.Kind == Value && len(removals) > 0 && removals[0].Writer == e.Writer && covers(removals[0].CausalContext, e.Dot()) {
+			continue // see [Prune]
 		}
 		for _, m := range e.CausalContext {
-			at := placeOfWriter(values, m.Writer)
-			if values[at].Writer == m.Writer && values[at].Seq <= m.Seq {
-				f.named[at] = true
+			w := f.writer(m.Writer)
+			if w.namedIn != f.fields {
+				w.named, w.namedIn = 0, f.fields
 			}
-			if m.Seq > f.writer(m.Writer).cut {
+			if w.named = max(w.named, m.Seq); m.Seq > w.cut {
 				pending = raise(pending, m)
 			}
 		}
 	}
 	kept := values[:0]
-	for i, e := range values {
-		if !f.named[i] {
+	for _, e := range values {
+		if w := f.writer(e.Writer); w.namedIn != f.fields || w.named < e.Seq {
 			kept = append(kept, e)
 		}
 	}
 	return kept, pending, true
-}
-
-// placeOfWriter returns the only position at which some entries, in the order of their writers, may have a writer's.
-func placeOfWriter(entries []*Entry, w clock.WriterID) (at int) {
-	for n := len(entries); n > 1; n -= n / 2 {
-		if entries[at+n/2].Writer <= w {
-			at += n / 2
-		}
-	}
-	return at
 }
 
 // foldCounter adds the closed totals into the sum.

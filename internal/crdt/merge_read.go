@@ -80,9 +80,26 @@ type Conflict struct {
 	Adders []clock.WriterID
 }
 
-func (s *State) conflict(l *leaf) Conflict {
+// rivals yields the leaves of each path in turn, with the one of them that shows, or nil.
+func (s *State) rivals(yield func([]leaf, *leaf) bool) {
+	for lo, hi := 0, 0; lo < len(s.leaves); lo = hi {
+		var winner *leaf
+		for ; hi < len(s.leaves) && (hi == lo || s.leaves[hi].path == s.leaves[lo].path); hi++ {
+			if winner == nil && !s.leaves[hi].beaten {
+				winner = &s.leaves[hi]
+			}
+		}
+		if !yield(s.leaves[lo:hi], winner) {
+			return
+		}
+	}
+}
+
+func (s *State) conflict(l *leaf) Conflict { return l.conflictWith(s.shown(l.path)) }
+
+func (l *leaf) conflictWith(winner *leaf) Conflict {
 	c := Conflict{Path: l.path, Value: l.text, Dot: l.from.Dot(), Time: l.from.Time}
-	if winner := s.shown(l.path); winner != nil {
+	if winner != nil {
 		c.Winner = winner.from.Writer
 	}
 	return c
@@ -100,14 +117,10 @@ func (s *State) Showing() []Conflict {
 	return out
 }
 
-// isConflict reports whether a leaf is beaten by a value that differs from it.
+// isConflict reports whether a leaf is beaten by a value that differs from it, given what shows at its path.
 // A long value that is not loaded is taken to differ.
-func (s *State) isConflict(l *leaf) bool {
-	if !l.beaten {
-		return false
-	}
-	winner := s.shown(l.path)
-	return (winner == nil || l.text == "" || !SameValue(winner.text, l.text)) && !s.awaitsItsRemoval(l)
+func (s *State) isConflict(l, winner *leaf) bool {
+	return l.beaten && (winner == nil || l.text == "" || !SameValue(winner.text, l.text)) && !s.awaitsItsRemoval(l)
 }
 
 // shownFor returns what shows at a path, or else the value that shows in place of an object that it lay in.
@@ -147,9 +160,11 @@ func (s *State) awaitsItsRemoval(l *leaf) bool {
 // HasConflicts reports whether [State.Conflicts] may list any. It is exact once long
 // values are loaded.
 func (s *State) HasConflicts() bool {
-	for i := range s.leaves {
-		if s.isConflict(&s.leaves[i]) {
-			return true
+	for field, winner := range s.rivals {
+		for i := range field {
+			if s.isConflict(&field[i], winner) {
+				return true
+			}
 		}
 	}
 	return false
@@ -158,9 +173,11 @@ func (s *State) HasConflicts() bool {
 // Conflicts lists the beaten values in path order. Long values must be loaded.
 func (s *State) Conflicts() []Conflict {
 	var out []Conflict
-	for i := range s.leaves {
-		if l := &s.leaves[i]; s.isConflict(l) {
-			out = append(out, s.withAdders(s.conflict(l), l))
+	for field, winner := range s.rivals {
+		for i := range field {
+			if l := &field[i]; s.isConflict(l, winner) {
+				out = append(out, s.withAdders(l.conflictWith(winner), l))
+			}
 		}
 	}
 	return out

@@ -56,7 +56,7 @@ type State struct {
 	removedOriginals map[original]wear
 
 	// Scratch space.
-	named    map[clock.WriterID]reach
+	named    *reaches
 	listing  listing
 	spare    []Entry
 	wasBulky bool
@@ -65,6 +65,30 @@ type State struct {
 // reach says how far one writer's entries in a field are worn. For example, if
 // reach[removed] is 7, then a tombstone names that writer's changes up to 7.
 type reach [removed + 1]clock.Seq
+
+// reaches has that of each writer in one field. Its memory serves one field after another.
+type reaches struct {
+	of     clock.Memo[reach]
+	raised []*reach
+}
+
+func (n *reaches) reset() {
+	for _, r := range n.raised {
+		*r = reach{}
+	}
+	n.raised = n.raised[:0]
+}
+
+func (n *reaches) raise(d clock.Dot, w wear) {
+	r := n.of.Get(d.Writer)
+	if r == nil {
+		r = n.of.Add(d.Writer, reach{})
+	}
+	if r[w] == 0 {
+		n.raised = append(n.raised, r)
+	}
+	r[w] = max(r[w], d.Seq)
+}
 
 // Resolve interprets a document's entries, which must be in slot order and
 // must not change while the State is in use.
@@ -150,21 +174,21 @@ func (s *State) wearDown(i int, w wear) { s.status[i].wear = max(s.status[i].wea
 // writers, or thousands of claims, costs no more than its size.
 func (s *State) applyContexts(lo, hi int) {
 	if s.named == nil {
-		s.named = map[clock.WriterID]reach{}
+		s.named = new(reaches)
 	}
-	clear(s.named)
+	s.named.reset()
 	field := s.removablesIn(lo, hi)
-	name := func(d clock.Dot, w wear) {
-		r := s.named[d.Writer]
-		r[w] = max(r[w], d.Seq)
-		s.named[d.Writer] = r
+	var removals, ends []Entry
+	if first := &s.entries[lo]; s.removes {
+		removals = entriesLike(s.entries[lo:hi], &Entry{Incarnation: first.Incarnation, Path: first.Path, Kind: Removal})
+		ends = entriesLike(s.entries[:lo], &Entry{Incarnation: first.Incarnation, Kind: End})
 	}
 	for i := lo; i < hi; i++ {
 		e := &s.entries[i]
 		isValue := e.Kind.class() == Value
 		// Prune may have dropped a value that its own writer removed, so such a
 		// value's causal context must not count where it happens to have been kept.
-		if isValue && s.removedByItsWriter(i) {
+		if isValue && (removedByOwn(removals, Removal, e.Path, e) || removedByOwn(ends, End, "", e)) {
 			s.wearDown(i, removed)
 			continue
 		}
@@ -182,18 +206,22 @@ func (s *State) applyContexts(lo, hi int) {
 			continue
 		}
 		for _, m := range e.CausalContext {
-			name(m, w)
+			s.named.raise(m, w)
 		}
 		if isValue && s.guarded { // only then can a writer have two values in one field
-			name(clock.Dot{Writer: e.Writer, Seq: e.Seq - 1}, w)
+			s.named.raise(clock.Dot{Writer: e.Writer, Seq: e.Seq - 1}, w)
 		}
 	}
-	for i := lo; i < hi && len(s.named) > 0; i++ {
+	for i := lo; i < hi && len(s.named.raised) > 0; i++ {
 		e := &s.entries[i]
 		if !s.inForce(i) || e.Kind.class() != Value && e.Kind != Reset || e.Writer == 0 {
 			continue
 		}
-		for w, upto := range s.named[e.Writer] {
+		var named reach
+		if r := s.named.of.Get(e.Writer); r != nil {
+			named = *r
+		}
+		for w, upto := range named {
 			if e.Seq <= upto {
 				s.wearDown(i, wear(w))
 			}
@@ -236,17 +264,27 @@ func (s *State) removedByItsWriter(i int) bool {
 }
 
 func removedByItsWriter(entries []Entry, e *Entry) bool {
-	for _, tombstone := range [...]Entry{{Kind: Removal, Path: e.Path}, {Kind: End}} {
-		tombstone.Incarnation, tombstone.Writer = e.Incarnation, e.Writer
-		if e.Guarded {
-			tombstone.Tag = e.Tag
-		}
-		i, found := findSlot(entries, &tombstone)
-		if found && together(&entries[i], e) && covers(entries[i].CausalContext, e.Dot()) && !spares(&entries[i], e) {
-			return true
-		}
+	return removedByOwn(entries, Removal, e.Path, e) || removedByOwn(entries, End, "", e)
+}
+
+// removedByOwn looks among some entries for one kind of such a tombstone.
+func removedByOwn(entries []Entry, kind Kind, p Path, e *Entry) bool {
+	if len(entries) == 0 {
+		return false
 	}
-	return false
+	tombstone := Entry{Incarnation: e.Incarnation, Path: p, Kind: kind, Writer: e.Writer}
+	if e.Guarded {
+		tombstone.Tag = e.Tag
+	}
+	i, found := findSlot(entries, &tombstone)
+	return found && together(&entries[i], e) && covers(entries[i].CausalContext, e.Dot()) && !spares(&entries[i], e)
+}
+
+// entriesLike returns those that have the field and the kind of one with no writer.
+func entriesLike(entries []Entry, like *Entry) []Entry {
+	lo, _ := findSlot(entries, like)
+	entries = entries[lo:]
+	return entries[:sort.Search(len(entries), func(i int) bool { return entries[i].Kind != like.Kind || CompareField(&entries[i], like) != 0 })]
 }
 
 // slot returns where the entry in e's slot is, or would be.
