@@ -14,7 +14,7 @@ const (
 	askOldLists = iota + 1 // see [Config.AnswerOldLists]
 	askRoll                // see package membership
 	askLeavers             // likewise
-	askTokens              // see tokens.go
+	askTokens              // see package revoked
 	askAside               // see lists.go
 	askLapsed              // see lapsed.go
 	askHome                // see homes.go
@@ -40,7 +40,7 @@ func (r *Replica) newAsk() *ask.Ask {
 				return r.cfg.AnswerOldLists(request[1:])
 			}
 		case askTokens:
-			return r.answerTokens(request[1:])
+			return r.revoked.Answer(request[1:])
 		case askAside:
 			return r.aside.Answer(request[1:])
 		case askHome:

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
-	"github.com/tidewater-freight/tideline/internal/base/host"
-	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
 const (
@@ -28,41 +26,9 @@ const (
 	maxScrubDelay = 10 * time.Minute
 )
 
-// chore is a background job of which one runs at a time.
-type chore struct {
-	urgent    bool // writes or live sync may come to wait for it
-	running   bool
-	notBefore time.Time
-	ended     time.Time
-}
-
-func (c *chore) ready(r *Replica) bool { return !c.running && !r.host.Now().Before(c.notBefore) }
-
-// start runs work off the loop, and then done, if there is one. A failure is logged as
-// "could not <what>", and the chore is not ready again for a while.
-func (c *chore) start(r *Replica, what string, work func(context.Context) error, done func(error)) {
-	var err error
-	c.running = true
-	run := r.host.Go
-	if c.urgent {
-		run = r.host.GoUrgently
-	}
-	run(func(ctx context.Context) { err = work(ctx) }, func() {
-		c.running = false
-		c.ended = r.host.Now()
-		if err != nil {
-			c.notBefore = c.ended.Add(retryChoreAfter)
-			r.log.Warn("could not "+what+"; will try again", "error", err)
-		}
-		if done != nil {
-			done(err)
-		}
-	})
-}
-
 // chores is the upkeep of the disk.
 type chores struct {
-	sync, checkpoint, merge, scrub, sweep, loss, recordEnd, salvage, owed, mirrors, reopen, verdict, disputing, givenUp chore
+	sync, checkpoint, merge, scrub, sweep, recordEnd, salvage, owed, mirrors, reopen chore
 	// superblock covers all that rewrites the store's superblock: an adoption up to its
 	// swap, and the start and end of a repair.
 	superblock chore
@@ -71,23 +37,10 @@ type chores struct {
 
 	stopScrub context.CancelFunc
 	busySince time.Time // when it was last [Replica.calm]
-	// rereads counts the tries at files that the disk would not read, of which the last ended at rereadAt.
-	rereads  int
-	rereadAt time.Time
-	mirrored epoch.ID // the last whose snapshot has been given a second copy
+	mirrored  epoch.ID  // the last whose snapshot has been given a second copy
 	// See [Replica.settleOwed].
 	alarmsSeen   int
 	settlingOwed bool
-	// See [Replica.askVerdict], [Replica.lookForDispute] and [Replica.listGivenUp].
-	askingVerdict bool
-	verdictDueOn  epoch.ID
-	verdictAsked  time.Time
-	dispute       dispute
-	givenUpSince  time.Time
-	// askedAt has, for each round of this node's losses, when the members could begin to answer.
-	askedAt map[uint64]time.Time
-	// oldLinks has, for each round of another depot's loss, the links to it that may be from before the damage.
-	oldLinks map[roster.Round][]host.Link
 
 	oldHistory   bool       // the log may hold what the epoch's cut covers
 	dropsHistory bool       // the checkpoint that clears that is running
@@ -101,7 +54,6 @@ func newChores() chores {
 	urgent := chore{urgent: true}
 	return chores{
 		sync: urgent, checkpoint: urgent, superblock: urgent, sweep: urgent, recordEnd: urgent,
-		askedAt: map[uint64]time.Time{}, oldLinks: map[roster.Round][]host.Link{},
 	}
 }
 
@@ -149,12 +101,9 @@ func (r *Replica) tendDisk() {
 		r.tendMirrors()
 	}
 	r.salvage()
-	r.reread()
+	r.losses.Reread()
 	r.settleOwed(len(health.Alarms))
-	r.tendLosses()
-	r.lookForDispute()
-	r.askVerdict()
-	r.listGivenUp()
+	r.losses.Tick()
 }
 
 // scrub looks for rot before a client or a peer needs those bytes. A small disk

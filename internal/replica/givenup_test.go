@@ -123,7 +123,7 @@ func TestALostWriteThatABackupBringsBackEndsAlikeEverywhere(t *testing.T) {
 		c.start()
 		s[0].await("the sound write shows", func() bool { return s[0].shows("sound") && s[1].shows("sound") })
 		for _, d := range s {
-			d.chores.verdict.notBefore = world.Now().Add(time.Hour) // so that the backup comes first
+			d.losses.Verdict.Pause(time.Hour) // so that the backup comes first
 		}
 		for _, d := range s[len(s)-restored:] {
 			d.node.Crash()

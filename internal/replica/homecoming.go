@@ -157,7 +157,7 @@ func (r comingHome) Backlog() (b homecoming.Backlog, known bool) {
 	if id != r.newest() {
 		parent, id = r.absence.sighted, r.absence.sightedID
 	}
-	if parent == nil || id != r.newest() || parent.Format == epoch.Format8 || r.catchup.Stage() != catchup.Joined || r.mayHoldAHole() || r.spending.holdsBack() {
+	if parent == nil || id != r.newest() || parent.Format == epoch.Format8 || r.catchup.Stage() != catchup.Joined || r.losses.MayHoldAHole() || r.spending.holdsBack() {
 		return b, false
 	}
 	b.Parent, b.Writer, b.Whole, b.RoundTrip = parent, r.store.Writer(), r.catchup.Whole(), cmp.Or(r.absence.roundTrip, r.mesh.RoundTrip())
@@ -191,7 +191,7 @@ func (r comingHome) Seal(ctx context.Context, after []clock.Dot, shards bundle.S
 
 // Folders goes by gossip, which in a large swarm may be from before the last swap.
 func (r comingHome) Folders() (folders []homecoming.Folder) {
-	if r.manifest == nil || r.manifest.Format == epoch.Format8 || r.mayHoldAHole() {
+	if r.manifest == nil || r.manifest.Format == epoch.Format8 || r.losses.MayHoldAHole() {
 		return nil
 	}
 	for _, p := range r.mesh.Presence() {

@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -46,10 +45,9 @@ type leafing struct {
 	age    ageRecord
 	entrance
 	following
-	// The tokens were last found to need a check on tokensOn, at the upstream's count tokensAt. That goes on until the check's turn is tokensUntil.
-	tokensOn    host.Link
-	tokensAt    uint64
-	tokensUntil int
+	// The tokens were last found to need a check on tokensOn, at the upstream's count tokensAt.
+	tokensOn host.Link
+	tokensAt uint64
 }
 
 // A leaf fetches in small blocks unless its link is known to be fast. Two of the usual size are a queue of 4 s at 64 kbit/s.
@@ -191,17 +189,15 @@ func (l *leafing) Newest() epoch.ID { return l.target }
 
 // checkTokens asks about them when the upstream says that one may have gone, since the next update may be hours away.
 func (l *leafing) checkTokens() {
-	r, up, c := l.r, l.Upstream(), &l.r.tokenCheck
+	r, up := l.r, l.Upstream()
 	if !l.InMajority() || r.state == api.StateJoining {
 		return
 	}
 	if up.Link != l.tokensOn || up.Tokens != l.tokensAt {
-		l.tokensOn, l.tokensAt, l.tokensUntil, c.dueAt = up.Link, up.Tokens, c.turn+2, time.Time{}
+		l.tokensOn, l.tokensAt = up.Link, up.Tokens
+		r.revoked.Doubt()
 	}
-	if now := r.host.Now(); c.turn < l.tokensUntil && !now.Before(c.dueAt) && !c.open && c.read.ready(r) {
-		c.dueAt = now.Add(checkTokensEvery)
-		r.askAboutTokens(up.Name)
-	}
+	r.revoked.AskUpstream(up.Name)
 }
 
 // handingBack also hands in other depots' changes that the swarm has lost. The leaf would otherwise show them for ever, and alone.

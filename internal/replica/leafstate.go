@@ -72,7 +72,7 @@ func (l *leafing) decide() catchup.Verdict {
 		return catchup.Verdict{State: api.StateRejoining, Shown: api.StatePaced}
 	case l.IsCatchingUp():
 		state = api.StateRejoining
-	case r.inDispute():
+	case r.losses.InDispute():
 		return catchup.Verdict{State: state, Shown: api.StateRejoining}
 	case r.host.Now().Sub(l.AsOf()) > leaf.FreshFor || l.Upstream().Epoch != r.epoch:
 		return catchup.Verdict{State: state, Shown: api.StatePaced}

@@ -1,10 +1,8 @@
 package replica
 
 import (
-	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
@@ -20,7 +18,7 @@ func (r *Replica) newMembers() *membership.Members {
 	return membership.New(r.host, membership.Config{
 		Self: epoch.Voter{Name: sc.Name, Writer: sc.Writer}, NewestFormat: sc.NewestFormat(), NoVote: r.cfg.NoVote,
 		Copied: r.cfg.Origin == catchup.Copied, DialsNobody: r.cfg.isViewer(), IsLeaf: r.cfg.isLeaf(), Machine: r.cfg.Machine,
-		Newest: r.newest, Changed: r.rosterChanged, NewChore: func() membership.Chore { return &lentChore{r: r} },
+		Newest: r.newest, Changed: r.rosterChanged, NewChore: r.newChore,
 		AskRoll: askRoll, AskLeavers: askLeavers, Log: sc.Log,
 	})
 }
@@ -66,18 +64,4 @@ func (r *Replica) removalAlarm() api.Alarm {
 		return api.Alarm{}
 	}
 	return membership.RemovalAlarm(r.Unshared().Unsent)
-}
-
-// lentChore is a [chore] for a part that does not know the replica.
-type lentChore struct {
-	chore
-	r *Replica
-}
-
-func (c *lentChore) Ready() bool           { return c.ready(c.r) }
-func (c *lentChore) Running() bool         { return c.running }
-func (c *lentChore) Pause(d time.Duration) { c.notBefore = c.r.host.Now().Add(d) }
-
-func (c *lentChore) Start(what string, work func(context.Context) error, done func(error)) {
-	c.start(c.r, what, work, done)
 }

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
+	"github.com/tidewater-freight/tideline/internal/replica/losses"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
@@ -60,38 +62,6 @@ func (r *Replica) resume() {
 	if regained || calm && !r.store.Repairs.SalvageDue() && r.host.Now().Sub(c.calmSince) >= settleRepair {
 		r.resumeStore(r.catchup.Stage() == catchup.Waived, func() { c.calmSince = time.Time{} })
 	}
-}
-
-// A file that the disk would not read is tried again after a pause that doubles from a second, at most
-// so many times. No write is given up before the first few tries, which take fifteen seconds.
-const maxRereadDoublings, rereadsBeforeGivingUp = 9, 5
-
-// reread shares the chore of the losses, since it changes them.
-func (r *Replica) reread() {
-	c := &r.chores
-	if !r.store.Repairs.HasUnread() {
-		c.rereads = 0
-		return
-	}
-	pause := time.Second << min(c.rereads, maxRereadDoublings) / 2
-	if !c.loss.ready(r) || r.host.Now().Sub(c.rereadAt) < pause {
-		return
-	}
-	var found bool
-	c.loss.start(r, "read again what the disk had refused", func(ctx context.Context) (err error) {
-		found, err = r.store.Repairs.Reread(ctx)
-		return err
-	}, func(error) {
-		c.rereads, c.rereadAt = c.rereads+1, r.host.Now()
-		if found {
-			r.resync()
-		}
-	})
-}
-
-// awaitsReread reports that it is too soon to say that what the disk has refused is lost.
-func (r *Replica) awaitsReread() bool {
-	return r.store.Repairs.Refusing() && r.chores.rereads < rereadsBeforeGivingUp
 }
 
 // reopenEvery spaces the tries at a snapshot that would not open.
@@ -182,4 +152,16 @@ func (r *Replica) tendMirrors() {
 			}
 		})
 	}
+}
+
+func (r *Replica) newLosses() *losses.Losses {
+	return losses.New(r.host, losses.Node{
+		Name: r.cfg.Store.Name, IsLeaf: r.cfg.isLeaf(), Links: r.links, Resync: r.resync, Compact: r.Compact,
+		State: func() string { return r.state },
+		Epoch: func() epoch.ID { return r.epoch },
+		Cut:   func() clock.Vector { return r.manifest.Cut },
+		AwaitsMoreOf: func(w clock.WriterID) bool {
+			return r.relay.Offered(w) || r.taker.Applying(w) || r.leaf == nil && r.upstream.taker.Applying(w) || r.store.Repairs.SalvageDue()
+		},
+	}, r.store, r.members, r.newChore)
 }

@@ -11,6 +11,8 @@
 //	lapsed   brings it those that deadlines take
 //	home     gives final answers for the zones whose home this is, and asks for the others'
 //	leaf     serves leaves, or on a leaf stands in for the first three
+//	losses   tells the swarm of own writes that damage took, and gives them up
+//	revoked  hears of revoked tokens, while the node takes no changes
 //	transfer moves the bulk data of relay and rejoin
 //
 // A [Replica] is a [host.Handler], so the daemon and the simulator run the same
@@ -63,7 +65,9 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
+	"github.com/tidewater-freight/tideline/internal/replica/losses"
 	"github.com/tidewater-freight/tideline/internal/replica/membership"
+	"github.com/tidewater-freight/tideline/internal/replica/revoked"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
@@ -155,6 +159,8 @@ type Replica struct {
 	lapsed   *lapsed.Keeper
 	homes    *home.Homes
 	catchup  *catchup.Tracker
+	revoked  *revoked.Check
+	losses   *losses.Losses
 	links    map[host.Link]host.Peer
 
 	leaf     *leafing // nil at a full node
@@ -185,7 +191,6 @@ type Replica struct {
 	relaying       sharing // of other depots'
 	leaving        leaving
 	deadlineSearch chore
-	tokenCheck     tokenCheck
 	state          string
 	stats          Stats
 	changes        atomic.Uint64 // that have become visible, whoever made them
@@ -196,7 +201,6 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	sc := cfg.Store
 	r := &Replica{chores: newChores(), cfg: cfg, host: h, log: sc.Log, fresh: front.NewFreshness(sc.Now), links: map[host.Link]host.Peer{}}
 	r.startedAt = h.Now()
-	r.tokenCheck.read.urgent = true // a thief could keep the node busy
 	r.members = r.newMembers()
 	r.clock = walltime.New(walltime.Config{Machine: cfg.Clocks, Name: sc.Name, Wall: sc.Wall, Steady: sc.Now, Wait: cfg.ClockWait, FS: sc.FS, Log: sc.Log})
 	sc.UnsureOfTime = func() bool { return r.clock.Read().Trust < walltime.Sure }
@@ -210,6 +214,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	if err = r.openStore(ctx, sc); err != nil {
 		return nil, err
 	}
+	r.losses = r.newLosses()
 	r.copies = r.newCopies()
 	r.ask = r.newAsk()
 	r.front = front.New(epoch.Voter{Name: sc.Name, Writer: sc.Writer}, r.store, r.fresh, cfg.Hub)
@@ -226,7 +231,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	if err = cmp.Or(cfg.Follow.admits(manifest), r.openHomes()); err == nil {
 		r.compact, err = compact.New(h, compact.Config{
 			Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: cfg.Store.Wall, Log: sc.Log, AnyBehind: r.anyBehind,
-			MayDiffer: r.mayFoldDifferently, Sharing: r.homecoming,
+			MayDiffer: r.losses.MayFoldDifferently, Sharing: r.homecoming,
 		}, sc.FS, candidates{r, r.members})
 	}
 	if err != nil {
@@ -257,6 +262,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.catchup = catchup.New(h, catchup.Config{
 		Self: epoch.Voter{Name: sc.Name, Writer: sc.Writer}, Origin: cfg.Origin, WithoutMajority: cfg.JoinWithoutMajority, Log: sc.Log,
 	}, r.store, r.mesh, r.relay)
+	r.revoked = revoked.New(h, revoked.Config{Front: r.front, Mesh: r.mesh, Ask: r.ask, Kind: askTokens, Read: &lentChore{chore{urgent: true}, r}})
 	if cfg.isLeaf() {
 		r.becomeLeaf()
 	} else {
@@ -319,7 +325,7 @@ func (r *Replica) Tick() {
 	r.copies.Tick()
 	r.members.Poll()
 	r.tendSpreads()
-	r.checkTokens()
+	r.revoked.Tick(r.state, r.sync.storing.holds)
 	r.tendLists()
 	r.lapsed.Tick()
 	r.homes.Tick()

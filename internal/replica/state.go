@@ -31,7 +31,7 @@ func (r *Replica) observe() {
 		DiskInTrouble: r.store.Health().Failure != nil || r.damaged(),
 		Resuming:      r.chores.superblock.running,
 		Recovering:    r.compact.Recovering(),
-		Disputed:      r.inDispute(),
+		Disputed:      r.losses.InDispute(),
 	})
 }
 
@@ -60,7 +60,7 @@ func (r *Replica) updateState() catchup.Verdict {
 	} else {
 		r.fresh.Revoke()
 	}
-	r.tokenCheck.sound.Store(v.State != api.StateJoining && r.isSound())
+	r.revoked.Sound.Store(v.State != api.StateJoining && r.isSound())
 	r.compact.SetReady(v.MayPropose)
 	r.compact.SetInTouch(r.catchup.InMajority())
 	r.describeSelf()
@@ -171,4 +171,11 @@ func (r *Replica) genesis() epoch.Hash {
 		return r.manifest.Genesis
 	}
 	return epoch.Hash{}
+}
+
+// isSound reports that the node's documents are what its clock says, whether or not it hears a majority.
+func (r *Replica) isSound() bool {
+	_, behind := r.store.Behind()
+	return r.catchup.Stage() == catchup.Joined && !r.members.Unread() && !r.members.ShutOut() && !r.cfg.Follow.leadsFrom(r.manifest) &&
+		behind == nil && r.store.Health().Failure == nil && !r.damaged() && !r.losses.InDispute()
 }

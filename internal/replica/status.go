@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/rounds"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
+	"github.com/tidewater-freight/tideline/internal/replica/losses"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -78,9 +79,9 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	} else if health.Stuck != nil {
 		s.Raise(api.Alarmf(api.AlarmCannotStore, "this node cannot move its changes from memory to its disk, and refuses writes once that memory is full: %v", health.Stuck))
 	}
-	s.Revoked, s.Losses = r.members.List().RevokedSerials(), r.losses()
+	s.Revoked, s.Losses = r.members.List().RevokedSerials(), r.losses.List()
 	for _, loss := range s.Losses {
-		s.Raise(lossAlarm(loss))
+		s.Raise(losses.Alarm(loss))
 	}
 	if r.damaged() {
 		s.Raise(api.Alarm{Code: api.AlarmDamageUnrepaired, Text: "part of this node's data is damaged on disk, and waits to be fetched from peers"})

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/replica/revoked"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -58,7 +59,7 @@ func TestADepotThatTakesNoChangesStillDropsARevokedTokenAndNoOther(t *testing.T)
 			}
 
 			a.setToken("leaked", nil)
-			a.world.Run(3 * checkTokensEvery)
+			a.world.Run(3 * revoked.Every)
 			if full.store.Clock().Includes(a.store.Clock()) || slices.Contains(a.tokens(), "own") {
 				t.Fatal("could not stage it: the two have traded changes")
 			}
@@ -124,7 +125,7 @@ func TestTokensThatCannotLeaveADepotDoNotHideARevokedOne(t *testing.T) {
 	a.world.Run(time.Minute)
 	a.compactNow()
 	full.node.NewestVersion = 9 // which has no hand-in
-	own := full.makeTokens("own", 3*maxTokensNamed)
+	own := full.makeTokens("own", 3*revoked.MaxNamed)
 	full.fillDisk()
 	a.setToken("leaked", nil)
 	a.world.Heal()
@@ -149,7 +150,7 @@ func TestAFullDepotHearsOfARevocationFromANeighbourWithNoMajority(t *testing.T) 
 		t.Fatal("could not stage it: the sound one is current")
 	}
 	a.setToken("leaked", nil)
-	a.world.Run(3 * checkTokensEvery)
+	a.world.Run(3 * revoked.Every)
 	if got := full.tokens(); !slices.Equal(got, []string{"good"}) {
 		t.Errorf("it honours %v", got)
 	}
@@ -176,7 +177,7 @@ func TestAFullHubPassesOnARevocation(t *testing.T) {
 				t.Fatalf("could not stage it: the hub has %v, and the depot behind it %v", hub.tokens(), last.tokens())
 			}
 			a.setToken("leaked", nil)
-			a.world.Run(5 * checkTokensEvery)
+			a.world.Run(5 * revoked.Every)
 			if got := last.tokens(); !slices.Equal(got, []string{"good"}) {
 				t.Errorf("it honours %v", got)
 			}

@@ -20,14 +20,6 @@ const (
 	// In a storm it must also take as long as stormFolds of the node's last fold, which
 	// would now have to share the processor, and then be voted on and fetched [79].
 	stormFolds = 4
-	// checkTokensEvery is how often a node that is behind asks about its tokens, and askTokensWithin how long it waits for each answer.
-	checkTokensEvery, askTokensWithin = 5 * time.Second, 10 * time.Second
-	// followUpTokensAfter is its pause after an answer that told it something.
-	followUpTokensAfter = time.Second
-	// A request names at most maxTokensNamed of its own tokens and as many for others, and an answer begins no further part once it has enoughTokenPrints.
-	maxTokensNamed, enoughTokenPrints = 12, 128
-	// trustOwnTokensAfter is how long a node must be current, and take changes, before it forgets what it was told of revocations.
-	trustOwnTokensAfter = time.Minute
 	// rollCallEvery is how long a [finding] is good for.
 	rollCallEvery = time.Second
 	// markEvery spaces the renewals of the folder's [mark] while changes come.

@@ -130,11 +130,11 @@ func TestTriesAtAnUnreadableTableDoNotHoldUpADepotsWrites(t *testing.T) {
 	}
 	d.start()
 	awaitCurrent(s...)
-	tries, packed := d.chores.rereads, d.relay.Stats().RunsPacked
+	tries, packed := d.losses.Rereads(), d.relay.Stats().RunsPacked
 	d.node.Path.UplinkBytesPerSec = 64_000 / 8
 	d.putPhotos(1, 240_000)
 	d.spread(s, 40*time.Second)
-	if tries, packed = d.chores.rereads-tries, d.relay.Stats().RunsPacked-packed; tries < 2 || packed != 1 {
+	if tries, packed = d.losses.Rereads()-tries, d.relay.Stats().RunsPacked-packed; tries < 2 || packed != 1 {
 		t.Errorf("in %d tries at the table, it packed %d runs", tries, packed)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
@@ -20,7 +21,7 @@ type intents struct {
 	open []openIntent
 	// checked says that this node has found none of them to be dead.
 	checked bool
-	drop    Chore
+	drop    host.Chore
 }
 
 type openIntent struct {

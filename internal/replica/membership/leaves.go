@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
@@ -15,7 +16,7 @@ type leaves struct {
 	changed atomic.Bool
 	// met have linked to this node, and may have yet to be introduced.
 	met   []string
-	chore Chore
+	chore host.Chore
 }
 
 // Leaves lists those that have ever linked to any depot, in order.

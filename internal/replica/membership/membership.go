@@ -48,19 +48,10 @@ type Config struct {
 	Newest func() epoch.ID
 	// Changed is called whenever the copy of the roster has been renewed.
 	Changed  func()
-	NewChore func() Chore
+	NewChore func() host.Chore
 	// AskRoll and AskLeavers begin the requests that [Members.AnswerRoll] and [Members.AnswerLeavers] serve.
 	AskRoll, AskLeavers byte
 	Log                 *slog.Logger
-}
-
-// Chore is a background job of which one runs at a time.
-type Chore interface {
-	Ready() bool
-	Running() bool
-	// Start runs work off the loop, and then done, if there is one. After a failure the chore is not ready for a while.
-	Start(what string, work func(context.Context) error, done func(error))
-	Pause(time.Duration)
 }
 
 // Parts are the rest of the node.
@@ -117,7 +108,7 @@ type Members struct {
 	// restored says that this start is on a copied or new disk, and that its vote has yet to count.
 	restored bool
 
-	read, announce Chore
+	read, announce host.Chore
 	// announcement is the change by which this writer last corrected its listing,
 	// and announcedAs is what that change said.
 	announcement clock.Dot

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
@@ -25,7 +26,7 @@ type deferral struct {
 	checkedAt time.Time
 	// dueAt is when the newcomers will have been missed for long enough, or zero if none is.
 	dueAt time.Time
-	write Chore
+	write host.Chore
 }
 
 func (m *Members) deferAbsentNewcomers() {
