@@ -1,6 +1,7 @@
 package crdt
 
 import (
+	"iter"
 	"slices"
 	"strings"
 	"sync"
@@ -91,9 +92,10 @@ func (r *Replay) readAhead(at turn, rec *record, folded func(key string) ([]Entr
 	}
 	note(at, rec)
 	var later recordDecoder
-	for _, list := range [...]string{queueList, readyList} {
-		for next := range r.members(list) {
-			if len(keys) >= readAheadKeys {
+	for _, turns := range [...]iter.Seq[string]{r.members(queueList), r.intake.readyTurns(), r.members(readyList)} {
+		most := max(readAheadKeys, len(keys)+readAheadKeys/8) // each must get on, or this would be done again at once
+		for next := range turns {
+			if len(keys) >= most {
 				break
 			}
 			note(turn(next), r.record(r.txn(turn(next).txn()), &later))

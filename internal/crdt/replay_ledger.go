@@ -17,11 +17,12 @@ type ledger struct {
 	items *spill.Grouped
 	// lately has some transactions as they were last found or saved. A turn asks for the same few again and again.
 	lately *[latelyFound]txn
+	intake *intake
 }
 
 const latelyFound = 16
 
-func ledgerOf(items *spill.Grouped) ledger { return ledger{items, new([latelyFound]txn)} }
+func (s *scratch) ledgerOf(items *spill.Grouped) ledger { return ledger{items, &s.found, &s.justTaken} }
 
 func (l ledger) recall(id clock.Dot) *txn {
 	const goldenRatio = 0x9e3779b97f4a7c15
@@ -152,14 +153,19 @@ type txn struct {
 	hasTurn, contends, watches bool
 	// grown says that its holders are not those that later transactions were judged by.
 	grown bool
+	// doubted says that it was presumed to stand, and has yet to be played: see replay_bulk.go.
+	doubted bool
 }
+
+// isAsBefore reports whether it has been seated on its quiet keys, just as it now is.
+func (t *txn) isAsBefore() bool { return t.contends && !t.grown }
 
 func (t *txn) turn() turn {
 	return turn(appendDotKey(binary.BigEndian.AppendUint64(make([]byte, 0, 8+dotKeyBytes), uint64(t.rank)^rankSign), t.id))
 }
 
-func (t *txn) flags() [5]*bool {
-	return [...]*bool{&t.carried, &t.hasTurn, &t.contends, &t.watches, &t.grown}
+func (t *txn) flags() [6]*bool {
+	return [...]*bool{&t.carried, &t.hasTurn, &t.contends, &t.watches, &t.grown, &t.doubted}
 }
 
 // find returns a copy of a transaction, or nil if the ledger lacks it.
@@ -174,6 +180,9 @@ func (l ledger) load(id clock.Dot) *txn {
 	t := l.recall(id)
 	if t.id == id && id.Seq != 0 {
 		return t
+	}
+	if taken := l.intake.find(id); taken != nil {
+		return &taken.txn
 	}
 	value, found := l.items.Get(txnList, dotKey(id))
 	if !found {
@@ -213,6 +222,10 @@ func (l ledger) before(change clock.Dot) iter.Seq[*txn] {
 
 // save writes back a transaction that has been changed.
 func (l ledger) save(t *txn) {
+	if taken := l.intake.find(t.id); taken != nil {
+		taken.txn = *t
+		return
+	}
 	b := binary.BigEndian.AppendUint64(make([]byte, 0, 18), uint64(t.last))
 	b = append(binary.BigEndian.AppendUint64(b, uint64(t.rank)), byte(t.verdict), 0)
 	for i, flag := range t.flags() {
@@ -225,14 +238,28 @@ func (l ledger) save(t *txn) {
 }
 
 func (l ledger) keepRecord(e *Entry) {
-	l.items.SetIn(recordList, dotKey(e.txn()), string(wire.AppendVarint(make([]byte, 0, binary.MaxVarintLen64), e.Time))+e.Value)
+	if taken := l.intake.find(e.txn()); taken != nil {
+		taken.keepRecord(e)
+	} else {
+		l.storeRecord(e.txn(), e.Time, e.Value)
+	}
+}
+
+func (l ledger) storeRecord(id clock.Dot, time int64, record string) {
+	l.items.SetIn(recordList, dotKey(id), string(wire.AppendVarint(make([]byte, 0, binary.MaxVarintLen64), time))+record)
 }
 
 // record overwrites what d last gave. One that does not decode has no parts, on every replica alike.
 func (l ledger) record(t *txn, d *recordDecoder) *record {
-	value, _ := l.items.Get(recordList, dotKey(t.id))
-	r := wire.NewReader(value)
-	rec, _ := d.decode(&Entry{Writer: t.id.Writer, Tag: uint64(t.id.Seq), Seq: t.last, Time: r.Varint(), Value: r.Rest()})
+	e := Entry{Writer: t.id.Writer, Tag: uint64(t.id.Seq), Seq: t.last}
+	if taken := l.intake.find(t.id); taken != nil {
+		e.Time, e.Value = taken.time, taken.record
+	} else {
+		value, _ := l.items.Get(recordList, dotKey(t.id))
+		r := wire.NewReader(value)
+		e.Time, e.Value = r.Varint(), r.Rest()
+	}
+	rec, _ := d.decode(&e)
 	return rec
 }
 

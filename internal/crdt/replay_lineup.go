@@ -41,6 +41,15 @@ func (l lineup) seats() string { return seatList + string(l) }
 // within has all that hold anything. In the lineup of the empty path, their values are their parts.
 func (l lineup) within() lane { return lane(withinList + l) }
 
+// lineOf is that lane of a whole key. The same one is mostly asked for many times running.
+func (s *scratch) lineOf(key string) string {
+	b := wire.AppendBool(wire.AppendString(append(make([]byte, 0, 64), withinList...), key), false)
+	if s.line != string(b) {
+		s.line = string(b)
+	}
+	return s.line
+}
+
 // exactly has those that hold the path itself.
 func (l lineup) exactly() lane { return lane(exactlyList + l) }
 
@@ -88,6 +97,7 @@ type move struct {
 	at                    turn
 	contended, contends   bool
 	stood, stands, hasNew bool // hasNew says that it has been extended
+	isAsBefore            bool // see [txn.isAsBefore]
 }
 
 // reseat brings a part's places up to date, and queues the next contender in each if it could tell.
@@ -96,9 +106,8 @@ func (r *Replay) reseat(rec *record, p *part, m move) {
 		return
 	}
 	if p.quiet {
-		r.include(string(lineupOf(p.key, "").within()), m.at, rec.ofOnePart(p, &r.encoder), true)
-		if p.is(foundEmpty) && !m.stood {
-			r.putPastAway(m.at, p.key)
+		if !m.isAsBefore {
+			r.seatQuietly(m.at, p, rec.ofOnePart(p, &r.encoder))
 		}
 		return
 	}
@@ -185,12 +194,16 @@ func (r *Replay) number(usual int, key ...string) int {
 
 // ofOnePart encodes the record as if it had only that part, so that a rival need not decode a whole batch.
 func (r *record) ofOnePart(p *part, x *recordEncoder) string {
+	return string(r.appendOnePart(make([]byte, 0, 128), p, x))
+}
+
+func (r *record) appendOnePart(b []byte, p *part, x *recordEncoder) []byte {
 	alone := *p
 	alone.key, alone.flags, alone.follows = "", p.flags&^hasLifespan, nil
 	x.id, x.Dots, x.Keys, x.form = r.id, x.Dots[:0], x.Keys[:0], x.form[:0]
 	x.number(0) // of dependencies
 	x.part(&alone)
-	return string(append(x.Append(binary.BigEndian.AppendUint64(make([]byte, 0, 128), uint64(r.last)), r.id), x.form...))
+	return append(x.Append(binary.BigEndian.AppendUint64(b, uint64(r.last)), r.id), x.form...)
 }
 
 // ofOnePart is the inverse of [record.ofOnePart].
@@ -205,7 +218,7 @@ func (d *recordDecoder) ofOnePart(at turn, value string) *record {
 func (r *Replay) holdersOn(at turn, p *part, paths []Path) iter.Seq[holder] {
 	return func(yield func(holder) bool) {
 		if p.quiet {
-			r.walk(at, p, []lane{lineupOf(p.key, "").within()}, paths, yield)
+			r.walk(at, p, []lane{lane(r.lineOf(p.key))}, paths, yield)
 			return
 		}
 		var lanes []lane
@@ -293,7 +306,7 @@ func (r *Replay) walk(at turn, p *part, lanes []lane, paths []Path, yield func(h
 func (r *Replay) yieldHolders(c *cursor, key string, d *recordDecoder, yield func(holder) bool) bool {
 	value := c.value
 	if value == "" {
-		value, _ = r.items.Get(string(lineupOf(key, "").within()), string(c.at))
+		value, _ = r.items.Get(r.lineOf(key), string(c.at))
 	}
 	if value == "" { // the ledger has lost its items
 		return false

@@ -26,12 +26,21 @@ func (r *Replay) isQuiet(key string) bool { return !r.neverQuiet && !r.has(rouse
 func (r *Replay) findQuiet(t *txn, at turn, rec *record) {
 	for i := range rec.parts {
 		p := &rec.parts[i]
-		isAsBefore := t.contends && !t.grown
-		p.quiet = r.isQuiet(p.key) && !r.needsThePast(at, p.key) && (isAsBefore || !r.cut.Covers(t.id) && p.isOrdinary() && r.comesNext(at, p))
+		p.quiet = r.isQuiet(p.key) && (t.isAsBefore() || !r.cut.Covers(t.id) && p.isOrdinary() && !r.needsThePast(at, p.key) && r.comesNext(at, p))
 		if !p.quiet {
 			r.rouse(p.key)
 		}
 	}
+}
+
+// isQuiet reports whether it has so marked every part.
+func (r *record) isQuiet() bool {
+	for i := range r.parts {
+		if !r.parts[i].quiet {
+			return false
+		}
+	}
+	return true
 }
 
 // isOrdinary reports whether a part just claims an empty key, or edits or releases one incarnation, with a condition.
@@ -48,7 +57,7 @@ func (p *part) isOrdinary() bool {
 
 // comesNext reports whether an ordinary part has the last turn on a quiet key, and goes on from the one before.
 func (r *Replay) comesNext(at turn, p *part) bool {
-	line := string(lineupOf(p.key, "").within())
+	line := r.lineOf(p.key)
 	if _, _, found := r.items.After(line, string(at)); found || p.is(foundEmpty) {
 		return !found
 	}
@@ -68,6 +77,14 @@ func (r *Replay) comesNext(at turn, p *part) bool {
 		case last.claimsKey() && !slices.Contains(last.incarnations, incarnation):
 			return true
 		}
+	}
+}
+
+// seatQuietly is [Replay.reseat] for a part that has come to stand on a quiet key.
+func (r *Replay) seatQuietly(at turn, p *part, value string) {
+	r.include(r.lineOf(p.key), at, value, true)
+	if p.is(foundEmpty) {
+		r.putPastAway(at, p.key)
 	}
 }
 
@@ -114,7 +131,7 @@ func (r *Replay) rouse(key string) {
 		r.keepEnder(lifeOf(key, dotOfKey(rest)), name, End, ender{dotOfKey(name[:8] + value[:8]), endingOf(&Entry{Kind: End, Value: value[8:]})})
 		r.items.Delete(ends, rest)
 	}
-	for at := range r.members(string(lineupOf(key, "").within())) {
+	for at := range r.members(r.lineOf(key)) {
 		r.fillIn(turn(at), key)
 	}
 }

@@ -12,7 +12,7 @@ const leastPast = 3
 
 // putPastAway is for a quiet key on which a claim has just come to stand, having found it empty.
 func (r *Replay) putPastAway(at turn, key string) {
-	line := string(lineupOf(key, "").within())
+	line := r.lineOf(key)
 	release, its, _ := r.items.Before(line, string(at))
 	for i, earlier := 0, release; i < leastPast; i++ {
 		if earlier, _, _ = r.items.Before(line, earlier); earlier == "" {
@@ -42,13 +42,13 @@ func (r *Replay) putPastAway(at turn, key string) {
 
 // needsThePast reports whether a turn on a quiet key would look at what has been put away.
 func (r *Replay) needsThePast(at turn, key string) bool {
-	_, _, hasEarlier := r.items.Before(string(lineupOf(key, "").within()), string(at))
+	_, _, hasEarlier := r.items.Before(r.lineOf(key), string(at))
 	return !hasEarlier && r.has(lastPastList, keyItem(key))
 }
 
 // bringPastBack is for a key that is being roused.
 func (r *Replay) bringPastBack(key string) {
-	line, ends := string(lineupOf(key, "").within()), quietEndList+keyItem(key)
+	line, ends := r.lineOf(key), quietEndList+keyItem(key)
 	for at, _ := r.items.Get(lastPastList, keyItem(key)); at != ""; {
 		value, _ := r.items.Get(pastList, at, key)
 		r.items.Delete(pastList, at, key)

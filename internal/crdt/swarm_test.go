@@ -76,6 +76,7 @@ func (e *testEpoch) replay(changes docs, known Known) *Replay {
 func (e *testEpoch) replayUntil(latest int64, changes docs, known Known) *Replay {
 	replay := NewReplay(e.cut).In(epoch.Format9, e.cuts).Until(latest)
 	replay.turnsAtOnce = 1 + len(changes)%4
+	replay.bulkBytes = []int{64 << 10, 1000, replay.bulkBytes}[len(changes)%3]
 	e.advance(replay, append(e.docs.records(), changes.records()...), changes, known)
 	return replay
 }

@@ -3,6 +3,7 @@ package crdt
 import (
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
@@ -289,8 +290,13 @@ func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
 			r.noteEnder(anyTwin(key), dotKey(clock.Dot{}), End, ender{ending: ending{took: took}})
 		}
 	}
+	byKey := make([]*Entry, len(r.arrived))
 	for i := range r.arrived {
-		if e := &r.arrived[i]; !r.cut.Covers(e.Dot()) && r.has(watchedList, keyItem(keyOf(e))) {
+		byKey[i] = &r.arrived[i]
+	}
+	slices.SortFunc(byKey, func(a, b *Entry) int { return strings.Compare(keyOf(a), keyOf(b)) }) // the ledger is quickest in order
+	for _, e := range byKey {
+		if !r.cut.Covers(e.Dot()) && r.has(watchedList, keyItem(keyOf(e))) {
 			r.noteEnding(e)
 		}
 	}

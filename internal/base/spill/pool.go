@@ -54,6 +54,14 @@ func (p *Pool) Size() (memory, disk int) {
 	return p.resident, disk
 }
 
+// Budget is how many bytes of leaves it keeps in memory. One that keeps them all gives a node's usual figure.
+func (p *Pool) Budget() int {
+	if p.disk == nil {
+		return 96 << 20
+	}
+	return p.budget
+}
+
 // leafBytes is the size past which a leaf is split. Even a small budget must have room for several.
 func (p *Pool) leafBytes() int {
 	if p.disk == nil {

@@ -127,9 +127,17 @@ func (in *receiver) startUnpacking() {
 			}
 			return err == nil
 		}
-		for _, next := range toIngest {
+		txns := 0
+		for i, next := range toIngest {
+			if i >= maxIngestedRuns && (txns < i*manyTxns || txns > maxTxnsTogether) {
+				toIngest = toIngest[:i]
+				break
+			}
 			if !prepare(next) {
 				return
+			}
+			if next.err == nil {
+				txns += codec.Transactions(codec.Split(next.whole).Rest)
 			}
 		}
 		if ingestErr = ingest(ctx, store, toIngest, ingestBytes); slices.ContainsFunc(toIngest, isIngested) {
@@ -185,12 +193,12 @@ func (in *receiver) noteDropped(runs []*unpackable) {
 
 func isIngested(next *unpackable) bool { return next.ingested }
 
-// firstOfEachWriter picks the runs that can share a table. A node that falls behind
+// firstOfEachWriter picks the runs that can be ingested together. A node that falls behind
 // has more of them waiting, and so makes fewer and larger tables.
 func firstOfEachWriter(queue []*unpackable) (first []*unpackable) {
 	for _, next := range queue {
 		sameWriter := func(other *unpackable) bool { return other.run.writer == next.run.writer }
-		if len(first) < maxIngestedRuns && !slices.ContainsFunc(first, sameWriter) {
+		if len(first) < maxRunsTogether && !slices.ContainsFunc(first, sameWriter) {
 			first = append(first, next)
 		}
 	}

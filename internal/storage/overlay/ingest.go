@@ -20,8 +20,8 @@ import (
 //
 //  1. [Overlay.Takes] says which runs may go this way.
 //  2. [Overlay.Ingest] writes the table. It holds no lock, and only a block of each run at a time.
-//  3. [Ingestion.Commit] lists the table durably, so the runs need not be logged.
-//  4. [Ingestion.Apply] shows it.
+//  3. [Ingestions.Commit] lists the table durably, so the runs need not be logged.
+//  4. [Ingestions.Apply] shows it.
 
 // ErrUnfit means that some runs must go through [Overlay.Apply] after all.
 var ErrUnfit = errors.New("these runs cannot become a table")
@@ -62,6 +62,9 @@ func settled(layers []layer) int {
 	}
 	return len(layers)
 }
+
+// Ingestions is one or more, of different writers, that are listed and shown together.
+type Ingestions []*Ingestion
 
 // Ingestion is a table of runs on its way into the overlay. It must be closed.
 type Ingestion struct {
@@ -128,10 +131,10 @@ func (o *Overlay) Ingest(ctx context.Context, runs []Run, note func(crdt.Doc)) (
 	return in, nil
 }
 
-// Commit lists the table durably, and then calls show, which should call [Ingestion.Apply]. If
-// that fails, the table is dropped from the next list. Like Apply, Commit must not run beside Freeze or Truncate.
-func (in *Ingestion) Commit(show func() error) error {
-	o := in.overlay
+// Commit lists the tables durably, and then calls show, which should call [Ingestions.Apply]. If
+// that fails, they are dropped from the next list. Like Apply, Commit must not run beside Freeze or Truncate.
+func (all Ingestions) Commit(show func() error) error {
+	o := all[0].overlay
 	o.catalog.mu.Lock()
 	defer o.catalog.mu.Unlock()
 	v := o.acquire()
@@ -140,49 +143,59 @@ func (in *Ingestion) Commit(show func() error) error {
 		return v.err
 	}
 	o.mu.Lock()
-	fits := in.fits()
+	fits := all.fits()
 	o.mu.Unlock()
 	if !fits {
 		return ErrUnfit
 	}
-	if err := o.catalog.save(listOf(o.catalog.saved.logPos, v.cut, in.among(v.layers, 0))); err != nil {
+	if err := o.catalog.save(listOf(o.catalog.saved.logPos, v.cut, all.among(v.layers, 0))); err != nil {
 		return err
 	}
-	in.listed = true
+	for _, in := range all {
+		in.listed = true
+	}
 	return show()
 }
 
 // fits reports whether nothing has come of the writers since the table was begun, but for a later cut. It needs mu.
-func (in *Ingestion) fits() bool {
-	o := in.overlay
-	for w, i := range in.table.extent {
-		if held := max(i.from, o.clock.cut[w]); o.clock.seq(w) != held || o.settledUpto(w) != held {
-			return false
+func (all Ingestions) fits() bool {
+	o := all[0].overlay
+	for _, in := range all {
+		for w, i := range in.table.extent {
+			if held := max(i.from, o.clock.cut[w]); o.clock.seq(w) != held || o.settledUpto(w) != held {
+				return false
+			}
 		}
 	}
 	return true
 }
 
-func (in *Ingestion) among(layers []layer, applies uint64) []layer {
-	return slices.Insert(slices.Clone(layers), settled(layers), layer{table: in.table, extent: in.table.extent, applies: applies})
+func (all Ingestions) among(layers []layer, applies uint64) []layer {
+	layers = slices.Clone(layers)
+	for _, in := range all {
+		layers = slices.Insert(layers, settled(layers), layer{table: in.table, extent: in.table.extent, applies: applies})
+	}
+	return layers
 }
 
 // Apply shows the runs, all or none. It does no I/O. It ignores its argument, which lets it stand in for [Overlay.Apply].
-func (in *Ingestion) Apply([]crdt.Span) error {
-	o := in.overlay
+func (all Ingestions) Apply([]crdt.Span) error {
+	o := all[0].overlay
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if !in.fits() {
+	if !all.fits() {
 		return ErrUnfit
 	}
-	reached := reach([]layer{{extent: in.table.extent}}).Dots()
+	reached := reach(all.among(nil, 0)).Dots()
 	o.clock, o.start = o.clock.raise(reached), o.start.raise(reached)
 	o.dead = new(deadRanges)
 	o.rank.applies++
-	for _, a := range in.sifts {
-		o.sifts = o.sifts.with(a.sift, a.held).within(o.clock)
+	for _, in := range all {
+		for _, a := range in.sifts {
+			o.sifts = o.sifts.with(a.sift, a.held).within(o.clock)
+		}
 	}
-	o.install(in.among(o.version.layers, o.rank.applies))
+	o.install(all.among(o.version.layers, o.rank.applies))
 	return nil
 }
 
@@ -200,7 +213,7 @@ func (in *Ingestion) KeptFields() (fields []crdt.Entry) {
 }
 
 // View is [Overlay.View].
-func (in *Ingestion) View() *View { return in.overlay.View() }
+func (all Ingestions) View() *View { return all[0].overlay.View() }
 
 // Close deletes the table, unless it has been listed.
 func (in *Ingestion) Close() {

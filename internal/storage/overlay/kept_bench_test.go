@@ -64,7 +64,7 @@ func BenchmarkKept(b *testing.B) {
 				if runs = append(runs, Run{Span: rest, InPlace: part, Next: func() (string, error) { return "", nil }}); len(runs) == 30 {
 					in, err := o.Ingest(b.Context(), runs, func(crdt.Doc) {})
 					must(b, err)
-					must(b, in.Commit(func() error { return in.Apply(nil) }))
+					must(b, (Ingestions{in}).Commit(func() error { return Ingestions{in}.Apply(nil) }))
 					in.Close()
 					runs = nil
 				}

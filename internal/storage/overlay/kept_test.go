@@ -106,7 +106,7 @@ func (r keepingRig) ingest(writers ...clock.WriterID) error {
 		return err
 	}
 	defer in.Close()
-	if err := in.Commit(func() error { return in.Apply(nil) }); err != nil {
+	if err := (Ingestions{in}).Commit(func() error { return Ingestions{in}.Apply(nil) }); err != nil {
 		return err
 	}
 	for _, run := range runs {
@@ -266,7 +266,7 @@ func TestAScanReadsWideDocumentsThatItHasNoRoomToReadAhead(t *testing.T) {
 	in, err := o.Ingest(t.Context(), []Run{{Span: rest, InPlace: part, Next: func() (string, error) { return "", nil }}}, func(crdt.Doc) {})
 	must(t, err)
 	defer in.Close()
-	must(t, in.Commit(func() error { return in.Apply(nil) }))
+	must(t, (Ingestions{in}).Commit(func() error { return Ingestions{in}.Apply(nil) }))
 	if runs, err := o.View().Runs(t.Context(), []clock.Dot{{Writer: 1}}); err != nil || runs[0].Rows != string(rows) {
 		t.Errorf("the rows came back changed: %v", err)
 	}

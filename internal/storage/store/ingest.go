@@ -14,9 +14,13 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
-// maxIngestedTxns bounds the transactions of runs that share a table. They are judged in
+// maxIngestedTxns bounds the transactions of runs that are taken together. They are judged in
 // one step, of some tens of microseconds for each, and live changes must wait for that. See journal 104.
 const maxIngestedTxns = 50_000
+
+// maxIngestedTail lets a node that has few take more. One that has just swapped needs all that the others have made
+// since their epoch, and those build on one another. In parts they would only wait for the last, at twice the cost. See journal 310.
+const maxIngestedTail = 250_000
 
 // Ingest is [Store.Apply] for packed runs of different writers, by a way that costs less for each row: see
 // [overlay.Overlay.Ingest]. It may take long, but holds nothing up. It takes none
@@ -25,7 +29,7 @@ const maxIngestedTxns = 50_000
 func (s *Store) Ingest(ctx context.Context, packed []string, leastBytes int) (taken []int, err error) {
 	var runs []overlay.Run
 	var parts []codec.Parts
-	txns := 0
+	txns, room := 0, cmp.Or(s.cfg.MaxIngestedTxns, max(maxIngestedTxns, maxIngestedTail-s.Undecided()))
 	for i := range packed {
 		p := codec.Split(packed[i])
 		span, next, err := codec.UnpackBlocks(p.Rest)
@@ -33,7 +37,7 @@ func (s *Store) Ingest(ctx context.Context, packed []string, leastBytes int) (ta
 			return nil, err
 		}
 		more := codec.Transactions(p.Rest)
-		fits := more == 0 || txns == 0 || txns+more <= cmp.Or(s.cfg.MaxIngestedTxns, maxIngestedTxns)
+		fits := more == 0 || txns == 0 || txns+more <= room
 		if fits && span.Writer != s.Writer() && s.overlay.Takes(span) {
 			txns += more
 			runs = append(runs, overlay.Run{Span: span, Next: next, InPlace: p.InPlace, Epoch: p.Epoch})
@@ -54,21 +58,40 @@ func (s *Store) Ingest(ctx context.Context, packed []string, leastBytes int) (ta
 			return nil, err
 		}
 	}
-	note, shown := func(crdt.Doc) {}, func(context.Context, Kept) {}
-	if s.cfg.Ingesting != nil {
-		note, shown = s.cfg.Ingesting()
-	}
-	in, err := s.overlay.Ingest(ctx, runs, note)
-	if err != nil {
+	if err := s.ingestRuns(ctx, runs); err != nil {
 		return nil, err
 	}
-	defer in.Close()
-	if err := s.commitIngestion(in); err != nil {
-		return nil, err
-	}
-	shown(ctx, in)
-	s.announce(in.Spans)
 	return taken, nil
+}
+
+// runsPerTable bounds the memory that one takes to write. It holds a block of each, of about 2 MB.
+const runsPerTable = 32
+
+func (s *Store) ingestRuns(ctx context.Context, runs []overlay.Run) error {
+	var tables overlay.Ingestions
+	var spans []crdt.Span
+	var onceShown []func(context.Context, Kept)
+	for some := range slices.Chunk(runs, runsPerTable) {
+		note, shown := func(crdt.Doc) {}, func(context.Context, Kept) {}
+		if s.cfg.Ingesting != nil {
+			note, shown = s.cfg.Ingesting()
+		}
+		in, err := s.overlay.Ingest(ctx, some, note)
+		if err != nil {
+			return err
+		}
+		defer in.Close()
+		clear(some) // or their blocks would stay in memory
+		tables, spans, onceShown = append(tables, in), append(spans, in.Spans...), append(onceShown, shown)
+	}
+	if err := s.commitIngestion(tables, spans); err != nil {
+		return err
+	}
+	for i, shown := range onceShown {
+		shown(ctx, tables[i])
+	}
+	s.announce(spans)
+	return nil
 }
 
 // checkInPlace also gives the runs their sizes.
@@ -105,21 +128,21 @@ type openKeys struct {
 
 func (k openKeys) Close() { k.snap.Close() }
 
-func (s *Store) commitIngestion(in *overlay.Ingestion) error {
+func (s *Store) commitIngestion(in overlay.Ingestions, spans []crdt.Span) error {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
 	err := in.Commit(func() error {
 		s.applyMu.Lock()
 		defer s.applyMu.Unlock()
-		return s.judge.Admit(in.Spans, 0, s.layers, in)
+		return s.judge.Admit(spans, 0, s.layers, in)
 	})
 	if err != nil {
 		return err
 	}
-	s.files.Skips.Note(in.Spans)
+	s.files.Skips.Note(spans)
 	// No log has these runs, so only the superblock can tell if the overlay is ever put back to before them.
 	s.files.Flushed = s.files.Flushed.Clone()
-	for _, span := range in.Spans {
+	for _, span := range spans {
 		s.files.Flushed.Raise(span.Last())
 	}
 	if s.saveSuperblock(s.superblock()) != nil {

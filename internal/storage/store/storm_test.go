@@ -3,6 +3,7 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
 	"runtime/debug"
 	"slices"
@@ -69,6 +70,31 @@ func TestOldClaimsThatComeRunByRunDoNotEachReplayTheTail(t *testing.T) {
 	}
 }
 
+func TestTheRunsOfManyTablesShowTogetherAndOutlastARestart(t *testing.T) {
+	t.Parallel()
+	s := newStorm(t, 100, 3000, 1)
+	live, byRuns := s.onItsEpoch(t), s.onItsEpoch(t)
+	live.stream(s.tail)
+	runs := packAll(t, runsOf(s.tail))
+	byRuns.ingest(runs, len(runs))
+	for range 2 {
+		if got, want := byRuns.digest(), live.digest(); got != want || byRuns.Undecided() != live.Undecided() {
+			t.Errorf("%d runs gave %d claims and the digest %v; want %d and %v", len(runs), byRuns.Undecided(), got, live.Undecided(), want)
+		}
+		byRuns.restart()
+	}
+	live.check(errors.Join(live.Close(), byRuns.Close()))
+}
+
+func (d *booker) digest() crdt.Digest {
+	v, err := d.View()
+	d.check(err)
+	defer v.Close()
+	digest, err := v.Digest(d.b.Context())
+	d.check(err)
+	return digest
+}
+
 // BenchmarkStormOfClaims has the full size. A depot that stayed had the tail live, and one that returned gets it as runs.
 // Give it one core, and -benchtime 1x. The last case takes three minutes.
 func BenchmarkStormOfClaims(b *testing.B) {
@@ -86,7 +112,8 @@ func BenchmarkStormOfClaims(b *testing.B) {
 					if c.depot == "stayed" {
 						d.stream(s.tail)
 					} else {
-						d.ingest(tail, 32)
+						d.ingest(tail[:32], 32) // the rest come meanwhile
+						d.ingest(tail[32:], len(tail))
 					}
 				})
 				claims, plays := d.Undecided(), d.Plays()

@@ -37,7 +37,10 @@ func (j *Judge) Admit(spans []crdt.Span, limit int, take func() (*View, error), 
 		return j.show(spans, a.records, o)
 	}
 	defer v.Close()
-	fresh := slices.DeleteFunc(slices.Clone(a.records), func(e crdt.Entry) bool { return v.Covers(e.Dot()) })
+	fresh := a.records
+	if isHeld := func(e crdt.Entry) bool { return v.Covers(e.Dot()) }; slices.ContainsFunc(fresh, isHeld) {
+		fresh = slices.DeleteFunc(slices.Clone(fresh), isHeld)
+	}
 	changed, err := crdt.KeySet{}, crdt.ErrTooLong
 	if limit == 0 || usualTurns(fresh) <= limit {
 		fork.Limit(limit)
