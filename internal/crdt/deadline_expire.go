@@ -1,0 +1,76 @@
+package crdt
+
+import (
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+)
+
+// expire ends the incarnations whose time has run out, unless a renewal may be waiting. It returns the epitaph of the last, if any.
+func (s *State) expire(at *Folding) (last *epitaph) {
+	if deadline := s.Expires(); !s.clears && (deadline == 0 || deadline > at.Time) {
+		return nil
+	}
+	mayBeRenewed := s.hasWaiting() || s.hasOrphanedDeadline()
+	if mayBeRenewed && at.NewFormat == epoch.Format8 {
+		return nil
+	}
+	if mayBeRenewed || s.mayBeTooSoon(at) {
+		s.leaveTheCleared(at)
+		return nil
+	}
+	if !s.dependsOnTheTime(at.Time) { // or else an older document may yet come back, with another deadline
+		s.hideIfExpired(at.Time)
+	}
+	ed := editor{State: s, found: s, change: new(Change), draft: new(draft)}
+	var ended []clock.Dot
+	for i := range s.incarnations {
+		switch l := &s.incarnations[i]; {
+		case l.endsBy(at):
+			ed.by.Time = min(l.over.deadline, at.Time)
+			ed.endByDeadline(l, &at.Lapses)
+			if t := s.epitaphOf(l, at); t != nil && (last == nil || t.deadline > last.deadline) {
+				last = t
+			}
+			if !l.cleared {
+				ended = append(ended, l.id)
+			}
+		case s.expired && s.lostToRoot(l): // a creation that lost to this one must not stand in its place
+			ed.by.Time = s.Expires()
+			ed.keepDown(l)
+		case l.expiry != nil && l.fate != lost && s.incarnation(l.expiry.Incarnation).endsBy(at): // it outlives the one that holds its deadline
+			ed.out = append(ed.out, s.inheritedBy(l, l.expiry, at))
+		}
+		if l := &s.incarnations[i]; l.cleared && !l.endsBy(at) && s.isContestedByAnother(l) {
+			ed.recordContest(l)
+		}
+	}
+	var valid []Entry // a void clearing must not come to hold, for want of what has now been ended
+	for i, e := range s.entries {
+		if !s.status[i].void {
+			valid = append(valid, e)
+		}
+	}
+	s.weigh(Join(nil, valid, Squash(ed.out)), at, at.present())
+	for _, id := range ended {
+		s.incarnation(id).justExpired = true
+	}
+	return last
+}
+
+// endsBy reports whether a fold ends an incarnation. One that has been taken over can never show again, even if
+// a fast clock did that. Format 8 leaves it hidden until its deadline all the same, and so only then do its values lapse.
+func (l *incarnation) endsBy(at *Folding) bool {
+	return l.over != nil && (l.over.overruled || l.over.deadline <= at.Time || l.takenOver && at.NewFormat != epoch.Format8)
+}
+
+// hasOrphanedDeadline reports whether a deadline was set in a creation that has yet to arrive, and may merge with this document.
+func (s *State) hasOrphanedDeadline() bool {
+	for _, l := range s.incarnations {
+		for i := l.lo; i < l.hi && l.fate == orphaned && s.entries[i].Kind <= Expiry; i++ {
+			if s.entries[i].Kind == Expiry && s.isLive(i) {
+				return true
+			}
+		}
+	}
+	return false
+}
