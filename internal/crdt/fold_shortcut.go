@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
@@ -201,7 +202,7 @@ func (f *shortCut) foldValues(was []Entry) bool {
 		return false
 	}
 	for _, e := range values {
-		isConflict := e != winner && (e.Value == "" || !SameValue(winner.Value, e.Value))
+		isConflict := e != winner && (e.Value == "" || !jsonvalue.Same(winner.Value, e.Value))
 		if f.drops && e != winner && (isConflict || len(values) > maxRivalsNamed) && f.mayDrop(e) {
 			f.at.Lapses.beaten = append(f.at.Lapses.beaten, Conflict{Path: e.Path, Value: e.Value, Dot: e.Dot(), Time: e.Time, Winner: winner.Writer})
 			continue

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
@@ -120,7 +121,7 @@ func (s *State) Showing() []Conflict {
 // isConflict reports whether a leaf is beaten by a value that differs from it, given what shows at its path.
 // A long value that is not loaded is taken to differ.
 func (s *State) isConflict(l, winner *leaf) bool {
-	return l.beaten && (winner == nil || l.text == "" || !SameValue(winner.text, l.text)) && !s.awaitsItsRemoval(l)
+	return l.beaten && (winner == nil || l.text == "" || !jsonvalue.Same(winner.text, l.text)) && !s.awaitsItsRemoval(l)
 }
 
 // shownFor returns what shows at a path, or else the value that shows in place of an object that it lay in.

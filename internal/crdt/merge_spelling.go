@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
@@ -133,7 +134,7 @@ func asInteger(text string) string {
 		return text
 	}
 	const mostZeros = 18
-	digits, power, _ := strings.Cut(spellNumber(text), "e")
+	digits, power, _ := strings.Cut(jsonvalue.SpellNumber(text), "e")
 	zeros, err := strconv.Atoi(power)
 	if digits != "0" && (err != nil || zeros < 0 || zeros > mostZeros) {
 		return text

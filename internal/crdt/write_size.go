@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"strings"
 	"unsafe"
+
+	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
 )
 
 // Limits on one edit, and on what it makes of a document.
 const (
 	MaxDocBytes = 1 << 20
-	MaxDepth    = 64
+	MaxDepth    = jsonvalue.MaxDepth
 
 	// Every entry spells out its path, so one long name over many members would turn a few
 	// kilobytes of JSON into megabytes. The names above a document's fields may therefore take

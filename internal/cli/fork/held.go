@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -58,7 +58,7 @@ func eachQuarantined(ctx context.Context, v *view.View, visit func(api.Quarantin
 func conflictsOnlyIn(forked, kept api.Doc) (listed []Listed) {
 	for _, field := range slices.Sorted(maps.Keys(forked.Conflicts)) {
 		for _, f := range forked.Conflicts[field] {
-			same := func(k api.Conflict) bool { return k.Node == f.Node && crdt.SameValue(string(k.Value), string(f.Value)) }
+			same := func(k api.Conflict) bool { return k.Node == f.Node && jsonvalue.Same(string(k.Value), string(f.Value)) }
 			if !slices.ContainsFunc(kept.Conflicts[field], same) {
 				listed = append(listed, Listed{Key: forked.Key, Why: wasBeaten, Field: field, Value: f.Value, Node: f.Node})
 			}

@@ -22,6 +22,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -158,7 +159,7 @@ func (c clocks) merge(key string, forked, kept *view.Traced, base func() *view.T
 			c.addIncrement(&p, key, f, kept, base)
 			continue
 		}
-		sameValue := len(rivals) == 1 && rivals[0].Path == f.Path && crdt.SameValue(rivals[0].JSON, f.JSON)
+		sameValue := len(rivals) == 1 && rivals[0].Path == f.Path && jsonvalue.Same(rivals[0].JSON, f.JSON)
 		counted := len(rivals) == 1 && len(f.Totals)+len(rivals[0].Totals) > 0
 		switch disputed := slices.ContainsFunc(rivals, func(k crdt.Field) bool { return isChanged(k, c.forked) }); {
 		case sameValue && !(disputed && counted): // equal counts may be of different things

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -137,7 +138,7 @@ func (p *planner) object(at string, old, live object) (whole, patch object) {
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		field := at + crdt.Path("").Member(name).Pointer()
 		was, is := old[name], live[name]
-		if was != nil && is != nil && crdt.SameValue(string(was), string(is)) {
+		if was != nil && is != nil && jsonvalue.Same(string(was), string(is)) {
 			continue
 		}
 		// An object that the mistake added goes whole, unless others have written in it.

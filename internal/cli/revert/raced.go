@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
 )
 
 // A condition holds only against what one node has heard. A good write that was still on its way from another depot
@@ -38,7 +38,7 @@ func (p Plan) Written() (w Written) {
 func (w Written) GiveWay(beaten api.OutcomeValue, live *api.Doc) (_ Plan, after Written) {
 	i := slices.IndexFunc(w, func(f written) bool {
 		shown := valueAt(live.Doc, f.field)
-		stands := shown == nil && f.value == nil || shown != nil && f.value != nil && crdt.SameValue(string(shown), string(f.value))
+		stands := shown == nil && f.value == nil || shown != nil && f.value != nil && jsonvalue.Same(string(shown), string(f.value))
 		return stands && valueAt(beaten.Doc, f.field) != nil && beaten.Time.After(f.at)
 	})
 	if i < 0 {

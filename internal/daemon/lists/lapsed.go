@@ -9,7 +9,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/jsontree"
-	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 )
@@ -100,5 +100,5 @@ func (f field) wouldChange(shown *jsontree.Tree) bool {
 	case rest != "" || f.isCounter:
 		return true
 	}
-	return !crdt.SameValue(shown.Raw, f.text) && !(shown.IsObject() && strings.HasPrefix(f.text, "{"))
+	return !jsonvalue.Same(shown.Raw, f.text) && !(shown.IsObject() && strings.HasPrefix(f.text, "{"))
 }

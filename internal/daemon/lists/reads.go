@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/jsontree"
-	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -43,7 +43,7 @@ func (l *Lists) AddConflicts(doc *api.Doc) error {
 		alreadyShown := slices.ContainsFunc(doc.Conflicts[v.Field], func(c api.Conflict) bool {
 			return c.Node == l.Name && string(c.Value) == v.Value.Value
 		})
-		if alreadyShown || crdt.SameValue(shown.At(v.Field).Raw, v.Value.Value) {
+		if alreadyShown || jsonvalue.Same(shown.At(v.Field).Raw, v.Value.Value) {
 			continue
 		}
 		if doc.Conflicts == nil {

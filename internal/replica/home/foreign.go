@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/jsontree"
+	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -18,7 +19,7 @@ import (
 
 // isCopy reports whether a key holds its grant and nothing else. Extras are a deadline or conflicts.
 func isCopy(doc []byte, hasExtras bool, of zone.Grant) bool {
-	return !hasExtras && (bytes.Equal(doc, of.Doc) || doc != nil && of.Doc != nil && crdt.SameValue(string(doc), string(of.Doc))) || doc == nil && of.Doc == nil
+	return !hasExtras && (bytes.Equal(doc, of.Doc) || doc != nil && of.Doc != nil && jsonvalue.Same(string(doc), string(of.Doc))) || doc == nil && of.Doc == nil
 }
 
 // restoring makes a key the copy of its grant again, and quarantines what was in the way.
@@ -67,7 +68,7 @@ func foreignIn(s *crdt.State, g zone.Grant) (first map[clock.WriterID]clock.Seq,
 	shown, granted := jsontree.New(s.JSON()), jsontree.New(g.Doc)
 	isGranted := func(p crdt.Path, value string) bool {
 		at := granted.At(p.Pointer())
-		return at.Exists() && crdt.SameValue(at.Raw, value)
+		return at.Exists() && jsonvalue.Same(at.Raw, value)
 	}
 	for _, e := range s.Authors() {
 		switch {

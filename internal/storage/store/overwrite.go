@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/jsontree"
+	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -58,7 +59,7 @@ func (a *draft) noteOverwrites(w *write, s *step, before *crdt.State) {
 		}
 	case s.edit.op == api.Put && before != nil && before.Exists(): // which writes only the fields that it changes
 		shown := jsontree.New(before.JSON())
-		writesOver = func(field string) bool { return !crdt.SameValue(edit.At(field).Raw, shown.At(field).Raw) }
+		writesOver = func(field string) bool { return !jsonvalue.Same(edit.At(field).Raw, shown.At(field).Raw) }
 	default:
 		return
 	}

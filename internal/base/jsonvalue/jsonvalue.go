@@ -1,4 +1,9 @@
-package crdt
+// Package jsonvalue compares JSON texts by what they mean.
+//
+// Values are kept as the text that was sent, and JSON libraries spell one value in many ways:
+// "ø" or "\u00f8", 1.50 or 1.5, an object's members in any order. A client that reads a
+// document and puts it back has not changed the fields that its library respelt.
+package jsonvalue
 
 import (
 	"slices"
@@ -8,13 +13,12 @@ import (
 	"unicode/utf8"
 )
 
-// Values are kept as the text that was sent, and JSON libraries spell one value in many ways:
-// "ø" or "\u00f8", 1.50 or 1.5, an object's members in any order. A client that reads a
-// document and puts it back has not changed the fields that its library respelt. But see merge_spelling.go.
+// MaxDepth is the deepest nesting that is compared by meaning.
+const MaxDepth = 64
 
-// SameValue reports whether two texts spell one JSON value. Numbers are compared
+// Same reports whether two texts spell one JSON value. Numbers are compared
 // exactly, and never rounded. The empty text equals only itself.
-func SameValue(a, b string) bool {
+func Same(a, b string) bool {
 	if a == b || a == "" || b == "" {
 		return a == b
 	}
@@ -38,8 +42,8 @@ func differInADigit(a, b string) bool {
 	return a[i] != b[i] && a[i]-'0' < 10 && b[i]-'0' < 10 && !strings.ContainsAny(a, respelling) && !strings.ContainsAny(b, respelling)
 }
 
-// sameDigits reports whether two texts that have the [SameValue] also spell their numbers alike.
-func sameDigits(a, b string) bool {
+// SameDigits reports whether two texts that are the [Same] also spell their numbers alike.
+func SameDigits(a, b string) bool {
 	x, y := speller{a, true}, speller{b, true}
 	return a == b || x.value(0) == y.value(0)
 }
@@ -75,7 +79,7 @@ func (s *speller) value(depth int) string {
 	word := s.rest[:n]
 	s.rest = s.rest[n:]
 	if !s.keepsDigits && (first == '-' || '0' <= first && first <= '9') {
-		return spellNumber(word)
+		return SpellNumber(word)
 	}
 	return word
 }
@@ -152,8 +156,8 @@ func (s *speller) codeUnit() (r rune, ok bool) {
 	return rune(n), err == nil
 }
 
-// spellNumber writes a number as its significant digits and a power of ten.
-func spellNumber(text string) string {
+// SpellNumber writes a number as its significant digits and a power of ten.
+func SpellNumber(text string) string {
 	unsigned := strings.TrimPrefix(text, "-")
 	mantissa, power, hasPower := strings.Cut(strings.ToLower(unsigned), "e")
 	exponent, err := strconv.ParseInt(power, 10, 32)
