@@ -120,22 +120,23 @@ func (l *Leaf) openLane(want share.Share) error {
 	return nil
 }
 
-// loadShare returns the zero share if no lane has had clients. Its file is kept twice, since to lose it would be to lose the lane's writes.
+// The share is kept twice, since to lose it would be to lose the lane's writes.
+var shareFiles = vfs.Pair{sharesFile, sharesFile + ".copy"}
+
+// loadShare returns the zero share if no lane has had clients.
 func (l *Leaf) loadShare() (share.Share, error) {
-	var damage error
-	for _, name := range [...]string{sharesFile, sharesFile + ".copy"} {
-		if body, err := vfs.Load(l.disk, name, sharesVersion); err == nil {
-			return share.Parse(string(body))
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			damage = fmt.Errorf("read the urgent prefixes from %s: %w", l.dir, err)
-		}
+	var text string
+	switch err := shareFiles.Load(l.disk, sharesVersion, func(body []byte) error { text = string(body); return nil }); {
+	case errors.Is(err, fs.ErrNotExist):
+		return share.Share{}, nil
+	case err != nil:
+		return share.Share{}, fmt.Errorf("read the urgent prefixes from %s: %w", l.dir, err)
 	}
-	return share.Share{}, damage
+	return share.Parse(text)
 }
 
 func (l *Leaf) saveShare(keys share.Share) error {
-	body := []byte(keys.Encode())
-	return errors.Join(vfs.Save(l.disk, sharesFile, sharesVersion, body), vfs.Save(l.disk, sharesFile+".copy", sharesVersion, body))
+	return shareFiles.Save(l.disk, sharesVersion, []byte(keys.Encode()))
 }
 
 func (l *Leaf) startLane(keys share.Share) (*node.Node, error) {

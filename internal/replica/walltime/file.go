@@ -14,25 +14,20 @@ import (
 const File, fileVersion = "time", 5
 
 // files are two copies, since no other depot knows what they say.
-var files = [...]string{File, File + ".2"}
+var files = vfs.Pair{File, File + ".2"}
 
-func saveRecord(disk vfs.FS, encoded []byte) (err error) {
-	for _, name := range files {
-		err = errors.Join(err, vfs.Save(disk, name, fileVersion, encoded))
-	}
-	return err
-}
+func saveRecord(disk vfs.FS, encoded []byte) error { return files.Save(disk, fileVersion, encoded) }
 
 // loadRecord returns an empty record if neither copy can be read.
 func loadRecord(disk vfs.FS) (r record, found bool) {
-	for _, name := range files {
-		if body, err := vfs.Load(disk, name, fileVersion); err == nil {
-			if r, err = decodeRecord(string(body)); err == nil {
-				return r, true
-			}
-		}
+	err := files.Load(disk, fileVersion, func(body []byte) (err error) {
+		r, err = decodeRecord(string(body))
+		return err
+	})
+	if err != nil {
+		return record{}, false
 	}
-	return record{}, false
+	return r, true
 }
 
 // Inspect checks the copies that there are. A folder that has not been served from has none, and a crash at its first start may leave one.

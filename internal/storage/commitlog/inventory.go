@@ -167,7 +167,7 @@ func splitName(name string) (number uint64, suffix string, ok bool) {
 // Sweep deletes the numbered files that the inventory does not list. It must be durable.
 func (f *Files) Sweep() error {
 	listed := map[string]bool{}
-	list := func(names [2]string) { listed[names[0]], listed[names[1]] = true, true }
+	list := func(names vfs.Pair) { listed[names[0]], listed[names[1]] = true, true }
 	for _, seg := range f.segments {
 		list(segmentNames(seg.number))
 	}

@@ -41,8 +41,8 @@ const (
 
 var ownSuffixes = [2]string{".a", ".b"}
 
-func ownFileNames(number uint64) [2]string {
-	return [2]string{numberedName(OwnDir, number, ownSuffixes[0]), numberedName(OwnDir, number, ownSuffixes[1])}
+func ownFileNames(number uint64) vfs.Pair {
+	return vfs.Pair{numberedName(OwnDir, number, ownSuffixes[0]), numberedName(OwnDir, number, ownSuffixes[1])}
 }
 
 // writeOwnFile stores spans durably. The second copy has the records in reverse, so that
@@ -108,7 +108,7 @@ func (f *ownFile) damage(found [2]reading) error {
 }
 
 // checkLengths notices, without reading it, that a file is gone or has the wrong length.
-func checkLengths(disk vfs.FS, names [2]string, least lengths) error {
+func checkLengths(disk vfs.FS, names vfs.Pair, least lengths) error {
 	for i, name := range names {
 		size, err := vfs.SizeOf(disk, name)
 		if err != nil {

@@ -39,8 +39,8 @@ const (
 
 const mirrorSuffix = ".mirror"
 
-func segmentNames(number uint64) [2]string {
-	return [2]string{numberedName(logDir, number, ""), numberedName(OwnDir, number, mirrorSuffix)}
+func segmentNames(number uint64) vfs.Pair {
+	return vfs.Pair{numberedName(logDir, number, ""), numberedName(OwnDir, number, mirrorSuffix)}
 }
 
 // listedSegment is what the inventory knows of a segment.

@@ -42,7 +42,7 @@ const (
 
 // Nothing can be fetched to replace the superblock, so there are two. They are
 // written in this order, and nothing acts on a new one until both are.
-var superblockFiles = [...]string{"superblock", "superblock.copy"}
+var superblockFiles = vfs.Pair{"superblock", "superblock.copy"}
 
 // The two have one layout. The later may leave out past cuts, which a release that reads only the earlier would take for damage.
 const superblockVersion, format8SuperblockVersion = 3, 2

@@ -39,9 +39,9 @@ type File struct {
 }
 
 // FileNames are those of the two copies of a file.
-func FileNames(number uint64) [2]string {
+func FileNames(number uint64) vfs.Pair {
 	name := fmt.Sprintf("%s/%016x", Dir, number)
-	return [2]string{name + ".a", name + ".b"}
+	return vfs.Pair{name + ".a", name + ".b"}
 }
 
 // maxReceipts bounds memory at about 270 MB. A full book refuses new keys
@@ -137,17 +137,16 @@ func (b *Book) reopenSmallPages() {
 
 // load takes the page's receipts from whichever copy is sound.
 func (p *page) load(disk vfs.FS, checksumKnown bool) (damage, err error) {
-	for _, name := range FileNames(p.Number) {
+	damage, err = FileNames(p.Number).Check(func(name string) error {
 		body, err := p.readCopy(disk, name, checksumKnown)
 		if err == nil && p.saved == nil {
 			p.Checksum = vfs.Checksum(body)
 			p.saved, err = decodeTable(body)
 		}
-		if errors.Is(err, vfs.ErrDamaged) {
-			damage = err
-		} else if err != nil {
-			return nil, err
-		}
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	p.damaged = damage != nil
 	if p.saved == nil {
@@ -182,14 +181,16 @@ func (b *Book) Verify() (damage error) {
 		if b.savedOf(p) == nil {
 			continue
 		}
-		for _, name := range FileNames(p.Number) {
+		found, err := FileNames(p.Number).Check(func(name string) error {
 			_, err := p.readCopy(b.fs, name, true)
-			if errors.Is(err, vfs.ErrDamaged) {
-				p.damaged = true
-				damage = err
-			} else if err != nil {
-				return err
-			}
+			return err
+		})
+		if found != nil {
+			p.damaged = true
+			damage = found
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return damage

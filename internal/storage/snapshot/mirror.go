@@ -3,7 +3,6 @@ package snapshot
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -157,10 +156,10 @@ func (s *Shelf) reconcile(ctx context.Context, snap *Snapshot, choose func(*pack
 }
 
 func (s *Shelf) reconcilePack(p *pack, places []place) (found, lost bool, err error) {
-	names := [2]string{p.path, p.path + mirrorSuffix}
+	names := vfs.Pair{p.path, p.path + mirrorSuffix}
 	var files [2][]byte
 	for i, name := range names {
-		if files[i], err = vfs.ReadAll(p.fs, name); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrDamaged) {
+		if files[i], err = vfs.ReadAll(p.fs, name); err != nil && !vfs.MissingOrDamaged(err) {
 			return false, false, err
 		}
 	}
