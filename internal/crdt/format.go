@@ -8,6 +8,9 @@ import "github.com/tidewater-freight/tideline/internal/base/epoch"
 // of the epoch beneath them: [Outlook.Format] and [Replay.In]. So nodes on one epoch agree, whatever their releases.
 // A fold weighs and judges by its parent's format, as those nodes did, and writes in [Folding.NewFormat].
 // A change that was made under one format may arrive under any later one.
+//
+// Format 8 has no files of its own. Nearly all that it needs is a test for [epoch.Format8] that switches off a later rule,
+// beside that rule. So a search for that name finds all that can go, once no depot or backup has such an epoch.
 
 // Format implements [Outlook], with the newest rules. See [Committed.In] for a real snapshot.
 func (Committed) Format() epoch.Format { return epoch.Format9 }

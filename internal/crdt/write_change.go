@@ -17,7 +17,9 @@ type Author struct {
 	Outvoted int64
 	// Checked says that other depots have borne it out, so no rebuttal fells its takeovers.
 	Checked bool
-	// SeriesAtOnce is for tests, in which few writers would add to a counter often enough: see counter_series.go.
+	// SeriesAtOnce starts a series at the first increment, so that short tests reach counter_series.go. It is off because
+	// a few increments need none; the cost has not been measured. Turn it on only in tests. See
+	// journal/bugs/busy-counter-leaves-an-empty-quarantine-entry.md.
 	SeriesAtOnce bool
 	// Holds returns the last change of a writer that the author's documents reflect. It may be nil.
 	Holds func(clock.WriterID) clock.Seq

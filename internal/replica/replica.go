@@ -82,7 +82,7 @@ type Config struct {
 	Store     store.Config
 	Advertise string
 	Seeds     []string
-	NoVote    bool
+	NoVote    bool // explained at its flag, in cli/serve.go
 	// Leaf makes the node one, if it names an upstream.
 	Leaf leaf.Options
 	// Sibling is set at a leaf with urgent prefixes: see lane.go. It is called on any goroutine.
@@ -91,7 +91,9 @@ type Config struct {
 	Share    share.Share
 	Extracts extract.Sizes
 	// JoinWithoutMajority lets an empty disk serve, marked stale, once it is level with
-	// any neighbour that serves; and a restored one also if none is on the newest epoch. It may then lack committed writes.
+	// any neighbour that serves; and a restored one also if none is on the newest epoch. It may then lack committed writes,
+	// which is why it is off. Turn it on to open a backup by itself, or to replace a disk in a swarm of two voters.
+	// See journal/55-who-may-answer-and-who-counts.md.
 	JoinWithoutMajority bool
 	// HomeWaits keeps the node's zones closed after each start until it is current, so that a machine which is put back from a snapshot cannot
 	// grant twice. It is off because a home that restarts while cut off could then grant nothing. Turn it on wherever

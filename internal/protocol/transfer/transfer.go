@@ -46,7 +46,8 @@ type Config struct {
 	UplinkBytesPerSec int64
 	// BlockBytes is the most that is asked for at once. Zero takes about 25 ms of the uplink.
 	BlockBytes int
-	// ShortQueues asks less of a slow link at a time, so that small frames cross it sooner. It costs about a tenth of the link.
+	// ShortQueues asks less of a slow link at a time, so that small frames cross it sooner. It is off because it leaves
+	// part of the link idle, and at worst over half. Only a leaf turns it on. See journal/273-urgent-prefixes.md.
 	ShortQueues bool
 	Log         *slog.Logger
 }

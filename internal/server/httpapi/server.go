@@ -45,7 +45,7 @@ type Options struct {
 	// Gate is shared with the node's other servers, so that all stop taking a token at once. If it is nil, one is made from Tokens.
 	Gate *token.Gate
 	// AnyHost lets clients without tokens reach the API under any name, not
-	// only a loopback one.
+	// only a loopback one. Why this and the next are off is said at their flags, in cli/access.go.
 	AnyHost bool
 	// LocalPages lets pages served from any port of this machine call an API that has no tokens.
 	LocalPages bool
