@@ -19,7 +19,7 @@ type Author struct {
 	Checked bool
 	// SeriesAtOnce starts a series at the first increment, so that short tests reach counter_series.go. It is off because
 	// a few increments need none; the cost has not been measured. Turn it on only in tests. See
-	// journal/bugs/busy-counter-leaves-an-empty-quarantine-entry.md.
+	// journal/bugs/setting-a-busy-total-names-every-batch.md.
 	SeriesAtOnce bool
 	// Holds returns the last change of a writer that the author's documents reflect. It may be nil.
 	Holds func(clock.WriterID) clock.Seq

@@ -26,7 +26,7 @@ type adoption struct {
 	waived bool
 }
 
-func (b *Superblock) adoption() adoption { return adoption{b.Name, b.Id, b.Behind, b.Waived} }
+func (b *Superblock) adoption() adoption { return adoption{b.Name, b.ID, b.Behind, b.Waived} }
 
 func readAdoption(disk vfs.FS) (adoption, error) {
 	body, err := vfs.Load(disk, adoptedFile, adoptedVersion)

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/wal"
 )
 
-// The log is a series of segments, and a checkpoint starts the next. A segment is two
+// Segment is one stretch of the log, and a checkpoint starts the next. It is two
 // files. The main file has every change that the node takes. The mirror has this node's
 // own writes again, since no peer may have them: a write is acknowledged only once it
 // is durable in both, so whatever befalls one file costs no write.

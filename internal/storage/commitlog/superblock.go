@@ -19,7 +19,7 @@ import (
 // step of a swap. It is saved together with the [inventory] of the folder's files.
 type Superblock struct {
 	Name     string
-	Id       epoch.ID
+	ID       epoch.ID
 	Manifest *snapshot.Manifest // nil on an empty disk. It has its past cuts only if the snapshot has opened
 	Behind   Behind
 	// Waived says that an operator has let the node serve, and that it has yet to catch up.
@@ -84,7 +84,7 @@ func (b Superblock) save(disk vfs.FS, files *inventory) error {
 
 func (s *SavedSuperblock) encode() []byte {
 	b := wire.AppendString(nil, s.Name)
-	b = s.Id.Append(b)
+	b = s.ID.Append(b)
 	b = wire.AppendString(b, s.Manifest.EncodeWithoutCuts())
 	b = append(b, byte(s.Behind))
 	b = wire.AppendBool(b, s.Waived)
@@ -103,7 +103,7 @@ func readSuperblock(disk vfs.FS, name string) (s SavedSuperblock, err error) {
 	}
 	r := wire.NewReader(string(body))
 	s.Name = r.Text()
-	s.Id = epoch.ReadID(r)
+	s.ID = epoch.ReadID(r)
 	manifest := r.Text()
 	s.Behind = Behind(r.Byte())
 	s.Waived = r.Bool()
@@ -115,7 +115,7 @@ func readSuperblock(disk vfs.FS, name string) (s SavedSuperblock, err error) {
 	if r.Done() != nil || s.Behind > Repairing {
 		return s, fmt.Errorf("%s: %w", name, vfs.ErrDamaged)
 	}
-	s.Manifest, err = snapshot.DecodeWithoutCuts([]byte(manifest), s.Id)
+	s.Manifest, err = snapshot.DecodeWithoutCuts([]byte(manifest), s.ID)
 	return s, err
 }
 
@@ -195,7 +195,7 @@ func (b *Superblock) Cut() clock.Vector {
 
 // On is the superblock once it has moved to an epoch.
 func (b Superblock) On(id epoch.ID, manifest *snapshot.Manifest) Superblock {
-	b.Id, b.Manifest = id, manifest
+	b.ID, b.Manifest = id, manifest
 	return b
 }
 

@@ -37,7 +37,7 @@ func (s *Store) ownBacklogs(v *view.View, m *snapshot.Manifest, after uint64) (o
 
 // listDropped lists this depot's values that folds have dropped, up to an epoch, and says how that went.
 func (s *Store) listDropped(ctx context.Context, next *snapshot.Snapshot) (finding, error) {
-	shown, m := s.superblock().Id.Number, next.Manifest()
+	shown, m := s.superblock().ID.Number, next.Manifest()
 	v := &view.View{Snapshot: next.Retain(), Overlay: s.overlay.View(), Names: &s.names}
 	defer v.Close()
 	began, own := s.cfg.Now(), s.ownBacklogs(v, m, shown)

@@ -93,7 +93,7 @@ func (s *Store) checkShare(w *write) error {
 }
 
 // SnapshotID is the name of the adopted snapshot on the shelf. Only an extract's differs from [Store.Epoch].
-func (s *Store) SnapshotID() epoch.ID { return s.superblock().Id }
+func (s *Store) SnapshotID() epoch.ID { return s.superblock().ID }
 
 // CheckRead is [Partial.CheckRead], and allows everything on any other node.
 func (s *Store) CheckRead(key string, isPrefix bool) error {

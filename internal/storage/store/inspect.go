@@ -38,14 +38,14 @@ func Inspect(ctx context.Context, disk vfs.FS, progress func(Finding)) (epoch.ID
 	}
 	progress(Finding{"superblock", damage})
 	_, err = saved.CheckAdoption(disk)
-	progress(Finding{"snapshot", errors.Join(err, inspectSnapshot(ctx, disk, saved.Id))})
+	progress(Finding{"snapshot", errors.Join(err, inspectSnapshot(ctx, disk, saved.ID))})
 	progress(Finding{"overlay", inspectOverlay(ctx, disk, &saved)})
 	progress(Finding{"log", saved.InspectLog(disk)})
 	progress(Finding{"own-writes", saved.InspectOwnLog(disk)})
 	_, err = receipt.Open(disk, func() time.Time { return time.Time{} }, saved.Receipts)
 	progress(Finding{"receipts", err})
 	progress(Finding{"vote", saved.CheckVote(disk)})
-	return saved.Id, ctx.Err()
+	return saved.ID, ctx.Err()
 }
 
 func inspectSnapshot(ctx context.Context, disk vfs.FS, id epoch.ID) error {

@@ -56,7 +56,7 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 		}
 	}()
 	s.overlay.SetFolder(s.files.Folder)
-	s.overlay.SetEpoch(s.shown.Id)
+	s.overlay.SetEpoch(s.shown.ID)
 	if err := errors.Join(s.openSnapshot(), s.openReceipts(), s.files.OpenVote()); err != nil {
 		return nil, err
 	}
@@ -93,9 +93,9 @@ func (s *Store) openSnapshot() (err error) {
 	if s.shown.Manifest == nil {
 		return nil
 	}
-	s.snapshot, err = s.shelf.Open(s.shown.Id)
+	s.snapshot, err = s.shelf.Open(s.shown.ID)
 	if vfs.MissingOrDamaged(err) {
-		s.Raise(api.Alarmf(api.AlarmDamageFound, "the snapshot of epoch %s will not open (%v); it will be fetched from peers. Check this depot's disk", s.shown.Id, err))
+		s.Raise(api.Alarmf(api.AlarmDamageFound, "the snapshot of epoch %s will not open (%v); it will be fetched from peers. Check this depot's disk", s.shown.ID, err))
 		return nil
 	}
 	if err == nil {

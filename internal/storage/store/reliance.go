@@ -76,7 +76,7 @@ func (s *Store) writesBeyondEpoch() (epochNumber uint64, beyond clock.Vector) {
 	for _, w := range own {
 		beyond[w] = held[w]
 	}
-	return s.shown.Id.Number, beyond.Beyond(s.shown.Cut())
+	return s.shown.ID.Number, beyond.Beyond(s.shown.Cut())
 }
 
 // AllChanges is like [Store.AllWrites], for everything that the store holds.
@@ -84,7 +84,7 @@ func (s *Store) AllChanges() (epochNumber uint64, beyond clock.Vector) {
 	held := s.ShownClock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.shown.Id.Number, held.Beyond(s.shown.Cut())
+	return s.shown.ID.Number, held.Beyond(s.shown.Cut())
 }
 
 // HasWhole is [view.View.HasWhole]. A store that cannot be read has nothing.

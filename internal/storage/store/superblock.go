@@ -16,7 +16,7 @@ func (s *Store) superblock() commitlog.Superblock {
 // saveSuperblock writes b and the present inventory. The caller holds checkpointMu.
 func (s *Store) saveSuperblock(b commitlog.Superblock) error {
 	if next := s.adopted; next.Manifest != nil {
-		b = b.On(next.Id, next.Manifest) // the swap may be yet to come, and the disk must not go back
+		b = b.On(next.ID, next.Manifest) // the swap may be yet to come, and the disk must not go back
 	}
 	if b.Manifest == nil {
 		return nil // an empty disk has nothing to remember
@@ -47,7 +47,7 @@ func (s *Store) amendSuperblock(amend func(*commitlog.Superblock)) error {
 // Epoch returns the adopted epoch and its manifest, which is nil on an empty disk.
 func (s *Store) Epoch() (epoch.ID, *snapshot.Manifest) {
 	b := s.superblock()
-	return b.Manifest.Epoch(b.Id), b.Manifest
+	return b.Manifest.Epoch(b.ID), b.Manifest
 }
 
 // errBehind is why clients are turned away, if they are.
