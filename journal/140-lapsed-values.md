@@ -11,7 +11,7 @@ Of the six known bugs that lost data, four were in expiry. In each a clock was w
 
 ## The rule
 
-When a fold ends an incarnation by a deadline, every value in it that no write has replaced is either left in the quarantine or handed out (`crdt/lapsed.go`). Nothing else takes a value by a deadline. What is handed out is no part of the epoch, so this changes no hash.
+When a fold ends an incarnation by a deadline, every value in it that no write has replaced is either left in the quarantine or handed out (`crdt/deadline_lapsed.go`). Nothing else takes a value by a deadline. What is handed out is no part of the epoch, so this changes no hash.
 
 `lab/model` checks it with no clock at all. Each history and tale ends with two folds, a century apart, and every value must then show, have been replaced by a write that saw it, or be listed. A write that found its document expired does not count as having seen it.
 

@@ -14,7 +14,7 @@ Every node took in all of them (195 MB packed), judged each against whoever held
 
 ## The rule
 
-`crdt/spent.go` states it. The promise needs only that the depot created and deleted every document of the transaction, and that nothing which is sent rests on it. Two things turned out to rest on a released claim, beyond edits of its document:
+`crdt/aside_spent.go` states it. The promise needs only that the depot created and deleted every document of the transaction, and that nothing which is sent rests on it. Two things turned out to rest on a released claim, beyond edits of its document:
 
 - **A later claim's turn.** A transaction comes after those that it names, whatever its timestamp. If that has delayed a claim that stays, what it names stays too. Otherwise the depot, which changes its replay in place, and the others, which never see the spent ones, would give it different turns.
 - **A later claim's tie to an older release.** A claim on an empty key names only the last release. Take that away, and nothing makes the claim wait for the release before, so an epoch that lacked that one would make it fall with no rival.

@@ -2,7 +2,7 @@
 
 **Status:** built.
 
-**Summary:** a depot that is cut off leaves open every total that it has begun since the last ballot. On `scatter` those were a quarter of a difference. Now a depot in touch also closes them each time that it has come to 4,096 new counters (`crdt/opened.go`).
+**Summary:** a depot that is cut off leaves open every total that it has begun since the last ballot. On `scatter` those were a quarter of a difference. Now a depot in touch also closes them each time that it has come to 4,096 new counters (`crdt/counter_opened.go`).
 The difference falls from 80 MB to 62. The cost is that a counter which all depots add to has more totals in the overlay, and is dearer to read and write. `freight` never comes to so many.
 
 ## The problem

@@ -15,9 +15,9 @@ Nearly all of it was waiting for memory. A booking looked in some fifty places i
 ## What was changed
 
 1. **Groups** (`spill.Grouped`). A subject's items are one value, which stays open for as long as the work lasts. A fork stores its groups only once it has taken its parent's place, and so copies no leaf. A list that outgrows its group goes back to the tree.
-2. **Quiet keys** (`crdt/quiet.go`). Most lists exist so that something which comes late can find the verdicts that it changes. They are filled in only when that first happens to a key. The rules that give a verdict are the same code on either sort.
+2. **Quiet keys** (`crdt/replay_quiet.go`). Most lists exist so that something which comes late can find the verdicts that it changes. They are filled in only when that first happens to a key. The rules that give a verdict are the same code on either sort.
 3. **A long judgement goes eight turns at a time,** giving them places and verdicts while their groups are open. It no longer gathers sets of keys that its caller throws away.
-4. **A quiet key's past is put away** (`crdt/quiet_past.go`), in a list that grows only at its end.
+4. **A quiet key's past is put away** (`crdt/replay_quiet_past.go`), in a list that grows only at its end.
 
 These are processor µs for each claim, for the whole store and not just its judge. The builds ran side by side on a busy machine, and the same build varied by half.
 

@@ -18,7 +18,7 @@ A snapshot kept no trace of a document that has ended, nor of the claims on it. 
 
 ## The fix
 
-A fold that ends a document by its deadline, and lists nothing of it, leaves an *epitaph* (`internal/crdt/epitaph.go`). It names the incarnation, the write that set the deadline, and the last claims on it.
+A fold that ends a document by its deadline, and lists nothing of it, leaves an *epitaph* (`internal/crdt/deadline_epitaph.go`). It names the incarnation, the write that set the deadline, and the last claims on it.
 A transaction's record now says which write's deadline each part kept to. A late part stands if that is the epitaph's, it had seen those claims, and it neither renews nor replaces the document. A claim on the empty key passes it, as it came after the deadline.
 
 A hold that a rival released leaves no epitaph. One takes no more claims once an epoch has decided any transaction on its key, or holds a new creation there. So of two depots that confirm one hold, only one stands, whichever epochs they reach.

@@ -16,7 +16,7 @@ With puts in place of the retries, the batch stands too.
 ## The cause
 
 Two retries of one entry are one write, so a delete of either's document ends both. The replay reads no documents. So it fells a batch on a retry's document for a delete that took any retry of that key, unless the batch's record calls that one harmless.
-A writer cannot say so of a retry that it has not heard of (`noteHarmlessRetries` in `internal/crdt/twins.go`).
+A writer cannot say so of a retry that it has not heard of (`noteHarmlessRetries` in `internal/crdt/retry_twins.go`).
 
 ## What failed
 

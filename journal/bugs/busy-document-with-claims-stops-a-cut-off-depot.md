@@ -18,7 +18,7 @@ Only a chain of claims on the very same fields shared its slots. Every other tra
 
 The cache keeps the document abridged, as in [the last bug](plain-batches-stop-a-cut-off-depot.md). A claim may yet fall, so the abridged form is used only while three things hold:
 
-- No transaction that it relies on has fallen. The replay keeps a log of falls, by key (`crdt/falls.go`).
+- No transaction that it relies on has fallen. The replay keeps a log of falls, by key (`crdt/replay_falls.go`).
 - No entry has come that bears on what was left out, such as a set of a counter whose parts were added up.
 - The write in hand names nothing that was left out. The oldest kept entry of each sort is marked, and a write that comes to it starts again with the whole document.
 

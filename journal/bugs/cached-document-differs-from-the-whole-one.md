@@ -43,4 +43,4 @@ One thing got cheaper: renewals of a hold no longer grow with its lost renewals.
 
 ## The test
 
-`TestHistoriesInWhichACacheDiffered` and the stories beside it, in `internal/crdt/abridge_regress_test.go`. `TestRenewalsCostNoMoreAsLostRenewalsPileUp` in `internal/storage/store`.
+`TestHistoriesInWhichACacheDiffered` and the stories beside it, in `internal/crdt/cache_abridge_regress_test.go`. `TestRenewalsCostNoMoreAsLostRenewalsPileUp` in `internal/storage/store`.

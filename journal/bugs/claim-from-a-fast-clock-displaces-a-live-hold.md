@@ -17,7 +17,7 @@ This is what is left of [the fast clock](fast-clock-destroys-live-documents.md).
 
 ## The fix
 
-A node that has a witness for its clock looks at every tick for takeovers whose deadline is still ahead, and whose timestamp is over a minute in the future. It writes a *rebuttal*: a record that it held that writer's changes at this time (`crdt/rebuttal.go`).
+A node that has a witness for its clock looks at every tick for takeovers whose deadline is still ahead, and whose timestamp is over a minute in the future. It writes a *rebuttal*: a record that it held that writer's changes at this time (`crdt/deadline_rebuttal.go`).
 Those claims then fall on every depot, whatever its own clock says, and with them all that built on them. The holder can renew again. A fold applies the same test, so it also catches a hold with under a minute to run.
 
 The claim still shows, as provisional, between its arrival and the rebuttal: one tick and one sync of the disk. To hide it sooner, each depot would have to judge by its own clock. Depots with the same changes would then disagree, and a batch would show in part.

@@ -16,7 +16,7 @@ The replay holds the claim to the creation that stands in the snapshot. It does 
 
 ## The fix
 
-A claim on the whole key names the retries that it saw plain deletes take, and a retry's own record says what it has copied (`crdt/provenance.go`). The replay compares the two, and passes over the creation of a twin, and the claims on that document, as it does those of any deleted one (`Replay.goesWithATwin`).
+A claim on the whole key names the retries that it saw plain deletes take, and a retry's own record says what it has copied (`crdt/retry_provenance.go`). The replay compares the two, and passes over the creation of a twin, and the claims on that document, as it does those of any deleted one (`Replay.goesWithATwin`).
 Once an epoch holds the delete, the snapshot says so and the claim need not. A conditional delete names what it takes in the same way. It used to go by the first original alone, which two retries of one entry need not share.
 
 ## What it cost

@@ -19,7 +19,7 @@ The replay also noted how far it had looked, and would then judge as many claims
 
 ## The fix
 
-The replay lists the standing releases of each document (`crdt/releases.go`). A claim looks at two holders, and goes further only if its document has a release. Otherwise it leaves a note, by which a release that comes late has it judged again.
+The replay lists the standing releases of each document (`crdt/replay_releases.go`). A claim looks at two holders, and goes further only if its document has a release. Otherwise it leaves a note, by which a release that comes late has it judged again.
 
 That round now takes 0.6 ms throughout. In 2,000 random stories of such a key, every read at every step was the same before and after.
 

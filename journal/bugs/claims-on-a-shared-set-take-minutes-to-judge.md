@@ -16,7 +16,7 @@ A claim walked back through all of its key's claims to find those on its own pat
 
 ## The fix
 
-Claims are indexed by path (`crdt/lineup.go`). A claim looks only at those on its paths, above them and beneath them, and a new verdict has only such later ones judged again.
+Claims are indexed by path (`crdt/replay_lineup.go`). A claim looks only at those on its paths, above them and beneath them, and a new verdict has only such later ones judged again.
 
 The loop now gives a judgement up after 20,000 steps and leaves it to a job, and waits at most half a second for a job's.
 

@@ -16,7 +16,7 @@ A clearing is judged by the deadline of its own creation, unless some renewal ha
 
 ## The fix
 
-A plain creation that was made before another's time ran out had merged with it, whoever knew of that. So had two that an epoch has shown as one. A clearing is now judged by such a *companion's* deadline, if that was set later and is longer (`crdt/clearing_trial.go`).
+A plain creation that was made before another's time ran out had merged with it, whoever knew of that. So had two that an epoch has shown as one. A clearing is now judged by such a *companion's* deadline, if that was set later and is longer (`crdt/deadline_clearing_trial.go`).
 If it was set earlier, it contests the shorter one, and the values are listed. If the companion has been cleared too, both stay cleared, and no fold takes either before the longer deadline.
 
 Three earlier drafts failed, and each lacked one of these:

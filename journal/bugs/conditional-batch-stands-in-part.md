@@ -16,7 +16,7 @@ The replay saw only transactions, so it knew nothing of a plain delete. And it p
 
 ## The fix
 
-A conditional put no longer ends a document: see [the entry on removals](removal-vanishes-under-a-conditional-put.md). For deletes, `crdt/ends.go` has the rule. A batch's record names the incarnations that it edits, and an `End` names the undecided transactions that its writer saw there.
+A conditional put no longer ends a document: see [the entry on removals](removal-vanishes-under-a-conditional-put.md). For deletes, `crdt/txn_ends.go` has the rule. A batch's record names the incarnations that it edits, and an `End` names the undecided transactions that its writer saw there.
 The replay reads the `End` entries of just those keys. A batch falls whole to a delete that had not seen it, whichever came first, unless that delete is part of a conditional write too. Then they are rivals, and the later falls.
 An epoch remembers a delete for as long as a batch that it saw is undecided.
 
@@ -34,4 +34,4 @@ A transaction in the codec's sample of bookings takes 20 bytes instead of 18. Th
 
 ## The test
 
-`TestABatchFallsWholeToAnEarlierDelete` and six more in `internal/crdt/ends_test.go`, `TestABatchFallsWholeToAPlainDelete` in `internal/storage/store`, and `checkNotTorn` in the model. The reproduction is `lab/bugs/testdata/conditional-batch-stands-in-part/run`.
+`TestABatchFallsWholeToAnEarlierDelete` and six more in `internal/crdt/txn_ends_test.go`, `TestABatchFallsWholeToAPlainDelete` in `internal/storage/store`, and `checkNotTorn` in the model. The reproduction is `lab/bugs/testdata/conditional-batch-stands-in-part/run`.

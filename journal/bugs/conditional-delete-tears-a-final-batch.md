@@ -19,7 +19,7 @@ An epoch kept no sign that a plain edit was part of a batch with a condition, so
 
 ## The fix
 
-The fold now leaves a *seal* in each document that a conditional batch edited without a claim (`crdt/seal.go`). A conditional delete names the seals that it saw, with the undecided batches, and falls to any other.
+The fold now leaves a *seal* in each document that a conditional batch edited without a claim (`crdt/txn_seal.go`). A conditional delete names the seals that it saw, with the undecided batches, and falls to any other.
 The same goes for a conditional write that gives the document an earlier deadline than the batch had accepted, which tore a final batch in the same way.
 
 A document keeps one seal for each of the last 64 writers, and for all others of the same epochs. It had kept just 64, until a review tore the 65th batch of one epoch. That older seals are dropped was [a bug of its own](conditional-delete-tears-a-batch-whose-seal-is-dropped.md).

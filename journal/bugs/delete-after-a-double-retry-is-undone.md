@@ -17,7 +17,7 @@ Each retry writes copies of its own, in a new incarnation if the document is gon
 ## The fix
 
 Retries are no longer rivals, and both stand. Each notes the *original* of everything that it copies: the change that first wrote a value, or which part of which running total some increments were.
-Copies of one original are *twins* (`crdt/copies.go`). One of them shows or is listed, and whatever replaces one replaces all. Notes outlast copies, so that holds however many epochs lie between.
+Copies of one original are *twins* (`crdt/retry_copies.go`). One of them shows or is listed, and whatever replaces one replaces all. Notes outlast copies, so that holds however many epochs lie between.
 A delete that had seen one retry also ends the document that the other created, and what raced it there is listed. A conditional delete does not lose to that document.
 
 Expiry takes no twin, since each retry was promised the life of its own document. At first a document that a conditional batch had edited was spared too.

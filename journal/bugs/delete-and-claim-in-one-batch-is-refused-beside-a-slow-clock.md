@@ -14,7 +14,7 @@ A depot held all the writes of two others, and showed a document. It deleted tha
 
 ## The cause
 
-A claim speaks for the delete before it if no End can be found, since damage may have taken that (`internal/crdt/ends_lost.go`). Here the End was missing because its batch had lost in an epoch. The claim was sure to fall, but had its turn after the slow depot's batch, which therefore fell to a delete that never happened. The new batch's End undid that, and so brought back a rival that it had not named.
+A claim speaks for the delete before it if no End can be found, since damage may have taken that (`internal/crdt/txn_ends_lost.go`). Here the End was missing because its batch had lost in an epoch. The claim was sure to fall, but had its turn after the slow depot's batch, which therefore fell to a delete that never happened. The new batch's End undid that, and so brought back a rival that it had not named.
 
 ## The fix
 

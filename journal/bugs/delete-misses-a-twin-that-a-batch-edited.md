@@ -16,7 +16,7 @@ A twin's delete is worked out when the document is read, and the replay knows no
 
 ## The fix
 
-The exception is gone, and the replay now knows of these deletes (`crdt/twins.go`). An End lists the retries whose copies it took. A batch that edits a document which a retry created says so in its record, with the retries that its writer knew to be harmless.
+The exception is gone, and the replay now knows of these deletes (`crdt/retry_twins.go`). An End lists the retries whose copies it took. A batch that edits a document which a retry created says so in its record, with the retries that its writer knew to be harmless.
 It falls whole to any other such End that had not seen it, once that retry has arrived. From there the usual rules apply: a conditional delete is the batch's rival, and loses to it once it is final, while a plain one that comes that late takes the document alone.
 
 Two things failed on the way. A batch fell at its own depot if the delete had come before the retry that it took, so such an End now counts only from the retry's arrival.
@@ -29,5 +29,5 @@ A batch also falls if it races the delete of a document that another depot had r
 
 ## The test
 
-`TestATwinsDeleteTearsNoBatch`, which had pinned the wrong result, and the other tests in `internal/crdt/twins_test.go`. The model has a rule for it, which the tale `delete-ends-a-twin-that-a-batch-edited` in `lab/sim` broke.
+`TestATwinsDeleteTearsNoBatch`, which had pinned the wrong result, and the other tests in `internal/crdt/retry_twins_test.go`. The model has a rule for it, which the tale `delete-ends-a-twin-that-a-batch-edited` in `lab/sim` broke.
 The reproduction is `lab/bugs/testdata/delete-misses-a-twin-that-a-batch-edited`.

@@ -24,7 +24,7 @@ Such a delete may fall with its batch, and its document would then come back. So
 An End with over 16 changes to list has each exception once. Of those that it lists only for an epoch to wait for, it has each writer's last. That means the same to every reader.
 Shorter lists are written as before, since a fold may keep them and the golden folds pin their bytes.
 
-Once more than 32 undecided batches have deleted a key, the next rests on those that ended 16 or more of its documents, and ends again only the rest (`crdt/ends_again.go`). If one of those falls, it falls too.
+Once more than 32 undecided batches have deleted a key, the next rests on those that ended 16 or more of its documents, and ends again only the rest (`crdt/txn_ends_again.go`). If one of those falls, it falls too.
 A claim on the key, and a conditional batch that creates it, have always rested on such deletes. A delete outside a conditional batch is as before, and so is a retry.
 
 Two ways were rejected. To end each document again only a few times would let it come back under a delete that stands, if those few all fell. One End for a range of documents would cost no batch its verdict, but it needs a new format and new rules in the replay, the fold and the cache.

@@ -20,7 +20,7 @@ Only a retry that had created its document was ever hidden. One into a document 
 
 ## The fix
 
-`internal/crdt/copies_empty.go` hides a retry's Touch and Expiry in a document that was deleted or lost, once twins stand for all of its copies. They stay if their depot has other values there, since they give those a reason and a `ttl`. A fold drops them, unless a copy may yet be listed.
+`internal/crdt/retry_copies_empty.go` hides a retry's Touch and Expiry in a document that was deleted or lost, once twins stand for all of its copies. They stay if their depot has other values there, since they give those a reason and a `ttl`. A fold drops them, unless a copy may yet be listed.
 Removals no longer count, and a retry that creates a document with only removals notes that creation, as one of an empty entry does.
 
 The rule is not applied to a document that expired, since each copy expires with its own document. Nor is it to a retry that renewed several merged creations. At first it was, and two tales showed a creation that outlived the delete with its old deadline, and no entry for the renewal that it had lost. So that is still listed, as `{}` with a `ttl`.
@@ -33,4 +33,4 @@ Such documents fold to other bytes than before.
 
 ## The test
 
-`TestATwinsDeadlineIsNotListedAlone` and the others in `internal/crdt/copies_empty_test.go`. The model now refuses an empty entry for a retry whose values all have twins.
+`TestATwinsDeadlineIsNotListedAlone` and the others in `internal/crdt/retry_copies_empty_test.go`. The model now refuses an empty entry for a retry whose values all have twins.

@@ -18,7 +18,7 @@ A retry that cannot tell which copies it comes after says so. It then keeps its 
 
 ## The fix
 
-No ring leaves one member of the document. So a retry now names the members that it is in doubt about (`internal/crdt/rings.go`), and a retry that it names and that has fallen puts only that member in doubt.
+No ring leaves one member of the document. So a retry now names the members that it is in doubt about (`internal/crdt/retry_rings.go`), and a retry that it names and that has fallen puts only that member in doubt.
 A retry that writes over a value whose own past has yet to arrive is still in doubt about all, as [the promises](../../docs/promises.md#merging) say.
 
 ## What it cost

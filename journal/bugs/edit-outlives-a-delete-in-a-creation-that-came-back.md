@@ -22,8 +22,8 @@ The same could happen with no epoch, to a creation in a conditional batch that h
 
 ## The fix
 
-A plain delete now ends every plain creation that its depot holds and that could yet merge with the document (`crdt/merged.go`). That End takes no values, since its writer was not shown them. While the creation stays lost the End changes nothing, not even the entry's reason.
-If the creation was part of a conditional batch, the batch can no longer stand again, unless an epoch has made it final (`crdt/stake.go`). A delete with a condition needs none of this: it loses to such a creation.
+A plain delete now ends every plain creation that its depot holds and that could yet merge with the document (`crdt/merge_creations.go`). That End takes no values, since its writer was not shown them. While the creation stays lost the End changes nothing, not even the entry's reason.
+If the creation was part of a conditional batch, the batch can no longer stand again, unless an epoch has made it final (`crdt/txn_stake.go`). A delete with a condition needs none of this: it loses to such a creation.
 
 Two other ways were weighed. The editor cannot choose a safe creation to write to, because it may not have heard which one lost. And to quarantine the edit alone would need an incarnation of its own for every merged document, which claims, deadlines and versions would all have to know of.
 

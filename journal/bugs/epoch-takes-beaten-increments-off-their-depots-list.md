@@ -18,7 +18,7 @@ A counter is one value, however many depots have added to it, so it is one confl
 
 ## The fix
 
-A fold leaves the totals of a counter apart for as long as it is a conflict (`internal/crdt/beaten_counter.go`). The conflict is on the list of every depot that has increments in it.
+A fold leaves the totals of a counter apart for as long as it is a conflict (`internal/crdt/counter_beaten.go`). The conflict is on the list of every depot that has increments in it.
 
 It stays one value, under the name of the last depot to add to it. One conflict for each depot would be a trap: to restore one writes the field, which would drop the others.
 

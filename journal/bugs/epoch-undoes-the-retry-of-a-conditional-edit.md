@@ -20,7 +20,7 @@ The entry looks the same. But a retry fell with every transaction in its entry, 
 
 ## The fix
 
-A retry or discard names those transactions, and only waits for them. It takes them out of quarantine whatever their verdicts (`crdt/settled_claims.go`).
+A retry or discard names those transactions, and only waits for them. It takes them out of quarantine whatever their verdicts (`crdt/retry_settled_claims.go`).
 It still falls with one that has a part outside the entry, such as increments that are listed apart.
 
 To let the edit go on standing after the epoch was rejected. An epoch does not say how a document ended, so an edit that had lost to a conditional delete would have come to stand, and the retry of that would have fallen instead.

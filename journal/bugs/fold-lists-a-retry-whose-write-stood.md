@@ -17,7 +17,7 @@ So the question became whether a discard had taken the original. Any later disca
 
 ## The fix
 
-While the original is still there, both questions are asked of the incarnation in which it lies (`crdt/stranded.go`).
+While the original is still there, both questions are asked of the incarnation in which it lies (`crdt/retry_stranded.go`).
 
 Another tale lists a fallen retry whose original a delete had taken, in an epoch that lacked the retry. That is left as it is. The epoch cannot tell the delete from a discard, after which the copy must be listed, and to list it is the safe side. The model now allows it.
 

@@ -17,7 +17,7 @@ And the End by which a fold expires a document names discarded values too, so th
 
 ## The fix
 
-An original is looked for only in its own field, and never among sightings or what may be pruned. A fold's End replaces none. While the original is there, only a discard that really takes it counts (`crdt/stranded.go`).
+An original is looked for only in its own field, and never among sightings or what may be pruned. A fold's End replaces none. While the original is there, only a discard that really takes it counts (`crdt/retry_stranded.go`).
 
 ## What it cost
 

@@ -16,7 +16,7 @@ Two retries of one entry are rivals, even if one holds more of its changes. The 
 
 ## The fix
 
-Both stand, since [two retries are the same write](delete-after-a-double-retry-is-undone.md). Their copies are matched one by one, and their increments by which part of a total or a sum they were (`crdt/parcel.go`), so what they share counts once and the rest shows.
+Both stand, since [two retries are the same write](delete-after-a-double-retry-is-undone.md). Their copies are matched one by one, and their increments by which part of a total or a sum they were (`crdt/retry_parcel.go`), so what they share counts once and the rest shows.
 
 A review reran the reproduction, and added up by hand the three older stories whose results changed. Each increment counts once.
 

@@ -16,7 +16,7 @@ The cache abridged only what a later transaction of the same writer has written 
 
 ## The fix
 
-The cache moves both to an *annex* (`crdt/annex.go`), a map that shares the replay's memory and scratch files. A read needs only their number.
+The cache moves both to an *annex* (`crdt/cache_annex.go`), a map that shares the replay's memory and scratch files. A read needs only their number.
 
 - A field goes there with its claims once nothing at or beneath it shows, whether it came from the overlay or the snapshot. It comes back when an entry arrives for it, or an edit reaches it. A put takes back only the fields that it would have to name.
 - A lost claim goes there unless it is among the twenty that a read names. The annex keeps samples of each sort, and an edit is tried with and without them. If that makes a difference, they all come back for that edit. So no rule of the merge has to know about the annex.
@@ -34,10 +34,10 @@ One rule changed. A put with a condition removed again every member that an unde
 
 Both of those are now mended.
 
-- A Removal that spares lost values has a *floor* for each writer, and says nothing of what lies beneath it (`crdt/sparing.go`). The floor is where an earlier Removal left off, if that is in force wherever the new one is: the writer's own plain one, or one that a claim falls with.
+- A Removal that spares lost values has a *floor* for each writer, and says nothing of what lies beneath it (`crdt/merge_sparing.go`). The floor is where an earlier Removal left off, if that is in force wherever the new one is: the writer's own plain one, or one that a claim falls with.
   So each lists only what has lost since. If a value that was spared has come to stand, the next Removal starts from the bottom, once. The cache drops the Removals that only set a floor, and the annex tells which values to spare without giving them back.
   With 220 rounds behind it, a round of that pattern took 66 ms. It now takes 2 ms, after 70 rounds and after 390. Claims that release the field, which were worse still at 160 ms, take 4.
-- A deadline names only each writer's last value that is not due. The annex keeps those in order, and gives back the few that could be it (`crdt/annex_deadlines.go`).
+- A deadline names only each writer's last value that is not due. The annex keeps those in order, and gives back the few that could be it (`crdt/cache_annex_deadlines.go`).
 
 Letting a Removal take only what follows the last lost value needs no list at all, but was rejected: an older value would come back if the newest then fell.
 In 11,200 random stories each write was made both with floors and without. No depot showed a value or a conflict under the one that it did not under the other. One story stopped at [another bug](chain-cut-by-an-epoch-folds-differently.md).

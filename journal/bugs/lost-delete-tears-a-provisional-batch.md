@@ -13,7 +13,7 @@ The simulator met it once in about 800 histories that aim damage at both files o
 With the delete gone, two creations of the key stand, and `State.chooseRoots` in `internal/crdt` lets the claimed one oust the other. The replay knows nothing of that. It fells a batch only for an entry that ends the document, and there is none.
 
 ## The fix
-The claim's record says which creations its writer saw deleted, and it has no turn until those deletes have arrived or been given up. If the replay then finds no End, the claim speaks for the lost one (`crdt/ends_lost.go`).
+The claim's record says which creations its writer saw deleted, and it has no turn until those deletes have arrived or been given up. If the replay then finds no End, the claim speaks for the lost one (`crdt/txn_ends_lost.go`).
 Only the End said which batches its writer had seen, so the record now repeats that. The others fall whole.
 
 A first version went by the claim whatever its verdict. A tale showed that this refused batches on a document that had come back because the claim fell. A batch whose turn comes after the claim's now falls only if the claim stands.

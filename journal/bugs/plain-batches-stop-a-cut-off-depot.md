@@ -16,7 +16,7 @@ Such a batch must wait for the creation, so it is a transaction, and every trans
 
 ## The fix
 
-The cache keeps such a document abridged (`crdt/abridge.go`): the last two entries of each writer, field and kind, the first and last few dead incarnations, and the earlier increments added up. `State.Compact` now also drops the fields that such batches have removed.
+The cache keeps such a document abridged (`crdt/cache_abridge.go`): the last two entries of each writer, field and kind, the first and last few dead incarnations, and the earlier increments added up. `State.Compact` now also drops the fields that such batches have removed.
 [The next bug](busy-document-with-claims-stops-a-cut-off-depot.md) tells how that is kept right.
 
 The first form of the rule for removed fields went by an entry's wear, and so dropped a value that only a conditional delete hid. The simulator found that, and `TestCompactingKeepsAFieldThatOnlyAClaimHides` holds it.

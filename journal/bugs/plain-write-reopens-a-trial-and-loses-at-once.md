@@ -18,7 +18,7 @@ The delete rightly does not name that batch as standing, and so fells it in the 
 
 ## The fix
 
-A plain delete or deadline, on a key that has undecided claims, names the takeovers that its writer saw overturned. No batch yields to those again (`crdt/yield.go`).
+A plain delete or deadline, on a key that has undecided claims, names the takeovers that its writer saw overturned. No batch yields to those again (`crdt/deadline_yield.go`).
 So the trials end where they had ended for that writer, and it is only their outcome that the write has to respect. The names go in a record that waits for nothing, and the write's own entries stay plain.
 
 Two other ways were rejected. If the delete named the third batch as seen, that would stand in part should it ever come back. To refuse the write would cost the promise that a depot always answers.

@@ -18,7 +18,7 @@ A put left alone every field whose value was equal, and numbers are equal whatev
 
 The first try wrote the new digits as a value, dated just after the old one, and [brought in a worse bug](put-that-respells-a-number-undoes-other-writes.md). It was taken back.
 
-Now the put leaves a note on the value that it respells (`crdt/spelling.go`). The note changes how that value is shown, and its version, and nothing else. So it races no other write, and goes when the value does.
+Now the put leaves a note on the value that it respells (`crdt/merge_spelling.go`). The note changes how that value is shown, and its version, and nothing else. So it races no other write, and goes when the value does.
 A note on a counter lasts until the next increment. Once `1.0` has been respelt, increments add to it as to `1`, unless it was already in conflict with some. A random search showed that those would otherwise change what the put had written.
 
 A review played 1,500 stories of respelt numbers with increments, deletes, retries and folds. Each put showed its own digits, and all depots agreed.

@@ -16,7 +16,7 @@ The removal names only the copy. Twins stand for each other, but a copy does not
 
 ## The fix
 
-A write that removes or deletes a copy also leaves a *farewell*, which names the original and takes it wherever it lands (`crdt/farewell.go`). So does a set, while the original may yet land.
+A write that removes or deletes a copy also leaves a *farewell*, which names the original and takes it wherever it lands (`crdt/retry_farewell.go`). So does a set, while the original may yet land.
 A farewell waits for the copy's document, as the rest of its write does. It takes nothing out of a conditional write that is listed, since that is retried whole.
 
 ## What it cost

@@ -18,7 +18,7 @@ A's removal names the original alone in its causal context, although A held the 
 
 ## The fix
 
-In format 9, a write that removes or sets a value also names each copy of it that its depot holds and does not count: one whose retry waits, has fallen, or was taken over by a later retry (`takeLeaveOfUnshown` in `crdt/farewell.go`).
+In format 9, a write that removes or sets a value also names each copy of it that its depot holds and does not count: one whose retry waits, has fallen, or was taken over by a later retry (`takeLeaveOfUnshown` in `crdt/retry_farewell.go`).
 It uses the farewell that already took a copy's original, so reading and folding are unchanged. A document with no retries pays nothing.
 
 The same history with an increment in place of the value failed too, and still did after the first fix. Increments have no names, so the write takes the copy's running total, if all that this copied is in force in the document.

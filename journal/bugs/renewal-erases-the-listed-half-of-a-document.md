@@ -18,7 +18,7 @@ And if the creation with the longer Expiry was the one that had been cleared, it
 
 ## The fix
 
-A write or a fold that sees such a contest records it in the cleared incarnation, as a flag of a clearing (`crdt/contest.go`). A creation that was cleared alone goes on contesting the document that it had merged with.
+A write or a fold that sees such a contest records it in the cleared incarnation, as a flag of a clearing (`crdt/deadline_contest.go`). A creation that was cleared alone goes on contesting the document that it had merged with.
 
 The first draft's record was an ordinary clearing. Beside the void ones of a fast clock it hid a live document, so it now hides nothing by itself.
 

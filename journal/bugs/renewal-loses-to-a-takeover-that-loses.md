@@ -16,7 +16,7 @@ A batch yielded to a later takeover before that had had its turn, unless the tak
 
 ## The fix
 
-A batch no longer guesses whether a takeover will stand. It yields on trial, and the takeover has its turn. If that falls all the same, it is overturned: the replay goes back, and no batch yields to it again (`crdt/yield.go`).
+A batch no longer guesses whether a takeover will stand. It yields on trial, and the takeover has its turn. If that falls all the same, it is overturned: the replay goes back, and no batch yields to it again (`crdt/deadline_yield.go`).
 Takeovers are overturned one at a time, earliest first, and all trials are held again if anything arrives that could have changed one. So the verdicts do not depend on the order of arrival.
 
 That replaced the guesses that [the simpler case](renewal-loses-to-a-takeover-that-met-a-final-claim.md) and [a slow clock](batch-yields-to-a-takeover-that-it-saw-lose.md) had added. Their tests still pass.

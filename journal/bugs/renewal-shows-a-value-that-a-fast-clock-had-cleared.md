@@ -18,7 +18,7 @@ This is from reading the entries. Whether a clearing holds depends on the deadli
 
 ## The fix
 
-Such a renewal carries the Expiry whose slot it takes, and the cleared creation goes on being judged by that (`internal/crdt/displaced.go`). It does so only if that deadline has passed, and the clearing is from its writer's future. So it keeps what was true before the write, and ends nothing that was not ending.
+Such a renewal carries the Expiry whose slot it takes, and the cleared creation goes on being judged by that (`internal/crdt/deadline_displaced.go`). It does so only if that deadline has passed, and the clearing is from its writer's future. So it keeps what was true before the write, and ends nothing that was not ending.
 
 To write that Expiry into the cleared creation would not do, since a replay takes each change to set one deadline on a key.
 

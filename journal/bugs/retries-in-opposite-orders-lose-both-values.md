@@ -16,7 +16,7 @@ Whatever replaces a copy replaces its twins. Each value had replaced a twin of t
 
 ## The fix
 
-A retry names the earlier copies that it writes over. If those names lead round in a ring, the copies in it take no twins (`crdt/rings.go`). Each depot's last retry then shows, or is listed as a conflict.
+A retry names the earlier copies that it writes over. If those names lead round in a ring, the copies in it take no twins (`crdt/retry_rings.go`). Each depot's last retry then shows, or is listed as a conflict.
 The model now refuses a ring of two as a reason for a value to be gone, and no longer demands that a value in a ring is.
 
 A review found that [a write between two retries hid the ring](ring-with-a-write-in-between-loses-every-value.md). That is fixed, and so is [a ring that closes after an epoch](ring-that-closes-after-an-epoch-empties-a-field.md), whose fix replaced this rule.

@@ -14,7 +14,7 @@ Two retries of one entry are one write, so what replaced the first should have t
 
 ## The cause
 
-Retries that replace each other in a ring could lose every value, so one that may have closed a ring keeps its own (`internal/crdt/rings.go`). This one wrote over a value, and could not tell whether that had come after the deleted copy. A delete with no condition would have ruled it out.
+Retries that replace each other in a ring could lose every value, so one that may have closed a ring keeps its own (`internal/crdt/retry_rings.go`). This one wrote over a value, and could not tell whether that had come after the deleted copy. A delete with no condition would have ruled it out.
 
 ## The fix
 

@@ -17,7 +17,7 @@ A retry falls with the claim that put its entry in quarantine, since the values 
 
 ## The fix
 
-A retry still falls with that claim. But a snapshot keeps its copies for as long as their originals show or are listed, and if a discard that knew nothing of the retry takes those, the copies are listed as `lost-claim` (`crdt/stranded.go`).
+A retry still falls with that claim. But a snapshot keeps its copies for as long as their originals show or are listed, and if a discard that knew nothing of the retry takes those, the copies are listed as `lost-claim` (`crdt/retry_stranded.go`).
 A discard that had seen the retry fall takes both. If an epoch has forgotten the originals and nothing says why, the copies are listed too.
 
 Letting such a retry stand whatever becomes of the claim was tried first. Values that would have shown after all were taken out of a claimed document, and increments that had landed and been set over were added once more.

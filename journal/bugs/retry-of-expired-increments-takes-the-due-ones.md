@@ -16,7 +16,7 @@ A retry or discard leaves a Taken, which is a reading of the writer's running to
 
 ## The fix
 
-A Taken now has a start, if some of the total was due, and takes only the stretch from there on (`crdt/stretch.go`). The counter, the quarantine and the fold all count what lies outside such stretches.
+A Taken now has a start, if some of the total was due, and takes only the stretch from there on (`crdt/counter_stretch.go`). The counter, the quarantine and the fold all count what lies outside such stretches.
 Adding the due part again as a new increment was rejected on paper, since two discards at once would add it twice.
 
 The first report also named a plain field: if a discarded value had replaced one that was due, the document comes back with neither. That is as promised, since a client wrote over the one and an operator dropped the other.

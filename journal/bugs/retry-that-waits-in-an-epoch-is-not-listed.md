@@ -16,7 +16,7 @@ The quarantine leaves out every retry that does not stand, as its values are sti
 
 ## The fix
 
-Such a retry is listed as `orphaned`, less whatever shows or is listed elsewhere (`crdt/stranded.go`). A retry of it is a twin of any other retry of the first entry, since [two retries are the same write](delete-after-a-double-retry-is-undone.md).
+Such a retry is listed as `orphaned`, less whatever shows or is listed elsewhere (`crdt/retry_stranded.go`). A retry of it is a twin of any other retry of the first entry, since [two retries are the same write](delete-after-a-double-retry-is-undone.md).
 It also takes the first entry's increments, in case those turn up without their delete. The model's `awaitsItsEntry` is gone.
 
 A review reran the reproduction, and retried orphans beside deletes, sets and discards with an epoch at every step. Each waiting retry was listed.

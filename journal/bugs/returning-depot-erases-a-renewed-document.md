@@ -16,7 +16,7 @@ A write that found a document expired ended it just as a delete does, on the wor
 
 ## The fix
 
-Only a fold takes what has expired, and only when its agreed time has passed the deadline. A write that finds a document expired leaves a *clearing*, which takes nothing (`crdt/clearing.go`).
+Only a fold takes what has expired, and only when its agreed time has passed the deadline. A write that finds a document expired leaves a *clearing*, which takes nothing (`crdt/deadline_clearing.go`).
 Every node judges the clearing by the deadline that the document really has. If that was renewed or lifted, the clearing is void. The old document stands, and the new one merges with it, or loses if a claim had made the old one.
 
 A write with a condition cannot leave that open, so it takes the old document over, and so does a later one on the new document. It falls if an epoch has the renewal. If it beats a renewal that no epoch has, as the contract says, all of the old document is listed.
@@ -41,4 +41,4 @@ A renewal of a document that several depots created at once names each creation,
 
 ## The test
 
-`TestAPlainWriteDoesNotEraseADocumentThatWasRenewed` and the others in `internal/crdt/clearing_test.go`. The reproduction is `lab/bugs/testdata/returning-depot-erases-a-renewed-document`.
+`TestAPlainWriteDoesNotEraseADocumentThatWasRenewed` and the others in `internal/crdt/deadline_clearing_test.go`. The reproduction is `lab/bugs/testdata/returning-depot-erases-a-renewed-document`.

@@ -17,7 +17,7 @@ The epoch dropped the third depot's copy, since its twin had been replaced. A no
 ## The fix
 
 A fold keeps a copy that only its twin's replacement hides. So a note without its copy means that some writer replaced that very copy, whatever epochs there were.
-And a ring is now a matter of originals, not of single copies: a replaced copy takes its twins only if its successors lead out, to a plain value, a removal or a copy that stays (`crdt/rings.go`).
+And a ring is now a matter of originals, not of single copies: a replaced copy takes its twins only if its successors lead out, to a plain value, a removal or a copy that stays (`crdt/retry_rings.go`).
 
 Two more things could pass for a replacement, or stop being one. A withdrawn copy read as removed, so copies are no longer withdrawn. And a kept twin came back when the document of the replaced copy expired, which 9 of 2,000 tales showed, so that fold now marks the note.
 

@@ -18,13 +18,13 @@ Each transaction's increments are a running total of their own, since it may fal
 
 ## The fix
 
-Once a writer has eight such increments in a field, it marks its next totals as a *series* (`crdt/series.go`).
+Once a writer has eight such increments in a field, it marks its next totals as a *series* (`crdt/counter_series.go`).
 
 - A set, a delete or a deadline names a prefix of the series: its last total, their amount, and those that had lost. The cache gives that without reading the document again.
 - An epoch may have added part of that prefix to the counter's sum before the set arrives. So a series joins the sum in order, and the sum keeps how far each has come. From that follows how much of the sum the set saw.
-- A batch's record says which series it adds to. A claim names a range of them, and the replay spells out the dependencies for itself (`crdt/series_claim.go`).
+- A batch's record says which series it adds to. A claim names a range of them, and the replay spells out the dependencies for itself (`crdt/counter_series_claim.go`).
 
-An earlier half of the fix stays. A claim names only the batches since the claim that it follows (`crdt/totals.go`), and a write that must read a long history is drafted outside the queue.
+An earlier half of the fix stays. A claim names only the batches since the claim that it follows (`crdt/counter_totals.go`), and a write that must read a long history is drafted outside the queue.
 
 ### What failed on the way
 
@@ -47,5 +47,5 @@ A retry or discard still names each total in its quarantine entry.
 ## The test
 
 `TestAWriteToABusyTotalDoesNotGrowWithItsBookings` in `internal/crdt`, and `TestWritingOverABusyTotalCostsNoMoreAsAnOutageGoesOn` in `internal/storage/store`.
-`TestASeriesCountsAsItsTotalsDoOneByOne` plays each random story with series and without, and compares every count and verdict. The other tests in `crdt/series_test.go` are for the faults above.
+`TestASeriesCountsAsItsTotalsDoOneByOne` plays each random story with series and without, and compares every count and verdict. The other tests in `crdt/counter_series_test.go` are for the faults above.
 Half of the writers in the simulator and the tales begin a series at once. The reproduction is `lab/bugs/testdata/setting-a-busy-total-names-every-batch`.

@@ -18,7 +18,7 @@ A slow write is drafted aside, and leaves change numbers free for the writes tha
 
 ## The fix
 
-The slow write's span says which numbers it skipped, by one of the swarm's own documents that it both creates and deletes (`crdt/skip.go`). So every depot and every backup that has the span knows, and the next fold leaves nothing.
+The slow write's span says which numbers it skipped, by one of the swarm's own documents that it both creates and deletes (`crdt/damage_skip.go`). So every depot and every backup that has the span knows, and the next fold leaves nothing.
 Each store also lists the skips in its superblock, since the span that skipped may be the very one that is lost (`store/skips.go`). Its own depot saves that before it answers, unless a checkpoint is under way, which saves it when it ends.
 Losses, unshared and relayed changes, and a backup's summary all subtract them.
 

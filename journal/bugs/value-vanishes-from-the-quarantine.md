@@ -18,9 +18,9 @@ And a causal context names all of a writer's changes up to one, so it covered an
 
 ## The fix
 
-Increments that would clash with their writer's other values have an entry of their own (`crdt/apart.go`).
+Increments that would clash with their writer's other values have an entry of their own (`crdt/quarantine_apart.go`).
 
-A write that replaces a value which may yet fall, with such an earlier one behind it, names it in a `Removal` that lists what it spares (`crdt/sparing.go`). That has a slot of its own, so no two lists are ever joined. A claim that falls with the value needs none, so a contested key pays nothing.
+A write that replaces a value which may yet fall, with such an earlier one behind it, names it in a `Removal` that lists what it spares (`crdt/merge_sparing.go`). That has a slot of its own, so no two lists are ever joined. A claim that falls with the value needs none, so a contested key pays nothing.
 Letting a name cover only its own transaction was rejected: a fold makes the first value plain, and a late removal would then cover it.
 The model's excuse for the second race is gone.
 

@@ -18,7 +18,7 @@ And a writer's own renewal can matter, since it names the batches that must stay
 
 ## The fix
 
-Whether a deadline is passed over now depends only on the one that governs (`exemptWriter` in `crdt/shortening.go`). One that names fallen batches never is.
+Whether a deadline is passed over now depends only on the one that governs (`exemptWriter` in `crdt/deadline_shortening.go`). One that names fallen batches never is.
 
 ## What it cost
 
