@@ -83,6 +83,8 @@ type Scenario struct {
 	WrongClocks bool `json:"wrong_clocks"`
 	// Hubs, unless it is 0, is how many depots can be dialled. They have fast links.
 	Hubs int `json:"hubs"`
+	// HubsMbit, unless it is 0, is the speed of all their links together.
+	HubsMbit int64 `json:"hubs_mbit"`
 	// Leaves is how many of the depots are leaves, at a Pace. The rest then have fast links.
 	Leaves int           `json:"leaves"`
 	Pace   time.Duration `json:"pace_ns"`
@@ -111,7 +113,7 @@ type Scenario struct {
 // A Machine says how this machine takes part.
 type Machine struct {
 	// Hosts lists all the machines, or is empty if this is the only one.
-	// Depot i runs on Hosts[i%len(Hosts)].
+	// Depots are dealt to them in turn. See [site.machineOf].
 	Hosts []string
 	Self  int // this machine's place among Hosts
 	// Port is the first of those that the machines use: one for each that may hold the meeting, and then one for each depot.
@@ -273,15 +275,6 @@ func (s *site) listenAddr(nth int) string {
 	}
 	return fmt.Sprint(":", s.Port+nth)
 }
-
-func (s *site) depotsOn(machine int) (depots []int) {
-	for depot := machine; depot < s.Spec.Depots; depot += len(s.Hosts) {
-		depots = append(depots, depot)
-	}
-	return depots
-}
-
-func (s *site) hostOf(depot int) string { return s.Hosts[depot%len(s.Hosts)] }
 
 // sleep waits, and reports false if ctx ends first.
 func sleep(ctx context.Context, d time.Duration) bool {

@@ -22,8 +22,9 @@ func (m *Machine) DivideCPUs(s *Scenario) error {
 	}
 	if len(m.CPUs) == 0 {
 		count := max(1, len(allowed)*3/4)
-		if hosts := max(1, len(m.Hosts)); m.Self >= s.Hubs { // a hub uses them all
-			count = min(count, max(1, (s.Spec.Depots-m.Self+hosts-1)/hosts))
+		if m.Self >= s.Hubs { // a hub uses them all
+			here := site{Scenario: *s, Machine: *m}
+			count = min(count, max(1, len(here.depotsOn(m.Self))))
 		}
 		m.CPUs = allowed[len(allowed)-count:]
 	}
@@ -36,7 +37,7 @@ func (s *site) cpusOf(depot int) []int {
 	if len(s.CPUs) == 0 || depot < s.Hubs {
 		return s.CPUs
 	}
-	return []int{s.CPUs[depot/len(s.Hosts)%len(s.CPUs)]}
+	return []int{s.CPUs[slices.Index(s.depotsOn(s.machineOf(depot)), depot)%len(s.CPUs)]}
 }
 
 // keepToLoadCPUs is done by the first depot of each machine, once the import no longer needs them all.

@@ -53,6 +53,7 @@ func (s *Scenario) groupsByHour() [][]int {
 
 // floor returns the most bytes that any depot needs, and the seconds that the
 // slowest downlink, or else all uplinks together, need for what all depots do.
+// Depots that can only dial out get everything by the hubs' uplinks.
 func (s *Scenario) floor(records []*Record) (mostBytes int64, seconds float64) {
 	var allBytes, allUplinks int64
 	missed := map[int]int64{}
@@ -68,10 +69,14 @@ func (s *Scenario) floor(records []*Record) (mostBytes int64, seconds float64) {
 			bytes += s.importDocs() * importDocBytes * 3 / 4
 		}
 		mostBytes = max(mostBytes, bytes)
-		allBytes += bytes
-		allUplinks += s.linkOf(depot).UpBytesPerSec
+		if depot >= s.Hubs {
+			allBytes += bytes
+		}
+		if s.Hubs == 0 || depot < s.Hubs {
+			allUplinks += s.linkOf(depot).UpBytesPerSec
+		}
 	}
-	if allUplinks == 0 {
+	if allUplinks == 0 || s.Link.DownBytesPerSec == 0 {
 		return mostBytes, 0
 	}
 	return mostBytes, max(float64(mostBytes)/float64(s.Link.DownBytesPerSec), float64(allBytes)/float64(allUplinks))

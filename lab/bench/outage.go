@@ -41,6 +41,8 @@ func (s *Scenario) validate() error {
 		return errors.New("an outage lasts at least an hour, and its moment is from 0 to 1")
 	case s.Hubs > 0 && (s.Outage == Together || s.Outage == Split || s.Hubs > s.firstAway()):
 		return errors.New("hubs must stay, and depots that leave have no way to reach one another")
+	case s.HubsMbit < 0 || s.HubsMbit > 0 && s.Hubs < 1:
+		return errors.New("a speed for the hubs needs --hubs, and cannot be negative")
 	case s.Wipe && (s.Kill || s.Stopped || s.Apps || s.Join || s.Outage == Split):
 		return errors.New("wipe does not go with kill, stopped, split, --apps or --join")
 	case s.Takeover && s.Outage == Split:
@@ -125,7 +127,9 @@ func (s *Scenario) hasWrongClock(depot int) bool {
 func (s *Scenario) linkOf(depot int) link.Shape {
 	shape := s.Link
 	if depot < s.Hubs || s.Leaves > 0 && depot < s.firstLeaf() {
-		shape.DownBytesPerSec *= 10
+		if shape.DownBytesPerSec *= 10; s.HubsMbit > 0 {
+			shape.DownBytesPerSec = s.HubsMbit * 1e6 / 8 / int64(s.Hubs)
+		}
 		shape.UpBytesPerSec = shape.DownBytesPerSec
 	}
 	return shape

@@ -62,6 +62,9 @@ func (r *Result) Report() string {
 		line("%d of the depots are leaves, at a pace of %v", s.Leaves, s.Pace)
 	}
 	line("links of %.4g/%.4g Mbit/s, %v, %g%% loss", mbit(s.Link.DownBytesPerSec), mbit(s.Link.UpBytesPerSec), s.Link.RoundTrip, 100*s.Link.Loss)
+	if s.Hubs > 0 {
+		line("%d of the depots are hubs, with %.4g Mbit/s each", s.Hubs, mbit(s.linkOf(0).UpBytesPerSec))
+	}
 	if r.Link != (LinkCheck{}) {
 		line("plain transfers carried %.3g/%.3g Mbit/s", mbit(r.Link.DownBytesPerSec), mbit(r.Link.UpBytesPerSec))
 	}

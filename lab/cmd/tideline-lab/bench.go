@@ -90,6 +90,7 @@ func benchRejoinCommand() *cobra.Command {
 	flags.IntVar(&s.Leaves, "leaves", 0, "run this many of the depots as leaves, and give the rest fast links")
 	flags.DurationVar(&s.Pace, "pace", time.Second, "the time between those leaves' updates")
 	flags.IntVar(&s.Hubs, "hubs", 0, "let only this many depots be dialled, and give them fast links")
+	flags.Int64Var(&s.HubsMbit, "hubs-mbit", 0, "the speed of all those links together (default ten times a depot's downlink for each)")
 	// Also audits indexes and change feeds through a return. Off because their work changes the times. Turn it on after
 	// changing either. journal/111-a-slow-index-and-a-slow-digest.md has runs with and without it.
 	flags.BoolVar(&s.Apps, "apps", false, "keep an index on every node, and have each depot follow the change feed")
