@@ -52,7 +52,7 @@ The aim was 19,300 lines, apart from what format 8 needs. That is missed by over
 - `deadcode` found one function that neither a program nor a test reaches, and that is public API. It found eight that only tests reach, which the simulator and other packages' tests need.
 - A search by types for names that are never read found two methods and three fields worth deleting. None was in the merge.
 - Of the 60 longest repeats, all but six are in tests. Those six are tables, imports, or only alike in shape.
-- `tideline digest` keeps its fallback for earlier builds, since the upgrade runbook runs it against them.
+- `tideline digest` keeps its fallback for earlier builds, since the upgrade runbook has operators take their digests, perhaps with the new program.
 
 We did not read every rule for whether a newer one covers it. Fewer lines need fewer rules, which changes verdicts. [Journal 146](146-a-smaller-merge.md) has a design that might meet the aim.
 
