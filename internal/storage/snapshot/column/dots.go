@@ -53,13 +53,15 @@ const (
 //     survive from one epoch have lags that lie close together. If that epoch's
 //     own cut is known, they lie just before it.
 //   - A writer's times rise with its numbers, so a time is guessed along the
-//     line through two of its changes that were sent before.
+//     line through two of its changes that were sent before. Among many writers
+//     there are few of those, and the ends of the change's epoch may stand in.
 type Dots struct {
 	writers  []writerState  // by position
 	seen     []*writerState // those that have samples
 	lowBits  int            // of a position, beneath those that otherWriter carries
 	recent   Recent
 	pool     writerState       // the samples of all writers, if there are recent cuts
+	spans    [RecentCuts]span  // by age
 	sumTimes [RecentCuts]int64 // for each recent epoch, the latest time of its fold's entries
 
 	favourite *writerState
@@ -68,6 +70,9 @@ type Dots struct {
 	last      Change
 	// nearer is how many bits the guess by lags would have saved, against that by the epoch's cut. It is about the sum for the last eight.
 	nearer int
+	// steadier is the like for guessing times across epochs, against within one. Those two are the last guesses.
+	steadier       int
+	within, across int64
 }
 
 // RecentCuts is the most that [Recent] has.
@@ -91,6 +96,19 @@ type writerState struct {
 type sample struct {
 	lag  uint32
 	time int32
+}
+
+// span is the earliest and latest times that have been seen of an epoch's changes.
+type span struct {
+	first, last int64
+	isKnown     bool
+}
+
+func (s *span) widen(time int64) {
+	if !s.isKnown {
+		*s = span{time, time, true}
+	}
+	s.first, s.last = min(s.first, time), max(s.last, time)
 }
 
 // NewDots takes the cut of each writer by position, starting with the fold's 0.
@@ -144,7 +162,7 @@ func (d *Dots) Put(codes *Writer, cols []Writer, bits *BitWriter, c Change, stam
 		d.sumTimes[age], d.last = max(d.sumTimes[age], c.Time), c
 		return
 	}
-	guess, at := d.guessTime(w, c.Seq)
+	guess, at := d.guessTime(w, c.Seq, stamp)
 	cols[timeColumn].Byte(bits.Signed(c.Time - guess))
 	d.learn(w, at, c, stamp)
 }
@@ -177,7 +195,7 @@ func (d *Dots) Get(codes *wire.Reader, cols []wire.Reader, bits *BitReader, stam
 		d.sumTimes[age], d.last = max(d.sumTimes[age], c.Time), c
 		return c
 	}
-	guess, at := d.guessTime(w, c.Seq)
+	guess, at := d.guessTime(w, c.Seq, stamp)
 	c.Time = guess + bits.Signed(cols[timeColumn].Byte())
 	d.learn(w, at, c, stamp)
 	return c
@@ -207,33 +225,67 @@ func (d *Dots) guessSeq(w *writerState, stamp uint64) clock.Seq {
 	return w.cut - clock.Seq(d.lags[stamp%uint64(len(d.lags))])
 }
 
-// guessTime follows the line through the samples on either side of a change, or
-// else through the first and the last. A writer with too few samples is supposed
-// to keep the favourite's pace, or if there is no clear one, everybody's.
-// It also returns where the change's sample belongs.
-func (d *Dots) guessTime(w *writerState, seq clock.Seq) (time int64, at int) {
+// guessTime takes the better of two guesses, by how they have done of late. It also returns where the change's sample belongs.
+func (d *Dots) guessTime(w *writerState, seq clock.Seq, stamp uint64) (time int64, at int) {
 	if w.position == 0 {
 		return w.lastTime, 0
 	}
 	lag := uint32(w.cut - seq)
 	at = locate(w.samples, lag)
-	model, i := w, at
+	d.across = d.guessAcrossEpochs(w, lag, at)
+	d.within = d.across
+	if age, _ := d.ageOf(stamp); d.votes < maxVotes/2 && d.isOfEpoch(w, seq, age) && d.spans[age].isKnown {
+		d.within = d.guessInEpoch(w, lag, at, age)
+	}
+	if d.steadier < 0 {
+		return d.within, at
+	}
+	return d.across, at
+}
+
+// guessAcrossEpochs follows the line through the samples on either side of a change, or
+// else through the first and the last. A writer with too few samples is supposed
+// to keep the favourite's pace, or if there is no clear one, everybody's.
+func (d *Dots) guessAcrossEpochs(w *writerState, lag uint32, at int) int64 {
 	if len(w.samples) < minSamples {
-		if model = d.favourite; d.recent.Cuts != nil && d.votes < maxVotes/2 {
-			model = &d.pool
+		if w = d.favourite; d.recent.Cuts != nil && d.votes < maxVotes/2 {
+			w = &d.pool
 		}
-		if len(model.samples) < minSamples {
-			return d.last.Time, at
+		if len(w.samples) < minSamples {
+			return d.last.Time
 		}
-		i = locate(model.samples, lag)
+		at = locate(w.samples, lag)
 	}
-	s := model.samples
-	a, b := s[0], s[len(s)-1]
-	if 0 < i && i < len(s) {
-		a, b = s[i-1], s[i]
+	s := w.samples
+	if 0 < at && at < len(s) {
+		return along(s[at-1], s[at], lag, w.lastTime)
 	}
-	timeOfA := model.lastTime + int64(a.time-int32(model.lastTime))
-	return timeOfA + (int64(lag)-int64(a.lag))*int64(b.time-a.time)/int64(b.lag-a.lag), at
+	return along(s[0], s[len(s)-1], lag, w.lastTime)
+}
+
+// isOfEpoch reports whether a change lies between a recent cut and the one before. A cell's older entries do not.
+func (d *Dots) isOfEpoch(w *writerState, seq clock.Seq, age uint64) bool {
+	cuts := d.recent.Cuts
+	return age < uint64(max(len(cuts)-1, 0)) && cuts[age+1][w.position] < seq && seq <= cuts[age][w.position]
+}
+
+// guessInEpoch goes only by the samples in the change's own epoch, since a writer's pace may differ in the next.
+func (d *Dots) guessInEpoch(w *writerState, lag uint32, at int, age uint64) int64 {
+	known := &d.spans[age]
+	a := sample{uint32(w.cut - d.recent.Cuts[age][w.position]), int32(known.last)}
+	b := sample{uint32(w.cut - d.recent.Cuts[age+1][w.position]), int32(known.first)}
+	if at > 0 && w.samples[at-1].lag >= a.lag {
+		a = w.samples[at-1]
+	}
+	if at < len(w.samples) && w.samples[at].lag < b.lag {
+		b = w.samples[at]
+	}
+	return along(a, b, lag, known.last)
+}
+
+// along returns the time at a lag, on the line through two samples that were taken near some time.
+func along(a, b sample, lag uint32, near int64) int64 {
+	return near + int64(a.time-int32(near)) + (int64(lag)-int64(a.lag))*int64(b.time-a.time)/max(1, int64(b.lag-a.lag))
 }
 
 // locate counts the samples that lag less.
@@ -256,8 +308,13 @@ func (d *Dots) learn(w *writerState, at int, c Change, stamp uint64) {
 	lag := uint64(w.cut - c.Seq)
 	d.last = c
 	if age, isRecent := d.ageOf(stamp); isRecent {
-		miss := int64(c.Seq - d.guessSeq(w, stamp))
-		d.nearer += bits.Len64(uint64(d.recent.Cuts[age][w.position]-c.Seq)) - bits.Len64(uint64(miss<<1^miss>>63)) - d.nearer/8
+		d.nearer += bits.Len64(uint64(d.recent.Cuts[age][w.position]-c.Seq)) - width(int64(c.Seq-d.guessSeq(w, stamp))) - d.nearer/8
+		if d.isOfEpoch(w, c.Seq, age) {
+			d.spans[age].widen(c.Time)
+		}
+		if d.within != d.across {
+			d.steadier += width(c.Time-d.within) - width(c.Time-d.across) - d.steadier/64
+		}
 	}
 	if len(w.samples) == 0 {
 		d.seen = append(d.seen, w)
@@ -277,6 +334,8 @@ func (d *Dots) learn(w *writerState, at int, c Change, stamp uint64) {
 		d.favourite = w
 	}
 }
+
+func width(miss int64) int { return bits.Len64(uint64(miss<<1 ^ miss>>63)) }
 
 // add takes a sample, given where it belongs.
 func (w *writerState) add(at int, lag uint32, time int64) {

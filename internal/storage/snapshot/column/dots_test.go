@@ -72,3 +72,42 @@ func TestAnEpochsCutMakesNoOrderOfChangesDearer(t *testing.T) {
 		t.Errorf("changes in order take %d bytes, and %d without the cut", with, without)
 	}
 }
+
+// Each of 400 writers has only a few changes of each epoch in a range.
+func TestManyWritersTimesAreGuessedFromOneAnothers(t *testing.T) {
+	const writers, epochs, changes = 400, 3, 8000
+	for _, c := range []struct {
+		name           string
+		fewest, most   int // changes of a writer in an epoch
+		busyMs, idleMs int64
+		mostBits       float64
+	}{
+		{"one pace", 5000, 5000, 3_600_000, 0, 38},
+		{"many paces", 500, 9000, 3_600_000, 0, 38.5},
+		{"bursts", 700, 800, 60_000, 200_000, 31},
+	} {
+		random, recent := rand.New(rand.NewPCG(1, 0)), Recent{Number: epochs, Cuts: [][]clock.Seq{make([]clock.Seq, writers+1)}}
+		times := make([][]int64, writers+1)
+		for e := range int64(epochs) {
+			cut := make([]clock.Seq, writers+1)
+			for w := 1; w <= writers; w++ {
+				for range c.fewest + random.IntN(c.most-c.fewest+1) {
+					times[w] = append(times[w], e*(c.busyMs+c.idleMs)+random.Int64N(c.busyMs))
+				}
+				slices.Sort(times[w][recent.Cuts[0][w]:])
+				cut[w] = clock.Seq(len(times[w]))
+			}
+			recent.Cuts = slices.Insert(recent.Cuts, 0, cut)
+		}
+		var bits BitWriter
+		dots, cols := NewDots(recent.Cuts[0], recent), make([]Writer, DotColumns+1)
+		for range changes {
+			w, age := 1+random.IntN(writers), random.IntN(epochs)
+			seq := recent.Cuts[age][w] - clock.Seq(random.Uint64N(uint64(recent.Cuts[age][w]-recent.Cuts[age+1][w])))
+			dots.Put(&cols[DotColumns], cols, &bits, Change{uint32(w), seq, times[w][seq-1]}, uint64(epochs-age))
+		}
+		if each := 8 * float64(len(AppendAll(bits.Finish(), cols, func(int) Method { return Entropy }, nil))) / changes; each > c.mostBits {
+			t.Errorf("%s: a change takes %.1f bits, want at most %.1f", c.name, each, c.mostBits)
+		}
+	}
+}
