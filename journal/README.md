@@ -279,6 +279,9 @@ Some numbers were never used.
 | 293 | [Reaching the heal for less](293-reaching-the-heal.md) |
 | 294 | [A storm of claims that should have stayed at home](294-claims-sent-into-dead-links.md) |
 | 295 | [Signatures that come by slow links](295-signatures-by-slow-links.md) |
+| 340 | [Code that a stranger can take over](340-code-for-a-stranger.md) |
+| 341 | [Two copies of a file](341-two-copies-of-a-file.md) |
+| 350 | [A thousand nodes, and the other cases at full size](350-a-thousand-nodes.md) |
 
 ## Bugs that are fixed
 
