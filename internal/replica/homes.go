@@ -31,6 +31,7 @@ func (r *Replica) openHomes() (err error) {
 		},
 		Removed:  r.members.Removed,
 		WriterOf: func(depot string) clock.WriterID { return clock.WriterID(r.members.List().Find(depot).Writer) },
+		Accepts:  handing{r}.Accepts,
 		Offer:    func(last clock.Dot) { r.relay.Offer(last) },
 		Hurry:    r.keepBypasses,
 		Ask: func(depot string, request []byte, wait time.Duration, done func(ask.Outcome)) {

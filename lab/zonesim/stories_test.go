@@ -423,8 +423,9 @@ func TestAGrantDoesNotShowBeforeItsTerm(t *testing.T) {
 	}
 }
 
-func TestBypassesComeAndGoWithAFetchAndLoseNoRequest(t *testing.T) {
-	s, a, b, _ := opened(t)
+// withAFetchingHome has just let the home a return, an epoch behind b.
+func withAFetchingHome(t *testing.T) (s *swarm, a, b *depot) {
+	s, a, b, _ = opened(t)
 	s.Isolate(a.Node)
 	noise := make([]byte, 50_000)
 	for i := range 60 {
@@ -441,6 +442,11 @@ func TestBypassesComeAndGoWithAFetchAndLoseNoRequest(t *testing.T) {
 		d.start()
 	}
 	s.Heal()
+	return s, a, b
+}
+
+func TestBypassesComeAndGoWithAFetchAndLoseNoRequest(t *testing.T) {
+	s, a, b := withAFetchingHome(t)
 	neighbours := len(s.depots) - 1
 	s.await("the home has a second link to each neighbour", func() bool { return a.Links() == 2*neighbours && a.r.FetchLeft() > 0 })
 	for a.Links() > neighbours {
@@ -448,6 +454,22 @@ func TestBypassesComeAndGoWithAFetchAndLoseNoRequest(t *testing.T) {
 		b.expect("", "", patch(crane, `{}`))
 		if wait := s.Elapsed() - began; wait > 2500*time.Millisecond || began > 5*time.Minute {
 			t.Fatalf("at %v the home has %d links, and a request took %v", began, a.Links(), wait)
+		}
+	}
+}
+
+func TestAGrantShowsAtItsAskerInOneRoundTripWhileTheHomeFetches(t *testing.T) {
+	s, a, b := withAFetchingHome(t)
+	s.await("the asker has heard from the home", func() bool { _, err := b.write("", put(crane, `{}`)); return err == nil })
+	for i := range 5 {
+		b.expect("", "", put(crane, fmt.Sprintf(`{"n":%d}`, i)))
+		s.await("the asker shows the hold", func() bool { return b.get(crane).Doc != nil })
+		shown := false
+		_, _ = result(s, func(done func(api.Receipt, error)) {
+			b.send([]api.Edit{release(crane)}, "", func(r api.Receipt, err error) { shown = b.get(crane).Doc == nil; done(r, err) })
+		})
+		if isBehind := a.r.Status(false).Epoch != b.r.Status(false).Epoch; !shown || !isBehind {
+			t.Fatalf("answer %d has brought the grant: %t; the home is behind: %t", i, shown, isBehind)
 		}
 	}
 }

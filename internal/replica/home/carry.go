@@ -18,6 +18,7 @@ import (
 
 // A node answers its client only once it shows the grant. The relay gathers changes at each hop, and
 // need not take the shortest way. So the home's answer carries those of its changes that the asker lacks, if they are few.
+// A change means the same on every later epoch, so a home that is still fetching the asker's epoch does that too.
 
 const (
 	// maxCarriedBytes bounds those before they are compressed, and maxPackedBytes after.
@@ -50,20 +51,33 @@ func (t *tail) add(span crdt.Span) {
 	}
 }
 
-// pack returns all that follows a change, or nothing.
-func (t *tail) pack(after clock.Dot) []byte {
+// pack returns all that follows a change, up to last, or nothing.
+func (t *tail) pack(after clock.Dot) (packed []byte, last clock.Dot) {
 	var plain []byte
 	t.mu.Lock()
 	if first := slices.IndexFunc(t.spans, func(s crdt.Span) bool { return s.Writer == after.Writer && s.From == after.Seq }); first >= 0 {
 		for _, span := range t.spans[first:] {
-			plain = span.Append(plain)
+			plain, last = span.Append(plain), clock.Dot{Writer: span.Writer, Seq: span.To}
 		}
 	}
 	t.mu.Unlock()
 	if packed := s2.EncodeBetter(nil, plain); plain != nil && len(packed) <= maxPackedBytes {
-		return packed
+		return packed, last
 	}
-	return nil
+	return nil, after
+}
+
+// carry adds those changes to an answer. None may reach an earlier epoch than it was made on, so the epoch is read after them.
+func (h *Homes) carry(a *Answer, q request) {
+	packed, last := h.tail.pack(q.held)
+	on, _ := h.Store.Epoch()
+	if packed == nil || on != q.on && on.Number >= q.on.Number {
+		return
+	}
+	h.Store.NoteSent(last)
+	if a.Carried = packed; on != q.on {
+		a.CarriedFrom = on.Append(nil)
+	}
 }
 
 // unpack returns nothing for bytes that are malformed.
@@ -98,10 +112,10 @@ func (h *Homes) Applied(spans []crdt.Span) {
 	}
 }
 
-// applyCarried applies what an answer has carried from a node on some epoch, and then calls done. It belongs to the loop.
-func (h *Homes) applyCarried(packed []byte, on epoch.ID, done func()) {
-	spans := unpack(packed)
-	if len(spans) == 0 {
+// applyCarried applies what an answer has carried to a request that was made on some epoch, and then calls done. It belongs to the loop.
+func (h *Homes) applyCarried(a *Answer, on epoch.ID, done func()) {
+	spans := unpack(a.Carried)
+	if len(spans) == 0 || a.CarriedFrom != nil && !h.Accepts(epoch.ReadID(wire.NewReader(string(a.CarriedFrom)))) {
 		done()
 		return
 	}

@@ -47,9 +47,7 @@ func (h *Homes) serve(ctx context.Context, q request) (a Answer) {
 		var r api.Receipt
 		r, err = h.Write(ctx, q.edits, q.subject)
 		a.Change, a.Version, a.Term = r.Change, r.Version, h.lastRecord(api.ZoneOf(q.edits[0].Key)).Term
-		if on, _ := h.Store.Epoch(); on == q.on { // after a refusal too, so that its client can read why
-			a.Carried = h.tail.pack(q.held)
-		}
+		h.carry(&a, q) // after a refusal too, so that its client can read why
 	case q.kind == askRead:
 		a.Doc, a.View, err = h.Read(ctx, q.subject)
 	case q.kind == askPermit:
@@ -124,7 +122,7 @@ func (h *Homes) send(c *call, depot string) {
 		h.Ask(depot, c.encode(), c.deadline.Sub(h.host.Now()), func(o ask.Outcome) {
 			c.inDoubt = c.inDoubt || o.Unanswered > 0
 			a := answerIn(o, depot)
-			h.applyCarried(a.Carried, c.on, func() { h.take(c, depot, a) })
+			h.applyCarried(&a, c.on, func() { h.take(c, depot, a) })
 		})
 	}
 }

@@ -35,7 +35,8 @@ func FuzzMessages(f *testing.F) {
 	var own tail
 	own.add(crdt.Span{Writer: 9, From: 41, To: 43})
 	f.Add(sample.encode())
-	f.Add(own.pack(sample.held))
+	packed, _ := own.pack(sample.held)
+	f.Add(packed)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		unpack(b)
 		if q, err := decodeRequest(b); err == nil {

@@ -37,6 +37,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
@@ -78,6 +79,8 @@ type Config struct {
 	InTouch, Removed func(depot string) bool
 	// WriterOf is the writer that a depot last started as.
 	WriterOf func(depot string) clock.WriterID
+	// Accepts reports whether the node can take changes that were made on an epoch: its own, or an ancestor.
+	Accepts func(epoch.ID) bool
 	// Offer has the relay pass on a writer's changes up to one, which the store has had by another way.
 	Offer func(clock.Dot)
 	// Hurry lets requests overtake a fetch, if there is one. It is called twice a second while the node has to do with any zone, with its last result.

@@ -70,8 +70,9 @@ type Answer struct {
 	Version string `json:"version,omitempty"`
 	// Term is the one in which the grant shows.
 	Term zone.Term `json:"term,omitempty"`
-	// Carried is some of the home's changes.
-	Carried []byte `json:"carried,omitempty"`
+	// Carried is some of the home's changes. CarriedFrom is its encoded epoch, if that is earlier than the asker's.
+	Carried     []byte `json:"carried,omitempty"`
+	CarriedFrom []byte `json:"carried_from,omitempty"`
 	// Doc and View are what a read found.
 	Doc  api.Doc  `json:"doc,omitzero"`
 	View api.View `json:"view,omitzero"`
