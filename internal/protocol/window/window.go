@@ -6,7 +6,10 @@
 // As in BBR, the bound is what the link has lately delivered in its least round trip, and a little more.
 package window
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A window begins at firstBytes, and stays between the other two.
@@ -30,7 +33,9 @@ const (
 type Window struct {
 	sent, received uint64
 	// marks has the state at each sending, as far as that has yet to be received.
-	marks       []mark
+	marks []mark
+	// probed is the round trips of the last probes. The least round trip rises to the least of them, in case the path has changed.
+	probed      [3]time.Duration
 	leastTrip   time.Duration
 	bytesPerSec float64
 	ratedAt     time.Time
@@ -108,6 +113,8 @@ func (w *Window) NoteReceived(bytes uint64, now time.Time) {
 		w.leastTrip = trip
 	}
 	if w.received = bytes; m.isProbe && w.probing {
+		w.probed = [...]time.Duration{w.probed[1], w.probed[2], trip}
+		w.leastTrip = max(w.leastTrip, slices.Min(w.probed[:]))
 		w.probing, w.probeAt = false, now.Add(leastPause+pauseTrips*w.leastTrip)
 	}
 	if rate := float64(bytes-m.received) / trip.Seconds(); (filled || m.filled) && (rate >= w.bytesPerSec || now.Sub(w.ratedAt) > rateLasts) {

@@ -5,40 +5,67 @@ import (
 	"time"
 )
 
+const ms = time.Millisecond
+
+// link always has more to send than its window allows.
+type link struct {
+	bytesPerSec float64
+	roundTrip   time.Duration
+
+	Window
+	now, idleAt time.Time
+	answers     []answer
+}
+
+type answer struct {
+	at    time.Time
+	bytes uint64
+}
+
+// run returns the share of the link that was used, and its longest queue.
+func (l *link) run(d time.Duration) (used float64, longest time.Duration) {
+	if l.now.IsZero() {
+		l.now = time.Unix(0, 0)
+	}
+	before := l.SentBytes()
+	for range d / (10 * ms) {
+		for l.now = l.now.Add(10 * ms); len(l.answers) > 0 && !l.answers[0].at.After(l.now); l.answers = l.answers[1:] {
+			l.NoteReceived(l.answers[0].bytes, l.now)
+		}
+		if l.idleAt.Before(l.now) {
+			l.idleAt = l.now
+		}
+		for l.IsOpen(l.now) {
+			l.idleAt = l.idleAt.Add(time.Duration(float64(l.PieceBytes()) / l.bytesPerSec * float64(time.Second)))
+			l.NoteSent(l.PieceBytes(), l.now)
+			l.answers = append(l.answers, answer{l.idleAt.Add(l.roundTrip), l.SentBytes()})
+		}
+		longest = max(longest, l.idleAt.Sub(l.now))
+	}
+	return float64(l.SentBytes()-before) / d.Seconds() / l.bytesPerSec, longest
+}
+
 func TestALinkIsKeptFullWithAShortQueue(t *testing.T) {
-	const ms = time.Millisecond
-	for _, link := range []struct {
+	for _, c := range []struct {
 		bytesPerSec             float64
 		roundTrip, longestQueue time.Duration
 	}{{8000, 20 * ms, time.Second}, {8000, 600 * ms, 1300 * ms}, {8000, 1300 * ms, 1500 * ms}, {2.5e6, 1300 * ms, 4 * time.Second}, {12e6, 90 * ms, time.Second}} {
-		var w Window
-		type answer struct {
-			at    time.Time
-			bytes uint64
+		l := link{bytesPerSec: c.bytesPerSec, roundTrip: c.roundTrip}
+		l.run(30 * time.Second)
+		if used, longest := l.run(30 * time.Second); used < 0.95 || longest > c.longestQueue {
+			t.Errorf("%+v is %.0f%% used, with a queue of %v", c, 100*used, longest)
 		}
-		var answers []answer
-		var longest time.Duration
-		var halfway uint64
-		now := time.Unix(0, 0)
-		idleAt := now
-		for tick := range 6000 {
-			for now = now.Add(10 * ms); len(answers) > 0 && !answers[0].at.After(now); answers = answers[1:] {
-				w.NoteReceived(answers[0].bytes, now)
-			}
-			if idleAt.Before(now) {
-				idleAt = now
-			}
-			for w.IsOpen(now) {
-				idleAt = idleAt.Add(time.Duration(float64(w.PieceBytes()) / link.bytesPerSec * float64(time.Second)))
-				w.NoteSent(w.PieceBytes(), now)
-				answers = append(answers, answer{idleAt.Add(link.roundTrip), w.SentBytes()})
-			}
-			if longest = max(longest, idleAt.Sub(now)); tick == 3000 {
-				halfway, longest = w.SentBytes(), 0
-			}
-		}
-		if used := float64(w.SentBytes()-halfway) / 30 / link.bytesPerSec; used < 0.95 || longest > link.longestQueue {
-			t.Errorf("%+v is %.0f%% used, with a queue of %v", link, 100*used, longest)
+	}
+}
+
+func TestALinkIsFilledAgainOnceItsRoundTripHasRisen(t *testing.T) {
+	for _, bytesPerSec := range []float64{8000, 250_000, 2.5e6} {
+		l := link{bytesPerSec: bytesPerSec, roundTrip: 50 * ms}
+		l.run(time.Minute)
+		l.roundTrip = 1300 * ms
+		l.run(5 * time.Minute)
+		if used, _ := l.run(5 * time.Minute); used < 0.9 {
+			t.Errorf("a link of %.0f bytes a second is %.0f%% used", bytesPerSec, 100*used)
 		}
 	}
 }
