@@ -40,6 +40,8 @@ func verifyLane(ctx context.Context, dataDir string, progress func(store.Finding
 var errHasLane = errors.New("this data folder has been used with --urgent, and may have writes under those prefixes that have yet to leave. " +
 	"Run it with --upstream and no --urgent until its folder " + LaneDir + " has gone")
 
+var errLaneCannotFound = errors.New("this data folder has been used with --urgent, so it cannot become a full node's. Refound at another, and start this leaf with its ticket")
+
 // pair completes a replica's settings.
 func (n *Node) pair(cfg Config, rc *replica.Config) {
 	if cfg.Sibling == nil {

@@ -63,6 +63,11 @@ func Refound(ctx context.Context, dataDir, credentialFile string, log *slog.Logg
 	if err != nil {
 		return replica.Ticket{}, err
 	}
+	if cred.Identity().Leaf { // in neither case could the new swarm's only depot start
+		return replica.Ticket{}, errOnlyALeaf
+	} else if HasLane(dataDir) {
+		return replica.Ticket{}, errLaneCannotFound
+	}
 	disk, unlock, err := openExisting(dataDir)
 	if err != nil {
 		return replica.Ticket{}, err

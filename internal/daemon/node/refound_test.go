@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -164,5 +166,14 @@ func TestTheDeadHaveNoVoteThoughTheFounderKnewNothingOfThem(t *testing.T) {
 	compact(follower, founder)
 	if voters := founder.status().Voters; !slices.Equal(voters, []string{"a", "b"}) {
 		t.Errorf("the voters are %v", voters)
+	}
+}
+
+func TestAFolderWithALaneIsNotRefounded(t *testing.T) {
+	d := newSwarm(t, 1)[0]
+	d.stop()
+	must(t, os.Mkdir(filepath.Join(d.cfg.DataDir, node.LaneDir), 0o700))
+	if _, err := node.Refound(t.Context(), d.cfg.DataDir, d.cfg.CredentialFile, d.cfg.Log); err == nil || !strings.Contains(err.Error(), "--urgent") {
+		t.Fatalf("it gives %v", err)
 	}
 }

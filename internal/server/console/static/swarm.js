@@ -90,7 +90,7 @@ function epochsCard(all) {
   const hashes = new Map(live.epochs.map((e) => [e.number, e.hash]));
   const numbers = [...new Set([...hashes.keys(), ...holders.keys()])].sort((a, b) => b - a);
   return h("section.card.epochs",
-    h("div.heading", h("h2", "Epochs"), h("button", { onclick: compact, disabled: compaction.busy }, compaction.busy ? "Compacting…" : "Compact now")),
+    h("div.heading", h("h2", "Epochs"), !live.status.leaf && h("button", { onclick: compact, disabled: compaction.busy }, compaction.busy ? "Compacting…" : "Compact now")),
     compaction.notice(),
     h("ol.chain", { tabindex: 0 }, numbers.map((number) => h(number === epoch.number ? "li.here" : "li",
       h("strong", number),
