@@ -86,16 +86,23 @@ func docsOf(ctx context.Context, snap *snapshot.Snapshot) nextDoc {
 		return func() (crdt.Doc, error) { return crdt.Doc{Key: pastAllKeys}, nil }
 	}
 	w := snap.Walker(ctx)
+	var lastBytes int
 	return func() (crdt.Doc, error) {
 		if !w.Seek("") {
 			return crdt.Doc{Key: pastAllKeys}, w.Err()
 		}
-		doc := crdt.Doc{Key: strings.Clone(w.Doc().Key), Entries: slices.Clone(w.Doc().Entries)}
+		var room strings.Builder // one allocation for most documents
+		room.Grow(lastBytes + lastBytes/4)
+		keep := func(s string) string {
+			room.WriteString(s)
+			return room.String()[room.Len()-len(s):]
+		}
+		doc := crdt.Doc{Key: keep(w.Doc().Key), Entries: slices.Clone(w.Doc().Entries)}
 		for i := range doc.Entries {
 			e := &doc.Entries[i]
-			e.Path, e.Value, e.ValuePointer = crdt.Path(strings.Clone(string(e.Path))), strings.Clone(w.Load(e)), 0
+			e.Path, e.Value, e.ValuePointer = crdt.Path(keep(string(e.Path))), keep(w.Load(e)), 0
 		}
-		if w.Err() == nil {
+		if lastBytes = room.Len(); w.Err() == nil {
 			w.Pass()
 		}
 		return doc, w.Err()

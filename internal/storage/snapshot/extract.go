@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
 // Extract marks a snapshot that has an epoch's entries for only some keys. A partial leaf builds it for itself.
@@ -65,6 +66,8 @@ func (s *Shelf) BuildExtract(ctx context.Context, outline *Manifest, docs iter.S
 	nothing := &Snapshot{shelf: s, manifest: none, primer: newPrimer(none)}
 	f := (&folding{parent: nothing, child: outline}).newFolder(ctx, carry{}, nil)
 	defer f.job.end()
+	// An extract lasts for one epoch, so it learns no phrases and is compressed in haste. See journal 326.
+	f.layout.SampleBytes, f.coldMethod = 0, column.Fast
 	var before, after crdt.State
 	outlook, previous := outline.Outlook(), ""
 	for doc, err := range docs {
