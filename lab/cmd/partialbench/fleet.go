@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -31,8 +32,10 @@ type fleet struct {
 	dir      string
 	work     *workload.Workload
 	written  atomic.Int64
+	started  int // nodes
 	ports    []*link.Port
 	upstream *node
+	depots   []*node // that take the writes, and relay them to it
 	leaves   []*node
 }
 
@@ -77,7 +80,14 @@ func (f *fleet) open(stores string) {
 	f.command("swarm", "new", f.authority())
 	f.upstream = f.start(rig.UpstreamName, f.ports[0], *upstreamCores, filepath.Join(stores, rig.UpstreamFolder), nil, "--listen", upstreamAddr, "--compact-every", "0")
 	f.await(f.upstream, isCurrent)
-	f.check(f.upstream.Vouch(f.ctx, rig.UpstreamName)) // since its folder is a copy
+	f.await(f.upstream, func(api.Status) bool { return f.upstream.Vouch(f.ctx, rig.UpstreamName) == nil }) // since its folder is a copy
+	for i, cores := range strings.Split(*depotCores, ",") {
+		addr := fmt.Sprint(link.Addr(0), ":", 7301+i)
+		f.depots = append(f.depots, f.start(fmt.Sprint("depot-", i), f.ports[0], cores, filepath.Join(stores, rig.UpstreamFolder), nil, "--listen", addr, "--peer", upstreamAddr, "--compact-every", "0"))
+	}
+	for _, d := range f.depots {
+		f.await(d, isCurrent)
+	}
 	f.addLeaf(f.ports[1], filepath.Join(stores, rig.PartialFolder))
 	f.await(f.leaves[0], func(api.Status) bool { return true })
 }
@@ -100,7 +110,8 @@ func (f *fleet) addLeaf(port *link.Port, folder string) {
 
 // start enrolls a node and runs it, on a copy of a folder or else on an empty one.
 func (f *fleet) start(name string, port *link.Port, cores, folder string, enrolment []string, args ...string) *node {
-	addr := fmt.Sprint("127.0.0.1:", 7400+len(f.leaves))
+	addr := fmt.Sprint("127.0.0.1:", 7400+f.started)
+	f.started++
 	n := &node{Client: client.New(addr, client.WithHTTPClient(&http.Client{Transport: &http.Transport{DialContext: port.Dial}})), port: port, data: filepath.Join(f.dir, name)}
 	if folder != "" {
 		f.check(os.CopyFS(n.data, os.DirFS(folder)))
@@ -127,7 +138,7 @@ func (f *fleet) await(n *node, holds func(api.Status) bool) {
 
 func (f *fleet) close() {
 	f.halt(nil)
-	for _, n := range append(f.leaves, f.upstream) {
+	for _, n := range slices.Concat(f.leaves, f.depots, []*node{f.upstream}) {
 		if n != nil {
 			_ = n.process.Wait() // which reports the kill
 		}
@@ -159,4 +170,11 @@ func (n *node) diskBytes() (bytes int64) {
 		return nil
 	})
 	return bytes
+}
+
+func (f *fleet) leavesProcessorTime() (all time.Duration) {
+	for _, l := range f.leaves {
+		all += l.processorTime()
+	}
+	return all
 }

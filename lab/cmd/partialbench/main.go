@@ -33,6 +33,7 @@ var (
 	leaves        = flag.Int("leaves", 500, "how many real leaves to run")
 	seconds       = flag.Int("seconds", 60, "how long each stretch of writes lasts")
 	upstreamCores = flag.String("upstream-cores", "0,1", "the upstream's, as taskset takes them")
+	depotCores    = flag.String("depot-cores", "3-4,5-6,7-8", "a comma-separated `list` of ranges; a depot that takes writes runs on each")
 	leafCores     = flag.String("leaf-cores", "2", "a comma-separated `list`; each leaf gets one of them")
 	logs          = flag.Bool("logs", false, "show the nodes' logs")
 )
@@ -140,19 +141,21 @@ func (f *fleet) readAll() {
 	}
 }
 
-// underLoad has the upstream take all 600 depots' writes from clients, until wait returns, and reports on that time.
+// underLoad has the depots take the writes of all 600, until wait returns, and reports on that time.
 func (f *fleet) underLoad(wait func()) {
 	ctx, stop := context.WithCancel(f.ctx)
 	var writers errgroup.Group
 	began, used, written := time.Now(), f.upstream.processorTime(), f.written.Load()
 	received, sent := f.leaves[0].port.Traffic()
 	pace := rate.NewLimiter(rate.Limit(f.work.Rate), 1)
-	for range 8 {
-		writers.Go(func() error { return f.write(ctx, pace, &f.written) })
+	leavesUsed := f.leavesProcessorTime()
+	for _, d := range slices.Repeat(f.depots, 4) {
+		writers.Go(func() error { return f.write(ctx, d, pace, &f.written) })
 	}
 	wait()
 	elapsed, busy, rounds := time.Since(began).Seconds(), f.upstream.processorTime()-used, f.written.Load()-written
 	nowReceived, nowSent := f.leaves[0].port.Traffic()
+	leavesBusy := f.leavesProcessorTime() - leavesUsed
 	var ages []float64
 	for _, l := range f.leaves {
 		f.await(l, func(s api.Status) bool { ages = append(ages, s.Leaf.AgeSeconds); return true })
@@ -163,12 +166,12 @@ func (f *fleet) underLoad(wait func()) {
 	}
 	slices.Sort(ages)
 	month := 30 * 24 * 3600 / elapsed / 1e9
-	f.report("%4d leaves, %.0f writes/s: upstream %.2f cores; views %.1f s old, at most %.1f; a month on leo %.2f GB down, %.2f up\n", len(f.leaves),
-		float64(rounds*rig.Depots)/elapsed, busy.Seconds()/elapsed, ages[len(ages)/2], ages[len(ages)-1], month*float64(nowReceived-received), month*float64(nowSent-sent))
+	f.report("%4d leaves, %.0f writes/s: upstream %.2f cores, leaves %.2f; views %.1f s old, at most %.1f; a month on leo %.2f GB down, %.2f up\n", len(f.leaves),
+		float64(rounds*rig.Depots)/elapsed, busy.Seconds()/elapsed, leavesBusy.Seconds()/elapsed, ages[len(ages)/2], ages[len(ages)-1], month*float64(nowReceived-received), month*float64(nowSent-sent))
 }
 
 // write sends batches that have one write of each depot's, and counts them.
-func (f *fleet) write(ctx context.Context, pace *rate.Limiter, rounds *atomic.Int64) error {
+func (f *fleet) write(ctx context.Context, depot *node, pace *rate.Limiter, rounds *atomic.Int64) error {
 	for pace.Wait(ctx) == nil {
 		index := rounds.Add(1) + int64(*age+4)*f.work.WritesPerHour()
 		var edits []api.Edit
@@ -176,7 +179,7 @@ func (f *fleet) write(ctx context.Context, pace *rate.Limiter, rounds *atomic.In
 			w := f.work.Write(depot, index)
 			edits = append(edits, api.Edit{Op: api.Op(w.Op), Key: f.work.Key(w.Doc), Doc: f.work.Body(w)})
 		}
-		if _, err := f.upstream.Batch(ctx, edits); err != nil && ctx.Err() == nil && !errors.Is(err, context.Canceled) {
+		if _, err := depot.Batch(ctx, edits); err != nil && ctx.Err() == nil && !errors.Is(err, context.Canceled) {
 			return err
 		}
 	}
