@@ -57,7 +57,7 @@ type Config struct {
 	Peers []string
 	// Upstreams, if there are any, make the node a leaf of those, which needs none of the three above. See docs/leaves.md.
 	Upstreams []string
-	// Pace is the time between a leaf's updates, and zero means a second. MonthlyBudgetBytes is the traffic that it keeps within, if not zero.
+	// Pace is the time between a leaf's updates, and zero means 5 s, or 1 s at a partial leaf. MonthlyBudgetBytes is the traffic that it keeps within, if not zero.
 	Pace               time.Duration
 	MonthlyBudgetBytes int64
 	// CompactEvery is the time between epochs. Zero means an hour, and less than zero only on request.

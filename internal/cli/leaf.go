@@ -40,7 +40,7 @@ func (s *server) addLeafFlags(flags *pflag.FlagSet) {
 	// Cuts a site's traffic to what it can afford. Off because a leaf has no vote, is no copy of others' writes, and lags by its pace. Set it
 	// at a ship, or any site whose link is thin or dear. See journal/270-leaves.md.
 	flags.StringSliceVar(&o.Upstreams, "upstream", nil, "run as a leaf of the full node at this `address`; may be repeated, and one is used at a time")
-	flags.DurationVar(&o.Pace, "pace", leaf.DefaultPace, "at a leaf, the time between updates; a longer one costs fewer bytes")
+	flags.DurationVar(&o.Pace, "pace", 0, fmt.Sprintf("at a leaf, the time between updates; a longer one costs fewer bytes (default %v, or %v at a partial leaf)", leaf.DefaultPace, leaf.DefaultPartialPace))
 	// Holds the month's bill. Off because only the operator knows it. Set it on a metered link. See journal/271-a-monthly-budget.md.
 	flags.Var((*trafficSize)(&o.MonthlyBytes), "monthly-budget", "at a leaf, the traffic to keep within, such as 60GB; updates slow down to fit")
 	// Takes a hold across a full link of 64 kbit/s in a second or two, where it would wait for minutes. Off because those keys are
@@ -59,7 +59,7 @@ func checkLeaf(flags *pflag.FlagSet, o leaf.Options) error {
 			return usagef("--%s %s", name, why)
 		}
 	}
-	if o.Pace < leaf.LeastPace || o.Pace > leaf.LongestPace {
+	if flags.Changed("pace") && (o.Pace < leaf.LeastPace || o.Pace > leaf.LongestPace) {
 		return usagef("--pace is from 100ms to 24h")
 	}
 	return nil

@@ -58,7 +58,11 @@ func (c *Config) isLeaf() bool { return len(c.Leaf.Upstreams) > 0 }
 func (r *Replica) becomeLeaf() {
 	l := &leafing{r: r, falls: r.store.Falls()}
 	l.joiningSince = r.host.Now()
-	l.Client = leaf.NewClient(r.host, r.cfg.Leaf, l, r.newSink(), r.log)
+	opts := r.cfg.Leaf
+	if opts.Pace == 0 && r.holder != nil {
+		opts.Pace = leaf.DefaultPartialPace
+	}
+	l.Client = leaf.NewClient(r.host, opts, l, r.newSink(), r.log)
 	l.loadAge()
 	r.leaf, r.leafEnd, r.company = l, l, l
 	r.giver = handin.NewLeafGiver(r.host, handingBack{handing{r}}, r.transfer.Uplink, r.log)

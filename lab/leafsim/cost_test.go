@@ -156,3 +156,38 @@ func TestLargeChangesCrossALinkThatKeepsFailing(t *testing.T) {
 		s.fatalf("they have not crossed, although the leaf has sent %d bytes and received %d", ship.Sent.Total(), ship.Received.Total())
 	}
 }
+
+func TestALeafWithABudgetCatchesUpAsSoonAsItStarts(t *testing.T) {
+	s, ship := withShip(t, 30*time.Minute)
+	ship.stop(false)
+	s.hubs[0].write(api.Put, "news", `{}`)
+	s.Run(time.Minute)
+	ship.leaf.MonthlyBytes = 1e9
+	ship.start()
+	s.await("it has caught up", 20*time.Second, func() bool {
+		if ship.status().State == api.StatePaced && !ship.has("news") {
+			s.fatalf("it calls itself paced")
+		}
+		return ship.has("news")
+	})
+}
+
+// A round of over three seconds has the net effect, which at the full rate costs less than a full node's changes do.
+func TestAtTheDefaultPaceALeafGetsNetEffectsAndIsNeverStale(t *testing.T) {
+	t.Parallel()
+	s := found(t, 1)
+	ship := s.addLeaf("ship", simnet.GEO, 0)
+	ship.leaf.Pace = 0
+	s.converge()
+	ship.Received = simnet.Traffic{}
+	const writes, bytes = 600, 1000
+	for range writes {
+		s.hubs[0].churn(1, 5, bytes)
+		if s.Run(200 * time.Millisecond); ship.status().Stale {
+			s.fatalf("the leaf is stale")
+		}
+	}
+	if got := ship.Received.Total(); got > writes*bytes/4 {
+		t.Errorf("it received %d bytes", got)
+	}
+}

@@ -73,12 +73,22 @@ func TestHistories(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*histories; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			play(t, seed, false)
+			play(t, seed, wholeLeaves)
 		})
 	}
 }
 
-func play(t *testing.T, seed uint64, partial bool) {
+// cast is what a history's leaves are.
+type cast int
+
+const (
+	wholeLeaves cast = iota
+	partialLeaves
+	lanes
+)
+
+func play(t *testing.T, seed uint64, leaves cast) {
+	partial := leaves != wholeLeaves
 	s := newSwarm(t, seed, simnet.Config{TickEvery: 50 * time.Millisecond, JobTime: []time.Duration{0, 30 * time.Millisecond, 300 * time.Millisecond}[seed%3]})
 	s.overlay = overlay.Options{MemtableChanges: pick(s, 64, 1000), RunBytes: pick(s, 0, 16<<10), PieceBytes: pick(s, 0, 64<<10)}
 	if partial {
@@ -94,7 +104,7 @@ func play(t *testing.T, seed uint64, partial bool) {
 		s.rng.Shuffle(len(upstreams), func(i, j int) { upstreams[i], upstreams[j] = upstreams[j], upstreams[i] })
 		pace := pick(s, 0, 0, 5*time.Second, 20*time.Second, 20*time.Second, time.Minute)
 		d := s.addLeaf(fmt.Sprint("ship", i), pick(s, simnet.LAN, simnet.LEO, simnet.GEO, thin), pace, upstreams[:1+s.rng.IntN(len(upstreams))]...)
-		if partial {
+		if d.isLane = leaves == lanes; partial {
 			s.makePartial(d)
 		}
 		d.start()

@@ -19,7 +19,7 @@ func TestPartialHistories(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*histories; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			play(t, seed, true)
+			play(t, seed, partialLeaves)
 		})
 	}
 }
@@ -29,6 +29,9 @@ var worked = []string{"counter", "crate/", "berth/", "own/"}
 
 func (s *swarm) makePartial(d *depot) {
 	d.enroll(slices.Concat(worked, pick(s, nil, []string{"extra/"}, []string{"extra/1"})), worked)
+	if d.isLane { // it may write all its keys
+		d.enroll(d.share.Read, d.share.Read)
+	}
 }
 
 func (s *swarm) beginPartial() {

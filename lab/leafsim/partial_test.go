@@ -38,7 +38,7 @@ func (s *swarm) keepSecrets() {
 		if isHello := f.Topic == host.TopicLeaf && f.Body[0] == 1; isHello {
 			delete(parts, [2]*simnet.Node{to, from})
 		}
-		if isPiece := to.Keys != "" && f.Topic != host.TopicLeaf && leaf.Owns(f); isPiece {
+		if isPiece := s.isPartial(to) && f.Topic != host.TopicLeaf && leaf.Owns(f); isPiece {
 			if parts[way] = append(parts[way], f.Body[2:]...); f.Body[1]&1 == 1 {
 				inspector := inspectors[way]
 				text, _ = inspector.Plain(string(parts[way])) // it fails for the end of a part whose link has died
@@ -47,7 +47,7 @@ func (s *swarm) keepSecrets() {
 				delete(parts, way)
 			}
 		}
-		if to.Keys != "" && (f.Topic == host.TopicRejoin || strings.Contains(text, secret) || strings.Contains(text, `"carried"`)) {
+		if s.isPartial(to) && (f.Topic == host.TopicRejoin || strings.Contains(text, secret) || strings.Contains(text, `"carried"`)) {
 			s.fatalf("%s sends %s: %.2000q", from.Name, to.Name, text)
 		}
 		return bill(from, to, f)

@@ -1,6 +1,7 @@
 package leafsim
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -53,6 +54,7 @@ type depot struct {
 	origin catchup.Origin
 	leaf   leaf.Options
 	share  share.Share
+	isLane bool
 	follow replica.Ticket
 	skew   time.Duration    // of its wall clock
 	r      *replica.Replica // nil while it is down
@@ -105,10 +107,10 @@ func (s *swarm) add(name string, path simnet.Path) *depot {
 	return d
 }
 
-// addLeaf adds one that has yet to start. With no upstreams named, it has them all.
+// addLeaf adds one that has yet to start. With no upstreams named, it has them all. With no pace, it has a second.
 func (s *swarm) addLeaf(name string, path simnet.Path, pace time.Duration, upstreams ...*depot) *depot {
 	d := s.add(name, path)
-	d.DialOnly, d.leaf.Pace, s.leaves = true, pace, append(s.leaves, d)
+	d.DialOnly, d.leaf.Pace, s.leaves = true, cmp.Or(pace, time.Second), append(s.leaves, d)
 	if len(upstreams) == 0 {
 		upstreams = s.hubs
 	}
@@ -179,7 +181,9 @@ func (d *depot) Write(line []byte) (int, error) {
 
 func (d *depot) open() (err error) {
 	cfg := replica.Config{Store: d.storeConfig(), Origin: d.origin, Leaf: d.leaf, Share: d.share, Follow: d.follow, Extracts: d.s.extracts}
-	d.Keys = d.share.Encode()
+	if d.Keys = d.share.Encode(); d.isLane {
+		d.asLane(&cfg.Leaf)
+	}
 	cfg.SaveOrigin = func(o catchup.Origin) error { d.origin = o; return nil }
 	if !d.isLeaf() {
 		cfg.Advertise = d.Addr

@@ -21,7 +21,7 @@ import (
 // The paces are played one after another, from beganAt into an epoch.
 const beganAt = 3 * time.Minute
 
-var paces = []time.Duration{time.Second, 10 * time.Second, time.Minute, 10 * time.Minute}
+var paces = []time.Duration{time.Second, 5 * time.Second, 10 * time.Second, time.Minute, 10 * time.Minute}
 
 // packetShare is what the headers of IP, TCP, TLS and the frames add to full packets.
 const packetShare = 1.045

@@ -17,6 +17,8 @@ const (
 	Unlimited = 1 << 55
 	// depth is how much unused time the bucket keeps.
 	depth = 2 * time.Hour
+	// firstBytes is what it starts with, so that a handshake does not put off the first update.
+	firstBytes = 64 << 10
 	// memory is how far back the forecast looks.
 	memory = 24 * time.Hour
 )
@@ -45,6 +47,7 @@ func (a *Allowance) Note(now time.Time, usedBytes int64) {
 	start, end := MonthOf(now)
 	if a.now.Before(start) || !a.now.Before(end) {
 		a.now, a.usedBytes, a.balance = now, usedBytes, 0
+		a.balance = min(firstBytes, a.bytesPerSec()*depth.Seconds())
 		return
 	}
 	seconds, spent := max(now.Sub(a.now).Seconds(), 0), float64(max(usedBytes-a.usedBytes, 0))

@@ -237,6 +237,8 @@ func (c *Client) sendWant(l *line, now time.Time) {
 	c.count(now)
 	self := c.node.Self()
 	w := want{at: now.Sub(l.upAt), ready: c.isIdle(), seen: l.seen, epoch: self.Epoch.Number, age: c.age(self)}
+	c.closing = c.needsAnEnd(l)
+	w.keepsOpen = c.isLane() && c.receiving && !c.closing
 	c.setTerms(&w, self, now)
 	for _, code := range self.Alarms {
 		w.alarms = append(w.alarms, string(code))

@@ -140,7 +140,7 @@ func (c *Client) LinkDown(link host.Link) {
 	} else if l.heard {
 		c.midwayWith = nil
 	}
-	c.line, c.partial, c.ended, c.receiving = nil, nil, nil, false // the whole parts have been paid for, and are still applied
+	c.line, c.partial, c.ended, c.marks, c.receiving = nil, nil, nil, nil, false // the whole parts have been paid for, and are still applied
 	if l.heard {
 		c.vainSince = c.host.Now()
 		c.node.UpstreamDown(link)

@@ -57,6 +57,8 @@ type want struct {
 	wait, pace    time.Duration
 	roomBytes     uint64
 	position      string // empty if it is as the upstream left it
+	// keepsOpen says that the want is only a sign of life, so that an open update may go on.
+	keepsOpen bool
 	// partial is what it has kept of a part whose link failed. It goes with a position.
 	partial resume.Point
 	// These are for operators.
@@ -86,6 +88,8 @@ type end struct {
 	whole, current bool
 	// unaffordable says that the next part was larger than the leaf's room.
 	unaffordable bool
+	// goesOn says that the update is whole so far, and stays open for later changes. The leaf does not answer.
+	goesOn bool
 }
 
 // receipt counts the data of all the pieces that the leaf has had on this link.
@@ -104,7 +108,7 @@ func (g goodbye) encode() []byte {
 }
 
 func (w want) encode() []byte {
-	b := appendDurations([]byte{frameWant, flags(w.ready, w.prompt)}, w.at, w.wait, w.pace, w.age)
+	b := appendDurations([]byte{frameWant, flags(w.ready, w.prompt, w.keepsOpen)}, w.at, w.wait, w.pace, w.age)
 	b = wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(b, w.seen), w.roomBytes), w.epoch)
 	return wire.AppendStrings(w.partial.Append(wire.AppendString(b, w.position)), w.alarms)
 }
@@ -124,7 +128,7 @@ func (p piece) encode() []byte {
 }
 
 func (e end) encode() []byte {
-	return appendDurations([]byte{frameEnd, flags(e.whole, e.current, e.unaffordable)}, e.at)
+	return appendDurations([]byte{frameEnd, flags(e.whole, e.current, e.unaffordable, e.goesOn)}, e.at)
 }
 
 func (r receipt) encode() []byte { return wire.AppendUvarint([]byte{frameReceipt}, r.bytes) }
@@ -149,7 +153,7 @@ func decode(body []byte) (f frame, err error) {
 		f = p
 	case frameEnd:
 		var e end
-		readFlags(r, &e.whole, &e.current, &e.unaffordable)
+		readFlags(r, &e.whole, &e.current, &e.unaffordable, &e.goesOn)
 		e.at = readDuration(r)
 		f = e
 	case frameReceipt:
@@ -164,7 +168,7 @@ func decode(body []byte) (f frame, err error) {
 }
 
 func readWant(r *wire.Reader) (w want) {
-	readFlags(r, &w.ready, &w.prompt)
+	readFlags(r, &w.ready, &w.prompt, &w.keepsOpen)
 	w.at, w.wait, w.pace, w.age = readDuration(r), readDuration(r), readDuration(r), readDuration(r)
 	w.seen, w.roomBytes, w.epoch = r.Uvarint(), r.Uvarint(), r.Uvarint()
 	if w.position, w.partial, w.alarms = r.Text(), resume.Read(r), r.Texts(); w.pace < LeastPace || w.wait < 0 {

@@ -12,6 +12,7 @@
 //	  applies them, and wants     ──▶
 //
 // The next update is wanted only once the last has been applied. So a link that is too thin for the pace gets fewer and cheaper ones, and no queue grows.
+// A *lane*, which has a leaf's urgent prefixes, cannot spare that round trip. Its update stays open for as long as changes keep coming.
 //
 // This package knows when, and from whom. What a part holds is between the upstream's [Feed] and the leaf's [Sink].
 // The same link carries the leaf's own changes (package handin), its fetches of epochs (rejoin), and its questions (ask and copies).

@@ -20,6 +20,9 @@ type inflow struct {
 	remnant   []byte   // the partial part of a link that has failed
 	parts     []string // whole, and in order; a job may have the first few
 	ended     *end
+	// marks are the ends so far of an update that is being kept open. Closing says that the upstream has been asked for its last.
+	marks   []mark
+	closing bool
 
 	applying bool
 	retryAt  time.Time
@@ -33,11 +36,17 @@ type inflow struct {
 	updates    uint64
 }
 
+// mark is an end that counts once so many more parts have been applied.
+type mark struct {
+	end
+	after int
+}
+
 func (in *inflow) isIdle() bool { return !in.receiving && !in.applying && len(in.parts) == 0 }
 
 func (c *Client) beginUpdate() {
 	if !c.receiving {
-		c.receiving, c.bytes, c.spoilt = true, 0, false
+		c.receiving, c.bytes, c.spoilt, c.closing = true, 0, false, false
 	}
 }
 
@@ -63,7 +72,11 @@ func (c *Client) takeEnd(e end) error {
 	if c.beginUpdate(); c.ended != nil {
 		return outOfTurn(e)
 	}
-	c.ended = &e
+	if !e.goesOn {
+		c.ended = &e
+	} else if !c.spoilt {
+		c.marks = append(slices.DeleteFunc(c.marks, func(m mark) bool { return m.after == len(c.parts) }), mark{e, len(c.parts)})
+	}
 	c.advance()
 	return nil
 }
@@ -71,18 +84,28 @@ func (c *Client) takeEnd(e end) error {
 // advance applies what has come, and asks for more once that is done.
 func (c *Client) advance() {
 	now, l := c.host.Now(), c.line
+	for ; len(c.marks) > 0 && c.marks[0].after <= 0; c.marks = c.marks[1:] {
+		c.holdsAllOf(l.timeOf(c.marks[0].at, now), c.marks[0].current)
+	}
 	switch {
 	case c.applying:
 	case len(c.parts) > 0:
-		if !now.Before(c.retryAt) || c.failure == nil && (c.ended != nil || !c.receiving) {
+		if !now.Before(c.retryAt) || c.failure == nil && (c.ended != nil || !c.receiving || c.isLane()) {
 			c.apply()
 		}
 	case c.ended != nil:
 		c.conclude(l, *c.ended, now)
 	}
-	if l != nil && (c.isIdle() && !l.wanting || now.Sub(l.wantedAt) >= keepAliveEvery) {
+	if l != nil && (c.isIdle() && !l.wanting || now.Sub(l.wantedAt) >= keepAliveEvery || c.needsAnEnd(l) && !c.closing) {
 		c.sendWant(l, now)
 	}
+}
+
+func (c *Client) isLane() bool { return c.opts.Lane != "" }
+
+// needsAnEnd reports that a lane has something to say which must wait until its update is over.
+func (c *Client) needsAnEnd(l *line) bool {
+	return c.isLane() && c.receiving && (c.spoilt || c.hurried || l.moved || l.unsure)
 }
 
 func (c *Client) apply() {
@@ -98,8 +121,11 @@ func (c *Client) apply() {
 		switch {
 		case err == nil:
 			c.parts = slices.Delete(c.parts, 0, len(parts))
+			for i := range c.marks {
+				c.marks[i].after -= len(parts)
+			}
 		case isBad || errors.Is(err, ErrOutdated):
-			c.parts, c.spoilt = nil, true
+			c.parts, c.marks, c.spoilt = nil, nil, true
 			if isBad && from != nil && c.line == from {
 				c.refused(api.Alarmf(api.AlarmPeerSendsBadData, "%s has sent this leaf an update that cannot be read (%v). If this repeats, check that depot's memory and disk", from.Name, err))
 			}

@@ -12,6 +12,10 @@ type outflow struct {
 	// waiting says that the leaf wants one, and sending that one has begun. Updates counts those that have ended.
 	waiting, sending bool
 	updates          uint64
+	// resting says that a lane's update has been whole since wholeAt, and is being kept open. Unmarked says that the leaf has yet to be told.
+	resting, unmarked bool
+	wholeAt           time.Time
+	whole             end
 	// endedAt is when the last did. Crossed says that a want has been passed over since.
 	endedAt time.Time
 	crossed bool
@@ -33,7 +37,7 @@ func (sv *Server) takeWant(s *session, w want) error {
 	now := sv.host.Now()
 	s.want, s.wantAt, s.origin = w, now, now.Add(-w.at)
 	if !w.ready || s.sending || w.seen != s.updates { // it has crossed an update, and the leaf will say it again
-		s.crossed = true
+		s.crossed = s.crossed || !w.keepsOpen
 		return nil
 	}
 	due := now.Add(w.wait)
@@ -72,9 +76,43 @@ func (sv *Server) update(s *session, now time.Time) {
 			s.feed.Begin(s.due)
 		}
 	}
-	if s.sending {
+	if s.resting && !now.Before(s.lookAt) {
+		sv.goOn(s, now)
+	}
+	if s.sending && !s.resting {
 		sv.push(s, now)
 	}
+}
+
+// rest keeps a lane's update open, so that the next change need not wait a round trip for a want.
+func (sv *Server) rest(s *session, e *End) {
+	now := sv.host.Now()
+	if !e.Empty {
+		s.wholeAt, s.unmarked = now, true
+	}
+	s.resting, s.whole, s.lookAt = true, sv.wholeAsOf(s, e.At), now.Add(s.want.pace)
+}
+
+// goOn follows a rest. The end of what was sent before it goes only now, in a packet of its own. If the packet before
+// has been lost, TCP then finds that out in one round trip, where its timer would take two or more.
+func (sv *Server) goOn(s *session, now time.Time) {
+	lag := s.feed.Lag()
+	if s.crossed || lag == NotNow || now.Sub(s.wholeAt) >= keepOpenFor {
+		sv.end(s, s.whole)
+		return
+	}
+	if mark := s.whole; s.unmarked {
+		mark.goesOn, s.unmarked = true, false
+		send(sv.host, s.link, mark)
+	}
+	if s.lookAt = now.Add(s.want.pace); lag == Behind {
+		s.resting = false
+		s.feed.Begin(now)
+	}
+}
+
+func (sv *Server) wholeAsOf(s *session, at time.Time) end {
+	return end{at: at.Sub(s.origin), whole: true, current: sv.self.Current && !at.Before(sv.currentSince)}
 }
 
 // skipBeat is for a leaf for which there is nothing new.
@@ -111,11 +149,13 @@ func (sv *Server) takePart(s *session) bool {
 		s.partial = resume.Point{}
 	}
 	switch {
+	case e != nil && e.Whole && s.isLane && !s.crossed && s.bytes > 0:
+		sv.rest(s, e)
 	case e != nil && e.Empty && !s.crossed && !s.want.prompt && sv.host.Now().Sub(s.endedAt)+2*s.want.pace < pulseEvery:
 		s.sending, s.waiting = false, true
 		sv.skipBeat(s)
 	case e != nil && e.Whole:
-		sv.end(s, end{at: e.At.Sub(s.origin), whole: true, current: sv.self.Current && !e.At.Before(sv.currentSince)})
+		sv.end(s, sv.wholeAsOf(s, e.At))
 	case e != nil:
 		sv.end(s, end{})
 	case uint64(s.bytes+len(part)) > s.roomBytes:
@@ -127,7 +167,7 @@ func (sv *Server) takePart(s *session) bool {
 }
 
 func (sv *Server) end(s *session, e end) {
-	s.sending, s.crossed, s.endedAt = false, false, sv.host.Now()
+	s.sending, s.resting, s.crossed, s.endedAt = false, false, false, sv.host.Now()
 	s.updates++
 	sv.stats.Updates++
 	send(sv.host, s.link, e)

@@ -4,8 +4,9 @@ import "time"
 
 // These are promised in docs/leaves.md.
 const (
-	// DefaultPace keeps a leaf current.
-	DefaultPace = time.Second
+	// DefaultPace is long enough for a leaf to cost far less than a full node, and leaves most of [FreshFor] for the transfer.
+	// A partial leaf's news is a stream, which a longer pace would make little cheaper. See journal 325.
+	DefaultPace, DefaultPartialPace = 5 * time.Second, time.Second
 	// A pace may be from LeastPace to LongestPace.
 	LeastPace, LongestPace = 100 * time.Millisecond, 24 * time.Hour
 	// FreshFor is how old a leaf's view may be before its answers are stale.
@@ -35,6 +36,8 @@ const (
 	lookAgain = 200 * time.Millisecond
 	// gatherFor is how long the parts of an update wait for more, since each application costs some syncs of the disk.
 	gatherFor = 2 * time.Second
+	// keepOpenFor is how long a lane's update stays open after its last part.
+	keepOpenFor = 3 * time.Second
 	// brokeFor is how long a leaf waits before it asks again for what it could not afford. Some of that may have been overwritten by then.
 	brokeFor = time.Hour
 	// lagAlarmAfter is how far a leaf may fall behind its pace, while it has an upstream.
