@@ -16,11 +16,18 @@ import (
 
 // maxIngestedTxns bounds the transactions of runs that are taken together. They are judged in
 // one step, of some tens of microseconds for each, and live changes must wait for that. See journal 104.
-const maxIngestedTxns = 50_000
+const maxIngestedTxns = 15_000
 
-// maxIngestedTail lets a node that has few take more. One that has just swapped needs all that the others have made
-// since their epoch, and those build on one another. In parts they would only wait for the last, at twice the cost. See journal 310.
-const maxIngestedTail = 250_000
+// The transactions of depots that were in touch build on one another. Taken in parts, they would nearly all wait for the
+// last, and cost twice as much. So a node at which manyParked lack a change takes up to maxIngestedTogether. See journal 310.
+const manyParked, maxIngestedTogether = 500, 250_000
+
+func (s *Store) txnsToIngest() int {
+	if s.judge.Parked() >= manyParked {
+		return maxIngestedTogether
+	}
+	return maxIngestedTxns
+}
 
 // Ingest is [Store.Apply] for packed runs of different writers, by a way that costs less for each row: see
 // [overlay.Overlay.Ingest]. It may take long, but holds nothing up. It takes none
@@ -29,7 +36,7 @@ const maxIngestedTail = 250_000
 func (s *Store) Ingest(ctx context.Context, packed []string, leastBytes int) (taken []int, err error) {
 	var runs []overlay.Run
 	var parts []codec.Parts
-	txns, room := 0, cmp.Or(s.cfg.MaxIngestedTxns, max(maxIngestedTxns, maxIngestedTail-s.Undecided()))
+	txns, room := 0, cmp.Or(s.cfg.MaxIngestedTxns, s.txnsToIngest())
 	for i := range packed {
 		p := codec.Split(packed[i])
 		span, next, err := codec.UnpackBlocks(p.Rest)

@@ -86,6 +86,21 @@ func TestTheRunsOfManyTablesShowTogetherAndOutlastARestart(t *testing.T) {
 	live.check(errors.Join(live.Close(), byRuns.Close()))
 }
 
+// Live changes wait for as long as the runs that are taken together are judged.
+func TestManyClaimsAreTakenAtOnceOnlyIfTheyWaitForOneAnother(t *testing.T) {
+	t.Parallel()
+	s := newStorm(t, 300, 24_000, 120)
+	d := s.onItsEpoch(t)
+	defer d.Close()
+	tail, late := packAll(t, runsOf(s.tail)), packAll(t, s.runs)
+	d.ingest(tail[:50], 50)
+	d.ingest(tail[50:], len(tail))
+	taken, err := d.Ingest(t.Context(), late, 0)
+	if d.check(err); len(taken) == 0 || len(taken) == len(late) {
+		t.Errorf("it took %d of %d runs of depots that were alone", len(taken), len(late))
+	}
+}
+
 func (d *booker) digest() crdt.Digest {
 	v, err := d.View()
 	d.check(err)
@@ -112,8 +127,8 @@ func BenchmarkStormOfClaims(b *testing.B) {
 					if c.depot == "stayed" {
 						d.stream(s.tail)
 					} else {
-						d.ingest(tail[:32], 32) // the rest come meanwhile
-						d.ingest(tail[32:], len(tail))
+						d.ingest(tail[:16], 16) // the rest come meanwhile
+						d.ingest(tail[16:], len(tail))
 					}
 				})
 				claims, plays := d.Undecided(), d.Plays()
