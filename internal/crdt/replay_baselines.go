@@ -13,7 +13,8 @@ var readAheadKeys = 50_000
 
 // Each of the cache's two generations has room for rather more ordinary documents
 // than that. A document counts once more for every so many entries.
-const entriesPerWeight = 64
+// A key that the snapshot lacks, as most free slots are, counts for a fraction of one.
+const entriesPerWeight, absentPerDocument = 64, 4
 
 // To read ahead costs a look at every record, so it is done only while more than one baseline in five is missing.
 const hitsPerMiss, manyMisses = 4, 128
@@ -54,7 +55,7 @@ func (c *baselines) keep(name baselineName, b weighedBaseline) {
 }
 
 func (c *baselines) keepLocked(name baselineName, b weighedBaseline) {
-	if c.new == nil || c.weight >= readAheadKeys*5/4 {
+	if c.new == nil || c.weight >= absentPerDocument*readAheadKeys*5/4 {
 		c.new, c.old, c.weight = map[baselineName]weighedBaseline{}, c.new, 0
 	}
 	name.key = strings.Clone(name.key) // it would keep a whole record in memory
@@ -119,10 +120,10 @@ func (r *Replay) readBaseline(name baselineName, folded func(key string) ([]Entr
 }
 
 func (r *Replay) keepBaseline(name baselineName, folded *State) *baseline {
-	b := &noBaseline
+	b, weight := &noBaseline, 1
 	if len(folded.entries) > 0 {
-		b = folded.baseline(name.withQuarantine)
+		b, weight = folded.baseline(name.withQuarantine), absentPerDocument*(1+len(folded.entries)/entriesPerWeight)
 	}
-	r.bases.keep(name, weighedBaseline{b, 1 + len(folded.entries)/entriesPerWeight})
+	r.bases.keep(name, weighedBaseline{b, weight})
 	return b
 }

@@ -39,15 +39,15 @@ type bulkKey struct {
 }
 
 const (
-	// A sample, and the first bulk after one that was mostly quiet, have about a 256th of the claims that there is room for.
-	usualClaimBytes, firstBulkFraction = 256, 256
+	// A sample, and the first bulk after one that was mostly quiet, have about a 512th of the claims that there is room for.
+	usualClaimBytes, firstBulkFraction = 256, 512
 	// Bulks then grow by a factor, until one takes more than half as many plays as it has claims.
 	bulkGrowth = 4
 	// bulkKeyBytes is what a key takes beside its name.
 	bulkKeyBytes = 64
 	turnBytes    = 8 + dotKeyBytes
 	// intakeBulks is how much more an [intake] may take.
-	intakeBulks = 4
+	intakeBulks = 2
 )
 
 func (r *Replay) firstBulkBytes() int { return r.bulkBytes/firstBulkFraction + 1 }

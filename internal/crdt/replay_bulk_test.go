@@ -29,13 +29,11 @@ func TestClaimsThatAreCheckedInBulkGetTheVerdictsOfTheLongWay(t *testing.T) {
 					s.sync(r, other)
 				}
 			}
-			if i == 10 && seed%2 == 0 {
+			if i == 20 && seed%2 == 0 {
 				s.compact(all)
 			}
-			for _, r := range s.replicas {
-				if i == 14 {
-					r.adopt(s.newest)
-				}
+			if i >= 30 {
+				s.replicas[i%4].adopt(s.newest)
 			}
 		}
 		for _, r := range s.replicas {
@@ -77,5 +75,21 @@ func (s *swarm) judgeWriterByWriter(r *replica, bulkBytes int) {
 				s.t.Fatalf("in bulks of %d bytes %s has the verdict %d, and the long way %d", bulkBytes, record.txn(), got, want)
 			}
 		}
+	}
+}
+
+// A claim on an empty key may pass any release, so only what it builds on can make it fall.
+func TestAClaimInABulkFallsWithWhatAnEpochFoundToFall(t *testing.T) {
+	lost := clock.Dot{Writer: 1, Seq: 1}
+	replay := NewReplay(clock.Vector{1: 1})
+	replay.bulkBytes = 1 << 10
+	replay.bases.keep(baselineName{key: "k"}, weighedBaseline{&baseline{fallen: []fall{{txn: lost}}}, 1})
+	rec := record{
+		id: clock.Dot{Writer: 2, Seq: 1}, last: 1, after: []dependency{{lost, lost.Seq, mustStand}},
+		parts: []part{{key: "k", paths: []Path{""}, flags: foundEmpty}},
+	}
+	_, err := replay.Add([]Entry{rec.entry()}, clock.Vector{1: 1, 2: 1}, func(string) ([]Entry, error) { return nil, nil })
+	if got := replay.Verdicts().Verdict(rec.id); err != nil || got != Falls {
+		t.Errorf("its verdict is %d (%v)", got, err)
 	}
 }

@@ -20,6 +20,8 @@ Such a delete may fall with its batch, so each later one must keep the key's ear
 
 No fix has been tried. That rule was kept, since without it such a worker brings every node to a crawl, which is worse. The fix is one End for a range of a writer's documents, which needs a new format and new rules in the replay, the fold and the cache.
 
+We weighed ending a document for good once 32 batches have ended it. That needs no format, but loses the document if they all fall, as they do when two depots have run the same jobs.
+
 ## The test
 
 `lab/bugs/testdata/one-lost-batch-fells-all-later-ones-that-delete-its-key` is expected to fail. `TestADeleteInABatchStandsOnlyIfItsKeyStaysEmpty` expects the fall past the bound, and a fix must change that case.
