@@ -1,6 +1,6 @@
 # A grant in one round trip
 
-**Status:** in use. The target is missed while the home fetches an epoch.
+**Status:** in use. The miss while the home fetches an epoch has since been [mended](327-homes-and-leaves-against-their-targets.md).
 
 **Summary:** a home's answer carries its latest changes, so the asker shows the grant at once. A node that fetches an epoch dials a second connection for requests. A grant takes about 1.1 round trips, but 2 or more from a neighbour that is filling its uplink for the home's fetch.
 

@@ -1,6 +1,6 @@
 # Urgent prefixes
 
-**Status:** in use.
+**Status:** in use, and since made [quicker](325-finishing-leaves.md#urgent-changes).
 
 **Summary:** A leaf runs a second, partial leaf for its urgent prefixes, with a writer and a link of its own. A hold behind a photo of 1 MB on 256 kbit/s arrives in 0.9 s, and took 36.5. On a full, lossy link of 64 kbit/s the p99 is 2.2 to 3.7 s outward and 3.6 to 4.4 s inward, against an aim of 3 s.
 
