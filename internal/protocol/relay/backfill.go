@@ -60,7 +60,7 @@ func (in *receiver) Joined(link host.Link, encoded string) error {
 		if wasAbandoned && w.on(p).has < name.to {
 			return nil
 		}
-		in.noteOffer(w, now)
+		in.noteOffer(w, name, now)
 		u = in.openRun(name)
 		u.download = download{in: in, missing: name.pieceCount(), unproven: wasAbandoned}
 		u.set.SeedersOnly = wasAbandoned // an unfinished copy may still hold what spoilt it
@@ -91,6 +91,8 @@ func (in *receiver) isWorthWaitingFor(u *run) bool {
 	case !u.suits(w.have): // mostly a repeat, so only if asking again has brought nothing better
 		return w.lapses > 1
 	case w.lapses > 0 || w.state == awaitingRun || u.to-w.have > longGap*in.cfg.SmallGap:
+		return true
+	case w.state != streaming && in.mayNeedRun(w, w.have, u.to): // it is what a crowd waits for: see [receiver.seek]
 		return true
 	}
 	// No neighbour has these changes yet, so they are too large to be streamed, or are in nobody's tail.

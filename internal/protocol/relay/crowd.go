@@ -85,9 +85,10 @@ func (in *receiver) isInCrowd() bool {
 	})
 }
 
-// noteOffer is called when a run is offered of a writer that had none.
-func (in *receiver) noteOffer(w *writerState, now time.Time) {
-	if c := &in.crowd; w.awaitsOffer && !c.until.IsZero() {
+// noteOffer prolongs the wait, but only for a run that ends one writer's part in it. So the wait is bounded.
+// Short runs, which mend holes in neighbours' streams, never stop coming in a large swarm. See journal 320.
+func (in *receiver) noteOffer(w *writerState, name runName, now time.Time) {
+	if c := &in.crowd; w.awaitsOffer && !c.until.IsZero() && name.suits(w.have) && in.mayNeedRun(w, w.have, name.to) {
 		if until := now.Add(in.lull()); until.After(c.until) {
 			c.until = until
 		}

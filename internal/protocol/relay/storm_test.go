@@ -63,6 +63,11 @@ type stormDepot struct {
 
 // newStorm returns a swarm that is about to heal. The links and all sizes are shrink times smaller than the real ones.
 func newStorm(t testing.TB, seed uint64, size, away, shrink int, path simnet.Path) *storm {
+	return newStormWithTails(t, seed, size, away, shrink, path, []clock.Seq{100_000})
+}
+
+// newStormWithTails is told how many changes the depots that stayed have made since the cut. It deals those in turn.
+func newStormWithTails(t testing.TB, seed uint64, size, away, shrink int, path simnet.Path, tails []clock.Seq) *storm {
 	path.UplinkBytesPerSec /= int64(shrink)
 	path.DownlinkBytesPerSec /= int64(shrink)
 	s := &storm{swarm: newSwarm(t, seed, 0, path, sizes{}), shrink: shrink, difference: transfer.NewBlob(strings.Repeat("d", stormRangeBytes))}
@@ -90,7 +95,7 @@ func newStorm(t testing.TB, seed uint64, size, away, shrink int, path simnet.Pat
 	s.Run(5*time.Second + 20*path.Delay)
 	s.CutOff(s.nodes[:away]...)
 	s.Run(60*time.Second + 20*path.Delay)
-	s.seed(s.nodes[away:], stormMissedBytes/shrink/(size*2/3), true)
+	s.seedChanges(s.nodes[away:], tails, stormMissedBytes/shrink/(size*2/3), true)
 	s.seed(s.nodes[:away], stormBacklogBytes/shrink/(size/3), false)
 	for _, d := range s.stayed {
 		d.enter(4)
@@ -349,6 +354,55 @@ func TestADepotWithFewNeighboursKeepsUpInAStorm(t *testing.T) {
 	slices.SortFunc(s.depots, func(a, b *stormDepot) int { return cmp.Compare(a.convergedAt, b.convergedAt) })
 	if median := s.depots[len(s.depots)/2].convergedAt; took > median+1500*time.Millisecond {
 		t.Errorf("the median node took %v, and the last %v", median, took)
+	}
+}
+
+// The crowd once waited for offers of these runs, and then passed them over as too short. See journal 320.
+func TestAStormTakesNoLongerIfTheTailsHaveFewChanges(t *testing.T) {
+	t.Parallel()
+	const size, shrink = 60, 4
+	for _, tails := range [][]clock.Seq{{400}, {2000}, {3000, 5000, 5000, 5000}} {
+		t.Run(fmt.Sprint(tails), func(t *testing.T) {
+			t.Parallel()
+			s := newStormWithTails(t, 1, size, size/3, shrink, simnet.LEO, tails)
+			passedOver := 0
+			s.every(10, func() {
+				for _, d := range s.back {
+					for _, w := range d.in.crowd.waiting {
+						if w.state == idle && slices.ContainsFunc(w.runs, func(u *run) bool { return u.suits(w.have) && u.set.Seeders() > 0 && !u.overdue }) {
+							passedOver++
+						}
+					}
+				}
+			})
+			took := s.heal()
+			scans, packed := s.sum(func(s Stats) uint64 { return s.Scans }), s.sum(func(s Stats) uint64 { return s.RunsPacked })
+			t.Logf("it took %v, with %d scans for %d runs; %d times a node waited for an offer that it had", took, scans, packed, passedOver)
+			if passedOver > 0 || packed > 7*size {
+				t.Error("that is too much")
+			}
+		})
+	}
+}
+
+// Among a thousand nodes, some neighbour has always just mended a hole in a stream with a short run.
+func TestOffersOfUselessRunsDoNotKeepACrowdWaiting(t *testing.T) {
+	t.Parallel()
+	s := newStormWithTails(t, 1, 45, 15, 4, simnet.LEO, []clock.Seq{3000, 5000})
+	var serial clock.Seq
+	s.every(10, func() {
+		serial++
+		for _, d := range s.back {
+			if i := slices.IndexFunc(d.peers, d.inStep); i >= 0 && len(d.in.crowd.waiting) > 0 {
+				short := runName{writer: d.in.crowd.waiting[0].id, from: 200_000 + serial, to: 200_010 + serial, size: 100, pieceBytes: 100}
+				if err := d.in.Joined(d.peers[i].link, short.encode()); err != nil {
+					t.Error(err)
+				}
+			}
+		}
+	})
+	if took := s.heal(); took > 25*time.Second {
+		t.Errorf("it took %v", took)
 	}
 }
 

@@ -394,9 +394,14 @@ func (s *swarm) lag(quantile float64) time.Duration {
 // seed gives each node a backlog that is in its store and in nobody's tail. If
 // shared, the whole group holds all of it.
 func (s *swarm) seed(group []*node, bytes int, shared bool) {
+	s.seedChanges(group, []clock.Seq{100_000}, bytes, shared)
+}
+
+// seedChanges is seed with backlogs of those lengths, in turn.
+func (s *swarm) seedChanges(group []*node, changes []clock.Seq, bytes int, shared bool) {
 	held := clock.Vector{}
-	for _, n := range group {
-		held[n.writer] = n.blob(100_000, bytes).To
+	for i, n := range group {
+		held[n.writer] = n.blob(changes[i%len(changes)], bytes).To
 	}
 	for _, n := range group {
 		if shared {
