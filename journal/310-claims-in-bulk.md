@@ -44,6 +44,15 @@ In single runs that were not paired, change 1 took a restart from 38 to 31, and 
 
 While it judges that tail, a returning depot holds about 120 MiB more than it does afterwards. The benchmarks' depots never race, so real ones will gain less.
 
+## A region's homecoming
+
+Eight of 24 real-size depots returned together, on a quiet machine with 32 cores and with writes running. Each had a ninth of three hours' bookings, so this says little of 600.
+
+    tideline-lab bench rejoin --workload contend --outage together --depots 24 --scale 0.04 --link-scale 1 --hours 1 --moment 0.02 --age 0 \
+      --bookings-every 3 --folded-bookings-every 100 --margin 2s --seed 3101 --serve=--homecoming --serve=--homecoming-rows=500000
+
+At `f1ad9b75` that took 8.4, 8.7 and 8.5 s, and at `814984f9` 7.5, 8.6 and 8.0. All six went by a homecoming, with clean audits. Other changes lie between those builds too.
+
 ## Wrong guesses, and the options that were not taken
 
 | | |
