@@ -130,7 +130,7 @@ func shutOutLeaf(r *round) {
 	for _, share := range [][]string{nil, {"--leaf", "--read", "drill/", "--write", "drill/"}} {
 		depot, first, secret, planted := fmt.Sprint("ship", r.ops.Add(1)), r.drillKey("first"), r.drillKey("secret"), r.drillKey("planted")
 		r.command(append([]string{r.binary, "swarm", "enroll", filepath.Join(r.dir, "ca"), depot}, share...)...)
-		o := r.startBeside(depot, r.credential(depot), "--upstream", r.peer(0), "--upstream", r.peer(2))
+		o := r.startBeside(depot, r.credential(depot), "--upstream", r.peer(0), "--upstream", r.peer(2), "--pace", "1s")
 		r.await(func() *Event { return o.ask("", "PUT", "/v1/docs/"+first, "{}") }, "^200", P(95), "a new leaf did not join")
 		r.await(r.reader(1, first), "^200", P(93), "a new leaf's write did not arrive")
 		r.await(func() *Event { return r.at(1).call("GET", "/v1/leaves", "") }, regexp.QuoteMeta(depot), P(96), "a leaf is not listed")
