@@ -246,3 +246,10 @@ This is arithmetic, and not a measurement.
 2. **A commit waits for folds,** and a node that is still folding when it comes is out of live sync until it has folded or fetched the epoch. The more nodes, the slower the slowest.
 3. **Clocks and cuts have an entry for each writer.** Their traffic is budgeted, so they would be reported less often, and stalls noticed later. Every start adds one [for good](48-what-grows.md#writers).
 4. **Presence and the quorum lease grow with the roster.** Word of a depot would be [minutes old](09-finding-the-swarm.md), and each tally of votes 2.5 kB.
+
+## Figures from the runbooks
+
+Each is one run on a busy machine, and its build was not recorded.
+
+- With 500,000 quarantine entries on three local nodes, a page of 1,000 took 11 ms, a count 3 to 4 s, and a retry or discard by filter did about 10,000 a second.
+- Moving from a build before 0.2.0, 300,000 documents (411 MB) took 12 s to export and 18 s to import.

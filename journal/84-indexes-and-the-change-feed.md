@@ -58,3 +58,8 @@ One node with 3 million documents of 1.3 KB under one prefix, no peers and no ot
 | the audit after a restart: of the index, and of the feed | 1.4 s, 1.7 s |
 
 One thing was worse than expected. While the two tables were built, LevelDB's own compactions took 58 s of processor time beside the 80 s of our steps, and they do not run at background priority as our steps do.
+
+## A query among 3 million documents
+
+At `28568c4`, a query by an index for 200 whole documents took 11 ms at the median, and 31 to 39 ms at the 99th percentile. In the first seconds after the index was built, it took 13 to 19 ms and up to 50 ms.
+That was over HTTP, on one core of a VM with no other load and with memory for all the data, with 900 queries for each figure.
