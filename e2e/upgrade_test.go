@@ -23,8 +23,7 @@ func buildPreviousRelease(ctx context.Context, t *testing.T) string {
 		return path
 	}
 	dir := t.TempDir()
-	const script = `git -C .. archive "$1" | tar -x -C "$2" && go build -C "$2" -trimpath -buildvcs=false -o tideline ./cmd/tideline`
-	build := exec.CommandContext(ctx, "bash", "-o", "pipefail", "-c", script, "bash", previousRelease, dir)
+	build := exec.CommandContext(ctx, "../scripts/build-previous", filepath.Join(dir, "tideline"), previousRelease)
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("build %s: %v\n%sIf this clone lacks that commit, set PREVIOUS_TIDELINE to its program.", previousRelease, err, out)
 	}

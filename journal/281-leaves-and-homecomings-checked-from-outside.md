@@ -26,7 +26,7 @@ By hand, leaves also kept their writes across a change of format, a refounding, 
 
 ## Rules that were wrong
 
-Each was changed after it had failed, and wants a second reader.
+Each was changed after it had failed. [A second reading](#a-second-reading) follows.
 
 | The rule | Why it asked too much |
 |---|---|
@@ -41,6 +41,26 @@ Each was changed after it had failed, and wants a second reader.
 | The quick search of a zone puts every answer after a take-over in the new term | A deposed home's are in the old one. The full search is unchanged |
 | A node takes a write at the instant that it is started | `astray` now waits until it listens |
 | Each entry in a zone that was taken over is the old home's | Its deletes are listed under the new one, as `docs/homes.md` says |
+
+## A second reading
+
+This is by a reader who wrote none of those changes, in the table's order. Nine stand, and two were laxer than they had to be.
+
+| The rule | Verdict |
+|---|---|
+| When an epoch was asked for | Stands. If no status names the homecoming, the rule is as strict as before |
+| Skipped epochs | Stands. P10, P12 and P13 use only epochs that some answer names |
+| 10 s to cross | **Tightened.** It asked nothing of a leaf's writes, or between depots that only dial out. It now does, while every full node and its links to both are sound |
+| A leaf that calls itself fresh | Stands, since the leaf's promise is P94. That asks only for what all full nodes held |
+| A write that only a leaf has | Stands. The write is still owed at rest |
+| `status --wait` on the old release | Stands. That depot must still become current before it is upgraded |
+| The later of two claims | Stands. Either may win if the first misses the epoch, and the `lock` clients test that just one does |
+| A leaf's lapsed values | Stands. A home that is a depot must still list them while cut off |
+| The quick search | Stands. Any order that it finds is one for the full search too |
+| Entries after a take-over | **Tightened.** Any `recovered` entry passed. It must now have no values, and the deposed home must have been able to grant a delete or a put of that key |
+
+The search that did not end, of `takeover` with the seed 3080220, took every granted repeat near a take-over for a write that may take effect at any time. But one that names its first change did nothing, and one that names a new change took effect before its answer.
+That is stricter, and leaves 65 doubts of 129. The zone is linearizable, and the search takes under two seconds.
 
 ## Not checked
 

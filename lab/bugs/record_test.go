@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -56,17 +57,19 @@ func TestEveryOpenBugHasAReproduction(t *testing.T) {
 // The simulator and the check each have a list of the failures that they expect.
 const (
 	openHistories = "lab/sim/testdata/open.txt"
-	knownBreaches = "lab/promises/known.txt"
+	knownBreaches = "lab/promises/known.go"
 )
 
-// bugsIn returns the first word of each line of such a list.
+var bugsNamedIn = map[string]*regexp.Regexp{
+	openHistories: regexp.MustCompile(`(?m)^([^#\s]\S*)`),
+	knownBreaches: regexp.MustCompile(`bug: "(.*?)"`),
+}
+
 func bugsIn(t *testing.T, list string) (names []string) {
 	text, err := os.ReadFile(filepath.Join(root, list))
 	must(t, err)
-	for line := range strings.Lines(string(text)) {
-		if name, _, _ := strings.Cut(line, " "); name != "#" {
-			names = append(names, name)
-		}
+	for _, m := range bugsNamedIn[list].FindAllStringSubmatch(string(text), -1) {
+		names = append(names, m[1])
 	}
 	return names
 }

@@ -69,6 +69,8 @@ func (r *round) damage(i int, patterns ...string) {
 
 func damageOneFile(r *round) { r.damage(r.any(), "") }
 
+func damageLog(r *round) { r.damage(r.any(), "^log/") }
+
 // damageEveryPart spares one copy of each write, as docs/formats/store.md lays them out, so nothing may be lost.
 func damageEveryPart(r *round) {
 	r.damage(r.any(), "^superblock", "^snapshots/", "^overlay/", "^(log|ledger|receipts)/", "^derived/", "^aside/", "^lapsed/", "^(vote|time|traffic)")

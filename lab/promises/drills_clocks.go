@@ -15,7 +15,7 @@ func setDeadlinesAstray(r *round) {
 		r.kill(i)
 		r.cutOff(astray)
 		r.fault("clock wrong", i, seconds)
-		r.startWith(i, r.skewed(seconds))
+		r.startSkewed(i, seconds)
 		r.poll("^200", r.statusOf(i))
 		r.edit(i, "put", absolute, doc{"v": 1})
 		began, named := time.Now(), time.Now().Add(2*time.Hour)

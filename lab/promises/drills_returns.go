@@ -168,3 +168,48 @@ func largeReturn(r *round) {
 		r.inspectYard("a document is wrong after the epoch that followed a return", all...)
 	}
 }
+
+// glimpse lets a depot pass on a part of a backlog that builds on another's, and then cuts it off again. The rest must converge
+// and compact without the two. The first may then lose its disk.
+func glimpse(r *round) {
+	away, others := r.some((r.size() - 1) / 2)
+	r.cutOff(away)
+	each(len(away), func(k int) {
+		for range 20 {
+			r.client("bulk", away[k]).bulkBatch(400)
+			r.edit(away[k], "put", r.drillKey("cargo"), doc{"v": noise(40_000)}) // so that the backlog takes some seconds to cross
+		}
+	})
+	writer, _ := splitChange(r.edit(away[0], "put", r.drillKey("last"), doc{"v": 1}))
+	r.compactTimes(1, others)
+	had := r.client("rig", others[0]).clock().applied()[writer]
+	r.net.setThin(away[0], true)
+	r.cutOff(away[1:])
+	for end := r.now() + 20; r.now() < end && r.client("rig", others[0]).clock().applied()[writer] == had; {
+		sleep(0.05)
+	}
+	r.client("metrics", away[0]).call("GET", "/metrics", "")
+	r.setLinks(fmt.Sprint("each alone ", away), func(a, b int) bool { return slices.Contains(others, a) && slices.Contains(others, b) })
+	r.net.setThin(away[0], false)
+	r.lull(others)
+	if r.Intn(2) == 0 {
+		r.replace(away[0], "wipe")
+	}
+}
+
+// lull stops the clients of some nodes, which must then come to hold the same, compact, and hold the same again.
+func (r *round) lull(nodes []int) {
+	for _, i := range nodes {
+		r.swarm.nodes[i].clients.Lock()
+		defer r.swarm.nodes[i].clients.Unlock()
+	}
+	compare := func() *Event {
+		views := make([]string, len(nodes))
+		each(len(nodes), func(k int) { views[k] = r.client("lull", nodes[k]).fingerprint() })
+		views = slices.Compact(views)
+		return &Event{Node: nodes[0], Path: "different views", Status: len(views), Err: strings.Join(views, " ")}
+	}
+	r.await(compare, "^1 .", P(31), "a majority did not converge while the others were away")
+	r.await(func() *Event { return r.client("lull", nodes[0]).call("POST", "/v1/epochs", "") }, "^200", P(14), "a majority could not compact")
+	r.await(compare, "^1 .", P(31), "a majority did not converge while the others were away")
+}

@@ -106,10 +106,9 @@ func drift(r *round) {
 	all := r.Perm(r.size())
 	right, wrong := all[0], all[1]
 	for _, seconds := range []string{"-28", "28"} {
-		r.command("scripts/build-skewed", r.skewed(seconds), seconds)
 		r.kill(wrong)
 		r.fault("clock wrong", wrong, seconds)
-		r.startWith(wrong, r.skewed(seconds))
+		r.startSkewed(wrong, seconds)
 		r.seat(all, P(72))
 		sleep(3) // it reads its neighbours' clocks
 		key, began, holder := r.drillKey("drift"), r.now(), map[string]int{"-28": wrong, "28": right}[seconds]

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"unsafe"
@@ -46,6 +45,10 @@ func replaceByRunbook(r *round) {
 	r.cutOff(these)
 	r.compactTimes(1+r.Intn(2), others)
 	r.client("metrics", i).call("GET", "/metrics", "")
+	r.drainAndWipe(i)
+}
+
+func (r *round) drainAndWipe(i int) {
 	clients := &r.swarm.nodes[i].clients
 	clients.Lock()
 	r.heal()
@@ -120,15 +123,13 @@ func (s *swarm) limitFiles(i int, size uint64) {
 // skews are the seconds by which a wrong clock is off.
 var skews = []string{"3600", "-3600"}
 
-func (s *swarm) skewed(seconds string) string { return filepath.Join(s.dir, "tideline"+seconds) }
-
 // wrongClock runs one node with a wrong clock, in touch and cut off, and then mends it.
 func wrongClock(r *round) {
 	these, others := r.some(1)
 	i, seconds := these[0], skews[r.Intn(len(skews))]
 	r.kill(i)
 	r.fault("clock wrong", i, seconds)
-	r.startWith(i, r.skewed(seconds))
+	r.startSkewed(i, seconds)
 	r.wait(5, 7)
 	r.compact(r.any())
 	r.client("alarms", i).call("GET", "/v1/status", "")
@@ -181,5 +182,39 @@ func inTurn(faults ...func(*round)) func(*round) {
 			fault(r)
 			r.mend()
 		}
+	}
+}
+
+// cloneDisk gives a node a copy of another's folder, taken while that was running, as a file system's snapshot would be.
+func cloneDisk(r *round) {
+	pair, _ := r.some(2)
+	i, source := pair[0], pair[1]
+	r.pause(source, true)
+	sleep(0.2) // a signal does not stop a system call that is under way
+	r.fault("copy", i, "another's")
+	r.command("cp", "-a", r.data(source), r.data(i)+".copy")
+	r.pause(source, false)
+	r.compactTimes(r.Intn(3), r.Perm(r.size()))
+	r.replace(i, "restore")
+}
+
+// startAlone restarts a node that is cut off: on its own disk, or else after a "wipe" or a "restore".
+func startAlone(how string) func(*round) {
+	return func(r *round) {
+		all := r.Perm(r.size())
+		if how == "restore" {
+			r.takeCopy(all[0])
+		}
+		r.seat(all, P(72))
+		r.cutOff(all[:1])
+		if r.kill(all[0]); how != "" {
+			r.replaceDisk(all[0], how)
+		}
+		sleep(0.1)
+		r.start(all[0])
+		sleep(2)
+		r.heal()
+		r.allCurrent(all...)
+		sleep(2)
 	}
 }

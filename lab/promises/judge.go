@@ -46,7 +46,7 @@ type judge struct {
 type breach struct {
 	promises []int
 	rule     string
-	example  string
+	evidence []any // it must not be changed afterwards
 }
 
 // A write is one request that edits documents, with all its resends.
@@ -83,9 +83,13 @@ func (j *judge) expect(holds bool, promises []int, rule string, evidence ...any)
 		j.checked[p]++
 	}
 	if !holds {
-		j.breaches = append(j.breaches, breach{promises, rule, padding.ReplaceAllString(strings.TrimSpace(fmt.Sprintln(evidence...)), "~")})
+		j.breaches = append(j.breaches, breach{promises, rule, evidence})
 	}
 	return holds
+}
+
+func (b breach) example() string {
+	return padding.ReplaceAllString(strings.TrimSpace(fmt.Sprintln(b.evidence...)), "~")
 }
 
 var padding = regexp.MustCompile(`~[t0-9]+`)
@@ -247,7 +251,7 @@ func (j *judge) survivesAmong(w *write, holders int) bool {
 	if w.Status == 200 && strings.Contains(w.Path, "copies=2") && !together {
 		return true
 	}
-	if lost.Who == "restore" && w.T1 < j.previous(w.Node, lost.T0, "copy").T0 {
+	if copied := j.previous(w.Node, lost.T0, "copy"); lost.Who == "restore" && copied.Note != "another's" && w.T1 < copied.T0 {
 		if later := j.next(w.Node, lost.T0+1e-6, "wipe"); later == nil {
 			return true
 		}
@@ -425,6 +429,7 @@ func (j *judge) judge() *judge {
 	j.judgeEpochs()
 	j.judgeStaleness()
 	j.judgeShapes()
+	j.judgeAnswers()
 	j.judgeResends()
 	j.judgeAudits()
 	j.judgeOwn()
@@ -448,8 +453,8 @@ func (j *judge) judge() *judge {
 	return j
 }
 
-// print gives a verdict for each promise, and says whether all held.
-func (j *judge) print(examples int, known map[string]string) bool {
+// print gives a verdict for each promise, and says whether an open bug explains every breach.
+func (j *judge) print(examples int) bool {
 	faults, acked := map[string]int{}, 0
 	for _, f := range j.faults {
 		if !slices.Contains([]string{"start", "resume", "disk works", "clock right", "burst ends", "readmitted", "home settled"}, f.Who) && f.Note != "heal" {
@@ -463,8 +468,14 @@ func (j *judge) print(examples int, known map[string]string) bool {
 	}
 	rules, broken := map[string][]breach{}, map[int]int{}
 	var order, failed []string
+	allKnown := true
 	for _, b := range j.breaches {
 		name := strings.ReplaceAll(fmt.Sprint("P", strings.Trim(fmt.Sprint(b.promises), "[]")), " ", ",P") + ": " + b.rule
+		if bug := j.bugBehind(b); bug != "" {
+			name += ", by the open bug " + bug
+		} else {
+			allKnown = false
+		}
 		if rules[name] == nil {
 			order = append(order, name)
 		}
@@ -486,16 +497,10 @@ func (j *judge) print(examples int, known map[string]string) bool {
 		}
 	}
 	fmt.Println("not covered:", strings.Join(uncovered, " "))
-	allKnown := true
 	for _, name := range order {
 		fmt.Printf("\nBREACH %s (%d)\n", name, len(rules[name]))
-		if bug := known[rules[name][0].rule]; bug != "" {
-			fmt.Println("    expected, from the open bug", bug)
-		} else {
-			allKnown = false
-		}
 		for _, b := range rules[name][:min(examples, len(rules[name]))] {
-			fmt.Println("   ", b.example)
+			fmt.Println("   ", b.example())
 		}
 	}
 	verdict := "every promise that was tested held"

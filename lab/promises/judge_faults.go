@@ -132,3 +132,14 @@ func (j *judge) judgeFaults() {
 		}
 	}
 }
+
+// aloneSinceStart says whether no other node's word can have reached the process that answered a call.
+func (j *judge) aloneSinceStart(e *Event) bool {
+	start := j.previous(e.Node, e.T1, "start")
+	for other := range j.size {
+		if other != e.Node && j.reach(other, start.T0, e.T1)[e.Node] {
+			return false
+		}
+	}
+	return start.Run == e.Run
+}

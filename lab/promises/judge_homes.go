@@ -138,7 +138,7 @@ func (z *zoneRecord) judgeRead(e *Event) {
 	shown := craneOf(e.A().Doc)
 	source := z.byToken[shown.holder]
 	if shown.holder != "" {
-		z.expect(source != nil && source.began() < e.T1 && (source.answer != nil && source.answer.ok() || len(z.doubts(source)) > 0),
+		z.expect(source != nil && source.began() < e.T1 && (source.answer != nil && source.answer.ok() || len(z.doubts(source))+len(z.regrants(source)) > 0),
 			P(87, 5), "a zone shows a write that was refused, or never made", e)
 	}
 	if source != nil && param(e, "at") == "" {
@@ -149,14 +149,25 @@ func (z *zoneRecord) judgeRead(e *Event) {
 		return
 	}
 	if mine := w.edits[0]; mine.Op != "increment" && source != nil && source != w {
-		older := source.answer != nil && source.answer.T1 < w.began() && len(z.doubts(source)) == 0 || shown == z.content[mine.Key+mine.IfMatch]
+		older := source.answer != nil && source.answer.T1 < w.began() && len(z.doubts(source))+len(z.regrants(source)) == 0 || shown == z.content[mine.Key+mine.IfMatch]
 		z.expect(!older, P(87, 26), "a node does not show a grant that it answered with a 200", w.answer, e)
 	}
 }
 
-// isLateGrant says whether an entry is in a zone that was taken over, and is the deposed home's. The successor lists its deletes as recovered.
+// isLateGrant says whether an entry is in a zone that was taken over, and is the deposed home's.
+// The successor lists its deletes and removals as recovered, so such an entry has no values.
 func (j *judge) isLateGrant(entry *Answer) bool {
 	return slices.ContainsFunc(j.faults, func(f *Event) bool {
-		return f.Who == "home deposed" && (f.Node == nodeNamed(entry.Node) || entry.Reason == "recovered") && strings.HasPrefix(entry.Key, zonePrefix(nodeNamed(f.Note)))
+		return f.Who == "home deposed" && strings.HasPrefix(entry.Key, zonePrefix(nodeNamed(f.Note))) &&
+			(f.Node == nodeNamed(entry.Node) || entry.Reason == "recovered" && craneOf(entry.Doc) == crane{} && j.mayHaveRemoved(j.lossAt(f), entry.Key))
+	})
+}
+
+// mayHaveRemoved says whether a home can have granted a delete or a put of a key while it was being deposed, or in the second before.
+func (j *judge) mayHaveRemoved(l loss, key string) bool {
+	return slices.ContainsFunc(j.events, func(e *Event) bool {
+		reached := e.T0 < l.T0 || e.Node == l.Node && e.T0 < l.settled
+		return e.Kind == "zone" && e.Method != "GET" && (e.ok() || inDoubt(e)) && reached && e.T1 > l.T0-1 &&
+			slices.ContainsFunc(editsOf(e), func(x edit) bool { return x.Key == key && (x.Op == "delete" || x.Op == "put") })
 	})
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -104,7 +105,18 @@ func (z *zoneRecord) doubts(w *zoneWrite) (found []*Event) {
 		found = append(found, w.attempts[i])
 	}
 	for _, e := range w.repeats {
-		if (e.ok() || inDoubt(e)) && z.forgets(w.zone, w.began(), e.T1) {
+		if inDoubt(e) && z.forgets(w.zone, w.began(), e.T1) {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
+// regrants returns the repeats that were granted afresh by a home which had forgotten the key: each is the first to name a change.
+func (z *zoneRecord) regrants(w *zoneWrite) (found []*Event) {
+	for _, e := range w.repeats {
+		sameChange := func(o *Event) bool { return ownChange(o.A().Change) == ownChange(e.A().Change) }
+		if e.ok() && z.forgets(w.zone, w.began(), e.T1) && !sameChange(w.answer) && !slices.ContainsFunc(found, sameChange) {
 			found = append(found, e)
 		}
 	}
@@ -115,13 +127,14 @@ func (z *zoneRecord) doubts(w *zoneWrite) (found []*Event) {
 type doubt struct {
 	*Event
 	write *zoneWrite
+	until float64 // no request that begins later is the first to meet its effect
 }
 
 // explain makes a step of a request on some keys. If its answer is impossible as things stand, up to three doubts on those keys may take effect first.
 // An increment has no answer that could show the need, so they always may before one. As steps of their own, they would make the search too long.
 func (z *zoneRecord) explain(zone int, e *Event, keys []edit, doubts []doubt, request func(*cranes) bool) step {
 	doubts = slices.DeleteFunc(slices.Clone(doubts), func(d doubt) bool {
-		return d.T0 > e.T1 || !slices.ContainsFunc(d.write.edits, func(a edit) bool {
+		return d.T0 > e.T1 || e.T0 > d.until || !slices.ContainsFunc(d.write.edits, func(a edit) bool {
 			return slices.ContainsFunc(keys, func(b edit) bool { return a.Key == b.Key && (a.Op != "increment" || b.Op != "increment") })
 		})
 	})
@@ -168,8 +181,8 @@ func (w *zoneWrite) outlives(l *Event) bool {
 
 // history turns what the clients saw of a zone into steps of the model.
 // If it is narrow, a write that was answered in a new term must have been decided in that term, and one writer's grants must come in the order of their changes.
-// That is stricter than the promise, and much quicker to search. So is leaving out the doubts that got no answer.
-func (z *zoneRecord) history(zone int, narrow, withDoubts bool) (ops []porcupine.Operation) {
+// That is stricter than the promise, and much quicker to search. So is a bound on how many seconds a doubt lingers after its attempt.
+func (z *zoneRecord) history(zone int, narrow bool, linger float64) (ops []porcupine.Operation) {
 	add := func(t0, t1 float64, about any, s step) {
 		ops = append(ops, porcupine.Operation{Input: s, Output: about, Call: int64(t0 * 1e6), Return: int64(t1 * 1e6)})
 	}
@@ -180,9 +193,7 @@ func (z *zoneRecord) history(zone int, narrow, withDoubts bool) (ops []porcupine
 			continue
 		}
 		for _, e := range z.doubts(w) {
-			if withDoubts || e.ok() {
-				doubts = append(doubts, doubt{e, w})
-			}
+			doubts = append(doubts, doubt{e, w, e.T1 + linger})
 		}
 		if w.answer != nil {
 			answered = append(answered, w)
@@ -225,6 +236,13 @@ func (z *zoneRecord) history(zone int, narrow, withDoubts bool) (ops []porcupine
 			}
 			return write(s)
 		})
+		for _, again := range z.regrants(w) {
+			began := again.T0
+			if earlier := z.doubts(w); earlier != nil { // this may only report what that did
+				began = min(began, earlier[0].T0)
+			}
+			add(began, again.T1, again, z.explain(zone, again, w.edits, doubts, func(c *cranes) bool { return z.apply(c, w) }))
+		}
 	}
 	since := 0.0
 	for _, l := range z.losses[zone] {
@@ -242,10 +260,10 @@ func (z *zoneRecord) history(zone int, narrow, withDoubts bool) (ops []porcupine
 
 // judgeOrder requires that a zone's history is linearizable. A search that does not end is a breach too.
 func (z *zoneRecord) judgeOrder(zone int) {
-	ops := z.history(zone, false, true)
+	ops := z.history(zone, false, math.Inf(1))
 	z.checked[85] += len(ops)
-	for _, withDoubts := range []bool{false, true} {
-		if porcupine.CheckOperationsTimeout(zoneModel.ToModel(), z.history(zone, true, withDoubts), 10*time.Second) == porcupine.Ok {
+	for _, linger := range []float64{2, 15} {
+		if porcupine.CheckOperationsTimeout(zoneModel.ToModel(), z.history(zone, true, linger), 10*time.Second) == porcupine.Ok {
 			return
 		}
 	}

@@ -248,9 +248,13 @@ func (j *judge) somethingWaits(before, after *Event, resting map[string][]*write
 func (j *judge) judgeLag(w *write) {
 	for other := range j.Full {
 		t0, t1 := w.t0-10, w.T1+10
-		sound := w.acked && !w.stale() && other != w.Node && j.canLink(other, w.Node) && j.size <= 6 && j.linked(other, w.Node, t0, t1)
+		sound := !j.faultsUnknown() && w.acked && !w.stale() && other != w.Node && j.size <= 6 && j.linked(other, w.Node, t0, t1)
+		relayed := !j.canLink(other, w.Node) // then any node may be on the way
+		for via := 0; relayed && via < j.Full; via++ {
+			sound = sound && j.linked(w.Node, via, t0, t1) && j.linked(via, other, t0, t1) && j.frozen(via, t0, t1) == 0
+		}
 		for _, f := range j.faults {
-			if f.Who != "links" && f.T0 > t0-15 && f.T0 < t1 && (f.Node == other || f.Node == w.Node || f.Who == "stall") && f.T0 > j.marks["load"].T0 {
+			if f.Who != "links" && f.T0 > t0-15 && f.T0 < t1 && (relayed || f.Node == other || f.Node == w.Node || f.Who == "stall") && f.T0 > j.marks["load"].T0 {
 				sound = false
 			}
 		}
@@ -301,13 +305,16 @@ func (j *judge) judgeSums() {
 				}
 				got := number(e.A().Doc[field])
 				var most int64
+				oneWriter, passed := true, got == 0 // another writer's increments may overtake those of a process that has ended
 				for _, w := range parts[part{key, field}] {
 					if w.t0 < e.T1 {
 						most += number(w.edits[0].Doc[field])
+						oneWriter, passed = oneWriter && w.acked && w.writer == parts[part{key, field}][0].writer, passed || most == got
 					}
 				}
 				total += got
 				j.expect(got <= most, P(4), "a counter has more than was sent", field, "at most", most, e)
+				j.expect(passed || !oneWriter, P(4), "a counter has an increment without one that its writer made before", field, e)
 				if field == mine {
 					j.expect(got >= most, P(25), "a counter lacks its client's increments", field, "expected", most, e)
 				}
@@ -472,7 +479,9 @@ func (j *judge) judgeWatches() {
 				end = t1 + 10 + j.frozen(node, t1, end)
 			}
 			stopped := j.next(node, was.T0, "kill")
-			within := func(t float64) bool { return t > was.T0 && (t < end || stopped != nil && stopped.T0 < end) }
+			within := func(t float64) bool {
+				return t > was.T0 && (t < end || j.faultsUnknown() || stopped != nil && stopped.T0 < end)
+			}
 			j.expect(slices.ContainsFunc(named[key], within) || slices.ContainsFunc(named[""], within), P(64), "a key changed, and its watch said nothing", was, "then, by", t1, encode(now.content()))
 		}
 		for _, e := range j.calls {

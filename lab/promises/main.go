@@ -8,7 +8,6 @@ import (
 	"math/rand"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -27,10 +26,12 @@ func must(err error) {
 
 func main() {
 	seed := flag.Int64("seed", 1, "picks the requests, the faults and the latency, but not their interleaving")
-	scenarioName := flag.String("scenario", "mixed", "see --list")
+	scenarioName := flag.String("scenario", "mixed", "one of --list, several with commas between them, or all")
 	seconds := flag.Float64("seconds", 60, "how long the load lasts")
+	brief := flag.Bool("brief", false, "in place of --seconds: a third of the load, for as long as the scenario needs to meet its fault")
 	binary := flag.String("binary", "", "the tideline program")
-	previous := flag.String("previous", "", "for the scenario upgrade: the program that the nodes begin with")
+	previous := flag.String("previous", "", "for the scenarios that upgrade: the program that the nodes begin with")
+	skewed := flag.String("skewed", "", "for the scenarios with wrong clocks: the program from scripts/build-skewed, which they otherwise build")
 	serve := flag.String("serve", "", "more flags for every node")
 	out := flag.String("out", "", "a folder to keep the record and the nodes' logs in; by default they are kept only if a promise broke")
 	judgeFile := flag.String("judge", "", "judge this record, and run nothing")
@@ -38,7 +39,8 @@ func main() {
 	selfTest := flag.Bool("self-test", false, "plant flaws in the record, one at a time, and require that each is caught")
 	examples := flag.Int("examples", 2, "how many examples to print for each broken rule")
 	list := flag.Bool("list", false, "list the scenarios")
-	knownFile := flag.String("known", "", "a file of the rules that open bugs are known to break; their breaches do not fail the run")
+	var urls []string
+	flag.Func("url", "check a swarm of your own, which you harm yourself; give one for each node", func(url string) error { urls = append(urls, url); return nil })
 	flag.Parse()
 	if *list {
 		for _, s := range scenarios {
@@ -49,12 +51,22 @@ func main() {
 
 	keep, path := *out != "", *judgeFile
 	if path == "" {
-		i := slices.IndexFunc(scenarios, func(s scenario) bool { return s.name == *scenarioName })
-		if i < 0 {
-			must(fmt.Errorf("there is no scenario %q", *scenarioName))
+		chosen := scenariosNamed(*scenarioName)
+		if len(chosen) > 1 && urls == nil {
+			if !playSeries(chosen, *seed, *out, os.Args[1:]) {
+				os.Exit(1)
+			}
+			return
 		}
-		if scenarios[i].smallDisks || scenarios[i].images {
-			rerunWithOwnMounts(scenarios[i].images)
+		sc := chosen[0]
+		if urls != nil {
+			sc = givenScenario(urls)
+		}
+		if *brief {
+			sc, *seconds = sc.briefly()
+		}
+		if sc.smallDisks || sc.images {
+			rerunWithOwnMounts(sc.images)
 		}
 		var err error
 		if !keep {
@@ -63,17 +75,18 @@ func main() {
 		}
 		must(os.MkdirAll(*out, 0o700))
 		path = filepath.Join(*out, "record.jsonl.gz")
-		record(scenarios[i], *seed, *seconds, *binary, *previous, strings.Fields(*serve), *out, path)
+		record(sc, *seed, *seconds, programs{*binary, *previous, *skewed}, strings.Fields(*serve), *out, path)
 	}
 
 	events, passed := load(path), true
+	learnNames(events)
 	switch {
 	case *story != "":
 		newJudge(events).tell(*story)
 	case *selfTest:
 		passed = plantFlaws(events)
 	default:
-		if passed = newJudge(events).judge().print(*examples, readKnown(*knownFile)); !passed {
+		if passed = newJudge(events).judge().print(*examples); !passed {
 			fmt.Fprintln(os.Stderr, "the record is", path)
 		}
 	}
@@ -85,9 +98,12 @@ func main() {
 	}
 }
 
-func record(sc scenario, seed int64, seconds float64, binary, previous string, flags []string, out, path string) {
+func record(sc scenario, seed int64, seconds float64, with programs, flags []string, out, path string) {
 	dir, err := os.MkdirTemp(out, "nodes-")
 	must(err)
+	if !sc.upgrades {
+		with.previous = ""
+	}
 	if sc.nodes == 0 {
 		sc.nodes = 5
 	}
@@ -100,7 +116,7 @@ func record(sc scenario, seed int64, seconds float64, binary, previous string, f
 	flags = append(strings.Fields(sc.serve), flags...)
 	delay := []time.Duration{0, 5, 20, 45, 45, 120, 300}[seed%7] * time.Millisecond
 	r := &round{scenario: sc, seed: seed, Rand: rand.New(rand.NewSource(seed)),
-		swarm: &swarm{recorder: newRecorder(path), binary: binary, previous: previous, dir: dir, flags: flags, smallDisks: sc.smallDisks, images: sc.images,
+		swarm: &swarm{recorder: newRecorder(path), programs: with, dir: dir, flags: flags, smallDisks: sc.smallDisks, images: sc.images,
 			shape: shape{sc.nodes, sc.leaves, sc.partials, sc.hubs}, net: &network{delay: delay, hubs: sc.hubs, rate: sc.rate}}}
 	cleanUp = func() {
 		cleanUp = func() {}

@@ -205,7 +205,7 @@ var flaws = []flaw{
 		return p.once(func(e *Event) bool { return e.Who == "converged" }, func(e *Event, _ doc) { e.Value = 90 })
 	}},
 	{32, "one node differs at rest", func(p *planter) bool {
-		return p.once(both(got("audit 1", "/v1/docs?prefix=mix/"), func(e *Event) bool { return e.Node == 1 && e.T0 > p.audits[1].at }), func(_ *Event, a doc) { a["docs"] = a["docs"].([]any)[1:] })
+		return p.once(both(got("audit 1", "/v1/docs?prefix=mix/"), func(e *Event) bool { return e.Node == 1 && e.T0 > p.audits[1].at && len(e.A().Docs) > 0 }), func(_ *Event, a doc) { a["docs"] = a["docs"].([]any)[1:] })
 	}},
 	{37, "a replaced value comes back", func(p *planter) bool {
 		return p.someMove("fields", func(h *history, m *move, rest values) bool {
@@ -401,7 +401,7 @@ func tryFlaws(sound *judge, flaws []flaw) []string {
 }
 
 func plantFlaws(events []*Event) bool {
-	all, total := slices.Concat(flaws, rarerFlaws, zoneFlaws), map[string]int{}
+	all, total := slices.Concat(flaws, subtlerFlaws, diskFlaws, rarerFlaws, zoneFlaws), map[string]int{}
 	for i, outcome := range tryFlaws(newJudge(events).judge(), all) {
 		fmt.Printf("%-9s P%-3d %s\n", outcome, all[i].promise, all[i].about)
 		total[outcome]++

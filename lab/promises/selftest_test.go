@@ -23,18 +23,20 @@ func judgeKept(t *testing.T, name string) *judge {
 	defer record.Close()
 	sound := newJudge(readEvents(record)).judge()
 	for _, b := range sound.breaches {
-		t.Errorf("with no flaw planted: %s: %s", b.rule, b.example)
+		t.Errorf("with no flaw planted: %s: %s", b.rule, b.example())
 	}
 	return sound
 }
 
-func TestTheJudgeCatchesEachFlawInAZone(t *testing.T) {
-	for i, outcome := range tryFlaws(judgeKept(t, "zones"), zoneFlaws) {
+func requireCaught(t *testing.T, record string, flaws []flaw) {
+	for i, outcome := range tryFlaws(judgeKept(t, record), flaws) {
 		if outcome != caught {
-			t.Errorf("%s: P%d, %s", outcome, zoneFlaws[i].promise, zoneFlaws[i].about)
+			t.Errorf("%s: P%d, %s", outcome, flaws[i].promise, flaws[i].about)
 		}
 	}
 }
+
+func TestTheJudgeCatchesEachFlawInAZone(t *testing.T) { requireCaught(t, "zones", zoneFlaws) }
 
 func TestTheJudgeCatchesEachFlaw(t *testing.T) {
 	sound := judgeKept(t, "sample")
@@ -45,3 +47,7 @@ func TestTheJudgeCatchesEachFlaw(t *testing.T) {
 		}
 	}
 }
+
+func TestTheJudgeCatchesEachSubtlerFlaw(t *testing.T) { requireCaught(t, "sample", subtlerFlaws) }
+
+func TestTheJudgeCatchesEachFlawOfADisk(t *testing.T) { requireCaught(t, "mishaps", diskFlaws) }

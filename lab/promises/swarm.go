@@ -19,16 +19,22 @@ import (
 type swarm struct {
 	*recorder
 	shape
-	binary, dir string
-	previous    string // the program that nodes run until they are upgraded, if that is another
-	flags       []string
-	ticket      string // of the last refounding, which every node then follows
-	smallDisks  bool
-	images      bool
-	subnet      string // each run has loopback addresses of its own, so that runs can overlap
-	net         *network
-	nodes       []*node
-	ops         atomic.Int64
+	programs
+	dir        string
+	flags      []string
+	ticket     string // of the last refounding, which every node then follows
+	smallDisks bool
+	images     bool
+	subnet     string // each run has loopback addresses of its own, so that runs can overlap
+	net        *network
+	nodes      []*node
+	ops        atomic.Int64
+}
+
+type programs struct {
+	binary   string
+	previous string // what nodes run until they are upgraded, if that is another
+	skewed   string // what a node with a wrong clock runs
 }
 
 type node struct {
@@ -45,7 +51,7 @@ type node struct {
 	clients   sync.RWMutex // locked while the depot's clients are stopped
 }
 
-const proxyPort, peerPort, apiPort, redisPort = 22080, 22300, 22400, 22700
+const proxyPort, peerPort, apiPort, redisPort = 24080, 24300, 24400, 24700
 
 func name(i int) string            { return fmt.Sprintf("d%d", i) }
 func (s *swarm) ip(i int) string   { return fmt.Sprintf("%s.%d", s.subnet, i+1) }
@@ -53,6 +59,9 @@ func (s *swarm) data(i int) string { return filepath.Join(s.dir, name(i)) }
 
 // nodeNamed undoes name, also for a depot that was enrolled again. It is -1 for any other.
 func nodeNamed(depot string) int {
+	if i, given := givenNames[depot]; given {
+		return i
+	}
 	i := -1
 	_, _ = fmt.Sscanf(depot, "d%d", &i)
 	return i
@@ -141,11 +150,14 @@ func (s *swarm) fault(what string, i int, note string) {
 
 func (s *swarm) start(i int) { s.startWith(i, s.program(i)) }
 
-func (s *swarm) startWith(i int, binary string) {
+// startSkewed starts a node with a clock that is off by some seconds.
+func (s *swarm) startSkewed(i int, seconds string) { s.startWith(i, s.skewed, "CLOCK_SKEW="+seconds) }
+
+func (s *swarm) startWith(i int, binary string, env ...string) {
 	n := s.nodes[i]
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.process != nil {
+	if _, given := n.http.Transport.(givenNode); given || n.process != nil {
 		return
 	}
 	n.run++
@@ -158,7 +170,7 @@ func (s *swarm) startWith(i int, binary string) {
 	must(err)
 	defer log.Close()
 	cmd := exec.Command(binary, append(words, s.linkFlags(i)...)...)
-	cmd.Env = append(os.Environ(), fmt.Sprintf("ALL_PROXY=socks5://%s:%d", s.ip(i), proxyPort), "NO_PROXY=", "no_proxy=")
+	cmd.Env = append(append(os.Environ(), env...), fmt.Sprintf("ALL_PROXY=socks5://%s:%d", s.ip(i), proxyPort), "NO_PROXY=", "no_proxy=")
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	s.add(&Event{Kind: "fault", Who: "start", Node: i, Run: n.run, Disk: n.disk, T0: s.now()})

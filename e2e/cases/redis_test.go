@@ -1,4 +1,4 @@
-package check
+package cases
 
 import (
 	"fmt"
@@ -8,7 +8,7 @@ import (
 
 // redis tries the commands of docs/redis.md, and how their writes merge across depots.
 func (t *tables) redis() {
-	last := len(t.run.Nodes) - 1
+	last := len(t.urls) - 1
 	away := t.swarm.Nodes()[last]
 
 	t.row("each Redis command answers as documented, and HTTP shows its write", func() {
@@ -44,7 +44,7 @@ func (t *tables) redis() {
 		t.compacted()
 		t.swarm.Heal(away)
 		t.converge()
-		for node := range t.run.Nodes {
+		for node := range t.urls {
 			t.replies(node, "HGETALL hash/1", "[by bo moves 114 status busy]", "EXISTS hash/2", "0")
 			got, want := t.outcome(node, "hash/2"), `null deleted:{"late":"yes"}`
 			t.expect(got == want, "node %d has hash/2 as %s, want %s", node, got, want)

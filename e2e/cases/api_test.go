@@ -1,4 +1,4 @@
-package check
+package cases
 
 import (
 	"context"
@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-
-	"github.com/tidewater-freight/tideline/lab/check/history"
 )
 
 const mebibyte = 1 << 20
@@ -23,7 +21,7 @@ func batchOf(edits int) string {
 	for i := range edits {
 		all = append(all, object{"op": "put", "key": fmt.Sprintf("many/%04d", i), "doc": object{"i": i}})
 	}
-	return history.Canonical(object{"edits": all})
+	return canonical(object{"edits": all})
 }
 
 func (t *tables) requests() {
@@ -101,7 +99,7 @@ func (t *tables) requests() {
 	t.row("status, epochs and the operator's pages", func() {
 		t.converge()
 		status, chain := t.ok(0, "GET", "/v1/status", ""), t.ok(0, "GET", "/v1/epochs", "").Epochs
-		t.expect(status.State == "current" && len(status.Voters) == len(t.run.Nodes), "want all to vote in %v", status.Call)
+		t.expect(status.State == "current" && len(status.Voters) == len(t.urls), "want all to vote in %v", status.Call)
 		t.expect(len(chain) > 1 && status.Epoch != nil && chain[len(chain)-1].Hash == status.Epoch.Hash && chain[len(chain)-1].Parent == chain[len(chain)-2].Hash,
 			"want the chain %v to end in the epoch of %v", chain, status.Call)
 		for _, path := range []string{"/healthz", "/readyz", "/metrics", "/openapi.json", "/", "/v1/members"} {
@@ -192,7 +190,7 @@ func (t *tables) watches() {
 		t.compacted()
 		t.converge()
 		e := t.awaitEvent(1, ready.id)
-		t.expect(slices.Equal(e.keys, []string{"watched/a"}) && len(e.data.Docs) == 1 && history.Canonical(e.data.Docs[0].Value) == `{"n":1}`,
+		t.expect(slices.Equal(e.keys, []string{"watched/a"}) && len(e.data.Docs) == 1 && canonical(e.data.Docs[0].Value) == `{"n":1}`,
 			"want the change to watched/a, not %+v", e)
 		e = t.awaitEvent(2, ready.id)
 		t.expect(e.kind == "reset", "want reset for another node's id, not %+v", e)

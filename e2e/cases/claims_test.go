@@ -1,12 +1,10 @@
-package check
+package cases
 
 import (
 	"errors"
 	"fmt"
 	"net/http"
 	"strings"
-
-	"github.com/tidewater-freight/tideline/lab/check/history"
 )
 
 // A lateClaim is made, earlier by the clock, at a node that is away while a rival becomes final.
@@ -56,7 +54,7 @@ func (t *tables) finality() {
 			t.expect(!t.ok(home, http.MethodGet, "/v1/docs/"+keyOf(i), "").Final, "%s is final before any epoch holds it", keyOf(i))
 		}
 		t.compacted()
-		t.must(until(t.ctx, history.ConvergeWithin, func() error {
+		t.must(until(t.ctx, convergeWithin, func() error {
 			for _, doc := range t.list(home, "/v1/docs?prefix=final/").Docs {
 				if !doc.Final {
 					return errors.New("want " + doc.Key + " to be final")

@@ -1,17 +1,15 @@
-package check
+package cases
 
 import (
 	"encoding/json"
 	"errors"
 	"net/http"
 	"time"
-
-	"github.com/tidewater-freight/tideline/lab/check/history"
 )
 
 // applications tries what an application may ask for beyond plain reads and writes.
 func (t *tables) applications() {
-	last := len(t.run.Nodes) - 1
+	last := len(t.urls) - 1
 	away := t.swarm.Nodes()[last]
 
 	t.row("a write with two copies outlives its own depot's disk", func() {
@@ -41,7 +39,7 @@ func (t *tables) applications() {
 		t.compacted()
 		time.Sleep(time.Until(expires)) // digests that are taken on both sides of a deadline differ
 		t.converge()
-		for node := range t.run.Nodes {
+		for node := range t.urls {
 			t.holds(node, "hold/brief", "null")
 		}
 		t.refused(t.ask(last, http.MethodPut, "/v1/docs/hold/long", `{}`, "If-None-Match", "*"), http.StatusPreconditionFailed, "precondition_failed")
@@ -55,7 +53,7 @@ func (t *tables) applications() {
 		var issued struct{ Secret string }
 		t.must(json.Unmarshal(t.ok(0, http.MethodPost, "/v1/tokens", `{"name":"gate","role":"read","prefixes":["hold/"]}`).Call.Answer, &issued))
 		awaitStatus := func(node int, path string, status int) {
-			t.must(until(t.ctx, history.ConvergeWithin, func() error {
+			t.must(until(t.ctx, convergeWithin, func() error {
 				if r := t.ask(node, http.MethodGet, path, "", "Authorization", "Bearer "+issued.Secret); r.Status != status {
 					return errors.New(r.String())
 				}

@@ -1,18 +1,16 @@
-package check
+package cases
 
 import (
-	"context"
 	"crypto/rand"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
-	"github.com/tidewater-freight/tideline/lab/check/history"
 )
 
 const (
@@ -38,12 +36,8 @@ var orphans = []orphan{
 	{"re-created", `"op":"delete"`, `put {"a":1}`, `{"old":1} orphaned:{"a":1}`, "", `{"old":1} orphaned:{"a":1}`, `{"a":1}`},
 }
 
-// Orphans starts a swarm, and has writes outlive the change that they build on.
-// It is apart from Tables because it takes time to show that a wait has no limit.
-func Orphans(ctx context.Context, site Site, out io.Writer) error {
-	site.Nodes = max(site.Nodes, orphanNodes)
-	return playCases(ctx, site, out, (*tables).orphans)
-}
+// This is apart from the other cases because it takes time to show that a wait has no limit.
+func TestWritesOutliveTheChangeThatTheyBuildOn(t *testing.T) { newTables(t, orphanNodes).orphans() }
 
 func (t *tables) orphans() {
 	nodes := t.swarm.Nodes()
@@ -92,7 +86,7 @@ func (t *tables) orphans() {
 		t.swarm.Cut(minority...)
 		t.await(editor, "/readyz")
 		t.convergeAmong(minority)
-		for began := t.now(); t.now()-began < history.LongWait && t.ctx.Err() == nil; time.Sleep(time.Second) {
+		for began := time.Now(); time.Since(began) < longWait && t.ctx.Err() == nil; time.Sleep(time.Second) {
 			r := t.ok(0, http.MethodGet, "/v1/quarantine", "")
 			t.expect(len(r.Entries) == 0, "want no entry before an epoch, in %v", r.Call)
 		}

@@ -1,4 +1,4 @@
-package check
+package cases
 
 import (
 	"errors"
@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/tidewater-freight/tideline/lab/check/history"
 )
 
 // A merge is two lists of concurrent writes to one document, and their outcome.
@@ -94,7 +92,7 @@ func (t *tables) merges() {
 		t.awaitOffline(away)
 		t.ok(away, http.MethodGet, "/readyz", "")
 		r := t.ok(away, http.MethodGet, "/v1/docs/ballast/1", "")
-		t.expect(r.AnswerHeader["Tideline-Stale"] == "true" && history.Canonical(r.Epoch) == history.Canonical(old.Epoch), "want the old view, stale, from %v", r.Call)
+		t.expect(r.AnswerHeader["Tideline-Stale"] == "true" && canonical(r.Epoch) == canonical(old.Epoch), "want the old view, stale, from %v", r.Call)
 		t.refused(t.ask(away, http.MethodPost, "/v1/epochs", ""), http.StatusServiceUnavailable, "no_quorum")
 		t.swarm.Heal(node)
 		t.converge()
@@ -114,7 +112,7 @@ func (t *tables) merges() {
 }
 
 func (t *tables) awaitOffline(node int) {
-	t.must(until(t.ctx, history.NoticeCutWithin, func() error {
+	t.must(until(t.ctx, noticeCutWithin, func() error {
 		if r := t.send(t.ctx, get(node, "/v1/status")); r.State != "offline" {
 			return errors.New("want the state offline from " + r.String())
 		}
@@ -143,7 +141,7 @@ func (t *tables) play(node int, key string, writes []string) {
 // outcome describes a key in the form of merge.outcomes. A depot lists a superseded value before it has
 // the others forget it, so for a moment the value is in both places. That must end.
 func (t *tables) outcome(node int, key string) (outcome string) {
-	t.must(until(t.ctx, history.ConvergeWithin, func() error {
+	t.must(until(t.ctx, convergeWithin, func() error {
 		var moving bool
 		if outcome, moving = t.outcomeNow(node, key); moving {
 			return fmt.Errorf("want node %d to forget a value of %s that its writer has listed, in %s", node, key, outcome)
@@ -169,13 +167,13 @@ func (t *tables) outcomeNow(node int, key string) (outcome string, moving bool) 
 	for _, e := range t.list(node, "/v1/quarantine?limit=1000&prefix="+key).Entries {
 		if e.Key == key {
 			named++
-			parts = append(parts, e.Reason+":"+history.Canonical(e.Value))
+			parts = append(parts, e.Reason+":"+canonical(e.Value))
 			// An epoch that lacks a delete adds up the increments, and forgets who made them.
 			hasNode := e.Node != "" || e.Reason == "deleted" && len(e.Value) == 1 && e.Value["n"] != nil
 			t.expect(slices.Contains(r.Quarantined, e.ID) && hasNode && e.Time != "", "want %+v whole, and named by %v", e, r.Call)
 		}
 	}
-	for lister := range t.run.Nodes {
+	for lister := range t.urls {
 		for _, e := range t.superseded(lister, key) {
 			for _, leaf := range pointers("", e.Value) {
 				// A depot's read shows the values in its own list too. That is one value, seen twice.
@@ -190,20 +188,20 @@ func (t *tables) outcomeNow(node int, key string) (outcome string, moving bool) 
 	}
 	t.expect(named == len(r.Quarantined), "want %d entries named by %v", named, r.Call)
 	slices.Sort(parts)
-	return strings.Join(append([]string{history.Canonical(r.Value)}, parts...), " "), moving
+	return strings.Join(append([]string{canonical(r.Value)}, parts...), " "), moving
 }
 
 // superseded returns the values of a key that one node lists as such.
-func (t *tables) superseded(node int, key string) []history.Entry {
+func (t *tables) superseded(node int, key string) []Entry {
 	entries := t.list(node, "/v1/quarantine?limit=1000&reason=superseded&prefix="+key).Entries
-	return slices.DeleteFunc(entries, func(e history.Entry) bool { return e.Key != key })
+	return slices.DeleteFunc(entries, func(e Entry) bool { return e.Key != key })
 }
 
 // pointers spells each leaf of a value as "PATH=VALUE".
 func pointers(path string, value any) (leaves []string) {
 	members, isObject := value.(object)
 	if !isObject || len(members) == 0 {
-		return []string{path + "=" + history.Canonical(value)}
+		return []string{path + "=" + canonical(value)}
 	}
 	for name, member := range members {
 		leaves = append(leaves, pointers(path+"/"+name, member)...)

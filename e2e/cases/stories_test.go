@@ -1,14 +1,14 @@
-package check
+package cases
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/tidewater-freight/tideline/lab/check/history"
 )
 
 // atOnce sends one request to each of the first nodes, all at the same moment.
@@ -77,7 +77,7 @@ func (t *tables) ties() {
 func (t *tables) crowdedField() {
 	const turns = 100
 	t.row("a field that all wrote at once has no conflicts once it is written while quiet", func() {
-		nodes := len(t.run.Nodes)
+		nodes := len(t.urls)
 		for turn := range turns {
 			t.atOnce(nodes, http.MethodPost, "/v1/batch", func(node int) string {
 				return fmt.Sprintf(`{"edits":[{"op":"patch","key":"crowded","doc":{"v":%d}},{"op":"increment","key":"crowded","doc":{"n":1}}]}`, turn*nodes+node)
@@ -101,7 +101,7 @@ func (t *tables) crowdedField() {
 func (t *tables) rottenLog() {
 	const away, kills, writes = 1, 8, 10
 	t.row("a flipped bit in an offline node's log costs no write, and no Idempotency-Key", func() {
-		node, rnd := t.swarm.Nodes()[away], rand.New(rand.NewPCG(uint64(t.run.Began.UnixNano()), 0))
+		node := t.swarm.Nodes()[away]
 		t.converge()
 		t.swarm.Cut(node)
 		for kill := range kills {
@@ -112,9 +112,7 @@ func (t *tables) rottenLog() {
 			}
 			write()
 			node.Kill()
-			where, err := flipBits(filepath.Join(node.DataDir, "log"), 1, rnd)
-			t.must(err)
-			t.record(history.Line{Fault: &history.Fault{Kind: history.Rot, Nodes: []int{away}, Detail: where, Down: t.now()}})
+			t.flipBit(filepath.Join(node.DataDir, "log"))
 			t.must(node.Launch())
 			t.await(away, "/readyz")
 			t.holds(away, "rotten", fmt.Sprintf(`{"n":%d}`, (kill+1)*writes))
@@ -124,4 +122,26 @@ func (t *tables) rottenLog() {
 		t.converge()
 		t.holds(0, "rotten", fmt.Sprintf(`{"n":%d}`, kills*writes))
 	})
+}
+
+// flipBit flips one bit in one of a log's files. It avoids the zeros and the padding at its end, which are not yet in use.
+func (t *tables) flipBit(dir string) {
+	const padding = 0xa5 // docs/formats/log.md
+	paths, err := filepath.Glob(filepath.Join(dir, "*"))
+	t.must(err)
+	for _, i := range rand.Perm(len(paths)) {
+		data, err := os.ReadFile(paths[i])
+		t.must(err)
+		used := len(bytes.TrimRight(data, "\x00"))
+		for used > 0 && data[used-1] == padding {
+			used--
+		}
+		if used > 0 {
+			at := rand.IntN(used)
+			data[at] ^= 1 << rand.IntN(8)
+			t.test.Logf("flipped a bit of byte %d of %d in %s", at, used, paths[i])
+			t.must(os.WriteFile(paths[i], data, 0o600))
+			return
+		}
+	}
 }
