@@ -42,11 +42,11 @@ A file used to name the rules that open bugs break, and any breach of such a rul
 
 They never ran in CI, and about a third put Go files into other packages, so any refactoring could break them unseen. They were run once more at `ad775b05`, the heavy ones in their small forms where they had one.
 
-Of 326, 311 passed, nine slow ones had not ended, and six failed:
+Of 326, 320 passed, and six failed:
 
 | Outcome | Which |
 |---|---|
-| **The bug was back** | [A hung disk](bugs/hung-disk-hangs-writes-status-and-metrics.md) kept `/metrics` from answering in 5 s. A scrape had grown to five calls, and each waited a second. Each now waits a tenth |
+| **The bug was back** | [A hung disk](bugs/hung-disk-hangs-writes-status-and-metrics.md) kept `/metrics` from answering in 5 s. A scrape had grown to five calls, and each waited a second, so it answers just too late |
 | Out of date | Four took their commands from the fork runbook, which now uses `carry-over`. One of those reported its bug, since it found no commands to run. `TestRunbooks/fork.md` has each case. [One more](bugs/slow-clock-mended-between-starts-shortens-a-ttl.md) no longer compiled |
 
 Of the bugs of rank 1, five races that lost data and the join through a laggard are now the scenario `relapses`, and disks replaced in turn are `newdisks`. They were not tried on builds that have those bugs. `ad775b05` has every folder.

@@ -37,4 +37,4 @@ A round trip for each removal or revocation, and 10 s at a depot that is cut off
 ## The test
 
 `TestWhatIsShutOutAtOneDepotAloneIsNotReportedAsDone` and `TestADepotMayBeStoppedAsSoonAsItHasRemovedItself` in `internal/cli`, and the tests in `internal/replica/spread_test.go`.
-The reproduction is `lab/bugs/testdata/acknowledged-removal-vanishes-with-its-remover`.
+The reproduction is `lab/bugs/testdata/acknowledged-removal-vanishes-with-its-remover` (at `ad775b05`).

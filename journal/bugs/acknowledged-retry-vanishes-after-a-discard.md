@@ -32,4 +32,4 @@ The formats of `Settle` and of a transaction's record changed.
 
 ## The test
 
-`TestARetryStandsThoughItsEntryHasGone` in `internal/crdt`, and `TestTales` in `lab/sim`. The reproduction is `lab/bugs/testdata/acknowledged-retry-vanishes-after-a-discard`.
+`TestARetryStandsThoughItsEntryHasGone` in `internal/crdt`, and `TestTales` in `lab/sim`.

@@ -19,4 +19,4 @@ Each pack, table and small file is now dropped from the cache just before the ch
 The check now really reads the disk, and a client that needs a pack just then may wait for the disk too. This was not measured.
 
 ## The test
-`TestTheScrubReadsPastTheCache`, in `internal/storage/store`. The reproduction is `lab/bugs/testdata/background-check-reads-the-cache-and-not-the-disk/run`.
+`TestTheScrubReadsPastTheCache`, in `internal/storage/store`.

@@ -25,7 +25,7 @@ A backup has format 2. Taking one brings every other depot's list over the node'
 
 ## The test
 
-`TestOneBackupHasEveryDepotsSupersededValues` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/backup-leaves-out-superseded-values`. It now starts the restored node with `--join-without-majority`, since such a node no longer serves by itself.
+`TestOneBackupHasEveryDepotsSupersededValues` in `internal/daemon/node`. It now starts the restored node with `--join-without-majority`, since such a node no longer serves by itself.
 
 At first a node whose own list could not be read took no backup at all; it now takes one, which says that it lacks that list.
 A review saw the changed reproduction fail on the old code, and added `TestABackupAtAnotherDepotBringsBackAListThatHasGone`, which passed at once.

@@ -26,4 +26,4 @@ With the header, a batch takes one more look-up for each key. It gets 503 where 
 
 ## The test
 
-`TestEveryWriteWaitsUntilItsKeysShowTheWritesThatItFollows` in `internal/server/httpapi`. The reproduction is `lab/bugs/testdata/batch-does-not-wait-for-tideline-after`.
+`TestEveryWriteWaitsUntilItsKeysShowTheWritesThatItFollows` in `internal/server/httpapi`.

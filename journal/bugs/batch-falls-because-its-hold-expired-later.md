@@ -34,4 +34,4 @@ The record of a conditional edit of a document with a deadline names one more ch
 ## The test
 
 `TestABatchStandsThoughItsHoldExpiredAfterwards` in `internal/crdt`, beside the tests of what must still fall. The model no longer takes a deadline for a cause where one depot wrote in sight of it (`onlyRanOut`).
-The reproduction is `lab/bugs/testdata/batch-falls-because-its-hold-expired-later`.
+The reproduction is `lab/bugs/testdata/batch-falls-because-its-hold-expired-later` (at `ad775b05`).

@@ -32,7 +32,7 @@ On three real nodes, small writes beside such batches waited at most 0.3 s. Logg
 
 ## The test
 
-In `internal/storage/store`: `TestASlowWriteHoldsUpOnlyTheWritesToItsKeys` and the others in `aside_test.go`, `TestPatchesAndIncrementsInTurnResolveAWideDocumentOnce`, and `TestCombiningChangesNoOutcomeOfAHistory`. The reproduction is `lab/bugs/testdata/batch-on-a-wide-document-stops-all-writes`.
+In `internal/storage/store`: `TestASlowWriteHoldsUpOnlyTheWritesToItsKeys` and the others in `aside_test.go`, `TestPatchesAndIncrementsInTurnResolveAWideDocumentOnce`, and `TestCombiningChangesNoOutcomeOfAHistory`.
 
 ## The review
 

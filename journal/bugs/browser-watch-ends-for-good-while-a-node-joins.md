@@ -27,4 +27,4 @@ Such a client sees the reason only as a comment in the stream.
 
 ## The test
 
-`TestAnEventSourceIsToldToTryAgainWhileTheNodeJoins`, in `internal/server/httpapi`. The reproduction, `lab/bugs/testdata/browser-watch-ends-for-good-while-a-node-joins`, needs Node.js and npm.
+`TestAnEventSourceIsToldToTryAgainWhileTheNodeJoins`, in `internal/server/httpapi`. The reproduction, `lab/bugs/testdata/browser-watch-ends-for-good-while-a-node-joins` (at `ad775b05`), needs Node.js and npm.

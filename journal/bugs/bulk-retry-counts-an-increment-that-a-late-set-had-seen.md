@@ -27,4 +27,4 @@ Nothing more than that did.
 
 ## The test
 
-`TestARetryInBulkGoesByWhatTheWritersHadSeen` and `TestRetriesInBulkGiveWhatTheWritesWouldHave` in `internal/crdt`. The reproduction is `lab/bugs/testdata/bulk-retry-counts-an-increment-that-a-late-set-had-seen`.
+`TestARetryInBulkGoesByWhatTheWritersHadSeen` and `TestRetriesInBulkGiveWhatTheWritesWouldHave` in `internal/crdt`.

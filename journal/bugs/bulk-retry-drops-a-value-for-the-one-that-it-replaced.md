@@ -28,4 +28,4 @@ A snapshot keeps what the removals of a lost claim name, which is a few bytes fo
 
 ## The test
 
-`TestARetryInBulkGoesByWhatTheWritersHadSeen` in `internal/crdt`. The reproduction is `lab/bugs/testdata/bulk-retry-drops-a-value-for-the-one-that-it-replaced`.
+`TestARetryInBulkGoesByWhatTheWritersHadSeen` in `internal/crdt`.

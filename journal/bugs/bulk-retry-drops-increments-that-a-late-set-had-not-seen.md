@@ -28,4 +28,4 @@ A snapshot keeps a deleted counter whole while a set of it is listed. Such incre
 
 ## The test
 
-`TestARetryInBulkGoesByWhatTheWritersHadSeen` and `TestRetriesInBulkGiveWhatTheWritesWouldHave` in `internal/crdt`. The reproduction is `lab/bugs/testdata/bulk-retry-drops-increments-that-a-late-set-had-not-seen`.
+`TestARetryInBulkGoesByWhatTheWritersHadSeen` and `TestRetriesInBulkGiveWhatTheWritesWouldHave` in `internal/crdt`.

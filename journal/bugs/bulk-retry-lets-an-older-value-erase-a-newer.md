@@ -29,4 +29,4 @@ A note of about 15 bytes and its path for each field, kept with the retry's mark
 
 ## The test
 
-`TestARetryInBulkLeavesEachFieldItsLatestValue` and `TestARetryInBulkYieldsToOneOfAnEarlierEpoch` in `internal/crdt`, and `TestARetryByFilterDoesNoHarm` in `internal/server/httpapi`. The reproduction is `lab/bugs/testdata/bulk-retry-lets-an-older-value-erase-a-newer`.
+`TestARetryInBulkLeavesEachFieldItsLatestValue` and `TestARetryInBulkYieldsToOneOfAnEarlierEpoch` in `internal/crdt`, and `TestARetryByFilterDoesNoHarm` in `internal/server/httpapi`.

@@ -26,4 +26,4 @@ Nothing.
 
 ## The test
 
-`TestASeriesThatHasJoinedTheSumLeavesNothingElseToList` in `internal/crdt`. The reproduction is `lab/bugs/testdata/busy-counter-leaves-an-empty-quarantine-entry`.
+`TestASeriesThatHasJoinedTheSumLeavesNothingElseToList` in `internal/crdt`.

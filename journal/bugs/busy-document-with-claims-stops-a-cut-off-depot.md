@@ -34,4 +34,4 @@ Claims that have lost, and claims on ever new fields, [are not abridged](lost-cl
 ## The test
 
 `TestClaimsOnABusyDocumentCostNoMoreAsAnOutageGoesOn` (eleven patterns) and `TestAnAbridgedTotalIsReadAgainWhenItsPartsMatter`, in `internal/storage/store`.
-`TestAnAbridgedDocumentReadsAndWritesAsTheWholeOneDoes` in `internal/crdt` requires the same reads and the same entries from both forms, in random histories. It allows for two kinds of name that have no effect on any value. The reproduction is `lab/bugs/testdata/busy-document-with-claims-stops-a-cut-off-depot`.
+`TestAnAbridgedDocumentReadsAndWritesAsTheWholeOneDoes` in `internal/crdt` requires the same reads and the same entries from both forms, in random histories. It allows for two kinds of name that have no effect on any value.

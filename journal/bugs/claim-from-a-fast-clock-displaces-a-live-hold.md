@@ -33,4 +33,4 @@ A new kind of Record, of some 40 bytes, from each depot that gets such claims be
 
 ## The test
 
-`TestADepotThatKnowsTheTimeRebutsAClaimFromAFastClock` in `internal/replica`, and `rebuttal_test.go` in `internal/crdt`. The reproduction is `lab/bugs/testdata/claim-from-a-fast-clock-displaces-a-live-hold`. It has the merge alone, so it was given a step for the node's tick.
+`TestADepotThatKnowsTheTimeRebutsAClaimFromAFastClock` in `internal/replica`, and `rebuttal_test.go` in `internal/crdt`. It has the merge alone, so it was given a step for the node's tick.

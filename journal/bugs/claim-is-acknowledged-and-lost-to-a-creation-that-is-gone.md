@@ -29,4 +29,4 @@ Nothing.
 
 ## The test
 
-`TestAClaimPassesADefendedCreationThatIsGone` in `internal/crdt`, and `TestAClaimThatWouldFallAtOnceIsRefused` in `internal/storage/store`. The reproduction is `lab/bugs/testdata/claim-is-acknowledged-and-lost-to-a-creation-that-is-gone/run`.
+`TestAClaimPassesADefendedCreationThatIsGone` in `internal/crdt`, and `TestAClaimThatWouldFallAtOnceIsRefused` in `internal/storage/store`.

@@ -27,4 +27,4 @@ If an operator has meanwhile retried or discarded the deleted copies elsewhere, 
 ## The test
 
 `TestAClaimDoesNotLoseToATwinOfWhatItSawDeleted` in `internal/crdt`. The model no longer takes such a twin for a rival, and the tale `claim-passes-a-deleted-twin` in `lab/sim` broke that rule.
-The reproduction is `lab/bugs/testdata/claim-loses-to-a-twin-of-what-it-saw-deleted`.
+The reproduction is `lab/bugs/testdata/claim-loses-to-a-twin-of-what-it-saw-deleted` (at `ad775b05`).

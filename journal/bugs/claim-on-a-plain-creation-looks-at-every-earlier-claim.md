@@ -30,4 +30,4 @@ One more item in the replay's map for each standing release, and for each claim 
 ## The test
 
 `TestAClaimOnAPlainCreationDoesNotLookAtEveryEarlierClaim` in `internal/crdt` counts the steps. `TestAClaimFallsToALateReleaseHoweverManyCameBetween` is for the note, and `TestAKeyThatComesAndGoesIsJudgedAsIfAllAtOnce` plays those stories.
-The reproduction is `lab/bugs/testdata/claim-on-a-plain-creation-looks-at-every-earlier-claim`.
+The reproduction is `lab/bugs/testdata/claim-on-a-plain-creation-looks-at-every-earlier-claim` (at `ad775b05`).

@@ -26,4 +26,4 @@ Nothing.
 
 ## The test
 
-`TestAClaimOnTwoFieldsStandsWhateverTheOrderOfEarlierClaims`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/claim-on-two-fields-is-acknowledged-and-lost/run`.
+`TestAClaimOnTwoFieldsStandsWhateverTheOrderOfEarlierClaims`, in `internal/crdt`.

@@ -26,4 +26,4 @@ In those cases a late batch is listed, as it was before there were epitaphs.
 
 ## The test
 
-`TestALateClaimFallsWithADiscardedBatchThoughItsHoldHasExpired` in `internal/crdt`, and `lab/bugs/testdata/claim-outlives-a-lost-batch-once-its-hold-expires`.
+`TestALateClaimFallsWithADiscardedBatchThoughItsHoldHasExpired` in `internal/crdt`, and `lab/bugs/testdata/claim-outlives-a-lost-batch-once-its-hold-expires` (at `ad775b05`).

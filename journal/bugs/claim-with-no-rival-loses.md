@@ -27,4 +27,4 @@ One number in the snapshot for each such transaction.
 
 ## The test
 
-`TestAClaimDoesNotFallWithTheRenewalOfOneThatItFollowed` and `TestAClaimDoesNotFallWithWhatFollowedTheReleaseThatItSaw`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/claim-with-no-rival-loses/run`.
+`TestAClaimDoesNotFallWithTheRenewalOfOneThatItFollowed` and `TestAClaimDoesNotFallWithWhatFollowedTheReleaseThatItSaw`, in `internal/crdt`.

@@ -26,4 +26,4 @@ Nothing.
 
 ## The test
 
-`TestAKeyThatABatchCreatedAndReleasedCanBeClaimed`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/claims-on-a-free-key-are-acknowledged-and-lost/run`.
+`TestAKeyThatABatchCreatedAndReleasedCanBeClaimed`, in `internal/crdt`.

@@ -28,4 +28,4 @@ The six depots converge in 11 s, with 3 s of processor time each. While a job ju
 
 ## The test
 
-`TestClaimsOnOtherMembersOfASetAreNotLookedAt` in `internal/crdt`, `TestALongJudgementDoesNotRunOnTheLoop` in `internal/replica`, and `TestTheLoopDoesNotWaitLongForAJudgement` in `internal/storage/store`. The reproduction is `lab/bugs/testdata/claims-on-a-shared-set-take-minutes-to-judge`.
+`TestClaimsOnOtherMembersOfASetAreNotLookedAt` in `internal/crdt`, `TestALongJudgementDoesNotRunOnTheLoop` in `internal/replica`, and `TestTheLoopDoesNotWaitLongForAJudgement` in `internal/storage/store`.

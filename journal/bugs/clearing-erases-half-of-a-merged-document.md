@@ -37,4 +37,4 @@ One list in an Expiry, which is nearly always empty. A key that has clearings so
 
 ## The test
 
-`TestACreationLivesAsLongAsOneThatItMergedWith` and the rest of `clearing_trial_test.go`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/clearing-erases-half-of-a-merged-document`.
+`TestACreationLivesAsLongAsOneThatItMergedWith` and the rest of `clearing_trial_test.go`, in `internal/crdt`.

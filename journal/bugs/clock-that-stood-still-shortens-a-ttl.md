@@ -39,4 +39,4 @@ With right clocks, a depot that starts while cut off, and then is off for over a
 ## The test
 
 `TestASlowClockDoesNotShortenATimeToLive` and `TestADeadlineThatNobodyCanCheckTakesNothing` in `internal/daemon/node`, on real nodes, and those in `internal/crdt/deadline_postpone_test.go`. `TestASlowClockTakesNoValueBeforeItsTime` there plays random histories. The simulator sets unsure deadlines, but does not postpone them.
-The reproduction is `lab/bugs/testdata/clock-that-stood-still-shortens-a-ttl`.
+The reproduction is `lab/bugs/testdata/clock-that-stood-still-shortens-a-ttl` (at `ad775b05`).

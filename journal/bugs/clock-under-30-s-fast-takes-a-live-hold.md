@@ -26,4 +26,4 @@ Nothing more.
 
 ## The test
 
-`TestAClockThatIsSomeSecondsWrongShortensNoHold` in `internal/replica`. The reproduction is `lab/bugs/testdata/clock-under-30-s-fast-takes-a-live-hold`.
+`TestAClockThatIsSomeSecondsWrongShortensNoHold` in `internal/replica`.

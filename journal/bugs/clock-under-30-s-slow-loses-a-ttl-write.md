@@ -27,4 +27,4 @@ A right depot whose neighbours are mostly slow by 6 to 30 s now follows them, so
 
 ## The test
 
-`TestAClockThatIsSomeSecondsWrongShortensNoHold` and `TestOneNeighbourThatIsSomeSecondsWrongIsNotFollowed` in `internal/replica`. The reproduction is `lab/bugs/testdata/clock-under-30-s-slow-loses-a-ttl-write`.
+`TestAClockThatIsSomeSecondsWrongShortensNoHold` and `TestOneNeighbourThatIsSomeSecondsWrongIsNotFollowed` in `internal/replica`.

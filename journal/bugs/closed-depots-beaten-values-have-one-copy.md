@@ -25,6 +25,6 @@ One more copy of a closed depot's list, until its values' time is up.
 
 ## The test
 
-`TestAClosedDepotsValuesGetASecondCopyAgain` and `TestAClosedKeepersCopyIsMadeAgain` in `internal/daemon/node`, and `TestAClosedDepotsValuesStayForThirtyDays` in `internal/daemon/superseded`. The reproduction is `lab/bugs/testdata/closed-depots-beaten-values-have-one-copy`.
+`TestAClosedDepotsValuesGetASecondCopyAgain` and `TestAClosedKeepersCopyIsMadeAgain` in `internal/daemon/node`, and `TestAClosedDepotsValuesStayForThirtyDays` in `internal/daemon/superseded`.
 
 A review replaced each disk of eight depots twice by the runbook, and closed five of eight in a row, under load and with no pauses. No write and no superseded value was lost. A keeper could still [go by its owner's old word](handover-counts-a-disk-that-has-gone.md) for a few seconds, which is fixed too.

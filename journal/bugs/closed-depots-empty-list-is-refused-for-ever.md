@@ -26,4 +26,4 @@ Nothing.
 
 ## The test
 
-`TestAClosedDepotThatLostNoRaceHasAnEmptyList` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/closed-depots-empty-list-is-refused-for-ever`.
+`TestAClosedDepotThatLostNoRaceHasAnEmptyList` in `internal/daemon/node`.

@@ -19,6 +19,6 @@ They expire after a decision too, once the node has stopped getting nearer to th
 Nothing.
 
 ## The test
-`TestARequestIsAnsweredAtADepotCutOffBetweenADecisionAndItsSnapshot` in `internal/protocol/compact`. The reproduction is `lab/bugs/testdata/compact-hangs-at-a-depot-cut-off-in-mid-rollout`.
+`TestARequestIsAnsweredAtADepotCutOffBetweenADecisionAndItsSnapshot` in `internal/protocol/compact`.
 
 A review saw the test fail without the fix, and found no fault in reading it.

@@ -26,4 +26,4 @@ The fold's result changes in these cases.
 
 ## The test
 
-`TestACompactionChangesNoDocument` in `internal/crdt`. The reproduction is `lab/bugs/testdata/compaction-changes-a-document`.
+`TestACompactionChangesNoDocument` in `internal/crdt`.

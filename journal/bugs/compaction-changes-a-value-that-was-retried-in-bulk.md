@@ -28,4 +28,4 @@ Nothing.
 ## The test
 
 `TestAFoldDoesNotReorderTwoRetriesInBulk` in `internal/crdt`, and `TestNoFoldOrRunChangesWhichRetryInBulkShows`, which failed 3 of 1,500 random stories before.
-The reproduction is `lab/bugs/testdata/compaction-changes-a-value-that-was-retried-in-bulk`.
+The reproduction is `lab/bugs/testdata/compaction-changes-a-value-that-was-retried-in-bulk` (at `ad775b05`).

@@ -25,4 +25,4 @@ To remove a voter takes two requests to each voter in touch, and needs a majorit
 A node that stops in the middle leaves its intent [until it is back](removal-cut-short-keeps-a-newcomer-from-its-seat.md). Meanwhile that voter counts as gone when others are removed; the refusal names it.
 
 ## The test
-`TestADepotThatIsCutOffRemovesNoVoterUnlessForced` and `TestRemovalsAtOneMomentLeaveAMajority` in `internal/replica`. The reproduction is `lab/bugs/testdata/concurrent-removals-end-compaction`.
+`TestADepotThatIsCutOffRemovesNoVoterUnlessForced` and `TestRemovalsAtOneMomentLeaveAMajority` in `internal/replica`.

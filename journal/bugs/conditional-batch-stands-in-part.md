@@ -34,4 +34,4 @@ A transaction in the codec's sample of bookings takes 20 bytes instead of 18. Th
 
 ## The test
 
-`TestABatchFallsWholeToAnEarlierDelete` and six more in `internal/crdt/txn_ends_test.go`, `TestABatchFallsWholeToAPlainDelete` in `internal/storage/store`, and `checkNotTorn` in the model. The reproduction is `lab/bugs/testdata/conditional-batch-stands-in-part/run`.
+`TestABatchFallsWholeToAnEarlierDelete` and six more in `internal/crdt/txn_ends_test.go`, `TestABatchFallsWholeToAPlainDelete` in `internal/storage/store`, and `checkNotTorn` in the model.

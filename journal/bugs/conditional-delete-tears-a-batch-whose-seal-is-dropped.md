@@ -28,4 +28,4 @@ Such a claim may now lose though it had seen every batch. For that it must arriv
 
 ## The test
 
-`TestALateClaimDoesNotTearABatchWhoseSealHasBeenDropped` in `internal/crdt`. The reproduction is `lab/bugs/testdata/conditional-delete-tears-a-batch-whose-seal-is-dropped`.
+`TestALateClaimDoesNotTearABatchWhoseSealHasBeenDropped` in `internal/crdt`.

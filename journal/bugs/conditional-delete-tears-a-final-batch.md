@@ -33,4 +33,4 @@ About 25 bytes in the snapshot for each seal, and such a document takes the long
 
 ## The test
 
-`TestALateClaimDoesNotTearAFinalBatch`, `TestALateClaimDoesNotTearOneOfManyFinalBatches` and `TestAChainOfClaimsDoesNotTearAFinalBatch` in `internal/crdt`; the model's `checkNotTorn`; and `lab/bugs/testdata/conditional-delete-tears-a-final-batch/run`, on three real nodes.
+`TestALateClaimDoesNotTearAFinalBatch`, `TestALateClaimDoesNotTearOneOfManyFinalBatches` and `TestAChainOfClaimsDoesNotTearAFinalBatch` in `internal/crdt`; the model's `checkNotTorn`; and `lab/bugs/testdata/conditional-delete-tears-a-final-batch/run` (at `ad775b05`), on three real nodes.

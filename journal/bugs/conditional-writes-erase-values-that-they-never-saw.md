@@ -26,4 +26,4 @@ A superseded value that a winning conditional write has overwritten stays listed
 
 ## The test
 
-`TestAConditionalPutKeepsTheConflictsOfOtherFields` in `internal/crdt`, and `TestAClaimThatLosesLeavesSupersededValuesListed` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/conditional-writes-erase-values-that-they-never-saw/run`.
+`TestAConditionalPutKeepsTheConflictsOfOtherFields` in `internal/crdt`, and `TestAClaimThatLosesLeavesSupersededValuesListed` in `internal/daemon/node`.

@@ -27,4 +27,4 @@ After such a race the quarantine also lists values that could have gone, such as
 
 ## The test
 
-`TestADeadlineThatRacedALongerOneTakesNothing` and `TestDiscardingTheEntryOfALongerDeadlineLeavesTheRestListed` in `internal/crdt`. The model has the rule as `wasOutlastedUnseen`. The reproduction is `lab/bugs/testdata/confirmed-hold-is-erased-by-a-rival-deadline`.
+`TestADeadlineThatRacedALongerOneTakesNothing` and `TestDiscardingTheEntryOfALongerDeadlineLeavesTheRestListed` in `internal/crdt`. The model has the rule as `wasOutlastedUnseen`.

@@ -24,7 +24,7 @@ Nothing.
 
 ## The test
 
-`TestAConflictOnAWideDocumentCostsNoMoreThanItsFields` in `internal/storage/store`. The reproduction is `lab/bugs/testdata/conflict-on-a-wide-document-stalls-a-return`.
+`TestAConflictOnAWideDocumentCostsNoMoreThanItsFields` in `internal/storage/store`.
 
 ## The review
 

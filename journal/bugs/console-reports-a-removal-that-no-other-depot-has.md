@@ -26,4 +26,4 @@ Nothing.
 
 ## The test
 
-`e2e/console/outage.test.js` gives the console such an answer. The reproduction is `lab/bugs/testdata/console-reports-a-removal-that-no-other-depot-has`.
+`e2e/console/outage.test.js` gives the console such an answer.

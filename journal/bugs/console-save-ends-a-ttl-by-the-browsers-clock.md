@@ -26,4 +26,4 @@ One more request for each such save, which puts the deadline off by the time tha
 
 ## The test
 
-"A browser whose clock is days ahead moves no deadline, and hides no writes", in `e2e/console/outage.test.js`. The reproduction is `lab/bugs/testdata/console-save-ends-a-ttl-by-the-browsers-clock`.
+"A browser whose clock is days ahead moves no deadline, and hides no writes", in `e2e/console/outage.test.js`.

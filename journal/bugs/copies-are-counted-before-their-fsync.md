@@ -24,4 +24,4 @@ A question about copies may wait for one more fsync during a checkpoint.
 
 ## The test
 
-`TestSyncWaitsForTheSegmentThatACheckpointIsClosing` in `internal/storage/store`. The reproduction is `lab/bugs/testdata/copies-are-counted-before-their-fsync`.
+`TestSyncWaitsForTheSegmentThatACheckpointIsClosing` in `internal/storage/store`.

@@ -28,4 +28,4 @@ One more sync for a question that meets a repair.
 
 ## The test
 
-`TestADepotIsNoCopyOfWhatItsRepairHasJustDropped` in `internal/replica`, and `TestAChangeThatWasDroppedAndFetchedAgainIsSyncedAgain` in `internal/protocol/copies`. The reproduction is `lab/bugs/testdata/copy-is-counted-as-a-repair-drops-it`.
+`TestADepotIsNoCopyOfWhatItsRepairHasJustDropped` in `internal/replica`, and `TestAChangeThatWasDroppedAndFetchedAgainIsSyncedAgain` in `internal/protocol/copies`.

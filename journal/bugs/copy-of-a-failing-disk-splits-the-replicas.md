@@ -21,4 +21,4 @@ A review with the simulator found two consequences: the first depot [took itself
 Each such recovery adds a writer to the clock, as a restart does.
 
 ## The test
-`TestARefusedWritesNumberIsNeverUsedAgain`, in `internal/storage/store`. The reproduction is `lab/bugs/testdata/copy-of-a-failing-disk-splits-the-replicas/run`.
+`TestARefusedWritesNumberIsNeverUsedAgain`, in `internal/storage/store`.

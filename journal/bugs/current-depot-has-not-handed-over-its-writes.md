@@ -28,6 +28,6 @@ An epoch no longer counts as a second copy where it has a single voter, since no
 
 ## The test
 
-`TestStatusWaitsUntilNothingExistsOnlyThere` in `internal/cli`, and `TestANodeSaysSinceWhenItsChangesHaveBeenUnshared` in `internal/replica`. The reproduction is `lab/bugs/testdata/current-depot-has-not-handed-over-its-writes`.
+`TestStatusWaitsUntilNothingExistsOnlyThere` in `internal/cli`, and `TestANodeSaysSinceWhenItsChangesHaveBeenUnshared` in `internal/replica`.
 
 A review saw both tests fail with the key lines undone. It found that the wait [still counted a disk that had gone, or had not synced](handover-counts-a-disk-that-has-gone.md), which is fixed too.

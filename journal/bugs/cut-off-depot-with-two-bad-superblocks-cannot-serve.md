@@ -22,4 +22,4 @@ Working the epoch out from the shelf was weighed. But a candidate that lost look
 One more small file, and one more save of it at each swap. The list of files is gone with the superblocks, so a file that vanished in the same fault goes unnoticed.
 
 ## The test
-`TestADiskOutlivesBothSuperblocks` and `TestAnOldDiskIsStillOldWithoutItsSuperblocks`, in `internal/storage/store`. The reproduction is `lab/bugs/testdata/cut-off-depot-with-two-bad-superblocks-cannot-serve/run`.
+`TestADiskOutlivesBothSuperblocks` and `TestAnOldDiskIsStillOldWithoutItsSuperblocks`, in `internal/storage/store`.

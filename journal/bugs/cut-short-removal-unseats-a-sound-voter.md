@@ -26,4 +26,4 @@ Until such a removal is finished or taken back, no newcomer gets a vote and no r
 
 ## The test
 
-`TestARemovalThatIsCutShortUnseatsNoVoter` in `internal/replica`. The reproduction is `lab/bugs/testdata/cut-short-removal-unseats-a-sound-voter`.
+`TestARemovalThatIsCutShortUnseatsNoVoter` in `internal/replica`.

@@ -33,4 +33,4 @@ If the records of undecided transactions are themselves damaged, nothing says wh
 While there is such damage, a new batch that ties another key to it makes the node go through all undecided transactions again.
 
 ## The test
-`TestDamageUnderAClaimWithholdsOnlyTheKeysThatAreTiedToIt`, in `internal/storage/store`. The reproduction is `lab/bugs/testdata/damaged-block-under-a-claim-stops-every-request/run`.
+`TestDamageUnderAClaimWithholdsOnlyTheKeysThatAreTiedToIt`, in `internal/storage/store`.

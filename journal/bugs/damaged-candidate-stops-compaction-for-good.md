@@ -22,6 +22,6 @@ We did not let a ballot count the voters that had not accepted, as those were un
 One attempt at compacting fails first.
 
 ## The test
-`TestACandidateThatNobodyCanSupplyIsGivenUp` and `TestStrandedWritesShowOnceADeadCandidateIsGivenUp` in `lab/sim`. The reproduction is `lab/bugs/testdata/damaged-candidate-stops-compaction-for-good`.
+`TestACandidateThatNobodyCanSupplyIsGivenUp` and `TestStrandedWritesShowOnceADeadCandidateIsGivenUp` in `lab/sim`.
 
 A review found that [a restart and a vouch](vouching-after-a-restart-trusts-a-forgotten-vote.md) made such a voter sure again, and fixed that.

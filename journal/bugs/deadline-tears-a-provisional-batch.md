@@ -40,4 +40,4 @@ The model had allowed a batch to fall to a deadline that its own later one repla
 
 ## The test
 
-`TestABatchFallsWholeToADeadlineThatItHadNotSeen`, `TestABatchStandsBesideADeadlineThatCannotTearIt` and `TestABatchDoesNotLookAtEveryRenewal` in `internal/crdt`; the model's `checkNotTorn`; and `lab/bugs/testdata/deadline-tears-a-provisional-batch/run`.
+`TestABatchFallsWholeToADeadlineThatItHadNotSeen`, `TestABatchStandsBesideADeadlineThatCannotTearIt` and `TestABatchDoesNotLookAtEveryRenewal` in `internal/crdt`; the model's `checkNotTorn`; and `lab/bugs/testdata/deadline-tears-a-provisional-batch/run` (at `ad775b05`).

@@ -37,4 +37,4 @@ A retry's increments are never added into the sum, so each leaves an entry of ab
 
 ## The test
 
-`TestWhatIsDoneToOneRetryHoldsForBoth` and `TestATwinsDeleteTearsNoBatch` in `internal/crdt`, and `TestTalesOfRetries` in `lab/sim`. The reproduction is `lab/bugs/testdata/delete-after-a-double-retry-is-undone`.
+`TestWhatIsDoneToOneRetryHoldsForBoth` and `TestATwinsDeleteTearsNoBatch` in `internal/crdt`, and `TestTalesOfRetries` in `lab/sim`.

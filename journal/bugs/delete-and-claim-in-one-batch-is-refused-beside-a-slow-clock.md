@@ -22,4 +22,4 @@ A claim speaks for no delete if the snapshot says that something which it rests 
 
 ## The test
 
-The tale `doomed-claim-speaks-for-no-delete`, in `TestTalesThatOnceFailed` in `lab/sim`. `lab/bugs/testdata/delete-and-claim-in-one-batch-is-refused-beside-a-slow-clock` passes.
+The tale `doomed-claim-speaks-for-no-delete`, in `TestTalesThatOnceFailed` in `lab/sim`. `lab/bugs/testdata/delete-and-claim-in-one-batch-is-refused-beside-a-slow-clock` (at `ad775b05`) passes.

@@ -30,4 +30,4 @@ One more End, in such a delete.
 
 ## The test
 
-`TestTalesThatOnceFailed/delete-uncovers-a-twice-borrowed-deadline` in `lab/sim`. The reproduction is `lab/bugs/testdata/delete-leaves-an-empty-document-beside-a-slow-clock`.
+`TestTalesThatOnceFailed/delete-uncovers-a-twice-borrowed-deadline` in `lab/sim`.

@@ -30,4 +30,4 @@ A batch also falls if it races the delete of a document that another depot had r
 ## The test
 
 `TestATwinsDeleteTearsNoBatch`, which had pinned the wrong result, and the other tests in `internal/crdt/retry_twins_test.go`. The model has a rule for it, which the tale `delete-ends-a-twin-that-a-batch-edited` in `lab/sim` broke.
-The reproduction is `lab/bugs/testdata/delete-misses-a-twin-that-a-batch-edited`.
+The reproduction is `lab/bugs/testdata/delete-misses-a-twin-that-a-batch-edited` (at `ad775b05`).

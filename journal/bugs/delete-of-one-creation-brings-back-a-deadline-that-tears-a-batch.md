@@ -28,4 +28,4 @@ Such a batch is prepared twice. It falls at once to that delete, however far off
 
 ## The test
 
-`TestADeadlineThatComesBackTearsNoBatch` in `internal/crdt`, with two beside it for batches that must stand. `lab/bugs/testdata/delete-of-one-creation-brings-back-a-deadline-that-tears-a-batch` passes.
+`TestADeadlineThatComesBackTearsNoBatch` in `internal/crdt`, with two beside it for batches that must stand. `lab/bugs/testdata/delete-of-one-creation-brings-back-a-deadline-that-tears-a-batch` (at `ad775b05`) passes.

@@ -26,4 +26,4 @@ Those values are listed in the quarantine even if nobody had renewed them.
 
 ## The test
 
-The tale `delete-takes-nothing-of-a-cleared-creation`, in `TestTalesThatOnceFailed` in `lab/sim`. `lab/bugs/testdata/delete-takes-a-cleared-value-that-another-depot-renewed` passes.
+The tale `delete-takes-nothing-of-a-cleared-creation`, in `TestTalesThatOnceFailed` in `lab/sim`. `lab/bugs/testdata/delete-takes-a-cleared-value-that-another-depot-renewed` (at `ad775b05`) passes.

@@ -26,4 +26,4 @@ Nothing more than that entry says.
 
 ## The test
 
-`TestAConditionalPutUndoesNothingThatItHadNotSeen`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/delete-vanishes-under-a-conditional-put/run`.
+`TestAConditionalPutUndoesNothingThatItHadNotSeen`, in `internal/crdt`.

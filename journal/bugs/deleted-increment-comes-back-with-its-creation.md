@@ -38,4 +38,4 @@ Nothing for a document with no undecided retry. `BenchmarkReplayAfterASplit` has
 
 ## The test
 
-`TestTalesThatOnceFailed` in `lab/sim`: `deleted-increment-comes-back`, `removed-increment-comes-back` and `deleted-retry-leaves-its-claim`. On real nodes, `lab/bugs/testdata/deleted-increment-comes-back-with-its-creation`.
+`TestTalesThatOnceFailed` in `lab/sim`: `deleted-increment-comes-back`, `removed-increment-comes-back` and `deleted-retry-leaves-its-claim`. On real nodes, `lab/bugs/testdata/deleted-increment-comes-back-with-its-creation` (at `ad775b05`).

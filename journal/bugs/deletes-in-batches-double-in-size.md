@@ -38,4 +38,4 @@ The delete still reads the key's whole past, so its cost [still grows](lost-clai
 ## The test
 
 `TestDeletesInBatchesDoNotDoubleInSize` in `internal/storage/store`. In `internal/crdt`, `TestDeletesInBatchesWriteFewEndsEach` counts the Ends, and `TestADeleteInABatchStandsOnlyIfItsKeyStaysEmpty` has rivals on both sides of the bound.
-`TestNoDocumentOutlivesAStandingBatchThatSawItDeleted` plays random stories with the bound at 2 and at 4. The reproduction is `lab/bugs/testdata/deletes-in-batches-double-in-size`.
+`TestNoDocumentOutlivesAStandingBatchThatSawItDeleted` plays random stories with the bound at 2 and at 4.

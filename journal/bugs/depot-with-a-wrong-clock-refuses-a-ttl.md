@@ -27,4 +27,4 @@ Nothing beyond that fix.
 
 ## The test
 
-`TestADepotThatStartsBeforeItsEpochSetsUnsureDeadlines` in `internal/replica`, and `TestALoneDepotMendsItsDeadlinesWithItsClock` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/depot-with-a-wrong-clock-refuses-a-ttl`.
+`TestADepotThatStartsBeforeItsEpochSetsUnsureDeadlines` in `internal/replica`, and `TestALoneDepotMendsItsDeadlinesWithItsClock` in `internal/daemon/node`.

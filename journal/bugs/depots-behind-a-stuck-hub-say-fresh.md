@@ -20,6 +20,6 @@ And a node that has had no neighbour on its epoch for 15 s is stale, even if it 
 A voter with a full disk no longer counts toward the majority that keeps others fresh. The mesh's status has one more byte.
 
 ## The test
-`TestDepotsBehindAHubThatCannotStoreAreStale` and `TestADepotWhoseNeighboursStayOnAnOlderEpochBecomesStale` in `internal/replica`. The reproduction is `lab/bugs/testdata/depots-behind-a-stuck-hub-say-fresh`.
+`TestDepotsBehindAHubThatCannotStoreAreStale` and `TestADepotWhoseNeighboursStayOnAnOlderEpochBecomesStale` in `internal/replica`.
 
 A review found that a neighbour which is only far behind hid a gap in the same way: that was [another bug](depots-behind-a-lagging-neighbour-say-fresh.md).

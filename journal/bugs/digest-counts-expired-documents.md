@@ -28,4 +28,4 @@ A digest reads every document that has a deadline, a conflict or a quarantine en
 
 ## The test
 
-`TestTheDigestLeavesOutWhatHasExpired` in `internal/storage/view`. The reproduction is `lab/bugs/testdata/digest-counts-expired-documents`.
+`TestTheDigestLeavesOutWhatHasExpired` in `internal/storage/view`.

@@ -26,4 +26,4 @@ One more parameter.
 
 ## The test
 
-`TestADigestWithExpiredDocumentsDoesNotChangeWithTheTime` in `internal/server/httpapi`. `lab/bugs/testdata/digests-never-agree-while-documents-expire` asks three real nodes by the command line.
+`TestADigestWithExpiredDocumentsDoesNotChangeWithTheTime` in `internal/server/httpapi`. `lab/bugs/testdata/digests-never-agree-while-documents-expire` (at `ad775b05`) asks three real nodes by the command line.

@@ -28,6 +28,6 @@ A discard may cross the link twice. `settle` has the same fields but a new rule,
 
 ## The test
 
-`TestADiscardOutlastsAnAnswerThatIsLost` and the two after it, in `internal/daemon/superseded`. The reproduction is `lab/bugs/testdata/discard-at-a-keeper-is-lost-with-a-stalled-answer`. Because of the notices, it passes without this fix too.
+`TestADiscardOutlastsAnAnswerThatIsLost` and the two after it, in `internal/daemon/superseded`. Because of the notices, it passes without this fix too.
 
 The lists have since been [replaced](../135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestADiscardAtAKeeperHoldsWhileThatKeeperIsAway`.

@@ -27,4 +27,4 @@ One flag in a Settle.
 
 ## The test
 
-`TestSettlingWhatRacedTheDeleteOfATwinBringsNoDocumentBack` in `internal/crdt`. The reproduction is `lab/bugs/testdata/discard-brings-back-a-deleted-counter-document`.
+`TestSettlingWhatRacedTheDeleteOfATwinBringsNoDocumentBack` in `internal/crdt`.

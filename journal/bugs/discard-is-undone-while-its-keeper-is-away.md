@@ -30,4 +30,4 @@ One change for each such discard. Every depot stores the notices, so an owner ha
 
 ## The test
 
-`TestADiscardAtAKeeperHoldsWhileThatKeeperIsAway` and the two after it, in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/discard-is-undone-while-its-keeper-is-away`.
+`TestADiscardAtAKeeperHoldsWhileThatKeeperIsAway` and the two after it, in `internal/daemon/node`.

@@ -26,6 +26,6 @@ One more question to each holder when a list has grown.
 
 ## The test
 
-`TestAnAnswerThatHasBeenOvertakenDoesNotSayThatACopyIsShort` in `internal/daemon/superseded`. The reproduction is `lab/bugs/testdata/discard-raises-a-false-alarm-of-lost-values`.
+`TestAnAnswerThatHasBeenOvertakenDoesNotSayThatACopyIsShort` in `internal/daemon/superseded`.
 
 The lists have since been [replaced](../135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestAConfirmationDoesNotGoByAKeepersOldWord`.

@@ -26,4 +26,4 @@ Nothing more.
 
 ## The test
 
-`TestSightingsOfDifferentEpochsAreUnitedExactly` in `internal/crdt`. The reproduction is `lab/bugs/testdata/discarded-increments-are-listed-again`.
+`TestSightingsOfDifferentEpochsAreUnitedExactly` in `internal/crdt`.

@@ -28,6 +28,6 @@ One more question, so the alarm for a copy that has really gone comes a round tr
 ## The test
 
 `TestARequestThatWasHeldUpDoesNotSayThatACopyIsShort` in `internal/daemon/superseded`, and `TestACopyThatHasReallyGoneIsMissedAndMadeAgain` for the other side.
-The reproduction is `lab/bugs/testdata/discards-over-flapping-links-still-raise-a-false-alarm`. It is a race, and showed the bug in two runs of four.
+The reproduction is `lab/bugs/testdata/discards-over-flapping-links-still-raise-a-false-alarm` (at `ad775b05`). It is a race, and showed the bug in two runs of four.
 
 The lists have since been [replaced](../135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestAConfirmationDoesNotGoByAKeepersOldWord`.

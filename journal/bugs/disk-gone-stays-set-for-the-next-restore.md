@@ -26,4 +26,4 @@ Nothing.
 
 ## The test
 
-`TestNoRunbookGivesUpTheDiskOfTheOnlyDepot` in `e2e`, and `lab/bugs/testdata/disk-gone-stays-set-for-the-next-restore`.
+`TestNoRunbookGivesUpTheDiskOfTheOnlyDepot` in `e2e`, and `lab/bugs/testdata/disk-gone-stays-set-for-the-next-restore` (at `ad775b05`).

@@ -21,4 +21,4 @@ A review read the fix, saw its test fail with only this fix taken out, and found
 Such a node now refuses writes, with a 5xx, once one memtable is full.
 
 ## The test
-`TestADiskThatCanMakeNoFilesPushesBack`, in `internal/storage/store`. The reproduction is `lab/bugs/testdata/disk-out-of-inodes-exhausts-memory/run`.
+`TestADiskThatCanMakeNoFilesPushesBack`, in `internal/storage/store`.

@@ -30,4 +30,4 @@ One more total, of about 40 bytes, until the next epoch. A depot that hears of e
 
 ## The test
 
-`TestOnlyTheIncrementsThatRacedADeadlineAreListed` and `TestRacesWithDeadlinesDoNotPileUpTotals` in `internal/crdt`, and `lab/bugs/testdata/due-increments-are-listed-with-those-that-raced`.
+`TestOnlyTheIncrementsThatRacedADeadlineAreListed` and `TestRacesWithDeadlinesDoNotPileUpTotals` in `internal/crdt`, and `lab/bugs/testdata/due-increments-are-listed-with-those-that-raced` (at `ad775b05`).

@@ -32,4 +32,4 @@ The space and time of the epitaphs. They are limited, and without one [the write
 
 ## The test
 
-`TestADueWriteIsNotListedForComingLate` and `TestALateWriteThatRacedSomethingIsStillListed` in `internal/crdt`. `TestTalesWithDeadlines` fails without the fix, since the model was tightened. The reproduction is `lab/bugs/testdata/due-write-from-an-absent-depot-is-listed`.
+`TestADueWriteIsNotListedForComingLate` and `TestALateWriteThatRacedSomethingIsStillListed` in `internal/crdt`. `TestTalesWithDeadlines` fails without the fix, since the model was tightened.

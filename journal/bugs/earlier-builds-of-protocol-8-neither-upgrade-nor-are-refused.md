@@ -26,4 +26,4 @@ A swarm of `6b3581b` must move by an export and an import too. The fold has chan
 
 ## The test
 
-`TestTheUpgradeRunbookNamesTheLastBuildsThatAreRefused` in `e2e` ties the page to the numbers, and the golden files pin the frames and folds under them. `lab/bugs/testdata/earlier-builds-of-protocol-8-neither-upgrade-nor-are-refused` builds `8010449`, and tries it.
+`TestTheUpgradeRunbookNamesTheLastBuildsThatAreRefused` in `e2e` ties the page to the numbers, and the golden files pin the frames and folds under them. `lab/bugs/testdata/earlier-builds-of-protocol-8-neither-upgrade-nor-are-refused` (at `ad775b05`) builds `8010449`, and tries it.

@@ -35,4 +35,4 @@ The replay now watches the keys that a conditional batch creates without a condi
 ## The test
 
 `TestAnEditThatRacedADeleteDoesNotShowInACreationThatComesBack` and `TestADeleteEndsTheCreationOfABatchThatMayYetStand` in `internal/crdt`, and the model's rule `foundNothingNewTo`.
-The reproduction is `lab/bugs/testdata/edit-outlives-a-delete-in-a-creation-that-came-back`. It had expected the older creation to come back without the edit, and now expects both to be listed.
+The reproduction is `lab/bugs/testdata/edit-outlives-a-delete-in-a-creation-that-came-back` (at `ad775b05`). It had expected the older creation to come back without the edit, and now expects both to be listed.

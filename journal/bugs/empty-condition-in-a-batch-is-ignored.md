@@ -26,4 +26,4 @@ A client that wrote `null` for these members must leave them out.
 
 ## The test
 
-`TestBadInputIsRefusedAndChangesNothing` in `internal/server/httpapi`. The reproduction is `lab/bugs/testdata/empty-condition-in-a-batch-is-ignored`.
+`TestBadInputIsRefusedAndChangesNothing` in `internal/server/httpapi`.

@@ -26,4 +26,4 @@ A snapshot may have two Touches of one writer in a document, so such documents f
 
 ## The test
 
-`TestAnEpochLetsNoTwinsDeadlineHideAnEmptyPut` in `internal/crdt`. The reproduction is `lab/bugs/testdata/empty-put-vanishes-with-its-depots-retry`.
+`TestAnEpochLetsNoTwinsDeadlineHideAnEmptyPut` in `internal/crdt`.

@@ -30,4 +30,4 @@ A fold lays out each document in which it has totals to add up. A beaten counter
 
 ## The test
 
-`TestABeatenCounterKeepsItsWritersThroughEpochs` in `internal/crdt`, and `TestABeatenCounterIsALostWriteOfEveryDepotThatAddedToIt` in `internal/daemon/superseded`. `lab/bugs/testdata/epoch-takes-beaten-increments-off-their-depots-list` passes.
+`TestABeatenCounterKeepsItsWritersThroughEpochs` in `internal/crdt`, and `TestABeatenCounterIsALostWriteOfEveryDepotThatAddedToIt` in `internal/daemon/superseded`. `lab/bugs/testdata/epoch-takes-beaten-increments-off-their-depots-list` (at `ad775b05`) passes.

@@ -26,6 +26,6 @@ The verdicts change in these cases.
 
 ## The test
 
-`TestAnEpochThatSettlesALostCreationUndoesNothingOfALaterWrite` in `internal/crdt`. The reproduction is `lab/bugs/testdata/epoch-undoes-a-retry-after-a-sibling-was-discarded`.
+`TestAnEpochThatSettlesALostCreationUndoesNothingOfALaterWrite` in `internal/crdt`.
 
 A review had the lost creation stand after all, and then be deleted and forgotten. The retried increment never counted twice.

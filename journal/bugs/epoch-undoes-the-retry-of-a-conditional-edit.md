@@ -32,4 +32,4 @@ A few bytes in a retry for each conditional edit in its entry. Such a retry now 
 ## The test
 
 `TestAnEpochDoesNotUndoTheSettlingOfAConditionalEdit`, `TestAnEpochDoesNotUndoTheRetryOfAConditionalEditThatRacedADeadline` and `TestSettlingLeavesAClaimThatWasNotInItsEntry` in `internal/crdt`.
-The reproduction is `lab/bugs/testdata/epoch-undoes-the-retry-of-a-conditional-edit`.
+The reproduction is `lab/bugs/testdata/epoch-undoes-the-retry-of-a-conditional-edit` (at `ad775b05`).

@@ -26,4 +26,4 @@ Nothing.
 
 ## The test
 
-`TestAnEpochNeitherListsNorUnlistsAFallenRetryOfAnExpiredDocument` in `internal/crdt`, and `lab/bugs/testdata/epoch-unlists-a-fallen-retry-of-an-expired-document`, on real nodes, which runs under `-bugs all`.
+`TestAnEpochNeitherListsNorUnlistsAFallenRetryOfAnExpiredDocument` in `internal/crdt`, and `lab/bugs/testdata/epoch-unlists-a-fallen-retry-of-an-expired-document` (at `ad775b05`), on real nodes, which runs under `-bugs all`.

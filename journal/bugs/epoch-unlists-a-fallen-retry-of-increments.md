@@ -26,4 +26,4 @@ One more entry in the snapshot, until that retry is settled.
 
 ## The test
 
-`TestAnEpochUnlistsNoFallenRetryOfReleasedIncrements` in `internal/crdt`, and the tale `a-discard-of-released-increments-strands-their-retry`. The reproduction is `lab/bugs/testdata/epoch-unlists-a-fallen-retry-of-increments`.
+`TestAnEpochUnlistsNoFallenRetryOfReleasedIncrements` in `internal/crdt`, and the tale `a-discard-of-released-increments-strands-their-retry`.

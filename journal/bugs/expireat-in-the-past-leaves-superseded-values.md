@@ -26,4 +26,4 @@ Nothing.
 
 ## The test
 
-`TestADeadlineThatHasPassedClearsTheListAsADeleteDoes` in `internal/daemon/superseded`. The reproduction is `lab/bugs/testdata/expireat-in-the-past-leaves-superseded-values`.
+`TestADeadlineThatHasPassedClearsTheListAsADeleteDoes` in `internal/daemon/superseded`.

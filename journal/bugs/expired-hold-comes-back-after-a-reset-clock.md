@@ -27,4 +27,4 @@ After a stop of over 30 s, such documents are [listed when they expire](right-cl
 
 ## The test
 
-`TestAClockThatIsResetAtABootRevivesNothingFromBefore` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/expired-hold-comes-back-after-a-reset-clock`.
+`TestAClockThatIsResetAtABootRevivesNothingFromBefore` in `internal/daemon/node`.

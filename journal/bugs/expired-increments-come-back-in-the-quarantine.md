@@ -26,4 +26,4 @@ A counter whose document once had a deadline keeps one small entry, and so misse
 
 ## The test
 
-`TestIncrementsStayDueThoughTheyAreSummedWithNoDeadline` in `internal/crdt`. The reproduction is `lab/bugs/testdata/expired-increments-come-back-in-the-quarantine`.
+`TestIncrementsStayDueThoughTheyAreSummedWithNoDeadline` in `internal/crdt`.

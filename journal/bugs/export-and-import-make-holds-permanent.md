@@ -22,4 +22,4 @@ It also found that `import` went by the clock of its own machine: a fast one ski
 The status has a new field, `time`. A deadline moves by a round trip to the node, and by the time that a batch takes to arrive.
 
 ## The test
-`TestExportAndImportKeepDeadlines` and `TestAnImportGoesByTheNodesTime` in `internal/cli`, and `TestTheFirstImportKeepsDeadlines` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/export-and-import-make-holds-permanent/run`.
+`TestExportAndImportKeepDeadlines` and `TestAnImportGoesByTheNodesTime` in `internal/cli`, and `TestTheFirstImportKeepsDeadlines` in `internal/daemon/node`.

@@ -26,4 +26,4 @@ One attempt at a small file each second, while the fault lasts.
 
 ## The test
 
-`TestFeedsStayOpenOnADiskThatHasRoomAndTakesNoWrites` in `internal/daemon/derived`, and `lab/bugs/testdata/failing-disk-keeps-a-large-feed-from-catching-up`.
+`TestFeedsStayOpenOnADiskThatHasRoomAndTakesNoWrites` in `internal/daemon/derived`, and `lab/bugs/testdata/failing-disk-keeps-a-large-feed-from-catching-up` (at `ad775b05`).

@@ -31,4 +31,4 @@ A cut-off node answers 503 to writes with a `ttl` after its clock leaps ahead, u
 
 ## The test
 
-`TestAFastClockClearsNothingAway`, `TestAnEpochOverturnsAClaimFromAFastClock` and `TestAnEpochTakesNothingBeforeItsOwnTimeHasPassedTheDeadline` in `internal/crdt`, and `TestADepotThatIsCutOffTellsALeapFromASleep` in `internal/replica`. The reproduction is `lab/bugs/testdata/fast-clock-destroys-live-documents`.
+`TestAFastClockClearsNothingAway`, `TestAnEpochOverturnsAClaimFromAFastClock` and `TestAnEpochTakesNothingBeforeItsOwnTimeHasPassedTheDeadline` in `internal/crdt`, and `TestADepotThatIsCutOffTellsALeapFromASleep` in `internal/replica`.

@@ -27,4 +27,4 @@ After a leap in time, two slow clocks among the nine keep the epoch's time back 
 
 ## The test
 
-`TestAFastMinorityThatIsMostOfTheSampleCannotMoveTheEpochsTime` in `internal/protocol/compact`, and `lab/bugs/testdata/five-fast-clocks-of-eleven-destroy-live-documents`.
+`TestAFastMinorityThatIsMostOfTheSampleCannotMoveTheEpochsTime` in `internal/protocol/compact`, and `lab/bugs/testdata/five-fast-clocks-of-eleven-destroy-live-documents` (at `ad775b05`).

@@ -27,4 +27,4 @@ Nothing.
 
 ## The test
 
-The tales `fold-lists-no-retry-whose-write-stood` and `fallen-retry-outlives-a-forgotten-delete` in `lab/sim`. The reproduction is `lab/bugs/testdata/fold-lists-a-retry-whose-write-stood/run`.
+The tales `fold-lists-no-retry-whose-write-stood` and `fallen-retry-outlives-a-forgotten-delete` in `lab/sim`.

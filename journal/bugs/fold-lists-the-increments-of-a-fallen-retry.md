@@ -28,4 +28,4 @@ Nothing.
 
 ## The test
 
-`TestAFoldDoesNotListTheIncrementsOfAFallenRetry` in `internal/crdt`. The reproduction is `lab/bugs/testdata/fold-lists-the-increments-of-a-fallen-retry`.
+`TestAFoldDoesNotListTheIncrementsOfAFallenRetry` in `internal/crdt`.

@@ -26,4 +26,4 @@ A returning depot sends its beaten sets of counters, where a sift used to spare 
 
 ## The test
 
-`TestAReplacedSetLeavesNoRemovalBehind` in `internal/crdt`. The reproduction is `lab/bugs/testdata/fold-revives-a-replaced-set-of-a-counter`.
+`TestAReplacedSetLeavesNoRemovalBehind` in `internal/crdt`.

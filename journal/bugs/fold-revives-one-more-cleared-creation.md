@@ -27,4 +27,4 @@ Such a clearing stays in the snapshot until its creation is ended, or stands aga
 
 ## The test
 
-The last case of `TestAClockThatIsMendedInTwoStepsTakesNoValueBeforeItsTime` in `internal/crdt`. The reproduction is `lab/bugs/testdata/fold-revives-one-more-cleared-creation`.
+The last case of `TestAClockThatIsMendedInTwoStepsTakesNoValueBeforeItsTime` in `internal/crdt`.

@@ -26,4 +26,4 @@ Those depots are all down at once for a moment. Their clients were sent elsewher
 
 ## The test
 
-`TestTheForkRunbookStopsTheWholeSideFirst` in `e2e` checks the page's words, and `lab/bugs/testdata/fork-runbook-rejoins-the-forked-side` takes the steps on five real nodes.
+`TestTheForkRunbookStopsTheWholeSideFirst` in `e2e` checks the page's words, and `lab/bugs/testdata/fork-runbook-rejoins-the-forked-side` (at `ad775b05`) takes the steps on five real nodes.

@@ -26,4 +26,4 @@ Nothing.
 
 ## The test
 
-`TestRunbooks/fork.md` in `e2e` now has one token that the forked side revokes, and a later one that must go on working. `lab/bugs/testdata/fork-runbook-revokes-tokens-made-before-the-fork` runs the page's commands too.
+`TestRunbooks/fork.md` in `e2e` now has one token that the forked side revokes, and a later one that must go on working. `lab/bugs/testdata/fork-runbook-revokes-tokens-made-before-the-fork` (at `ad775b05`) runs the page's commands too.

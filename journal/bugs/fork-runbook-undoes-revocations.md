@@ -27,4 +27,4 @@ A few more commands. The first version [revoked too many tokens](fork-runbook-re
 
 ## The test
 
-`TestRunbooks/fork.md` in `e2e` runs the page, and now checks a token, a name and a serial number. `TestEveryDepotListsTheRevokedSerialNumbers` is in `internal/replica`, and `lab/bugs/testdata/fork-runbook-undoes-revocations` runs the page's own commands.
+`TestRunbooks/fork.md` in `e2e` runs the page, and now checks a token, a name and a serial number. `TestEveryDepotListsTheRevokedSerialNumbers` is in `internal/replica`, and `lab/bugs/testdata/fork-runbook-undoes-revocations` (at `ad775b05`) runs the page's own commands.

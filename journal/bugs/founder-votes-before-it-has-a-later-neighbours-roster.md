@@ -26,4 +26,4 @@ A review saw the test fail without the roll. A depot of which nobody in reach ha
 One request to each member, at each start of a sole voter. One that is no neighbour takes a search of the swarm, and its answer lists the members' names: some 3 MB in all at the founder of 600 depots, by reckoning. In one simulated founding of 600, the first compaction was done after 4.5 s against 4.2. Requests between depots have one more byte.
 
 ## The test
-`TestAFounderOnAnOldCopyWaitsForThoseWhomALaterLaggardKnows` in `internal/replica`, with c as a neighbour and with c behind b. The reproduction is `lab/bugs/testdata/founder-votes-before-it-has-a-later-neighbours-roster`.
+`TestAFounderOnAnOldCopyWaitsForThoseWhomALaterLaggardKnows` in `internal/replica`, with c as a neighbour and with c behind b.

@@ -26,4 +26,4 @@ A batch of that size is written twice, as smaller ones always were.
 
 ## The test
 
-`TestADatabaseClosesAfterALargeBatchHasFailed` in `internal/daemon/localdb`. The reproduction is `lab/bugs/testdata/full-disk-hangs-every-change-feed-for-good`.
+`TestADatabaseClosesAfterALargeBatchHasFailed` in `internal/daemon/localdb`.

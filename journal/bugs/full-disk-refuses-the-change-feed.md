@@ -27,7 +27,7 @@ A feed still answers 507 if some 200,000 documents change while the disk is full
 
 ## The test
 
-`TestFeedsOfAnySizeAreServedOnAFullDisk` and `TestACursorThatNoRowBearsOutIsRefusedAfterARestart` in `internal/daemon/derived`. The reproduction is `lab/bugs/testdata/full-disk-refuses-the-change-feed/run`.
+`TestFeedsOfAnySizeAreServedOnAFullDisk` and `TestACursorThatNoRowBearsOutIsRefusedAfterARestart` in `internal/daemon/derived`.
 
 ## The review
 

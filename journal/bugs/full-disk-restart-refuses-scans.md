@@ -19,6 +19,6 @@ The fall-back is now a fork in memory, as for the indexes, which takes no commit
 Nothing.
 
 ## The test
-`TestAListThatCannotBeWrittenIsStillRead`, in `internal/daemon/superseded`. The reproduction is `lab/bugs/testdata/full-disk-restart-refuses-scans/run`.
+`TestAListThatCannotBeWrittenIsStillRead`, in `internal/daemon/superseded`.
 
 The lists have since been [replaced](../135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestAFailureAtAnyStepLeavesNothingThatLooksLikeDamage`.

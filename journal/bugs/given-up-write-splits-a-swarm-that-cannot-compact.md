@@ -24,4 +24,4 @@ To send the real changes to the others would need a second way to carry changes,
 The depot with the real write is stale until the next epoch, and still serves. It learns of the hole 2 to 32 s after that was filled, or as it catches up. A loss on the roster has one more field.
 
 ## The test
-`TestADepotWithAWriteThatOthersGaveUpIsStaleUntilAnEpochDecides` in `internal/replica`. The reproduction is `lab/bugs/testdata/given-up-write-splits-a-swarm-that-cannot-compact/run`.
+`TestADepotWithAWriteThatOthersGaveUpIsStaleUntilAnEpochDecides` in `internal/replica`.

@@ -25,7 +25,7 @@ Go programs that put a version in an `api.Edit` must change that line. One that 
 
 ## The test
 
-`TestABatchWithTheVersionOfAnAbsentDocumentIsRefused` in `client`. The reproduction is `lab/bugs/testdata/go-batch-drops-an-empty-condition`, which copies the version in if the types allow that.
+`TestABatchWithTheVersionOfAnAbsentDocumentIsRefused` in `client`. The reproduction is `lab/bugs/testdata/go-batch-drops-an-empty-condition` (at `ad775b05`), which copies the version in if the types allow that.
 
 ## The review
 

@@ -28,4 +28,4 @@ While the disk hangs all feeds are refused, even those with nothing to report. S
 
 ## The test
 
-`TestFeedsAreRefusedAndTheDigestIsGivenWhileTheDiskHangs` in `internal/daemon/derived`. The reproduction is `lab/bugs/testdata/hung-disk-hangs-the-change-feed-and-the-digest`.
+`TestFeedsAreRefusedAndTheDigestIsGivenWhileTheDiskHangs` in `internal/daemon/derived`.

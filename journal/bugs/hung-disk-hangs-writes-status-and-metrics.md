@@ -18,10 +18,10 @@ The one group of writes that is being logged goes on waiting, since it may yet t
 
 A review found that the first fix went by the clock, so a process that was stopped for ten seconds during a sync refused writes on a sound disk when it woke. Only time in which the process runs counts now, and the store's test stops it for a minute first.
 
-The metrics later took over 5 s again, as [entry 330](../330-one-check-from-outside.md#the-fixed-bugs-reproductions) tells. `TestFiguresDoNotWaitLongOnADiskThatIsKnownToHang` is for that.
+The metrics later took over 5 s again, as [entry 330](../330-one-check-from-outside.md#the-fixed-bugs-reproductions) tells.
 
 ## What it cost
 A short lock, twice, for each call to the log. A sound disk that takes over ten seconds for one fsync now refuses writes meanwhile.
 
 ## The test
-`TestAHungDiskTurnsWritersAway` in `internal/storage/store`, and `TestFiguresOutliveALoopThatAHungDiskHasStopped` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/hung-disk-hangs-writes-status-and-metrics/run`.
+`TestAHungDiskTurnsWritersAway` in `internal/storage/store`, and `TestFiguresOutliveALoopThatAHungDiskHasStopped` in `internal/daemon/node`.

@@ -26,4 +26,4 @@ Nothing.
 
 ## The test
 
-`TestAnIncrementReplacesNoValue` in `internal/crdt`. The reproduction is `lab/bugs/testdata/increment-erases-a-value`.
+`TestAnIncrementReplacesNoValue` in `internal/crdt`.

@@ -24,4 +24,4 @@ The copy of a depot that is switched off stays until that depot returns or is re
 
 ## The test
 
-`TestACopyOutlastsItsKeepersOwnValues` in `internal/daemon/superseded`. The reproduction is `lab/bugs/testdata/keeper-drops-its-copy-by-its-own-setting`.
+`TestACopyOutlastsItsKeepersOwnValues` in `internal/daemon/superseded`.

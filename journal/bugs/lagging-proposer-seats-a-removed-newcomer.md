@@ -32,4 +32,4 @@ Compaction's frames are version 4, and carry a bit for each voter while a change
 
 ## The test
 
-`TestALaggingProposerSeatsNoRemovedNewcomer` in `internal/replica`, and `TestSeatsThatNoMajorityClearsAreNeverProposed` in `internal/protocol/compact`. The reproduction is `lab/bugs/testdata/lagging-proposer-seats-a-removed-newcomer`.
+`TestALaggingProposerSeatsNoRemovedNewcomer` in `internal/replica`, and `TestSeatsThatNoMajorityClearsAreNeverProposed` in `internal/protocol/compact`.

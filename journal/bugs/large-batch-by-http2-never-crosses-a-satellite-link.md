@@ -26,4 +26,4 @@ A connection carries 100 requests at once, watches included, and not 250. If the
 
 ## The test
 
-`TestTheLargestBatchCrossesTwoGeostationaryHops` in `internal/server/httpapi`. The reproduction is `lab/bugs/testdata/large-batch-by-http2-never-crosses-a-satellite-link`.
+`TestTheLargestBatchCrossesTwoGeostationaryHops` in `internal/server/httpapi`.

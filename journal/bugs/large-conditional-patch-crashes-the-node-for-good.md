@@ -25,7 +25,7 @@ Runs have version 7. A batch past either limit gets 413: past the first it used 
 
 ## The test
 
-`TestALargeConditionalWriteTravelsOrIsRefused` in `internal/storage/store`, and `TestAChangeThatCannotBeEncodedRaisesAnAlarmAndStopsNoOtherWriter` in `internal/protocol/relay`. The reproduction is `lab/bugs/testdata/large-conditional-patch-crashes-the-node-for-good`.
+`TestALargeConditionalWriteTravelsOrIsRefused` in `internal/storage/store`, and `TestAChangeThatCannotBeEncodedRaisesAnAlarmAndStopsNoOtherWriter` in `internal/protocol/relay`.
 
 ## The review
 

@@ -27,4 +27,4 @@ Nothing.
 
 ## The test
 
-`TestTheOnlyDepotIsToldToDropItsPeersAndNotToRefound` in `internal/replica`, and `lab/bugs/testdata/last-depot-is-offline-after-every-restart`.
+`TestTheOnlyDepotIsToldToDropItsPeersAndNotToRefound` in `internal/replica`, and `lab/bugs/testdata/last-depot-is-offline-after-every-restart` (at `ad775b05`).

@@ -27,4 +27,4 @@ One more lookup in the ledger for each contender that is judged again. That has 
 
 ## The test
 
-`TestAChangeIsPassedOnThoughEarlierTurnsArePlayedAgain` in `internal/crdt`. History 1446 passes with the fix alone. The tester's reproduction is `lab/bugs/testdata/late-rival-leaves-a-claim-standing-at-one-node`.
+`TestAChangeIsPassedOnThoughEarlierTurnsArePlayedAgain` in `internal/crdt`. History 1446 passes with the fix alone. The tester's reproduction is `lab/bugs/testdata/late-rival-leaves-a-claim-standing-at-one-node` (at `ad775b05`).

@@ -30,4 +30,4 @@ Nothing.
 
 ## The test
 
-`TestTheEarlierClaimOnAnExpiredHoldStands` and `TestABatchThatRenewsAHoldFallsWholeToARivalThatFoundItExpired` in `internal/crdt`. The second guards what the old order gave. The reproduction is `lab/bugs/testdata/later-claim-on-an-expired-hold-wins`.
+`TestTheEarlierClaimOnAnExpiredHoldStands` and `TestABatchThatRenewsAHoldFallsWholeToARivalThatFoundItExpired` in `internal/crdt`. The second guards what the old order gave.

@@ -24,4 +24,4 @@ Nothing.
 
 ## The test
 
-`TestOtherUsersCannotEnterADatabase` in `internal/daemon/localdb`. The reproduction is `lab/bugs/testdata/local-databases-are-readable-by-all`.
+`TestOtherUsersCannotEnterADatabase` in `internal/daemon/localdb`.

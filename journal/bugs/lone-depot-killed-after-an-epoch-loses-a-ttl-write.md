@@ -26,4 +26,4 @@ Nothing.
 
 ## The test
 
-`TestALoneDepotsLeapCountsForChangesThatItsRecordStillDoubts` in `internal/replica/walltime`. The reproduction is `lab/bugs/testdata/lone-depot-killed-after-an-epoch-loses-a-ttl-write`.
+`TestALoneDepotsLeapCountsForChangesThatItsRecordStillDoubts` in `internal/replica/walltime`.

@@ -21,4 +21,4 @@ A review found that [the index had no twin](lone-depot-loses-everything-with-its
 A lone depot needs twice the room for its snapshot, and copies each new pack at a compaction. With no room it goes on with one copy, and logs that.
 
 ## The test
-`TestALoneDepotMendsItsOwnSnapshot`, in `internal/replica`. The reproduction is `lab/bugs/testdata/lone-depot-loses-writes-to-one-flipped-bit/run`.
+`TestALoneDepotMendsItsOwnSnapshot`, in `internal/replica`.

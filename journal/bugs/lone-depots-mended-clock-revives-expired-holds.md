@@ -26,4 +26,4 @@ About 25 bytes in the file `time` for each leap, until then. A deadline that was
 
 ## The test
 
-`TestALoneDepotsClockThatGoesSlowAndIsMendedRevivesNothing` in `internal/daemon/node`, and `TestALoneDepotFollowsTheSumOfTheLeapsSinceEachChange` in `internal/replica/walltime`. The reproduction is `lab/bugs/testdata/lone-depots-mended-clock-revives-expired-holds`.
+`TestALoneDepotsClockThatGoesSlowAndIsMendedRevivesNothing` in `internal/daemon/node`, and `TestALoneDepotFollowsTheSumOfTheLeapsSinceEachChange` in `internal/replica/walltime`.

@@ -23,4 +23,4 @@ An operator must retry those writes.
 
 ## The test
 `TestWritesThatTheDiskReadsAfterTheyWereGivenUpAreListed`, in `internal/replica`, and `TestWritesThatAreReadOnlyAfterTheyWereGivenUpAreListed`, in `internal/storage/store`.
-The reproduction is `lab/bugs/testdata/long-read-error-loses-sound-writes/run`.
+The reproduction is `lab/bugs/testdata/long-read-error-loses-sound-writes/run` (at `ad775b05`).

@@ -26,4 +26,4 @@ Nothing more than that did.
 
 ## The test
 
-`TestALongerRetryStandsBesideAShorter` in `internal/crdt`. The reproduction is `lab/bugs/testdata/longer-retry-falls-to-a-shorter-one`.
+`TestALongerRetryStandsBesideAShorter` in `internal/crdt`.

@@ -26,4 +26,4 @@ Nothing more.
 
 ## The test
 
-`TestTheDeadlineOfAClaimThatLostErasesNothing` in `internal/crdt`. The reproduction is `lab/bugs/testdata/lost-claims-deadline-erases-a-permanent-document`.
+`TestTheDeadlineOfAClaimThatLostErasesNothing` in `internal/crdt`.

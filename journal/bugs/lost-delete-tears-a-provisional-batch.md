@@ -25,4 +25,4 @@ After such damage, a batch that the delete had seen falls too, if its depot dele
 
 ## The test
 `TestABatchStandsOrFallsWholeBesideADeleteThatDamageTook` and `TestABatchMayEditADocumentWhoseDeleteIsLostOnceTheClaimHasFallen` in `internal/crdt`, and the tale `claim-calls-a-fallen-creation-dead`.
-The reproduction is `lab/bugs/testdata/lost-delete-tears-a-provisional-batch`.
+The reproduction is `lab/bugs/testdata/lost-delete-tears-a-provisional-batch` (at `ad775b05`).

@@ -34,4 +34,4 @@ The voters are stale for about a minute first. A newcomer that was put off gets 
 
 ## The test
 
-`TestAMajorityOfTheVotersGoesOnWithoutLostNewcomers` in `internal/replica`. Beside it, two tests show that voters who may have missed an epoch, and a founder, stay stale. The reproduction is `lab/bugs/testdata/lost-newcomers-keep-a-majority-stale`.
+`TestAMajorityOfTheVotersGoesOnWithoutLostNewcomers` in `internal/replica`. Beside it, two tests show that voters who may have missed an epoch, and a founder, stay stale.

@@ -19,6 +19,6 @@ The neighbour must have [a proof](returning-region-says-fresh-while-behind.md) t
 A join waits for its neighbour to catch up, and for the backlog of any writer within two hops whose depot is not yet known.
 
 ## The test
-`TestANewDiskDoesNotJoinThroughALaggard` in `internal/replica`. The reproduction is `lab/bugs/testdata/new-disk-joins-through-a-laggard-and-denies-own-write`.
+`TestANewDiskDoesNotJoinThroughALaggard` in `internal/replica`.
 
 A review found that this test passed even if the neighbour needed no proof. `TestANewDiskDoesNotJoinThroughAChainOfLaggards` does not.

@@ -19,6 +19,6 @@ The lease takes a majority both with the newcomers and without them.
 In such a split both sides are stale. So are all the depots of a new swarm while its founder is away, until the first compaction has made them voters.
 
 ## The test
-`TestNewcomersAreNoMajorityWithoutTheVoters` in `internal/replica`. The reproduction is `lab/bugs/testdata/newcomers-cut-off-from-every-voter-say-fresh`.
+`TestNewcomersAreNoMajorityWithoutTheVoters` in `internal/replica`.
 
 A review saw the test fail without the fix, and found no fault in reading it.

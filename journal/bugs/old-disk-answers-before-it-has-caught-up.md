@@ -22,6 +22,6 @@ A restored depot that is alone in its swarm serves at once. Any other does so on
 A restored depot answers 503 `joining` until it has caught up, and for as long as it can reach neither a majority nor every voter. Two machines that run under one name by mistake may each turn clients away for a moment. There is one more small frame for each new link.
 
 ## The test
-`TestAnOldDiskAnswersNothingOnceItCanKnow` and `TestADiskThatHasProvedOldStaysShutThroughARestart` in `internal/replica`. The reproduction is `lab/bugs/testdata/old-disk-answers-before-it-has-caught-up`.
+`TestAnOldDiskAnswersNothingOnceItCanKnow` and `TestADiskThatHasProvedOldStaysShutThroughARestart` in `internal/replica`.
 
 A review looked for a way to send a node on its own, sound disk back to `joining`, and found none but a twin or a neighbour that lies. It found that [a hub on a first-day copy](hub-on-a-first-day-copy-denies-its-own-writes.md) did not stay shut, and fixed that.

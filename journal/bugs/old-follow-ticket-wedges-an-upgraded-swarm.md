@@ -27,4 +27,4 @@ A survivor that is cut off while it waits to follow has one more alarm.
 
 ## The test
 
-`TestADepotThatFollowsATicketWhichLeadsNowhereSaysSo` in `internal/replica`, `TestTheUpgradeRunbookLeavesNothingOfTheOldSwarmInTheSettings` in `e2e`, and `lab/bugs/testdata/old-follow-ticket-wedges-an-upgraded-swarm`.
+`TestADepotThatFollowsATicketWhichLeadsNowhereSaysSo` in `internal/replica`, `TestTheUpgradeRunbookLeavesNothingOfTheOldSwarmInTheSettings` in `e2e`, and `lab/bugs/testdata/old-follow-ticket-wedges-an-upgraded-swarm` (at `ad775b05`).

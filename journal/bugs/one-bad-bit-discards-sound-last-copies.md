@@ -24,4 +24,4 @@ A review saw the test fail with only this fix taken out. It found that a table w
 The kept tables take their room until the clock covers them, and for good if a gap never closes.
 
 ## The test
-`TestSoundTablesAfterADamagedOneAreKept`, in `internal/storage/store`. The reproduction is `lab/bugs/testdata/one-bad-bit-discards-sound-last-copies/run`.
+`TestSoundTablesAfterADamagedOneAreKept`, in `internal/storage/store`.

@@ -20,4 +20,4 @@ A cut-off depot that loses the whole index file still has to wait for a peer.
 The index is twice the size. It was 4.6% of the snapshot in the reproduction. Index frames have version 6.
 
 ## The test
-`TestOneBadBitInTheIndexCostsNoDocument`, in `internal/storage/store`. The reproduction is `lab/bugs/testdata/one-bad-bit-in-the-index-stops-a-cut-off-depot/run`.
+`TestOneBadBitInTheIndexCostsNoDocument`, in `internal/storage/store`.

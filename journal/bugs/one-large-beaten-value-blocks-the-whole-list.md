@@ -24,4 +24,4 @@ A page that is longer than one piece once compressed takes one more round trip f
 
 ## The test
 
-`TestAValueLongerThanAFrameIsCopiedAndRead` and `TestAListThatCannotBeCopiedRaisesAnAlarmAndConfirmsNothing` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/one-large-beaten-value-blocks-the-whole-list`.
+`TestAValueLongerThanAFrameIsCopiedAndRead` and `TestAListThatCannotBeCopiedRaisesAnAlarmAndConfirmsNothing` in `internal/daemon/node`.

@@ -24,4 +24,4 @@ Those characters differ in the table. A refused document [waits](sink-wipes-adde
 
 ## The test
 
-`TestNoDocumentStopsThePostgreSQLSink` in `e2e`. The reproduction is `lab/bugs/testdata/one-odd-document-stops-the-postgresql-sink`.
+`TestNoDocumentStopsThePostgreSQLSink` in `e2e`.

@@ -26,4 +26,4 @@ SQLite gives the same code if the table has been altered so that no row can be w
 
 ## The test
 
-`TestNoDocumentStopsTheSQLiteSink` in `e2e`. The reproduction is `lab/bugs/testdata/one-odd-document-stops-the-sqlite-sink`.
+`TestNoDocumentStopsTheSQLiteSink` in `e2e`.

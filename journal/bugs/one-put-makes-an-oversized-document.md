@@ -24,4 +24,4 @@ Such a put gets 413.
 
 ## The test
 
-`TestAPutIsMeasuredAsItWillBeRead` in `internal/storage/store`. The reproduction is `lab/bugs/testdata/one-put-makes-an-oversized-document`.
+`TestAPutIsMeasuredAsItWillBeRead` in `internal/storage/store`.

@@ -25,7 +25,7 @@ A costly query takes more pages. One query can still hold the turn for up to 6 s
 
 ## The test
 
-`TestACostlySelectorEndsItsPageEarlyAndMissesNothing` in `internal/daemon/derived`. `TestAMeterStopsAMatchWithinOneDocument` and `TestListsAndProjectionsCostTheSumOfTheirLengths` in `internal/base/selector`. The reproduction is `lab/bugs/testdata/one-query-stops-all-scans`.
+`TestACostlySelectorEndsItsPageEarlyAndMissesNothing` in `internal/daemon/derived`. `TestAMeterStopsAMatchWithinOneDocument` and `TestListsAndProjectionsCostTheSumOfTheirLengths` in `internal/base/selector`.
 
 ## The review
 

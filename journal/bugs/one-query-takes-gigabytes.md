@@ -26,7 +26,7 @@ A selector past that limit gets 400. Anchored expressions run on a somewhat slow
 
 ## The test
 
-`TestNoSelectorTakesMuchMemory` and `TestOrdinaryExpressionsWork` in `internal/base/selector`. The reproduction is `lab/bugs/testdata/one-query-takes-gigabytes`.
+`TestNoSelectorTakesMuchMemory` and `TestOrdinaryExpressionsWork` in `internal/base/selector`.
 
 ## The review
 

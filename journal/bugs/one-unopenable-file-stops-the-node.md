@@ -20,4 +20,4 @@ If the file that cannot be replaced is `overlay/tables`, the node starts and ser
 Nothing.
 
 ## The test
-`TestAFileThatWillNotOpenIsDamageLikeAnyOther`, in `internal/storage/store`. The reproduction is `lab/bugs/testdata/one-unopenable-file-stops-the-node/run`.
+`TestAFileThatWillNotOpenIsDamageLikeAnyOther`, in `internal/storage/store`.

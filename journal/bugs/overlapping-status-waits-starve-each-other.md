@@ -29,6 +29,6 @@ Nothing. A confirmation still asks one depot after another, and takes about nine
 
 ## The test
 
-`TestOneConfirmationDoesNotUndoAnother` and `TestAConfirmationAsksItsKeepersDespiteABacklog` in `internal/daemon/superseded`, and `TestOneSlowConfirmationIsEnough` in `internal/cli`. The reproduction is `lab/bugs/testdata/overlapping-status-waits-starve-each-other`.
+`TestOneConfirmationDoesNotUndoAnother` and `TestAConfirmationAsksItsKeepersDespiteABacklog` in `internal/daemon/superseded`, and `TestOneSlowConfirmationIsEnough` in `internal/cli`.
 
 The lists have since been [replaced](../135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestOneConfirmationDoesNotUndoAnother`.

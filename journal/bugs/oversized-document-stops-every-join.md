@@ -24,4 +24,4 @@ A peer can make a node hold a piece of 1 GiB. A document that large is beyond a 
 
 ## The test
 
-`TestAPieceMayBeAsLargeAsASnapshotsRange` in `internal/protocol/transfer`. The reproduction is `lab/bugs/testdata/oversized-document-stops-every-join`.
+`TestAPieceMayBeAsLargeAsASnapshotsRange` in `internal/protocol/transfer`.

@@ -25,4 +25,4 @@ A review found that the node then deleted the file once it could read it, which 
 Stranded writes land up to fifteen seconds later after a real bad sector. A main file with such a sector stays on the disk until an operator deletes it.
 
 ## The test
-`TestAReadErrorThatPassesCostsNoWrite`, in `internal/storage/store`, and `TestNoWriteIsGivenUpWhileADiskMayOnlyBeWakingUp`, in `internal/replica`. The reproduction is `lab/bugs/testdata/passing-read-error-destroys-sound-writes/run`.
+`TestAReadErrorThatPassesCostsNoWrite`, in `internal/storage/store`, and `TestNoWriteIsGivenUpWhileADiskMayOnlyBeWakingUp`, in `internal/replica`.

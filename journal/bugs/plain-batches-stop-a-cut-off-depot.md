@@ -31,4 +31,4 @@ Setting such a total is [another bug](setting-a-busy-total-names-every-batch.md)
 
 ## The test
 
-`TestPlainBatchesCostNoMoreAsAnOutageGoesOn` in `internal/storage/store` counts statements and cached entries for five patterns. The reproduction is `lab/bugs/testdata/plain-batches-stop-a-cut-off-depot`.
+`TestPlainBatchesCostNoMoreAsAnOutageGoesOn` in `internal/storage/store` counts statements and cached entries for five patterns.

@@ -31,4 +31,4 @@ One record, in the first such write after a takeover is overturned. That takeove
 
 ## The test
 
-`TestAPlainWriteLeavesTheVerdictsThatItsWriterSaw` in `internal/crdt`. The reproduction is `lab/bugs/testdata/plain-write-reopens-a-trial-and-loses-at-once`.
+`TestAPlainWriteLeavesTheVerdictsThatItsWriterSaw` in `internal/crdt`.

@@ -26,4 +26,4 @@ One more pass over the entries, in a read of a document that has undecided trans
 
 ## The test
 
-`TestADocumentIsNotFinalWhileAnEditOfItMayFall`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/provisional-claim-reads-as-final/run`.
+`TestADocumentIsNotFinalWhileAnEditOfItMayFall`, in `internal/crdt`.

@@ -30,6 +30,6 @@ Such a write is confirmed only when those changes have spread too. Receipts have
 
 ## The test
 
-`TestAPutRestsOnWhatItsDepotWroteBeforeARestart` and `TestAReceiptNamesAllThatItsOutcomeRestsOn` in `internal/storage/store`, and `TestADepotCountsOnlyWithAllThatAWriteRestsOn` in `internal/protocol/copies`. The reproduction is `lab/bugs/testdata/put-confirmed-on-two-disks-is-half-lost`.
+`TestAPutRestsOnWhatItsDepotWroteBeforeARestart` and `TestAReceiptNamesAllThatItsOutcomeRestsOn` in `internal/storage/store`, and `TestADepotCountsOnlyWithAllThatAWriteRestsOn` in `internal/protocol/copies`.
 
 A review added conditions, deadlines, batches and wrong clocks to the random stories. It found that [a depot counted while the write waited there](copy-is-counted-while-the-write-waits-there.md), which is fixed too.

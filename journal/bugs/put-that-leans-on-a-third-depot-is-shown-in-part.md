@@ -24,6 +24,6 @@ Nothing more than that fix did.
 
 ## The test
 
-`TestAReceiptNamesAllThatItsOutcomeRestsOn` in `internal/storage/store`, which plays 300 random stories. The reproduction is `lab/bugs/testdata/put-that-leans-on-a-third-depot-is-shown-in-part`.
+`TestAReceiptNamesAllThatItsOutcomeRestsOn` in `internal/storage/store`, which plays 300 random stories.
 
 A review found [two more ways](write-is-hidden-by-a-value-that-was-removed.md), which are fixed too. A receipt does not name what made another write's claim fall, so a reader that lacks that may for a moment show the claim beside the write, or list the write as having lost to it.

@@ -30,4 +30,4 @@ Space. A counter's sum has a dot, of about 10 bytes before compression, for each
 
 ## The test
 
-`TestSightingsOfDifferentEpochsAreUnitedExactly` in `internal/crdt`, and `TestTales` in `lab/sim`. The reproduction is `lab/bugs/testdata/quarantine-lists-increments-that-the-delete-saw`.
+`TestSightingsOfDifferentEpochsAreUnitedExactly` in `internal/crdt`, and `TestTales` in `lab/sim`.

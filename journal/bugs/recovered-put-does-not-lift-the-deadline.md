@@ -29,4 +29,4 @@ No format changed. Clients may now find `never` in an entry's `ttl`. To retry su
 ## The test
 
 `TestARecoveredPutTakesItsDocumentsDeadlineAway` in `internal/replica`. The tales retry such entries, and the model follows their `ttl`.
-The reproduction is `lab/bugs/testdata/recovered-put-does-not-lift-the-deadline`.
+The reproduction is `lab/bugs/testdata/recovered-put-does-not-lift-the-deadline` (at `ad775b05`).

@@ -27,7 +27,7 @@ Commands of different kinds that take turns on one wide hash still cost their ow
 
 ## The test
 
-`TestATransactionThatTakesTurnsBetweenWideHashesReadsEachOnce`, `TestASlowTransactionAnswersEachCommandOnce` and `TestAStepMatchesNoPatternAgainstItsDocument` in `internal/server/resp`, and `TestASlowWriteHoldsUpOnlyTheWritesToItsKeys` in `internal/storage/store`. The reproduction is `lab/bugs/testdata/redis-transaction-stops-all-writes`.
+`TestATransactionThatTakesTurnsBetweenWideHashesReadsEachOnce`, `TestASlowTransactionAnswersEachCommandOnce` and `TestAStepMatchesNoPatternAgainstItsDocument` in `internal/server/resp`, and `TestASlowWriteHoldsUpOnlyTheWritesToItsKeys` in `internal/storage/store`.
 
 ## The review
 

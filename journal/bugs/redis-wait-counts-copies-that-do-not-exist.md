@@ -24,7 +24,7 @@ It waited for the present writer's last change, and every start draws a new writ
 
 ## The test
 
-`TestACopyMustHaveWhatAnEarlierStartsWriteRestsOn` in `internal/daemon/node`, `TestAPutRestsOnWhatItsDepotWroteBeforeARestart` in `internal/storage/store`, and `TestADepotCountsOnlyWithAllThatAWriteRestsOn` in `internal/protocol/copies`. The reproduction is `lab/bugs/testdata/redis-wait-counts-copies-that-do-not-exist`.
+`TestACopyMustHaveWhatAnEarlierStartsWriteRestsOn` in `internal/daemon/node`, `TestAPutRestsOnWhatItsDepotWroteBeforeARestart` in `internal/storage/store`, and `TestADepotCountsOnlyWithAllThatAWriteRestsOn` in `internal/protocol/copies`.
 
 A review found that `WAIT` shared [a fault of `?copies=`](copy-is-counted-while-the-write-waits-there.md), which is fixed too.
 It also added `TestAllWritesStillHasWhatTheyRestOnAfterARestart`, since no test failed without that part.

@@ -19,6 +19,6 @@ It names its own fold, if it has one, since that is the one that it can supply.
 Nothing.
 
 ## The test
-`TestAnOwnerNamesItsOwnFoldAndNotOneThatItHasLost` in `internal/protocol/compact`. The reproduction is `lab/bugs/testdata/refold-after-lost-write-raises-a-false-alarm`.
+`TestAnOwnerNamesItsOwnFoldAndNotOneThatItHasLost` in `internal/protocol/compact`.
 
 A review saw the test fail without the fix, and found no fault in reading it.

@@ -19,6 +19,6 @@ Refounding ends a waiver, and the join of a restored disk. The founder is by def
 Nothing.
 
 ## The test
-`TestASwarmRefoundedOnADiskThatNeverCaughtUpIsCurrent` in `internal/replica`. The reproduction is `lab/bugs/testdata/refounding-on-a-replaced-disk-gives-a-dead-swarm`.
+`TestASwarmRefoundedOnADiskThatNeverCaughtUpIsCurrent` in `internal/replica`.
 
 A review found that the test passed without the fix, since a follower now ends the waiver too. It now also requires that the founder starts with none.

@@ -27,6 +27,6 @@ Eight bytes in each file of the log, and one more reading of the failed segment.
 
 ## The test
 `TestARepeatOfARefusedWriteCountsOnceWhateverACopyBrings`, in `internal/storage/store`, fails each step of the write and each of the recovery, with and without a power cut. It fails without either half.
-`TestACopyKeepsAnAcknowledgedWriteThatItsMirrorLacks` guards the other side. The reproduction is `lab/bugs/testdata/refused-write-from-a-copy-counts-twice/run`.
+`TestACopyKeepsAnAcknowledgedWriteThatItsMirrorLacks` guards the other side.
 
 A review tried a real `cp` and `mv`: `TestAFileKeepsItsIdentityAndACopyHasAnother`, in `internal/base/vfs`. It found no promise that a write which got a 5xx has no effect.

@@ -25,4 +25,4 @@ Under overload, answers come late. Reads of one kind take turns in the order in 
 
 ## The test
 
-`TestOverloadCostsTimeAndNoAnswers`, `TestASmallWriteDoesNotWaitForABurstOfLargeOnes` and `TestWritesWaitForASlowFlush` in `internal/storage/store`, and `TestEveryReadThatStillWaitsHasItsTurn` in `internal/replica/front`. The reproduction is `lab/bugs/testdata/rejoining-depot-refuses-a-burst-of-clients`.
+`TestOverloadCostsTimeAndNoAnswers`, `TestASmallWriteDoesNotWaitForABurstOfLargeOnes` and `TestWritesWaitForASlowFlush` in `internal/storage/store`, and `TestEveryReadThatStillWaitsHasItsTurn` in `internal/replica/front`.

@@ -34,4 +34,4 @@ One term for each removal of a voter, and one more sync at each voter.
 ## The test
 
 `TestTheVotersThatARemovalLeavesMayAllRestartBeforeTheNextEpoch` in `internal/replica`. `TestTheAlarmAfterARemovalAndARestartAsksOnlyForAVouch` used to restart after the removal, which now needs no alarm, so it restarts before it.
-The reproduction is `lab/bugs/testdata/removal-and-a-restart-stop-compaction`.
+The reproduction is `lab/bugs/testdata/removal-and-a-restart-stop-compaction` (at `ad775b05`).

@@ -25,4 +25,4 @@ See the farewells. A *set* that raced a ring's next retry still leaves the ring'
 
 ## The test
 
-`TestARemovalHoldsThroughoutARing` and `TestNoOrderOfRetriesLosesAValue` in `internal/crdt`, and the reproduction `lab/bugs/testdata/removal-is-undone-by-a-ring-of-retries`.
+`TestARemovalHoldsThroughoutARing` and `TestNoOrderOfRetriesLosesAValue` in `internal/crdt`, and the reproduction `lab/bugs/testdata/removal-is-undone-by-a-ring-of-retries` (at `ad775b05`).

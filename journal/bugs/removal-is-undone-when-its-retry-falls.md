@@ -25,4 +25,4 @@ One entry of about 50 bytes and a path for each retried field that is removed or
 
 ## The test
 
-`TestWhatIsDoneToACopyHoldsIfItsRetryFalls` in `internal/crdt`, and the reproduction `lab/bugs/testdata/removal-is-undone-when-its-retry-falls`.
+`TestWhatIsDoneToACopyHoldsIfItsRetryFalls` in `internal/crdt`, and the reproduction `lab/bugs/testdata/removal-is-undone-when-its-retry-falls` (at `ad775b05`).

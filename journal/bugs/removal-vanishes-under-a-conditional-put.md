@@ -29,4 +29,4 @@ Taking a key, renewing it by a put and releasing it used to extend one transacti
 
 ## The test
 
-`TestAConditionalPutUndoesNothingThatItHadNotSeen` and `TestAConditionalPutIsARivalOfEveryClaimOnItsDocument`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/removal-vanishes-under-a-conditional-put/run`.
+`TestAConditionalPutUndoesNothingThatItHadNotSeen` and `TestAConditionalPutIsARivalOfEveryClaimOnItsDocument`, in `internal/crdt`.

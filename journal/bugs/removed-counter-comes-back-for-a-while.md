@@ -26,4 +26,4 @@ A few more bytes in a set or removal of a counter that others have set since the
 
 ## The test
 
-`TestARemovedCounterStaysRemovedWhateverTheClocks` in `internal/crdt`. The reproduction is `lab/bugs/testdata/removed-counter-comes-back-for-a-while`.
+`TestARemovedCounterStaysRemovedWhateverTheClocks` in `internal/crdt`.

@@ -26,4 +26,4 @@ One question a minute from each keeper of a closed depot's list, for each other 
 
 ## The test
 
-`TestARenamedAndClosedDepotsValuesAreSettledUnderBothNames` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/renamed-and-closed-depots-settled-values-stay-listed`.
+`TestARenamedAndClosedDepotsValuesAreSettledUnderBothNames` in `internal/daemon/node`.

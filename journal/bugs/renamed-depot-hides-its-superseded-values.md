@@ -24,6 +24,6 @@ The values are listed under both names. A node on another depot's folder refuses
 
 ## The test
 
-`TestARenamedDepotKeepsItsSupersededValues` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/renamed-depot-hides-its-superseded-values`.
+`TestARenamedDepotKeepsItsSupersededValues` in `internal/daemon/node`.
 
 At first a node that was current before it had read of the old name's removal left the list as a mere copy. It now waits for the roster, or for the owner's own answer.

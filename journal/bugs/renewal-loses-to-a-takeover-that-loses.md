@@ -31,4 +31,4 @@ A plain delete or deadline could fell a batch that stood only during a trial, an
 
 ## The test
 
-`TestARenewalInABatchFallsOnlyToATakeoverThatStands` and `TestAnOverturnedTakeoverHasAnotherTrial` in `internal/crdt`, and `lab/bugs/testdata/renewal-loses-to-a-takeover-that-loses/run`.
+`TestARenewalInABatchFallsOnlyToATakeoverThatStands` and `TestAnOverturnedTakeoverHasAnotherTrial` in `internal/crdt`, and `lab/bugs/testdata/renewal-loses-to-a-takeover-that-loses/run` (at `ad775b05`).

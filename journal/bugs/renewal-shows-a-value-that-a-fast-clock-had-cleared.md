@@ -28,4 +28,4 @@ Such a renewal is about twice the size. It also lets [a displaced deadline tear 
 
 ## The test
 
-The tale `renewal-keeps-the-deadline-of-a-cleared-creation`, in `TestTalesThatOnceFailed` in `lab/sim`. `lab/bugs/testdata/renewal-shows-a-value-that-a-fast-clock-had-cleared` passes.
+The tale `renewal-keeps-the-deadline-of-a-cleared-creation`, in `TestTalesThatOnceFailed` in `lab/sim`. `lab/bugs/testdata/renewal-shows-a-value-that-a-fast-clock-had-cleared` (at `ad775b05`) passes.

@@ -26,4 +26,4 @@ See there.
 
 ## The test
 
-`TestARenewalInABatchFallsOnlyToATakeoverThatStands` in `internal/crdt`, and `lab/bugs/testdata/renewing-batch-beats-a-batch-that-claimed-the-expired-hold/run`.
+`TestARenewalInABatchFallsOnlyToATakeoverThatStands` in `internal/crdt`, and `lab/bugs/testdata/renewing-batch-beats-a-batch-that-claimed-the-expired-hold/run` (at `ad775b05`).

@@ -21,4 +21,4 @@ A review read the fix, saw its test fail with only this fix taken out, and found
 Nothing.
 
 ## The test
-`TestARepairedBacklogIsNotHeldInMemoryWhole`, in `internal/storage/store`. The reproduction is `lab/bugs/testdata/repaired-backlog-can-never-be-sent/run`.
+`TestARepairedBacklogIsNotHeldInMemoryWhole`, in `internal/storage/store`.

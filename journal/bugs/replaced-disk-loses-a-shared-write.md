@@ -31,7 +31,7 @@ Changes that a depot sent before it noticed an outage, or to others in a region 
 
 ## The test
 
-`TestABeatenValueStaysEverywhereUntilItsListIsCopied` in `internal/daemon/node`, `TestASiftLeavesValuesThatHaveBeenSent` in `internal/storage/store`, and `TestASmallSwarmWithdrawsOnlyLongValuesBeforeTheyTravel` in `internal/replica`. The reproduction is `lab/bugs/testdata/replaced-disk-loses-a-shared-write`.
+`TestABeatenValueStaysEverywhereUntilItsListIsCopied` in `internal/daemon/node`, `TestASiftLeavesValuesThatHaveBeenSent` in `internal/storage/store`, and `TestASmallSwarmWithdrawsOnlyLongValuesBeforeTheyTravel` in `internal/replica`.
 
 A review saw the first two tests fail with the key lines undone, and read the ways in which a change can leave before a sift. A backup or a copy of the disk does not count as leaving; such a value counts as unshared until its list is copied.
 

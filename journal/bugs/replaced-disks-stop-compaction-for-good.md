@@ -20,6 +20,6 @@ Joining had the same knot: with half of the disks empty there was no majority to
 The superblock no longer lists writers that no epoch has named, and is at version 2.
 
 ## The test
-`TestASwarmWithEveryVoterInTouchCompactsWhateverItsDisks` in `internal/replica`. The simulator now vouches or waives only if a voter has been destroyed, and the check from outside never does. The reproduction is `lab/bugs/testdata/replaced-disks-stop-compaction-for-good`.
+`TestASwarmWithEveryVoterInTouchCompactsWhateverItsDisks` in `internal/replica`. The simulator now vouches or waives only if a voter has been destroyed, and the check from outside never does.
 
 A review saw the test fail without the rule for all voters. It found one more way to use up the quorum: [restarts during a long fold](restarts-during-a-long-fold-stop-compaction.md).

@@ -26,4 +26,4 @@ The lesser bug is open again: such a batch may fall for nothing, though alike at
 
 ## The test
 
-`TestABatchOnATwinHasOneVerdictInAnyOrderOfArrival` in `internal/crdt`. The reproduction is `lab/bugs/testdata/replicas-disagree-on-a-batch-if-a-retry-arrives-after-it`.
+`TestABatchOnATwinHasOneVerdictInAnyOrderOfArrival` in `internal/crdt`.

@@ -28,7 +28,7 @@ On all 32 cores of that machine the three loads now peak at 962, 607 and 2,138 M
 
 ## The test
 
-`TestRequestsGetNoMoreOnALargeMachine` and `TestManyModestRequestsHaveABoundToo` in `internal/server/budget`, `TestSlowReadersHoldNoMoreThanTheBudget` and `TestLargeWritesAreParsedInTurnEvenIfTheirClientsHangUp` in `internal/server/httpapi`, and `TestRepliesAndTransactionsShareTheNodesBudget` in `internal/server/resp`. `TestClientsBeyondTheLimitOnConnectionsWaitTheirTurn` has the limit on connections. The reproduction is `lab/bugs/testdata/requests-in-flight-have-no-memory-bound`.
+`TestRequestsGetNoMoreOnALargeMachine` and `TestManyModestRequestsHaveABoundToo` in `internal/server/budget`, `TestSlowReadersHoldNoMoreThanTheBudget` and `TestLargeWritesAreParsedInTurnEvenIfTheirClientsHangUp` in `internal/server/httpapi`, and `TestRepliesAndTransactionsShareTheNodesBudget` in `internal/server/resp`. `TestClientsBeyondTheLimitOnConnectionsWaitTheirTurn` has the limit on connections.
 
 ## The review
 

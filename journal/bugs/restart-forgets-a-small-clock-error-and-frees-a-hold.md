@@ -26,4 +26,4 @@ Nothing.
 
 ## The test
 
-`TestARestartRemembersThatTheClockIsSomeSecondsWrong` in `internal/replica`. The reproduction is `lab/bugs/testdata/restart-forgets-a-small-clock-error-and-frees-a-hold`.
+`TestARestartRemembersThatTheClockIsSomeSecondsWrong` in `internal/replica`.

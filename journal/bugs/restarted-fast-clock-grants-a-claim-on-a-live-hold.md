@@ -36,4 +36,4 @@ A start after a reboot and a stop of over a minute takes a few round trips longe
 
 ## The test
 
-`TestADepotThatRestartsWithAFastClockGrantsNoClaimOnALiveHold` in `internal/daemon/node`. `TestADepotThatRestartsCutOffAnswersWhenItHasWaitedForTheTime` shows that the wait ends. The reproduction is `lab/bugs/testdata/restarted-fast-clock-grants-a-claim-on-a-live-hold`, which now runs real nodes, since the wait is part of starting one.
+`TestADepotThatRestartsWithAFastClockGrantsNoClaimOnALiveHold` in `internal/daemon/node`. `TestADepotThatRestartsCutOffAnswersWhenItHasWaitedForTheTime` shows that the wait ends. The reproduction is `lab/bugs/testdata/restarted-fast-clock-grants-a-claim-on-a-live-hold` (at `ad775b05`), which now runs real nodes, since the wait is part of starting one.

@@ -19,6 +19,6 @@ At a start they allow for the epoch's age, going by its agreed time. The allowan
 A node that starts on an overdue epoch proposes the next as soon as it is current.
 
 ## The test
-`TestRestartsDoNotWindTheTimerUpAgain` in `internal/replica`. The reproduction is `lab/bugs/testdata/restarts-put-off-compaction-for-ever`.
+`TestRestartsDoNotWindTheTimerUpAgain` in `internal/replica`.
 
 A review found that this let [a founder on an old copy fork at once](founder-on-an-overdue-copy-forks-at-once.md). A sole voter now waits up to five minutes.

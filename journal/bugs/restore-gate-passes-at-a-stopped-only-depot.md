@@ -26,4 +26,4 @@ One more word for the operator to type.
 
 ## The test
 
-`TestNoRunbookGivesUpTheDiskOfTheOnlyDepot` in `e2e`, and `lab/bugs/testdata/restore-gate-passes-at-a-stopped-only-depot`.
+`TestNoRunbookGivesUpTheDiskOfTheOnlyDepot` in `e2e`, and `lab/bugs/testdata/restore-gate-passes-at-a-stopped-only-depot` (at `ad775b05`).

@@ -31,6 +31,6 @@ A depot makes one more change for each visit that tells its keepers of settled v
 
 ## The test
 
-`TestAListThatLacksWhatWasSettledIsRefusedUntilItsKeeperIsBack` in `internal/daemon/node`, and `TestADiscardIsSynced` in `internal/daemon/superseded`. The reproduction is `lab/bugs/testdata/restored-depot-lists-settled-values-while-its-keepers-are-away`.
+`TestAListThatLacksWhatWasSettledIsRefusedUntilItsKeeperIsBack` in `internal/daemon/node`, and `TestADiscardIsSynced` in `internal/daemon/superseded`.
 
 The lists have since been [replaced](../135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestAnOldListLeavesOutWhatWasSettledWhileItsKeeperIsAway`.

@@ -20,6 +20,6 @@ A plain copy that meets only laggards, which lack its later writes too, cannot b
 Nothing more than that fix did.
 
 ## The test
-`TestARestoredDiskAndALaggardAreNoMajority` in `internal/replica`. The reproduction is `lab/bugs/testdata/restored-disk-and-a-laggard-call-themselves-current`.
+`TestARestoredDiskAndALaggardAreNoMajority` in `internal/replica`.
 
 A review tried to close the case of a plain copy too, and could not: it is [an open bug](plain-copy-and-a-laggard-say-fresh.md).

@@ -23,6 +23,6 @@ A flag of `init` for "alone" would close the first, but a plain `init` and `serv
 A founder that is given `--peer` is `offline` until a second depot starts, so a script must start another before it waits for the founder. The runbooks now do. So is the founder of a refounded swarm, and a restarted sole voter whose other members are all away, unless vouched for.
 
 ## The test
-`TestAFounderOnACopyFromTheFirstDayMakesNoEpochAlone` in `internal/replica`. The reproduction is `lab/bugs/testdata/restored-founder-forks-a-grown-swarm`.
+`TestAFounderOnACopyFromTheFirstDayMakesNoEpochAlone` in `internal/replica`.
 
 A review forked the swarm [through laggards](founder-on-an-old-copy-forks-with-laggards.md) and [by an overdue timer](founder-on-an-overdue-copy-forks-at-once.md), and both are fixed. The cases that cannot be told from founding are [an open bug](sole-voter-on-an-old-copy-still-forks.md).

@@ -26,4 +26,4 @@ Nothing tells a document that has expired from one that was deleted, so a delete
 
 ## The test
 
-`TestOnlyARetryByIDCreatesTheDocumentOfASupersededValue` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/restored-superseded-value-makes-an-expired-hold-permanent`.
+`TestOnlyARetryByIDCreatesTheDocumentOfASupersededValue` in `internal/daemon/node`.

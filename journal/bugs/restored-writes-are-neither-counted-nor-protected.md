@@ -24,6 +24,6 @@ Those runs are on the disk twice more until an epoch holds them, and are all in 
 
 ## The test
 
-`TestWritesThatOnlyABackupHoldsAreCountedAndKeptTwice` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/restored-writes-are-neither-counted-nor-protected`. It now starts the restored node with `--join-without-majority`, since such a node no longer serves by itself.
+`TestWritesThatOnlyABackupHoldsAreCountedAndKeptTwice` in `internal/daemon/node`. It now starts the restored node with `--join-without-majority`, since such a node no longer serves by itself.
 
 A review saw the changed reproduction fail on the old code, in both of its checks.

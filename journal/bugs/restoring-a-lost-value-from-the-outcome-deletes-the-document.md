@@ -26,4 +26,4 @@ Nothing.
 
 ## The test
 
-`TestAnOutcomeSaysWhatItsRetryWouldDo` in `internal/daemon/superseded`, and `e2e/console/outage.test.js`. The reproduction is `lab/bugs/testdata/restoring-a-lost-value-from-the-outcome-deletes-the-document`.
+`TestAnOutcomeSaysWhatItsRetryWouldDo` in `internal/daemon/superseded`, and `e2e/console/outage.test.js`.

@@ -29,6 +29,6 @@ Nodes take turns at listing, and leave a note. Two that list before they hear of
 
 ## The test
 `TestALostWriteThatABackupBringsBackEndsAlikeEverywhere`, in `internal/replica`, has each version win. `TestHistoriesInWhichALostWriteIsAway`, in `lab/sim`, holds each depot to the version that it has, and requires the listing.
-The reproduction is `lab/bugs/testdata/restoring-a-lost-write-splits-the-replicas/run`.
+The reproduction is `lab/bugs/testdata/restoring-a-lost-write-splits-the-replicas/run` (at `ad775b05`).
 
 A review retried what was listed. It found that [increments could count twice](recovered-increments-count-twice.md), that [deletes and removals went unlisted](recovered-entry-omits-a-lost-delete.md), and that [a set could take the wrong increments](set-that-saw-a-lost-increment-erases-another.md). Those are fixed.

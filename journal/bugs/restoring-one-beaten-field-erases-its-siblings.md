@@ -26,4 +26,4 @@ Restoring one such member restores its siblings too, and their ids then answer 4
 
 ## The test
 
-`TestRestoringOneMemberOfABeatenObjectKeepsTheOthers` in `internal/daemon/superseded`. The reproduction is `lab/bugs/testdata/restoring-one-beaten-field-erases-its-siblings`.
+`TestRestoringOneMemberOfABeatenObjectKeepsTheOthers` in `internal/daemon/superseded`.

@@ -26,4 +26,4 @@ One more entry for each empty object in a conditional write. The fold's result c
 
 ## The test
 
-`TestALostClaimListsOnlyWhatWasSent` in `internal/crdt`. The reproduction is `lab/bugs/testdata/retried-claim-writes-what-nobody-sent`.
+`TestALostClaimListsOnlyWhatWasSent` in `internal/crdt`.

@@ -26,4 +26,4 @@ Nothing more.
 
 ## The test
 
-`TestSightingsOfDifferentEpochsAreUnitedExactly` in `internal/crdt`. The reproduction is `lab/bugs/testdata/retried-increment-counts-twice`.
+`TestSightingsOfDifferentEpochsAreUnitedExactly` in `internal/crdt`.

@@ -28,4 +28,4 @@ A retry with such a doubt keeps about 10 bytes more for each writer that had ret
 
 ## The test
 
-The tale `doubt-reaches-no-retry-that-was-unheard`, in `TestTalesThatOnceFailed` in `lab/sim`. `lab/bugs/testdata/retry-after-a-conditional-delete-keeps-a-replaced-twin` passes.
+The tale `doubt-reaches-no-retry-that-was-unheard`, in `TestTalesThatOnceFailed` in `lab/sim`. `lab/bugs/testdata/retry-after-a-conditional-delete-keeps-a-replaced-twin` (at `ad775b05`) passes.

@@ -25,4 +25,4 @@ About 12 bytes and a path for each such change.
 
 ## The test
 
-`TestRetriesInOppositeOrdersLoseNoValue` in `internal/crdt`, and the reproduction `lab/bugs/testdata/retry-and-set-that-replace-each-other-empty-a-field`.
+`TestRetriesInOppositeOrdersLoseNoValue` in `internal/crdt`, and the reproduction `lab/bugs/testdata/retry-and-set-that-replace-each-other-empty-a-field` (at `ad775b05`).

@@ -27,4 +27,4 @@ A byte in each such note, and about 50 for each of those increments.
 
 ## The test
 
-`TestARetriedSetDoesNotTakeAnIncrementThatHadLost` in `internal/crdt`. The reproduction is `lab/bugs/testdata/retry-drops-an-increment-that-its-entry-lists`.
+`TestARetriedSetDoesNotTakeAnIncrementThatHadLost` in `internal/crdt`.

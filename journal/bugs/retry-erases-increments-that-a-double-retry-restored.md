@@ -32,4 +32,4 @@ Nothing.
 
 ## The test
 
-`TestSettlingAnEntryLeavesTheTwinsOfWhatItHides` in `internal/crdt`, and the tale `retry-leaves-a-twin-that-its-entry-hides` in `lab/sim`. The reproduction is `lab/bugs/testdata/retry-erases-increments-that-a-double-retry-restored/run`, on three real nodes.
+`TestSettlingAnEntryLeavesTheTwinsOfWhatItHides` in `internal/crdt`, and the tale `retry-leaves-a-twin-that-its-entry-hides` in `lab/sim`. The reproduction is `lab/bugs/testdata/retry-erases-increments-that-a-double-retry-restored/run` (at `ad775b05`), on three real nodes.

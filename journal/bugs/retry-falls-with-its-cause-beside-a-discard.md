@@ -30,4 +30,4 @@ A snapshot keeps a fallen retry until its originals have been replaced or settle
 
 ## The test
 
-`TestARetryThatDoesNotStandShowsOrIsListed` in `internal/crdt`. The reproduction is `lab/bugs/testdata/retry-falls-with-its-cause-beside-a-discard`.
+`TestARetryThatDoesNotStandShowsOrIsListed` in `internal/crdt`.

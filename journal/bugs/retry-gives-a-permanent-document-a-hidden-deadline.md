@@ -26,4 +26,4 @@ A retried hold does not expire if it is written over a permanent document.
 
 ## The test
 
-`TestARetryShortensNoDocumentsLife` and `TestARetryInBulkLetsNoEntrysDeadlineTakeAnothersValues` in `internal/crdt`, `TestARetryByFilterDoesNoHarm` in `internal/server/httpapi`, and `TestTheListShowsWhatARetryWouldDo` in `internal/cli`. The reproduction is `lab/bugs/testdata/retry-gives-a-permanent-document-a-hidden-deadline`.
+`TestARetryShortensNoDocumentsLife` and `TestARetryInBulkLetsNoEntrysDeadlineTakeAnothersValues` in `internal/crdt`, `TestARetryByFilterDoesNoHarm` in `internal/server/httpapi`, and `TestTheListShowsWhatARetryWouldDo` in `internal/cli`.

@@ -26,4 +26,4 @@ A delete must be retried by its id, and `quarantine retry --all` exits with an e
 
 ## The test
 
-`TestARetryInBulkDeletesNoDocument` in `internal/crdt`, `TestARetryByFilterDoesNoHarm` in `internal/server/httpapi`, and `TestTheListShowsWhatARetryWouldDo` in `internal/cli`. The reproduction is `lab/bugs/testdata/retry-of-an-empty-looking-entry-deletes-a-live-document`.
+`TestARetryInBulkDeletesNoDocument` in `internal/crdt`, `TestARetryByFilterDoesNoHarm` in `internal/server/httpapi`, and `TestTheListShowsWhatARetryWouldDo` in `internal/cli`.

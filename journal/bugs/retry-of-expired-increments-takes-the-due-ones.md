@@ -29,4 +29,4 @@ Such a Taken is twice as long. The cache does not add up the conditional increme
 
 ## The test
 
-`TestSettlingIncrementsLeavesThoseThatWereDue` and `TestIncrementsThatADiscardLeftCanBeListedLater`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/retry-of-expired-increments-takes-the-due-ones`.
+`TestSettlingIncrementsLeavesThoseThatWereDue` and `TestIncrementsThatADiscardLeftCanBeListedLater`, in `internal/crdt`.

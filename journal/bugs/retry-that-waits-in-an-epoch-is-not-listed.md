@@ -27,4 +27,4 @@ Nothing.
 
 ## The test
 
-`TestARetryThatDoesNotStandShowsOrIsListed` in `internal/crdt`. The reproduction is `lab/bugs/testdata/retry-that-waits-in-an-epoch-is-not-listed`.
+`TestARetryThatDoesNotStandShowsOrIsListed` in `internal/crdt`.

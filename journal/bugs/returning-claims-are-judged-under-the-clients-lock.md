@@ -28,4 +28,4 @@ A checkpoint that finds both locks busy makes peers' changes wait for one group 
 
 ## The test
 
-`TestClientsDoNotWaitWhileWokenClaimsAreJudged` in `internal/storage/store`. The reproduction is `lab/bugs/testdata/returning-claims-are-judged-under-the-clients-lock`.
+`TestClientsDoNotWaitWhileWokenClaimsAreJudged` in `internal/storage/store`.

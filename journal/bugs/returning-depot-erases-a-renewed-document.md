@@ -41,4 +41,4 @@ A renewal of a document that several depots created at once names each creation,
 
 ## The test
 
-`TestAPlainWriteDoesNotEraseADocumentThatWasRenewed` and the others in `internal/crdt/deadline_clearing_test.go`. The reproduction is `lab/bugs/testdata/returning-depot-erases-a-renewed-document`.
+`TestAPlainWriteDoesNotEraseADocumentThatWasRenewed` and the others in `internal/crdt/deadline_clearing_test.go`.

@@ -29,6 +29,6 @@ One round of questions after an outage that nearly ends the lease. We did not me
 
 ## The test
 
-`TestADepotThatNoticedAShortOutageTakesNoProofFromOneThatDidNot` in `internal/replica`. The reproduction is `lab/bugs/testdata/returning-depot-takes-a-proof-from-one-that-missed-the-cut`.
+`TestADepotThatNoticedAShortOutageTakesNoProofFromOneThatDidNot` in `internal/replica`.
 
 A review found no test that a depot stays current if the outage ends as its majority fades. `TestAnOutageThatEndsAsTheMajorityFadesLeavesADepotCurrent` is that test.

@@ -23,6 +23,6 @@ A returning node is stale for at least one more round trip, and one more for eac
 In one simulated return of 20 depots of 60, the swarm converged in 12.7 s against 12.2 s, and each node received about 3 kB more from the mesh and the votes.
 
 ## The test
-`TestARegionThatReturnsIsStaleUntilItHasCaughtUp` in `internal/replica`. The simulator now holds a fresh depot to what a majority had at its return, and not to the worst depot. The reproduction is `lab/bugs/testdata/returning-region-says-fresh-while-behind`.
+`TestARegionThatReturnsIsStaleUntilItHasCaughtUp` in `internal/replica`. The simulator now holds a fresh depot to what a majority had at its return, and not to the worst depot.
 
 A review tried outages shorter than the lease. [One that only some depots notice](returning-depot-takes-a-proof-from-one-that-missed-the-cut.md) is fixed, and [one that none does](depots-behind-a-lagging-neighbour-say-fresh.md) is open.

@@ -24,7 +24,7 @@ One lookup of the token for each part.
 
 ## The test
 
-`TestARevokedTokensWatchEndsInTheMiddleOfAnEvent` in `internal/server/httpapi`. The reproduction is `lab/bugs/testdata/revoked-token-keeps-reading-through-its-watch`.
+`TestARevokedTokensWatchEndsInTheMiddleOfAnEvent` in `internal/server/httpapi`.
 
 ## The review
 

@@ -26,4 +26,4 @@ Nothing.
 
 ## The test
 
-`TestRedisRefusesATokenAsSoonAsHTTPDoes` in `e2e`, `TestASlowReadingBringsNoRevokedTokenBack` in `internal/server/token`, and `lab/bugs/testdata/revoked-token-works-by-redis-after-http-refuses-it`.
+`TestRedisRefusesATokenAsSoonAsHTTPDoes` in `e2e`, `TestASlowReadingBringsNoRevokedTokenBack` in `internal/server/token`, and `lab/bugs/testdata/revoked-token-works-by-redis-after-http-refuses-it` (at `ad775b05`).

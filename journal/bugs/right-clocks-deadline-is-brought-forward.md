@@ -26,4 +26,4 @@ A fast clock's deadline stayed too late again, [until format 9](../266-a-ttl-kee
 
 ## The test
 
-`TestADepotThatSlowClocksOutvoteKeepsItsDeadlines` in `internal/daemon/node`, and `TestAClockSeemsFastOnlyUntilTheTimeLeapsAheadAgain` in `internal/replica/walltime`, and `TestNoEpochTakesADocumentBeforeTheDeadlineThatItsMachinesClockGave` in `internal/crdt`. The reproduction is `lab/bugs/testdata/right-clocks-deadline-is-brought-forward`.
+`TestADepotThatSlowClocksOutvoteKeepsItsDeadlines` in `internal/daemon/node`, and `TestAClockSeemsFastOnlyUntilTheTimeLeapsAheadAgain` in `internal/replica/walltime`, and `TestNoEpochTakesADocumentBeforeTheDeadlineThatItsMachinesClockGave` in `internal/crdt`.

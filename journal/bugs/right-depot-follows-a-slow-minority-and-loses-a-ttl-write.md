@@ -26,4 +26,4 @@ A clock that is off by under 30 s is not corrected while half of the clocks arou
 
 ## The test
 
-`TestTwoClocksThatAreSomeSecondsSlowDoNotMoveTwoRightOnes` in `internal/replica`. The reproduction is `lab/bugs/testdata/right-depot-follows-a-slow-minority-and-loses-a-ttl-write`.
+`TestTwoClocksThatAreSomeSecondsSlowDoNotMoveTwoRightOnes` in `internal/replica`.

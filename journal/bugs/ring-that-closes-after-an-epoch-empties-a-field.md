@@ -31,4 +31,4 @@ A snapshot keeps a hidden twin's value until the field is next written, removed 
 
 ## The test
 
-`TestRetriesInOppositeOrdersLoseNoValue` ("an epoch holds a third depot's copy", "a beaten copy is not withdrawn"), `TestAReplacedCopyTakesItsTwinThoughItsDocumentExpires` and `TestNoOrderOfRetriesLosesAValue`, which plays random stories, in `internal/crdt`. The reproduction is `lab/bugs/testdata/ring-that-closes-after-an-epoch-empties-a-field`.
+`TestRetriesInOppositeOrdersLoseNoValue` ("an epoch holds a third depot's copy", "a beaten copy is not withdrawn"), `TestAReplacedCopyTakesItsTwinThoughItsDocumentExpires` and `TestNoOrderOfRetriesLosesAValue`, which plays random stories, in `internal/crdt`.

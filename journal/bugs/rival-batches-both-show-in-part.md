@@ -26,4 +26,4 @@ An own transaction that is made during a peer's judgement is judged once more.
 
 ## The test
 
-`TestNoViewShowsABatchThatHasNotMetItsRivals` in `internal/storage/store`. The reproduction is `lab/bugs/testdata/rival-batches-both-show-in-part`.
+`TestNoViewShowsABatchThatHasNotMetItsRivals` in `internal/storage/store`.

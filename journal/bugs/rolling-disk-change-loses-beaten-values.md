@@ -28,6 +28,6 @@ The list's folder has format 2. Every node reads the settings about keepers each
 
 ## The test
 
-`TestDisksAreReplacedOneAfterAnother` and `TestAListThatHasGoneWithBothDisksIsNotCalledEmpty` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/rolling-disk-change-loses-beaten-values`.
+`TestDisksAreReplacedOneAfterAnother` and `TestAListThatHasGoneWithBothDisksIsNotCalledEmpty` in `internal/daemon/node`.
 
 A review replaced each disk of eight depots twice by the runbook, and closed five of eight in a row, under load and with no pauses. No write and no superseded value was lost. It added `TestAnotherDepotStandsInForAnOwnerThatIsAway`, which passed at once.

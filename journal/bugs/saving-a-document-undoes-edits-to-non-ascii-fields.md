@@ -27,4 +27,4 @@ A put that only respells a value leaves the stored spelling. A patch writes the 
 
 ## The test
 
-`TestValuesAreComparedByMeaning` and `TestAPutDoesNotWriteWhatItOnlyRespells` in `internal/crdt`, and `TestAPutThatRespellsAFieldLeavesItsSupersededValueListed` in `internal/daemon/superseded`. The reproduction is `lab/bugs/testdata/saving-a-document-undoes-edits-to-non-ascii-fields`.
+`TestValuesAreComparedByMeaning` and `TestAPutDoesNotWriteWhatItOnlyRespells` in `internal/crdt`, and `TestAPutThatRespellsAFieldLeavesItsSupersededValueListed` in `internal/daemon/superseded`.

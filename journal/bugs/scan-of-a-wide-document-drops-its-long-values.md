@@ -28,4 +28,4 @@ Such a document's long values are read twice.
 
 ## The test
 
-`TestPagesHaveTheLongValuesOfADocumentWithVeryManyChanges`, in `internal/storage/view`. The reproduction is `lab/bugs/testdata/scan-of-a-wide-document-drops-its-long-values`.
+`TestPagesHaveTheLongValuesOfADocumentWithVeryManyChanges`, in `internal/storage/view`.

@@ -19,4 +19,4 @@ Scans refuse again, and the wait is cut short. A current depot that has had dama
 One extra compaction, also in a swarm that otherwise compacts only on request. Scans across the document get 503 until it ends, and for longer if the voters have no quorum.
 
 ## The test
-`TestAWriteWhoseDocumentWasDamagedIsNeverPassedOver`, in `internal/replica`. The reproduction is `lab/bugs/testdata/scan-omits-own-write-after-one-bad-block/run`.
+`TestAWriteWhoseDocumentWasDamagedIsNeverPassedOver`, in `internal/replica`.

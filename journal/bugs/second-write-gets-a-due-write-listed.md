@@ -26,4 +26,4 @@ About 16 bytes in a Touch for each such change, and one more byte in any Touch o
 
 ## The test
 
-`TestAWriteStaysDueThoughItsDepotHearsOfAShorterDeadline` in `internal/crdt`. The reproduction is `lab/bugs/testdata/second-write-gets-a-due-write-listed`.
+`TestAWriteStaysDueThoughItsDepotHearsOfAShorterDeadline` in `internal/crdt`.

@@ -48,4 +48,4 @@ A retry or discard still names each total in its quarantine entry.
 
 `TestAWriteToABusyTotalDoesNotGrowWithItsBookings` in `internal/crdt`, and `TestWritingOverABusyTotalCostsNoMoreAsAnOutageGoesOn` in `internal/storage/store`.
 `TestASeriesCountsAsItsTotalsDoOneByOne` plays each random story with series and without, and compares every count and verdict. The other tests in `crdt/counter_series_test.go` are for the faults above.
-Half of the writers in the simulator and the tales begin a series at once. The reproduction is `lab/bugs/testdata/setting-a-busy-total-names-every-batch`.
+Half of the writers in the simulator and the tales begin a series at once.

@@ -26,4 +26,4 @@ Each local transaction is judged twice.
 
 ## The test
 
-`TestABatchStandsWholeHoweverItIsCommitted` and `TestWritesThatShareAnFsyncDoWhatTheyWouldAlone`, in `internal/storage/store`. The reproduction is `lab/bugs/testdata/shared-fsync-tears-a-conditional-batch`.
+`TestABatchStandsWholeHoweverItIsCommitted` and `TestWritesThatShareAnFsyncDoWhatTheyWouldAlone`, in `internal/storage/store`.

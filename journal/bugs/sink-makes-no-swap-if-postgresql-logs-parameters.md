@@ -26,4 +26,4 @@ Nothing.
 
 ## The test
 
-`TestSinkSwapsWhateverContextTheDatabaseGivesAClash` in `e2e`, and `lab/bugs/testdata/sink-makes-no-swap-if-postgresql-logs-parameters`.
+`TestSinkSwapsWhateverContextTheDatabaseGivesAClash` in `e2e`, and `lab/bugs/testdata/sink-makes-no-swap-if-postgresql-logs-parameters` (at `ad775b05`).

@@ -26,4 +26,4 @@ Nothing. A right to read only the columns that refer is now enough.
 
 ## The test
 
-`TestSinksDeleteWaitsForATableThatItCannotSeeWhole` in `e2e`. The reproduction is `lab/bugs/testdata/sink-stops-at-a-schema-that-it-may-not-use`.
+`TestSinksDeleteWaitsForATableThatItCannotSeeWhole` in `e2e`.

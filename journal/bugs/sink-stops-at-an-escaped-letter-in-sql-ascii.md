@@ -26,4 +26,4 @@ A table in a `SQL_ASCII` database must move, even if all its text is ASCII.
 
 ## The test
 
-`TestSinkRefusesADatabaseThatCannotHoldEveryKey` in `e2e`. The reproduction is `lab/bugs/testdata/sink-stops-at-an-escaped-letter-in-sql-ascii`.
+`TestSinkRefusesADatabaseThatCannotHoldEveryKey` in `e2e`.

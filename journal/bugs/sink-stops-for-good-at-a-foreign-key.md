@@ -28,4 +28,4 @@ On such a table, a swap under a unique constraint that is not `DEFERRABLE` canno
 
 ## The test
 
-`TestSinkOutlastsForeignKeysAndDeletesNobodyElsesRows`, in `e2e`. The reproduction is `lab/bugs/testdata/sink-stops-for-good-at-a-foreign-key`.
+`TestSinkOutlastsForeignKeysAndDeletesNobodyElsesRows`, in `e2e`.

@@ -27,4 +27,4 @@ One more table, `tideline_waiting`, and a few more statements for each page. The
 
 ## The test
 
-`TestSinkOutlastsAUniqueIndex`, in `e2e`. The reproduction is `lab/bugs/testdata/sink-stops-for-good-at-a-unique-index`.
+`TestSinkOutlastsAUniqueIndex`, in `e2e`.

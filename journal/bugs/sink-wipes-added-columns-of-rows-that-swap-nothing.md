@@ -28,4 +28,4 @@ A swap waits if its rows cannot be emptied and its constraint is not `DEFERRABLE
 
 ## The test
 
-`TestSinkKeepsTheRowOfEveryLiveDocument` in `e2e`. The reproduction is `lab/bugs/testdata/sink-wipes-added-columns-of-rows-that-swap-nothing`.
+`TestSinkKeepsTheRowOfEveryLiveDocument` in `e2e`.

@@ -28,4 +28,4 @@ If the sink may not read the table that refers, every delete waits.
 
 ## The test
 
-`TestSinksDeleteNeverCascadesToALiveDocument` in `e2e`. The reproduction is `lab/bugs/testdata/sinks-delete-cascades-to-a-live-documents-row`.
+`TestSinksDeleteNeverCascadesToALiveDocument` in `e2e`.

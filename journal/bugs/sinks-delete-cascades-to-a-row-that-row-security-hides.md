@@ -26,4 +26,4 @@ Every delete waits in that case, even if the policy hides nothing. They are made
 
 ## The test
 
-`TestSinksDeleteWaitsForATableThatItCannotSeeWhole` in `e2e`. The reproduction is `lab/bugs/testdata/sinks-delete-cascades-to-a-row-that-row-security-hides`.
+`TestSinksDeleteWaitsForATableThatItCannotSeeWhole` in `e2e`.

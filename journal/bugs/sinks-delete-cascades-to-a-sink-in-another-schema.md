@@ -26,4 +26,4 @@ A delete also waits for an office's own table that happens to have those three. 
 
 ## The test
 
-`TestSinksDeleteDoesNotCascadeToASinkInAnotherSchema` in `e2e`. The reproduction is `lab/bugs/testdata/sinks-delete-cascades-to-a-sink-in-another-schema`.
+`TestSinksDeleteDoesNotCascadeToASinkInAnotherSchema` in `e2e`.

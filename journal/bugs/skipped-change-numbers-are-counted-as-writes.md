@@ -32,4 +32,4 @@ A slow write that was overtaken has two more rows, and saves the superblocks onc
 
 ## The test
 
-`TestALossCountsOnlyWritesThatWereMade` and `TestSkippedNumbersAreNotCountedHereOrAtAPeerOrInABackup`, in `internal/storage/store`. The reproduction is `lab/bugs/testdata/skipped-change-numbers-are-counted-as-writes`.
+`TestALossCountsOnlyWritesThatWereMade` and `TestSkippedNumbersAreNotCountedHereOrAtAPeerOrInABackup`, in `internal/storage/store`.

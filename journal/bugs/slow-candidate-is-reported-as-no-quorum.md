@@ -19,6 +19,6 @@ A fetch that is getting further counts as progress. A request that is given up a
 Nothing.
 
 ## The test
-`TestARequestOutlastsVotersThatFetchSlowly` and `TestSwarmGivesUpWhenNobodyCanBuild` in `internal/protocol/compact`. The reproduction is `lab/bugs/testdata/slow-candidate-is-reported-as-no-quorum`.
+`TestARequestOutlastsVotersThatFetchSlowly` and `TestSwarmGivesUpWhenNobodyCanBuild` in `internal/protocol/compact`.
 
 A review saw the test fail without the fix, and found no fault in reading it.

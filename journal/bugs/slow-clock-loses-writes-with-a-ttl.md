@@ -28,4 +28,4 @@ Every node syncs one small file, `time`, every 20 s.
 
 ## The test
 
-`TestADepotThatStartsBeforeItsEpochSetsUnsureDeadlines` in `internal/replica`, and `TestANodeRemembersWhenItLastRan` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/slow-clock-loses-writes-with-a-ttl`.
+`TestADepotThatStartsBeforeItsEpochSetsUnsureDeadlines` in `internal/replica`, and `TestANodeRemembersWhenItLastRan` in `internal/daemon/node`.

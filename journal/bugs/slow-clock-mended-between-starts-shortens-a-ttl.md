@@ -32,4 +32,4 @@ Version 4 of the file `time`, and a second copy of it, written every 20 s.
 
 ## The test
 
-`TestADeadlineThatNobodyCanCheckTakesNothing` in `internal/daemon/node`, on real nodes. The reproduction is `lab/bugs/testdata/slow-clock-mended-between-starts-shortens-a-ttl`.
+`TestADeadlineThatNobodyCanCheckTakesNothing` in `internal/daemon/node`, on real nodes.

@@ -26,4 +26,4 @@ A depot that was sure of a fast time, and reboots alone with its clock mended, g
 
 ## The test
 
-`TestASlowDepotThatRebootsAloneShowsNoExpiredHold` in `internal/replica`. The reproduction is `lab/bugs/testdata/slow-depot-that-reboots-alone-shows-an-expired-hold`.
+`TestASlowDepotThatRebootsAloneShowsNoExpiredHold` in `internal/replica`.

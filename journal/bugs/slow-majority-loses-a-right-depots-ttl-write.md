@@ -33,4 +33,4 @@ They are [listed needlessly](right-clock-is-doubted-and-expired-values-are-liste
 
 ## The test
 
-`outvoted_test.go` in `internal/daemon/node`, and `TestWhatARebootDoesToOutvotedChanges` and `TestOutvotedChangesFollowTheSumOfTheLeaps` in `internal/replica/walltime`. The reproduction is `lab/bugs/testdata/slow-majority-loses-a-right-depots-ttl-write`.
+`outvoted_test.go` in `internal/daemon/node`, and `TestWhatARebootDoesToOutvotedChanges` and `TestOutvotedChangesFollowTheSumOfTheLeaps` in `internal/replica/walltime`.

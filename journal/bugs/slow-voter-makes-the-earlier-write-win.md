@@ -27,4 +27,4 @@ The manifest, a ballot's value and the vote file have one more number. After suc
 
 ## The test
 
-`TestAFoldInDoubtLeavesTimestampsForTheNext` in `internal/crdt`, and `TestAnEpochSaysHowMuchLaterItMayBe` in `internal/protocol/compact`. The reproduction is `lab/bugs/testdata/slow-voter-makes-the-earlier-write-win`.
+`TestAFoldInDoubtLeavesTimestampsForTheNext` in `internal/crdt`, and `TestAnEpochSaysHowMuchLaterItMayBe` in `internal/protocol/compact`.

@@ -34,4 +34,4 @@ The lag does not shrink by itself. It ends at the first epoch made while a secon
 
 ## The test
 
-`TestNoClockByItselfTakesAnEpochPastTheTimeThatWasCounted` and `TestTwoClocksThatAgreeMakeUpForTheTimeThatNobodyCounted` in `internal/protocol/compact`. The reproduction is `lab/bugs/testdata/sole-voter-with-a-fast-clock-expires-live-documents`.
+`TestNoClockByItselfTakesAnEpochPastTheTimeThatWasCounted` and `TestTwoClocksThatAgreeMakeUpForTheTimeThatNobodyCounted` in `internal/protocol/compact`.

@@ -23,6 +23,6 @@ A lost write whose only copy is at an absent depot used to take effect when that
 
 ## The test
 `TestSoundWritesDoNotWaitForDepotsThatAreAwayWithTheLostOnes`, in `internal/replica`. The simulator now keeps one depot away in some histories, and requires the rest to converge without it.
-The reproduction is `lab/bugs/testdata/sound-writes-wait-for-every-depot/run`.
+The reproduction is `lab/bugs/testdata/sound-writes-wait-for-every-depot/run` (at `ad775b05`).
 
 A review tightened the simulator: each lost value, removal, delete and increment that a surviving depot held must now be listed, unless something had replaced it.

@@ -26,4 +26,4 @@ Two concurrent conditional edits of different fields are now rivals if either ha
 
 ## The test
 
-`TestAClaimWithADeadlineLosesToAFinalClaimOnAnotherField` in `internal/crdt`. The reproduction is `lab/bugs/testdata/stale-claim-with-a-ttl-undoes-a-final-claim`.
+`TestAClaimWithADeadlineLosesToAFinalClaimOnAnotherField` in `internal/crdt`.

@@ -30,6 +30,6 @@ Readers still wait while the replay is built afresh, as at a start, or needs a p
 
 ## The test
 
-`TestAStalledScratchFileHoldsUpOnlyItsCaller` in `internal/storage/store`, and `TestAMapInAHurryLeavesTheDiskToOthers` in `internal/base/spill`. The reproduction is `lab/bugs/testdata/stalled-scratch-file-stops-reads-and-writes`.
+`TestAStalledScratchFileHoldsUpOnlyItsCaller` in `internal/storage/store`, and `TestAMapInAHurryLeavesTheDiskToOthers` in `internal/base/spill`.
 
 A review saw each of those tests fail with its half of the fix undone. It added `TestManyCopiesChangeWhileTheDiskIsCalled`, in which six maps change shared leaves during every call to a disk that refuses some writes, and found nothing.

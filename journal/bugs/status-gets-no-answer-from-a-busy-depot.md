@@ -35,4 +35,4 @@ A goroutine for each such request while it waits. An answer still waits for the 
 
 ## The test
 
-`TestFiguresComeFromALoopThatIsSecondsBehind` in `internal/daemon/node`, `TestACallWaitsForOneSlowEventAtTheMost` in `internal/daemon/loop`, and `TestTheLoopDoesNotBeginAJudgementThatItCannotEnd` in `internal/storage/store`. The reproduction is `lab/bugs/testdata/status-gets-no-answer-from-a-busy-depot`.
+`TestFiguresComeFromALoopThatIsSecondsBehind` in `internal/daemon/node`, `TestACallWaitsForOneSlowEventAtTheMost` in `internal/daemon/loop`, and `TestTheLoopDoesNotBeginAJudgementThatItCannotEnd` in `internal/storage/store`.

@@ -26,4 +26,4 @@ Nothing.
 
 ## The test
 
-`TestStatusWaitsForANodeThatCannotYetCheckItsToken` in `internal/cli`. The reproduction is `lab/bugs/testdata/status-wait-quits-at-a-joining-depot-with-a-swarm-wide-token`.
+`TestStatusWaitsForANodeThatCannotYetCheckItsToken` in `internal/cli`.

@@ -26,6 +26,6 @@ One more question. Before this fix, the tester's waits at busy depots took a med
 
 ## The test
 
-`TestWordThatWasOnItsWayDoesNotConfirmACopy` in `internal/daemon/superseded`. The reproduction is `lab/bugs/testdata/status-wait-raises-a-false-alarm-of-a-lost-copy`.
+`TestWordThatWasOnItsWayDoesNotConfirmACopy` in `internal/daemon/superseded`.
 
 The lists have since been [replaced](../135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestAConfirmationDoesNotGoByAKeepersOldWord`.

@@ -24,4 +24,4 @@ A list that used to be answered in part is refused until its other keeper is bac
 
 ## The test
 
-`TestAnAbsentDepotsListIsReadFromAllOfItsCopies` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/superseded-list-is-read-from-one-copy-of-several`.
+`TestAnAbsentDepotsListIsReadFromAllOfItsCopies` in `internal/daemon/node`.

@@ -24,4 +24,4 @@ No depot forgets. Each keeps a spare copy of the segments whose values have been
 ## The test
 
 `TestAValueThatEveryDepotHadOutlivesAllItsHolders` and `TestAListOutlivesTheRemovalOfAllItsHolders` in `internal/replica`. The simulator requires that a healed swarm has each such value on every disk.
-`lab/bugs/testdata/superseded-value-goes-with-two-disks/run` takes the disks of all the holders, on eight real nodes.
+`lab/bugs/testdata/superseded-value-goes-with-two-disks/run` (at `ad775b05`) takes the disks of all the holders, on eight real nodes.

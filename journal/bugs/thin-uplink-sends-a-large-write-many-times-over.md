@@ -34,4 +34,4 @@ On a sound link, the first large write in five minutes takes some round trips mo
 
 ## The test
 
-`TestALargeWriteCrossesAnUnknownThinUplinkOnce` and `TestLargeWritesAreStreamedOnceTheUplinkHasShownItselfAmple` in `internal/replica`. The reproduction is `lab/bugs/testdata/thin-uplink-sends-a-large-write-many-times-over`.
+`TestALargeWriteCrossesAnUnknownThinUplinkOnce` and `TestLargeWritesAreStreamedOnceTheUplinkHasShownItselfAmple` in `internal/replica`.

@@ -38,4 +38,4 @@ A depot that steadily sends over 8 kB a second of its own changes on such a link
 
 ## The test
 
-`TestABurstOfSmallWritesCrossesAnUnknownThinUplinkAboutOnce` and `TestAFewQuickFramesDoNotProveAnUplink`, in `internal/replica`. The reproduction is `lab/bugs/testdata/thin-uplink-sends-small-writes-to-every-neighbour`, which is simulated.
+`TestABurstOfSmallWritesCrossesAnUnknownThinUplinkAboutOnce` and `TestAFewQuickFramesDoNotProveAnUplink`, in `internal/replica`. The reproduction is `lab/bugs/testdata/thin-uplink-sends-small-writes-to-every-neighbour` (at `ad775b05`), which is simulated.

@@ -24,6 +24,6 @@ A request with the header resolves those documents in which something waits.
 
 ## The test
 
-`TestAnEditWaitsWhileItsDocumentsCreationDoes` in `internal/storage/store`. The reproduction is `lab/bugs/testdata/tideline-after-answers-without-the-write`.
+`TestAnEditWaitsWhileItsDocumentsCreationDoes` in `internal/storage/store`.
 
 A review played 50,000 random stories with conditions, deadlines and batches. A reader that lacked a creation or a delete always knew that it had to wait.

@@ -26,4 +26,4 @@ A trigger that fails for every row now makes every change wait, which is logged.
 
 ## The test
 
-`TestATriggerThatRefusesARowDoesNotStopTheSink` in `e2e`. The reproduction is `lab/bugs/testdata/trigger-that-refuses-a-row-stops-the-sink`.
+`TestATriggerThatRefusesARowDoesNotStopTheSink` in `e2e`.

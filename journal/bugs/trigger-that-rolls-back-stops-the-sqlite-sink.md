@@ -26,4 +26,4 @@ The page is begun again for each such refusal, so the work grows with the square
 
 ## The test
 
-`TestATriggerThatRollsBackDoesNotStopTheSQLiteSink` in `e2e`. The reproduction is `lab/bugs/testdata/trigger-that-rolls-back-stops-the-sqlite-sink`.
+`TestATriggerThatRollsBackDoesNotStopTheSQLiteSink` in `e2e`.

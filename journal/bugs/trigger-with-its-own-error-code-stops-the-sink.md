@@ -30,4 +30,4 @@ One more statement for each page. While changes wait, they are tried and logged 
 
 ## The test
 
-`TestARefusalWithAnyCodeDoesNotStopTheSink`, `TestSinkTakesNoFaultOfTheDatabaseForARefusal` and `TestSinkTriesAWaitingChangeOnAQuietFeed` in `e2e`. The reproduction is `lab/bugs/testdata/trigger-with-its-own-error-code-stops-the-sink`.
+`TestARefusalWithAnyCodeDoesNotStopTheSink`, `TestSinkTakesNoFaultOfTheDatabaseForARefusal` and `TestSinkTriesAWaitingChangeOnAQuietFeed` in `e2e`.

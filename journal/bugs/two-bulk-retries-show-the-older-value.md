@@ -28,4 +28,4 @@ Resolving a document that has had several retries, one of them in bulk, goes thr
 ## The test
 
 `TestTwoRetriesInBulkShowTheLaterValue` in `internal/crdt`. `TestRetriesInBulkGiveWhatTheWritesWouldHave` now lets two operators retry one field, which failed 3 of its 150 stories before, and none of 6,000 after.
-The reproduction is `lab/bugs/testdata/two-bulk-retries-show-the-older-value`.
+The reproduction is `lab/bugs/testdata/two-bulk-retries-show-the-older-value` (at `ad775b05`).

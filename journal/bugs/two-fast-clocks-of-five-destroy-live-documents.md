@@ -38,4 +38,4 @@ Space, and a wait of some seconds for each such epoch. If the proposer's count f
 
 ## The test
 
-`TestFastClocksThatAreNotMostOfTheVotersCannotMoveTheEpochsTime` and `TestOneSlowClockHoldsAnEpochBackOnlyByItsErrorAndWhileVotersAreAway` in `internal/protocol/compact`. The reproduction is `lab/bugs/testdata/two-fast-clocks-of-five-destroy-live-documents`.
+`TestFastClocksThatAreNotMostOfTheVotersCannotMoveTheEpochsTime` and `TestOneSlowClockHoldsAnEpochBackOnlyByItsErrorAndWhileVotersAreAway` in `internal/protocol/compact`.

@@ -43,4 +43,4 @@ A large swarm whose clocks are all set ahead keeps its old time until the next e
 
 ## The test
 
-`TestTwoFastClocksOfFiveFreeNoLiveHold` in `internal/replica`. The reproduction is `lab/bugs/testdata/two-fast-clocks-of-five-free-a-live-hold`.
+`TestTwoFastClocksOfFiveFreeNoLiveHold` in `internal/replica`.

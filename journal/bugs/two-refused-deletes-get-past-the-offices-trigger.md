@@ -31,4 +31,4 @@ A trigger still sees the empty document of a swap that it has accepted, and sees
 
 ## The test
 
-`TestNoChangeGetsPastATriggerByWayOfASwap` in `e2e`, for both databases. The reproduction is `lab/bugs/testdata/two-refused-deletes-get-past-the-offices-trigger`.
+`TestNoChangeGetsPastATriggerByWayOfASwap` in `e2e`, for both databases.

@@ -30,6 +30,6 @@ Tagging votes with the set of known starts would cure that, but every restart wo
 
 ## The test
 `TestVotersOnOldDisksMakeNoSecondSuccessor` and `TestVotersThatRestartInTurnGoOnCompactingWithoutTheOnesAway` in `internal/replica`, and `recover_test.go` in `internal/protocol/compact`, which has 600 voters with `TIDELINE_LONG=1`.
-With that setting, `TestModel` in `internal/protocol/paxos` lets four voters of five lose their disks any number of times. It finds the fork under the old rule, and none in 777,536 states under the new. The reproduction is `lab/bugs/testdata/two-restored-voters-fork-the-swarm`.
+With that setting, `TestModel` in `internal/protocol/paxos` lets four voters of five lose their disks any number of times. It finds the fork under the old rule, and none in 777,536 states under the new.
 
 A review read the terms for crashes and twins, and found no second successor there. It found that [vouching could trust a forgotten vote](vouching-after-a-restart-trusts-a-forgotten-vote.md), and that [restarts during a long fold](restarts-during-a-long-fold-stop-compaction.md) used up the quorum.

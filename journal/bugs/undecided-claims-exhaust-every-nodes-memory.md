@@ -30,4 +30,4 @@ Judging takes 15 times the processor: `BenchmarkReplayAfterASplit` went from 0.3
 
 ## The test
 
-`TestClaimedKeysTakeLittleOfAReplaysMemory` in `internal/crdt`, `TestUndecidedClaimsGoToDiskAndAreJudgedTheSame` in `internal/storage/store`, and the tests of `internal/base/spill`. The reproduction is `lab/bugs/testdata/undecided-claims-exhaust-every-nodes-memory`.
+`TestClaimedKeysTakeLittleOfAReplaysMemory` in `internal/crdt`, `TestUndecidedClaimsGoToDiskAndAreJudgedTheSame` in `internal/storage/store`, and the tests of `internal/base/spill`.

@@ -22,6 +22,6 @@ A review read the fix, saw its test fail with only this fix taken out, and found
 While neither file can be read, every document is refused, since nothing says which have such values.
 
 ## The test
-`TestATableThatTheDiskWillNotReadIsMended`, in `internal/daemon/superseded`. The keeping of the second file has no test of its own. The reproduction is `lab/bugs/testdata/unreadable-sector-hides-superseded-values/run`.
+`TestATableThatTheDiskWillNotReadIsMended`, in `internal/daemon/superseded`. The keeping of the second file has no test of its own.
 
 The lists have since been [replaced](../135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestTwoFilesThatAreDamagedInDifferentPagesMendEachOther`.

@@ -19,4 +19,4 @@ A refused read is damage, so the files are deleted and built again, with an alar
 An error that lasts through both reads and then passes costs the cursors, and no document.
 
 ## The test
-`TestAFeedIsBuiltAgainIfTheDiskWillNotReadIt`, in `internal/daemon/derived`. The reproduction is `lab/bugs/testdata/unreadable-sector-stops-the-change-feed/run`.
+`TestAFeedIsBuiltAgainIfTheDiskWillNotReadIt`, in `internal/daemon/derived`.

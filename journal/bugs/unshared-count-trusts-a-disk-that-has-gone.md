@@ -31,4 +31,4 @@ One more metric and one more field in the status. `tideline_changes_unshared` is
 
 ## The test
 
-`TestTheLastCopyOfAWriteCountsAsUnshared` in `internal/replica`. The reproduction is `lab/bugs/testdata/unshared-count-trusts-a-disk-that-has-gone`.
+`TestTheLastCopyOfAWriteCountsAsUnshared` in `internal/replica`.

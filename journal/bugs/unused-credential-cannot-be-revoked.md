@@ -26,7 +26,7 @@ One more flag. A revocation under an unknown name answers 200, where it answered
 
 ## The test
 
-`TestACredentialIsShutOutBeforeItsDepotHasJoined` in `internal/daemon/node`. The reproduction is `lab/bugs/testdata/unused-credential-cannot-be-revoked`.
+`TestACredentialIsShutOutBeforeItsDepotHasJoined` in `internal/daemon/node`.
 
 ## The review
 

@@ -27,4 +27,4 @@ The move puts a new credential on every depot, which it had to visit anyway.
 
 ## The test
 
-`TestTheUpgradeRunbookLeavesNothingOfTheOldSwarmInTheSettings` in `e2e` checks the page's words. `lab/bugs/testdata/upgrade-by-export-readmits-a-revoked-credential` takes those steps on real nodes, and starts the thief's.
+`TestTheUpgradeRunbookLeavesNothingOfTheOldSwarmInTheSettings` in `e2e` checks the page's words. `lab/bugs/testdata/upgrade-by-export-readmits-a-revoked-credential` (at `ad775b05`) takes those steps on real nodes, and starts the thief's.

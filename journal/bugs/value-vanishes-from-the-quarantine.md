@@ -33,4 +33,4 @@ A `Removal` may now have a value and a tag.
 
 ## The test
 
-`TestIncrementsHideNoValueInTheQuarantine` and `TestAWriteSparesAValueThatItSawOnlyInTheQuarantine` in `internal/crdt`. The reproduction is `lab/bugs/testdata/value-vanishes-from-the-quarantine`.
+`TestIncrementsHideNoValueInTheQuarantine` and `TestAWriteSparesAValueThatItSawOnlyInTheQuarantine` in `internal/crdt`.

@@ -19,6 +19,6 @@ It now reads both local databases and the second file, and reports them as `supe
 `verify` reads those files too.
 
 ## The test
-`TestInspectingFindsAListThatWillNotOpen` and `TestRotInEitherFileIsFoundWithoutARead`, in `internal/daemon/superseded`. The reproduction is `lab/bugs/testdata/verify-passes-a-destroyed-list-of-superseded-values/run`.
+`TestInspectingFindsAListThatWillNotOpen` and `TestRotInEitherFileIsFoundWithoutARead`, in `internal/daemon/superseded`.
 
 The lists have since been [replaced](../135-segments-for-values-kept-aside.md), and the tests of their old workings went with them. The nearest now is `TestVerifyFindsAShortSegmentAndABadRecordOfTheTime`.

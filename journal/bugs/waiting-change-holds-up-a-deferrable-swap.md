@@ -27,4 +27,4 @@ Up to 64 more tries of at most 1,000 changes, whenever waiting changes are tried
 
 ## The test
 
-`TestSinkMakesADeferrableSwapBesideChangesThatMustWait` in `e2e`. The reproduction is `lab/bugs/testdata/waiting-change-holds-up-a-deferrable-swap`.
+`TestSinkMakesADeferrableSwapBesideChangesThatMustWait` in `e2e`.

@@ -27,4 +27,4 @@ While changes wait, each try of them takes more statements: in PostgreSQL about 
 
 ## The test
 
-`TestSinkSwapsBesideARowThatCannotBeEmptied` in `e2e`. The reproduction is `lab/bugs/testdata/waiting-delete-blocks-every-swap-in-the-sink`.
+`TestSinkSwapsBesideARowThatCannotBeEmptied` in `e2e`.

@@ -24,7 +24,7 @@ Nothing.
 
 ## The test
 
-`TestAWideDocumentWithSupersededValuesCostsNoMoreThanItsFields` in `internal/daemon/superseded`. The reproduction is `lab/bugs/testdata/wide-document-with-superseded-values-hangs-reads`.
+`TestAWideDocumentWithSupersededValuesCostsNoMoreThanItsFields` in `internal/daemon/superseded`.
 
 ## The review
 

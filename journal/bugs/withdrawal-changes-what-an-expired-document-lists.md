@@ -29,4 +29,4 @@ Such a value stays a conflict on every node, until its field is next written or 
 
 ## The test
 
-`TestAWithdrawalDoesNotChangeWhatADeadlineLists` in `internal/crdt`. The reproduction is `lab/bugs/testdata/withdrawal-changes-what-an-expired-document-lists`.
+`TestAWithdrawalDoesNotChangeWhatADeadlineLists` in `internal/crdt`.

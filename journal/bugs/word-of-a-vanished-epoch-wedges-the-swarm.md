@@ -20,7 +20,7 @@ It then takes the highest that its neighbours are on or speak of. It believes th
 Nothing in a sound swarm. While a voter is away, false word still keeps a node stale for ten minutes.
 
 ## The test
-`TestWordOfAnEpochThatNobodyHoldsIsGivenUp` in `internal/replica`. It forks a founder that has no peer, since no other does any more. The reproduction is `lab/bugs/testdata/word-of-a-vanished-epoch-wedges-the-swarm`.
+`TestWordOfAnEpochThatNobodyHoldsIsGivenUp` in `internal/replica`. It forks a founder that has no peer, since no other does any more.
 
 A review saw the test fail without the fix. It noted that word of a real epoch is given up too, after ten minutes in which a majority cannot supply it, and did not stage that.
 

@@ -22,4 +22,4 @@ A review found that the reproduction had come to hold without the fix, because a
 The damaged depot's links are each dropped once, and are dialled again.
 
 ## The test
-`TestAWriteOnAStalledLinkCannotArriveAfterItIsGivenUp`, in `lab/sim`. The reproduction is `lab/bugs/testdata/write-given-up-though-a-depot-holds-it/run`.
+`TestAWriteOnAStalledLinkCannotArriveAfterItIsGivenUp`, in `lab/sim`.

@@ -28,4 +28,4 @@ A few more re-creations are transactions, and wait for one more change.
 
 ## The test
 
-`TestAnEpochWithAGapMakesNoWriteLose`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/write-that-raced-nothing-is-quarantined/run`.
+`TestAnEpochWithAGapMakesNoWriteLose`, in `internal/crdt`.

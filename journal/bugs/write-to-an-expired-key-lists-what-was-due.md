@@ -26,4 +26,4 @@ One more byte in a clearing, and about 10 for each writer that has such a loser.
 
 ## The test
 
-`TestAWriteToAnExpiredKeyListsNothingOnAccountOfALoser` in `internal/crdt`. The reproduction is `lab/bugs/testdata/write-to-an-expired-key-lists-what-was-due`.
+`TestAWriteToAnExpiredKeyListsNothingOnAccountOfALoser` in `internal/crdt`.

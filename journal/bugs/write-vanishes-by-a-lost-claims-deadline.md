@@ -27,4 +27,4 @@ Such a write carries the field's path and two numbers, until an epoch has decide
 
 ## The test
 
-`TestAWriteThatRacedADeadlineIsListedThoughALoserHadSeenIt` and `TestAnIncrementIsListedIfOnlyALoserHadSeenIt` in `internal/crdt`. The reproduction is `lab/bugs/testdata/write-vanishes-by-a-lost-claims-deadline`.
+`TestAWriteThatRacedADeadlineIsListedThoughALoserHadSeenIt` and `TestAnIncrementIsListedIfOnlyALoserHadSeenIt` in `internal/crdt`.

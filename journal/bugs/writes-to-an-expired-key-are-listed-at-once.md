@@ -27,4 +27,4 @@ Nothing.
 
 ## The test
 
-`TestACreationKeepsADeadlineThatLayInOneThatIsCleared`, in `internal/crdt`. The reproduction is `lab/bugs/testdata/writes-to-an-expired-key-are-listed-at-once`.
+`TestACreationKeepsADeadlineThatLayInOneThatIsCleared`, in `internal/crdt`.

@@ -27,4 +27,4 @@ While clients write, the two superblocks are saved every two seconds, which is f
 The log's format is version 3. Each of its files is up to 8 KiB longer. A group of writes that outgrows the mirror's padding costs one more fsync, and writes its bytes there twice; small writes never do.
 
 ## The test
-`TestZerosAtBothEndsOfTheLogAreNoTear`, `TestALogThatIsCutShortInBothFilesIsCounted`, `TestALogThatIsCutShortAtOnceIsNoticedWhereverItIsCut`, `TestErasedFlashAtBothEndsOfTheLogIsNoPadding` and `TestAPowerCutDuringALongWriteIsNoDamage`, in `internal/storage/store`. The reproduction is `lab/bugs/testdata/zeroed-ends-of-the-log-lose-writes-with-no-alarm/run`.
+`TestZerosAtBothEndsOfTheLogAreNoTear`, `TestALogThatIsCutShortInBothFilesIsCounted`, `TestALogThatIsCutShortAtOnceIsNoticedWhereverItIsCut`, `TestErasedFlashAtBothEndsOfTheLogIsNoPadding` and `TestAPowerCutDuringALongWriteIsNoDamage`, in `internal/storage/store`.

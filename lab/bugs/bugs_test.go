@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,8 +17,8 @@ import (
 const root = "../.."
 
 var (
-	which = flag.String("bugs", "", "run the reproductions of the bugs that are `open`, or of all")
-	heavy = flag.Bool("heavy", false, "run the heavy reproductions at full size; give -parallel 2 as well")
+	wanted = flag.Bool("bugs", false, "run the reproductions")
+	heavy  = flag.Bool("heavy", false, "run the heavy reproductions at full size; give -parallel 2 as well")
 )
 
 // What a reproduction's exit code means. Any other says that it could not stage its fault.
@@ -78,19 +77,12 @@ func (r reproduction) run(t *testing.T) (code int, output string) {
 	return cmd.ProcessState.ExitCode(), string(out)
 }
 
-// TestBugs runs the reproductions. That of a fixed bug must pass. That of any
-// other is expected to fail, and for the reason that its file `shows` gives.
+// TestBugs runs the reproductions. Each is expected to fail, and for the reason that its file `shows` gives.
 func TestBugs(t *testing.T) {
-	if *which != "open" && *which != "all" {
-		t.Skip("give -bugs open, or -bugs all")
+	if !*wanted {
+		t.Skip("give -bugs")
 	}
-	known, err := Read(root)
-	must(t, err)
 	for _, r := range reproductions(t) {
-		fixed := slices.ContainsFunc(known, func(b Bug) bool { return b.Name == string(r) && b.Fixed })
-		if fixed && *which == "open" {
-			continue
-		}
 		t.Run(string(r), func(t *testing.T) {
 			t.Parallel()
 			if r.isOnlyHeavy() && !*heavy {
@@ -101,11 +93,8 @@ func TestBugs(t *testing.T) {
 			}
 			code, output := r.run(t)
 			switch {
-			case code == rightBehaviourHolds && fixed:
 			case code == rightBehaviourHolds:
 				t.Logf("PASSES, though the journal has it as open. If it is fixed, say so there.\n%s", lastLines(output, 3))
-			case code == bugShows && fixed:
-				t.Errorf("a fixed bug is back:\n%s", lastLines(output, 40))
 			case code == bugShows && regexp.MustCompile(r.file("shows")).MatchString(output):
 				t.Logf("fails, as expected: %s", lastLines(output, 1))
 			default:

@@ -30,11 +30,11 @@ func has(list []Bug, name string) bool {
 	return slices.ContainsFunc(list, func(b Bug) bool { return b.Name == name })
 }
 
-func TestEveryReproductionIsInTheJournal(t *testing.T) {
-	fixed, open := readAll(t)
+func TestEveryReproductionIsOfAnOpenBug(t *testing.T) {
+	_, open := readAll(t)
 	for _, r := range reproductions(t) {
-		if !has(fixed, string(r)) && !has(open, string(r)) {
-			t.Errorf("there is no journal/bugs/%s.md", r)
+		if !has(open, string(r)) {
+			t.Errorf("%s is no open bug in journal/bugs; if it is fixed, delete its folder", r)
 		}
 	}
 }
