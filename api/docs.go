@@ -259,8 +259,8 @@ type QuarantinePage struct {
 	View
 }
 
-// Digest is equal on two nodes exactly when their values, conflicts and
-// quarantine are.
+// Digest is equal on two nodes exactly when their values and quarantine are.
+// Conflicts and superseded values are left out.
 type Digest struct {
 	Digest string `json:"digest"`
 	View

@@ -1,4 +1,4 @@
-# When depots write one another's keys, a return takes 80 to 114 s where the links need 30
+# When depots write one another's keys, a large return can take over 60 s, though the links need less
 
 **Status:** open
 
