@@ -39,7 +39,7 @@ func (noSharing) Shares(paxos.ValueID) bool                { return false }
 // Convene opens a ballot that has been wanted for so long, if this node's turn has come and no other is making progress.
 // Turns are shorter than the timer's, since depots are waiting.
 func (c *Compact) Convene(wanted time.Duration) {
-	if c.instance == nil || c.decided() || c.rescuable() {
+	if c.instance == nil || c.decided() || c.rescuable() && !c.mayTakeBack() {
 		return
 	}
 	if c.leading && c.forSeat && c.node.Owns() && !c.seen.Drafted() && !c.readySince.IsZero() { // an epoch renews the seats too
@@ -49,17 +49,28 @@ func (c *Compact) Convene(wanted time.Duration) {
 	if round > 0 {
 		wanted = min(wanted, c.silence(now)-c.ballotTimeout())
 	}
-	if wanted >= time.Duration(c.turn)*c.spreadTime() {
+	if c.mayTakeBack() || wanted >= time.Duration(c.turn)*c.spreadTime() {
 		c.openForEpoch(round+roundsPerAttempt-c.rescues(), now)
 		c.convened = c.seen.Ballot
 	}
+}
+
+// mayTakeBack reports that this node has had the swarm fold an ordinary epoch, and has yet to name its hash. Nobody can have
+// accepted that, so a higher ballot is free. Only the owner outbids it, since any other node would race with the naming.
+func (c *Compact) mayTakeBack() bool {
+	return c.leading && c.node.Owns() && c.seen.Drafted() && !c.seen.Named() && c.convened != c.seen.Ballot
+}
+
+// FoldsInVain reports that this node is folding a value whose place a homecoming has taken.
+func (c *Compact) FoldsInVain() bool {
+	return c.instance != nil && c.folding != nil && c.folding.id != c.seen.Draft && !c.decided() && c.cfg.Sharing.Led()
 }
 
 // draft gives this node's ballot a value, if it can have one yet.
 func (c *Compact) draft(now time.Time) {
 	g := c.node.Gossip()
 	free := !g.Drafted() && g.Prior == paxos.Proposal{} && c.node.Rule().Met(g.Promises)
-	if !free || c.canReuseDraft() {
+	if !free || c.canReuseDraft() && c.convened != g.Ballot {
 		c.node.Draft(func() paxos.ValueID { return c.current.id })
 		return
 	}

@@ -2,7 +2,7 @@ package homecoming
 
 import "time"
 
-// An ordinary epoch may be under way when the depots return, and under heavy load that lasts for minutes. No call can come
+// An ordinary epoch may be under way when the depots return, and under heavy load that lasts for minutes. Once its hash is named, no call can come
 // before it is committed, and returners on earlier epochs hear nothing of its ballot. So the nodes on the parent keep up a pulse that
 // belongs to no call. They all share its author, so that it spreads once however many of them send it.
 var delaySlot = slot{kind: kindPulse}
