@@ -43,6 +43,7 @@ type server struct {
 	api        string
 	redis      string
 	access     access
+	homecoming bool
 	logLevel   slog.Level
 	logFormat  string
 	devControl string // the URL of the `tideline dev` that started this node
@@ -94,8 +95,7 @@ With --upstream it is a leaf, which takes updates at a pace that it can afford: 
 	// because those answers may lack committed writes. Turn it on to open a backup by itself, or to replace a disk in a
 	// swarm of two voters, and then off again. See journal/55-who-may-answer-and-who-counts.md.
 	flags.BoolVar(&s.node.JoinWithoutMajority, "join-without-majority", false, "let an empty or restored disk serve stale answers although no majority is in touch")
-	// Why this is off, and when to set it, is at [homecoming.Options].
-	flags.BoolVar(&s.node.Homecoming.On, "homecoming", false, "after a long absence with many others, have this depot's backlog folded by a few nodes, and not sent to all")
+	flags.BoolVar(&s.homecoming, "homecoming", true, "after a long absence with many others, have this depot's backlog folded by a few nodes, and not sent to all")
 	flags.IntVar(&s.node.Homecoming.LeastRows, "homecoming-rows", 0, "how many changed fields the returning depots must bring between them for that (default by the swarm's size, its documents and the uplink)")
 	// Why this is off, and when to set it, is at [replica.Config.HomeWaits].
 	flags.BoolVar(&s.node.HomeWaits, "home-waits", false, "after a start, grant nothing in this depot's zones until it has caught up; for machines that may be put back from a snapshot")
@@ -161,6 +161,7 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 		}
 		return nil
 	})
+	s.node.Homecoming.Off = !s.homecoming
 	n, err := s.start()
 	if err != nil {
 		return err

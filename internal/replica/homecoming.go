@@ -44,6 +44,7 @@ type absence struct {
 
 func (r *Replica) newHomecoming() *homecoming.Homecoming {
 	cfg := homecoming.Config{Options: r.cfg.Homecoming, Name: r.cfg.Store.Name, Cores: r.cfg.Cores, Log: r.log}
+	cfg.Off = cfg.Off || r.cfg.CompactEvery == 0 && cfg.LeastRows == 0 // it would make an epoch that nobody has asked for
 	r.absence = absence{shared: r.ownClock(), unwantedAt: r.host.Now()}
 	return homecoming.New(r.host, cfg, comingHome{r}, r.transfer.Uplink)
 }
@@ -69,6 +70,9 @@ func (r *Replica) tendHomecoming() {
 	a.settled = a.settled && r.state != api.StateOffline
 	r.observeHomecoming()
 	r.homecoming.Tick()
+	if r.epochs.folding && r.compact.FoldsInVain() {
+		r.epochs.stopFold()
+	}
 	switch {
 	case !r.homecoming.WantsBallot() || !r.catchup.InMajority() || !r.catchup.Stage().CaughtUp():
 		a.unwantedAt = now

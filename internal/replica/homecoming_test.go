@@ -31,7 +31,7 @@ func newComeback(t *testing.T, stayers, returners int, prepare func(i int, d *de
 	all := newlyFounded(t, names...)
 	for i, d := range all {
 		d.tailBytes = 4096 // so that backlogs this short go as runs
-		if d.homecomings = (homecoming.Options{On: true, LeastRows: 3 * sharedCounters, ShardRows: sharedCounters}); prepare != nil {
+		if d.homecomings = (homecoming.Options{LeastRows: 3 * sharedCounters, ShardRows: sharedCounters}); prepare != nil {
 			prepare(i, d)
 		}
 		d.start()
@@ -443,16 +443,39 @@ func TestAStayerThatRestartsInAHomecomingIsNoProxyForTheOthers(t *testing.T) {
 	}
 }
 
-func TestAHomecomingFollowsAnEpochThatWasBeingFoldedAtTheReturn(t *testing.T) {
+func TestAHomecomingTakesThePlaceOfAnEpochThatNobodyHasFoldedYet(t *testing.T) {
+	c := newComeback(t, 9, 3, nil).part(false)
+	for _, d := range c.stayers {
+		d.foldTakes = 40 * time.Second
+	}
+	parent, answer := c.stayers[0].epoch, epoch.ID{}
+	c.stayers[0].Compact(func(id epoch.ID, _ error) { answer = id })
+	c.world.Await("all are folding", 5*time.Second, c.stayers, func(d *depot) bool { return d.epochs.folding })
+	stopped := map[*depot]bool{}
+	for _, d := range c.stayers {
+		stop := d.epochs.stopFold
+		d.foldTakes, d.epochs.stopFold = 0, func() { stopped[d] = true; stop() }
+	}
+	if c.healUntil(homecomingSteps["handed in"]); len(stopped) < len(c.stayers) {
+		t.Errorf("only %d folds were stopped", len(stopped))
+	}
+	c.converge(c.all, len(c.all))
+	if c.wantBundled(); c.stayers[0].epoch != answer || answer.Number != parent.Number+1 {
+		t.Errorf("the swarm went from epoch %s to %s, and the operator was told of %s", parent, c.stayers[0].epoch, answer)
+	}
+}
+
+func TestAHomecomingFollowsAnEpochThatWasNamedBeforeTheReturn(t *testing.T) {
 	c := newComeback(t, 9, 3, nil).part(false)
 	for i, d := range c.stayers {
 		if d.foldTakes = 17 * time.Second; i >= 7 {
 			d.foldTakes, d.busyFor = time.Minute, time.Minute
 		}
 	}
+	c.stayers[0].foldTakes, c.stayers[1].foldTakes = 0, 0
 	parent := c.stayers[0].epoch
 	c.stayers[0].Compact(func(epoch.ID, error) {})
-	c.world.Run(500 * time.Millisecond)
+	c.stayers[0].await("two folds agree", c.stayers[0].compact.Imminent)
 	c.healUntil(func(s homecoming.Stats) bool { return s.Shards+s.FellBack > 0 })
 	for _, d := range c.stayers {
 		d.foldTakes, d.busyFor = 0, 0

@@ -173,7 +173,7 @@ func (r *Replica) noteBehind() {
 		r.sync.aloneAt = r.host.Now()
 	}
 	isCurrent := func(n mesh.Neighbour) bool { return n.State == api.StateCurrent }
-	mayCallHomecoming := r.cfg.Homecoming.On && !r.mesh.InMajority() // once it has one
+	mayCallHomecoming := !r.cfg.Homecoming.Off && !r.mesh.InMajority() // once it has one
 	r.sync.awaitsNews = r.mesh.Degree() > 0 && r.host.Now().Sub(r.sync.aloneAt) < newsWithin &&
 		(len(r.members.Counted()) > largeSwarm || mayCallHomecoming) && !slices.ContainsFunc(r.mesh.Neighbours(), isCurrent)
 }

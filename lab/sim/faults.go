@@ -32,7 +32,7 @@ func (s *swarm) startFaults() {
 	}
 	kinds = slices.DeleteFunc(kinds, func(func(*depot)) bool { return s.oneIn(2) })
 	kinds = append(kinds, s.isolate, s.crashAtStep)
-	if s.homecomings.On {
+	if !s.homecomings.Off && s.homecomings.LeastRows > 0 {
 		kinds = append(kinds, s.returnTogether, s.spoilHomecoming)
 	}
 	s.slowDisks = s.oneIn(2)

@@ -91,12 +91,12 @@ func (s *swarm) checkHomecomingCut(id epoch.ID, cut clock.Vector) {
 
 // drawHomecomings has most histories call one for the least backlog.
 func (s *swarm) drawHomecomings() {
-	s.homecomings = homecoming.Options{On: !s.oneIn(20), LeastRows: pick(s, 1, 1, 1, 20), ShardRows: pick(s, 5, 30, 1000)}
+	s.homecomings = homecoming.Options{Off: s.oneIn(20), LeastRows: pick(s, 1, 1, 1, 20), ShardRows: pick(s, 5, 30, 1000)}
 }
 
 // planReturn has a history end with a return, since the faults spoil many of those in their midst.
 func (s *swarm) planReturn(length time.Duration) {
-	if s.homecomings.On {
+	if !s.homecomings.Off {
 		spell := s.between(8*time.Second, 10*time.Second)
 		s.after(length-spell, func() { s.leaveFor(spell, pick(s, s.depots...)) })
 	}

@@ -14,17 +14,15 @@ func TestANewcomerJoinsWithoutWaitingForAHomecoming(t *testing.T) {
 	t.Parallel()
 	for i := range uint64(20) {
 		r := play(4*i+1, nil, func(s *swarm) {
-			s.path, s.homecomings = simnet.GEO, homecoming.Options{On: true, LeastRows: 1, ShardRows: 30}
+			s.path, s.homecomings = simnet.LEO, homecoming.Options{LeastRows: 1, ShardRows: 30}
 			s.found(5)
 			s.startClients()
 			s.faults.ambushes = map[string]func(*depot){"offering this depot's backlog for a homecoming": func(d *depot) {
-				s.after(15*time.Second, func() {
-					if !d.replica.Stats().Joined {
-						s.failf("%s has held back its listing for 15 s", d.Name)
-					}
-				})
+				if !d.replica.Stats().Joined {
+					s.failf("%s holds back its listing", d.Name)
+				}
 			}}
-			s.world.Run(30 * time.Second)
+			s.world.Run(10 * time.Second)
 		})
 		if r.Err != nil {
 			t.Fatalf("swarm %d: %v", i, r.Err)
@@ -35,7 +33,7 @@ func TestANewcomerJoinsWithoutWaitingForAHomecoming(t *testing.T) {
 // A backlog this short is streamed too, so the others hold the whole cut.
 func TestWatchersHearOfTheConflictsThatAHomecomingDrops(t *testing.T) {
 	script(t, func(s *swarm) {
-		s.homecomings = homecoming.Options{On: true, LeastRows: 1}
+		s.homecomings = homecoming.Options{LeastRows: 1}
 		a, b, c := s.three()
 		patch := func(d *depot, doc string) {
 			d.mustSend(&request{edits: []api.Edit{{Op: api.Patch, Key: "plain/01", Doc: []byte(doc)}}})

@@ -9,7 +9,7 @@ import (
 func TestHistoriesWithReleasedClaims(t *testing.T) {
 	t.Parallel()
 	playBookings(t, markReleased, func(s *swarm) {
-		s.homecomings.On, s.homecomings.LeastRows = true, 1
+		s.homecomings.LeastRows = 1
 		s.found(5 + s.rng.IntN(3))
 		s.workload.contestedKeys = pick(s, 3, 5, 12)
 		s.startClients()

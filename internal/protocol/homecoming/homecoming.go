@@ -47,10 +47,8 @@ import (
 
 // Options are what an operator or a test may set. A zero size takes its default.
 type Options struct {
-	// On has the node offer its backlog when it returns. Every node leads and folds for those that do.
-	// It spares each node the backlogs of a large return. It is off because no timing has yet shown it beating runs, and none has ended at
-	// full size. Turn it on where hundreds of depots write the same keys and return together. See journal/250-the-homecoming-on-600-nodes.md.
-	On bool
+	// Off keeps the node from offering its backlog when it returns. It still plays its other parts, for those that do.
+	Off bool
 	// LeastRows, if not zero, is what the offers must come to. It takes the place of the rule in worth.go.
 	LeastRows int
 	// ShardRows is about the most that one shard should get of them.

@@ -99,7 +99,7 @@ func (h *Homecoming) awaitsOffers(waited time.Duration, now time.Time) bool {
 		return !h.facts.Current && !h.facts.Away && waited < othersWithin
 	}
 	arriving := now.Sub(h.board.offeredAt) < offersSettle || h.board.offers(now).weighing > 0
-	return arriving && waited < offersWithin || h.cfg.On && h.facts.Storm && waited < firstOfferWithin && h.isLarge(math.MaxInt32, Backlog{Parent: h.node.Manifest()})
+	return arriving && waited < offersWithin || !h.cfg.Off && h.facts.Storm && waited < firstOfferWithin && h.isLarge(math.MaxInt32, Backlog{Parent: h.node.Manifest()})
 }
 
 func (h *Homecoming) call(g *gathering, now time.Time) bool {

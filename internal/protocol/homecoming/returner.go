@@ -95,7 +95,7 @@ func (h *Homecoming) tendReturn(now time.Time) {
 	}
 	r.longAway = r.longAway || longAway
 	switch {
-	case !h.cfg.On:
+	case h.cfg.Off:
 	case r.stage == holding:
 		h.tendOffer(now)
 	case r.stage == weighing:

@@ -16,7 +16,7 @@ func TestBugManySmallShards(t *testing.T) {
 		r := play(5, nil, func(s *swarm) {
 			s.world = simnet.NewWorld(5, simnet.Config{TickEvery: 100 * time.Millisecond, JobTime: 300 * time.Millisecond})
 			s.path, s.compactEvery, s.commonNotices = simnet.LEO, 0, 1
-			s.homecomings = homecoming.Options{On: true, LeastRows: 100, ShardRows: shardRows}
+			s.homecomings = homecoming.Options{LeastRows: 100, ShardRows: shardRows}
 			s.found(5)
 			s.form()
 			s.await("the swarm did not form", s.converged)
