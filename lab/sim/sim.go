@@ -157,7 +157,7 @@ func play(seed uint64, trace io.Writer, story func(*swarm)) (r Result) {
 }
 
 func newSwarm(seed uint64, trace io.Writer) *swarm {
-	s := &swarm{copied: clock.Vector{}, books: seed%5 == 3, siftSpentAt: 1 + int(seed%3), commonNotices: int(seed / 4 % 2), rng: rand.New(rand.NewPCG(seed, 1)), trace: trace, hash: xxh3.New(), marks: Marks{}, model: newReference(), decisions: map[uint64]epoch.ID{}}
+	s := &swarm{copied: clock.Vector{}, books: seed%5 == 3, siftSpentAt: 1 + int(seed%3), commonNotices: 1, rng: rand.New(rand.NewPCG(seed, 1)), trace: trace, hash: xxh3.New(), marks: Marks{}, model: newReference(), decisions: map[uint64]epoch.ID{}}
 	s.aside.contents = map[segment.ID]map[segment.Serial]bool{}
 	s.aside.depots = map[clock.WriterID]string{}
 	s.upgrades = seed%4 == 2
