@@ -1,6 +1,6 @@
 # Folding a large return once
 
-**Status:** built, and off unless a depot has `--homecoming`. [Journal 250](250-the-homecoming-on-600-nodes.md) has it on more nodes, and [251](251-a-homecoming-where-nobody-stayed.md) where nobody stayed. Between them they do most of what is left below.
+**Status:** on by default since [journal 305](305-the-homecoming-by-default.md). [Journal 250](250-the-homecoming-on-600-nodes.md) has it on more nodes, and [251](251-a-homecoming-where-nobody-stayed.md) where nobody stayed. Between them they do most of what is left below.
 
 **Summary:** when 200 depots return and they write one another's keys, each of 600 nodes takes in 52 million rows. In a *homecoming*, the returners hand their backlogs to a few folders for each shard of the keys,
 and everybody fetches one epoch (`protocol/homecoming`). The vote is unchanged, and whatever fails falls back on runs.

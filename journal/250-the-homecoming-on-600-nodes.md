@@ -1,6 +1,6 @@
 # The homecoming on many nodes
 
-**Status:** built, and off unless a depot has `--homecoming`. **No run has yet shown it beating runs,** since none above 18 nodes has been timed both ways, and none has ended by a homecoming at full size.
+**Status:** on by default since [journal 305](305-the-homecoming-by-default.md), which times it against runs. No run has ended by a homecoming at full size.
 
 **Summary:** the homecoming had run on 18 nodes, and lost ([journal 216](216-the-homecoming.md)). On hundreds, its handshakes, its gossip and its leader's load proved harmless, and the candidate spreads at 95% of all the uplinks.
 The time went in waits: returners that gave up on a healthy call, slices that yielded to differences, one stalled link, a rival ballot, and a manifest that was crowded out. It is now called only where it should win.

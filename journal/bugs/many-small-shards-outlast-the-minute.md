@@ -4,7 +4,7 @@
 
 **Rank:** 3, broken promise
 
-**Exposed:** It takes `--homecoming`, and a swarm so small that each depot folds some dozens of shards. A real shard has up to a million rows, so this has shown only with the simulator's sizes. The returning depots stay stale for longer. Nothing is lost.
+**Exposed:** It takes a homecoming in a swarm so small that each depot folds some dozens of shards. A real shard has up to a million rows, so this has shown only with the simulator's sizes. The returning depots stay stale for longer. Nothing is lost.
 
 **Found by:** history 2720 at `281df16b`.
 
