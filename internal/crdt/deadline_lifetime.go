@@ -17,8 +17,9 @@ type lifetime struct {
 	unsureUntil int64
 	// putOff is how much later the deadline is than its machine's clock made it: see [Change.Postpone]. From format 9 on it may be negative.
 	putOff int64
-	// absolute says that the client named the deadline as a time of day. It is then never made earlier than that.
-	absolute bool
+	// relative says that the client asked for a length of time, so the deadline may be made earlier if the clock proves fast.
+	// It is false for a time of day, and in format 8, which does not tell the two apart.
+	relative bool
 	// incarnations is those that made up the document which an Expiry's writer saw. Its deadline
 	// and its causal context apply to them. It is empty if that would say nothing.
 	incarnations []clock.Dot
@@ -83,8 +84,8 @@ func (t lifetime) encode() string {
 	b := wire.AppendVarint(wire.AppendVarint(wire.AppendVarint(nil, t.deadline), t.ttl), t.earliest)
 	b = wire.AppendVarint(b, t.unsureUntil)
 	hasLists := len(t.incarnations)+len(t.spared)+len(t.denies)+len(t.cleared)+len(t.saw)+len(t.felled)+len(t.heads)+len(t.displaced) > 0 || t.putOff != 0
-	if hasLists || t.exclusive || t.inherited || t.absolute {
-		b = append(b, trait(t.exclusive)|trait(t.inherited)<<1|trait(t.absolute)<<2)
+	if hasLists || t.exclusive || t.inherited || t.relative {
+		b = append(b, trait(t.exclusive)|trait(t.inherited)<<1|trait(t.relative)<<2)
 	}
 	if hasLists {
 		b = clock.AppendDots(clock.AppendDots(clock.AppendDots(b, t.incarnations), t.spared), t.denies)
@@ -113,7 +114,7 @@ func lifetimeOf(e *Entry) lifetime {
 	t := lifetime{deadline: r.Varint(), ttl: r.Varint(), earliest: r.Varint(), unsureUntil: r.Varint()}
 	if r.Len() > 0 {
 		flags := r.Byte()
-		if t.exclusive, t.inherited, t.absolute = flags&1 != 0, flags&2 != 0, flags&4 != 0; flags > 7 {
+		if t.exclusive, t.inherited, t.relative = flags&1 != 0, flags&2 != 0, flags&4 != 0; flags > 7 {
 			r.Fail()
 		}
 	}

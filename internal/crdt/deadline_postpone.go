@@ -135,7 +135,7 @@ func (s *State) toMend(own func(clock.WriterID) bool, slow func(clock.Dot) Slown
 		}
 		behind := slow(last.Dot())
 		isMoot := behind.Known < 0 && (!s.Exists() || last != s.latestExpiry()) // too late, but the document does not go by it
-		isMoot = isMoot || behind.Known < 0 && s.mayBringForward(lifetimeOf(last), -behind.Known) == 0
+		isMoot = isMoot || behind.Known < 0 && lifetimeOf(last).mayBringForward(-behind.Known) == 0
 		isMoot = isMoot || behind.Known == 0 && !s.contestsOnADoubt()
 		if !isMoot && (s.timeOfCopy(last, behind, by.Writer) >= last.Time || !s.hasLosingCopy(l, last, own)) {
 			wrong = append(wrong, last)
@@ -205,7 +205,7 @@ func (c *Change) Postpone(key string, s *State, own func(clock.WriterID) bool, s
 			step := max(0, min(behind.Known+behind.Possible, by.Time+t.ttl-t.deadline))
 			t.deadline, t.putOff = t.deadline+step, t.putOff+step
 		} else {
-			context = ed.bringForward(e, &t, s.mayBringForward(t, -behind.Known))
+			context = ed.bringForward(e, &t, t.mayBringForward(-behind.Known))
 		}
 		if t.unsureUntil = 0; by.Unsure || t.putOff < -clockSlack { // the time that it now goes by may be slow
 			t.unsureUntil = untilFolded
@@ -223,8 +223,8 @@ func (c *Change) Postpone(key string, s *State, own func(clock.WriterID) bool, s
 }
 
 // mayBringForward returns how much of a clock's lead may be taken off a deadline.
-func (s *State) mayBringForward(t lifetime, ahead int64) int64 {
-	if s.outlook.Format() == epoch.Format8 || t.absolute {
+func (t lifetime) mayBringForward(ahead int64) int64 {
+	if !t.relative {
 		return min(ahead, t.putOff)
 	}
 	return ahead

@@ -18,10 +18,10 @@ func (ed *editor) setExpiry(deadline int64, absolute bool) {
 	if t.exclusive, t.felled = ed.isExclusive(), ed.found.shortenedBatches(); deadline != 0 {
 		t.ttl, t.witness = max(deadline-ed.by.Time, 0), ed.witnessOfDeadline(deadline, t.exclusive)
 	}
-	t.absolute = absolute && ed.outlook.Format() != epoch.Format8
+	t.relative = deadline != 0 && !absolute && ed.outlook.Format() != epoch.Format8
 	if t.displaced = ed.displacedExpiries(); deadline != 0 && ed.by.Unsure {
 		t.unsureUntil = untilFolded
-		if ed.outlook.Format() != epoch.Format8 && !absolute {
+		if t.relative {
 			t.putOff = -ed.by.Outvoted
 		}
 	}
