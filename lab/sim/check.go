@@ -128,6 +128,7 @@ func (d *depot) staged(spans []crdt.Span) {
 		d.noteWrite(w)
 		d.s.noteRecovery(w)
 		d.notePostponement(w)
+		d.checkDeadlines(w)
 		if strings.Contains(span.Rows, crdt.SiftPrefix) {
 			d.s.marks[markSifted]++
 			d.noteTakenBack(w, span.Rows)

@@ -21,6 +21,7 @@ type clients struct {
 	requests    []*request
 	untraceable map[string]bool // see [depot.noteUntraceableCounts]
 	postponed   map[string]bool // see [depot.notePostponement]
+	deadlines   []setDeadline
 }
 
 // request is what a client asks, perhaps more than once.

@@ -39,3 +39,43 @@ func (d *depot) notePostponement(w *write) {
 		}
 	}
 }
+
+// setDeadline is an Expiry that a depot has written, with the true time at which its client's time to live runs out.
+type setDeadline struct {
+	crdt.Entry
+	depot, key string
+	trueEnd    int64
+}
+
+// deadlineSlack is the most that a depot can be wrong about its own clock's error: a leap that it ignores, and a slow round trip.
+const deadlineSlack = 4 * time.Second
+
+// checkDeadlines requires that a deadline which a depot brings forward leaves, by the time that it now goes by, all of the time to live.
+func (d *depot) checkDeadlines(w *write) {
+	ahead, set := d.replica.TimeOfDay().Sub(d.Now()).Milliseconds(), &d.s.clients.deadlines
+	for _, c := range w.changes {
+		for _, e := range c.entries {
+			if e.Deadline() == 0 || c.isRecovery() {
+				continue
+			}
+			next := setDeadline{e, d.Name, c.key, e.Deadline() - ahead}
+			if was := next.originalAmong(*set); w.request == nil && was != nil {
+				if short := time.Duration(was.trueEnd-next.trueEnd) * time.Millisecond; e.Deadline() < was.Deadline() && short > deadlineSlack {
+					d.s.failf("%s brought the deadline of %s forward by %d ms, which is %v too far", d.Name, c.key, was.Deadline()-e.Deadline(), short)
+				}
+				next.trueEnd = was.trueEnd
+			}
+			*set = append(*set, next)
+		}
+	}
+}
+
+// originalAmong returns the latest that this may be a copy of, or nil. A copy keeps its original's timestamp, to a millisecond.
+func (c *setDeadline) originalAmong(earlier []setDeadline) *setDeadline {
+	for _, was := range slices.Backward(earlier) {
+		if was.depot == c.depot && was.key == c.key && was.Incarnation == c.Incarnation && max(was.Time-c.Time, c.Time-was.Time) <= 1 {
+			return &was
+		}
+	}
+	return nil
+}
