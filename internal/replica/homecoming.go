@@ -126,10 +126,14 @@ func (r *Replica) skipsParent() bool {
 
 func (r *Replica) receiveHomecoming(link host.Link, body []byte) error {
 	r.observeHomecoming() // word of its epoch may have come just before it
-	if r.links[link].Class == host.Bulk {
+	switch {
+	case r.links[link].Class != host.Bulk:
+		return r.homecoming.Receive(link, body)
+	case r.homecoming.Links.Owns(link):
 		return r.homecoming.Links.Receive(link, body)
 	}
-	return r.homecoming.Receive(link, body)
+	r.host.Close(link) // it was dialled while this node expected no homecoming, which is no fault of the peer's
+	return nil
 }
 
 // bulkLinkUp finds a link its protocol. During a homecoming, only its first frame tells what a peer has dialled it for.

@@ -83,6 +83,20 @@ func TestAFrameOnTheWrongLinkClosesIt(t *testing.T) {
 	}
 }
 
+func TestARequestOfAnUnexpectedHomecomingIsNoBadFrame(t *testing.T) {
+	t.Parallel()
+	a := newSwarm(t, "a", "b")[0]
+	link := a.mesh.Neighbours()[0].Link
+	peer := a.links[link]
+	peer.Class = host.Bulk
+	a.links[link] = peer
+	a.Receive(link, host.Frame{Topic: host.TopicHomecoming, Body: []byte{1}})
+	if got := a.stats.BadFrames; got != 0 {
+		t.Errorf("%d bad frames", got)
+	}
+	a.await("the link is closed", func() bool { _, up := a.links[link]; return !up })
+}
+
 func TestEachRemovalCountsThoseBeforeIt(t *testing.T) {
 	t.Parallel()
 	a := newSwarm(t, "a", "b", "c", "d", "e")[0]
