@@ -279,6 +279,17 @@ Some numbers were never used.
 | 293 | [Reaching the heal for less](293-reaching-the-heal.md) |
 | 294 | [A storm of claims that should have stayed at home](294-claims-sent-into-dead-links.md) |
 | 295 | [Signatures that come by slow links](295-signatures-by-slow-links.md) |
+| 305 | [The homecoming by default](305-the-homecoming-by-default.md) |
+| 310 | [Checking claims in bulk, key by key](310-claims-in-bulk.md) |
+| 315 | [What `scatter` costs a node](315-what-scatter-costs.md) |
+| 316 | [The limits of a fold and a rebuild](316-the-limits-of-a-fold-and-a-rebuild.md) |
+| 320 | [A crowd that passed over its offers](320-a-crowd-that-passed-over-its-offers.md) |
+| 325 | [Finishing leaves](325-finishing-leaves.md) |
+| 326 | [Five hundred partial leaves](326-five-hundred-partial-leaves.md) |
+| 327 | [Homes and leaves against their targets](327-homes-and-leaves-against-their-targets.md) |
+| 330 | [One check from outside, and all of it in CI](330-one-check-from-outside.md) |
+| 331 | [Undecided claims spill to disk](331-spilling.md) |
+| 332 | [A cached document has an annex](332-the-annex.md) |
 | 340 | [Code that a stranger can take over](340-code-for-a-stranger.md) |
 | 341 | [Two copies of a file](341-two-copies-of-a-file.md) |
 | 350 | [A thousand nodes, and the other cases at full size](350-a-thousand-nodes.md) |
