@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// verdictsWithout judges all that a replica holds afresh, together with an earlier rival for a berth.
+// verdictsWithARival judges all that a replica holds afresh, together with an earlier rival for a berth.
 func (s *swarm) verdictsWithARival(r *replica, berth string) Verdicts {
 	elsewhere := newSwarm(s.t, 1, len(s.replicas)+1)
 	rival := elsewhere.replicas[len(s.replicas)]
