@@ -38,6 +38,7 @@ var causes = []cause{
 			"backlog-of-claims-takes-over-60-s-to-converge",
 			"deleted-documents-travel-though-nothing-changed",
 			"expired-keys-travel-though-nothing-changed",
+			"homecoming-stalls-when-a-stayer-is-cut-off",
 			"many-small-shards-outlast-the-minute",
 			"scattered-writes-take-three-floors-to-converge",
 			"steady-writes-outrun-a-thin-uplink",
