@@ -2,7 +2,7 @@
 
 2027-01-08
 
-**Status:** the first question is answered. The third and the fourth were not run.
+**Status:** 1,000 nodes miss their target. `contend` on 600 was seen only in part, and the other cases were not run.
 
 **Summary:** one machine holds 60 depots of the real size, so only many machines can say how 1,000 return, or whether the cures for shared keys hold on 600.
 
@@ -33,7 +33,7 @@ So the bytes do not grow with the number of nodes. Two other things took the tim
 
 - **One slow machine set the median.** Its returning node took 26 s to fetch and 5 to sift, where others took 7 and 0.7. Everybody needs that node's backlog, so nobody converged before 33.5 s.
   The hypervisor withheld up to 78% of a machine's cores. The more machines, the worse the worst.
-- **Three returning nodes in four then waited, with idle links and two fifths of a core to spare.** Each was current either at 25 s or somewhere from 40 to 71. Many got a burst of 0.5 to 2 MB about 6 s before that. This one is the product's.
+- **Three returning nodes in four then waited, with idle links and two fifths of a core to spare.** Each was current either at 25 s or somewhere from 40 to 71. Many got a burst of 0.5 to 2 MB about 6 s before that. This one is the product's: [journal 320](320-a-crowd-that-passed-over-its-offers.md) has its likely cause, and a cure that has run only in the simulator.
 
 Founding showed one more thing. The two depots that all the others first dial took 30 s longer than the rest to have everybody's first writes, and one of them took its overload for a path that drops large packets.
 
@@ -49,3 +49,16 @@ We had expected 230 core-hours, and spent 826.
 
 That mistake took what the third and fourth questions, and `scatter`, were to have had. Starting, waiting, fetching and giving back should be one step, with nobody needed in between.
 The estimate had left out how long a compaction takes among 1,000 voters: 30 to 60 s each, of which the fold is a third to a half.
+
+## `contend` on 600 nodes, cut short
+
+At `bbc9aaac`, with the new seed 10944, on 100 machines with six nodes each. It cost 155 core-hours.
+
+    lab/bench/on-each-machine … 100 … 10944 … --depots 600 --workload contend --moment 0.02 --age 0 --bookings-every 1 --folded-bookings-every 100 \
+      --real-rate-for 15s --condense --margin 4s --cpus 5,4,3,2,1,0 --share-packs
+
+**Fifteen seconds after the heal, 311 of the 600 had converged. We know no more, and there was no audit.** In [the run before](184-six-hundred-nodes-again.md), none was current after 130 s.
+The three that we saw by name had all stayed, so this may say nothing of the returning nodes. Nor is the gain all the product's, since `--real-rate-for` keeps played claims out of dead links.
+
+One slow machine kept the other 99 waiting for 240 of the 548 s before the heal. To avoid idle machines we had fixed the wait at 560 s beforehand, and it ran out with 85 s of the budget unspent.
+The step should have ended by the budget, and not by a guess. And the benchmark should be able to drop a machine that is merely slow, as it does one that is lost.
