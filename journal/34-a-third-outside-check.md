@@ -23,7 +23,7 @@ alone and without reading the store's code, and compared with what `tideline-che
 | The later timestamp shows, and a tie goes the same way everywhere. The tables had come to avoid ties | A case in the tables |
 | Orphans: the 20 s wait, compactions, retry, discard, and landing late | `orphans` |
 | All of it on one core, and over links with delay | `--cpus`, `--round-trip` |
-| The wait's bounds in bytes, long runs, garbled sectors, void retries, concurrent sets of a counter, clocks that disagree | [Still not reached](330-one-check-from-outside.md#not-seen-from-outside) |
+| The wait's bounds in bytes, long runs, garbled sectors, void retries, concurrent sets of a counter, clocks that disagree | [Still not reached](330-one-check-from-outside.md) |
 
 The new clients are behind a flag, so that the old rounds keep their requests and faults, seed for seed.
 

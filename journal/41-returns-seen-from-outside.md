@@ -21,7 +21,7 @@ The promises were listed once more, from the documents alone and without reading
 | `tideline_changes_unshared` never understates | `unshared-counted` |
 | Backlogs that travel as runs, from groups that stayed in touch, through kills and cuts. No writer had had 4,096 changes to send | `--story convoy` |
 | Totals stay exact through pooling, retries and discards. A deleted counter had had one increment | `--tally` |
-| Discards under load, the wait's bounds in bytes, clocks that disagree | [Still not reached](330-one-check-from-outside.md#not-seen-from-outside) |
+| Discards under load, the wait's bounds in bytes, clocks that disagree | [Still not reached](330-one-check-from-outside.md) |
 
 Old seeds keep their requests and faults.
 

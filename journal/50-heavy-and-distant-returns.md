@@ -48,7 +48,7 @@ A batch counts as one write. The rows include the seeds played again, and all th
 
 ## Promised, and still not seen from outside
 
-[The check's own list](330-one-check-from-outside.md#not-seen-from-outside) had left these out. It has them now.
+[The check's own list](330-one-check-from-outside.md) had left these out. It has them now.
 
 - Convergence within 60 s on thin links: a story lifts their limit before the audit. Only a glimpse's lull is judged on them.
 - Lost packets, partitions that are one-way or partial, and more than seven nodes.
