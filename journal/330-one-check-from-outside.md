@@ -1,4 +1,4 @@
-# 330. One check from outside, and all of it in CI
+# 330. One check from outside
 
 **Status:** in use.
 
@@ -30,6 +30,8 @@ The tables and the orphans moved to `e2e/cases`. `check run` is `--url`. Its sto
 Not carried over: *convoy*, which `returns`, `halves` and `outage` cover; `--heavy`, which is near `heavy`; and `--cpus`.
 
 ## Every scenario in CI
+
+**This step was withdrawn before it had ever run there.** In 149 runs at `bbc9aaac`, four reported what look like false alarms, and `overload` failed. CI plays the default scenario, as it did before. No scenario or rule was changed.
 
 Some promises are about time, and two scenarios flood their nodes. So each scenario has cores of its own, and `--brief` has a third of the load. No limit is eased.
 

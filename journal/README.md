@@ -287,7 +287,7 @@ Some numbers were never used.
 | 325 | [Finishing leaves](325-finishing-leaves.md) |
 | 326 | [Five hundred partial leaves](326-five-hundred-partial-leaves.md) |
 | 327 | [Homes and leaves against their targets](327-homes-and-leaves-against-their-targets.md) |
-| 330 | [One check from outside, and all of it in CI](330-one-check-from-outside.md) |
+| 330 | [One check from outside](330-one-check-from-outside.md) |
 | 331 | [Undecided claims spill to disk](331-spilling.md) |
 | 332 | [A cached document has an annex](332-the-annex.md) |
 | 340 | [Code that a stranger can take over](340-code-for-a-stranger.md) |
