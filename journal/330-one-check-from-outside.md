@@ -2,7 +2,7 @@
 
 **Status:** in use.
 
-**Summary:** `lab/check` is gone. Its planted flaws were first tried on `lab/promises`, which missed eleven kinds, and now has rules for them. CI plays every scenario briefly. The fixed bugs' reproductions were run once more, found one bug back, and were deleted.
+**Summary:** `lab/check` is gone. Its planted flaws were first tried on `lab/promises`, which missed eleven kinds, and now has rules for them. One command plays every scenario briefly, but CI does not yet. The fixed bugs' reproductions were run once more, found one bug back, and were deleted.
 
 ## What only the older check caught
 
