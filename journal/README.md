@@ -279,6 +279,7 @@ Some numbers were never used.
 | 293 | [Reaching the heal for less](293-reaching-the-heal.md) |
 | 294 | [A storm of claims that should have stayed at home](294-claims-sent-into-dead-links.md) |
 | 295 | [Signatures that come by slow links](295-signatures-by-slow-links.md) |
+| 301 | [Leads, second readings, and the open bugs' labels](301-leads-and-second-readings.md) |
 | 305 | [The homecoming by default](305-the-homecoming-by-default.md) |
 | 310 | [Checking claims in bulk, key by key](310-claims-in-bulk.md) |
 | 315 | [What `scatter` costs a node](315-what-scatter-costs.md) |
