@@ -1,13 +1,17 @@
 package bugs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -48,23 +52,29 @@ func (r reproduction) file(name string) string {
 	return strings.TrimSpace(string(text))
 }
 
-func (r reproduction) needsRoot() bool {
-	return strings.Contains(r.file("run"), "lib.swarm") || strings.Contains(r.file("run"), "unshare -m")
+var makesNamespaces = regexp.MustCompile(`(?m)^from (lib\.)?swarm import|unshare -m`)
+
+func (r reproduction) needsRoot() bool { return makesNamespaces.MatchString(r.file("run")) }
+
+// shows reports whether the output is that of this bug, and not of some other failure.
+func (r reproduction) shows(output string) bool {
+	return regexp.MustCompile(cmp.Or(r.file("shows"), `(?m)^FAULT: `)).MatchString(output)
 }
 
 func (r reproduction) isOnlyHeavy() bool {
 	return r.file("heavy") != "" && !strings.Contains(r.file("run"), "SMALL")
 }
 
-func (r reproduction) run(t *testing.T) (code int, output string) {
+func (r reproduction) run(t *testing.T, programs []string) (code int, output string) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	script, err := filepath.Abs(filepath.Join("testdata", string(r), "run"))
 	must(t, err)
 	cmd := exec.CommandContext(ctx, script)
 	cmd.Dir = root
+	cmd.Env = slices.Concat(os.Environ(), programs, []string{"PYTHONDONTWRITEBYTECODE=1", "PORT=" + freePort(t)})
 	if !*heavy {
-		cmd.Env = append(os.Environ(), "SMALL=1")
+		cmd.Env = append(cmd.Env, "SMALL=1")
 	}
 	// An interrupt lets the script stop its nodes and remove its namespaces.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -77,10 +87,15 @@ func (r reproduction) run(t *testing.T) (code int, output string) {
 	return cmd.ProcessState.ExitCode(), string(out)
 }
 
-// TestBugs runs the reproductions. Each is expected to fail, and for the reason that its file `shows` gives.
+// TestBugs runs the reproductions. That of a fixed bug must pass, and that of an open one is expected to show it.
 func TestBugs(t *testing.T) {
 	if !*wanted {
 		t.Skip("give -bugs")
+	}
+	fixed, _ := readAll(t)
+	programs := []string{
+		program(t, "TIDELINE", `go build -o "$0" ./cmd/tideline`),
+		program(t, "PREVIOUS_TIDELINE", `scripts/build-previous "$0" 450e2491`),
 	}
 	for _, r := range reproductions(t) {
 		t.Run(string(r), func(t *testing.T) {
@@ -91,17 +106,42 @@ func TestBugs(t *testing.T) {
 			if r.needsRoot() && !canMakeNamespaces() {
 				t.Skip("SKIPPED: it needs root, to make network namespaces")
 			}
-			code, output := r.run(t)
+			code, output := r.run(t, programs)
 			switch {
+			case has(fixed, string(r)):
+				if code != rightBehaviourHolds {
+					t.Errorf("the journal has it as fixed, but it exited with %d:\n%s", code, lastLines(output, 40))
+				}
 			case code == rightBehaviourHolds:
 				t.Logf("PASSES, though the journal has it as open. If it is fixed, say so there.\n%s", lastLines(output, 3))
-			case code == bugShows && regexp.MustCompile(r.file("shows")).MatchString(output):
+			case code == bugShows && r.shows(output):
 				t.Logf("fails, as expected: %s", lastLines(output, 1))
 			default:
 				t.Errorf("it exited with %d, and did not show its bug:\n%s", code, lastLines(output, 40))
 			}
 		})
 	}
+}
+
+// program returns the setting of a variable that names a build of tideline. Unless it is set already, the command builds one.
+func program(t *testing.T, variable, command string) string {
+	path := os.Getenv(variable)
+	if path == "" {
+		path = filepath.Join(t.TempDir(), "tideline")
+		build := exec.CommandContext(t.Context(), "sh", "-c", command, path)
+		build.Dir = root
+		if out, err := build.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v\n%s", command, err, out)
+		}
+	}
+	return variable + "=" + path
+}
+
+func freePort(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer listener.Close()
+	return strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
 }
 
 func canMakeNamespaces() bool {

@@ -30,11 +30,12 @@ func has(list []Bug, name string) bool {
 	return slices.ContainsFunc(list, func(b Bug) bool { return b.Name == name })
 }
 
-func TestEveryReproductionIsOfAnOpenBug(t *testing.T) {
-	_, open := readAll(t)
+func TestEveryReproductionIsOfABugInTheJournal(t *testing.T) {
+	all, err := Read(root)
+	must(t, err)
 	for _, r := range reproductions(t) {
-		if !has(open, string(r)) {
-			t.Errorf("%s is no open bug in journal/bugs; if it is fixed, delete its folder", r)
+		if !has(all, string(r)) {
+			t.Errorf("%s has no entry in journal/bugs", r)
 		}
 	}
 }
@@ -46,7 +47,7 @@ func TestEveryOpenBugHasAReproduction(t *testing.T) {
 		case r.file("run") == "" && slices.Contains(bugsIn(t, openHistories), b.Name):
 		case r.file("run") == "":
 			t.Errorf("%s has no reproduction", r)
-		case r.file("shows") == "":
+		case r.file("shows") == "" && !strings.Contains(r.file("run"), "fault(") && !strings.Contains(r.file("run"), "FAULT:"):
 			t.Errorf("%s does not say what its failure looks like", r)
 		case r.isOnlyHeavy():
 			t.Errorf("%s has no small version", r)

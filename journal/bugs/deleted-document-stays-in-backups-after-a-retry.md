@@ -1,0 +1,31 @@
+# A deleted document's key and field names stay in every new backup for good, if a quarantine entry of it was ever retried
+
+**Status:** open
+
+**Rank:** 1, security
+
+**Exposed:** It takes only plain use. If a quarantine entry of a document was ever retried, its key and field names stay in every new backup for good after the document is deleted.
+
+**Found by:** a model testing access and erasure on real nodes, at f4a07a2b. The kind and rank are model-labelled.
+
+## How it showed
+
+Promise: A9, docs/security.md#what-stays-on-disk. The name of a field that has gone is in no new backup two epochs after its last
+  use. Even a counter's or a claimed field's goes with its document, and a deleted key stays only for feeds and expired documents.
+What a user does: an edit races a delete and is quarantined. An operator retries it, as the runbook says. Epochs later the
+  document is deleted, as for a request to erase it. No counter, condition or ttl is used.
+Expected: five epochs on, a new backup has neither the key nor the field's name. Got: it has both, and no request can remove them.
+  (A discard in place of the retry can leave the key too.)
+
+Control: the edit is made after the delete, so nothing is quarantined or retried.
+Shown in 3 of 3 runs.
+
+## The cause
+
+a fold keeps a retry's Settle entry for good, even when its document has been deleted, and its notes spell out the path of
+  every copied field. So do the farewells that the delete leaves (internal/crdt/retry.go, folder.settles, and
+  retry_farewell.go, folder.keepFarewells; docs/formats/entries.md: "A fold keeps a Settle with flag 1 ... for good").
+
+## The test
+
+`lab/bugs/testdata/deleted-document-stays-in-backups-after-a-retry` stages it on real nodes.

@@ -1,0 +1,33 @@
+# The sink deletes the rows of documents that exist, and so the user's own columns, on the word of a stale node
+
+**Status:** open
+
+**Rank:** 1, lost data
+
+**Exposed:** It takes an ordinary fault. Pointed at a cut-off depot, or when its own node is put back from a copy during an outage, the sink sweeps on pages marked stale: it deletes the rows of committed documents that nobody deleted, and they return without the user's own columns (15 of 20).
+
+**Found by:** a model testing clients and connectors on real nodes, at f4a07a2b. The kind and rank are model-labelled.
+
+## How it showed
+
+Promise: SK2, "The sink never deletes the row of a document that exists, so your columns keep their values"
+[docs/changes.md#a-table-in-sql]. Both cases are provided for [docs/formats/rules-tools.md#the-sink; rules-swarm.md#an-empty-or-old-disk].
+
+What a user does: keeps 20 bookings, all in a committed epoch, in a table with a column `note` of their own. Then either
+1. the sink's node fails, and they point the sink at another depot, whose link has been down since the fifth booking; or
+2. the node's folder is put back from a copy, made after the fifth booking, while its link is down. The sink just goes on running.
+The link then comes back. Nobody ever deletes a booking.
+
+Expected: all 20 notes are still there. Every page of the feed said `"stale": true`.
+Got: the sink deletes 15 rows. They come back when the node has caught up, but their notes are gone for good.
+
+With --control the link stays up, and in 2 the node is only restarted. Shown in 3 runs of 3, in both cases.
+
+## The cause
+
+internal/cli/sink/sink.go, step, takes a pass for complete at `more: false` and never looks at the page's `stale`.
+So sweep (sql.go) deletes every row that this node has yet to hear of.
+
+## The test
+
+`lab/bugs/testdata/sink-deletes-live-rows-on-a-stale-answer` stages it on real nodes.
