@@ -52,7 +52,7 @@ func (r reproduction) file(name string) string {
 	return strings.TrimSpace(string(text))
 }
 
-var makesNamespaces = regexp.MustCompile(`(?m)^from (lib\.)?swarm import|unshare -m`)
+var makesNamespaces = regexp.MustCompile(`(?m)^from (lib\.)?(swarm|disks|homes|runbooks|upgrade) import|unshare -m`)
 
 func (r reproduction) needsRoot() bool { return makesNamespaces.MatchString(r.file("run")) }
 

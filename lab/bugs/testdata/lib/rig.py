@@ -1,5 +1,5 @@
 """Real nodes on loopback addresses of their own. Each dials through a SOCKS proxy that can hold a link's bytes."""
-import http.client, json, os, random, shutil, socket, subprocess, sys, tempfile, threading, time
+import http.client, json, os, shutil, socket, subprocess, sys, tempfile, threading, time
 from urllib.parse import quote
 
 PROXY, PEER, API = 21901, 21902, 21903
