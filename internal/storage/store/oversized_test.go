@@ -21,6 +21,19 @@ func allocatedBy(f func()) int {
 	return int(after.TotalAlloc - before.TotalAlloc)
 }
 
+// keepPools makes what a test allocates the same in every run. The pools start empty, and then give back all that is put in them.
+// Otherwise a collection, or a move to another processor, costs a new compressor of some megabytes.
+func keepPools(t *testing.T) {
+	processors := runtime.GOMAXPROCS(1)
+	runtime.GC()
+	runtime.GC()
+	percent := debug.SetGCPercent(-1)
+	t.Cleanup(func() {
+		debug.SetGCPercent(percent)
+		runtime.GOMAXPROCS(processors)
+	})
+}
+
 func TestAnOversizedDocumentIsCopiedOnlyAFewTimes(t *testing.T) {
 	p := pile{depots: 48, patch: text(1_000_000), sizes: overlay.Options{MemtableBytes: 6 << 20, PieceBytes: 12 << 20}}
 	allocated := map[string]int{}
@@ -54,6 +67,7 @@ func TestSpareBuffersDoNotKeepAnOversizedDocument(t *testing.T) {
 
 func TestTheFieldsOfAnOversizedDocumentAreCopiedOnlyAFewTimes(t *testing.T) {
 	const fields = 100_000
+	keepPools(t)
 	p := pile{depots: 12, patch: members(fields, 1), sizes: overlay.Options{MemtableBytes: 1}}
 	allocated := map[string]int{}
 	p.follow(t, func(name string, do func()) { allocated[name] = allocatedBy(do) })
