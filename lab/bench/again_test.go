@@ -31,6 +31,20 @@ func TestOneSwarmIsHealedSeveralTimes(t *testing.T) {
 	}
 }
 
+func TestASwapBeforeTheNextSampleIsTimed(t *testing.T) {
+	s, record := small("churn", Alone), newRecord()
+	record.Heal.UnixMs, record.EpochAtHeal = 10_000, 3
+	record.noteSwap(sighting{epoch: 3, at: time.UnixMilli(10_200)})
+	record.noteSwap(sighting{epoch: 5, at: time.UnixMilli(10_500)})
+	record.noteSwap(sighting{epoch: 5, at: time.UnixMilli(10_800)})
+	record.Samples = []Sample{{UnixMs: 9_900, Epoch: 3}, {UnixMs: 10_900, Epoch: 5}}
+	j := judge{Result: &Result{Scenario: s, records: []*Record{newRecord(), newRecord(), newRecord(), record}}}
+	j.timeReturn()
+	if len(j.Swapped) != 1 || j.Swapped[0] != 0.5 {
+		t.Errorf("the swaps were timed at %v, and not at 0.5 s", j.Swapped)
+	}
+}
+
 func TestALaterHealMustBeOfTheSameSwarm(t *testing.T) {
 	first, other, wiped := small("freight", Alone), small("scatter", Alone), small("freight", Alone)
 	wiped.Wipe = true

@@ -176,8 +176,18 @@ func (d *depot) observe() {
 		}
 		seen.follow(before)
 		before = seen
-		d.note(func(*Record) { d.seen = seen })
+		d.note(func(r *Record) {
+			d.seen = seen
+			r.noteSwap(seen)
+		})
 	})
+}
+
+// noteSwap keeps the first sighting of an epoch that is newer than the one at the heal.
+func (r *Record) noteSwap(seen sighting) {
+	if r.Heal.UnixMs != 0 && r.SwappedMs == 0 && seen.epoch > r.EpochAtHeal {
+		r.SwappedMs = seen.at.UnixMilli()
+	}
 }
 
 // readBeaconPage brings a sighting up to date. Only a page that is read in its turn is a fair sample of the lag.

@@ -111,8 +111,11 @@ type Record struct {
 	Hours       []Moment `json:"hours"` // when each hour of the outage began
 	Heal        Moment   `json:"heal"`
 	ConvergedMs int64    `json:"converged"` // 0 if it never did
-	SilentMs    int64    `json:"silent"`    // when the depot stopped writing
-	DrainedMs   int64    `json:"drained"`   // when it held every depot's last write, if the load ran on
+	// SwappedMs is when it first showed a newer epoch than EpochAtHeal, or 0.
+	SwappedMs   int64  `json:"swapped"`
+	EpochAtHeal uint64 `json:"epoch_at_heal"`
+	SilentMs    int64  `json:"silent"`  // when the depot stopped writing
+	DrainedMs   int64  `json:"drained"` // when it held every depot's last write, if the load ran on
 
 	Written      int64 `json:"written"`      // how far it is through its workload
 	Acknowledged int64 `json:"acknowledged"` // how many writes it really made

@@ -22,7 +22,7 @@ type Result struct {
 	Seconds float64 `json:"seconds"`
 	// Converged holds that time for each node that did, in order.
 	Converged []float64 `json:"converged"`
-	// Swapped holds when each returning node first showed a newer epoch, to the second.
+	// Swapped holds when each returning node first showed a newer epoch.
 	Swapped        []float64 `json:"swapped"`
 	NetChangeBytes int64     `json:"net_change_bytes"` // the most that any depot missed
 	FloorSeconds   float64   `json:"floor_seconds"`
@@ -147,10 +147,8 @@ func (j *judge) timeReturn() {
 		if record.ConvergedMs != 0 {
 			j.Converged = append(j.Converged, since(record.ConvergedMs))
 		}
-		before := record.sampleAt(record.Heal.UnixMs).Epoch
-		swap := slices.IndexFunc(record.Samples, func(s Sample) bool { return s.Epoch > before })
-		if swap >= 0 && j.Scenario.leaves(depot) {
-			j.Swapped = append(j.Swapped, since(record.Samples[swap].UnixMs))
+		if record.SwappedMs != 0 && j.Scenario.leaves(depot) {
+			j.Swapped = append(j.Swapped, since(record.SwappedMs))
 		}
 	}
 	slices.Sort(j.Converged)

@@ -332,6 +332,7 @@ func (d *depot) joinLinks(at time.Time) {
 	d.phase = Return
 	d.cutOffAt = time.Time{}
 	d.record.Heal = Moment{UnixMs: at.UnixMilli(), Write: d.record.Written}
+	d.record.EpochAtHeal = d.seen.epoch
 	d.record.ReceivedAtHeal, d.record.SentAtHeal = d.port.Traffic()
 	d.mu.Unlock()
 	d.port.Change(func(c *link.Conditions) { c.Groups = nil })
