@@ -47,7 +47,7 @@ func (f *File) AddLine(format string, args ...any) {
 
 // The newest protocol and snapshot format that a release has had. Their files are never rewritten.
 const (
-	releasedProtocol = host.Version(9)
+	releasedProtocol = host.Version(10)
 	releasedFormat   = epoch.Format8
 )
 
