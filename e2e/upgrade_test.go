@@ -98,7 +98,7 @@ func TestUpgradeOneDepotAtATime(t *testing.T) {
 	members, err := ship.Client.Members(ctx)
 	f.must(err)
 	newFormat := members[0].NewestFormat
-	if newFormat != oldFormat+1 {
+	if newFormat <= oldFormat {
 		t.Fatalf("the new release lists format %d, and the old had %d", newFormat, oldFormat)
 	}
 	work = f.startShift(0, all...)

@@ -9,11 +9,11 @@ import "github.com/tidewater-freight/tideline/internal/base/epoch"
 // A fold weighs and judges by its parent's format, as those nodes did, and writes in [Folding.NewFormat].
 // A change that was made under one format may arrive under any later one.
 //
-// Format 8 has no files of its own. Nearly all that it needs is a test for [epoch.Format8] that switches off a later rule,
-// beside that rule. So a search for that name finds all that can go, once no depot or backup has such an epoch.
+// Formats 8 and 9 have no files of their own. Nearly all that they need is a test for [epoch.Format8], or for being before [epoch.Format10],
+// that switches off a later rule, beside that rule. So a search for those names finds all that can go, once no depot or backup has such an epoch.
 
 // Format implements [Outlook], with the newest rules. See [Committed.In] for a real snapshot.
-func (Committed) Format() epoch.Format { return epoch.Format9 }
+func (Committed) Format() epoch.Format { return epoch.Format10 }
 
 // Cuts implements [Outlook], with none.
 func (Committed) Cuts() *Cuts { return nil }
@@ -23,13 +23,16 @@ func (c Committed) In(format epoch.Format, cuts *Cuts) Outlook {
 	if format == epoch.Format8 {
 		return committedIn8{c}
 	}
-	return &committedAfter{c, cuts}
+	return &committedAfter{c, format, cuts}
 }
 
 type committedAfter struct {
 	snapshot
-	cuts *Cuts
+	format epoch.Format
+	cuts   *Cuts
 }
+
+func (c *committedAfter) Format() epoch.Format { return c.format }
 
 func (c *committedAfter) Cuts() *Cuts { return c.cuts }
 

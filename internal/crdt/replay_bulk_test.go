@@ -48,7 +48,7 @@ func TestClaimsThatAreCheckedInBulkGetTheVerdictsOfTheLongWay(t *testing.T) {
 // judgeWriterByWriter gives two new replays all that a replica has, a few writers at a time, and compares them at each step.
 func (s *swarm) judgeWriterByWriter(r *replica, bulkBytes int) {
 	e := r.epoch
-	inBulk, longWay := NewReplay(e.cut).In(epoch.Format9, e.cuts), NewReplay(e.cut).In(epoch.Format9, e.cuts).TheLongWay()
+	inBulk, longWay := NewReplay(e.cut).In(epoch.Format10, e.cuts), NewReplay(e.cut).In(epoch.Format10, e.cuts).TheLongWay()
 	inBulk.bulkBytes = bulkBytes
 	known, held, notices := clock.Vector{}, docs{}, e.docs.records()
 	for w, seq := range e.cut {

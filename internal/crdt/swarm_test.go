@@ -74,7 +74,7 @@ func (e *testEpoch) replay(changes docs, known Known) *Replay {
 }
 
 func (e *testEpoch) replayUntil(latest int64, changes docs, known Known) *Replay {
-	replay := NewReplay(e.cut).In(epoch.Format9, e.cuts).Until(latest)
+	replay := NewReplay(e.cut).In(epoch.Format10, e.cuts).Until(latest)
 	replay.turnsAtOnce = 1 + len(changes)%4
 	replay.bulkBytes = []int{64 << 10, 1000, replay.bulkBytes}[len(changes)%3]
 	e.advance(replay, append(e.docs.records(), changes.records()...), changes, known)
@@ -106,7 +106,7 @@ type replica struct {
 
 func (r *replica) Covers(d clock.Dot) bool       { return r.clock.Covers(d) }
 func (r *replica) Committed(d clock.Dot) bool    { return r.epoch.cut.Covers(d) }
-func (r *replica) Format() epoch.Format          { return cmp.Or(r.format, epoch.Format9) }
+func (r *replica) Format() epoch.Format          { return cmp.Or(r.format, epoch.Format10) }
 func (r *replica) Cuts() *Cuts                   { return r.epoch.cuts }
 func (r *replica) EpochTime() int64              { return r.epoch.time }
 func (r *replica) Verdict(txn clock.Dot) Verdict { return r.verdicts.Verdict(txn) }
@@ -339,7 +339,7 @@ func (s *swarm) fold(changes docs, cut clock.Vector) *testEpoch {
 		next.lapsed[key], _ = at.Lapses.Take(nil)
 	}
 	for key, entries := range old.docs {
-		if next.docs[key] = entries; Resolve(entries, Committed(old.cut).In(epoch.Format9, old.cuts)).Unsettled() && changes[key] == nil {
+		if next.docs[key] = entries; Resolve(entries, Committed(old.cut).In(epoch.Format10, old.cuts)).Unsettled() && changes[key] == nil {
 			fold(key)
 		}
 	}
@@ -390,7 +390,7 @@ func (s *swarm) compact(r *replica) {
 // or worked out afresh, and whether or not its cache has been compacted.
 func (s *swarm) audit(r *replica) {
 	afresh := *r
-	longWay := NewReplay(r.epoch.cut).In(epoch.Format9, r.epoch.cuts).TheLongWay()
+	longWay := NewReplay(r.epoch.cut).In(epoch.Format10, r.epoch.cuts).TheLongWay()
 	records := append(r.epoch.docs.records(), r.overlay.records()...)
 	r.epoch.advance(longWay, records, r.overlay, r.clock)
 	afresh.verdicts = r.epoch.replay(r.overlay, r.clock).Verdicts()

@@ -29,13 +29,13 @@ func TestAReleasedFormatIsNeverRenewed(t *testing.T) {
 	if !renews(releasedFormat+1, "first") || !renews(releasedFormat+1, "second") {
 		t.Fatal("a format that no release has was not renewed")
 	}
-	if err := os.Rename(pathOf("epochs.9"), pathOf("epochs.8")); err != nil {
+	if err := os.Rename(pathOf("epochs.10"), pathOf("epochs.9")); err != nil {
 		t.Fatal(err)
 	}
-	if renews(epoch.Format8, "third") {
+	if renews(epoch.Format9, "third") {
 		t.Error("a released format changed")
 	}
-	if !renews(epoch.Format8, "second") {
+	if !renews(epoch.Format9, "second") {
 		t.Error("the refusal changed the file")
 	}
 }

@@ -76,9 +76,13 @@ type keptStep struct {
 	Skew           time.Duration
 }
 
-// TestGoldenFoldsOfFormat8 has its own copy of the tales, which outlasts changes to how they are drawn.
-func TestGoldenFoldsOfFormat8(t *testing.T) {
-	packed, err := os.ReadFile("testdata/tales-of-format-8.json.zst")
+func TestGoldenFoldsOfFormat8(t *testing.T) { checkReleasedFolds(t, epoch.Format8) }
+
+func TestGoldenFoldsOfFormat9(t *testing.T) { checkReleasedFolds(t, epoch.Format9) }
+
+// checkReleasedFolds plays a format's own copy of the tales, which outlasts changes to how they are drawn.
+func checkReleasedFolds(t *testing.T, format epoch.Format) {
+	packed, err := os.ReadFile(fmt.Sprintf("testdata/tales-of-format-%d.json.zst", format))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -97,7 +101,7 @@ func TestGoldenFoldsOfFormat8(t *testing.T) {
 					tales[n] = append(tales[n], step{verb: s.Verb, at: s.At, other: s.Other, nth: s.Nth, edits: s.Edits, entry: s.Entry, skew: s.Skew})
 				}
 			}
-			_, hashes[i], _ = strings.Cut(hashFolds(tales, epoch.Format8), ": ")
+			_, hashes[i], _ = strings.Cut(hashFolds(tales, format), ": ")
 		})
 	}
 	workers.Wait()
@@ -105,7 +109,7 @@ func TestGoldenFoldsOfFormat8(t *testing.T) {
 	for i, sample := range samples {
 		file.AddLine("%s: %s", sample.Name, hashes[i])
 	}
-	file.CheckFormat(t, "folds", epoch.Format8)
+	file.CheckFormat(t, "folds", format)
 }
 
 // hashFolds ends a sample's name with a hash of the steps, so that a change to a tale, or to how

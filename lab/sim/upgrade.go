@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
-// A depot on the previous release is this tree's code, held to the oldest protocol and snapshot
+// A depot on an earlier release is this tree's code, held to that one's protocol and snapshot
 // format. The golden files tie those to the real release, and package e2e runs its program.
 
 const (
@@ -27,6 +27,10 @@ func (s *swarm) beginOnThePreviousRelease(depots int) {
 
 // takeRelease is for a depot that is about to start. It returns the newest format that it may build.
 func (d *depot) takeRelease() epoch.Format {
+	if d.s.unupgraded[d.Name] && d.s.fromFormat9 {
+		d.NewestVersion = host.OldestVersion + 1
+		return epoch.Format9
+	}
 	if d.s.unupgraded[d.Name] {
 		d.NewestVersion = host.OldestVersion
 		return snapshot.OldestFormat

@@ -41,11 +41,15 @@ func (p Plan) ID() PlanID {
 type Format uint8
 
 // The formats. Whatever changes an epoch's hash, a verdict or the encoding of a change keeps its
-// old behaviour for Format8. Code tests for that one, so that no format at all means the newest rules.
+// old behaviour for the released ones. Code tests for those, so that no format at all means the newest rules.
 const (
-	Format8 Format = 8
-	Format9 Format = 9
+	Format8  Format = 8
+	Format9  Format = 9
+	Format10 Format = 10
 )
+
+// Before reports whether f lacks the rules that came with another format.
+func (f Format) Before(other Format) bool { return f != 0 && f < other }
 
 // maxTime is in the year 10889. It keeps arithmetic on times from overflowing.
 const maxTime = 1 << 48

@@ -54,7 +54,7 @@ var reads = [][]string{{"in/"}, {"in/", "more/"}, {"in/", "more/1", "zone"}, {"a
 
 func newHistory(t *testing.T, seed int) *history {
 	h := &history{rand: rand.New(rand.NewPCG(uint64(seed), 2)), isLongAway: seed%5 == 1}
-	h.world = newWorld(t, 3, []epoch.Format{epoch.Format8, epoch.Format9, epoch.Format9}[seed%3])
+	h.world = newWorld(t, 3, []epoch.Format{epoch.Format8, epoch.Format9, epoch.Format10}[seed%3])
 	if seed%2 == 1 {
 		h.sizes = Sizes{NewsBytes: 600, PieceBytes: 150, MemtableBytes: 1}
 	}
