@@ -142,7 +142,7 @@ func IsReplaced(e *Entry, entries []Entry) bool {
 // Fate says what a later snapshot has in place of a value. The conflict has no winner if that is nothing.
 func Fate(e *Entry, folded []Entry) (c Conflict, stays bool) {
 	field := fieldIn(folded, e.Incarnation, e.Path)
-	c = Conflict{Path: e.Path, Value: e.Value, Dot: e.Dot(), Time: e.Time}
+	c = Conflict{Path: e.Path, Value: e.Value, Dot: e.Dot(), Time: e.Time, Incarnation: e.Incarnation}
 	if winner := latestValue(field); winner != nil {
 		c.Winner = winner.Writer
 	}

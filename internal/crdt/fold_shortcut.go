@@ -204,7 +204,7 @@ func (f *shortCut) foldValues(was []Entry) bool {
 	for _, e := range values {
 		isConflict := e != winner && (e.Value == "" || !jsonvalue.Same(winner.Value, e.Value))
 		if f.drops && e != winner && (isConflict || len(values) > maxRivalsNamed) && f.mayDrop(e) {
-			f.at.Lapses.beaten = append(f.at.Lapses.beaten, Conflict{Path: e.Path, Value: e.Value, Dot: e.Dot(), Time: e.Time, Winner: winner.Writer})
+			f.at.Lapses.beaten = append(f.at.Lapses.beaten, Conflict{Path: e.Path, Value: e.Value, Dot: e.Dot(), Time: e.Time, Incarnation: e.Incarnation, Winner: winner.Writer})
 			continue
 		}
 		f.out, f.unsettled = append(f.out, *e), f.unsettled || isConflict

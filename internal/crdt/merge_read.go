@@ -74,7 +74,8 @@ type Conflict struct {
 	Path  Path
 	Value string // JSON
 	clock.Dot
-	Time int64
+	Time        int64
+	Incarnation clock.Dot
 	// Winner wrote what shows instead. It is zero if that is a sum, or not at the same path.
 	Winner clock.WriterID
 	// Adders has, for a counter, the writers whose increments are known to be in it.
@@ -99,7 +100,7 @@ func (s *State) rivals(yield func([]leaf, *leaf) bool) {
 func (s *State) conflict(l *leaf) Conflict { return l.conflictWith(s.shown(l.path)) }
 
 func (l *leaf) conflictWith(winner *leaf) Conflict {
-	c := Conflict{Path: l.path, Value: l.text, Dot: l.from.Dot(), Time: l.from.Time}
+	c := Conflict{Path: l.path, Value: l.text, Dot: l.from.Dot(), Time: l.from.Time, Incarnation: l.from.Incarnation}
 	if winner != nil {
 		c.Winner = winner.from.Writer
 	}

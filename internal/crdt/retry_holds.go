@@ -45,20 +45,3 @@ func (s *State) claimedTheKey(h *Held) bool {
 	_, found := s.slot(&Entry{Kind: Claim, Writer: txn.Writer, Tag: uint64(txn.Seq)})
 	return isTxn && found
 }
-
-// CheckRestore returns [ErrHeld] if a patch, which brings back a value that was kept aside, would write over a claim.
-//
-// Such a value raced plain writes too, and many documents are created with a condition and then only patched.
-// So a claim does not count for a field that has been written since.
-func (s *State) CheckRestore(patch Edit) error {
-	for _, p := range leafPaths(nil, "", patch.fields) {
-		var written int64
-		if l := s.shownFor(p); l != nil && l.form == formValue {
-			written = l.from.Time
-		}
-		if s.holds(written).overlaps(p) {
-			return ErrHeld
-		}
-	}
-	return nil
-}

@@ -523,6 +523,8 @@ func playStory(t *testing.T, story string) {
 			r.skew, _ = strconv.ParseInt(words[2], 10, 64)
 		case "withdraws":
 			s.withdraw(r, "k")
+		case "retry-kept", "is-refused":
+			s.retryKept(r, words[2], verb == "is-refused")
 		case "retry-in-bulk":
 			s.retryInBulk(r, words[2] == "backwards")
 		default:

@@ -1,6 +1,6 @@
 # A retry of lapsed values by filter writes over a client's confirmed put, and gives its document a deadline
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -24,6 +24,11 @@ internal/daemon/lists/lapsed.go, Lists.reviving, reads the document and finds no
   with a `ttl` and no condition. A put that is committed between the two, or is still waiting for its sync at the read, is replaced.
 Shown in 4 runs of 4. With --control the clients finish before the retry begins, and nothing is lost.
 
+## The fix
+
+A retry is now one change, which is checked, written and settled under the writers' lock, by the code that retries quarantine entries (`crdt.Change.RetryKept`). [Journal 370](../370-one-retry.md) has the options and the cost.
+
 ## The test
 
+`TestRetriesOfLapsedValuesThatRaceWritesAndEachOther` in `internal/daemon/node` fails without the fix.
 `lab/bugs/testdata/bulk-retry-of-lapsed-values-erases-a-new-write` stages it on real nodes.

@@ -1,6 +1,6 @@
 # When two depots have superseded values of one field, a retry by filter leaves the oldest, and the later one is in no read or list
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -25,6 +25,11 @@ With --control the entries are retried oldest first. Shown in 3 runs of 3.
 
 internal/daemon/lists/restore.go, Lists.restoring, writes a plain patch, with none of the ordering of crdt/retry_order.go.
 
+## The fix
+
+A retry is now one change, which is checked, written and settled under the writers' lock, by the code that retries quarantine entries (`crdt.Change.RetryKept`). [Journal 370](../370-one-retry.md) has the options and the cost. Its notes have the value's time, which a later retry by filter goes by.
+
 ## The test
 
+`TestRetriesInBulkOfSupersededValuesEndOnTheLatest` in `internal/crdt` states the rule.
 `lab/bugs/testdata/bulk-retry-of-superseded-values-leaves-the-oldest` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A retry of superseded values by filter brings back documents that clients have just deleted
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -23,6 +23,11 @@ internal/daemon/lists/restore.go, Lists.restoring, reads the document and finds 
   condition, which creates the document if a delete was committed between the two, or was waiting for its sync at the read.
 Shown in 4 runs of 4. With --control the deletes finish before the retry begins, and none is undone.
 
+## The fix
+
+A retry is now one change, which is checked, written and settled under the writers' lock, by the code that retries quarantine entries (`crdt.Change.RetryKept`). [Journal 370](../370-one-retry.md) has the options and the cost.
+
 ## The test
 
+`TestARetryInBulkLeavesALaterDocumentAlone` in `internal/crdt` states the rule.
 `lab/bugs/testdata/bulk-retry-of-superseded-values-undoes-a-delete` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A retry of lapsed values by filter merges an expired document's fields into a new document with the same key
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -23,6 +23,11 @@ internal/daemon/lists/lapsed.go, Lists.reviving and field.wouldChange, compare o
   whether the document that shows is one that a retry brought back, or a new one.
 Shown in 4 runs of 4. With --control the new booking has "paid": false, and both entries are refused.
 
+## The fix
+
+A retry is now one change, which is checked, written and settled under the writers' lock, by the code that retries quarantine entries (`crdt.Change.RetryKept`). [Journal 370](../370-one-retry.md) has the options and the cost. By filter it writes only to an absent key, or to a document that has nothing but copies from the same expired one.
+
 ## The test
 
+`TestARetryInBulkLeavesALaterDocumentAlone` in `internal/crdt` states the rule.
 `lab/bugs/testdata/bulk-retry-puts-lapsed-values-into-another-document` stages it on real nodes.

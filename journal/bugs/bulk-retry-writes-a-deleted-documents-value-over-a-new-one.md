@@ -1,6 +1,6 @@
 # A retry of superseded values by filter writes a deleted document's value over a new document that has the same key
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -22,6 +22,11 @@ Got: "retried 1". The new document has the deleted one's value, and its own is n
 internal/daemon/lists/restore.go, Lists.restoring, asks only whether the key has a document. A listed value does not name its creation.
 Shown in 4 runs of 4. With --control the key is not used again, and the retry is refused.
 
+## The fix
+
+A retry is now one change, which is checked, written and settled under the writers' lock, by the code that retries quarantine entries (`crdt.Change.RetryKept`). [Journal 370](../370-one-retry.md) has the options and the cost. A listed value names its incarnation, and a retry by filter writes to no other.
+
 ## The test
 
+`TestARetryInBulkWritesOnlyToTheDocumentThatAValueLostIn` in `internal/daemon/lists` fails without the fix.
 `lab/bugs/testdata/bulk-retry-writes-a-deleted-documents-value-over-a-new-one` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A lapsed counter that two depots retry comes back doubled
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -27,6 +27,11 @@ internal/daemon/lists/operator.go, Lists.Restore, and lapsed.go, Lists.reviving.
   quarantine entry. The look-up, the write and the settling are three steps under no lock, so one depot also doubles it.
 Shown in 4 runs of 4. With --control each prefix is retried once, and all read 7.
 
+## The fix
+
+A retry is now one change, which is checked, written and settled under the writers' lock, by the code that retries quarantine entries (`crdt.Change.RetryKept`). [Journal 370](../370-one-retry.md) has the options and the cost. Two depots' retries are twins.
+
 ## The test
 
+`TestRetriesOfLapsedValuesThatRaceWritesAndEachOther` in `internal/daemon/node` fails without the fix. `TestAKeptValueThatIsRetriedTwiceTakesEffectOnce` in `internal/crdt` has epochs, sets and deletes in between.
 `lab/bugs/testdata/lapsed-counter-retried-twice-counts-twice` stages it on real nodes.

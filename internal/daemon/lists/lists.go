@@ -19,7 +19,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
-	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // Lists is safe for concurrent use.
@@ -29,9 +28,9 @@ type Lists struct {
 	Lapsed *lapsed.Keeper
 	Front  *front.Front
 	Old    *oldlist.Peers
-	// Latest and Write are [front.Front.Get] and [front.Front.WriteErrand], by way of the home if a key has one.
-	Latest func(context.Context, string) (api.Doc, api.View, error)
-	Write  func(context.Context, store.Errand, []api.Edit) (api.Receipt, error)
+	// GetAtHome and WriteAtHome go to the home of a zone, wherever that is.
+	GetAtHome   func(ctx context.Context, key string, wait time.Duration) (api.Doc, api.View, error)
+	WriteAtHome func(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error)
 	// OnLoop returns once the node's loop has called a function.
 	OnLoop func(context.Context, func()) error
 	// Stopped is closed when the loop has ended.

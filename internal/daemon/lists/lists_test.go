@@ -661,3 +661,35 @@ func TestOneConfirmationDoesNotUndoAnother(t *testing.T) {
 	}
 	waits.Wait()
 }
+
+func TestARetryInBulkWritesOnlyToTheDocumentThatAValueLostIn(t *testing.T) {
+	s := newSwarm(t)
+	s.patch(s.alpha, "kept", `{}`)
+	s.patch(s.alpha, "reused", `{}`)
+	s.converge()
+	s.alpha.Stop()
+	s.beta.Stop()
+	s.patch(s.gamma, "kept", `{"v":"lost"}`)
+	s.patch(s.gamma, "reused", `{"v":"lost"}`)
+	s.gamma.Stop()
+	s.alpha.Start()
+	s.beta.Start()
+	s.patch(s.alpha, "kept", `{"v":"won"}`)
+	s.patch(s.alpha, "reused", `{"v":"won"}`)
+	s.gamma.Start()
+	s.converge()
+	s.must(s.alpha.Client.Compact(t.Context()))
+	entries := s.awaitListed(s.alpha, 2)
+	nodetest.Eventually(s, "the values are withdrawn", func() bool { return len(s.conflicts(s.alpha, "kept")) == 0 })
+	if values, err := s.gamma.Node.Lists().Of("kept"); err != nil || values[0].Beaten().Incarnation.Seq == 0 {
+		t.Errorf("the list does not name the incarnation: %+v, %v", values, err)
+	}
+	s.must(s.alpha.Client.Delete(t.Context(), "reused"))
+	s.patch(s.alpha, "reused", `{"v":"new"}`)
+	for i, want := range []string{`{"v":"lost"}`, `{"v":"new"}`} {
+		_, refusal := s.alpha.Node.RetryInBulk(t.Context(), entries[i].ID, "")
+		if doc, _, err := s.alpha.Client.Get(t.Context(), entries[i].Key); err != nil || string(doc.Doc) != want {
+			t.Errorf("the retry gave %v, and %s is %s: %v", refusal, doc.Key, doc.Doc, err)
+		}
+	}
+}

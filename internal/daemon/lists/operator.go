@@ -65,17 +65,22 @@ func marshal(v any) []byte {
 // entryOf shows the value in a document of its own.
 func entryOf(list aside.List, v *aside.Listed) api.QuarantineEntry {
 	entry := api.QuarantineEntry{
-		ID: ID{list, v.Place}.String(), Key: v.Key, Reason: list.Reason, Doc: []byte(v.Value.Value),
+		ID: ID{list, v.Place}.String(), Key: v.Key, Reason: list.Reason, Doc: docOf(&v.Value),
 		Node: cmp.Or(v.Node, list.Owner), Time: time.UnixMilli(v.Time).UTC(), Final: true, Change: v.Change.String(), By: v.By,
 	}
 	if list.Reason == api.ReasonLapsed {
 		describeLapsed(&entry, &v.Value)
-		return entry
-	}
-	for _, name := range slices.Backward(names(v.Field)) {
-		entry.Doc = slices.Concat([]byte("{"), bytes.TrimSpace(marshal(name)), []byte(":"), entry.Doc, []byte("}"))
 	}
 	return entry
+}
+
+// docOf puts a value at its field. One that is a whole document has no pointer there.
+func docOf(v *segment.Value) []byte {
+	doc := []byte(v.Value)
+	for _, name := range slices.Backward(names(v.Field)) {
+		doc = slices.Concat([]byte("{"), bytes.TrimSpace(marshal(name)), []byte(":"), doc, []byte("}"))
+	}
+	return doc
 }
 
 // Page lists the values that the depot q.Node, or else this one, has for q.Reason.
@@ -102,7 +107,7 @@ func (l *Lists) Page(ctx context.Context, q api.Query) (page api.QuarantinePage,
 	return page, err
 }
 
-// findConflict looks for a value in its document, where it is until its depot has listed it.
+// findConflict looks for a value in its document, where it is until its depot has withdrawn it.
 func (l *Lists) findConflict(ctx context.Context, id ID) (v segment.Value, found bool) {
 	doc, _, _ := l.Front.Get(ctx, id.Key()) // after an error it has no conflicts
 	for field, conflicts := range doc.Conflicts {
@@ -123,47 +128,6 @@ func (l *Lists) lookUp(ctx context.Context, id ID) ([]aside.Listed, error) {
 		err = api.Errorf(api.CodeNotFound, "%s has no such %s value; it may have been settled already", id.list.Owner, id.list.Reason)
 	}
 	return page.Values, err
-}
-
-// Restore writes a value afresh, at this node, and then takes it off its list.
-// In bulk a superseded one creates no document: that may have expired, and the value does not remember its write's time to live.
-func (l *Lists) Restore(ctx context.Context, id ID, idempotencyKey string, inBulk bool) (api.Receipt, error) {
-	// If this request has taken effect, the value is no longer listed, so its write cannot be made again.
-	errand := store.Errand{IdempotencyKey: idempotencyKey, Verb: "retry", ID: id.String(), InBulk: inBulk}
-	if receipt, settled, err := l.Front.RecallErrand(ctx, errand); settled {
-		return receipt, err
-	}
-	v, isConflict := l.findConflict(ctx, id)
-	var listed []aside.Listed
-	if !isConflict {
-		var err error
-		listed, err = l.lookUp(ctx, id)
-		if err != nil {
-			if receipt, settled, err := l.Front.RecallErrand(ctx, errand); settled {
-				return receipt, err // an earlier attempt has got there meanwhile
-			}
-			return api.Receipt{}, err
-		}
-		v = listed[0].Value
-	}
-	if id.list.Reason == api.ReasonSpent || id.list.Reason == api.ReasonReleased {
-		return api.Receipt{}, api.Errorf(api.CodeConflict, "that claim was released by its own depot, so there is nothing to retry; claim the key afresh, or discard the entry")
-	}
-	restoring := l.restoring
-	if id.list.Reason == api.ReasonLapsed {
-		restoring = l.reviving
-	}
-	edits, err := restoring(ctx, v, inBulk)
-	if err != nil {
-		return api.Receipt{}, err
-	}
-	receipt, err := l.Write(ctx, errand, edits)
-	if err != nil || isConflict {
-		return receipt, err
-	}
-	// The write stands whatever comes of this. If it fails, the value merely stays listed too.
-	_ = l.settle(ctx, listed)
-	return receipt, nil
 }
 
 // Discard takes a value off its list. That changes no document, so the receipt names none.

@@ -1,70 +1,69 @@
 package lists
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
-	"maps"
-	"slices"
-	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/base/jsontree"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
-// restoring returns the edits that write a value afresh.
-//
-// If a plain value has beaten the object that it was in, to write it makes that object anew, and
-// so removes the members that are still conflicts there. Those come back with it.
-func (l *Lists) restoring(ctx context.Context, v segment.Value, inBulk bool) ([]api.Edit, error) {
-	doc, _, err := l.Front.Get(ctx, v.Key)
-	if err != nil && api.CodeOf(err) != api.CodeNotFound {
-		return nil, err
+// Restore writes a value afresh, and takes it off its list.
+func (l *Lists) Restore(ctx context.Context, id ID, idempotencyKey string, inBulk bool) (api.Receipt, error) {
+	// If this request has taken effect, the value is no longer listed, so its write cannot be made again.
+	retry := store.KeptRetry{Errand: store.Errand{IdempotencyKey: idempotencyKey, Verb: "retry", ID: id.String()}, Key: id.Key(), InBulk: inBulk}
+	if receipt, settled, err := l.Front.RecallErrand(ctx, retry.Errand); settled {
+		return receipt, err
 	}
-	if err != nil && inBulk {
-		return nil, api.Errorf(api.CodeConflict, "its document has been deleted or has expired, and would come back with no deadline; to have that, retry this entry by its id")
-	}
-	patch := map[string]any{}
-	for _, member := range append(beatenSiblings(doc, v.Field), v) {
-		if member.Value == "null" {
-			return nil, api.Errorf(api.CodeConflict, "a patch cannot write the null at %s: put the whole document, and discard this entry", member.Field)
-		}
-		setField(patch, names(member.Field), json.RawMessage(member.Value))
-	}
-	return []api.Edit{{Op: api.Patch, Key: v.Key, Doc: marshal(patch)}}, nil
-}
-
-// beatenSiblings returns, oldest first, the conflicts within the beaten object that a field is in, if there is one.
-func beatenSiblings(doc api.Doc, field string) (siblings []segment.Value) {
-	shown, rest := jsontree.New(doc.Doc), field
-	for rest != "" && shown.IsObject() {
-		shown, rest = shown.Step(rest)
-	}
-	if rest == "" || !shown.Exists() {
-		return nil
-	}
-	object := strings.TrimSuffix(field, rest) + "/"
-	for _, member := range slices.Sorted(maps.Keys(doc.Conflicts)) {
-		for _, c := range doc.Conflicts[member] {
-			if strings.HasPrefix(member, object) {
-				siblings = append(siblings, segment.Value{Field: member, Value: string(c.Value), Time: c.Time.UnixMilli()})
+	v, isConflict := l.findConflict(ctx, id)
+	var listed []aside.Listed
+	var err error
+	if !isConflict {
+		if listed, err = l.lookUp(ctx, id); err != nil {
+			if receipt, settled, err := l.Front.RecallErrand(ctx, retry.Errand); settled {
+				return receipt, err // an earlier attempt has got there meanwhile
 			}
+			return api.Receipt{}, err
 		}
+		v = listed[0].Value
 	}
-	slices.SortStableFunc(siblings, func(a, b segment.Value) int { return cmp.Compare(a.Time, b.Time) })
-	return siblings
+	if retry.Value, err = keptOf(id.list.Reason, &v); err != nil {
+		return api.Receipt{}, err
+	}
+	retry.Value.IsConflict = isConflict
+	for i := range listed {
+		retry.Marks = append(retry.Marks, listed[i].Mark())
+	}
+	if api.ZoneOf(retry.Key) != "" {
+		return l.restoreAtHome(ctx, retry, listed)
+	}
+	receipt, err := l.Front.RetryKept(ctx, retry)
+	// If either of these fails the value merely stays listed, and the next retry ends up here again.
+	if err == nil {
+		_ = l.Old.Discard(ctx, listed)
+	} else if api.CodeOf(err) == api.CodeNotFound && !store.IsDryRun(ctx) {
+		_ = l.settle(ctx, listed) // it may have been retried as a conflict, before it was listed
+	}
+	return receipt, err
 }
 
-// setField puts a value into nested objects, in place of whatever is in its way.
-func setField(object map[string]any, names []string, value any) {
-	for _, name := range names[:len(names)-1] {
-		inner, isObject := object[name].(map[string]any)
-		if !isObject {
-			inner = map[string]any{}
-			object[name] = inner
+// keptOf refuses a value that cannot be retried.
+func keptOf(reason string, v *segment.Value) (crdt.Kept, error) {
+	k := crdt.Kept{Doc: docOf(v), Change: v.Change, Time: v.Time}
+	switch reason {
+	case api.ReasonSuperseded:
+		k.Incarnation = v.Beaten().Incarnation
+	case api.ReasonLapsed:
+		d := lapsed.DetailsOf(v)
+		if !d.Final && len(d.Counters) > 0 {
+			return k, api.Errorf(api.CodeConflict, "its document may yet come back, and its increments would then count twice; retry it once it is final")
 		}
-		object = inner
+		k.Lapsed, k.Counters, k.Deadline, k.TTL = true, d.Counters, d.Deadline.UnixMilli(), d.TTL.Milliseconds()
+	default:
+		return k, api.Errorf(api.CodeConflict, "that claim was released by its own depot, so there is nothing to retry; claim the key afresh, or discard the entry")
 	}
-	object[names[len(names)-1]] = value
+	return k, nil
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"strconv"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -113,31 +112,6 @@ func (n *Node) OpenZone(ctx context.Context, name string, takeOver bool) (api.Zo
 // MoveZone is [home.Homes.Move].
 func (n *Node) MoveZone(ctx context.Context, name, to string) (api.Zone, error) {
 	return await(ctx, n, func(done func(api.Zone, error)) { n.replica.Homes().Move(ctx, name, to, done) })
-}
-
-var errHomedInBulk = api.Errorf(api.CodeConflict, "its key is in a zone, where it might undo a grant; retry this entry by its id")
-
-func (n *Node) getLatest(ctx context.Context, key string) (api.Doc, api.View, error) {
-	if api.ZoneOf(key) == "" {
-		return n.Front.Get(ctx, key)
-	}
-	return n.GetAtHome(ctx, key, api.DefaultWait)
-}
-
-// writeErrand is [front.Front.WriteErrand], by way of the home if the edits have one.
-func (n *Node) writeErrand(ctx context.Context, e store.Errand, edits []api.Edit) (api.Receipt, error) {
-	if api.ZoneOf(edits[0].Key) == "" {
-		return n.WriteErrand(ctx, e, edits)
-	}
-	edits[0].IfAbsent = e.InBulk || edits[0].TTL != "" || edits[0].Op == api.Put // those are meant only for a document that it creates
-	r, err := n.writeAnywhere(ctx, edits, e.IdempotencyKey)
-	if api.CodeOf(err) == api.CodePreconditionFailed {
-		err = errHomedInBulk
-	} else if err == nil && e.IdempotencyKey != "" {
-		version, _ := strconv.ParseUint(r.Version, 16, 64)
-		_, err = n.NoteErrand(ctx, e, version)
-	}
-	return r, err
 }
 
 // retryAtHome has the home of a zone write one of its quarantine entries, and then discards that.

@@ -172,7 +172,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Dir: filepath.Join(cfg.DataDir, derivedDir), Front: n.Front, Log: sc.Log,
 		Rejoining: n.rejoining, HasRoom: hasRoom, Damaged: n.replica.Store().Raise,
 	})
-	n.lists = &lists.Lists{Name: sc.Name, Aside: n.replica.Aside(), Lapsed: n.replica.Lapsed(), Front: n.Front, Latest: n.getLatest, Write: n.writeErrand, OnLoop: n.onLoop, Stopped: n.stopped, Members: n.Members}
+	n.lists = &lists.Lists{Name: sc.Name, Aside: n.replica.Aside(), Lapsed: n.replica.Lapsed(), Front: n.Front, GetAtHome: n.GetAtHome, WriteAtHome: n.writeAnywhere, OnLoop: n.onLoop, Stopped: n.stopped, Members: n.Members}
 	n.lists.Old = &oldlist.Peers{Name: sc.Name, Aside: n.lists.Aside, Front: n.Front, Members: n.Members, Ask: n.lists.Asking(n.replica.AskOldLists)}
 	carried := n.carryOver(cfg.DataDir)
 

@@ -22,7 +22,7 @@ type Listed struct {
 
 // isAheadOf reports whether a superseded value may still show in a view, since only a later epoch has what beat it.
 func (l *Listed) isAheadOf(v *view.View) bool {
-	return l.List.Reason == api.ReasonSuperseded && l.BeatenIn() > v.Epoch().Number && v.Covers(l.Change)
+	return l.List.Reason == api.ReasonSuperseded && l.Beaten().Epoch > v.Epoch().Number && v.Covers(l.Change)
 }
 
 // Query selects from a list. The zero value asks for the first page.
@@ -96,7 +96,7 @@ func sortOut(v *view.View, values []Listed) (_ []Listed, err error) {
 	})
 	values = slices.CompactFunc(values, func(a, b Listed) bool { return a.Place == b.Place && a.Change == b.Change && a.List == b.List })
 	return slices.DeleteFunc(values, func(l Listed) bool {
-		entries, failure := v.Entries(l.mark()) // one that has been deleted was folded first
+		entries, failure := v.Entries(l.Mark()) // one that has been deleted was folded first
 		err = cmp.Or(err, failure)
 		return len(entries) > 0
 	}), err

@@ -28,7 +28,8 @@ func (l List) Tag() string {
 	return fmt.Sprintf("%012x", xxh3.HashString(l.key())>>16)
 }
 
-func (l *Listed) mark() string {
+// Mark is the key of the document that settles the value.
+func (l *Listed) Mark() string {
 	serial := binary.BigEndian.AppendUint64(nil, uint64(segment.SerialOf(l.Place, l.Change)))
 	return markPrefix + l.List.Tag() + base64.RawURLEncoding.EncodeToString(serial)
 }
@@ -45,7 +46,7 @@ func serialOfMark(key string) (segment.Serial, bool) {
 func (a *Aside) Settle(values []Listed) error {
 	for i := range values {
 		doc, _ := json.Marshal(map[string]string{"key": values[i].Key}) // for the owner's watchers; strings always encode
-		if _, err := a.node.Store.WriteSystem(values[i].mark(), doc); err != nil {
+		if _, err := a.node.Store.WriteSystem(values[i].Mark(), doc); err != nil {
 			return err
 		}
 	}
@@ -56,7 +57,7 @@ func (a *Aside) Settle(values []Listed) error {
 func (a *Aside) Overwritable(key string) (listed []store.Listed) {
 	values, _ := a.Of(key)
 	for i := range values {
-		listed = append(listed, store.Listed{Field: values[i].Field, Mark: values[i].mark()})
+		listed = append(listed, store.Listed{Field: values[i].Field, Mark: values[i].Mark()})
 	}
 	return listed
 }

@@ -26,7 +26,7 @@ func DepotOf(owner string) (depot string, beaten bool) { return strings.CutSuffi
 
 // ValueOfBeaten is [ValueOf] for a superseded value.
 func ValueOfBeaten(v store.Superseded) segment.Value {
-	return segment.Value{Key: v.Key, Field: v.Path.Pointer(), Value: v.Value, Change: v.Change, Time: v.Time, By: v.By, Details: segment.BeatenIn(v.Epoch)}
+	return segment.Value{Key: v.Key, Field: v.Path.Pointer(), Value: v.Value, Change: v.Change, Time: v.Time, By: v.By, Details: segment.Beaten{Epoch: v.Epoch, Incarnation: v.Incarnation}.Encode()}
 }
 
 // seeToBeaten is [Keeper.seeTo] for those.

@@ -29,9 +29,9 @@ func (f *Front) Discard(ctx context.Context, id, idempotencyKey string) (api.Rec
 	return f.Commit(func() (store.Receipt, error) { return f.store.Discard(ctx, id, idempotencyKey) })
 }
 
-// WriteErrand is [store.Store.WriteErrand].
-func (f *Front) WriteErrand(ctx context.Context, e store.Errand, edits []api.Edit) (api.Receipt, error) {
-	return f.Commit(func() (store.Receipt, error) { return f.store.WriteErrand(ctx, e, edits) })
+// RetryKept is [store.Store.RetryKept].
+func (f *Front) RetryKept(ctx context.Context, r store.KeptRetry) (api.Receipt, error) {
+	return f.Commit(func() (store.Receipt, error) { return f.store.RetryKept(ctx, r) })
 }
 
 // NoteErrand is [store.Store.NoteErrand]. It returns the subject that the errand was first noted with.

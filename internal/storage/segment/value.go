@@ -80,13 +80,27 @@ func After(key string) Place { return placesOf(key) + Place(strings.Repeat("\xff
 
 func placesOf(key string) Place { return Place(strings.ReplaceAll(key, "\x00", "\x00\xff") + keyEnd) }
 
-// BeatenIn is the details of a superseded value that was listed before its depot showed the epoch in which it has been beaten. Epoch zero gives none.
-func BeatenIn(number uint64) string {
-	if number == 0 {
-		return ""
-	}
-	return string(wire.AppendUvarint(nil, number))
+// Beaten is the details of a superseded value. Either may be zero.
+type Beaten struct {
+	// Epoch is the one in which it has been beaten, if it was listed before its depot showed that.
+	Epoch uint64
+	// Incarnation is the creation of the document that it lay in.
+	Incarnation clock.Dot
 }
 
-// BeatenIn is the inverse.
-func (v *Value) BeatenIn() uint64 { return wire.NewReader(v.Details).Uvarint() }
+// Encode gives [Value.Details].
+func (b Beaten) Encode() string {
+	if b == (Beaten{}) {
+		return ""
+	}
+	return string(b.Incarnation.Append(wire.AppendUvarint(nil, b.Epoch)))
+}
+
+// Beaten is the inverse.
+func (v *Value) Beaten() (b Beaten) {
+	r := wire.NewReader(v.Details)
+	if b.Epoch = r.Uvarint(); r.Len() > 0 {
+		b.Incarnation = clock.ReadDot(r)
+	}
+	return b
+}

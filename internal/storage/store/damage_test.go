@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/memfs"
@@ -489,7 +490,7 @@ func TestALostWriteIsNotAcknowledgedAgain(t *testing.T) {
 		_, err := d.RecallErrand(t.Context(), errand)
 		return err
 	}
-	_, err := d.WriteErrand(t.Context(), errand, notePut(100))
+	_, err := d.RetryKept(t.Context(), store.KeptRetry{Errand: errand, Key: noteKey(100), Value: crdt.Kept{Doc: notePut(100)[0].Doc}})
 	noError(t, errors.Join(err, recall()))
 	d.putNotes(0, 5)
 	noError(t, d.Checkpoint(t.Context()))

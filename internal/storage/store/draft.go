@@ -117,6 +117,9 @@ func (st *stage) finish(a *draft) error {
 
 func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, error) {
 	a := &draft{change: change, epoch: st.view.Epoch(), after: st.seq, by: st.author(), touched: make(map[string][]crdt.Entry, len(steps))}
+	if err := st.takeMarks(w, a); err != nil {
+		return nil, err
+	}
 	room := scratches.Get().(*scratch)
 	defer func() {
 		if !room.before.WasBulky() && !room.after.WasBulky() {

@@ -174,7 +174,7 @@ func (d *droppedSearch) note(key string, e *crdt.Entry, winner clock.WriterID) (
 		}
 		d.key = key
 	}
-	c, wanted := crdt.Conflict{Path: e.Path, Value: e.Value, Dot: e.Dot(), Time: e.Time, Winner: winner}, !crdt.IsReplaced(e, d.now)
+	c, wanted := crdt.Conflict{Path: e.Path, Value: e.Value, Dot: e.Dot(), Time: e.Time, Incarnation: e.Incarnation, Winner: winner}, !crdt.IsReplaced(e, d.now)
 	if c.Winner != 0 {
 		if d.found = d.found.Plus(crdt.TallyOf(key, &c)); wanted {
 			return d.add(key, []crdt.Conflict{c})

@@ -12,57 +12,49 @@ import (
 // value. Its idempotency key is kept with those of all writes, and stands for its verb and id.
 type Errand struct {
 	IdempotencyKey, Verb, ID string
-	// InBulk says that no operator has singled the value out, so its edits must pass [crdt.State.CheckRestore].
-	InBulk bool
 }
 
 // errandKey never has a document. To delete it takes a change's number, which a receipt needs, and does nothing else.
 const errandKey = crdt.SystemPrefix + "errand"
 
-func (e Errand) write(client context.Context, edits ...api.Edit) (*write, error) {
+func (e Errand) write(client context.Context) *write {
 	w := clientWrite(client, e.IdempotencyKey)
-	for i := range edits {
-		if err := w.edit(&edits[i]); err != nil {
-			return nil, err
-		}
-	}
-	w.request = 0 // the edits may differ when it is sent again
 	w.note(e.Verb, e.ID)
-	return w, nil
-}
-
-func (e Errand) emptyWrite(client context.Context) *write {
-	w, _ := e.write(client, api.Edit{Op: api.Delete, Key: errandKey}) // a delete has nothing to parse
 	return w
 }
 
-// WriteErrand is [Store.WriteFor], for the edits that an errand has led to.
-func (s *Store) WriteErrand(client context.Context, e Errand, edits []api.Edit) (Receipt, error) {
-	for i := range edits {
-		if err := CheckKey(edits[i].Key); err != nil {
-			return Receipt{}, err
-		}
-	}
-	w, err := e.write(client, edits...)
-	if err != nil {
-		return Receipt{}, err
-	}
-	for i := 0; i < len(w.steps) && e.InBulk; i++ {
-		w.steps[i].spareHolds()
-	}
-	return s.submit(w)
+func (e Errand) emptyWrite(client context.Context) *write {
+	var empty write
+	_ = empty.edit(&api.Edit{Op: api.Delete, Key: errandKey}) // a delete has nothing to parse
+	w := e.write(client)
+	w.steps = empty.steps
+	return w
 }
 
-// spareHolds has a step refused if it would write over a claim.
-func (s *step) spareHolds() {
-	key, edit, makeEntries := s.key, s.edit, s.make
-	s.needsWhole = true // an abridged document lacks some claims
-	s.make = func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
-		if err := state.CheckRestore(edit.Edit); err != nil {
-			return nil, refusal(key, err)
-		}
-		return makeEntries(c, state, by)
+// KeptRetry is the retry of a value that has been kept aside.
+type KeptRetry struct {
+	Errand
+	Key   string
+	Value crdt.Kept
+	// InBulk says that no operator has singled the value out.
+	InBulk bool
+	// Marks are those that take it off its list, as in [Listed].
+	Marks []string
+}
+
+// RetryKept checks the document, writes the value and takes it off its list, all in one change.
+// It fails with [api.CodeNotFound] if a write that came first has settled the value.
+func (s *Store) RetryKept(client context.Context, r KeptRetry) (Receipt, error) {
+	if err := CheckKey(r.Key); err != nil {
+		return Receipt{}, err
 	}
+	w := r.write(client)
+	w.claims, w.marks, w.size = true, r.Marks, w.size+len(r.Value.Doc)
+	w.steps = []step{{key: r.Key, make: func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+		entries, err := c.RetryKept(r.Key, state, r.Value, r.InBulk, by)
+		return entries, refusal(r.Key, err)
+	}}}
+	return s.submit(w)
 }
 
 // NoteErrand durably uses up the key of an errand that writes nothing here. The receipt's
@@ -76,7 +68,7 @@ func (s *Store) NoteErrand(client context.Context, e Errand, subject uint64) (Re
 // ErrNewErrand means that an errand has not been written or noted.
 var ErrNewErrand = errors.New("the errand is new")
 
-// RecallErrand answers as [Store.WriteErrand] would a repeat, or else fails with [ErrNewErrand]. It changes nothing.
+// RecallErrand answers as [Store.RetryKept] would a repeat, or else fails with [ErrNewErrand]. It changes nothing.
 func (s *Store) RecallErrand(client context.Context, e Errand) (Receipt, error) {
 	w := e.emptyWrite(client)
 	w.steps[0].see = func([]byte) (bool, error) { return false, ErrNewErrand }

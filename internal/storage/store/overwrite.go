@@ -70,6 +70,19 @@ func (a *draft) noteOverwrites(w *write, s *step, before *crdt.State) {
 	}
 }
 
+// takeMarks has a retry settle its value, unless the latest change that wrote that has been settled since it was looked up.
+func (st *stage) takeMarks(w *write, a *draft) error {
+	if len(w.marks) == 0 {
+		return nil
+	}
+	a.marks = slices.Clone(w.marks)
+	entries, err := st.entries(w.marks[0])
+	if len(entries) > 0 {
+		return refusal(w.steps[0].key, crdt.ErrSettled)
+	}
+	return err
+}
+
 // addMarks creates them as a part of the write's last change.
 func (st *stage) addMarks(a *draft) error {
 	slices.Sort(a.marks)

@@ -55,6 +55,7 @@ type write struct {
 	withdraws *withdrawal
 	sift      *sift               // likewise
 	listed    map[string][]Listed // see [Store.findListed]
+	marks     []string            // see [KeptRetry]
 	rebuts    func() time.Time    // see [Store.Rebut]
 	script    *Script
 
@@ -195,6 +196,8 @@ func refusal(key string, err error) error {
 		code = api.CodeOverflow
 	case errors.Is(err, crdt.ErrNotInBulk):
 		code = api.CodeConflict
+	case errors.Is(err, crdt.ErrSettled):
+		code = api.CodeNotFound
 	}
 	return api.Errorf(code, "%q: %v", key, err)
 }
