@@ -37,3 +37,6 @@ func (s *State) Authors() (authors []*Entry) {
 	slices.SortFunc(authors, CompareSlot)
 	return authors
 }
+
+// Entries is those that the state was resolved from. Nobody may change them.
+func (s *State) Entries() []Entry { return s.entries }

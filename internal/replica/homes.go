@@ -18,7 +18,7 @@ func (r *Replica) Homes() *home.Homes { return r.homes }
 func (r *Replica) openHomes() (err error) {
 	name := r.cfg.Store.Name
 	cfg := home.Config{
-		Name: name, Disk: r.cfg.Store.FS, Store: r.store, Front: r.front, Log: r.log,
+		Name: name, Disk: r.cfg.Store.FS, Store: r.store, Front: r.front, Log: r.log, Hub: r.cfg.Hub,
 		Copied: r.cfg.Origin == catchup.Copied, Waits: r.cfg.HomeWaits, Wall: r.TimeOfDay,
 		Changes:    r.changes.Load,
 		ListLapsed: r.lapsed.List,

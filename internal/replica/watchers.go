@@ -164,6 +164,9 @@ func (r *Replica) tellWatchers(folded bool) {
 
 // rejudged hears from the store of keys on which a transaction's verdict has changed.
 func (r *Replica) rejudged(keys []string, err error) {
+	if r.homes != nil {
+		r.homes.Rejudged(keys, err)
+	}
 	switch hub := r.cfg.Hub; {
 	case hub == nil:
 	case err != nil:

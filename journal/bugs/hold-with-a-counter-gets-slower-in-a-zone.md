@@ -1,6 +1,6 @@
 # A key of a zone that is held, counted in and released costs its home more each time
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -24,6 +24,13 @@ not traced to the end. Every earlier life of the document that had a counter see
 
 Shown in 3 runs of 3.
 
+`stage.stored` took every act of a script for a retry, which needs its document whole.
+
+## The fix
+
+A grant and an expiry now work on the cache's abridged form, as any client's write does (`store.Act.Consults`).
+
 ## The test
 
+`TestABusyKeyCostsItsHomeNoMoreEachTime` in `lab/zonesim` counts the statements.
 `lab/bugs/testdata/hold-with-a-counter-gets-slower-in-a-zone` stages it on real nodes.

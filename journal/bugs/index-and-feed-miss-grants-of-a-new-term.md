@@ -1,6 +1,6 @@
 # A depot that gets grants of a zone before the record of their term shows them, but its index and its feed never do
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -27,6 +27,12 @@ When the record arrives, every key of the zone may change, but none is published
 
 Shown in 3 runs of 3.
 
+## The fix
+
+A grant waits for the record of its term ([journal 380](../380-a-zones-grants-show-in-one-order.md)), and its key is published when it lands. And a term's first record publishes every key of the zone (`replica/home/watch.go`), which covers a simpler case: a depot that showed a late grant hears of the take-over.
+That costs a walk of the zone's keys at each node that has a watcher or an index, at an opening and at some moves. Past 100,000 keys, those read everything afresh instead.
+
 ## The test
 
+`TestWatchersHearOfWhatANewTermTakesAway` in `lab/zonesim`.
 `lab/bugs/testdata/index-and-feed-miss-grants-of-a-new-term` stages it on real nodes.

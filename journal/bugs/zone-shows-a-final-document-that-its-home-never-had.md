@@ -1,6 +1,6 @@
 # After its home has restarted during an outage, other depots show documents of a zone that the home never had, as final
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -26,6 +26,13 @@ internal/storage/view/zones.go (View.Get, walkShown, asGranted) shows whatever h
 
 Shown in 3 runs of 3.
 
+A move does the same as a restart.
+
+## The fix
+
+Every write to a zone waits, at every node, for the earlier writes of its term. [Journal 380](../380-a-zones-grants-show-in-one-order.md) has the options and the cost.
+
 ## The test
 
+`TestEveryScanIsAStateThatTheHomeHad` in `lab/zonesim` failed in 10 histories of 15 without the fix.
 `lab/bugs/testdata/zone-shows-a-final-document-that-its-home-never-had` stages it on real nodes.

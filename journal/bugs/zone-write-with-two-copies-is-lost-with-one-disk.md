@@ -1,6 +1,6 @@
 # A write to a zone is answered 200 with "copies": 2 and "final": true, and the loss of one disk then undoes part of it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -30,6 +30,11 @@ Tideline-After all go by that.
 
 Shown in 3 runs of 3.
 
+## The fix
+
+A grant waits for the zone's earlier writes ([journal 380](../380-a-zones-grants-show-in-one-order.md)), and a receipt names all that its write waits for. So the copies, `Tideline-After` and a forwarded 200 all cover those.
+
 ## The test
 
+`TestAReceiptNamesTheGrantsOfAnEarlierStart` in `lab/zonesim`.
 `lab/bugs/testdata/zone-write-with-two-copies-is-lost-with-one-disk` stages it on real nodes.

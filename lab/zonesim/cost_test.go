@@ -130,3 +130,32 @@ func BenchmarkWrite(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkBusyKey times grants of one key, at the home and at a bystander. Those of a home that has restarted since the last epoch wait for its earlier ones.
+func BenchmarkBusyKey(b *testing.B) {
+	for _, op := range []api.Op{api.Patch, api.Increment, api.Delete} {
+		for _, restarted := range []bool{false, true} {
+			b.Run(fmt.Sprint(op, "/restarted ", restarted), func(b *testing.B) {
+				s := found(b, 1, 3, simnet.LAN, time.Millisecond)
+				a, bystander := s.depots[0], s.depots[1]
+				s.must(a.open("a", false))
+				s.roomy = true
+				a.stop(false)
+				bystander.stop(false)
+				if s.converge(s.depots...); !restarted {
+					s.compact(a)
+					s.converge(s.depots...)
+				}
+				for i := 0; b.Loop(); i++ {
+					e := api.Edit{Op: op, Key: crane, Doc: fmt.Appendf(nil, `{"n":%d}`, i+1)}
+					if op == api.Delete {
+						e = []api.Edit{take(crane, `{"ship":"Ada"}`), release(crane)}[i%2]
+					}
+					_, err := a.r.Homes().Write(ctx, []api.Edit{e}, "")
+					s.must(err)
+				}
+				bystander.standBy(b, a.r.Store().TakeOwn())
+			})
+		}
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
+	"github.com/tidewater-freight/tideline/internal/replica/watch"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -36,6 +37,8 @@ type swarm struct {
 	// For benchmarks, roomy gives memtables their real size, and skew moves every wall clock while the world stands still.
 	roomy bool
 	skew  time.Duration
+	// abridges has the depots that start from now on leave all that they can out of their caches.
+	abridges bool
 }
 
 type depot struct {
@@ -44,6 +47,7 @@ type depot struct {
 	disk   *memfs.FS
 	origin catchup.Origin
 	waits  bool
+	hub    *watch.Hub       // may be nil
 	r      *replica.Replica // nil while it is down
 }
 
@@ -85,7 +89,7 @@ func (d *depot) storeConfig() store.Config {
 		log = slog.New(slog.NewTextHandler(d, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
 	cfg := store.Config{
-		FS: d.disk, Name: d.Name, Writer: clock.WriterID(d.s.rng.Uint64() | 1), Now: d.Now, Log: log,
+		FS: d.disk, Name: d.Name, Writer: clock.WriterID(d.s.rng.Uint64() | 1), Now: d.Now, Log: log, AbridgeEagerly: d.s.abridges,
 		Wall: func() time.Time { return d.Now().Add(d.s.skew) },
 	}
 	if !d.s.roomy {
@@ -104,7 +108,7 @@ func (d *depot) start() {
 	if d.r != nil {
 		return
 	}
-	cfg := replica.Config{Store: d.storeConfig(), Advertise: d.Addr, Origin: d.origin, HomeWaits: d.waits}
+	cfg := replica.Config{Store: d.storeConfig(), Advertise: d.Addr, Origin: d.origin, HomeWaits: d.waits, Hub: d.hub}
 	cfg.UplinkBytesPerSec, cfg.DownlinkBytesPerSec = d.Path.UplinkBytesPerSec, d.Path.DownlinkBytesPerSec
 	cfg.SaveOrigin = func(o catchup.Origin) error { d.origin = o; return nil }
 	for _, other := range d.s.depots {

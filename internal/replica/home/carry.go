@@ -107,7 +107,7 @@ func (h *Homes) Applied(spans []crdt.Span) {
 			h.tail.add(spans[i])
 		}
 		if strings.Contains(spans[i].Rows, zone.RecordPrefix) {
-			h.touch()
+			h.noteRecordsIn(spans[i])
 		}
 	}
 }

@@ -51,11 +51,11 @@ func (e *edit) parse() (err error) {
 func (e *edit) acts(z *zone.Record) []store.Act {
 	e.grantKey = z.GrantKey(e.Key)
 	return []store.Act{
-		{Key: e.grantKey, Make: e.grant, Unlimited: e.Op == api.Delete, Then: func(after *crdt.State) uint64 {
+		{Key: e.grantKey, Make: e.grant, Consults: true, Unlimited: e.Op == api.Delete, Then: func(after *crdt.State) uint64 {
 			e.left = grantIn(after)
 			return after.Version()
 		}},
-		{Key: e.Key, Make: e.copy, Unlimited: true},
+		{Key: e.Key, Make: e.copy, Consults: true, Unlimited: true},
 	}
 }
 
@@ -133,14 +133,14 @@ func (e *edit) entries(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.En
 	ttl := e.ttl
 	switch {
 	case e.Until != 0 && e.Until <= by.Time:
-		return c.Edit(e.grantKey, s, deletion, by)
+		return apply(c, e.grantKey, s, deletion, by)
 	case e.Until != 0:
 		ttl = e.Until - by.Time
 	case e.Refills && string(e.found.Doc) == "{}":
 		ttl = -1
 	}
 	if ttl == 0 || e.Op == api.Increment || ttl < 0 && (e.Op == api.Put || e.found.Until == 0) {
-		return c.Edit(e.grantKey, s, e.parsed, by)
+		return apply(c, e.grantKey, s, e.parsed, by)
 	}
 	body := zone.WithoutDeadline(e.Doc)
 	if ttl > 0 {
@@ -150,7 +150,7 @@ func (e *edit) entries(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.En
 	if err != nil {
 		return nil, err
 	}
-	return c.Edit(e.grantKey, s, timed, by)
+	return apply(c, e.grantKey, s, timed, by)
 }
 
 func (e *edit) copy(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
@@ -161,6 +161,12 @@ func (e *edit) copy(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry
 		return nil, e.untidy()
 	}
 	return setTo(e.Key, e.left.Doc)(c, s, by)
+}
+
+// apply is [crdt.Change.Edit], for an act that may have [store.Act.Consults].
+func apply(c *crdt.Change, key string, s *crdt.State, e crdt.Edit, by crdt.Author) ([]crdt.Entry, error) {
+	c.Consult(key, s, e, by)
+	return c.Edit(key, s, e, by)
 }
 
 // maker is a [store.Act.Make].
@@ -178,7 +184,7 @@ func editing(key string, op crdt.Op, body []byte) maker {
 	return func(c *crdt.Change, s *crdt.State, by crdt.Author) (entries []crdt.Entry, err error) {
 		parsed, err := crdt.ParseEdit(op, body)
 		if err == nil {
-			entries, err = c.Edit(key, s, parsed, by)
+			entries, err = apply(c, key, s, parsed, by)
 		}
 		shown, _ := zone.ClientKey(key)
 		return entries, store.Refusal(shown, err)

@@ -26,9 +26,8 @@ func (h *Homes) expiring(z *zone.Record, key, version string) store.Script {
 	var stored []byte
 	aside := lapsingKey(key, version)
 	counted := false
-	return store.Script{Acts: []store.Act{
-		h.holding(z),
-		{Key: z.GrantKey(key), Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+	return h.script(z, []store.Act{
+		{Key: z.GrantKey(key), Unlimited: true, Consults: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 			if err := checkWhole(key, s); err != nil || view.FormatVersion(s.Version()) != version {
 				return nil, cmp.Or(err, errNeedless)
 			}
@@ -36,17 +35,17 @@ func (h *Homes) expiring(z *zone.Record, key, version string) store.Script {
 				counted = true
 				h.stats.expired.Add(1)
 			}
-			return c.Edit(z.GrantKey(key), s, deletion, by)
+			return apply(c, z.GrantKey(key), s, deletion, by)
 		}},
-		{Key: key, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+		{Key: key, Unlimited: true, Consults: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 			first, fields := foreignIn(s, zone.ReadGrant(stored))
-			entries, err := c.Edit(key, s, deletion, by)
+			entries, err := apply(c, key, s, deletion, by)
 			return spare(entries, first, fields), err
 		}},
 		{Key: aside, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 			return setTo(aside, stored)(c, s, by)
 		}},
-	}}
+	}...)
 }
 
 // deadlines says when to look at each key that may expire. A renewal changes nothing here: the look finds it.

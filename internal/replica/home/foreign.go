@@ -26,8 +26,7 @@ func isCopy(doc []byte, hasExtras bool, of zone.Grant) bool {
 func (h *Homes) restoring(z *zone.Record, key string) store.Script {
 	var g zone.Grant
 	counted := false
-	return store.Script{Acts: []store.Act{
-		h.holding(z),
+	return h.script(z, []store.Act{
 		{Key: z.GrantKey(key), Unlimited: true, Make: func(_ *crdt.Change, s *crdt.State, _ crdt.Author) ([]crdt.Entry, error) {
 			g = grantIn(s)
 			return nil, checkWhole(key, s)
@@ -50,7 +49,7 @@ func (h *Homes) restoring(z *zone.Record, key string) store.Script {
 			}
 			return setTo(key, g.Doc)(c, s, by)
 		}},
-	}}
+	}...)
 }
 
 // foreignIn returns each writer's first change of which a copy has something that its grant has not, and the fields of those.

@@ -99,12 +99,12 @@ func (h *Homes) note(edits []*edit, outcome error) {
 	}
 }
 
-func (h *Homes) acts(z *zone.Record, edits []*edit) []store.Act {
-	acts := append(make([]store.Act, 0, 1+2*len(edits)), h.holding(z))
+func (h *Homes) scriptOf(z *zone.Record, edits []*edit) store.Script {
+	acts := make([]store.Act, 0, 2*len(edits))
 	for _, e := range edits {
 		acts = append(acts, e.acts(z)...)
 	}
-	return acts
+	return h.script(z, acts...)
 }
 
 // maxAttempts allows for a new record, an expiry and a foreign write, each more than once.
@@ -113,7 +113,8 @@ const maxAttempts = 8
 func (h *Homes) grant(ctx context.Context, name string, edits []*edit, script store.Script) (r store.Receipt, err error) {
 	for range maxAttempts {
 		z := h.lastRecord(name)
-		script.Acts = h.acts(z, edits)
+		made := h.scriptOf(z, edits)
+		script.Acts, script.Order = made.Acts, made.Order
 		switch r, err = h.Store.Perform(ctx, script); {
 		case errors.Is(err, errOtherTerm):
 		case errors.Is(err, errUntidy):
@@ -156,16 +157,16 @@ func (h *Homes) parse(name string, doc []byte) (*zone.Record, error) {
 	return &z, err
 }
 
-var errOtherTerm = api.Errorf(api.CodeConflict, "the zone has been opened afresh meanwhile")
+var errOtherTerm = api.Errorf(api.CodeConflict, "the zone has been moved or opened afresh meanwhile")
 
-// holding is the first act of every write to a zone. It refuses the write unless this disk is the home, in the term of that record.
+// holding is the first act of every write to a zone. It refuses the write unless this disk is the home, by that record.
 func (h *Homes) holding(expected *zone.Record) store.Act {
 	return store.Act{Key: zone.RecordKey(expected.Name), See: func(doc []byte) error {
 		z, err := h.parse(expected.Name, doc)
 		if err == nil {
 			err = h.checkHeld(z)
 		}
-		if err == nil && z.Term != expected.Term {
+		if err == nil && !z.Is(expected) {
 			err = errOtherTerm
 		}
 		return err
@@ -201,7 +202,7 @@ func (h *Homes) Read(ctx context.Context, key string) (doc api.Doc, about api.Vi
 			return err
 		})
 		if err == nil && due { // it is absent only once that is durable, since the clock may go back
-			if err = h.tidy(ctx, &z, []string{key}); err == nil {
+			if err = h.tidy(ctx, &z, []string{key}); err == nil || errors.Is(err, errOtherTerm) {
 				continue
 			}
 		}

@@ -12,7 +12,9 @@
 // The files are:
 //
 //	grant.go    a write at the home, with edit.go and transact.go
+//	order.go    the one order in which every node shows those
 //	forward.go  a request from any other node, with message.go and carry.go
+//	watch.go    what a new record changes, at any node
 //	permit.go   which disk this is
 //	open.go     the start of a term
 //	move.go     from one home to the next
@@ -42,6 +44,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/replica/watch"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -63,6 +66,8 @@ type Config struct {
 	Wall func() time.Time
 	// Changes counts those that have become visible.
 	Changes func() uint64
+	// Hub, unless it is nil, is told of the documents that a new term changes.
+	Hub *watch.Hub
 	// ListLapsed adds values to a depot's list, durably. It is nil at a leaf, which leaves that to its upstream.
 	ListLapsed func(owner string, values []segment.Value) error
 
@@ -101,6 +106,7 @@ type Homes struct {
 	granting sync.RWMutex
 	// records has the last [parsed] record of each zone that has been written to here.
 	records   sync.Map
+	orders    orders
 	deadlines deadlines
 	tail      tail
 	// wrote says that this node has written a record, and lapsing that it may have values to list.

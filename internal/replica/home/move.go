@@ -107,7 +107,7 @@ func (h *Homes) handOver(client context.Context, name, to string, permit uint64)
 	if err = cmp.Or(h.checkHeld(&z), err, h.Store.Health().Failure); err != nil {
 		return err
 	}
-	script := store.Script{Acts: []store.Act{h.holding(&z)}}
+	script := h.script(&z)
 	for some := range slices.Chunk(receipts, receiptsPerDoc) {
 		var doc receiptsDoc
 		for _, r := range some {
@@ -145,7 +145,7 @@ func replacing(last *zone.Record, next zone.Record) store.Act {
 	key := zone.RecordKey(last.Name)
 	return store.Act{Key: key, Make: editing(key, crdt.Patch, next.Patch()), See: func(doc []byte) error {
 		z, err := zone.ReadRecord(last.Name, doc)
-		if err == nil && (z.Term != last.Term || z.Step != last.Step) {
+		if err == nil && !z.Is(last) {
 			return errOtherTerm
 		}
 		return err
@@ -164,7 +164,7 @@ func (h *Homes) takeUp(ctx context.Context, z *zone.Record) error {
 
 // succeed writes a record that makes this disk the home, and files any receipts that an earlier home has left.
 func (h *Homes) succeed(ctx context.Context, z *zone.Record, next zone.Record) error {
-	script := store.Script{Acts: []store.Act{replacing(z, next)}}
+	script := store.Script{Acts: []store.Act{replacing(z, next)}, Order: newOrder(&next)}
 	err := h.read(func(v *view.View) error {
 		prefix := receiptsPrefix(z.Name)
 		for key, err := range v.StoredKeys(ctx, prefix, prefix+"\xff") {

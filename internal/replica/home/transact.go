@@ -46,9 +46,9 @@ func (h *Homes) transactInZones(transactions []*store.Transaction) []api.View {
 		if t.Err = cmp.Or(mixed, err); t.Err != nil {
 			continue
 		}
-		acts := h.acts(h.lastRecord(name), edits)
-		holding := acts[0].See
-		acts[0].See = func(record []byte) error {
+		script := h.scriptOf(h.lastRecord(name), edits)
+		holding := script.Acts[0].See
+		script.Acts[0].See = func(record []byte) error {
 			if halted {
 				return errUntidy
 			}
@@ -59,7 +59,7 @@ func (h *Homes) transactInZones(transactions []*store.Transaction) []api.View {
 		for _, e := range edits {
 			e.halts = &halted
 		}
-		scripts, finish = append(scripts, store.Script{Acts: acts}), append(finish, func(r store.Receipt, err error) {
+		scripts, finish = append(scripts, script), append(finish, func(r store.Receipt, err error) {
 			if errors.Is(err, errUntidy) || errors.Is(err, errOtherTerm) {
 				r, err = h.grant(store.Guarded(context.Background(), t.Guard), name, edits, store.Script{})
 			}

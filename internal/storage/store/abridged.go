@@ -19,8 +19,8 @@ func (st *stage) stored(w *write, s *step, staged []crdt.Entry) ([]crdt.Entry, c
 		return whole, crdt.Abridgement{}, nil
 	}
 	hurries := !w.slow && !w.system && st.store.recent.IsSlowToRead(st.view, s.key)
-	settles := s.make != nil && s.edit == nil       // it copies what the quarantine holds
-	if settles && st.store.recent.Abridges(s.key) { // so it would be abridged again for nothing
+	settles := s.make != nil && s.edit == nil && !s.consults // it copies what the quarantine holds
+	if settles && st.store.recent.Abridges(s.key) {          // so it would be abridged again for nothing
 		return st.readWhole(s.key, hurries)
 	}
 	entries, abridgement, err := st.cached(s.key, hurries)

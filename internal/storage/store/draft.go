@@ -76,12 +76,18 @@ func (st *stage) addDraft(w *write, a *draft) error {
 
 // draft makes all of a write's rows, and adds nothing to the stage.
 func (st *stage) draft(w *write) (*draft, error) {
-	change := crdt.NewChange(w.claims)
+	var change *crdt.Change
 	steps := slices.Clone(w.steps)
 	for {
+		if change == nil {
+			var err error
+			if change, err = st.newChange(w); err != nil {
+				return nil, err
+			}
+		}
 		a, err := st.attempt(w, change, steps)
 		if errors.Is(err, errNeedsWhole) {
-			change = crdt.NewChange(w.claims)
+			change = nil
 			continue
 		}
 		if err != nil || a.by.Seq == a.after {
@@ -92,6 +98,7 @@ func (st *stage) draft(w *write) (*draft, error) {
 			return nil, err
 		}
 		if !again {
+			w.order().follow(change)
 			return a, st.finish(a)
 		}
 	}
@@ -161,7 +168,7 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 		}
 		before := room.before.Resolve(entries, outlook).At(st.now)
 		step.refill(before)
-		if annex != nil && step.make != nil {
+		if annex != nil && step.make != nil && !step.consults {
 			by := a.by
 			by.Seq++
 			entries = change.Consult(step.key, before, step.edit.Edit, by)
@@ -187,6 +194,10 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 		made, err := step.make(change, before, a.by)
 		if err != nil {
 			return nil, err
+		}
+		if annex != nil && step.consults {
+			entries = before.Entries()
+			stored = entries
 		}
 		if change.NeedsWhole() || annex.Err() != nil || abridgement.Disturbs(stored, made, st.view) {
 			return nil, needWhole(steps, i)

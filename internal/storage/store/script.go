@@ -16,6 +16,8 @@ type Script struct {
 	Request []string
 	// Claims is as for [crdt.NewChange].
 	Claims bool
+	// Order may be set, unless Claims is.
+	Order *Order
 	// Receipts, which another node has made, become durable here with the write.
 	Receipts []receipt.Receipt
 }
@@ -29,6 +31,8 @@ type Act struct {
 	Make func(*crdt.Change, *crdt.State, crdt.Author) ([]crdt.Entry, error)
 	// Then, if set, is shown what those leave. It returns the version for the write's receipt.
 	Then func(after *crdt.State) (version uint64)
+	// Consults says that Make needs only what the document shows, and calls [crdt.Change.Consult] before it edits. A busy one is then not read whole.
+	Consults bool
 	// Unlimited lets the document pass the limits on size.
 	Unlimited bool
 }
@@ -57,7 +61,7 @@ func (sc *Script) write(client context.Context) *write {
 	w := &write{key: sc.Key, client: client, guard: GuardOf(client), claims: sc.Claims, script: sc}
 	w.note(sc.Request...)
 	for _, act := range sc.Acts {
-		next := step{key: act.Key, make: act.Make, then: act.Then, replaces: act.Unlimited}
+		next := step{key: act.Key, make: act.Make, then: act.Then, replaces: act.Unlimited, consults: act.Consults}
 		if act.See != nil {
 			next.see = func(doc []byte) (bool, error) { return true, act.See(doc) }
 		}

@@ -81,6 +81,7 @@ type step struct {
 	then func(after *crdt.State) (version uint64) // as [Act.Then]
 	// replaces says that the step adds nothing to what the document shows.
 	replaces bool
+	consults bool // as [Act.Consults]
 	// needsWhole says that an abridged document has been found not to do.
 	needsWhole bool
 	// see, if set, is as [Step.See]. A step that only looks has no make.

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/zone"
 )
 
@@ -122,6 +123,38 @@ func (v *View) StoredKeys(ctx context.Context, from, end string) iter.Seq2[strin
 			}
 			if (r.state.Exists() || r.state.HasQuarantine()) && !yield(strings.Clone(r.key), nil) {
 				return
+			}
+		}
+	}
+}
+
+// Undecided visits, under some prefixes, at least the entries that lie beyond the epoch or that it left waiting.
+func (v *View) Undecided(ctx context.Context, prefixes []string, visit func(*crdt.Entry)) error {
+	reach := onlyChanged
+	if v.Carries() {
+		reach = alsoUnsettled
+	}
+	for _, prefix := range prefixes {
+		for r, err := range v.walkUntil(ctx, prefix, prefix+"\xff", reach) {
+			if err != nil {
+				return err
+			}
+			for _, e := range r.entries() {
+				visit(&e)
+			}
+		}
+	}
+	return nil
+}
+
+// KeysOfZone yields every key of a zone that has an entry in any term, some more than once. It needs no verdicts.
+func (v *View) KeysOfZone(ctx context.Context, name string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for _, prefix := range []string{api.ZonePrefix(name), zone.AllGrants(name)} {
+			for r, err := range v.walkUntil(ctx, prefix, prefix+"\xff", everything) {
+				if key, _ := zone.ClientKey(r.key); !yield(strings.Clone(key), err) || err != nil {
+					return
+				}
 			}
 		}
 	}

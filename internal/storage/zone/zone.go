@@ -79,6 +79,9 @@ type Record struct {
 // Opened reports whether the zone has ever been.
 func (r *Record) Opened() bool { return r.Term != "" }
 
+// Is reports whether two records have the same place among their zone's.
+func (r *Record) Is(other *Record) bool { return r.Term == other.Term && r.Step == other.Step }
+
 // Grants starts the keys of the term's grants.
 func (r *Record) Grants() string { return AllGrants(r.Name) + string(r.Term) + "/" }
 
@@ -114,6 +117,9 @@ func ReadRecord(name string, doc []byte) (r Record, err error) {
 	}
 	return r, nil
 }
+
+// BeginsTerm reports whether a member of that document is the first record of its term.
+func BeginsTerm(member string) bool { return strings.HasSuffix(member, ".00000001") }
 
 // Patch writes a record that was read and changed, in place of all that its document had.
 func (r *Record) Patch() []byte {

@@ -1,0 +1,56 @@
+package crdt
+
+import "slices"
+
+// Precedents keeps a line of unconditional writes in order, although writers' changes travel apart.
+//
+// It holds the changes that the next write must wait for. Each write waits for all that the one before it did, and
+// one writer's changes arrive in order. So wherever a write shows, all the earlier ones do. Once an epoch
+// has decided those changes, no replica can lack them, and the writes are plain again.
+type Precedents struct {
+	// after has, for each writer, at most its last plain change and its last transaction.
+	after []dependency
+}
+
+// Note adds the change that made an entry of an earlier write.
+func (p *Precedents) Note(e *Entry) {
+	d := dependency{Dot: e.Dot()}
+	if e.Guarded {
+		d.first = e.txn().Seq
+	}
+	if d.Writer != 0 {
+		p.add(d)
+	}
+}
+
+func (p *Precedents) add(d dependency) {
+	i := slices.IndexFunc(p.after, func(known dependency) bool { return known.Writer == d.Writer && (known.first == 0) == (d.first == 0) })
+	if i < 0 {
+		p.after = append(p.after, d)
+	} else if d.Seq > p.after[i].Seq {
+		p.after[i] = d
+	}
+}
+
+// NewChange starts the next write.
+func (p *Precedents) NewChange(outlook Outlook) *Change {
+	p.after = slices.DeleteFunc(p.after, func(d dependency) bool {
+		return outlook.Committed(d.Dot) && (d.first == 0 || outlook.Verdict(d.txn()) != Landed) // or else the epoch left it waiting
+	})
+	c := NewChange(false)
+	c.txn = len(p.after) > 0
+	for _, d := range p.after {
+		c.addDependency(d)
+	}
+	return c
+}
+
+// Follow adds whatever else such a write has turned out to wait for. It comes before [Change.Finish].
+func (p *Precedents) Follow(c *Change) {
+	c.txn = c.txn && len(c.parts) > 0 // one that only looked has nothing to hold back
+	for _, d := range c.rec.after {
+		if d.Writer != c.rec.id.Writer {
+			p.add(d)
+		}
+	}
+}
