@@ -295,6 +295,7 @@ Some numbers were never used.
 | 332 | [A cached document has an annex](332-the-annex.md) |
 | 340 | [Code that a stranger can take over](340-code-for-a-stranger.md) |
 | 341 | [Two copies of a file](341-two-copies-of-a-file.md) |
+| 390 | [A leaf and a revocation](390-a-leaf-and-a-revocation.md) |
 | 350 | [A thousand nodes, and the other cases at full size](350-a-thousand-nodes.md) |
 
 ## Bugs that are fixed

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -45,9 +44,7 @@ type leafing struct {
 	age    ageRecord
 	entrance
 	following
-	// The tokens were last found to need a check on tokensOn, at the upstream's count tokensAt.
-	tokensOn host.Link
-	tokensAt uint64
+	tokens tokenDoubt
 }
 
 // A leaf fetches in small blocks unless its link is known to be fast. Two of the usual size are a queue of 4 s at 64 kbit/s.
@@ -64,6 +61,7 @@ func (r *Replica) becomeLeaf() {
 	}
 	l.Client = leaf.NewClient(r.host, opts, l, r.newSink(), r.log)
 	l.loadAge()
+	r.front.BecomeLeaf()
 	r.leaf, r.leafEnd, r.company = l, l, l
 	r.giver = handin.NewLeafGiver(r.host, handingBack{handing{r}}, r.transfer.Uplink, r.log)
 }
@@ -91,6 +89,8 @@ func (l *leafing) tick() {
 	r.copies.Tick()
 	r.tendSpreads()
 	l.checkTokens()
+	l.tendSources()
+	r.tendHeard()
 	r.aside.Tick()
 	r.homes.Tick()
 	r.ask.Tick()
@@ -136,12 +136,9 @@ func (l *leafing) Self() leaf.Self {
 	_, behind := r.store.Behind()
 	return leaf.Self{
 		Genesis: r.genesis(), Epoch: r.epoch, HeldAsOf: l.heldAsOf(), TimeOfDay: r.TimeOfDay(),
-		Joining: behind != nil || r.damaged(), Midway: r.giver.IsMidway(), Alarms: l.alarms,
+		Joining: behind != nil || r.damaged(), Midway: r.giver.IsMidway(), Alarms: l.alarms, Bans: r.heard.Bans(),
 	}
 }
-
-// Admits implements [leaf.Node].
-func (l *leafing) Admits(peer host.Peer) bool { return l.r.mesh.Admits(peer) }
 
 // Follows implements [leaf.Node].
 func (l *leafing) Follows(id epoch.ID) bool {
@@ -152,6 +149,7 @@ func (l *leafing) Follows(id epoch.ID) bool {
 func (l *leafing) UpstreamChanged(up *leaf.Upstream) {
 	r := l.r
 	if r.holder == nil {
+		r.heard.NoteSource(sourceOf(up))
 		r.rejoin.SetNeighbour(up.Link, up.Name, up.Addr, up.Epoch)
 	}
 	r.giver.SetNeighbour(up.Link, up.Epoch)
@@ -190,32 +188,3 @@ func (l *leafing) InTouch(string) bool { return l.Upstream() != nil }
 
 // Newest implements [company].
 func (l *leafing) Newest() epoch.ID { return l.target }
-
-// checkTokens asks about them when the upstream says that one may have gone, since the next update may be hours away.
-func (l *leafing) checkTokens() {
-	r, up := l.r, l.Upstream()
-	if !l.InMajority() || r.state == api.StateJoining {
-		return
-	}
-	if up.Link != l.tokensOn || up.Tokens != l.tokensAt {
-		l.tokensOn, l.tokensAt = up.Link, up.Tokens
-		r.revoked.Doubt()
-	}
-	r.revoked.AskUpstream(up.Name)
-}
-
-// handingBack also hands in other depots' changes that the swarm has lost. The leaf would otherwise show them for ever, and alone.
-type handingBack struct{ handing }
-
-// Own implements [handin.Source].
-func (r handingBack) Own() []clock.Dot {
-	own := r.handing.Own()
-	if up := r.leaf.Upstream(); up != nil && len(own) > 0 {
-		for _, w := range up.Lacks {
-			if !slices.ContainsFunc(own, func(d clock.Dot) bool { return d.Writer == w }) {
-				own = append(own, clock.Dot{Writer: w, Seq: r.store.Seq(w)})
-			}
-		}
-	}
-	return own
-}

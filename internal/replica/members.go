@@ -25,6 +25,7 @@ func (r *Replica) newMembers() *membership.Members {
 
 func (r *Replica) rosterChanged() {
 	r.clock.SetAlone(r.members.Alone())
+	r.upstream.bans = bansOf(r.members.List())
 	// The mesh has closed its own links. A bulk link may owe many more pieces.
 	for _, link := range slices.Sorted(maps.Keys(r.links)) {
 		if peer := r.links[link]; peer.Class != host.Live && !r.mesh.Admits(peer) {
@@ -52,8 +53,8 @@ func (r *Replica) TellAlarms(codes []api.AlarmCode) {
 
 // RemoveMember is [membership.Members.RemoveMember].
 func (r *Replica) RemoveMember(name string, done func(error)) {
-	if r.leaf != nil {
-		done(api.Errorf(api.CodeBadRequest, "this node is a leaf, and cannot ask the voters. Remove %s at a full node", name))
+	if err := r.front.CheckMayRemove(name); err != nil {
+		done(err)
 		return
 	}
 	r.members.RemoveMember(name, done)

@@ -42,7 +42,7 @@ func (r *Replica) closeStore() error {
 
 func (r *Replica) newSink() leaf.Sink {
 	if r.holder == nil {
-		return rounds.Sink{Store: r.store, Keys: &r.sync}
+		return sourcedSink{rounds.Sink{Store: r.store, Keys: &r.sync}, r.heard}
 	}
 	if r.cfg.Follow != (Ticket{}) {
 		r.holder.MayCrossTo(r.cfg.Follow.genesis())
@@ -128,8 +128,8 @@ func (r *Replica) awaitTwoDepots(changes []clock.Dot, wait time.Duration, done f
 
 // ExpectOthers is for a client that waits for other writers' changes. A partial leaf hears of those that have none of its keys only if it asks.
 func (r *Replica) ExpectOthers() {
-	if l := r.leaf; l.expected <= l.Status().Updates {
-		l.expected = l.Status().Updates + 1
+	if l := r.leaf; l.expected <= l.Updates() {
+		l.expected = l.Updates() + 1
 		l.Moved()
 	}
 }

@@ -29,18 +29,20 @@ func (r *Replica) repair() {
 	_, overlayDamaged := r.store.Repairs.Damage()
 	cutOff := len(r.company.Neighbours()) == 0 && !r.members.Alone()
 	if c.dropping || overlayDamaged && !cutOff {
-		r.dropDamage()
+		r.dropOverlay("drop a damaged overlay", func(context.Context) error { return r.store.Repairs.DropDamage() }, func() {})
 	} else {
 		r.resume()
 	}
 }
 
-func (r *Replica) dropDamage() {
+func (r *Replica) dropOverlay(what string, drop func(context.Context) error, dropped func()) {
 	c := &r.chores
 	c.dropping = true
 	c.calmSince = time.Time{}
-	c.superblock.start(r, "drop a damaged overlay", func(context.Context) error { return r.store.Repairs.DropDamage() }, func(err error) {
-		c.dropping = err != nil
+	c.superblock.start(r, what, drop, func(err error) {
+		if c.dropping = err != nil; err == nil {
+			dropped()
+		}
 		r.resync()
 	})
 }

@@ -162,6 +162,7 @@ type Replica struct {
 	homes    *home.Homes
 	catchup  *catchup.Tracker
 	revoked  *revoked.Check
+	heard    *revoked.Record
 	losses   *losses.Losses
 	links    map[host.Link]host.Peer
 
@@ -189,6 +190,7 @@ type Replica struct {
 	startedAt      time.Time
 	clock          *walltime.Clock
 	rebut          chore
+	saveHeard      chore
 	sharing        sharing // of this disk's own changes
 	relaying       sharing // of other depots'
 	leaving        leaving
@@ -264,7 +266,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.catchup = catchup.New(h, catchup.Config{
 		Self: epoch.Voter{Name: sc.Name, Writer: sc.Writer}, Origin: cfg.Origin, WithoutMajority: cfg.JoinWithoutMajority, Log: sc.Log,
 	}, r.store, r.mesh, r.relay)
-	r.revoked = revoked.New(h, revoked.Config{Front: r.front, Mesh: r.mesh, Ask: r.ask, Kind: askTokens, Read: &lentChore{chore{urgent: true}, r}})
+	r.openRevoked()
 	if cfg.isLeaf() {
 		r.becomeLeaf()
 	} else {
@@ -328,6 +330,7 @@ func (r *Replica) Tick() {
 	r.members.Poll()
 	r.tendSpreads()
 	r.revoked.Tick(r.state, r.sync.storing.holds)
+	r.tendHeard()
 	r.tendLists()
 	r.lapsed.Tick()
 	r.homes.Tick()

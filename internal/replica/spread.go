@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
+	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
@@ -45,7 +46,9 @@ func (r *Replica) AwaitSpread(subject string, done func(held bool)) {
 	})
 }
 
-func (r *Replica) stays(name string) bool { return !r.members.List().Find(name).IsLeaving() }
+func (r *Replica) stays(name string) bool {
+	return !r.members.List().Find(name).IsLeaving() && !r.heard.Bans().Has(leaf.Removal(name))
+}
 
 func (r *Replica) tendSpreads() {
 	r.spreads = slices.DeleteFunc(r.spreads, func(s *spread) bool {

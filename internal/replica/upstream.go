@@ -33,6 +33,7 @@ type upstream struct {
 	// tokens counts the changes to those, once there has been a leaf.
 	tokens  atomic.Uint64
 	hadLeaf atomic.Bool
+	bans    leaf.Bans // the roster's
 }
 
 // maxKeptEpochs bounds the disk that slow leaves can hold on to: the present epoch, and four more.
@@ -42,7 +43,7 @@ func (u *upstream) open(r *Replica) {
 	u.r, u.falls, r.leafEnd, r.company = r, r.store.Falls(), u, r.mesh
 	u.rounds, u.taker = rounds.New(r.host, feeding{handing{r}}, r.log), handin.NewLeafTaker(r.host, feeding{handing{r}}, r.log)
 	u.partial, u.taker.Guard, u.taker.Failed = u.newFeeds(), u.guard, u.failed
-	u.Server = leaf.NewServer(r.host, leaf.ServerConfig{Feed: u.feed, Self: u.self, Uplink: r.transfer.Uplink, WrittenBy: func(name string) []clock.Dot {
+	u.Server = leaf.NewServer(r.host, leaf.ServerConfig{Feed: u.feed, Self: u.self, IsShutOut: u.isShutOut, Uplink: r.transfer.Uplink, WrittenBy: func(name string) []clock.Dot {
 		return r.catchup.KnownWritesOf(name).Dots()
 	}})
 }
@@ -77,11 +78,16 @@ func (u *upstream) self() leaf.Source {
 	self := leaf.Source{
 		Genesis: r.genesis(), Current: !r.front.Describe(r.epoch).Stale && r.sync.storing.holds,
 		TimeOfDay: now.Now, SureOfTime: now.Trust == walltime.Sure, Tokens: u.tokens.Load() + r.stats.Swaps,
+		Bans: u.bans, Writer: r.sync.self,
 	}
 	if u.knowsWhoMayLink() {
 		self.Epoch = r.epoch
 	}
 	return self
+}
+
+func (u *upstream) isShutOut(ownSerial string) bool {
+	return u.r.members.ShutOut() || u.r.mesh.IsRevoked(ownSerial)
 }
 
 // knowsWhoMayLink is false while the node's roster may lack a revocation that this disk, or the one before, has had.

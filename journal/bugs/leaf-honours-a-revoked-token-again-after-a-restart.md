@@ -1,6 +1,6 @@
 # A leaf that has already refused a revoked token accepts it again, if it restarts with no link
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, security
 
@@ -27,6 +27,11 @@ after its pace (up to 24 h), or next month if its budget is spent.
 
 Seen in 3 runs of 3. With --control the ship loses its link, and is not restarted.
 
+## The fix
+
+What a node is told goes into `revoked.Record`, which is kept in two small files and read at each start. A depot that takes no changes had the same fault, and uses the same record. It costs those two files for each answer that names a token.
+
 ## The test
 
+`TestALeafKeepsARevocationThatItsCutOffUpstreamMade` in `lab/leafsim`.
 `lab/bugs/testdata/leaf-honours-a-revoked-token-again-after-a-restart` stages it on real nodes.

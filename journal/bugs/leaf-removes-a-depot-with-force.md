@@ -1,6 +1,6 @@
 # A leaf removes depots for good with `members remove --force`, though a leaf must refuse `members remove`
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, security
 
@@ -24,6 +24,11 @@ Shown in 3 of 3 runs.
 internal/daemon/node/node.go, Node.RemoveMember, sends a forced removal straight to Front.RemoveMember, and so past the
   refusal in internal/replica/members.go, Replica.RemoveMember. The upstream guards only a partial leaf's changes (upstream.guard).
 
+## The fix
+
+The refusal is now in `Front.CheckMayRemove`, which every kind of removal calls. No upstream checks a full leaf's changes, and docs/security.md now says so. It costs nothing.
+
 ## The test
 
+`TestALeafRemovesNobody` in `lab/leafsim`.
 `lab/bugs/testdata/leaf-removes-a-depot-with-force` stages it on real nodes.

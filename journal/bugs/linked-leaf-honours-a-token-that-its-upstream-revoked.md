@@ -1,6 +1,6 @@
 # A linked leaf goes on honouring a token that its own upstream has revoked, while that upstream is out of touch with a majority
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, security
 
@@ -22,6 +22,11 @@ Shown in 3 of 3 runs.
 
 internal/replica/leaf.go, leafing.checkTokens, returns unless InMajority, though the upstream's pulse has said that a token has gone.
 
+## The fix
+
+The leaf asks any upstream, current or not. That is safe, since an upstream calls a token revoked only if it has had the change that made it. The leaf also asks again after its next update, which may have been made before the revocation. That costs two more requests of about 150 bytes.
+
 ## The test
 
+`TestALeafKeepsARevocationThatItsCutOffUpstreamMade` in `lab/leafsim`.
 `lab/bugs/testdata/linked-leaf-honours-a-token-that-its-upstream-revoked` stages it on real nodes.

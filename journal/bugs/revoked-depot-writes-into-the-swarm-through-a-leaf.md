@@ -1,6 +1,6 @@
 # A depot whose certificate every depot knows to be revoked still gets writes, and a new admin token, into the swarm through a leaf
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, security
 
@@ -26,6 +26,12 @@ a depot that knows that it is shut out keeps its leaves' links, and goes on feed
   current, even one that has that upstream's own revocation. It then moves on, and hands the next upstream whatever that
   lacks (internal/replica/leaf.go, handingBack.Own), though both ends know of the revocation by then.
 
+## The fix
+
+A depot that knows that it is shut out turns its leaves away. That alone would pass the script, but not if the depot is kept from hearing. So a leaf also notes who has fed it, is told of bans before it hands anything in, and drops what a barred upstream may have given it.
+[Journal 390](../390-a-leaf-and-a-revocation.md) has the options and the cost.
+
 ## The test
 
+`TestALeafCarriesNothingForADepotThatIsShutOut` and `TestALeafRemembersABanThatNoUpdateHasBrought` in `lab/leafsim`.
 `lab/bugs/testdata/revoked-depot-writes-into-the-swarm-through-a-leaf` stages it on real nodes.

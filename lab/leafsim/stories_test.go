@@ -191,12 +191,7 @@ func TestALeafGoesByItsUpstreamsTime(t *testing.T) {
 
 func TestARevokedTokenDoesNotWaitForThePace(t *testing.T) {
 	s, ship := withShip(t, 10*time.Minute)
-	setToken := func(value *string) {
-		s.must(s.hubs[2].r.Front().ChangeSettings(ctx, front.TokenSettings, func(map[string]string) (map[string]*string, error) {
-			return map[string]*string{"abcd": value}, nil
-		}))
-	}
-	honours := func() bool { hashes, _ := ship.r.Front().TokenHashes(); return len(hashes) > 0 }
+	setToken, honours := s.hubs[2].setToken, ship.honoursAToken
 	setToken(new("admin"))
 	s.await("the leaf has the token", 11*time.Minute, honours)
 	s.Run(time.Minute)

@@ -33,6 +33,8 @@ type Node interface {
 	Self() Self
 	// Admits reports whether a peer's credential stands.
 	Admits(host.Peer) bool
+	// Banned is given entries of an upstream's [Bans].
+	Banned(entries []string)
 	// Follows reports whether an epoch is the leaf's, or one that it may move to.
 	Follows(epoch.ID) bool
 	// UpstreamChanged reports a new upstream, or a new epoch there. Other protocols may use its link until UpstreamDown.
@@ -51,18 +53,24 @@ type Self struct {
 	// Midway says that it has begun to hand in a backlog.
 	Midway bool
 	Alarms []api.AlarmCode
+	// Bans are those that it has been told of.
+	Bans Bans
 }
 
 // Upstream is what a leaf knows of the node at the far end.
 type Upstream struct {
-	Link       host.Link
-	Name, Addr string
-	Epoch      epoch.ID
-	Current    bool
+	Link               host.Link
+	Name, Serial, Addr string
+	// Writer is its own, or zero before [Version11].
+	Writer  clock.WriterID
+	Epoch   epoch.ID
+	Current bool
 	// Own is the last change that it knows of each writer that has had this leaf's name.
 	Own []clock.Dot
 	// Lacks names other nodes' writers of which it holds less than this leaf does, and is getting no more.
 	Lacks []clock.WriterID
+	// HasAll says that it has been found to hold all that the leaf had from other upstreams.
+	HasAll bool
 	// Tokens is its [Source.Tokens].
 	Tokens uint64
 	// Its time of day was TimeOfDay, give or take TimeError, at TimeAt on this node's steady clock.
@@ -173,7 +181,9 @@ func (c *Client) Receive(link host.Link, body []byte) error {
 	}
 	switch f := f.(type) {
 	case welcome:
-		l.Own = f.own
+		l.Own, l.Writer = f.own, f.writer
+	case banned:
+		c.node.Banned(f.entries)
 	case goodbye:
 		c.refused(f.alarm(l.Name))
 	case pulse:
@@ -202,7 +212,7 @@ func (c *Client) takePulse(l *line, p pulse) {
 	if p.current && !l.Current {
 		l.wantedAt = time.Time{} // its updates count for more from now on
 	}
-	l.Current, l.Tokens = p.current, p.tokens
+	l.Current, l.Tokens, l.HasAll = p.current, p.tokens, l.HasAll || p.hasAll
 	for _, d := range p.lacks {
 		if !slices.Contains(l.Lacks, d.Writer) {
 			l.Lacks = append(l.Lacks, d.Writer)

@@ -20,8 +20,12 @@ const (
 	framePulse
 	frameEnd
 	frameReceipt
+	frameBanned
 	framePiece = 64
 )
+
+// Version11 is the first in which an upstream tells of its [Bans] and its writer, and says when it has all that the leaf does.
+const Version11 host.Version = 11
 
 // Owns reports whether a frame of a leaf's link is this package's.
 func Owns(f host.Frame) bool {
@@ -35,12 +39,18 @@ type hello struct {
 	genesis  epoch.Hash // zero on an empty disk
 	instance uint64     // tells one start of the leaf from another
 	lane     string     // see [Options.Lane]
+	bansSum  uint64     // of those that the leaf knows. Zero is left out
 }
+
+// banned has some entries of the upstream's [Bans].
+type banned struct{ entries []string }
 
 // welcome is sent again when the upstream first becomes current.
 type welcome struct {
 	// own is the last change that the upstream knows of each writer that has had the leaf's name.
 	own []clock.Dot
+	// writer is the upstream's own. Zero is left out.
+	writer clock.WriterID
 }
 
 type goodbye struct {
@@ -72,9 +82,11 @@ type pulse struct {
 	timeOfDay int64  // in Unix milliseconds
 	// level says that the leaf holds all that the upstream does, if it has applied so many updates.
 	current, sureOfTime, level bool
-	updates, tokens            uint64
-	epoch                      epoch.ID // zero if it has not changed
-	lacks                      []clock.Dot
+	// hasAll says that the upstream holds all that the leaf's position names.
+	hasAll          bool
+	updates, tokens uint64
+	epoch           epoch.ID // zero if it has not changed
+	lacks           []clock.Dot
 }
 
 type piece struct {
@@ -98,10 +110,29 @@ type receipt struct{ bytes uint64 }
 type frame interface{ encode() []byte }
 
 func (h hello) encode() []byte {
-	return wire.AppendString(wire.AppendUint64(append([]byte{frameHello}, h.genesis[:]...), h.instance), h.lane)
+	return appendLast(wire.AppendString(wire.AppendUint64(append([]byte{frameHello}, h.genesis[:]...), h.instance), h.lane), h.bansSum)
 }
 
-func (w welcome) encode() []byte { return clock.AppendDots([]byte{frameWelcome}, w.own) }
+func (w welcome) encode() []byte {
+	return appendLast(clock.AppendDots([]byte{frameWelcome}, w.own), uint64(w.writer))
+}
+
+func (b banned) encode() []byte { return wire.AppendStrings([]byte{frameBanned}, b.entries) }
+
+// appendLast ends a frame with a number, unless that is zero.
+func appendLast(b []byte, n uint64) []byte {
+	if n == 0 {
+		return b
+	}
+	return wire.AppendUint64(b, n)
+}
+
+func readLast(r *wire.Reader) uint64 {
+	if r.Len() == 0 {
+		return 0
+	}
+	return r.Uint64()
+}
 
 func (g goodbye) encode() []byte {
 	return wire.AppendString([]byte{frameGoodbye, byte(g.why)}, g.detail)
@@ -115,7 +146,7 @@ func (w want) encode() []byte {
 
 func (p pulse) encode() []byte {
 	hasEpoch := p.epoch != epoch.ID{}
-	b := appendDurations([]byte{framePulse, flags(p.current, p.sureOfTime, p.level, hasEpoch)}, p.at)
+	b := appendDurations([]byte{framePulse, flags(p.current, p.sureOfTime, p.level, hasEpoch, p.hasAll)}, p.at)
 	b = wire.AppendUvarint(wire.AppendUvarint(wire.AppendVarint(b, p.timeOfDay), p.updates), p.tokens)
 	if b = clock.AppendDots(b, p.lacks); hasEpoch {
 		b = p.epoch.Append(b)
@@ -137,9 +168,11 @@ func decode(body []byte) (f frame, err error) {
 	r := wire.NewReader(string(body))
 	switch r.Byte() {
 	case frameHello:
-		f = hello{epoch.ReadHash(r), r.Uint64(), r.Text()}
+		f = hello{epoch.ReadHash(r), r.Uint64(), r.Text(), readLast(r)}
 	case frameWelcome:
-		f = welcome{clock.ReadDots(r)}
+		f = welcome{clock.ReadDots(r), clock.WriterID(readLast(r))}
+	case frameBanned:
+		f = banned{r.Texts()}
 	case frameGoodbye:
 		f = goodbye{Refusal(r.Byte()), r.Text()}
 	case frameWant:
@@ -179,7 +212,7 @@ func readWant(r *wire.Reader) (w want) {
 
 func readPulse(r *wire.Reader) (p pulse) {
 	var hasEpoch bool
-	readFlags(r, &p.current, &p.sureOfTime, &p.level, &hasEpoch)
+	readFlags(r, &p.current, &p.sureOfTime, &p.level, &hasEpoch, &p.hasAll)
 	p.at, p.timeOfDay, p.updates, p.tokens = readDuration(r), r.Varint(), r.Uvarint(), r.Uvarint()
 	if p.lacks = clock.ReadDots(r); hasEpoch {
 		p.epoch = epoch.ReadID(r)

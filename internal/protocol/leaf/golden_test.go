@@ -2,6 +2,7 @@ package leaf
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,12 +14,14 @@ import (
 
 var dots = []clock.Dot{{Writer: 0x0102030405060708, Seq: 41}}
 
-var samples = []struct {
+type sample struct {
 	name  string
 	frame frame
-}{
-	{"hello", hello{epoch.Hash{1}, 77, "read=hold%2F"}},
-	{"welcome", welcome{dots}},
+}
+
+var samples = []sample{
+	{"hello", hello{epoch.Hash{1}, 77, "read=hold%2F", 0}},
+	{"welcome", welcome{dots, 0}},
 	{"goodbye", goodbye{why: ErrRemoved}},
 	{"goodbye in words", goodbye{detail: "no"}},
 	{"want", want{at: time.Hour, ready: true, seen: 3, wait: time.Second, pace: time.Minute, roomBytes: 1e9, position: "here", partial: resume.At([]byte("some")), epoch: 7, age: -time.Millisecond, alarms: []string{"lagging"}}},
@@ -29,7 +32,19 @@ var samples = []struct {
 	{"end", end{at: -time.Second, whole: true, current: true}},
 }
 
+var samplesOf11 = []sample{
+	{"hello with bans", hello{epoch.Hash{1}, 77, "", Bans{}.With(Removal("oslo"), Revocation("51")).sum}},
+	{"welcome with a writer", welcome{dots, 9}},
+	{"banned", banned{[]string{Removal("oslo"), Revocation("51")}}},
+	{"pulse that has all", pulse{current: true, hasAll: true}},
+}
+
 func TestGoldenFrames(t *testing.T) {
+	checkFrames(t, "frames.10", samples) // version 9 has none
+	checkFrames(t, "frames.11", slices.Concat(samples, samplesOf11))
+}
+
+func checkFrames(t *testing.T, name string, samples []sample) {
 	var frames golden.File
 	for _, sample := range samples {
 		frames.Add(sample.name, sample.frame.encode())
@@ -37,11 +52,11 @@ func TestGoldenFrames(t *testing.T) {
 			t.Errorf("%s came back as %+v, %v", sample.name, got, err)
 		}
 	}
-	frames.Check(t, "frames.10") // version 9 has none
+	frames.Check(t, name)
 }
 
 func FuzzDecode(f *testing.F) {
-	for _, sample := range samples {
+	for _, sample := range slices.Concat(samples, samplesOf11) {
 		f.Add(sample.frame.encode())
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -18,6 +18,8 @@ const (
 	ErrMember
 )
 
+var errShutOut = errors.New("it has been removed from the swarm, or its certificate revoked")
+
 func (r Refusal) Error() string {
 	switch r {
 	case errOtherSwarm:

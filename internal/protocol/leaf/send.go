@@ -12,6 +12,8 @@ type outflow struct {
 	// waiting says that the leaf wants one, and sending that one has begun. Updates counts those that have ended.
 	waiting, sending bool
 	updates          uint64
+	// placed says that the leaf has given its position.
+	placed bool
 	// resting says that a lane's update has been whole since wholeAt, and is being kept open. Unmarked says that the leaf has yet to be told.
 	resting, unmarked bool
 	wholeAt           time.Time
@@ -53,7 +55,7 @@ func (sv *Server) takeWant(s *session, w want) error {
 	if w.position == "" {
 		return nil
 	}
-	if s.partial = w.partial; !s.pulseAt.IsZero() {
+	if s.partial, s.placed = w.partial, true; !s.pulseAt.IsZero() {
 		s.pulseAt = now // it may be level
 	}
 	return s.feed.Seek(w.position)

@@ -18,6 +18,8 @@ type ServerConfig struct {
 	// Feed admits a leaf. Its error becomes the leaf's alarm, and may be a [Refusal].
 	Feed func(link host.Link, peer host.Peer, lane string) (Feed, error)
 	Self func() Source
+	// IsShutOut reports that this node has been removed, or that the certificate which it has shown a leaf has been revoked.
+	IsShutOut func(ownSerial string) bool
 	// WrittenBy is the last change that the node knows of each writer that has had a name.
 	WrittenBy func(name string) []clock.Dot
 	Uplink    *uplink.Uplink
@@ -33,6 +35,8 @@ type Source struct {
 	SureOfTime bool
 	// Tokens rises whenever a token may have been revoked.
 	Tokens uint64
+	Bans   Bans
+	Writer clock.WriterID
 }
 
 // Server is a full node's end of all its leaves' links.
@@ -72,6 +76,7 @@ type session struct {
 	// welcomedAsCurrent says that the leaf has had a welcome that can be relied on.
 	welcomedAsCurrent bool
 	told              Source
+	bansSum           uint64 // of those that the leaf knows
 	pulseAt           time.Time
 	lacks             []clock.Dot // as of lacksAt
 	lacksAt           time.Time
@@ -133,6 +138,8 @@ func (sv *Server) admit(s *session, h hello) {
 	var err error
 	if ours := sv.cfg.Self().Genesis; h.genesis != ours && h.genesis != (epoch.Hash{}) && ours != (epoch.Hash{}) {
 		err = errOtherSwarm
+	} else if sv.cfg.IsShutOut(s.peer.OwnSerial) {
+		err = errShutOut
 	} else {
 		s.feed, err = sv.cfg.Feed(s.link, s.peer, h.lane)
 	}
@@ -141,7 +148,7 @@ func (sv *Server) admit(s *session, h hello) {
 		sv.Refuse(s.link, err)
 		return
 	}
-	s.instance, s.isLane = h.instance, h.lane != ""
+	s.instance, s.isLane, s.bansSum = h.instance, h.lane != "", h.bansSum
 	for _, old := range slices.Clone(sv.sessions) {
 		if old != s && old.peer.Name == s.peer.Name && old.instance == s.instance {
 			sv.close(old)
@@ -186,7 +193,12 @@ func (sv *Server) Tick() {
 		switch {
 		case now.Sub(cmp.Or(s.wantAt, s.upAt)) > leafSilence && sv.host.Quiet(s.link) > leafSilence:
 			sv.close(s)
-		case !s.origin.IsZero():
+		case s.origin.IsZero():
+		case sv.cfg.IsShutOut(s.peer.OwnSerial):
+			sv.tellBans(s)
+			sv.Refuse(s.link, errShutOut)
+		default:
+			sv.tellBans(s)
 			sv.tell(s, now)
 			sv.update(s, now)
 		}
@@ -196,9 +208,12 @@ func (sv *Server) Tick() {
 // tell sends a pulse if one is due, or there is news.
 func (sv *Server) tell(s *session, now time.Time) {
 	self, isFirst := sv.self, s.pulseAt.IsZero()
+	if s.peer.Version < Version11 {
+		self.Writer = 0
+	}
 	if isFirst || self.Current && !s.welcomedAsCurrent {
 		s.welcomedAsCurrent = self.Current
-		send(sv.host, s.link, welcome{sv.cfg.WrittenBy(s.peer.Name)})
+		send(sv.host, s.link, welcome{sv.cfg.WrittenBy(s.peer.Name), self.Writer})
 	}
 	hasNews := self.Epoch != s.told.Epoch || self.Current != s.told.Current || self.Tokens != s.told.Tokens
 	if !hasNews && now.Before(s.pulseAt) {
@@ -214,6 +229,7 @@ func (sv *Server) tell(s *session, now time.Time) {
 	if self.Current && now.Sub(s.lacksAt) >= pulseEvery { // whatever has not moved since the last look is not on its way here
 		before := s.lacks
 		s.lacks, s.lacksAt = s.feed.Lacks(), now
+		p.hasAll = s.placed && len(s.lacks) == 0 && s.peer.Version >= Version11
 		p.lacks = slices.DeleteFunc(before, func(d clock.Dot) bool { return !slices.Contains(s.lacks, d) })
 	}
 	s.told, s.pulseAt = self, now.Add(pulseEvery)

@@ -10,6 +10,9 @@ import (
 // Age is how old the leaf's view is. It is negative if there is no view.
 func (c *Client) Age() time.Duration { return c.age(c.node.Self()) }
 
+// Updates counts those that have been applied whole.
+func (c *Client) Updates() uint64 { return c.updates }
+
 // IsCatchingUp reports that the leaf has been away for longer than its pace, and has yet to make up for it.
 func (c *Client) IsCatchingUp() bool {
 	l := c.line

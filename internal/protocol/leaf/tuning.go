@@ -43,6 +43,8 @@ const (
 	// lagAlarmAfter is how far a leaf may fall behind its pace, while it has an upstream.
 	lagAlarmAfter = 15 * time.Minute
 
+	// bansPerFrame keeps a frame of them under 64 KiB.
+	bansPerFrame = 900
 	// An update of up to smallBytes does not wait for spare bandwidth.
 	smallBytes = 4 << 10
 	// maxUpdateBytes is what a leaf may have to hold unapplied, give or take a part.

@@ -32,6 +32,11 @@ func (m *Mesh) Admits(peer host.Peer) bool {
 // name is removed from the roster. Once true, it stays so until the node stops.
 func (m *Mesh) Removed() bool { return len(m.removedAt) > 0 }
 
+// IsRevoked reports whether a certificate of this node's is, by the roster or by a peer's word.
+func (m *Mesh) IsRevoked(ownSerial string) bool {
+	return m.directory.revoked[ownSerial] || m.shutOutBy.reason == certificateRevoked && m.shutOutBy.serial == ownSerial && m.shutOutBy.inForce(m.host.Now())
+}
+
 // RemovedAt lists the nodes that have done so.
 func (m *Mesh) RemovedAt() []string { return m.removedAt }
 

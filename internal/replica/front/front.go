@@ -36,6 +36,7 @@ type Front struct {
 
 	// retired says that the depot has been removed from the swarm.
 	retired atomic.Bool
+	isLeaf  bool
 
 	// amending lets each change to the roster see the one before it.
 	amending        sync.Mutex

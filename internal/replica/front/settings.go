@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -50,7 +51,7 @@ func (f *Front) ChangeSettings(ctx context.Context, group string, decide func(ma
 	}
 	f.amending.Lock()
 	defer f.amending.Unlock()
-	if err := store.GuardOf(ctx).Check(); err != nil { // a revocation may have had the lock first
+	if err := cmp.Or(store.GuardOf(ctx).Check(), f.checkMayAmend()); err != nil { // a revocation may have had the lock first
 		return err
 	}
 	settings, err := f.Settings(group)

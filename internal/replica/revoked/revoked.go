@@ -4,6 +4,8 @@
 // is full or failing, or it is fetching an epoch. Such a node asks its neighbours which of its tokens have gone.
 // There may be thousands, and its uplink thin. So it keeps a picture of the neighbour's list, sends only sums
 // of that, and names just the tokens that the picture lacks.
+//
+// What it hears goes into a [Record] on its disk. A leaf keeps there too what its upstreams say of names and certificates.
 package revoked
 
 import (
@@ -40,6 +42,8 @@ type Config struct {
 	Front *front.Front
 	Mesh  *mesh.Mesh
 	Ask   *ask.Ask
+	// Record is for the caller to save.
+	Record *Record
 	// Kind is the first byte of each request.
 	Kind byte
 	// Read should be urgent, or a thief could keep the node too busy for it.
@@ -47,7 +51,12 @@ type Config struct {
 }
 
 // New returns a node's check. Its methods belong to the loop, but for [Check.Answer].
-func New(h host.Host, cfg Config) *Check { return &Check{host: h, cfg: cfg} }
+func New(h host.Host, cfg Config) *Check {
+	for _, hash := range cfg.Record.listTokens() {
+		cfg.Front.NoteRevoked(hash)
+	}
+	return &Check{host: h, cfg: cfg, needAt: h.Now()}
+}
 
 // Check asks neighbours about this node's tokens, and answers them about theirs.
 type Check struct {
@@ -122,9 +131,10 @@ func (c *Check) Tick(state string, storing bool) {
 	}
 	if !takesChanges || c.open {
 		c.needAt = now
-	} else if c.picture != nil && now.Sub(c.needAt) >= trustOwnAfter {
+	} else if (c.picture != nil || len(c.cfg.Record.listTokens()) > 0) && now.Sub(c.needAt) >= trustOwnAfter {
 		c.picture = nil
 		c.cfg.Front.ForgetRevoked()
+		c.cfg.Record.setTokens(nil)
 	}
 	if state == api.StateJoining || !c.takeTurn(now) {
 		return
@@ -260,5 +270,6 @@ func (c *Check) takeAnswer(answer []byte) bool {
 	for _, hash := range revoked {
 		c.cfg.Front.NoteRevoked(hash)
 	}
+	c.cfg.Record.setTokens(slices.Concat(c.cfg.Record.listTokens(), revoked))
 	return parts > 0 || len(revoked) > 0
 }

@@ -73,5 +73,5 @@ func (k *keys) checkWrite(key string) error {
 	if strings.HasPrefix(key, store.ListedPrefix) {
 		return nil
 	}
-	return api.Errorf(api.CodeOutsideShare, "a partial leaf cannot change what holds for the whole swarm; do this at a depot")
+	return store.ErrSwarmWide
 }

@@ -61,6 +61,20 @@ func (o *Overlay) ListRenewed() bool { return o.listRenewed.Swap(false) }
 // sets the others aside for [Overlay.Salvage], and drops all memtables. The clock falls back to what remains, and the log position
 // stays. The result is durable; after an error, nothing has changed in memory.
 func (o *Overlay) Truncate() error {
+	return o.keepFirst(func(layers []layer) int {
+		keep := slices.IndexFunc(layers, func(l layer) bool { return l.frozen() || l.damaged() })
+		if keep < 0 {
+			keep = len(layers)
+		}
+		o.catalog.toSetAhead = append(o.catalog.toSetAhead, numbers(layers[keep:])...)
+		return keep
+	})
+}
+
+// Clear is like [Overlay.Truncate], but keeps no table, and sets none aside.
+func (o *Overlay) Clear() error { return o.keepFirst(func([]layer) int { return 0 }) }
+
+func (o *Overlay) keepFirst(count func([]layer) int) error {
 	o.catalog.mu.Lock()
 	defer o.catalog.mu.Unlock()
 	v := o.acquire()
@@ -68,11 +82,7 @@ func (o *Overlay) Truncate() error {
 	if v.err != nil {
 		return v.err
 	}
-	keep := slices.IndexFunc(v.layers, func(l layer) bool { return l.frozen() || l.damaged() })
-	if keep < 0 {
-		keep = len(v.layers)
-	}
-	o.catalog.toSetAhead = append(o.catalog.toSetAhead, numbers(v.layers[keep:])...)
+	keep := count(v.layers)
 	if err := o.catalog.save(listOf(o.catalog.saved.logPos, v.cut, v.layers[:keep])); err != nil {
 		return fmt.Errorf("truncate overlay: %w", err)
 	}

@@ -67,6 +67,9 @@ func (s *Store) AnnounceTold(spans []crdt.Span, rejudged []string, anyOther erro
 var ErrCannotJudge = api.Errorf(api.CodeUnavailable, "this is a partial leaf, and only a depot can judge this write. "+
 	"Without one, it makes conditional writes only in a zone whose home it is. Nothing was written")
 
+// ErrSwarmWide is its answer to a change of the roster or the settings.
+var ErrSwarmWide = api.Errorf(api.CodeOutsideShare, "a partial leaf cannot change what holds for the whole swarm; do this at a depot")
+
 // IsPartial reports whether the store is a partial leaf's.
 func (s *Store) IsPartial() bool { return s.cfg.Partial != nil }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
@@ -66,6 +67,33 @@ func (r *Repairs) noticeDamage(snap *snapshot.Snapshot) bool {
 func (r *Repairs) DropDamage() error {
 	r.store.checkpointMu.Lock()
 	defer r.store.checkpointMu.Unlock()
+	return r.cutBack(true, func() error {
+		if !r.store.overlay.Damaged() {
+			return nil
+		}
+		r.store.Raise(api.Alarm{Code: api.AlarmDamageFound, Text: "part of the overlay was damaged on disk; it is being fetched from peers. Check this depot's disk"})
+		r.store.spill() // so that the memtables are set aside too
+		defer r.store.judge.Reset()
+		return r.store.overlay.Truncate()
+	})
+}
+
+// DropOthers is [Repairs.DropDamage] for every change beyond the cut that was not made on this disk. None is kept for [Repairs.Salvage].
+func (r *Repairs) DropOthers(ctx context.Context) error {
+	r.store.checkpointMu.Lock()
+	defer r.store.checkpointMu.Unlock()
+	if err := r.store.checkpointLocked(ctx); err != nil { // or a restart would find them in the log
+		return err
+	}
+	return r.cutBack(false, func() error {
+		defer r.store.judge.Reset()
+		return r.store.overlay.Clear()
+	})
+}
+
+// cutBack has cut take changes from the overlay, and then restores this node's own. ComeBack says whether all the others should.
+// The caller holds checkpointMu.
+func (r *Repairs) cutBack(comeBack bool, cut func() error) error {
 	r.store.stopChanges()
 	defer r.store.commitMu.Unlock()
 	defer r.store.applyMu.Unlock()
@@ -73,19 +101,16 @@ func (r *Repairs) DropDamage() error {
 	r.store.falls.Add(1)
 	defer r.store.falls.Add(1)
 
-	held := r.store.Clock()
+	var held clock.Vector
+	if comeBack {
+		held = r.store.Clock()
+	}
 	r.files.Flushed = nil
 	if err := r.store.amendSuperblock(func(b *commitlog.Superblock) { b.FallBehind(held) }); err != nil {
 		return err
 	}
-	if r.store.overlay.Damaged() {
-		r.store.Raise(api.Alarm{Code: api.AlarmDamageFound, Text: "part of the overlay was damaged on disk; it is being fetched from peers. Check this depot's disk"})
-		r.store.spill() // so that the memtables are set aside too
-		err := r.store.overlay.Truncate()
-		r.store.judge.Reset()
-		if err != nil {
-			return err
-		}
+	if err := cut(); err != nil {
+		return err
 	}
 	inMemory := r.store.own
 	if r.store.unflushed != nil {

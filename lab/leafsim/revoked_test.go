@@ -1,0 +1,140 @@
+package leafsim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/lab/simnet"
+)
+
+func (d *depot) setToken(value *string) {
+	d.s.must(d.r.Front().ChangeSettings(ctx, front.TokenSettings, func(map[string]string) (map[string]*string, error) {
+		return map[string]*string{"abcd": value}, nil
+	}))
+}
+
+func (d *depot) honoursAToken() bool {
+	hashes, _ := d.r.Front().TokenHashes()
+	return len(hashes) > 0
+}
+
+func (d *depot) restart() {
+	d.stop(true)
+	d.start()
+}
+
+// maroon leaves the first full node with only the leaves.
+func (s *swarm) maroon() { s.Partition(simnet.Machines(s.hubs[0]), simnet.Machines(s.hubs[1:]...)) }
+
+func TestALeafCarriesNothingForADepotThatIsShutOut(t *testing.T) {
+	t.Parallel()
+	revoke := func(f *front.Front) error { return f.Revoke(ctx, "a", "a") }
+	remove := func(f *front.Front) error { return f.RemoveMember(ctx, "a", true) }
+	for name, c := range map[string]struct {
+		shutOut func(*front.Front) error
+		hears   bool
+	}{"revoked": {revoke, true}, "removed": {remove, true}, "revoked unawares": {revoke, false}, "removed unawares": {remove, false}} {
+		t.Run(name, func(t *testing.T) {
+			s, ship := withShip(t, 0)
+			stolen, b := s.hubs[0], s.hubs[1]
+			b.write(api.Put, "honest", `{}`)
+			s.converge()
+			s.maroon()
+			s.must(c.shutOut(b.r.Front()))
+			if s.Run(time.Second); c.hears {
+				s.Heal()
+				s.await("it is turned away", 10*time.Second, func() bool { return stolen.hasAlarm(api.AlarmCertificateRevoked) || stolen.r.Front().Retired() })
+			}
+			if !stolen.r.Front().Retired() {
+				stolen.write(api.Put, "forged", `{}`)
+				stolen.setToken(new("admin"))
+			}
+			ship.write(api.Put, "own", `{}`)
+			if s.Run(12 * time.Second); ship.has("forged") == c.hears {
+				s.fatalf("a depot must feed its leaves until it hears that it is shut out, and no longer")
+			}
+			ship.leaf.Upstreams = ship.leaf.Upstreams[1:]
+			for range 2 {
+				ship.restart()
+				s.Run(time.Minute)
+				for _, d := range []*depot{b, ship} {
+					if d.has("forged") || d.honoursAToken() || !d.has("own") || !d.has("honest") || d.status().Stale {
+						s.fatalf("%s must have the honest writes, and only those", d.Name)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestALeafStillHandsBackForADepotThatWasRenewed(t *testing.T) {
+	t.Parallel()
+	s := found(t, 3)
+	a := s.hubs[0]
+	ship := s.addLeaf("ship", simnet.LEO, 0, a)
+	s.converge()
+	a.stop(false)
+	a.Serial = "a2"
+	s.must(s.hubs[1].r.Front().Revoke(ctx, "a", "a"))
+	s.converge()
+	s.Run(10 * time.Second)
+	s.maroon()
+	a.write(api.Put, "order", `{}`)
+	s.awaitKey(ship, "order", 3*time.Second)
+	a.wipe()
+	s.Heal()
+	s.converge()
+	s.awaitKey(s.hubs[2], "order", 0)
+}
+
+func TestALeafRemembersABanThatNoUpdateHasBrought(t *testing.T) {
+	s, ship := withShip(t, 10*time.Minute)
+	a, stolen := s.hubs[0], s.hubs[1]
+	s.Partition(simnet.Machines(stolen), simnet.Machines(a, s.hubs[2]))
+	s.must(a.r.Front().Revoke(ctx, "b", "b"))
+	s.Run(2 * time.Second)
+	ship.leaf.Upstreams = []string{stolen.Addr}
+	ship.restart()
+	ship.write(api.Put, "own", `{}`)
+	if s.Run(time.Minute); stolen.has("own") || !ship.hasAlarm(api.AlarmUpstreamRefuses) {
+		s.fatalf("the leaf has linked to a revoked depot")
+	}
+}
+
+func TestALeafKeepsARevocationThatItsCutOffUpstreamMade(t *testing.T) {
+	s, ship := withShip(t, 10*time.Minute)
+	port := s.hubs[0]
+	ship.leaf.Upstreams = []string{port.Addr}
+	ship.restart()
+	port.setToken(new("write"))
+	s.await("the leaf has the token", 11*time.Minute, ship.honoursAToken)
+	s.maroon()
+	s.Run(time.Minute)
+	port.setToken(nil)
+	s.await("the leaf drops the token", 3*time.Second, func() bool { return !ship.honoursAToken() })
+	s.Run(time.Second)
+	s.Isolate(ship.Node)
+	if ship.restart(); ship.honoursAToken() {
+		s.fatalf("the token is back after a restart")
+	}
+}
+
+func TestALeafRemovesNobody(t *testing.T) {
+	s, ship := withShip(t, 0)
+	for _, err := range []error{ship.r.Front().RemoveMember(ctx, "c", true), ship.r.Front().BarName(ctx, "unlisted")} {
+		if api.CodeOf(err) != api.CodeBadRequest {
+			s.fatalf("a removal got %v", err)
+		}
+	}
+}
+
+func TestAPartialLeafRefusesARevocationOfItsOwn(t *testing.T) {
+	s, ship := withPartialShip(t, 0, in, in)
+	if err := ship.r.Front().Revoke(ctx, "ship", "51"); api.CodeOf(err) != api.CodeOutsideShare {
+		s.fatalf("the revocation got %v", err)
+	}
+	ship.write(api.Put, "in/log", `{}`)
+	s.awaitKey(s.hubs[2], "in/log", 3*time.Second)
+}
