@@ -205,7 +205,7 @@ func (c *Compact) leadBallot(now time.Time) {
 	c.noteVotersTime()
 
 	d := c.findDraft(c.seen.Draft)
-	if d == nil || c.seen.Named() || c.nameJoined(d, now) || !c.mayPropose(d) {
+	if d == nil || c.seen.Named() || c.nameJoined(d, now) || !c.mayPropose(d, now) {
 		return
 	}
 	hash, corroborated := d.corroborated()
@@ -234,7 +234,7 @@ func (c *Compact) canReuseDraft() bool {
 
 func (c *Compact) newDraft(cut clock.Vector, dropping []clock.Dot) *draft {
 	voters, _ := c.markSeats(c.chooseVoters())
-	agreed, doubt := c.chooseTime(c.host.Now())
+	agreed, doubt := c.holdTimeBack(c.chooseTime(c.host.Now()))
 	return c.learnValue(paxos.Value{
 		Advance:  cut.Beyond(c.cut),
 		Voters:   voters,

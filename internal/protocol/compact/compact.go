@@ -13,7 +13,8 @@
 //
 //   - ballots.go: who opens a ballot and when, and how others finish a stalled one
 //   - clocks.go: the epoch's agreed time
-//   - seats.go: the next epoch's voters, and the present ones' review of them
+//   - seats.go: the next epoch's voters
+//   - review.go: the present voters' review of a draft's seats and time
 //   - fold.go: building the candidate, and checking it against other nodes' folds
 //   - sharing.go: ballots whose epoch is folded in shards
 //   - vote.go: the vote on disk
@@ -62,6 +63,8 @@ type Store interface {
 	NextVoters() []epoch.Voter
 	// MaySeat reports that none of these is known to be leaving the swarm.
 	MaySeat([]epoch.Voter) bool
+	// SparesRenewals finds whether a plan would expire nothing that the node knows to have been renewed. It may call done at once.
+	SparesRenewals(plan epoch.Plan, done func(bool))
 	// Removed reports that a depot has been shut out of the swarm.
 	Removed(name string) bool
 	// Away lists the members that are out of touch, the longest silent first.
@@ -326,7 +329,7 @@ func (c *Compact) Tick() {
 	if !c.decided() {
 		c.noteLateness(now)
 		c.openBallot(now)
-		c.reviewSeats()
+		c.reviewDraft(now)
 		c.leadBallot(now)
 	}
 	c.noteHeadway(now)

@@ -27,14 +27,15 @@ type draft struct {
 	id    paxos.ValueID
 	value paxos.Value
 
-	heardAt   time.Time    // when it last became current
-	tried     paxos.Ballot // in which this node last folded it, or gave up
-	foldBegan time.Time
-	result    epoch.Hash // of this node's fold
-	witnesses []witness
-	review    review
-	reviewed  bool // by this node
-	joined    bool // it was folded in shards, and their hash has been proposed
+	heardAt     time.Time    // when it last became current
+	tried       paxos.Ballot // in which this node last folded it, or gave up
+	foldBegan   time.Time
+	result      epoch.Hash // of this node's fold
+	witnesses   []witness
+	review      review
+	reviewBegan time.Time // at this node
+	reviewed    bool      // and has ended
+	joined      bool      // it was folded in shards, and their hash has been proposed
 }
 
 // witness says that one node's fold gave a hash. It is not a vote.

@@ -258,6 +258,8 @@ func (d *depot) Holds(id epoch.ID) bool { return d.shelf[id] }
 
 func (d *depot) MaySeat([]epoch.Voter) bool { return !d.objects }
 
+func (d *depot) SparesRenewals(_ epoch.Plan, done func(bool)) { done(true) }
+
 func (d *depot) Removed(name string) bool { return d.swarm.removed == name }
 
 func (d *depot) HeedsMarks(string) bool { return !d.swarm.protocol9 }

@@ -14,6 +14,8 @@ const (
 	progressEvery = 500 * time.Millisecond
 	// maxFold is how long a fold counts as work. After that it may have hung [8].
 	maxFold = 5 * time.Minute
+	// maxReview is how long a review of a draft counts as work [351].
+	maxReview = 15 * time.Second
 	// retryEvery spaces the timer's attempts while they fail [8].
 	retryEvery = 30 * time.Second
 	// rejoinWait is how long the timer waits for a neighbour to reach a new epoch.
