@@ -131,19 +131,19 @@ func call[T any](ctx context.Context, c *Client, req request) (answer T, err err
 	began := time.Now()
 	var deadline time.Time
 	req.patience = answerWithin
-	inDoubt := false
+	isWrite := req.header[api.HeaderIdempotencyKey] != nil
+	var earlier doubt
+	if isWrite {
+		ctx = countSendings(ctx, &earlier.sendings)
+	}
 	for attempt := 0; ; attempt++ {
-		answer, err = callOnce[T](ctx, c, req)
-		switch code := api.CodeOf(err); {
-		case code == api.CodeOutcomeUnknown, errors.Is(err, ErrUnreachable) && req.header[api.HeaderIdempotencyKey] != nil:
-			inDoubt = true
-		case inDoubt && (code == api.CodeHomeUnreachable || code == api.CodeHomeClosed): // which would say that nothing has happened
-			err = api.Errorf(api.CodeOutcomeUnknown, "an earlier attempt may have been granted; now: %v", err)
+		if answer, err = callOnce[T](ctx, c, req); isWrite {
+			err = earlier.weigh(err)
 		}
 		if attempt == 0 { // the time counts from here, since a dead connection takes longer to notice than most callers allow
 			deadline = time.Now().Add(c.retryFor)
 		}
-		mayBeForgotten := req.header[api.HeaderIdempotencyKey] != nil && time.Since(began) > maxRetryFor
+		mayBeForgotten := isWrite && time.Since(began) > maxRetryFor
 		if attempt > 0 && api.CodeOf(err) == api.CodeNotFound && req.method == http.MethodDelete && req.header[api.HeaderIdempotencyKey] == nil {
 			// A refusal would say that nothing was changed.
 			return answer, fmt.Errorf("%w at first, and that attempt may have taken effect; now: %s", ErrUnreachable, err.Error())

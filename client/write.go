@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
 	"strconv"
 	"sync/atomic"
@@ -130,10 +129,9 @@ func (c *Client) write(ctx context.Context, method, path string, body []byte, op
 // some keys refuses all that it does not know. A write that was refused so the first time
 // that it was sent cannot have taken effect, and gets one more try without a key.
 func (c *Client) writeWithNewKey(ctx context.Context, req request) (api.Receipt, error) {
-	var sent atomic.Int32 // counted on the connection, since net/http also retries by itself
-	counting := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { sent.Add(1) }})
+	var sent atomic.Int32
 	req.header.Set(api.HeaderIdempotencyKey, rand.Text())
-	receipt, err := call[api.Receipt](counting, c, req)
+	receipt, err := call[api.Receipt](countSendings(ctx, &sent), c, req)
 	if api.CodeOf(err) != api.CodeKeysLost || sent.Load() != 1 {
 		return receipt, err
 	}

@@ -1,6 +1,6 @@
 # The Go client reports home_unreachable, "nothing happened", for a write that the home has granted
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -25,6 +25,12 @@ never sees ErrUnreachable, and does not set inDoubt. writeWithNewKey counts such
 
 Shown in 3 runs of 3. It needs the Go toolchain.
 
+## The fix
+
+Sendings are counted on the connection, for every write. Once one may have taken effect, a refusal that takes no look at the idempotency key becomes `outcome_unknown`.
+That also covers 401 and 403, which had the same fault when a token was revoked between two attempts.
+
 ## The test
 
+`TestNoRefusalDeniesAnAttemptThatGotNoAnswer`, in `client`.
 `lab/bugs/testdata/go-client-says-nothing-happened-of-a-granted-write` stages it on real nodes.
