@@ -62,7 +62,7 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 	case api.CodeNoQuorum:
 		return exitUnavailable, "Writes go on meanwhile. `tideline members` shows which voters are out of touch, and `tideline status` says if one needs a vouch."
 	case api.CodeHomeUnreachable, api.CodeHomeClosed:
-		return exitUnavailable, "Nothing was changed. `tideline home list` shows each zone's home."
+		return exitUnavailable, "The zone took no part of that last request. `tideline home list` shows each zone's home."
 	case api.CodeOutcomeUnknown:
 		return exitUnavailable, "Run it again with the same --idempotency-key. If it had none, look with `tideline get --at-home`."
 	case api.CodeUnavailable:

@@ -1,6 +1,6 @@
 # An import stores a row of totals, or a repeated header, as a document, and swaps the columns below such a header
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -29,6 +29,12 @@ With --control the files have one header and no totals. Shown in 3 runs of 3.
 internal/storage/importer/csv.go, table.document, passes over only a row that equals the header byte for byte, in
 the same order. The one guard against such rows, in table.value, needs a column with both numbers and text.
 
+## The fix
+
+A row of the header's own names, in any order, is a header, and the rows below follow it. One that is only like it stops the import.
+So does a row with a column's sum and one more sign of totals. A sum alone would refuse the records 1, 2 and 3. A row of averages is still taken for a record.
+
 ## The test
 
+`TestNoFileIsMisreadInSilence`, in `internal/storage/importer`.
 `lab/bugs/testdata/csv-import-stores-totals-and-second-headers-as-documents` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A valid CSV file is refused if a column's heading has a line break, and the message blames a fault that it does not have
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -25,6 +25,11 @@ With --control the line break is in a row's cell. Shown in 3 runs of 3.
 internal/storage/importer/csv.go, findHeader, parses one physical line at a time and ignores the parser's error. So it takes
 the cells before the open quote for the whole header, and the rest of the header for the first row.
 
+## The fix
+
+The header is parsed as a record, which may have several lines, and the parser's error on it is reported.
+
 ## The test
 
+`TestNoFileIsMisreadInSilence`, in `internal/storage/importer`.
 `lab/bugs/testdata/csv-with-a-wrapped-heading-is-refused` stages it on real nodes.

@@ -1,6 +1,6 @@
 # An import reads 12.500 (twelve and a half thousand) as 12.5 without a word, if tabs or bars set the cells apart
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -25,6 +25,11 @@ With --control the same cells are set apart by semicolons. Shown in 3 runs of 3.
 
 internal/storage/importer/csv.go, table.number, treats a point before three digits as doubtful only if the separator is ';'.
 
+## The fix
+
+A point before three digits is in doubt wherever commas do not set the cells apart. Such a file with real fractions now needs `--decimal .`.
+
 ## The test
 
+`TestNoFileIsMisreadInSilence`, in `internal/storage/importer`.
 `lab/bugs/testdata/tab-separated-import-reads-thousands-as-fractions` stages it on real nodes.

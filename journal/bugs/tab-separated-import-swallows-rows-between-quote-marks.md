@@ -1,6 +1,6 @@
 # An import of a tab-separated file drops rows without a word, and gives one row another's number
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -27,6 +27,11 @@ With --control the notes have no quote marks. Shown in 3 runs of 3.
 internal/storage/importer/csv.go, table.reader, applies the quoting of RFC 4180 to tab-separated text too, and
 nothing doubts a quoted cell that holds whole rows, tabs and line ends included.
 
+## The fix
+
+Between tabs or bars, a row of several lines is refused if each of those lines has as many cells as the header. Spreadsheets do quote there, so quoting cannot simply be turned off.
+
 ## The test
 
+`TestNoFileIsMisreadInSilence`, in `internal/storage/importer`.
 `lab/bugs/testdata/tab-separated-import-swallows-rows-between-quote-marks` stages it on real nodes.

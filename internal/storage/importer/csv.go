@@ -14,21 +14,22 @@ import (
 	"unicode/utf8"
 )
 
-// maxTitleLines may come before the header.
-const maxTitleLines = 20
-
 // table reads CSV. Its header is the first line that has the key's columns, which also shows what separates them.
 type table struct {
 	Form
 	separator rune
 	columns   []column
+	rows      int // that were records
+	// endsInTotals says that the last of those looks like a row of totals.
+	endsInTotals bool
 }
 
 type column struct {
-	name   string
-	isText bool
-	// number and other are the latest cells of each kind. To have both is the sign of a row of totals, a postcode or an error.
-	number, other string
+	name          string
+	isText, isKey bool
+	// These are the latest cells of each kind. Text beside another kind is the sign of a row of totals, a postcode, a name or an error.
+	number, boolean, other string
+	sums
 }
 
 var errNotUTF8 = errors.New(`it must be UTF-8; in a spreadsheet, save it as "CSV UTF-8"`)
@@ -36,31 +37,35 @@ var errNotUTF8 = errors.New(`it must be UTF-8; in a spreadsheet, save it as "CSV
 func (f Form) eachRow(text *bufio.Reader, yield func(Document) bool) error {
 	t := table{Form: f}
 	row := &io.LimitedReader{R: text, N: maxLineBytes}
-	in := bufio.NewReader(row)
-	header, err := t.findHeader(in)
+	in, header, err := t.findHeader(bufio.NewReader(row))
 	if err != nil {
 		return err
 	}
-	rows := t.reader(in)
+	rows, last := t.reader(in), 0
 	for {
 		row.N = maxLineBytes
 		cells, err := rows.Read()
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			return BadLine(header+bad.StartLine, bad.Err)
+		} else if err == io.EOF && t.endsInTotals {
+			return BadLine(last, errTotals)
 		} else if err == io.EOF {
 			return nil
 		} else if err != nil {
 			return err
 		}
 		line, _ := rows.FieldPos(0)
-		d, err := t.document(trimmed(cells))
+		d, err := t.document(cells)
 		if d.Line = header + line; row.N == 0 {
 			err = errTooLong
 		}
 		if err != nil {
 			return BadLine(d.Line, err)
 		}
-		if d.Doc != nil && !yield(d) {
+		if d.Doc == nil {
+			continue
+		}
+		if last = d.Line; !yield(d) {
 			return nil
 		}
 	}
@@ -79,54 +84,26 @@ func trimmed(cells []string) []string {
 	return cells
 }
 
-// findHeader returns its line.
-func (t *table) findHeader(in *bufio.Reader) (int, error) {
-	for line := 1; line <= maxTitleLines; line++ {
-		text, err := in.ReadString('\n')
-		if err != nil && err != io.EOF {
-			return 0, err
-		}
-		if !utf8.ValidString(text) {
-			return 0, BadLine(line, errNotUTF8)
-		}
-		for _, t.separator = range ",;\t|" {
-			names, _ := t.reader(strings.NewReader(text)).Read() // a title need not be CSV
-			if names = trimmed(names); !slices.ContainsFunc(t.keyFields(), func(name string) bool { return !slices.Contains(names, name) }) {
-				if err := t.setColumns(names); err != nil {
-					return 0, BadLine(line, err)
-				}
-				return line, nil
-			}
-		}
+// swallowsRows reports that a row of several lines could as well be so many rows. Databases write tabs and bars with no quoting.
+func (t *table) swallowsRows(cells []string) bool {
+	if t.separator != '\t' && t.separator != '|' {
+		return false
 	}
-	return 0, BadLine(1, fmt.Errorf("it is not JSON, nor CSV with the columns %q spelt just so in its first %d lines", t.keyFields(), maxTitleLines))
-}
-
-func (t *table) setColumns(names []string) error {
-	for i, name := range names {
-		if name != "" && slices.Contains(names[:i], name) {
-			return fmt.Errorf("two columns are named %q", name)
-		}
-		if strings.Contains(name, "\r") {
-			return errors.New("its lines end in a bare carriage return; save it again as CSV UTF-8")
-		}
-		t.columns = append(t.columns, column{name: name, isText: slices.Contains(t.Text, name)})
-	}
-	for _, name := range t.Text {
-		if !slices.Contains(names, name) {
-			return fmt.Errorf("--text: there is no column %q", name)
-		}
-	}
-	return nil
+	separator := string(t.separator)
+	lines := strings.Split(strings.Join(cells, separator), "\n")
+	return len(lines) > 1 && !slices.ContainsFunc(lines, func(line string) bool { return line != "" && strings.Count(line, separator) != len(t.columns)-1 })
 }
 
 // document has no Doc if the row is empty. An empty cell makes no field.
 func (t *table) document(cells []string) (d Document, err error) {
-	if slices.EqualFunc(cells, t.columns, func(cell string, c column) bool { return cell == c.name }) {
-		return d, nil // the header, at the top of another page
+	if t.swallowsRows(cells) {
+		return d, errors.New("a quoted cell begins here that holds whole rows, so its quote marks may be meant as text; save the file as CSV, with commas")
+	}
+	if again, err := t.takeHeader(cells); again || err != nil {
+		return d, err
 	}
 	fields, texts := map[string]any{}, map[string]string{}
-	for i, cell := range cells {
+	for i, cell := range trimmed(cells) {
 		switch {
 		case cell == "":
 			continue
@@ -145,6 +122,9 @@ func (t *table) document(cells []string) (d Document, err error) {
 		return d, nil
 	}
 	if d.Key, err = t.keyOf(func(name string) string { return texts[name] }); err != nil {
+		return d, err
+	}
+	if err := t.weigh(fields); err != nil {
 		return d, err
 	}
 	var doc bytes.Buffer
@@ -171,27 +151,29 @@ var (
 
 // value makes a cell a number, true, false or text.
 func (t *table) value(c *column, cell string) (any, error) {
-	switch {
-	case c.isText:
-		return cell, nil
-	case strings.EqualFold(cell, "true"), strings.EqualFold(cell, "false"):
-		return strings.EqualFold(cell, "true"), nil
-	}
-	number, err := t.number(cell)
-	if number != "" {
-		c.number = cell
-	} else {
+	if c.isText {
 		c.other = cell
+		return cell, nil
+	}
+	var value any
+	number, err := t.number(strings.Replace(cell, "\u2212", "-", 1)) // the minus sign of Nordic spreadsheets
+	switch {
+	case number != "":
+		value, c.number = number, cell
+	case strings.EqualFold(cell, "true"), strings.EqualFold(cell, "false"):
+		value, c.boolean = strings.EqualFold(cell, "true"), cell
+	default:
+		value, c.other = cell, cell
 	}
 	switch {
 	case err != nil:
 		return nil, err
 	case c.other != "" && c.number != "":
 		return nil, fmt.Errorf("%q would be a number, and %.40q in the same column text; mend that", c.number, c.other)
-	case number != "":
-		return number, nil
+	case c.other != "" && c.boolean != "":
+		return nil, fmt.Errorf("%q would be true or false, and %.40q in the same column text; mend that", c.boolean, c.other)
 	}
-	return cell, nil
+	return value, nil
 }
 
 // number is empty if the cell is not one.
@@ -200,8 +182,8 @@ func (t *table) number(cell string) (json.Number, error) {
 	switch {
 	case !withPoint && !withComma:
 		return "", nil
-	// Where cells are set apart by semicolons, 1.234 is as likely a thousand as a fraction.
-	case t.Decimal == "" && plainNumber.MatchString(cell) && !(t.separator == ';' && withComma && strings.Contains(cell, ".")):
+	// Unless commas set the cells apart, 1.234 is as likely a thousand as a fraction.
+	case t.Decimal == "" && plainNumber.MatchString(cell) && !(t.separator != ',' && withComma && strings.Contains(cell, ".")):
 		return json.Number(cell), nil
 	case t.Decimal == "":
 		return "", fmt.Errorf("%q may be a number; say how those are spelt, with --decimal '.' or ','", cell)

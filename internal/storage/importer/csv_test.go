@@ -53,3 +53,37 @@ func TestARecordThatIsInDoubtIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestNoFileIsMisreadInSilence(t *testing.T) {
+	const both = `M1{"id":"M1","port":"Oslo","ship":"Ada"}M2{"id":"M2","port":"Bergen","ship":"Bea"}`
+	for file, want := range map[string]string{
+		"id\tkg\nM1\t12.500":        `line 2: "12.500" may be a number`,
+		"id|kg\nM1|12.500":          `line 2: "12.500" may be a number`,
+		"id\tkg\nM1\t12.5":          `M1{"id":"M1","kg":12.5}`,
+		"id,kg\nM1,\u22124":         `M1{"id":"M1","kg":-4}`,
+		"id,name\nM1,Berg\nM2,True": `line 3: "True" would be true or false`,
+
+		"id\tnote\tkg\nM2\t\"urgent\t12\nM3\ttimber\t13\nM4\tpipes, 5\"\t14": "line 2: a quoted cell",
+		"id\tnote\nM2\t\"\nM3\t\"":             "line 2: a quoted cell",
+		"id\tnote\tkg\nM2\t\"two\nlines\"\t12": `M2{"id":"M2","kg":12,"note":"two\nlines"}`,
+
+		"\ufeffid,ship,port\nM1,Ada,Oslo\n\ufeffid,ship,port\nM2,Bea,Bergen": both,
+		"id,ship,port\nM1,Ada,Oslo\nport,id,ship\nBergen,M2,Bea":             both,
+		"id,ship,port\nM1,Ada,Oslo\nid,vessel,harbour\nM2,Bea,Bergen":        "line 3: it looks like a second header",
+		"id,ship,port\nM1,Ada,Oslo\nID,Ship,Port\nM2,Bea,Bergen":             "line 3: it looks like a second header",
+
+		"id,ship,tons\nM1,Ada,12\nM2,Bea,7\nTotal,,19":           "line 4: it looks like a row of totals",
+		"id,tons\nM1,1.24\nM2,7.01\nSubtotal A,8.3\nM3,4":        "line 4: it looks like a row of totals",
+		"id,ship,tons\nM1,Ada,12\nM2,Bea,7\nAll ships,,19\n,,\n": "line 4: it looks like a row of totals",
+		"id,tons\nShell,12\nEsso,7\nTotal,3":                     `Total{"id":"Total","tons":3}`,
+		"id,tons\nM1,1\nM2,2\nM3,3":                              `M3{"id":"M3","tons":3}`,
+
+		"A \"title\nid,\"Gross weight\r\n(kg)\"\nM1,5": `M1{"Gross weight (kg)":5,"id":"M1"}`,
+		"id,\"Gross weight\n(kg)\"\nM1,5\n,6":          "line 4: it has no text",
+		"id,pipes 5\"\nM1,5":                           `line 1: bare "`,
+	} {
+		if got := readAll(Form{Key: "{id}"}, file); !strings.Contains(got, want) {
+			t.Errorf("%q: got %s", file, got)
+		}
+	}
+}
