@@ -1,6 +1,6 @@
 # The sink deletes the rows of documents that exist, and so the user's own columns, on the word of a stale node
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -28,6 +28,16 @@ With --control the link stays up, and in 2 the node is only restarted. Shown in 
 internal/cli/sink/sink.go, step, takes a pass for complete at `more: false` and never looks at the page's `stale`.
 So sweep (sql.go) deletes every row that this node has yet to hear of.
 
+## The fix
+
+No row is deleted on a stale node's word. The deletes on a page that is marked stale, and the rows that a stale pass did not meet, wait in `tideline_waiting` as refused deletes do.
+A later change of the key takes it off that list. The rest are deleted when the feed ends on a page that is not stale.
+
+Holding back only the sweep was not enough: a cut-off depot also reports as deleted a document whose renewal it has missed.
+The cost is that a sink at a cut-off depot keeps the rows of documents that were really deleted there, until the link returns.
+
 ## The test
 
+`TestSinkDeletesNoRowOnAStaleNodesWord`, in `e2e`, for both databases.
+`TestSinkKeepsATableEqualThroughCrashesAndARejoin` required a cut-off depot's deletes to be made at once. At that one step it now requires the table, less the deletes that wait, to equal the depot's documents.
 `lab/bugs/testdata/sink-deletes-live-rows-on-a-stale-answer` stages it on real nodes.

@@ -1,6 +1,6 @@
 # The sink deletes the rows of documents that exist, with the user's own columns, and never puts them back
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -29,6 +29,12 @@ With --control there is no trigger. Shown in 3 runs of 3, in both databases.
 internal/cli/sink/sql.go. writeRows marks a row as met only by an UPDATE of its column `pass`, and does not look at
 how many rows that changed. sweep then deletes every row with an older `pass`, and `counted` (count.go) lowers `held` to match.
 
+## The fix
+
+After each page of a pass, the sink looks for that page's rows which still have an older `pass`, and notes their keys in `tideline_waiting` until the sweep.
+It costs one more statement for each page while everything is being read. A second update, of `pass` alone, would get past only a trigger that names `doc`.
+
 ## The test
 
+`TestSinkKeepsARowWhoseUpdateATriggerSkips`, in `e2e`, for both databases.
 `lab/bugs/testdata/sink-deletes-live-rows-that-a-trigger-left-alone` stages it on real nodes.

@@ -1,6 +1,6 @@
 # The sink prints its PostgreSQL password in an error, if libpq's keywords are written with spaces around the equals sign
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, security
 
@@ -22,6 +22,11 @@ Shown in 3 of 3 runs.
 
 internal/cli/sink/connect.go, connect, passes on the error of pgx.ParseConfig, which quotes the whole string and masks only "password=".
 
+## The fix
+
+The error quotes no part of the address. Passwords with a space or an escaped quote were printed in part too.
+
 ## The test
 
+`TestNoErrorHasThePassword`, in `internal/cli/sink`.
 `lab/bugs/testdata/sink-prints-its-database-password` stages it on real nodes.

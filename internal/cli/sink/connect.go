@@ -4,8 +4,10 @@ import (
 	"database/sql"
 	"errors"
 	"regexp"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
 	_ "modernc.org/sqlite" // the driver "sqlite"
 
@@ -24,7 +26,7 @@ func connect(database string) (db *sql.DB, postgres bool, err error) {
 	if postgresAddress.MatchString(database) {
 		cfg, err := pgx.ParseConfig(database)
 		if err != nil {
-			return nil, true, err
+			return nil, true, withoutAddress(err)
 		}
 		// A named statement would outlive the sink on a pooler's connection, and clash with the next one's.
 		cfg.DefaultQueryExecMode = pgx.QueryExecModeDescribeExec
@@ -37,4 +39,16 @@ func connect(database string) (db *sql.DB, postgres bool, err error) {
 	// The write-ahead log lets others read while the sink writes.
 	db, err = sql.Open("sqlite", database+"?_pragma=busy_timeout(10000)&_pragma=journal_mode(WAL)&_txlock=immediate")
 	return db, false, err
+}
+
+// withoutAddress keeps the reason for which an address was refused, and none of its text, where the driver masks only some passwords.
+func withoutAddress(err error) error {
+	if bad, ok := errors.AsType[*pgconn.ParseConfigError](err); ok {
+		bad.ConnString = "--database"
+	}
+	text := err.Error()
+	if strings.Contains(text, "failed to parse as") { // the cause in brackets may quote a part
+		text, _, _ = strings.Cut(text, " (")
+	}
+	return errors.New(text)
 }

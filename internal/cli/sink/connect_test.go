@@ -1,6 +1,9 @@
 package sink
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestAnAddressIsNeverTakenForAFile(t *testing.T) {
 	for address, want := range map[string]string{
@@ -21,6 +24,20 @@ func TestAnAddressIsNeverTakenForAFile(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("%s: %s, want %s", address, got, want)
+		}
+	}
+}
+
+func TestNoErrorHasThePassword(t *testing.T) {
+	for address, want := range map[string]string{
+		"host = db password = Tr0mso sslmode = verify-full sslrootcert = no-such.crt": "no-such.crt",
+		"host=db password=my Tr0mso":                         "failed to parse",
+		`host=db password='it\'s Tr0mso' sslmode=odd`:        "sslmode",
+		"postgres://office@db/x?password=Tr0mso&sslmode=odd": "sslmode",
+		"postgres://office:Tr0mso/harbour@db/x":              "",
+	} {
+		if _, _, err := connect(address); err == nil || strings.Contains(err.Error(), "Tr0mso") || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: %v", address, err)
 		}
 	}
 }

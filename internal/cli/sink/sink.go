@@ -49,6 +49,8 @@ type Sink struct {
 	at       position
 	// midway says that the last page to be applied may have failed, or not have been the feed's last, so changes may be waiting.
 	midway bool
+	// stale is the mark on the last page. Such a node may lack a document, or its renewal, so no row is deleted on its word.
+	stale bool
 	// countedAt is when the table was last found to have all its rows.
 	countedAt time.Time
 	// refusedAt is when the waiting changes were last refused. It is zero if none wait.
@@ -133,6 +135,10 @@ func (s *Sink) step(ctx context.Context) (more bool, err error) {
 		page.More = true
 	} else if err != nil {
 		return false, err
+	} else if page.Stale != s.stale {
+		if s.stale, s.midway = page.Stale, true; s.stale {
+			s.cfg.Log.Warn("the node is stale, so deletes wait in tideline_waiting until it is current")
+		}
 	}
 	due := s.midway || !s.refusedAt.IsZero() && time.Since(s.refusedAt) >= retryWaitingAfter
 	if next == s.at && (page.More || !due) {

@@ -5,7 +5,6 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -71,7 +70,7 @@ func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
 		if _, err := tx.ExecContext(ctx, start, s.cfg.Table, s.storableKey(s.cfg.Prefix)); err != nil {
 			return err
 		}
-		if _, err := s.takeWaiting(ctx, tx, 1); err != nil {
+		if _, err := tx.ExecContext(ctx, `DELETE FROM tideline_waiting WHERE name IN ($1, $2)`, s.cfg.Table, s.unmarkedName()); err != nil {
 			return err
 		}
 	}
@@ -117,12 +116,19 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 	if err := s.forgetWaiting(ctx, tx, changes); err != nil {
 		return err
 	}
+	var doubted []api.Change
+	if s.stale {
+		changes, doubted = docsAndDeletes(changes)
+	}
 	if err := s.counted(ctx, tx, s.rowsOf(ctx, tx, changes), func() error {
 		left, err := s.writeWhatFits(ctx, tx, changes, next.pass)
+		if err == nil && !s.at.complete {
+			err = s.noteUnmarked(ctx, tx, changes, next.pass)
+		}
 		if err != nil {
 			return err
 		}
-		return s.putAside(ctx, tx, left, next.pass)
+		return s.putAside(ctx, tx, append(changesOf(left), doubted...), next.pass)
 	}); err != nil {
 		return err
 	}
@@ -136,24 +142,6 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 		return nil
 	}
 	return s.writeWaiting(ctx, tx, next.pass)
-}
-
-// sweep deletes the rows that a whole pass did not meet. If the database refuses that, they wait as deletes.
-func (s *Sink) sweep(ctx context.Context, tx *sql.Tx, pass int64) error {
-	// The old row of a document that waits may yet be updated, and keep the columns that others have added.
-	unmet := ` FROM ` + s.table() + ` WHERE pass < $1 AND key NOT IN (SELECT key FROM tideline_waiting WHERE name = $2 AND pass = $1)`
-	refusal, err := s.attempt(ctx, tx, func() error {
-		if err := s.deleteFrom(ctx, tx, unmet, pass, s.cfg.Table); err != nil {
-			return err
-		}
-		return s.setConstraints(ctx, tx, "IMMEDIATE")
-	})
-	if err != nil || refusal == nil {
-		return err
-	}
-	_, err = tx.ExecContext(ctx, `INSERT INTO tideline_waiting SELECT CAST($2 AS TEXT), key, '', CAST($1 AS BIGINT)`+unmet+
-		` ON CONFLICT (name, key) DO UPDATE SET doc = '', pass = excluded.pass`, pass, s.cfg.Table)
-	return err
 }
 
 // refused is a change that the database would not take.
@@ -194,18 +182,28 @@ func (s *Sink) doWhatFits(ctx context.Context, tx *sql.Tx, changes []api.Change,
 // write makes some changes as one. Constraints that may be deferred are checked at its end,
 // since a refusal at the commit would not say which changes it is for.
 func (s *Sink) write(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) error {
-	isDelete := func(change api.Change) bool { return change.Deleted }
-	isDoc := func(change api.Change) bool { return !change.Deleted }
+	docs, deletes := docsAndDeletes(changes)
 	if err := s.setConstraints(ctx, tx, "DEFERRED"); err != nil {
 		return err
 	}
-	if err := s.writeRows(ctx, tx, slices.DeleteFunc(slices.Clone(changes), isDelete), pass); err != nil {
+	if err := s.writeRows(ctx, tx, docs, pass); err != nil {
 		return err
 	}
-	if err := s.deleteRows(ctx, tx, slices.DeleteFunc(slices.Clone(changes), isDoc)); err != nil {
+	if err := s.deleteRows(ctx, tx, deletes); err != nil {
 		return err
 	}
 	return s.setConstraints(ctx, tx, "IMMEDIATE")
+}
+
+func docsAndDeletes(changes []api.Change) (docs, deletes []api.Change) {
+	for _, change := range changes {
+		if change.Deleted {
+			deletes = append(deletes, change)
+		} else {
+			docs = append(docs, change)
+		}
+	}
+	return docs, deletes
 }
 
 func (s *Sink) setConstraints(ctx context.Context, tx *sql.Tx, when string) (err error) {

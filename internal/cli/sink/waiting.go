@@ -12,14 +12,14 @@ import (
 // The table's owner may add a constraint, such as a unique index. The documents may keep it at every moment
 // and the table still break it on the way, when a value passes from one document to another. So a document that
 // breaks one waits in tideline_waiting, and is tried again whenever the sink has reached the end of the feed.
-// So does a delete that a foreign key forbids. Its doc is empty.
+// So does a delete that a foreign key forbids, or that only a stale node has told of. Its doc is empty.
 // The row of a live document is never deleted: it may have columns of the owner's, and other rows may go with it.
 
 const makeWaiting = `CREATE TABLE IF NOT EXISTS tideline_waiting (
 	name TEXT NOT NULL, key TEXT NOT NULL, doc TEXT NOT NULL, pass BIGINT NOT NULL, PRIMARY KEY (name, key))`
 
-func (s *Sink) putAside(ctx context.Context, tx *sql.Tx, left []refused, pass int64) error {
-	for _, change := range left {
+func (s *Sink) putAside(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) error {
+	for _, change := range changes {
 		refusal, err := s.attempt(ctx, tx, func() error {
 			_, err := tx.ExecContext(ctx, `INSERT INTO tideline_waiting VALUES ($1, $2, $3, $4)`, s.cfg.Table, change.Key, string(change.Doc), pass)
 			return err
@@ -46,9 +46,13 @@ func (s *Sink) forgetWaiting(ctx context.Context, tx *sql.Tx, changes []api.Chan
 	return err
 }
 
-// takeWaiting empties the list, and returns what this pass has put there.
+// takeWaiting empties the list, and returns what this pass has put there. Deletes stay while the node is stale.
 func (s *Sink) takeWaiting(ctx context.Context, tx *sql.Tx, pass int64) (waiting []api.Change, _ error) {
-	rows, err := tx.QueryContext(ctx, `SELECT key, doc FROM tideline_waiting WHERE name = $1 AND pass = $2 ORDER BY key`, s.cfg.Table, pass)
+	due := ` FROM tideline_waiting WHERE name = $1`
+	if s.stale {
+		due += ` AND doc <> ''`
+	}
+	rows, err := tx.QueryContext(ctx, `SELECT key, doc`+due+` AND pass = $2 ORDER BY key`, s.cfg.Table, pass)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +67,7 @@ func (s *Sink) takeWaiting(ctx context.Context, tx *sql.Tx, pass int64) (waiting
 	if err := rows.Err(); err != nil {
 		return nil, err
 	}
-	_, err = tx.ExecContext(ctx, `DELETE FROM tideline_waiting WHERE name = $1`, s.cfg.Table)
+	_, err = tx.ExecContext(ctx, `DELETE`+due, s.cfg.Table)
 	return waiting, err
 }
 
@@ -98,7 +102,7 @@ func (s *Sink) tryInRounds(ctx context.Context, tx *sql.Tx, waiting []api.Change
 			s.cfg.Log.Error("the database refuses some changes, so their rows are missing or out of date until they fit; see tideline_waiting",
 				"changes", len(left), "first", left[0].Key, "error", left[0].why)
 			s.refusedAt = time.Now()
-			return s.putAside(ctx, tx, left, pass)
+			return s.putAside(ctx, tx, changesOf(left), pass)
 		}
 		waiting = without(changesOf(left), made)
 		slices.Reverse(waiting) // a chain that runs against the order then needs one more round, and not one for each link

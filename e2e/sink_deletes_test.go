@@ -1,0 +1,63 @@
+package e2e
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/dev/swarm"
+)
+
+// inBothDatabases runs a test on a swarm of three.
+func inBothDatabases(t *testing.T, test func(b sinkBench, sinkFrom func(*swarm.Node))) {
+	for name, open := range map[string]func(*fleet) office{"SQLite": sqliteOffice, "PostgreSQL": postgresOffice} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 3)
+			b := sinkBench{f, open(f)}
+			defer b.office.db.Close()
+			test(b, func(n *swarm.Node) {
+				t.Helper()
+				if out, err := b.command("b", "--once", "--url", n.URL).CombinedOutput(); err != nil {
+					t.Fatalf("%v: %s", err, out)
+				}
+			})
+		})
+	}
+}
+
+func TestSinkDeletesNoRowOnAStaleNodesWord(t *testing.T) {
+	inBothDatabases(t, func(b sinkBench, sinkFrom func(*swarm.Node)) {
+		away := b.Nodes()[2]
+		b.batch("b", map[string]string{"old": `{}`})
+		b.must(swarm.Converge(b.ctx, b.Nodes()))
+		b.isolate(away)
+		b.sink("b", map[string]string{"new": `{}`})
+		b.alter(`ALTER TABLE b ADD COLUMN note TEXT DEFAULT ''; UPDATE b SET note = '=paid'`)
+		b.did(away.Client.Delete(b.ctx, "b/old"))
+		b.did(away.Client.Put(b.ctx, "b/local", json.RawMessage(`{}`)))
+		sinkFrom(away)
+		b.want("key || note", "b", "b/local b/new=paid b/old=paid")
+		b.Heal(away)
+		b.must(swarm.Converge(b.ctx, b.Nodes()))
+		sinkFrom(away)
+		b.want("key || note", "b", "b/local b/new=paid")
+		b.want("key", "tideline_waiting", "")
+	})
+}
+
+func TestSinkKeepsARowWhoseUpdateATriggerSkips(t *testing.T) {
+	inBothDatabases(t, func(b sinkBench, sinkFrom func(*swarm.Node)) {
+		b.sink("b", map[string]string{"same": `{}`, "edited": `{}`, "gone": `{}`})
+		if strings.HasPrefix(b.office.address, "postgres:") {
+			b.alter(`CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+				CREATE TRIGGER unchanged BEFORE UPDATE ON b FOR EACH ROW WHEN (NEW.doc::text = OLD.doc::text) EXECUTE FUNCTION skip()`)
+		} else {
+			b.alter(`CREATE TRIGGER unchanged BEFORE UPDATE ON b WHEN NEW.doc = OLD.doc BEGIN SELECT RAISE(IGNORE); END`)
+		}
+		b.batch("b", map[string]string{"edited": `{"n":1}`, "gone": ""})
+		b.must(swarm.Converge(b.ctx, b.Nodes()))
+		sinkFrom(b.Nodes()[1])
+		b.want("key || doc", "b", `b/edited{"n":1} b/same{}`)
+		b.want("key", "tideline_waiting", "")
+	})
+}

@@ -1,0 +1,54 @@
+package sink
+
+import (
+	"context"
+	"database/sql"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+// A pass marks each row that it meets by updating it. A trigger may skip that update in silence, so the keys of
+// such rows are kept in tideline_waiting until the sweep, under a name that no table can have.
+
+func (s *Sink) unmarkedName() string { return s.cfg.Table + " (met)" }
+
+// noteUnmarked follows the writing of a page.
+func (s *Sink) noteUnmarked(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) error {
+	docs, _ := docsAndDeletes(changes)
+	if len(docs) == 0 {
+		return nil
+	}
+	list, args := keyList(docs, pass, s.unmarkedName())
+	return s.waitWithNoDoc(ctx, tx, ` FROM `+s.table()+` WHERE pass < $1 AND key IN `+list, args...)
+}
+
+// sweep deletes the rows that a whole pass did not meet. If the node is stale or the database refuses, they wait as deletes.
+func (s *Sink) sweep(ctx context.Context, tx *sql.Tx, pass int64) (err error) {
+	// The old row of a document that waits may yet be updated, and keep the columns that others have added.
+	unmet := ` FROM ` + s.table() + ` WHERE pass < $1 AND NOT EXISTS
+		(SELECT 1 FROM tideline_waiting AS w WHERE w.name IN ($2, $3) AND w.key = ` + s.table() + `.key AND w.pass = $1)`
+	args := []any{pass, s.cfg.Table, s.unmarkedName()}
+	var refusal error
+	if !s.stale {
+		refusal, err = s.attempt(ctx, tx, func() error {
+			if err := s.deleteFrom(ctx, tx, unmet, args...); err != nil {
+				return err
+			}
+			return s.setConstraints(ctx, tx, "IMMEDIATE")
+		})
+	}
+	if err == nil && (s.stale || refusal != nil) {
+		err = s.waitWithNoDoc(ctx, tx, unmet, args...)
+	}
+	if err == nil {
+		_, err = tx.ExecContext(ctx, `DELETE FROM tideline_waiting WHERE name = $1`, s.unmarkedName())
+	}
+	return err
+}
+
+// waitWithNoDoc lists the keys of some rows. The first two arguments are the pass, and the name to list them under.
+func (s *Sink) waitWithNoDoc(ctx context.Context, tx *sql.Tx, rows string, args ...any) error {
+	_, err := tx.ExecContext(ctx, `INSERT INTO tideline_waiting SELECT CAST($2 AS TEXT), key, '', CAST($1 AS BIGINT)`+rows+
+		` ON CONFLICT (name, key) DO UPDATE SET doc = '', pass = excluded.pass`, args...)
+	return err
+}
