@@ -1,6 +1,6 @@
 # An epoch that a returning depot proposes expires holds which the majority has been renewing all along
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -35,6 +35,11 @@ time, by which the fold expires documents. Neither leadBallot nor Request asks w
 
 It showed in 7 runs of 7, in the first outage. With --control the epoch is asked for once the backlog has arrived.
 
+## The fix
+
+A draft that moves the time on gets no hash until a majority has found that it expires nothing which they know to be renewed. After an objection, the next draft keeps the parent's time. [Entry 351](../351-an-epochs-time-and-its-cut.md) has the options and the cost.
+
 ## The test
 
+`TestAnEpochFromADepotThatIsBehindExpiresNoRenewedHold`, in `internal/replica`. `TestAnEpochAmidRenewalsKeepsItsTime` shows that renewals which are merely on their way hold nothing back.
 `lab/bugs/testdata/returning-depots-epoch-expires-renewed-holds` stages it on real nodes.

@@ -30,8 +30,10 @@ func (r review) merge(o review) review {
 
 // isCleared reports whether a draft needs no more review.
 func (c *Compact) isCleared(d *draft) bool {
-	return 2*d.review.cleared.Count() > len(c.voters) || epoch.SameSeats(d.value.Voters, c.voters) && !c.movesTimeOn(d)
+	return 2*d.review.cleared.Count() > len(c.voters) || c.keepsSeats(d) && !c.movesTimeOn(d)
 }
+
+func (c *Compact) keepsSeats(d *draft) bool { return epoch.SameSeats(d.value.Voters, c.voters) }
 
 func (c *Compact) movesTimeOn(d *draft) bool { return d.value.Time > c.time }
 
@@ -41,7 +43,7 @@ func (c *Compact) disputed(d *draft) bool { return d.review.objected && !c.isCle
 // mayPropose reports whether a draft may have its hash. The programs of formats 8 and 9 review only a change of seats,
 // so while they may be among the voters, it is enough that nobody has objected.
 func (c *Compact) mayPropose(d *draft, now time.Time) bool {
-	someAreMute := (d.value.Format == epoch.Format8 || d.value.Format == epoch.Format9) && epoch.SameSeats(d.value.Voters, c.voters)
+	someAreMute := (d.value.Format == epoch.Format8 || d.value.Format == epoch.Format9) && c.keepsSeats(d)
 	return c.isCleared(d) || someAreMute && !d.review.objected && c.silence(now) >= c.witnessTimeout()
 }
 
@@ -62,7 +64,7 @@ func (c *Compact) reviewDraft(now time.Time) {
 	say := func(clears bool) {
 		switch d.reviewed = true; {
 		case c.instance != startedIn:
-		case clears && c.store.MaySeat(d.value.Voters):
+		case clears && (c.keepsSeats(d) || c.store.MaySeat(d.value.Voters)):
 			c.hearReview(d, review{cleared: paxos.Single(epoch.Seat(c.voters, c.cfg.Name), true)})
 		default:
 			c.hearReview(d, review{objected: true})

@@ -48,6 +48,13 @@ func BenchmarkClaimsOf600Depots(b *testing.B) {
 				stayer.tidy()
 			}
 		})
+		perClaim(b, "review", claims, func() {
+			v, err := stayer.RawView()
+			stayer.check(err)
+			defer v.Close()
+			_, err = v.SparesRenewals(b.Context(), epoch.Plan{Cut: v.Snapshot.Manifest().Cut, Time: now.UnixMilli()})
+			stayer.check(err)
+		})
 		perClaim(b, "restart", claims, stayer.restart)
 
 		var packed []string
