@@ -242,6 +242,8 @@ type QuarantineEntry struct {
 	Change string `json:"change,omitempty"`
 	// By is the depot whose value beat a superseded one, if that is known.
 	By string `json:"by,omitempty"`
+	// Increments has the JSON pointers of the numbers in Doc that a retry adds, and does not set. Values kept aside have none.
+	Increments []string `json:"increments,omitempty"`
 	// Deletes says that the change was a delete, which a retry would repeat.
 	Deletes bool `json:"deletes,omitempty"`
 	// TTL is the time to live that the change asked for. A retry gives it to a document

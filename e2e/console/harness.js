@@ -6,6 +6,7 @@ import { once } from "node:events";
 import { mkdtempSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
 
@@ -42,7 +43,7 @@ export async function startSwarm(size, leaves = 0) {
   };
 }
 
-export async function startBrowser() {
+export async function startBrowser({ latencyMs } = {}) {
   const browser = await chromium.launch({ executablePath: CHROME });
   const faults = [];
   return {
@@ -53,6 +54,7 @@ export async function startBrowser() {
       page.on("pageerror", (error) => faults.push(error.stack));
       page.on("console", (m) => m.type() === "error" && !m.text().startsWith("Failed to load resource") && faults.push(m.text()));
       page.on("request", (r) => new URL(r.url()).origin !== new URL(url).origin && faults.push(`fetched ${r.url()}`));
+      if (latencyMs) await page.route("**/v1/**", (route) => sleep(latencyMs).then(() => route.continue()));
       await page.goto(url);
       return page;
     },

@@ -318,7 +318,7 @@ test("a browser whose clock is days ahead moves no deadline, and hides no writes
   await page.addInitScript("{ const now = Date.now; Date.now = () => now() + 3 * 86_400_000; }");
   await page.reload();
   await press(page, "Edit");
-  await page.getByLabel("Document", { exact: true }).fill('{"ship":"Ada"}');
+  await page.getByLabel("Document", { exact: true }).fill('{"ship":"Ada","berth":null}'); // which takes a put
   await page.route("**/v1/status", async (route) => route.fulfill({ json: { ...JSON.parse(await swarm.read(HOME, "status")), time: undefined } }));
   await press(page, "Save");
   await shows(page, ".notice", /Saved|nothing was written/);
@@ -327,8 +327,13 @@ test("a browser whose clock is days ahead moves no deadline, and hides no writes
   await press(page, "Save");
   await shows(page, ".notice", "Saved");
   const { doc, expires } = await hold();
-  assert.deepEqual(doc, { ship: "Ada" });
+  assert.deepEqual(doc, { ship: "Ada", berth: null });
   assert.ok(Math.abs(Date.parse(expires) - before) < 3600_000, expires);
+  await press(page, "Edit");
+  await page.getByLabel("Document", { exact: true }).fill('{"ship":"Bea"}');
+  await press(page, "Save");
+  await shows(page, ".document", "Bea");
+  assert.equal((await hold()).expires, expires);
 
   await page.goto(`${swarm.urls[HOME]}/#outcome?node=${awayName}`);
   await page.getByLabel("Key prefix").fill("container/");

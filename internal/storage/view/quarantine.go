@@ -108,7 +108,7 @@ func (v *View) Quarantine(ctx context.Context, prefix string, after QuarantineID
 func (v *View) presentHeld(key string, h *crdt.Held, committed []crdt.Held) (api.QuarantineEntry, error) {
 	id := idOf(key, h)
 	entry := api.QuarantineEntry{ID: id.String(), Key: strings.Clone(key), Reason: h.Reason.String(), Doc: h.JSON(), Time: timeOf(h.Time)}
-	entry.Deletes, entry.TTL = h.Deletes, api.TTLOf(h.TTL)
+	entry.Deletes, entry.TTL, entry.Increments = h.Deletes, api.TTLOf(h.TTL), h.Increments()
 	if h.Writer != 0 {
 		entry.Change = clock.Dot{Writer: h.Writer, Seq: h.Seq}.String()
 	}

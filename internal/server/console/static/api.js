@@ -60,7 +60,10 @@ export function editDoc(edit) {
   return call("POST", "v1/batch", { body: stringify({ edits: [edit] }) });
 }
 
-export const patchDoc = (key, doc) => editDoc({ op: "patch", key, doc });
+/** Counts the quarantine entries of a key, which need have no document. */
+export async function countEntries(key) {
+  return (await list("quarantine", { prefix: key, limit: 1000 })).entries.filter((entry) => entry.key === key).length;
+}
 
 /** Reads one page of the documents that match a selector. */
 export async function search({ prefix, where, after = "" }, limit) {

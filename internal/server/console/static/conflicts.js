@@ -1,6 +1,6 @@
 // A document's conflicts as choices, and the write that makes one.
 
-import { getDoc, patchDoc } from "./api.js";
+import { editDoc, getDoc } from "./api.js";
 import { h } from "./dom.js";
 import { brief, moment } from "./format.js";
 import { at, bare, isObject, pathOf, put, stringify } from "./json.js";
@@ -30,18 +30,15 @@ export function disputes({ doc, conflicts }) {
   return [...fields.values()];
 }
 
-/**
- * Writes the chosen value, unless the field has changed since it was shown. The
- * write has no condition: that would make it a claim, which could put an
- * application's own claim in quarantine.
- */
+/** Writes the chosen value, unless the field has changed since it was shown. */
 export async function resolve(key, dispute, value) {
   const now = await getDoc(key);
   if (!now || !disputes(now).some((each) => stringify(each) === stringify(dispute))) {
     throw new Error("That field changed while you were looking, so nothing was written.");
   }
   // An object that shows needs only naming, which leaves its members as they are.
-  await patchDoc(key, put(undefined, dispute.path, value === dispute.shown && isObject(value) ? bare() : value));
+  const doc = put(undefined, dispute.path, value === dispute.shown && isObject(value) ? bare() : value);
+  await editDoc({ op: "patch", key, doc, if_match: now.version });
 }
 
 export function disputeView(dispute, choose, disabled) {

@@ -1,8 +1,8 @@
 // The document browser: all documents, or only those with conflicts.
 
-import { getDoc, list, search } from "./api.js";
+import { countEntries, getDoc, list, search } from "./api.js";
 import { disputes, disputeView, resolve } from "./conflicts.js";
-import { h, redraw } from "./dom.js";
+import { confirm, h, redraw } from "./dom.js";
 import { confirmDelete, deleteDoc, Draft, parseObject } from "./editor.js";
 import { brief, moment, plural } from "./format.js";
 import { stringify } from "./json.js";
@@ -11,6 +11,11 @@ import { Task } from "./task.js";
 
 const PAGE = 50;
 const MAX_EMPTY_PAGES = 20; // a page that finds nothing has still cost the node some work
+
+function standing({ key, final }) {
+  if (!final) return "Not yet in a committed epoch.";
+  return /^@home\/[^/]+\//.test(key) ? "Its home has granted it." : "A committed epoch holds all of it.";
+}
 
 export function documentsPage({ conflicts }) {
   const name = conflicts ? "conflicts" : "documents";
@@ -49,9 +54,14 @@ export function documentsPage({ conflicts }) {
     redraw();
   }
 
+  async function dropDraft() {
+    if (!draft?.typedIn || (await confirm("Drop what you have typed?", `Your changes to ${brief(draft.key, 60) || "a new document"} have not been saved.`, "Drop"))) begin(null);
+  }
+
   const save = () => reading.run(async () => {
-    await draft.save();
-    open = { key: draft.key };
+    const saved = draft;
+    await saved.save();
+    open = { key: saved.key };
     draft = null;
     history.replaceState(null, "", `#${name}?${new URLSearchParams(open)}`);
     await Promise.all([read(open), !conflicts && load(page?.query ?? { prefix: typed })]);
@@ -68,7 +78,9 @@ export function documentsPage({ conflicts }) {
   }
 
   async function read(target) {
-    target.doc = await getDoc(target.key);
+    const doc = await getDoc(target.key);
+    const entries = doc ? doc.quarantined.length + Number(doc.more_quarantined?.digits ?? 0) : await countEntries(target.key);
+    Object.assign(target, { doc, entries });
     // Listing again would cost the node a scan, so the list is corrected in place.
     if (page && target.doc) page.docs = page.docs.map((each) => (each.key === target.key ? target.doc : each));
   }
@@ -114,7 +126,7 @@ export function documentsPage({ conflicts }) {
   }
 
   function detailCard() {
-    const { key, doc } = open;
+    const { key, doc, entries } = open;
     if (draft) {
       return h("section.card.detail",
         h("div.heading", h("h2", draft.shown ? h("code", draft.key) : "A new document")),
@@ -132,12 +144,12 @@ export function documentsPage({ conflicts }) {
         h("button", { disabled: reading.busy, onclick: () => reading.run(() => read(open)) }, "Read again")),
       reading.notice(),
       doc === null && h("p.empty", "No document has this key."),
+      entries > 0 && h("p.notice.warn", h("a", { href: `#quarantine?${new URLSearchParams({ key, exact: true })}` },
+        `This key has ${plural(entries, "entry", "entries")} in quarantine.`)),
       doc && [
-        doc.quarantined.length > 0 && h("p.notice.warn", h("a", { href: `#quarantine?${new URLSearchParams({ key })}` },
-          `This key has ${plural(doc.quarantined.length + Number(doc.more_quarantined?.digits ?? 0), "entry", "entries")} in quarantine.`)),
         h("div", disputes(doc).map((dispute) => disputeView(dispute, choose(dispute), reading.busy))),
         h("pre.document", stringify(doc.doc, "")),
-        h("p.foot", "Version ", h("code", doc.version), doc.final ? ". A committed epoch holds all of it." : ". Not yet in a committed epoch.",
+        h("p.foot", "Version ", h("code", doc.version), `. ${standing(doc)}`,
           doc.expires && ` It expires at ${moment(doc.expires)}.`),
       ],
     );
@@ -145,9 +157,9 @@ export function documentsPage({ conflicts }) {
 
   return {
     enter(parameters, arriving) {
-      typed = parameters.get("prefix") ?? typed;
+      if (parameters.has("prefix")) [typed, selector] = [parameters.get("prefix"), ""];
       if (arriving) load({ prefix: typed, selector: selector.trim() });
-      draft = null;
+      dropDraft();
       open = { key: parameters.get("key") };
       reading.run(async () => {
         if (open.key !== null) await read(open);

@@ -59,6 +59,11 @@ function element(parent, node, want) {
   }
   drawn.set(node, want);
   draw(node, want.children);
+  // Once the user has picked an option, the attribute no longer decides.
+  if (want.tag === "select") {
+    const index = Math.max(0, [...node.options].findIndex((option) => option.defaultSelected));
+    if (node.selectedIndex !== index) node.selectedIndex = index;
+  }
   return node;
 }
 

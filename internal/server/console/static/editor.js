@@ -1,9 +1,9 @@
 // Creating, editing and deleting one document by hand.
 
-import { editDoc, getDoc, nodeTime } from "./api.js";
+import { editDoc, nodeTime } from "./api.js";
 import { confirm, h, redraw } from "./dom.js";
 import { brief } from "./format.js";
-import { isObject, parse, stringify } from "./json.js";
+import { isObject, parse, patchBetween, stringify } from "./json.js";
 
 /** Parses what an operator typed, keeping the digits of its numbers. */
 export function parseObject(text, what) {
@@ -17,14 +17,13 @@ export function parseObject(text, what) {
   return value;
 }
 
-// The console looks before it writes, and does not send a condition. A conditional
-// write is a claim, and would quarantine what other depots were writing just then.
 async function writeIfUnchanged(shown, edit) {
-  const now = await getDoc(edit.key);
-  if (now?.version !== shown?.version) {
+  try {
+    await editDoc({ ...edit, ...(shown ? { if_match: shown.version } : { if_absent: true }) });
+  } catch (error) {
+    if (error.code !== "precondition_failed") throw error;
     throw new Error(shown ? "The document has changed since it was shown, so nothing was written." : "A document has that key already, so nothing was written.");
   }
-  await editDoc(edit);
 }
 
 /** A document that is being typed. shown is the one that it will replace, or null. */
@@ -36,7 +35,10 @@ export class Draft {
   }
 
   async save() {
-    return writeIfUnchanged(this.shown, { op: "put", key: this.key, doc: parseObject(this.text, "The document"), ...(await this.#keptDeadline()) });
+    const doc = parseObject(this.text, "The document");
+    const patch = this.shown && patchBetween(this.shown.doc, doc);
+    const edit = patch ? { op: "patch", doc: patch } : { op: "put", doc, ...(await this.#keptDeadline()) };
+    await writeIfUnchanged(this.shown, { key: this.key, ...edit });
   }
 
   /** A put would take the document's deadline away, so it is given again. */
@@ -55,12 +57,13 @@ export class Draft {
     };
     const typing = (field) => (event) => {
       this[field] = event.target.value;
+      this.typedIn = true;
       redraw();
     };
     return h("form.editor", { onsubmit },
       !this.shown && h("input", { "aria-label": "New key", placeholder: "Its key, such as crane/7", required: true, value: this.key, oninput: typing("key") }),
       h("textarea", { "aria-label": "Document", rows: 16, spellcheck: "false", value: this.text, oninput: typing("text") }),
-      h("div.actions", h("button", { type: "button", onclick: onCancel }, "Cancel"), h("button.primary", { disabled: busy }, "Save")),
+      h("div.actions", h("button", { type: "button", disabled: busy, onclick: onCancel }, "Cancel"), h("button.primary", { disabled: busy }, "Save")),
     );
   }
 }

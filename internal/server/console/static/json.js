@@ -72,3 +72,15 @@ export function leaves(object, above = []) {
   return Object.entries(object).flatMap(([name, value]) =>
     isObject(value) && Object.keys(value).length > 0 ? leaves(value, [...above, name]) : [[[...above, name], value]]);
 }
+
+/** The merge patch (RFC 7396) that turns one object into another. There is none if it would have to store a null. */
+export function patchBetween(from, to) {
+  const patch = bare();
+  for (const name in from) if (!(name in to)) patch[name] = null;
+  for (const [name, value] of Object.entries(to)) {
+    if (name in from && stringify(from[name]) === stringify(value)) continue;
+    patch[name] = isObject(value) ? patchBetween(isObject(from[name]) ? from[name] : bare(), value) : value;
+    if (patch[name] === null) return null;
+  }
+  return patch;
+}

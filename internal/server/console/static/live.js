@@ -27,6 +27,9 @@ export function figure(name, labels = "", figures = live.figures) {
   return figures.get(name)?.reduce((sum, series) => sum + (series.labels.includes(labels) ? series.value : 0), 0);
 }
 
+/** The depots and leaves to pick from, with the one that is picked, even if the roster has yet to arrive. */
+export const nodeNames = (picked) => [...new Set([...live.members, ...live.leaves].map((node) => node.name).concat(picked || []))];
+
 const censusMetrics = { conflicts: "tideline_conflicted_documents", quarantine: "tideline_quarantine_entries" };
 const listed = {};
 

@@ -5,7 +5,8 @@ import { confirm, h, redraw } from "./dom.js";
 import { live, refreshMembers } from "./live.js";
 import { Task } from "./task.js";
 
-const task = new Task();
+let shown; // the name of the depot whose panel is open
+const task = new Task(() => shown);
 let cutOff = null; // the depots whose links are cut; null unless this swarm is run by `tideline dev`
 let asked = false;
 
@@ -48,6 +49,7 @@ export function memberPanel(depot) {
     changeLinks("GET").catch(() => {}); // any other swarm has no such path
   }
   const { name } = depot;
+  shown = name;
   return h("div.member",
     task.notice(),
     !depot.removed && h("div.actions",

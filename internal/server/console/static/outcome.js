@@ -4,7 +4,7 @@ import { call, nodeTime } from "./api.js";
 import { confirm, h } from "./dom.js";
 import { brief, moment } from "./format.js";
 import { parse, stringify } from "./json.js";
-import { live } from "./live.js";
+import { nodeNames } from "./live.js";
 import { Task } from "./task.js";
 
 const PAGE = 100;
@@ -70,7 +70,7 @@ const picker = (label, field, options) => h("select", { "aria-label": label, onc
   options.map(([value, name]) => h("option", { value, selected: value === String(choice[field]) }, name)));
 
 function view() {
-  const depots = [["", "Pick a depot"], ...live.members.map((m) => [m.name, m.name])];
+  const depots = [["", "Pick a depot"], ...nodeNames(choice.node).map((name) => [name, name])];
   return h("section.card.outcome",
     h("div.heading",
       h("h2", "What became of a depot’s writes"),

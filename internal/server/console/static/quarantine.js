@@ -1,15 +1,15 @@
 // The quarantine: writes that could not land, each beside the document as it is.
 
-import { call, getDoc, list } from "./api.js";
+import { call, getDoc } from "./api.js";
 import { confirm, h, redraw } from "./dom.js";
+import { latestFirstByKey, Listing, sideBySide } from "./entries.js";
 import { brief, count, moment, plural } from "./format.js";
-import { at, leaves, stringify } from "./json.js";
-import { live, noteListed } from "./live.js";
+import { at, leaves, pathOf, stringify } from "./json.js";
+import { nodeNames, noteListed } from "./live.js";
 import { Task } from "./task.js";
 
 // Listing costs the node a scan. So one listing takes all that the API allows, and
-// pages, and a longer prefix, are worked out here. The counts cover every entry.
-const LISTED = 1000;
+// pages, and a longer prefix of a whole listing, are worked out here. The counts cover every entry.
 const PAGE = 20;
 const MAX_FIELDS = 30;
 const MAX_GROUPS = 8;
@@ -30,7 +30,7 @@ const reasons = {
 const actions = {
   retry: {
     path: "retry", verb: "Retry", done: "Retried",
-    effect: "The values held back are written afresh on every depot, over those there now. A deleted document comes back with only those values. Of several entries, each field gets its latest value, and those that delete, or would write over a claim, are left listed.",
+    effect: "The values held back are written afresh on every depot, over those there now, and increments are added. A deleted document comes back with only those values. Of several entries, each field gets its latest value, and those that delete, or would write over a claim, are left listed.",
     effectOfDelete: "This entry is a delete. Retrying it deletes the document as it is now, on every depot.",
     send: (id, inBulk) => call("POST", `v1/quarantine/${id}/retry${inBulk ? "?bulk=true" : ""}`),
   },
@@ -42,19 +42,18 @@ const actions = {
 };
 
 const task = new Task();
-const filter = { key: "", node: "", reason: "" };
+const filter = { key: "", exact: false, node: "", reason: "" };
 const selected = new Set(); // of ids
 const current = new Map(); // from a key to its document, or null, once read
-let entries = null;
-let prefix = ""; // of the listing
-let next = null; // where the listing ended, if there is more
+let listing = null; // null while the first of it is being read, or if that failed
 let offset = 0;
 let counts = null; // of all that the listing's filter selects
 let listings = 0;
 let progress = null; // {done, total, stopped} while entries are being settled
 
-const matching = () => (entries ?? []).filter((e) =>
-  e.key.startsWith(filter.key) && ["", e.node].includes(filter.node) && ["", e.reason].includes(filter.reason));
+const matching = () => (listing?.entries ?? []).filter((e) => (filter.exact ? e.key === filter.key : e.key.startsWith(filter.key)));
+const hasMore = () => listing !== null && !listing.whole;
+const isNarrowed = () => Object.values(listing.query).some(Boolean);
 const onShow = () => matching().slice(offset, offset + PAGE);
 const entriesOf = (n) => plural(n, "entry", "entries");
 
@@ -65,35 +64,31 @@ async function readCurrent() {
 }
 
 function recount() {
-  if (!next && !prefix && !filter.node && !filter.reason) noteListed("quarantine", entries.length);
+  if (listing?.whole && !isNarrowed()) noteListed("quarantine", listing.entries.length);
 }
 
-const selection = (under) => ({ prefix: under, node: filter.node, reason: filter.reason });
-const readCounts = async (query) => JSON.parse(await call("GET", `v1/quarantine/counts?${new URLSearchParams(query)}`));
-
-const load = (under, after = "") => task.run(async () => {
+const load = (prefix) => task.run(async () => {
   const mine = ++listings;
-  prefix = under;
-  const query = selection(under);
-  const page = await list("quarantine", { ...query, after, limit: LISTED });
+  const fresh = new Listing({ prefix, node: filter.node, reason: filter.reason });
+  listing = counts = null;
+  await fresh.readMore();
   if (mine !== listings) return; // a later listing has taken over
-  entries = after ? [...entries, ...page.entries] : page.entries;
-  next = page.next;
+  listing = fresh;
   recount();
   selected.clear();
   current.clear();
   await readCurrent();
-  if (after) return;
+  if (fresh.ofEachDepot) return;
   redraw();
-  const counted = await readCounts(query);
+  const counted = JSON.parse(await call("GET", `v1/quarantine/counts?${new URLSearchParams(fresh.query)}`));
   if (mine === listings) counts = counted;
 });
 
-function show(from, narrowed = {}) {
+const listMore = () => task.run(() => listing.readMore().then(recount).then(readCurrent));
+
+function show(from) {
   offset = from;
-  Object.assign(filter, narrowed);
-  if (filter.key.startsWith(prefix)) task.run(readCurrent);
-  else load("");
+  task.run(readCurrent);
 }
 
 function narrow(to) {
@@ -102,73 +97,65 @@ function narrow(to) {
   load(filter.key);
 }
 
-/** Has the node settle all that the filter selects, a page at a time, however many that is. */
-async function settleAll(action) {
-  const query = selection(filter.key);
-  const settlePage = async (more) => JSON.parse(await call("POST", `v1/quarantine/${action.path}?${new URLSearchParams({ ...query, all: true, limit: LISTED, ...more })}`));
-  let total, trial;
-  await task.run(async () => void ([{ total }, trial] = await Promise.all([readCounts(query), settlePage({ dry_run: true })])));
-  if (total === undefined) return;
-  const staying = trial.refused.length;
-  const forecast = staying > 0 ? ` In a dry run of the first ${count(trial.settled + staying)}, ${count(staying)} stay: ${trial.refused[0].detail}` : "";
-  if (!(await confirm(`${action.verb} all ${entriesOf(total)} that match?`, action.effect + forecast, action.verb))) return;
-  progress = { done: 0, total };
-  task.run(async () => {
-    let refused = [];
-    try {
-      for (let after = ""; after !== null && !progress.stopped; ) {
-        const page = await settlePage({ after });
-        progress.done += page.settled;
-        refused = refused.concat(page.refused);
-        after = page.next;
-        redraw();
-      }
-      if (refused.length > 0) throw new Error(`${action.done} ${count(progress.done)}, and ${count(refused.length)} stay: ${refused[0].detail}`);
-      return `${action.done} ${entriesOf(progress.done)}.`;
-    } finally {
-      progress = null;
-      await load(query.prefix);
-    }
-  });
+function typePrefix(key) {
+  Object.assign(filter, { key, exact: false });
+  if (listing?.whole && key.startsWith(listing.query.prefix)) show(0);
+  else narrow({});
 }
 
-/** Goes oldest first. The node refuses those that are retried only by themselves, such as deletes. */
-async function settleEach(action, chosen) {
+/** Lists all that the filter selects before it asks, so that no entry which comes later is settled unseen. */
+async function settleAll(action) {
+  const mine = listing;
+  let trial;
+  await task.run(async () => {
+    while (!mine.whole && mine === listing) await mine.readMore();
+    trial = JSON.parse(await call("POST", `v1/quarantine/${action.path}?${new URLSearchParams({ ...mine.query, all: true, limit: 1000, dry_run: true })}`));
+  });
+  if (!trial || mine !== listing) return;
+  const [chosen, staying] = [matching(), trial.refused.length];
+  const forecast = staying > 0 ? ` In a dry run of the first ${count(trial.settled + staying)}, ${count(staying)} stay: ${trial.refused[0].detail}` : "";
+  await settleIfConfirmed(action, chosen, `all ${entriesOf(chosen.length)} that match`, action.effect + forecast);
+}
+
+function settle(action, chosen) {
+  const what = chosen.length === 1 ? `the entry for ${brief(chosen[0].key, 60)}` : entriesOf(chosen.length);
+  return settleIfConfirmed(action, chosen, what, (chosen.length === 1 && chosen[0].deletes && action.effectOfDelete) || action.effect);
+}
+
+async function settleIfConfirmed(action, chosen, what, effect) {
+  if (!(await confirm(`${action.verb} ${what}?`, effect, action.verb))) return;
+  const settled = new Set();
+  progress = { done: 0, total: chosen.length };
+  task.run(() => settleEach(action, chosen, settled).finally(() => {
+    progress = counts = null;
+    if (listing) listing.entries = listing.entries.filter((e) => !settled.has(e.id));
+    recount();
+    return readCurrent();
+  }));
+}
+
+/** Adds to a set the id of each entry that has gone. The node refuses those that are retried only by themselves, such as deletes. */
+async function settleEach(action, chosen, settled) {
   const inBulk = chosen.length > 1;
   const refused = [];
-  let gone = 0;
-  for (const entry of chosen.toSorted((a, b) => Date.parse(a.time) - Date.parse(b.time))) {
-    if (progress.stopped) break;
+  async function settleOne(entry) {
     try {
       await action.send(entry.id, inBulk);
       progress.done++;
     } catch (error) {
-      if (error.code === "conflict" && inBulk) {
-        refused.push(error.message);
-        continue;
-      }
+      if (error.code === "conflict" && inBulk) return void refused.push(error.message);
       if (error.code !== "not_found") throw new Error(`${action.done} ${count(progress.done)} of ${count(chosen.length)}, then failed at ${entry.key}: ${error.message}`);
-      gone++;
     }
-    entries = entries.filter((e) => e.id !== entry.id);
-    recount();
+    settled.add(entry.id);
     selected.delete(entry.id);
     current.delete(entry.key);
     redraw();
   }
+  await sideBySide(latestFirstByKey(chosen), async (entries) => {
+    for (const entry of entries) if (!progress.stopped) await settleOne(entry);
+  });
+  const gone = settled.size - progress.done;
   return `${action.done} ${entriesOf(progress.done)}.${gone > 0 ? ` ${count(gone)} had been settled elsewhere.` : ""}${refused.length > 0 ? ` ${count(refused.length)} stay: ${refused[0]}` : ""}`;
-}
-
-async function settle(action, chosen) {
-  const what = chosen.length === 1 ? `the entry for ${brief(chosen[0].key, 60)}` : entriesOf(chosen.length);
-  const effect = (chosen.length === 1 && chosen[0].deletes && action.effectOfDelete) || action.effect;
-  if (!(await confirm(`${action.verb} ${what}?`, effect, action.verb))) return;
-  progress = { done: 0, total: chosen.length };
-  task.run(() => settleEach(action, chosen).finally(() => {
-    progress = null;
-    counts = null;
-    return readCurrent();
-  }));
 }
 
 function select(chosen, on) {
@@ -182,7 +169,8 @@ const buttons = (chosen, suffix = "") => Object.values(actions).map((action) =>
 function comparison(entry) {
   const fields = leaves(entry.doc);
   const doc = current.get(entry.key);
-  const cell = (value) => h("td", h("code", brief(stringify(value), MAX_VALUE_LENGTH)));
+  const added = new Set(entry.increments?.map((pointer) => stringify(pathOf(pointer))));
+  const cell = (value, note) => h("td", h("code", brief(stringify(value), MAX_VALUE_LENGTH)), note);
   const now = (path) => {
     if (!doc) return h("td.muted", doc === null ? "no document" : "…");
     return at(doc, path) === undefined ? h("td.muted", "not set") : cell(at(doc, path));
@@ -190,7 +178,7 @@ function comparison(entry) {
   return h("table.comparison",
     h("thead", h("tr", h("th", "Field"), h("th", "Held back"), h("th", "In the document now"))),
     h("tbody",
-      fields.slice(0, MAX_FIELDS).map(([path, value]) => h("tr", h("td", path.join(" › ")), cell(value), now(path))),
+      fields.slice(0, MAX_FIELDS).map(([path, value]) => h("tr", h("td", path.join(" › ")), cell(value, added.has(stringify(path)) && " to add"), now(path))),
       fields.length > MAX_FIELDS && h("tr", h("td.muted", { colspan: 3 }, `and ${plural(fields.length - MAX_FIELDS, "more field")}`)),
       entry.ttl && h("tr", h("td.muted", { colspan: 3 }, entry.ttl === "never" ? "It took the document's deadline away, and a retry does so too."
         : `With a time to live of ${entry.ttl}. A retry gives that to a document that it creates, or puts off a nearer deadline.`)),
@@ -224,7 +212,7 @@ function countsView() {
   const line = (label, groups, field, nameOf = String) => {
     const largest = Object.entries(groups).filter(([name]) => name).sort((a, b) => b[1] - a[1]);
     return largest.length > 0 && h("div", h("span.muted", label),
-      largest.slice(0, MAX_GROUPS).map(([name, n]) => h("button.chip", { onclick: () => narrow({ [field]: name }) }, brief(nameOf(name), 40), h("b", count(n)))),
+      largest.slice(0, MAX_GROUPS).map(([name, n]) => h("button.chip", { onclick: () => narrow({ [field]: name, exact: false }) }, brief(nameOf(name), 40), h("b", count(n)))),
       largest.length > MAX_GROUPS && `and ${count(largest.length - MAX_GROUPS)} more`);
   };
   return h("div.counts",
@@ -244,13 +232,13 @@ function bulkBar(matches) {
     h("label", h("input", { type: "checkbox", checked: chosen.length === matches.length, onchange: (e) => select(matches, e.target.checked) }), `Select all ${count(matches.length)}`),
     h("span.muted", chosen.length > 0 && `${count(chosen.length)} selected`),
     buttons(chosen, " selected"),
-    next && Object.values(actions).map((action) => h("button", { disabled: task.busy, onclick: () => settleAll(action) }, `${action.verb} all that match`)));
+    hasMore() && Object.values(actions).map((action) => h("button", { disabled: task.busy, onclick: () => settleAll(action) }, `${action.verb} all that match`)));
 }
 
 function whyNone() {
-  if (entries === null) return task.busy && "Reading…";
-  if (next) return "None of those listed so far matches.";
-  return entries.length > 0 || prefix || filter.node || filter.reason ? "No entry matches." : "The quarantine is empty: no write is held back.";
+  if (listing === null) return task.busy && "Reading…";
+  if (hasMore() || listing.unreached.length > 0) return "None of those listed so far matches.";
+  return listing.entries.length > 0 || isNarrowed() ? "No entry matches." : "The quarantine is empty: no write is held back.";
 }
 
 function view() {
@@ -258,21 +246,23 @@ function view() {
   return h("section.card.quarantine",
     h("div.heading",
       h("h2", "Quarantine"),
-      h("input", { type: "search", placeholder: "Keys that start with…", "aria-label": "Key prefix", value: filter.key, oninput: (e) => show(0, { key: e.target.value }) }),
-      picker("node", "Any depot", live.members.map((m) => m.name), String),
+      h("input", { type: "search", placeholder: "Keys that start with…", "aria-label": "Key prefix", value: filter.key, oninput: (e) => typePrefix(e.target.value) }),
+      picker("node", "Any depot", nodeNames(filter.node), String),
       picker("reason", "Any reason", Object.keys(reasons), (reason) => reasons[reason].tag),
       h("button", { disabled: task.busy, onclick: () => load(filter.key) }, "Read again"),
     ),
     task.notice(),
-    counts?.total > 0 && countsView(),
-    (matches.length > 0 || next) && bulkBar(matches),
+    listing?.unreached.length > 0 && h("p.notice.warn", `Some entries may be missing, since these depots’ lists could not be read: ${listing.unreached.join(", ")}.`),
+    filter.exact && h("p.foot", "Only this key’s entries are shown, and not those of keys that start with it."),
+    counts?.total > 0 && !filter.exact && countsView(),
+    (matches.length > 0 || hasMore()) && bulkBar(matches),
     matches.length === 0 && h("p.empty", whyNone()),
     h("div", onShow().map(entryView)),
-    (matches.length > PAGE || next) && h("div.actions",
+    (matches.length > PAGE || hasMore()) && h("div.actions",
       h("span.muted", matches.length > 0 && `${count(offset + 1)} to ${count(offset + onShow().length)} of ${count(matches.length)}`),
       h("button", { disabled: offset === 0, onclick: () => show(offset - PAGE) }, "Previous"),
       h("button", { disabled: offset + PAGE >= matches.length, onclick: () => show(offset + PAGE) }, "Next"),
-      next && h("button", { disabled: task.busy, onclick: () => load(prefix, next) }, "List more from the node"),
+      hasMore() && h("button", { disabled: task.busy, onclick: listMore }, "List more from the node"),
     ),
   );
 }
@@ -280,9 +270,10 @@ function view() {
 export const quarantinePage = {
   enter(parameters) {
     filter.key = parameters.get("key") ?? "";
+    filter.exact = parameters.has("exact");
     filter.node = parameters.get("node") ?? "";
     filter.reason = parameters.get("reason") ?? "";
-    if (!progress) load(filter.key);
+    load(filter.key);
   },
   view,
 };

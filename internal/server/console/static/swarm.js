@@ -75,11 +75,15 @@ function rejoinCard(rejoin) {
   );
 }
 
-const compaction = new Task();
+let committed = 0; // the last epoch that this page asked for, which the status may not have yet
+const compaction = new Task(() => Math.max(committed, live.status.epoch.number));
 
 async function compact() {
   if (!(await confirm("Compact now?", "Every connected depot builds the next epoch, while writes go on. Depots that are away will fetch it when they return.", "Compact"))) return;
-  compaction.run(async () => `Epoch ${JSON.parse(await call("POST", "v1/epochs")).epoch.number} is committed.`);
+  compaction.run(async () => {
+    committed = JSON.parse(await call("POST", "v1/epochs")).epoch.number;
+    return `Epoch ${committed} is committed.`;
+  });
 }
 
 function epochsCard(all) {

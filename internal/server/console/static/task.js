@@ -4,6 +4,13 @@ import { h, redraw } from "./dom.js";
 export class Task {
   #running = 0;
   #outcome = null;
+  #topic;
+  #endedOn;
+
+  /** An outcome is shown only while topic() gives what it gave when the work ended. */
+  constructor(topic = () => null) {
+    this.#topic = topic;
+  }
 
   get busy() {
     return this.#running > 0;
@@ -20,11 +27,13 @@ export class Task {
     } catch (error) {
       this.#outcome = h("p.notice.bad", { role: "alert" }, error.message[0].toUpperCase() + error.message.slice(1));
     }
+    this.#endedOn = this.#topic();
     this.#running--;
     redraw();
   }
 
   notice() {
+    if (this.#topic() !== this.#endedOn) this.#outcome = null;
     return this.#outcome;
   }
 }
