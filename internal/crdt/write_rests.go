@@ -35,7 +35,7 @@ func (s *State) RestsOn(edit *Edit, by Author, rests func(clock.Dot)) {
 			f := fieldOutcome{stands: l.fate == standing, shown: s.latestValue(lo, hi), time: by.Time}
 			if decided := edit.op == Put || asked.decides(p); f.stands && (decided || withinAny(p, asked.counters)) {
 				f.written = !decided || f.shown != nil && f.shown.Dot() == by.Dot
-				f.leftAlone = !f.written
+				f.leftAlone, f.addedTo = !f.written, !decided
 			}
 			if f.written {
 				f.ahead = s.removedSince(lo, hi, by.Time)
@@ -50,13 +50,21 @@ func (s *State) RestsOn(edit *Edit, by Author, rests func(clock.Dot)) {
 	}
 }
 
+// ShowsBy is [State.RestsOn] for a write that goes by all that the document shows, as one with a condition does. The state is the one that it found.
+func (s *State) ShowsBy(by Author, rests func(clock.Dot)) {
+	by.Seq = 0 // none of it is the write's own
+	s.RestsOn(&Edit{op: Put}, by, rests)
+}
+
 // fieldOutcome is what an edit has made of one field of an incarnation.
 type fieldOutcome struct {
 	stands bool // the incarnation does
 	// written says that the edit set the field or added to it, and leftAlone that it wanted the field as it was.
 	written, leftAlone bool
-	shown              *Entry // the value that won
-	time               int64  // of the edit
+	// addedTo says that it only added, and so rests on the set or removal that it counts from. Others' increments add up in any order.
+	addedTo bool
+	shown   *Entry // the value that won
+	time    int64  // of the edit
 	// ahead has the removed values that would beat the edit, since their writers' clocks were ahead of ours.
 	ahead []clock.Dot
 }
@@ -69,12 +77,14 @@ func (f *fieldOutcome) restsOn(e *Entry) bool {
 	case Create, Expiry:
 		return f.stands
 	case Value:
-		return f.leftAlone && f.shown != nil && e.Time == f.shown.Time
+		return (f.leftAlone || f.addedTo) && f.shown != nil && e.Time == f.shown.Time
 	case Removal:
 		// A value that its own writer removed may have been dropped, and then only the removal's time tells of it.
 		hides := func(d clock.Dot) bool { return covers(e.CausalContext, d) }
-		return f.leftAlone || f.written && (e.Time >= f.time || slices.ContainsFunc(f.ahead, hides))
-	case Shard, Reset, Taken, Spelling:
+		return f.leftAlone || f.addedTo || f.written && (e.Time >= f.time || slices.ContainsFunc(f.ahead, hides))
+	case Reset, Taken, Spelling:
+		return f.leftAlone || f.addedTo
+	case Shard:
 		return f.leftAlone
 	default:
 		return false

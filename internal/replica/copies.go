@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -23,13 +24,16 @@ func (r *Replica) makeSureOfDisk() error {
 	if err := r.store.Sync(); err != nil {
 		return err
 	}
+	if r.front.IsRetired() {
+		return errors.New("this depot has been removed, and can pass nothing on")
+	}
 	if r.damaged() { // the asker may be the very depot that it is fetching from
 		return store.ErrRepairing
 	}
 	return r.store.Health().Failure // after one failed sync, a later success proves nothing
 }
 
-// AwaitCopies is [copies.Copies.Await].
+// AwaitCopies is [copies.Copies.Await], among the depots that have not been removed.
 func (r *Replica) AwaitCopies(needs copies.Needs, want int, wait time.Duration, done func(copies int)) {
-	r.copies.Await(needs, want, wait, done)
+	r.copies.AwaitAmong(func(name string) bool { return !r.members.Removed(name) }, needs, want, wait, done)
 }

@@ -46,6 +46,16 @@ func TestADepotThatIsFetchingItsSnapshotAgainIsNoCopyOfIt(t *testing.T) {
 	}
 }
 
+func TestADepotThatKnowsOfItsRemovalIsNoCopy(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, "a", "b")
+	awaitCurrent(s...)
+	s[1].front.Retire()
+	if count := s[0].copiesOfAll(5 * time.Second); count != 1 {
+		t.Errorf("%d copies are counted", count)
+	}
+}
+
 // handDriven keeps frames and jobs, so that the test can choose their order.
 type handDriven struct {
 	host.Host

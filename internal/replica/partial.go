@@ -123,7 +123,7 @@ func (r *Replica) awaitTwoDepots(changes []clock.Dot, wait time.Duration, done f
 	} else if hasOneVoter {
 		wait = soleVoterWait
 	}
-	r.copies.Await(copies.Needs{Changes: changes}, withTheLeaf, wait, func(count int) { done(count >= withTheLeaf || hasOneVoter) })
+	r.AwaitCopies(copies.Needs{Changes: changes}, withTheLeaf, wait, func(count int) { done(count >= withTheLeaf || hasOneVoter) })
 }
 
 // ExpectOthers is for a client that waits for other writers' changes. A partial leaf hears of those that have none of its keys only if it asks.

@@ -74,7 +74,7 @@ func (r *Replica) onlyHere() api.Unshared {
 	own := r.store.OwnChanges()
 	others := slices.DeleteFunc(slices.Sorted(maps.Keys(r.store.Clock().Beyond(r.manifest.Cut))), func(w clock.WriterID) bool { return own[w] > 0 })
 	r.relaying.shared = nil // the neighbour that had them may be the very depot that made them, and have gone since
-	relayed, seconds := r.countUnshared(&r.relaying, others, 0)
+	relayed, seconds := r.countUnshared(&r.relaying, others, r.store.Repairs.Unlisted())
 	u.Relayed, u.Seconds = relayed, max(u.Seconds, seconds)
 	return u
 }

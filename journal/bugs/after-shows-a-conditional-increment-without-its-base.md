@@ -1,6 +1,6 @@
 # Tideline-After and ?copies= do not wait for the version that a conditional write was made on, so a stock of 7 reads as -3
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -27,6 +27,12 @@ that the edit left alone. An increment counts as written, and State.RestsOn take
 
 Seen in 3 runs of 3. With --control the third depot's link is healthy.
 
+## The fix
+
+A step that goes by its document rests on all that this showed (`crdt.State.ShowsBy`): one that matches a version, a retry, and every act of a home. An increment also rests on the set or removal that it counts from, but not on others' increments, of which a busy counter has 600.
+It costs such a write one more pass over the document's entries, and a longer `change`. That was not timed.
+
 ## The test
 
+`TestAReceiptNamesAllThatItsOutcomeRestsOn` in `internal/storage/store` now has conditional writes, and fails without the fix.
 `lab/bugs/testdata/after-shows-a-conditional-increment-without-its-base` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A depot that knows that its log has gone, and cannot make another, goes on acknowledging writes
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -20,6 +20,11 @@ Got: each gets 200, and goes to two files that have no name. After a clean resta
 internal/storage/store/checkpoint.go, freeze: if no new segment can be made, the store fails only once its memory is full, even if the segment in use is known to have lost both of its files.
 Shown in 4 of 4 runs. With --control only the files are removed, and not their folders, and the depot mends itself.
 
+## The fix
+
+As soon as a check or a failed checkpoint finds both files of the log gone, the store refuses writes, until a checkpoint has saved what is in memory and started another. Writes pay nothing, so those between the removal and that check are still acknowledged.
+
 ## The test
 
+`TestNoWriteIsAcknowledgedIntoALogThatIsKnownToHaveGone` in `internal/storage/store` fails without the fix.
 `lab/bugs/testdata/depot-acknowledges-writes-after-its-folder-has-gone` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A leaf counts a removed depot as the second copy of a write, so the loss of the leaf's one disk loses that write
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -26,6 +26,11 @@ a removed depot keeps its leaves' links (internal/replica/members.go, rosterChan
   changes (internal/replica/upstream.go, feeding.Accepts) and answers their questions about copies. It is not current, so it sends
   no update, and the leaf never hears of the removal from it. A leaf with a second upstream moves on after 10 s; one with no other never does.
 
+## The fix
+
+A depot that knows of its removal does not answer as a copy, and a node that knows of it does not count that depot.
+
 ## The test
 
+`TestADepotThatKnowsOfItsRemovalIsNoCopy` in `internal/replica` fails without the fix.
 `lab/bugs/testdata/leaf-counts-a-removed-depot-as-a-copy` stages it on real nodes.

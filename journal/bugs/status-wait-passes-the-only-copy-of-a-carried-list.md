@@ -1,6 +1,6 @@
 # During an upgrade, `status --wait` passes a disk that has the only copy of its superseded values, and replacing it loses them
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -25,6 +25,12 @@ With --control depot0 stays on the old release until its disk is replaced. Shown
 internal/protocol/aside/assessment.go, assess: `case a.isAlone(), e.stage == carried && upgrading` takes a carried segment for copied for as long as
 any member is on the old release, without asking whether any old keeper still has its copy, or is still a member. Nothing makes a new copy at an old depot.
 
+## The fix
+
+A carried list counts as copied only while a keeper on the old release says that it has it (`oldlist.Peers.CheckCopies`). That is asked every 5 s, and afresh for `status --wait`. If all those keepers have been removed there is an alarm.
+So `status --wait` at the only upgraded depot now waits while its old keepers are away.
+
 ## The test
 
+`TestACarriedListCountsAsCopiedOnlyOnAnOldKeepersWord` in `internal/protocol/aside` states the rule.
 `lab/bugs/testdata/status-wait-passes-the-only-copy-of-a-carried-list` stages it on real nodes.

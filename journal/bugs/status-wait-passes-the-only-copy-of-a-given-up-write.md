@@ -1,6 +1,6 @@
 # `status --wait` returns at a depot that holds the only copy of a write, and replacing its disk then destroys that write
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -26,6 +26,11 @@ With --control the operator first waits 20 s. Shown in 3 runs of 3.
 internal/replica/losses/givenup.go, listGivenUp, waits its turn by the depot's place in the roster (12 s for the sixth). Meanwhile the write
 is only in a `.given-up` file (storage/store/repair_givenup.go, saveOverruled), which nothing counts as unshared.
 
+## The fix
+
+The changes in such files count under `unshared.relayed`, and no handover is confirmed while there are any.
+
 ## The test
 
+`TestWritesThatAreReadOnlyAfterTheyWereGivenUpAreListed` in `internal/storage/store` checks the count, across a restart.
 `lab/bugs/testdata/status-wait-passes-the-only-copy-of-a-given-up-write` stages it on real nodes.

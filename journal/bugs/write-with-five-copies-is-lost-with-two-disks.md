@@ -1,6 +1,6 @@
 # A write is answered 200 with copies 5 while its value is on two disks, and the loss of those two loses it for good
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -30,6 +30,12 @@ other disk to have the list, whatever number was asked for. It then returns the 
 
 Seen in 4 runs of 4. With --control all links are fast, so the list reaches all five disks in those ten seconds.
 
+## The fix
+
+A write that may have been sifted has no more copies than its depot's lists of superseded values and spent claims (`aside.Aside.Disks`). In a swarm of over seven a list has four holders, so such a write gets 202 if it asks for more.
+To find more keepers for it was rejected: they would drop the list again as spare, and to mark it for every depot would send a whole backlog's losers to 600 disks. Other writes pay nothing.
+
 ## The test
 
+`TestAWriteWhoseValuesWereSiftedHasOnlyTheCopiesOfItsList` in `internal/daemon/node` fails without the fix.
 `lab/bugs/testdata/write-with-five-copies-is-lost-with-two-disks` stages it on real nodes.

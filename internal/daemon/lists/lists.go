@@ -110,16 +110,20 @@ const lookEvery = 50 * time.Millisecond
 // ConfirmCopies asks the other holders of this disk's lists afresh, and waits until each list is on two disks.
 // It reports false if ctx ends first.
 func (l *Lists) ConfirmCopies(ctx context.Context) bool {
+	l.Old.CheckCopies(ctx)
 	since, err := await(ctx, l, func(done func(time.Time, error)) { done(l.Aside.Doubt(), nil) })
 	return err == nil && until(ctx, func() bool { return len(l.assessSince(ctx, since).Unsafe) == 0 })
 }
 
-// AwaitShared waits until no superseded value is only on this disk. It reports false if ctx ends first.
-func (l *Lists) AwaitShared(ctx context.Context) bool {
-	return until(ctx, func() bool {
-		shared, _ := await(ctx, l, func(done func(bool, error)) { done(l.Aside.Shared(), nil) })
-		return shared
+// AwaitDisks waits until [aside.Aside.Disks] are as many as are wanted, or the wait is over. It returns how many they are.
+func (l *Lists) AwaitDisks(ctx context.Context, want int, wait time.Duration) (disks int) {
+	waiting, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	until(waiting, func() bool {
+		disks, _ = await(ctx, l, func(done func(int, error)) { done(l.Aside.Disks(want), nil) })
+		return disks >= want
 	})
+	return max(disks, 1)
 }
 
 func until(ctx context.Context, holds func() bool) bool {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // AwaitCopies waits until want depots, this one included, have one of this node's writes on disk
@@ -22,28 +24,32 @@ func (n *Node) AwaitCopies(ctx context.Context, change string, want int, wait ti
 	} else if want <= 1 {
 		return 1, nil
 	}
-	deadline, st := time.Now().Add(wait), n.replica.Store()
+	since, deadline, st := cmp.Or(store.WritingSince(ctx), time.Now()), time.Now().Add(wait), n.replica.Store()
 	if st.IsPartial() && change != "" && st.Seq(needs.Changes[0].Writer) < needs.Changes[0].Seq { // it was forwarded, and this leaf could not hand it in
 		count, err := n.countCopies(ctx, needs, want+1, wait)
 		return max(count-1, 1), err
 	}
 	count, err := n.countCopies(ctx, needs, want, wait)
-	if count == 1 || change != "" && !st.MayHaveSifted(needs.Changes[0]) || n.lists.Aside.IsUnused() {
+	if count == 1 {
 		return count, err
 	}
-	// The others may have been sent the change without its beaten values. Those are safe
-	// once a second disk has the list, and the word that the list must have them.
-	listCtx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	if !n.lists.AwaitShared(listCtx) {
-		return 1, ctx.Err()
+	// The others may have been sent the change without its beaten values or spent claims.
+	// Those are on the disks that have the list, and the word that the list must have them.
+	want = 2
+	switch mayBeSifted := change != "" && st.MayHaveSifted(needs.Changes[0]); {
+	case n.lists.Aside.AddedSince(since), mayBeSifted && st.OwnChanges().Covers(needs.Changes[0]):
+		want = count
+	case change != "" && !mayBeSifted || n.lists.Aside.IsUnused():
+		return count, nil
 	}
+	disks := n.lists.AwaitDisks(ctx, want, time.Until(deadline)*3/4) // which leaves time to ask about the word
 	var word copies.Needs
 	for _, w := range st.WritersSinceStart() { // the writer may have changed since the word was written
 		word.Changes = append(word.Changes, clock.Dot{Writer: w, Seq: st.Seq(w)})
 	}
-	if holders, err := n.countCopies(ctx, word, 2, time.Until(deadline)); holders < 2 {
-		return 1, err
+	holders, err := n.countCopies(ctx, word, disks, time.Until(deadline))
+	if holders = min(holders, disks); holders < want {
+		return holders, err
 	}
 	return count, nil
 }

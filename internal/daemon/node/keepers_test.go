@@ -20,7 +20,9 @@ var impatient = aside.Options{Keepers: 3, Patience: 5 * time.Second}
 
 func (d *depot) isKept() bool { return nodetest.IsKept(d.t, d.Node) }
 
-func (d *depot) isShared() bool { return nodetest.OnLoop(d.t, d.Node, d.Lists().Aside.Shared) }
+func (d *depot) isShared() bool {
+	return nodetest.OnLoop(d.t, d.Node, func() bool { return d.Lists().Aside.Disks(2) == 2 })
+}
 
 // holders returns the depots that this one takes to hold an owner's list.
 func (d *depot) holders(owner string) []string {

@@ -1,13 +1,16 @@
 package node_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // The put rests on a batch, which rests on a claim of another key. Each was made in another start.
@@ -54,5 +57,22 @@ func TestATransactionThatWaitsEverywhereHoldsUpNoConfirmation(t *testing.T) {
 	}
 	if count, err := a.AwaitCopies(t.Context(), "", 2, time.Minute); count != 2 || !a.confirms(time.Minute) {
 		t.Errorf("it counts %d copies of its writes (%v), or confirms no handover", count, err)
+	}
+}
+
+// The list is on two disks of three, and so are the values that a sift has put there.
+func TestAWriteWhoseValuesWereSiftedHasOnlyTheCopiesOfItsList(t *testing.T) {
+	s := newSwarmWith(t, 3, aside.Options{Keepers: 1})
+	before := store.WithWritesSince(t.Context(), time.Now())
+	s[2].write(api.Put, "k", `{}`)
+	s[2].listValues("k/", 3)
+	s[2].keepers(s)
+	if count, _ := s[2].AwaitCopies(before, "", 3, 4*time.Second); count > 2 {
+		t.Errorf("%d copies are counted", count)
+	}
+	for want, client := range map[int]context.Context{2: before, 3: store.WithWritesSince(t.Context(), time.Now())} {
+		if count, err := s[2].AwaitCopies(client, "", want, time.Minute); count != want {
+			t.Errorf("%d copies are counted, and not %d: %v", count, want, err)
+		}
 	}
 }

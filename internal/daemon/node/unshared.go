@@ -33,8 +33,8 @@ func (n *Node) ConfirmHandover(ctx context.Context, wait time.Duration) (bool, e
 	deadline := time.Now().Add(wait)
 	listCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	// The lists go first, since the word of where they are is a change too.
-	if !n.lists.ConfirmCopies(listCtx) {
+	// The changes go last, since the word of where the lists are is one, and so is the listing of a write that was given up.
+	if n.replica.Store().Repairs.Unlisted() > 0 || !n.lists.ConfirmCopies(listCtx) {
 		return false, ctx.Err()
 	}
 	count, err := n.countCopies(ctx, n.andAllHeld(copies.Needs{}), 2, time.Until(deadline))

@@ -60,17 +60,48 @@ func (p *Peers) uncarried(ctx context.Context, owner string) (editions []edition
 	inTouch, err := p.oldMembers(ctx)
 	settings, failure := p.Front.Settings(keepersGroup)
 	for _, lacked := range slices.CompactFunc(uncarried, func(a, b aside.Edition) bool { return a.ID == b.ID }) {
-		e := edition{lacked, owner, []string{owner}}
-		for _, name := range slices.Sorted(maps.Keys(settings)) {
-			if keeper, ok := strings.CutPrefix(name, owner+" "+e.ID+" "); ok {
-				serial, _ := strconv.ParseUint(settings[name], 10, 64) // zero asks for nothing
-				e.Serial, e.holders = max(e.Serial, serial), append(e.holders, keeper)
-			}
-		}
+		e := editionIn(settings, owner, lacked)
 		e.holders = slices.DeleteFunc(e.holders, func(name string) bool { return !inTouch[name] })
 		editions = append(editions, e)
 	}
 	return editions, cmp.Or(err, failure)
+}
+
+// editionIn gives an edition all of its holders, and takes it as far as any of them has got.
+func editionIn(settings map[string]string, owner string, known aside.Edition) edition {
+	e := edition{known, owner, []string{owner}}
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		if keeper, ok := strings.CutPrefix(name, owner+" "+e.ID+" "); ok {
+			serial, _ := strconv.ParseUint(settings[name], 10, 64) // zero asks for nothing
+			e.Serial, e.holders = max(e.Serial, serial), append(e.holders, keeper)
+		}
+	}
+	return e
+}
+
+// CheckCopies asks the depots of the old release whether they still have the lists that this disk has carried over.
+func (p *Peers) CheckCopies(ctx context.Context) {
+	p.Aside.CheckOldCopies(func(owner string, carried []aside.Edition) aside.OldCopy {
+		members, err := p.Members(ctx)
+		inTouch, _ := p.oldMembers(ctx)               // after an error there is nobody to ask
+		settings, _ := p.Front.Settings(keepersGroup) // or nothing to ask about
+		found := aside.OldCopyUnknown
+		for _, had := range carried {
+			e := editionIn(settings, owner, aside.Edition{ID: had.ID})
+			stays := func(m api.Member) bool { return !m.Removed && m.Name != p.Name && slices.Contains(e.holders, m.Name) }
+			if e.Serial == 0 { // a later edition has absorbed it
+				continue
+			} else if err == nil && !slices.ContainsFunc(members, stays) {
+				return aside.OldCopyGone
+			}
+			e.holders = slices.DeleteFunc(e.holders, func(name string) bool { return !inTouch[name] })
+			if _, ok := p.askKeepers(ctx, e, request{Op: opCheck}); !ok {
+				return aside.OldCopyUnknown
+			}
+			found = aside.OldCopyFound
+		}
+		return found
+	})
 }
 
 // askKeepers returns the first answer that comes from a whole copy.

@@ -111,6 +111,8 @@ type Aside struct {
 	awaited sync.Map
 	// incomplete, if set, is why the node has values that are not yet in any list.
 	incomplete atomic.Pointer[error]
+	addedAt    atomic.Pointer[time.Time] // see [Aside.AddedSince]
+	oldCopies  sync.Map                  // of [OldCopy], by owner
 
 	// needed is how many other depots must have a draft. If the lists spread, a small swarm has more Keepers than that.
 	needed    int
@@ -187,6 +189,9 @@ func (a *Aside) add(l List, values []segment.Value, st stage, everywhere bool) e
 		if err := a.Outdate(l); err != nil {
 			return err
 		}
+	}
+	if !everywhere && (l == a.Superseded() || l == a.Own(api.ReasonSpent)) {
+		a.addedAt.Store(new(a.host.Now()))
 	}
 	for some := range segment.Split(values, segment.FullBytes) {
 		e, err := a.write(l, segment.Content{Values: some}, st)

@@ -61,10 +61,35 @@ func (a *Aside) Assessment(since time.Time) (st Assessment) {
 	return st
 }
 
-// Shared reports that every superseded or spent value which has left its document is on another disk too, and owed.
-func (a *Aside) Shared() bool {
-	own := slices.Concat(a.catalog.cached(a.Superseded()).segments, a.catalog.cached(a.Own(api.ReasonSpent)).segments)
-	return !a.catalog.isUnread() && !slices.ContainsFunc(own, func(e entry) bool { return e.stage == unshared && a.has(e.id) })
+// Disks returns how many, this one included, are known to have every superseded or spent value that has left this depot's
+// changes, or else most. Those that the list does not owe yet count as on one.
+func (a *Aside) Disks(most int) int {
+	if a.catalog.isUnread() {
+		return 1
+	}
+	a.noteDuties()
+	for _, l := range []List{a.Superseded(), a.Own(api.ReasonSpent)} {
+		d := a.dutyFor(l)
+		if d == nil {
+			continue
+		}
+		for _, e := range d.segments {
+			switch {
+			case !a.has(e.id) || e.everywhere || e.stage == merged:
+			case e.stage == unshared:
+				return 1
+			default: // it has had a second copy, or its values are with a fold's custodians
+				most = min(most, max(2, 1+a.copies(d, e.id, a.inTouch(d.record), time.Time{})))
+			}
+		}
+	}
+	return most
+}
+
+// AddedSince reports whether any have been listed at or after a time, other than those that every depot keeps. It may be called on any goroutine.
+func (a *Aside) AddedSince(t time.Time) bool {
+	at := a.addedAt.Load()
+	return at != nil && !at.Before(t)
 }
 
 func (a *Aside) noteFetched(current bool) {
@@ -83,6 +108,7 @@ func (a *Aside) mayHave(d *duty, e entry) []string {
 func (a *Aside) assess(d *duty, since time.Time, current bool, st *Assessment) {
 	present, own := a.inTouch(d.record), d.Owner == a.name
 	upgrading := a.isUpgrading()
+	oldCopy, _ := a.oldCopies.Load(d.Owner)
 	var alarm api.Alarm
 	for _, e := range d.segments {
 		others := a.mayHave(d, e)
@@ -104,13 +130,14 @@ func (a *Aside) assess(d *duty, since time.Time, current bool, st *Assessment) {
 				alarm = api.Alarmf(api.AlarmListIncomplete, "this disk lacks some of %s's %s values, and has yet to get them from %s, which may have the only copy",
 					d.Owner, d.Reason, strings.Join(others, " or "))
 			}
-		case a.isAlone(), e.stage == carried && upgrading:
+		case a.isAlone(), e.stage == carried && upgrading && oldCopy == OldCopyFound:
 		case !copied || own && e.stage == unshared:
 			st.Unsafe = append(st.Unsafe, d.Owner)
 			if own && !copied && (!e.isOwed() || len(others) == 0) {
 				st.Uncopied += uint64(e.values)
 			}
-			if e.isOwed() && len(others) == 0 && len(d.reports) > 0 && !upgrading && alarm.Code == "" {
+			hasGone := len(d.reports) > 0 && !upgrading || e.stage == carried && upgrading && oldCopy == OldCopyGone
+			if e.isOwed() && len(others) == 0 && hasGone && alarm.Code == "" {
 				alarm = api.Alarmf(api.AlarmListUncopied, "the second copy of %s's %s values has gone. Until it has been made again, this disk has the only one", d.Owner, d.Reason)
 			}
 		}

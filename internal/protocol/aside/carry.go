@@ -81,6 +81,25 @@ func (a *Aside) lackedCarried(r *record) []entry {
 	return slices.DeleteFunc(slices.Clone(r.segments), func(e entry) bool { return e.stage != carried || a.has(e.id) })
 }
 
+// OldCopy is what is known of a list's copies at depots that have yet to be upgraded.
+type OldCopy uint8
+
+// None has answered; or one has just said that it has all that was carried over; or all that had one have been removed.
+const (
+	OldCopyUnknown OldCopy = iota
+	OldCopyFound
+	OldCopyGone
+)
+
+// CheckOldCopies asks about each list whose carried segments this disk has. They count as copied only on such a word. It is called off the loop.
+func (a *Aside) CheckOldCopies(check func(owner string, editions []Edition) OldCopy) {
+	for _, r := range a.catalog.all() {
+		if slices.ContainsFunc(r.segments, func(e entry) bool { return e.stage == carried && a.has(e.id) }) {
+			a.oldCopies.Store(r.Owner, check(r.Owner, r.carried))
+		}
+	}
+}
+
 // Carrying moves what one disk has of a list from the old format to segments. Nothing shows until [Carrying.Finish].
 // To do it twice is harmless. It is used off the loop.
 type Carrying struct {

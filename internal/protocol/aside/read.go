@@ -149,10 +149,11 @@ func (a *Aside) Whole() bool {
 	return err == nil && !slices.ContainsFunc(sources, func(src source) bool { return src.short })
 }
 
-// IsUnused reports that this depot has no superseded values. It may be called on any goroutine.
+// IsUnused reports that this depot has no superseded values or spent claims. It may be called on any goroutine.
 func (a *Aside) IsUnused() bool {
-	sources, err := a.ownSources()
-	return err == nil && len(sources[0].segments) == 0
+	superseded, err := a.catalog.get(a.Superseded())
+	spent, failure := a.catalog.get(a.Own(api.ReasonSpent))
+	return err == nil && failure == nil && !a.hasAny(superseded) && !a.hasAny(spent)
 }
 
 // Of returns this depot's superseded values of one key, in the order of a page. It may be called on any goroutine.

@@ -83,3 +83,6 @@ func Problem(err error) error {
 	}
 	return api.Errorf(code, "%v", err)
 }
+
+// IsRetired reports whether the depot is known to have been removed from the swarm.
+func (f *Front) IsRetired() bool { return f.retired.Load() }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/server/token"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // redisVersion is the release whose replies ours follow. Some clients refuse a
@@ -124,7 +125,7 @@ func (s *session) wait(args []string) error {
 	want := 1 + int(min(max(replicas, 0), api.MaxCopies))
 	ctx, stop := s.untilHangUp()
 	defer stop()
-	held, _ := s.backend.AwaitCopies(ctx, "", want, time.Duration(timeout)*time.Millisecond) // an error only ends the wait
+	held, _ := s.backend.AwaitCopies(store.WithWritesSince(ctx, s.began), "", want, time.Duration(timeout)*time.Millisecond) // an error only ends the wait
 	s.out.integer(int64(held - 1))
 	return nil
 }

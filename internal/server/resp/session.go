@@ -34,8 +34,9 @@ const (
 // session is one client's connection. It belongs to one goroutine.
 type session struct {
 	*Server
-	ctx  context.Context
-	conn net.Conn
+	ctx   context.Context
+	conn  net.Conn
+	began time.Time
 
 	secret string
 	out    reply
@@ -53,7 +54,7 @@ type session struct {
 
 func (s *Server) newSession(ctx context.Context, conn net.Conn) *session {
 	nothing := s.opts.Budget.Share()
-	return &session{Server: s, ctx: ctx, conn: conn, receiving: nothing, queued: nothing, replying: nothing, readAhead: nothing}
+	return &session{Server: s, ctx: ctx, conn: conn, began: time.Now(), receiving: nothing, queued: nothing, replying: nothing, readAhead: nothing}
 }
 
 // role is looked up afresh, so that revoking a token takes effect at once.

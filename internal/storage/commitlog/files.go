@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,7 +50,8 @@ type Files struct {
 	// Refusing means that the disk would not read some of those, when they were last tried.
 	Refusing atomic.Bool
 	// NoGivenUp means that every file of changes that were given up has been dealt with: see givenup.go.
-	NoGivenUp atomic.Bool
+	NoGivenUp      atomic.Bool
+	givenUpChanges sync.Map // by the number of their file
 }
 
 // New reads nothing. [Files.Load] must follow, and then [Files.Recover].

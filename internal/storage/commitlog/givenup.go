@@ -25,10 +25,11 @@ func (f *Files) SaveGivenUp(spans []crdt.Span) error {
 		return err
 	}
 	f.NoGivenUp.Store(false)
+	f.givenUpChanges.Store(number, changesIn(spans))
 	return f.disk.SyncDir(OwnDir)
 }
 
-// GivenUp lists the numbers of those files. Like the two methods below, it is safe for concurrent use.
+// GivenUp lists the numbers of those files. Like the methods below, it is safe for concurrent use.
 func (f *Files) GivenUp() ([]uint64, error) { return listNumbers(f.disk, OwnDir, givenUpSuffix) }
 
 // ReadGivenUp passes on the sound records of one.
@@ -39,5 +40,31 @@ func (f *Files) ReadGivenUp(number uint64, each func(Record) error) (reading, er
 
 // RemoveGivenUp deletes one, durably.
 func (f *Files) RemoveGivenUp(number uint64) error {
+	f.givenUpChanges.Delete(number)
 	return cmp.Or(f.disk.Remove(numberedName(OwnDir, number, givenUpSuffix)), f.disk.SyncDir(OwnDir))
+}
+
+func changesIn(spans []crdt.Span) (count uint64) {
+	for _, span := range spans {
+		count += uint64(span.To - span.From)
+	}
+	return count
+}
+
+// CountGivenUp reads those that an earlier start left, for [Files.GivenUpChanges].
+func (f *Files) CountGivenUp() {
+	numbers, _ := f.GivenUp() // whoever lists their changes meets any error again, and reports it
+	for _, number := range numbers {
+		var count uint64
+		_, _ = f.ReadGivenUp(number, func(rec Record) error { count += changesIn(rec.Spans); return nil })
+		f.givenUpChanges.Store(number, max(count, 1))
+	}
+}
+
+// GivenUpChanges counts the changes in those files, perhaps too high. It does no I/O.
+func (f *Files) GivenUpChanges() (total uint64) {
+	for _, count := range f.givenUpChanges.Range {
+		total += count.(uint64)
+	}
+	return total
 }

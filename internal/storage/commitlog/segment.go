@@ -3,6 +3,8 @@ package commitlog
 import (
 	"cmp"
 	"errors"
+	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -166,6 +168,15 @@ func (f *Files) CloseSegment(seg *Segment, last clock.Dot) error {
 		}
 	}
 	return err
+}
+
+// IsGone reports whether both files of the open segment have been removed, so that no start would read what is written to them.
+func (f *Files) IsGone(seg *Segment) bool {
+	names := segmentNames(seg.Number)
+	return !slices.ContainsFunc(names[:], func(name string) bool {
+		_, err := vfs.SizeOf(f.disk, name)
+		return !errors.Is(err, fs.ErrNotExist)
+	})
 }
 
 // CheckSegment notices that a file of the open segment is gone, or has lost its end.

@@ -181,6 +181,9 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 		if err != nil {
 			return nil, err
 		}
+		if w.goesByDocument(step) {
+			before.ShowsBy(a.by, a.restsOn.add)
+		}
 		step.see = nil // a second attempt would show it the same
 		if !proceed {
 			step.make = nil

@@ -36,6 +36,9 @@ func TestWritesThatAreReadOnlyAfterTheyWereGivenUpAreListed(t *testing.T) {
 			}
 			noError(t, d.Repairs.Forget(d.onlyLoss()))
 			d.crash()
+			if d.Repairs.Unlisted() == 0 {
+				t.Error("the writes that only this disk has are not counted")
+			}
 			noError(t, errors.Join(d.Repairs.ListGivenUp(), d.Repairs.ListGivenUp()))
 			v, err := d.View()
 			noError(t, err)
@@ -49,7 +52,7 @@ func TestWritesThatAreReadOnlyAfterTheyWereGivenUpAreListed(t *testing.T) {
 					t.Errorf("note %d shows as %.20s, and is listed: %t", note, doc.Doc, listed)
 				}
 			}
-			if d.Repairs.HasUnread() || d.Repairs.MayHaveGivenUp() {
+			if d.Repairs.HasUnread() || d.Repairs.MayHaveGivenUp() || d.Repairs.Unlisted() > 0 {
 				t.Errorf("the files are %v", d.disk.Files())
 			}
 		})

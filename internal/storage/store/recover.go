@@ -51,6 +51,7 @@ func (s *Store) recover(tables overlay.Recovered) error {
 	s.showLosses(found.Losses)
 	s.ownChanges = andAllOf(found.Made.Beyond(s.shown.Cut()), s.cfg.Writer)
 	s.noteEarlierReliance()
+	s.files.CountGivenUp()
 	return nil
 }
 

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"context"
 	"strings"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -19,6 +21,14 @@ func (r *reliance) add(d clock.Dot) {
 
 // settling stands in for the edit of a retry or a discard, which rests on what an empty patch would.
 var settling, _ = crdt.ParseEdit(crdt.Patch, []byte("{}"))
+
+// goesByDocument reports whether all that a step finds may decide what it does: it matches a version, retries an entry, or is part of a script.
+func (w *write) goesByDocument(s *step) bool {
+	if s.edit != nil {
+		return s.edit.watched
+	}
+	return s.make != nil || w.script != nil
+}
 
 // nameReliance completes what a write rests on, and returns that as its receipt has it.
 func (st *stage) nameReliance(change *crdt.Change, restsOn reliance) string {
@@ -95,4 +105,17 @@ func (s *Store) HasWhole(changes []clock.Dot) bool {
 	}
 	defer v.Close()
 	return v.HasWhole(changes)
+}
+
+type writingSinceKey struct{}
+
+// WithWritesSince returns the context of a client that made no write before some time.
+func WithWritesSince(client context.Context, t time.Time) context.Context {
+	return context.WithValue(client, writingSinceKey{}, t)
+}
+
+// WritingSince returns that time, or zero.
+func WritingSince(client context.Context) time.Time {
+	t, _ := client.Value(writingSinceKey{}).(time.Time)
+	return t
 }

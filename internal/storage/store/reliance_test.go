@@ -3,6 +3,7 @@ package store_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,7 +26,7 @@ func parseChange(t *testing.T, r store.Receipt) []clock.Dot {
 func TestAReceiptNamesAllThatItsOutcomeRestsOn(t *testing.T) {
 	bodies := []string{`{}`, `{"a":1}`, `{"a":2}`, `{"a":1,"b":{"c":1}}`, `{"b":{"c":1,"d":1}}`, `{"b":3}`, `{"a":null}`, `{"b":{"c":null}}`}
 	judged := 0
-	for seed := range uint64(300) {
+	for seed := range uint64(600) {
 		rng, now := rand.New(rand.NewPCG(seed, 0)), time.UnixMilli(1e6)
 		open := func(w clock.WriterID) *depot {
 			return newDepot(t, seed, writingAs(w), func(c *store.Config) { c.Wall = func() time.Time { return now } })
@@ -59,7 +60,14 @@ func TestAReceiptNamesAllThatItsOutcomeRestsOn(t *testing.T) {
 		if last.Op == api.Patch {
 			last.Doc = []byte(`{"a":null,"b":null}`)
 		}
-		receipt, _ := write(depots[0], last)
+		if version := versionAt(t, depots[0]); seed >= 300 && version != "" { // which makes it rest on every field
+			last = api.Edit{Op: []api.Op{api.Patch, api.Increment}[seed%2], Key: "k", Doc: []byte(`{"a":3}`), IfMatch: api.Matching(version)}
+		}
+		receipt, made := write(depots[0], last)
+		if !made && last.Op == api.Increment { // the field is no counter
+			judged++
+			continue
+		}
 
 		has := clock.Vector{30: clock.Seq(rng.IntN(4)), 40: clock.Seq(rng.IntN(4))}
 		for _, dot := range parseChange(t, receipt) {
@@ -79,8 +87,40 @@ func TestAReceiptNamesAllThatItsOutcomeRestsOn(t *testing.T) {
 			judged++
 		}
 	}
-	if judged < 280 {
-		t.Errorf("a reader with all that the receipt names had to wait in %d stories of 300", 300-judged)
+	if judged < 560 {
+		t.Errorf("a reader with all that the receipt names had to wait in %d stories of 600", 600-judged)
+	}
+}
+
+func versionAt(t *testing.T, d *depot) string {
+	v, err := d.View()
+	noError(t, err)
+	defer v.Close()
+	doc, err := v.Get("k")
+	if noError(t, err); doc.Doc == nil {
+		return ""
+	}
+	return doc.Version
+}
+
+func TestAnIncrementAndAScriptRestOnAnEarlierWritersValue(t *testing.T) {
+	d := newDepot(t, 1)
+	_, err := d.Write([]api.Edit{{Op: api.Put, Key: "k", Doc: []byte(`{}`)}}, "")
+	noError(t, err)
+	set, err := d.Write([]api.Edit{{Op: api.Patch, Key: "k", Doc: []byte(`{"n":10}`)}}, "")
+	noError(t, err)
+	d.crash()
+	put, _ := crdt.ParseEdit(crdt.Put, []byte(`{"n":10,"state":"moored"}`))
+	scripted, err := d.Perform(t.Context(), store.Script{Acts: []store.Act{{Key: "k", Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+		return c.Edit("k", s, put, by)
+	}}}})
+	noError(t, err)
+	added, err := d.Write([]api.Edit{{Op: api.Increment, Key: "k", Doc: []byte(`{"n":-3}`)}}, "")
+	noError(t, err)
+	for _, receipt := range []store.Receipt{scripted, added} {
+		if !slices.Contains(parseChange(t, receipt), set.Change) {
+			t.Errorf("%s does not rest on %v", receipt.Name(), set.Change)
+		}
 	}
 }
 

@@ -123,6 +123,9 @@ func (r *Repairs) givenUpTest(ctx context.Context) func(crdt.Span) bool {
 // MayHaveGivenUp reports that [Repairs.ListGivenUp] may have something to do. It does no I/O.
 func (r *Repairs) MayHaveGivenUp() bool { return !r.files.NoGivenUp.Load() }
 
+// Unlisted counts the changes that wait for that. They are in no clock, so nothing shows that another disk has them.
+func (r *Repairs) Unlisted() uint64 { return r.files.GivenUpChanges() }
+
 // ListGivenUp lists in the quarantine what those files hold, once an epoch has given it up for good.
 // Only one call may run at a time.
 func (r *Repairs) ListGivenUp() error {

@@ -62,6 +62,7 @@ func (r *Repairs) verifySmallFiles() error {
 	if r.store.failed() != nil || r.store.superblock().Manifest == nil {
 		return nil
 	}
+	r.store.failIfLogIsGone()
 	_, damage, err := commitlog.LoadSuperblock(r.store.cfg.FS, r.store.cfg.Name)
 	return errors.Join(
 		r.renewIfDamaged("the file that names the epoch", r.files.VerifyAdoption()),

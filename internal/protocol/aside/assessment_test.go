@@ -1,0 +1,38 @@
+package aside
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
+	"github.com/tidewater-freight/tideline/lab/memfs"
+)
+
+// withOneSegment is a depot that has a list of its own, which no other disk is known to have.
+func withOneSegment(t *testing.T, st stage, members ...Member) (*Aside, *duty) {
+	folder, err := segment.Open(memfs.New(1), "a")
+	if err != nil {
+		t.Fatal(err)
+	}
+	a := &Aside{name: "a", folder: folder, members: members}
+	a.catalog.init()
+	e, err := a.write(a.Superseded(), segment.Content{Values: []segment.Value{{Key: "k", Field: "/f", Value: "1"}}}, st)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return a, &duty{record: &record{List: a.Superseded(), segments: []entry{e}}}
+}
+
+func TestACarriedListCountsAsCopiedOnlyOnAnOldKeepersWord(t *testing.T) {
+	a, d := withOneSegment(t, carried, Member{Name: "a"}, Member{Name: "b", Old: true, InTouch: true})
+	for _, word := range []OldCopy{OldCopyUnknown, OldCopyFound, OldCopyGone} {
+		var st Assessment
+		a.oldCopies.Store("a", word)
+		a.assess(d, time.Time{}, true, &st)
+		hasAlarm := len(st.Alarms) == 1 && st.Alarms[0].Code == api.AlarmListUncopied
+		if (len(st.Unsafe) == 0) != (word == OldCopyFound) || hasAlarm != (word == OldCopyGone) {
+			t.Errorf("with word %d it finds %+v", word, st)
+		}
+	}
+}
