@@ -10,6 +10,8 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
@@ -142,10 +144,12 @@ func TestARetryOfSupersededValuesEndsItsPageOnlyWithAKey(t *testing.T) {
 	alpha.do("PUT /v1/docs/a", `{"ship":"the winner"}`).is(200)
 	alpha.do("PUT /v1/docs/b", `{"ship":"the winner"}`).is(200)
 	var values []segment.Value
+	now := time.Now().UnixMilli()
+	time.Sleep(10 * time.Millisecond) // the values are newer than their documents, and older than their retries
 	for i, age := range []int64{3, 0, 5, 1, 4, 2} {
 		for _, key := range []string{"a", "b"} {
 			value := fmt.Sprintf(`"%d old"`, age)
-			values = append(values, segment.Value{Key: key, Field: "/ship", Value: value, Change: nodetest.Change(1, i+1), Time: 100 - age})
+			values = append(values, segment.Value{Key: key, Field: "/ship", Value: value, Change: nodetest.Change(1, i+1), Time: now + 6 - age})
 		}
 	}
 	nodetest.Supersede(t, alpha.Node, values...)
@@ -161,9 +165,14 @@ func TestARetryOfSupersededValuesEndsItsPageOnlyWithAKey(t *testing.T) {
 
 func TestLapsedValuesAreListedOnlyOnRequestAndAreRetriedNewestFirst(t *testing.T) {
 	alpha := alone(t)
-	for _, ship := range []string{"Ada", "Bea", "Cleo"} {
+	for _, ship := range []string{"Ada", "Bea"} {
 		alpha.do("PUT /v1/docs/hold/1?ttl=1ms", `{"ship":"`+ship+`"}`).is(200)
 		time.Sleep(2 * time.Millisecond)
+	}
+	// The newest has a ttl that outlasts the test.
+	newest := crdt.Lapsed{Doc: []byte(`{"ship":"Cleo"}`), Change: nodetest.Change(1, 1), Time: time.Now().UnixMilli(), TTL: time.Hour.Milliseconds()}
+	if err := alpha.Node.Lists().Lapsed.List("alpha", []segment.Value{lapsed.ValueOf("hold/1", newest, true)}); err != nil {
+		t.Fatal(err)
 	}
 	alpha.do("PUT /v1/docs/other?ttl=1ms", `{}`).is(200)
 	time.Sleep(2 * time.Millisecond)
@@ -175,9 +184,11 @@ func TestLapsedValuesAreListedOnlyOnRequestAndAreRetriedNewestFirst(t *testing.T
 	alpha.do("GET /v1/quarantine?reason=lapsed&node=nobody", "").is(404)
 
 	alpha.do("PUT /v1/docs/hold/1", `{"berth":4}`).is(200)
+	alpha.do("POST /v1/quarantine/retry?reason=lapsed&prefix=hold/&limit=1", "").is(200, `"settled":0`, `other values by now`)
+	alpha.do("DELETE /v1/docs/hold/1", "").is(200)
 	alpha.do("POST /v1/quarantine/retry?reason=lapsed&prefix=hold/&limit=1&dry_run=true", "").is(200, `"settled":3`)
-	alpha.do("POST /v1/quarantine/retry?reason=lapsed&prefix=hold/&limit=1", "").is(200, `"settled":1`, `another value at /ship`)
-	alpha.do("GET /v1/docs/hold/1", "").is(200, `{"berth":4,"ship":"Cleo"}`)
+	alpha.do("POST /v1/quarantine/retry?reason=lapsed&prefix=hold/&limit=1", "").is(200, `"settled":1`, `other values by now`)
+	alpha.do("GET /v1/docs/hold/1", "").is(200, `{"ship":"Cleo"}`)
 	alpha.do("POST /v1/quarantine/discard?reason=lapsed", "").is(200, `"settled":3`)
 	alpha.do("GET /v1/quarantine?reason=lapsed", "").is(200, `"entries":[]`)
 }
