@@ -283,6 +283,7 @@ Some numbers were never used.
 | 301 | [Leads, second readings, and the open bugs' labels](301-leads-and-second-readings.md) |
 | 305 | [The homecoming by default](305-the-homecoming-by-default.md) |
 | 370 | [A value that was kept aside is retried as a quarantine entry is](370-one-retry.md) |
+| 371 | [A list knows that it lacks what an epoch has just taken](371-a-list-knows-that-it-is-short.md) |
 | 310 | [Checking claims in bulk, key by key](310-claims-in-bulk.md) |
 | 315 | [What `scatter` costs a node](315-what-scatter-costs.md) |
 | 316 | [The limits of a fold and a rebuild](316-the-limits-of-a-fold-and-a-rebuild.md) |

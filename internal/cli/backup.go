@@ -131,7 +131,7 @@ func (c *call) summarise(done string, s backup.Summary) error {
 
 func (c *call) warnOfLacks(s backup.Summary) {
 	if len(s.Lacks) > 0 {
-		c.notef("warning: the backup lacks superseded values of %s, since no depot that has them was in touch", someNames(s.Lacks))
+		c.notef("warning: the backup lacks superseded values of %s, or lapsed ones: no depot that has them was in touch, or they had yet to be listed", someNames(s.Lacks))
 	}
 }
 

@@ -1,6 +1,6 @@
 # A backup that is taken soon after an epoch has none of the lapsed values of a depot whose link has just failed, and does not say so
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -24,6 +24,11 @@ internal/daemon/lists/backup.go, Lists.Backup, copies only the segments that the
   is going to list itself, and after 5 s goes on without a word.
 Shown in 4 runs of 4. With --control the backup is taken once depot0 lists the values again, and has all 20.
 
+## The fix
+
+A backup asks the custodians whose values are only in spools, waits up to 30 s for them, and names the depots that it still lacks. [Journal 371](../371-a-list-knows-that-it-is-short.md) has the options and the cost.
+
 ## The test
 
+`TestNoNodeTakesAListForWholeWhileItsValuesAreOnlyInSpools` in `internal/protocol/lapsed` states the rule.
 `lab/bugs/testdata/backup-after-an-epoch-lacks-lapsed-values` stages it on real nodes.

@@ -1,6 +1,6 @@
 # If a depot's disk fills during a compaction, every depot gives its list of lapsed values as whole and fresh, without what that epoch took
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -26,6 +26,11 @@ Aside.pageOfPart (internal/protocol/aside/remote.go) asks the owner first, and d
   waits for the full disk too.
 Shown in 3 runs of 3. With --control the disk fills two seconds later. It waits 45 s; --long waits 200. It needs root, for a tmpfs.
 
+## The fix
+
+A page is refused while the custodians say that its values are only in spools. A depot whose disk fails it denies having a spool, so a custodian stands in at once, and that one's draft no longer waits for a failing disk. [Journal 371](../371-a-list-knows-that-it-is-short.md) has the options and the cost.
+
 ## The test
 
+`TestNoNodeTakesAListForWholeWhileItsValuesAreOnlyInSpools` in `internal/protocol/lapsed` states the rule.
 `lab/bugs/testdata/full-disk-empties-a-list-of-lapsed-values-at-every-depot` stages it on real nodes.

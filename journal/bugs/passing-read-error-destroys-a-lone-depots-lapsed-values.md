@@ -1,6 +1,6 @@
 # A read error that passes destroys, for good, all the lapsed values that an epoch took at a depot which is the whole swarm
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -25,6 +25,11 @@ readAt in internal/protocol/lapsed/spool.go turns one refused read into vfs.ErrD
   without asking whether there is one. Keeper.load does the same if the error meets the index.
 Shown in 3 runs of 3. With --control the reads succeed. The node is paused for a moment, only so that the error can be aimed. It needs strace.
 
+## The fix
+
+A refused read of a committed spool is no longer damage. The readable blocks are listed, and the rest are tried again at growing intervals. Meanwhile the list is refused, and other custodians take the node's place. A candidate's spool is still deleted, since the node then folds again.
+
 ## The test
 
+`TestASpoolThatCannotBeReadIsKeptAndReadAgain` in `internal/protocol/lapsed` fails without the fix.
 `lab/bugs/testdata/passing-read-error-destroys-a-lone-depots-lapsed-values` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A depot that is restored from the backup of a depot which has since been closed takes that one's superseded values for its own, and drops them
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -24,6 +24,11 @@ internal/protocol/aside/upkeep.go, Aside.inherit. If the folder's former owner h
   new name, and makes it the heir of all its lists. It does not ask whether this name was a member beside the other.
 Shown in 4 runs of 4. With --control the backup is taken at depot2, and both lists are right.
 
+## The fix
+
+A depot inherits only if its name has made no change on any other folder. To deny it to every restored folder would not do, since a removed depot's backup may be started under its new name.
+
 ## The test
 
+`TestADepotThatIsRestoredFromAClosedOnesBackupLeavesItItsList` in `internal/daemon/node` fails without the fix.
 `lab/bugs/testdata/restored-depot-takes-over-a-closed-depots-lists` stages it on real nodes.

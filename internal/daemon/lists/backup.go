@@ -2,16 +2,20 @@ package lists
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/daemon/oldlist"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -23,16 +27,29 @@ const fetchAtOnce = 8
 // ownPart is the body of the first part, whose owner is the depot that made the backup. Each other is a segment, or else has the old form.
 const ownPart = "\x00"
 
+// errNewEpoch starts a backup again, before it has written anything.
+var errNewEpoch = errors.New("an epoch has come while the backup waited for the lists")
+
 // Backup streams all that the node holds now, and every segment that its catalog names, as far
 // as a depot in touch has them. It names the owners of the rest.
 func (l *Lists) Backup(ctx context.Context, w io.Writer) error {
-	l.awaitLapsed(ctx)
 	var named []aside.Named
-	var short []string
-	b, err := l.Front.BeginBackup(ctx, w, func(v *view.View) (err error) {
-		named, short, err = l.Aside.NamedIn(ctx, v)
-		return err
-	})
+	var short, unlisted []string
+	var b backup.Writer
+	err := errNewEpoch
+	for deadline := time.Now().Add(backupWait); errors.Is(err, errNewEpoch); {
+		var awaited api.View
+		if unlisted, awaited, err = l.awaitListed(ctx, "", time.Until(deadline)); err != nil {
+			return err
+		}
+		b, err = l.Front.BeginBackup(ctx, w, func(v *view.View) (err error) {
+			if v.Epoch().Number != awaited.Epoch.Number {
+				return errNewEpoch
+			}
+			named, short, err = l.Aside.NamedIn(ctx, v)
+			return err
+		})
+	}
 	if err == nil && len(named) > 0 {
 		err = b.Add(backup.ListPart{Owner: l.Name, Body: []byte(ownPart)})
 	}
@@ -53,6 +70,9 @@ func (l *Lists) Backup(ctx context.Context, w io.Writer) error {
 	group.SetLimit(fetchAtOnce)
 	for _, owner := range slices.Compact(slices.Sorted(slices.Values(append(old, short...)))) {
 		group.Go(func() error { return l.Old.Backup(ctx, owner, slices.Contains(short, owner), write) })
+	}
+	for _, owner := range unlisted {
+		group.Go(func() error { return write(backup.ListPart{Owner: lapsed.NameOf(owner)}) })
 	}
 	for _, n := range named {
 		group.Go(func() error {

@@ -86,6 +86,20 @@ func (l *Lists) page(ctx context.Context, list aside.List, q aside.Query) (aside
 	return await(ctx, l, func(done func(aside.Page, error)) { l.Aside.Page(list, q, done) })
 }
 
+// wholePage also makes sure that the list has all that the node's epoch has taken out of the documents.
+func (l *Lists) wholePage(ctx context.Context, list aside.List, q aside.Query) (aside.Page, api.View, error) {
+	for {
+		about, err := l.checkListed(ctx, list)
+		if err != nil {
+			return aside.Page{}, about, err
+		}
+		page, err := l.page(ctx, list, q)
+		if now, _ := l.Front.Look(nil); err != nil || now.Epoch == about.Epoch { // the next turn meets any error
+			return page, about, err
+		}
+	}
+}
+
 // assessWithin keeps a disk that hangs from holding up the node's status.
 const assessWithin = 2 * time.Second
 

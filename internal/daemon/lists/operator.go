@@ -90,14 +90,8 @@ func (l *Lists) Page(ctx context.Context, q api.Query) (page api.QuarantinePage,
 	if !ok && q.After != "" {
 		return page, api.Errorf(api.CodeBadRequest, "after must be the id of a %s value", q.Reason)
 	}
-	if q.Reason == api.ReasonLapsed {
-		l.awaitLapsed(ctx)
-	}
-	page.View, err = l.Front.Look(nil)
-	if err != nil {
-		return page, err
-	}
-	found, err := l.page(ctx, list, aside.Query{Prefix: q.Prefix, After: after.place, Limit: q.Limit})
+	var found aside.Page
+	found, page.View, err = l.wholePage(ctx, list, aside.Query{Prefix: q.Prefix, After: after.place, Limit: q.Limit})
 	for i := range found.Values {
 		page.Entries = append(page.Entries, entryOf(list, &found.Values[i]))
 	}

@@ -99,7 +99,7 @@ func (l *Lists) outcomeInLists(ctx context.Context, q api.OutcomeQuery, members 
 		if owners[i] == from.list.Owner {
 			asked.After = from.place
 		}
-		asking.Go(func() { answers[i], failures[i] = l.page(ctx, superseded(owners[i]), asked) })
+		asking.Go(func() { answers[i], _, failures[i] = l.wholePage(ctx, superseded(owners[i]), asked) })
 	}
 	asking.Wait()
 

@@ -236,6 +236,24 @@ func TestARenamedDepotKeepsItsSupersededValues(t *testing.T) {
 	}
 }
 
+func TestADepotThatIsRestoredFromAClosedOnesBackupLeavesItItsList(t *testing.T) {
+	s := newSwarm(t, 4)
+	a, b, closed := s[0], s[1], s[3]
+	closed.listValues("k/", 5)
+	closed.handOver()
+	saved := closed.backup()
+	must(t, a.RemoveMember(t.Context(), "d", false))
+	closed.stop()
+	compact(s[:3]...)
+	b.stop()
+	b.cfg.DataDir = t.TempDir()
+	b.restore(saved).start().handOver()
+	a.lists("d", 5)
+	if doc := b.has("k/0", ""); len(doc.Quarantined) > 0 {
+		t.Error("its reads have the other depot's value")
+	}
+}
+
 func TestOneBackupHasEveryDepotsSupersededValues(t *testing.T) {
 	s := newSwarm(t, 4)
 	for i, d := range s {

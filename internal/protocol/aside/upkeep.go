@@ -126,6 +126,7 @@ func (a *Aside) sweep(all []segment.ID) {
 
 // inherit is for a folder that another depot has used. If that depot has been removed, this is it under a new name, and
 // its reads go on showing those values. If it answers, the folder was only a copy of its own, and the roster may not say so yet.
+// So it was if this depot has run on another folder before: it has been restored from the other's backup.
 func (a *Aside) inherit(current bool) {
 	former := *a.formerName.Load()
 	var lists []List
@@ -139,6 +140,7 @@ func (a *Aside) inherit(current bool) {
 		return
 	}
 	a.run("note whose values the folder has", func(context.Context) (err error) {
+		lives = lives || a.hasRunElsewhere()
 		for i := 0; i < len(lists) && err == nil && !lives; i++ {
 			err = a.catalog.change(lists[i], change{}.set(heirField+a.name, ""))
 		}
@@ -151,4 +153,16 @@ func (a *Aside) inherit(current bool) {
 			a.formerName.Store(&a.name)
 		}
 	})
+}
+
+// hasRunElsewhere reports whether this depot has made changes on any other folder. It is called off the loop.
+func (a *Aside) hasRunElsewhere() bool {
+	st := a.node.Store
+	here := slices.Concat(st.OwnWriters(), st.WritersSinceStart())
+	for writer := range st.WrittenBy(st.Clock(), func(name string) bool { return name == a.name }) {
+		if !slices.Contains(here, writer) {
+			return true
+		}
+	}
+	return false
 }

@@ -55,6 +55,7 @@ type peer struct {
 	// hasSpoken says that it has given its receipts.
 	hasSpoken bool
 	heard     time.Time // when it answered, or failed to
+	awaySince time.Time // zero while it is in touch
 	failed    bool
 	asking    bool
 	// offset is how much of the spool it has been sent.
@@ -128,6 +129,9 @@ type inbox struct {
 
 // Answer serves another depot's request. It is for any goroutine.
 func (k *Keeper) Answer(message []byte) []byte {
+	if q, ok := decodeInquiry(message); ok {
+		return k.answerInquiry(q)
+	}
 	q, ok := decodeRequest(message)
 	if !ok {
 		return nil
@@ -147,7 +151,11 @@ func (k *Keeper) Answer(message []byte) []byte {
 	if k.actsUpto.Load() >= q.id.Number {
 		has |= acts
 	}
-	return wire.AppendUvarint([]byte{byte(has | k.folder.of(q.id))}, uint64(offset))
+	has |= k.folder.of(q.id)
+	if _, isStuck := k.stuck.Load(q.id); isStuck {
+		has &^= spooled
+	}
+	return wire.AppendUvarint([]byte{byte(has)}, uint64(offset))
 }
 
 // take stores a chunk, if it is the next, and returns how much of its spool has come.

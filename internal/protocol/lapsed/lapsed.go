@@ -13,6 +13,8 @@
 //
 // A homecoming's fold also drops beaten values (beaten.go) and lost claims (released.go), and has a spool for each shard (shard.go).
 //
+// Until step 3 is done a list is short. Whoever reads one, or backs them up, asks the custodians whether it is (unlisted.go).
+//
 // As a rule no lapsed value crosses a link before step 3. Each step may be repeated, so after a crash the files say
 // where to go on. docs/formats/lapsed.md gives the bytes, and journal/140-lapsed-values.md the options that lost.
 //
@@ -25,6 +27,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -129,8 +132,11 @@ type Keeper struct {
 	stats    Stats
 
 	isFolding atomic.Bool
-	// listedUpto is the number of the last epoch of which nothing here waits to be put in a list.
-	listedUpto atomic.Uint64
+	// surveys has one for each spool of a committed epoch whose index has been read. The map is never changed.
+	surveys   atomic.Pointer[map[ID]survey]
+	inquiries inquiries
+	// stuck has the committed spools that the disk keeps this node from seeing to. Others are not told of those, and so do not wait for it.
+	stuck sync.Map
 	// actsUpto is the number of the node's epoch, or zero if it has spools and lacks a majority.
 	actsUpto atomic.Uint64
 	damage   error // the last that was found in a spool
@@ -168,9 +174,6 @@ func (k *Keeper) Stats() Stats {
 	return stats
 }
 
-// Listed reports whether this node has put in the lists all that it is going to, of the epochs up to a number. It is for any goroutine.
-func (k *Keeper) Listed(upto uint64) bool { return k.listedUpto.Load() >= upto }
-
 // Alarm is empty unless a spool has been damaged, or the disk has been failing them for a minute.
 func (k *Keeper) Alarm() api.Alarm {
 	if k.damage != nil {
@@ -206,6 +209,29 @@ func (k *Keeper) start(work func() error, done func(damage error)) {
 			done(err)
 		}
 		k.Tick()
+	})
+}
+
+// startOn is [Keeper.start] for work with one spool. If that fails the spool stays, and waits ever longer for its next turn, so that it holds up no other.
+func (k *Keeper) startOn(d *duty, work func() error, done func(damage error)) {
+	now := k.host.Now()
+	if k.job.running || now.Before(k.job.notBefore) || now.Before(d.retryAt) {
+		return
+	}
+	d.pause = min(max(2*d.pause, 2*retryAfter), maxPollPause)
+	d.retryAt = now.Add(d.pause)
+	isCommitted := !d.committed.IsZero()
+	k.start(func() error {
+		err := work()
+		if err == nil || errors.Is(err, vfs.ErrDamaged) {
+			k.stuck.Delete(d.id)
+		} else if isCommitted {
+			k.stuck.Store(d.id, true)
+		}
+		return err
+	}, func(damage error) {
+		d.pause, d.retryAt = 0, time.Time{}
+		done(damage)
 	})
 }
 

@@ -1,6 +1,8 @@
 package lapsed
 
 import (
+	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/lab/golden"
 	"github.com/tidewater-freight/tideline/lab/memfs"
@@ -308,5 +311,68 @@ func FuzzSpool(f *testing.F) {
 				_, _ = x.valuesIn(disk, k) // it must only not panic
 			}
 		}
+	})
+}
+
+func TestASpoolThatCannotBeReadIsKeptAndReadAgain(t *testing.T) {
+	for _, inIndex := range []bool{false, true} {
+		s := newSwarm(t, 1, 5000)
+		d, name := s.depots[0], fileOf(candidate, hasWhole)
+		s.propose(1, d)
+		at, err := vfs.SizeOf(d.disk, name)
+		if !inIndex {
+			at = 2
+		}
+		d.cutPower()
+		if err := errors.Join(err, d.disk.SpoilSector(name, int(at)-1)); err != nil {
+			t.Fatal(err)
+		}
+		d.start()
+		s.commit()
+		s.Run(time.Minute)
+		d.disk.HealSectors()
+		if repeats := s.finish(); repeats > 0 {
+			t.Errorf("%d values were added twice", repeats)
+		}
+	}
+}
+
+func TestAnotherCustodianSoonTakesOverFromOneThatCannotReadItsSpool(t *testing.T) {
+	s := newSwarm(t, 6, 100)
+	order := s.ranked()
+	s.propose(disks, order[:4]...)
+	s.Run(5 * time.Second)
+	if err := order[0].disk.SpoilSector(fileOf(candidate, hasWhole), 1); err != nil {
+		t.Fatal(err)
+	}
+	began := s.Now()
+	if s.finish(); s.Now().Sub(began) > time.Minute {
+		t.Errorf("it took %v", s.Now().Sub(began))
+	}
+}
+
+func TestNoNodeTakesAListForWholeWhileItsValuesAreOnlyInSpools(t *testing.T) {
+	s := newSwarm(t, 30, 20)
+	order := s.ranked()
+	s.propose(disks, order...)
+	s.Run(5 * time.Second)
+	silent := order[25].machine.Name
+	order[25].machine.Pause()
+	s.commit()
+	isListed := func() bool {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(s.listed)), func(key string) bool { return strings.HasSuffix(key, "/"+silent) })
+	}
+	s.await("every list is known to be whole", func() bool {
+		whole := true
+		for _, d := range []*depot{order[0], order[3], order[20]} { // the leader, another custodian, and neither
+			for _, owner := range []string{silent, anybody} {
+				owners, sure := d.Unlisted(owner, candidate.Number)
+				if sure && !slices.Contains(owners, silent) && !isListed() {
+					t.Fatalf("asked about %q, %s finds only %q unlisted", owner, d.machine.Name, owners)
+				}
+				whole = whole && sure && len(owners) == 0
+			}
+		}
+		return whole
 	})
 }

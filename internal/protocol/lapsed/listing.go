@@ -37,8 +37,9 @@ type duty struct {
 	added, kept map[string]bool
 	// harmed says that some of the spool could not be read, so only another custodian can tell that all is kept.
 	harmed bool
-	// listed says that this node has nothing to add for now.
-	listed bool
+	// retryAt and pause are for [Keeper.startOn].
+	retryAt time.Time
+	pause   time.Duration
 }
 
 func (k *Keeper) dutyOf(id ID) *duty {
@@ -62,10 +63,11 @@ func wasCommitted(id, shown ID, m *snapshot.Manifest) bool {
 
 func (k *Keeper) tendSpools() {
 	shown, manifest := k.node.Epoch()
-	listedUpto, spools := shown.Number, k.folder.list(spooled)
+	surveys, spools := map[ID]survey{}, k.folder.list(spooled)
 	for id := range k.duties {
 		if !slices.Contains(spools, id) {
 			delete(k.duties, id)
+			k.stuck.Delete(id)
 		}
 	}
 	for _, id := range spools {
@@ -76,15 +78,15 @@ func (k *Keeper) tendSpools() {
 			k.start(func() error { return k.folder.remove(id, spooled) }, nil)
 		default:
 			d := k.dutyOf(id)
-			if k.list(d); !d.listed {
-				listedUpto = min(listedUpto, id.Number-1)
+			if k.list(d); d.index != nil {
+				surveys[id] = k.survey(d)
 			}
 		}
 	}
 	if k.folder.hasStrays() {
 		k.start(k.folder.removeStray, nil)
 	}
-	k.listedUpto.Store(listedUpto)
+	k.surveys.Store(&surveys)
 	if len(spools) == 0 || k.node.InMajority() {
 		k.actsUpto.Store(shown.Number)
 	} else {
@@ -99,8 +101,9 @@ func (k *Keeper) load(d *duty) {
 		kind = hasWhole
 	}
 	var x *index
-	k.start(func() (err error) {
-		if x, err = readIndex(k.folder.disk, fileOf(d.id, kind)); errors.Is(err, vfs.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+	canRefold := d.committed.IsZero()
+	k.startOn(d, func() (err error) {
+		if x, err = readIndex(k.folder.disk, fileOf(d.id, kind)); errors.Is(err, vfs.ErrDamaged) || errors.Is(err, fs.ErrNotExist) || canRefold && errors.Is(err, errUnread) {
 			return cmp.Or(k.folder.remove(d.id, kind), damaged(fileOf(d.id, kind)))
 		}
 		return err
@@ -114,6 +117,9 @@ func (k *Keeper) list(d *duty) {
 		d.committed, d.peers = now, map[string]*peer{} // what they said was about a candidate
 	}
 	isWhole := has&hasWhole != 0
+	if _, isStuck := k.stuck.Load(d.id); isStuck && k.hearsAllIsKept(d) {
+		return
+	}
 	if d.index == nil || isWhole && d.index.name != fileOf(d.id, hasWhole) {
 		k.load(d)
 		return
@@ -129,7 +135,6 @@ func (k *Keeper) list(d *duty) {
 	case hasOwnValues && has&(ownKept|hasOwn) != ownKept && !d.harmed && (d.kept[self] || k.IsKept(self)):
 		k.mark(d, ownKept)
 	case !isWhole:
-		d.listed = true
 	case now.Sub(d.tended) >= lookEvery:
 		d.tended = now
 		k.seeToOthers(d)
@@ -138,7 +143,7 @@ func (k *Keeper) list(d *duty) {
 
 func (k *Keeper) add(d *duty, owner string) {
 	x, count := d.index, uint64(0)
-	k.start(func() error {
+	k.startOn(d, func() error {
 		return x.each(k.folder.disk, owner, func(values []segment.Value) error {
 			count += uint64(len(values))
 			return k.List(owner, values)
@@ -188,20 +193,44 @@ func (k *Keeper) mark(d *duty, kept holding) {
 	}, nil)
 }
 
+// pollPause grows with the epoch's age.
+func (k *Keeper) pollPause(d *duty) time.Duration {
+	return min(max(k.host.Now().Sub(d.committed)/4, minPollPause), maxPollPause)
+}
+
+func (d *duty) mayBeCustodian(rank int, name string) bool {
+	return rank < 2*custodians || slices.Contains(d.folders, name)
+}
+
+// hearsAllIsKept keeps asking the other custodians, and lets the spool go once one has seen to every owner.
+func (k *Keeper) hearsAllIsKept(d *duty) bool {
+	ranked, _ := k.ranking(d.id)
+	for i, name := range ranked {
+		if !d.mayBeCustodian(i, name) {
+			continue
+		}
+		if d.peer(name).has&allKept != 0 {
+			k.mark(d, allKept)
+			return true
+		}
+		k.poll(d, name, k.pollPause(d))
+	}
+	return false
+}
+
 // seeToOthers is for a custodian. The first that is in touch, and has the spool, sees to every owner. The rest wait to hear that it has.
 func (k *Keeper) seeToOthers(d *duty) {
-	pause := min(max(k.host.Now().Sub(d.committed)/4, minPollPause), maxPollPause)
+	if k.hearsAllIsKept(d) {
+		return
+	}
+	pause := k.pollPause(d)
 	ranked, rank := k.ranking(d.id)
 	leads, knows := true, true
 	for i, name := range ranked {
-		if i >= 2*custodians && !slices.Contains(d.folders, name) {
+		if !d.mayBeCustodian(i, name) {
 			continue
 		}
 		p := d.peer(name)
-		if p.has&allKept != 0 {
-			k.mark(d, allKept)
-			return
-		}
 		wait := ownerWait // for it to get the epoch
 		if p.has&acts != 0 {
 			wait = time.Duration(min(rank, 2*custodians)) * leaderWait
@@ -210,12 +239,10 @@ func (k *Keeper) seeToOthers(d *duty) {
 			leads = false
 		}
 		knows = knows && (i >= rank || !p.heard.IsZero())
-		k.poll(d, name, pause)
 	}
-	if d.listed = !leads || !k.node.InMajority(); d.listed || !knows {
+	if !leads || !k.node.InMajority() || !knows {
 		return
 	}
-	d.listed = true
 	allAreKept := true
 	for _, owner := range d.index.owners {
 		if depot, beaten := DepotOf(owner); beaten {
@@ -224,7 +251,6 @@ func (k *Keeper) seeToOthers(d *duty) {
 			k.seeToReleased(d, depot, pause)
 		} else {
 			k.seeTo(d, owner, keysOf(d.id) == 0 && slices.Contains(ranked, owner), pause)
-			d.listed = d.listed && (d.kept[owner] || d.added[owner] || d.peer(owner).has&spooled != 0)
 		}
 		allAreKept = allAreKept && d.kept[owner]
 	}

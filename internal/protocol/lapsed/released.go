@@ -164,7 +164,7 @@ func (k *Keeper) seeToReleased(d *duty, depot string, pause time.Duration) {
 	case now.Sub(p.heard) >= pause+time.Second:
 		number, receipts := k.node.ReceiptsOf(depot)
 		p.heard, p.hasSpoken, d.kept[owner] = now, number >= d.id.Number, slices.Contains(receipts, receiptFor(d.id))
-	case p.hasSpoken || now.Sub(d.committed) >= min(k.opts.StandInAfter, receiptWait):
+	case p.hasSpoken || k.givesUpOn(d, p, depot, min(k.opts.StandInAfter, receiptWait)):
 		k.add(d, owner)
 	}
 }

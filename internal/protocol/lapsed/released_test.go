@@ -36,10 +36,10 @@ func TestACustodianListsTheReleasedClaimsForWhichItGetsNoReceipt(t *testing.T) {
 		return [...]int{s.listed[keyOf(collects)], s.listed[keyOf(misses)], s.listed[keyOf(loses)], s.listed[keyOf(dies)]}
 	}
 	s.commit()
-	if s.Run(time.Minute); listed() != [...]int{1, 1, 2, 0} {
-		t.Errorf("after a minute the four depots' claims have been listed %v times", listed())
+	if s.Run(awayWait - time.Second); listed() != [...]int{1, 1, 2, 0} {
+		t.Errorf("at first the four depots' claims have been listed %v times", listed())
 	}
-	if s.Run(receiptWait); listed() != [...]int{1, 1, 2, 1} || folder.Stats().Waiting > 0 {
+	if s.Run(time.Minute); listed() != [...]int{1, 1, 2, 1} || folder.Stats().Waiting > 0 {
 		t.Errorf("in the end they have been listed %v times, and the folder has %d spools", listed(), folder.Stats().Waiting)
 	}
 }

@@ -21,8 +21,8 @@ func TestAShardsBeatenValuesStayOnFourDisksUntilTheyAreListed(t *testing.T) {
 		var isSafe []func() bool
 		for _, d := range s.depots[:folders] {
 			spool := d.BeginShard()
-			for i := range 2000 {
-				owner := fmt.Sprint("depot-", 20+i%2)
+			for i := range 3000 {
+				owner := fmt.Sprint("depot-", 20+i%3)
 				if err := spool.KeepBeaten(owner, store.Superseded{Key: fmt.Sprintf("%04d/%s", i, BeatenOf(owner)), Value: fmt.Sprint(i * i * i)}); err != nil {
 					t.Fatal(err)
 				}
@@ -41,12 +41,17 @@ func TestAShardsBeatenValuesStayOnFourDisksUntilTheyAreListed(t *testing.T) {
 		}
 		s.commit()
 		s.depots[20].word = store.AllListed
-		if s.Run(defaultStandInAfter - time.Minute); disks() < 4 || s.adds > 0 {
-			t.Fatalf("while a depot may yet list its values, %d disks have them, and %d lists have been added to", disks(), s.adds)
+		s.depots[22].cutPower()
+		if s.Run(time.Minute); len(s.listed) != 1000 {
+			t.Fatalf("a minute after a depot went away, %d of its 1000 values are listed", len(s.listed))
+		}
+		adds := s.adds
+		if s.Run(defaultStandInAfter - 2*time.Minute); disks() < 4 || s.adds > adds {
+			t.Fatalf("while a depot may yet list its values, %d disks have them, and %d lists have been added to", disks(), s.adds-adds)
 		}
 		s.await("the spools have gone", func() bool { return disks() == 0 })
-		if len(s.listed) != 1000 {
-			t.Errorf("custodians listed %d values; want just the 1000 of the depot that did not", len(s.listed))
+		if len(s.listed) != 2000 {
+			t.Errorf("custodians listed %d values; want just the 2000 of the depots that did not", len(s.listed))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package lapsed
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -164,6 +165,7 @@ func encodeIndex(blocks []block) (b []byte) {
 
 // index is what a spool's file says of itself.
 type index struct {
+	unread map[string][]block // by owner: see [index.each]
 	name   string
 	size   int64
 	tag    uint32 // the checksum, which tells one spool of a candidate from another
@@ -175,6 +177,9 @@ type index struct {
 
 func damaged(name string) error { return fmt.Errorf("%s is %w", name, vfs.ErrDamaged) }
 
+// errUnread is no damage, since the next try may succeed.
+var errUnread = errors.New("the disk would not read")
+
 // readAt returns some of a spool's bytes. One that has vanished counts as damaged.
 func readAt(disk vfs.FS, name string, offset, size int64) ([]byte, error) {
 	f, err := vfs.Open(disk, name)
@@ -185,7 +190,7 @@ func readAt(disk vfs.FS, name string, offset, size int64) ([]byte, error) {
 	}
 	b := make([]byte, size)
 	if _, err = f.ReadAt(b, offset); vfs.Refused(err) {
-		err = errors.Join(damaged(name), err)
+		err = fmt.Errorf("%w %s: %w", errUnread, name, err)
 	}
 	return b, errors.Join(err, f.Close())
 }
@@ -202,7 +207,7 @@ func readIndex(disk vfs.FS, name string) (*index, error) {
 	if err != nil {
 		return nil, err
 	}
-	x, length := &index{name: name, size: size, tag: binary.LittleEndian.Uint32(footer[4:])}, int64(binary.LittleEndian.Uint32(footer))
+	x, length := &index{name: name, unread: map[string][]block{}, size: size, tag: binary.LittleEndian.Uint32(footer[4:])}, int64(binary.LittleEndian.Uint32(footer))
 	end := size - footerBytes - length
 	if end < 1 {
 		return nil, damaged(name)
@@ -242,17 +247,26 @@ func (x *index) verify(disk vfs.FS) error {
 	return nil
 }
 
-// each gives out one depot's values, a few segments' worth at a time. It goes on past a damaged block, and reports that at the end.
+// each gives out one depot's values, a few segments' worth at a time. It goes on past a block that is damaged or cannot be read, and reports that at the end.
+// After [errUnread], the next call has only the blocks that could not be read.
 func (x *index) each(disk vfs.FS, owner string, take func([]segment.Value) error) (damage error) {
 	var values []segment.Value
+	var unread []block
+	var refusal error
+	blocks, isRetry := x.unread[owner]
+	if !isRetry {
+		blocks = x.blocks
+	}
 	bytes := 0
-	for _, k := range x.blocks {
+	for _, k := range blocks {
 		if k.owner != owner {
 			continue
 		}
 		more, err := x.valuesIn(disk, k)
 		if errors.Is(err, vfs.ErrDamaged) {
-			damage = err
+			unread, damage = append(unread, k), err
+		} else if errors.Is(err, errUnread) {
+			unread, refusal = append(unread, k), err
 		} else if err != nil {
 			return err
 		}
@@ -271,7 +285,10 @@ func (x *index) each(disk vfs.FS, owner string, take func([]segment.Value) error
 			return err
 		}
 	}
-	return damage
+	if delete(x.unread, owner); refusal != nil {
+		x.unread[owner] = unread
+	}
+	return cmp.Or(refusal, damage)
 }
 
 // Read returns one depot's values in a spool's file.

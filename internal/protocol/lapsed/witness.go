@@ -145,13 +145,13 @@ func (k *Keeper) isOnEnoughDisks(w *witness) bool {
 	return false
 }
 
-// verify reads a whole spool through, and deletes it if it is damaged.
+// verify reads a candidate's whole spool through. If it cannot, it deletes that, and the node folds again.
 func (k *Keeper) verify(d *duty) {
 	x := d.index
 	k.start(func() error {
 		err := x.verify(k.folder.disk)
-		if errors.Is(err, vfs.ErrDamaged) {
-			return cmp.Or(k.folder.remove(d.id, hasWhole), err)
+		if errors.Is(err, vfs.ErrDamaged) || errors.Is(err, errUnread) {
+			return cmp.Or(k.folder.remove(d.id, hasWhole), errors.Join(damaged(x.name), err))
 		}
 		return err
 	}, func(damage error) { x.verified = damage == nil })

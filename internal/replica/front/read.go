@@ -223,17 +223,17 @@ func (f *Front) Backup(ctx context.Context, w io.Writer) error {
 	return b.End()
 }
 
-// BeginBackup leaves the backup open, for the lists of superseded values. It shows look the view that it has written.
+// BeginBackup leaves the backup open, for the lists of superseded values. It first shows look the view.
 func (f *Front) BeginBackup(ctx context.Context, w io.Writer, look func(*view.View) error) (b backup.Writer, err error) {
 	if f.store.IsPartial() {
 		return b, api.Errorf(api.CodeOutsideShare, "a partial leaf has only some keys, so it makes no backup. Back up a depot, or use: tideline export")
 	}
 	_, err = f.read(func(v *view.View) (err error) {
 		f.store.ClockToSend() // a backup that is restored may pass on any of its changes
-		if b, err = backup.Begin(ctx, w, v, f.store.OwnWriters()); err != nil {
-			return err
+		if err = look(v); err == nil {
+			b, err = backup.Begin(ctx, w, v, f.store.OwnWriters())
 		}
-		return look(v)
+		return err
 	})
 	return b, err
 }

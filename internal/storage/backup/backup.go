@@ -23,7 +23,7 @@ import (
 )
 
 // ListPart is some of a depot's superseded values, in a form that only their own package reads.
-// One with no Body says that the backup lacks some, because no depot in touch had them.
+// One with no Body says that the backup lacks some, because no list in reach had them.
 type ListPart struct {
 	Owner string
 	Body  []byte

@@ -29,16 +29,10 @@ type finding struct {
 	found, want crdt.Tally
 }
 
-// wordOn is for an epoch that dropped some of the depot's values. One that has found more than were dropped has probably
-// missed none, though nothing proves it. It says nothing, and so leaves the custodians to make sure when they have time.
+// wordOn is for an epoch that dropped some of the depot's values. To have found more than were dropped proves nothing.
 func (f *finding) wordOn(number uint64) Word {
-	switch {
-	case f == nil || number <= f.after || number > f.upto:
-		return SomeMissed
-	case f.found == f.want:
+	if f != nil && f.after < number && number <= f.upto && f.found == f.want {
 		return AllListed
-	case f.found.Count > f.want.Count && number == f.upto:
-		return NoWord
 	}
 	return SomeMissed
 }
