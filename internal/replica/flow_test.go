@@ -157,3 +157,29 @@ func TestTheTimerProposesEpochsThoughAllAreStaleBehindAHub(t *testing.T) {
 		t.Errorf("an epoch is due every minute, and none has been proposed: %s", spokes[4].Describe())
 	}
 }
+
+func TestDepotsBehindANeighbourThatIsFetchingAnEpochAreStale(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, "a", "b", "c", "d", "e", "f", "g")
+	a, site, gateway := s[0], s[4:6], s[6]
+	gateway.node.Crash()
+	a.writeNoise(15_000)
+	awaitCurrent(s[:6]...)
+	a.compactNow()
+	awaitCurrent(s[:6]...)
+	gateway.node.Path.DownlinkBytesPerSec = 200_000
+	gateway.start()
+	a.world.Run(20 * time.Second)
+	for _, d := range site {
+		d.cutFrom(s[:4]...)
+	}
+	a.world.Run(30 * time.Second)
+	for range 20 {
+		a.world.Run(time.Second)
+		if gateway.epoch == a.epoch {
+			t.Fatal("the gateway has the epoch already")
+		} else if site[0].state == api.StateCurrent || a.state != api.StateCurrent {
+			t.Fatalf("the site is %s, and the majority %s", site[0].state, a.state)
+		}
+	}
+}

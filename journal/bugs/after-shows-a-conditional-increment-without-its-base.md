@@ -29,7 +29,7 @@ Seen in 3 runs of 3. With --control the third depot's link is healthy.
 
 ## The fix
 
-A step that goes by its document rests on all that this showed (`crdt.State.ShowsBy`): one that matches a version, a retry, and every act of a home. An increment also rests on the set or removal that it counts from, but not on others' increments, of which a busy counter has 600.
+A step that goes by its document rests on all that this showed (`crdt.State.ShowsBy`): one that matches a version, or a retry. An increment also rests on the set or removal that it counts from, but not on others' increments, of which a busy counter has 600.
 It costs such a write one more pass over the document's entries, and a longer `change`. That was not timed.
 
 ## The test

@@ -1,6 +1,6 @@
 # Two depots of one site stay current, with fresh answers and no alarm, while their only hub passes them no change
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -31,6 +31,11 @@ which has no neighbour on its epoch. The two at the site are level with each oth
 
 Seen in 4 runs of 4. With --control the hub has fetched the epoch before the other one fails.
 
+## The fix
+
+A node takes no word of a majority from a neighbour that has been on an older epoch for 10 s. So nodes that have a majority only together with one that is fetching are stale until it has done. It costs one pass over the neighbours every 200 ms.
+
 ## The test
 
+`TestDepotsBehindANeighbourThatIsFetchingAnEpochAreStale` in `internal/replica` fails without the fix.
 `lab/bugs/testdata/site-behind-a-fetching-hub-says-that-it-is-fresh` stages it on real nodes.

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -60,6 +61,8 @@ type lag struct {
 	longest, common time.Duration
 	// trailed has the links from which no word of a majority is taken.
 	trailed map[host.Link]bool
+	// olderSince has the links to neighbours on an older epoch, over which no relayed change comes.
+	olderSince map[host.Link]time.Time
 	// late has the wait at each depot, if that is over lateAfter, and leaving is how long this node's own changes wait.
 	late    map[string]time.Duration
 	leaving time.Duration
@@ -113,6 +116,7 @@ func (t *Tracker) surveyLag() {
 		l.patient = !l.level && now.Sub(l.comparingSince) < compareWithin
 		behind := t.surveyGaps(now)
 		l.level = !behind && (all || !l.patient)
+		t.surveyEpochs(now)
 		t.surveyLeaving(now)
 	}
 	if l.level {
@@ -137,6 +141,20 @@ func (t *Tracker) surveyGaps(now time.Time) (behind bool) {
 		behind = l.weigh(have, gaps, most, now) || behind
 	}
 	return behind
+}
+
+// surveyEpochs takes no word of a majority from a neighbour that is slow to reach this node's epoch. It passes on heartbeats, but nobody's changes.
+func (t *Tracker) surveyEpochs(now time.Time) {
+	l, since := &t.lag, map[host.Link]time.Time{}
+	for _, n := range t.mesh.Neighbours() {
+		if n.Epoch.Number >= t.epoch.Number {
+			continue
+		}
+		if since[n.Link] = cmp.Or(l.olderSince[n.Link], now); now.Sub(since[n.Link]) > trailAfter {
+			l.trailed[n.Link] = true
+		}
+	}
+	l.olderSince = since
 }
 
 // weigh takes in the neighbours that are ahead on one writer, and reports whether that leaves the node behind.

@@ -22,12 +22,13 @@ func (r *reliance) add(d clock.Dot) {
 // settling stands in for the edit of a retry or a discard, which rests on what an empty patch would.
 var settling, _ = crdt.ParseEdit(crdt.Patch, []byte("{}"))
 
-// goesByDocument reports whether all that a step finds may decide what it does: it matches a version, retries an entry, or is part of a script.
+// goesByDocument reports whether all that a step finds may decide what it does: it matches a version, or retries an entry.
+// A home's scripts wait for all of their zone's earlier writes in any case.
 func (w *write) goesByDocument(s *step) bool {
 	if s.edit != nil {
 		return s.edit.watched
 	}
-	return s.make != nil || w.script != nil
+	return s.make != nil && w.script == nil
 }
 
 // nameReliance completes what a write rests on, and returns that as its receipt has it.

@@ -103,24 +103,17 @@ func versionAt(t *testing.T, d *depot) string {
 	return doc.Version
 }
 
-func TestAnIncrementAndAScriptRestOnAnEarlierWritersValue(t *testing.T) {
+func TestAnIncrementRestsOnAnEarlierWritersValue(t *testing.T) {
 	d := newDepot(t, 1)
 	_, err := d.Write([]api.Edit{{Op: api.Put, Key: "k", Doc: []byte(`{}`)}}, "")
 	noError(t, err)
 	set, err := d.Write([]api.Edit{{Op: api.Patch, Key: "k", Doc: []byte(`{"n":10}`)}}, "")
 	noError(t, err)
 	d.crash()
-	put, _ := crdt.ParseEdit(crdt.Put, []byte(`{"n":10,"state":"moored"}`))
-	scripted, err := d.Perform(t.Context(), store.Script{Acts: []store.Act{{Key: "k", Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
-		return c.Edit("k", s, put, by)
-	}}}})
-	noError(t, err)
 	added, err := d.Write([]api.Edit{{Op: api.Increment, Key: "k", Doc: []byte(`{"n":-3}`)}}, "")
 	noError(t, err)
-	for _, receipt := range []store.Receipt{scripted, added} {
-		if !slices.Contains(parseChange(t, receipt), set.Change) {
-			t.Errorf("%s does not rest on %v", receipt.Name(), set.Change)
-		}
+	if !slices.Contains(parseChange(t, added), set.Change) {
+		t.Errorf("%s does not rest on %v", added.Name(), set.Change)
 	}
 }
 
