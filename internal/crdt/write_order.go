@@ -54,3 +54,12 @@ func (p *Precedents) Follow(c *Change) {
 		}
 	}
 }
+
+// IsProvisional reports whether an entry belongs to a write with a condition, which the next epoch will decide.
+func (e *Entry) IsProvisional(outlook Outlook) bool {
+	if !e.Guarded || outlook.Committed(e.Dot()) {
+		return false
+	}
+	verdict := outlook.Verdict(e.txn())
+	return verdict == Stands || verdict == Falls
+}

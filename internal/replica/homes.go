@@ -24,6 +24,8 @@ func (r *Replica) openHomes() (err error) {
 		ListLapsed: r.lapsed.List,
 		LapsedKept: r.lapsed.IsKept,
 		Leaves:     func() []api.Leaf { return r.upstream.Leaves() },
+		AllLeaves:  r.Leaves,
+		Compact:    r.Compact,
 		Current:    func() bool { return r.state == api.StateCurrent },
 		Members:    r.Members,
 		InTouch: func(depot string) bool {
@@ -71,4 +73,15 @@ func (r *Replica) keepBypasses(hasSome bool) bool {
 		}
 	}
 	return true
+}
+
+// hurryForHomes fetches what a zone waits for, whatever the leaf's pace.
+func (l *leafing) hurryForHomes() {
+	const atMostEvery = time.Second
+	if now := l.r.host.Now(); now.Sub(l.homesAt) >= atMostEvery && l.r.homes.HasLacked() {
+		if l.homesAt = now; l.r.holder != nil {
+			l.r.ExpectOthers()
+		}
+		l.Hurry()
+	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -37,11 +38,12 @@ type leafing struct {
 	r      *Replica
 	target epoch.ID
 	// These are as of the last tick.
-	epoch  epoch.ID
-	writer clock.WriterID
-	falls  uint64 // see [store.Store.Falls]
-	alarms []api.AlarmCode
-	age    ageRecord
+	epoch   epoch.ID
+	writer  clock.WriterID
+	falls   uint64 // see [store.Store.Falls]
+	alarms  []api.AlarmCode
+	age     ageRecord
+	homesAt time.Time // see [leafing.hurryForHomes]
 	entrance
 	following
 	tokens tokenDoubt
@@ -93,6 +95,7 @@ func (l *leafing) tick() {
 	r.tendHeard()
 	r.aside.Tick()
 	r.homes.Tick()
+	l.hurryForHomes()
 	r.ask.Tick()
 	r.rejoin.Tick()
 	if r.holder != nil {

@@ -1,6 +1,6 @@
 # When a zone moves, a lapsed value that was discarded is listed again, and one that was listed is listed twice
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -24,6 +24,11 @@ marks it only in the old home's list. The new home's listLapsed then adds all th
 
 Shown in 3 runs of 3.
 
+## The fix
+
+Whoever holds the zone adds each value to the list of the depot that expired it. A list has a value once, however often it is added, and keeps its mark.
+
 ## The test
 
+`TestAMoveLeavesLapsedValuesWithTheHomeThatExpiredThem` in `lab/zonesim`.
 `lab/bugs/testdata/discarded-lapsed-value-returns-after-a-move` stages it on real nodes.

@@ -1,6 +1,6 @@
 # The value of a late grant stays in every new backup for good, though its entry was discarded and its document deleted
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, security
 
@@ -25,6 +25,11 @@ the successor deletes the old term's grants (internal/replica/home/survey.go, su
   that delete, so it is quarantined under the swarm's own key, \xffzone/NAME/TERM/KEY, which no list shows. surveyZone passes over an
   outdated grant whose Doc is nil, and noteQuarantine looks only at clients' keys, so nothing ever discards that entry.
 
+## The fix
+
+Once the copy's quarantine lists a late grant, the home discards what is held back under the other term's key (`replica/home/late.go`). It does so too for those that an older release left.
+
 ## The test
 
+`TestADiscardedLateGrantLeavesNoTrace` in `lab/zonesim`.
 `lab/bugs/testdata/late-grant-stays-in-backups-for-good` stages it on real nodes.

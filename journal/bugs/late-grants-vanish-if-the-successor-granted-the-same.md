@@ -1,6 +1,6 @@
 # After a take-over, a late grant is neither counted nor quarantined if the successor's document happens to read the same
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -26,6 +26,13 @@ writes an increment to the copy as its total. So each home's copy says 9, and su
 
 Shown in 3 runs of 3.
 
+## The fix
+
+A term now records which changes it began with, and the home knows a late grant by the change that made it, under the other term's key (`replica/home/late.go`). It quarantines the copy from that change on, whatever its value. If it has written over the copy meanwhile, it lists the grant itself, as `recovered`.
+To tell by the copy's writers alone was tried on paper and dropped: no record names a term's writers, and a fold can drop all that one of them wrote to a grant while its copy stays.
+A term that an older release began has no such record, and only values tell there. The cost is one small document for each term, and a second walk of the zone at an opening.
+
 ## The test
 
+`TestALateGrantIsListedWholeThoughTheSuccessorGrantedTheSame`, `TestALateGrantIsListedThoughTheSuccessorHasWrittenOverItsCopy` and `TestOfTwoTakeOversOnlyTheLosersOwnGrantsAreListed` in `lab/zonesim`.
 `lab/bugs/testdata/late-grants-vanish-if-the-successor-granted-the-same` stages it on real nodes.

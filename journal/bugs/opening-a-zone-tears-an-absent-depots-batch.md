@@ -1,6 +1,6 @@
 # Opening a zone after the upgrade tears conditional batches that 450e2491 had taken: a booking stands without its hold, and a hold without its booking
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -25,6 +25,12 @@ With --control the crane's key is outside @home/. Shown in 2 runs of 2.
 internal/replica/home/open.go, beginTerm, makes a final grant of whatever shows, even of a claim that is undecided, whose batch can still lose its other
 keys. And foreign.go, restoring, quarantines only the zone's part of the batch that wins.
 
+## The fix
+
+If a zone's keys have undecided claims, its first opening makes an epoch first, so that only final ones become grants. The absent depot's rival then falls whole. That opening takes as long as a compaction, and is refused if there can be none.
+A batch that the home hears of only after the opening, and that has no rival in an epoch, is [another bug](unheard-batch-of-an-older-release-is-torn-by-a-zone.md).
+
 ## The test
 
+`TestOpeningAZoneTearsNoBatch` in `lab/zonesim`.
 `lab/bugs/testdata/opening-a-zone-tears-an-absent-depots-batch` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A grant that a leaf confirmed with two copies is undone when the home's disk is replaced, and the key is granted again
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -27,6 +27,12 @@ OpenZone, asks only h.Members() what they hold, and a leaf is not among those.
 
 Shown in 3 runs of 3.
 
+## The fix
+
+The roll before a term takes in every leaf that has not been removed (`replica/home/roll.go`). Each node also says which record of the zone it has, so a move that only a leaf has heard of stops the opening too.
+The cost: while any leaf is away, a zone is opened again only with `--take-over`, and each silent leaf takes 10 s to find, 32 at a time and for 30 s at most.
+
 ## The test
 
+`TestAZoneIsNotReopenedWhileALeafIsAwayWithAGrant` in `lab/leafsim`.
 `lab/bugs/testdata/reopened-zone-forgets-a-grant-that-a-leaf-holds` stages it on real nodes.

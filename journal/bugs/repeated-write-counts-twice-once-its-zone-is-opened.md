@@ -1,6 +1,6 @@
 # A write to a key under @home/ that is sent again across the upgrade takes effect twice
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -25,6 +25,11 @@ With --control the counter's key is outside @home/. Shown in 3 runs of 3.
 450e2491 filed the receipt under receipt.KeyOf(key). For a key in a zone this release looks only under Scope.KeyOf(key), whose last three
 bytes differ (internal/storage/receipt/scope.go, used by internal/replica/home/grant.go), though the old receipt is still in the book.
 
+## The fix
+
+Before it grants or forwards, a node looks for the same request under the plain form of its key, and answers from that receipt. A keyed write to a zone pays one more lookup in memory.
+
 ## The test
 
+`TestAWriteFromBeforeItsZoneIsNotMadeAgain` in `lab/zonesim`.
 `lab/bugs/testdata/repeated-write-counts-twice-once-its-zone-is-opened` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A zone's late grant is quarantined without its ttl, so its retry makes a hold that never expires
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -25,6 +25,12 @@ term's grant has it, but survey.go, surveyZone, deletes that. So internal/daemon
 
 Shown in 3 runs of 3.
 
+## The fix
+
+A term now records which changes it began with, and the home knows a late grant by the change that made it, under the other term's key (`replica/home/late.go`). It notes the grant's `ttl` beside the copy, and every node gives the entry that. The note goes when the key's entries are settled.
+An entry that the merge lists by itself, because the late grant raced a delete, has no `ttl` until the home's next survey, about a second later. A new term also keeps each hold's own `ttl`, where it stored the time that was left.
+
 ## The test
 
+`TestALateGrantIsListedWholeThoughTheSuccessorGrantedTheSame` and `TestAHoldKeepsItsTTLInANewTerm` in `lab/zonesim`.
 `lab/bugs/testdata/retried-hold-in-a-zone-never-expires` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A zone that is moved to a linked leaf takes no writes from any depot until that leaf's next update, which may be a day off
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -24,6 +24,11 @@ internal/replica/home/forward.go, Homes.serve (askPermit), or move.go brings tha
 
 Shown in 3 runs of 3.
 
+## The fix
+
+A leaf fetches an update at once when it is asked for its permit, is sent a request for a zone that it takes to be another's, or lacks what a record names. It does so at most once a second. The old home repeats its request each second while it waits.
+
 ## The test
 
+`TestAZoneMovesToALeafWhateverItsPace` in `lab/leafsim`.
 `lab/bugs/testdata/zone-moved-to-a-leaf-is-shut-for-its-pace` stages it on real nodes.

@@ -1,6 +1,6 @@
 # If the old home's disk is lost during a move, the zone can stay closed for ever. No command opens it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -30,6 +30,11 @@ this disk's permit, even for a take-over; and otherwise merges last.After into w
 
 Shown in 3 runs of 3.
 
+## The fix
+
+A take-over waits only for what the nodes that answer say they have. At the new home itself, it begins a term if the record names changes that have not come. The 503 names that command.
+
 ## The test
 
+`TestAZoneWhoseOldHomeDiedInAMoveCanBeTakenOver` in `lab/zonesim`.
 `lab/bugs/testdata/zone-stays-closed-for-ever-after-a-move` stages it on real nodes.

@@ -2,6 +2,7 @@ package leafsim
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -147,4 +148,40 @@ func TestALeafThatBeganOnACopyStaysAHomeThroughRestarts(t *testing.T) {
 	ship.stop(true)
 	ship.start()
 	ship.expectClaim("@home/ship/hold", "")
+}
+
+func TestAZoneIsNotReopenedWhileALeafIsAwayWithAGrant(t *testing.T) {
+	t.Parallel()
+	s := found(t, 5)
+	a := s.hubs[0]
+	ship := s.addLeaf("ship", simnet.LEO, 0, a)
+	a.openZone()
+	s.converge()
+	s.Partition([]*simnet.Node{a.Node, ship.Node}, s.Nodes()[1:5])
+	ship.expectClaim("@home/a/crane", "")
+	s.awaitKey(ship, "@home/a/crane", 5*time.Second)
+	s.Run(2 * time.Second)
+	ship.stop(false)
+	a.wipe()
+	s.Heal()
+	a.start()
+	s.await("the home is current", time.Minute, func() bool { return !a.status().Stale })
+	open := func() error {
+		_, err := result(s, func(done func(api.Zone, error)) { a.r.Homes().OpenZone(ctx, "a", false, done) })
+		return err
+	}
+	if err := open(); api.CodeOf(err) != api.CodeConflict || !strings.Contains(err.Error(), "ship") {
+		s.fatalf("to open gives %v", err)
+	}
+	ship.start()
+	s.await("the zone opens", 5*time.Minute, func() bool { return open() == nil })
+	a.expectClaim("@home/a/crane", api.CodePreconditionFailed)
+}
+
+func TestAZoneMovesToALeafWhateverItsPace(t *testing.T) {
+	s, ship := withShip(t, time.Hour)
+	c := s.hubs[2]
+	c.openZone()
+	c.moveZone("c", ship)
+	s.hubs[1].expectClaim("@home/c/crane", "")
 }

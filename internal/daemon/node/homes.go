@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/lists"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -122,11 +123,11 @@ func (n *Node) retryAtHome(ctx context.Context, id, idempotencyKey string) (api.
 	} else if err != nil {
 		return api.Receipt{}, err
 	}
-	edit := api.Edit{Op: api.Patch, Key: entry.Key, Doc: entry.Doc, TTL: entry.TTL}
-	if entry.Deletes {
-		edit = api.Edit{Op: api.Delete, Key: entry.Key}
+	edits, err := lists.EditsToRetry(&entry)
+	if err != nil {
+		return api.Receipt{}, err
 	}
-	r, err := n.writeAnywhere(ctx, []api.Edit{edit}, idempotencyKey)
+	r, err := n.writeAnywhere(ctx, edits, idempotencyKey)
 	if err == nil {
 		_, _ = n.Discard(ctx, id, idempotencyKey) // if it fails, the entry merely stays listed too
 	}

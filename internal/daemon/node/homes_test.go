@@ -126,3 +126,29 @@ func TestHomes(t *testing.T) {
 		expect(t, api.CodePreconditionFailed)(beta.Client.Put(ctx, crane, ada, client.IfAbsent()))
 	})
 }
+
+func TestARetriedIncrementInAZoneAdds(t *testing.T) {
+	t.Parallel()
+	alpha, beta, _ := nodetest.Three(t)
+	ctx := t.Context()
+	const stock = "@home/alpha/stock"
+	must := func(_ any, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	must(alpha.Client.OpenHome(ctx, "alpha"))
+	must(alpha.Client.Put(ctx, stock, json.RawMessage(`{"n":10}`)))
+	nodetest.Converge(t, alpha, beta)
+	must(beta.Node.Front.Write(ctx, []api.Edit{{Op: api.Increment, Key: stock, Doc: []byte(`{"n":-1}`)}}, "")) // as an older release would
+	var doc api.Doc
+	nodetest.Eventually(t, "it is quarantined", func() bool {
+		doc, _, _ = alpha.Client.Get(ctx, stock)
+		return len(doc.Quarantined) > 0
+	})
+	must(alpha.Client.Retry(ctx, doc.Quarantined[0]))
+	if doc, _, err := alpha.Client.Get(ctx, stock); string(doc.Doc) != `{"n":9}` {
+		t.Errorf("the stock is %s: %v", doc.Doc, err)
+	}
+}

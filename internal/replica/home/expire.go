@@ -38,9 +38,9 @@ func (h *Homes) expiring(z *zone.Record, key, version string) store.Script {
 			return apply(c, z.GrantKey(key), s, deletion, by)
 		}},
 		{Key: key, Unlimited: true, Consults: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
-			first, fields := foreignIn(s, zone.ReadGrant(stored))
+			foreign := foreignIn(s, zone.ReadGrant(stored))
 			entries, err := apply(c, key, s, deletion, by)
-			return spare(entries, first, fields), err
+			return foreign.from(entries), err
 		}},
 		{Key: aside, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 			return setTo(aside, stored)(c, s, by)

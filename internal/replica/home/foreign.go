@@ -2,6 +2,7 @@ package home
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -22,8 +23,8 @@ func isCopy(doc []byte, hasExtras bool, of zone.Grant) bool {
 	return !hasExtras && (bytes.Equal(doc, of.Doc) || doc != nil && of.Doc != nil && jsonvalue.Same(string(doc), string(of.Doc))) || doc == nil && of.Doc == nil
 }
 
-// restoring makes a key the copy of its grant again, and quarantines what was in the way.
-func (h *Homes) restoring(z *zone.Record, key string) store.Script {
+// restoring makes a key the copy of its grant again, and quarantines what was in the way. That includes, whatever their values, some writers' changes from a late one onward.
+func (h *Homes) restoring(z *zone.Record, key string, late ...clock.Dot) store.Script {
 	var g zone.Grant
 	counted := false
 	return h.script(z, []store.Act{
@@ -32,16 +33,19 @@ func (h *Homes) restoring(z *zone.Record, key string) store.Script {
 			return nil, checkWhole(key, s)
 		}},
 		{Key: key, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
-			if isCopy(docIn(s), s.Expires() != 0 || s.HasConflicts(), g) {
+			if isCopy(docIn(s), s.Expires() != 0 || s.HasConflicts() || len(late) > 0, g) {
 				return nil, errNeedless
 			}
-			first, fields := foreignIn(s, g)
-			if !counted && (len(first) > 0 || !isCopy(docIn(s), false, g)) {
+			foreign := foreignIn(s, g)
+			for _, d := range late {
+				foreign.note(d, "")
+			}
+			if !counted && (len(foreign.first) > 0 || !isCopy(docIn(s), false, g)) {
 				counted = true
 				h.stats.foreign.Add(1)
 			}
 			entries, err := c.Edit(key, s, deletion, by)
-			return spare(entries, first, fields), err
+			return foreign.from(entries), err
 		}},
 		{Key: key, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 			if g.Doc == nil {
@@ -52,17 +56,26 @@ func (h *Homes) restoring(z *zone.Record, key string) store.Script {
 	}...)
 }
 
-// foreignIn returns each writer's first change of which a copy has something that its grant has not, and the fields of those.
-func foreignIn(s *crdt.State, g zone.Grant) (first map[clock.WriterID]clock.Seq, fields map[crdt.Path]bool) {
-	first, fields = map[clock.WriterID]clock.Seq{}, map[crdt.Path]bool{}
-	if !s.Exists() {
-		return first, fields
+// spared is what a delete must not take: some writers' changes from a first one onward, and the increments in some fields.
+type spared struct {
+	first  map[clock.WriterID]clock.Seq
+	fields map[crdt.Path]bool
+}
+
+func newSpared() spared { return spared{map[clock.WriterID]clock.Seq{}, map[crdt.Path]bool{}} }
+
+func (sp spared) note(d clock.Dot, p crdt.Path) {
+	if known, found := sp.first[d.Writer]; !found || d.Seq < known {
+		sp.first[d.Writer] = d.Seq
 	}
-	note := func(d clock.Dot, p crdt.Path) {
-		if known, found := first[d.Writer]; !found || d.Seq < known {
-			first[d.Writer] = d.Seq
-		}
-		fields[p] = true
+	sp.fields[p] = true
+}
+
+// foreignIn returns the changes of which a copy has something that its grant has not.
+func foreignIn(s *crdt.State, g zone.Grant) spared {
+	foreign := newSpared()
+	if !s.Exists() {
+		return foreign
 	}
 	shown, granted := jsontree.New(s.JSON()), jsontree.New(g.Doc)
 	isGranted := func(p crdt.Path, value string) bool {
@@ -75,24 +88,24 @@ func foreignIn(s *crdt.State, g zone.Grant) (first map[clock.WriterID]clock.Seq,
 		case g.Doc == nil,
 			e.Kind == crdt.Expiry && e.Deadline() != g.Until,
 			e.Path != "" && !isGranted(e.Path, shown.At(e.Path.Pointer()).Raw):
-			note(e.Dot(), e.Path)
+			foreign.note(e.Dot(), e.Path)
 		}
 	}
 	for _, c := range s.Conflicts() {
 		if !isGranted(c.Path, c.Value) {
-			note(c.Dot, c.Path)
+			foreign.note(c.Dot, c.Path)
 		}
 	}
-	return first, fields
+	return foreign
 }
 
-// spare has a delete take nothing of some writers' from a change of each onward, and no increment in some fields.
-func spare(deleting []crdt.Entry, first map[clock.WriterID]clock.Seq, fields map[crdt.Path]bool) []crdt.Entry {
+// from rewrites the entries of a delete.
+func (sp spared) from(deleting []crdt.Entry) []crdt.Entry {
 	for i := range deleting {
 		if e := &deleting[i]; e.Kind == crdt.End {
 			var seen []clock.Dot
 			for _, d := range e.CausalContext {
-				if from, found := first[d.Writer]; found {
+				if from, found := sp.first[d.Writer]; found {
 					d.Seq = min(d.Seq, max(from, 1)-1)
 				}
 				if d.Seq > 0 {
@@ -102,7 +115,7 @@ func spare(deleting []crdt.Entry, first map[clock.WriterID]clock.Seq, fields map
 			e.CausalContext = seen
 		}
 	}
-	return slices.DeleteFunc(deleting, func(e crdt.Entry) bool { return e.Kind == crdt.Reset && fields[e.Path] })
+	return slices.DeleteFunc(deleting, func(e crdt.Entry) bool { return e.Kind == crdt.Reset && sp.fields[e.Path] })
 }
 
 // listingRemovals lists a foreign write that left no value to quarantine, since it only deleted the copy or took fields from it.
@@ -113,7 +126,7 @@ func (h *Homes) listingRemovals(z *zone.Record, key string) store.Script {
 		{Key: z.GrantKey(key), See: func(doc []byte) error { g = zone.ReadGrant(doc); return nil }},
 		{Key: key, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 			var removals []crdt.Entry
-			if first, _ := foreignIn(s, g); g.Doc == nil || len(first) > 0 {
+			if g.Doc == nil || len(foreignIn(s, g).first) > 0 {
 				return nil, errNeedless
 			} else if !s.Exists() {
 				return c.Recover(key, s, []crdt.Entry{{Kind: crdt.End, Time: by.Time}}, by), nil
@@ -136,7 +149,8 @@ func (h *Homes) listingRemovals(z *zone.Record, key string) store.Script {
 // ownHeld finds the quarantine entries of a key that are only copies of this term's grants, which a foreign delete or claim has pushed aside.
 func (h *Homes) ownHeld(v *view.View, z *zone.Record, key string, ids []string) (own []string, err error) {
 	entries, err := v.Entries(z.GrantKey(key))
-	if err != nil {
+	late, lateErr := v.LateGrants(key) // a home that lost a take-over may have been handed the zone since
+	if err := cmp.Or(err, lateErr); err != nil {
 		return nil, err
 	}
 	for _, text := range ids {
@@ -148,7 +162,7 @@ func (h *Homes) ownHeld(v *view.View, z *zone.Record, key string, ids []string) 
 		if err != nil {
 			return nil, err
 		}
-		if held := id.In(crdt.Resolve(stored, v).At(v.Now)); held != nil && held.Reason != crdt.Recovered && held.Reason != crdt.Orphaned {
+		if held := id.In(crdt.Resolve(stored, v).At(v.Now)); held != nil && held.Reason != crdt.Recovered && held.Reason != crdt.Orphaned && held.Seq > late[id.Writer.String()].Upto {
 			own = append(own, text)
 		}
 	}

@@ -51,16 +51,18 @@ func (h *Homes) serve(ctx context.Context, q request) (a Answer) {
 	case q.kind == askRead:
 		a.Doc, a.View, err = h.Read(ctx, q.subject)
 	case q.kind == askPermit:
+		h.lacked.Store(true) // a record is on its way
 		if err = h.Store.CheckWrite(zone.RecordKey(q.subject)); err == nil {
 			a.Permit, err = h.permit.obtain(h.Store)
 		}
 	case q.kind == askChanges:
-		a.Changes = h.Store.WrittenBy(h.Store.Clock(), func(depot string) bool { return depot == q.subject })
+		err = h.answerRoll(ctx, q, &a)
 	default:
 		err = api.Errorf(api.CodeBadRequest, "%s does not understand the request", h.Name)
 	}
 	if other, ok := errors.AsType[*Elsewhere](err); ok {
 		a.Home = other.Home
+		h.lacked.Store(true) // the asker may have the later record
 	} else if errors.Is(err, errMoving) {
 		a.Home = h.Name
 	}

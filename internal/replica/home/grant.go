@@ -50,6 +50,10 @@ func (h *Homes) Write(ctx context.Context, edits []api.Edit, idempotencyKey stri
 	if err != nil {
 		return api.Receipt{}, err
 	}
+	if plain := receipt.KeyOf(idempotencyKey); h.Store.HasMade(plain, script.Request) { // by a release that had no zones
+		script.Key, script.Acts = plain, []store.Act{{Key: zone.RecordKey(name), See: func([]byte) error { return errUntidy }}} // the act is reached only if it has just been forgotten
+		return h.Front.Commit(func() (store.Receipt, error) { return h.Store.Perform(ctx, script) })
+	}
 	if outside := h.Store.CheckWrite(zone.RecordKey(name)); outside != nil { // a leaf with only part of a zone cannot be its home
 		z, err := h.record(name)
 		return api.Receipt{}, cmp.Or(front.Problem(err), h.checkNamed(&z), outside)

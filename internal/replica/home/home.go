@@ -16,11 +16,11 @@
 //	forward.go  a request from any other node, with message.go and carry.go
 //	watch.go    what a new record changes, at any node
 //	permit.go   which disk this is
-//	open.go     the start of a term
+//	open.go     the start of a term, with roll.go
 //	move.go     from one home to the next
 //	expire.go   deadlines, with lapsed.go for what they take
 //	survey.go   the home's round of its zones
-//	foreign.go  writes that did not come from the home
+//	foreign.go  writes that did not come from the home, with late.go for the grants of other terms
 //
 // Methods may be called on any goroutine, unless they say that they belong to the loop.
 package home
@@ -77,6 +77,10 @@ type Config struct {
 	LapsedKept func(owner string) bool
 	// Leaves lists those whose upstream this node is.
 	Leaves func() []api.Leaf
+	// AllLeaves lists the whole swarm's.
+	AllLeaves func() []api.Leaf
+	// Compact asks for an epoch that holds all that this node does.
+	Compact func(done func(epoch.ID, error))
 	// Current reports that the node's answers are not stale.
 	Current func() bool
 	Members func() []api.Member
@@ -123,6 +127,7 @@ type Homes struct {
 	listed                 []string // the keys of lapsed values that wait for their list to be copied
 	listedFor              string   // the owner of that list
 	leavesListedAt         time.Time
+	listedForALeaf         bool
 	isOpening, listLost    bool
 	wasBack                bool // a neighbour has shown that the disk is an old one
 }
@@ -247,17 +252,21 @@ func (h *Homes) checkNamed(z *zone.Record) error {
 		return closed(z.Name, "is closed until its home, which has restarted with --home-waits, has caught up with the swarm")
 	case h.Store.Repairs.HasUnread():
 		return closed(z.Name, "is closed while its home's disk refuses to be read")
+	case h.lacksGrants(z):
+		h.lacked.Store(true)
+		return closed(z.Name, "is closed until its home has all of the earlier grants. If those have gone with their disk, run at "+z.Home+": tideline home open "+z.Name+" --take-over")
 	}
+	return nil
+}
+
+// lacksGrants reports whether a record names changes that have yet to come.
+func (h *Homes) lacksGrants(z *zone.Record) bool {
 	id, _ := h.Store.Epoch()
 	lacks := id.Number < z.Epoch
 	for w, seq := range z.After {
 		lacks = lacks || !h.Store.Shows(clock.Dot{Writer: w, Seq: seq})
 	}
-	if lacks {
-		h.lacked.Store(true)
-		return closed(z.Name, "is closed until its home has all of the earlier grants")
-	}
-	return nil
+	return lacks
 }
 
 // checkHeld says why this disk may not write to a zone, if it may not.

@@ -16,7 +16,8 @@ import (
 )
 
 // The change that expires a grant moves its value to one of the swarm's own keys, which every node
-// then has. It waits there until the home's list of lapsed values has it, on enough disks.
+// then has. It waits there until the list of the depot that expired it has it, on enough disks.
+// A zone may move meanwhile, so its home may add to another depot's list: a value that is added twice is there once.
 
 const (
 	// listEvery spaces the additions to that list, each of which makes a file on four disks.
@@ -100,20 +101,20 @@ func (h *Homes) listLapsed() {
 		return
 	}
 	var keys []string
-	held, owner := h.survey.held, h.Name
+	held, owner, forALeaf := h.survey.held, "", false
 	h.host.Rand().Shuffle(len(leaves), func(i, j int) { leaves[i], leaves[j] = leaves[j], leaves[i] })
-	leavesFirst := len(leaves) > 0 && h.listedFor == h.Name
+	leavesFirst := len(leaves) > 0 && !h.listedForALeaf
 	h.start(&h.listing, "list lapsed values", func(ctx context.Context) (err error) {
 		var values []segment.Value
 		err = h.read(func(v *view.View) (err error) {
-			keys, values, err = lapsedIn(ctx, v, held)
+			owner, keys, values, err = lapsedIn(ctx, v, held)
 			if err != nil || len(keys) > 0 && !leavesFirst {
 				return err
 			}
 			leaf, zone, err := lapsingAt(ctx, v, leaves)
 			if leaf != "" {
-				owner = leaf
-				keys, values, err = lapsedIn(ctx, v, []string{zone})
+				forALeaf = true
+				owner, keys, values, err = lapsedIn(ctx, v, []string{zone})
 			}
 			return err
 		})
@@ -127,7 +128,7 @@ func (h *Homes) listLapsed() {
 			h.listing.next = h.host.Now().Add(listEvery)
 		}
 		if err == nil {
-			h.listed, h.listedFor = keys, owner
+			h.listed, h.listedFor, h.listedForALeaf = keys, owner, forALeaf
 		}
 	})
 }
@@ -155,16 +156,22 @@ func lapsingAt(ctx context.Context, v *view.View, leaves []api.Leaf) (leaf, zone
 	return "", "", nil
 }
 
-// lapsedIn returns some of the values that have expired in some zones, with the keys at which they wait.
-func lapsedIn(ctx context.Context, v *view.View, zones []string) (keys []string, values []segment.Value, err error) {
+// lapsedIn returns some of the values that one depot has expired in some zones, with the keys at which they wait.
+func lapsedIn(ctx context.Context, v *view.View, zones []string) (owner string, keys []string, values []segment.Value, err error) {
 	size := 0
 	for _, name := range zones {
 		for l, err := range allLapsing(ctx, v, api.ZonePrefix(name), "") {
-			if err != nil || len(keys) == maxListing || size > maxListingBytes {
-				return keys, values, err
+			var by string
+			if err == nil {
+				by, err = v.NodeOf(l.Change.Writer)
 			}
-			keys, values, size = append(keys, l.at), append(values, l.Value), size+l.Size()
+			if err != nil || len(keys) == maxListing || size > maxListingBytes {
+				return owner, keys, values, err
+			}
+			if owner = cmp.Or(owner, by); by == owner {
+				keys, values, size = append(keys, l.at), append(values, l.Value), size+l.Size()
+			}
 		}
 	}
-	return keys, values, nil
+	return owner, keys, values, nil
 }

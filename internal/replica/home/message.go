@@ -22,6 +22,7 @@ const (
 type request struct {
 	kind byte
 	// subject is a write's idempotency key, the key to read, the zone to move, or the depot whose changes are wanted.
+	// That last request has one edit, whose key names the zone.
 	subject string
 	// on and held are the asker's epoch, and the last that it has of the home's changes: see carry.go.
 	on    epoch.ID
@@ -79,6 +80,8 @@ type Answer struct {
 
 	Permit  uint64       `json:"permit,omitempty"`
 	Changes clock.Vector `json:"changes,omitempty"`
+	// Record, beside those, has the place and the home of the zone's latest.
+	Record *zone.Record `json:"record,omitempty"`
 }
 
 // Err is the problem, if there is one.

@@ -80,6 +80,9 @@ func (h *Homes) Move(client context.Context, name, to string, done func(api.Zone
 	})
 }
 
+// looksPerReminder spaces the requests that make a leaf fetch the record now, and not at its own pace.
+const looksPerReminder = 10
+
 func (h *Homes) awaitArrival(name string, looks int, done func(api.Zone, error)) {
 	var z zone.Record
 	h.start(new(job), "read a zone's record", func(context.Context) (err error) {
@@ -87,6 +90,9 @@ func (h *Homes) awaitArrival(name string, looks int, done func(api.Zone, error))
 		return err
 	}, func(err error) {
 		if err == nil && z.Moving && looks > 0 {
+			if looks%looksPerReminder == 0 {
+				h.Ask(z.Home, request{kind: askPermit, subject: name}.encode(), leastWait, func(ask.Outcome) {})
+			}
 			h.after(askAgainAfter, func() { h.awaitArrival(name, looks-1, done) })
 		} else {
 			done(h.describe(&z), front.Problem(err))

@@ -1,21 +1,18 @@
 package home
 
 import (
+	"cmp"
 	"context"
-	"slices"
+	"errors"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
-	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 	"github.com/tidewater-freight/tideline/internal/storage/zone"
 )
-
-// maxAsking bounds the questions that are open at once. Each may start a search of the swarm.
-const maxAsking = 32
 
 // opening is the start of a term: a zone's first, one on a disk that has lost its permit, or a take-over.
 type opening struct {
@@ -23,11 +20,7 @@ type opening struct {
 	last     zone.Record
 	takeOver bool
 	done     func(api.Zone, error)
-
-	// The disk that the term ends with may have sent its last grants to any depot, so each is asked what it has.
-	unasked, silent []string
-	asking          int
-	owed            clock.Vector
+	roll     *roll
 }
 
 func checkName(name string) error {
@@ -38,7 +31,7 @@ func checkName(name string) error {
 }
 
 // OpenZone makes this disk a zone's home. To take over is to do without the disk that was, and without any
-// depots that are away with its last grants. It belongs to the loop, and may call done at once.
+// depots or leaves that are away with its last grants. It belongs to the loop, and may call done at once.
 func (h *Homes) OpenZone(client context.Context, name string, takeOver bool, done func(api.Zone, error)) {
 	if err := checkName(name); err != nil {
 		done(api.Zone{}, err)
@@ -49,7 +42,7 @@ func (h *Homes) OpenZone(client context.Context, name string, takeOver bool, don
 		return
 	}
 	h.isOpening = true
-	o := &opening{client: client, takeOver: takeOver, owed: clock.Vector{}, done: func(z api.Zone, err error) {
+	o := &opening{client: client, takeOver: takeOver, roll: new(roll), done: func(z api.Zone, err error) {
 		h.isOpening = false
 		done(z, front.Problem(err))
 	}}
@@ -57,7 +50,7 @@ func (h *Homes) OpenZone(client context.Context, name string, takeOver bool, don
 		o.last, err = h.record(name)
 		return err
 	}, func(err error) {
-		if err == nil && o.last.Home == h.Name && o.last.Permit == h.permit.number(h.Store) {
+		if err == nil && o.last.Home == h.Name && o.last.Permit == h.permit.number(h.Store) && (!takeOver || !h.lacksGrants(&o.last)) {
 			o.done(h.describe(&o.last), nil)
 			return
 		}
@@ -68,17 +61,13 @@ func (h *Homes) OpenZone(client context.Context, name string, takeOver bool, don
 			o.done(api.Zone{}, err)
 			return
 		}
-		for _, m := range h.Members() {
-			switch {
-			case m.Name == h.Name || m.Removed || !o.last.Opened() && name == h.Name:
-			case h.InTouch(m.Name):
-				o.unasked = append(o.unasked, m.Name)
-			default:
-				o.silent = append(o.silent, m.Name)
-			}
+		if !o.last.Opened() && name == h.Name {
+			h.awaitOwed(o, 0)
+			return
 		}
-		o.owed.Merge(o.last.After)
-		h.callRoll(o)
+		o.roll = h.newRoll(name, o.lastHome())
+		o.roll.done = func() { h.afterRoll(o) }
+		h.callRoll(o.roll)
 	})
 }
 
@@ -102,66 +91,90 @@ func (h *Homes) mayOpen(o *opening) error {
 	return nil
 }
 
-func (h *Homes) callRoll(o *opening) {
-	for len(o.unasked) > 0 && o.asking < maxAsking {
-		depot := o.unasked[0]
-		o.unasked = o.unasked[1:]
-		o.asking++
-		h.Ask(depot, request{kind: askChanges, subject: o.lastHome()}.encode(), leastWait, func(outcome ask.Outcome) {
-			a := answerIn(outcome, depot)
-			if o.asking--; a.Problem != nil && a.Problem != errOldRelease { // which cannot say, but passes on what it has
-				o.silent = append(o.silent, depot)
-			}
-			o.owed.Merge(a.Changes)
-			h.callRoll(o)
-		})
+func (h *Homes) afterRoll(o *opening) {
+	if silent := o.roll.silent; len(silent) > 0 && !o.takeOver {
+		o.done(api.Zone{}, api.Errorf(api.CodeConflict, "%d depots or leaves are out of touch, and may hold grants that this disk lacks: %q. Open the zone when they are back, "+
+			"or take it over, and any such grants will be quarantined", len(silent), silent[:min(len(silent), namedKeys)]))
+		return
 	}
-	switch {
-	case o.asking > 0:
-	case len(o.silent) > 0 && !o.takeOver:
-		slices.Sort(o.silent)
-		o.done(api.Zone{}, api.Errorf(api.CodeConflict, "%d depots are out of touch, and may hold grants that this disk lacks: %q. Open the zone when they are back, "+
-			"or take it over, and any such grants will be quarantined", len(o.silent), o.silent[:min(len(o.silent), namedKeys)]))
-	default:
-		h.awaitOwed(o, int(leastWait/askAgainAfter))
+	if !o.takeOver { // these may have gone with an earlier home
+		o.roll.owed.Merge(o.last.After)
 	}
+	h.awaitOwed(o, int(leastWait/askAgainAfter))
 }
 
 func (h *Homes) awaitOwed(o *opening, looks int) {
-	switch {
-	case h.Store.ShownClock().Includes(o.owed):
-		var z zone.Record
-		chance := uint16(h.host.Rand().Uint32())
-		h.start(new(job), "open a zone", func(ctx context.Context) (err error) {
-			z, err = h.beginTerm(store.Guarded(ctx, store.GuardOf(o.client)), &o.last, chance)
-			return err
-		}, func(err error) { o.done(h.describe(&z), err) })
+	switch hasAll := h.Store.ShownClock().Includes(o.roll.owed); {
+	case hasAll && o.last.Precedes(&o.roll.latest) && !o.takeOver:
+		o.done(api.Zone{}, api.Errorf(api.CodeConflict, "another node has a later word on the zone %s, by which its home is %s. Try again; if that word never comes here, take the zone over", o.last.Name, o.roll.latest.Home))
+	case hasAll:
+		h.begin(o, true)
 	case looks == 0:
-		o.done(api.Zone{}, api.Errorf(api.CodeUnavailable, "other depots have writes of %s that have yet to arrive here; try again", o.lastHome()))
+		o.done(api.Zone{}, api.Errorf(api.CodeUnavailable, "earlier writes to the zone %s have yet to arrive here. Try again; if no depot has them any more, take the zone over", o.last.Name))
 	default:
 		h.lacked.Store(true)
 		h.after(askAgainAfter, func() { h.awaitOwed(o, looks-1) })
 	}
 }
 
+// errUndecided keeps a claim from becoming a grant, which is final, while the rest of its batch may yet fall.
+var errUndecided = api.Errorf(api.CodeUnavailable, "the zone's keys have conditional writes of an older release, which an epoch must decide first. "+
+	"Upgrade the depots that make those, run `tideline compact`, and open the zone again")
+
+func (h *Homes) begin(o *opening, mayCompact bool) {
+	var z zone.Record
+	term := max(o.last.Term, o.roll.latest.Term).Next(h.Wall().Unix(), uint16(h.host.Rand().Uint32()))
+	h.start(new(job), "open a zone", func(ctx context.Context) (err error) {
+		z, err = h.beginTerm(store.Guarded(ctx, store.GuardOf(o.client)), &o.last, term)
+		return err
+	}, func(err error) {
+		if errors.Is(err, errUndecided) && mayCompact {
+			h.Compact(func(epoch.ID, error) { h.begin(o, false) })
+		} else {
+			o.done(h.describe(&z), err)
+		}
+	})
+}
+
+func checkDecided(ctx context.Context, v *view.View, name string) (undecided error) {
+	err := v.Undecided(ctx, []string{api.ZonePrefix(name)}, func(e *crdt.Entry) {
+		if e.IsProvisional(v) {
+			undecided = errUndecided
+		}
+	})
+	return cmp.Or(err, undecided)
+}
+
 // beginTerm grants afresh all that the zone shows. Nobody reads those grants until the record follows them.
-func (h *Homes) beginTerm(ctx context.Context, last *zone.Record, chance uint16) (z zone.Record, err error) {
+func (h *Homes) beginTerm(ctx context.Context, last *zone.Record, term zone.Term) (z zone.Record, err error) {
 	z = *last
-	z.Term, z.Step, z.Home, z.Moving, z.Epoch, z.After = last.Term.Next(h.Wall().Unix(), chance), 0, h.Name, false, 0, nil
+	z.Term, z.Step, z.Home, z.Moving, z.Epoch, z.After = term, 0, h.Name, false, 0, nil
 	if z.Permit, err = h.permit.obtain(h.Store); err != nil {
 		return z, err
 	}
 	err = h.read(func(v *view.View) error {
+		if !last.Opened() {
+			if err := checkDecided(ctx, v, z.Name); err != nil {
+				return err
+			}
+		}
 		for q := (api.Query{Prefix: api.ZonePrefix(z.Name), Limit: api.MaxPageLimit}); ; {
 			page, err := v.Scan(ctx, q)
 			if err == nil {
-				err = h.grantAfresh(ctx, &z, page.Docs, v.Now)
+				err = h.grantAfresh(ctx, v, last, &z, page.Docs)
 			}
-			if err != nil || page.Next == nil {
+			if err != nil {
 				return err
+			} else if page.Next == nil {
+				break
 			}
 			q.After = *page.Next
 		}
+		intake, err := takingIn(ctx, v, last, &z)
+		if err != nil {
+			return err
+		}
+		return h.performAll(ctx, []store.Script{intake})
 	})
 	if err == nil {
 		err = h.succeed(ctx, last, z)
@@ -169,12 +182,16 @@ func (h *Homes) beginTerm(ctx context.Context, last *zone.Record, chance uint16)
 	return z, err
 }
 
-func (h *Homes) grantAfresh(ctx context.Context, z *zone.Record, docs []api.Doc, now int64) error {
+func (h *Homes) grantAfresh(ctx context.Context, v *view.View, last, z *zone.Record, docs []api.Doc) error {
 	var scripts []store.Script
 	for _, doc := range docs {
 		isReserved := zone.NamesDeadline(doc.Doc)
 		if doc.Expires != nil {
-			doc.Doc = zone.WithDeadline(doc.Doc, doc.Expires.UnixMilli(), max(doc.Expires.UnixMilli()-now, 1))
+			was, err := v.Stored(last.GrantKey(doc.Key))
+			if err != nil {
+				return err
+			}
+			doc.Doc = zone.WithDeadline(doc.Doc, doc.Expires.UnixMilli(), cmp.Or(zone.ReadGrant(was.Doc).TTL, max(doc.Expires.UnixMilli()-v.Now, 1)))
 		}
 		key := z.GrantKey(doc.Key)
 		// One that no client could write is left for the quarantine. To refuse would keep the zone closed for ever.

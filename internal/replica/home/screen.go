@@ -33,7 +33,7 @@ func ScreenAnswer(encoded []byte) []byte {
 	return a.encode()
 }
 
-// HasLacked reports, once, that a zone has waited for another writer's changes.
+// HasLacked reports, once, that a zone has waited for another writer's changes, or may be about to.
 func (h *Homes) HasLacked() bool { return h.lacked.Swap(false) }
 
 // Refilled says that any record may have changed.

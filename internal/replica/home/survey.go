@@ -110,13 +110,12 @@ func (h *Homes) surveyZone(ctx context.Context, z *zone.Record, found *findings)
 		if keys, err = collect(v.StoredKeys(ctx, prefix, prefix+"\xff")); err != nil {
 			return err
 		}
-		for stored, err := range v.StoredKeys(ctx, zone.AllGrants(z.Name), z.Grants()+"\xff") {
+		for stored, err := range v.StoredKeys(ctx, zone.FirstGrant(z.Name), z.Grants()+"\xff") {
 			if err != nil {
 				return err
 			}
-			if key, _ := zone.ClientKey(stored); stored >= z.Grants() {
-				keys = append(keys, key)
-			} else if doc, err := v.Stored(stored); err == nil && doc.Doc != nil {
+			key, _ := zone.ClientKey(stored)
+			if keys = append(keys, key); stored < z.Grants() {
 				outdated = append(outdated, stored)
 			}
 		}
@@ -128,13 +127,13 @@ func (h *Homes) surveyZone(ctx context.Context, z *zone.Record, found *findings)
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
 	found.keys += len(keys)
+	for some := range slices.Chunk(outdated, maxExpiring) {
+		err = cmp.Or(err, h.clearOutdated(ctx, z, some))
+	}
 	for some := range slices.Chunk(keys, maxExpiring) {
 		err = cmp.Or(err, h.tidy(ctx, z, some), h.noteQuarantine(ctx, z, some, found))
 	}
-	if err != nil {
-		return err
-	}
-	return h.Store.DeleteSystem(outdated) // each has its copy, which is now either a grant's or in the quarantine
+	return cmp.Or(err, h.clearNotes(ctx, z))
 }
 
 // tidy expires those of some keys that are due, and clears foreign writes out of them.

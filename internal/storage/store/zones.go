@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"fmt"
+
+	"github.com/tidewater-freight/tideline/internal/storage/receipt"
 )
 
 // KeysOfZone is [view.View.KeysOfZone], as a set. It waits for no judgement, so [Config.Applied] may call it.
@@ -22,4 +24,17 @@ func (s *Store) KeysOfZone(name string, limit int) (map[string]bool, error) {
 		}
 	}
 	return keys, nil
+}
+
+// HasMade reports whether the store remembers a write with that idempotency key and that [Script.Request].
+func (s *Store) HasMade(key receipt.Key, request []string) bool {
+	if key == (receipt.Key{}) {
+		return false
+	}
+	earlier, found := s.receipts.Find(key)
+	w := write{key: key}
+	if found {
+		w.note(request...)
+	}
+	return found && earlier.Request == uint32(w.request)
 }

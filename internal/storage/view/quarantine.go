@@ -113,7 +113,12 @@ func (v *View) presentHeld(key string, h *crdt.Held, committed []crdt.Held) (api
 		entry.Change = clock.Dot{Writer: h.Writer, Seq: h.Seq}.String()
 	}
 	entry.Final = h.IsFinal(committed)
-	var err error
+	late, err := v.LateGrants(key)
+	if err != nil {
+		return entry, err
+	} else if ttl := late[h.Writer.String()].TTL; ttl != 0 {
+		entry.TTL = api.TTLOf(ttl)
+	}
 	entry.Node, err = v.NodeOf(h.Writer)
 	return entry, err
 }

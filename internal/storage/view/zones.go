@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"encoding/json"
 	"iter"
 	"strings"
 
@@ -55,6 +56,19 @@ func (v *View) Zone(name string) (zone.Record, error) {
 		return zone.Record{}, err
 	}
 	return zone.ReadRecord(name, doc.Doc)
+}
+
+// LateGrants returns the notes on a key's quarantine entries, by the names of their writers.
+func (v *View) LateGrants(key string) (notes map[string]zone.Late, err error) {
+	name := api.ZoneOf(key)
+	if name == "" {
+		return nil, nil
+	}
+	doc, err := v.Stored(zone.Notes(name).GrantKey(key))
+	if err == nil && doc.Doc != nil {
+		err = json.Unmarshal(doc.Doc, &notes)
+	}
+	return notes, err
 }
 
 // Zones yields the records of the zones that have been opened, in the order of their keys.

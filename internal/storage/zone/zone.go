@@ -82,6 +82,11 @@ func (r *Record) Opened() bool { return r.Term != "" }
 // Is reports whether two records have the same place among their zone's.
 func (r *Record) Is(other *Record) bool { return r.Term == other.Term && r.Step == other.Step }
 
+// Precedes reports whether another record counts before this one.
+func (r *Record) Precedes(other *Record) bool {
+	return r.Term < other.Term || r.Term == other.Term && r.Step < other.Step
+}
+
 // Grants starts the keys of the term's grants.
 func (r *Record) Grants() string { return AllGrants(r.Name) + string(r.Term) + "/" }
 

@@ -1,0 +1,31 @@
+# A zone takes its key out of a conditional batch that an absent depot made on 450e2491, and the rest stands
+
+**Status:** open
+
+**Rank:** 2, wrong answer
+
+**Exposed:** Only if a depot on 450e2491 creates a key under `@home/NAME/` in a conditional batch with other keys, and the home first hears of that after it has opened the zone. The hold is quarantined, with the alarm `foreign_write`. To upgrade those depots before opening the zone avoids it.
+
+**Found by:** a model, while it mended [the case with a rival](opening-a-zone-tears-an-absent-depots-batch.md). It has been shown only in the simulator. The kind and rank are model-labelled.
+
+## How it showed
+
+An absent depot claimed a crane and wrote a booking in one batch. The zone was opened, and the depot returned. The booking stood, and the crane was free.
+
+## The cause
+
+The batch has no rival, so it stands. The home then quarantines the zone's part, as any write that did not come from it.
+
+## The fix
+
+None has been built. These were thought through:
+
+| Idea | Against it |
+|---|---|
+| The home fells the batch with a claim that is dated before it | It fails if an epoch holds the batch before the home hears of it |
+| The home grants what the batch wrote, if the key is still free | It fails if the key has been granted since |
+| Refuse a first opening while a depot on 450e2491 is away, unless it is a take-over | It would cure it. But the zone's keys take no writes until it is opened, and the reproduction of the case with a rival needs that opening to succeed |
+
+## The test
+
+`lab/bugs/testdata/unheard-batch-of-an-older-release-is-torn-by-a-zone` is expected to fail.

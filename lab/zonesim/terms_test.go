@@ -1,0 +1,225 @@
+package zonesim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/storage/zone"
+	"github.com/tidewater-freight/tideline/lab/simnet"
+)
+
+const stock = "@home/a/stock"
+
+func add(key, doc string) api.Edit { return api.Edit{Op: api.Increment, Key: key, Doc: []byte(doc)} }
+
+func (d *depot) expectListed(want ...string) {
+	d.s.t.Helper()
+	page, err := d.r.Front().Quarantine(ctx, api.Query{Limit: api.MaxPageLimit})
+	d.s.must(err)
+	var listed []string
+	for _, e := range page.Entries {
+		listed = append(listed, strings.TrimSpace(fmt.Sprintf("%s %s %s", e.Node, e.Doc, e.TTL)))
+	}
+	if !slices.Equal(listed, want) {
+		d.s.t.Fatalf("%s quarantines %q, and should %q", d.Name, listed, want)
+	}
+}
+
+// withLateGrants has both the old home and its successor make some edits. The old one is then gone.
+func withLateGrants(t *testing.T, edits ...api.Edit) (s *swarm, successor, witness *depot) {
+	s, a, b, _ := opened(t)
+	a.expect("", "", put(stock, `{"n":10}`))
+	s.converge(s.depots...)
+	s.takeOverFromAnIsland()
+	for _, e := range edits {
+		a.expect("", "", e)
+		b.expect("", "", e)
+	}
+	s.Run(3 * time.Second)
+	a.stop(true)
+	return s, b, s.depots[4]
+}
+
+func TestALateGrantIsListedWholeThoughTheSuccessorGrantedTheSame(t *testing.T) {
+	s, b, witness := withLateGrants(t, add(stock, `{"n":-1}`), lasting(take(crane, `{"held":true}`), "10m"))
+	s.Heal()
+	s.converge(s.depots[1:]...)
+	for range 2 {
+		witness.expectListed(`a {"held":true} `+string(api.TTLOf(600_000)), `a {"n":9}`)
+		witness.shows(stock, `{"n":9}`)
+		s.compact(b)
+		s.converge(s.depots[1:]...)
+	}
+	if !b.hasAlarm(api.AlarmForeignWrite) {
+		t.Error("the successor has no alarm")
+	}
+}
+
+func TestALateGrantIsListedThoughTheSuccessorHasWrittenOverItsCopy(t *testing.T) {
+	s, b, witness := withLateGrants(t, add(stock, `{"n":-1}`), lasting(take(crane, `{"held":true}`), "10m"))
+	s.Heal()
+	late := witness.r.Store().WrittenBy(witness.r.Store().Clock(), func(depot string) bool { return depot == "a" }).Dots()
+	for i := range late {
+		late[i].Seq = b.r.Store().Seq(late[i].Writer)
+	}
+	runs, err := witness.r.Store().Runs(ctx, late)
+	s.must(err)
+	s.must(b.r.Feed(runs))
+	b.expect("", "", add(stock, `{"n":-1}`), release(crane))
+	s.converge(s.depots[1:]...)
+	witness.expectListed(`b {"held":true} `+string(api.TTLOf(600_000)), `b {"n":-1}`)
+}
+
+func TestADiscardedLateGrantLeavesNoTrace(t *testing.T) {
+	s, b, _ := withLateGrants(t, patch(stock, `{"by":"secret"}`))
+	s.Heal()
+	s.converge(s.depots[1:]...)
+	for _, id := range b.get(stock).Quarantined {
+		_, err := b.r.Front().Discard(ctx, id, "")
+		s.must(err)
+	}
+	b.expect("", "", release(stock))
+	for range 2 {
+		s.converge(s.depots[1:]...)
+		s.compact(b)
+	}
+	s.converge(s.depots[1:]...)
+	snap := b.r.Store().Snapshot()
+	defer snap.Close()
+	c := snap.Cursor()
+	for more := c.Seek(""); more; more = c.Seek(c.Key() + "\x00") {
+		if entries := fmt.Sprint(c.Entries()); strings.Contains(entries, "secret") || strings.HasPrefix(c.Key(), zone.Notes("a").Grants()) {
+			t.Errorf("the epoch has %q: %q", c.Key(), entries)
+		}
+	}
+}
+
+func TestOfTwoTakeOversOnlyTheLosersOwnGrantsAreListed(t *testing.T) {
+	s, a, b, c := opened(t)
+	a.expect("", "", put(stock, `{"n":10}`))
+	s.converge(s.depots...)
+	a.stop(true)
+	b.remove("a")
+	s.converge(s.depots[1:]...)
+	s.depots[4].Pause() // so that both wait for it until the same moment
+	s.After(12*time.Second, s.depots[4].Resume)
+	for _, d := range []*depot{b, c} {
+		d.r.Homes().OpenZone(ctx, "a", true, func(_ api.Zone, err error) {
+			s.must(err)
+			d.send([]api.Edit{take(crane, `{"held":true}`)}, "", func(_ api.Receipt, err error) { s.must(err) })
+		})
+	}
+	s.Run(15 * time.Second)
+	s.converge(s.depots[1:]...)
+	winner, loser := b, c
+	if _, _, err := c.r.Homes().Read(ctx, stock); err == nil {
+		winner, loser = c, b
+	}
+	winner.expectListed(loser.Name + ` {"held":true}`)
+	_, err := winner.move("a", loser)
+	s.must(err)
+	loser.expect("", "", patch(crane, `{"held":false}`))
+	winner.expect("", "", put("news", `{}`)) // which brings on a survey
+	s.converge(s.depots[1:]...)
+	winner.expectListed(loser.Name + ` {"held":true}`)
+}
+
+func TestAZoneWhoseOldHomeDiedInAMoveCanBeTakenOver(t *testing.T) {
+	for _, both := range []bool{false, true} {
+		t.Run(fmt.Sprint("both homes die ", both), func(t *testing.T) {
+			s, a, b, c := opened(t)
+			a.expect("", "", take(crane, `{"ship":"Ada"}`))
+			s.converge(s.depots...)
+			s.Isolate(a.Node)
+			a.writeBacklog()
+			a.stop(false)
+			a.Path.UplinkBytesPerSec = 8000
+			a.start()
+			s.Heal()
+			s.await("the move begins", func() bool { _, err := a.move("a", b); return err == nil })
+			a.stop(true)
+			b.expect(api.CodeHomeClosed, "", release(crane))
+			c.remove("a")
+			successor, left := b, s.depots[1:]
+			if both {
+				b.stop(true)
+				c.remove("b")
+				successor, left = c, left[1:]
+			}
+			s.converge(left...)
+			s.must(successor.open("a", true))
+			c.expect(api.CodePreconditionFailed, "", take(crane, `{"ship":"Bea"}`))
+		})
+	}
+}
+
+func TestOpeningAZoneTearsNoBatch(t *testing.T) {
+	t.Parallel()
+	s := found(t, 1, 3, simnet.LEO, time.Millisecond)
+	a, away := s.depots[0], s.depots[2]
+	s.Isolate(away.Node)
+	for _, d := range []*depot{away, a} {
+		_, err := d.r.Store().Write([]api.Edit{take(crane, `{"for":"`+d.Name+`"}`), put("booking/"+d.Name, `{}`)}, "")
+		s.must(err)
+		s.Run(time.Second)
+	}
+	s.must(a.open("a", false))
+	s.Heal()
+	s.converge(s.depots...)
+	away.shows(crane, `{"for":"a"}`)
+	away.shows("booking/a", `{}`)
+	away.shows("booking/c", "")
+}
+
+func TestAWriteFromBeforeItsZoneIsNotMadeAgain(t *testing.T) {
+	t.Parallel()
+	s := found(t, 1, 3, simnet.LAN, time.Millisecond)
+	a, b := s.depots[0], s.depots[1]
+	_, err := b.r.Store().Write([]api.Edit{add(stock, `{"n":5}`)}, "once")
+	s.must(err)
+	s.converge(s.depots...)
+	b.expect("", "once", add(stock, `{"n":5}`))
+	s.must(a.open("a", false))
+	b.expect("", "once", add(stock, `{"n":5}`))
+	a.shows(stock, `{"n":5}`)
+}
+
+func (d *depot) lapsedUnder(owner string) aside.Page {
+	page, err := result(d.s, func(done func(aside.Page, error)) {
+		d.r.Aside().Page(aside.List{Reason: api.ReasonLapsed, Owner: owner}, aside.Query{Limit: 10}, done)
+	})
+	d.s.must(err)
+	return page
+}
+
+func TestAMoveLeavesLapsedValuesWithTheHomeThatExpiredThem(t *testing.T) {
+	s, a, b, c := opened(t)
+	a.expect("", "", lasting(take(crane, `{}`), "1s"), lasting(take(stock, `{}`), "3s"))
+	s.Run(4 * time.Second)
+	_, err := a.move("a", b)
+	s.must(err)
+	s.Run(time.Minute)
+	if old, next := c.lapsedUnder("a").Values, c.lapsedUnder("b").Values; len(old) != 2 || len(next) != 0 {
+		t.Errorf("the old home lists %d values, and the new one %d", len(old), len(next))
+	}
+}
+
+func TestAHoldKeepsItsTTLInANewTerm(t *testing.T) {
+	s, a, b, _ := opened(t)
+	a.expect("", "", lasting(take(crane, `{}`), "10m"))
+	s.converge(s.depots...)
+	s.takeOverFromAnIsland()
+	v, err := b.r.Store().View()
+	s.must(err)
+	defer v.Close()
+	z, err := v.Zone("a")
+	s.must(err)
+	if doc, err := v.Stored(z.GrantKey(crane)); err != nil || zone.ReadGrant(doc.Doc).TTL != 600_000 {
+		t.Errorf("the grant is %s: %v", doc.Doc, err)
+	}
+}
