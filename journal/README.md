@@ -297,6 +297,7 @@ Some numbers were never used.
 | 340 | [Code that a stranger can take over](340-code-for-a-stranger.md) |
 | 341 | [Two copies of a file](341-two-copies-of-a-file.md) |
 | 390 | [A leaf and a revocation](390-a-leaf-and-a-revocation.md) |
+| 391 | [A partial leaf's pledges](391-a-partial-leafs-pledges.md) |
 | 350 | [A thousand nodes, and the other cases at full size](350-a-thousand-nodes.md) |
 | 351 | [An epoch's time and its cut](351-an-epochs-time-and-its-cut.md) |
 

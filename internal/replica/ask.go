@@ -6,7 +6,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
-	"github.com/tidewater-freight/tideline/internal/replica/proxy"
 )
 
 // A request's first byte says whom it is for.
@@ -46,7 +45,7 @@ func (r *Replica) newAsk() *ask.Ask {
 		case askHome:
 			return r.answerAsHome(ctx, request[1:])
 		case askProxy:
-			return proxy.Answer(ctx, r.front, request[1:])
+			return r.answerForLeaf(ctx, request[1:])
 		case askLapsed:
 			return r.lapsed.Answer(request[1:])
 		}

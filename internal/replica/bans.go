@@ -42,6 +42,11 @@ func bansOf(list roster.Roster) leaf.Bans {
 	return leaf.Bans{}.With(entries...)
 }
 
+// isRemoved goes by the roster, and by what upstreams have said.
+func (r *Replica) isRemoved(name string) bool {
+	return r.members.Removed(name) || r.heard.Bans().Has(leaf.Removal(name))
+}
+
 // Admits implements [leaf.Node].
 func (l *leafing) Admits(peer host.Peer) bool {
 	return l.r.mesh.Admits(peer) && !l.r.heard.Bans().Bars(peer)

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 )
@@ -31,16 +30,13 @@ func (r *Replica) answerAsHome(ctx context.Context, request []byte) []byte {
 	return r.homes.Answer(ctx, request)
 }
 
-// narrow holds a lane's link to the share that it has asked for.
-func (u *upstream) narrow(link host.Link, lane string) error {
+// narrow returns the share that a lane has asked for, if a certificate's allows it.
+func narrow(certified share.Share, lane string) (share.Share, error) {
 	keys, err := share.Parse(lane)
 	if err != nil {
-		return err
-	} else if allowed, err := u.r.shareOn(link).Part(keys.Read); err != nil || allowed.Encode() != lane {
-		return errors.New("the leaf's urgent prefixes are not within those of its certificate. Restart it")
+		return keys, err
+	} else if allowed, err := certified.Part(keys.Read); err != nil || allowed.Encode() != lane {
+		return keys, errors.New("the leaf's urgent prefixes are not within those of its certificate. Restart it")
 	}
-	peer := u.r.links[link]
-	peer.Share = lane
-	u.r.links[link] = peer
-	return nil
+	return keys, nil
 }

@@ -62,7 +62,9 @@ func (r *Replica) becomeLeaf() {
 		opts.Pace = leaf.DefaultPartialPace
 	}
 	l.Client = leaf.NewClient(r.host, opts, l, r.newSink(), r.log)
-	l.loadAge()
+	if l.loadAge(); r.holder != nil {
+		l.forwarder = l.newForwarder()
+	}
 	r.front.BecomeLeaf()
 	r.leaf, r.leafEnd, r.company = l, l, l
 	r.giver = handin.NewLeafGiver(r.host, handingBack{handing{r}}, r.transfer.Uplink, r.log)

@@ -64,7 +64,7 @@ func (l *leafing) decide() catchup.Verdict {
 	switch {
 	case r.catchup.TurnsClientsAway():
 		state = api.StateJoining
-	case !l.InMajority() || r.members.ShutOut() || !l.Follows(l.Upstream().Epoch):
+	case !l.InMajority() || r.members.ShutOut() || !l.Follows(l.Upstream().Epoch) || !l.MayTakeUpdates():
 		state = api.StateOffline
 	case r.newest() != r.epoch || r.cfg.Follow.leadsFrom(r.manifest) || behind != nil || r.store.Health().Failure != nil || r.damaged() || l.lacksPrefixes():
 		state = api.StateRejoining
@@ -87,6 +87,9 @@ func (l *leafing) show(s *api.Status) {
 	s.Leaf.Share = api.Share{Read: r.cfg.Share.Read, Write: r.cfg.Share.Write}
 	if s.Raise(l.Alarms()...); s.State == api.StatePaced {
 		s.Rejoin = nil
+	}
+	if l.forwarder != nil {
+		s.Raise(l.forwarder.Alarm())
 	}
 	if s.State == api.StateJoining && !l.InMajority() && r.host.Now().Sub(l.joiningSince) > catchup.AlarmAfter {
 		s.Raise(api.Alarm{Code: api.AlarmJoinBlocked, Text: "this leaf has an empty or an old disk, and no upstream that is current, so it cannot tell what it lacks. " +

@@ -6,13 +6,11 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
-	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/protocol/partial"
 	"github.com/tidewater-freight/tideline/internal/protocol/rounds"
@@ -58,7 +56,8 @@ type following struct {
 	// These are when it last asked for a refill, because of damage and of new prefixes.
 	damageAt, hurriedAt time.Time
 	// expected is the number of the update that is to name every writer.
-	expected uint64
+	expected  uint64
+	forwarder *proxy.Forwarder
 }
 
 // refillEvery spaces the requests for a refill.
@@ -78,6 +77,10 @@ func (l *leafing) followHolder() {
 		l.hurriedAt = r.host.Now()
 		l.Hurry()
 	}
+	l.forwarder.Tick()
+	if r.homes.HasLacked() {
+		r.ExpectOthers()
+	}
 	refills := r.holder.Refills()
 	if refills == l.refills {
 		return
@@ -92,37 +95,6 @@ func (l *leafing) followHolder() {
 	}
 }
 
-// Forward is [proxy.Forwarder.Forward].
-func (r *Replica) Forward(q proxy.Request, wait time.Duration, done func(api.Receipt, error)) {
-	proxy.New(r.host, proxy.Config{
-		Store: r.store, Members: r.Members, Hurry: r.leaf.Hurry, AwaitSafe: r.awaitTwoDepots,
-		Upstream: func() string {
-			if !r.leaf.InMajority() {
-				return ""
-			}
-			return r.leaf.Upstream().Name
-		},
-		Ask: func(depot string, request []byte, wait time.Duration, done func(ask.Outcome)) {
-			r.ask.Call(depot, append([]byte{askProxy}, request...), wait, done)
-		},
-	}).Forward(q, wait, done)
-}
-
-// soleVoterWait is how long a write at a swarm's only voter waits for a second copy. No other depot need be up.
-const soleVoterWait = 2 * time.Second
-
-func (r *Replica) awaitTwoDepots(changes []clock.Dot, wait time.Duration, done func(bool)) {
-	const withTheLeaf = 3
-	hasOneVoter := len(r.manifest.Voters) == 1
-	if hasOneVoter && len(r.Members()) <= 1 {
-		done(true)
-		return
-	} else if hasOneVoter {
-		wait = soleVoterWait
-	}
-	r.AwaitCopies(copies.Needs{Changes: changes}, withTheLeaf, wait, func(count int) { done(count >= withTheLeaf || hasOneVoter) })
-}
-
 // ExpectOthers is for a client that waits for other writers' changes. A partial leaf hears of those that have none of its keys only if it asks.
 func (r *Replica) ExpectOthers() {
 	if l := r.leaf; l.expected <= l.Updates() {
@@ -134,7 +106,7 @@ func (r *Replica) ExpectOthers() {
 // Hurry is [leaf.Client.Hurry].
 func (r *Replica) Hurry() { r.leaf.Hurry() }
 
-// shareOn is that of the node at the far end of a link.
+// shareOn is that of the certificate at the far end of a link.
 func (r *Replica) shareOn(link host.Link) share.Share {
 	keys, _ := share.Parse(r.links[link].Share) // the handshake has checked it
 	return keys
@@ -150,7 +122,7 @@ func (u *upstream) newFeeds() *partial.Feeds {
 
 // guard is [handin.Taker.Guard].
 func (u *upstream) guard(link host.Link) func([]crdt.Span) error {
-	name, keys := u.r.links[link].Name, u.r.shareOn(link)
+	name, keys := u.r.links[link].Name, u.r.shareOn(link) // a lane may still have writes under prefixes that it has given up
 	if !keys.IsPartial() {
 		return nil
 	}
@@ -168,7 +140,8 @@ func (u *upstream) guard(link host.Link) func([]crdt.Span) error {
 func (u *upstream) failed(link host.Link, err error) {
 	if errors.Is(err, extract.ErrRefused) {
 		u.r.log.Warn("refusing a partial leaf's changes", "peer", u.r.links[link].Name, "error", err)
-		u.Refuse(link, errors.New(err.Error()+". Its writes stay on its disk. If its --write prefixes have been narrowed, enroll it with the old ones until they have left"))
+		u.Refuse(link, errors.New(err.Error()+". Its writes stay on its disk. If its --write prefixes have been narrowed, enroll it with the old ones until they have left. "+
+			"If a certificate has been revoked at the leaf, revoke it at a depot too"))
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
-	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
@@ -47,7 +46,7 @@ func (r *Replica) AwaitSpread(subject string, done func(held bool)) {
 }
 
 func (r *Replica) stays(name string) bool {
-	return !r.members.List().Find(name).IsLeaving() && !r.heard.Bans().Has(leaf.Removal(name))
+	return !r.members.List().Find(name).IsLeaving() && !r.isRemoved(name)
 }
 
 func (r *Replica) tendSpreads() {

@@ -48,7 +48,7 @@ func (u *upstream) open(r *Replica) {
 	}})
 }
 
-func (u *upstream) feed(link host.Link, peer host.Peer, lane string) (leaf.Feed, error) {
+func (u *upstream) feed(link host.Link, peer host.Peer, lane string) (_ leaf.Feed, err error) {
 	switch listing := u.r.members.List().Find(peer.Name); {
 	case listing.Removed:
 		return nil, leaf.ErrRemoved
@@ -59,14 +59,15 @@ func (u *upstream) feed(link host.Link, peer host.Peer, lane string) (leaf.Feed,
 	}
 	u.hadLeaf.Store(true)
 	u.r.members.MeetLeaf(peer.Name)
+	keys := u.r.shareOn(link)
 	if lane == "" {
 		u.r.ask.SetLeaf(link, peer.Name)
-	} else if err := u.narrow(link, lane); err != nil {
+	} else if keys, err = narrow(keys, lane); err != nil {
 		return nil, err
 	} else {
 		u.r.ask.SetLeaf(link, "") // it asks, and is never asked
 	}
-	if keys := u.r.shareOn(link); keys.IsPartial() {
+	if keys.IsPartial() {
 		u.r.ask.SetScreen(link, screenOf(peer.Name, keys))
 		return u.partial.Feed(keys), nil
 	}
@@ -139,13 +140,14 @@ func (u *upstream) LinkDown(link host.Link) {
 }
 
 func (u *upstream) route(link host.Link, frame host.Frame) error {
+	_, hasEveryKey := u.FeedOf(link).(*rounds.Feed)
 	switch r := u.r; {
 	case leaf.Owns(frame):
 		return u.Receive(link, frame.Body)
 	case u.FeedOf(link) == nil:
 	case frame.Topic == host.TopicRelay && handin.ForTaker(frame.Body):
 		return u.taker.Receive(link, frame.Body)
-	case frame.Topic == host.TopicRejoin && r.links[link].Share == "":
+	case frame.Topic == host.TopicRejoin && hasEveryKey:
 		if !slices.Contains(u.fetching, link) {
 			u.fetching = append(u.fetching, link)
 			r.transfer.AddLink(link, r.links[link].Name)

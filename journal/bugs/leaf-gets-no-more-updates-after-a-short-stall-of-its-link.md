@@ -1,6 +1,6 @@
 # After its link has stalled for two seconds, a leaf never gets another update, though the link is up and healthy
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -32,6 +32,12 @@ out, and a want carries no count of bytes.
 
 Seen in 3 runs of 3, at all three ships. With --control the links do not stall.
 
+## The fix
+
+Whenever the window needs a receipt, and none has been asked for since the last data, the upstream asks in an empty piece of two bytes. Leaves of protocol 10 answer that too.
+The hand-in uses the same window, but its taker answers every piece, and a round that has no answer is given up.
+
 ## The test
 
+`TestUpdatesGoOnAfterStallsOfTheLink` in `lab/leafsim`.
 `lab/bugs/testdata/leaf-gets-no-more-updates-after-a-short-stall-of-its-link` stages it on real nodes.

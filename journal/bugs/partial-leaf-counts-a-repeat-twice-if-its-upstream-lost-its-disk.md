@@ -1,6 +1,6 @@
 # A partial leaf makes a conditional write twice, if the client repeats it after the upstream's disk has been replaced
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -27,6 +27,14 @@ the request does not say that it is a repeat. The new disk has that name but not
 
 Seen in 3 runs of 3. With --control the depot restarts on its own disk.
 
+## The fix
+
+The leaf notes the upstream's writer beside its name, and every sending carries it, in five bytes. A depot that does not know the key makes the write only if that is its present writer, or if it is current and its own log has all of that writer's changes. Otherwise the answer stays 504. That covers an old copy of the disk too, unless the only depots that have the write are out of touch.
+
+The price: a request that never arrived also stays 504, if the depot restarted and had written nothing since the last epoch. An upstream of protocol 10 gives no writer, and keeps the bug.
+The first try put the writer after the edits, where it was read as one.
+
 ## The test
 
+`TestARepeatTakesEffectOnceWhateverDiskItsDepotHas` in `lab/leafsim`.
 `lab/bugs/testdata/partial-leaf-counts-a-repeat-twice-if-its-upstream-lost-its-disk` stages it on real nodes.

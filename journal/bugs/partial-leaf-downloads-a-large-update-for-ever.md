@@ -1,6 +1,6 @@
 # A partial leaf that lacks over 32 MB of changes downloads the same 32 MB again and again, as fast as its link goes
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -27,6 +27,11 @@ nothing. Nothing waits, or counts the tries.
 
 Seen in 3 runs of 3. With --control there are 30 photos, which are fetched once.
 
+## The fix
+
+An update is cut short only if the leaf would keep its parts. The cut was there to bound the leaf's memory, so the leaf now does that itself: it holds its receipts back while it has over 32 MiB unapplied. The limit on an update's size has gone. A leaf of protocol 10 has no such bound, and keeps the bug.
+
 ## The test
 
+`TestAPartialLeafFetchesALargeUpdateOnce` in `lab/leafsim`.
 `lab/bugs/testdata/partial-leaf-downloads-a-large-update-for-ever` stages it on real nodes.

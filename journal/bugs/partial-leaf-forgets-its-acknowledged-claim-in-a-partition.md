@@ -1,6 +1,6 @@
 # A partial leaf forgets a conditional write that it has acknowledged, and answers 404 for it as fresh, after a partition
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -30,6 +30,11 @@ changes it has acknowledged (internal/replica/proxy/proxy.go, Forwarder.secure).
 
 Seen in 3 runs of 3. With --control the ship is a leaf with every key, which keeps its booking.
 
+## The fix
+
+The leaf notes each such write on its disk, and takes no update from an upstream that lacks one. A home's grants had the same fault, and are noted too. [Journal 391](../391-a-partial-leafs-pledges.md) has the options and the cost.
+
 ## The test
 
+`TestAPartialLeafKeepsItsClaimUntilItTurnsUpOrIsLost` in `lab/leafsim`.
 `lab/bugs/testdata/partial-leaf-forgets-its-acknowledged-claim-in-a-partition` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A partial leaf, or a leaf's urgent prefix, judges a condition without the writes that it has just acknowledged
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -31,6 +31,12 @@ waits for them, so it overtakes them. On a thin link, or after an outage, the ga
 
 Seen in 3 runs of 3, in nearly every try of each. With --control the client pauses between its two requests, and all is right.
 
+## The fix
+
+The request waits at the leaf until the hand-in has been told that the upstream holds the leaf's last changes to its keys, and until that upstream has the writes that other depots made for the leaf. If the wait runs out, the answer is 503 and nothing was sent. A backlog under other keys holds nothing up.
+It costs one round trip after a plain write to the same key, and no frame.
+
 ## The test
 
+`TestAClaimFollowsThePartialLeafsOwnWrites` in `lab/leafsim`.
 `lab/bugs/testdata/partial-leaf-judges-a-condition-without-its-own-writes` stages it on real nodes.

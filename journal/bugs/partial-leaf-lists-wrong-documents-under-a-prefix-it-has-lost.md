@@ -1,6 +1,6 @@
 # A partial leaf that has lost a prefix lists deleted documents, overwritten values and a false quarantine entry under it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -31,6 +31,11 @@ filters its rows by the share.
 
 Seen in 3 runs of 3. With --control an epoch comes between the writes and the change.
 
+## The fix
+
+Once the extract is of the new share, every view hides the overlay's entries for clients' keys outside it. So a scan, the feed, the quarantine and the digest all lose them by one rule. The hand-in reads the store's own overlay, and still sends them. It costs a partial leaf one search of its prefixes for each key that it reads.
+
 ## The test
 
+`TestAPartialLeafListsNothingUnderAPrefixThatItHasLost` in `lab/leafsim`.
 `lab/bugs/testdata/partial-leaf-lists-wrong-documents-under-a-prefix-it-has-lost` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A removed ship that is given a new name, as its alarm says, never hands in another write, if it is partial or they are urgent
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -28,6 +28,13 @@ Holder.CheckWrite). The upstream then ends the link, before any later change.
 
 Seen in 3 runs of 3, at both ships. With --control they are leaves with every key and no urgent prefix.
 
+## The fix
+
+A lane is now guarded by its leaf's certificate, so that of a leaf with every key is not guarded at all. From a partial leaf, an upstream also takes the writers of a removed name that was never a member's, and the row that repeats that removal.
+
+The price: a partial leaf with a changed program could write, within its own prefixes, under a removed leaf's name. Naming the old name in the new certificate would close that, but would strand every ship that is enrolled as the alarm says.
+
 ## The test
 
+`TestARemovedPartialLeafHandsInUnderANewName` in `lab/leafsim`.
 `lab/bugs/testdata/renamed-leaf-can-never-hand-in-its-partial-or-urgent-writes` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A partial leaf takes the revocation of its own old certificate, and from then on none of its writes can ever leave
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -29,6 +29,12 @@ its own reports of losses come here". Front.Revoke comes there too. The upstream
 
 Seen in 3 runs of 3. With --control the revocation is made at a depot.
 
+## The fix
+
+The front refuses every change to the roster or the settings at a partial leaf, with 403. So `token revoke` there no longer answers 404 either.
+A leaf that is stranded already is freed by making the same revocation at a depot: an upstream takes a row that only repeats what the listing says.
+
 ## The test
 
+`TestAPartialLeafRefusesARevocationOfItsOwn` in `lab/leafsim`. `TestUpstreamTakesOnlyWhatTheShareAllows` in `internal/storage/extract`.
 `lab/bugs/testdata/revoke-at-a-partial-leaf-strands-all-its-later-writes` stages it on real nodes.

@@ -301,3 +301,36 @@ func TestALeafFetchesNewPrefixesAtOnceAndIsNotPacedUntilThen(t *testing.T) {
 		})
 	}
 }
+
+func TestAPartialLeafListsNothingUnderAPrefixThatItHasLost(t *testing.T) {
+	both := []string{"in/", "port/"}
+	s, ship := withPartialShip(t, 0, both, both)
+	s.hubs[0].write(api.Put, "port/1", `{}`)
+	s.converge()
+	ship.write(api.Patch, "port/1", `{"seen":true}`)
+	ship.write(api.Put, "port/2", `{}`)
+	ship.write(api.Put, "in/1", `{}`)
+	s.converge()
+	ship.stop(false)
+	ship.enroll(in, in)
+	if s.converge(); !bytes.Equal(ship.shows([]string{""}), s.hubs[0].shows(in)) {
+		s.fatalf("the leaf lists %s", ship.shows([]string{""}))
+	}
+}
+
+func TestARemovedPartialLeafHandsInUnderANewName(t *testing.T) {
+	s, ship := withPartialShip(t, 0, in, in)
+	s.Isolate(ship.Node)
+	s.Run(20 * time.Second)
+	ship.write(api.Put, "in/old", `{}`)
+	s.must(s.hubs[0].r.Front().RemoveMember(ctx, "ship", false))
+	s.Run(2 * time.Second)
+	s.Heal()
+	s.await("it is told", time.Minute, func() bool { return ship.hasAlarm(api.AlarmRemoved) })
+	s.Run(time.Second)
+	ship.Name = "ship2"
+	ship.restart()
+	ship.write(api.Put, "in/new", `{}`)
+	s.awaitKey(s.hubs[2], "in/old", 10*time.Second)
+	s.awaitKey(s.hubs[2], "in/new", time.Second)
+}

@@ -40,7 +40,7 @@ func (n *Node) Forward(ctx context.Context, to *home.Elsewhere, edits []api.Edit
 	}
 	if a.Problem == nil {
 		r = api.Receipt{Change: a.Change, Version: a.Version, Final: true}
-		shown = n.awaitGrant(ctx, &a, edits, began, wait) && n.replica.Store().Sync() == nil
+		shown = n.awaitGrant(ctx, &a, edits, began, wait) && n.keepShowing(ctx, a.Change, to.Home) == nil
 	}
 	r.View, _ = n.Look(nil) // the answer stands, even if this node has no view just now
 	return r, shown, a.Err()

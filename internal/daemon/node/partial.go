@@ -24,6 +24,7 @@ func (n *Node) ForwardToDepot(ctx context.Context, edits []api.Edit, idempotency
 
 func (n *Node) forward(ctx context.Context, q proxy.Request, wait time.Duration) (r api.Receipt, shown bool, err error) {
 	var refusal error
+	q.Guard = store.GuardOf(ctx)
 	r, err = await(ctx, n, func(done func(api.Receipt, error)) {
 		n.replica.Forward(q, wait, func(r api.Receipt, err error) {
 			refusal = err
@@ -52,6 +53,17 @@ func (n *Node) settle(ctx context.Context, here func(context.Context, string, st
 		err = proxy.Unknown("A depot has made it, but it has yet to show here")
 	}
 	return r, err
+}
+
+// keepShowing makes sure that a grant which this node shows will outlast a restart, and at a partial leaf a change of upstream.
+func (n *Node) keepShowing(ctx context.Context, change, home string) error {
+	if !n.IsPartial() {
+		return n.replica.Store().Sync()
+	}
+	_, err := await(ctx, n, func(done func(struct{}, error)) {
+		n.replica.PledgeGrant(change, home, func(err error) { done(struct{}{}, err) })
+	})
+	return err
 }
 
 // CheckRead is [store.Store.CheckRead].

@@ -35,6 +35,8 @@ type Node interface {
 	Admits(host.Peer) bool
 	// Banned is given entries of an upstream's [Bans].
 	Banned(entries []string)
+	// MayTakeUpdates is false while one from this upstream might take away what the leaf must go on showing.
+	MayTakeUpdates() bool
 	// Follows reports whether an epoch is the leaf's, or one that it may move to.
 	Follows(epoch.ID) bool
 	// UpstreamChanged reports a new upstream, or a new epoch there. Other protocols may use its link until UpstreamDown.
@@ -112,6 +114,7 @@ type line struct {
 	wantedAt time.Time
 	// receivedBytes counts the pieces' data.
 	receivedBytes uint64
+	owesReceipt   bool
 	// seen counts the updates that have ended.
 	seen uint64
 	// moved says that the upstream is wrong about the leaf's position. Unsure says that the want which told it may have crossed an update.
@@ -189,9 +192,8 @@ func (c *Client) Receive(link host.Link, body []byte) error {
 	case pulse:
 		c.takePulse(l, f)
 	case piece:
-		if l.receivedBytes += uint64(len(f.data)); f.wantsReceipt {
-			send(c.host, link, receipt{l.receivedBytes})
-		}
+		l.receivedBytes, l.owesReceipt = l.receivedBytes+uint64(len(f.data)), l.owesReceipt || f.wantsReceipt
+		c.giveReceipt(l)
 		return c.takePiece(f)
 	case end:
 		return c.takeEnd(f)
@@ -246,7 +248,7 @@ func (c *Client) holdsAllOf(at time.Time, current bool) {
 func (c *Client) sendWant(l *line, now time.Time) {
 	c.count(now)
 	self := c.node.Self()
-	w := want{at: now.Sub(l.upAt), ready: c.isIdle(), seen: l.seen, epoch: self.Epoch.Number, age: c.age(self)}
+	w := want{at: now.Sub(l.upAt), ready: c.isReady(), seen: l.seen, epoch: self.Epoch.Number, age: c.age(self)}
 	c.closing = c.needsAnEnd(l)
 	w.keepsOpen = c.isLane() && c.receiving && !c.closing
 	c.setTerms(&w, self, now)

@@ -52,7 +52,7 @@ func (c *Client) tendLink(now time.Time) {
 	case min(c.host.Quiet(l.Link), now.Sub(l.upAt)) > upstreamSilence && now.After(c.excusedUntil):
 		c.log.Info("the upstream has gone silent", "peer", l.Name)
 		c.hangUp()
-	case l.Current && c.node.Follows(l.Epoch):
+	case l.Current && c.node.Follows(l.Epoch) && c.node.MayTakeUpdates():
 		if l.usefulAt, c.left = now, 0; l.usefulSince.IsZero() {
 			l.usefulSince = now
 		}
@@ -67,11 +67,13 @@ func (c *Client) hasLostPatience(l *line, now time.Time) bool {
 	if !l.usefulAt.IsZero() {
 		return now.Sub(l.usefulAt) > usualPatience
 	}
-	limit := usualPatience
+	first, limit := firstPatience, usualPatience
 	if c.node.Follows(l.Epoch) {
-		limit = longestPatience
+		if limit = longestPatience; l.Current { // it is being asked what it holds
+			first = usualPatience
+		}
 	}
-	return now.Sub(l.upAt) > min(firstPatience<<min(c.left/len(c.addresses), 16), limit)
+	return now.Sub(l.upAt) > min(first<<min(c.left/len(c.addresses), 16), limit)
 }
 
 func (c *Client) dial(now time.Time) {

@@ -38,6 +38,8 @@ type Feed interface {
 	Begin(due time.Time)
 	// Next returns the update's next part, or its end, or neither if it is not ready.
 	Next() (part string, end *End)
+	// MayEndEarly reports that the leaf keeps the parts of an update that is cut short.
+	MayEndEarly() bool
 	// Lacks lists this node's last change of each writer of which the leaf holds more.
 	Lacks() []clock.Dot
 	Close()

@@ -15,11 +15,12 @@ import (
 type inflow struct {
 	// receiving says that one has begun on the present link, and has yet to be applied.
 	receiving bool
-	bytes     int
-	partial   []byte
-	remnant   []byte   // the partial part of a link that has failed
-	parts     []string // whole, and in order; a job may have the first few
-	ended     *end
+	// partsBytes is the size of parts.
+	partsBytes int
+	partial    []byte
+	remnant    []byte   // the partial part of a link that has failed
+	parts      []string // whole, and in order; a job may have the first few
+	ended      *end
 	// marks are the ends so far of an update that is being kept open. Closing says that the upstream has been asked for its last.
 	marks   []mark
 	closing bool
@@ -44,15 +45,25 @@ type mark struct {
 
 func (in *inflow) isIdle() bool { return !in.receiving && !in.applying && len(in.parts) == 0 }
 
+func (c *Client) isReady() bool { return c.isIdle() && c.node.MayTakeUpdates() }
+
+// giveReceipt holds one back while much is unapplied, which stops the upstream.
+func (c *Client) giveReceipt(l *line) {
+	if l.owesReceipt && c.partsBytes <= maxUpdateBytes {
+		l.owesReceipt = false
+		send(c.host, l.Link, receipt{l.receivedBytes})
+	}
+}
+
 func (c *Client) beginUpdate() {
 	if !c.receiving {
-		c.receiving, c.bytes, c.spoilt, c.closing = true, 0, false, false
+		c.receiving, c.spoilt, c.closing = true, false, false
 	}
 }
 
 func (c *Client) takePiece(p piece) error {
 	c.beginUpdate()
-	if c.bytes += len(p.data); c.ended != nil || c.bytes > maxUpdateBytes+maxPartBytes {
+	if c.ended != nil || c.partsBytes+len(c.partial)+len(p.data) > 2*maxUpdateBytes+maxPartBytes {
 		return fmt.Errorf("%w: an update is too long", wire.ErrMalformed)
 	}
 	if p.resumes {
@@ -61,7 +72,7 @@ func (c *Client) takePiece(p piece) error {
 	c.remnant = nil
 	if c.partial = append(c.partial, p.data...); p.last {
 		if !c.spoilt {
-			c.parts = append(c.parts, string(c.partial))
+			c.parts, c.partsBytes = append(c.parts, string(c.partial)), c.partsBytes+len(c.partial)
 		}
 		c.partial = nil
 	}
@@ -90,13 +101,16 @@ func (c *Client) advance() {
 	switch {
 	case c.applying:
 	case len(c.parts) > 0:
-		if !now.Before(c.retryAt) || c.failure == nil && (c.ended != nil || !c.receiving || c.isLane()) {
+		if !now.Before(c.retryAt) || c.failure == nil && (c.ended != nil || !c.receiving || c.isLane() || c.partsBytes > maxUpdateBytes) {
 			c.apply()
 		}
 	case c.ended != nil:
 		c.conclude(l, *c.ended, now)
 	}
-	if l != nil && (c.isIdle() && !l.wanting || now.Sub(l.wantedAt) >= keepAliveEvery || c.needsAnEnd(l) && !c.closing) {
+	if l == nil {
+		return
+	}
+	if c.giveReceipt(l); !l.wanting && c.isReady() || now.Sub(l.wantedAt) >= keepAliveEvery || c.needsAnEnd(l) && !c.closing {
 		c.sendWant(l, now)
 	}
 }
@@ -110,7 +124,7 @@ func (c *Client) needsAnEnd(l *line) bool {
 
 func (c *Client) apply() {
 	c.applying = true
-	parts, from := slices.Clone(c.parts), c.line
+	parts, bytes, from := slices.Clone(c.parts), c.partsBytes, c.line
 	var err error
 	c.host.Go(func(ctx context.Context) { err = c.sink.Apply(ctx, parts) }, func() {
 		now, isBad := c.host.Now(), errors.Is(err, wire.ErrMalformed)
@@ -120,12 +134,12 @@ func (c *Client) apply() {
 		c.applying, c.failure, c.retryAt = false, nil, now.Add(gatherFor)
 		switch {
 		case err == nil:
-			c.parts = slices.Delete(c.parts, 0, len(parts))
+			c.parts, c.partsBytes = slices.Delete(c.parts, 0, len(parts)), c.partsBytes-bytes
 			for i := range c.marks {
 				c.marks[i].after -= len(parts)
 			}
 		case isBad || errors.Is(err, ErrOutdated):
-			c.parts, c.marks, c.spoilt = nil, nil, true
+			c.parts, c.partsBytes, c.marks, c.spoilt = nil, 0, nil, true
 			if isBad && from != nil && c.line == from {
 				c.refused(api.Alarmf(api.AlarmPeerSendsBadData, "%s has sent this leaf an update that cannot be read (%v). If this repeats, check that depot's memory and disk", from.Name, err))
 			}

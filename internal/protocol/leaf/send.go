@@ -137,11 +137,15 @@ func (sv *Server) push(s *session, now time.Time) {
 		s.rest, s.resumes = s.rest[n:], false
 		sv.stats.SentBytes += uint64(n)
 	}
+	if s.rest != "" && s.window.NeedsReceipt() && s.receiptAt < s.window.SentBytes() { // it has shrunk since the last piece
+		s.receiptAt = s.window.SentBytes()
+		send(sv.host, s.link, piece{wantsReceipt: true})
+	}
 }
 
 // takePart reports false if the next is not ready, or the update has ended.
 func (sv *Server) takePart(s *session) bool {
-	if s.bytes >= maxUpdateBytes {
+	if s.bytes >= maxUpdateBytes && (s.feed.MayEndEarly() || s.peer.Version < Version11) { // an older leaf has no other bound on what it holds
 		sv.end(s, end{})
 		return false
 	}

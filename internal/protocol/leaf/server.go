@@ -256,7 +256,7 @@ func (sv *Server) Leaves() (leaves []api.Leaf) {
 		keys, _ := share.Parse(s.peer.Share) // the handshake has checked it
 		l.Share = api.Share{Read: keys.Read, Write: keys.Write}
 		if s.want.age >= 0 {
-			l.AgeSeconds = new(s.want.age.Seconds())
+			l.AgeSeconds = new((s.want.age + s.unconfirmedFor(now)).Seconds())
 		}
 		for _, code := range s.want.alarms {
 			l.AlarmCodes = append(l.AlarmCodes, known(api.AlarmCode(code)))
@@ -264,6 +264,15 @@ func (sv *Server) Leaves() (leaves []api.Leaf) {
 		leaves = append(leaves, l)
 	}
 	return leaves
+}
+
+// unconfirmedFor is how much the leaf's view may have aged since it gave its age. Pulses keep a level leaf's new, but only
+// its next want shows that they have come.
+func (s *session) unconfirmedFor(now time.Time) time.Duration {
+	if since := now.Sub(s.wantAt); !s.waiting || s.feed.Lag() != Level || since > keepAliveEvery+pulseEvery {
+		return since
+	}
+	return 0
 }
 
 func known(code api.AlarmCode) api.AlarmCode {

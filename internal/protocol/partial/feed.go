@@ -122,6 +122,9 @@ func (f *Feed) Lag() leaf.Lag {
 	return leaf.Behind
 }
 
+// MayEndEarly implements [leaf.Feed]. A refill shows whole or not at all.
+func (f *Feed) MayEndEarly() bool { return false }
+
 // Begin implements [leaf.Feed].
 func (f *Feed) Begin(time.Time) { f.began, f.at = f.all.host.Now(), time.Time{} }
 

@@ -93,6 +93,9 @@ func (f *Feed) Lacks() (lacks []clock.Dot) {
 	return lacks
 }
 
+// MayEndEarly implements [leaf.Feed].
+func (f *Feed) MayEndEarly() bool { return true }
+
 // Begin implements [leaf.Feed].
 func (f *Feed) Begin(due time.Time) { f.due, f.round, f.waiting = due, nil, false }
 

@@ -65,16 +65,16 @@ func (w *Window) bytes() uint64 {
 
 // IsOpen reports whether another piece may be sent.
 func (w *Window) IsOpen(now time.Time) bool {
-	if w.probing {
-		return w.sent == w.received
-	}
-	return !w.isFull() && !now.Before(w.shutUntil)
+	return !w.NeedsReceipt() && (w.probing || !now.Before(w.shutUntil))
 }
+
+// NeedsReceipt reports that nothing else will open it. That may follow a receipt too, since a late one shrinks it.
+func (w *Window) NeedsReceipt() bool { return w.isFull() || w.probing && w.sent > w.received }
 
 func (w *Window) isFull() bool { return w.sent-w.received >= w.bytes() }
 func (w *Window) isThin() bool { return !w.ratedAt.IsZero() && w.bytesPerSec <= fastBytesPerSec }
 
-// PieceBytes is the most to send at once. The receiver must say what it has at least that often, and after any piece that shuts the window.
+// PieceBytes is the most to send at once. The receiver must say what it has at least that often, and whenever the window [Window.NeedsReceipt].
 func (w *Window) PieceBytes() int {
 	if w.probing || w.sent == 0 {
 		return probeBytes

@@ -2,15 +2,13 @@ package proxy
 
 import (
 	"cmp"
-	"context"
-	"encoding/json"
-	"errors"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
-	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
@@ -23,6 +21,11 @@ const (
 	Retry
 	RetryInBulk
 	Discard
+	// lacks writes nothing. It asks whether the depot lacks the change that the ID names.
+	lacks
+
+	// marked is added to a verb that a [mark] follows.
+	marked Verb = 0x80
 )
 
 // Request is a client's write: some edits, or the id of a quarantine entry.
@@ -33,11 +36,22 @@ type Request struct {
 	IdempotencyKey string
 	// leaf is filled in by the upstream, from the certificate.
 	leaf string
+	// Guard, if not nil, is checked after any wait at the leaf. It is not sent.
+	Guard store.Guard
+	// firstTo is the depot's writer when the request was first sent, or zero if the depot does not say.
+	firstTo mark
+}
+
+// mark is enough of a writer's id to tell it from the same depot's others.
+type mark uint32
+
+func markOf(w clock.WriterID) mark {
+	return mark(w)
 }
 
 // Keys lists those that it writes.
 func (q *Request) Keys() (keys []string) {
-	if q.Verb != Write {
+	if q.Verb != Write && q.Verb != lacks {
 		entry, _ := view.ParseQuarantineID(q.ID)
 		return []string{entry.Key}
 	}
@@ -48,12 +62,20 @@ func (q *Request) Keys() (keys []string) {
 }
 
 func (q *Request) encode() []byte {
-	return home.AppendEdits(wire.AppendString(wire.AppendString(wire.AppendString([]byte{byte(q.Verb)}, q.leaf), q.IdempotencyKey), q.ID), q.Edits)
+	b := []byte{byte(q.Verb)}
+	if q.firstTo != 0 {
+		b = wire.AppendUvarint([]byte{byte(q.Verb | marked)}, uint64(q.firstTo))
+	}
+	return home.AppendEdits(wire.AppendString(wire.AppendString(wire.AppendString(b, q.leaf), q.IdempotencyKey), q.ID), q.Edits)
 }
 
 func decode(encoded []byte) (Request, error) {
 	r := wire.NewReader(string(encoded))
-	q := Request{Verb: Verb(r.Byte()), leaf: r.Text(), IdempotencyKey: r.Text(), ID: r.Text(), Edits: home.ReadEdits(r)}
+	q := Request{Verb: Verb(r.Byte())}
+	if q.Verb&marked != 0 {
+		q.Verb, q.firstTo = q.Verb&^marked, mark(r.Uvarint())
+	}
+	q.leaf, q.IdempotencyKey, q.ID, q.Edits = r.Text(), r.Text(), r.Text(), home.ReadEdits(r)
 	return q, r.Done()
 }
 
@@ -74,32 +96,6 @@ type answer struct {
 	Problem *api.Error `json:"problem,omitempty"`
 	Change  string     `json:"change,omitempty"`
 	Version string     `json:"version,omitempty"`
-}
-
-// Answer makes the write that a screened request asks for, as one of this depot's own.
-func Answer(ctx context.Context, f *front.Front, encoded []byte) []byte {
-	receipt, err := serve(ctx, f, encoded)
-	a := answer{Change: receipt.Change, Version: receipt.Version}
-	if err != nil && !errors.As(err, &a.Problem) {
-		a.Problem = api.Errorf(api.CodeInternal, "the depot could not make the write; see its status")
-	}
-	text, _ := json.Marshal(a) // strings and numbers always encode
-	return text
-}
-
-func serve(ctx context.Context, f *front.Front, encoded []byte) (api.Receipt, error) {
-	q, err := decode(encoded)
-	key := "\xff" + q.leaf + "/" + q.IdempotencyKey // so that no other node's client can have used it
-	switch {
-	case err != nil:
-	case q.Verb == Write:
-		return f.Write(ctx, q.Edits, key)
-	case q.Verb == Retry:
-		return f.Retry(ctx, q.ID, key)
-	case q.Verb == RetryInBulk:
-		return f.RetryInBulk(ctx, q.ID, key)
-	case q.Verb == Discard:
-		return f.Discard(ctx, q.ID, key)
-	}
-	return api.Receipt{}, api.Errorf(api.CodeBadRequest, "the depot does not understand the request")
+	// Lacks is for the verb of that name.
+	Lacks bool `json:"lacks,omitempty"`
 }

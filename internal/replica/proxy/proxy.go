@@ -2,9 +2,14 @@
 //
 // The write is then that depot's own, and is not on the leaf's disk in any form that it could hand in. So the leaf
 // acknowledges it only once a second depot has it. A repeat goes to the depot that the first went to, since only that knows its key.
+//
+//	proxy.go    a request's way from the leaf, behind the leaf's earlier writes to its keys
+//	pledges.go  how the leaf goes on showing such a write, whichever upstream it has
+//	depot.go    the other end
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,7 +22,9 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
+	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -31,34 +38,57 @@ const maxBytes = ask.MaxBytes - 128
 // Config is the rest of a partial leaf. Its functions are called on the loop.
 type Config struct {
 	Store *store.Store
-	// Upstream is empty unless the leaf has one that is current.
-	Upstream func() string
-	Members  func() []api.Member
-	// Ask sends a request to a depot's [Answer].
+	Disk  vfs.FS
+	// Upstream is nil unless the leaf has one whose epoch it follows.
+	Upstream func() *leaf.Upstream
+	// HandedIn reports whether that has one of the leaf's own changes.
+	HandedIn func(clock.Dot) bool
+	// IsGone reports that a depot will never be heard from again.
+	IsGone func(depot string) bool
+	// AwaitAt reports whether the upstream, which it is given by name, has some changes.
+	AwaitAt func(depot string, changes []clock.Dot, wait time.Duration, done func(bool))
+	Members func() []api.Member
+	// Ask sends a request to a depot's [Depot.Answer].
 	Ask func(depot string, request []byte, wait time.Duration, done func(ask.Outcome))
 	// Hurry asks for an update at once.
 	Hurry func()
 	// AwaitSafe reports whether some changes have come to be on enough depots' disks.
-	AwaitSafe func(changes []clock.Dot, wait time.Duration, done func(bool))
+	AwaitSafe func(changes []clock.Dot, wait time.Duration, done func(holders []string, safe bool))
 }
 
 // Forwarder is the leaf's end. It belongs to the loop.
 type Forwarder struct {
-	host host.Host
-	cfg  Config
+	host    host.Host
+	cfg     Config
+	waiting []*call
+	pledges
 }
 
-// New returns one.
-func New(h host.Host, cfg Config) *Forwarder { return &Forwarder{h, cfg} }
+// New returns one with the pledges that are on the disk.
+func New(h host.Host, cfg Config) *Forwarder {
+	f := &Forwarder{host: h, cfg: cfg}
+	f.loadPledges()
+	return f
+}
 
 // call is a request on its way.
 type call struct {
 	Request
-	wait time.Duration
+	wait  time.Duration
+	began time.Time
+	// errand is nil unless the client has given a key.
+	errand *store.Errand
+	// follows is the leaf's own changes that the depot must have first.
+	follows []clock.Dot
+	// subject names that depot (see [subjectOf]), and link is the one that it has left by.
+	subject uint64
+	link    host.Link
 	// isRepeat says that an earlier request had its idempotency key.
 	isRepeat bool
 	done     func(api.Receipt, error)
 }
+
+func (c *call) fail(err error) { c.done(api.Receipt{}, err) }
 
 // Unknown is the error of a write that may have been made.
 func Unknown(why string) error {
@@ -68,48 +98,130 @@ func Unknown(why string) error {
 // Forward has a write made that the store has refused with [store.ErrCannotJudge]. It may call done at once.
 // The receipt has no view, since the write shows only with the next update.
 func (f *Forwarder) Forward(q Request, wait time.Duration, done func(api.Receipt, error)) {
-	c, upstream := &call{Request: q, wait: max(wait, leastWait), done: done}, f.cfg.Upstream()
+	c := &call{Request: q, wait: max(wait, leastWait), began: f.host.Now(), done: done}
 	if q.IdempotencyKey == "" { // it may arrive twice
 		c.IdempotencyKey = fmt.Sprintf("\xff%x%x", f.host.Rand().Uint64(), f.host.Rand().Uint32())
 	}
-	switch {
-	case len(c.encode()) > maxBytes:
-		done(api.Receipt{}, api.Errorf(api.CodeTooLarge, "a partial leaf forwards no conditional write of over %d bytes; split it, or send it to a depot", maxBytes))
-	case q.IdempotencyKey != "":
-		f.sendAsBefore(c, upstream)
-	case upstream == "":
-		done(api.Receipt{}, store.ErrCannotJudge)
-	default:
-		f.send(c, upstream)
+	encoded := c.encode()
+	if len(encoded) > maxBytes {
+		c.fail(api.Errorf(api.CodeTooLarge, "a partial leaf forwards no conditional write of over %d bytes; split it, or send it to a depot", maxBytes))
+		return
+	} else if q.IdempotencyKey != "" {
+		c.errand = &store.Errand{IdempotencyKey: q.IdempotencyKey, Verb: "forward", ID: string(encoded)}
 	}
-}
-
-func subjectOf(depot string) uint64 { return xxh3.HashString(depot) | 1 }
-
-// sendAsBefore durably notes which depot a key goes to, unless an earlier request has done that.
-func (f *Forwarder) sendAsBefore(c *call, upstream string) {
-	errand := store.Errand{IdempotencyKey: c.IdempotencyKey, Verb: "forward", ID: string(c.encode())}
-	var noted store.Receipt
-	var err error
-	f.host.GoUrgently(func(ctx context.Context) {
-		noted, err = f.cfg.Store.RecallErrand(ctx, errand)
-		if c.isRepeat = err == nil; errors.Is(err, store.ErrNewErrand) && upstream != "" {
-			noted, err = f.cfg.Store.NoteErrand(ctx, errand, subjectOf(upstream))
+	f.step(c, func(ctx context.Context) (err error) {
+		if c.errand != nil {
+			noted, err := f.cfg.Store.RecallErrand(ctx, *c.errand)
+			if c.isRepeat, c.subject = err == nil, noted.Version; !errors.Is(err, store.ErrNewErrand) {
+				return err
+			}
 		}
+		c.follows, err = f.ownChangesTo(c.Keys())
+		return err
 	}, func() {
-		depots := append(f.cfg.Members(), api.Member{Name: upstream})
-		i := slices.IndexFunc(depots, func(m api.Member) bool { return subjectOf(m.Name) == noted.Version })
-		switch {
-		case errors.Is(err, store.ErrNewErrand):
-			c.done(api.Receipt{}, store.ErrCannotJudge)
-		case err != nil:
-			c.done(api.Receipt{}, front.Problem(err))
-		case upstream == "" || i < 0:
-			c.done(api.Receipt{}, Unknown("The depot that it was first sent to is out of touch"))
-		default:
-			f.send(c, depots[i].Name)
+		if c.isRepeat { // the first has waited already
+			f.sendAsNoted(c)
+		} else if !f.tryToSend(c) {
+			f.waiting = append(f.waiting, c)
 		}
 	})
+}
+
+// step runs work off the loop, and goes on with the call unless that fails.
+func (f *Forwarder) step(c *call, work func(context.Context) error, next func()) {
+	var err error
+	f.host.GoUrgently(func(ctx context.Context) { err = work(ctx) }, func() {
+		if err != nil {
+			c.fail(front.Problem(err))
+		} else {
+			next()
+		}
+	})
+}
+
+// ownChangesTo returns the last change to any of some keys by each of this disk's writers.
+func (f *Forwarder) ownChangesTo(keys []string) ([]clock.Dot, error) {
+	v, err := f.cfg.Store.RawView()
+	if err != nil {
+		return nil, err
+	}
+	defer v.Close()
+	own, last := f.cfg.Store.OwnChanges(), clock.Vector{}
+	for _, key := range keys {
+		entries, err := v.Overlay.Get(key)
+		if err != nil {
+			return nil, err
+		}
+		for i := range entries {
+			if d := entries[i].Dot(); own.Covers(d) {
+				last.Raise(d)
+			}
+		}
+	}
+	return last.Dots(), nil
+}
+
+// Tick sends the requests whose turn has come, and tends the pledges.
+func (f *Forwarder) Tick() {
+	f.tendPledges()
+	f.waiting = slices.DeleteFunc(f.waiting, f.tryToSend)
+}
+
+// tryToSend reports false if the call must wait for the upstream to have what the leaf has acknowledged.
+func (f *Forwarder) tryToSend(c *call) bool {
+	switch up := f.cfg.Upstream(); {
+	case up == nil || !up.Current:
+		c.fail(store.ErrCannotJudge)
+	case f.IsBacked() && !slices.ContainsFunc(c.follows, func(d clock.Dot) bool { return !f.cfg.HandedIn(d) }):
+		c.subject = subjectOf(up.Name, markOf(up.Writer))
+		f.step(c, func(ctx context.Context) error { return f.noteDepot(ctx, c) }, func() { f.sendAsNoted(c) })
+	case f.host.Now().Sub(c.began) < c.wait:
+		return false
+	default:
+		c.fail(api.Errorf(api.CodeUnavailable, "this leaf's earlier writes have yet to reach %s, which must have them to judge this one. Nothing was written", up.Name))
+	}
+	return true
+}
+
+// subjectOf has a hash of a depot's name in its upper half. The lower is the mark of its writer, or without one, the rest of that hash.
+func subjectOf(depot string, writer mark) uint64 {
+	hash := xxh3.HashString(depot) | 1
+	return hash>>32<<32 | uint64(cmp.Or(writer, mark(hash)))
+}
+
+// noteDepot durably notes which one a client's key goes to, unless a request that raced this one has done that.
+func (f *Forwarder) noteDepot(ctx context.Context, c *call) error {
+	if err := c.Guard.Check(); err != nil || c.errand == nil {
+		return err
+	}
+	c.isRepeat = f.cfg.Store.KnowsKey(c.IdempotencyKey)
+	noted, err := f.cfg.Store.NoteErrand(ctx, *c.errand, c.subject)
+	c.subject = noted.Version
+	return err
+}
+
+func (f *Forwarder) sendAsNoted(c *call) {
+	up := f.cfg.Upstream()
+	isNoted := func(m api.Member) bool { return subjectOf(m.Name, mark(c.subject)) == c.subject }
+	var depots []api.Member
+	if up != nil && up.Current {
+		if depots = []api.Member{{Name: up.Name}}; !isNoted(depots[0]) {
+			depots = f.cfg.Members()
+		}
+	}
+	i := slices.IndexFunc(depots, isNoted)
+	switch {
+	case i >= 0:
+		if c.subject != subjectOf(depots[i].Name, 0) {
+			c.firstTo = mark(c.subject)
+		}
+		c.link = up.Link
+		f.send(c, depots[i].Name)
+	case c.isRepeat:
+		c.fail(Unknown("The depot that it was first sent to is out of touch"))
+	default:
+		c.fail(store.ErrCannotJudge)
+	}
 }
 
 func (f *Forwarder) send(c *call, depot string) {
@@ -117,17 +229,17 @@ func (f *Forwarder) send(c *call, depot string) {
 		var a answer
 		switch {
 		case o.Err != nil || json.Unmarshal(o.Answer, &a) != nil:
-			c.done(api.Receipt{}, Unknown(depot+" did not answer"))
+			c.fail(Unknown(depot + " did not answer"))
 		case a.Problem == nil:
 			f.cfg.Hurry()
 			f.secure(c, depot, a)
 		case a.Problem.Status < 500:
 			f.cfg.Hurry() // so that the client can read why
-			c.done(api.Receipt{}, a.Problem)
+			c.fail(a.Problem)
 		case a.Problem.Code == api.CodeUnavailable && !c.isRepeat && o.Unanswered == 0:
-			c.done(api.Receipt{}, a.Problem)
+			c.fail(a.Problem)
 		default: // a write that a disk has refused may be in its log all the same
-			c.done(api.Receipt{}, Unknown(fmt.Sprintf("%s says: %s", depot, a.Problem.Detail)))
+			c.fail(Unknown(fmt.Sprintf("%s says: %s", depot, a.Problem.Detail)))
 		}
 	})
 }
@@ -135,14 +247,23 @@ func (f *Forwarder) send(c *call, depot string) {
 func (f *Forwarder) secure(c *call, depot string, a answer) {
 	changes, err := front.ParseChange(a.Change)
 	if err != nil {
-		c.done(api.Receipt{}, Unknown("The answer of "+depot+" cannot be read"))
+		c.fail(Unknown("The answer of " + depot + " cannot be read"))
 		return
 	}
-	f.cfg.AwaitSafe(changes, c.wait, func(safe bool) {
-		if safe {
-			c.done(api.Receipt{Change: a.Change, Version: a.Version}, nil)
-		} else {
-			c.done(api.Receipt{}, Unknown(depot+" has made it, but no other depot is known to have it"))
+	f.cfg.AwaitSafe(changes, c.wait, func(holders []string, safe bool) {
+		if !safe {
+			c.fail(Unknown(depot + " has made it, but no other depot is known to have it"))
+			return
 		}
+		if up := f.cfg.Upstream(); up != nil && up.Name == depot {
+			f.noteHeld(c.link, changes)
+		}
+		f.pledge(changes, append(holders, depot), func(err error) {
+			if err != nil {
+				c.fail(Unknown(depot + " has made it, but this leaf's disk has failed"))
+			} else {
+				c.done(api.Receipt{Change: a.Change, Version: a.Version}, nil)
+			}
+		})
 	})
 }

@@ -39,7 +39,7 @@ func (h *Holder) CheckRead(key string, isPrefix bool) error {
 
 // CheckWrite implements [store.Partial].
 func (h *Holder) CheckWrite(key string) error {
-	if key == view.RosterPrefix+h.name { // only its own reports of losses come here: see [reportsLoss]
+	if key == view.RosterPrefix+h.name { // the front refuses clients' changes to it; for the node's own, see [guard.mayList]
 		return nil
 	}
 	if err := h.keys.checkWrite(key); err != nil || h.extracted.Load().has(key) {

@@ -37,6 +37,10 @@ func TestUpstreamTakesOnlyWhatTheShareAllows(t *testing.T) {
 		"another zone's record":       {system("home/oslo/", `{}`), false},
 		"a token":                     {system("settings/tokens", `{"a":"b"}`), false},
 		"a vote for itself":           {system("member/ada", `{"votes":true}`), false},
+		"a revocation":                {system("member/ada", `{"revoked":{"52":true}}`), false},
+		"one that a depot has made":   {system("member/ada", `{"revoked":{"51":true}}`), true},
+		"the undoing of that":         {system("member/ada", `{"revoked":{"51":false}}`), false},
+		"its removal":                 {system("member/ada", `{"removed":true}`), false},
 		"another's loss":              {system("member/oslo", `{"losses":{}}`), false},
 		"another's name":              {system("writer/0000000000000001", `{"node":"ada"}`), false},
 		"a new name for itself":       {func(n *node) { must(n.WriteSystem(view.Introduction(n.Writer(), "oslo"))) }, false},
@@ -46,6 +50,7 @@ func TestUpstreamTakesOnlyWhatTheShareAllows(t *testing.T) {
 		leaf.cfg.Name = "ada"
 		leaf.crash()
 		c.write(leaf)
+		system("member/ada", `{"revoked":{"51":true}}`)(upstream)
 		upstream.look(func(v *view.View) {
 			if err := CheckSpans(v, "ada", keys, leaf.TakeOwn()); (err == nil) != c.allowed || err != nil && !errors.Is(err, ErrRefused) {
 				t.Errorf("%s: %v", name, err)
@@ -71,6 +76,9 @@ func TestUpstreamRefusesForgedSpans(t *testing.T) {
 	check(upstream.Apply(spans[:1]))
 	refuses("another's writer, which is known", "ada", spans[1])
 	refuses("a span that only uses up another's numbers", "ada", crdt.Span{Writer: other.Writer(), From: 1, To: 1000})
+
+	must(upstream.WriteSystem(view.RosterPrefix+other.cfg.Name, []byte(`{"writer":"1","removed":true}`)))
+	refuses("a removed depot's writer", "ada", spans[1])
 
 	var record []byte
 	for r := wire.NewReader(spans[2].Rows); r.Len() > 0; {

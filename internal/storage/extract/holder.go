@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/codec/stream"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -25,11 +26,13 @@ import (
 // Holder is a partial leaf's extract and told layer. It implements [store.Partial], whose methods may be
 // called at any time. The others are for one goroutine at a time.
 type Holder struct {
-	name  string
-	disk  vfs.FS
-	keys  keys
-	sizes Sizes
-	store *store.Store
+	name string
+	disk vfs.FS
+	keys keys
+	// encoded is the share, as an extract of it names it.
+	encoded string
+	sizes   Sizes
+	store   *store.Store
 	// follows is the genesis of a refounded swarm, if the operator has named one.
 	follows epoch.Hash
 
@@ -63,7 +66,7 @@ type shown struct {
 // Open opens a partial leaf's store, and its holder. The caller must close the store first, and then that.
 func Open(ctx context.Context, cfg store.Config, of share.Share, sizes Sizes) (*store.Store, *Holder, error) {
 	disk := vfs.SparingReserve(cfg.FS)
-	h := &Holder{name: cfg.Name, disk: disk, keys: keysOf(of), sizes: sizes.withDefaults(), drafts: drafts{disk: disk}}
+	h := &Holder{name: cfg.Name, disk: disk, keys: keysOf(of), encoded: of.Encode(), sizes: sizes.withDefaults(), drafts: drafts{disk: disk}}
 	h.extracted.Store(&h.keys)
 	err := h.openLayers()
 	if cfg.Partial = h; err == nil {
@@ -137,6 +140,9 @@ func (h *Holder) Complete(v *view.View) error {
 	}
 	v.Told = s.told
 	v.Overlay.Join(s.changes, s.layer.number, s.reversals)
+	if v.Snapshot.Manifest().Extract.Keys == h.encoded { // of a prefix that it has lost, only its own changes are left, until an epoch has them
+		v.Overlay.Hide(func(key string) bool { return key < crdt.SystemPrefix && !h.keys.Read.Has(key) })
+	}
 	return nil
 }
 

@@ -1,6 +1,10 @@
 package overlay
 
-import "github.com/tidewater-freight/tideline/internal/crdt"
+import (
+	"iter"
+
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
 
 // Join makes a view that has just been taken show another overlay's changes too, beyond the same cut. A partial leaf
 // keeps other writers' changes apart from its own, so that it can replace them in one step, and can never pass them on.
@@ -13,6 +17,22 @@ func (v *View) Join(other *View, edition, revisions uint64) {
 	v.rank.swaps += edition
 	v.rank.beside = other.rank.applies
 	v.sifts.lateCount += revisions
+}
+
+// Hide makes a view that has just been taken show no entries for some keys.
+func (v *View) Hide(hides func(key string) bool) { v.hides = hides }
+
+func (v *View) unhidden(docs iter.Seq2[crdt.Doc, error]) iter.Seq2[crdt.Doc, error] {
+	if v.hides == nil {
+		return docs
+	}
+	return func(yield func(crdt.Doc, error) bool) {
+		for doc, err := range docs {
+			if (err != nil || !v.hides(doc.Key)) && !yield(doc, err) {
+				return
+			}
+		}
+	}
 }
 
 // Sifts returns all those beyond the cut.

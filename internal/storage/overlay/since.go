@@ -59,7 +59,7 @@ func (v *View) Since(m Moment, key string) ([]crdt.Entry, error) {
 // KeysSince is [View.Since] for the keys that [View.Keys] would yield. Most may come with no entries.
 func (v *View) KeysSince(ctx context.Context, m Moment, from, end string) iter.Seq2[crdt.Doc, error] {
 	excerpts := slices.Collect(func(yield func(excerpt) bool) { v.excerptsSince(&m, yield) })
-	return scanKeys(ctx, excerpts, v.sifts.late, keyRange{from, end})
+	return v.unhidden(scanKeys(ctx, excerpts, v.sifts.late, keyRange{from, end}))
 }
 
 func (v *View) excerptsSince(m *Moment, yield func(excerpt) bool) bool {

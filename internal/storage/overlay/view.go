@@ -30,7 +30,8 @@ type View struct {
 	dead         *deadRanges
 	closed       atomic.Bool
 	sifts        sifts
-	beside       *View // see [View.Join]
+	beside       *View                 // see [View.Join]
+	hides        func(key string) bool // see [View.Hide]
 }
 
 // Close releases the view. Calling it again does nothing.
@@ -83,6 +84,9 @@ func (v *View) Get(key string) ([]crdt.Entry, error) {
 }
 
 func (v *View) get(key string, excerpts iter.Seq[excerpt]) ([]crdt.Entry, error) {
+	if v.hides != nil && v.hides(key) {
+		return nil, nil
+	}
 	g := getters.Get().(*getter)
 	g.layers = g.layers[:0]
 	g.joined.reset()
@@ -145,7 +149,7 @@ func (v *View) Docs(ctx context.Context, from string) iter.Seq2[crdt.Doc, error]
 	if err := v.version.err; err != nil {
 		return func(yield func(crdt.Doc, error) bool) { yield(crdt.Doc{}, err) }
 	}
-	return scan(ctx, slices.Collect(v.excerpts), v.sifts.late, from)
+	return v.unhidden(scan(ctx, slices.Collect(v.excerpts), v.sifts.late, from))
 }
 
 // Expiring yields at least all the entries that set deadlines. It passes over the tables that are known to have none.
@@ -158,7 +162,7 @@ func (v *View) Expiring(ctx context.Context) iter.Seq2[crdt.Doc, error] {
 	for i := range excerpts {
 		excerpts[i].skips = everyRun // kept runs have none
 	}
-	return scan(ctx, excerpts, nil, "")
+	return v.unhidden(scan(ctx, excerpts, nil, ""))
 }
 
 // Keys is like Docs, but stops before end, unless that is empty. It also yields the keys whose
@@ -168,7 +172,7 @@ func (v *View) Keys(ctx context.Context, from, end string) iter.Seq2[crdt.Doc, e
 	if v.version.err != nil {
 		return v.Docs(ctx, from)
 	}
-	return scanKeys(ctx, slices.Collect(v.excerpts), v.sifts.late, keyRange{from, end})
+	return v.unhidden(scanKeys(ctx, slices.Collect(v.excerpts), v.sifts.late, keyRange{from, end}))
 }
 
 // Upto is like Docs, but with exactly the changes that lie beyond the view's

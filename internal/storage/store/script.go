@@ -90,6 +90,12 @@ func (s *Store) ReceiptsWithin(scope receipt.Scope) ([]receipt.Receipt, error) {
 	return s.receipts.Within(scope), nil
 }
 
+// KnowsKey reports whether a write with an idempotency key would be taken for a repeat.
+func (s *Store) KnowsKey(idempotencyKey string) bool {
+	_, known := s.receipts.Find(receipt.KeyOf(idempotencyKey))
+	return known
+}
+
 // TakeKeysOf durably copies another store's idempotency keys. This one must already have their writes.
 func (s *Store) TakeKeysOf(ctx context.Context, other *Store) error {
 	if other.receipts.Incomplete() {

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/protocol/ask"
+	"github.com/tidewater-freight/tideline/internal/protocol/copies"
+	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
+	"github.com/tidewater-freight/tideline/internal/replica/proxy"
+)
+
+// This file wires package proxy to a partial leaf, and to the depots that write for it.
+
+func (l *leafing) newForwarder() *proxy.Forwarder {
+	r := l.r
+	return proxy.New(r.host, proxy.Config{
+		Store: r.store, Disk: r.cfg.Store.FS, Members: r.Members, Hurry: l.Hurry, AwaitSafe: r.awaitTwoDepots,
+		Upstream: func() *leaf.Upstream {
+			if up := l.Upstream(); up != nil && l.Follows(up.Epoch) {
+				return up
+			}
+			return nil
+		},
+		HandedIn: func(change clock.Dot) bool {
+			r.giver.Hurry()
+			return r.giver.Acked(change)
+		},
+		IsGone: func(depot string) bool {
+			return r.isRemoved(depot) || r.cfg.Follow.leadsFrom(r.manifest)
+		},
+		AwaitAt: func(depot string, changes []clock.Dot, wait time.Duration, done func(bool)) {
+			r.copies.AwaitAmong(func(name string) bool { return name == depot }, copies.Needs{Changes: changes, All: true}, 2, wait, func(count int) { done(count == 2) })
+		},
+		Ask: func(depot string, request []byte, wait time.Duration, done func(ask.Outcome)) {
+			r.ask.Call(depot, append([]byte{askProxy}, request...), wait, done)
+		},
+	})
+}
+
+// Forward is [proxy.Forwarder.Forward].
+func (r *Replica) Forward(q proxy.Request, wait time.Duration, done func(api.Receipt, error)) {
+	r.leaf.forwarder.Forward(q, wait, done)
+}
+
+// PledgeGrant is [proxy.Forwarder.PledgeGrant].
+func (r *Replica) PledgeGrant(change, home string, done func(error)) {
+	r.leaf.forwarder.PledgeGrant(change, home, done)
+}
+
+// MayTakeUpdates implements [leaf.Node].
+func (l *leafing) MayTakeUpdates() bool { return l.forwarder == nil || l.forwarder.IsBacked() }
+
+// soleVoterWait is how long a write at a swarm's only voter waits for a second copy. No other depot need be up.
+const soleVoterWait = 2 * time.Second
+
+func (r *Replica) awaitTwoDepots(changes []clock.Dot, wait time.Duration, done func(holders []string, safe bool)) {
+	const withTheLeaf = 3
+	hasOneVoter := len(r.manifest.Voters) == 1
+	if hasOneVoter && len(r.Members()) <= 1 {
+		done(nil, true)
+		return
+	} else if hasOneVoter {
+		wait = soleVoterWait
+	}
+	var holders []string
+	r.copies.AwaitAmong(func(name string) bool {
+		holders = append(holders, name)
+		return !r.isRemoved(name)
+	}, copies.Needs{Changes: changes}, withTheLeaf, wait, func(count int) { done(slices.Clone(holders), count >= withTheLeaf || hasOneVoter) })
+}
+
+func (r *Replica) answerForLeaf(ctx context.Context, request []byte) []byte {
+	return proxy.Depot{Front: r.front, Store: r.store}.Answer(ctx, request)
+}

@@ -1,0 +1,96 @@
+package leafsim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/proxy"
+	"github.com/tidewater-freight/tideline/lab/simnet"
+)
+
+func TestAClaimFollowsThePartialLeafsOwnWrites(t *testing.T) {
+	s, ship := withPartialShip(t, 0, in, in)
+	ship.Path = thin
+	ship.write(api.Put, "in/photo", fmt.Sprintf(`{"v":%q}`, s.noise(20_000)))
+	ship.write(api.Put, "in/berth", `{}`)
+	ship.expectForwarded(claimOf("in/berth", ""), api.CodePreconditionFailed)
+	ship.write(api.Delete, "in/berth", ``)
+	ship.expectForwarded(claimOf("in/berth", "once"), "")
+
+	ship.write(api.Put, "in/photo", fmt.Sprintf(`{"v":%q}`, s.noise(500_000)))
+	ship.write(api.Put, "in/crane", `{}`)
+	ship.expectForwarded(claimOf("in/crane", ""), api.CodeUnavailable)
+	ship.expectForwarded(claimOf("in/untouched", ""), "")
+}
+
+// withClaimOnAnIsland returns a swarm of five. Its first two are cut off, with a claim that the leaf has acknowledged. The leaf is now with the rest.
+func withClaimOnAnIsland(t *testing.T) (*swarm, *depot) {
+	t.Parallel()
+	s := found(t, 5)
+	island := simnet.Machines(s.hubs[:2]...)
+	ship := s.addLeaf("ship", simnet.LEO, 0, s.hubs[0], s.hubs[2]).enroll(in, in)
+	s.converge()
+	s.Partition(island, simnet.Machines(s.hubs[2:]...))
+	ship.expectForwarded(claimOf("in/berth", ""), "")
+	s.awaitKey(ship, "in/berth", time.Second)
+	s.Partition(island, simnet.Machines(ship))
+	s.hubs[2].write(api.Put, "in/later", `{}`)
+	ship.restart()
+	if s.Run(3 * time.Minute); !ship.has("in/berth") || !ship.status().Stale || !ship.hasAlarm(api.AlarmLagging) {
+		s.fatalf("the leaf must show its claim, and say that it is stale, and why")
+	}
+	ship.expectForwarded(claimOf("in/berth", ""), api.CodeUnavailable)
+	ship.write(api.Put, "in/plain", `{}`)
+	s.awaitKey(s.hubs[3], "in/plain", 5*time.Second)
+	return s, ship
+}
+
+func TestAPartialLeafKeepsItsClaimUntilItTurnsUpOrIsLost(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(s *swarm, holder *depot){
+		"healed":  func(s *swarm, _ *depot) { s.Heal() },
+		"removed": func(s *swarm, d *depot) { s.must(s.hubs[2].r.Front().RemoveMember(ctx, d.Name, true)) },
+		"wiped":   func(s *swarm, d *depot) { d.wipe(); d.start(); s.Heal() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, ship := withClaimOnAnIsland(t)
+			end(s, s.hubs[0])
+			end(s, s.hubs[1])
+			if s.awaitKey(ship, "in/later", 2*time.Minute); ship.has("in/berth") != (name == "healed") || ship.hasAlarm(api.AlarmLagging) {
+				s.fatalf("the leaf does not show what the swarm has")
+			}
+		})
+	}
+}
+
+func TestARepeatTakesEffectOnceWhateverDiskItsDepotHas(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]api.Code{"own": "", "never arrived": "", "empty": api.CodeOutcomeUnknown, "old": api.CodeOutcomeUnknown} {
+		t.Run(name, func(t *testing.T) {
+			s, ship := withPartialShip(t, 0, in, in)
+			a := s.hubs[0]
+			a.write(api.Put, "in/account", `{"n":0}`)
+			s.converge()
+			old := a.disk.Clone()
+			pay := proxy.Request{Verb: proxy.Write, IdempotencyKey: "once", Edits: []api.Edit{{Op: api.Increment, Key: "in/account", Doc: []byte(`{"n":100}`), IfMatch: "*"}}}
+			if s.Cut(simnet.Machines(a), simnet.Machines(ship)); name == "never arrived" {
+				a.stop(true)
+			}
+			ship.expectForwarded(pay, api.CodeOutcomeUnknown)
+			switch a.stop(true); name {
+			case "empty":
+				a.wipe()
+			case "old":
+				a.disk = old
+			}
+			s.Heal()
+			s.converge()
+			ship.expectForwarded(pay, want)
+			if s.converge(); string(a.get("in/account").Doc) != `{"n":100}` {
+				s.fatalf("the account is %s", a.get("in/account").Doc)
+			}
+		})
+	}
+}
