@@ -78,9 +78,6 @@ func (l *leafing) followHolder() {
 		l.Hurry()
 	}
 	l.forwarder.Tick()
-	if r.homes.HasLacked() {
-		r.ExpectOthers()
-	}
 	refills := r.holder.Refills()
 	if refills == l.refills {
 		return
