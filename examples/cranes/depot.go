@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,7 +64,7 @@ func (d depot) watchLosses(ctx context.Context, ready func(), lost func(api.Quar
 			ready()
 			fallthrough
 		case api.EventReset: // anything may have happened
-			err = d.findLosses(ctx, holds, lost)
+			err = d.findLosses(ctx, "", lost)
 		case api.EventChange:
 			for _, doc := range event.Docs {
 				if len(doc.Quarantined) > 0 {
@@ -78,11 +79,13 @@ func (d depot) watchLosses(ctx context.Context, ready func(), lost func(api.Quar
 	return nil
 }
 
-func (d depot) findLosses(ctx context.Context, prefix string, lost func(api.QuarantineEntry)) error {
-	for q := (api.Query{Prefix: prefix}); ; {
+// findLosses looks at one key, or with "" at all. A hold that another depot took for expired is lost too.
+func (d depot) findLosses(ctx context.Context, key string, lost func(api.QuarantineEntry)) error {
+	for q := (api.Query{Prefix: cmp.Or(key, holds)}); ; {
 		page, err := d.node.QuarantinePage(ctx, q)
 		for _, entry := range page.Entries {
-			if entry.Reason == api.ReasonLostClaim && entry.Node == d.name {
+			beaten := entry.Reason == api.ReasonLostClaim || entry.Reason == api.ReasonExpired
+			if beaten && entry.Node == d.name && (key == "" || entry.Key == key) {
 				lost(entry)
 			}
 		}

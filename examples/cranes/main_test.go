@@ -9,8 +9,7 @@ import (
 	"testing"
 )
 
-// TestPrintsWhatTheGuideShows holds the guide to the program, and both to real nodes.
-func TestPrintsWhatTheGuideShows(t *testing.T) {
+func build(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("starts real processes")
 	}
@@ -23,6 +22,12 @@ func TestPrintsWhatTheGuideShows(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-o", binary, "github.com/tidewater-freight/tideline/cmd/tideline").CombinedOutput(); err != nil {
 		t.Fatalf("build tideline: %v\n%s", err, out)
 	}
+	return binary
+}
+
+// TestPrintsWhatTheGuideShows holds the guide to the program, and both to real nodes.
+func TestPrintsWhatTheGuideShows(t *testing.T) {
+	binary := build(t)
 	var story strings.Builder
 	if err := run(t.Context(), binary, &story); err != nil {
 		t.Fatalf("%v, after:\n%s", err, &story)
