@@ -394,3 +394,15 @@ func TestSinkCarriesOnFromTablesWithNoCountAndNeedsNoRightToCreate(t *testing.T)
 	b.sink("b", map[string]string{"1": "", "4": `{}`})
 	b.want("pass || '/' || held", "(SELECT name AS key, pass, held FROM tideline_sinks) AS sinks", "1/3")
 }
+
+func TestSinkUpdatesARowThatItCouldNotInsert(t *testing.T) {
+	for name, open := range map[string]func(*fleet) office{"SQLite": sqliteOffice, "PostgreSQL": postgresOffice} {
+		t.Run(name, func(t *testing.T) {
+			b := newSinkBench(t, open)
+			b.sink("b", map[string]string{"1": `{"status":"requested"}`})
+			b.alter(`ALTER TABLE b ADD COLUMN invoice TEXT CHECK (doc ->> 'status' <> 'paid' OR invoice IS NOT NULL); UPDATE b SET invoice = 'F-17'`)
+			b.sink("b", map[string]string{"1": `{"status":"paid"}`, "2": `{"status":"requested"}`})
+			b.want("doc ->> 'status'", "b", "paid requested")
+		})
+	}
+}

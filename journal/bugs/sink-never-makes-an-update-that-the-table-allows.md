@@ -1,6 +1,6 @@
 # A sink's row stays out of date for good, though the database allows the change
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -30,6 +30,11 @@ internal/cli/sink/sql.go, writeRows sends every change as INSERT ... ON CONFLICT
 judge the row that would be inserted, with the defaults of the user's columns, by CHECK and by BEFORE INSERT triggers. In SQLite
 the upsert also overrides a trigger's OR REPLACE with ABORT. A row that exists needs an UPDATE.
 
+## The fix
+
+Rows that exist get an `UPDATE`, and the rest an `INSERT`. Each page's documents are so sent to the database twice. The time was not measured.
+
 ## The test
 
+`TestSinkUpdatesARowThatItCouldNotInsert`, in `e2e`, for both databases.
 `lab/bugs/testdata/sink-never-makes-an-update-that-the-table-allows` stages it on real nodes.

@@ -16,6 +16,13 @@ import (
 
 func (s *Sink) table() string { return `"` + s.cfg.Table + `"` }
 
+func (s *Sink) docType() string {
+	if s.postgres {
+		return "JSON"
+	}
+	return "TEXT"
+}
+
 // makeOwnTables sends no statement that needs the right to create, unless something is missing.
 func (s *Sink) makeOwnTables(ctx context.Context, tx *sql.Tx) error {
 	for _, need := range []struct{ table, column, statement string }{
@@ -48,9 +55,7 @@ func (s *Sink) hasColumn(ctx context.Context, tx *sql.Tx, table, column string) 
 
 // prepare makes the tables if need be, and reads the sink's position.
 func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
-	docType := "TEXT"
 	if s.postgres {
-		docType = "JSON"
 		if err := checkEncoding(ctx, tx); err != nil {
 			return err
 		}
@@ -61,7 +66,7 @@ func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
 	if found, err := s.hasColumn(ctx, tx, s.cfg.Table, ""); err != nil {
 		return err
 	} else if !found {
-		if _, err := tx.ExecContext(ctx, `CREATE TABLE `+s.table()+` (key TEXT PRIMARY KEY, doc `+docType+` NOT NULL, pass BIGINT NOT NULL)`); err != nil {
+		if _, err := tx.ExecContext(ctx, `CREATE TABLE `+s.table()+` (key TEXT PRIMARY KEY, doc `+s.docType()+` NOT NULL, pass BIGINT NOT NULL)`); err != nil {
 			return err
 		}
 		// If somebody dropped the table, its old position must go too.
@@ -213,7 +218,7 @@ func (s *Sink) setConstraints(ctx context.Context, tx *sql.Tx, when string) (err
 	return err
 }
 
-// writeRows needs only one statement, since a page names each key once.
+// writeRows relies on a page naming each key once.
 func (s *Sink) writeRows(ctx context.Context, tx *sql.Tx, docs []api.Change, pass int64) error {
 	if len(docs) == 0 {
 		return nil
@@ -222,20 +227,26 @@ func (s *Sink) writeRows(ctx context.Context, tx *sql.Tx, docs []api.Change, pas
 	var args []any
 	for _, doc := range docs {
 		args = append(args, doc.Key, string(doc.Doc))
-		rows = append(rows, fmt.Sprintf("($%d, $%d, %d)", len(args)-1, len(args), pass))
+		rows = append(rows, fmt.Sprintf("(CAST($%d AS TEXT), CAST($%d AS %s), %d)", len(args)-1, len(args), s.docType(), pass))
 	}
-	_, err := tx.ExecContext(ctx, s.upsert(`VALUES `+strings.Join(rows, ", ")), args...)
-	return err
+	return s.updateOrInsert(ctx, tx, `WITH tideline_page (key, doc, pass) AS (VALUES `+strings.Join(rows, ", ")+`)`, args...)
 }
 
-func (s *Sink) upsert(rows string) string {
-	return `INSERT INTO ` + s.table() + ` (key, doc, pass) ` + rows + ` ON CONFLICT (key) DO UPDATE SET doc = excluded.doc, pass = excluded.pass`
+// updateOrInsert takes the start of a statement that defines tideline_page. An upsert would not do: constraints and
+// triggers first judge the row that it would insert, with the defaults of the owner's columns, even if it then updates.
+func (s *Sink) updateOrInsert(ctx context.Context, tx *sql.Tx, with string, args ...any) error {
+	same := ` WHERE ` + s.table() + `.key = tideline_page.key`
+	_, err := tx.ExecContext(ctx, with+` UPDATE `+s.table()+` SET doc = tideline_page.doc, pass = tideline_page.pass FROM tideline_page`+same, args...)
+	if err == nil {
+		_, err = tx.ExecContext(ctx, with+` INSERT INTO `+s.table()+` (key, doc, pass)
+			SELECT key, doc, pass FROM tideline_page WHERE NOT EXISTS (SELECT 1 FROM `+s.table()+same+`)`, args...)
+	}
+	return err
 }
 
 // checkTable fails if no row at all could be written, as when a right or a column is missing. Changes do not wait for that.
 func (s *Sink) checkTable(ctx context.Context, tx *sql.Tx) error {
-	_, err := tx.ExecContext(ctx, `EXPLAIN `+s.upsert(`SELECT key, doc, pass FROM `+s.table()+` WHERE FALSE`))
-	return err
+	return s.updateOrInsert(ctx, tx, `EXPLAIN WITH tideline_page AS (SELECT key, doc, pass FROM `+s.table()+` WHERE FALSE)`)
 }
 
 func (s *Sink) deleteRows(ctx context.Context, tx *sql.Tx, changes []api.Change) error {
