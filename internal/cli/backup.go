@@ -26,7 +26,7 @@ FILE is replaced only once the new copy is checked and durable.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *call) error {
 		if c.args[0] == "-" {
-			summary, err := download(ctx, c, c.stdout)
+			summary, err := download(ctx, c, c.binary)
 			c.warnOfLacks(summary)
 			return err
 		}

@@ -32,13 +32,17 @@ type call struct {
 	stdin   io.Reader
 	stdout  io.Writer
 	stderr  io.Writer
+	binary  io.Writer // standard output, for what is not text
 }
 
 // command gives cmd the flag --json, and run as its body.
 func command(cmd *cobra.Command, run func(context.Context, *call) error) *cobra.Command {
 	asJSON := cmd.Flags().Bool("json", false, "print JSON, one value a line")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return run(cmd.Context(), &call{args: args, json: *asJSON, stdin: cmd.InOrStdin(), stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr()})
+		return run(cmd.Context(), &call{
+			args: args, json: *asJSON, stdin: cmd.InOrStdin(), binary: cmd.OutOrStdout(),
+			stdout: &harmless{out: cmd.OutOrStdout()}, stderr: &harmless{out: cmd.ErrOrStderr()},
+		})
 	}
 	return cmd
 }

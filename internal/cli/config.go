@@ -31,12 +31,15 @@ func configure(cmd *cobra.Command) error {
 		if f.Changed || f.Name == "help" {
 			return
 		}
-		source, values := path, file[f.Name]
-		if value := os.Getenv(variableOf(f.Name)); value != "" {
-			source, values = variableOf(f.Name), []string{value}
+		source := path
+		values, given := file[f.Name]
+		if value, set := os.LookupEnv(variableOf(f.Name)); value != "" || set && isLimit(f) && !given {
+			source, values, given = variableOf(f.Name), valuesIn(f, value), true
 		}
-		if _, list := f.Value.(pflag.SliceValue); !list && len(values) > 1 {
+		if _, list := f.Value.(pflag.SliceValue); !list && given && len(values) != 1 {
 			errs = append(errs, fmt.Errorf("%s: %s takes one value", source, f.Name))
+		} else if given && len(values) == 0 && isLimit(f) {
+			errs = append(errs, fmt.Errorf("%s: %s is empty; name a prefix, or leave the setting out to allow every key", source, f.Name))
 		}
 		for _, value := range values {
 			if err := flags.Set(f.Name, value); err != nil {
@@ -45,6 +48,21 @@ func configure(cmd *cobra.Command) error {
 		}
 	})
 	return errors.Join(errs...)
+}
+
+// takesCommas reports a list whose flag gives one value at a time, commas and all.
+func takesCommas(f *pflag.Flag) bool { return f.Value.Type() == "stringArray" }
+
+// isLimit reports a list of prefixes that allows every key if it is left out. An empty one must not pass for that.
+func isLimit(f *pflag.Flag) bool {
+	return takesCommas(f) && slices.Contains([]string{"prefix", "write-prefix", "read"}, f.Name)
+}
+
+func valuesIn(f *pflag.Flag, variable string) []string {
+	if takesCommas(f) {
+		return strings.FieldsFunc(variable, func(r rune) bool { return r == ',' })
+	}
+	return []string{variable}
 }
 
 func variableOf(flag string) string {
@@ -78,6 +96,7 @@ func readConfig(root *cobra.Command, path string) (map[string][]string, error) {
 		if !known[name] {
 			return nil, fmt.Errorf("%s: unknown setting %q: settings are named as flags are, such as compact-every", path, name)
 		}
+		settings[name] = nil // an empty list is a setting too
 		values, ok := table[name].([]any)
 		if !ok {
 			values = []any{table[name]}

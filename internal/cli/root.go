@@ -112,7 +112,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		err = usageError{err}
 	}
 	code, advice := explain(ctx, cmd, err)
-	fmt.Fprintf(stderr, "tideline: %v\n", err)
+	fmt.Fprintf(&harmless{out: stderr}, "tideline: %v\n", err)
 	if advice != "" {
 		fmt.Fprintln(stderr, advice)
 	}

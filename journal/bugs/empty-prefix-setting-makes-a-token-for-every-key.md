@@ -1,6 +1,6 @@
 # `token new` with `prefix = []` in its settings makes a token for every key
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, security
 
@@ -23,6 +23,11 @@ With --control the list names one prefix.
 
 internal/cli/config.go, readConfig makes nothing of an empty list, so the flag counts as left out.
 
+## The fix
+
+An empty `prefix`, `write-prefix` or `read` is refused, from a file or a variable, since to leave those out allows every key. So is an empty list for a setting that takes one value, such as the `prefix` of a bulk discard.
+
 ## The test
 
+`TestAnEmptyListOfPrefixesMakesNoToken`, in `internal/cli`.
 `lab/bugs/testdata/empty-prefix-setting-makes-a-token-for-every-key` stages it on real nodes.

@@ -1,6 +1,6 @@
 # One imported deadline at "the end of time" makes export, scan and the Go client fail for all documents on its page
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -22,6 +22,11 @@ With --control the time is in UTC.
 
 internal/storage/importer/document.go, check puts no bound on Expires, and replica.Found takes it as it is. Only `import` cuts it.
 
+## The fix
+
+Both kinds of import refuse such a line, and name it. A document that was imported so before still needs a write with `ttl=never`.
+
 ## The test
 
+`TestADeadlineThatCannotBeWrittenOutIsRefused`, in `internal/storage/importer`.
 `lab/bugs/testdata/imported-far-deadline-breaks-scans-and-exports` stages it on real nodes.

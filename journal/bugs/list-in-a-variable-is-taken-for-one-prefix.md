@@ -1,6 +1,6 @@
 # TIDELINE_URGENT=order/,hold/ makes neither prefix urgent, and nothing says so
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -22,6 +22,11 @@ With --control the flags are used.
 
 internal/cli/config.go, configure hands a variable whole to flags.Set. Only StringSlice flags split it, and these are StringArray.
 
+## The fix
+
+Every list in a variable is split at commas, as the documents say.
+
 ## The test
 
+`TestAListInAVariableIsSplitAtCommas`, in `internal/cli`.
 `lab/bugs/testdata/list-in-a-variable-is-taken-for-one-prefix` stages it on real nodes.

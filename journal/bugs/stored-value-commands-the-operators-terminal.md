@@ -1,6 +1,6 @@
 # `watch --docs` and `changes` print a document's control characters raw, so a stored value can command an operator's terminal
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, security
 
@@ -24,6 +24,11 @@ Shown in 3 of 3 runs.
 internal/cli/query.go, printChanges, and read.go, describeChange and getCommand, do not pass the document through printable.
   Nor does revert.go, reversion.print, for the plan that an operator must read.
 
+## The fix
+
+All that a command prints passes through one writer, which escapes control characters as JSON does. Only a backup's bytes go round it.
+
 ## The test
 
+`TestNoCommandPrintsAStoredControlCharacter`, in `internal/cli`.
 `lab/bugs/testdata/stored-value-commands-the-operators-terminal` stages it on real nodes.

@@ -39,6 +39,8 @@ func (d Document) check() error {
 		return errors.New(`it needs a "key" and a "doc"`)
 	case d.Expires != nil && d.TTL != "":
 		return errors.New(`it has both "expires" and "ttl"`)
+	case d.Expires != nil && d.Expires.UTC().Year() > 9999:
+		return errors.New(`its "expires" is past the year 9999 in UTC; leave it out for a document that never expires`)
 	}
 	_, err := d.TTL.Millis(api.Put)
 	return errors.Join(store.CheckKey(d.Key), err)

@@ -132,3 +132,10 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestADeadlineThatCannotBeWrittenOutIsRefused(t *testing.T) {
+	const line = `{"key":"permit","doc":{},"expires":"9999-12-31T23:59:59`
+	if got := readAll(Form{}, line+`Z"}`+"\n"+line+`-05:00"}`); !strings.Contains(got, `line 2: its "expires"`) {
+		t.Errorf("got %s", got)
+	}
+}
