@@ -12,7 +12,19 @@ const (
 	SetValue    Act = "set"         // the value that shows in a field, or that its increments add to
 	Incremented Act = "incremented" // a field
 	Removed     Act = "removed"     // a field. The next epoch forgets that
+
+	// These two are only in a [History].
+	PutAsItWas Act = "put"    // put the document, and set no value by that
+	WasBeaten  Act = "beaten" // set a value that lost to a concurrent one, which may be equal
 )
+
+// History is what a node still holds of a document's past.
+type History struct {
+	// Whole says that no epoch holds the document's creation yet, so every depot that has written to it is named.
+	Whole bool `json:"whole"`
+	// Hidden has the writes that are not among its authors: of each writer, the latest of each act in each field.
+	Hidden []Author `json:"hidden,omitempty"`
+}
 
 // Author is a write that still shows in a document.
 type Author struct {

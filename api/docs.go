@@ -67,8 +67,9 @@ type Doc struct {
 	Final bool `json:"final"`
 	// Expires is when the document will read as absent, if it has a time to live.
 	Expires *time.Time `json:"expires,omitempty"`
-	// Authors is set only by a scan that asks for it.
+	// Authors and History are set only by a scan that asks for the authors.
 	Authors []Author `json:"authors,omitempty"`
+	History *History `json:"history,omitempty"`
 }
 
 // Conflict is a value that lost to a concurrent write with a later timestamp.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -41,14 +42,16 @@ type reversion struct {
 	round  []plannedDoc
 	counts map[revert.Action]int
 
-	// here is the depot that is written to, and beaten the ids of the values that are known to have lost to it.
-	here      string
-	hasOthers bool
-	beaten    map[string]bool
-	written   map[string]revert.Written
+	// here is the depot that is written to, now its clock, and began the epoch that it was first on.
+	here  string
+	now   func() (time.Time, error)
+	began uint64
+	// superseded and written are by key.
+	superseded map[string][]api.OutcomeValue
+	written    map[string]revert.Written
 }
 
-var errSkipped = errors.New("some documents changed meanwhile")
+var errSkipped = errors.New("some documents changed meanwhile, or their home is away")
 
 type plannedDoc struct {
 	live    *api.Doc
@@ -64,7 +67,7 @@ func revertCommand() *cobra.Command {
 		Long: `Undo what still shows of one depot's writes in a stretch of time.
 Its fields get their values from a backup, and documents that it created go.
 What others, or later writes, have changed stays. What cannot be told, such as
-who deleted a document or added to a counter, is reported and left alone.
+who deleted a document, added to a counter or wrote in a zone, is reported and left alone.
 
 It only prints its plan, unless given --yes. It then saves each document to a file,
 in the form that import reads, before it changes it, and skips one that has changed meanwhile.
@@ -73,7 +76,7 @@ The backup is unpacked in the temporary folder. Only --url is dialled.`,
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, c *call) error {
 		r.call, r.out, r.counts = c, bufio.NewWriter(c.stdout), map[revert.Action]int{}
-		r.beaten, r.written = map[string]bool{}, map[string]revert.Written{}
+		r.now, r.written = nodesClock(ctx, c), map[string]revert.Written{}
 		err := r.run(ctx)
 		if r.saved != nil {
 			err = errors.Join(err, r.saved.Close())
@@ -86,6 +89,8 @@ The backup is unpacked in the temporary folder. Only --url is dialled.`,
 	flags.TimeVar(&r.mistake.Since, "since", time.Time{}, layouts, "the `time` of the first, by that depot's clock, such as 2027-01-08T09:00:00Z")
 	flags.TimeVar(&r.mistake.Until, "until", time.Time{}, layouts, "the `time` of the last")
 	flags.StringVar(&r.prefix, "prefix", "", "look only at keys that begin so")
+	flags.BoolVar(&r.mistake.NoOthers, "assume-no-others", false, "where an epoch has forgotten, take it that nobody else removed a field or renewed a deadline")
+	flags.StringSliceVar(&r.mistake.Zones, "zone", nil, "undo every write of that time in the zone of this `name`, whichever depot took it")
 	flags.BoolVar(&r.yes, "yes", false, "carry the plan out")
 	flags.StringVar(&r.save, "save", "", "a new `file` for what is overwritten (default reverted-TIME.jsonl)")
 	require(cmd, "from", "node", "since", "until")
@@ -108,30 +113,75 @@ func (r *reversion) run(ctx context.Context) error {
 		return err
 	}
 	defer backup.Close()
-	if err := r.checkSwarm(ctx, backup); err != nil {
+	if err := cmp.Or(r.checkSwarm(ctx, backup), r.checkZones(ctx, backup)); err != nil {
 		return err
 	}
 	if err := r.lookAround(ctx, roster); err != nil {
 		return err
 	}
 	r.notef("A value from the backup may be older than the one that the mistake replaced, which nothing remembers.")
-	now := nodesClock(ctx, r.call)
-	err = inStep(r.withAuthors(ctx, backup.Scan), r.withAuthors(ctx, r.node.ScanPage), func(was, is *api.Doc) error {
-		var at time.Time
-		if was != nil && was.Expires != nil || is != nil && is.Expires != nil {
-			if at, err = now(); err != nil {
-				return err
-			}
-		}
-		return r.take(ctx, cmp.Or(is, was), r.mistake.Plan(was, is, at))
-	})
-	if err := cmp.Or(err, r.endRound(ctx)); err != nil {
+	err = r.pass(ctx, backup)
+	// What has been written can beat good writes, however the pass has ended.
+	if failure := r.giveWay(context.WithoutCancel(ctx)); failure != nil {
+		err = errors.Join(err, fmt.Errorf("look for writes that lost to the revert: %w; run the command again to list them", failure))
+	}
+	if err != nil {
 		return err
 	}
-	if err := r.giveWay(ctx); err != nil {
-		return fmt.Errorf("look for writes that lost to the revert: %w; `tideline outcome %s overwrote` lists them", err, r.here)
-	}
 	return r.summarise()
+}
+
+func (r *reversion) pass(ctx context.Context, backup *node.Backup) error {
+	var epoch uint64 // of the latest page
+	scan := func(ctx context.Context, q api.Query) (api.Page, error) {
+		if err := r.endRound(ctx); err != nil { // no condition tells of a put that changes nothing, so a plan must not grow old
+			return api.Page{}, err
+		}
+		page, err := r.node.ScanPage(ctx, q)
+		epoch = page.Epoch.Number
+		return page, err
+	}
+	err := inStep(r.withAuthors(ctx, backup.Scan), r.withAuthors(ctx, scan), func(was, is *api.Doc) error {
+		if is == nil {
+			return r.take(ctx, was, r.mistake.Plan(was, nil))
+		}
+		live, err := r.live(is)
+		if err == nil && was != nil && was.Expires != nil {
+			live.Now, err = r.now()
+		}
+		if err != nil {
+			return err
+		}
+		live.OnBackupsEpoch = epoch == backup.Epoch().Number
+		return r.take(ctx, is, r.mistake.Plan(was, live))
+	})
+	if err != nil {
+		return err
+	}
+	return r.endRound(ctx)
+}
+
+func (r *reversion) live(doc *api.Doc) (live *revert.Live, err error) {
+	live = &revert.Live{Doc: doc, Superseded: r.superseded[doc.Key], Node: r.here}
+	if doc.Expires != nil {
+		live.Now, err = r.now()
+	}
+	return live, err
+}
+
+// checkZones refuses a zone that has been opened since the backup. That writes every document afresh, as a mistake might have.
+func (r *reversion) checkZones(ctx context.Context, backup *node.Backup) error {
+	if len(r.mistake.Zones) == 0 {
+		return nil
+	}
+	zones, err := r.node.Homes(ctx)
+	for _, name := range r.mistake.Zones {
+		then, failure := backup.Zone(name)
+		if err = cmp.Or(err, failure); err == nil && !slices.ContainsFunc(zones, func(z api.Zone) bool { return z.Name == name && z.Term == then.Term.Number() }) {
+			return usagef("--zone: there is no zone %q, or it has been opened or taken over since the backup. To put documents back, see `tideline export --from`", name)
+		}
+	}
+	return err
 }
 
 // checkSwarm refuses a backup that is known not to be this swarm's.
@@ -183,21 +233,25 @@ func inStep(old, live iter.Seq2[api.Doc, error], visit func(was, is *api.Doc) er
 }
 
 func (r *reversion) take(ctx context.Context, doc *api.Doc, plan revert.Plan) error {
-	for _, step := range plan.Steps {
-		if err := r.print(doc.Key, step); err != nil {
-			return err
-		}
+	if err := r.print(doc.Key, plan.Steps...); err != nil || plan.Edit == nil || !r.yes {
+		return err
 	}
-	if plan.Edit == nil || !r.yes {
-		return nil
-	}
-	if r.round = append(r.round, plannedDoc{doc, *plan.Edit, plan.Written()}); len(r.round) < revertRound {
+	if r.round = append(r.round, plannedDoc{doc, *plan.Edit, plan.Written}); len(r.round) < revertRound {
 		return nil
 	}
 	return r.endRound(ctx)
 }
 
-func (r *reversion) print(key string, step revert.Step) error {
+func (r *reversion) print(key string, steps ...revert.Step) error {
+	for _, step := range steps {
+		if err := r.printStep(key, step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reversion) printStep(key string, step revert.Step) error {
 	r.counts[step.Action]++
 	if r.json {
 		return printJSON(r.out, struct {
@@ -206,7 +260,7 @@ func (r *reversion) print(key string, step revert.Step) error {
 		}{key, step})
 	}
 	line := fmt.Sprintf("%-8s %s", step.Action, printable(key))
-	for _, part := range [][2]string{{"", printable(step.Field)}, {"now ", brief(step.Now)}, {"backup ", brief(step.Backup)}, {"because ", step.Why}} {
+	for _, part := range [][2]string{{"", printable(step.Field)}, {"now ", brief(step.Now)}, {"backup ", brief(step.Backup)}, {"lost ", brief(step.Lost)}, {"because ", step.Why}} {
 		if part[1] != "" {
 			line += "  " + part[0] + part[1]
 		}
@@ -234,24 +288,37 @@ func (r *reversion) endRound(ctx context.Context) error {
 		})
 	}
 	_ = writers.Wait() // none fails
+	var failure error
 	for i, err := range outcomes {
-		if err == nil && r.hasOthers {
-			r.written[round[i].edit.Key] = round[i].written
+		key := round[i].edit.Key
+		if concernsOneDocument(err) {
+			err = r.print(key, revert.Step{Action: skipped, Why: err.Error()})
+		} else if round[i].written.Any() && api.ZoneOf(key) == "" { // one that failed may have been made. Nothing races a grant
+			r.written[key] = round[i].written
 		}
-		if code := api.CodeOf(err); code == api.CodePreconditionFailed || code == api.CodeConflict || code == api.CodeTooLarge {
-			err = r.print(round[i].edit.Key, revert.Step{Action: skipped, Why: err.Error()})
-		}
-		if err != nil {
-			return fmt.Errorf("revert %q: %w; it is safe to run the command again", round[i].edit.Key, err)
+		if err != nil && failure == nil {
+			failure = fmt.Errorf("revert %q: %w; it is safe to run the command again", key, err)
 		}
 	}
-	return nil
+	return failure
+}
+
+// concernsOneDocument reports whether a write was refused for a reason that need not stop the others.
+func concernsOneDocument(err error) bool {
+	return slices.Contains([]api.Code{api.CodePreconditionFailed, api.CodeConflict, api.CodeTooLarge, api.CodeHomeUnreachable, api.CodeHomeClosed}, api.CodeOf(err))
 }
 
 func (r *reversion) keep(round []plannedDoc) (err error) {
 	if r.saved == nil {
 		r.save = cmp.Or(r.save, time.Now().UTC().Format("reverted-20060102T150405.000Z.jsonl"))
 		if r.saved, err = os.OpenFile(r.save, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+			return err
+		}
+		dir, err := os.Open(filepath.Dir(r.save))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
 			return err
 		}
 	}

@@ -40,14 +40,29 @@ func (m *mishap) play(at shell, commands ...string) {
 	nodetest.Converge(at.T, m.alpha, m.beta)
 }
 
-func (m *mishap) err(commands ...string) {
+func (m *mishap) err(commands ...string) { m.errBy(func() { m.play(m.bad, commands...) }) }
+
+func (m *mishap) errBy(write func()) {
 	const margin = 20 * time.Millisecond // a timestamp is in milliseconds, and may be put just past another
 	time.Sleep(margin)
 	since := time.Now().Add(-margin / 2)
-	m.play(m.bad, commands...)
+	write()
 	m.flags = fmt.Sprintf("revert --from %s --node beta --since %s --until %s --save %s",
 		m.backup, since.Format(time.RFC3339Nano), time.Now().Add(margin/2).Format(time.RFC3339Nano), m.save)
 	time.Sleep(margin)
+}
+
+// reportedKeys reads a command's steps, among its notes.
+func reportedKeys(t *testing.T, output, action string) map[string]bool {
+	t.Helper()
+	keys := map[string]bool{}
+	for line := range strings.Lines(output) {
+		var step struct{ Key, Action string }
+		if json.Unmarshal([]byte(line), &step) == nil && step.Action == action {
+			keys[step.Key] = true
+		}
+	}
+	return keys
 }
 
 func (m *mishap) has(want map[string]string) {
@@ -86,6 +101,8 @@ func TestRevertUndoesOnlyWhatShowsOfTheMistake(t *testing.T) {
 		if folded {
 			m.play(m.good, "compact", "compact")
 			trimmed, report = `{"a":1}`, "unsure   trimmed  /b"
+			m.good.run(m.flags, exitOK, "unsure   junk", "unsure   lease  expires", "--assume-no-others", " 0 to delete")
+			m.flags += " --assume-no-others"
 		}
 		before := m.good.run("export", exitOK)
 		m.good.run(m.flags, exitOK, report, "keep     edited  /note", "unsure   counter  /n", "unsure   deleted", "unsure   newer", "may be older", "--yes")
@@ -138,13 +155,14 @@ func TestRevertRefusesWhatItCannotMean(t *testing.T) {
 
 func TestRevertGivesWayToAWriteThatWasOnItsWay(t *testing.T) {
 	t.Parallel()
-	m := newMishap(t, `put a {"n":1,"o":{"x/y":1},"m":1}`)
-	m.err(`patch a {"n":2,"o":{"x/y":2},"m":2,"junk":2}`)
+	m := newMishap(t, `put a {"n":1,"o":{"x/y":1},"m":1}`, `put b {"gone":1,"object":1,"emptied":{"x":1},"flat":{"x":1},"null":1}`)
+	m.err(`patch a {"n":2,"o":{"x/y":2},"m":2,"junk":2}`, `put b {"gone":2,"object":2,"emptied":{"x":2},"flat":{"x":2},"null":2}`)
 	gamma := m.alpha.Join("gamma") // so that alpha has a majority without beta
 	nodetest.Converge(t, m.alpha, gamma)
 	m.alpha.Stop()
 	gamma.Stop()
 	m.bad.run(`patch a {"n":3,"o":{"x/y":3},"junk":3}`, exitOK)
+	m.bad.run(`put b {"object":{"x":3,"y":3},"flat":3,"null":null}`, exitOK)
 	m.beta.Stop()
 	m.alpha.Start()
 	gamma.Start()
@@ -167,7 +185,7 @@ func TestRevertGivesWayToAWriteThatWasOnItsWay(t *testing.T) {
 	slow := httptest.NewServer(proxy)
 	defer slow.Close()
 	shell{T: t, flags: "--url " + slow.URL}.run(m.flags+" --yes", exitOK, "Out of touch", "beta wrote it meanwhile")
-	m.has(map[string]string{"a": `{"junk":3,"m":1,"n":3,"o":{"x/y":3}}`})
+	m.has(map[string]string{"a": `{"junk":3,"m":1,"n":3,"o":{"x/y":3}}`, "b": `{"flat":3,"null":null,"object":{"x":3,"y":3}}`})
 }
 
 func TestRevertRefusesAStaleNode(t *testing.T) {
@@ -188,4 +206,61 @@ func TestRevertBringsBackNothingThatOthersHadEnded(t *testing.T) {
 	m.err(`put remade {"ship":"junk"}`, `patch reused {"ship":"junk"}`, `put confirmed {"a":2,"paid":true}`)
 	m.good.run(m.flags+" --yes", exitOK, "unsure   remade", "unsure   reused", "unsure   confirmed  expires")
 	m.has(map[string]string{"remade": `{"ship":"junk"}`, "reused": `{"ship":"junk"}`, "confirmed": `{"a":1,"paid":true}`})
+}
+
+// meanwhile has alpha write, and then beta, each without sight of the other.
+func (m *mishap) meanwhile(atAlpha, atBeta func()) {
+	m.beta.Stop()
+	atAlpha()
+	m.alpha.Stop()
+	m.beta.Start()
+	atBeta()
+	m.alpha.Start()
+	m.play(m.good)
+	nodetest.Eventually(m.good.T, "alpha is current", func() bool {
+		status, err := m.alpha.Client.Status(m.good.Context())
+		return err == nil && !status.Stale
+	})
+}
+
+func TestRevertLeavesAFieldInWhichTheMistakeRacedAnother(t *testing.T) {
+	t.Parallel()
+	m := newMishap(t, `put a {"beaten":1,"equal":1,"removed":1,"alone":1}`)
+	m.errBy(func() {
+		m.meanwhile(func() { m.good.run(`patch a {"beaten":3,"equal":2,"removed":null}`, exitOK) },
+			func() { m.bad.run(`patch a {"beaten":2,"equal":2,"removed":2,"alone":2}`, exitOK) })
+	})
+	m.good.run(m.flags, exitOK, "unsure   a  /beaten", "unsure   a  /equal", "unsure   a  /removed", "restore  a  /alone")
+	nodetest.Eventually(t, "the loser moves to its depot's list", func() bool {
+		_, _ = m.alpha.Client.Compact(t.Context()) // it is tried again
+		doc, _, err := m.beta.Client.Get(t.Context(), "a")
+		return err == nil && len(doc.Conflicts) == 0
+	})
+	m.play(m.good, "compact")
+	m.bad.run(m.flags, exitOK, "unsure   a  /beaten  now 2  backup 1  lost 3")
+}
+
+func TestRevertDoesNotGuessWhoTookAWriteToAZone(t *testing.T) {
+	t.Parallel()
+	m := newMishap(t)
+	m.play(m.bad, "home open beta", `put @home/beta/dock {"a":1}`)
+	m.good.run("backup "+m.backup, exitOK)
+	m.errBy(func() { m.play(m.good, `patch @home/beta/dock {"a":2} --ttl 1h`, `put @home/beta/crane {"a":1}`) })
+	for _, node := range []string{"alpha", "beta"} {
+		m.good.run(m.flags+" --yes --node "+node, exitOK, "unsure   @home/beta/crane", "unsure   @home/beta/dock  /a", "--zone beta")
+	}
+	m.has(map[string]string{"@home/beta/dock": `{"a":2} expires`, "@home/beta/crane": `{"a":1}`})
+	m.good.run(m.flags+" --yes --zone gamma", exitUsage, "no zone")
+	m.good.run(m.flags+" --yes --zone beta", exitOK)
+	m.has(map[string]string{"@home/beta/dock": `{"a":1}`})
+}
+
+func TestOutcomeListsBeatenObjectsAndCounters(t *testing.T) {
+	t.Parallel()
+	m := newMishap(t, `put a {}`)
+	m.meanwhile(func() { m.good.run(`patch a {"pilot":{"name":"Ada"}}`, exitOK) }, func() {
+		m.bad.run(`patch a {"pilot":"none","moves":40}`, exitOK)
+		m.bad.run(`increment a {"moves":1}`, exitOK)
+	})
+	m.good.run("outcome beta", exitOK, "kept 2 values, lost 0, and overwrote 1")
 }

@@ -76,7 +76,7 @@ type Conflict struct {
 	clock.Dot
 	Time        int64
 	Incarnation clock.Dot
-	// Winner wrote what shows instead. It is zero if that is a sum, or not at the same path.
+	// Winner wrote what shows instead. It is zero if that is a sum.
 	Winner clock.WriterID
 	// Adders has, for a counter, the writers whose increments are known to be in it.
 	Adders []clock.WriterID
@@ -105,18 +105,6 @@ func (l *leaf) conflictWith(winner *leaf) Conflict {
 		c.Winner = winner.from.Writer
 	}
 	return c
-}
-
-// Showing lists the values that show, in the form of conflicts that nothing has beaten.
-// It leaves out counters, which have no one writer.
-func (s *State) Showing() []Conflict {
-	var out []Conflict
-	for i := range s.leaves {
-		if l := &s.leaves[i]; !l.beaten && l.from.Kind == Value && l.added.count == 0 {
-			out = append(out, Conflict{Path: l.path, Value: l.text, Dot: l.from.Dot(), Time: l.from.Time})
-		}
-	}
-	return out
 }
 
 // isConflict reports whether a leaf is beaten by a value that differs from it, given what shows at its path.
@@ -178,7 +166,7 @@ func (s *State) Conflicts() []Conflict {
 	for field, winner := range s.rivals {
 		for i := range field {
 			if l := &field[i]; s.isConflict(l, winner) {
-				out = append(out, s.withAdders(l.conflictWith(winner), l))
+				out = append(out, s.withAdders(l.conflictWith(s.shownFor(l.path)), l))
 			}
 		}
 	}

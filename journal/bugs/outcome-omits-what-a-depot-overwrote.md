@@ -1,6 +1,6 @@
 # `outcome NAME overwrote` leaves out objects that the depot's values beat, and `kept` leaves out its counters
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -23,6 +23,11 @@ internal/crdt/merge_read.go. State.conflict names a winner only if that is at th
   View.Outcome, selects by that. State.Showing skips any field that has been incremented, even if one depot wrote all of it.
 Shown in 4 runs of 4. With --control depot0 writes a plain value, nothing is incremented, and both lists are whole.
 
+## The fix
+
+The winner of a conflict is whatever shows at its path or above it. `kept` is drawn from the same authors as a scan gives, so it has counters and empty objects.
+
 ## The test
 
+`TestOutcomeListsBeatenObjectsAndCounters` in `internal/cli`.
 `lab/bugs/testdata/outcome-omits-what-a-depot-overwrote` stages it on real nodes.

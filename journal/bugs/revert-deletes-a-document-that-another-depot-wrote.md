@@ -1,6 +1,6 @@
 # Revert deletes documents that another depot has written to since the mistake
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -25,6 +25,12 @@ internal/cli/revert/plan.go, Mistake.Plan, takes all(live.Authors, m.made) for "
   author on a field that it does not change, and a fold forgets the author of a removal.
 Shown in 4 runs of 4. With --control depot1 writes a new value to each, and neither is deleted.
 
+## The fix
+
+A scan for authors also gives the writes that the node holds and does not show, and says whether an epoch may have dropped any. A document is deleted only if that history is whole, and names nobody else. A put that changed nothing keeps the fields too.
+After a fold, a document from which another depot removed a field is byte for byte one that never had it. So it is `unsure`, and `--assume-no-others` is the way on. See [journal 400](../400-the-repair-tools-do-not-guess.md).
+
 ## The test
 
+`TestRevertOfRandomHistoriesKeepsEveryGoodWrite` in `internal/cli`.
 `lab/bugs/testdata/revert-deletes-a-document-that-another-depot-wrote` stages it on real nodes.

@@ -1,6 +1,6 @@
 # Revert puts the backup's old value over a field in which the mistake beat another depot's good write, once that has moved to its depot's list
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -22,6 +22,11 @@ internal/cli/revert/plan.go, planner.hasConflict, goes by the document's `confli
   internal/cli/revert_raced.go, lookAround, asks for `outcome overwrote`, but of the node at --url, and only so as to ignore what it finds.
 Shown in 4 runs of 4. With --control revert is run at depot1, and says `unsure`.
 
+## The fix
+
+The plan reads what the mistaken depot overwrote, from every list, and treats a value there as it does a conflict. It also leaves a field in which the mistake raced an equal value or a removal. It costs one pass over the lists, under the prefix.
+
 ## The test
 
+`TestRevertLeavesAFieldInWhichTheMistakeRacedAnother` in `internal/cli`.
 `lab/bugs/testdata/revert-overwrites-a-disputed-field-after-some-epochs` stages it on real nodes.

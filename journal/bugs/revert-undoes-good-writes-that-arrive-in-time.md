@@ -1,6 +1,6 @@
 # Revert undoes a good removal, or a good object, that reaches it while it runs, and does not say so
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -24,6 +24,12 @@ internal/cli/revert_raced.go, reversion.newlyBeaten, knows only what `outcome ov
   of a beaten object have no winner (internal/crdt/merge_read.go, State.conflict, looks only at the same path).
 Shown in 4 runs of 4. With --control all three writes are plain values, and all are put back.
 
+## The fix
+
+After its grace, revert reads each document that it wrote again, with its hidden writes, and makes the new losers again in their order: values, objects, nulls and removals. It does so after a failure or an interrupt too. A second run names what lost to one that was killed.
+It costs one more read of each document. An epoch forgets a removal, so a run during which one passed says that it may have missed some.
+
 ## The test
 
+`TestRevertGivesWayToAWriteThatWasOnItsWay` in `internal/cli`.
 `lab/bugs/testdata/revert-undoes-good-writes-that-arrive-in-time` stages it on real nodes.

@@ -1,6 +1,6 @@
 # `tideline revert --node HOME` deletes the holds, and undoes the edits, that other depots' clients made in that home's zone
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -28,6 +28,11 @@ for every field. internal/cli/revert/plan.go (Mistake.made, Mistake.Plan) knows 
 
 Shown in 3 runs of 3.
 
+## The fix
+
+Nothing stored says which depot forwarded a write, so every write of that time in a zone is reported as `unsure`, whichever depot is named. `--zone NAME` undoes them all, deadlines included. It is refused if the zone has been opened since the backup, which writes every document afresh.
+
 ## The test
 
+`TestRevertDoesNotGuessWhoTookAWriteToAZone` in `internal/cli`.
 `lab/bugs/testdata/revert-undoes-other-depots-writes-in-a-zone` stages it on real nodes.

@@ -1,11 +1,13 @@
 // Package revert works out how to undo what still shows of one depot's writes in a stretch of time.
 //
 // A document remembers who wrote each value that it shows, but not what that replaced, so the old values come
-// from a backup. Whatever cannot be told from those two is reported and left alone. The package does no I/O.
+// from a backup. It acts only where what the node still holds shows that there was no other writer. The rest is
+// reported and left alone. The package does no I/O.
 package revert
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -13,7 +15,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
+	"github.com/tidewater-freight/tideline/internal/base/jsontree"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -21,15 +23,22 @@ import (
 type Mistake struct {
 	Node         string
 	Since, Until time.Time
+	// NoOthers is the operator's word that nobody else has made a write of a kind that an epoch forgets.
+	NoOthers bool
+	// Zones are those in which every write of that time is the mistake's, on the operator's word.
+	Zones []string
+
+	// inZone says that authors name the home, whichever depot took the write.
+	inZone bool
 }
 
 func (m Mistake) made(a api.Author) bool {
-	return a.Node == m.Node && !a.Time.Before(m.Since) && !a.Time.After(m.Until)
+	return (a.Node == m.Node || m.inZone && a.Node != "") && !a.Time.Before(m.Since) && !a.Time.After(m.Until)
 }
 
 // mayHaveMade allows for increments, of which only the latest has a time, and a sum no depot.
 func (m Mistake) mayHaveMade(a api.Author) bool {
-	return m.made(a) || a.Act == api.Incremented && (a.Node == m.Node || a.Node == "") && !a.Time.Before(m.Since)
+	return m.made(a) || a.Act == api.Incremented && (a.Node == m.Node || a.Node == "" || m.inZone) && !a.Time.Before(m.Since)
 }
 
 // Action is what a [Step] does.
@@ -51,60 +60,136 @@ type Step struct {
 	Field  string          `json:"field"`
 	Now    json.RawMessage `json:"now,omitempty"`
 	Backup json.RawMessage `json:"backup,omitempty"`
-	Why    string          `json:"why,omitempty"`
+	// Lost is another depot's value that does not show.
+	Lost json.RawMessage `json:"lost,omitempty"`
+	Why  string          `json:"why,omitempty"`
 }
 
 // Plan is what to do about one document.
 type Plan struct {
 	Steps []Step
 	// Edit carries the steps out, on condition that the document has not changed. It is nil if they change nothing.
-	Edit *api.Edit
+	Edit    *api.Edit
+	Written Written
 }
 
-// Plan compares a document in the backup with what a node has at a time. Both must have their authors, and one may be nil.
-func (m Mistake) Plan(backup, live *api.Doc, now time.Time) Plan {
-	if live == nil {
-		return Plan{Steps: []Step{{Action: Unsure, Backup: backup.Doc, Why: "it has gone, and nothing says who deleted it"}}}
+const deadlineField = "expires"
+
+// Live is all that a node knows of a document.
+type Live struct {
+	*api.Doc // with its authors and its history
+	// Superseded has the values that lost to the mistake or to this node, and may since have left the document.
+	Superseded []api.OutcomeValue
+	// Node is the one that was asked, and that is written to. Now is its time, if the document or the backup's has a deadline.
+	Node string
+	Now  time.Time
+	// OnBackupsEpoch says that no fold has forgotten anything since the backup.
+	OnBackupsEpoch bool
+}
+
+func (l *Live) hidden() []api.Author { return hiddenIn(l.Doc) }
+
+func hiddenIn(doc *api.Doc) []api.Author {
+	if doc.History == nil { // as from an older release
+		return nil
 	}
-	p := planner{Mistake: m, live: byField(live), touched: slices.ContainsFunc(live.Authors, m.made), conflicts: live.Conflicts}
+	return doc.History.Hidden
+}
+
+// Plan compares a document in the backup with what a node has. Both must have their authors, and one may be nil.
+func (m Mistake) Plan(backup *api.Doc, live *Live) Plan {
+	if live == nil {
+		return unsure(nil, backup.Doc, "it has gone, and nothing says who deleted it")
+	}
+	zone := api.ZoneOf(live.Key)
+	m.inZone = zone != ""
+	plan := m.plan(backup, live)
+	if !m.inZone || slices.Contains(m.Zones, zone) {
+		return plan
+	}
+	for i, s := range plan.Steps {
+		if s.Action != Keep && s.Action != Unsure {
+			plan.Steps[i].Action = Unsure
+			plan.Steps[i].Why = "a zone does not record which depot took a write; --zone " + zone + " would " + string(s.Action) + " it"
+		}
+	}
+	return Plan{Steps: plan.Steps}
+}
+
+func unsure(now, backup json.RawMessage, why string) Plan {
+	return Plan{Steps: []Step{{Action: Unsure, Now: now, Backup: backup, Why: why}}}
+}
+
+func (m Mistake) plan(backup *api.Doc, live *Live) Plan {
+	doc := live.Doc.Doc
+	p := planner{Mistake: m, doc: live, live: byField(live.Doc), touched: slices.ContainsFunc(live.Authors, m.made), losers: live.losers()}
 	p.created = !slices.ContainsFunc(live.Authors, func(a api.Author) bool { return a.Act == api.Created && !m.made(a) })
-	edit := &api.Edit{Op: api.Patch, Key: live.Key, IfMatch: api.Matching(live.Version)}
+	p.others = slices.DeleteFunc(slices.Concat(live.Authors, live.hidden()), func(a api.Author) bool {
+		return m.made(a) || backup != nil && (has(backup.Authors, a) || has(hiddenIn(backup), a))
+	})
 	old := json.RawMessage("{}")
 	switch {
-	case backup != nil && !sharesACreation(backup, live):
+	case backup != nil && !sharesACreation(backup, live.Doc):
 		if !p.touched {
 			return Plan{}
 		}
-		return Plan{Steps: []Step{{Action: Unsure, Now: live.Doc, Backup: backup.Doc, Why: "the backup has an earlier document with this key, and nothing says who deleted that"}}}
+		return unsure(doc, backup.Doc, "the backup has an earlier document with this key, and nothing says who deleted that")
 	case backup != nil:
 		old, p.backup = backup.Doc, byField(backup)
-		p.othersWrote = !all(live.Authors, func(a api.Author) bool { return m.made(a) || has(backup.Authors, a) })
 		if slices.ContainsFunc(backup.Authors, m.made) {
 			p.steps = append(p.steps, Step{Action: Unsure, Why: "the backup has some of the mistake too"})
 		}
+		p.noteLateLosers(old)
 	case !p.touched && !slices.ContainsFunc(live.Authors, m.mayHaveMade):
 		return Plan{}
 	case !p.created:
-		return Plan{Steps: []Step{{Action: Unsure, Now: live.Doc, Why: "the backup lacks it or its deadline there has passed, and the mistake did not create it"}}}
-	case len(live.Conflicts) == 0 && all(live.Authors, m.made):
-		edit.Op = api.Delete
-		return Plan{Steps: []Step{{Action: Delete, Now: live.Doc}}, Edit: edit}
+		return unsure(doc, nil, "the backup lacks it or its deadline there has passed, and the mistake did not create it")
+	case all(live.Authors, func(a api.Author) bool { return m.made(a) || !shows(a) }):
+		return p.deletion()
 	}
-	whole, patch := p.object("", members(old), members(live.Doc))
+	target, ttl := encode(p.object("", members(old), members(doc))), api.TTL("")
 	if backup != nil {
-		edit.TTL = p.deadline(backup.Expires, live.Expires, now)
+		ttl = p.deadline(backup.Expires, live.Expires)
 	}
-	if len(patch) == 0 && edit.TTL == "" {
-		return Plan{Steps: p.steps}
+	return Plan{Steps: p.steps, Edit: editTo(live.Doc, target, ttl, live.Now), Written: writtenBy(p.steps, live)}
+}
+
+// shows reports whether an author stands for a value, or a part of one.
+func shows(a api.Author) bool { return a.Act == api.SetValue || a.Act == api.Incremented }
+
+// showsOnly reports whether all that a write of a field would replace is this node's, and lies in some fields.
+func (l *Live) showsOnly(own []write, field string) bool {
+	return all(l.Authors, func(a api.Author) bool {
+		return !shows(a) || !overlap(a.Field, field) || a.Node == l.Node && slices.ContainsFunc(own, func(f write) bool { return overlap(a.Field, f.field) })
+	})
+}
+
+// deletion decides about a document that the mistake created, and that shows only its values.
+func (p *planner) deletion() Plan {
+	live := p.doc.Doc
+	switch {
+	case len(p.others) > 0:
+		return unsure(live.Doc, nil, "the mistake created it, but "+cmp.Or(p.others[0].Node, "another depot")+" has written to it since")
+	case p.isDisputed(""):
+		return unsure(live.Doc, nil, "the mistake created it, but has beaten another depot's value in it")
+	case !p.NoOthers && (live.History == nil || !live.History.Whole):
+		return unsure(live.Doc, nil, "the mistake created it, but an epoch has forgotten whether others removed fields of it; --assume-no-others would delete it")
 	}
-	edit.Doc = encode(patch)
-	if p.restoresNull { // which a patch would take for a removal
-		edit.Op, edit.Doc = api.Put, encode(whole)
-		if edit.TTL == "" && live.Expires != nil {
-			edit.TTL = ttlUntil(*live.Expires, now)
+	return Plan{Steps: []Step{{Action: Delete, Now: live.Doc}}, Edit: &api.Edit{Op: api.Delete, Key: live.Key, IfMatch: api.Matching(live.Version)}}
+}
+
+// noteLateLosers reports writes that may have lost to an earlier run, which had ended or been killed when they arrived.
+// A client of this node may as well have written the backup's value, so nothing is put back.
+func (p *planner) noteLateLosers(backup json.RawMessage) {
+	was, is := jsontree.New(backup), jsontree.New(p.doc.Doc.Doc)
+	for _, v := range p.losers {
+		lostToARestore := func(a api.Author) bool {
+			return a.Act == api.SetValue && a.Node == p.doc.Node && a.Time.After(p.Until) && overlap(a.Field, v.field) && isSame(valueAt(was, a.Field), valueAt(is, a.Field))
+		}
+		if v.node != p.doc.Node && !v.at.Before(p.Since) && !p.made(v.author()) && slices.ContainsFunc(p.doc.Authors, lostToARestore) {
+			p.steps = append(p.steps, Step{Action: Unsure, Field: v.field, Now: valueAt(is, v.field), Lost: v.value, Why: v.node + "'s write of it may have lost to an earlier revert"})
 		}
 	}
-	return Plan{Steps: p.steps, Edit: edit}
 }
 
 func sharesACreation(backup, live *api.Doc) bool {
@@ -120,48 +205,43 @@ func has(authors []api.Author, a api.Author) bool {
 type planner struct {
 	Mistake
 	backup, live map[string][]api.Author // by field, each also under the objects that it lies in
-	conflicts    map[string][]api.Conflict
+	doc          *Live
+	losers       []write
+	// others is the writes since the backup, shown or not, that are not the mistake's.
+	others []api.Author
 	// touched says that some of the mistake surely shows, and created that it made the document.
 	touched, created bool
-	othersWrote      bool // since the backup
-	restoresNull     bool
 	steps            []Step
 }
 
-type object = map[string]json.RawMessage
-
-// object returns what an object should become, and the patch that makes it so.
-func (p *planner) object(at string, old, live object) (whole, patch object) {
-	whole, patch = maps.Clone(live), object{}
-	names := maps.Clone(live)
-	maps.Copy(names, old)
-	for _, name := range slices.Sorted(maps.Keys(names)) {
+// object returns what an object should become.
+func (p *planner) object(at string, old, live object) object {
+	whole := maps.Clone(live)
+	for _, name := range namesIn(old, live) {
 		field := at + crdt.Path("").Member(name).Pointer()
 		was, is := old[name], live[name]
-		if was != nil && is != nil && jsonvalue.Same(string(was), string(is)) {
+		if isSame(was, is) {
 			continue
 		}
 		// An object that the mistake added goes whole, unless others have written in it.
 		if isObject(is) && (isObject(was) || was == nil && !all(p.live[field], p.made) && string(is) != "{}") {
-			if inner, changes := p.object(field, members(was), members(is)); len(changes) > 0 {
-				whole[name], patch[name] = encode(inner), encode(changes)
-			}
+			whole[name] = encode(p.object(field, members(was), members(is)))
 			continue
 		}
 		step := Step{Field: field, Now: is, Backup: was}
 		switch step.Action, step.Why = p.judge(field, was, is); step.Action {
 		case Restore:
-			whole[name], patch[name] = was, was
-			p.restoresNull = p.restoresNull || hasNullMember(was)
+			whole[name] = was
 		case Remove:
 			delete(whole, name)
-			patch[name] = json.RawMessage("null")
+		case Unsure:
+			step.Lost = p.beaten(field).value
 		}
 		if step.Action != Keep || p.touched {
 			p.steps = append(p.steps, step)
 		}
 	}
-	return whole, patch
+	return whole
 }
 
 // judge decides about a field that differs from the backup's.
@@ -180,26 +260,37 @@ func (p *planner) judge(field string, was, is json.RawMessage) (_ Action, why st
 		return Keep, "it has been written since, or by another depot"
 	case slices.ContainsFunc(p.backup[field], p.made):
 		return Unsure, "the backup has a value from the same time"
-	case p.hasConflict(field):
-		return Unsure, "it has beaten another depot's value, which is under conflicts"
+	case p.isDisputed(field):
+		return Unsure, "it has beaten another depot's value"
+	case slices.ContainsFunc(p.others, func(a api.Author) bool { return a.Act == api.PutAsItWas && !a.Time.Before(p.Since) }):
+		return Unsure, "the whole document has been put since, as it was"
+	case was != nil && slices.ContainsFunc(p.others, func(a api.Author) bool { return a.Act == api.Removed && overlap(field, a.Field) }):
+		return Unsure, "it has also been removed since the backup"
 	case was == nil:
 		return Remove, ""
 	}
 	return Restore, ""
 }
 
-func (p *planner) hasConflict(field string) bool {
-	for other := range p.conflicts {
-		if strings.HasPrefix(other+"/", field+"/") || strings.HasPrefix(field, other+"/") {
-			return true
+// beaten is the latest of others' values that lost in a field, if it would have beaten the backup's.
+func (p *planner) beaten(field string) write {
+	for _, v := range slices.Backward(p.losers) {
+		isOlder := func(a api.Author) bool { return a.Time.Before(v.at) }
+		if v.value != nil && overlap(v.field, field) && !p.made(v.author()) && all(p.backup[v.field], isOlder) {
+			return v
 		}
 	}
-	return false
+	return write{}
+}
+
+// isDisputed allows for a loser that equals the winner, and so is no conflict.
+func (p *planner) isDisputed(field string) bool {
+	return p.beaten(field).value != nil || slices.ContainsFunc(p.others, func(a api.Author) bool { return a.Act == api.WasBeaten && overlap(a.Field, field) })
 }
 
 // deadline returns the TTL that undoes the mistake's, if it set or took away a deadline.
-func (p *planner) deadline(was, is *time.Time, now time.Time) (ttl api.TTL) {
-	step := Step{Action: Restore, Field: "expires", Now: encode(is), Backup: encode(was)}
+func (p *planner) deadline(was, is *time.Time) (ttl api.TTL) {
+	step := Step{Action: Restore, Field: deadlineField, Now: encode(is), Backup: encode(was)}
 	authors := slices.DeleteFunc(slices.Clone(p.live[""]), func(a api.Author) bool { return a.Act != api.SetDeadline })
 	switch {
 	case bytes.Equal(step.Now, step.Backup), len(authors) > 0 && !p.made(authors[0]), len(authors) == 0 && !p.touched:
@@ -208,17 +299,17 @@ func (p *planner) deadline(was, is *time.Time, now time.Time) (ttl api.TTL) {
 		step.Action, step.Why = Unsure, "it has gone, and nothing says who took it away"
 	case was == nil:
 		ttl = api.Persist
-	case (is == nil || was.Before(*is)) && p.othersWrote:
+	case is != nil && !was.Before(*is):
+		ttl = ttlUntil(*was, p.doc.Now)
+	case len(p.others) > 0:
 		step.Action, step.Why = Unsure, "others have written since the backup, and may have put that deadline off"
+	case !p.NoOthers && (!p.doc.OnBackupsEpoch || p.doc.History == nil || p.inZone):
+		step.Action, step.Why = Unsure, "nothing says whether others put that deadline off; --assume-no-others would restore it"
 	default:
-		ttl = ttlUntil(*was, now)
+		ttl = ttlUntil(*was, p.doc.Now)
 	}
 	p.steps = append(p.steps, step)
 	return ttl
-}
-
-func ttlUntil(deadline, now time.Time) api.TTL {
-	return api.TTLOf(max(deadline.Sub(now).Milliseconds(), 1))
 }
 
 func byField(doc *api.Doc) map[string][]api.Author {
@@ -236,25 +327,4 @@ func byField(doc *api.Doc) map[string][]api.Author {
 
 func all(authors []api.Author, test func(api.Author) bool) bool {
 	return !slices.ContainsFunc(authors, func(a api.Author) bool { return !test(a) })
-}
-
-func isObject(value json.RawMessage) bool { return bytes.HasPrefix(value, []byte("{")) }
-
-func members(value json.RawMessage) object {
-	all := object{}
-	_ = json.Unmarshal(value, &all) // a node wrote it, and one that is absent has none
-	return all
-}
-
-func hasNullMember(value json.RawMessage) bool {
-	return string(value) == "null" || isObject(value) && slices.ContainsFunc(slices.Collect(maps.Values(members(value))), hasNullMember)
-}
-
-// encode keeps each value's spelling.
-func encode(v any) json.RawMessage {
-	var b bytes.Buffer
-	encoder := json.NewEncoder(&b)
-	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(v) // it is only given JSON and times
-	return bytes.TrimSpace(b.Bytes())
 }

@@ -1,67 +1,139 @@
 package revert
 
 import (
+	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
+	"github.com/tidewater-freight/tideline/internal/base/jsontree"
 )
 
 // A condition holds only against what one node has heard. A good write that was still on its way from another depot
-// is older than the revert's, and loses to it. So a revert remembers what it wrote, and gives way to such values.
+// is older than the revert's, and loses to it. So a revert remembers what it wrote, and gives way to such writes.
 
-// Written is the fields that a revert has written in one document.
-type Written []written
-
-type written struct {
+// write is one to a field.
+type write struct {
 	field string
-	value json.RawMessage // nil if it was removed
-	// at is when the value was first written, if it is one that the revert gave way to.
-	at time.Time
+	value json.RawMessage // nil for a removal
+	node  string
+	at    time.Time
 }
 
-// Written is what carrying the plan out writes.
-func (p Plan) Written() (w Written) {
-	for _, s := range p.Steps {
-		if (s.Action == Restore || s.Action == Remove) && strings.HasPrefix(s.Field, "/") {
-			w = append(w, written{field: s.Field, value: s.Backup})
+// losers lists the values that have been beaten, and the removals of fields that show, oldest first.
+func (l *Live) losers() (lost []write) {
+	for _, field := range slices.Sorted(maps.Keys(l.Conflicts)) {
+		for _, c := range l.Conflicts[field] {
+			lost = append(lost, write{field, c.Value, c.Node, c.Time})
 		}
 	}
+	var listed []write
+	for _, v := range l.Superseded {
+		for field, value := range jsontree.New(v.Doc).Leaves() {
+			isKnown := func(c write) bool { return c.field == field && c.node == v.Node && c.at.Equal(v.Time) }
+			if !slices.ContainsFunc(lost, isKnown) {
+				listed = append(listed, write{field, json.RawMessage(value.Raw), v.Node, v.Time})
+			}
+		}
+	}
+	for _, a := range l.hidden() {
+		withdraws := slices.ContainsFunc(listed, func(v write) bool { return v.node == a.Node && v.field == a.Field })
+		if a.Act == api.Removed && a.Node != "" && !withdraws {
+			lost = append(lost, write{a.Field, nil, a.Node, a.Time})
+		}
+	}
+	lost = append(lost, listed...)
+	// A write that replaces an object also removes its members, and that comes first.
+	slices.SortStableFunc(lost, func(a, b write) int { return cmp.Or(a.at.Compare(b.at), min(len(a.value), 1)-min(len(b.value), 1)) })
+	return lost
+}
+
+// Written is what a revert has written in one document.
+type Written struct {
+	// fields have the time of the write that the revert last gave way to, if any.
+	fields []write
+	// seen is the writes that the revert knew of.
+	seen []api.Author
+}
+
+// Any reports whether any field was written.
+func (w Written) Any() bool { return len(w.fields) > 0 }
+
+func writtenBy(steps []Step, live *Live) (w Written) {
+	for _, s := range steps {
+		if (s.Action == Restore || s.Action == Remove) && strings.HasPrefix(s.Field, "/") {
+			w.fields = append(w.fields, write{field: s.Field, value: s.Backup})
+		} else if s.Action == Restore {
+			w.fields = append(w.fields, write{field: deadlineField})
+		}
+	}
+	w.seen = live.known()
 	return w
 }
 
-// GiveWay plans to put back a value that lost, if it lost to what the revert wrote and that still shows.
-// Once the plan is carried out, after stands in for w.
-func (w Written) GiveWay(beaten api.OutcomeValue, live *api.Doc) (_ Plan, after Written) {
-	i := slices.IndexFunc(w, func(f written) bool {
-		shown := valueAt(live.Doc, f.field)
-		stands := shown == nil && f.value == nil || shown != nil && f.value != nil && jsonvalue.Same(string(shown), string(f.value))
-		return stands && valueAt(beaten.Doc, f.field) != nil && beaten.Time.After(f.at)
-	})
-	if i < 0 {
-		return Plan{}, w
+// known is every write that the document tells of.
+func (l *Live) known() []api.Author {
+	all := slices.Concat(l.Authors, l.hidden())
+	for _, v := range l.losers() {
+		all = append(all, v.author())
 	}
-	step := Step{Action: Keep, Field: w[i].field, Now: valueAt(beaten.Doc, w[i].field), Why: beaten.Node + " wrote it meanwhile, so it is put back"}
-	if hasNullMember(beaten.Doc) { // which a patch would take for a removal
-		step.Action, step.Why = Unsure, beaten.Node+" wrote it meanwhile, and it lost; to put it back, retry "+beaten.ID
-		return Plan{Steps: []Step{step}}, w
-	}
-	after = slices.Clone(w)
-	after[i].value, after[i].at = step.Now, beaten.Time
-	return Plan{Steps: []Step{step}, Edit: &api.Edit{Op: api.Patch, Key: live.Key, Doc: beaten.Doc, IfMatch: api.Matching(live.Version)}}, after
+	return all
 }
 
-var unescapePointer = strings.NewReplacer("~1", "/", "~0", "~")
+func (v write) author() api.Author {
+	if v.value == nil {
+		return api.Author{Act: api.Removed, Field: v.field, Node: v.node, Time: v.at}
+	}
+	return api.Author{Act: api.WasBeaten, Field: v.field, Node: v.node, Time: v.at}
+}
 
-// valueAt is a field's value, or the one that is in the place of an object above it.
-func valueAt(doc json.RawMessage, field string) json.RawMessage {
-	for _, name := range strings.Split(field, "/")[1:] {
-		if isObject(doc) {
-			doc = members(doc)[unescapePointer.Replace(name)]
+// GiveWay plans to put back the writes that have lost to the revert's since it last looked. One that would also
+// undo something else is only reported. The plan's Written stands in for w once it has been carried out.
+func (w Written) GiveWay(live *Live) (p Plan) {
+	shown := jsontree.New(live.Doc.Doc)
+	standing := slices.DeleteFunc(slices.Clone(w.fields), func(f write) bool {
+		return f.field != deadlineField && !isSame(valueAt(shown, f.field), f.value)
+	})
+	target, after := live.Doc.Doc, standing
+	for _, v := range live.losers() {
+		beatIt := func(f write) bool { return overlap(f.field, v.field) }
+		if v.node == live.Node || has(w.seen, v.author()) || !slices.ContainsFunc(standing, beatIt) ||
+			slices.ContainsFunc(standing, func(f write) bool { return beatIt(f) && f.at.After(v.at) }) {
+			continue
+		}
+		step := Step{Action: Keep, Field: v.field, Now: v.value, Why: v.node + " wrote it meanwhile, so it is put back"}
+		if v.value == nil {
+			step.Why = v.node + " removed it meanwhile, so it goes again"
+		}
+		if live.showsOnly(standing, v.field) {
+			target = with(target, v.field, v.value)
+			after = append(slices.DeleteFunc(slices.Clone(after), func(f write) bool { return isWithin(f.field, v.field) }), v)
+		} else {
+			step.Action, step.Why = Unsure, v.node+"'s write of it lost meanwhile, and to make that again would undo others"
+		}
+		p.Steps = append(p.Steps, step)
+	}
+	tree := jsontree.New(target)
+	for _, f := range after {
+		if f.field != deadlineField {
+			f.value = valueAt(tree, f.field)
+		} else {
+			p.Steps = append(p.Steps, w.racedDeadlines(live)...)
+		}
+		p.Written.fields = append(p.Written.fields, f)
+	}
+	p.Edit, p.Written.seen = editTo(live.Doc, target, "", live.Now), live.known()
+	return p
+}
+
+func (w Written) racedDeadlines(live *Live) (steps []Step) {
+	for _, a := range live.hidden() {
+		if a.Act == api.SetDeadline && a.Node != live.Node && !has(w.seen, a) {
+			steps = append(steps, Step{Action: Unsure, Field: deadlineField, Now: encode(live.Expires), Why: a.Node + " set another meanwhile, which lost"})
 		}
 	}
-	return doc
+	return steps
 }

@@ -436,7 +436,7 @@ func TestRestoringOneMemberOfABeatenObjectKeepsTheOthers(t *testing.T) {
 	s.gamma.Start()
 	s.converge()
 
-	ids := s.awaitOutcome(s.beta, api.OutcomeLost, `box {"at":{"bay":4}} gamma conflict`, `box {"at":{"row":2}} gamma conflict`)
+	ids := s.awaitOutcome(s.beta, api.OutcomeLost, `box {"at":{"bay":4}} gamma conflict alpha`, `box {"at":{"row":2}} gamma conflict alpha`)
 	s.must(s.beta.Client.Retry(t.Context(), ids["box"]))
 	doc, _, err := s.beta.Client.Get(t.Context(), "box")
 	if s.must(nil, err); string(doc.Doc) != `{"at":{"bay":4,"row":2}}` {

@@ -31,6 +31,10 @@ func appendDoc(b []byte, d *api.Doc) []byte {
 		authors, _ := marshal(d.Authors) // strings, and times that were once milliseconds
 		b = append(append(b, `,"authors":`...), bytes.TrimSpace(authors)...)
 	}
+	if d.History != nil {
+		history, _ := marshal(d.History) // likewise
+		b = append(append(b, `,"history":`...), bytes.TrimSpace(history)...)
+	}
 	return strconv.AppendBool(append(b, `,"final":`...), d.Final)
 }
 

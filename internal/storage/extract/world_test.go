@@ -279,8 +279,13 @@ func (n *node) shows(prefixes []string) string {
 		all = append(all, v.Epoch().String())
 		for _, prefix := range prefixes {
 			q := api.Query{Prefix: prefix, Limit: api.MaxPageLimit, Authors: true}
-			page := must(v.Scan(ctx, q))
-			all = append(all, page, must(v.Conflicts(ctx, q)), must(v.Quarantine(ctx, prefix, view.QuarantineID{}, q.Limit)))
+			page, conflicts := must(v.Scan(ctx, q)), must(v.Conflicts(ctx, q))
+			for _, docs := range [][]api.Doc{page.Docs, conflicts.Docs} {
+				for i := range docs {
+					docs[i].History = nil // which is what each node happens to hold
+				}
+			}
+			all = append(all, page, conflicts, must(v.Quarantine(ctx, prefix, view.QuarantineID{}, q.Limit)))
 			for _, doc := range page.Docs {
 				all = append(all, must(v.Get(doc.Key))) // which goes by the cache
 			}

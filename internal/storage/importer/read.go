@@ -34,8 +34,8 @@ func BadLine(line int, cause error) error { return fmt.Errorf("%w %d: %w", ErrBa
 type record struct {
 	Document
 	// A scan adds these to each document, and none of them is part of it.
-	Version, Conflicts, Quarantined, Final, Epoch, Stale, Authors json.RawMessage
-	MoreQuarantined                                               json.RawMessage `json:"more_quarantined"`
+	Version, Conflicts, Quarantined, Final, Epoch, Stale, Authors, History json.RawMessage
+	MoreQuarantined                                                        json.RawMessage `json:"more_quarantined"`
 }
 
 // Read yields the documents in the file's own order. They may follow one another or be in one

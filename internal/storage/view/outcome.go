@@ -19,7 +19,7 @@ func (v *View) Outcome(ctx context.Context, q api.OutcomeQuery) (page api.Outcom
 		}
 		values := s.Conflicts
 		if q.Outcome == api.OutcomeKept {
-			values = s.Showing
+			values = func() []crdt.Conflict { return s.Showing(theirs) }
 		}
 		return slices.DeleteFunc(values(), func(c crdt.Conflict) bool {
 			isTheirs := theirs(c.Writer) || slices.ContainsFunc(c.Adders, theirs)

@@ -3,6 +3,7 @@ package view
 import (
 	"context"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -91,9 +92,14 @@ func (v *View) page(docs iter.Seq2[resolved, error], q api.Query, wanted func(*c
 			}
 		}
 		var authors []api.Author
+		var history *api.History
 		if q.Authors {
-			if authors, err = v.authors(r.state); err != nil {
+			if authors, history, err = v.authors(r.state); err != nil {
 				return page, err
+			}
+			if _, isGrant := zone.ClientKey(r.key); isGrant {
+				asDeadlines(authors)
+				asDeadlines(history.Hidden)
 			}
 		}
 		doc, err := v.present(r.record, r.state)
@@ -103,7 +109,7 @@ func (v *View) page(docs iter.Seq2[resolved, error], q api.Query, wanted func(*c
 		if err != nil {
 			return page, err
 		}
-		doc.Authors = authors
+		doc.Authors, doc.History = authors, history
 		page.Docs = append(page.Docs, doc)
 		bytes += SizeOf(&doc)
 	}
@@ -114,7 +120,11 @@ func (v *View) page(docs iter.Seq2[resolved, error], q api.Query, wanted func(*c
 func SizeOf(doc *api.Doc) int {
 	const framing = 64 // a conflict's depot and time
 	bytes := len(doc.Doc)
-	for _, a := range doc.Authors {
+	authors := doc.Authors
+	if doc.History != nil {
+		authors = slices.Concat(authors, doc.History.Hidden)
+	}
+	for _, a := range authors {
 		bytes += len(a.Field) + 2*framing
 	}
 	for field, conflicts := range doc.Conflicts {
