@@ -182,8 +182,10 @@ func TestALeafStaysAHomeAsItsZoneBecomesUrgent(t *testing.T) {
 		f.crashInto(ship, args)
 		f.awaitKey(ship, key)
 		f.command(ship, "status --wait", 0, "")
-		f.command(ship, "home list", 0, "closed")
-		f.command(ship, "home open leaf-1", 0, "is open")
+		if staysInTheLane := i == 1; !staysInTheLane {
+			f.command(ship, "home list", 0, "closed")
+			f.command(ship, "home open leaf-1", 0, "is open")
+		}
 		f.expect(ship, "200", "", "PUT /v1/docs/"+key+" {}", "If-None-Match", "*", "Idempotency-Key", key)
 		f.expect(ship, "412", "", "PUT /v1/docs/"+key+" {}", "If-None-Match", "*")
 	}

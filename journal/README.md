@@ -298,6 +298,7 @@ Some numbers were never used.
 | 341 | [Two copies of a file](341-two-copies-of-a-file.md) |
 | 390 | [A leaf and a revocation](390-a-leaf-and-a-revocation.md) |
 | 391 | [A partial leaf's pledges](391-a-partial-leafs-pledges.md) |
+| 392 | [A lane keeps its store](392-a-lane-keeps-its-store.md) |
 | 350 | [A thousand nodes, and the other cases at full size](350-a-thousand-nodes.md) |
 | 351 | [An epoch's time and its cut](351-an-epochs-time-and-its-cut.md) |
 | 400 | [The repair tools do not guess](400-the-repair-tools-do-not-guess.md) |

@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
@@ -110,13 +111,17 @@ To load a new swarm, init --import is much faster.`,
 		done := progress{call: c, verb: "imported", last: time.Now()}
 		var leftOut []string
 		clock := nodesClock(ctx, c)
+		urgent, err := urgentPrefixes(ctx, c)
+		if err != nil {
+			return fmt.Errorf("nothing was imported: %w", err)
+		}
 		expired, err := inBatches(withoutOversized(file.All, func(d importer.Document) error {
 			settled, err := needsNoWrite(ctx, c, d, clock)
 			if !settled {
 				leftOut = append(leftOut, d.Key)
 			}
 			return err
-		}), clock, func(edits []api.Edit) error {
+		}), clock, urgent, func(edits []api.Edit) error {
 			if _, err := c.node.Batch(ctx, edits); err != nil {
 				return err
 			}
@@ -225,9 +230,17 @@ func needsNoWrite(ctx context.Context, c *call, d importer.Document, clock func(
 	return sameDeadline && d.TTL == "" && bytes.Equal(has.Doc, d.Doc), err
 }
 
+func urgentPrefixes(ctx context.Context, c *call) (share.Prefixes, error) {
+	status, err := c.node.Status(ctx)
+	if err != nil || status.Leaf == nil || status.Leaf.Urgent == nil {
+		return nil, err
+	}
+	return status.Leaf.Urgent.Prefixes, nil
+}
+
 // inBatches hands on the lines of an export as batches of puts.
 // It counts those that it leaves out, because they have expired.
-func inBatches(lines iter.Seq2[importer.Document, error], clock func() (time.Time, error), send func([]api.Edit) error) (expired int, err error) {
+func inBatches(lines iter.Seq2[importer.Document, error], clock func() (time.Time, error), urgent share.Prefixes, send func([]api.Edit) error) (expired int, err error) {
 	var docs []importer.Document
 	size := 0
 	flush := func() (err error) {
@@ -249,8 +262,9 @@ func inBatches(lines iter.Seq2[importer.Document, error], clock func() (time.Tim
 		if err != nil {
 			return expired, err
 		}
-		// A batch has one home, and must be small enough to be forwarded there.
-		if zone := api.ZoneOf(d.Key); len(docs) > 0 && (zone != api.ZoneOf(docs[0].Key) || zone != "" && len(d.Doc) > importBatchBytes) {
+		// A batch has one home, and must be small enough to be forwarded there. At a leaf, all its keys are urgent or none is.
+		zone := api.ZoneOf(d.Key)
+		if len(docs) > 0 && (zone != api.ZoneOf(docs[0].Key) || zone != "" && len(d.Doc) > importBatchBytes || urgent.Has(d.Key) != urgent.Has(docs[0].Key)) {
 			if err := flush(); err != nil {
 				return expired, err
 			}

@@ -21,6 +21,7 @@ func (r *Replica) openHomes() (err error) {
 		Name: name, Disk: r.cfg.Store.FS, Store: r.store, Front: r.front, Log: r.log, Hub: r.cfg.Hub,
 		Copied: r.cfg.Origin == catchup.Copied, Waits: r.cfg.HomeWaits, Wall: r.TimeOfDay,
 		Changes:    r.changes.Load,
+		Cedes:      r.cedes,
 		ListLapsed: r.lapsed.List,
 		LapsedKept: r.lapsed.IsKept,
 		Leaves:     func() []api.Leaf { return r.upstream.Leaves() },

@@ -30,6 +30,20 @@ func (r *Replica) answerAsHome(ctx context.Context, request []byte) []byte {
 	return r.homes.Answer(ctx, request)
 }
 
+// LiftBudget has a leaf fetch as one that is joining does, or ends that.
+func (r *Replica) LiftBudget(lifted bool) {
+	if r.leaf.unbudgeted != lifted {
+		r.leaf.unbudgeted = lifted
+		r.leaf.Moved() // so that the upstream has the new terms
+	}
+}
+
+// cedes reports that a zone is the other one's to hold.
+func (r *Replica) cedes(zone string) bool {
+	prefix := api.ZonePrefix(zone)
+	return r.cfg.Leaf.Ceded.Has(prefix) || r.cfg.Leaf.Lane != "" && !r.cfg.Share.Read.Has(prefix)
+}
+
 // narrow returns the share that a lane has asked for, if a certificate's allows it.
 func narrow(certified share.Share, lane string) (share.Share, error) {
 	keys, err := share.Parse(lane)

@@ -46,7 +46,8 @@ type leafing struct {
 	homesAt time.Time // see [leafing.hurryForHomes]
 	entrance
 	following
-	tokens tokenDoubt
+	tokens     tokenDoubt
+	unbudgeted bool // see [Replica.LiftBudget]
 }
 
 // A leaf fetches in small blocks unless its link is known to be fast. Two of the usual size are a queue of 4 s at 64 kbit/s.
@@ -141,7 +142,8 @@ func (l *leafing) Self() leaf.Self {
 	_, behind := r.store.Behind()
 	return leaf.Self{
 		Genesis: r.genesis(), Epoch: r.epoch, HeldAsOf: l.heldAsOf(), TimeOfDay: r.TimeOfDay(),
-		Joining: behind != nil || r.damaged(), Midway: r.giver.IsMidway(), Alarms: l.alarms, Bans: r.heard.Bans(),
+		Joining: behind != nil || r.damaged() || l.unbudgeted || r.cfg.Follow.leadsFrom(r.manifest),
+		Midway:  r.giver.IsMidway(), Alarms: l.alarms, Bans: r.heard.Bans(),
 	}
 }
 

@@ -1,6 +1,6 @@
 # After a refound, a leaf whose monthly budget is spent sends none of its writes, and its alarms say that they still leave and that the ticket may be wrong
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -23,6 +23,11 @@ With --control the budget is not spent.
 internal/replica/handin.go, canHand, hands nothing in until the node has crossed over, and the budget (leaf.Client.Target) holds back the fetch that would cross,
   though that epoch has its parent's content. refound.go, ticketAlarm, goes by the same target.
 
+## The fix
+
+A leaf that has yet to cross fetches as a joining one does, whatever its budget. That can overrun the budget by one epoch's difference.
+
 ## The test
 
+`TestALeafThatCanAffordNothingFollowsARefoundedSwarm` in `lab/leafsim`.
 `lab/bugs/testdata/leaf-with-a-spent-budget-sends-nothing-after-a-refound` stages it on real nodes.

@@ -1,6 +1,6 @@
 # At a leaf, the list of a depot's writes under an urgent prefix has the lane's Tideline-As-Of, but the paced view's content
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -26,6 +26,11 @@ goes by the prefix.
 
 Seen in 3 runs of 3. With --control no prefix is urgent.
 
+## The fix
+
+The lane lists what was kept. The other outcomes need lists that only the other node can fetch, so they carry the older `Tideline-As-Of`. It costs nothing.
+
 ## The test
 
+`TestALeafListsWritesUnderAnUrgentPrefixAsTheLaneHasThem` in `e2e`.
 `lab/bugs/testdata/list-of-writes-under-an-urgent-prefix-is-older-than-its-as-of` stages it on real nodes.

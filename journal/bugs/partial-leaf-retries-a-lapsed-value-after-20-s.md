@@ -1,6 +1,6 @@
 # At a partial leaf, a retry or discard of a lapsed value hangs for 20 s, and the retry is then made, where 403 is promised
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -22,6 +22,11 @@ Shown in 3 of 3 runs.
 only the listing is refused (errListsElsewhere, internal/daemon/node/partial.go). internal/daemon/lists/operator.go, Lists.lookUp,
   asks depots whose answers the upstream's screen drops, waits that out, and falls back on the leaf's own view. Lists.Restore then ignores the refusal of its mark.
 
+## The fix
+
+A partial leaf refuses a retry or a discard of any value that is kept aside, at once, with 403.
+
 ## The test
 
+`TestAPartialLeafRefusesToSettleALapsedValue` in `e2e`.
 `lab/bugs/testdata/partial-leaf-retries-a-lapsed-value-after-20-s` stages it on real nodes.

@@ -1,6 +1,6 @@
 # At a leaf with --urgent, a WAIT that runs out answers 0, though depots have all of its writes
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -24,6 +24,11 @@ With --control the leaf has no --urgent. Shown in 3 runs of 3.
 internal/daemon/urgent/route.go, Leaf.AwaitCopies, lets the lane use up all of the time. It then gives the other node none
 in which to ask, and answers with the smaller count.
 
+## The fix
+
+Both nodes ask at once, each with the whole wait. It costs nothing.
+
 ## The test
 
+`TestAWaitThatRunsOutCountsTheCopiesOfBothKindsOfKey` in `e2e`.
 `lab/bugs/testdata/redis-wait-answers-zero-at-a-leaf-with-urgent-keys` stages it on real nodes.

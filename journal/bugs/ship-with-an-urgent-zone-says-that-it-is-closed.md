@@ -1,6 +1,6 @@
 # A healthy leaf whose own zone is urgent has the alarm home_closed for good
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -25,6 +25,11 @@ the zone for one that it has closed. internal/daemon/urgent/status.go, Leaf.Stat
 
 Shown in 3 runs of 3.
 
+## The fix
+
+Each node's survey passes over the zones that are the other's. So the node with the other keys also no longer expires the holds of a zone that it had opened before that became urgent. It costs nothing.
+
 ## The test
 
+`TestAnUrgentZoneIsNotTakenForClosed` in `e2e`.
 `lab/bugs/testdata/ship-with-an-urgent-zone-says-that-it-is-closed` stages it on real nodes.

@@ -1,6 +1,6 @@
 # At a leaf whose budget is spent, adding an urgent prefix shuts all urgent keys, for reads and writes, until the next month
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -28,6 +28,11 @@ Target no epoch.
 
 Seen in 3 runs of 3. With --control the budget is not used up.
 
+## The fix
+
+To add a prefix needs nothing more of the other node than that its writes have left, and the old prefixes are served throughout. To take one away lifts the budget until that node has the keys. [Journal 392](../392-a-lane-keeps-its-store.md) has the options and the cost.
+
 ## The test
 
+`TestUrgentPrefixesChangeThoughTheBudgetIsSpent` in `e2e`.
 `lab/bugs/testdata/spent-budget-shuts-urgent-keys-after-one-more-is-added` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A partial leaf with urgent prefixes never serves those keys again, once its certificate's prefixes have changed under them
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -31,6 +31,11 @@ exactly the certificate's part of it, even if the certificate allows more. So th
 
 Seen in 3 runs of 3, at both ships. With --control the certificates change only outside the urgent prefixes.
 
+## The fix
+
+The lane keeps its store, and always starts with a share that the present certificate allows. [Journal 392](../392-a-lane-keeps-its-store.md) has the options and the cost.
+
 ## The test
 
+`TestUrgentKeysAreServedUnderANewCertificate` in `e2e`.
 `lab/bugs/testdata/urgent-keys-are-shut-for-good-after-a-change-of-prefixes` stages it on real nodes.

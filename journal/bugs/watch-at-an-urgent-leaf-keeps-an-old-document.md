@@ -1,6 +1,6 @@
 # After a break of its link, a leaf's watch and live query keep an urgent key's old value for good
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -28,6 +28,11 @@ A client of a plain watch that reads the named keys itself meets the same.
 After a plain cut of the link the order is chance (it showed in 2 of 15 returns). To be sure of it, the script has a NAT forget
 one connection at a time. With --control no prefix is urgent.
 
+## The fix
+
+The lane's changes are named in the other node's hub too. Its resets are not passed on, since each would make every index read all its keys again: the lane's keys are compared instead. [Journal 392](../392-a-lane-keeps-its-store.md) has the options and the cost.
+
 ## The test
 
+`TestAWiderWatchHearsOfUrgentKeysAsTheLaneDoes` in `e2e`.
 `lab/bugs/testdata/watch-at-an-urgent-leaf-keeps-an-old-document` stages it on real nodes.

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
+	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
@@ -279,4 +280,18 @@ func TestAnUpstreamKeepsFewEpochsForSlowLeaves(t *testing.T) {
 	if most > 7*epochBytes {
 		s.fatalf("its snapshots have taken %d bytes, and one takes %d", most, epochBytes)
 	}
+}
+
+func TestALeafThatCanAffordNothingFollowsARefoundedSwarm(t *testing.T) {
+	s, ship := withShip(t, 0)
+	for _, hub := range s.hubs {
+		hub.stop(false)
+	}
+	ticket, err := replica.Refound(ctx, s.hubs[0].storeConfig())
+	s.must(err)
+	s.hubs[0].start()
+	ship.write(api.Put, "aboard", `{}`)
+	ship.follow, ship.leaf.MonthlyBytes = ticket, 1000
+	ship.restart()
+	s.awaitKey(s.hubs[0], "aboard", time.Minute)
 }

@@ -44,6 +44,11 @@ func (p Prefixes) Meets(prefix string) bool {
 	return p.Has(prefix) || i < len(p) && strings.HasPrefix(p[i], prefix)
 }
 
+// Within returns the keys that both have.
+func (p Prefixes) Within(other Prefixes) Prefixes {
+	return PrefixesOf(slices.DeleteFunc(slices.Concat(p, other), func(prefix string) bool { return !p.Has(prefix) || !other.Has(prefix) })...)
+}
+
 // Share is what a node may read and write. The zero Share is a depot's, and has every key.
 type Share struct{ Read, Write Prefixes }
 
@@ -121,5 +126,5 @@ func (s Share) Part(prefixes []string) (Share, error) {
 	if i := slices.IndexFunc(prefixes, func(prefix string) bool { return !s.Read.Has(prefix) }); i >= 0 {
 		return Share{}, s.CheckRead(prefixes[i])
 	}
-	return New(prefixes, slices.DeleteFunc(slices.Concat(s.Write, part.Read), func(prefix string) bool { return !s.Write.Has(prefix) || !part.Read.Has(prefix) }))
+	return New(prefixes, s.Write.Within(part.Read))
 }

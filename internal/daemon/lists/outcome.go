@@ -29,7 +29,7 @@ func (l *Lists) Outcome(ctx context.Context, q api.OutcomeQuery) (page api.Outco
 	if err != nil {
 		return page, err
 	}
-	if !slices.ContainsFunc(members, func(m api.Member) bool { return m.Name == q.Node }) {
+	if !slices.ContainsFunc(members, func(m api.Member) bool { return m.Name == q.Node }) && q.Node != l.Name && !l.Front.KnowsLeaf(q.Node) {
 		return page, api.Errorf(api.CodeNotFound, "no member is named %q", q.Node)
 	}
 	places := map[string]string{
@@ -77,14 +77,13 @@ func (l *Lists) outcomeInLists(ctx context.Context, q api.OutcomeQuery, members 
 	if !q.Since.IsZero() {
 		asked.Since = q.Since.UnixMilli()
 	}
-	owners := []string{q.Node}
+	var owners []string
 	if q.Outcome == api.OutcomeOverwrote {
 		asked.By = q.Node
-		owners = nil
-		for _, m := range members { // which are in order of name
-			if m.Name >= from.list.Owner {
-				owners = append(owners, m.Name)
-			}
+	}
+	for _, m := range members { // which are in order of name. A leaf is not among them, and keeps no list
+		if q.Outcome == api.OutcomeOverwrote && m.Name >= from.list.Owner || q.Outcome != api.OutcomeOverwrote && m.Name == q.Node {
+			owners = append(owners, m.Name)
 		}
 	}
 	page.View, err = l.Front.Look(nil)

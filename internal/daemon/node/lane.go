@@ -3,14 +3,13 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
@@ -69,21 +68,40 @@ func (n *Node) pair(cfg Config, rc *replica.Config) {
 // AwaitWritesOf waits until this leaf shows all that has been written at another node of this process. It asks for an update at once.
 func (n *Node) AwaitWritesOf(ctx context.Context, other *Node, wait time.Duration) error {
 	number, beyond := other.replica.Store().AllWrites()
-	changes := strings.ReplaceAll(strings.Trim(fmt.Sprint(beyond.Dots()), "[]"), " ", ",")
-	return n.hurryUntil(ctx, wait, func() bool {
-		id, _ := n.replica.Store().Epoch()
-		return id.Number >= number && (changes == "" || n.awaitChange(ctx, changes, front.Scope{}, 0) == nil)
+	return n.hurryUntil(ctx, wait, func() bool { return n.showsAll(ctx, number, beyond) })
+}
+
+func (n *Node) showsAll(ctx context.Context, epochNumber uint64, changes clock.Vector) bool {
+	id, _ := n.replica.Store().Epoch()
+	shown, err := n.Shows(ctx, changes, front.Scope{})
+	return id.Number >= epochNumber && shown && err == nil
+}
+
+// TakeOverFrom waits until this leaf shows all that another node of this process does, whatever its budget, and then takes that one's idempotency keys.
+func (n *Node) TakeOverFrom(ctx context.Context, other *Node, wait time.Duration) error {
+	from := other.replica.Store()
+	return n.replica.Store().TakeKeysOf(ctx, from, func() error {
+		if err := n.onLoop(ctx, func() { n.replica.LiftBudget(true) }); err != nil {
+			return err
+		}
+		id, _ := from.Epoch()
+		shown, now := from.ShownClock(), n.TimeOfDay() // the view's age stands for the writes that depots have made for it, and that it has yet to show
+		if err := n.hurryUntil(ctx, wait, func() bool { return n.AsOf().After(now) && n.showsAll(ctx, id.Number, shown) }); err != nil {
+			return err // the fetch goes on, for the next try
+		}
+		return n.onLoop(ctx, func() { n.replica.LiftBudget(false) })
 	})
 }
 
-// TakeKeysOf is [store.Store.TakeKeysOf].
-func (n *Node) TakeKeysOf(ctx context.Context, other *Node) error {
-	return n.replica.Store().TakeKeysOf(ctx, other.replica.Store())
-}
+// HasWritten reports that the node had changes of its own when it started, which no epoch held.
+func (n *Node) HasWritten() bool { return len(n.replica.Store().OwnChanges()) > 1 }
 
-// AwaitViewOf waits until this leaf's view is as new as a time of day.
-func (n *Node) AwaitViewOf(ctx context.Context, t time.Time, wait time.Duration) error {
-	return n.hurryUntil(ctx, wait, func() bool { return n.AsOf().After(t) })
+// Voters counts those of the node's epoch.
+func (n *Node) Voters() int {
+	if _, manifest := n.replica.Store().Epoch(); manifest != nil {
+		return len(manifest.Voters)
+	}
+	return 0
 }
 
 func (n *Node) hurryUntil(ctx context.Context, wait time.Duration, holds func() bool) error {

@@ -33,10 +33,10 @@ func (l *Leaf) page(q api.Query, list func(*node.Node, api.Query) (api.Page, err
 	switch {
 	case !s.prefixes.Meets(q.Prefix):
 		return list(l.Node, q)
+	case s.served.Has(q.Prefix):
+		return list(s.lane, q)
 	case s.changing:
 		return page, errChanging
-	case s.prefixes.Has(q.Prefix):
-		return list(s.lane, q)
 	}
 	var stale bool
 	// try reads the stretch of keys before end, and reports whether that gives the page.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/daemon/lists"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
@@ -28,7 +30,7 @@ func (l *Leaf) nodeFor(keys ...string) (*node.Node, error) {
 		return l.Node, nil
 	case other >= 0:
 		return l.Node, api.Errorf(api.CodeBadRequest, "%.200q is urgent at this leaf and %.200q is not, so one request cannot have both", keys[urgent], keys[other])
-	case s.changing:
+	case slices.ContainsFunc(keys, func(key string) bool { return !s.served.Has(key) }):
 		return l.Node, errChanging
 	}
 	return s.lane, nil
@@ -157,9 +159,12 @@ func (l *Leaf) Quarantine(ctx context.Context, q api.Query) (api.QuarantinePage,
 	return at(l, []string{q.Prefix}, func(n *node.Node) (api.QuarantinePage, error) { return n.Quarantine(ctx, q) })
 }
 
-// Changes is [node.Node.Changes].
-func (l *Leaf) Changes(ctx context.Context, q api.Query) (api.Changes, error) {
-	return at(l, []string{q.Prefix}, func(n *node.Node) (api.Changes, error) { return n.Changes(ctx, q) })
+// Outcome is [node.Node.Outcome]. Only the bulk can fetch what is kept aside.
+func (l *Leaf) Outcome(ctx context.Context, q api.OutcomeQuery) (api.OutcomePage, error) {
+	if q.Outcome != api.OutcomeKept {
+		return l.Node.Outcome(ctx, q)
+	}
+	return at(l, []string{q.Prefix}, func(n *node.Node) (api.OutcomePage, error) { return n.Outcome(ctx, q) })
 }
 
 // WatchOf returns the hub for a prefix.
@@ -191,15 +196,20 @@ func (l *Leaf) AwaitChange(ctx context.Context, change string, scope front.Scope
 
 // AwaitCopies is [node.Node.AwaitCopies].
 func (l *Leaf) AwaitCopies(ctx context.Context, change string, want int, wait time.Duration) (int, error) {
-	s, deadline := l.state.Load(), time.Now().Add(wait)
+	s := l.state.Load()
 	if s.lane == nil || change != "" && l.Node.AwaitChange(ctx, change, front.Scope{}, 0) == nil {
 		return l.Node.AwaitCopies(ctx, change, want, wait)
+	} else if change != "" {
+		return s.lane.AwaitCopies(ctx, change, want, wait)
 	}
+	var others int
+	var both errgroup.Group
+	both.Go(func() (err error) {
+		others, err = l.Node.AwaitCopies(ctx, change, want, wait)
+		return err
+	})
 	copies, err := s.lane.AwaitCopies(ctx, change, want, wait)
-	if change != "" || err != nil {
-		return copies, err
-	}
-	others, err := l.Node.AwaitCopies(ctx, change, want, time.Until(deadline))
+	err = cmp.Or(err, both.Wait())
 	return min(copies, others), err
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/protocol/allowance"
 	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 )
@@ -24,6 +25,8 @@ type Options struct {
 	MonthlyBytes int64
 	// Lane is set for the second link of a leaf with urgent prefixes. It is their encoded share.
 	Lane string
+	// Ceded is set for the first link of such a leaf. It is the prefixes.
+	Ceded share.Prefixes
 	// UsedBytes is how much the node's links have carried in the month of a time. It is called on the loop.
 	UsedBytes func(month time.Time) int64
 }
@@ -50,7 +53,8 @@ type Self struct {
 	Epoch   epoch.ID
 	// HeldAsOf is a time of day as of which it has its view, by what its disk shows.
 	HeldAsOf, TimeOfDay time.Time
-	// Joining says that its disk is empty, old or damaged, so that neither its pace nor its budget holds.
+	// Joining says that its disk is empty, old or damaged, or that it must cross to a refounded swarm or take keys over from its lane.
+	// Neither its pace nor its budget then holds.
 	Joining bool
 	// Midway says that it has begun to hand in a backlog.
 	Midway bool

@@ -64,6 +64,8 @@ type Config struct {
 	Waits bool
 	// Wall is the time by which deadlines go.
 	Wall func() time.Time
+	// Cedes reports that a zone is left to another node of the same name, in this process.
+	Cedes func(zone string) bool
 	// Changes counts those that have become visible.
 	Changes func() uint64
 	// Hub, unless it is nil, is told of the documents that a new term changes.

@@ -87,7 +87,7 @@ func (h *Homes) surveyAll(ctx context.Context, found *findings) error {
 	found.keys = keysPerRecord * len(records)
 	for i := range records {
 		switch z := &records[i]; {
-		case z.Home != h.Name || h.Front.Retired():
+		case z.Home != h.Name || h.Cedes(z.Name) || h.Front.Retired():
 		case z.Permit != h.permit.number(h.Store):
 			found.closed = append(found.closed, z.Name)
 		case z.Moving:

@@ -34,9 +34,12 @@ func (s *Server) leaves(w http.ResponseWriter, r *http.Request, _ string) error 
 }
 
 // setAsOf must come before the request reads anything, so that its view is at least that new.
-func (s *Server) setAsOf(w http.ResponseWriter, scope front.Scope) {
+func (s *Server) setAsOf(w http.ResponseWriter, r *http.Request, scope front.Scope) {
 	if s.opts.Leaf == nil {
 		return
+	}
+	if outcome := r.URL.Query().Get("outcome"); outcome != "" && outcome != api.OutcomeKept { // the view of every key answers, whatever the prefix
+		scope.Key = ""
 	}
 	if asOf := s.opts.Leaf.AsOfKeys(scope); !asOf.IsZero() {
 		exchangeOf(w).beganStale = s.opts.Leaf.TimeOfDay().Sub(asOf) > leaf.FreshFor

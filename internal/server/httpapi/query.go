@@ -50,7 +50,7 @@ func (s *Server) query(w http.ResponseWriter, r *http.Request, _ string) error {
 	if err := s.awaitAfter(w, r, scope); err != nil {
 		return err
 	}
-	s.setAsOf(w, scope)
+	s.setAsOf(w, r, scope)
 	page, err := pageInTurn(r.Context(), s.opts.Budget, q, s.backend.Query)
 	if err != nil {
 		return inView(err, page.View)

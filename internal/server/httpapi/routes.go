@@ -257,7 +257,7 @@ func (s *Server) take(rt *route, w http.ResponseWriter, r *http.Request, arg str
 		r = r.WithContext(store.Guarded(r.Context(), exchangeOf(w).authorizeAgain))
 	}
 	if rt.role != token.None && s.opts.Leaf != nil {
-		s.setAsOf(w, rt.scope(r, arg))
+		s.setAsOf(w, r, rt.scope(r, arg))
 	}
 	return rt.handle(w, r, arg)
 }

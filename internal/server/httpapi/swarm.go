@@ -40,7 +40,7 @@ func (s *Server) status(w http.ResponseWriter, r *http.Request, _ string) (err e
 			status.Alarms[i] = listOfKeys.ReplaceAllString(alarm, "(this token may not see their keys)")
 		}
 	}
-	s.setAsOf(w, front.Scope{})
+	s.setAsOf(w, r, front.Scope{})
 	exchangeOf(w).beganStale = false // its mark goes with its state
 	setView(w, &status.View)
 	return sendJSON(w, status)

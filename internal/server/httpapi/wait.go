@@ -51,7 +51,7 @@ func (s *Server) awaitAfter(w http.ResponseWriter, r *http.Request, scope front.
 	if err != nil {
 		return err
 	}
-	defer s.setAsOf(w, scope) // for a wait that times out, too
+	defer s.setAsOf(w, r, scope) // for a wait that times out, too
 	x := exchangeOf(w)
 	x.awaitsUntil = cmp.Or(x.awaitsUntil, time.Now().Add(wait))
 	changes := strings.Split(strings.Join(values, ","), ",")

@@ -96,13 +96,17 @@ func (s *Store) KnowsKey(idempotencyKey string) bool {
 	return known
 }
 
-// TakeKeysOf durably copies another store's idempotency keys. This one must already have their writes.
-func (s *Store) TakeKeysOf(ctx context.Context, other *Store) error {
+// TakeKeysOf durably copies another store's idempotency keys. Await must not succeed until this one has the writes that the other had when it was called.
+func (s *Store) TakeKeysOf(ctx context.Context, other *Store, await func() error) error {
 	if other.receipts.Incomplete() {
 		return errKeysLost
 	}
+	all := other.receipts.All()
+	if err := await(); err != nil {
+		return err
+	}
 	const perRecord = 10_000
-	for some := range slices.Chunk(other.receipts.All(), perRecord) {
+	for some := range slices.Chunk(all, perRecord) {
 		if _, err := s.Perform(ctx, Script{Acts: []Act{Noting(0)}, Receipts: some}); err != nil {
 			return err
 		}
