@@ -1,6 +1,6 @@
 # Depots behind NAT never again dial their --peer once the hub that had that address has been removed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -21,6 +21,12 @@ internal/protocol/mesh/dial.go, countSeeds, lets the directory entry at the addr
 directory.go, behind, ties the seed to that entry again after each restart, from the roster, with no dial.
 Shown in 4 of 4 runs. With --control the old hub is not removed.
 
+## The fix
+
+A `--peer` is an address to keep trying. An entry of the roster stands for it only if that depot may be dialled. One that led to the node itself, or to a neighbour, is tried whenever the node lacks a majority, and one that led to a removed depot always.
+Each answer that is of no use costs a handshake, so the address then rests for a quarter of the time that it has answered so, up to five minutes.
+
 ## The test
 
+`TestASeedIsDialledWhoeverHadItsAddress`, in `internal/protocol/mesh`.
 `lab/bugs/testdata/depot-never-dials-the-hub-that-replaced-a-removed-one` stages it on real nodes.

@@ -1,6 +1,6 @@
 # Nine depots behind one NAT keep to a hub whose disk is full, and never dial the healthy one, so no change crosses again
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -28,6 +28,11 @@ full one still passes on gossip of it.
 
 Seen in 3 runs of 3. With --control the way to the healthy hub never fails.
 
+## The fix
+
+A node that has a majority probes a hub that says it is offline, as it does a missing one: about once a second, over the whole swarm.
+
 ## The test
 
+`TestAHubThatSaysItIsOfflineIsDialledThoughWordOfItComes`, in `internal/protocol/mesh`.
 `lab/bugs/testdata/large-site-never-leaves-a-hub-whose-disk-is-full` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A node stops dialling a --peer for good once that name has led back to the node itself
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -20,6 +20,11 @@ Got: it stays joining, with no neighbour and no alarm, until it is restarted. So
 internal/protocol/mesh/handshake.go, LinkUp, notes the first name that answers at a seed, and dial.go, countSeeds, holds a seed useless for ever if that is its own.
 Shown in 4 of 4 runs. With --control the name at first has no address.
 
+## The fix
+
+As for [a hub that was replaced](depot-never-dials-the-hub-that-replaced-a-removed-one.md).
+
 ## The test
 
+`TestANameThatLedToTheNodeItselfIsTriedAgainButSeldom`, in `internal/protocol/mesh`.
 `lab/bugs/testdata/peer-name-that-once-led-to-the-node-itself-is-never-dialled-again` stages it on real nodes.

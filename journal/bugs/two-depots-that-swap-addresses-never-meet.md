@@ -1,6 +1,6 @@
 # Two depots that restart on each other's addresses never dial each other, though --peer is right at both
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -20,6 +20,11 @@ Got: both stay offline with no alarm, and a restart does not mend it.
 internal/protocol/mesh/directory.go, behind, finds the address of the seed in the roster under the node's own name, and dial.go, countSeeds and takeCensus, then never dial it.
 Shown in 4 of 4 runs. With --control both get addresses that neither had.
 
+## The fix
+
+As for [a hub that was replaced](depot-never-dials-the-hub-that-replaced-a-removed-one.md).
+
 ## The test
 
+`TestASeedIsDialledWhoeverHadItsAddress`, in `internal/protocol/mesh`.
 `lab/bugs/testdata/two-depots-that-swap-addresses-never-meet` stages it on real nodes.

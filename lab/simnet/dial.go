@@ -93,3 +93,6 @@ func (n *Node) accept(p *pipe) {
 	n.register(p)
 	n.handler.LinkUp(p.link, p.peer)
 }
+
+// Resolve has a further address lead to a node from now on, as a name in the DNS does.
+func (w *World) Resolve(addr string, to *Node) { w.byAddr[addr] = to }

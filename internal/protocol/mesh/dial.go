@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
@@ -151,7 +152,8 @@ func (m *Mesh) takeCensus(now time.Time) census {
 		if holds {
 			c.holders = append(c.holders, d)
 		}
-		if !present {
+		// Word of a hub may still come by way of a sick depot that passes on nothing else.
+		if !present || presentHub && d.state == api.StateOffline && !stranded {
 			c.missing = append(c.missing, d)
 		}
 		if !present && (d.reached || d.seeded) {
@@ -162,28 +164,6 @@ func (m *Mesh) takeCensus(now time.Time) census {
 		}
 	}
 	return c
-}
-
-// countSeeds adds the seeds that are worth dialling as addresses. If the directory has
-// the same address under a name, that entry stands for the seed.
-func (m *Mesh) countSeeds(c *census, now time.Time) {
-	for _, seed := range m.directory.seeds {
-		d := m.directory.behind(seed)
-		if d != nil && d.addr == seed.addr {
-			d.seeded = true
-			continue
-		}
-		useless := d != nil && (d.removed || d.name == m.cfg.Name || d.links > 0)
-		inTouch := d != nil && !m.stranded(now) && d.present(now, m.horizon())
-		if useless || now.Before(seed.nextDial) || (inTouch && now.Before(seed.restUntil)) {
-			continue
-		}
-		c.missingHubs = append(c.missingHubs, seed)
-		if !inTouch {
-			c.missing = append(c.missing, seed)
-			c.dialable = append(c.dialable, seed)
-		}
-	}
 }
 
 func (m *Mesh) dial(d *depot, probe bool, now time.Time) {

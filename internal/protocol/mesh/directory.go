@@ -36,8 +36,9 @@ type depot struct {
 	seeded           bool      // its address is one of the seeds
 	reached          bool      // a dial of this node's has connected to it
 	dialledAt        time.Time
-	answersAs        string // the name found at addr
-	replacedInstance uint64 // see displaceRivals
+	answersAs        string    // the name found at addr
+	inVainSince      time.Time // see noteAnswer
+	replacedInstance uint64    // see displaceRivals
 
 	nextDial time.Time // it is not dialled before this
 	// See backOff.

@@ -23,7 +23,7 @@ func (m *Mesh) LinkUp(id host.Link, peer host.Peer) {
 	if l == nil {
 		l = m.open(id, awaitingHello, now)
 	} else {
-		l.target.answersAs = peer.Name
+		m.noteAnswer(l.target, peer.Name, m.credentialFault(peer) != 0 || peer.Name == m.cfg.Name || m.linkedTo(peer.Name), now)
 		l.dialTook = now.Sub(l.since)
 		l.roundTrip = m.roundTripOfDial(l.dialTook)
 	}
