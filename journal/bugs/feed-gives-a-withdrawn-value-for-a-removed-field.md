@@ -1,6 +1,6 @@
 # When a client removes a field, the change feed gives an old value for it, which no read shows, and keeps to it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -28,6 +28,11 @@ internal/storage/view/reader.go, Reader.JSON and JSONWith, join the snapshot and
 Overlay.SiftsInCut().Remove, which View.record and walkUntil apply. So feeds and indexes still see the values that a sift has withdrawn
 from an epoch, and one shows as soon as the value that beat it is removed.
 
+## The fix
+
+A get and the reader behind feeds and indexes build a key's record by one function, `View.recordOf`. With no such sift it does no work.
+
 ## The test
 
+`TestASiftReachesAValueThatAnEpochTookWithoutIt`, in `internal/storage/store`. Every comparison in the random histories of sifts now also holds that reader to a get.
 `lab/bugs/testdata/feed-gives-a-withdrawn-value-for-a-removed-field` stages it on real nodes.

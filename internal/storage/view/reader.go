@@ -49,7 +49,7 @@ func (r *Reader) JSONWith(key string, changes []crdt.Entry) (_ []byte, err error
 	rec := record{key: key, changes: changes}
 	if c.Seek(key) && c.Key() == key {
 		r.folded = c.EntriesInto(r.folded)
-		rec.folded = r.folded
+		rec = v.recordOf(key, r.folded, changes)
 	}
 	err = c.Err()
 	for i := 0; i < len(rec.folded) && err == nil; i++ {

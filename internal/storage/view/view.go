@@ -132,9 +132,13 @@ func (v *View) record(key string) (r record, err error) {
 	}
 	if r.folded, err = v.Snapshot.Get(key); err == nil {
 		r.changes, err = v.Overlay.Get(key)
-		r.changes = v.Overlay.SiftsInCut().Remove(key, r.folded, r.changes)
 	}
-	return r, err
+	return v.recordOf(key, r.folded, r.changes), err
+}
+
+// recordOf takes what each layer has for a key. A sift may have withdrawn values from the snapshot with no entry under that key.
+func (v *View) recordOf(key string, folded, changes []crdt.Entry) record {
+	return record{key: key, folded: folded, changes: v.Overlay.SiftsInCut().Remove(key, folded, changes)}
 }
 
 // Entries returns all that the view holds for a key, with long values loaded.
