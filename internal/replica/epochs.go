@@ -114,6 +114,9 @@ func (r *Replica) fetchCommitted(target epoch.ID) {
 // The ranges that it has verified count toward the newer epoch, so turning usually wastes
 // little. But the fetch may consist of a few large pieces, none of them complete.
 func (r *Replica) worthFinishing() bool {
+	if r.fetchLacksRoom() {
+		return false
+	}
 	p := r.rejoin.Progress()
 	nearlyDone := p.Phase == rejoin.Finishing
 	// After an outage, its sources need a moment to say that they still have it.

@@ -4,29 +4,42 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
-// sweep deletes old epochs, and candidates that came to nothing.
+// sweep deletes old epochs, and candidates that came to nothing. It waits for a fetch to end, unless that is waiting for room.
 func (r *Replica) sweep() {
 	c := &r.chores
-	building := r.epochs.folding || r.lapsed.Withholding() || r.rejoin.Target().Number > 0
-	moving := c.superblock.running || r.newest() != r.epoch
-	due := c.sweep.ready(r) && r.host.Now().Sub(c.sweep.ended) >= sweepEvery
-	if building || moving || !due {
+	rested := r.host.Now().Sub(c.sweep.ended)
+	if !c.sweep.ready(r) || rested < makeRoomEvery || r.epochs.folding || r.lapsed.Withholding() || c.superblock.running {
 		return
 	}
-	current := r.epoch
-	needed := func(id epoch.ID) bool { return id == current || r.compact.Needs(id) }
+	current, target, lacksRoom := r.epoch, r.rejoin.Target(), r.fetchLacksRoom()
+	if moving := target.Number > 0 || r.newest() != current; !lacksRoom && (moving || rested < sweepEvery) {
+		return
+	}
+	needed := func(id epoch.ID) bool { return id == current || id == target || r.compact.Needs(id) }
 	doomed := slices.DeleteFunc(slices.Clone(r.store.Shelf().Held()), needed)
 	c.sweeping = doomed
 	// A later snapshot that appears while this runs is not among the doomed, and is kept.
-	c.sweep.start(r, "delete old epochs", func(context.Context) error {
-		return errors.Join(r.store.Slices().Tidy(), r.store.Shelf().Keep(func(id epoch.ID) bool {
-			return id == current || id.Number > current.Number && !slices.Contains(doomed, id)
-		}))
+	keeps := func(id epoch.ID) bool {
+		return id == current || id.Number > current.Number && !slices.Contains(doomed, id)
+	}
+	var dropped bool
+	c.sweep.start(r, "delete old epochs", func(context.Context) (err error) {
+		if lacksRoom {
+			dropped, err = r.store.Shelf().MakeRoom(keeps)
+		} else {
+			err = r.store.Shelf().Keep(keeps)
+		}
+		return errors.Join(r.store.Slices().Tidy(), err)
 	}, func(error) {
+		if dropped && r.epochs.fetching { // it starts again from what it has built, and lets go of the rest
+			r.rejoin.Cancel()
+			r.epochs.fetching = false
+		}
 		waiting := c.waiting
 		c.sweeping = nil
 		c.waiting = nil
@@ -34,6 +47,10 @@ func (r *Replica) sweep() {
 			f()
 		}
 	})
+}
+
+func (r *Replica) fetchLacksRoom() bool {
+	return errors.Is(r.rejoin.Progress().Failure, syscall.ENOSPC)
 }
 
 // afterSweep holds back a fold, which might make the very snapshot being deleted.

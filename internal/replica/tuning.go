@@ -9,6 +9,8 @@ const (
 	firstLeeway = 10 * time.Second
 	// sweepEvery spaces the searches for snapshots that nobody needs.
 	sweepEvery = 30 * time.Second
+	// makeRoomEvery takes its place while a fetch lacks room.
+	makeRoomEvery = 2 * time.Second
 	// settleRepair is how long peers must have had nothing more to give, before a store
 	// that lost changes to damage lets clients in without knowing that it has them all.
 	settleRepair = 2 * time.Second

@@ -1,6 +1,6 @@
 # A depot deletes nothing of the fetches that newer epochs have overtaken. They fill its disk, and it then never rejoins by itself
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -25,6 +25,13 @@ Replica.sweep (internal/replica/sweep.go) is the only caller of Shelf.Keep at a 
   room (fetch.apply, internal/protocol/rejoin/build.go), and the room waits for the fetch.
 Shown in 3 runs of 3. With --control the link stays down through three epochs. It needs root, for a tmpfs, and tc.
 
+## The fix
+
+A fetch that lacks room no longer holds the sweep back. That sweep also deletes the remains of every other fetch. Those are still kept while there is room, since their ranges may count toward a newer epoch.
+
+That alone passed the script, but not the simulated story, which showed two more causes. An overtaken fetch that lacked room still counted as nearly done, and was never given up. And a running fetch holds the packs of all earlier ones, so it now starts again once they have been dropped. It keeps the ranges that it has built.
+
 ## The test
 
+`TestFetchesThatWereOvertakenLeaveRoomForTheLast`, in `internal/replica`.
 `lab/bugs/testdata/broken-fetches-fill-the-disk-and-stop-a-rejoin` stages it on real nodes.

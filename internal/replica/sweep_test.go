@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"encoding/base64"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+func TestFetchesThatWereOvertakenLeaveRoomForTheLast(t *testing.T) {
+	t.Parallel()
+	const docs, docBytes = 2000, 16_000
+	swarm := newSwarmOf(t, 3)
+	writer, away := swarm[0], swarm[2]
+	for _, d := range swarm {
+		d.node.Path.UplinkBytesPerSec = 0
+	}
+	random, noise := rand.NewChaCha8([32]byte{1}), make([]byte, docBytes)
+	rewriteAll := func() {
+		for i := range docs {
+			_, _ = random.Read(noise)
+			doc := fmt.Appendf(nil, `{"scan":%q}`, base64.StdEncoding.EncodeToString(noise))
+			_, err := writer.Front().Write(t.Context(), []api.Edit{{Op: api.Put, Key: fmt.Sprint("scan/", i), Doc: doc}}, "")
+			must(t, err)
+		}
+		awaitCurrent(swarm[:2]...)
+		writer.compactNow()
+	}
+	away.world.Isolate(away.node)
+	away.disk.SetCapacity(away.disk.Used() + 2*docs*docBytes)
+	for range 4 {
+		rewriteAll()
+		away.world.Heal()
+		away.world.RunUntil(func() bool {
+			return away.rejoin.Target() == writer.epoch && away.rejoin.Progress().BytesFetched > docs*docBytes*3/4
+		}, time.Minute)
+		away.world.Isolate(away.node)
+	}
+	rewriteAll()
+	away.world.Heal()
+	awaitCurrent(swarm...)
+}
