@@ -70,6 +70,10 @@ type Config struct {
 	// the fewer the voters, the fewer may be lost. Turn it on in a program that is often stopped. The gain has not been
 	// measured; journal/08-agreement.md explains the voters.
 	NoVote bool
+	// NeverPutBack says that this machine and its disk are never put back from a snapshot. Without it, after a reboot, a
+	// swarm's only voter and a home that is cut off wait for [client.Client.Vouch]. It is off because one that was put
+	// back could fork its swarm, or grant a key twice. See journal/381-a-witness-outside-the-disk.md.
+	NeverPutBack bool
 	// Log is [slog.Default] if it is nil.
 	Log *slog.Logger
 }
@@ -101,7 +105,7 @@ func Start(cfg Config) (*Node, error) {
 		DataDir: cfg.DataDir, CredentialFile: cfg.CredentialFile,
 		Listen: cfg.Listen, Advertise: cfg.Advertise, Seeds: cfg.Peers,
 		Leaf:         leaf.Options{Upstreams: cfg.Upstreams, Pace: cfg.Pace, MonthlyBytes: cfg.MonthlyBudgetBytes},
-		CompactEvery: max(cfg.CompactEvery, 0), NoVote: cfg.NoVote, Log: cfg.Log, Release: "embedded",
+		CompactEvery: max(cfg.CompactEvery, 0), NoVote: cfg.NoVote, NeverPutBack: cfg.NeverPutBack, Log: cfg.Log, Release: "embedded",
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 	})
 	if err != nil {

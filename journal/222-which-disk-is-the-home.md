@@ -1,6 +1,6 @@
 # A zone names a disk, and not a depot
 
-**Status:** in use.
+**Status:** in use. A home now [waits after every reboot](381-a-witness-outside-the-disk.md) by default.
 
 **Summary:** a zone's record names a random *permit* that one disk keeps, and that a disk gives up if it may have forgotten anything. A move carries the last ten minutes' answers along. A whole machine that is put back cannot be told from a restart, so `--home-waits` is offered, and is off.
 

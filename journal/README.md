@@ -238,6 +238,7 @@ Some numbers were never used.
 | 222 | [A zone names a disk, and not a depot](222-which-disk-is-the-home.md) |
 | 223 | [A grant in one round trip](223-a-grant-in-one-round-trip.md) |
 | 380 | [A zone's grants show in one order](380-a-zones-grants-show-in-one-order.md) |
+| 381 | [A witness outside the disk](381-a-witness-outside-the-disk.md) |
 | 225 | [Three wrong answers, and two ways to lose a superseded value](225-the-last-wrong-answers.md) |
 | 229 | [Zones are checked from outside, with a lost disk as two steps of the history](229-zones-checked-from-outside.md) |
 | 230 | [The outside check after homes, short sums, runs in place, spent claims and the homecoming](230-the-check-after-homes.md) |

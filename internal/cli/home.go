@@ -54,6 +54,7 @@ once you are sure that the earlier disk will never run again.`,
 		if err != nil {
 			return err
 		}
+		c.notef("If its machine reboots while it is cut off, the home needs `tideline members vouch`, unless it is served with --never-put-back.")
 		return c.result(z, "the zone %s is %s, and its home is %s", z.Name, z.State, z.Home)
 	})
 }

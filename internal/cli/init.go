@@ -36,6 +36,7 @@ Every other depot starts with an empty folder, and joins through serve --peer.`,
 			return err
 		}
 		defer c.notef("Next: tideline serve --data %s --credential %s", cfg.DataDir, cfg.CredentialFile)
+		defer c.notef("While this depot is the only voter, it needs `tideline members vouch` after each reboot, unless it is served with --never-put-back.")
 		return c.result(map[string]api.Epoch{"epoch": view.APIEpoch(id)}, "epoch %d %s", id.Number, id.Hash)
 	})
 	addDepotFlags(cmd, &cfg.DataDir, &cfg.CredentialFile)

@@ -98,7 +98,9 @@ With --upstream it is a leaf, which takes updates at a pace that it can afford: 
 	flags.BoolVar(&s.homecoming, "homecoming", true, "after a long absence with many others, have this depot's backlog folded by a few nodes, and not sent to all")
 	flags.IntVar(&s.node.Homecoming.LeastRows, "homecoming-rows", 0, "how many changed fields the returning depots must bring between them for that (default by the swarm's size, its documents and the uplink)")
 	// Why this is off, and when to set it, is at [replica.Config.HomeWaits].
-	flags.BoolVar(&s.node.HomeWaits, "home-waits", false, "after a start, grant nothing in this depot's zones until it has caught up; for machines that may be put back from a snapshot")
+	flags.BoolVar(&s.node.HomeWaits, "home-waits", false, "after every start, and not only a reboot, grant nothing in this depot's zones until it has caught up")
+	// Why this is off, and when to set it, is at [node.Config.NeverPutBack].
+	flags.BoolVar(&s.node.NeverPutBack, "never-put-back", false, "this machine and its disk are never put back from a snapshot, so after a reboot the node waits for nobody's word")
 	// Lets a survivor compact again, with its writes, after most voters are gone; the time to cross has not been measured.
 	// Off because the node leaves its old swarm for good. Set it only after refound. See journal/20-a-lost-majority.md.
 	flags.TextVar(&s.node.Follow, "follow", s.node.Follow, "cross over to the swarm that refound made, named by its `ticket`")

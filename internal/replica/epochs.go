@@ -46,7 +46,7 @@ const (
 // newest is the latest epoch known to be committed.
 func (r *Replica) newest() epoch.ID {
 	newest := r.epoch
-	for _, id := range [...]epoch.ID{r.epochs.committed, r.company.Newest()} {
+	for _, id := range [...]epoch.ID{r.epochs.committed, r.company.Newest(), r.offeredByALeaf()} {
 		if id.Number > newest.Number && r.epochs.rejected[id] == "" {
 			newest = id
 		}

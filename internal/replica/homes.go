@@ -19,7 +19,8 @@ func (r *Replica) openHomes() (err error) {
 	name := r.cfg.Store.Name
 	cfg := home.Config{
 		Name: name, Disk: r.cfg.Store.FS, Store: r.store, Front: r.front, Log: r.log, Hub: r.cfg.Hub,
-		Copied: r.cfg.Origin == catchup.Copied, Waits: r.cfg.HomeWaits, Wall: r.TimeOfDay,
+		Copied: r.cfg.Origin == catchup.Copied && !r.cfg.RanSinceCopied, Unwitnessed: r.cfg.Origin != catchup.Original,
+		Waits: r.cfg.HomeWaits, Wall: r.TimeOfDay,
 		Changes:    r.changes.Load,
 		Cedes:      r.cedes,
 		ListLapsed: r.lapsed.List,
@@ -27,6 +28,7 @@ func (r *Replica) openHomes() (err error) {
 		Leaves:     func() []api.Leaf { return r.upstream.Leaves() },
 		AllLeaves:  r.Leaves,
 		Compact:    r.Compact,
+		Vouched:    r.vouched,
 		Current:    func() bool { return r.state == api.StateCurrent },
 		Members:    r.Members,
 		InTouch: func(depot string) bool {

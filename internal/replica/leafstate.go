@@ -26,7 +26,7 @@ func (l *leafing) join() {
 		l.entrance = entrance{joiningSince: r.host.Now()}
 		l.doubt()
 	}
-	if !r.catchup.TurnsClientsAway() && !lacksOwn && !l.AsOf().IsZero() {
+	if !r.catchup.TurnsClientsAway() && !lacksOwn && (!l.AsOf().IsZero() || r.vouched()) {
 		r.catchup.MadeUpForCopy()
 	}
 	if !r.catchup.TurnsClientsAway() || !l.InMajority() {

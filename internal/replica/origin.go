@@ -43,11 +43,14 @@ func (r *Replica) saveOrigin() {
 
 // copyStall takes the place of the vote's own account, which would ask for this node to be brought back.
 func (r *Replica) copyStall() string {
+	if r.catchup.AwaitsAVouch() {
+		return "compaction is stalled: this node is its epoch's only voter, and its machine has rebooted. " + catchup.HowToConfirm(r.cfg.Store.Name)
+	}
 	if r.catchup.Origin() != catchup.Copied || !r.restartedAsSoleVoter() {
 		return ""
 	}
 	return "compaction is stalled: this node is its epoch's only voter, and its data folder was copied or restored, or began empty. If the earlier one made an epoch that this lacks, " +
-		"another here would fork the swarm, so link this node to every depot that has ever joined. Once `tideline members` shows all of those in touch " +
+		"another here would fork the swarm, so link this node to every depot and leaf that has ever joined. Once `tideline members` and `tideline leaves` show all of those in touch " +
 		"and on this epoch, or if there are none, run: tideline members vouch " + r.cfg.Store.Name
 }
 
@@ -58,5 +61,8 @@ func (r *Replica) mayHaveASuccessor() bool {
 		return false
 	}
 	learningOfMembers := r.catchup.MetAnother() && r.members.Outdated()
-	return !r.inMajority() || r.catchup.Origin() == catchup.Copied || learningOfMembers || len(r.members.Absentees()) > 0
+	return !r.inMajority() || r.catchup.Origin() != catchup.Original || learningOfMembers || len(r.members.Absentees()) > 0
 }
+
+// vouched reports that an operator has declared the disk of this start genuine.
+func (r *Replica) vouched() bool { return r.members.Vouched() || r.front.LeafVouched() }

@@ -95,9 +95,9 @@ type Config struct {
 	// which is why it is off. Turn it on to open a backup by itself, or to replace a disk in a swarm of two voters.
 	// See journal/55-who-may-answer-and-who-counts.md.
 	JoinWithoutMajority bool
-	// HomeWaits keeps the node's zones closed after each start until it is current, so that a machine which is put back from a snapshot cannot
-	// grant twice. It is off because a home that restarts while cut off could then grant nothing. Turn it on wherever
-	// machines may be put back. See journal/222-which-disk-is-the-home.md.
+	// HomeWaits keeps the node's zones closed until it is current after every start, and not only after a reboot. That covers a disk that is put
+	// back by a few seconds under a machine that stays up. It is off because a home whose process restarts while it is cut
+	// off could then grant nothing. Turn it on where that may be done. See journal/222-which-disk-is-the-home.md.
 	HomeWaits bool
 	// Follow, if set, is the refounded swarm that the node is in, or must cross to.
 	Follow Ticket
@@ -110,6 +110,8 @@ type Config struct {
 	// Origin is what the data folder shows of itself. SaveOrigin, if set, makes it show that from now on. It is called off the loop.
 	Origin     catchup.Origin
 	SaveOrigin func(catchup.Origin) error
+	// RanSinceCopied says that a copy has already given up its zones, at an earlier start.
+	RanSinceCopied bool
 	// Cores is how many the node may use. With the uplink, it sets how many depots a hub serves.
 	Cores int
 	// Machine, if set, is for the node's listing. It is called on the loop.
@@ -168,6 +170,7 @@ type Replica struct {
 
 	leaf     *leafing // nil at a full node
 	upstream upstream // unused at a leaf
+	leafRoll leafRoll
 	leafEnd  leafEnd
 	company  company
 

@@ -28,6 +28,8 @@ func (r *Replica) observe() {
 		KnowsAVoter:   r.knowsAVoter(),
 		Announced:     stage == catchup.Enlisting && r.members.Announced(),
 		Vouched:       r.members.Vouched(),
+		LeavesUnheard: r.hasUnheardLeaves(),
+		LeafAhead:     r.isBehindALeaf(),
 		DiskInTrouble: r.store.Health().Failure != nil || r.damaged(),
 		Resuming:      r.chores.superblock.running,
 		Recovering:    r.compact.Recovering(),

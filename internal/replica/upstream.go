@@ -29,7 +29,8 @@ type upstream struct {
 	taker   *handin.Taker
 	// fetching has the links that package transfer knows. The more it knows, the more slowly it spreads its news, so it forgets each after the swap.
 	fetching []host.Link
-	falls    uint64 // see [store.Store.Falls]
+	sources  []host.Link // see [upstream.fetchFrom]
+	falls    uint64      // see [store.Store.Falls]
 	// tokens counts the changes to those, once there has been a leaf.
 	tokens  atomic.Uint64
 	hadLeaf atomic.Bool
@@ -117,10 +118,11 @@ func (u *upstream) tick() {
 		u.rounds.Forget()
 	}
 	u.Tick()
+	u.callRoll()
 	u.taker.Tick()
 	u.fetching = slices.DeleteFunc(u.fetching, func(link host.Link) bool {
 		f, _ := u.FeedOf(link).(*rounds.Feed)
-		if f != nil && (!f.IsOnEpoch() || u.r.rejoin.Serves(link)) {
+		if f != nil && (!f.IsOnEpoch() || u.r.rejoin.Serves(link) || slices.Contains(u.sources, link)) {
 			return false
 		}
 		u.r.rejoin.LinkDown(link)
@@ -135,6 +137,10 @@ func (u *upstream) tick() {
 // LinkDown implements [leafEnd].
 func (u *upstream) LinkDown(link host.Link) {
 	u.Server.LinkDown(link)
+	if i := slices.Index(u.sources, link); i >= 0 {
+		u.sources = slices.Delete(u.sources, i, i+1)
+		u.r.rejoin.LinkDown(link)
+	}
 	u.taker.DropNeighbour(link)
 	u.r.ask.DropNeighbour(link)
 }

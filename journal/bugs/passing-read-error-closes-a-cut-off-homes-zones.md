@@ -1,6 +1,6 @@
 # A read error that passes, as a home starts, deletes its sound permit. Its zones stay closed, and cannot be opened while it is cut off
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -23,6 +23,11 @@ vfs.Load and loadOrigin (internal/daemon/node/origin.go) use vfs.ReadAll, which 
   was refused. permit.load (internal/replica/home/permit.go) takes that for damage, or for a copied folder, and deletes the file at once.
 Shown in 3 runs of 3. With --control the reads succeed. It needs strace.
 
+## The fix
+
+A permit that the disk refuses to read is kept, and read again each second. The zones are closed meanwhile. An `origin` that cannot be read is judged by its witness alone ([journal 381](../381-a-witness-outside-the-disk.md)).
+
 ## The test
 
+`TestAReadErrorThatPassesLeavesTheZoneOpen` in `lab/zonesim`, and `TestAnOriginThatCannotBeReadIsNoCopy` in `internal/daemon/node`.
 `lab/bugs/testdata/passing-read-error-closes-a-cut-off-homes-zones` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A depot whose whole disk is put back and a laggard make a majority, and say that an old epoch is fresh
 
-**Status:** limit
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -15,6 +15,8 @@ Both saw exactly what they would if the third depot had been destroyed, and the 
 ## The fix
 A copy of the folder is now told from a restart: the file `origin` holds its own inode number and time of creation, which no copy can keep. A copy testifies only as an empty disk does until it has caught up with a depot that has a proof, or with all the voters.
 It serves meanwhile, and it and the laggard are stale. That outlasts a restart, and an alarm says why.
+
+A disk whose machine has rebooted or been put back is now held to the same rule, since it has lost its witness ([journal 381](../381-a-witness-outside-the-disk.md)). The rest of this file is why that was once called a limit.
 
 An image of the whole disk keeps those too. The two depots then read the same bytes and get the same frames as two survivors of three, of which one has restarted. Either both pairs say fresh, or both say stale.
 The promise of convergence has the survivors stop being stale within 60 s, so no rule keeps both promises.
@@ -43,4 +45,4 @@ If C wrote nothing in between, B could still say "I heard you after your disk sa
 A folder that was only moved counts as a copy too. If the others cannot make a majority without it, and none of them is fresh, all are stale until the absent voters return or an operator vouches for it.
 
 ## The test
-`TestACopyAndALaggardAreStale` in `internal/replica`, and `TestAFolderShowsWhetherItIsACopy` in `internal/daemon/node`. The reproduction, `lab/bugs/testdata/plain-copy-and-a-laggard-say-fresh`, puts a whole disk back, and is expected to fail.
+`TestACopyAndALaggardAreStale` in `internal/replica`, and `TestAFolderShowsWhetherItIsACopy` in `internal/daemon/node`. The reproduction is now `TestADepotThatIsPutBackAndALaggardAreNoMajority` in `internal/replica`, and starts the depot with no witness.

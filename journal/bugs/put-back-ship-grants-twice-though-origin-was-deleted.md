@@ -1,6 +1,6 @@
 # A leaf whose own zone is urgent grants a key twice after its machine is put back, though the operator has deleted `origin`
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -25,6 +25,11 @@ the zone's home is the lane, which internal/daemon/urgent/urgent.go, startLane, 
 
 Shown in 3 runs of 3. It needs a loop device.
 
+## The fix
+
+A node that starts on a new copy deletes its lane's `origin` too, durably, before it marks its own folder.
+
 ## The test
 
+`TestWhatAStartMakesOfItsFolder` in `internal/daemon/node`.
 `lab/bugs/testdata/put-back-ship-grants-twice-though-origin-was-deleted` stages it on real nodes.

@@ -1,6 +1,6 @@
 # After `refound` on a copy of a home's folder, the zone stays open, and a key that is held is granted again
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -24,6 +24,11 @@ internal/daemon/node/offline.go, Refound, ends with saveOrigin(disk, catchup.Ori
   a copy before any node has started on it, so the home never closes its zones.
 Shown in 4 runs of 4. With --control the node is started once on the copy before `refound`, and the second request gets 503.
 
+## The fix
+
+`refound` first deletes the permit of any folder that cannot show itself to be the latest, so its zones must be opened again. That includes one whose machine has rebooted since the node ran.
+
 ## The test
 
+`TestACopyClosesItsZoneOnceEvenIfItIsRefounded` in `internal/daemon/node`.
 `lab/bugs/testdata/refound-on-a-copied-folder-grants-a-key-twice` stages it on real nodes.

@@ -1,6 +1,6 @@
 # Restoring a swarm's only depot by the runbooks forks it from its ships: two epochs get one number, and confirmed writes never come back
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -27,6 +27,12 @@ With --control no epoch follows the backup, and the leaf hands both writes back.
 internal/replica/origin.go, mayHaveASuccessor and copyStall, and epochs.go, newest, go by members and neighbours alone. The leaf's epoch is known
   (`tideline leaves` prints it) and never used, and nothing fetches an epoch from a leaf.
 
+## The fix
+
+A sole voter that cannot show its disk to be the latest is stale until each of its leaves has linked, or it is vouched for. If one is on a later epoch it makes none, even with a vouch, and has an alarm. It fetches that epoch from a full leaf, which then hands back the rest (`replica/leafahead.go`).
+That needs no new frame. The cost is that such a node believes a full leaf about epochs, until it has made one of its own. If only partial leaves have the epoch, it stays stale until they are removed.
+
 ## The test
 
+`TestARestoredOnlyDepotGetsItsLaterEpochsFromALeaf` in `lab/leafsim`.
 `lab/bugs/testdata/restored-only-depot-forks-from-its-leaves` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A restored only depot answers old values as fresh, and grants a taken crane again, while a linked leaf shows it a later epoch
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -24,6 +24,11 @@ With --control no epoch follows the backup, and the leaf hands the claim back.
 internal/replica/catchup/olddisk.go, meantToBeAlone, and join.go, admission, take a swarm with one member to be alone, though it has leaves
   (Members.Leaves). internal/replica/epochs.go, newest, leaves out the epochs of linked leaves.
 
+## The fix
+
+It is that of [the fork](restored-only-depot-forks-from-its-leaves.md).
+
 ## The test
 
+`TestARestoredOnlyDepotGetsItsLaterEpochsFromALeaf` in `lab/leafsim`.
 `lab/bugs/testdata/restored-only-depot-says-fresh-behind-its-leaf` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A write that waits for a zone's home is sent again, and granted, long after its token has been revoked
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, security
 
@@ -24,6 +24,12 @@ internal/replica/home/forward.go, Homes.send, goes on sending them. GetAtHome is
 
 Shown in 3 runs of 3.
 
+## The fix
+
+A forwarded write or read asks its request's guard before each further sending. If an earlier one may have been granted, the answer is still 504.
+
 ## The test
 
+`TestAWriteThatFollowsItsZoneAsksItsGuardAgain` in `lab/zonesim`.
 `lab/bugs/testdata/revoked-token-is-granted-a-write-that-waited-for-its-home` stages it on real nodes.
+It first made the move slow by a leaf's long pace. That [no longer slows one](zone-moved-to-a-leaf-is-shut-for-its-pace.md), so it now uses a backlog on a thin link.

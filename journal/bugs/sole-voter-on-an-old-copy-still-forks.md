@@ -1,6 +1,6 @@
 # A sole voter that is put back to before the others joined can still fork the swarm
 
-**Status:** limit
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -22,7 +22,9 @@ What can be prevented now is:
   It also found that [a copy written over the folder could pass](copy-written-over-its-folder-passes-for-the-original.md).
 - **An empty disk** that finds itself the only voter of the epoch that it has fetched is held to the same rule. The review forked that through the same laggard.
 
-## Why the rest is a limit
+- **A whole disk or machine.** This was long called a limit, by the argument below, which assumes that a rebooted depot must go ahead. It now waits for a vouch, unless a witness outside the disk shows a mere restart ([journal 381](../381-a-witness-outside-the-disk.md)).
+
+## Why the rest was called a limit
 
 1. A depot goes through `init`, and `serve` with no `--peer`. Its machine is restarted. Nobody has joined, so all its voters are in touch, and it must compact.
 2. The same, but an image of its disk is taken while it is stopped. The depot is then joined by two others, and they make an epoch. The image is put back and started, out of their reach. It must not compact.
@@ -55,4 +57,4 @@ So does one on a file system that does not keep its inode numbers, after each mo
 
 ## The test
 `TestASoleVoterOnAnOldCopyWaitsForDepotsThatHaveNoVote`, `TestAFounderOnACopyThatKnowsNobodyMakesNoEpoch`, `TestACopyOfASoleVoterMakesNoEpochThoughAllThatItKnowsHaveAnswered` and `TestBothSidesOfAForkRaiseAnAlarm` in `internal/replica`; `TestAFolderShowsWhetherItIsACopy` in `internal/daemon/node`; and `TestRunbooks/fork.md` in `e2e`, which forks real nodes and brings the writes back.
-The reproduction, `lab/bugs/testdata/sole-voter-on-an-old-copy-still-forks`, puts a whole disk back, and is expected to fail.
+The reproduction is now `TestASoleVoterThatIsPutBackMakesNoSecondSuccessor` in `internal/replica`, and starts the depot with no witness.

@@ -24,7 +24,17 @@ func TestHistories(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*histories; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			play(t, seed)
+			play(t, seed, false)
+		})
+	}
+}
+
+// In these, a power cut takes the witness, and a disk that is replaced is an image which shows nothing else.
+func TestHistoriesWithMachinesThatArePutBack(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+max(*histories/3, 1); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			play(t, seed, true)
 		})
 	}
 }
@@ -95,7 +105,7 @@ type request struct {
 	oldestTerm          int // of the versions that it names
 }
 
-func play(t *testing.T, seed uint64) {
+func play(t *testing.T, seed uint64, putsBack bool) {
 	paths, jobTimes := []simnet.Path{simnet.LAN, simnet.LEO, simnet.GEO}, []time.Duration{time.Millisecond, 100 * time.Millisecond}
 	h := &history{swarm: found(t, seed, 3+int(seed/6%3), paths[seed%3], jobTimes[seed/3%2]), heard: map[string]sighting{}, terms: map[string]int{}}
 	for i, name := range zones {
@@ -104,6 +114,9 @@ func play(t *testing.T, seed uint64) {
 	h.converge(h.depots...)
 	h.repeat(150*time.Millisecond, h.write, h.write, h.write, h.readAtHome, h.readHere, h.sendAgain)
 	faults := []func(*depot){h.isolate, h.cutOneLink, h.cutOneWay, h.kill, h.pause, h.failDisk, h.flipBit, h.replaceDisk, h.writeForeign, h.writeForeign, h.compactAt}
+	if h.reboots = putsBack; putsBack {
+		h.putBack(h.depots[0])
+	}
 	h.repeat(pick(h.swarm, time.Second, 3*time.Second), append(slices.DeleteFunc(faults, func(func(*depot)) bool { return h.rng.IntN(3) == 0 }), h.isolate)...)
 	h.repeat(pick(h.swarm, 500*time.Millisecond, 5*time.Second), h.moveZone, h.reopen)
 	h.Run(40 * time.Second)
@@ -272,24 +285,49 @@ func (h *history) replaceDisk(d *depot) {
 	next := pick(h.swarm, d.disk.Clone(), memfs.New(h.rng.Uint64()))
 	var try func()
 	try = func() {
-		hasAll := func(o *depot) bool {
-			return o != d && o.r != nil && o.r.Store().Clock().Includes(d.r.Store().Clock()) && o.r.Status(false).Epoch == d.r.Status(false).Epoch &&
-				o.r.Store().Sync() == nil && o.r.Store().Health().Failure == nil
-		}
+		hasAll := func(o *depot) bool { return o != d && o.hasAllOf(d) }
 		if h.replaced != nil || h.settling {
 			return
 		} else if d.r == nil || !slices.ContainsFunc(h.depots, hasAll) {
 			h.After(20*time.Millisecond, try)
 			return
 		}
-		h.kill(d)
-		h.tracef("%s has its disk replaced", d.Name)
-		d.disk, d.origin, h.replaced = next, catchup.Copied, d
-		for _, r := range h.requests {
-			r.abandoned = true // receipts go with their disk
-		}
+		h.replace(d, next, catchup.Copied)
 	}
 	h.After(h.spell(), try)
+}
+
+// putBack waits for a moment when all the others have the depot's changes, since only those in touch can tell it of them.
+func (h *history) putBack(d *depot) {
+	image := d.disk.Clone()
+	h.replaced = d
+	var try func()
+	try = func() {
+		lacksSome := func(o *depot) bool { return o != d && !o.hasAllOf(d) }
+		if h.settling {
+			return
+		} else if d.r == nil || slices.ContainsFunc(h.depots, lacksSome) {
+			h.After(20*time.Millisecond, try)
+			return
+		}
+		h.replace(d, image, catchup.Unwitnessed)
+		h.isolate(d)
+	}
+	h.After(h.upTo(20*time.Second), try)
+}
+
+func (d *depot) hasAllOf(other *depot) bool {
+	return d.r != nil && d.r.Store().Clock().Includes(other.r.Store().Clock()) && d.r.Status(false).Epoch == other.r.Status(false).Epoch &&
+		d.r.Store().Sync() == nil && d.r.Store().Health().Failure == nil
+}
+
+func (h *history) replace(d *depot, next *memfs.FS, origin catchup.Origin) {
+	h.kill(d)
+	h.tracef("%s has its disk replaced", d.Name)
+	d.disk, d.origin, h.replaced = next, origin, d
+	for _, r := range h.requests {
+		r.abandoned = true // receipts go with their disk
+	}
 }
 
 func (h *history) moveZone(d *depot) {

@@ -39,6 +39,8 @@ type swarm struct {
 	skew  time.Duration
 	// abridges has the depots that start from now on leave all that they can out of their caches.
 	abridges bool
+	// reboots has a power cut take the witness, as it does unless a machine is said never to be put back.
+	reboots bool
 }
 
 type depot struct {
@@ -130,6 +132,9 @@ func (d *depot) stop(powerCut bool) {
 	if d.r = nil; powerCut {
 		d.Crash()
 		d.disk.Crash()
+		if d.s.reboots && d.origin == catchup.Original {
+			d.origin = catchup.Unwitnessed
+		}
 	} else {
 		d.Kill()
 	}

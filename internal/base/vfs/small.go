@@ -67,6 +67,11 @@ func Load(fs FS, name string, version byte, older ...byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return Unwrap(name, b, version, older...)
+}
+
+// Unwrap is [Load], for a file that has been read.
+func Unwrap(name string, b []byte, version byte, older ...byte) ([]byte, error) {
 	n := len(b) - 4
 	if n < 1 || namedChecksum(name, b[:n]) != binary.LittleEndian.Uint32(b[n:]) {
 		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)

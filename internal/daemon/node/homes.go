@@ -32,6 +32,7 @@ func (n *Node) Transact(transactions []*store.Transaction) []api.View {
 // A negative wait leaves it to the node how long.
 func (n *Node) Forward(ctx context.Context, to *home.Elsewhere, edits []api.Edit, idempotencyKey string, wait time.Duration) (r api.Receipt, shown bool, err error) {
 	began := time.Now()
+	to.Guard = store.GuardOf(ctx)
 	a, err := await(ctx, n, func(done func(home.Answer, error)) {
 		n.replica.Homes().ForwardWrite(to, edits, idempotencyKey, wait, func(a home.Answer) { done(a, nil) })
 	})
@@ -84,6 +85,7 @@ func (n *Node) GetAtHome(ctx context.Context, key string, wait time.Duration) (a
 	if !elsewhere {
 		return doc, about, err
 	}
+	to.Guard = store.GuardOf(ctx)
 	a, err := await(ctx, n, func(done func(home.Answer, error)) {
 		n.replica.Homes().ForwardRead(to, key, wait, func(a home.Answer) { done(a, a.Err()) })
 	})

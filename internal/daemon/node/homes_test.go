@@ -3,6 +3,8 @@ package node_test
 import (
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
@@ -150,5 +153,32 @@ func TestARetriedIncrementInAZoneAdds(t *testing.T) {
 	must(alpha.Client.Retry(ctx, doc.Quarantined[0]))
 	if doc, _, err := alpha.Client.Get(ctx, stock); string(doc.Doc) != `{"n":9}` {
 		t.Errorf("the stock is %s: %v", doc.Doc, err)
+	}
+}
+
+func TestACopyClosesItsZoneOnceEvenIfItIsRefounded(t *testing.T) {
+	for _, refounded := range []bool{true, false} {
+		t.Run(fmt.Sprint("refounded ", refounded), func(t *testing.T) {
+			t.Parallel()
+			d, ctx := nodetest.Found(t), t.Context()
+			open := func() {
+				nodetest.Eventually(t, "the zone opens", func() bool { _, err := d.Client.OpenHome(ctx, "alpha"); return err == nil })
+			}
+			grant := func() error { _, err := d.Client.Put(ctx, "@home/alpha/crane", json.RawMessage(`{}`)); return err }
+			open()
+			d.Stop()
+			err := os.Remove(filepath.Join(d.DataDir(), "origin"))
+			if refounded && err == nil {
+				_, err = node.Refound(ctx, d.DataDir(), d.CredentialFile(), nil)
+			}
+			if d.Start(); err != nil || api.CodeOf(grant()) != api.CodeHomeClosed {
+				t.Fatal("the copy grants: ", err)
+			}
+			open()
+			nodetest.Eventually(t, "the folder is marked", func() bool { _, err := os.Stat(filepath.Join(d.DataDir(), "origin")); return err == nil })
+			d.Stop()
+			d.Start()
+			nodetest.Eventually(t, "it grants after a restart", func() bool { return grant() == nil })
+		})
 	}
 }

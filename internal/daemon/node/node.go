@@ -64,6 +64,10 @@ type Config struct {
 	NoVote                                 bool
 	// Memory sizes the buffers and caches. Zero means [memory.Standard].
 	Memory memory.Budget
+	// NeverPutBack takes a reboot for a mere restart, so that a lone depot or a cut-off home goes on unaided after a power cut.
+	// It is off because a machine that is put back from a snapshot could then fork its swarm, or grant a key twice.
+	// Turn it on wherever that is never done. See journal/381-a-witness-outside-the-disk.md.
+	NeverPutBack bool
 	// JoinWithoutMajority and HomeWaits are as [replica.Config] explains.
 	JoinWithoutMajority, HomeWaits bool
 	// Homecoming is as [replica.Config] explains.
@@ -156,7 +160,6 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	rc := replica.Config{
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow, HomeWaits: cfg.HomeWaits,
 		Clocks: walltime.Machine{Slept: sleepClock(), Uptime: cfg.Uptime}, ClockWait: cfg.ClockWait,
-		Origin: loadOrigin(disk), SaveOrigin: func(o catchup.Origin) error { return saveOrigin(disk, o) },
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Aside: cfg.Superseded, Lapsed: cfg.Lapsed,
 		Homecoming: cfg.Homecoming, Leaf: cfg.Leaf, Share: cred.Share(),
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
@@ -164,7 +167,10 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		AnswerOldLists: func(request []byte) []byte { return n.lists.Old.Answer(request) },
 	}
 	n.pair(cfg, &rc)
-	if n.replica, err = replica.Open(context.Background(), n.loop, rc); err != nil {
+	if err = traceOrigin(cfg, disk, &rc); err == nil {
+		n.replica, err = replica.Open(context.Background(), n.loop, rc)
+	}
+	if err != nil {
 		return nil, errors.Join(err, n.transport.Close(), unlock.Close())
 	}
 	n.Front = n.replica.Front()

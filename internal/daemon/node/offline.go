@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/oldlist"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
+	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
@@ -73,6 +74,11 @@ func Refound(ctx context.Context, dataDir, credentialFile string, log *slog.Logg
 		return replica.Ticket{}, err
 	}
 	defer unlock.Close()
+	if loadOrigin(disk).Origin != catchup.Original { // a survivor may have grants that it lacks
+		if err := home.DropPermit(disk); err != nil {
+			return replica.Ticket{}, err
+		}
+	}
 	ticket, err := replica.Refound(ctx, storeConfig(disk, cred.Name(), log))
 	if err != nil {
 		return replica.Ticket{}, err

@@ -35,3 +35,12 @@ func machineUptime() func() (boot uint64, up time.Duration) {
 		return boot, time.Duration(up.Nano())
 	}
 }
+
+// witnessDir is in memory, so no image of a disk has it. See [witnessOf].
+const witnessDir = "/dev/shm"
+
+func bootTime() time.Time {
+	var up unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &up)
+	return time.Now().Add(-time.Duration(up.Nano()))
+}

@@ -256,3 +256,13 @@ func (l *Leaf) OpenZone(ctx context.Context, name string, takeOver bool) (api.Zo
 func (l *Leaf) MoveZone(ctx context.Context, name, to string) (api.Zone, error) {
 	return at(l, []string{api.ZonePrefix(name)}, func(n *node.Node) (api.Zone, error) { return n.MoveZone(ctx, name, to) })
 }
+
+// Vouch is [front.Front.Vouch], for both.
+func (l *Leaf) Vouch(ctx context.Context, name string) error {
+	if lane := l.state.Load().lane; lane != nil && name == l.Name() {
+		if err := lane.Vouch(ctx, name); err != nil {
+			return err
+		}
+	}
+	return l.Node.Vouch(ctx, name)
+}

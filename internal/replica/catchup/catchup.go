@@ -74,6 +74,9 @@ type Facts struct {
 	// Announced says that a neighbour has this node's listing, and Vouched that an operator has declared its disk genuine.
 	Announced, Vouched bool
 
+	// LeavesUnheard says that a leaf may have an epoch which this disk has forgotten, and LeafAhead that one has.
+	LeavesUnheard, LeafAhead bool
+
 	// DiskInTrouble is a failure or damage that has yet to be mended, and Resuming a job that may be letting clients in.
 	DiskInTrouble, Resuming bool
 	// Recovering says that the node is asking the other voters to count it again.

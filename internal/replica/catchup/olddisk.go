@@ -79,9 +79,10 @@ func (t *Tracker) InMajority() bool { return t.mesh.InMajority() && !t.MayBeOutg
 
 // MayBeOutgrown reports that this node is its epoch's only voter, has restarted since, and has yet to meet
 // any of the nodes that it knows or has been told of. Its disk may be an old copy, which the swarm has
-// left behind, and no quorum rule can guard a vote of one.
+// left behind, and no quorum rule can guard a vote of one. After a reboot, or on a copy that has leaves, to meet a node is not enough.
 func (t *Tracker) MayBeOutgrown() bool {
-	return t.RestartedAsSoleVoter() && !t.metAnother && !t.facts.Vouched && !t.meantToBeAlone()
+	unheard := !t.metAnother && !t.meantToBeAlone() || t.facts.LeavesUnheard && t.stage != Joining || t.AwaitsAVouch()
+	return t.RestartedAsSoleVoter() && (unheard && !t.facts.Vouched || t.facts.LeafAhead)
 }
 
 // MetAnother reports whether the node has had a neighbour since it started.
@@ -99,8 +100,12 @@ func (t *Tracker) meantToBeAlone() bool {
 }
 
 func (t *Tracker) outgrownAlarm() api.Alarm {
-	if !t.MayBeOutgrown() || t.stage != Joined || t.since(t.startedAt) <= AlarmAfter {
+	if !t.MayBeOutgrown() || t.AwaitsAVouch() || t.facts.LeafAhead || t.stage != Joined || t.since(t.startedAt) <= AlarmAfter {
 		return api.Alarm{}
+	}
+	if t.facts.LeavesUnheard {
+		return api.Alarm{Code: api.AlarmSoleVoterAlone, Text: "this node is the only voter, its data folder is a copy, and some of its leaves have not linked since it started. They may have a later epoch, " +
+			"so it is stale. Bring them back, or remove them; or, if the copy was made after this depot last ran, run: tideline members vouch " + t.cfg.Self.Name}
 	}
 	cure := "Mend its link"
 	if t.facts.OnlyDepot {

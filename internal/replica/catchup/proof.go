@@ -168,7 +168,7 @@ func (t *Tracker) reached(g goal) {
 // testify renews this node's own testimony, if it is a voter.
 func (t *Tracker) testify() {
 	seat := epoch.Seat(t.manifest.Voters, t.cfg.Self.Name)
-	if seat < 0 {
+	if seat < 0 || t.AwaitsAVouch() {
 		return
 	}
 	known := testimony{whole, t.host.Now()}

@@ -43,6 +43,7 @@ type Front struct {
 	settingsChanges atomic.Uint64
 	revoked         sync.Map // see [Front.NoteRevoked]
 
+	leafVouched atomic.Bool
 	owedRefused atomic.Bool // see [Front.OwedRefused]
 }
 

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/zone"
 )
 
@@ -52,7 +54,7 @@ func (h *Homes) serve(ctx context.Context, q request) (a Answer) {
 		a.Doc, a.View, err = h.Read(ctx, q.subject)
 	case q.kind == askPermit:
 		h.lacked.Store(true) // a record is on its way
-		if err = h.Store.CheckWrite(zone.RecordKey(q.subject)); err == nil {
+		if err = cmp.Or(h.Store.CheckWrite(zone.RecordKey(q.subject)), h.permit.readAgain()); err == nil {
 			a.Permit, err = h.permit.obtain(h.Store)
 		}
 	case q.kind == askChanges:
@@ -66,10 +68,15 @@ func (h *Homes) serve(ctx context.Context, q request) (a Answer) {
 	} else if errors.Is(err, errMoving) {
 		a.Home = h.Name
 	}
-	if err != nil && !errors.As(front.Problem(err), &a.Problem) {
-		a.Problem = api.Errorf(api.CodeInternal, "%v", err)
-	}
+	a.Problem = problemOf(err)
 	return a
+}
+
+func problemOf(err error) (problem *api.Error) {
+	if err != nil && !errors.As(front.Problem(err), &problem) {
+		problem = api.Errorf(api.CodeInternal, "%v", err)
+	}
+	return problem
 }
 
 // call is a request on its way to a zone's home, wherever that is by now.
@@ -77,6 +84,7 @@ type call struct {
 	request
 	zone     string
 	deadline time.Time
+	guard    store.Guard
 	// inDoubt says that it was sent, and that some sending has had no answer to say that nothing happened.
 	inDoubt bool
 	hops    int
@@ -103,7 +111,23 @@ func (h *Homes) forward(to *Elsewhere, q request, wait time.Duration, done func(
 	}
 	h.stats.forwarded.Add(1)
 	h.forwardedAt = h.host.Now()
-	h.send(&call{request: q, zone: to.Zone, deadline: h.host.Now().Add(max(wait, leastWait)), done: done}, to.Home)
+	h.send(&call{request: q, zone: to.Zone, guard: to.Guard, deadline: h.host.Now().Add(max(wait, leastWait)), done: done}, to.Home)
+}
+
+// sendAgain asks the guard first, off the loop, since that may read the store.
+func (h *Homes) sendAgain(c *call, depot string) {
+	if c.guard == nil {
+		h.send(c, depot)
+		return
+	}
+	var refusal *api.Error
+	h.host.GoUrgently(func(context.Context) { refusal = problemOf(c.guard.Check()) }, func() {
+		if refusal != nil {
+			h.giveUp(c, refusal)
+		} else {
+			h.send(c, depot)
+		}
+	})
 }
 
 func (h *Homes) send(c *call, depot string) {
@@ -157,9 +181,9 @@ func (h *Homes) take(c *call, from string, a Answer) {
 	switch code := api.CodeOf(a.Err()); {
 	case a.Home != "" && h.host.Now().Before(c.deadline):
 		if c.hops++; c.hops == 1 && a.Home != from {
-			h.send(c, a.Home)
+			h.sendAgain(c, a.Home)
 		} else {
-			h.after(askAgainAfter, func() { h.send(c, a.Home) })
+			h.after(askAgainAfter, func() { h.sendAgain(c, a.Home) })
 		}
 	case a.Problem == nil || a.Problem.Status < 500:
 		c.done(a)

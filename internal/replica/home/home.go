@@ -43,6 +43,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
@@ -60,8 +61,8 @@ type Config struct {
 	Log   *slog.Logger
 	// Copied says that the data folder is not the one that the node last ran on.
 	Copied bool
-	// Waits keeps the node's zones closed from its start until it is current.
-	Waits bool
+	// Waits keeps the node's zones closed from its start until it is current. Unwitnessed does so too, unless it is Vouched for.
+	Waits, Unwitnessed bool
 	// Wall is the time by which deadlines go.
 	Wall func() time.Time
 	// Cedes reports that a zone is left to another node of the same name, in this process.
@@ -85,6 +86,7 @@ type Config struct {
 	Compact func(done func(epoch.ID, error))
 	// Current reports that the node's answers are not stale.
 	Current func() bool
+	Vouched func() bool
 	Members func() []api.Member
 	// InTouch and Removed say what Members would of one depot.
 	InTouch, Removed func(depot string) bool
@@ -137,14 +139,14 @@ type Homes struct {
 // Open reads the disk's permit.
 func Open(h host.Host, cfg Config) (*Homes, error) {
 	hs := &Homes{Config: cfg, host: h}
-	hs.waiting.Store(cfg.Waits)
+	hs.waiting.Store(cfg.Waits || cfg.Unwitnessed)
 	hs.wrote.Store(true)
 	return hs, hs.permit.load(cfg.Disk, cfg.Copied)
 }
 
 // Tick does what is due. It belongs to the loop.
 func (h *Homes) Tick() {
-	if h.waiting.Load() && h.Current() {
+	if h.waiting.Load() && (h.Current() || !h.Waits && h.Vouched()) {
 		h.waiting.Store(false)
 		h.wrote.Store(true)
 	}
@@ -224,7 +226,11 @@ func (h *Homes) record(name string) (z zone.Record, err error) {
 }
 
 // Elsewhere is the error of a request that only another depot can answer. Nothing has happened.
-type Elsewhere struct{ Zone, Home string }
+type Elsewhere struct {
+	Zone, Home string
+	// Guard may be set by whoever forwards the request. It is asked before each further sending.
+	Guard store.Guard
+}
 
 func (e *Elsewhere) Error() string { return e.Unwrap().Error() }
 
@@ -241,17 +247,19 @@ func closed(name, why string) error {
 func (h *Homes) checkNamed(z *zone.Record) error {
 	switch {
 	case !z.Opened() && z.Name != h.Name:
-		return &Elsewhere{z.Name, z.Name}
+		return &Elsewhere{Zone: z.Name, Home: z.Name}
 	case !z.Opened():
 		return closed(z.Name, "has not been opened. At "+z.Name+", run: tideline home open "+z.Name)
 	case z.Home != h.Name:
-		return &Elsewhere{z.Name, z.Home}
+		return &Elsewhere{Zone: z.Name, Home: z.Home}
 	case h.Front.Retired():
 		return closed(z.Name, "is closed here, since this depot has been removed from the swarm")
+	case h.permit.unread.Load():
+		return closed(z.Name, "is closed while its home's disk refuses to read the file "+permitFile)
 	case z.Permit != h.permit.number(h.Store):
 		return closed(z.Name, "is closed, since its home's disk has been replaced, copied, restored or damaged. At "+z.Home+", run: tideline home open "+z.Name)
 	case h.waiting.Load():
-		return closed(z.Name, "is closed until its home, which has restarted with --home-waits, has caught up with the swarm")
+		return closed(z.Name, "is closed until its home has caught up with the swarm, "+h.whyWaiting())
 	case h.Store.Repairs.HasUnread():
 		return closed(z.Name, "is closed while its home's disk refuses to be read")
 	case h.lacksGrants(z):
@@ -259,6 +267,13 @@ func (h *Homes) checkNamed(z *zone.Record) error {
 		return closed(z.Name, "is closed until its home has all of the earlier grants. If those have gone with their disk, run at "+z.Home+": tideline home open "+z.Name+" --take-over")
 	}
 	return nil
+}
+
+func (h *Homes) whyWaiting() string {
+	if h.Waits {
+		return "since it runs with --home-waits"
+	}
+	return "since its machine has rebooted, and may have been put back to before some grants. " + catchup.HowToConfirm(h.Name)
 }
 
 // lacksGrants reports whether a record names changes that have yet to come.

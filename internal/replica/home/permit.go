@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
@@ -22,6 +23,7 @@ type permit struct {
 	// filing is held to change the file. stale says that the file has a permit which has been given up.
 	filing sync.Mutex
 	stale  atomic.Bool
+	unread atomic.Bool // the disk has so far refused to read the file
 	drawn  uint64
 }
 
@@ -33,16 +35,26 @@ type issued struct {
 
 const permitFile, permitVersion = "permit", 1
 
-// load takes a damaged file for none, which is the safe side.
+// DropPermit closes the zones of a stopped node, whose disk may lack grants.
+func DropPermit(disk vfs.FS) error {
+	return errors.Join(vfs.Discard(disk, permitFile), disk.SyncDir("."))
+}
+
+// load takes a damaged file for none, which is the safe side. It keeps one that the disk refuses to read.
 func (p *permit) load(disk vfs.FS, copied bool) error {
 	p.disk = disk
-	body, err := vfs.Load(disk, permitFile, permitVersion)
+	file, refused, err := vfs.ReadSome(disk, permitFile)
+	var body []byte
+	if err == nil {
+		body, err = vfs.Unwrap(permitFile, file, permitVersion)
+	}
+	refused = !copied && (refused || vfs.Refused(err))
+	defer p.unread.Store(refused)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist) || refused:
 		return nil
 	case copied || errors.Is(err, vfs.ErrDamaged): // at once, since the folder will soon pass for an original
-		p.stale.Store(true)
-		return p.tidy()
+		return DropPermit(disk)
 	case err != nil:
 		return err
 	}
@@ -55,10 +67,31 @@ func (p *permit) load(disk vfs.FS, copied bool) error {
 	return r.Err()
 }
 
+var errUnread = api.Errorf(api.CodeUnavailable, "the disk refuses to read the file %s", permitFile)
+
+// readAgain is for a file that is unread.
+func (p *permit) readAgain() error {
+	p.filing.Lock()
+	defer p.filing.Unlock()
+	if !p.unread.Load() {
+		return nil
+	}
+	err := p.load(p.disk, false)
+	if p.stale.Load() { // meanwhile
+		p.giveUp()
+	} else if p.unread.Load() {
+		return errUnread
+	}
+	return err
+}
+
 // number is zero if the disk has no permit.
 func (p *permit) number(s *store.Store) uint64 {
 	held := p.held.Load()
 	if held == nil {
+		if p.unread.Load() && len(s.Repairs.Losses()) > 0 { // which may be cleared before it is read
+			p.giveUp()
+		}
 		return 0
 	}
 	if slices.ContainsFunc(s.Repairs.Losses(), func(l store.Loss) bool { return !slices.Contains(held.losses, l.Writer) }) {
@@ -71,7 +104,7 @@ func (p *permit) number(s *store.Store) uint64 {
 // giveUp reports whether there was a permit. The next [permit.tidy] makes that durable.
 func (p *permit) giveUp() bool {
 	had := p.held.Swap(nil) != nil
-	if had {
+	if had = p.unread.Swap(false) || had; had {
 		p.stale.Store(true)
 	}
 	return had
@@ -83,7 +116,7 @@ func (p *permit) tidy() error {
 	if !p.stale.Swap(false) || p.held.Load() != nil {
 		return nil
 	}
-	err := errors.Join(vfs.Discard(p.disk, permitFile), p.disk.SyncDir("."))
+	err := DropPermit(p.disk)
 	p.stale.Store(err != nil)
 	return err
 }
@@ -108,5 +141,6 @@ func (p *permit) obtain(s *store.Store) (uint64, error) {
 		return 0, err
 	}
 	p.held.Store(fresh)
+	p.unread.Store(false)
 	return fresh.number, nil
 }

@@ -64,7 +64,7 @@ func (h *Homes) tendSurvey() {
 	s.changes, s.epoch, s.foreign = changes, id.Number, h.stats.foreign.Load()
 	var found findings
 	h.start(&s.job, "survey the zones", func(ctx context.Context) error {
-		return cmp.Or(h.permit.tidy(), h.surveyAll(ctx, &found))
+		return cmp.Or(h.permit.tidy(), h.permit.readAgain(), h.surveyAll(ctx, &found))
 	}, func(err error) {
 		if err != nil {
 			h.wrote.Store(true)
@@ -200,11 +200,16 @@ func (h *Homes) Alarms() (alarms []api.Alarm) {
 	s := &h.survey
 	if len(s.closed) > 0 {
 		why := "its disk has been replaced, copied, restored or damaged, and may lack some grants"
-		if h.wasBack {
+		if h.permit.unread.Load() {
+			why = "its disk refuses to read the file " + permitFile + ". They open by themselves if that passes"
+		} else if h.wasBack {
 			why = "a neighbour has shown that its disk is an old one. Whatever it has granted since it started may have been granted twice: see those keys' conflicts and quarantine"
 		}
 		alarms = append(alarms, api.Alarmf(api.AlarmHomeClosed, "this depot has closed its zones %.300q, since %s. "+
 			"Make sure that no other copy of it is running, and for each zone run here: tideline home open NAME", s.closed, why))
+	}
+	if h.waiting.Load() && len(s.held) > 0 {
+		alarms = append(alarms, api.Alarmf(api.AlarmHomeClosed, "this depot's zones %.300q are closed until it has caught up with the swarm, %s", s.held, h.whyWaiting()))
 	}
 	if s.allQuarantined > 0 {
 		alarms = append(alarms, api.Alarmf(api.AlarmForeignWrite, "zones whose home is here have quarantined writes that did not come from their home, as a late grant of an earlier home's "+

@@ -13,6 +13,7 @@ import (
 // leaves is the node's copy of the leaves' names.
 type leaves struct {
 	names   []string
+	read    bool
 	changed atomic.Bool
 	// met have linked to this node, and may have yet to be introduced.
 	met   []string
@@ -21,6 +22,9 @@ type leaves struct {
 
 // Leaves lists those that have ever linked to any depot, in order.
 func (m *Members) Leaves() []string { return m.leaves.names }
+
+// KnowsLeaves reports whether those have been read since the start.
+func (m *Members) KnowsLeaves() bool { return m.leaves.read }
 
 // IsLeaf reports whether a name is among those, and has not become a member's since.
 func (m *Members) IsLeaf(name string) bool {
@@ -64,7 +68,7 @@ func (m *Members) tendLeaves(current bool) {
 			m.TouchLeaves()
 			return
 		}
-		l.names, l.met = names, l.met[len(met):]
+		l.names, l.read, l.met = names, true, l.met[len(met):]
 		l.chore.Pause(time.Duration(len(names)) * rosterPausePerMember)
 	})
 }
