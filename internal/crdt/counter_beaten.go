@@ -14,7 +14,7 @@ func (f *folder) isBeaten(p Path) bool {
 	if !f.laidOut {
 		outdated := f.copies.outdated
 		f.gatherCells()
-		f.leaves = layout(f.leaves, f.cells)
+		f.leaves = f.baseReader().layout(f.leaves, f.cells)
 		for i := range f.leaves {
 			if l := &f.leaves[i]; l.beaten && l.added.count > 0 {
 				if f.beaten == nil {

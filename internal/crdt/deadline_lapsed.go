@@ -42,6 +42,7 @@ type Lapses struct {
 type lapsing struct {
 	Lapsed
 	cells []cell
+	base  baseReader
 }
 
 // Take returns what has lapsed of the last document. It must be called before
@@ -50,7 +51,7 @@ func (p *Lapses) Take(load func(valuePointer uint32) (string, error)) (taken []L
 	pending := p.pending
 	p.pending = nil
 	for _, one := range pending {
-		leaves := layout(nil, one.cells)
+		leaves := one.base.layout(nil, one.cells)
 		for i := range leaves {
 			if l := &leaves[i]; l.valuePointer != 0 && l.text == "" {
 				if l.text, err = load(l.valuePointer); err != nil {
@@ -61,7 +62,7 @@ func (p *Lapses) Take(load func(valuePointer uint32) (string, error)) (taken []L
 		taken = append(taken, one.showing(leaves))
 		for _, l := range leaves {
 			if l.beaten { // one document cannot hold both it and its rival
-				rival := layout(nil, []cell{{Entry: &Entry{Path: l.path, Kind: Value, Value: l.text}}})
+				rival := one.base.layout(nil, []cell{{Entry: &Entry{Path: l.path, Kind: Value, Value: l.text}}})
 				rival[len(rival)-1].form = l.form
 				taken = append(taken, one.showing(rival))
 			}
@@ -110,6 +111,7 @@ func (s *State) handOut(l *incarnation, lapses *Lapses) {
 	for _, one := range byWriter(term, s.dueIn(l)) {
 		if lapses.Wanted(one.Change.Writer) {
 			one.TTL = cmp.Or(one.TTL, max(one.Deadline-one.Time, 1)) // an epitaph does not say
+			one.base = s.baseReader()
 			lapses.pending = append(lapses.pending, one)
 		}
 	}

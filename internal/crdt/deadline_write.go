@@ -13,10 +13,16 @@ import (
 // setExpiry gives the document a deadline, or with zero takes it away. It names what the
 // writer saw, but only where that is not due already, so a renewal usually names nothing.
 func (ed *editor) setExpiry(deadline int64, absolute bool) {
+	present, ttl := ed.latestExpiry(), max(deadline-ed.by.Time, 0)
 	e := Entry{Incarnation: ed.into, Kind: Expiry, Time: ed.by.Time}
+	if start, renews := ed.startOfRenewal(present, ttl); renews && !absolute {
+		e.Time, deadline = start, start+ttl
+	} else if present != nil {
+		e.Time = max(e.Time, present.Time+1)
+	}
 	t := lifetime{deadline: deadline, earliest: ed.found.earliestDeadline(), denies: ed.voidClearings(), cleared: ed.clearedBeside()}
 	if t.exclusive, t.felled = ed.isExclusive(), ed.found.shortenedBatches(); deadline != 0 {
-		t.ttl, t.witness = max(deadline-ed.by.Time, 0), ed.witnessOfDeadline(deadline, t.exclusive)
+		t.ttl, t.witness = ttl, ed.witnessOfDeadline(deadline, t.exclusive)
 	}
 	t.relative = deadline != 0 && !absolute && ed.outlook.Format() != epoch.Format8
 	if t.displaced = ed.displacedExpiries(); deadline != 0 && ed.by.Unsure {
@@ -24,10 +30,6 @@ func (ed *editor) setExpiry(deadline int64, absolute bool) {
 		if t.relative {
 			t.putOff = -ed.by.Outvoted
 		}
-	}
-	present := ed.latestExpiry()
-	if present != nil {
-		e.Time = max(e.Time, present.Time+1)
 	}
 	// What is due by a shorter deadline may not stay so: its writer, or an epoch, may go on to the present one.
 	shortens := deadline < endOfLife(present)
@@ -61,6 +63,24 @@ func (ed *editor) setExpiry(deadline int64, absolute bool) {
 	}
 	e.Value = t.encode()
 	ed.emit(e)
+}
+
+// maxRenewalLeadMs is how far apart two clocks may be without either being corrected.
+const maxRenewalLeadMs = 3000
+
+// startOfRenewal is the time from which a time to live counts, if it is no shorter than the one that it replaces.
+//
+// The latest Expiry governs, so a renewal must outrank the one that it saw, though that one's clock may be a little ahead. Its time
+// to live counts from the very timestamp that ranks it. Of equal renewals, the one that governs then has the latest deadline, and shortens nothing.
+func (ed *editor) startOfRenewal(present *Entry, ttl int64) (start int64, renews bool) {
+	if present == nil || present.Deadline() == 0 || ttl < max(lifetimeOf(present).ttl, 1) || ed.isBeforeFormat10() && ed.change.rec.owns(present.Dot()) {
+		return 0, false
+	}
+	start = max(ed.by.Time, present.Time)
+	if start == present.Time && ed.by.Compare(present.Dot()) < 0 {
+		start++
+	}
+	return start, start-ed.by.Time <= maxRenewalLeadMs
 }
 
 // makeDue writes a Due for the field from lo to hi, if it has increments that would outlive the deadline.

@@ -1,5 +1,7 @@
 package crdt
 
+import "github.com/tidewater-freight/tideline/internal/base/epoch"
+
 // Folded is what a fold makes of one document.
 type Folded struct {
 	Entries   []Entry // none if the key is forgotten
@@ -30,6 +32,10 @@ func (f *Folder) Fold(key string, old, changes []Entry, at *Folding, load func(v
 }
 
 func (f *Folder) foldAny(key string, old, changes []Entry, at *Folding, load func(valuePointer uint32) (string, error)) (Folded, error) {
+	old, err := WithBases(old, changes, at.ParentFormat, load)
+	if err != nil {
+		return Folded{}, err
+	}
 	digesting := f.before.StartDigest(key, old, at.before(), load)
 	f.joined = Join(f.joined[:0], old, changes)
 	f.out = f.after.foldPruned(f.out, Prune(f.joined), at)
@@ -37,6 +43,13 @@ func (f *Folder) foldAny(key string, old, changes []Entry, at *Folding, load fun
 		f.joined, f.after = nil, State{} // the rest needs as much again
 	}
 	f.out = f.after.Drop(key, f.after.DropReleased(key, f.out, at), changes, at)
+	if at.ParentFormat.Before(epoch.Format10) && !at.NewFormat.Before(epoch.Format10) {
+		if f.out, err = WithBases(f.out, nil, at.NewFormat, load); err != nil {
+			return Folded{}, err
+		}
+		f.after.Resolve(f.out, at.after())
+	}
 	digest, err := digesting.Finish(&f.after)
-	return Folded{f.out, digest, f.after.Unsettled() || at.Doubts(f.out)}, err
+	unsettled := f.after.Unsettled() || at.Doubts(f.out)
+	return Folded{withoutBases(f.out), digest, unsettled}, err
 }

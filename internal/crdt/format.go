@@ -62,3 +62,5 @@ func (r *Replay) In(format epoch.Format, cuts *Cuts) *Replay {
 
 // committed is the outlook of the replay's snapshot.
 func (r *Replay) committed() Outlook { return Committed(r.cut).In(r.format, r.cuts) }
+
+func (s *State) isBeforeFormat10() bool { return s.outlook.Format().Before(epoch.Format10) }

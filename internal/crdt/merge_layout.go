@@ -119,12 +119,12 @@ func (s *State) countIncrements() {
 
 // layout decides, field by field, which cells show and which are conflicts. The
 // leaves come in path order, each object before its members.
-func layout(dst []leaf, cells []cell) []leaf {
-	return layoutMembers(slices.Grow(dst, len(cells)), "", cells, false)
+func (base baseReader) layout(dst []leaf, cells []cell) []leaf {
+	return base.layoutMembers(slices.Grow(dst, len(cells)), "", cells, false)
 }
 
 // layoutMembers lays out cells that all lie beneath p.
-func layoutMembers(dst []leaf, p Path, cells []cell, beaten bool) []leaf {
+func (base baseReader) layoutMembers(dst []leaf, p Path, cells []cell, beaten bool) []leaf {
 	for len(cells) > 0 {
 		member, n := p.toward(cells[0].Path), 1
 		for n < len(cells) && cells[n].Path.within(member) {
@@ -133,7 +133,7 @@ func layoutMembers(dst []leaf, p Path, cells []cell, beaten bool) []leaf {
 		if e := cells[0].Entry; n == 1 && e.Kind == Value && len(e.Path) == len(member) {
 			dst = append(dst, valueLeaf(e, beaten)) // most fields: nothing to decide
 		} else {
-			dst = layoutMember(dst, member, cells[:n], beaten)
+			dst = base.layoutMember(dst, member, cells[:n], beaten)
 		}
 		cells = cells[n:]
 	}
@@ -146,7 +146,7 @@ func valueLeaf(e *Entry, beaten bool) leaf {
 
 // layoutMember lays out the field p. It may have been given values, increments and
 // members concurrently, and the latest of the three shows.
-func layoutMember(dst []leaf, p Path, cells []cell, beaten bool) []leaf {
+func (base baseReader) layoutMember(dst []leaf, p Path, cells []cell, beaten bool) []leaf {
 	var set, object *Entry
 	var increments cell
 	own := 0 // how many cells are at p itself
@@ -173,7 +173,7 @@ func layoutMember(dst []leaf, p Path, cells []cell, beaten bool) []leaf {
 	}
 	var count leaf
 	if increments.Entry != nil {
-		count = countLeaf(increments, winner)
+		count = base.countLeaf(increments, winner)
 		if later(increments.Entry, winner) {
 			winner = increments.Entry
 		}
@@ -201,15 +201,15 @@ func layoutMember(dst []leaf, p Path, cells []cell, beaten bool) []leaf {
 	if !beaten || !slices.ContainsFunc(cells[own:], isMember) { // a beaten object is listed through its members
 		dst = append(dst, leaf{path: p, from: object, text: "{}", form: formObject, beaten: beaten})
 	}
-	return layoutMembers(dst, p, cells[own:], beaten)
+	return base.layoutMembers(dst, p, cells[own:], beaten)
 }
 
-// countLeaf adds increments to the latest set, if that is an integer.
-func countLeaf(increments cell, set *Entry) leaf {
+// countLeaf adds increments to the latest set, if that is a whole number.
+func (base baseReader) countLeaf(increments cell, set *Entry) leaf {
 	count := leaf{path: increments.Path, from: increments.Entry, form: formCount, added: increments.added}
 	sum := count.added
 	if set != nil {
-		if n, ok := integer(set.Value); ok {
+		if n, ok := base(set.Value); ok {
 			count.from, count.form = set, formValue
 			sum = sum.plus(oneIncrement(n))
 		}

@@ -231,5 +231,5 @@ func (s *State) IsFinal(committed *State) bool {
 // Patch is the merge patch that would write the value again.
 func (c Conflict) Patch() []byte {
 	cells := []cell{{Entry: &Entry{Path: c.Path, Kind: Value, Value: c.Value}}}
-	return render(layout(nil, cells))
+	return render(baseReader(WholeNumber).layout(nil, cells))
 }

@@ -2,11 +2,8 @@ package crdt
 
 import (
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
@@ -22,7 +19,7 @@ const Spelling = Close
 // spelling is the detail of a note.
 type spelling struct {
 	added amount // to the value, when it was respelt
-	// apart says that increments were in conflict with the value. They stay so, however it is spelt.
+	// apart says that increments were in conflict with the value. They stay so, however it is spelt, until format 10.
 	apart bool
 	text  string
 }
@@ -49,7 +46,7 @@ func (ed *editor) respell(shown *leaf, text string) {
 	ed.emit(note)
 }
 
-// respellAsInteger readies a whole number such as 12.0 to be added to. A note races nothing, where a set of 12 would.
+// respellAsInteger is for the formats before 10. It readies a whole number such as 12.0 to be added to. A note races nothing, where a set of 12 would.
 func (ed *editor) respellAsInteger(shown *leaf) (n int64, ok bool) {
 	whole := asInteger(shown.text)
 	if n, ok = integer(whole); !ok || ed.isApart(shown) {
@@ -105,7 +102,7 @@ func (s *State) noteOn(p Path, target clock.Dot) (latest *Entry) {
 	return latest
 }
 
-// respellCounters lets increments add to a value such as 1.0, if it has been respelt. Somebody may have seen it as 1.
+// respellCounters is for the formats before 10. It lets increments add to a value such as 1.0, if it has been respelt. Somebody may have seen it as 1.
 func (s *State) respellCounters() {
 	isCounter := map[Path]bool{}
 	for _, c := range s.cells {
@@ -114,7 +111,7 @@ func (s *State) respellCounters() {
 		}
 	}
 	for i, c := range s.cells {
-		if c.Kind != Value || c.ValuePointer != 0 || !isCounter[c.Path] {
+		if c.Kind != Value || c.Value == "" || !isCounter[c.Path] {
 			continue
 		}
 		if note := s.noteOn(c.Path, c.Dot()); note != nil && !spellingOf(note).apart {
@@ -123,27 +120,6 @@ func (s *State) respellCounters() {
 			s.cells[i].Entry = &whole
 		}
 	}
-}
-
-// WholeNumber reads a value as an increment does, which takes 12.0 for 12.
-func WholeNumber(text string) (n int64, ok bool) { return integer(asInteger(text)) }
-
-// asInteger spells a whole number without a point or a power. It leaves any other text as it is.
-func asInteger(text string) string {
-	if _, ok := integer(text); ok || text == "" || text[0] > '9' || text[0] == '"' {
-		return text
-	}
-	const mostZeros = 18
-	digits, power, _ := strings.Cut(jsonvalue.SpellNumber(text), "e")
-	zeros, err := strconv.Atoi(power)
-	if digits != "0" && (err != nil || zeros < 0 || zeros > mostZeros) {
-		return text
-	}
-	whole := digits + strings.Repeat("0", zeros)
-	if _, ok := integer(whole); !ok {
-		return text
-	}
-	return whole
 }
 
 // respellLeaves applies the notes, to the values that have had nothing added since.

@@ -109,10 +109,10 @@ func (s *State) resolveAt(entries []Entry, outlook Outlook, now present) *State 
 	}
 	s.weigh(entries, outlook, now)
 	s.gatherCells()
-	if s.respells {
+	if s.respells && s.isBeforeFormat10() {
 		s.respellCounters()
 	}
-	if s.leaves = layout(s.leaves, s.cells); s.respells {
+	if s.leaves = s.baseReader().layout(s.leaves, s.cells); s.respells {
 		s.respellLeaves()
 	}
 	return s

@@ -25,7 +25,7 @@ type clashes struct {
 	uncounts map[writersField]bool // objects, and values that cannot be added to
 }
 
-func clashesAmong(cells []cell) (c clashes) {
+func clashesAmong(cells []cell, base baseReader) (c clashes) {
 	if len(cells) < 2 || !slices.ContainsFunc(cells, func(c cell) bool { return c.Kind == Shard }) {
 		return c
 	}
@@ -35,7 +35,7 @@ func clashesAmong(cells []cell) (c clashes) {
 		if e.Kind == Value {
 			c.values[at] = true
 		}
-		if _, isInteger := integer(e.Value); e.Kind == Object || e.Kind == Value && !isInteger {
+		if _, isInteger := base(e.Value); e.Kind == Object || e.Kind == Value && !isInteger {
 			c.uncounts[at] = true
 		}
 		for above := range e.Path.parents() {

@@ -74,7 +74,7 @@ func (s *State) gather(withValues bool) *listing {
 			l.order = append(l.order, int32(i))
 		}
 	}
-	l.layOut()
+	l.layOut(s.baseReader())
 	return l
 }
 
@@ -117,7 +117,7 @@ func (q *quarantine) addIncarnation(l *incarnation) {
 	}
 	first := len(q.held)
 	q.left = q.leftIn(q.left[:0], l)
-	clashes := clashesAmong(q.left)
+	clashes := clashesAmong(q.left, q.baseReader())
 	for _, c := range q.left {
 		apart := clashes.apart(c.Entry)
 		at := first + slices.IndexFunc(q.held[first:], func(h Held) bool { return h.Writer == c.Writer && h.Apart == apart })
@@ -310,7 +310,7 @@ func (q *quarantine) explain() {
 }
 
 // layOut gives the entries their values. All their cells share one allocation, and their leaves another.
-func (l *listing) layOut() {
+func (l *listing) layOut(base baseReader) {
 	if len(l.cells) == 0 {
 		return
 	}
@@ -337,7 +337,7 @@ func (l *listing) layOut() {
 			h.totals = slices.DeleteFunc(slices.Clone(h.cells), func(c cell) bool { return c.Kind != Shard })
 		}
 		h.cells = mergeCells(h.cells)
-		leaves = layout(leaves[len(leaves):], h.cells)
+		leaves = base.layout(leaves[len(leaves):], h.cells)
 		h.leaves = slices.Clip(leaves)
 	}
 }

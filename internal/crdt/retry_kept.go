@@ -120,7 +120,7 @@ func (k *Kept) lay() clock.Dot { return clock.Dot{Writer: clock.WriterID(k.Deadl
 // fill gives an entry its values.
 func (h *Held) fill(cells []cell) {
 	sortCells(cells)
-	h.cells, h.leaves = cells, layout(nil, cells)
+	h.cells, h.leaves = cells, baseReader(WholeNumber).layout(nil, cells)
 	h.totals = slices.DeleteFunc(slices.Clone(cells), func(c cell) bool { return c.Kind != Shard })
 }
 

@@ -20,7 +20,7 @@ func extent(p Path, f form) Path {
 
 // takesIncrements reports whether increments add to a leaf. They compete with any other.
 func (l *leaf) takesIncrements() bool {
-	_, isInteger := integer(l.text)
+	_, isInteger := WholeNumber(l.text)
 	return isInteger || l.form == formCount || l.form == formAbsent
 }
 
@@ -239,6 +239,6 @@ func (s *State) mayAddAt(p Path) bool {
 	if l == nil {
 		return true
 	}
-	_, isInteger := integer(l.text)
+	_, isInteger := WholeNumber(l.text)
 	return isInteger
 }

@@ -42,7 +42,7 @@ func (s *State) claimsIn(h *Held) map[clock.Seq]*Entry {
 		return nil
 	}
 	left, inEntry := s.leftIn(nil, l), map[*Entry]bool{}
-	clashes := clashesAmong(left)
+	clashes := clashesAmong(left, s.baseReader())
 	for _, c := range left {
 		inEntry[c.Entry] = clashes.apart(c.Entry) == 0
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // Author is who makes a change, and when.
@@ -66,6 +67,8 @@ type draft struct {
 	newest *Entry // the document's latest claim, whatever its verdict
 	order  int
 	edits  int // how many of the write's edits it has had
+	// startsAfresh says that it claims what was free: an absent key, or a field that has no value.
+	startsAfresh bool
 	// editsATwin says that a retry created one of the incarnations that it edits.
 	editsATwin bool
 	// restsOn is what its lifespan needs. A write on one key has no use for either.
@@ -154,6 +157,7 @@ func (c *Change) addDependency(d dependency) {
 // that follows only its own writer's last one, on the same paths, extends that
 // transaction and writes over its slots. The extended transaction stands or falls as
 // one, except that an epoch decides the part that lies within its cut.
+// A release ends it: the next claim has a transaction of its own, and so its own time.
 func (c *Change) Revise(outlook Outlook, read func(key string) ([]Entry, error)) (again bool, err error) {
 	if !c.txn {
 		if len(c.rec.after) == 0 || !c.waits && len(c.parts) == 1 {
@@ -181,7 +185,7 @@ func (c *Change) Revise(outlook Outlook, read func(key string) ([]Entry, error))
 		return false, err
 	}
 	earlier, err := recordOf(&entries[0])
-	if err != nil || !earlier.absorbs(c.rec.after, &d.part) {
+	if err != nil || d.startsAfresh && !outlook.Format().Before(epoch.Format10) || !earlier.absorbs(c.rec.after, &d.part) {
 		return false, err
 	}
 	*c = Change{txn: true, claims: true, parts: map[string]*draft{}, extended: &earlier}

@@ -145,7 +145,7 @@ func (p *parser) member(depth, pathBytes int) (f field, err error) {
 	if p.op == Patch && f.text == "null" {
 		f.form = formAbsent
 	} else if p.op == Increment {
-		n, ok := integer(asInteger(f.text))
+		n, ok := WholeNumber(f.text)
 		if !ok {
 			return f, fmt.Errorf("%w: the increment of %q must be a 64-bit integer", ErrBadDocument, f.name)
 		}

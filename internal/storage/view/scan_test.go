@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -118,5 +119,27 @@ func TestDeadRangesNeverHideADocument(t *testing.T) {
 				t.Fatalf("seed %d, step %d: a scan listed\n%q, want\n%q", seed, step, got, m.keys)
 			}
 		}
+	}
+}
+
+func TestAScanAddsIncrementsToALongNumber(t *testing.T) {
+	l := newLayers(t)
+	l.race(1, crdt.Put, false, `{"tons":120.`+strings.Repeat("0", 300)+`}`, "stock")
+	l.fold()
+	l.race(1, crdt.Increment, false, `{"tons":-5}`, "stock")
+	var digests []crdt.Digest
+	for range 3 {
+		page, err := l.view().Scan(t.Context(), api.Query{})
+		check(t, err)
+		if got := page.Docs[0]; string(got.Doc) != `{"tons":115}` || len(got.Conflicts) > 0 {
+			t.Fatalf("a scan gives %s, with %d conflicts", got.Doc, len(got.Conflicts))
+		}
+		digest, err := l.view().Digest(t.Context())
+		check(t, err)
+		digests = append(digests, digest)
+		l.fold()
+	}
+	if len(slices.Compact(digests)) != 1 {
+		t.Errorf("a fold changed the digest: %v", digests)
 	}
 }

@@ -79,7 +79,8 @@ func (v *View) walkUntil(ctx context.Context, from, end string, next reach) iter
 					*folded = c.EntriesInto(*folded)
 					r.folded, r.changes = *folded, sifts.Remove(r.key, *folded, r.changes)
 				}
-				err = cmp.Or(c.Err(), v.checkJudged(r.key))
+				r.folded, err = crdt.WithBases(r.folded, r.changes, v.Format(), r.load)
+				err = cmp.Or(c.Err(), err, v.checkJudged(r.key))
 			}
 			more := yield(&r, err)
 			if crdt.Bulky(r.folded) { // perhaps only now, with its long values
