@@ -72,7 +72,7 @@ func (ed *editor) restOnTotals(paths []Path) {
 			for lo, end := ed.subtree(l, subtreeOf(p)); lo < end; {
 				hi := fieldEnd(ed.entries, lo)
 				if ed.isCounter(hi) {
-					ed.restOnTotal(&all, lo, hi)
+					ed.restOnTotal(&all, ed.restedOnBefore(lo), lo, hi)
 				}
 				lo = hi
 			}
@@ -94,11 +94,16 @@ type tallied struct {
 	increments uint64
 }
 
-func (ed *editor) restOnTotal(all *tallied, lo, hi int) {
-	var before witness
+// restedOnBefore is the witness of the claim that the edit follows, on the field that starts at lo.
+func (ed *editor) restedOnBefore(lo int) (before witness) {
 	if held := ed.holderOfField(&ed.entries[lo]); held != nil && ed.change.fallsWith(held) {
 		before = restedOnBy(held)
 	}
+	return before
+}
+
+// restOnTotal names the batches that have added to the field from lo to hi, unless the edit already falls with them by a witness.
+func (ed *editor) restOnTotal(all *tallied, before witness, lo, hi int) {
 	var risen []clock.WriterID // what a cache has added up for these may include a batch that the witness missed
 	for _, txn := range before.missed {
 		if !slices.Contains(risen, txn.Writer) && ed.outlook.Verdict(txn) == Stands && !ed.outlook.Committed(txn) {

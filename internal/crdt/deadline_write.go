@@ -76,10 +76,7 @@ func (ed *editor) startOfRenewal(present *Entry, ttl int64) (start int64, renews
 	if present == nil || present.Deadline() == 0 || ttl < max(lifetimeOf(present).ttl, 1) || ed.isBeforeFormat10() && ed.change.rec.owns(present.Dot()) {
 		return 0, false
 	}
-	start = max(ed.by.Time, present.Time)
-	if start == present.Time && ed.by.Compare(present.Dot()) < 0 {
-		start++
-	}
+	start = ed.outranking(present)
 	return start, start-ed.by.Time <= maxRenewalLeadMs
 }
 

@@ -154,7 +154,7 @@ func (s *State) isSpent(lo, hi int, one *Entry) bool {
 			return false
 		}
 		isPlainTombstone := e.Kind == Removal || e.Kind == End && len(endingOf(e).unshown) == 0
-		if !isPlainTombstone && s.status[i].wear != removed {
+		if !isPlainTombstone && !isEdition(e) && s.status[i].wear != removed {
 			return false
 		}
 	}

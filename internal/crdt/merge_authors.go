@@ -29,9 +29,7 @@ func (s *State) Authors() (authors []*Entry) {
 		authors = append(authors, e)
 	}
 	for i := range s.leaves {
-		l := &s.leaves[i]
-		hollow := i+1 == len(s.leaves) || !s.leaves[i+1].path.within(l.path)
-		if !l.beaten && (l.form == formValue || l.form == formObject && hollow) {
+		if l := &s.leaves[i]; !l.beaten && s.isInTheVersion(i) {
 			authors = append(authors, l.from)
 		}
 	}

@@ -183,6 +183,9 @@ func (s *State) Version() uint64 {
 	b := make([]byte, 0, 128)
 	for _, l := range s.roots {
 		sum += xxh3.Hash(l.id.Append(b))
+		if e := s.editionOf(l); e != nil {
+			sum += xxh3.Hash(append(e.Dot().Append(b), byte(Spelling)))
+		}
 	}
 	if e := s.latestExpiry(); e != nil {
 		sum += xxh3.Hash(append(e.Dot().Append(b), byte(Expiry)))
@@ -194,8 +197,7 @@ func (s *State) Version() uint64 {
 		}
 		// A fold forgets who made increments, so they are known by their amount.
 		fact := l.added.append(wire.AppendString(b, string(l.path)))
-		hollow := i+1 == len(s.leaves) || !s.leaves[i+1].path.within(l.path)
-		if l.form == formValue || l.form == formObject && hollow {
+		if s.isInTheVersion(i) {
 			fact = l.from.Dot().Append(fact)
 		}
 		if l.note != nil {
@@ -204,6 +206,12 @@ func (s *State) Version() uint64 {
 		sum += xxh3.Hash(fact)
 	}
 	return max(sum, 1)
+}
+
+// isInTheVersion reports whether the write behind leaf i is part of the version: that of a value, or of an object with no members.
+func (s *State) isInTheVersion(i int) bool {
+	l := &s.leaves[i]
+	return l.form == formValue || l.form == formObject && (i+1 == len(s.leaves) || !s.leaves[i+1].path.within(l.path))
 }
 
 // Provisional reports whether a transaction that may yet fall is in force, or a document that seems to have expired may yet come back, or has.

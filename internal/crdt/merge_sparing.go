@@ -237,11 +237,16 @@ func (ed *editor) canCountOn(removal *Entry) bool {
 	if !removal.Guarded {
 		return removal.Writer == ed.by.Writer
 	}
+	return ed.isClaimed(removal.Path)
+}
+
+// isClaimed reports whether the edit's claim includes a path.
+func (ed *editor) isClaimed(path Path) bool {
 	if ed.claimedSet == nil {
 		ed.claimedSet = map[Path]bool{}
 		for _, p := range ed.claimed {
 			ed.claimedSet[p] = true
 		}
 	}
-	return removal.Path.claimedByAny(ed.claimedSet)
+	return path.claimedByAny(ed.claimedSet)
 }

@@ -81,7 +81,7 @@ func TestASparedValueThatComesToStandCanBeRemoved(t *testing.T) {
 		s.must(a, Put, `{}`)
 		s.plainly(a, "l", Put, `{}`)
 		s.heal()
-		claim := func(fields string) step { return s.edit("l", Patch, fields, true, 0) }
+		claim := func(fields string) step { return s.patchIfItExists("l", fields) }
 		note := func(text string) step { return s.edit("k", Patch, fmt.Sprintf(`{"note":%q}`, text), false, 0) }
 		s.batch(a, claim(`{"x":1}`))
 		s.batch(c, claim(`{"lost":1}`))

@@ -145,7 +145,7 @@ func (f *folder) keepNotes(lo, hi int) {
 			needed = f.entries[i].Kind == Value && f.entries[i].Dot() == target && (f.isLive(i) || f.status[i].verdict == Waits)
 		}
 		if needed && !slices.ContainsFunc(notes, func(other *Entry) bool { return targetOf(other) == target && later(other, note) }) {
-			f.keep(*note)
+			f.keep(withoutWitness(*note))
 		}
 	}
 }

@@ -46,6 +46,7 @@ type State struct {
 	removes      bool           // some entry is a tombstone
 	clears       bool           // some entry is a clearing
 	respells     bool           // some entry is a [Spelling]
+	hasEditions  bool           // see txn_version.go
 	expired      bool           // see [State.At]
 	cells        []cell         // what the standing incarnations hold, in path order
 	leaves       []leaf         // how that is shown; see [layout]

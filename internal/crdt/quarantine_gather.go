@@ -216,7 +216,7 @@ func (s *State) wasForgotten(l *incarnation) bool {
 func (q *quarantine) addFromTxn(i int) {
 	e, guard := &q.entries[i], q.status[i].guard
 	settling := q.guards.list[guard].settling
-	if settling && !q.stranded[i].stranded || e.Kind == Lost || e.Kind == Reset || e.Kind == Due || isFarewell(e) {
+	if settling && !q.stranded[i].stranded || e.Kind == Lost || e.Kind == Reset || e.Kind == Due || isFarewell(e) || isEdition(e) {
 		return
 	}
 	added := q.stranded[i].added

@@ -44,6 +44,8 @@ const (
 	followsATwinsDelete
 	// namesClaims is only in the encoding, and says that [settling.claims] follows.
 	namesClaims
+	// ofALostClaim says that the entry was a transaction which had fallen. So while the Settle stands, that has.
+	ofALostClaim
 )
 
 // settling is the detail of a Settle entry.

@@ -135,6 +135,9 @@ func (ed *editor) settleFlagsFor(h *Held) (flags settleFlags) {
 		flags |= hadIncrements
 	}
 	txn, isTxn := h.txn()
+	if isTxn && h.Reason != Orphaned && !ed.isBeforeFormat10() {
+		flags |= ofALostClaim
+	}
 	landsAsATwin := isTxn && ed.retrying && ed.isSettling(txn)
 	if !landsAsATwin && (h.Reason == Orphaned || isTxn && !ed.outlook.Committed(clock.Dot{Writer: h.Writer, Seq: h.Seq})) {
 		flags |= mayLand

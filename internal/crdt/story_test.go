@@ -634,7 +634,6 @@ func TestLongChainsOfEditsStaySmall(t *testing.T) {
 	for name, turn := range map[string]func(s *swarm, r *replica, i int){
 		"conditional patches":      func(s *swarm, r *replica, i int) { s.mustClaim(r, Patch, fmt.Sprintf(`{"n":%d}`, i)) },
 		"conditional puts":         func(s *swarm, r *replica, i int) { s.mustClaim(r, Put, fmt.Sprintf(`{"n":%d}`, i)) },
-		"claims and releases":      func(s *swarm, r *replica, _ int) { s.mustClaim(r, Delete, ``); s.mustClaim(r, Put, `{"n":1}`) },
 		"creations and deletes":    func(s *swarm, r *replica, _ int) { s.must(r, Delete, ``); s.must(r, Put, `{"n":1}`) },
 		"added and removed fields": func(s *swarm, r *replica, i int) { s.must(r, Patch, fmt.Sprintf(`{"%d":1,"%d":null}`, i, i-1)) },
 	} {

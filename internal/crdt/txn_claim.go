@@ -93,7 +93,7 @@ func (ed *editor) restOn(paths []Path) {
 		return
 	}
 	restOn := func(i int) {
-		if e := &ed.entries[i]; e.Guarded && ed.isLive(i) && e.Kind != Object && !ed.hasSuccessor(i) && !ed.claimedByItsTxn(e) {
+		if e := &ed.entries[i]; e.Guarded && ed.isLive(i) && e.Kind != Object && !isEdition(e) && !ed.hasSuccessor(i) && !ed.claimedByItsTxn(e) {
 			ed.change.dependOn(ed.State, e, mustStand)
 		}
 	}
@@ -138,20 +138,21 @@ func removesAsMuch(by, other *Entry) bool {
 }
 
 // claimedByItsTxn reports whether a guarded entry's transaction claims its path, or one above it.
-func (s *State) claimedByItsTxn(e *Entry) bool {
-	claims := func(p Path) bool {
-		i, found := s.slot(&Entry{Kind: Claim, Path: p, Writer: e.Writer, Tag: e.Tag})
-		return found && s.entries[i].Guarded
+func (s *State) claimedByItsTxn(e *Entry) bool { return s.claimOfItsTxn(e) != nil }
+
+func (s *State) claimOfItsTxn(e *Entry) *Entry {
+	on := func(p Path) *Entry {
+		if i, found := s.slot(&Entry{Kind: Claim, Path: p, Writer: e.Writer, Tag: e.Tag}); found && s.entries[i].Guarded {
+			return &s.entries[i]
+		}
+		return nil
 	}
-	if claims(everyField) {
-		return true
+	if claim := on(everyField); claim != nil {
+		return claim
 	}
 	for p := Path(""); ; p = p.toward(e.Path) {
-		if claims(p) {
-			return true
-		}
-		if len(p) == len(e.Path) {
-			return false
+		if claim := on(p); claim != nil || len(p) == len(e.Path) {
+			return claim
 		}
 	}
 }

@@ -69,7 +69,8 @@ func (s *State) applyVerdicts() {
 	for i := range s.entries {
 		e := &s.entries[i]
 		s.removes = s.removes || e.Kind == End || e.Kind == Removal
-		s.respells = s.respells || e.Kind == Spelling && !isEpitaph(e)
+		s.respells = s.respells || e.Kind == Spelling && !isEpitaph(e) && !isEdition(e)
+		s.hasEditions = s.hasEditions || isEdition(e)
 		if !e.Guarded {
 			continue
 		}

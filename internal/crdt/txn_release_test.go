@@ -71,3 +71,21 @@ func TestEqualRenewalsFellNoBatch(t *testing.T) {
 		}
 	}
 }
+
+func TestALockThatChangesHandsStaysSmallInACache(t *testing.T) {
+	s := newSwarm(t, 1, 1)
+	r := s.replicas[0]
+	var abridgement Abridgement
+	var sizes []int
+	for range 200 {
+		s.mustClaim(r, Put, `{"n":1}`)
+		s.mustClaim(r, Delete, ``)
+		if kept, now := r.state().Abridge(abridgement, r.verdicts); kept != nil {
+			r.overlay["k"], abridgement = kept, now
+		}
+		sizes = append(sizes, len(r.entries("k")))
+	}
+	if sizes[199] > sizes[19] {
+		t.Errorf("it has %d entries after 20 turns, and %d after 200", sizes[19], sizes[199])
+	}
+}

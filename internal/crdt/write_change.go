@@ -74,6 +74,7 @@ type draft struct {
 	// restsOn is what its lifespan needs. A write on one key has no use for either.
 	restsOn []dependency
 	rested  map[Path]restedOn // by the paths that it claims
+	authors witness           // of the version that it claims, if they are many: see txn_version.go
 }
 
 // NewChange starts a write. Claims says whether any of its edits has a condition, or

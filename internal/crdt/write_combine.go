@@ -8,8 +8,8 @@ import (
 // Combination makes several patches and increments of one document into one edit. Each edit
 // resolves the whole document, so a batch of small edits to a wide one would cost their product.
 type Combination struct {
-	claim  bool
-	fields combined
+	claim, onVersion bool
+	fields           combined
 }
 
 // combined is an object's members, by name.
@@ -31,12 +31,15 @@ func (c *Combination) Add(e Edit) bool {
 	if c.fields == nil {
 		c.claim, c.fields = e.Claim, combined{}
 	}
+	c.onVersion = c.onVersion || !e.AnyVersion
 	c.fields.add(e.fields)
 	return true
 }
 
 // Edit returns the one edit that stands for all that were added.
-func (c *Combination) Edit() Edit { return Edit{op: Patch, Claim: c.claim, fields: c.fields.sorted()} }
+func (c *Combination) Edit() Edit {
+	return Edit{op: Patch, Claim: c.claim, AnyVersion: !c.onVersion, fields: c.fields.sorted()}
+}
 
 // Combined notes the number of an edit that an earlier one has made. The write's record must span it, or a batch would pass for a single edit.
 func (c *Change) Combined(by Author) { c.rec.last = by.Seq }

@@ -38,6 +38,8 @@ type Edit struct {
 	// Claim makes the edit exclusive: of concurrent claims, one stands.
 	// The caller has checked the condition itself.
 	Claim bool
+	// AnyVersion says that the condition was only that the document exists.
+	AnyVersion bool
 	// TTL, if positive, is the number of milliseconds after which the document
 	// expires. If negative, the document no longer expires. With zero, a put clears
 	// the deadline and other edits leave it alone.

@@ -260,7 +260,7 @@ func (k *key) checkBase(e *edit) {
 			onlySource := !slices.ContainsFunc(k.history.edits[k.name], func(other *edit) bool {
 				return e.holds(other) && slices.ContainsFunc(other.values, func(s *value) bool { return s != v && s.atom == v.atom })
 			})
-			if e.holds(base) && e.shown[v.atom] && onlySource && overlapsAny(e.claimed, v.path) {
+			if e.holds(base) && e.shown[v.atom] && onlySource && (overlapsAny(e.claimed, v.path) || slices.Contains(e.reliedOn, v.atom)) {
 				k.fail(FallsWithItsBase, "%v stands, though it built on %v, which has lost", e, base)
 			}
 		}

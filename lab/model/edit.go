@@ -76,6 +76,8 @@ type edit struct {
 	before []outcome
 	// shown and quarantined are the atoms that the writer could read. Conflicts count as shown.
 	shown, quarantined map[atom]bool
+	// reliedOn is the atoms of the version that its condition named, if it did.
+	reliedOn []atom
 	// surelyShown is those of the earlier values that it was shown, as no other write had their atoms.
 	surelyShown []*value
 	// found is the creations that may have made the document that it found, and
@@ -209,6 +211,9 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 	earlier, answer := h.edits[asked.Key], before.keys[asked.Key]
 	e := &edit{Edit: asked, write: w, index: len(earlier), existed: doc != "", shown: map[atom]bool{}, quarantined: answer.quarantined}
 	found := fields(doc)
+	if e.OnVersion && !w.Before.BeforeFormat10 {
+		e.reliedOn = atomsOf(found)
+	}
 	conflicts := answer.conflicts
 	if slices.ContainsFunc(w.edits, func(d *edit) bool { return d.Key == e.Key && d.deletes() }) {
 		conflicts = nil // they went with the document that its own batch deleted

@@ -59,6 +59,7 @@ type Edit struct {
 	Key         string
 	Doc         string // JSON
 	Conditional bool
+	OnVersion   bool  // the condition asked for more than that the document exists
 	TTL         int64 // in milliseconds; zero if the edit sets none, and negative if it takes the deadline away
 	Entry       Entry // for a retry or a discard: the entry, as it was listed
 }
@@ -86,6 +87,8 @@ type View struct {
 	Keys  map[string]Answer
 	// HasCheckedClocks says that the depot knows the time, and has had a moment to act on all that it holds.
 	HasCheckedClocks bool
+	// BeforeFormat10 says that its epoch is in an earlier format, whose writes record less of what they rely on.
+	BeforeFormat10 bool
 }
 
 // Answer is all that a depot says about one key.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
@@ -49,6 +50,7 @@ func (d *depot) view(keys ...string) model.View {
 
 func (o outlook) view(depot string, keys ...string) model.View {
 	v := model.View{Depot: depot, Epoch: o.epoch.Number, Now: o.now, Clock: o.clock, Keys: map[string]model.Answer{}}
+	v.BeforeFormat10 = o.Format().Before(epoch.Format10)
 	for _, key := range keys {
 		v.Keys[key] = o.answer(key)
 	}
@@ -85,6 +87,7 @@ func describe(r *request, before model.View, wrongClock bool) model.Write {
 	w := model.Write{Before: before, WrongClock: wrongClock}
 	for _, e := range r.edits {
 		edit := model.Edit{Op: model.Op(e.Op), Key: e.Key, Doc: string(e.Doc), Conditional: isConditional(e)}
+		edit.OnVersion = edit.Conditional && e.IfMatch != "*"
 		edit.TTL, _ = e.TTL.Millis(e.Op) // the workload's are valid
 		if !traceable(e.Key) {
 			edit.Doc = "{}"

@@ -329,7 +329,7 @@ func (t *teller) write(a *actor, s step) error {
 	t.addToRules(w, described)
 	after := t.viewOf(a, keys...)
 	for _, e := range described.Edits {
-		t.say("%s%s: %s %s%s %s%s %s => %s", a.name, t.lacks(a), w.last(), e.Op, map[bool]string{true: "!"}[e.Conditional], e.Key,
+		t.say("%s%s: %s %s%s %s%s %s => %s", a.name, t.lacks(a), w.last(), e.Op, map[bool]string{true: "!"}[e.Conditional]+map[bool]string{true: "*"}[e.Conditional && !e.OnVersion], e.Key,
 			spellTTL(e.TTL), e.Doc+e.Entry.Doc, after.Keys[e.Key].Doc)
 	}
 	if id := (clock.Dot{Writer: w.writer, Seq: w.from + 1}); t.outlookOf(a).Verdict(id) == crdt.Falls {
@@ -391,7 +391,7 @@ func (t *teller) stage(a *actor, o outlook, r *request) (docs []crdt.Doc, last c
 				made = change.Discard(e.Key, state, id.In(state), by)
 			default:
 				edit, _ := crdt.ParseEdit(ops[e.Op], e.Doc) // the workload's edits are valid
-				edit.Claim = isConditional(e)
+				edit.Claim, edit.AnyVersion = isConditional(e), e.IfMatch == "*"
 				edit.TTL, _ = e.TTL.Millis(e.Op)
 				if made, err = change.Edit(e.Key, state, edit, by); err != nil {
 					return nil, 0, err

@@ -44,7 +44,7 @@ func withoutComments(text string) string {
 }
 
 var (
-	editLine = regexp.MustCompile(`^(\w): (\S+) (\w+)(!?) (\S+)(?: for (\d+ ms|ever))? (\S*) =>`)
+	editLine = regexp.MustCompile(`^(\w): (\S+) (\w+)(!?\*?) (\S+)(?: for (\d+ ms|ever))? (\S*) =>`)
 	syncLine = regexp.MustCompile(`^\w takes all that (\w) holds`)
 	hearLine = regexp.MustCompile(`^\w takes 0*([a-d])(\d)-\d+ alone`)
 	skewLine = regexp.MustCompile(`^\w has its clock off by (\S+)`)
@@ -105,6 +105,9 @@ func parseTale(text string) (steps tale, err error) {
 
 func parseEdit(match []string) api.Edit {
 	e := api.Edit{Op: api.Op(match[3]), IfAbsent: match[4] == "!", Key: match[5]}
+	if match[4] == "!*" {
+		e.IfMatch = "*"
+	}
 	e.TTL = api.TTL(strings.ReplaceAll(match[6], " ", ""))
 	if e.TTL == "ever" {
 		e.TTL = api.Persist

@@ -157,7 +157,7 @@ func (w *write) edit(e *api.Edit) error {
 		return refusal(e.Key, err)
 	}
 	conditional := e.IfMatch != "" || e.IfAbsent
-	edit.Claim = conditional
+	edit.Claim, edit.AnyVersion = conditional, e.IfMatch == "*"
 	w.claims = w.claims || conditional
 	if edit.TTL, err = e.TTL.Millis(e.Op); err != nil {
 		return err

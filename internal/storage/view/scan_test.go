@@ -129,7 +129,7 @@ func TestAScanAddsIncrementsToALongNumber(t *testing.T) {
 	l.race(1, crdt.Increment, false, `{"tons":-5}`, "stock")
 	var digests []crdt.Digest
 	for range 3 {
-		page, err := l.view().Scan(t.Context(), api.Query{})
+		page, err := l.view().Scan(t.Context(), api.Query{Limit: 1})
 		check(t, err)
 		if got := page.Docs[0]; string(got.Doc) != `{"tons":115}` || len(got.Conflicts) > 0 {
 			t.Fatalf("a scan gives %s, with %d conflicts", got.Doc, len(got.Conflicts))

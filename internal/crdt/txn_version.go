@@ -1,0 +1,139 @@
+package crdt
+
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+)
+
+// A version names what a document shows, and a removal shows nothing. So a field that is claimed and released would leave the
+// document with its old version, on which a second claim could be granted. From format 10 on, a write with a condition leaves
+// an edition where it changes a document that it claims, or removes something. The version includes the latest.
+//
+// A claim on a version relies on all that wrote that version, whichever fields it goes on to write. So it falls with any
+// of those that may yet fall. If they are many, its edition has a [witness] of them, and the next claim names only the others.
+
+// An edition is a [Spelling] of no field. So it shows nothing, and a fold keeps only the latest.
+func isEdition(e *Entry) bool { return e.Kind == Spelling && e.Path == noField }
+
+// fewAuthors is how many transactions a claim names without leaving a witness.
+const fewAuthors = 8
+
+// editionOf returns an incarnation's latest that is in force, or nil.
+func (s *State) editionOf(l *incarnation) (latest *Entry) {
+	if !s.hasEditions {
+		return nil
+	}
+	if lo, hi := s.subtree(l, noField); lo < hi {
+		for _, e := range s.notesIn(lo) {
+			if later(e, latest) {
+				latest = e
+			}
+		}
+	}
+	return latest
+}
+
+// leaveEdition is for an edit, in a write with a condition, of a document that exists. An Expiry moves the version for good by itself.
+func (ed *editor) leaveEdition() {
+	changes := func(e Entry) bool {
+		writes := e.Kind == Value || e.Kind == Shard || e.Kind == Spelling || e.Kind == Object && ed.shown(e.Path) == nil
+		return writes && len(ed.draft.paths) > 0 || e.Kind == Removal && ed.shown(e.Path) != nil
+	}
+	if !slices.ContainsFunc(ed.out, changes) || slices.ContainsFunc(ed.out, func(e Entry) bool { return e.Kind == Expiry }) {
+		return
+	}
+	e := Entry{Incarnation: ed.into, Path: noField, Kind: Spelling, Time: ed.by.Time}
+	if last := ed.editionOf(ed.incarnation(ed.into)); last != nil {
+		e.Time = ed.outranking(last)
+	}
+	if w := ed.draft.authors; len(w.saw) > 0 {
+		e.Value = string(clock.AppendDots(clock.AppendDots(nil, w.saw), w.missed))
+	}
+	ed.emit(e)
+}
+
+// outranking is the earliest timestamp, from now on, with which an entry of the edit is later than another.
+func (ed *editor) outranking(e *Entry) int64 {
+	if ed.by.Compare(e.Dot()) < 0 {
+		return max(ed.by.Time, e.Time+1)
+	}
+	return max(ed.by.Time, e.Time)
+}
+
+// restOnVersion is for a claim on some fields. One on all of them has rested on all that it found.
+func (ed *editor) restOnVersion() {
+	if !ed.guarded {
+		return
+	}
+	var before witness
+	var all tallied
+	restOn := func(e *Entry) {
+		// A retry falls if its original stands after all, and the values are then still there.
+		if e == nil || !e.Guarded || !ed.mayFall(e) || ed.isSettling(e.txn()) || ed.change.rec.owns(e.Dot()) {
+			return
+		}
+		if !before.sawStanding(e.txn()) || e.Seq > dotIn(before.saw, e.Writer).Seq {
+			ed.change.dependOn(ed.State, e, mustStand)
+		}
+		all.saw, all.increments = raise(all.saw, e.Dot()), all.increments+1
+	}
+	for _, l := range ed.roots {
+		restOn(ed.editionOf(l))
+	}
+	if last := ed.editionOf(ed.incarnation(ed.into)); last != nil && last.Value != "" {
+		r := wire.NewReader(last.Value)
+		before = witness{clock.ReadDots(r), clock.ReadDots(r)}
+	}
+	if e := ed.latestExpiry(); e != nil && ed.isRoot(e.Incarnation) {
+		restOn(e)
+	}
+	for i := range ed.leaves {
+		l := &ed.leaves[i]
+		if l.beaten {
+			continue
+		}
+		if restOn(l.note); ed.isInTheVersion(i) {
+			restOn(l.from)
+		}
+		for k := 0; k < len(ed.roots) && l.added.count > 0 && !ed.isClaimed(l.path); k++ {
+			if lo, hi := ed.field(ed.roots[k].id, l.path); lo < hi {
+				restOn(ed.lastClaimedTotal(lo, hi))
+				ed.restOnTotal(&all, before, lo, hi)
+			}
+		}
+	}
+	if all.increments <= fewAuthors {
+		return
+	}
+	for i := range ed.entries {
+		if ed.isHidden(i) {
+			all.missed = append(all.missed, ed.entries[i].txn())
+		}
+	}
+	if all.tidy(); all.increments > uint64(len(all.missed)) {
+		ed.draft.authors = all.witness
+	}
+}
+
+// lastClaimedTotal returns the last increment with a condition, if there is one, in the field from lo to hi. It falls with the earlier ones.
+func (s *State) lastClaimedTotal(lo, hi int) *Entry {
+	var last, lastClaim *Entry
+	for i := lo; i < hi; i++ {
+		if e := &s.entries[i]; e.Kind == Shard && s.status[i].mayFall && s.isLive(i) {
+			if claim := s.claimOfItsTxn(e); claim != nil && later(claim, lastClaim) {
+				last, lastClaim = e, claim
+			}
+		}
+	}
+	return last
+}
+
+// withoutWitness is a note as a fold keeps it.
+func withoutWitness(note Entry) Entry {
+	if isEdition(&note) {
+		note.Value = ""
+	}
+	return note
+}
