@@ -17,8 +17,10 @@ func (ed *editor) setExpiry(deadline int64, absolute bool) {
 	e := Entry{Incarnation: ed.into, Kind: Expiry, Time: ed.by.Time}
 	if start, renews := ed.startOfRenewal(present, ttl); renews && !absolute {
 		e.Time, deadline = start, start+ttl
-	} else if present != nil {
+	} else if present != nil && ed.isBeforeFormat10() {
 		e.Time = max(e.Time, present.Time+1)
+	} else if present != nil {
+		e.Time = ed.outranking(present)
 	}
 	t := lifetime{deadline: deadline, earliest: ed.found.earliestDeadline(), denies: ed.voidClearings(), cleared: ed.clearedBeside()}
 	if t.exclusive, t.felled = ed.isExclusive(), ed.found.shortenedBatches(); deadline != 0 {
