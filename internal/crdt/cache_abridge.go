@@ -260,4 +260,5 @@ func (a *abridger) thin(l *incarnation) {
 		lo = hi
 	}
 	a.thinLifetimes(l, head)
+	a.thinBackers(l, head)
 }

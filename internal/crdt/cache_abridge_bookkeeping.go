@@ -62,6 +62,18 @@ func (a *abridger) thinLifetimes(l *incarnation, head int) {
 	}
 }
 
+// thinBackers leaves out all of a writer's but the first, which a write may name, and the last two.
+func (a *abridger) thinBackers(l *incarnation, head int) {
+	a.eachSort(l.lo, head, func(sort []int) {
+		for _, i := range sort[1 : len(sort)-1] {
+			if isBacking(&a.entries[i]) {
+				a.gone[i] = true
+				a.relyOn(i)
+			}
+		}
+	})
+}
+
 func (t lifetime) isOutright() bool { return len(t.spared)+len(t.heads) == 0 }
 
 // namesAs reports whether a later lifetime has the same lists, so far as an earlier one's could still matter.
@@ -168,10 +180,11 @@ func (a *abridger) dropIncarnations(wanted map[clock.Dot]bool) {
 		if wanted[l.id] || !a.isSpentIncarnation(l) {
 			continue
 		}
-		its := sort{created: a.mannerOf(l.lo), provisional: l.provisional, endedPlainly: a.endedPlainly(l), cleared: l.cleared, takenOver: l.takenOver}
-		for i := l.lo + 1; i < l.hi && a.entries[i].Kind == End; i++ {
-			m := a.mannerOf(i)
-			its.ends |= 1 << (trait(m.guarded) + trait(m.mayFall) + 3*trait(m.conditional))
+		its := sort{created: a.mannerOf(l.createdAt), provisional: l.provisional, endedPlainly: a.endedPlainly(l), cleared: l.cleared, takenOver: l.takenOver}
+		for i := l.lo + 1; i < l.hi && a.entries[i].Kind <= End; i++ {
+			if m := a.mannerOf(i); a.entries[i].Kind == End {
+				its.ends |= 1 << (trait(m.guarded) + trait(m.mayFall) + 3*trait(m.conditional))
+			}
 		}
 		sorts[its] = append(sorts[its], l)
 	}

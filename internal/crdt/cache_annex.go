@@ -202,7 +202,7 @@ func (m *mover) findNewest() {
 	for i := range m.entries {
 		e, st := &m.entries[i], m.status[i]
 		its := sort{writer: e.Writer, class: e.Kind.class(), verdict: st.verdict, guarded: e.Guarded, mayFall: st.mayFall}
-		if l := m.home(e); l != nil && l.created != nil && m.inForce(l.lo) {
+		if l := m.home(e); l != nil && l.created != nil && m.inForce(l.createdAt) {
 			its.incarnation = l.id
 		}
 		if k, found := last[its]; !m.isRecent(i) && (!found || m.entries[k].Seq < e.Seq) {

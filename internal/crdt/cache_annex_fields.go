@@ -47,7 +47,7 @@ func (m *mover) isQuiet(positions []int) bool {
 	counts, inSeveral := false, false
 	for _, i := range positions {
 		e, l := &m.entries[i], m.home(&m.entries[i])
-		if m.newest[i] || l == nil || l.created == nil || !m.inForce(l.lo) || m.copies.paths[e.Path] || l.fate != standing && l.fate != deleted {
+		if m.newest[i] || l == nil || l.created == nil || !m.inForce(l.createdAt) || m.copies.paths[e.Path] || l.fate != standing && l.fate != deleted {
 			return false
 		}
 		if e.Kind != Claim {

@@ -121,7 +121,7 @@ func (m *mover) lostIncarnations() (units []lostUnit) {
 	}
 	for k := range m.incarnations {
 		l := &m.incarnations[k]
-		if l.created == nil || !m.isLost(l.lo) || m.hasAnnexed(l) {
+		if l.created == nil || !m.isLost(l.createdAt) || m.hasAnnexed(l) {
 			continue
 		}
 		unit, inForce := lostUnit{sort: m.sortOf(l.lo)}, uint16(0)

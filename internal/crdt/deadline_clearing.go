@@ -87,8 +87,14 @@ func (s *State) mayBeRevived() bool {
 
 // clear writes a clearing for an incarnation that the writer finds expired.
 func (ed *editor) clear(l *incarnation, detail ending) {
+	detail.takesOver = ed.change.claims && !ed.draft.is(settles)
+	ed.emit(ed.clearing(l, detail))
+}
+
+// clearing returns such an entry, and makes the write wait for what it goes by.
+func (ed *editor) clearing(l *incarnation, detail ending) Entry {
 	c, setBy := ed.change, l.over.setBy
-	detail.expired, detail.clears, detail.takesOver = true, true, c.claims && !ed.draft.is(settles)
+	detail.expired, detail.clears = true, true
 	detail.setBy, detail.contested = setBy.Dot(), ed.found.isContestedByAnother(l)
 	detail.losers = ed.found.losersBeside(l)
 	needs := anyVerdict
@@ -103,7 +109,7 @@ func (ed *editor) clear(l *incarnation, detail ending) {
 	c.dependOn(ed.State, l.created, anyVerdict)
 	c.waits = true
 	// Another depot's clock may have been the first to pass the deadline.
-	ed.emit(Entry{Incarnation: l.id, Kind: End, Time: max(ed.by.Time, l.over.deadline), Value: detail.encode()})
+	return Entry{Incarnation: l.id, Kind: End, Writer: ed.by.Writer, Seq: ed.by.Seq, Time: max(ed.by.Time, l.over.deadline), Value: detail.encode()}
 }
 
 // keepCleared makes sure that an expired document does not oust a later one, should the transaction that cleared it away fall.
@@ -115,16 +121,18 @@ func (ed *editor) keepCleared(l *incarnation) {
 
 // takeOverCleared makes a write with a condition rest on the expiry of the documents that plain
 // writes have cleared away before it. Otherwise it would stand beside the claims on one that came back.
-func (ed *editor) takeOverCleared() {
+//
+// An edit that backs the next document has no need of that, if the two would merge.
+func (ed *editor) takeOverCleared(backs bool) {
 	var named []clock.WriterID // the takeover of a writer's last incarnation rests on those of its earlier ones
 	for k := len(ed.incarnations) - 1; k >= 0 && ed.clears; k-- {
 		l := &ed.incarnations[k]
 		if l.mayStandAgain() {
 			ed.clear(l, ending{})
-		} else if l.fate == lost && l.isExclusive() && ed.mayYetStand(l.lo) && !ed.draft.is(settles) {
+		} else if l.fate == lost && l.isExclusive() && ed.mayYetStand(l.createdAt) && !ed.draft.is(settles) {
 			ed.takeOverLost(l)
 		}
-		if !l.takenOver || slices.Contains(named, l.id.Writer) && !ed.outlook.Committed(l.id) {
+		if !l.takenOver || backs && ed.wouldMergeAgain(l) || slices.Contains(named, l.id.Writer) && !ed.outlook.Committed(l.id) {
 			continue
 		}
 		named = append(named, l.id.Writer)

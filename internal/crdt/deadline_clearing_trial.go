@@ -137,7 +137,7 @@ func (s *State) companionsOf(l *incarnation, tr *trial) (found []companion) {
 	for ; len(tr.ahead) > 0 && tr.ahead[0].until > deadline; tr.ahead = tr.ahead[1:] {
 		tr.open = append(tr.open, tr.ahead[0])
 	}
-	tr.open = slices.DeleteFunc(tr.open, func(c companion) bool { return c.created.Time >= deadline && !s.outlook.Committed(c.id) })
+	tr.open = slices.DeleteFunc(tr.open, func(c companion) bool { return c.created.Time >= deadline && !s.outlook.Committed(c.creation()) })
 	for _, c := range tr.open {
 		if c.incarnation == l || endOfLife(c.expiry) <= l.created.Time || !s.hadMerged(l, c.incarnation) {
 			continue
@@ -172,7 +172,7 @@ func (s *State) isLastWord(c companion, l *incarnation, tr *trial) bool {
 
 // hadMerged reports whether another creation was made before an incarnation's time ran out, or an epoch has shown them as one.
 func (s *State) hadMerged(l, other *incarnation) bool {
-	shownAsOne := s.standsInTheEpoch(l) && s.outlook.Committed(other.id)
+	shownAsOne := s.standsInTheEpoch(l) && s.outlook.Committed(other.creation())
 	return l.created.Value != exclusive && (shownAsOne || other.created.Time < endOfLife(l.expiry))
 }
 
@@ -183,7 +183,7 @@ func (s *State) standsInTheEpoch(l *incarnation) bool {
 			return false
 		}
 	}
-	return s.outlook.Committed(l.id)
+	return s.outlook.Committed(l.creation())
 }
 
 func (s *State) judgeClearingsOf(l *incarnation, tr *trial) {

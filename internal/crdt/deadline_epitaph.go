@@ -148,7 +148,7 @@ func (s *State) epitaphOf(l *incarnation, at *Folding) *epitaph {
 			t.holders = nil
 			return t
 		}
-		seals := s.status[i].mayFall && s.inForce(i) && !together(e, l.created) && at.isWhole(e.txn()) && !s.claimedByItsTxn(e)
+		seals := s.status[i].mayFall && s.inForce(i) && !l.isByItsCreator(e) && at.isWhole(e.txn()) && !s.claimedByItsTxn(e)
 		t.sealed = t.sealed || seals || e.Kind == Seal
 	}
 	if t.takesClaims = true; len(t.entry().Value) > maxEpitaphBytes {

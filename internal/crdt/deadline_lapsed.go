@@ -139,7 +139,7 @@ func (s *State) dueIn(l *incarnation) (due []cell) {
 		lo = hi
 	}
 	wasMadeForTwins := slices.ContainsFunc(s.copies.list, func(c *copied) bool { return c.by.dot == l.id })
-	if len(due) == 0 && l.created != nil && s.isLive(l.lo) && !wasMadeForTwins && len(s.leftIn(nil, l)) == 0 {
+	if len(due) == 0 && l.created != nil && s.isLive(l.createdAt) && !wasMadeForTwins && len(s.leftIn(nil, l)) == 0 {
 		return []cell{{Entry: l.created}}
 	}
 	return due

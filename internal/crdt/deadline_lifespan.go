@@ -114,7 +114,7 @@ func (ed *editor) noteGoneDeadlines() {
 // restOnItsAbsence makes a batch fall if a verdict brings back an incarnation, and with it a deadline.
 func (ed *editor) restOnItsAbsence(l *incarnation) {
 	s := ed.found
-	if s.mayYetStand(l.lo) && !s.isRetried(l) {
+	if s.mayYetStand(l.createdAt) && !s.isRetried(l) {
 		ed.restOnLater(l.created, mustFall)
 	} else if l.provisional && !l.cleared {
 		for end := range s.ends(l) {

@@ -194,7 +194,7 @@ func (c *Change) Postpone(key string, s *State, own func(clock.WriterID) bool, s
 	wrong := s.toMend(own, slow, by)
 	ed := c.editor(key, s, by)
 	// The deadline of a claim that falls must not stand by way of its copy, in a document that outlives that claim.
-	if i := slices.IndexFunc(wrong, func(e *Entry) bool { return s.mayFall(e) && !together(e, s.incarnation(e.Incarnation).created) }); i >= 0 {
+	if i := slices.IndexFunc(wrong, func(e *Entry) bool { return s.mayFall(e) && !s.incarnation(e.Incarnation).isByItsCreator(e) }); i >= 0 {
 		c.claims, ed.draft.incarnation = true, wrong[i].Incarnation
 		ed.claim(noField)
 	}

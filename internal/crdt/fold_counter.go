@@ -162,7 +162,7 @@ func (f *folder) outlasts(i int) bool {
 		return false
 	case st.verdict == Waits:
 		return true
-	case e.Kind == Record || e.Kind == Lost || isFarewell(e) || isEdition(e):
+	case e.Kind == Record || e.Kind == Lost || isFarewell(e) || isEdition(e) || isBacking(e):
 		return false
 	}
 	_, needed := f.stranded[i]

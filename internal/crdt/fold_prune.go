@@ -134,7 +134,7 @@ func (s *State) isForgettable(l *incarnation, lastIncarnations, lastEnds []clock
 		return false
 	}
 	// A batch that falls is listed on each of its keys. Where it has no claim, this may be all that it left.
-	if s.status[l.lo].mayFall && !s.claimedByItsTxn(l.created) {
+	if s.status[l.createdAt].mayFall && !s.claimedByItsTxn(l.created) {
 		return false
 	}
 	for end := range s.ends(l) {

@@ -79,7 +79,7 @@ func (f *shortCut) fold(key string, old, changes []Entry) bool {
 		return false
 	}
 	creation := &(*first)[0]
-	if creation.Kind != Create || len(creation.CausalContext) > 0 || !f.arePlain(old, creation) || !f.arePlain(changes, creation) {
+	if creation.Kind != Create || isBacking(creation) || len(creation.CausalContext) > 0 || !f.arePlain(old, creation) || !f.arePlain(changes, creation) {
 		return false
 	}
 	f.out, *first = append(f.out[:0], *creation), (*first)[1:]

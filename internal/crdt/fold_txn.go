@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // This is what a fold keeps of transactions: the claims that later ones are judged by, and those that wait or have fallen.
@@ -21,7 +22,7 @@ func (f *folder) awaitsLosers(l *incarnation) bool {
 
 // mayYetBeClaimed reports whether a claim on an incarnation that arrives later will be judged on its merits.
 func (f *folder) mayYetBeClaimed(l *incarnation) bool {
-	return l.fate == standing || l.mayStandAgain() || f.awaitsLosers(l) || f.isAwaited(l)
+	return l.fate == standing || l.mayStandAgain() || f.isVacant(l) || f.awaitsLosers(l) || f.isAwaited(l)
 }
 
 // wasReleased reports whether a claim has ended an incarnation. The snapshot drops that claim, so it
@@ -106,7 +107,7 @@ func (f *folder) undecidedAndFallen() {
 // Of an edit with one, the snapshot's claims tell that it fell: see [mustHold].
 func (f *folder) mayBeBuiltOn(i int) bool {
 	e := &f.entries[i]
-	isEdit := e.Kind == Value || e.Kind == Removal || e.Kind == End || e.Kind == Lost
+	isEdit := e.Kind == Value || e.Kind == Removal || e.Kind == End || e.Kind == Lost || e.Kind == Create && !f.at.NewFormat.Before(epoch.Format10)
 	if l := f.incarnation(e.Incarnation); !isEdit || l == nil || !f.mayYetBeClaimed(l) {
 		return false
 	}

@@ -14,7 +14,7 @@ func (s *State) Authors() (authors []*Entry) {
 	for _, l := range s.roots {
 		for i := l.lo; i < l.hi; i++ {
 			switch e := &s.entries[i]; {
-			case e.Kind == Create:
+			case e == l.created:
 				authors = append(authors, e)
 			case e.Kind == Shard && s.isLive(i):
 				if shown := s.shown(e.Path); shown != nil && shown.added.count > 0 {

@@ -18,15 +18,14 @@ import (
 
 // mayYetMerge reports whether a creation has lost, but not for good, and would then be one with the document that shows, or take its place.
 func (s *State) mayYetMerge(l *incarnation) bool {
-	isPlain := func(l *incarnation) bool { return l.created != nil && l.created.Value == "" }
 	if l.fate != lost || l.created == nil || !s.Exists() || s.endedByItsTxn(l.created) {
 		return false
 	}
-	if merges := isPlain(l) && (isPlain(s.roots[0]) || s.standsInForTheDocument(l)); !merges && len(s.retriesOutOf(l)) == 0 {
+	if merges := l.isPlain() && (s.roots[0].isPlain() || s.standsInForTheDocument(l)); !merges && len(s.retriesOutOf(l)) == 0 {
 		return false
 	}
 	_, foundLost := s.slot(&Entry{Incarnation: l.id, Kind: Lost})
-	fellForGood := s.status[l.lo].verdict == Falls && !s.mayYetStand(l.lo)
+	fellForGood := s.status[l.createdAt].verdict == Falls && !s.mayYetStand(l.createdAt)
 	return !foundLost && !fellForGood && !s.isKeptOut(l)
 }
 

@@ -28,7 +28,12 @@ type incarnation struct {
 	id      clock.Dot
 	lo, hi  int    // its entries
 	created *Entry // nil before the creation arrives, and after a fold forgets it
-	fate    fate
+	// createdAt is its position. It is the first Create, unless a backer's is firmer: see merge_backing.go.
+	createdAt int
+	first     *Entry
+	// fell says that it is lost only because all of those fell, and wasVacant that an epoch found it so.
+	fell, wasVacant bool
+	fate            fate
 	// provisional says that only transactions have ended it, so it may stand again.
 	provisional bool
 	// justExpired says that the fold in hand has ended it. So that is not why any claim on it fell.
@@ -145,11 +150,11 @@ func (s *State) weighIncarnation(lo, hi int) {
 		}
 		i = end
 	}
+	s.chooseCreation(&l)
 	var ended, endedForGood, keptOutForGood, foundLost, sawLost bool
 	for i := lo; i < hi && s.entries[i].Kind <= Lost; i++ {
 		switch e := &s.entries[i]; {
 		case e.Kind == Create:
-			l.created = e
 		case isClearing(e):
 			s.clears = true
 		case keepsOut(e): // while it is lost, that stays the reason
@@ -157,7 +162,7 @@ func (s *State) weighIncarnation(lo, hi int) {
 			ended, keptOutForGood = ended || s.inForce(i), keptOutForGood || s.inForce(i) && !s.status[i].mayFall
 		case e.Kind == End:
 			s.applyEnd(&l, i)
-			withCreation := l.created != nil && l.created.Guarded && together(e, l.created)
+			withCreation := e.Guarded && l.isByItsCreator(e)
 			ended = ended || s.inForce(i)
 			endedForGood = endedForGood || !s.status[i].mayFall || withCreation && s.inForce(i)
 		case s.inForce(i):
@@ -166,7 +171,7 @@ func (s *State) weighIncarnation(lo, hi int) {
 		}
 	}
 	// A writer's word that a creation lost is overruled by an epoch in which it stood.
-	final := (l.created == nil || !l.created.Guarded) && s.outlook.Committed(l.id)
+	final := (l.created == nil || !l.created.Guarded) && s.outlook.Committed(l.creation())
 	switch {
 	case foundLost:
 		l.fate = lost
@@ -174,12 +179,14 @@ func (s *State) weighIncarnation(lo, hi int) {
 		l.fate = deleted
 	case sawLost && !final:
 		l.fate = lost
+	case l.created == nil && l.wasVacant:
+		l.fate, l.fell = lost, true
 	case l.created == nil && s.outlook.Covers(l.id):
 		l.fate = deleted // only an incarnation that has ended is ever forgotten
-	case l.created == nil || s.status[lo].verdict == Waits:
+	case l.created == nil || s.status[l.createdAt].verdict == Waits:
 		l.fate = orphaned
-	case s.status[lo].verdict == Falls:
-		l.fate = lost
+	case s.status[l.createdAt].verdict == Falls:
+		l.fate, l.fell = lost, true
 	case ended:
 		l.fate, l.provisional = deleted, !keptOutForGood
 	default:
@@ -203,7 +210,7 @@ func (s *State) wasSweptAway(l *incarnation) bool {
 	}
 	for i := l.lo; i < l.hi; i++ {
 		e, st := &s.entries[i], s.status[i]
-		if keepsOut(e) || isClearing(e) && l.created != nil && s.status[l.lo].verdict == Falls { // see [editor.takeOverLost]
+		if keepsOut(e) || isClearing(e) && l.created != nil && s.status[l.createdAt].verdict == Falls { // see [editor.takeOverLost]
 			continue
 		}
 		if e.Kind == Lost && e.Value == sweptAway || e.Kind != Lost && e.Kind != Taken && st.mayFall && s.inForce(i) && !s.guards.list[st.guard].settling {
@@ -216,7 +223,7 @@ func (s *State) wasSweptAway(l *incarnation) bool {
 // stoodInAnEpoch reports whether an epoch holds an incarnation's creation, and did not find that it lost.
 func (s *State) stoodInAnEpoch(l *incarnation) bool {
 	_, foundLost := s.slot(&Entry{Incarnation: l.id, Kind: Lost})
-	return l.created != nil && !l.created.Guarded && s.outlook.Committed(l.id) && !foundLost
+	return l.created != nil && !l.created.Guarded && s.outlook.Committed(l.creation()) && !foundLost
 }
 
 // applyEnd replaces the values that the End at i saw.

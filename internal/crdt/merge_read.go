@@ -228,7 +228,7 @@ func (s *State) MayBeFinal() bool {
 			return false
 		}
 	}
-	return !s.mayBeRevived() && !slices.ContainsFunc(s.roots, func(l *incarnation) bool { return !s.outlook.Committed(l.id) })
+	return !s.mayBeRevived() && !slices.ContainsFunc(s.roots, func(l *incarnation) bool { return !s.outlook.Committed(l.creation()) })
 }
 
 // IsFinal reports whether an epoch holds all of this version, given the document as the snapshot has it.

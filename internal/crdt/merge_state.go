@@ -336,6 +336,9 @@ func (s *State) Unsettled() bool {
 		for hi > lo && isLasting(&s.entries[hi-1]) {
 			hi--
 		}
+		if l.wasVacant {
+			return slices.ContainsFunc(s.entries[lo+1:hi], func(e Entry) bool { return e.Kind != Lost && !e.Guarded })
+		}
 		return l.fate != standing && (hi-lo > 1 || hi > lo && s.entries[lo].Kind != Lost)
 	}
 	if slices.ContainsFunc(s.incarnations, holdsLeftovers) || s.Expires() != 0 || s.HasConflicts() {

@@ -157,7 +157,7 @@ func (s *State) leftIn(dst []cell, l *incarnation) []cell {
 		}
 		for i := lo; i < hi; i++ {
 			e := &s.entries[i]
-			if !s.isLive(i) || s.status[i].repeats || l.over != nil && e.Kind != Shard && !s.outlives(l, e) {
+			if !s.isLive(i) || s.status[i].repeats || isBacking(e) || l.over != nil && e.Kind != Shard && !s.outlives(l, e) {
 				continue
 			}
 			if e.Kind.isContent() {
@@ -216,7 +216,7 @@ func (s *State) wasForgotten(l *incarnation) bool {
 func (q *quarantine) addFromTxn(i int) {
 	e, guard := &q.entries[i], q.status[i].guard
 	settling := q.guards.list[guard].settling
-	if settling && !q.stranded[i].stranded || e.Kind == Lost || e.Kind == Reset || e.Kind == Due || isFarewell(e) || isEdition(e) {
+	if settling && !q.stranded[i].stranded || e.Kind == Lost || e.Kind == Reset || e.Kind == Due || isFarewell(e) || isEdition(e) || isBacking(e) {
 		return
 	}
 	added := q.stranded[i].added
@@ -281,11 +281,13 @@ func (q *quarantine) explain() {
 	for k := 0; k < len(q.incarnations) && q.guarded && len(q.held) > 0; k++ {
 		l := &q.incarnations[k]
 		var creator *Held
-		if l.created != nil {
-			creator = q.ofTxn(l.lo)
+		var first int
+		if l.first != nil {
+			first, _ = q.slot(l.first)
+			creator = q.ofTxn(first)
 		}
 		if creator != nil {
-			creator.Deletes = creator.Deletes && q.status[l.lo].wear == removed // else it created the document again
+			creator.Deletes = creator.Deletes && q.status[first].wear == removed // else it created the document again
 			if l.created.Value == recovered {
 				creator.Reason = Recovered
 			}

@@ -14,6 +14,7 @@ type baseline struct {
 	holders []holder    // newest first
 	byPath  []int32     // their positions; nil if they are few
 	alive   []clock.Dot // the incarnations that have been created and not ended
+	backed  []clock.Dot // those whose first Create has fallen: see merge_backing.go
 	// lost and deleted are the incarnations with those fates that it still knows of.
 	lost, deleted []clock.Dot
 	// awaited has those that only unconditional deletes have ended, while a transaction waits or a change
@@ -43,10 +44,13 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 	b := new(baseline)
 	for i := range s.incarnations {
 		l := &s.incarnations[i]
-		if l.fate == standing || l.mayStandAgain() || l.fate == orphaned && l.created != nil {
+		if l.fate == standing || l.mayStandAgain() || l.fate == orphaned && l.created != nil || l.wasVacant {
 			b.alive = append(b.alive, l.id)
 		}
-		if l.fate == lost {
+		if l.wasVacant || l.created != l.first {
+			b.backed = append(b.backed, l.id)
+		}
+		if l.fate == lost && !l.wasVacant {
 			b.lost = append(b.lost, l.id)
 		} else if l.fate == deleted && !s.outlook.Covers(l.id) {
 			b.deleted = append(b.deleted, l.id)
@@ -113,6 +117,12 @@ func (b *baseline) noteSettled(e *Entry) {
 	if b.settled[id] = max(b.settled[id], d.upto.Seq); !d.is(retries) && d.is(mayHaveSeemedToLand) {
 		b.lastDiscarded = raise(b.lastDiscarded, d.upto)
 	}
+}
+
+// stillHas reports whether the snapshot has a change's claim, or the document that it made.
+func (b *baseline) stillHas(change clock.Dot) bool {
+	isIt := func(h holder) bool { return h.dot == change }
+	return (slices.ContainsFunc(b.holders, isIt) || slices.Contains(b.alive, change)) && !slices.Contains(b.backed, change)
 }
 
 // fall is a transaction that has fallen for good.

@@ -194,7 +194,7 @@ func (ed *editor) settle(h *Held, notes []note) {
 		for _, winner := range ed.roots {
 			c.dependOn(ed.State, winner.created, mustStand)
 		}
-	} else if l.fate == lost && l.created != nil && ed.mayYetStand(l.lo) {
+	} else if l.fate == lost && l.created != nil && ed.mayYetStand(l.createdAt) {
 		c.dependOn(ed.State, l.created, mustFall)
 	}
 	for _, held := range h.cells {

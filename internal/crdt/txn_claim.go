@@ -17,6 +17,9 @@ func (ed *editor) claim(paths ...Path) {
 	if ed.Exists() || ed.expired {
 		for _, l := range ed.roots {
 			c.dependOn(ed.State, l.created, mustStand)
+			if l.first != nil {
+				c.dependOn(ed.State, l.first, anyVerdict)
+			}
 			ed.followLostEnds(l)
 			if !c.rec.owns(l.id) && !slices.Contains(d.incarnations, l.id) {
 				d.incarnations = append(d.incarnations, l.id)
@@ -57,13 +60,13 @@ func (ed *editor) followLostEnds(l *incarnation) {
 // the creation: it and B's claim are rivals, and whichever has the later turn falls whole.
 func (ed *editor) restOnCreation(l *incarnation) {
 	d := ed.draft
-	isFinal := !l.created.Guarded && ed.outlook.Committed(l.id)
+	isFinal := !l.created.Guarded && ed.outlook.Committed(l.creation())
 	if isFinal || ed.change.rec.owns(l.id) || len(d.paths) > 0 || d.is(createsPlain) || slices.Contains(d.incarnations, l.id) {
 		return
 	}
 	d.flags |= editsNew
 	d.incarnations = append(d.incarnations, l.id)
-	if hasItsOwnTurn := ed.status[l.lo].mayFall && !ed.isSettling(l.created.txn()); hasItsOwnTurn || d.is(defends) {
+	if hasItsOwnTurn := ed.status[l.createdAt].mayFall && !ed.isSettling(l.created.txn()) && !slices.Contains(ed.backed, l.id); hasItsOwnTurn || d.is(defends) {
 		return
 	}
 	d.flags |= defends
@@ -259,7 +262,7 @@ func (ed *editor) noteDead(matters func(*incarnation) bool) {
 			continue
 		}
 		// A creation that waits holds nothing here. To name it would be to call the earlier one dead too.
-		if l.id.Writer == undecided && ed.status[l.lo].verdict == Waits {
+		if l.id.Writer == undecided && ed.status[l.createdAt].verdict == Waits {
 			continue
 		}
 		d.dead = raise(d.dead, l.id)
@@ -269,7 +272,7 @@ func (ed *editor) noteDead(matters func(*incarnation) bool) {
 			}
 		}
 		// Whatever the clocks say, a batch that created it must have its turn before ours.
-		if l.created != nil && l.created.Value != exclusive && ed.status[l.lo].mayFall && ed.inForce(l.lo) {
+		if l.created != nil && l.created.Value != exclusive && ed.status[l.createdAt].mayFall && ed.inForce(l.createdAt) {
 			c.dependOn(ed.State, l.created, anyVerdict)
 		}
 	}
@@ -304,7 +307,7 @@ func (ed *editor) noteNotDead() {
 			}
 			continue
 		}
-		if ed.mayYetStand(l.lo) {
+		if ed.mayYetStand(l.createdAt) {
 			c.dependOn(ed.State, l.created, mustFall)
 		} else if l.fate == lost {
 			ed.noteLost(l)
@@ -319,7 +322,7 @@ func (ed *editor) noteNotDead() {
 func (ed *editor) noteLost(l *incarnation) {
 	// An epoch may hold a creation that waits, and so have decided nothing.
 	_, foundLost := ed.slot(&Entry{Incarnation: l.id, Kind: Lost})
-	if waited := l.created.Guarded && !foundLost; waited || !ed.outlook.Committed(l.id) {
+	if waited := l.created.Guarded && !foundLost; waited || !ed.outlook.Committed(l.creation()) {
 		ed.doubt(l)
 	}
 }
@@ -382,7 +385,7 @@ func (ed *editor) followLosers() {
 	// A plain creation in a conditional batch is a rival too, though it claims nothing.
 	named = nil
 	for _, l := range slices.Backward(ed.incarnations) {
-		if l.created != nil && l.created.Value != exclusive && mayYetStand(l.lo) {
+		if l.created != nil && l.created.Value != exclusive && mayYetStand(l.createdAt) {
 			follow(l.lo)
 		}
 	}

@@ -66,7 +66,7 @@ func (s *State) witnessOf(l *incarnation) (w witness) {
 
 func (w *witness) noteAll(s *State, l *incarnation) {
 	note := func(i int) {
-		if e := &s.entries[i]; l.created == nil || !together(e, l.created) || e.Kind == Seal || l.fate == lost { // see [stake.isRacedBy]
+		if e := &s.entries[i]; !l.isByItsCreator(e) || e.Kind == Seal || l.fate == lost { // see [stake.isRacedBy]
 			w.note(s, i)
 		}
 	}
@@ -265,7 +265,7 @@ func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
 		for _, l := range s.incarnations {
 			if l.fate == standing {
 				r.items.Set(createdList+string(lifeOf(key, l.id)), "stands")
-			} else if l.created != nil {
+			} else if l.created != nil || l.wasVacant {
 				r.items.Set(createdList+string(lifeOf(key, l.id)), "")
 			}
 		}

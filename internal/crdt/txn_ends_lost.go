@@ -133,7 +133,6 @@ func (r *Replay) racedALostEnd(at turn, edits *part, incarnation clock.Dot) bool
 // If that was the delete, its End is missing because it never took effect, and not by damage.
 func (r *Replay) restsOnTheFallen(t *txn, claim *record, base *baseline) bool {
 	return !r.resumed(t) && slices.ContainsFunc(claim.after, func(d dependency) bool {
-		holdsStill := slices.Contains(base.alive, d.Dot) || slices.ContainsFunc(base.holders, func(h holder) bool { return h.dot == d.Dot })
-		return d.needs == mustStand && d.first != 0 && r.undecided(d) == nil && base.fell(d.txn(), d.Seq) && !holdsStill
+		return d.needs == mustStand && d.first != 0 && r.undecided(d) == nil && base.fell(d.txn(), d.Seq) && !base.stillHas(d.Dot)
 	})
 }

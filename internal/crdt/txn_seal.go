@@ -91,7 +91,7 @@ func (f *folder) newSeals(l *incarnation) (seals []Entry) {
 			continue
 		}
 		// Nobody edits an incarnation without having seen its creation.
-		if done[st.guard] = true; e.Kind != Create && f.at.isWhole(e.txn()) {
+		if done[st.guard] = true; e != l.first && f.at.isWhole(e.txn()) {
 			seal := Entry{Incarnation: l.id, Kind: Seal, Writer: e.Writer, Seq: e.txn().Seq, Time: round}
 			if f.term.setBy != nil {
 				seal.Value = string(wire.AppendVarint(wire.AppendVarint(nil, f.term.setBy.Time), f.acceptedBy(e, l.id)))

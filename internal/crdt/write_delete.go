@@ -90,7 +90,7 @@ func (ed *editor) keepDown(l *incarnation) {
 
 // lostToRoot reports whether only the standing claim keeps a plain creation from standing.
 func (s *State) lostToRoot(l *incarnation) bool {
-	if l.fate != lost || l.created == nil || !s.inForce(l.lo) {
+	if l.fate != lost || l.created == nil || !s.inForce(l.createdAt) {
 		return false
 	}
 	for i := l.lo; i < l.hi && s.entries[i].Kind <= Lost; i++ {

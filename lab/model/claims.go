@@ -33,7 +33,7 @@ func (o *outcomes) hasCauseToFall(w *write) bool {
 
 // mayOust reports whether the other edit is a rival of a conditional one, and is not known to have lost.
 func (o *outcomes) mayOust(other, e *edit) bool {
-	rival := other.overlapsClaimOf(e) && !e.saw(other) && !other.saw(e)
+	rival := (other.overlapsClaimOf(e) || e.creates() && other.mayCreate()) && !e.saw(other) && !other.saw(e)
 	return rival && !o.knownToHaveLost(other) && !o.sawItsTwinDeleted(e, other)
 }
 
@@ -109,7 +109,7 @@ func (o *outcomes) mayLoseItsDocument(e *edit) bool {
 
 func (o *outcomes) hasCauseToLoseItsDocument(e *edit) bool {
 	return slices.ContainsFunc(e.basis(), func(c *edit) bool {
-		if c.write != e.write && o.mayHaveBuiltOnALoser(e, c) {
+		if c.write != e.write && o.mayHaveBuiltOnALoser(e, c) && !o.backs(e, c) {
 			return true
 		}
 		return slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool {
@@ -118,11 +118,26 @@ func (o *outcomes) hasCauseToLoseItsDocument(e *edit) bool {
 			}
 			// A later creation is a rival too, for as long as the delete in between has yet to take effect.
 			concurrent := !c.saw(other) && (!other.saw(c) || o.lacksANeed(other.write)) || o.mayMeetAnOldDocument(c)
-			rivalCreation := other.creates() && (other.write.isClaim() || c.write.isClaim()) && concurrent && !o.sawItsTwinDeleted(c, other)
+			rivalCreation := other.mayCreate() && (other.write.isClaim() || c.write.isClaim()) && concurrent && !o.sawItsTwinDeleted(c, other)
 			sawItLose := !c.Conditional && other.outcomeThen(c).quarantined
 			madeRoom := other.ends() || other.TTL > 0 && other.deadline() <= c.time()
 			return rivalCreation && !o.knownToHaveLost(other) || sawItLose || madeRoom && o.mayHaveBuiltOnALoser(c, other)
 		})
+	})
+}
+
+// mayCreate reports whether an edit starts a document, or may be left with that of a creation which may lose.
+func (e *edit) mayCreate() bool {
+	return e.creates() || slices.ContainsFunc(e.found, func(c *edit) bool {
+		return slices.Contains(c.backers, e) && (c.write.isClaim() || c.Op == Retry)
+	})
+}
+
+// backs reports whether an edit must outlast the fall of its document's creation. It need not if an epoch that lacked it
+// may have listed another write to that document, which had no such right.
+func (o *outcomes) backs(e, c *edit) bool {
+	return slices.Contains(c.backers, e) && !c.write.Before.BeforeFormat10 && !slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool {
+		return other.Op == Retry && slices.Contains(other.found, c) && o.inCut.has(other.write) || other.write == c.write && other.Conditional
 	})
 }
 

@@ -101,6 +101,8 @@ type edit struct {
 	mayClear bool
 	// unreliableTime says that a wrong clock may have set its timestamp.
 	unreliableTime bool
+	// backers are the later edits that would have created its document by themselves.
+	backers []*edit
 	// endedBy are the later edits that deleted its document, or found it gone.
 	endedBy []*edit
 	// settledBy are the retries and discards of entries that held some of it.
@@ -165,6 +167,17 @@ func (e *edit) mayEnd() bool { return e.deletes() || e.settles() || e.mayClear }
 // creates reports whether the edit starts a new document.
 func (e *edit) creates() bool {
 	return !e.deletes() && e.Op != Discard && !e.existed
+}
+
+// needsNoCreation reports whether the edit would have created its document by itself. It then never falls with another's unconditional creation of it.
+func (e *edit) needsNoCreation() bool {
+	hasACondition := func(part Edit) bool { return part.Key == e.Key && part.Conditional }
+	return !e.deletes() && !e.settles() && !e.write.Before.BeforeFormat10 && !slices.ContainsFunc(e.write.Edits, hasACondition)
+}
+
+// mayHaveFound reports whether a creation's document may have stood at e's depot.
+func (e *edit) mayHaveFound(c *edit) bool {
+	return !e.missed(c) || e.holds(c) && slices.ContainsFunc(c.backers, func(b *edit) bool { return !e.missed(b) })
 }
 
 // outcomeThen is what had become of another edit of the key, for all that e's writer knew.
@@ -241,8 +254,13 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 	}
 	for _, c := range earlier {
 		ended := func(d *edit) bool { return e.saw(d) && !before.mayHaveClearedTooSoon(d) }
-		if e.existed && c.creates() && !e.missed(c) && !slices.ContainsFunc(c.endedBy, ended) {
+		if e.existed && c.creates() && e.mayHaveFound(c) && !slices.ContainsFunc(c.endedBy, ended) {
 			e.found = append(e.found, c)
+		}
+	}
+	for _, c := range e.found {
+		if e.needsNoCreation() && !c.Conditional {
+			c.backers = append(c.backers, e)
 		}
 	}
 	if e.Op == Retry { // it gives a time to live only where that shortens no document's life

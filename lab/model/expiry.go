@@ -344,7 +344,7 @@ func (k *key) checkExpiry() {
 		return
 	}
 	if k.Expires == 0 {
-		setsNone := func(e *edit) bool { return e.lifts() || e.TTL == 0 && e.creates() }
+		setsNone := func(e *edit) bool { return e.lifts() || e.TTL == 0 && e.mayCreate() }
 		if !slices.ContainsFunc(k.edits, setsNone) {
 			k.fail(Expires, "every write gave the document a deadline, yet it has none")
 		}

@@ -1,0 +1,137 @@
+package crdt
+
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+)
+
+// A batch with a condition may create a document by an edit that has none, as the day's first booking creates the day's counter.
+// So may a retry. That creation may yet fall. A later edit with no condition would have created the document by itself, so it must not fall too.
+//
+// From format 10 on, such an edit backs the creation: it writes a Create of its own in the same incarnation, which stands while any of them does.
+// It is not another incarnation, since the edit must still lose to a delete that it races, and a busy counter would have thousands.
+//
+// A backer may arrive after an epoch has found that all the others fell. So that fold leaves the incarnation vacant, and not lost.
+// Where an epoch has neither that mark nor the first Create, the document was deleted, and a backer counts for nothing.
+
+// isBacking reports whether an entry is a backer's Create, or the mark of a vacant incarnation, which has no writer. Neither is ever listed.
+func isBacking(e *Entry) bool {
+	return e.Kind == Create && e.Value == backingValue
+}
+
+// backingValue is the Value of both.
+const backingValue = "b"
+
+// creation is the change by which an incarnation stands, if it does.
+func (l *incarnation) creation() clock.Dot {
+	if l.created != nil && isBacking(l.created) {
+		return l.created.Dot()
+	}
+	return l.id
+}
+
+// isPlain reports whether an edit with no condition created the incarnation, so that it merges with others.
+func (l *incarnation) isPlain() bool {
+	return l.created != nil && (l.created.Value == "" || isBacking(l.created))
+}
+
+// isByItsCreator reports whether an entry stands or falls with the incarnation's first Create.
+func (l *incarnation) isByItsCreator(e *Entry) bool { return l.first != nil && together(e, l.first) }
+
+// chooseCreation finds the firmest of an incarnation's Creates.
+func (s *State) chooseCreation(l *incarnation) {
+	end := l.lo
+	for l.createdAt = l.lo; end < l.hi && s.entries[end].Kind == Create; end++ {
+		if e := &s.entries[end]; !isBacking(e) {
+			l.first, l.created, l.createdAt = e, e, end
+		} else if e.Writer == 0 {
+			l.wasVacant = true
+		}
+	}
+	if l.first != nil && s.status[l.createdAt].verdict == Waits {
+		return
+	}
+	for i := l.lo; i < end; i++ {
+		e := &s.entries[i]
+		if !isBacking(e) || e.Writer == 0 {
+			continue
+		}
+		counts := l.first != nil || l.wasVacant || s.firmness(i) == inAnEpoch && s.outlook.Covers(l.id)
+		if counts && s.firmness(i) > neverStands && (l.created == nil || s.firmness(i) > s.firmness(l.createdAt)) {
+			l.created, l.createdAt = e, i
+		}
+	}
+}
+
+// The degrees of [State.firmness].
+const (
+	neverStands = iota // or waits
+	mayStand
+	standsForNow
+	standsForGood
+	inAnEpoch
+)
+
+func (s *State) firmness(i int) int {
+	switch e := &s.entries[i]; {
+	case s.mayYetStand(i):
+		return mayStand
+	case !s.inForce(i):
+		return neverStands
+	case s.status[i].mayFall:
+		return standsForNow
+	case e.Guarded || !s.outlook.Committed(e.Dot()):
+		return standsForGood
+	}
+	return inAnEpoch
+}
+
+// back is for an edit with no condition, of a document that exists. It notes the incarnations whose creations the edit can do without.
+// Each writer backs one until an epoch has made it final, since that epoch may lack the others.
+func (ed *editor) back() {
+	for _, l := range ed.roots {
+		firmness := ed.firmness(l.createdAt)
+		if !l.isPlain() || firmness == inAnEpoch || firmness == standsForGood && l.created == l.first || ed.change.rec.owns(l.id) {
+			continue
+		}
+		writesThere := slices.ContainsFunc(ed.out, func(e Entry) bool { return e.Incarnation == l.id && writes(e) })
+		if writesThere && l.id != ed.into { // see [editor.holdOnToTheDeadline]
+			continue
+		}
+		ed.backed = append(ed.backed, l.id)
+		isOurs := func(e Entry) bool { return e.Writer == ed.by.Writer && !e.Guarded }
+		if writesThere && !slices.ContainsFunc(entriesLike(ed.entries, &Entry{Incarnation: l.id, Kind: Create}), isOurs) {
+			ed.emit(Entry{Incarnation: l.id, Kind: Create, Tag: uint64(ed.by.Seq), Time: l.created.Time, Value: backingValue})
+		}
+	}
+	// The creator may have cleared an expired document away, as this edit would have. That is so whatever becomes of either, so it is not guarded.
+	for i := 0; i < len(ed.incarnations) && ed.clears; i++ {
+		if l := &ed.incarnations[i]; l.provisional && ed.wouldMergeAgain(l) && !ed.change.rec.owns(ed.into) {
+			ed.out = append(ed.out, ed.clearing(l, ending{}))
+		}
+	}
+}
+
+// wouldMergeAgain reports whether an incarnation has run out and been taken over, and would be part of the document if it came back.
+func (s *State) wouldMergeAgain(l *incarnation) bool {
+	return l.cleared && l.takenOver && !l.over.overruled && l.isPlain() && s.roots[0].isPlain()
+}
+
+// staysVacant reports whether a backer may yet make a lost incarnation stand: its creations fell, and nothing else has befallen it.
+func (f *folder) staysVacant(l *incarnation) bool {
+	if !l.fell || f.at.NewFormat.Before(epoch.Format10) || !l.isPlain() && !l.wasVacant {
+		return false
+	}
+	for range f.ends(l) {
+		return false
+	}
+	return len(f.leftIn(nil, l)) == 0
+}
+
+// isVacant is the same, for one that the fold has come to.
+func (f *folder) isVacant(l *incarnation) bool {
+	_, found := slices.BinarySearchFunc(f.vacant, l.id, clock.Dot.Compare)
+	return found
+}
