@@ -8,11 +8,11 @@ import (
 )
 
 // A version names what a document shows, and a removal shows nothing. So a field that is claimed and released would leave the
-// document with its old version, on which a second claim could be granted. From format 10 on, a write with a condition leaves
-// an edition where it changes a document that it claims, or removes something. The version includes the latest.
+// document with its old version, on which a second claim could be granted. From format 10 on, a removal
+// leaves an edition, if its write has a condition or its field has been claimed. The version includes the latest.
 //
 // A claim on a version relies on all that wrote that version, whichever fields it goes on to write. So it falls with any
-// of those that may yet fall. If they are many, its edition has a [witness] of them, and the next claim names only the others.
+// of those that may yet fall. If they are many, it leaves an edition with a [witness] of them, and the next claim names only the others.
 
 // An edition is a [Spelling] of no field. So it shows nothing, and a fold keeps only the latest.
 func isEdition(e *Entry) bool { return e.Kind == Spelling && e.Path == noField }
@@ -35,13 +35,23 @@ func (s *State) editionOf(l *incarnation) (latest *Entry) {
 	return latest
 }
 
-// leaveEdition is for an edit, in a write with a condition, of a document that exists. An Expiry moves the version for good by itself.
+// leaveEdition is for an edit of a document that exists.
 func (ed *editor) leaveEdition() {
-	changes := func(e Entry) bool {
-		writes := e.Kind == Value || e.Kind == Shard || e.Kind == Spelling || e.Kind == Object && ed.shown(e.Path) == nil
-		return writes && len(ed.draft.paths) > 0 || e.Kind == Removal && ed.shown(e.Path) != nil
+	var held map[Path]bool
+	isHeld := func(p Path) bool {
+		if held == nil {
+			held = ed.heldFields()
+		}
+		return p.claimedByAny(held)
 	}
-	if !slices.ContainsFunc(ed.out, changes) || slices.ContainsFunc(ed.out, func(e Entry) bool { return e.Kind == Expiry }) {
+	needsOne := func(e Entry) bool {
+		if e.Kind == Removal || e.Kind == Reset {
+			isSetAgain := e.Kind == Reset && ed.change.claims // or else it has a Removal too
+			return !isSetAgain && ed.shown(e.Path) != nil && (ed.change.claims || isHeld(e.Path))
+		}
+		return len(ed.draft.authors.saw) > 0 && (e.Kind == Value || e.Kind == Shard)
+	}
+	if isUnclaimed := !ed.change.claims && ed.entries[0].Incarnation != (clock.Dot{}); isUnclaimed || !slices.ContainsFunc(ed.out, needsOne) {
 		return
 	}
 	e := Entry{Incarnation: ed.into, Path: noField, Kind: Spelling, Time: ed.by.Time}
@@ -136,4 +146,15 @@ func withoutWitness(note Entry) Entry {
 		note.Value = ""
 	}
 	return note
+}
+
+// heldFields is the paths that claims hold in the document, but for the key itself.
+func (s *State) heldFields() map[Path]bool {
+	held := map[Path]bool{}
+	for i := 0; i < len(s.entries) && s.entries[i].Incarnation == (clock.Dot{}); i++ {
+		if e := &s.entries[i]; e.Kind == Claim && e.Path != "" && s.inForce(i) && s.isRoot(holderOf(e).incarnation) {
+			held[e.Path] = true
+		}
+	}
+	return held
 }

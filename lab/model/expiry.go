@@ -3,7 +3,16 @@ package model
 import "slices"
 
 // deadline is when the edit asks for its document to expire.
-func (e *edit) deadline() int64 { return e.time() + e.TTL }
+func (e *edit) deadline() int64 {
+	asked := e.time() + e.TTL
+	if renews := e.existed && e.foundDeadline != 0 && e.foundDeadline <= e.Granted; renews && asked < e.Granted && e.Granted <= asked+maxRenewalLead {
+		return e.Granted
+	}
+	return asked
+}
+
+// maxRenewalLead is how much longer than its time to live a renewal may last, in milliseconds.
+const maxRenewalLead = 3000
 
 // MoveDeadline records that a depot whose clock was wrong has written its deadline for a key again.
 // Its edits may then be overdue from that time on. Only [History.CheckKept] and [History.CheckLapsed] can still judge the key.

@@ -59,9 +59,11 @@ type Edit struct {
 	Key         string
 	Doc         string // JSON
 	Conditional bool
-	OnVersion   bool  // the condition asked for more than that the document exists
-	TTL         int64 // in milliseconds; zero if the edit sets none, and negative if it takes the deadline away
-	Entry       Entry // for a retry or a discard: the entry, as it was listed
+	// Granted is the deadline that its depot recorded, if known. A renewal may count from a timestamp that is a little ahead.
+	Granted   int64
+	OnVersion bool  // the condition asked for more than that the document exists
+	TTL       int64 // in milliseconds; zero if the edit sets none, and negative if it takes the deadline away
+	Entry     Entry // for a retry or a discard: the entry, as it was listed
 }
 
 // Write is one request that a depot took: a single edit, or a batch.

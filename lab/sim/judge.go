@@ -112,7 +112,14 @@ type sending struct {
 }
 
 func (s *swarm) addToRules(w *write, described model.Write) {
-	described.ID = w.last()
+	described.ID, described.Edits = w.last(), slices.Clone(described.Edits)
+	for _, c := range w.changes {
+		for _, e := range c.entries {
+			if nth := int(e.Seq - w.from - 1); e.Kind == crdt.Expiry && nth >= 0 && nth < len(described.Edits) {
+				described.Edits[nth].Granted = e.Deadline()
+			}
+		}
+	}
 	s.rules.Add(described)
 }
 
