@@ -1,6 +1,6 @@
 # A cut-off depot's claim on a key that it had itself just freed is quarantined as `lost-claim`, with no rival
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -32,6 +32,14 @@ fells it, because the incarnation that it began on has gone with the epoch.
 
 It showed in 7 runs of 8, so one pass proves no fix. With --control the epoch comes before the note's deadline, and the booking stands.
 
+## The fix
+
+From format 10 on, a claim on an absent key, or on a field that has no value or has `null`, starts a transaction of its own (`draft.startsAfresh`). So it has its own time and its own conditions. A release that writes a value, such as `"free"`, cannot be told from a renewal, and still does not end the chain.
+
+## What it cost
+
+A depot that claims and releases one key sends a transaction for each turn, where it sent one in all. A bundle of 20,000 bookings went from 15,073 to 15,016 bytes for one depot.
+
 ## The test
 
-`lab/bugs/testdata/claim-on-a-released-key-loses-to-nobody` stages it on real nodes.
+`TestAClaimOnAKeyThatItsDepotFreedInTimeStands`, in `internal/crdt`. `lab/bugs/testdata/claim-on-a-released-key-loses-to-nobody` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A stock of 100.0 reads as -2, on every node and for good, because an order that took from it lost its claim
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -27,6 +27,14 @@ internal/crdt/merge_spelling.go. Increments are added to `100.0` only while a Sp
 Only the first increment writes one (editor.increment in write_field.go calls respellAsInteger if what shows is no integer), and that note
 falls with its batch. Every later increment relied on it.
 
+## The fix
+
+From format 10 on, increments add to any whole number, however it is spelt. One function reads that base for a document, a quarantine entry, a lapsed entry and a retry (`baseReader` in `internal/crdt/counter_base.go`). An increment writes no note, so there is none to fall or to be missed.
+
+## What it cost
+
+An increment of such a number writes one entry fewer. The epoch that moves a swarm to format 10 adds increments to a whole number that they were in conflict with.
+
 ## The test
 
-`lab/bugs/testdata/counter-loses-its-base-when-a-claim-loses` stages it on real nodes.
+`TestIncrementsAddToAWholeNumberHoweverItIsSpelt` and `TestTheSpellingOfANumberChangesNothing`, in `internal/crdt`. `lab/bugs/testdata/counter-loses-its-base-when-a-claim-loses` stages it on real nodes.

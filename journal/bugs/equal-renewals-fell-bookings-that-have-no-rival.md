@@ -1,6 +1,6 @@
 # In a healthy swarm, two or more in a hundred confirmed bookings are undone as `lost-claim`, though each claims a key of its own
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -26,6 +26,19 @@ internal/crdt/deadline_write.go, editor.setExpiry, stamps a renewal a millisecon
 clock. So after two renewals in one millisecond, an Expiry outranks another depot's whose deadline is later. Replay.shortens (deadline_shortening.go)
 then fells that one's batch, for a life that is shorter by a millisecond or so.
 
+## The fix
+
+A renewal that asks for no less time than the last counts its `ttl` from the timestamp that ranks it (`editor.startOfRenewal`). So of equal renewals, the one that governs has the latest deadline. This is in what a writer records, and holds in every format.
+
+## What failed on the way
+
+To add a millisecond at every renewal would let the timestamp run away from the clock at over 1,000 renewals a second. It is now added only where the tie would be lost.
+To have the replay overlook a small shortening would have let the deadline list a part of the batch.
+
+## What it cost
+
+A renewal lasts up to 3 s too long, if the last was made by a clock that is that far ahead. `lab/model` allows just that.
+
 ## The test
 
-`lab/bugs/testdata/equal-renewals-fell-bookings-that-have-no-rival` stages it on real nodes.
+`TestEqualRenewalsFellNoBatch`, in `internal/crdt`. `lab/bugs/testdata/equal-renewals-fell-bookings-that-have-no-rival` stages it on real nodes.

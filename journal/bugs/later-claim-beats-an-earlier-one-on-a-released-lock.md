@@ -1,6 +1,6 @@
 # A cut-off depot's claim on a free lock ousts an earlier claim by the connected majority, if that depot had once held and released the lock
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -26,6 +26,14 @@ With --control the old claim and release are another depot's. Shown in 3 runs of
 internal/crdt/write_change.go, Change.Revise, extends the old transaction past its release, and keeps its time (`c.rec.time = earlier.time`).
 The replay gives the part beyond the cut its turn by that old time.
 
+## The fix
+
+From format 10 on, a claim on an absent key, or on a field that has no value or has `null`, starts a transaction of its own (`draft.startsAfresh`). So it has its own time and its own conditions. A release that writes a value, such as `"free"`, cannot be told from a renewal, and still does not end the chain.
+
+## What it cost
+
+A depot that claims and releases one key sends a transaction for each turn, where it sent one in all. A bundle of 20,000 bookings went from 15,073 to 15,016 bytes for one depot.
+
 ## The test
 
-`lab/bugs/testdata/later-claim-beats-an-earlier-one-on-a-released-lock` stages it on real nodes.
+`TestAClaimAfterAReleaseHasItsOwnTime`, in `internal/crdt`. `TestALockThatChangesHandsStaysSmallInACache` replaces the case of `TestLongChainsOfEditsStaySmall` that required one transaction. `lab/bugs/testdata/later-claim-beats-an-earlier-one-on-a-released-lock` stages it on real nodes.

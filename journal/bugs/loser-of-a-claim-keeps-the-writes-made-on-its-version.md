@@ -1,6 +1,6 @@
 # A worker loses its claim on a job, yet the writes that it made with If-Match of that very claim's version stand, and oust the winner's
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -27,6 +27,14 @@ With --control each batch writes `owner` again. Shown in 3 runs of 3.
 internal/crdt/write.go, claimFields, and txn_claim.go, editor.follow and restOn. A conditional patch rests only on the claims of the fields that it
 writes, though its condition named the version of the whole document.
 
+## The fix
+
+From format 10 on, a claim on a version falls with the transactions that wrote that version (`editor.restOnVersion`). `If-Match: *` does not. `lab/model` checks the rule. See [journal 360](../360-what-a-claim-rests-on.md).
+
+## What it cost
+
+A record names the provisional writers of its version: under 17 in a document of 200 claimed members.
+
 ## The test
 
-`lab/bugs/testdata/loser-of-a-claim-keeps-the-writes-made-on-its-version` stages it on real nodes.
+`TestAClaimFallsWithTheClaimsThatWroteItsVersion` and `TestClaimsOnAWideDocumentsVersionStaySmall`, in `internal/crdt`. `lab/bugs/testdata/loser-of-a-claim-keeps-the-writes-made-on-its-version` stages it on real nodes.

@@ -1,6 +1,6 @@
 # One batch loses its claim, and 40 later writes that raced nothing are quarantined, because its increment happened to create the day's counter
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -26,6 +26,14 @@ With --control the counter's document exists beforehand. Shown in 3 runs of 3.
 internal/crdt/write.go. editor.create guards a plain creation with its batch, and editor.finish makes every later batch need that creation
 to stand. Plain edits lie in the lost incarnation too (merge_incarnation.go, weighIncarnation).
 
+## The fix
+
+From format 10 on, an edit with no condition backs a provisional creation that had none: it writes a Create of its own in the same incarnation, which stands while any of them does (`internal/crdt/merge_backing.go`). `lab/model` checks the rule. See [journal 360](../360-what-a-claim-rests-on.md).
+
+## What it cost
+
+Until the next epoch, one more entry in each batch on such a document, and one for each plain writer. A creation that falls leaves a mark on its key, with a trace of each batch that fell there.
+
 ## The test
 
-`lab/bugs/testdata/one-lost-batch-fells-all-that-add-to-its-new-counter` stages it on real nodes.
+`TestEditsOutlastTheBatchThatCreatedTheirDocument` and `TestEditsOutlastTheBatchThatStartedTheirCounterAfresh`, in `internal/crdt`. `lab/bugs/testdata/one-lost-batch-fells-all-that-add-to-its-new-counter` stages it on real nodes.

@@ -1,6 +1,6 @@
 # Retrying a quarantined increment of -1 turns a live stock of 100.0 into -1, and the 100 is then in no read or list
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -25,6 +25,14 @@ With --control the stock is spelt 100. Shown in 3 runs of 3.
 
 internal/crdt/write_field.go, editor.increment, skips respellAsInteger when it is retrying, takes 100.0 for no counter, and overwrites it.
 
+## The fix
+
+From format 10 on, increments add to any whole number, however it is spelt. One function reads that base for a document, a quarantine entry, a lapsed entry and a retry (`baseReader` in `internal/crdt/counter_base.go`). An increment writes no note, so there is none to fall or to be missed. In the earlier formats a retry now leaves the note that a client's increment does.
+
+## What it cost
+
+An increment of such a number writes one entry fewer. The epoch that moves a swarm to format 10 adds increments to a whole number that they were in conflict with.
+
 ## The test
 
-`lab/bugs/testdata/retried-increment-replaces-a-number-with-a-point` stages it on real nodes.
+`TestIncrementsAddToAWholeNumberHoweverItIsSpelt` and `TestTheSpellingOfANumberChangesNothing`, in `internal/crdt`. `lab/bugs/testdata/retried-increment-replaces-a-number-with-a-point` stages it on real nodes.

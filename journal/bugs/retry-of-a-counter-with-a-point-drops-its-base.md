@@ -1,6 +1,6 @@
 # A balance that read as 505 is quarantined as two entries, and retrying them leaves 5. The 500 is then in no read or list
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -28,6 +28,14 @@ internal/crdt/merge_spelling.go, respellCounters, is applied only to a standing 
 and Lapses.Take (deadline_lapsed.go) lay their cells out without it, so countLeaf finds no integer beneath the increments. In a retry,
 editor.increment (write_field.go) then skips respellAsInteger, and overwrites the "non-integer" 500.0 with the increment.
 
+## The fix
+
+From format 10 on, increments add to any whole number, however it is spelt. One function reads that base for a document, a quarantine entry, a lapsed entry and a retry (`baseReader` in `internal/crdt/counter_base.go`). An increment writes no note, so there is none to fall or to be missed.
+
+## What it cost
+
+An increment of such a number writes one entry fewer. The epoch that moves a swarm to format 10 adds increments to a whole number that they were in conflict with.
+
 ## The test
 
-`lab/bugs/testdata/retry-of-a-counter-with-a-point-drops-its-base` stages it on real nodes.
+`TestIncrementsAddToAWholeNumberHoweverItIsSpelt` and `TestTheSpellingOfANumberChangesNothing`, in `internal/crdt`. `lab/bugs/testdata/retry-of-a-counter-with-a-point-drops-its-base` stages it on real nodes.

@@ -1,6 +1,6 @@
 # Scans, queries and exports give -5 for a counter that a read gives as 115, on every node and for good
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -29,6 +29,19 @@ internal/crdt/merge_spelling.go, respellCounters, passes over a value whose Valu
 document's first values apart from 33 bytes up (storage/snapshot/layout.go, isLongAt), on the assumption that merging never needs
 to read one. A point read clears the pointer as it loads the value, but a scan's loadFar (storage/view/view.go) does not.
 
+## The fix
+
+From format 10 on, increments add to any whole number, however it is spelt. One function reads that base for a document, a quarantine entry, a lapsed entry and a retry (`baseReader` in `internal/crdt/counter_base.go`). An increment writes no note, so there is none to fall or to be missed.
+A walk and a fold load a long value before they merge, if its field has increments (`crdt.WithBases`). In the earlier formats a scan is mended too, and the fold keeps its digest.
+
+## What failed on the way
+
+To keep such numbers out of the cold part was weighed. The converting fold would have had to read every long value, and a difference could not have crossed formats.
+
+## What it cost
+
+Two binary searches for each long value of a document that a scan visits. Not timed.
+
 ## The test
 
-`lab/bugs/testdata/scan-and-export-drop-the-base-of-a-long-number` stages it on real nodes.
+`TestAScanAddsIncrementsToALongNumber`, in `internal/storage/view`. `lab/bugs/testdata/scan-and-export-drop-the-base-of-a-long-number` stages it on real nodes.

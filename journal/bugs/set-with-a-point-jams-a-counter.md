@@ -1,6 +1,6 @@
 # After a set of 20.0 races an increment, the field shows the increment alone, or refuses all increments as "not a counter", even once it has been put as 20
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -26,6 +26,14 @@ With --control the set is spelt 20. Shown in 3 runs of 3.
 internal/crdt/merge_layout.go, countLeaf, adds only to a value that is spelt as an integer. In merge_spelling.go, respellAsInteger
 refuses a value that isApart, and a put of the same number writes only a note that keeps it apart (editor.put, editor.respell).
 
+## The fix
+
+From format 10 on, increments add to any whole number, however it is spelt. One function reads that base for a document, a quarantine entry, a lapsed entry and a retry (`baseReader` in `internal/crdt/counter_base.go`). An increment writes no note, so there is none to fall or to be missed.
+
+## What it cost
+
+An increment of such a number writes one entry fewer. The epoch that moves a swarm to format 10 adds increments to a whole number that they were in conflict with.
+
 ## The test
 
-`lab/bugs/testdata/set-with-a-point-jams-a-counter` stages it on real nodes.
+`TestIncrementsAddToAWholeNumberHoweverItIsSpelt` and `TestTheSpellingOfANumberChangesNothing`, in `internal/crdt`. `lab/bugs/testdata/set-with-a-point-jams-a-counter` stages it on real nodes.

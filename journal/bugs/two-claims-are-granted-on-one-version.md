@@ -1,6 +1,6 @@
 # One node grants two claims on one version, if the first has left no trace in the document
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -16,11 +16,19 @@ Two clients read a version. The first claimed a field with `If-Match`, and relea
 
 `State.Version` hashes the writes that the document shows. Neither a removal nor a claim shows.
 
-## What is left to try
+## What had been thought before
 
 No fix has been tried. The version could include the latest standing claim, which a snapshot keeps. A cache would then have to keep that one out of its annex, whatever verdicts change.
 Every conditional write would change the version, even one that only guards a batch, and so refuse other clients whose reading is still true. It would also change every digest.
 
+## The fix
+
+From format 10 on, a removal leaves an edition if its write has a condition or its field was claimed, and the version includes the latest. A condition that writes nothing leaves none. See [journal 360](../360-what-a-claim-rests-on.md).
+
+## What it cost
+
+One more entry in such a write, and one in the snapshot for each such document.
+
 ## The test
 
-`lab/bugs/testdata/two-claims-are-granted-on-one-version` is expected to fail.
+`TestAVersionNeverReturnsAfterAClaim`, in `internal/crdt`. `lab/bugs/testdata/two-claims-are-granted-on-one-version` stages it on real nodes.

@@ -69,7 +69,6 @@ var causes = []cause{
 			"If a document's version must move on when you release a field, write a value there, and do not remove it.",
 		bugs: []string{
 			"one-lost-batch-fells-all-later-ones-that-delete-its-key",
-			"two-claims-are-granted-on-one-version",
 			"write-on-a-beaten-creation-is-listed-as-deleted",
 			"summed-increments-that-lose-are-on-no-depots-list",
 		},
@@ -82,7 +81,6 @@ var causes = []cause{
 		bugs: []string{
 			"batch-falls-to-the-delete-of-an-unrelated-retry",
 			"delete-of-a-claim-lists-its-retry-with-values-that-it-saw",
-			"edits-fall-with-the-retry-that-created-their-document",
 			"fallen-retry-outlasts-its-discarded-original",
 			"fold-changes-an-empty-documents-version",
 			"fold-lists-a-replaced-increment-with-its-fallen-retry",

@@ -113,8 +113,8 @@ func TestWhichClaimsAreSpent(t *testing.T) {
 		"between an older one and a newer":  {sent: "+a+b", alone: "-a-b +a+c -a-c +a+b", stay: 4, held: "ab"},
 		"edited with no condition":          {alone: "+a+b =a -a-b", stay: 2},
 		"its batch writes another document": {alone: "=c +a=c -a", stay: 2, held: "c"},
-		"a chain on one key":                {alone: "+a ~a -a +a -a", spent: 2},
-		"a chain that goes on meanwhile":    {alone: "+a +b -b", meanwhile: "~a", spent: 1, stay: 1, held: "a"},
+		"a chain on one key":                {alone: "+a -a +a -a", spent: 2},
+		"a chain that goes on meanwhile":    {alone: "+a +b -b", meanwhile: "-a", spent: 1, stay: 1},
 		"a released chain goes on no more":  {alone: "+a -a +b -b", meanwhile: "+a", spent: 2, stay: 1, held: "a"},
 		"claimed again meanwhile":           {sent: "+a+b -a-b", alone: "+a+b -a-b +c -c", meanwhile: "+a+b", spent: 1, stay: 3, held: "ab"},
 	} {
