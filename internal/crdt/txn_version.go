@@ -64,9 +64,9 @@ func (ed *editor) leaveEdition() {
 	ed.emit(e)
 }
 
-// outranking is the earliest timestamp, from now on, with which an entry of the edit is later than another.
+// outranking is a timestamp with which an entry of the edit is later than another. It does not run ahead, however fast one writer writes.
 func (ed *editor) outranking(e *Entry) int64 {
-	if ed.by.Compare(e.Dot()) < 0 {
+	if e.Writer != ed.by.Writer { // which must also pass a copy: see [State.timeOfCopy]
 		return max(ed.by.Time, e.Time+1)
 	}
 	return max(ed.by.Time, e.Time)

@@ -32,7 +32,7 @@ A renewal that asks for no less time than the last counts its `ttl` from the tim
 
 ## What failed on the way
 
-To add a millisecond at every renewal would let the timestamp run away from the clock at over 1,000 renewals a second. It is now added only where the tie would be lost.
+To add a millisecond at every renewal would let the timestamp run away from the clock at over 1,000 renewals a second. It is now added only to another writer's timestamp.
 To have the replay overlook a small shortening would have let the deadline list a part of the batch.
 
 ## What it cost
