@@ -59,7 +59,8 @@ const soleVoterWait = 2 * time.Second
 
 func (r *Replica) awaitTwoDepots(changes []clock.Dot, wait time.Duration, done func(holders []string, safe bool)) {
 	const withTheLeaf = 3
-	hasOneVoter := len(r.manifest.Voters) == 1
+	_, manifest := r.store.Epoch() // the loop may have yet to hear of the first
+	hasOneVoter := len(manifest.Voters) == 1
 	if hasOneVoter && len(r.Members()) <= 1 {
 		done(nil, true)
 		return

@@ -87,7 +87,8 @@ const (
 	lanes
 )
 
-func play(t *testing.T, seed uint64, leaves cast) {
+// play calls each of more at every step.
+func play(t *testing.T, seed uint64, leaves cast, more ...func(*history)) {
 	partial := leaves != wholeLeaves
 	s := newSwarm(t, seed, simnet.Config{TickEvery: 50 * time.Millisecond, JobTime: []time.Duration{0, 30 * time.Millisecond, 300 * time.Millisecond}[seed%3]})
 	s.overlay = overlay.Options{MemtableChanges: pick(s, 64, 1000), RunBytes: pick(s, 0, 16<<10), PieceBytes: pick(s, 0, 64<<10)}
@@ -116,6 +117,9 @@ func play(t *testing.T, seed uint64, leaves cast) {
 		}
 		if partial {
 			h.workPartial()
+		}
+		for _, act := range more {
+			act(h)
 		}
 		if s.rng.IntN(20) == 0 {
 			h.fault(pick(s, s.all()...))
