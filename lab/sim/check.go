@@ -121,7 +121,7 @@ func (d *depot) staged(spans []crdt.Span) {
 		w := &write{writer: span.Writer, from: span.From, to: span.To}
 		if sending := d.sending; sending.write != nil && sending.last() == w.last() {
 			w = sending.write
-			d.s.addToRules(w, sending.described)
+			d.s.addToRules(w, sending.described, span.Rows)
 			d.disk.writes = append(d.disk.writes, d.disk.storing)
 		}
 		d.s.model.add(w, span.Rows)

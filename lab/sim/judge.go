@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
@@ -111,13 +112,12 @@ type sending struct {
 	described model.Write
 }
 
-func (s *swarm) addToRules(w *write, described model.Write) {
+func (s *swarm) addToRules(w *write, described model.Write, rows string) {
 	described.ID, described.Edits = w.last(), slices.Clone(described.Edits)
-	for _, c := range w.changes {
-		for _, e := range c.entries {
-			if nth := int(e.Seq - w.from - 1); e.Kind == crdt.Expiry && nth >= 0 && nth < len(described.Edits) {
-				described.Edits[nth].Granted = e.Deadline()
-			}
+	for r := wire.NewReader(rows); r.Len() > 0; {
+		var e crdt.Entry
+		if crdt.ReadRow(r, &e); e.Kind == crdt.Expiry {
+			described.Edits[e.Seq-w.from-1].Granted = e.Deadline()
 		}
 	}
 	s.rules.Add(described)

@@ -275,16 +275,20 @@ func (t *teller) nextChange(a *actor) crdt.Author {
 	}
 }
 
-// store records the depot's changes up to last.
-func (t *teller) store(a *actor, last clock.Seq, docs ...crdt.Doc) *write {
+func rowsOf(docs []crdt.Doc) string {
 	var rows []byte
 	for _, doc := range docs {
 		for i := range doc.Entries {
 			rows = crdt.AppendRow(rows, doc.Key, &doc.Entries[i])
 		}
 	}
+	return string(rows)
+}
+
+// store records the depot's changes up to last.
+func (t *teller) store(a *actor, last clock.Seq, docs ...crdt.Doc) *write {
 	w := &write{writer: a.writer(), from: a.clock[a.writer()], to: last}
-	t.model.add(w, string(rows))
+	t.model.add(w, rowsOf(docs))
 	t.madeOn[w] = a.epoch
 	if t.current != nil {
 		t.originals[w] = t.current.id
@@ -326,7 +330,7 @@ func (t *teller) write(a *actor, s step) error {
 		return err
 	}
 	w := t.store(a, last, docs...)
-	t.addToRules(w, described)
+	t.addToRules(w, described, rowsOf(docs))
 	after := t.viewOf(a, keys...)
 	for _, e := range described.Edits {
 		t.say("%s%s: %s %s%s %s%s %s => %s", a.name, t.lacks(a), w.last(), e.Op, map[bool]string{true: "!"}[e.Conditional]+map[bool]string{true: "*"}[e.Conditional && !e.OnVersion], e.Key,
