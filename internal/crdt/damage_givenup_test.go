@@ -33,3 +33,14 @@ func TestARetriedValueOutlivesAnOriginalThatIsGivenUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAGivenUpValueIsRecoveredFromBehindAClaim(t *testing.T) {
+	o := newOutage(t, `{"berth":0}`, false, 0)
+	lost := o.changes[o.must(o.away, Patch, `{"berth":4}`).Dot]["k"]
+	o.sync(o.away, o.home)
+	o.mustClaim(o.home, Patch, `{"berth":5}`)
+	o.home.overlay = o.home.overlay.without(func(e Entry) bool { return e.Writer == o.away.writer })
+	if left := o.home.state().Recoverable(lost); len(left) != 1 || left[0].Value != "4" {
+		t.Errorf("it recovers %+v", left)
+	}
+}

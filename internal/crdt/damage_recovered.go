@@ -44,7 +44,7 @@ func (s *State) Recoverable(givenUp []Entry) (left []Entry) {
 	}
 	merged, sets, adds := Resolve(Join(nil, s.entries, givenUp), trial), map[Path]bool{}, map[Path]bool{}
 	for i, e := range merged.entries {
-		if !trial.givenUp[e.Dot()] || !merged.isLive(i) || s.overwritten(&e) {
+		if !trial.givenUp[e.Dot()] || !merged.isLive(i) && !merged.mayShowAgain(i, trial) || s.overwritten(&e) {
 			continue
 		}
 		switch {
@@ -73,6 +73,23 @@ func (s *State) Recoverable(givenUp []Entry) (left []Entry) {
 		}
 	}
 	return left
+}
+
+// mayShowAgain reports whether entry i is a value that a transaction has replaced, where one may yet fall.
+func (s *State) mayShowAgain(i int, trial hadTheyLanded) bool {
+	e := &s.entries[i]
+	if e.Kind.class() != Value || !s.inForce(i) || s.status[i].wear != shadowed {
+		return false
+	}
+	l := s.incarnation(e.Incarnation)
+	for k := l.lo; k < l.hi; k++ {
+		by := &s.entries[k]
+		replaces := (by.Kind == End || by.Path == e.Path) && covers(by.CausalContext, e.Dot()) || sameSort(by, e) && by.Seq > e.Seq
+		if replaces && s.inForce(k) && s.status[k].mayFall && !trial.givenUp[by.Dot()] {
+			return true
+		}
+	}
+	return false
 }
 
 // unseenBy has the fields that the changes on trial would only send to the quarantine, and the objects that

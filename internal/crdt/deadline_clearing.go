@@ -87,7 +87,7 @@ func (s *State) mayBeRevived() bool {
 
 // clear writes a clearing for an incarnation that the writer finds expired.
 func (ed *editor) clear(l *incarnation, detail ending) {
-	detail.takesOver = ed.change.claims && !ed.draft.is(settles)
+	detail.takesOver = detail.takesOver || ed.change.claims && !ed.draft.is(settles)
 	ed.emit(ed.clearing(l, detail))
 }
 
@@ -100,6 +100,11 @@ func (ed *editor) clearing(l *incarnation, detail ending) Entry {
 	needs := anyVerdict
 	if detail.takesOver {
 		needs, detail.witness = mustStand, ed.witnessOf(l)
+		for i := l.lo; i < l.hi && !ed.isBeforeFormat10(); i++ {
+			if ed.mayYetStand(i) {
+				detail.unshown = raise(detail.unshown, ed.entries[i].Dot())
+			}
+		}
 		if ed.draft.flags |= hasLapses; ed.by.Checked {
 			ed.draft.flags |= clockChecked
 		}

@@ -22,7 +22,7 @@ func (s *State) expire(at *Folding) (last *epitaph) {
 		s.hideIfExpired(at.Time)
 	}
 	ed := editor{State: s, found: s, change: new(Change), draft: new(draft)}
-	var ended []clock.Dot
+	var ended, alone []clock.Dot
 	for i := range s.incarnations {
 		switch l := &s.incarnations[i]; {
 		case l.endsBy(at):
@@ -33,6 +33,8 @@ func (s *State) expire(at *Folding) (last *epitaph) {
 			}
 			if !l.cleared {
 				ended = append(ended, l.id)
+			} else if l.mayStandAgain() {
+				alone = append(alone, l.id)
 			}
 		case s.expired && s.lostToRoot(l): // a creation that lost to this one must not stand in its place
 			ed.by.Time = s.Expires()
@@ -53,6 +55,9 @@ func (s *State) expire(at *Folding) (last *epitaph) {
 	s.weigh(Join(nil, valid, Squash(ed.out)), at, at.present())
 	for _, id := range ended {
 		s.incarnation(id).justExpired = true
+	}
+	for _, id := range alone {
+		s.incarnation(id).ranOutAlone = true
 	}
 	return last
 }

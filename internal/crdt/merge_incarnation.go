@@ -38,6 +38,8 @@ type incarnation struct {
 	provisional bool
 	// justExpired says that the fold in hand has ended it. So that is not why any claim on it fell.
 	justExpired bool
+	// ranOutAlone says the same of one that only plain writes had cleared away.
+	ranOutAlone bool
 	// hasEpitaph says that an earlier fold ended it by its deadline, and that nothing has cast doubt on that.
 	hasEpitaph bool
 	// cleared says that it is deleted only by clearings, and takenOver that one of those can never be void.
@@ -68,6 +70,7 @@ type ending struct {
 	keepsOut bool
 	// unshown lists changes that the writer held but did not show, because their
 	// transactions waited or had fallen. The End's causal context does not replace those.
+	// In a takeover it has each writer's last transaction that had lost there already.
 	unshown []clock.Dot
 	witness
 	// took lists the retries whose copies its writer was shown there: see retry_twins.go.

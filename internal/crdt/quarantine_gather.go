@@ -296,6 +296,7 @@ func (q *quarantine) explain() {
 		for i := l.lo; i < l.hi && l.fate == deleted && !l.justExpired; i++ {
 			switch e, h := &q.entries[i], q.ofTxn(i); {
 			case h == nil || h == creator || h.Reason == Orphaned || q.status[i].wear != live:
+			case q.hadLostAlready(l, e):
 			case h.late && forgotten, !forgotten && q.ranOut(l) && e.Kind != Reset && e.Kind != Lost && !(e.Kind == End && endingOf(e).expired):
 				h.Reason = Expired
 			case h.Reason == LostClaim && (e.Kind.isContent() || e.Kind == Shard && !q.endedByItsTxn(e)) && q.racedPlainDelete(l, e):
@@ -309,6 +310,19 @@ func (q *quarantine) explain() {
 			q.held[at-1].Reason = min(Reason(q.entries[lost-1].Value[0]), Recovered)
 		}
 	}
+}
+
+// hadLostAlready reports whether an entry's transaction did not fall because its incarnation ran out. Only a takeover fells any, and not those that it saw lose.
+func (s *State) hadLostAlready(l *incarnation, e *Entry) bool {
+	if s.isBeforeFormat10() {
+		return false
+	}
+	for at := range s.clearings(l) {
+		if covers(endingOf(&s.entries[at]).unshown, e.txn()) {
+			return true
+		}
+	}
+	return l.mayStandAgain() || l.ranOutAlone
 }
 
 // layOut gives the entries their values. All their cells share one allocation, and their leaves another.

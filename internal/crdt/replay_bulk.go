@@ -69,7 +69,7 @@ func (r *Replay) mayPresume(b *bulk, t *txn, rec *record) bool {
 			return false
 		}
 	}
-	return len(rec.parts) > 0 && !r.cut.Covers(t.id) && r.undoneBy(t, rec) == nil
+	return len(rec.parts) > 0 && !r.cut.Covers(t.id) && !r.isDiscarded(t.id) && r.undoneBy(t, rec) == nil
 }
 
 // presume lets such a transaction stand, and keeps its parts to be checked.

@@ -51,6 +51,8 @@ const (
 
 	seriesList = "v" // a life, a path, and a transaction that adds to a series there: see counter_series_claim.go
 
+	discardedList = "C" // a transaction that a discard keeps down: see retry_discard.go
+
 	// These are for replay_releases.go.
 	releaseList    = "E" // a life, and the turn of a standing claim on its key that found it
 	unreleasedList = "K" // a life, and the turn of a contender that found no such claim before it

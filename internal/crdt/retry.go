@@ -46,6 +46,8 @@ const (
 	namesClaims
 	// ofALostClaim says that the entry was a transaction which had fallen. So while the Settle stands, that has.
 	ofALostClaim
+	// keepsClaimsDown marks a discard from format 10 on: see retry_discard.go.
+	keepsClaimsDown
 )
 
 // settling is the detail of a Settle entry.

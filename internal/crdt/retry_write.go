@@ -118,6 +118,8 @@ func fieldsOf(p Path, leaves []leaf) (fields []field, rest []leaf) {
 func (ed *editor) settleFlagsFor(h *Held) (flags settleFlags) {
 	if ed.retrying {
 		flags |= retries
+	} else if !ed.isBeforeFormat10() {
+		flags |= keepsClaimsDown
 	}
 	if ed.inBulk != nil {
 		flags |= inBulk

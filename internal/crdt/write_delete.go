@@ -14,6 +14,8 @@ func (ed *editor) endAll(claimed, deletes bool) {
 	if deletes && !claimed && len(ed.roots) > 0 {
 		restsOn = ed.endsToRestOn()
 	}
+	// From format 10 on, a plain delete holds even if the key only seems to be absent.
+	holds := deletes && !claimed && !ed.draft.is(settles) && !ed.isBeforeFormat10()
 	for k := range ed.incarnations {
 		l := &ed.incarnations[k]
 		switch {
@@ -22,19 +24,21 @@ func (ed *editor) endAll(claimed, deletes bool) {
 				ed.draft.incarnation = l.id
 			}
 			if ed.expired {
-				ed.clear(l, ending{claimed: claimed, deletes: deletes})
+				ed.clear(l, ending{claimed: claimed, deletes: deletes, takesOver: holds})
 			} else {
 				ed.end(l, claimed)
 			}
 		case deletes && !ed.expired && ed.goesByTheDocumentsDeadline(l): // its deadline goes with the document, and it would come back
 			ed.endUnshown(l, claimed)
+		case holds && l.mayStandAgain() && !ed.change.claims: // which has taken it over already
+			ed.clear(l, ending{deletes: true, takesOver: true})
 		case l.cleared:
 			if deletes && len(ed.roots) > 0 {
 				ed.keepCleared(l)
 			}
 		case restsOn[l.id] != nil:
 			ed.change.dependOn(ed.State, restsOn[l.id], mustStand)
-		case l.provisional && !claimed && deletes && len(ed.roots) > 0: // it must not come back if the claim that ended it falls
+		case l.provisional && !claimed && deletes && (len(ed.roots) > 0 || holds && (!ed.change.claims || ed.hasFewEnds(l))): // it must not come back if the claim that ended it falls
 			ed.endAgain(l)
 		case !claimed && deletes && ed.mayYetMerge(l):
 			ed.keepOut(l)
@@ -101,6 +105,11 @@ func (s *State) lostToRoot(l *incarnation) bool {
 	return true
 }
 
+// hasFewEnds bounds what batches that delete an absent key, again and again, can add to one incarnation.
+func (s *State) hasFewEnds(l *incarnation) bool {
+	return len(slices.Collect(s.ends(l))) < manyBatches
+}
+
 // endAgain takes away for good what transactions have taken from an incarnation.
 // What they had not seen stays in quarantine.
 func (ed *editor) endAgain(l *incarnation) {
@@ -121,10 +130,15 @@ func (ed *editor) endAgain(l *incarnation) {
 	ed.emit(end)
 	for lo := l.lo; lo < l.hi; lo = fieldEnd(ed.entries, lo) {
 		if hi := fieldEnd(ed.entries, lo); ed.isCounter(hi) {
-			seen := ed.unite(lo, hi, func(i int) bool { return ed.inForce(i) && ed.entries[i].Kind == Reset })
-			ed.emit(Entry{Incarnation: l.id, Path: ed.entries[lo].Path, Kind: Reset, Time: ed.by.Time, Value: seen.encode()})
+			ed.resetAgain(lo, hi)
 		}
 	}
+}
+
+// resetAgain takes the increments that the Resets in the field from lo to hi have taken.
+func (ed *editor) resetAgain(lo, hi int) {
+	seen := ed.unite(lo, hi, func(i int) bool { return ed.inForce(i) && ed.entries[i].Kind == Reset })
+	ed.emit(Entry{Incarnation: ed.entries[lo].Incarnation, Path: ed.entries[lo].Path, Kind: Reset, Time: ed.by.Time, Value: seen.encode()})
 }
 
 // fewestUnshown shortens an End's list, in place. A change that its causal context does not cover is no

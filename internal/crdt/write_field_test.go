@@ -1,6 +1,7 @@
 package crdt
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -29,5 +30,49 @@ func TestAFieldGoesOnNamingARivalByTheSameDot(t *testing.T) {
 	patch(visitor, owner, "elsewhere")
 	if again := patch(owner, visitor, "k"); len(first) != 1 || !slices.Equal(again, first) {
 		t.Errorf("it named %v, and then %v", first, again)
+	}
+}
+
+func TestAnEditLeavesTheConflictsOfFieldsThatItDoesNotChange(t *testing.T) {
+	playStories(t, map[string]string{
+		"a removed counter has beaten it": `
+			1 increment {"fee":10}
+			heal
+			2 patch {"fee":50}
+			1 patch {"fee":null}
+			heal
+			3 put {"ship":1}
+			heal => conflict /fee=50; {"ship":1}
+			3 patch {"fee":null}
+			heal => {"ship":1}`,
+		"an object has beaten it": `
+			1 put {"cargo":{"tons":5}}
+			heal
+			2 patch {"cargo":"seized"}
+			1 patch {"cargo":{"tons":6}}
+			heal
+			3 increment {"cargo":{"scans":1}}
+			heal => conflict /cargo="seized"; {"cargo":{"scans":1,"tons":6}}
+			3 put {"cargo":{}}
+			heal => conflict /cargo="seized"; {"cargo":{}}
+			3 patch {"cargo":{}}
+			heal => {"cargo":{}}`,
+	})
+}
+
+func TestAnOverwrittenValueNeverReturns(t *testing.T) {
+	s := newSwarm(t, 1, 12)
+	for n := range 300 {
+		r := s.anyone()
+		if n%2 == 0 {
+			r = s.replicas[0]
+		}
+		s.must(r, Patch, fmt.Sprintf(`{"status":"%d"}`, n))
+		for _, other := range s.replicas {
+			s.send(r, other, r.writer, true)
+		}
+		if conflicts := r.state().Conflicts(); len(conflicts) > 0 {
+			t.Fatalf("after %d writes in turn, the conflicts are %+v", n+1, conflicts)
+		}
 	}
 }

@@ -46,9 +46,9 @@ func (o *outcomes) mayFell(other, e *edit) bool {
 // mayTear reports whether d may end the document that e edits, without having seen it.
 func (o *outcomes) mayTear(d, e *edit) bool {
 	// Only a write with a condition ends an expired document for certain. Otherwise that is left to its deadline.
-	mayEnd := d.deletes() && d.existed || d.settles() || d.mayClear && d.write.isClaim()
+	mayEnd := d.deletes() && d.existed || d.settles() || d.mayClear && d.takesOver()
 	// But a plain delete of one also takes for good what an earlier conditional delete had taken at its depot.
-	mayEnd = mayEnd || d.deletes() && d.mayClear && slices.ContainsFunc(o.history.edits[d.Key][:d.index], func(earlier *edit) bool {
+	mayEnd = mayEnd || d.deletes() && slices.ContainsFunc(o.history.edits[d.Key][:d.index], func(earlier *edit) bool {
 		return earlier.ends() && earlier.write.isClaim() && !d.missed(earlier) && !earlier.saw(e)
 	})
 	// A plain delete also ends a plain creation that has lost at its depot, if that could merge with the document. One that waits there stands.

@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"maps"
 	"math/big"
 	"slices"
 	"strings"
@@ -451,7 +452,7 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 		wasOnShow := e.shown[v.atom] && !mayBeAnothers && (other.write == e.write || !slices.ContainsFunc(e.write.edits, inThisBatch))
 		// If several writes had the atom, it may be another's that is in quarantine.
 		replacedAlready := sources[v.atom] > 1 && !then.fell && !then.quarantined && slices.ContainsFunc(v.mayReplace, e.holds)
-		if e.writesOver(v) && (e.knowsOf(v) || replacedAlready) {
+		if e.writesOver(v) && !e.leavesInConflict(v) && (e.knowsOf(v) || replacedAlready) {
 			v.mayReplace = append(v.mayReplace, e)
 		}
 		if wasOnShow && sources[v.atom] == 1 {
@@ -470,6 +471,18 @@ func (e *edit) writesOver(v *value) bool {
 		return !slices.Contains(e.atoms, v.atom) || overlapsAny(e.changes, v.path)
 	}
 	return overlapsAny(e.changes, v.path) || !v.increment && overlapsAny(e.mayChange, v.path)
+}
+
+// leavesInConflict reports whether the edit found another depot's value beaten, and changed nothing there, or only the members of the object that beat it.
+func (e *edit) leavesInConflict(v *value) bool {
+	_, isBeaten := e.write.Before.Keys[e.Key].Conflicts[strings.TrimSuffix(string(v.path), "/")]
+	found := fields(e.write.Before.Keys[e.Key].Doc)
+	isAtOrAbove := func(p path) bool { return len(p) <= len(v.path) && p.overlaps(v.path) }
+	isBeneath := func(p path) bool { return len(p) > len(v.path) && p.overlaps(v.path) }
+	changed := slices.Concat(e.changes, e.mayChange)
+	keepsItsForm := slices.ContainsFunc(slices.Collect(maps.Keys(found)), isBeneath) || !overlapsAny(changed, v.path)
+	isAlone := len(e.write.Edits) == 1 && !e.write.Before.BeforeFormat10
+	return isAlone && isBeaten && e.shown[v.atom] && !e.sameDepot(v.edit) && keepsItsForm && !slices.ContainsFunc(changed, isAtOrAbove)
 }
 
 func (e *edit) wasShown(v *value) bool { return e.shown[v.atom] }

@@ -122,6 +122,11 @@ func (o *outcomes) horizon(key string) int64 {
 // lifts reports whether the edit takes its document's deadline away.
 func (e *edit) lifts() bool { return e.TTL < 0 || e.TTL == 0 && e.Op == Put }
 
+// takesOver reports whether a document that the edit finds expired stays gone, even if it had been renewed.
+func (e *edit) takesOver() bool {
+	return e.write.isClaim() || e.Op == Delete && !e.write.Before.BeforeFormat10
+}
+
 // mayBeTakenOver reports whether a conditional write may have found the document expired by e's deadline,
 // or followed a write that did. It then beats the renewals that no epoch held.
 func (k *key) mayBeTakenOver(e *edit) bool {
@@ -129,7 +134,7 @@ func (k *key) mayBeTakenOver(e *edit) bool {
 		clearedIt := func(d *edit) bool {
 			return (d == c || c.holds(d)) && (e.wasClearedBy(d) || !d.existed && slices.Contains(e.endedBy, d))
 		}
-		return c.write.isClaim() && k.mayStand(c) && slices.ContainsFunc(k.history.edits[k.name], clearedIt)
+		return c.takesOver() && k.mayStand(c) && slices.ContainsFunc(k.history.edits[k.name], clearedIt)
 	})
 }
 
@@ -166,7 +171,7 @@ func (k *key) findOverdue() (overdue []*edit) {
 func (k *key) isPast(deadline int64) bool {
 	return deadline <= k.Now || k.anEpochIsPast(deadline) || slices.ContainsFunc(k.edits, func(c *edit) bool {
 		restsOnIt := func(claim *edit) bool {
-			return claim.write.isClaim() && (claim == c || claim.holds(c)) && k.mayStand(claim) && k.mayPassForHonest(claim, deadline)
+			return claim.takesOver() && (claim == c || claim.holds(c)) && k.mayStand(claim) && (!claim.write.isClaim() || k.mayPassForHonest(claim, deadline))
 		}
 		return !c.existed && c.time() >= deadline && (c.time() <= k.Now+slack || slices.ContainsFunc(k.edits, restsOnIt))
 	})

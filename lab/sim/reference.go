@@ -477,6 +477,9 @@ func (o outlook) plan(r *request, writer clock.WriterID) (*write, api.Code) {
 		if r.entry != "" && !slices.Contains(doc.Quarantined, r.entry) {
 			return nil, api.CodeNotFound
 		}
+		if id, _ := view.ParseQuarantineID(r.entry); e.Op == opDiscard && o.state(e.Key).CheckDiscard(id.In(o.state(e.Key))) != nil {
+			return nil, api.CodeConflict
+		}
 		// The workload puts no condition on a key that the same batch has already edited.
 		if !touched[e.Key] && !e.Allows(doc.Doc != nil, doc.Version) {
 			return nil, api.CodePreconditionFailed

@@ -195,7 +195,7 @@ func refusal(key string, err error) error {
 		code = api.CodeNotACounter
 	case errors.Is(err, crdt.ErrOverflow):
 		code = api.CodeOverflow
-	case errors.Is(err, crdt.ErrNotInBulk):
+	case errors.Is(err, crdt.ErrNotInBulk), errors.Is(err, crdt.ErrMayTakeEffect):
 		code = api.CodeConflict
 	case errors.Is(err, crdt.ErrSettled):
 		code = api.CodeNotFound
@@ -215,7 +215,12 @@ func (s *Store) RetryInBulk(client context.Context, id, idempotencyKey string) (
 
 // Discard drops a quarantine entry.
 func (s *Store) Discard(client context.Context, id, idempotencyKey string) (Receipt, error) {
-	return s.settle(client, "discard", id, idempotencyKey, infallibly((*crdt.Change).Discard))
+	return s.settle(client, "discard", id, idempotencyKey, func(c *crdt.Change, key string, s *crdt.State, h *crdt.Held, by crdt.Author) ([]crdt.Entry, error) {
+		if err := s.CheckDiscard(h); err != nil {
+			return nil, err
+		}
+		return c.Discard(key, s, h, by), nil
+	})
 }
 
 // settler makes the entries that retry or discard a quarantine entry.

@@ -1,0 +1,61 @@
+package crdt
+
+import "testing"
+
+func TestAPlainDeleteHoldsThoughAnEarlierOneLoses(t *testing.T) {
+	playStory(t, `
+		1 put {"passport":1,"berth":1}
+		heal
+		1 claim-patch {"berth":2}
+		2 claim-delete
+		2 delete
+		heal => deleted 1 {"berth":2}; lost-claim 2 {}`)
+}
+
+func TestAPlainDeleteHoldsThoughItMissedARenewal(t *testing.T) {
+	for _, putFirst := range []bool{false, true} {
+		o := newOutage(t, `{"holder":1}`, false, minute)
+		o.writeFor(o.home, Patch, `{}`, false, day)
+		if o.now += 2 * minute; putFirst {
+			o.must(o.away, Put, `{"holder":2}`)
+		}
+		o.must(o.away, Delete, ``)
+		o.ends(`expired 1 {"holder":1}`)
+	}
+}
+
+func TestAWriteReplacesWhatALostBatchHadDeleted(t *testing.T) {
+	for op, want := range map[Op]string{Put: `{"berth":4,"draft":null}`, Patch: `{"berth":4,"n":5}`} {
+		o := newOutage(t, `{"draft":true,"berth":1}`, false, day)
+		o.must(o.away, Increment, `{"n":5}`)
+		o.batch(o.home, o.edit("crane", Put, `{}`, true, 0))
+		o.batch(o.away, o.edit("crane", Put, `{}`, true, 0), o.edit("k", Delete, ``, false, 0))
+		o.must(o.away, op, `{"berth":4,"draft":null}`)
+		if o.ends(`lost-claim 3 {}; ` + want); (o.home.state().Expires() == 0) != (op == Put) {
+			t.Errorf("after edit %d, the deadline is %d", op, o.home.state().Expires())
+		}
+	}
+}
+
+func TestACounterStaysResetThoughARenewalWasMissed(t *testing.T) {
+	o := newOutage(t, "", false, 0)
+	o.must(o.home, Increment, `{"n":100}`)
+	o.writeFor(o.home, Patch, `{"n":0}`, false, minute)
+	o.heal()
+	o.writeFor(o.home, Increment, `{"n":1}`, false, day)
+	o.now += 2 * minute
+	o.writeFor(o.away, Put, `{"n":0}`, false, day)
+	o.ends(`conflict /n=0; {"n":1}`)
+}
+
+func TestALostClaimKeepsItsReasonWhenItsKeyIsUsedAgain(t *testing.T) {
+	for _, claim := range []bool{false, true} {
+		o := newOutage(t, `{}`, false, minute)
+		o.mustClaim(o.home, Patch, `{"by":1}`)
+		o.mustClaim(o.away, Patch, `{"by":3}`)
+		o.sync(o.away, o.home)
+		o.now += 2 * minute
+		o.writeFor(o.home, Put, `{}`, claim, 0)
+		o.ends(`lost-claim 3 {"by":3}; {}`)
+	}
+}
