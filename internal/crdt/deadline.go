@@ -189,7 +189,7 @@ func (s *State) isSpentTouch(e *Entry) bool {
 
 // isDue reports whether an entry goes with its document when a term is over.
 func (s *State) isDue(e *Entry, t *term) bool {
-	seen := slices.Contains(t.incarnations, e.Incarnation) && covers(t.setBy.CausalContext, e.Dot()) && !slices.Contains(t.spared, e.Dot())
+	seen := t.speaksOf(e.Incarnation) && covers(t.setBy.CausalContext, e.Dot()) && !slices.Contains(t.spared, e.Dot())
 	return seen || s.deadlineKnownTo(e, t.deadline, 0) != 0
 }
 

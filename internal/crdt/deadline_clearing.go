@@ -110,11 +110,16 @@ func (ed *editor) clearing(l *incarnation, detail ending) Entry {
 		}
 		ed.draft.lapses = append(ed.draft.lapses, lapse{incarnation: l.id, setBy: setBy.Dot(), setAt: setBy.Time, deadline: l.over.deadline})
 	}
+	var slot uint64
+	if !detail.takesOver && ed.borrows(l) {
+		slot, detail.witness = uint64(ed.by.Seq), lifetimeOf(setBy).witness
+		detail.borrowed, detail.setAt, detail.deadline = true, setBy.Time, l.over.deadline
+	}
 	c.dependOn(ed.State, setBy, needs) // without it, the clearing would seem void
 	c.dependOn(ed.State, l.created, anyVerdict)
 	c.waits = true
 	// Another depot's clock may have been the first to pass the deadline.
-	return Entry{Incarnation: l.id, Kind: End, Writer: ed.by.Writer, Seq: ed.by.Seq, Time: max(ed.by.Time, l.over.deadline), Value: detail.encode()}
+	return Entry{Incarnation: l.id, Kind: End, Writer: ed.by.Writer, Tag: slot, Seq: ed.by.Seq, Time: max(ed.by.Time, l.over.deadline), Value: detail.encode()}
 }
 
 // keepCleared makes sure that an expired document does not oust a later one, should the transaction that cleared it away fall.

@@ -26,6 +26,9 @@ func (ed *editor) displacedExpiries() (displaced []Entry) {
 		for at := range s.clearings(l) {
 			carries = carries || s.entries[at].Time > ed.by.Time
 		}
+		if l.over.setBy == l.expiry && ed.borrows(l) && !ed.change.claims && !s.hasANoticeOf(l) {
+			ed.clear(l, ending{})
+		}
 		if carries && !slices.ContainsFunc(displaced, func(e Entry) bool { return e.Dot() == l.expiry.Dot() }) {
 			e, t := *l.expiry, lifetimeOf(l.expiry)
 			t.displaced = nil

@@ -71,7 +71,7 @@ func (f *folder) keepLifetimes(l *incarnation, head int) {
 		// One that raced the deadline may contest it, even if its own entry has been discarded.
 		case hasValues && f.isLive(i) || e.Kind == Expiry && f.term.deadline != 0 && !f.isDue(&e, &f.term):
 			t := lifetimeOf(&e)
-			t.incarnations = nil // it can never set the deadline again
+			t.incarnations, t.hidden = nil, nil // it can never set the deadline again
 			e.Value, e.CausalContext = t.encode(), nil
 			f.keep(e)
 		}

@@ -29,6 +29,9 @@ func (l *lifespan) isShortenedBy(e *Entry, batch clock.Dot) bool {
 	if t.deadline == 0 || l.setBy.deadline != 0 && l.setBy.deadline <= t.deadline {
 		return false
 	}
+	if t.ttl == borrowedTTL {
+		return slices.Contains(l.incarnations, e.Incarnation) && !t.sawStanding(batch) && !l.gone.sawStanding(e.Dot())
+	}
 	sawIt := t.sawStanding(batch) || e.Writer == batch.Writer && e.Seq >= batch.Seq
 	return !sawIt && (slices.Contains(l.incarnations, e.Incarnation) || !l.gone.sawStanding(e.Dot()))
 }
@@ -75,7 +78,7 @@ func (ed *editor) holdOnToTheDeadline() {
 		return
 	}
 	for hidden := range ed.expiriesIn(ed.roots) {
-		if hidden.Incarnation != setBy.Incarnation && outlasts(setBy, endOfLife(hidden)) {
+		if !ed.isBeforeFormat10() || hidden.Incarnation != setBy.Incarnation && outlasts(setBy, endOfLife(hidden)) { // it may not have heard of the earlier one
 			if c.borrowsADeadline = true; c.spansKeys {
 				ed.acceptDeadlineIn(ed.incarnation(setBy.Incarnation))
 			}
@@ -108,6 +111,7 @@ func (ed *editor) noteGoneDeadlines() {
 			ed.restOnItsAbsence(l)
 		}
 	}
+	ed.noteBorrowed()
 	span.gone.tidy()
 }
 

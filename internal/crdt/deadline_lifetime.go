@@ -23,6 +23,8 @@ type lifetime struct {
 	// incarnations is those that made up the document which an Expiry's writer saw. Its deadline
 	// and its causal context apply to them. It is empty if that would say nothing.
 	incarnations []clock.Dot
+	// hidden is those that its writer had seen deleted or expire, and that a verdict may bring back. Its causal context applies to them too.
+	hidden []clock.Dot
 	// spared lists changes that the entry would seem to make due, and does not. For an Expiry, its writer
 	// held them but was not shown them. For a Touch, they are its writer's own, and raced the deadline.
 	spared []clock.Dot
@@ -59,6 +61,11 @@ type acceptance struct {
 	deadline int64
 }
 
+// speaksOf reports whether an Expiry's causal context applies to an incarnation.
+func (t *lifetime) speaksOf(id clock.Dot) bool {
+	return slices.Contains(t.incarnations, id) || slices.Contains(t.hidden, id)
+}
+
 // dueLaterBy is the deadline that an earlier Touch had accepted for an entry which this one excepts, or zero.
 func (t *lifetime) dueLaterBy(e *Entry) int64 {
 	if e.Kind == Shard {
@@ -83,9 +90,12 @@ func (t *lifetime) headOf(shard *Entry) head {
 func (t lifetime) encode() string {
 	b := wire.AppendVarint(wire.AppendVarint(wire.AppendVarint(nil, t.deadline), t.ttl), t.earliest)
 	b = wire.AppendVarint(b, t.unsureUntil)
-	hasLists := len(t.incarnations)+len(t.spared)+len(t.denies)+len(t.cleared)+len(t.saw)+len(t.felled)+len(t.heads)+len(t.displaced) > 0 || t.putOff != 0
+	hasLists := len(t.incarnations)+len(t.hidden)+len(t.spared)+len(t.denies)+len(t.cleared)+len(t.saw)+len(t.felled)+len(t.heads)+len(t.displaced) > 0 || t.putOff != 0
 	if hasLists || t.exclusive || t.inherited || t.relative {
-		b = append(b, trait(t.exclusive)|trait(t.inherited)<<1|trait(t.relative)<<2)
+		b = append(b, trait(t.exclusive)|trait(t.inherited)<<1|trait(t.relative)<<2|trait(len(t.hidden) > 0)<<3)
+	}
+	if len(t.hidden) > 0 {
+		b = clock.AppendDots(b, t.hidden)
 	}
 	if hasLists {
 		b = clock.AppendDots(clock.AppendDots(clock.AppendDots(b, t.incarnations), t.spared), t.denies)
@@ -114,8 +124,10 @@ func lifetimeOf(e *Entry) lifetime {
 	t := lifetime{deadline: r.Varint(), ttl: r.Varint(), earliest: r.Varint(), unsureUntil: r.Varint()}
 	if r.Len() > 0 {
 		flags := r.Byte()
-		if t.exclusive, t.inherited, t.relative = flags&1 != 0, flags&2 != 0, flags&4 != 0; flags > 7 {
+		if t.exclusive, t.inherited, t.relative = flags&1 != 0, flags&2 != 0, flags&4 != 0; flags > 15 {
 			r.Fail()
+		} else if flags&8 != 0 {
+			t.hidden = clock.ReadDots(r)
 		}
 	}
 	if r.Len() > 0 {

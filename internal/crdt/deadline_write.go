@@ -17,7 +17,7 @@ func (ed *editor) setExpiry(deadline int64, absolute bool) {
 	e := Entry{Incarnation: ed.into, Kind: Expiry, Time: ed.by.Time}
 	if start, renews := ed.startOfRenewal(present, ttl); renews && !absolute {
 		e.Time, deadline = start, start+ttl
-	} else if present != nil && ed.isBeforeFormat10() {
+	} else if present != nil && (ed.isBeforeFormat10() || !ed.change.rec.owns(present.Dot())) {
 		e.Time = max(e.Time, present.Time+1)
 	} else if present != nil {
 		e.Time = ed.outranking(present)
@@ -36,35 +36,46 @@ func (ed *editor) setExpiry(deadline int64, absolute bool) {
 	// What is due by a shorter deadline may not stay so: its writer, or an epoch, may go on to the present one.
 	shortens := deadline < endOfLife(present)
 	for k := 0; k < len(ed.roots) && deadline != 0; k++ {
-		l := ed.roots[k]
-		var named []clock.Dot
-		for i := l.hi - 1; i >= l.lo; i-- {
-			seen := &ed.entries[i]
-			if !seen.Kind.isContent() || !ed.inForce(i) || ed.status[i].wear == removed && seen.Kind != Expiry || covers(named, seen.Dot()) {
-				continue
+		e.CausalContext = joinContexts(e.CausalContext, ed.makeAllDue(ed.roots[k], deadline, shortens))
+	}
+	// Its witness has the batches there, so they do not fall to it. Then it must not list them.
+	for old, l := range ed.hiddenIncarnations {
+		if deadline != 0 && !t.exclusive && old.mayComeBackByAVerdict(l) {
+			if named := old.makeAllDue(l, deadline, true); len(named) > 0 {
+				e.CausalContext, t.hidden = joinContexts(e.CausalContext, named), append(t.hidden, l.id)
 			}
-			ownEarlier := seen.Writer == ed.by.Writer && l.id == ed.into // the new Expiry speaks for those
-			if !ownEarlier && (shortens || ed.deadlineKnownTo(seen, deadline, 0) == 0) {
-				named = raise(named, seen.Dot())
-			}
-		}
-		e.CausalContext = joinContexts(e.CausalContext, named)
-		for lo := l.lo; lo < l.hi; lo = fieldEnd(ed.entries, lo) {
-			ed.makeDue(lo, fieldEnd(ed.entries, lo), deadline, shortens)
 		}
 	}
 	for k := 0; k < len(ed.roots) && (len(ed.roots) > 1 || len(e.CausalContext) > 0); k++ {
 		t.incarnations = append(t.incarnations, ed.roots[k].id)
 	}
-	for i := 0; i < len(ed.entries) && ed.guarded && len(e.CausalContext) > 0; i++ {
-		held := &ed.entries[i]
-		seemsSeen := slices.Contains(t.incarnations, held.Incarnation) && covers(e.CausalContext, held.Dot())
-		if !ed.inForce(i) && held.Kind.isContent() && seemsSeen && !slices.Contains(t.spared, held.Dot()) {
+	for i := 0; i < len(ed.found.entries) && ed.found.guarded && len(e.CausalContext) > 0; i++ {
+		held := &ed.found.entries[i]
+		seemsSeen := t.speaksOf(held.Incarnation) && covers(e.CausalContext, held.Dot())
+		if !ed.found.inForce(i) && held.Kind.isContent() && seemsSeen && !slices.Contains(t.spared, held.Dot()) {
 			t.spared = append(t.spared, held.Dot())
 		}
 	}
 	e.Value = t.encode()
 	ed.emit(e)
+}
+
+// makeAllDue does that for an incarnation. It returns the names that the Expiry needs.
+func (ed *editor) makeAllDue(l *incarnation, deadline int64, shortens bool) (named []clock.Dot) {
+	for i := l.hi - 1; i >= l.lo; i-- {
+		seen := &ed.entries[i]
+		if !seen.Kind.isContent() || !ed.inForce(i) || ed.status[i].wear == removed && seen.Kind != Expiry || covers(named, seen.Dot()) {
+			continue
+		}
+		ownEarlier := seen.Writer == ed.by.Writer && l.id == ed.into // the new Expiry speaks for those
+		if !ownEarlier && (shortens || ed.deadlineKnownTo(seen, deadline, 0) == 0) {
+			named = raise(named, seen.Dot())
+		}
+	}
+	for lo := l.lo; lo < l.hi; lo = fieldEnd(ed.entries, lo) {
+		ed.makeDue(lo, fieldEnd(ed.entries, lo), deadline, shortens)
+	}
+	return named
 }
 
 // maxRenewalLeadMs is how far apart two clocks may be without either being corrected.

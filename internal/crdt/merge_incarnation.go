@@ -62,6 +62,9 @@ type ending struct {
 	// void. One that deletes was left by a delete, and not on the way to a new document.
 	clears, takesOver, deletes bool
 	setBy                      clock.Dot // in a clearing, the change whose deadline it went by
+	// borrowed says that this lies in another incarnation. SetAt and deadline are then its own: see deadline_borrowed.go.
+	borrowed        bool
+	setAt, deadline int64
 	// contested says that the writer of a clearing saw another creation contest that deadline: see [editor.keepContests].
 	contested bool
 	// losers has, in a clearing, each writer's last plain creation that was seen to have lost. Those contest nothing while they stay so.
@@ -81,8 +84,8 @@ type ending struct {
 func (d ending) isPlainDelete() bool { return !d.claimed && (d.deletes || !d.clears) }
 
 // flags lists the ending's bits, lowest first.
-func (d *ending) flags() [7]*bool {
-	return [...]*bool{&d.claimed, &d.expired, &d.clears, &d.takesOver, &d.deletes, &d.contested, &d.keepsOut}
+func (d *ending) flags() [8]*bool {
+	return [...]*bool{&d.claimed, &d.expired, &d.clears, &d.takesOver, &d.deletes, &d.contested, &d.keepsOut, &d.borrowed}
 }
 
 func (d ending) encode() string {
@@ -98,6 +101,9 @@ func (d ending) encode() string {
 	b := clock.AppendDots([]byte{bits}, d.unshown)
 	if d.clears {
 		b = clock.AppendDots(d.setBy.Append(b), d.losers)
+	}
+	if d.borrowed {
+		b = wire.AppendVarint(wire.AppendVarint(b, d.setAt), d.deadline)
 	}
 	if len(d.saw)+len(d.took) > 0 {
 		b = clock.AppendDots(clock.AppendDots(b, d.saw), d.missed)
@@ -120,6 +126,9 @@ func endingOf(e *Entry) (d ending) {
 	d.unshown = clock.ReadDots(r)
 	if d.clears {
 		d.setBy, d.losers = clock.ReadDot(r), clock.ReadDots(r)
+	}
+	if d.borrowed {
+		d.setAt, d.deadline = r.Varint(), r.Varint()
 	}
 	if r.Len() > 0 {
 		d.saw, d.missed = clock.ReadDots(r), clock.ReadDots(r)

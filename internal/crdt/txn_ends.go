@@ -92,10 +92,11 @@ func (f *folder) awaitsBatches(l *incarnation) bool {
 }
 
 // BearsOnBatches reports whether the entry takes an incarnation out of its document, or says when that will be. A
-// clearing does not, unless it takes over: it is void if a batch renewed the document, and otherwise the deadline did that.
+// clearing does not, unless it takes over or borrows: it is void if a batch renewed the document, and otherwise the deadline did that.
 func (e *Entry) BearsOnBatches() bool {
 	if isClearing(e) {
-		return endingOf(e).takesOver
+		d := endingOf(e)
+		return d.takesOver || d.borrowed
 	}
 	return (e.Kind == End || e.Kind == Lost || e.Kind == Expiry) && e.Incarnation.Writer != 0
 }
@@ -248,6 +249,9 @@ func (r *Replay) Fetch(changes Changes) error {
 func noticeAt(key string, e *Entry) *Entry {
 	notice := *e
 	notice.Path, notice.CausalContext = Path(key), nil
+	if e.Kind == End && e.Value != "" && e.Value[0]&borrowedBit != 0 {
+		endingOf(e).asExpiry(&notice)
+	}
 	return &notice
 }
 

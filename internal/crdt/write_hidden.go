@@ -9,30 +9,50 @@ import (
 // A key may read as absent only for now: a delete may yet fall, and a clearing prove void. The old document then merges with
 // the one that an edit has created in its place. From format 10 on, that edit says what it would have done to the old one.
 
-// writeToHidden is for an edit that has created a document.
-func (ed *editor) writeToHidden(edit Edit) {
+// hiddenIncarnations yields each writer's last plain creation that is no part of the edit's document, with an editor of what the edit found.
+// Whoever made that one did as much for its earlier ones.
+func (ed *editor) hiddenIncarnations(yield func(*editor, *incarnation) bool) {
+	if len(ed.found.incarnations) == len(ed.roots) || ed.isBeforeFormat10() {
+		return
+	}
 	old := *ed
 	old.State, old.out = ed.found, nil
-	var asked askedFields
-	asked.add("", edit.fields)
-	asked.sort()
-	var named []clock.WriterID // whoever made a writer's last creation did as much for its earlier ones
+	var named []clock.WriterID
 	for k := range slices.Backward(old.incarnations) {
 		l := &old.incarnations[k]
-		if !l.isPlain() || slices.Contains(named, l.id.Writer) {
+		if !l.isPlain() || ed.isRoot(l.id) || slices.Contains(named, l.id.Writer) {
 			continue
 		}
-		named = append(named, l.id.Writer)
+		if named = append(named, l.id.Writer); !yield(&old, l) {
+			break
+		}
+	}
+	ed.out = append(ed.out, old.out...)
+}
+
+// mayComeBackByAVerdict reports whether such a one is gone only by deletes that may yet fall, or by a deadline that may.
+func (s *State) mayComeBackByAVerdict(l *incarnation) bool {
+	if l.over != nil && !l.hasEpitaph {
+		return l.over.setBy != nil && l.over.setBy.Guarded && s.mayFall(l.over.setBy)
+	}
+	return l.provisional
+}
+
+// writeToHidden is for an edit that has created a document.
+func (ed *editor) writeToHidden(edit Edit) {
+	for old, l := range ed.hiddenIncarnations {
 		if l.fate == standing {
 			old.keepTaken(l)
 		} else if l.provisional && !l.cleared {
+			var asked askedFields
+			asked.add("", edit.fields)
+			asked.sort()
 			old.replaceDeleted(l, func(p Path) bool { return edit.op == Put || withinAny(p, asked.replaced) })
 			for e := range old.expiriesIn([]*incarnation{l}) {
 				ed.hidesADeadline = ed.hidesADeadline || e.Deadline() != 0
 			}
 		}
 	}
-	ed.out = append(ed.out, old.out...)
 }
 
 // keepTaken keeps the increments that sets had taken, in an incarnation that seems to have expired, from adding to the sets of the next.
