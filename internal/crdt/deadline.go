@@ -173,6 +173,9 @@ func (s *State) inheritedBy(l *incarnation, expiry *Entry, at *Folding) Entry {
 	e.Incarnation = l.id
 	if own := s.lastWord(&e, Expiry); at.NewFormat != epoch.Format8 {
 		t.inherited = own == nil || isInherited(own)
+		if !at.NewFormat.Before(epoch.Format10) { // in which it has a slot of its own
+			t.inherited, e.Tag = true, cmp.Or(e.Tag, uint64(e.Seq))
+		}
 		e.Value = t.encode()
 	}
 	return e

@@ -237,7 +237,7 @@ func TestAWriteThatRacedADeadlineIsListedThoughALoserHadSeenIt(t *testing.T) {
 	o.sync(o.office, o.away)
 	o.now += 3 * minute
 	o.writeFor(o.away, Patch, `{"note":1}`, false, 0)
-	o.ends(`expired 1 {"by":"Ada","n":16}; expired 3 {"by":"Bea"}; {"note":1}`)
+	o.ends(`expired 1 {"by":"Ada","n":16}; lost-claim 3 {"by":"Bea"}; {"note":1}`)
 }
 
 func TestAnIncrementIsListedIfOnlyALoserHadSeenIt(t *testing.T) {

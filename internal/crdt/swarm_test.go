@@ -333,6 +333,9 @@ func (s *swarm) fold(changes docs, cut clock.Vector) *testEpoch {
 		next.cuts = old.cuts.Then(cut, next.closes)
 	}
 	at := &Folding{Parent: old.cut, Cut: cut, ParentCuts: old.cuts, NewCuts: next.cuts, Closes: next.closes, Verdicts: old.replayUntil(s.now, changes, cut).Verdicts(), Time: s.now, ParentTime: old.time}
+	if s.replicas[0].format.Before(epoch.Format10) {
+		at.ParentFormat, at.NewFormat = epoch.Format9, epoch.Format9
+	}
 	at.Lapses.Wanted, next.lapsed = func(clock.WriterID) bool { return true }, map[string][]Lapsed{}
 	fold := func(key string) {
 		next.docs[key] = foldBothWays(s.t, key, old.docs[key], changes[key], at)

@@ -118,7 +118,7 @@ func (ed *editor) restOnVersion() {
 		return
 	}
 	for i := range ed.entries {
-		if ed.isHidden(i) {
+		if ed.isHidden(i) && ed.shown(ed.entries[i].Path) != nil { // a cache may lack the other fields
 			all.missed = append(all.missed, ed.entries[i].txn())
 		}
 	}

@@ -480,7 +480,8 @@ func (e *edit) leavesInConflict(v *value) bool {
 	isAtOrAbove := func(p path) bool { return len(p) <= len(v.path) && p.overlaps(v.path) }
 	isBeneath := func(p path) bool { return len(p) > len(v.path) && p.overlaps(v.path) }
 	changed := slices.Concat(e.changes, e.mayChange)
-	keepsItsForm := slices.ContainsFunc(slices.Collect(maps.Keys(found)), isBeneath) || !overlapsAny(changed, v.path)
+	keepsItsForm := slices.ContainsFunc(slices.Collect(maps.Keys(found)), isBeneath) && slices.ContainsFunc(e.named, isBeneath) ||
+		!overlapsAny(changed, v.path[:strings.IndexByte(string(v.path[1:]), '/')+2])
 	isAlone := len(e.write.Edits) == 1 && !e.write.Before.BeforeFormat10
 	return isAlone && isBeaten && e.shown[v.atom] && !e.sameDepot(v.edit) && keepsItsForm && !slices.ContainsFunc(changed, isAtOrAbove)
 }

@@ -217,7 +217,11 @@ func (k *key) mayBeListedAsExpired(e *edit) bool {
 	if k.onlyRanOut(k.name) {
 		return false
 	}
-	if k.mayHaveExpired(e) && !k.racedNothing(e) {
+	// A delete that found the document expired was shown none of it. If that deadline then loses, the delete holds, and all is listed.
+	deletedByALostDeadline := func(d *edit) bool {
+		return d.Op == Delete && d.takesOver() && slices.ContainsFunc(k.edits, func(t *edit) bool { return t.TTL > 0 && t.wasClearedBy(d) && !k.stands(t) })
+	}
+	if k.mayHaveExpired(e) && !k.racedNothing(e) || slices.ContainsFunc(k.edits, deletedByALostDeadline) {
 		return true
 	}
 	// An epoch that has forgotten a document goes by whether a deadline that the writer knew of is past.
