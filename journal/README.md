@@ -301,6 +301,7 @@ Some numbers were never used.
 | 391 | [A partial leaf's pledges](391-a-partial-leafs-pledges.md) |
 | 392 | [A lane keeps its store](392-a-lane-keeps-its-store.md) |
 | 350 | [A thousand nodes, and the other cases at full size](350-a-thousand-nodes.md) |
+| 361 | [What may come back](361-what-may-come-back.md) |
 | 360 | [What a claim rests on](360-what-a-claim-rests-on.md) |
 | 351 | [An epoch's time and its cut](351-an-epochs-time-and-its-cut.md) |
 | 400 | [The repair tools do not guess](400-the-repair-tools-do-not-guess.md) |

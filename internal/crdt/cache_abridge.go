@@ -261,4 +261,5 @@ func (a *abridger) thin(l *incarnation) {
 	}
 	a.thinLifetimes(l, head)
 	a.thinBackers(l, head)
+	a.dropLostEditions(l)
 }

@@ -74,6 +74,18 @@ func (a *abridger) thinBackers(l *incarnation, head int) {
 	})
 }
 
+// dropLostEditions leaves out those of transactions that have fallen, once there are several. Nothing lists them.
+func (a *abridger) dropLostEditions(l *incarnation) {
+	const several = 4
+	lo, hi := a.subtree(l, noField)
+	for i := lo; i < hi && hi-lo > several; i++ {
+		if a.status[i].verdict == Falls {
+			a.gone[i] = true
+			a.relyOn(i)
+		}
+	}
+}
+
 func (t lifetime) isOutright() bool { return len(t.spared)+len(t.heads) == 0 }
 
 // namesAs reports whether a later lifetime has the same lists, so far as an earlier one's could still matter.

@@ -46,3 +46,15 @@ func TestABatchOutlastsADeleteOfAMergedDocumentThatSawIt(t *testing.T) {
 		t.Errorf("the crane is %s, and the slot is %s", describe(b.other.stateOf("crane")), describe(b.other.stateOf("slot")))
 	}
 }
+
+// The batch has not heard of the office's creation, whose deadline the delete uncovers.
+func TestABatchFallsToTheDeleteOfItsDeadline(t *testing.T) {
+	o := newOutage(t, "", false, 0)
+	o.writeFor(o.home, Patch, `{"a":1}`, false, 0)
+	o.writeFor(o.office, Patch, `{"c":1}`, false, minute)
+	o.writeFor(o.away, Patch, `{"b":1}`, false, day)
+	o.sync(o.away, o.home)
+	o.batch(o.home, o.edit("crane", Put, `{}`, true, 0), o.edit("k", Patch, `{"ship":1}`, false, 0))
+	o.must(o.away, Delete, ``)
+	o.booked("crane", false)
+}

@@ -188,7 +188,9 @@ func playSlowClocks(t *testing.T, format epoch.Format) {
 		if d.slow, d.first.skew = (Slowness{Known: by}), -by; d.now != d.first && seed%3 == 0 {
 			d.slow, d.first.skew = Slowness{Possible: by}, -by*s.rng.Int64N(2)
 		}
-		d.now.format = format
+		for _, r := range s.replicas {
+			r.format = format
+		}
 		d.playOut(claims)
 	}
 	seeds(t, 1000, play)

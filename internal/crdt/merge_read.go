@@ -166,7 +166,11 @@ func (s *State) Conflicts() []Conflict {
 	for field, winner := range s.rivals {
 		for i := range field {
 			if l := &field[i]; s.isConflict(l, winner) {
-				out = append(out, s.withAdders(l.conflictWith(s.shownFor(l.path)), l))
+				shown := winner
+				if shown == nil {
+					shown = s.shownFor(l.path)
+				}
+				out = append(out, s.withAdders(l.conflictWith(shown), l))
 			}
 		}
 	}

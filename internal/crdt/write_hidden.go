@@ -38,7 +38,7 @@ func (s *State) mayComeBackByAVerdict(l *incarnation) bool {
 	return l.provisional
 }
 
-// writeToHidden is for an edit that has created a document.
+// writeToHidden is for an edit of a document that its own write has created.
 func (ed *editor) writeToHidden(edit Edit) {
 	for old, l := range ed.hiddenIncarnations {
 		if l.fate == standing {

@@ -1,6 +1,6 @@
 # A confirmed plain delete is dropped without trace, if its depot had missed a renewal and so took the document for expired
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -26,6 +26,18 @@ With --control the delete is made before the old deadline.
 editor.endAll (internal/crdt/write_delete.go) writes only a clearing for a document that seems expired, even for a delete
 (editor.clear, deadline_clearing.go). The renewal voids the clearing, and nothing is left of the delete.
 
+## The fix
+
+From format 10 on, a plain delete of a document that seems to have expired takes it over, as a claim does. If it had been renewed it stays gone, and all of it is listed as `expired`, since the delete was shown none of it.
+
+## What failed on the way
+
+An ordinary End was weighed. Every delete of a key that really had expired would then have destroyed values that are promised to lapse.
+
+## What it cost
+
+A batch with a condition that such a delete had not seen falls, as it does to any delete.
+
 ## The test
 
-`lab/bugs/testdata/delete-is-dropped-after-a-missed-renewal` stages it on real nodes.
+`TestAPlainDeleteHoldsThoughItMissedARenewal`, in `internal/crdt`. `lab/bugs/testdata/delete-is-dropped-after-a-missed-renewal` stages it on real nodes.

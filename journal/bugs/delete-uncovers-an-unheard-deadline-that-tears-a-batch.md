@@ -1,6 +1,6 @@
 # A batch stands in part, if a delete of one creation brings back a deadline that the batch had not heard of
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -16,14 +16,18 @@ One depot created a slot with no deadline, a second for 4 s, and a third for an 
 
 A batch ties itself to the creation that holds its deadline only if its writer knows of an earlier deadline. The build before that fix does the same.
 
-## The fix
+## What had been thought before
 
 None has been tried. The batch could always tie itself to that creation, but it would then fall to deletes that do it no harm.
 
+## The fix
+
+From format 10 on, a batch always ties itself to the creation that holds its deadline, and falls whole to a delete of that.
+
 ## What it cost
 
-Nothing so far.
+It also falls if no earlier deadline comes back. That delete raced it, and ended a part of its document.
 
 ## The test
 
-`lab/bugs/testdata/delete-uncovers-an-unheard-deadline-that-tears-a-batch`, which is expected to fail.
+`TestABatchFallsToTheDeleteOfItsDeadline`, in `internal/crdt`. `lab/bugs/testdata/delete-uncovers-an-unheard-deadline-that-tears-a-batch` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A discarded quarantine entry comes back, into the document or onto the list, when a third depot returns
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -29,6 +29,15 @@ that falls leaves no trace, and the API takes a discard of an entry that is not 
 
 It showed in 3 runs of 3. With --control the third depot claims nothing, and both stay discarded.
 
+## The fix
+
+A discard gets 409 while only a provisional claim keeps the write out, and the answer says how to go on (`State.CheckDiscard`). No right answer can be known then: if that claim loses, the write replaces a value, and an epoch may drop that one before the discard arrives.
+A lost claim can still be discarded at once. From format 10 on, that keeps it from standing again when its rival lets go (`Replay.noteDiscard`). What is left of that case is [another bug](epoch-overrules-the-discard-of-a-lost-claim.md).
+
+## What it cost
+
+Such an entry stays listed until the next epoch.
+
 ## The test
 
-`lab/bugs/testdata/discarded-write-comes-back` stages it on real nodes.
+`TestAWriteThatMayYetTakeEffectIsNotDiscarded` and `TestADiscardedClaimDoesNotStandAgain`, in `internal/crdt`. `lab/bugs/testdata/discarded-write-comes-back` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A batch stands in part, by a deadline that a renewal has displaced
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -16,14 +16,18 @@ A batch claimed a crane and patched a slot. Another depot shortened the slot's d
 
 That fix made it. A renewal now keeps the deadline that it displaces, for judging a clearing. The replay goes only by the latest, so the shorter one takes the patch and no longer fells the batch.
 
-## The fix
+## What had been thought before
 
 None has been tried. The replay could be given a notice of each displaced deadline. The earlier fix is kept, since its bug was a wrong answer in the same rare setting.
 
+## The fix
+
+From format 10 on, a clearing that goes by another creation's deadline repeats it, and the replay takes that for a deadline of the cleared incarnation (`internal/crdt/deadline_borrowed.go`). A renewal that displaces such a deadline writes such a clearing. So the batch falls whole. See [journal 361](../361-what-may-come-back.md).
+
 ## What it cost
 
-Nothing so far.
+About 14 bytes in such a clearing.
 
 ## The test
 
-`lab/bugs/testdata/displaced-deadline-tears-a-batch`, which is expected to fail.
+Its tale is in `lab/sim/testdata/tales`.

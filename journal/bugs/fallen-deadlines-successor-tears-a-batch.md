@@ -1,6 +1,6 @@
 # A batch stands in part, if its document is written again after a deadline that then falls
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -13,8 +13,16 @@ Once the depots had met, the first increment was listed and the claim showed, wh
 
 ## The cause
 
-It has not been traced, and no fix has been tried. It looks like [the tear after a lost delete](lost-delete-lets-a-new-deadline-tear-a-batch.md), with a lost deadline in the delete's place.
+The new Expiry said that it had seen the batch, so it did not fell it. But it made nothing due in the incarnation that came back.
+
+## The fix
+
+From format 10 on, a deadline also makes due what its writer saw in a document that a verdict may bring back (`lifetime.hidden`). It had seen the batch, so the batch stands, and its values lapse. See [journal 361](../361-what-may-come-back.md).
+
+## What it cost
+
+A few dots in such an Expiry.
 
 ## The test
 
-`lab/bugs/testdata/fallen-deadlines-successor-tears-a-batch` is expected to fail.
+Its tale is in `lab/sim/testdata/tales`.

@@ -1,6 +1,6 @@
 # A write that damage took at its depot, and that a returning depot still holds, ends neither shown nor listed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -27,6 +27,14 @@ With --control the third depot returns before the neighbour. Shown in 3 runs of 
 internal/crdt/damage_recovered.go, State.Recoverable, leaves out each value that is not live, even if only a claim that may yet fall has
 replaced it. Repairs.listFile (storage/store/repair_givenup.go) then deletes the last copy.
 
+## The fix
+
+A value that only a provisional transaction has replaced is listed as `recovered` too (`State.mayShowAgain`). That holds in every format.
+
+## What it cost
+
+If that claim stands in the end, the entry has a value that was overwritten.
+
 ## The test
 
-`lab/bugs/testdata/given-up-write-is-dropped-behind-a-claim-that-loses` stages it on real nodes.
+`TestAGivenUpValueIsRecoveredFromBehindAClaim`, in `internal/crdt`. `lab/bugs/testdata/given-up-write-is-dropped-behind-a-claim-that-loses` stages it on real nodes.

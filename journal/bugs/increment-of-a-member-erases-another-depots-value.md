@@ -1,6 +1,6 @@
 # A value that lost to an object is destroyed by any depot's increment or patch of a member of that object
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -27,6 +27,18 @@ With --control the third depot increments a field outside that object.
 State.isHopeless (internal/crdt/aside_withdraw.go) takes only a Value for a rival, so a value that an object beats is never
 listed. editor.assertObject (write_field.go) then writes the object again over it, at any edit beneath it.
 
+## The fix
+
+From format 10 on, an edit leaves the conflicts of a field that it does not change. A put passes over a member that is absent already, and an edit beneath an object outranks what that has beaten without replacing it (`editor.assertObject`). The value stays under `conflicts` until a patch names its field, or its own depot writes there. `lab/model` checks the rule.
+
+## What failed on the way
+
+At first a depot's edit left its own beaten value too. A delete then listed its members, and could not list the value beside them.
+
+## What it cost
+
+Such a conflict stays in the document, on every depot.
+
 ## The test
 
-`lab/bugs/testdata/increment-of-a-member-erases-another-depots-value` stages it on real nodes.
+`TestAnEditLeavesTheConflictsOfFieldsThatItDoesNotChange`, in `internal/crdt`. `lab/bugs/testdata/increment-of-a-member-erases-another-depots-value` stages it on real nodes.

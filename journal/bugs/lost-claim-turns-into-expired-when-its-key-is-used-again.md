@@ -1,6 +1,6 @@
 # An entry that is listed as `lost-claim` turns into `expired` when somebody uses its key again, and an epoch makes that final
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -25,6 +25,14 @@ With --control an epoch comes before the key is used again. Shown in 3 runs of 3
 
 internal/crdt/quarantine_gather.go, quarantine.explain, gives Expired to every fallen transaction in an incarnation that ranOut, whatever felled it.
 
+## The fix
+
+From format 10 on, a lost transaction is `expired` only if a takeover may have felled it. A plain write fells none, and a takeover names those that it saw lose (`State.hadLostAlready`).
+
+## What it cost
+
+A takeover has one dot for each writer that had lost there.
+
 ## The test
 
-`lab/bugs/testdata/lost-claim-turns-into-expired-when-its-key-is-used-again` stages it on real nodes.
+`TestALostClaimKeepsItsReasonWhenItsKeyIsUsedAgain`, in `internal/crdt`. `TestAWriteThatRacedADeadlineIsListedThoughALoserHadSeenIt` had expected the wrong reason. `lab/bugs/testdata/lost-claim-turns-into-expired-when-its-key-is-used-again` stages it on real nodes.

@@ -1,6 +1,6 @@
 # Once six depots have written one field in turn, with no race at all, an overwritten value comes back as a conflict, and no patch settles it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -27,6 +27,14 @@ With --control four depots take turns. Shown in 3 runs of 3.
 internal/crdt/write_field.go, editor.nameRivals. A value names at most maxRivalsNamed (4) others, and takes the slot of its writer's last,
 so the oldest name is dropped, and the value that it had replaced is live again (merge_state.go, applyContexts).
 
+## The fix
+
+From format 10 on, a write that has no room for a name which its last one had gives that name to a Removal, unless another depot's value has it too (`editor.nameRivals`).
+
+## What it cost
+
+At most one Removal in such a write. Two depots that drop one name at the same moment can still leave a conflict, which takes a race.
+
 ## The test
 
-`lab/bugs/testdata/overwritten-value-returns-as-a-conflict` stages it on real nodes.
+`TestAnOverwrittenValueNeverReturns`, in `internal/crdt`. `lab/bugs/testdata/overwritten-value-returns-as-a-conflict` stages it on real nodes.

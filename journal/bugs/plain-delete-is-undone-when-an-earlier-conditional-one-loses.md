@@ -1,6 +1,6 @@
 # A confirmed delete with no condition is undone, and listed nowhere, if it followed a conditional delete that then loses
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -26,6 +26,14 @@ With --control the conditional delete is left out.
 editor.endAll (internal/crdt/write_delete.go) calls endAgain only if len(ed.roots) > 0, that is if the key was created
 again in between. On a key that reads as absent, the plain delete writes no entry at all.
 
+## The fix
+
+From format 10 on, a plain delete ends again what only a provisional delete has ended, whether or not the key has a document (`editor.endAll`). In a batch with a condition it stops once 32 deletes have.
+
+## What it cost
+
+One End where there was no entry.
+
 ## The test
 
-`lab/bugs/testdata/plain-delete-is-undone-when-an-earlier-conditional-one-loses` stages it on real nodes.
+`TestAPlainDeleteHoldsThoughAnEarlierOneLoses`, in `internal/crdt`. `lab/bugs/testdata/plain-delete-is-undone-when-an-earlier-conditional-one-loses` stages it on real nodes.

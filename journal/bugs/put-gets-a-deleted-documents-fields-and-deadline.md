@@ -1,6 +1,6 @@
 # A put with no condition and no ttl gets the fields and the deadline of the document that its own client had deleted, and expires
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -28,6 +28,14 @@ editor.create (internal/crdt/write.go) starts a new incarnation, and does nothin
 Change.Edit calls endAll only for deletes, claims and expired documents, and earliestDeadline() is asked of the emptied state.
 A patch that removes a field in that state is dropped in the same way.
 
+## The fix
+
+From format 10 on, a plain write that creates a document also replaces, for good, what it would have replaced in one that only a provisional delete hides. A put takes that one's deadline away (`internal/crdt/write_hidden.go`).
+
+## What it cost
+
+A Removal for each field of the hidden document, once.
+
 ## The test
 
-`lab/bugs/testdata/put-gets-a-deleted-documents-fields-and-deadline` stages it on real nodes.
+`TestAWriteReplacesWhatALostBatchHadDeleted`, in `internal/crdt`. `lab/bugs/testdata/put-gets-a-deleted-documents-fields-and-deadline` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A confirmed value that raced the removal of a counter is destroyed by any later put that changes only some other field
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -26,6 +26,14 @@ With --control the other depot sets the fee to 0 instead. Shown in 3 runs of 3.
 internal/crdt/write_field.go, editor.put, calls removeFields for every member that the body lacks, whether or not that shows, and this
 names the beaten value. And aside_withdraw.go (hopeless, isHopeless) never moves a value to its depot's list if what beat it was a counter's removal.
 
+## The fix
+
+From format 10 on, an edit leaves the conflicts of a field that it does not change. A put passes over a member that is absent already, and an edit beneath an object outranks what that has beaten without replacing it (`editor.assertObject`). The value stays under `conflicts` until a patch names its field, or its own depot writes there. `lab/model` checks the rule.
+
+## What it cost
+
+Such a conflict stays in the document, on every depot.
+
 ## The test
 
-`lab/bugs/testdata/put-of-another-field-erases-a-value-that-raced-a-removal` stages it on real nodes.
+`TestAnEditLeavesTheConflictsOfFieldsThatItDoesNotChange`, in `internal/crdt`. `lab/bugs/testdata/put-of-another-field-erases-a-value-that-raced-a-removal` stages it on real nodes.

@@ -1,6 +1,6 @@
 # Increments that every depot had seen reset count again, if a cut-off depot misses a renewal and sets the counter
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -30,6 +30,18 @@ set itself. That has none in the old incarnation, so State.unseen adds all of it
 
 It showed in 3 runs of 3. With --control the cut-off depot makes the same put before the deadline, and the count is 1.
 
+## The fix
+
+From format 10 on, a plain write that clears a document away takes for good the increments that its counters' sets had taken (`editor.keepTaken`).
+
+## What failed on the way
+
+A Reset would have read as the removal of the counter, if the old document came back without the new.
+
+## What it cost
+
+One entry for each such counter.
+
 ## The test
 
-`lab/bugs/testdata/reset-counter-comes-back-after-a-missed-renewal` stages it on real nodes.
+`TestACounterStaysResetThoughARenewalWasMissed`, in `internal/crdt`. `lab/bugs/testdata/reset-counter-comes-back-after-a-missed-renewal` stages it on real nodes.

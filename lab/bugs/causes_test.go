@@ -53,13 +53,8 @@ var causes = []cause{
 		bugs: []string{
 			"late-write-is-listed-once-its-epitaph-has-gone",
 			"batch-falls-with-a-delete-that-hid-a-later-deadline",
-			"delete-uncovers-an-unheard-deadline-that-tears-a-batch",
-			"displaced-deadline-tears-a-batch",
 			"emptied-creation-is-listed-as-expired",
-			"fallen-deadlines-successor-tears-a-batch",
-			"late-clearing-tears-a-batch-on-a-merged-document",
 			"longer-deadline-gets-a-due-write-listed",
-			"lost-delete-lets-a-new-deadline-tear-a-batch",
 		},
 	},
 	{
