@@ -70,10 +70,11 @@ func (d *depot) checkDeadlines(w *write) {
 	}
 }
 
-// originalAmong returns the latest that this may be a copy of, or nil. A copy keeps its original's timestamp, to a millisecond.
+// originalAmong returns the latest that this may be a copy of, or nil. A copy keeps its original's timestamp, to a millisecond if it has another writer.
 func (c *setDeadline) originalAmong(earlier []setDeadline) *setDeadline {
 	for _, was := range slices.Backward(earlier) {
-		if was.depot == c.depot && was.key == c.key && was.Incarnation == c.Incarnation && max(was.Time-c.Time, c.Time-was.Time) <= 1 {
+		keepsItsTime := was.Time == c.Time || was.Writer != c.Writer && max(was.Time-c.Time, c.Time-was.Time) <= 1
+		if was.depot == c.depot && was.key == c.key && was.Incarnation == c.Incarnation && keepsItsTime {
 			return &was
 		}
 	}
