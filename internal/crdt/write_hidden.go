@@ -76,7 +76,13 @@ func (ed *editor) replaceDeleted(l *incarnation, replaces func(Path) bool) {
 			continue
 		}
 		// What is live there raced the delete, and stays listed.
-		ed.removeThose(lo, hi, ed.isCounter(hi), func(i int) bool { return ed.entries[i].Kind == Reset || !ed.isLive(i) })
+		var raced []clock.WriterID
+		for i := lo; i < hi; i++ {
+			if ed.entries[i].Kind.class() == Value && ed.isLive(i) {
+				raced = append(raced, ed.entries[i].Writer)
+			}
+		}
+		ed.removeThose(lo, hi, ed.isCounter(hi), func(i int) bool { return !slices.Contains(raced, ed.entries[i].Writer) })
 		if ed.isCounter(hi) {
 			ed.resetAgain(lo, hi)
 		}

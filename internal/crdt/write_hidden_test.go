@@ -59,3 +59,14 @@ func TestALostClaimKeepsItsReasonWhenItsKeyIsUsedAgain(t *testing.T) {
 		o.ends(`lost-claim 3 {"by":3}; {}`)
 	}
 }
+
+func TestAWriteLeavesWhatRacedTheDeleteBeforeIt(t *testing.T) {
+	playStory(t, `
+		1 increment {"n":1}
+		heal
+		2 put {"n":20}
+		1 claim-delete
+		1 hears 2
+		1 patch {"n":30}
+		heal => deleted 2 {"n":20}; {"n":30}`)
+}

@@ -32,6 +32,10 @@ A patch that removes a field in that state is dropped in the same way.
 
 From format 10 on, a plain write that creates a document also replaces, for good, what it would have replaced in one that only a provisional delete hides. A put takes that one's deadline away (`internal/crdt/write_hidden.go`).
 
+## What failed on the way
+
+At first it named every Reset there, and so took a set that had raced the delete and was listed. One history in 600 showed that, before it was released.
+
 ## What it cost
 
 A Removal for each field of the hidden document, once.
