@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -9,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
@@ -51,4 +54,27 @@ func TestBackupRestoreAndVerify(t *testing.T) {
 	disk.Remove("superblock.copy")
 	sh.run(`verify --data `+data, exitDamaged, "Nothing was deleted")
 	sh.run(`serve --data d --credential c --follow 8-5f0c`, exitUsage, "tideline refound")
+}
+
+// killed copies a folder as it is when a restore first reads past some of its backup, and then fails.
+type killed struct{ from, to string }
+
+func (k killed) Read([]byte) (int, error) { return 0, errors.Join(os.CopyFS(k.to, os.DirFS(k.from)), io.ErrUnexpectedEOF) }
+
+func TestARestoreThatWasKilledIsNoticedAndCanBeRunAgain(t *testing.T) {
+	t.Parallel()
+	depot, sh, dir := nodetest.Found(t), shell{T: t}, t.TempDir()
+	live := shell{T: t, flags: "--url " + depot.URL}
+	live.run(`put crane/7 {}`, exitOK)
+	stream := live.run(`backup -`, exitOK)
+	depot.Stop()
+	if err := os.RemoveAll(depot.DataDir()); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := node.Restore(t.Context(), dir, io.MultiReader(strings.NewReader(stream[:len(stream)-1]), killed{dir, depot.DataDir()})); err == nil {
+		t.Fatal("the restore ended")
+	}
+	sh.run(`verify --data `+depot.DataDir(), exitFailed, "cut short")
+	sh.fed(stream).run(`restore - --data `+depot.DataDir(), exitOK)
+	sh.run(`verify --data `+depot.DataDir(), exitOK)
 }

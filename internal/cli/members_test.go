@@ -66,8 +66,10 @@ func TestAVouchForAllPassesOverCopiedDisks(t *testing.T) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(api.Members{Members: []api.Member{
 			{Name: "away", Voter: true, Seat: api.SeatUnsure},
-			{Name: "copied", Voter: true, InTouch: true, Seat: api.SeatUnsure, Restored: true},
-			{Name: "restarted", Voter: true, InTouch: true, Seat: api.SeatUnsure},
+			{Name: "copied", Voter: true, InTouch: true, Seat: api.SeatUnsure, Restored: true, NewestFormat: 9},
+			{Name: "old", Voter: true, InTouch: true, Seat: api.SeatUnsure, NewestFormat: 8},
+			{Name: "told-of-by-an-old-node", Voter: true, InTouch: true, NewestFormat: 9},
+			{Name: "restarted", Voter: true, InTouch: true, Seat: api.SeatUnsure, NewestFormat: 9},
 			{Name: "running", Voter: true, InTouch: true, Seat: api.SeatSure},
 		}})
 	}))
@@ -75,4 +77,14 @@ func TestAVouchForAllPassesOverCopiedDisks(t *testing.T) {
 	if got := (shell{T: t}).run("members vouch --all --url "+node.URL, exitOK, "passed over copied"); got != "vouched for restarted\n" {
 		t.Errorf("it prints %q", got)
 	}
+}
+
+func TestARemovalMustLeaveAMajorityThatAnswers(t *testing.T) {
+	t.Parallel()
+	alpha, _, gamma := nodetest.Three(t)
+	gamma.Stop()
+	sh := shell{T: t, flags: "--url " + alpha.URL}
+	sh.run(`members remove beta`, exitUsage, "would be no majority", "--force")
+	sh.run(`compact`, exitOK)
+	sh.run(`members remove gamma`, exitOK)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // These commands go by the list of members alone, so they also serve a node of the release before, as in an upgrade.
@@ -23,8 +24,9 @@ func vouchCommand() *cobra.Command {
 Never vouch for a disk that was restored, cloned or rolled back: it may have
 forgotten a vote, and two epochs could then follow one.
 
---all passes over the depots that know their disks to be copies, or new. None can
-know of a whole machine that was put back to a snapshot: name those with --except.`,
+--all passes over the depots that know their disks to be copies, or new, and those
+whose release cannot say. None can know of a whole machine that was put back to a snapshot:
+name those with --except.`,
 	}, func(ctx context.Context, c *call) (err error) {
 		names := c.args
 		if all == (len(names) > 0) || !all && len(except) > 0 {
@@ -59,12 +61,16 @@ func restartedVoters(ctx context.Context, c *call, except []string) (names []str
 		case !m.Voter || m.Removed || !m.InTouch || m.Seat != api.SeatUnsure && m.Seat != "" || slices.Contains(except, m.Name):
 		case m.Restored || m.State == api.StateJoining:
 			c.notef("passed over %s, whose disk is a copy, or new", m.Name)
+		case m.Seat == "":
+			c.notef("passed over %s, since the depot that was asked runs a release that does not know whose disk is a copy. Ask an upgraded one, or vouch by name", m.Name)
+		case m.NewestFormat <= int(epoch.Format8):
+			c.notef("passed over %s, whose release cannot say whether its disk is a copy. If you know that it is not, vouch for it by name", m.Name)
 		default:
 			names = append(names, m.Name)
 		}
 	}
 	if err == nil && len(names) == 0 {
-		c.notef("no voter that is in touch needs a vouch")
+		c.notef("no voter was vouched for")
 	}
 	return names, err
 }

@@ -178,7 +178,7 @@ func TestADepotThatFollowsATicketWhichLeadsNowhereSaysSo(t *testing.T) {
 		t.Errorf("it has %+v", s[0].Status(false))
 	}
 	s[0].node.Crash()
-	ticket, err := Refound(t.Context(), s[0].storeConfig())
+	ticket, err := Refound(t.Context(), s[0].storeConfig(), 0)
 	must(t, err)
 	for _, d := range s {
 		d.follow = ticket

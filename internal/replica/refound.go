@@ -59,11 +59,25 @@ func (t Ticket) leadsFrom(m *snapshot.Manifest) bool {
 // admits refuses a node that has folded more than the new swarm began with: what
 // is folded can no longer be replayed, so crossing over would lose it.
 func (t Ticket) admits(m *snapshot.Manifest) error {
-	if m != nil && t.leadsFrom(m) && m.Number >= t.First {
-		return fmt.Errorf("cannot follow %s: this depot is on epoch %d, and that swarm was refounded from epoch %d. "+
-			"Run `tideline refound` here instead, and have the others follow this depot", t, m.Number, t.First-1)
+	switch {
+	case m == nil || !t.leadsFrom(m) || m.Number < t.First:
+		return nil
+	case ticketOf(m) != Ticket{}: // its number says nothing of what it has folded
+		return fmt.Errorf("cannot follow %s: this depot is on epoch %d, the first of another refounded swarm. If that was refounded from a later epoch than %[1]s was, "+
+			"have the others follow %[3]s. If not, run `tideline refound --beyond %[2]d` at the founder of %[1]s, and give everyone the new ticket", t, m.Number, ticketOf(m))
 	}
-	return nil
+	return fmt.Errorf("cannot follow %s: this depot is on epoch %d, and that swarm was refounded from epoch %d. "+
+		"Run `tideline refound` here instead, and have the others follow this depot", t, m.Number, t.First-1)
+}
+
+// ticketOf is zero unless an epoch is the first of a refounded swarm.
+func ticketOf(m *snapshot.Manifest) Ticket {
+	if len(m.Voters) == 1 {
+		if t := (Ticket{First: m.Number, Nonce: uint64(m.Voters[0].Writer)}); t.genesis() == m.Genesis {
+			return t
+		}
+	}
+	return Ticket{}
 }
 
 // ticketAlarm is for a ticket that was misheard, or was left in the settings from an earlier swarm.
@@ -75,9 +89,13 @@ func (r *Replica) ticketAlarm() api.Alarm {
 		"Check the ticket, and its links. If the swarm has been made afresh since, take follow out of its settings, and restart it", r.cfg.Follow)
 }
 
+// maxRefoundings bounds the numbers that one refounding may pass over.
+const maxRefoundings = 16
+
 // Refound makes a stopped node the founder of a new swarm, with all that it holds.
-// If it is interrupted, run it again.
-func Refound(ctx context.Context, cfg store.Config) (_ Ticket, err error) {
+// If the node has just founded one, it finishes that and returns the same ticket, so that an epoch's number goes on
+// saying how much has been folded. The new swarm's first epoch is later than beyond.
+func Refound(ctx context.Context, cfg store.Config, beyond uint64) (_ Ticket, err error) {
 	cfg.Applied = func([]crdt.Span) {}
 	s, err := store.Open(ctx, cfg)
 	if err != nil {
@@ -88,9 +106,18 @@ func Refound(ctx context.Context, cfg store.Config) (_ Ticket, err error) {
 	if m == nil {
 		return Ticket{}, store.ErrEmpty
 	}
-	ticket := Ticket{First: last.Number + 1, Nonce: uint64(cfg.Writer)} // a writer is random
-	if _, err := s.Refound(ctx, ticket.genesis()); err != nil {
-		return Ticket{}, err
+	if beyond > last.Number+maxRefoundings {
+		return Ticket{}, fmt.Errorf("this depot is on epoch %d, so one on epoch %d has folded more: refound there", last.Number, beyond)
+	}
+	ticket := ticketOf(m)
+	if ticket.First > 0 && m.Voters[0].Name != cfg.Name {
+		ticket = Ticket{}
+	}
+	for number := last.Number + 1; ticket.First <= beyond; number++ {
+		ticket = Ticket{First: number, Nonce: uint64(cfg.Writer)} // a writer is random
+		if _, err := s.Refound(ctx, ticket.genesis()); err != nil {
+			return Ticket{}, err
+		}
 	}
 	// The founder is level with its own swarm, whatever its disk has been through.
 	if err := errors.Join(s.SetWaived(false), endJoin(s)); err != nil {

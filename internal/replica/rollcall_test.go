@@ -105,7 +105,7 @@ func TestARefoundedVoterDoesNotWaitForTheDead(t *testing.T) {
 		d.node.Crash()
 	}
 	s[0].disk.Crash()
-	ticket, err := Refound(t.Context(), s[0].storeConfig())
+	ticket, err := Refound(t.Context(), s[0].storeConfig(), 0)
 	must(t, err)
 	for _, d := range s[:2] {
 		d.follow = ticket

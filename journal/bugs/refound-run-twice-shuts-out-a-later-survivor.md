@@ -1,6 +1,6 @@
 # If `refound` is run twice, a survivor on the next epoch is told that the swarm has forked, and the runbook's cure goes round in a circle
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -24,6 +24,11 @@ internal/storage/store/refound.go, Store.Refound, adds one to the epoch's number
   Ticket.admits, compares only numbers, while epochs.go, vet, compares cuts. So depot0 stays ahead by number, and depot1 by cut.
 Shown in 4 runs of 4. With --control the first `refound` is run once, and the cure works at its first round.
 
+## The fix
+
+A founder that is still on its swarm's first epoch prints the same ticket again. A depot on the first epoch of another refounding, such as a founder that had been removed, had the same circle before it. Its refusal now names `refound --beyond`, which numbers the new swarm past it.
+
 ## The test
 
+`TestRefoundingTwiceShutsNobodyOut` and `TestAFounderCanFollowAnotherFromTheSameEpoch` in `internal/daemon/node`.
 `lab/bugs/testdata/refound-run-twice-shuts-out-a-later-survivor` stages it on real nodes.

@@ -1,6 +1,6 @@
 # While some voters are away, a removal that takes the swarm's majority away gets 200 with no --force. If they are gone for good, so is compaction
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -25,6 +25,11 @@ checkVotersLeft (package internal/replica/front) counts every voter that is not 
   That is shut out at once, before it can vote on the term or the epoch that would do without it.
 Shown in 3 runs of 3.
 
+## The fix
+
+The second poll must find a majority among the voters that stay: those that are leaving, by this removal or another, do not count. The refusal comes once the poll has run out of time, so it takes about 25 s.
+
 ## The test
 
+`TestARemovalMustLeaveAMajorityThatAnswers` in `internal/cli`.
 `lab/bugs/testdata/removal-that-leaves-no-majority-is-allowed` stages it on real nodes.

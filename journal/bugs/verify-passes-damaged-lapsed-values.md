@@ -1,6 +1,6 @@
 # `tideline verify` calls a folder sound although the file with an epoch's lapsed values, or a home's permit, is destroyed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -22,6 +22,11 @@ Got: every part is "ok", and exit 0.
 internal/daemon/node/offline.go, Verify, inspects neither the folder `lapsed` nor the file `permit`.
 Shown in 6 runs of 9. The other three were not staged, since the spool had already gone. With --control the same is done to the file `vote`, and verify exits with 7.
 
+## The fix
+
+`verify` now also reads the spools, the permit, the spare copies, a partial leaf's told layers and both copies of a lane's share.
+
 ## The test
 
+`TestVerifyReadsEveryFileOfEveryKindOfNode` in `e2e` spoils each file of six folders in turn.
 `lab/bugs/testdata/verify-passes-damaged-lapsed-values` stages it on real nodes.

@@ -1,6 +1,6 @@
 # Half way through an upgrade, `members vouch --all` vouches for a depot that was restored from a backup, and the swarm forks
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -28,6 +28,11 @@ internal/cli/voters.go, restartedVoters, passes over a member only if it has `re
 was restored, but never writes that field of its listing, and the command takes its absence for a genuine disk, though `newest_format` shows
 that the depot cannot say. By reading, it is worse if the node that is asked is old: no member then has `seat` or `restored`, and all are vouched for.
 
+## The fix
+
+`--all` vouches only for a depot whose release says whether its disk is a copy, and only through a node that passes that on. It names the others, for which the operator can still vouch by name.
+
 ## The test
 
+`TestAVouchForAllPassesOverCopiedDisks` in `internal/cli`.
 `lab/bugs/testdata/vouch-all-forks-the-swarm-during-an-upgrade` stages it on real nodes.

@@ -245,7 +245,7 @@ func TestLeavesFollowARefoundedSwarm(t *testing.T) {
 	for _, hub := range s.hubs {
 		hub.stop(false)
 	}
-	ticket, err := replica.Refound(ctx, survivor.storeConfig())
+	ticket, err := replica.Refound(ctx, survivor.storeConfig(), 0)
 	s.must(err)
 	s.hubs, s.hubs[1].follow = s.hubs[:2], ticket
 	for _, d := range s.leaves {

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/share"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -32,8 +33,30 @@ func verifyLane(ctx context.Context, dataDir string, progress func(store.Finding
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	progress(store.Finding{Part: LaneDir + "/" + LaneShare[0], Err: inspectLaneShare(dataDir)})
 	_, err := Verify(ctx, dir, func(f store.Finding) { progress(store.Finding{Part: LaneDir + "/" + f.Part, Err: f.Err}) })
 	return err
+}
+
+// LaneShare, in [LaneDir], has the lane's share, from before its first client until after its last.
+// It is kept twice, since to lose it would be to lose the lane's writes.
+var LaneShare = vfs.Pair{"share", "share.copy"}
+
+// LaneShareVersion is that of those files.
+const LaneShareVersion = 1
+
+func inspectLaneShare(dataDir string) error {
+	disk, unlock, err := openExisting(filepath.Join(dataDir, LaneDir))
+	if err != nil {
+		return err
+	}
+	defer unlock.Close()
+	_, first := vfs.Load(disk, LaneShare[0], LaneShareVersion)
+	_, second := vfs.Load(disk, LaneShare[1], LaneShareVersion)
+	if errors.Is(first, fs.ErrNotExist) && errors.Is(second, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(vfs.AsDamage(first), vfs.AsDamage(second))
 }
 
 var errHasLane = errors.New("this data folder has been used with --urgent, and may have writes under those prefixes that have yet to leave. " +

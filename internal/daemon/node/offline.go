@@ -15,11 +15,13 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/derived"
 	"github.com/tidewater-freight/tideline/internal/daemon/lists"
 	"github.com/tidewater-freight/tideline/internal/daemon/oldlist"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
+	"github.com/tidewater-freight/tideline/internal/storage/extract"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -53,13 +55,17 @@ func Verify(ctx context.Context, dataDir string, progress func(store.Finding)) (
 		return id, err
 	}
 	progress(store.Finding{Part: "superseded", Err: errors.Join(segment.Inspect(disk), oldlist.Inspect(ctx, dataDir))})
+	progress(store.Finding{Part: "spares", Err: segment.InspectShelf(disk)})
+	progress(store.Finding{Part: lapsed.Dir, Err: lapsed.Inspect(disk)})
+	progress(store.Finding{Part: "permit", Err: home.Inspect(disk)})
+	progress(store.Finding{Part: "extract", Err: extract.Inspect(ctx, disk)})
 	progress(store.Finding{Part: derivedDir, Err: derived.Inspect(ctx, filepath.Join(dataDir, derivedDir))})
 	progress(store.Finding{Part: walltime.File, Err: walltime.Inspect(disk)})
 	return id, errors.Join(verifyLane(ctx, dataDir, progress), ctx.Err())
 }
 
 // Refound makes a stopped node the founder of a new swarm, with all that it holds.
-func Refound(ctx context.Context, dataDir, credentialFile string, log *slog.Logger) (replica.Ticket, error) {
+func Refound(ctx context.Context, dataDir, credentialFile string, beyond uint64, log *slog.Logger) (replica.Ticket, error) {
 	cred, err := credential.Load(credentialFile)
 	if err != nil {
 		return replica.Ticket{}, err
@@ -79,7 +85,7 @@ func Refound(ctx context.Context, dataDir, credentialFile string, log *slog.Logg
 			return replica.Ticket{}, err
 		}
 	}
-	ticket, err := replica.Refound(ctx, storeConfig(disk, cred.Name(), log))
+	ticket, err := replica.Refound(ctx, storeConfig(disk, cred.Name(), log), beyond)
 	if err != nil {
 		return replica.Ticket{}, err
 	}

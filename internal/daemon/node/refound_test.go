@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,9 +13,11 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica"
 )
 
-func (d *depot) refound() replica.Ticket {
+func (d *depot) refound() replica.Ticket { return d.refoundBeyond(0) }
+
+func (d *depot) refoundBeyond(epoch uint64) replica.Ticket {
 	d.stop()
-	ticket, err := node.Refound(d.t.Context(), d.cfg.DataDir, d.cfg.CredentialFile, d.cfg.Log)
+	ticket, err := node.Refound(d.t.Context(), d.cfg.DataDir, d.cfg.CredentialFile, epoch, d.cfg.Log)
 	must(d.t, err)
 	d.follow(ticket)
 	return ticket
@@ -173,7 +176,32 @@ func TestAFolderWithALaneIsNotRefounded(t *testing.T) {
 	d := newSwarm(t, 1)[0]
 	d.stop()
 	must(t, os.Mkdir(filepath.Join(d.cfg.DataDir, node.LaneDir), 0o700))
-	if _, err := node.Refound(t.Context(), d.cfg.DataDir, d.cfg.CredentialFile, d.cfg.Log); err == nil || !strings.Contains(err.Error(), "--urgent") {
+	if _, err := node.Refound(t.Context(), d.cfg.DataDir, d.cfg.CredentialFile, 0, d.cfg.Log); err == nil || !strings.Contains(err.Error(), "--urgent") {
 		t.Fatalf("it gives %v", err)
 	}
+}
+
+func TestRefoundingTwiceShutsNobodyOut(t *testing.T) {
+	s := stranded(t)
+	a, b := s[0], s[1]
+	if first, again := a.refound(), a.refound(); first != again {
+		t.Fatalf("the tickets are %s and %s", first, again)
+	}
+	converge(a.follow(b.refound()), b)
+	a.has("crane", `{"moves":1,"status":"idle"}`)
+}
+
+func TestAFounderCanFollowAnotherFromTheSameEpoch(t *testing.T) {
+	s := newSwarm(t, 2)
+	a, b := s[0], s[1]
+	stopAll(s)
+	first := a.refound()
+	a.write(api.Put, "only-here", `{}`)
+	a.stop()
+	a.cfg.Follow = b.refound()
+	if _, err := node.Start(a.cfg); err == nil || !strings.Contains(err.Error(), fmt.Sprint("--beyond ", first.First)) {
+		t.Fatalf("following gave %v", err)
+	}
+	converge(a.follow(b.refoundBeyond(first.First)), b)
+	b.has("only-here", `{}`)
 }

@@ -35,8 +35,6 @@ import (
 
 const (
 	lanePace = 100 * time.Millisecond
-	// sharesFile has the lane's share, from before its first client until after its last.
-	sharesFile, sharesVersion = "share", 1
 	// tryFor bounds each step of a hand-over, which is then tried again.
 	tryFor = 10 * time.Second
 )
@@ -131,13 +129,10 @@ func (l *Leaf) openLane(certified, want share.Share) error {
 	return nil
 }
 
-// The share is kept twice, since to lose it would be to lose the lane's writes.
-var shareFiles = vfs.Pair{sharesFile, sharesFile + ".copy"}
-
 // loadShare returns the zero share if no lane has had clients.
 func (l *Leaf) loadShare() (share.Share, error) {
 	var text string
-	switch err := shareFiles.Load(l.disk, sharesVersion, func(body []byte) error { text = string(body); return nil }); {
+	switch err := node.LaneShare.Load(l.disk, node.LaneShareVersion, func(body []byte) error { text = string(body); return nil }); {
 	case errors.Is(err, fs.ErrNotExist):
 		return share.Share{}, nil
 	case err != nil:
@@ -147,7 +142,7 @@ func (l *Leaf) loadShare() (share.Share, error) {
 }
 
 func (l *Leaf) saveShare(keys share.Share) error {
-	return shareFiles.Save(l.disk, sharesVersion, []byte(keys.Encode()))
+	return node.LaneShare.Save(l.disk, node.LaneShareVersion, []byte(keys.Encode()))
 }
 
 func (l *Leaf) startLane(keys share.Share) (*node.Node, error) {

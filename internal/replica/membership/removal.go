@@ -107,14 +107,20 @@ func (m *Members) tendRemovals() {
 				pending = append(pending, rm)
 			}
 			continue
-		case majority && rm.spread:
+		case majority && rm.spread && m.enoughStay(rm):
 			heard := rm.heard // late answers may still add to it
 			m.endRemoval(rm, func(ctx context.Context) error {
 				return m.front.FinishRemoval(ctx, rm.intent.Name, heard.names, heard.coming)
 			})
 			continue
-		case majority:
+		case majority && !rm.spread:
 			rm.spread, rm.poll = true, newPoll()
+		case majority && m.host.Now().After(rm.deadline):
+			m.endRemoval(rm, func(context.Context) error {
+				return api.Errorf(api.CodeConflict, "without %s, the voters that answered would be no majority. First bring back those that are away, or remove them and compact. "+
+					"If it must go now, and you may then have to refound, force the removal", rm.intent.Name)
+			})
+			continue
 		case m.host.Now().After(rm.deadline):
 			m.endRemoval(rm, func(context.Context) error {
 				return api.Errorf(api.CodeConflict, "a majority of the voters did not answer, so this depot cannot tell whether others are being removed too. "+
@@ -126,6 +132,18 @@ func (m *Members) tendRemovals() {
 		pending = append(pending, rm)
 	}
 	m.removals = pending
+}
+
+// enoughStay reports whether a majority has answered without those that are leaving. One that has not answered may be gone for good.
+// Once all have, [front.Front.FinishRemoval] can tell.
+func (m *Members) enoughStay(rm *removal) bool {
+	staying := 0
+	for _, v := range rm.intent.Voters {
+		if rm.poll.calls[v.Name].answered && v.Name != rm.intent.Name && !slices.Contains(rm.heard.names, v.Name) {
+			staying++
+		}
+	}
+	return 2*staying > len(rm.intent.Voters) || rm.poll.answers == len(rm.intent.Voters)
 }
 
 // endRemoval takes the intent back, unless finish succeeds.

@@ -130,3 +130,15 @@ func (s *Shelf) Remove(id ID) error {
 	}
 	return err
 }
+
+// InspectShelf reads every spare copy on a stopped node's disk.
+func InspectShelf(disk vfs.FS) (damage error) {
+	s := OpenShelf(vfs.ReadOnly(disk))
+	for _, id := range s.List() {
+		if s.Size(id) > 0 {
+			_, err := s.Read(id)
+			damage = errors.Join(damage, err)
+		}
+	}
+	return damage
+}

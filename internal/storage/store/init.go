@@ -46,22 +46,49 @@ func Init(ctx context.Context, cfg Config, genesis epoch.Hash, docs iter.Seq2[cr
 // changes of the own writers, as the backup's source was, since no other may have them.
 func Restore(ctx context.Context, cfg Config, build func(*snapshot.Shelf) (*snapshot.Snapshot, error), own []clock.WriterID, runs iter.Seq2[crdt.Span, error]) error {
 	shelf, err := emptyShelf(cfg)
+	if errors.Is(err, ErrRestoreUnfinished) {
+		if err = undoRestore(cfg.FS); err == nil {
+			shelf, err = emptyShelf(cfg)
+		}
+	}
 	if err != nil {
 		return err
 	}
 	defer shelf.Close()
+	if err := vfs.Replace(cfg.FS, restoringFile, nil); err != nil {
+		return err
+	}
 	snap, err := build(shelf)
 	if err != nil {
-		return err
+		return errors.Join(err, undoRestore(cfg.FS))
 	}
 	defer snap.Close()
 	if err := restoreOverlay(ctx, cfg, snap.Manifest().Cut, keepingOwn(cfg, own, runs)); err != nil {
-		return errors.Join(err, clearOverlay(cfg.FS), clearDir(cfg.FS, commitlog.OwnDir)) // or the next try would not dare to
+		return errors.Join(err, undoRestore(cfg.FS))
+	}
+	if err := endRestore(cfg.FS); err != nil {
+		return err
 	}
 	// Whichever depot starts here lacks what it has written since, so it must join first.
 	a := commitlog.Superblock{Behind: commitlog.Joining}.On(snap.ID(), snap.Manifest())
 	return a.SaveFirst(cfg.FS)
 }
+
+// restoringFile says that all the changes on a disk come from a restore that has yet to end. It goes before the
+// first superblock is saved, so it is never on a disk that a node has written to.
+const restoringFile = "restoring"
+
+// ErrRestoreUnfinished keeps such a disk from passing for a new one.
+var ErrRestoreUnfinished = errors.New("a restore into this data folder was cut short. Run `tideline restore` again, or empty the folder")
+
+func undoRestore(disk vfs.FS) error {
+	if err := errors.Join(clearOverlay(disk), clearDir(disk, commitlog.OwnDir), disk.SyncDir(overlayDir), disk.SyncDir(commitlog.OwnDir)); err != nil {
+		return err
+	}
+	return endRestore(disk)
+}
+
+func endRestore(disk vfs.FS) error { return errors.Join(disk.Remove(restoringFile), disk.SyncDir(".")) }
 
 // keepingOwn passes runs on, and stores those of some writers as files of the own-writes log. The first start takes those in.
 func keepingOwn(cfg Config, own []clock.WriterID, runs iter.Seq2[crdt.Span, error]) iter.Seq2[crdt.Span, error] {
@@ -142,6 +169,9 @@ func startAfresh(disk vfs.FS) error {
 // change before it has an epoch, so one that holds any has lost its superblock, and
 // the changes may be the only copies.
 func checkNoChanges(disk vfs.FS) error {
+	if _, err := vfs.SizeOf(disk, restoringFile); err == nil {
+		return ErrRestoreUnfinished
+	}
 	tables, err := vfs.ReadOnly(disk).List(overlayDir)
 	if err != nil {
 		return err
