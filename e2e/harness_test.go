@@ -70,6 +70,8 @@ type fleet struct {
 	t      *testing.T
 	ctx    context.Context
 	clerks []*clerk
+	// reasons are those of the lists that [fleet.answersOf] reads.
+	reasons []string
 }
 
 func newFleet(t *testing.T, nodes int) *fleet {

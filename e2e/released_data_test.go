@@ -20,18 +20,19 @@ import (
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
-var writeReleasedData = flag.Bool("write-released-data", false, "have the previous release write "+releasedData)
+var writeReleasedData = flag.Bool("write-released-data", false, "have a release write its file in testdata")
 
 // century is a time to live that outlasts this test.
 const century = 100 * 365 * 24 * time.Hour
 
-// TestWriteReleasedData has the previous release's real program write [releasedData]. It is run once for each release.
+// TestWriteReleasedData has the real program of [format8Release] write its data.
 func TestWriteReleasedData(t *testing.T) {
 	if !*writeReleasedData {
 		t.Skip("needs -write-released-data")
 	}
 	ctx, _ := prepare(t)
 	f, dir := newFleetOf(ctx, t, buildPreviousRelease(ctx, t), 3), t.TempDir()
+	f.reasons = format8Release.reasons
 	all := f.Nodes()
 	ship, port := all[0], all[1]
 	f.fillDepots(ship, port)
@@ -54,14 +55,19 @@ func TestWriteReleasedData(t *testing.T) {
 	f.must(swarm.Each(ctx, all, func(ctx context.Context, n *swarm.Node) error { return n.Start(ctx) }))
 	f.must(swarm.Converge(ctx, all))
 	want.Rejoined = f.answersOf(ship, all)
-	for _, kind := range []string{"token", "index", api.ReasonDeleted, api.ReasonLostClaim, api.ReasonSuperseded} {
-		if !slices.ContainsFunc(want.CutOff, func(line string) bool { return strings.HasPrefix(line, kind) }) {
-			t.Fatalf("the data has no %s", kind)
+	f.pack(format8Release, dir, want, want.CutOff)
+}
+
+// pack stores a folder with the answers, of which the first depot's must have something of each kind.
+func (f *fleet) pack(from release, dir string, want any, firstDepots []string) {
+	for _, kind := range append([]string{"token", "index", api.ReasonDeleted, api.ReasonLostClaim}, from.reasons...) {
+		if !slices.ContainsFunc(firstDepots, func(line string) bool { return strings.HasPrefix(line, kind) }) {
+			f.t.Fatalf("the data has no %s", kind)
 		}
 	}
 	text, err := json.MarshalIndent(want, "", "\t")
 	f.must(errors.Join(err, os.WriteFile(filepath.Join(dir, releasedAnswers), text, 0o600)))
-	f.run("tar", "-I", "zstd -19 --long", "-cf", releasedData, "-C", dir, ".")
+	f.run("tar", "-I", "zstd -19 --long", "-cf", from.data(), "-C", dir, ".")
 }
 
 func (f *fleet) did(_ api.Receipt, err error) { f.t.Helper(); f.must(err) }

@@ -14,14 +14,13 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
-// releasedData is three depots' folders, a backup of the first, and that release's answers about
+// data is some nodes' folders and backups, and that release's answers about
 // them: see [TestWriteReleasedData]. Start them only in a [swarm.Swarm], whose proxies pass on no call to the addresses on their roster.
-const releasedData = "testdata/" + previousRelease + ".tar.zst"
+func (r release) data() string { return "testdata/" + r.commit + ".tar.zst" }
 
 const releasedBackup, releasedAnswers = "depot-1.backup", "answers.json"
 
@@ -45,8 +44,15 @@ func TestABackupOfThePreviousReleaseOpensWhole(t *testing.T) {
 
 // fleetOnReleasedData returns stopped nodes of this release, and the folder in which the data was unpacked.
 func fleetOnReleasedData(t *testing.T) (f *fleet, dir string, want answers) {
-	f, dir = newFleet(t, 3), t.TempDir()
-	packed, err := os.ReadFile(releasedData)
+	f = newFleet(t, 3)
+	dir = f.unpack(format8Release, &want)
+	return f, dir, want
+}
+
+// unpack stops every node, and gives it the folder that a release wrote.
+func (f *fleet) unpack(from release, answers any) (dir string) {
+	dir, f.reasons = f.t.TempDir(), from.reasons
+	packed, err := os.ReadFile(from.data())
 	f.must(err)
 	archive, err := zstd.DecodeTo(nil, packed)
 	f.must(errors.Join(err, os.WriteFile(filepath.Join(dir, "all.tar"), archive, 0o600)))
@@ -58,8 +64,8 @@ func fleetOnReleasedData(t *testing.T) (f *fleet, dir string, want answers) {
 	}
 	text, err := os.ReadFile(filepath.Join(dir, releasedAnswers))
 	f.must(err)
-	f.must(json.Unmarshal(text, &want))
-	return f, dir, want
+	f.must(json.Unmarshal(text, answers))
+	return dir
 }
 
 // expectReleasedAnswers starts the first depot alone, then the others, and then takes them all to the newest format.
@@ -122,7 +128,9 @@ func (f *fleet) answersOf(n *swarm.Node, owners []*swarm.Node) (lines []string) 
 	}
 	filters := []client.QuarantineFilter{{}}
 	for _, owner := range owners {
-		filters = append(filters, client.QuarantineFilter{Reason: api.ReasonSuperseded, Node: owner.Name})
+		for _, reason := range f.reasons {
+			filters = append(filters, client.QuarantineFilter{Reason: reason, Node: owner.Name})
+		}
 	}
 	f.must(swarm.Until(f.ctx, []*swarm.Node{n}, func(ctx context.Context) error {
 		lines = nil

@@ -13,21 +13,34 @@ import (
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
-// previousRelease is the commit that depots upgrade from.
-const previousRelease = "450e2491"
+// A release is a commit that depots upgrade from.
+type release struct {
+	commit string
+	// variable may name its program.
+	variable string
+	// reasons are those of the lists that its stored data has.
+	reasons []string
+}
 
-// buildPreviousRelease returns the path of that commit's program, which it builds from the
-// repository's history unless PREVIOUS_TIDELINE names it.
-func buildPreviousRelease(ctx context.Context, t *testing.T) string {
-	if path := os.Getenv("PREVIOUS_TIDELINE"); path != "" {
+var (
+	format8Release = release{"450e2491", "PREVIOUS_TIDELINE", []string{api.ReasonSuperseded}}
+	format9Release = release{"f4a07a2b", "FORMAT9_TIDELINE", []string{api.ReasonSuperseded, api.ReasonLapsed, api.ReasonSpent}}
+)
+
+// program returns its path. Unless the variable names it, it is built from the repository's history.
+func (r release) program(ctx context.Context, t *testing.T) string {
+	if path := os.Getenv(r.variable); path != "" {
 		return path
 	}
-	dir := t.TempDir()
-	build := exec.CommandContext(ctx, "../scripts/build-previous", filepath.Join(dir, "tideline"), previousRelease)
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build %s: %v\n%sIf this clone lacks that commit, set PREVIOUS_TIDELINE to its program.", previousRelease, err, out)
+	path := filepath.Join(t.TempDir(), "tideline")
+	if out, err := exec.CommandContext(ctx, "../scripts/build-previous", path, r.commit).CombinedOutput(); err != nil {
+		t.Fatalf("build %s: %v\n%sIf this clone lacks that commit, set %s to its program.", r.commit, err, out, r.variable)
 	}
-	return filepath.Join(dir, "tideline")
+	return path
+}
+
+func buildPreviousRelease(ctx context.Context, t *testing.T) string {
+	return format8Release.program(ctx, t)
 }
 
 func (f *fleet) restartAs(n *swarm.Node, binary string) {
@@ -47,8 +60,14 @@ func (f *fleet) expectFormat(want int, nodes ...*swarm.Node) {
 }
 
 func TestUpgradeOneDepotAtATime(t *testing.T) {
+	for _, from := range []release{format8Release, format9Release} {
+		t.Run(from.commit, func(t *testing.T) { upgradeOneDepotAtATime(t, from) })
+	}
+}
+
+func upgradeOneDepotAtATime(t *testing.T, from release) {
 	ctx, next := prepare(t)
-	previous := buildPreviousRelease(ctx, t)
+	previous := from.program(ctx, t)
 	f := newFleetOf(ctx, t, previous, 5)
 	all := f.Nodes()
 	stay, ship := all[:4], all[4]

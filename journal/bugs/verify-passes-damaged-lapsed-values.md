@@ -25,6 +25,7 @@ Shown in 6 runs of 9. The other three were not staged, since the spool had alrea
 ## The fix
 
 `verify` now also reads the spools, the permit, the spare copies, a partial leaf's told layers and both copies of a lane's share.
+It still cannot tell that a spool or a permit is missing, since no file lists them. A told layer's log that is wrong throughout passes for one that a crash cut short, as it does to the leaf, which asks for those changes again.
 
 ## The test
 
