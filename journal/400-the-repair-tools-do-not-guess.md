@@ -2,11 +2,11 @@
 
 **Status:** in use.
 
-**Summary:** `tideline revert` acts only where the history that it holds shows that there was no other writer. It reports the rest, and the operator may give the word that it lacks.
+**Summary:** `tideline revert` and `tideline carry-over` act only where the history that they hold shows that there was no other writer. They report or list the rest.
 
 ## The problem
 
-It took "all that shows is the mistake's" for "nobody else has written". Four scripts on real nodes showed good data deleted or overwritten. A put that changes nothing, a removal, a value that has moved to a list and a write that a home made for another depot all show nothing.
+Both took "all that shows is the mistake's" for "nobody else has written". Ten scripts on real nodes showed good data deleted or overwritten. A put that changes nothing, a removal, a value that has moved to a list and a write that a home made for another depot all show nothing.
 
 ## Options
 

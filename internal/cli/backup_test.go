@@ -59,7 +59,9 @@ func TestBackupRestoreAndVerify(t *testing.T) {
 // killed copies a folder as it is when a restore first reads past some of its backup, and then fails.
 type killed struct{ from, to string }
 
-func (k killed) Read([]byte) (int, error) { return 0, errors.Join(os.CopyFS(k.to, os.DirFS(k.from)), io.ErrUnexpectedEOF) }
+func (k killed) Read([]byte) (int, error) {
+	return 0, errors.Join(os.CopyFS(k.to, os.DirFS(k.from)), io.ErrUnexpectedEOF)
+}
 
 func TestARestoreThatWasKilledIsNoticedAndCanBeRunAgain(t *testing.T) {
 	t.Parallel()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"os"
 	"strings"
 
@@ -39,15 +38,14 @@ Both sides are unpacked in the temporary folder. Only the URLs that you give are
 			counts[s.Action]++
 			return c.result(s, "%s", strings.TrimSpace(fmt.Sprintf("%-11s %s  %s", s.Action, printable(s.Key), printable(s.Why))))
 		}}
-		if status, err := c.node.Status(ctx); err != nil || status.Stale {
-			return cmp.Or(err, error(api.Errorf(api.CodeUnavailable, "%s is stale, so it may lack writes of its own side. Name a depot that is current", status.Node)))
+		if err := c.checkKeptSide(ctx); err != nil {
+			return err
 		}
 		var forked, then *node.Backup
 		var err error
-		if isURL := strings.HasPrefix(from, "http://") || strings.HasPrefix(from, "https://"); isURL {
-			source := c.another(from, fromToken)
-			run.Aside = keptAside(ctx, source, c.another(from, fromToken, client.WithRetryFor(0)))
-			forked, err = c.copyOf(ctx, source)
+		isURL := strings.HasPrefix(from, "http://") || strings.HasPrefix(from, "https://")
+		if isURL {
+			forked, err = c.copyOf(ctx, c.another(from, fromToken))
 		} else {
 			forked, err = c.openCopy(ctx, from)
 		}
@@ -55,14 +53,22 @@ Both sides are unpacked in the temporary folder. Only the URLs that you give are
 			return fmt.Errorf("read the forked side: %w", err)
 		}
 		defer forked.Close()
-		if run.Aside == nil {
-			if run.Segments, err = forked.KeptAside(); err != nil {
-				return fmt.Errorf("read the forked side's lists: %w", err)
-			}
-			if forked.Format() == epoch.Format8 {
-				c.notef("If %s is from the release before, its superseded values are left there. They are carried over from a running node.", from)
-			}
+		lacks := func(owner string) error {
+			return run.Report(fork.Step{Action: fork.ByHand, Key: "lists of " + owner, Why: "the forked side could not give them all; run this again once it can"})
 		}
+		aside, err := forked.KeptAside(ctx)
+		for _, owner := range forked.Lacks {
+			err = cmp.Or(err, lacks(owner))
+		}
+		if forked.Format() == epoch.Format8 && !isURL {
+			c.notef("If %s is from 450e2491, its superseded values are left there. They are carried over from a running node.", from)
+		} else if forked.Format() == epoch.Format8 && err == nil {
+			aside, err = appendSuperseded(ctx, aside, c.another(from, fromToken), c.another(from, fromToken, client.WithRetryFor(0)), lacks)
+		}
+		if err != nil {
+			return fmt.Errorf("read the forked side's lists: %w", err)
+		}
+		run.Aside = aside
 		if base != "" {
 			if then, err = c.openCopy(ctx, base); err != nil {
 				return fmt.Errorf("read --base: %w", err)
@@ -115,30 +121,38 @@ func (c *call) copyOf(ctx context.Context, depot *client.Client) (*node.Backup, 
 	return node.OpenBackup(ctx, c.meter(ctx, in))
 }
 
-// keptAside yields every depot's values that are listed only on request. It asks just once for those of
-// a depot that is out of touch, and passes over them if the side has no copy.
-func keptAside(ctx context.Context, side, once *client.Client) iter.Seq2[api.QuarantineEntry, error] {
-	reasons := []string{api.ReasonSuperseded, api.ReasonLapsed} // a spent claim is no write to carry
-	return func(yield func(api.QuarantineEntry, error) bool) {
-		members, err := side.Members(ctx)
-		if err != nil {
-			yield(api.QuarantineEntry{}, err)
+// checkKeptSide refuses a node that is known to lack writes, and names the depots that may have more.
+func (c *call) checkKeptSide(ctx context.Context) error {
+	status, err := c.node.Status(ctx)
+	if err != nil || status.Stale {
+		return cmp.Or(err, error(api.Errorf(api.CodeUnavailable, "%s is stale, so it may lack writes of its own side. Name a depot that is current", status.Node)))
+	}
+	members, err := c.node.Members(ctx)
+	if away := outOfTouch(members, status.Node); len(away) > 0 {
+		c.notef("Out of touch: %q. Any of them that is not on the forked side may have writes that will lose to this, or some of that side's increments, which would count twice.", away)
+	}
+	return err
+}
+
+// appendSuperseded asks for every depot's, since a backup has those of 450e2491 in a form that only a node reads.
+// It asks just once for those of a depot that is out of touch.
+func appendSuperseded(ctx context.Context, entries []api.QuarantineEntry, side, once *client.Client, lacks func(owner string) error) ([]api.QuarantineEntry, error) {
+	members, err := side.Members(ctx)
+	for _, m := range members {
+		from := side
+		if !m.InTouch {
+			from = once
 		}
-		for _, m := range members {
-			from := side
-			if !m.InTouch {
-				from = once
+		for entry, err := range from.QuarantineWhere(ctx, client.QuarantineFilter{Reason: api.ReasonSuperseded, Node: m.Name}) {
+			if code := api.CodeOf(err); !m.InTouch && (code == api.CodeUnavailable || code == api.CodeNotFound) {
+				err = lacks(m.Name)
+			} else {
+				entries = append(entries, entry)
 			}
-			for _, reason := range reasons {
-				for entry, err := range from.QuarantineWhere(ctx, client.QuarantineFilter{Reason: reason, Node: m.Name}) {
-					if code := api.CodeOf(err); !m.InTouch && (code == api.CodeUnavailable || code == api.CodeNotFound) {
-						break
-					}
-					if !yield(entry, err) {
-						return
-					}
-				}
+			if err != nil {
+				return nil, err
 			}
 		}
 	}
+	return entries, err
 }

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -201,32 +202,39 @@ func TestNothingIsCarriedOverWhereThereIsNoFork(t *testing.T) {
 
 func TestCarryingOverSparesWhatClientsWriteMeanwhile(t *testing.T) {
 	p := newParting(t)
-	p.play(`put same {"a":1}`, `put other {"a":1}`, `put deleted {"a":1}`)
+	p.play(`put same {"a":1}`, `put other {"a":1}`, `put deleted {"a":1}`, `put closed {"n":1}`, `put reused {"n":1}`)
 	p.part()
+	p.play(`increment closed {"n":5}`, `increment reused {"n":5}`)
 	p.play(`patch same {"a":2}`, `patch other {"a":2}`, `delete deleted`, `put new {"a":2}`, "compact")
 	p.changeSides()
 	p.play("compact")
 	target, _ := url.Parse(p.depot.URL)
 	meanwhile := sync.OnceFunc(func() {
-		p.play(`patch same {"a":3}`, `patch other {"b":3}`, `patch deleted {"a":3}`, `put new {"a":3}`)
+		p.play(`patch same {"a":3}`, `patch other {"b":3}`, `patch deleted {"a":3}`, `put new {"a":3}`, `delete closed`)
 	})
+	reuse := sync.OnceFunc(func() { p.play(`delete reused`, `put reused {"n":0}`) })
+	var copied atomic.Bool
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/batch" {
+		if copied.Load() {
+			reuse()
+		}
+		if copied.CompareAndSwap(false, r.URL.Path == "/v1/backup"); r.URL.Path == "/v1/batch" {
 			meanwhile()
 		}
 		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
 	}))
 	defer proxy.Close()
 	shell{T: t}.run("carry-over --from "+p.forked+" --url "+proxy.URL, exitOK)
-	p.has(map[string]string{"same": `{"a":3}`, "other": `{"a":2,"b":3}`, "deleted": `{"a":3}`, "new": `{"a":3}`}, "deleted ", `new {"a":2}`, `same {"a":2}`)
+	p.has(map[string]string{"same": `{"a":3}`, "other": `{"a":2,"b":3}`, "deleted": `{"a":3}`, "new": `{"a":3}`, "reused": `{"n":0}`},
+		`closed {"n":6}`, "deleted ", `new {"a":2}`, `reused {"n":6}`, `same {"a":2}`)
 }
 
 func TestWhatTheForkedSideHadSetAsideIsListed(t *testing.T) {
-	t.Run("from a node", func(t *testing.T) { carryWhatWasSetAside(t, true, `crane {"by":"alpha"}`) })
-	t.Run("from a backup", func(t *testing.T) { carryWhatWasSetAside(t, false, `crane/by "alpha"`) })
+	t.Run("from a node", func(t *testing.T) { carryWhatWasSetAside(t, true) })
+	t.Run("from a backup", func(t *testing.T) { carryWhatWasSetAside(t, false) })
 }
 
-func carryWhatWasSetAside(t *testing.T, fromNode bool, superseded string) {
+func carryWhatWasSetAside(t *testing.T, fromNode bool) {
 	p := newParting(t)
 	p.play(`put crane {"by":"nobody"}`, `put gate {}`)
 	p.part()
@@ -247,6 +255,14 @@ func carryWhatWasSetAside(t *testing.T, fromNode bool, superseded string) {
 		return err == nil && len(doc.Conflicts) == 0
 	})
 
+	for _, key := range []string{"lapsed", "lapsed-and-discarded"} {
+		atBeta.run("put "+key+` {"by":"beta"} --ttl 1ms`, exitOK)
+		nodetest.Eventually(t, "it has lapsed", func() bool {
+			return strings.Contains(atBeta.run("quarantine --json --reason lapsed", exitOK), `"key":"`+key+`"`)
+		})
+	}
+	atBeta.run("quarantine discard --reason lapsed --prefix lapsed-and", exitOK)
+
 	forked := beta.URL
 	if !fromNode {
 		forked = filepath.Join(t.TempDir(), "backup")
@@ -256,7 +272,7 @@ func carryWhatWasSetAside(t *testing.T, fromNode bool, superseded string) {
 	p.flags = "--url " + p.depot.URL
 	p.changeSides()
 	p.play("compact", "carry-over --from "+forked)
-	p.has(map[string]string{"crane": `{"by":"beta"}`, "gate": "{}"}, superseded, "gate ", `gate {"open":true}`)
+	p.has(map[string]string{"crane": `{"by":"beta"}`, "gate": "{}"}, `crane {"by":"alpha"}`, "gate ", `gate {"open":true}`, `lapsed {"by":"beta"}`)
 }
 
 func TestADisputedDocumentOfAnySizeIsListed(t *testing.T) {
@@ -378,4 +394,61 @@ func TestIncrementsThatAreRetriedOnBothSidesOfAForkCountOnce(t *testing.T) {
 	p.changeSides()
 	p.play("quarantine retry --prefix both", "members remove beta --force", "compact", "carry-over --from "+p.forked, "quarantine retry --all")
 	p.has(map[string]string{"both": `{"n":5}`, "forked": `{"n":5}`, "own": `{"n":5}`}, "both/n 5", `forked {"n":5}`)
+}
+
+func TestIncrementsThatCancelOutAreStillWrites(t *testing.T) {
+	p := newParting(t)
+	p.play(`increment back {"n":34}`, `increment deleted {"n":34}`)
+	p.sum()
+	p.part()
+	p.play(`increment back {"n":-5}`, `delete deleted`)
+	p.sum()
+	p.play(`increment back {"n":5}`)
+	p.changeSides()
+	p.play(`increment deleted {"n":2}`, `increment deleted {"n":-2}`)
+	p.sum()
+	p.play("carry-over --from " + p.forked + " --base " + p.image)
+	p.has(map[string]string{"back": `{"n":34}`, "deleted": `{"n":34}`}, "deleted ")
+}
+
+func TestTheBaseSettlesACounterThatTheForkedSideLeftAlone(t *testing.T) {
+	p := newParting(t)
+	p.play(`increment k {"n":100}`)
+	p.part()
+	p.play(`put other {}`)
+	p.sum()
+	p.changeSides()
+	p.play(`increment k {"n":3}`)
+	p.sum()
+	p.run("carry-over --from "+p.forked, exitOK, "--base")
+	p.play("carry-over --from " + p.forked + " --base " + p.image)
+	p.has(map[string]string{"k": `{"n":103}`, "other": "{}"})
+}
+
+func TestAForkedDeadlineTakesNothingOfTheKeptSides(t *testing.T) {
+	p := newParting(t)
+	p.play(`put k {}`)
+	p.part()
+	p.play(`patch k {} --ttl 1h`, "compact")
+	p.changeSides()
+	p.play(`patch k {"paid":true}`, "compact", "carry-over --from "+p.forked)
+	p.has(map[string]string{"k": `{"paid":true}`}, "k {}")
+}
+
+func TestEqualValuesThatWereSetAsideAreEachListed(t *testing.T) {
+	p := newParting(t)
+	p.part()
+	for i := range 3 {
+		p.play(`increment k {"n":1} --ttl 1ms`)
+		nodetest.Eventually(t, "it has lapsed", func() bool {
+			p.play("compact")
+			return strings.Count(p.run("quarantine --json --reason lapsed", exitOK), `"final":true`) == i+1
+		})
+	}
+	forked := p.depot.URL
+	p.depot = nodetest.Found(t)
+	p.flags = "--url " + p.depot.URL
+	p.changeSides()
+	p.play("compact", "carry-over --from "+forked)
+	p.has(map[string]string{}, `k {"n":1}`, `k {"n":1}`, `k {"n":1}`)
 }

@@ -19,6 +19,15 @@ type Lineage struct {
 	Resets map[Path][]clock.Dot
 	// Counters has the fields that have ever been incremented, whatever they show.
 	Counters map[Path]bool
+	// Hidden has the writes that are held and that show nothing.
+	Hidden []HiddenWrite
+}
+
+// HiddenWrite is a removal, a put that set no value, or a write that has been replaced.
+type HiddenWrite struct {
+	clock.Dot
+	Path    Path
+	Removes bool
 }
 
 // Field is a value, a counter or an empty object that shows.
@@ -44,6 +53,8 @@ type Total struct {
 	From clock.Seq
 	// Amount is what it adds to the field, or nil if it does not simply add all that it has.
 	Amount *big.Int
+	// Count is how many increments it has.
+	Count uint64
 	// Retried is empty unless a retry wrote it. It has a change that is no later than the increments which that took from the quarantine, for each run of those.
 	Retried []clock.Dot
 }
@@ -65,6 +76,7 @@ func (s *State) Lineage() Lineage {
 			}
 		}
 	}
+	lineage.Hidden = s.hiddenWrites()
 	if e := s.latestExpiry(); e != nil {
 		lineage.Deadline, lineage.DeadlineBy = e.Deadline(), e.Dot()
 	}
@@ -84,6 +96,18 @@ func (s *State) Lineage() Lineage {
 		lineage.Fields = append(lineage.Fields, f)
 	}
 	return lineage
+}
+
+func (s *State) hiddenWrites() (hidden []HiddenWrite) {
+	for _, l := range s.roots {
+		for i := l.lo; i < l.hi; i++ {
+			e := &s.entries[i]
+			if s.inForce(i) && (e.Kind == Touch || e.Kind == Removal && e.Path.isField() || e.Kind == Value && !s.isLive(i)) {
+				hidden = append(hidden, HiddenWrite{e.Dot(), e.Path, e.Kind == Removal && s.shown(e.Path) == nil})
+			}
+		}
+	}
+	return hidden
 }
 
 func (s *State) addCounter(f *Field) {
@@ -109,6 +133,7 @@ func (s *State) addCounter(f *Field) {
 				} else if taken.leaves(e) == total(e) {
 					t.Amount = total(e).big()
 				}
+				t.Count = total(e).count
 				f.Totals = append(f.Totals, t)
 			}
 		}

@@ -1,6 +1,6 @@
 # Carry-over creates again, as a bare counter, a document that a client of the kept side deletes while it runs
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -23,6 +23,11 @@ internal/cli/fork/write.go, Carry.edits, looks at the live document, and sets a 
   goes by the copy that was taken at the start, however old that is by then, and creates a missing document. One that expires meanwhile fares the same.
 Shown in 4 runs of 4. With --control the deletes come before the command, and stand.
 
+## The fix
+
+Before any write it reads the document again, and lists the key if that is no longer the same creation. Increments are made on condition that it still exists. It costs one more read for each counter.
+
 ## The test
 
+`TestCarryingOverSparesWhatClientsWriteMeanwhile` in `internal/cli`.
 `lab/bugs/testdata/carry-over-brings-back-a-document-deleted-meanwhile` stages it on real nodes.

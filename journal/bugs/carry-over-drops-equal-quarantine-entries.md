@@ -1,6 +1,6 @@
 # Carry-over keeps only one of a key's quarantine entries that have equal values, so confirmed increments are in no list
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -25,6 +25,11 @@ internal/cli/fork/write.go, listedKey, names a listing by a digest of its conten
   change and time out of that. Equal entries are put under one key, each over the last.
 Shown in 4 runs of 4. With --control the five amounts differ, and all are listed.
 
+## The fix
+
+The listing of a value that was set aside has its change, and is named by 128 bits of its digest, where 32 could collide. Each has a mark of its own, so one that has been settled does not come back from another copy of the forked side.
+
 ## The test
 
+`TestEqualValuesThatWereSetAsideAreEachListed` in `internal/cli`.
 `lab/bugs/testdata/carry-over-drops-equal-quarantine-entries` stages it on real nodes.

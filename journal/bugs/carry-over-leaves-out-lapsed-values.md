@@ -1,6 +1,6 @@
 # Carry-over lists none of a leaf's lapsed values if --from is a URL, and none that no epoch has taken yet if it is a backup
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -23,6 +23,11 @@ internal/cli/carry.go, keptAside, asks for the lists of /v1/members, which has n
   only segments, and not the expired documents that are still in the backup's view (aside.Pending).
 Shown in 4 runs of 4. With --control the depot writes both bookings, an epoch takes both, and both ways list them.
 
+## The fix
+
+Both ways now read the backup's segments, and what its view has yet to hand over, less what is marked as settled. A node's lists are asked for only in format 8. A list that the backup lacks is reported.
+
 ## The test
 
+`TestWhatTheForkedSideHadSetAsideIsListed` in `internal/cli`.
 `lab/bugs/testdata/carry-over-leaves-out-lapsed-values` stages it on real nodes.

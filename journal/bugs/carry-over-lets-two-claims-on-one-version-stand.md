@@ -1,6 +1,6 @@
 # If both sides of a fork made a conditional write on one version, and wrote equal values, carry-over drops the forked side's and lists nothing
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -23,6 +23,11 @@ internal/cli/fork/plan.go, clocks.merge. Its case `sameValue && !(disputed && co
   value. It excepts counters, but not claims.
 Shown in 4 runs of 4. With --control the two sides write different values, and the forked side's is listed.
 
+## The fix
+
+A field that both sides have set is disputed, whatever the values, since a fold forgets which writes had conditions. Two sides that both delete a document, or remove a field, on one version are still not noticed: neither holds anything of it.
+
 ## The test
 
+`TestRandomForksLoseNoWriteOfEitherSide` in `internal/cli`.
 `lab/bugs/testdata/carry-over-lets-two-claims-on-one-version-stand` stages it on real nodes.

@@ -1,6 +1,6 @@
 # With --base, carry-over adds half of a forked side's increments to a counter, if they sum to nothing across some epochs
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -23,6 +23,11 @@ internal/cli/fork/sums.go, sums.blameSides. Its isAsItWas takes a counter whose 
   The same test lets a forked side's delete or removal take a counter to which the kept side has added +2 and -2.
 Shown in 4 runs of 4. With --control the forked side gives back only four, and the counter rightly reads 33.
 
+## The fix
+
+A sum counts as unchanged only if, without the side's own open totals, the counter has the base's value and no more increments than the base's. A later run with `--base` also takes down the listing of a counter to which the forked side added nothing.
+
 ## The test
 
+`TestIncrementsThatCancelOutAreStillWrites` in `internal/cli`.
 `lab/bugs/testdata/carry-over-miscounts-a-counter-that-came-back` stages it on real nodes.

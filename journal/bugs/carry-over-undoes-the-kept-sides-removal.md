@@ -1,6 +1,6 @@
 # Carry-over writes over a field that the kept side has removed, and deletes a document that the kept side has changed in that way
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -24,6 +24,11 @@ internal/cli/fork/plan.go, clocks.merge and hasNews, look for the kept side's ch
   field is no rival, so the forked side's value is taken for a new field. --base, which has the field, is read only for counters.
 Shown in 4 runs of 4. With --control the kept side writes `false` in place of removing, and both are listed.
 
+## The fix
+
+Before it sets a field that the kept side lacks, deletes a document or brings its deadline nearer, it looks for the kept side's removals: among its entries, and against an exact base. With no such base it lists the key if the document has gained or lost any field in an epoch since the fork.
+
 ## The test
 
+`TestRandomForksLoseNoWriteOfEitherSide` in `internal/cli`.
 `lab/bugs/testdata/carry-over-undoes-the-kept-sides-removal` stages it on real nodes.

@@ -17,7 +17,6 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
-	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -63,10 +62,8 @@ type Step struct {
 type Carry struct {
 	// Forked and Kept are the two sides at one moment. Base is from before the fork, and may be nil.
 	Forked, Kept, Base *view.View
-	// Aside yields the forked side's values that no view has, such as superseded ones, as a node of any release
-	// lists them. It is nil if there is no node to ask, and Segments has them as a backup does.
-	Aside    iter.Seq2[api.QuarantineEntry, error]
-	Segments []segment.Value
+	// Aside has the forked side's values that no document shows, such as superseded ones. It may repeat some.
+	Aside []api.QuarantineEntry
 	// To is the kept side, and Now its clock.
 	To     *client.Client
 	Now    func() (time.Time, error)
@@ -82,9 +79,8 @@ type Carry struct {
 // mark says that a key has been dealt with, as the forked side then had it.
 type mark struct {
 	Key string `json:"key"`
-	// These are digests of its document, and of what was set aside.
+	// State is a digest of its document.
 	State string `json:"state"`
-	Held  string `json:"held"`
 	// version is that of the mark's own document. shared says that it is older than this fork.
 	version string
 	shared  bool
@@ -211,42 +207,65 @@ func (c *Carry) task(key string, forked, kept *view.Traced, held []Listed, older
 		}
 	}
 	base := sync.OnceValue(func() *view.Traced {
-		var then view.Traced
-		then, err = c.traceBase(key)
+		then, failure := c.traceBase(key)
+		err = cmp.Or(err, failure)
 		return &then
 	})
+	look := func(side parting, doc *view.Traced) func() unseen {
+		return sync.OnceValue(func() unseen {
+			exact := base
+			if !c.sums.baseIsExact {
+				exact = nil
+			}
+			u, failure := side.unseenIn(doc, exact)
+			err = cmp.Or(err, failure)
+			return u
+		})
+	}
 	if err := c.sums.blameSides(forked, kept, base); err != nil {
 		return nil, err
 	}
-	p := c.clocks.plan(key, forked, kept, base)
+	p := c.clocks.plan(key, forked, kept, past{base, look(c.sums.forked, forked), look(c.sums.kept, kept)})
 	p.listed = slices.Concat(p.listed, conflictsOnlyIn(forked.Doc, kept.Doc), held)
 	isMarked := older.version != "" && !older.shared
 	if err != nil || !isMarked && !p.overwrites() && len(p.increments)+len(p.listed) == 0 {
 		return nil, err
 	}
 	t := &task{plan: p, whole: whole(key, forked), kept: kept.Doc, older: older}
-	t.mark = mark{Key: key, State: digest([]any{forked.Version, t.whole}), Held: digest(held)}
+	t.mark = mark{Key: key, State: digest([]any{forked.Version, t.whole})}
 	if !isMarked {
 		return t, nil
 	}
-	if t.plan = (plan{}); older.Held != t.mark.Held {
-		t.listed = held
-	}
+	t.plan = plan{listed: held}
 	if older.State != t.mark.State { // the kept side has some of that work by now, under other names
 		t.dispute(t.whole, changedAgain)
 		return t, nil
 	}
-	for _, increment := range p.increments {
-		if doc, err := c.Kept.Get(listedKey(increment.untold)); err != nil {
-			return nil, err
-		} else if doc.Doc != nil {
-			t.increments, t.settles = append(t.increments, increment), append(t.settles, doc)
-		}
-	}
-	if len(t.increments)+len(t.listed) == 0 {
-		return nil, nil
+	if err := c.settleCounters(t, &p, forked); err != nil || len(t.settles)+len(t.listed) == 0 {
+		return nil, err
 	}
 	return t, nil
+}
+
+// settleCounters replaces the listing of each counter that an earlier run could not work out, and that a plan now has, even as nothing.
+func (c *Carry) settleCounters(t *task, p *plan, forked *view.Traced) error {
+	for _, f := range forked.Fields {
+		at := slices.IndexFunc(p.increments, func(s setting) bool { return slices.Equal(s.names, f.Path.Names()) })
+		if len(f.Totals) == 0 || at < 0 && isChanged(f, c.clocks.kept) {
+			continue
+		}
+		doc, err := c.Kept.Get(listedKey(untold(t.mark.Key, f)))
+		if err != nil {
+			return err
+		}
+		if doc.Doc == nil {
+			continue
+		}
+		if t.settles = append(t.settles, doc); at >= 0 {
+			t.increments = append(t.increments, p.increments[at])
+		}
+	}
+	return nil
 }
 
 func digest(v any) string {

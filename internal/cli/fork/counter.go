@@ -11,16 +11,19 @@ import (
 )
 
 func (c clocks) addIncrement(p *plan, key string, f crdt.Field, kept *view.Traced, base func() *view.Traced) {
-	listed := Listed{Key: key, Why: cannotBeTold, Field: f.Path.Pointer(), Value: json.RawMessage(f.JSON)}
+	listed := untold(key, f)
 	amount, why := c.forkedShare(f, kept, base)
 	if why != "" {
 		listed.Why = why
 		p.listed = append(p.listed, listed)
 		return
 	}
-	increment := newSetting(f.Path.Names(), amount.String())
-	increment.untold = listed
-	p.increments = append(p.increments, increment)
+	p.increments = append(p.increments, newSetting(f.Path.Names(), amount.String()))
+}
+
+// untold is what a run with no base lists in place of an increment.
+func untold(key string, f crdt.Field) Listed {
+	return Listed{Key: key, Why: cannotBeTold, Field: f.Path.Pointer(), Value: json.RawMessage(f.JSON)}
 }
 
 // repeats reports that the forked side has retried increments that the kept side may have too. To add them could count them twice.

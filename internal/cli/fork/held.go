@@ -1,8 +1,8 @@
 package fork
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"maps"
 	"slices"
 
@@ -13,32 +13,31 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-// readHeld returns, by key, what the forked side has in its quarantine or keeps aside, and the kept side does not.
-func (c *Carry) readHeld(ctx context.Context) (map[string][]Listed, error) {
-	held, shared := map[string][]Listed{}, map[string]bool{}
-	add := func(e api.QuarantineEntry) {
-		if change, err := front.ParseChange(e.Change); !shared[e.ID] && (err != nil || len(change) == 0 || anyBeyond(c.clocks.kept, change...)) {
-			held[e.Key] = append(held[e.Key], Listed{Key: e.Key, Why: wasQuarantined + ": " + e.Reason, Value: e.Doc, Deleted: e.Deletes, Node: e.Node})
+// readHeld returns, by key, what the forked side has in its quarantine or keeps aside, that the kept side never had, and that no run has listed.
+func (c *Carry) readHeld(ctx context.Context) (held map[string][]Listed, err error) {
+	held, shared, known := map[string][]Listed{}, map[string]bool{}, map[string]bool{}
+	add := func(e api.QuarantineEntry, why string) {
+		change, bad := front.ParseChange(e.Change)
+		l := Listed{Key: e.Key, Why: why, Value: e.Doc, Deleted: e.Deletes, Node: e.Node, Change: cmp.Or(e.Change, e.ID)}
+		isNamed := bad == nil && len(change) > 0 && change[0].Writer != 0
+		if shared[e.ID] || isNamed && !anyBeyond(c.clocks.kept, change...) || known[listedKey(l)] {
+			return
+		}
+		marked, failure := c.Kept.Get(markKey(listedKey(l)))
+		if known[listedKey(l)], err = true, cmp.Or(err, failure); marked.Doc == nil {
+			held[e.Key] = append(held[e.Key], l)
 		}
 	}
-	if err := eachQuarantined(ctx, c.Kept, func(e api.QuarantineEntry) { shared[e.ID] = e.Change == "" }); err != nil {
+	if err := cmp.Or(
+		eachQuarantined(ctx, c.Kept, func(e api.QuarantineEntry) { shared[e.ID] = e.Change == "" }),
+		eachQuarantined(ctx, c.Forked, func(e api.QuarantineEntry) { add(e, wasQuarantined+": "+e.Reason) }),
+	); err != nil {
 		return nil, err
 	}
-	for _, v := range c.Segments {
-		if v.Change == (clock.Dot{}) || !c.clocks.kept.Covers(v.Change) {
-			held[v.Key] = append(held[v.Key], Listed{Key: v.Key, Why: wasAside, Field: v.Field, Value: json.RawMessage(v.Value), Node: v.Node})
-		}
+	for _, e := range c.Aside {
+		add(e, wasAside)
 	}
-	if err := eachQuarantined(ctx, c.Forked, add); err != nil || c.Aside == nil {
-		return held, err
-	}
-	for e, err := range c.Aside {
-		if err != nil {
-			return nil, err
-		}
-		add(e)
-	}
-	return held, nil
+	return held, err
 }
 
 func eachQuarantined(ctx context.Context, v *view.View, visit func(api.QuarantineEntry)) error {

@@ -7,6 +7,7 @@
 //	plan.go      what to do about one document
 //	counter.go   how much of a counter is the forked side's
 //	sums.go      whose increments a sum may hold
+//	removals.go  what a side has done that does not show
 //	carry.go     the pass over both sides
 //	write.go     one key's writes, beside those of the kept side's clients
 //	held.go      what the forked side had set aside
@@ -14,6 +15,7 @@
 package fork
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"math/big"
@@ -30,6 +32,7 @@ import (
 // Why a write is listed, and not made.
 const (
 	bothChanged    = "both sides changed the document"
+	mayBeRemoved   = "one side may have removed a field that the other has changed, which only --base can tell"
 	keptDeleted    = "the kept side deleted the document"
 	cannotBeTold   = "both sides have summed increments of the field; --base would tell them apart"
 	notACounter    = "the forked side incremented a field that the kept side has made something else"
@@ -51,6 +54,8 @@ type Listed struct {
 	Deleted bool            `json:"deleted,omitempty"`
 	Expires int64           `json:"expires_unix_ms,omitempty"`
 	Node    string          `json:"node,omitempty"`
+	// Change names the write of a value that was set aside, or else its quarantine entry, so that equal ones are told apart.
+	Change string `json:"change,omitempty"`
 	// A value that would not fit is written as text, in Parts documents.
 	Text  string `json:"text,omitempty"`
 	Part  int    `json:"part,omitempty"`
@@ -72,8 +77,6 @@ type plan struct {
 type setting struct {
 	names []string
 	value json.RawMessage
-	// untold is what a run with no base lists in place of this increment.
-	untold Listed
 }
 
 func (p *plan) overwrites() bool { return p.create || p.remove || len(p.sets) > 0 || p.deadline != 0 }
@@ -112,17 +115,25 @@ func hasNews(d *view.Traced, other clock.Vector) bool {
 		slices.ContainsFunc(d.Fields, func(f crdt.Field) bool { return isChanged(f, other) })
 }
 
-// plan compares a key's documents, of which either may be absent. base reads the one from before the fork.
-func (c clocks) plan(key string, forked, kept *view.Traced, base func() *view.Traced) (p plan) {
+// past reads, if need be, the document from before the fork, and what does not show in each side's.
+type past struct {
+	base         func() *view.Traced
+	forked, kept func() unseen
+}
+
+// plan compares a key's documents, of which either may be absent.
+func (c clocks) plan(key string, forked, kept *view.Traced, before past) (p plan) {
 	switch {
 	case forked.Doc.Doc == nil && !anyWithin(c.forked, kept.Created):
 	case forked.Doc.Doc == nil:
 		// What the forked side holds back may be this very document, which it has then not deleted.
 		if p.remove = true; hasNews(kept, c.forked) || len(forked.Quarantined) > 0 {
 			p.dispute(whole(key, forked), bothChanged)
+		} else if why := before.kept().objects(""); why != "" {
+			p.dispute(whole(key, forked), why)
 		}
 	case kept.Doc.Doc != nil:
-		return c.merge(key, forked, kept, base)
+		return c.merge(key, forked, kept, before)
 	case !anyWithin(c.kept, forked.Created):
 		if p.create, p.deadline = true, forked.Deadline; slices.ContainsFunc(forked.Fields, c.repeats) {
 			p.dispute(whole(key, forked), retriedShared)
@@ -133,7 +144,7 @@ func (c clocks) plan(key string, forked, kept *view.Traced, base func() *view.Tr
 	return p
 }
 
-func (c clocks) merge(key string, forked, kept *view.Traced, base func() *view.Traced) (p plan) {
+func (c clocks) merge(key string, forked, kept *view.Traced, before past) (p plan) {
 	forkedAnew, keptAnew := !anyWithin(c.kept, forked.Created), !anyWithin(c.forked, kept.Created)
 	if keptAnew && !forkedAnew { // the forked side has only the document that this one replaced
 		if hasNews(forked, c.kept) {
@@ -156,23 +167,34 @@ func (c clocks) merge(key string, forked, kept *view.Traced, base func() *view.T
 			return c.hadForked(k) && (k.Path != f.Path && k.JSON != "{}" || isWithin(k.Path, f.Path) && k.Value != f.Value)
 		}
 		if !anyBeyond(c.kept, f.Set...) && forkedAnew == keptAnew && !slices.ContainsFunc(rivals, replaced) {
-			c.addIncrement(&p, key, f, kept, base)
+			c.addIncrement(&p, key, f, kept, before.base)
 			continue
 		}
 		sameValue := len(rivals) == 1 && rivals[0].Path == f.Path && jsonvalue.Same(rivals[0].JSON, f.JSON)
-		counted := len(rivals) == 1 && len(f.Totals)+len(rivals[0].Totals) > 0
 		switch disputed := slices.ContainsFunc(rivals, func(k crdt.Field) bool { return isChanged(k, c.forked) }); {
-		case sameValue && !(disputed && counted): // equal counts may be of different things
-		case disputed || keptAnew:
+		case disputed || keptAnew: // even to equal values, which may be two claims on one version
 			why = bothChanged
+		case sameValue:
+		case !shows(kept, f.Path) && before.kept().objects(f.Path) != "":
+			why = before.kept().objects(f.Path)
 		case f.JSON == "null":
 			why = holdsNull
 		default:
 			p.sets = append(p.sets, newSetting(f.Path.Names(), f.JSON))
 		}
 	}
-	if !keptAnew && !c.addRemovals(&p, forked, kept) || !c.addDeadline(&p, forked, kept) {
+	if !keptAnew && !c.addRemovals(&p, forked, kept) || !c.addDeadline(&p, forked, kept) || keptAnew && len(forked.Fields) == 0 {
 		why = bothChanged
+	}
+	for _, k := range kept.Fields {
+		if why == "" && anyBeyond(c.forked, k.Value) && !shows(forked, k.Path) {
+			why = before.forked().objects(k.Path)
+		}
+	}
+	if endsSooner := p.deadline > 0 && (kept.Deadline == 0 || p.deadline < kept.Deadline); endsSooner && hasNews(kept, c.forked) {
+		why = bothChanged
+	} else if endsSooner {
+		why = cmp.Or(why, before.kept().objects(""))
 	}
 	if why != "" {
 		p.dispute(whole(key, forked), why)

@@ -17,11 +17,16 @@ type parting struct {
 	// cut is the number of the first of its past cuts that has a change which the other lacks, or zero. Unshared is such a change.
 	cut      int
 	unshared clock.Dot
+	// other is the other history's clock.
+	other      clock.Vector
+	lastShared uint64 // see [parting.lastSharedEpoch]
 }
 
-func partingOf(side *view.View, other clock.Vector) parting {
-	cut, unshared := side.Cuts().FirstBeyond(other)
-	return parting{side, cut, unshared}
+func partingOf(side, other *view.View) parting {
+	p := parting{side: side, other: other.Overlay.Clock()}
+	p.cut, p.unshared = side.Cuts().FirstBeyond(p.other)
+	p.lastShared = p.lastSharedEpoch(other.Snapshot.Manifest())
+	return p
 }
 
 func isSum(t crdt.Total) bool { return t.Unnamed }
@@ -50,9 +55,9 @@ type sums struct {
 }
 
 func (c *Carry) findPartings() sums {
-	s := sums{forked: partingOf(c.Forked, c.clocks.kept), kept: partingOf(c.Kept, c.clocks.forked)}
+	s := sums{forked: partingOf(c.Forked, c.Kept), kept: partingOf(c.Kept, c.Forked)}
 	if base := c.clocks.base; c.Base != nil {
-		s.base = []parting{partingOf(c.Base, c.clocks.forked), partingOf(c.Base, c.clocks.kept)}
+		s.base = []parting{partingOf(c.Base, c.Forked), partingOf(c.Base, c.Kept)}
 		s.baseIsExact = c.clocks.baseHasAllSharedChanges() && c.clocks.forked.Includes(base) && c.clocks.kept.Includes(base)
 	}
 	return s
@@ -62,11 +67,12 @@ func (c *Carry) findPartings() sums {
 func (s sums) blameSides(forked, kept *view.Traced, base func() *view.Traced) error {
 	for _, side := range []struct {
 		parting
-		doc, other *view.Traced
+		doc, rival *view.Traced
 	}{{s.forked, forked, kept}, {s.kept, kept, forked}} {
 		isAsItWas := func(f crdt.Field) bool {
 			return s.baseIsExact && slices.Equal(base().Created, side.doc.Created) && slices.ContainsFunc(overlapping(base().Fields, f.Path), func(was crdt.Field) bool {
-				return was.Path == f.Path && was.JSON == f.JSON && slices.Equal(was.Set, f.Set)
+				moved := since(was, f, side.other)
+				return was.Path == f.Path && moved != nil && moved.Sign() == 0 && countWithin(f, side.other) <= countWithin(was, side.other)
 			})
 		}
 		if err := side.blame(side.doc, isAsItWas); err != nil {
@@ -74,11 +80,21 @@ func (s sums) blameSides(forked, kept *view.Traced, base func() *view.Traced) er
 		}
 		for _, f := range side.doc.Fields {
 			for i := range f.Totals { // a shared increment would have left its trace there
-				f.Totals[i].Unshared = slices.Equal(forked.Created, kept.Created) && !side.other.Counters[f.Path]
+				f.Totals[i].Unshared = slices.Equal(forked.Created, kept.Created) && !side.rival.Counters[f.Path]
 			}
 		}
 	}
 	return nil
+}
+
+// countWithin counts a counter's increments, but for the totals that name one which a clock lacks. Increments that cancel out show only there.
+func countWithin(f crdt.Field, known clock.Vector) (count uint64) {
+	for _, t := range f.Totals {
+		if !anyBeyond(known, t.Last...) {
+			count += t.Count
+		}
+	}
+	return count
 }
 
 // traceBase reads a document of the copy, which may be from too late.

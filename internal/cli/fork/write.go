@@ -43,7 +43,13 @@ func (c *Carry) carry(ctx context.Context, t *task) error {
 
 func markKey(key string) string { return MarkPrefix + digest(key) }
 
-func listedKey(l Listed) string { return ListedPrefix + digest(l.Key) + "-" + digest(l)[:8] }
+func listedKey(l Listed) string {
+	name := digest(l)
+	if l.Change == "" { // a key has few of these, and any number that were set aside
+		name = name[:8]
+	}
+	return ListedPrefix + digest(l.Key) + "-" + name
+}
 
 func (c *Carry) try(ctx context.Context, t *task) error {
 	edits, err := c.edits(ctx, t)
@@ -51,7 +57,10 @@ func (c *Carry) try(ctx context.Context, t *task) error {
 		return err
 	}
 	for _, l := range t.listed {
-		if err := c.list(ctx, l); err != nil {
+		if err = c.list(ctx, l); err == nil && l.Change != "" { // so that once it is settled, no other copy of the forked side lists it again
+			_, err = c.To.Put(ctx, markKey(listedKey(l)), mark{Key: listedKey(l)})
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -64,17 +73,40 @@ func (c *Carry) try(ctx context.Context, t *task) error {
 	return err
 }
 
-// edits looks at the document once more, since the kept side's clients go on writing.
+// lookAgain lists what can no longer be done, since the kept side's clients go on writing.
+func (c *Carry) lookAgain(ctx context.Context, t *task) (live api.Doc, err error) {
+	if !t.overwrites() && len(t.increments) == 0 {
+		return live, nil
+	}
+	if live, err = withAuthors(ctx, c.To.ScanPage, t.mark.Key); err != nil || live.Version == t.kept.Version {
+		return live, err
+	}
+	copied, err := withAuthors(ctx, c.Kept.Scan, t.mark.Key)
+	if !slices.ContainsFunc(live.Authors, func(a api.Author) bool {
+		return a.Act == api.Created && slices.ContainsFunc(copied.Authors, func(b api.Author) bool { return b.Act == a.Act && b.Node == a.Node && b.Time.Equal(a.Time) })
+	}) && !t.create {
+		t.increments, t.settles = nil, nil
+		t.dispute(t.whole, keptDeleted)
+	} else if t.overwrites() && !t.leavesAlone(live) {
+		t.dispute(t.whole, bothChanged)
+	}
+	return live, err
+}
+
+// withAuthors returns an empty document for one that is absent.
+func withAuthors(ctx context.Context, scan func(context.Context, api.Query) (api.Page, error), key string) (api.Doc, error) {
+	page, err := scan(ctx, api.Query{Prefix: key, Limit: 1, Authors: true})
+	if len(page.Docs) == 0 || page.Docs[0].Key != key {
+		return api.Doc{}, err
+	}
+	return page.Docs[0], err
+}
+
 func (c *Carry) edits(ctx context.Context, t *task) (edits []api.Edit, err error) {
 	key := t.mark.Key
-	var live api.Doc
-	if t.overwrites() {
-		if live, _, err = c.To.Get(ctx, key); err != nil && api.CodeOf(err) != api.CodeNotFound {
-			return nil, err
-		}
-		if live.Version != t.kept.Version && !t.leavesAlone(live) {
-			t.dispute(t.whole, bothChanged)
-		}
+	live, err := c.lookAgain(ctx, t)
+	if err != nil {
+		return nil, err
 	}
 	edit := api.Edit{Op: api.Patch, Key: key, Doc: nest(t.sets), IfMatch: api.Matching(live.Version)}
 	switch {
@@ -93,6 +125,9 @@ func (c *Carry) edits(ctx context.Context, t *task) (edits []api.Edit, err error
 	if t.overwrites() {
 		edits = append(edits, edit)
 	}
+	if len(t.increments) > 0 && !t.overwrites() { // an increment would create a document that has gone. This claims none of its fields
+		edits = append(edits, api.Edit{Op: api.Patch, Key: key, Doc: []byte("{}"), IfMatch: "*"})
+	}
 	if len(t.increments) > 0 {
 		edits = append(edits, api.Edit{Op: api.Increment, Key: key, Doc: nest(t.increments)})
 	}
@@ -104,7 +139,7 @@ func (c *Carry) edits(ctx context.Context, t *task) (edits []api.Edit, err error
 
 // leavesAlone reports that the plan writes over nothing that has changed since the kept side was copied.
 func (t *task) leavesAlone(live api.Doc) bool {
-	if t.create || t.remove || live.Doc == nil || t.deadline != 0 && digest(live.Expires) != digest(t.kept.Expires) {
+	if t.create || t.remove || t.deadline > 0 || t.deadline < 0 && digest(live.Expires) != digest(t.kept.Expires) {
 		return false
 	}
 	return !slices.ContainsFunc(t.sets, func(s setting) bool { return valueAt(live.Doc, s.names) != valueAt(t.kept.Doc, s.names) })

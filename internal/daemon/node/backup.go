@@ -1,19 +1,17 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
 	"log/slog"
 	"os"
-	"slices"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/daemon/lists"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
-	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -21,6 +19,8 @@ import (
 // Backup is the view that a backup holds. It has no node, and so no network.
 type Backup struct {
 	*view.View
+	// Lacks is that of its [backup.Summary].
+	Lacks  []string
 	dir    string
 	disk   vfs.FS
 	unlock io.Closer
@@ -29,10 +29,15 @@ type Backup struct {
 
 // OpenBackup unpacks a backup into the temporary folder, until it is closed.
 func OpenBackup(ctx context.Context, in io.Reader) (*Backup, error) {
-	return openCopy(ctx, func(_ string, cfg store.Config) error {
-		_, err := backup.RestoreWithLists(ctx, cfg, in, lists.Restorer(cfg.FS))
+	var summary backup.Summary
+	b, err := openCopy(ctx, func(_ string, cfg store.Config) (err error) {
+		summary, err = backup.RestoreWithLists(ctx, cfg, in, lists.Restorer(cfg.FS))
 		return err
 	})
+	if err == nil {
+		b.Lacks = summary.Lacks
+	}
+	return b, err
 }
 
 // OpenFolder is [OpenBackup] for the data folder of a stopped node. It works on a copy.
@@ -71,29 +76,9 @@ func openCopy(ctx context.Context, fill func(dir string, cfg store.Config) error
 	return b, err
 }
 
-// KeptAside returns the values that its segments have, and that nobody has settled.
-func (b *Backup) KeptAside() (values []segment.Value, err error) {
-	folder, err := segment.Open(b.disk, "")
-	if err != nil {
-		return nil, err
-	}
-	settled := map[segment.Serial]bool{}
-	ids, _ := folder.List()
-	for _, id := range ids {
-		s := folder.Get(id)
-		some, err := s.All()
-		if err != nil {
-			return nil, err
-		}
-		for _, v := range some {
-			v.Node = cmp.Or(v.Node, s.Owner)
-			values = append(values, v)
-		}
-		for _, t := range s.Tombstones {
-			settled[t.Serial] = true
-		}
-	}
-	return slices.DeleteFunc(values, func(v segment.Value) bool { return settled[v.Serial()] }), folder.Damage()
+// KeptAside is [lists.InCopy].
+func (b *Backup) KeptAside(ctx context.Context) ([]api.QuarantineEntry, error) {
+	return lists.InCopy(ctx, b.disk, b.View)
 }
 
 // Close deletes what was unpacked.

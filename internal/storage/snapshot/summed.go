@@ -18,3 +18,14 @@ func (s *Snapshot) SummedBy(key string) (map[crdt.Path]int, error) {
 	}
 	return cuts, c.Err()
 }
+
+// Shaped is the number of the last epoch that may have added a field to a document, or removed one. It is zero if there is no document.
+func (s *Snapshot) Shaped(key string) (uint64, error) {
+	c := spareCursors.Get().(*Cursor).on(s)
+	defer c.release()
+	var d document
+	if c.Seek(key) && c.Key() == key {
+		c.scan.decode(&d)
+	}
+	return d.shaped, c.Err()
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -17,10 +18,16 @@ type Lapsing struct {
 // maxLapsingExamined bounds the records that one page of those looks at, to some tenths of a second.
 const maxLapsingExamined = 100_000
 
-// Lapsing returns one node's, under a prefix of keys and from a key on. It stops with the
+// EveryNode is no node's name.
+const EveryNode = "*"
+
+// Lapsing returns one node's, or those of [EveryNode], under a prefix of keys and from a key on. It stops with the
 // key that takes it past so many, or so many bytes. Last is the last key that it looked at, or empty at the end.
 func (v *View) Lapsing(ctx context.Context, node, prefix, from string, limit, bytes int) (found []Lapsing, last string, err error) {
 	lapses, state, examined := crdt.Lapses{Wanted: v.WritersOf(node)}, new(crdt.State), 0
+	if node == EveryNode {
+		lapses.Wanted = func(clock.WriterID) bool { return true }
+	}
 	var joined []crdt.Entry
 	for r, err := range v.walk(ctx, max(prefix, from), alsoUnsettled) {
 		if err != nil || r.key >= crdt.SystemPrefix || !strings.HasPrefix(r.key, prefix) {
