@@ -287,7 +287,7 @@ func TestALeafThatCanAffordNothingFollowsARefoundedSwarm(t *testing.T) {
 	for _, hub := range s.hubs {
 		hub.stop(false)
 	}
-	ticket, err := replica.Refound(ctx, s.hubs[0].storeConfig())
+	ticket, err := replica.Refound(ctx, s.hubs[0].storeConfig(), 0)
 	s.must(err)
 	s.hubs[0].start()
 	ship.write(api.Put, "aboard", `{}`)

@@ -169,7 +169,7 @@ func TestACopyClosesItsZoneOnceEvenIfItIsRefounded(t *testing.T) {
 			d.Stop()
 			err := os.Remove(filepath.Join(d.DataDir(), "origin"))
 			if refounded && err == nil {
-				_, err = node.Refound(ctx, d.DataDir(), d.CredentialFile(), nil)
+				_, err = node.Refound(ctx, d.DataDir(), d.CredentialFile(), 0, nil)
 			}
 			if d.Start(); err != nil || api.CodeOf(grant()) != api.CodeHomeClosed {
 				t.Fatal("the copy grants: ", err)
