@@ -29,15 +29,15 @@ func removeAtOnce(at []*depot, names ...string) []error {
 
 func TestADepotThatIsCutOffRemovesNoVoterUnlessForced(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t, "a", "b", "c", "d")
+	s := newSwarm(t, "a", "b", "c", "d", "e")
 	a, b := s[0], s[1]
 	a.world.Isolate(b.node)
-	outcomes := removeAtOnce(s[:2], "c", "d")
-	if outcomes[0] != nil || api.CodeOf(outcomes[1]) != api.CodeConflict {
+	outcomes := removeAtOnce([]*depot{a, b, b}, "c", "d", "e")
+	if outcomes[0] != nil || api.CodeOf(outcomes[1]) != api.CodeConflict || api.CodeOf(outcomes[2]) != api.CodeConflict {
 		t.Fatalf("the outcomes are %v", outcomes)
 	}
 	a.world.Heal()
-	awaitCurrent(a, b, s[3])
+	awaitCurrent(a, b, s[3], s[4])
 	must(t, a.tryToCompact())
 	must(t, a.remove("b")) // so the refused one has left no intent behind
 }
@@ -135,21 +135,22 @@ func TestARemovalThatARestartCutShortIsTakenBack(t *testing.T) {
 	}
 }
 
-// A voter and a newcomer are removed, with no force. A depot that has yet to get those changes is then asked to compact.
+// A voter and three newcomers, which make half of the depots, are removed, with no force. A depot that has yet to get those changes is then asked to compact.
 func TestALaggingProposerSeatsNoRemovedNewcomer(t *testing.T) {
 	t.Parallel()
-	s := votersAndNewcomers(t, 3, "a", "b", "c", "d")
+	s := votersAndNewcomers(t, 5, "a", "b", "c", "d", "e", "f", "g", "h")
 	a, laggard := s[0], s[1]
 	split(laggard)
 	a.writeNoise(5000)
-	must(t, a.remove("d"))
-	must(t, a.remove("c"))
+	for _, name := range []string{"f", "g", "h", "c"} {
+		must(t, a.remove(name))
+	}
 	a.world.Run(5 * time.Second)
 	laggard.node.Path.DownlinkBytesPerSec = 200_000
 	a.world.Heal()
 	_ = laggard.tryToCompact() // it may refuse, so long as the swarm can go on
 	a.world.Run(time.Minute)
-	if err := a.tryToCompact(); err != nil || len(a.members.VoterNames()) != 2 {
+	if err := a.tryToCompact(); err != nil || len(a.members.VoterNames()) != 4 {
 		t.Errorf("the voters are %v, and compaction gives %v", a.members.VoterNames(), err)
 	}
 }

@@ -28,6 +28,7 @@ Shown in 3 runs of 3.
 ## The fix
 
 The second poll must find a majority among the voters that stay: those that are leaving, by this removal or another, do not count. The refusal comes once the poll has run out of time, so it takes about 25 s.
+`TestADepotThatIsCutOffRemovesNoVoterUnlessForced` and `TestALaggingProposerSeatsNoRemovedNewcomer` began with just such a removal. They now have five voters, and as many more removals as it takes to leave no majority if their guard fails.
 
 ## The test
 

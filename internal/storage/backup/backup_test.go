@@ -228,6 +228,11 @@ func TestNoNodeStartsOnPartOfARestore(t *testing.T) {
 		if errors.Is(err, commitlog.ErrNoSuperblock) {
 			continue
 		}
+		if errors.Is(err, store.ErrRestoreUnfinished) {
+			must(t, restore(t, disk, b))
+			requireContent(t, disk, want)
+			continue
+		}
 		must(t, err)
 		_, manifest := s.Epoch()
 		if must(t, s.Close()); manifest == nil {
