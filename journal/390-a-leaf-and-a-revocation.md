@@ -14,13 +14,18 @@ A stolen depot, revoked everywhere, got a new admin token into the swarm in 10 s
 |---|---|
 | A depot that knows of its revocation turns its leaves away | Built, but not enough: a thief need only keep it from hearing |
 | The upstream refuses the writers of a revoked name | It cannot tell what a leaf hands back from the leaf's own earlier writers, which must land after a renewal or a new name. And no writer says under which certificate it ran, so one routine renewal would end that depot's hand-back for good |
-| The revocation records a cut, and every node lists what lies beyond | It would also cover a cut-off depot that passes changes on. But it changes verdicts, and would list a renewed depot's honest backlog. Not built |
+| The revocation records a cut, and every node lists what lies beyond | It would also cover a cut-off depot that passes changes on. But it changes verdicts, and would list a renewed depot's honest backlog. Built only for tokens |
 | The leaf goes by who fed it | Chosen. It needs no format, and holds whatever writers the stolen depot names |
 
 ## How
 
 A source is saved before the first part from it is applied. It is forgotten once a current upstream says that it has all that the leaf holds, which takes up to 8 s on a new link.
 A run is the net effect of many changes and cannot be cut, so a leaf with a barred source cannot pick out that source's part. It drops its overlay as after damage, and keeps its own changes.
+
+## Tokens
+
+A token is what lets a thief stay, so those are judged by a cut, as they are read. Each names the node and the certificate that made it. A removal or a revocation records a clock that covers the tokens which its node had from that issuer, and a token must lie within every such cut.
+The cuts are not joined, or the thief could revoke its own certificate with a wider one. No hash or verdict changes. An honest token that had not reached the revoking node is void too, and must be made again.
 
 ## What it costs
 

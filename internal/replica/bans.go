@@ -20,6 +20,7 @@ func (r *Replica) openRevoked() {
 		r.store.Raise(api.Alarmf(api.AlarmDamageFound, "this node cannot read the revocations that it had been told of, and must hear of them again: %v. Check its disk", err))
 	}
 	r.saveHeard.urgent = true
+	r.front.SetSerial(r.cfg.Serial)
 	r.revoked = revoked.New(r.host, revoked.Config{Front: r.front, Mesh: r.mesh, Ask: r.ask, Record: r.heard, Kind: askTokens, Read: &lentChore{chore{urgent: true}, r}})
 }
 

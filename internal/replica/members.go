@@ -25,6 +25,7 @@ func (r *Replica) newMembers() *membership.Members {
 
 func (r *Replica) rosterChanged() {
 	r.clock.SetAlone(r.members.Alone())
+	r.front.SetTokenCuts(r.members.List().TokenCuts())
 	r.upstream.bans = bansOf(r.members.List())
 	// The mesh has closed its own links. A bulk link may owe many more pieces.
 	for _, link := range slices.Sorted(maps.Keys(r.links)) {

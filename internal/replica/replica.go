@@ -83,6 +83,8 @@ type Config struct {
 	Advertise string
 	Seeds     []string
 	NoVote    bool // explained at its flag, in cli/serve.go
+	// Serial, if set, returns that of the node's present certificate. It is called on any goroutine.
+	Serial func() string
 	// Leaf makes the node one, if it names an upstream.
 	Leaf leaf.Options
 	// Sibling is set at a leaf with urgent prefixes: see lane.go. It is called on any goroutine.

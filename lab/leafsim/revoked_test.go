@@ -1,6 +1,7 @@
 package leafsim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -137,4 +138,46 @@ func TestAPartialLeafRefusesARevocationOfItsOwn(t *testing.T) {
 	}
 	ship.write(api.Put, "in/log", `{}`)
 	s.awaitKey(s.hubs[2], "in/log", 3*time.Second)
+}
+
+func TestATokenIsVoidIfItsDepotWasShutOutFirst(t *testing.T) {
+	t.Parallel()
+	for _, removes := range []bool{false, true} {
+		s := found(t, 5)
+		stolen, unaware, office := s.hubs[0], s.hubs[1], s.hubs[2]
+		issue := func(hash string) {
+			s.must(stolen.r.Front().ChangeSettings(ctx, front.TokenSettings, func(map[string]string) (map[string]*string, error) {
+				return map[string]*string{hash: new(`{"role":"admin"}`)}, nil
+			}))
+			s.Run(time.Second)
+		}
+		issue("honest")
+		s.compact()
+		s.Partition(simnet.Machines(stolen, unaware), simnet.Machines(s.hubs[2:]...))
+		if removes {
+			s.must(office.r.Front().RemoveMember(ctx, "a", true))
+		} else {
+			s.must(office.r.Front().Revoke(ctx, "a", "a"))
+		}
+		issue("forged")
+		s.must(stolen.r.Front().Revoke(ctx, "a", "a")) // whose cut has the forged one
+		stolen.stop(false)
+		s.Heal()
+		want := []string{"honest"}
+		if !removes {
+			stolen.Serial, want = "a2", append(want, "renewed")
+			stolen.start()
+			issue("renewed")
+		}
+		for range 2 {
+			s.Run(time.Minute)
+			for _, d := range s.hubs[1:] {
+				if got, _ := d.r.Front().TokenHashes(); !slices.Equal(got, want) {
+					s.fatalf("%s honours %q", d.Name, got)
+				}
+			}
+			s.compact()
+			office.restart()
+		}
+	}
 }

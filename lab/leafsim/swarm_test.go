@@ -184,6 +184,7 @@ func (d *depot) open() (err error) {
 	if d.Keys = d.share.Encode(); d.isLane {
 		d.asLane(&cfg.Leaf)
 	}
+	cfg.Serial = func() string { return d.Serial }
 	cfg.SaveOrigin = func(o catchup.Origin) error { d.origin = o; return nil }
 	if !d.isLeaf() {
 		cfg.Advertise = d.Addr

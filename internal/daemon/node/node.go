@@ -161,7 +161,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow, HomeWaits: cfg.HomeWaits,
 		Clocks: walltime.Machine{Slept: sleepClock(), Uptime: cfg.Uptime}, ClockWait: cfg.ClockWait,
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: runtime.NumCPU(), Hub: watch.NewHub(), Machine: machine.describe, Aside: cfg.Superseded, Lapsed: cfg.Lapsed,
-		Homecoming: cfg.Homecoming, Leaf: cfg.Leaf, Share: cred.Share(),
+		Homecoming: cfg.Homecoming, Leaf: cfg.Leaf, Share: cred.Share(), Serial: func() string { return cred.Identity().Serial },
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 		Relay:          relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
 		AnswerOldLists: func(request []byte) []byte { return n.lists.Old.Answer(request) },

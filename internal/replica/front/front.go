@@ -15,9 +15,11 @@ import (
 	"syscall"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/compact"
+	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -42,6 +44,8 @@ type Front struct {
 	amending        sync.Mutex
 	settingsChanges atomic.Uint64
 	revoked         sync.Map // see [Front.NoteRevoked]
+	serial          func() string
+	tokenCuts       atomic.Pointer[map[roster.Issuer][]clock.Vector]
 
 	leafVouched atomic.Bool
 	owedRefused atomic.Bool // see [Front.OwedRefused]

@@ -39,8 +39,9 @@ func (f *Front) settingsIn(v *view.View, group string) (settings map[string]stri
 	}
 	if group == TokenSettings {
 		maps.DeleteFunc(settings, func(hash, _ string) bool { _, revoked := f.revoked.Load(hash); return revoked })
+		err = f.dropVoid(v, settings)
 	}
-	return settings, nil
+	return settings, err
 }
 
 // ChangeSettings shows decide a group's settings, and durably writes those that it
@@ -61,6 +62,11 @@ func (f *Front) ChangeSettings(ctx context.Context, group string, decide func(ma
 	changes, err := decide(settings)
 	if err != nil || len(changes) == 0 {
 		return err
+	}
+	if group == TokenSettings {
+		for hash, description := range changes {
+			changes[hash] = f.signed(description)
+		}
 	}
 	patch, _ := json.Marshal(changes) // strings always encode
 	_, err = f.store.WriteSystem(SettingsKey(group), patch)

@@ -56,6 +56,8 @@ type Member struct {
 	Removed bool `json:"removed,omitempty"`
 	// Revoked is the set of serial numbers whose certificates no longer prove this name, or any other.
 	Revoked map[string]bool `json:"revoked,omitempty"`
+	// TokenCuts go with those two: see [WithTokenCut].
+	TokenCuts map[string]string `json:"token_cuts,omitempty"`
 	// Vouched is a writer whose disk an operator has declared genuine.
 	Vouched Writer `json:"vouched,omitempty"`
 	// Removers is the set of writers that have begun to remove the member. Only this is taken back, if a removal is refused.
