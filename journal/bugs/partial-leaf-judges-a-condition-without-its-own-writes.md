@@ -36,6 +36,8 @@ Seen in 3 runs of 3, in nearly every try of each. With --control the client paus
 The request waits at the leaf until the hand-in has been told that the upstream holds the leaf's last changes to its keys, and until that upstream has the writes that other depots made for the leaf. If the wait runs out, the answer is 503 and nothing was sent. A backlog under other keys holds nothing up.
 It costs one round trip after a plain write to the same key, and no frame.
 
+The first version told a repeat that had waited beside its first that nothing was written, though the first had gone. `TestARepeatThatWaitedBesideItsFirstIsNotToldThatNothingHappened` covers that.
+
 ## The test
 
 `TestAClaimFollowsThePartialLeafsOwnWrites` in `lab/leafsim`.

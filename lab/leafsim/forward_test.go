@@ -94,3 +94,14 @@ func TestARepeatTakesEffectOnceWhateverDiskItsDepotHas(t *testing.T) {
 		})
 	}
 }
+
+func TestARepeatThatWaitedBesideItsFirstIsNotToldThatNothingHappened(t *testing.T) {
+	s, ship := withPartialShip(t, 0, in, in)
+	ship.Path = thin
+	ship.write(api.Put, "in/berth", `{}`)
+	q := proxy.Request{Verb: proxy.Write, IdempotencyKey: "once", Edits: []api.Edit{{Op: api.Patch, Key: "in/berth", Doc: []byte(`{"n":1}`), IfMatch: "*"}}}
+	ship.r.Forward(q, 0, func(api.Receipt, error) {})
+	s.Run(200 * time.Millisecond)
+	ship.write(api.Patch, "in/berth", fmt.Sprintf(`{"v":%q}`, s.noise(500_000)))
+	ship.expectForwarded(q, "")
+}

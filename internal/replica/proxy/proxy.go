@@ -170,6 +170,8 @@ func (f *Forwarder) Tick() {
 // tryToSend reports false if the call must wait for the upstream to have what the leaf has acknowledged.
 func (f *Forwarder) tryToSend(c *call) bool {
 	switch up := f.cfg.Upstream(); {
+	case c.errand != nil && f.cfg.Store.KnowsKey(c.IdempotencyKey): // another request with its key has gone meanwhile
+		f.Forward(c.Request, c.wait, c.done)
 	case up == nil || !up.Current:
 		c.fail(store.ErrCannotJudge)
 	case f.IsBacked() && !slices.ContainsFunc(c.follows, func(d clock.Dot) bool { return !f.cfg.HandedIn(d) }):
