@@ -164,7 +164,8 @@ func (s *Swarm) enroll(ctx context.Context, asLeaf bool, enrolment ...string) (*
 	if len(s.cfg.CPUs) > 0 {
 		n.launcher = []string{"taskset", "--cpu-list", fmt.Sprint(s.cfg.CPUs[index%len(s.cfg.CPUs)])}
 	}
-	n.argv = []string{"serve", "--data", n.DataDir, "--credential", n.credential, "--api", api, "--listen", listen, "--never-put-back"}
+	n.argv = []string{"serve", "--data", n.DataDir, "--credential", n.credential, "--api", api, "--listen", listen}
+	n.env = append(n.env, "TIDELINE_NEVER_PUT_BACK=true") // a release that lacks the flag would refuse it
 	n.argv = append(n.argv, s.cfg.Args...)
 	if s.cfg.Redis {
 		n.RedisAddr = redis
