@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -81,8 +82,11 @@ Both sides are unpacked in the temporary folder. Only the URLs that you give are
 			return fmt.Errorf("read the kept side: %w", err)
 		}
 		defer kept.Close()
-		run.Forked, run.Kept = forked.View, kept.View
-		if err := run.Run(ctx); errors.Is(err, fork.ErrNoFork) {
+		run.Forked, run.Share, run.Urgent, run.Kept = forked.View, forked.Share, forked.Urgent, kept.View
+		if err = run.Run(ctx); len(forked.Urgent) > 0 && (err == nil || errors.Is(err, fork.ErrNoFork)) {
+			err = carryLane(ctx, &run, from, err != nil)
+		}
+		if errors.Is(err, fork.ErrNoFork) {
 			return usageError{err}
 		} else if err != nil {
 			return fmt.Errorf("%w; it is safe to run the command again", err)
@@ -95,12 +99,28 @@ Both sides are unpacked in the temporary folder. Only the URLs that you give are
 		return nil
 	})
 	flags := cmd.Flags()
-	flags.StringVar(&from, "from", "", "the API of a depot on the forked side, or a backup or stopped data folder of one")
+	flags.StringVar(&from, "from", "", "the API of a depot on the forked side, or a backup or stopped data folder of a depot or a leaf")
 	flags.StringVar(&fromToken, "from-token", "", "an admin token for --from, if not the same as --token")
 	flags.StringVar(&base, "base", "", "a backup or data folder from when the sides parted, for counters that both have compacted")
 	flags.BoolVar(&dryRun, "dry-run", false, "only print what would be done")
 	require(cmd, "from")
 	return cmd
+}
+
+// carryLane follows a run for a leaf's folder. The two stores may be on different epochs, and if either has forked, both must be carried over.
+func carryLane(ctx context.Context, run *fork.Carry, dataDir string, restIsLeft bool) error {
+	lane, err := node.OpenFolder(ctx, filepath.Join(dataDir, node.LaneDir, node.LaneStoreDir))
+	if err != nil {
+		return fmt.Errorf("read the forked side's urgent keys: %w", err)
+	}
+	defer lane.Close()
+	rest, keys, urgent := run.Forked, run.Share, run.Urgent
+	run.Forked, run.Share, run.Urgent, run.IsKnownFork = lane.View, lane.Share, nil, !restIsLeft
+	if err := run.Run(ctx); err != nil || !restIsLeft {
+		return err
+	}
+	run.Forked, run.Share, run.Urgent, run.IsKnownFork = rest, keys, urgent, true
+	return run.Run(ctx)
 }
 
 // openCopy opens a backup or a data folder, and changes neither.

@@ -9,8 +9,8 @@ import (
 
 // ownAlarms lists what the replica itself has for an operator, beside the alarms of its parts. Some may be zero.
 func (r *Replica) ownAlarms() (alarms []api.Alarm) {
-	for _, text := range slices.Sorted(maps.Values(r.epochs.rejected)) {
-		alarms = append(alarms, api.Alarm{Code: api.AlarmFork, Text: text})
+	if texts := slices.Sorted(maps.Values(r.epochs.rejected)); len(texts) > 0 { // the other side goes on making epochs, and one says it all
+		alarms = append(alarms, api.Alarm{Code: api.AlarmFork, Text: texts[0]})
 	}
 	if text := r.epochs.unreadable; text != "" {
 		alarms = append(alarms, api.Alarm{Code: api.AlarmUpgradeNeeded, Text: text})

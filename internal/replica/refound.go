@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
@@ -58,13 +59,15 @@ func (t Ticket) leadsFrom(m *snapshot.Manifest) bool {
 
 // admits refuses a node that has folded more than the new swarm began with: what
 // is folded can no longer be replayed, so crossing over would lose it.
-func (t Ticket) admits(m *snapshot.Manifest) error {
+func (t Ticket) admits(m *snapshot.Manifest, isLeaf bool) error {
 	switch {
 	case m == nil || !t.leadsFrom(m) || m.Number < t.First:
 		return nil
 	case ticketOf(m) != Ticket{}: // its number says nothing of what it has folded
 		return fmt.Errorf("cannot follow %s: this depot is on epoch %d, the first of another refounded swarm. If that was refounded from a later epoch than %[1]s was, "+
 			"have the others follow %[3]s. If not, run `tideline refound --beyond %[2]d` at the founder of %[1]s, and give everyone the new ticket", t, m.Number, ticketOf(m))
+	case isLeaf:
+		return fmt.Errorf("cannot follow %s: this leaf is on epoch %d, and that swarm was refounded from epoch %d. %s", t, m.Number, t.First-1, leaf.ForkCure)
 	}
 	return fmt.Errorf("cannot follow %s: this depot is on epoch %d, and that swarm was refounded from epoch %d. "+
 		"Run `tideline refound` here instead, and have the others follow this depot", t, m.Number, t.First-1)

@@ -237,7 +237,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.transfer = transfer.New(h, tc)
 	r.homecoming = r.newHomecoming()
 	_, manifest := r.store.Epoch()
-	if err = cmp.Or(cfg.Follow.admits(manifest), r.openHomes()); err == nil {
+	if err = cmp.Or(cfg.Follow.admits(manifest, cfg.isLeaf()), r.openHomes()); err == nil {
 		r.compact, err = compact.New(h, compact.Config{
 			Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: cfg.Store.Wall, Log: sc.Log, AnyBehind: r.anyBehind,
 			MayDiffer: r.losses.MayFoldDifferently, Sharing: r.homecoming,

@@ -1,6 +1,6 @@
 # After a refound, a partial leaf that is one epoch ahead of the surviving depots can neither follow nor refound, so its acknowledged writes never land
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -24,6 +24,14 @@ With --control the survivor misses no epoch.
 
 internal/replica/refound.go, Ticket.admits, refuses any later epoch, even for a leaf whose unsent writes could be replayed; internal/daemon/node/offline.go, Refound.
 
+## The fix
+
+The leaf still cannot follow. Any of its own writes that the lost epoch folded are no longer changes, so its later ones would follow a gap, and no change may go back an epoch. Following would work only if nothing at all had been written in that epoch, as in the script.
+So it is a fork, and has a fork's cure: `carry-over` now opens a partial leaf's folder, and a lane's, and compares only the keys that each has. The refusal names that. It also brings over what other depots had written to those keys in the lost epoch. Before, it passed over a lane's writes in silence.
+
+The script tried only `refound` after the refusal. It now does what the refusal says, and also requires that the leaf then joins and shows its write.
+
 ## The test
 
+`TestTheWritesOfALeafWhoseEpochIsLostAreCarriedOver` in `e2e`.
 `lab/bugs/testdata/leaf-on-a-later-epoch-can-never-follow-a-refound` stages it on real nodes.

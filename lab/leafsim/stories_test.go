@@ -295,3 +295,25 @@ func TestALeafThatCanAffordNothingFollowsARefoundedSwarm(t *testing.T) {
 	ship.restart()
 	s.awaitKey(s.hubs[0], "aboard", time.Minute)
 }
+
+func TestALeafSaysOnceThatItsRestoredSwarmLacksItsEpoch(t *testing.T) {
+	t.Parallel()
+	s := found(t, 1)
+	hub, ship := s.hubs[0], s.addLeaf("ship", simnet.LEO, 0)
+	old := hub.disk.Clone()
+	hub.write(api.Put, "lost", `{}`)
+	s.compact()
+	s.converge()
+	hub.disk = old
+	hub.restart()
+	s.Run(time.Second)
+	s.must(hub.r.Front().Vouch(ctx, hub.Name))
+	s.await("the leaf has an alarm", 2*time.Minute, func() bool { return ship.hasAlarm(api.AlarmFork) })
+	for range 5 {
+		s.compact()
+		s.Run(5 * time.Second)
+	}
+	if alarms := ship.status().Alarms; len(alarms) != 1 {
+		s.fatalf("its alarms are %q", alarms)
+	}
+}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -62,6 +63,11 @@ type Step struct {
 type Carry struct {
 	// Forked and Kept are the two sides at one moment. Base is from before the fork, and may be nil.
 	Forked, Kept, Base *view.View
+	// Share is the keys that Forked has, if it is a partial leaf's. It does not speak for those under Urgent, which its lane has.
+	Share  share.Share
+	Urgent share.Prefixes
+	// IsKnownFork says that the other store of the same leaf has forked, so that this one will not catch up by itself either.
+	IsKnownFork bool
 	// Aside has the forked side's values that no document shows, such as superseded ones. It may repeat some.
 	Aside []api.QuarantineEntry
 	// To is the kept side, and Now its clock.
@@ -128,7 +134,7 @@ func (c *Carry) checkFork() error {
 	switch {
 	case !anyWithin(c.clocks.kept, firstChanges(c.Forked)):
 		return fmt.Errorf("%w: they are of different swarms", ErrNoFork)
-	case follows(later, earlier):
+	case follows(later, earlier) && !c.IsKnownFork:
 		return fmt.Errorf("%w: epoch %s leads to %s, so they catch up by themselves", ErrNoFork, earlier.ID(), later.ID())
 	}
 	return nil
@@ -152,6 +158,9 @@ func (c *Carry) eachTask(ctx context.Context, do func(*task)) error {
 		return err
 	}
 	visit := func(key string, forked, kept *view.Traced) error {
+		if c.Share.CheckRead(key) != nil || c.Urgent.Has(key) {
+			return nil
+		}
 		t, err := c.task(key, forked, kept, held[key], marks[key])
 		if delete(held, key); t != nil {
 			do(t)

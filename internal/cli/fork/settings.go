@@ -18,6 +18,9 @@ import (
 // carrySettings shuts out whatever the forked side has revoked. It only reports the rest. A new token needs a new secret, and
 // a side that was cut off may have removed depots for no more than that.
 func (c *Carry) carrySettings(ctx context.Context) error {
+	if c.Share.IsPartial() { // it has no tokens, and only some indexes
+		return c.carryRoster(ctx)
+	}
 	return cmp.Or(c.carryRoster(ctx), c.compareSettings(front.TokenSettings, func(f crdt.Field, isNew bool) error {
 		var text string
 		var token api.Token

@@ -6,12 +6,16 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/daemon/lists"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
+	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
+	"github.com/tidewater-freight/tideline/internal/storage/extract"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -25,6 +29,10 @@ type Backup struct {
 	disk   vfs.FS
 	unlock io.Closer
 	store  *store.Store
+	holder *extract.Holder // nil, but for a partial leaf's folder
+	// Share is that of a partial leaf's folder. Urgent has the prefixes for which the folder's lane speaks in its place.
+	Share  share.Share
+	Urgent share.Prefixes
 }
 
 // OpenBackup unpacks a backup into the temporary folder, until it is closed.
@@ -69,11 +77,41 @@ func openCopy(ctx context.Context, fill func(dir string, cfg store.Config) error
 	}
 	cfg := storeConfig(b.disk, "", quiet)
 	cfg.Applied = func([]crdt.Span) {}
-	if b.store, err = store.Open(ctx, cfg); err != nil {
+	if b.Urgent, err = urgentIn(b.dir); err != nil {
+		return nil, err
+	} else if b.Share, err = shareOn(b.disk); err != nil {
+		return nil, err
+	} else if b.Share.IsPartial() {
+		b.store, b.holder, err = extract.Open(ctx, cfg, b.Share, extract.Sizes{})
+	} else {
+		b.store, err = store.Open(ctx, cfg)
+	}
+	if err != nil {
 		return nil, err
 	}
 	b.View, err = b.store.RawView()
 	return b, err
+}
+
+// shareOn returns the keys that a stopped node's folder has.
+func shareOn(disk vfs.FS) (share.Share, error) {
+	saved, _, err := commitlog.LoadSuperblock(vfs.ReadOnly(disk), "")
+	if err != nil || saved.Manifest == nil || saved.Manifest.Extract == nil {
+		return share.Share{}, err
+	}
+	return share.Parse(saved.Manifest.Extract.Keys)
+}
+
+func urgentIn(dataDir string) (share.Prefixes, error) {
+	disk, unlock, err := openExisting(filepath.Join(dataDir, LaneDir, LaneStoreDir))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer unlock.Close()
+	keys, err := shareOn(disk)
+	return keys.Read, err
 }
 
 // KeptAside is [lists.InCopy].
@@ -88,6 +126,9 @@ func (b *Backup) Close() (err error) {
 	}
 	if b.store != nil {
 		err = b.store.Close()
+	}
+	if b.holder != nil {
+		b.holder.Close()
 	}
 	if b.unlock != nil {
 		err = errors.Join(err, b.unlock.Close())

@@ -38,8 +38,8 @@ func verifyLane(ctx context.Context, dataDir string, progress func(store.Finding
 	return err
 }
 
-// LaneShare, in [LaneDir], has the lane's share, from before its first client until after its last.
-// It is kept twice, since to lose it would be to lose the lane's writes.
+// LaneShare is in [LaneDir], and has the prefixes that the lane has served.
+// It is kept twice, since without it the leaf cannot tell which keys have moved.
 var LaneShare = vfs.Pair{"share", "share.copy"}
 
 // LaneShareVersion is that of those files.

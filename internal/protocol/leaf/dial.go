@@ -1,6 +1,7 @@
 package leaf
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ type dialler struct {
 	passedOverAt time.Time
 	// left counts the upstreams that have been of no use, since one last was.
 	left int
+	// aheadSince is when an upstream was first current on an earlier epoch than the leaf's. It is zero if any has been heard since that was not.
+	aheadSince time.Time
 	// After a pause of its own, the leaf gives the link's reader until excusedUntil to see what has come.
 	tickedAt, excusedUntil time.Time
 }
@@ -44,6 +47,11 @@ func (c *Client) tendLink(now time.Time) {
 	}
 	c.tickedAt = now
 	l := c.line
+	if up := c.Upstream(); up != nil && up.Current && up.Epoch.Number < c.node.Self().Epoch.Number {
+		c.aheadSince = cmp.Or(c.aheadSince, now)
+	} else if up != nil || now.Sub(c.vainSince) > usualPatience {
+		c.aheadSince = time.Time{}
+	}
 	switch {
 	case l == nil:
 		c.dial(now)

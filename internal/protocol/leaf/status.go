@@ -43,6 +43,9 @@ func (c *Client) IsRemoved() bool {
 	return slices.ContainsFunc(c.addresses, func(a *address) bool { return a.refusal.Code == api.AlarmRemoved })
 }
 
+// ForkCure is the way on for a leaf whose epoch its swarm does not have.
+const ForkCure = "Stop the leaf, bring its writes over with `tideline carry-over --from ITS-FOLDER --url A-DEPOT`, and then start it on an empty folder"
+
 // Alarms lists what needs an operator.
 func (c *Client) Alarms() (alarms []api.Alarm) {
 	now, self, l := c.host.Now(), c.node.Self(), c.line
@@ -58,6 +61,10 @@ func (c *Client) Alarms() (alarms []api.Alarm) {
 	}
 	if up := c.Upstream(); up != nil && up.Epoch.Number == self.Epoch.Number && up.Epoch != self.Epoch {
 		alarms = append(alarms, api.Alarmf(api.AlarmFork, "fork: %s is on epoch %s and this leaf on %s, so they exchange no changes. See the runbook for a fork", up.Name, up.Epoch, self.Epoch))
+	}
+	if !c.aheadSince.IsZero() && now.Sub(c.aheadSince) > aheadAlarmAfter {
+		alarms = append(alarms, api.Alarmf(api.AlarmFork, "this leaf is on epoch %s, and its upstream says that an earlier one is current, so its writes cannot leave. "+
+			"If the swarm has been restored from an older backup, run `tideline compact` there. %s", self.Epoch, ForkCure))
 	}
 	late := 2*c.pace + lagAlarmAfter
 	if age := c.age(self); l != nil && !l.usefulSince.IsZero() && now.Sub(l.usefulSince) > late && age > late && !c.IsHeldBack() {

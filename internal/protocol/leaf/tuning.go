@@ -40,6 +40,8 @@ const (
 	keepOpenFor = 3 * time.Second
 	// brokeFor is how long a leaf waits before it asks again for what it could not afford. Some of that may have been overwritten by then.
 	brokeFor = time.Hour
+	// aheadAlarmAfter is how long a current upstream may be on an earlier epoch than its leaf.
+	aheadAlarmAfter = time.Minute
 	// lagAlarmAfter is how far a leaf may fall behind its pace, while it has an upstream.
 	lagAlarmAfter = 15 * time.Minute
 
