@@ -39,7 +39,9 @@ const (
 	// A snapshot keeps the first few of each class, in key order, so that old ones leave room for new ones.
 	epitaphAges    = 11
 	epitaphsPerAge = 4096
-	hourMs         = 3_600_000
+	// Those that have claims decide whether a late batch stands. So they are classed apart, and have more room for their first 128 hours.
+	recentAges, holdsPerAge = 8, 100_000
+	hourMs                  = 3_600_000
 	// fieldNamesStayMs is how long an epitaph may spell the fields that were claimed: no longer than their values stay listed as lapsed.
 	fieldNamesStayMs = 7 * 24 * hourMs
 )
@@ -167,14 +169,18 @@ func (f *folder) keepEpitaph(t *epitaph) {
 		return
 	}
 	age := bits.Len64(uint64(max(f.at.Time-t.deadline, 0) / hourMs))
-	if age >= epitaphAges || f.at.epitaphs[age] == epitaphsPerAge {
+	class := age
+	if len(t.holders) > 0 && age < recentAges && !f.at.NewFormat.Before(epoch.Format10) {
+		class += epitaphAges
+	}
+	if age >= epitaphAges || f.at.epitaphs[class] == roomIn(class) {
 		return
 	}
 	namesAField := func(h holder) bool { return h.path != "" && h.path != everyField && h.path != noField }
 	if f.at.NewFormat != epoch.Format8 && f.at.Time-t.deadline >= fieldNamesStayMs && slices.ContainsFunc(t.holders, namesAField) {
 		t.takesClaims, t.holders = false, nil
 	}
-	f.at.epitaphs[age]++
+	f.at.epitaphs[class]++
 	f.out = append(f.out, t.entry())
 }
 

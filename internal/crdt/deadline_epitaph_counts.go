@@ -1,27 +1,64 @@
 package crdt
 
-// EpitaphCounts is how many epitaphs of each age a fold has kept so far. It is all that one
+import "github.com/tidewater-freight/tideline/internal/base/wire"
+
+// EpitaphCounts is how many epitaphs of each class a fold has kept so far. It is all that one
 // document's fold owes to those before it, so a fold that is cut into shares passes it on.
-type EpitaphCounts [epitaphAges]int
+type EpitaphCounts [epitaphAges + recentAges]int
 
 // Epitaphs returns the counts, which may be set before the first document.
-func (f *Folding) Epitaphs() *EpitaphCounts { return (*EpitaphCounts)(&f.epitaphs) }
+func (f *Folding) Epitaphs() *EpitaphCounts { return &f.epitaphs }
 
 // Advance returns c after some documents that took other counts from start to end.
 func (c EpitaphCounts) Advance(start, end EpitaphCounts) EpitaphCounts {
-	for age := range c {
-		c[age] = min(c[age]+end[age]-start[age], epitaphsPerAge)
+	for class := range c {
+		c[class] = min(c[class]+end[class]-start[class], roomIn(class))
 	}
 	return c
 }
 
 // KeepsTheSame reports whether those documents would have kept the same epitaphs from c on.
 func (c EpitaphCounts) KeepsTheSame(start, end EpitaphCounts) bool {
-	for age := range c {
-		hadRoom := end[age] < epitaphsPerAge && c[age]+end[age]-start[age] <= epitaphsPerAge
-		if c[age] != start[age] && !hadRoom {
+	for class := range c {
+		hadRoom := end[class] < roomIn(class) && c[class]+end[class]-start[class] <= roomIn(class)
+		if c[class] != start[class] && !hadRoom {
 			return false
 		}
 	}
 	return true
+}
+
+func roomIn(class int) int {
+	if class < epitaphAges {
+		return epitaphsPerAge
+	}
+	return holdsPerAge
+}
+
+// countBits is enough for [epitaphsPerAge].
+const countBits = 13
+
+// Append adds a number for each age, with the holds in its upper bits. So it is as in format 9 if there are none.
+func (c EpitaphCounts) Append(b []byte) []byte {
+	for age, n := range c[:epitaphAges] {
+		if age < recentAges {
+			n |= c[epitaphAges+age] << countBits
+		}
+		b = wire.AppendUvarint(b, uint64(n))
+	}
+	return b
+}
+
+// ReadEpitaphCounts is the inverse of [EpitaphCounts.Append].
+func ReadEpitaphCounts(r *wire.Reader) (c EpitaphCounts) {
+	for age := range epitaphAges {
+		n := r.Uvarint()
+		if n>>countBits > holdsPerAge {
+			r.Fail()
+		}
+		if c[age] = int(n % (1 << countBits)); age < recentAges {
+			c[epitaphAges+age] = int(n >> countBits)
+		}
+	}
+	return c
 }

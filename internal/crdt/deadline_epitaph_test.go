@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
 func withoutEpitaph(entries []Entry) []Entry {
@@ -245,5 +246,21 @@ func TestALateClaimFallsWithADiscardedBatchThoughItsHoldHasExpired(t *testing.T)
 		}
 		o.expireAtHome()
 		o.booked("later", false)
+	}
+}
+
+func TestNoCrowdTakesTheRoomOfAHoldsEpitaph(t *testing.T) {
+	for _, claimed := range []bool{false, true} {
+		crowd, hold := newOutage(t, `{}`, claimed, minute), newOutage(t, `{}`, true, minute)
+		at := &Folding{Parent: hold.newest.cut, Cut: hold.home.clock, Time: hold.now + day}
+		for range 2 * epitaphsPerAge {
+			new(State).Fold(nil, crowd.home.entries("k"), at)
+		}
+		if kept := new(State).Fold(nil, hold.home.entries("k"), at); len(kept) != 1 {
+			t.Errorf("the fold keeps %+v", kept)
+		}
+		if read := ReadEpitaphCounts(wire.NewReader(string(at.epitaphs.Append(nil)))); read != at.epitaphs {
+			t.Errorf("the counts %v are read as %v", at.epitaphs, read)
+		}
 	}
 }

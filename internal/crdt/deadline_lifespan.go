@@ -120,11 +120,29 @@ func (ed *editor) restOnItsAbsence(l *incarnation) {
 	s := ed.found
 	if s.mayYetStand(l.createdAt) && !s.isRetried(l) {
 		ed.restOnLater(l.created, mustFall)
-	} else if l.provisional && !l.cleared {
+	} else if l.provisional && !l.cleared && !ed.mayComeBackHarmlessly(l) {
 		for end := range s.ends(l) {
 			ed.restOnLater(end, mustStand)
 		}
 	}
+}
+
+// mayComeBackHarmlessly reports whether the edit's own deadline speaks of a hidden incarnation, and is the earliest there.
+// It must be the only one of its writer's that can come back, since it stands for those.
+func (ed *editor) mayComeBackHarmlessly(l *incarnation) bool {
+	s := ed.found
+	own := slices.IndexFunc(ed.out, func(e Entry) bool { return e.Kind == Expiry && slices.Contains(lifetimeOf(&e).hidden, l.id) })
+	if own < 0 {
+		return false
+	}
+	for e := range s.expiriesIn([]*incarnation{l}) {
+		if endOfLife(e) < ed.out[own].Deadline() {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(s.incarnations, func(other incarnation) bool {
+		return other.id != l.id && other.id.Writer == l.id.Writer && (other.provisional || s.mayYetStand(other.createdAt))
+	})
 }
 
 // restOnLater is [Change.dependOn], if the write turns out to have several keys.

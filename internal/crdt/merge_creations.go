@@ -68,6 +68,9 @@ func (ed *editor) keepOut(l *incarnation) {
 			copied, detail.unshown = raise(copied, by.upto), append(detail.unshown, by.unshown...)
 		}
 	}
+	if ed.standsInForTheDocument(l) && !ed.isBeforeFormat10() { // it was shown the originals of those
+		copied, detail.took = raise(copied, l.id), []clock.Dot{l.id}
+	}
 	ed.emit(Entry{Incarnation: l.id, Kind: End, Time: ed.by.Time, CausalContext: copied, Value: detail.encode()})
 }
 

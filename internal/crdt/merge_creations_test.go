@@ -91,3 +91,23 @@ func TestADeleteOfAClaimEndsItsFallenRetry(t *testing.T) {
 		}
 	}
 }
+
+// The batch loses and is retried, stands after all and is deleted, and then loses for good.
+func TestADeleteOfAClaimTakesTheCopiesOfItsRetry(t *testing.T) {
+	s := newSwarm(t, 1, 4)
+	a, b, c, d := s.replicas[0], s.replicas[1], s.replicas[2], s.replicas[3]
+	lease := s.edit("lease", Put, `{}`, true, 0)
+	s.batch(a, lease)
+	s.batch(b, s.edit("k", Put, `{"by":"b"}`, true, 0), lease)
+	s.sync(a, c)
+	s.sync(b, c)
+	s.settle(c, "k", &c.state().Quarantine()[0], true)
+	s.batch(a, s.edit("lease", Delete, ``, true, 0))
+	s.sync(a, c)
+	s.must(c, Delete, ``)
+	s.batch(d, lease)
+	s.compact(d)
+	if got := describe(s.heal()); got != "" {
+		t.Errorf("it ends as %s", got)
+	}
+}

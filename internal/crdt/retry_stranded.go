@@ -97,7 +97,10 @@ func (s *State) isStranded(c *copied) (stranded, needed bool) {
 // hasLostItsOriginal reports whether a discard may be why a fallen copy's original, which is at i if anywhere, is not live.
 func (s *State) hasLostItsOriginal(c *copied, i int) bool {
 	if i >= 0 {
-		return slices.ContainsFunc(s.copies.settles, func(by *retried) bool { return s.discards(by, &s.entries[i]) })
+		return slices.ContainsFunc(s.copies.settles, func(by *retried) bool {
+			knewOfIt := by.dot.Writer == c.by.dot.Writer && by.dot.Seq > c.by.dot.Seq && by.is(keepsClaimsDown)
+			return s.discards(by, &s.entries[i]) && !knewOfIt
+		})
 	}
 	// An epoch that decided the retry has said so, if it was. Only an earlier one can have dropped the original unremarked.
 	isLate := s.outlook.Committed(c.origin) && s.guards.list[s.status[c.by.at].guard].lost == 0
@@ -118,6 +121,11 @@ func (f *folder) withStranded(settle Entry) Entry {
 	for i := range d.notes {
 		if n := &d.notes[i]; n.form != formCount && f.at.Covers(n.origin) {
 			n.stranded, _ = f.isStranded(f.copies.byPlace[copyPlace{retry: settle.Dot(), path: n.path}])
+		} else if n.form == formCount && !f.at.NewFormat.Before(epoch.Format10) {
+			// These have been replaced. Once the fold has dropped their originals, they would seem to have been discarded.
+			if _, needed := f.strandedIncrements(f.copies.byPlace[copyPlace{retry: settle.Dot(), path: n.path, counts: true}], nil); !needed {
+				n.increments = nil
+			}
 		}
 	}
 	settle.Value = d.encode()

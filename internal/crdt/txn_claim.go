@@ -267,7 +267,8 @@ func (ed *editor) noteDead(matters func(*incarnation) bool) {
 		}
 		d.dead = raise(d.dead, l.id)
 		for end := range ed.ends(l) {
-			if l.provisional && !endingOf(end).claimed { // a plain delete in a conditional batch
+			keepsAClaimOut := keepsOut(end) && l.isExclusive() && !ed.isKeptOut(l) && !ed.isBeforeFormat10()
+			if l.provisional && !endingOf(end).claimed || keepsAClaimOut { // a plain delete in a conditional batch
 				c.dependOn(ed.State, end, mustStand)
 			}
 		}

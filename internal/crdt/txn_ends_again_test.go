@@ -17,7 +17,7 @@ func TestDeletesInBatchesWriteFewEndsEach(t *testing.T) {
 	s := newSwarm(t, 1, 1)
 	r := s.replicas[0]
 	for i := range 120 {
-		s.must(r, Put, `{}`)
+		s.must(r, Patch, fmt.Sprintf(`{"%d":1}`, i)) // which replaces nothing of the earlier ones
 		by, err := s.run(r, true, s.finishJob(r, fmt.Sprint("done/", i))...)
 		if ends := len(s.changes[by.Dot]["k"]); err != nil || ends > manyBatches+1 {
 			t.Fatalf("delete %d wrote %d Ends, with error %v", i, ends, err)
@@ -36,7 +36,7 @@ func TestADeleteInABatchStandsOnlyIfItsKeyStaysEmpty(t *testing.T) {
 			if i < batches-1 {
 				s.batch(rival, s.edit(receipt, Put, `{}`, true, 0))
 			}
-			s.must(here, Put, `{}`)
+			s.must(here, Patch, fmt.Sprintf(`{"%d":1}`, i))
 			last = clock.Dot{Writer: here.writer, Seq: here.clock[here.writer] + 1}
 			s.batch(here, s.finishJob(here, receipt)...)
 		}

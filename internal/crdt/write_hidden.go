@@ -40,6 +40,7 @@ func (s *State) mayComeBackByAVerdict(l *incarnation) bool {
 
 // writeToHidden is for an edit of a document that its own write has created.
 func (ed *editor) writeToHidden(edit Edit) {
+	ed.endEmptied()
 	for old, l := range ed.hiddenIncarnations {
 		if l.fate == standing {
 			old.keepTaken(l)
@@ -53,6 +54,38 @@ func (ed *editor) writeToHidden(edit Edit) {
 			}
 		}
 	}
+}
+
+// endEmptied ends for good the incarnations that several batches have deleted, and whose values have all been replaced since.
+// The key of a queue would otherwise gather them until its batches had to rest on each other: see txn_ends_again.go.
+func (ed *editor) endEmptied() {
+	const several = 8
+	old := *ed
+	old.State = ed.found
+	for k := range old.incarnations {
+		l := &old.incarnations[k]
+		if l.provisional && !l.cleared && l.isPlain() && len(slices.Collect(old.ends(l))) >= several && old.isAllReplaced(l) {
+			old.endAgain(l)
+		}
+	}
+	ed.out = old.out
+}
+
+func (s *State) isAllReplaced(l *incarnation) bool {
+	for i := l.lo; i < l.hi; i++ {
+		switch e := &s.entries[i]; {
+		case e.Kind.class() == Value:
+			removals := entriesLike(s.entries, &Entry{Incarnation: l.id, Path: e.Path, Kind: Removal})
+			if !slices.ContainsFunc(removals, func(by Entry) bool { return !isSparing(&by) && !s.mayFall(&by) && covers(by.CausalContext, e.Dot()) }) {
+				return false
+			}
+		case e.Kind == Shard:
+			if taken := s.takenForGood(fieldAround(s.entries, i)); taken.leaves(e).count > 0 {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // keepTaken keeps the increments that sets had taken, in an incarnation that seems to have expired, from adding to the sets of the next.

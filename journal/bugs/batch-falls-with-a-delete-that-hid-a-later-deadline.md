@@ -1,6 +1,6 @@
 # A batch with a condition falls with a delete that only hid a later deadline
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -16,10 +16,18 @@ B deleted a document that had twenty minutes to live, on a condition. It then he
 
 A deadline that comes back could tear a batch. So the batch rests on whatever keeps each of the key's other documents with a deadline away (`editor.restOnItsAbsence`), however late that deadline is.
 
-## What is left to try
+## What had been thought before
 
 No fix has been tried. The batch need not rest on a document whose deadlines are all later than its own. But it names only each writer's last such document, and a cache keeps only that one's deadline. The earlier ones are reached through it, and one of those may have had an earlier deadline. To miss that would tear the batch, which is worse.
 
+## The fix
+
+From format 10 on, a deadline makes due what its writer saw deleted for now. So a batch that sets the earliest deadline does not rest on that delete (`editor.mayComeBackHarmlessly`). It still does if the same writer has another such document behind it.
+
+## What it cost
+
+One dependency fewer.
+
 ## The test
 
-`lab/bugs/testdata/batch-falls-with-a-delete-that-hid-a-later-deadline` is expected to fail.
+`TestABatchOutlastsADeleteThatHidALaterDeadline`, in `internal/crdt`.

@@ -1,6 +1,6 @@
 # A delete of a claim's document lists that claim's retry, with values that the delete had seen
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -16,10 +16,18 @@ One depot made the retry, read the document, and deleted it. After the next epoc
 
 The delete ends the creation that the fallen retry had made, as it does any that has lost and may yet stand (`editor.keepOut`). Such an End takes no values, since as a rule its writer was not shown them. Here it was shown their originals.
 
-## What is left to try
+## What had been thought before
 
 No fix has been tried. The End could name the retry in its causal context, and reset its counters. That replaces the copies of the retry's twins too, so it must also end their documents, although the retry had fallen when it was written. A mistake there would drop values, where this lists some too many.
 
+## The fix
+
+From format 10 on, that End names the retry, and lists it as taken, so that its twins end too (`editor.keepOut`). Increments that the retry copied are still listed.
+
+## What it cost
+
+Two dots in such an End.
+
 ## The test
 
-`lab/bugs/testdata/delete-of-a-claim-lists-its-retry-with-values-that-it-saw` is expected to fail.
+`TestADeleteOfAClaimTakesTheCopiesOfItsRetry`, in `internal/crdt`. `lab/bugs/testdata/delete-of-a-claim-lists-its-retry-with-values-that-it-saw` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A retry that has fallen stays listed, though its own depot has discarded the write that it retried
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -14,8 +14,16 @@ B's batch put an empty document that A had deleted, and so lost at A, which retr
 
 ## The cause
 
-It has not been traced. The retry has no write left to stand for, so the model finds no cause for its entry.
+A fallen retry is listed if a discard has taken its original, since that discard may not have known of it (`State.hasLostItsOriginal`). This one did.
+
+## The fix
+
+From format 10 on, a discard strands no value of an earlier retry by its own writer, which it knew of.
+
+## What it cost
+
+Nothing.
 
 ## The test
 
-`lab/bugs/testdata/fallen-retry-outlasts-its-discarded-original` tells the tale, and is expected to fail.
+Its tale is in `lab/sim/testdata/tales`.

@@ -1,6 +1,6 @@
 # A compaction adds to a fallen retry's entry an increment that a set had replaced
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -18,10 +18,18 @@ A second tale did the same where a delete had taken the increment, and a later v
 
 This is from reading the entries. A fallen retry's increments are listed if a discard may have taken their originals (`State.strandedIncrements`). While those are here, a reader sees that a set took them instead. The fold drops them, and all that is left is a discard of a later change by their writer.
 
-## What is left to try
+## What had been thought before
 
 No fix has been tried. The fold could note in the retry which increments are stranded, as it does for values. That changes the format of a note.
 
+## The fix
+
+From format 10 on, a fold that finds a fallen retry's increments replaced takes them out of its note (`folder.withStranded`). The note's format did not have to change.
+
+## What it cost
+
+Nothing.
+
 ## The test
 
-`lab/bugs/testdata/fold-lists-a-replaced-increment-with-its-fallen-retry` is expected to fail.
+Its tale is in `lab/sim/testdata/tales`.

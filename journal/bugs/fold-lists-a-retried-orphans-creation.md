@@ -1,6 +1,6 @@
 # A compaction can add an empty `deleted` entry for a creation that had been retried
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -14,8 +14,16 @@ A had B's second creation of a key, and not the delete before it. It claimed the
 
 ## The cause
 
-It has not been traced.
+The retry had settled the creation as part of its transaction. The fold made it a plain entry, which that Settle no longer reached.
+
+## The fix
+
+From format 10 on, the fold leaves a Settle beside such a creation.
+
+## What it cost
+
+One entry, for as long as the creation is kept.
 
 ## The test
 
-`lab/bugs/testdata/fold-lists-a-retried-orphans-creation` is expected to fail.
+Its tale is in `lab/sim/testdata/tales`.

@@ -1,6 +1,6 @@
 # A conditional write is listed as `deleted`, not `lost-claim`, when the creation that it edited loses to a claim
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -14,12 +14,20 @@ In 8952, C created a document by a retry, without having heard of A's claim to t
 
 ## The cause
 
-The creation has lost to the claim, while the conditional write on it is still judged to stand. Values that stand in a document which does not are given the reason `deleted`. This is read from the two histories, and was not followed through the code.
+The verdict was wrong, and not just the reason. A batch's delete had ended the lost claim's document, so the later claim called it dead. It did not rest on that batch, and so stood beside the claim when the batch fell.
 
-## What is left to try
+## What had been thought before
 
 Nothing has been tried. The reason is stored by the fold, so a change belongs to format 9.
 
+## The fix
+
+From format 10 on, a claim falls with the batch whose delete kept an earlier claim out (`editor.noteDead`). The write is then listed as `lost-claim`, and no part of its batch stands.
+
+## What it cost
+
+One dependency in such a record.
+
 ## The test
 
-`lab/bugs/testdata/write-on-a-beaten-creation-is-listed-as-deleted` is expected to fail.
+Its tale is in `lab/sim/testdata/tales`.

@@ -52,7 +52,6 @@ var causes = []cause{
 			"Nothing is lost, but look at the entry before you retry it.",
 		bugs: []string{
 			"late-write-is-listed-once-its-epitaph-has-gone",
-			"batch-falls-with-a-delete-that-hid-a-later-deadline",
 			"emptied-creation-is-listed-as-expired",
 			"longer-deadline-gets-a-due-write-listed",
 		},
@@ -63,8 +62,6 @@ var causes = []cause{
 			"Nothing is lost. " +
 			"If a document's version must move on when you release a field, write a value there, and do not remove it.",
 		bugs: []string{
-			"one-lost-batch-fells-all-later-ones-that-delete-its-key",
-			"write-on-a-beaten-creation-is-listed-as-deleted",
 			"summed-increments-that-lose-are-on-no-depots-list",
 		},
 	},
@@ -75,11 +72,7 @@ var causes = []cause{
 			"Nothing is lost: discard an empty entry, and look at any other before you retry it.",
 		bugs: []string{
 			"batch-falls-to-the-delete-of-an-unrelated-retry",
-			"delete-of-a-claim-lists-its-retry-with-values-that-it-saw",
-			"fallen-retry-outlasts-its-discarded-original",
 			"fold-changes-an-empty-documents-version",
-			"fold-lists-a-replaced-increment-with-its-fallen-retry",
-			"fold-lists-a-retried-orphans-creation",
 		},
 	},
 	{

@@ -23,19 +23,11 @@ func (c carry) equal(o carry) bool {
 }
 
 func (c carry) append(b []byte) []byte {
-	b = wire.AppendBool(appendTexts(b, c.paths), c.gap)
-	for _, count := range c.epitaphs {
-		b = wire.AppendUvarint(b, uint64(count))
-	}
-	return b
+	return c.epitaphs.Append(wire.AppendBool(appendTexts(b, c.paths), c.gap))
 }
 
 func readCarry(r *wire.Reader) carry {
-	c := carry{paths: readTexts[crdt.Path](r, maxPaths), gap: r.Bool()}
-	for age := range c.epitaphs {
-		c.epitaphs[age] = readSize(r)
-	}
-	return c
+	return carry{paths: readTexts[crdt.Path](r, maxPaths), gap: r.Bool(), epitaphs: crdt.ReadEpitaphCounts(r)}
 }
 
 // What a join may ask a shard for.

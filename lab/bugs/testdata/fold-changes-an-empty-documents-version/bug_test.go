@@ -1,8 +1,9 @@
 package sim
 
 import (
-	"strings"
 	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 func TestBugAFoldKeepsAnEmptyDocumentsVersion(t *testing.T) {
@@ -36,7 +37,11 @@ a takes epoch 2, and folds all that it holds into epoch 3
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := steps.tell(new(strings.Builder)); err != nil {
-		t.Error(err)
+	teller := newTeller(0)
+	teller.model.epochs[0].Format = epoch.Format9
+	for _, s := range steps {
+		if err := teller.play(s); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

@@ -1,0 +1,26 @@
+# One batch that loses takes with it later batches that delete or create the same key, if no plain write had replaced its document
+
+**Status:** open
+
+**Rank:** 2, wrong answer
+
+**Exposed:** It takes a batch with a condition on one key that deletes another, and loses. A later batch that creates that key again falls too. So do later ones that delete it, once there are over 32 in one epoch, if the key is made by increments or by patches of other fields. They are listed as `lost-claim`. Put the key with no condition, outside the batch.
+
+**Found by:** a model that was fixing the merge, by reading.
+
+## How it showed
+
+A worker added to `job` and then deleted it in a batch, sixty times. A rival for one receipt felled 27 later batches.
+
+## The cause
+
+If the delete falls its document is back, and a later batch would not do what it said. So that rests on the delete (`editor.dependOnDeletes` and `editor.endsToRestOn`).
+
+## What is left to try
+
+[The case of plain puts](one-lost-batch-fells-all-later-ones-that-delete-its-key.md) was fixed by ending for good what they had replaced. That cannot be done for values which only provisional writes have taken.
+A batch could say what it does to the hidden document, as a plain write now does. It would have to say so of every one, so this needs one End for a range of a writer's documents.
+
+## The test
+
+`lab/bugs/testdata/batches-fall-with-an-earlier-delete-of-their-key` is expected to fail.
