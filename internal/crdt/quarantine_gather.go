@@ -238,6 +238,7 @@ func (q *quarantine) addFromTxn(i int) {
 	case e.Kind == Claim && e.Path == "":
 		h.Deletes = holderOf(e).released
 	case e.Kind == Claim && e.Path == everyField:
+	case e.Kind == Removal && e.Incarnation != e.Dot() && q.incarnation(e.Dot()) != nil && !settling && !q.isBeforeFormat10(): // see write_hidden.go
 	case e.Kind == End && e.Seq == h.edited && endingOf(e).isPlainDelete():
 		h.Deletes = true
 	case q.withValues && (e.Kind == Claim && e.Path != noField || e.Kind == Removal):
