@@ -101,6 +101,9 @@ func (s *State) takeLateWrites(at *Folding) *epitaph {
 	if len(s.entries) == 0 || !isEpitaph(&s.entries[0]) {
 		return nil
 	}
+	if s.outlook.Format() >= epoch.Format10 { // older builds would list a retraction as a value
+		s.retract(&at.Lapses)
+	}
 	t, rest := s.epitaph(), s.entries[1:]
 	if t == nil {
 		s.weigh(rest, at, at.present())

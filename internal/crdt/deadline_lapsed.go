@@ -24,6 +24,11 @@ type Lapsed struct {
 	Doc []byte
 	// Counters has the fields of Doc that are increments alone, with no value set beneath them.
 	Counters []Path
+	// Counts says that some field has increments in it, and Beaten has those that did not show, since a rival did.
+	Counts bool
+	Beaten []Path
+	// Retracts says that these are no values. A delete that came late had taken that writer's, up to the change, before the deadline did.
+	Retracts bool
 	// Deadline is the one that took them, in Unix milliseconds. TTL is the longest that any write asked for, in milliseconds.
 	Deadline, TTL int64
 }
@@ -74,6 +79,7 @@ func (p *Lapses) Take(load func(valuePointer uint32) (string, error)) (taken []L
 func (one Lapsed) showing(leaves []leaf) Lapsed {
 	one.Doc = render(leaves)
 	for _, l := range leaves {
+		one.Counts = one.Counts || l.added.count > 0
 		if l.form == formCount && !l.beaten {
 			one.Counters = append(one.Counters, l.path)
 		}
@@ -89,6 +95,7 @@ func (ed *editor) endByDeadline(l *incarnation, lapses *Lapses) {
 
 // HandOutHidden gives what deadlines hide in a state that has been read [State.At] some time. That is what would lapse, if a fold ended it all now.
 func (s *State) HandOutHidden(lapses *Lapses) {
+	s.retract(lapses)
 	for i := range s.incarnations {
 		if l := &s.incarnations[i]; l.over != nil {
 			s.handOut(l, lapses)
@@ -150,7 +157,7 @@ func (s *State) dueCount(l *incarnation, lo, hi int) (count cell) {
 	if !s.isCounter(hi) {
 		return count
 	}
-	taken, notListed := s.accountedFor(lo, hi), s.notLeft(l, lo, hi)
+	taken, notListed := s.notInCounter(lo, hi), s.notLeft(l, lo, hi)
 	for i := lo; i < hi; i++ {
 		e := &s.entries[i]
 		if e.Kind != Shard || !s.isLive(i) {
@@ -186,6 +193,7 @@ func (s *State) onlyIn(c *copied) amount {
 func byWriter(term Lapsed, due []cell) (shares []lapsing) {
 	positions := map[clock.WriterID]int{}
 	var set *Entry // the latest in the field in hand
+	beaten := beatenAmong(due)
 	for _, c := range due {
 		if set != nil && set.Path != c.Path {
 			set = nil
@@ -206,6 +214,9 @@ func byWriter(term Lapsed, due []cell) (shares []lapsing) {
 		}
 		share := &shares[at]
 		share.Change, share.Time = clock.Dot{Writer: by.Writer, Seq: max(share.Change.Seq, by.Seq)}, max(share.Time, c.Time)
+		if beaten[c.Entry] {
+			share.Beaten = append(share.Beaten, c.Path)
+		}
 		if c.Kind != Create {
 			share.cells = append(share.cells, c)
 		}

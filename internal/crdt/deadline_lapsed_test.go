@@ -21,7 +21,9 @@ func (o outage) lapses(want string) {
 		for _, p := range l.Counters {
 			line += " +" + p.Pointer()
 		}
-		lines = append(lines, line)
+		if !l.Retracts {
+			lines = append(lines, line)
+		}
 	}
 	slices.Sort(lines)
 	if got := strings.Join(lines, "; "); got != want {
@@ -64,6 +66,15 @@ func TestABeatenValueLapsesWithItsRival(t *testing.T) {
 	o.writeFor(o.away, Patch, `{"ship":"Bea"}`, false, 0)
 	o.now += day
 	o.lapses(`2 {"ship":"Ada"}; 3 {"ship":"Bea"}`)
+}
+
+func TestACounterThatTwoDepotsSetLapsesAsItShowed(t *testing.T) {
+	o := newOutage(t, `{"n":0}`, false, day)
+	o.writeFor(o.office, Increment, `{"n":30}`, false, 0)
+	o.writeFor(o.office, Patch, `{"n":7}`, false, 0)
+	o.writeFor(o.away, Patch, `{"n":100}`, false, 0)
+	o.now += day
+	o.lapses(`2 {"n":7}; 3 {"n":130}`)
 }
 
 func TestACounterLapsesAsOneNumber(t *testing.T) {

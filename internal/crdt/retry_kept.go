@@ -28,9 +28,9 @@ type Kept struct {
 	Incarnation clock.Dot
 
 	// Lapsed says that a deadline took it. The rest is then as in [Lapsed], but with JSON pointers.
-	Lapsed        bool
-	Counters      []string
-	Deadline, TTL int64
+	Lapsed           bool
+	Counters, Beaten []string
+	Deadline, TTL    int64
 }
 
 // ErrSettled refuses to retry a value that has been retried already, or a conflict that has gone.
@@ -42,7 +42,7 @@ func (c *Change) RetryKept(key string, s *State, k Kept, inBulk bool, by Author)
 	if err != nil {
 		return nil, err
 	}
-	k.Counters = slices.Sorted(slices.Values(k.Counters))
+	k.Counters, k.Beaten = slices.Sorted(slices.Values(k.Counters)), slices.Sorted(slices.Values(k.Beaten))
 	cells := k.cellsOf(nil, "", doc.fields)
 	if k.IsConflict && (len(cells) != 1 || !k.findIn(s, cells[0])) {
 		return nil, ErrSettled
@@ -101,6 +101,9 @@ func (k *Kept) findIn(s *State, value cell) bool {
 	return false
 }
 
+// beatenTime is that of a lapsed value that did not show. So in bulk it gives way to the one that did, whichever is retried first.
+const beatenTime = 1
+
 // sign makes the value's cells those of its stand-in, which it returns.
 func (k *Kept) sign(cells []cell) clock.WriterID {
 	b := k.Change.Append(nil)
@@ -110,6 +113,9 @@ func (k *Kept) sign(cells []cell) clock.WriterID {
 	standIn := clock.WriterID(xxh3.Hash(b) | 1)
 	for _, c := range cells {
 		c.Incarnation, c.Writer, c.Time = k.lay(), standIn, k.Time
+		if _, isBeaten := slices.BinarySearch(k.Beaten, c.Path.Pointer()); isBeaten {
+			c.Time = beatenTime
+		}
 	}
 	return standIn
 }
@@ -155,9 +161,11 @@ func (s *State) checkKept(k *Kept, h *Held) error {
 	case k.Lapsed && !s.hasOnlyCopiesFrom(k.lay()):
 		return fmt.Errorf("%w, since its key has a document with other values by now", ErrNotInBulk)
 	}
+	earlier := s.earlierRetries()
 	for _, l := range h.innermost() {
 		shown := s.shownFor(l.path)
-		if k.Lapsed && shown != nil && !l.leavesAsItIs(shown) {
+		isDecided := l.from.Time == beatenTime || earlier.latestOver(&l, 0, func(*copied) bool { return true }) == beatenTime
+		if k.Lapsed && shown != nil && !l.leavesAsItIs(shown) && !isDecided {
 			return fmt.Errorf("%w, since its document has another value at %s by now", ErrNotInBulk, shown.path.Pointer())
 		}
 		// The value raced plain writes too, and many documents are created with a condition and then only patched.

@@ -35,7 +35,7 @@ func (r *Replica) attachLists() {
 			r.ask.Ask(depot, append([]byte{askAside}, request...), wait, done)
 		},
 		Changed: func(key string) { r.rejudged([]string{key}, nil) },
-		Pending: pendingValues,
+		Pending: pendingValues, Retracted: lapsed.Retracted,
 	})
 }
 

@@ -1,6 +1,6 @@
 # One retry of a lapsed counter that had once been set makes its increments count twice, if a late renewal brings the document back
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -27,6 +27,11 @@ Lists.reviving (internal/daemon/lists/lapsed.go) guards only details.Counters, a
 deadline_lapsed.go) names only formCount there. The retry sets 70 in a new incarnation with no sighting of the old one's increments,
 which are added again when the two merge (as in reset-counter-comes-back-after-a-missed-renewal).
 
+## The fix
+
+An entry that is not final says whether any of its fields has increments in it, set or not, and is then refused until an epoch has taken it.
+
 ## The test
 
+`TestACounterThatWasSetIsNotRetriedWhileItsDocumentMayComeBack` in `internal/daemon/node` fails without the fix.
 `lab/bugs/testdata/early-retry-of-a-lapsed-counter-counts-increments-twice` stages it on real nodes.

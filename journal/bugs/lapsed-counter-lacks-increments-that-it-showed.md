@@ -1,6 +1,6 @@
 # A counter lapses as another number than it showed, if two depots had set it at once. The difference is in no list
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -26,6 +26,11 @@ With --control the majority only adds, and makes no set.
 State.dueCount (internal/crdt/deadline_lapsed.go) leaves out the increments that any set had seen (accountedFor), where a
 read leaves out only those that the winning set had seen (seenBySet, counter.go).
 
+## The fix
+
+A counter lapses without just those increments that its latest set had seen, as in a read (`State.notInCounter`). What is handed out is no part of an epoch, so no hash changes.
+
 ## The test
 
+`TestACounterThatTwoDepotsSetLapsesAsItShowed` in `internal/crdt` fails without the fix.
 `lab/bugs/testdata/lapsed-counter-lacks-increments-that-it-showed` stages it on real nodes.

@@ -1,6 +1,6 @@
 # Bringing an expired document back by the runbook gives it a value that had lost a race, and refuses the one that it showed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -28,6 +28,12 @@ With --control the second write has seen the first.
 State.dueIn and byWriter (internal/crdt/deadline_lapsed.go) hand out beaten values among their writer's others, unmarked,
 and Lists.reviving (internal/daemon/lists/lapsed.go) takes whatever shows for newer, though a retry of an older entry wrote it.
 
+## The fix
+
+An entry names its fields that had lost, and a retry gives those the earliest time, so that they give way in either order. The entries' own times would not do, since each is that of its writer's last change to any field.
+It costs a fold one more layout for each expired document that has several writers, which was not timed. Entries that an older build listed name none, nor do rivals in two merged creations, so there the second retry is still refused, and stays listed.
+
 ## The test
 
+`TestALapsedDocumentComesBackAsItShowedWhicheverDepotIsTakenFirst` in `internal/daemon/node` fails without the fix.
 `lab/bugs/testdata/retry-of-lapsed-values-restores-the-value-that-had-lost` stages it on real nodes.

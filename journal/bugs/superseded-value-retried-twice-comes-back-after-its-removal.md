@@ -1,6 +1,6 @@
 # A superseded value that two depots retry is two writes: it comes back after a client has removed it, or beats its replacement
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -26,6 +26,11 @@ With --control the second retry is left out.
 Lists.Restore (internal/daemon/lists/operator.go, restore.go) makes an ordinary patch, with nothing that ties it to the
 entry. lapsed-counter-retried-twice-counts-twice has the same root in another list.
 
+## The fix
+
+Two retries of a superseded value are twins now, as those of a quarantine entry are: see [journal 370](../370-one-retry.md).
+
 ## The test
 
+`TestAKeptValueThatIsRetriedTwiceTakesEffectOnce` in `internal/crdt` has this case.
 `lab/bugs/testdata/superseded-value-retried-twice-comes-back-after-its-removal` stages it on real nodes.

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
@@ -86,12 +87,34 @@ func (s *swarm) checkLapsedAreListed() {
 			}
 		}
 	}
+	o := s.model.outlook(s.model.newest(), reader.clock)
 	for _, v := range values {
-		if v.withdrawn && !v.forfeited && !listed[v.Place()] {
+		if v.withdrawn && !v.forfeited && !listed[v.Place()] && !s.isRetracted(o, v) {
 			s.failf("promise 1: %s of %s has lapsed, and %s does not list it", v.Value.Value, v.Key, reader.Name)
 		}
 	}
 	s.await("promise 5: the swarm did not stay converged", s.converged)
+}
+
+// lapsedOf is all that folds have handed out of one key.
+func (m *reference) lapsedOf(key string) (values []segment.Value) {
+	for _, e := range m.epochs {
+		for _, l := range e.lapsed[key] {
+			values = append(values, lapsed.ValueOf(key, l, true))
+		}
+	}
+	return values
+}
+
+// isRetracted reports whether a late delete has taken a value back, in an epoch or since.
+func (s *swarm) isRetracted(o outlook, v *keptValue) bool {
+	lapses, ofKey := crdt.Lapses{Wanted: everyWriter}, s.model.lapsedOf(v.Key)
+	o.state(v.Key).HandOutHidden(&lapses)
+	pending, _ := lapses.Take(nil) // it has no long values to load
+	for _, l := range pending {
+		ofKey = append(ofKey, lapsed.ValueOf(v.Key, l, false))
+	}
+	return lapsed.Retracted(ofKey)(&v.Value)
 }
 
 // outliveDeadlines ends a history. It folds all that is held, twice, at times that no wrong clock has reached, and
@@ -114,10 +137,9 @@ func (s *swarm) outliveDeadlines(held clock.Vector, superseded supersededList) e
 	v := superseded.showIn(o.view("the swarm", m.keys...))
 	maps.DeleteFunc(v.Keys, func(key string, _ model.Answer) bool { return !traceable(key) || s.clients.untraceable[key] })
 	for key, answer := range v.Keys {
-		for _, e := range m.epochs {
-			for _, l := range e.lapsed[key] {
-				answer.Lapsed = append(answer.Lapsed, string(l.Doc))
-			}
+		isRetracted := lapsed.Retracted(m.lapsedOf(key))
+		for _, l := range slices.DeleteFunc(m.lapsedOf(key), func(v segment.Value) bool { return isRetracted(&v) }) {
+			answer.Lapsed = append(answer.Lapsed, l.Value) // so the rules find any retraction that takes too much
 		}
 		v.Keys[key] = answer
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
 // In whichever order a key's put and retries are taken, the put shows, and the counter counts once.
@@ -44,6 +45,76 @@ func TestRetriesOfLapsedValuesThatRaceWritesAndEachOther(t *testing.T) {
 			if b.has(fmt.Sprint("put/", i), `{"ship":"Cleo"}`).Expires != nil {
 				t.Error("a document that was put for good has a deadline")
 			}
+		}
+		compact(s...)
+	}
+}
+
+func TestALapsedDocumentComesBackAsItShowedWhicheverDepotIsTakenFirst(t *testing.T) {
+	s := newSwarm(t, 2)
+	a, b := s[0], s[1]
+	a.awaitSureOf(0)
+	keys := []string{"a-first", "b-first"}
+	for _, key := range keys {
+		a.book(key, "1h")
+	}
+	converge(s...)
+	b.stop()
+	for _, key := range keys {
+		a.write(api.Patch, key, `{"berth":2}`)
+	}
+	a.stop()
+	b.start()
+	for _, key := range keys {
+		b.write(api.Patch, key, `{"berth":9,"paid":true}`)
+	}
+	converge(a.start(), b)
+	stayOff(2*time.Hour, s)
+	for i, key := range keys {
+		entries := []api.QuarantineEntry{
+			a.awaitLapsed("a", key, key+` {"berth":2,"ship":"Bea"}`)[0], a.awaitLapsed("b", key, key+` {"berth":9,"paid":true}`)[0],
+		}
+		for _, e := range []api.QuarantineEntry{entries[i], entries[1-i]} {
+			_, err := a.RetryInBulk(t.Context(), e.ID, "")
+			must(t, err)
+		}
+		a.has(key, `{"berth":9,"paid":true,"ship":"Bea"}`)
+	}
+}
+
+func TestACounterThatWasSetIsNotRetriedWhileItsDocumentMayComeBack(t *testing.T) {
+	d := newSwarm(t, 1)[0]
+	d.edit(api.Edit{Op: api.Put, Key: "stock", Doc: []byte(`{"n":100}`), TTL: "1ms"}, api.Edit{Op: api.Increment, Key: "stock", Doc: []byte(`{"n":-30}`)})
+	if _, err := d.Retry(t.Context(), d.awaitLapsed("a", "", `stock {"n":70}`)[0].ID, ""); api.CodeOf(err) != api.CodeConflict {
+		t.Errorf("the retry gives %v", err)
+	}
+}
+
+func TestADocumentThatWasDeletedInTimeLeavesTheListOfLapsedValues(t *testing.T) {
+	s := newSwarm(t, 3)
+	a, away := s[0], s[2]
+	a.awaitSureOf(0)
+	a.book("cancelled", "1h")
+	a.write(api.Increment, "cancelled", `{"n":1}`)
+	a.book("kept", "1h")
+	converge(s...)
+	stopAll(s[:2])
+	away.write(api.Delete, "cancelled", "")
+	away.stop()
+	for _, d := range s[:2] {
+		d.startAhead(2 * time.Hour)
+	}
+	a.awaitSureOf(2 * time.Hour)
+	vouch(s[:2]...)
+	nodetest.Eventually(t, "an epoch takes both", func() bool {
+		compact(s[:2]...)
+		return a.awaitLapsed("a", "", `cancelled {"n":1,"ship":"Bea"}`, `kept {"ship":"Bea"}`)[0].Final
+	})
+	away.startAhead(2 * time.Hour)
+	converge(s...)
+	for range 3 {
+		for _, d := range s {
+			d.awaitLapsed("a", "", `kept {"ship":"Bea"}`)
 		}
 		compact(s...)
 	}

@@ -89,6 +89,8 @@ type Node struct {
 	Changed func(key string)
 	// Pending, if set, is called on any goroutine.
 	Pending Pending
+	// Retracted, if set, is given all of one key's lapsed values in a list, and returns a test for those that no page has.
+	Retracted func(ofKey []segment.Value) func(*segment.Value) bool
 }
 
 // Aside is one node's part in keeping the lists.

@@ -46,9 +46,10 @@ type Page struct {
 // source is what this disk has of a list.
 type source struct {
 	List
-	segments []*segment.Segment
-	elapsed  []time.Duration
-	short    bool // it lacks some that are owed
+	segments  []*segment.Segment
+	elapsed   []time.Duration
+	short     bool                                            // it lacks some that are owed
+	retracted func([]segment.Value) func(*segment.Value) bool // see [Node]
 }
 
 // sourceOf takes the segments that a record names, and some more.
@@ -226,6 +227,9 @@ func (a *Aside) read(l List, needed []segment.ID, q Query) (page Page, err error
 		return page, err
 	}
 	src := a.sourceOf(r, needed...)
+	if l.Reason == api.ReasonLapsed {
+		src.retracted = a.node.Retracted
+	}
 	if page, err = a.pageWithPending(v, src, q); err == nil && src.short {
 		err = errShort
 	}
@@ -247,7 +251,7 @@ func (src *source) page(v *view.View, q Query) (page Page, err error) {
 		if err != nil || count == 0 || !strings.HasPrefix(key, q.Prefix) {
 			return page, err
 		}
-		values = slices.DeleteFunc(values, func(l Listed) bool { return l.Place <= q.After || q.Only != "" && l.Place != q.Only || l.isAheadOf(v) })
+		values = slices.DeleteFunc(src.unretracted(values), func(l Listed) bool { return l.Place <= q.After || q.Only != "" && l.Place != q.Only || l.isAheadOf(v) })
 		if values, err = sortOut(v, values); err != nil || q.Only != "" {
 			return Page{Values: values}, err
 		}
@@ -266,6 +270,18 @@ func (src *source) page(v *view.View, q Query) (page Page, err error) {
 			return page, nil
 		}
 	}
+}
+
+func (src *source) unretracted(ofKey []Listed) []Listed {
+	if src.retracted == nil {
+		return ofKey
+	}
+	values := make([]segment.Value, len(ofKey))
+	for i := range ofKey {
+		values[i] = ofKey[i].Value
+	}
+	isRetracted := src.retracted(values)
+	return slices.DeleteFunc(ofKey, func(l Listed) bool { return isRetracted(&l.Value) })
 }
 
 // nextKey moves the cursors past their first key. It returns the live values of that, and how many there were in all.

@@ -1,6 +1,8 @@
 package lapsed
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/wire"
@@ -16,7 +18,13 @@ type Details struct {
 	TTL      time.Duration
 	// Counters has a JSON pointer to each field that is increments alone.
 	Counters []string
+	// Beaten has one to each that did not show. Counts, which is known only until it is final, says that some field has increments in it.
+	Beaten []string
+	Counts bool
 }
+
+// These start the texts that are no counter's pointer, and retraction is the field of a value that [crdt.Lapsed.Retracts].
+const beatenMark, countsMark, retraction = "!", "+", "-"
 
 // ValueOf is how a list has it, but for how long it is kept.
 func ValueOf(key string, l crdt.Lapsed, final bool) segment.Value {
@@ -24,6 +32,15 @@ func ValueOf(key string, l crdt.Lapsed, final bool) segment.Value {
 	b := wire.AppendVarint(wire.AppendVarint(wire.AppendBool(nil, final), l.TTL), l.Deadline-l.Time-l.TTL)
 	for _, p := range l.Counters {
 		b = wire.AppendString(b, p.Pointer())
+	}
+	for _, p := range l.Beaten {
+		b = wire.AppendString(b, beatenMark+p.Pointer())
+	}
+	if l.Counts && !final {
+		b = wire.AppendString(b, countsMark)
+	}
+	if l.Retracts {
+		v.Field = retraction
 	}
 	if v.Details = string(b); len(l.Counters) > 0 { // a list shows equal values once, but equal increments add up
 		v.Field = "+" + l.Change.String()
@@ -38,10 +55,27 @@ func DetailsOf(v *segment.Value) (d Details) {
 	ttl := r.Varint()
 	d.Deadline, d.TTL = time.UnixMilli(v.Time+ttl+r.Varint()).UTC(), time.Duration(min(ttl, maxTTL.Milliseconds()))*time.Millisecond
 	for r.Len() > 0 && r.Err() == nil {
-		d.Counters = append(d.Counters, r.Text())
+		switch text := r.Text(); {
+		case text == countsMark:
+			d.Counts = true
+		case strings.HasPrefix(text, beatenMark):
+			d.Beaten = append(d.Beaten, text[len(beatenMark):])
+		default:
+			d.Counters, d.Counts = append(d.Counters, text), true
+		}
 	}
 	return d
 }
 
 // maxTTL is more than any write can ask for, and keeps a wrong clock's arithmetic within a [time.Duration].
 const maxTTL = 200 * 365 * 24 * time.Hour
+
+// Retracted returns a test, for the values of one key in one list, of whether each is a retraction or has been taken back by one.
+func Retracted(ofKey []segment.Value) func(*segment.Value) bool {
+	retractions := slices.DeleteFunc(ofKey, func(v segment.Value) bool { return v.Field != retraction })
+	return func(v *segment.Value) bool {
+		return slices.ContainsFunc(retractions, func(r segment.Value) bool {
+			return r.Change.Writer == v.Change.Writer && r.Change.Seq >= v.Change.Seq && DetailsOf(&r).Deadline.Equal(DetailsOf(v).Deadline)
+		})
+	}
+}
