@@ -11,9 +11,10 @@ import (
 type Path string
 
 var (
-	escapeName    = strings.NewReplacer("\x00", "\x01\x01", "\x01", "\x01\x02")
-	unescapeName  = strings.NewReplacer("\x01\x01", "\x00", "\x01\x02", "\x01")
-	escapePointer = strings.NewReplacer("~", "~0", "/", "~1", "\x00", "/", "\x01\x01", "\x00", "\x01\x02", "\x01")
+	escapeName      = strings.NewReplacer("\x00", "\x01\x01", "\x01", "\x01\x02")
+	unescapeName    = strings.NewReplacer("\x01\x01", "\x00", "\x01\x02", "\x01")
+	unescapePointer = strings.NewReplacer("~0", "~", "~1", "/", "/", "\x00", "\x00", "\x01\x01", "\x01", "\x01\x02")
+	escapePointer   = strings.NewReplacer("~", "~0", "/", "~1", "\x00", "/", "\x01\x01", "\x00", "\x01\x02", "\x01")
 )
 
 // noField is a member that no document has, since no name is escaped in this way.
@@ -24,6 +25,9 @@ func (p Path) Member(name string) Path { return p + "\x00" + Path(escapeName.Rep
 
 // Pointer is the path as an RFC 6901 JSON pointer.
 func (p Path) Pointer() string { return escapePointer.Replace(string(p)) }
+
+// PathAt is the inverse of [Path.Pointer].
+func PathAt(pointer string) Path { return Path(unescapePointer.Replace(pointer)) }
 
 // within reports whether p is q, or lies beneath it.
 func (p Path) within(q Path) bool {

@@ -1,6 +1,6 @@
 # A depot that is restored after a homecoming lists values that never lost, and not the one that did
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -32,6 +32,13 @@ found more than were dropped to mean "probably missed none", and says NoWord rat
 
 It showed in 6 runs of 6 that were staged. With --control nothing is overwritten, and the value is listed within seconds.
 
+## The fix
+
+A depot whose findings differ from the manifest's tally in any way says that it has missed some, so custodians add what was dropped at once, and the list is refused meanwhile ([journal 371](../371-a-list-knows-that-it-is-short.md)).
+When their values have that tally, the depot settles the others that it had found (`aside/surplus.go`). That also takes away the 1% too many that most depots listed after a split. It reads its list once for each look.
+To list nothing until the custodians had was rejected, since the depot's own reads would lack its beaten values meanwhile. A depot that restarts before they are done keeps its surplus.
+
 ## The test
 
+`TestOnlyWhatNoFoldDroppedIsASurplusAndOnlyOnceAllThatIsKnown` in `internal/protocol/aside` states the rule.
 `lab/bugs/testdata/restored-depot-lists-the-wrong-values-after-a-homecoming` stages it on real nodes.

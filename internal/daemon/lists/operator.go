@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
@@ -162,13 +163,5 @@ func (l *Lists) settle(ctx context.Context, listed []aside.Listed) error {
 	return l.Aside.Settle(listed)
 }
 
-var unescapePointer = strings.NewReplacer("~1", "/", "~0", "~")
-
 // names splits a JSON pointer.
-func names(pointer string) []string {
-	parts := strings.Split(pointer, "/")[1:]
-	for i, part := range parts {
-		parts[i] = unescapePointer.Replace(part)
-	}
-	return parts
-}
+func names(pointer string) []string { return crdt.PathAt(pointer).Names() }

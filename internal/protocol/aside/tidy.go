@@ -19,6 +19,9 @@ type tidying struct {
 	// purgeDue is by [entry.everywhere]. The two sorts are never merged, or a whole backlog would go to every depot.
 	purgeDue map[bool]bool
 	foldedAt time.Time
+	// weighed is the segments that [Aside.tendSurplus] last read.
+	weighed   []*segment.Segment
+	weighedAt time.Time
 	// rewrite is the one whose draft is being copied. A restart forgets it, and the draft is then dropped.
 	rewrite *rewrite
 }
@@ -56,6 +59,7 @@ func (a *Aside) tidy(d *duty, current bool) {
 		}
 	case d.rewrite != nil:
 		marks = a.endRewrite(d, ch)
+	case a.tendSurplus(d, src):
 	case current && !src.short:
 		// A tombstone must be wherever its value is.
 		spread := slices.ContainsFunc(d.segments, func(e entry) bool { return e.everywhere && e.values > 0 })

@@ -156,6 +156,7 @@ type Store struct {
 	numberSpent atomic.Bool
 	refused     atomic.Pointer[refusedGroup]
 	watch       stopwatch
+	surplus     atomic.Pointer[Surplus]
 	finding     atomic.Pointer[finding] // see [Store.SayListed]
 	ahead       lookingAhead
 	falls       atomic.Uint64 // see [Store.Falls]
