@@ -24,6 +24,7 @@ Custodians also stand in sooner: at once for a depot whose disk fails it, or who
 The first page of a list in each epoch waits for up to nine small requests. Writes, folds and rejoins ask nothing.
 A depot that found more beaten values than a homecoming dropped used to have custodians add them after 30 minutes. They now do so at once, while other depots may still be fetching. That was not timed.
 
-## What is left
+## Shards
 
-A node asks the custodians of the epoch, and of any shard that those know of. In a swarm of over nine, a homecoming's shard may be on none of them. If a depot's only unlisted values are there, its list passes for whole until a custodian stands in.
+A node asks the custodians of the epoch, and of any shard that those know of. In a swarm of over nine, a homecoming's shard may be on none of them. For beaten values the manifest has a count, so from format 10 on custodians say how many they have listed, and any node adds those up.
+That takes one small change for each shard and depot that is stood in for. Lapsed values and released claims have no count. If a depot's only unlisted ones are in such a shard, its list passes for whole until a custodian has added them. That was found by reading, and has not been staged.

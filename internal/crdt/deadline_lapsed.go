@@ -157,7 +157,7 @@ func (s *State) dueCount(l *incarnation, lo, hi int) (count cell) {
 	if !s.isCounter(hi) {
 		return count
 	}
-	taken, notListed := s.notInCounter(lo, hi), s.notLeft(l, lo, hi)
+	taken, notListed := s.notInCounter(l, lo, hi), s.notLeft(l, lo, hi)
 	for i := lo; i < hi; i++ {
 		e := &s.entries[i]
 		if e.Kind != Shard || !s.isLive(i) {

@@ -9,7 +9,11 @@ import (
 // Whoever brings a lapsed document back wants it as it showed. So what is handed out goes by the same rules as a read.
 
 // notInCounter is the increments, in the field from lo to hi, that a read leaves out: those that the latest set or removal had seen.
-func (s *State) notInCounter(lo, hi int) sighting {
+// Once a fold or a delete has ended the incarnation nothing is read, and what that took must not lapse again.
+func (s *State) notInCounter(l *incarnation, lo, hi int) sighting {
+	if l.created == nil || slices.ContainsFunc(slices.Collect(s.ends(l)), func(e *Entry) bool { return !isClearing(e) }) {
+		return s.accountedFor(lo, hi)
+	}
 	var set *Entry
 	for i := lo; i < hi; i++ {
 		if e := &s.entries[i]; (e.Kind == Value || e.Kind == Reset) && s.isLive(i) && later(e, set) {

@@ -145,6 +145,14 @@ func (r lapsing) Add(owner string, values []segment.Value) error {
 
 func (r lapsing) WordOf(depot string, number uint64) store.Word { return r.store.WordOf(depot, number) }
 
+func (r lapsing) SayStoodIn(depot string, number uint64, shard string, count uint64) error {
+	return r.store.SayStoodIn(depot, number, shard, count)
+}
+
+func (r lapsing) LacksDropped(depot string) bool { return r.store.LacksDropped(depot) }
+func (r lapsing) IsOnlyDepot() bool              { return r.isOnlyDepot() }
+func (r lapsing) Lose(owner string) error        { return r.aside.Lose(listOf(owner)) }
+
 func listOf(owner string) aside.List {
 	if depot, beaten := lapsed.DepotOf(owner); beaten {
 		return aside.List{Reason: api.ReasonSuperseded, Owner: depot}

@@ -29,6 +29,7 @@ read leaves out only those that the winning set had seen (seenBySet, counter.go)
 ## The fix
 
 A counter lapses without just those increments that its latest set had seen, as in a read (`State.notInCounter`). What is handed out is no part of an epoch, so no hash changes.
+At first that also held for an incarnation that a fold had ended. The simulator showed that its increments then lapsed again in each later epoch.
 
 ## The test
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
 )
 
 // Assessment says which values this disk may be the only one to have, and which it lacks.
@@ -160,6 +161,12 @@ func (l List) lostAlarm() api.Alarm {
 func (l List) uncarriedAlarm() string {
 	return "some are on a disk that has yet to be upgraded, or that has gone. Upgrade the depots that keep them, " +
 		"restore a backup at any depot, or give them up with: tideline losses clear " + l.Tag()
+}
+
+// Lose has a list owe a segment that no disk has, so that it is refused, with an alarm, until [Aside.ClearLoss]. It is called off the loop.
+func (a *Aside) Lose(l List) error {
+	missing := entry{id: segment.IDOf(segment.Content{Owner: l.Owner, Salt: a.salt.Add(1)}.Encode()), stage: owed, hours: segment.Hours(a.KeepFor), born: unborn}
+	return a.catalog.change(l, a.holding(l).name(missing))
 }
 
 // ClearLoss gives up whatever no disk has any more of the list with a [List.Tag]. It reports false if there is no such list.

@@ -43,7 +43,9 @@ func (k *Keeper) seeToBeaten(d *duty, depot string, pause time.Duration) {
 	switch p := d.peer(owner); {
 	case d.kept[owner]:
 	case d.added[owner]:
-		d.kept[owner] = k.IsKept(owner)
+		if count := d.counts[owner]; k.IsKept(owner) {
+			k.startOn(d, func() error { return k.node.SayStoodIn(depot, d.id.Number, receiptFor(d.id), count) }, func(error) { d.kept[owner], d.tended = true, time.Time{} })
+		}
 	case now.Sub(p.heard) >= pause+time.Second:
 		p.heard, p.word = now, k.node.WordOf(depot, d.id.Number)
 		d.kept[owner] = p.word == store.AllListed

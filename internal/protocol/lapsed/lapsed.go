@@ -86,6 +86,13 @@ type Node interface {
 	Lost(owner string) bool
 	// WordOf is what a depot has said of its beaten values that an epoch dropped.
 	WordOf(depot string, number uint64) store.Word
+	// SayStoodIn, which is called off the loop, and LacksDropped are those of [store.Store].
+	SayStoodIn(depot string, number uint64, shard string, count uint64) error
+	LacksDropped(depot string) bool
+	// IsOnlyDepot reports that no other can have a spool, so that what damage takes from one is lost.
+	IsOnlyDepot() bool
+	// Lose marks a list as short for good. It is called off the loop.
+	Lose(owner string) error
 	// GiveReceipts, which is called off the loop, and ReceiptsOf are for released.go.
 	GiveReceipts(number uint64, receipts []string) error
 	ReceiptsOf(depot string) (number uint64, receipts []string)

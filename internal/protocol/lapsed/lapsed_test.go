@@ -376,3 +376,24 @@ func TestNoNodeTakesAListForWholeWhileItsValuesAreOnlyInSpools(t *testing.T) {
 		return whole
 	})
 }
+
+func TestALoneDepotWhoseSpoolIsDamagedSaysThatItsListIsShort(t *testing.T) {
+	for _, inIndex := range []bool{false, true} {
+		s := newSwarm(t, 1, 100)
+		d, name := s.depots[0], fileOf(candidate, hasWhole)
+		s.propose(1, d)
+		at, err := vfs.SizeOf(d.disk, name)
+		if !inIndex {
+			at = 3
+		}
+		d.cutPower()
+		if err := errors.Join(err, d.disk.FlipBit(name, 8*uint64(at-1))); err != nil {
+			t.Fatal(err)
+		}
+		d.start()
+		s.commit()
+		if s.Run(time.Minute); len(s.shortLists) != 1 {
+			t.Errorf("%d values are listed, and the lists of %q are said to be short", len(s.listed), s.shortLists)
+		}
+	}
+}

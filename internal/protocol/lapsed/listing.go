@@ -35,6 +35,7 @@ type duty struct {
 	asking            int
 	// added has the owners whose values this node has put in their lists, and kept those whose values are on enough disks.
 	added, kept map[string]bool
+	counts      map[string]uint64 // of the values that it has added
 	// harmed says that some of the spool could not be read, so only another custodian can tell that all is kept.
 	harmed bool
 	// retryAt and pause are for [Keeper.startOn].
@@ -44,7 +45,7 @@ type duty struct {
 
 func (k *Keeper) dutyOf(id ID) *duty {
 	if k.duties[id] == nil {
-		k.duties[id] = &duty{id: id, peers: map[string]*peer{}, added: map[string]bool{}, kept: map[string]bool{}}
+		k.duties[id] = &duty{id: id, peers: map[string]*peer{}, added: map[string]bool{}, kept: map[string]bool{}, counts: map[string]uint64{}}
 	}
 	return k.duties[id]
 }
@@ -101,9 +102,14 @@ func (k *Keeper) load(d *duty) {
 		kind = hasWhole
 	}
 	var x *index
-	canRefold := d.committed.IsZero()
+	canRefold, isAlone := d.committed.IsZero(), k.node.IsOnlyDepot()
 	k.startOn(d, func() (err error) {
 		if x, err = readIndex(k.folder.disk, fileOf(d.id, kind)); errors.Is(err, vfs.ErrDamaged) || errors.Is(err, fs.ErrNotExist) || canRefold && errors.Is(err, errUnread) {
+			if isAlone && !canRefold {
+				if err := k.node.Lose(k.name); err != nil {
+					return err
+				}
+			}
 			return cmp.Or(k.folder.remove(d.id, kind), damaged(fileOf(d.id, kind)))
 		}
 		return err
@@ -142,13 +148,21 @@ func (k *Keeper) list(d *duty) {
 }
 
 func (k *Keeper) add(d *duty, owner string) {
-	x, count := d.index, uint64(0)
+	x, count, isAlone := d.index, uint64(0), k.node.IsOnlyDepot()
 	k.startOn(d, func() error {
-		return x.each(k.folder.disk, owner, func(values []segment.Value) error {
+		err := x.each(k.folder.disk, owner, func(values []segment.Value) error {
 			count += uint64(len(values))
 			return k.List(owner, values)
 		})
+		if count += x.given[owner]; errors.Is(err, errUnread) {
+			x.given[owner] = count
+		} else if isAlone && errors.Is(err, vfs.ErrDamaged) {
+			return cmp.Or(k.node.Lose(owner), err)
+		}
+		return err
 	}, func(damage error) {
+		d.counts[owner] = count
+		delete(x.given, owner)
 		d.added[owner], d.tended, d.harmed = true, time.Time{}, d.harmed || damage != nil
 		if owner == k.name {
 			k.stats.Own += count

@@ -50,7 +50,7 @@ func TestAShardsBeatenValuesStayOnFourDisksUntilTheyAreListed(t *testing.T) {
 			t.Fatalf("while a depot may yet list its values, %d disks have them, and %d lists have been added to", disks(), s.adds-adds)
 		}
 		s.await("the spools have gone", func() bool { return disks() == 0 })
-		if len(s.listed) != 2000 {
+		if len(s.listed) != 2000 || s.stoodIn < 2000 {
 			t.Errorf("custodians listed %d values; want just the 2000 of the depots that did not", len(s.listed))
 		}
 	}

@@ -165,6 +165,7 @@ func encodeIndex(blocks []block) (b []byte) {
 
 // index is what a spool's file says of itself.
 type index struct {
+	given  map[string]uint64  // how many of an owner's values came before its unread blocks
 	unread map[string][]block // by owner: see [index.each]
 	name   string
 	size   int64
@@ -207,7 +208,7 @@ func readIndex(disk vfs.FS, name string) (*index, error) {
 	if err != nil {
 		return nil, err
 	}
-	x, length := &index{name: name, unread: map[string][]block{}, size: size, tag: binary.LittleEndian.Uint32(footer[4:])}, int64(binary.LittleEndian.Uint32(footer))
+	x, length := &index{name: name, given: map[string]uint64{}, unread: map[string][]block{}, size: size, tag: binary.LittleEndian.Uint32(footer[4:])}, int64(binary.LittleEndian.Uint32(footer))
 	end := size - footerBytes - length
 	if end < 1 {
 		return nil, damaged(name)

@@ -31,6 +31,8 @@ const (
 var parent, candidate = ID{Number: 1, Hash: epoch.Hash{1}}, ID{Number: 2, Hash: epoch.Hash{2}}
 
 type swarm struct {
+	stoodIn    uint64
+	shortLists []string
 	*simnet.World
 	t      testing.TB
 	depots []*depot
@@ -127,6 +129,19 @@ func (d *depot) InMajority() bool          { return !d.away }
 func (d *depot) Kept(owner string) bool    { return !d.away && d.Now().Sub(d.addedAt[owner]) >= copyTime }
 
 func (d *depot) WordOf(name string, _ uint64) store.Word { return d.byName[name].word }
+
+func (d *depot) SayStoodIn(_ string, _ uint64, _ string, count uint64) error {
+	d.stoodIn += count
+	return nil
+}
+
+func (d *depot) LacksDropped(string) bool { return false }
+func (d *depot) IsOnlyDepot() bool        { return len(d.depots) == 1 }
+
+func (d *depot) Lose(owner string) error {
+	d.shortLists = append(d.shortLists, owner)
+	return nil
+}
 
 func (d *depot) GiveReceipts(number uint64, receipts []string) error {
 	d.receiptsFor, d.receipts = number, receipts

@@ -193,6 +193,7 @@ func (k *Keeper) Unlisted(owner string, number uint64) (owners []string, sure bo
 			owners = append(owners, slices.DeleteFunc(k.spellOut(some, owner), func(one string) bool { return k.hasListed(one, id) })...)
 		}
 	}
+	owners = append(owners, k.lackingDropped(owner, shown, manifest)...)
 	if slices.Contains(k.look(), Peer{Name: owner, InTouch: true}) {
 		asked = append(asked, owner)
 	}
@@ -201,6 +202,19 @@ func (k *Keeper) Unlisted(owner string, number uint64) (owners []string, sure bo
 	}
 	slices.Sort(owners)
 	return slices.Compact(owners), sure
+}
+
+// lackingDropped goes by the manifest, since in a large swarm some of a homecoming's shards are on no custodian that is asked.
+func (k *Keeper) lackingDropped(owner string, shown ID, m *snapshot.Manifest) (owners []string) {
+	if _, beaten := DepotOf(owner); !beaten && owner != anybody || len(m.DropIn(m.Number).Backlogs) == 0 {
+		return nil
+	}
+	for _, one := range k.spellOut([]string{anybody}, owner) {
+		if depot := NameOf(one); !k.hasListed(BeatenOf(depot), shown) && k.node.LacksDropped(depot) {
+			owners = append(owners, BeatenOf(depot))
+		}
+	}
+	return owners
 }
 
 // maxInquiries allows for each list of a swarm of the intended size.

@@ -122,6 +122,19 @@ func TestADepotListsWhatWasDroppedFromAnEndedDocumentOrSaysThatItCannot(t *testi
 	}
 }
 
+func TestAnyNodeKnowsThatAListLacksDroppedValuesUntilCustodiansHaveCountedThem(t *testing.T) {
+	returner, folder, _ := beatenAway(t, 0)
+	id, _ := folder.Epoch()
+	noError(t, folder.SayStoodIn(returner.cfg.Name, id.Number, "one", 0))
+	if !folder.LacksDropped(returner.cfg.Name) || folder.LacksDropped(folder.cfg.Name) {
+		t.Error("it does not know whose list is short")
+	}
+	noError(t, folder.SayStoodIn(returner.cfg.Name, id.Number, "another", 1))
+	if folder.LacksDropped(returner.cfg.Name) {
+		t.Error("the list is short, though all that was dropped is in it")
+	}
+}
+
 func TestADepotThatCannotListStaysOnItsEpoch(t *testing.T) {
 	returner, folder, _ := beatenAway(t, 0)
 	full := errors.New("the disk is full")
