@@ -115,7 +115,7 @@ func (s *State) handOut(l *incarnation, lapses *Lapses) {
 	for e := range s.expiriesIn([]*incarnation{l}) {
 		term.TTL = max(term.TTL, lifetimeOf(e).ttl)
 	}
-	for _, one := range byWriter(term, s.dueIn(l)) {
+	for _, one := range s.sharesOf(l, term) {
 		if lapses.Wanted(one.Change.Writer) {
 			one.TTL = cmp.Or(one.TTL, max(one.Deadline-one.Time, 1)) // an epitaph does not say
 			one.base = s.baseReader()
@@ -193,7 +193,6 @@ func (s *State) onlyIn(c *copied) amount {
 func byWriter(term Lapsed, due []cell) (shares []lapsing) {
 	positions := map[clock.WriterID]int{}
 	var set *Entry // the latest in the field in hand
-	beaten := beatenAmong(due)
 	for _, c := range due {
 		if set != nil && set.Path != c.Path {
 			set = nil
@@ -214,9 +213,6 @@ func byWriter(term Lapsed, due []cell) (shares []lapsing) {
 		}
 		share := &shares[at]
 		share.Change, share.Time = clock.Dot{Writer: by.Writer, Seq: max(share.Change.Seq, by.Seq)}, max(share.Time, c.Time)
-		if beaten[c.Entry] {
-			share.Beaten = append(share.Beaten, c.Path)
-		}
 		if c.Kind != Create {
 			share.cells = append(share.cells, c)
 		}

@@ -14,32 +14,65 @@ func (s *State) notInCounter(l *incarnation, lo, hi int) sighting {
 	if l.created == nil || slices.ContainsFunc(slices.Collect(s.ends(l)), func(e *Entry) bool { return !isClearing(e) }) {
 		return s.accountedFor(lo, hi)
 	}
-	var set *Entry
-	for i := lo; i < hi; i++ {
-		if e := &s.entries[i]; (e.Kind == Value || e.Kind == Reset) && s.isLive(i) && later(e, set) {
-			set = e
-		}
-	}
+	set := s.lastSetBeside(l, s.entries[lo].Path)
 	if set == nil {
 		return s.accountedFor(lo, hi)
 	}
 	return s.seenBySet(lo, hi, set)
 }
 
-// beatenAmong returns the values that lose to another writer's among some cells.
-func beatenAmong(cells []cell) (beaten map[*Entry]bool) {
-	if !slices.ContainsFunc(cells, func(c cell) bool { return c.Writer != cells[0].Writer }) {
-		return nil
-	}
-	for _, l := range layout(nil, cells) {
-		if l.beaten && beaten == nil {
-			beaten = map[*Entry]bool{}
+// lastSetBeside is [State.latestSet] for an incarnation that has expired, and those that had merged with it.
+func (s *State) lastSetBeside(l *incarnation, p Path) (set *Entry) {
+	for k := range s.incarnations {
+		other := &s.incarnations[k]
+		if other.over == nil || other.over.deadline != l.over.deadline {
+			continue
 		}
-		if l.beaten {
-			beaten[l.from] = true
+		for i, hi := s.field(other.id, p); i < hi; i++ {
+			e := &s.entries[i]
+			isItsValue := set != nil && e.Dot() == set.Dot()
+			if s.isLive(i) && (e.Kind == Value && (isItsValue || later(e, set)) || e.Kind == Reset && !isItsValue && later(e, set)) {
+				set = e
+			}
 		}
 	}
-	return beaten
+	return set
+}
+
+// sharesOf is [byWriter] for what is due in an incarnation. It says which values had lost, and gives out
+// by itself a set that lost to a removal or in another creation, so that no increments are added to it.
+func (s *State) sharesOf(l *incarnation, term Lapsed) (shares []lapsing) {
+	due, beaten := s.dueIn(l), map[*Entry]bool{}
+	isMerged := len(s.roots) > 1 && s.isRoot(l.id)
+	var counter Path // a field's count comes after its values
+	var apart []lapsing
+	for i, c := range slices.Backward(due) {
+		if c.Kind == Shard {
+			counter = c.Path
+		}
+		if c.Kind != Value || c.Path != counter && !isMerged {
+			continue
+		}
+		set := s.lastSetBeside(l, c.Path)
+		if beaten[c.Entry] = set.Kind == Value && set.Incarnation != l.id || set.Kind == Reset && c.Path == counter; beaten[c.Entry] && c.Path == counter {
+			apart, due[i] = append(apart, byWriter(term, []cell{c})...), cell{}
+		}
+	}
+	due = slices.DeleteFunc(due, func(c cell) bool { return c.Entry == nil })
+	if shares = byWriter(term, due); len(shares) > 1 {
+		for _, one := range s.baseReader().layout(nil, due) {
+			beaten[one.from] = beaten[one.from] || one.beaten
+		}
+	}
+	shares = append(shares, apart...)
+	for i := range shares {
+		for _, c := range shares[i].cells {
+			if beaten[c.Entry] {
+				shares[i].Beaten = append(shares[i].Beaten, c.Path)
+			}
+		}
+	}
+	return shares
 }
 
 // retract tells of the deletes that were made in time, and have come after the epoch in which their document lapsed.

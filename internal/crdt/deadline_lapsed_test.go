@@ -68,6 +68,18 @@ func TestABeatenValueLapsesWithItsRival(t *testing.T) {
 	o.lapses(`2 {"ship":"Ada"}; 3 {"ship":"Bea"}`)
 }
 
+func TestIncrementsDoNotLapseWithASetThatLostToARemoval(t *testing.T) {
+	o := newOutage(t, `{}`, false, day)
+	o.writeFor(o.office, Increment, `{"n":7}`, false, 0)
+	o.heal()
+	o.writeFor(o.office, Patch, `{"n":400}`, false, 0)
+	o.writeFor(o.away, Patch, `{"n":null}`, false, 0)
+	o.heal()
+	o.writeFor(o.office, Increment, `{"n":2}`, false, 0)
+	o.now += day
+	o.lapses(`2 {"n":2} +/n; 2 {"n":400}`)
+}
+
 func TestACounterThatTwoDepotsSetLapsesAsItShowed(t *testing.T) {
 	o := newOutage(t, `{"n":0}`, false, day)
 	o.writeFor(o.office, Increment, `{"n":30}`, false, 0)

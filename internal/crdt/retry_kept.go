@@ -183,7 +183,10 @@ func (s *State) checkKept(k *Kept, h *Held) error {
 
 // leavesAsItIs reports whether to write a leaf would take nothing from the one that shows in its place.
 func (l *leaf) leavesAsItIs(shown *leaf) bool {
-	return l.path == shown.path && l.form == shown.form && (l.form != formValue || jsonvalue.Same(l.text, shown.text))
+	_, isNumber := WholeNumber(l.text)
+	_, showsNumber := WholeNumber(shown.text)
+	addsUp := isNumber && showsNumber && (l.form == formCount || shown.form == formCount) // as a set and increments in merged creations did
+	return l.path == shown.path && (addsUp || l.form == shown.form && (l.form != formValue || jsonvalue.Same(l.text, shown.text)))
 }
 
 // isDocumentOf reports whether the document that shows is the one in which a value was superseded.

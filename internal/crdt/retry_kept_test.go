@@ -9,6 +9,7 @@ import (
 
 var keptValues = map[string]Kept{
 	"count":    {Doc: []byte(`{"at":{"n":7},"none":null}`), Lapsed: true, Counters: []string{"/at/n"}, Deadline: 5},
+	"base":     {Doc: []byte(`{"at":{"n":800}}`), Lapsed: true, Time: 9, Deadline: 5},
 	"ship":     {Doc: []byte(`{"ship":"Ada"}`), Lapsed: true, Deadline: 5},
 	"rival":    {Doc: []byte(`{"ship":"Cleo"}`), Lapsed: true, Deadline: 5},
 	"paid":     {Doc: []byte(`{"paid":true}`), Lapsed: true, Deadline: 5},
@@ -84,6 +85,8 @@ func TestARetryInBulkLeavesALaterDocumentAlone(t *testing.T) {
 			epochs at 1
 			1 is-refused paid
 			heal => {"ship":"Bea"}`,
+		"a set joins the increments of a merged creation": "1 retry-kept count\nepochs at 1\n1 retry-kept base\n" + `heal => {"at":{"n":807},"none":null}`,
+		"and they join it": "1 retry-kept base\nepochs at 1\n1 retry-kept count\n" + `heal => {"at":{"n":807},"none":null}`,
 		"but the parts of one document join": `
 			1 retry-kept empty
 			1 retry-kept ship

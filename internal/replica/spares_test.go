@@ -93,6 +93,18 @@ func TestAListOutlivesTheRemovalOfAllItsHolders(t *testing.T) {
 	rest[0].awaitWholeList(list, 7)
 }
 
+func TestAListWhoseHoldersAreAllAwayIsServedFromSpares(t *testing.T) {
+	t.Parallel()
+	swarm := newSwarmOf(t, 9)
+	list := swarm[8].aside.Superseded()
+	holders, rest := swarm[8].withdrawEverywhere(swarm, backlog(10))
+	for _, d := range holders {
+		d.node.Crash()
+	}
+	rest[0].world.Run(90 * time.Second)
+	rest[0].awaitWholeList(list, 10)
+}
+
 // A returning depot's backlog was never on other disks, and must not get there by a merge.
 func TestSparesCostEachDepotOneCopyOfWhatItHad(t *testing.T) {
 	t.Parallel()

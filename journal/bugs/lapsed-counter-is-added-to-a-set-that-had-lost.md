@@ -1,6 +1,6 @@
 # A counter lapses, and is restored, as a number that it never showed: its increments are added to a set that had lost
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -27,6 +27,12 @@ byWriter and Lapses.Take (internal/crdt/deadline_lapsed.go) add the increments t
 hands them no Reset, so a removal that won is ignored. Two creations that merged go wrong alike, since each lapses by itself:
 900 + 3 beaten by 800 showed 803, and lapsed as 903 and 800.
 
+## The fix
+
+A set that lost to a removal, or to a set in a merged creation, is handed out by itself and marked as beaten (`State.sharesOf`). The increments then lapse alone, and a retry by filter adds them to the set that won, in either order.
+To move them into the other creation's entry was rejected, since a fold may end one creation and not the other.
+
 ## The test
 
+`TestIncrementsDoNotLapseWithASetThatLostToARemoval` in `internal/crdt` fails without the fix.
 `lab/bugs/testdata/lapsed-counter-is-added-to-a-set-that-had-lost` stages it on real nodes.

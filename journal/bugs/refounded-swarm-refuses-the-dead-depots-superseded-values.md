@@ -1,6 +1,6 @@
 # After a refound, the dead depots' superseded values cannot be listed or retried, though the survivors have them on disk, and no alarm says why
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -23,6 +23,11 @@ With --control the dead are removed too.
 
 internal/protocol/aside/tend.go, holders, and spares.go, adoptOrphans, give up only on holders that are Removed, and not on those that a refound has dismissed.
 
+## The fix
+
+A current depot whose spares are the whole of a list becomes its keeper once all the holders have been away for a minute, whatever the cause. A list with values that only those holders had is still refused, since it is short.
+
 ## The test
 
+`TestAListWhoseHoldersAreAllAwayIsServedFromSpares` in `internal/replica` fails without the fix.
 `lab/bugs/testdata/refounded-swarm-refuses-the-dead-depots-superseded-values` stages it on real nodes.

@@ -31,7 +31,7 @@ and Lists.reviving (internal/daemon/lists/lapsed.go) takes whatever shows for ne
 ## The fix
 
 An entry names its fields that had lost, and a retry gives those the earliest time, so that they give way in either order. The entries' own times would not do, since each is that of its writer's last change to any field.
-It costs a fold one more layout for each expired document that has several writers, which was not timed. Entries that an older build listed name none, nor do rivals in two merged creations, so there the second retry is still refused, and stays listed.
+It costs a fold one more layout for each expired document that has several writers, which was not timed. Entries that an older build listed name none, so there the second retry is still refused, and stays listed.
 
 ## The test
 

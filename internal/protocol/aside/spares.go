@@ -63,21 +63,26 @@ func (a *Aside) tendSpares(current bool) {
 		}
 	}
 	a.spares.Tend(neighbours, current)
-	if current && a.anySpares && slices.ContainsFunc(a.members, func(m Member) bool { return m.Removed }) {
+	if current && a.anySpares && slices.ContainsFunc(a.members, func(m Member) bool { return m.Removed || a.isAway(m.Name) }) {
 		a.adoptOrphans()
+	} else {
+		a.orphanedSince = nil
 	}
 }
 
-// adoptOrphans makes this node a keeper of the lists whose holders have all been removed, if it has
+// adoptOrphans makes this node a keeper of the lists that no holder can serve, if it has
 // spares of them. Every depot may, so they take turns. The first then finds other keepers, as any leader does.
 func (a *Aside) adoptOrphans() {
 	now, since := a.host.Now(), map[List]time.Time{}
 	for _, r := range a.catalog.all() {
-		if !a.member(r.Owner).Removed || len(a.holders(r)) > 0 || !slices.ContainsFunc(r.segments, a.hasSpare) {
+		if !slices.ContainsFunc(r.segments, a.hasSpare) || !a.isOrphaned(r) {
 			continue
 		}
 		since[r.List] = cmp.Or(a.orphanedSince[r.List], now)
 		turn := since[r.List]
+		if len(a.holders(r)) > 0 { // this node may be the one that has just returned
+			turn = turn.Add(a.Patience)
+		}
 		for _, m := range a.members {
 			if r.rank(m.Name) < r.rank(a.name) && a.canAsk(m.Name) {
 				turn = turn.Add(lonePatience)
@@ -88,6 +93,18 @@ func (a *Aside) adoptOrphans() {
 		}
 	}
 	a.orphanedSince = since
+}
+
+func (a *Aside) isAway(name string) bool { return !a.awaySince[name].IsZero() }
+
+// isOrphaned reports whether a list's holders have all been removed; or are all away, and this disk's spares are the whole list.
+func (a *Aside) isOrphaned(r *record) bool {
+	if !a.member(r.Owner).Removed && !a.isAway(r.Owner) {
+		return false
+	}
+	holders := a.holders(r)
+	return len(holders) == 0 || !slices.ContainsFunc(holders, func(name string) bool { return !a.isAway(name) }) &&
+		!slices.ContainsFunc(r.segments, func(e entry) bool { return e.isOwed() && !a.hasSpare(e) })
 }
 
 func (a *Aside) answerSpares(r *wire.Reader) []byte {

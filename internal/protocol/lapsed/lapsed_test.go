@@ -314,27 +314,34 @@ func FuzzSpool(f *testing.F) {
 	})
 }
 
-func TestASpoolThatCannotBeReadIsKeptAndReadAgain(t *testing.T) {
+// withHarmedSpool has a lone depot commit an epoch, once with a byte of its spool's first block harmed, and once with one of its index.
+func withHarmedSpool(t *testing.T, harm func(d *depot, name string, at int) error, then func(*swarm)) {
 	for _, inIndex := range []bool{false, true} {
 		s := newSwarm(t, 1, 5000)
 		d, name := s.depots[0], fileOf(candidate, hasWhole)
 		s.propose(1, d)
 		at, err := vfs.SizeOf(d.disk, name)
 		if !inIndex {
-			at = 2
+			at = 3
 		}
 		d.cutPower()
-		if err := errors.Join(err, d.disk.SpoilSector(name, int(at)-1)); err != nil {
+		if err := errors.Join(err, harm(d, name, int(at)-1)); err != nil {
 			t.Fatal(err)
 		}
 		d.start()
 		s.commit()
 		s.Run(time.Minute)
-		d.disk.HealSectors()
+		then(s)
+	}
+}
+
+func TestASpoolThatCannotBeReadIsKeptAndReadAgain(t *testing.T) {
+	withHarmedSpool(t, func(d *depot, name string, at int) error { return d.disk.SpoilSector(name, at) }, func(s *swarm) {
+		s.depots[0].disk.HealSectors()
 		if repeats := s.finish(); repeats > 0 {
 			t.Errorf("%d values were added twice", repeats)
 		}
-	}
+	})
 }
 
 func TestAnotherCustodianSoonTakesOverFromOneThatCannotReadItsSpool(t *testing.T) {
@@ -378,22 +385,9 @@ func TestNoNodeTakesAListForWholeWhileItsValuesAreOnlyInSpools(t *testing.T) {
 }
 
 func TestALoneDepotWhoseSpoolIsDamagedSaysThatItsListIsShort(t *testing.T) {
-	for _, inIndex := range []bool{false, true} {
-		s := newSwarm(t, 1, 100)
-		d, name := s.depots[0], fileOf(candidate, hasWhole)
-		s.propose(1, d)
-		at, err := vfs.SizeOf(d.disk, name)
-		if !inIndex {
-			at = 3
-		}
-		d.cutPower()
-		if err := errors.Join(err, d.disk.FlipBit(name, 8*uint64(at-1))); err != nil {
-			t.Fatal(err)
-		}
-		d.start()
-		s.commit()
-		if s.Run(time.Minute); len(s.shortLists) != 1 {
+	withHarmedSpool(t, func(d *depot, name string, at int) error { return d.disk.FlipBit(name, 8*uint64(at)) }, func(s *swarm) {
+		if len(s.shortLists) != 1 {
 			t.Errorf("%d values are listed, and the lists of %q are said to be short", len(s.listed), s.shortLists)
 		}
-	}
+	})
 }
