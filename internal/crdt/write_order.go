@@ -32,11 +32,24 @@ func (p *Precedents) add(d dependency) {
 	}
 }
 
-// NewChange starts the next write.
-func (p *Precedents) NewChange(outlook Outlook) *Change {
+func (p *Precedents) forgetDecided(outlook Outlook) {
 	p.after = slices.DeleteFunc(p.after, func(d dependency) bool {
 		return outlook.Committed(d.Dot) && (d.first == 0 || outlook.Verdict(d.txn()) != Landed) // or else the epoch left it waiting
 	})
+}
+
+// AreAwaitedBy reports whether a write that was started earlier could still be the next.
+func (p *Precedents) AreAwaitedBy(c *Change, outlook Outlook) bool {
+	p.forgetDecided(outlook)
+	return !slices.ContainsFunc(p.after, func(d dependency) bool {
+		i, awaited := c.afterAt[d.txn()]
+		return !awaited || c.rec.after[i].Seq < d.Seq
+	})
+}
+
+// NewChange starts the next write.
+func (p *Precedents) NewChange(outlook Outlook) *Change {
+	p.forgetDecided(outlook)
 	c := NewChange(false)
 	c.txn = len(p.after) > 0
 	for _, d := range p.after {

@@ -29,6 +29,8 @@ func (r *Replica) newAsk() *ask.Ask {
 			return r.members.AnswerLeavers(request[1:]), true
 		case askAside:
 			return r.aside.AnswerAtOnce(request[1:])
+		case askHome:
+			return r.homes.AnswerAtOnce(request[1:])
 		}
 		return nil, false
 	}}

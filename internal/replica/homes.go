@@ -18,7 +18,7 @@ func (r *Replica) Homes() *home.Homes { return r.homes }
 func (r *Replica) openHomes() (err error) {
 	name := r.cfg.Store.Name
 	cfg := home.Config{
-		Name: name, Disk: r.cfg.Store.FS, Store: r.store, Front: r.front, Log: r.log, Hub: r.cfg.Hub,
+		Name: name, Disk: r.cfg.Store.FS, Store: r.store, Front: r.front, Log: r.log, Hub: r.cfg.Hub, IsLane: r.cfg.Leaf.Lane != "",
 		Copied: r.cfg.Origin == catchup.Copied && !r.cfg.RanSinceCopied, Unwitnessed: r.cfg.Origin != catchup.Original,
 		Waits: r.cfg.HomeWaits, Wall: r.TimeOfDay,
 		Changes:    r.changes.Load,
@@ -29,8 +29,14 @@ func (r *Replica) openHomes() (err error) {
 		AllLeaves:  r.Leaves,
 		Compact:    r.Compact,
 		Vouched:    r.vouched,
-		Current:    func() bool { return r.state == api.StateCurrent },
-		Members:    r.Members,
+		Upstream: func() string {
+			if r.leaf == nil || r.leaf.Upstream() == nil {
+				return ""
+			}
+			return r.leaf.Upstream().Name
+		},
+		Current: func() bool { return r.state == api.StateCurrent },
+		Members: r.Members,
 		InTouch: func(depot string) bool {
 			return r.company.InTouch(depot) || r.members.IsLeaf(depot) && r.leaf == nil && r.upstream.mayReach(depot)
 		},
@@ -45,7 +51,7 @@ func (r *Replica) openHomes() (err error) {
 				return
 			}
 			r.ask.Call(depot, append([]byte{askHome}, request...), wait, func(o ask.Outcome) {
-				if r.holder != nil && o.Err == nil { // no answer carries changes to a partial leaf
+				if r.holder != nil && o.Err == nil && !home.IsAboutMembers(request) { // no answer carries changes to a partial leaf
 					r.Hurry()
 				}
 				done(o)

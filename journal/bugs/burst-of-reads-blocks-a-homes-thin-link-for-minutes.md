@@ -1,6 +1,6 @@
 # Ten seconds of too many ?at=home reads block a home's thin uplink for minutes after every reader has been refused, and its own writes with it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -23,6 +23,12 @@ Ask.sendAnswer (internal/protocol/ask/ask.go) puts each answer, whole, in the li
   that queue is, and nothing takes an answer back once its caller's deadline has passed. So 10 MB that nobody waits for go ahead of all later frames.
 Shown in 3 runs of 3. With --control the reads are plain ones. It waits 60 s; --whole waits to the end.
 
+## The fix
+
+A request or an answer of over 16 KiB enters a link's queue only while that has under 64 KiB, and is dropped if that takes 3 s (`protocol/ask/outbox.go`). A caller that still waits asks again.
+The cost is that a long answer now waits behind a bulk transfer that keeps the link full. That was not measured.
+
 ## The test
 
+`TestABurstOfLongAnswersLeavesAThinLinkFreeOnceNobodyWaits` in `internal/protocol/ask`.
 `lab/bugs/testdata/burst-of-reads-blocks-a-homes-thin-link-for-minutes` stages it on real nodes.

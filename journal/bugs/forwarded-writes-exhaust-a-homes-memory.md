@@ -1,6 +1,6 @@
 # Writes to a zone that come by way of another depot have no bound on their memory at the home, which passes 4 GiB
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -24,6 +24,12 @@ only the HTTP and Redis servers call budget.AwaitWrite, and Server.write (intern
   in Homes.Write (internal/replica/home/grant.go) and then waits in the store's queue. Requests that are slow are also sent again, and parsed again.
 Shown in 2 runs of 2.
 
+## The fix
+
+A node serves about 1 MiB of other nodes' long requests at once, and as much again of short ones, which wait apart (`protocol/ask/serve.go`). One that has waited a minute is dropped.
+This is a bound of its own, beside the clients' budget, since the protocols also run in the simulator. A burst beyond it waits, and gets 504 if that outlasts its `wait`.
+
 ## The test
 
+`TestLongRequestsAreServedAFewAtATime` in `internal/protocol/ask`.
 `lab/bugs/testdata/forwarded-writes-exhaust-a-homes-memory` stages it on real nodes.

@@ -1,6 +1,6 @@
 # One long batch on one document of a zone holds up every write to that zone, so a hold that is renewed in time lapses
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -27,6 +27,12 @@ internal/replica/home/grant.go. Every write to a zone begins with an act on the 
 store/aside.go they all share a key with the long batch. The batch is long since a zone's edits are never combined (store/wide.go),
 and each puts the whole document again as its copy (edit.copy).
 
+## The fix
+
+A key that a slow write only looks at bars only the writes that change it. So other grants go on, and only a move waits. A slow grant is drafted again if one that overtook it waits for more than it does, which keeps the zone's order.
+The batch itself is as slow as it was.
+
 ## The test
 
+`TestASlowScriptHoldsUpNoOtherThatOnlyLooksAtTheSameKey` in `internal/storage/store`.
 `lab/bugs/testdata/long-batch-in-a-zone-makes-other-holds-expire` stages it on real nodes.

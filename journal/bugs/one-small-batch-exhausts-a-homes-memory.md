@@ -1,6 +1,6 @@
 # One batch of 79 kB, sent straight to its home, takes that node to nearly 4 GiB
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -24,6 +24,11 @@ internal/replica/home/edit.go. Each edit keeps the whole document as it found it
 until the batch is over, and an increment with a ttl is two edits. The budget goes by the request's size. Nothing is forwarded here,
 so this is not forwarded-writes-exhaust-a-homes-memory.
 
+## The fix
+
+An edit lets go of both documents once it has made its copy.
+
 ## The test
 
+`TestABatchKeepsNoDocumentForEachOfItsEdits` in `lab/zonesim`.
 `lab/bugs/testdata/one-small-batch-exhausts-a-homes-memory` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A burst of conditional batches at one partial leaf takes its upstream past 4 GiB
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -23,6 +23,11 @@ as for writes that are forwarded to a home. Ask.serveWaiting (internal/protocol/
   their size, and proxy.Answer (internal/replica/proxy) parses each without budget.AwaitWrite.
 Shown in 2 runs of 2.
 
+## The fix
+
+It is that of [forwarded writes](forwarded-writes-exhaust-a-homes-memory.md).
+
 ## The test
 
+`TestLongRequestsAreServedAFewAtATime` in `internal/protocol/ask`.
 `lab/bugs/testdata/partial-leafs-claims-exhaust-its-upstreams-memory` stages it on real nodes.

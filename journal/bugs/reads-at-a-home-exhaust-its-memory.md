@@ -1,6 +1,6 @@
 # Reads with ?at=home take no turn, so a burst of them takes a node past 4 GiB. So do pages of lapsed values (--lapsed)
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -23,6 +23,11 @@ Front.Get (internal/replica/front/read.go) waits for a turn before it resolves a
   Nor does Aside.Page (internal/protocol/aside/remote.go), which starts a job for each request. The budget is asked only once the answer has been built.
 Shown in 2 runs of 2, and 1 of 1 with --lapsed. Plain reads peak at 1.2 to 1.4 GiB.
 
+## The fix
+
+A read at the home takes the same turn as any read by key, and uses the cached form of a large document. A process builds at most 32 pages of the lists at once.
+
 ## The test
 
+`TestAReadAtTheHomeWaitsForItsTurn` in `lab/zonesim`.
 `lab/bugs/testdata/reads-at-a-home-exhaust-its-memory` stages it on real nodes.

@@ -18,7 +18,8 @@ A stock of 10 had a quarantined increment of -1. After the retry it was -1.
 
 ## The fix
 
-An entry's increments go as an increment, in one batch with the patch.
+An entry's increments go as an increment, in one batch with the patch. That made two retries at once count twice, so the request to the home now has an idempotency key that is made from the entry.
+And an `orphaned` entry is retried only if the home lists it too, since it may be a grant that waits here for earlier ones.
 
 ## The test
 

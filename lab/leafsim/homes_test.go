@@ -185,3 +185,41 @@ func TestAZoneMovesToALeafWhateverItsPace(t *testing.T) {
 	c.moveZone("c", ship)
 	s.hubs[1].expectClaim("@home/c/crane", "")
 }
+
+func TestALeafListsAZoneWhoseHomeIsCutOffAsUnreachable(t *testing.T) {
+	t.Parallel()
+	s := found(t, 3)
+	c, ship := s.hubs[2], s.addLeaf("ship", simnet.LEO, 0, s.hubs[0])
+	c.openZone()
+	s.converge()
+	for _, want := range []api.ZoneState{api.ZoneOpen, api.ZoneUnreachable} {
+		if zones, err := result(s, ship.r.Homes().List); err != nil || zones.Homes[0].State != want {
+			s.fatalf("the list is %+v: %v", zones, err)
+		}
+		s.Isolate(c.Node)
+		s.Run(time.Minute)
+	}
+}
+
+func TestAZoneIsNotReopenedIfOnlyALeafKnowsThatItHasMovedThere(t *testing.T) {
+	t.Parallel()
+	s := found(t, 5)
+	a := s.hubs[0]
+	ship := s.addLeaf("ship", simnet.LEO, 0, a)
+	a.openZone()
+	s.converge()
+	s.Partition([]*simnet.Node{a.Node, ship.Node}, s.Nodes()[1:5])
+	a.moveZone("a", ship)
+	ship.expectClaim("@home/a/crane", "")
+	a.wipe()
+	s.Heal()
+	a.start()
+	for range 100 {
+		if _, err := result(s, func(done func(api.Zone, error)) { a.r.Homes().OpenZone(ctx, "a", false, done) }); err == nil {
+			s.fatalf("the zone has two homes")
+		}
+		s.Run(time.Second)
+	}
+	s.converge()
+	a.expectClaim("@home/a/crane", api.CodePreconditionFailed)
+}

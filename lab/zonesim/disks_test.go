@@ -6,6 +6,8 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
+	"github.com/tidewater-freight/tideline/lab/memfs"
+	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
 func TestACutOffHomeWaitsAfterARebootUntilItIsVouchedForOrCurrent(t *testing.T) {
@@ -61,4 +63,30 @@ func TestAWriteThatFollowsItsZoneAsksItsGuardAgain(t *testing.T) {
 	if a.shows(crane, ""); api.CodeOf(err) != api.CodeUnauthorized {
 		t.Error(err)
 	}
+}
+
+func TestANewDiskOpensNoZoneOfWhichOnlyAnAbsentDepotKnows(t *testing.T) {
+	t.Parallel()
+	s := found(t, 1, 5, simnet.LEO, time.Millisecond)
+	a, b, c := s.depots[0], s.depots[1], s.depots[2]
+	s.Partition(s.Nodes()[:2], s.Nodes()[2:])
+	s.must(a.open("a", false))
+	b.expect("", "", take(crane, `{"ship":"Ada"}`))
+	s.Run(3 * time.Second)
+	b.stop(false)
+	a.stop(true)
+	a.disk = memfs.New(1)
+	s.Run(time.Minute)
+	s.Heal()
+	for range 2 {
+		a.stop(false)
+		s.converge(a, c, s.depots[3], s.depots[4])
+		if err := a.open("a", false); api.CodeOf(err) != api.CodeConflict {
+			t.Fatalf("to open gives %v", err)
+		}
+	}
+	s.must(c.open("c", false)) // on its first disk
+	s.converge(s.depots...)
+	s.must(a.open("a", false))
+	c.expect(api.CodePreconditionFailed, "", take(crane, `{"ship":"Bea"}`))
 }

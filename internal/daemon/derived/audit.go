@@ -1,6 +1,7 @@
 package derived
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/syndtr/goleveldb/leveldb"
 	"github.com/zeebo/xxh3"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -123,14 +125,16 @@ func newKeyWalk(ctx context.Context, v *view.View, prefix, from string) *keyWalk
 	pullChanged, stop := iter.Pull2(v.Overlay.Docs(ctx, from))
 	changed, changedErr, changedLeft := pullChanged()
 
-	w.close = stop
+	pullGranted, stopGranted := iter.Pull2(v.GrantedKeys(ctx, from, end))
+	granted, grantedErr, grantedLeft := pullGranted()
+
+	w.close = func() { stop(); stopGranted() }
 	w.next = func() {
 		if w.changes != nil {
 			changed, changedErr, changedLeft = pullChanged()
 		}
 		w.key, w.revision, w.changes = "", 0, nil
-		if changedErr != nil {
-			w.err = changedErr
+		if w.err = cmp.Or(changedErr, grantedErr); w.err != nil {
 			return
 		}
 		w.err = folded.Err()
@@ -143,6 +147,15 @@ func newKeyWalk(ctx context.Context, v *view.View, prefix, from string) *keyWalk
 			if stamp, unsettled := folded.Stamp(); !unsettled && len(v.Overlay.SiftsInCut()) == 0 {
 				w.revision = swarm + stamp
 			}
+		}
+		if grantedLeft && (w.key == "" || granted < w.key) {
+			w.key, w.changes = granted, nil
+		}
+		if grantedLeft && granted == w.key {
+			granted, grantedErr, grantedLeft = pullGranted()
+		}
+		if api.ZoneOf(w.key) != "" { // a new term changes it, and not its stamp
+			w.revision = 0
 		}
 		if foldedLeft && folded.Key() == w.key {
 			foldedLeft = folded.Next()

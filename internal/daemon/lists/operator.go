@@ -12,6 +12,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
@@ -84,6 +86,9 @@ func docOf(v *segment.Value) []byte {
 	return doc
 }
 
+// pageTurns bounds the memory of the pages that the process builds at once. There are more than for scans, since one may wait for another depot.
+var pageTurns = semaphore.NewWeighted(32)
+
 // Page lists the values that the depot q.Node, or else this one, has for q.Reason.
 func (l *Lists) Page(ctx context.Context, q api.Query) (page api.QuarantinePage, err error) {
 	list := aside.List{Reason: q.Reason, Owner: cmp.Or(q.Node, l.Name)}
@@ -91,6 +96,10 @@ func (l *Lists) Page(ctx context.Context, q api.Query) (page api.QuarantinePage,
 	if !ok && q.After != "" {
 		return page, api.Errorf(api.CodeBadRequest, "after must be the id of a %s value", q.Reason)
 	}
+	if err := pageTurns.Acquire(ctx, 1); err != nil {
+		return page, err
+	}
+	defer pageTurns.Release(1)
 	var found aside.Page
 	found, page.View, err = l.wholePage(ctx, list, aside.Query{Prefix: q.Prefix, After: after.place, Limit: q.Limit})
 	for i := range found.Values {

@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/daemon/lists"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
@@ -129,7 +131,16 @@ func (n *Node) retryAtHome(ctx context.Context, id, idempotencyKey string) (api.
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	r, err := n.writeAnywhere(ctx, edits, idempotencyKey)
+	if entry.Reason == crdt.Orphaned.String() { // it may be a grant that only this node cannot show yet
+		doc, _, err := n.GetAtHome(ctx, entry.Key, api.DefaultWait)
+		if err != nil && api.CodeOf(err) != api.CodeNotFound {
+			return api.Receipt{}, err
+		} else if !slices.Contains(doc.Quarantined, id) && doc.MoreQuarantined == 0 {
+			return api.Receipt{}, api.Errorf(api.CodeConflict, "the zone's home does not list this entry. If it is one of its grants, it shows here once the earlier ones have come")
+		}
+	}
+	// The home makes it once, whoever retries it, and wherever.
+	r, err := n.writeAnywhere(ctx, edits, "\xffretry "+id+" "+entry.Change)
 	if err == nil {
 		_, _ = n.Discard(ctx, id, idempotencyKey) // if it fails, the entry merely stays listed too
 	}

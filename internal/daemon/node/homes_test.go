@@ -150,7 +150,11 @@ func TestARetriedIncrementInAZoneAdds(t *testing.T) {
 		doc, _, _ = alpha.Client.Get(ctx, stock)
 		return len(doc.Quarantined) > 0
 	})
-	must(alpha.Client.Retry(ctx, doc.Quarantined[0]))
+	var operators sync.WaitGroup
+	for range 8 {
+		operators.Go(func() { _, _ = alpha.Node.Retry(ctx, doc.Quarantined[0], "") }) // all but one may find it gone
+	}
+	operators.Wait()
 	if doc, _, err := alpha.Client.Get(ctx, stock); string(doc.Doc) != `{"n":9}` {
 		t.Errorf("the stock is %s: %v", doc.Doc, err)
 	}

@@ -64,11 +64,11 @@ type Ask struct {
 	screens  map[host.Link]*Screen
 	silent   map[string]bool // see [Ask.Call]
 	// passed is the requests and searches that this node has sent or passed on lately, by id.
-	passed                map[uint64]passage
-	calls                 []*call
-	serving, waitingBytes int
-	waiting               []arrival
-	sweptAt               time.Time
+	passed      map[uint64]passage
+	calls       []*call
+	short, long desk
+	outbox      outbox
+	sweptAt     time.Time
 }
 
 // passage says where a request's answer must go.
@@ -192,6 +192,7 @@ func (a *Ask) sendRequest(link host.Link, id uint64, depot string, request []byt
 
 // Tick tries again for the depots that have not answered, and gives up on them in the end.
 func (a *Ask) Tick() {
+	a.emptyOutbox()
 	now := a.host.Now()
 	for _, c := range slices.Backward(a.calls) { // if searches are scarce, the newest call has the most use for one
 		switch {
@@ -260,42 +261,6 @@ func (a *Ask) takeRequest(link host.Link, id uint64, depot string, request []byt
 			a.sendRequest(next, id, depot, request)
 		}
 	}
-}
-
-func (a *Ask) serve(link host.Link, id uint64, request []byte) {
-	if a.cfg.AnswerAtOnce != nil {
-		if answer, taken := a.cfg.AnswerAtOnce(request); taken {
-			a.sendAnswer(link, id, answer)
-			return
-		}
-	}
-	if a.cfg.Answer != nil && a.waitingBytes < maxWaitingBytes { // or else it will come again
-		a.waiting, a.waitingBytes = append(a.waiting, arrival{link, id, request}), a.waitingBytes+len(request)+arrivalBytes
-		a.serveWaiting()
-	}
-}
-
-// arrival is a request that waits for its turn.
-type arrival struct {
-	link    host.Link
-	id      uint64
-	request []byte
-}
-
-func (a *Ask) serveWaiting() {
-	if len(a.waiting) == 0 || a.serving >= maxServing {
-		return
-	}
-	next := a.waiting[0]
-	a.waiting[0] = arrival{}
-	a.waiting, a.waitingBytes = a.waiting[1:], a.waitingBytes-len(next.request)-arrivalBytes
-	a.serving++
-	var answer []byte
-	a.host.GoUrgently(func(ctx context.Context) { answer = a.cfg.Answer(ctx, next.request) }, func() {
-		a.serving--
-		a.sendAnswer(next.link, next.id, answer)
-		a.serveWaiting()
-	})
 }
 
 func (a *Ask) sendAnswer(link host.Link, id uint64, answer []byte) {

@@ -130,7 +130,7 @@ func TestCallsToDeadDepotsDoNotSwampTheSwarm(t *testing.T) {
 
 func TestASlowNeighbourIsAskedAgainWithNoFlood(t *testing.T) {
 	s := newRing(t, 6)
-	s.Members[1].protocol.serving = maxServing
+	s.Members[1].protocol.short.serving = maxServing
 	if _, err := s.ask("depot-1"); !errors.Is(err, ErrNoAnswer) {
 		t.Fatal(err)
 	}

@@ -102,6 +102,10 @@ func (a *Ask) ReceiveByBypass(link host.Link, from string, frame host.Frame) err
 
 // post sends a frame to the neighbour at the end of a link.
 func (a *Ask) post(link host.Link, body []byte) {
+	if len(body) > shortBytes {
+		a.postLong(link, body)
+		return
+	}
 	for _, b := range a.bypasses {
 		if len(body) <= maxBypassBytes && b.link != 0 && a.host.Now().Sub(b.heardAt) < greetingLasts && b.beside == link {
 			link = b.link

@@ -25,7 +25,7 @@ func TestABusyWayDoesNotFillUp(t *testing.T) {
 
 func TestAnOutcomeCountsWhatMayHaveArrived(t *testing.T) {
 	s := newRing(t, 6)
-	s.Members[5].protocol.serving = maxServing
+	s.Members[5].protocol.short.serving = maxServing
 	for depot, want := range map[string]int{"depot-1": 0, "nobody": 0, "depot-5": 2} {
 		got := -1
 		s.Members[0].protocol.Call(depot, []byte("hello"), 5*time.Second, func(o Outcome) { got = o.Unanswered })

@@ -16,8 +16,12 @@ const (
 	passageLife = time.Minute
 	// maxPassages bounds what a node remembers for others.
 	maxPassages = 1 << 16
-	// maxServing bounds the requests that a node works on at once.
-	maxServing = 256
+	// A request or an answer of over shortBytes is long.
+	shortBytes = 16 << 10
+	// A long one enters a link's queue only below maxQueuedBytes, which leaves room for live changes. Up to maxOutboxBytes wait for that.
+	maxQueuedBytes, maxOutboxBytes = 64 << 10, 32 << 20
+	// maxServing and maxServingBytes bound the requests that a [desk] works on at once. A parsed batch takes a hundred times its bytes.
+	maxServing, maxServingBytes = 256, 1 << 20
 	// maxWaitingBytes bounds those that wait for that, each of which counts for arrivalBytes beside its own.
 	maxWaitingBytes, arrivalBytes = 8 << 20, 1 << 10
 )

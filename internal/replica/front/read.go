@@ -66,6 +66,11 @@ func (f *Front) AwaitPageTurn(ctx context.Context) (leave func(), err error) {
 	return f.pages.enter(ctx)
 }
 
+// AwaitDocumentTurn is the same, for a read by key.
+func (f *Front) AwaitDocumentTurn(ctx context.Context) (leave func(), err error) {
+	return f.documents.enter(ctx)
+}
+
 // CheckKey refuses a key that no client may use, or that a partial leaf does not hold.
 func (f *Front) CheckKey(key string) error {
 	return cmp.Or(store.CheckKey(key), f.store.CheckRead(key, false))

@@ -17,11 +17,11 @@ type edit struct {
 	ttl       int64 // as [api.TTL.Millis]
 	halts     *bool // if not nil, is set with [errUntidy]
 
-	// The rest are about the last attempt.
-	grantKey string
-	skipped  bool
-	found    zone.Grant
-	left     zone.Grant
+	// The rest are about the last attempt. The documents are let go of as soon as the copy is made, since a batch may edit a large one a thousand times.
+	grantKey          string
+	skipped, wasEmpty bool
+	found             zone.Grant
+	left              zone.Grant
 }
 
 var deletion, _ = crdt.ParseEdit(crdt.Delete, nil) // it has nothing to parse
@@ -154,13 +154,15 @@ func (e *edit) entries(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.En
 }
 
 func (e *edit) copy(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+	found, left := e.found, e.left
+	e.wasEmpty, e.found.Doc, e.left.Doc = string(found.Doc) == "{}", nil, nil
 	switch {
 	case e.skipped:
 		return nil, nil
-	case !isCopy(docIn(s), s.Expires() != 0 || s.HasConflicts(), e.found):
+	case !isCopy(docIn(s), s.Expires() != 0 || s.HasConflicts(), found):
 		return nil, e.untidy()
 	}
-	return setTo(e.Key, e.left.Doc)(c, s, by)
+	return setTo(e.Key, left.Doc)(c, s, by)
 }
 
 // apply is [crdt.Change.Edit], for an act that may have [store.Act.Consults].
@@ -208,7 +210,7 @@ func editsOf(steps []store.Step, conditions []api.Edit) (edits []*edit, err erro
 			continue
 		}
 		timing := &edit{Step: &store.Step{Key: e.Key, Op: api.Patch, Doc: []byte("{}"), TTL: e.TTL}}
-		if timing.See = func([]byte) (bool, error) { return !e.skipped && (!e.Refills || string(e.found.Doc) == "{}"), nil }; e.Refills {
+		if timing.See = func([]byte) (bool, error) { return !e.skipped && (!e.Refills || e.wasEmpty), nil }; e.Refills {
 			timing.TTL = api.Persist
 		}
 		edits, err = append(edits, timing), timing.parse()

@@ -177,6 +177,15 @@ func (h *Homes) holding(expected *zone.Record) store.Act {
 	}}
 }
 
+func (h *Homes) readInTurn(ctx context.Context, query func(*view.View) error) error {
+	leave, err := h.Front.AwaitDocumentTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	return h.read(query)
+}
+
 // Read is [front.Front.Get] as only a key's home can answer it: with every grant so far, and none that has expired.
 // At any other depot it fails with [Elsewhere].
 func (h *Homes) Read(ctx context.Context, key string) (doc api.Doc, about api.View, err error) {
@@ -190,7 +199,7 @@ func (h *Homes) Read(ctx context.Context, key string) (doc api.Doc, about api.Vi
 	for range maxAttempts {
 		var z zone.Record
 		due := false
-		err = h.read(func(v *view.View) (err error) {
+		err = h.readInTurn(ctx, func(v *view.View) (err error) {
 			about = h.Front.Describe(v.Epoch())
 			if z, err = v.Zone(name); err != nil {
 				return err
@@ -198,8 +207,7 @@ func (h *Homes) Read(ctx context.Context, key string) (doc api.Doc, about api.Vi
 			if err = h.checkHeld(&z); err != nil {
 				return err
 			}
-			entries, err := v.Entries(z.GrantKey(key))
-			if err = cmp.Or(err, checkWhole(key, crdt.Resolve(entries, v))); err == nil {
+			if err = v.Inspect(z.GrantKey(key), func(s *crdt.State) error { return checkWhole(key, s) }); err == nil {
 				doc, err = v.Get(key)
 			}
 			due = doc.Expires != nil && doc.Expires.UnixMilli() <= v.Now

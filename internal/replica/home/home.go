@@ -15,7 +15,8 @@
 //	order.go    the one order in which every node shows those
 //	forward.go  a request from any other node, with message.go and carry.go
 //	watch.go    what a new record changes, at any node
-//	permit.go   which disk this is
+//	list.go     what operators see
+//	permit.go   which disk this is, with replaced.go
 //	open.go     the start of a term, with roll.go
 //	move.go     from one home to the next
 //	expire.go   deadlines, with lapsed.go for what they take
@@ -32,7 +33,6 @@ import (
 	"iter"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +63,8 @@ type Config struct {
 	Copied bool
 	// Waits keeps the node's zones closed from its start until it is current. Unwitnessed does so too, unless it is Vouched for.
 	Waits, Unwitnessed bool
+	// IsLane says that another node of this process writes under the same name.
+	IsLane bool
 	// Wall is the time by which deadlines go.
 	Wall func() time.Time
 	// Cedes reports that a zone is left to another node of the same name, in this process.
@@ -80,6 +82,8 @@ type Config struct {
 	LapsedKept func(owner string) bool
 	// Leaves lists those whose upstream this node is.
 	Leaves func() []api.Leaf
+	// Upstream is empty, but at a leaf that has one.
+	Upstream func() string
 	// AllLeaves lists the whole swarm's.
 	AllLeaves func() []api.Leaf
 	// Compact asks for an epoch that holds all that this node does.
@@ -125,6 +129,7 @@ type Homes struct {
 	// These belong to the loop.
 	forwardedAt, hurriedAt time.Time
 	hurrying               bool
+	replacement            replacement
 	later                  []postponed
 	survey                 survey
 	expiry, listing        job
@@ -141,6 +146,7 @@ func Open(h host.Host, cfg Config) (*Homes, error) {
 	hs := &Homes{Config: cfg, host: h}
 	hs.waiting.Store(cfg.Waits || cfg.Unwitnessed)
 	hs.wrote.Store(true)
+	hs.loadReplacement()
 	return hs, hs.permit.load(cfg.Disk, cfg.Copied)
 }
 
@@ -152,6 +158,7 @@ func (h *Homes) Tick() {
 	}
 	h.runPostponed()
 	h.hurry()
+	h.noteReplacement()
 	h.tendSurvey()
 	h.tendDeadlines()
 	h.tendLapsed()
@@ -295,40 +302,6 @@ func (h *Homes) checkHeld(z *zone.Record) error {
 }
 
 var errMoving = api.Errorf(api.CodeHomeClosed, "the zone is moving, and its new home has yet to take it up")
-
-// List describes the zones that this node has heard of. It belongs to the loop, and calls done on a later turn.
-func (h *Homes) List(done func(api.Zones, error)) {
-	var records []zone.Record
-	list := api.Zones{Homes: []api.Zone{}}
-	h.start(new(job), "list the zones", func(ctx context.Context) error {
-		return h.read(func(v *view.View) (err error) {
-			list.View = h.Front.Describe(v.Epoch())
-			records, err = collect(v.Zones(ctx))
-			return err
-		})
-	}, func(err error) {
-		for i := range records {
-			list.Homes = append(list.Homes, h.describe(&records[i]))
-		}
-		slices.SortFunc(list.Homes, func(a, b api.Zone) int { return strings.Compare(a.Name, b.Name) })
-		done(list, front.Problem(err))
-	})
-}
-
-func (h *Homes) describe(z *zone.Record) api.Zone {
-	out := api.Zone{Name: z.Name, Home: z.Home, State: api.ZoneOpen, Term: z.Term.Number()}
-	switch isHere := z.Home == h.Name; {
-	case h.Removed(z.Home), isHere && z.Permit != h.permit.number(h.Store):
-		out.State = api.ZoneClosed
-	case !isHere && !h.InTouch(z.Home):
-		out.State = api.ZoneUnreachable
-	case z.Moving:
-		out.State = api.ZoneMoving
-	case isHere && h.checkHeld(z) != nil:
-		out.State = api.ZoneClosed
-	}
-	return out
-}
 
 func collect[T any](all iter.Seq2[T, error]) (list []T, err error) {
 	for one, err := range all {

@@ -17,6 +17,7 @@ const (
 	askRead    // of one key
 	askPermit  // of the depot to which a zone is to move
 	askChanges // that the depot holds of some other's
+	askAway    // the members that are out of touch with it
 )
 
 type request struct {
@@ -82,6 +83,7 @@ type Answer struct {
 	Changes clock.Vector `json:"changes,omitempty"`
 	// Record, beside those, has the place and the home of the zone's latest.
 	Record *zone.Record `json:"record,omitempty"`
+	Away   []string     `json:"away,omitempty"`
 }
 
 // Err is the problem, if there is one.

@@ -61,7 +61,7 @@ func (h *Homes) OpenZone(client context.Context, name string, takeOver bool, don
 			o.done(api.Zone{}, err)
 			return
 		}
-		if !o.last.Opened() && name == h.Name {
+		if !o.last.Opened() && name == h.Name && !h.replacement.known && !h.replacement.joined {
 			h.awaitOwed(o, 0)
 			return
 		}

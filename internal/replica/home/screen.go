@@ -16,7 +16,7 @@ import (
 func ScreenRequest(keys share.Share, encoded []byte) []byte {
 	q, err := decodeRequest(encoded)
 	isOutside := func(e api.Edit) bool { return keys.CheckWrite(e.Key) != nil }
-	if err != nil || slices.ContainsFunc(q.edits, isOutside) || q.kind == askRead && keys.CheckRead(q.subject) != nil || q.kind > askChanges {
+	if err != nil || slices.ContainsFunc(q.edits, isOutside) || q.kind == askRead && keys.CheckRead(q.subject) != nil || q.kind > askAway {
 		return nil
 	}
 	q.on = epoch.ID{} // so that its answer carries nothing

@@ -65,7 +65,13 @@ type submission struct {
 // reservation is the keys of the write that is being drafted aside.
 type reservation struct {
 	by   *write
-	keys map[string]bool
+	keys map[string]bool // true for those that it writes to, and does not only look at
+}
+
+// bars reports whether another write's step must wait. Two may look at one key, as all writes to a zone do at its record.
+func (r *reservation) bars(s step) bool {
+	written, reserved := r.keys[s.key]
+	return written || reserved && s.make != nil
 }
 
 // putsOff says why a write cannot be staged now, if it cannot.
@@ -78,7 +84,7 @@ func (a *aside) putsOff(w *write) error {
 		return nil
 	}
 	// A write with no steps closes totals or withdraws values, in any document.
-	if len(w.steps) == 0 || slices.ContainsFunc(w.steps, func(s step) bool { return r.keys[s.key] }) {
+	if len(w.steps) == 0 || slices.ContainsFunc(w.steps, r.bars) {
 		return errReserved
 	}
 	return nil
@@ -122,8 +128,8 @@ func (s *Store) resume(writes []*write) []*write {
 // commitAside gives a slow write its outcome. The caller has the turn.
 func (s *Store) commitAside(w *write) {
 	r := &reservation{by: w, keys: map[string]bool{}}
-	for i := range w.steps {
-		r.keys[w.steps[i].key] = true
+	for _, step := range w.steps {
+		r.keys[step.key] = r.keys[step.key] || step.make != nil
 	}
 	s.aside.reserved.Store(r)
 	defer s.aside.reserved.Store(nil)
@@ -171,7 +177,7 @@ const maxClockLeap = time.Second
 
 // addSlow stages a slow write's draft, or else gives it the terms for another.
 func (st *stage) addSlow(w *write) error {
-	if st.canLog(w.draft, w.terms) {
+	if st.canLog(w.draft, w.terms) && w.order().allows(w.draft.change, st) {
 		// It may fall to a claim that has arrived since. Another draft then finds whether its conditions still hold.
 		err := st.addDraft(w, w.draft)
 		if !errors.Is(err, errFallsAtOnce) || w.hasFallen {

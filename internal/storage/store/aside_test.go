@@ -229,3 +229,26 @@ func TestAWriteIsRefusedIfItsClientLosesItsRightWhileItWaits(t *testing.T) {
 		d.wantCount("wide", slowSteps)
 	})
 }
+
+func TestASlowScriptHoldsUpNoOtherThatOnlyLooksAtTheSameKey(t *testing.T) {
+	inBubble(t, func(t *testing.T) { // which fails if all are blocked
+		d := newDepot(t, 1)
+		d.putMegabyte("wide")
+		goOn, looks := make(chan struct{}), store.Act{Key: "record", See: func([]byte) error { return nil }}
+		wide, last := store.Noting(0), store.Noting(0)
+		wide.Key, last.Key, last.See = "wide", "wide", func([]byte) error { <-goOn; return nil }
+		var waiting sync.WaitGroup
+		waiting.Go(func() {
+			_, err := d.Perform(t.Context(), store.Script{Acts: append(slices.Repeat([]store.Act{looks, wide}, slowSteps), last)})
+			noError(t, err)
+		})
+		synctest.Wait()
+		waiting.Go(func() { noError(t, d.increment("record")) })
+		_, err := d.Perform(t.Context(), store.Script{Acts: []store.Act{looks, store.Noting(0)}})
+		if synctest.Wait(); err != nil || strings.Contains(d.shows("record"), `"n"`) {
+			t.Errorf("a key was written while a slow script relied on it: %v", err)
+		}
+		close(goOn)
+		waiting.Wait()
+	})
+}

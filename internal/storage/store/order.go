@@ -77,6 +77,16 @@ func (o *Order) follow(c *crdt.Change) {
 	}
 }
 
+// allows reports whether a write that was drafted aside waits for all that those did which have overtaken it.
+func (o *Order) allows(c *crdt.Change, outlook crdt.Outlook) bool {
+	if o == nil {
+		return true
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.precedents.AreAwaitedBy(c, outlook)
+}
+
 func (w *write) order() *Order {
 	if w.script == nil {
 		return nil

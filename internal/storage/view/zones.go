@@ -173,3 +173,34 @@ func (v *View) KeysOfZone(ctx context.Context, name string) iter.Seq2[string, er
 		}
 	}
 }
+
+// Inspect shows a key's state as a write would find it, which may be abridged.
+func (v *View) Inspect(key string, look func(*crdt.State) error) error {
+	doc, err := v.Recent.read(v, key, crowdedEntries)
+	if err != nil {
+		return err
+	}
+	doc.abridgement.Annex.Close() // a read needs only its numbers
+	state := resolve(doc.all, doc.abridgement.Annex.Beside(v))
+	defer release(state)
+	return look(state)
+}
+
+// GrantedKeys yields the keys in [from, end) that have a grant. Their copies may have gone, until the home restores them.
+func (v *View) GrantedKeys(ctx context.Context, from, end string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		from, end := max(from, api.HomePrefix), min(end, api.HomePrefix+"\xff")
+		if from >= end {
+			return
+		}
+		for r, err := range v.walkShown(ctx, from, end) {
+			if err != nil {
+				yield("", err)
+				return
+			}
+			if key, isGrant := zone.ClientKey(r.key); isGrant && !yield(key, nil) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package ask
+
+import (
+	"context"
+	"testing"
+	"time"
+)
+
+func TestLongRequestsAreServedAFewAtATime(t *testing.T) {
+	s := newRing(t, 3)
+	server := s.Members[1].protocol
+	link, served, shortCame := server.routes.direct("depot-0"), 0, 0
+	server.cfg.Answer = func(_ context.Context, request []byte) []byte {
+		if served++; len(request) == 1 {
+			shortCame = served
+		}
+		return nil
+	}
+	for id := range uint64(16) {
+		server.serve(link, id, make([]byte, 480_000))
+	}
+	if server.serve(link, 16, []byte{1}); server.long.serving > 3 || server.short.serving != 1 {
+		t.Errorf("%d long requests and %d short ones are in hand", server.long.serving, server.short.serving)
+	}
+	if s.Run(5 * time.Second); served != 17 || shortCame == 0 {
+		t.Errorf("%d were served", served)
+	}
+}
+
+func TestABurstOfLongAnswersLeavesAThinLinkFreeOnceNobodyWaits(t *testing.T) {
+	s := newRing(t, 3)
+	server, answered := s.Members[1], 0
+	server.Path.UplinkBytesPerSec = 32_000
+	server.protocol.cfg.Answer = func(context.Context, []byte) []byte { return make([]byte, 100_000) }
+	for range 100 {
+		s.Members[0].protocol.Ask(server.Name, []byte("long"), 10*time.Second, func(answer []byte, _ error) { answered += min(len(answer), 1) })
+		s.Run(100 * time.Millisecond)
+	}
+	s.Run(10 * time.Second)
+	if _, err := s.ask(server.Name); err != nil || answered == 0 {
+		t.Errorf("%d of the burst were answered, and the next request got: %v", answered, err)
+	}
+}
