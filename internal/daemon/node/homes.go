@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -102,6 +103,35 @@ func (n *Node) getUnexpired(ctx context.Context, key string) (api.Doc, api.View,
 		return n.Front.Get(ctx, key)
 	}
 	return doc, about, err
+}
+
+// expiryWithin bounds how long a read waits for that, since the disk may be slow or hung.
+const expiryWithin = time.Second
+
+// awaitExpiry precedes any other read of the keys under a prefix. It has a home expire what is due.
+func (n *Node) awaitExpiry(ctx context.Context, prefix string) {
+	if !strings.HasPrefix(prefix, api.HomePrefix) && !strings.HasPrefix(api.HomePrefix, prefix) {
+		return
+	}
+	homes, now := n.replica.Homes(), n.TimeOfDay()
+	if !homes.HasDue(now) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, expiryWithin)
+	defer cancel()
+	for inHand := true; inHand && homes.HasDue(now) && ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		if n.onLoop(ctx, func() { inHand = homes.ExpireDue() }) != nil {
+			return
+		}
+	}
+}
+
+// Look is [front.Front.Look].
+func (n *Node) Look(steps []store.Step) (api.View, error) {
+	if slices.ContainsFunc(steps, func(s store.Step) bool { return api.ZoneOf(s.Key) != "" }) {
+		n.awaitExpiry(context.Background(), api.HomePrefix)
+	}
+	return n.Front.Look(steps)
 }
 
 // Zones is [home.Homes.List].

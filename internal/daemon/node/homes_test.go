@@ -186,3 +186,23 @@ func TestACopyClosesItsZoneOnceEvenIfItIsRefounded(t *testing.T) {
 		})
 	}
 }
+
+func TestAScanAtTheHomeShowsNoHoldAfterItsDeadline(t *testing.T) {
+	t.Parallel()
+	d, ctx := nodetest.Found(t), t.Context()
+	nodetest.Eventually(t, "the zone is held", func() bool {
+		_, err := d.Client.OpenHome(ctx, "alpha")
+		stats, _, _ := d.Node.Stats(ctx)
+		return err == nil && stats.Homes.Held == 1
+	})
+	for range 20 {
+		if _, err := d.Node.Write(ctx, []api.Edit{{Op: api.Put, Key: "@home/alpha/hold", Doc: []byte(`{}`), TTL: "30ms"}}, ""); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(31 * time.Millisecond)
+		began := time.Now() // after a second it may give up on a slow disk
+		if page, err := d.Node.Scan(ctx, api.Query{Limit: 1}); err != nil || len(page.Docs) > 0 && time.Since(began) < time.Second {
+			t.Fatalf("it has %+v: %v", page.Docs, err)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -53,6 +54,8 @@ type deadlines struct {
 	mu    sync.Mutex
 	at    map[string]int64
 	queue deadlineHeap
+	// inHand is the earliest of those that a job has taken, or zero.
+	inHand int64
 }
 
 type deadline struct {
@@ -96,13 +99,33 @@ func (d *deadlines) take(now int64) (due map[string][]string) {
 	for n := 0; n < maxExpiring && len(d.queue) > 0 && d.queue[0].at <= now; n++ {
 		if next := heap.Pop(&d.queue).(deadline); d.at[next.key] == next.at {
 			if delete(d.at, next.key); due == nil {
-				due = map[string][]string{}
+				due, d.inHand = map[string][]string{}, next.at
 			}
 			name := api.ZoneOf(next.key)
 			due[name] = append(due[name], next.key)
 		}
 	}
 	return due
+}
+
+func (d *deadlines) finish() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.inHand = 0
+}
+
+// HasDue reports whether this home has yet to look at some document that was due to expire by a time.
+func (h *Homes) HasDue(by time.Time) bool {
+	d := &h.deadlines
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.inHand != 0 && d.inHand <= by.UnixMilli() || len(d.queue) > 0 && d.queue[0].at <= by.UnixMilli()
+}
+
+// ExpireDue starts on those now, and reports whether any are in hand. It belongs to the loop.
+func (h *Homes) ExpireDue() bool {
+	h.tendDeadlines()
+	return h.expiry.running
 }
 
 func (h *Homes) tendDeadlines() {
@@ -123,7 +146,7 @@ func (h *Homes) tendDeadlines() {
 		}
 		return failure
 	}, func(err error) {
-		if err != nil {
+		if h.deadlines.finish(); err != nil {
 			h.wrote.Store(true) // a survey finds the deadlines again, if the zone is still here
 		}
 	})

@@ -18,7 +18,7 @@ const replacedFile, replacedVersion = "replaced", 1
 
 type replacement struct {
 	job
-	// joined says that the disk has had to catch up, and it has yet to be seen whether the depot had a past.
+	// joined says that the disk has had to catch up, and that the depot may have had a past. known says that the file is there.
 	joined, known bool
 }
 
@@ -35,13 +35,11 @@ func (h *Homes) noteReplacement() {
 	} else if !r.joined || r.known || !h.ready(&r.job) {
 		return
 	}
-	hadAPast := false
-	h.start(&r.job, "note that the disk has been replaced", func(context.Context) error {
-		own := h.Store.WrittenBy(h.Store.ShownClock(), func(depot string) bool { return depot == h.Name })
-		isEarlier := func(d clock.Dot) bool { return !h.IsLane && !slices.Contains(h.Store.WritersSinceStart(), d.Writer) }
-		if hadAPast = slices.ContainsFunc(own.Dots(), isEarlier); !hadAPast {
-			return nil
-		}
-		return vfs.Save(h.Disk, replacedFile, replacedVersion, nil)
-	}, func(err error) { r.joined, r.known = err != nil, hadAPast && err == nil })
+	own := h.Store.WrittenBy(h.Store.ShownClock(), func(depot string) bool { return depot == h.Name })
+	isEarlier := func(d clock.Dot) bool { return !slices.Contains(h.Store.WritersSinceStart(), d.Writer) }
+	if r.joined = !h.IsLane && slices.ContainsFunc(own.Dots(), isEarlier); r.joined {
+		h.start(&r.job, "note that the disk has been replaced", func(context.Context) error {
+			return vfs.Save(h.Disk, replacedFile, replacedVersion, nil)
+		}, func(err error) { r.known = err == nil })
+	}
 }
