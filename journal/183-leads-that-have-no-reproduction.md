@@ -17,6 +17,6 @@
 | A healthy depot is stale for 10.5 s beside another's thin uplink | About one seed in 150 of `TestHistoriesWithAThinUplink`: 67 at `704987b2` | Trace that seed |
 | A vote that was left over from a partition turned provisional claims (P34, P53) | The scenario `hubs`, seed 2080308 ([230](230-the-check-after-homes.md)) | `docs/promises.md` allows it, and the words of P34 do not. Settle which is right |
 | A folder of a homecoming that skips its epoch takes the plan for committed | By reading | It could list as lapsed what no epoch took |
-| A bundle's fold gave another hash than its runs did | Once, on a test's first run, and never in 400 seeds after the first epoch had a fixed time | Vary that time again |
+| A bundle's fold gave another hash than its runs did | Once, on a test's first run, and never in 400 seeds after the first epoch had a fixed time | Another 400 seeds passed with that time varied from 1 ms to the present. The test does fail if its depots are founded at different times, as a real clock could make them. That may have been the cause |
 | The simulator accepts any cut, and so missed one that left out an hour of renewals | The check from outside found it | Require that a cut has what its proposer has long held |
 | The model calls a claim wrongly spent if a plain, empty patch came between it and its release | Seed 162 of `TestHistoriesWithWrongClocks` ([267](267-a-second-reading-of-the-merges-last-fixes.md)) | See whether that patch leaves any entry. If not, the model should pass over it |
