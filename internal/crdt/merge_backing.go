@@ -8,7 +8,7 @@ import (
 )
 
 // A batch with a condition may create a document by an edit that has none, as the day's first booking creates the day's counter.
-// So may a retry. That creation may yet fall. A later edit with no condition would have created the document by itself, so it must not fall too.
+// So may a retry. That creation may yet fall. A later edit with no condition must not fall too, if it relies on nothing that the creator wrote.
 //
 // From format 10 on, such an edit backs the creation: it writes a Create of its own in the same incarnation, which stands while any of them does.
 // It is not another incarnation, since the edit must still lose to a delete that it races, and a busy counter would have thousands.
@@ -88,19 +88,59 @@ func (s *State) firmness(i int) int {
 	return inAnEpoch
 }
 
-// back is for an edit with no condition, of a document that exists. It notes the incarnations whose creations the edit can do without.
+// standsAlone reports whether an edit would mean the same if every provisional write to its document fell. An increment does, unless
+// it adds to such a value or keeps to such a deadline. A patch may amend any of them, and a put writes only what it changes.
+func (s *State) standsAlone(edit Edit) bool {
+	if e := s.latestExpiry(); edit.op != Patch && edit.op != Increment || edit.TTL == 0 && s.Expires() != 0 && e.Guarded && s.mayFall(e) {
+		return false
+	}
+	var asked askedFields
+	asked.add("", edit.fields)
+	asked.sort()
+	onlyAdds := len(asked.counters) > 0 && len(asked.replaced) == 0
+	for i := range s.leaves {
+		// A retry falls if its originals stand after all, and the values are then still there.
+		l := &s.leaves[i]
+		isProvisional := l.form == formValue && l.from.Guarded && s.mayFall(l.from) && !s.isSettling(l.from.txn())
+		if isProvisional && (!onlyAdds || withinAny(l.path, asked.counters)) {
+			return false
+		}
+	}
+	return onlyAdds || edit.TTL == 0
+}
+
+// needsBacking reports whether a verdict, or an epoch that lacks some backers, may yet find that a plain creation fell.
+func (s *State) needsBacking(l *incarnation) bool {
+	firmness := s.firmness(l.createdAt)
+	return l.isPlain() && firmness != inAnEpoch && (firmness != standsForGood || l.created != l.first)
+}
+
+// backers reports whether some of the edits that one combines back their document, and whether all do.
+func (ed *editor) backers(edit Edit) (some, all bool) {
+	if !ed.Exists() || edit.Claim || len(ed.draft.paths) > 0 || !slices.ContainsFunc(ed.roots, ed.needsBacking) || ed.isBeforeFormat10() {
+		return false, false
+	}
+	parts := edit.parts
+	if parts == nil {
+		parts = []Edit{edit}
+	}
+	return slices.ContainsFunc(parts, ed.standsAlone), !slices.ContainsFunc(parts, func(e Edit) bool { return !ed.standsAlone(e) })
+}
+
+// back is for such an edit. It notes the incarnations whose creations the edit can do without.
 // Each writer backs one until an epoch has made it final, since that epoch may lack the others.
-func (ed *editor) back() {
+func (ed *editor) back(wholly bool) {
 	for _, l := range ed.roots {
-		firmness := ed.firmness(l.createdAt)
-		if !l.isPlain() || firmness == inAnEpoch || firmness == standsForGood && l.created == l.first || ed.change.rec.owns(l.id) {
+		if !ed.needsBacking(l) || ed.change.rec.owns(l.id) {
 			continue
 		}
 		writesThere := slices.ContainsFunc(ed.out, func(e Entry) bool { return e.Incarnation == l.id && writes(e) })
 		if writesThere && l.id != ed.into { // see [editor.holdOnToTheDeadline]
 			continue
 		}
-		ed.backed = append(ed.backed, l.id)
+		if wholly {
+			ed.backed = append(ed.backed, l.id)
+		}
 		isOurs := func(e Entry) bool { return e.Writer == ed.by.Writer && !e.Guarded }
 		if writesThere && !slices.ContainsFunc(entriesLike(ed.entries, &Entry{Incarnation: l.id, Kind: Create}), isOurs) {
 			ed.emit(Entry{Incarnation: l.id, Kind: Create, Tag: uint64(ed.by.Seq), Time: l.created.Time, Value: backingValue})

@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -77,5 +78,29 @@ func TestEditsOutlastTheBatchThatStartedTheirCounterAfresh(t *testing.T) {
 		o.batch(o.away, o.edit("crane/0", Put, `{}`, true, 0), count)
 		_, _ = o.run(o.away, inABatch, o.edit("crane/1", Put, `{}`, inABatch, 0), count)
 		o.ends(`lost-claim 3 {"n":1}; {"n":1}`)
+	}
+}
+
+func TestAnEditThatReliesOnItsCreatorsValuesFallsWithThem(t *testing.T) {
+	for name, c := range map[string]struct {
+		createdFor, ttl int64
+		op              Op
+		body, listed    string
+	}{
+		"it keeps to the deadline": {day, 0, Increment, `{"scans":1}`, `{"scans":1}`},
+		"it renews":                {day, day, Patch, `{}`, `{}`},
+		"it amends":                {0, 0, Patch, `{"status":2}`, `{"status":2}`},
+		"it puts":                  {0, 0, Put, `{"n":100,"status":2}`, `{"status":2}`},
+		"it adds to a value":       {0, 0, Increment, `{"n":-2}`, `{"n":-2}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOutage(t, "", false, 0)
+			o.batch(o.home, o.edit("crane", Put, `{}`, true, 0))
+			o.batch(o.away, o.edit("crane", Put, `{}`, true, 0), o.edit("k", Put, `{"n":100}`, false, c.createdFor))
+			o.writeFor(o.away, c.op, c.body, false, c.ttl)
+			if s := o.heal(); s.Exists() || !strings.Contains(describe(s), "lost-claim 3 "+c.listed) {
+				t.Errorf("it ends as %s", describe(s))
+			}
+		})
 	}
 }

@@ -22,8 +22,8 @@ type baseline struct {
 	awaited    []clock.Dot
 	fallen     []fall // the transactions that are in quarantine, in order
 	lostTotals []lostTotal
-	// fellAndWent has the last changes of those that have been retried or discarded since, as far as it knows.
-	fellAndWent []clock.Dot
+	// fellAndWent has those that have been retried or discarded since, as far as it knows.
+	fellAndWent []dependency
 	// held has the first change of each quarantine entry. A key may have thousands, and only
 	// a retry or discard asks about them, so until then it is nil, and so are the next four.
 	held map[heldID]clock.Seq
@@ -73,7 +73,7 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 		if e := &s.entries[i]; e.Kind == Lost {
 			b.fallen = append(b.fallen, fall{clock.Dot{Writer: e.Writer, Seq: e.Incarnation.Seq}, e.Seq})
 		} else if e.Kind == Settle && s.inForce(i) && settlingOf(e).is(ofALostClaim) {
-			b.fellAndWent = append(b.fellAndWent, settlingOf(e).upto)
+			b.fellAndWent = append(b.fellAndWent, dependency{Dot: settlingOf(e).upto, first: e.Incarnation.Seq})
 		}
 	}
 	for i := range s.entries {

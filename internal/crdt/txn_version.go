@@ -96,6 +96,13 @@ func (ed *editor) restOnVersion() {
 		r := wire.NewReader(last.Value)
 		before = witness{clock.ReadDots(r), clock.ReadDots(r)}
 	}
+	for k := 0; k < len(ed.roots) && ed.hasEditions; k++ { // removals that did not build on each other
+		if lo, hi := ed.subtree(ed.roots[k], noField); lo < hi {
+			for _, e := range ed.notesIn(lo) {
+				restOn(e)
+			}
+		}
+	}
 	if e := ed.latestExpiry(); e != nil && ed.isRoot(e.Incarnation) {
 		restOn(e)
 	}

@@ -29,6 +29,24 @@ func TestAClaimFallsWithTheClaimsThatWroteItsVersion(t *testing.T) {
 			1 compact
 			1 compact
 			heal => lost-claim 2 {"result":2}; {"note":1,"owner":1}`,
+		"the start of a chain that has been discarded": claimed + `
+			3 hears 2
+			3 claim-patch {"paid":2}
+			2 claim-patch {"owner":22}
+			1 hears 2
+			1 compact
+			1 discard
+			1 compact
+			heal => lost-claim 3 {"paid":2}; {"note":1,"owner":1}`,
+		"a removal beside a later one": `
+			1 put {"a":1,"b":1}
+			heal
+			1 claim-patch {"a":null}
+			2 claim-patch {"a":null}
+			3 claim-patch {"b":null}
+			2 hears 3
+			2 claim-patch {"paid":2}
+			heal => lost-claim 2 {"a":null}; lost-claim 2 {"paid":2}; {}`,
 		"a removal": `
 			1 put {"note":1}
 			heal

@@ -9,6 +9,7 @@ import (
 // resolves the whole document, so a batch of small edits to a wide one would cost their product.
 type Combination struct {
 	claim, onVersion bool
+	parts            []Edit
 	fields           combined
 }
 
@@ -33,12 +34,13 @@ func (c *Combination) Add(e Edit) bool {
 	}
 	c.onVersion = c.onVersion || !e.AnyVersion
 	c.fields.add(e.fields)
+	c.parts = append(c.parts, e)
 	return true
 }
 
 // Edit returns the one edit that stands for all that were added.
 func (c *Combination) Edit() Edit {
-	return Edit{op: Patch, Claim: c.claim, AnyVersion: !c.onVersion, fields: c.fields.sorted()}
+	return Edit{op: Patch, Claim: c.claim, AnyVersion: !c.onVersion, fields: c.fields.sorted(), parts: c.parts}
 }
 
 // Combined notes the number of an edit that an earlier one has made. The write's record must span it, or a batch would pass for a single edit.

@@ -35,6 +35,7 @@ const (
 type Edit struct {
 	op     Op
 	fields []field
+	parts  []Edit // that a [Combination] has made it of
 	// Claim makes the edit exclusive: of concurrent claims, one stands.
 	// The caller has checked the condition itself.
 	Claim bool

@@ -137,7 +137,8 @@ func (e *edit) mayCreate() bool {
 // may have listed another write to that document, which had no such right.
 func (o *outcomes) backs(e, c *edit) bool {
 	return slices.Contains(c.backers, e) && !c.write.Before.BeforeFormat10 && !slices.ContainsFunc(o.history.edits[e.Key], func(other *edit) bool {
-		return other.Op == Retry && slices.Contains(other.found, c) && o.inCut.has(other.write) || other.write == c.write && (other.Conditional || other.ends() && slices.ContainsFunc(other.found, func(old *edit) bool { return old.Conditional }))
+		return !other.standsAlone() && slices.Contains(other.found, c) && (other.write == e.write || o.inCut.has(other.write)) ||
+			other.write == c.write && (other.Conditional || other.ends() && slices.ContainsFunc(other.found, func(old *edit) bool { return old.Conditional }))
 	})
 }
 

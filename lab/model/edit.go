@@ -170,10 +170,19 @@ func (e *edit) creates() bool {
 	return !e.deletes() && e.Op != Discard && !e.existed
 }
 
-// needsNoCreation reports whether the edit would have created its document by itself. It then never falls with another's unconditional creation of it.
+// needsNoCreation reports whether the edit would have created its document by itself.
 func (e *edit) needsNoCreation() bool {
 	hasACondition := func(part Edit) bool { return part.Key == e.Key && part.Conditional }
-	return !e.deletes() && !e.settles() && !e.write.Before.BeforeFormat10 && !slices.ContainsFunc(e.write.Edits, hasACondition)
+	return (e.Op == Patch || e.Op == Increment) && !e.write.Before.BeforeFormat10 && !slices.ContainsFunc(e.write.Edits, hasACondition)
+}
+
+// standsAlone reports whether, besides, it found no value or deadline to rely on. It then never falls with another's unconditional creation.
+func (e *edit) standsAlone() bool {
+	reliesOn := func(a atom) bool {
+		return !a.increment && (e.Op == Patch || len(e.named) == 0 || overlapsAny(e.named, a.path))
+	}
+	setsItsOwn := e.Op == Increment && len(e.named) > 0 && e.TTL != 0
+	return e.needsNoCreation() && (e.foundDeadline == 0 && e.TTL == 0 || setsItsOwn) && !slices.ContainsFunc(slices.Collect(maps.Keys(e.shown)), reliesOn)
 }
 
 // mayHaveFound reports whether a creation's document may have stood at e's depot.

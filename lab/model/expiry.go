@@ -362,7 +362,7 @@ func (k *key) checkExpiry() {
 		return
 	}
 	if k.Expires == 0 {
-		setsNone := func(e *edit) bool { return e.lifts() || e.TTL == 0 && e.mayCreate() }
+		setsNone := func(e *edit) bool { return e.lifts() || e.TTL == 0 && e.mayCreate() && e.foundDeadline == 0 }
 		if !slices.ContainsFunc(k.edits, setsNone) {
 			k.fail(Expires, "every write gave the document a deadline, yet it has none")
 		}
