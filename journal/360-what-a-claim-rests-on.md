@@ -2,7 +2,7 @@
 
 **Status:** in use, from format 10.
 
-**Summary:** A claim falls with the writers of the version that it named, and an edit with no condition does not fall with the batch that happened to create its document. Both are said by what a writer records, so the replay has hardly changed.
+**Summary:** A claim falls with the writers of the version that it named, and an increment with no condition does not fall with the batch that happened to create its document. Both are said by what a writer records, so the replay has hardly changed.
 
 ## The problem
 
@@ -19,7 +19,7 @@ A claim rested on the wrong things, in both directions. A worker that lost a job
 A version must also never return. The version could have included the latest claim, but a guard that writes nothing would then move it, and so would the epoch that converts the snapshot. So a write leaves an *edition*.
 At first every claim that changed something left one. That made a bundle of bookings 1.1% larger, and 1.7% in 16 shards. Only a removal can bring a version back, so now only that leaves one.
 
-Two gaps are left, both by reading. Of several provisional removals that did not build on each other, a claim rests only on the latest. And an epoch remembers only each writer's last discarded claim on a key, so a claim that arrives after two of them were discarded may outlast the earlier.
+At first a claim rested only on the latest edition, and a test on real nodes showed that a queue meets that gap. It now rests on each writer's last. [One gap is left](bugs/claim-outlasts-the-first-of-two-discarded-claims.md).
 
 ## The creation
 
@@ -33,3 +33,6 @@ Two gaps are left, both by reading. Of several provisional removals that did not
 A backer may arrive after an epoch has found that the others fell. That cannot be told from an edit of a deleted document unless the fold leaves a mark, so it does.
 
 The tales found three mistakes. A backer took the slot of its own writer's first Create once an epoch had folded that. The fold's short cut took a lone backer for a creation. And a batch that had cleared an expired counter away brought it back by falling, so a backer now clears it too.
+
+At first every edit with no condition backed the creation. The tales passed, once a rule of the model had been loosened to allow a document with no deadline. That was the wrong guess: a test on real nodes then showed four wrong answers.
+A put left half a document, a hold lost its deadline, a loser's renewal expired the winner's booking, and a stock went negative. In each, the edit had built on what the creator wrote. So only one that would mean the same without that is a backer (`State.standsAlone`), and the model's rule is back.

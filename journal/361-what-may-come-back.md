@@ -17,7 +17,8 @@ Nine bugs had one of two causes. A write to a key that seemed absent said nothin
 | A clearing copies the borrowed Expiry into its incarnation | Built, and undone: 27 of 2,000 tales failed. The merge took the copy for its writer's acceptance of the deadline, and so dropped values that had raced it |
 | The clearing repeats the deadline, for the replay alone | **Chosen** for two tears |
 | A deadline makes due what it saw hidden | **Chosen** for two more, in which its writer had seen the batch |
-| A batch always ties itself to the creation with its deadline | **Chosen** for the last |
+| A batch always ties itself to the creation with its deadline | Built, and undone: it fell to deletes that uncovered nothing |
+| In the replay, a deadline whose creation has an End hides no other | **Chosen** for the last |
 
 So there are still two places that work out which deadline governs. The replay now knows of every deadline that the merge was seen to use.
 

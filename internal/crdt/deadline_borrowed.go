@@ -1,5 +1,12 @@
 package crdt
 
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+)
+
 // Creations that have merged share one deadline, so an incarnation may be cleared away by an Expiry that lies in another.
 // A replay knows only each incarnation's own. It would let a batch stand, and that deadline would then list a part of it.
 // So from format 10 on such a clearing repeats the deadline, and the replay takes it for an Expiry of its incarnation.
@@ -43,3 +50,18 @@ func (ed *editor) noteBorrowed() {
 
 // borrowedBit is [ending.borrowed] in the first byte of an End, which is quicker to test than to decode.
 const borrowedBit = 1 << 7
+
+// lender is the incarnation that has a batch's deadline, if the batch does not write to it, and so does not fall to its delete.
+func (r *record) lender(p *part) (_ life, borrows bool) {
+	id := p.lifespan.setBy.incarnation
+	if !p.is(hasLifespan) || id == (clock.Dot{}) || r.owns(id) || slices.Contains(p.edited, id) {
+		return "", false
+	}
+	return lifeOf(p.key, id), true
+}
+
+// mayLoseItsDeadline reports whether a delete of that one may uncover an Expiry of which the batch had not heard.
+func (r *Replay) mayLoseItsDeadline(batch *record, p *part, hidden *Entry) bool {
+	l, borrows := batch.lender(p)
+	return borrows && l != lifeAt(hidden) && !r.format.Before(epoch.Format10) && len(r.enders(l)) > 0
+}

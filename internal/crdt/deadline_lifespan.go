@@ -78,7 +78,7 @@ func (ed *editor) holdOnToTheDeadline() {
 		return
 	}
 	for hidden := range ed.expiriesIn(ed.roots) {
-		if !ed.isBeforeFormat10() || hidden.Incarnation != setBy.Incarnation && outlasts(setBy, endOfLife(hidden)) { // it may not have heard of the earlier one
+		if hidden.Incarnation != setBy.Incarnation && outlasts(setBy, endOfLife(hidden)) {
 			if c.borrowsADeadline = true; c.spansKeys {
 				ed.acceptDeadlineIn(ed.incarnation(setBy.Incarnation))
 			}

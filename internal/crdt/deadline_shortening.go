@@ -341,7 +341,7 @@ func (r *Replay) shortens(e *Entry, at turn, batch *record, p *part) bool {
 		if batch.owns(relied.Dot()) {
 			return false
 		}
-		if now := r.governing(lifeOf(p.key, span.setBy.incarnation), at); now != nil && !later(relied, now) {
+		if now := r.governing(lifeOf(p.key, span.setBy.incarnation), at); now != nil && !later(relied, now) && !r.mayLoseItsDeadline(batch, p, e) {
 			return false
 		}
 	}

@@ -13,6 +13,8 @@ type stake struct {
 	batch clock.Dot
 	// creates says that the batch made the incarnation, with no condition on its key.
 	creates bool
+	// borrows says that it only goes by the deadline there. An End then calls for a new verdict, and races nothing.
+	borrows bool
 	// harmless is that of [part], if the life is [anyTwin]. Otherwise it is nil.
 	harmless *witness
 }
@@ -24,6 +26,9 @@ func (r *record) stakes(p *part) iter.Seq2[life, stake] {
 			if !yield(lifeOf(p.key, incarnation), stake{batch: r.id}) {
 				return
 			}
+		}
+		if l, borrows := r.lender(p); borrows && !yield(l, stake{batch: r.id, borrows: true}) {
+			return
 		}
 		if p.is(listsHarmless) && !yield(anyTwin(p.key), stake{batch: r.id, harmless: &p.harmless}) {
 			return
@@ -37,7 +42,7 @@ func (r *record) stakes(p *part) iter.Seq2[life, stake] {
 // isRacedBy reports whether an End would tear the batch.
 func (s stake) isRacedBy(end ender) bool {
 	switch {
-	case end.sawStanding(s.batch):
+	case s.borrows || end.sawStanding(s.batch):
 		return false
 	case s.creates: // no other is made without having seen the creation stand
 		return end.keepsOut
@@ -49,7 +54,7 @@ func (s stake) isRacedBy(end ender) bool {
 
 // detail is what a [ledger] keeps of it, besides the batch.
 func (s stake) detail() string {
-	b := wire.AppendBool(nil, s.creates)
+	b := wire.AppendBool(wire.AppendBool(nil, s.creates), s.borrows)
 	if s.harmless != nil {
 		b = clock.AppendDots(clock.AppendDots(b, s.harmless.saw), s.harmless.missed)
 	}
@@ -58,7 +63,7 @@ func (s stake) detail() string {
 
 func stakeOf(batch clock.Dot, detail string) stake {
 	r := wire.NewReader(detail)
-	s := stake{batch: batch, creates: r.Bool()}
+	s := stake{batch: batch, creates: r.Bool(), borrows: r.Bool()}
 	if r.Len() > 0 {
 		s.harmless = &witness{clock.ReadDots(r), clock.ReadDots(r)}
 	}

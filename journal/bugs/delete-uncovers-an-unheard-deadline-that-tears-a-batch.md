@@ -22,11 +22,15 @@ None has been tried. The batch could always tie itself to that creation, but it 
 
 ## The fix
 
-From format 10 on, a batch always ties itself to the creation that holds its deadline, and falls whole to a delete of that.
+From format 10 on, the replay takes a batch's deadline to hide no earlier one, once the creation that holds it has an End (`Replay.mayLoseItsDeadline`). The batch then falls whole.
+
+## What failed on the way
+
+At first the batch always tied itself to that creation. It then fell to harmless deletes too, which `TestABatchOutlastsTheDeleteOfADeadlineThatItDoesNotNeed` refused.
 
 ## What it cost
 
-It also falls if no earlier deadline comes back. That delete raced it, and ended a part of its document.
+One more item in the ledger for such a batch. It falls even if that delete loses.
 
 ## The test
 

@@ -28,7 +28,7 @@ to stand. Plain edits lie in the lost incarnation too (merge_incarnation.go, wei
 
 ## The fix
 
-From format 10 on, an edit with no condition backs a provisional creation that had none: it writes a Create of its own in the same incarnation, which stands while any of them does (`internal/crdt/merge_backing.go`). `lab/model` checks the rule. See [journal 360](../360-what-a-claim-rests-on.md).
+From format 10 on, an edit with no condition, which builds on nothing of its creator's, backs a provisional creation that had none: it writes a Create of its own in the same incarnation, which stands while any of them does (`internal/crdt/merge_backing.go`). `lab/model` checks the rule. See [journal 360](../360-what-a-claim-rests-on.md).
 
 ## What it cost
 
