@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/json"
 	"maps"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
@@ -123,4 +125,17 @@ func TestAPartialLeafRefusesToSettleALapsedValue(t *testing.T) {
 	}
 	f.expect(ship, "403", "outside_share", "POST /v1/quarantine/"+page.Entries[0].ID+"/retry")
 	f.expect(ship, "403", "outside_share", "DELETE /v1/quarantine/"+page.Entries[0].ID)
+}
+
+func TestALeafsBackupHasItsUrgentClaims(t *testing.T) {
+	f, _, ship := withUrgentShip(t)
+	f.expect(ship, "200", "", "PUT /v1/docs/a/hot/1 {}", "If-None-Match", "*")
+	var file bytes.Buffer
+	f.must(ship.Client.Backup(f.ctx, &file))
+	backup, err := node.OpenBackup(f.ctx, &file)
+	f.must(err)
+	defer backup.Close()
+	if doc, err := backup.Get("a/hot/1"); doc.Doc == nil {
+		t.Errorf("the backup lacks the claim: %v", err)
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/protocol/allowance"
+	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
@@ -42,6 +43,7 @@ type swarm struct {
 	hubs, leaves []*depot
 	overlay      overlay.Options
 	extracts     extract.Sizes
+	homecomings  homecoming.Options
 	searched     int           // bytes: see [swarm.keepSecrets]
 	skew         time.Duration // of every wall clock
 }
@@ -180,7 +182,7 @@ func (d *depot) Write(line []byte) (int, error) {
 }
 
 func (d *depot) open() (err error) {
-	cfg := replica.Config{Store: d.storeConfig(), Origin: d.origin, Leaf: d.leaf, Share: d.share, Follow: d.follow, Extracts: d.s.extracts}
+	cfg := replica.Config{Store: d.storeConfig(), Origin: d.origin, Leaf: d.leaf, Share: d.share, Follow: d.follow, Extracts: d.s.extracts, Homecoming: d.s.homecomings}
 	if d.Keys = d.share.Encode(); d.isLane {
 		d.asLane(&cfg.Leaf)
 	}
