@@ -406,3 +406,13 @@ func TestSinkUpdatesARowThatItCouldNotInsert(t *testing.T) {
 		})
 	}
 }
+
+func TestASwapThatATriggerSkipsLeavesNoRowEmpty(t *testing.T) {
+	b := newSinkBench(t, sqliteOffice)
+	b.sink("b", map[string]string{"1": `{"berth":1}`, "2": `{"berth":2}`})
+	b.alter(`CREATE UNIQUE INDEX berths ON b (doc ->> 'berth');
+		CREATE TRIGGER berthed BEFORE UPDATE ON b WHEN OLD.doc ->> 'berth' IS NULL BEGIN SELECT RAISE(IGNORE); END`)
+	b.sink("b", map[string]string{"1": `{"berth":2}`, "2": `{"berth":1}`})
+	b.want("doc", "b", `{"berth":1} {"berth":2}`)
+	b.want("key", "tideline_waiting", "b/1 b/2")
+}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -106,6 +108,7 @@ func (c *call) openBackup(ctx context.Context, name string) (*node.Backup, error
 		return nil, err
 	}
 	defer in.Close()
+	signal.Ignore(syscall.SIGPIPE) // which would end the process before it could remove the unpacked files
 	return node.OpenBackup(ctx, c.meter(ctx, in))
 }
 

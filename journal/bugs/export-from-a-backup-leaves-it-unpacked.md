@@ -1,6 +1,6 @@
 # `tideline export --from BACKUP | head` leaves the whole backup unpacked in the temporary folder, each time
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -22,6 +22,11 @@ With --control the reader takes everything.
 
 SIGPIPE on standard output ends the process (cmd/tideline/main.go), so the deferred backup.Close in internal/cli/transfer.go never runs.
 
+## The fix
+
+A command that has unpacked a backup ignores SIGPIPE. It then fails at its next write, with exit code 1, and removes the files.
+
 ## The test
 
+The reproduction is the only test.
 `lab/bugs/testdata/export-from-a-backup-leaves-it-unpacked` stages it on real nodes.

@@ -1,6 +1,6 @@
 # At a leaf with --urgent, a sound file cannot be imported, and part of it is written
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -22,6 +22,11 @@ With --control no prefix is urgent.
 internal/cli/transfer.go, inBatches ends a batch where a zone ends, but not where an urgent prefix does,
 and urgent.Leaf.nodeFor refuses a batch with keys of both kinds.
 
+## The fix
+
+It reads the urgent prefixes from the node's status, and ends a batch where they begin or end. That costs one request.
+
 ## The test
 
+`TestAWiderFeedHasUrgentKeysAsTheLaneDoes`, in `e2e`.
 `lab/bugs/testdata/import-at-an-urgent-leaf-stops-halfway` stages it on real nodes.

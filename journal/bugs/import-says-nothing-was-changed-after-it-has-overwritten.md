@@ -1,6 +1,6 @@
 # An import that has replaced documents ends with "Nothing was changed"
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -22,6 +22,11 @@ With --control both zones are open.
 
 internal/cli/exit.go, explain gives the advice for one request to a command that has made several.
 
+## The fix
+
+The advice speaks only of the last request. The line above it says how many documents were written.
+
 ## The test
 
+The reproduction is the only test.
 `lab/bugs/testdata/import-says-nothing-was-changed-after-it-has-overwritten` stages it on real nodes.

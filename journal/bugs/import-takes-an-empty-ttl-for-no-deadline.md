@@ -1,6 +1,6 @@
 # An import makes a hold that never expires out of "ttl": "" or null
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -21,6 +21,11 @@ With --control the ttl is 1h.
 
 internal/storage/importer/document.go, check cannot tell an empty TTL from one that was left out.
 
+## The fix
+
+Such a line is refused, as it is in a batch.
+
 ## The test
 
+`TestAnEmptyTTLIsRefused`, in `internal/storage/importer`.
 `lab/bugs/testdata/import-takes-an-empty-ttl-for-no-deadline` stages it on real nodes.

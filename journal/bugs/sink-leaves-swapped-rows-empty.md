@@ -1,6 +1,6 @@
 # After a swap of unique values, the sink leaves both rows with the document {} for good, and says nothing
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -26,6 +26,11 @@ With --control there is no trigger.
 internal/cli/sink/swap.go, writeTogether empties the rows, and takes the second write for made if it gives no error.
 writeRows does not count the rows that it changed, as in sink-deletes-live-rows-that-a-trigger-left-alone.
 
+## The fix
+
+A swap is undone, and its changes wait, if any row is still empty at its end.
+
 ## The test
 
+`TestASwapThatATriggerSkipsLeavesNoRowEmpty`, in `e2e`.
 `lab/bugs/testdata/sink-leaves-swapped-rows-empty` stages it on real nodes.

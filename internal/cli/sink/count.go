@@ -67,15 +67,17 @@ func (s *Sink) counted(ctx context.Context, tx *sql.Tx, count func() (int64, err
 
 // rowsOf counts the changes' keys that have rows.
 func (s *Sink) rowsOf(ctx context.Context, tx *sql.Tx, changes []api.Change) func() (int64, error) {
-	return func() (total int64, _ error) {
-		for some := range slices.Chunk(changes, api.MaxPageLimit) {
-			list, args := keyList(some)
-			n, err := s.count(ctx, tx, `key IN `+list, args...)
-			if err != nil {
-				return 0, err
-			}
-			total += n
+	return func() (int64, error) { return s.countAmong(ctx, tx, changes, `TRUE`) }
+}
+
+func (s *Sink) countAmong(ctx context.Context, tx *sql.Tx, changes []api.Change, where string) (total int64, _ error) {
+	for some := range slices.Chunk(changes, api.MaxPageLimit) {
+		list, args := keyList(some)
+		n, err := s.count(ctx, tx, where+` AND key IN `+list, args...)
+		if err != nil {
+			return 0, err
 		}
-		return total, nil
+		total += n
 	}
+	return total, nil
 }

@@ -35,8 +35,10 @@ func (s *Sink) writeTogether(ctx context.Context, tx *sql.Tx, waiting []refused,
 			}
 			if left, err = s.writeWhatFits(ctx, tx, changes, pass); err == nil && len(left) > 0 {
 				return left[0].why
+			} else if err != nil {
+				return err
 			}
-			return err
+			return s.checkFilled(ctx, tx, changes)
 		})
 		if err != nil || refusal == nil {
 			return changes, err
@@ -44,6 +46,16 @@ func (s *Sink) writeTogether(ctx context.Context, tx *sql.Tx, waiting []refused,
 		changes = without(changes, changesOf(left))
 	}
 	return nil, nil
+}
+
+// checkFilled undoes a swap in which a trigger has skipped the write to an emptied row.
+func (s *Sink) checkFilled(ctx context.Context, tx *sql.Tx, changes []api.Change) error {
+	filled := slices.DeleteFunc(slices.Clone(changes), func(change api.Change) bool { return string(change.Doc) == "{}" })
+	empty, err := s.countAmong(ctx, tx, filled, `CAST(doc AS TEXT) = '{}'`)
+	if empty > 0 {
+		return errUndo
+	}
+	return err
 }
 
 // maxTriesAsOne bounds the work spent on changes that can never be made.

@@ -139,3 +139,11 @@ func TestADeadlineThatCannotBeWrittenOutIsRefused(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestAnEmptyTTLIsRefused(t *testing.T) {
+	for _, ttl := range []string{`""`, `null`} {
+		if got := readAll(Form{}, `{"key":"hold","doc":{},"ttl":`+ttl+`}`); !strings.Contains(got, `line 1: its "ttl"`) {
+			t.Errorf("%s gave %s", ttl, got)
+		}
+	}
+}

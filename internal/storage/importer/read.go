@@ -33,6 +33,7 @@ func BadLine(line int, cause error) error { return fmt.Errorf("%w %d: %w", ErrBa
 // record is all that a file may say of a document. Any other member is refused, since it may have been meant to do something.
 type record struct {
 	Document
+	GivenTTL json.RawMessage `json:"ttl"` // so that an empty one does not pass for none
 	// A scan adds these to each document, and none of them is part of it.
 	Version, Conflicts, Quarantined, Final, Epoch, Stale, Authors, History json.RawMessage
 	MoreQuarantined                                                        json.RawMessage `json:"more_quarantined"`
@@ -169,6 +170,9 @@ func (r *reader) document() (Document, error) {
 	}
 	if text := r.take(); !utf8.Valid(text) || wire.AlteredByJSON(rec.Key, text) {
 		return rec.Document, errors.New("it must be UTF-8")
+	}
+	if rec.GivenTTL != nil && (json.Unmarshal(rec.GivenTTL, &rec.TTL) != nil || rec.TTL == "") {
+		return rec.Document, errors.New(`its "ttl" must be a duration such as "30s"; leave it out for a document that never expires`)
 	}
 	return rec.Document, rec.check()
 }
