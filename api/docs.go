@@ -34,7 +34,8 @@ const (
 	HeaderStale          = "Tideline-Stale"      // "true" or "false"
 	HeaderFinal          = "Tideline-Final"      // likewise, on a 304, which has no body to say so
 	HeaderIdempotencyKey = "Idempotency-Key"
-	HeaderAfter          = "Tideline-After" // a write's Change, which the node must show before it answers
+	HeaderFirstSent      = "Tideline-First-Sent" // how long ago a repeat's first attempt was, as a Go duration
+	HeaderAfter          = "Tideline-After"      // a write's Change, which the node must show before it answers
 )
 
 // Epoch names one agreed snapshot. The first is number 1.

@@ -137,8 +137,10 @@ func call[T any](ctx context.Context, c *Client, req request) (answer T, err err
 		ctx = countSendings(ctx, &earlier.sendings)
 	}
 	for attempt := 0; ; attempt++ {
+		sent := time.Now()
+		earlier.tell(req.header)
 		if answer, err = callOnce[T](ctx, c, req); isWrite {
-			err = earlier.weigh(err)
+			err = earlier.weigh(sent, err)
 		}
 		if attempt == 0 { // the time counts from here, since a dead connection takes longer to notice than most callers allow
 			deadline = time.Now().Add(c.retryFor)

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 )
@@ -19,18 +20,26 @@ func countSendings(ctx context.Context, sendings *atomic.Int32) context.Context 
 // doubt follows the attempts at one write, so that no refusal says that nothing happened if an earlier one may have taken effect.
 type doubt struct {
 	sendings atomic.Int32 // in the present attempt
-	raised   bool
+	since    time.Time    // when the first such attempt began, or zero
+}
+
+// tell has the next attempt refused by a node that has lost its disk, and so its keys, meanwhile.
+func (d *doubt) tell(h http.Header) {
+	if !d.since.IsZero() {
+		h.Set(api.HeaderFirstSent, time.Since(d.since).Round(time.Millisecond).String())
+	}
 }
 
 // weigh takes the outcome of an attempt, and returns that of the write so far.
-func (d *doubt) weigh(err error) error {
+func (d *doubt) weigh(began time.Time, err error) error {
 	sendings, code := d.sendings.Swap(0), api.CodeOf(err)
 	failure, _ := errors.AsType[*net.OpError](err)
 	neverLeft := sendings == 0 && failure != nil && failure.Op == "dial"
-	if sendings > 1 || code == api.CodeOutcomeUnknown || code == api.CodeUnavailable || errors.Is(err, ErrUnreachable) && !neverLeft {
-		d.raised = true
+	unknown := sendings > 1 || code == api.CodeOutcomeUnknown || code == api.CodeUnavailable || errors.Is(err, ErrUnreachable) && !neverLeft
+	if unknown && d.since.IsZero() {
+		d.since = began
 	}
-	if d.raised && ignoresTheKey(code) {
+	if !d.since.IsZero() && ignoresTheKey(code) {
 		return api.Errorf(api.CodeOutcomeUnknown, "an earlier attempt may have taken effect; now: %v", err)
 	}
 	return err

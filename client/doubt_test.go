@@ -2,14 +2,17 @@ package client_test
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
 func TestNoRefusalDeniesAnAttemptThatGotNoAnswer(t *testing.T) {
@@ -30,5 +33,39 @@ func TestNoRefusalDeniesAnAttemptThatGotNoAnswer(t *testing.T) {
 			}
 		}
 		node.Close()
+	}
+}
+
+// forgetful delivers the first request, loses its answer, and has the node come back on an empty disk before the next.
+type forgetful struct{ wipe func() }
+
+func (f *forgetful) RoundTrip(r *http.Request) (*http.Response, error) {
+	resp, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(r)
+	if wipe := f.wipe; err == nil && wipe != nil {
+		resp.Body.Close()
+		f.wipe = nil
+		wipe()
+		return nil, errors.New("answer lost")
+	}
+	return resp, err
+}
+
+func TestAWriteIsNotRepeatedAtANodeThatHasLostItsDiskSince(t *testing.T) {
+	t.Parallel()
+	alpha, _, gamma := nodetest.Three(t)
+	link := &forgetful{wipe: func() {
+		nodetest.Converge(t, alpha, gamma)
+		gamma.Stop()
+		check(t)(nil, os.RemoveAll(gamma.DataDir()))
+		gamma.Start()
+		nodetest.Converge(t, alpha, gamma)
+	}}
+	c := client.New(gamma.URL, client.WithHTTPClient(&http.Client{Transport: link}))
+	if _, err := c.Increment(t.Context(), "stock", map[string]int{"n": 1}); api.CodeOf(err) != api.CodeKeysLost {
+		t.Errorf("the repeat gave %v", err)
+	}
+	check(t)(through(gamma, &lossy{lose: 1}).Increment(t.Context(), "stock", map[string]int{"n": 10}))
+	if doc, _, err := c.Get(t.Context(), "stock"); string(doc.Doc) != `{"n":11}` {
+		t.Errorf("got %s, %v", doc.Doc, err)
 	}
 }

@@ -1,6 +1,6 @@
 # One `tideline increment` counts twice, and a `put --if-absent` that was made says "Nothing was written"
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -25,6 +25,11 @@ With --control the node comes back on its own disk.
 
 client/client.go, call and passing. `joining` is retried even when inDoubt, though it says that the disk which knew the key has gone.
 
+## The fix
+
+A repeat says how long ago it was first sent, and a node that has started on an empty or copied disk since then answers `keys_lost`. To stop at `joining` would not do: a small node may join between two attempts.
+
 ## The test
 
+`TestAWriteIsNotRepeatedAtANodeThatHasLostItsDiskSince`, in `client`.
 `lab/bugs/testdata/client-repeats-a-write-at-a-node-that-lost-its-disk` stages it on real nodes.

@@ -1,6 +1,6 @@
 # The Go client and the commands report a plain 401 for a write that was made
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -23,6 +23,11 @@ With --control the token stays.
 
 client/client.go, call. inDoubt is applied only to home_unreachable and home_closed.
 
+## The fix
+
+As for [a write that its home had granted](go-client-says-nothing-happened-of-a-granted-write.md).
+
 ## The test
 
+`TestNoRefusalDeniesAnAttemptThatGotNoAnswer`, in `client`.
 `lab/bugs/testdata/client-reports-a-refusal-for-a-write-that-was-made` stages it on real nodes.

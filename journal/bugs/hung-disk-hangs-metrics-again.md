@@ -1,6 +1,6 @@
 # A bug that is filed as fixed is back: with a hung disk, /metrics does not answer (D13; journal/bugs/hung-disk-hangs-writes-status-and-metrics.md)
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -21,6 +21,11 @@ A peer sends it one change, and three of its own clients write. Forty seconds la
 
 Right: both answer within 5 s, the status has an alarm, and a write that is sent now gets a 5xx within 10 s. --control does not freeze the disk, and expects only answers.
 
+## The fix
+
+A scrape makes five calls, and each waited a second before it looked at the disk. They now pass [the same gate](hung-disk-hangs-requests-for-other-depots-zones.md) as every other wait, which turns them away at once.
+
 ## The test
 
+`TestAWaitEndsIfTheDiskHangsAfterTheLoopHasTakenItUp`, in `internal/daemon/node`.
 `lab/bugs/testdata/hung-disk-hangs-metrics-again` stages it on real nodes.

@@ -1,6 +1,6 @@
 # At a depot whose disk hangs, requests for another depot's zone, and the lists kept aside, get no answer for as long as the hang lasts
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -23,6 +23,11 @@ the loop logs peers' changes itself, and so stops with the disk. These requests 
   await (internal/daemon/node/homes.go), or in Node.Compact. Their timeouts are kept by that same loop. Only `figures` (hung.go) asks Store.Hung.
 Shown in 3 runs of 3. With --control the disk does not hang. It needs root, loop devices and fsfreeze.
 
+## The fix
+
+Every wait for the loop passes one gate, which is shut while the disk is hung and the loop stands still. A wait that the loop has already taken up looks at that gate each second. Four copies of the same wait became one.
+
 ## The test
 
+`TestAWaitEndsIfTheDiskHangsAfterTheLoopHasTakenItUp`, in `internal/daemon/node`. The three tests of `figures` there now shut the gate, where they gave a function; with no earlier figures, they want an error at once, and not at the deadline.
 `lab/bugs/testdata/hung-disk-hangs-requests-for-other-depots-zones` stages it on real nodes.

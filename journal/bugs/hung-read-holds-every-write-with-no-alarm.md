@@ -1,6 +1,6 @@
 # If the first call that meets a hung disk is a read, every write hangs with no answer, and the node says that all is well
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -24,6 +24,11 @@ only the log and the scratch files are timed (timedDisk, internal/storage/store/
   no timed call is ever overdue, and Store.RefuseWaiting turns nobody away.
 Shown in 2 runs of 2. With --control the first write is to a document that is in memory, and the others get 503. It needs strace.
 
+## The fix
+
+Reads of snapshots and tables are timed too. One counts as hung only if a group of writes has been held for as long, since a background job may be starved in the midst of a read. Each read of a file costs a lock and a map's entry, twice.
+
 ## The test
 
+`TestAWriteThatHangsInAReadTurnsOthersAway`, in `internal/storage/store`.
 `lab/bugs/testdata/hung-read-holds-every-write-with-no-alarm` stages it on real nodes.

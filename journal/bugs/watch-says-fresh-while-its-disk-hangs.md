@@ -1,6 +1,6 @@
 # On a hung disk, watches and live queries fall silent and go on saying that they are not stale
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -24,6 +24,11 @@ With --control the disk does not hang. It needs root, loop devices and fsfreeze.
 the hub's view is set only by the loop (internal/replica/state.go, updateState), and its deadlines are ticked there
 (watchers.go, tendDeadlines). The hung disk stops the loop. Reads have a lease for this (front/freshness.go); the hub has none.
 
+## The fix
+
+While the loop stands still, the goroutine that watches the disk tells the watchers that answers are stale, and names the keys whose deadlines pass.
+
 ## The test
 
+The reproduction is the only test.
 `lab/bugs/testdata/watch-says-fresh-while-its-disk-hangs` stages it on real nodes.

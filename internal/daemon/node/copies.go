@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -80,18 +79,10 @@ func (n *Node) countCopies(ctx context.Context, needs copies.Needs, want int, wa
 	if !needs.All && !n.replica.Store().HasWhole(needs.Changes) {
 		needs = n.andAllHeld(needs)
 	}
-	counted := make(chan int, 1)
-	if err := n.onLoop(ctx, func() { n.replica.AwaitCopies(needs, want, wait, func(count int) { counted <- count }) }); err != nil {
-		return 1, err
-	}
-	select {
-	case count := <-counted:
-		return count, nil
-	case <-ctx.Done():
-		return 1, ctx.Err()
-	case <-n.stopped:
-		return 1, api.Errorf(api.CodeUnavailable, "%v", loop.ErrStopped)
-	}
+	count, err := await(ctx, n, func(done func(int, error)) {
+		n.replica.AwaitCopies(needs, want, wait, func(count int) { done(count, nil) })
+	})
+	return max(count, 1), err
 }
 
 // lookEvery is how often a request looks for the change that it waits for.

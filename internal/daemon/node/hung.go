@@ -2,11 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/replica"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // The loop logs peers' changes itself, so a disk that hangs stops it. That is just when an
@@ -44,7 +47,15 @@ func (n *Node) watchDisk(ctx context.Context) {
 	var turns uint64
 	defer n.last.idleRounds.Store(0)
 	for ctx.Err() == nil {
-		if now := n.loop.Turns(); now != turns || n.replica.Store().Hung() != nil {
+		now, hung := n.loop.Turns(), n.replica.Store().Hung()
+		stalled := now == turns && !rememberedAt.IsZero()
+		if stalled {
+			n.standInForWatchers()
+			n.gate.set(hung)
+		} else {
+			n.gate.set(nil)
+		}
+		if now != turns || hung != nil {
 			turns = now
 			n.last.idleRounds.Store(0)
 		} else {
@@ -65,27 +76,60 @@ func (n *Node) watchDisk(ctx context.Context) {
 	}
 }
 
-// figures runs read on the loop. If a hung disk holds that up, it returns the last result, and says why.
-// The call keeps its place while the disk is watched: one that began again each second might never reach a busy loop.
-func figures[T any](ctx context.Context, onLoop func(context.Context, func()) error, isHung func() error, last *atomic.Pointer[T], read func() T) (result T, hung, err error) {
-	wait, giveUp := context.WithCancelCause(ctx)
-	defer giveUp(nil)
-	go func() {
-		for ticks := time.Tick(watchDiskEvery); wait.Err() == nil; {
-			select {
-			case <-wait.Done():
-			case <-ticks:
-				if hung := isHung(); hung != nil && last.Load() != nil {
-					giveUp(hung)
-				}
-			}
-		}
-	}()
-	err = onLoop(wait, func() { result = read() })
-	if err == nil {
-		last.Store(new(result))
-	} else if wait.Err() != nil && ctx.Err() == nil {
-		return *last.Load(), context.Cause(wait), nil
+// standInForWatchers tells them what the loop cannot while it stands still: that answers are stale, and which deadlines have passed.
+func (n *Node) standInForWatchers() {
+	hub := n.Watch()
+	if about := hub.View(); n.IsStale(about.Epoch.Number) {
+		about.Stale = true
+		hub.SetView(about)
 	}
-	return result, nil, err
+	hub.Expire(n.TimeOfDay().UnixMilli())
+}
+
+// gate ends the waits for a loop that a hung disk has stopped, since their timeouts are kept by that loop.
+// A call keeps its place until then: one that began again each second might never reach a busy loop.
+type gate struct {
+	mu   sync.Mutex
+	open context.Context // its cause is the disk's error
+	shut context.CancelCauseFunc
+}
+
+// set shuts the gate for a reason, or with nil opens it.
+func (g *gate) set(hung error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.open == nil || hung == nil && g.open.Err() != nil {
+		g.open, g.shut = context.WithCancelCause(context.Background())
+	}
+	if hung != nil {
+		g.shut(hung)
+	}
+}
+
+// pass runs a wait, and ends it with the disk's error if the gate is shut first. The gate must have been set.
+func (g *gate) pass(ctx context.Context, wait func(context.Context) error) error {
+	g.mu.Lock()
+	open := g.open
+	g.mu.Unlock()
+	either, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(open, cancel)()
+	err := wait(either)
+	if err != nil && open.Err() != nil {
+		return context.Cause(open)
+	}
+	return err
+}
+
+// figures runs read on the loop. If a hung disk holds that up, it returns the last result, and says why.
+func figures[T any](ctx context.Context, do func(context.Context, func()) error, g *gate, last *atomic.Pointer[T], read func() T) (result T, hung, err error) {
+	err = g.pass(ctx, func(ctx context.Context) error { return do(ctx, func() { result = read() }) })
+	switch {
+	case err == nil:
+		last.Store(new(result))
+		return result, nil, nil
+	case errors.Is(err, store.ErrDisk) && last.Load() != nil:
+		return *last.Load(), err, nil
+	}
+	return result, nil, api.Errorf(api.CodeUnavailable, "%v", err)
 }

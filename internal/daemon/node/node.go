@@ -106,6 +106,8 @@ type Node struct {
 	stop      context.CancelFunc
 	stopped   chan struct{}
 	last      lastFigures
+	gate      gate
+	keysFrom  time.Time // when it started, if that was on an empty or copied disk
 	name      string
 	alarms    func() []api.Alarm
 	tending   sync.WaitGroup // what runs beside the loop
@@ -139,6 +141,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		cfg.Uptime = machineUptime()
 	}
 	n := &Node{name: sc.Name, unlock: unlock, alarms: cfg.Alarms, stopped: make(chan struct{})}
+	n.gate.set(nil)
 	hasRoom := func() error { return vfs.CheckRoom(disk, 0) }
 	if len(cfg.Leaf.Upstreams) > 0 {
 		cfg.Listen = ""
@@ -172,6 +175,9 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.transport.Close(), unlock.Close())
+	}
+	if id, _ := n.replica.Store().Epoch(); id.Number == 0 || rc.Origin == catchup.Copied {
+		n.keysFrom = time.Now()
 	}
 	n.Front = n.replica.Front()
 	n.Tables = derived.New(derived.Config{
@@ -211,6 +217,11 @@ func storeConfig(disk vfs.FS, name string, log *slog.Logger) store.Config {
 // Name is the depot's.
 func (n *Node) Name() string { return n.name }
 
+// HasKeysFrom reports whether the node is on the disk that took its writes, and their idempotency keys, so long ago.
+func (n *Node) HasKeysFrom(ago time.Duration) bool {
+	return n.keysFrom.IsZero() || ago < time.Since(n.keysFrom)
+}
+
 // PeerAddr is the address on which the node listens for peers.
 func (n *Node) PeerAddr() string { return n.transport.Addr() }
 
@@ -223,7 +234,7 @@ func (n *Node) Close() error {
 }
 
 func (n *Node) onLoop(ctx context.Context, f func()) error {
-	if err := n.loop.Do(ctx, f); err != nil {
+	if err := n.gate.pass(ctx, func(ctx context.Context) error { return n.loop.Do(ctx, f) }); err != nil {
 		return api.Errorf(api.CodeUnavailable, "%v", err)
 	}
 	return nil
@@ -231,7 +242,7 @@ func (n *Node) onLoop(ctx context.Context, f func()) error {
 
 // Status is the node's account of itself.
 func (n *Node) Status(ctx context.Context, fullClock bool) (s api.Status, err error) {
-	s, hung, err := figures(ctx, n.onLoop, n.replica.Store().Hung, &n.last.status, func() api.Status { return n.replica.Status(fullClock) })
+	s, hung, err := figures(ctx, n.loop.Do, &n.gate, &n.last.status, func() api.Status { return n.replica.Status(fullClock) })
 	if err != nil {
 		return s, err
 	}
@@ -263,13 +274,13 @@ func (n *Node) rejoining(ctx context.Context) bool {
 
 // Members lists the roster.
 func (n *Node) Members(ctx context.Context) (members []api.Member, err error) {
-	members, _, err = figures(ctx, n.onLoop, n.replica.Store().Hung, &n.last.members, n.replica.Members)
+	members, _, err = figures(ctx, n.loop.Do, &n.gate, &n.last.members, n.replica.Members)
 	return slices.Clone(members), err
 }
 
 // Stats returns what the node has done since it started.
 func (n *Node) Stats(ctx context.Context) (s replica.Stats, links transport.Stats, err error) {
-	s, hung, err := figures(ctx, n.onLoop, n.replica.Store().Hung, &n.last.stats, n.replica.Stats)
+	s, hung, err := figures(ctx, n.loop.Do, &n.gate, &n.last.stats, n.replica.Stats)
 	s.Store.Failure = cmp.Or(hung, s.Store.Failure)
 	if err == nil && hung == nil {
 		uncopied := n.lists.Assessment(ctx).Uncopied
@@ -298,53 +309,23 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) error 
 	if force {
 		return n.Front.RemoveMember(ctx, name, force)
 	}
-	done := make(chan error, 1)
-	if err := n.onLoop(ctx, func() { n.replica.RemoveMember(name, func(err error) { done <- err }) }); err != nil {
-		return err
-	}
-	select {
-	case err := <-done:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-n.stopped:
-		return api.Errorf(api.CodeUnavailable, "%v", loop.ErrStopped)
-	}
+	_, err := await(ctx, n, func(done func(struct{}, error)) {
+		n.replica.RemoveMember(name, func(err error) { done(struct{}{}, err) })
+	})
+	return err
 }
 
 // AwaitSpread is [replica.Replica.AwaitSpread]. If the wait is cut short, the answer is no.
 func (n *Node) AwaitSpread(ctx context.Context, subject string) bool {
-	done := make(chan bool, 1)
-	if err := n.onLoop(ctx, func() { n.replica.AwaitSpread(subject, func(held bool) { done <- held }) }); err != nil {
-		return false
-	}
-	select {
-	case held := <-done:
-		return held
-	case <-ctx.Done():
-	case <-n.stopped:
-	}
-	return false
+	held, _ := await(ctx, n, func(done func(bool, error)) { n.replica.AwaitSpread(subject, func(held bool) { done(held, nil) }) })
+	return held
 }
 
 // Compact returns once a new epoch holds all that this node does now.
 func (n *Node) Compact(ctx context.Context) (api.Epoch, error) {
-	type result struct {
-		id  epoch.ID
-		err error
-	}
-	done := make(chan result, 1)
-	if err := n.onLoop(ctx, func() { n.replica.Compact(func(id epoch.ID, err error) { done <- result{id, err} }) }); err != nil {
-		return api.Epoch{}, err
-	}
-	select {
-	case r := <-done:
-		return view.APIEpoch(r.id), front.Problem(r.err)
-	case <-ctx.Done():
-		return api.Epoch{}, ctx.Err()
-	case <-n.stopped:
-		return api.Epoch{}, api.Errorf(api.CodeUnavailable, "%v", loop.ErrStopped)
-	}
+	return await(ctx, n, func(done func(api.Epoch, error)) {
+		n.replica.Compact(func(id epoch.ID, err error) { done(view.APIEpoch(id), front.Problem(err)) })
+	})
 }
 
 // TimeOfDay is [replica.Replica.TimeOfDay].

@@ -44,6 +44,9 @@ func (f *Front) AsOf() time.Time {
 	return time.Time{}
 }
 
+// IsStale reports how an answer from the epoch of that number would be marked now.
+func (f *Front) IsStale(epoch uint64) bool { return f.fresh.stale(epoch) }
+
 func (f *Freshness) stale(epoch uint64) bool {
 	l, a := f.lease.Load(), f.age.Load()
 	return l == nil || epoch < l.epoch || f.now().After(l.until) || a != nil && f.now().After(a.freshUntil)

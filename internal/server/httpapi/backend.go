@@ -27,6 +27,9 @@ type Backend interface {
 	token.Settings
 	Homes
 
+	// HasKeysFrom reports whether the node still has the disk that would know of a write from so long ago.
+	HasKeysFrom(ago time.Duration) bool
+
 	// Get fails with not_found if the key has no document. The Doc then still
 	// lists the key's quarantine entries.
 	Get(ctx context.Context, key string) (api.Doc, api.View, error)

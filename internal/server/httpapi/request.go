@@ -124,6 +124,20 @@ func idempotencyKey(h http.Header) (string, error) {
 	return values[0], nil
 }
 
+// checkRepeat refuses a write whose first attempt may have been made on a disk that the node no longer has.
+func (s *Server) checkRepeat(h http.Header) error {
+	if h[api.HeaderFirstSent] == nil {
+		return nil
+	}
+	switch ago, err := time.ParseDuration(h.Get(api.HeaderFirstSent)); {
+	case err != nil:
+		return api.Errorf(api.CodeBadRequest, "%s must be a duration with a unit, such as 2.5s", api.HeaderFirstSent)
+	case !s.backend.HasKeysFrom(ago):
+		return api.Errorf(api.CodeKeysLost, "this node has started on another disk since this write was first sent, so it cannot tell whether that took effect. Read the document to find out")
+	}
+	return nil
+}
+
 // parseQuery reads the parameters that select a page.
 func parseQuery(r *http.Request) (api.Query, error) {
 	values := r.URL.Query()

@@ -233,7 +233,7 @@ func (s *Server) take(rt *route, w http.ResponseWriter, r *http.Request, arg str
 	if rt.role != token.None {
 		defer keepConnection(r.Context())()
 	}
-	if err := cmp.Or(rt.checkParameters(r), rt.checkHeaders(r)); err != nil {
+	if err := cmp.Or(rt.checkParameters(r), rt.checkHeaders(r), s.checkRepeat(r.Header)); err != nil {
 		return err
 	}
 	if err := rt.checkScope(r, arg, grant); err != nil {

@@ -160,6 +160,7 @@ func (q *commitQueue) handOver(left []*write) {
 func (s *Store) commit(writes []*write) (done int) {
 	s.commitMu.Lock()
 	defer s.commitMu.Unlock()
+	defer s.commitWatch.stop(s.commitWatch.start())
 	done, err := s.tryCommit(writes)
 	if err != nil {
 		// Even a refusal may rest on an earlier write of the group, which failed. A repeat of a durable write does not.

@@ -10,6 +10,7 @@ import (
 
 // A disk may block where it might have failed. Nothing can end such a call, but the store
 // times those that it makes for the log and for scratch files, and turns writers away while one is overdue.
+// A read counts only while writers wait as long: a background job may be kept from its core in the midst of one.
 const hungAfter = 10 * time.Second
 
 // longestTick is the most that the time between two calls of [Store.RefuseWaiting] counts for. A longer
@@ -20,7 +21,7 @@ var errHung = fmt.Errorf("%w: it has not answered for over %v", ErrDisk, hungAft
 
 // Hung is an error while a call to the disk is overdue. It waits for no lock that such a call may hold.
 func (s *Store) Hung() error {
-	if s.watch.overdue() {
+	if s.watch.overdue() || s.commitWatch.overdue() && s.readWatch.overdue() {
 		return errHung
 	}
 	return nil
@@ -29,7 +30,9 @@ func (s *Store) Hung() error {
 // RefuseWaiting answers the writes that wait behind a hung disk. Its owner calls it every second, which is also how calls are timed.
 // Those that are being logged must go on waiting, since they may yet take effect.
 func (s *Store) RefuseWaiting() {
-	s.watch.tick(s.cfg.Now())
+	for _, w := range []*stopwatch{&s.watch, &s.readWatch, &s.commitWatch} {
+		w.tick(s.cfg.Now())
+	}
 	if s.Hung() == nil {
 		return
 	}
@@ -67,7 +70,9 @@ func (w *stopwatch) tick(now time.Time) {
 func (w *stopwatch) start() (call uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.calls++
+	if w.calls++; w.began == nil {
+		w.began = map[uint64]time.Duration{}
+	}
 	w.began[w.calls] = w.awake
 	return w.calls
 }
@@ -138,3 +143,23 @@ func (f timedFile) Close() error {
 	defer f.watch.stop(f.watch.start())
 	return f.File.Close()
 }
+
+// timedReads times only the reading of files, since to write or sync a large one rightly takes long.
+type timedReads struct {
+	vfs.FS
+	watch *stopwatch
+}
+
+func (d timedReads) Create(name string) (vfs.File, error) { return d.timing(d.FS.Create(name)) }
+func (d timedReads) Open(name string) (vfs.File, error)   { return d.timing(d.FS.Open(name)) }
+
+func (d timedReads) timing(f vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return timedReader{f, d.watch}, nil
+}
+
+type timedReader timedFile
+
+func (f timedReader) ReadAt(b []byte, at int64) (int, error) { return timedFile(f).ReadAt(b, at) }

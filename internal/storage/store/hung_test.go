@@ -65,3 +65,29 @@ func TestARefusedWritesNumberIsNeverUsedAgain(t *testing.T) {
 		t.Error("a copy made during the fault has the refused write, and its clock claims the acknowledged one")
 	}
 }
+
+func TestAWriteThatHangsInAReadTurnsOthersAway(t *testing.T) {
+	var seconds atomic.Int64
+	d := newDepot(t, 1, func(cfg *store.Config) { cfg.Now = func() time.Time { return time.Unix(seconds.Load(), 0) } })
+	disk := d.turnMoody()
+	d.putNotes(0, 1)
+	d.crash()
+	blocked, thawed := make(chan struct{}), make(chan struct{})
+	hang := sync.OnceFunc(func() {
+		close(blocked)
+		<-thawed
+	})
+	disk.refusesRead = func(string, int64, int64) bool { hang(); return false }
+	first := make(chan error, 1)
+	go func() { _, err := d.Write(notePut(0), ""); first <- err }()
+	<-blocked
+	for range 11 {
+		seconds.Add(1)
+		d.RefuseWaiting()
+	}
+	if d.Hung() == nil || !errors.Is(d.putNote(1), store.ErrDisk) {
+		t.Error("after eleven seconds, writes are still taken")
+	}
+	close(thawed)
+	noError(t, errors.Join(<-first, d.putNote(1), d.Hung()))
+}

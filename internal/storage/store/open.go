@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -21,7 +20,7 @@ const overlayDir = "overlay"
 // error, unless it has taken all that names the epoch: the store opens with what is sound,
 // raises an alarm, and is [Store.Behind] if it lacks changes that it had.
 func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
-	s := &Store{cfg: cfg, aside: newAside(), watch: stopwatch{began: map[uint64]time.Duration{}}}
+	s := &Store{cfg: cfg, aside: newAside()}
 	s.recent.Eager = cfg.AbridgeEagerly
 	s.files = commitlog.New(cfg.FS, commitlog.Owner{
 		Losses:  func() commitlog.Losses { return s.superblock().Losses },
@@ -36,7 +35,7 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 	}
 	sparing, opts := vfs.SparingReserve(cfg.FS), cfg.Snapshot
 	opts.Scratch = timedDisk{sparing, &s.watch}
-	s.shelf, err = snapshot.OpenShelf(sparing, commitlog.SnapshotDir, opts)
+	s.shelf, err = snapshot.OpenShelf(timedReads{sparing, &s.readWatch}, commitlog.SnapshotDir, opts)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +45,7 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 	}
 	var tables overlay.Recovered
 	cfg.Overlay.Epochs = shelfKeys{s.shelf}
-	s.overlay, tables, err = overlay.Open(cfg.FS, overlayDir, s.shown.Cut(), cfg.Overlay)
+	s.overlay, tables, err = overlay.Open(timedReads{cfg.FS, &s.readWatch}, overlayDir, s.shown.Cut(), cfg.Overlay)
 	if err != nil {
 		return nil, err
 	}

@@ -156,10 +156,12 @@ type Store struct {
 	numberSpent atomic.Bool
 	refused     atomic.Pointer[refusedGroup]
 	watch       stopwatch
-	surplus     atomic.Pointer[Surplus]
-	finding     atomic.Pointer[finding] // see [Store.SayListed]
-	ahead       lookingAhead
-	falls       atomic.Uint64 // see [Store.Falls]
+	// These time the reads of documents, and each group of writes. See [Store.Hung].
+	readWatch, commitWatch stopwatch
+	finding                atomic.Pointer[finding] // see [Store.SayListed]
+	ahead                  lookingAhead
+	falls                  atomic.Uint64 // see [Store.Falls]
+	surplus                atomic.Pointer[Surplus]
 
 	mu       sync.Mutex
 	shown    commitlog.Superblock
