@@ -30,7 +30,7 @@ func (r *Replica) watchLeaving() {
 	switch unsent, _ := r.Unsent(); {
 	case unsent == 0 || !maps.Equal(l.shared, r.sharing.shared):
 		l.stuckFor = 0
-	case r.relay.Stats().Neighbours > 0, r.leaf != nil && r.leaf.Upstream() != nil:
+	case len(r.mesh.Neighbours()) > 0, r.leaf != nil && r.leaf.Upstream() != nil:
 		l.stuckFor += time.Second
 	}
 	l.shared = r.sharing.shared

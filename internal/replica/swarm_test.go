@@ -33,6 +33,8 @@ type depot struct {
 	disk  *memfs.FS
 	// busyFor holds up every job that gives way to clients.
 	busyFor time.Duration
+	// jobsHang keeps every new job from ending, as a hung disk does.
+	jobsHang bool
 	// beforeJob, if set, is called as each such job starts.
 	beforeJob func()
 	// beforeRemove, if set, is called before its store deletes a file.
@@ -65,6 +67,9 @@ type core struct {
 }
 
 func (c core) Go(work func(context.Context), done func()) {
+	if c.d.jobsHang {
+		return
+	}
 	if c.d.beforeJob != nil {
 		c.d.beforeJob()
 	}
@@ -79,6 +84,9 @@ func (c core) Go(work func(context.Context), done func()) {
 }
 
 func (c core) GoUrgently(work func(context.Context), done func()) {
+	if c.d.jobsHang {
+		return
+	}
 	if c.d.Replica != nil && c.d.sync.judging {
 		c.d.judgedAside++
 	}

@@ -1,6 +1,6 @@
 # One depot of three with a full disk stops the healthy majority from compacting for five minutes, if over 4 KiB of documents have expired
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -21,6 +21,11 @@ internal/protocol/lapsed/witness.go, isOnEnoughDisks. Only the leading custodian
 which the full depot answers, so it waits for that depot for ever and never bears witness. It is the same if the third depot is out of file descriptors.
 Shown in 4 of 4 runs, and 1 of 1 with four depots. With --control the documents have no ttl.
 
+## The fix
+
+Each custodian has its turn to send, by its rank, and so learns of a refusal. Such an epoch comes 5 s and four folds' time later for each rank.
+
 ## The test
 
+`TestAFullDiskHoldsUpNoEpochInWhichValuesLapse`, in `internal/replica`.
 `lab/bugs/testdata/one-full-disk-stops-compaction-once-documents-expire` stages it on real nodes.

@@ -1,6 +1,6 @@
 # If the disk of the depot that leads a homecoming hangs, every returning depot stays stale, and its writes stay hidden, for five minutes
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -33,6 +33,11 @@ if live changes reach that node its whole loop stops, so that it goes silent and
 Seen in 4 of 4 runs, and in none with --control. Also seen once without --homecoming-rows, on 36 depots of which 16 returned.
 It needs root, loop devices and fsfreeze. It stops waiting after 75 s; --whole waits to the end.
 
+## The fix
+
+A step of the join counts as headway for ten seconds only. The call then fails as any does that stands still.
+
 ## The test
 
+`TestAHomecomingGoesOnWithoutALeaderWhoseJobsHang`, in `internal/replica`.
 `lab/bugs/testdata/one-hung-disk-holds-a-homecoming-for-five-minutes` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A depot that takes a few large writes on a thin uplink stops the whole swarm's compaction until they have crossed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -30,6 +30,13 @@ noteHeadway), and nobody outbids it. POST /v1/epochs at the thin depot does the 
 Seen in 5 runs of 6 with no request at the thin depot, whose turn must come within those 10 s. If it does not, the script runs
 `tideline compact` there. With --control the thin depot has --compact-every 0, and is not asked.
 
+## The fix
+
+A ballot's owner drafts only once some neighbour has the changes of its own that it held when it opened the ballot. Until then the ballot is quiet, so any other node may outbid it.
+
+The costs: an epoch that is asked for just after a write waits for a neighbour's word of that write. And a request at the thin depot itself gets 503 after about a minute, where it waited for the whole backlog.
+
 ## The test
 
+`TestABacklogOnAThinUplinkHoldsUpNobodysEpoch`, in `internal/replica`.
 `lab/bugs/testdata/one-thin-uplink-holds-up-every-epoch` stages it on real nodes.

@@ -1,6 +1,6 @@
 # After a short outage, clients that wait for copies keep their depot's writes from leaving it, for as long as they write
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -31,6 +31,11 @@ so the changes that would end the waiting never go, and new requests take the pl
 
 Seen in 4 runs of 4. With --control the writes do not ask for copies.
 
+## The fix
+
+While no search gains a holder, only the oldest asks each second, and the rest share eight rounds a second. Any answer lets them all ask again. A write's first question goes at once, as before.
+
 ## The test
 
+`TestQuestionsAboutCopiesLeaveRoomForTheWrites`, in `internal/replica`. It counts the questions' bytes. A first version waited for the collapse itself, which the simulated links did not show.
 `lab/bugs/testdata/waiting-for-copies-stops-a-thin-uplink-for-good` stages it on real nodes.

@@ -1,6 +1,6 @@
 # While its only hub fetches an epoch, none of a depot's writes leave it, and no node raises any alarm
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -27,6 +27,11 @@ that is behind.
 
 Seen in 2 runs of 2. With --control the hub's link is fast.
 
+## The fix
+
+The two minutes count beside any neighbour, whatever its epoch. The writes still wait for the hub's fetch.
+
 ## The test
 
+`TestWritesThatWaitBesideANeighbourOnAnOldEpochRaiseAnAlarm`, in `internal/replica`.
 `lab/bugs/testdata/writes-wait-behind-a-fetching-hub-with-no-alarm` stages it on real nodes.

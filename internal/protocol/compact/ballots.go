@@ -90,7 +90,7 @@ func (c *Compact) open(round uint64, now time.Time) {
 	}
 	c.lastRound = round
 	c.node.Open(round)
-	c.leading, c.openedAt = true, now
+	c.leading, c.openedAt, c.heldThen = true, now, c.store.Clock()
 	c.observe(now)
 }
 

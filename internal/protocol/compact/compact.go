@@ -57,6 +57,8 @@ const (
 type Store interface {
 	// Clock returns a copy of what the node holds.
 	Clock() clock.Vector
+	// HasLeft reports that none of these changes waits to leave this depot.
+	HasLeft(clock.Vector) bool
 	// CatchingUp reports that neighbours are bringing the node a backlog.
 	CatchingUp() bool
 	// NextVoters lists the members that should vote, in order of name.
@@ -173,6 +175,7 @@ type instance struct {
 	leading  bool         // this node opened a ballot, and has not given up on it
 	forSeat  bool         // it did so for a new term, and wants no epoch
 	openedAt time.Time    // when it did so
+	heldThen clock.Vector // and what it held
 	convened paxos.Ballot // the last that it opened for [Compact.Convene]
 	clocks   clockSample
 	// heardRoundAt is when this node first heard of that round.

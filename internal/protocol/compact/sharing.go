@@ -79,6 +79,8 @@ func (c *Compact) draft(now time.Time) {
 		c.signalProgress(now)
 	case cut == nil && c.convened == g.Ballot && c.readySince.IsZero():
 		c.leading = false // it would not have proposed an ordinary epoch, and its clock may be far behind
+	case cut == nil && len(c.voters) > 1 && !c.store.HasLeft(c.heldThen):
+		// Every voter would wait for this depot's uplink. The ballot goes quiet meanwhile, so that any other node may take its place.
 	case cut == nil:
 		c.node.Draft(func() paxos.ValueID { return c.newDraft(c.store.Clock(), nil).id })
 	default:

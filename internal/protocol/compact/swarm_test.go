@@ -260,6 +260,8 @@ func (d *depot) MaySeat([]epoch.Voter) bool { return !d.objects }
 
 func (d *depot) SparesRenewals(_ epoch.Plan, done func(bool)) { done(true) }
 
+func (d *depot) HasLeft(clock.Vector) bool { return true }
+
 func (d *depot) Removed(name string) bool { return d.swarm.removed == name }
 
 func (d *depot) HeedsMarks(string) bool { return !d.swarm.protocol9 }

@@ -89,6 +89,7 @@ type Copies struct {
 	unheld    []*question // others' questions about changes that have not come yet
 	syncing   bool
 	sweptAt   time.Time
+	countedAt time.Time // when any search last gained a holder
 }
 
 // search is one client's wait.
@@ -101,7 +102,7 @@ type search struct {
 	done     func(copies int) // nil once called
 
 	budget    int // of the next round
-	nextRound time.Time
+	lastRound time.Time
 }
 
 // question is one round of a search, as one node knows it.
@@ -155,11 +156,11 @@ func (c *Copies) AwaitAmong(counts func(name string) bool, needs Needs, want int
 // Tick starts rounds, ends searches, and answers for the changes that have come.
 func (c *Copies) Tick() {
 	now := c.host.Now()
-	for _, s := range c.searches {
+	for i, s := range c.searches {
 		switch {
 		case len(s.holders) >= s.want || !now.Before(s.deadline):
 			s.finish()
-		case !now.Before(s.nextRound) && len(c.neighbours) > 0:
+		case now.Sub(s.lastRound) >= c.pauseOf(s, i) && len(c.neighbours) > 0:
 			c.startRound(s, now)
 		}
 	}
@@ -175,6 +176,15 @@ func (c *Copies) Tick() {
 	}
 }
 
+// pauseOf spaces the rounds of the search at some place in line. While no answer comes, all but the oldest share a few rounds a second.
+// Their questions would otherwise fill a thin uplink, and keep back the very changes that they ask about.
+func (c *Copies) pauseOf(s *search, place int) time.Duration {
+	if place == 0 || c.countedAt.After(s.lastRound) {
+		return roundEvery
+	}
+	return roundEvery * time.Duration(max(1, len(c.searches)/idleRounds))
+}
+
 func (s *search) finish() {
 	if s.done != nil {
 		s.done(len(s.holders))
@@ -187,7 +197,7 @@ func (c *Copies) startRound(s *search, now time.Time) {
 	c.questions[q.id] = q
 	c.passOn(q, s.budget)
 	s.budget = min(2*s.budget, maxBudget)
-	s.nextRound = now.Add(roundEvery)
+	s.lastRound = now
 }
 
 // passOn asks so many more depots, by way of randomly chosen neighbours.
@@ -259,8 +269,8 @@ func (c *Copies) report(q *question, holder string) {
 		c.host.Send(q.from, host.Frame{Topic: host.TopicCopies, Body: body})
 		return
 	}
-	if q.search.counts(holder) {
-		q.search.holders[holder] = true
+	if q.search.counts(holder) && !q.search.holders[holder] {
+		q.search.holders[holder], c.countedAt = true, c.host.Now()
 	}
 	if len(q.search.holders) >= q.search.want {
 		q.search.finish()

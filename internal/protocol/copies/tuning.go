@@ -11,6 +11,8 @@ const (
 	maxBudget = 2048
 	// roundEvery is how long a search waits before it widens. Late answers still count.
 	roundEvery = time.Second
+	// idleRounds is how many rounds all searches together start in that time, while none is answered.
+	idleRounds = 8
 	// questionLife allows for several hops of geostationary links, each way.
 	questionLife = 10 * time.Second
 	// maxQuestions bounds what a node remembers for others.

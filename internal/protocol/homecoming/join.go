@@ -23,6 +23,7 @@ type joining struct {
 	began time.Time
 	// headwayAt is when a question was last settled, or a step taken.
 	headwayAt time.Time
+	stepBegan time.Time
 	join      Join
 	teams     []team // by shard
 	// spares is all that could fold, in the order that they are turned to.
@@ -71,9 +72,14 @@ func (h *Homecoming) startJoin(g *gathering, value paxos.ValueID, plan epoch.Pla
 	h.leader.join = j
 }
 
+// longestStep is how long a step counts as headway. After that its disk may have hung.
+const longestStep = 10 * time.Second
+
 func (h *Homecoming) tendJoin(j *joining, now time.Time) {
 	if j.busy {
-		j.headwayAt = now
+		if now.Sub(j.stepBegan) < longestStep {
+			j.headwayAt = now
+		}
 		return
 	}
 	settled := true
@@ -100,7 +106,7 @@ func (h *Homecoming) step(j *joining) {
 		taken = append(taken, inquiry{Question: q.Question, result: q.result})
 		bytes += len(q.result.body)
 	}
-	j.busy, j.inquiries = true, nil
+	j.busy, j.stepBegan, j.inquiries = true, began, nil
 	var questions []snapshot.Question
 	var manifest *snapshot.Manifest
 	var id epoch.ID

@@ -127,7 +127,11 @@ func (k *Keeper) isOnEnoughDisks(w *witness) bool {
 	if missing <= 0 {
 		return true
 	}
-	maySend := d.index.size <= firstChunkBytes || leads && k.host.Now().Sub(w.ended) >= w.took+leastPatience
+	patience := w.took + leastPatience
+	if !leads { // only a custodian that sends learns that a depot has no room, so each has its turn
+		patience += time.Duration(rank) * (4*w.took + refoldPatience)
+	}
+	maySend := d.index.size <= firstChunkBytes || k.host.Now().Sub(w.ended) >= patience
 	if maySend && !d.index.verified { // or the others would refuse it, and seem to have no room
 		k.verify(d)
 		return false

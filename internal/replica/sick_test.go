@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/protocol/copies"
+	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
+)
+
+// One depot whose link is thin, or whose disk is full or hung, holds up only itself.
+
+// newSwarmWithAThinUplink also returns the depot that has it, and has been told so.
+func newSwarmWithAThinUplink(t *testing.T, size int, bytesPerSec int64) (swarm []*depot, thin *depot) {
+	swarm = newSwarmOf(t, size)
+	thin = swarm[size-1]
+	thin.uplink, thin.node.Path.UplinkBytesPerSec = bytesPerSec, bytesPerSec
+	thin.node.Kill()
+	thin.start()
+	thin.world.Run(30 * time.Second)
+	return swarm, thin
+}
+
+func TestABacklogOnAThinUplinkHoldsUpNobodysEpoch(t *testing.T) {
+	t.Parallel()
+	swarm, thin := newSwarmWithAThinUplink(t, 5, 256_000/8)
+	thin.putPhotos(16, 500_000)
+	var answered bool
+	thin.Compact(func(epoch.ID, error) { answered = true })
+	thin.world.Run(5 * time.Second)
+	swarm[0].compactNow()
+	thin.world.AwaitThat("its own request is answered", 2*time.Minute, func() bool { return answered })
+}
+
+func TestAFullDiskHoldsUpNoEpochInWhichValuesLapse(t *testing.T) {
+	t.Parallel()
+	for proposer := range 2 {
+		swarm := newSwarmOf(t, 3)
+		full := swarm[2]
+		for i := range 500 {
+			must(t, swarm[0].putFor(fmt.Sprint("hold/", i), fmt.Sprintf(`{"seal":"%x"}`, full.world.Rand().Uint64()), "5s", false))
+		}
+		full.world.Run(10 * time.Second)
+		full.disk.SetCapacity(full.disk.Used())
+		swarm[proposer].compactNow()
+	}
+}
+
+func TestAHomecomingGoesOnWithoutALeaderWhoseJobsHang(t *testing.T) {
+	c := newComeback(t, 9, 3, nil).part(false)
+	c.healUntil(func(s homecoming.Stats) bool { return s.Shards > 0 })
+	hung := c.leader()
+	hung.jobsHang = true
+	c.converge(c.without(hung), len(c.all))
+}
+
+func TestQuestionsAboutCopiesLeaveRoomForTheWrites(t *testing.T) {
+	t.Parallel()
+	const uplink, seconds = 256_000 / 8, 30
+	_, thin := newSwarmWithAThinUplink(t, 7, uplink)
+	thin.putPhotos(4, 500_000) // so that no question can be answered yet
+	for i := range 450 {
+		thin.increment(fmt.Sprint("gate/", i))
+		last := clock.Dot{Writer: thin.store.Writer(), Seq: thin.store.Seq(thin.store.Writer())}
+		thin.AwaitCopies(copies.Needs{Changes: []clock.Dot{last}}, 2, time.Minute, func(int) {})
+	}
+	thin.world.Run(seconds * time.Second)
+	if sent := thin.node.Sent[host.TopicCopies]; sent > uplink*seconds/5 {
+		t.Errorf("its questions took %d bytes, of the %d that the uplink could carry", sent, uplink*seconds)
+	}
+}
+
+func TestWritesThatWaitBesideANeighbourOnAnOldEpochRaiseAnAlarm(t *testing.T) {
+	t.Parallel()
+	swarm := newSwarmOf(t, 3)
+	writer, other, slow := swarm[0], swarm[1], swarm[2]
+	slow.world.Isolate(slow.node)
+	writer.putPhotos(20, 500_000)
+	awaitCurrent(writer, other)
+	writer.compactNow()
+	other.node.Crash()
+	slow.node.Path.DownlinkBytesPerSec = 20_000
+	slow.world.Heal()
+	writer.increment("gate")
+	writer.world.AwaitThat("the alarm", 150*time.Second, func() bool {
+		return slices.Contains(writer.Status(false).AlarmCodes, api.AlarmWritesNotLeaving)
+	})
+}
