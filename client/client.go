@@ -194,7 +194,9 @@ func (c *Client) open(ctx context.Context, req request) (io.ReadCloser, error) {
 		r.Header.Set("Authorization", "Bearer "+c.token)
 	}
 	r, quiet := endIfSilent(r, req.patience)
+	stopProbing := c.probeWhileWaiting(ctx, quiet)
 	resp, err := c.http.Do(r)
+	stopProbing()
 	if err != nil {
 		quiet.end()
 	} else {

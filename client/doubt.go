@@ -23,10 +23,11 @@ type doubt struct {
 	since    time.Time    // when the first such attempt began, or zero
 }
 
-// tell has the next attempt refused by a node that has lost its disk, and so its keys, meanwhile.
+// tell has the next attempt refused by a node that may have forgotten the key, or has lost its disk meanwhile.
 func (d *doubt) tell(h http.Header) {
 	if !d.since.IsZero() {
-		h.Set(api.HeaderFirstSent, time.Since(d.since).Round(time.Millisecond).String())
+		ago := max(time.Since(d.since), time.Since(d.since.Round(0))) // the steady clock stands still while a machine is suspended
+		h.Set(api.HeaderFirstSent, ago.Round(time.Millisecond).String())
 	}
 }
 

@@ -69,3 +69,21 @@ func TestAWriteIsNotRepeatedAtANodeThatHasLostItsDiskSince(t *testing.T) {
 		t.Errorf("got %s, %v", doc.Doc, err)
 	}
 }
+
+// paused stands for a client that slept for eleven minutes before each repeat.
+type paused struct{ lossy }
+
+func (p *paused) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Header[api.HeaderFirstSent] != nil {
+		r.Header.Set(api.HeaderFirstSent, "11m")
+	}
+	return p.lossy.RoundTrip(r)
+}
+
+func TestARepeatIsRefusedOnceItsKeyMayBeForgotten(t *testing.T) {
+	t.Parallel()
+	c := client.New(nodetest.Found(t).URL, client.WithHTTPClient(&http.Client{Transport: &paused{lossy{lose: 1}}}))
+	if _, err := c.Increment(t.Context(), "stock", map[string]int{"n": 1}); api.CodeOf(err) != api.CodeKeysLost {
+		t.Errorf("the repeat gave %v", err)
+	}
+}

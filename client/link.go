@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -17,6 +18,8 @@ const (
 	deadAfter = 25 * time.Second
 	// maxSilence is the longest pause within an answer. It is several of a watch's keep-alives.
 	maxSilence = 30 * time.Second
+	// probeEvery is how often a node that has yet to begin an answer is asked whether it is alive.
+	probeEvery = 10 * time.Second
 )
 
 // NewDialer returns a dialer whose connections fail within 30 s once their other end is out of reach, as when a firewall has forgotten them.
@@ -63,6 +66,34 @@ func endIfSilent(r *http.Request, patience time.Duration) (*http.Request, *silen
 		r.Body = upload{r.Body, func() { s.timer.Reset(patience) }}
 	}
 	return r, s
+}
+
+// probeWhileWaiting ends a request whose node answers nothing else either. A paused node's kernel still acknowledges, and a busy one may rightly take minutes.
+func (c *Client) probeWhileWaiting(ctx context.Context, request *silence) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(probeEvery, func() {
+		for ticks := time.Tick(probeEvery); ctx.Err() == nil; {
+			if c.isSilent(ctx) {
+				request.cancel(errSilent)
+			}
+			select {
+			case <-ctx.Done():
+			case <-ticks:
+			}
+		}
+	})
+	return func() { timer.Stop(); cancel() }
+}
+
+func (c *Client) isSilent(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeoutCause(ctx, maxSilence-probeEvery, errSilent)
+	defer cancel()
+	if probe, err := http.NewRequestWithContext(ctx, http.MethodGet, c.base+"/healthz", nil); err == nil {
+		if resp, err := c.http.Do(probe); err == nil {
+			resp.Body.Close()
+		}
+	}
+	return errors.Is(context.Cause(ctx), errSilent)
 }
 
 // longUpload is the least body that is watched as it goes. A watched one costs a packet of its own.

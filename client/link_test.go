@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,4 +65,30 @@ func TestAWatchSaysThatItHasBrokenOff(t *testing.T) {
 			t.Errorf("it said so after %v", silence)
 		}
 	})
+}
+
+// slowNode takes 100 s over a request. Unless it is paused, it says meanwhile that it is alive.
+type slowNode struct{ paused bool }
+
+func (n slowNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	if n.paused || r.URL.Path != "/healthz" {
+		select {
+		case <-r.Context().Done():
+			return nil, context.Cause(r.Context())
+		case <-time.After(100 * time.Second):
+		}
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+}
+
+func TestAPausedNodeIsToldFromABusyOne(t *testing.T) {
+	for paused, want := range map[bool]time.Duration{true: 30 * time.Second, false: 100 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			_, err := client.New("node", client.WithRetryFor(0), client.WithHTTPClient(&http.Client{Transport: slowNode{paused}})).Digest(t.Context())
+			if errors.Is(err, client.ErrUnreachable) != paused || time.Since(began) != want {
+				t.Errorf("paused %v: %v after %v", paused, err, time.Since(began))
+			}
+		})
+	}
 }

@@ -1,6 +1,6 @@
 # A command, or the Go client, takes two minutes to notice a paused node, and four to give up
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -21,6 +21,11 @@ With --control the node is not paused.
 
 client/client.go, answerWithin gives every request two minutes to begin its answer, even one that asked for no wait.
 
+## The fix
+
+After ten seconds with no answer the client asks for `/healthz`, and gives up if that is silent for twenty. A shorter wait for all would fail a compaction or a digest, which may rightly take long.
+
 ## The test
 
+`TestAPausedNodeIsToldFromABusyOne`, in `client`.
 `lab/bugs/testdata/command-waits-two-minutes-for-a-paused-node` stages it on real nodes.

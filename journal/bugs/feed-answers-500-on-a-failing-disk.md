@@ -1,6 +1,6 @@
 # While a depot's disk fails to open files, its change feed answers 500 `internal`, though reads and scans go on
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -22,6 +22,11 @@ With --control the disk is sound.
 
 the error of the feed's database is passed up unclassified (internal/daemon/derived/database.go).
 
+## The fix
+
+EIO is `disk_failed`, whichever request meets it.
+
 ## The test
 
+`TestAFileThatWillNotOpenIsTheDisksFault`, in `internal/replica/front`.
 `lab/bugs/testdata/feed-answers-500-on-a-failing-disk` stages it on real nodes.

@@ -1,6 +1,6 @@
 # One `tideline increment`, or one call of the Go client, counts twice and reports success
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -25,6 +25,11 @@ With --control the pause is short. Otherwise it takes 11 minutes.
 client/client.go, call. The deadline and mayBeForgotten are looked at only before backOff, never between that and the next sending.
 (They also go by the steady clock, which stands still while a machine is suspended.)
 
+## The fix
+
+A repeat says how long ago it was first sent, by the later of the client's two clocks, and a node refuses one that is older than its keys. The reproduction takes eleven minutes, so it runs only with `-heavy`.
+
 ## The test
 
+`TestARepeatIsRefusedOnceItsKeyMayBeForgotten`, in `client`.
 `lab/bugs/testdata/paused-client-counts-an-increment-twice` stages it on real nodes.

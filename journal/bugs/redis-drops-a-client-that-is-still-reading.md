@@ -1,6 +1,6 @@
 # On a link of 1 Mbit/s, a transaction that reads ten large documents is cut off each time
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -21,6 +21,11 @@ With --control the link has 10 Mbit/s.
 
 internal/server/resp/session.go, flush sets one deadline of 30 s for all that it has to send, which may be 16 MiB.
 
+## The fix
+
+A write that reaches its deadline goes on if the client took any of it.
+
 ## The test
 
+`TestAClientThatIsStillReadingIsNotDropped`, in `internal/server/resp`.
 `lab/bugs/testdata/redis-drops-a-client-that-is-still-reading` stages it on real nodes.

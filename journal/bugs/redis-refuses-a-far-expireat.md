@@ -1,6 +1,6 @@
 # `EXPIREAT key 9999999999`, a common way to say "not for a long time", is refused
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -20,6 +20,11 @@ With --control the time is 8999999999.
 
 internal/server/resp/expire.go compares a time since 1970 with maxTTLMillis, which bounds a duration from now.
 
+## The fix
+
+The bound counts from now, for a time of day too.
+
 ## The test
 
+`TestExpireAtTakesAFarTime`, in `internal/server/resp`.
 `lab/bugs/testdata/redis-refuses-a-far-expireat` stages it on real nodes.

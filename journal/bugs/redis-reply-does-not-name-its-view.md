@@ -2,7 +2,7 @@
 
 **Status:** given up
 
-**Rank:** 3, broken promise
+**Rank:** 1, wrong answer
 
 **Exposed:** Every Redis client. Send `TIDELINE.VIEW` in one pipeline with a read to learn its epoch and whether it is stale, and use HTTP to see a value that lost.
 
@@ -19,7 +19,15 @@ Redis fixes the shape of each reply.
 ## The fix
 
 None is possible in version 2 of the protocol. A client reads exactly one reply for each command, and that to `HGET` is one string. Anything added to it would be taken for the value, and anything after it for the next reply.
-Version 3 has attributes, which could carry the view for the clients that ask for that version. That has not been built.
+Version 3 has attributes, which could carry the view for the clients that ask for that version. We tried that with a stand-in server, which put one attribute before the reply to `HGET`:
+
+| Client, in version 3 | Result |
+|---|---|
+| node-redis 6.4.0 | reads the value |
+| redis-py 7.4.0 | `InvalidResponse: Protocol Error: b'\|1'` |
+| redis-cli 7.0.15 | `Protocol error, got "\|" as reply type byte` |
+
+So attributes cannot be sent unasked. To send them only on stale replies would break those clients just when their depot is cut off. A command that asks for them would tell a client nothing that `TIDELINE.VIEW` does not.
 
 ## What it cost
 

@@ -1,6 +1,6 @@
 # On a hung disk, Redis WAIT is never answered, whatever its timeout
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -22,6 +22,11 @@ With --control the disk does not hang. It needs root, loop devices and fsfreeze.
 internal/daemon/node/copies.go. countCopies goes through the loop, which the hung disk has stopped, and has no timer of
 its own. hung-disk-hangs-requests-for-other-depots-zones is the same flaw in other calls.
 
+## The fix
+
+It passes [the gate of every wait for the loop](hung-disk-hangs-requests-for-other-depots-zones.md). So it is answered once the disk has been hung for ten seconds, if that is later than its own timeout.
+
 ## The test
 
+`TestAWaitEndsIfTheDiskHangsAfterTheLoopHasTakenItUp`, in `internal/daemon/node`.
 `lab/bugs/testdata/redis-wait-hangs-on-a-hung-disk` stages it on real nodes.

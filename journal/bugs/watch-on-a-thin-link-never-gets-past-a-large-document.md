@@ -1,6 +1,6 @@
 # On a link of 40 kbit/s, a watch with documents is cut in the middle of a large one, each time, and so shows nothing more
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -21,6 +21,11 @@ With --control the link has 400 kbit/s. It takes three or four minutes.
 
 internal/server/httpapi/server.go, stream.Write sets one deadline for a whole event, where reply.go's send renews it for each piece.
 
+## The fix
+
+A stream is written piece by piece, by the same function as any other answer.
+
 ## The test
 
+`TestALargeEventHasTimeForEachPiece`, in `internal/server/httpapi`.
 `lab/bugs/testdata/watch-on-a-thin-link-never-gets-past-a-large-document` stages it on real nodes.

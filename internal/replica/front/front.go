@@ -77,7 +77,7 @@ func Problem(err error) error {
 		code = api.CodeRepairing
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
 		code = api.CodeDiskFull
-	case errors.Is(err, store.ErrDisk):
+	case errors.Is(err, store.ErrDisk), errors.Is(err, syscall.EIO):
 		code = api.CodeDiskFailed
 	case errors.Is(err, compact.ErrNoQuorum):
 		code = api.CodeNoQuorum

@@ -41,14 +41,21 @@ func send(w http.ResponseWriter, status int, contentType []string, body []byte) 
 	h["Content-Length"] = []string{strconv.Itoa(len(body))}
 	beginAnswer(w)
 	w.WriteHeader(status)
+	_, _ = writePieces(w, body)
+}
+
+// writePieces renews the client's time to take an answer as that goes.
+func writePieces(w http.ResponseWriter, body []byte) (written int, _ error) {
 	for piece := range slices.Chunk(body, answerPieceBytes) {
-		if _, err := w.Write(piece); err != nil {
-			return
+		n, err := w.Write(piece)
+		if written += n; err != nil {
+			return written, err
 		}
 		if len(piece) == answerPieceBytes {
 			beginAnswer(w)
 		}
 	}
+	return written, nil
 }
 
 // answerPieceBytes must be taken within each writeTimeout, which a link of 10 kbit/s can do.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/storage/receipt"
 )
 
 const (
@@ -124,7 +125,7 @@ func idempotencyKey(h http.Header) (string, error) {
 	return values[0], nil
 }
 
-// checkRepeat refuses a write whose first attempt may have been made on a disk that the node no longer has.
+// checkRepeat refuses a write whose first attempt the node may have made and forgotten.
 func (s *Server) checkRepeat(h http.Header) error {
 	if h[api.HeaderFirstSent] == nil {
 		return nil
@@ -132,6 +133,8 @@ func (s *Server) checkRepeat(h http.Header) error {
 	switch ago, err := time.ParseDuration(h.Get(api.HeaderFirstSent)); {
 	case err != nil:
 		return api.Errorf(api.CodeBadRequest, "%s must be a duration with a unit, such as 2.5s", api.HeaderFirstSent)
+	case ago > receipt.Lifetime:
+		return api.Errorf(api.CodeKeysLost, "this write was first sent so long ago that its key may be forgotten. Read the document to find out whether it took effect")
 	case !s.backend.HasKeysFrom(ago):
 		return api.Errorf(api.CodeKeysLost, "this node has started on another disk since this write was first sent, so it cannot tell whether that took effect. Read the document to find out")
 	}

@@ -177,7 +177,7 @@ func (s *stream) Write(p []byte) (int, error) {
 	}
 	s.started = true
 	beginAnswer(s.w)
-	n, err := s.w.Write(p)
+	n, err := writePieces(s.w, p)
 	if err != nil {
 		return n, err
 	}

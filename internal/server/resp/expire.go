@@ -32,13 +32,20 @@ func (f timeForm) origin(now int64) int64 {
 // maxTTLMillis is the most that a duration can hold: about 292 years.
 const maxTTLMillis = math.MaxInt64 / int64(time.Millisecond)
 
+// clockSlackMillis keeps a time of day within that by the node's clock too, which need not be this machine's.
+const clockSlackMillis = 24 * 3600_000
+
 // expire is EXPIRE key time [NX] [XX] [GT] [LT], and its relatives. A time that has passed deletes the key.
 func (f timeForm) expire(r *request, args []string) error {
 	amount, ok := parseInteger(args[1])
 	if !ok {
 		return errNotInteger
 	}
-	if amount > maxTTLMillis/f.unitMillis {
+	latest := maxTTLMillis
+	if f.absolute {
+		latest += time.Now().UnixMilli() - clockSlackMillis
+	}
+	if amount > latest/f.unitMillis {
 		return refusal("ERR invalid expire time")
 	}
 	allows, err := parseExpireOptions(args[2:])

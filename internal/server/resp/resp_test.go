@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -352,4 +353,39 @@ func TestHIncrByAnswersWithTheSumOfAWholeFloat(t *testing.T) {
 		t.Error(n)
 	}
 	wantDoc(t, d, "a", `{"n":13}`)
+}
+
+func TestExpireAtTakesAFarTime(t *testing.T) {
+	ctx, _, c := start(t)
+	must(t, c.HSet(ctx, "permit", "ship", "Ada").Err())
+	must(t, c.Do(ctx, "EXPIREAT", "permit", 9_999_999_999).Err())
+	if at, err := c.Do(ctx, "EXPIRETIME", "permit").Int64(); at != 9_999_999_999 {
+		t.Errorf("it expires at %d: %v", at, err)
+	}
+}
+
+// thinLink takes a megabit a second, by a clock of its own.
+type thinLink struct {
+	recorder
+	left time.Duration
+}
+
+func (l *thinLink) SetWriteDeadline(at time.Time) error { l.left = time.Until(at); return nil }
+
+func (l *thinLink) Write(b []byte) (int, error) {
+	if fits := int(l.left.Seconds() * 125_000); fits < len(b) {
+		n, _ := l.got.Write(b[:fits])
+		return n, os.ErrDeadlineExceeded
+	}
+	return l.got.Write(b)
+}
+
+func TestAClientThatIsStillReadingIsNotDropped(t *testing.T) {
+	const replyBytes = 10 << 20
+	var link thinLink
+	s := New(nil, Options{}).newSession(t.Context(), &link)
+	s.out.bytes = make([]byte, replyBytes)
+	if s.flush(); s.ended || link.got.Len() != replyBytes {
+		t.Errorf("it got %d bytes of %d", link.got.Len(), replyBytes)
+	}
 }

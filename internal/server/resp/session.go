@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -264,14 +265,18 @@ func (s *session) flush() {
 	if len(s.out.bytes) == 0 {
 		return
 	}
-	timeout := writeTimeout
-	if s.ctx.Err() != nil {
-		timeout = stopGrace
-		s.ended = true
-	}
-	err := s.conn.SetWriteDeadline(time.Now().Add(timeout))
-	if _, sendErr := s.conn.Write(s.out.bytes); errors.Join(err, sendErr) != nil {
-		s.ended = true
+	for rest := s.out.bytes; len(rest) > 0; {
+		timeout, stopping := writeTimeout, s.ctx.Err() != nil
+		if stopping {
+			timeout, s.ended = stopGrace, true
+		}
+		err := s.conn.SetWriteDeadline(time.Now().Add(timeout))
+		sent, sendErr := s.conn.Write(rest)
+		stillReading := sent > 0 && errors.Is(sendErr, os.ErrDeadlineExceeded) && s.ctx.Err() == nil
+		if rest = rest[sent:]; errors.Join(err, sendErr) != nil && !stillReading {
+			s.ended = true
+			break
+		}
 	}
 	s.out.bytes = keep(s.out.bytes, nil)
 }
