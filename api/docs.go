@@ -124,6 +124,8 @@ type Edit struct {
 	IfMatch Condition `json:"if_match,omitempty"`
 	// IfAbsent requires that the document does not exist.
 	IfAbsent bool `json:"if_absent,omitempty"`
+	// CheckOnly has the condition checked at this node alone. The write is then a plain one: no claim, and no claim's rival.
+	CheckOnly bool `json:"check_only,omitempty"`
 	// TTL makes the document expire. Without one a put takes any deadline away, and a
 	// patch or increment leaves it as it is.
 	TTL TTL `json:"ttl,omitempty"`

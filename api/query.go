@@ -64,4 +64,6 @@ type Change struct {
 	Key     string          `json:"key"`
 	Doc     json.RawMessage `json:"doc,omitempty"`
 	Deleted bool            `json:"deleted,omitempty"`
+	// MayReturn is set only on a stale page. It says that a deadline or a claim took the document, and other depots may know better.
+	MayReturn bool `json:"may_return,omitempty"`
 }

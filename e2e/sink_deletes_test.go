@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
@@ -28,12 +29,13 @@ func inBothDatabases(t *testing.T, test func(b sinkBench, sinkFrom func(*swarm.N
 func TestSinkDeletesNoRowOnAStaleNodesWord(t *testing.T) {
 	inBothDatabases(t, func(b sinkBench, sinkFrom func(*swarm.Node)) {
 		away := b.Nodes()[2]
-		b.batch("b", map[string]string{"old": `{}`})
+		b.batch("b", map[string]string{"old": `{}`, "cancelled": `{}`})
 		b.must(swarm.Converge(b.ctx, b.Nodes()))
 		b.isolate(away)
 		b.sink("b", map[string]string{"new": `{}`})
 		b.alter(`ALTER TABLE b ADD COLUMN note TEXT DEFAULT ''; UPDATE b SET note = '=paid'`)
-		b.did(away.Client.Delete(b.ctx, "b/old"))
+		b.did(away.Client.Delete(b.ctx, "b/old", client.IfMatch("*"))) // which may yet lose
+		b.did(away.Client.Delete(b.ctx, "b/cancelled"))
 		b.did(away.Client.Put(b.ctx, "b/local", json.RawMessage(`{}`)))
 		sinkFrom(away)
 		b.want("key || note", "b", "b/local b/new=paid b/old=paid")

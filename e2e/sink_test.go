@@ -79,10 +79,8 @@ func postgresOffice(f *fleet) office {
 	return office{address: address, db: db, nul: `\ufffd`, crash: func() { stop(); start() }}
 }
 
-func (o office) rows(ctx context.Context) (map[string]string, error) { return o.rowsWhere(ctx, `TRUE`) }
-
-func (o office) rowsWhere(ctx context.Context, where string) (map[string]string, error) {
-	rows, err := o.db.QueryContext(ctx, `SELECT key, doc FROM bookings WHERE `+where)
+func (o office) rows(ctx context.Context) (map[string]string, error) {
+	rows, err := o.db.QueryContext(ctx, `SELECT key, doc FROM bookings`)
 	if err != nil {
 		return nil, err
 	}
@@ -295,7 +293,7 @@ func trySink(f *fleet, o office) {
 		f.t.Cleanup(kill)
 		return kill
 	}
-	awaitRows := func(n *swarm.Node, where string) {
+	awaitEqual := func(n *swarm.Node) {
 		f.t.Helper()
 		f.must(swarm.Until(f.ctx, nodes, func(ctx context.Context) error {
 			want := map[string]string{}
@@ -303,14 +301,13 @@ func trySink(f *fleet, o office) {
 				f.must(err)
 				want[doc.Key] = string(doc.Doc)
 			}
-			got, err := o.rowsWhere(ctx, where)
+			got, err := o.rows(ctx)
 			if err == nil && !maps.Equal(got, want) {
 				err = fmt.Errorf("the table has %d rows, and differs from %s's %d documents", len(got), n.Name, len(want))
 			}
 			return err
 		}))
 	}
-	awaitEqual := func(n *swarm.Node) { f.t.Helper(); awaitRows(n, `TRUE`) }
 	wantPass := func(want int) {
 		f.t.Helper()
 		var pass int
@@ -344,7 +341,7 @@ func trySink(f *fleet, o office) {
 		write(home, 1000)
 		f.compact(nodes[:2]...)
 	}
-	awaitRows(away, `key NOT IN (SELECT key FROM tideline_waiting WHERE doc = '')`) // a stale node's deletes wait
+	awaitEqual(away)
 	f.Heal(away)
 	f.must(swarm.Converge(f.ctx, nodes))
 	awaitEqual(away)

@@ -30,7 +30,7 @@ An objection is one bit, so the next draft cannot know how far to go back. It ta
 ## What it costs
 
 - The review took 1.4 µs for each of 200,000 claims by 600 writers, all beyond the cut, beside 29.5 µs for the fold (`BenchmarkClaimsOf600Depots`, one run on a busy machine). It runs beside the fold.
-- A disputed draft wastes a fold, and a ballot's timeout. A change of seats in that epoch is put off to the next.
+- A disputed draft wastes a fold, and a ballot's timeout. A change of seats in that epoch is put off to the next, and a put over an expired key is not final until then.
 - Old programs review only seats. So in formats 8 and 9, a proposer that no majority has cleared waits a second or so for objections, and then goes on. Upgraded voters are heard only through upgraded neighbours.
 
 ## A wrong turn

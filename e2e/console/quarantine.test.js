@@ -101,3 +101,19 @@ test("a prefix beyond the first listing is found, and only what was confirmed is
   await shows(page, ".notice", "Discarded 1,05");
   assert.deepEqual(JSON.parse(await swarm.read(HOME, "quarantine?prefix=slot/")).entries.map((e) => e.key), ["slot/late"]);
 });
+
+test("an edit is no rival of another depot's claim", async () => {
+  await swarm.write(HOME, [["put", "crane/7", '{"ship":"Ada"}']]);
+  await swarm.do("converge");
+  const { version } = JSON.parse(await swarm.read(AWAY, "docs/crane/7"));
+  await swarm.do("cut", [AWAY]);
+  const page = await open("documents?key=crane/7", quick);
+  await press(page, "Edit");
+  await page.getByLabel("Document", { exact: true }).fill('{"ship":"Ada","note":"oil it"}');
+  await press(page, "Save");
+  await shows(page, ".notice", "Saved");
+  assert.ok((await fetch(`${swarm.urls[AWAY]}/v1/docs/crane/7?ttl=1h`, { method: "PATCH", body: "{}", headers: { "If-Match": version } })).ok);
+  await swarm.do("heal", [AWAY]);
+  await swarm.do("converge");
+  assert.deepEqual(JSON.parse(await swarm.read(HOME, "docs/crane/7")).quarantined, []);
+});

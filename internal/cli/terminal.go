@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"unicode"
 )
@@ -39,4 +40,14 @@ func (h *harmless) Write(b []byte) (int, error) {
 		return 0, err
 	}
 	return len(b), nil
+}
+
+// verbatim is standard output for text that is meant to be read back, which escapes would lengthen. A terminal still gets those.
+func (c *call) verbatim() io.Writer {
+	if file, ok := c.binary.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
+			return c.stdout
+		}
+	}
+	return c.binary
 }

@@ -52,7 +52,7 @@ or may not show. For an exact copy of a node, use backup.`,
 			defer backup.Close()
 			scan = backup.Scan
 		}
-		out := bufio.NewWriterSize(c.stdout, 256<<10)
+		out := bufio.NewWriterSize(c.verbatim(), 256<<10)
 		done := progress{call: c, verb: "exported", last: time.Now()}
 		for doc, err := range allDocs(ctx, c, c.optional(0, ""), scan) {
 			if err == nil {

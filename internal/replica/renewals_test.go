@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,7 +17,7 @@ func (d *depot) writeFor(op api.Op, key string, ttl api.TTL) {
 
 func TestAnEpochFromADepotThatIsBehindExpiresNoRenewedHold(t *testing.T) {
 	t.Parallel()
-	for _, size := range []int{3, 5, 12} {
+	for _, size := range []int{3, 4, 5, 12} {
 		swarm := newSwarmOf(t, size)
 		holder, away := swarm[0], swarm[size-1]
 		before := holder.epoch
@@ -35,9 +36,17 @@ func TestAnEpochFromADepotThatIsBehindExpiresNoRenewedHold(t *testing.T) {
 		away.world.Isolate(away.node)
 		holder.putPhotos(8000, 128)
 		renewFor(30)
+		if size == 4 { // it finds the key free, so its cut has a new document there
+			away.writeFor(api.Patch, "crane", "")
+		}
 		away.world.Heal()
 		away.Compact(func(_ epoch.ID, err error) { must(t, err) })
 		renewFor(40)
+		page, err := holder.Front().Quarantine(t.Context(), api.Query{Limit: 100})
+		must(t, err)
+		if slices.ContainsFunc(page.Entries, func(e api.QuarantineEntry) bool { return e.Node == holder.node.Name }) {
+			t.Errorf("of %d depots: renewals are quarantined: %+v", size, page.Entries)
+		}
 		if holder.epoch == before {
 			t.Errorf("of %d depots: no epoch came", size)
 		}

@@ -20,7 +20,7 @@ The editor read the document, compared versions in the browser, and then put all
 
 The write carries `if_match` or `if_absent`, and is a patch of only what was changed. A value of `null` needs a put, which has the same condition. Deletes and choices among conflicts are conditional too.
 
-The cost: such a write is now a claim, so it can win or lose against an application's claim on the same field, and a partial leaf with no link refuses it.
+At first that made each a claim, [which felled applications' own](console-edit-of-a-note-fells-a-holds-renewals.md).
 
 ## The test
 

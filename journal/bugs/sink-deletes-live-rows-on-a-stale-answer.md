@@ -30,14 +30,13 @@ So sweep (sql.go) deletes every row that this node has yet to hear of.
 
 ## The fix
 
-No row is deleted on a stale node's word. The deletes on a page that is marked stale, and the rows that a stale pass did not meet, wait in `tideline_waiting` as refused deletes do.
+The deletes that a stale page marks `may_return`, and the rows that a stale pass did not meet, wait in `tideline_waiting` as refused deletes do.
 A later change of the key takes it off that list. The rest are deleted when the feed ends on a page that is not stale.
 
 Holding back only the sweep was not enough: a cut-off depot also reports as deleted a document whose renewal it has missed.
-The cost is that a sink at a cut-off depot keeps the rows of documents that were really deleted there, until the link returns.
+The cost is that a sink at a cut-off depot keeps the rows of documents that have really expired, or were released with a condition, until the link returns. The first version held back every delete, which was [a bug of its own](sink-at-a-cut-off-depot-leaves-out-a-rebooking.md).
 
 ## The test
 
 `TestSinkDeletesNoRowOnAStaleNodesWord`, in `e2e`, for both databases.
-`TestSinkKeepsATableEqualThroughCrashesAndARejoin` required a cut-off depot's deletes to be made at once. At that one step it now requires the table, less the deletes that wait, to equal the depot's documents.
 `lab/bugs/testdata/sink-deletes-live-rows-on-a-stale-answer` stages it on real nodes.

@@ -32,7 +32,7 @@ the upsert also overrides a trigger's OR REPLACE with ABORT. A row that exists n
 
 ## The fix
 
-Rows that exist get an `UPDATE`, and the rest an `INSERT`. Each page's documents are so sent to the database twice. The time was not measured.
+Rows that exist get an `UPDATE`, and the rest an `INSERT`. Each page's documents are so sent to the database twice. A first fill of 200,000 rows took 1.6 to 1.8 times as long, in one run on busy cores.
 
 ## The test
 

@@ -26,7 +26,7 @@ internal/cli/query.go, printChanges, and read.go, describeChange and getCommand,
 
 ## The fix
 
-All that a command prints passes through one writer, which escapes control characters as JSON does. Only a backup's bytes go round it.
+All that a command prints passes through one writer, which escapes control characters as JSON does. Only a backup goes round it, and an export that is not to a terminal.
 
 ## The test
 

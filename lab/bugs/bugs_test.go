@@ -96,6 +96,7 @@ func TestBugs(t *testing.T) {
 	programs := []string{
 		program(t, "TIDELINE", `go build -o "$0" ./cmd/tideline`),
 		program(t, "PREVIOUS_TIDELINE", `scripts/build-previous "$0" 450e2491`),
+		program(t, "FORMAT9_TIDELINE", `scripts/build-previous "$0" f4a07a2b`),
 	}
 	for _, r := range reproductions(t) {
 		t.Run(string(r), func(t *testing.T) {

@@ -49,7 +49,7 @@ type Sink struct {
 	at       position
 	// midway says that the last page to be applied may have failed, or not have been the feed's last, so changes may be waiting.
 	midway bool
-	// stale is the mark on the last page. Such a node may lack a document, or its renewal, so no row is deleted on its word.
+	// stale is the mark on the last page. Such a node may lack a document, or its renewal, so its word counts only for a plain delete.
 	stale bool
 	// countedAt is when the table was last found to have all its rows.
 	countedAt time.Time

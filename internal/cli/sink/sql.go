@@ -116,15 +116,12 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 	}
 	var changes []api.Change
 	for _, change := range page.Changes {
-		changes = append(changes, api.Change{Key: s.storableKey(change.Key), Doc: []byte(s.storableDoc(change.Doc)), Deleted: change.Deleted})
+		changes = append(changes, api.Change{Key: s.storableKey(change.Key), Doc: []byte(s.storableDoc(change.Doc)), Deleted: change.Deleted, MayReturn: change.MayReturn})
 	}
 	if err := s.forgetWaiting(ctx, tx, changes); err != nil {
 		return err
 	}
-	var doubted []api.Change
-	if s.stale {
-		changes, doubted = docsAndDeletes(changes)
-	}
+	changes, doubted := partition(changes, func(change api.Change) bool { return change.MayReturn })
 	if err := s.counted(ctx, tx, s.rowsOf(ctx, tx, changes), func() error {
 		left, err := s.writeWhatFits(ctx, tx, changes, next.pass)
 		if err == nil && !s.at.complete {
@@ -201,14 +198,18 @@ func (s *Sink) write(ctx context.Context, tx *sql.Tx, changes []api.Change, pass
 }
 
 func docsAndDeletes(changes []api.Change) (docs, deletes []api.Change) {
+	return partition(changes, func(change api.Change) bool { return change.Deleted })
+}
+
+func partition(changes []api.Change, picks func(api.Change) bool) (rest, picked []api.Change) {
 	for _, change := range changes {
-		if change.Deleted {
-			deletes = append(deletes, change)
+		if picks(change) {
+			picked = append(picked, change)
 		} else {
-			docs = append(docs, change)
+			rest = append(rest, change)
 		}
 	}
-	return docs, deletes
+	return rest, picked
 }
 
 func (s *Sink) setConstraints(ctx context.Context, tx *sql.Tx, when string) (err error) {

@@ -342,8 +342,8 @@ func (p *pageOfChanges) isFull() bool {
 	return len(p.Changes.Changes) == p.limit || p.bytes >= maxPageBytes
 }
 
-func (p *pageOfChanges) add(key string, doc []byte) {
-	p.Changes.Changes = append(p.Changes.Changes, api.Change{Key: key, Doc: doc, Deleted: doc == nil})
+func (p *pageOfChanges) add(v *view.View, key string, doc []byte) {
+	p.Changes.Changes = append(p.Changes.Changes, api.Change{Key: key, Doc: doc, Deleted: doc == nil, MayReturn: doc == nil && v.MayReturn(key)})
 	p.bytes += len(doc)
 }
 
@@ -373,7 +373,7 @@ func (f *feed) page(ctx context.Context, v *view.View, at cursor, limit int) (ap
 			// the client is given, or a change back would go unnoticed.
 			doc, failure = f.refresh(&b, docs, key)
 		}
-		page.add(key, doc)
+		page.add(v, key, doc)
 		return failure == nil
 	})
 	if err := errors.Join(err, failure); err != nil {

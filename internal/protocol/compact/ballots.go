@@ -43,6 +43,8 @@ func (c *Compact) wantsOnlyAnOwner() bool {
 func (c *Compact) openBallot(now time.Time) {
 	round := c.seen.Ballot.Round
 	switch {
+	case c.shouldDraftAfresh(now):
+		round++
 	case round > 0 && c.silence(now) < c.ballotTimeout():
 		return
 	case c.yieldsToACall():

@@ -63,3 +63,19 @@ func TestReviewsAndInquiriesUnderFaults(t *testing.T) {
 		s.awaitEpoch(uint64(len(s.chain)+2), 90*time.Second)
 	}
 }
+
+// An older program that took the ballot over would know nothing of the objection.
+func TestAnOwnerDraftsAfreshBeforeItsDisputedBallotStalls(t *testing.T) {
+	s := newSwarm(t, 1, 5, simnet.LEO, 0)
+	owner := s.Members[0]
+	for _, d := range s.Members {
+		d.newcomer, d.objects = "newcomer", d != owner
+	}
+	a := owner.request()
+	s.AwaitThat("an answer", time.Minute, func() bool {
+		if ballot := owner.compact.seen.Ballot; ballot.Round > 0 && ballot.Writer != owner.compact.cfg.Writer {
+			t.Fatalf("another node has opened ballot %v", ballot)
+		}
+		return a.given()
+	})
+}

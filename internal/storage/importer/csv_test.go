@@ -78,6 +78,11 @@ func TestNoFileIsMisreadInSilence(t *testing.T) {
 		"id,tons\nShell,12\nEsso,7\nTotal,3":                     `Total{"id":"Total","tons":3}`,
 		"id,tons\nM1,1\nM2,2\nM3,3":                              `M3{"id":"M3","tons":3}`,
 
+		"id,ship,fee\nM1,Ada,$12.00\nM2,Bea,$7.00\nTotal,,$19.00": "line 4: it looks like a row of totals",
+		"id,ship,tons\nTotal,,19\nM1,Ada,12\nM2,Bea,7":            "line 2: it looks like a row of totals",
+		"id,name\nen,English\nid,Indonesian":                      `id{"id":"id","name":"Indonesian"}`,
+		"id,remark\nen,default\nid,":                              `id{"id":"id"}`,
+
 		"A \"title\nid,\"Gross weight\r\n(kg)\"\nM1,5": `M1{"Gross weight (kg)":5,"id":"M1"}`,
 		"id,\"Gross weight\n(kg)\"\nM1,5\n,6":          "line 4: it has no text",
 		"id,pipes 5\"\nM1,5":                           `line 1: bare "`,

@@ -89,7 +89,7 @@ func (t *table) takeHeader(cells []string) (bool, error) {
 		if at < 0 {
 			return false, nil
 		}
-		keysInPlace = keysInPlace && at == i && names[at] == c.name
+		keysInPlace = keysInPlace && at == i && names[at] == c.name && strings.ContainsAny(c.other, "0123456789") // among plain words, it may be one more
 	}
 	reordered, exact, alike, filled := make([]column, len(names)), map[string]bool{}, 0, 0
 	for i, name := range names {
@@ -107,7 +107,7 @@ func (t *table) takeHeader(cells []string) (bool, error) {
 		}
 	}
 	switch {
-	case len(exact) == filled:
+	case len(exact) == filled && filled >= min(2, len(t.columns)):
 		t.columns = reordered
 		return true, nil
 	case keysInPlace, alike > max(1, filled/2):

@@ -157,13 +157,14 @@ func (w *write) edit(e *api.Edit) error {
 		return refusal(e.Key, err)
 	}
 	conditional := e.IfMatch != "" || e.IfAbsent
-	edit.Claim, edit.AnyVersion = conditional, e.IfMatch == "*"
-	w.claims = w.claims || conditional
+	edit.Claim = conditional && !e.CheckOnly
+	edit.AnyVersion = edit.Claim && e.IfMatch == "*"
+	w.claims = w.claims || edit.Claim
 	if edit.TTL, err = e.TTL.Millis(e.Op); err != nil {
 		return err
 	}
 	w.note(string(e.Op), e.Key, string(e.IfMatch), strconv.FormatBool(e.IfAbsent), string(e.Doc), string(e.TTL))
-	parsed := &parsedEdit{Edit: edit, op: e.Op, doc: e.Doc, watched: e.IfAbsent || conditional && e.IfMatch != "*"}
+	parsed := &parsedEdit{Edit: edit, op: e.Op, doc: e.Doc, watched: e.IfAbsent || e.CheckOnly || conditional && e.IfMatch != "*"}
 	w.steps = append(w.steps, step{key: e.Key, edit: parsed, make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		if conditional && !e.Allows(s.Exists(), view.FormatVersion(s.Version())) {
 			return nil, api.Errorf(api.CodePreconditionFailed, "the condition on %q does not hold on this node", e.Key)

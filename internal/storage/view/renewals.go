@@ -24,32 +24,35 @@ func (v *View) SparesRenewals(ctx context.Context, plan epoch.Plan) (bool, error
 		if !slices.ContainsFunc(doc.Entries, isLeftOut) {
 			continue
 		}
-		if deadline, err := v.deadlineWithin(ctx, common, doc.Key); err != nil || deadline != 0 && deadline <= plan.Time {
+		isEnded := func(s *crdt.State) bool {
+			return slices.ContainsFunc(doc.Entries, func(e crdt.Entry) bool { return isLeftOut(e) && s.EndsBy(plan.Time, e.Incarnation) })
+		}
+		if ended, err := v.holdsWithin(ctx, common, doc.Key, isEnded); err != nil || ended {
 			return false, err
 		}
 	}
 	return true, nil
 }
 
-// deadlineWithin is a document's deadline by the changes inside a cut, or zero.
-func (v *View) deadlineWithin(ctx context.Context, cut clock.Vector, key string) (int64, error) {
+// holdsWithin tests a document as the changes inside a cut leave it.
+func (v *View) holdsWithin(ctx context.Context, cut clock.Vector, key string, test func(*crdt.State) bool) (bool, error) {
 	folded, err := v.Snapshot.Get(key)
 	if err != nil {
-		return 0, err
+		return false, err
 	}
 	docs, err := v.Overlay.UptoFrom(ctx, cut, key)
 	if err != nil {
-		return 0, err
+		return false, err
 	}
 	r := record{key: key, folded: folded}
 	for doc, err := range docs {
 		if err != nil {
-			return 0, err
+			return false, err
 		}
 		if doc.Key == key {
 			r.changes = doc.Entries
 		}
-		return crdt.Resolve(r.entries(), v).Expires(), nil // before the scan takes its entries back
+		return test(crdt.Resolve(r.entries(), v)), nil // before the scan takes its entries back
 	}
-	return crdt.Resolve(folded, v).Expires(), nil
+	return test(crdt.Resolve(folded, v)), nil
 }

@@ -30,15 +30,23 @@ export function disputes({ doc, conflicts }) {
   return [...fields.values()];
 }
 
-/** Writes the chosen value, unless the field has changed since it was shown. */
-export async function resolve(key, dispute, value) {
+/**
+ * Writes the chosen value, unless the field has changed since it was shown. In a document whose
+ * other fields change within every round trip no version can hold, so the last try only looks first.
+ */
+export async function resolve(key, dispute, value, checkedTries = 2) {
   const now = await getDoc(key);
   if (!now || !disputes(now).some((each) => stringify(each) === stringify(dispute))) {
     throw new Error("That field changed while you were looking, so nothing was written.");
   }
   // An object that shows needs only naming, which leaves its members as they are.
   const doc = put(undefined, dispute.path, value === dispute.shown && isObject(value) ? bare() : value);
-  await editDoc({ op: "patch", key, doc, if_match: now.version });
+  try {
+    await editDoc({ op: "patch", key, doc, check_only: true, if_match: checkedTries > 0 ? now.version : "*" });
+  } catch (error) {
+    if (error.code !== "precondition_failed" || checkedTries === 0) throw error;
+    await resolve(key, dispute, value, checkedTries - 1);
+  }
 }
 
 export function disputeView(dispute, choose, disabled) {

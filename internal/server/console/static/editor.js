@@ -17,9 +17,10 @@ export function parseObject(text, what) {
   return value;
 }
 
+// The condition must make no claim, which would be a rival of the applications' own.
 async function writeIfUnchanged(shown, edit) {
   try {
-    await editDoc({ ...edit, ...(shown ? { if_match: shown.version } : { if_absent: true }) });
+    await editDoc({ ...edit, check_only: true, ...(shown ? { if_match: shown.version } : { if_absent: true }) });
   } catch (error) {
     if (error.code !== "precondition_failed") throw error;
     throw new Error(shown ? "The document has changed since it was shown, so nothing was written." : "A document has that key already, so nothing was written.");

@@ -114,12 +114,12 @@ async function settleAll(action) {
   if (!trial || mine !== listing) return;
   const [chosen, staying] = [matching(), trial.refused.length];
   const forecast = staying > 0 ? ` In a dry run of the first ${count(trial.settled + staying)}, ${count(staying)} stay: ${trial.refused[0].detail}` : "";
-  await settleIfConfirmed(action, chosen, `all ${entriesOf(chosen.length)} that match`, action.effect + forecast);
+  await settleIfConfirmed({ ...action, inBulk: true }, chosen, `all ${entriesOf(chosen.length)} that match`, action.effect + forecast);
 }
 
 function settle(action, chosen) {
   const what = chosen.length === 1 ? `the entry for ${brief(chosen[0].key, 60)}` : entriesOf(chosen.length);
-  return settleIfConfirmed(action, chosen, what, (chosen.length === 1 && chosen[0].deletes && action.effectOfDelete) || action.effect);
+  return settleIfConfirmed({ ...action, inBulk: chosen.length > 1 }, chosen, what, (chosen.length === 1 && chosen[0].deletes && action.effectOfDelete) || action.effect);
 }
 
 async function settleIfConfirmed(action, chosen, what, effect) {
@@ -136,7 +136,7 @@ async function settleIfConfirmed(action, chosen, what, effect) {
 
 /** Adds to a set the id of each entry that has gone. The node refuses those that are retried only by themselves, such as deletes. */
 async function settleEach(action, chosen, settled) {
-  const inBulk = chosen.length > 1;
+  const { inBulk } = action;
   const refused = [];
   async function settleOne(entry) {
     try {
