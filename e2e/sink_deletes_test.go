@@ -34,6 +34,7 @@ func TestSinkDeletesNoRowOnAStaleNodesWord(t *testing.T) {
 		b.isolate(away)
 		b.sink("b", map[string]string{"new": `{}`})
 		b.alter(`ALTER TABLE b ADD COLUMN note TEXT DEFAULT ''; UPDATE b SET note = '=paid'`)
+		sinkFrom(away)
 		b.did(away.Client.Delete(b.ctx, "b/old", client.IfMatch("*"))) // which may yet lose
 		b.did(away.Client.Delete(b.ctx, "b/cancelled"))
 		b.did(away.Client.Put(b.ctx, "b/local", json.RawMessage(`{}`)))
