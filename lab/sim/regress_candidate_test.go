@@ -2,15 +2,29 @@ package sim
 
 import (
 	"context"
+	"math"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 )
 
+// slowClocks makes the next draft keep its parent's time. Only such a draft can be accepted before any other voter has reviewed it.
+func (s *swarm) slowClocks() (mend func()) {
+	for _, d := range s.depots {
+		d.skew, s.wrongClockIn = -25*time.Second, math.MaxUint64
+	}
+	return func() {
+		for _, d := range s.depots {
+			d.mendClock()
+		}
+	}
+}
+
 // acceptUnheard has a fold its own unshared writes and accept the result, with nobody else hearing of the cut.
 func (s *swarm) acceptUnheard(a, b, c *depot) (writes []*storedWrite, packs []string, mend func()) {
 	before := a.disk.filesIn("snapshots")
+	defer s.slowClocks()()
 	s.compact(a)
 	s.world.RunUntil(func() bool { return a.replica.Status(false).Compaction.Promised > 0 }, time.Minute)
 	a.Pause()

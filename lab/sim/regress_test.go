@@ -157,13 +157,14 @@ func TestARottenCandidateDoesNotBlockCompactionForEver(t *testing.T) {
 		a, b, c := s.three()
 		// The others promise, and then hear no more, so that only a accepts. Nor do
 		// they hear of the write that a's cut ends with.
-		mend := s.cutFor(forGood, []*depot{b, c}, []*depot{a})
+		mend, mendClocks := s.cutFor(forGood, []*depot{b, c}, []*depot{a}), s.slowClocks()
 		s.compact(a)
 		s.world.Run(time.Second)
 		s.cutFor(forGood, []*depot{a}, []*depot{b, c})
 		a.mustSend(increment("n"))
 		mend()
 		s.await("a did not accept", func() bool { return a.replica.Status(false).Compaction.Accepted > 0 })
+		mendClocks()
 		s.flipIn(a, "snapshots/3-")
 		// From a's tables they will get both writes as one run, and cannot fold between.
 		a.mustSend(increment("n"))
