@@ -70,16 +70,11 @@ func (r *Reader) JSONWith(key string, changes []crdt.Entry) (_ []byte, err error
 	return state.JSON(), nil
 }
 
-// MayReturn reports that a key's document may be absent only by a deadline, or by a claim that can still fall. If it is costly to tell, it says so too.
+// MayReturn reports that a key's document may be absent only by a deadline, or by a claim that can still fall.
 func (v *View) MayReturn(key string) bool {
 	if api.ZoneOf(key) != "" {
 		return false
 	}
-	if v.Recent.Abridges(key) || v.Oversized.has(key) {
-		return true
-	}
-	entries, err := v.Entries(key)
-	state := resolve(entries, v)
-	defer release(state)
-	return err != nil || !state.Gone()
+	gone, err := withState(v, key, func(_ *record, state *crdt.State) (bool, error) { return state.Gone(), nil })
+	return err != nil || !gone
 }
