@@ -315,16 +315,26 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | Rank | Kind | Bug |
 |--:|---|---|
 | 1 | lost data | [An acknowledged retry vanished if another depot discarded the entry and an epoch passed](bugs/acknowledged-retry-vanishes-after-a-discard.md) |
+| 1 | lost data | [A backup that is taken soon after an epoch has none of the lapsed values of a depot whose link has just failed, and does not say so](bugs/backup-after-an-epoch-lacks-lapsed-values.md) |
 | 1 | lost data | [A backup left out every superseded value, even those that its own depot showed as conflicts](bugs/backup-leaves-out-superseded-values.md) |
 | 1 | lost data | [A retry by filter could write an older quarantined value over a newer one](bugs/bulk-retry-lets-an-older-value-erase-a-newer.md) |
+| 1 | lost data | [A retry of lapsed values by filter writes over a client's confirmed put, and gives its document a deadline](bugs/bulk-retry-of-lapsed-values-erases-a-new-write.md) |
+| 1 | lost data | [When two depots have superseded values of one field, a retry by filter leaves the oldest, and the later one is in no read or list](bugs/bulk-retry-of-superseded-values-leaves-the-oldest.md) |
+| 1 | lost data | [A retry of superseded values by filter writes a deleted document's value over a new document that has the same key](bugs/bulk-retry-writes-a-deleted-documents-value-over-a-new-one.md) |
 | 1 | lost data | [A claim from a fast clock erased a document that had been renewed, and listed it nowhere](bugs/claim-from-a-fast-clock-erases-a-renewed-document.md) |
 | 1 | lost data | [A write at a cut-off depot erases that depot's fields from a merged document that has not expired](bugs/clearing-erases-half-of-a-merged-document.md) |
 | 1 | lost data | [A conditional write erased beaten values that it had not written over](bugs/conditional-writes-erase-values-that-they-never-saw.md) |
 | 1 | lost data | [A confirmed booking was erased, unlisted, by the `ttl` of a depot that never saw it](bugs/confirmed-hold-is-erased-by-a-rival-deadline.md) |
+| 1 | lost data | [A save or delete in a leaf's console erases a final write of the zone's home](bugs/console-at-a-leaf-erases-a-homes-grant.md) |
+| 1 | lost data | [The console discards entries that came after the operator was asked](bugs/console-discards-more-than-was-confirmed.md) |
+| 1 | lost data | [The console discards every depot's entries while its picker names one](bugs/console-discards-other-depots-entries.md) |
+| 1 | lost data | [The console's "Retry all that match" deletes a document, though its dialog has just said that the delete will stay listed](bugs/console-retry-of-all-deletes-a-document-that-it-said-would-stay.md) |
+| 1 | lost data | [A save in the console erases a write that was made while it was on its way](bugs/console-save-erases-a-concurrent-write.md) |
 | 1 | lost data | [A depot is counted as a copy of writes that its repair has just dropped](bugs/copy-is-counted-as-a-repair-drops-it.md) |
 | 1 | lost data | [A put that was confirmed on two disks was lost with one, since the second depot had it but could not show it](bugs/copy-is-counted-while-the-write-waits-there.md) |
 | 1 | lost data | [A copy of a running node's folder, written back over that folder, was not seen to be a copy](bugs/copy-written-over-its-folder-passes-for-the-original.md) |
 | 1 | lost data | [A returning depot said `current` before it had sent its backlog, so the runbook for replacing a disk lost the whole outage](bugs/current-depot-has-not-handed-over-its-writes.md) |
+| 1 | lost data | [A confirmed plain delete is dropped without trace, if its depot had missed a renewal and so took the document for expired](bugs/delete-is-dropped-after-a-missed-renewal.md) |
 | 1 | lost data | [A deleted document came back, unlisted, when another depot saved it with If-Match](bugs/delete-vanishes-under-a-conditional-put.md) |
 | 1 | lost data | [A retry or discard of an expired entry erased its writer's other values from a document that had been renewed](bugs/discard-of-an-expired-entry-erases-a-renewed-document.md) |
 | 1 | lost data | [One write at a depot whose clock was ahead destroyed a live document everywhere](bugs/fast-clock-destroys-live-documents.md) |
@@ -334,54 +344,146 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [`status --wait` counted a depot whose snapshot had been destroyed, and which was fetching it from the very disk to be given up](bugs/handover-counts-a-depot-under-repair.md) |
 | 1 | lost data | [`status --wait` counted a disk that had since been lost, so replacing a second disk lost writes that only it had](bugs/handover-counts-a-disk-that-has-gone.md) |
 | 1 | lost data | [An increment with an empty object erased the value that the field held](bugs/increment-erases-a-value.md) |
+| 1 | lost data | [A value that lost to an object is destroyed by any depot's increment or patch of a member of that object](bugs/increment-of-a-member-erases-another-depots-value.md) |
+| 1 | lost data | [A restore that is killed leaves a folder that passes for an empty one](bugs/killed-restore-passes-for-an-empty-folder.md) |
+| 1 | lost data | [A counter lapses as another number than it showed, if two depots had set it at once. The difference is in no list](bugs/lapsed-counter-lacks-increments-that-it-showed.md) |
 | 1 | lost data | [Nothing told an operator that a disk had the last copy of another depot's writes](bugs/last-copy-of-another-depots-writes-is-not-counted.md) |
+| 1 | lost data | [A leaf counts a removed depot as the second copy of a write, so the loss of the leaf's one disk loses that write](bugs/leaf-counts-a-removed-depot-as-a-copy.md) |
 | 1 | lost data | [The `ttl` of a claim that had lost erased a permanent document](bugs/lost-claims-deadline-erases-a-permanent-document.md) |
 | 1 | lost data | [After a failure of its log, a depot confirms copies without making sure that the word of its list's keeper has left](bugs/new-writer-does-not-say-where-the-list-is.md) |
 | 1 | lost data | [A read error that passed, during a start, made the node delete a sound log](bugs/passing-read-error-destroys-sound-writes.md) |
+| 1 | lost data | [A confirmed delete with no condition is undone, and listed nowhere, if it followed a conditional delete that then loses](bugs/plain-delete-is-undone-when-an-earlier-conditional-one-loses.md) |
 | 1 | lost data | [A put that was confirmed on two disks lost fields with the first disk, and `Tideline-After` showed it in part](bugs/put-confirmed-on-two-disks-is-half-lost.md) |
+| 1 | lost data | [A confirmed value that raced the removal of a counter is destroyed by any later put that changes only some other field](bugs/put-of-another-field-erases-a-value-that-raced-a-removal.md) |
 | 1 | lost data | [A recovered entry left out lost deletes, and listed values that their writer had removed](bugs/recovered-entry-omits-a-lost-delete.md) |
 | 1 | lost data | [A recovered entry removed other depots' fields, and left out some removals that were lost](bugs/recovered-entry-removes-what-its-writer-never-saw.md) |
 | 1 | lost data | [A removed field came back, unlisted, when another depot saved the document with If-Match](bugs/removal-vanishes-under-a-conditional-put.md) |
 | 1 | lost data | [A write that was confirmed on three disks was lost with one, because a beaten value was withdrawn before its list was copied](bugs/replaced-disk-loses-a-shared-write.md) |
+| 1 | lost data | [A depot that is restored from the backup of a depot which has since been closed takes that one's superseded values for its own, and drops them](bugs/restored-depot-takes-over-a-closed-depots-lists.md) |
 | 1 | lost data | [A founder on a copy from the first day made epochs alone, and its writes never reached the swarm](bugs/restored-founder-forks-a-grown-swarm.md) |
+| 1 | lost data | [Restoring a swarm's only depot by the runbooks forks it from its ships: two epochs get one number, and confirmed writes never come back](bugs/restored-only-depot-forks-from-its-leaves.md) |
+| 1 | lost data | [Retrying a quarantined increment of -1 turns a live stock of 100.0 into -1, and the 100 is then in no read or list](bugs/retried-increment-replaces-a-number-with-a-point.md) |
 | 1 | lost data | [If two depots retry two entries for one field in opposite orders, the field loses both values](bugs/retries-in-opposite-orders-lose-both-values.md) |
 | 1 | lost data | [A field loses both values if a retry writes over a set that had replaced another depot's retry of the same entry](bugs/retry-and-set-that-replace-each-other-empty-a-field.md) |
 | 1 | lost data | [A retry could give a permanent document a deadline that the entry did not show](bugs/retry-gives-a-permanent-document-a-hidden-deadline.md) |
+| 1 | lost data | [A balance that read as 505 is quarantined as two entries, and retrying them leaves 5. The 500 is then in no read or list](bugs/retry-of-a-counter-with-a-point-drops-its-base.md) |
 | 1 | lost data | [A quarantined delete was listed as an entry with no values, and a retry by filter deleted the live document](bugs/retry-of-an-empty-looking-entry-deletes-a-live-document.md) |
 | 1 | lost data | [A plain edit at a cut-off depot erased a document that the others had renewed](bugs/returning-depot-erases-a-renewed-document.md) |
+| 1 | lost data | [Revert deletes documents that another depot has written to since the mistake](bugs/revert-deletes-a-document-that-another-depot-wrote.md) |
+| 1 | lost data | [Revert undoes a good removal, or a good object, that reaches it while it runs, and does not say so](bugs/revert-undoes-good-writes-that-arrive-in-time.md) |
+| 1 | lost data | [`tideline revert --node HOME` deletes the holds, and undoes the edits, that other depots' clients made in that home's zone](bugs/revert-undoes-other-depots-writes-in-a-zone.md) |
+| 1 | lost data | [A partial leaf takes the revocation of its own old certificate, and from then on none of its writes can ever leave](bugs/revoke-at-a-partial-leaf-strands-all-its-later-writes.md) |
 | 1 | lost data | [Retries in opposite orders empty a field, if an epoch has dropped a third depot's copy before they meet](bugs/ring-that-closes-after-an-epoch-empties-a-field.md) |
 | 1 | lost data | [A field loses every value if a retry writes over a set whose past has not arrived, or over a retry of such a set](bugs/ring-through-unheard-writes-empties-a-field.md) |
 | 1 | lost data | [Retries in opposite orders still emptied a field, if another write lay between two of them](bugs/ring-with-a-write-in-between-loses-every-value.md) |
 | 1 | lost data | [Replacing two disks one after the other, each by the runbook, lost superseded values that were safely on both](bugs/rolling-disk-change-loses-beaten-values.md) |
 | 1 | lost data | [Setting a counter in sight of an increment that was later given up erased another depot's increment](bugs/set-that-saw-a-lost-increment-erases-another.md) |
+| 1 | lost data | [The sink deletes the rows of documents that exist, and so the user's own columns, on the word of a stale node](bugs/sink-deletes-live-rows-on-a-stale-answer.md) |
+| 1 | lost data | [The sink deletes the rows of documents that exist, with the user's own columns, and never puts them back](bugs/sink-deletes-live-rows-that-a-trigger-left-alone.md) |
 | 1 | lost data | [A depot that restarted alone with its clock reset set deadlines that had passed already](bugs/slow-clock-loses-writes-with-a-ttl.md) |
+| 1 | lost data | [A sole voter that is put back to before the others joined can still fork the swarm](bugs/sole-voter-on-an-old-copy-still-forks.md) |
+| 1 | lost data | [During an upgrade, `status --wait` passes a disk that has the only copy of its superseded values, and replacing it loses them](bugs/status-wait-passes-the-only-copy-of-a-carried-list.md) |
 | 1 | lost data | [Redis's `WAIT` counted a depot that could not show the write, since its epoch held a transaction that still waited](bugs/wait-counts-a-depot-whose-epoch-hides-the-write.md) |
 | 1 | lost data | [If both files of the log ended in zeros, acknowledged writes were lost with no alarm](bugs/zeroed-ends-of-the-log-lose-writes-with-no-alarm.md) |
+| 1 | lost data | [A write to a zone is answered 200 with "copies": 2 and "final": true, and the loss of one disk then undoes part of it](bugs/zone-write-with-two-copies-is-lost-with-one-disk.md) |
+| 1 | wrong answer | [Tideline-After and ?copies= do not wait for the version that a conditional write was made on, so a stock of 7 reads as -3](bugs/after-shows-a-conditional-increment-without-its-base.md) |
+| 1 | wrong answer | [A retry of superseded values by filter brings back documents that clients have just deleted](bugs/bulk-retry-of-superseded-values-undoes-a-delete.md) |
+| 1 | wrong answer | [A retry of lapsed values by filter merges an expired document's fields into a new document with the same key](bugs/bulk-retry-puts-lapsed-values-into-another-document.md) |
+| 1 | wrong answer | [A cut-off depot's claim on a key that it had itself just freed is quarantined as `lost-claim`, with no rival](bugs/claim-on-a-released-key-loses-to-nobody.md) |
 | 1 | wrong answer | [After one batch, every claim on a free key was acknowledged and lost at once](bugs/claims-on-a-free-key-are-acknowledged-and-lost.md) |
+| 1 | wrong answer | [One `tideline increment` counts twice, and a `put --if-absent` that was made says "Nothing was written"](bugs/client-repeats-a-write-at-a-node-that-lost-its-disk.md) |
+| 1 | wrong answer | [A note that an operator adds in the console fells the renewals of a hold at another depot, so the hold ends early and a rival is granted it](bugs/console-edit-of-a-note-fells-a-holds-renewals.md) |
+| 1 | wrong answer | [A stock of 100.0 reads as -2, on every node and for good, because an order that took from it lost its claim](bugs/counter-loses-its-base-when-a-claim-loses.md) |
+| 1 | wrong answer | [A booking that was confirmed in time loses whole, if 4,096 other documents expire with its hold](bugs/crowd-of-expiries-fells-a-booking.md) |
+| 1 | wrong answer | [A CSV import still stores the row "Total" as a document, if it sums money, stands above the records, or comes to zero](bugs/csv-import-stores-a-total-of-money-as-a-document.md) |
+| 1 | wrong answer | [An import stores a row of totals, or a repeated header, as a document, and swaps the columns below such a header](bugs/csv-import-stores-totals-and-second-headers-as-documents.md) |
+| 1 | wrong answer | [When a zone moves, a lapsed value that was discarded is listed again, and one that was listed is listed twice](bugs/discarded-lapsed-value-returns-after-a-move.md) |
+| 1 | wrong answer | [A discarded quarantine entry comes back, into the document or onto the list, when a third depot returns](bugs/discarded-write-comes-back.md) |
+| 1 | wrong answer | [One retry of a lapsed counter that had once been set makes its increments count twice, if a late renewal brings the document back](bugs/early-retry-of-a-lapsed-counter-counts-increments-twice.md) |
 | 1 | wrong answer | [In a batch, an empty `if_match` made the write unconditional, and an empty `ttl` made it permanent](bugs/empty-condition-in-a-batch-is-ignored.md) |
+| 1 | wrong answer | [In a healthy swarm, two or more in a hundred confirmed bookings are undone as `lost-claim`, though each claims a key of its own](bugs/equal-renewals-fell-bookings-that-have-no-rival.md) |
 | 1 | wrong answer | [An export and an import took away deadlines, so holds never expired](bugs/export-and-import-make-holds-permanent.md) |
+| 1 | wrong answer | [If a depot's disk fills during a compaction, every depot gives its list of lapsed values as whole and fresh, without what that epoch took](bugs/full-disk-empties-a-list-of-lapsed-values-at-every-depot.md) |
+| 1 | wrong answer | [An import that has replaced documents ends with "Nothing was changed"](bugs/import-says-nothing-was-changed-after-it-has-overwritten.md) |
+| 1 | wrong answer | [A counter lapses, and is restored, as a number that it never showed: its increments are added to a set that had lost](bugs/lapsed-counter-is-added-to-a-set-that-had-lost.md) |
+| 1 | wrong answer | [A lapsed counter that two depots retry comes back doubled](bugs/lapsed-counter-retried-twice-counts-twice.md) |
+| 1 | wrong answer | [A cut-off depot's claim on a free lock ousts an earlier claim by the connected majority, if that depot had once held and released the lock](bugs/later-claim-beats-an-earlier-one-on-a-released-lock.md) |
+| 1 | wrong answer | [At a leaf, the list of a depot's writes under an urgent prefix has the lane's Tideline-As-Of, but the paced view's content](bugs/list-of-writes-under-an-urgent-prefix-is-older-than-its-as-of.md) |
+| 1 | wrong answer | [A worker loses its claim on a job, yet the writes that it made with If-Match of that very claim's version stand, and oust the winner's](bugs/loser-of-a-claim-keeps-the-writes-made-on-its-version.md) |
+| 1 | wrong answer | [An entry that is listed as `lost-claim` turns into `expired` when somebody uses its key again, and an epoch makes that final](bugs/lost-claim-turns-into-expired-when-its-key-is-used-again.md) |
 | 1 | wrong answer | [A new disk that joined through a returning depot denied its own depot's write](bugs/new-disk-joins-through-a-laggard-and-denies-own-write.md) |
+| 1 | wrong answer | [One batch loses its claim, and 40 later writes that raced nothing are quarantined, because its increment happened to create the day's counter](bugs/one-lost-batch-fells-all-that-add-to-its-new-counter.md) |
+| 1 | wrong answer | [While one depot runs an older release, a returning depot's epoch still expires renewed holds, though it and the holder's depot are upgraded](bugs/one-older-depot-lets-an-epoch-expire-renewed-holds.md) |
+| 1 | wrong answer | [`outcome NAME overwrote` leaves out objects that the depot's values beat, and `kept` leaves out its counters](bugs/outcome-omits-what-a-depot-overwrote.md) |
+| 1 | wrong answer | [Once six depots have written one field in turn, with no race at all, an overwritten value comes back as a conflict, and no patch settles it](bugs/overwritten-value-returns-as-a-conflict.md) |
+| 1 | wrong answer | [A partial leaf makes a conditional write twice, if the client repeats it after the upstream's disk has been replaced](bugs/partial-leaf-counts-a-repeat-twice-if-its-upstream-lost-its-disk.md) |
+| 1 | wrong answer | [A partial leaf forgets a conditional write that it has acknowledged, and answers 404 for it as fresh, after a partition](bugs/partial-leaf-forgets-its-acknowledged-claim-in-a-partition.md) |
+| 1 | wrong answer | [A partial leaf, or a leaf's urgent prefix, judges a condition without the writes that it has just acknowledged](bugs/partial-leaf-judges-a-condition-without-its-own-writes.md) |
+| 1 | wrong answer | [A partial leaf that has lost a prefix lists deleted documents, overwritten values and a false quarantine entry under it](bugs/partial-leaf-lists-wrong-documents-under-a-prefix-it-has-lost.md) |
+| 1 | wrong answer | [One `tideline increment`, or one call of the Go client, counts twice and reports success](bugs/paused-client-counts-an-increment-twice.md) |
 | 1 | wrong answer | [Two depots both read their rival claims as final](bugs/provisional-claim-reads-as-final.md) |
+| 1 | wrong answer | [A put with no condition and no ttl gets the fields and the deadline of the document that its own client had deleted, and expires](bugs/put-gets-a-deleted-documents-fields-and-deadline.md) |
 | 1 | wrong answer | [A put that only respells a number can undo a final claim, a removal or a counter, and erase a conflict](bugs/put-that-respells-a-number-undoes-other-writes.md) |
+| 1 | wrong answer | [At a leaf with --urgent, a WAIT that runs out answers 0, though depots have all of its writes](bugs/redis-wait-answers-zero-at-a-leaf-with-urgent-keys.md) |
+| 1 | wrong answer | [A grant that a leaf confirmed with two copies is undone when the home's disk is replaced, and the key is granted again](bugs/reopened-zone-forgets-a-grant-that-a-leaf-holds.md) |
+| 1 | wrong answer | [Increments that every depot had seen reset count again, if a cut-off depot misses a renewal and sets the counter](bugs/reset-counter-comes-back-after-a-missed-renewal.md) |
+| 1 | wrong answer | [A restored only depot answers old values as fresh, and grants a taken crane again, while a linked leaf shows it a later epoch](bugs/restored-only-depot-says-fresh-behind-its-leaf.md) |
 | 1 | wrong answer | [The quarantine entry of a lost claim had values that nobody sent, and retrying it deleted data](bugs/retried-claim-writes-what-nobody-sent.md) |
+| 1 | wrong answer | [A document that was deleted before its deadline is listed as lapsed for good, and a retry by filter brings it back](bugs/retry-of-lapsed-values-brings-back-a-cancelled-booking.md) |
+| 1 | wrong answer | [Bringing an expired document back by the runbook gives it a value that had lost a race, and refuses the one that it showed](bugs/retry-of-lapsed-values-restores-the-value-that-had-lost.md) |
+| 1 | wrong answer | [A returning depot's epoch still expires a hold that the majority has renewed, if that depot made a plain write to the key while it was away](bugs/returning-depot-that-wrote-to-a-hold-still-expires-it.md) |
+| 1 | wrong answer | [An epoch that a returning depot proposes expires holds which the majority has been renewing all along](bugs/returning-depots-epoch-expires-renewed-holds.md) |
 | 1 | wrong answer | [Depots that returned together said that they were fresh before they had caught up](bugs/returning-region-says-fresh-while-behind.md) |
+| 1 | wrong answer | [Revert puts the backup's old value over a field in which the mistake beat another depot's good write, once that has moved to its depot's list](bugs/revert-overwrites-a-disputed-field-after-some-epochs.md) |
 | 1 | wrong answer | [One read showed part of each of two rival batches, while a peer's claims were being judged](bugs/rival-batches-both-show-in-part.md) |
 | 1 | wrong answer | [Putting a document back rewrote the fields that the client's JSON library spelt differently](bugs/saving-a-document-undoes-edits-to-non-ascii-fields.md) |
+| 1 | wrong answer | [After a set of 20.0 races an increment, the field shows the increment alone, or refuses all increments as "not a counter", even once it has been put as 20](bugs/set-with-a-point-jams-a-counter.md) |
 | 1 | wrong answer | [A value that its own depot had written over showed again at other depots, once that depot sifted its backlog](bugs/sift-brings-back-an-overwritten-value.md) |
+| 1 | wrong answer | [At a depot that is cut off, a sink whose table has a unique index leaves out each booking that takes a cancelled one's berth, for the whole outage](bugs/sink-at-a-cut-off-depot-leaves-out-a-rebooking.md) |
+| 1 | wrong answer | [A sink's row stays out of date for good, though the database allows the change](bugs/sink-never-makes-an-update-that-the-table-allows.md) |
+| 1 | wrong answer | [Two depots of one site stay current, with fresh answers and no alarm, while their only hub passes them no change](bugs/site-behind-a-fetching-hub-says-that-it-is-fresh.md) |
+| 1 | wrong answer | [A superseded value that two depots retry is two writes: it comes back after a client has removed it, or beats its replacement](bugs/superseded-value-retried-twice-comes-back-after-its-removal.md) |
+| 1 | wrong answer | [An import reads 12.500 (twelve and a half thousand) as 12.5 without a word, if tabs or bars set the cells apart](bugs/tab-separated-import-reads-thousands-as-fractions.md) |
+| 1 | wrong answer | [An import of a tab-separated file drops rows without a word, and gives one row another's number](bugs/tab-separated-import-swallows-rows-between-quote-marks.md) |
 | 1 | wrong answer | [One unreadable sector in the list of superseded values made reads leave out the depot's own writes](bugs/unreadable-sector-hides-superseded-values.md) |
+| 1 | wrong answer | [After a break of its link, a leaf's watch and live query keep an urgent key's old value for good](bugs/watch-at-an-urgent-leaf-keeps-an-old-document.md) |
+| 1 | wrong answer | [On a hung disk, watches and live queries fall silent and go on saying that they are not stale](bugs/watch-says-fresh-while-its-disk-hangs.md) |
+| 1 | wrong answer | [After its home has restarted during an outage, other depots show documents of a zone that the home never had, as final](bugs/zone-shows-a-final-document-that-its-home-never-had.md) |
+| 1 | security | [`token new` with `prefix = []` in its settings makes a token for every key](bugs/empty-prefix-setting-makes-a-token-for-every-key.md) |
+| 1 | security | [A leaf that has already refused a revoked token accepts it again, if it restarts with no link](bugs/leaf-honours-a-revoked-token-again-after-a-restart.md) |
+| 1 | security | [A leaf removes depots for good with `members remove --force`, though a leaf must refuse `members remove`](bugs/leaf-removes-a-depot-with-force.md) |
+| 1 | security | [A linked leaf goes on honouring a token that its own upstream has revoked, while that upstream is out of touch with a majority](bugs/linked-leaf-honours-a-token-that-its-upstream-revoked.md) |
+| 1 | security | [A depot whose certificate every depot knows to be revoked still gets writes, and a new admin token, into the swarm through a leaf](bugs/revoked-depot-writes-into-the-swarm-through-a-leaf.md) |
 | 1 | security | [A revoked token went on reading through its open watch](bugs/revoked-token-keeps-reading-through-its-watch.md) |
 | 1 | security | [A leaked credential could not be revoked until its depot had joined](bugs/unused-credential-cannot-be-revoked.md) |
+| 1 | crash or hang | [A depot deletes nothing of the fetches that newer epochs have overtaken. They fill its disk, and it then never rejoins by itself](bugs/broken-fetches-fill-the-disk-and-stop-a-rejoin.md) |
 | 1 | crash or hang | [Conditional writes to one busy document got slower with each, until a cut-off depot refused all writes](bugs/busy-document-with-claims-stops-a-cut-off-depot.md) |
+| 1 | crash or hang | [A command, or the Go client, takes two minutes to notice a paused node, and four to give up](bugs/command-waits-two-minutes-for-a-paused-node.md) |
 | 1 | crash or hang | [One conflict on a document with many fields stopped a returning depot's writes for a minute](bugs/conflict-on-a-wide-document-stalls-a-return.md) |
+| 1 | crash or hang | [Depots behind NAT never again dial their --peer once the hub that had that address has been removed](bugs/depot-never-dials-the-hub-that-replaced-a-removed-one.md) |
 | 1 | crash or hang | [On a disk that could make no new files, a node took writes into memory without bound](bugs/disk-out-of-inodes-exhausts-memory.md) |
+| 1 | crash or hang | [A key of a zone that is held, counted in and released costs its home more each time](bugs/hold-with-a-counter-gets-slower-in-a-zone.md) |
+| 1 | crash or hang | [A bug that is filed as fixed is back: with a hung disk, /metrics does not answer (D13; journal/bugs/hung-disk-hangs-writes-status-and-metrics.md)](bugs/hung-disk-hangs-metrics-again.md) |
+| 1 | crash or hang | [At a depot whose disk hangs, requests for another depot's zone, and the lists kept aside, get no answer for as long as the hang lasts](bugs/hung-disk-hangs-requests-for-other-depots-zones.md) |
+| 1 | crash or hang | [If the first call that meets a hung disk is a read, every write hangs with no answer, and the node says that all is well](bugs/hung-read-holds-every-write-with-no-alarm.md) |
 | 1 | crash or hang | [One large conditional patch was acknowledged, and then crashed its node at every start](bugs/large-conditional-patch-crashes-the-node-for-good.md) |
+| 1 | crash or hang | [After its link has stalled for two seconds, a leaf never gets another update, though the link is up and healthy](bugs/leaf-gets-no-more-updates-after-a-short-stall-of-its-link.md) |
+| 1 | crash or hang | [One depot of three with a full disk stops the healthy majority from compacting for five minutes, if over 4 KiB of documents have expired](bugs/one-full-disk-stops-compaction-once-documents-expire.md) |
 | 1 | crash or hang | [One large write could take a hub's depots offline, or never leave a depot on a thin uplink](bugs/one-large-write-wedges-slow-links.md) |
 | 1 | crash or hang | [One small query stopped all other scans for minutes, even after its client had gone](bugs/one-query-stops-all-scans.md) |
 | 1 | crash or hang | [One query of 62 KB, with only a read token, took a node past 4 GiB](bugs/one-query-takes-gigabytes.md) |
+| 1 | crash or hang | [A depot that takes a few large writes on a thin uplink stops the whole swarm's compaction until they have crossed](bugs/one-thin-uplink-holds-up-every-epoch.md) |
+| 1 | crash or hang | [A partial leaf that lacks over 32 MB of changes downloads the same 32 MB again and again, as fast as its link goes](bugs/partial-leaf-downloads-a-large-update-for-ever.md) |
+| 1 | crash or hang | [A node stops dialling a --peer for good once that name has led back to the node itself](bugs/peer-name-that-once-led-to-the-node-itself-is-never-dialled-again.md) |
 | 1 | crash or hang | [A cut-off depot that sent plain batches to a recently created document got slower with each, and refused writes within minutes](bugs/plain-batches-stop-a-cut-off-depot.md) |
+| 1 | crash or hang | [On a hung disk, Redis WAIT is never answered, whatever its timeout](bugs/redis-wait-hangs-on-a-hung-disk.md) |
+| 1 | crash or hang | [While some voters are away, a removal that takes the swarm's majority away gets 200 with no --force. If they are gone for good, so is compaction](bugs/removal-that-leaves-no-majority-is-allowed.md) |
 | 1 | crash or hang | [After a new disk and a restart, a swarm with every voter in touch never compacted again](bugs/replaced-disks-stop-compaction-for-good.md) |
 | 1 | crash or hang | [A depot on a very thin uplink could lose its links, and never get one back](bugs/thin-uplink-drowns-in-handshakes.md) |
 | 1 | crash or hang | [About three million claimed keys between two epochs took every node past 4 GiB, and again after each restart](bugs/undecided-claims-exhaust-every-nodes-memory.md) |
+| 1 | crash or hang | [A partial leaf with urgent prefixes never serves those keys again, once its certificate's prefixes have changed under them](bugs/urgent-keys-are-shut-for-good-after-a-change-of-prefixes.md) |
+| 1 | crash or hang | [After a short outage, clients that wait for copies keep their depot's writes from leaving it, for as long as they write](bugs/waiting-for-copies-stops-a-thin-uplink-for-good.md) |
+| 1 | crash or hang | [On a link of 40 kbit/s, a watch with documents is cut in the middle of a large one, each time, and so shows nothing more](bugs/watch-on-a-thin-link-never-gets-past-a-large-document.md) |
 | 1 | crash or hang | [After one conflict on a document with many fields, each read of it at the losing depot took half a minute](bugs/wide-document-with-superseded-values-hangs-reads.md) |
 | 1 | broken promise | [Builds that could not work together claimed the same versions, and no test noticed a change to the merge](bugs/builds-that-cannot-work-together-claim-one-version.md) |
 | 1 | broken promise | [A batch with a condition stood in part, if another depot deleted one of its documents](bugs/conditional-batch-stands-in-part.md) |
@@ -393,21 +495,32 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [Superseded values that only a backup has are dropped if it is restored at another depot](bugs/backups-unsent-superseded-values-are-dropped.md) |
 | 2 | lost data | [A retry by filter drops a value in favour of the one that it had replaced, if its writer's clock was behind](bugs/bulk-retry-drops-a-value-for-the-one-that-it-replaced.md) |
 | 2 | lost data | [A retry by filter wrote an older value over a newer one that had been retried before the older arrived](bugs/bulk-retry-erases-a-value-retried-earlier.md) |
+| 2 | lost data | [Carry-over keeps only one of a key's quarantine entries that have equal values, so confirmed increments are in no list](bugs/carry-over-drops-equal-quarantine-entries.md) |
+| 2 | lost data | [Carry-over lists none of a leaf's lapsed values if --from is a URL, and none that no epoch has taken yet if it is a backup](bugs/carry-over-leaves-out-lapsed-values.md) |
+| 2 | lost data | [If both sides of a fork made a conditional write on one version, and wrote equal values, carry-over drops the forked side's and lists nothing](bugs/carry-over-lets-two-claims-on-one-version-stand.md) |
+| 2 | lost data | [Carry-over writes over a field that the kept side has removed, and deletes a document that the kept side has changed in that way](bugs/carry-over-undoes-the-kept-sides-removal.md) |
 | 2 | lost data | [A depot whose clock stood still while it was off gives its writes too short a `ttl`](bugs/clock-that-stood-still-shortens-a-ttl.md) |
 | 2 | lost data | [A clock that was slow by under 30 s lost a write with a short `ttl`, with no alarm](bugs/clock-under-30-s-slow-loses-a-ttl-write.md) |
 | 2 | lost data | [Once a depot was closed, its superseded values were on one disk for good, and the list read as empty when that disk went](bugs/closed-depots-beaten-values-have-one-copy.md) |
+| 2 | lost data | [A depot that knows that its log has gone, and cannot make another, goes on acknowledging writes](bugs/depot-acknowledges-writes-after-its-folder-has-gone.md) |
 | 2 | lost data | [Five fast clocks of eleven destroy live documents, with every depot in touch](bugs/five-fast-clocks-of-eleven-destroy-live-documents.md) |
+| 2 | lost data | [A write that damage took at its depot, and that a returning depot still holds, ends neither shown nor listed](bugs/given-up-write-is-dropped-behind-a-claim-that-loses.md) |
 | 2 | lost data | [A hole in the middle of the log hid the loss of its last writes](bugs/hole-in-the-log-hides-the-loss-of-its-end.md) |
 | 2 | lost data | [A depot dropped its copy of another's superseded values by its own `--keep-superseded`, and the owner never sent them again](bugs/keeper-drops-its-copy-by-its-own-setting.md) |
+| 2 | lost data | [After a take-over, a late grant is neither counted nor quarantined if the successor's document happens to read the same](bugs/late-grants-vanish-if-the-successor-granted-the-same.md) |
+| 2 | lost data | [After a refound, a partial leaf that is one epoch ahead of the surviving depots can neither follow nor refound, so its acknowledged writes never land](bugs/leaf-on-a-later-epoch-can-never-follow-a-refound.md) |
+| 2 | lost data | [The leaves of a swarm that is restored to an earlier epoch send no writes, and raise no alarm](bugs/leaves-of-a-restored-depot-are-stranded-with-no-alarm.md) |
 | 2 | lost data | [A swarm's only depot lost every document to one bad sector in its snapshot's index](bugs/lone-depot-loses-everything-with-its-index.md) |
 | 2 | lost data | [A swarm's only depot lost acknowledged writes to one flipped bit in its snapshot](bugs/lone-depot-loses-writes-to-one-flipped-bit.md) |
 | 2 | lost data | [Writes that the disk could not read for over fifteen seconds were given up, and did not come back when it could](bugs/long-read-error-loses-sound-writes.md) |
 | 2 | lost data | [A conditional write that lost was listed without its removal of a counter, so a retry left the counter in place](bugs/losing-write-omits-the-counter-that-it-removed.md) |
 | 2 | lost data | [One bad bit in an old table made a depot throw away its sound later tables](bugs/one-bad-bit-discards-sound-last-copies.md) |
 | 2 | lost data | [A depot whose clock is right takes the time of two slow neighbours, and is sure of it](bugs/outvoted-depot-is-sure-of-a-slow-time.md) |
+| 2 | lost data | [A read error that passes destroys, for good, all the lapsed values that an epoch took at a depot which is the whole swarm](bugs/passing-read-error-destroys-a-lone-depots-lapsed-values.md) |
 | 2 | lost data | [A postponed deadline lets expiry take writes that were made in sight of a longer one](bugs/postponement-makes-later-writes-due.md) |
 | 2 | lost data | [Behind a proxy that redirected, the Go client and the command line reported writes that were never made](bugs/redirect-turns-a-write-into-a-read-that-succeeds.md) |
 | 2 | lost data | [A removed depot that returned under a new name set its own superseded values aside, and no node listed them any more](bugs/renamed-depot-hides-its-superseded-values.md) |
+| 2 | lost data | [A removed ship that is given a new name, as its alarm says, never hands in another write, if it is partial or they are urgent](bugs/renamed-leaf-can-never-hand-in-its-partial-or-urgent-writes.md) |
 | 2 | lost data | [Renewing or deleting a document erases the entry of an expired creation that had merged with it](bugs/renewal-erases-the-listed-half-of-a-document.md) |
 | 2 | lost data | [After a restore, the writes that only the backup had were in one file, were not counted as unshared, and could be lost with no report](bugs/restored-writes-are-neither-counted-nor-protected.md) |
 | 2 | lost data | [To "restore" a lost delete from `outcome`, or from the console's Outcome page, deleted the live document](bugs/restoring-a-lost-value-from-the-outcome-deletes-the-document.md) |
@@ -423,24 +536,35 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A slow batch was acknowledged and never showed, if damage or an epoch had taken its document meanwhile](bugs/slow-write-edits-a-document-that-has-gone.md) |
 | 2 | lost data | [A slow batch set its deadlines by a clock that had been corrected meanwhile, and nothing postponed them](bugs/slow-write-keeps-a-corrected-clock.md) |
 | 2 | lost data | [An epoch at a sole voter whose clock was ahead deleted every document whose deadline that clock had passed](bugs/sole-voter-with-a-fast-clock-expires-live-documents.md) |
+| 2 | lost data | [`status --wait` returns at a depot that holds the only copy of a write, and replacing its disk then destroys that write](bugs/status-wait-passes-the-only-copy-of-a-given-up-write.md) |
 | 2 | lost data | [Two fast clocks of five destroy live documents everywhere, once two right depots are offline](bugs/two-fast-clocks-of-five-destroy-live-documents.md) |
 | 2 | lost data | [Two fast clocks of five hide live documents and free a live hold, while two right depots are offline](bugs/two-fast-clocks-of-five-free-a-live-hold.md) |
 | 2 | lost data | [In two rare races, an acknowledged value ended up neither shown nor listed](bugs/value-vanishes-from-the-quarantine.md) |
 | 2 | lost data | [A deadline from a slow clock is never postponed if a later verdict brings it back into force](bugs/verdict-brings-back-a-slow-deadline.md) |
+| 2 | lost data | [Half way through an upgrade, `members vouch --all` vouches for a depot that was restored from a backup, and the swarm forks](bugs/vouch-all-forks-the-swarm-during-an-upgrade.md) |
 | 2 | lost data | [A damaged depot gave up a write that then reached another depot, and the replicas differed](bugs/write-given-up-though-a-depot-holds-it.md) |
 | 2 | lost data | [A write that raced a deadline vanished by the deadline of a claim that lost](bugs/write-vanishes-by-a-lost-claims-deadline.md) |
+| 2 | lost data | [A write is answered 200 with copies 5 while its value is on two disks, and the loss of those two loses it for good](bugs/write-with-five-copies-is-lost-with-two-disks.md) |
 | 2 | wrong answer | [A busy document's cached form could give another read, or another write, than the whole document](bugs/cached-document-differs-from-the-whole-one.md) |
+| 2 | wrong answer | [Carry-over creates again, as a bare counter, a document that a client of the kept side deletes while it runs](bugs/carry-over-brings-back-a-document-deleted-meanwhile.md) |
+| 2 | wrong answer | [With --base, carry-over adds half of a forked side's increments to a counter, if they sum to nothing across some epochs](bugs/carry-over-miscounts-a-counter-that-came-back.md) |
 | 2 | wrong answer | [A node showed changes that needed a long judgement, but did not pass them on if their sender had gone](bugs/changes-judged-in-a-job-are-not-passed-on.md) |
 | 2 | wrong answer | [A claim on an expired document lost at once, to a renewal that its own depot had seen deleted](bugs/claim-falls-to-a-renewal-that-was-deleted.md) |
 | 2 | wrong answer | [A claim from a depot whose clock is ahead displaces a final hold that has not expired, until the next epoch](bugs/claim-from-a-fast-clock-displaces-a-live-hold.md) |
 | 2 | wrong answer | [A claim on an empty key was acknowledged, and lost at once to a creation that had gone](bugs/claim-is-acknowledged-and-lost-to-a-creation-that-is-gone.md) |
 | 2 | wrong answer | [A claim on two fields was acknowledged and lost at once, if another depot's clock was slightly slow](bugs/claim-on-two-fields-is-acknowledged-and-lost.md) |
 | 2 | wrong answer | [A claim on an empty key lost, though nobody else wanted the key](bugs/claim-with-no-rival-loses.md) |
+| 2 | wrong answer | [The Go client and the commands report a plain 401 for a write that was made](bugs/client-reports-a-refusal-for-a-write-that-was-made.md) |
 | 2 | wrong answer | [A clock that was fast by under 30 s took a live, final hold, with no alarm](bugs/clock-under-30-s-fast-takes-a-live-hold.md) |
 | 2 | wrong answer | [A batch on a wide document could answer with another document's version, or merge otherwise than its edits in turn](bugs/combined-batch-answers-with-another-version.md) |
 | 2 | wrong answer | [In two corners, a compaction changed what a document showed](bugs/compaction-changes-a-document.md) |
 | 2 | wrong answer | [A compaction changes which of two values shows, after both were retried by filter](bugs/compaction-changes-a-value-that-was-retried-in-bulk.md) |
+| 2 | wrong answer | [A document's link to its quarantine entries also lists other keys'](bugs/console-leads-from-a-key-to-other-keys-entries.md) |
+| 2 | wrong answer | [The console says "No entry matches" of values that other depots keep aside](bugs/console-lists-only-its-own-depots-kept-values.md) |
+| 2 | wrong answer | [The console's retry of two lapsed values of one key leaves the older](bugs/console-restores-the-older-of-two-lapsed-values.md) |
+| 2 | wrong answer | [The console says that an epoch holds a document which only its home has](bugs/console-says-that-an-epoch-holds-a-grant.md) |
 | 2 | wrong answer | [A depot started from a copy of a failing disk showed a refused write in place of an acknowledged one](bugs/copy-of-a-failing-disk-splits-the-replicas.md) |
+| 2 | wrong answer | [If damage takes lapsed values at a swarm's only depot, its list passes for whole](bugs/damaged-spool-leaves-a-lone-depots-list-short.md) |
 | 2 | wrong answer | [If two depots retry one entry, what the second depot then deletes, removes or resets comes back](bugs/delete-after-a-double-retry-is-undone.md) |
 | 2 | wrong answer | [A delete brought back, for good, values that had expired](bugs/delete-brings-back-an-expired-creation.md) |
 | 2 | wrong answer | [A deleted document stays if two depots had retried it, and a conditional batch has edited the other's copy](bugs/delete-misses-a-twin-that-a-batch-edited.md) |
@@ -452,39 +576,57 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [An epoch could undo an acknowledged retry, and list its entry again, if it held the discard of the creation that the entry built on](bugs/epoch-undoes-a-retry-after-a-sibling-was-discarded.md) |
 | 2 | wrong answer | [An epoch undoes the retry of a conditional edit that raced a delete or a deadline](bugs/epoch-undoes-the-retry-of-a-conditional-edit.md) |
 | 2 | wrong answer | [Increments that had rightly expired were listed in the quarantine](bugs/expired-increments-come-back-in-the-quarantine.md) |
+| 2 | wrong answer | [When a client removes a field, the change feed gives an old value for it, which no read shows, and keeps to it](bugs/feed-gives-a-withdrawn-value-for-a-removed-field.md) |
 | 2 | wrong answer | [A value that was retried twice shows again, if the document in which a client removed it loses](bugs/first-retry-outlives-a-put-over-the-second.md) |
 | 2 | wrong answer | [An epoch can take an `expired` entry out of the quarantine, or add one, when the deadline that it went by was another creation's](bugs/fold-changes-a-cleared-creations-deadline.md) |
 | 2 | wrong answer | [After an epoch, a replaced set of a counter acted as a removal, or brought increments back](bugs/fold-revives-a-replaced-set-of-a-counter.md) |
 | 2 | wrong answer | [An epoch brought back a counter that had been removed, after its depot's clock went back](bugs/fold-undoes-a-removal-after-a-clock-went-back.md) |
 | 2 | wrong answer | [Two current depots differ in a write that one of them gave up, for as long as the swarm cannot compact](bugs/given-up-write-splits-a-swarm-that-cannot-compact.md) |
 | 2 | wrong answer | [In a batch from the Go client, the empty version of an absent document makes the write unconditional](bugs/go-batch-drops-an-empty-condition.md) |
+| 2 | wrong answer | [The Go client reports home_unreachable, "nothing happened", for a write that the home has granted](bugs/go-client-says-nothing-happened-of-a-granted-write.md) |
+| 2 | wrong answer | [A holder that follows the guide does not learn that a cut-off depot has taken its renewed hold](bugs/guides-holder-misses-a-hold-that-was-taken-for-expired.md) |
+| 2 | wrong answer | [A copy that is kept by the guide's JavaScript has rows that stay wrong](bugs/guides-watch-leaves-rows-wrong.md) |
+| 2 | wrong answer | [A winner that follows the guide concludes that it lost, from another key's entry](bugs/guides-winner-concludes-that-it-lost.md) |
 | 2 | wrong answer | [A hold that had been replaced twice came back, and ousted one part of a conditional batch](bugs/hold-cleared-long-before-ousts-part-of-a-batch.md) |
+| 2 | wrong answer | [A depot that gets grants of a zone before the record of their term shows them, but its index and its feed never do](bugs/index-and-feed-miss-grants-of-a-new-term.md) |
 | 2 | wrong answer | [A claim that had lost to a late rival could go on showing at one node](bugs/late-rival-leaves-a-claim-standing-at-one-node.md) |
 | 2 | wrong answer | [New depots that were cut off from every voter said that they were fresh](bugs/newcomers-cut-off-from-every-voter-say-fresh.md) |
 | 2 | wrong answer | [A depot that has yet to be upgraded can show an offline, upgraded depot's superseded values as they were at its upgrade](bugs/old-release-shows-an-upgraded-depots-earlier-list.md) |
+| 2 | wrong answer | [Opening a zone after the upgrade tears conditional batches that 450e2491 had taken: a booking stands without its hold, and a hold without its booking](bugs/opening-a-zone-tears-an-absent-depots-batch.md) |
+| 2 | wrong answer | [A depot whose whole disk is put back and a laggard make a majority, and say that an old epoch is fresh](bugs/plain-copy-and-a-laggard-say-fresh.md) |
 | 2 | wrong answer | [Postponing a deadline after a restart quarantines the depot's own batch, and all that was built on it](bugs/postponement-fells-its-own-batch.md) |
+| 2 | wrong answer | [A home whose machine is put back from a snapshot grants a key twice, both as final](bugs/put-back-home-grants-a-key-twice.md) |
+| 2 | wrong answer | [A leaf whose own zone is urgent grants a key twice after its machine is put back, though the operator has deleted `origin`](bugs/put-back-ship-grants-twice-though-origin-was-deleted.md) |
 | 2 | wrong answer | [A put that gave a number other digits is acknowledged, and the old digits stay](bugs/put-keeps-the-old-digits-of-a-number.md) |
 | 2 | wrong answer | [With no restart, `Tideline-After` showed half of a put, and showed a document that the client had deleted](bugs/put-that-leans-on-a-third-depot-is-shown-in-part.md) |
 | 2 | wrong answer | [A deleted counter's quarantine entry had increments that the delete had seen](bugs/quarantine-lists-increments-that-the-delete-saw.md) |
+| 2 | wrong answer | [A quarantined increment looks like a value that a retry would set](bugs/quarantined-increment-looks-like-a-value.md) |
 | 2 | wrong answer | [`Tideline-After` answered without the write, if that rested on a transaction which an epoch had left waiting](bugs/read-after-a-write-misses-a-folded-transaction.md) |
 | 2 | wrong answer | [Retrying the increments of a write that had been given up could count them twice](bugs/recovered-increments-count-twice.md) |
 | 2 | wrong answer | [After a restart, Redis `WAIT` reported copies of this node's writes that no other depot had](bugs/redis-wait-counts-copies-that-do-not-exist.md) |
+| 2 | wrong answer | [After `refound` on a copy of a home's folder, the zone stays open, and a key that is held is granted again](bugs/refound-on-a-copied-folder-grants-a-key-twice.md) |
 | 2 | wrong answer | [A refused write that was repeated under its idempotency key could count twice, if a node was started from a copy of the failing disk](bugs/refused-write-from-a-copy-counts-twice.md) |
 | 2 | wrong answer | [A retried value that a client has removed comes back if the retry falls](bugs/removal-is-undone-when-its-retry-falls.md) |
 | 2 | wrong answer | [A removed counter came back for a while, if one clock was a few seconds off](bugs/removed-counter-comes-back-for-a-while.md) |
 | 2 | wrong answer | [A value that a client has removed comes back, if another depot had retried it and the original then loses](bugs/removed-value-comes-back-with-its-retry.md) |
 | 2 | wrong answer | [A renewal in a batch loses to a claim on the expired hold, which then loses too](bugs/renewal-loses-to-a-takeover-that-loses.md) |
 | 2 | wrong answer | [A renewal in a batch lost to a claim on the expired hold, though that claim could not stand](bugs/renewal-loses-to-a-takeover-that-met-a-final-claim.md) |
+| 2 | wrong answer | [A write to a key under @home/ that is sent again across the upgrade takes effect twice](bugs/repeated-write-counts-twice-once-its-zone-is-opened.md) |
 | 2 | wrong answer | [Replicas with the same changes disagreed on a batch until the next epoch, if a retry reached one after the batch](bugs/replicas-disagree-on-a-batch-if-a-retry-arrives-after-it.md) |
 | 2 | wrong answer | [A restart forgot that the clock was 6 to 30 s off, so a depot freed its own live hold](bugs/restart-forgets-a-small-clock-error-and-frees-a-hold.md) |
 | 2 | wrong answer | [Restoring a depot from a backup brings back its superseded values that were since discarded, retried or written over](bugs/restore-brings-back-settled-superseded-values.md) |
+| 2 | wrong answer | [A depot that is restored after a homecoming lists values that never lost, and not the one that did](bugs/restored-depot-lists-the-wrong-values-after-a-homecoming.md) |
 | 2 | wrong answer | [A restored depot and a laggard made a majority, and said that an old epoch was fresh](bugs/restored-disk-and-a-laggard-call-themselves-current.md) |
 | 2 | wrong answer | [Restoring a backup to recover a lost write left the replicas different, and the next epoch dropped the write again](bugs/restoring-a-lost-write-splits-the-replicas.md) |
+| 2 | wrong answer | [A zone's late grant is quarantined without its ttl, so its retry makes a hold that never expires](bugs/retried-hold-in-a-zone-never-expires.md) |
 | 2 | wrong answer | [An increment that was retried was listed again, and a second retry counted it twice](bugs/retried-increment-counts-twice.md) |
+| 2 | wrong answer | [The retry of a quarantined increment in a zone sets the field to the amount](bugs/retried-increment-in-a-zone-sets-the-field.md) |
 | 2 | wrong answer | [A retry of a quarantine entry ignored its condition, and so replaced a final claim](bugs/retry-of-an-entry-ignores-its-condition.md) |
 | 2 | wrong answer | [After a short outage, a depot that knew it was offline says that it is fresh before it has caught up](bugs/returning-depot-takes-a-proof-from-one-that-missed-the-cut.md) |
+| 2 | wrong answer | [Scans, queries and exports give -5 for a counter that a read gives as 115, on every node and for good](bugs/scan-and-export-drop-the-base-of-a-long-number.md) |
 | 2 | wrong answer | [A scan or a query of a document with very many recent changes left out its long values](bugs/scan-of-a-wide-document-drops-its-long-values.md) |
 | 2 | wrong answer | [After one bad block, a current depot left its own write out of scans, and listed it nowhere](bugs/scan-omits-own-write-after-one-bad-block.md) |
+| 2 | wrong answer | [After a swap of unique values, the sink leaves both rows with the document {} for good, and says nothing](bugs/sink-leaves-swapped-rows-empty.md) |
 | 2 | wrong answer | [A compaction on a slow link failed with `no_quorum`, and an alarm blamed sound disks](bugs/slow-candidate-is-reported-as-no-quorum.md) |
 | 2 | wrong answer | [A few depots whose clocks are slow together make honest claims lose everywhere](bugs/slow-depots-rebut-honest-claims.md) |
 | 2 | wrong answer | [One voter's slow clock made the earlier of two other depots' writes win](bugs/slow-voter-makes-the-earlier-write-win.md) |
@@ -493,11 +635,16 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A read with `Tideline-After` answered 200 without the write that it was told to wait for](bugs/tideline-after-answers-without-the-write.md) |
 | 2 | wrong answer | [`tideline_changes_unshared` and a plain status leave out a write whose only other copy has been lost](bugs/unshared-count-trusts-a-disk-that-has-gone.md) |
 | 2 | wrong answer | [Two depots with the same writes give a batch different verdicts, after a deadline has been renewed](bugs/verdict-depends-on-which-deadlines-a-replay-met.md) |
+| 2 | wrong answer | [At a leaf, a change feed with both kinds of key lacks the leaf's own urgent writes for a whole pace](bugs/wider-feed-lacks-a-leafs-own-urgent-writes.md) |
 | 2 | wrong answer | [`Tideline-After` showed a removed value in place of the write, or left out an object that a patch had asked for](bugs/write-is-hidden-by-a-value-that-was-removed.md) |
 | 2 | wrong answer | [Writes that raced nothing were quarantined, if an epoch lacked one earlier write](bugs/write-that-raced-nothing-is-quarantined.md) |
 | 2 | wrong answer | [After three creations with different deadlines, a key reads as absent and a plain write to it is at once listed as expired](bugs/writes-to-an-expired-key-are-listed-at-once.md) |
+| 2 | security | [The value of a late grant stays in every new backup for good, though its entry was discarded and its document deleted](bugs/late-grant-stays-in-backups-for-good.md) |
 | 2 | security | [A request that was begun before its token was revoked could still take effect](bugs/request-outlives-its-revoked-token.md) |
+| 2 | security | [A write that waits for a zone's home is sent again, and granted, long after its token has been revoked](bugs/revoked-token-is-granted-a-write-that-waited-for-its-home.md) |
 | 2 | security | [A revoked token goes on working at a depot that is in touch, if its disk is nearly full](bugs/revoked-token-works-at-a-depot-whose-disk-is-nearly-full.md) |
+| 2 | security | [The sink prints its PostgreSQL password in an error, if libpq's keywords are written with spaces around the equals sign](bugs/sink-prints-its-database-password.md) |
+| 2 | security | [`watch --docs` and `changes` print a document's control characters raw, so a stored value can command an operator's terminal](bugs/stored-value-commands-the-operators-terminal.md) |
 | 2 | security | [An upgrade by export lets a revoked credential in again](bugs/upgrade-by-export-readmits-a-revoked-credential.md) |
 | 2 | crash or hang | [One batch of small patches to a wide document can stop every write at its depot for seconds, or be refused](bugs/batch-on-a-wide-document-stops-all-writes.md) |
 | 2 | crash or hang | [The first claim on a document that a plain put created goes through every claim that its key has had](bugs/claim-on-a-plain-creation-looks-at-every-earlier-claim.md) |
@@ -510,6 +657,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [A depot that had forked turned clients away for good, so its writes could not be exported](bugs/forked-depot-cannot-be-opened.md) |
 | 2 | crash or hang | [When a disk hung, writes waited for ever, and the status and the metrics never answered](bugs/hung-disk-hangs-writes-status-and-metrics.md) |
 | 2 | crash or hang | [A new disk waited for its depot's writes at a stuck neighbour, with no alarm and no way in](bugs/join-waits-in-silence-for-a-stuck-depot.md) |
+| 2 | crash or hang | [Nine depots behind one NAT keep to a hub whose disk is full, and never dial the healthy one, so no change crosses again](bugs/large-site-never-leaves-a-hub-whose-disk-is-full.md) |
+| 2 | crash or hang | [If the disk of the depot that leads a homecoming hangs, every returning depot stays stale, and its writes stay hidden, for five minutes](bugs/one-hung-disk-holds-a-homecoming-for-five-minutes.md) |
 | 2 | crash or hang | [One odd document stopped the SQLite sink for good](bugs/one-odd-document-stops-the-sqlite-sink.md) |
 | 2 | crash or hang | [One file that would not open kept a node from starting](bugs/one-unopenable-file-stops-the-node.md) |
 | 2 | crash or hang | [A read error on the index or a table, during a start, kept a depot from serving until it was restarted](bugs/passing-read-error-keeps-a-depot-down.md) |
@@ -527,29 +676,48 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [One stalled write to a scratch file stops all reads and writes, and the disk is not reported as hung](bugs/stalled-scratch-file-stops-reads-and-writes.md) |
 | 2 | crash or hang | [A depot that was behind with other depots' claims gave no answer to `/v1/status` or `/metrics`](bugs/status-gets-no-answer-from-a-busy-depot.md) |
 | 2 | crash or hang | [A depot's superseded values could fill a thin uplink for minutes, and not reach their keeper](bugs/superseded-values-never-cross-a-thin-uplink.md) |
+| 2 | crash or hang | [Two depots that restart on each other's addresses never dial each other, though --peer is right at both](bugs/two-depots-that-swap-addresses-never-meet.md) |
 | 2 | crash or hang | [Word of a higher epoch that nobody held was never forgotten, and kept the swarm from converging](bugs/word-of-a-vanished-epoch-wedges-the-swarm.md) |
+| 2 | crash or hang | [If the old home's disk is lost during a move, the zone can stay closed for ever. No command opens it](bugs/zone-stays-closed-for-ever-after-a-move.md) |
 | 2 | broken promise | [A cut-off depot's batch is quarantined with no rival, if a document that it touched expires before it returns](bugs/batch-falls-because-its-hold-expired-later.md) |
 | 2 | broken promise | [A claim stood beside the renewal of a hold that it had seen lose, and that batch stood in part](bugs/claim-passes-a-lost-hold-that-comes-back.md) |
 | 2 | broken promise | [A delete with a condition takes one document from a batch that is already final, though it had not seen that batch](bugs/conditional-delete-tears-a-final-batch.md) |
+| 2 | broken promise | [The console can no longer settle a conflict in a document whose other fields keep changing](bugs/console-cannot-settle-a-conflict-in-a-busy-document.md) |
 | 2 | broken promise | [During a checkpoint a depot reported a copy that it had not synced, so `?copies=2` could answer 200 with one durable copy](bugs/copies-are-counted-before-their-fsync.md) |
+| 2 | broken promise | [A CSV record whose key is spelt like its column's name is now refused with no way round, or dropped in silence](bugs/csv-import-takes-a-record-for-a-header.md) |
+| 2 | broken promise | [A valid CSV file is refused if a column's heading has a line break, and the message blames a fault that it does not have](bugs/csv-with-a-wrapped-heading-is-refused.md) |
 | 2 | broken promise | [Converged depots' digests never agree while documents are expiring](bugs/digests-never-agree-while-documents-expire.md) |
 | 2 | broken promise | [A write made in sight of a deadline is quarantined, if an epoch expires its document before it arrives](bugs/due-write-from-an-absent-depot-is-listed.md) |
+| 2 | broken promise | [`tideline export --from BACKUP | head` leaves the whole backup unpacked in the temporary folder, each time](bugs/export-from-a-backup-leaves-it-unpacked.md) |
+| 2 | broken promise | [An export can no longer be imported if one large document has many characters from U+007F to U+009F](bugs/export-with-escaped-controls-cannot-be-imported.md) |
 | 2 | broken promise | [A depot with a failing disk stopped answering reads when a copy of that disk joined the swarm](bugs/failing-disk-is-taken-for-an-old-copy.md) |
+| 2 | broken promise | [While a depot's disk fails to open files, its change feed answers 500 `internal`, though reads and scans go on](bugs/feed-answers-500-on-a-failing-disk.md) |
 | 2 | broken promise | [A node that restarted on a full disk refused scans, and every document with a superseded value](bugs/full-disk-restart-refuses-scans.md) |
+| 2 | broken promise | [At a leaf with --urgent, a sound file cannot be imported, and part of it is written](bugs/import-at-an-urgent-leaf-stops-halfway.md) |
+| 2 | broken promise | [An import makes a hold that never expires out of "ttl": "" or null](bugs/import-takes-an-empty-ttl-for-no-deadline.md) |
 | 2 | broken promise | [A late claim on an expired hold ousted claims that were made before it](bugs/later-claim-on-an-expired-hold-wins.md) |
+| 2 | broken promise | [TIDELINE_URGENT=order/,hold/ makes neither prefix urgent, and nothing says so](bugs/list-in-a-variable-is-taken-for-one-prefix.md) |
 | 2 | broken promise | [One flipped bit in the snapshot's index made a cut-off depot refuse everything](bugs/one-bad-bit-in-the-index-stops-a-cut-off-depot.md) |
 | 2 | broken promise | [One superseded value that did not compress stopped its depot's list from being copied or read elsewhere, with no alarm](bugs/one-large-beaten-value-blocks-the-whole-list.md) |
+| 2 | broken promise | [One batch that loses can take with it every later batch that deleted the same key, once there are over 32](bugs/one-lost-batch-fells-all-later-ones-that-delete-its-key.md) |
 | 2 | broken promise | [One odd document stopped the PostgreSQL sink for good](bugs/one-odd-document-stops-the-postgresql-sink.md) |
+| 2 | broken promise | [At a partial leaf, a retry or discard of a lapsed value hangs for 20 s, and the retry is then made, where 403 is promised](bugs/partial-leaf-retries-a-lapsed-value-after-20-s.md) |
+| 2 | broken promise | [On a link of 1 Mbit/s, a transaction that reads ten large documents is cut off each time](bugs/redis-drops-a-client-that-is-still-reading.md) |
+| 2 | broken promise | [`EXPIREAT key 9999999999`, a common way to say "not for a long time", is refused](bugs/redis-refuses-a-far-expireat.md) |
 | 2 | broken promise | [A refused write that took effect later could stay on its own depot, which called itself current](bugs/refused-write-of-a-replaced-writer-is-never-sent.md) |
 | 2 | broken promise | [A rejoining depot refused writes and scans with 503 when its clients sent a burst](bugs/rejoining-depot-refuses-a-burst-of-clients.md) |
 | 2 | broken promise | [In two cases a returning depot's claims were judged while every client of the node waited](bugs/returning-claims-are-judged-under-the-clients-lock.md) |
 | 2 | broken promise | [A returning site with two nodes could take minutes to dial the hub that it was given](bugs/returning-depot-takes-minutes-to-find-the-hub.md) |
 | 2 | broken promise | [A batch with a condition was torn if it shared an fsync with the write that created its document](bugs/shared-fsync-tears-a-conditional-batch.md) |
+| 2 | broken promise | [A healthy leaf whose own zone is urgent has the alarm home_closed for good](bugs/ship-with-an-urgent-zone-says-that-it-is-closed.md) |
 | 2 | broken promise | [After damage to a few writes, a depot's later writes stayed hidden for as long as any one depot was away](bugs/sound-writes-wait-for-every-depot.md) |
+| 2 | broken promise | [At a leaf whose budget is spent, adding an urgent prefix shuts all urgent keys, for reads and writes, until the next month](bugs/spent-budget-shuts-urgent-keys-after-one-more-is-added.md) |
 | 2 | broken promise | [A claim from a cut-off depot undid a final claim, by giving the document a time to live](bugs/stale-claim-with-a-ttl-undoes-a-final-claim.md) |
 | 2 | broken promise | [A swap that came during a long judgement stopped the loop until that ended](bugs/swap-stops-the-loop-during-a-judgement.md) |
 | 2 | broken promise | [A returning depot filled its thin uplink with its list of tokens, and did not catch up](bugs/token-check-fills-a-thin-uplink.md) |
 | 2 | broken promise | [One unreadable sector stopped the change feed for good, with no alarm](bugs/unreadable-sector-stops-the-change-feed.md) |
+| 2 | broken promise | [While its only hub fetches an epoch, none of a depot's writes leave it, and no node raises any alarm](bugs/writes-wait-behind-a-fetching-hub-with-no-alarm.md) |
+| 2 | broken promise | [A zone that is moved to a linked leaf takes no writes from any depot until that leaf's next update, which may be a day off](bugs/zone-moved-to-a-leaf-is-shut-for-its-pace.md) |
 | 3 | lost data | [A retry by filter can replace increments that were retried earlier, though the set that it writes had not seen them](bugs/bulk-retry-drops-increments-that-a-late-set-had-not-seen.md) |
 | 3 | lost data | [Saving a document in the console moved its deadline by the error of the browser's clock, and could destroy it](bugs/console-save-ends-a-ttl-by-the-browsers-clock.md) |
 | 3 | lost data | [A delete takes the values of a cleared creation, though another depot had renewed it](bugs/delete-takes-a-cleared-value-that-another-depot-renewed.md) |
@@ -557,6 +725,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [An epoch can list a fallen retry, or drop its entry, though nothing has happened to it](bugs/fold-lists-or-drops-a-fallen-retry.md) |
 | 3 | lost data | [A retry of an orphan vanishes if another depot discards the entry, and an epoch forgets that before the retry arrives](bugs/forgotten-discard-undoes-a-late-retry.md) |
 | 3 | lost data | [The runbook for a fork rounds large numbers, misses changes to them, and can delete the wrong document](bugs/fork-runbook-alters-numbers-and-deletes-other-keys.md) |
+| 3 | lost data | [A leaf deletes its unsent urgent writes, if both copies of `urgent/share` are missing](bugs/lane-is-deleted-with-its-writes-if-its-share-is-lost.md) |
 | 3 | lost data | [A lone depot with a slow clock that is killed just after an epoch loses its last writes with a `ttl`](bugs/lone-depot-killed-after-an-epoch-loses-a-ttl-write.md) |
 | 3 | lost data | [A swarm of one depot loses its writes with a `ttl` when its slow clock is set](bugs/lone-depot-whose-clock-is-set-shortens-a-ttl.md) |
 | 3 | lost data | [A retry can vanish if another depot retried a part of its entry and discarded the rest](bugs/longer-retry-falls-to-a-shorter-one.md) |
@@ -587,6 +756,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A busy counter with a time to live leaves an empty quarantine entry](bugs/busy-counter-leaves-an-empty-quarantine-entry.md) |
 | 3 | wrong answer | [A cut-off depot whose slow clock is set reads its own live documents as absent until it meets the others](bugs/clock-set-while-cut-off-hides-live-documents.md) |
 | 3 | wrong answer | [A list of superseded values could be confirmed as copied by an answer from before its keeper lost it](bugs/confirmation-goes-by-an-answer-on-its-way.md) |
+| 3 | wrong answer | [With over 1,000 entries, the console shows none for a later prefix, yet offers to discard them](bugs/console-offers-to-discard-entries-that-it-does-not-show.md) |
+| 3 | wrong answer | [An upstream goes on giving a cut-off leaf's view the age that the leaf last reported](bugs/cut-off-leafs-age-never-grows-at-its-upstream.md) |
 | 3 | wrong answer | [A delete that arrives ahead of the retry that it took leaves another depot's restored document empty](bugs/delete-empties-a-twin-before-it-can-end-it.md) |
 | 3 | wrong answer | [A delete can leave an empty document showing at its own depot, after retries beside a slow clock](bugs/delete-leaves-an-empty-document-beside-a-slow-clock.md) |
 | 3 | wrong answer | [A sink's table that is emptied with `DELETE` while documents change does not get its rows back](bugs/delete-of-all-rows-races-the-sink.md) |
@@ -702,6 +873,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bugs/a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |
 | 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bugs/background-check-reads-the-cache-and-not-the-disk.md) |
 | 3 | broken promise | [A batch with a condition was quarantined at once, for a delete that its own depot had already seen](bugs/batch-falls-to-a-delete-of-a-forgotten-retry.md) |
+| 3 | broken promise | [A batch with a condition falls with a delete that only hid a later deadline](bugs/batch-falls-with-a-delete-that-hid-a-later-deadline.md) |
 | 3 | broken promise | [A large batch with a long `Tideline-After` took 17 s of processor time](bugs/batch-looks-for-each-write-under-each-key.md) |
 | 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bugs/batch-yields-to-a-takeover-that-it-saw-lose.md) |
 | 3 | broken promise | [A browser's watch ended for good if it reconnected while its node was joining](bugs/browser-watch-ends-for-good-while-a-node-joins.md) |
@@ -712,26 +884,39 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A closed depot's empty list of superseded values got 503 for ever](bugs/closed-depots-empty-list-is-refused-for-ever.md) |
 | 3 | broken promise | [A batch on a wide document passed for a single edit, and could be listed as part of an earlier claim](bugs/combined-edits-change-a-quarantine-entry.md) |
 | 3 | broken promise | [A delete with a condition takes one document from a final batch, if 64 other writers' batches on it became final later](bugs/conditional-delete-tears-a-batch-whose-seal-is-dropped.md) |
+| 3 | broken promise | [Cancel during a slow save shows a script's error, though the write was made](bugs/console-cancel-during-a-save-shows-an-error.md) |
+| 3 | broken promise | [A click on another document drops what the operator has typed](bugs/console-drops-a-draft-on-a-click.md) |
+| 3 | broken promise | [The console does not say that a deleted key has quarantine entries](bugs/console-hides-a-deleted-keys-entries.md) |
+| 3 | broken promise | [A zone's link lists only the documents that match an earlier selector](bugs/console-keeps-a-selector-for-a-zones-link.md) |
+| 3 | broken promise | [The console shows "No quorum" and "Removed" after they have ceased to apply](bugs/console-keeps-notices-that-are-no-longer-true.md) |
 | 3 | broken promise | [With both superblocks damaged, a cut-off depot would not start](bugs/cut-off-depot-with-two-bad-superblocks-cannot-serve.md) |
 | 3 | broken promise | [A conditional deadline from a clock before 1970 tore a final batch](bugs/deadline-from-before-1970-tears-a-final-batch.md) |
 | 3 | broken promise | [A batch that deletes a document and claims its key gets 409, after a write from a slow clock has lost there](bugs/delete-and-claim-in-one-batch-is-refused-beside-a-slow-clock.md) |
+| 3 | broken promise | [A delete of a claim's document lists that claim's retry, with values that the delete had seen](bugs/delete-of-a-claim-lists-its-retry-with-values-that-it-saw.md) |
 | 3 | broken promise | [A batch with a condition stands in part, if a delete takes the creation whose deadline it went by](bugs/delete-of-one-creation-brings-back-a-deadline-that-tears-a-batch.md) |
+| 3 | broken promise | [A batch stands in part, if a delete of one creation brings back a deadline that the batch had not heard of](bugs/delete-uncovers-an-unheard-deadline-that-tears-a-batch.md) |
 | 3 | broken promise | [A depot that knows its clock is wrong, and has nobody to ask, refuses writes with a ttl](bugs/depot-with-a-wrong-clock-refuses-a-ttl.md) |
 | 3 | broken promise | [The digest counted expired documents, so nodes with equal documents could have different digests](bugs/digest-counts-expired-documents.md) |
 | 3 | broken promise | [The restore runbook's check passes at every later depot, once one disk has been declared gone](bugs/disk-gone-stays-set-for-the-next-restore.md) |
+| 3 | broken promise | [A batch stands in part, by a deadline that a renewal has displaced](bugs/displaced-deadline-tears-a-batch.md) |
 | 3 | broken promise | [A damaged depot went on refusing documents after a peer had brought their writes back](bugs/documents-withheld-after-their-writes-are-back.md) |
 | 3 | broken promise | [A value that a homecoming dropped can be in no list for 30 minutes, though its depot is back](bugs/dropped-value-of-an-ended-document-is-unlisted-for-a-while.md) |
 | 3 | broken promise | [An expired counter's entry has increments that raced nothing, beside those that raced the deadline](bugs/due-increments-are-listed-with-those-that-raced.md) |
 | 3 | broken promise | [Earlier builds with protocol 8 could not be upgraded one at a time, and were not refused either](bugs/earlier-builds-of-protocol-8-neither-upgrade-nor-are-refused.md) |
 | 3 | broken promise | [An edit shows in spite of a delete that it raced, if an epoch has brought back a creation that was quarantined when the delete was made](bugs/edit-outlives-a-delete-in-a-creation-that-came-back.md) |
+| 3 | broken promise | [A plain edit is listed as `lost-claim` if the retry that created its document falls](bugs/edits-fall-with-the-retry-that-created-their-document.md) |
 | 3 | broken promise | [A depot with a new disk stays stale for a minute, if it keeps the superseded values of one that has just restarted](bugs/empty-keeper-waits-a-minute-for-a-restarted-owner.md) |
 | 3 | broken promise | [A put that changed nothing and raced a delete was not listed, if its depot later retried an entry that had a twin](bugs/empty-put-vanishes-with-its-depots-retry.md) |
 | 3 | broken promise | [An epoch took a fallen retry off the quarantine, if its document's deadline was unsure](bugs/epoch-unlists-a-fallen-retry-of-an-expired-document.md) |
 | 3 | broken promise | [`export` gave no sign that its node was stale](bugs/export-does-not-say-that-it-is-stale.md) |
 | 3 | broken promise | [An export that has one document which a merge took past 1 MiB is refused by both imports](bugs/export-with-a-merged-document-cannot-be-imported.md) |
 | 3 | broken promise | [A depot that once failed to store a proposed epoch kept its neighbour stale for good](bugs/failed-fetch-of-a-proposal-leaves-a-depot-stuck.md) |
+| 3 | broken promise | [A batch stands in part, if its document is written again after a deadline that then falls](bugs/fallen-deadlines-successor-tears-a-batch.md) |
+| 3 | broken promise | [A retry that has fallen stays listed, though its own depot has discarded the write that it retried](bugs/fallen-retry-outlasts-its-discarded-original.md) |
 | 3 | broken promise | [A compaction adds values to an expired document's quarantine entries, or takes some off](bugs/fold-changes-what-an-expired-document-lists.md) |
 | 3 | broken promise | [A compaction can add an empty entry to the quarantine of a document that has expired](bugs/fold-lists-a-copied-deadline-as-an-empty-entry.md) |
+| 3 | broken promise | [A compaction adds to a fallen retry's entry an increment that a set had replaced](bugs/fold-lists-a-replaced-increment-with-its-fallen-retry.md) |
+| 3 | broken promise | [A compaction can add an empty `deleted` entry for a creation that had been retried](bugs/fold-lists-a-retried-orphans-creation.md) |
 | 3 | broken promise | [A compaction listed increments that a removal had taken, in a document that a claim had taken over](bugs/fold-lists-increments-that-a-replaced-removal-took.md) |
 | 3 | broken promise | [A compaction lists, as `expired`, increments that were due to go with their document](bugs/fold-lists-increments-that-were-due.md) |
 | 3 | broken promise | [A compaction lists a fallen retry whose value another depot had removed](bugs/fold-lists-the-fallen-retry-of-a-removed-value.md) |
@@ -746,19 +931,28 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A fourth hub ended the alarm about too few hubs, but took none of the load](bugs/fourth-hub-is-given-no-load.md) |
 | 3 | broken promise | [On a full disk, a large change feed gets 507, and then so does a small one](bugs/full-disk-refuses-the-change-feed.md) |
 | 3 | broken promise | [A newcomer that offers its first changes for a homecoming does not finish joining until that is over](bugs/homecoming-holds-back-a-newcomers-listing.md) |
+| 3 | broken promise | [One imported deadline at "the end of time" makes export, scan and the Go client fail for all documents on its page](bugs/imported-far-deadline-breaks-scans-and-exports.md) |
 | 3 | broken promise | [By HTTP/2, a large batch could never cross a geostationary link](bugs/large-batch-by-http2-never-crosses-a-satellite-link.md) |
 | 3 | broken promise | [A large write that had reached other depots could be sifted as if it had never left](bugs/large-write-that-has-left-is-sifted.md) |
 | 3 | broken promise | [A swarm that was shrunk to one depot is `offline` after every restart, and is told to refound](bugs/last-depot-is-offline-after-every-restart.md) |
+| 3 | broken promise | [A batch with a condition stands in part, if another depot had found its document expired as part of a merged one](bugs/late-clearing-tears-a-batch-on-a-merged-document.md) |
+| 3 | broken promise | [After a refound, a leaf whose monthly budget is spent sends none of its writes, and its alarms say that they still leave and that the ticket may be wrong](bugs/leaf-with-a-spent-budget-sends-nothing-after-a-refound.md) |
+| 3 | broken promise | [`/v1/members/NAME/writes` answers 404 for a leaf](bugs/leafs-writes-cannot-be-listed.md) |
 | 3 | broken promise | [Two disks of seven leave a list of superseded values refused as lost, and its depot stale, though no value is lost](bugs/list-is-refused-as-lost-though-no-value-is.md) |
+| 3 | broken promise | [A one-depot swarm whose folder was once copied closes its zone at every restart](bugs/lone-home-on-a-copy-closes-at-every-restart.md) |
+| 3 | broken promise | [A batch stands in part, if another depot deletes its document in a batch that loses, and creates it again with a shorter `ttl`](bugs/lost-delete-lets-a-new-deadline-tear-a-batch.md) |
 | 3 | broken promise | [A conditional batch stands in part if it raced a delete that damage has destroyed](bugs/lost-delete-tears-a-provisional-batch.md) |
 | 3 | broken promise | [A majority of the voters says that it is offline, because depots that have only just joined are gone](bugs/lost-newcomers-keep-a-majority-stale.md) |
 | 3 | broken promise | [Listing the lapsed values of a depot that has yet to be upgraded gets 503, and is told to try again](bugs/old-depots-lapsed-list-is-refused.md) |
 | 3 | broken promise | [A single put could make a document of 3 MB](bugs/one-put-makes-an-oversized-document.md) |
 | 3 | broken promise | [A counter that had passed 64 bits refused an increment whose result would fit](bugs/overflowed-counter-refuses-a-decrement.md) |
+| 3 | broken promise | [A read error that passes, as a home starts, deletes its sound permit. Its zones stay closed, and cannot be opened while it is cut off](bugs/passing-read-error-closes-a-cut-off-homes-zones.md) |
 | 3 | broken promise | [Once the route to a depot had grown longer, superseded values went to it at 4 KiB a round trip until a restart](bugs/pieces-stay-small-on-a-longer-route.md) |
 | 3 | broken promise | [A plain delete or deadline changes a provisional verdict at its own depot, so that the same write may be quarantined at once](bugs/plain-write-reopens-a-trial-and-loses-at-once.md) |
 | 3 | broken promise | [A rebuttal waited for any slow batch, and so could come too late to defend a hold](bugs/rebuttal-waits-for-a-slow-write.md) |
 | 3 | broken promise | [A depot proposed a fold of its own that a filled hole had made void, and then blamed its memory](bugs/refold-after-lost-write-raises-a-false-alarm.md) |
+| 3 | broken promise | [If `refound` is run twice, a survivor on the next epoch is told that the swarm has forked, and the runbook's cure goes round in a circle](bugs/refound-run-twice-shuts-out-a-later-survivor.md) |
+| 3 | broken promise | [After a refound, the dead depots' superseded values cannot be listed or retried, though the survivors have them on disk, and no alarm says why](bugs/refounded-swarm-refuses-the-dead-depots-superseded-values.md) |
 | 3 | broken promise | [Refounding on a disk that had joined by a waiver gave a swarm that stayed offline](bugs/refounding-on-a-replaced-disk-gives-a-dead-swarm.md) |
 | 3 | broken promise | [If a voter restarts between a removal and the next epoch, a small swarm cannot compact until an operator vouches for it](bugs/removal-and-a-restart-stop-compaction.md) |
 | 3 | broken promise | [A removal that a restart cuts short keeps a newcomer from ever getting a vote](bugs/removal-cut-short-keeps-a-newcomer-from-its-seat.md) |
@@ -787,12 +981,15 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A large write crosses a thin link two or three times, and later writes wait behind it for over 10 s](bugs/swap-has-a-large-write-sent-twice.md) |
 | 3 | broken promise | [A depot on a thin uplink that it has not been told of takes minutes to send one large write](bugs/thin-uplink-sends-a-large-write-many-times-over.md) |
 | 3 | broken promise | [A depot on a thin uplink takes minutes to send a burst of small writes](bugs/thin-uplink-sends-small-writes-to-every-neighbour.md) |
+| 3 | broken promise | [One node grants two claims on one version, if the first has left no trace in the document](bugs/two-claims-are-granted-on-one-version.md) |
 | 3 | broken promise | [After long faults with corrupted frames, two depots had not caught up a minute after the links healed](bugs/two-depots-do-not-catch-up-after-a-long-bad-spell.md) |
 | 3 | broken promise | [Two changes that an office's trigger refuses get past it, once both wait](bugs/two-refused-deletes-get-past-the-offices-trigger.md) |
 | 3 | broken promise | [The runbook says that builds after 63debed upgrade one depot at a time, but this build refuses their folders and links](bugs/upgrade-runbook-misleads-for-protocol-7-builds.md) |
 | 3 | broken promise | [`tideline verify` called a folder sound although its superseded values were destroyed](bugs/verify-passes-a-destroyed-list-of-superseded-values.md) |
 | 3 | broken promise | [`tideline verify` passed a shortened `superseded.spool`, and a damaged record of the time](bugs/verify-passes-a-short-spool.md) |
+| 3 | broken promise | [`tideline verify` calls a folder sound although the file with an epoch's lapsed values, or a home's permit, is destroyed](bugs/verify-passes-damaged-lapsed-values.md) |
 | 3 | broken promise | [In a sink's table, a swap under a `DEFERRABLE` constraint waited beside an unrelated change that had to](bugs/waiting-change-holds-up-a-deferrable-swap.md) |
+| 3 | broken promise | [A conditional write is listed as `deleted`, not `lost-claim`, when the creation that it edited loses to a claim](bugs/write-on-a-beaten-creation-is-listed-as-deleted.md) |
 | 3 | broken promise | [A write to an expired key has the old document listed, if an earlier creation with longer to live has lost](bugs/write-to-an-expired-key-lists-what-was-due.md) |
 
 <!-- end of bugs -->

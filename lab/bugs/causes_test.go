@@ -114,28 +114,45 @@ func causeOf(b Bug) cause {
 	return otherCauses
 }
 
-// knownIssues lists the bugs under their causes. Those of ranks 1 and 2 also say who is exposed.
-func knownIssues(open []Bug) string {
+// byCause gives each bug a line, under the head of its cause.
+func byCause(open []Bug, head func(cause) string, line func(Bug) string) string {
 	lists := map[string]string{}
 	for _, b := range open {
-		line := fmt.Sprintf("- [%s](../journal/bugs/%s.md)", b.Title, b.Name)
-		switch {
-		case b.Rank < 3:
-			line += fmt.Sprintf(" (**rank %d, %s**).\n  %s\n", b.Rank, b.Kind, b.Exposed)
-		case b.Kind != "broken promise":
-			line += fmt.Sprintf(" (%s).\n", b.Kind)
-		default:
-			line += ".\n"
-		}
-		lists[causeOf(b).heading] += line
+		lists[causeOf(b).heading] += line(b)
 	}
 	var sections []string
 	for _, c := range slices.Concat(causes, []cause{otherCauses, limits}) {
 		if list := lists[c.heading]; list != "" {
-			sections = append(sections, fmt.Sprintf("## %s\n\n%s\n\n%s", c.heading, c.advice, list))
+			sections = append(sections, head(c)+"\n\n"+list)
 		}
 	}
 	return strings.Join(sections, "\n")
+}
+
+// knownIssues has the advice for each cause. Bugs of ranks 1 and 2 also say who is exposed.
+func knownIssues(open []Bug) string {
+	return byCause(open, func(c cause) string { return "## " + c.heading + "\n\n" + c.advice }, func(b Bug) string {
+		link := fmt.Sprintf("- [%s](../journal/bugs/%s.md)", b.Title, b.Name)
+		switch {
+		case b.Rank < 3:
+			return fmt.Sprintf("%s (**rank %d, %s**).\n  %s\n", link, b.Rank, b.Kind, b.Exposed)
+		case b.Kind != "broken promise":
+			return fmt.Sprintf("%s (%s).\n", link, b.Kind)
+		default:
+			return link + ".\n"
+		}
+	})
+}
+
+// inBrief is the README's list.
+func inBrief(open []Bug) string {
+	return byCause(open, func(c cause) string { return "### " + c.heading }, func(b Bug) string {
+		kind := b.Kind
+		if kind == "lost data" {
+			kind = "**" + kind + "**"
+		}
+		return fmt.Sprintf("- [%s](journal/bugs/%s.md) (%s).\n", b.Title, b.Name, kind)
+	})
 }
 
 func TestCausesNameOnlyBugsInTheJournal(t *testing.T) {

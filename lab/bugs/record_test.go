@@ -91,15 +91,9 @@ func TestTheKnownIssuesListEveryOpenBugAndLimit(t *testing.T) {
 	checkList(t, "docs/known-issues.md", knownIssues(open))
 }
 
-func TestTheReadmeNamesEveryWayToLoseData(t *testing.T) {
+func TestTheReadmeHasALineForEveryOpenBugAndLimit(t *testing.T) {
 	_, open := readAll(t)
-	var list strings.Builder
-	for _, b := range open {
-		if b.Kind == "lost data" {
-			fmt.Fprintf(&list, "- [%s](journal/bugs/%s.md).\n", b.Title, b.Name)
-		}
-	}
-	checkList(t, "README.md", list.String())
+	checkList(t, "README.md", inBrief(open))
 }
 
 func TestTheJournalListsEveryFixedBug(t *testing.T) {
