@@ -1,28 +1,26 @@
-# In a zone, a version still returns when a claimed field is released, so the home grants two claims on it
+# In a zone, a version returns when a claimed field is released, so the home grants two claims on it
 
-**Status:** open
+**Status:** fixed
 
-**Rank:** 1, wrong answer
+**Rank:** 2, wrong answer
 
 **Exposed:** It takes only plain use.
 
-**Found by:** a model testing the fixes to the merge, and format 10, on real nodes. The kind and rank are model-labelled.
+**Found by:** a model testing homes on real nodes. The kind and rank are model-labelled.
 
 ## How it showed
 
-Takes: plain use.
-Promise: C15, one node never grants two claims on the same version; docs/formats/rules-merge.md#claims: no version returns once a claim has changed the document.
-
-Two clients read a crane. One claims "holder" with If-Match, and releases it with If-Match. The other then claims on its old version.
-Expected: 412. Got: 200.
-
-With --control the key is in no zone.
+A client claimed a field with `If-Match`, and released it. Another then claimed it on the first version, and got 200.
 
 ## The cause
 
-b316b73e is incomplete. A home checks the condition and then makes a plain write, so editor.leaveEdition
-(internal/crdt/txn_version.go) finds no claim, and leaves no edition.
+[The fix for other keys](two-claims-are-granted-on-one-version.md) has a removal leave an edition if a claim is involved. A home makes plain writes.
+
+## The fix
+
+From format 10 on, every grant that removes a field leaves an edition. That is one more entry in such a grant. In earlier formats the version still returns, as it does for other keys.
 
 ## The test
 
+`TestNoVersionReturnsInAZone` in `lab/zonesim`.
 `lab/bugs/testdata/home-grants-two-claims-on-one-version` stages it on real nodes.

@@ -198,3 +198,23 @@ func (d *depot) remove(name string) {
 	_, err := result(d.s, func(done func(bool, error)) { d.r.RemoveMember(name, func(err error) { done(true, err) }) })
 	d.s.must(err)
 }
+
+func TestNoVersionReturnsInAZone(t *testing.T) {
+	s, a, b, _ := opened(t)
+	seen := map[string]bool{a.expect("", "", put(crane, `{"tons":40}`)).Version: true}
+	last := ""
+	for _, then := range []func(){func() { a.stop(false) }, func() { s.compact(a) }, func() { s.compact(a) }} {
+		for range 30 {
+			for _, e := range []api.Edit{patch(crane, `{"holder":"Ada"}`), patch(crane, `{"holder":null}`), add(crane, `{"n":1}`), put(crane, `{"tons":40}`)} {
+				if last = a.expect("", "", e).Version; seen[last] {
+					t.Fatalf("the %s of %s brings a version back", e.Op, e.Doc)
+				}
+				seen[last] = true
+			}
+		}
+		then()
+		if s.converge(s.depots...); a.get(crane).Version != last || b.get(crane).Version != last {
+			t.Fatal("the version has changed with no write")
+		}
+	}
+}

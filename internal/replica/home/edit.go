@@ -110,6 +110,9 @@ func (e *edit) grant(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entr
 		return nil, err
 	}
 	entries, err := e.entries(c, s, by)
+	if deletes := e.Op == api.Delete || e.Until != 0 && e.Until <= by.Time; err == nil && !deletes {
+		entries = c.WithEdition(e.grantKey, s, entries, by)
+	}
 	return entries, store.Refusal(e.Key, err)
 }
 
