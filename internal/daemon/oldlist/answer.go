@@ -84,9 +84,12 @@ func valueOf(v *aside.Listed) value {
 	return value{Key: v.Key, Field: v.Field, Value: []byte(v.Value.Value), Change: v.Change.String(), Time: v.Time, By: v.By}
 }
 
-// settles reports whether this is the record that a listed value has left.
+// settles reports whether this is the record that a listed value has left. A writer's change stands for its earlier ones at that place.
 func (v *value) settles(l aside.Listed) bool {
-	return string(v.Left) == string(l.Place) && (parseChange(v.Change) == l.Change || slices.Contains(v.Earlier, l.Change.String()))
+	return string(v.Left) == string(l.Place) && slices.ContainsFunc(append(v.Earlier, v.Change), func(text string) bool {
+		change := parseChange(text)
+		return change == l.Change || change.Writer == l.Change.Writer && change.Seq > l.Change.Seq && v.Time >= l.Time
+	})
 }
 
 // settle marks the values that some records say have left a list.

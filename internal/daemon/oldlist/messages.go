@@ -30,7 +30,9 @@ type request struct {
 	Left     bool   `json:"left,omitempty"`
 	OnlyLeft bool   `json:"only_left,omitempty"`
 	Place    []byte `json:"place,omitempty"`
-	// To is how far the Values of opKeep go. With zero it only asks how far the copy does.
+	// The Values of opKeep take a copy from From to To, and stay for so many hours. With no To it only asks how far the copy goes.
+	From   uint64  `json:"from,omitempty"`
+	Stays  int64   `json:"stays,omitempty"`
 	To     uint64  `json:"to,omitempty"`
 	Values []value `json:"values,omitempty"`
 }
@@ -82,12 +84,19 @@ func unpack[T any](packed []byte) (message T, err error) {
 	return message, err
 }
 
-// ask sends a request, which is short enough for one piece, and fetches every piece of the answer.
+// ask sends every piece of a request, and fetches every piece of the answer.
 func (p *Peers) ask(ctx context.Context, depot string, q request) (answer, error) {
-	id, unsent := rand.Uint64(), pack(q)
-	for packed := []byte(nil); ; unsent = nil {
-		head := wire.AppendUvarint(wire.AppendUvarint(wire.AppendUint64(nil, id), uint64(len(unsent))), uint64(len(packed)))
-		reply, err := p.Ask(ctx, depot, append(wire.AppendUvarint(head, pieceBytes), unsent...))
+	id, whole := rand.Uint64(), pack(q)
+	exchange := func(total, offset int, piece []byte) ([]byte, error) {
+		head := wire.AppendUvarint(wire.AppendUvarint(wire.AppendUint64(nil, id), uint64(total)), uint64(offset))
+		return p.Ask(ctx, depot, append(wire.AppendUvarint(head, pieceBytes), piece...))
+	}
+	var reply []byte
+	var err error
+	for sent := 0; sent < len(whole) && err == nil; sent += pieceBytes {
+		reply, err = exchange(len(whole), sent, whole[sent:min(sent+pieceBytes, len(whole))])
+	}
+	for packed := []byte(nil); ; reply, err = exchange(0, len(packed), nil) {
 		if err != nil {
 			return answer{}, err
 		}

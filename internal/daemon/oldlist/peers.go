@@ -206,14 +206,19 @@ func (p *Peers) Backup(ctx context.Context, owner string, short bool, write func
 			editions = []edition{{owner: owner, holders: []string{owner}}}
 		}
 	}
-	for _, e := range editions {
+	for i := 0; i < len(editions); i++ {
+		e := editions[i]
 		save := func(saved part) error {
 			saved.ID = cmp.Or(e.ID, "uncopied-"+owner)
 			return write(backup.ListPart{Owner: owner, Body: pack(saved)})
 		}
 		whole, err := p.readAll(ctx, e, func(values []value) error { return save(part{Values: values}) })
-		if errors.Is(err, errNoCopy) {
-			lacks = lacks || short
+		if isLast := i == len(editions)-1; errors.Is(err, errNoCopy) && !short && e.ID != "" {
+			if isLast { // the owner may have gone on under an id that the swarm has yet to be told of
+				editions = append(editions, edition{owner: owner, holders: []string{owner}})
+			}
+		} else if errors.Is(err, errNoCopy) {
+			lacks = true
 		} else if err != nil {
 			return err
 		} else if err := save(part{Progress: &whole}); err != nil {
@@ -227,14 +232,14 @@ func (p *Peers) Backup(ctx context.Context, owner string, short bool, write func
 }
 
 // CatchUp brings this depot's own list up to date with those of the old release. It fetches what only they have, as
-// after a lost disk, settles what they have discarded in its absence, and tells them what it has settled.
+// after a lost disk, settles what they have discarded in its absence, tells them what it has settled, and sees to its keepers.
 // One goroutine at a time may call it.
 func (p *Peers) CatchUp(ctx context.Context) error {
 	editions, err := p.uncarried(ctx, p.Name)
 	if len(editions) > 0 && err == nil {
 		err = p.fetchBack(ctx, editions)
 	}
-	err = errors.Join(err, p.tellOfMarks(ctx))
+	err = errors.Join(err, p.tellOfMarks(ctx), p.releaseKeepers(ctx), p.copyToAKeeper(ctx))
 	posted, failure := p.Front.Settings(noticesGroup(p.Name))
 	if err = errors.Join(err, failure); err != nil || maps.Equal(posted, p.heeded) || !p.Aside.Whole() {
 		return err

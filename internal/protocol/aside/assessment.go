@@ -185,6 +185,7 @@ func (a *Aside) ClearLoss(ctx context.Context, tag string) (found bool, err erro
 		return false, nil
 	}
 	r, ch := records[i], change{}
+	r.recallStandbys(ch)
 	for _, e := range r.segments {
 		if e.isOwed() {
 			e.stage = unshared

@@ -2,6 +2,7 @@ package aside
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -62,9 +63,7 @@ func (c *catalog) ownersOfEditions() []string {
 
 // uncarried returns the editions that go further than what the list has of them.
 func (c *catalog) uncarried(r *record) []Edition {
-	return slices.DeleteFunc(slices.Clone(c.editionsOf(r.List)), func(e Edition) bool {
-		return e.Serial == 0 || slices.ContainsFunc(r.carried, func(had Edition) bool { return had.ID == e.ID && had.Serial >= e.Serial })
-	})
+	return slices.DeleteFunc(slices.Clone(c.editionsOf(r.List)), func(e Edition) bool { return goAsFar(r.carried, []Edition{e}) })
 }
 
 // Editions returns those of an owner's that have been carried over, and those that go further. It may be called on any goroutine.
@@ -98,6 +97,48 @@ func (a *Aside) CheckOldCopies(check func(owner string, editions []Edition) OldC
 			a.oldCopies.Store(r.Owner, check(r.Owner, r.carried))
 		}
 	}
+}
+
+// CopyAsEditions gives send each segment of this depot's superseded values that no other disk has had, for a depot of the
+// old release to keep. The segment then counts as one that was carried over from that edition. It is called off the loop.
+func (a *Aside) CopyAsEditions(send func(segment.ID, []segment.Value) (_ Edition, keeper string, _ error)) error {
+	r, err := a.catalog.get(a.Superseded())
+	if err != nil || a.node.IsLeaf {
+		return err
+	}
+	src := a.sourceOf(r)
+	for _, e := range r.segments {
+		s := a.folder.Get(e.id)
+		if s == nil || e.stage != unshared && (e.stage != owed || len(r.keepers) > 0) {
+			continue
+		}
+		values, err := s.All()
+		if err != nil {
+			return err
+		}
+		edition, keeper, err := send(e.id, slices.DeleteFunc(values, func(v segment.Value) bool { return src.settles(v.Serial()) }))
+		if err != nil {
+			return err
+		}
+		if err := a.noteEdition(e, edition, keeper); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteEdition takes its steps in an order that a crash may cut short: the list is never short of the edition, and the segment counts as copied last.
+func (a *Aside) noteEdition(e entry, edition Edition, keeper string) error {
+	l, ch := a.Superseded(), change{}.set(edition.field(), "")
+	ch.setEditions(carrierField+a.name, []Edition{edition})
+	if err := errors.Join(a.catalog.change(l, ch), a.Outdate(l)); err != nil {
+		return err
+	}
+	if err := a.tellOfKeeper(l, edition, keeper); err != nil {
+		return err
+	}
+	e.stage = carried
+	return a.catalog.change(l, change{}.name(e))
 }
 
 // Carrying moves what one disk has of a list from the old format to segments. Nothing shows until [Carrying.Finish].
@@ -165,8 +206,11 @@ func (c *Carrying) Finish(editions []Edition, copied, wasOwn bool) error {
 		if copied {
 			e.stage = carried
 		}
-		ch.name(e)
+		if ch.name(e); c.list.Owner != c.a.name {
+			ch.setEditions(originField+e.id.String(), editions)
+		}
 	}
+	ch.setEditions(carrierField+c.a.name, editions)
 	for _, e := range editions {
 		ch.set(e.field(), "")
 	}

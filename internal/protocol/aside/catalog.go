@@ -75,13 +75,16 @@ type record struct {
 	segments       []entry // by id
 	keepers, heirs []string
 	carried        []Edition
+	// standby has the segments that are named, and that do not count: see standby.go.
+	standby []segment.ID
+	origins origins
 	// age counts the hours for which the owner has run, or a keeper since the owner was removed.
 	age    int64
 	readAt uint64 // see [catalog.turn]
 }
 
 func parseRecord(l List, doc []byte, readAt uint64) (*record, error) {
-	r := &record{List: l, readAt: readAt}
+	r := &record{List: l, readAt: readAt, origins: origins{}}
 	var fields map[string]string
 	if err := json.Unmarshal(doc, &fields); err != nil && doc != nil {
 		return nil, fmt.Errorf("read the catalog of %s's %s values: %w", l.Owner, l.Reason, err)
@@ -100,9 +103,14 @@ func parseRecord(l List, doc []byte, readAt uint64) (*record, error) {
 		case kind == carriedField:
 			id, serial, _ := strings.Cut(rest, " ")
 			r.carried = append(r.carried, parseEdition(id, serial))
+		case kind == carrierField || kind == originField:
+			r.origins.note(name, fields[name])
 		case name == ageField:
 			r.age, _ = strconv.ParseInt(fields[name], 10, 64) // or else nothing expires
 		}
+	}
+	if len(r.origins) > 0 {
+		r.setAsideStandbys()
 	}
 	return r, nil
 }

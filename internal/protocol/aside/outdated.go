@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"strconv"
 
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 )
@@ -26,7 +27,11 @@ func (a *Aside) Outdate(l List) error {
 	if _, err := a.catalog.get(l); err != nil || !a.catalog.hasOldCopies(l) {
 		return err
 	}
-	patch, _ := json.Marshal(map[string]string{l.Owner + " " + l.LaterEdition() + " " + l.Owner: "0"}) // strings always encode
+	return a.tellOfKeeper(l, Edition{ID: l.LaterEdition()}, l.Owner)
+}
+
+func (a *Aside) tellOfKeeper(l List, e Edition, keeper string) error {
+	patch, _ := json.Marshal(map[string]string{l.Owner + " " + e.ID + " " + keeper: strconv.FormatUint(e.Serial, 10)}) // strings always encode
 	_, err := a.node.Store.WriteSystem(editionsKey, patch)
 	return err
 }

@@ -212,6 +212,7 @@ func (a *Aside) tend(d *duty, current bool) {
 	case at == 0 || adding:
 		a.appoint(d, present, ch)
 		a.promote(d, ch)
+		a.dismissStandbys(d, ch)
 	case current && at > a.Keepers && slices.Contains(d.keepers, a.name) && !slices.Contains(d.heirs, a.name) && a.isSpare(d, present[:at]):
 		ch[keeperField+a.name] = nil
 	}

@@ -97,6 +97,11 @@ func (a *Aside) sweep(all []segment.ID) {
 				delete(since, e.id)
 			}
 		}
+		for _, r := range a.catalog.all() {
+			for _, id := range r.standby {
+				delete(since, id)
+			}
+		}
 		for _, id := range a.folder.Pinned() {
 			if a.has(id) {
 				delete(since, id)
@@ -115,7 +120,7 @@ func (a *Aside) sweep(all []segment.ID) {
 		records := a.catalog.all()
 		for _, id := range due {
 			// A damaged file of a list that this node does not hold is among the due, though it is named.
-			named := a.has(id) && slices.ContainsFunc(records, func(r *record) bool { _, found := r.find(id); return found })
+			named := a.has(id) && slices.ContainsFunc(records, func(r *record) bool { _, found := r.find(id); return found || slices.Contains(r.standby, id) })
 			if a.made.Delete(id); err == nil && !named {
 				err = a.folder.Remove(id)
 			}
