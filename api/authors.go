@@ -35,4 +35,6 @@ type Author struct {
 	Node string `json:"node"`
 	// Time is by that node's clock. For increments it is that of the latest.
 	Time time.Time `json:"time"`
+	// MayBeALeafs says that the node may have made it for a partial leaf, as it does a leaf's conditional writes.
+	MayBeALeafs bool `json:"may_be_a_leafs,omitempty"`
 }

@@ -3,6 +3,8 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,4 +80,20 @@ func TestAKeepersOldCopyBringsNoDiscardedValueBack(t *testing.T) {
 	l.upgrade(winner, next)
 	l.upgrade(owner, next)
 	l.expect("after the upgrade", all...)
+}
+
+func TestABackupSaysSoIfAnOldDepotDoesNotGiveItsList(t *testing.T) {
+	ctx, next := prepare(t)
+	l, all := oldFleet(ctx, t)
+	l.upgrade(all[0], next)
+	l.must(swarm.Until(ctx, all, func(context.Context) error { // a try counts only while the old depot is still taken to be in touch
+		l.must(all[1].Pause())
+		said := l.run(next, "backup", t.TempDir()+"/backup", "--url", all[0].URL)
+		l.must(all[1].Resume())
+		if !strings.Contains(said, "lacks") {
+			l.must(swarm.Await(ctx, all, func(s api.Status) bool { return len(s.Neighbours) == 2 }))
+			return errors.New(said)
+		}
+		return nil
+	}))
 }

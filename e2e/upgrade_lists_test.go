@@ -258,14 +258,14 @@ func TestListsOutliveAMistakenReturnToTheReleaseBefore(t *testing.T) {
 	l.awaitWithdrawn()
 	l.restartAs(all[1], next)
 	l.settle(all[1], all[1])
-	for _, program := range []string{previous, next} {
-		l.restartAs(all[1], program)
-		l.must(swarm.Converge(ctx, all))
-		l.must(swarm.Until(ctx, all, func(ctx context.Context) error {
-			_, _, err := listedAt(ctx, all[1], all[1])
-			return err
-		}))
+	l.must(all[1].Stop(ctx))
+	all[1].Binary = previous
+	if err := all[1].Start(ctx); err == nil || !strings.Contains(all[1].LogTail(), "unknown format version") {
+		t.Fatalf("the old release started without the lists, with %v", err)
 	}
+	all[1].Kill()
+	all[1].Binary = next
+	l.must(all[1].Start(ctx))
 	l.restartAs(all[2], next)
 	l.restartAs(all[0], next)
 	l.expect("after the upgrade", all...)

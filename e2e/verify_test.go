@@ -35,5 +35,10 @@ func TestVerifyReadsEveryFileOfEveryKindOfNode(t *testing.T) {
 			return os.WriteFile(path, sound, 0o600)
 		}))
 	}
+	ship := f.Nodes()[0]
+	f.must(os.RemoveAll(filepath.Join(ship.DataDir, "aside")))
+	if exec.CommandContext(f.ctx, ship.Binary, "verify", "--data", ship.DataDir).Run() == nil {
+		t.Error("verify passed a folder that has lost its lists")
+	}
 	f.must(f.ctx.Err())
 }

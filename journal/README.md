@@ -305,6 +305,7 @@ Some numbers were never used.
 | 360 | [What a claim rests on](360-what-a-claim-rests-on.md) |
 | 351 | [An epoch's time and its cut](351-an-epochs-time-and-its-cut.md) |
 | 400 | [The repair tools do not guess](400-the-repair-tools-do-not-guess.md) |
+| 401 | [Old copies of a list stand by](401-old-copies-stand-by.md) |
 
 ## Bugs that are fixed
 

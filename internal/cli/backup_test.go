@@ -80,3 +80,18 @@ func TestARestoreThatWasKilledIsNoticedAndCanBeRunAgain(t *testing.T) {
 	sh.fed(stream).run(`restore - --data `+depot.DataDir(), exitOK)
 	sh.run(`verify --data `+depot.DataDir(), exitOK)
 }
+
+func TestVerifyReadsALoneDepotsSecondSnapshot(t *testing.T) {
+	t.Parallel()
+	depot, sh := nodetest.Found(t), shell{T: t}
+	shell{T: t, flags: "--url " + depot.URL}.run(`compact`, exitOK)
+	depot.Stop()
+	twins, _ := filepath.Glob(filepath.Join(depot.DataDir(), "snapshots", "*.twin"))
+	sh.run(`verify --data `+depot.DataDir(), exitOK)
+	for _, twin := range twins {
+		if err := os.WriteFile(twin, []byte("rot"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	sh.run(`verify --data `+depot.DataDir(), exitDamaged, "two copies")
+}

@@ -88,3 +88,22 @@ func TestARemovalMustLeaveAMajorityThatAnswers(t *testing.T) {
 	sh.run(`compact`, exitOK)
 	sh.run(`members remove gamma`, exitOK)
 }
+
+func TestAVoterIsNotSparedOnTheStrengthOfOneThatCannotVote(t *testing.T) {
+	voter := func(name string, alarms ...api.AlarmCode) api.Member {
+		return api.Member{Name: name, Voter: true, InTouch: true, Seat: api.SeatSure, AlarmCodes: alarms}
+	}
+	for _, c := range []struct {
+		others []api.Member
+		may    bool
+	}{
+		{[]api.Member{voter("b"), voter("c")}, true},
+		{[]api.Member{voter("b"), voter("c", api.AlarmDiskNearlyFull)}, false},
+		{[]api.Member{{Name: "no-vote", InTouch: true}}, true},
+		{[]api.Member{{Name: "no-vote"}}, false},
+	} {
+		if restarting, spare := spareVoters(append(c.others, voter("a")), []string{"a"}); (restarting <= spare) != c.may {
+			t.Errorf("beside %+v, %d restart and %d are spare", c.others, restarting, spare)
+		}
+	}
+}

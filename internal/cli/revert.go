@@ -91,6 +91,7 @@ The backup is unpacked in the temporary folder. Only --url is dialled.`,
 	flags.StringVar(&r.prefix, "prefix", "", "look only at keys that begin so")
 	flags.BoolVar(&r.mistake.NoOthers, "assume-no-others", false, "where an epoch has forgotten, take it that nobody else removed a field or renewed a deadline")
 	flags.StringSliceVar(&r.mistake.Zones, "zone", nil, "undo every write of that time in the zone of this `name`, whichever depot took it")
+	flags.BoolVar(&r.mistake.Leaves, "leaves", false, "also undo what the depot may have written for partial leaves")
 	flags.BoolVar(&r.yes, "yes", false, "carry the plan out")
 	flags.StringVar(&r.save, "save", "", "a new `file` for what is overwritten (default reverted-TIME.jsonl)")
 	require(cmd, "from", "node", "since", "until")

@@ -92,7 +92,7 @@ func canRestartCommand() *cobra.Command {
 		Use:   "can-restart NAME...",
 		Short: "Check that some depots can restart together without stopping compaction",
 		Long: `Check that some depots can restart together without stopping compaction: either
-every voter is in touch, or those that go on running are enough to count them again.`,
+every voter is in touch with a sound disk, or those that go on running are enough to count them again.`,
 		Args: cobra.MinimumNArgs(1),
 	}, func(ctx context.Context, c *call) error {
 		for deadline := time.Now().Add(timeout); ; {
@@ -106,7 +106,7 @@ every voter is in touch, or those that go on running are enough to count them ag
 			}
 			if time.Now().After(deadline) {
 				return fmt.Errorf("%d of these count as voters, and the swarm can spare only %d, so compaction would stop. "+
-					"Restart fewer at a time, or bring back voters that are away", restarting, spare)
+					"Restart fewer at a time, bring back depots that are away, or see to the disks that have alarms", restarting, spare)
 			}
 			select {
 			case <-time.After(pollEvery):
@@ -122,11 +122,12 @@ every voter is in touch, or those that go on running are enough to count them ag
 // spareVoters counts the sure voters among the named depots, and how many sure voters may restart together.
 func spareVoters(members []api.Member, names []string) (restarting, spare int) {
 	sure, seats, allInTouch := 0, 0, true
+	anyAway := slices.ContainsFunc(members, func(m api.Member) bool { return !m.InTouch && !m.Removed })
 	for _, m := range members {
 		if !m.Voter || m.Seat == api.SeatVacant {
 			continue
 		}
-		present := m.InTouch && !m.Removed
+		present := m.InTouch && !m.Removed && m.State != api.StateJoining && !slices.ContainsFunc(m.AlarmCodes, keepsFromVoting)
 		allInTouch = allInTouch && present
 		if m.Seat != api.SeatSuspended {
 			seats++
@@ -138,8 +139,12 @@ func spareVoters(members []api.Member, names []string) (restarting, spare int) {
 			}
 		}
 	}
-	if allInTouch {
+	if allInTouch && (seats > 1 || !anyAway) { // a sole voter that has restarted waits for every member
 		return restarting, sure
 	}
 	return restarting, max(0, sure-(seats/2+1))
+}
+
+func keepsFromVoting(alarm api.AlarmCode) bool {
+	return alarm == api.AlarmDiskFailed || alarm == api.AlarmDiskNearlyFull || alarm == api.AlarmCannotStore
 }

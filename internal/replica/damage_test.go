@@ -93,6 +93,26 @@ func TestClearingALossDoesNotHideWritesThatWait(t *testing.T) {
 func TestALoneDepotMendsItsOwnSnapshot(t *testing.T) {
 	t.Parallel()
 	d := newSwarm(t, "a")[0]
+	mendAlone(t, d, func() { d.compactNow() })
+}
+
+func TestASoleVoterMendsItsOwnSnapshot(t *testing.T) {
+	t.Parallel()
+	for _, removes := range []bool{false, true} {
+		s := newSwarm(t, "a", "b")
+		s[1].noVote = true
+		s[1].restartOn(s[1].disk)
+		awaitCurrent(s...)
+		s[0].world.Run(10 * time.Second)
+		if s[0].compactNow(); removes {
+			must(t, s[0].remove("b"))
+		}
+		s[1].node.Crash()
+		mendAlone(t, s[0], func() {})
+	}
+}
+
+func mendAlone(t *testing.T, d *depot, afterEach func()) {
 	d.sendEdit(api.Put, "manifest", bulky(""))
 	d.compactNow()
 	for _, harm := range []func(pack string){
@@ -109,6 +129,6 @@ func TestALoneDepotMendsItsOwnSnapshot(t *testing.T) {
 		}
 		d.start()
 		d.await("the document shows", func() bool { return d.shows("manifest") && !d.damaged() })
-		d.compactNow()
+		afterEach()
 	}
 }

@@ -178,7 +178,7 @@ func (r *Replica) reject(id epoch.ID, why error) {
 
 // adopt moves to a committed epoch that is on disk; snap is nil if it is not open yet.
 func (r *Replica) adopt(id epoch.ID, snap *snapshot.Snapshot) {
-	ours, alone := r.manifest, r.members.Alone()
+	ours, alone := r.manifest, r.keepsMirrors()
 	r.chores.superblock.start(r, "adopt an epoch", func(ctx context.Context) (err error) {
 		if snap == nil {
 			snap, err = r.store.Shelf().Open(id)

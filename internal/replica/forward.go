@@ -75,5 +75,5 @@ func (r *Replica) awaitTwoDepots(changes []clock.Dot, wait time.Duration, done f
 }
 
 func (r *Replica) answerForLeaf(ctx context.Context, request []byte) []byte {
-	return proxy.Depot{Front: r.front, Store: r.store}.Answer(ctx, request)
+	return proxy.Depot{Name: r.cfg.Store.Name, Front: r.front, Store: r.store}.Answer(ctx, request)
 }

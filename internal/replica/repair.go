@@ -144,7 +144,7 @@ func (r *Replica) tendMirrors() {
 		return
 	}
 	damaged, _ := r.store.Repairs.Damage()
-	if r.members.Alone() && c.mirrored != id || damaged && shelf.HasMirrors() {
+	if r.keepsMirrors() && c.mirrored != id || damaged && shelf.HasMirrors() {
 		c.mirrors.start(r, "keep a second copy of the snapshot", r.store.Repairs.TendMirrors, func(err error) {
 			if err == nil {
 				c.mirrored = id
@@ -154,6 +154,11 @@ func (r *Replica) tendMirrors() {
 			}
 		})
 	}
+}
+
+// keepsMirrors reports that this node makes epochs by itself, so that no other disk need have one.
+func (r *Replica) keepsMirrors() bool {
+	return r.members.Alone() || r.manifest != nil && len(r.manifest.Voters) == 1 && r.manifest.Voters[0].Name == r.cfg.Store.Name
 }
 
 func (r *Replica) newLosses() *losses.Losses {

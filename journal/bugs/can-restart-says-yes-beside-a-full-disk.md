@@ -1,6 +1,6 @@
 # `members can-restart` says yes while another voter's disk is full, and the restart then stops compaction
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -22,6 +22,11 @@ With --control the disk is not filled.
 
 internal/cli/voters.go, spareVoters, counts any voter that is in touch as able to vote, whatever its state or alarms.
 
+## The fix
+
+A voter that is joining, or that has an alarm about its disk, counts as away.
+
 ## The test
 
+`TestAVoterIsNotSparedOnTheStrengthOfOneThatCannotVote` in `internal/cli`.
 `lab/bugs/testdata/can-restart-says-yes-beside-a-full-disk` stages it on real nodes.

@@ -1,6 +1,6 @@
 # `members can-restart` says yes to a swarm's only voter while a depot with no vote is away, and the restart then stops compaction
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -22,6 +22,11 @@ With --control the other depot stays in touch.
 
 internal/cli/voters.go, spareVoters, passes over members with no vote, but a restarted sole voter waits for every member (membership/rollcall.go).
 
+## The fix
+
+A sole voter can be spared only while every member is in touch.
+
 ## The test
 
+`TestAVoterIsNotSparedOnTheStrengthOfOneThatCannotVote` in `internal/cli`.
 `lab/bugs/testdata/can-restart-says-yes-to-a-sole-voter-while-a-member-is-away` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A superseded value that was overwritten and discarded is listed again after the upgrade, and a retry by filter writes it back
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -28,6 +28,11 @@ the old list keeps one record for each key, field and value, and a record of lea
 only for the changes that a record names. The first "held", which depot2 carried over from its copy, gets none. By reading, an older backup
 would bring it in the same way, and value.settles in answer.go has the same gap.
 
+## The fix
+
+A keeper's copy no longer counts once another depot has carried the edition further. A record of leaving that a peer sends also settles its writer's earlier changes. See [journal 401](../401-old-copies-stand-by.md).
+
 ## The test
 
+`TestAKeepersOldCopyBringsNoDiscardedValueBack` in `e2e`.
 `lab/bugs/testdata/discarded-value-comes-back-after-the-upgrade` stages it on real nodes.

@@ -1,6 +1,6 @@
 # After a swarm has shrunk to one depot by the runbook, damage to one file destroys its documents for good
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -23,6 +23,11 @@ With --control the swarm never had a second depot.
 internal/replica/membership/roster.go, Members.Alone, counts members that have ever joined (HasJoined), removed ones too, and repair.go, tendMirrors,
   and epochs.go, adopt, go by it. The status goes by isOnlyDepot (Belongs).
 
+## The fix
+
+A node keeps its snapshot twice whenever it is the epoch's only voter. That doubles the snapshot's room there, and costs other swarms nothing.
+
 ## The test
 
+`TestASoleVoterMendsItsOwnSnapshot` in `internal/replica`.
 `lab/bugs/testdata/last-depot-loses-its-documents-with-one-damaged-file` stages it on real nodes.

@@ -1,6 +1,6 @@
 # Half way through an upgrade, a depot on the old release whose disk is replaced stays `rejoining`, with every depot in touch
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -25,6 +25,11 @@ in 450e2491 only an owner refills a keeper's copy while that owner is in touch. 
 asks no `keep`), yet it leaves depot1's field in the swarm's `keepers` settings, and answers `check` as a whole holder (answer.go, serve). So depot1
 goes on waiting (450e2491: superseded/standing.go, Standing.lacks).
 
+## The fix
+
+An upgraded owner asks its old keepers every 5 s how far their copies go, and strikes off one that has lost its copy. Old depots then refuse that list while its owner is away, where they might have read another keeper's copy.
+
 ## The test
 
+`TestAnOldKeepersNewDiskDoesNotWaitForAnUpgradedOwner` in `e2e`.
 `lab/bugs/testdata/old-depots-new-disk-stays-rejoining-during-an-upgrade` stages it on real nodes.

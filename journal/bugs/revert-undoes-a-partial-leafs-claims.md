@@ -1,6 +1,6 @@
 # `revert --node DEPOT` deletes the bookings, and undoes the conditional edits, that clients of a partial leaf made, so a crane is granted twice
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -25,6 +25,11 @@ With --control the ship's upstream is depot1.
 the upstream makes a partial leaf's conditional writes under its own writer (internal/replica/proxy, partial.go), and internal/cli/revert/plan.go, Mistake.made,
   goes by the writer's depot. It is the twin of revert-undoes-other-depots-writes-in-a-zone, but these are ordinary keys, so leaving zones alone does not mend it.
 
+## The fix
+
+Before a depot writes for a leaf, it notes the key's first letters in a document of the swarm's. Under such keys, what it wrote with a condition, or what an epoch holds, is `unsure` unless `--leaves` is given. It costs one read for each forwarded write, and one small write for each new prefix; neither was timed. What f4a07a2b wrote for a leaf has no such note.
+
 ## The test
 
+`TestRevertLeavesWhatADepotWroteForAPartialLeaf` in `e2e`.
 `lab/bugs/testdata/revert-undoes-a-partial-leafs-claims` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A swarm's only voter compacts while its other depot is away. Damage to one file then destroys all that it wrote meanwhile
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -24,6 +24,11 @@ With --control the other depot stays in touch, and the file is mended from it.
 internal/replica/repair.go, tendMirrors, and epochs.go, adopt, keep a second copy only if Members.Alone. But a sole voter's epoch is on no other disk either
   (unshared.go, epochWasShared), and the swap drops both logs. Counting only members that belong, which mends last-depot-loses-its-documents..., does not mend this.
 
+## The fix
+
+A node keeps its snapshot twice whenever it is the epoch's only voter. That doubles the snapshot's room there, and costs other swarms nothing.
+
 ## The test
 
+`TestASoleVoterMendsItsOwnSnapshot` in `internal/replica`.
 `lab/bugs/testdata/sole-voter-loses-its-writes-with-one-damaged-file` stages it on real nodes.

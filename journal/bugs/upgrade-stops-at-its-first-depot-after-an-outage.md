@@ -1,6 +1,6 @@
 # The upgrade runbook's loop stops at its first depot if that has lost some races in an outage: `status --wait` does not return, with no alarm
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -24,6 +24,11 @@ With --control nobody races its writes.
 internal/daemon/oldlist/folder.go, readOwn, carries a list that the old release had yet to copy over as unshared, and lists are copied only within a release
   (aside.Aside.CanCopy), of which this is the only depot. internal/cli/status.go, handover.done, waits on Unshared.Lists.
 
+## The fix
+
+The wait was right, since the values were on one disk. So the only upgraded depot in touch now sends each such segment to a depot of the old release, as an edition of its own. See [journal 401](../401-old-copies-stand-by.md).
+
 ## The test
 
+`TestTheOnlyUpgradedDepotHasAnOldOneKeepItsValues` in `e2e`.
 `lab/bugs/testdata/upgrade-stops-at-its-first-depot-after-an-outage` stages it on real nodes.

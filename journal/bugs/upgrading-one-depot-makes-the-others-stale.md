@@ -1,6 +1,6 @@
 # A depot that loses its link just after its upgrade leaves the other depots stale, with their lists refused, until it returns
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -31,6 +31,11 @@ each depot that is upgraded turns its old *copies* of the others' lists into new
 owner lacks the new segment, so its list counts as short (read.go, sourceOf), and Node.markShort makes all its reads stale. Peers.CatchUp mends
 that only from a keeper that is still on the old release.
 
+## The fix
+
+A keeper's copy is not owed once the owner has carried as much. See [journal 401](../401-old-copies-stand-by.md).
+
 ## The test
 
+`TestAnOldCopyCountsUntilAnotherHasGoneFurther` in `internal/protocol/aside`.
 `lab/bugs/testdata/upgrading-one-depot-makes-the-others-stale` stages it on real nodes.

@@ -1,6 +1,6 @@
 # `verify` calls a lone depot's folder sound although every byte of its snapshot's second copy is wrong
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -22,6 +22,11 @@ With --control the first copy is damaged instead.
 
 internal/storage/store/inspect.go, inspectSnapshot, opens only the first copy.
 
+## The fix
+
+It compares each file of the snapshot with its second copy, and wants one for every pack once the index has one. A folder with no second copies at all passes, since a full disk leaves none either.
+
 ## The test
 
+`TestVerifyReadsALoneDepotsSecondSnapshot` in `internal/cli`.
 `lab/bugs/testdata/verify-passes-a-destroyed-second-snapshot` stages it on real nodes.

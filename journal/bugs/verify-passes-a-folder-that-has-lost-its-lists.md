@@ -1,6 +1,6 @@
 # `verify` calls a folder sound although its directory aside/, with the only copies of 50 lapsed values, is missing
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -22,6 +22,11 @@ With --control only one of each segment's two files is missing.
 
 segment.Inspect (called by internal/daemon/node/offline.go, Verify) checks only the files that it finds, and never reads the catalog that names them.
 
+## The fix
+
+It reads the catalog, and wants every segment that the node has itself made a part of its own lists. A missing copy of another depot's list passes, since the node may have yet to fetch it.
+
 ## The test
 
+`TestVerifyReadsEveryFileOfEveryKindOfNode` in `e2e`.
 `lab/bugs/testdata/verify-passes-a-folder-that-has-lost-its-lists` stages it on real nodes.

@@ -46,3 +46,21 @@ func (p Pair) Check(read func(name string) error) (damage, err error) {
 	}
 	return damage, nil
 }
+
+// Inspect fails unless both copies are sound, or neither was ever saved.
+func (p Pair) Inspect(fsys FS, version byte) error {
+	_, first := Load(fsys, p[0], version)
+	_, second := Load(fsys, p[1], version)
+	if errors.Is(first, fs.ErrNotExist) && errors.Is(second, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(AsDamage(first), AsDamage(second))
+}
+
+// Inspect is [Pair.Inspect] for a small file that is kept once.
+func Inspect(fsys FS, name string, version byte) error {
+	if _, err := Load(fsys, name, version); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

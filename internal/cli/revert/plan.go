@@ -25,6 +25,8 @@ type Mistake struct {
 	Since, Until time.Time
 	// NoOthers is the operator's word that nobody else has made a write of a kind that an epoch forgets.
 	NoOthers bool
+	// Leaves counts the writes that the depot may have made for partial leaves as its own.
+	Leaves bool
 	// Zones are those in which every write of that time is the mistake's, on the operator's word.
 	Zones []string
 
@@ -104,16 +106,23 @@ func (m Mistake) Plan(backup *api.Doc, live *Live) Plan {
 	zone := api.ZoneOf(live.Key)
 	m.inZone = zone != ""
 	plan := m.plan(backup, live)
-	if !m.inZone || slices.Contains(m.Zones, zone) {
-		return plan
+	switch {
+	case m.inZone && !slices.Contains(m.Zones, zone):
+		return plan.withheld("a zone does not record which depot took a write; --zone " + zone)
+	case !m.Leaves && slices.ContainsFunc(live.Authors, func(a api.Author) bool { return a.MayBeALeafs && m.made(a) }):
+		return plan.withheld(m.Node + " may have written it for a partial leaf; --leaves")
 	}
-	for i, s := range plan.Steps {
+	return plan
+}
+
+// withheld only reports the steps. The reason ends with the flag that would take them.
+func (p Plan) withheld(reason string) Plan {
+	for i, s := range p.Steps {
 		if s.Action != Keep && s.Action != Unsure {
-			plan.Steps[i].Action = Unsure
-			plan.Steps[i].Why = "a zone does not record which depot took a write; --zone " + zone + " would " + string(s.Action) + " it"
+			p.Steps[i].Action, p.Steps[i].Why = Unsure, reason+" would "+string(s.Action)+" it"
 		}
 	}
-	return Plan{Steps: plan.Steps}
+	return Plan{Steps: p.Steps}
 }
 
 func unsure(now, backup json.RawMessage, why string) Plan {

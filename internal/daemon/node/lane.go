@@ -51,12 +51,7 @@ func inspectLaneShare(dataDir string) error {
 		return err
 	}
 	defer unlock.Close()
-	_, first := vfs.Load(disk, LaneShare[0], LaneShareVersion)
-	_, second := vfs.Load(disk, LaneShare[1], LaneShareVersion)
-	if errors.Is(first, fs.ErrNotExist) && errors.Is(second, fs.ErrNotExist) {
-		return nil
-	}
-	return errors.Join(vfs.AsDamage(first), vfs.AsDamage(second))
+	return LaneShare.Inspect(disk, LaneShareVersion)
 }
 
 var errHasLane = errors.New("this data folder has been used with --urgent, and may have writes under those prefixes that have yet to leave. " +

@@ -15,10 +15,13 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/derived"
 	"github.com/tidewater-freight/tideline/internal/daemon/lists"
 	"github.com/tidewater-freight/tideline/internal/daemon/oldlist"
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
+	"github.com/tidewater-freight/tideline/internal/replica/proxy"
+	"github.com/tidewater-freight/tideline/internal/replica/revoked"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
 	"github.com/tidewater-freight/tideline/internal/storage/extract"
@@ -54,11 +57,12 @@ func Verify(ctx context.Context, dataDir string, progress func(store.Finding)) (
 	if err != nil {
 		return id, err
 	}
-	progress(store.Finding{Part: "superseded", Err: errors.Join(segment.Inspect(disk), oldlist.Inspect(ctx, dataDir))})
+	progress(store.Finding{Part: "superseded", Err: errors.Join(segment.Inspect(disk), aside.Inspect(ctx, disk), oldlist.Inspect(ctx, dataDir))})
 	progress(store.Finding{Part: "spares", Err: segment.InspectShelf(disk)})
 	progress(store.Finding{Part: lapsed.Dir, Err: lapsed.Inspect(disk)})
 	progress(store.Finding{Part: "permit", Err: home.Inspect(disk)})
-	progress(store.Finding{Part: "extract", Err: extract.Inspect(ctx, disk)})
+	progress(store.Finding{Part: "extract", Err: errors.Join(extract.Inspect(ctx, disk), proxy.Inspect(disk))})
+	progress(store.Finding{Part: "revoked", Err: revoked.Inspect(disk)})
 	progress(store.Finding{Part: derivedDir, Err: derived.Inspect(ctx, filepath.Join(dataDir, derivedDir))})
 	progress(store.Finding{Part: walltime.File, Err: walltime.Inspect(disk)})
 	return id, errors.Join(verifyLane(ctx, dataDir, progress), ctx.Err())

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 )
 
@@ -70,4 +71,11 @@ func (a *Aside) Untold(ctx context.Context, told map[segment.Serial]bool) (value
 		}
 	}
 	return values, marked, err
+}
+
+// HoldsSuperseded reports whether this disk has any depot's. It may be called on any goroutine.
+func (a *Aside) HoldsSuperseded() bool {
+	return slices.ContainsFunc(a.catalog.all(), func(r *record) bool {
+		return r.Reason == api.ReasonSuperseded && (a.hasAny(r) || slices.ContainsFunc(r.standby, a.has))
+	})
 }

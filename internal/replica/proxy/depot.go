@@ -4,15 +4,18 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
 // Depot is the end that makes the writes. It is safe for concurrent use.
 type Depot struct {
+	Name  string
 	Front *front.Front
 	Store *store.Store
 }
@@ -54,6 +57,9 @@ func (d Depot) write(ctx context.Context, q Request) (api.Receipt, error) {
 	if q.firstTo != 0 && !d.hasKeysOf(q.firstTo) && !d.Store.KnowsKey(key) {
 		return api.Receipt{}, api.Errorf(api.CodeOutcomeUnknown, "it has restarted since the write was first sent, and cannot be sure that it is on the same disk. Read the document to see")
 	}
+	if err := d.noteKeys(q); err != nil {
+		return api.Receipt{}, front.Problem(err)
+	}
 	switch q.Verb {
 	case Write:
 		return d.Front.Write(ctx, q.Edits, key)
@@ -78,4 +84,31 @@ func (d Depot) hasKeysOf(writer mark) bool {
 		}
 	}
 	return false
+}
+
+// noteKeys goes before the write, which will pass for one of this depot's own clients': see [view.ProxyKey].
+func (d Depot) noteKeys(q Request) error {
+	var keys []string
+	for _, e := range q.Edits {
+		keys = append(keys, view.ProxyKey(d.Name, e.Key))
+	}
+	if id, ok := view.ParseQuarantineID(q.ID); ok {
+		keys = append(keys, view.ProxyKey(d.Name, id.Key))
+	}
+	v, err := d.Store.RawView()
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	slices.Sort(keys)
+	for _, key := range slices.Compact(keys) {
+		note, err := v.Get(key)
+		if err == nil && note.Doc == nil {
+			_, err = d.Store.WriteSystem(key, []byte("{}"))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

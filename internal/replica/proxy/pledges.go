@@ -199,3 +199,6 @@ func (f *Forwarder) Alarm() api.Alarm {
 	return api.Alarmf(api.AlarmLagging, "this leaf takes no updates, since its upstream lacks the write %s, which the leaf has acknowledged. "+
 		"Bring one of %q back in touch with the swarm, or remove them if they are gone for good", unbacked[0].last, f.remaining(unbacked[0]))
 }
+
+// Inspect reads a stopped leaf's pledges.
+func Inspect(disk vfs.FS) error { return vfs.Inspect(disk, pledgesFile, pledgesVersion) }

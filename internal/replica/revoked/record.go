@@ -144,3 +144,6 @@ func (rec *Record) ForgetSources(gone []host.Peer) {
 		return len(gone) > 0
 	})
 }
+
+// Inspect reads a stopped node's record.
+func Inspect(disk vfs.FS) error { return recordFiles.Inspect(disk, recordVersion) }

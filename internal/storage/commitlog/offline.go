@@ -15,12 +15,18 @@ import (
 // InspectLog reads the segments that a start would replay. A torn end is no
 // damage: it is what a crash leaves, and was never acknowledged.
 func (inv *inventory) InspectLog(disk vfs.FS) error {
+	_, err := inv.OwnInLog(disk)
+	return err
+}
+
+// OwnInLog returns the node's own changes that the overlay's tables may lack.
+func (inv *inventory) OwnInLog(disk vfs.FS) (own []crdt.Span, _ error) {
 	segments, err := inv.segmentsToReplay(disk)
 	for _, listed := range segments {
 		found, readErr := readSegment(disk, &inv.Folder, listed, func(Record) error { return nil })
-		err = errors.Join(err, cmp.Or(readErr, found.damage()))
+		own, err = append(own, found.own...), errors.Join(err, cmp.Or(readErr, found.damage()))
 	}
-	return err
+	return own, err
 }
 
 // InspectOwnLog reads both copies of each listed file.

@@ -47,9 +47,14 @@ var superblockFiles = vfs.Pair{"superblock", "superblock.copy"}
 // The two have one layout. The later may leave out past cuts, which a release that reads only the earlier would take for damage.
 const superblockVersion, format8SuperblockVersion = 3, 2
 
-func (b *Superblock) version() byte {
+// UpgradedFile is empty. It says that the folder has values which that release would not see, so it must not open the superblock.
+const UpgradedFile = "upgraded"
+
+func (b *Superblock) version(disk vfs.FS) byte {
 	if b.Manifest.Format == epoch.Format8 {
-		return format8SuperblockVersion
+		if _, err := vfs.SizeOf(disk, UpgradedFile); err != nil {
+			return format8SuperblockVersion
+		}
 	}
 	return superblockVersion
 }
@@ -66,11 +71,11 @@ func (b Superblock) save(disk vfs.FS, files *inventory) error {
 	next.saves++
 	body := next.encode()
 	for i, name := range superblockFiles {
-		err := vfs.Save(disk, name, b.version(), body)
+		err := vfs.Save(disk, name, b.version(disk), body)
 		if other := superblockFiles[1-i]; err != nil && vfs.Stuck(disk, name) && !vfs.Stuck(disk, other) {
 			// One must do. It skips a number, so as not to pass for a save that never ended, should the other come back.
 			next.saves++
-			if err = vfs.Save(disk, other, b.version(), next.encode()); err == nil {
+			if err = vfs.Save(disk, other, b.version(disk), next.encode()); err == nil {
 				break
 			}
 		}

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -10,7 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 )
 
-// A damaged snapshot is normally fetched again. A depot that is the whole swarm has nobody
+// A damaged snapshot is normally fetched again. A swarm's only voter may have nobody
 // to fetch from, so it keeps a mirror of each pack and of the index, and mends either file from the other.
 const mirrorSuffix = ".twin"
 
@@ -213,4 +214,22 @@ func (p *pack) reopen(size int64) {
 	}
 	p.size.Store(size)
 	p.suspect.Store(false)
+}
+
+// InspectMirrors reads both files of each pair, on a disk that it may not change. If any file of the snapshot has a mirror, all should.
+func (s *Shelf) InspectMirrors(ctx context.Context, snap *Snapshot) error {
+	l := s.listing(indexName(snap.id))
+	if l == nil || !s.HasMirrors() {
+		return nil
+	}
+	whole := l.mirrored.Load() // which is written last
+	// To mend anything fails, on such a disk.
+	found, _, err := s.reconcile(ctx, snap, func(p *pack) bool { return whole || p.mirrored.Load() })
+	if err == nil && !found {
+		found, err = s.renewIndexMirror(ctx, snap, true)
+	}
+	if (found || err != nil) && ctx.Err() == nil {
+		return fmt.Errorf("one of the snapshot's two copies is %w", vfs.ErrDamaged)
+	}
+	return err
 }

@@ -49,6 +49,12 @@ func Inspect(ctx context.Context, disk vfs.FS, progress func(Finding)) (epoch.ID
 }
 
 func inspectSnapshot(ctx context.Context, disk vfs.FS, id epoch.ID) error {
+	return withSnapshot(disk, id, func(shelf *snapshot.Shelf, snap *snapshot.Snapshot) error {
+		return errors.Join(snap.Verify(ctx), shelf.InspectMirrors(ctx, snap))
+	})
+}
+
+func withSnapshot(disk vfs.FS, id epoch.ID, read func(*snapshot.Shelf, *snapshot.Snapshot) error) error {
 	shelf, err := snapshot.OpenShelf(disk, commitlog.SnapshotDir, snapshot.Options{})
 	if err != nil {
 		return err
@@ -59,7 +65,7 @@ func inspectSnapshot(ctx context.Context, disk vfs.FS, id epoch.ID) error {
 		return vfs.AsDamage(err)
 	}
 	defer snap.Close()
-	return snap.Verify(ctx)
+	return read(shelf, snap)
 }
 
 func inspectOverlay(ctx context.Context, disk vfs.FS, saved *commitlog.SavedSuperblock) error {

@@ -2,6 +2,7 @@ package view
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -13,14 +14,31 @@ var acts = map[crdt.Kind]api.Act{
 	crdt.Shard: api.Incremented, crdt.Removal: api.Removed, crdt.Reset: api.Removed, crdt.Touch: api.PutAsItWas,
 }
 
-func (v *View) authors(s *crdt.State) (authors []api.Author, history *api.History, err error) {
+// ProxyKey is that of the empty document by which a depot says that it has written keys like this one for partial leaves.
+// Keys are alike if they start with the same letters, up to the first byte that is none.
+func ProxyKey(depot, key string) string {
+	const most = 32
+	end := strings.IndexFunc(key+"/", func(r rune) bool { return r|0x20 < 'a' || r|0x20 > 'z' })
+	return crdt.SystemPrefix + "proxy/" + depot + "/" + key[:min(end, most)]
+}
+
+func (v *View) authors(key string, s *crdt.State) (authors []api.Author, history *api.History, err error) {
 	author := func(e *crdt.Entry, act api.Act) api.Author {
 		node, failure := v.NodeOf(e.Writer)
 		err = cmp.Or(err, failure)
 		return api.Author{Act: act, Field: e.Path.Pointer(), Node: node, Time: timeOf(e.Time)}
 	}
+	proxies := map[string]bool{}
 	for _, e := range s.Authors() {
-		authors = append(authors, author(e, acts[e.Kind]))
+		a := author(e, acts[e.Kind])
+		if e.Guarded || v.Committed(e.Dot()) { // a fold forgets which had conditions
+			if _, known := proxies[a.Node]; !known {
+				note, failure := v.Entries(ProxyKey(a.Node, key))
+				proxies[a.Node], err = len(note) > 0, cmp.Or(err, failure)
+			}
+			a.MayBeALeafs = proxies[a.Node]
+		}
+		authors = append(authors, a)
 	}
 	traces, whole := s.Traces()
 	history = &api.History{Whole: whole && v.Told == nil} // a partial leaf is sent only what matters

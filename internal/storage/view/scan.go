@@ -94,7 +94,7 @@ func (v *View) page(docs iter.Seq2[resolved, error], q api.Query, wanted func(*c
 		var authors []api.Author
 		var history *api.History
 		if q.Authors {
-			if authors, history, err = v.authors(r.state); err != nil {
+			if authors, history, err = v.authors(r.key, r.state); err != nil {
 				return page, err
 			}
 			if _, isGrant := zone.ClientKey(r.key); isGrant {
