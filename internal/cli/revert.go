@@ -85,7 +85,7 @@ The backup is unpacked in the temporary folder. Only --url is dialled.`,
 	})
 	flags, layouts := cmd.Flags(), []string{time.RFC3339}
 	flags.StringVar(&r.from, "from", "", "a backup `file` from before the mistake")
-	flags.StringVar(&r.mistake.Node, "node", "", "the `name` of the depot that took the writes")
+	flags.StringVar(&r.mistake.Node, "node", "", "the `name` of the depot or leaf that took the writes")
 	flags.TimeVar(&r.mistake.Since, "since", time.Time{}, layouts, "the `time` of the first, by that depot's clock, such as 2027-01-08T09:00:00Z")
 	flags.TimeVar(&r.mistake.Until, "until", time.Time{}, layouts, "the `time` of the last")
 	flags.StringVar(&r.prefix, "prefix", "", "look only at keys that begin so")
@@ -107,7 +107,10 @@ func (r *reversion) run(ctx context.Context) error {
 		return err
 	}
 	if !slices.ContainsFunc(roster, func(m api.Member) bool { return m.Name == r.mistake.Node }) {
-		return usagef("--node: the swarm has no depot %q", r.mistake.Node)
+		leaves, _ := r.node.Leaves(ctx) // a release that cannot list them has none
+		if !slices.ContainsFunc(leaves, func(l api.Leaf) bool { return l.Name == r.mistake.Node }) {
+			return usagef("--node: the swarm has no depot or leaf %q", r.mistake.Node)
+		}
 	}
 	backup, err := r.openBackup(ctx, r.from)
 	if err != nil {

@@ -2,6 +2,7 @@ package localdb
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -62,5 +63,25 @@ func TestSalvageLosesOnlyWhatLayInTheDamagedBlock(t *testing.T) {
 				t.Errorf("%d of %d keys lack their last value", lost, keys)
 			}
 		})
+	}
+}
+
+func TestASalvageThatIsCutShortLeavesNoEmptyDatabase(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "db")
+	db, err := Open(Config{Dir: dir + ".new", Version: "1"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var b leveldb.Batch
+	b.Put([]byte("k"), []byte("v"))
+	if err := errors.Join(db.Commit(&b), db.Close(), os.Mkdir(dir+".damaged", 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	if db, err = Open(Config{Dir: dir, Version: "1"}); err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	if value, err := db.Find("k"); string(value) != "v" {
+		t.Errorf("it has %q: %v", value, err)
 	}
 }
