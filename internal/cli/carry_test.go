@@ -451,4 +451,8 @@ func TestEqualValuesThatWereSetAsideAreEachListed(t *testing.T) {
 	p.changeSides()
 	p.play("compact", "carry-over --from "+forked)
 	p.has(map[string]string{}, `k {"n":1}`, `k {"n":1}`, `k {"n":1}`)
+	page, err := p.depot.Client.ScanPage(t.Context(), api.Query{Prefix: fork.ListedPrefix, Limit: 1})
+	p.must(err)
+	p.play("delete "+page.Docs[0].Key, "carry-over --from "+forked)
+	p.has(map[string]string{}, `k {"n":1}`, `k {"n":1}`)
 }

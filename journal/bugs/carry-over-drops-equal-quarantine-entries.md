@@ -27,7 +27,7 @@ Shown in 4 runs of 4. With --control the five amounts differ, and all are listed
 
 ## The fix
 
-The listing of a value that was set aside has its change, and is named by 128 bits of its digest, where 32 could collide. Each has a mark of its own, so one that has been settled does not come back from another copy of the forked side.
+The listing of a value that was set aside has its change, and is named by 128 bits of its digest, where 32 could collide. Each has a mark of its own, so one that has been settled does not come back from another copy of the forked side. At first that mark named the listing as a key that had been carried, so a second run listed the listings.
 
 ## The test
 

@@ -58,7 +58,7 @@ func (c *Carry) try(ctx context.Context, t *task) error {
 	}
 	for _, l := range t.listed {
 		if err = c.list(ctx, l); err == nil && l.Change != "" { // so that once it is settled, no other copy of the forked side lists it again
-			_, err = c.To.Put(ctx, markKey(listedKey(l)), mark{Key: listedKey(l)})
+			_, err = c.To.Put(ctx, markKey(listedKey(l)), struct{}{})
 		}
 		if err != nil {
 			return err
