@@ -1,6 +1,6 @@
 # A clock that is about a second wrong shortens a `ttl` by as much
 
-**Status:** limit
+**Status:** open
 
 **Rank:** 3, wrong answer
 
@@ -19,6 +19,10 @@ Every frame carries the same times, and arrives at the same reading of its recei
 
 That binds errors up to half of a round trip, which on a busy satellite link is over a second. On a quick link the further second is a choice. Each step back starts a search for documents that are no longer expired, and each leap that is followed writes every deadline again.
 [Larger errors](small-clock-error-shortens-a-ttl.md) are corrected.
+
+## Why it is no limit
+
+The two histories show only that a node cannot tell. It may err late in both, which frees no live hold. A node could expire another's document only at its deadline plus the known uncertainty of the clocks. That has not been tried.
 
 ## The test
 

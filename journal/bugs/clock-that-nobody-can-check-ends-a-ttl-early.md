@@ -1,6 +1,6 @@
 # A wrong clock that nobody can check makes a document absent before its deadline, with no alarm
 
-**Status:** limit
+**Status:** open
 
 **Rank:** 3, wrong answer
 
@@ -44,6 +44,10 @@ The kernel can say whether a time service has set the clock since the boot. That
 ## What it cost
 
 Nothing.
+
+## Why it is no limit
+
+The two histories show only that a node cannot tell. It may err late in both, which frees no live hold. A node could raise an alarm, and keep the documents whose deadlines fell while its machine was off, until a neighbour or an operator confirms the time. That has not been tried.
 
 ## The test
 

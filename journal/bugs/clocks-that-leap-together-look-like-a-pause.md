@@ -1,6 +1,6 @@
 # When most clocks leap ahead together, a `ttl` can end early, or late
 
-**Status:** limit
+**Status:** open
 
 **Rank:** 3, wrong answer
 
@@ -20,6 +20,10 @@ Every clock, frame and disk is the same in both, whether C is in touch or cut of
 The first is far likelier of running depots at different sites, so a depot [puts its deadlines off](../266-a-ttl-keeps-its-length.md). The second is far likelier across a reboot, so there it does not.
 
 Until C has acted, the others answer as for the second. They could guess for it, but would then have to write to every other depot's documents, and race those depots' renewals. That would trade one history's wrong answer for the other's, and was not built.
+
+## Why it is no limit
+
+The two histories show only that a node cannot tell. It may err late in both, which frees no live hold. Every node could go by its steady clock for the deadlines from before a leap, and no epoch take them. Holds would then last longer after a real pause. That has not been tried.
 
 ## The test
 

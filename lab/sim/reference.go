@@ -484,6 +484,9 @@ func (o outlook) plan(r *request, writer clock.WriterID) (*write, api.Code) {
 		if !touched[e.Key] && !e.Allows(doc.Doc != nil, doc.Version) {
 			return nil, api.CodePreconditionFailed
 		}
+		if r.entry == "" && e.Op != api.Increment && o.Format() == epoch.Format8 && o.state(e.Key).CheckOverwrite() != nil {
+			return nil, api.CodeConflict
+		}
 		touched[e.Key] = true
 	}
 	from := max(o.clock[writer], 1) // a writer's first change introduces it

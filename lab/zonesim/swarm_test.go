@@ -34,6 +34,7 @@ type swarm struct {
 	t      testing.TB
 	rng    *rand.Rand
 	depots []*depot
+	format epoch.Format
 	// For benchmarks, roomy gives memtables their real size, and skew moves every wall clock while the world stands still.
 	roomy bool
 	skew  time.Duration
@@ -55,7 +56,12 @@ type depot struct {
 
 // found returns a swarm whose depots, named from a, are all current voters.
 func found(t testing.TB, seed uint64, size int, path simnet.Path, jobTime time.Duration) *swarm {
-	s := &swarm{t: t, World: simnet.NewWorld(seed, simnet.Config{TickEvery: 50 * time.Millisecond, JobTime: jobTime}), rng: rand.New(rand.NewPCG(seed, 2))}
+	return foundIn(t, 0, seed, size, path, jobTime)
+}
+
+// foundIn keeps the swarm in a format, unless that is zero.
+func foundIn(t testing.TB, format epoch.Format, seed uint64, size int, path simnet.Path, jobTime time.Duration) *swarm {
+	s := &swarm{t: t, format: format, World: simnet.NewWorld(seed, simnet.Config{TickEvery: 50 * time.Millisecond, JobTime: jobTime}), rng: rand.New(rand.NewPCG(seed, 2))}
 	for i := range size {
 		d := &depot{Node: s.AddNode(string(rune('a'+i)), fmt.Sprintf("10.0.0.%d:7000", i+1)), s: s, disk: memfs.New(s.rng.Uint64())}
 		d.Path, s.depots = path, append(s.depots, d)
@@ -91,7 +97,7 @@ func (d *depot) storeConfig() store.Config {
 		log = slog.New(slog.NewTextHandler(d, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
 	cfg := store.Config{
-		FS: d.disk, Name: d.Name, Writer: clock.WriterID(d.s.rng.Uint64() | 1), Now: d.Now, Log: log, AbridgeEagerly: d.s.abridges,
+		FS: d.disk, Name: d.Name, Writer: clock.WriterID(d.s.rng.Uint64() | 1), Now: d.Now, Log: log, AbridgeEagerly: d.s.abridges, Format: d.s.format,
 		Wall: func() time.Time { return d.Now().Add(d.s.skew) },
 	}
 	if !d.s.roomy {

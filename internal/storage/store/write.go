@@ -169,6 +169,9 @@ func (w *write) edit(e *api.Edit) error {
 		if conditional && !e.Allows(s.Exists(), view.FormatVersion(s.Version())) {
 			return nil, api.Errorf(api.CodePreconditionFailed, "the condition on %q does not hold on this node", e.Key)
 		}
+		if err := s.CheckOverwrite(); err != nil && op != crdt.Increment {
+			return nil, refusal(e.Key, err)
+		}
 		entries, err := c.Edit(e.Key, s, parsed.Edit, by)
 		return entries, refusal(e.Key, err)
 	}, replaces: op == crdt.Delete})
@@ -196,7 +199,7 @@ func refusal(key string, err error) error {
 		code = api.CodeNotACounter
 	case errors.Is(err, crdt.ErrOverflow):
 		code = api.CodeOverflow
-	case errors.Is(err, crdt.ErrNotInBulk), errors.Is(err, crdt.ErrMayTakeEffect):
+	case errors.Is(err, crdt.ErrNotInBulk), errors.Is(err, crdt.ErrMayTakeEffect), errors.Is(err, crdt.ErrRetryUndecided):
 		code = api.CodeConflict
 	case errors.Is(err, crdt.ErrSettled):
 		code = api.CodeNotFound
