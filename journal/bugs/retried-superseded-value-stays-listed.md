@@ -1,6 +1,6 @@
 # A superseded value that is retried while it is both listed and still a conflict stays on the list
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -22,6 +22,11 @@ With --control the retry waits until the conflict has been withdrawn.
 34c623de is incomplete. By reading, Lists.Restore (internal/daemon/lists/restore.go) skips lookUp if findConflict finds the value,
 so it writes no mark. f4a07a2b leaves it listed too, and there the second retry wrote over a newer value, which no longer happens.
 
+## The fix
+
+The retry of a conflict works out its mark from the document, and writes that in the same change. To look it up in the list was rejected, since that waits for its holders, and misses a value that is being listed just then.
+
 ## The test
 
+`TestARetryOfAConflictThatIsListedAlreadyTakesItOffTheList` in `internal/daemon/node` fails without the fix.
 `lab/bugs/testdata/retried-superseded-value-stays-listed` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A stock of 97 that expires comes back as -3, if the increment reached the swarm after the epoch that took the document
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -26,6 +26,11 @@ With --control the majority does not compact during the outage.
 each fold hands out what it finds (State.handOut, internal/crdt/deadline_lapsed.go), so the set and the late increment are two
 entries. A retry by filter takes the newest first, and Lists.reviving (internal/daemon/lists/lapsed.go) then refuses the base.
 
+## The fix
+
+A retry by filter now joins a set and increments that lapsed with one document, in either order. That came with the fix for [merged creations](lapsed-counter-is-added-to-a-set-that-had-lost.md). They stay two entries, and a retry of the set by its id replaces what shows, as any such retry does.
+
 ## The test
 
+`TestARetryInBulkLeavesALaterDocumentAlone` in `internal/crdt` has both orders.
 `lab/bugs/testdata/retry-of-a-lapsed-counter-restores-only-its-late-increment` stages it on real nodes.

@@ -33,7 +33,9 @@ func (l *Lists) Restore(ctx context.Context, id ID, idempotencyKey string, inBul
 	if retry.Value, err = keptOf(id.list.Reason, &v); err != nil {
 		return api.Receipt{}, err
 	}
-	retry.Value.IsConflict = isConflict
+	if retry.Value.IsConflict = isConflict; isConflict {
+		retry.MarksAmong = id.marksAmong
+	}
 	for i := range listed {
 		retry.Marks = append(retry.Marks, listed[i].Mark())
 	}
@@ -48,6 +50,16 @@ func (l *Lists) Restore(ctx context.Context, id ID, idempotencyKey string, inBul
 		_ = l.settle(ctx, listed) // it may have been retried as a conflict, before it was listed
 	}
 	return receipt, err
+}
+
+// marksAmong returns the marks that those of a document's conflicts would have which are at the id's place.
+func (id ID) marksAmong(conflicts []crdt.Conflict) (marks []string) {
+	for _, c := range conflicts {
+		if v := (segment.Value{Key: id.Key(), Field: c.Path.Pointer(), Value: c.Value, Change: c.Dot}); v.Place() == id.place {
+			marks = append(marks, (&aside.Listed{Value: v, List: id.list, Place: id.place}).Mark())
+		}
+	}
+	return marks
 }
 
 // keptOf refuses a value that cannot be retried.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
@@ -117,5 +119,28 @@ func TestADocumentThatWasDeletedInTimeLeavesTheListOfLapsedValues(t *testing.T) 
 			d.awaitLapsed("a", "", `kept {"ship":"Bea"}`)
 		}
 		compact(s...)
+	}
+}
+
+func TestARetryOfAConflictThatIsListedAlreadyTakesItOffTheList(t *testing.T) {
+	s := newSwarm(t, 2)
+	a, b := s[0], s[1]
+	a.write(api.Put, "crane", `{}`)
+	converge(s...)
+	b.stop()
+	receipt, err := a.Write(t.Context(), []api.Edit{{Op: api.Patch, Key: "crane", Doc: []byte(`{"v":"lost"}`)}}, "")
+	must(t, err)
+	change, err := front.ParseChange(receipt.Change)
+	must(t, err)
+	nodetest.Supersede(t, a.Node, segment.Value{Key: "crane", Field: "/v", Value: `"lost"`, Change: change[0]})
+	a.stop()
+	b.start().write(api.Patch, "crane", `{"v":"won"}`)
+	converge(a.start(), b)
+	page, err := a.Quarantine(t.Context(), api.Query{Reason: api.ReasonSuperseded, Limit: 1})
+	must(t, err)
+	_, err = a.Retry(t.Context(), page.Entries[0].ID, "")
+	must(t, err)
+	if left, err := a.Lists().Of("crane"); len(left) > 0 || err != nil {
+		t.Errorf("it still lists %+v: %v", left, err)
 	}
 }

@@ -40,6 +40,8 @@ type KeptRetry struct {
 	InBulk bool
 	// Marks are those that take it off its list, as in [Listed].
 	Marks []string
+	// MarksAmong gives those of a value that is still a conflict, which its depot may have listed already.
+	MarksAmong func([]crdt.Conflict) []string
 }
 
 // RetryKept checks the document, writes the value and takes it off its list, all in one change.
@@ -50,6 +52,7 @@ func (s *Store) RetryKept(client context.Context, r KeptRetry) (Receipt, error) 
 	}
 	w := r.write(client)
 	w.claims, w.marks, w.size = true, r.Marks, w.size+len(r.Value.Doc)
+	w.marksAmong = r.MarksAmong
 	w.steps = []step{{key: r.Key, make: func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		entries, err := c.RetryKept(r.Key, state, r.Value, r.InBulk, by)
 		return entries, refusal(r.Key, err)

@@ -40,6 +40,9 @@ func (s *Store) findListed(w *write) {
 
 // noteOverwrites adds the listed values that a step writes over. Only a put needs the document as it was before.
 func (a *draft) noteOverwrites(w *write, s *step, before *crdt.State) {
+	if w.marksAmong != nil {
+		a.marks = append(a.marks, w.marksAmong(before.Conflicts())...)
+	}
 	listed := w.listed[s.key]
 	if len(listed) == 0 || s.edit == nil {
 		return

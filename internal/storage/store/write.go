@@ -52,12 +52,13 @@ type write struct {
 	repeats bool // an earlier group has made it durable
 	closes  bool // see [Store.CloseTotals]
 	// withdraws is set if it withdraws beaten values, and does nothing else.
-	withdraws *withdrawal
-	sift      *sift               // likewise
-	listed    map[string][]Listed // see [Store.findListed]
-	marks     []string            // see [KeptRetry]
-	rebuts    func() time.Time    // see [Store.Rebut]
-	script    *Script
+	withdraws  *withdrawal
+	sift       *sift                          // likewise
+	listed     map[string][]Listed            // see [Store.findListed]
+	marks      []string                       // see [KeptRetry]
+	marksAmong func([]crdt.Conflict) []string // likewise
+	rebuts     func() time.Time               // see [Store.Rebut]
+	script     *Script
 
 	// A slow write is drafted aside, on the terms that the queue's leader gave it: see [aside].
 	slow      bool
