@@ -26,3 +26,7 @@ So there are still two places that work out which deadline governs. The replay n
 
 A write speaks only of each writer's last hidden creation, or a queue's key would cost the square of its jobs. Whoever made that one spoke for the one before.
 A later patch of the new document does not reach the hidden one, and merges with it as a concurrent write would.
+
+## A mistake on the way
+
+A put's deadline made a hidden increment due, and the counter took that for a sighting by the put's set, so the increment was not counted. One tale in 4,000 showed it. A Due no longer counts as part of a set.

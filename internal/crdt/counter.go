@@ -361,6 +361,9 @@ func (s *State) seenBySet(lo, hi int, set *Entry) sighting {
 	}
 	return s.unite(lo, hi, func(i int) bool {
 		e := &s.entries[i]
+		if e.Kind == Due && !s.isBeforeFormat10() { // a set's deadline may speak of an incarnation that the set does not
+			return false
+		}
 		return s.inForce(i) && (e.Kind == Taken || set != nil && (e.Dot() == set.Dot() || succeeds(e)))
 	})
 }

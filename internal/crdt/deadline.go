@@ -124,7 +124,10 @@ func (s *State) termAmong(setBy *Entry, document []*incarnation, shared []*Entry
 
 // contests reports whether an Expiry raced a term, and gave the document longer to live.
 func (s *State) contests(rival *Entry, t *term) bool {
-	return outlasts(rival, t.deadline) && !s.isDue(rival, t)
+	// The term's own writer had replaced its earlier ones, even if its last word is now a later deadline.
+	by := t.setBy
+	wasReplaced := by != nil && rival.Writer == by.Writer && rival.Incarnation == by.Incarnation && rival.Seq < by.Seq && !slices.Contains(t.spared, rival.Dot())
+	return outlasts(rival, t.deadline) && !s.isDue(rival, t) && (!wasReplaced || s.isBeforeFormat10())
 }
 
 // outlasts reports whether an Expiry lets its document live beyond a deadline.

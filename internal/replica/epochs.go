@@ -264,7 +264,9 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 
 // afterNewEpoch follows the store's swap. Folded is as for [Replica.tellWatchers].
 func (r *Replica) afterNewEpoch(folded bool) {
+	parent := r.manifest
 	r.enterEpoch()
+	folded = folded && parent != nil && parent.Format == r.manifest.Format // a new format may read any document differently
 	r.observeHomecoming()
 	r.chores.swapped()
 	r.tidying.swapped(r.epoch, r.host.Now())

@@ -1,6 +1,6 @@
 # A creation whose values had all been removed is listed as an empty `expired` entry
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -14,8 +14,16 @@ C created a document for a second. B, which had created it too, took that in, re
 
 ## The cause
 
-It has not been traced. The two deadlines raced, which lists all of a document, but no value of this one was left to list.
+An Expiry does not name its own writer's earlier ones, since that writer's last word speaks for them. B's next deadline became its last word. So its earlier lifting of the deadline seemed to have raced the one by which C's creation was cleared, and contested it.
+
+## The fix
+
+From format 10 on, no Expiry contests a later one of its own writer's in its incarnation (`State.contests`).
+
+## What it cost
+
+Nothing.
 
 ## The test
 
-`lab/bugs/testdata/emptied-creation-is-listed-as-expired` tells the tale, and is expected to fail.
+Its tale is in `lab/sim/testdata/tales`.

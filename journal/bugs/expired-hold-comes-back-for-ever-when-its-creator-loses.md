@@ -1,6 +1,6 @@
 # A hold that has expired comes back with no deadline, and blocks its key for ever, when the batch that created it loses
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -24,6 +24,14 @@ With --control the hold is not patched.
 1c90b194. The patch backs the creation (editor.back, internal/crdt/merge_backing.go), but the Expiry that it saw falls with the batch.
 lab/model's rule "every write gave the document a deadline, yet it has none" was loosened in the same commit (setsNone, mayCreate).
 
+## The fix
+
+An edit backs a provisional creation only if it would mean the same without all that its creator wrote (`State.standsAlone`). Any other loses with it, and is listed. `lab/model` again refuses a document that has lost the deadline which its writers saw.
+
+## What it cost
+
+Such an edit is quarantined, though it had no condition.
+
 ## The test
 
-`lab/bugs/testdata/expired-hold-comes-back-for-ever-when-its-creator-loses` stages it on real nodes.
+`TestAnEditThatReliesOnItsCreatorsValuesFallsWithThem`, in `internal/crdt`. `lab/bugs/testdata/expired-hold-comes-back-for-ever-when-its-creator-loses` stages it on real nodes.

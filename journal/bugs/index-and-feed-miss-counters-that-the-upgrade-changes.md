@@ -1,6 +1,6 @@
 # The epoch that converts to format 10 changes a counter, but the change feed never says so, and an indexed query no longer finds it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -24,6 +24,14 @@ With --control the set is of 20.
 802ee67f. Format 10 reads the same entries differently (crdt/counter_base.go). No change touches the key, and (by inference)
 nothing tells the feed and the indexes that the converting fold has changed what it shows.
 
+## The fix
+
+An epoch that changes the format resets the watchers, as one that was fetched does (`Replica.afterNewEpoch`). The feed and the indexes then check their rows.
+
+## What it cost
+
+One check of each index and of the feed, and one `reset` for each watch, at the upgrade.
+
 ## The test
 
-`lab/bugs/testdata/index-and-feed-miss-counters-that-the-upgrade-changes` stages it on real nodes.
+It has no test but its reproduction. `lab/bugs/testdata/index-and-feed-miss-counters-that-the-upgrade-changes` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A claim on the version of a lost claim stands, if the loser edited its field once more and its one entry was discarded
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -25,6 +25,14 @@ b316b73e is incomplete. baseline.fellAndWent (internal/crdt/replay_baseline.go) 
 and Replay.isUndoneByTheSnapshot looks for the very dot, so a claim on an earlier change of that chain is taken to rest on a winner.
 Journal 360 admits a gap only for two discarded claims, which shows too.
 
+## The fix
+
+The Settle speaks for every change of its chain, unless the snapshot still has that change's claim. [Two discarded claims](claim-outlasts-the-first-of-two-discarded-claims.md) are a bug of their own.
+
+## What it cost
+
+Nothing.
+
 ## The test
 
-`lab/bugs/testdata/loser-is-paid-once-its-lost-claim-is-discarded` stages it on real nodes.
+`TestAClaimFallsWithTheClaimsThatWroteItsVersion`, in `internal/crdt`. `lab/bugs/testdata/loser-is-paid-once-its-lost-claim-is-discarded` stages it on real nodes.

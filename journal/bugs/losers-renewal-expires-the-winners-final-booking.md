@@ -1,6 +1,6 @@
 # The loser of a crane renews its own booking, and that gives the winner's final booking a deadline, which takes it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -25,6 +25,14 @@ With --control the loser does not renew.
 1c90b194. The renewal backs the lost creation (internal/crdt/merge_backing.go), which then merges with the winner's as a plain one.
 That may be meant, since the same patch on an absent key would do the same, but it is new, and no document says so.
 
+## The fix
+
+An edit backs a provisional creation only if it would mean the same without all that its creator wrote (`State.standsAlone`). Any other loses with it, and is listed. `lab/model` again refuses a document that has lost the deadline which its writers saw.
+
+## What it cost
+
+Such an edit is quarantined, though it had no condition.
+
 ## The test
 
-`lab/bugs/testdata/losers-renewal-expires-the-winners-final-booking` stages it on real nodes.
+`TestAnEditThatReliesOnItsCreatorsValuesFallsWithThem`, in `internal/crdt`. `lab/bugs/testdata/losers-renewal-expires-the-winners-final-booking` stages it on real nodes.

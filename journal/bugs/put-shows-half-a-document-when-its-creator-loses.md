@@ -1,6 +1,6 @@
 # A put that stands shows only some of its fields, or none, once the batch that created its document has lost
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -26,6 +26,14 @@ With --control the batch has no rival.
 1c90b194. A put writes only the fields that it changes, and so relies on the batch's provisional values for the rest. editor.back
 (internal/crdt/merge_backing.go) makes it stand without the batch, but it does not write those values again.
 
+## The fix
+
+An edit backs a provisional creation only if it would mean the same without all that its creator wrote (`State.standsAlone`). Any other loses with it, and is listed. `lab/model` again refuses a document that has lost the deadline which its writers saw.
+
+## What it cost
+
+Such an edit is quarantined, though it had no condition.
+
 ## The test
 
-`lab/bugs/testdata/put-shows-half-a-document-when-its-creator-loses` stages it on real nodes.
+`TestAnEditThatReliesOnItsCreatorsValuesFallsWithThem`, in `internal/crdt`. `lab/bugs/testdata/put-shows-half-a-document-when-its-creator-loses` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A stock whose creating batch lost shows as negative, and a retry of it then erases the sales, which are on no list
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -23,6 +23,14 @@ With --control the batch has no rival. With --filter the retry is by filter. Wit
 1c90b194. The increment now stands without the set that it was made on (internal/crdt/merge_backing.go), so it has no entry.
 The retry is a fresh set, which takes every increment that shows, though the original had not seen this one.
 
+## The fix
+
+An edit backs a provisional creation only if it would mean the same without all that its creator wrote (`State.standsAlone`). Any other loses with it, and is listed. `lab/model` again refuses a document that has lost the deadline which its writers saw.
+
+## What it cost
+
+Such an edit is quarantined, though it had no condition.
+
 ## The test
 
-`lab/bugs/testdata/retry-of-a-lost-stock-erases-the-sales-made-from-it` stages it on real nodes.
+`TestAnEditThatReliesOnItsCreatorsValuesFallsWithThem`, in `internal/crdt`. `lab/bugs/testdata/retry-of-a-lost-stock-erases-the-sales-made-from-it` stages it on real nodes.

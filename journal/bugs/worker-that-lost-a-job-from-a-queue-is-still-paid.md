@@ -1,6 +1,6 @@
 # A worker that took a job off a queue, and lost it, keeps its next claim on that version if a neighbour took another job meanwhile
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -24,6 +24,14 @@ With --control depot2 takes no job.
 b316b73e is incomplete. editor.restOnVersion (internal/crdt/txn_version.go) rests only on the latest edition, which is depot2's.
 Journal 360 admits this "by reading", but no file in journal/bugs does, and the rules promise it with no exception.
 
+## The fix
+
+A claim rests on each writer's last edition.
+
+## What it cost
+
+A dependency for each such writer, or past eight a dot in a witness.
+
 ## The test
 
-`lab/bugs/testdata/worker-that-lost-a-job-from-a-queue-is-still-paid` stages it on real nodes.
+`TestAClaimFallsWithTheClaimsThatWroteItsVersion`, in `internal/crdt`. `lab/bugs/testdata/worker-that-lost-a-job-from-a-queue-is-still-paid` stages it on real nodes.

@@ -52,7 +52,6 @@ var causes = []cause{
 			"Nothing is lost, but look at the entry before you retry it.",
 		bugs: []string{
 			"late-write-is-listed-once-its-epitaph-has-gone",
-			"emptied-creation-is-listed-as-expired",
 			"longer-deadline-gets-a-due-write-listed",
 		},
 	},

@@ -219,7 +219,10 @@ func (k *key) mayBeListedAsExpired(e *edit) bool {
 	}
 	// A delete that found the document expired was shown none of it. If that deadline then loses, the delete holds, and all is listed.
 	deletedByALostDeadline := func(d *edit) bool {
-		return d.Op == Delete && d.takesOver() && slices.ContainsFunc(k.edits, func(t *edit) bool { return t.TTL > 0 && t.wasClearedBy(d) && !k.stands(t) })
+		return d.Op == Delete && d.takesOver() && slices.ContainsFunc(k.edits, func(t *edit) bool {
+			clearedIt := func(c *edit) bool { return (c == d || d.holds(c)) && t.wasClearedBy(c) }
+			return t.TTL > 0 && !k.stands(t) && slices.ContainsFunc(k.history.edits[k.name], clearedIt)
+		})
 	}
 	if k.mayHaveExpired(e) && !k.racedNothing(e) || slices.ContainsFunc(k.edits, deletedByALostDeadline) {
 		return true

@@ -1,0 +1,20 @@
+package crdt
+
+import "testing"
+
+func TestBugAClaimFallsWithTheFirstOfTwoDiscardedClaims(t *testing.T) {
+	playStory(t, `
+		1 put {}
+		heal
+		1 claim-patch {"owner":1}
+		2 claim-patch {"owner":2}
+		3 hears 2
+		3 claim-patch {"paid":2}
+		2 claim-patch {"result":2}
+		1 hears 2
+		1 discard
+		1 discard
+		1 compact
+		1 compact
+		heal => lost-claim 3 {"paid":2}; {"owner":1}`)
+}
