@@ -456,3 +456,17 @@ func TestEqualValuesThatWereSetAsideAreEachListed(t *testing.T) {
 	p.play("delete "+page.Docs[0].Key, "carry-over --from "+forked)
 	p.has(map[string]string{}, `k {"n":1}`, `k {"n":1}`)
 }
+
+func TestWhatBothSidesTookAwayIsListedIfTheBaseShowsIt(t *testing.T) {
+	p := newParting(t)
+	p.play(`put job {}`, `put seats {"a":1,"b":1}`, `put untouched {}`, `put zone {}`)
+	p.part()
+	take := []string{"delete job --if-match *", `patch seats {"a":null}`, "delete zone", "compact"}
+	p.play(take...)
+	p.changeSides()
+	p.play(take...)
+	for range 2 {
+		p.play("carry-over --from " + p.forked + " --base " + p.image)
+		p.has(map[string]string{"seats": `{"b":1}`, "untouched": "{}"}, "job ", `seats {"b":1}`, "zone ")
+	}
+}

@@ -240,6 +240,19 @@ func TestRevertLeavesAFieldInWhichTheMistakeRacedAnother(t *testing.T) {
 	m.bad.run(m.flags, exitOK, "unsure   a  /beaten  now 2  backup 1  lost 3")
 }
 
+func TestASecondRevertNamesWhatLostToTheFirst(t *testing.T) {
+	t.Parallel()
+	m := newMishap(t, `put a {"set":1,"removed":1}`)
+	m.err(`patch a {"set":2,"removed":2}`)
+	m.alpha.Stop()
+	m.bad.run(`patch a {"set":3,"removed":null}`, exitOK)
+	m.meanwhile(func() {
+		m.alpha.Start()
+		m.good.run(`patch a {"set":1,"removed":1}`, exitOK) // as a revert that was killed leaves it
+	}, func() {})
+	m.good.run(m.flags, exitOK, "unsure   a  /set  now 1  lost 3", "unsure   a  /removed")
+}
+
 func TestRevertDoesNotGuessWhoTookAWriteToAZone(t *testing.T) {
 	t.Parallel()
 	m := newMishap(t)

@@ -25,7 +25,7 @@ Shown in 4 runs of 4. With --control the two sides write different values, and t
 
 ## The fix
 
-A field that both sides have set is disputed, whatever the values, since a fold forgets which writes had conditions. Two sides that both delete a document, or remove a field, on one version are still not noticed: neither holds anything of it.
+A field that both sides have set is disputed, whatever the values, since a fold forgets which writes had conditions. So is a document that both deleted, or a field that both removed, if an exact `--base` has it. Without that, neither side holds anything of it. With a base, every document of it is now read twice more, which was not timed.
 
 ## The test
 

@@ -167,7 +167,7 @@ func (c *Carry) eachTask(ctx context.Context, do func(*task)) error {
 		}
 		return cmp.Or(err, ctx.Err())
 	}
-	if err := inStep(c.Forked.TraceAll(ctx), c.Kept.TraceAll(ctx), visit); err != nil {
+	if err := inStep(c.forkedDocs(ctx), c.Kept.TraceAll(ctx), visit); err != nil {
 		return err
 	}
 	for _, key := range slices.Sorted(maps.Keys(held)) {
@@ -176,6 +176,25 @@ func (c *Carry) eachTask(ctx context.Context, do func(*task)) error {
 		}
 	}
 	return nil
+}
+
+// forkedDocs also yields a bare key for each document of an exact base that has gone, since the kept side may lack that too.
+func (c *Carry) forkedDocs(ctx context.Context) iter.Seq2[view.Traced, error] {
+	if !c.sums.baseIsExact {
+		return c.Forked.TraceAll(ctx)
+	}
+	return func(yield func(view.Traced, error) bool) {
+		enough := errors.New("the caller has stopped")
+		err := inStep(c.Forked.TraceAll(ctx), c.Base.TraceAll(ctx), func(key string, forked, _ *view.Traced) error {
+			if forked.Key = key; !yield(*forked, nil) {
+				return enough
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, enough) {
+			yield(view.Traced{}, err)
+		}
+	}
 }
 
 // inStep visits each key of two sorted lists once. The side that lacks it gets an empty document.
@@ -235,6 +254,9 @@ func (c *Carry) task(key string, forked, kept *view.Traced, held []Listed, older
 		return nil, err
 	}
 	p := c.clocks.plan(key, forked, kept, past{base, look(c.sums.forked, forked), look(c.sums.kept, kept)})
+	if c.sums.baseIsExact && bothTookAway(forked, kept, base()) && !slices.ContainsFunc(p.listed, func(l Listed) bool { return l.Field == "" }) {
+		p.dispute(whole(key, forked), bothChanged)
+	}
 	p.listed = slices.Concat(p.listed, conflictsOnlyIn(forked.Doc, kept.Doc), held)
 	isMarked := older.version != "" && !older.shared
 	if err != nil || !isMarked && !p.overwrites() && len(p.increments)+len(p.listed) == 0 {

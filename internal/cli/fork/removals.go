@@ -57,6 +57,14 @@ func (p parting) unseenIn(doc *view.Traced, base func() *view.Traced) (u unseen,
 	return u, nil
 }
 
+// bothTookAway reports that each side has deleted a document, or removed one field of it. Those may be two claims on one version.
+func bothTookAway(forked, kept, base *view.Traced) bool {
+	if forked.Doc.Doc == nil || kept.Doc.Doc == nil {
+		return forked.Doc.Doc == nil && kept.Doc.Doc == nil && base.Doc.Doc != nil
+	}
+	return slices.ContainsFunc(base.Fields, func(was crdt.Field) bool { return !shows(forked, was.Path) && !shows(kept, was.Path) })
+}
+
 // shows reports whether a document has anything at a path or beneath it.
 func shows(doc *view.Traced, path crdt.Path) bool {
 	there := overlapping(doc.Fields, path)
