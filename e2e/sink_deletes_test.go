@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
@@ -42,6 +43,7 @@ func TestSinkDeletesNoRowOnAStaleNodesWord(t *testing.T) {
 		b.want("key || note", "b", "b/local b/new=paid b/old=paid")
 		b.Heal(away)
 		b.must(swarm.Converge(b.ctx, b.Nodes()))
+		b.must(swarm.Await(b.ctx, []*swarm.Node{away}, func(s api.Status) bool { return !s.Stale }))
 		sinkFrom(away)
 		b.want("key || note", "b", "b/local b/new=paid")
 		b.want("key", "tideline_waiting", "")

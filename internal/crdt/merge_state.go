@@ -308,8 +308,21 @@ func (s *State) Exists() bool { return len(s.roots) > 0 && !s.expired }
 // Gone reports that there is no document, and that there will be none until another
 // entry for this key arrives or the epoch changes. Scans skip such keys unread.
 func (s *State) Gone() bool {
-	mayShow := func(l incarnation) bool { return l.fate == standing || l.fate == orphaned || l.cleared }
 	return !s.guarded && !slices.ContainsFunc(s.incarnations, mayShow)
+}
+
+func mayShow(l incarnation) bool { return l.fate == standing || l.fate == orphaned || l.cleared }
+
+// MayReturn reports, of an absent document, that a deadline or a claim took it, and not a delete with no condition.
+func (s *State) MayReturn() bool {
+	return slices.ContainsFunc(s.incarnations, func(l incarnation) bool {
+		for i := l.lo; i < l.hi && l.provisional; i++ {
+			if e := &s.entries[i]; e.Kind == End && s.inForce(i) && endingOf(e).isPlainDelete() {
+				return mayShow(l)
+			}
+		}
+		return mayShow(l) || l.provisional || l.fate == lost && s.guarded
+	})
 }
 
 // Waiting reports whether one of these changes wrote to the document and is

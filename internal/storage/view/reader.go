@@ -75,6 +75,6 @@ func (v *View) MayReturn(key string) bool {
 	if api.ZoneOf(key) != "" {
 		return false
 	}
-	gone, err := withState(v, key, func(_ *record, state *crdt.State) (bool, error) { return state.Gone(), nil })
-	return err != nil || !gone
+	may, err := withState(v, key, func(_ *record, state *crdt.State) (bool, error) { return state.MayReturn(), nil })
+	return may || err != nil
 }
