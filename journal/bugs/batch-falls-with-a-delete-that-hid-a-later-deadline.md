@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Rank:** 3, broken promise
+**Rank:** 3, wrong answer
 
 **Exposed:** It takes a conditional delete of a document with a `ttl`, another depot's creation of that key, and a batch with a condition that gives the latter a shorter `ttl`. If the delete loses, the batch is listed as `lost-claim`; retry it. Nothing is lost.
 

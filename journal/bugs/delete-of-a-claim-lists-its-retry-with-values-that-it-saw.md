@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Rank:** 3, broken promise
+**Rank:** 3, wrong answer
 
 **Exposed:** It takes a claim that loses and is retried, then stands after all and is deleted, and then loses for good. The retry is listed as `deleted`. Discard that entry, since a retry of it brings the deleted document back. Nothing is lost.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Rank:** 3, broken promise
+**Rank:** 3, wrong answer
 
 **Exposed:** It takes two creations of one key that merge, a put that removes all the values of one, and a write at that one's depot after its `ttl`, before it has heard of the other. Discard the empty entry. Nothing is lost.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Rank:** 3, broken promise
+**Rank:** 3, wrong answer
 
 **Exposed:** It takes a retry of part of a lost batch, an epoch that makes that batch stand after all, and then a discard of the part. An empty `lost-claim` entry is left for the retry. Discard it too. Nothing is lost.
 

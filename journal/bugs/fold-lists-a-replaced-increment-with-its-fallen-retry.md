@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Rank:** 3, broken promise
+**Rank:** 3, wrong answer
 
 **Exposed:** It takes a retry of a lost claim with an increment, made before its depot heard that the claim had won. The winner's depot must have set that counter, and an operator must have discarded the set when the document expired. The next epoch adds the increment to the retry's `lost-claim` entry. Nothing is lost, but look at the entry before you retry it.
 

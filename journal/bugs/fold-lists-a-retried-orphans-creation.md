@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Rank:** 3, broken promise
+**Rank:** 3, wrong answer
 
 **Exposed:** It takes an empty creation that an epoch holds while it still waits, a retry of it into a claim's document, and a delete of that document. Discard the empty entry. Nothing is lost.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Rank:** 2, broken promise
+**Rank:** 2, wrong answer
 
 **Exposed:** It takes over 32 batches within one epoch that each have a condition on one key and delete another, the same in all, and a rival that beats one of them. Later ones are then listed as `lost-claim` though their own conditions held, and the deleted document is back. Nothing is lost.
 

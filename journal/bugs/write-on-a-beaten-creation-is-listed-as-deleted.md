@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Rank:** 3, broken promise
+**Rank:** 3, wrong answer
 
 **Exposed:** It takes a claim that seemed to have lost, a new document in its place with a conditional write on it, and an epoch that lets the claim stand. Only the reason is wrong: the values are listed, and can be retried.
 
