@@ -76,3 +76,11 @@ func TestALanesWritesOutliveTheRecordOfItsPrefixes(t *testing.T) {
 		f.awaitKey(ship, step[0])
 	}
 }
+
+func TestAZoneStaysOpenWhileAnotherPrefixBecomesUrgent(t *testing.T) {
+	f, _, ship := withUrgentShip(t, "--urgent", "@home/leaf-1/")
+	f.command(ship, "home open leaf-1", 0, "is open")
+	f.Cut(ship)
+	f.crashInto(ship, "--urgent b/")
+	f.expect(ship, "200", `"state":"open"`, "GET /v1/homes")
+}

@@ -3,7 +3,6 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,38 +43,13 @@ func TestAWiderWatchHearsOfUrgentKeysAsTheLaneDoes(t *testing.T) {
 	t.Error("the watch has ended")
 }
 
-func TestAWiderFeedHasUrgentKeysAsTheLaneDoes(t *testing.T) {
-	f, _, ship := withUrgentShip(t)
-	var page api.Changes
-	copied := map[string]bool{}
-	follow := func(want ...string) {
-		t.Helper()
-		for more := true; more; more = page.More {
-			answer := f.request(ship, "GET /v1/changes?prefix=a/&limit=1&since="+page.Next)
-			page = api.Changes{}
-			f.must(json.Unmarshal([]byte(strings.TrimPrefix(answer, "200")), &page))
-			for _, c := range page.Changes {
-				if copied[c.Key] = true; c.Deleted {
-					delete(copied, c.Key)
-				}
-			}
-		}
-		if got := slices.Sorted(maps.Keys(copied)); !slices.Equal(got, want) {
-			t.Fatalf("the copy has %q, want %q", got, want)
-		}
-	}
+func TestALeafImportsBothKindsOfKey(t *testing.T) {
+	f, hub, ship := withUrgentShip(t)
 	file := filepath.Join(t.TempDir(), "both.jsonl")
 	f.must(os.WriteFile(file, []byte(`{"key":"a/1","doc":{}}`+"\n"+`{"key":"a/hot/1","doc":{}}`+"\n"+`{"key":"a/hot/2","doc":{}}`+"\n"), 0o600))
-	f.expect(ship, "200", "", "PUT /v1/docs/a/hot/1 {}")
-	follow("a/hot/1")
 	f.command(ship, "import "+file, 0, "")
-	follow("a/1", "a/hot/1", "a/hot/2")
-	f.expect(ship, "200", "", "DELETE /v1/docs/a/hot/1")
-	follow("a/1", "a/hot/2")
-	f.crashInto(ship, "--urgent a/1")
-	f.awaitKey(ship, "a/1")
-	f.expect(ship, "410", "", "GET /v1/changes?prefix=a/&since="+page.Next)
-	f.expect(f.Depots()[0], "410", "", "GET /v1/changes?prefix=a/&since="+page.Next)
+	f.awaitKey(hub, "a/1")
+	f.awaitKey(hub, "a/hot/2")
 }
 
 func TestALeafListsWritesUnderAnUrgentPrefixAsTheLaneHasThem(t *testing.T) {

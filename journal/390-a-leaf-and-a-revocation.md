@@ -22,6 +22,12 @@ A stolen depot, revoked everywhere, got a new admin token into the swarm in 10 s
 A source is saved before the first part from it is applied. It is forgotten once a current upstream says that it has all that the leaf holds, which takes up to 8 s on a new link.
 A run is the net effect of many changes and cannot be cut, so a leaf with a barred source cannot pick out that source's part. It drops its overlay as after damage, and keeps its own changes.
 
+## What a tester then broke
+
+The first version always dropped. That lost a grant which the leaf had acknowledged, and a former lane's write, and left an edit without its document. To lose nothing comes first. So the leaf now looks through those changes, and hands them all back if any is a grant, has its own name, or lies under one of its edits or claims.
+A thief who is a home, or whose document the ship edits, therefore still gets documents in, though no token. Listing them instead needs a format.
+The first version also kept every removal for ever, even one that the swarm never got.
+
 ## Tokens
 
 A token is what lets a thief stay, so those are judged by a cut, as they are read. Each names the node and the certificate that made it. A removal or a revocation records a clock that covers the tokens which its node had from that issuer, and a token must lie within every such cut.

@@ -23,7 +23,7 @@ The old lane was started with its old share, handed everything to the node with 
 | A zone, with its deadlines and its alarm | The node whose prefixes have it. The other passes over it |
 | The budget | The node with the other keys. It is lifted only while that node takes keys back |
 | A wider watch | That node's hub, in which the lane's changes are named too |
-| A wider feed | Both, by a cursor that has one of each |
+| A wider feed | That node alone. A cursor over both was built and [taken back](bugs/wider-feed-ends-without-an-earlier-urgent-write.md) |
 
 `TestALeafStaysAHomeAsItsZoneBecomesUrgent` expected a zone to close when another prefix was added. It now expects that zone to go on granting.
 

@@ -3,13 +3,16 @@ package replica
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/replica/revoked"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
+	"github.com/tidewater-freight/tideline/internal/storage/zone"
 )
 
 // This file keeps a leaf from being a way round a revocation. See journal 390.
@@ -50,7 +53,7 @@ func (r *Replica) isRemoved(name string) bool {
 
 // Admits implements [leaf.Node].
 func (l *leafing) Admits(peer host.Peer) bool {
-	return l.r.mesh.Admits(peer) && !l.r.heard.Bans().Bars(peer)
+	return l.r.mesh.Admits(peer) && !l.r.heard.Bans().Has(leaf.Revocation(peer.Serial))
 }
 
 // Banned implements [leaf.Node].
@@ -98,34 +101,88 @@ func (s sourcedSink) Apply(ctx context.Context, parts []string) error {
 
 // barredSources lists the upstreams that have been shut out, and that may have sent the leaf what no other depot has.
 func (l *leafing) barredSources() []host.Peer {
-	return slices.DeleteFunc(l.r.heard.Sources(), l.Admits)
+	return slices.DeleteFunc(l.r.heard.Sources(), func(s host.Peer) bool { return l.Admits(s) && !l.r.isRemoved(s.Name) })
 }
 
-// strays lists the other nodes' writers of which the swarm has less than the leaf.
-func (l *leafing) strays() []clock.WriterID {
+// strays has the swarm's last change of each other node's writer of which the leaf has more.
+func (l *leafing) strays() []clock.Dot {
 	up, own := l.Upstream(), l.r.store.OwnChanges()
 	if up == nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(up.Lacks), func(w clock.WriterID) bool { _, isOwn := own[w]; return isOwn })
+	return slices.DeleteFunc(slices.Clone(up.Lacks), func(d clock.Dot) bool { _, isOwn := own[d.Writer]; return isOwn })
+}
+
+// knowsBans reports that the leaf would know if its upstream had barred an earlier one. Before version 11, only an update says.
+func (l *leafing) knowsBans() bool {
+	up := l.Upstream()
+	return up != nil && (l.r.links[up.Link].Version >= leaf.Version11 || len(l.r.heard.Sources()) == 1 || l.IsUpdatedOnThisLink() && !l.r.members.Outdated())
 }
 
 // tendSources clears the earlier upstreams, once the present one has all that they sent. If it lacks some, and one of
 // them is barred, nothing says which changes were that one's. So the leaf drops all but its own, and fetches them again.
+// But it hands them back if a write that it has acknowledged may need them.
 func (l *leafing) tendSources() {
 	r, up := l.r, l.Upstream()
 	if up == nil || r.holder != nil {
 		return
 	}
-	barred := l.barredSources()
+	barred, strays := l.barredSources(), l.strays()
 	switch c := &r.chores; {
 	case up.HasAll:
 		r.heard.ForgetSources(slices.DeleteFunc(r.heard.Sources(), func(s host.Peer) bool { return s == sourceOf(up) }))
-	case len(barred) > 0 && len(l.strays()) > 0 && c.superblock.ready(r) && !c.dropping:
-		r.log.Warn("an upstream that has been shut out may have sent this leaf changes that the swarm lacks. They are dropped", "peer", barred[0].Name, "writers", l.strays())
-		l.doubt()
-		r.dropOverlay("drop other nodes' changes", r.store.Repairs.DropOthers, func() { r.heard.ForgetSources(barred) })
+	case len(strays) == 0:
+	case len(barred) > 0 && c.superblock.ready(r) && !c.dropping:
+		var needed bool
+		c.superblock.start(r, "look for writes that rest on a barred upstream's", func(ctx context.Context) (err error) {
+			needed, err = r.mayNeed(ctx, strays)
+			return err
+		}, func(err error) {
+			if err != nil {
+				return
+			}
+			r.log.Warn("an upstream that has been shut out may have sent this leaf changes that the swarm lacks", "peer", barred[0].Name, "after", strays, "dropped", !needed)
+			if needed {
+				r.heard.ForgetSources(barred)
+				return
+			}
+			l.doubt()
+			r.dropOverlay("drop other nodes' changes", r.store.Repairs.DropOthers, func() { r.heard.ForgetSources(barred) })
+		})
+	case !l.knowsBans() && r.host.Now().Sub(l.hurriedAt) > refillEvery:
+		l.hurriedAt = r.host.Now()
+		l.Hurry()
 	}
+}
+
+// mayNeed reports whether the changes that follow some dots have a write of this leaf's, a grant, or what one of its writes builds on.
+func (r *Replica) mayNeed(ctx context.Context, after []clock.Dot) (bool, error) {
+	v, err := r.store.RawView()
+	if err != nil {
+		return false, err
+	}
+	defer v.Close()
+	hasItsName, own := v.WritersOf(r.cfg.Store.Name), r.store.OwnChanges()
+	if slices.ContainsFunc(after, func(d clock.Dot) bool { return hasItsName(d.Writer) }) { // as a lane's has
+		return true, nil
+	}
+	isStray := func(d clock.Dot) bool {
+		return slices.ContainsFunc(after, func(last clock.Dot) bool { return last.Writer == d.Writer && last.Seq < d.Seq })
+	}
+	for doc, err := range v.Overlay.Docs(ctx, "") {
+		if err != nil {
+			return false, err
+		} else if !slices.ContainsFunc(doc.Entries, func(e crdt.Entry) bool { return isStray(e.Dot()) }) {
+			continue
+		}
+		buildsOnIt := func(e crdt.Entry) bool {
+			return (own.Covers(e.Dot()) || hasItsName(e.Writer)) && (e.Guarded || isStray(e.Incarnation))
+		}
+		if strings.HasPrefix(doc.Key, zone.GrantPrefix) || strings.HasPrefix(doc.Key, zone.RecordPrefix) || slices.ContainsFunc(doc.Entries, buildsOnIt) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // handingBack also hands in other depots' changes that the swarm has lost. The leaf would otherwise show them for ever, and alone.
@@ -134,9 +191,9 @@ type handingBack struct{ handing }
 // Own implements [handin.Source].
 func (r handingBack) Own() []clock.Dot {
 	own := r.handing.Own()
-	if len(own) > 0 && len(r.leaf.barredSources()) == 0 {
-		for _, w := range r.leaf.strays() {
-			own = append(own, clock.Dot{Writer: w, Seq: r.store.Seq(w)})
+	if len(own) > 0 && r.leaf.knowsBans() && len(r.leaf.barredSources()) == 0 {
+		for _, d := range r.leaf.strays() {
+			own = append(own, clock.Dot{Writer: d.Writer, Seq: r.store.Seq(d.Writer)})
 		}
 	}
 	return own

@@ -20,14 +20,14 @@ func (r *Replica) sibling() (_ *Replica, settled bool) {
 }
 
 // answerAsHome is [home.Homes.Answer] for either, since all requests come by the first one's link.
+// A zone that is moving between the two names the other's permit, so it is closed.
 func (r *Replica) answerAsHome(ctx context.Context, request []byte) []byte {
-	switch lane, settled := r.sibling(); {
-	case !settled:
-		return home.Unavailable("its urgent prefixes are changing")
-	case lane != nil && lane.cfg.Share.Read.Has(api.ZonePrefix(home.ZoneOf(request))):
+	if !r.cedes(home.ZoneOf(request)) {
+		return r.homes.Answer(ctx, request)
+	} else if lane, _ := r.sibling(); lane != nil {
 		return lane.homes.Answer(ctx, request)
 	}
-	return r.homes.Answer(ctx, request)
+	return home.Unavailable("it is starting")
 }
 
 // LiftBudget has a leaf fetch as one that is joining does, or ends that.

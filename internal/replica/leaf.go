@@ -159,6 +159,9 @@ func (l *leafing) UpstreamChanged(up *leaf.Upstream) {
 		r.heard.NoteSource(sourceOf(up))
 		r.rejoin.SetNeighbour(up.Link, up.Name, up.Addr, up.Epoch)
 	}
+	if up.Current {
+		r.heard.ForgetRemoval(up.Name)
+	}
 	r.giver.SetNeighbour(up.Link, up.Epoch)
 	r.copies.SetNeighbour(up.Link)
 	r.ask.SetNeighbour(up.Link, up.Name)

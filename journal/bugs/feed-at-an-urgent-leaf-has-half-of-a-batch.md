@@ -1,6 +1,6 @@
 # At a leaf with urgent prefixes, a wider change feed says "more": false with half of a batch, until the pace brings the rest
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -20,6 +20,11 @@ Control: no urgent prefix.
 
 431ca662. changesOfBoth (internal/daemon/urgent/wider.go) joins the feeds of two views. If that is meant, W1 needs the exception.
 
+## The fix
+
+The change that caused it was taken back: a wider feed is of one view again. So [the bug that it had mended](wider-feed-ends-without-an-earlier-urgent-write.md) is open.
+
 ## The test
 
+It has no test in Go.
 `lab/bugs/testdata/feed-at-an-urgent-leaf-has-half-of-a-batch` stages it on real nodes.

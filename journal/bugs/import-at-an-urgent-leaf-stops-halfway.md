@@ -28,5 +28,5 @@ It reads the urgent prefixes from the node's status, and ends a batch where they
 
 ## The test
 
-`TestAWiderFeedHasUrgentKeysAsTheLaneDoes`, in `e2e`.
+`TestALeafImportsBothKindsOfKey`, in `e2e`.
 `lab/bugs/testdata/import-at-an-urgent-leaf-stops-halfway` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A leaf with every key silently drops a final grant that it had acknowledged, once the dead home is removed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -21,6 +21,11 @@ Control: the port is not removed.
 
 bc1fd72f. tendSources (internal/replica/bans.go) calls DropOthers, and a grant is the home's change. Only the log says so.
 
+## The fix
+
+The leaf hands the changes back, and drops none, if any is a grant. [Journal 390](../390-a-leaf-and-a-revocation.md) has what that gives up. It costs one scan of the overlay.
+
 ## The test
 
+`TestALeafHandsBackWhatItsWritesNeedFromARemovedUpstream` in `lab/leafsim`.
 `lab/bugs/testdata/leaf-drops-its-acknowledged-grant-when-the-home-is-removed` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A leaf with a sound disk silently loses a plain write of its own, if it gave up --urgent at an upstream that then dies and is removed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -21,6 +21,11 @@ Control: the ship restarts with its prefix.
 bc1fd72f with 431ca662. handOver (internal/daemon/urgent/change.go) deletes the lane once one depot has its writes, since a bulk with
   every key could hand them back. But to the bulk they are another writer's, so tendSources (internal/replica/bans.go) drops them.
 
+## The fix
+
+The leaf hands the changes back, and drops none, if any is by a writer with its own name. [Journal 390](../390-a-leaf-and-a-revocation.md) has what that gives up. It costs one scan of the overlay.
+
 ## The test
 
+`TestALeafHandsBackWhatItsWritesNeedFromARemovedUpstream` in `lab/leafsim`.
 `lab/bugs/testdata/leaf-drops-its-own-write-after-its-last-urgent-prefix-has-gone` stages it on real nodes.

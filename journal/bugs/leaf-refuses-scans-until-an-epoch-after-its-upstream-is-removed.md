@@ -1,6 +1,6 @@
 # A leaf that has edited a document of a dead, removed upstream refuses that key and every scan over it until the next epoch
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -22,6 +22,11 @@ Control: the port is not removed.
 bc1fd72f. DropOthers takes the creation from under the leaf's edit. It is partial-leaf-refuses-its-edit-of-a-dead-upstreams-document,
   now at leaves with every key.
 
+## The fix
+
+The leaf hands the changes back, and drops none, if one of its edits or claims builds on any. [Journal 390](../390-a-leaf-and-a-revocation.md) has what that gives up. It costs one scan of the overlay.
+
 ## The test
 
+`TestALeafHandsBackWhatItsWritesNeedFromARemovedUpstream` in `lab/leafsim`.
 `lab/bugs/testdata/leaf-refuses-scans-until-an-epoch-after-its-upstream-is-removed` stages it on real nodes.

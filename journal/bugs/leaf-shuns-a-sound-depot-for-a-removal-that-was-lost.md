@@ -1,6 +1,6 @@
 # A leaf refuses a sound depot for good, and its writes never leave, after it has heard of a removal that the swarm never got
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -21,6 +21,11 @@ Control: the cut-off port removes nobody.
 bc1fd72f. revoked.Record.NoteBans keeps a ban on any one upstream's word for ever. Nothing hands it in or takes it back.
   (f4a07a2b is stuck too if an update has brought the removal; the long pace here rules that out.)
 
+## The fix
+
+A leaf that has only been told of a removal waits for that depot's first pulse. If that says it is current, the swarm has not removed it, and the leaf forgets the removal. A revoked certificate stays barred, and is renewed to get out.
+
 ## The test
 
+`TestALeafLinksToACurrentDepotWhoseRemovalWasLost` in `lab/leafsim`.
 `lab/bugs/testdata/leaf-shuns-a-sound-depot-for-a-removal-that-was-lost` stages it on real nodes.

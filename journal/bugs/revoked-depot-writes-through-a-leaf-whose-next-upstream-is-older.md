@@ -1,6 +1,6 @@
 # A revoked depot still gets writes into the swarm through an upgraded leaf, if the leaf's next upstream runs f4a07a2b
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, security
 
@@ -21,6 +21,11 @@ Control: the depots are upgraded too.
 bc1fd72f is incomplete. An upstream of protocol 10 sends no bans, and handingBack.Own (internal/replica/bans.go)
   does not wait for an update from it before it hands back what that lacks.
 
+## The fix
+
+A leaf hands nothing back to a new upstream of protocol 10 until it has had an update from it, which it asks for at once. With its budget spent, that waits. Its own writes do not.
+
 ## The test
 
+`TestALeafHandsNothingBackToAnOlderUpstreamBeforeAnUpdate` in `lab/leafsim`.
 `lab/bugs/testdata/revoked-depot-writes-through-a-leaf-whose-next-upstream-is-older` stages it on real nodes.

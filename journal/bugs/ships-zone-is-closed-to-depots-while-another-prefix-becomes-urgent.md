@@ -1,6 +1,6 @@
 # While a ship fetches one more urgent prefix, its unaffected zone refuses depots' writes and is listed as closed, though it grants aboard
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -21,6 +21,11 @@ Control: the ship restarts with the same prefixes.
 431ca662 is incomplete (f4a07a2b refuses aboard too). answerAsHome (internal/replica/lane.go) and Leaf.Zones
   (internal/daemon/urgent/route.go) still go by `changing`, and not by `served`.
 
+## The fix
+
+A request goes to the node whose prefixes have the zone, during a change too. A zone that is moving between the two names the other's permit, and so is closed anyway. It costs nothing.
+
 ## The test
 
+`TestAZoneStaysOpenWhileAnotherPrefixBecomesUrgent` in `e2e` covers the list.
 `lab/bugs/testdata/ships-zone-is-closed-to-depots-while-another-prefix-becomes-urgent` stages it on real nodes.

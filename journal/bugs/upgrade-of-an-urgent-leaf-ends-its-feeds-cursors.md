@@ -1,6 +1,6 @@
 # The upgrade of a leaf with urgent prefixes ends the cursor of every wider feed, though no prefix has changed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -20,6 +20,11 @@ Control: no urgent prefix.
 
 431ca662. changesOfBoth (internal/daemon/urgent/wider.go) refuses a plain cursor, which the bulk could still serve.
 
+## The fix
+
+The change that caused it was taken back: a wider feed is of one view again. So [the bug that it had mended](wider-feed-ends-without-an-earlier-urgent-write.md) is open.
+
 ## The test
 
+It has no test in Go.
 `lab/bugs/testdata/upgrade-of-an-urgent-leaf-ends-its-feeds-cursors` stages it on real nodes.

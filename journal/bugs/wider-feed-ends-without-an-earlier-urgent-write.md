@@ -1,25 +1,25 @@
-# A wider feed at an urgent leaf says "more": false with the leaf's later write, and without its earlier urgent one
+# At a leaf, a change feed with both kinds of key lacks the leaf's own urgent writes for up to a pace
 
 **Status:** open
 
 **Rank:** 1, wrong answer
 
-**Exposed:** It takes only plain use.
+**Exposed:** It takes only plain use, at a leaf with `--urgent`. A feed of the urgent prefix has them at once.
 
-**Found by:** a model testing the fixes to leaves and revocations on real nodes. The kind and rank are model-labelled.
+**Found by:** a model reading the documents against the promises, at f4a07a2b. The kind and rank are model-labelled.
 
 ## How it showed
 
-Takes: plain use; an urgent write between two pages.
-Promise: W1: the copy then equals the node's documents at one moment. B7 and S9: a client's feed has its own writes.
-Expected: hold/1 is released. Got: it is still held, beside a manifest that was written after its release. The next poll brings it.
-
-Control: no urgent prefix.
+A write got 200, and a feed of a wider prefix ended with a later write and without that one.
 
 ## The cause
 
-431ca662's fix of wider-feed-lacks-a-leafs-own-urgent-writes is incomplete. On the bulk's turn, changesOfBoth
-  (internal/daemon/urgent/wider.go) gives the bulk's `more`, and does not ask whether the lane has more.
+Only the node with the other keys serves such a feed, and it has the lane's writes only once they have come back from the upstream.
+
+## What could be done
+
+A feed over both nodes, with a cursor of each, was built and taken back, with its test `TestAWiderFeedHasUrgentKeysAsTheLaneDoes`. It [showed half of a depot's batch](feed-at-an-urgent-leaf-has-half-of-a-batch.md), [ended old cursors](upgrade-of-an-urgent-leaf-ends-its-feeds-cursors.md), and still missed a write between two pages.
+Next to try: apply the lane's own changes to the other store as they are made, while both are on one epoch.
 
 ## The test
 

@@ -181,3 +181,65 @@ func TestATokenIsVoidIfItsDepotWasShutOutFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestALeafHandsBackWhatItsWritesNeedFromARemovedUpstream(t *testing.T) {
+	t.Parallel()
+	for key, write := range map[string]func(port, ship *depot, key string){
+		"@home/a/berth": func(_, ship *depot, key string) { ship.expectClaim(key, "") },
+		"edited": func(port, ship *depot, key string) {
+			port.write(api.Put, key, `{}`)
+			ship.s.awaitKey(ship, key, 2*time.Second)
+			ship.write(api.Patch, key, `{"seen":true}`)
+		},
+		"in/lanes": func(port, ship *depot, key string) {
+			lane := ship.s.addLeaf(ship.Name, simnet.LAN, 0, port).enroll(in, in)
+			lane.isLane = true
+			lane.start()
+			ship.s.Run(time.Second)
+			lane.write(api.Put, key, `{}`)
+			ship.s.awaitKey(port, key, time.Second)
+			lane.wipe()
+		},
+	} {
+		t.Run(key, func(t *testing.T) {
+			s, ship := withShip(t, 0)
+			port := s.hubs[0]
+			port.openZone()
+			s.converge()
+			s.maroon()
+			write(port, ship, key)
+			s.awaitKey(ship, key, 2*time.Second)
+			port.wipe()
+			s.must(s.hubs[1].r.Front().RemoveMember(ctx, "a", true))
+			s.awaitKey(s.hubs[2], key, time.Minute)
+			s.awaitKey(ship, key, 0)
+		})
+	}
+}
+
+func TestALeafLinksToACurrentDepotWhoseRemovalWasLost(t *testing.T) {
+	s, ship := withShip(t, 10*time.Minute)
+	s.maroon()
+	s.must(s.hubs[0].r.Front().RemoveMember(ctx, "b", true))
+	s.Run(time.Second)
+	s.hubs[0].wipe()
+	ship.leaf.Upstreams = []string{s.hubs[1].Addr}
+	ship.restart()
+	ship.write(api.Put, "own", `{}`)
+	s.awaitKey(s.hubs[1], "own", time.Minute)
+}
+
+func TestALeafHandsNothingBackToAnOlderUpstreamBeforeAnUpdate(t *testing.T) {
+	s, ship := withShip(t, 10*time.Minute)
+	stolen, b := s.hubs[0], s.hubs[1]
+	s.maroon()
+	s.must(b.r.Front().Revoke(ctx, "a", "a"))
+	stolen.write(api.Put, "forged", `{}`)
+	ship.r.Hurry()
+	s.awaitKey(ship, "forged", 2*time.Second)
+	ship.NewestVersion = 10
+	stolen.stop(false)
+	if s.Run(2 * time.Minute); b.has("forged") || ship.has("forged") {
+		s.fatalf("the revoked depot's write has been kept")
+	}
+}

@@ -47,8 +47,6 @@ func (c cursor) String() string {
 func parseCursor(text string) (*cursor, error) {
 	if text == "" {
 		return nil, nil
-	} else if strings.Contains(text, CursorJoint+"c1-") {
-		return nil, errGone
 	}
 	place, key, _ := strings.Cut(text, ".")
 	walked, _ := base64.RawURLEncoding.DecodeString(key) // what it cannot read, String does not give back
@@ -58,15 +56,6 @@ func parseCursor(text string) (*cursor, error) {
 		return nil, api.Errorf(api.CodeBadRequest, `since must be the "next" of an earlier answer`)
 	}
 	return &c, nil
-}
-
-// CursorJoint is in no cursor, so that a leaf with two nodes can make one of both of theirs.
-const CursorJoint = "~"
-
-// RefuseCursor is the answer to one that the caller has not issued.
-func RefuseCursor(text string) error {
-	_, err := parseCursor(text)
-	return cmp.Or[error](err, errGone)
 }
 
 // lease covers the cursors that a feed issued in one session on one day. The feed

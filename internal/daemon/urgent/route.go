@@ -159,6 +159,11 @@ func (l *Leaf) Quarantine(ctx context.Context, q api.Query) (api.QuarantinePage,
 	return at(l, []string{q.Prefix}, func(n *node.Node) (api.QuarantinePage, error) { return n.Quarantine(ctx, q) })
 }
 
+// Changes is [node.Node.Changes]. A feed with both kinds of key is the bulk's alone, since only one view has each batch whole.
+func (l *Leaf) Changes(ctx context.Context, q api.Query) (api.Changes, error) {
+	return at(l, []string{q.Prefix}, func(n *node.Node) (api.Changes, error) { return n.Changes(ctx, q) })
+}
+
 // Outcome is [node.Node.Outcome]. Only the bulk can fetch what is kept aside.
 func (l *Leaf) Outcome(ctx context.Context, q api.OutcomeQuery) (api.OutcomePage, error) {
 	if q.Outcome != api.OutcomeKept {
@@ -237,11 +242,11 @@ func (l *Leaf) Backup(ctx context.Context, w io.Writer) error {
 func (l *Leaf) Zones(ctx context.Context) (api.Zones, error) {
 	s := l.state.Load()
 	zones, err := l.Node.Zones(ctx)
-	if err != nil || s.lane == nil || s.changing {
+	if err != nil || len(s.served) == 0 {
 		return zones, err
 	}
 	urgent, err := s.lane.Zones(ctx)
-	isUrgent := func(z api.Zone) bool { return s.prefixes.Has(api.ZonePrefix(z.Name)) }
+	isUrgent := func(z api.Zone) bool { return s.served.Has(api.ZonePrefix(z.Name)) }
 	zones.Homes = slices.Concat(slices.DeleteFunc(zones.Homes, isUrgent), slices.DeleteFunc(urgent.Homes, func(z api.Zone) bool { return !isUrgent(z) }))
 	slices.SortFunc(zones.Homes, func(a, b api.Zone) int { return cmp.Compare(a.Name, b.Name) })
 	return zones, err

@@ -8,7 +8,7 @@
 //	route.go   which of them answers a request
 //	status.go  what operators see of both
 //	pages.go   lists that have keys of both
-//	wider.go   watches and change feeds that do
+//	wider.go   watches that do
 //
 // The caller must close a [Leaf] that it started. See journal 273.
 package urgent

@@ -5,8 +5,6 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
 // Bans is a set of removed names and revoked certificates. An upstream tells its leaves of them at once, since an update may be hours away.
@@ -40,9 +38,9 @@ func (b Bans) Has(entry string) bool {
 	return found
 }
 
-// Bars reports whether a peer's name or certificate is shut out.
-func (b Bans) Bars(peer host.Peer) bool {
-	return b.Has(Removal(peer.Name)) || b.Has(Revocation(peer.Serial))
+// Without returns the set that lacks an entry.
+func (b Bans) Without(entry string) Bans {
+	return Bans{}.With(slices.DeleteFunc(slices.Clone(b.entries), func(e string) bool { return e == entry })...)
 }
 
 // tellBans goes before any pulse, so that a leaf hands nothing in until it knows them.

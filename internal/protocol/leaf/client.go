@@ -73,8 +73,8 @@ type Upstream struct {
 	Current bool
 	// Own is the last change that it knows of each writer that has had this leaf's name.
 	Own []clock.Dot
-	// Lacks names other nodes' writers of which it holds less than this leaf does, and is getting no more.
-	Lacks []clock.WriterID
+	// Lacks has its last change of each writer of which it holds less than this leaf does, and is getting no more.
+	Lacks []clock.Dot
 	// HasAll says that it has been found to hold all that the leaf had from other upstreams.
 	HasAll bool
 	// Tokens is its [Source.Tokens].
@@ -194,7 +194,12 @@ func (c *Client) Receive(link host.Link, body []byte) error {
 	case goodbye:
 		c.refused(f.alarm(l.Name))
 	case pulse:
-		c.takePulse(l, f)
+		// A removal that the leaf has only been told of may have been lost with the disk that took it.
+		if !f.current && c.node.Self().Bans.Has(Removal(l.Name)) {
+			c.shun(l)
+		} else {
+			c.takePulse(l, f)
+		}
 	case piece:
 		l.receivedBytes, l.owesReceipt = l.receivedBytes+uint64(len(f.data)), l.owesReceipt || f.wantsReceipt
 		c.giveReceipt(l)
@@ -220,8 +225,8 @@ func (c *Client) takePulse(l *line, p pulse) {
 	}
 	l.Current, l.Tokens, l.HasAll = p.current, p.tokens, l.HasAll || p.hasAll
 	for _, d := range p.lacks {
-		if !slices.Contains(l.Lacks, d.Writer) {
-			l.Lacks = append(l.Lacks, d.Writer)
+		if !slices.ContainsFunc(l.Lacks, func(known clock.Dot) bool { return known.Writer == d.Writer }) {
+			l.Lacks = append(l.Lacks, d)
 		}
 	}
 	if p.level && p.updates == l.seen && c.isIdle() {

@@ -56,7 +56,7 @@ func (c *Client) tendLink(now time.Time) {
 	case l == nil:
 		c.dial(now)
 	case !c.node.Admits(l.peer):
-		c.refused(api.Alarmf(api.AlarmUpstreamRefuses, "%s cannot be this leaf's upstream: it has been removed from the swarm, or its certificate revoked", l.Name))
+		c.shun(l)
 	case min(c.host.Quiet(l.Link), now.Sub(l.upAt)) > upstreamSilence && now.After(c.excusedUntil):
 		c.log.Info("the upstream has gone silent", "peer", l.Name)
 		c.hangUp()
@@ -176,4 +176,8 @@ func (c *Client) refused(why api.Alarm) {
 	}
 	a.refusal, a.restUntil = why, c.host.Now().Add(refusedPause)
 	c.hangUp()
+}
+
+func (c *Client) shun(l *line) {
+	c.refused(api.Alarmf(api.AlarmUpstreamRefuses, "%s cannot be this leaf's upstream: it has been removed from the swarm, or its certificate revoked", l.Name))
 }

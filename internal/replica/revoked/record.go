@@ -110,7 +110,17 @@ func (rec *Record) Bans() leaf.Bans {
 	return rec.bans
 }
 
-// NoteBans adds to them. None is ever taken back.
+// ForgetRemoval is for a depot that has proved to be current, so that its removal cannot have reached the swarm.
+func (rec *Record) ForgetRemoval(name string) {
+	rec.change(func() (changed bool) {
+		if changed = rec.bans.Has(leaf.Removal(name)); changed {
+			rec.bans = rec.bans.Without(leaf.Removal(name))
+		}
+		return changed
+	})
+}
+
+// NoteBans adds to them.
 func (rec *Record) NoteBans(entries []string) {
 	rec.change(func() bool {
 		before := len(rec.bans.Entries())
