@@ -349,7 +349,9 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A restore that is killed leaves a folder that passes for an empty one](bugs/killed-restore-passes-for-an-empty-folder.md) |
 | 1 | lost data | [A counter lapses as another number than it showed, if two depots had set it at once. The difference is in no list](bugs/lapsed-counter-lacks-increments-that-it-showed.md) |
 | 1 | lost data | [Nothing told an operator that a disk had the last copy of another depot's writes](bugs/last-copy-of-another-depots-writes-is-not-counted.md) |
+| 1 | lost data | [After a swarm has shrunk to one depot by the runbook, damage to one file destroys its documents for good](bugs/last-depot-loses-its-documents-with-one-damaged-file.md) |
 | 1 | lost data | [A leaf counts a removed depot as the second copy of a write, so the loss of the leaf's one disk loses that write](bugs/leaf-counts-a-removed-depot-as-a-copy.md) |
+| 1 | lost data | [A leaf with every key silently drops a final grant that it had acknowledged, once the dead home is removed](bugs/leaf-drops-its-acknowledged-grant-when-the-home-is-removed.md) |
 | 1 | lost data | [The `ttl` of a claim that had lost erased a permanent document](bugs/lost-claims-deadline-erases-a-permanent-document.md) |
 | 1 | lost data | [After a failure of its log, a depot confirms copies without making sure that the word of its list's keeper has left](bugs/new-writer-does-not-say-where-the-list-is.md) |
 | 1 | lost data | [A read error that passed, during a start, made the node delete a sound log](bugs/passing-read-error-destroys-sound-writes.md) |
@@ -368,9 +370,11 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A field loses both values if a retry writes over a set that had replaced another depot's retry of the same entry](bugs/retry-and-set-that-replace-each-other-empty-a-field.md) |
 | 1 | lost data | [A retry could give a permanent document a deadline that the entry did not show](bugs/retry-gives-a-permanent-document-a-hidden-deadline.md) |
 | 1 | lost data | [A balance that read as 505 is quarantined as two entries, and retrying them leaves 5. The 500 is then in no read or list](bugs/retry-of-a-counter-with-a-point-drops-its-base.md) |
+| 1 | lost data | [A stock whose creating batch lost shows as negative, and a retry of it then erases the sales, which are on no list](bugs/retry-of-a-lost-stock-erases-the-sales-made-from-it.md) |
 | 1 | lost data | [A quarantined delete was listed as an entry with no values, and a retry by filter deleted the live document](bugs/retry-of-an-empty-looking-entry-deletes-a-live-document.md) |
 | 1 | lost data | [A plain edit at a cut-off depot erased a document that the others had renewed](bugs/returning-depot-erases-a-renewed-document.md) |
 | 1 | lost data | [Revert deletes documents that another depot has written to since the mistake](bugs/revert-deletes-a-document-that-another-depot-wrote.md) |
+| 1 | lost data | [`revert --node DEPOT` deletes the bookings, and undoes the conditional edits, that clients of a partial leaf made, so a crane is granted twice](bugs/revert-undoes-a-partial-leafs-claims.md) |
 | 1 | lost data | [Revert undoes a good removal, or a good object, that reaches it while it runs, and does not say so](bugs/revert-undoes-good-writes-that-arrive-in-time.md) |
 | 1 | lost data | [`tideline revert --node HOME` deletes the holds, and undoes the edits, that other depots' clients made in that home's zone](bugs/revert-undoes-other-depots-writes-in-a-zone.md) |
 | 1 | lost data | [A partial leaf takes the revocation of its own old certificate, and from then on none of its writes can ever leave](bugs/revoke-at-a-partial-leaf-strands-all-its-later-writes.md) |
@@ -378,18 +382,23 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A field loses every value if a retry writes over a set whose past has not arrived, or over a retry of such a set](bugs/ring-through-unheard-writes-empties-a-field.md) |
 | 1 | lost data | [Retries in opposite orders still emptied a field, if another write lay between two of them](bugs/ring-with-a-write-in-between-loses-every-value.md) |
 | 1 | lost data | [Replacing two disks one after the other, each by the runbook, lost superseded values that were safely on both](bugs/rolling-disk-change-loses-beaten-values.md) |
+| 1 | lost data | [A crash while a damaged database is salvaged leaves an empty one](bugs/salvage-cut-short-leaves-an-empty-database.md) |
 | 1 | lost data | [Setting a counter in sight of an increment that was later given up erased another depot's increment](bugs/set-that-saw-a-lost-increment-erases-another.md) |
 | 1 | lost data | [The sink deletes the rows of documents that exist, and so the user's own columns, on the word of a stale node](bugs/sink-deletes-live-rows-on-a-stale-answer.md) |
 | 1 | lost data | [The sink deletes the rows of documents that exist, with the user's own columns, and never puts them back](bugs/sink-deletes-live-rows-that-a-trigger-left-alone.md) |
 | 1 | lost data | [A depot that restarted alone with its clock reset set deadlines that had passed already](bugs/slow-clock-loses-writes-with-a-ttl.md) |
+| 1 | lost data | [A swarm's only voter compacts while its other depot is away. Damage to one file then destroys all that it wrote meanwhile](bugs/sole-voter-loses-its-writes-with-one-damaged-file.md) |
 | 1 | lost data | [A sole voter that is put back to before the others joined can still fork the swarm](bugs/sole-voter-on-an-old-copy-still-forks.md) |
 | 1 | lost data | [During an upgrade, `status --wait` passes a disk that has the only copy of its superseded values, and replacing it loses them](bugs/status-wait-passes-the-only-copy-of-a-carried-list.md) |
 | 1 | lost data | [Redis's `WAIT` counted a depot that could not show the write, since its epoch held a transaction that still waited](bugs/wait-counts-a-depot-whose-epoch-hides-the-write.md) |
 | 1 | lost data | [If both files of the log ended in zeros, acknowledged writes were lost with no alarm](bugs/zeroed-ends-of-the-log-lose-writes-with-no-alarm.md) |
 | 1 | lost data | [A write to a zone is answered 200 with "copies": 2 and "final": true, and the loss of one disk then undoes part of it](bugs/zone-write-with-two-copies-is-lost-with-one-disk.md) |
 | 1 | wrong answer | [Tideline-After and ?copies= do not wait for the version that a conditional write was made on, so a stock of 7 reads as -3](bugs/after-shows-a-conditional-increment-without-its-base.md) |
+| 1 | wrong answer | [A backup lacks the list of a depot on 450e2491, and does not say so](bugs/backup-lacks-an-old-depots-list-without-a-word.md) |
 | 1 | wrong answer | [A retry of superseded values by filter brings back documents that clients have just deleted](bugs/bulk-retry-of-superseded-values-undoes-a-delete.md) |
 | 1 | wrong answer | [A retry of lapsed values by filter merges an expired document's fields into a new document with the same key](bugs/bulk-retry-puts-lapsed-values-into-another-document.md) |
+| 1 | wrong answer | [`members can-restart` says yes while another voter's disk is full, and the restart then stops compaction](bugs/can-restart-says-yes-beside-a-full-disk.md) |
+| 1 | wrong answer | [`members can-restart` says yes to a swarm's only voter while a depot with no vote is away, and the restart then stops compaction](bugs/can-restart-says-yes-to-a-sole-voter-while-a-member-is-away.md) |
 | 1 | wrong answer | [A cut-off depot's claim on a key that it had itself just freed is quarantined as `lost-claim`, with no rival](bugs/claim-on-a-released-key-loses-to-nobody.md) |
 | 1 | wrong answer | [After one batch, every claim on a free key was acknowledged and lost at once](bugs/claims-on-a-free-key-are-acknowledged-and-lost.md) |
 | 1 | wrong answer | [One `tideline increment` counts twice, and a `put --if-absent` that was made says "Nothing was written"](bugs/client-repeats-a-write-at-a-node-that-lost-its-disk.md) |
@@ -399,20 +408,26 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | wrong answer | [A CSV import still stores the row "Total" as a document, if it sums money, stands above the records, or comes to zero](bugs/csv-import-stores-a-total-of-money-as-a-document.md) |
 | 1 | wrong answer | [An import stores a row of totals, or a repeated header, as a document, and swaps the columns below such a header](bugs/csv-import-stores-totals-and-second-headers-as-documents.md) |
 | 1 | wrong answer | [When a zone moves, a lapsed value that was discarded is listed again, and one that was listed is listed twice](bugs/discarded-lapsed-value-returns-after-a-move.md) |
+| 1 | wrong answer | [A superseded value that was overwritten and discarded is listed again after the upgrade, and a retry by filter writes it back](bugs/discarded-value-comes-back-after-the-upgrade.md) |
 | 1 | wrong answer | [A discarded quarantine entry comes back, into the document or onto the list, when a third depot returns](bugs/discarded-write-comes-back.md) |
 | 1 | wrong answer | [One retry of a lapsed counter that had once been set makes its increments count twice, if a late renewal brings the document back](bugs/early-retry-of-a-lapsed-counter-counts-increments-twice.md) |
 | 1 | wrong answer | [In a batch, an empty `if_match` made the write unconditional, and an empty `ttl` made it permanent](bugs/empty-condition-in-a-batch-is-ignored.md) |
 | 1 | wrong answer | [In a healthy swarm, two or more in a hundred confirmed bookings are undone as `lost-claim`, though each claims a key of its own](bugs/equal-renewals-fell-bookings-that-have-no-rival.md) |
+| 1 | wrong answer | [A hold that has expired comes back with no deadline, and blocks its key for ever, when the batch that created it loses](bugs/expired-hold-comes-back-for-ever-when-its-creator-loses.md) |
 | 1 | wrong answer | [An export and an import took away deadlines, so holds never expired](bugs/export-and-import-make-holds-permanent.md) |
+| 1 | wrong answer | [At a leaf with urgent prefixes, a wider change feed says "more": false with half of a batch, until the pace brings the rest](bugs/feed-at-an-urgent-leaf-has-half-of-a-batch.md) |
 | 1 | wrong answer | [If a depot's disk fills during a compaction, every depot gives its list of lapsed values as whole and fresh, without what that epoch took](bugs/full-disk-empties-a-list-of-lapsed-values-at-every-depot.md) |
 | 1 | wrong answer | [An import that has replaced documents ends with "Nothing was changed"](bugs/import-says-nothing-was-changed-after-it-has-overwritten.md) |
 | 1 | wrong answer | [A counter lapses, and is restored, as a number that it never showed: its increments are added to a set that had lost](bugs/lapsed-counter-is-added-to-a-set-that-had-lost.md) |
 | 1 | wrong answer | [A lapsed counter that two depots retry comes back doubled](bugs/lapsed-counter-retried-twice-counts-twice.md) |
 | 1 | wrong answer | [A cut-off depot's claim on a free lock ousts an earlier claim by the connected majority, if that depot had once held and released the lock](bugs/later-claim-beats-an-earlier-one-on-a-released-lock.md) |
 | 1 | wrong answer | [At a leaf, the list of a depot's writes under an urgent prefix has the lane's Tideline-As-Of, but the paced view's content](bugs/list-of-writes-under-an-urgent-prefix-is-older-than-its-as-of.md) |
+| 1 | wrong answer | [One long batch on one document of a zone holds up every write to that zone, so a hold that is renewed in time lapses](bugs/long-batch-in-a-zone-makes-other-holds-expire.md) |
 | 1 | wrong answer | [A worker loses its claim on a job, yet the writes that it made with If-Match of that very claim's version stand, and oust the winner's](bugs/loser-of-a-claim-keeps-the-writes-made-on-its-version.md) |
+| 1 | wrong answer | [The loser of a crane renews its own booking, and that gives the winner's final booking a deadline, which takes it](bugs/losers-renewal-expires-the-winners-final-booking.md) |
 | 1 | wrong answer | [An entry that is listed as `lost-claim` turns into `expired` when somebody uses its key again, and an epoch makes that final](bugs/lost-claim-turns-into-expired-when-its-key-is-used-again.md) |
 | 1 | wrong answer | [A new disk that joined through a returning depot denied its own depot's write](bugs/new-disk-joins-through-a-laggard-and-denies-own-write.md) |
+| 1 | wrong answer | [450e2491 starts on an upgraded folder, and leaves its superseded values out](bugs/old-release-opens-a-folder-without-its-lists.md) |
 | 1 | wrong answer | [One batch loses its claim, and 40 later writes that raced nothing are quarantined, because its increment happened to create the day's counter](bugs/one-lost-batch-fells-all-that-add-to-its-new-counter.md) |
 | 1 | wrong answer | [While one depot runs an older release, a returning depot's epoch still expires renewed holds, though it and the holder's depot are upgraded](bugs/one-older-depot-lets-an-epoch-expire-renewed-holds.md) |
 | 1 | wrong answer | [`outcome NAME overwrote` leaves out objects that the depot's values beat, and `kept` leaves out its counters](bugs/outcome-omits-what-a-depot-overwrote.md) |
@@ -424,12 +439,15 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | wrong answer | [One `tideline increment`, or one call of the Go client, counts twice and reports success](bugs/paused-client-counts-an-increment-twice.md) |
 | 1 | wrong answer | [Two depots both read their rival claims as final](bugs/provisional-claim-reads-as-final.md) |
 | 1 | wrong answer | [A put with no condition and no ttl gets the fields and the deadline of the document that its own client had deleted, and expires](bugs/put-gets-a-deleted-documents-fields-and-deadline.md) |
+| 1 | wrong answer | [A put that stands shows only some of its fields, or none, once the batch that created its document has lost](bugs/put-shows-half-a-document-when-its-creator-loses.md) |
 | 1 | wrong answer | [A put that only respells a number can undo a final claim, a removal or a counter, and erase a conflict](bugs/put-that-respells-a-number-undoes-other-writes.md) |
 | 1 | wrong answer | [At a leaf with --urgent, a WAIT that runs out answers 0, though depots have all of its writes](bugs/redis-wait-answers-zero-at-a-leaf-with-urgent-keys.md) |
 | 1 | wrong answer | [A grant that a leaf confirmed with two copies is undone when the home's disk is replaced, and the key is granted again](bugs/reopened-zone-forgets-a-grant-that-a-leaf-holds.md) |
 | 1 | wrong answer | [Increments that every depot had seen reset count again, if a cut-off depot misses a renewal and sets the counter](bugs/reset-counter-comes-back-after-a-missed-renewal.md) |
 | 1 | wrong answer | [A restored only depot answers old values as fresh, and grants a taken crane again, while a linked leaf shows it a later epoch](bugs/restored-only-depot-says-fresh-behind-its-leaf.md) |
 | 1 | wrong answer | [The quarantine entry of a lost claim had values that nobody sent, and retrying it deleted data](bugs/retried-claim-writes-what-nobody-sent.md) |
+| 1 | wrong answer | [A superseded value that is retried while it is both listed and still a conflict stays on the list](bugs/retried-superseded-value-stays-listed.md) |
+| 1 | wrong answer | [A stock of 97 that expires comes back as -3, if the increment reached the swarm after the epoch that took the document](bugs/retry-of-a-lapsed-counter-restores-only-its-late-increment.md) |
 | 1 | wrong answer | [A document that was deleted before its deadline is listed as lapsed for good, and a retry by filter brings it back](bugs/retry-of-lapsed-values-brings-back-a-cancelled-booking.md) |
 | 1 | wrong answer | [Bringing an expired document back by the runbook gives it a value that had lost a race, and refuses the one that it showed](bugs/retry-of-lapsed-values-restores-the-value-that-had-lost.md) |
 | 1 | wrong answer | [A returning depot's epoch still expires a hold that the majority has renewed, if that depot made a plain write to the key while it was away](bugs/returning-depot-that-wrote-to-a-hold-still-expires-it.md) |
@@ -449,6 +467,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | wrong answer | [One unreadable sector in the list of superseded values made reads leave out the depot's own writes](bugs/unreadable-sector-hides-superseded-values.md) |
 | 1 | wrong answer | [After a break of its link, a leaf's watch and live query keep an urgent key's old value for good](bugs/watch-at-an-urgent-leaf-keeps-an-old-document.md) |
 | 1 | wrong answer | [On a hung disk, watches and live queries fall silent and go on saying that they are not stale](bugs/watch-says-fresh-while-its-disk-hangs.md) |
+| 1 | wrong answer | [A worker that took a job off a queue, and lost it, keeps its next claim on that version if a neighbour took another job meanwhile](bugs/worker-that-lost-a-job-from-a-queue-is-still-paid.md) |
 | 1 | wrong answer | [After its home has restarted during an outage, other depots show documents of a zone that the home never had, as final](bugs/zone-shows-a-final-document-that-its-home-never-had.md) |
 | 1 | security | [`token new` with `prefix = []` in its settings makes a token for every key](bugs/empty-prefix-setting-makes-a-token-for-every-key.md) |
 | 1 | security | [A leaf that has already refused a revoked token accepts it again, if it restarts with no link](bugs/leaf-honours-a-revoked-token-again-after-a-restart.md) |
@@ -458,30 +477,37 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | security | [A revoked token went on reading through its open watch](bugs/revoked-token-keeps-reading-through-its-watch.md) |
 | 1 | security | [A leaked credential could not be revoked until its depot had joined](bugs/unused-credential-cannot-be-revoked.md) |
 | 1 | crash or hang | [A depot deletes nothing of the fetches that newer epochs have overtaken. They fill its disk, and it then never rejoins by itself](bugs/broken-fetches-fill-the-disk-and-stop-a-rejoin.md) |
+| 1 | crash or hang | [Ten seconds of too many ?at=home reads block a home's thin uplink for minutes after every reader has been refused, and its own writes with it](bugs/burst-of-reads-blocks-a-homes-thin-link-for-minutes.md) |
 | 1 | crash or hang | [Conditional writes to one busy document got slower with each, until a cut-off depot refused all writes](bugs/busy-document-with-claims-stops-a-cut-off-depot.md) |
 | 1 | crash or hang | [A command, or the Go client, takes two minutes to notice a paused node, and four to give up](bugs/command-waits-two-minutes-for-a-paused-node.md) |
 | 1 | crash or hang | [One conflict on a document with many fields stopped a returning depot's writes for a minute](bugs/conflict-on-a-wide-document-stalls-a-return.md) |
 | 1 | crash or hang | [Depots behind NAT never again dial their --peer once the hub that had that address has been removed](bugs/depot-never-dials-the-hub-that-replaced-a-removed-one.md) |
 | 1 | crash or hang | [On a disk that could make no new files, a node took writes into memory without bound](bugs/disk-out-of-inodes-exhausts-memory.md) |
+| 1 | crash or hang | [Writes to a zone that come by way of another depot have no bound on their memory at the home, which passes 4 GiB](bugs/forwarded-writes-exhaust-a-homes-memory.md) |
 | 1 | crash or hang | [A key of a zone that is held, counted in and released costs its home more each time](bugs/hold-with-a-counter-gets-slower-in-a-zone.md) |
 | 1 | crash or hang | [A bug that is filed as fixed is back: with a hung disk, /metrics does not answer (D13; journal/bugs/hung-disk-hangs-writes-status-and-metrics.md)](bugs/hung-disk-hangs-metrics-again.md) |
 | 1 | crash or hang | [At a depot whose disk hangs, requests for another depot's zone, and the lists kept aside, get no answer for as long as the hang lasts](bugs/hung-disk-hangs-requests-for-other-depots-zones.md) |
 | 1 | crash or hang | [If the first call that meets a hung disk is a read, every write hangs with no answer, and the node says that all is well](bugs/hung-read-holds-every-write-with-no-alarm.md) |
 | 1 | crash or hang | [One large conditional patch was acknowledged, and then crashed its node at every start](bugs/large-conditional-patch-crashes-the-node-for-good.md) |
 | 1 | crash or hang | [After its link has stalled for two seconds, a leaf never gets another update, though the link is up and healthy](bugs/leaf-gets-no-more-updates-after-a-short-stall-of-its-link.md) |
+| 1 | crash or hang | [Half way through an upgrade, a depot on the old release whose disk is replaced stays `rejoining`, with every depot in touch](bugs/old-depots-new-disk-stays-rejoining-during-an-upgrade.md) |
 | 1 | crash or hang | [One depot of three with a full disk stops the healthy majority from compacting for five minutes, if over 4 KiB of documents have expired](bugs/one-full-disk-stops-compaction-once-documents-expire.md) |
 | 1 | crash or hang | [One large write could take a hub's depots offline, or never leave a depot on a thin uplink](bugs/one-large-write-wedges-slow-links.md) |
 | 1 | crash or hang | [One small query stopped all other scans for minutes, even after its client had gone](bugs/one-query-stops-all-scans.md) |
 | 1 | crash or hang | [One query of 62 KB, with only a read token, took a node past 4 GiB](bugs/one-query-takes-gigabytes.md) |
+| 1 | crash or hang | [One batch of 79 kB, sent straight to its home, takes that node to nearly 4 GiB](bugs/one-small-batch-exhausts-a-homes-memory.md) |
 | 1 | crash or hang | [A depot that takes a few large writes on a thin uplink stops the whole swarm's compaction until they have crossed](bugs/one-thin-uplink-holds-up-every-epoch.md) |
 | 1 | crash or hang | [A partial leaf that lacks over 32 MB of changes downloads the same 32 MB again and again, as fast as its link goes](bugs/partial-leaf-downloads-a-large-update-for-ever.md) |
+| 1 | crash or hang | [A burst of conditional batches at one partial leaf takes its upstream past 4 GiB](bugs/partial-leafs-claims-exhaust-its-upstreams-memory.md) |
 | 1 | crash or hang | [A node stops dialling a --peer for good once that name has led back to the node itself](bugs/peer-name-that-once-led-to-the-node-itself-is-never-dialled-again.md) |
 | 1 | crash or hang | [A cut-off depot that sent plain batches to a recently created document got slower with each, and refused writes within minutes](bugs/plain-batches-stop-a-cut-off-depot.md) |
+| 1 | crash or hang | [Reads with ?at=home take no turn, so a burst of them takes a node past 4 GiB. So do pages of lapsed values (--lapsed)](bugs/reads-at-a-home-exhaust-its-memory.md) |
 | 1 | crash or hang | [On a hung disk, Redis WAIT is never answered, whatever its timeout](bugs/redis-wait-hangs-on-a-hung-disk.md) |
 | 1 | crash or hang | [While some voters are away, a removal that takes the swarm's majority away gets 200 with no --force. If they are gone for good, so is compaction](bugs/removal-that-leaves-no-majority-is-allowed.md) |
 | 1 | crash or hang | [After a new disk and a restart, a swarm with every voter in touch never compacted again](bugs/replaced-disks-stop-compaction-for-good.md) |
 | 1 | crash or hang | [A depot on a very thin uplink could lose its links, and never get one back](bugs/thin-uplink-drowns-in-handshakes.md) |
 | 1 | crash or hang | [About three million claimed keys between two epochs took every node past 4 GiB, and again after each restart](bugs/undecided-claims-exhaust-every-nodes-memory.md) |
+| 1 | crash or hang | [The upgrade runbook's loop stops at its first depot if that has lost some races in an outage: `status --wait` does not return, with no alarm](bugs/upgrade-stops-at-its-first-depot-after-an-outage.md) |
 | 1 | crash or hang | [A partial leaf with urgent prefixes never serves those keys again, once its certificate's prefixes have changed under them](bugs/urgent-keys-are-shut-for-good-after-a-change-of-prefixes.md) |
 | 1 | crash or hang | [After a short outage, clients that wait for copies keep their depot's writes from leaving it, for as long as they write](bugs/waiting-for-copies-stops-a-thin-uplink-for-good.md) |
 | 1 | crash or hang | [On a link of 40 kbit/s, a watch with documents is cut in the middle of a large one, each time, and so shows nothing more](bugs/watch-on-a-thin-link-never-gets-past-a-large-document.md) |
@@ -509,6 +535,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A hole in the middle of the log hid the loss of its last writes](bugs/hole-in-the-log-hides-the-loss-of-its-end.md) |
 | 2 | lost data | [A depot dropped its copy of another's superseded values by its own `--keep-superseded`, and the owner never sent them again](bugs/keeper-drops-its-copy-by-its-own-setting.md) |
 | 2 | lost data | [After a take-over, a late grant is neither counted nor quarantined if the successor's document happens to read the same](bugs/late-grants-vanish-if-the-successor-granted-the-same.md) |
+| 2 | lost data | [A leaf with a sound disk silently loses a plain write of its own, if it gave up --urgent at an upstream that then dies and is removed](bugs/leaf-drops-its-own-write-after-its-last-urgent-prefix-has-gone.md) |
 | 2 | lost data | [After a refound, a partial leaf that is one epoch ahead of the surviving depots can neither follow nor refound, so its acknowledged writes never land](bugs/leaf-on-a-later-epoch-can-never-follow-a-refound.md) |
 | 2 | lost data | [The leaves of a swarm that is restored to an earlier epoch send no writes, and raise no alarm](bugs/leaves-of-a-restored-depot-are-stranded-with-no-alarm.md) |
 | 2 | lost data | [A swarm's only depot lost every document to one bad sector in its snapshot's index](bugs/lone-depot-loses-everything-with-its-index.md) |
@@ -578,6 +605,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [An epoch undoes the retry of a conditional edit that raced a delete or a deadline](bugs/epoch-undoes-the-retry-of-a-conditional-edit.md) |
 | 2 | wrong answer | [Increments that had rightly expired were listed in the quarantine](bugs/expired-increments-come-back-in-the-quarantine.md) |
 | 2 | wrong answer | [When a client removes a field, the change feed gives an old value for it, which no read shows, and keeps to it](bugs/feed-gives-a-withdrawn-value-for-a-removed-field.md) |
+| 2 | wrong answer | [Indexes and feeds leave out a zone's document that an older release has deleted, though reads show it](bugs/feed-misses-a-grant-whose-copy-was-deleted.md) |
 | 2 | wrong answer | [A value that was retried twice shows again, if the document in which a client removed it loses](bugs/first-retry-outlives-a-put-over-the-second.md) |
 | 2 | wrong answer | [An epoch can take an `expired` entry out of the quarantine, or add one, when the deadline that it went by was another creation's](bugs/fold-changes-a-cleared-creations-deadline.md) |
 | 2 | wrong answer | [After an epoch, a replaced set of a counter acted as a removal, or brought increments back](bugs/fold-revives-a-replaced-set-of-a-counter.md) |
@@ -589,10 +617,15 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A copy that is kept by the guide's JavaScript has rows that stay wrong](bugs/guides-watch-leaves-rows-wrong.md) |
 | 2 | wrong answer | [A winner that follows the guide concludes that it lost, from another key's entry](bugs/guides-winner-concludes-that-it-lost.md) |
 | 2 | wrong answer | [A hold that had been replaced twice came back, and ousted one part of a conditional batch](bugs/hold-cleared-long-before-ousts-part-of-a-batch.md) |
+| 2 | wrong answer | [In a zone, a version returns when a claimed field is released, so the home grants two claims on it](bugs/home-grants-two-claims-on-one-version.md) |
+| 2 | wrong answer | [The epoch that converts to format 10 changes a counter, but the change feed never says so, and an indexed query no longer finds it](bugs/index-and-feed-miss-counters-that-the-upgrade-changes.md) |
 | 2 | wrong answer | [A depot that gets grants of a zone before the record of their term shows them, but its index and its feed never do](bugs/index-and-feed-miss-grants-of-a-new-term.md) |
 | 2 | wrong answer | [A claim that had lost to a late rival could go on showing at one node](bugs/late-rival-leaves-a-claim-standing-at-one-node.md) |
+| 2 | wrong answer | [A claim on the version of a lost claim stands, if the loser edited its field once more and its one entry was discarded](bugs/loser-is-paid-once-its-lost-claim-is-discarded.md) |
+| 2 | wrong answer | [A home on a new disk opens its zone afresh, and grants a key twice, if only an absent depot knows that it was open](bugs/new-disk-opens-a-zone-that-only-an-absent-depot-knows.md) |
 | 2 | wrong answer | [New depots that were cut off from every voter said that they were fresh](bugs/newcomers-cut-off-from-every-voter-say-fresh.md) |
 | 2 | wrong answer | [A depot that has yet to be upgraded can show an offline, upgraded depot's superseded values as they were at its upgrade](bugs/old-release-shows-an-upgraded-depots-earlier-list.md) |
+| 2 | wrong answer | [One batch that loses can take with it every later batch that deleted the same key, once there are over 32](bugs/one-lost-batch-fells-all-later-ones-that-delete-its-key.md) |
 | 2 | wrong answer | [Opening a zone after the upgrade tears conditional batches that 450e2491 had taken: a booking stands without its hold, and a hold without its booking](bugs/opening-a-zone-tears-an-absent-depots-batch.md) |
 | 2 | wrong answer | [A depot whose whole disk is put back and a laggard make a majority, and say that an old epoch is fresh](bugs/plain-copy-and-a-laggard-say-fresh.md) |
 | 2 | wrong answer | [Postponing a deadline after a restart quarantines the depot's own batch, and all that was built on it](bugs/postponement-fells-its-own-batch.md) |
@@ -609,6 +642,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A refused write that was repeated under its idempotency key could count twice, if a node was started from a copy of the failing disk](bugs/refused-write-from-a-copy-counts-twice.md) |
 | 2 | wrong answer | [A retried value that a client has removed comes back if the retry falls](bugs/removal-is-undone-when-its-retry-falls.md) |
 | 2 | wrong answer | [A removed counter came back for a while, if one clock was a few seconds off](bugs/removed-counter-comes-back-for-a-while.md) |
+| 2 | wrong answer | [Until a swarm is in format 9, a removed value can come back with its retry](bugs/removed-value-comes-back-in-format-8.md) |
 | 2 | wrong answer | [A value that a client has removed comes back, if another depot had retried it and the original then loses](bugs/removed-value-comes-back-with-its-retry.md) |
 | 2 | wrong answer | [A renewal in a batch loses to a claim on the expired hold, which then loses too](bugs/renewal-loses-to-a-takeover-that-loses.md) |
 | 2 | wrong answer | [A renewal in a batch lost to a claim on the expired hold, though that claim could not stand](bugs/renewal-loses-to-a-takeover-that-met-a-final-claim.md) |
@@ -636,12 +670,12 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A read with `Tideline-After` answered 200 without the write that it was told to wait for](bugs/tideline-after-answers-without-the-write.md) |
 | 2 | wrong answer | [`tideline_changes_unshared` and a plain status leave out a write whose only other copy has been lost](bugs/unshared-count-trusts-a-disk-that-has-gone.md) |
 | 2 | wrong answer | [Two depots with the same writes give a batch different verdicts, after a deadline has been renewed](bugs/verdict-depends-on-which-deadlines-a-replay-met.md) |
-| 2 | wrong answer | [At a leaf, a change feed with both kinds of key lacks the leaf's own urgent writes for a whole pace](bugs/wider-feed-lacks-a-leafs-own-urgent-writes.md) |
 | 2 | wrong answer | [`Tideline-After` showed a removed value in place of the write, or left out an object that a patch had asked for](bugs/write-is-hidden-by-a-value-that-was-removed.md) |
 | 2 | wrong answer | [Writes that raced nothing were quarantined, if an epoch lacked one earlier write](bugs/write-that-raced-nothing-is-quarantined.md) |
 | 2 | wrong answer | [After three creations with different deadlines, a key reads as absent and a plain write to it is at once listed as expired](bugs/writes-to-an-expired-key-are-listed-at-once.md) |
 | 2 | security | [The value of a late grant stays in every new backup for good, though its entry was discarded and its document deleted](bugs/late-grant-stays-in-backups-for-good.md) |
 | 2 | security | [A request that was begun before its token was revoked could still take effect](bugs/request-outlives-its-revoked-token.md) |
+| 2 | security | [A revoked depot still gets writes into the swarm through an upgraded leaf, if the leaf's next upstream runs f4a07a2b](bugs/revoked-depot-writes-through-a-leaf-whose-next-upstream-is-older.md) |
 | 2 | security | [A write that waits for a zone's home is sent again, and granted, long after its token has been revoked](bugs/revoked-token-is-granted-a-write-that-waited-for-its-home.md) |
 | 2 | security | [A revoked token goes on working at a depot that is in touch, if its disk is nearly full](bugs/revoked-token-works-at-a-depot-whose-disk-is-nearly-full.md) |
 | 2 | security | [The sink prints its PostgreSQL password in an error, if libpq's keywords are written with spaces around the equals sign](bugs/sink-prints-its-database-password.md) |
@@ -659,6 +693,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [When a disk hung, writes waited for ever, and the status and the metrics never answered](bugs/hung-disk-hangs-writes-status-and-metrics.md) |
 | 2 | crash or hang | [A new disk waited for its depot's writes at a stuck neighbour, with no alarm and no way in](bugs/join-waits-in-silence-for-a-stuck-depot.md) |
 | 2 | crash or hang | [Nine depots behind one NAT keep to a hub whose disk is full, and never dial the healthy one, so no change crosses again](bugs/large-site-never-leaves-a-hub-whose-disk-is-full.md) |
+| 2 | crash or hang | [A leaf that has edited a document of a dead, removed upstream refuses that key and every scan over it until the next epoch](bugs/leaf-refuses-scans-until-an-epoch-after-its-upstream-is-removed.md) |
+| 2 | crash or hang | [A leaf refuses a sound depot for good, and its writes never leave, after it has heard of a removal that the swarm never got](bugs/leaf-shuns-a-sound-depot-for-a-removal-that-was-lost.md) |
 | 2 | crash or hang | [If the disk of the depot that leads a homecoming hangs, every returning depot stays stale, and its writes stay hidden, for five minutes](bugs/one-hung-disk-holds-a-homecoming-for-five-minutes.md) |
 | 2 | crash or hang | [One odd document stopped the SQLite sink for good](bugs/one-odd-document-stops-the-sqlite-sink.md) |
 | 2 | crash or hang | [One file that would not open kept a node from starting](bugs/one-unopenable-file-stops-the-node.md) |
@@ -700,7 +736,6 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [TIDELINE_URGENT=order/,hold/ makes neither prefix urgent, and nothing says so](bugs/list-in-a-variable-is-taken-for-one-prefix.md) |
 | 2 | broken promise | [One flipped bit in the snapshot's index made a cut-off depot refuse everything](bugs/one-bad-bit-in-the-index-stops-a-cut-off-depot.md) |
 | 2 | broken promise | [One superseded value that did not compress stopped its depot's list from being copied or read elsewhere, with no alarm](bugs/one-large-beaten-value-blocks-the-whole-list.md) |
-| 2 | broken promise | [One batch that loses can take with it every later batch that deleted the same key, once there are over 32](bugs/one-lost-batch-fells-all-later-ones-that-delete-its-key.md) |
 | 2 | broken promise | [One odd document stopped the PostgreSQL sink for good](bugs/one-odd-document-stops-the-postgresql-sink.md) |
 | 2 | broken promise | [At a partial leaf, a retry or discard of a lapsed value hangs for 20 s, and the retry is then made, where 403 is promised](bugs/partial-leaf-retries-a-lapsed-value-after-20-s.md) |
 | 2 | broken promise | [On a link of 1 Mbit/s, a transaction that reads ten large documents is cut off each time](bugs/redis-drops-a-client-that-is-still-reading.md) |
@@ -711,12 +746,17 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [A returning site with two nodes could take minutes to dial the hub that it was given](bugs/returning-depot-takes-minutes-to-find-the-hub.md) |
 | 2 | broken promise | [A batch with a condition was torn if it shared an fsync with the write that created its document](bugs/shared-fsync-tears-a-conditional-batch.md) |
 | 2 | broken promise | [A healthy leaf whose own zone is urgent has the alarm home_closed for good](bugs/ship-with-an-urgent-zone-says-that-it-is-closed.md) |
+| 2 | broken promise | [While a ship fetches one more urgent prefix, its unaffected zone refuses depots' writes and is listed as closed, though it grants aboard](bugs/ships-zone-is-closed-to-depots-while-another-prefix-becomes-urgent.md) |
 | 2 | broken promise | [After damage to a few writes, a depot's later writes stayed hidden for as long as any one depot was away](bugs/sound-writes-wait-for-every-depot.md) |
 | 2 | broken promise | [At a leaf whose budget is spent, adding an urgent prefix shuts all urgent keys, for reads and writes, until the next month](bugs/spent-budget-shuts-urgent-keys-after-one-more-is-added.md) |
 | 2 | broken promise | [A claim from a cut-off depot undid a final claim, by giving the document a time to live](bugs/stale-claim-with-a-ttl-undoes-a-final-claim.md) |
 | 2 | broken promise | [A swap that came during a long judgement stopped the loop until that ended](bugs/swap-stops-the-loop-during-a-judgement.md) |
 | 2 | broken promise | [A returning depot filled its thin uplink with its list of tokens, and did not catch up](bugs/token-check-fills-a-thin-uplink.md) |
 | 2 | broken promise | [One unreadable sector stopped the change feed for good, with no alarm](bugs/unreadable-sector-stops-the-change-feed.md) |
+| 2 | broken promise | [The upgrade of a leaf with urgent prefixes ends the cursor of every wider feed, though no prefix has changed](bugs/upgrade-of-an-urgent-leaf-ends-its-feeds-cursors.md) |
+| 2 | broken promise | [A depot that loses its link just after its upgrade leaves the other depots stale, with their lists refused, until it returns](bugs/upgrading-one-depot-makes-the-others-stale.md) |
+| 2 | broken promise | [`verify` calls a lone depot's folder sound although every byte of its snapshot's second copy is wrong](bugs/verify-passes-a-destroyed-second-snapshot.md) |
+| 2 | broken promise | [`verify` calls a folder sound although its directory aside/, with the only copies of 50 lapsed values, is missing](bugs/verify-passes-a-folder-that-has-lost-its-lists.md) |
 | 2 | broken promise | [While its only hub fetches an epoch, none of a depot's writes leave it, and no node raises any alarm](bugs/writes-wait-behind-a-fetching-hub-with-no-alarm.md) |
 | 2 | broken promise | [A zone that is moved to a linked leaf takes no writes from any depot until that leaf's next update, which may be a day off](bugs/zone-moved-to-a-leaf-is-shut-for-its-pace.md) |
 | 3 | lost data | [A retry by filter can replace increments that were retried earlier, though the set that it writes had not seen them](bugs/bulk-retry-drops-increments-that-a-late-set-had-not-seen.md) |
@@ -752,6 +792,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A depot that once failed to store a proposed epoch kept its alarm after the disk had recovered](bugs/alarm-outlasts-a-failed-fetch-of-a-proposal.md) |
 | 3 | wrong answer | [With the overlay's list of tables lost, a table from another swarm was taken in](bugs/another-swarms-table-is-salvaged.md) |
 | 3 | wrong answer | [A batch with `Tideline-After` was judged in a view that did not show the write](bugs/batch-does-not-wait-for-tideline-after.md) |
+| 3 | wrong answer | [A batch with a condition falls with a delete that only hid a later deadline](bugs/batch-falls-with-a-delete-that-hid-a-later-deadline.md) |
 | 3 | wrong answer | [A batch that lost was listed as `deleted`, though nobody else had deleted its document](bugs/batch-is-listed-as-deleted-by-its-own-delete.md) |
 | 3 | wrong answer | [A retry by filter adds to a counter's set an increment that the set had already replaced](bugs/bulk-retry-counts-an-increment-that-a-late-set-had-seen.md) |
 | 3 | wrong answer | [A busy counter with a time to live leaves an empty quarantine entry](bugs/busy-counter-leaves-an-empty-quarantine-entry.md) |
@@ -761,6 +802,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [An upstream goes on giving a cut-off leaf's view the age that the leaf last reported](bugs/cut-off-leafs-age-never-grows-at-its-upstream.md) |
 | 3 | wrong answer | [A delete that arrives ahead of the retry that it took leaves another depot's restored document empty](bugs/delete-empties-a-twin-before-it-can-end-it.md) |
 | 3 | wrong answer | [A delete can leave an empty document showing at its own depot, after retries beside a slow clock](bugs/delete-leaves-an-empty-document-beside-a-slow-clock.md) |
+| 3 | wrong answer | [A delete of a claim's document lists that claim's retry, with values that the delete had seen](bugs/delete-of-a-claim-lists-its-retry-with-values-that-it-saw.md) |
 | 3 | wrong answer | [A sink's table that is emptied with `DELETE` while documents change does not get its rows back](bugs/delete-of-all-rows-races-the-sink.md) |
 | 3 | wrong answer | [A deleted document came back, by a retry of the claim that had made it](bugs/deleted-claim-comes-back-by-its-retry.md) |
 | 3 | wrong answer | [An increment that was retried and then deleted comes back, if the creation that it had lost with stands after all](bugs/deleted-increment-comes-back-with-its-creation.md) |
@@ -773,19 +815,25 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A request that a link had held up raised a false alarm that a copy of superseded values had gone](bugs/discards-over-flapping-links-still-raise-a-false-alarm.md) |
 | 3 | wrong answer | [An entry that two depots retry, and that one then deletes, leaves an empty entry](bugs/double-retry-and-a-delete-leave-an-empty-entry.md) |
 | 3 | wrong answer | [A retry brought back a replaced value, because it might have closed a ring in another field](bugs/doubt-about-one-field-brings-back-a-value-in-another.md) |
+| 3 | wrong answer | [A creation whose values had all been removed is listed as an empty `expired` entry](bugs/emptied-creation-is-listed-as-expired.md) |
 | 3 | wrong answer | [A sink's table that was emptied by hand never got its rows back](bugs/emptied-sink-table-stays-short.md) |
 | 3 | wrong answer | [An epoch can end a twice-retried document that a batch had kept alive](bugs/epoch-ends-a-document-that-a-batch-kept.md) |
 | 3 | wrong answer | [An epoch takes increments that lost a conflict off their depot's list of lost writes](bugs/epoch-takes-beaten-increments-off-their-depots-list.md) |
 | 3 | wrong answer | [A delete by `EXPIREAT` left the document's superseded values listed](bugs/expireat-in-the-past-leaves-superseded-values.md) |
 | 3 | wrong answer | [A hold that expired while its depot was off comes back if that depot boots with a reset clock](bugs/expired-hold-comes-back-after-a-reset-clock.md) |
+| 3 | wrong answer | [A retry that has fallen stays listed, though its own depot has discarded the write that it retried](bugs/fallen-retry-outlasts-its-discarded-original.md) |
 | 3 | wrong answer | [A deadline that was set by a fast clock stays too late, even after that clock is mended](bugs/fast-clocks-deadline-is-never-brought-forward.md) |
 | 3 | wrong answer | [An `expired` entry is called final, and then goes when a late write revives its document](bugs/final-expired-entry-goes-when-its-document-revives.md) |
 | 3 | wrong answer | [An epoch whose voters' clocks disagree lists a lost claim as `expired`, though its document lives](bugs/fold-in-doubt-changes-an-entrys-reason.md) |
+| 3 | wrong answer | [A compaction adds to a fallen retry's entry an increment that a set had replaced](bugs/fold-lists-a-replaced-increment-with-its-fallen-retry.md) |
+| 3 | wrong answer | [A compaction can add an empty `deleted` entry for a creation that had been retried](bugs/fold-lists-a-retried-orphans-creation.md) |
 | 3 | wrong answer | [An epoch can add a quarantine entry for a retry whose first write stood after all](bugs/fold-lists-a-retry-whose-write-stood.md) |
 | 3 | wrong answer | [An epoch can list increments that a retried value had replaced](bugs/fold-lists-increments-that-a-discarded-copy-replaced.md) |
 | 3 | wrong answer | [After an epoch, retried increments that were due can be listed as expired](bugs/fold-lists-retried-increments-that-were-due.md) |
 | 3 | wrong answer | [A compaction adds the values of an expired creation to a document that several depots had created](bugs/fold-revives-one-more-cleared-creation.md) |
 | 3 | wrong answer | [After a lost answer, the Go client reported a revocation that took effect as refused](bugs/go-client-calls-its-own-removal-refused.md) |
+| 3 | wrong answer | [For a moment after its deadline, a zone's home still shows a hold to Redis reads and to scans](bugs/home-shows-an-expired-hold-to-scans-and-redis.md) |
+| 3 | wrong answer | [A leaf lists a zone as open while its home is cut off](bugs/leaf-lists-a-cut-off-home-as-open.md) |
 | 3 | wrong answer | [A lone depot whose clock goes slow and is mended brings back holds that had expired before](bugs/lone-depots-mended-clock-revives-expired-holds.md) |
 | 3 | wrong answer | [The simulator's model misses a superseded value that its own depot has written over, if that depot's disk was restored](bugs/model-takes-a-restored-disk-for-another-depot.md) |
 | 3 | wrong answer | [A depot's claim felled a batch that the depot had seen standing](bugs/own-claim-fells-a-batch-that-it-saw.md) |
@@ -824,6 +872,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [One waiting change kept every swap in a sink's table waiting](bugs/waiting-delete-blocks-every-swap-in-the-sink.md) |
 | 3 | wrong answer | [Withdrawing a superseded value changed what an expired document listed in the quarantine](bugs/withdrawal-changes-what-an-expired-document-lists.md) |
 | 3 | wrong answer | [The simulator held a new majority to what only a majority of the former voters had](bugs/write-at-a-depot-that-cannot-swap-is-not-waited-for.md) |
+| 3 | wrong answer | [A conditional write is listed as `deleted`, not `lost-claim`, when the creation that it edited loses to a claim](bugs/write-on-a-beaten-creation-is-listed-as-deleted.md) |
 | 3 | wrong answer | [A write that loses to a hold which had not expired after all is listed as `deleted`](bugs/write-that-lost-to-a-revived-hold-is-listed-as-deleted.md) |
 | 3 | wrong answer | [A write that missed a deadline can be listed as deleted](bugs/write-to-an-expired-creation-is-listed-as-deleted.md) |
 | 3 | security | [A removal was reported as done and never took effect, if its depot was removed or stopped at that moment](bugs/acknowledged-removal-vanishes-with-its-remover.md) |
@@ -874,7 +923,6 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bugs/a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |
 | 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bugs/background-check-reads-the-cache-and-not-the-disk.md) |
 | 3 | broken promise | [A batch with a condition was quarantined at once, for a delete that its own depot had already seen](bugs/batch-falls-to-a-delete-of-a-forgotten-retry.md) |
-| 3 | broken promise | [A batch with a condition falls with a delete that only hid a later deadline](bugs/batch-falls-with-a-delete-that-hid-a-later-deadline.md) |
 | 3 | broken promise | [A large batch with a long `Tideline-After` took 17 s of processor time](bugs/batch-looks-for-each-write-under-each-key.md) |
 | 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bugs/batch-yields-to-a-takeover-that-it-saw-lose.md) |
 | 3 | broken promise | [A browser's watch ended for good if it reconnected while its node was joining](bugs/browser-watch-ends-for-good-while-a-node-joins.md) |
@@ -893,7 +941,6 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [With both superblocks damaged, a cut-off depot would not start](bugs/cut-off-depot-with-two-bad-superblocks-cannot-serve.md) |
 | 3 | broken promise | [A conditional deadline from a clock before 1970 tore a final batch](bugs/deadline-from-before-1970-tears-a-final-batch.md) |
 | 3 | broken promise | [A batch that deletes a document and claims its key gets 409, after a write from a slow clock has lost there](bugs/delete-and-claim-in-one-batch-is-refused-beside-a-slow-clock.md) |
-| 3 | broken promise | [A delete of a claim's document lists that claim's retry, with values that the delete had seen](bugs/delete-of-a-claim-lists-its-retry-with-values-that-it-saw.md) |
 | 3 | broken promise | [A batch with a condition stands in part, if a delete takes the creation whose deadline it went by](bugs/delete-of-one-creation-brings-back-a-deadline-that-tears-a-batch.md) |
 | 3 | broken promise | [A batch stands in part, if a delete of one creation brings back a deadline that the batch had not heard of](bugs/delete-uncovers-an-unheard-deadline-that-tears-a-batch.md) |
 | 3 | broken promise | [A depot that knows its clock is wrong, and has nobody to ask, refuses writes with a ttl](bugs/depot-with-a-wrong-clock-refuses-a-ttl.md) |
@@ -913,11 +960,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [An export that has one document which a merge took past 1 MiB is refused by both imports](bugs/export-with-a-merged-document-cannot-be-imported.md) |
 | 3 | broken promise | [A depot that once failed to store a proposed epoch kept its neighbour stale for good](bugs/failed-fetch-of-a-proposal-leaves-a-depot-stuck.md) |
 | 3 | broken promise | [A batch stands in part, if its document is written again after a deadline that then falls](bugs/fallen-deadlines-successor-tears-a-batch.md) |
-| 3 | broken promise | [A retry that has fallen stays listed, though its own depot has discarded the write that it retried](bugs/fallen-retry-outlasts-its-discarded-original.md) |
 | 3 | broken promise | [A compaction adds values to an expired document's quarantine entries, or takes some off](bugs/fold-changes-what-an-expired-document-lists.md) |
 | 3 | broken promise | [A compaction can add an empty entry to the quarantine of a document that has expired](bugs/fold-lists-a-copied-deadline-as-an-empty-entry.md) |
-| 3 | broken promise | [A compaction adds to a fallen retry's entry an increment that a set had replaced](bugs/fold-lists-a-replaced-increment-with-its-fallen-retry.md) |
-| 3 | broken promise | [A compaction can add an empty `deleted` entry for a creation that had been retried](bugs/fold-lists-a-retried-orphans-creation.md) |
 | 3 | broken promise | [A compaction listed increments that a removal had taken, in a document that a claim had taken over](bugs/fold-lists-increments-that-a-replaced-removal-took.md) |
 | 3 | broken promise | [A compaction lists, as `expired`, increments that were due to go with their document](bugs/fold-lists-increments-that-were-due.md) |
 | 3 | broken promise | [A compaction lists a fallen retry whose value another depot had removed](bugs/fold-lists-the-fallen-retry-of-a-removed-value.md) |
@@ -990,7 +1034,6 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [`tideline verify` passed a shortened `superseded.spool`, and a damaged record of the time](bugs/verify-passes-a-short-spool.md) |
 | 3 | broken promise | [`tideline verify` calls a folder sound although the file with an epoch's lapsed values, or a home's permit, is destroyed](bugs/verify-passes-damaged-lapsed-values.md) |
 | 3 | broken promise | [In a sink's table, a swap under a `DEFERRABLE` constraint waited beside an unrelated change that had to](bugs/waiting-change-holds-up-a-deferrable-swap.md) |
-| 3 | broken promise | [A conditional write is listed as `deleted`, not `lost-claim`, when the creation that it edited loses to a claim](bugs/write-on-a-beaten-creation-is-listed-as-deleted.md) |
 | 3 | broken promise | [A write to an expired key has the old document listed, if an earlier creation with longer to live has lost](bugs/write-to-an-expired-key-lists-what-was-due.md) |
 
 <!-- end of bugs -->

@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Rank:** 3, broken promise
+**Rank:** 2, broken promise
 
 **Exposed:** Swarms with one core for each depot can miss the 60 s to converge if about 300,000 conditional writes that are not spent return at once with no homecoming, as when fewer than 16 depots bring them, though nothing is lost.
 

@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Rank:** 3, broken promise
+**Rank:** 3, wrong answer
 
 **Exposed:** It takes two depots, out of touch, that retry different entries of one absent key. One deletes what it has restored, while the other edits its own in a batch with a condition. That batch is listed as `lost-claim`; retry it. Nothing is lost.
 

@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Rank:** 3, broken promise
+**Rank:** 3, wrong answer
 
 **Exposed:** It takes several depots that retry the same lost claims on a key with deadlines, and a delete that races them. A write on the version from before the epoch then gets 412, though nobody has written; read it again. Nothing is lost.
 

@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Rank:** 3, broken promise
+**Rank:** 2, crash or hang
 
 **Exposed:** It takes a homecoming during which so many of the depots that stayed are cut off that the rest are no majority. The returning depots stay stale, and get no live writes, for 10 s or much longer. Nothing is lost.
 

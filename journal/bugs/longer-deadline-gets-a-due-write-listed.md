@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Rank:** 3, broken promise
+**Rank:** 3, wrong answer
 
 **Exposed:** It takes a deadline that is put off and then shortened, and another depot that writes both before and after it hears of the longer one. The `expired` entry then has the earlier values or increments too, so look at it before you retry it. Nothing is lost.
 

@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Rank:** 3, broken promise
+**Rank:** 3, wrong answer
 
 **Exposed:** It takes damage to every copy of a delete, and a later claim of the same key at that depot which survives. The entry holds only what the client had deleted, so discard it.
 

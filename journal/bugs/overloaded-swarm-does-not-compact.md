@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Rank:** 3, broken promise
+**Rank:** 2, crash or hang
 
 **Exposed:** It has shown once, in the simulator, when no depot's disk kept up with the writes. History piles up meanwhile, and some writes are refused. No loss was seen, but the history ends before its audit.
 

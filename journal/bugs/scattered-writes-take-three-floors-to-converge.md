@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Rank:** 3, broken promise
+**Rank:** 1, broken promise
 
 **Exposed:** Swarms in which many depots write the same documents during an outage miss the 60 s to converge, though nothing is lost.
 

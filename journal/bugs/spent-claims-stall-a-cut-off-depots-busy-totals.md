@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Rank:** 2, broken promise
+**Rank:** 2, crash or hang
 
 **Exposed:** It takes an ordinary fault. At a depot that is cut off alone, each sift of spent claims (every 1,024 released locks) throws away every cached busy document, so bookings on unrelated totals stall 3 s at a time after 48,000 bookings, against 0.08 s; nothing is lost or refused.
 

@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Rank:** 3, broken promise
+**Rank:** 3, wrong answer
 
 **Exposed:** It takes a counter that an epoch has summed, and a depot that was away and gave that field a value that is no integer. The amount is under the document's `conflicts`, but names no depot and has no id. Nothing is lost; write the amount again.
 

@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Rank:** 3, broken promise
+**Rank:** 2, crash or hang
 
 **Exposed:** A swarm on geostationary links, in which one depot's link is too thin for large documents that are being written. Other depots may then get those at a few kilobytes a second. They say so: they are stale, with a true lag. Nothing is lost.
 

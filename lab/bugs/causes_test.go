@@ -16,62 +16,99 @@ type cause struct {
 
 var causes = []cause{
 	{
+		heading: "Stale depots",
+		advice: "A depot that is cut off goes by what it has heard. " +
+			"Run the sink beside a well-connected depot, and have a Redis client ask `TIDELINE.VIEW`.",
+		bugs: []string{
+			"sink-deletes-a-renewed-holds-row-in-a-short-outage",
+			"redis-reply-does-not-name-its-view",
+		},
+	},
+	{
+		heading: "Revocations that are not heard",
+		advice: "A depot that has been shut out can still get documents in through another node. " +
+			"Stop the stolen machine if you can, and look at what it has written since.",
+		bugs: []string{
+			"cut-off-depot-passes-on-a-revoked-depots-writes",
+		},
+	},
+	{
+		heading: "Erased data that stays",
+		advice:  "Deleted values, the names of removed fields or expired keys stay on disks and in new backups, though no read shows them.",
+		bugs: []string{
+			"deleted-document-stays-in-backups-after-a-retry",
+			"overwritten-value-stays-in-backups-after-two-retries",
+			"removed-fields-names-stay-in-backups",
+			"expired-keys-travel-though-nothing-changed",
+		},
+	},
+	{
 		heading: "Documents that grow",
 		advice: "A document keeps its claims until the next epoch, and some marks for good. " +
 			"One that is very busy, or that many depots add to, gets slow and needs more memory. " +
-			"To be rid of the marks, and of removed fields' names, delete it and put it again.",
+			"To be rid of the marks, delete it and put it again.",
 		bugs: []string{
+			"counter-beside-conditional-puts-gets-slower-each-time",
+			"slot-that-is-held-and-confirmed-gets-slower-each-time",
+			"hold-with-a-ttl-gets-slower-each-time",
+			"spent-claims-stall-a-cut-off-depots-busy-totals",
 			"busy-document-must-fit-in-memory-after-a-restart",
 			"lost-claims-and-claimed-members-slow-a-document",
 			"removed-counters-and-claims-stay-for-ever",
-			"removed-fields-names-stay-in-backups",
 			"merged-document-needs-unbounded-memory",
 			"crashes-leave-totals-in-counters",
 		},
 	},
 	{
 		heading: "Large returns and thin links",
-		advice: "These cost bytes or time, and most can miss the 60 s to converge. " +
-			"Nothing is lost. " +
-			"An expired document's key also stays on disks and in new backups for up to six weeks.",
+		advice:  "These cost bytes or time, and most can miss the 60 s to converge.",
 		bugs: []string{
+			"another-depots-backlog-keeps-a-new-disk-shut",
+			"link-never-recovers-behind-a-576-byte-tunnel",
 			"backlog-of-claims-takes-over-60-s-to-converge",
 			"deleted-documents-travel-though-nothing-changed",
-			"expired-keys-travel-though-nothing-changed",
 			"homecoming-stalls-when-a-stayer-is-cut-off",
 			"many-small-shards-outlast-the-minute",
+			"overloaded-swarm-does-not-compact",
 			"scattered-writes-take-three-floors-to-converge",
 			"steady-writes-outrun-a-thin-uplink",
 			"thin-link-slows-a-geostationary-swarm",
 		},
 	},
 	{
-		heading: "Deadlines that race",
-		advice: "Each takes a key with a `ttl` that depots write while they are out of touch, and most need that key to be created twice. " +
-			"A write is then quarantined needlessly, or without the rest of its batch. " +
-			"Nothing is lost, but look at the entry before you retry it.",
+		heading: "Claims, deadlines and retries that race",
+		advice: "Each takes writes to one key at depots that are out of touch. " +
+			"A write is then quarantined needlessly, stands when it should fall, or is listed wrongly. " +
+			"Read the document and the entry before you retry it.",
 		bugs: []string{
 			"late-write-is-listed-once-its-epitaph-has-gone",
 			"longer-deadline-gets-a-due-write-listed",
-		},
-	},
-	{
-		heading: "Claims and counters that race",
-		advice: "Each takes an unusual order of writes to one key. " +
-			"Nothing is lost. " +
-			"If a document's version must move on when you release a field, write a value there, and do not remove it.",
-		bugs: []string{
+			"batches-fall-with-an-earlier-delete-of-their-key",
+			"claim-outlasts-the-first-of-two-discarded-claims",
+			"retry-of-a-lost-set-erases-the-increments-made-on-it",
 			"summed-increments-that-lose-are-on-no-depots-list",
-		},
-	},
-	{
-		heading: "Retries that race",
-		advice: "Each takes a retry of a quarantine entry whose outcome then changes, or retries of one key at several depots. " +
-			"Most leave a needless entry. " +
-			"Nothing is lost: discard an empty entry, and look at any other before you retry it.",
-		bugs: []string{
 			"batch-falls-to-the-delete-of-an-unrelated-retry",
 			"fold-changes-an-empty-documents-version",
+			"epoch-overrules-the-discard-of-a-lost-claim",
+		},
+	},
+	{
+		heading: "Wrong clocks",
+		advice: "A document can expire early. " +
+			"Its values are then listed as lapsed. " +
+			"Keep every depot's clock set.",
+		bugs: []string{
+			"clock-error-below-a-round-trip-shortens-a-ttl",
+			"clock-that-nobody-can-check-ends-a-ttl-early",
+			"clocks-that-leap-together-look-like-a-pause",
+		},
+	},
+	{
+		heading: "Leaves",
+		advice:  "Each takes a leaf with urgent prefixes, or with only some of the keys.",
+		bugs: []string{
+			"wider-feed-ends-without-an-earlier-urgent-write",
+			"partial-leaf-refuses-its-edit-of-a-dead-upstreams-document",
 		},
 	},
 	{
@@ -86,7 +123,6 @@ var causes = []cause{
 	{
 		heading: "Few voters",
 		advice: "In a small swarm, compaction can stop until an operator acts. " +
-			"Nothing is lost. " +
 			"Remove a lost depot at once, and see [the runbook](runbooks/no-quorum.md).",
 		bugs: []string{
 			"silent-newcomer-gets-a-seat",
