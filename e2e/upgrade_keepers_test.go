@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,7 +10,9 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/node"
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
 )
 
 func oldFleet(ctx context.Context, t *testing.T) (expectedLists, []*swarm.Node) {
@@ -79,6 +82,35 @@ func TestAKeepersOldCopyBringsNoDiscardedValueBack(t *testing.T) {
 	l.must(swarm.Converge(ctx, all))
 	l.upgrade(winner, next)
 	l.upgrade(owner, next)
+	l.expect("after the upgrade", all...)
+}
+
+func TestNoNoticeOfADiscardOutlastsTheUpgrade(t *testing.T) {
+	ctx, next := prepare(t)
+	l, all := oldFleet(ctx, t)
+	owner := all[1]
+	l.lose("box", 3, owner)
+	l.awaitWithdrawn()
+	l.upgrade(owner, next)
+	l.settle(owner, owner)
+	namesAKey := func(ctx context.Context) error {
+		var saved bytes.Buffer
+		l.must(owner.Client.Backup(ctx, &saved))
+		backup, err := node.OpenBackup(ctx, &saved)
+		l.must(err)
+		defer backup.Close()
+		notices, err := backup.Get(front.SettingsKey("discarded/" + owner.Name))
+		if l.must(err); bytes.Contains(notices.Doc, []byte("box/")) {
+			return errors.New("the notices are " + string(notices.Doc))
+		}
+		return nil
+	}
+	if namesAKey(ctx) == nil {
+		t.Fatal("there is no notice")
+	}
+	l.upgrade(all[0], next)
+	l.upgrade(all[2], next)
+	l.must(swarm.Until(ctx, all, namesAKey))
 	l.expect("after the upgrade", all...)
 }
 

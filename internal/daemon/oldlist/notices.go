@@ -89,3 +89,15 @@ func (p *Peers) post(ctx context.Context, list aside.List, values []aside.Listed
 	}
 	return p.Aside.Outdate(list)
 }
+
+// takeDownNotices drops those that this depot has heeded, once no other needs them. They name keys, which may since have been erased.
+func (p *Peers) takeDownNotices(ctx context.Context) error {
+	if upgrading, err := p.isUpgrading(ctx); upgrading || err != nil {
+		return err
+	}
+	gone := map[string]*string{}
+	for name := range p.heeded {
+		gone[name] = nil
+	}
+	return p.Front.ChangeSettings(ctx, noticesGroup(p.Name), func(map[string]string) (map[string]*string, error) { return gone, nil })
+}

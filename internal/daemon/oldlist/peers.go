@@ -241,8 +241,11 @@ func (p *Peers) CatchUp(ctx context.Context) error {
 	}
 	err = errors.Join(err, p.tellOfMarks(ctx), p.releaseKeepers(ctx), p.copyToAKeeper(ctx))
 	posted, failure := p.Front.Settings(noticesGroup(p.Name))
-	if err = errors.Join(err, failure); err != nil || maps.Equal(posted, p.heeded) || !p.Aside.Whole() {
+	if err = errors.Join(err, failure); err != nil || len(posted) == 0 || !p.Aside.Whole() {
 		return err
+	}
+	if maps.Equal(posted, p.heeded) {
+		return p.takeDownNotices(ctx)
 	}
 	if err = p.settle(listOf(p.Name), noticed(posted)); err == nil {
 		p.heeded = posted
