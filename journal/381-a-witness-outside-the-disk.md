@@ -28,7 +28,8 @@ A folder with no witness is held to the rules for a copy, but keeps its permit. 
 | As the only voter, is stale, testifies to nobody and makes no epoch | it finds a later epoch with other voters |
 
 A vouch ends all three, and works offline and at a leaf. A node writes no witness while it waits, so a restart ends nothing.
-An older release kept no witness. Its folder passes if `origin` was written since the boot, so an upgrade is a mere restart.
+An older release kept no witness. Its folder passes if `origin` was written since the boot, so an upgrade is a mere restart. It passes only once, which another file in memory records.
+At first it always did, and a model that read the change saw that a volume could then be put back to before its upgrade. One that is put back before the new program has ever run on it still passes.
 
 ## What failed
 

@@ -57,7 +57,7 @@ func loadOrigin(disk vfs.FS) mark {
 // traceOrigin tells a replica what its folder is.
 func traceOrigin(cfg Config, disk vfs.FS, rc *replica.Config) error {
 	m := loadOrigin(disk)
-	if m.Origin == catchup.Unwitnessed && (cfg.NeverPutBack || m.hadNoWitness && writtenSinceBoot(cfg)) {
+	if m.Origin == catchup.Unwitnessed && (cfg.NeverPutBack || m.hadNoWitness && writtenSinceBoot(cfg) && createEmpty(upgradeOf(disk))) {
 		m.Origin = catchup.Original
 	}
 	rc.Origin, rc.RanSinceCopied = m.Origin, !m.isNewCopy
@@ -81,6 +81,15 @@ func writtenSinceBoot(cfg Config) bool {
 	return err == nil && info.ModTime().After(bootTime())
 }
 
+// upgradeOf names a file in memory which says that a folder has had that allowance. If it needs it again, it has been put back.
+func upgradeOf(disk vfs.FS) string { return witnessOf(disk.Identity(".")) + "-upgraded" }
+
+// createEmpty reports whether it has made a file that was not there.
+func createEmpty(name string) bool {
+	file, err := os.OpenFile(name, os.O_CREATE|os.O_EXCL, 0o600)
+	return err == nil && file.Close() == nil
+}
+
 // saveOrigin leaves a witness for whichever file a crash would leave.
 func saveOrigin(disk vfs.FS, o catchup.Origin) error {
 	const temp = originFile + ".tmp"
@@ -93,9 +102,7 @@ func saveOrigin(disk vfs.FS, o catchup.Origin) error {
 	switch o {
 	case catchup.Original:
 		// Where there can be no witness, the next start waits as after a reboot.
-		if witness, err := os.OpenFile(witnessOf(identity), os.O_CREATE|os.O_EXCL, 0o600); err == nil {
-			_ = witness.Close() // it is empty
-		}
+		createEmpty(witnessOf(identity))
 	case catchup.Unwitnessed:
 		o = catchup.Original
 	case catchup.Copied:

@@ -79,7 +79,8 @@ func TestWhatAStartMakesOfItsFolder(t *testing.T) {
 	expect("one that is never put back", nil, true, catchup.Original, true)
 	file := filepath.Join(dir, originFile)
 	expect("an upgrade", os.WriteFile(file, fmt.Appendf(nil, originFormat, disk.Identity(originFile), 0), 0o600), false, map[bool]catchup.Origin{false: catchup.Unwitnessed}[runtime.GOOS == "linux"], true)
-	expect("an upgrade with a reboot", os.Chtimes(file, time.Time{}, time.Unix(1, 0)), false, catchup.Unwitnessed, true)
+	expect("a disk that is put back to before its upgrade", nil, false, catchup.Unwitnessed, true)
+	expect("an upgrade with a reboot", errors.Join(os.RemoveAll(upgradeOf(disk)), os.Chtimes(file, time.Time{}, time.Unix(1, 0))), false, catchup.Unwitnessed, true)
 	expect("a copy that has run", saveOrigin(disk, catchup.Copied), true, catchup.Copied, true)
 
 	lanes := filepath.Join(dir, LaneDir, LaneStoreDir, originFile)
