@@ -22,7 +22,7 @@ func (k *key) whatRemovedACopy(v *value) *edit {
 		setsItToo := func(other *edit) bool { // and may be the set that stands, which had not seen the increment
 			return other != r && !other.deletes() && !r.saw(other) && (overlapsAny(other.changes, v.path) || other.removes(v.path))
 		}
-		if v.increment && !r.ends() && slices.ContainsFunc(k.edits, setsItToo) {
+		if v.increment && !r.ends() && (r.write.Before.InFormat8 || slices.ContainsFunc(k.edits, setsItToo)) {
 			continue
 		}
 		if removes && wasShown && !r.write.isClaim() && k.stands(r) && !slices.ContainsFunc(all, isMissing) {

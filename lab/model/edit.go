@@ -88,6 +88,7 @@ type edit struct {
 
 	// foundDeadline is that of the document that it found, or zero.
 	foundDeadline int64
+	outranksAt    int64 // just after the latest timestamp among the edits of its key that its depot held
 
 	values []*value
 	named  []path // in its body
@@ -437,6 +438,7 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 	if (e.ends() || foundItGone) && then.mayStand() && !then.mayWait && !then.quarantined && !endedAlready {
 		other.endedBy = append(other.endedBy, e)
 	}
+	e.outranksAt = max(e.outranksAt, max(other.time(), other.outranksAt)+1)
 	clearedIt := func(d *edit) bool { return !d.existed && e.holds(d) }
 	listed := e.entryAtoms
 	isListed := func(v *value) bool { return slices.Contains(listed, v.atom) }

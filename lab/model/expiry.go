@@ -5,7 +5,7 @@ import "slices"
 // deadline is when the edit asks for its document to expire.
 func (e *edit) deadline() int64 {
 	asked := e.time() + e.TTL
-	if renews := e.existed && e.foundDeadline != 0 && e.foundDeadline <= e.Granted; renews && asked < e.Granted && e.Granted <= asked+maxRenewalLead {
+	if renews := e.existed && e.foundDeadline != 0 && e.foundDeadline <= e.Granted; renews && asked < e.Granted && e.Granted <= min(asked+maxRenewalLead, e.outranksAt+e.TTL) {
 		return e.Granted
 	}
 	return asked
