@@ -117,7 +117,7 @@ func upgradeOneDepotAtATime(t *testing.T, from release) {
 	members, err := ship.Client.Members(ctx)
 	f.must(err)
 	newFormat := members[0].NewestFormat
-	if newFormat <= oldFormat {
+	if newFormat != 10 || newFormat <= oldFormat {
 		t.Fatalf("the new release lists format %d, and the old had %d", newFormat, oldFormat)
 	}
 	work = f.startShift(0, all...)

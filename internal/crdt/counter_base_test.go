@@ -94,7 +94,7 @@ func TestTheSpellingOfANumberChangesNothing(t *testing.T) {
 		}
 		return answers
 	}
-	for seed := range 100 * *effort {
+	for seed := range 300 * *effort {
 		want := play(seed, "%d")
 		for step, got := range play(seed, spellings[seed%3]) {
 			if got != want[step] {

@@ -100,6 +100,15 @@ func TestAPutsDigitsShow(t *testing.T) {
 			heal => {"n":3}
 			1 compact
 			heal => {"n":3}`,
+		"increments that it was in conflict with": `
+			only format9
+			1 put {}
+			heal
+			2 increment {"n":5}
+			1 patch {"n":1.0}
+			heal
+			3 put {"n":1}
+			heal => conflict /n=5; {"n":1}`,
 		"increments that it had not seen": `
 			1 put {}
 			heal

@@ -54,7 +54,7 @@ func decode(text []byte) (doc map[string]any) {
 // always see its own edit; folds must agree and change nothing; replicas must
 // converge; and a value may vanish only if someone had it before them.
 func TestAnyOrder(t *testing.T) {
-	seeds(t, 1500, func(t *testing.T, seed uint64) {
+	seedsInBothFormats(t, 1500, func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 4)
 		owed := map[string]bool{} // values that nobody has seen and then written over
 		forgive := func(before, after string) {
@@ -128,7 +128,7 @@ func TestAnyOrder(t *testing.T) {
 // counter, through enough epochs for shards to be pooled beneath it.
 func TestCountersAcrossEpochs(t *testing.T) {
 	summed := 0
-	seeds(t, 500, func(t *testing.T, seed uint64) {
+	seedsInBothFormats(t, 500, func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 4)
 		setter := s.replicas[0]
 		s.must(setter, Put, `{"n":0}`)
@@ -196,7 +196,7 @@ func decodeExactly(t *testing.T, text string) (doc any) {
 // retried at several replicas, before and after those births turn up.
 func TestOrphanedIncrementsCountOnce(t *testing.T) {
 	retries := 0
-	seeds(t, 1500, func(t *testing.T, seed uint64) {
+	seedsInBothFormats(t, 1500, func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 4)
 		sum := 0
 		for range 80 {
@@ -231,7 +231,7 @@ func TestOrphanedIncrementsCountOnce(t *testing.T) {
 // while they retry, so what they retry may have been pooled meanwhile. An increment
 // may go only if a set or delete had seen it, or a discard listed it.
 func TestNoIncrementCountsTwice(t *testing.T) {
-	seeds(t, 1500, func(t *testing.T, seed uint64) {
+	seedsInBothFormats(t, 1500, func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 5)
 		var owed, made uint64
 		next, carried := uint64(1), map[clock.Dot]uint64{}
@@ -283,7 +283,7 @@ func TestNoIncrementCountsTwice(t *testing.T) {
 // TestADiscardTakesOnlyWhatItLists lets each writer's changes travel alone, so that cuts fall
 // anywhere. In even seeds the discards follow a delete; in odd ones they are of orphans.
 func TestADiscardTakesOnlyWhatItLists(t *testing.T) {
-	seeds(t, 1000, func(t *testing.T, seed uint64) {
+	seedsInBothFormats(t, 1000, func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 6)
 		first, deletes := s.replicas[0], seed%2 == 0
 		if s.must(first, Put, `{}`); deletes {

@@ -7,12 +7,11 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // Depots book, and mostly hear of one another in time. Now and then one writes without a condition, or sets a deadline, and an epoch takes the start.
 func TestClaimsThatAreCheckedInBulkGetTheVerdictsOfTheLongWay(t *testing.T) {
-	seeds(t, 150, func(t *testing.T, seed uint64) {
+	seedsInBothFormats(t, 150, func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 4)
 		s.keys = []string{"k", "l", "m", "n", "o", "p", "q", "r"}[:3+seed%6]
 		all, oddEvery, lateEvery := s.replicas[0], []int{8, 40, 1000}[seed/2%3], []int{2, 6, 30}[seed/7%3]
@@ -48,7 +47,7 @@ func TestClaimsThatAreCheckedInBulkGetTheVerdictsOfTheLongWay(t *testing.T) {
 // judgeWriterByWriter gives two new replays all that a replica has, a few writers at a time, and compares them at each step.
 func (s *swarm) judgeWriterByWriter(r *replica, bulkBytes int) {
 	e := r.epoch
-	inBulk, longWay := NewReplay(e.cut).In(epoch.Format10, e.cuts), NewReplay(e.cut).In(epoch.Format10, e.cuts).TheLongWay()
+	inBulk, longWay := NewReplay(e.cut).In(e.Format(), e.cuts), NewReplay(e.cut).In(e.Format(), e.cuts).TheLongWay()
 	inBulk.bulkBytes = bulkBytes
 	known, held, notices := clock.Vector{}, docs{}, e.docs.records()
 	for w, seq := range e.cut {

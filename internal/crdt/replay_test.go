@@ -117,7 +117,7 @@ func TestRenewalsTakeNoMoreOfAReplaysMemory(t *testing.T) {
 
 // Depots that are cut off make long lineups on a few keys, which then reach a replica piece by piece.
 func TestLongLineupsAreJudgedAsIfAllAtOnce(t *testing.T) {
-	seeds(t, 30, func(t *testing.T, seed uint64) {
+	seedsInBothFormats(t, 30, func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 5)
 		s.keys = []string{"k", "l", "m"}
 		for i := range 300 {

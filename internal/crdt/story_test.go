@@ -466,7 +466,14 @@ func TestStories(t *testing.T) { playStories(t, stories) }
 
 func playStories(t *testing.T, stories map[string]string) {
 	for name, story := range stories {
-		t.Run(name, func(t *testing.T) { playStory(t, story) })
+		t.Run(name, func(t *testing.T) {
+			first, rest, _ := strings.Cut(strings.TrimSpace(story), "\n")
+			if format, only := strings.CutPrefix(first, "only "); only {
+				t.Run(format, func(t *testing.T) { playStory(t, rest) })
+				return
+			}
+			inBothFormats(t, func(t *testing.T) { playStory(t, story) })
+		})
 	}
 }
 
@@ -922,5 +929,23 @@ func TestAVerdictReachesADocumentWhosePartWasRetried(t *testing.T) {
 	s.compact(r)
 	if got, want := string(r.state().JSON()), `{"n":4}`; got != want {
 		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+// A release ends a transaction, so each cycle is one. It must cost no more than the first.
+func TestALocksCyclesCostTheSameEach(t *testing.T) {
+	const cycles, sentEach, cachedEach = 200, 3, 4
+	s := newSwarm(t, 1, 1)
+	r := s.replicas[0]
+	for range cycles {
+		s.mustClaim(r, Put, `{"n":1}`)
+		s.mustClaim(r, Delete, ``)
+	}
+	sent, cached := len(Prune(r.entries("k"))), len(r.entries("k"))
+	if kept := r.state().Compact(); kept != nil {
+		cached = len(kept)
+	}
+	if sent > sentEach*cycles || cached > cachedEach*cycles || r.replay.Len() > cycles {
+		t.Errorf("%d entries sent, %d kept and %d transactions after %d cycles", sent, cached, r.replay.Len(), cycles)
 	}
 }

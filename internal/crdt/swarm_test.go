@@ -57,6 +57,7 @@ func (d docs) records() []Entry {
 }
 
 type testEpoch struct {
+	format epoch.Format // if not the newest
 	number uint64
 	time   int64
 	cut    clock.Vector
@@ -64,6 +65,28 @@ type testEpoch struct {
 	closes Closes
 	docs   docs
 	lapsed map[string][]Lapsed // by its fold
+}
+
+func (e *testEpoch) Format() epoch.Format { return cmp.Or(e.format, epoch.Format10) }
+
+// format9 names a subtest in which every swarm is in that format.
+const format9 = "format9"
+
+// inBothFormats runs a test in the newest format, and then in the one that swarms still upgrade from.
+func inBothFormats(t *testing.T, test func(*testing.T)) {
+	t.Run("format10", test)
+	t.Run(format9, test)
+}
+
+func seedsInBothFormats(t *testing.T, n uint64, test func(*testing.T, uint64)) {
+	inBothFormats(t, func(t *testing.T) { seeds(t, n, test) })
+}
+
+func formatOf(t testing.TB) epoch.Format {
+	if slices.Contains(strings.Split(t.Name(), "/"), format9) {
+		return epoch.Format9
+	}
+	return epoch.Format10
 }
 
 func (e *testEpoch) get(key string) ([]Entry, error) { return e.docs[key], nil }
@@ -74,7 +97,7 @@ func (e *testEpoch) replay(changes docs, known Known) *Replay {
 }
 
 func (e *testEpoch) replayUntil(latest int64, changes docs, known Known) *Replay {
-	replay := NewReplay(e.cut).In(epoch.Format10, e.cuts).Until(latest)
+	replay := NewReplay(e.cut).In(e.Format(), e.cuts).Until(latest)
 	replay.turnsAtOnce = 1 + len(changes)%4
 	replay.bulkBytes = []int{64 << 10, 1000, replay.bulkBytes}[len(changes)%3]
 	e.advance(replay, append(e.docs.records(), changes.records()...), changes, known)
@@ -106,7 +129,7 @@ type replica struct {
 
 func (r *replica) Covers(d clock.Dot) bool       { return r.clock.Covers(d) }
 func (r *replica) Committed(d clock.Dot) bool    { return r.epoch.cut.Covers(d) }
-func (r *replica) Format() epoch.Format          { return cmp.Or(r.format, epoch.Format10) }
+func (r *replica) Format() epoch.Format          { return cmp.Or(r.format, r.epoch.Format()) }
 func (r *replica) Cuts() *Cuts                   { return r.epoch.cuts }
 func (r *replica) EpochTime() int64              { return r.epoch.time }
 func (r *replica) Verdict(txn clock.Dot) Verdict { return r.verdicts.Verdict(txn) }
@@ -152,7 +175,7 @@ type swarm struct {
 func newSwarm(t *testing.T, seed uint64, size int) *swarm {
 	s := &swarm{
 		t: t, rng: rand.New(rand.NewPCG(seed, 0)), changes: map[clock.Dot]docs{}, keys: []string{"k"}, now: 1e9,
-		newest: &testEpoch{number: 1, cut: clock.Vector{}, closes: Closes{}},
+		newest: &testEpoch{format: formatOf(t), number: 1, cut: clock.Vector{}, closes: Closes{}},
 	}
 	for w := range clock.WriterID(size) {
 		r := &replica{writer: w + 1, clock: clock.Vector{}, listed: map[string][]Conflict{}}
@@ -323,7 +346,7 @@ func (s *swarm) sync(from, to *replica) {
 
 func (s *swarm) fold(changes docs, cut clock.Vector) *testEpoch {
 	old := s.newest
-	next := &testEpoch{number: old.number + 1, time: s.now, cut: cut.Clone(), closes: maps.Clone(old.closes), docs: docs{}}
+	next := &testEpoch{format: old.format, number: old.number + 1, time: s.now, cut: cut.Clone(), closes: maps.Clone(old.closes), docs: docs{}}
 	for _, entries := range changes {
 		if e := entries[0]; e.Kind == Close && e.Path == "" {
 			next.closes[e.Writer] = uint64(e.Seq)
@@ -333,7 +356,7 @@ func (s *swarm) fold(changes docs, cut clock.Vector) *testEpoch {
 		next.cuts = old.cuts.Then(cut, next.closes)
 	}
 	at := &Folding{Parent: old.cut, Cut: cut, ParentCuts: old.cuts, NewCuts: next.cuts, Closes: next.closes, Verdicts: old.replayUntil(s.now, changes, cut).Verdicts(), Time: s.now, ParentTime: old.time}
-	if s.replicas[0].format.Before(epoch.Format10) {
+	if s.replicas[0].Format().Before(epoch.Format10) {
 		at.ParentFormat, at.NewFormat = epoch.Format9, epoch.Format9
 	}
 	at.Lapses.Wanted, next.lapsed = func(clock.WriterID) bool { return true }, map[string][]Lapsed{}
@@ -342,7 +365,7 @@ func (s *swarm) fold(changes docs, cut clock.Vector) *testEpoch {
 		next.lapsed[key], _ = at.Lapses.Take(nil)
 	}
 	for key, entries := range old.docs {
-		if next.docs[key] = entries; Resolve(entries, Committed(old.cut).In(epoch.Format10, old.cuts)).Unsettled() && changes[key] == nil {
+		if next.docs[key] = entries; Resolve(entries, Committed(old.cut).In(old.Format(), old.cuts)).Unsettled() && changes[key] == nil {
 			fold(key)
 		}
 	}
@@ -393,7 +416,7 @@ func (s *swarm) compact(r *replica) {
 // or worked out afresh, and whether or not its cache has been compacted.
 func (s *swarm) audit(r *replica) {
 	afresh := *r
-	longWay := NewReplay(r.epoch.cut).In(epoch.Format10, r.epoch.cuts).TheLongWay()
+	longWay := NewReplay(r.epoch.cut).In(r.epoch.Format(), r.epoch.cuts).TheLongWay()
 	records := append(r.epoch.docs.records(), r.overlay.records()...)
 	r.epoch.advance(longWay, records, r.overlay, r.clock)
 	afresh.verdicts = r.epoch.replay(r.overlay, r.clock).Verdicts()

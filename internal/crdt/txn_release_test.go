@@ -8,6 +8,7 @@ import (
 func TestAClaimAfterAReleaseHasItsOwnTime(t *testing.T) {
 	playStories(t, map[string]string{
 		"a key": `
+			only format10
 			2 claim-put {"by":0}
 			2 claim-delete
 			heal
@@ -16,6 +17,7 @@ func TestAClaimAfterAReleaseHasItsOwnTime(t *testing.T) {
 			2 claim-put {"by":2}
 			heal => lost-claim 2 {"by":2}; {"by":1}`,
 		"a field": `
+			only format10
 			1 put {}
 			heal
 			2 claim-patch {"by":0}
@@ -25,6 +27,7 @@ func TestAClaimAfterAReleaseHasItsOwnTime(t *testing.T) {
 			2 claim-patch {"by":2}
 			heal => lost-claim 2 {"by":2}; {"by":1}`,
 		"a field that a put sets to null": `
+			only format10
 			1 put {"by":null}
 			heal
 			2 claim-put {"by":0}

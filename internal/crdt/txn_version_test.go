@@ -12,16 +12,16 @@ func TestAClaimFallsWithTheClaimsThatWroteItsVersion(t *testing.T) {
 		1 claim-patch {"owner":1}
 		2 claim-patch {"owner":2}`
 	playStories(t, map[string]string{
-		"a value": claimed + `
+		"a value": "only format10" + claimed + `
 			2 claim-patch {"result":2}
 			1 claim-patch {"result":1}
 			heal => lost-claim 2 {"owner":2}; lost-claim 2 {"result":2}; {"note":1,"owner":1,"result":1}`,
-		"one that an epoch has found to lose": claimed + `
+		"one that an epoch has found to lose": "only format10" + claimed + `
 			2 claim-patch {"result":2}
 			1 trails 2
 			1 compact
 			heal => lost-claim 2 {"owner":2}; lost-claim 2 {"result":2}; {"note":1,"owner":1}`,
-		"one that has been discarded since": claimed + `
+		"one that has been discarded since": "only format10" + claimed + `
 			2 claim-patch {"result":2}
 			1 trails 2
 			1 compact
@@ -29,7 +29,7 @@ func TestAClaimFallsWithTheClaimsThatWroteItsVersion(t *testing.T) {
 			1 compact
 			1 compact
 			heal => lost-claim 2 {"result":2}; {"note":1,"owner":1}`,
-		"the start of a chain that has been discarded": claimed + `
+		"the start of a chain that has been discarded": "only format10" + claimed + `
 			3 hears 2
 			3 claim-patch {"paid":2}
 			2 claim-patch {"owner":22}
@@ -39,6 +39,7 @@ func TestAClaimFallsWithTheClaimsThatWroteItsVersion(t *testing.T) {
 			1 compact
 			heal => lost-claim 3 {"paid":2}; {"note":1,"owner":1}`,
 		"a removal beside a later one": `
+			only format10
 			1 put {"a":1,"b":1}
 			heal
 			1 claim-patch {"a":null}
@@ -48,6 +49,7 @@ func TestAClaimFallsWithTheClaimsThatWroteItsVersion(t *testing.T) {
 			2 claim-patch {"paid":2}
 			heal => lost-claim 2 {"a":null}; lost-claim 2 {"paid":2}; {}`,
 		"a removal": `
+			only format10
 			1 put {"note":1}
 			heal
 			1 claim-patch {"note":2}

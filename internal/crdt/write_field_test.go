@@ -36,6 +36,7 @@ func TestAFieldGoesOnNamingARivalByTheSameDot(t *testing.T) {
 func TestAnEditLeavesTheConflictsOfFieldsThatItDoesNotChange(t *testing.T) {
 	playStories(t, map[string]string{
 		"a removed counter has beaten it": `
+			only format10
 			1 increment {"fee":10}
 			heal
 			2 patch {"fee":50}
@@ -46,6 +47,7 @@ func TestAnEditLeavesTheConflictsOfFieldsThatItDoesNotChange(t *testing.T) {
 			3 patch {"fee":null}
 			heal => {"ship":1}`,
 		"an object has beaten it": `
+			only format10
 			1 put {"cargo":{"tons":5}}
 			heal
 			2 patch {"cargo":"seized"}

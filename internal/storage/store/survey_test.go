@@ -94,8 +94,8 @@ func TestABacklogOfBookingsIsHandedInOnceHoweverManyShardsThereAre(t *testing.T)
 		return bytes
 	}
 	shards := bundle.Divide(offers, m, 16)
-	const most = 30_146 // about twice the whole
-	if whole, divided := size(nil), size(shards); shards.Count() != 16 || divided > most {
+	const most, slack = 30_146, 128
+	if whole, divided := size(nil), size(shards); shards.Count() != 16 || divided > min(most, 2*whole+slack) {
 		t.Errorf("a bundle of %d bytes takes %d in %d shards", whole, divided, shards.Count())
 	}
 }
