@@ -4,7 +4,7 @@
 
 **Rank:** 2, security
 
-**Exposed:** A stolen depot must reach one that is cut off, restored or joining, or give a leaf a grant or something that the leaf then edits. Its new tokens are void, but its documents, removals and revocations stand.
+**Exposed:** A stolen depot must reach one that is cut off, restored or joining. Its new tokens are void, but its documents, removals and revocations stand.
 
 **Found by:** a model reading the documents against the promises, at f4a07a2b. The kind and rank are model-labelled.
 

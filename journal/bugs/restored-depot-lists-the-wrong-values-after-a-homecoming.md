@@ -36,7 +36,7 @@ It showed in 6 runs of 6 that were staged. With --control nothing is overwritten
 
 A depot whose findings differ from the manifest's tally in any way says that it has missed some, so custodians add what was dropped at once, and the list is refused meanwhile ([journal 371](../371-a-list-knows-that-it-is-short.md)).
 When their values have that tally, the depot settles the others that it had found (`aside/surplus.go`). That also takes away the 1% too many that most depots listed after a split. It reads its list once for each look.
-To list nothing until the custodians had was rejected, since the depot's own reads would lack its beaten values meanwhile. A depot that restarts before they are done keeps its surplus.
+To list nothing until the custodians had was rejected, since the depot's own reads would lack its beaten values meanwhile. A depot that restarts before they are done keeps its surplus, which is [an open bug](restart-after-a-homecoming-leaves-overwritten-values-listed.md).
 
 ## The test
 

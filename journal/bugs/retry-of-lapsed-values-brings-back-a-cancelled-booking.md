@@ -30,7 +30,7 @@ list when a write that had replaced or deleted them in time arrives later (inter
 
 A late delete that meets its document's epitaph gives a retraction, which travels to the list as a lapsed value does, and hides what the delete had seen. A page works it out as soon as the delete arrives, and from format 10 on a fold stores it.
 To write marks with every offline delete of a document that has a deadline was rejected, since it would double the rows of a backlog of locks. So was a search of the backlog at each adoption, which is on the path of a rejoin.
-It does not help once the epitaph has gone. A retraction stays for `--keep-lapsed`, so a value whose `ttl` was longer is listed again after that.
+It does not help once the epitaph has gone. A retraction stays for `--keep-lapsed`, so a value whose `ttl` was longer is listed again after that. Both are [an open bug](cancelled-booking-is-listed-as-lapsed-once-its-key-is-reused.md).
 
 ## The test
 

@@ -29,7 +29,7 @@ a depot that knows that it is shut out keeps its leaves' links, and goes on feed
 ## The fix
 
 A depot that knows that it is shut out turns its leaves away. That alone would pass the script, but not if the depot is kept from hearing. So a leaf also notes who has fed it, is told of bans before it hands anything in, and drops what a barred upstream may have given it.
-[Journal 390](../390-a-leaf-and-a-revocation.md) has the options and the cost.
+[Journal 390](../390-a-leaf-and-a-revocation.md) has the options and the cost. [One way in is still open](revoked-depots-documents-get-in-through-a-leaf-that-edits-one.md).
 
 ## The test
 

@@ -1,0 +1,27 @@
+# A depot that restarts just after a homecoming goes on listing overwritten values as superseded, and a retry writes them back
+
+**Status:** open
+
+**Rank:** 2, wrong answer
+
+**Exposed:** A depot must take a homecoming's epoch without having heard that its values were overwritten, as after a restore, and restart within seconds. A retry by filter then puts old values over newer ones.
+
+**Found by:** a model trying, on real nodes, the gaps that fixes had left. The kind and rank are model-labelled.
+
+## How it showed
+
+A depot was backed up. Another overwrote 50 of its values, and one more lost a race. After a homecoming it was restored, and was restarted as soon as it had that epoch.
+Its list still had the 50 when the value that lost had been on it for 45 s, and a retry by filter wrote an old value back. M6 says that what a write replaced is not listed. It showed in 7 of 7 runs.
+
+## The cause
+
+A depot takes a value for beaten if it lacks the write that replaced it, and [takes that surplus off again](restored-depot-lists-the-wrong-values-after-a-homecoming.md) later. By reading, the note that it has a surplus is only in memory (`Store.surplus`, `internal/storage/store/dropped_word.go`).
+
+## What could be done
+
+Save that note with the list. It has not been tried.
+
+## The test
+
+`lab/bugs/testdata/restart-after-a-homecoming-leaves-overwritten-values-listed`, on real nodes, is expected to fail. With `--control` there is no restart, and the 50 were gone in 15 to 17 s.
+A first version killed the depot as the homecoming was drafted. In 6 of its 10 attempts the epoch kept the beaten value, so that nothing was staged. It now waits for the epoch, and 1 of 10 had to be staged again.
