@@ -27,6 +27,8 @@ type Lapsed struct {
 	// Counts says that some field has increments in it, and Beaten has those that did not show, since a rival did.
 	Counts bool
 	Beaten []Path
+	// Pooled says that it has other writers' increments too, so that a delete which had seen Change may not have seen it all.
+	Pooled bool
 	// Retracts says that these are no values. A delete that came late had taken that writer's, up to the change, before the deadline did.
 	Retracts bool
 	// Deadline is the one that took them, in Unix milliseconds. TTL is the longest that any write asked for, in milliseconds.
@@ -118,7 +120,7 @@ func (s *State) handOut(l *incarnation, lapses *Lapses) {
 	for _, one := range s.sharesOf(l, term) {
 		if lapses.Wanted(one.Change.Writer) {
 			one.TTL = cmp.Or(one.TTL, max(one.Deadline-one.Time, 1)) // an epitaph does not say
-			one.base = s.baseReader()
+			one.base, one.Pooled = s.baseReader(), s.isPooled(one)
 			lapses.pending = append(lapses.pending, one)
 		}
 	}

@@ -94,6 +94,22 @@ func (s *State) retract(lapses *Lapses) {
 	}
 }
 
+// isPooled reports whether anybody but its own writer has a part in a share.
+func (s *State) isPooled(share lapsing) bool {
+	counters := map[Path]bool{}
+	for _, c := range share.cells {
+		if c.Writer != share.Change.Writer {
+			return true
+		}
+		if c.Kind == Shard {
+			counters[c.Path] = true
+		}
+	}
+	return len(counters) > 0 && slices.ContainsFunc(s.entries, func(e Entry) bool {
+		return e.Kind == Shard && e.Writer != share.Change.Writer && counters[e.Path]
+	})
+}
+
 // seenByEnd is each writer's last value or increment that a delete took.
 func (s *State) seenByEnd(l *incarnation, end *Entry) []clock.Dot {
 	seen := slices.Clone(end.CausalContext)

@@ -21,10 +21,12 @@ type Details struct {
 	// Beaten has one to each that did not show. Counts, which is known only until it is final, says that some field has increments in it.
 	Beaten []string
 	Counts bool
+	// Pooled is [crdt.Lapsed.Pooled].
+	Pooled bool
 }
 
 // These start the texts that are no counter's pointer, and retraction is the field of a value that [crdt.Lapsed.Retracts].
-const beatenMark, countsMark, retraction = "!", "+", "-"
+const beatenMark, countsMark, pooledMark, retraction = "!", "+", "&", "-"
 
 // ValueOf is how a list has it, but for how long it is kept.
 func ValueOf(key string, l crdt.Lapsed, final bool) segment.Value {
@@ -38,6 +40,9 @@ func ValueOf(key string, l crdt.Lapsed, final bool) segment.Value {
 	}
 	if l.Counts && !final {
 		b = wire.AppendString(b, countsMark)
+	}
+	if l.Pooled {
+		b = wire.AppendString(b, pooledMark)
 	}
 	if l.Retracts {
 		v.Field = retraction
@@ -58,6 +63,8 @@ func DetailsOf(v *segment.Value) (d Details) {
 		switch text := r.Text(); {
 		case text == countsMark:
 			d.Counts = true
+		case text == pooledMark:
+			d.Pooled = true
 		case strings.HasPrefix(text, beatenMark):
 			d.Beaten = append(d.Beaten, text[len(beatenMark):])
 		default:
@@ -75,7 +82,7 @@ func Retracted(ofKey []segment.Value) func(*segment.Value) bool {
 	retractions := slices.DeleteFunc(ofKey, func(v segment.Value) bool { return v.Field != retraction })
 	return func(v *segment.Value) bool {
 		return slices.ContainsFunc(retractions, func(r segment.Value) bool {
-			return r.Change.Writer == v.Change.Writer && r.Change.Seq >= v.Change.Seq && DetailsOf(&r).Deadline.Equal(DetailsOf(v).Deadline)
+			return r.Change.Writer == v.Change.Writer && r.Change.Seq >= v.Change.Seq && DetailsOf(&r).Deadline.Equal(DetailsOf(v).Deadline) && !DetailsOf(v).Pooled
 		})
 	}
 }
