@@ -34,9 +34,18 @@ func TestFetchesThatWereOvertakenLeaveRoomForTheLast(t *testing.T) {
 	for range 4 {
 		rewriteAll()
 		away.world.Heal()
-		away.world.RunUntil(func() bool {
-			return away.rejoin.Target() == writer.epoch && away.rejoin.Progress().BytesFetched > docs*docBytes*3/4
-		}, time.Minute)
+		var earlier, latest int64 // a fetch that makes room starts its count again
+		away.await("it has fetched most of the epoch", func() bool {
+			if away.rejoin.Target() != writer.epoch {
+				return false
+			}
+			fetched := away.rejoin.Progress().BytesFetched
+			if fetched < latest {
+				earlier += latest
+			}
+			latest = fetched
+			return earlier+latest > docs*docBytes*3/4
+		})
 		away.world.Isolate(away.node)
 	}
 	rewriteAll()
