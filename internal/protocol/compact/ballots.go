@@ -92,7 +92,7 @@ func (c *Compact) open(round uint64, now time.Time) {
 	}
 	c.lastRound = round
 	c.node.Open(round)
-	c.leading, c.openedAt, c.heldThen = true, now, c.store.Clock()
+	c.leading, c.openedAt, c.heldThen, c.heldBack = true, now, c.store.Clock(), false
 	c.observe(now)
 }
 
@@ -136,7 +136,7 @@ func (c *Compact) requestWantsBallot(now time.Time) bool {
 // latest reason to wait, so that nodes which all become ready at once, as when a
 // partition heals, still go one by one.
 func (c *Compact) timerDue(now time.Time) bool {
-	if c.cfg.Every <= 0 || c.readySince.IsZero() {
+	if c.cfg.Every <= 0 || c.readySince.IsZero() || c.awaitsUplink() {
 		return false
 	}
 	// Every condition must have held since the first in line had its turn.

@@ -176,6 +176,7 @@ type instance struct {
 	forSeat  bool         // it did so for a new term, and wants no epoch
 	openedAt time.Time    // when it did so
 	heldThen clock.Vector // and what it held
+	heldBack bool         // the draft has waited for that to leave
 	convened paxos.Ballot // the last that it opened for [Compact.Convene]
 	clocks   clockSample
 	// heardRoundAt is when this node first heard of that round.

@@ -39,7 +39,7 @@ func (noSharing) Shares(paxos.ValueID) bool                { return false }
 // Convene opens a ballot that has been wanted for so long, if this node's turn has come and no other is making progress.
 // Turns are shorter than the timer's, since depots are waiting.
 func (c *Compact) Convene(wanted time.Duration) {
-	if c.instance == nil || c.decided() || c.rescuable() && !c.mayTakeBack() {
+	if c.instance == nil || c.decided() || c.rescuable() && !c.mayTakeBack() || c.awaitsUplink() {
 		return
 	}
 	if c.leading && c.forSeat && c.node.Owns() && !c.seen.Drafted() && !c.readySince.IsZero() { // an epoch renews the seats too
@@ -54,6 +54,10 @@ func (c *Compact) Convene(wanted time.Duration) {
 		c.convened = c.seen.Ballot
 	}
 }
+
+// awaitsUplink reports that this node's last ballot went quiet for want of writes that are still here.
+// Another would fare no better, and would put off every other node's turn.
+func (c *Compact) awaitsUplink() bool { return c.heldBack && !c.store.HasLeft(c.heldThen) }
 
 // mayTakeBack reports that this node has had the swarm fold an ordinary epoch, and has yet to name its hash. Nobody can have
 // accepted that, so a higher ballot is free. Only the owner outbids it, since any other node would race with the naming.
@@ -81,6 +85,7 @@ func (c *Compact) draft(now time.Time) {
 		c.leading = false // it would not have proposed an ordinary epoch, and its clock may be far behind
 	case cut == nil && len(c.voters) > 1 && !c.store.HasLeft(c.heldThen):
 		// Every voter would wait for this depot's uplink. The ballot goes quiet meanwhile, so that any other node may take its place.
+		c.heldBack = true
 	case cut == nil:
 		c.node.Draft(func() paxos.ValueID { return c.newDraft(c.store.Clock(), nil).id })
 	default:
