@@ -122,6 +122,35 @@ func TestADocumentThatWasDeletedInTimeLeavesTheListOfLapsedValues(t *testing.T) 
 	}
 }
 
+func TestALateDeleteLeavesListedTheIncrementsThatItNeverSaw(t *testing.T) {
+	s := newSwarm(t, 3)
+	a, b, away := s[0], s[1], s[2]
+	a.awaitSureOf(0)
+	a.book("tally", "1h")
+	a.write(api.Patch, "tally", `{"n":10}`)
+	converge(s...)
+	away.stop()
+	b.write(api.Increment, "tally", `{"n":5}`)
+	converge(a, b)
+	stopAll(s[:2])
+	away.alone(func() { away.write(api.Delete, "tally", "") })
+	a.startAhead(2 * time.Hour)
+	b.startAhead(2 * time.Hour)
+	a.awaitSureOf(2 * time.Hour)
+	vouch(a, b)
+	const tally = `tally {"n":15,"ship":"Bea"}`
+	nodetest.Eventually(t, "an epoch takes it", func() bool {
+		compact(a, b)
+		return a.awaitLapsed("a", "", tally)[0].Final
+	})
+	away.startAhead(2 * time.Hour)
+	converge(s...)
+	for range 3 {
+		a.awaitLapsed("a", "", tally)
+		compact(s...)
+	}
+}
+
 func TestARetryOfAConflictThatIsListedAlreadyTakesItOffTheList(t *testing.T) {
 	s := newSwarm(t, 2)
 	a, b := s[0], s[1]
