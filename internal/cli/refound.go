@@ -18,7 +18,8 @@ func refoundCommand() *cobra.Command {
 		Long: `Start a new swarm from a survivor, when most voters are gone for good. Run this once,
 on the stopped survivor with the highest epoch, and start the others with serve
 --follow and the ticket that it prints. They bring their writes with them.
-Until the new swarm has compacted, a second run here prints the same ticket.
+Until the new swarm has compacted, a second run here prints the same ticket,
+unless the folder has been restored or the machine rebooted. Use the last one.
 
 Depots that do not follow are left in the old swarm, and there is no way back.
 Writes never wait for a quorum, so there is time to read docs/runbooks/lost-majority.md.`,

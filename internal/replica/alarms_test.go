@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -178,7 +179,7 @@ func TestADepotThatFollowsATicketWhichLeadsNowhereSaysSo(t *testing.T) {
 		t.Errorf("it has %+v", s[0].Status(false))
 	}
 	s[0].node.Crash()
-	ticket, err := Refound(t.Context(), s[0].storeConfig(), 0)
+	ticket, err := Refound(t.Context(), s[0].storeConfig(), catchup.Original, 0)
 	must(t, err)
 	for _, d := range s {
 		d.follow = ticket

@@ -77,7 +77,7 @@ func TestASwarmRefoundedOnADiskThatNeverCaughtUpIsCurrent(t *testing.T) {
 	renewed.restartOn(memfs.New(2))
 	renewed.await("it serves", func() bool { return !renewed.catchup.TurnsClientsAway() })
 	renewed.node.Crash()
-	ticket, err := Refound(t.Context(), renewed.storeConfig(), 0)
+	ticket, err := Refound(t.Context(), renewed.storeConfig(), catchup.Original, 0)
 	must(t, err)
 	for _, d := range s[:2] {
 		d.follow = ticket

@@ -97,8 +97,9 @@ const maxRefoundings = 16
 
 // Refound makes a stopped node the founder of a new swarm, with all that it holds.
 // If the node has just founded one, it finishes that and returns the same ticket, so that an epoch's number goes on
-// saying how much has been folded. The new swarm's first epoch is later than beyond.
-func Refound(ctx context.Context, cfg store.Config, beyond uint64) (_ Ticket, err error) {
+// saying how much has been folded. A folder that may be an old copy always founds another, since the swarm that it
+// shows may have gone on. The new swarm's first epoch is later than beyond.
+func Refound(ctx context.Context, cfg store.Config, origin catchup.Origin, beyond uint64) (_ Ticket, err error) {
 	cfg.Applied = func([]crdt.Span) {}
 	s, err := store.Open(ctx, cfg)
 	if err != nil {
@@ -113,7 +114,7 @@ func Refound(ctx context.Context, cfg store.Config, beyond uint64) (_ Ticket, er
 		return Ticket{}, fmt.Errorf("this depot is on epoch %d, so one on epoch %d has folded more: refound there", last.Number, beyond)
 	}
 	ticket := ticketOf(m)
-	if ticket.First > 0 && m.Voters[0].Name != cfg.Name {
+	if origin != catchup.Original || ticket.First > 0 && m.Voters[0].Name != cfg.Name {
 		ticket = Ticket{}
 	}
 	for number := last.Number + 1; ticket.First <= beyond; number++ {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 )
 
 // neverCompacts asks for an epoch at every moment of a while.
@@ -105,7 +106,7 @@ func TestARefoundedVoterDoesNotWaitForTheDead(t *testing.T) {
 		d.node.Crash()
 	}
 	s[0].disk.Crash()
-	ticket, err := Refound(t.Context(), s[0].storeConfig(), 0)
+	ticket, err := Refound(t.Context(), s[0].storeConfig(), catchup.Original, 0)
 	must(t, err)
 	for _, d := range s[:2] {
 		d.follow = ticket

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/replica"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/replica/proxy"
@@ -245,7 +246,7 @@ func TestLeavesFollowARefoundedSwarm(t *testing.T) {
 	for _, hub := range s.hubs {
 		hub.stop(false)
 	}
-	ticket, err := replica.Refound(ctx, survivor.storeConfig(), 0)
+	ticket, err := replica.Refound(ctx, survivor.storeConfig(), catchup.Original, 0)
 	s.must(err)
 	s.hubs, s.hubs[1].follow = s.hubs[:2], ticket
 	for _, d := range s.leaves {

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/replica"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
@@ -287,7 +288,7 @@ func TestALeafThatCanAffordNothingFollowsARefoundedSwarm(t *testing.T) {
 	for _, hub := range s.hubs {
 		hub.stop(false)
 	}
-	ticket, err := replica.Refound(ctx, s.hubs[0].storeConfig(), 0)
+	ticket, err := replica.Refound(ctx, s.hubs[0].storeConfig(), catchup.Original, 0)
 	s.must(err)
 	s.hubs[0].start()
 	ship.write(api.Put, "aboard", `{}`)

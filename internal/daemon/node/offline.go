@@ -84,12 +84,13 @@ func Refound(ctx context.Context, dataDir, credentialFile string, beyond uint64,
 		return replica.Ticket{}, err
 	}
 	defer unlock.Close()
-	if loadOrigin(disk).Origin != catchup.Original { // a survivor may have grants that it lacks
+	origin := loadOrigin(disk).Origin
+	if origin != catchup.Original { // a survivor may have grants that it lacks
 		if err := home.DropPermit(disk); err != nil {
 			return replica.Ticket{}, err
 		}
 	}
-	ticket, err := replica.Refound(ctx, storeConfig(disk, cred.Name(), log), beyond)
+	ticket, err := replica.Refound(ctx, storeConfig(disk, cred.Name(), log), origin, beyond)
 	if err != nil {
 		return replica.Ticket{}, err
 	}

@@ -191,6 +191,19 @@ func TestRefoundingTwiceShutsNobodyOut(t *testing.T) {
 	a.has("crane", `{"moves":1,"status":"idle"}`)
 }
 
+func TestRefoundingFromABackupOfAFirstEpochMakesAnotherSwarm(t *testing.T) {
+	a := newSwarm(t, 1)[0]
+	first := a.refound()
+	nightly := a.backup()
+	compact(a)
+	a.stop()
+	must(t, os.RemoveAll(a.cfg.DataDir))
+	second := a.restore(nightly).refound()
+	if again := a.refound(); second == first || again != second {
+		t.Fatalf("the tickets are %s, %s after the restore, and then %s", first, second, again)
+	}
+}
+
 func TestAFounderCanFollowAnotherFromTheSameEpoch(t *testing.T) {
 	s := newSwarm(t, 2)
 	a, b := s[0], s[1]
