@@ -36,7 +36,7 @@ func (l *Lists) restoreAtHome(ctx context.Context, r store.KeptRetry, listed []a
 	}
 	receipt, err = l.WriteAtHome(ctx, edits, r.IdempotencyKey)
 	if api.CodeOf(err) == api.CodePreconditionFailed {
-		err = api.Errorf(api.CodeConflict, "its document was written meanwhile; look at it, and retry this entry again if you still mean to")
+		err = ErrWrittenMeanwhile
 	} else if err == nil && r.IdempotencyKey != "" {
 		version, _ := strconv.ParseUint(receipt.Version, 16, 64)
 		_, err = l.Front.NoteErrand(ctx, r.Errand, version)
@@ -46,6 +46,9 @@ func (l *Lists) restoreAtHome(ctx context.Context, r store.KeptRetry, listed []a
 	}
 	return receipt, err
 }
+
+// ErrWrittenMeanwhile refuses a retry in a zone whose condition has failed.
+var ErrWrittenMeanwhile = api.Errorf(api.CodeConflict, "its document was written meanwhile; look at it, and retry this entry again if you still mean to")
 
 // ErrHomedInBulk refuses a retry by filter in a zone.
 var ErrHomedInBulk = api.Errorf(api.CodeConflict, "its key is in a zone, where it might undo a grant; retry this entry by its id")

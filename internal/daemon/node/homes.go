@@ -157,7 +157,7 @@ func (n *Node) retryAtHome(ctx context.Context, id, idempotencyKey string) (api.
 	} else if err != nil {
 		return api.Receipt{}, err
 	}
-	edits, err := lists.EditsToRetry(&entry)
+	edits, err := n.lists.EditsToRetry(ctx, &entry)
 	if err != nil {
 		return api.Receipt{}, err
 	}
@@ -171,7 +171,12 @@ func (n *Node) retryAtHome(ctx context.Context, id, idempotencyKey string) (api.
 	}
 	// The home makes it once, whoever retries it, and wherever.
 	r, err := n.writeAnywhere(ctx, edits, "\xffretry "+id+" "+entry.Change)
-	if err == nil {
+	switch {
+	case api.CodeOf(err) == api.CodeIdempotencyMismatch: // the edits depend on the document, which that retry changed
+		err = api.Errorf(api.CodeConflict, "the zone's home has already made a retry of this entry; look at the document, and discard the entry if it is still listed")
+	case api.CodeOf(err) == api.CodePreconditionFailed:
+		err = lists.ErrWrittenMeanwhile
+	case err == nil:
 		_, _ = n.Discard(ctx, id, idempotencyKey) // if it fails, the entry merely stays listed too
 	}
 	return r, err
