@@ -21,7 +21,7 @@ const (
 )
 
 func (r *Replica) newAsk() *ask.Ask {
-	cfg := ask.Config{Name: r.cfg.Store.Name, AnswerAtOnce: func(request []byte) ([]byte, bool) {
+	cfg := ask.Config{Name: r.cfg.Store.Name, Pressing: askHome, AnswerAtOnce: func(request []byte) ([]byte, bool) {
 		switch request[0] {
 		case askRoll:
 			return r.members.AnswerRoll(), true

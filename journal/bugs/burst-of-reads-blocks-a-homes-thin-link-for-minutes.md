@@ -26,7 +26,7 @@ Shown in 3 runs of 3. With --control the reads are plain ones. It waits 60 s; --
 ## The fix
 
 A request or an answer of over 16 KiB enters a link's queue only while that has under 64 KiB, and is dropped if that takes 3 s (`protocol/ask/outbox.go`). A caller that still waits asks again.
-The cost is that a long answer now waits behind a bulk transfer that keeps the link full. That was not measured.
+The cost is that a long answer now waits behind a bulk transfer that keeps the link full. That was not measured, and [starved a zone's reads](backlog-on-a-thin-link-starves-a-zones-long-reads.md).
 
 ## The test
 

@@ -208,6 +208,14 @@ func (n *Node) Queued(link host.Link) int {
 	return 0
 }
 
+// Departed implements [host.Host].
+func (n *Node) Departed(link host.Link) int64 {
+	if p := n.links[link]; p != nil {
+		return p.departed
+	}
+	return 0
+}
+
 // Quiet implements [host.Host].
 func (n *Node) Quiet(link host.Link) time.Duration {
 	if p := n.links[link]; p != nil && p.back != nil {

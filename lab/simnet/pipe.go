@@ -45,6 +45,7 @@ type pipe struct {
 
 	queued       fifo[segment]
 	queuedBytes  int
+	departed     int64
 	leaving      segment
 	travelling   fifo[segment] // the first `landed` of them are at the far downlink
 	landed       int
@@ -128,6 +129,7 @@ func (p *pipe) endSend() {
 	w, s := p.node.world, p.leaving
 	p.leaving, p.sending = segment{}, false
 	p.queuedBytes = max(0, p.queuedBytes-s.bytes) // a discard may have counted it already
+	p.departed += int64(s.bytes)
 	p.flightBytes += s.bytes
 	p.travelling.push(s)
 	p.lastLanding = max(p.lastLanding, w.now+w.transit(p.node, p.back.node, s.bytes/packetBytes+1))

@@ -260,6 +260,9 @@ func (l *Loop) Send(link host.Link, frame host.Frame) { l.net.Send(link, frame) 
 // Queued implements [host.Host].
 func (l *Loop) Queued(link host.Link) int { return l.net.Queued(link) }
 
+// Departed implements [host.Host].
+func (l *Loop) Departed(link host.Link) int64 { return l.net.Departed(link) }
+
 // Quiet implements [host.Host].
 func (l *Loop) Quiet(link host.Link) time.Duration { return l.net.Quiet(link) }
 

@@ -31,7 +31,8 @@ type link struct {
 	room    chan struct{} // signalled when there is room in the inbox
 	closing chan struct{} // closed to ask for an orderly end
 
-	queuedBytes atomic.Int64 // in the outbox or being written
+	queuedBytes   atomic.Int64 // in the outbox or being written
+	departedBytes atomic.Int64
 
 	// Guarded by t.mu.
 	socket     *socket // nil until the handshake is done
@@ -173,6 +174,7 @@ func (l *link) writeBatch(w *bufio.Writer, batch []host.Frame) error {
 			return err
 		}
 		l.queuedBytes.Add(-int64(len(frame.Body)))
+		l.departedBytes.Add(int64(len(frame.Body))) // second, so that no frame counts in both
 		l.t.counters.sent[frame.Topic].Add(int64(len(frame.Body)))
 	}
 	return w.Flush()

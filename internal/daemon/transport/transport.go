@@ -224,6 +224,16 @@ func (t *Transport) Queued(id host.Link) int {
 	return 0
 }
 
+// Departed is [host.Host.Departed].
+func (t *Transport) Departed(id host.Link) int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if l := t.links[id]; l != nil {
+		return l.departedBytes.Load()
+	}
+	return 0
+}
+
 // Quiet is [host.Host.Quiet].
 func (t *Transport) Quiet(id host.Link) time.Duration {
 	t.mu.Lock()

@@ -52,6 +52,8 @@ type Config struct {
 	AnswerAtOnce func(request []byte) (answer []byte, taken bool)
 	// Toward, if set, returns a link that probably leads to a depot, or zero.
 	Toward func(depot string) host.Link
+	// Pressing, unless zero, is the first byte of the requests that have a share of even a busy link, as do their answers.
+	Pressing byte
 }
 
 // Ask is one node's part in the protocol. Its methods belong to the loop.
@@ -73,9 +75,10 @@ type Ask struct {
 
 // passage says where a request's answer must go.
 type passage struct {
-	depot   string
-	expires time.Time
-	search  bool
+	depot    string
+	expires  time.Time
+	search   bool
+	pressing bool
 	// The answer is for the call if it is this node's own, and otherwise goes back over the link.
 	call *call
 	from host.Link
@@ -103,7 +106,8 @@ func (c *call) finish(answer []byte, err error) {
 
 // New returns the protocol's state for one node.
 func New(h host.Host, cfg Config) *Ask {
-	return &Ask{screens: map[host.Link]*Screen{}, host: h, cfg: cfg, routes: routes{found: map[string]route{}, toward: cfg.Toward}, passed: map[uint64]passage{}, silent: map[string]bool{}}
+	return &Ask{screens: map[host.Link]*Screen{}, host: h, cfg: cfg, routes: routes{found: map[string]route{}, toward: cfg.Toward}, passed: map[uint64]passage{}, silent: map[string]bool{},
+		outbox: outbox{shares: map[host.Link]share{}}}
 }
 
 // SetNeighbour notes a link over which requests may travel.
@@ -119,6 +123,7 @@ func (a *Ask) SetLeaf(link host.Link, name string) {
 // DropNeighbour is the opposite of either.
 func (a *Ask) DropNeighbour(link host.Link) {
 	delete(a.screens, link)
+	delete(a.outbox.shares, link)
 	a.routes.dropNeighbour(link)
 	for _, c := range a.calls {
 		if c.sentBy == link {
@@ -187,7 +192,7 @@ func (a *Ask) sendRequest(link host.Link, id uint64, depot string, request []byt
 		return
 	}
 	body := wire.AppendString(wire.AppendUint64([]byte{frameRequest}, id), depot)
-	a.post(link, wire.AppendString(body, string(request)))
+	a.post(link, wire.AppendString(body, string(request)), a.isPressing(request))
 }
 
 // Tick tries again for the depots that have not answered, and gives up on them in the end.
@@ -246,10 +251,10 @@ func (a *Ask) takeRequest(link host.Link, id uint64, depot string, request []byt
 		return
 	}
 	now, isSearch := a.host.Now(), len(request) == 0
-	a.passed[id] = passage{depot: depot, expires: now.Add(passageLife), search: isSearch, from: link}
+	a.passed[id] = passage{depot: depot, expires: now.Add(passageLife), search: isSearch, pressing: a.isPressing(request), from: link}
 	switch {
 	case depot == a.cfg.Name && isSearch:
-		a.sendAnswer(link, id, nil)
+		a.sendAnswer(link, id, nil, false)
 	case depot == a.cfg.Name:
 		delete(a.passed, id) // a request takes one way, so it cannot come again under this id
 		a.serve(link, id, request)
@@ -263,12 +268,12 @@ func (a *Ask) takeRequest(link host.Link, id uint64, depot string, request []byt
 	}
 }
 
-func (a *Ask) sendAnswer(link host.Link, id uint64, answer []byte) {
+func (a *Ask) sendAnswer(link host.Link, id uint64, answer []byte, pressing bool) {
 	if len(answer) > MaxBytes {
 		return
 	}
 	body := wire.AppendString(wire.AppendUint64([]byte{frameAnswer}, id), string(answer))
-	a.post(link, body)
+	a.post(link, body, pressing)
 }
 
 func (a *Ask) takeAnswer(link host.Link, id uint64, answer []byte) {
@@ -282,7 +287,7 @@ func (a *Ask) takeAnswer(link host.Link, id uint64, answer []byte) {
 	a.routes.found[p.depot] = route{link: link}
 	switch {
 	case p.call == nil:
-		a.sendAnswer(p.from, id, answer)
+		a.sendAnswer(p.from, id, answer, p.pressing)
 	case !p.search:
 		p.call.finish(answer, nil)
 	default:

@@ -19,6 +19,7 @@ const (
 	// A request or an answer of over shortBytes is long.
 	shortBytes = 16 << 10
 	// A long one enters a link's queue only below maxQueuedBytes, which leaves room for live changes. Up to maxOutboxBytes wait for that.
+	// A pressing one counts only the others that are pressing.
 	maxQueuedBytes, maxOutboxBytes = 64 << 10, 32 << 20
 	// maxServing and maxServingBytes bound the requests that a [desk] works on at once. A parsed batch takes a hundred times its bytes.
 	maxServing, maxServingBytes = 256, 1 << 20
