@@ -39,3 +39,4 @@ An increment of such a number writes one entry fewer. The epoch that moves a swa
 ## The test
 
 `TestIncrementsAddToAWholeNumberHoweverItIsSpelt` and `TestTheSpellingOfANumberChangesNothing`, in `internal/crdt`. `lab/bugs/testdata/retry-of-a-counter-with-a-point-drops-its-base` stages it on real nodes.
+It now waits for an epoch before it retries the lapsed entry, and still fails on f4a07a2b. The retry without that wait is [an open bug](lapsed-counter-cannot-be-retried-until-an-epoch.md).

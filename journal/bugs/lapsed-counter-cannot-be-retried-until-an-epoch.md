@@ -1,0 +1,25 @@
+# An expired counter is listed as lapsed, but cannot be retried until an epoch has taken it
+
+**Status:** open
+
+**Rank:** 2, broken promise
+
+**Exposed:** It takes only plain use.
+
+**Found by:** the reproduction of another bug, on real nodes. The kind and rank are model-labelled.
+
+## How it showed
+
+Promise: K9. At f4a07a2b only a counter that was never set had to wait until it was final.
+
+A balance is set to 500.0, gets 5 more, and expires. The operator retries the lapsed values before the next epoch.
+Expected: it comes back as 505. Got: the entry is refused with `conflict`, and stays listed.
+
+## The cause
+
+new with 97a9db79, the fix of early-retry-of-a-lapsed-counter-counts-increments-twice. keptOf (internal/daemon/lists/restore.go)
+refuses any entry with increments until it is final, since a retry does not record which increments its value has in it.
+
+## The test
+
+`lab/bugs/testdata/lapsed-counter-cannot-be-retried-until-an-epoch` stages it on real nodes.
