@@ -48,6 +48,7 @@ type Client struct {
 	base     string
 	token    string
 	http     *http.Client
+	probes   *http.Client
 	retryFor time.Duration
 	after    string // see [Client.After]
 }
@@ -60,6 +61,7 @@ func WithToken(token string) Option { return func(c *Client) { c.token = token }
 
 // WithHTTPClient sends requests through h, which may trust a private
 // certificate authority, say. A Timeout on h would cut watches short.
+// If its transport has MaxConnsPerHost, as many more may be opened to ask whether a slow node is alive.
 func WithHTTPClient(h *http.Client) Option { return func(c *Client) { c.http = h } }
 
 // WithRetryFor sets how long a failing request is retried, up to five minutes.
@@ -81,6 +83,7 @@ func New(url string, opts ...Option) *Client {
 		opt(c)
 	}
 	c.http = keepingMethods(c.http)
+	c.probes = forProbes(c.http)
 	return c
 }
 
@@ -194,7 +197,7 @@ func (c *Client) open(ctx context.Context, req request) (io.ReadCloser, error) {
 		r.Header.Set("Authorization", "Bearer "+c.token)
 	}
 	r, quiet := endIfSilent(r, req.patience)
-	stopProbing := c.probeWhileWaiting(ctx, quiet)
+	stopProbing := c.probeWhileWaiting(quiet)
 	resp, err := c.http.Do(r)
 	stopProbing()
 	if err != nil {

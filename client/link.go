@@ -2,11 +2,12 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 )
 
@@ -49,6 +50,8 @@ func NewTransport() *http.Transport {
 type silence struct {
 	timer  *time.Timer
 	cancel context.CancelCauseFunc
+	reads  atomic.Int64             // of a long body
+	conn   atomic.Pointer[net.Conn] // nil until the request has one
 }
 
 var errSilent = fmt.Errorf("it fell silent: %w", context.DeadlineExceeded)
@@ -56,44 +59,16 @@ var errSilent = fmt.Errorf("it fell silent: %w", context.DeadlineExceeded)
 // endIfSilent gives a request so long to begin its answer, from the last byte that it sent. Zero is for ever.
 func endIfSilent(r *http.Request, patience time.Duration) (*http.Request, *silence) {
 	ctx, cancel := context.WithCancelCause(r.Context())
-	r = r.WithContext(ctx)
-	s := &silence{time.AfterFunc(maxSilence, func() { cancel(errSilent) }), cancel}
+	s := &silence{timer: time.AfterFunc(maxSilence, func() { cancel(errSilent) }), cancel: cancel}
+	r = r.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { s.conn.Store(&got.Conn) }}))
 	if s.timer.Stop(); patience == 0 {
 		return r, s
 	}
 	s.timer.Reset(patience)
 	if r.ContentLength > longUpload {
-		r.Body = upload{r.Body, func() { s.timer.Reset(patience) }}
+		r.Body = upload{r.Body, func() { s.reads.Add(1); s.timer.Reset(patience) }}
 	}
 	return r, s
-}
-
-// probeWhileWaiting ends a request whose node answers nothing else either. A paused node's kernel still acknowledges, and a busy one may rightly take minutes.
-func (c *Client) probeWhileWaiting(ctx context.Context, request *silence) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(probeEvery, func() {
-		for ticks := time.Tick(probeEvery); ctx.Err() == nil; {
-			if c.isSilent(ctx) {
-				request.cancel(errSilent)
-			}
-			select {
-			case <-ctx.Done():
-			case <-ticks:
-			}
-		}
-	})
-	return func() { timer.Stop(); cancel() }
-}
-
-func (c *Client) isSilent(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeoutCause(ctx, maxSilence-probeEvery, errSilent)
-	defer cancel()
-	if probe, err := http.NewRequestWithContext(ctx, http.MethodGet, c.base+"/healthz", nil); err == nil {
-		if resp, err := c.http.Do(probe); err == nil {
-			resp.Body.Close()
-		}
-	}
-	return errors.Is(context.Cause(ctx), errSilent)
 }
 
 // longUpload is the least body that is watched as it goes. A watched one costs a packet of its own.

@@ -2,6 +2,11 @@
 
 package client
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 func limitUnacknowledged(string, string, syscall.RawConn) error { return nil }
+
+func unacknowledged(net.Conn) int32 { return 0 }

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptrace"
+	"time"
+)
+
+// forProbes returns a client like h whose requests do not queue for a connection behind h's.
+func forProbes(h *http.Client) *http.Client {
+	limited, ok := h.Transport.(*http.Transport)
+	if !ok || limited.MaxConnsPerHost == 0 {
+		return h
+	}
+	apart, pool := *h, limited.Clone()
+	pool.DisableKeepAlives = true // the caller could not close them
+	apart.Transport = pool
+	return &apart
+}
+
+// progress changes for as long as a request's bytes are crossing.
+type progress struct {
+	reads          int64
+	unacknowledged int32
+}
+
+func (s *silence) progress() progress {
+	p := progress{reads: s.reads.Load()}
+	if conn := s.conn.Load(); conn != nil {
+		p.unacknowledged = unacknowledged(*conn)
+	}
+	return p
+}
+
+// probeWhileWaiting ends a request whose node answers nothing else either. A paused node's kernel still acknowledges, and a busy one may rightly take minutes.
+// A request that is still crossing is spared, since on a thin link it holds up the probe itself.
+func (c *Client) probeWhileWaiting(request *silence) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background()) // the request's trace would count each probe as a sending
+	timer := time.AfterFunc(probeEvery, func() {
+		for ticks := time.Tick(probeEvery); ctx.Err() == nil; {
+			if before := request.progress(); c.isSilent(ctx) && request.progress() == before {
+				request.cancel(errSilent)
+				return
+			}
+			select {
+			case <-ctx.Done():
+			case <-ticks:
+			}
+		}
+	})
+	return func() { timer.Stop(); cancel() }
+}
+
+// isSilent times each step that is the node's to take, and not the wait for a connection.
+func (c *Client) isSilent(ctx context.Context) bool {
+	const patience = maxSilence - probeEvery
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(patience, func() { cancel(errSilent) })
+	defer timer.Stop()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn:           func(string) { timer.Stop() },
+		TLSHandshakeStart: func() { timer.Reset(patience) },
+		GotConn:           func(httptrace.GotConnInfo) { timer.Reset(patience) },
+	})
+	if probe, err := http.NewRequestWithContext(ctx, http.MethodGet, c.base+"/healthz", nil); err == nil {
+		if resp, err := c.probes.Do(probe); err == nil {
+			resp.Body.Close()
+		}
+	}
+	return errors.Is(context.Cause(ctx), errSilent)
+}
