@@ -1,0 +1,25 @@
+# The new sink deletes the row of a renewed hold on a stale node's word, if that node still runs the release before
+
+**Status:** open
+
+**Rank:** 1, lost data
+
+**Exposed:** It takes an ordinary fault.
+
+**Found by:** a model testing the fixes of hangs and thin links on real nodes. The kind and rank are model-labelled.
+
+## How it showed
+
+Promise: SK2; docs/formats/rules-tools.md#the-sink, "while the node is stale, only a delete with no condition removes a row".
+
+Expected: the row keeps its note. Got: the sink logs that deletes wait, deletes the row, and later puts it back without the note.
+
+With --control the depots run the new program.
+
+## The cause
+
+since 00f01e90, apply (internal/cli/sink/sql.go) holds back only what is marked may_return, which an older node never says.
+
+## The test
+
+`lab/bugs/testdata/sink-deletes-a-renewed-hold-at-a-stale-older-depot` stages it on real nodes.
