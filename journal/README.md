@@ -297,15 +297,16 @@ Some numbers were never used.
 | 332 | [A cached document has an annex](332-the-annex.md) |
 | 340 | [Code that a stranger can take over](340-code-for-a-stranger.md) |
 | 341 | [Two copies of a file](341-two-copies-of-a-file.md) |
+| 350 | [A thousand nodes, and the other cases at full size](350-a-thousand-nodes.md) |
+| 351 | [An epoch's time and its cut](351-an-epochs-time-and-its-cut.md) |
+| 360 | [What a claim rests on](360-what-a-claim-rests-on.md) |
+| 361 | [What may come back](361-what-may-come-back.md) |
 | 390 | [A leaf and a revocation](390-a-leaf-and-a-revocation.md) |
 | 391 | [A partial leaf's pledges](391-a-partial-leafs-pledges.md) |
 | 392 | [A lane keeps its store](392-a-lane-keeps-its-store.md) |
-| 350 | [A thousand nodes, and the other cases at full size](350-a-thousand-nodes.md) |
-| 361 | [What may come back](361-what-may-come-back.md) |
-| 360 | [What a claim rests on](360-what-a-claim-rests-on.md) |
-| 351 | [An epoch's time and its cut](351-an-epochs-time-and-its-cut.md) |
 | 400 | [The repair tools do not guess](400-the-repair-tools-do-not-guess.md) |
 | 401 | [Old copies of a list stand by](401-old-copies-stand-by.md) |
+| 410 | [What the fixes cost, against f4a07a2b](410-what-the-fixes-cost.md) |
 
 ## Bugs that are fixed
 

@@ -33,6 +33,7 @@ Seen in 5 runs of 6 with no request at the thin depot, whose turn must come with
 ## The fix
 
 A ballot's owner drafts only once some neighbour has the changes of its own that it held when it opened the ballot. Until then the ballot is quiet, so any other node may outbid it.
+At first the thin depot could open one quiet ballot after another, which put off everyone's turn: `TestTheTimerProposesEpochsThoughAllAreStaleBehindAHub` showed that. It now opens no other by itself until those changes have left.
 
 The costs: an epoch that is asked for just after a write waits for a neighbour's word of that write. And a request at the thin depot itself gets 503 after about a minute, where it waited for the whole backlog.
 
