@@ -351,6 +351,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A counter lapses as another number than it showed, if two depots had set it at once. The difference is in no list](bugs/lapsed-counter-lacks-increments-that-it-showed.md) |
 | 1 | lost data | [Nothing told an operator that a disk had the last copy of another depot's writes](bugs/last-copy-of-another-depots-writes-is-not-counted.md) |
 | 1 | lost data | [After a swarm has shrunk to one depot by the runbook, damage to one file destroys its documents for good](bugs/last-depot-loses-its-documents-with-one-damaged-file.md) |
+| 1 | lost data | [A delete that arrives after its document has lapsed takes increments that it never saw off the list, so they are nowhere](bugs/late-delete-wipes-increments-that-it-never-saw.md) |
 | 1 | lost data | [A leaf counts a removed depot as the second copy of a write, so the loss of the leaf's one disk loses that write](bugs/leaf-counts-a-removed-depot-as-a-copy.md) |
 | 1 | lost data | [A leaf with every key silently drops a final grant that it had acknowledged, once the dead home is removed](bugs/leaf-drops-its-acknowledged-grant-when-the-home-is-removed.md) |
 | 1 | lost data | [The `ttl` of a claim that had lost erased a permanent document](bugs/lost-claims-deadline-erases-a-permanent-document.md) |
@@ -418,6 +419,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | wrong answer | [An export and an import took away deadlines, so holds never expired](bugs/export-and-import-make-holds-permanent.md) |
 | 1 | wrong answer | [At a leaf with urgent prefixes, a wider change feed says "more": false with half of a batch, until the pace brings the rest](bugs/feed-at-an-urgent-leaf-has-half-of-a-batch.md) |
 | 1 | wrong answer | [If a depot's disk fills during a compaction, every depot gives its list of lapsed values as whole and fresh, without what that epoch took](bugs/full-disk-empties-a-list-of-lapsed-values-at-every-depot.md) |
+| 1 | wrong answer | [A Go client whose connections are limited gives up on a sound node after 30 s, if all of them wait for answers](bugs/go-client-with-a-full-pool-calls-a-sound-node-silent.md) |
 | 1 | wrong answer | [An import that has replaced documents ends with "Nothing was changed"](bugs/import-says-nothing-was-changed-after-it-has-overwritten.md) |
 | 1 | wrong answer | [A counter lapses, and is restored, as a number that it never showed: its increments are added to a set that had lost](bugs/lapsed-counter-is-added-to-a-set-that-had-lost.md) |
 | 1 | wrong answer | [A lapsed counter that two depots retry comes back doubled](bugs/lapsed-counter-retried-twice-counts-twice.md) |
@@ -490,6 +492,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | crash or hang | [At a depot whose disk hangs, requests for another depot's zone, and the lists kept aside, get no answer for as long as the hang lasts](bugs/hung-disk-hangs-requests-for-other-depots-zones.md) |
 | 1 | crash or hang | [If the first call that meets a hung disk is a read, every write hangs with no answer, and the node says that all is well](bugs/hung-read-holds-every-write-with-no-alarm.md) |
 | 1 | crash or hang | [One large conditional patch was acknowledged, and then crashed its node at every start](bugs/large-conditional-patch-crashes-the-node-for-good.md) |
+| 1 | crash or hang | [A large write over TLS on a thin link with a deep queue is given up as "silent" while its bytes are still crossing](bugs/large-write-on-a-thin-link-is-given-up-as-silent.md) |
 | 1 | crash or hang | [After its link has stalled for two seconds, a leaf never gets another update, though the link is up and healthy](bugs/leaf-gets-no-more-updates-after-a-short-stall-of-its-link.md) |
 | 1 | crash or hang | [Half way through an upgrade, a depot on the old release whose disk is replaced stays `rejoining`, with every depot in touch](bugs/old-depots-new-disk-stays-rejoining-during-an-upgrade.md) |
 | 1 | crash or hang | [One depot of three with a full disk stops the healthy majority from compacting for five minutes, if over 4 KiB of documents have expired](bugs/one-full-disk-stops-compaction-once-documents-expire.md) |
@@ -548,6 +551,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A read error that passes destroys, for good, all the lapsed values that an epoch took at a depot which is the whole swarm](bugs/passing-read-error-destroys-a-lone-depots-lapsed-values.md) |
 | 2 | lost data | [A postponed deadline lets expiry take writes that were made in sight of a longer one](bugs/postponement-makes-later-writes-due.md) |
 | 2 | lost data | [Behind a proxy that redirected, the Go client and the command line reported writes that were never made](bugs/redirect-turns-a-write-into-a-read-that-succeeds.md) |
+| 2 | lost data | [A refound on a backup that was taken just after an earlier refound makes no new swarm, so one epoch gets two successors](bugs/refound-from-a-backup-forks-the-swarm.md) |
 | 2 | lost data | [A removed depot that returned under a new name set its own superseded values aside, and no node listed them any more](bugs/renamed-depot-hides-its-superseded-values.md) |
 | 2 | lost data | [A removed ship that is given a new name, as its alarm says, never hands in another write, if it is partial or they are urgent](bugs/renamed-leaf-can-never-hand-in-its-partial-or-urgent-writes.md) |
 | 2 | lost data | [Renewing or deleting a document erases the entry of an expired creation that had merged with it](bugs/renewal-erases-the-listed-half-of-a-document.md) |
@@ -657,6 +661,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A zone's late grant is quarantined without its ttl, so its retry makes a hold that never expires](bugs/retried-hold-in-a-zone-never-expires.md) |
 | 2 | wrong answer | [An increment that was retried was listed again, and a second retry counted it twice](bugs/retried-increment-counts-twice.md) |
 | 2 | wrong answer | [The retry of a quarantined increment in a zone sets the field to the amount](bugs/retried-increment-in-a-zone-sets-the-field.md) |
+| 2 | wrong answer | [In a zone, the retry of a late hold gives its deadline to the successor's lasting document, which then expires whole](bugs/retry-of-a-late-hold-makes-a-lasting-booking-expire.md) |
 | 2 | wrong answer | [A retry of a quarantine entry ignored its condition, and so replaced a final claim](bugs/retry-of-an-entry-ignores-its-condition.md) |
 | 2 | wrong answer | [After a short outage, a depot that knew it was offline says that it is fresh before it has caught up](bugs/returning-depot-takes-a-proof-from-one-that-missed-the-cut.md) |
 | 2 | wrong answer | [Scans, queries and exports give -5 for a counter that a read gives as 115, on every node and for good](bugs/scan-and-export-drop-the-base-of-a-long-number.md) |
@@ -717,6 +722,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [Two depots that restart on each other's addresses never dial each other, though --peer is right at both](bugs/two-depots-that-swap-addresses-never-meet.md) |
 | 2 | crash or hang | [Word of a higher epoch that nobody held was never forgotten, and kept the swarm from converging](bugs/word-of-a-vanished-epoch-wedges-the-swarm.md) |
 | 2 | crash or hang | [If the old home's disk is lost during a move, the zone can stay closed for ever. No command opens it](bugs/zone-stays-closed-for-ever-after-a-move.md) |
+| 2 | broken promise | [While a home sends a backlog over a thin link, reads with ?at=home of a document over 16 KiB get 503, though it is in touch](bugs/backlog-on-a-thin-link-starves-a-zones-long-reads.md) |
 | 2 | broken promise | [A cut-off depot's batch is quarantined with no rival, if a document that it touched expires before it returns](bugs/batch-falls-because-its-hold-expired-later.md) |
 | 2 | broken promise | [A claim stood beside the renewal of a hold that it had seen lose, and that batch stood in part](bugs/claim-passes-a-lost-hold-that-comes-back.md) |
 | 2 | broken promise | [A delete with a condition takes one document from a batch that is already final, though it had not seen that batch](bugs/conditional-delete-tears-a-final-batch.md) |
@@ -989,6 +995,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A batch stands in part, if another depot deletes its document in a batch that loses, and creates it again with a shorter `ttl`](bugs/lost-delete-lets-a-new-deadline-tear-a-batch.md) |
 | 3 | broken promise | [A conditional batch stands in part if it raced a delete that damage has destroyed](bugs/lost-delete-tears-a-provisional-batch.md) |
 | 3 | broken promise | [A majority of the voters says that it is offline, because depots that have only just joined are gone](bugs/lost-newcomers-keep-a-majority-stale.md) |
+| 3 | broken promise | [The keys of values that were settled during an upgrade stay on every disk for good](bugs/notices-of-discards-outlast-the-upgrade.md) |
 | 3 | broken promise | [Listing the lapsed values of a depot that has yet to be upgraded gets 503, and is told to try again](bugs/old-depots-lapsed-list-is-refused.md) |
 | 3 | broken promise | [A single put could make a document of 3 MB](bugs/one-put-makes-an-oversized-document.md) |
 | 3 | broken promise | [A counter that had passed 64 bits refused an increment whose result would fit](bugs/overflowed-counter-refuses-a-decrement.md) |

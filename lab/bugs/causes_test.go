@@ -21,6 +21,8 @@ var causes = []cause{
 			"Run the sink beside a well-connected depot, and have a Redis client ask `TIDELINE.VIEW`.",
 		bugs: []string{
 			"sink-deletes-a-renewed-holds-row-in-a-short-outage",
+			"sink-deletes-a-renewed-hold-at-a-stale-older-depot",
+			"sink-deletes-a-row-for-a-move-that-loses",
 			"redis-reply-does-not-name-its-view",
 		},
 	},
@@ -30,6 +32,7 @@ var causes = []cause{
 			"Stop the stolen machine if you can, and look at what it has written since.",
 		bugs: []string{
 			"cut-off-depot-passes-on-a-revoked-depots-writes",
+			"revoked-depots-documents-get-in-through-a-leaf-that-edits-one",
 		},
 	},
 	{
@@ -72,6 +75,7 @@ var causes = []cause{
 			"overloaded-swarm-does-not-compact",
 			"scattered-writes-take-three-floors-to-converge",
 			"steady-writes-outrun-a-thin-uplink",
+			"site-of-two-on-a-thin-uplink-holds-up-every-epoch",
 			"thin-link-slows-a-geostationary-swarm",
 		},
 	},
@@ -90,6 +94,46 @@ var causes = []cause{
 			"batch-falls-to-the-delete-of-an-unrelated-retry",
 			"fold-changes-an-empty-documents-version",
 			"epoch-overrules-the-discard-of-a-lost-claim",
+			"counter-lacks-a-removed-increment-after-a-lost-deadline",
+			"second-write-after-a-lost-delete-gets-the-old-fields-and-count",
+		},
+	},
+	{
+		heading: "Late grants after a take-over",
+		advice:  "The quarantine entry does not say all that the old home did. Compare it with the document, and make the change by hand.",
+		bugs: []string{
+			"late-removal-of-a-field-is-in-no-list",
+			"retry-of-a-late-increment-erases-the-successors-increments",
+			"late-confirmation-of-a-hold-still-expires-after-its-retry",
+		},
+	},
+	{
+		heading: "Lapsed and superseded values",
+		advice:  "Look at each entry before you retry it, and do not retry by filter.",
+		bugs: []string{
+			"cancelled-booking-is-listed-as-lapsed-once-its-key-is-reused",
+			"restart-after-a-homecoming-leaves-overwritten-values-listed",
+			"lapsed-counter-cannot-be-retried-until-an-epoch",
+		},
+	},
+	{
+		heading: "Repeats after a lost disk",
+		advice:  "A replaced disk has forgotten its idempotency keys. Stop a depot's clients before you replace it.",
+		bugs: []string{
+			"client-counts-twice-at-a-new-disk-that-has-restarted",
+			"go-client-on-a-used-connection-counts-twice-after-a-lost-disk",
+		},
+	},
+	{
+		heading: "The commands",
+		advice:  "Keep the source file or folder until you have checked the result.",
+		bugs: []string{
+			"csv-import-stores-totals-after-its-own-advice",
+			"csv-import-files-a-second-tables-cells-under-the-firsts-names",
+			"export-through-a-pipe-commands-the-terminal",
+			"verify-passes-a-missing-permit",
+			"refound-beyond-tells-a-later-survivor-that-it-has-forked",
+			"carry-over-doubles-a-lapsed-counter-that-both-sides-retried",
 		},
 	},
 	{
@@ -109,6 +153,7 @@ var causes = []cause{
 		bugs: []string{
 			"wider-feed-ends-without-an-earlier-urgent-write",
 			"partial-leaf-refuses-its-edit-of-a-dead-upstreams-document",
+			"token-list-at-a-partial-leaf-is-empty",
 		},
 	},
 	{
@@ -118,6 +163,7 @@ var causes = []cause{
 			"feed-cursor-from-a-failing-disk-dies-at-restart",
 			"given-up-write-that-raced-nothing-is-quarantined",
 			"lost-delete-lists-part-of-a-batch",
+			"alarm-does-not-count-writes-that-damage-took",
 		},
 	},
 	{

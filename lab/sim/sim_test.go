@@ -89,6 +89,7 @@ func TestHistories(t *testing.T) {
 // These are the usual histories, where any kind of edit may set a deadline or take it away.
 func TestHistoriesWithDeadlines(t *testing.T) {
 	t.Parallel()
+	expected := expectedFailures(t, "deadlines")
 	for i := range max(*histories, usualHistories) / 4 {
 		seed := *firstSeed + i
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
@@ -97,7 +98,9 @@ func TestHistoriesWithDeadlines(t *testing.T) {
 				s.deadlines = true
 				s.history()
 			})
-			if r.Err != nil {
+			if expected[seed].is(r.Err) {
+				t.Logf("it fails, as expected while %s is open", expected[seed].bug)
+			} else if r.Err != nil {
 				t.Fatalf("%v\nIn short:\n%s", r.Err, r.tale.shortStory())
 			}
 		})
