@@ -19,4 +19,4 @@ By then it could not, because the cut fell among joined changes. In the last, ne
 
 ## The test
 
-`lab/bugs/testdata/overloaded-swarm-does-not-compact` replays that history, and is expected to fail. It needs a reproduction that does not depend on a seed.
+Seed 1 of `TestHistoriesInAStar` shows the same steps at `889feeb3`, and `lab/sim/testdata/open.txt` expects it to fail. It needs a reproduction that does not depend on a seed.

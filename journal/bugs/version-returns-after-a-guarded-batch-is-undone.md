@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Rank:** 3, broken promise
+**Rank:** 2, wrong answer
 
 **Exposed:** A batch must have an empty conditional patch and a plain patch of one document, and that field must then be removed with no condition. What the second client read is what the document holds, and nothing is lost. Put the condition on the edit that writes.
 

@@ -75,6 +75,7 @@ var causes = []cause{
 			"overloaded-swarm-does-not-compact",
 			"scattered-writes-take-three-floors-to-converge",
 			"steady-writes-outrun-a-thin-uplink",
+			"return-waits-40-s-before-its-homecoming",
 			"site-of-two-on-a-thin-uplink-holds-up-every-epoch",
 			"thin-link-slows-a-geostationary-swarm",
 		},
