@@ -14,7 +14,7 @@ Five depots, whose every job took up to 300 ms, had one homecoming of 27 shards 
 
 In history 4259 a homecoming of 21 shards took 42 s, of which 28 followed the draft, and had not committed when the minute ended. It was called only 17 s after the faults ended. That wait is untraced, and the history was not played past the minute.
 
-In history 6217 one of 34 shards took 51 s, and committed under 2 s before the minute ended. In history 110 at `889feeb3`, one of 33 shards took 50 s.
+In history 6217 one of 34 shards took 51 s, and committed under 2 s before the minute ended. In history 110 at `889feeb3`, one of 33 shards took 50 s, and in 7584 one of 25 took 45 s.
 
 ## The cause
 
