@@ -505,7 +505,6 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | crash or hang | [A burst of conditional batches at one partial leaf takes its upstream past 4 GiB](bugs/partial-leafs-claims-exhaust-its-upstreams-memory.md) |
 | 1 | crash or hang | [A node stops dialling a --peer for good once that name has led back to the node itself](bugs/peer-name-that-once-led-to-the-node-itself-is-never-dialled-again.md) |
 | 1 | crash or hang | [A cut-off depot that sent plain batches to a recently created document got slower with each, and refused writes within minutes](bugs/plain-batches-stop-a-cut-off-depot.md) |
-| 1 | crash or hang | [Reads with ?at=home take no turn, so a burst of them takes a node past 4 GiB. So do pages of lapsed values (--lapsed)](bugs/reads-at-a-home-exhaust-its-memory.md) |
 | 1 | crash or hang | [On a hung disk, Redis WAIT is never answered, whatever its timeout](bugs/redis-wait-hangs-on-a-hung-disk.md) |
 | 1 | crash or hang | [While some voters are away, a removal that takes the swarm's majority away gets 200 with no --force. If they are gone for good, so is compaction](bugs/removal-that-leaves-no-majority-is-allowed.md) |
 | 1 | crash or hang | [After a new disk and a restart, a swarm with every voter in touch never compacted again](bugs/replaced-disks-stop-compaction-for-good.md) |

@@ -1,6 +1,6 @@
 # Reads with ?at=home take no turn, so a burst of them takes a node past 4 GiB. So do pages of lapsed values (--lapsed)
 
-**Status:** fixed
+**Status:** open
 
 **Rank:** 1, crash or hang
 
@@ -31,3 +31,7 @@ A read at the home takes the same turn as any read by key, and uses the cached f
 
 `TestAReadAtTheHomeWaitsForItsTurn` in `lab/zonesim`.
 `lab/bugs/testdata/reads-at-a-home-exhaust-its-memory` stages it on real nodes.
+
+## What is left
+
+The fix is incomplete. At `50e1a55f` the reproduction usually passes, but in one run on a busy machine 1,000 reads took the node to 4,104 MiB. That has not been traced.
