@@ -1,0 +1,28 @@
+# While some depots run 450e2491, an upgraded depot refuses their lapsed lists, and every backup there waits for 30 s and warns that it is short
+
+**Status:** open
+
+**Rank:** 1, crash or hang
+
+**Exposed:** It takes only plain use.
+
+**Found by:** a model testing the upgrade to format 10 on real nodes. The kind and rank are model-labelled.
+
+## How it showed
+
+Takes: the upgrade from 450e2491, and one document that expires.
+Promise: CHANGELOG.md: "While both releases run, ask an upgraded depot for lists, and take backups at one"; BK1. The refusal says "just now".
+
+Expected: the list and a whole backup at once, as when the upgrade is to f4a07a2b.
+Got: 503 "still on their way to the list", with every depot current and no alarm, for as long as that depot is not upgraded. The warning also names an upgraded depot.
+
+With --control the hold does not expire.
+
+## The cause
+
+f227205e. A list is refused until its values are known to be in a list that has been copied (internal/protocol/lapsed/unlisted.go, survey).
+By inference Aside.isKept wants copies at depots in touch that run the old release, and these take none.
+
+## The test
+
+`lab/bugs/testdata/lapsed-lists-are-refused-all-through-the-upgrade-from-450e2491` stages it on real nodes.
