@@ -203,7 +203,7 @@ func (s *State) isReplaced(c *copied) bool {
 		return c.carries()
 	case !c.carries() || c.by.is(documentExpired) && s.hasLapsed(c.by) || c.at >= 0 && s.isUnreplaced(c.at):
 		return false
-	case c.at < 0 || !s.hasLapsed(c.by):
+	case !c.wentWithTwin && (c.at < 0 || !s.hasLapsed(c.by)):
 		return true
 	}
 	lo, hi := s.field(c.by.into, c.path)
@@ -324,8 +324,12 @@ func (f *folder) withOutcome(by *retried) Entry {
 		if f.wasOverwritten(&d.notes[i]) {
 			d.notes[i].time = 0
 		}
-		if n := &d.notes[i]; n.isField() && d.is(documentExpired) {
-			n.replaced = f.isReplaced(f.copies.byPlace[copyPlace{retry: by.dot, path: n.path}])
+		if n := &d.notes[i]; n.isField() {
+			c := f.copies.byPlace[copyPlace{retry: by.dot, path: n.path}]
+			if d.is(documentExpired) {
+				n.replaced = f.isReplaced(c)
+			}
+			n.wentWithTwin = c.wentWithTwin && !f.isReplaced(c)
 		}
 	}
 	e.Value = d.encode()

@@ -27,6 +27,8 @@ type note struct {
 	stranded bool
 	// replaced is set by the fold that expires the retry's document, if the copy had gone already.
 	replaced bool
+	// wentWithTwin is set by the fold that drops the copy, if only a twin had been replaced: see retry_rings.go.
+	wentWithTwin bool
 	// seen is the increments that the original had replaced, if it set a counter.
 	seen sighting
 	// spared is those of them that count all the same, if they are retried: see [State.sparedBy].
@@ -41,10 +43,23 @@ func (n *note) append(b []byte) []byte {
 		return appendParcels(b, n.increments)
 	}
 	b = wire.AppendBool(wire.AppendBool(n.lay.Append(n.origin.Append(b)), n.lost), n.stranded)
-	if b = appendSighting(wire.AppendBool(b, n.replaced), n.seen); !n.seen.isEmpty() {
+	if b = appendSighting(append(b, n.howGone()), n.seen); !n.seen.isEmpty() {
 		b = appendParcels(b, n.spared)
 	}
 	return b
+}
+
+// These say why a note has no copy, where its absence would not.
+const goneReplaced, goneWithTwin = 1, 2
+
+func (n *note) howGone() byte {
+	switch {
+	case n.replaced:
+		return goneReplaced
+	case n.wentWithTwin:
+		return goneWithTwin
+	}
+	return 0
 }
 
 func readNote(r *wire.Reader) note {
@@ -52,7 +67,9 @@ func readNote(r *wire.Reader) note {
 	if n.form == formCount {
 		n.increments = readParcels(r)
 	} else {
-		n.origin, n.lay, n.lost, n.stranded, n.replaced, n.seen = clock.ReadDot(r), clock.ReadDot(r), r.Bool(), r.Bool(), r.Bool(), readSighting(r)
+		n.origin, n.lay, n.lost, n.stranded = clock.ReadDot(r), clock.ReadDot(r), r.Bool(), r.Bool()
+		gone := r.Byte()
+		n.replaced, n.wentWithTwin, n.seen = gone == goneReplaced, gone == goneWithTwin, readSighting(r)
 	}
 	if !n.seen.isEmpty() {
 		n.spared = readParcels(r)
@@ -131,7 +148,7 @@ func (s *State) noteOnDocument(h *Held) note {
 func (s *State) noteOnValue(h *Held, e *Entry) note {
 	if c := s.copies.of(e); c != nil && c.form != formCount {
 		n := c.note
-		n.stranded, n.replaced = false, false
+		n.stranded, n.replaced, n.wentWithTwin = false, false, false
 		return n
 	}
 	n := note{path: e.Path, origin: e.Dot(), lay: e.Incarnation}

@@ -13,8 +13,11 @@ import (
 // to a copy that stays. Nothing leads out of a ring, so there each depot's last retry shows, or is listed as a conflict.
 //
 // Other writes may lie between two retries, and a fold forgets those. So a retry names the copies that it comes after,
-// and if it cannot tell which they are, it may have come after any. A ring may close epochs later, so a
-// fold keeps a copy that has gone only with its twin. Whatever is next written to its field in sight of it replaces it for good.
+// and if it cannot tell which they are, it may have come after any. Whatever is next written in sight of a copy
+// that has gone only with its twin replaces it for good.
+//
+// A ring may close epochs later, so a fold keeps such a copy for as long as only retries have taken its place. Once a client has, the
+// value must be erased. Its note then says that the copy was not itself replaced, or that would seem a way out of a ring that closes later.
 
 // isField reports whether a note is of a value or an object in a field.
 func (n *note) isField() bool { return n.path != "" && (n.form == formValue || n.form == formObject) }
@@ -50,7 +53,7 @@ func (s *State) overwrittenBy(notes []note) (places []copyPlace, unsure bool) {
 			if doubt := (copyPlace{path: outermostField(c.path)}); isUnnamed && follows(c.by.into) && !doubted[doubt.path] {
 				places, doubted[doubt.path] = append(places, doubt), true
 			}
-		case isUnnamed || s.isInSight(c) || c.at >= 0 && s.status[c.at].withTwin:
+		case isUnnamed || s.isInSight(c) || c.wentWithTwin || c.at >= 0 && s.status[c.at].withTwin:
 			places = append(places, place)
 		}
 	}
@@ -161,12 +164,55 @@ func (all *copies) succession(replaced []*copied) (known, guessed map[*copied][]
 	return known, guessed
 }
 
+// replacedCopies leaves out those whose originals have been removed.
+func (s *State) replacedCopies() []*copied {
+	return slices.DeleteFunc(slices.Clone(s.copies.list), func(c *copied) bool { return !c.isField() || !s.isReplaced(c) || s.wasRemoved(&c.note) })
+}
+
+// overwrittenOriginals returns those whose place a client's write has taken, at once or after further retries.
+func (s *State) overwrittenOriginals() map[original]bool {
+	replaced := s.replacedCopies()
+	known, guessed := s.copies.succession(replaced)
+	var reached []original
+	earlier := map[original][]original{}
+	for _, c := range replaced {
+		if len(known[c])+len(guessed[c]) == 0 || slices.ContainsFunc(known[c], func(o original) bool { return s.removedOriginals[o] != live }) {
+			reached = append(reached, originOf(&c.note))
+		}
+		for _, next := range known[c] {
+			earlier[next] = append(earlier[next], originOf(&c.note))
+		}
+	}
+	overwritten := map[original]bool{}
+	for i := 0; i < len(reached); i++ {
+		if o := reached[i]; !overwritten[o] {
+			overwritten[o], reached = true, append(reached, earlier[o]...)
+		}
+	}
+	return overwritten
+}
+
+// dropOverwrittenTwins is for a fold. Formats 8 and 9 have no mark for it, and so keep those copies.
+func (s *State) dropOverwrittenTwins() {
+	isHidden := func(c *copied) bool { return c.at >= 0 && s.status[c.at].withTwin }
+	if !slices.ContainsFunc(s.copies.list, isHidden) {
+		return
+	}
+	overwritten := s.overwrittenOriginals()
+	for _, c := range s.copies.list {
+		if isHidden(c) && overwritten[originOf(&c.note)] {
+			c.wentWithTwin = true
+			s.withResets(c, func(i int) { s.status[i].withTwin = false })
+		}
+	}
+}
+
 // originalsInRings returns those whose replaced copies must take no twins.
 func (s *State) originalsInRings() map[original]bool {
 	if !slices.ContainsFunc(s.copies.list, func(c *copied) bool { return c.isField() && len(s.copies.twins[originOf(&c.note)]) > 1 }) {
 		return nil
 	}
-	replaced := slices.DeleteFunc(slices.Clone(s.copies.list), func(c *copied) bool { return !c.isField() || !s.isReplaced(c) || s.wasRemoved(&c.note) })
+	replaced := s.replacedCopies()
 	known, guessed := s.copies.succession(replaced)
 	next := map[original][]original{}
 	for _, c := range replaced {

@@ -10,17 +10,32 @@ import (
 
 // Depots that are out of touch retry entries for one field in any order, among other writes and epochs.
 func TestNoOrderOfRetriesLosesAValue(t *testing.T) {
-	seeds(t, 500, func(t *testing.T, seed uint64) {
-		story := randomRetries(seed)
-		if fault := playRetries(t, seed, story); fault != "" {
-			for i := len(story) - 1; i >= 0; i-- { // only the steps that it takes are worth reading
-				if shorter := slices.Delete(slices.Clone(story), i, i+1); playRetries(t, seed, shorter) != "" {
-					story = shorter
-				}
-			}
-			t.Fatalf("%s, after: %s", playRetries(t, seed, story), strings.Join(story, "; "))
+	seeds(t, 500, func(t *testing.T, seed uint64) { checkRetries(t, seed, randomRetries(seed)) })
+}
+
+// Each story has the steps by which a fold drops a twin, spread among its first few.
+func TestNoOrderOfRetriesLosesAValueAfterATwinIsErased(t *testing.T) {
+	seeds(t, 300, func(t *testing.T, seed uint64) {
+		story, rng := randomRetries(seed), rand.New(rand.NewPCG(seed, 8))
+		at := slices.Index(story, "heal")
+		for _, step := range []string{"1 retry 0", "2 retry 0", `1 patch {"x":"v9"}`, "2 overhears 1", "2 compact"} {
+			at = min(at+1+rng.IntN(4)/3, len(story))
+			story = slices.Insert(story, at, step)
 		}
+		checkRetries(t, seed, story)
 	})
+}
+
+func checkRetries(t *testing.T, seed uint64, story []string) {
+	if playRetries(t, seed, story) == "" {
+		return
+	}
+	for i := len(story) - 1; i >= 0; i-- { // only the steps that it takes are worth reading
+		if shorter := slices.Delete(slices.Clone(story), i, i+1); playRetries(t, seed, shorter) != "" {
+			story = shorter
+		}
+	}
+	t.Fatalf("%s, after: %s", playRetries(t, seed, story), strings.Join(story, "; "))
 }
 
 // randomRetries returns a story in which every value of x is another text.

@@ -1,6 +1,9 @@
 package crdt
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestRetriesInOppositeOrdersLoseNoValue(t *testing.T) {
 	const (
@@ -185,4 +188,49 @@ func TestADoubtAboutOneFieldBringsNoOtherBack(t *testing.T) {
 		2 shows {"b":"mine","x":"old"}
 		epochs at 2
 		heal => {"b":"mine","x":"new"}`})
+}
+
+func TestAnOverwrittenValueLeavesWithItsTwins(t *testing.T) {
+	const retriedTwice = `
+		1 put {}
+		heal
+		1 delete
+		3 patch {"x":"secret"}
+		4 patch {"x":4}
+		heal
+		1 retry
+		2 retry
+		epochs at 2
+		`
+	const erased = "heal\n1 pools\n1 has-erased secret\n"
+	playWithEpochs(t, map[string]string{
+		"by a patch":                 retriedTwice + "1 discard\n" + `1 patch {"x":9}` + "\nepochs at 1\n" + erased + `heal => {"x":9}`,
+		"by a retry and a patch":     retriedTwice + "1 retry\nepochs at 1\n" + `1 patch {"x":9}` + "\n" + erased + `heal => {"x":9}`,
+		"by a retry and its removal": retriedTwice + "1 retry\nepochs at 1\n" + `1 patch {"x":null}` + "\n" + erased + `heal => {}`,
+		"and its own depot closes a ring": strings.ReplaceAll(retriedTwice, "epochs at 2", "") + `
+			1 patch {"x":9}
+			2 hears 1
+			2 pools-heard
+			2 retry
+			3 retry last
+			3 retry
+			heal => conflict /x=4; {"x":"secret"}`,
+		"and a ring closes later": `
+			1 put {}
+			heal
+			1 delete
+			3 patch {"x":"secret"}
+			4 patch {"x":4}
+			heal
+			1 retry
+			1 patch {"x":9}
+			2 retry last
+			2 retry
+			3 hears 1
+			3 hears 2
+			3 pools-heard
+			3 has-erased secret
+			1 retry
+			heal => {"x":4}`,
+	})
 }

@@ -515,6 +515,10 @@ func playStory(t *testing.T, story string) {
 			next := clock.Dot{Writer: clock.WriterID(words[2][0] - '0')}
 			next.Seq = r.clock[next.Writer] + 1
 			r.receive(next, s.changes[next])
+		case "has-erased": // a word, from its epoch
+			if kept := fmt.Sprintf("%+v", r.epoch.docs); strings.Contains(kept, words[2]) {
+				t.Fatalf("the epoch has %s: %s", words[2], kept)
+			}
 		case "shows":
 			if _, want, _ := strings.Cut(strings.TrimSpace(line), "shows "); describe(r.state()) != want {
 				t.Fatalf("got  %s\nwant %s", describe(r.state()), want)

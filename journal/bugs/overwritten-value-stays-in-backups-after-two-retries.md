@@ -1,6 +1,6 @@
 # An overwritten value stays in every new backup, listed nowhere, if two depots had retried its quarantine entry
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, security
 
@@ -22,6 +22,19 @@ Shown in 3 of 3 runs.
 the second retry's copy is hidden only because its twin was replaced, and a fold keeps such a copy with its value
   (internal/crdt/retry_twins.go, fold_document.go; docs/formats/entries.md: "it keeps a copy that only the replacement of a twin hides").
 
+## The fix
+
+In format 10 a fold drops such a copy, once a client's write has taken the place of its twin, or of a retry over that. The copy was kept because a ring of retries may close later. But the retry that closes one brings a value of its own, so the field is never left empty.
+The copy's note is marked. A note with no copy otherwise says that the copy was replaced, which would lead out of the ring and take the other value too.
+
+At first the fold dropped every copy that only a twin hides. A ring of three retries then listed one conflict too few, though no client had written (`TestRetriesInOppositeOrdersLoseNoValue`).
+So [a value that only another retry has overwritten still stays](value-overwritten-by-a-retry-stays-in-backups.md), until its field is next written.
+
+One random story in 20,000 then lost a field. A retry by the dropped copy's own writer replaced it without naming it, which seemed a way out of a ring. Retries now name such copies too.
+
+It costs a fold one test of an empty list for each document that takes the long way. That was not measured.
+
 ## The test
 
+`TestAnOverwrittenValueLeavesWithItsTwins` and `TestNoOrderOfRetriesLosesAValueAfterATwinIsErased` in `internal/crdt`.
 `lab/bugs/testdata/overwritten-value-stays-in-backups-after-two-retries` stages it on real nodes.

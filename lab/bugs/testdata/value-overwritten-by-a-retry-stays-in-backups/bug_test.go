@@ -1,0 +1,19 @@
+package crdt
+
+import "testing"
+
+func TestBugARetryOverwritesATwin(t *testing.T) {
+	playStory(t, `
+		1 put {}
+		heal
+		1 delete
+		3 patch {"x":"secret"}
+		4 patch {"x":4}
+		heal
+		1 retry
+		2 retry
+		1 retry
+		heal => {"x":4}
+		1 pools
+		1 has-erased secret`)
+}
