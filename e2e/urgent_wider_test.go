@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -41,6 +42,46 @@ func TestAWiderWatchHearsOfUrgentKeysAsTheLaneDoes(t *testing.T) {
 		}
 	}
 	t.Error("the watch has ended")
+}
+
+func TestAWiderFeedEndsOnlyWithTheLeafsUrgentWrites(t *testing.T) {
+	f, _, ship := withUrgentShip(t)
+	cursor, copied := "", map[string]bool{}
+	follow := func(ctx context.Context) error {
+		for {
+			page, err := ship.Client.Changes(ctx, "a/", cursor, 0)
+			if err != nil {
+				return err
+			}
+			for _, change := range page.Changes {
+				copied[change.Key] = true
+			}
+			if cursor = page.Next; !page.More {
+				return nil
+			}
+		}
+	}
+	endsWith := func(key string) {
+		t.Helper()
+		if f.must(swarm.Until(f.ctx, []*swarm.Node{ship}, follow)); !copied[key] {
+			t.Fatalf("the feed has ended without %s", key)
+		}
+	}
+	f.expect(ship, "200", "", "PUT /v1/docs/a/hot/plain {}")
+	endsWith("a/hot/plain")
+	f.expect(ship, "20", "", "PUT /v1/docs/a/hot/claimed {}", "If-None-Match", "*")
+	endsWith("a/hot/claimed")
+
+	f.Cut(ship)
+	f.expect(ship, "200", "", "PUT /v1/docs/a/hot/at-sea {}")
+	f.expect(ship, "503", "urgent", "GET /v1/changes?prefix=a/&since="+cursor)
+	f.expect(ship, "200", `"more":false`, "GET /v1/changes?prefix=b/")
+	f.expect(ship, "200", "", "PUT /v1/docs/a/later {}")
+	f.crashInto(ship, "")
+	f.expect(ship, "200", "a/later", "GET /v1/changes?prefix=a/&since="+cursor)
+	f.expect(ship, "200", `"more":true`, "GET /v1/changes?prefix=a/&since="+cursor)
+	f.Heal(ship)
+	endsWith("a/hot/at-sea")
 }
 
 func TestALeafImportsBothKindsOfKey(t *testing.T) {

@@ -103,6 +103,9 @@ func (r *Replica) ExpectOthers() {
 // Hurry is [leaf.Client.Hurry].
 func (r *Replica) Hurry() { r.leaf.Hurry() }
 
+// HurryWithinBudget is [leaf.Client.HurryWithinBudget].
+func (r *Replica) HurryWithinBudget() { r.leaf.HurryWithinBudget() }
+
 // shareOn is that of the certificate at the far end of a link.
 func (r *Replica) shareOn(link host.Link) share.Share {
 	keys, _ := share.Parse(r.links[link].Share) // the handshake has checked it

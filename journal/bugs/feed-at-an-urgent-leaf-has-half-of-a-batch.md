@@ -22,7 +22,7 @@ Control: no urgent prefix.
 
 ## The fix
 
-The change that caused it was taken back: a wider feed is of one view again. So [the bug that it had mended](wider-feed-ends-without-an-earlier-urgent-write.md) is open.
+The change that caused it was taken back: a wider feed is of one view again. [The bug that it had mended](wider-feed-ends-without-an-earlier-urgent-write.md) was fixed in another way.
 
 ## The test
 

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -83,10 +84,59 @@ func (n *Node) pair(cfg Config, rc *replica.Config) {
 	}
 }
 
-// AwaitWritesOf waits until this leaf shows all that has been written at another node of this process. It asks for an update at once.
-func (n *Node) AwaitWritesOf(ctx context.Context, other *Node, wait time.Duration) error {
-	number, beyond := other.replica.Store().AllWrites()
-	return n.hurryUntil(ctx, wait, func() bool { return n.showsAll(ctx, number, beyond) })
+// Writes is all that had been written at a node by some moment, with what that rests on.
+type Writes struct {
+	at          *store.Store
+	epochNumber uint64
+	beyond      clock.Vector
+}
+
+// Writes returns those so far.
+func (n *Node) Writes() *Writes {
+	w := &Writes{at: n.replica.Store()}
+	w.epochNumber, w.beyond = w.at.AllWrites()
+	return w
+}
+
+// With adds some earlier ones, which may be nil, and the "change" of an answer, which may be empty.
+func (w *Writes) With(earlier *Writes, change string) *Writes {
+	dots, _ := front.ParseChange(change)
+	if earlier != nil {
+		dots = append(dots, earlier.beyond.Dots()...)
+	}
+	for _, d := range dots {
+		w.beyond.Raise(d)
+	}
+	return w
+}
+
+// Include reports whether they are known to have all of some later ones.
+func (w *Writes) Include(later *Writes) bool {
+	return w.epochNumber == later.epochNumber && len(later.beyond.Beyond(w.beyond)) == 0
+}
+
+// showsWrites leaves out what their own node has since given up, as it does a dead upstream's changes.
+func (n *Node) showsWrites(ctx context.Context, w *Writes) bool {
+	held, needed := w.at.ShownClock(), clock.Vector{}
+	for writer, seq := range w.beyond {
+		needed[writer] = min(seq, held[writer])
+	}
+	return n.showsAll(ctx, w.epochNumber, needed)
+}
+
+// AwaitWrites waits until this leaf shows those of another node of this process. It asks for an update at once.
+func (n *Node) AwaitWrites(ctx context.Context, writes []*Writes, wait time.Duration) error {
+	return n.awaitWrites(ctx, writes, wait, n.replica.Hurry)
+}
+
+// AwaitWithinBudget is [Node.AwaitWrites] for requests that may come all day. They bring no update sooner than the leaf can afford it.
+func (n *Node) AwaitWithinBudget(ctx context.Context, writes []*Writes, wait time.Duration) error {
+	return n.awaitWrites(ctx, writes, wait, n.replica.HurryWithinBudget)
+}
+
+func (n *Node) awaitWrites(ctx context.Context, writes []*Writes, wait time.Duration, hurry func()) error {
+	isLacking := func(w *Writes) bool { return !n.showsWrites(ctx, w) }
+	return n.hurryUntil(ctx, wait, hurry, func() bool { return !slices.ContainsFunc(writes, isLacking) })
 }
 
 func (n *Node) showsAll(ctx context.Context, epochNumber uint64, changes clock.Vector) bool {
@@ -104,7 +154,7 @@ func (n *Node) TakeOverFrom(ctx context.Context, other *Node, wait time.Duration
 		}
 		id, _ := from.Epoch()
 		shown, now := from.ShownClock(), n.TimeOfDay() // the view's age stands for the writes that depots have made for it, and that it has yet to show
-		if err := n.hurryUntil(ctx, wait, func() bool { return n.AsOf().After(now) && n.showsAll(ctx, id.Number, shown) }); err != nil {
+		if err := n.hurryUntil(ctx, wait, n.replica.Hurry, func() bool { return n.AsOf().After(now) && n.showsAll(ctx, id.Number, shown) }); err != nil {
 			return err // the fetch goes on, for the next try
 		}
 		return n.onLoop(ctx, func() { n.replica.LiftBudget(false) })
@@ -122,14 +172,14 @@ func (n *Node) Voters() int {
 	return 0
 }
 
-func (n *Node) hurryUntil(ctx context.Context, wait time.Duration, holds func() bool) error {
+func (n *Node) hurryUntil(ctx context.Context, wait time.Duration, hurry func(), holds func() bool) error {
 	var askedAt time.Time
 	for began := time.Now(); !holds(); time.Sleep(lookEvery) {
 		if ctx.Err() != nil || time.Since(began) > wait {
 			return api.Errorf(api.CodeUnavailable, "some of this leaf's writes under its urgent prefixes have yet to come back with its other keys")
 		} else if time.Since(askedAt) > time.Second {
 			askedAt = time.Now()
-			_ = n.onLoop(ctx, func() { n.replica.ExpectOthers(); n.replica.Hurry() }) // if the node is stopping, the wait ends by itself
+			_ = n.onLoop(ctx, func() { n.replica.ExpectOthers(); hurry() }) // if the node is stopping, the wait ends by itself
 		}
 	}
 	return nil

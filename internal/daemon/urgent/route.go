@@ -83,12 +83,14 @@ func (l *Leaf) Look(steps []store.Step) (api.View, error) {
 }
 
 // Write is [node.Node.Write].
-func (l *Leaf) Write(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {
+func (l *Leaf) Write(ctx context.Context, edits []api.Edit, idempotencyKey string) (r api.Receipt, _ error) {
+	defer func() { l.wrote(r.Change, keysOf(edits)...) }()
 	return at(l, keysOf(edits), func(n *node.Node) (api.Receipt, error) { return n.Write(ctx, edits, idempotencyKey) })
 }
 
 // Forward is [node.Node.Forward].
-func (l *Leaf) Forward(ctx context.Context, to *home.Elsewhere, edits []api.Edit, idempotencyKey string, wait time.Duration) (api.Receipt, bool, error) {
+func (l *Leaf) Forward(ctx context.Context, to *home.Elsewhere, edits []api.Edit, idempotencyKey string, wait time.Duration) (r api.Receipt, _ bool, _ error) {
+	defer func() { l.wrote(r.Change, keysOf(edits)...) }()
 	n, _ := l.nodeFor(keysOf(edits)...) // as it has for the write
 	return n.Forward(ctx, to, edits, idempotencyKey, wait)
 }
@@ -97,7 +99,8 @@ func (l *Leaf) Forward(ctx context.Context, to *home.Elsewhere, edits []api.Edit
 func (l *Leaf) IsPartial() bool { return true }
 
 // ForwardToDepot is [node.Node.ForwardToDepot].
-func (l *Leaf) ForwardToDepot(ctx context.Context, edits []api.Edit, idempotencyKey string, wait time.Duration) (api.Receipt, bool, error) {
+func (l *Leaf) ForwardToDepot(ctx context.Context, edits []api.Edit, idempotencyKey string, wait time.Duration) (r api.Receipt, _ bool, _ error) {
+	defer func() { l.wrote(r.Change, keysOf(edits)...) }()
 	n, _ := l.nodeFor(keysOf(edits)...) // as it has for the write
 	return n.ForwardToDepot(ctx, edits, idempotencyKey, wait)
 }
@@ -116,15 +119,20 @@ func (l *Leaf) Transact(transactions []*store.Transaction) (views []api.View) {
 				break
 			}
 		}
-		transactions, views = transactions[end:], append(views, n.Transact(transactions[:end])...)
+		views = append(views, n.Transact(transactions[:end])...)
+		for _, t := range transactions[:end] {
+			l.wrote("", keysOfSteps(t.Steps)...)
+		}
+		transactions = transactions[end:]
 	}
 	return views
 }
 
 type settlement func(n *node.Node, ctx context.Context, id, idempotencyKey string) (api.Receipt, error)
 
-func (l *Leaf) settle(ctx context.Context, how settlement, id, idempotencyKey string) (api.Receipt, error) {
+func (l *Leaf) settle(ctx context.Context, how settlement, id, idempotencyKey string) (r api.Receipt, _ error) {
 	entry, _ := view.ParseQuarantineID(id) // the bulk refuses a bad one
+	defer func() { l.wrote(r.Change, entry.Key) }()
 	return at(l, []string{entry.Key}, func(n *node.Node) (api.Receipt, error) { return how(n, ctx, id, idempotencyKey) })
 }
 
@@ -157,11 +165,6 @@ func (l *Leaf) Quarantine(ctx context.Context, q api.Query) (api.QuarantinePage,
 		return l.Node.Quarantine(ctx, q)
 	}
 	return at(l, []string{q.Prefix}, func(n *node.Node) (api.QuarantinePage, error) { return n.Quarantine(ctx, q) })
-}
-
-// Changes is [node.Node.Changes]. A feed with both kinds of key is the bulk's alone, since only one view has each batch whole.
-func (l *Leaf) Changes(ctx context.Context, q api.Query) (api.Changes, error) {
-	return at(l, []string{q.Prefix}, func(n *node.Node) (api.Changes, error) { return n.Changes(ctx, q) })
 }
 
 // Outcome is [node.Node.Outcome]. Only the bulk can fetch what is kept aside.
@@ -231,7 +234,7 @@ func (l *Leaf) ConfirmHandover(ctx context.Context, wait time.Duration) (bool, e
 // Backup is [node.Node.Backup], once the bulk has the lane's writes too.
 func (l *Leaf) Backup(ctx context.Context, w io.Writer) error {
 	if lane := l.state.Load().lane; lane != nil {
-		if err := l.AwaitWritesOf(ctx, lane, tryFor); err != nil {
+		if err := l.AwaitWrites(ctx, append(l.written.under(""), lane.Writes()), tryFor); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@
 //	status.go  what operators see of both
 //	pages.go   lists that have keys of both
 //	wider.go   watches that do
+//	feed.go    change feeds that do
 //
 // The caller must close a [Leaf] that it started. See journal 273.
 package urgent
@@ -47,7 +48,8 @@ type Leaf struct {
 	disk   vfs.FS
 	unlock func() error
 
-	state atomic.Pointer[state]
+	state   atomic.Pointer[state]
+	written laneWrites
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -72,7 +74,7 @@ func Start(cfg node.Config, prefixes []string) (_ *Leaf, err error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Leaf{cfg: cfg, dir: filepath.Join(cfg.DataDir, node.LaneDir)}
+	l := &Leaf{cfg: cfg, dir: filepath.Join(cfg.DataDir, node.LaneDir), written: laneWrites{byPrefix: map[string]*node.Writes{}}}
 	cfg.Leaf.Ceded = want.Read
 	cfg.Sibling = func() (*node.Node, bool) {
 		if s := l.state.Load(); s != nil {
@@ -123,6 +125,7 @@ func (l *Leaf) openLane(certified, want share.Share) error {
 		}
 	}
 	if l.state.Store(s); want.IsPartial() {
+		l.written.note(s.lane, "", s.served) // its earlier runs may have written under any
 		l.running.Go(func() { l.tellWiderWatches(ctx, s.lane) })
 	}
 	l.running.Go(func() { l.keepChanging(ctx, have, want) })

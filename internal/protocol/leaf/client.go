@@ -163,6 +163,13 @@ func (c *Client) Hurry() {
 	}
 }
 
+// HurryWithinBudget is [Client.Hurry], unless the budget holds the next update back.
+func (c *Client) HurryWithinBudget() {
+	if c.wait(c.host.Now()) <= 0 {
+		c.Hurry()
+	}
+}
+
 // Doubt says that the leaf may hold less than it did. It starts afresh, on a new link.
 func (c *Client) Doubt() {
 	c.hangUp()
