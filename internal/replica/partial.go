@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -116,7 +117,8 @@ func (u *upstream) newFeeds() *partial.Feeds {
 	r := u.r
 	return partial.NewFeeds(r.host, partial.Config{
 		Store: r.store, Jobs: r.cfg.Cores - 1, Sizes: r.cfg.Extracts, Log: r.log,
-		State: func() (serves, current bool) { return u.knowsWhoMayLink(), r.state == api.StateCurrent },
+		Compact: func(done func()) { r.Compact(func(epoch.ID, error) { done() }) },
+		State:   func() (serves, current bool) { return u.knowsWhoMayLink(), r.state == api.StateCurrent },
 	})
 }
 

@@ -1,6 +1,6 @@
 # A partial leaf answers `repairing` for its own edit, and for scans, if the document's creation died with its upstream
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -16,11 +16,17 @@ The leaf moved to another upstream, dropped the creation after 20 s, and answere
 
 The leaf has only some rows of another's changes, so it cannot hand them back, and its edit waits for a creation that nobody has.
 
-## What could be done
+## What was weighed
 
 The leaf could [pledge](../391-a-partial-leafs-pledges.md) what its plain writes rest on. That was weighed and not built: the death of one upstream would then stop all of a ship's updates and claims until an operator removed it, which is worse than one document's 503.
-The leaf could instead ask its upstream for an epoch at once, as a depot does after damage.
+
+## The fix
+
+Before the new upstream has the leaf drop anything, it looks whether one of the leaf's writes waits. If so it makes an epoch, as a depot does after damage. The update that takes the creation then also lists the edit.
+
+It costs one epoch, and the leaf stays stale while that is made, for two minutes at most. An edit that the leaf makes after that epoch's cut is still refused until the next.
 
 ## The test
 
+`TestAPartialLeafDropsWhatItsUpstreamAloneHad` in `lab/leafsim`.
 `lab/bugs/testdata/partial-leaf-refuses-its-edit-of-a-dead-upstreams-document` stages it on real nodes.

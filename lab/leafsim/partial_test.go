@@ -231,6 +231,9 @@ func TestAPartialLeafDropsWhatItsUpstreamAloneHad(t *testing.T) {
 	ship.write(api.Patch, "in/lost", `{"mine":1}`)
 	s.hubs[1].write(api.Put, "in/later", `{}`)
 	s.awaitKey(ship, "in/later", time.Minute)
+	if doc := ship.get("in/lost"); len(doc.Quarantined) != 1 {
+		s.fatalf("the leaf neither shows its edit nor lists it: %+v", doc)
+	}
 	s.Heal()
 	s.compact()
 	s.converge()

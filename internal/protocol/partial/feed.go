@@ -21,6 +21,8 @@ import (
 const (
 	// patience is how long a current upstream waits for changes that only the leaf has been sent, before it has the leaf drop them.
 	patience = 20 * time.Second
+	// epochPatience bounds the further wait for an epoch that lists the leaf's edits of those.
+	epochPatience = 2 * time.Minute
 	// retryAfter spaces the tries at an update that cannot be made.
 	retryAfter = 250 * time.Millisecond
 	// aheadBytes is about how much of an update is made before the link has room for it.
@@ -32,6 +34,8 @@ type Config struct {
 	Store *store.Store
 	// State says whether the node may serve leaves, and whether it is current. It is called on the loop.
 	State func() (serves, current bool)
+	// Compact asks for an epoch, and calls done on the loop when there is one, or none can be had.
+	Compact func(done func())
 	// Jobs is how many may make news at once. As many again may make refills, which take far longer.
 	Jobs  int
 	Sizes extract.Sizes
@@ -72,6 +76,8 @@ type Feed struct {
 	retryAt time.Time
 	// lackingSince is when the node, being current, first found that the leaf is ahead of it.
 	lackingSince time.Time
+	// listed is nil until the patience has run out. It then says whether [Feed.listEdits] has ended.
+	listed *bool
 }
 
 // Feed returns one for a leaf with a share.
@@ -199,11 +205,13 @@ func (f *Feed) make(ctx context.Context, refills bool) (b batch) {
 // take is given the result of a job that began at a time.
 func (f *Feed) take(b batch, at time.Time) {
 	now := f.all.host.Now()
-	if _, current := f.all.cfg.State(); !current || !errors.Is(b.err, extract.ErrLacking) {
-		f.lackingSince = time.Time{}
+	if _, current := f.all.cfg.State(); !current && f.listed == nil || !errors.Is(b.err, extract.ErrLacking) {
+		f.lackingSince, f.listed = time.Time{}, nil
 	} else if f.lackingSince.IsZero() {
 		f.lackingSince = now
-	} else if now.Sub(f.lackingSince) >= patience {
+	} else if waited := now.Sub(f.lackingSince); waited >= patience && f.listed == nil {
+		f.listEdits()
+	} else if current && f.listed != nil && (*f.listed || waited >= patience+epochPatience) {
 		f.source.Overrule()
 	}
 	if errors.Is(b.err, extract.ErrLacking) || errors.Is(b.err, extract.ErrOlderEpoch) {
@@ -220,4 +228,26 @@ func (f *Feed) take(b batch, at time.Time) {
 	} else if b.isLast {
 		f.end = &leaf.End{Whole: true, At: f.at, Empty: isFirst && len(b.parts) == 0}
 	}
+}
+
+// listEdits asks for an epoch if any of the leaf's writes waits here. Once the leaf had dropped what that builds on,
+// it could neither show the write nor list it, and would refuse its document until the next epoch.
+func (f *Feed) listEdits() {
+	cfg, own, listed, waits := f.all.cfg, f.source.LeafsOwn(), new(bool), false
+	f.listed = listed
+	f.all.host.Go(func(ctx context.Context) {
+		v, err := cfg.Store.View()
+		if err == nil {
+			defer v.Close()
+			v.Owed = own
+			waits, err = v.OwesAny(ctx)
+		}
+		if err != nil {
+			cfg.Log.Warn("could not look for a partial leaf's writes that wait", "error", err)
+		}
+	}, func() {
+		if *listed = !waits; waits {
+			cfg.Compact(func() { *listed = true })
+		}
+	})
 }

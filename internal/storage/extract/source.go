@@ -82,6 +82,9 @@ func (s *Source) Close() {
 // Overrule has the next update take from the leaf whatever this node lacks, but for the leaf's own changes.
 func (s *Source) Overrule() { s.leaf.told, s.leaf.sound = nil, false }
 
+// LeafsOwn covers the changes that the leaf had made, as of its position.
+func (s *Source) LeafsOwn() clock.Vector { return s.leaf.own.Clone() }
+
 // IsLevel reports that the store has not changed since the last update. It does no I/O.
 func (s *Source) IsLevel() bool { return !s.commitDue && s.seen != nil && s.store.IsAt(*s.seen) }
 
