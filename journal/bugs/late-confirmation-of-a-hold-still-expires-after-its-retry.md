@@ -1,6 +1,6 @@
 # A zone's late grant that took a deadline away is listed without "never", so the confirmed booking still expires after its retry
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -23,6 +23,12 @@ With --control the hold is confirmed before the cut.
 the fix of retried-hold-in-a-zone-never-expires (9a97ed43) is incomplete. Homes.listingLate (internal/replica/home/late.go)
 notes only zone.ReadGrant(...).TTL, which is zero for a removal of the deadline.
 
+## The fix
+
+A home takes a deadline away by writing `[0, -1]` in its place, which every release reads as none. A value is held back if it proves late, even through an epoch, and a removal is not.
+The removal that f4a07a2b writes is listed as `never` too, if the home hears of it before an epoch folds it. A document that has had a deadline keeps 21 bytes.
+
 ## The test
 
+`TestALateGrantIsListedAsItWasAskedFor` in `lab/zonesim` fails without the fix.
 `lab/bugs/testdata/late-confirmation-of-a-hold-still-expires-after-its-retry` stages it on real nodes.

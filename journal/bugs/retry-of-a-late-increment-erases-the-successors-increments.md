@@ -1,6 +1,6 @@
 # A zone's late increment is listed as the old home's total, so its retry erases the successor's increments
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -23,6 +23,14 @@ With --control the late grant patches another field, and the successor takes all
 the fixes of late-grants-vanish-... and retried-increment-in-a-zone-sets-the-field (9a97ed43) are incomplete. The entry is made from
 the copy, where edit.copy wrote the total. Homes.listingLate (internal/replica/home/late.go) has the real increment, and discards it.
 
+## The fix
+
+The home lists a late grant from the old term's own key, where the increments and removals are. If it did more than set values, the home lists it whole, as `recovered`, and discards the copy's entry (`internal/replica/home/relist.go`).
+A write that meets the copy first does the same, and does not wait for the survey.
+Such an entry is under the home's name, and not the old home's.
+
 ## The test
 
+`TestALateGrantIsListedAsItWasAskedFor` and `TestLateGrantsThatComeOneByOneAreEachListedOnce` in `lab/zonesim` fail without the fix.
+`TestALateGrantIsListedWholeThoughTheSuccessorGrantedTheSame` and `TestALateGrantOfARemovedHomeIsQuarantined` expected the total, and now require the increment.
 `lab/bugs/testdata/retry-of-a-late-increment-erases-the-successors-increments` stages it on real nodes.

@@ -86,15 +86,17 @@ func (s *swarm) healWhileShowing(want string, depots ...*depot) {
 
 // foreignWrites are made to a crane that has {"ship":"Ada","tons":1}.
 var foreignWrites = map[string]struct {
-	edits  []api.Edit
-	listed string
+	edits []api.Edit
+	// An older release's write has its values and its removals listed apart, in this order. A late grant is listed whole.
+	apart []string
+	whole string
 }{
-	"put":       {[]api.Edit{put(crane, `{"bay":4,"ship":"Cato"}`)}, `{"bay":4,"ship":"Cato"}`},
-	"patch":     {[]api.Edit{patch(crane, `{"bay":4}`)}, `{"bay":4}`},
-	"increment": {[]api.Edit{{Op: api.Increment, Key: crane, Doc: []byte(`{"tons":4}`)}}, `{"tons":4}`},
-	"claim":     {[]api.Edit{release(crane), take(crane, `{"ship":"Cato"}`)}, `{"ship":"Cato"}`},
-	"delete":    {[]api.Edit{release(crane)}, "a delete"},
-	"removal":   {[]api.Edit{patch(crane, `{"tons":null}`)}, `{"tons":null}`},
+	"put":       {[]api.Edit{put(crane, `{"bay":4,"ship":"Cato"}`)}, []string{`{"bay":4,"ship":"Cato"}`, `{"tons":null}`}, `{"bay":4,"ship":"Cato","tons":null}`},
+	"patch":     {[]api.Edit{patch(crane, `{"bay":4}`)}, []string{`{"bay":4}`}, `{"bay":4}`},
+	"increment": {[]api.Edit{{Op: api.Increment, Key: crane, Doc: []byte(`{"tons":4}`)}}, []string{`{"tons":4}`}, `{"tons":4}`},
+	"claim":     {[]api.Edit{release(crane), take(crane, `{"ship":"Cato"}`)}, []string{`{"ship":"Cato"}`, `{"tons":null}`}, `{"ship":"Cato","tons":null}`},
+	"delete":    {[]api.Edit{release(crane)}, []string{"a delete"}, "a delete"},
+	"removal":   {[]api.Edit{patch(crane, `{"tons":null}`)}, []string{`{"tons":null}`}, `{"tons":null}`},
 }
 
 func TestAnOldReleasesWriteIsQuarantined(t *testing.T) {
@@ -119,11 +121,13 @@ func TestAnOldReleasesWriteIsQuarantined(t *testing.T) {
 				s.compact(b)
 				s.converge(s.depots...)
 				c.shows(crane, `{"ship":"Brage","tons":1}`)
-				if listed := c.quarantine(); !slices.Equal(listed, []string{foreign.listed}) || !a.hasAlarm(api.AlarmForeignWrite) {
+				if listed := slices.Sorted(slices.Values(c.quarantine())); !slices.Equal(listed, foreign.apart) || !a.hasAlarm(api.AlarmForeignWrite) {
 					t.Fatalf("the quarantine has %q, and the home's alarms are %q", listed, a.r.Status(false).Alarms)
 				}
-				_, err := c.r.Front().Discard(ctx, c.get(crane).Quarantined[0], "")
-				s.must(err)
+				for _, id := range c.get(crane).Quarantined {
+					_, err := c.r.Front().Discard(ctx, id, "")
+					s.must(err)
+				}
 				s.await("the alarm ends", func() bool { return !a.hasAlarm(api.AlarmForeignWrite) })
 			})
 		}
@@ -159,7 +163,7 @@ func TestALateGrantOfARemovedHomeIsQuarantined(t *testing.T) {
 			s.converge(s.depots[1:]...)
 			s.depots[4].shows(crane, `{"ship":"Brage","tons":1}`)
 			s.depots[4].shows("@home/a/tug", "")
-			want := []string{strings.Replace(late.listed, `"tons":4`, `"tons":5`, 1), `{"ship":"Dag"}`} // a home writes the sum
+			want := []string{late.whole, `{"ship":"Dag"}`}
 			if listed := c.quarantine(); !slices.Equal(listed, want) || !b.hasAlarm(api.AlarmForeignWrite) {
 				t.Fatalf("the quarantine has %q, and the successor's alarms are %q", listed, b.r.Status(false).Alarms)
 			}

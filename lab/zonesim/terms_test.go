@@ -50,7 +50,7 @@ func TestALateGrantIsListedWholeThoughTheSuccessorGrantedTheSame(t *testing.T) {
 	s.Heal()
 	s.converge(s.depots[1:]...)
 	for range 2 {
-		witness.expectListed(`a {"held":true} `+string(api.TTLOf(600_000)), `a {"n":9}`)
+		witness.expectListed(`a {"held":true} `+string(api.TTLOf(600_000)), `b {"n":-1}`)
 		witness.shows(stock, `{"n":9}`)
 		s.compact(b)
 		s.converge(s.depots[1:]...)
@@ -63,16 +63,79 @@ func TestALateGrantIsListedWholeThoughTheSuccessorGrantedTheSame(t *testing.T) {
 func TestALateGrantIsListedThoughTheSuccessorHasWrittenOverItsCopy(t *testing.T) {
 	s, b, witness := withLateGrants(t, add(stock, `{"n":-1}`), lasting(take(crane, `{"held":true}`), "10m"))
 	s.Heal()
-	late := witness.r.Store().WrittenBy(witness.r.Store().Clock(), func(depot string) bool { return depot == "a" }).Dots()
-	for i := range late {
-		late[i].Seq = b.r.Store().Seq(late[i].Writer)
-	}
-	runs, err := witness.r.Store().Runs(ctx, late)
-	s.must(err)
-	s.must(b.r.Feed(runs))
+	b.hearLateGrants(witness)
 	b.expect("", "", add(stock, `{"n":-1}`), release(crane))
 	s.converge(s.depots[1:]...)
 	witness.expectListed(`b {"held":true} `+string(api.TTLOf(600_000)), `b {"n":-1}`)
+}
+
+func TestALateGrantIsListedAsItWasAskedFor(t *testing.T) {
+	const was = `{"by":"Ada","n":10,"o":{"p":1}}`
+	for name, c := range map[string]struct {
+		late, successors []api.Edit
+		want             string
+	}{
+		"removal and value":  {[]api.Edit{patch(crane, `{"by":null}`), patch(crane, `{"note":1}`)}, nil, `b {"by":null,"note":1}`},
+		"removal of the set": {[]api.Edit{patch(crane, `{"by":null}`)}, []api.Edit{patch(crane, `{"by":"Bea"}`)}, `b {"by":null}`},
+		"removed object":     {[]api.Edit{patch(crane, `{"o":null}`)}, nil, `b {"o":null}`},
+		"replaced object":    {[]api.Edit{patch(crane, `{"by":null,"o":5}`)}, nil, `b {"by":null,"o":5}`},
+		"removal undone":     {[]api.Edit{patch(crane, `{"by":null}`), patch(crane, `{"by":"Cy"}`)}, nil, `a {"by":"Cy"}`},
+		"increment":          {[]api.Edit{add(crane, `{"n":-1}`)}, []api.Edit{add(crane, `{"n":-5}`)}, `b {"n":-1}`},
+		"counter afresh":     {[]api.Edit{patch(crane, `{"n":3}`), add(crane, `{"n":-1}`)}, nil, `b {"n":2}`},
+		"confirmation":       {[]api.Edit{lasting(patch(crane, `{"sure":true}`), api.Persist)}, nil, `a {"sure":true} never`},
+		"bare confirmation":  {[]api.Edit{lasting(patch(crane, `{}`), api.Persist)}, nil, `a {} never`},
+		"put":                {[]api.Edit{put(crane, `{"by":"Cy"}`)}, nil, `b {"by":"Cy","n":null,"o":null} never`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, a, b, _ := opened(t)
+			a.expect("", "", lasting(put(crane, was), "1h"), add(crane, `{"n":7}`))
+			s.converge(s.depots...)
+			s.takeOverFromAnIsland()
+			for _, e := range c.late {
+				a.expect("", "", e)
+			}
+			for _, e := range c.successors {
+				b.expect("", "", e)
+			}
+			s.Run(3 * time.Second)
+			a.stop(true)
+			s.Heal()
+			s.converge(s.depots[1:]...)
+			s.depots[4].expectListed(c.want)
+			_, err := b.r.Front().Discard(ctx, b.get(crane).Quarantined[0], "")
+			s.must(err)
+			for range 2 { // each brings on a survey
+				s.depots[4].expect("", "", put("news", `{}`))
+				s.Run(5 * time.Second)
+			}
+			b.expectListed()
+		})
+	}
+}
+
+// hearLateGrants hands a depot those that another has.
+func (d *depot) hearLateGrants(from *depot) {
+	late := from.r.Store().WrittenBy(from.r.Store().Clock(), func(depot string) bool { return depot == "a" }).Dots()
+	for i := range late {
+		late[i].Seq = d.r.Store().Seq(late[i].Writer)
+	}
+	runs, err := from.r.Store().Runs(ctx, late)
+	d.s.must(err)
+	d.s.must(d.r.Feed(runs))
+}
+
+func TestLateGrantsThatComeOneByOneAreEachListedOnce(t *testing.T) {
+	s, a, b, _ := opened(t)
+	a.expect("", "", put(stock, `{"m":1,"n":10}`))
+	s.converge(s.depots...)
+	s.takeOverFromAnIsland()
+	for _, e := range []api.Edit{lasting(patch(stock, `{"by":"Ada"}`), "1h"), patch(stock, `{"m":5}`), add(stock, `{"m":1,"n":-1}`), add(stock, `{"n":-2}`)} {
+		a.expect("", "", e)
+		s.Run(2 * time.Second)
+		b.hearLateGrants(s.depots[4])
+		s.Run(2 * time.Second)
+	}
+	b.expectListed(`b {"by":"Ada","m":6,"n":-1} `+string(api.TTLOf(3_600_000)), `b {"n":-2}`)
 }
 
 func TestADiscardedLateGrantLeavesNoTrace(t *testing.T) {

@@ -139,10 +139,10 @@ func (e *edit) entries(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.En
 		return apply(c, e.grantKey, s, deletion, by)
 	case e.Until != 0:
 		ttl = e.Until - by.Time
-	case e.Refills && string(e.found.Doc) == "{}":
+	case e.Refills && string(e.found.Doc) == "{}", e.Op == api.Put && ttl == 0:
 		ttl = -1
 	}
-	if ttl == 0 || e.Op == api.Increment || ttl < 0 && (e.Op == api.Put || e.found.Until == 0) {
+	if ttl == 0 || e.Op == api.Increment || e.Op == api.Delete || ttl < 0 && e.found.TTL == 0 {
 		return apply(c, e.grantKey, s, e.parsed, by)
 	}
 	body := zone.WithoutDeadline(e.Doc)
@@ -150,7 +150,9 @@ func (e *edit) entries(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.En
 		body = zone.WithDeadline(e.Doc, by.Time+ttl, ttl)
 	}
 	timed, err := crdt.ParseEdit(ops[e.Op], body)
-	if err != nil {
+	if err != nil && ttl < 0 && e.Op == api.Put { // it fills the limit on size by itself
+		timed = e.parsed
+	} else if err != nil {
 		return nil, err
 	}
 	return apply(c, e.grantKey, s, timed, by)

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/jsontree"
 	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
@@ -118,32 +120,49 @@ func (sp spared) from(deleting []crdt.Entry) []crdt.Entry {
 	return slices.DeleteFunc(deleting, func(e crdt.Entry) bool { return e.Kind == crdt.Reset && sp.fields[e.Path] })
 }
 
-// listingRemovals lists a foreign write that left no value to quarantine, since it only deleted the copy or took fields from it.
+// listingRemovals lists what a foreign write leaves no value of: a delete of the copy, or the fields that it took from it.
 func (h *Homes) listingRemovals(z *zone.Record, key string) store.Script {
 	var g zone.Grant
 	return store.Script{Claims: true, Acts: []store.Act{
 		h.holding(z),
 		{Key: z.GrantKey(key), See: func(doc []byte) error { g = zone.ReadGrant(doc); return nil }},
 		{Key: key, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
-			var removals []crdt.Entry
-			if g.Doc == nil || len(foreignIn(s, g).first) > 0 {
-				return nil, errNeedless
-			} else if !s.Exists() {
+			if g.Doc != nil && !s.Exists() {
 				return c.Recover(key, s, []crdt.Entry{{Kind: crdt.End, Time: by.Time}}, by), nil
+			} else if removals := removedFrom(s, g, by.Time); len(removals) > 0 {
+				return c.Recover(key, s, removals, by), nil
 			}
-			fields, err := crdt.ImportOversized(g.Doc, 0, by.Dot, by.Time)
-			shown := jsontree.New(s.JSON())
-			for _, f := range fields {
-				if f.Kind == crdt.Value && !shown.At(f.Path.Pointer()).Exists() {
-					removals = append(removals, crdt.Entry{Path: f.Path, Kind: crdt.Removal, Time: by.Time})
-				}
-			}
-			if err != nil || len(removals) == 0 {
-				return nil, errNeedless
-			}
-			return c.Recover(key, s, removals, by), nil
+			return nil, errNeedless
 		}},
 	}}
+}
+
+// removedFrom returns a removal for each field of a grant that its copy lacks, and in whose place that has no value.
+func removedFrom(s *crdt.State, g zone.Grant, at int64) (removals []crdt.Entry) {
+	if g.Doc == nil || !s.Exists() || isOusted(s, g) {
+		return nil
+	}
+	var compare func(p crdt.Path, granted, shown gjson.Result)
+	compare = func(p crdt.Path, granted, shown gjson.Result) {
+		members := shown.Map()
+		for name, value := range granted.ForEach {
+			if left, found := members[name.Str]; !found {
+				removals = append(removals, crdt.Entry{Path: p.Member(name.Str), Kind: crdt.Removal, Time: at})
+			} else if value.IsObject() && left.IsObject() {
+				compare(p.Member(name.Str), value, left)
+			}
+		}
+	}
+	compare("", gjson.ParseBytes(g.Doc), gjson.ParseBytes(s.JSON()))
+	return removals
+}
+
+// isOusted reports whether a foreign claim has taken the place of a copy. Its writer saw none of that, and so removed nothing.
+func isOusted(s *crdt.State, g zone.Grant) bool {
+	foreign := foreignIn(s, g).first
+	isForeignCreation := func(e *crdt.Entry) bool { return e.Kind == crdt.Create && foreign[e.Writer] == e.Seq }
+	hasLost := func(h crdt.Held) bool { return h.Reason == crdt.LostClaim }
+	return slices.ContainsFunc(s.Authors(), isForeignCreation) && slices.ContainsFunc(s.Quarantine(), hasLost)
 }
 
 // ownHeld finds the quarantine entries of a key that are only copies of this term's grants, which a foreign delete or claim has pushed aside.

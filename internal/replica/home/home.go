@@ -21,7 +21,7 @@
 //	move.go     from one home to the next
 //	expire.go   deadlines, with lapsed.go for what they take
 //	survey.go   the home's round of its zones
-//	foreign.go  writes that did not come from the home, with late.go for the grants of other terms
+//	foreign.go  writes that did not come from the home, with late.go and relist.go for the grants of other terms
 //
 // Methods may be called on any goroutine, unless they say that they belong to the loop.
 package home
@@ -116,6 +116,8 @@ type Homes struct {
 	waiting atomic.Bool
 	// granting is shared by requests, from their commit until their refusal is noted. A move takes it, to hand over every answer.
 	granting sync.RWMutex
+	// clearing is held while late grants are listed, so that each is listed once.
+	clearing sync.Mutex
 	// records has the last [parsed] record of each zone that has been written to here.
 	records   sync.Map
 	orders    orders

@@ -17,7 +17,7 @@ import (
 // so it is known by the change that made it, under the other term's key: see [zone.Intake]. The home clears each such key away:
 //
 //  1. It deletes what its term began with. The merge holds back all else that is there, or that comes.
-//  2. It makes sure that the copy's quarantine lists that, and notes beside it what the copy does not say.
+//  2. It makes sure that the copy's quarantine lists that, and any late removals: see relist.go.
 //  3. It discards what was held back.
 
 // intakeOf has a nil Last if an older release began the term.
@@ -29,11 +29,14 @@ func intakeOf(v *view.View, name string, t zone.Term) (in zone.Intake, err error
 	return in, err
 }
 
+// mayBeLate reports whether a grant's key has anything that would be listed, if it were late.
+func mayBeLate(s *crdt.State) bool { return s.Exists() || s.HasQuarantine() || len(s.Removals()) > 0 }
+
 // takingIn writes the intake of a term that begins with what a view shows.
 func takingIn(ctx context.Context, v *view.View, last, next *zone.Record) (store.Script, error) {
 	earlier, err := intakeOf(v, last.Name, last.Term)
 	in := zone.Intake{Follows: last.Term, Took: clock.Vector{}}
-	for stored, walkErr := range v.StoredKeys(ctx, zone.FirstGrant(last.Name), last.Grants()+"\xff") {
+	for stored, walkErr := range v.KeysWhere(ctx, zone.FirstGrant(last.Name), last.Grants()+"\xff", mayBeLate) {
 		entries, readErr := v.Entries(stored)
 		if err = cmp.Or(err, walkErr, readErr); err != nil {
 			break
@@ -62,9 +65,38 @@ func lateness(v *view.View, z *zone.Record, other zone.Term) (isLate func(clock.
 	}, cmp.Or(err, otherErr)
 }
 
+// inEarlierTerms returns the keys under which earlier terms would have the grants of some keys.
+func inEarlierTerms(ctx context.Context, v *view.View, z *zone.Record, keys []string) (outdated []string, err error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	var terms []zone.Term
+	first := zone.IntakeKey(z.Name, "")
+	for stored, walkErr := range v.StoredKeys(ctx, first, first+"\xff") {
+		t := zone.Term(stored[len(first):])
+		in, err := intakeOf(v, z.Name, t)
+		if err := cmp.Or(walkErr, err); err != nil {
+			return nil, err
+		}
+		terms = append(terms, t, in.Follows)
+	}
+	slices.Sort(terms)
+	for _, t := range slices.Compact(terms) {
+		for i := 0; t != "" && t < z.Term && i < len(keys); i++ {
+			outdated = append(outdated, (&zone.Record{Name: z.Name, Term: t}).GrantKey(keys[i]))
+		}
+	}
+	return outdated, nil
+}
+
 // clearOutdated takes those steps for some keys of other terms' grants.
 func (h *Homes) clearOutdated(ctx context.Context, z *zone.Record, outdated []string) error {
-	for _, step := range []func(*zone.Record, string, *crdt.State, func(clock.Dot) bool) []store.Script{h.ending, h.listingLate} {
+	if len(outdated) == 0 {
+		return nil
+	}
+	h.clearing.Lock()
+	defer h.clearing.Unlock()
+	for _, step := range []func(*view.View, *zone.Record, outdatedKey) ([]store.Script, error){h.ending, h.listingLate} {
 		var scripts []store.Script
 		err := h.read(func(v *view.View) error {
 			for _, stored := range outdated {
@@ -73,7 +105,10 @@ func (h *Homes) clearOutdated(ctx context.Context, z *zone.Record, outdated []st
 				if err := cmp.Or(err, readErr); err != nil {
 					return err
 				}
-				scripts = append(scripts, step(z, stored, crdt.Resolve(entries, v), isLate)...)
+				more, err := step(v, z, outdatedKey{stored, crdt.Resolve(entries, v), isLate})
+				if scripts = append(scripts, more...); err != nil {
+					return err
+				}
 			}
 			return nil
 		})
@@ -84,75 +119,37 @@ func (h *Homes) clearOutdated(ctx context.Context, z *zone.Record, outdated []st
 	return nil
 }
 
-func (h *Homes) ending(z *zone.Record, stored string, found *crdt.State, isLate func(clock.Dot) bool) []store.Script {
-	if !found.Exists() {
-		return nil
+// outdatedKey is that of another term's grant.
+type outdatedKey struct {
+	stored string
+	found  *crdt.State
+	isLate func(clock.Dot) bool
+}
+
+func (h *Homes) ending(_ *view.View, z *zone.Record, o outdatedKey) ([]store.Script, error) {
+	if !o.found.Exists() {
+		return nil, nil
 	}
-	return []store.Script{h.script(z, store.Act{Key: stored, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+	return []store.Script{h.script(z, store.Act{Key: o.stored, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		late := newSpared()
 		for _, e := range s.Entries() {
-			if isLate(e.Dot()) {
+			if o.isLate(e.Dot()) {
 				late.note(e.Dot(), e.Path)
 			}
 		}
-		entries, err := c.Edit(stored, s, deletion, by)
+		entries, err := c.Edit(o.stored, s, deletion, by)
 		return late.from(entries), err
-	}})}
+	}})}, nil
 }
 
-func (h *Homes) listingLate(z *zone.Record, stored string, found *crdt.State, isLate func(clock.Dot) bool) (scripts []store.Script) {
-	key, _ := zone.ClientKey(stored)
-	var ends []store.Script
-	var firsts []clock.Dot
-	for _, held := range found.Quarantine() {
-		if first := (clock.Dot{Writer: held.Writer, Seq: held.Seq}); isLate(first) {
-			for _, e := range found.Entries() {
-				if e.Writer == first.Writer && isLate(e.Dot()) {
-					first.Seq = min(first.Seq, e.Seq)
-				}
-			}
-			noteKey := zone.Notes(z.Name).GrantKey(key)
-			note, _ := json.Marshal(map[string]zone.Late{held.Writer.String(): {Upto: held.Seq + 1, TTL: zone.ReadGrant(held.JSON()).TTL}}) // numbers always encode
-			scripts = append(scripts, h.script(z, store.Act{Key: noteKey, Unlimited: true, Make: editing(noteKey, crdt.Patch, note)}))
-			if held.Reason != crdt.Orphaned { // or else so is its copy
-				firsts, ends = append(firsts, first), append(ends, h.relisting(z, key, first, &held))
-			}
-		}
-		ends = append(ends, h.discarding(z, view.QuarantineID{Key: stored, Incarnation: held.Incarnation, Writer: held.Writer, Apart: held.Apart}))
-	}
-	if len(firsts) > 0 {
-		scripts = append(scripts, h.restoring(z, key, firsts...))
-	}
-	return append(scripts, ends...)
-}
-
-// relisting lists a late grant whose copy has left nothing to quarantine, as when the home has since written over it.
-func (h *Homes) relisting(z *zone.Record, key string, first clock.Dot, held *crdt.Held) store.Script {
-	left := slices.DeleteFunc(held.Relisted(), func(e crdt.Entry) bool { return e.Path == crdt.Path("").Member(zone.DeadlineMember) })
-	lifetime, _ := crdt.ImportExpiring([]byte("{}"), zone.ReadGrant(held.JSON()).TTL, first, held.Time) // that is a valid document
-	left = append(left, lifetime...)
-	return store.Script{Claims: true, Acts: []store.Act{h.holding(z), {Key: key, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
-		for listed := range s.Quarantined() {
-			if listed.Writer == first.Writer && listed.Seq > first.Seq {
-				return nil, errNeedless
-			}
-		}
-		return c.Recover(key, s, left, by), nil
-	}}}}
-}
-
-func (h *Homes) discarding(z *zone.Record, id view.QuarantineID) store.Script {
-	return store.Script{Claims: true, Acts: []store.Act{h.holding(z), {Key: id.Key, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
-		if held := id.In(s); held != nil {
-			return c.Discard(id.Key, s, held, by), nil
-		}
-		return nil, errNeedless
-	}}}}
-}
-
-// clearNotes deletes those whose entries have all been settled.
-func (h *Homes) clearNotes(ctx context.Context, z *zone.Record) error {
+// clearNotes deletes those whose entries have all been settled. One stays while its key is outdated, or a removal would be listed again.
+func (h *Homes) clearNotes(ctx context.Context, z *zone.Record, outdated []string) error {
 	var spent []string
+	needed := map[string]bool{}
+	for _, stored := range outdated {
+		key, _ := zone.ClientKey(stored)
+		needed[key] = true
+	}
 	err := h.read(func(v *view.View) error {
 		prefix := zone.Notes(z.Name).Grants()
 		for stored, walkErr := range v.StoredKeys(ctx, prefix, prefix+"\xff") {
@@ -160,7 +157,7 @@ func (h *Homes) clearNotes(ctx context.Context, z *zone.Record) error {
 			itsCopy, err := v.Stored(key)
 			if err := cmp.Or(walkErr, err); err != nil {
 				return err
-			} else if len(itsCopy.Quarantined) == 0 {
+			} else if len(itsCopy.Quarantined) == 0 && !needed[key] {
 				spent = append(spent, stored)
 			}
 		}

@@ -110,7 +110,7 @@ func (h *Homes) surveyZone(ctx context.Context, z *zone.Record, found *findings)
 		if keys, err = collect(v.StoredKeys(ctx, prefix, prefix+"\xff")); err != nil {
 			return err
 		}
-		for stored, err := range v.StoredKeys(ctx, zone.FirstGrant(z.Name), z.Grants()+"\xff") {
+		for stored, err := range v.KeysWhere(ctx, zone.FirstGrant(z.Name), z.Grants()+"\xff", mayBeLate) {
 			if err != nil {
 				return err
 			}
@@ -133,14 +133,16 @@ func (h *Homes) surveyZone(ctx context.Context, z *zone.Record, found *findings)
 	for some := range slices.Chunk(keys, maxExpiring) {
 		err = cmp.Or(err, h.tidy(ctx, z, some), h.noteQuarantine(ctx, z, some, found))
 	}
-	return cmp.Or(err, h.clearNotes(ctx, z))
+	return cmp.Or(err, h.clearNotes(ctx, z, outdated))
 }
 
 // tidy expires those of some keys that are due, and clears foreign writes out of them.
 func (h *Homes) tidy(ctx context.Context, z *zone.Record, keys []string) error {
 	var scripts []store.Script
+	var outdated []string
 	expires := false
-	err := h.read(func(v *view.View) error {
+	err := h.read(func(v *view.View) (err error) {
+		var differing []string
 		for _, key := range keys {
 			stored, err := v.Stored(z.GrantKey(key))
 			itsCopy, copyErr := v.Stored(key)
@@ -149,7 +151,7 @@ func (h *Homes) tidy(ctx context.Context, z *zone.Record, keys []string) error {
 			}
 			g := zone.ReadGrant(stored.Doc)
 			if !isCopy(itsCopy.Doc, itsCopy.Expires != nil || len(itsCopy.Conflicts) > 0, g) {
-				scripts = append(scripts, h.listingRemovals(z, key), h.restoring(z, key))
+				scripts, differing = append(scripts, h.listingRemovals(z, key), h.restoring(z, key)), append(differing, key)
 			}
 			if g.Due(v.Now) {
 				scripts, expires = append(scripts, h.expiring(z, key, stored.Version)), true
@@ -157,8 +159,12 @@ func (h *Homes) tidy(ctx context.Context, z *zone.Record, keys []string) error {
 				h.deadlines.note(key, g.Until)
 			}
 		}
-		return nil
+		outdated, err = inEarlierTerms(ctx, v, z, differing)
+		return err
 	})
+	if err == nil { // a late grant knows more than its copy
+		err = h.clearOutdated(ctx, z, outdated)
+	}
 	if err == nil {
 		err = h.performAll(ctx, scripts)
 	}

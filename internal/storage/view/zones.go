@@ -129,13 +129,18 @@ func (v *View) walkShown(ctx context.Context, from, end string) iter.Seq2[resolv
 
 // StoredKeys yields the keys in [from, end) that have a document or a quarantine entry, and pays no heed to zones.
 func (v *View) StoredKeys(ctx context.Context, from, end string) iter.Seq2[string, error] {
+	return v.KeysWhere(ctx, from, end, func(s *crdt.State) bool { return s.Exists() || s.HasQuarantine() })
+}
+
+// KeysWhere is [View.StoredKeys] with any test. That is not shown long values.
+func (v *View) KeysWhere(ctx context.Context, from, end string, holds func(*crdt.State) bool) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		for r, err := range v.walkResolved(ctx, from, end, everything) {
 			if err != nil {
 				yield("", err)
 				return
 			}
-			if (r.state.Exists() || r.state.HasQuarantine()) && !yield(strings.Clone(r.key), nil) {
+			if holds(r.state) && !yield(strings.Clone(r.key), nil) {
 				return
 			}
 		}

@@ -15,7 +15,7 @@ const DeadlineMember = "@home/until"
 // Grant is a document of a zone. Its Doc is nil if there is none.
 type Grant struct {
 	Doc []byte
-	// Until is its deadline by the home's clock, in Unix milliseconds, or zero. TTL is how long before that it was set.
+	// Until is its deadline by the home's clock, in Unix milliseconds, or zero. TTL is how long before that it was set, or negative if it was taken away.
 	Until, TTL int64
 }
 
@@ -59,8 +59,9 @@ func WithDeadline(doc []byte, until, ttl int64) []byte {
 	return withMember(doc, fmt.Sprintf("[%d,%d]", until, ttl))
 }
 
-// WithoutDeadline has a patch take the deadline away.
-func WithoutDeadline(patch []byte) []byte { return withMember(patch, "null") }
+// WithoutDeadline has a put or a patch take the deadline away. It says so with a value, since the
+// merge would hold back no removal if the grant proved late.
+func WithoutDeadline(doc []byte) []byte { return WithDeadline(doc, 0, -1) }
 
 func withMember(doc []byte, value string) []byte {
 	rest, comma := bytes.TrimSpace(bytes.TrimSpace(doc)[1:]), ","

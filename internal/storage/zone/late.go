@@ -33,6 +33,8 @@ type Late struct {
 	// Upto is the change that wrote the copy.
 	Upto clock.Seq `json:"upto"`
 	TTL  int64     `json:"ttl"`
+	// Relisted is the last change that the home has listed by itself, in the place of the copy.
+	Relisted clock.Seq `json:"relisted"`
 }
 
 // Notes is a stand-in for a term, whose "grants" are each key's [Late] notes.

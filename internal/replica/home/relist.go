@@ -1,0 +1,189 @@
+package home
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+	"github.com/tidewater-freight/tideline/internal/storage/zone"
+)
+
+// A copy has only the values that a grant left. So its quarantine entry will do for late grants that only set
+// values, with a note of their ttl. The home lists any others by itself, whole, and discards the copy's entry.
+
+// lateGrants is what one writer has granted too late under one key, and the home has yet to list.
+type lateGrants struct {
+	writer clock.WriterID
+	last   clock.Seq
+	left   []crdt.Entry // as [crdt.Change.Recover] takes them, but for the deadline
+	ttl    int64
+	at     int64
+	shows  bool // some are not orphaned, and so neither is their copy
+}
+
+var deadlinePath = crdt.Path("").Member(zone.DeadlineMember)
+
+func (g *lateGrants) add(last clock.Seq, at int64, left ...crdt.Entry) {
+	g.last, g.at = max(g.last, last), max(g.at, at)
+	g.left = append(g.left, slices.DeleteFunc(left, func(e crdt.Entry) bool { return e.Path == deadlinePath })...)
+}
+
+func (g *lateGrants) onlySet() bool {
+	return !slices.ContainsFunc(g.left, func(e crdt.Entry) bool { return e.Kind == crdt.Shard || e.Kind == crdt.Removal })
+}
+
+// unlisted returns them in the order of their writers.
+func (o outdatedKey) unlisted(notes map[string]zone.Late) []*lateGrants {
+	all := map[clock.WriterID]*lateGrants{}
+	of := func(w clock.WriterID) *lateGrants {
+		all[w] = cmp.Or(all[w], &lateGrants{writer: w})
+		return all[w]
+	}
+	for _, held := range o.found.Quarantine() {
+		if o.isLate(clock.Dot{Writer: held.Writer, Seq: held.Seq}) {
+			g := of(held.Writer)
+			g.add(held.Seq, held.Time, held.Relisted()...)
+			g.ttl, g.shows = cmp.Or(zone.ReadGrant(held.JSON()).TTL, g.ttl), g.shows || held.Reason != crdt.Orphaned
+		}
+	}
+	for _, e := range o.found.Removals() {
+		if o.isLate(e.Dot()) && e.Seq > notes[e.Writer.String()].Upto {
+			g := of(e.Writer)
+			g.add(e.Seq, e.Time, e)
+			if g.shows = true; e.Path == deadlinePath { // as an older release takes it away
+				g.ttl = -1
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(all), func(a, b *lateGrants) int { return cmp.Compare(a.writer, b.writer) })
+}
+
+// first is the earliest of a writer's late changes that the key has, up to some last one.
+func (o outdatedKey) first(g *lateGrants) clock.Dot {
+	first := clock.Dot{Writer: g.writer, Seq: g.last}
+	for _, e := range o.found.Entries() {
+		if e.Writer == g.writer && o.isLate(e.Dot()) {
+			first.Seq = min(first.Seq, e.Seq)
+		}
+	}
+	return first
+}
+
+// addForgotten gives one of some writers the removals that only the copy tells of, since an epoch has folded them away.
+func addForgotten(all []*lateGrants, removals []crdt.Entry) {
+	known := map[crdt.Path]bool{}
+	for _, g := range all {
+		for _, e := range g.left {
+			known[e.Path] = true
+		}
+	}
+	if i := slices.IndexFunc(all, func(g *lateGrants) bool { return g.shows }); i >= 0 {
+		all[i].add(0, 0, slices.DeleteFunc(removals, func(e crdt.Entry) bool { return known[e.Path] })...)
+	}
+}
+
+// addEarlier adds the values of the writer's earlier late grants, for which the copy's entry has stood so far.
+func (g *lateGrants) addEarlier(o outdatedKey, itsCopy *crdt.State, note zone.Late) {
+	isEarlier := func(e crdt.Entry) bool { return e.Writer == g.writer && note.Relisted < e.Seq && e.Seq <= note.Upto }
+	counted := map[crdt.Path]bool{}
+	for _, e := range g.left {
+		counted[e.Path] = counted[e.Path] || e.Kind == crdt.Shard
+	}
+	for _, e := range o.found.Entries() { // in the copy, the total has taken the place of these
+		if e.Kind == crdt.Value && counted[e.Path] && isEarlier(e) && o.isLate(e.Dot()) {
+			g.left = append(g.left, e)
+		}
+	}
+	for _, held := range itsCopy.Quarantine() {
+		g.left = append(g.left, slices.DeleteFunc(held.Relisted(), func(e crdt.Entry) bool { return !isEarlier(e) })...)
+	}
+}
+
+func (h *Homes) listingLate(v *view.View, z *zone.Record, o outdatedKey) (scripts []store.Script, _ error) {
+	key, _ := zone.ClientKey(o.stored)
+	notes, notesErr := v.LateGrants(key)
+	granted, grantErr := v.Stored(z.GrantKey(key))
+	copied, err := v.Entries(key)
+	if err := cmp.Or(notesErr, grantErr, err); err != nil {
+		return nil, err
+	}
+	all, itsCopy := o.unlisted(notes), crdt.Resolve(copied, v)
+	addForgotten(all, removedFrom(itsCopy, zone.ReadGrant(granted.Doc), v.Now))
+	var ends []store.Script
+	var firsts []clock.Dot
+	for _, g := range all {
+		earlier := notes[g.writer.String()]
+		g.ttl = cmp.Or(g.ttl, earlier.TTL)
+		note := zone.Late{Upto: max(g.last+1, earlier.Upto), TTL: g.ttl, Relisted: earlier.Relisted}
+		switch first := o.first(g); {
+		case !g.shows:
+		case g.onlySet():
+			firsts, ends = append(firsts, first), append(ends, h.relisting(z, key, g, first.Seq))
+		default:
+			g.addEarlier(o, itsCopy, earlier)
+			note.TTL, note.Relisted = 0, note.Upto
+			scripts = append(scripts, h.relisting(z, key, g, anyChange))
+			firsts, ends = append(firsts, first), append(ends, h.discardingCopies(z, key, g.writer, copied)...)
+		}
+		noteKey := zone.Notes(z.Name).GrantKey(key)
+		patch, _ := json.Marshal(map[string]zone.Late{g.writer.String(): note}) // numbers always encode
+		scripts = append(scripts, h.script(z, store.Act{Key: noteKey, Unlimited: true, Make: editing(noteKey, crdt.Patch, patch)}))
+	}
+	if len(firsts) > 0 {
+		if !itsCopy.Exists() {
+			scripts = append(scripts, h.listingRemovals(z, key))
+		}
+		scripts = append(scripts, h.restoring(z, key, firsts...))
+	}
+	for _, held := range o.found.Quarantine() {
+		ends = append(ends, h.discarding(z, view.QuarantineID{Key: o.stored, Incarnation: held.Incarnation, Writer: held.Writer, Apart: held.Apart}, held.Seq))
+	}
+	return append(scripts, ends...), nil
+}
+
+const anyChange = clock.Seq(math.MaxInt64)
+
+// relisting lists some late grants, unless the copy's quarantine has an entry of their writer's from after some change.
+func (h *Homes) relisting(z *zone.Record, key string, g *lateGrants, after clock.Seq) store.Script {
+	left := g.left
+	if g.ttl != 0 {
+		left = append(left, crdt.Renewal(g.at, g.ttl))
+	}
+	left = append(left, crdt.Entry{Kind: crdt.Create, Time: g.at})
+	return store.Script{Claims: true, Acts: []store.Act{h.holding(z), {Key: key, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+		for listed := range s.Quarantined() {
+			if listed.Writer == g.writer && listed.Seq > after {
+				return nil, errNeedless
+			}
+		}
+		return c.Recover(key, s, left, by), nil
+	}}}}
+}
+
+// discardingCopies discards whatever a writer's entries in a copy will have left in its quarantine.
+func (h *Homes) discardingCopies(z *zone.Record, key string, w clock.WriterID, copied []crdt.Entry) (scripts []store.Script) {
+	var last clock.Dot
+	for _, e := range copied {
+		if e.Writer == w && e.Incarnation.Writer != 0 && e.Incarnation != last {
+			last = e.Incarnation
+			scripts = append(scripts, h.discarding(z, view.QuarantineID{Key: key, Incarnation: last, Writer: w}, anyChange))
+		}
+	}
+	return scripts
+}
+
+// discarding leaves an entry that has grown past some change, since the rest has yet to be listed.
+func (h *Homes) discarding(z *zone.Record, id view.QuarantineID, upto clock.Seq) store.Script {
+	return store.Script{Claims: true, Acts: []store.Act{h.holding(z), {Key: id.Key, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+		if held := id.In(s); held != nil && held.Seq <= upto {
+			return c.Discard(id.Key, s, held, by), nil
+		}
+		return nil, errNeedless
+	}}}}
+}
