@@ -108,11 +108,24 @@ func (n *Node) getUnexpired(ctx context.Context, key string) (api.Doc, api.View,
 // expiryWithin bounds how long a read waits for that, since the disk may be slow or hung.
 const expiryWithin = time.Second
 
-// awaitExpiry precedes any other read of the keys under a prefix. It has a home expire what is due.
+// awaitExpiry precedes any other read of the keys under a prefix.
 func (n *Node) awaitExpiry(ctx context.Context, prefix string) {
-	if !strings.HasPrefix(prefix, api.HomePrefix) && !strings.HasPrefix(api.HomePrefix, prefix) {
-		return
+	if strings.HasPrefix(prefix, api.HomePrefix) || strings.HasPrefix(api.HomePrefix, prefix) {
+		n.awaitExpiryOf(ctx, func(key string) bool { return strings.HasPrefix(key, prefix) })
 	}
+}
+
+// awaitExpiryOf has a home expire what is due. It waits for a long write only if that keeps one of some keys from expiring.
+func (n *Node) awaitExpiryOf(ctx context.Context, isRead func(key string) bool) {
+	n.awaitExpiryJob(ctx)
+	for _, key := range n.replica.Homes().Overdue() {
+		if isRead(key) {
+			_, _, _ = n.replica.Homes().Read(ctx, key) // which expires it
+		}
+	}
+}
+
+func (n *Node) awaitExpiryJob(ctx context.Context) {
 	homes, now := n.replica.Homes(), n.TimeOfDay()
 	if !homes.HasDue(now) {
 		return
@@ -129,7 +142,9 @@ func (n *Node) awaitExpiry(ctx context.Context, prefix string) {
 // Look is [front.Front.Look].
 func (n *Node) Look(steps []store.Step) (api.View, error) {
 	if slices.ContainsFunc(steps, func(s store.Step) bool { return api.ZoneOf(s.Key) != "" }) {
-		n.awaitExpiry(context.Background(), api.HomePrefix)
+		n.awaitExpiryOf(context.Background(), func(key string) bool {
+			return slices.ContainsFunc(steps, func(s store.Step) bool { return s.Key == key })
+		})
 	}
 	return n.Front.Look(steps)
 }

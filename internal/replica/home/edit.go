@@ -16,6 +16,7 @@ type edit struct {
 	parsed    crdt.Edit
 	ttl       int64 // as [api.TTL.Millis]
 	halts     *bool // if not nil, is set with [errUntidy]
+	beat      int64 // a deadline for which an earlier attempt was in time. A slow write is drafted again, and is no later for that
 
 	// The rest are about the last attempt. The documents are let go of as soon as the copy is made, since a batch may edit a large one a thousand times.
 	grantKey          string
@@ -99,9 +100,10 @@ func (e *edit) grant(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entr
 	if err := checkWhole(e.Key, s); err != nil {
 		return nil, err
 	}
-	if e.found = grantIn(s); e.found.Due(by.Time) {
+	if e.found = grantIn(s); e.found.Due(by.Time) && e.found.Until != e.beat {
 		return nil, e.untidy()
 	}
+	e.beat = e.found.Until
 	if c := &e.condition; (c.IfAbsent || c.IfMatch != "") && !c.Allows(s.Exists(), view.FormatVersion(s.Version())) {
 		return nil, api.Errorf(api.CodePreconditionFailed, "the condition on %q does not hold at its home", e.Key)
 	}

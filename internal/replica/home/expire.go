@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -21,6 +22,32 @@ import (
 
 // maxExpiring bounds one job's documents.
 const maxExpiring = 1024
+
+type dueGrant struct{ key, version string }
+
+// expire returns the keys that it has left because it was impatient, as in [store.Script].
+func (h *Homes) expire(ctx context.Context, z *zone.Record, due []dueGrant, impatient bool) (busy []string, failure error) {
+	for some := range slices.Chunk(due, scriptsAtOnce) {
+		scripts := make([]store.Script, len(some))
+		for i, g := range some {
+			scripts[i] = h.expiring(z, g.key, g.version)
+			scripts[i].Impatient = impatient
+		}
+		_, errs := h.Store.PerformAll(ctx, scripts)
+		h.lapsing.Store(true)
+		for i, err := range errs {
+			if errors.Is(err, store.ErrOccupied) {
+				busy = append(busy, some[i].key)
+			} else if !errors.Is(err, errNeedless) {
+				failure = cmp.Or(failure, err)
+			}
+		}
+		if failure = cmp.Or(failure, ctx.Err()); failure != nil {
+			break
+		}
+	}
+	return busy, failure
+}
 
 // expiring deletes a grant, if it still has some version.
 func (h *Homes) expiring(z *zone.Record, key, version string) store.Script {
@@ -56,6 +83,8 @@ type deadlines struct {
 	queue deadlineHeap
 	// inHand is the earliest of those that a job has taken, or zero.
 	inHand int64
+	// busy has the keys that are due, and that a long write has kept the last job from.
+	busy map[string]bool
 }
 
 type deadline struct {
@@ -108,6 +137,32 @@ func (d *deadlines) take(now int64) (due map[string][]string) {
 	return due
 }
 
+// putOff says which of some keys are busy, and when to look at those again.
+func (d *deadlines) putOff(keys, busy []string, until int64) {
+	d.mu.Lock()
+	for _, key := range keys {
+		delete(d.busy, key)
+	}
+	for _, key := range busy {
+		if d.busy == nil {
+			d.busy = map[string]bool{}
+		}
+		d.busy[key] = true
+	}
+	d.mu.Unlock()
+	for _, key := range busy {
+		d.note(key, until)
+	}
+}
+
+// Overdue lists the keys whose expiry a long write has put off. A [Homes.Read] of one waits for that.
+func (h *Homes) Overdue() []string {
+	d := &h.deadlines
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Sorted(maps.Keys(d.busy))
+}
+
 func (d *deadlines) finish() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -140,7 +195,7 @@ func (h *Homes) tendDeadlines() {
 		for _, name := range slices.Sorted(maps.Keys(due)) {
 			z, err := h.record(name)
 			if err == nil {
-				err = h.tidy(ctx, &z, due[name])
+				err = h.sweep(ctx, &z, due[name])
 			}
 			failure = cmp.Or(failure, err)
 		}

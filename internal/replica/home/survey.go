@@ -131,16 +131,35 @@ func (h *Homes) surveyZone(ctx context.Context, z *zone.Record, found *findings)
 		err = cmp.Or(err, h.clearOutdated(ctx, z, some))
 	}
 	for some := range slices.Chunk(keys, maxExpiring) {
-		err = cmp.Or(err, h.tidy(ctx, z, some), h.noteQuarantine(ctx, z, some, found))
+		err = cmp.Or(err, h.sweep(ctx, z, some), h.noteQuarantine(ctx, z, some, found))
 	}
 	return cmp.Or(err, h.clearNotes(ctx, z, outdated))
 }
 
 // tidy expires those of some keys that are due, and clears foreign writes out of them.
 func (h *Homes) tidy(ctx context.Context, z *zone.Record, keys []string) error {
+	due, err := h.clearForeign(ctx, z, keys)
+	if err == nil {
+		_, err = h.expire(ctx, z, due, false)
+	}
+	return err
+}
+
+// sweep is [Homes.tidy] for the home's own jobs. It puts off a document that a long write is busy with, so that the others expire in time.
+func (h *Homes) sweep(ctx context.Context, z *zone.Record, keys []string) error {
+	var busy []string
+	due, err := h.clearForeign(ctx, z, keys)
+	if err == nil {
+		busy, err = h.expire(ctx, z, due, true)
+	}
+	h.deadlines.putOff(keys, busy, h.Wall().Add(retryAfter).UnixMilli())
+	return err
+}
+
+// clearForeign returns the grants that are due, and notes the deadlines of the others.
+func (h *Homes) clearForeign(ctx context.Context, z *zone.Record, keys []string) (due []dueGrant, _ error) {
 	var scripts []store.Script
 	var outdated []string
-	expires := false
 	err := h.read(func(v *view.View) (err error) {
 		var differing []string
 		for _, key := range keys {
@@ -154,7 +173,7 @@ func (h *Homes) tidy(ctx context.Context, z *zone.Record, keys []string) error {
 				scripts, differing = append(scripts, h.listingRemovals(z, key), h.restoring(z, key)), append(differing, key)
 			}
 			if g.Due(v.Now) {
-				scripts, expires = append(scripts, h.expiring(z, key, stored.Version)), true
+				due = append(due, dueGrant{key, stored.Version})
 			} else {
 				h.deadlines.note(key, g.Until)
 			}
@@ -168,10 +187,7 @@ func (h *Homes) tidy(ctx context.Context, z *zone.Record, keys []string) error {
 	if err == nil {
 		err = h.performAll(ctx, scripts)
 	}
-	if expires {
-		h.lapsing.Store(true)
-	}
-	return err
+	return due, err
 }
 
 // noteQuarantine counts the keys that wait for an operator. It discards the entries that need none.

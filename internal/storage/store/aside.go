@@ -101,19 +101,38 @@ func (a *aside) refuseWaiting(err error) {
 	}
 }
 
+// takeTurn goes by order of arrival, so that a stream of slow writes starves nobody.
+func (a *aside) takeTurn(w *write) error {
+	if w.script != nil && w.script.Impatient {
+		select {
+		case a.turn <- struct{}{}:
+			return nil
+		default:
+			return ErrOccupied
+		}
+	}
+	select {
+	case a.turn <- struct{}{}:
+		return nil
+	case err := <-a.refusals:
+		return err
+	}
+}
+
 // resume goes on with some writes that were put off, and returns those that have yet to be made.
 func (s *Store) resume(writes []*write) []*write {
 	first := writes[0]
 	if errors.Is(first.err, errGivesWay) {
 		return s.queueAll(writes)
 	}
-	select { // in order of arrival, so that a stream of slow writes starves nobody
-	case s.aside.turn <- struct{}{}:
-		defer func() { <-s.aside.turn }()
-	case err := <-s.aside.refusals:
+	if err := s.aside.takeTurn(first); errors.Is(err, ErrOccupied) {
+		first.err = err
+		return writes[1:]
+	} else if err != nil {
 		refuseAll(writes, err)
 		return nil
 	}
+	defer func() { <-s.aside.turn }()
 	if s.aside.stopping.Load() {
 		refuseAll(writes, errStopping)
 		return nil

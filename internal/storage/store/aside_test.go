@@ -252,3 +252,24 @@ func TestASlowScriptHoldsUpNoOtherThatOnlyLooksAtTheSameKey(t *testing.T) {
 		waiting.Wait()
 	})
 }
+
+func TestAnImpatientScriptWaitsForNoSlowOneAndHoldsUpNoOther(t *testing.T) {
+	inBubble(t, func(t *testing.T) { // which fails if all are blocked
+		d := newDepot(t, 1)
+		d.putMegabyte("wide")
+		goOn, wide, last := make(chan struct{}), store.Noting(0), store.Noting(0)
+		wide.Key, last.Key, last.See = "wide", "wide", func([]byte) error { <-goOn; return nil }
+		var slow sync.WaitGroup
+		slow.Go(func() {
+			_, err := d.Perform(t.Context(), store.Script{Acts: append(slices.Repeat([]store.Act{wide}, slowSteps), last)})
+			noError(t, err)
+		})
+		synctest.Wait()
+		_, errs := d.PerformAll(t.Context(), []store.Script{{Acts: []store.Act{wide}, Impatient: true}, {Acts: []store.Act{store.Noting(0)}, Impatient: true}})
+		if !errors.Is(errs[0], store.ErrOccupied) || errs[1] != nil {
+			t.Errorf("they gave %v", errs)
+		}
+		close(goOn)
+		slow.Wait()
+	})
+}

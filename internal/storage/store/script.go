@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -20,7 +21,12 @@ type Script struct {
 	Order *Order
 	// Receipts, which another node has made, become durable here with the write.
 	Receipts []receipt.Receipt
+	// Impatient has it fail with [ErrOccupied], and not wait for a slow write.
+	Impatient bool
 }
+
+// ErrOccupied says that nothing has been written.
+var ErrOccupied = errors.New("a slow write is in the way")
 
 // Act is one part of a [Script]. Its functions may run on another goroutine while all writers wait, and more than once.
 type Act struct {
