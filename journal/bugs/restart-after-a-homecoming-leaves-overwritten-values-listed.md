@@ -1,6 +1,6 @@
 # A depot that restarts just after a homecoming goes on listing overwritten values as superseded, and a retry writes them back
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -15,13 +15,14 @@ Its list still had the 50 when the value that lost had been on it for 45 s, and 
 
 ## The cause
 
-A depot takes a value for beaten if it lacks the write that replaced it, and [takes that surplus off again](restored-depot-lists-the-wrong-values-after-a-homecoming.md) later. By reading, the note that it has a surplus is only in memory (`Store.surplus`, `internal/storage/store/dropped_word.go`).
+A depot takes a value for beaten if it lacks the write that replaced it, and [takes that surplus off again](restored-depot-lists-the-wrong-values-after-a-homecoming.md) later. The note that it has a surplus was only in memory.
 
-## What could be done
+## The fix
 
-Save that note with the list. It has not been tried.
+The note is saved, in the file `surplus`, before the epoch is adopted, and is deleted once it has been dealt with. That costs one small file, and only at a depot that did not find just what was dropped.
 
 ## The test
 
-`lab/bugs/testdata/restart-after-a-homecoming-leaves-overwritten-values-listed`, on real nodes, is expected to fail. With `--control` there is no restart, and the 50 were gone in 15 to 17 s.
+`TestASurplusOutlastsARestart` in `internal/storage/store`.
+`lab/bugs/testdata/restart-after-a-homecoming-leaves-overwritten-values-listed` stages it on real nodes. With `--control` there is no restart, and the 50 were gone in 15 to 17 s.
 A first version killed the depot as the homecoming was drafted. In 6 of its 10 attempts the epoch kept the beaten value, so that nothing was staged. It now waits for the epoch, and 1 of 10 had to be staged again.

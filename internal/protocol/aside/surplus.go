@@ -16,11 +16,13 @@ import (
 
 // tendSurplus starts to look whether that can be done, if the list has changed. It reports whether a surplus is still to be dealt with.
 func (a *Aside) tendSurplus(d *duty, src source) bool {
-	surplus := a.node.Store.Surplus()
+	surplus, isAwaited := a.node.Store.Surplus()
 	if surplus == nil || d.List != a.Superseded() {
 		return false
 	}
-	if now := a.host.Now(); now.Sub(d.weighedAt) >= weighEvery && !slices.Equal(d.weighed, src.segments) {
+	if !isAwaited {
+		a.run("give up waiting for custodians", func(context.Context) error { a.node.Store.ForgetSurplus(surplus); return nil }, func(error) {})
+	} else if now := a.host.Now(); now.Sub(d.weighedAt) >= weighEvery && !slices.Equal(d.weighed, src.segments) {
 		d.weighedAt = now
 		a.run("settle values that lost no race", func(context.Context) error { return a.settleSurplus(src, surplus) }, func(err error) {
 			if err == nil {

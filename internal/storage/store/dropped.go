@@ -65,7 +65,9 @@ func (s *Store) listDropped(ctx context.Context, next *snapshot.Snapshot) (findi
 	}
 	s.cfg.Log.Info("listed the values that folds have dropped", "dropped", d.want.Count, "found", d.found.Count, "same", d.found == d.want, "ahead", gone != nil, "took", s.cfg.Now().Sub(began))
 	if d.found != d.want && m.Number-shown <= uint64(len(m.Ancestors)) {
-		s.surplus.Store(&Surplus{m.Number, own, s.cfg.Now().Add(surplusWait)})
+		if err := s.noteSurplus(m.Number, own); err != nil {
+			return finding{}, err
+		}
 	}
 	return finding{shown, m.Number, d.found, d.want}, nil
 }

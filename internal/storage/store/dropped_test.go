@@ -185,3 +185,20 @@ func TestASearchAheadListsNothingBeforeTheEpochIsAdoptedNorWhatIsOverwrittenMean
 		}
 	}
 }
+
+func TestASurplusOutlastsARestart(t *testing.T) {
+	returner, folder, _ := beatenAway(t, 0)
+	_, err := folder.Write([]api.Edit{{Op: api.Delete, Key: "a"}, {Op: api.Delete, Key: "b"}}, "")
+	noError(t, errors.Join(err, folder.compact(), returner.adoptFrom(folder)))
+	before, _ := returner.Surplus()
+	returner.crash()
+	after, isAwaited := returner.Surplus()
+	if !isAwaited || after.Epoch != before.Epoch || !slices.Equal(after.Backlogs, before.Backlogs) {
+		t.Fatalf("it was %+v, and is %+v", before, after)
+	}
+	returner.ForgetSurplus(after)
+	returner.crash()
+	if left, _ := returner.Surplus(); left != nil {
+		t.Errorf("%+v is back, though it was dealt with", left)
+	}
+}

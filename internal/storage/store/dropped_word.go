@@ -6,7 +6,6 @@ import (
 	"maps"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -144,25 +143,3 @@ func (s *Store) WordOf(depot string, number uint64) Word {
 	}
 	return SomeMissed
 }
-
-// Surplus says that this depot may have listed more than folds dropped. It takes a value for beaten if it lacks the write that replaced it.
-type Surplus struct {
-	// Epoch is the one before whose adoption it listed them.
-	Epoch    uint64
-	Backlogs []crdt.Backlog
-	until    time.Time
-}
-
-// surplusWait outlasts the longest wait of a custodian.
-const surplusWait = time.Hour
-
-// Surplus returns the last, or nil once that has been dealt with or is too old.
-func (s *Store) Surplus() *Surplus {
-	if last := s.surplus.Load(); last != nil && s.cfg.Now().Before(last.until) {
-		return last
-	}
-	return nil
-}
-
-// ForgetSurplus says that it has been.
-func (s *Store) ForgetSurplus(done *Surplus) { s.surplus.CompareAndSwap(done, nil) }

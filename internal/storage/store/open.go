@@ -71,6 +71,7 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 		s.failure = fmt.Errorf("%w: %w", ErrDisk, err)
 		cfg.Log.Error("serving reads only, until the disk can be written", "error", err)
 	}
+	s.loadSurplus()
 	s.mergeSmallTables(ctx)
 	return s, nil
 }
