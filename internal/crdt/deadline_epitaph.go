@@ -98,11 +98,11 @@ func (s *State) applyEpitaph() {
 
 // takeLateWrites takes the epitaph out of a fold's entries, and ends the writes that it makes due. It returns the epitaph, if that still holds.
 func (s *State) takeLateWrites(at *Folding) *epitaph {
-	if len(s.entries) == 0 || !isEpitaph(&s.entries[0]) {
-		return nil
-	}
 	if s.outlook.Format() >= epoch.Format10 { // older builds would list a retraction as a value
 		s.retract(&at.Lapses)
+	}
+	if len(s.entries) == 0 || !isEpitaph(&s.entries[0]) {
+		return nil
 	}
 	t, rest := s.epitaph(), s.entries[1:]
 	if t == nil {

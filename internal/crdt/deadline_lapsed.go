@@ -105,8 +105,8 @@ func (s *State) HandOutHidden(lapses *Lapses) {
 	}
 }
 
-// BearsOnExpiry is true of some entry of every document in which a deadline hides anything.
-func (e Entry) BearsOnExpiry() bool { return e.Kind == Expiry || isEpitaph(&e) || isClearing(&e) }
+// BearsOnExpiry is true of some entry of every document in which a deadline hides anything, or that has a retraction.
+func (e Entry) BearsOnExpiry() bool { return e.Kind == Expiry || isEpitaph(&e) || e.Kind == End }
 
 func (s *State) handOut(l *incarnation, lapses *Lapses) {
 	isWanted := func(e Entry) bool { return lapses.Wanted(cmp.Or(e.Writer, l.id.Writer)) }

@@ -76,19 +76,25 @@ func (s *State) sharesOf(l *incarnation, term Lapsed) (shares []lapsing) {
 }
 
 // retract tells of the deletes that were made in time, and have come after the epoch in which their document lapsed.
+// If an epoch has forgotten the document, nothing says whether it did, and the retraction has no deadline.
 func (s *State) retract(lapses *Lapses) {
-	t := s.epitaph()
-	if lapses.Wanted == nil || t == nil || s.incarnation(t.incarnation) == nil {
-		return
-	}
-	l := s.incarnation(t.incarnation)
-	for end := range s.ends(l) {
-		if endingOf(end).expired {
+	for k := 0; k < len(s.incarnations) && lapses.Wanted != nil; k++ {
+		l := &s.incarnations[k]
+		if l.fate != deleted || l.created != nil && !s.ranOut(l) {
 			continue
 		}
-		for _, last := range s.seenByEnd(l, end) {
-			if lapses.Wanted(last.Writer) {
-				lapses.pending = append(lapses.pending, lapsing{Lapsed: Lapsed{Incarnation: l.id, Change: last, Time: end.Time, Deadline: t.deadline, Retracts: true}})
+		retraction := Lapsed{Incarnation: l.id, Retracts: true}
+		if t := s.epitaph(); t != nil && t.incarnation == l.id {
+			retraction.Deadline = t.deadline
+		}
+		for end := range s.ends(l) {
+			if endingOf(end).expired || end.Writer == 0 || !end.Guarded && s.outlook.Committed(end.Dot()) {
+				continue
+			}
+			for _, last := range s.seenByEnd(l, end) {
+				if retraction.Change, retraction.Time = last, end.Time; lapses.Wanted(last.Writer) {
+					lapses.pending = append(lapses.pending, lapsing{Lapsed: retraction})
+				}
 			}
 		}
 	}

@@ -1,6 +1,6 @@
 # A document that was deleted before its deadline stays listed as lapsed if its epitaph has gone, and a retry brings it back
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -20,10 +20,12 @@ A late delete [retracts the lapsed value](retry-of-lapsed-values-brings-back-a-c
 By reading, there is a second way. A retraction has no `ttl`, so it is kept for `--keep-lapsed`, while the value is kept for its `ttl` if that is longer (`internal/protocol/lapsed/listing.go`). The value is then listed again.
 That has not been staged, since `--keep-lapsed` is at least an hour.
 
-## What could be done
+## The fix
 
-Let a retraction name the values by their changes alone, so that it needs no epitaph, and keep it for as long as any value that it hides. Neither has been tried.
+Any late delete of a document that an epoch has forgotten gives a retraction, which names the incarnation. A final value names its own too, unless its writer created it. A retraction is kept for as long as any value that its list has.
+No hash changes. A value in another writer's document takes about 12 bytes more. A delete that comes an epoch after another delete of the same document now adds a retraction to the list of each writer that it had seen. That was not measured.
 
 ## The test
 
-`lab/bugs/testdata/cancelled-booking-is-listed-as-lapsed-once-its-key-is-reused`, on real nodes, is expected to fail. With `--control` the key is not used again, and the booking stays deleted.
+`TestADeleteInTimeRetractsOnlyItsOwnDocumentThoughTheEpitaphHasGone` in `internal/daemon/node` fails without the fix.
+`lab/bugs/testdata/cancelled-booking-is-listed-as-lapsed-once-its-key-is-reused` stages it on real nodes. With `--control` the key is not used again, and the booking stays deleted.

@@ -122,6 +122,47 @@ func TestADocumentThatWasDeletedInTimeLeavesTheListOfLapsedValues(t *testing.T) 
 	}
 }
 
+func TestADeleteInTimeRetractsOnlyItsOwnDocumentThoughTheEpitaphHasGone(t *testing.T) {
+	s := newSwarm(t, 3)
+	a, b, away := s[0], s[1], s[2]
+	takes := func(depots []*depot, want ...string) {
+		nodetest.Eventually(t, "an epoch takes them", func() bool {
+			compact(depots...)
+			return !slices.ContainsFunc(a.awaitLapsed("a", "", want...), func(e api.QuarantineEntry) bool { return !e.Final })
+		})
+	}
+	a.awaitSureOf(0)
+	a.edit(api.Edit{Op: api.Put, Key: "berth", Doc: []byte(`{"ship":"Ada"}`), TTL: "1ms"})
+	takes(s, `berth {"ship":"Ada"}`)
+	a.book("berth", "1h")
+	converge(s...)
+	b.write(api.Patch, "berth", `{"paid":true}`)
+	b.awaitSureOf(0)
+	b.edit(api.Edit{Op: api.Patch, Key: "berth", Doc: []byte(`{}`), TTL: "1h"})
+	converge(s...)
+	stopAll(s[:2])
+	away.write(api.Delete, "berth", "")
+	away.stop()
+	for _, d := range s[:2] {
+		d.startAhead(2 * time.Hour)
+	}
+	a.awaitSureOf(2 * time.Hour)
+	vouch(s[:2]...)
+	takes(s[:2], `berth {"ship":"Ada"}`, `berth {"ship":"Bea"}`)
+	a.awaitLapsed("b", "", `berth {"paid":true}`)
+	a.edit(api.Edit{Op: api.Put, Key: "berth", Doc: []byte(`{"ship":"Cato"}`), TTL: "1ms"})
+	takes(s[:2], `berth {"ship":"Ada"}`, `berth {"ship":"Bea"}`, `berth {"ship":"Cato"}`)
+	away.startAhead(2 * time.Hour)
+	converge(s...)
+	for range 3 {
+		for _, d := range s {
+			d.awaitLapsed("a", "", `berth {"ship":"Ada"}`, `berth {"ship":"Cato"}`)
+			d.awaitLapsed("b", "")
+		}
+		compact(s...)
+	}
+}
+
 func TestALateDeleteLeavesListedTheIncrementsThatItNeverSaw(t *testing.T) {
 	s := newSwarm(t, 3)
 	a, b, away := s[0], s[1], s[2]

@@ -192,6 +192,9 @@ func (a *Aside) add(l List, values []segment.Value, st stage, everywhere bool) e
 			return err
 		}
 	}
+	if err := a.prolongRetractions(l, values); err != nil {
+		return err
+	}
 	if !everywhere && (l == a.Superseded() || l == a.Own(api.ReasonSpent)) {
 		a.addedAt.Store(new(a.host.Now()))
 	}
@@ -209,6 +212,24 @@ func (a *Aside) add(l List, values []segment.Value, st stage, everywhere bool) e
 			a.awaited.Store(e.id, l)
 		} else if err := a.folder.Pin(e.id); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// prolongRetractions has those among some values, which hide themselves, outlast all that their list has.
+func (a *Aside) prolongRetractions(l List, values []segment.Value) error {
+	if l.Reason != api.ReasonLapsed || a.node.Retracted == nil {
+		return nil
+	}
+	r, err := a.catalog.get(l)
+	if err != nil {
+		return err
+	}
+	longest := r.longestKeep()
+	for i := range values {
+		if v := &values[i]; a.node.Retracted([]segment.Value{*v})(v) {
+			v.Keep = max(v.Keep, longest)
 		}
 	}
 	return nil

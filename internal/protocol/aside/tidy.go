@@ -181,15 +181,20 @@ func (a *Aside) marksOf(ctx context.Context, l List) ([]string, error) {
 	return scanKeys(ctx, v, markPrefix+l.Tag())
 }
 
+// longestKeep is how much longer any of a list's values will be kept.
+func (r *record) longestKeep() (longest time.Duration) {
+	for _, e := range r.segments {
+		if e.values > 0 {
+			longest = max(longest, time.Duration(e.hours)*time.Hour-r.elapsed(e))
+		}
+	}
+	return longest
+}
+
 // rewrite stores and names the draft. With purge it adds inputs that have dead values, and reports whether it has left any out.
 func (a *Aside) rewrite(ctx context.Context, r *record, src source, w *rewrite, purge bool) (more bool, err error) {
 	var out segment.Content
-	remember := DefaultKeepFor
-	for _, e := range r.segments {
-		if e.values > 0 { // a tombstone must outlast its value
-			remember = max(remember, time.Duration(e.hours)*time.Hour-r.elapsed(e))
-		}
-	}
+	remember := max(DefaultKeepFor, r.longestKeep()) // a tombstone must outlast its value
 	settled := map[segment.Serial]bool{}
 	for _, mark := range w.marks {
 		if serial, ok := serialOfMark(mark); ok {

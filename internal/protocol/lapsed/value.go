@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
@@ -23,10 +24,12 @@ type Details struct {
 	Counts bool
 	// Pooled is [crdt.Lapsed.Pooled].
 	Pooled bool
+	// incarnation is named in a retraction, and in a final value that its own writer did not create.
+	incarnation clock.Dot
 }
 
 // These start the texts that are no counter's pointer, and retraction is the field of a value that [crdt.Lapsed.Retracts].
-const beatenMark, countsMark, pooledMark, retraction = "!", "+", "&", "-"
+const beatenMark, countsMark, pooledMark, incarnationMark, retraction = "!", "+", "&", "@", "-"
 
 // ValueOf is how a list has it, but for how long it is kept.
 func ValueOf(key string, l crdt.Lapsed, final bool) segment.Value {
@@ -43,6 +46,9 @@ func ValueOf(key string, l crdt.Lapsed, final bool) segment.Value {
 	}
 	if l.Pooled {
 		b = wire.AppendString(b, pooledMark)
+	}
+	if l.Retracts || final && l.Incarnation.Writer != l.Change.Writer && l.Incarnation.Writer != 0 {
+		b = wire.AppendString(b, string(l.Incarnation.Append([]byte(incarnationMark))))
 	}
 	if l.Retracts {
 		v.Field = retraction
@@ -65,6 +71,8 @@ func DetailsOf(v *segment.Value) (d Details) {
 			d.Counts = true
 		case text == pooledMark:
 			d.Pooled = true
+		case strings.HasPrefix(text, incarnationMark):
+			d.incarnation = clock.ReadDot(wire.NewReader(text[len(incarnationMark):]))
 		case strings.HasPrefix(text, beatenMark):
 			d.Beaten = append(d.Beaten, text[len(beatenMark):])
 		default:
@@ -81,8 +89,24 @@ const maxTTL = 200 * 365 * 24 * time.Hour
 func Retracted(ofKey []segment.Value) func(*segment.Value) bool {
 	retractions := slices.DeleteFunc(ofKey, func(v segment.Value) bool { return v.Field != retraction })
 	return func(v *segment.Value) bool {
-		return slices.ContainsFunc(retractions, func(r segment.Value) bool {
-			return r.Change.Writer == v.Change.Writer && r.Change.Seq >= v.Change.Seq && DetailsOf(&r).Deadline.Equal(DetailsOf(v).Deadline) && !DetailsOf(v).Pooled
-		})
+		return v.Field == retraction || slices.ContainsFunc(retractions, func(r segment.Value) bool { return takesBack(&r, v) })
+	}
+}
+
+func takesBack(r, v *segment.Value) bool {
+	if r.Change.Writer != v.Change.Writer || r.Change.Seq < v.Change.Seq {
+		return false
+	}
+	switch deleted, d := DetailsOf(r), DetailsOf(v); {
+	case d.Pooled:
+		return false
+	case deleted.Deadline.UnixMilli() != 0:
+		return deleted.Deadline.Equal(d.Deadline)
+	case !d.Final: // its incarnation has not been forgotten
+		return false
+	case d.incarnation != clock.Dot{}:
+		return d.incarnation == deleted.incarnation
+	default:
+		return r.Change == v.Change || deleted.incarnation.Writer == v.Change.Writer && deleted.incarnation.Seq <= v.Change.Seq
 	}
 }
