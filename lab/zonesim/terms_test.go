@@ -286,3 +286,12 @@ func TestAHoldKeepsItsTTLInANewTerm(t *testing.T) {
 		t.Errorf("the grant is %s: %v", doc.Doc, err)
 	}
 }
+
+func TestABatchsEditsOfOneKeyAllTakeEffect(t *testing.T) {
+	_, a, _, _ := opened(t)
+	r := a.expect("", "", add(stock, `{"n":2}`), patch(stock, `{"by":"Ada","m":1}`), add(stock, `{"n":3}`), add(stock, `{"m":1}`), patch(stock, `{"by":null}`))
+	if a.shows(stock, `{"m":2,"n":5}`); r.Version != a.get(stock).Version {
+		t.Errorf("the receipt has the version %s", r.Version)
+	}
+	a.expect(api.CodeNotACounter, "", patch(stock, `{"by":"Bea"}`), add(stock, `{"by":1}`))
+}

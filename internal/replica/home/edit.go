@@ -222,5 +222,26 @@ func editsOf(steps []store.Step, conditions []api.Edit) (edits []*edit, err erro
 		}
 		edits, err = append(edits, timing), timing.parse()
 	}
-	return edits, err
+	return combined(edits), err
+}
+
+// combined makes one edit of each run of plain patches and increments of a key. Every edit reads the whole document, and puts it again as its copy.
+func combined(edits []*edit) (fewer []*edit) {
+	for len(edits) > 0 {
+		var run crdt.Combination
+		first, n := edits[0], 0
+		for len(edits) > 1 && edits[1].Key == first.Key && n < len(edits) && edits[n].Key == first.Key && edits[n].isPlain() && run.Add(edits[n].parsed) {
+			n++
+		}
+		if n > 1 {
+			first.parsed = run.Edit()
+		}
+		fewer, edits = append(fewer, first), edits[max(n, 1):]
+	}
+	return fewer
+}
+
+// isPlain reports whether an edit neither looks at its document nor changes the deadline.
+func (e *edit) isPlain() bool {
+	return e.ttl == 0 && e.Until == 0 && !e.Refills && e.See == nil && e.Now == nil && !e.condition.IfAbsent && e.condition.IfMatch == ""
 }

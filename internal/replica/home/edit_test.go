@@ -30,3 +30,14 @@ func TestAnEditThatWasInTimeIsInTimeWhenItIsDraftedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyPlainEditsOfOneKeyInARowAreCombined(t *testing.T) {
+	steps, conditions := make([]store.Step, 12), make([]api.Edit, 12)
+	for i := range steps {
+		steps[i] = store.Step{Key: "@home/a/yard", Op: api.Patch, Doc: []byte(`{"slot":1}`)}
+	}
+	conditions[3].IfMatch, steps[6].TTL, steps[9].Key = "*", "1h", "@home/a/crane"
+	if edits, err := editsOf(steps, conditions); err != nil || len(edits) != 7 {
+		t.Errorf("they are made as %d edits: %v", len(edits), err)
+	}
+}
