@@ -295,3 +295,27 @@ func TestABatchsEditsOfOneKeyAllTakeEffect(t *testing.T) {
 	}
 	a.expect(api.CodeNotACounter, "", patch(stock, `{"by":"Bea"}`), add(stock, `{"by":1}`))
 }
+
+func TestNoNodeEverListsTheCopyOfAGrantThatStands(t *testing.T) {
+	for name, foreign := range foreignWrites {
+		t.Run(name, func(t *testing.T) {
+			s, a, b, _ := opened(t)
+			a.expect("", "", take(crane, `{"ship":"Ada","tons":1}`))
+			s.converge(s.depots...)
+			a.expect("", "", patch(crane, `{"ship":"Brage"}`))
+			for _, e := range foreign.edits {
+				s.must(b.writeAsOldRelease(e))
+			}
+			for range 3000 {
+				s.Run(time.Millisecond)
+				for _, d := range []*depot{a, b} {
+					listed := d.quarantine()
+					isGrants := func(doc string) bool { return !slices.Contains(foreign.apart, doc) }
+					if named := d.get(crane).Quarantined; slices.ContainsFunc(listed, isGrants) || len(named) != len(listed) {
+						t.Fatalf("%s lists %q, and a read names %d entries", d.Name, listed, len(named))
+					}
+				}
+			}
+		})
+	}
+}

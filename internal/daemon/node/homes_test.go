@@ -150,6 +150,9 @@ func TestARetriedIncrementInAZoneAdds(t *testing.T) {
 		doc, _, _ = alpha.Client.Get(ctx, stock)
 		return len(doc.Quarantined) > 0
 	})
+	if entry, err := alpha.Node.Entry(ctx, doc.Quarantined[0]); err != nil || len(doc.Quarantined) != 1 || entry.Node != "beta" {
+		t.Fatalf("the first of %d entries is %+v: %v", len(doc.Quarantined), entry, err)
+	}
 	var operators sync.WaitGroup
 	for range 8 {
 		operators.Go(func() { _, _ = alpha.Node.Retry(ctx, doc.Quarantined[0], "") }) // all but one may find it gone

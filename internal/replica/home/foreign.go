@@ -2,7 +2,6 @@ package home
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/tidwall/gjson"
@@ -12,7 +11,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
-	"github.com/tidewater-freight/tideline/internal/storage/view"
 	"github.com/tidewater-freight/tideline/internal/storage/zone"
 )
 
@@ -87,6 +85,7 @@ func foreignIn(s *crdt.State, g zone.Grant) spared {
 	for _, e := range s.Authors() {
 		switch {
 		case e.Kind == crdt.Removal || e.Kind == crdt.Reset:
+		case e.Kind == crdt.Value && isGranted(e.Path, e.Value): // though increments may have been added to it
 		case g.Doc == nil,
 			e.Kind == crdt.Expiry && e.Deadline() != g.Until,
 			e.Path != "" && !isGranted(e.Path, shown.At(e.Path.Pointer()).Raw):
@@ -163,27 +162,4 @@ func isOusted(s *crdt.State, g zone.Grant) bool {
 	isForeignCreation := func(e *crdt.Entry) bool { return e.Kind == crdt.Create && foreign[e.Writer] == e.Seq }
 	hasLost := func(h crdt.Held) bool { return h.Reason == crdt.LostClaim }
 	return slices.ContainsFunc(s.Authors(), isForeignCreation) && slices.ContainsFunc(s.Quarantine(), hasLost)
-}
-
-// ownHeld finds the quarantine entries of a key that are only copies of this term's grants, which a foreign delete or claim has pushed aside.
-func (h *Homes) ownHeld(v *view.View, z *zone.Record, key string, ids []string) (own []string, err error) {
-	entries, err := v.Entries(z.GrantKey(key))
-	late, lateErr := v.LateGrants(key) // a home that lost a take-over may have been handed the zone since
-	if err := cmp.Or(err, lateErr); err != nil {
-		return nil, err
-	}
-	for _, text := range ids {
-		id, _ := view.ParseQuarantineID(text) // a view has made it
-		if !slices.ContainsFunc(entries, func(e crdt.Entry) bool { return e.Writer == id.Writer && e.Writer != 0 }) {
-			continue
-		}
-		stored, err := v.Entries(key)
-		if err != nil {
-			return nil, err
-		}
-		if held := id.In(crdt.Resolve(stored, v).At(v.Now)); held != nil && held.Reason != crdt.Recovered && held.Reason != crdt.Orphaned && held.Seq > late[id.Writer.String()].Upto {
-			own = append(own, text)
-		}
-	}
-	return own, nil
 }

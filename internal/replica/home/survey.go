@@ -131,7 +131,7 @@ func (h *Homes) surveyZone(ctx context.Context, z *zone.Record, found *findings)
 		err = cmp.Or(err, h.clearOutdated(ctx, z, some))
 	}
 	for some := range slices.Chunk(keys, maxExpiring) {
-		err = cmp.Or(err, h.sweep(ctx, z, some), h.noteQuarantine(ctx, z, some, found))
+		err = cmp.Or(err, h.sweep(ctx, z, some), h.noteQuarantine(ctx, some, found))
 	}
 	return cmp.Or(err, h.clearNotes(ctx, z, outdated))
 }
@@ -191,7 +191,7 @@ func (h *Homes) clearForeign(ctx context.Context, z *zone.Record, keys []string)
 }
 
 // noteQuarantine counts the keys that wait for an operator. It discards the entries that need none.
-func (h *Homes) noteQuarantine(ctx context.Context, z *zone.Record, keys []string, found *findings) error {
+func (h *Homes) noteQuarantine(ctx context.Context, keys []string, found *findings) error {
 	return h.read(func(v *view.View) error {
 		for _, key := range keys {
 			doc, err := v.Stored(key)
@@ -200,14 +200,14 @@ func (h *Homes) noteQuarantine(ctx context.Context, z *zone.Record, keys []strin
 			} else if len(doc.Quarantined) == 0 {
 				continue
 			}
-			own, err := h.ownHeld(v, z, key, doc.Quarantined)
+			own, err := v.DisplacedCopies(key)
 			for i := 0; i < len(own) && err == nil; i++ {
 				_, err = h.Store.Discard(ctx, own[i], "")
 			}
 			if err != nil {
 				return err
 			}
-			if len(own) < len(doc.Quarantined) {
+			if len(own) < len(doc.Quarantined)+doc.MoreQuarantined {
 				if found.allQuarantined++; len(found.quarantined) < namedKeys {
 					found.quarantined = append(found.quarantined, key)
 				}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"slices"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -86,9 +87,13 @@ func (v *View) Quarantine(ctx context.Context, prefix string, after QuarantineID
 		if err := r.loadFar(); err != nil {
 			return page, err
 		}
+		displaced, err := v.DisplacedCopies(r.key)
+		if err != nil {
+			return page, err
+		}
 		committed := v.committed(r).Quarantine()
 		for _, h := range state.Resolve(r.joinInto(&joined), v).At(v.Now).Quarantine() {
-			if idOf(r.key, &h).compare(after) <= 0 {
+			if id := idOf(r.key, &h); id.compare(after) <= 0 || len(displaced) > 0 && slices.Contains(displaced, id.String()) {
 				continue
 			}
 			if n := len(page.Entries); n == limit || size >= MaxPageBytes {

@@ -1,9 +1,11 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -26,17 +28,25 @@ func (v *View) Get(key string) (api.Doc, error) {
 		return stored, err
 	}
 	doc, err := v.Stored(z.GrantKey(key))
-	return asGranted(doc, &stored), err
+	if err != nil {
+		return doc, err
+	}
+	return v.asGranted(doc, &stored)
 }
 
 // asGranted shows a grant under the key of its copy, and with the quarantine of that.
-func asGranted(doc api.Doc, itsCopy *api.Doc) api.Doc {
+func (v *View) asGranted(doc api.Doc, itsCopy *api.Doc) (api.Doc, error) {
 	g := zone.ReadGrant(doc.Doc)
 	doc.Key, doc.Quarantined, doc.MoreQuarantined = itsCopy.Key, itsCopy.Quarantined, itsCopy.MoreQuarantined
 	if doc.Doc, doc.Final = g.Doc, g.Doc != nil; g.Until != 0 {
 		doc.Expires = new(timeOf(g.Until))
 	}
-	return doc
+	if len(doc.Quarantined) == 0 {
+		return doc, nil
+	}
+	displaced, err := v.DisplacedCopies(doc.Key)
+	doc.Quarantined = slices.DeleteFunc(doc.Quarantined, func(id string) bool { return slices.Contains(displaced, id) })
+	return doc, err
 }
 
 // forClient is for a document that a walk has met, which may be a grant.
@@ -46,7 +56,36 @@ func (v *View) forClient(doc api.Doc) (api.Doc, error) {
 		return doc, nil
 	}
 	stored, err := v.Stored(key)
-	return asGranted(doc, &stored), err
+	if err != nil {
+		return doc, err
+	}
+	return v.asGranted(doc, &stored)
+}
+
+// DisplacedCopies names the quarantine entries of a key that are only copies of this term's grants, which a foreign delete or claim
+// has pushed aside. The grants stand, so no client is shown these. The home discards them.
+func (v *View) DisplacedCopies(key string) (ids []string, _ error) {
+	name := api.ZoneOf(key)
+	if name == "" {
+		return nil, nil
+	}
+	z, err := v.Zone(name)
+	if err != nil || !z.Opened() {
+		return nil, err
+	}
+	granted, grantErr := v.Entries(z.GrantKey(key))
+	late, lateErr := v.LateGrants(key) // a home that lost a take-over may have been handed the zone since
+	copied, err := v.Entries(key)
+	if err := cmp.Or(grantErr, lateErr, err); err != nil {
+		return nil, err
+	}
+	for held := range crdt.Resolve(copied, v).At(v.Now).Quarantined() {
+		hasGranted := slices.ContainsFunc(granted, func(e crdt.Entry) bool { return e.Writer == held.Writer && e.Writer != 0 })
+		if hasGranted && held.Reason != crdt.Recovered && held.Reason != crdt.Orphaned && held.Seq > late[held.Writer.String()].Upto {
+			ids = append(ids, idOf(key, held).String())
+		}
+	}
+	return ids, nil
 }
 
 // Zone returns a zone's record.
