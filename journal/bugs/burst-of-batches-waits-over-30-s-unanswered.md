@@ -1,6 +1,6 @@
 # In a burst of large batches, requests wait over 30 s with no answer and no refusal
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, crash or hang
 
@@ -18,8 +18,9 @@ By reading: a queue of `server/budget` refuses only once more has come than was 
 
 ## The fix
 
-None has been tried. To refuse a request that has waited for 20 s would end it. But the documents say that a request waits for as long as its client does, and the check allows a refusal only in a flood, so both would have to change.
+A request that has waited 15 s for its turn is refused, with 503 and `Retry-After`, and nothing of it is written. Redis commands still wait. The price is that a client which would have waited longer must now ask again.
+The check from outside allows that refusal in a burst, but only after so long a wait.
 
 ## The test
 
-`lab/bugs/testdata/burst-of-batches-waits-over-30-s-unanswered` shows the wait in the queue alone, and is expected to fail.
+`TestABurstIsAnsweredOrRefusedWithin30s` in `internal/server/budget` fails without the fix.

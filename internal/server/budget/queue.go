@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"sync"
@@ -22,6 +23,8 @@ const (
 	overloadedPart = 4
 	// After each period of overload comes a probe, of two periods this long.
 	probePeriod = period / 4
+	// longestWait leaves a request time to be done within the 30 s that clients usually allow.
+	longestWait = 15 * time.Second
 	// waiterBytes is what a waiting request keeps beside its body: two stacks, and its connection's buffers.
 	waiterBytes = 32 << 10
 )
@@ -29,7 +32,7 @@ const (
 // queue lets a bounded amount of work run at once, and has the rest wait in order.
 //
 // A long queue is no sign of overload. A burst ends, and clients that each wait for their answer slow down by
-// themselves, so both are served in full. Overload is more coming than is done, for seconds on end. A queue would
+// themselves, so both are served, unless a turn takes [longestWait]. Overload is more coming than is done, for seconds on end. A queue would
 // then grow until every client gave up just before its turn, so it is kept short, and the excess is refused.
 //
 // Clients that ask again as soon as they are refused look like an overload for as long as they are refused. So an
@@ -104,15 +107,20 @@ func (q *queue) isFull() bool {
 
 func (q *queue) await(ctx context.Context, place *list.Element) error {
 	w := place.Value.(*waiter)
+	var tooLong <-chan time.Time
+	if !w.patient {
+		tooLong = time.After(longestWait)
+	}
 	select {
 	case err := <-w.outcome:
 		return err
 	case <-ctx.Done():
+	case <-tooLong:
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(w.outcome) == 0 {
-		q.answer(place, ctx.Err())
+		q.answer(place, cmp.Or[error](ctx.Err(), ErrOverloaded))
 		q.admit()
 	}
 	return <-w.outcome

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-func TestBugABurstIsAnsweredOrRefusedWithin30s(t *testing.T) {
+func TestABurstIsAnsweredOrRefusedWithin30s(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, began := New(0), time.Now()
 		var clients sync.WaitGroup
