@@ -1,6 +1,6 @@
 # A ship that is restored from a depot's backup stays `rejoining` and stale, and `status --wait` never returns, if some of its values lapsed before the backup and some after
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -23,6 +23,11 @@ With --control nothing of the ship's lapses after the backup.
 a leaf holds no list, but noteDuties (internal/protocol/aside/tend.go) gives it a duty for any whose files came with the backup. Its own list names it,
 so noteFetched (assessment.go) waits for the later segments, which it never fetches.
 
+## The fix
+
+One test, `Aside.holds`, says whether a node holds a list, and is false at a leaf. So a leaf waits for no segment, and has no alarm for those that it lacks.
+
 ## The test
 
+`TestALeafWaitsForNoPartOfItsOwnList` in `internal/protocol/aside` fails without the fix.
 `lab/bugs/testdata/ship-that-is-restored-from-a-backup-stays-rejoining` stages it on real nodes.

@@ -95,7 +95,7 @@ func (a *Aside) AddedSince(t time.Time) bool {
 
 func (a *Aside) noteFetched(current bool) {
 	a.fetched = a.fetched || current && (a.trouble != nil || !slices.ContainsFunc(a.duties, func(d *duty) bool {
-		return d.names(a.name) && slices.ContainsFunc(d.segments, func(e entry) bool {
+		return a.holds(d.record) && slices.ContainsFunc(d.segments, func(e entry) bool {
 			return e.isOwed() && !a.has(e.id) && slices.ContainsFunc(a.mayHave(d, e), a.canAsk)
 		})
 	}))
@@ -116,7 +116,7 @@ func (a *Aside) assess(d *duty, since time.Time, current bool, st *Assessment) {
 		switch copied := a.copies(d, e.id, present, since) > 0; {
 		case e.stage == merged:
 		case !a.has(e.id):
-			if !e.isOwed() || !d.names(a.name) {
+			if !e.isOwed() || !a.holds(d.record) {
 				continue
 			}
 			fetchable := slices.ContainsFunc(others, a.canAsk)

@@ -36,3 +36,14 @@ func TestACarriedListCountsAsCopiedOnlyOnAnOldKeepersWord(t *testing.T) {
 		}
 	}
 }
+
+func TestALeafWaitsForNoPartOfItsOwnList(t *testing.T) {
+	a, d := withOneSegment(t, owed, Member{Name: "a", Removed: true}, Member{Name: "b", InTouch: true})
+	d.keepers, d.segments = []string{"b"}, append(d.segments, entry{id: segment.IDOf([]byte("later")), stage: owed})
+	a.node.IsLeaf, a.duties = true, []*duty{d}
+	var st Assessment
+	a.noteFetched(true)
+	if a.assess(d, time.Time{}, true, &st); !a.fetched || len(st.Alarms) > 0 {
+		t.Errorf("it is still fetching, or has the alarms %v", st.Alarms)
+	}
+}

@@ -96,7 +96,7 @@ func (a *Aside) pageOfPart(r *record, q Query, done func(Page, error)) {
 // sources returns the holders to ask, in turn. This node may have a whole list that it does not hold, from a backup.
 func (a *Aside) sources(r *record) []string {
 	depots := a.inTouch(r)
-	if !r.names(a.name) {
+	if !a.holds(r) {
 		return append(depots, a.name)
 	}
 	depots = slices.DeleteFunc(depots, func(name string) bool { return name == a.name })

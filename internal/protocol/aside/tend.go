@@ -69,7 +69,7 @@ func (a *Aside) noteDuties() {
 	a.duties, a.dutiesAsOf = nil, version
 	a.nameSpares()
 	for _, r := range a.catalog.all() {
-		if len(r.segments) == 0 || (a.node.IsLeaf || !r.names(a.name)) && !a.hasAny(r) {
+		if len(r.segments) == 0 || !a.holds(r) && !a.hasAny(r) {
 			continue
 		}
 		d := &duty{reports: map[string]*report{}, tidying: tidying{purgeDue: map[bool]bool{}}}
@@ -91,6 +91,9 @@ func (a *Aside) dutyFor(l List) *duty {
 func (r *record) names(depot string) bool {
 	return r.Owner == depot || slices.Contains(r.heirs, depot) || slices.Contains(r.keepers, depot)
 }
+
+// holds is false at a leaf, though that may have a list's files from a backup.
+func (a *Aside) holds(r *record) bool { return !a.node.IsLeaf && r.names(a.name) }
 
 // rank spreads the lists evenly over the depots.
 func (l List) rank(depot string) uint64 { return xxh3.HashString(l.Owner + " " + depot) }
