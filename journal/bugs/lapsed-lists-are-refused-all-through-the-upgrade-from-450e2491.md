@@ -1,6 +1,6 @@
 # While some depots run 450e2491, an upgraded depot refuses their lapsed lists, and every backup there waits for 30 s and warns that it is short
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -23,6 +23,12 @@ With --control the hold does not expire.
 f227205e. A list is refused until its values are known to be in a list that has been copied (internal/protocol/lapsed/unlisted.go, survey).
 By inference Aside.isKept wants copies at depots in touch that run the old release, and these take none.
 
+## The fix
+
+The inference was right. Lapsed values now wait only for the depots in touch that can take a copy. Only those have spools, so the values are on no fewer disks than before.
+The first depot to be upgraded has nobody to copy to, and keeps its spool. It serves what it has added all the same, since no other depot could be asked for the page.
+
 ## The test
 
+`TestLapsedValuesWaitForNoDepotThatCannotTakeACopy` in `internal/protocol/aside` and `TestTheOnlyUpgradedDepotServesWhatItHasListed` in `internal/protocol/lapsed` fail without the fix.
 `lab/bugs/testdata/lapsed-lists-are-refused-all-through-the-upgrade-from-450e2491` stages it on real nodes.

@@ -47,3 +47,14 @@ func TestALeafWaitsForNoPartOfItsOwnList(t *testing.T) {
 		t.Errorf("it is still fetching, or has the alarms %v", st.Alarms)
 	}
 }
+
+func TestLapsedValuesWaitForNoDepotThatCannotTakeACopy(t *testing.T) {
+	a, d := withOneSegment(t, waiting, Member{Name: "a"}, Member{Name: "b", InTouch: true}, Member{Name: "c", InTouch: true, Old: true})
+	id := d.segments[0].id
+	a.needed, d.keepers, d.reports = 3, []string{"b"}, map[string]*report{"b": {has: map[segment.ID]bool{id: true}}}
+	for reason, want := range map[string]bool{api.ReasonLapsed: true, api.ReasonSuperseded: false} {
+		if d.Reason = reason; a.isKept(d, id) != want {
+			t.Errorf("%s values count as kept: %v", reason, !want)
+		}
+	}
+}

@@ -391,3 +391,18 @@ func TestALoneDepotWhoseSpoolIsDamagedSaysThatItsListIsShort(t *testing.T) {
 		}
 	})
 }
+
+func TestTheOnlyUpgradedDepotServesWhatItHasListed(t *testing.T) {
+	s := newSwarm(t, 2, 1)
+	first, old := s.depots[0], s.depots[1]
+	old.outdated = true
+	s.propose(1, first)
+	s.commit()
+	s.await("the old depot's list is known to be whole", func() bool {
+		owners, sure := first.Unlisted(old.machine.Name, candidate.Number)
+		return sure && len(owners) == 0
+	})
+	if len(s.listed) != 2 || len(s.holding(hasWhole)) != 1 {
+		t.Errorf("%d values are listed, and %d disks have the spool", len(s.listed), len(s.holding(hasWhole)))
+	}
+}

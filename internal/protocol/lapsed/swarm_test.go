@@ -126,7 +126,11 @@ func (d *depot) Epoch() (epoch.ID, *snapshot.Manifest) {
 
 func (d *depot) Proposed(id epoch.ID) bool { return d.proposed == id }
 func (d *depot) InMajority() bool          { return !d.away }
-func (d *depot) Kept(owner string) bool    { return !d.away && d.Now().Sub(d.addedAt[owner]) >= copyTime }
+
+func (d *depot) Kept(owner string) bool {
+	canCopy := len(d.depots) == 1 || slices.ContainsFunc(d.depots, func(o *depot) bool { return o != d && !o.outdated })
+	return canCopy && !d.away && d.Now().Sub(d.addedAt[owner]) >= copyTime
+}
 
 func (d *depot) WordOf(name string, _ uint64) store.Word { return d.byName[name].word }
 

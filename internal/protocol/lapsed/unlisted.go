@@ -170,8 +170,9 @@ func (k *Keeper) Unlisted(owner string, number uint64) (owners []string, sure bo
 	if c.isWhole || k.canvassOf(anybody).isWhole {
 		return nil, true
 	}
-	// A page is asked of its owner first, which may have yet to fetch what this node has added. A backup reads this disk.
-	q, reaches := inquiry{shown.Number, owner}, func(one string) bool { return owner == anybody || one == k.name }
+	// A page is asked of its owner first, which may have yet to fetch what this node has added. A backup reads this disk, and so does a page if no other depot can be asked.
+	isOnlySource := len(k.custodiansOf(shown)) == 0
+	q, reaches := inquiry{shown.Number, owner}, func(one string) bool { return owner == anybody || one == k.name || isOnlySource }
 	kinds := hasWhole
 	if owner == k.name {
 		kinds = spooled
