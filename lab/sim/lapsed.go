@@ -29,7 +29,7 @@ func (s *swarm) noteLapsed(e *modelEpoch) {
 	for _, key := range slices.Sorted(maps.Keys(e.lapsed)) {
 		for _, l := range e.lapsed[key] {
 			v := &keptValue{Value: lapsed.ValueOf(key, l, true), list: lapsedOf(s.aside.depots[l.Change.Writer]), spool: spoolsOf(e)}
-			v.shards = lapsed.ShardFiles(e.Manifest)
+			v.shards, v.incarnation = lapsed.ShardFiles(e.Manifest), l.Incarnation
 			s.aside.lapsed, v.withdrawn = append(s.aside.lapsed, v), e.Format != epoch.Format8
 			s.checkWasSpooled(e, v)
 		}
@@ -87,9 +87,8 @@ func (s *swarm) checkLapsedAreListed() {
 			}
 		}
 	}
-	o := s.model.outlook(s.model.newest(), reader.clock)
 	for _, v := range values {
-		if v.withdrawn && !v.forfeited && !listed[v.Place()] && !s.isRetracted(o, v) {
+		if v.withdrawn && !v.forfeited && !listed[v.Place()] && !s.model.wasDeleted(v, reader.clock) {
 			s.failf("promise 1: %s of %s has lapsed, and %s does not list it", v.Value.Value, v.Key, reader.Name)
 		}
 	}
@@ -106,15 +105,19 @@ func (m *reference) lapsedOf(key string) (values []segment.Value) {
 	return values
 }
 
-// isRetracted reports whether a late delete has taken a value back, in an epoch or since.
-func (s *swarm) isRetracted(o outlook, v *keptValue) bool {
-	lapses, ofKey := crdt.Lapses{Wanted: everyWriter}, s.model.lapsedOf(v.Key)
-	o.state(v.Key).HandOutHidden(&lapses)
-	pending, _ := lapses.Take(nil) // it has no long values to load
-	for _, l := range pending {
-		ofKey = append(ofKey, lapsed.ValueOf(v.Key, l, false))
-	}
-	return lapsed.Retracted(ofKey)(&v.Value)
+// wasDeleted reports whether a client deleted a lapsed value's document, at a depot that had the value and still showed that.
+// It goes by the history, and not by what the depots make of it.
+func (m *reference) wasDeleted(v *keptValue, held clock.Vector) bool {
+	return slices.ContainsFunc(m.changes[v.Key], func(c *change) bool {
+		if c.request == nil || !c.landedIn(held) || !c.saw.Covers(v.Change) && (c.writer != v.Change.Writer || c.to < v.Change.Seq) {
+			return false
+		}
+		deletes := func(e api.Edit) bool { return e.Op == api.Delete && e.Key == v.Key }
+		takesValues := func(e crdt.Entry) bool {
+			return e.Kind == crdt.End && e.Incarnation == v.incarnation && len(e.CausalContext) > 0
+		}
+		return (c.request.entry != "" || slices.ContainsFunc(c.request.edits, deletes)) && slices.ContainsFunc(c.entries, takesValues)
+	})
 }
 
 // outliveDeadlines ends a history. It folds all that is held, twice, at times that no wrong clock has reached, and

@@ -59,6 +59,7 @@ type keptValue struct {
 	mayBeDiscarded bool
 	// spool starts the names of the files that have a lapsed value until it is listed, and shards those if its epoch was folded in shards.
 	spool, shards string
+	incarnation   clock.Dot // that a lapsed value lay in
 }
 
 func valueOf(v store.Superseded) segment.Value {
