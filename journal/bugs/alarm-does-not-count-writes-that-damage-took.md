@@ -1,6 +1,6 @@
 # After damage to both copies of the log, the alarm says only that writes may have been lost, where it could have counted some
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -15,8 +15,12 @@ Every depot then said that nothing was left to count the lost writes by. The sim
 
 ## The cause
 
-It has not been traced, and no fix has been tried. [Journal 285](../285-what-the-histories-found-after-the-proxies.md) has a case that looks the same.
+A write had failed after it reached one of the log's two files. The next start could not flush, and `noteEndIn` recorded how far the log had got only if both files ended alike. So its superblock told of none of the acknowledged writes, and damage then took both files. [Journal 285](../285-what-the-histories-found-after-the-proxies.md) has a case that looks the same.
+
+## The fix
+
+The start records the last write that both files tell of. That costs nothing.
 
 ## The test
 
-`lab/sim/testdata/open.txt` expects that history to fail. It needs a reproduction that does not depend on a seed.
+`TestThoseWritesAreCountedThoughALaterOneReachedOnlyOneFile` in `internal/storage/store` fails without the fix, as history 2109 does at `66b71402`.

@@ -31,9 +31,11 @@ func (f *Files) noteEnd(open *Segment) {
 // noteEndIn has the next superblock tell of the writes that a start has read, since it may be
 // long before they can be flushed. One that only the main file has may not be durable.
 func (c *segmentContents) noteEndIn(listed *listedSegment) {
-	last := c.files[mirrorFile].lastOwn
-	if !listed.closed && last == c.files[mainFile].lastOwn && last.Writer == listed.last.Writer && !c.lacks(last) {
-		listed.last.Seq = max(listed.last.Seq, last.Seq)
+	inBoth := min(c.files[mainFile].lastOwn.Seq, c.files[mirrorFile].lastOwn.Seq) // one may also tell of a write that failed
+	for _, span := range c.own {
+		if last := span.Last(); !listed.closed && last.Writer == listed.last.Writer && last.Seq <= inBoth {
+			listed.last.Seq = max(listed.last.Seq, last.Seq)
+		}
 	}
 }
 

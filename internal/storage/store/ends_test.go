@@ -87,6 +87,24 @@ func TestWritesThatAStartHasReadAreCountedThoughItCouldNotFlushThem(t *testing.T
 	}
 }
 
+func TestThoseWritesAreCountedThoughALaterOneReachedOnlyOneFile(t *testing.T) {
+	d := newDepot(t, 1)
+	d.putNotes(0, 7)
+	log := d.logFiles()
+	d.disk.Crash()
+	mirror := log[slices.IndexFunc(log[:], func(name string) bool { return path.Ext(name) == ".mirror" })]
+	noError(t, d.disk.Truncate(mirror, d.cutBefore(mirror, 6)))
+	d.cfg.FS = unflushable{d.disk}
+	d.open()
+	d.disk.Crash()
+	for _, name := range log {
+		noError(t, d.disk.Truncate(name, d.cutBefore(name, 2)))
+	}
+	if d.open(); d.onlyLoss().Lost != 4 {
+		t.Errorf("the loss is %+v", d.onlyLoss())
+	}
+}
+
 // No superblock has been saved since these writes, so only the files themselves can tell.
 func TestALogThatIsCutShortAtOnceIsNoticedWhereverItIsCut(t *testing.T) {
 	sound := newDepot(t, 1)
