@@ -1,6 +1,6 @@
 # Reads with ?at=home take no turn, so a burst of them takes a node past 4 GiB. So do pages of lapsed values (--lapsed)
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -27,11 +27,11 @@ Shown in 2 runs of 2, and 1 of 1 with --lapsed. Plain reads peak at 1.2 to 1.4 G
 
 A read at the home takes the same turn as any read by key, and uses the cached form of a large document. A process builds at most 32 pages of the lists at once.
 
+That was not enough: at `50e1a55f` one run still reached 4,104 MiB. There were eight turns for each core, whatever the memory, so 256 on 32 cores. On five busy cores, 40 turns peaked at 1,089 MiB, and a build with 256 at 1,868 and 2,955 MiB.
+There are now at most 32. That changes nothing up to four cores. A machine with over 32 no longer uses them all for reads by key; its speed was not measured.
+
 ## The test
 
+`TestMoreCoresDoNotMultiplyTheMemoryOfReads` in `internal/replica/front`, and
 `TestAReadAtTheHomeWaitsForItsTurn` in `lab/zonesim`.
 `lab/bugs/testdata/reads-at-a-home-exhaust-its-memory` stages it on real nodes.
-
-## What is left
-
-The fix is incomplete. At `50e1a55f` the reproduction usually passes, but in one run on a busy machine 1,000 reads took the node to 4,104 MiB. That has not been traced.

@@ -10,6 +10,7 @@ package front
 
 import (
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -55,7 +56,7 @@ type Front struct {
 func New(self epoch.Voter, s *store.Store, fresh *Freshness, hub *watch.Hub) *Front {
 	return &Front{
 		self: self, store: s, fresh: fresh, hub: hub,
-		documents: make(lane, documentSlots()), pages: make(lane, pageSlots()), surveys: make(lane, 1),
+		documents: make(lane, documentSlots(runtime.NumCPU())), pages: make(lane, pageSlots()), surveys: make(lane, 1),
 	}
 }
 

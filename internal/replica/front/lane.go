@@ -5,8 +5,8 @@ import (
 	"runtime"
 )
 
-// documentSlots is enough to keep a disk busy.
-func documentSlots() int { return 8 * runtime.NumCPU() }
+// documentSlots is enough to keep a disk busy. It does not grow with a large machine's cores, as its memory need not: a read of a wide document takes tens of megabytes.
+func documentSlots(cores int) int { return min(8*cores, 32) }
 
 // pageSlots leaves at least half of a machine's cores to other work.
 func pageSlots() int { return min(max(runtime.NumCPU()/2, 1), 4) }

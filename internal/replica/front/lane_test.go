@@ -51,3 +51,9 @@ func TestEveryReadThatStillWaitsHasItsTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestMoreCoresDoNotMultiplyTheMemoryOfReads(t *testing.T) {
+	if few, many := documentSlots(4), documentSlots(128); many > few {
+		t.Errorf("4 cores resolve %d documents at once, and 128 cores %d", few, many)
+	}
+}
