@@ -32,7 +32,7 @@ func (s *Store) noteSurplus(number uint64, backlogs []crdt.Backlog) error {
 // loadSurplus takes a file that cannot be read for none. The list then merely keeps too much.
 func (s *Store) loadSurplus() {
 	surplus := &Surplus{until: s.cfg.Now().Add(surplusWait)}
-	if body, err := vfs.Load(s.cfg.FS, surplusFile, surplusVersion); err == nil && json.Unmarshal([]byte(body), surplus) == nil {
+	if body, err := vfs.Load(s.cfg.FS, surplusFile, surplusVersion); err == nil && json.Unmarshal(body, surplus) == nil {
 		s.surplus.Store(surplus)
 	}
 }
