@@ -1,6 +1,6 @@
 # A depot that has gone back to f4a07a2b and is upgraded again says that it has rebooted, and a cut-off home grants nothing
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -22,6 +22,11 @@ With --control the upgrade takes one try.
 
 a8fcf7eb. traceOrigin (internal/daemon/node/origin.go) lets an older release's folder pass only once in a boot. Only journal 381 says so; the runbook and the changelog do not.
 
+## The fix
+
+An older release's folder passes if that release has started on it since the boot, and since any earlier upgrade. A disk that is put back to before an upgrade still does not.
+
 ## The test
 
+`TestWhatAStartMakesOfItsFolder` in `internal/daemon/node`.
 `lab/bugs/testdata/second-try-at-an-upgrade-counts-as-a-reboot` stages it on real nodes.

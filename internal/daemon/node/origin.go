@@ -57,7 +57,7 @@ func loadOrigin(disk vfs.FS) mark {
 // traceOrigin tells a replica what its folder is.
 func traceOrigin(cfg Config, disk vfs.FS, rc *replica.Config) error {
 	m := loadOrigin(disk)
-	if m.Origin == catchup.Unwitnessed && (cfg.NeverPutBack || m.hadNoWitness && writtenSinceBoot(cfg) && createEmpty(upgradeOf(disk))) {
+	if m.Origin == catchup.Unwitnessed && (cfg.NeverPutBack || m.hadNoWitness && isUpgrade(cfg, disk)) {
 		m.Origin = catchup.Original
 	}
 	rc.Origin, rc.RanSinceCopied = m.Origin, !m.isNewCopy
@@ -75,13 +75,18 @@ func traceOrigin(cfg Config, disk vfs.FS, rc *replica.Config) error {
 	return disk.SyncDir(lane)
 }
 
-// writtenSinceBoot stands in for the witness at an upgrade, which is a mere restart.
-func writtenSinceBoot(cfg Config) bool {
+// isUpgrade stands in for the witness at an upgrade, which is a mere restart. The older release must
+// have started on the folder since the boot, and since any earlier upgrade. Otherwise it has been put back.
+func isUpgrade(cfg Config, disk vfs.FS) bool {
+	since := bootTime()
+	if earlier, err := os.Stat(upgradeOf(disk)); err == nil {
+		since = earlier.ModTime()
+	}
 	info, err := os.Stat(filepath.Join(cfg.DataDir, originFile))
-	return err == nil && info.ModTime().After(bootTime())
+	return err == nil && info.ModTime().After(since) && os.RemoveAll(upgradeOf(disk)) == nil && createEmpty(upgradeOf(disk))
 }
 
-// upgradeOf names a file in memory which says that a folder has had that allowance. If it needs it again, it has been put back.
+// upgradeOf names a file in memory that is as old as a folder's latest upgrade.
 func upgradeOf(disk vfs.FS) string { return witnessOf(disk.Identity(".")) + "-upgraded" }
 
 // createEmpty reports whether it has made a file that was not there.

@@ -78,8 +78,10 @@ func TestWhatAStartMakesOfItsFolder(t *testing.T) {
 	expect("a rebooted machine", saveOrigin(disk, catchup.Unwitnessed), false, catchup.Unwitnessed, true)
 	expect("one that is never put back", nil, true, catchup.Original, true)
 	file := filepath.Join(dir, originFile)
-	expect("an upgrade", os.WriteFile(file, fmt.Appendf(nil, originFormat, disk.Identity(originFile), 0), 0o600), false, map[bool]catchup.Origin{false: catchup.Unwitnessed}[runtime.GOOS == "linux"], true)
+	upgraded := map[bool]catchup.Origin{false: catchup.Unwitnessed}[runtime.GOOS == "linux"]
+	expect("an upgrade", os.WriteFile(file, fmt.Appendf(nil, originFormat, disk.Identity(originFile), 0), 0o600), false, upgraded, true)
 	expect("a disk that is put back to before its upgrade", nil, false, catchup.Unwitnessed, true)
+	expect("a second upgrade", os.Chtimes(file, time.Time{}, time.Now().Add(time.Second)), false, upgraded, true)
 	expect("an upgrade with a reboot", errors.Join(os.RemoveAll(upgradeOf(disk)), os.Chtimes(file, time.Time{}, time.Unix(1, 0))), false, catchup.Unwitnessed, true)
 	expect("a copy that has run", saveOrigin(disk, catchup.Copied), true, catchup.Copied, true)
 
