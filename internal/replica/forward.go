@@ -36,7 +36,7 @@ func (l *leafing) newForwarder() *proxy.Forwarder {
 			r.copies.AwaitAmong(func(name string) bool { return name == depot }, copies.Needs{Changes: changes, All: true}, 2, wait, func(count int) { done(count == 2) })
 		},
 		Ask: func(depot string, request []byte, wait time.Duration, done func(ask.Outcome)) {
-			r.ask.Call(depot, append([]byte{askProxy}, request...), wait, done)
+			r.ask.CallPast(proxy.IsRefusal, depot, append([]byte{askProxy}, request...), wait, done)
 		},
 	})
 }

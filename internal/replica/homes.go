@@ -51,7 +51,7 @@ func (r *Replica) openHomes() (err error) {
 				return
 			}
 			r.ask.Call(depot, append([]byte{askHome}, request...), wait, func(o ask.Outcome) {
-				if r.holder != nil && o.Err == nil && !home.IsAboutMembers(request) { // no answer carries changes to a partial leaf
+				if r.holder != nil && o.Err == nil && !home.IsAboutMembers(request) && !home.IsRead(request) { // no answer carries changes to a partial leaf
 					r.Hurry()
 				}
 				done(o)
@@ -87,7 +87,11 @@ func (r *Replica) keepBypasses(hasSome bool) bool {
 // hurryForHomes fetches what a zone waits for, whatever the leaf's pace.
 func (l *leafing) hurryForHomes() {
 	const atMostEvery = time.Second
-	if now := l.r.host.Now(); now.Sub(l.homesAt) >= atMostEvery && l.r.homes.HasLacked() {
+	offered := l.r.homes.WasOffered()
+	if offered {
+		l.Overdraw()
+	}
+	if now := l.r.host.Now(); offered || now.Sub(l.homesAt) >= atMostEvery && l.r.homes.HasLacked() {
 		if l.homesAt = now; l.r.holder != nil {
 			l.r.ExpectOthers()
 		}

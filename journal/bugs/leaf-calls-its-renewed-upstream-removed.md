@@ -1,6 +1,6 @@
 # After a depot's credential is renewed by the runbook, its leaves keep the alarm `upstream_refuses`, which says that it has been removed or revoked
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -23,6 +23,11 @@ With --control the old certificate is not revoked.
 bc1fd72f. The upstream turns the leaf away with errShutOut (internal/protocol/leaf/refusal.go), though it has its new certificate.
 The leaf keeps that refusal, and (by inference) never dials that depot again while the other serves it.
 
+## The fix
+
+A link that had been taken and is then refused is dialled again at once. Only a refusal of the new link, with the upstream's present certificate, raises the alarm.
+
 ## The test
 
+`TestALeafStaysWithAnUpstreamThatIsRenewedAsItRuns` in `lab/leafsim`.
 `lab/bugs/testdata/leaf-calls-its-renewed-upstream-removed` stages it on real nodes.

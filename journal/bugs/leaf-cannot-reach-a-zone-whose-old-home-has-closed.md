@@ -1,6 +1,6 @@
 # After a zone is moved and its old home is closed, as the guide says, a linked leaf can neither write to the zone nor read it at home until its next update
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -22,6 +22,11 @@ Got: 504 and then 503 home_unreachable, each after 10 s, for the rest of the pac
 home/forward.go sends to the home that the leaf's own, old record names, and only that depot can point to the next. When it is silent,
 or removed, nothing asks the upstream, and nothing hurries an update. Nor is an earlier redirection remembered.
 
+## The fix
+
+A leaf that fails to reach a home fetches an update at once, at most once a minute. So the first request after such a move still fails, and the next one finds the zone.
+
 ## The test
 
+`TestALeafFindsAZoneWhoseOldHomeHasClosed` in `lab/leafsim`.
 `lab/bugs/testdata/leaf-cannot-reach-a-zone-whose-old-home-has-closed` stages it on real nodes.

@@ -1,6 +1,6 @@
 # An office's nightly `tideline backup`, of f4a07a2b, works all through the upgrade and then fails for good, and the changelog gives no step for it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, broken promise
 
@@ -23,6 +23,11 @@ With --control one depot is not upgraded.
 `backup FILE` reads the manifest to check the copy. Only the changelog can mend that. The runbook's "Run the commands with the new
 release's program" is about its own loop.
 
+## The fix
+
+The changelog gives the step. The released program cannot be changed, and rightly refuses a copy that it cannot check.
+
 ## The test
 
+The script reads the changelog.
 `lab/bugs/testdata/nightly-backup-fails-once-the-swarm-moves-to-format-10` stages it on real nodes.

@@ -1,6 +1,6 @@
 # At a partial leaf, a delete that follows the same client's acknowledged claim (202) gets 200 and is silently lost, so the hold stays for good
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -23,6 +23,13 @@ Got: the hold exists on every node, the leaf too, and the delete is in no list. 
 replica/proxy makes a claim wait for the leaf's earlier plain writes to its keys, but nothing makes a plain write wait for an earlier claim
 that has been pledged and does not show yet (daemon/node/partial.go, forward). It is made on the view before the claim, and so races it.
 
+## The fix
+
+A write at a partial leaf follows the forwarded writes to its keys that the leaf has acknowledged. Their keys are saved with their pledges, and the store takes no write to one until the change has come. An HTTP write waits 5 s for that.
+
+It costs availability: a leaf whose link fails between a 202 and the update refuses writes to those keys until it is back. A depot's write pays one atomic load, which was not timed.
+
 ## The test
 
+`TestAPlainWriteFollowsThePartialLeafsOwnClaim` in `lab/leafsim`.
 `lab/bugs/testdata/partial-leaf-loses-a-write-that-follows-its-own-202` stages it on real nodes.

@@ -1,6 +1,6 @@
 # One small ?at=home read a second makes a partial leaf ignore its pace and spend its whole month's budget at once, after which it takes no updates
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -22,6 +22,11 @@ Got: each read fetches a whole update of all the leaf's other keys. 3 MB are gon
 replica/homes.go, Config.Ask, calls Hurry after every answer of a home, even a read's, which nothing waits to see. leaf/pace.go, setTerms,
 lets a hurry skip the budget's wait as well as the pace. (Refused claims hurry too: proxy.Forwarder.send.)
 
+## The fix
+
+A read at a home asks for no update, since its answer carries the document. A write still does, and so does a refused claim, whose client must be able to read why.
+
 ## The test
 
+`TestAReadAtHomeFetchesNoUpdate` in `lab/leafsim`.
 `lab/bugs/testdata/reads-at-home-spend-a-partial-leafs-month-in-minutes` stages it on real nodes.

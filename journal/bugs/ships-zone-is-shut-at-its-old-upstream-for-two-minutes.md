@@ -1,6 +1,6 @@
 # After a leaf that is a home has moved to its second upstream, the first cannot reach its zone for nearly two minutes, though every other depot can
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -21,6 +21,11 @@ Got: 504, and then 503 home_unreachable, each after 10 s, for about 110 s.
 
 an upstream keeps a silent leaf's link for two minutes. While it has one, ask.routes.use and Ask.search go only by that (routes.direct), and never flood.
 
+## The fix
+
+A leaf from which no byte has come in the 3 s since it was asked no longer counts as a neighbour, so it is searched for. The first request takes 3 s longer.
+
 ## The test
 
+`TestALeafsZoneIsOpenAtTheUpstreamThatItHasLeft` in `lab/leafsim`.
 `lab/bugs/testdata/ships-zone-is-shut-at-its-old-upstream-for-two-minutes` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A zone that is moved to a linked leaf whose budget is putting off an epoch takes no writes anywhere for hours, and cannot be moved back
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -23,6 +23,13 @@ if the budget is spent). No link has failed, and no node has an alarm. To move i
 home/forward.go gives its permit (askPermit) whatever the budget. hurryForHomes only hurries an update, and none is sent on an older
 epoch; leaf/pace.go, Target, fetches no epoch while wait() > 0. The fix of zone-moved-to-a-leaf-is-shut-for-its-pace covers only the pace.
 
+## The fix
+
+A leaf that is offered a zone sets its budget aside until it has all that its upstream had then. That may cost it an epoch that it would have skipped.
+
+To refuse the move was the other choice. But a leaf on a tight budget is behind most of the time, and an epoch could still come between its consent and the record.
+
 ## The test
 
+`TestAZoneMovesToALeafWhateverItsBudget` in `lab/leafsim`.
 `lab/bugs/testdata/zone-moved-to-a-leaf-on-a-budget-is-shut-for-hours` stages it on real nodes.

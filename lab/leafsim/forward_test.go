@@ -105,3 +105,44 @@ func TestARepeatThatWaitedBesideItsFirstIsNotToldThatNothingHappened(t *testing.
 	ship.write(api.Patch, "in/berth", fmt.Sprintf(`{"v":%q}`, s.noise(500_000)))
 	ship.expectForwarded(q, "")
 }
+
+func TestAPlainWriteFollowsThePartialLeafsOwnClaim(t *testing.T) {
+	s, ship := withPartialShip(t, time.Hour, in, in)
+	ship.Path = thin
+	s.hubs[0].write(api.Put, "in/photo", fmt.Sprintf(`{"v":%q}`, s.noise(100_000)))
+	ship.expectForwarded(claimOf("in/hold", ""), "")
+	s.Isolate(ship.Node)
+	for range 2 {
+		_, err := ship.r.Front().Write(ctx, []api.Edit{{Op: api.Delete, Key: "in/hold"}}, "")
+		if ship.has("in/hold") || api.CodeOf(err) != api.CodeUnavailable {
+			s.fatalf("a delete of a hold that had yet to show got %v", err)
+		}
+		ship.write(api.Put, "in/other", `{}`)
+		ship.restart()
+		s.Run(10 * time.Second)
+	}
+	s.Heal()
+	ship.r.Hurry()
+	s.awaitKey(ship, "in/hold", time.Minute)
+	ship.write(api.Delete, "in/hold", ``)
+	if s.Run(time.Minute); s.hubs[0].has("in/hold") {
+		s.fatalf("the hold has outlived its delete")
+	}
+}
+
+func TestAClaimThatWasRefusedIsNeverMade(t *testing.T) {
+	s, ship := withPartialShip(t, 0, in, in)
+	a := s.hubs[0]
+	a.write(api.Put, "in/berth", `{}`)
+	s.converge()
+	ship.Path = thin
+	q := claimOf("in/berth", "")
+	q.Edits[0].Doc = fmt.Appendf(nil, `{"v":%q}`, s.noise(200_000)) // so slow that its depot is searched for
+	if _, err := result(s, func(done func(api.Receipt, error)) { ship.r.Forward(q, 50*time.Second, done) }); api.CodeOf(err) != api.CodePreconditionFailed {
+		s.fatalf("the claim got %v", err)
+	}
+	a.write(api.Delete, "in/berth", ``)
+	if s.Run(time.Minute); a.has("in/berth") {
+		s.fatalf("the claim was made after its refusal")
+	}
+}

@@ -2,6 +2,7 @@ package leafsim
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -222,4 +223,68 @@ func TestAZoneIsNotReopenedIfOnlyALeafKnowsThatItHasMovedThere(t *testing.T) {
 	}
 	s.converge()
 	a.expectClaim("@home/a/crane", api.CodePreconditionFailed)
+}
+
+func TestAZoneMovesToALeafWhateverItsBudget(t *testing.T) {
+	t.Parallel()
+	s := found(t, 3)
+	c, ship := s.hubs[2], s.addLeaf("ship", simnet.LEO, time.Minute)
+	ship.leaf.MonthlyBytes = 1_000_000
+	c.openZone()
+	s.converge()
+	for i := range 3 {
+		ship.write(api.Put, fmt.Sprint("photo/", i), fmt.Sprintf(`{"v":%q}`, s.noise(700_000)))
+	}
+	s.await("the budget is spent", 3*time.Minute, func() bool { return ship.hasAlarm(api.AlarmBudgetSpent) })
+	s.compact()
+	c.moveZone("c", ship)
+	s.hubs[1].expectClaim("@home/c/crane", "")
+	s.Run(time.Minute)
+	c.write(api.Put, "later", `{}`)
+	if s.Run(5 * time.Minute); ship.has("later") {
+		s.fatalf("the budget no longer holds anything back")
+	}
+}
+
+func TestALeafFindsAZoneWhoseOldHomeHasClosed(t *testing.T) {
+	t.Parallel()
+	s := found(t, 3)
+	c := s.hubs[2]
+	c.openZone()
+	s.converge()
+	ship := s.addLeaf("ship", simnet.LEO, time.Hour)
+	s.converge()
+	c.moveZone("c", s.hubs[0])
+	s.Isolate(c.Node)
+	s.Run(time.Minute)
+	ship.claim("@home/c/first", "")
+	s.Run(2 * time.Second)
+	ship.expectClaim("@home/c/second", "")
+}
+
+func TestALeafsZoneIsOpenAtTheUpstreamThatItHasLeft(t *testing.T) {
+	t.Parallel()
+	s := found(t, 3)
+	a := s.hubs[0]
+	ship := s.addLeaf("ship", simnet.LEO, 0, a, s.hubs[1])
+	s.converge()
+	ship.openZone()
+	s.converge()
+	s.Partition(simnet.Machines(a), simnet.Machines(ship))
+	s.Run(20 * time.Second)
+	a.expectClaim("@home/ship/crane", "")
+}
+
+func TestAReadAtHomeFetchesNoUpdate(t *testing.T) {
+	all := []string{"in/", "@home/c/"}
+	s, ship := withPartialShip(t, time.Hour, all, all)
+	s.hubs[2].openZone()
+	s.converge()
+	s.hubs[0].write(api.Put, "in/photo", `{}`)
+	_, err := result(s, func(done func(home.Answer, error)) {
+		ship.r.Homes().ForwardRead(&home.Elsewhere{Zone: "c", Home: "c"}, "@home/c/crane", 0, func(a home.Answer) { done(a, a.Err()) })
+	})
+	if s.Run(10 * time.Second); api.CodeOf(err) != api.CodeNotFound || ship.has("in/photo") {
+		s.fatalf("the read got %v, and must not break the pace", err)
+	}
 }

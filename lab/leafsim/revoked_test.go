@@ -243,3 +243,13 @@ func TestALeafHandsNothingBackToAnOlderUpstreamBeforeAnUpdate(t *testing.T) {
 		s.fatalf("the revoked depot's write has been kept")
 	}
 }
+
+func TestALeafStaysWithAnUpstreamThatIsRenewedAsItRuns(t *testing.T) {
+	s, ship := withShip(t, 0)
+	a := s.hubs[0]
+	a.Serial = "a2"
+	s.must(s.hubs[1].r.Front().Revoke(ctx, "a", "a"))
+	if s.Run(time.Minute); ship.hasAlarm(api.AlarmUpstreamRefuses) || ship.status().Stale {
+		s.fatalf("the leaf takes its upstream for revoked")
+	}
+}

@@ -90,12 +90,27 @@ type call struct {
 	request  []byte
 	deadline time.Time
 	sends    int
+	// isRefusal is nil but for [Ask.CallPast].
+	isRefusal func([]byte) bool
+	refusals  int
+	// dueAt is zero unless its depot has been found, and it waits for [answerGrace] to be sent again.
+	dueAt time.Time
 	// sentAt is when the request was last sent, by way of sentBy, and searchedAt when its depot was last searched for.
 	sentAt, searchedAt time.Time
 	sentBy             host.Link
 	resendAfter        time.Duration
 	done               func([]byte, error) // nil once called
 }
+
+func (c *call) take(answer []byte) {
+	if c.isRefusal != nil && c.refusals+1 < c.sends && c.isRefusal(answer) {
+		c.refusals++
+	} else {
+		c.finish(answer, nil)
+	}
+}
+
+func (c *call) isToBeSent() bool { return c.done != nil && c.refusals == 0 }
 
 func (c *call) finish(answer []byte, err error) {
 	if c.done != nil {
@@ -106,7 +121,7 @@ func (c *call) finish(answer []byte, err error) {
 
 // New returns the protocol's state for one node.
 func New(h host.Host, cfg Config) *Ask {
-	return &Ask{screens: map[host.Link]*Screen{}, host: h, cfg: cfg, routes: routes{found: map[string]route{}, toward: cfg.Toward}, passed: map[uint64]passage{}, silent: map[string]bool{},
+	return &Ask{screens: map[host.Link]*Screen{}, host: h, cfg: cfg, routes: routes{found: map[string]route{}, toward: cfg.Toward, quiet: h.Quiet}, passed: map[uint64]passage{}, silent: map[string]bool{},
 		outbox: outbox{shares: map[host.Link]share{}}}
 }
 
@@ -117,7 +132,7 @@ func (a *Ask) SetNeighbour(link host.Link, name string) {
 
 // SetLeaf notes a link to a leaf, which hears only of requests and searches for itself.
 func (a *Ask) SetLeaf(link host.Link, name string) {
-	a.routes.setNeighbour(neighbour{link, name, true})
+	a.routes.setNeighbour(neighbour{link: link, name: name, isLeaf: true})
 }
 
 // DropNeighbour is the opposite of either.
@@ -137,7 +152,7 @@ func (a *Ask) DropNeighbour(link host.Link) {
 func (a *Ask) Ask(depot string, request []byte, wait time.Duration, done func(answer []byte, err error)) {
 	c := &call{depot: depot, request: request, deadline: a.host.Now().Add(wait), done: done}
 	a.calls = append(a.calls, c)
-	if a.routes.isKnown(depot) {
+	if a.routes.isKnown(depot, a.host.Now()) {
 		a.send(c)
 	}
 }
@@ -145,6 +160,7 @@ func (a *Ask) Ask(depot string, request []byte, wait time.Duration, done func(an
 // send puts a call's request on its route, if there is one.
 func (a *Ask) send(c *call) {
 	now := a.host.Now()
+	c.dueAt = time.Time{}
 	if c.sentBy = a.routes.use(c.depot, now); c.sentBy == 0 {
 		return
 	}
@@ -161,7 +177,7 @@ func (a *Ask) search(c *call) {
 			other.searchedAt = now
 		}
 	}
-	if link := a.routes.direct(c.depot); link != 0 {
+	if link := a.routes.near(c.depot, now); link != 0 {
 		a.sendRequest(link, a.begin(c, true), c.depot, nil) // its reply queues behind an answer that is merely slow
 		return
 	}
@@ -169,7 +185,7 @@ func (a *Ask) search(c *call) {
 	a.flood(a.begin(c, true), c.depot, 0)
 }
 
-func (c *call) isLate(now time.Time) bool { return c.done != nil && now.Sub(c.sentAt) >= retryAfter }
+func (c *call) isLate(now time.Time) bool { return c.isToBeSent() && now.Sub(c.sentAt) >= retryAfter }
 
 // begin returns the id for a request or a search of this node's.
 func (a *Ask) begin(c *call, search bool) uint64 {
@@ -203,8 +219,12 @@ func (a *Ask) Tick() {
 		switch {
 		case !now.Before(c.deadline):
 			c.finish(nil, ErrNoAnswer)
+		case !c.dueAt.IsZero() && c.isToBeSent():
+			if !now.Before(c.dueAt) {
+				a.send(c)
+			}
 		case !c.isLate(now) || now.Sub(c.searchedAt) < retryAfter || len(a.routes.neighbours) == 0:
-		case a.routes.direct(c.depot) != 0 || a.searches.allow(now):
+		case a.routes.near(c.depot, now) != 0 || a.searches.allow(now):
 			a.search(c)
 		case now.Sub(c.sentAt) >= c.resendAfter:
 			a.send(c)
@@ -289,10 +309,14 @@ func (a *Ask) takeAnswer(link host.Link, id uint64, answer []byte) {
 	case p.call == nil:
 		a.sendAnswer(p.from, id, answer, p.pressing)
 	case !p.search:
-		p.call.finish(answer, nil)
+		p.call.take(answer)
 	default:
 		for _, c := range a.calls {
-			if c.depot == p.depot && c.done != nil && c.searchedAt.After(c.sentAt) {
+			switch {
+			case c.depot != p.depot || !c.isToBeSent() || !c.searchedAt.After(c.sentAt):
+			case c.isRefusal != nil && c.sentBy == link:
+				c.dueAt = a.host.Now().Add(answerGrace)
+			default:
 				a.send(c)
 			}
 		}

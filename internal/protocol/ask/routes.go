@@ -14,12 +14,15 @@ type routes struct {
 	neighbours []neighbour
 	found      map[string]route // for each depot that has answered through this node
 	toward     func(depot string) host.Link
+	quiet      func(host.Link) time.Duration
 }
 
 type neighbour struct {
 	link   host.Link
 	name   string
 	isLeaf bool
+	// askedAt is when the first request went this way, since anything came from there.
+	askedAt time.Time
 }
 
 type route struct {
@@ -44,21 +47,46 @@ func (r *routes) isNeighbour(link host.Link) bool {
 }
 
 // direct returns the newest link to a depot, or zero if it is no neighbour.
-func (r *routes) direct(depot string) host.Link {
+func (r *routes) direct(depot string) host.Link { return r.newest(depot).link }
+
+func (r *routes) newest(depot string) neighbour {
 	for _, n := range slices.Backward(r.neighbours) {
 		if n.name == depot {
-			return n.link
+			return n
 		}
+	}
+	return neighbour{}
+}
+
+// near is [routes.direct], but zero for a leaf that stays silent when it is asked. Its link outlasts its move to another upstream.
+func (r *routes) near(depot string, now time.Time) host.Link {
+	if n := r.newest(depot); !n.isLeaf || r.unanswered(n, now) < retryAfter {
+		return n.link
+	}
+	return 0
+}
+
+// unanswered is how long a neighbour has been silent since it was asked.
+func (r *routes) unanswered(n neighbour, now time.Time) time.Duration {
+	if since := now.Sub(n.askedAt); since <= r.quiet(n.link) {
+		return since
 	}
 	return 0
 }
 
 // isKnown reports that the way to a depot is more than a guess.
-func (r *routes) isKnown(depot string) bool { return r.direct(depot) != 0 || r.found[depot].link != 0 }
+func (r *routes) isKnown(depot string, now time.Time) bool {
+	return r.near(depot, now) != 0 || r.found[depot].link != 0
+}
 
 // use returns the link for a request that is about to be sent, or zero if there is none.
 func (r *routes) use(depot string, now time.Time) host.Link {
-	if link := r.direct(depot); link != 0 {
+	if link := r.near(depot, now); link != 0 {
+		for i, n := range r.neighbours {
+			if n.link == link && n.isLeaf && r.unanswered(n, now) == 0 {
+				r.neighbours[i].askedAt = now
+			}
+		}
 		return link
 	}
 	f, found := r.found[depot]

@@ -7,6 +7,8 @@ const (
 	// retryAfter is how long a request or a search goes unanswered before a new search
 	// starts. An answer that is merely slow still counts when it comes.
 	retryAfter = 3 * time.Second
+	// answerGrace lets the answer to a slow request come, though a search's reply has overtaken it. See [Ask.CallPast].
+	answerGrace = time.Second
 	// A node searches freely while it hears up to easySearches a second from others, averaged over searchMemory. For
 	// each more it leaves pausePerSearch between its own. So 600 nodes that all want to search make about 25 a second between them.
 	easySearches   = 5

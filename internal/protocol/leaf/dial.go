@@ -171,6 +171,11 @@ func (c *Client) hangUp() {
 // refused ends the link, for a reason that only an operator can mend.
 func (c *Client) refused(why api.Alarm) {
 	a := c.line.address
+	if c.line.heard && why.Code == api.AlarmUpstreamRefuses { // the upstream may have a newer certificate than this link
+		c.next = slices.Index(c.addresses, a)
+		c.hangUp()
+		return
+	}
 	if a.refusal != why {
 		c.log.Warn(why.Text)
 	}

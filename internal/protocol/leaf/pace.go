@@ -18,6 +18,19 @@ type spending struct {
 	// target is the latest epoch that the leaf has decided to pay for.
 	target  epoch.ID
 	hurried bool // see [Client.Hurry]
+	// overdrawnAt is zero unless the budget is set aside: see [Client.Overdraw].
+	overdrawnAt time.Time
+}
+
+// Overdraw lets the budget hold nothing back, until the leaf has all that its upstream has now.
+func (c *Client) Overdraw() { c.overdrawnAt = c.host.Now() }
+
+// roomBytes is what the leaf may yet fetch this month.
+func (c *Client) roomBytes() uint64 {
+	if !c.overdrawnAt.IsZero() {
+		return allowance.Unlimited
+	}
+	return uint64(c.allowance.LeftBytes())
 }
 
 func (c *Client) count(now time.Time) {
@@ -31,11 +44,18 @@ func (c *Client) count(now time.Time) {
 
 // wait is how long the budget holds back the next update or epoch.
 func (c *Client) wait(now time.Time) time.Duration {
+	if !c.overdrawnAt.IsZero() {
+		return 0
+	}
 	return max(c.allowance.Wait(), c.brokeUntil.Sub(now))
 }
 
 // paid follows each update.
 func (c *Client) paid(now time.Time, unaffordable bool) {
+	if c.updatedAt.After(c.overdrawnAt) {
+		c.overdrawnAt = time.Time{}
+	}
+	c.hurried = c.hurried || !c.overdrawnAt.IsZero()
 	if c.count(now); unaffordable {
 		c.brokeUntil = now.Add(brokeFor)
 	}
@@ -46,7 +66,7 @@ func (c *Client) paid(now time.Time, unaffordable bool) {
 }
 
 func (c *Client) setTerms(w *want, self Self, now time.Time) {
-	w.pace, w.wait, w.roomBytes = c.pace, c.wait(now), uint64(c.allowance.LeftBytes())
+	w.pace, w.wait, w.roomBytes = c.pace, c.wait(now), c.roomBytes()
 	l, since := c.line, c.updatedAt
 	if l.Current {
 		since = c.asOf
@@ -72,7 +92,7 @@ func (c *Client) Target() epoch.ID {
 			c.target = up.Epoch
 		}
 	}
-	if !joining && c.allowance.LeftBytes() == 0 || !c.node.Follows(c.target) {
+	if !joining && c.roomBytes() == 0 || !c.node.Follows(c.target) {
 		c.target = epoch.ID{}
 	}
 	return c.target

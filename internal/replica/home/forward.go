@@ -25,6 +25,8 @@ const (
 	askAgainAfter = 100 * time.Millisecond
 	// A node expects more requests for askerFor after it has forwarded one. See [Config.Hurry].
 	askerFor, hurryEvery = time.Hour, 500 * time.Millisecond
+	// doubtEvery spaces the updates that a leaf fetches, in case a zone whose home does not answer has moved.
+	doubtEvery = time.Minute
 	// maxBytes bounds a request and an answer, with room for what carries them.
 	maxBytes = ask.MaxBytes - 16
 )
@@ -53,7 +55,7 @@ func (h *Homes) serve(ctx context.Context, q request) (a Answer) {
 	case q.kind == askRead:
 		a.Doc, a.View, err = h.Read(ctx, q.subject)
 	case q.kind == askPermit:
-		h.lacked.Store(true) // a record is on its way
+		h.offered.Store(true)
 		if err = cmp.Or(h.Store.CheckWrite(zone.RecordKey(q.subject)), h.permit.readAgain()); err == nil {
 			a.Permit, err = h.permit.obtain(h.Store)
 		}
@@ -198,6 +200,10 @@ func (h *Homes) take(c *call, from string, a Answer) {
 
 // giveUp says that nothing has happened only if that is sure.
 func (h *Homes) giveUp(c *call, why *api.Error) {
+	if now := h.host.Now(); now.Sub(h.doubtedAt) >= doubtEvery {
+		h.doubtedAt = now
+		h.lacked.Store(true)
+	}
 	if c.inDoubt && c.kind == askWrite {
 		h.stats.unknown.Add(1)
 		why = api.Errorf(api.CodeOutcomeUnknown, "the write may have been granted; send it again with the same Idempotency-Key. %s", why.Detail)

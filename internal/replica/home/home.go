@@ -126,6 +126,8 @@ type Homes struct {
 	// wrote says that this node has written a record, and lapsing that it may have values to list.
 	wrote, lapsing atomic.Bool
 	lacked         atomic.Bool // see [Homes.HasLacked]
+	offered        atomic.Bool // see [Homes.WasOffered]
+	doubtedAt      time.Time   // see [doubtEvery]
 	stats          counters
 
 	// These belong to the loop.

@@ -118,3 +118,6 @@ func ZoneOf(encoded []byte) string {
 func Unavailable(why string) []byte {
 	return (&Answer{Problem: api.Errorf(api.CodeUnavailable, "%s", why)}).encode()
 }
+
+// IsRead reports whether a request only reads a document, which its answer carries.
+func IsRead(request []byte) bool { return len(request) > 0 && request[0] == askRead }

@@ -36,5 +36,8 @@ func ScreenAnswer(encoded []byte) []byte {
 // HasLacked reports, once, that a zone has waited for another writer's changes, or may be about to.
 func (h *Homes) HasLacked() bool { return h.lacked.Swap(false) }
 
+// WasOffered reports, once, that a zone is about to move here. It is shut everywhere until this node has its record.
+func (h *Homes) WasOffered() bool { return h.offered.Swap(false) }
+
 // Refilled says that any record may have changed.
 func (h *Homes) Refilled() { h.touch() }

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"cmp"
+	"encoding/json"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -98,4 +99,10 @@ type answer struct {
 	Version string     `json:"version,omitempty"`
 	// Lacks is for the verb of that name.
 	Lacks bool `json:"lacks,omitempty"`
+}
+
+// IsRefusal reports whether an answer says that one sending of a request has written nothing. A depot does not remember that, so another may yet write.
+func IsRefusal(encoded []byte) bool {
+	var a answer
+	return json.Unmarshal(encoded, &a) == nil && a.Problem != nil && (a.Problem.Status < 500 || a.Problem.Code == api.CodeUnavailable)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // An upstream has a partial leaf drop the changes that it lacks itself. That must not happen to a write which the leaf has acknowledged.
@@ -34,6 +36,8 @@ type pledge struct {
 
 type pledges struct {
 	list []pledge // until the leaf's epoch has them
+	// awaited are those of the pledged writes that have yet to show. The store shares the slice.
+	awaited []store.Awaited
 	// unsaved wait for the next save.
 	unsaved []func(error)
 	saving  bool
@@ -50,7 +54,12 @@ type pledges struct {
 func (f *Forwarder) loadPledges() {
 	body, err := vfs.Load(f.cfg.Disk, pledgesFile, pledgesVersion)
 	for r := wire.NewReader(string(body)); err == nil && r.Len() > 0; err = r.Err() {
-		f.list = append(f.list, pledge{clock.ReadDot(r), r.Texts()})
+		p, keys := pledge{clock.ReadDot(r), r.Texts()}, r.Texts()
+		if len(keys) == 0 {
+			f.list = append(f.list, p)
+		} else {
+			f.await(p.last, keys)
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		f.list = nil
@@ -85,6 +94,27 @@ func (f *Forwarder) pledge(changes []clock.Dot, holders []string, done func(erro
 	f.savePledges(done)
 }
 
+// await keeps the leaf's own writes off some keys, until a change shows.
+func (f *Forwarder) await(change clock.Dot, keys []string) {
+	a := store.Awaited{Change: change, Keys: map[string]bool{}}
+	for _, key := range keys {
+		a.Keys[key] = true
+	}
+	f.awaited = append(f.awaited, a)
+	f.cfg.Store.Await(f.awaited)
+}
+
+// endAwaited forgets the writes that show, or whose pledges have ended.
+func (f *Forwarder) endAwaited() {
+	isOver := func(a store.Awaited) bool {
+		return f.cfg.Store.Seq(a.Change.Writer) >= a.Change.Seq || !slices.ContainsFunc(f.list, func(p pledge) bool { return p.last.Writer == a.Change.Writer })
+	}
+	if slices.ContainsFunc(f.awaited, isOver) {
+		f.awaited = slices.DeleteFunc(slices.Clone(f.awaited), isOver)
+		f.cfg.Store.Await(f.awaited)
+	}
+}
+
 // savePledges lets all who come during one save share the next.
 func (f *Forwarder) savePledges(done ...func(error)) {
 	if f.unsaved = append(f.unsaved, done...); f.saving || len(f.unsaved) == 0 {
@@ -92,7 +122,10 @@ func (f *Forwarder) savePledges(done ...func(error)) {
 	}
 	var body []byte
 	for _, p := range f.list {
-		body = wire.AppendStrings(p.last.Append(body), p.holders)
+		body = wire.AppendStrings(wire.AppendStrings(p.last.Append(body), p.holders), nil)
+	}
+	for _, a := range f.awaited {
+		body = wire.AppendStrings(wire.AppendStrings(a.Change.Append(body), nil), slices.Sorted(maps.Keys(a.Keys)))
 	}
 	waiting := f.unsaved
 	f.unsaved, f.saving = nil, true
@@ -139,6 +172,7 @@ func (f *Forwarder) tendPledges() {
 	}); len(f.list) < before {
 		f.savePledges(func(error) {}) // after a failure, the next start finds the same again
 	}
+	f.endAwaited()
 	up, unbacked := f.cfg.Upstream(), f.unbacked()
 	if len(unbacked) == 0 {
 		f.lackedSince = time.Time{}

@@ -48,7 +48,7 @@ type Config struct {
 	// AwaitAt reports whether the upstream, which it is given by name, has some changes.
 	AwaitAt func(depot string, changes []clock.Dot, wait time.Duration, done func(bool))
 	Members func() []api.Member
-	// Ask sends a request to a depot's [Depot.Answer].
+	// Ask sends a request to a depot's [Depot.Answer]. It ends with an answer that [IsRefusal] only if every sending has had one.
 	Ask func(depot string, request []byte, wait time.Duration, done func(ask.Outcome))
 	// Hurry asks for an update at once.
 	Hurry func()
@@ -238,7 +238,7 @@ func (f *Forwarder) send(c *call, depot string) {
 		case a.Problem.Status < 500:
 			f.cfg.Hurry() // so that the client can read why
 			c.fail(a.Problem)
-		case a.Problem.Code == api.CodeUnavailable && !c.isRepeat && o.Unanswered == 0:
+		case a.Problem.Code == api.CodeUnavailable && !c.isRepeat:
 			c.fail(a.Problem)
 		default: // a write that a disk has refused may be in its log all the same
 			c.fail(Unknown(fmt.Sprintf("%s says: %s", depot, a.Problem.Detail)))
@@ -260,6 +260,7 @@ func (f *Forwarder) secure(c *call, depot string, a answer) {
 		if up := f.cfg.Upstream(); up != nil && up.Name == depot {
 			f.noteHeld(c.link, changes)
 		}
+		f.await(changes[0], c.Keys())
 		f.pledge(changes, append(holders, depot), func(err error) {
 			if err != nil {
 				c.fail(Unknown(depot + " has made it, but this leaf's disk has failed"))

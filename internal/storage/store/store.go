@@ -114,6 +114,7 @@ type Store struct {
 	names     view.Names
 	recent    view.Recent
 	oversized view.Oversized
+	awaited   atomic.Pointer[[]Awaited]
 	judge     view.Judge
 	written   valueTally
 	sifting   siftBounds
