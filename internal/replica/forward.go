@@ -51,6 +51,13 @@ func (r *Replica) PledgeGrant(change, home string, done func(error)) {
 	r.leaf.forwarder.PledgeGrant(change, home, done)
 }
 
+// keepShowing is [home.Config.Keep].
+func (r *Replica) keepShowing(changes []clock.Dot, depots []string) {
+	if r.holder != nil {
+		r.leaf.forwarder.Pledge(changes, depots, func(error) {}) // after a failure, the next save has it
+	}
+}
+
 // MayTakeUpdates implements [leaf.Node].
 func (l *leafing) MayTakeUpdates() bool { return l.forwarder == nil || l.forwarder.IsBacked() }
 

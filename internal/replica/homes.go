@@ -45,6 +45,7 @@ func (r *Replica) openHomes() (err error) {
 		Accepts:  handing{r}.Accepts,
 		Offer:    func(last clock.Dot) { r.relay.Offer(last) },
 		Hurry:    r.keepBypasses,
+		Keep:     r.keepShowing,
 		Ask: func(depot string, request []byte, wait time.Duration, done func(ask.Outcome)) {
 			if r.members.List().Find(depot).Format == epoch.Format8 { // its release would take this for another kind of request
 				r.host.GoUrgently(func(context.Context) {}, func() { done(ask.Outcome{}) })

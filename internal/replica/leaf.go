@@ -122,6 +122,9 @@ func (l *leafing) route(link host.Link, frame host.Frame) error {
 	case leaf.Owns(frame):
 		return l.Receive(link, frame.Body)
 	case up == nil || up.Link != link:
+		if frame.Topic == host.TopicCopies { // a request may come before the upstream's first word, and will come again
+			return nil
+		}
 	case frame.Topic == host.TopicRelay && handin.ForGiver(frame.Body):
 		return r.giver.Receive(link, frame.Body)
 	case frame.Topic == host.TopicRejoin:

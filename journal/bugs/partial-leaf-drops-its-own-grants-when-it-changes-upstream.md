@@ -1,6 +1,6 @@
 # A partial leaf that has taken a zone up stops being its home when it changes upstream, and answers a fresh 404 for a hold that it granted as final
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -23,6 +23,13 @@ the feed. After the next epoch the hold is a 404 that is not stale, quarantined 
 a new upstream has a partial leaf drop the changes that it lacks itself, here the zone's record and the earlier grants. replica/proxy/pledges.go
 prevents that for forwarded writes, but home/move.go, takeUp, pledges nothing.
 
+## The fix
+
+A partial leaf that takes a zone up pledges its record and the earlier grants. It goes on granting, and takes no updates from an upstream that lacks those, until they turn up or their depot is removed.
+
+The pledge is saved just after the record. A power cut between the two leaves none.
+
 ## The test
 
+`TestAPartialLeafStaysAHomeThoughItsNewUpstreamLacksTheMove` in `lab/leafsim`.
 `lab/bugs/testdata/partial-leaf-drops-its-own-grants-when-it-changes-upstream` stages it on real nodes.

@@ -1,6 +1,6 @@
 # While depots' clients keep asking for a ship's zone, the ship is slow to link again: it closes one new link after another for a "bad frame"
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -22,6 +22,11 @@ Expected: it is current within a second or two. Got: offline, and "closing a lin
 replica/upstream.go, feed, calls ask.SetLeaf at the hello, but the first pulse goes only at the next tick. A request that is routed in
 between comes first, and replica/leaf.go, route, takes any frame before a pulse for a fault.
 
+## The fix
+
+The leaf passes over a request that comes before the first pulse, and its asker sends it again after 3 s. That holds with an upstream of either release.
+
 ## The test
 
+`TestALeafLinksAtOnceWhileItsZoneIsAskedFor` in `lab/leafsim`.
 `lab/bugs/testdata/requests-for-a-ships-zone-break-its-new-links` stages it on real nodes.

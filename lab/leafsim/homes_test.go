@@ -288,3 +288,38 @@ func TestAReadAtHomeFetchesNoUpdate(t *testing.T) {
 		s.fatalf("the read got %v, and must not break the pace", err)
 	}
 }
+
+func TestAPartialLeafStaysAHomeThoughItsNewUpstreamLacksTheMove(t *testing.T) {
+	all := []string{"@home/a/"}
+	s, ship := withPartialShip(t, 0, all, all)
+	a := s.hubs[0]
+	a.openZone()
+	s.converge()
+	s.maroon()
+	a.moveZone("a", ship)
+	ship.expectClaim("@home/a/crane", "")
+	s.Isolate(a.Node)
+	ship.restart()
+	s.Run(3 * time.Minute)
+	ship.expectClaim("@home/a/crane", api.CodePreconditionFailed)
+	ship.expectClaim("@home/a/tug", "")
+	s.Heal()
+	s.converge()
+	a.expectClaim("@home/a/tug", api.CodePreconditionFailed)
+}
+
+func TestALeafLinksAtOnceWhileItsZoneIsAskedFor(t *testing.T) {
+	s, ship := withShip(t, 0)
+	ship.openZone()
+	s.converge()
+	ship.restart()
+	for range 2000 {
+		for _, d := range s.hubs {
+			d.r.Homes().ForwardRead(&home.Elsewhere{Zone: "ship", Home: "ship"}, "@home/ship/crane", 0, func(home.Answer) {})
+		}
+		s.Run(time.Millisecond)
+	}
+	if ship.status().State == api.StateOffline {
+		s.fatalf("the leaf has not linked in 2 s")
+	}
+}

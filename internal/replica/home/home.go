@@ -100,6 +100,8 @@ type Config struct {
 	Accepts func(epoch.ID) bool
 	// Offer has the relay pass on a writer's changes up to one, which the store has had by another way.
 	Offer func(clock.Dot)
+	// Keep has a partial leaf go on showing some depots' changes, whichever upstream it has.
+	Keep func(changes []clock.Dot, depots []string)
 	// Hurry lets requests overtake a fetch, if there is one. It is called twice a second while the node has to do with any zone, with its last result.
 	Hurry func(wasHurrying bool) bool
 	// Ask sends a request to another depot's [Homes.Answer]. The answer is empty if that depot's release has no homes.

@@ -5,9 +5,11 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
@@ -158,9 +160,29 @@ func replacing(last *zone.Record, next zone.Record) store.Act {
 	}}
 }
 
+// inheritance is the changes that some zones' next grants build on, and the depots that made those.
+type inheritance struct {
+	changes []clock.Dot
+	depots  []string
+}
+
+func (in *inheritance) add(v *view.View, z *zone.Record) error {
+	entries, failure := v.Entries(zone.RecordKey(z.Name))
+	changes := clock.Vector{}
+	maps.Copy(changes, z.After)
+	for i := range entries {
+		changes.Raise(entries[i].Dot())
+	}
+	for _, d := range slices.DeleteFunc(changes.Dots(), v.Committed) {
+		depot, err := v.NodeOf(d.Writer)
+		in.changes, in.depots, failure = append(in.changes, d), append(in.depots, depot), cmp.Or(failure, err)
+	}
+	return failure
+}
+
 // takeUp opens a zone that is moving to this disk.
-func (h *Homes) takeUp(ctx context.Context, z *zone.Record) error {
-	if err := h.checkNamed(z); err != nil {
+func (h *Homes) takeUp(ctx context.Context, z *zone.Record, inherited *inheritance) error {
+	if err := cmp.Or(h.checkNamed(z), h.read(func(v *view.View) error { return inherited.add(v, z) })); err != nil {
 		return err
 	}
 	next := *z

@@ -37,6 +37,7 @@ type findings struct {
 	// quarantined is the first few of the keys that have quarantine entries.
 	quarantined          []string
 	keys, allQuarantined int
+	inherited            inheritance
 }
 
 // touch says that a zone's record may have changed.
@@ -69,6 +70,9 @@ func (h *Homes) tendSurvey() {
 		if err != nil {
 			h.wrote.Store(true)
 		}
+		if in := found.inherited; len(in.changes) > 0 {
+			h.Keep(in.changes, in.depots)
+		}
 		s.findings = found
 		s.dueAt = h.host.Now().Add(max(leastSurveyPause, time.Duration(found.keys)*surveyPausePerKey))
 		if len(found.held) > 0 {
@@ -91,7 +95,7 @@ func (h *Homes) surveyAll(ctx context.Context, found *findings) error {
 		case z.Permit != h.permit.number(h.Store):
 			found.closed = append(found.closed, z.Name)
 		case z.Moving:
-			failure = cmp.Or(failure, h.takeUp(ctx, z))
+			failure = cmp.Or(failure, h.takeUp(ctx, z, &found.inherited))
 		default:
 			found.held = append(found.held, z.Name)
 			failure = cmp.Or(failure, h.surveyZone(ctx, z, found))

@@ -79,10 +79,11 @@ func (f *Forwarder) PledgeGrant(change, home string, done func(error)) {
 		holders = append(holders, up.Name)
 		f.noteHeld(up.Link, changes[:1]) // it has just sent it
 	}
-	f.pledge(changes[:1], holders, done)
+	f.Pledge(changes[:1], holders, done)
 }
 
-func (f *Forwarder) pledge(changes []clock.Dot, holders []string, done func(error)) {
+// Pledge calls done once the disk says that the leaf needs some changes, and which depots have them.
+func (f *Forwarder) Pledge(changes []clock.Dot, holders []string, done func(error)) {
 	holders = slices.Compact(slices.Sorted(slices.Values(holders)))
 	for _, d := range slices.DeleteFunc(slices.Clone(changes), f.cfg.Store.OwnChanges().Covers) {
 		if i := slices.IndexFunc(f.list, func(p pledge) bool { return p.last.Writer == d.Writer }); i < 0 {

@@ -261,7 +261,7 @@ func (f *Forwarder) secure(c *call, depot string, a answer) {
 			f.noteHeld(c.link, changes)
 		}
 		f.await(changes[0], c.Keys())
-		f.pledge(changes, append(holders, depot), func(err error) {
+		f.Pledge(changes, append(holders, depot), func(err error) {
 			if err != nil {
 				c.fail(Unknown(depot + " has made it, but this leaf's disk has failed"))
 			} else {
