@@ -1,6 +1,6 @@
 # At a cut-off depot, every 1,024th released lock stalls all writes to its busy totals for seconds, and for longer as the outage goes on
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -29,6 +29,11 @@ document, though the sift touched none of them. Each total is read again with it
 
 Seen in 2 of 2 runs, and not with --control. Making the bookings takes two to three minutes.
 
+## The fix
+
+The depot tells its cache which keys its own sift touches, and only those are read afresh. It keeps the keys of its last 16 sifts. Each look into the cache compares two numbers for each of those, which was not timed.
+
 ## The test
 
+`TestASiftOfSpentClaimsHasNoOtherDocumentReadAfresh` in `internal/storage/store`.
 `lab/bugs/testdata/spent-claims-stall-a-cut-off-depots-busy-totals` stages it on real nodes.

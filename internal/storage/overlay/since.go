@@ -48,6 +48,17 @@ func (v *View) Follows(m Moment) bool {
 // Extends is [View.Follows], and also requires that no sift has since taken entries away.
 func (v *View) Extends(m Moment) bool { return v.Follows(m) && v.sifts.lateCount == m.lateSifts }
 
+// HasSiftsOf reports that neither such a sift nor a swap lies between two moments.
+func (m Moment) HasSiftsOf(other Moment) bool {
+	return m.lateSifts == other.lateSifts && m.rank.swaps == other.rank.swaps
+}
+
+// PastSift is the moment for a key from which the next such sift takes nothing.
+func (m Moment) PastSift() Moment {
+	m.lateSifts++
+	return m
+}
+
 // Since returns what must be joined to a key's entries in a view that this one
 // [View.Extends] to give those in this one. It reads only the layers that are new.
 func (v *View) Since(m Moment, key string) ([]crdt.Entry, error) {

@@ -71,8 +71,9 @@ func (s *Store) SiftSpent(ctx context.Context, upto clock.Dot, list func([]Spent
 		return 0, err
 	}
 	var docs []Spent
+	f.keys = map[string]bool{}
 	for key, doc := range f.Docs() {
-		docs = append(docs, Spent{key, doc})
+		docs, f.keys[key] = append(docs, Spent{key, doc}), true
 	}
 	if len(docs) == 0 {
 		return 0, nil
@@ -89,6 +90,7 @@ type spentSift struct {
 	store *Store
 	began *view.View
 	sent  clock.Dot
+	keys  map[string]bool // of the documents that may be spent
 }
 
 // holdingWrites takes account of the writes so far, and makes a call before there is another.
@@ -136,7 +138,7 @@ func (f *spentSift) write(ctx context.Context) (count int, err error) {
 				spare(record)
 			}
 			count = len(txns)
-			return f.commit()
+			return s.recent.Sifting(now, f.keys, f.commit)
 		})
 	})
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -219,4 +220,30 @@ func TestASpentClaimThatComesAgainIsNotJudged(t *testing.T) {
 	b.send(b.away, b.home)
 	noError(t, b.home.Apply(again))
 	b.held()
+}
+
+func TestASiftOfSpentClaimsHasNoOtherDocumentReadAfresh(t *testing.T) {
+	b := newSpender(t, 1)
+	for i := range 2000 {
+		_, err := b.away.Write([]api.Edit{putIfFree(fmt.Sprint("booking/", i), `{}`), plainEdit(api.Increment, "total", `{"n":1}`)}, "")
+		noError(t, err)
+	}
+	for range 2 {
+		if b.book(b.away, "+a -a"); b.siftSpent("") == 0 {
+			t.Fatal("the claim was not spent")
+		}
+	}
+	v, err := b.away.View()
+	noError(t, err)
+	defer v.Close()
+	var before, cached, whole runtime.MemStats
+	runtime.ReadMemStats(&before)
+	doc, err := v.Get("total")
+	runtime.ReadMemStats(&cached)
+	_, wholeErr := v.Entries("total")
+	runtime.ReadMemStats(&whole)
+	noError(t, errors.Join(err, wholeErr))
+	if read, history := cached.TotalAlloc-before.TotalAlloc, whole.TotalAlloc-cached.TotalAlloc; string(doc.Doc) != `{"n":2000}` || read > history/2 {
+		t.Errorf("to read %s took %d bytes, and its whole history %d", doc.Doc, read, history)
+	}
 }

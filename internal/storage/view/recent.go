@@ -49,6 +49,7 @@ type Recent struct {
 	queue  []*place // in the order in which they face eviction
 	bytes  int
 	missed int
+	sifts  []knownSift
 	// loading has the keys that are being read afresh. Each channel is closed when that is over.
 	loading map[string]chan struct{}
 	// bulky lets one huge document be compacted at a time, which takes several times its size.
@@ -215,7 +216,7 @@ func (r *Recent) find(v *View, key string) (copied recentDoc, found bool) {
 		p.credit = maxAbridgedCredit
 	}
 	for _, doc := range p.forms() {
-		if doc != nil && v.Overlay.Extends(doc.at) {
+		if doc != nil && r.isExtendedBy(v, key, doc.at) {
 			return doc.copy(), true
 		}
 	}
