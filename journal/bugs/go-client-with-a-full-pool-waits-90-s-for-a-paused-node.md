@@ -1,0 +1,28 @@
+# A Go client whose connections are limited waits over 90 s for a paused node, where it should notice within 30 s
+
+**Status:** open
+
+**Rank:** 2, crash or hang
+
+**Exposed:** It takes a rare combination.
+
+**Found by:** a model testing the fixes to hung disks, ballots and erasure on real nodes. The kind and rank are model-labelled.
+
+## How it showed
+
+Takes: an ordinary fault; MaxConnsPerHost, and more callers than connections.
+Promise: G5, the client notices "a silent answer within 30 s".
+
+Sixteen callers share two connections, and the node is paused.
+Expected: each has its error after about 30 s, as before b23ba70e. Got: two every 20 s, and the rest when their own patience ends, after 97 s.
+
+With --control there is no limit. It needs the Go toolchain, and is run from the project's root.
+
+## The cause
+
+b23ba70e (client/probe.go). forProbes gives the probes a pool with the same limit, and isSilent stops its timer while a probe queues
+there. Each request has a probe of its own, and learns nothing from those that have already found the node silent.
+
+## The test
+
+`lab/bugs/testdata/go-client-with-a-full-pool-waits-90-s-for-a-paused-node` stages it on real nodes.
