@@ -199,7 +199,11 @@ func (c *Client) Receive(link host.Link, body []byte) error {
 	case banned:
 		c.node.Banned(f.entries)
 	case goodbye:
-		c.refused(f.alarm(l.Name))
+		if f.detail == errShutOut.Error() {
+			c.shutOut(f.alarm(l.Name))
+		} else {
+			c.refused(f.alarm(l.Name))
+		}
 	case pulse:
 		// A removal that the leaf has only been told of may have been lost with the disk that took it.
 		if !f.current && c.node.Self().Bans.Has(Removal(l.Name)) {

@@ -171,11 +171,6 @@ func (c *Client) hangUp() {
 // refused ends the link, for a reason that only an operator can mend.
 func (c *Client) refused(why api.Alarm) {
 	a := c.line.address
-	if c.line.heard && why.Code == api.AlarmUpstreamRefuses { // the upstream may have a newer certificate than this link
-		c.next = slices.Index(c.addresses, a)
-		c.hangUp()
-		return
-	}
 	if a.refusal != why {
 		c.log.Warn(why.Text)
 	}
@@ -183,6 +178,16 @@ func (c *Client) refused(why api.Alarm) {
 	c.hangUp()
 }
 
+// shutOut is [Client.refused] for an upstream that is. It may have a newer certificate than an older link, so only a new link's word stands.
+func (c *Client) shutOut(why api.Alarm) {
+	if !c.line.heard {
+		c.refused(why)
+		return
+	}
+	c.next = slices.Index(c.addresses, c.line.address)
+	c.hangUp()
+}
+
 func (c *Client) shun(l *line) {
-	c.refused(api.Alarmf(api.AlarmUpstreamRefuses, "%s cannot be this leaf's upstream: it has been removed from the swarm, or its certificate revoked", l.Name))
+	c.shutOut(api.Alarmf(api.AlarmUpstreamRefuses, "%s cannot be this leaf's upstream: it has been removed from the swarm, or its certificate revoked", l.Name))
 }
