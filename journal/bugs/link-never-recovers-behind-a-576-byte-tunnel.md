@@ -1,6 +1,6 @@
 # Behind a tunnel that drops packets of over 576 bytes, a depot stays offline for good: it never tries segments of 536
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -26,6 +26,14 @@ TLS handshake has packets of over 576 bytes, so on this path no new connection g
 
 Seen in 3 runs of 3. With --control the tunnel carries 800 bytes, which also needs both steps.
 
+## The fix
+
+A dial whose handshake has had no byte for 2 s begins a second, in segments of 536. If that is answered, and the first stays silent for 2 s more, new connections use 536.
+A timeout alone would not do as the sign: a paused peer looks the same, and would cost every new link 7% in headers for half an hour.
+
+The cost is half a handshake for each one that stalls.
+
 ## The test
 
+`TestDialsRecoverFromAPathThatDropsTheHandshake` and `TestAPeerThatAnswersNoHandshakeLeavesSegmentsLarge`, in `internal/daemon/transport`.
 `lab/bugs/testdata/link-never-recovers-behind-a-576-byte-tunnel` stages it on real nodes.

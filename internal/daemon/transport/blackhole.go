@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"context"
+	"crypto/tls"
 	"net"
 	"sync"
 	"time"
@@ -35,7 +37,7 @@ func (t *Transport) watchStalls() {
 		t.widenSegments(time.Now())
 		for _, s := range t.sockets(host.Live) {
 			switch {
-			case s.dialled == "" || s.RemoteAddr().(*net.TCPAddr).IP.IsLoopback():
+			case s.dialled == "" || !s.mayBeTunnelled():
 			case !s.isStalled():
 				s.stall.Store(nil)
 			case s.stall.Load() == nil:
@@ -50,6 +52,37 @@ func (t *Transport) watchStalls() {
 			}
 		}
 	}
+}
+
+func (s *socket) mayBeTunnelled() bool { return !s.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() }
+
+// watchHandshake is for a path so narrow that no link comes up, since the peer's certificate is dropped. A paused peer
+// is as silent as that. So the path is blamed only if the peer answers in the least segments, and still not on this socket.
+func (t *Transport) watchHandshake(ctx context.Context, s *socket, class host.Class, giveUp func()) {
+	stats, _ := s.kernelStats()
+	staysSilent := func() bool { return sleep(ctx, stallQuiet+stats.minRTT) && s.lastRead.Load() == nil }
+	if staysSilent() && t.answersInLeastSegments(ctx, s.dialled, class) && staysSilent() {
+		t.narrowTo(leastSegmentBytes, s.dialled)
+		giveUp()
+	}
+}
+
+// answersInLeastSegments begins a handshake, and hangs up as soon as the peer says anything.
+func (t *Transport) answersInLeastSegments(ctx context.Context, addr string, class host.Class) bool {
+	s, stream, err := t.connectWith(ctx, addr, host.Live, leastSegmentBytes)
+	if err != nil {
+		return false
+	}
+	_, _, _ = t.handshake(ctx, s, hangsUp{stream}, tls.Client, t.protocolsFor(class)) // it fails, and closes s
+	return s.lastRead.Load() != nil
+}
+
+// hangsUp is a stream that ends with the first bytes to come.
+type hangsUp struct{ net.Conn }
+
+func (h hangsUp) Read(b []byte) (int, error) {
+	_, _ = h.Conn.Read(b)
+	return 0, net.ErrClosed
 }
 
 // isStalled reports that a live link's heartbeats have stopped, in one direction or the other.
@@ -75,11 +108,15 @@ func (t *Transport) narrowSegments(s *socket) {
 	if s.segmentBytes != 0 && stall.age < stallsAtOnce { // the frame that killed the last link has killed this one too
 		bytes = leastSegmentBytes
 	}
+	t.narrowTo(bytes, s.dialled)
+}
+
+func (t *Transport) narrowTo(bytes int, addr string) {
 	g := &t.segments
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.bytes == 0 || bytes < g.bytes {
-		t.log.Info("a link died though its peer answers; the path may drop large packets, so new links will use smaller ones", "addr", s.dialled, "segment_bytes", bytes)
+		t.log.Info("a link died though its peer answers; the path may drop large packets, so new links will use smaller ones", "addr", addr, "segment_bytes", bytes)
 		t.setSegments(bytes)
 		g.until = time.Now().Add(smallSegmentsLast)
 	}

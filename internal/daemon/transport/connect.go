@@ -12,9 +12,13 @@ import (
 // connect opens a connection to a peer, through the proxy if there is one. The stream leads
 // to the peer, and the socket beneath it to the first hop.
 func (t *Transport) connect(ctx context.Context, addr string, class host.Class) (s *socket, stream net.Conn, err error) {
+	return t.connectWith(ctx, addr, class, t.segments.limit())
+}
+
+func (t *Transport) connectWith(ctx context.Context, addr string, class host.Class, segmentBytes int) (s *socket, stream net.Conn, err error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	hop := &firstHop{t: t, segmentBytes: t.segments.limit()}
+	hop := &firstHop{t: t, segmentBytes: segmentBytes}
 	// The mesh repeats a live dial that is not answered. The kernel need not go on repeating every one of those too.
 	if class == host.Live {
 		if t.patient.CompareAndSwap(false, true) {
@@ -27,7 +31,8 @@ func (t *Transport) connect(ctx context.Context, addr string, class host.Class) 
 		t.counters.add(class, hop.tries.close())
 		return nil, nil, err
 	}
-	hop.tries.close() // the socket counts for itself
+	hop.tries.close()              // the socket counts for itself
+	hop.socket.lastRead.Store(nil) // only a proxy has spoken so far
 	return hop.socket, stream, nil
 }
 

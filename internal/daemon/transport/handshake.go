@@ -35,7 +35,12 @@ func (t *Transport) dial(l *link, addr string, class host.Class) {
 			return
 		}
 	}
-	conn, peer, err := t.handshake(l.ctx, s, stream, tls.Client, t.protocolsFor(class))
+	greeting, end := context.WithCancel(l.ctx)
+	if l.class == host.Live && s.mayBeTunnelled() && s.segmentBytes != leastSegmentBytes {
+		t.tasks.Go(func() { t.watchHandshake(greeting, s, class, end) })
+	}
+	conn, peer, err := t.handshake(greeting, s, stream, tls.Client, t.protocolsFor(class))
+	end()
 	if err != nil {
 		t.refused(addr, err)
 		if isRefusal(err) { // each further try would cost a whole handshake

@@ -151,6 +151,41 @@ func TestLinksRecoverFromAPathThatDropsLargePackets(t *testing.T) {
 	}
 }
 
+func TestDialsRecoverFromAPathThatDropsTheHandshake(t *testing.T) {
+	p := onPath(t)
+	if p == nil {
+		return
+	}
+	p.maxBytes.Store(576)
+	a, b, addr := p.pair(t, Config{})
+	a.Dial(addr, host.Live)
+	eventually(t, "the least segments", func() bool { return a.segments.limit() == leastSegmentBytes })
+	expect(t, a, Down)
+	link := a.Dial(addr, host.Live)
+	expect(t, a, Up)
+	expect(t, b, Up)
+	a.Send(link, frame(3000))
+	a.Flush()
+	expect(t, b, Received)
+}
+
+func TestAPeerThatAnswersNoHandshakeLeavesSegmentsLarge(t *testing.T) {
+	if onPath(t) == nil {
+		return
+	}
+	paused, err := net.Listen("tcp", "10.9.0.1:7300")
+	check(t, err)
+	defer paused.Close()
+	a := start(t, newSwarm(t), "a", Config{})
+	a.Dial("10.9.0.2:7300", host.Live)
+	for a.counters.refused.Load() == 0 { // until the handshake's own timeout
+		time.Sleep(stallCheck)
+	}
+	if a.segments.limit() != 0 {
+		t.Error("the pause was taken for a path that drops large packets")
+	}
+}
+
 func TestAnOutageLeavesSegmentsLarge(t *testing.T) {
 	p := onPath(t)
 	if p == nil {
