@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
+	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
 // One depot whose link is thin, or whose disk is full or hung, holds up only itself.
@@ -36,6 +37,47 @@ func TestABacklogOnAThinUplinkHoldsUpNobodysEpoch(t *testing.T) {
 	thin.world.Run(5 * time.Second)
 	swarm[0].compactNow()
 	thin.world.AwaitThat("its own request is answered", 2*time.Minute, func() bool { return answered })
+}
+
+func TestABacklogThatTwoDepotsShareOnThinUplinksHoldsUpNobodysEpoch(t *testing.T) {
+	t.Parallel()
+	const uplink = 128_000 / 8
+	for proposer := range 2 {
+		swarm := newSwarmOf(t, 5)
+		site, world := swarm[3:], swarm[0].world
+		world.Split(site, swarm[:3])
+		site[0].putPhotos(16, 500_000)
+		site[1].await("it has the photos", func() bool { return site[1].store.Clock().Includes(site[0].store.Clock()) })
+		for _, d := range site {
+			d.node.Path.UplinkBytesPerSec = uplink
+		}
+		world.Heal()
+		world.Run(20 * time.Second)
+		site[proposer].Compact(func(epoch.ID, error) {})
+		world.Run(15 * time.Second)
+		swarm[0].compactNow()
+	}
+}
+
+func TestAnotherDepotsBacklogKeepsNoNewDiskShut(t *testing.T) {
+	t.Parallel()
+	for _, areNeighbours := range []bool{true, false} {
+		swarm, thin := newSwarmWithAThinUplink(t, 5, 256_000/8)
+		replaced := swarm[3]
+		thin.world.Isolate(thin.node)
+		thin.node.Kill()
+		thin.start()
+		thin.putPhotos(16, 500_000)
+		thin.world.Run(10 * time.Second)
+		if thin.world.Heal(); !areNeighbours {
+			thin.world.Split([]*depot{thin}, []*depot{replaced})
+		}
+		thin.world.Run(10 * time.Second)
+		replaced.node.Kill()
+		replaced.disk = memfs.New(2)
+		replaced.start()
+		thin.world.AwaitThat("the new disk serves", 20*time.Second, func() bool { return !replaced.catchup.TurnsClientsAway() })
+	}
 }
 
 func TestAFullDiskHoldsUpNoEpochInWhichValuesLapse(t *testing.T) {

@@ -1,6 +1,6 @@
 # A depot with a new disk, on a healthy link, refuses every client until a third depot's backlog has crossed a thin uplink
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -29,6 +29,13 @@ has come. Tracker.joinAlarm (join.go) has no case for this.
 
 Seen in 3 runs of 3. With --control the depot with the backlog does not restart.
 
+## The fix
+
+Whoever holds a writer's changes knows its depot. So a joining node, and each neighbour that it asks, now asks whose the nameless writers on offer are, and leaves out those of other depots. That is two new frames in protocol 11, sent only during a join.
+
+If the holder runs an older program, the node still waits, and raises `join_blocked`.
+
 ## The test
 
+`TestAnotherDepotsBacklogKeepsNoNewDiskShut`, in `internal/replica`, with the backlog one and two hops away.
 `lab/bugs/testdata/another-depots-backlog-keeps-a-new-disk-shut` stages it on real nodes.

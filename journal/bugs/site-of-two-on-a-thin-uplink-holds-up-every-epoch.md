@@ -1,6 +1,6 @@
 # A depot with a backlog on a thin uplink still stops the whole swarm's compaction, if a second depot shares its site
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -22,6 +22,15 @@ With --control the depot is alone at its site.
 cbb8a6de is incomplete. candidates.HasLeft (internal/replica/voting.go) is content once any one neighbour has the changes,
 though it is behind the same uplink. The owner then drafts a cut that every other voter waits for.
 
+## The fix
+
+An owner drafts only once half of the voters among its neighbours hold all that it held when it opened the ballot, whoever wrote it. The other depot of the site could stop the swarm just as well, with changes that were not its own.
+
+Neighbours are only a sample of the voters. So a depot with half of its voting neighbours behind its own uplink can still draft too soon. Asking a majority would cost every ballot a question to each depot.
+
+The cost: a draft waits for the neighbours' next report of their clocks. By the timers that is 0.1 s in a small swarm, and at 600 writers it is within the 3.2 s that a draft waits already. It was not timed.
+
 ## The test
 
+`TestABacklogThatTwoDepotsShareOnThinUplinksHoldsUpNobodysEpoch`, in `internal/replica`.
 `lab/bugs/testdata/site-of-two-on-a-thin-uplink-holds-up-every-epoch` stages it on real nodes.

@@ -57,7 +57,7 @@ const (
 type Store interface {
 	// Clock returns a copy of what the node holds.
 	Clock() clock.Vector
-	// HasLeft reports that none of these changes waits to leave this depot.
+	// HasLeft reports that none of these changes waits to leave this depot, or its site.
 	HasLeft(clock.Vector) bool
 	// CatchingUp reports that neighbours are bringing the node a backlog.
 	CatchingUp() bool

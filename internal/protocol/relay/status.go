@@ -130,6 +130,24 @@ func (r *Relay) Acked(dot clock.Dot) bool {
 	return w != nil && slices.ContainsFunc(w.subscriptions, func(s *subscription) bool { return s.has >= dot.Seq })
 }
 
+// Holders counts the neighbours on this epoch among some depots, and those of them that are known to hold all these changes.
+func (r *Relay) Holders(changes clock.Vector, among func(depot string) bool) (holders, of int) {
+	dots := changes.Beyond(r.cut).Dots()
+	for _, p := range r.peers {
+		if !r.inStep(p) || !among(p.depot) {
+			continue
+		}
+		lacks := func(d clock.Dot) bool {
+			w := r.byWriter[d.Writer]
+			return w == nil || w.on(p).has < d.Seq
+		}
+		if of++; !slices.ContainsFunc(dots, lacks) {
+			holders++
+		}
+	}
+	return holders, of
+}
+
 func (r *Relay) updateCaughtUp(now time.Time) {
 	if slices.ContainsFunc(r.peers, r.inStep) {
 		r.inStepAt = now

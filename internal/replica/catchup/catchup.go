@@ -2,7 +2,7 @@
 //
 // A [Tracker] is a state machine on the loop, in these parts:
 //
-//	join.go   the [Stage]: how far the node has come from an empty or old disk, with olddisk.go and origin.go
+//	join.go   the [Stage]: how far the node has come from an empty or old disk, with olddisk.go, origin.go and authors.go
 //	proof.go  the [proofState]: why it believes that it has missed nothing, with goals.go and frames.go
 //	lag.go    whether it is level with its neighbours, and if not, whose link is at fault, with wait.go
 //	state.go  the [Verdict] that follows from those, and from the [Facts]
@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
@@ -100,16 +101,18 @@ type Tracker struct {
 	manifest   *snapshot.Manifest // nil on an empty disk
 
 	entrance
-	origin Origin
-	proof  proof
-	lag    lag
-	state  string // the last [Verdict.State]
+	origin  Origin
+	proof   proof
+	lag     lag
+	hearsay hearsay
+	state   string // the last [Verdict.State]
 }
 
 // New returns the tracker of a node that has just started, and so has no proof.
 func New(h host.Host, cfg Config, s *store.Store, m *mesh.Mesh, r *relay.Relay) *Tracker {
 	t := &Tracker{cfg: cfg, host: h, store: s, mesh: m, relay: r, startedAt: h.Now(), lag: newLag(), neighbours: map[host.Link]bool{}}
 	t.proof.pursuits = map[host.Link]*pursuit{}
+	t.hearsay.depotOf = map[clock.WriterID]string{}
 	t.beginAtStart()
 	t.doubt()
 	return t
@@ -121,6 +124,7 @@ func (t *Tracker) Observe(f Facts) { t.facts = f }
 // SetEpoch moves to an epoch, whose voters have yet to testify.
 func (t *Tracker) SetEpoch(id epoch.ID, m *snapshot.Manifest) {
 	t.epoch, t.manifest = id, m
+	clear(t.hearsay.depotOf)
 	if m != nil {
 		t.proof.testimony = make([]testimony, len(m.Voters))
 	}

@@ -12,12 +12,14 @@ const (
 	kindQuestion = iota + 1
 	kindGoal
 	kindOwnWrites
+	kindWhose
+	kindAuthors
 )
 
 // maxAge bounds a time on the wire, in milliseconds, so that it can be added to another.
 const maxAge = 1 << 41
 
-// frame is a [question], a [goal] or [ownWrites].
+// frame is a [question], a [goal], [ownWrites], [whose] or [authors].
 type frame interface{ encode() []byte }
 
 // question asks for a goal, which repeats it.
@@ -36,6 +38,17 @@ type witness struct {
 
 // ownWrites is what a node knows of the changes of its neighbour's depot.
 type ownWrites clock.Vector
+
+// whose asks which depots some writers belong to, and authors answers.
+type (
+	whose   []clock.WriterID
+	authors []author
+)
+
+type author struct {
+	writer clock.WriterID
+	depot  string
+}
 
 func (q question) encode() []byte { return q.appendTo([]byte{kindQuestion}) }
 
@@ -80,6 +93,39 @@ func readGoal(r *wire.Reader) goal {
 
 func (o ownWrites) encode() []byte { return clock.Vector(o).Append([]byte{kindOwnWrites}) }
 
+func (ws whose) encode() []byte {
+	b := wire.AppendUvarint([]byte{kindWhose}, uint64(len(ws)))
+	for _, w := range ws {
+		b = wire.AppendUint64(b, uint64(w))
+	}
+	return b
+}
+
+func readWhose(r *wire.Reader) (ws whose) {
+	for range r.Count(8) {
+		ws = append(ws, clock.WriterID(r.Uint64()))
+	}
+	if len(ws) > maxAuthors {
+		r.Fail()
+	}
+	return ws
+}
+
+func (as authors) encode() []byte {
+	b := wire.AppendUvarint([]byte{kindAuthors}, uint64(len(as)))
+	for _, a := range as {
+		b = wire.AppendString(wire.AppendUint64(b, uint64(a.writer)), a.depot)
+	}
+	return b
+}
+
+func readAuthors(r *wire.Reader) (as authors) {
+	for range r.Count(8 + 1) {
+		as = append(as, author{clock.WriterID(r.Uint64()), r.Text()})
+	}
+	return as
+}
+
 func decode(body []byte) (m frame, err error) {
 	r := wire.NewReader(string(body))
 	switch r.Byte() {
@@ -89,6 +135,10 @@ func decode(body []byte) (m frame, err error) {
 		m = readGoal(r)
 	case kindOwnWrites:
 		m = ownWrites(clock.ReadVector(r))
+	case kindWhose:
+		m = readWhose(r)
+	case kindAuthors:
+		m = readAuthors(r)
 	default:
 		r.Fail()
 	}

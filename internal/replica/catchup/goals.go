@@ -35,7 +35,7 @@ type goal struct {
 	grade   grade
 	epoch   uint64       // the number of the neighbour's
 	changes clock.Vector // those beyond that epoch's cut
-	// offers is what its own neighbours have beyond that. Only a joining node is told.
+	// offers is what its own neighbours have beyond that, and may be the asker's depot's. Only a joining node is told.
 	offers clock.Vector
 	// witnesses, by seat, are those of the neighbour's [proof].
 	witnesses []witness
@@ -100,6 +100,10 @@ func (t *Tracker) Receive(link host.Link, depot string, body []byte) error {
 	case ownWrites:
 		t.shownOwn[link] = shown{depot, clock.Vector(m)}
 		t.checkOwnWrites()
+	case whose:
+		t.tellAuthors(link, m)
+	case authors:
+		t.hearAuthors(m)
 	}
 	return nil
 }
@@ -129,7 +133,8 @@ func (t *Tracker) answerGoal(link host.Link, depot string, q question) {
 	t.showOwnWrites(link, depot)
 	g := goal{question: q, grade: t.grade(), epoch: t.epoch.Number, changes: t.store.Clock().Beyond(t.manifest.Cut)}
 	if q.joining {
-		g.offers = t.relay.Offers()
+		g.offers = t.mayBeBy(depot, t.relay.Offers())
+		t.askForAuthors()
 	}
 	if g.grade < level {
 		g.witnesses = t.witnesses()
@@ -174,7 +179,7 @@ func (t *Tracker) reachGoals() {
 
 // mayLackOwn reports whether any goal has changes of this depot's that the node lacks.
 // The neighbour that it is level with may have few of them. A writer whose name has yet to
-// arrive may be this depot's.
+// arrive may be this depot's: see authors.go.
 func (t *Tracker) mayLackOwn() bool {
 	known := clock.Vector{}
 	for _, p := range t.proof.pursuits {
@@ -183,7 +188,5 @@ func (t *Tracker) mayLackOwn() bool {
 			known.Merge(p.goal.offers)
 		}
 	}
-	lacking := known.Beyond(t.store.Clock())
-	mayBeOwn := func(name string) bool { return name == "" || name == t.cfg.Self.Name }
-	return len(t.store.WrittenBy(lacking, mayBeOwn)) > 0
+	return len(t.mayBeBy(t.cfg.Self.Name, known.Beyond(t.store.Clock()))) > 0
 }

@@ -17,18 +17,24 @@ var (
 		witnesses: []witness{{whole, time.Second}, {}, {partial, 0}},
 	}
 	sampleOwnWrites = ownWrites{5: 4}
+	sampleWhose     = whose{8, 6}
+	sampleAuthors   = authors{{8, "oslo"}}
 )
 
 func TestGoldenFrames(t *testing.T) {
-	golden.Protocols(t, "join", func(_ *testing.T, file *golden.File, _ host.Version) {
+	golden.Protocols(t, "join", func(_ *testing.T, file *golden.File, version host.Version) {
 		file.Add("question", sampleQuestion.encode())
 		file.Add("goal", sampleGoal.encode())
 		file.Add("own writes", sampleOwnWrites.encode())
+		if version >= authorsSince {
+			file.Add("whose", sampleWhose.encode())
+			file.Add("authors", sampleAuthors.encode())
+		}
 	})
 }
 
 func FuzzJoinFrame(f *testing.F) {
-	for _, m := range []frame{sampleQuestion, sampleGoal, sampleOwnWrites} {
+	for _, m := range []frame{sampleQuestion, sampleGoal, sampleOwnWrites, sampleWhose, sampleAuthors} {
 		f.Add(m.encode())
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -98,6 +98,9 @@ func (t *Tracker) beginJoin() {
 // join returns the stage that the node has earned.
 func (t *Tracker) join() Stage {
 	t.checkOwnWrites()
+	if !t.stage.CaughtUp() {
+		t.askForAuthors()
+	}
 	switch t.stage {
 	case Joining:
 		return t.admission()
@@ -179,6 +182,10 @@ func (t *Tracker) joinAlarm() api.Alarm {
 	if t.stage == Joining && longEnough && t.manifest != nil && !t.InMajority() {
 		return api.Alarm{Code: api.AlarmJoinBlocked, Text: "this node has an empty or an old disk, and cannot hear a majority of the voters, so it cannot tell what it lacks. " +
 			"Bring them back; or, to serve stale answers meanwhile, restart it with --join-without-majority"}
+	}
+	if t.stage == Joining && longEnough && t.proof.metProved && t.mayLackOwn() {
+		return api.Alarm{Code: api.AlarmJoinBlocked, Text: "this node has an empty or an old disk, and waits for writes that have yet to leave another depot, and may be its own depot's. " +
+			"See to the link of the depot whose writes are late"}
 	}
 	return api.Alarm{}
 }
