@@ -119,7 +119,7 @@ func (c *Compact) rescueBackOff() time.Duration {
 
 // requestWantsBallot reports whether an operator's request calls for a new ballot.
 func (c *Compact) requestWantsBallot(now time.Time) bool {
-	if c.defersRequests(now) {
+	if c.defersRequests(now) || c.awaitsUplink() {
 		return false
 	}
 	if c.leading && c.node.Owns() && !c.seen.Drafted() {
