@@ -14,7 +14,7 @@ import (
 // NextVoters lists whom the next epoch should name.
 func (m *Members) NextVoters() []epoch.Voter {
 	list := m.Latest()
-	voters := list.NextVoters(m.manifest.Voters)
+	voters := m.withoutSilentNewcomers(list.NextVoters(m.manifest.Voters))
 	switch {
 	case len(voters) == 0:
 		return m.manifest.Voters // with none, no epoch could ever follow
@@ -23,6 +23,20 @@ func (m *Members) NextVoters() []epoch.Voter {
 		return compact.KeepSeats(m.manifest.Voters, voters)
 	}
 	return voters
+}
+
+// withoutSilentNewcomers leaves out those that have gone out of touch before they had a seat, since one would only raise the quorum.
+// A depot that has never been heard of may simply be too new for gossip.
+func (m *Members) withoutSilentNewcomers(voters []epoch.Voter) []epoch.Voter {
+	isNew := func(v epoch.Voter) bool { return epoch.Seat(m.manifest.Voters, v.Name) < 0 }
+	if !slices.ContainsFunc(voters, isNew) {
+		return voters
+	}
+	silent := map[string]bool{}
+	for _, p := range m.mesh.Presence() {
+		silent[p.Name] = !p.InTouch && !p.LastHeard.IsZero()
+	}
+	return slices.DeleteFunc(voters, func(v epoch.Voter) bool { return silent[v.Name] && isNew(v) })
 }
 
 // MaySeat reports that none of these is known to be leaving.
