@@ -86,12 +86,13 @@ func (o *server) startOfRun(s *subscription) clock.Seq {
 
 // afterRuns is where the runs that are held can take a neighbour. One that has yet to finish the last needs no part of it in the next.
 func (w *writerState) afterRuns(at clock.Seq) clock.Seq {
-	for _, u := range w.runs { // oldest first
-		if u.state == held && u.extends(at) {
-			at = u.to
+	for {
+		i := slices.IndexFunc(w.runs, func(u *run) bool { return u.state == held && u.extends(at) })
+		if i < 0 {
+			return at
 		}
+		at = w.runs[i].to
 	}
-	return at
 }
 
 // mustWait reports that no more own changes may be added to the batches in hand.

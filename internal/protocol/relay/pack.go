@@ -16,7 +16,7 @@ import (
 type packer struct {
 	waiting  []*subscription // longest first; it may list some that have stopped waiting
 	unpacked []scanned       // the last scan's runs that have yet to be packed
-	sequels  []*writerState  // that have one
+	sequels  []*writerState  // that have any
 	running  bool
 	stale    bool // the store was repaired under the running job
 	scanAt   time.Time
@@ -119,7 +119,7 @@ func (o *server) unreadBytes(now time.Time) (bytes int) {
 func (o *server) isAwaited(run crdt.Span) bool {
 	w := o.writer(run.Writer)
 	isOfShare := len(w.runs) == 0 && o.InStorm()
-	return w.sequel != 0 && w.sequel == run.From || slices.ContainsFunc(w.subscriptions, func(s *subscription) bool {
+	return slices.Contains(w.sequels, run.From) || slices.ContainsFunc(w.subscriptions, func(s *subscription) bool {
 		return s.state == packing && run.From <= s.cursor && s.cursor < run.To || isOfShare && o.mayOffer(s.peer) && o.position(s) == run.From
 	})
 }
@@ -152,33 +152,34 @@ func (o *server) wanted() (large []scanned, after []clock.Dot) {
 	}
 	o.host.Rand().Shuffle(len(after), func(i, j int) { after[i], after[j] = after[j], after[i] })
 	o.packer.sequels = slices.DeleteFunc(o.packer.sequels, func(w *writerState) bool {
-		isWanted, isDue := o.judgeSequel(w)
-		if !isWanted {
-			w.sequel = 0
-		} else if isDue && !seen[w] && !o.host.Now().Before(w.unsendable.retryAt) {
-			after = append(after, clock.Dot{Writer: w.id, Seq: w.sequel})
-		}
-		return !isWanted
+		w.sequels = slices.DeleteFunc(w.sequels, func(from clock.Seq) bool {
+			isWanted, isDue := o.judgeSequel(w, from)
+			if isWanted && isDue && !seen[w] && !o.host.Now().Before(w.unsendable.retryAt) {
+				after, seen[w] = append(after, clock.Dot{Writer: w.id, Seq: from}), true
+			}
+			return !isWanted
+		})
+		return len(w.sequels) == 0
 	})
 	return large, after
 }
 
 // judgeSequel decides whether to pack the next run of a long backlog before it is asked for.
 // Waiting to be asked would leave the links idle for a round trip and a scan after each run.
-func (o *server) judgeSequel(w *writerState) (isWanted, isDue bool) {
-	if w.sequel >= w.have || w.sequel <= o.cut[w.id] {
+func (o *server) judgeSequel(w *writerState, from clock.Seq) (isWanted, isDue bool) {
+	if from >= w.have || from <= o.cut[w.id] {
 		return false, false
 	}
 	var furthest clock.Seq
 	for _, s := range w.subscriptions {
-		if o.inStep(s.peer) && s.has <= w.sequel {
+		if o.inStep(s.peer) && s.has <= from {
 			isWanted = true
 			furthest = max(furthest, o.position(s))
 		}
 	}
 	aheadBytes, isTaken := 0, false
 	for _, u := range w.runs {
-		if u.state == held && u.from > furthest && u.from < w.sequel { // later ones were packed for another neighbour, and cannot be used yet
+		if u.state == held && u.from > furthest && u.from < from { // later ones were packed for another neighbour, and cannot be used yet
 			aheadBytes += max(u.size, sequelBytes/maxSequels)
 		}
 		isTaken = isTaken || u.extends(furthest) || u.to == furthest
@@ -197,7 +198,7 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 	held := map[clock.WriterID]holding{}
 	for _, d := range after {
 		w := o.byWriter[d.Writer]
-		held[w.id] = holding{have: w.have, tailFrom: w.tailFrom()}
+		held[w.id] = holding{have: w.have, tailFrom: o.streamsFrom(w, d.Seq)}
 	}
 	store, smallGap, encoding := o.store, o.cfg.SmallGap, o.encoding()
 	var made []packed
@@ -246,8 +247,20 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 	})
 }
 
-// holding is how much of a writer the store and the tail held when a scan began.
+// holding is how much of a writer the store held when a scan began, and the tail could stream.
 type holding struct{ have, tailFrom clock.Seq }
+
+// streamsFrom is where the tail could take over from runs that begin at some change. It may hold changes that it
+// will not stream. A neighbour that was left to it for those would have to ask for each run in turn.
+func (o *server) streamsFrom(w *writerState, at clock.Seq) clock.Seq {
+	if span, inTail := w.spanAfter(at); inTail && !o.fitsLive(w, span) {
+		return w.have
+	}
+	if o.hasBurst(w) {
+		return max(w.tailFrom(), o.burst.runsUpTo.Seq)
+	}
+	return w.tailFrom()
+}
 
 func scan(ctx context.Context, store Store, after []clock.Dot, held map[clock.WriterID]holding, smallGap clock.Seq) ([]scanned, error) {
 	spans, err := store.Runs(ctx, after)
@@ -266,15 +279,15 @@ func scan(ctx context.Context, store Store, after []clock.Dot, held map[clock.Wr
 }
 
 func (o *server) noteSequel(w *writerState, made packed) {
-	if made.name.from == w.sequel {
-		w.sequel = 0
-	}
+	w.sequels = slices.DeleteFunc(w.sequels, made.name.extends)
 	// A sequel that is held already has had its own packed, if that was wanted.
-	follows := func(u *run) bool { return u.state == held && u.from == made.name.to }
+	follows := func(u *run) bool { return u.state == held && u.suits(made.name.to) }
 	if !made.endedEarly || slices.ContainsFunc(w.runs, follows) {
 		return
 	}
-	w.sequel = made.name.to
+	if w.sequels = append(w.sequels, made.name.to); len(w.sequels) > max(1, len(o.peers)) {
+		w.sequels = w.sequels[1:]
+	}
 	if !slices.Contains(o.packer.sequels, w) {
 		o.packer.sequels = append(o.packer.sequels, w)
 	}

@@ -49,6 +49,25 @@ func TestRunsArePackedAheadThoughLaterOnesAreHeldForAnotherNeighbour(t *testing.
 	s.await(s.nodes, 30*time.Second)
 }
 
+func TestRunsArePackedAheadForEachOfTwoNeighboursThatAreFarApart(t *testing.T) {
+	const pieces = 60
+	s := newSwarm(t, 1, 3, simnet.GEO, sizes{})
+	source, near, far := s.nodes[0], s.nodes[1], s.nodes[2]
+	s.backlog(pieces, 500)
+	near.clock[source.writer] = pieces / 2 * pieceChanges
+	near.Reset()
+	source.jobTime = 300 * time.Millisecond
+	near.join(source)
+	far.join(source)
+	s.RunUntil(func() bool { return source.Stats().RunsPacked >= 5 }, time.Minute)
+	near.Pause() // so that neither asks again
+	far.Pause()
+	s.Run(25 * time.Second)
+	if packed := source.Stats().RunsPacked; packed != pieces {
+		t.Errorf("it packed %d runs of %d", packed, pieces)
+	}
+}
+
 func TestAFetchDoesNotWaitForOneThatIsFurtherBehind(t *testing.T) {
 	s := newSwarm(t, 1, 3, simnet.LEO, sizes{RunBytes: 1})
 	source, far, near := s.nodes[0], s.nodes[1], s.nodes[2]

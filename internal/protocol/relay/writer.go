@@ -27,8 +27,8 @@ type writerState struct {
 	// What can be served without a scan.
 	history
 	runs []*run // with those that are on offer, or on their way in
-	// sequel, unless it is zero, is where the last run packed here ended early.
-	sequel clock.Seq
+	// sequels are where runs that were packed here ended early, the longest waiting first. Neighbours that are far apart each have one.
+	sequels []clock.Seq
 	// A run that begins before spellUpTo is not abridged.
 	spellUpTo clock.Seq
 	// Runs that reached droppedUpTo were dropped when the node left the epoch droppedOn.

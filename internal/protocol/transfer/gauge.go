@@ -118,12 +118,18 @@ func (s *Set) ration(q *queued) Availability {
 	switch {
 	case isRepeat && now.Sub(s.firstSent[q.piece.Index]) < proveWithin:
 		return Later
-	case isRepeat && (s.givenOut > 0 || now.Sub(s.givenAt) < holdBackFor):
+	case isRepeat && (s.givenOut > 0 || now.Sub(s.givenAt) < holdBackFor) && !t.hasIdledSince(s.firstSent[q.piece.Index]):
 		return Lacking
 	case t.gauge.flyingBytes() >= t.MaxFlyingBytes():
 		return Later
 	}
 	return Ready
+}
+
+// hasIdledSince reports that the uplink has had time to deliver what left at that moment, and has little else to do.
+// If that has not arrived, it is its link that is slow, and the other neighbours should not wait to get it from there.
+func (t *Transfer) hasIdledSince(sent time.Time) bool {
+	return t.UplinkIsAmple() && t.host.Now().Sub(sent) > flyingTime && 2*t.gauge.flyingBytes() < t.MaxFlyingBytes()
 }
 
 func (g *gauge) flyingBytes() (bytes int) {
