@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // epochs is the node's way to the newest epoch. However the node came by that
@@ -23,6 +24,8 @@ type epochs struct {
 	// folding says that a candidate is being folded, which stopFold can end early.
 	folding  bool
 	stopFold context.CancelFunc
+	// lastFolding, unless it is nil, may still hold a view, in case the node must fold again.
+	lastFolding *store.Folding
 	// unreadable is an alarm, once an epoch has proved to be in a later release's format. No
 	// later epoch goes back to an older one, so the node stays where it is, and is stale.
 	unreadable string

@@ -102,8 +102,24 @@ func (a *absence) keepParent(snap *snapshot.Snapshot) {
 }
 
 // lingers also goes on for as long as the node holds its backlog back, if a swap to the parent would first judge a great many claims.
+// It ends when the candidate wants this node's vote, which it can cast only on the parent.
 func (r *Replica) lingers() bool {
+	if id := r.homecoming.Candidate(); r.homecoming.HoldsBack() && id != (epoch.ID{}) && r.holds(id) && (r.homecoming.VoteStalled() || r.tooFewStayed()) {
+		return false
+	}
 	return r.homecoming.Lingers() || r.homecoming.HoldsBack() && r.newest() != r.epoch && r.hasManyUndecided()
+}
+
+// tooFewStayed reports that half of the voters are known to be short of the parent, or to have gone silent since this node returned.
+// Those that it has yet to hear of do not count, since in a large swarm that is most.
+func (r *Replica) tooFewStayed() bool {
+	voters, unable := cmp.Or(r.absence.sighted, r.manifest).Voters, 0
+	for _, p := range r.mesh.Presence() {
+		if p.LastHeard.After(r.sync.aloneAt) && (!p.InTouch || p.EpochNumber < r.newest().Number) && epoch.Seat(voters, p.Name) >= 0 {
+			unable++
+		}
+	}
+	return 2*unable >= len(voters)
 }
 
 // skipsParent has a returner go straight to a homecoming's candidate, and reports whether the parent must wait.

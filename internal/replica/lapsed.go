@@ -30,16 +30,16 @@ func (r *Replica) openLapsed() (err error) {
 
 // foldKeeping returns the work of a fold, and what must follow it on the loop. That calls
 // done only once what has lapsed is safe, or else has the node fold again: see package lapsed.
-func (r *Replica) foldKeeping(parent epoch.ID, plan epoch.Plan, refold bool) (
+func (r *Replica) foldKeeping(f *store.Folding, refold bool) (
 	fold func(context.Context) (epoch.ID, error), ended func(id epoch.ID, took time.Duration, done func(refold bool)),
 ) {
 	if !r.keepsLists() {
-		fold = func(ctx context.Context) (epoch.ID, error) { return r.store.Fold(ctx, parent, plan) }
+		fold = func(ctx context.Context) (epoch.ID, error) { return f.Fold(ctx, nil) }
 		return fold, func(_ epoch.ID, _ time.Duration, done func(bool)) { done(false) }
 	}
-	spool := r.lapsed.Begin(parent.Number+1, refold)
+	spool := r.lapsed.Begin(f.Number(), refold)
 	fold = func(ctx context.Context) (epoch.ID, error) {
-		id, err := r.store.FoldKeeping(ctx, parent, plan, spool)
+		id, err := f.Fold(ctx, spool)
 		if err = spool.End(id, err); err != nil {
 			return epoch.ID{}, err
 		}

@@ -307,6 +307,9 @@ func (r *Replica) Close() error {
 	r.rejoin.Close()
 	r.homecoming.Close()
 	r.absence.keepParent(nil)
+	if f := r.epochs.lastFolding; f != nil {
+		f.Close()
+	}
 	_ = r.store.CloseTotals() // the next start has a new writer, which cannot. Left open, they only take room
 	r.clock.Close()
 	return r.closeStore()

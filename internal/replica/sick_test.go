@@ -94,6 +94,38 @@ func TestAFullDiskHoldsUpNoEpochInWhichValuesLapse(t *testing.T) {
 	}
 }
 
+// The others fold a second time in its place, by when the writes have pushed the cut out of their memtables.
+func TestACustodianThatCannotFoldHoldsUpNoBusySwarm(t *testing.T) {
+	t.Parallel()
+	var refolds uint64
+	for slow := range 3 {
+		swarm := newlyFounded(t, "a", "b", "c")
+		for _, d := range swarm {
+			d.custodians, d.overlay.MemtableChanges = 1, 16
+			d.start()
+		}
+		awaitCurrent(swarm...)
+		swarm[0].compactNow()
+		for _, d := range swarm {
+			must(t, d.putFor("hold/"+d.node.Name, `{"seal":1}`, "5s", false))
+		}
+		proposer, world := swarm[(slow+1)%3], swarm[0].world
+		world.Run(10 * time.Second)
+		swarm[slow].foldTakes = time.Hour
+		var write func()
+		write = func() {
+			proposer.increment("gate")
+			world.After(50*time.Millisecond, write)
+		}
+		write()
+		proposer.compactNow()
+		refolds += uint64(proposer.lapsed.Stats().Refolds)
+	}
+	if refolds == 0 {
+		t.Error("the slow depot was never the custodian")
+	}
+}
+
 func TestAHomecomingGoesOnWithoutALeaderWhoseJobsHang(t *testing.T) {
 	c := newComeback(t, 9, 3, nil).part(false)
 	c.healUntil(func(s homecoming.Stats) bool { return s.Shards > 0 })

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
@@ -58,6 +59,7 @@ type depot struct {
 	overlay               overlay.Options
 	superseded            []store.Superseded
 	homecomings           homecoming.Options
+	custodians            int
 }
 
 // core is a depot's host.
@@ -167,7 +169,7 @@ func (d *depot) start() {
 		Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{seed}, CompactEvery: d.compactEvery, UplinkBytesPerSec: d.uplink,
 		Clocks: d.clocks, JoinWithoutMajority: d.withoutMajority, NoVote: d.noVote, Homecoming: d.homecomings,
 		Origin: d.folder, SaveOrigin: saveOrigin, Follow: d.follow, Relay: relay.Config{TailBytes: d.tailBytes},
-		Transfer: transfer.Config{BlockBytes: d.blockBytes},
+		Transfer: transfer.Config{BlockBytes: d.blockBytes}, Lapsed: lapsed.Options{Custodians: d.custodians},
 	})
 	must(d.t, err)
 	d.node.Start(d.Replica)

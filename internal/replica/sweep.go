@@ -20,7 +20,10 @@ func (r *Replica) sweep() {
 	if moving := target.Number > 0 || r.newest() != current; !lacksRoom && (moving || rested < sweepEvery) {
 		return
 	}
-	needed := func(id epoch.ID) bool { return id == current || id == target || r.compact.Needs(id) }
+	needed := func(id epoch.ID) bool {
+		awaitsItsVote := id == r.absence.pursued && id.Number > current.Number && r.homecoming.HoldsBack() // of which it may not have heard yet
+		return id == current || id == target || r.compact.Needs(id) || awaitsItsVote
+	}
 	doomed := slices.DeleteFunc(slices.Clone(r.store.Shelf().Held()), needed)
 	c.sweeping = doomed
 	// A later snapshot that appears while this runs is not among the doomed, and is kept.

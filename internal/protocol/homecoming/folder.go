@@ -1,7 +1,6 @@
 package homecoming
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -28,6 +27,8 @@ type folder struct {
 	begun   paxos.ValueID // the last whose shards this node took up unasked
 	folds   []*fold
 	jobs    int
+	// brisk says that the last job's answers took less than a tick each.
+	brisk bool
 }
 
 type arrival struct {
@@ -133,7 +134,7 @@ func (f *fold) release() {
 
 func (f *folder) dropAll() {
 	folds := f.folds
-	f.folds = nil
+	f.folds, f.brisk = nil, false
 	for _, one := range folds {
 		one.fail(errOver)
 	}
@@ -153,6 +154,7 @@ func (h *Homecoming) tendFolds(now time.Time) {
 			}
 		}
 	}
+	var ready []*fold
 	for _, f := range slices.Clone(h.folder.folds) {
 		overdue := now.Sub(f.heardAt) > inputsWithin
 		switch {
@@ -169,10 +171,11 @@ func (h *Homecoming) tendFolds(now time.Time) {
 		case f.withheld != nil && !f.shard.Safe():
 		case f.withheld != nil:
 			f.release()
-		case len(f.questions) > 0 && !f.resource.busy && h.folder.jobs < max(1, h.cfg.Cores):
-			h.answer(f)
+		case len(f.questions) > 0 && !f.resource.busy:
+			ready = append(ready, f)
 		}
 	}
+	h.answerSome(ready)
 }
 
 // seek waits for the slices that are on their way, and borrows the rest. At least two of the shard's folders have each.
@@ -226,34 +229,4 @@ func unbundled(plan epoch.Plan, bundles []bundle.ID) clock.Vector {
 		}
 	}
 	return rest
-}
-
-func (h *Homecoming) answer(f *fold) {
-	q, began := f.questions[0], h.host.Now()
-	ctx, stop := context.WithCancel(context.Background())
-	wasFolded := f.shard.Folded()
-	f.questions, f.stop, f.resource.busy = f.questions[1:], stop, true
-	h.folder.jobs++
-	var answer []byte
-	var err error
-	h.host.GoUrgently(func(node context.Context) {
-		defer context.AfterFunc(node, stop)()
-		answer, err = f.shard.Answer(ctx, []byte(q.body))
-	}, func() {
-		stop()
-		f.resource.busy = false
-		h.folder.jobs--
-		f.withheld = func() { q.done(answer, f.err) }
-		if err = cmp.Or(f.err, err); err != nil {
-			f.fail(err)
-			return
-		}
-		if !wasFolded && f.shard.Folded() {
-			h.stats.Shards++
-			h.cfg.Log.Info("folded a shard", "epoch", f.resource.parent, "shard", f.number, "took", h.since(began), "waited", began.Sub(f.heardAt).Round(time.Millisecond))
-		}
-		if f.shard.Safe() {
-			f.release()
-		}
-	})
 }

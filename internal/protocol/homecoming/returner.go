@@ -85,6 +85,12 @@ func (h *Homecoming) Candidate() epoch.ID {
 	return epoch.ID{}
 }
 
+// VoteStalled reports that there is such a candidate, and that its leader has missed a pulse. It stops those when no voter is getting any nearer to accepting.
+func (h *Homecoming) VoteStalled() bool {
+	c := h.board.living(h.host.Now())
+	return c != nil && c.joined != epoch.ID{} && h.since(c.aliveAt) > 2*pulseEvery
+}
+
 func (h *Homecoming) tendReturn(now time.Time) {
 	r := &h.returner
 	longAway := now.Sub(h.inMajorityAt) > leastOutage

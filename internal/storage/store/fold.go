@@ -23,11 +23,44 @@ func (s *Store) Fold(ctx context.Context, parent epoch.ID, plan epoch.Plan) (epo
 
 // FoldKeeping is [Store.Fold] for a caller that keeps what lapses, unless lapses is nil.
 func (s *Store) FoldKeeping(ctx context.Context, parent epoch.ID, plan epoch.Plan, lapses Lapses) (epoch.ID, error) {
-	v, err := s.viewOn(parent)
-	if err != nil {
-		return epoch.ID{}, err
+	f := s.NewFolding(parent, plan)
+	defer f.Close()
+	return f.Fold(ctx, lapses)
+}
+
+// Folding can fold one plan more than once. It keeps the view of its first fold, since later writes may put the cut
+// out of the overlay's reach. It is for one goroutine at a time.
+type Folding struct {
+	store  *Store
+	parent epoch.ID
+	plan   epoch.Plan
+	view   *view.View
+}
+
+// NewFolding reads nothing yet. The caller must close the result.
+func (s *Store) NewFolding(parent epoch.ID, plan epoch.Plan) *Folding {
+	return &Folding{store: s, parent: parent, plan: plan}
+}
+
+// Number is that of the epoch that it folds.
+func (f *Folding) Number() uint64 { return f.parent.Number + 1 }
+
+// Close lets go of the view.
+func (f *Folding) Close() {
+	if f.view != nil {
+		f.view.Close()
+		f.view = nil
 	}
-	defer v.Close()
+}
+
+// Fold is [Store.FoldKeeping].
+func (f *Folding) Fold(ctx context.Context, lapses Lapses) (_ epoch.ID, err error) {
+	if f.view == nil {
+		if f.view, err = f.store.viewOn(f.parent); err != nil {
+			return epoch.ID{}, err
+		}
+	}
+	s, v, plan := f.store, f.view, f.plan
 	changes, err := s.changesToFold(ctx, v, plan, bundle.Keys{}, nil, nil)
 	if err != nil {
 		return epoch.ID{}, err

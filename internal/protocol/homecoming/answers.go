@@ -1,0 +1,81 @@
+package homecoming
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+)
+
+// A folder's core is idle from the end of one job to the start of the next, and most questions take far less time than that.
+// So while answers come briskly, a job takes up those of many shards. It ends after a tick's work, since the leader goes by answers to see headway.
+
+// task is a fold's next question, in a job.
+type task struct {
+	*fold
+	question
+	wasFolded, reached bool
+	answer             []byte
+	failure            error
+}
+
+// answerSome shares the folds that have a question among the free cores.
+func (h *Homecoming) answerSome(ready []*fold) {
+	for free := max(1, h.cfg.Cores) - h.folder.jobs; free > 0 && len(ready) > 0; free-- {
+		share := 1
+		if h.folder.brisk {
+			share = (len(ready) + free - 1) / free
+		}
+		h.answer(ready[:share])
+		ready = ready[share:]
+	}
+}
+
+func (h *Homecoming) answer(folds []*fold) {
+	began, tasks, contexts := h.host.Now(), make([]task, len(folds)), make([]context.Context, len(folds))
+	for i, f := range folds {
+		tasks[i] = task{fold: f, question: f.questions[0], wasFolded: f.shard.Folded()}
+		contexts[i], f.stop = context.WithCancel(context.Background())
+		f.questions, f.resource.busy = f.questions[1:], true
+	}
+	h.folder.jobs++
+	var brisk bool
+	h.host.GoUrgently(func(node context.Context) {
+		for i, start := 0, h.host.Now(); i < len(tasks) && (i == 0 || h.since(start) < host.TickEvery); i++ {
+			t, at := &tasks[i], h.host.Now()
+			unhook := context.AfterFunc(node, t.stop)
+			t.answer, t.failure = t.shard.Answer(contexts[i], []byte(t.body))
+			unhook()
+			t.reached, brisk = true, h.since(at) < host.TickEvery
+		}
+	}, func() {
+		h.folder.jobs--
+		h.folder.brisk = brisk
+		for _, t := range tasks {
+			h.endTask(t, began)
+		}
+	})
+}
+
+func (h *Homecoming) endTask(t task, began time.Time) {
+	f := t.fold
+	f.stop()
+	f.resource.busy = false
+	if !t.reached && f.err == nil {
+		f.questions = append([]question{t.question}, f.questions...)
+		return
+	}
+	f.withheld = func() { t.done(t.answer, f.err) }
+	if err := cmp.Or(f.err, t.failure); err != nil {
+		f.fail(err)
+		return
+	}
+	if !t.wasFolded && f.shard.Folded() {
+		h.stats.Shards++
+		h.cfg.Log.Info("folded a shard", "epoch", f.resource.parent, "shard", f.number, "took", h.since(began), "waited", began.Sub(f.heardAt).Round(time.Millisecond))
+	}
+	if f.shard.Safe() {
+		f.release()
+	}
+}
