@@ -1,6 +1,6 @@
 # A damaged depot can stay stale for over a minute while another is away, though it has all that its neighbours have
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, crash or hang
 
@@ -15,8 +15,17 @@ After a minute the three had equal clocks, and the other two were current, but i
 
 ## The cause
 
-It has not been traced, and no fix has been tried.
+It was not stuck: its last changes came in the minute's last second. It had dropped its overlay, and was fetching hundreds of small runs over a geostationary path.
+
+A source packs the next run of a long backlog before it is asked, but kept only one such *sequel* for each writer. Another neighbour, further on in the same backlog, took that over. The damaged depot then had to ask again, while its link stood idle.
+
+## The fix
+
+A writer now has a sequel for each chain of runs, up to one for each neighbour. Chains that meet become one.
+With that switched on at the moment that its faults end, the history passes, but narrowly: in 57 s. Most of that is the simulator's runs of 256 bytes, and two lost links, on a geostationary path.
+
+The cost: up to 4 MiB may be packed ahead for each such neighbour, within the same bound for the whole node. It was not timed.
 
 ## The test
 
-`lab/sim/testdata/open.txt` expects that history to fail. It needs a reproduction that does not depend on a seed.
+`TestRunsArePackedAheadForEachOfTwoNeighboursThatAreFarApart`, in `internal/protocol/relay`.

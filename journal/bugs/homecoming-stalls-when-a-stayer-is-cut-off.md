@@ -1,6 +1,6 @@
 # A homecoming stalls if its epoch comes to need the returning depots' votes
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -27,9 +27,19 @@ The swarm converged 41 s after the last heal, and all replicas agreed.
 
 ## The cause
 
-It has not been traced in the code. The logs suggest two waits: about 12 s before the returners swap to the parent epoch, where they can vote, and about 30 s more before the rival ballot takes up the candidate.
+A returner does not swap to the parent while a call is alive, and can vote only there. The call died only 10 s after the leader had seen the vote stall.
+
+The second wait fits two more mistakes. After its swap, a returner could delete the candidate before it had heard of the vote. It then waited 30 s for runs to bring it the cut, and kept rescuers off, though it was refusing all runs.
+
+## The fix
+
+A returner that holds the candidate swaps to the parent, and so votes, once half of the voters are known to be behind or silent, or the leader has missed a pulse.
+The missed pulse alone was tried first, and took 10.05 s. With both, the story commits in 6.2 s, where it had come to take 17.
+
+While it holds its backlog back, a returner also keeps the candidate on its disk, and does not wait for runs to bring it a cut. Those two rest on reading the code: no story shows the second wait.
+
+The cost: if the leader's pulses are late, a returner swaps for nothing, and its neighbours are stale until the commit.
 
 ## The test
 
-`lab/bugs/testdata/homecoming-stalls-when-a-stayer-is-cut-off` plays one simulated return twice, with shards of the real size, and is expected to fail.
-The epoch commits 1.7 s after its shards are joined, or 14.5 s after if a stayer is cut off then. It has no rival ballot, so it shows only the first wait.
+`TestReturnersVoteOnceTheirHomecomingHasLostAStayer`, in `lab/sim`.

@@ -1,6 +1,6 @@
 # A homecoming of many small shards, on few and slow depots, can outlast the minute
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -18,13 +18,15 @@ In history 6217 one of 34 shards took 51 s, and committed under 2 s before the m
 
 ## The cause
 
-A folder answers one question in each job, and a shard gets several: a survey, its fold, and those of its seams. With five folders or fewer, each has every shard.
-[The rule for calling one](../../internal/protocol/homecoming/worth.go) counts rows and round trips, and not these jobs.
+A folder answered one question in each job, and its core was idle between jobs. A shard gets several: a survey, its fold, and those of its seams. With five folders or fewer, each has every shard.
 
-## What is left to try
+## The fix
 
-A folder could answer all its cheap questions in one job. That must not delay a large shard's first answer, by which the leader knows that the folds are getting on.
+While its answers take less than a tick each, a folder takes up the questions of many shards in one job, and ends that after a tick's work. A slow answer puts it back to one a job.
+The return that took over 60 s takes 13.5, and 10.5 in one shard. Histories 110, 7584 and 8092 at `66b71402` pass, with this change and [that to sequels](damaged-depot-stays-stale-while-another-is-away.md) switched on at the moment that their faults end.
+
+The cost: quick answers may wait for one slow one that shares their job.
 
 ## The test
 
-`lab/bugs/testdata/many-small-shards-outlast-the-minute` plays one return twice, and is expected to fail. With the real size of shards it takes 11 s, and with five rows to a shard over 60.
+`TestManySmallShardsAreFoldedWithinTheMinute`, in `lab/sim`.

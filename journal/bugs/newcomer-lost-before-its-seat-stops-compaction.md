@@ -22,7 +22,7 @@ A proposal that seated the newcomer had been accepted before it was destroyed, a
 With one voter of three silent, a fourth seat only does harm: any three of the four include two of the three. So a lone newcomer now gets no seat while just a bare majority of the voters answers the ballot. It gets one when another voter returns, or the silent one is removed, or a second newcomer comes.
 This had been turned down in a wider form, which let a founder seat nobody, and gave no vote to a replacement for a lost voter. The narrow form withholds only a seat that could never be of use.
 
-A newcomer that is [removed before the voters have cleared its seat](lagging-proposer-seats-a-removed-newcomer.md) gets none either, nor one that has been [missed for a minute](lost-newcomers-keep-a-majority-stale.md). That [one which has been silent for less still does](silent-newcomer-gets-a-seat.md) is no part of this limit.
+A newcomer that is [removed before the voters have cleared its seat](lagging-proposer-seats-a-removed-newcomer.md) gets none either, nor one that has been [missed for a minute](lost-newcomers-keep-a-majority-stale.md). Nor does [one that has gone out of touch](silent-newcomer-gets-a-seat.md).
 
 ## Why the rest is a limit
 

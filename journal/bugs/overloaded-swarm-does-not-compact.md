@@ -1,6 +1,6 @@
 # A swarm whose disks all fall behind can go minutes without an epoch
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -14,9 +14,15 @@ Three depots with no injected fault were asked for an epoch, and had none two mi
 
 ## The cause
 
-It has not been traced in the code. In each of the last two ballots, the depot that had folded a candidate began again, since no depot had kept all that lapses.
-By then it could not, because the cut fell among joined changes. In the last, neither could the other two. Whether it ends once the load does was not tried.
+A depot that is no custodian folds a second time, as one, if no custodian has borne witness within five seconds and four times its own fold.
+It took a new view for that. Under load, the memtables that could part the changes at the cut had gone by then. So a sound fold was thrown away, in ballot after ballot.
+
+## The fix
+
+A fold keeps its view until it has borne witness, and folds again from that (`store.Folding`).
+
+The cost is the memtables and files of that view, for as long as the wait. While the vote is alive it pins most of those anyway. It was not measured.
 
 ## The test
 
-Seed 1 of `TestHistoriesInAStar` shows the same steps at `889feeb3`, and `lab/sim/testdata/open.txt` expects it to fail. It needs a reproduction that does not depend on a seed.
+`TestACustodianThatCannotFoldHoldsUpNoBusySwarm`, in `internal/replica`.

@@ -1,6 +1,6 @@
 # A newcomer that has already gone silent gets a seat, so that one more lost voter stops compaction
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, crash or hang
 
@@ -16,10 +16,11 @@ Three voters had a newcomer, which was destroyed. The ballot that opened 40 s la
 
 The limit is a newcomer that is lost after its last message before the commit. This one had been silent for far longer than it takes to notice, so the proposer could tell.
 
-## What would fix it
+## The fix
 
-Seat only those newcomers that are in touch when the proposal is drafted. The others get their votes from the first epoch after they return, as those that a stale majority has gone on without already do.
+A proposer leaves out the newcomers that it has heard from, or of by gossip, and that are now out of touch. They get their votes from the first epoch after they return.
+One of which it has never had word is still seated, since in a large swarm a listing outruns the gossip.
 
 ## The test
 
-`lab/bugs/testdata/silent-newcomer-gets-a-seat` is expected to fail.
+`TestANewcomerThatHasBeenSilentGetsNoSeat`, in `internal/replica`.
