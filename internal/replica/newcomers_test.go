@@ -148,3 +148,26 @@ func TestANewcomerThatHasBeenSilentGetsNoSeat(t *testing.T) {
 		t.Errorf("the voters are %v, and two of the three that could ever vote cannot compact: %v", a.members.VoterNames(), err)
 	}
 }
+
+func TestAProposerThatHasRestartedSeatsNoSilentNewcomerEither(t *testing.T) {
+	s := votersAndNewcomers(t, 3, "a", "b", "c", "d")
+	a, voters, newcomer := s[0], s[:3], s[3]
+	newcomer.node.Crash()
+	for _, d := range voters {
+		d.node.Kill()
+	}
+	for _, d := range voters {
+		d.start()
+	}
+	a.world.Run(40 * time.Second)
+	must(t, a.tryToCompact())
+	if len(a.manifest.Voters) != len(voters) {
+		t.Errorf("the voters are %v", a.members.VoterNames())
+	}
+	newcomer.start()
+	awaitCurrent(s...)
+	must(t, a.tryToCompact())
+	if len(a.manifest.Voters) != len(s) {
+		t.Errorf("after its return, the voters are %v", a.members.VoterNames())
+	}
+}

@@ -18,9 +18,9 @@ The limit is a newcomer that is lost after its last message before the commit. T
 
 ## The fix
 
-A proposer leaves out the newcomers that it has heard from, or of by gossip, and that are now out of touch. They get their votes from the first epoch after they return.
-One of which it has never had word is still seated, since in a large swarm a listing outruns the gossip.
+A proposer leaves out the newcomers that are out of touch. They get their votes from the first epoch after they return.
+One of which it has never had word is seated only while gossip has yet to have time to bring any, since in a large swarm a listing outruns that.
 
 ## The test
 
-`TestANewcomerThatHasBeenSilentGetsNoSeat`, in `internal/replica`.
+`TestANewcomerThatHasBeenSilentGetsNoSeat` and `TestAProposerThatHasRestartedSeatsNoSilentNewcomerEither`, in `internal/replica`.

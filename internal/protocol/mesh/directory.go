@@ -30,6 +30,7 @@ type depot struct {
 	member, removed bool
 	wasHub          bool
 	rosterAddr      string
+	listedAt        time.Time // when this node first saw it as a member
 
 	links            int       // how many neighbours have its name
 	lost             time.Time // when it last vanished as a neighbour
@@ -153,6 +154,11 @@ func (m *Mesh) present(now time.Time, match func(*depot) bool) []*depot {
 // SetMembers gives the whole roster. Links that it no longer allows are closed.
 func (m *Mesh) SetMembers(members []Member) {
 	m.directory.setMembers(members)
+	for _, d := range m.directory.members {
+		if d.listedAt.IsZero() {
+			d.listedAt = m.host.Now()
+		}
+	}
 	m.dropIf(func(l *link) bool { return l.stage != dialling && !m.credentialStands(l.peer) })
 	s := m.announced
 	s.roster = fingerprint(m.directory.members, func(d *depot) string { return d.name })

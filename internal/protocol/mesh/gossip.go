@@ -19,6 +19,8 @@ type Presence struct {
 	Neighbour   bool
 	// InTouch says that the word is no older than gossip can explain.
 	InTouch bool
+	// Awaited says that there has been no word of a member, and that gossip has yet to have time to bring any.
+	Awaited bool
 	// Reachable says that the node is a hub.
 	Reachable bool
 	// Version is the newest of the peer protocol that the node speaks; zero if never heard.
@@ -47,6 +49,7 @@ func (m *Mesh) Presence() []Presence {
 			LastHeard:   d.heard,
 			Neighbour:   d.links > 0,
 			InTouch:     d.present(now, horizon),
+			Awaited:     d.heard.IsZero() && now.Sub(d.listedAt) < horizon,
 			Reachable:   d.isHub(),
 			Version:     d.version,
 			Alarms:      d.knownAlarms(horizon),

@@ -26,7 +26,6 @@ func (m *Members) NextVoters() []epoch.Voter {
 }
 
 // withoutSilentNewcomers leaves out those that have gone out of touch before they had a seat, since one would only raise the quorum.
-// A depot that has never been heard of may simply be too new for gossip.
 func (m *Members) withoutSilentNewcomers(voters []epoch.Voter) []epoch.Voter {
 	isNew := func(v epoch.Voter) bool { return epoch.Seat(m.manifest.Voters, v.Name) < 0 }
 	if !slices.ContainsFunc(voters, isNew) {
@@ -34,7 +33,7 @@ func (m *Members) withoutSilentNewcomers(voters []epoch.Voter) []epoch.Voter {
 	}
 	silent := map[string]bool{}
 	for _, p := range m.mesh.Presence() {
-		silent[p.Name] = !p.InTouch && !p.LastHeard.IsZero()
+		silent[p.Name] = !p.InTouch && !p.Awaited
 	}
 	return slices.DeleteFunc(voters, func(v epoch.Voter) bool { return silent[v.Name] && isNew(v) })
 }
