@@ -119,7 +119,7 @@ func TestACustodianThatCannotFoldHoldsUpNoBusySwarm(t *testing.T) {
 		}
 		write()
 		proposer.compactNow()
-		refolds += uint64(proposer.lapsed.Stats().Refolds)
+		refolds += proposer.lapsed.Stats().Refolds
 	}
 	if refolds == 0 {
 		t.Error("the slow depot was never the custodian")

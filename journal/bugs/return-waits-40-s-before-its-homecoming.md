@@ -1,10 +1,10 @@
-# A small swarm can wait over 40 s after its links heal before it offers its backlogs, and so miss the minute
+# A depot that fetches a backlog in many small runs takes all from one neighbour, and so can miss the minute
 
 **Status:** open
 
 **Rank:** 3, crash or hang
 
-**Exposed:** It has shown in one simulated history, of four depots. The history ends before its audit.
+**Exposed:** It has shown in one simulated history, of four depots, with runs of a few changes each. A real run has up to 32 MiB. The history ends before its audit.
 
 **Found by:** history 4540 at `889feeb3`. The kind and rank are model-labelled.
 
@@ -15,8 +15,17 @@ All four then offered their backlogs, and the homecoming had not committed when 
 
 ## The cause
 
-It has not been traced, and no fix has been tried.
+One of the two voters had a new disk, so nobody had a majority until that had joined. It spent those 42 s fetching runs of two to five changes.
+A depot stays with the neighbour that gave it its last run. That one packed 143 runs in that time, one in each job of about 0.3 s. The two others packed one between them.
+
+The new majority then called a homecoming, since the simulator calls one for any number of rows. That parked the last runs, which had already come.
+
+## What was tried
+
+[A sequel for each neighbour](damaged-depot-stays-stale-while-another-is-away.md) and [many answers in a job](many-small-shards-outlast-the-minute.md), switched on as its faults end, leave the history failing.
+
+Left to try: ask an idle neighbour for other writers' runs, or pack several small runs in one job. The first changes how a large return shares its runs, so it needs that benchmark.
 
 ## The test
 
-`lab/sim/testdata/open.txt` expects that history to fail. It needs a reproduction that does not depend on a seed.
+`lab/bugs/testdata/return-waits-40-s-before-its-homecoming` has three neighbours with the same 240 small runs, and is expected to fail.

@@ -4,7 +4,7 @@
 
 **Rank:** 2, crash or hang
 
-**Exposed:** A swarm on geostationary links, in which one depot's link is too thin for large documents that are being written. Other depots may then get those at a few kilobytes a second. They say so: they are stale, with a true lag. Nothing is lost.
+**Exposed:** A swarm on geostationary links, in which one depot's link is too thin for large documents that are being written. After a burst of those, another depot may be stale for over 10 s, with a true lag. Nothing is lost.
 
 **Found by:** a developer, in the simulator's histories with a thin link.
 
@@ -17,8 +17,19 @@ A later sample was worse. It showed in at least 7 of 30 histories, and in two th
 
 ## The cause
 
-Not proved. The writer seems to take its slow neighbour for a sign that its own uplink is thin, and to ration runs to all (`relay/burst.go`).
+There were four. Three are fixed, and each of those has a test in `internal/protocol`.
+
+| Cause | Test |
+|---|---|
+| No run was packed ahead where the tail held the next changes, even if it would not stream them. So each short run had to be asked for | `TestRunsArePackedAheadThoughTheTailHasChangesThatAreTooLargeToStream` |
+| Held runs were taken to be in order. If they were not, one was packed again and again, and never reached the neighbour that waited | `TestHeldRunsCountInWhateverOrderTheyWerePacked` |
+| A writer repeated no piece while a first copy was on its way, even down a thin link with its own uplink idle. It now does after 4 s | `TestAPieceThatCrawlsToOneNeighbourIsRepeatedForAnother` |
+
+With those, every backlog crossed in 120 histories. In two, a healthy depot was still stale for over 10 s after a burst.
+The writer takes 10 s or more to learn that its uplink is wide. In one of the two, the last piece then went to the thin link first, which cost those 4 s and some round trips.
+
+Left to try: do not count a piece as given out when it goes to a link that has shown itself slow.
 
 ## The test
 
-`lab/bugs/testdata/thin-link-slows-a-geostationary-swarm`, which is expected to fail.
+`lab/bugs/testdata/thin-link-slows-a-geostationary-swarm` plays histories until one fails, and is expected to fail. It used to stop at the first 30, which now pass.

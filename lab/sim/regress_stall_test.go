@@ -18,19 +18,7 @@ func TestReturnersVoteOnceTheirHomecomingHasLostAStayer(t *testing.T) {
 		r := play(5, nil, func(s *swarm) {
 			s.path, s.compactEvery = simnet.LEO, 0
 			s.homecomings = homecoming.Options{LeastRows: 100, ShardRows: 1_000_000}
-			s.found(5)
-			s.form()
-			s.await("the swarm did not form", s.converged)
-			away := s.depots[3:]
-			for _, d := range away {
-				s.partitionFor(time.Minute, d)
-			}
-			s.world.Run(10 * time.Second)
-			s.mustCompact(s.depots[0])
-			for i := range 200 {
-				away[i/100].mustSend(&request{edits: []api.Edit{{Op: api.Put, Key: fmt.Sprint(contested, i), Doc: []byte(`{"a":"held"}`), IfAbsent: true}}})
-				s.world.Run(100 * time.Millisecond)
-			}
+			s.partTwoOfFive()
 			s.faults.ambushes = map[string]func(*depot){
 				"joined a homecoming's shards": func(leader *depot) {
 					joined = s.now()
@@ -66,20 +54,7 @@ func TestManySmallShardsAreFoldedWithinTheMinute(t *testing.T) {
 			s.world = simnet.NewWorld(5, simnet.Config{TickEvery: 100 * time.Millisecond, JobTime: 300 * time.Millisecond})
 			s.path, s.compactEvery, s.commonNotices = simnet.LEO, 0, 1
 			s.homecomings = homecoming.Options{LeastRows: 100, ShardRows: shardRows}
-			s.found(5)
-			s.form()
-			s.await("the swarm did not form", s.converged)
-			away := s.depots[3:]
-			healed := s.now() + time.Minute
-			for _, d := range away {
-				s.partitionFor(time.Minute, d)
-			}
-			s.world.Run(10 * time.Second)
-			s.mustCompact(s.depots[0])
-			for i := range 200 {
-				away[i/100].mustSend(&request{edits: []api.Edit{{Op: api.Put, Key: fmt.Sprint(contested, i), Doc: []byte(`{"a":"held"}`), IfAbsent: true}}})
-				s.world.Run(100 * time.Millisecond)
-			}
+			healed := s.partTwoOfFive()
 			s.world.Run(healed - s.now())
 			s.await("promise 5: the swarm did not converge", s.converged)
 			t.Logf("with %d rows a shard, it converged in %v", shardRows, s.now()-healed)
@@ -88,4 +63,23 @@ func TestManySmallShardsAreFoldedWithinTheMinute(t *testing.T) {
 			t.Fatalf("with %d rows a shard: %v", shardRows, r.Err)
 		}
 	}
+}
+
+// partTwoOfFive founds a swarm, of which two depots miss an epoch and claim 100 keys each. It returns when their links will be back.
+func (s *swarm) partTwoOfFive() (healed time.Duration) {
+	s.found(5)
+	s.form()
+	s.await("the swarm did not form", s.converged)
+	away := s.depots[3:]
+	healed = s.now() + time.Minute
+	for _, d := range away {
+		s.partitionFor(time.Minute, d)
+	}
+	s.world.Run(10 * time.Second)
+	s.mustCompact(s.depots[0])
+	for i := range 200 {
+		away[i/100].mustSend(&request{edits: []api.Edit{{Op: api.Put, Key: fmt.Sprint(contested, i), Doc: []byte(`{"a":"held"}`), IfAbsent: true}}})
+		s.world.Run(100 * time.Millisecond)
+	}
+	return healed
 }

@@ -68,6 +68,26 @@ func TestRunsArePackedAheadForEachOfTwoNeighboursThatAreFarApart(t *testing.T) {
 	}
 }
 
+// Each would otherwise be asked for, which takes over three seconds.
+func TestRunsArePackedAheadThoughTheTailHasChangesThatAreTooLargeToStream(t *testing.T) {
+	s := newSwarm(t, 1, 2, simnet.Path{Delay: simnet.GEO.Delay}, sizes{})
+	source, asker := s.nodes[0], s.nodes[1]
+	source.piece = 1
+	for range 40 {
+		source.Publish([]crdt.Span{source.blob(1, maxLiveBytes+1)})
+	}
+	asker.join(source)
+	s.await(s.nodes, time.Minute)
+}
+
+// Otherwise a run would begin where one that is held does, and be packed again for ever.
+func TestHeldRunsCountInWhateverOrderTheyWerePacked(t *testing.T) {
+	w := writerState{runs: []*run{{runName: runName{from: 5, to: 9}, state: held}, {runName: runName{from: 2, to: 5}, state: held}}}
+	if at := w.afterRuns(2); at != 9 {
+		t.Errorf("they take a neighbour to change %d", at)
+	}
+}
+
 func TestAFetchDoesNotWaitForOneThatIsFurtherBehind(t *testing.T) {
 	s := newSwarm(t, 1, 3, simnet.LEO, sizes{RunBytes: 1})
 	source, far, near := s.nodes[0], s.nodes[1], s.nodes[2]

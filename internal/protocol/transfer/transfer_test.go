@@ -253,6 +253,25 @@ func TestASeederSendsEachPieceAboutOnce(t *testing.T) {
 	s.await(5*time.Second, files...)
 }
 
+func TestAPieceThatCrawlsToOneNeighbourIsRepeatedForAnother(t *testing.T) {
+	s := newSwarm(t, 3, simnet.LEO)
+	seeder, others := s.star()
+	thin, healthy := others[0], others[1]
+	seeder.Path.UplinkBytesPerSec = 3 * ampleBytesPerSec
+	seed := func(name string, pieces int) {
+		held := seeder.hold(name, pieces, 64<<10, 0)
+		held.Seed(pieces, 0)
+		held.Clogs = true
+	}
+	seed("proof of the uplink", 8)
+	s.await(time.Minute, thin.want("proof of the uplink", 8), healthy.want("proof of the uplink", 8))
+	thin.Path.DownlinkBytesPerSec = 1000
+	seed("a", 1)
+	thin.want("a", 1)
+	s.Run(time.Second)
+	s.await(longestFlight, healthy.want("a", 1))
+}
+
 func TestAnUrgentSetGetsMostOfAnUplinkButNotAll(t *testing.T) {
 	s := newSwarm(t, 3, simnet.Path{UplinkBytesPerSec: simnet.LEO.UplinkBytesPerSec, Delay: simnet.LEO.Delay})
 	source, askers := s.star()
