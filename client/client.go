@@ -186,6 +186,7 @@ func (c *Client) open(ctx context.Context, req request) (io.ReadCloser, error) {
 	}
 	if req.header != nil {
 		r.Header = req.header.Clone()
+		forbidUnseenRepeats(r.Header)
 	}
 	if req.body != nil {
 		r.Header.Set("Content-Type", "application/json")

@@ -6,13 +6,23 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 )
 
-// countSendings counts on the connection, since net/http sends a request that has an idempotency key again by itself.
+// forbidUnseenRepeats spells the idempotency key's name in lower case, which means the same to a node. If net/http
+// found it, it would repeat the request by itself when a used connection breaks, and not say when it was first sent.
+func forbidUnseenRepeats(h http.Header) {
+	if key := h[api.HeaderIdempotencyKey]; key != nil {
+		delete(h, api.HeaderIdempotencyKey)
+		h[strings.ToLower(api.HeaderIdempotencyKey)] = key
+	}
+}
+
+// countSendings counts on the connection, since a caller's own transport may send a request again by itself.
 func countSendings(ctx context.Context, sendings *atomic.Int32) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { sendings.Add(1) }})
 }

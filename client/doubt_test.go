@@ -52,6 +52,15 @@ func (f *forgetful) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestAWriteIsNotRepeatedAtANodeThatHasLostItsDiskSince(t *testing.T) {
 	t.Parallel()
+	repeatAtANewDisk(t, 0)
+}
+
+func TestAWriteIsNotRepeatedAtANewDiskThatHasRestarted(t *testing.T) {
+	t.Parallel()
+	repeatAtANewDisk(t, 1)
+}
+
+func repeatAtANewDisk(t *testing.T, restarts int) {
 	alpha, _, gamma := nodetest.Three(t)
 	link := &forgetful{wipe: func() {
 		nodetest.Converge(t, alpha, gamma)
@@ -59,6 +68,11 @@ func TestAWriteIsNotRepeatedAtANodeThatHasLostItsDiskSince(t *testing.T) {
 		check(t)(nil, os.RemoveAll(gamma.DataDir()))
 		gamma.Start()
 		nodetest.Converge(t, alpha, gamma)
+		for range restarts {
+			gamma.Stop()
+			gamma.Start()
+			nodetest.Converge(t, alpha, gamma)
+		}
 	}}
 	c := client.New(gamma.URL, client.WithHTTPClient(&http.Client{Transport: link}))
 	if _, err := c.Increment(t.Context(), "stock", map[string]int{"n": 1}); api.CodeOf(err) != api.CodeKeysLost {
@@ -86,4 +100,24 @@ func TestARepeatIsRefusedOnceItsKeyMayBeForgotten(t *testing.T) {
 	if _, err := c.Increment(t.Context(), "stock", map[string]int{"n": 1}); api.CodeOf(err) != api.CodeKeysLost {
 		t.Errorf("the repeat gave %v", err)
 	}
+}
+
+func TestEveryRepeatSaysWhenItWasFirstSent(t *testing.T) {
+	t.Parallel()
+	var requests atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		n := requests.Add(1)
+		if n%2 == 0 { // on a connection that has been used
+			panic(http.ErrAbortHandler)
+		}
+		if n > 1 && (r.Header.Get(api.HeaderFirstSent) == "" || r.Header.Get(api.HeaderIdempotencyKey) == "") {
+			t.Errorf("a %s was repeated with %v", r.Method, r.Header)
+		}
+		_, _ = w.Write([]byte("{}"))
+	}))
+	defer node.Close()
+	c := client.New(node.URL)
+	check(t)(c.Status(t.Context()))
+	check(t)(c.Increment(t.Context(), "stock", map[string]int{"n": 1}))
+	check(t)(c.Delete(t.Context(), "stock"))
 }

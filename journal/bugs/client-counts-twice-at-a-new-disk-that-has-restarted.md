@@ -1,6 +1,6 @@
 # One `tideline increment` still counts twice at a node that lost its disk, if the node restarts once more before the repeat comes
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -20,6 +20,12 @@ With --control there is no second start.
 
 84bc87d8 is incomplete. Node.keysFrom (internal/daemon/node/node.go) is kept only in memory, and the second start finds an epoch.
 
+## The fix
+
+The moment is kept in the file `keys-from`, which costs one small synced file at a start on a new disk. A date that is damaged, or in the future, counts as now.
+Across a restart it rests on the machine's clock, so one that is put forward between the two starts makes the disk seem older.
+
 ## The test
 
+`TestAWriteIsNotRepeatedAtANewDiskThatHasRestarted`, in `client`.
 `lab/bugs/testdata/client-counts-twice-at-a-new-disk-that-has-restarted` stages it on real nodes.

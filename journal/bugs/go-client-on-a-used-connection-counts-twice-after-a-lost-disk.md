@@ -1,6 +1,6 @@
 # One call of the Go client still counts twice at a node that has lost its disk, if the client had used its connection before
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -23,6 +23,12 @@ With --control the connection is new. It needs the Go toolchain, and is run from
 84bc87d8 is incomplete. net/http sends a request with an Idempotency-Key again by itself when a used connection breaks, and that
 repeat has no Tideline-First-Sent (client/doubt.go, tell). The ten-minute rule of 831e1fc6 rests on the same header.
 
+## The fix
+
+The client spells the header's name in lower case. net/http then does not find it, and repeats nothing that it has sent, so every repeat is the client's own.
+To take `GetBody` away would not have stopped the repeat of a delete, and would have broken redirects. A caller's own `RoundTripper` finds the key under `idempotency-key`.
+
 ## The test
 
+`TestEveryRepeatSaysWhenItWasFirstSent`, in `client`, which would also notice a change in net/http.
 `lab/bugs/testdata/go-client-on-a-used-connection-counts-twice-after-a-lost-disk` stages it on real nodes.

@@ -107,7 +107,7 @@ type Node struct {
 	stopped   chan struct{}
 	last      lastFigures
 	gate      gate
-	keysFrom  time.Time // when it started, if that was on an empty or copied disk
+	keysFrom  time.Time // when it last started on an empty or copied disk
 	name      string
 	alarms    func() []api.Alarm
 	tending   sync.WaitGroup // what runs beside the loop
@@ -176,9 +176,8 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	if err != nil {
 		return nil, errors.Join(err, n.transport.Close(), unlock.Close())
 	}
-	if id, _ := n.replica.Store().Epoch(); id.Number == 0 || rc.Origin == catchup.Copied {
-		n.keysFrom = time.Now()
-	}
+	id, _ := n.replica.Store().Epoch()
+	n.keysFrom = dateDisk(disk, id.Number == 0 || rc.Origin == catchup.Copied, sc.Log)
 	n.Front = n.replica.Front()
 	n.Tables = derived.New(derived.Config{
 		Dir: filepath.Join(cfg.DataDir, derivedDir), Front: n.Front, Log: sc.Log,
@@ -216,11 +215,6 @@ func storeConfig(disk vfs.FS, name string, log *slog.Logger) store.Config {
 
 // Name is the depot's.
 func (n *Node) Name() string { return n.name }
-
-// HasKeysFrom reports whether the node is on the disk that took its writes, and their idempotency keys, so long ago.
-func (n *Node) HasKeysFrom(ago time.Duration) bool {
-	return n.keysFrom.IsZero() || ago < time.Since(n.keysFrom)
-}
 
 // PeerAddr is the address on which the node listens for peers.
 func (n *Node) PeerAddr() string { return n.transport.Addr() }
