@@ -42,12 +42,12 @@ func (h *harmless) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// verbatim is standard output for text that is meant to be read back, which escapes would lengthen. A terminal still gets those.
+// verbatim is standard output for text that is meant to be read back, which escapes would lengthen. Only a file is spared them, since a pipe may end at a terminal.
 func (c *call) verbatim() io.Writer {
 	if file, ok := c.binary.(*os.File); ok {
-		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
-			return c.stdout
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return c.binary
 		}
 	}
-	return c.binary
+	return c.stdout
 }

@@ -1,6 +1,6 @@
 # A CSV import stores a row of totals in silence, once the user has added the --text that the import itself asked for
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -21,6 +21,11 @@ With --control the keys are B1, B2A, which need no --text.
 
 00f01e90, table.weigh (internal/storage/importer/totals.go), gave --text a second meaning.
 
+## The fix
+
+`--text` has one meaning again. The way past a row that only looks like totals is `--all-rows`, which only the refusal of a row names.
+
 ## The test
 
+`TestOnlyAllRowsTakesADoubtfulRowForARecord`, in `internal/storage/importer`.
 `lab/bugs/testdata/csv-import-stores-totals-after-its-own-advice` stages it on real nodes.

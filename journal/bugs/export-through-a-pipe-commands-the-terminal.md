@@ -1,6 +1,6 @@
 # `tideline export | head` or `| grep` again prints a stored control character raw on the operator's terminal
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, security
 
@@ -21,6 +21,11 @@ TestNoCommandPrintsAStoredControlCharacter was changed to want that. With --cont
 
 To escape into a pipe too would bring back [an export that cannot be imported](export-with-escaped-controls-cannot-be-imported.md). The importer must first undo those escapes before it weighs a document.
 
+## The fix
+
+An export is verbatim only into a regular file. The importer undoes those escapes in a document that would otherwise be too large.
+
 ## The test
 
+`TestNoCommandPrintsAStoredControlCharacter`, in `internal/cli`, and `TestEscapedControlsDoNotMakeADocumentTooLarge`, in `internal/storage/importer`.
 `lab/bugs/testdata/export-through-a-pipe-commands-the-terminal` stages it on real nodes.

@@ -23,7 +23,7 @@ two. The limit on a document counts them as they are spelt. With --control the t
 
 ## The fix
 
-An export is escaped only on a terminal.
+An export to a file is not escaped. To spare a pipe too was [a bug of its own](export-through-a-pipe-commands-the-terminal.md), so the importer undoes the escapes.
 
 ## The test
 

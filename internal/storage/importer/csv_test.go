@@ -81,6 +81,11 @@ func TestNoFileIsMisreadInSilence(t *testing.T) {
 		"id,ship,fee\nM1,Ada,$12.00\nM2,Bea,$7.00\nTotal,,$19.00": "line 4: it looks like a row of totals",
 		"id,ship,tons\nTotal,,19\nM1,Ada,12\nM2,Bea,7":            "line 2: it looks like a row of totals",
 		"id,name\nen,English\nid,Indonesian":                      `id{"id":"id","name":"Indonesian"}`,
+		"id,owner\nAda,Maersk\n\nid,flag\nCid,Malta":              "line 4: it looks like a second header",
+		"id,owner\nAda,Maersk\nId,Flag\nCid,Malta":                "line 3: it looks like a second header",
+		"id,owner\nAda,Maersk\nflag,id\nMalta,Cid":                "line 3: it looks like a second header",
+		"id,name\nen,English\nid,script\nno,Latin":                "line 3: it looks like a second header",
+		"id,paper\nAda,visa\nBea,id":                              `Bea{"id":"Bea","paper":"id"}`,
 		"id,remark\nen,default\nid,":                              `id{"id":"id"}`,
 
 		"A \"title\nid,\"Gross weight\r\n(kg)\"\nM1,5": `M1{"Gross weight (kg)":5,"id":"M1"}`,
@@ -90,5 +95,26 @@ func TestNoFileIsMisreadInSilence(t *testing.T) {
 		if got := readAll(Form{Key: "{id}"}, file); !strings.Contains(got, want) {
 			t.Errorf("%q: got %s", file, got)
 		}
+	}
+}
+
+func TestOnlyAllRowsTakesADoubtfulRowForARecord(t *testing.T) {
+	for _, file := range []string{"id,tons\n1,12\n2A,7\nTotal,19", "id,owner\nAda,Maersk\nBea,Hapag\nid,flag"} {
+		form := Form{Key: "{id}", Text: []string{"id"}}
+		if got := readAll(form, file); !strings.Contains(got, "line 4: it looks like") || !strings.Contains(got, "--all-rows") {
+			t.Errorf("%q: got %s", file, got)
+		}
+		form.AllRows = true
+		if got := readAll(form, file); strings.Count(got, "{") != 3 {
+			t.Errorf("%q with all rows: got %s", file, got)
+		}
+	}
+}
+
+func TestEscapedControlsDoNotMakeADocumentTooLarge(t *testing.T) {
+	const count = 200_000
+	got := readAll(Form{}, `{"key":"k","doc":{"a":"\\u009b\u001b`+strings.Repeat(`\u009b\u007f`, count)+`"}}`)
+	if got != `k{"a":"\\u009b\u001b`+strings.Repeat("\u009b\u007f", count)+`"}` {
+		t.Errorf("got %d bytes: %.60q", len(got), got)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 )
 
@@ -80,7 +81,7 @@ func (t *table) setColumns(names []string) error {
 // takeHeader reports whether a row is the header again, at the top of another page or of a joined file. The rows below follow its order.
 func (t *table) takeHeader(cells []string) (bool, error) {
 	names := headings(cells)
-	keysInPlace := true
+	headsKeys := true
 	for i, c := range t.columns {
 		if !c.isKey {
 			continue
@@ -89,7 +90,11 @@ func (t *table) takeHeader(cells []string) (bool, error) {
 		if at < 0 {
 			return false, nil
 		}
-		keysInPlace = keysInPlace && at == i && names[at] == c.name && strings.ContainsAny(c.other, "0123456789") // among plain words, it may be one more
+		if at == i {
+			headsKeys = headsKeys && !t.isOneMoreCode(names, i)
+		} else { // another column may well hold that word, so the key's own cell must look like a heading too
+			headsKeys = headsKeys && (i >= len(names) || initial(names[i]) == initial(c.name) && initial(c.name) != initial(c.other) && t.rows > 0)
+		}
 	}
 	reordered, exact, alike, filled := make([]column, len(names)), map[string]bool{}, 0, 0
 	for i, name := range names {
@@ -110,8 +115,34 @@ func (t *table) takeHeader(cells []string) (bool, error) {
 	case len(exact) == filled && filled >= min(2, len(t.columns)):
 		t.columns = reordered
 		return true, nil
-	case keysInPlace, alike > max(1, filled/2):
-		return false, errors.New("it looks like a second header, with other columns than the first; import each table by itself")
+	case !t.AllRows && (headsKeys || alike > max(1, filled/2)):
+		return false, errors.New("it looks like a second header, with other columns than the first; import each table by itself, or if it is a record, give --all-rows")
 	}
 	return false, nil
+}
+
+// isOneMoreCode reports that a row is a record although its key is the column's heading, as "id" is for Indonesian.
+// The key must be spelt like the one above it, and no other cell like its heading.
+func (t *table) isOneMoreCode(cells []string, key int) bool {
+	for i, cell := range cells {
+		if cell != "" && (i >= len(t.columns) || !t.columns[i].isKey && initial(cell) == initial(t.columns[i].name)) {
+			return false
+		}
+	}
+	return t.rows == 0 || strings.Map(classOf, cells[key]) == strings.Map(classOf, t.columns[key].other)
+}
+
+func initial(cell string) rune {
+	first, _ := utf8.DecodeRuneInString(cell)
+	return classOf(first)
+}
+
+func classOf(r rune) rune {
+	switch {
+	case unicode.IsUpper(r):
+		return 'A'
+	case unicode.IsLetter(r):
+		return 'a'
+	}
+	return '0'
 }

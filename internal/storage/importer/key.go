@@ -15,6 +15,8 @@ type Form struct {
 	// These two are for CSV. Decimal is the mark that numbers have, "." or ",", if the user has said. Text names columns that have no numbers.
 	Decimal string
 	Text    []string
+	// AllRows takes rows of CSV for records even if they look like totals, or like the header of another table.
+	AllRows bool
 }
 
 var keyField = regexp.MustCompile(`\{[^{}]+\}`)
@@ -22,8 +24,8 @@ var keyField = regexp.MustCompile(`\{[^{}]+\}`)
 // Check refuses a form that can read nothing.
 func (f Form) Check() error {
 	switch {
-	case f.Key == "" && (f.Decimal != "" || f.Text != nil):
-		return errors.New("--decimal and --text are for CSV, which needs --key")
+	case f.Key == "" && (f.Decimal != "" || f.Text != nil || f.AllRows):
+		return errors.New("--all-rows, --decimal and --text are for CSV, which needs --key")
 	case f.Key != "" && !keyField.MatchString(f.Key):
 		return errors.New("--key must name a field in braces, as in 'manifest/{id}'")
 	case f.Decimal != "" && f.Decimal != "." && f.Decimal != ",":

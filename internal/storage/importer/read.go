@@ -174,8 +174,20 @@ func (r *reader) document() (Document, error) {
 	if rec.GivenTTL != nil && (json.Unmarshal(rec.GivenTTL, &rec.TTL) != nil || rec.TTL == "") {
 		return rec.Document, errors.New(`its "ttl" must be a duration such as "30s"; leave it out for a document that never expires`)
 	}
+	if len(rec.Doc) > api.MaxDocBytes {
+		rec.Doc = json.RawMessage(controlUnescapes.Replace(string(rec.Doc)))
+	}
 	return rec.Document, rec.check()
 }
+
+// controlUnescapes undoes the escapes that JSON does not need, and that an export adds to protect a terminal.
+var controlUnescapes = func() *strings.Replacer {
+	pairs := []string{`\\`, `\\`}
+	for r := '\u007f'; r <= '\u009f'; r++ {
+		pairs = append(pairs, fmt.Sprintf(`\u%04x`, r), string(r))
+	}
+	return strings.NewReplacer(pairs...)
+}()
 
 func (r *reader) blame(line int, err error) error {
 	if r.failed != nil {

@@ -13,7 +13,7 @@ import (
 // Sums of money are text, so a key that is only such a word is enough, beside an empty cell.
 
 var (
-	errTotals  = errors.New("it looks like a row of totals; delete it, or if it is a record, name the key's column with --text")
+	errTotals  = errors.New("it looks like a row of totals; delete it, or if it is a record, give --all-rows")
 	totalsWord = regexp.MustCompile(`(?i)\b(sub|del|zwischen|gesamt)?(total[est]?|totaal|sum(m[ae])?|gesamt|insgesamt|i alt|razem)\b|итог|всего|合计|合計`)
 )
 
@@ -30,13 +30,13 @@ func (s sums) matches(number float64) bool {
 
 // weigh adds a row to the sums. It refuses one that says that it has totals, and notes one that only looks so.
 func (t *table) weigh(fields map[string]any) error {
+	if t.AllRows {
+		return nil
+	}
 	var numbers, matching int
 	var worded, titled, sparse, gapped bool
 	for i := range t.columns {
 		c := &t.columns[i]
-		if c.isKey && c.isText {
-			return nil
-		}
 		switch value := fields[c.name].(type) {
 		case nil:
 			sparse = sparse || c.cells == t.rows && c.other != ""
