@@ -64,6 +64,7 @@ type Change struct {
 	Key     string          `json:"key"`
 	Doc     json.RawMessage `json:"doc,omitempty"`
 	Deleted bool            `json:"deleted,omitempty"`
-	// MayReturn is set only on a stale page. It says that a deadline or a claim took the document, and other depots may know better.
-	MayReturn bool `json:"may_return,omitempty"`
+	// ForGood says that no news from other depots can undo a delete. It is false if a deadline or a claim that may yet
+	// fall took the document, and at a node of an older release.
+	ForGood bool `json:"for_good,omitempty"`
 }

@@ -66,3 +66,18 @@ func TestSinkKeepsARowWhoseUpdateATriggerSkips(t *testing.T) {
 		b.want("key", "tideline_waiting", "")
 	})
 }
+
+func TestSinkKeepsTheRowOfADeleteWhoseBatchMayFall(t *testing.T) {
+	inBothDatabases(t, func(b sinkBench, sinkFrom func(*swarm.Node)) {
+		away := b.Nodes()[2]
+		b.batch("b", map[string]string{"claimed": `{}`, "plain": `{}`})
+		b.must(swarm.Converge(b.ctx, b.Nodes()))
+		b.isolate(away)
+		sinkFrom(away)
+		for key, claims := range map[string]bool{"b/claimed": true, "b/plain": false} {
+			b.did(away.Client.Batch(b.ctx, []api.Edit{{Op: api.Delete, Key: key}, {Op: api.Put, Key: key + "2", Doc: []byte(`{}`), IfAbsent: claims}}))
+		}
+		sinkFrom(away)
+		b.want("key", "b", "b/claimed b/claimed2 b/plain2")
+	})
+}

@@ -313,14 +313,9 @@ func (s *State) Gone() bool {
 
 func mayShow(l incarnation) bool { return l.fate == standing || l.fate == orphaned || l.cleared }
 
-// MayReturn reports, of an absent document, that a deadline or a claim took it, and not a delete with no condition.
+// MayReturn reports, of an absent document, that a deadline or a claim took it. A delete with no condition falls with any claim in its batch.
 func (s *State) MayReturn() bool {
 	return slices.ContainsFunc(s.incarnations, func(l incarnation) bool {
-		for i := l.lo; i < l.hi && l.provisional; i++ {
-			if e := &s.entries[i]; e.Kind == End && s.inForce(i) && endingOf(e).isPlainDelete() {
-				return mayShow(l)
-			}
-		}
 		return mayShow(l) || l.provisional || l.fate == lost && s.guarded
 	})
 }

@@ -1,6 +1,6 @@
 # The new sink deletes the row of a renewed hold on a stale node's word, if that node still runs the release before
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -20,6 +20,11 @@ With --control the depots run the new program.
 
 since 00f01e90, apply (internal/cli/sink/sql.go) holds back only what is marked may_return, which an older node never says.
 
+## The fix
+
+The mark now vouches for a delete (`for_good`), so a node that says nothing is doubted. At an older node every delete [waits](sink-deletes-a-renewed-holds-row-in-a-short-outage.md).
+
 ## The test
 
+`TestARowOutlastsADeleteThatMayBeUndone`, in `internal/cli/sink`.
 `lab/bugs/testdata/sink-deletes-a-renewed-hold-at-a-stale-older-depot` stages it on real nodes.

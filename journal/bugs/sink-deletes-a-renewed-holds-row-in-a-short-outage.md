@@ -1,6 +1,6 @@
 # In an outage of a few seconds, the sink still deletes the row of a hold that is being renewed, and so the user's own columns
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -23,10 +23,19 @@ With --control the link stays up.
 a2181265 holds back only the deletes on a page that is marked stale (internal/cli/sink/sql.go, apply). A node takes 4 to 12 s
 to notice a silent link, and a deadline that falls in that time is told as a delete on a fresh page. The fix is incomplete.
 
-## What is left to try
+## The fix
 
-No fix has been tried. The feed could mark `may_return` on fresh pages too, until the lease and the allowed lag have passed since the deadline, and then name the key again. Every expired document's row would stay for some 45 s.
+The rule is turned round. The feed marks a delete `for_good` if no news can undo it, on any page, and only such a delete removes a row at once.
+Any other waits until the node calls itself current at least 45 s later: 28 s to notice a cut, and 15 s of allowed lag. The sink times that on its steady clock.
+
+It costs 45 s more of life for the row of each document that expires or is deleted by a claim, and `--once` waits for that. Not measured otherwise.
+
+Two other ways were thought through. To save the owner's columns, and put them back, would give an old booking's note to a new one with the same key, and would not undo a cascade.
+To ask a majority for a fresh proof would shorten the wait to a round trip, but needs a new request, which older nodes lack.
+
+A renewal that is made at a depot which is itself cut off for longer can still bring a document back after its row has gone. Every current node showed no document in that time.
 
 ## The test
 
+`TestARowOutlastsADeleteThatMayBeUndone`, in `internal/cli/sink`, on a simulated clock.
 `lab/bugs/testdata/sink-deletes-a-renewed-holds-row-in-a-short-outage` stages it on real nodes.

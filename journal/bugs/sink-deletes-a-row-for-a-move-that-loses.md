@@ -1,6 +1,6 @@
 # A stale node's sink deletes a row, and so the user's own columns, for a conditional batch that then loses
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -21,6 +21,11 @@ Expected: its row keeps its note. Got: the row is deleted, and comes back withou
 f8b85ea3, State.MayReturn (internal/crdt/merge_state.go), vouches for any End that has no condition of its own (isPlainDelete),
 though it falls with a claim elsewhere in its batch. With --control the delete has if_match "*" too.
 
+## The fix
+
+The exception is gone. The merge already says whether only transactions that may fall have ended a document, and the feed goes by that alone.
+
 ## The test
 
+`TestSinkKeepsTheRowOfADeleteWhoseBatchMayFall`, in `e2e`.
 `lab/bugs/testdata/sink-deletes-a-row-for-a-move-that-loses` stages it on real nodes.

@@ -50,7 +50,8 @@ type Sink struct {
 	// midway says that the last page to be applied may have failed, or not have been the feed's last, so changes may be waiting.
 	midway bool
 	// stale is the mark on the last page. Such a node may lack a document, or its renewal, so its word counts only for a plain delete.
-	stale bool
+	stale  bool
+	doubts doubts
 	// countedAt is when the table was last found to have all its rows.
 	countedAt time.Time
 	// refusedAt is when the waiting changes were last refused. It is zero if none wait.
@@ -82,7 +83,7 @@ func Open(cfg Config) (*Sink, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMisuse, err)
 	}
-	return &Sink{cfg: cfg, db: db, postgres: postgres, midway: true}, nil
+	return &Sink{cfg: cfg, db: db, postgres: postgres, midway: true, doubts: doubts{opened: time.Now()}}, nil
 }
 
 // Close lets go of the database.
@@ -93,7 +94,7 @@ func (s *Sink) Close() error { return s.db.Close() }
 func (s *Sink) Run(ctx context.Context) error {
 	for {
 		rest := s.cfg.Every
-		err := s.CatchUp(ctx)
+		err := s.readToEnd(ctx)
 		code := api.CodeOf(err)
 		switch {
 		case ctx.Err() != nil:
@@ -112,11 +113,31 @@ func (s *Sink) Run(ctx context.Context) error {
 }
 
 // CatchUp returns once the table equals the node's documents at some moment since it was called.
+// So it waits for the deletes that were then in doubt, unless the node is stale.
 func (s *Sink) CatchUp(ctx context.Context) error {
+	err := s.readToEnd(ctx)
+	level := s.doubts.now()
+	waits := func() bool { return err == nil && !s.stale && s.doubts.oldest.Valid && s.doubts.oldest.V <= level }
+	if waits() {
+		s.cfg.Log.Info("waiting to see whether other depots undo some deletes", "for", doubtFor)
+	}
+	for waits() {
+		select {
+		case <-ctx.Done():
+		case <-time.After(retryAfter):
+		}
+		err = s.readToEnd(ctx)
+	}
+	return err
+}
+
+// readToEnd applies pages until the feed has no more.
+func (s *Sink) readToEnd(ctx context.Context) error {
 	// The position is read afresh each time, since the database may have lost commits or been restored.
 	if err := s.inTransaction(ctx, s.prepare); err != nil {
 		return fmt.Errorf("prepare the table %s: %w", s.cfg.Table, err)
 	}
+	s.doubts.resumed = true
 	for {
 		more, err := s.step(ctx)
 		if err != nil || !more {
@@ -127,6 +148,7 @@ func (s *Sink) CatchUp(ctx context.Context) error {
 
 // step applies one page.
 func (s *Sink) step(ctx context.Context) (more bool, err error) {
+	s.doubts.asked = s.doubts.now()
 	page, err := s.cfg.Node.Changes(ctx, s.cfg.Prefix, s.at.cursor, api.MaxPageLimit)
 	next := position{cursor: page.Next, pass: s.at.pass, complete: s.at.complete || !page.More}
 	if api.CodeOf(err) == api.CodeCursorGone {
@@ -140,7 +162,7 @@ func (s *Sink) step(ctx context.Context) (more bool, err error) {
 			s.cfg.Log.Warn("the node is stale, so deletes wait in tideline_waiting until it is current")
 		}
 	}
-	due := s.midway || !s.refusedAt.IsZero() && time.Since(s.refusedAt) >= retryWaitingAfter
+	due := s.midway || !s.stale && s.doubts.anyOver() || !s.refusedAt.IsZero() && time.Since(s.refusedAt) >= retryWaitingAfter
 	if next == s.at && (page.More || !due) {
 		return page.More, nil
 	}

@@ -75,7 +75,7 @@ func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
 		if _, err := tx.ExecContext(ctx, start, s.cfg.Table, s.storableKey(s.cfg.Prefix)); err != nil {
 			return err
 		}
-		if _, err := tx.ExecContext(ctx, `DELETE FROM tideline_waiting WHERE name IN ($1, $2)`, s.cfg.Table, s.unmarkedName()); err != nil {
+		if _, err := tx.ExecContext(ctx, `DELETE FROM tideline_waiting WHERE name IN ($1, $2, $3)`, s.cfg.Table, s.unmarkedName(), s.doubtedName()); err != nil {
 			return err
 		}
 	}
@@ -88,6 +88,9 @@ func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
 	case err == nil && prefix != s.storableKey(s.cfg.Prefix):
 		return fmt.Errorf("%w: the table holds the prefix %q; drop it, or name another", ErrMisuse, prefix)
 	case err != nil:
+		return err
+	}
+	if err := s.resumeDoubts(ctx, tx); err != nil {
 		return err
 	}
 	if short, err := s.isShort(ctx, tx); err != nil || !short {
@@ -116,12 +119,16 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 	}
 	var changes []api.Change
 	for _, change := range page.Changes {
-		changes = append(changes, api.Change{Key: s.storableKey(change.Key), Doc: []byte(s.storableDoc(change.Doc)), Deleted: change.Deleted, MayReturn: change.MayReturn})
+		changes = append(changes, api.Change{Key: s.storableKey(change.Key), Doc: []byte(s.storableDoc(change.Doc)), Deleted: change.Deleted, ForGood: change.ForGood})
 	}
 	if err := s.forgetWaiting(ctx, tx, changes); err != nil {
 		return err
 	}
-	changes, doubted := partition(changes, func(change api.Change) bool { return change.MayReturn })
+	changes, doubted := partition(changes, func(change api.Change) bool { return change.Deleted && !change.ForGood })
+	doubted, err = s.beginDoubts(ctx, tx, doubted)
+	if err != nil {
+		return err
+	}
 	if err := s.counted(ctx, tx, s.rowsOf(ctx, tx, changes), func() error {
 		left, err := s.writeWhatFits(ctx, tx, changes, next.pass)
 		if err == nil && !s.at.complete {

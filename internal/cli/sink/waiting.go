@@ -12,7 +12,7 @@ import (
 // The table's owner may add a constraint, such as a unique index. The documents may keep it at every moment
 // and the table still break it on the way, when a value passes from one document to another. So a document that
 // breaks one waits in tideline_waiting, and is tried again whenever the sink has reached the end of the feed.
-// So does a delete that a foreign key forbids, or that only a stale node has told of. Its doc is empty.
+// So does a delete that a foreign key forbids, or that is in doubt. Its doc is empty.
 // The row of a live document is never deleted: it may have columns of the owner's, and other rows may go with it.
 
 const makeWaiting = `CREATE TABLE IF NOT EXISTS tideline_waiting (
@@ -41,18 +41,32 @@ func (s *Sink) forgetWaiting(ctx context.Context, tx *sql.Tx, changes []api.Chan
 	if len(changes) == 0 {
 		return nil
 	}
-	list, args := keyList(changes, s.cfg.Table)
-	_, err := tx.ExecContext(ctx, `DELETE FROM tideline_waiting WHERE name = $1 AND key IN `+list, args...)
+	list, args := keyList(changes, s.cfg.Table, s.doubtedName())
+	_, err := tx.ExecContext(ctx, `DELETE FROM tideline_waiting WHERE name IN ($1, $2) AND key IN `+list, args...)
 	return err
 }
 
-// takeWaiting empties the list, and returns what this pass has put there. Deletes stay while the node is stale.
-func (s *Sink) takeWaiting(ctx context.Context, tx *sql.Tx, pass int64) (waiting []api.Change, _ error) {
-	due := ` FROM tideline_waiting WHERE name = $1`
+// takeWaiting empties the list, and returns what this pass has put there. Deletes stay while the node is stale, or they are in doubt.
+func (s *Sink) takeWaiting(ctx context.Context, tx *sql.Tx, pass int64) ([]api.Change, error) {
+	if err := s.endDoubts(ctx, tx); err != nil {
+		return nil, err
+	}
+	due := ` FROM tideline_waiting WHERE name = $1 AND NOT EXISTS
+		(SELECT 1 FROM tideline_waiting AS doubt WHERE doubt.name = $2 AND doubt.key = tideline_waiting.key)`
 	if s.stale {
 		due += ` AND doc <> ''`
 	}
-	rows, err := tx.QueryContext(ctx, `SELECT key, doc`+due+` AND pass = $2 ORDER BY key`, s.cfg.Table, pass)
+	waiting, err := readChanges(ctx, tx, `SELECT key, doc`+due+` AND pass = $3 ORDER BY key`, s.cfg.Table, s.doubtedName(), pass)
+	if err != nil {
+		return nil, err
+	}
+	_, err = tx.ExecContext(ctx, `DELETE`+due, s.cfg.Table, s.doubtedName())
+	return waiting, err
+}
+
+// readChanges takes a statement that gives keys and documents of tideline_waiting.
+func readChanges(ctx context.Context, tx *sql.Tx, query string, args ...any) (waiting []api.Change, _ error) {
+	rows, err := tx.QueryContext(ctx, query, args...)
 	if err != nil {
 		return nil, err
 	}
@@ -64,11 +78,7 @@ func (s *Sink) takeWaiting(ctx context.Context, tx *sql.Tx, pass int64) (waiting
 		}
 		waiting = append(waiting, api.Change{Key: key, Doc: []byte(doc), Deleted: doc == ""})
 	}
-	if err := rows.Err(); err != nil {
-		return nil, err
-	}
-	_, err = tx.ExecContext(ctx, `DELETE`+due, s.cfg.Table)
-	return waiting, err
+	return waiting, rows.Err()
 }
 
 // writeWaiting tries the changes again for as long as any gets in, since one may make way for another.

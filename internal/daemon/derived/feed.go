@@ -343,7 +343,7 @@ func (p *pageOfChanges) isFull() bool {
 }
 
 func (p *pageOfChanges) add(v *view.View, key string, doc []byte) {
-	p.Changes.Changes = append(p.Changes.Changes, api.Change{Key: key, Doc: doc, Deleted: doc == nil, MayReturn: doc == nil && v.MayReturn(key)})
+	p.Changes.Changes = append(p.Changes.Changes, api.Change{Key: key, Doc: doc, Deleted: doc == nil, ForGood: doc == nil && !v.MayReturn(key)})
 	p.bytes += len(doc)
 }
 

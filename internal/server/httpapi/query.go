@@ -81,13 +81,13 @@ func (s *Server) changes(w http.ResponseWriter, r *http.Request, _ string) error
 		b = append(b, `"changes":[`...)
 		for i, change := range page.Changes {
 			b = appendString(append(comma(b, i), `{"key":`...), change.Key)
-			if change.MayReturn && page.Stale {
-				b = append(b, `,"may_return":true`...)
-			}
 			if change.Deleted {
 				b = append(b, `,"deleted":true`...)
 			} else {
 				b = appendRaw(append(b, `,"doc":`...), change.Doc)
+			}
+			if change.ForGood {
+				b = append(b, `,"for_good":true`...)
 			}
 			b = append(b, '}')
 		}

@@ -41,7 +41,7 @@ func TestQueriesIndexesAndChanges(t *testing.T) {
 	}
 	readTo(`{"key":"m/2","doc":{"ship":"Ada","tons":9}}]`)
 	c.do("DELETE /v1/docs/m/1", "").is(200)
-	readTo(`"changes":[{"key":"m/1","deleted":true}]`)
+	readTo(`"changes":[{"key":"m/1","deleted":true,"for_good":true}]`)
 	c.do("GET /v1/changes?since=c1-A-B-0-0-0-0", "").refused(410, "cursor_gone")
 }
 
