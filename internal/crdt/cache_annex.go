@@ -336,7 +336,8 @@ func (c *Change) Consult(key string, s *State, edit Edit, by Author) []Entry {
 	}
 	settle := func() {
 		if len(r.own) > 0 {
-			s.Resolve(r.into(s.entries, s.outlook), s.outlook).At(by.Time)
+			grace := s.grace
+			s.Resolve(r.into(s.entries, s.outlook), s.outlook).AtWith(by.Time, grace)
 		}
 	}
 	if r.reachedBy(s, edit); c.parts[key] != nil { // what the batch has done to it would be missing from a trial

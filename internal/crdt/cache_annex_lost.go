@@ -317,8 +317,8 @@ func (c *lostClaims) matterTo(s *State, key string, edit Edit, claims bool, by A
 	}
 	try := func(entries []Entry) []Doc {
 		change := NewChange(claims)
-		made, _ := change.Edit(key, Resolve(entries, s.outlook).At(by.Time), edit, by) // no lost claim decides whether it is refused
-		change.txn = true                                                              // so that it says what it would wait for
+		made, _ := change.Edit(key, Resolve(entries, s.outlook).AtWith(by.Time, s.grace), edit, by) // no lost claim decides whether it is refused
+		change.txn = true                                                                           // so that it says what it would wait for
 		return append(change.Finish(), Doc{key, made})
 	}
 	var sampled []Entry

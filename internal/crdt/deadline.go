@@ -57,20 +57,20 @@ func (s *State) latestExpiry() (latest *Entry) {
 }
 
 // Expires is the document's deadline in Unix milliseconds, or zero if it has none.
-func (s *State) Expires() int64 {
-	if e := s.latestExpiry(); e != nil {
-		return e.Deadline()
-	}
-	return 0
-}
+func (s *State) Expires() int64 { return s.ExpiresWith(nil) }
 
 // At makes the state what a reader sees at some time. It hides the document if its deadline
 // is not after now. A write to it then clears the expired incarnation away, and starts another.
-func (s *State) At(now int64) *State {
+func (s *State) At(now int64) *State { return s.AtWith(now, nil) }
+
+// AtWith is [State.At] for a reader with a [Grace].
+func (s *State) AtWith(now int64, g Grace) *State {
 	if s.dependsOnTheTime(now) {
 		s.resolveAt(s.entries, s.outlook, present{now, now})
 	}
-	s.hideIfExpired(now)
+	if s.grace = g; len(g) == 0 || s.ExpiresWith(g) <= now {
+		s.hideIfExpired(now)
+	}
 	return s
 }
 

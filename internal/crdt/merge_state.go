@@ -37,6 +37,8 @@ type status struct {
 
 // State is one document, resolved. It is not safe for concurrent use.
 type State struct {
+	grace Grace // as last given to [State.AtWith]
+
 	entries      []Entry
 	outlook      Outlook
 	status       []status       // by entry

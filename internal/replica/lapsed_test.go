@@ -82,10 +82,10 @@ func TestASmallClockErrorLosesNoPass(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t, "a", "b", "c")
 	a, c := s[0], s[2]
-	c.skew = -900 * time.Millisecond // too little to be corrected
+	c.skew = -90 * time.Millisecond // too little to be corrected
 	a.world.Run(10 * time.Second)
-	must(t, c.putFor("pass", `{"for":"Ada"}`, "1s", false))
-	a.world.Run(500 * time.Millisecond)
+	must(t, c.putFor("pass", `{"for":"Ada"}`, "100ms", false))
+	a.world.Run(50 * time.Millisecond)
 	a.compactNow()
 	awaitLapsed(s, 3, "c", "pass", `{"for":"Ada"}`)
 }

@@ -107,7 +107,7 @@ func (l *leafing) tick() {
 		r.advance()
 	}
 	r.members.Tick(false)
-	r.clock.Tick(r.surveyClocks)
+	r.tendClock()
 	r.tendDeadlines()
 	r.tendDisk()
 	r.watchLeaving()

@@ -50,6 +50,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 	"github.com/tidewater-freight/tideline/internal/protocol/compact"
@@ -106,6 +107,8 @@ type Config struct {
 	// CompactEvery is the time between epochs. Zero compacts only on request.
 	CompactEvery                           time.Duration
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
+	// Sleep, if set, holds up the goroutine of a request.
+	Sleep func(time.Duration)
 	// Clocks and ClockWait are as [walltime.Config] explains.
 	Clocks    walltime.Machine
 	ClockWait time.Duration
@@ -200,6 +203,7 @@ type Replica struct {
 	relaying       sharing // of other depots'
 	leaving        leaving
 	deadlineSearch chore
+	toldGrace      crdt.Grace // the one that the hub's deadlines go by
 	state          string
 	stats          Stats
 	changes        atomic.Uint64 // that have become visible, whoever made them
@@ -214,6 +218,9 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.clock = walltime.New(walltime.Config{Machine: cfg.Clocks, Name: sc.Name, Wall: sc.Wall, Steady: sc.Now, Wait: cfg.ClockWait, FS: sc.FS, Log: sc.Log})
 	sc.UnsureOfTime = func() bool { return r.clock.Read().Trust < walltime.Sure }
 	sc.ClockOutvoted = func() time.Duration { return r.clock.Read().OutvotedBy() }
+	if sc.Grace = r.clock.Grace; cfg.Sleep != nil {
+		sc.AwaitPassed = r.awaitPassed
+	}
 	sc.Applied, sc.Ingesting, sc.Rejudged, sc.Wall = r.applied, r.ingesting, r.rejudged, r.TimeOfDay
 
 	err := cmp.Or(r.openLists(&sc), r.openLapsed())
@@ -240,7 +247,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	if err = cmp.Or(cfg.Follow.admits(manifest, cfg.isLeaf()), r.openHomes()); err == nil {
 		r.compact, err = compact.New(h, compact.Config{
 			Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: cfg.Store.Wall, Log: sc.Log, AnyBehind: r.anyBehind,
-			MayDiffer: r.losses.MayFoldDifferently, Sharing: r.homecoming,
+			MayDiffer: r.losses.MayFoldDifferently, Sharing: r.homecoming, SparedFrom: r.clock.SparedFrom,
 		}, sc.FS, candidates{r, r.members})
 	}
 	if err != nil {
@@ -346,7 +353,7 @@ func (r *Replica) Tick() {
 	r.rejoin.Tick()
 	r.advance()
 	r.members.Tick(r.state == api.StateCurrent)
-	r.clock.Tick(r.surveyClocks)
+	r.tendClock()
 	r.tendDeadlines()
 	r.tendDisk()
 	r.watchLeaving()

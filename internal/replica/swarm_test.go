@@ -54,6 +54,7 @@ type depot struct {
 	follow                Ticket
 	skew                  time.Duration // of its wall clock
 	clocks                walltime.Machine
+	sleep                 func(time.Duration)
 	onWall                func() // if set, is called when its store reads that, as it does for each view
 	seed                  *depot // whom it dials first, if not the founder
 	overlay               overlay.Options
@@ -167,7 +168,7 @@ func (d *depot) start() {
 	var err error
 	d.Replica, err = Open(d.t.Context(), core{d.node, d}, Config{
 		Store: d.storeConfig(), Advertise: d.node.Addr, Seeds: []string{seed}, CompactEvery: d.compactEvery, UplinkBytesPerSec: d.uplink,
-		Clocks: d.clocks, JoinWithoutMajority: d.withoutMajority, NoVote: d.noVote, Homecoming: d.homecomings,
+		Clocks: d.clocks, Sleep: d.sleep, JoinWithoutMajority: d.withoutMajority, NoVote: d.noVote, Homecoming: d.homecomings,
 		Origin: d.folder, SaveOrigin: saveOrigin, Follow: d.follow, Relay: relay.Config{TailBytes: d.tailBytes},
 		Transfer: transfer.Config{BlockBytes: d.blockBytes}, Lapsed: lapsed.Options{Custodians: d.custodians},
 	})

@@ -11,7 +11,20 @@ import (
 func (r *Replica) Clock() *walltime.Clock { return r.clock }
 
 // TimeOfDay is the time by which the node stamps writes and judges deadlines. It is safe for concurrent use.
-func (r *Replica) TimeOfDay() time.Time { return r.clock.Read().Now }
+func (r *Replica) TimeOfDay() time.Time { return r.clock.Read().Trimmed() }
+
+func (r *Replica) tendClock() {
+	if len(r.clock.Grace()) > 0 && r.vouched() {
+		r.clock.Vouch()
+	}
+	r.clock.Tick(r.surveyClocks)
+}
+
+// awaitPassed is [store.Config.AwaitPassed].
+func (r *Replica) awaitPassed(deadline time.Time) {
+	t := r.clock.Read()
+	r.cfg.Sleep(t.Uncertainty - max(t.Trimmed().Sub(deadline), 0))
+}
 
 func (r *Replica) surveyClocks() walltime.Survey {
 	return walltime.Survey{Neighbours: r.company.Neighbours(), Voters: r.members.Counted(), InMajority: r.company.InMajority(), Ballot: r.compact.VotersTime()}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -387,6 +388,7 @@ func TestADepotThatKnowsTheTimeRebutsAClaimFromAFastClock(t *testing.T) {
 	c.world.Isolate(c.node)
 	c.node.Crash()
 	c.skew = 100 * 24 * time.Hour
+	must(t, errors.Join(c.disk.Remove(walltime.File), c.disk.Remove(walltime.File+".2"))) // or it would refuse the claim itself
 	c.start()
 	claim(c, api.Edit{Doc: []byte(`{"by":"Bea"}`), IfAbsent: true})
 

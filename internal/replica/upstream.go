@@ -79,7 +79,7 @@ func (u *upstream) self() leaf.Source {
 	r, now := u.r, u.r.clock.Read()
 	self := leaf.Source{
 		Genesis: r.genesis(), Current: !r.front.Describe(r.epoch).Stale && r.sync.storing.holds,
-		TimeOfDay: now.Now, SureOfTime: now.Trust == walltime.Sure, Tokens: u.tokens.Load() + r.stats.Swaps + uint64(len(u.bans.Entries())),
+		TimeOfDay: now.Trimmed(), SureOfTime: now.Trust == walltime.Sure, Tokens: u.tokens.Load() + r.stats.Swaps + uint64(len(u.bans.Entries())),
 		Bans: u.bans, Writer: r.sync.self,
 	}
 	if u.knowsWhoMayLink() {

@@ -34,7 +34,7 @@ func (r *Replica) applied(spans []crdt.Span) {
 	r.changes.Add(changes)
 	if r.cfg.Hub != nil {
 		var expiring []expiry
-		r.cfg.Hub.PublishFields(keysOf(spans, &expiring))
+		r.cfg.Hub.PublishFields(keysOf(spans, r.clock.Grace(), &expiring))
 		for _, e := range expiring {
 			r.cfg.Hub.ExpiresAt(e.key, e.at)
 		}
@@ -52,7 +52,7 @@ func (r *Replica) ingesting() (note func(crdt.Doc), shown func(context.Context, 
 		var fields watch.Fields
 		for i := range doc.Entries {
 			fields |= watch.FieldsOf(&doc.Entries[i])
-			if at := doc.Entries[i].Deadline(); at != 0 {
+			if at := r.clock.Grace().End(&doc.Entries[i]); at != 0 {
 				expiring = append(expiring, expiry{strings.Clone(doc.Key), at})
 			}
 		}
@@ -103,7 +103,7 @@ type expiry struct {
 
 // keysOf yields the keys that spans change, some perhaps more than once, with the fields that change.
 // It collects the deadlines that it passes.
-func keysOf(spans []crdt.Span, expiring *[]expiry) iter.Seq2[string, watch.Fields] {
+func keysOf(spans []crdt.Span, grace crdt.Grace, expiring *[]expiry) iter.Seq2[string, watch.Fields] {
 	return func(yield func(string, watch.Fields) bool) {
 		var e crdt.Entry
 		for _, span := range spans {
@@ -119,7 +119,7 @@ func keysOf(spans []crdt.Span, expiring *[]expiry) iter.Seq2[string, watch.Field
 				}
 				last = key
 				fields |= watch.FieldsOf(&e)
-				if at := e.Deadline(); at != 0 {
+				if at := grace.End(&e); at != 0 {
 					*expiring = append(*expiring, expiry{key, at})
 				}
 			}
@@ -181,6 +181,12 @@ func (r *Replica) tendDeadlines() {
 	hub := r.cfg.Hub
 	if hub == nil {
 		return
+	}
+	if grace := r.clock.Grace(); !slices.Equal(grace, r.toldGrace) {
+		for _, leap := range slices.Concat(grace, r.toldGrace) {
+			hub.Moved(leap.From)
+		}
+		r.toldGrace = grace
 	}
 	hub.Tick(r.TimeOfDay().UnixMilli())
 	if r.manifest == nil || !r.deadlineSearch.ready(r) {

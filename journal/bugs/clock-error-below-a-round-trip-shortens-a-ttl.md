@@ -4,7 +4,7 @@
 
 **Rank:** 3, wrong answer
 
-**Exposed:** It takes a clock that is off by under a second and a round trip, or that is set by under 2 s. A document may go, or a hold be taken over, that much before its deadline. Use a `ttl` that is well above that.
+**Exposed:** It takes a clock that is off by under half a round trip plus 100 ms, or that is set by under 2 s, or by under a minute across a reboot with nobody to ask. A document may read as absent that much before its deadline. Use a `ttl` that is well above that.
 
 ## The two histories
 
@@ -15,14 +15,16 @@ A and C have a round trip of 1.2 s. C takes a hold for 4 s, and stamps it by its
 
 Every frame carries the same times, and arrives at the same reading of its receiver's clock. But the hold's real end is 0.4 s later, by A's clock, in the second.
 
-## What is a choice
+## What has been mended
 
-That binds errors up to half of a round trip, which on a busy satellite link is over a second. On a quick link the further second is a choice. Each step back starts a search for documents that are no longer expired, and each leap that is followed writes every deadline again.
-[Larger errors](small-clock-error-shortens-a-ttl.md) are corrected.
+An error that the neighbours' readings prove is now [trimmed off](../450-a-grace-for-time-in-doubt.md), if it is 100 ms more than their delay could explain. Without that margin, right clocks were moved in 3 of 60 simulated histories. [Larger errors](small-clock-error-shortens-a-ttl.md) were corrected already.
+And a claim that takes the place of another depot's expired hold is answered only once the hold has ended by every neighbour's clock, whatever their readings may hide. So in the second history only a read is early.
+The tests are `TestAClockThatIsOffByUnderARoundTripShortensNoHold` and `TestNoClaimIsAnsweredWithinTheUncertaintyOfADeadline`, in `internal/replica`.
 
-## Why it is no limit
+## What failed
 
-The two histories show only that a node cannot tell. It may err late in both, which frees no live hold. A node could expire another's document only at its deadline plus the known uncertainty of the clocks. That has not been tried.
+To trim by readings that prove nothing passed the reproduction, but moved right clocks too. In 2 of 6 simulated histories a depot's time went back by 0.15 s or more, though no clock was wrong.
+Next to try: show every document for the uncertainty beyond its deadline. That makes each `ttl` 0.6 to 2 s longer at a healthy depot on a satellite link.
 
 ## The test
 

@@ -1,6 +1,6 @@
 # A wrong clock that nobody can check makes a document absent before its deadline, with no alarm
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -20,12 +20,12 @@ The check against the promises, with its allowance for wrong clocks taken out, a
 
 A depot whose machine has just booted cannot tell a clock that has been put forward from a long stop.
 
-## The fix
+## What was thought at first
 
 [A lone depot whose clock is set while it runs](lone-depot-whose-clock-is-set-shortens-a-ttl.md) is mended. So are [a depot that starts in touch](restarted-fast-clock-grants-a-claim-on-a-live-hold.md), [one whose clock is set while it is cut off](clock-set-while-cut-off-hides-live-documents.md), and [one whose machine has stayed up](restart-forgets-the-time.md).
 In what is left, the machine has rebooted since the write, and the node has nobody to ask. On other systems than Linux, any restart of the node counts as a reboot.
 
-That has no fix. A depot that was really off for three hours reads the same disk and the same clock, and must say that the booking has expired. A cut-off depot's answers are marked stale, and it [destroys nothing](fast-clock-destroys-live-documents.md).
+That seemed to have no fix. A depot that was really off for three hours reads the same disk and the same clock, and must say that the booking has expired. A cut-off depot's answers are marked stale, and it [destroys nothing](fast-clock-destroys-live-documents.md).
 
 A lone depot could list such documents in place of dropping them, as [a depot in a swarm does](slow-clock-mended-between-starts-shortens-a-ttl.md). But that one doubts only the short time before its clock is checked, and a lone depot's never is.
 It would list every document with a `ttl` that lived through any stop of over a minute, with a right clock too. So that was not done. Start a lone depot only once its machine's clock has been set.
@@ -41,14 +41,11 @@ A depot takes a booking for two hours, and its machine is switched off. It start
 
 The kernel can say whether a time service has set the clock since the boot. That does not help: in the second history it may be just what moved the clock, which had been slow before. No other witness outlasts a reboot.
 
-## What it cost
+## The fix
 
-Nothing.
-
-## Why it is no limit
-
-The two histories show only that a node cannot tell. It may err late in both, which frees no live hold. A node could raise an alarm, and keep the documents whose deadlines fell while its machine was off, until a neighbour or an operator confirms the time. That has not been tried.
+The node errs late in both histories. The time for which its machine seems to have been off counts against no `ttl`, until it hears a neighbour's time or an operator vouches for it. An alarm says so. [Journal 450](../450-a-grace-for-time-in-doubt.md) has the cost.
+A stop that seems to have taken under a minute still counts: see [small errors](clock-error-below-a-round-trip-shortens-a-ttl.md).
 
 ## The test
 
-`lab/bugs/testdata/clock-that-nobody-can-check-ends-a-ttl-early`, which is expected to fail. Nothing is lost any more, since the document is kept as lapsed: see `TestALoneDepotsClockThatIsSetWhileItsMachineIsOffLosesNoBooking` in `internal/daemon/node`.
+`TestARebootEndsNoTimeToLiveUntilTheClockIsConfirmed` in `internal/daemon/node`.

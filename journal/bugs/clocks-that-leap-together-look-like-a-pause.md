@@ -1,6 +1,6 @@
 # When most clocks leap ahead together, a `ttl` can end early, or late
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -15,16 +15,17 @@ Three depots agree on the time, and C takes a booking for half an hour. A minute
 
 Every clock, frame and disk is the same in both, whether C is in touch or cut off. With a reboot in place of the pause, the second is a power cut.
 
-## What is done
+## What was done at first
 
 The first is far likelier of running depots at different sites, so a depot [puts its deadlines off](../266-a-ttl-keeps-its-length.md). The second is far likelier across a reboot, so there it does not.
 
 Until C has acted, the others answer as for the second. They could guess for it, but would then have to write to every other depot's documents, and race those depots' renewals. That would trade one history's wrong answer for the other's, and was not built.
 
-## Why it is no limit
+## The fix
 
-The two histories show only that a node cannot tell. It may err late in both, which frees no live hold. Every node could go by its steady clock for the deadlines from before a leap, and no epoch take them. Holds would then last longer after a real pause. That has not been tried.
+Every node that saw the leap errs late. It shows a document from before it for all of its `ttl`, and keeps the time of the epochs that it proposes short of that deadline. It writes nothing, so it races no renewal. See [journal 450](../450-a-grace-for-time-in-doubt.md).
+[A node that did not see the leap](node-that-missed-a-leap-ends-a-ttl-early.md) still goes by the deadline as it was written.
 
 ## The test
 
-`lab/bugs/testdata/clocks-that-leap-together-look-like-a-pause` is the first history with C cut off, and is expected to fail.
+`TestAHoldKeepsItsLengthWhenClocksAreSetWhileItsDepotIsAway` in `internal/replica`.

@@ -35,7 +35,7 @@ An epoch with no doubt would fell the claim. That was rejected on paper: after a
 A time that was sure is not slow. So a node now keeps it, by its steady clock, against any word that it is later: see [journal 156](../156-one-owner-for-the-time.md). All three depots show the hold, and refuse the claim.
 
 A machine that reboots while the fast clocks are most of those in reach has no such time. It is then [a clock that nobody can check](clock-that-nobody-can-check-ends-a-ttl-early.md), and it does not move the others.
-The three cases in which an epoch believes fast clocks remain. In each, most clocks are wrong together, as in [a slow majority](slow-majority-shortens-a-ttl.md).
+In the three cases in which an epoch believes fast clocks, most clocks are wrong together. A proposer that saw them leap, at once or by 25 s at a time, now [spares the live documents](clocks-that-leap-together-look-like-a-pause.md). [One that did not](node-that-missed-a-leap-ends-a-ttl-early.md) still takes them.
 
 ## What it cost
 

@@ -144,8 +144,7 @@ var causes = []cause{
 			"Keep every depot's clock set.",
 		bugs: []string{
 			"clock-error-below-a-round-trip-shortens-a-ttl",
-			"clock-that-nobody-can-check-ends-a-ttl-early",
-			"clocks-that-leap-together-look-like-a-pause",
+			"node-that-missed-a-leap-ends-a-ttl-early",
 		},
 	},
 	{

@@ -105,7 +105,8 @@ func (d *depot) outlook() outlook {
 	if d.s.wrongClockIn == 0 && d.misreadsTime() {
 		d.s.failf("%s goes by the time %v, though no clock has been wrong", d.Name, d.replica.TimeOfDay())
 	}
-	d.lastOutlook.now = d.replica.TimeOfDay().UnixMilli()
+	d.lastOutlook.now, d.lastOutlook.grace = d.replica.TimeOfDay().UnixMilli(), d.replica.Clock().Grace()
+	d.noteGrace(d.lastOutlook)
 	return d.lastOutlook
 }
 

@@ -40,6 +40,16 @@ func (d *depot) notePostponement(w *write) {
 	}
 }
 
+// noteGrace does the same for a deadline that a depot puts off only as it reads. Its answers must still equal the reference's.
+func (d *depot) noteGrace(o outlook) {
+	for i := 0; i < len(d.s.model.keys) && len(o.grace) > 0; i++ {
+		key := d.s.model.keys[i]
+		if s := o.stored(key); s.ExpiresWith(o.grace) > max(s.Expires(), o.now) {
+			d.s.clients.postponed[key] = true
+		}
+	}
+}
+
 // setDeadline is an Expiry that a depot has written, with the true time at which its client's time to live runs out.
 type setDeadline struct {
 	crdt.Entry

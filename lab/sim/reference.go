@@ -284,7 +284,8 @@ type outlook struct {
 	clock    clock.Vector
 	replay   *crdt.Replay
 	verdicts crdt.Verdicts
-	now      int64                  // the depot's wall clock
+	now      int64 // the depot's wall clock
+	grace    crdt.Grace
 	states   map[string]*crdt.State // those resolved so far
 	madeAt   int                    // the reference's revision
 }
@@ -358,7 +359,7 @@ func (o outlook) state(key string) *crdt.State {
 	if s := o.stored(key); s.Expires() == 0 && !s.Provisional() {
 		return s
 	}
-	return crdt.Resolve(o.entries(key), o).At(o.now)
+	return crdt.Resolve(o.entries(key), o).AtWith(o.now, o.grace)
 }
 
 // committed is a key's state in the epoch alone.
@@ -370,6 +371,9 @@ func (e *modelEpoch) committed(key string) *crdt.State {
 func (o outlook) doc(key string) api.Doc {
 	s := o.state(key)
 	doc := docOf(key, s)
+	if doc.Expires != nil {
+		doc.Expires = new(time.UnixMilli(s.ExpiresWith(o.grace)))
+	}
 	doc.Final = s.Exists() && s.IsFinal(o.epoch.committed(key))
 	return doc
 }

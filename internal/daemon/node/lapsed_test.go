@@ -217,6 +217,7 @@ func TestALoneDepotsClockThatIsSetWhileItsMachineIsOffLosesNoBooking(t *testing.
 	d := newSwarm(t, 1)[0]
 	d.book("booking", "2h")
 	d.startAhead(3 * time.Hour)
+	must(t, d.Vouch(t.Context(), "a")) // wrongly, for its clock
 	compact(d)
 	_, err := d.Retry(t.Context(), d.awaitLapsed("a", "", `booking {"ship":"Bea"}`)[0].ID, "")
 	must(t, err)

@@ -236,7 +236,7 @@ func (c *Compact) canReuseDraft() bool {
 
 func (c *Compact) newDraft(cut clock.Vector, dropping []clock.Dot) *draft {
 	voters, _ := c.markSeats(c.chooseVoters())
-	agreed, doubt := c.holdTimeBack(c.chooseTime(c.host.Now()))
+	agreed, doubt := c.holdTimeBack(c.spareDeadlines(c.chooseTime(c.host.Now())))
 	return c.learnValue(paxos.Value{
 		Advance:  cut.Beyond(c.cut),
 		Voters:   voters,

@@ -130,6 +130,15 @@ func (c *Compact) chooseTime(now time.Time) (agreed, doubt int64) {
 	return agreed, doubt
 }
 
+// spareDeadlines keeps a time short of [Config.SparedFrom]. The doubt takes up the difference.
+func (c *Compact) spareDeadlines(agreed, doubt int64) (int64, int64) {
+	if c.cfg.SparedFrom == nil || c.cfg.SparedFrom() == 0 {
+		return agreed, doubt
+	}
+	held := min(agreed, max(c.cfg.SparedFrom()-1, c.time))
+	return held, agreed + doubt - held
+}
+
 // medianAndCount returns the time by the readings and by the steady clock, and whether the first is well past the second.
 func (c *Compact) medianAndCount(now time.Time) (median, counted int64, leapt bool) {
 	median = c.clocks.agreedTime(c.time)

@@ -98,6 +98,8 @@ type Config struct {
 	Every  time.Duration    // between epochs; zero compacts only on request
 	Wall   func() time.Time // this node's clock, which may be wrong
 	Log    *slog.Logger
+	// SparedFrom, if set, returns the earliest deadline that a leap of the clocks has brought too near, or zero.
+	SparedFrom func() int64
 	// AnyBehind, if set, reports whether a member that is in touch has yet to reach the epoch of this number.
 	AnyBehind func(number uint64) bool
 	// MayDiffer, if set, reports that sound nodes may hold different versions of some changes beyond the cut.

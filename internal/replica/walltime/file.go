@@ -56,8 +56,11 @@ func (r *record) encode() []byte {
 	for _, o := range r.outvoted {
 		b = wire.AppendVarint(wire.AppendVarint(o.appendTo(b), o.lostAt), o.lead)
 	}
-	if r.boot.wentBack != 0 || r.boot.unfollowed != 0 {
+	if r.boot.wentBack != 0 || r.boot.unfollowed != 0 || len(r.leaps) > 0 {
 		b = wire.AppendVarint(wire.AppendVarint(b, r.boot.wentBack), r.boot.unfollowed)
+	}
+	for _, l := range r.leaps {
+		b = wire.AppendBool(wire.AppendVarint(wire.AppendVarint(b, l.From), l.By), l.unconfirmed)
 	}
 	return b
 }
@@ -80,6 +83,9 @@ func decodeRecord(body string) (record, error) {
 	}
 	if in.Len() > 0 {
 		r.boot.wentBack, r.boot.unfollowed = in.Varint(), in.Varint()
+	}
+	for in.Len() > 0 && len(r.leaps) < maxLeaps {
+		r.leaps = append(r.leaps, leap{crdt.Leap{From: in.Varint(), By: in.Varint()}, in.Bool()})
 	}
 	return r, in.Done()
 }

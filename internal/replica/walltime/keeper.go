@@ -67,6 +67,9 @@ func (c *Clock) Start(h host.Host, s *store.Store) {
 	if c.resumed {
 		c.record.resume(c.uptime()) // the store may have been slow to open. The first reading then shows any leap
 	} else {
+		if off := now - c.record.reading; c.hadRecord && off > leastTimeOff {
+			c.addLeap(c.record.reading, off, true)
+		}
 		c.record.restart(now, r.Trust > Doubted)
 	}
 	if !c.hadRecord {
@@ -109,10 +112,12 @@ func (c *Clock) doubtEarlierWriters() {
 func (c *Clock) Tick(survey func() Survey) {
 	c.hear(survey)
 	now := c.cfg.Steady()
-	if c.mending || c.isReady && now.Sub(c.followedAt) < followEvery {
+	if c.mending || c.isReady && now.Sub(c.followedAt) < followEvery && !c.hasStepped() {
 		return
 	}
-	c.follow()
+	if c.follow(); c.isReady {
+		c.surveySpared()
+	}
 	asking := now.Before(c.askUntil) && c.last.Source != Neighbours && !c.belief.Load().alone
 	slow := c.record.hasKnownSlowness()
 	switch {
@@ -128,6 +133,12 @@ func (c *Clock) Tick(survey func() Survey) {
 		c.isReady = true
 		close(c.ready)
 	}
+}
+
+// hasStepped reports a leap that the record has yet to follow.
+func (c *Clock) hasStepped() bool {
+	step := c.record.stepTo(c.Read().Now.UnixMilli(), c.cfg.Steady().Sub(c.followedAt))
+	return max(step, -step) > leastStep
 }
 
 func (c *Clock) save(encoded []byte) {
@@ -155,6 +166,7 @@ func (c *Clock) follow() {
 	if r.Wall.Sure && !c.last.Wall.Sure {
 		c.mendSoon()
 	}
+	wasSure := rec.sureAt == rec.reading
 	c.last, c.followedAt, c.hadSlept = r, steady, slept
 	_, boot.up = c.uptime()
 	boot.heard, boot.ahead = r.Source != Nobody && !alone, r.Ahead.Milliseconds()
@@ -174,7 +186,15 @@ func (c *Clock) follow() {
 		if steady.Sub(c.unheardAt) <= longKnown && c.cfg.Slept != nil { // a clock that nobody had checked was probably wrong, unless a sleep passes for a leap
 			paused, explained = 0, true
 		}
-		rec.follow(boot.toFollow(step, paused.Milliseconds(), explained), earlier)
+		wentBack := boot.wentBack
+		followed := boot.toFollow(step, paused.Milliseconds(), explained)
+		rec.follow(followed, earlier)
+		if unconfirmed := c.awaitsConfirmation(); wasSure || unconfirmed {
+			if len(rec.leaps) == 0 { // any leap back that this undoes has been forgotten
+				followed = max(followed-wentBack, 0)
+			}
+			c.addLeap(now-followed, followed, unconfirmed)
+		}
 		c.leaptAt, c.saveAt = steady, time.Time{}
 		c.mendSoon()
 	} else if leap != 0 { // the store does not notice a small one
@@ -253,7 +273,7 @@ func (c *Clock) postpone(ctx context.Context, keepSure bool) (documents int, err
 	holds := c.timeHolds()
 	// Until the node is sure of the time, it only follows the leaps ahead that it has seen.
 	slow := func(change clock.Dot) crdt.Slowness {
-		if step := rec.stepTo(c.Read().Now.UnixMilli(), c.cfg.Steady().Sub(c.followedAt)); max(step, -step) > leastStep {
+		if c.hasStepped() {
 			return crdt.Slowness{} // the record has yet to hear of this leap, and would take the copy to allow for it
 		}
 		by := rec.slowness(change)

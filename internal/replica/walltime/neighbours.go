@@ -100,6 +100,9 @@ func (c *Clock) hear(survey func() Survey) {
 		b.borneOut = false
 	}
 	b.agreed = f
+	untrimmed, _ := c.readAgainst(p.wall, f.timeOfDay, f)
+	b.trim, b.uncertainty = p.trim(untrimmed, b.trim)
+	c.confirm(&b)
 	c.belief.Store(&b)
 }
 

@@ -33,6 +33,7 @@ type record struct {
 	// outvoted does the same for those that went by a time which was behind the machine's clock.
 	outvoted outvotedList
 	boot     bootRecord
+	leaps    []leap // see grace.go
 	// doubted says that it had cause to doubt the last reading. That is not saved.
 	doubted bool
 }

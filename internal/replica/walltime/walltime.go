@@ -5,6 +5,8 @@
 //
 //	walltime.go    the [Reading]: the machine's clock, against the neighbours' last word and against the past
 //	neighbours.go  what the neighbours' clocks say, and when to believe them
+//	trim.go        errors of about a second
+//	grace.go       time that may never have passed, and so ends no time to live
 //	keeper.go      following the time's leaps, and moving the node's deadlines with them
 //	witness.go     which leaps were only a pause of this machine
 //	record.go      what is remembered for that across restarts, with outvoted.go
@@ -21,6 +23,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 )
 
@@ -81,7 +84,7 @@ const (
 
 // Reading is the time of day, with all that is known of it.
 type Reading struct {
-	// Now is the time by which the node stamps writes and judges deadlines.
+	// Now, once it is [Reading.Trimmed], is the time by which the node stamps writes and judges deadlines.
 	Now    time.Time
 	Trust  Trust
 	Source Source
@@ -93,9 +96,15 @@ type Reading struct {
 	Latest time.Time
 	// Wall is what neighbours are told of the wall clock: that two of them agree with it, and that it is itself sure.
 	Wall struct{ Right, Sure bool }
+	// Uncertainty is how far the trimmed time may be ahead of a neighbour's.
+	Uncertainty time.Duration
 
+	trim  time.Duration
 	fault fault
 }
+
+// Trimmed is Now, less any small error: see trim.go.
+func (r Reading) Trimmed() time.Time { return r.Now.Add(r.trim) }
 
 // Outvoted reports whether neighbours have put the time back from the wall clock's. That clock is probably fast, but they may all be slow.
 func (r Reading) Outvoted() bool { return r.Ahead > maxOffset }
@@ -129,6 +138,7 @@ type Clock struct {
 	heardAt time.Time // when the neighbours' clocks were last looked at
 	known   acquaintances
 	keeper
+	sparing
 }
 
 type belief struct {
@@ -137,6 +147,10 @@ type belief struct {
 	// borneOut says that other depots have checked the time since the start, and since it was last put back.
 	// alone says that the swarm has none.
 	borneOut, alone bool
+	// These are as of the neighbours' last word: see trim.go.
+	trim, uncertainty time.Duration
+
+	grace *crdt.Grace
 }
 
 // fix is the time of day at one moment of the steady clock. So it stays true when the wall clock is set.
@@ -162,7 +176,7 @@ func New(cfg Config) *Clock {
 	c.record, c.hadRecord = loadRecord(cfg.FS)
 	wasSure := c.record.sureAt == c.record.reading
 	c.resumed = c.record.resume(c.uptime())
-	b := new(belief)
+	b := &belief{grace: c.noteLeaps(c.record.leaps)}
 	if boot := c.record.boot; boot.heard {
 		b.agreed = &fix{timeOfDay: time.UnixMilli(c.record.reading), at: cfg.Steady(), slept: c.slept(), firm: true, settled: wasSure}
 		b.agreed.ahead = time.Duration(boot.ahead) * time.Millisecond
@@ -218,7 +232,7 @@ func (c *Clock) SetEpoch(timeMs int64, voters int) {
 func (c *Clock) Read() (r Reading) {
 	b, own := c.belief.Load(), c.cfg.Wall()
 	wall := own.Round(0) // this drops the steady reading, which a comparison of two times would otherwise go by
-	r.Latest = wall
+	r.Latest, r.trim, r.Uncertainty = wall, b.trim, b.uncertainty
 	if f := b.agreed; f == nil {
 		r.Now, r.fault = c.readAlone(own, b.past)
 	} else {

@@ -120,6 +120,14 @@ func (h *Hub) Tick(now int64) {
 	}
 }
 
+// Moved says that the deadlines from some time on, past or not, may have moved. They are searched for again.
+func (h *Hub) Moved(from int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.deadlines.forget()
+	h.deadlines.knownUntil = min(h.deadlines.knownUntil, from)
+}
+
 // BeginSearch reports whether the store must be searched for deadlines. If so, the caller
 // must then take a view, and give [Hub.ExpiresAt] all of its deadlines from that time on.
 // It must then call EndSearch, and also Reset if it could not.

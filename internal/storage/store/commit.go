@@ -53,6 +53,7 @@ func (s *Store) submitAll(writes []*write) {
 	for left := s.queueAll(writes); len(left) > 0; {
 		left = s.resume(left)
 	}
+	s.awaitDeadlines(writes)
 }
 
 // queueAll takes writes through the queue once, and returns those that were put off.

@@ -166,7 +166,7 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 		if work += crdt.Footprint(entries); len(entries) >= wideEntries && len(steps) > i+1 {
 			combine(steps[i:])
 		}
-		before := room.before.Resolve(entries, outlook).At(st.now)
+		before := room.before.Resolve(entries, outlook).AtWith(st.now, st.grace)
 		step.refill(before)
 		if annex != nil && step.make != nil && !step.consults {
 			by := a.by
@@ -177,7 +177,7 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 		if !abridgement.IsWhole() && before.NeedsWhole() || annex.Err() != nil {
 			return nil, needWhole(steps, i)
 		}
-		proceed, err := step.look(before)
+		proceed, err := step.look(before, st.grace)
 		if err != nil {
 			return nil, err
 		}
@@ -191,6 +191,7 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 		}
 		if !ok {
 			a.noteDeadline(before)
+			w.noteExpired(before, a.by.Writer)
 		}
 		a.noteOverwrites(w, step, before)
 		a.by.Seq++
@@ -211,7 +212,7 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 			after, sizeBefore = before, func() crdt.Size { return size }
 		}
 		room.written = crdt.Join(room.written[:0], entries, made)
-		after.Resolve(room.written, outlook).At(st.now)
+		after.Resolve(room.written, outlook).AtWith(st.now, st.grace)
 		// Concurrent writes can make a document too large. It then takes only those that shrink it.
 		size := after.Size()
 		if !step.replaces && size.Exceeds() && !size.ShrinksFrom(sizeBefore()) {

@@ -73,3 +73,26 @@ func hasLeapt(movedMs int64, passed time.Duration) bool {
 	off := movedMs - passed.Milliseconds()
 	return max(off, -off) > maxClockLeap.Milliseconds()
 }
+
+func (s *Store) grace() crdt.Grace {
+	if s.cfg.Grace == nil {
+		return nil
+	}
+	return s.cfg.Grace()
+}
+
+// noteExpired is for a document as it was before a claim. No reading tells two clocks apart by less than half a round trip.
+// So a claim that takes the place of another depot's hold is answered only once that much more has passed.
+func (w *write) noteExpired(found *crdt.State, self clock.WriterID) {
+	if e := found.ExpiredBy(); e != nil && w.claims && e.Writer != self {
+		w.followsDeadline = max(w.followsDeadline, e.Deadline())
+	}
+}
+
+func (s *Store) awaitDeadlines(writes []*write) {
+	for _, w := range writes {
+		if w.followsDeadline != 0 && w.err == nil && s.cfg.AwaitPassed != nil {
+			s.cfg.AwaitPassed(time.UnixMilli(w.followsDeadline))
+		}
+	}
+}

@@ -62,6 +62,10 @@ type Config struct {
 	UnsureOfTime func() bool
 	// ClockOutvoted, if set, is how far Wall is behind the machine's own clock. A deadline may then need it too, although Wall has been borne out.
 	ClockOutvoted func() time.Duration
+	// Grace, if set, is the leaps of Wall that count against no time to live.
+	Grace func() crdt.Grace
+	// AwaitPassed, if set, returns once a deadline that another depot's clock gave has passed by that clock too.
+	AwaitPassed func(deadline time.Time)
 	// Sleep, if set, lets writes wait for room in memory, where they would get [ErrBusy] at once.
 	// It also lets [Store.ApplyPromptly] stop waiting for another goroutine.
 	Sleep func(time.Duration)
@@ -227,7 +231,8 @@ func (s *Store) viewLocked() (*view.View, error) {
 	case s.snapshot == nil:
 		return nil, ErrRepairing
 	}
-	v := &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Names: &s.names, Recent: &s.recent, Oversized: &s.oversized, Now: s.cfg.Wall().UnixMilli()}
+	v := &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Names: &s.names, Recent: &s.recent, Oversized: &s.oversized, Grace: s.grace()}
+	v.Now = s.cfg.Wall().UnixMilli() // after the grace, which ends just as a fast time is corrected
 	// A peer may have brought the stranded changes back before they could be released.
 	if slices.ContainsFunc(s.shown.Losses, func(l commitlog.Loss) bool {
 		return len(l.Stranded) > 0 && !v.Overlay.Covers(l.Stranded[len(l.Stranded)-1].Last())

@@ -111,7 +111,7 @@ func (s *step) refill(found *crdt.State) {
 }
 
 // look shows a step its document, and reports whether it goes on to change it.
-func (s *step) look(state *crdt.State) (bool, error) {
+func (s *step) look(state *crdt.State, grace crdt.Grace) (bool, error) {
 	if s.see == nil {
 		return s.make != nil, nil
 	}
@@ -120,7 +120,7 @@ func (s *step) look(state *crdt.State) (bool, error) {
 		doc = state.JSON()
 	}
 	if s.expires != nil {
-		*s.expires = state.Expires()
+		*s.expires = state.ExpiresWith(grace)
 	}
 	proceed, err := s.see(doc)
 	return proceed && s.make != nil, err

@@ -60,6 +60,8 @@ type write struct {
 	rebuts     func() time.Time               // see [Store.Rebut]
 	script     *Script
 
+	followsDeadline int64 // see [write.noteExpired]
+
 	// A slow write is drafted aside, on the terms that the queue's leader gave it: see [aside].
 	slow      bool
 	terms     terms

@@ -21,7 +21,7 @@ func (v *View) Census(ctx context.Context) (c Census, err error) {
 		if err != nil {
 			return c, err
 		}
-		s.Resolve(r.joinInto(&joined), v).At(v.Now)
+		s.Resolve(r.joinInto(&joined), v).AtWith(v.Now, v.Grace)
 		if s.HasConflicts() {
 			c.Conflicted++
 		}

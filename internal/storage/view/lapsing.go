@@ -34,7 +34,7 @@ func (v *View) Lapsing(ctx context.Context, node, prefix, from string, limit, by
 			return found, "", err
 		}
 		if entries := r.joinInto(&joined); slices.ContainsFunc(entries, crdt.Entry.BearsOnExpiry) {
-			state.Resolve(entries, v).At(v.Now).HandOutHidden(&lapses)
+			state.Resolve(entries, v).AtWith(v.Now, v.Grace).HandOutHidden(&lapses)
 		}
 		taken, err := lapses.Take(r.load)
 		if err != nil {

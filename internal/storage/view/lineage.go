@@ -43,7 +43,7 @@ func (v *View) trace(r *record, s *crdt.State) (doc Traced, err error) {
 	if err := r.loadFar(); err != nil {
 		return doc, err
 	}
-	if s.Resolve(r.entries(), v).At(v.Now).Exists() {
+	if s.Resolve(r.entries(), v).AtWith(v.Now, v.Grace).Exists() {
 		doc.Lineage = s.Lineage()
 	}
 	doc.Doc, err = v.present(r, s)

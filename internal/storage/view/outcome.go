@@ -38,7 +38,7 @@ func (v *View) Outcome(ctx context.Context, q api.OutcomeQuery) (page api.Outcom
 	for r, err := range v.walkResolved(ctx, from, end, reach) {
 		if err == nil && len(wanted(r.state)) > 0 {
 			err = r.loadFar()
-			r.state.Resolve(r.entries(), v).At(v.Now)
+			r.state.Resolve(r.entries(), v).AtWith(v.Now, v.Grace)
 		}
 		if err != nil {
 			return page, err

@@ -81,7 +81,7 @@ func (v *View) Quarantine(ctx context.Context, prefix string, after QuarantineID
 		if err != nil || r.key >= crdt.SystemPrefix || !strings.HasPrefix(r.key, prefix) {
 			return page, err
 		}
-		if !state.Resolve(r.joinInto(&joined), v).At(v.Now).HasQuarantine() {
+		if !state.Resolve(r.joinInto(&joined), v).AtWith(v.Now, v.Grace).HasQuarantine() {
 			continue
 		}
 		if err := r.loadFar(); err != nil {
@@ -92,7 +92,7 @@ func (v *View) Quarantine(ctx context.Context, prefix string, after QuarantineID
 			return page, err
 		}
 		committed := v.committed(r).Quarantine()
-		for _, h := range state.Resolve(r.joinInto(&joined), v).At(v.Now).Quarantine() {
+		for _, h := range state.Resolve(r.joinInto(&joined), v).AtWith(v.Now, v.Grace).Quarantine() {
 			if id := idOf(r.key, &h); id.compare(after) <= 0 || len(displaced) > 0 && slices.Contains(displaced, id.String()) {
 				continue
 			}

@@ -64,7 +64,7 @@ func (r *Reader) JSONWith(key string, changes []crdt.Entry) (_ []byte, err error
 		return nil, err
 	}
 	state := r.state.Resolve(rec.joinInto(&r.joined), v)
-	if err := v.checkOwed(key, state); err != nil || !state.At(v.Now).Exists() {
+	if err := v.checkOwed(key, state); err != nil || !state.AtWith(v.Now, v.Grace).Exists() {
 		return nil, err
 	}
 	return state.JSON(), nil

@@ -87,7 +87,7 @@ func (v *View) page(docs iter.Seq2[resolved, error], q api.Query, wanted func(*c
 			if err := r.loadFar(); err != nil {
 				return page, err
 			}
-			if !wanted(r.state.Resolve(r.entries(), v).At(v.Now)) {
+			if !wanted(r.state.Resolve(r.entries(), v).AtWith(v.Now, v.Grace)) {
 				continue // two long values have turned out to be equal
 			}
 		}
@@ -150,7 +150,7 @@ func (v *View) walkResolved(ctx context.Context, from, end string, next reach) i
 				yield(resolved{}, err)
 				return
 			}
-			if !yield(resolved{r, state.Resolve(r.joinInto(joined), v).At(v.Now)}, nil) {
+			if !yield(resolved{r, state.Resolve(r.joinInto(joined), v).AtWith(v.Now, v.Grace)}, nil) {
 				return
 			}
 		}

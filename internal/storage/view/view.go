@@ -34,6 +34,8 @@ type View struct {
 
 	// Now is the node's wall clock in Unix milliseconds, by which documents expire.
 	Now int64
+	// Grace lets some of them outlast their deadlines.
+	Grace crdt.Grace
 	// Told is nil, but on a partial leaf.
 	Told *Told
 

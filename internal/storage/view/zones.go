@@ -79,7 +79,7 @@ func (v *View) DisplacedCopies(key string) (ids []string, _ error) {
 	if err := cmp.Or(grantErr, lateErr, err); err != nil {
 		return nil, err
 	}
-	for held := range crdt.Resolve(copied, v).At(v.Now).Quarantined() {
+	for held := range crdt.Resolve(copied, v).AtWith(v.Now, v.Grace).Quarantined() {
 		hasGranted := slices.ContainsFunc(granted, func(e crdt.Entry) bool { return e.Writer == held.Writer && e.Writer != 0 })
 		if hasGranted && held.Reason != crdt.Recovered && held.Reason != crdt.Orphaned && held.Seq > late[held.Writer.String()].Upto {
 			ids = append(ids, idOf(key, held).String())
