@@ -25,7 +25,7 @@ A run is the net effect of many changes and cannot be cut, so a leaf with a barr
 ## What a tester then broke
 
 The first version always dropped. That lost a grant which the leaf had acknowledged, and a former lane's write, and left an edit without its document. To lose nothing comes first. So the leaf now looks through those changes, and hands them all back if any is a grant, has its own name, or lies under one of its edits or claims.
-A thief who is a home, or whose document the ship edits, therefore still gets documents in, though no token. Listing them instead needs a format.
+A thief who is a home, or whose document the ship edits, therefore still got documents in, though no token. That has since been [narrowed](bugs/revoked-depots-documents-get-in-through-a-leaf-that-edits-one.md) to grants which the leaf has acknowledged.
 The first version also kept every removal for ever, even one that the swarm never got.
 
 ## Tokens

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 )
@@ -18,11 +19,15 @@ const (
 	askLapsed              // see lapsed.go
 	askHome                // see homes.go
 	askProxy               // see partial.go
+	askEpoch               // see [leafing.askForEpoch]
 )
 
 func (r *Replica) newAsk() *ask.Ask {
 	cfg := ask.Config{Name: r.cfg.Store.Name, Pressing: askHome, AnswerAtOnce: func(request []byte) ([]byte, bool) {
 		switch request[0] {
+		case askEpoch:
+			r.Compact(func(epoch.ID, error) {}) // if it fails, the leaf asks again
+			return nil, true
 		case askRoll:
 			return r.members.AnswerRoll(), true
 		case askLeavers:

@@ -2,14 +2,19 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
+	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/revoked"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/storage/zone"
@@ -121,7 +126,7 @@ func (l *leafing) knowsBans() bool {
 
 // tendSources clears the earlier upstreams, once the present one has all that they sent. If it lacks some, and one of
 // them is barred, nothing says which changes were that one's. So the leaf drops all but its own, and fetches them again.
-// But it hands them back if a write that it has acknowledged may need them.
+// But see [Replica.needOf].
 func (l *leafing) tendSources() {
 	r, up := l.r, l.Upstream()
 	if up == nil || r.holder != nil {
@@ -130,59 +135,114 @@ func (l *leafing) tendSources() {
 	barred, strays := l.barredSources(), l.strays()
 	switch c := &r.chores; {
 	case up.HasAll:
+		l.listingAfter = epoch.ID{}
 		r.heard.ForgetSources(slices.DeleteFunc(r.heard.Sources(), func(s host.Peer) bool { return s == sourceOf(up) }))
 	case len(strays) == 0:
+	case len(barred) > 0 && l.listingAfter == r.epoch:
+		l.askForEpoch()
 	case len(barred) > 0 && c.superblock.ready(r) && !c.dropping:
-		var needed bool
-		c.superblock.start(r, "look for writes that rest on a barred upstream's", func(ctx context.Context) (err error) {
-			needed, err = r.mayNeed(ctx, strays)
-			return err
-		}, func(err error) {
-			if err != nil {
-				return
-			}
-			r.log.Warn("an upstream that has been shut out may have sent this leaf changes that the swarm lacks", "peer", barred[0].Name, "after", strays, "dropped", !needed)
-			if needed {
-				r.heard.ForgetSources(barred)
-				return
-			}
-			l.doubt()
-			r.dropOverlay("drop other nodes' changes", r.store.Repairs.DropOthers, func() { r.heard.ForgetSources(barred) })
-		})
+		l.judgeStrays(barred, strays)
 	case !l.knowsBans() && r.host.Now().Sub(l.hurriedAt) > refillEvery:
 		l.hurriedAt = r.host.Now()
 		l.Hurry()
 	}
 }
 
-// mayNeed reports whether the changes that follow some dots have a write of this leaf's, a grant, or what one of its writes builds on.
-func (r *Replica) mayNeed(ctx context.Context, after []clock.Dot) (bool, error) {
+func (l *leafing) judgeStrays(barred []host.Peer, strays []clock.Dot) {
+	r := l.r
+	// A depot that was only removed has probably lost its disk. Before version 11, an upstream makes no epoch for a leaf.
+	isRevoked := func(s host.Peer) bool { return r.heard.Bans().Has(leaf.Revocation(s.Serial)) }
+	stolen := slices.ContainsFunc(barred, isRevoked) && r.links[l.Upstream().Link].Version >= leaf.Version11
+	var needed need
+	r.chores.superblock.start(r, "look for writes that rest on a barred upstream's", func(ctx context.Context) (err error) {
+		needed, err = r.needOf(ctx, strays, stolen)
+		return err
+	}, func(err error) {
+		if err != nil {
+			return
+		} else if needed == needsAnEpoch && l.listingAfter == (epoch.ID{}) { // one is enough, or a busy client would put the drop off for ever
+			l.listingAfter = r.epoch
+			return
+		}
+		l.listingAfter = epoch.ID{}
+		r.log.Warn("an upstream that has been shut out may have sent this leaf changes that the swarm lacks", "peer", barred[0].Name, "after", strays, "dropped", needed != needsThem)
+		if needed == needsThem {
+			r.heard.ForgetSources(barred)
+			return
+		}
+		l.doubt()
+		r.dropOverlay("drop other nodes' changes", r.store.Repairs.DropOthers, func() { r.heard.ForgetSources(barred) })
+	})
+}
+
+// askForEpochEvery spaces a leaf's requests, since the whole swarm folds for each.
+const askForEpochEvery = time.Minute
+
+// askForEpoch has the upstream list the leaf's writes that wait. It asks for none while it has yet to fetch the last.
+func (l *leafing) askForEpoch() {
+	r, up := l.r, l.Upstream()
+	if now := r.host.Now(); up != nil && up.Epoch == r.epoch && now.Sub(l.askedForEpochAt) > askForEpochEvery {
+		l.askedForEpochAt = now
+		r.ask.Call(up.Name, []byte{askEpoch}, askForEpochEvery, func(ask.Outcome) {})
+	}
+}
+
+// need is what a leaf's writes need of some changes that it would drop.
+type need uint8
+
+const (
+	needsNothing need = iota
+	// needsAnEpoch says that some build on those changes. They can be listed, but only by an epoch.
+	needsAnEpoch
+	// needsThem has the leaf hand them all back.
+	needsThem
+)
+
+// needOf judges the changes that follow some dots. The leaf needs any that it has acknowledged itself, and the past of a zone in which it has made grants.
+// Unless their depot may have been stolen, it also keeps any other grant, and whatever its writes build on.
+func (r *Replica) needOf(ctx context.Context, after []clock.Dot, stolen bool) (found need, err error) {
 	v, err := r.store.RawView()
 	if err != nil {
-		return false, err
+		return found, err
 	}
 	defer v.Close()
 	hasItsName, own := v.WritersOf(r.cfg.Store.Name), r.store.OwnChanges()
-	if slices.ContainsFunc(after, func(d clock.Dot) bool { return hasItsName(d.Writer) }) { // as a lane's has
-		return true, nil
-	}
 	isStray := func(d clock.Dot) bool {
 		return slices.ContainsFunc(after, func(last clock.Dot) bool { return last.Writer == d.Writer && last.Seq < d.Seq })
 	}
+	isALanes := func(d clock.Dot) bool { return hasItsName(d.Writer) }
+	if slices.ContainsFunc(after, isALanes) || slices.ContainsFunc(r.heard.Grants(), isStray) {
+		return needsThem, nil
+	}
+	isOwn := func(e crdt.Entry) bool { return own.Covers(e.Dot()) || hasItsName(e.Writer) }
+	buildsOnIt := func(e crdt.Entry) bool { return isOwn(e) && (e.Guarded || isStray(e.Incarnation)) }
+	var inZones, isAHome bool
 	for doc, err := range v.Overlay.Docs(ctx, "") {
 		if err != nil {
-			return false, err
-		} else if !slices.ContainsFunc(doc.Entries, func(e crdt.Entry) bool { return isStray(e.Dot()) }) {
-			continue
+			return found, err
 		}
-		buildsOnIt := func(e crdt.Entry) bool {
-			return (own.Covers(e.Dot()) || hasItsName(e.Writer)) && (e.Guarded || isStray(e.Incarnation))
-		}
-		if strings.HasPrefix(doc.Key, zone.GrantPrefix) || strings.HasPrefix(doc.Key, zone.RecordPrefix) || slices.ContainsFunc(doc.Entries, buildsOnIt) {
-			return true, nil
+		hasStrays := slices.ContainsFunc(doc.Entries, func(e crdt.Entry) bool { return isStray(e.Dot()) })
+		if strings.HasPrefix(doc.Key, zone.GrantPrefix) || strings.HasPrefix(doc.Key, zone.RecordPrefix) {
+			inZones, isAHome = inZones || hasStrays, isAHome || slices.ContainsFunc(doc.Entries, isOwn)
+		} else if hasStrays && slices.ContainsFunc(doc.Entries, buildsOnIt) {
+			found = needsAnEpoch
 		}
 	}
-	return false, nil
+	if inZones && isAHome || !stolen && (inZones || found == needsAnEpoch) {
+		return needsThem, nil
+	}
+	return found, nil
+}
+
+// KeepGrant makes a grant that this node shows outlast a restart, and at a leaf its home's revocation. It is safe for concurrent use.
+func (r *Replica) KeepGrant(change string) error {
+	if !r.cfg.isLeaf() {
+		return r.store.Sync()
+	}
+	dots, _ := front.ParseChange(change) // a grant that changed nothing may name none
+	_, manifest := r.store.Epoch()
+	r.heard.NoteGrants(dots, manifest.Cut)
+	return errors.Join(r.store.Sync(), r.heard.Save())
 }
 
 // handingBack also hands in other depots' changes that the swarm has lost. The leaf would otherwise show them for ever, and alone.

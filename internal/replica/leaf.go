@@ -48,6 +48,10 @@ type leafing struct {
 	following
 	tokens     tokenDoubt
 	unbudgeted bool // see [Replica.LiftBudget]
+
+	// listingAfter, unless it is zero, is the epoch whose successor is to list the leaf's edits of a revoked depot's documents.
+	listingAfter    epoch.ID
+	askedForEpochAt time.Time
 }
 
 // A leaf fetches in small blocks unless its link is known to be fast. Two of the usual size are a queue of 4 s at 64 kbit/s.

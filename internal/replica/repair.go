@@ -118,6 +118,8 @@ func (r *Replica) settleOwed(alarms int) {
 		}
 		if c.alarmsSeen = alarms; !waits {
 			return
+		} else if r.leaf != nil && r.holder == nil {
+			r.leaf.askForEpoch() // since its own request fails at once
 		}
 		c.settlingOwed = true
 		r.Compact(func(epoch.ID, error) { // if it fails, the next refusal asks again

@@ -1,6 +1,6 @@
 # A revoked depot still gets documents into the swarm through a leaf, if the leaf edits one of them or the depot makes a grant
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, security
 
@@ -17,10 +17,21 @@ The same happened when the leaf wrote nothing, and the depot wrote once in its o
 
 A leaf cannot pick one source's part out of a run, so it drops all or hands back all. It hands back all if they have a grant, or anything that its own writes need (`mayNeed`, `internal/replica/bans.go`).
 
-## What could be done
+## What was tried
 
-Always dropping them was tried, and lost acknowledged writes ([journal 390](../390-a-leaf-and-a-revocation.md)). Listing them instead needs a new format, as for [a cut-off depot](cut-off-depot-passes-on-a-revoked-depots-writes.md).
+Always dropping them was tried, and lost acknowledged writes ([journal 390](../390-a-leaf-and-a-revocation.md)).
+
+## The fix
+
+If the source's certificate has been revoked, the leaf asks its new upstream for an epoch, which lists its edits as orphans. It then drops the rest. It also notes on disk the grants that it has acknowledged itself, and drops any others.
+A depot that was only removed has probably lost its disk, so what the leaf needs of that is handed back as before. [So is everything, if the leaf has acknowledged one of the grants](revoked-home-gets-documents-in-through-a-leaf-that-it-has-granted-a-claim.md).
+
+## What it cost
+
+One epoch for each such leaf. A full leaf saves two more small files before it answers a write to another's zone, which was counted and not timed.
+If a depot loses its disk and is revoked, its last grants to others are no longer saved by its leaf.
 
 ## The test
 
-`lab/bugs/testdata/revoked-depots-documents-get-in-through-a-leaf-that-edits-one`, on real nodes, is expected to fail. `--grant` stages the second way. With `--control` there is no edit and no grant, and the leaf drops the documents.
+`TestALeafHandsInARevokedDepotsWritesOnlyWithAGrantThatItHasAcknowledged` in `lab/leafsim`.
+`lab/bugs/testdata/revoked-depots-documents-get-in-through-a-leaf-that-edits-one` stages it on real nodes. `--grant` stages the second way. With `--control` there is no edit and no grant, and the leaf drops the documents.

@@ -253,3 +253,38 @@ func TestALeafStaysWithAnUpstreamThatIsRenewedAsItRuns(t *testing.T) {
 		s.fatalf("the leaf takes its upstream for revoked")
 	}
 }
+
+func TestALeafHandsInARevokedDepotsWritesOnlyWithAGrantThatItHasAcknowledged(t *testing.T) {
+	t.Parallel()
+	const berth = "@home/a/berth"
+	for _, how := range []string{"edited", "granted to another", "acknowledged"} {
+		t.Run(how, func(t *testing.T) {
+			s, ship := withShip(t, 0)
+			stolen, b := s.hubs[0], s.hubs[1]
+			stolen.openZone()
+			s.converge()
+			s.maroon()
+			s.must(b.r.Front().Revoke(ctx, "a", "a"))
+			stolen.write(api.Put, "order", `{}`)
+			stolen.write(api.Put, "forged", `{}`)
+			s.awaitKey(ship, "forged", 2*time.Second)
+			if how == "edited" {
+				ship.write(api.Patch, "order", `{"seen":true}`)
+			} else {
+				stolen.expectClaim(berth, "")
+				s.awaitKey(ship, berth, 2*time.Second)
+			}
+			if st := stolen.r.Store(); how == "acknowledged" {
+				s.must(ship.r.KeepGrant(st.LastWritten().String()))
+			}
+			stolen.stop(false)
+			ship.restart()
+			if s.Run(2 * time.Minute); b.has("forged") != (how == "acknowledged") || ship.has("forged") != b.has("forged") {
+				s.fatalf("the swarm has the revoked depot's write: %t, and the leaf: %t", b.has("forged"), ship.has("forged"))
+			}
+			if how == "edited" && (len(ship.get("order").Quarantined) != 1 || len(b.get("order").Quarantined) != 1) {
+				s.fatalf("the leaf's edit is not listed")
+			}
+		})
+	}
+}

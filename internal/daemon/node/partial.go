@@ -58,7 +58,7 @@ func (n *Node) settle(ctx context.Context, here func(context.Context, string, st
 // keepShowing makes sure that a grant which this node shows will outlast a restart, and at a partial leaf a change of upstream.
 func (n *Node) keepShowing(ctx context.Context, change, home string) error {
 	if !n.IsPartial() {
-		return n.replica.Store().Sync()
+		return n.replica.KeepGrant(change)
 	}
 	_, err := await(ctx, n, func(done func(struct{}, error)) {
 		n.replica.PledgeGrant(change, home, func(err error) { done(struct{}{}, err) })

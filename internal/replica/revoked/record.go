@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
@@ -26,6 +27,8 @@ type Record struct {
 	bans   leaf.Bans
 	// sources are the names and certificates of the upstreams that may have sent a leaf changes which no other depot has.
 	sources []host.Peer
+	// grants has the last that the leaf has acknowledged of each home's writer.
+	grants  clock.Vector
 	unsaved bool
 }
 
@@ -37,6 +40,9 @@ func OpenRecord(disk vfs.FS) (*Record, error) {
 		read := &Record{disk: disk, tokens: r.Texts(), bans: leaf.Bans{}.With(r.Texts()...), unsaved: true} // saving mends a bad copy
 		for range r.Count(2) {
 			read.sources = append(read.sources, host.Peer{Name: r.Text(), Serial: r.Text()})
+		}
+		if r.Len() > 0 {
+			read.grants = clock.ReadVector(r)
 		}
 		if r.Done() == nil {
 			rec = read
@@ -79,6 +85,9 @@ func (rec *Record) takeUnsaved() []byte {
 	b := wire.AppendUvarint(wire.AppendStrings(wire.AppendStrings(nil, rec.tokens), rec.bans.Entries()), uint64(len(rec.sources)))
 	for _, s := range rec.sources {
 		b = wire.AppendString(wire.AppendString(b, s.Name), s.Serial)
+	}
+	if len(rec.grants) > 0 {
+		b = rec.grants.Append(b)
 	}
 	return b
 }
@@ -153,6 +162,24 @@ func (rec *Record) ForgetSources(gone []host.Peer) {
 		rec.sources = slices.DeleteFunc(rec.sources, func(s host.Peer) bool { return slices.Contains(gone, s) })
 		return len(gone) > 0
 	})
+}
+
+// NoteGrants must be saved before they are acknowledged. It forgets those that an epoch's cut covers.
+func (rec *Record) NoteGrants(changes []clock.Dot, cut clock.Vector) {
+	rec.change(func() bool {
+		rec.grants = rec.grants.Beyond(cut)
+		for _, d := range changes {
+			rec.grants.Raise(d)
+		}
+		return len(changes) > 0
+	})
+}
+
+// Grants returns the last of each writer's.
+func (rec *Record) Grants() []clock.Dot {
+	rec.mu.Lock()
+	defer rec.mu.Unlock()
+	return rec.grants.Dots()
 }
 
 // Inspect reads a stopped node's record.
