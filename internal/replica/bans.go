@@ -171,7 +171,10 @@ func (l *leafing) judgeStrays(barred []host.Peer, strays []clock.Dot) {
 			return
 		}
 		l.doubt()
-		r.dropOverlay("drop other nodes' changes", r.store.Repairs.DropOthers, func() { r.heard.ForgetSources(barred) })
+		drop := func(ctx context.Context) error {
+			return r.store.Without(ctx, strays, func() error { return r.store.Repairs.DropOthers(ctx) })
+		}
+		r.dropOverlay("drop other nodes' changes", drop, func() { r.heard.ForgetSources(barred) })
 	})
 }
 
@@ -199,7 +202,7 @@ const (
 )
 
 // needOf judges the changes that follow some dots. The leaf needs any that it has acknowledged itself, and the past of a zone in which it has made grants.
-// Unless their depot may have been stolen, it also keeps any other grant, and whatever its writes build on.
+// Unless their depot may have been stolen, it also keeps any other grant, and any change to a document that it has written.
 func (r *Replica) needOf(ctx context.Context, after []clock.Dot, stolen bool) (found need, err error) {
 	v, err := r.store.RawView()
 	if err != nil {
@@ -215,7 +218,7 @@ func (r *Replica) needOf(ctx context.Context, after []clock.Dot, stolen bool) (f
 		return needsThem, nil
 	}
 	isOwn := func(e crdt.Entry) bool { return own.Covers(e.Dot()) || hasItsName(e.Writer) }
-	buildsOnIt := func(e crdt.Entry) bool { return isOwn(e) && (e.Guarded || isStray(e.Incarnation)) }
+	buildsOnIt := func(e crdt.Entry) bool { return isOwn(e) && (!stolen || e.Guarded || isStray(e.Incarnation)) }
 	var inZones, isAHome bool
 	for doc, err := range v.Overlay.Docs(ctx, "") {
 		if err != nil {

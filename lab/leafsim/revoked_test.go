@@ -2,6 +2,7 @@ package leafsim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -284,6 +285,48 @@ func TestALeafHandsInARevokedDepotsWritesOnlyWithAGrantThatItHasAcknowledged(t *
 			}
 			if how == "edited" && (len(ship.get("order").Quarantined) != 1 || len(b.get("order").Quarantined) != 1) {
 				s.fatalf("the leaf's edit is not listed")
+			}
+		})
+	}
+}
+
+func TestALeafsPutOutlivesTheChangesThatItLeftAlone(t *testing.T) {
+	t.Parallel()
+	const key, put = "in/berth", `{"at":{"quay":2},"ship":"Bea","state":"moored"}`
+	for _, how := range []string{"removed", "revoked", "partial", "partial and restarted", "partial and back"} {
+		t.Run(how, func(t *testing.T) {
+			var s *swarm
+			var ship *depot
+			if strings.HasPrefix(how, "partial") {
+				s, ship = withPartialShip(t, 0, in, in)
+			} else {
+				s, ship = withShip(t, 0)
+			}
+			port, b := s.hubs[0], s.hubs[1]
+			b.write(api.Put, key, `{"at":1,"free":true,"ship":"Ada"}`)
+			s.converge()
+			s.Partition(simnet.Machines(port), simnet.Machines(s.hubs[1:]...))
+			port.write(api.Put, key, `{"at":{"quay":2},"ship":"Bea"}`)
+			port.write(api.Put, "in/last", `{}`)
+			s.awaitKey(ship, "in/last", 2*time.Second)
+			ship.write(api.Put, key, put)
+			switch port.stop(false); how {
+			case "removed":
+				s.must(b.r.Front().RemoveMember(ctx, "a", true))
+			case "revoked":
+				s.must(b.r.Front().Revoke(ctx, "a", "a"))
+			case "partial and restarted":
+				ship.restart()
+			case "partial and back":
+				s.Run(2 * time.Minute)
+				s.Heal()
+				port.start()
+			}
+			s.Run(2 * time.Minute)
+			for _, d := range []*depot{ship, b} {
+				if doc := d.get(key); string(doc.Doc) != put || len(doc.Conflicts) > 0 {
+					s.fatalf("%s shows %s, with the conflicts %v", d.Name, doc.Doc, doc.Conflicts)
+				}
 			}
 		})
 	}

@@ -171,7 +171,10 @@ type Store struct {
 	mu       sync.Mutex
 	shown    commitlog.Superblock
 	withheld view.Withheld
-	reliedOn reliance           // by any of this disk's writes
+	reliedOn reliance // by any of this disk's writes
+
+	going atomic.Pointer[[]clock.Dot] // see [Store.Without]
+
 	snapshot *snapshot.Snapshot // nil if the disk is empty, or the snapshot will not open
 	// failure stops all logging until a checkpoint has made failedIn needless.
 	failure     error
