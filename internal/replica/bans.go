@@ -190,13 +190,12 @@ func (l *leafing) askForEpoch() {
 	}
 }
 
-// need is what a leaf's writes need of some changes that it would drop.
+// need is what a leaf's writes need of some changes that it would drop. Zero is nothing.
 type need uint8
 
 const (
-	needsNothing need = iota
 	// needsAnEpoch says that some build on those changes. They can be listed, but only by an epoch.
-	needsAnEpoch
+	needsAnEpoch need = iota + 1
 	// needsThem has the leaf hand them all back.
 	needsThem
 )

@@ -26,6 +26,16 @@ a fold keeps a retry's Settle entry for good, even when its document has been de
   every copied field. So do the farewells that the delete leaves (internal/crdt/retry.go, folder.settles, and
   retry_farewell.go, folder.keepFarewells; docs/formats/entries.md: "A fold keeps a Settle with flag 1 ... for good").
 
+## What failed
+
+A fold of format 10 forgot a key that had nothing left but farewells, and the Settles of retries which a delete had taken. A late retry whose entry had gone without trace then fell, so that it could not bring the document back.
+That failed seven tests of `internal/crdt`, and was not kept. Three were of superseded and lapsed values, which the rule could have left out. But two faults are in the idea:
+
+- Another depot's retry of the same entry, arriving after that epoch, put the deleted values back in the quarantine (`TestWhatIsDoneToOneRetryHoldsForBoth`).
+- It cannot just be dropped instead. An entry also goes without trace when its own writer deletes the document, and a late retry of that one must stand (`TestARetryStandsThoughItsEntryHasGone`).
+
+So some mark must stay, and it must not be under the key. Next to try: the delete writes one of the swarm's own documents, named by a hash of the key and the entry, as `addMarks` in `internal/storage/store` does for listed values. The replay looks there when it finds no Settle, and a fold forgets the key only if that mark was written.
+
 ## The test
 
 `lab/bugs/testdata/deleted-document-stays-in-backups-after-a-retry` stages it on real nodes.
