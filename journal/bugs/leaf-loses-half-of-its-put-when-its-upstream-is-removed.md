@@ -1,6 +1,6 @@
 # A full leaf silently loses half of an acknowledged put when its dead upstream is removed, and every node shows a document that nobody wrote
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -22,6 +22,11 @@ With --control the upstream writes another value, so that the put changes both f
 f680fb0a is incomplete, and f4a07a2b is right. A put leaves out the fields that it does not change (crdt.State.RestsOn). replica/bans.go, mayNeed, asks only
 whether an own entry is guarded or has a stray incarnation, and not whether it rests on a stray value, so the leaf drops the only copy of "Bea".
 
+## The fix
+
+The leaf hands back a removed depot's changes if any is to a document that it has written too. If the depot was revoked, it [restates what its puts rest on](partial-leaf-loses-half-of-its-put-with-its-upstream.md), and drops the rest.
+
 ## The test
 
+`TestALeafsPutOutlivesTheChangesThatItLeftAlone` in `lab/leafsim`.
 `lab/bugs/testdata/leaf-loses-half-of-its-put-when-its-upstream-is-removed` stages it on real nodes.
