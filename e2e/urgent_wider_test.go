@@ -45,7 +45,11 @@ func TestAWiderWatchHearsOfUrgentKeysAsTheLaneDoes(t *testing.T) {
 }
 
 func TestAWiderFeedEndsOnlyWithTheLeafsUrgentWrites(t *testing.T) {
-	f, _, ship := withUrgentShip(t)
+	f := newFleet(t, 1)
+	ship, err := f.AddLeaf(f.ctx, "--pace", "30m")
+	f.must(err)
+	f.crashInto(ship, "--urgent a/hot/")
+	f.command(ship, "status --wait", 0, "")
 	cursor, copied := "", map[string]bool{}
 	follow := func(ctx context.Context) error {
 		for {
@@ -77,8 +81,10 @@ func TestAWiderFeedEndsOnlyWithTheLeafsUrgentWrites(t *testing.T) {
 	f.expect(ship, "503", "urgent", "GET /v1/changes?prefix=a/&since="+cursor)
 	f.expect(ship, "200", `"more":false`, "GET /v1/changes?prefix=b/")
 	f.expect(ship, "200", "", "PUT /v1/docs/a/later {}")
-	f.crashInto(ship, "")
+	f.crashInto(ship, "--urgent a/hot/")
 	f.expect(ship, "200", "a/later", "GET /v1/changes?prefix=a/&since="+cursor)
+	f.expect(ship, "200", `"more":true`, "GET /v1/changes?prefix=a/&since="+cursor)
+	f.crashInto(ship, "--urgent c/")
 	f.expect(ship, "200", `"more":true`, "GET /v1/changes?prefix=a/&since="+cursor)
 	f.Heal(ship)
 	endsWith("a/hot/at-sea")

@@ -1,6 +1,6 @@
 # At sea, after one urgent write, a ship's sink no longer applies an ordinary batch that swaps two unique values, until the link is back
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -21,6 +21,11 @@ With --control there is no urgent write.
 new with 8d8522ac. Leaf.Changes (internal/daemon/urgent/feed.go) never says "more": false at sea, and Sink.apply
 (internal/cli/sink/sql.go) calls writeWaiting only after such a page. So whatever is in tideline_waiting stays there.
 
+## The fix
+
+The sink also tries its waiting documents when the feed answers 503. Deletes go on waiting, as at a stale node.
+
 ## The test
 
+It has no test in Go.
 `lab/bugs/testdata/sink-at-sea-never-swaps-two-rows-after-an-urgent-write` stages it on real nodes.

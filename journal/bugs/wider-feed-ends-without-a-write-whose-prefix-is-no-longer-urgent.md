@@ -1,6 +1,6 @@
 # After a prefix stops being urgent, a wider feed says "more": false with the leaf's later write, and without its earlier urgent one
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -21,6 +21,11 @@ With --control the prefixes stay as they were.
 8d8522ac is incomplete. openLane (internal/daemon/urgent/urgent.go) notes the lane's earlier writes only under the prefixes that
 are still served, and Leaf.Changes (feed.go) does not look at state.changing.
 
+## The fix
+
+While the prefixes are changing, every feed of the leaf's other keys waits for all of the lane's earlier writes. Its former prefixes may be unknown.
+
 ## The test
 
+`TestAWiderFeedEndsOnlyWithTheLeafsUrgentWrites` in `e2e`.
 `lab/bugs/testdata/wider-feed-ends-without-a-write-whose-prefix-is-no-longer-urgent` stages it on real nodes.

@@ -156,7 +156,7 @@ func (s *Sink) step(ctx context.Context) (more bool, err error) {
 		next = position{pass: s.at.pass + 1}
 		page.More = true
 	} else if err != nil {
-		return false, err
+		return false, errors.Join(err, s.pause(ctx, err))
 	} else if page.Stale != s.stale {
 		if s.stale, s.midway = page.Stale, true; s.stale {
 			s.cfg.Log.Warn("the node is stale, so deletes wait in tideline_waiting until it is current")
@@ -197,4 +197,15 @@ func (s *Sink) inTransaction(ctx context.Context, work func(context.Context, *sq
 			return err
 		}
 	}
+}
+
+// pause tries the waiting documents if the node cannot end its feed, as a leaf at sea may not for weeks. Deletes go on waiting.
+func (s *Sink) pause(ctx context.Context, refusal error) error {
+	if api.CodeOf(refusal) != api.CodeUnavailable || !s.midway && (s.refusedAt.IsZero() || time.Since(s.refusedAt) < retryWaitingAfter) {
+		return nil
+	}
+	s.stale = true
+	err := s.inTransaction(ctx, func(ctx context.Context, tx *sql.Tx) error { return s.apply(ctx, tx, api.Changes{}, s.at) })
+	s.midway = err != nil
+	return err
 }

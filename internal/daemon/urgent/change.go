@@ -46,7 +46,7 @@ func (l *Leaf) change(ctx context.Context, have, want share.Share) error {
 			return err
 		}
 	}
-	if !want.IsPartial() {
+	if l.written.handedOver(); !want.IsPartial() {
 		return l.dropLane()
 	}
 	if !slices.Equal(s.served, want.Read) {

@@ -31,6 +31,16 @@ func (w *laneWrites) note(lane *node.Node, change string, prefixes []string) {
 	}
 }
 
+// formerPrefixes stands for those that the lane had before a change, which may be unknown. So every feed meets it.
+const formerPrefixes = ""
+
+// handedOver says that the bulk has the writes under those.
+func (w *laneWrites) handedOver() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.byPrefix, formerPrefixes)
+}
+
 // under returns those that a feed of a prefix must have.
 func (w *laneWrites) under(prefix string) (needed []*node.Writes) {
 	w.mu.Lock()
