@@ -58,7 +58,7 @@ func TestAPartialLeafHasItsKeysAndNoOthers(t *testing.T) {
 	for _, line := range []string{
 		"GET /v1/docs/ship/bo/1", "GET /v1/docs?prefix=ship/bo/", "GET /v1/watch?prefix=x", "GET /v1/changes?prefix=x", `POST /v1/query {"prefix":"x"}`,
 		"PUT /v1/docs/port/oslo {}", "PUT /v1/docs/@home/depot-1/x {}", "GET /v1/backup", "GET /v1/quarantine?reason=superseded", "DELETE /v1/indexes/status",
-		`POST /v1/batch {"edits":[{"op":"delete","key":"ship/ada/1"},{"op":"delete","key":"x"}]}`, `POST /v1/tokens {"name":"mine","role":"admin"}`,
+		`POST /v1/batch {"edits":[{"op":"delete","key":"ship/ada/1"},{"op":"delete","key":"x"}]}`, `POST /v1/tokens {"name":"mine","role":"admin"}`, "GET /v1/tokens",
 	} {
 		expect("403", "outside_share", line)
 	}

@@ -1,6 +1,6 @@
 # `token list` at a partial leaf says that there are none, though the swarm has tokens
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -16,10 +16,11 @@ A depot made an admin token. At a partial leaf that had a later write of that de
 
 By reading: a partial leaf holds no swarm-wide tokens, and `Server.tokens` (`internal/server/httpapi/tokens.go`) lists what the node holds.
 
-## What could be done
+## The fix
 
-Answer 403 `outside_share`, as for a change to a token. It has not been tried.
+It answers 403 `outside_share`, as for a change to a token.
 
 ## The test
 
-`lab/bugs/testdata/token-list-at-a-partial-leaf-is-empty`, on real nodes, is expected to fail. With `--control` the leaf holds every key, and lists the token.
+`e2e/partial_test.go` has the request among those that a partial leaf refuses.
+`lab/bugs/testdata/token-list-at-a-partial-leaf-is-empty` stages it on real nodes. With `--control` the leaf holds every key, and lists the token.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -68,3 +69,11 @@ func (f *Front) NoteRevoked(hash string) { f.revoked.Store(hash, true) }
 
 // ForgetRevoked leaves it to the node's own documents again. A token whose write a neighbour had given up for lost may have come back.
 func (f *Front) ForgetRevoked() { f.revoked.Clear() }
+
+// CheckHasTokens keeps a partial leaf from saying that the swarm has none.
+func (f *Front) CheckHasTokens() error {
+	if f.store.IsPartial() {
+		return api.Errorf(api.CodeOutsideShare, "a partial leaf has none of the swarm's tokens; list them at a depot")
+	}
+	return nil
+}

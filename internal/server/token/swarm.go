@@ -66,6 +66,8 @@ type Settings interface {
 	ChangeSettings(ctx context.Context, group string, decide func(map[string]string) (map[string]*string, error)) error
 	// SettingsChanges counts the calls of ChangeSettings that have written anything.
 	SettingsChanges() uint64
+	// CheckHasTokens fails at a node that is sent none of the swarm's.
+	CheckHasTokens() error
 	// Name is the depot's.
 	Name() string
 }
@@ -183,6 +185,9 @@ func decode(settings map[string]string) map[string]api.Token {
 
 // List returns the swarm's tokens by name.
 func (g *Gate) List() ([]api.Token, error) {
+	if err := g.swarm.CheckHasTokens(); err != nil {
+		return nil, err
+	}
 	settings, err := g.swarm.Settings(settingsGroup)
 	var list []api.Token
 	for _, t := range decode(settings) {

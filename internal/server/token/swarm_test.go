@@ -17,6 +17,8 @@ type heard struct {
 	tokens atomic.Pointer[map[string]string]
 }
 
+func (h *heard) CheckHasTokens() error { return nil }
+
 func (h *heard) SettingsChanges() uint64 { return 0 }
 
 func (h *heard) ChangeSettings(context.Context, string, func(map[string]string) (map[string]*string, error)) error {
