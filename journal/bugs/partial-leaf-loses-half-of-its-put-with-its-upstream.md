@@ -32,5 +32,5 @@ It costs one read of the overlay at each such drop, and one atomic load for each
 
 ## The test
 
-`TestALeafsPutOutlivesTheChangesThatItLeftAlone` in `lab/leafsim`.
+`TestALeafsPutOutlivesTheChangesThatItLeftAlone` in `lab/leafsim`. `TestLeafShowsWhatItsUpstreamDoes` in `internal/storage/extract` now hands those writes in too, before it compares.
 `lab/bugs/testdata/partial-leaf-loses-half-of-its-put-with-its-upstream` stages it on real nodes.

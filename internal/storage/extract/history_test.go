@@ -146,7 +146,10 @@ func (h *history) sync(d *node, byChance bool) {
 	if errors.Is(err, ErrLacking) && (!byChance || h.rand.IntN(4) == 0) {
 		h.counts["overruled"]++
 		l.source.Overrule()
-		err = l.pull(d)
+		if err = l.pull(d); err == nil && !crosses {
+			d.hear(l) // which has restated what its writes rest on
+			err = l.pull(d)
+		}
 	}
 	for i, doc := range h.docs() {
 		if doc != before[i] && (err != nil || !l.announced[""] && !l.announced[h.keys[i]]) {
