@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Rank:** 2, broken promise
+**Rank:** 1, wrong answer
 
 **Exposed:** It takes only plain use.
 
