@@ -25,7 +25,7 @@ So there are still two places that work out which deadline governs. The replay n
 ## What is left
 
 A write speaks only of each writer's last hidden creation, or a queue's key would cost the square of its jobs. Whoever made that one spoke for the one before.
-A later patch of the new document does not reach the hidden one, and merges with it as a concurrent write would.
+Later edits [have since been made to reach it too](bugs/second-write-after-a-lost-delete-gets-the-old-fields-and-count.md), and a put reaches them all.
 
 ## A mistake on the way
 

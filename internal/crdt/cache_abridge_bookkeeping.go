@@ -184,6 +184,7 @@ func (a *abridger) dropIncarnations(wanted map[clock.Dot]bool) {
 	type sort struct {
 		created                                       manner
 		provisional, endedPlainly, cleared, takenOver bool
+		mayReturn, hasADeadline, hidesACounter        bool  // see [editor.writeToHidden]
 		ends                                          uint8 // a bit for each manner, whoever the writer
 	}
 	sorts := map[sort][]*incarnation{}
@@ -193,6 +194,12 @@ func (a *abridger) dropIncarnations(wanted map[clock.Dot]bool) {
 			continue
 		}
 		its := sort{created: a.mannerOf(l.createdAt), provisional: l.provisional, endedPlainly: a.endedPlainly(l), cleared: l.cleared, takenOver: l.takenOver}
+		if its.hidesACounter = a.hidesACounter(l); l.isDeletedForNow() {
+			its.hasADeadline = a.hasADeadlineIn(l)
+			for range a.fieldsThatMayReturn(l) {
+				its.mayReturn = true
+			}
+		}
 		for i := l.lo + 1; i < l.hi && a.entries[i].Kind <= End; i++ {
 			if m := a.mannerOf(i); a.entries[i].Kind == End {
 				its.ends |= 1 << (trait(m.guarded) + trait(m.mayFall) + 3*trait(m.conditional))

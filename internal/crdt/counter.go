@@ -369,7 +369,7 @@ func (s *State) seenBySetBut(lo, hi int, set *Entry, passesOver func(*Entry) boo
 		if e.Kind == Due && !s.isBeforeFormat10() { // a set's deadline may speak of an incarnation that the set does not
 			return false
 		}
-		return s.inForce(i) && (e.Kind == Taken || set != nil && (e.Dot() == set.Dot() || succeeds(e)))
+		return s.inForce(i) && (e.Kind == Taken && s.holdsFor(e, set) || set != nil && (e.Dot() == set.Dot() || succeeds(e)))
 	})
 }
 

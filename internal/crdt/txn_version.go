@@ -47,7 +47,7 @@ func (ed *editor) leaveEdition() {
 	needsOne := func(e Entry) bool {
 		if e.Kind == Removal || e.Kind == Reset {
 			isSetAgain := e.Kind == Reset && ed.change.claims // or else it has a Removal too
-			return !isSetAgain && ed.shown(e.Path) != nil && (ed.change.claims || isHeld(e.Path))
+			return !isSetAgain && ed.isRoot(e.Incarnation) && ed.shown(e.Path) != nil && (ed.change.claims || isHeld(e.Path))
 		}
 		return len(ed.draft.authors.saw) > 0 && (e.Kind == Value || e.Kind == Shard)
 	}

@@ -137,8 +137,12 @@ func (ed *editor) endAgain(l *incarnation) {
 
 // resetAgain takes the increments that the Resets in the field from lo to hi have taken.
 func (ed *editor) resetAgain(lo, hi int) {
-	seen := ed.unite(lo, hi, func(i int) bool { return ed.inForce(i) && ed.entries[i].Kind == Reset })
+	seen := ed.takenByResets(lo, hi)
 	ed.emit(Entry{Incarnation: ed.entries[lo].Incarnation, Path: ed.entries[lo].Path, Kind: Reset, Time: ed.by.Time, Value: seen.encode()})
+}
+
+func (s *State) takenByResets(lo, hi int) sighting {
+	return s.unite(lo, hi, func(i int) bool { return s.inForce(i) && s.entries[i].Kind == Reset })
 }
 
 // fewestUnshown shortens an End's list, in place. A change that its causal context does not cover is no

@@ -1,6 +1,9 @@
 package crdt
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestAPlainDeleteHoldsThoughAnEarlierOneLoses(t *testing.T) {
 	playStory(t, `
@@ -69,4 +72,64 @@ func TestAWriteLeavesWhatRacedTheDeleteBeforeIt(t *testing.T) {
 		1 hears 2
 		1 patch {"n":30}
 		heal => deleted 2 {"n":20}; {"n":30}`)
+}
+
+func TestALaterWriteReplacesWhatALostBatchHadDeleted(t *testing.T) {
+	for _, c := range []struct {
+		deletes    int
+		op         Op
+		body, want string
+	}{
+		{1, Put, `{"n":100}`, `{"n":100}`},
+		{1, Put, `{"n":1}`, `{"n":1}`},
+		{1, Patch, `{"n":100}`, `{"n":100,"note":"old"}`},
+		{1, Patch, `{"note":null}`, `{"n":8}`},
+		{3, Put, `{"n":100}`, `{"n":100}`},
+	} {
+		o := newOutage(t, `{"note":"old"}`, false, 0)
+		o.must(o.away, Increment, `{"n":7}`)
+		o.batch(o.home, o.edit("crane", Put, `{}`, true, 0))
+		for range c.deletes {
+			o.batch(o.away, o.edit("crane", Put, `{}`, true, 0), o.edit("k", Delete, ``, false, 0))
+			o.must(o.away, Increment, `{"n":1}`)
+		}
+		o.must(o.away, c.op, c.body)
+		o.must(o.away, c.op, c.body)
+		o.ends(strings.Repeat(`lost-claim 3 {}; `, c.deletes) + c.want)
+	}
+}
+
+func TestAPutKeepsTheSetThatItLeavesAloneThoughADeleteLoses(t *testing.T) {
+	o := newOutage(t, "", false, 0)
+	o.batch(o.home, o.edit("crane", Put, `{}`, true, 0))
+	o.must(o.away, Increment, `{"n":7}`)
+	o.batch(o.away, o.edit("crane", Put, `{}`, true, 0), o.edit("k", Delete, ``, false, 0))
+	o.must(o.office, Put, `{"n":100}`)
+	o.sync(o.office, o.away)
+	o.must(o.away, Put, `{"n":100}`)
+	o.ends(`lost-claim 3 {}; {"n":100}`)
+}
+
+func TestARemovedIncrementAddsToASetThatKnewNothingOfItsDocument(t *testing.T) {
+	o := newOutage(t, "", false, 0)
+	o.batch(o.home, o.edit("crane", Put, `{}`, true, 0))
+	o.must(o.away, Increment, `{"n":7}`)
+	o.must(o.away, Patch, `{"n":null}`)
+	o.batch(o.away, o.edit("crane", Put, `{}`, true, 0), o.edit("k", Patch, `{}`, false, minute))
+	o.must(o.home, Patch, `{"n":100}`)
+	o.now += 2 * minute
+	o.writeFor(o.away, Patch, `{}`, false, 0)
+	o.ends(`lost-claim 3 {}; {"n":107}`)
+}
+
+func TestAPutGetsNoIncrementsFromBeforeAnotherDepotsPut(t *testing.T) {
+	o := newOutage(t, "", false, 0)
+	o.batch(o.home, o.edit("crane", Put, `{}`, true, 0))
+	o.must(o.away, Increment, `{"n":7}`)
+	o.batch(o.away, o.edit("crane", Put, `{}`, true, 0), o.edit("k", Delete, ``, false, 0))
+	o.must(o.away, Put, `{}`)
+	o.batch(o.away, o.edit("crane", Put, `{}`, true, 0), o.edit("k", Delete, ``, false, 0))
+	o.sync(o.away, o.office)
+	o.must(o.office, Put, `{"n":100}`)
+	o.ends(`lost-claim 3 {}; lost-claim 3 {}; {"n":100}`)
 }

@@ -1,10 +1,10 @@
 # A counter lacks an increment that the model counts, after a removal and a deadline that loses
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
-**Exposed:** It takes a key that two depots create while out of touch, and a conditional batch that gives it a `ttl` and loses. A client had removed the missing increment, so the error may be the model's.
+**Exposed:** It takes a key that two depots create while out of touch, and a conditional batch that gives it a `ttl` and loses. A client had removed the missing increment.
 
 **Found by:** seed 15 of `TestHistoriesWithDeadlines` at `889feeb3`. The kind and rank are model-labelled.
 
@@ -19,9 +19,14 @@ The counter then shows b's set alone. The model wants e's increment added to it.
 
 ## The cause
 
-It has not been traced, and no fix has been tried. The removal had seen the increment, so the answer looks right.
-The model may discount the removal because c later took its document for expired. We have left the rule as it is until that is shown.
+The model was right: b's set had seen neither the increment nor its removal. The write that found the document expired left a Taken, to keep the removed increment from the sets of its next document (`editor.keepTaken`). But a Taken held for every set.
+
+## The fix
+
+Such a Taken names its writer's document, and a plain Create names the documents before it, if one with a counter may come back. The increments are kept only from sets that came after theirs (`State.holdsFor`).
+
+That costs one change's name in the Taken, and one for each earlier creator in such a Create.
 
 ## The test
 
-`lab/sim/testdata/open.txt` expects that history to fail.
+`TestARemovedIncrementAddsToASetThatKnewNothingOfItsDocument` in `internal/crdt`, and that history.

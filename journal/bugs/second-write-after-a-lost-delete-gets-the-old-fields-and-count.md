@@ -1,6 +1,6 @@
 # A put still gets a deleted document's fields and increments, if an increment or a patch had created the key again before it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -20,9 +20,16 @@ With --control the put creates the key itself.
 
 ## The cause
 
-58a259a3 is incomplete. Only the write that creates the key runs editor.writeToHidden (internal/crdt/write_hidden.go). Journal 361 owns up
-to that for a later patch, but not for a put, and no open bug has it.
+Only the write that created the key again said what it would have done to the deleted document. And the Reset that it left there spoke for its own set alone, so a second set got the old increments back too.
+
+## The fix
+
+From format 10 on, every plain edit of the new document replaces what it would have replaced in the old, unless it would itself lose with its document. A put reaches every hidden document, and a patch each writer's last. Neither repeats what is gone for good. The increments are also Taken, for all later sets.
+
+A Taken in place of the Reset failed. A removal's Reset then stayed the latest set in one of two merged creations, and a fold changed the count (seed 1361 of `TestNoIncrementCountsTwice`). So both are written, but for a set that a put leaves as it is.
+
+A plain edit of a key with deleted documents now goes through those that the cache keeps. Other keys pay one comparison. We have not timed it.
 
 ## The test
 
-`lab/bugs/testdata/second-write-after-a-lost-delete-gets-the-old-fields-and-count` stages it on real nodes.
+`TestALaterWriteReplacesWhatALostBatchHadDeleted` and the three after it, in `internal/crdt`. `lab/bugs/testdata/second-write-after-a-lost-delete-gets-the-old-fields-and-count` stages it on real nodes.

@@ -95,8 +95,6 @@ var causes = []cause{
 			"batch-falls-to-the-delete-of-an-unrelated-retry",
 			"fold-changes-an-empty-documents-version",
 			"epoch-overrules-the-discard-of-a-lost-claim",
-			"counter-lacks-a-removed-increment-after-a-lost-deadline",
-			"second-write-after-a-lost-delete-gets-the-old-fields-and-count",
 		},
 	},
 	{
