@@ -1,6 +1,8 @@
 package crdt
 
 import (
+	"cmp"
+
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
@@ -10,7 +12,7 @@ func (s *State) expire(at *Folding) (last *epitaph) {
 	if deadline := s.Expires(); !s.clears && (deadline == 0 || deadline > at.Time) {
 		return nil
 	}
-	mayBeRenewed := s.hasWaiting() || s.hasOrphanedDeadline()
+	mayBeRenewed := s.awaitsAWrite(at) || s.hasOrphanedDeadline()
 	if mayBeRenewed && at.NewFormat == epoch.Format8 {
 		return nil
 	}
@@ -60,6 +62,23 @@ func (s *State) expire(at *Folding) (last *epitaph) {
 		s.incarnation(id).ranOutAlone = true
 	}
 	return last
+}
+
+// awaitsAWrite reports whether a transaction that waits keeps a fold from ending the key's documents. What it lacks may never come, so there
+// must be a way out. A client's is listed, and counts until it is settled. A retry may not be listed, and counts only while its own time to live lasts.
+func (s *State) awaitsAWrite(at *Folding) bool {
+	if !s.hasWaiting() || at.NewFormat.Before(epoch.Format10) {
+		return s.hasWaiting()
+	}
+	const ifItLifts = 24 * hourMs
+	for i := range s.entries {
+		switch e, st := &s.entries[i], s.status[i]; {
+		case st.verdict != Waits || st.wear != live:
+		case !s.guards.list[st.guard].settling, e.Kind == Expiry && cmp.Or(e.Deadline(), e.Time+ifItLifts) > at.Time:
+			return true
+		}
+	}
+	return false
 }
 
 // endsBy reports whether a fold ends an incarnation. One that has been taken over can never show again, even if

@@ -223,3 +223,38 @@ func TestATouchDoesNotGrowWithItsWritersLostClaims(t *testing.T) {
 		t.Errorf("a Touch names %d of 2 lost claims, and %d of 50", few, many)
 	}
 }
+
+func TestAWriteThatWaitsForGoodDoesNotKeepADocumentFromLapsing(t *testing.T) {
+	for name, waitForOffice := range map[string]func(o outage){
+		"a retry": func(o outage) {
+			o.mustClaim(o.office, Patch, `{"by":2}`)
+			o.mustClaim(o.away, Patch, `{"by":3}`)
+			o.sync(o.office, o.away)
+			o.batch(o.office, o.edit("k", Patch, `{}`, false, minute))
+			o.sync(o.office, o.away)
+			o.now += 2 * minute
+			o.settle(o.away, "k", &o.away.state().At(o.now).Quarantine()[0], true)
+			o.send(o.away, o.home, o.away.writer, true)
+		},
+		"a claim that is discarded": func(o outage) {
+			o.mustClaim(o.office, Patch, `{"by":2}`)
+			o.sync(o.office, o.away)
+			o.mustClaim(o.away, Patch, `{"by":3}`)
+			o.send(o.away, o.home, o.away.writer, true)
+			o.now += 2 * minute
+			if o.compact(o.home); len(o.newest.lapsed["k"]) > 0 {
+				o.t.Error("the document lapsed while a claim on it was listed as waiting")
+			}
+			o.settle(o.home, "k", &o.home.state().At(o.now).Quarantine()[0], false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOutage(t, `{"ship":"Ada"}`, false, minute)
+			waitForOffice(o)
+			if o.compact(o.home); !o.home.state().hasWaiting() || len(o.newest.lapsed["k"]) == 0 {
+				t.Errorf("a write waits: %t; the epoch took %v", o.home.state().hasWaiting(), o.newest.lapsed["k"])
+			}
+			o.heal()
+		})
+	}
+}

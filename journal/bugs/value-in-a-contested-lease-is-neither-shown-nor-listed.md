@@ -1,6 +1,6 @@
 # A plain write to a lease that several cut-off depots claim can end neither shown nor listed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -15,8 +15,14 @@ After the epoch that folded all of these, the patch's value was gone, and was no
 
 ## The cause
 
-It has not been traced, and no fix has been tried. The history does not shrink to a short story. We do not know whether the rules of format 10 caused it.
+The value was in every later snapshot. No epoch ended its document, or any other of that key, since a retry by a third depot waited for a change that never came. A fold expired nothing while any transaction on the key waited, as that might be a renewal. Not even a discard of the waiting write ended that.
+
+A node lists such hidden values as lapsed, but they never became `final`, and the model asks for the final ones. So nothing was lost, but the key kept every document that it had had.
+
+## The fix
+
+From format 10 on, a client's waiting write holds up expiry until it is retried or discarded. A retry, which may not be listed, does so only until its own deadline, or for a day if it lifts one (`State.awaitsAWrite`). A fold looks once more through the entries of a key on which something waits.
 
 ## The test
 
-`lab/sim/testdata/open.txt` expects that history to fail. It needs a reproduction that does not depend on a seed.
+`TestAWriteThatWaitsForGoodDoesNotKeepADocumentFromLapsing` in `internal/crdt`.
