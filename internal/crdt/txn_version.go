@@ -9,7 +9,7 @@ import (
 
 // A version names what a document shows, and a removal shows nothing. So a field that is claimed and released would leave the
 // document with its old version, on which a second claim could be granted. From format 10 on, a removal
-// leaves an edition, if its write has a condition or its field has been claimed. The version includes the latest.
+// leaves an edition, if its write has a condition or any field has been claimed: a batch may claim one and write another. The version includes the latest.
 //
 // A claim on a version relies on all that wrote that version, whichever fields it goes on to write. So it falls with any
 // of those that may yet fall. If they are many, it leaves an edition with a [witness] of them, and the next claim names only the others.
@@ -37,21 +37,14 @@ func (s *State) editionOf(l *incarnation) (latest *Entry) {
 
 // leaveEdition is for an edit of a document that exists.
 func (ed *editor) leaveEdition() {
-	var held map[Path]bool
-	isHeld := func(p Path) bool {
-		if held == nil {
-			held = ed.heldFields()
-		}
-		return p.claimedByAny(held)
-	}
 	needsOne := func(e Entry) bool {
 		if e.Kind == Removal || e.Kind == Reset {
 			isSetAgain := e.Kind == Reset && ed.change.claims // or else it has a Removal too
-			return !isSetAgain && ed.isRoot(e.Incarnation) && ed.shown(e.Path) != nil && (ed.change.claims || isHeld(e.Path))
+			return !isSetAgain && ed.isRoot(e.Incarnation) && ed.shown(e.Path) != nil
 		}
 		return len(ed.draft.authors.saw) > 0 && (e.Kind == Value || e.Kind == Shard)
 	}
-	if isUnclaimed := !ed.change.claims && ed.entries[0].Incarnation != (clock.Dot{}); isUnclaimed || !slices.ContainsFunc(ed.out, needsOne) {
+	if !ed.change.claims && !ed.hasAHeldField() || !slices.ContainsFunc(ed.out, needsOne) {
 		return
 	}
 	e := Entry{Incarnation: ed.into, Path: noField, Kind: Spelling, Time: ed.by.Time}
@@ -155,13 +148,12 @@ func withoutWitness(note Entry) Entry {
 	return note
 }
 
-// heldFields is the paths that claims hold in the document, but for the key itself.
-func (s *State) heldFields() map[Path]bool {
-	held := map[Path]bool{}
+// hasAHeldField reports whether a claim holds anything in the document, but for the key itself.
+func (s *State) hasAHeldField() bool {
 	for i := 0; i < len(s.entries) && s.entries[i].Incarnation == (clock.Dot{}); i++ {
 		if e := &s.entries[i]; e.Kind == Claim && e.Path != "" && s.inForce(i) && s.isRoot(holderOf(e).incarnation) {
-			held[e.Path] = true
+			return true
 		}
 	}
-	return held
+	return false
 }

@@ -112,3 +112,19 @@ func (s *swarm) patchIfItExists(key, body string) step {
 	edit.Claim, edit.AnyVersion = true, true
 	return step{key, func(c *Change, state *State, by Author) ([]Entry, error) { return c.Edit(key, state, edit, by) }}
 }
+
+func TestNoVersionReturnsOnceAGuardedBatchIsUndone(t *testing.T) {
+	for _, guard := range []string{`{}`, `{"other":null}`} {
+		for _, folds := range []bool{false, true} {
+			o := newOutage(t, `{"bay":4}`, false, 0)
+			first := o.home.state().Version()
+			o.batch(o.home, o.edit("k", Patch, guard, true, 0), o.edit("k", Patch, `{"holder":1}`, false, 0))
+			if folds {
+				o.compact(o.home)
+			}
+			if o.must(o.home, Patch, `{"holder":null}`); o.home.state().Version() == first {
+				t.Errorf("the version came back after the guard %s (with an epoch: %t)", guard, folds)
+			}
+		}
+	}
+}

@@ -23,7 +23,7 @@ Every conditional write would change the version, even one that only guards a ba
 
 ## The fix
 
-From format 10 on, a removal leaves an edition if its write has a condition or its field was claimed, and the version includes the latest. A condition that writes nothing leaves none. See [journal 360](../360-what-a-claim-rests-on.md). [One case is still open](version-returns-after-a-guarded-batch-is-undone.md).
+From format 10 on, a removal leaves an edition if its write has a condition or its field was claimed, and the version includes the latest. A condition that writes nothing leaves none. See [journal 360](../360-what-a-claim-rests-on.md). [One case was mended later](version-returns-after-a-guarded-batch-is-undone.md).
 
 ## What it cost
 

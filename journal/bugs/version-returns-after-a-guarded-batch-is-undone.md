@@ -1,6 +1,6 @@
 # One node grants two claims on one version, if the first was a batch with its condition in an edit of its own
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -15,12 +15,12 @@ Two clients read one version. The first sent such a batch, and then removed its 
 
 ## The cause
 
-By reading: a removal [moves the version on](two-claims-are-granted-on-one-version.md) only if it has a condition, or its field was claimed (`editor.leaveEdition`, `internal/crdt/txn_version.go`). Neither the empty patch nor the plain one claims a field.
+A removal [moved the version on](two-claims-are-granted-on-one-version.md) only if it had a condition, or its own field was claimed (`editor.leaveEdition`). A batch may claim one field, or none, and write another.
 
-## What could be done
+## The fix
 
-Let such a batch leave an edition itself. That changes versions and hashes, and has not been tried.
+From format 10 on, a removal leaves an edition if any field of its document has been claimed. That is one more entry, with no value, in such a write.
 
 ## The test
 
-`lab/bugs/testdata/version-returns-after-a-guarded-batch-is-undone`, on real nodes, is expected to fail. With `--control` the condition is on the patch that writes, and the second claim gets 412.
+`TestNoVersionReturnsOnceAGuardedBatchIsUndone` in `internal/crdt`. `lab/bugs/testdata/version-returns-after-a-guarded-batch-is-undone` stages it on real nodes.
