@@ -70,6 +70,7 @@ func (ed *editor) retry(h *Held, written, beaten []leaf) []Entry {
 	if !ed.found.Exists() {
 		ed.create()
 	}
+	ed.noteLostSets(h, notes)
 	body, _ := fieldsOf("", written)
 	if err := ed.patch("", body); err != nil {
 		panic("crdt: a retry replaces what it cannot add to, yet: " + err.Error())

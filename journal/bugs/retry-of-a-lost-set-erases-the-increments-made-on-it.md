@@ -1,6 +1,6 @@
 # A retry of a stock that a lost batch had set erases the sales that were made from it meanwhile
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -16,10 +16,12 @@ A stock of 100 from which 2 were sold read -2 once its batch had lost, and 100 a
 
 A retry writes its value afresh, so its Reset takes every increment that shows (`editor.set`), though the original had not seen them.
 
-## What is left to try
+## The fix
 
-No fix has been tried. The copy could take only what its original's Reset had, as a retry in bulk does for other retries' increments (`editor.spareCopies`). That changes what every retry of a counter gives.
+From format 10 on, the copy of a lost claim's integer takes only the increments that its original had seen, and those that another set has taken (`editor.resetAsAtFirst`). So it gives what the original would have given. That holds only in the original's own document.
+
+The model required the old answer, and now requires this one (`edit.keepsIncrement`). Only a retry does more work.
 
 ## The test
 
-`lab/bugs/testdata/retry-of-a-lost-set-erases-the-increments-made-on-it` is expected to fail.
+`TestARetriedSetKeepsTheIncrementsThatItHadNotSeen` in `internal/crdt`.

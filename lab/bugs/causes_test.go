@@ -90,7 +90,6 @@ var causes = []cause{
 			"longer-deadline-gets-a-due-write-listed",
 			"batches-fall-with-an-earlier-delete-of-their-key",
 			"claim-outlasts-the-first-of-two-discarded-claims",
-			"retry-of-a-lost-set-erases-the-increments-made-on-it",
 			"summed-increments-that-lose-are-on-no-depots-list",
 			"batch-falls-to-the-delete-of-an-unrelated-retry",
 			"fold-changes-an-empty-documents-version",

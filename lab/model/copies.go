@@ -31,3 +31,23 @@ func (k *key) whatRemovedACopy(v *value) *edit {
 	}
 	return nil
 }
+
+func (e *edit) noteRetriedSet(v *value) {
+	if e.Op == Retry && !e.write.Before.BeforeFormat10 && !v.increment && slices.Contains(e.entryAtoms, v.atom) {
+		e.retriedSets = append(e.retriedSets, v)
+	}
+}
+
+// keepsIncrement follows the rule that the retry of a lost claim's number, in the same document, takes no increment which that had not seen.
+func (e *edit) keepsIncrement(v *value) (may, must bool) {
+	if !v.increment || v.isPartOfASet() {
+		return false, false
+	}
+	sets := slices.DeleteFunc(slices.Clone(e.retriedSets), func(set *value) bool { return set.path != v.path })
+	may = slices.ContainsFunc(sets, func(set *value) bool { return set.edit.write.isClaim() && !slices.Contains(v.replace, set.edit) })
+	if !may || len(sets) > 1 || v.edit.Op != Increment || len(v.mayReplace) > 0 || !e.wasShown(v) {
+		return may, false
+	}
+	original := sets[0].edit
+	return true, e.outcomeThen(original).fell && len(e.found) == 1 && slices.Equal(original.found, e.found)
+}

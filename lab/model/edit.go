@@ -111,6 +111,8 @@ type edit struct {
 	settledBy []*edit
 	// settled are the values that it retries or discards.
 	settled []*value
+	// retriedSets are the values, other than increments, that a retry may be a copy of.
+	retriedSets []*value
 	// broughtForward is the most by which its depot has made its deadline earlier.
 	broughtForward int64
 }
@@ -285,6 +287,7 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 		for _, v := range other.values {
 			if e.holds(other) {
 				sources[v.atom]++
+				e.noteRetriedSet(v)
 			}
 		}
 	}
@@ -463,13 +466,14 @@ func (e *edit) relateTo(other *edit, sources map[atom]int) {
 		wasOnShow := e.shown[v.atom] && !mayBeAnothers && (other.write == e.write || !slices.ContainsFunc(e.write.edits, inThisBatch))
 		// If several writes had the atom, it may be another's that is in quarantine.
 		replacedAlready := sources[v.atom] > 1 && !then.fell && !then.quarantined && slices.ContainsFunc(v.mayReplace, e.holds)
-		if e.writesOver(v) && !e.leavesInConflict(v) && (e.knowsOf(v) || replacedAlready) {
+		mayKeep, keeps := e.keepsIncrement(v)
+		if e.writesOver(v) && !keeps && !e.leavesInConflict(v) && (e.knowsOf(v) || replacedAlready) {
 			v.mayReplace = append(v.mayReplace, e)
 		}
 		if wasOnShow && sources[v.atom] == 1 {
 			e.surelyShown = append(e.surelyShown, v)
 		}
-		if wasOnShow && overlapsAny(e.changes, v.path) {
+		if wasOnShow && !mayKeep && overlapsAny(e.changes, v.path) {
 			v.replace = append(v.replace, e)
 		}
 	}
