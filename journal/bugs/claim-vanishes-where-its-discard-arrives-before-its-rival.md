@@ -1,6 +1,6 @@
 # A depot that hears of its claim's discard before it hears of the rival shows the document that both had replaced
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -17,8 +17,15 @@
 
 ## The cause
 
-It has not been traced, and no fix has been tried. The discard seems to take effect without waiting for the write that the claim lost to.
+The error was the model's. A discard keeps a lost claim down as soon as it arrives, by design, and b showed just what the writes that it held and that stood had made.
+The model allowed that where the claim had been listed as `lost-claim`. This one had lost to a delete, and was listed as `deleted`, so the model did not know that its discarder had seen it lose.
+
+## The fix
+
+The model takes a discard as a cause for such a claim to fall, whatever its reason. It also has a rule that it lacked: a discarded claim must not show where its discard has arrived (`key.checkStaysDiscarded`). The nodes have not changed.
+
+To make the discard wait for the rival would bring a discarded claim back in more histories, as [an epoch still can](epoch-overrules-the-discard-of-a-lost-claim.md).
 
 ## The test
 
-`lab/sim/testdata/open.txt` expects that history to fail. It needs a reproduction that does not depend on a seed.
+The tale `a-discard-arrives-before-the-delete-that-its-claim-lost-to` in `lab/sim`, which the old model refuses.

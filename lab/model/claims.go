@@ -26,7 +26,7 @@ func (o *outcomes) hasCauseToFall(w *write) bool {
 				}
 			}
 			// A loser stays one once a later writer has seen it lose.
-			return other.outcomeThen(e).fell || e.Conditional && (o.mayOust(other, e) || o.mayHaveBuiltOnALoser(e, other))
+			return other.outcomeThen(e).fell || other.discards(e) && other.outcomeThen(e).mayFall || e.Conditional && (o.mayOust(other, e) || o.mayHaveBuiltOnALoser(e, other))
 		})
 	})
 }
@@ -149,6 +149,7 @@ func (k *key) checkClaims() {
 		}
 		k.checkWhole(e)
 		k.checkFinalOutcome(e)
+		k.checkStaysDiscarded(e)
 		if e.Conditional && k.stands(e) {
 			k.checkRivals(e)
 			k.checkBase(e)
@@ -212,6 +213,21 @@ func (k *key) cameLate(d *edit, batch *write) bool {
 			return (n == d.write || d.write.needs.has(n)) && lacks(n)
 		})
 	})
+}
+
+// discards reports whether the edit is a discard that keeps a claim from standing, if that had lost.
+func (e *edit) discards(claim *edit) bool {
+	return e.Op == Discard && !e.write.Before.BeforeFormat10 && slices.Contains(claim.settledBy, e)
+}
+
+// checkStaysDiscarded requires that a lost claim shows nowhere that its discard has reached, even without its rival. Only an epoch that lacked the discard overrules it.
+func (k *key) checkStaysDiscarded(e *edit) {
+	for _, d := range e.settledBy {
+		overrules := func(epoch Epoch) bool { return epoch.Cut.Covers(e.write.ID) && !epoch.Cut.Covers(d.write.ID) }
+		if d.discards(e) && d.Entry.names(e) && d.outcomeThen(e).fell && k.holds(d) && k.shows(e) && !slices.ContainsFunc(k.history.epochs[:k.Epoch], overrules) {
+			k.fail(SettledIsGone, "%v shows, though it had lost and was discarded by %v", e, d)
+		}
+	}
 }
 
 func (k *key) checkFinalOutcome(e *edit) {
