@@ -76,7 +76,8 @@ func disturbs(entries []Entry, e *Entry, known Known) bool {
 		i, found := findSlot(entries, h.total(e))
 		return !found && h.tag != e.Tag || found && entries[i].StandsIn
 	}
-	return namesLeftOut(entries, t.spared, e.Dot()) || slices.ContainsFunc(t.heads, isSummed) || slices.ContainsFunc(t.incarnations, isLeftOut)
+	claims, _ := findSlot(entries, &Entry{Incarnation: clock.Dot{Seq: 1}}) // which no deadline takes
+	return namesLeftOut(entries[claims:], t.spared, e.Dot()) || slices.ContainsFunc(t.heads, isSummed) || slices.ContainsFunc(t.incarnations, isLeftOut)
 }
 
 // splitsASum reports whether a sighting may tell apart some totals that have been added up, among its field's entries.
@@ -215,21 +216,19 @@ func sameSort(a, b *Entry) bool {
 }
 
 // eachSort calls f with the positions of the guarded entries, from lo to hi, that are in force and
-// of one sort. Those that may fall are a sort apart. It leaves out the last, which always stays as it is.
+// of one sort. Those that may fall are a sort apart, as are puts that changed nothing. It leaves out the last, which always stays as it is.
 func (a *abridger) eachSort(lo, hi int, f func(sort []int)) {
 	for lo < hi {
-		var mayFall, landed []int
+		var sorts [4][]int
 		for first := &a.entries[lo]; lo < hi && sameSort(first, &a.entries[lo]); lo++ {
 			if !a.entries[lo].Guarded || !a.inForce(lo) {
 				continue
 			}
-			if a.status[lo].mayFall {
-				mayFall = append(mayFall, lo)
-			} else {
-				landed = append(landed, lo)
-			}
+			e := &a.entries[lo]
+			its := trait(!a.status[lo].mayFall) + 2*trait(e.Kind == Touch && !e.hasLifetime())
+			sorts[its] = append(sorts[its], lo)
 		}
-		for _, sort := range [...][]int{mayFall, landed} {
+		for _, sort := range sorts {
 			if len(sort) > 2 {
 				f(sort[:len(sort)-1])
 			}

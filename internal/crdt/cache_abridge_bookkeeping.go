@@ -12,8 +12,8 @@ import (
 // thinLifetimes thins an incarnation's Touch and Expiry entries, which lie before head. The fields must have been thinned.
 func (a *abridger) thinLifetimes(l *incarnation, head int) {
 	spared, shows := a.sparedIn(l), map[int32]bool{}
-	for i := head; i < l.hi; i++ {
-		if a.entries[i].Guarded && !a.gone[i] && a.isLive(i) {
+	for i := l.lo; i < l.hi; i++ {
+		if a.entries[i].Guarded && !a.gone[i] && a.isLive(i) && (i >= head || a.isEmptyPut(i) && !a.isTwiceSuperseded(i)) {
 			shows[a.status[i].guard] = true
 		}
 	}
@@ -26,12 +26,15 @@ func (a *abridger) thinLifetimes(l *incarnation, head int) {
 		}
 	}
 	a.eachSort(l.lo, head, func(sort []int) {
+		if a.entries[sort[0]].hasLifetime() { // the next Touch may make exceptions of the last two, so neither must stand in for others
+			sort = sort[:len(sort)-1]
+		}
 		a.thinSort(sort, func(i, next int) bool {
 			e, by := &a.entries[i], &a.entries[next]
 			t, u := lifetimeOf(e), lifetimeOf(by)
 			isAsEarly := func(deadline int64) bool { return deadline == 0 || u.earliest != 0 && u.earliest <= deadline }
 			renewed := e.Kind == Expiry && later(by, e) && isAsEarly(t.deadline) && isAsEarly(t.earliest)
-			touchedAgain := e.Kind == Touch && e.hasLifetime() == by.hasLifetime() && (a.isOfARetry(e) || !a.isOfARetry(by)) // see [folder.placeTouch]
+			touchedAgain := e.Kind == Touch && (a.isOfARetry(e) || !a.isOfARetry(by)) // see [folder.placeTouch]
 			return (renewed || touchedAgain) && !unshown[e.Dot()] && !shows[a.status[i].guard] && t.namesAs(u) && spared[e.Dot()] == spared[by.Dot()]
 		})
 	})
@@ -90,7 +93,7 @@ func (t lifetime) isOutright() bool { return len(t.spared)+len(t.heads) == 0 }
 
 // namesAs reports whether a later lifetime has the same lists, so far as an earlier one's could still matter.
 func (t lifetime) namesAs(u lifetime) bool {
-	return slices.Equal(t.spared, u.spared) && slices.Equal(t.dueLater, u.dueLater) && slices.Equal(t.heads, u.heads) && (t.isOutright() || t.deadline == u.deadline) &&
+	return slices.Equal(t.spared, u.spared) && slices.Equal(t.dueLater, u.dueLater) && slices.Equal(t.heads, u.heads) &&
 		slices.Equal(t.cleared, u.cleared) && slices.Equal(t.denies, u.denies) && (len(t.incarnations) < 2 || slices.Equal(t.incarnations, u.incarnations))
 }
 

@@ -1,6 +1,7 @@
 package crdt
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -144,11 +145,13 @@ func (ed *editor) acceptDeadlineIn(l *incarnation) {
 		for i := lo; i < hi; i++ {
 			e := &ed.entries[i]
 			switch {
-			case e.Writer != ed.by.Writer || !writes(*e):
+			case e.Writer != ed.by.Writer || !writes(*e) || ed.isTwiceSuperseded(i):
 			case !ed.isLive(i):
 				if ed.mayComeBackUnaware(i, hi) {
 					t.except(e)
 				}
+			case e.Guarded && e.Kind != Create && cmp.Or(ed.acceptedBy(e, l.id), math.MaxInt64) <= t.deadline && !ed.isBeforeFormat10():
+				// Its own transaction knew as much.
 			case e.Kind == Shard:
 				if count := ed.unaccepted(e, lo, hi, t.deadline); count > 0 {
 					t.heads = append(t.heads, head{e.Path, e.Tag, count, ed.acceptedByATouch(e)})
@@ -162,6 +165,21 @@ func (ed *editor) acceptDeadlineIn(l *incarnation) {
 		}
 	}
 	ed.emit(Entry{Incarnation: l.id, Kind: Touch, Time: ed.by.Time, Value: t.encode()})
+}
+
+// isTwiceSuperseded reports whether entry i is a transaction's Touch or Expiry, and two more like it stand. It holds no value,
+// and a Touch that made an exception of each would grow with every renewal.
+func (s *State) isTwiceSuperseded(i int) bool {
+	e, followers := &s.entries[i], 0
+	if !e.Guarded || e.Kind != Touch && e.Kind != Expiry || s.isBeforeFormat10() {
+		return false
+	}
+	for next := i + 1; followers < 2 && next < len(s.entries) && sameSort(e, &s.entries[next]); next++ {
+		if by := &s.entries[next]; by.Guarded && s.inForce(next) && by.hasLifetime() == e.hasLifetime() {
+			followers++
+		}
+	}
+	return followers == 2
 }
 
 // mayComeBackUnaware reports whether entry i, in a field that ends at hi, is part of a claim that had heard of no deadline, and that has lost only for now.

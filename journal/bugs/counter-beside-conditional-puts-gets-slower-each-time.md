@@ -1,6 +1,6 @@
 # A counter that is added to with If-Match, in a document that is put back with If-Match and a ttl, costs its node more each time. It is never deleted
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -22,9 +22,12 @@ With --control neither write has a condition.
 
 ## The cause
 
-not traced to the end. The cached document seems to keep each round's entries (internal/crdt/cache_abridge_fields.go,
-sumShards and isOverwritten; cache_abridge_bookkeeping.go, thinLifetimes).
+A put that changes nothing leaves a Touch with no deadline, which hid the increment's. So the next Touch made an exception of every earlier total. The cache also thinned no Touches of alternating sorts, nor any with exceptions and different deadlines. It gained six entries a round.
+
+## The fix
+
+From format 10 on, a Touch makes no exception of what its own transaction wrote in sight of so early a deadline. The cache thins the two sorts apart, whatever their deadlines. Such writes are smaller than they were.
 
 ## The test
 
-`lab/bugs/testdata/counter-beside-conditional-puts-gets-slower-each-time` stages it on real nodes.
+`TestClaimsWithDeadlinesCostNoMoreEachTime` in `internal/storage/store` counts the work, and `TestACachedDocumentWithDeadlinesDoesNotGrowWithUse` in `internal/crdt` the entries. `lab/bugs/testdata/counter-beside-conditional-puts-gets-slower-each-time` stages it on real nodes.

@@ -1,6 +1,6 @@
 # An ordinary key that is claimed with a ttl and released costs its node more each time
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -19,10 +19,12 @@ Got: each round costs about 0.03 ms of processor time more than the one before: 
 
 ## The cause
 
-not traced to the end. The cache seems not to abridge a released life of the document if that had a deadline (internal/crdt/cache_abridge.go).
+We have not traced it. It was found in format 9, and no longer shows in format 10. Probably each round extended one chain of claims, whose documents the cache could not leave out.
 
-Shown in 3 runs of 3.
+## The fix
+
+No change was aimed at it. In format 10 a release ends its chain. On real nodes a round took 2.0 to 4.6 ms over 1,500 rounds, on a very busy machine.
 
 ## The test
 
-`lab/bugs/testdata/hold-with-a-ttl-gets-slower-each-time` stages it on real nodes.
+`TestClaimsWithDeadlinesCostNoMoreEachTime` in `internal/storage/store` counts the work, and `TestACachedDocumentWithDeadlinesDoesNotGrowWithUse` in `internal/crdt` the entries. `lab/bugs/testdata/hold-with-a-ttl-gets-slower-each-time` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A document that is held with a ttl, edited and then confirmed with ttl=never costs its node more each time. It is never deleted
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -22,9 +22,14 @@ With --control there is no ttl.
 
 ## The cause
 
-not traced to the end. By reading, abridger.thinLifetimes (internal/crdt/cache_abridge_bookkeeping.go) drops an Expiry only
-if the next has the same lists (lifetime.namesAs) and its transaction shows nothing, so the cached document keeps each round's.
+The plain patch's Touch made an exception of each earlier Expiry of its writer's that had lifted the deadline. The cache cannot leave out what is excepted, so it gained four entries a round.
+
+## The fix
+
+From format 10 on, a Touch makes no exception of a Touch or Expiry that two later ones have superseded. Those hold no value.
+
+That bounded the cache, but the count of steps still grew. The last Expiry but one stood in for the rest, and a Touch that named it had the document read whole. The cache now keeps one more. It costs nothing else.
 
 ## The test
 
-`lab/bugs/testdata/slot-that-is-held-and-confirmed-gets-slower-each-time` stages it on real nodes.
+`TestClaimsWithDeadlinesCostNoMoreEachTime` in `internal/storage/store` counts the work, and `TestACachedDocumentWithDeadlinesDoesNotGrowWithUse` in `internal/crdt` the entries. `lab/bugs/testdata/slot-that-is-held-and-confirmed-gets-slower-each-time` stages it on real nodes.

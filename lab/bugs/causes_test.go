@@ -51,9 +51,6 @@ var causes = []cause{
 			"One that is very busy, or that many depots add to, gets slow and needs more memory. " +
 			"To be rid of the marks, delete it and put it again.",
 		bugs: []string{
-			"counter-beside-conditional-puts-gets-slower-each-time",
-			"slot-that-is-held-and-confirmed-gets-slower-each-time",
-			"hold-with-a-ttl-gets-slower-each-time",
 			"spent-claims-stall-a-cut-off-depots-busy-totals",
 			"busy-document-must-fit-in-memory-after-a-restart",
 			"lost-claims-and-claimed-members-slow-a-document",

@@ -85,6 +85,19 @@ var claimPatterns = map[string]pattern{
 	},
 }
 
+var deadlinePatterns = map[string]pattern{
+	"a hold is released": func(i int) [][]api.Edit {
+		return [][]api.Edit{{withTTL(putIfFree("churned", fieldOf("f", i)), "1h")}, {ifPresent(api.Delete, "churned", "")}}
+	},
+	"a slot is held, edited and confirmed": func(i int) [][]api.Edit {
+		return [][]api.Edit{{withTTL(ifPresent(api.Patch, "busy", fieldOf("f", i)), "1h")}, {plainEdit(api.Patch, "busy", fieldOf("f", i))},
+			{withTTL(ifPresent(api.Patch, "busy", `{}`), "never")}}
+	},
+	"a counter is put back": func(i int) [][]api.Edit {
+		return [][]api.Edit{{ifPresent(api.Increment, "busy", `{"n":-1}`)}, {withTTL(ifPresent(api.Put, "busy", fieldOf("n", 5000-i)), "1h")}}
+	},
+}
+
 // These leave something new behind in each round.
 var memberPatterns = map[string]pattern{
 	"a claim adds a member and removes one": func(i int) [][]api.Edit {
@@ -162,6 +175,10 @@ func TestPlainBatchesCostNoMoreAsAnOutageGoesOn(t *testing.T) {
 
 func TestClaimsOnABusyDocumentCostNoMoreAsAnOutageGoesOn(t *testing.T) {
 	steps.LinearIn(t, "internal/crdt/", 100, func(rounds int) { playPatterns(t, claimPatterns, rounds) })
+}
+
+func TestClaimsWithDeadlinesCostNoMoreEachTime(t *testing.T) {
+	steps.LinearIn(t, "internal/crdt/", 100, func(rounds int) { playPatterns(t, deadlinePatterns, rounds) })
 }
 
 // Each write over the total has seen every booking, and must neither name them all nor read them again.
