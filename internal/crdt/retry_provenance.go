@@ -47,8 +47,12 @@ func (p provenance) meets(other provenance, cuts *Cuts) bool {
 		return found
 	}
 	sharesIncrements := func(c copiedCount) bool {
-		i, found := slices.BinarySearchFunc(p.counts, c, compareCounts)
-		return found && overlap(p.counts[i].increments, c.increments, cuts)
+		for i, _ := slices.BinarySearchFunc(p.counts, c, compareCounts); i < len(p.counts) && p.counts[i].path == c.path; i++ {
+			if overlap(p.counts[i].increments, c.increments, cuts) {
+				return true
+			}
+		}
+		return false
 	}
 	return slices.ContainsFunc(other.origins, sharesValue) || slices.ContainsFunc(other.counts, sharesIncrements)
 }

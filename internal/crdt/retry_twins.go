@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
 // Two depots that retry one entry of an absent document each create it. Those creations are the same write, so a
@@ -13,7 +14,8 @@ import (
 // A replay reads no documents, and yet must go by those Ends as by any other:
 //
 //   - A batch that edits such a document falls to a delete that had not seen it, and that took any retry of the key.
-//     Its record excepts the retries that its writer knew to be harmless. One that it had not heard of may be a twin.
+//     Its record excepts the retries that its writer knew to be harmless. From format 10 on it also says what its
+//     document was copied from, and so excepts those that it had not heard of, unless they are twins.
 //   - A claim on the key has no rival in a twin of what it saw deleted, or deletes. Its record
 //     names those retries, and each retry's own record says what it has copied.
 
@@ -85,6 +87,7 @@ func (ed *editor) noteHarmlessRetries() {
 		return
 	}
 	d.harmless = witness{}
+	ed.noteOrigins()
 	for _, by := range s.copies.settles {
 		if len(by.notes) == 0 {
 			continue
@@ -109,6 +112,42 @@ func (ed *editor) noteHarmlessRetries() {
 		}
 	}
 	d.harmless.tidy()
+}
+
+// noteOrigins has a batch's part say what the retries that created its document had copied.
+func (ed *editor) noteOrigins() {
+	if ed.isBeforeFormat10() {
+		return
+	}
+	var notes []note
+	for _, by := range ed.found.copies.settles {
+		if ed.found.isRoot(by.dot) {
+			notes = append(notes, by.notes...)
+		}
+	}
+	ed.draft.flags, ed.draft.copied = ed.draft.flags|hasCopied, provenanceOf(notes)
+}
+
+// races is [stake.isRacedBy], but knows what retries have copied. A delete that took no twin of a batch's document does not tear it.
+func (r *Replay) races(l life, s stake, end ender) bool {
+	if s.harmless == nil || !s.isRacedBy(end) {
+		return s.isRacedBy(end)
+	}
+	parts := r.record(r.txn(s.batch), new(recordDecoder)).parts
+	if i := slices.IndexFunc(parts, func(p part) bool { return p.is(hasCopied) && anyTwin(p.key) == l }); i >= 0 {
+		end.took = slices.DeleteFunc(slices.Clone(end.took), func(retry clock.Dot) bool { return !parts[i].copied.meets(r.originsOf(l, retry), r.cuts) })
+	}
+	return s.isRacedBy(end)
+}
+
+// originsOf is all that a retry copied, if it has had its turn or stands in the snapshot.
+func (r *Replay) originsOf(twins life, retry clock.Dot) provenance {
+	if t := r.find(retry); t != nil {
+		return r.record(t, new(recordDecoder)).parts[0].copied
+	}
+	text, _ := r.items.Get(retriedList + string(twins) + dotKey(retry))
+	kept := wire.NewReader(text)
+	return provenance{clock.ReadDots(kept), readCounts(kept)}
 }
 
 // endsNoTwin reports whether a delete that took a retry has no such effect. It has none while the retry

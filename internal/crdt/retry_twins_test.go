@@ -234,3 +234,27 @@ func TestABatchOnATwinHasOneVerdictInAnyOrderOfArrival(t *testing.T) {
 	late.stateOf("crane")
 	s.heal()
 }
+
+// Two entries of one absent key are retried at two depots, so each creates a document of its own.
+func TestABatchOutlastsTheDeleteOfAnotherEntrysRetry(t *testing.T) {
+	for folds := range 3 {
+		s := newSwarm(t, 1, 3)
+		home, other, deleter := s.replicas[0], s.replicas[1], s.replicas[2]
+		s.must(home, Put, `{}`)
+		s.heal()
+		s.must(deleter, Delete, ``)
+		s.must(home, Patch, `{"a":1}`)
+		s.must(other, Patch, `{"b":1}`)
+		s.heal()
+		held := home.state().Quarantine()
+		s.settle(home, "k", &held[0], true)
+		s.settle(other, "k", &held[1], true)
+		s.must(other, Delete, ``)
+		s.batch(home, s.edit("k", Patch, `{"c":1}`, false, 0), s.edit("crane", Put, `{}`, true, 0))
+		for range folds {
+			s.compact(other)
+		}
+		s.heal()
+		s.wantAt(home, "k", `{"a":1,"c":1}`)
+	}
+}

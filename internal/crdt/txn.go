@@ -127,7 +127,7 @@ type part struct {
 	// In a retry or discard, group is the quarantine entry's Incarnation, and oldest its first change.
 	group, oldest clock.Dot
 	settling      settleFlags
-	// copied is what a retry has made copies of. That and the next three are for retry_twins.go.
+	// copied is what a retry has made copies of, or those that created the document which a batch edits. That and the next three are for retry_twins.go.
 	copied provenance
 	// ending and ended are, in a claim on the whole key, the retries whose copies it takes, and those that it saw plain deletes take.
 	ending, ended []clock.Dot

@@ -286,7 +286,8 @@ func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
 		}
 		for _, by := range s.copies.settles {
 			if by.stands && len(by.notes) > 0 {
-				r.items.Set(retriedList+string(anyTwin(key))+dotKey(by.dot), "")
+				copied := provenanceOf(by.notes)
+				r.items.Set(retriedList+string(anyTwin(key))+dotKey(by.dot), string(appendCounts(clock.AppendDots(nil, copied.origins), copied.counts)))
 			}
 		}
 		if took := s.takenByForgottenDeletes(); len(took) > 0 {
@@ -393,7 +394,7 @@ func (r *Replay) missedBy(id clock.Dot) iter.Seq[clock.Dot] {
 		for l := range r.endedBy(id) {
 			own := slices.DeleteFunc(r.enders(l), func(end ender) bool { return end.txn != id })
 			for stake := range r.stakesIn(l) {
-				if slices.ContainsFunc(own, stake.isRacedBy) && !yield(stake.batch) {
+				if slices.ContainsFunc(own, func(end ender) bool { return r.races(l, stake, end) }) && !yield(stake.batch) {
 					return
 				}
 			}
@@ -443,7 +444,7 @@ func (r *Replay) tearsABatch(at turn, rec *record) bool {
 			return true
 		}
 		for l, stake := range rec.stakes(p) {
-			if slices.ContainsFunc(r.enders(l), func(end ender) bool { return stake.isRacedBy(end) && takesEffect(end) }) {
+			if slices.ContainsFunc(r.enders(l), func(end ender) bool { return r.races(l, stake, end) && takesEffect(end) }) {
 				return true
 			}
 		}

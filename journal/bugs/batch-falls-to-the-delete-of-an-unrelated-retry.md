@@ -1,6 +1,6 @@
 # A batch with a condition is quarantined for a delete that does not take its document
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -24,10 +24,12 @@ The replay was made to compare what the two retries had copied, as it does for c
 
 It then looked at all of the document's creations. But a batch does not wait for those, so [its verdict depended on the order of arrival](replicas-disagree-on-a-batch-if-a-retry-arrives-after-it.md). That is worse than this bug, so both changes were undone.
 
-## What is left to try
+## The fix
 
-The same comparison, with the batch waiting for every creation of its document that a retry made. Or the batch's record could itself say what those have copied.
+From format 10 on, the batch's record says what the retries that created its document had copied: all of them, and not only those that it writes to. The replay compares that with what the deleted retry had copied (`Replay.races`). It needs no other retry to have arrived.
+
+Only a batch that edits a restored document pays, with the changes that its values came from.
 
 ## The test
 
-`lab/bugs/testdata/batch-falls-to-the-delete-of-an-unrelated-retry` is expected to fail.
+`TestABatchOutlastsTheDeleteOfAnotherEntrysRetry` in `internal/crdt`.

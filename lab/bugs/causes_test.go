@@ -88,7 +88,6 @@ var causes = []cause{
 			"batches-fall-with-an-earlier-delete-of-their-key",
 			"claim-outlasts-the-first-of-two-discarded-claims",
 			"summed-increments-that-lose-are-on-no-depots-list",
-			"batch-falls-to-the-delete-of-an-unrelated-retry",
 			"fold-changes-an-empty-documents-version",
 			"epoch-overrules-the-discard-of-a-lost-claim",
 		},
