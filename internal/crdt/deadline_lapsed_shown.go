@@ -25,7 +25,7 @@ func (s *State) notInCounter(l *incarnation, lo, hi int) sighting {
 func (s *State) lastSetBeside(l *incarnation, p Path) (set *Entry) {
 	for k := range s.incarnations {
 		other := &s.incarnations[k]
-		if other.over == nil || other.over.deadline != l.over.deadline {
+		if !other.expiredWith(l) {
 			continue
 		}
 		for i, hi := s.field(other.id, p); i < hi; i++ {
@@ -39,11 +39,26 @@ func (s *State) lastSetBeside(l *incarnation, p Path) (set *Entry) {
 	return set
 }
 
+func (l *incarnation) expiredWith(other *incarnation) bool {
+	return l.over != nil && l.over.deadline == other.over.deadline
+}
+
+// dueBeside is [State.dueIn] for the incarnations that had merged with one.
+func (s *State) dueBeside(l *incarnation) (due []cell) {
+	for k := 0; k < len(s.incarnations) && l.isPlain(); k++ {
+		if other := &s.incarnations[k]; other != l && other.expiredWith(l) && other.isPlain() {
+			due = append(due, s.dueIn(other)...)
+		}
+	}
+	return due
+}
+
 // sharesOf is [byWriter] for what is due in an incarnation. It says which values had lost, and gives out
 // by itself a set that lost to a removal or in another creation, so that no increments are added to it.
 func (s *State) sharesOf(l *incarnation, term Lapsed) (shares []lapsing) {
 	due, beaten := s.dueIn(l), map[*Entry]bool{}
-	isMerged := len(s.roots) > 1 && s.isRoot(l.id)
+	beside := s.dueBeside(l)
+	isMerged := len(beside) > 0
 	var counter Path // a field's count comes after its values
 	var apart []lapsing
 	for i, c := range slices.Backward(due) {
@@ -59,8 +74,10 @@ func (s *State) sharesOf(l *incarnation, term Lapsed) (shares []lapsing) {
 		}
 	}
 	due = slices.DeleteFunc(due, func(c cell) bool { return c.Entry == nil })
-	if shares = byWriter(term, due); len(shares) > 1 {
-		for _, one := range s.baseReader().layout(nil, due) {
+	if shares = byWriter(term, due); len(shares) > 1 || isMerged {
+		document := slices.DeleteFunc(append(beside, due...), func(c cell) bool { return c.Kind == Create })
+		sortCells(document)
+		for _, one := range s.baseReader().layout(nil, document) {
 			beaten[one.from] = beaten[one.from] || one.beaten
 		}
 	}

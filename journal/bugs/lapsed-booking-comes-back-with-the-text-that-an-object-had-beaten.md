@@ -1,6 +1,6 @@
 # Bringing an expired document back by filter still gives it a value that had lost, if one rival was an object, and refuses all that it showed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -19,9 +19,12 @@ With --control the winner is a number.
 
 ## The cause
 
-the fix of retry-of-lapsed-values-restores-the-value-that-had-lost is incomplete. Across merged creations State.sharesOf
-(internal/crdt/deadline_lapsed_shown.go) looks only for a later Value at the very same path, so it misses a winner above or below it.
+Across merged creations, `State.sharesOf` looked only for a later value at the very same path. So it missed a winner above or below it.
+
+## The fix
+
+It lays out the values of all the merged creations together, as a read does, and marks those that lose. Only the expiry of a merged document does more work.
 
 ## The test
 
-`lab/bugs/testdata/lapsed-booking-comes-back-with-the-text-that-an-object-had-beaten` stages it on real nodes.
+`TestALapsedDocumentComesBackWithoutWhatHadLost` in `internal/crdt`. `lab/bugs/testdata/lapsed-booking-comes-back-with-the-text-that-an-object-had-beaten` stages it on real nodes.

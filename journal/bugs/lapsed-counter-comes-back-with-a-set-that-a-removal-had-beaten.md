@@ -1,6 +1,6 @@
 # An expired counter that is brought back by filter gets a total that it never had, if a removal had beaten a set of it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -19,9 +19,12 @@ With --control the removal has seen the set.
 
 ## The cause
 
-the fix of lapsed-counter-is-added-to-a-set-that-had-lost is incomplete. State.sharesOf lists the beaten set by itself "so that no
-increments are added to it", but the retry adds them: leaf.leavesAsItIs (internal/crdt/retry_kept.go) lets any number and count add up, beaten or not.
+The beaten set was listed by itself, but a retry by filter let any number and any increments add up.
+
+## The fix
+
+In a retry by filter, a number that had lost gives way to increments that showed alone, whichever is retried first (`editor.removeBeatenSet` and `earlierRetries.outdate`). No other write pays.
 
 ## The test
 
-`lab/bugs/testdata/lapsed-counter-comes-back-with-a-set-that-a-removal-had-beaten` stages it on real nodes.
+`TestALapsedDocumentComesBackWithoutWhatHadLost` in `internal/crdt`. `lab/bugs/testdata/lapsed-counter-comes-back-with-a-set-that-a-removal-had-beaten` stages it on real nodes.
