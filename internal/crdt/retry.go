@@ -225,7 +225,7 @@ func (f *folder) settles() {
 			lastDiscarded = raise(lastDiscarded, by.upto)
 		}
 	}
-	kept := map[heldID]bool{}
+	kept, recent := map[heldID]bool{}, f.recentDiscards()
 	for k := range f.out {
 		if o := &f.out[k]; o.Guarded {
 			kept[heldID{txnGroup(o.txn()), o.Writer}] = true
@@ -235,7 +235,7 @@ func (f *folder) settles() {
 	}
 	for _, by := range f.copies.settles {
 		e := &f.entries[by.at]
-		isLast := slices.Contains(lastDiscarded, by.upto)
+		isLast := slices.Contains(lastDiscarded, by.upto) || slices.Contains(recent, by)
 		lasts := by.is(retries) || len(by.handovers) > 0 || by.is(mayHaveSeemedToLand) && (by.is(hadIncrements) || isLast) || f.strandsIncrements(by)
 		inIncarnation := e.Incarnation.Writer != 0 && kept[heldID{incarnation: e.Incarnation}]
 		if by.stands && (lasts || inIncarnation || kept[heldID{e.Incarnation, by.upto.Writer}] || !f.at.Covers(by.upto)) {

@@ -1,6 +1,7 @@
 package crdt
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -48,4 +49,20 @@ func (r *Replay) noteDiscard(rec *record) {
 // isDiscarded reports whether a discard keeps a transaction from standing.
 func (r *Replay) isDiscarded(id clock.Dot) bool {
 	return r.hasDiscards && r.has(discardedList, dotKey(id))
+}
+
+// rememberedDiscards is how many of a document's discarded claims a snapshot knows of, besides each writer's last. A contested key may have thousands.
+const rememberedDiscards = 16
+
+// recentDiscards returns their Settles. A late claim that rests on one must find that it fell: see [baseline.fellAndWent].
+func (f *folder) recentDiscards() (recent []*retried) {
+	for _, by := range f.copies.settles {
+		if by.stands && by.is(ofALostClaim) && !by.is(retries) && len(f.roots) > 0 {
+			recent = append(recent, by)
+		}
+	}
+	slices.SortFunc(recent, func(a, b *retried) int {
+		return cmp.Or(cmp.Compare(f.entries[b.at].Time, f.entries[a.at].Time), b.dot.Compare(a.dot))
+	})
+	return recent[:min(len(recent), rememberedDiscards)]
 }

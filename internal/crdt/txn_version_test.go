@@ -29,6 +29,16 @@ func TestAClaimFallsWithTheClaimsThatWroteItsVersion(t *testing.T) {
 			1 compact
 			1 compact
 			heal => lost-claim 2 {"result":2}; {"note":1,"owner":1}`,
+		"the first of two that have been discarded": "only format10" + claimed + `
+			3 hears 2
+			3 claim-patch {"paid":2}
+			2 claim-patch {"result":2}
+			1 hears 2
+			1 discard
+			1 discard
+			1 compact
+			1 compact
+			heal => lost-claim 3 {"paid":2}; {"note":1,"owner":1}`,
 		"the start of a chain that has been discarded": "only format10" + claimed + `
 			3 hears 2
 			3 claim-patch {"paid":2}

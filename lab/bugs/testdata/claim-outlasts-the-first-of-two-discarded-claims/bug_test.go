@@ -1,6 +1,9 @@
 package crdt
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestBugAClaimFallsWithTheFirstOfTwoDiscardedClaims(t *testing.T) {
 	playStory(t, `
@@ -9,11 +12,11 @@ func TestBugAClaimFallsWithTheFirstOfTwoDiscardedClaims(t *testing.T) {
 		1 claim-patch {"owner":1}
 		2 claim-patch {"owner":2}
 		3 hears 2
-		3 claim-patch {"paid":2}
+		3 claim-patch {"paid":2}`+strings.Repeat(`
 		2 claim-patch {"result":2}
-		1 hears 2
-		1 discard
-		1 discard
+		2 claim-patch {"note":2}`, 8)+`
+		1 hears 2`+strings.Repeat(`
+		1 discard`, 17)+`
 		1 compact
 		1 compact
 		heal => lost-claim 3 {"paid":2}; {"owner":1}`)
