@@ -203,7 +203,12 @@ func (s *State) holdsFor(taken, set *Entry) bool {
 		return true
 	}
 	l := s.incarnation(set.Incarnation)
-	return slices.Contains(taken.CausalContext, l.id) || l.first != nil && covers(l.first.CausalContext, taken.Incarnation)
+	if l.first != nil && covers(l.first.CausalContext, taken.Incarnation) {
+		if at, _ := s.slot(l.first); s.inForce(at) { // a fold keeps nothing of that, if it has fallen
+			return true
+		}
+	}
+	return slices.Contains(taken.CausalContext, l.id)
 }
 
 // racersIn is the writers of the live values in a deleted incarnation's field, from lo to hi. Those raced the delete, and stay listed.
