@@ -48,8 +48,9 @@ func (s *State) expire(at *Folding) (last *epitaph) {
 			ed.recordContest(l)
 		}
 	}
-	var valid []Entry // a void clearing must not come to hold, for want of what has now been ended
-	for i, e := range s.entries {
+	marked := s.markLapsed(at)
+	valid := marked[:0] // a void clearing must not come to hold, for want of what has now been ended
+	for i, e := range marked {
 		if !s.status[i].void {
 			valid = append(valid, e)
 		}

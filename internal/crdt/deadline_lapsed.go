@@ -176,21 +176,6 @@ func (s *State) dueCount(l *incarnation, lo, hi int) (count cell) {
 	return count
 }
 
-// onlyIn is those of a retry's increments that go with it, and with no other retry of them. It leaves
-// out those that another still has, or has had replaced. Of several that are due, the first has them.
-func (s *State) onlyIn(c *copied) amount {
-	cc, elsewhere, precedes := s.newCopiedCounter(s.copies.counters[c.path]), increments{}, true
-	for _, twin := range cc.family {
-		if precedes = precedes && twin != c; twin == c || !twin.by.stands {
-			continue
-		}
-		if !s.hasLapsed(twin.by) || twin.at >= 0 && (precedes && s.isLive(twin.at) || s.isHeldBack(twin)) {
-			elsewhere.add(cc.holds[twin])
-		}
-	}
-	return cc.holds[c].without(elsewhere).amount()
-}
-
 // byWriter shares those cells out, in the order in which their writers first appear.
 func byWriter(term Lapsed, due []cell) (shares []lapsing) {
 	positions := map[clock.WriterID]int{}

@@ -15,7 +15,7 @@ import (
 // by what it lacks, so it keeps the Settles that do: see [folder.settles] and [baseline.allowsSettling].
 
 // settleFlags say what a retry or discard knew of its entry.
-type settleFlags uint16
+type settleFlags uint32
 
 const (
 	retries settleFlags = 1 << iota
@@ -48,6 +48,8 @@ const (
 	ofALostClaim
 	// keepsClaimsDown marks a discard from format 10 on: see retry_discard.go.
 	keepsClaimsDown
+	// incrementsLapsed is set by the fold that hands a retry's increments out: see retry_copies_lapsed.go.
+	incrementsLapsed
 )
 
 // settling is the detail of a Settle entry.

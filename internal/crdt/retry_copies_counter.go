@@ -39,6 +39,7 @@ func (cc copiedCounter) ties(c *copied) increments {
 // all that the retries in force answer for. Seen says which of the document's own shards have been replaced.
 func (s *State) apportion(cc copiedCounter, gone increments, seen func(*copied) bool) map[*copied]increments {
 	var shown, listed []*copied
+	lapsed := increments{}
 	for _, c := range cc.family {
 		switch inDocument := c.at >= 0 && s.isInDocument(c); {
 		case !c.by.stands:
@@ -48,12 +49,17 @@ func (s *State) apportion(cc copiedCounter, gone increments, seen func(*copied) 
 			listed = append(listed, c)
 		case !s.hasLapsed(c.by):
 			gone.add(cc.holds[c])
+		case s.lapsesWhole(c.by):
+			lapsed.add(cc.holds[c])
 		}
 	}
 	portions := map[*copied]increments{}
 	for _, c := range append(shown, listed...) {
 		portions[c] = cc.holds[c].without(gone)
 		gone.add(cc.holds[c])
+	}
+	for _, c := range listed {
+		portions[c] = portions[c].without(lapsed)
 	}
 	return portions
 }
@@ -82,6 +88,8 @@ func (s *State) weighCopiedIncrements(family []*copied, takenWith map[*retried][
 		if c.by.stands && !s.hasLapsed(c.by) && (c.at < 0 || !s.isRoot(c.by.into) && !s.isHeldBack(c)) {
 			replaced.add(cc.holds[c])
 			deleted = append(deleted, c)
+		} else if c.by.is(incrementsLapsed) {
+			replaced.add(cc.holds[c])
 		}
 	}
 	portions := s.apportion(cc, increments{}, func(c *copied) bool { return !s.isHeldBack(c) })

@@ -1,6 +1,6 @@
 # An increment that two depots retried counts twice, if an epoch expires its document before the second retry arrives
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -22,6 +22,12 @@ With --control only one depot retries.
 the fold hands out the first twin as a lapsed value, whose retry has a stand-in writer (Kept.sign, internal/crdt/retry_kept.go)
 and so no tie to the original increment. The late twin is listed with the same increment, and nothing relates the two.
 
+## The fix
+
+From format 10 on, increments that lapse with one retry's copy are listed with no other. The fold marks the retry's Settle, so a twin that comes later goes without being listed or lapsing again (`State.lapsesWhole`). A twin in a document that stands still shows.
+
+That costs a flag, and a look at the twins of each retried counter that expires.
+
 ## The test
 
-`lab/bugs/testdata/increment-that-two-depots-retried-counts-twice-after-an-expiry` stages it on real nodes.
+`TestAnIncrementThatHasLapsedIsNotListedWithALateTwin` in `internal/crdt`. `lab/bugs/testdata/increment-that-two-depots-retried-counts-twice-after-an-expiry` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A counter that a client has removed is listed as lapsed with its document, and comes back with it, if two depots had retried its entry
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -22,6 +22,10 @@ With --control only one depot retries.
 State.dueCount (internal/crdt/deadline_lapsed.go) gives the first twin its increments by onlyIn, which forgets what was
 replaced of a twin that has lapsed too, and notInCounter goes by the last removal alone, which saw only its own twin.
 
+## The fix
+
+From format 10 on, a copy's increments do not lapse if a set or a removal had taken a twin's (`State.wasResetInTime`). A read goes by the same rule. Only the expiry of a counter that was retried twice does more work.
+
 ## The test
 
-`lab/bugs/testdata/removed-counter-comes-back-as-lapsed-after-two-retries` stages it on real nodes.
+`TestARemovedCounterDoesNotLapseForItsTwin` in `internal/crdt`. `lab/bugs/testdata/removed-counter-comes-back-as-lapsed-after-two-retries` stages it on real nodes.

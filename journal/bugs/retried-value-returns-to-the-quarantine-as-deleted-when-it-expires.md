@@ -24,6 +24,12 @@ With --control only the depot that deleted retries.
 
 
 
+## What has been tried
+
+It was found with an increment, and [that case is fixed](increment-that-two-depots-retried-counts-twice-after-an-expiry.md) (`TestAnIncrementThatShowedLapsesThoughItsTwinRacedADelete`). The reproduction now patches the field.
+
+The same mark could hide the twin of a value. But a fold must then drop that twin, and a copy that is gone counts as replaced, which would take a third twin from a document that stands. So it needs a mark on its note too. That has not been built.
+
 ## The test
 
 `lab/bugs/testdata/retried-value-returns-to-the-quarantine-as-deleted-when-it-expires` stages it on real nodes.
