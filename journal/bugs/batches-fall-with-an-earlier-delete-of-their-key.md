@@ -16,10 +16,15 @@ A worker added to `job` and then deleted it in a batch, sixty times. A rival for
 
 If the delete falls its document is back, and a later batch would not do what it said. So that rests on the delete (`editor.dependOnDeletes` and `editor.endsToRestOn`).
 
+## What failed
+
+We let each batch end every earlier document itself, and rest on none. Of the sixty, only the one with a rival then fell. But 120 batches wrote 7,260 entries and 424 kB, against 1,269 and 86 kB, and that grows with the square of the jobs. So it was left out.
+
 ## What is left to try
 
 [The case of plain puts](one-lost-batch-fells-all-later-ones-that-delete-its-key.md) was fixed by ending for good what they had replaced. That cannot be done for values which only provisional writes have taken.
 A batch could say what it does to the hidden document, as a plain write now does. It would have to say so of every one, so this needs one End for a range of a writer's documents.
+Or a batch could end the last sixteen documents, and need any one of the last sixteen batches to stand. That is linear, and only sixteen losses in a row would fell it. The replay has no such kind of dependency yet.
 
 ## The test
 

@@ -14,7 +14,7 @@ Three depots made five retries of two lost claims, and one of them deleted the d
 
 ## The cause
 
-It has not been traced. Its finder saw it at `450e2491` too.
+It is traced only in part. Before the fold the document has two creations. One is a retry's, whose two clearings are void and whose only value has gone with a twin. After the fold that one is gone, and so is its part of the version. We have not found which rule ends it. Its finder saw it at `450e2491` too.
 The tale fails in format 9, and passes in format 10. No fix was aimed at it, and its delete now writes other entries, so the cause may still be there.
 
 ## The test
