@@ -164,7 +164,16 @@ func (t *term) takesUpTo() int64 {
 // outlives reports whether an entry of an expired incarnation is to be quarantined.
 // It is not for increments, of which only some may be: see [State.dueIncrements].
 func (s *State) outlives(l *incarnation, e *Entry) bool {
-	return l.over != nil && e.Kind.isContent() && !s.isSpentTouch(e) && !isInherited(e) && (l.over.takesUpTo() == 0 || !s.isDue(e, l.over))
+	return l.over != nil && e.Kind.isContent() && !s.isSpentTouch(e) && !isInherited(e) && (l.over.takesUpTo() == 0 || !s.isDue(e, l.over) && !s.isRenewedByADueOne(e, l.over))
+}
+
+// isRenewedByADueOne reports whether an entry is an Expiry, and its writer's last is due. A fold keeps only that one.
+func (s *State) isRenewedByADueOne(e *Entry, t *term) bool {
+	if e.Kind != Expiry || s.isBeforeFormat10() {
+		return false
+	}
+	last := s.lastWord(e, Expiry)
+	return last != nil && last.Seq > e.Seq && !isInherited(last) && s.isDue(last, t)
 }
 
 func isInherited(e *Entry) bool { return e.Kind == Expiry && lifetimeOf(e).inherited }

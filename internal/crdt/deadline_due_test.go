@@ -240,3 +240,25 @@ func TestAFoldListsNoIncrementThatAReplacedRemovalTook(t *testing.T) {
 	o.now += 10 * minute
 	o.ends(before)
 }
+
+// The deadline's writer saw the first renewal as lost, and the second standing.
+func TestARenewalIsNotListedIfItsDepotsNextWasDue(t *testing.T) {
+	for _, foldsInTime := range []bool{false, true} {
+		o := newOutage(t, `{}`, false, 0)
+		o.batch(o.home, o.edit("crane", Put, `{}`, true, 0))
+		o.batch(o.office, o.edit("crane", Put, `{}`, true, 0), o.edit("k", Patch, `{"by":2}`, true, 0))
+		o.writeFor(o.away, Patch, `{}`, true, minute)
+		o.sync(o.office, o.away)
+		o.writeFor(o.away, Patch, `{}`, false, day)
+		o.sync(o.away, o.office)
+		o.writeFor(o.office, Patch, `{}`, false, 10*minute)
+		if o.heal(); foldsInTime {
+			o.compact(o.home)
+		}
+		for _, h := range o.home.state().At(o.now + 11*minute).Quarantine() {
+			if h.Writer == o.away.writer {
+				t.Errorf("its change %d is listed (with an epoch in time: %t)", h.Seq, foldsInTime)
+			}
+		}
+	}
+}
