@@ -248,7 +248,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		r.compact, err = compact.New(h, compact.Config{
 			Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: cfg.Store.Wall, Log: sc.Log, AnyBehind: r.anyBehind,
 			MayDiffer: r.losses.MayFoldDifferently, Sharing: r.homecoming, SparedFrom: r.clock.SparedFrom,
-		}, sc.FS, candidates{r, r.members})
+		}, r.store.Timed(sc.FS), candidates{r, r.members})
 	}
 	if err != nil {
 		_ = r.closeStore() // the first error is the one to report
@@ -340,6 +340,9 @@ func (r *Replica) Tick() {
 		r.giver.Tick()
 	}
 	r.relay.Tick()
+	if hung := r.store.Hung(); hung != nil { // no epoch can be adopted here
+		r.compact.Refuse(hung)
+	}
 	r.compact.Tick()
 	r.copies.Tick()
 	r.members.Poll()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/copies"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
@@ -123,6 +125,24 @@ func TestACustodianThatCannotFoldHoldsUpNoBusySwarm(t *testing.T) {
 	}
 	if refolds == 0 {
 		t.Error("the slow depot was never the custodian")
+	}
+}
+
+func TestARequestToCompactIsRefusedOnceTheDiskHasHung(t *testing.T) {
+	t.Parallel()
+	hung := newSwarmOf(t, 3)[2]
+	hung.jobsHang = true
+	var answer error
+	hung.Compact(func(_ epoch.ID, err error) { answer = err })
+	hang := func(string) {
+		for range 15 {
+			hung.world.Run(time.Second)
+			hung.store.RefuseWaiting()
+		}
+	}
+	_ = hung.store.Timed(hookedDisk{hung.disk, &hang}).Remove("anything")
+	if !errors.Is(answer, store.ErrDisk) {
+		t.Errorf("the answer is %v", answer)
 	}
 }
 

@@ -1,6 +1,6 @@
 # At a depot whose disk hangs in its syncs, a request to compact is still not answered, though `disk_failed` is raised
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -21,6 +21,14 @@ With --control the disk does not hang. It needs strace.
 the fix of hung-disk-hangs-requests-for-other-depots-zones is incomplete. watchDisk (internal/daemon/node/hung.go) shuts the gate only
 if the loop stands still. Here it turns, since syncs are jobs, and the request waits for those (expireAfterDecision, internal/protocol/compact/requests.go).
 
+## The fix
+
+While the store knows its disk to be hung, the loop refuses every request to compact, as `disk_failed`. The saving of a vote is now timed like the log, so a voter finds that out though nobody writes.
+A depot with no vote, where nobody writes, still answers only once its fold has had its five minutes.
+
+The cost is one look at the unfinished calls in each tick. It was not measured.
+
 ## The test
 
+`TestARequestToCompactIsRefusedOnceTheDiskHasHung`, in `internal/replica`.
 `lab/bugs/testdata/compaction-still-hangs-on-a-hung-disk` stages it on real nodes.

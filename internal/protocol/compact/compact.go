@@ -325,7 +325,7 @@ func (c *Compact) Needs(id epoch.ID) bool {
 // Tick does whatever is due.
 func (c *Compact) Tick() {
 	if c.instance == nil {
-		c.failRequests(func(*request) bool { return true }, ErrNoQuorum)
+		c.Refuse(ErrNoQuorum)
 		return
 	}
 	now := c.host.Now()

@@ -48,6 +48,9 @@ func (c *Compact) Request(done func(epoch.ID, error)) {
 	c.requests = append(c.requests, &request{want: c.store.Clock(), done: done, waitingSince: c.host.Now()})
 }
 
+// Refuse fails every request that is waiting. The epoch may still be committed.
+func (c *Compact) Refuse(why error) { c.failRequests(func(*request) bool { return true }, why) }
+
 // expireRequests fails those that found no quorum, or whose ballots all stalled.
 func (c *Compact) expireRequests(now time.Time) {
 	if len(c.requests) == 0 {

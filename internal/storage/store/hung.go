@@ -27,6 +27,9 @@ func (s *Store) Hung() error {
 	return nil
 }
 
+// Timed has the calls on a disk count toward [Store.Hung]. It is only for small files.
+func (s *Store) Timed(disk vfs.FS) vfs.FS { return timedDisk{disk, &s.watch} }
+
 // RefuseWaiting answers the writes that wait behind a hung disk. Its owner calls it every second, which is also how calls are timed.
 // Those that are being logged must go on waiting, since they may yet take effect.
 func (s *Store) RefuseWaiting() {
