@@ -164,6 +164,12 @@ func (e *edit) depotName() string {
 // ends reports whether the edit does away with the document that it found.
 func (e *edit) ends() bool { return e.existed && e.deletes() }
 
+// deletesAgain reports whether the edit is a plain delete that found another's document deleted already. It holds even if that delete loses.
+func (e *edit) deletesAgain(other *edit) bool {
+	return e.Op == Delete && !e.Conditional && !e.write.Before.BeforeFormat10 &&
+		slices.ContainsFunc(other.endedBy, func(d *edit) bool { return d.ends() && !e.missed(d) })
+}
+
 // mayEnd reports whether the edit may do away with some document: by deleting it, by clearing
 // it away once it has expired, or by settling the entry of a creation that lost.
 func (e *edit) mayEnd() bool { return e.deletes() || e.settles() || e.mayClear }
