@@ -26,11 +26,13 @@ func TestInFormat8AValueIsNotRemovedWhileItsRetryCouldBringItBack(t *testing.T) 
 	claim := d.r.Store().TakeOwn()
 	s.skew += time.Millisecond
 	b.expect("", "", put("plain", `{"b":2}`), take("contested", `{"by":"b"}`))
-	hand(b.r.Store().TakeOwn(), a, c)
+	batch := b.r.Store().TakeOwn()
+	hand(batch, a, c)
 	hand(claim, c)
 	_, err := c.r.Front().Retry(ctx, c.get("plain").Quarantined[0], "")
 	s.must(err)
-	hand(c.r.Store().TakeOwn(), a)
+	retry := c.r.Store().TakeOwn()
+	hand(retry, a)
 
 	_, err = a.write("", put("plain", `{}`))
 	if hand(claim, a); api.CodeOf(err) != api.CodeConflict {
@@ -38,4 +40,18 @@ func TestInFormat8AValueIsNotRemovedWhileItsRetryCouldBringItBack(t *testing.T) 
 	}
 	a.expect("", "", put("plain", `{}`))
 	a.shows("plain", `{}`)
+
+	hand(batch, d)
+	hand(claim, b)
+	hand(retry, b, d)
+	for _, each := range s.depots[1:] { // their relays were never given those changes, and would publish no later one
+		each.stop(false)
+	}
+	s.converge(s.depots...)
+	s.compact(a)
+	s.converge(s.depots...)
+	for _, each := range s.depots {
+		each.shows("plain", `{}`)
+		each.shows("contested", `{"by":"d"}`)
+	}
 }
