@@ -25,6 +25,7 @@ type Lapsed struct {
 	// Counters has the fields of Doc that are increments alone, with no value set beneath them.
 	Counters []Path
 	// Counts says that some field has increments in it, and Beaten has those that did not show, since a rival did.
+	// It also has the empty path if its one value lost to a removal, which no retry would put over it.
 	Counts bool
 	Beaten []Path
 	// Pooled says that it has other writers' increments too, so that a delete which had seen Change may not have seen it all.

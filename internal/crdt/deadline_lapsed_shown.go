@@ -65,12 +65,17 @@ func (s *State) sharesOf(l *incarnation, term Lapsed) (shares []lapsing) {
 		if c.Kind == Shard {
 			counter = c.Path
 		}
-		if c.Kind != Value || c.Path != counter && !isMerged {
+		if c.Kind != Value {
+			continue
+		}
+		if _, hi := s.field(l.id, c.Path); !s.isCounter(hi) && !isMerged {
 			continue
 		}
 		set := s.lastSetBeside(l, c.Path)
-		if beaten[c.Entry] = set.Kind == Value && set.Incarnation != l.id || set.Kind == Reset && c.Path == counter; beaten[c.Entry] && c.Path == counter {
-			apart, due[i] = append(apart, byWriter(term, []cell{c})...), cell{}
+		if beaten[c.Entry] = set.Kind == Value && set.Incarnation != l.id || set.Kind == Reset; beaten[c.Entry] && (c.Path == counter || set.Kind == Reset) {
+			if apart, due[i] = append(apart, byWriter(term, []cell{c})...), (cell{}); set.Kind == Reset {
+				apart[len(apart)-1].Beaten = []Path{""}
+			}
 		}
 	}
 	due = slices.DeleteFunc(due, func(c cell) bool { return c.Entry == nil })

@@ -72,22 +72,7 @@ func (c *Change) RetryKept(key string, s *State, k Kept, inBulk bool, by Author)
 	}
 	ed.inBulk = h
 	written, beaten := s.retryInBulk(h)
-	for i := range written {
-		ed.removeBeatenSet(&written[i])
-	}
 	return ed.retry(h, written, beaten), nil
-}
-
-// removeBeatenSet keeps lapsed increments from adding to a number that had lost before the deadline, and was retried first.
-func (ed *editor) removeBeatenSet(count *leaf) {
-	for k := 0; k < len(ed.roots) && ed.Exists() && count.form == formCount && count.from.Time != beatenTime; k++ {
-		if lo, hi := ed.field(ed.roots[k].id, count.path); lo < hi {
-			ed.removeThose(lo, hi, false, func(i int) bool {
-				c := ed.copies.of(&ed.entries[i])
-				return c != nil && c.time == beatenTime
-			})
-		}
-	}
 }
 
 // cellsOf adds a cell for each of some fields that has no members.
@@ -176,6 +161,8 @@ func (s *State) checkKept(k *Kept, h *Held) error {
 	switch {
 	case !k.Lapsed && !s.isDocumentOf(k):
 		return fmt.Errorf("%w, since its document has been deleted or has expired", ErrNotInBulk)
+	case slices.Contains(k.Beaten, ""):
+		return fmt.Errorf("%w, since the removal of its counter had beaten it", ErrNotInBulk)
 	case !s.Exists():
 		return nil
 	case k.Lapsed && !s.hasOnlyCopiesFrom(k.lay()):

@@ -6,6 +6,13 @@ import (
 )
 
 func TestALapsedDocumentComesBackWithoutWhatHadLost(t *testing.T) {
+	beatByARemoval := func(o outage) {
+		o.must(o.home, Increment, `{"n":1}`)
+		o.heal()
+		o.must(o.home, Patch, `{"n":100,"ship":"Ada"}`)
+		o.must(o.away, Patch, `{"n":null}`)
+		o.heal()
+	}
 	for want, race := range map[string]func(o outage){
 		`{"berth":{"quay":9},"ship":"Ada"}`: func(o outage) {
 			o.must(o.home, Put, `{"berth":"none"}`)
@@ -15,12 +22,9 @@ func TestALapsedDocumentComesBackWithoutWhatHadLost(t *testing.T) {
 			o.must(o.away, Put, `{"berth":{"quay":9},"ship":"Ada"}`)
 			o.must(o.home, Put, `{"berth":"none"}`)
 		},
-		`{"n":5}`: func(o outage) {
-			o.must(o.home, Increment, `{"n":1}`)
-			o.heal()
-			o.must(o.home, Patch, `{"n":100}`)
-			o.must(o.away, Patch, `{"n":null}`)
-			o.heal()
+		`{"ship":"Ada"}`: beatByARemoval,
+		`{"n":5,"ship":"Ada"}`: func(o outage) {
+			beatByARemoval(o)
 			o.must(o.home, Increment, `{"n":5}`)
 		},
 	} {
@@ -35,14 +39,16 @@ func TestALapsedDocumentComesBackWithoutWhatHadLost(t *testing.T) {
 				slices.Reverse(entries)
 			}
 			for _, l := range entries {
-				o.bringBack(l)
+				if err := o.bringBack(l); (err != nil) != (string(l.Doc) == `{"n":100}`) {
+					t.Errorf("the retry of %s gave %v", l.Doc, err)
+				}
 			}
 			o.ends(want)
 		}
 	}
 }
 
-func (o outage) bringBack(l Lapsed) {
+func (o outage) bringBack(l Lapsed) error {
 	k := Kept{Doc: l.Doc, Change: l.Change, Time: l.Time, Lapsed: true, Deadline: l.Deadline}
 	for _, p := range l.Counters {
 		k.Counters = append(k.Counters, p.Pointer())
@@ -51,7 +57,6 @@ func (o outage) bringBack(l Lapsed) {
 		k.Beaten = append(k.Beaten, p.Pointer())
 	}
 	retry := func(c *Change, s *State, by Author) ([]Entry, error) { return c.RetryKept("k", s, k, true, by) }
-	if _, err := o.run(o.home, true, step{"k", retry}); err != nil {
-		o.t.Errorf("the retry of %s gave %v", l.Doc, err)
-	}
+	_, err := o.run(o.home, true, step{"k", retry})
+	return err
 }

@@ -137,9 +137,6 @@ func (all earlierRetries) latestOver(l *leaf, floor int64, counts func(*copied) 
 // outdate reports whether a later value has been retried in a leaf's place, and that has not been emptied since.
 func (all earlierRetries) outdate(l *leaf) bool {
 	isInPlace := func(c *copied) bool { return c.form == formAbsent || all.shown(c.path) != nil || !all.mayAddAt(c.path) }
-	if shown := all.shown(l.path); l.from.Time == beatenTime && shown != nil && shown.form == formCount {
-		return true
-	}
 	return all.latestOver(l, l.from.Time, isInPlace) > l.from.Time
 }
 

@@ -23,7 +23,9 @@ The beaten set was listed by itself, but a retry by filter let any number and an
 
 ## The fix
 
-In a retry by filter, a number that had lost gives way to increments that showed alone, whichever is retried first (`editor.removeBeatenSet` and `earlierRetries.outdate`). No other write pays.
+A value that a removal had beaten lapses in an entry of its own, which says so. A retry by filter refuses that, and it stays listed. Each lapsing value costs the fold one more search.
+
+At first the value only gave way to the increments. It then still came back if there were none.
 
 ## The test
 
