@@ -28,4 +28,4 @@ Next to try: show every document for the uncertainty beyond its deadline. That m
 
 ## The test
 
-`lab/bugs/testdata/clock-error-below-a-round-trip-shortens-a-ttl` is the second history, and is expected to fail.
+`lab/bugs/testdata/clock-error-below-a-round-trip-shortens-a-ttl` is the second history, and is expected to fail. It now lets the slow link settle before it sets the clock, since it passed by luck otherwise.

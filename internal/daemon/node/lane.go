@@ -98,6 +98,16 @@ func (n *Node) Writes() *Writes {
 	return w
 }
 
+// EarlierWrites is [Node.Writes] for a start. Of its epoch they need only the changes that bear the node's name, and there may be none.
+func (n *Node) EarlierWrites() *Writes {
+	w := n.Writes()
+	w.epochNumber = 0
+	for _, d := range w.at.WrittenBy(w.at.ShownClock(), func(name string) bool { return name == n.Name() }).Dots() {
+		w.beyond.Raise(d)
+	}
+	return w
+}
+
 // With adds some earlier ones, which may be nil, and the "change" of an answer, which may be empty.
 func (w *Writes) With(earlier *Writes, change string) *Writes {
 	dots, _ := front.ParseChange(change)

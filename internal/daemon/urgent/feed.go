@@ -34,6 +34,19 @@ func (w *laneWrites) note(lane *node.Node, change string, prefixes []string) {
 // formerPrefixes stands for those that the lane had before a change, which may be unknown. So every feed meets it.
 const formerPrefixes = ""
 
+// begin takes the lane's earlier runs to have written under every prefix.
+func (w *laneWrites) begin(s *state) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	earlier := s.lane.EarlierWrites()
+	for _, prefix := range s.served {
+		w.byPrefix[prefix] = earlier
+	}
+	if s.changing {
+		w.byPrefix[formerPrefixes] = earlier
+	}
+}
+
 // handedOver says that the bulk has the writes under those.
 func (w *laneWrites) handedOver() {
 	w.mu.Lock()

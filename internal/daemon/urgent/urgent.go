@@ -123,10 +123,7 @@ func (l *Leaf) openLane(certified, want share.Share) error {
 		if s.lane, err = l.startLane(keys); err != nil {
 			return err
 		}
-		l.written.note(s.lane, "", s.served) // its earlier runs may have written under any
-		if s.changing {
-			l.written.note(s.lane, "", []string{formerPrefixes})
-		}
+		l.written.begin(s)
 	}
 	if l.state.Store(s); want.IsPartial() {
 		l.running.Go(func() { l.tellWiderWatches(ctx, s.lane) })
