@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // Say two entries have a value for one field, and two depots retry both in opposite orders. Each value has then
@@ -205,6 +206,18 @@ func (s *State) dropOverwrittenTwins() {
 			s.withResets(c, func(i int) { s.status[i].withTwin = false })
 		}
 	}
+}
+
+// MovesToFormat10 reports whether this is the one fold that must look for [MayHaveTwins] among documents that have no changes.
+func (f *Folding) MovesToFormat10() bool {
+	return f.ParentFormat.Before(epoch.Format10) && !f.NewFormat.Before(epoch.Format10)
+}
+
+// MayHaveTwins reports whether a folded document has had several retries. An earlier format may have kept an overwritten copy there.
+func MayHaveTwins(entries []Entry) bool {
+	isARetry := func(e Entry) bool { return e.Kind == Settle && settlingOf(&e).is(retries) }
+	first := slices.IndexFunc(entries, isARetry)
+	return first >= 0 && slices.ContainsFunc(entries[first+1:], isARetry)
 }
 
 // originalsInRings returns those whose replaced copies must take no twins.

@@ -32,17 +32,19 @@ const mergeCostBytes = 128
 // Unsettled ones are folded all the same: the new cut and eras may let go of an
 // ended incarnation that nobody will ever write to again.
 func (f *folder) advance(limit string) error {
-	for {
-		if !f.gap {
+	for looksAtAll := f.at.MovesToFormat10(); ; {
+		if !f.gap && !looksAtAll {
 			f.copySettled(limit)
 		}
 		if !f.peek() || !before(f.rec.key, limit) {
 			return f.err
 		}
-		if f.rec.unsettled {
+		if f.rec.unsettled || looksAtAll && f.decode(&f.old) && crdt.MayHaveTwins(f.old.entries) {
 			if err := f.merge(f.rec.key, nil); err != nil {
 				return err
 			}
+		} else if !f.gap {
+			f.copySettled(f.rec.key + "\x00")
 		} else if f.decode(&f.old) {
 			f.dropRecord()
 			f.write(&f.old, false) // only to stamp it as following a gap
