@@ -1,6 +1,6 @@
 # After a restart, a leaf whose budget is spent refuses its feed for want of urgent writes, though it has never made one
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -21,6 +21,12 @@ With --control the leaf is not restarted.
 new with 8d8522ac. openLane (internal/daemon/urgent/urgent.go) notes the lane's present epoch as if it held writes of its own,
 and showsAll (internal/daemon/node/lane.go) wants the bulk on that epoch. The journal admits this only for a restart at sea.
 
+## The fix
+
+After a start, a feed waits for the lane's changes that bear the leaf's name, and not for its epoch.
+A claim that a depot made for the lane just before the restart bears that depot's name. By the code, it then comes at the pace, like that depot's other writes.
+
 ## The test
 
+It has no test in Go.
 `lab/bugs/testdata/restart-shuts-the-feed-of-a-ship-that-never-wrote-an-urgent-key` stages it on real nodes.

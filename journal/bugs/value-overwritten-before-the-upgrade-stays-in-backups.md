@@ -1,6 +1,6 @@
 # A value that two depots retried, and a client overwrote before the upgrade, stays in every new backup of format 10, listed nowhere
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, security
 
@@ -21,6 +21,12 @@ With --control the document is written once more in format 10.
 cfd26b0c is incomplete. dropOverwrittenTwins (internal/crdt/retry_rings.go) runs only when a document is folded, and the
 epoch that moves to format 10 leaves this one as it is.
 
+## The fix
+
+The fold that moves to format 10 decodes every document, and folds those that have had two retries.
+That one fold so reads the whole snapshot, and shares no block with its parent unread. It was not measured.
+
 ## The test
 
+`lab/sim` holds every such fold to its reference, but has no story of this bug.
 `lab/bugs/testdata/value-overwritten-before-the-upgrade-stays-in-backups` stages it on real nodes.

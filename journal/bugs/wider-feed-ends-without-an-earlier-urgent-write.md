@@ -30,7 +30,7 @@ A backup now waits for the same record, which also has the claims that a depot m
 
 ## What it cost
 
-- At sea, after an urgent write, a wider feed ends in 503 until the link is back. Its other changes still come. So it may after a restart at sea, if the lane is an epoch ahead, or has any writes that no epoch holds.
+- At sea, after an urgent write, a wider feed ends in 503 until the link is back. Its other changes still come. After a restart, a write under one urgent prefix counts for all.
 - While such a feed is followed, each urgent write can bring one update ahead of the pace, within the budget.
 - A client that writes both kinds of key during every request keeps `more` true.
 - Each urgent write copies the lane's clock. That was not measured.
