@@ -85,7 +85,7 @@ type Node struct {
 	IsLeaf bool
 	// Ask sends a request to another depot's [Aside.AnswerAtOnce], or else to its [Aside.Answer].
 	Ask func(depot string, request []byte, wait time.Duration, done func([]byte, error))
-	// Changed is told, on any goroutine, of a key whose reads have lost a value.
+	// Changed is told, on any goroutine, of a key whose reads have gained or lost a value.
 	Changed func(key string)
 	// Pending, if set, is called on any goroutine.
 	Pending Pending
@@ -127,6 +127,8 @@ type Aside struct {
 	calls      []*call
 	jobs       []job
 	reviewAt   time.Time
+	// announced has the segments that watchers need not be told of. It is nil until the first review.
+	announced map[segment.ID]bool
 	// doubtedAt is when somebody last wanted every holder asked afresh.
 	doubtedAt time.Time
 	// trouble is why the last segment that was fetched could not be stored.
@@ -296,6 +298,7 @@ func (a *Aside) review(state string) {
 	a.noteFetched(current)
 	a.noteHours()
 	a.noteOwed()
+	a.announce()
 	for _, d := range a.duties {
 		if len(a.members) > 0 {
 			a.tend(d, current)

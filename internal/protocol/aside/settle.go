@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -86,11 +87,12 @@ func (a *Aside) noteMark(tag string, e *crdt.Entry) {
 		return
 	}
 	var key string
-	if own := a.own.Load(); e.Kind == crdt.Value && own != nil && json.Unmarshal([]byte(e.Value), &key) == nil && store.CheckKey(key) == nil {
-		for _, src := range own.sources {
-			if src.Tag() == tag {
-				a.node.Changed(key)
-			}
+	if e.Kind != crdt.Value || json.Unmarshal([]byte(e.Value), &key) != nil || store.CheckKey(key) != nil {
+		return
+	}
+	for _, own := range []*ownList{a.own.Load(), a.released.Load()} {
+		if own != nil && slices.ContainsFunc(own.sources, func(src source) bool { return src.Tag() == tag }) {
+			a.node.Changed(key)
 		}
 	}
 }
