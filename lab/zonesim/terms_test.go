@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/storage/zone"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
@@ -318,4 +319,13 @@ func TestNoNodeEverListsTheCopyOfAGrantThatStands(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARetryThatWasRefusedCanBeMadeLaterButOnlyOnce(t *testing.T) {
+	_, _, b, _ := opened(t)
+	const key = home.OnceOnly + "entry"
+	b.expect("", "", take(crane, `{}`))
+	b.expect(api.CodePreconditionFailed, key, take(crane, `{"late":true}`))
+	b.expect("", key, patch(crane, `{"late":true}`))
+	b.expect(api.CodeIdempotencyMismatch, key, patch(crane, `{"late":"again"}`))
 }

@@ -1,6 +1,7 @@
 package lists
 
 import (
+	"bytes"
 	"context"
 	"reflect"
 	"testing"
@@ -28,5 +29,13 @@ func TestARetryInAZoneNeverBringsADeadlineNearer(t *testing.T) {
 		if err != nil || !reflect.DeepEqual(edits, []api.Edit{c.want}) {
 			t.Errorf("%s: the edits are %+v: %v", name, edits, err)
 		}
+	}
+}
+
+func TestARetryInAZoneRemovesFieldsBesideItsIncrements(t *testing.T) {
+	entry := api.QuarantineEntry{Key: "@home/a/crane", Doc: []byte(`{"by":null,"n":-1}`), Increments: []string{"/n"}}
+	edits, err := new(Lists).EditsToRetry(t.Context(), &entry)
+	if err != nil || len(edits) != 2 || string(bytes.TrimSpace(edits[0].Doc)) != `{"by":null}` || string(bytes.TrimSpace(edits[1].Doc)) != `{"n":-1}` {
+		t.Errorf("the edits are %+v: %v", edits, err)
 	}
 }

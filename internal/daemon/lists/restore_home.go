@@ -30,6 +30,11 @@ func (l *Lists) restoreAtHome(ctx context.Context, r store.KeptRetry, listed []a
 	if r.InBulk && (!set.IfAbsent || !r.Value.Lapsed) {
 		return receipt, ErrHomedInBulk
 	}
+	for pointer, leaf := range jsontree.New(r.Value.Doc).Leaves() {
+		if leaf.Raw == "null" && set.Op == api.Patch {
+			return receipt, api.Errorf(api.CodeConflict, "a patch cannot write the null at %s: put the whole document, and discard this entry", pointer)
+		}
+	}
 	edits, err := editsFor(&r.Value, set, jsontree.New(doc.Doc))
 	if err != nil {
 		return receipt, err
@@ -62,8 +67,6 @@ func editsFor(k *crdt.Kept, set api.Edit, shown *jsontree.Tree) ([]api.Edit, err
 			return nil, api.Errorf(api.CodeConflict, "its document has %s again, and in a zone nothing says whether that counts these increments: add them if it does not, and discard this entry", pointer)
 		case isCounter:
 			setField(increments, names(pointer), json.RawMessage(leaf.Raw))
-		case leaf.Raw == "null" && set.Op == api.Patch:
-			return nil, api.Errorf(api.CodeConflict, "a patch cannot write the null at %s: put the whole document, and discard this entry", pointer)
 		default:
 			setField(values, names(pointer), json.RawMessage(leaf.Raw))
 		}

@@ -193,7 +193,7 @@ func (n *Node) retryAtHome(ctx context.Context, id, idempotencyKey string) (api.
 		}
 	}
 	// The home makes it once, whoever retries it, and wherever.
-	r, err := n.writeAnywhere(ctx, edits, "\xffretry "+id+" "+entry.Change)
+	r, err := n.writeAnywhere(ctx, edits, home.OnceOnly+id+" "+entry.Change)
 	switch {
 	case api.CodeOf(err) == api.CodeIdempotencyMismatch: // the edits depend on the document, which that retry changed
 		err = api.Errorf(api.CodeConflict, "the zone's home has already made a retry of this entry; look at the document, and discard the entry if it is still listed")

@@ -58,7 +58,9 @@ func (h *Homes) Write(ctx context.Context, edits []api.Edit, idempotencyKey stri
 		z, err := h.record(name)
 		return api.Receipt{}, cmp.Or(front.Problem(err), h.checkNamed(&z), outside)
 	}
-	answer, err := h.Front.Commit(func() (store.Receipt, error) { return h.decide(ctx, name, parsed, script) })
+	answer, err := h.Front.Commit(func() (store.Receipt, error) {
+		return h.decide(ctx, name, parsed, script, !strings.HasPrefix(idempotencyKey, OnceOnly))
+	})
 	answer.Final = err == nil
 	return answer, err
 }
@@ -67,12 +69,15 @@ func (h *Homes) Write(ctx context.Context, edits []api.Edit, idempotencyKey stri
 // Their client has been told no, so they are remembered. A receipt has one's place here, from 1, as its version.
 var refusals = []api.Code{api.CodePreconditionFailed, api.CodeNotACounter, api.CodeOverflow, api.CodeTooLarge}
 
+// OnceOnly starts an idempotency key that stands for every attempt at something, so that it is granted once. Its refusals are not remembered.
+const OnceOnly = "\xffretry "
+
 // decide grants or refuses a write, for good. The script has only its key and its request.
-func (h *Homes) decide(ctx context.Context, name string, edits []*edit, script store.Script) (store.Receipt, error) {
+func (h *Homes) decide(ctx context.Context, name string, edits []*edit, script store.Script, remembersRefusal bool) (store.Receipt, error) {
 	h.granting.RLock()
 	defer h.granting.RUnlock()
 	r, refusal := h.grant(ctx, name, edits, script)
-	if i := slices.Index(refusals, api.CodeOf(refusal)); i >= 0 && script.Key != (receipt.Key{}) && !store.IsDryRun(ctx) {
+	if i := slices.Index(refusals, api.CodeOf(refusal)); i >= 0 && remembersRefusal && script.Key != (receipt.Key{}) && !store.IsDryRun(ctx) {
 		// If a repeat has been granted meanwhile, this finds its receipt, and that is the answer.
 		script.Acts = []store.Act{store.Noting(uint64(i + 1))}
 		var err error
