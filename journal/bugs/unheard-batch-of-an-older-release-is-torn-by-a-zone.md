@@ -4,7 +4,7 @@
 
 **Rank:** 2, wrong answer
 
-**Exposed:** Only if a depot on 450e2491 creates a key under `@home/NAME/` in a conditional batch with other keys, and the home first hears of that after it has opened the zone. The hold is quarantined, with the alarm `foreign_write`. To upgrade those depots before opening the zone avoids it.
+**Exposed:** Only if a depot on 450e2491 creates a key under `@home/NAME/` in a conditional batch with other keys, and the home first hears of that after it has opened the zone, and after an epoch has made the batch final. The hold is quarantined, with the alarm `foreign_write`. To upgrade those depots before opening the zone avoids it.
 
 **Found by:** a model, while it mended [the case with a rival](opening-a-zone-tears-an-absent-depots-batch.md). It has been shown only in the simulator. The kind and rank are model-labelled.
 
@@ -18,11 +18,12 @@ The batch has no rival, so it stands. The home then quarantines the zone's part,
 
 ## The fix
 
-None has been built. These were thought through:
+Half of it is fixed. If no epoch has decided the batch, the home fells it with a claim that is dated just before it (`Homes.felling`). The whole batch is then quarantined, whether or not the key has been granted since. `TestAnUnheardBatchFallsWholeUnlessItIsFinal` in `lab/zonesim` fails without that.
+
+That fails if an epoch holds the batch before it holds the home's claim, as when the home is cut off. The batch is then torn as before, and the home's empty claim may be listed too. These were thought through for that case:
 
 | Idea | Against it |
 |---|---|
-| The home fells the batch with a claim that is dated before it | It fails if an epoch holds the batch before the home hears of it |
 | The home grants what the batch wrote, if the key is still free | It fails if the key has been granted since |
 | Refuse a first opening while a depot on 450e2491 is away, unless it is a take-over | It would cure it. But the zone's keys take no writes until it is opened, and the reproduction of the case with a rival needs that opening to succeed |
 

@@ -329,3 +329,33 @@ func TestARetryThatWasRefusedCanBeMadeLaterButOnlyOnce(t *testing.T) {
 	b.expect("", key, patch(crane, `{"late":true}`))
 	b.expect(api.CodeIdempotencyMismatch, key, patch(crane, `{"late":"again"}`))
 }
+
+func TestAnUnheardBatchFallsWholeUnlessItIsFinal(t *testing.T) {
+	for name, meanwhile := range map[string][]api.Edit{
+		"free":          nil,
+		"granted":       {take(crane, `{"ship":"Ada"}`)},
+		"released":      {take(crane, `{"ship":"Ada"}`), release(crane)},
+		"another claim": {take("berth", `{}`)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := found(t, 1, 3, simnet.LEO, time.Millisecond)
+			a, away := s.depots[0], s.depots[2]
+			s.Isolate(away.Node)
+			_, err := away.r.Store().Write([]api.Edit{take(crane, `{"ship":"Bea"}`), put("booking", `{"crane":7}`)}, "") // as 450e2491 would
+			s.must(err)
+			s.must(a.open("a", false))
+			for _, e := range meanwhile {
+				a.expect("", "", e)
+			}
+			granted := string(a.get(crane).Doc)
+			s.Heal()
+			for range 2 {
+				s.converge(s.depots...)
+				away.shows(crane, granted)
+				away.shows("booking", "")
+				away.expectListed(`c {"ship":"Bea"}`, `c {"crane":7}`)
+				s.compact(a)
+			}
+		})
+	}
+}

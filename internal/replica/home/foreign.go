@@ -163,3 +163,24 @@ func isOusted(s *crdt.State, g zone.Grant) bool {
 	hasLost := func(h crdt.Held) bool { return h.Reason == crdt.LostClaim }
 	return slices.ContainsFunc(s.Authors(), isForeignCreation) && slices.ContainsFunc(s.Quarantine(), hasLost)
 }
+
+// felling has a foreign batch that claims a key lose whole, unless it is final. Only its part in the zone would be quarantined otherwise.
+func (h *Homes) felling(z *zone.Record, key string) []store.Script {
+	var g zone.Grant
+	var rival clock.Dot
+	look := store.Act{Key: z.GrantKey(key), See: func(doc []byte) error { g = zone.ReadGrant(doc); return nil }}
+	claim := store.Act{Key: key, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+		if !s.IsHeldByABatch() {
+			return nil, errNeedless
+		}
+		rival = by.Dot
+		return c.Forestall(key, s, by)
+	}}
+	restore := store.Act{Key: key, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+		if !slices.ContainsFunc(s.Authors(), func(e *crdt.Entry) bool { return e.Kind == crdt.Create && e.Writer == by.Writer && e.Dot() == rival }) {
+			return nil, errNeedless
+		}
+		return setTo(key, g.Doc)(c, s, by)
+	}}
+	return []store.Script{{Claims: true, Acts: []store.Act{h.holding(z), claim}}, h.script(z, look, restore)}
+}

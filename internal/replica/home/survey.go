@@ -174,7 +174,8 @@ func (h *Homes) clearForeign(ctx context.Context, z *zone.Record, keys []string)
 			}
 			g := zone.ReadGrant(stored.Doc)
 			if !isCopy(itsCopy.Doc, itsCopy.Expires != nil || len(itsCopy.Conflicts) > 0, g) {
-				scripts, differing = append(scripts, h.listingRemovals(z, key), h.restoring(z, key)), append(differing, key)
+				scripts = append(append(scripts, h.listingRemovals(z, key)), h.felling(z, key)...)
+				scripts, differing = append(scripts, h.restoring(z, key)), append(differing, key)
 			}
 			if g.Due(v.Now) {
 				due = append(due, dueGrant{key, stored.Version})
@@ -190,6 +191,9 @@ func (h *Homes) clearForeign(ctx context.Context, z *zone.Record, keys []string)
 	}
 	if err == nil {
 		err = h.performAll(ctx, scripts)
+	}
+	if api.CodeOf(err) == api.CodeConflict && !errors.Is(err, errOtherTerm) { // a batch could not be felled, which is no reason to refuse a client
+		err = nil
 	}
 	return due, err
 }

@@ -16,6 +16,10 @@ func TestBugAnUnheardBatchStandsOrFallsWhole(t *testing.T) {
 	s.must(err)
 	s.must(a.open("a", false))
 	s.Heal()
+	s.Isolate(a.Node)
+	s.converge(s.depots[1:]...)
+	s.compact(away)
+	s.Heal()
 	s.converge(s.depots...)
 	if a.get(crane).Doc == nil && a.get("booking").Doc != nil {
 		t.Error("the booking stands without its hold")
