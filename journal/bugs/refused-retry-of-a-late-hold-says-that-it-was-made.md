@@ -1,6 +1,6 @@
 # Once the retry of a zone's late hold has raced a write, every further retry is told that the home "has already made" it, and to discard the entry, though it never was
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -21,6 +21,12 @@ With --control nobody writes during the first retry.
 new with 13c5051b. fitTTL gives the retry a condition, but daemon/node/homes.go, retryAtHome, still uses one idempotency key for every retry of an entry.
 The home remembers the 412 under it. The next has another version, so gets idempotency_mismatch, which is taken to mean that the first was made.
 
+## The fix
+
+A home remembers only a grant under that key, and no refusal (`home.OnceOnly`). A home that still runs f4a07a2b remembers it for ten minutes.
+The retry of an entry with both an increment and a removal was refused too, and no longer is.
+
 ## The test
 
+`TestARetryThatWasRefusedCanBeMadeLaterButOnlyOnce` in `lab/zonesim` fails without the fix.
 `lab/bugs/testdata/refused-retry-of-a-late-hold-says-that-it-was-made` stages it on real nodes.

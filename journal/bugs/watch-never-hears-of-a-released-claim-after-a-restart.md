@@ -1,6 +1,6 @@
 # After a homecoming, a watch never hears that a key's reads have come to name a released claim, at a depot that restarted in the outage
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -22,6 +22,11 @@ With --control the claim is still held, so it stays in the quarantine.
 
 aside.Node.Changed is called only when a value is settled (internal/protocol/aside/settle.go), and not when a custodian adds to the list.
 
+## The fix
+
+When a segment that another depot made joins a depot's own list of superseded values or released claims, that depot reads it once and tells watchers of its keys (`Aside.announce`). The discard of a released claim had no event either, and now has one.
+
 ## The test
 
+`TestAWatchHearsOfAReleasedClaimThatAnotherDepotListsAndOfItsDiscard` in `internal/daemon/lists` fails without the fix.
 `lab/bugs/testdata/watch-never-hears-of-a-released-claim-after-a-restart` stages it on real nodes.
