@@ -140,7 +140,15 @@ func (r lapsing) Add(owner string, values []segment.Value) error {
 	for i := 0; i < len(values) && list.Reason != api.ReasonLapsed; i++ {
 		values[i].Keep = r.aside.KeepFor
 	}
-	return r.aside.Add(list, values)
+	var keys []string // whose reads here will show them
+	for i := 0; i < len(values) && list.Reason != api.ReasonLapsed && list == r.aside.Own(list.Reason); i++ {
+		keys = append(keys, values[i].Key)
+	}
+	err := r.aside.Add(list, values)
+	if len(keys) > 0 {
+		r.rejudged(keys, nil)
+	}
+	return err
 }
 
 func (r lapsing) WordOf(depot string, number uint64) store.Word { return r.store.WordOf(depot, number) }

@@ -24,7 +24,8 @@ aside.Node.Changed is called only when a value is settled (internal/protocol/asi
 
 ## The fix
 
-When a segment that another depot made joins a depot's own list of superseded values or released claims, that depot reads it once and tells watchers of its keys (`Aside.announce`). The discard of a released claim had no event either, and now has one.
+When a segment that another depot made joins a depot's own list of superseded values or released claims, that depot reads it once and tells watchers of its keys (`Aside.announce`). That alone left the reproduction failing, since a depot can be its own custodian. It then tells them as it adds the values (`lapsing.Add`).
+The discard of a released claim had no event either, and now has one.
 
 ## The test
 

@@ -8,7 +8,7 @@ import (
 )
 
 // announce tells [Node.Changed] of the values that other depots have added to the lists which this one's reads show.
-// It leaves out what the node had at its start, and what it has listed or merged itself, since no read changes by that.
+// It leaves out what the node had at its start, what has only been merged, and what it has listed itself.
 func (a *Aside) announce() {
 	present := map[segment.ID]bool{}
 	for _, l := range append(a.parts(a.Superseded()), a.parts(a.Own(api.ReasonReleased))...) {
