@@ -356,13 +356,8 @@ func (s *State) isCounter(hi int) bool { return s.entries[hi-1].Kind >= Shard }
 // Where creations have merged and a clock has gone back, a set may stand in one while its writer's next Reset
 // has taken the slot of its own in another. That one then speaks for it.
 func (s *State) seenBySet(lo, hi int, set *Entry) sighting {
-	return s.seenBySetBut(lo, hi, set, func(*Entry) bool { return false })
-}
-
-// seenBySetBut passes over some of the later Resets of the set's writer.
-func (s *State) seenBySetBut(lo, hi int, set *Entry, passesOver func(*Entry) bool) sighting {
 	succeeds := func(e *Entry) bool {
-		return e.Kind == Reset && e.Writer == set.Writer && e.Seq > set.Seq && s.outlook.Format() != epoch.Format8 && !passesOver(e)
+		return e.Kind == Reset && e.Writer == set.Writer && e.Seq > set.Seq && s.outlook.Format() != epoch.Format8
 	}
 	return s.unite(lo, hi, func(i int) bool {
 		e := &s.entries[i]

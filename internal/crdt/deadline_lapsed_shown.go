@@ -18,7 +18,7 @@ func (s *State) notInCounter(l *incarnation, lo, hi int) sighting {
 	if set == nil {
 		return s.accountedFor(lo, hi)
 	}
-	return s.seenBySetBut(lo, hi, set, s.resetsHidden)
+	return s.seenBySet(lo, hi, set)
 }
 
 // lastSetBeside is [State.latestSet] for an incarnation that has expired, and those that had merged with it.
@@ -31,7 +31,7 @@ func (s *State) lastSetBeside(l *incarnation, p Path) (set *Entry) {
 		for i, hi := s.field(other.id, p); i < hi; i++ {
 			e := &s.entries[i]
 			isItsValue := set != nil && e.Dot() == set.Dot()
-			if s.isLive(i) && !s.resetsHidden(e) && (e.Kind == Value && (isItsValue || later(e, set)) || e.Kind == Reset && !isItsValue && later(e, set)) {
+			if s.isLive(i) && (e.Kind == Value && (isItsValue || later(e, set)) || e.Kind == Reset && !isItsValue && later(e, set)) {
 				set = e
 			}
 		}

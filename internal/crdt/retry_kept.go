@@ -31,8 +31,6 @@ type Kept struct {
 	Lapsed           bool
 	Counters, Beaten []string
 	Deadline, TTL    int64
-	// HidesIncrements says that it has some, and that no epoch has taken it yet.
-	HidesIncrements bool
 }
 
 // ErrSettled refuses to retry a value that has been retried already, or a conflict that has gone.
@@ -60,16 +58,13 @@ func (c *Change) RetryKept(key string, s *State, k Kept, inBulk bool, by Author)
 	if !s.Exists() { // the deadline of any other document stays as it is
 		h.TTL = k.TTL
 	}
-	ed := c.editor(key, s, by)
-	if k.HidesIncrements && !ed.resetHidden(&k) {
-		return nil, ErrMayComeBack
-	}
 	if !inBulk {
-		return ed.retry(h, h.innermost(), nil), nil
+		return c.Retry(key, s, h, by), nil
 	}
 	if err := s.checkKept(&k, h); err != nil {
 		return nil, err
 	}
+	ed := c.editor(key, s, by)
 	ed.inBulk = h
 	written, beaten := s.retryInBulk(h)
 	return ed.retry(h, written, beaten), nil

@@ -29,9 +29,9 @@ which are added again when the two merge (as in reset-counter-comes-back-after-a
 
 ## The fix
 
-An entry that is not final says whether any of its fields has increments in it, set or not, and was at first refused until an epoch had taken it. [That was a regression](lapsed-counter-cannot-be-retried-until-an-epoch.md), and the retry now resets those increments.
+An entry that is not final says whether any of its fields has increments in it, set or not, and is then refused until an epoch has taken it.
 
 ## The test
 
-`TestACounterThatIsRetriedBeforeItIsFinalCountsEachIncrementOnce` in `internal/crdt` fails without the fix.
+`TestACounterThatWasSetIsNotRetriedWhileItsDocumentMayComeBack` in `internal/daemon/node` fails without the fix.
 `lab/bugs/testdata/early-retry-of-a-lapsed-counter-counts-increments-twice` stages it on real nodes.

@@ -1,6 +1,6 @@
 # An expired counter is listed as lapsed, but cannot be retried until an epoch has taken it
 
-**Status:** fixed
+**Status:** open
 
 **Rank:** 2, broken promise
 
@@ -20,12 +20,11 @@ Expected: it comes back as 505. Got: the entry is refused with `conflict`, and s
 new with 97a9db79, the fix of early-retry-of-a-lapsed-counter-counts-increments-twice. keptOf (internal/daemon/lists/restore.go)
 refuses any entry with increments until it is final, since a retry does not record which increments its value has in it.
 
-## The fix
+## What was tried
 
-The retry resets the increments that its total has in it, in the hidden incarnation where they lie, as any set would (`internal/crdt/retry_kept_counter.go`). So they do not count again if that comes back, and later ones do. Every format reads that alike.
-The list of lapsed values passes over that Reset, so the entry stays the same and stays settled. A fold by f4a07a2b does not, and may list the counter's base beside it. It costs one entry for each counter.
+`314cf400` let the retry reset the increments that its total had in it, in the hidden incarnation. That held in 64 variants of renewals, twins and folds. But the Reset outlived its set once the retried document expired or was deleted. The counter was then [quarantined without its increments](retried-lapsed-counter-is-quarantined-without-its-increments.md), or [counted them twice](lapsed-counter-that-is-retried-twice-counts-increments-twice.md). Those are worse than the refusal, so it was undone.
+The next try would copy the base and the increments apart, as the retry of a quarantine entry does.
 
 ## The test
 
-`TestACounterThatIsRetriedBeforeItIsFinalCountsEachIncrementOnce` in `internal/crdt` fails without the Reset, and `TestOnlyACounterThatWasNeverSetMustBeFinalToBeRetried` in `internal/daemon/node` with the refusal.
 `lab/bugs/testdata/lapsed-counter-cannot-be-retried-until-an-epoch` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A lapsed counter that is retried, lapses again and is retried again counts its increments twice when a late renewal arrives
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -22,6 +22,11 @@ With --control it lapses and is retried once.
 314cf400 is incomplete, and allows again what 97a9db79 refused. The second entry is a plain 70, with no Kept.HidesIncrements, so its
 retry (internal/crdt/retry_kept.go) resets nothing. By inference the first retry's Reset counts only beside its own set, which has expired.
 
+## The fix
+
+`314cf400` was undone, so [such a retry is refused](lapsed-counter-cannot-be-retried-until-an-epoch.md) until the entry is final.
+
 ## The test
 
+`TestACounterThatWasSetIsNotRetriedWhileItsDocumentMayComeBack` in `internal/daemon/node`. The reproduction required the retry to succeed, and now also takes its refusal with `conflict`.
 `lab/bugs/testdata/lapsed-counter-that-is-retried-twice-counts-increments-twice` stages it on real nodes.

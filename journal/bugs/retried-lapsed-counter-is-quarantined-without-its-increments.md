@@ -1,6 +1,6 @@
 # A lapsed counter that was retried early and has expired again is quarantined as its first value, without its increments, when a late renewal arrives
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -23,6 +23,11 @@ With --control there is no retry.
 new with 314cf400. The retry's Reset in the hidden incarnation "counts only beside its set", but only the list of lapsed values
 passes over it (State.resetsHidden, internal/crdt/retry_kept_counter.go). The quarantine does not.
 
+## The fix
+
+`314cf400` was undone, so [such a retry is refused](lapsed-counter-cannot-be-retried-until-an-epoch.md) until the entry is final.
+
 ## The test
 
+`TestACounterThatWasSetIsNotRetriedWhileItsDocumentMayComeBack` in `internal/daemon/node`. The reproduction required the retry to succeed, and now also takes its refusal with `conflict`.
 `lab/bugs/testdata/retried-lapsed-counter-is-quarantined-without-its-increments` stages it on real nodes.

@@ -70,7 +70,9 @@ func keptOf(reason string, v *segment.Value) (crdt.Kept, error) {
 		k.Incarnation = v.Beaten().Incarnation
 	case api.ReasonLapsed:
 		d := lapsed.DetailsOf(v)
-		k.HidesIncrements = !d.Final && d.Counts
+		if !d.Final && d.Counts {
+			return k, api.Errorf(api.CodeConflict, "its document may yet come back, and its increments would then count twice; retry it once it is final")
+		}
 		k.Lapsed, k.Counters, k.Beaten, k.Deadline, k.TTL = true, d.Counters, d.Beaten, d.Deadline.UnixMilli(), d.TTL.Milliseconds()
 	default:
 		return k, api.Errorf(api.CodeConflict, "that claim was released by its own depot, so there is nothing to retry; claim the key afresh, or discard the entry")

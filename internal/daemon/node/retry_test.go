@@ -84,15 +84,11 @@ func TestALapsedDocumentComesBackAsItShowedWhicheverDepotIsTakenFirst(t *testing
 	}
 }
 
-func TestOnlyACounterThatWasNeverSetMustBeFinalToBeRetried(t *testing.T) {
+func TestACounterThatWasSetIsNotRetriedWhileItsDocumentMayComeBack(t *testing.T) {
 	d := newSwarm(t, 1)[0]
 	d.edit(api.Edit{Op: api.Put, Key: "stock", Doc: []byte(`{"n":100}`), TTL: "1ms"}, api.Edit{Op: api.Increment, Key: "stock", Doc: []byte(`{"n":-30}`)})
-	d.edit(api.Edit{Op: api.Increment, Key: "visits", Doc: []byte(`{"n":1}`), TTL: "1ms"})
-	listed := d.awaitLapsed("a", "", `stock {"n":70}`, `visits {"n":1}`)
-	for i, want := range []api.Code{"", api.CodeConflict} {
-		if _, err := d.Retry(t.Context(), listed[i].ID, ""); api.CodeOf(err) != want || want == "" && err != nil {
-			t.Errorf("the retry of %s gives %v", listed[i].Key, err)
-		}
+	if _, err := d.Retry(t.Context(), d.awaitLapsed("a", "", `stock {"n":70}`)[0].ID, ""); api.CodeOf(err) != api.CodeConflict {
+		t.Errorf("the retry gives %v", err)
 	}
 }
 

@@ -202,7 +202,7 @@ func refusal(key string, err error) error {
 		code = api.CodeNotACounter
 	case errors.Is(err, crdt.ErrOverflow):
 		code = api.CodeOverflow
-	case errors.Is(err, crdt.ErrNotInBulk), errors.Is(err, crdt.ErrMayTakeEffect), errors.Is(err, crdt.ErrMayComeBack), errors.Is(err, crdt.ErrRetryUndecided):
+	case errors.Is(err, crdt.ErrNotInBulk), errors.Is(err, crdt.ErrMayTakeEffect), errors.Is(err, crdt.ErrRetryUndecided):
 		code = api.CodeConflict
 	case errors.Is(err, crdt.ErrSettled):
 		code = api.CodeNotFound
