@@ -1,6 +1,10 @@
 package crdt
 
-import "github.com/tidewater-freight/tideline/internal/base/clock"
+import (
+	"math"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
 
 // Relisted returns an entry's values as [Change.Recover] takes them, to list them under another key. Long values must be loaded.
 func (h *Held) Relisted() (left []Entry) {
@@ -11,7 +15,10 @@ func (h *Held) Relisted() (left []Entry) {
 	}
 	for _, c := range h.totals {
 		e := *c.Entry
-		e.Value = shardOf([]parcel{parcelOfTotal(e.Incarnation, readingOf(c.Entry), total(c.Entry).beyond(c.added))})
+		if e.Writer == 0 { // a sum is listed as a total that its document's creator never had
+			e.Writer, e.Seq, e.Tag, e.Value = e.Incarnation.Writer, e.Incarnation.Seq, math.MaxInt64, string(total(c.Entry).append(nil))
+		}
+		e.Value = shardOf([]parcel{parcelOfTotal(e.Incarnation, readingOf(&e), total(&e).beyond(c.added))})
 		left = append(left, e)
 	}
 	return left

@@ -1,6 +1,6 @@
 # A zone's late lasting booking, made after the slot's hold was released, gets that hold's deadline when it is retried
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -23,6 +23,11 @@ With --control the booking is put straight over the hold.
 b66b617f is incomplete. edit.entries (internal/replica/home/edit.go) writes [0,-1] only over a deadline, and there is none after a delete.
 addForgotten (relist.go) turns the delete into removals by the copy, which has no deadline member.
 
+## The fix
+
+Late grants that deleted the copy and made another are listed with `never`, if the present grant has a deadline and they gave none. Their counters start from zero.
+
 ## The test
 
+`TestALateGrantIsListedAsItWasAskedFor` in `lab/zonesim` fails without the fix.
 `lab/bugs/testdata/late-booking-of-a-released-hold-expires-after-its-retry` stages it on real nodes.

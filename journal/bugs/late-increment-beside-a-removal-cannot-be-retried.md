@@ -1,6 +1,6 @@
 # A zone's late grants that increment one field and remove another are listed, but every retry of the entry gets 409
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -23,6 +23,11 @@ With --control the holder is set, not removed.
 b66b617f now lists increments and removals in one entry. EditsToRetry (internal/daemon/lists/edits.go) gives any entry with
 increments to editsFor (restore_home.go), which was made for lapsed values and takes a null for a value.
 
+## The fix
+
+Only the retry of a value that was kept aside refuses a null. In a quarantine entry it is a removal.
+
 ## The test
 
+`TestARetryInAZoneRemovesFieldsBesideItsIncrements` in `internal/daemon/lists`.
 `lab/bugs/testdata/late-increment-beside-a-removal-cannot-be-retried` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A zone's late increment of a key that the old home had just deleted is in no list, if an epoch folds both before the new home has surveyed them
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -23,6 +23,11 @@ With --control there is no epoch.
 new with b66b617f: the build before it, and f4a07a2b, list {"n": 3}. By reading, the epoch sums the increment under writer 0, which lateness
 (internal/replica/home/late.go) never finds late. addForgotten adds a removal, so listingLate (relist.go) lists that alone and discards the copy's entry.
 
+## The fix
+
+A sum is late if its document's creation is, or any change that it names, and is listed as increments. The home also lists whatever value of the copy's it is about to discard, unless the grant speaks of that field.
+
 ## The test
 
+`TestLateIncrementsAreListedThoughAnEpochHasSummedThem` in `lab/zonesim` fails without the fix.
 `lab/bugs/testdata/late-increment-of-a-deleted-counter-is-in-no-list` stages it on real nodes.

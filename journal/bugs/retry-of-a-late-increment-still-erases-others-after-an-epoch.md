@@ -1,6 +1,6 @@
 # The retry of a zone's late increment of a new key still erases the successor's increments, if an epoch folded it before the new home saw it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -22,6 +22,11 @@ With --control there is no epoch.
 b66b617f is incomplete. By reading, the epoch sums the increment under writer 0, which lateness (internal/replica/home/late.go)
 never finds late. So lateGrants.onlySet holds, and the copy's entry stands, with the total as a value.
 
+## The fix
+
+A sum is late if its document's creation is, or any change that it names, and is listed as increments. The home also lists whatever value of the copy's it is about to discard, unless the grant speaks of that field.
+
 ## The test
 
+`TestLateIncrementsAreListedThoughAnEpochHasSummedThem` in `lab/zonesim` fails without the fix.
 `lab/bugs/testdata/retry-of-a-late-increment-still-erases-others-after-an-epoch` stages it on real nodes.

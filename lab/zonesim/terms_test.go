@@ -83,6 +83,7 @@ func TestALateGrantIsListedAsItWasAskedFor(t *testing.T) {
 		"removal undone":     {[]api.Edit{patch(crane, `{"by":null}`), patch(crane, `{"by":"Cy"}`)}, nil, `a {"by":"Cy"}`},
 		"increment":          {[]api.Edit{add(crane, `{"n":-1}`)}, []api.Edit{add(crane, `{"n":-5}`)}, `b {"n":-1}`},
 		"counter afresh":     {[]api.Edit{patch(crane, `{"n":3}`), add(crane, `{"n":-1}`)}, nil, `b {"n":2}`},
+		"booked afresh":      {[]api.Edit{release(crane), put(crane, `{"by":"Bo","n":1,"o":2}`)}, nil, `a {"by":"Bo","n":1,"o":2} never`},
 		"confirmation":       {[]api.Edit{lasting(patch(crane, `{"sure":true}`), api.Persist)}, nil, `a {"sure":true} never`},
 		"bare confirmation":  {[]api.Edit{lasting(patch(crane, `{}`), api.Persist)}, nil, `a {} never`},
 		"put":                {[]api.Edit{put(crane, `{"by":"Cy"}`)}, nil, `b {"by":"Cy","n":null,"o":null} never`},
@@ -357,5 +358,41 @@ func TestAnUnheardBatchFallsWholeUnlessItIsFinal(t *testing.T) {
 				s.compact(a)
 			}
 		})
+	}
+}
+
+func TestLateIncrementsAreListedThoughAnEpochHasSummedThem(t *testing.T) {
+	s, a, b, c := opened(t)
+	a.expect("", "", put(crane, `{"by":"Ada","n":10}`))
+	s.converge(s.depots...)
+	s.takeOverFromAnIsland()
+	a.expect("", "", release(crane))
+	a.expect("", "", add(crane, `{"n":3}`), add(stock, `{"n":4}`))
+	b.expect("", "", add(stock, `{"n":100}`))
+	s.Run(3 * time.Second)
+	a.stop(true)
+	s.Heal()
+	s.Isolate(b.Node)
+	for range 2 {
+		s.converge(s.depots[2:]...)
+		s.compact(c)
+	}
+	s.Heal()
+	s.converge(s.depots[1:]...)
+	c.expectListed(`b {"by":null,"n":3}`, `b {"n":4}`)
+	if entry, err := c.r.Front().Entry(ctx, c.get(stock).Quarantined[0]); err != nil || len(entry.Increments) != 1 {
+		t.Errorf("the stock's entry is %+v: %v", entry, err)
+	}
+}
+
+func TestAnOldReleasesRemovalIsListedThoughItCountedAfresh(t *testing.T) {
+	s, a, b, _ := opened(t)
+	a.expect("", "", put(stock, `{"n":10}`))
+	s.converge(s.depots...)
+	s.must(b.writeAsOldRelease(patch(stock, `{"n":null}`)))
+	s.must(b.writeAsOldRelease(add(stock, `{"n":3}`)))
+	s.converge(s.depots...)
+	if listed := slices.Sorted(slices.Values(a.quarantine())); !slices.Equal(listed, []string{`{"n":3}`, `{"n":null}`}) {
+		t.Errorf("the quarantine has %q", listed)
 	}
 }

@@ -136,16 +136,20 @@ func (h *Homes) listingRemovals(z *zone.Record, key string) store.Script {
 	}}
 }
 
-// removedFrom returns a removal for each field of a grant that its copy lacks, and in whose place that has no value.
+// removedFrom returns a removal for each field of a grant that its copy lacks, and in whose place that has no value. A counter that has begun afresh has none.
 func removedFrom(s *crdt.State, g zone.Grant, at int64) (removals []crdt.Entry) {
 	if g.Doc == nil || !s.Exists() || isOusted(s, g) {
 		return nil
+	}
+	isSet := map[crdt.Path]bool{}
+	for _, e := range s.Authors() {
+		isSet[e.Path] = isSet[e.Path] || e.Kind == crdt.Value
 	}
 	var compare func(p crdt.Path, granted, shown gjson.Result)
 	compare = func(p crdt.Path, granted, shown gjson.Result) {
 		members := shown.Map()
 		for name, value := range granted.ForEach {
-			if left, found := members[name.Str]; !found {
+			if left, found := members[name.Str]; !found || left.Type == gjson.Number && !isSet[p.Member(name.Str)] && !jsonvalue.Same(left.Raw, value.Raw) {
 				removals = append(removals, crdt.Entry{Path: p.Member(name.Str), Kind: crdt.Removal, Time: at})
 			} else if value.IsObject() && left.IsObject() {
 				compare(p.Member(name.Str), value, left)

@@ -133,7 +133,7 @@ func (h *Homes) ending(_ *view.View, z *zone.Record, o outdatedKey) ([]store.Scr
 	return []store.Script{h.script(z, store.Act{Key: o.stored, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		late := newSpared()
 		for _, e := range s.Entries() {
-			if o.isLate(e.Dot()) {
+			if o.isLate(e.Dot()) || o.isLate(e.Incarnation) { // an epoch's sum names no change
 				late.note(e.Dot(), e.Path)
 			}
 		}

@@ -46,9 +46,9 @@ func (o outdatedKey) unlisted(notes map[string]zone.Late) []*lateGrants {
 		return all[w]
 	}
 	for _, held := range o.found.Quarantine() {
-		if o.isLate(clock.Dot{Writer: held.Writer, Seq: held.Seq}) {
-			g := of(held.Writer)
-			g.add(held.Seq, held.Time, held.Relisted()...)
+		if by := o.authorOf(&held); o.isLate(by) {
+			g := of(by.Writer)
+			g.add(by.Seq, held.Time, held.Relisted()...)
 			g.ttl, g.shows = cmp.Or(zone.ReadGrant(held.JSON()).TTL, g.ttl), g.shows || held.Reason != crdt.Orphaned
 		}
 	}
@@ -62,6 +62,37 @@ func (o outdatedKey) unlisted(notes map[string]zone.Late) []*lateGrants {
 		}
 	}
 	return slices.SortedFunc(maps.Values(all), func(a, b *lateGrants) int { return cmp.Compare(a.writer, b.writer) })
+}
+
+// authorOf is an entry's last change. For increments that an epoch has summed, it is any of theirs that is late.
+func (o outdatedKey) authorOf(held *crdt.Held) clock.Dot {
+	for _, e := range o.found.Entries() {
+		if held.Writer == 0 && e.Writer == 0 && e.Kind == crdt.Shard && e.Incarnation == held.Incarnation {
+			if i := slices.IndexFunc(e.CausalContext, o.isLate); i >= 0 {
+				return e.CausalContext[i]
+			}
+			return held.Incarnation
+		}
+	}
+	return clock.Dot{Writer: held.Writer, Seq: held.Seq}
+}
+
+// startAfresh is for late grants that deleted a document and made another. That has none of the first one's counts, nor its deadline.
+func (g *lateGrants) startAfresh(itsCopy *crdt.State, present zone.Grant, first clock.Dot) {
+	isEarlier := func(e *crdt.Entry) bool {
+		return e.Kind == crdt.Create && (e.Writer != first.Writer || e.Seq < first.Seq)
+	}
+	if present.Doc == nil || !itsCopy.Exists() || slices.ContainsFunc(itsCopy.Authors(), isEarlier) {
+		return
+	}
+	if g.ttl == 0 && present.Until != 0 {
+		g.ttl = -1
+	}
+	for _, e := range g.left {
+		if e.Kind == crdt.Shard { // any value that it was set to is later than this
+			g.left = append(g.left, crdt.Entry{Path: e.Path, Kind: crdt.Value, Value: "0", Time: g.at})
+		}
+	}
 }
 
 // first is the earliest of a writer's late changes that the key has, up to some last one.
@@ -100,6 +131,12 @@ func (g *lateGrants) addEarlier(o outdatedKey, itsCopy *crdt.State, note zone.La
 			g.left = append(g.left, e)
 		}
 	}
+	first := o.first(g)
+	for _, e := range itsCopy.Authors() { // nothing of the copy's is discarded unless the grant speaks of its field
+		if _, isKnown := counted[e.Path]; !isKnown && e.Kind == crdt.Value && e.Writer == g.writer && e.Seq > first.Seq {
+			g.left = append(g.left, *e)
+		}
+	}
 	for _, held := range itsCopy.Quarantine() {
 		g.left = append(g.left, slices.DeleteFunc(held.Relisted(), func(e crdt.Entry) bool { return !isEarlier(e) })...)
 	}
@@ -119,6 +156,7 @@ func (h *Homes) listingLate(v *view.View, z *zone.Record, o outdatedKey) (script
 	var firsts []clock.Dot
 	for _, g := range all {
 		earlier := notes[g.writer.String()]
+		g.startAfresh(itsCopy, zone.ReadGrant(granted.Doc), o.first(g))
 		g.ttl = cmp.Or(g.ttl, earlier.TTL)
 		note := zone.Late{Upto: max(g.last+1, earlier.Upto), TTL: g.ttl, Relisted: earlier.Relisted}
 		switch first := o.first(g); {
