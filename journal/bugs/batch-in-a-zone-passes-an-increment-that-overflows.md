@@ -1,6 +1,6 @@
 # A batch in a zone is granted though one of its increments overflows, if a later one takes the sum back
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -21,6 +21,11 @@ With --control the key is in no zone.
 
 new with 6a90392f. combined (internal/replica/home/edit.go) makes one edit of the run, and only the sum is checked.
 
+## The fix
+
+A zone combines only patches.
+
 ## The test
 
+`TestABatchsEditsOfOneKeyAllTakeEffect` in `lab/zonesim` fails without the fix.
 `lab/bugs/testdata/batch-in-a-zone-passes-an-increment-that-overflows` stages it on real nodes.

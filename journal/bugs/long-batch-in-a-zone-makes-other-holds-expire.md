@@ -32,7 +32,7 @@ and each puts the whole document again as its copy (edit.copy).
 A key that a slow write only looks at bars only the writes that change it. So other grants go on, and only a move waits. A slow grant is drafted again if one that overtook it waits for more than it does, which keeps the zone's order.
 
 The batch itself stayed as slow at first. On a busy machine the reproduction took 58 s, and its client gives up at 60 s. Each of the 1,000 edits resolved the grant and the copy twice, rendered both, and parsed and put all 10,000 fields.
-A zone now combines a run of plain patches and increments of one key, as the store does for other keys. So this reproduction's batch is no longer slow. Edits with a `ttl` still are, and [another reproduction](long-batch-on-an-expiring-document-stops-a-homes-other-expiries.md) has writes overtake those.
+A zone now combines a run of plain patches of one key, as the store does for other keys. So this reproduction's batch is no longer slow. Edits with a `ttl` still are, and [another reproduction](long-batch-on-an-expiring-document-stops-a-homes-other-expiries.md) has writes overtake those.
 
 ## The test
 

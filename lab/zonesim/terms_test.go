@@ -295,6 +295,7 @@ func TestABatchsEditsOfOneKeyAllTakeEffect(t *testing.T) {
 	if a.shows(stock, `{"m":2,"n":5}`); r.Version != a.get(stock).Version {
 		t.Errorf("the receipt has the version %s", r.Version)
 	}
+	a.expect(api.CodeOverflow, "", add(stock, `{"n":9223372036854775807}`), add(stock, `{"n":-9}`))
 	a.expect(api.CodeNotACounter, "", patch(stock, `{"by":"Bea"}`), add(stock, `{"by":1}`))
 }
 

@@ -225,7 +225,7 @@ func editsOf(steps []store.Step, conditions []api.Edit) (edits []*edit, err erro
 	return combined(edits), err
 }
 
-// combined makes one edit of each run of plain patches and increments of a key. Every edit reads the whole document, and puts it again as its copy.
+// combined makes one edit of each run of plain patches of a key. Every edit reads the whole document, and puts it again as its copy.
 func combined(edits []*edit) (fewer []*edit) {
 	for len(edits) > 0 {
 		var run crdt.Combination
@@ -241,7 +241,7 @@ func combined(edits []*edit) (fewer []*edit) {
 	return fewer
 }
 
-// isPlain reports whether an edit neither looks at its document nor changes the deadline.
+// isPlain reports whether an edit is a patch that neither looks at its document nor changes the deadline. Each increment must be checked by itself.
 func (e *edit) isPlain() bool {
-	return e.ttl == 0 && e.Until == 0 && !e.Refills && e.See == nil && e.Now == nil && !e.condition.IfAbsent && e.condition.IfMatch == ""
+	return e.Op == api.Patch && e.ttl == 0 && e.Until == 0 && !e.Refills && e.See == nil && e.Now == nil && !e.condition.IfAbsent && e.condition.IfMatch == ""
 }
