@@ -1,6 +1,6 @@
 # While a long batch renews a zone's document past its old deadline, every page of a full scan at the home waits for it, even a page with no key of the zone
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -22,6 +22,11 @@ With --control the yard's first deadline is an hour off.
 new with 687d46e9. Node.awaitExpiry (internal/daemon/node/homes.go) goes by the prefix alone, not by the page's range, and
 awaitExpiryOf then waits in Homes.Read with no bound. It was a second at most.
 
+## The fix
+
+A page is read first. It waits for the batch, and is read again, only if it shows the overdue document.
+
 ## The test
 
+It has no Go test of its own.
 `lab/bugs/testdata/long-batch-at-a-home-stalls-scans-of-other-keys` stages it on real nodes.

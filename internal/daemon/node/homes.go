@@ -116,21 +116,31 @@ func (n *Node) getUnexpired(ctx context.Context, key string) (api.Doc, api.View,
 // expiryWithin bounds how long a read waits for that, since the disk may be slow or hung.
 const expiryWithin = time.Second
 
-// awaitExpiry precedes any other read of the keys under a prefix.
-func (n *Node) awaitExpiry(ctx context.Context, prefix string) {
-	if strings.HasPrefix(prefix, api.HomePrefix) || strings.HasPrefix(api.HomePrefix, prefix) {
-		n.awaitExpiryOf(ctx, func(key string) bool { return strings.HasPrefix(key, prefix) })
+// unexpiredPage reads a page of the keys under a prefix, once a home has expired what is due.
+func (n *Node) unexpiredPage(ctx context.Context, prefix string, read func() (api.Page, error)) (api.Page, error) {
+	if !strings.HasPrefix(prefix, api.HomePrefix) && !strings.HasPrefix(api.HomePrefix, prefix) {
+		return read()
 	}
+	n.awaitExpiryJob(ctx)
+	page, err := read()
+	isShown := func(key string) bool {
+		return slices.ContainsFunc(page.Docs, func(doc api.Doc) bool { return doc.Key == key })
+	}
+	if n.awaitOverdue(ctx, isShown) {
+		return read()
+	}
+	return page, err
 }
 
-// awaitExpiryOf has a home expire what is due. It waits for a long write only if that keeps one of some keys from expiring.
-func (n *Node) awaitExpiryOf(ctx context.Context, isRead func(key string) bool) {
-	n.awaitExpiryJob(ctx)
+// awaitOverdue waits for a long write only if that keeps one of some keys from expiring, and reports whether it has.
+func (n *Node) awaitOverdue(ctx context.Context, isRead func(key string) bool) (waited bool) {
 	for _, key := range n.replica.Homes().Overdue() {
 		if isRead(key) {
 			_, _, _ = n.replica.Homes().Read(ctx, key) // which expires it
+			waited = true
 		}
 	}
+	return waited
 }
 
 func (n *Node) awaitExpiryJob(ctx context.Context) {
@@ -150,7 +160,8 @@ func (n *Node) awaitExpiryJob(ctx context.Context) {
 // Look is [front.Front.Look].
 func (n *Node) Look(steps []store.Step) (api.View, error) {
 	if slices.ContainsFunc(steps, func(s store.Step) bool { return api.ZoneOf(s.Key) != "" }) {
-		n.awaitExpiryOf(context.Background(), func(key string) bool {
+		n.awaitExpiryJob(context.Background())
+		n.awaitOverdue(context.Background(), func(key string) bool {
 			return slices.ContainsFunc(steps, func(s store.Step) bool { return s.Key == key })
 		})
 	}
