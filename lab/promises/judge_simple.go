@@ -269,13 +269,14 @@ func (j *judge) judgeSums() {
 	type part struct{ key, field string }
 	parts, owed, sent := map[part][]*write{}, map[part]int64{}, map[part]int64{}
 	for _, w := range append(j.writesBy("sum"), j.writesBy("bulk")...) {
+		wasShed := w.Status == 503 && w.Who == "bulk" && w.t0 == w.T0 && j.shed(w.Event) // at its only attempt
 		for _, e := range w.edits {
 			for field, n := range e.Doc {
 				p := part{e.Key, field}
 				if parts[p] = append(parts[p], w); w.owed {
 					owed[p] += number(n)
 				}
-				if !w.refused {
+				if !w.refused && !wasShed {
 					sent[p] += number(n)
 				}
 			}

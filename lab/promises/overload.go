@@ -40,11 +40,11 @@ func flood(r *round) {
 
 func floodKey(op int) string { return fmt.Sprint("flood/", op) }
 
-// shed says whether a request was refused as the contract allows: in a flood, or after 15 s in a burst, and with word of when to try again.
+// shed says whether a request was refused as the contract allows: in a flood, or as one of a burst's own after 15 s, and with word of when to try again.
 func (j *judge) shed(e *Event) bool {
 	began := j.previous(e.Node, e.T1, "burst")
 	return e.Status == 503 && e.A().Code == "unavailable" && e.RetryAfter != "" &&
-		began != nil && (began.Note == "flood" || e.T1-e.T0 >= 15) && e.T0 < j.next(e.Node, began.T0, "burst ends").T0
+		began != nil && (began.Note == "flood" || e.Who == "bulk" && e.T1-e.T0 >= 15) && e.T0 < j.next(e.Node, began.T0, "burst ends").T0
 }
 
 func (j *judge) judgeFloods() {
