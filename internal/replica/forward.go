@@ -18,7 +18,8 @@ import (
 func (l *leafing) newForwarder() *proxy.Forwarder {
 	r := l.r
 	return proxy.New(r.host, proxy.Config{
-		Store: r.store, Disk: r.cfg.Store.FS, Members: r.Members, Hurry: l.Hurry, AwaitSafe: r.awaitTwoDepots,
+		Store: r.store, Disk: r.cfg.Store.FS, Members: r.Members, AwaitSafe: r.awaitTwoDepots,
+		HurryWithinBudget: l.HurryWithinBudget, Hurry: l.Hurry, Overdraw: l.Overdraw,
 		Upstream: func() *leaf.Upstream {
 			if up := l.Upstream(); up != nil && l.Follows(up.Epoch) {
 				return up

@@ -53,7 +53,7 @@ func (r *Replica) openHomes() (err error) {
 			}
 			r.ask.Call(depot, append([]byte{askHome}, request...), wait, func(o ask.Outcome) {
 				if r.holder != nil && o.Err == nil && !home.IsAboutMembers(request) && !home.IsRead(request) { // no answer carries changes to a partial leaf
-					r.Hurry()
+					r.leaf.HurryWithinBudget()
 				}
 				done(o)
 			})
@@ -88,11 +88,10 @@ func (r *Replica) keepBypasses(hasSome bool) bool {
 // hurryForHomes fetches what a zone waits for, whatever the leaf's pace.
 func (l *leafing) hurryForHomes() {
 	const atMostEvery = time.Second
-	offered := l.r.homes.WasOffered()
-	if offered {
+	if l.r.homes.WasOffered() {
 		l.Overdraw()
 	}
-	if now := l.r.host.Now(); offered || now.Sub(l.homesAt) >= atMostEvery && l.r.homes.HasLacked() {
+	if now := l.r.host.Now(); now.Sub(l.homesAt) >= atMostEvery && l.r.homes.HasLacked() {
 		if l.homesAt = now; l.r.holder != nil {
 			l.r.ExpectOthers()
 		}

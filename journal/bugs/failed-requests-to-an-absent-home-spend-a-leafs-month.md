@@ -1,6 +1,6 @@
 # A read a minute at a home that is out of touch makes a full leaf ignore its pace and its budget's spreading, and spend its month in minutes
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -21,6 +21,11 @@ Got: each fetches a whole update of every key. Over 4 MB of 5 are gone in three 
 
 3553b8e7, a regression. Homes.giveUp (home/forward.go) sets `lacked` once a minute, and hurryForHomes then calls Hurry, which skips the budget's wait.
 
+## The fix
+
+A failed request fetches nothing. The next one for that zone goes to the upstream, which points to the home that it knows.
+
 ## The test
 
+`TestALeafFindsAZoneWhoseOldHomeHasClosed` in `lab/leafsim`.
 `lab/bugs/testdata/failed-requests-to-an-absent-home-spend-a-leafs-month` stages it on real nodes.

@@ -24,7 +24,7 @@ or removed, nothing asks the upstream, and nothing hurries an update. Nor is an 
 
 ## The fix
 
-A leaf that fails to reach a home fetches an update at once, at most once a minute. So the first request after such a move still fails, and the next one finds the zone.
+We first had the leaf fetch an update after each failure, which [spent its budget](failed-requests-to-an-absent-home-spend-a-leafs-month.md). It now sends the next request to its upstream, which points to the home. So the first request after such a move still fails, and the next one finds the zone.
 
 ## The test
 

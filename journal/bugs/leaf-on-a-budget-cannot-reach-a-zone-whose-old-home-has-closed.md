@@ -1,6 +1,6 @@
 # After a zone is moved and its old home is closed, a linked leaf whose budget is putting off an epoch cannot write to the zone for hours
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -21,6 +21,11 @@ Got: 503 "depot2 did not answer", while the leaf says that it will wait for hour
 
 3553b8e7 is incomplete. Homes.giveUp only hurries an update, and none is sent on an older epoch; leaf/pace.go, Target, fetches no epoch while wait() > 0.
 
+## The fix
+
+The leaf needs no update to find the zone. After a failure it asks its upstream first, so each request then crosses its link twice.
+
 ## The test
 
+`TestALeafFindsAZoneWhoseOldHomeHasClosed` in `lab/leafsim`.
 `lab/bugs/testdata/leaf-on-a-budget-cannot-reach-a-zone-whose-old-home-has-closed` stages it on real nodes.

@@ -1,6 +1,6 @@
 # At a partial leaf, a Redis DEL or HSET that follows an acknowledged claim (202) succeeds and has no effect, so a released hold stays for good
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -22,6 +22,11 @@ Got: both answer 0. The hold stays, and the delete is in no list. The slot is go
 3553b8e7 is incomplete. checkAwaited (storage/store/awaited.go) lets a write pass if w.client is nil, and Store.Transact, which makes
 every Redis write, sets no client.
 
+## The fix
+
+The store checks every write, whoever makes it. A Redis client gets its error at once.
+
 ## The test
 
+`TestAPlainWriteFollowsThePartialLeafsOwnClaim` in `lab/leafsim`.
 `lab/bugs/testdata/partial-leaf-loses-a-redis-write-that-follows-its-own-202` stages it on real nodes.

@@ -24,7 +24,7 @@ lets a hurry skip the budget's wait as well as the pace. (Refused claims hurry t
 
 ## The fix
 
-A read at a home asks for no update, since its answer carries the document. A write still does, and so does a refused claim, whose client must be able to read why.
+A read at a home asks for no update, since its answer carries the document. A write still does.
 
 ## The test
 

@@ -1,6 +1,6 @@
 # A client that tries once a second for a lock that is taken makes a partial leaf spend its whole month's budget at once, after which it takes no updates
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -22,6 +22,11 @@ Got: each fetches a whole update of all the leaf's other keys. 3 MB are gone in 
 3553b8e7 mends this only for reads, and says so in reads-at-home-spend-a-partial-leafs-month-in-minutes.md, which is marked fixed.
 proxy.Forwarder.send calls Hurry after a refusal, not HurryWithinBudget.
 
+## The fix
+
+A refusal, a depot's or a home's, fetches an update only if the budget would allow one then. So on a tight budget a client may go on reading the version that was refused.
+
 ## The test
 
+`TestRefusedClaimsKeepToTheBudget` in `lab/leafsim`.
 `lab/bugs/testdata/refused-claims-spend-a-partial-leafs-month-in-a-minute` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A zone that is moving to a leaf whose budget is spent takes no writes for the rest of the month, if the leaf restarts before it has taken it up
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -22,6 +22,11 @@ Got: 503 for the zone, while the leaf is linked and says that its next update is
 3553b8e7 is incomplete. overdrawnAt (leaf/pace.go) is only in memory, and the old home repeats its offer only for 10 s (home/move.go, awaitArrival).
 Later requests for the zone only Hurry.
 
+## The fix
+
+A write that comes back, after the leaf has pointed it to the old home, counts as the offer. We first went by the asker's epoch, which failed at a partial leaf.
+
 ## The test
 
+`TestAZoneMovesToALeafThatRestartsMeanwhile` in `lab/leafsim`.
 `lab/bugs/testdata/zone-moved-to-a-leaf-that-restarts-is-shut-for-the-month` stages it on real nodes.

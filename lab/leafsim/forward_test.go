@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/replica/proxy"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -117,6 +118,10 @@ func TestAPlainWriteFollowsThePartialLeafsOwnClaim(t *testing.T) {
 		if ship.has("in/hold") || api.CodeOf(err) != api.CodeUnavailable {
 			s.fatalf("a delete of a hold that had yet to show got %v", err)
 		}
+		byRedis := &store.Transaction{Steps: []store.Step{{Op: api.Delete, Key: "in/hold"}}}
+		if ship.r.Homes().Transact([]*store.Transaction{byRedis}); api.CodeOf(byRedis.Err) != api.CodeUnavailable {
+			s.fatalf("a transaction got %v", byRedis.Err)
+		}
 		ship.write(api.Put, "in/other", `{}`)
 		ship.restart()
 		s.Run(10 * time.Second)
@@ -144,5 +149,31 @@ func TestAClaimThatWasRefusedIsNeverMade(t *testing.T) {
 	a.write(api.Delete, "in/berth", ``)
 	if s.Run(time.Minute); a.has("in/berth") {
 		s.fatalf("the claim was made after its refusal")
+	}
+}
+
+func TestAClaimCanBeReleasedThoughTheBudgetIsSpent(t *testing.T) {
+	s, ship := withBrokeShip(t)
+	ship.expectForwarded(claimOf("in/hold", ""), "")
+	s.await("the hold is deleted", 5*time.Second, func() bool {
+		_, err := ship.r.Front().Write(ctx, []api.Edit{{Op: api.Delete, Key: "in/hold"}}, "")
+		return err == nil
+	})
+}
+
+func TestRefusedClaimsKeepToTheBudget(t *testing.T) {
+	t.Parallel()
+	s := found(t, 3)
+	ship := s.addLeaf("ship", simnet.LEO, time.Minute).enroll(in, in)
+	ship.leaf.MonthlyBytes = 1_000_000
+	s.hubs[0].write(api.Put, "in/lock", `{}`)
+	s.converge()
+	for range 30 {
+		s.hubs[0].write(api.Put, "in/chart", fmt.Sprintf(`{"v":%q}`, s.noise(100_000)))
+		ship.expectForwarded(claimOf("in/lock", ""), api.CodePreconditionFailed)
+		s.Run(time.Second)
+	}
+	if ship.hasAlarm(api.AlarmBudgetSpent) {
+		s.fatalf("they have spent the month")
 	}
 }

@@ -225,23 +225,43 @@ func TestAZoneIsNotReopenedIfOnlyALeafKnowsThatItHasMovedThere(t *testing.T) {
 	a.expectClaim("@home/a/crane", api.CodePreconditionFailed)
 }
 
-func TestAZoneMovesToALeafWhateverItsBudget(t *testing.T) {
+// withBrokeShip returns a swarm whose last depot has a zone, and a partial leaf that has spent its budget.
+func withBrokeShip(t *testing.T) (*swarm, *depot) {
 	t.Parallel()
-	s := found(t, 3)
-	c, ship := s.hubs[2], s.addLeaf("ship", simnet.LEO, time.Minute)
+	s, keys := found(t, 3), []string{"in/", "@home/c/"}
+	ship := s.addLeaf("ship", simnet.LEO, time.Minute).enroll(keys, keys)
 	ship.leaf.MonthlyBytes = 1_000_000
-	c.openZone()
+	s.hubs[2].openZone()
 	s.converge()
 	for i := range 3 {
-		ship.write(api.Put, fmt.Sprint("photo/", i), fmt.Sprintf(`{"v":%q}`, s.noise(700_000)))
+		ship.write(api.Put, fmt.Sprint("in/photo/", i), fmt.Sprintf(`{"v":%q}`, s.noise(700_000)))
 	}
 	s.await("the budget is spent", 3*time.Minute, func() bool { return ship.hasAlarm(api.AlarmBudgetSpent) })
+	return s, ship
+}
+
+func TestAZoneMovesToALeafThatRestartsMeanwhile(t *testing.T) {
+	s, ship := withBrokeShip(t)
+	c := s.hubs[2]
+	c.write(api.Put, "in/chart", fmt.Sprintf(`{"v":%q}`, s.noise(300_000)))
+	s.compact()
+	ship.Path = thin
+	c.moveZone("c", ship)
+	s.Run(10 * time.Second)
+	ship.Path = simnet.LEO
+	ship.restart()
+	s.await("the zone grants", time.Minute, func() bool { return c.claim("@home/c/crane", "") == "" })
+}
+
+func TestAZoneMovesToALeafWhateverItsBudget(t *testing.T) {
+	s, ship := withBrokeShip(t)
+	c := s.hubs[2]
 	s.compact()
 	c.moveZone("c", ship)
 	s.hubs[1].expectClaim("@home/c/crane", "")
 	s.Run(time.Minute)
-	c.write(api.Put, "later", `{}`)
-	if s.Run(5 * time.Minute); ship.has("later") {
+	c.write(api.Put, "in/later", `{}`)
+	if s.Run(5 * time.Minute); ship.has("in/later") {
 		s.fatalf("the budget no longer holds anything back")
 	}
 }
@@ -258,7 +278,10 @@ func TestALeafFindsAZoneWhoseOldHomeHasClosed(t *testing.T) {
 	s.Isolate(c.Node)
 	s.Run(time.Minute)
 	ship.claim("@home/c/first", "")
-	s.Run(2 * time.Second)
+	s.hubs[0].write(api.Put, "photo", `{}`)
+	if s.Run(2 * time.Second); ship.status().Leaf.AgeSeconds < 60 {
+		s.fatalf("a request that failed has broken the pace")
+	}
 	ship.expectClaim("@home/c/second", "")
 }
 

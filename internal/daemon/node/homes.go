@@ -24,12 +24,9 @@ func await[T any](ctx context.Context, n *Node, start func(done func(T, error)))
 // Write is [home.Homes.Write], but waits a while for a write that this one must follow.
 func (n *Node) Write(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {
 	r, err := n.replica.Homes().Write(ctx, edits, idempotencyKey)
-	if errors.Is(err, store.ErrAwaited) {
-		defer n.whileWaiting(ctx, n.replica.Hurry)()
-		for began := time.Now(); errors.Is(err, store.ErrAwaited) && time.Since(began) < api.DefaultWait && ctx.Err() == nil; {
-			time.Sleep(lookEvery)
-			r, err = n.replica.Homes().Write(ctx, edits, idempotencyKey)
-		}
+	for began := time.Now(); errors.Is(err, store.ErrAwaited) && time.Since(began) < api.DefaultWait && ctx.Err() == nil; {
+		time.Sleep(lookEvery)
+		r, err = n.replica.Homes().Write(ctx, edits, idempotencyKey)
 	}
 	return r, err
 }

@@ -22,8 +22,11 @@ type spending struct {
 	overdrawnAt time.Time
 }
 
-// Overdraw lets the budget hold nothing back, until the leaf has all that its upstream has now.
-func (c *Client) Overdraw() { c.overdrawnAt = c.host.Now() }
+// Overdraw is [Client.Hurry], and lets the budget hold nothing back until the leaf has all that its upstream has now.
+func (c *Client) Overdraw() {
+	c.overdrawnAt = c.host.Now()
+	c.Hurry()
+}
 
 // roomBytes is what the leaf may yet fetch this month.
 func (c *Client) roomBytes() uint64 {

@@ -25,8 +25,8 @@ const (
 	askAgainAfter = 100 * time.Millisecond
 	// A node expects more requests for askerFor after it has forwarded one. See [Config.Hurry].
 	askerFor, hurryEvery = time.Hour, 500 * time.Millisecond
-	// doubtEvery spaces the updates that a leaf fetches, in case a zone whose home does not answer has moved.
-	doubtEvery = time.Minute
+	// maxDoubted bounds the zones for which a leaf asks its upstream first, since clients may name any.
+	maxDoubted = 4096
 	// maxBytes bounds a request and an answer, with room for what carries them.
 	maxBytes = ask.MaxBytes - 16
 )
@@ -67,11 +67,30 @@ func (h *Homes) serve(ctx context.Context, q request) (a Answer) {
 	if other, ok := errors.AsType[*Elsewhere](err); ok {
 		a.Home = other.Home
 		h.lacked.Store(true) // the asker may have the later record
+		if q.kind == askWrite && h.hasComeBack(q.subject) {
+			h.offered.Store(true)
+		}
 	} else if errors.Is(err, errMoving) {
 		a.Home = h.Name
 	}
 	a.Problem = problemOf(err)
 	return a
+}
+
+// pointer is a write that this node has pointed to another home.
+type pointer struct {
+	idempotencyKey string
+	at             time.Time
+}
+
+// hasComeBack follows one such write at a time. If that returns, the other node has a later record, which names this one.
+func (h *Homes) hasComeBack(idempotencyKey string) bool {
+	now := h.Wall()
+	if last := h.pointed.Load(); last != nil && now.Sub(last.at).Abs() < leastWait {
+		return last.idempotencyKey == idempotencyKey
+	}
+	h.pointed.Store(&pointer{idempotencyKey, now})
+	return false
 }
 
 func problemOf(err error) (problem *api.Error) {
@@ -84,9 +103,11 @@ func problemOf(err error) (problem *api.Error) {
 // call is a request on its way to a zone's home, wherever that is by now.
 type call struct {
 	request
-	zone     string
-	deadline time.Time
-	guard    store.Guard
+	zone string
+	// recorded is the home by this node's record, and first the depot that was asked first.
+	recorded, first string
+	deadline        time.Time
+	guard           store.Guard
 	// inDoubt says that it was sent, and that some sending has had no answer to say that nothing happened.
 	inDoubt bool
 	hops    int
@@ -113,7 +134,11 @@ func (h *Homes) forward(to *Elsewhere, q request, wait time.Duration, done func(
 	}
 	h.stats.forwarded.Add(1)
 	h.forwardedAt = h.host.Now()
-	h.send(&call{request: q, zone: to.Zone, guard: to.Guard, deadline: h.host.Now().Add(max(wait, leastWait)), done: done}, to.Home)
+	c := &call{request: q, zone: to.Zone, recorded: to.Home, first: to.Home, guard: to.Guard, deadline: h.host.Now().Add(max(wait, leastWait)), done: done}
+	if h.doubted[to.Zone] { // a leaf's record may be hours old, and its upstream points to the home that it knows
+		c.first = cmp.Or(h.Upstream(), to.Home)
+	}
+	h.send(c, c.first)
 }
 
 // sendAgain asks the guard first, off the loop, since that may read the store.
@@ -188,6 +213,9 @@ func (h *Homes) take(c *call, from string, a Answer) {
 			h.after(askAgainAfter, func() { h.sendAgain(c, a.Home) })
 		}
 	case a.Problem == nil || a.Problem.Status < 500:
+		if from == c.recorded {
+			delete(h.doubted, c.zone)
+		}
 		c.done(a)
 	case code == api.CodeHomeClosed || code == api.CodeHomeUnreachable:
 		h.giveUp(c, a.Problem)
@@ -200,9 +228,10 @@ func (h *Homes) take(c *call, from string, a Answer) {
 
 // giveUp says that nothing has happened only if that is sure.
 func (h *Homes) giveUp(c *call, why *api.Error) {
-	if now := h.host.Now(); now.Sub(h.doubtedAt) >= doubtEvery {
-		h.doubtedAt = now
-		h.lacked.Store(true)
+	if c.first == c.recorded && len(h.doubted) < maxDoubted {
+		h.doubted[c.zone] = true
+	} else {
+		delete(h.doubted, c.zone)
 	}
 	if c.inDoubt && c.kind == askWrite {
 		h.stats.unknown.Add(1)

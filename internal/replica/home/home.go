@@ -129,7 +129,8 @@ type Homes struct {
 	wrote, lapsing atomic.Bool
 	lacked         atomic.Bool // see [Homes.HasLacked]
 	offered        atomic.Bool // see [Homes.WasOffered]
-	doubtedAt      time.Time   // see [doubtEvery]
+	pointed        atomic.Pointer[pointer]
+	doubted        map[string]bool // zones whose recorded home has failed a request
 	stats          counters
 
 	// These belong to the loop.
@@ -149,7 +150,7 @@ type Homes struct {
 
 // Open reads the disk's permit.
 func Open(h host.Host, cfg Config) (*Homes, error) {
-	hs := &Homes{Config: cfg, host: h}
+	hs := &Homes{doubted: map[string]bool{}, Config: cfg, host: h}
 	hs.waiting.Store(cfg.Waits || cfg.Unwitnessed)
 	hs.wrote.Store(true)
 	hs.loadReplacement()

@@ -50,8 +50,8 @@ type Config struct {
 	Members func() []api.Member
 	// Ask sends a request to a depot's [Depot.Answer]. It ends with an answer that [IsRefusal] only if every sending has had one.
 	Ask func(depot string, request []byte, wait time.Duration, done func(ask.Outcome))
-	// Hurry asks for an update at once.
-	Hurry func()
+	// These ask for an update at once: unless the budget has slowed the pace, unless it is spent, and in any case.
+	HurryWithinBudget, Hurry, Overdraw func()
 	// AwaitSafe reports whether some changes have come to be on enough depots' disks.
 	AwaitSafe func(changes []clock.Dot, wait time.Duration, done func(holders []string, safe bool))
 }
@@ -164,6 +164,9 @@ func (f *Forwarder) ownChangesTo(keys []string) ([]clock.Dot, error) {
 // Tick sends the requests whose turn has come, and tends the pledges.
 func (f *Forwarder) Tick() {
 	f.tendPledges()
+	if f.cfg.Store.HasAwaited() && len(f.awaited) > 0 {
+		f.cfg.Overdraw()
+	}
 	f.waiting = slices.DeleteFunc(f.waiting, f.tryToSend)
 }
 
@@ -236,7 +239,7 @@ func (f *Forwarder) send(c *call, depot string) {
 			f.cfg.Hurry()
 			f.secure(c, depot, a)
 		case a.Problem.Status < 500:
-			f.cfg.Hurry() // so that the client can read why
+			f.cfg.HurryWithinBudget() // so that the client can read why
 			c.fail(a.Problem)
 		case a.Problem.Code == api.CodeUnavailable && !c.isRepeat:
 			c.fail(a.Problem)

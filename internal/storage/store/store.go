@@ -118,7 +118,7 @@ type Store struct {
 	names     view.Names
 	recent    view.Recent
 	oversized view.Oversized
-	awaited   atomic.Pointer[[]Awaited]
+	awaited   awaiting
 	judge     view.Judge
 	written   valueTally
 	sifting   siftBounds
