@@ -1,0 +1,26 @@
+# A site of two depots with a backlog on a thin uplink still stops the whole swarm's compaction, if the depots dial one hub
+
+**Status:** open
+
+**Rank:** 1, crash or hang
+
+**Exposed:** It takes only plain use.
+
+**Found by:** a model testing the fixes to stalls and to the clients on real nodes. The kind and rank are model-labelled.
+
+## How it showed
+
+Takes: plain use.
+Promise: E7 and E8 (docs/promises.md#voters): with a quorum in touch epochs come, with no operator.
+
+As site-of-two-on-a-thin-uplink-holds-up-every-epoch, but all but the hub are behind NAT, as in docs/networks.md.
+Expected: the three healthy voters of five commit an epoch within seconds. Got: none while the scans cross.
+
+## The cause
+
+d23c9b48 is incomplete. candidates.HasLeft (internal/replica/voting.go) is content with exactly half of the neighbours, and the
+depot has two: the hub and its mate. The fixed bug's file admits this; no open bug or document does. With --control there is no NAT.
+
+## The test
+
+`lab/bugs/testdata/site-of-two-that-dials-one-hub-holds-up-every-epoch` stages it on real nodes.
