@@ -21,6 +21,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -45,12 +46,14 @@ var ErrUnreachable = errors.New("no answer from the node")
 
 // Client is safe for concurrent use.
 type Client struct {
-	base     string
-	token    string
-	http     *http.Client
-	probes   *http.Client
-	retryFor time.Duration
-	after    string // see [Client.After]
+	base   string
+	token  string
+	http   *http.Client
+	probes *http.Client
+	// silences and answers count the outcomes of probes.
+	silences, answers *atomic.Int64
+	retryFor          time.Duration
+	after             string // see [Client.After]
 }
 
 // Option configures a [Client].
@@ -83,7 +86,7 @@ func New(url string, opts ...Option) *Client {
 		opt(c)
 	}
 	c.http = keepingMethods(c.http)
-	c.probes = forProbes(c.http)
+	c.probes, c.silences, c.answers = forProbes(c.http), new(atomic.Int64), new(atomic.Int64)
 	return c
 }
 

@@ -53,13 +53,28 @@ func (c *Client) probeWhileWaiting(request *silence) (stop func()) {
 	return func() { timer.Stop(); cancel() }
 }
 
-// isSilent times each step that is the node's to take, and not the wait for a connection.
+// isSilent times each step that is the node's to take, and not the wait for a connection, unless the probes ahead have found it silent.
 func (c *Client) isSilent(ctx context.Context) bool {
 	const patience = maxSilence - probeEvery
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(patience, func() { cancel(errSilent) })
+	timer := time.AfterFunc(patience, func() {
+		c.silences.Add(1)
+		cancel(errSilent)
+	})
 	defer timer.Stop()
+	silences, answers := c.silences.Load(), c.answers.Load()
+	queued := time.AfterFunc(patience, func() {
+		for ticks := time.Tick(time.Second); c.silences.Load() == silences || c.answers.Load() != answers; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+			}
+		}
+		cancel(errSilent)
+	})
+	defer queued.Stop()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GetConn:           func(string) { timer.Stop() },
 		TLSHandshakeStart: func() { timer.Reset(patience) },
@@ -67,6 +82,7 @@ func (c *Client) isSilent(ctx context.Context) bool {
 	})
 	if probe, err := http.NewRequestWithContext(ctx, http.MethodGet, c.base+"/healthz", nil); err == nil {
 		if resp, err := c.probes.Do(probe); err == nil {
+			c.answers.Add(1)
 			resp.Body.Close()
 		}
 	}

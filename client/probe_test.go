@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -106,5 +107,24 @@ func TestAProbeIsNotTracedAsASendingOfTheWrite(t *testing.T) {
 		if wantPut(ctx, t, standIn(t, 0, 0, 55*time.Second), 1, false); sendings.Load() != 1 {
 			t.Errorf("the trace saw %d sendings", sendings.Load())
 		}
+	})
+}
+
+func TestCallersWhoQueueLearnFromAnothersProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := standIn(t, time.Hour, 0, time.Hour)
+		transport.MaxConnsPerHost = 2
+		c := client.New("node", client.WithRetryFor(0), client.WithHTTPClient(&http.Client{Transport: transport}))
+		var callers sync.WaitGroup
+		for range 16 {
+			callers.Go(func() {
+				began := time.Now()
+				if _, err := c.Put(t.Context(), "note", struct{}{}); !errors.Is(err, client.ErrUnreachable) || time.Since(began) != 30*time.Second {
+					t.Errorf("%v after %v", err, time.Since(began))
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		callers.Wait()
 	})
 }

@@ -1,6 +1,6 @@
 # A Go client whose connections are limited waits over 90 s for a paused node, where it should notice within 30 s
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -23,6 +23,11 @@ With --control there is no limit. It needs the Go toolchain, and is run from the
 b23ba70e (client/probe.go). forProbes gives the probes a pool with the same limit, and isSilent stops its timer while a probe queues
 there. Each request has a probe of its own, and learns nothing from those that have already found the node silent.
 
+## The fix
+
+A probe that has queued for its whole patience ends too, if another has found the node silent meanwhile and none has been answered. Callers who began together may take a second more.
+
 ## The test
 
+`TestCallersWhoQueueLearnFromAnothersProbe`, in `client`, on a simulated clock.
 `lab/bugs/testdata/go-client-with-a-full-pool-waits-90-s-for-a-paused-node` stages it on real nodes.
