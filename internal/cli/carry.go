@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/cli/fork"
+	"github.com/tidewater-freight/tideline/internal/daemon/lists"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
 )
 
@@ -82,6 +83,9 @@ Both sides are unpacked in the temporary folder. Only the URLs that you give are
 			return fmt.Errorf("read the kept side: %w", err)
 		}
 		defer kept.Close()
+		if run.KeptAside, err = kept.KeptAside(ctx); err != nil {
+			return fmt.Errorf("read the kept side's lists: %w", err)
+		}
 		run.Forked, run.Share, run.Urgent, run.Kept = forked.View, forked.Share, forked.Urgent, kept.View
 		if err = run.Run(ctx); len(forked.Urgent) > 0 && (err == nil || errors.Is(err, fork.ErrNoFork)) {
 			err = carryLane(ctx, &run, from, err != nil)
@@ -156,7 +160,7 @@ func (c *call) checkKeptSide(ctx context.Context) error {
 
 // appendSuperseded asks for every depot's, since a backup has those of 450e2491 in a form that only a node reads.
 // It asks just once for those of a depot that is out of touch.
-func appendSuperseded(ctx context.Context, entries []api.QuarantineEntry, side, once *client.Client, lacks func(owner string) error) ([]api.QuarantineEntry, error) {
+func appendSuperseded(ctx context.Context, entries []lists.Copied, side, once *client.Client, lacks func(owner string) error) ([]lists.Copied, error) {
 	members, err := side.Members(ctx)
 	for _, m := range members {
 		from := side
@@ -167,7 +171,7 @@ func appendSuperseded(ctx context.Context, entries []api.QuarantineEntry, side, 
 			if code := api.CodeOf(err); !m.InTouch && (code == api.CodeUnavailable || code == api.CodeNotFound) {
 				err = lacks(m.Name)
 			} else {
-				entries = append(entries, entry)
+				entries = append(entries, lists.Copied{QuarantineEntry: entry})
 			}
 			if err != nil {
 				return nil, err

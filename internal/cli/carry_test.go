@@ -18,6 +18,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/cli/fork"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
@@ -468,5 +469,64 @@ func TestWhatBothSidesTookAwayIsListedIfTheBaseShowsIt(t *testing.T) {
 	for range 2 {
 		p.play("carry-over --from " + p.forked + " --base " + p.image)
 		p.has(map[string]string{"seats": `{"b":1}`, "untouched": "{}"}, "job ", `seats {"b":1}`, "zone ")
+	}
+}
+
+// lapse ends a document, waits until an epoch has taken its value, and returns the id of that.
+func (p *parting) lapse(key string) (id string) {
+	p.play("patch " + key + " {} --ttl 1ms")
+	nodetest.Eventually(p.T, "it has lapsed", func() bool {
+		p.play("compact")
+		for e, err := range p.depot.Client.QuarantineWhere(p.Context(), client.QuarantineFilter{Reason: api.ReasonLapsed}) {
+			if err == nil && e.Final && e.Key == key {
+				id = e.ID
+			}
+		}
+		return id != ""
+	})
+	return id
+}
+
+func TestALapsedCounterThatBothSidesRetryCountsOnce(t *testing.T) {
+	p := newParting(t)
+	p.play(`increment tally {"n":7}`)
+	retry := "quarantine retry " + p.lapse("tally")
+	p.play("put tally {}")
+	p.part()
+	p.play(retry, "compact")
+	p.changeSides()
+	p.play(retry, "compact", "carry-over --from "+p.forked+" --base "+p.image)
+	p.has(map[string]string{"tally": `{"n":7}`}, "tally/n 7")
+}
+
+func TestTheForkedIncrementsOfALapsedCounterAreListed(t *testing.T) {
+	p := newParting(t)
+	p.play(`put total {"n":10}`, `put shared {"n":1}`)
+	p.sum() // so that the increments are another writer's
+	p.play(`increment shared {"n":1}`)
+	p.lapse("shared")
+	p.part()
+	p.play(`increment total {"n":100}`)
+	p.lapse("total")
+	p.changeSides()
+	p.play("compact", "carry-over --from "+p.forked)
+	if _, listed := p.contents(); len(listed) != 1 || !slices.ContainsFunc(listed["total"], func(l fork.Listed) bool { return string(l.Value) == `{"n":110}` }) {
+		t.Errorf("it lists %+v", listed)
+	}
+}
+
+func TestAZonesLapsedHoldsAreListed(t *testing.T) {
+	p := newParting(t)
+	p.part()
+	p.play("compact", "home open alpha")
+	keys := []string{"@home/alpha/1", "@home/alpha/2", "@home/alpha/3"}
+	for _, key := range keys {
+		p.play("put " + key + ` {"ship":"Ada"} --ttl 1ms`)
+		nodetest.Eventually(t, "it has lapsed", func() bool { return strings.Contains(p.run("quarantine --json --reason lapsed", exitOK), key) })
+	}
+	p.changeSides()
+	p.play("compact", "carry-over --from "+p.forked)
+	if _, listed := p.contents(); !slices.Equal(slices.Sorted(maps.Keys(listed)), keys) {
+		t.Errorf("it lists %+v", listed)
 	}
 }

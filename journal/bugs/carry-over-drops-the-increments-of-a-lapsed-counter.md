@@ -1,6 +1,6 @@
 # `carry-over` neither adds nor lists the forked side's increments of a counter that both sides had, once its document has lapsed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -24,6 +24,12 @@ With --control the deadline has not passed.
 an incomplete fix of carry-over-leaves-out-lapsed-values. A lapsed counter is one number in the entry of whoever set it, and readHeld
 (internal/cli/fork/held.go) skips an entry if the kept side has had its `change`, which does not name other writers' increments.
 
+## The fix
+
+A lapsed value that has other writers' increments is listed unless the kept side's lists have the same value. So one that the kept side alone has settled is listed again.
+A value that an older release put on a list does not say that it has such increments, and still goes by its change. A run now reads the kept side's lists too; that was not timed.
+
 ## The test
 
+`TestTheForkedIncrementsOfALapsedCounterAreListed`, in `internal/cli`.
 `lab/bugs/testdata/carry-over-drops-the-increments-of-a-lapsed-counter` stages it on real nodes.

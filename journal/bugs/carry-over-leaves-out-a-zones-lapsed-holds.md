@@ -1,6 +1,6 @@
 # `carry-over` neither makes nor lists the holds of a zone that have lapsed on the forked side, so their values are gone once that side is wiped
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -24,6 +24,11 @@ d067c381. From a URL, f4a07a2b lists all four; from a backup it loses them too.
 A home keeps expired grants under zone.LapsingPrefix, and lists no more until the last
 have been copied (internal/replica/home/lapsed.go). lists.InCopy (internal/daemon/lists/copy.go) reads segments and View.Lapsing, but not that prefix.
 
+## The fix
+
+`lists.InCopy` also reads the expired grants that wait to be listed.
+
 ## The test
 
+`TestAZonesLapsedHoldsAreListed`, in `internal/cli`.
 `lab/bugs/testdata/carry-over-leaves-out-a-zones-lapsed-holds` stages it on real nodes.

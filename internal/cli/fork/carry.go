@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/base/share"
+	"github.com/tidewater-freight/tideline/internal/daemon/lists"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -69,7 +70,9 @@ type Carry struct {
 	// IsKnownFork says that the other store of the same leaf has forked, so that this one will not catch up by itself either.
 	IsKnownFork bool
 	// Aside has the forked side's values that no document shows, such as superseded ones. It may repeat some.
-	Aside []api.QuarantineEntry
+	Aside []lists.Copied
+	// KeptAside has those of the kept side.
+	KeptAside []lists.Copied
 	// To is the kept side, and Now its clock.
 	To     *client.Client
 	Now    func() (time.Time, error)

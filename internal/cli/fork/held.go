@@ -16,10 +16,10 @@ import (
 // readHeld returns, by key, what the forked side has in its quarantine or keeps aside, that the kept side never had, and that no run has listed.
 func (c *Carry) readHeld(ctx context.Context) (held map[string][]Listed, err error) {
 	held, shared, known := map[string][]Listed{}, map[string]bool{}, map[string]bool{}
-	add := func(e api.QuarantineEntry, why string) {
+	add := func(e api.QuarantineEntry, why string, hasMore bool) {
 		change, bad := front.ParseChange(e.Change)
 		l := Listed{Key: e.Key, Why: why, Value: e.Doc, Deleted: e.Deletes, Node: e.Node, Change: cmp.Or(e.Change, e.ID)}
-		isNamed := bad == nil && len(change) > 0 && change[0].Writer != 0
+		isNamed := !hasMore && bad == nil && len(change) > 0 && change[0].Writer != 0
 		if shared[e.ID] || isNamed && !anyBeyond(c.clocks.kept, change...) || known[listedKey(l)] {
 			return
 		}
@@ -30,12 +30,18 @@ func (c *Carry) readHeld(ctx context.Context) (held map[string][]Listed, err err
 	}
 	if err := cmp.Or(
 		eachQuarantined(ctx, c.Kept, func(e api.QuarantineEntry) { shared[e.ID] = e.Change == "" }),
-		eachQuarantined(ctx, c.Forked, func(e api.QuarantineEntry) { add(e, wasQuarantined+": "+e.Reason) }),
+		eachQuarantined(ctx, c.Forked, func(e api.QuarantineEntry) { add(e, wasQuarantined+": "+e.Reason, false) }),
 	); err != nil {
 		return nil, err
 	}
-	for _, e := range c.Aside {
-		add(e, wasAside)
+	pooled := map[[3]string]bool{}
+	for _, e := range c.KeptAside {
+		if e.Pooled {
+			pooled[[3]string{e.Key, e.Change, string(e.Doc)}] = true
+		}
+	}
+	for _, e := range c.Aside { // no clock tells whose increments are in a lapsed counter, so the kept side must have the same number
+		add(e.QuarantineEntry, wasAside, e.Pooled && !pooled[[3]string{e.Key, e.Change, string(e.Doc)}])
 	}
 	return held, err
 }

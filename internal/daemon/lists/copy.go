@@ -8,17 +8,30 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
+	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
+// Copied is a value that a copy of a data folder keeps aside.
+type Copied struct {
+	api.QuarantineEntry
+	// Pooled says that it has increments which its Change does not name.
+	Pooled bool
+}
+
 // InCopy returns every node's values that a copy of a data folder keeps aside, or that its view has yet to hand over as lapsed,
 // and that nobody has settled. They have no ids or reasons, and some may be there twice.
-func InCopy(ctx context.Context, disk vfs.FS, v *view.View) (entries []api.QuarantineEntry, _ error) {
+func InCopy(ctx context.Context, disk vfs.FS, v *view.View) (entries []Copied, _ error) {
 	values, err := allLapsing(ctx, v)
 	if err != nil {
 		return nil, err
 	}
+	grants, err := home.AllPending(ctx, v)
+	if err != nil {
+		return nil, err
+	}
+	values = append(values, grants...)
 	folder, err := segment.Open(disk, "")
 	if err != nil {
 		return nil, err
@@ -45,7 +58,8 @@ func InCopy(ctx context.Context, disk vfs.FS, v *view.View) (entries []api.Quara
 			return nil, err
 		}
 		if !marked && !settled[value.Serial()] {
-			entries = append(entries, api.QuarantineEntry{Key: value.Key, Doc: docOf(&value), Node: value.Node, Change: value.Change.String()})
+			entry := api.QuarantineEntry{Key: value.Key, Doc: docOf(&value), Node: value.Node, Change: value.Change.String()}
+			entries = append(entries, Copied{entry, value.Field == "" && lapsed.DetailsOf(&value).Pooled})
 		}
 	}
 	return entries, folder.Damage()

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -115,7 +114,7 @@ func urgentIn(dataDir string) (share.Prefixes, error) {
 }
 
 // KeptAside is [lists.InCopy].
-func (b *Backup) KeptAside(ctx context.Context) ([]api.QuarantineEntry, error) {
+func (b *Backup) KeptAside(ctx context.Context) ([]lists.Copied, error) {
 	return lists.InCopy(ctx, b.disk, b.View)
 }
 

@@ -74,6 +74,20 @@ func Pending(v *view.View, depot, prefix, from string, limit, bytes int) (values
 	return values, "", nil
 }
 
+// AllPending returns every value that waits, with the depot that expired it.
+func AllPending(ctx context.Context, v *view.View) (values []segment.Value, _ error) {
+	for l, err := range allLapsing(ctx, v, "", "") {
+		if err == nil {
+			l.Node, err = v.NodeOf(l.Change.Writer)
+		}
+		if err != nil {
+			return nil, err
+		}
+		values = append(values, l.Value)
+	}
+	return values, nil
+}
+
 // tendLapsed lists some values, lets go of them once the list has been copied, and only then lists more.
 func (h *Homes) tendLapsed() {
 	if !h.ready(&h.listing) || h.ListLapsed == nil {
