@@ -21,6 +21,7 @@ func TestRevertLeavesWhatADepotWroteForAPartialLeaf(t *testing.T) {
 	f.command(depot, "put yard/junk {} --if-absent", 0, "")
 	revert := fmt.Sprintf("revert --from %s/backup --save %[1]s/saved --node %s --since %s --until %s", dir, depot.Name, since.Format(time.RFC3339Nano), time.Now().Add(time.Minute).Format(time.RFC3339))
 	f.command(depot, revert+" --node "+ship.Name, 0, "delete   port/ships-junk")
+	f.command(depot, revert+" --node "+ship.Name, 0, "unsure   port/crane")
 	f.command(depot, revert+" --leaves", 0, "3 to delete")
 	f.command(depot, revert+" --yes", 0, "2 to delete")
 	f.command(depot, "get port/crane", 0, "")

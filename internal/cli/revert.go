@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/cli/revert"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
@@ -106,17 +107,20 @@ func (r *reversion) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(roster, func(m api.Member) bool { return m.Name == r.mistake.Node }) {
-		leaves, _ := r.node.Leaves(ctx) // a release that cannot list them has none
-		if !slices.ContainsFunc(leaves, func(l api.Leaf) bool { return l.Name == r.mistake.Node }) {
-			return usagef("--node: the swarm has no depot or leaf %q", r.mistake.Node)
-		}
+	leaves, err := r.node.Leaves(ctx)
+	if err != nil && api.CodeOf(err) != api.CodeNotFound { // a release that cannot list them has none
+		return err
+	}
+	r.mistake.IsLeaf = slices.ContainsFunc(leaves, func(l api.Leaf) bool { return l.Name == r.mistake.Node })
+	if !r.mistake.IsLeaf && !slices.ContainsFunc(roster, func(m api.Member) bool { return m.Name == r.mistake.Node }) {
+		return usagef("--node: the swarm has no depot or leaf %q", r.mistake.Node)
 	}
 	backup, err := r.openBackup(ctx, r.from)
 	if err != nil {
 		return err
 	}
 	defer backup.Close()
+	r.mistake.Unmarked = len(leaves) > 0 && backup.Format() < epoch.Format10
 	if err := cmp.Or(r.checkSwarm(ctx, backup), r.checkZones(ctx, backup)); err != nil {
 		return err
 	}

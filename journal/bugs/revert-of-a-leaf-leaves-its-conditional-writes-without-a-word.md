@@ -1,6 +1,6 @@
 # `revert --node SHIP` undoes a partial leaf's plain writes, leaves its conditional ones, and reports "0 kept, and 0 that cannot be told"
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -24,6 +24,11 @@ With --control the three writes have no conditions.
 an incomplete fix. 41765f4f lets --node name a leaf, but its upstream makes its conditional writes as its own, and Mistake.made
 (internal/cli/revert/plan.go) goes by the author's node. `may_be_a_leafs` is only looked at when --node names the depot.
 
+## The fix
+
+Each document that a depot may have written for a leaf in that time gets an `unsure` line, with both values and the way on. Nothing records which leaf asked, so the command does not act.
+
 ## The test
 
+`TestRevertLeavesWhatADepotWroteForAPartialLeaf`, in `e2e`.
 `lab/bugs/testdata/revert-of-a-leaf-leaves-its-conditional-writes-without-a-word` stages it on real nodes.

@@ -27,6 +27,10 @@ type Mistake struct {
 	NoOthers bool
 	// Leaves counts the writes that the depot may have made for partial leaves as its own.
 	Leaves bool
+	// IsLeaf says that Node is a leaf, whose conditional writes a depot may have made as its own.
+	IsLeaf bool
+	// Unmarked says that depots may have run a release that wrote for leaves with no mark.
+	Unmarked bool
 	// Zones are those in which every write of that time is the mistake's, on the operator's word.
 	Zones []string
 
@@ -35,7 +39,16 @@ type Mistake struct {
 }
 
 func (m Mistake) made(a api.Author) bool {
-	return (a.Node == m.Node || m.inZone && a.Node != "") && !a.Time.Before(m.Since) && !a.Time.After(m.Until)
+	return (a.Node == m.Node || m.inZone && a.Node != "") && m.isInTime(a)
+}
+
+func (m Mistake) isInTime(a api.Author) bool {
+	return !a.Time.Before(m.Since) && !a.Time.After(m.Until)
+}
+
+// mayHaveAskedFor reports that a depot may have made a write for the mistake's leaf.
+func (m Mistake) mayHaveAskedFor(a api.Author) bool {
+	return m.IsLeaf && a.Node != m.Node && (a.MayBeALeafs || m.Unmarked) && m.isInTime(a)
 }
 
 // mayHaveMade allows for increments, of which only the latest has a time, and a sum no depot.
@@ -111,6 +124,14 @@ func (m Mistake) Plan(backup *api.Doc, live *Live) Plan {
 		return plan.withheld("a zone does not record which depot took a write; --zone " + zone)
 	case !m.Leaves && slices.ContainsFunc(live.Authors, func(a api.Author) bool { return a.MayBeALeafs && m.made(a) }):
 		return plan.withheld(m.Node + " may have written it for a partial leaf; --leaves")
+	case !m.Leaves && m.Unmarked && !m.IsLeaf && !m.inZone:
+		return plan.withheld("the backup is from before the swarm's upgrade, when " + m.Node + " did not mark what it wrote for leaves; --leaves")
+	case !m.inZone && slices.ContainsFunc(live.Authors, m.mayHaveAskedFor):
+		step := Step{Action: Unsure, Now: live.Doc.Doc, Why: "a depot may have written it for " + m.Node + "; to undo that, name the depot, with --leaves and this key as --prefix"}
+		if backup != nil {
+			step.Backup = backup.Doc
+		}
+		plan.Steps = append(plan.Steps, step)
 	}
 	return plan
 }
