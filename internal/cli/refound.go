@@ -30,7 +30,7 @@ Writes never wait for a quorum, so there is time to read docs/runbooks/lost-majo
 		if err != nil {
 			return err
 		}
-		c.notef("Refounded from epoch %d. Next, at every survivor: tideline serve ... --follow %s", ticket.First-1, ticket)
+		c.notef("Refounded from epoch %d. Next, at every survivor: tideline serve ... --follow %s", ticket.From(), ticket)
 		return c.result(map[string]string{"ticket": ticket.String()}, "%s", ticket)
 	})
 	cmd.Flags().Uint64Var(&beyond, "beyond", 0, "number the first epoch past this `epoch`, for a survivor that has taken part in another refounding")

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
@@ -28,9 +29,14 @@ import (
 type Ticket struct {
 	First uint64 // the number of the swarm's first epoch
 	Nonce uint64
+	// Skipped counts the numbers before First that earlier refoundings took, and at which nothing was folded.
+	Skipped uint64
 }
 
-const ticketFormat = "%d-%016x"
+const ticketFormat = "%d-%016x-%d"
+
+// From is the last epoch that the new swarm's founder had folded.
+func (t Ticket) From() uint64 { return t.First - 1 - t.Skipped }
 
 // MarshalText implements [encoding.TextMarshaler].
 func (t Ticket) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
@@ -39,12 +45,12 @@ func (t Ticket) String() string {
 	if t.First == 0 {
 		return ""
 	}
-	return fmt.Sprintf(ticketFormat, t.First, t.Nonce)
+	return strings.TrimSuffix(fmt.Sprintf(ticketFormat, t.First, t.Nonce, t.Skipped), "-0")
 }
 
 // UnmarshalText implements [encoding.TextUnmarshaler].
 func (t *Ticket) UnmarshalText(text []byte) error {
-	if _, err := fmt.Sscanf(string(text), ticketFormat, &t.First, &t.Nonce); err != nil || t.String() != string(text) {
+	if _, err := fmt.Sscanf(string(text)+"-0", ticketFormat, &t.First, &t.Nonce, &t.Skipped); err != nil || t.Skipped >= t.First || t.String() != string(text) {
 		return errors.New("want what `tideline refound` printed, such as 8-5f0c2e9d41b7a366")
 	}
 	return nil
@@ -61,26 +67,34 @@ func (t Ticket) leadsFrom(m *snapshot.Manifest) bool {
 // is folded can no longer be replayed, so crossing over would lose it.
 func (t Ticket) admits(m *snapshot.Manifest, isLeaf bool) error {
 	switch {
-	case m == nil || !t.leadsFrom(m) || m.Number < t.First:
+	case m == nil || !t.leadsFrom(m) || m.Number < t.First && lastFolded(m) <= t.From():
 		return nil
 	case ticketOf(m) != Ticket{}: // its number says nothing of what it has folded
 		return fmt.Errorf("cannot follow %s: this depot is on epoch %d, the first of another refounded swarm. If that was refounded from a later epoch than %[1]s was, "+
 			"have the others follow %[3]s. If not, run `tideline refound --beyond %[2]d` at the founder of %[1]s, and give everyone the new ticket", t, m.Number, ticketOf(m))
 	case isLeaf:
-		return fmt.Errorf("cannot follow %s: this leaf is on epoch %d, and that swarm was refounded from epoch %d. %s", t, m.Number, t.First-1, leaf.ForkCure)
+		return fmt.Errorf("cannot follow %s: this leaf is on epoch %d, and that swarm was refounded from epoch %d. %s", t, m.Number, t.From(), leaf.ForkCure)
 	}
 	return fmt.Errorf("cannot follow %s: this depot is on epoch %d, and that swarm was refounded from epoch %d. "+
-		"Run `tideline refound` here instead, and have the others follow this depot", t, m.Number, t.First-1)
+		"Run `tideline refound` here instead, and have the others follow this depot", t, m.Number, t.From())
 }
 
 // ticketOf is zero unless an epoch is the first of a refounded swarm.
 func ticketOf(m *snapshot.Manifest) Ticket {
-	if len(m.Voters) == 1 {
-		if t := (Ticket{First: m.Number, Nonce: uint64(m.Voters[0].Writer)}); t.genesis() == m.Genesis {
+	for skipped := uint64(0); len(m.Voters) == 1 && skipped < m.Number; skipped++ {
+		if t := (Ticket{First: m.Number, Nonce: uint64(m.Voters[0].Writer), Skipped: skipped}); t.genesis() == m.Genesis {
 			return t
 		}
 	}
 	return Ticket{}
+}
+
+// lastFolded is an epoch's number, less those that refoundings have added since the last fold.
+func lastFolded(m *snapshot.Manifest) uint64 {
+	if t := ticketOf(m); t.First > 0 {
+		return t.From()
+	}
+	return m.Number
 }
 
 // ticketAlarm is for a ticket that was misheard, or was left in the settings from an earlier swarm.
@@ -118,7 +132,7 @@ func Refound(ctx context.Context, cfg store.Config, origin catchup.Origin, beyon
 		ticket = Ticket{}
 	}
 	for number := last.Number + 1; ticket.First <= beyond; number++ {
-		ticket = Ticket{First: number, Nonce: uint64(cfg.Writer)} // a writer is random
+		ticket = Ticket{First: number, Nonce: uint64(cfg.Writer), Skipped: number - 1 - lastFolded(m)} // a writer is random
 		if _, err := s.Refound(ctx, ticket.genesis()); err != nil {
 			return Ticket{}, err
 		}

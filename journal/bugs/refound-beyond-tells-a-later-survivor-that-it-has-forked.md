@@ -1,6 +1,6 @@
 # After `refound --beyond`, a survivor on the next epoch starts and is told that the swarm has forked, where it should refuse and name the cure
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -22,6 +22,13 @@ With --control there is one refound.
 900c118d is incomplete. --beyond raises the epoch's number with nothing folded, and Ticket.admits still compares only numbers.
 On f4a07a2b, which has no --beyond, the second plain refound that is needed does the same.
 
+## The fix
+
+A ticket says how many numbers before its first were taken by refoundings, in a third part that is left out if none were. A survivor compares the last epochs that were folded.
+The genesis is a hash of the whole ticket, so a second run finds that count again, and nothing new is stored.
+An older release cannot read a ticket of three parts, and says so at its start. A first refounding's ticket is as it was.
+
 ## The test
 
+`TestASurvivorThatHasFoldedMoreRefusesATicketWithAHigherNumber`, in `internal/daemon/node`.
 `lab/bugs/testdata/refound-beyond-tells-a-later-survivor-that-it-has-forked` stages it on real nodes.

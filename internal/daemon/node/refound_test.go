@@ -218,3 +218,24 @@ func TestAFounderCanFollowAnotherFromTheSameEpoch(t *testing.T) {
 	converge(a.follow(b.refoundBeyond(first.First)), b)
 	b.has("only-here", `{}`)
 }
+
+func TestASurvivorThatHasFoldedMoreRefusesATicketWithAHigherNumber(t *testing.T) {
+	s := newSwarm(t, 3)
+	a, late := s[0], s[1]
+	a.stop()
+	late.write(api.Put, "only-here", `{}`)
+	compact(late)
+	stopAll(s[1:])
+	ticket := a.refoundBeyond(a.refound().First)
+	if again := a.refound(); again != ticket {
+		t.Errorf("the ticket is %s, and then %s", ticket, again)
+	}
+	must(t, late.cfg.Follow.UnmarshalText([]byte(ticket.String())))
+	n, err := node.Start(late.cfg)
+	if err == nil {
+		must(t, n.Close())
+	}
+	if err == nil || !strings.Contains(err.Error(), "`tideline refound` here") {
+		t.Fatalf("following gave %v", err)
+	}
+}
