@@ -22,7 +22,7 @@ func TestBookingsThroughAnOutage(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts real processes")
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute+3*45*time.Second) // three times, the sink waits for deletes that could be undone
 	defer cancel()
 	must := func(err error) {
 		t.Helper()

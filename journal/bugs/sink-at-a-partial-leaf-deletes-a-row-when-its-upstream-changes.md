@@ -19,7 +19,16 @@ Expected: the row keeps its note. Got: it is deleted, and comes back without it.
 ## The cause
 
 a partial leaf drops the changes that its new upstream lacks "until they turn up" (docs/partial-leaves.md), and is current again from then on. Its feed
-reports their documents as deleted, on a page that is not stale and with no may_return, so the sink has no reason to wait.
+reports their documents as deleted, on a page that is not stale.
+
+## What was tried
+
+A partial leaf no longer calls a delete `for_good` if it holds nothing of the key (`TestALeafVouchesOnlyForADeleteThatItHasBeenSent`, in `internal/storage/extract`).
+The sink therefore waits 45 s, which saves the row only if the change turns up in that time. The reproduction's outage is longer, and it still fails.
+
+## What is left to try
+
+The leaf could keep on disk the clock of the changes that it has dropped, and mark its feed stale until they turn up, or their depot is removed or has lost them.
 
 ## The test
 

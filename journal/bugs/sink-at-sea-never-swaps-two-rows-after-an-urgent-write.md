@@ -23,9 +23,9 @@ new with 8d8522ac. Leaf.Changes (internal/daemon/urgent/feed.go) never says "mor
 
 ## The fix
 
-The sink also tries its waiting documents when the feed answers 503. Deletes go on waiting, as at a stale node.
+The sink also tries its waiting changes when the feed ends in 503 `unavailable`, as it would at a stale node. `--once` still fails then, since the table lacks the urgent write.
 
 ## The test
 
-It has no test in Go.
+`TestRowsSwapThoughTheFeedCannotEnd`, in `internal/cli/sink`.
 `lab/bugs/testdata/sink-at-sea-never-swaps-two-rows-after-an-urgent-write` stages it on real nodes.

@@ -28,7 +28,9 @@ to notice a silent link, and a deadline that falls in that time is told as a del
 The rule is turned round. The feed marks a delete `for_good` if no news can undo it, on any page, and only such a delete removes a row at once.
 Any other waits until the node calls itself current at least 45 s later: 28 s to notice a cut, and 15 s of allowed lag. The sink times that on its steady clock.
 
-It costs 45 s more of life for the row of each document that expires or is deleted by a claim, and `--once` waits for that. Not measured otherwise.
+So do the rows that a new pass did not meet: a sink that was pointed at a depot just after its link failed deleted those too.
+
+It costs 45 s more of life for the row of each document that expires or is deleted by a claim, and `--once` waits for that. The test of `examples/dock` waits three times, and took 164 s on a busy machine, so its limit of four minutes has grown by those 135 s.
 
 Two other ways were thought through. To save the owner's columns, and put them back, would give an old booking's note to a new one with the same key, and would not undo a cascade.
 To ask a majority for a fresh proof would shorten the wait to a round trip, but needs a new request, which older nodes lack.

@@ -142,8 +142,7 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 		return err
 	}
 	if next.complete && !s.at.complete {
-		older := func() (int64, error) { return s.count(ctx, tx, `pass < $1`, next.pass) }
-		if err := s.counted(ctx, tx, older, func() error { return s.sweep(ctx, tx, next.pass) }); err != nil {
+		if err := s.sweep(ctx, tx, next.pass); err != nil {
 			return err
 		}
 	}

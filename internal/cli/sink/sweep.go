@@ -22,22 +22,15 @@ func (s *Sink) noteUnmarked(ctx context.Context, tx *sql.Tx, changes []api.Chang
 	return s.waitWithNoDoc(ctx, tx, ` FROM `+s.table()+` WHERE pass < $1 AND key IN `+list, args...)
 }
 
-// sweep deletes the rows that a whole pass did not meet. If the node is stale or the database refuses, they wait as deletes.
+// sweep has the rows that a whole pass did not meet wait as deletes that are in doubt, since the node may have yet to hear of them.
 func (s *Sink) sweep(ctx context.Context, tx *sql.Tx, pass int64) (err error) {
 	// The old row of a document that waits may yet be updated, and keep the columns that others have added.
 	unmet := ` FROM ` + s.table() + ` WHERE pass < $1 AND NOT EXISTS
 		(SELECT 1 FROM tideline_waiting AS w WHERE w.name IN ($2, $3) AND w.key = ` + s.table() + `.key AND w.pass = $1)`
 	args := []any{pass, s.cfg.Table, s.unmarkedName()}
-	var refusal error
-	if !s.stale {
-		refusal, err = s.attempt(ctx, tx, func() error {
-			if err := s.deleteFrom(ctx, tx, unmet, args...); err != nil {
-				return err
-			}
-			return s.setConstraints(ctx, tx, "IMMEDIATE")
-		})
-	}
-	if err == nil && (s.stale || refusal != nil) {
+	_, err = tx.ExecContext(ctx, `INSERT INTO tideline_waiting SELECT CAST($4 AS TEXT), key, '', CAST($5 AS BIGINT)`+unmet+` ON CONFLICT DO NOTHING`,
+		append(args, s.doubtedName(), int64(s.doubts.now()))...)
+	if err == nil {
 		err = s.waitWithNoDoc(ctx, tx, unmet, args...)
 	}
 	if err == nil {

@@ -75,6 +75,9 @@ func (v *View) MayReturn(key string) bool {
 	if api.ZoneOf(key) != "" {
 		return false
 	}
-	may, err := withState(v, key, func(_ *record, state *crdt.State) (bool, error) { return state.MayReturn(), nil })
+	may, err := withState(v, key, func(r *record, state *crdt.State) (bool, error) {
+		mayBeDropped := v.Told != nil && len(r.folded)+len(r.changes) == 0 // a partial leaf drops the changes that a new upstream lacks
+		return mayBeDropped || state.MayReturn(), nil
+	})
 	return may || err != nil
 }
