@@ -64,7 +64,7 @@ func Verify(ctx context.Context, dataDir string, progress func(store.Finding)) (
 	progress(store.Finding{Part: "extract", Err: errors.Join(extract.Inspect(ctx, disk), proxy.Inspect(disk))})
 	progress(store.Finding{Part: "revoked", Err: revoked.Inspect(disk)})
 	progress(store.Finding{Part: derivedDir, Err: derived.Inspect(ctx, filepath.Join(dataDir, derivedDir))})
-	progress(store.Finding{Part: walltime.File, Err: walltime.Inspect(disk)})
+	progress(store.Finding{Part: walltime.File, Err: errors.Join(walltime.Inspect(disk), vfs.Inspect(disk, keysFromFile, keysFromVersion))})
 	return id, errors.Join(verifyLane(ctx, dataDir, progress), ctx.Err())
 }
 
