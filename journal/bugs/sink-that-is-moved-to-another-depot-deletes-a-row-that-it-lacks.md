@@ -1,6 +1,6 @@
 # A sink that is pointed at another depot still deletes the row, and so the user's own columns, of a booking which that depot has yet to get
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -22,6 +22,11 @@ Expected: the row waits 45 s, and keeps its note. Got: it is deleted at once, an
 7f097814 is incomplete. Sink.sweep (internal/cli/sink), which ends the rereading after a 410, still goes by the stale mark
 alone, and begins no doubts. With --control the depot has noticed the cut.
 
+## The fix
+
+The sweep deletes nothing itself. Each row that it did not meet [waits in doubt](sink-deletes-a-renewed-holds-row-in-a-short-outage.md), for 45 s.
+
 ## The test
 
+`TestARowOutlastsADeleteThatMayBeUndone`, in `internal/cli/sink`.
 `lab/bugs/testdata/sink-that-is-moved-to-another-depot-deletes-a-row-that-it-lacks` stages it on real nodes.

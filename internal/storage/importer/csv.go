@@ -19,7 +19,8 @@ type table struct {
 	Form
 	separator rune
 	columns   []column
-	rows      int // that were records
+	isHeading map[string]bool // in lower case
+	rows      int             // that were records
 	// endsInTotals says that the last of those looks like a row of totals.
 	endsInTotals bool
 }

@@ -85,6 +85,7 @@ func TestNoFileIsMisreadInSilence(t *testing.T) {
 		"id,owner\nAda,Maersk\nId,Flag\nCid,Malta":                "line 3: it looks like a second header",
 		"id,owner\nAda,Maersk\nflag,id\nMalta,Cid":                "line 3: it looks like a second header",
 		"id,name\nen,English\nid,script\nno,Latin":                "line 3: it looks like a second header",
+		"id,from,to\nAda,Oslo,Riga\nship,to,from\nCid,Kiel,Hull":  "line 3: it looks like a second header",
 		"id,paper\nAda,visa\nBea,id":                              `Bea{"id":"Bea","paper":"id"}`,
 		"id,remark\nen,default\nid,":                              `id{"id":"id"}`,
 

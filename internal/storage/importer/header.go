@@ -59,7 +59,9 @@ func headings(cells []string) []string {
 }
 
 func (t *table) setColumns(names []string) error {
+	t.isHeading = map[string]bool{}
 	for i, name := range names {
+		t.isHeading[strings.ToLower(name)] = name != ""
 		switch {
 		case name != "" && slices.Contains(names[:i], name):
 			return fmt.Errorf("two columns are named %q", name)
@@ -81,20 +83,24 @@ func (t *table) setColumns(names []string) error {
 // takeHeader reports whether a row is the header again, at the top of another page or of a joined file. The rows below follow its order.
 func (t *table) takeHeader(cells []string) (bool, error) {
 	names := headings(cells)
-	headsKeys := true
+	hasKeys, headsKeys := true, true
 	for i, c := range t.columns {
 		if !c.isKey {
 			continue
 		}
 		at := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, c.name) })
 		if at < 0 {
-			return false, nil
+			hasKeys, headsKeys = false, false
+			break
 		}
 		if at == i {
 			headsKeys = headsKeys && !t.isOneMoreCode(names, i)
 		} else { // another column may well hold that word, so the key's own cell must look like a heading too
 			headsKeys = headsKeys && (i >= len(names) || initial(names[i]) == initial(c.name) && initial(c.name) != initial(c.other) && t.rows > 0)
 		}
+	}
+	if !hasKeys && !slices.ContainsFunc(names, func(name string) bool { return t.isHeading[strings.ToLower(name)] }) {
+		return false, nil // as for nearly every row
 	}
 	reordered, exact, alike, filled := make([]column, len(names)), map[string]bool{}, 0, 0
 	for i, name := range names {
@@ -112,7 +118,7 @@ func (t *table) takeHeader(cells []string) (bool, error) {
 		}
 	}
 	switch {
-	case len(exact) == filled && filled >= min(2, len(t.columns)):
+	case hasKeys && len(exact) == filled && filled >= min(2, len(t.columns)):
 		t.columns = reordered
 		return true, nil
 	case !t.AllRows && (headsKeys || alike > max(1, filled/2)):
