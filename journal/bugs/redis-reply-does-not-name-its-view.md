@@ -29,6 +29,9 @@ Version 3 has attributes, which could carry the view for the clients that ask fo
 
 So attributes cannot be sent unasked. To send them only on stale replies would break those clients just when their depot is cut off. A command that asks for them would tell a client nothing that `TIDELINE.VIEW` does not.
 
+Two more ways were thought through, and not built. A push message of version 3 is no part of a reply, and reaches only a program that asks for it, so it too adds nothing to `TIDELINE.VIEW`.
+An error on each stale read, as a Redis replica can give, would reach every client, but breaks the promise that a depot which is cut off goes on answering.
+
 ## What it cost
 
 Nothing.

@@ -1,0 +1,25 @@
+# A running sink writes on into a SQLite file that has been deleted, and says nothing
+
+**Status:** open
+
+**Rank:** 3, broken promise
+
+**Exposed:** It takes deleting or replacing the file while the sink runs. Restart the sink after that.
+
+**Found by:** a model reading the sink's code, and then trying it on a real node. The rank is model-labelled.
+
+## How it showed
+
+The file was deleted, to start afresh. The sink kept running, and made no new one.
+
+## The cause
+
+`connect` (`internal/cli/sink/connect.go`) keeps its connection, and so the old file, open for good.
+
+## What is left to try
+
+No fix has been tried. The sink could compare the file with the one that it opened, before each round, and open it again.
+
+## The test
+
+`lab/bugs/testdata/sink-writes-on-into-a-deleted-sqlite-file` stages it on a real node.
