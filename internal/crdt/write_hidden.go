@@ -243,9 +243,20 @@ func (s *State) mayReturn(lo, hi int) bool {
 		case !s.inForce(i):
 		case e.Kind == Shard && forGood.leaves(e).count > forNow.leaves(e).count:
 			return true
-		case (e.Kind.class() == Value || e.Kind == Reset && !s.status[i].mayFall) && s.status[i].wear != removed && !slices.Contains(raced, e.Writer) && !s.isRemovedForGood(e):
+		case (e.Kind.class() == Value || e.Kind == Reset && s.isAnOldSet(lo, i)) && s.status[i].wear != removed && !slices.Contains(raced, e.Writer) && !s.isRemovedForGood(e):
 			return true
 		}
 	}
 	return false
+}
+
+// isAnOldSet reports whether Reset i, in the field that starts at lo, is one for [editor.replaceDeleted] to name.
+// That did not write it, and need not pass over it: see [editor.namesTooMuch].
+func (s *State) isAnOldSet(lo, i int) bool {
+	reset := &s.entries[i]
+	if hidden := s.firstHidden(lo, reset); s.status[i].mayFall || hidden != 0 && hidden < reset.Seq {
+		return false
+	}
+	taken := entriesLike(s.entries, &Entry{Incarnation: reset.Incarnation, Path: reset.Path, Kind: Taken})
+	return !slices.ContainsFunc(taken, func(e Entry) bool { return e.Dot() == reset.Dot() && len(e.CausalContext) > 0 })
 }

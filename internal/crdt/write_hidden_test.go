@@ -1,8 +1,12 @@
 package crdt
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
 func TestAPlainDeleteHoldsThoughAnEarlierOneLoses(t *testing.T) {
@@ -132,4 +136,20 @@ func TestAPutGetsNoIncrementsFromBeforeAnotherDepotsPut(t *testing.T) {
 	o.sync(o.away, o.office)
 	o.must(o.office, Put, `{"n":100}`)
 	o.ends(`lost-claim 3 {}; lost-claim 3 {}; {"n":100}`)
+}
+
+func TestAPutDoesNotReplaceAHiddenCounterTwice(t *testing.T) {
+	o := newOutage(t, "", false, 0)
+	var wrote []int
+	for n := range 6 {
+		o.must(o.away, Increment, `{"n":1}`)
+		o.batch(o.away, o.edit(fmt.Sprint("done/", n), Put, `{}`, true, 0), o.edit("k", Delete, ``, false, 0))
+		for _, body := range []string{`{"n":0}`, `{"n":7}`} {
+			o.must(o.away, Put, body)
+			wrote = append(wrote, len(o.changes[clock.Dot{Writer: o.away.writer, Seq: o.away.clock[o.away.writer]}]["k"]))
+		}
+	}
+	if !slices.Equal(wrote, slices.Repeat([]int{wrote[0], 1}, 6)) {
+		t.Errorf("the puts wrote %v entries", wrote)
+	}
 }

@@ -27,6 +27,7 @@ Only the write that created the key again said what it would have done to the de
 From format 10 on, every plain edit of the new document replaces what it would have replaced in the old, unless it would itself lose with its document. A put reaches every hidden document, and a patch each writer's last. Neither repeats what is gone for good. The increments are also Taken, for all later sets.
 
 A Taken in place of the Reset failed. A removal's Reset then stayed the latest set in one of two merged creations, and a fold changed the count (seed 1361 of `TestNoIncrementCountsTwice`). So both are written, but for a set that a put leaves as it is.
+At first each put then took the Reset of the one before for something left to replace, and wrote to every hidden counter again (`TestAPutDoesNotReplaceAHiddenCounterTwice`).
 
 A plain edit of a key with deleted documents now goes through those that the cache keeps. Other keys pay one comparison. We have not timed it.
 
