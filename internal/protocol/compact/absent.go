@@ -32,6 +32,19 @@ type reseating struct {
 	givesBack bool      // all that is due is to end suspensions
 }
 
+// suspended is how many seats are, and when that last rose.
+type suspended struct {
+	seats int
+	at    time.Time
+}
+
+func (s *suspended) note(seats int, now time.Time) {
+	if seats > s.seats {
+		s.at = now
+	}
+	s.seats = seats
+}
+
 // suspensions is how many of the seats must be suspended for the voters that are present to have so many to spare.
 func suspensions(seats, present, spare int) int { return max(0, seats-(2*(present-spare)-1)) }
 
@@ -51,15 +64,22 @@ func (c *Compact) markSeats(voters []epoch.Voter) (marked []epoch.Voter, short b
 	if len(marked) < leastToSuspend {
 		return marked, false
 	}
-	if !c.knowsWhoIsAway() {
+	if !c.knowsWhoIsAway() || !c.wordHasSpreadSince(c.suspended.at) { // whoever suspended them may know more
 		for i, v := range marked {
 			if c.isSuspended(v.Name) && !c.answered(v.Name) && v.Writer != paxos.Vacant {
 				marked[i].Writer = paxos.Suspended
 			}
 		}
+	}
+	if !c.knowsWhoIsAway() {
 		return marked, false
 	}
 	silent := c.store.Away()
+	for _, v := range marked { // those that were kept count toward the number
+		if v.Writer == paxos.Suspended && !c.wordHasSpreadSince(c.suspended.at) && !slices.Contains(silent, v.Name) {
+			silent = append(silent, v.Name)
+		}
+	}
 	for _, suspended := range []bool{true, false} {
 		for _, name := range silent {
 			if i := epoch.Seat(marked, name); i >= 0 && c.isSuspended(name) == suspended && !c.store.Removed(name) && !c.answered(name) {
@@ -78,7 +98,11 @@ func (c *Compact) markSeats(voters []epoch.Voter) (marked []epoch.Voter, short b
 // knowsWhoIsAway is false until word of every depot has had time to reach this node.
 func (c *Compact) knowsWhoIsAway() bool {
 	since := c.recovery.inTouchSince
-	return !since.IsZero() && c.host.Now().Sub(since) >= c.promiseTimeout()+time.Duration(len(c.voters))*wordTakesPerVoter
+	return !since.IsZero() && c.wordHasSpreadSince(since)
+}
+
+func (c *Compact) wordHasSpreadSince(moment time.Time) bool {
+	return c.host.Now().Sub(moment) >= c.promiseTimeout()+time.Duration(len(c.voters))*wordTakesPerVoter
 }
 
 // answered reports whether a voter is known to be in touch, by the ballot that this node has a draft to make for.

@@ -56,6 +56,20 @@ func TestEveryVoterRestartsATenthAtATimeWhileNearlyHalfAreAway(t *testing.T) {
 	}
 }
 
+func TestAProposerThatHasYetToMissTheAbsentEndsNoSuspension(t *testing.T) {
+	s := newSwarm(t, 1, 14, simnet.LAN, 0)
+	present := withSomeAway(s, 4)
+	late := present[2]
+	late.unnoticed = 2
+	present[0].powerOff()
+	present[1].powerOff()
+	s.AwaitThat("a seat is suspended", time.Minute, func() bool { return late.compact.Status().Suspended > 0 })
+	s.AwaitThat("the epoch comes", time.Minute, late.request().given)
+	if status := late.compact.Status(); late.compact.parent.Number != 2 || status.Suspended == 0 {
+		t.Errorf("epoch %v leaves %+v", late.compact.parent, status)
+	}
+}
+
 func TestNoSeatIsSuspendedWithoutNeedOrUnawares(t *testing.T) {
 	for name, c := range map[string]struct {
 		size, away int

@@ -121,6 +121,7 @@ type Compact struct {
 	trust      Trust
 	readySince time.Time // zero while not ready: see [Compact.SetReady]
 	recovery   recovery
+	suspended  suspended
 	links      []*link       // in order of arrival
 	roundTrip  time.Duration // the median over the links
 	// lastRound is the last that this writer opened. Invariant: it never opens one
@@ -274,6 +275,7 @@ func (c *Compact) enterTerm(of succession, term paxos.Term) {
 	c.leaveTerm()
 	cfg := paxos.Config{Parent: of.parent, Voters: of.voters, Term: term, Name: c.cfg.Name, Writer: c.cfg.Writer}
 	c.instance = &instance{succession: of, term: term, termBegan: c.host.Now(), node: paxos.New(cfg, c.disk.record), unsent: true}
+	c.suspended.note(c.node.Rule().Suspended(), c.termBegan)
 	c.resumeVote()
 }
 

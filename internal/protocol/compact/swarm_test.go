@@ -44,9 +44,10 @@ type swarm struct {
 // rejoin with the least that will do.
 type depot struct {
 	*simnet.Node
-	swarm *swarm
-	index int
-	peers []*depot // that it dials
+	unnoticed int // of the depots that are away
+	swarm     *swarm
+	index     int
+	peers     []*depot // that it dials
 
 	foldTime   time.Duration
 	faulty     bool // its folds give the wrong hash
@@ -272,7 +273,7 @@ func (d *depot) Away() (names []string) {
 			names = append(names, o.Name)
 		}
 	}
-	return names
+	return names[d.unnoticed:]
 }
 
 func (d *depot) NextVoters() (voters []epoch.Voter) {
