@@ -19,6 +19,11 @@ Expected: a second or so, as with --control, whose writes have no idempotency ke
 home/move.go, handOver, closes the zone in the same write that has the last ten minutes' receipts, so all of those cross while it is shut.
 Every forwarded write has one, and so does each of the Go client's.
 
+## What could be done
+
+Write the receipts while the zone is still open, wait until the successor shows them, and close it with only those that came since. `Homes.succeed` already takes any number of such documents.
+The command would then last as long as that transfer, so it needs a way to say that a move is being prepared, and one that is given up must delete its documents. It has not been tried.
+
 ## The test
 
 `lab/bugs/testdata/move-of-a-busy-zone-over-a-thin-link-shuts-it-for-minutes` stages it on real nodes.
