@@ -307,6 +307,7 @@ Some numbers were never used.
 | 400 | [The repair tools do not guess](400-the-repair-tools-do-not-guess.md) |
 | 401 | [Old copies of a list stand by](401-old-copies-stand-by.md) |
 | 410 | [What the fixes cost, against f4a07a2b](410-what-the-fixes-cost.md) |
+| 411 | [Two records of clients, at 66b71402](411-two-records-of-clients.md) |
 | 450 | [A grace for time that may never have passed](450-a-grace-for-time-in-doubt.md) |
 
 ## Bugs that are fixed
