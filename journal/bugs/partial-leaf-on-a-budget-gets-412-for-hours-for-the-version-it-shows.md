@@ -1,6 +1,6 @@
 # At a linked partial leaf that has used under 3% of its budget, a read-and-If-Match loop gets 412 for hours, though nobody else writes the key any more
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -22,6 +22,11 @@ With --control there is no large update.
 68d6fd54, a regression that only its bug's file admits, and no document. After a refusal proxy.Forwarder.send calls HurryWithinBudget,
 which does nothing whenever the budget has any wait, and the refusal carries neither the document nor its version.
 
+## The fix
+
+A 412 for a write that names a version fetches an update, as a grant does, unless the budget is spent. Other refusals keep to the budget's pace.
+
 ## The test
 
+`TestRefusedClaimsKeepToTheBudget` in `lab/leafsim`.
 `lab/bugs/testdata/partial-leaf-on-a-budget-gets-412-for-hours-for-the-version-it-shows` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A partial leaf that has changed its upstream takes no more updates, and refuses writes to some keys, after a conditional batch that edits a document it had put
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -22,6 +22,11 @@ With --control the batch edits another document. --more shows that neither an ep
 68d6fd54 with 044ae550, a regression. checkAwaited now stops the store's own writes too. The update that brings the claim must first restate
 the put's field (Holder.commit, Store.Without), which gets ErrAwaited until that same update is applied.
 
+## The fix
+
+Only a client's edit waits for a claim to show. What the node writes by itself does not.
+
 ## The test
 
+`TestOnlyClientsEditsWaitForAnAwaitedWrite` in `internal/storage/store`.
 `lab/bugs/testdata/partial-leaf-takes-no-more-updates-after-a-claim-at-its-new-upstream` stages it on real nodes.

@@ -24,7 +24,7 @@ proxy.Forwarder.send calls Hurry after a refusal, not HurryWithinBudget.
 
 ## The fix
 
-A refusal, a depot's or a home's, fetches an update only if the budget would allow one then. So on a tight budget a client may go on reading the version that was refused.
+A refusal, a depot's or a home's, fetches an update only if the budget would allow one then. [One for a version](partial-leaf-on-a-budget-gets-412-for-hours-for-the-version-it-shows.md) still does at once.
 
 ## The test
 

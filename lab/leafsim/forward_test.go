@@ -176,4 +176,10 @@ func TestRefusedClaimsKeepToTheBudget(t *testing.T) {
 	if ship.hasAlarm(api.AlarmBudgetSpent) {
 		s.fatalf("they have spent the month")
 	}
+
+	s.hubs[0].write(api.Put, "in/lock", `{"by":"Bea"}`)
+	for _, want := range []api.Code{api.CodePreconditionFailed, ""} { // but a client that goes by a version must be able to read the next
+		ship.expectForwarded(proxy.Request{Verb: proxy.Write, Edits: []api.Edit{{Op: api.Delete, Key: "in/lock", IfMatch: api.Matching(ship.get("in/lock").Version)}}}, want)
+		s.Run(2 * time.Second)
+	}
 }

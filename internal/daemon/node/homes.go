@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/lists"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
+	"github.com/tidewater-freight/tideline/internal/replica/proxy"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -50,6 +51,8 @@ func (n *Node) Forward(ctx context.Context, to *home.Elsewhere, edits []api.Edit
 	if a.Problem == nil {
 		r = api.Receipt{Change: a.Change, Version: a.Version, Final: true}
 		shown = n.awaitGrant(ctx, &a, edits, began, wait) && n.keepShowing(ctx, a.Change, to.Home) == nil
+	} else if n.IsPartial() && proxy.IsOutdated(edits, a.Problem) {
+		_ = n.onLoop(ctx, n.replica.Hurry) // the answer stands, even if the node is stopping
 	}
 	r.View, _ = n.Look(nil) // the answer stands, even if this node has no view just now
 	return r, shown, a.Err()

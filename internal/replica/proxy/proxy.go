@@ -238,6 +238,9 @@ func (f *Forwarder) send(c *call, depot string) {
 		case a.Problem == nil:
 			f.cfg.Hurry()
 			f.secure(c, depot, a)
+		case IsOutdated(c.Edits, a.Problem):
+			f.cfg.Hurry()
+			c.fail(a.Problem)
 		case a.Problem.Status < 500:
 			f.cfg.HurryWithinBudget() // so that the client can read why
 			c.fail(a.Problem)
@@ -247,6 +250,11 @@ func (f *Forwarder) send(c *call, depot string) {
 			c.fail(Unknown(fmt.Sprintf("%s says: %s", depot, a.Problem.Detail)))
 		}
 	})
+}
+
+// IsOutdated reports whether a write may have been refused for a version that its client had read. That client gets no further without an update.
+func IsOutdated(edits []api.Edit, refusal error) bool {
+	return api.CodeOf(refusal) == api.CodePreconditionFailed && slices.ContainsFunc(edits, func(e api.Edit) bool { return e.IfMatch != "" && e.IfMatch != "*" })
 }
 
 func (f *Forwarder) secure(c *call, depot string, a answer) {

@@ -35,7 +35,7 @@ func (st *stage) checkAwaited(w *write) error {
 	}
 	for _, a := range *list {
 		for i := range w.steps {
-			if step := &w.steps[i]; step.make != nil && a.Keys[step.key] && !st.Covers(a.Change) {
+			if step := &w.steps[i]; step.edit != nil && a.Keys[step.key] && !st.Covers(a.Change) {
 				st.store.awaited.hasRefused.Store(true)
 				return ErrAwaited
 			}
