@@ -75,12 +75,12 @@ func (c *Client) isSilent(ctx context.Context) bool {
 		cancel(errSilent)
 	})
 	defer queued.Stop()
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GetConn:           func(string) { timer.Stop() },
 		TLSHandshakeStart: func() { timer.Reset(patience) },
 		GotConn:           func(httptrace.GotConnInfo) { timer.Reset(patience) },
 	})
-	if probe, err := http.NewRequestWithContext(ctx, http.MethodGet, c.base+"/healthz", nil); err == nil {
+	if probe, err := http.NewRequestWithContext(traced, http.MethodGet, c.base+"/healthz", nil); err == nil {
 		if resp, err := c.probes.Do(probe); err == nil {
 			c.answers.Add(1)
 			resp.Body.Close()
