@@ -42,11 +42,25 @@ func (d *depot) notePostponement(w *write) {
 
 // noteGrace does the same for a deadline that a depot puts off only as it reads. Its answers must still equal the reference's.
 func (d *depot) noteGrace(o outlook) {
+	if len(o.grace) > 0 && d.s.wrongClockIn == 0 {
+		d.checkGrace(o)
+	}
 	for i := 0; i < len(d.s.model.keys) && len(o.grace) > 0; i++ {
 		key := d.s.model.keys[i]
 		if s := o.stored(key); s.ExpiresWith(o.grace) > max(s.Expires(), o.now) {
 			d.s.clients.postponed[key] = true
 		}
+	}
+}
+
+// checkGrace requires that right clocks give one only for the time before a start, and only until the depot has heard a neighbour.
+func (d *depot) checkGrace(o outlook) {
+	sum := int64(0)
+	for _, leap := range o.grace {
+		sum += leap.By
+	}
+	if sum > d.s.now().Milliseconds() || d.replica.Clock().Read().Source != walltime.Nobody {
+		d.s.failf("%s has the grace %v, though no clock has been wrong", d.Name, o.grace)
 	}
 }
 
