@@ -24,7 +24,7 @@ The leaf could [pledge](../391-a-partial-leafs-pledges.md) what its plain writes
 
 Before the new upstream has the leaf drop anything, it looks whether one of the leaf's writes waits. If so it makes an epoch, as a depot does after damage. The update that takes the creation then also lists the edit.
 
-It costs one epoch, and the leaf stays stale while that is made, for two minutes at most. An edit that the leaf makes after that epoch's cut is still refused until the next.
+It costs one epoch, and the leaf stays stale while that is made, for two minutes at most. An edit that the leaf makes after that epoch's cut is refused until the next, which the upstream now asks for too.
 
 ## The test
 

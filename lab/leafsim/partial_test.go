@@ -242,6 +242,23 @@ func TestAPartialLeafDropsWhatItsUpstreamAloneHad(t *testing.T) {
 	}
 }
 
+func TestAPartialLeafListsTheEditsThatItMakesUntilItIsOverruled(t *testing.T) {
+	s, ship := withPartialShip(t, 0, in, in)
+	a := s.hubs[0]
+	s.Partition(simnet.Machines(a), simnet.Machines(s.hubs[1:]...))
+	a.write(api.Put, "in/lost", `{}`)
+	s.awaitKey(ship, "in/lost", 2*time.Second)
+	a.wipe()
+	s.hubs[1].write(api.Put, "in/later", `{}`)
+	for i := 0; i < 3000 && !ship.has("in/later"); i++ {
+		ship.write(api.Patch, "in/lost", `{"mine":1}`)
+		s.Run(20 * time.Millisecond)
+	}
+	if s.Run(time.Minute); len(ship.get("in/lost").Quarantined) != 1 {
+		s.fatalf("the leaf's edits are not listed")
+	}
+}
+
 func TestLeavesFollowARefoundedSwarm(t *testing.T) {
 	s, ship := withPartialShip(t, 0, in, in)
 	whole, survivor := s.addLeaf("whole", simnet.LEO, 0), s.hubs[0]

@@ -23,6 +23,8 @@ const (
 	patience = 20 * time.Second
 	// epochPatience bounds the further wait for an epoch that lists the leaf's edits of those.
 	epochPatience = 2 * time.Minute
+	// firstLook and lastLook bound the pauses of [Feed.lookAgain].
+	firstLook, lastLook = 5 * time.Second, 10 * time.Minute
 	// retryAfter spaces the tries at an update that cannot be made.
 	retryAfter = 250 * time.Millisecond
 	// aheadBytes is about how much of an update is made before the link has room for it.
@@ -78,6 +80,9 @@ type Feed struct {
 	lackingSince time.Time
 	// listed is nil until the patience has run out. It then says whether [Feed.listEdits] has ended.
 	listed *bool
+	// See [Feed.lookAgain]. The pause is zero if no look is due.
+	lookAgainIn time.Duration
+	lookAgainAt time.Time
 }
 
 // Feed returns one for a leaf with a share.
@@ -119,6 +124,7 @@ func (f *Feed) catchUp() bool {
 
 // Lag implements [leaf.Feed].
 func (f *Feed) Lag() leaf.Lag {
+	f.lookAgain()
 	switch serves, _ := f.all.cfg.State(); {
 	case !serves || f.busy || f.closed:
 		return leaf.NotNow
@@ -210,9 +216,12 @@ func (f *Feed) take(b batch, at time.Time) {
 	} else if f.lackingSince.IsZero() {
 		f.lackingSince = now
 	} else if waited := now.Sub(f.lackingSince); waited >= patience && f.listed == nil {
-		f.listEdits()
+		listed := new(bool)
+		f.listed = listed
+		f.listEdits(func() { *listed = true })
 	} else if current && f.listed != nil && (*f.listed || waited >= patience+epochPatience) {
 		f.source.Overrule()
+		f.lookAgainIn, f.lookAgainAt = firstLook, now.Add(firstLook)
 	}
 	if errors.Is(b.err, extract.ErrLacking) || errors.Is(b.err, extract.ErrOlderEpoch) {
 		f.retryAt = now.Add(retryAfter)
@@ -232,9 +241,8 @@ func (f *Feed) take(b batch, at time.Time) {
 
 // listEdits asks for an epoch if any of the leaf's writes waits here. Once the leaf had dropped what that builds on,
 // it could neither show the write nor list it, and would refuse its document until the next epoch.
-func (f *Feed) listEdits() {
-	cfg, own, listed, waits := f.all.cfg, f.source.LeafsOwn(), new(bool), false
-	f.listed = listed
+func (f *Feed) listEdits(done func()) {
+	cfg, own, waits := f.all.cfg, f.source.LeafsOwn(), false
 	f.all.host.Go(func(ctx context.Context) {
 		v, err := cfg.Store.View()
 		if err == nil {
@@ -246,8 +254,21 @@ func (f *Feed) listEdits() {
 			cfg.Log.Warn("could not look for a partial leaf's writes that wait", "error", err)
 		}
 	}, func() {
-		if *listed = !waits; waits {
-			cfg.Compact(func() { *listed = true })
+		if waits {
+			cfg.Compact(done)
+		} else {
+			done()
 		}
 	})
+}
+
+// lookAgain repeats that after the leaf has been overruled, ever less often. It goes on making such edits until the update has reached it.
+func (f *Feed) lookAgain() {
+	now := f.all.host.Now()
+	if f.lookAgainIn == 0 || f.lookAgainIn > lastLook || now.Before(f.lookAgainAt) || f.busy || f.closed {
+		return
+	}
+	f.lookAgainIn *= 4
+	f.lookAgainAt = now.Add(f.lookAgainIn)
+	f.listEdits(func() {})
 }
