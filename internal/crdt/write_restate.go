@@ -42,3 +42,6 @@ func (ed *editor) restateField(lo, hi int, isGoing func(clock.Dot) bool) {
 		ed.emit(removal)
 	}
 }
+
+// LeavesFieldsOut reports whether the edit is a put, and so may need [Change.Restate].
+func (e *Edit) LeavesFieldsOut() bool { return e.op == Put }

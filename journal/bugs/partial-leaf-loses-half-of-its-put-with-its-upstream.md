@@ -24,10 +24,10 @@ Unlike partial-leaf-refuses-its-edit-of-a-dead-upstreams-document, the document 
 
 ## The fix
 
-Before a leaf drops other nodes' changes, it writes again, as its own, those of their values and removals that its writes rest on (`Store.Without`). They keep their timestamps, so they beat nothing that the originals would not. Meanwhile a write that would rest on them gets `repairing`.
+Before a leaf drops other nodes' changes, it writes again, as its own, those of their values and removals that its writes rest on (`Store.Without`). They keep their timestamps, so they beat nothing that the originals would not. Meanwhile a put that would rest on them gets `repairing`.
 To have a leaf's puts write every field was rejected: they would then undo concurrent edits of fields that they had not changed.
 
-It costs one read of the overlay at each such drop, and one atomic load for each edit, which was not timed. The leaf knows only each writer's last change that it relied on, and after a restart takes it to be the last of all. So it may restate a value in a document that it had only patched.
+It costs one read of the overlay at each such drop, and one atomic load for each put, which was not timed. The leaf knows only each writer's last change that it relied on, and after a restart takes it to be the last of all. So it may restate a value in a document that it had only patched.
 [Counters, deadlines and deletes are not restated](partial-leaf-loses-a-counter-that-its-put-left-alone.md).
 
 ## The test

@@ -1,6 +1,6 @@
 # A partial leaf that goes on editing a document whose creation only its dead upstream had answers 503 for it, and for scans, until the next epoch
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -22,6 +22,11 @@ Got: the epoch is made, and the document and every scan across it answer `repair
 c0eaf26b is incomplete, as its bug's file, which is marked fixed, foresees. Feed.take (protocol/partial/feed.go) overrules after one epoch, and
 nothing asks for another for the edits after its cut.
 
+## The fix
+
+The upstream looks again 5 s after it has overruled the leaf, and then three more times within some seven minutes. If an edit waits, it makes another epoch. The document still answers `repairing` until that has come.
+
 ## The test
 
+`TestAPartialLeafListsTheEditsThatItMakesUntilItIsOverruled` in `lab/leafsim`.
 `lab/bugs/testdata/partial-leaf-still-refuses-a-dead-upstreams-document-that-it-keeps-editing` stages it on real nodes.

@@ -239,7 +239,7 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 			asked = &step.edit.Edit
 		}
 		after.RestsOn(asked, a.by, a.restsOn.add)
-		if step.edit != nil && st.store.going.Load() != nil && slices.ContainsFunc(a.restsOn.Dots(), st.store.isGoing) {
+		if step.edit != nil && step.edit.LeavesFieldsOut() && st.store.going.Load() != nil && slices.ContainsFunc(a.restsOn.Dots(), st.store.isGoing) {
 			return nil, ErrRepairing
 		}
 	}

@@ -14,7 +14,7 @@ import (
 const restatementsAtOnce = 64
 
 // Without has drop take away other nodes' changes: those that follow some dots. It first writes again what this disk's puts
-// had left to them: see [crdt.Change.Restate]. Meanwhile, a write that would rest on them gets [ErrRepairing].
+// had left to them: see [crdt.Change.Restate]. Meanwhile, a put that would rest on them gets [ErrRepairing].
 func (s *Store) Without(ctx context.Context, after []clock.Dot, drop func() error) error {
 	if _, behind := s.Behind(); len(after) == 0 || behind != nil { // it could make no write until the drop was over
 		return drop()
