@@ -397,3 +397,14 @@ func TestAnOldReleasesRemovalIsListedThoughItCountedAfresh(t *testing.T) {
 		t.Errorf("the quarantine has %q", listed)
 	}
 }
+
+func TestOnlyTheForeignIncrementOfACounterFromBeforeItsZoneIsListed(t *testing.T) {
+	s := found(t, 1, 3, simnet.LAN, time.Millisecond)
+	a, b := s.depots[0], s.depots[1]
+	s.must(b.writeAsOldRelease(add(stock, `{"n":10}`)))
+	s.converge(s.depots...)
+	s.must(a.open("a", false))
+	s.must(b.writeAsOldRelease(add(stock, `{"n":3}`)))
+	s.converge(s.depots...)
+	a.expectListed(`b {"n":3}`)
+}

@@ -25,6 +25,11 @@ func isCopy(doc []byte, hasExtras bool, of zone.Grant) bool {
 
 // restoring makes a key the copy of its grant again, and quarantines what was in the way. That includes, whatever their values, some writers' changes from a late one onward.
 func (h *Homes) restoring(z *zone.Record, key string, late ...clock.Dot) store.Script {
+	return h.remaking(z, key, len(late) > 0, late...)
+}
+
+// remaking is [Homes.restoring], which it can do even to a copy that reads as its grant does.
+func (h *Homes) remaking(z *zone.Record, key string, always bool, late ...clock.Dot) store.Script {
 	var g zone.Grant
 	counted := false
 	return h.script(z, []store.Act{
@@ -33,7 +38,7 @@ func (h *Homes) restoring(z *zone.Record, key string, late ...clock.Dot) store.S
 			return nil, checkWhole(key, s)
 		}},
 		{Key: key, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
-			if isCopy(docIn(s), s.Expires() != 0 || s.HasConflicts() || len(late) > 0, g) {
+			if isCopy(docIn(s), s.Expires() != 0 || s.HasConflicts() || always, g) {
 				return nil, errNeedless
 			}
 			foreign := foreignIn(s, g)

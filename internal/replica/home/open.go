@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
@@ -152,6 +153,7 @@ func (h *Homes) beginTerm(ctx context.Context, last *zone.Record, term zone.Term
 	if z.Permit, err = h.permit.obtain(h.Store); err != nil {
 		return z, err
 	}
+	var counters []string
 	err = h.read(func(v *view.View) error {
 		if !last.Opened() {
 			if err := checkDecided(ctx, v, z.Name); err != nil {
@@ -162,6 +164,14 @@ func (h *Homes) beginTerm(ctx context.Context, last *zone.Record, term zone.Term
 			page, err := v.Scan(ctx, q)
 			if err == nil {
 				err = h.grantAfresh(ctx, v, last, &z, page.Docs)
+			}
+			for i := 0; i < len(page.Docs) && err == nil && !last.Opened(); i++ {
+				err = v.Inspect(page.Docs[i].Key, func(s *crdt.State) error {
+					if slices.ContainsFunc(s.Entries(), func(e crdt.Entry) bool { return e.Kind == crdt.Shard }) {
+						counters = append(counters, page.Docs[i].Key)
+					}
+					return nil
+				})
 			}
 			if err != nil {
 				return err
@@ -179,7 +189,22 @@ func (h *Homes) beginTerm(ctx context.Context, last *zone.Record, term zone.Term
 	if err == nil {
 		err = h.succeed(ctx, last, z)
 	}
+	if err == nil {
+		h.adoptCounters(ctx, z, counters)
+	}
 	return z, err
+}
+
+// adoptCounters gives their copies plain totals, or the increments from before the zone would be listed with the next foreign one.
+func (h *Homes) adoptCounters(ctx context.Context, z zone.Record, keys []string) {
+	z.Step++ // as it has just been written
+	var scripts []store.Script
+	for _, key := range keys {
+		scripts = append(scripts, h.remaking(&z, key, true))
+	}
+	if err := h.performAll(ctx, scripts); err != nil {
+		h.Log.Warn("could not give the counters of a new zone plain totals", "zone", z.Name, "error", err)
+	}
 }
 
 func (h *Homes) grantAfresh(ctx context.Context, v *view.View, last, z *zone.Record, docs []api.Doc) error {
