@@ -61,6 +61,25 @@ func TestABacklogThatTwoDepotsShareOnThinUplinksHoldsUpNobodysEpoch(t *testing.T
 	}
 }
 
+func TestTwoSlowHubsOfThreeKeepNoDepotFromAnEpoch(t *testing.T) {
+	t.Parallel()
+	swarm := newlyFounded(t, "a", "b", "c", "d", "e", "f", "g")
+	for i, d := range swarm {
+		d.node.DialOnly = i >= 3
+		d.start()
+	}
+	awaitCurrent(swarm...)
+	swarm[0].compactNow()
+	asked := swarm[6]
+	asked.await("it has dialled every hub", func() bool { return asked.relay.Stats().Neighbours == 3 })
+	for _, hub := range swarm[1:3] {
+		hub.node.Path.DownlinkBytesPerSec = 256_000 / 8
+	}
+	asked.putPhotos(400, 20_000)
+	swarm[3].await("it has the photos", func() bool { return swarm[3].store.Clock().Includes(asked.store.Clock()) })
+	asked.compactNow()
+}
+
 func TestAnotherDepotsBacklogKeepsNoNewDiskShut(t *testing.T) {
 	t.Parallel()
 	for _, areNeighbours := range []bool{true, false} {
