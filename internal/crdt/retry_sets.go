@@ -28,6 +28,12 @@ func (ed *editor) resetAsAtFirst(lo, hi int, f *field) bool {
 	if in.Incarnation == n.lay { // the original may have gone, if this is a copy of a copy
 		v.include(n.seen, ed.outlook.Cuts())
 	}
+	seen := []parcel{{lay: n.lay, upto: n.seen}}
+	for _, c := range ed.copies.counters[in.Path] { // but in bulk the order must not matter: see [State.sparedBy]
+		if ed.inBulk == nil && lo <= c.at && c.at < hi && c.by.stands && overlap(c.increments, seen, ed.outlook.Cuts()) {
+			v.raise(readingOf(&ed.entries[c.at]))
+		}
+	}
 	ed.emit(Entry{Incarnation: in.Incarnation, Path: in.Path, Kind: Reset, Time: ed.by.Time, Value: v.encode()})
 	return true
 }

@@ -32,3 +32,20 @@ func TestARetriedSetKeepsTheIncrementsThatItHadNotSeen(t *testing.T) {
 			heal => {"by":2,"n":97}`,
 	})
 }
+
+func TestARetriedSetTakesTheCopyOfAnIncrementThatItHadSeen(t *testing.T) {
+	for _, between := range []string{"heal", "1 pools"} {
+		playStory(t, `
+			1 put {"n":20}
+			heal
+			1 claim-patch {"by":1}
+			2 claim-increment {"by":1,"n":-5}
+			2 claim-patch {"n":100}
+			heal
+			`+between+`
+			1 retry
+			`+between+`
+			1 retry
+			heal => {"by":2,"n":100}`)
+	}
+}

@@ -1,6 +1,6 @@
 # A depot's lost increment and its later lost set are both retried, and the increment is added to the set that had replaced it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -22,6 +22,10 @@ With --control there is no sale.
 editor.resetAsAtFirst (internal/crdt/retry_sets.go) takes only the shards that the original had seen.
 The retry of the sale is a new shard, so the set spares it, though it had seen what that is a copy of.
 
+## The fix
+
+A set that is retried by itself also takes the copies of increments that its original had seen. [In bulk it still does not](retry-by-filter-adds-a-lost-sale-to-the-stocktake-that-followed-it.md). Only a retry does more work.
+
 ## The test
 
-`lab/bugs/testdata/retried-stocktake-gets-a-sale-that-it-had-replaced` stages it on real nodes.
+`TestARetriedSetTakesTheCopyOfAnIncrementThatItHadSeen` in `internal/crdt`. `lab/bugs/testdata/retried-stocktake-gets-a-sale-that-it-had-replaced` stages it on real nodes.

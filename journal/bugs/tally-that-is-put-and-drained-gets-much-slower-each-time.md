@@ -1,6 +1,6 @@
 # A counter that is put, incremented and deleted with If-Match takes ten to twenty times as long by its hundredth round, and that grows with the square
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -24,6 +24,10 @@ a put now goes through every incarnation that is deleted for now (writeToHidden,
 the next to do". A profile has half the time in mayReturn and isRemovedForGood, from there and from dropIncarnations. By reading, the put's own
 resetAgain leaves a plain Reset that mayReturn counts, so each put writes to all the old incarnations again. Memory went from 43 to 136 MB by round 125.
 
+## The fix
+
+The Reset that an edit leaves in a hidden document no longer counts as something to replace (`State.isAnOldSet`). So each hidden counter is written to once.
+
 ## The test
 
-`lab/bugs/testdata/tally-that-is-put-and-drained-gets-much-slower-each-time` stages it on real nodes.
+`TestAPutDoesNotReplaceAHiddenCounterTwice` in `internal/crdt`. `lab/bugs/testdata/tally-that-is-put-and-drained-gets-much-slower-each-time` stages it on real nodes.
