@@ -26,7 +26,7 @@ type epitaph struct {
 	incarnation clock.Dot
 	setBy       clock.Dot // the change whose deadline ended it
 	deadline    int64
-	// takesClaims says that holders has all the claims on it, newest first. Nothing has been claimed on the key since.
+	// takesClaims says that holders has all the claims on the key, newest first. Nothing has been claimed or created there since.
 	takesClaims bool
 	sealed      bool // a conditional delete might tear a final batch: see txn_seal.go
 	holders     []holder
@@ -112,7 +112,7 @@ func (s *State) takeLateWrites(at *Folding) *epitaph {
 	for i := 1; i < len(s.entries) && t.takesClaims; i++ {
 		e := &s.entries[i]
 		startsOrEnds := e.Kind <= Settle && !at.Committed(e.Dot())
-		if (e.Guarded || s.inForce(i) && startsOrEnds) && (at.NewFormat.Before(epoch.Format10) || t.mayBeOutdatedBy(e)) {
+		if e.Guarded || s.inForce(i) && startsOrEnds {
 			t.takesClaims, t.holders = false, nil
 		}
 	}
@@ -127,26 +127,13 @@ func (s *State) takeLateWrites(at *Folding) *epitaph {
 	return t
 }
 
-// mayBeOutdatedBy reports whether an entry may be a late claim's rival. Plain writes that find the document expired, and make the next, are none.
-func (t *epitaph) mayBeOutdatedBy(e *Entry) bool {
-	if e.Incarnation == t.incarnation && isClearing(e) {
-		return endingOf(e).takesOver || endingOf(e).setBy != t.setBy
-	}
-	return e.Kind == Claim || e.Incarnation == t.incarnation
-}
-
-// hasAllItsClaims reports whether an incarnation that a fold ends was a document by itself, and no claim has come after it.
-func (s *State) hasAllItsClaims(l *incarnation, at *Folding) bool {
-	return len(s.roots) == 1 && s.roots[0] == l || l.mayStandAgain() && l.isExclusive() && !at.NewFormat.Before(epoch.Format10)
-}
-
 // epitaphOf returns that of an incarnation which a fold is about to end, or nil if it did not simply run out.
 func (s *State) epitaphOf(l *incarnation, at *Folding) *epitaph {
 	if l.over.takesUpTo() == 0 || l.over.setBy == nil {
 		return nil
 	}
 	t := &epitaph{incarnation: l.id, setBy: l.over.setBy.Dot(), deadline: l.over.deadline}
-	if !s.hasAllItsClaims(l, at) {
+	if len(s.roots) != 1 || s.roots[0] != l {
 		return t
 	}
 	taken := map[Path]bool{}
@@ -227,16 +214,4 @@ func (p *part) outlives(h holder) bool {
 		return false
 	}
 	return p.is(foundEmpty|createsPlain) || !slices.Contains(p.incarnations, h.incarnation)
-}
-
-// ofItsOwnDocument filters the holders of a key that has been used again since its epitaph. A part that came in time for the
-// expired document meets only the claims on that, and any other meets only the rest. So a late release frees nothing of the next.
-func (p *part) ofItsOwnDocument(yield func(holder) bool) func(holder) bool {
-	expired := p.base.expired.incarnation
-	return func(h holder) bool {
-		if p.cameInTime(expired) {
-			return h.incarnation != expired && !slices.Contains(h.found, expired) || yield(h)
-		}
-		return h.incarnation == expired || yield(h)
-	}
 }

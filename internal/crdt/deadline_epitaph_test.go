@@ -265,33 +265,13 @@ func TestNoCrowdTakesTheRoomOfAHoldsEpitaph(t *testing.T) {
 	}
 }
 
-func TestABatchStandsThoughItsHoldsKeyIsPutAgain(t *testing.T) {
-	for name, confirm := range confirmations {
-		for _, afterAnEpoch := range []bool{false, true} {
-			t.Run(name, func(t *testing.T) {
-				o := newOutage(t, `{"by":"Ada"}`, true, minute)
-				confirm(o, o.away, "booking")
-				if o.now += 2 * minute; afterAnEpoch {
-					o.compact(o.home)
-				}
-				o.writeFor(o.home, Put, `{"by":"Brage"}`, false, day)
-				o.compact(o.home)
-				o.booked("booking", true)
-				o.shows(`{"by":"Brage"}`)
-			})
-		}
-	}
-}
-
-func TestALateReleaseDoesNotFreeTheNextHold(t *testing.T) {
+func TestALateBookingFallsToOneOnTheKeysNextDocument(t *testing.T) {
 	o := newOutage(t, `{"by":"Ada"}`, true, minute)
 	confirmations["released"](o, o.away, "booking")
-	o.writeFor(o.away, Put, `{"by":"Cato"}`, true, day)
-	confirmations["released"](o, o.office, "rival")
 	o.now += 2 * minute
-	o.writeFor(o.home, Put, `{"by":"Brage"}`, false, day)
+	o.writeFor(o.home, Put, `{"by":"Brage"}`, false, 0)
 	o.compact(o.home)
-	o.ends(`lost-claim 2 {}; lost-claim 3 {"by":"Cato"}; {"by":"Brage"}`)
-	o.booked("booking", true)
-	o.booked("rival", false)
+	confirmations["released"](o, o.home, "other")
+	o.booked("booking", false)
+	o.booked("other", true)
 }

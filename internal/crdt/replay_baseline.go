@@ -36,9 +36,8 @@ type baseline struct {
 	remembered []clock.Dot
 	deadlines  deadlines
 	retries    finalRetries
-	// expired is the key's epitaph, if that takes claims. Those are the last holders, and the only ones unless the key is used again.
-	expired     *epitaph
-	isUsedAgain bool
+	// expired is the key's epitaph, if that takes claims. The holders are then its own.
+	expired *epitaph
 }
 
 func (s *State) baseline(withQuarantine bool) *baseline {
@@ -67,9 +66,8 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 		h.path = Path(strings.Clone(string(h.path))) // it would keep a whole block in memory
 		b.holders = append(b.holders, h)
 	}
-	isUsed := len(b.holders)+len(b.alive) > 0
-	if t := s.epitaph(); t != nil && t.takesClaims && !withQuarantine && (!isUsed || !s.isBeforeFormat10()) {
-		b.expired, b.holders, b.isUsedAgain = t, append(b.holders, t.holders...), isUsed
+	if t := s.epitaph(); t != nil && t.takesClaims && !withQuarantine && len(b.holders)+len(b.alive) == 0 {
+		b.expired, b.holders = t, t.holders
 	}
 	for i := 0; i < len(s.entries) && s.entries[i].Incarnation.Writer == 0; i++ {
 		if e := &s.entries[i]; e.Kind == Lost {

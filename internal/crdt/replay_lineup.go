@@ -267,9 +267,6 @@ type walker struct {
 
 // walk yields the holders of some lanes before a turn, and then the snapshot's on the key and the paths. It notes how far it looked.
 func (r *Replay) walk(at turn, p *part, lanes []lane, paths []Path, yield func(holder) bool) {
-	if p.base.isUsedAgain {
-		yield = p.ofItsOwnDocument(yield)
-	}
 	if r.walks == len(r.walkers) {
 		r.walkers = append(r.walkers, new(walker))
 	}

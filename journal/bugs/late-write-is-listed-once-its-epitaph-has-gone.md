@@ -4,13 +4,13 @@
 
 **Rank:** 2, wrong answer
 
-**Exposed:** It takes an outage that outlasts a document's `ttl` and an epoch, in a swarm where thousands of documents expire, or that key's next document expires too, or an edit of it has lost, or the outage lasts six weeks. An edit made in time is then listed as `expired`, and a batch with a condition loses whole, though a batch on a claimed hold needs 100,000 other holds to expire with it. Nothing is lost. Retry the batch's entries, and discard the edit's.
+**Exposed:** It takes an outage that outlasts a document's `ttl` and an epoch, in a swarm where thousands of documents expire, or that key is used again, or an edit of it has lost, or the outage lasts six weeks. An edit made in time is then listed as `expired`, and a batch with a condition loses whole, though a batch on a claimed hold needs 100,000 other holds to expire with it. Nothing is lost. Retry the batch's entries, and discard the edit's.
 
 **Found by:** the developer of the epitaphs, as what they leave unfixed.
 
 ## How it showed
 
-A depot that was cut off confirmed a hold. The hold expired, and so did the next document of its key, and the others made an epoch. When the depot returned, its booking was in quarantine.
+A depot that was cut off confirmed a hold. The hold expired, its key was put again, and the others made an epoch. When the depot returned, its booking was in quarantine.
 
 ## The cause
 
@@ -20,13 +20,13 @@ An [epitaph](batch-falls-because-its-hold-expired-later.md) is what tells a late
 - The expiry listed something, or a late write has been listed, deleted the document or changed its deadline.
 - A later document with that key has expired too, or the write lies in another of several creations that had merged.
 
-An epitaph spares plain edits but no batch, if creations had merged, or an epoch has since decided a claim on that key, or if a hold that no claim had created was written over before an epoch ended it. That includes an earlier claim of the returning depot's own.
+An epitaph spares plain edits but no batch, if creations had merged, or an epoch has since decided a transaction or held a creation on that key. That includes an earlier claim of the returning depot's own.
 A batch that edits a hold also falls while the snapshot keeps that hold for the sake of a counter in it.
 
 ## What has been tried
 
 [Holds were given room of their own](crowd-of-expiries-fells-a-booking.md), which mends a crowd of other documents and nothing else.
-[A plain write to the key](batch-falls-because-its-holds-key-was-put-again.md) no longer fells a batch.
+We let an epitaph outlast writes to its key, and had the replay keep the claims on the two documents apart. That mended the reproduction. But [two bookings of one slot then stood](two-bookings-of-one-slot-stand-if-an-epoch-follows-its-put.md), so it was undone. The replay would have to make those claims rivals, in either order.
 To keep every epitaph was weighed: at 300 expiries a second, a return after ten hours would fetch 270 MB of them. To keep a trace only of documents that did not simply run out needs as many, of deletes.
 
 ## What is left to try
