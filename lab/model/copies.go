@@ -44,7 +44,12 @@ func (e *edit) keepsIncrement(v *value) (may, must bool) {
 		return false, false
 	}
 	sets := slices.DeleteFunc(slices.Clone(e.retriedSets), func(set *value) bool { return set.path != v.path })
-	may = slices.ContainsFunc(sets, func(set *value) bool { return set.edit.write.isClaim() && !slices.Contains(v.replace, set.edit) })
+	may = slices.ContainsFunc(sets, func(set *value) bool {
+		wasItsDocument := func(c *edit) bool { return slices.Contains(set.edit.basis(), c) }
+		hadSeenItsOriginal := func(s *value) bool { return slices.Contains(s.copies, v) && slices.Contains(s.replace, set.edit) }
+		return set.edit.write.isClaim() && !slices.Contains(v.replace, set.edit) && slices.ContainsFunc(e.found, wasItsDocument) &&
+			(len(set.edit.found) > 1 || !slices.ContainsFunc(set.edit.surelyShown, hadSeenItsOriginal))
+	})
 	if !may || len(sets) > 1 || v.edit.Op != Increment || len(v.mayReplace) > 0 || !e.wasShown(v) {
 		return may, false
 	}
