@@ -1,6 +1,6 @@
 # After a counter's document is deleted once with If-Match, every later patch or put of that field costs more than the one before
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -24,6 +24,10 @@ With --control the delete has no condition.
 
 
 
+## The fix
+
+It is that of [the drained tally](tally-that-is-put-and-drained-gets-much-slower-each-time.md). After 1,800 patches one took 2.5 ms, against 2.4 on another key, on a busy machine.
+
 ## The test
 
-`lab/bugs/testdata/number-gets-slower-to-set-after-one-conditional-delete-of-its-counter` stages it on real nodes.
+`TestAPutDoesNotReplaceAHiddenCounterTwice` in `internal/crdt`. `lab/bugs/testdata/number-gets-slower-to-set-after-one-conditional-delete-of-its-counter` stages it on real nodes.
