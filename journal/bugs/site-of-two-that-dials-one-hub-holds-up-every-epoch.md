@@ -1,6 +1,6 @@
 # A site of two depots with a backlog on a thin uplink still stops the whole swarm's compaction, if the depots dial one hub
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -21,6 +21,12 @@ Expected: the three healthy voters of five commit an epoch within seconds. Got: 
 d23c9b48 is incomplete. candidates.HasLeft (internal/replica/voting.go) is content with exactly half of the neighbours, and the
 depot has two: the hub and its mate. The fixed bug's file admits this; no open bug or document does. With --control there is no NAT.
 
+## The fix
+
+Exactly half of the neighbours no longer does. The proposer then [asks the voters](two-slow-hubs-keep-a-healthy-majority-from-an-epoch.md), which costs its ballot a second and a round trip.
+A depot with most of its voting neighbours behind its own uplink can still draft too soon.
+
 ## The test
 
+A simulated story with one hub passed without the fix too, so it was dropped.
 `lab/bugs/testdata/site-of-two-that-dials-one-hub-holds-up-every-epoch` stages it on real nodes.
