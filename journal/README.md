@@ -325,6 +325,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A retry of lapsed values by filter writes over a client's confirmed put, and gives its document a deadline](bugs/bulk-retry-of-lapsed-values-erases-a-new-write.md) |
 | 1 | lost data | [When two depots have superseded values of one field, a retry by filter leaves the oldest, and the later one is in no read or list](bugs/bulk-retry-of-superseded-values-leaves-the-oldest.md) |
 | 1 | lost data | [A retry of superseded values by filter writes a deleted document's value over a new document that has the same key](bugs/bulk-retry-writes-a-deleted-documents-value-over-a-new-one.md) |
+| 1 | lost data | [`carry-over` neither adds nor lists the forked side's increments of a counter that both sides had, once its document has lapsed](bugs/carry-over-drops-the-increments-of-a-lapsed-counter.md) |
+| 1 | lost data | [`carry-over` neither makes nor lists the holds of a zone that have lapsed on the forked side, so their values are gone once that side is wiped](bugs/carry-over-leaves-out-a-zones-lapsed-holds.md) |
 | 1 | lost data | [A claim from a fast clock erased a document that had been renewed, and listed it nowhere](bugs/claim-from-a-fast-clock-erases-a-renewed-document.md) |
 | 1 | lost data | [A write at a cut-off depot erases that depot's fields from a merged document that has not expired](bugs/clearing-erases-half-of-a-merged-document.md) |
 | 1 | lost data | [A conditional write erased beaten values that it had not written over](bugs/conditional-writes-erase-values-that-they-never-saw.md) |
@@ -356,8 +358,12 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A delete that arrives after its document has lapsed takes increments that it never saw off the list, so they are nowhere](bugs/late-delete-wipes-increments-that-it-never-saw.md) |
 | 1 | lost data | [A leaf counts a removed depot as the second copy of a write, so the loss of the leaf's one disk loses that write](bugs/leaf-counts-a-removed-depot-as-a-copy.md) |
 | 1 | lost data | [A leaf with every key silently drops a final grant that it had acknowledged, once the dead home is removed](bugs/leaf-drops-its-acknowledged-grant-when-the-home-is-removed.md) |
+| 1 | lost data | [A full leaf silently loses half of an acknowledged put when its dead upstream is removed, and every node shows a document that nobody wrote](bugs/leaf-loses-half-of-its-put-when-its-upstream-is-removed.md) |
 | 1 | lost data | [The `ttl` of a claim that had lost erased a permanent document](bugs/lost-claims-deadline-erases-a-permanent-document.md) |
 | 1 | lost data | [After a failure of its log, a depot confirms copies without making sure that the word of its list's keeper has left](bugs/new-writer-does-not-say-where-the-list-is.md) |
+| 1 | lost data | [At a partial leaf, a Redis DEL or HSET that follows an acknowledged claim (202) succeeds and has no effect, so a released hold stays for good](bugs/partial-leaf-loses-a-redis-write-that-follows-its-own-202.md) |
+| 1 | lost data | [At a partial leaf, a delete that follows the same client's acknowledged claim (202) gets 200 and is silently lost, so the hold stays for good](bugs/partial-leaf-loses-a-write-that-follows-its-own-202.md) |
+| 1 | lost data | [A partial leaf silently loses half of a put that it acknowledged with two copies when its upstream goes, and shows a document that nobody wrote](bugs/partial-leaf-loses-half-of-its-put-with-its-upstream.md) |
 | 1 | lost data | [A read error that passed, during a start, made the node delete a sound log](bugs/passing-read-error-destroys-sound-writes.md) |
 | 1 | lost data | [A confirmed delete with no condition is undone, and listed nowhere, if it followed a conditional delete that then loses](bugs/plain-delete-is-undone-when-an-earlier-conditional-one-loses.md) |
 | 1 | lost data | [A put that was confirmed on two disks lost fields with the first disk, and `Tideline-After` showed it in part](bugs/put-confirmed-on-two-disks-is-half-lost.md) |
@@ -388,8 +394,12 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [Replacing two disks one after the other, each by the runbook, lost superseded values that were safely on both](bugs/rolling-disk-change-loses-beaten-values.md) |
 | 1 | lost data | [A crash while a damaged database is salvaged leaves an empty one](bugs/salvage-cut-short-leaves-an-empty-database.md) |
 | 1 | lost data | [Setting a counter in sight of an increment that was later given up erased another depot's increment](bugs/set-that-saw-a-lost-increment-erases-another.md) |
+| 1 | lost data | [The new sink deletes the row of a renewed hold on a stale node's word, if that node still runs the release before](bugs/sink-deletes-a-renewed-hold-at-a-stale-older-depot.md) |
+| 1 | lost data | [In an outage of a few seconds, the sink still deletes the row of a hold that is being renewed, and so the user's own columns](bugs/sink-deletes-a-renewed-holds-row-in-a-short-outage.md) |
+| 1 | lost data | [A stale node's sink deletes a row, and so the user's own columns, for a conditional batch that then loses](bugs/sink-deletes-a-row-for-a-move-that-loses.md) |
 | 1 | lost data | [The sink deletes the rows of documents that exist, and so the user's own columns, on the word of a stale node](bugs/sink-deletes-live-rows-on-a-stale-answer.md) |
 | 1 | lost data | [The sink deletes the rows of documents that exist, with the user's own columns, and never puts them back](bugs/sink-deletes-live-rows-that-a-trigger-left-alone.md) |
+| 1 | lost data | [A sink that is pointed at another depot still deletes the row, and so the user's own columns, of a booking which that depot has yet to get](bugs/sink-that-is-moved-to-another-depot-deletes-a-row-that-it-lacks.md) |
 | 1 | lost data | [A depot that restarted alone with its clock reset set deadlines that had passed already](bugs/slow-clock-loses-writes-with-a-ttl.md) |
 | 1 | lost data | [A swarm's only voter compacts while its other depot is away. Damage to one file then destroys all that it wrote meanwhile](bugs/sole-voter-loses-its-writes-with-one-damaged-file.md) |
 | 1 | lost data | [A sole voter that is put back to before the others joined can still fork the swarm](bugs/sole-voter-on-an-old-copy-still-forks.md) |
@@ -409,8 +419,11 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | wrong answer | [A note that an operator adds in the console fells the renewals of a hold at another depot, so the hold ends early and a rival is granted it](bugs/console-edit-of-a-note-fells-a-holds-renewals.md) |
 | 1 | wrong answer | [A stock of 100.0 reads as -2, on every node and for good, because an order that took from it lost its claim](bugs/counter-loses-its-base-when-a-claim-loses.md) |
 | 1 | wrong answer | [A booking that was confirmed in time loses whole, if 4,096 other documents expire with its hold](bugs/crowd-of-expiries-fells-a-booking.md) |
+| 1 | wrong answer | [A CSV import again takes a second header for a record, and files the cells below it under the wrong names, if the keys are words](bugs/csv-import-files-a-second-tables-cells-under-the-firsts-names.md) |
 | 1 | wrong answer | [A CSV import still stores the row "Total" as a document, if it sums money, stands above the records, or comes to zero](bugs/csv-import-stores-a-total-of-money-as-a-document.md) |
+| 1 | wrong answer | [A CSV import stores a row of totals in silence, once the user has added the --text that the import itself asked for](bugs/csv-import-stores-totals-after-its-own-advice.md) |
 | 1 | wrong answer | [An import stores a row of totals, or a repeated header, as a document, and swaps the columns below such a header](bugs/csv-import-stores-totals-and-second-headers-as-documents.md) |
+| 1 | wrong answer | [A CSV import still takes a second header for a record, and files the cells below it under the wrong names, if only the key's heading differs](bugs/csv-import-swaps-columns-below-a-header-that-renames-the-key.md) |
 | 1 | wrong answer | [When a zone moves, a lapsed value that was discarded is listed again, and one that was listed is listed twice](bugs/discarded-lapsed-value-returns-after-a-move.md) |
 | 1 | wrong answer | [A superseded value that was overwritten and discarded is listed again after the upgrade, and a retry by filter writes it back](bugs/discarded-value-comes-back-after-the-upgrade.md) |
 | 1 | wrong answer | [A discarded quarantine entry comes back, into the document or onto the list, when a third depot returns](bugs/discarded-write-comes-back.md) |
@@ -421,13 +434,16 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | wrong answer | [An export and an import took away deadlines, so holds never expired](bugs/export-and-import-make-holds-permanent.md) |
 | 1 | wrong answer | [At a leaf with urgent prefixes, a wider change feed says "more": false with half of a batch, until the pace brings the rest](bugs/feed-at-an-urgent-leaf-has-half-of-a-batch.md) |
 | 1 | wrong answer | [If a depot's disk fills during a compaction, every depot gives its list of lapsed values as whole and fresh, without what that epoch took](bugs/full-disk-empties-a-list-of-lapsed-values-at-every-depot.md) |
+| 1 | wrong answer | [One call of the Go client still counts twice at a node that has lost its disk, if the client had used its connection before](bugs/go-client-on-a-used-connection-counts-twice-after-a-lost-disk.md) |
 | 1 | wrong answer | [A Go client whose connections are limited gives up on a sound node after 30 s, if all of them wait for answers](bugs/go-client-with-a-full-pool-calls-a-sound-node-silent.md) |
 | 1 | wrong answer | [An import that has replaced documents ends with "Nothing was changed"](bugs/import-says-nothing-was-changed-after-it-has-overwritten.md) |
+| 1 | wrong answer | [Bringing an expired document back by filter still gives it a value that had lost, if one rival was an object, and refuses all that it showed](bugs/lapsed-booking-comes-back-with-the-text-that-an-object-had-beaten.md) |
 | 1 | wrong answer | [A counter lapses, and is restored, as a number that it never showed: its increments are added to a set that had lost](bugs/lapsed-counter-is-added-to-a-set-that-had-lost.md) |
 | 1 | wrong answer | [A lapsed counter that two depots retry comes back doubled](bugs/lapsed-counter-retried-twice-counts-twice.md) |
 | 1 | wrong answer | [A cut-off depot's claim on a free lock ousts an earlier claim by the connected majority, if that depot had once held and released the lock](bugs/later-claim-beats-an-earlier-one-on-a-released-lock.md) |
 | 1 | wrong answer | [At a leaf, the list of a depot's writes under an urgent prefix has the lane's Tideline-As-Of, but the paced view's content](bugs/list-of-writes-under-an-urgent-prefix-is-older-than-its-as-of.md) |
 | 1 | wrong answer | [One long batch on one document of a zone holds up every write to that zone, so a hold that is renewed in time lapses](bugs/long-batch-in-a-zone-makes-other-holds-expire.md) |
+| 1 | wrong answer | [While a long batch edits a document whose old deadline passes, the home expires no other hold, and its scans show them](bugs/long-batch-on-an-expiring-document-stops-a-homes-other-expiries.md) |
 | 1 | wrong answer | [A worker loses its claim on a job, yet the writes that it made with If-Match of that very claim's version stand, and oust the winner's](bugs/loser-of-a-claim-keeps-the-writes-made-on-its-version.md) |
 | 1 | wrong answer | [The loser of a crane renews its own booking, and that gives the winner's final booking a deadline, which takes it](bugs/losers-renewal-expires-the-winners-final-booking.md) |
 | 1 | wrong answer | [An entry that is listed as `lost-claim` turns into `expired` when somebody uses its key again, and an epoch makes that final](bugs/lost-claim-turns-into-expired-when-its-key-is-used-again.md) |
@@ -438,9 +454,11 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | wrong answer | [`outcome NAME overwrote` leaves out objects that the depot's values beat, and `kept` leaves out its counters](bugs/outcome-omits-what-a-depot-overwrote.md) |
 | 1 | wrong answer | [Once six depots have written one field in turn, with no race at all, an overwritten value comes back as a conflict, and no patch settles it](bugs/overwritten-value-returns-as-a-conflict.md) |
 | 1 | wrong answer | [A partial leaf makes a conditional write twice, if the client repeats it after the upstream's disk has been replaced](bugs/partial-leaf-counts-a-repeat-twice-if-its-upstream-lost-its-disk.md) |
+| 1 | wrong answer | [A partial leaf that has taken a zone up stops being its home when it changes upstream, and answers a fresh 404 for a hold that it granted as final](bugs/partial-leaf-drops-its-own-grants-when-it-changes-upstream.md) |
 | 1 | wrong answer | [A partial leaf forgets a conditional write that it has acknowledged, and answers 404 for it as fresh, after a partition](bugs/partial-leaf-forgets-its-acknowledged-claim-in-a-partition.md) |
 | 1 | wrong answer | [A partial leaf, or a leaf's urgent prefix, judges a condition without the writes that it has just acknowledged](bugs/partial-leaf-judges-a-condition-without-its-own-writes.md) |
 | 1 | wrong answer | [A partial leaf that has lost a prefix lists deleted documents, overwritten values and a false quarantine entry under it](bugs/partial-leaf-lists-wrong-documents-under-a-prefix-it-has-lost.md) |
+| 1 | wrong answer | [A partial leaf on a thin link answers a claim with 412, and some seconds later the claim takes effect all the same](bugs/partial-leaf-makes-a-claim-that-it-refused.md) |
 | 1 | wrong answer | [One `tideline increment`, or one call of the Go client, counts twice and reports success](bugs/paused-client-counts-an-increment-twice.md) |
 | 1 | wrong answer | [Two depots both read their rival claims as final](bugs/provisional-claim-reads-as-final.md) |
 | 1 | wrong answer | [A put with no condition and no ttl gets the fields and the deadline of the document that its own client had deleted, and expires](bugs/put-gets-a-deleted-documents-fields-and-deadline.md) |
@@ -451,6 +469,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | wrong answer | [Increments that every depot had seen reset count again, if a cut-off depot misses a renewal and sets the counter](bugs/reset-counter-comes-back-after-a-missed-renewal.md) |
 | 1 | wrong answer | [A restored only depot answers old values as fresh, and grants a taken crane again, while a linked leaf shows it a later epoch](bugs/restored-only-depot-says-fresh-behind-its-leaf.md) |
 | 1 | wrong answer | [The quarantine entry of a lost claim had values that nobody sent, and retrying it deleted data](bugs/retried-claim-writes-what-nobody-sent.md) |
+| 1 | wrong answer | [A depot's lost increment and its later lost set are both retried, and the increment is added to the set that had replaced it](bugs/retried-stocktake-gets-a-sale-that-it-had-replaced.md) |
 | 1 | wrong answer | [A superseded value that is retried while it is both listed and still a conflict stays on the list](bugs/retried-superseded-value-stays-listed.md) |
 | 1 | wrong answer | [A stock of 97 that expires comes back as -3, if the increment reached the swarm after the epoch that took the document](bugs/retry-of-a-lapsed-counter-restores-only-its-late-increment.md) |
 | 1 | wrong answer | [A document that was deleted before its deadline is listed as lapsed for good, and a retry by filter brings it back](bugs/retry-of-lapsed-values-brings-back-a-cancelled-booking.md) |
@@ -458,12 +477,15 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | wrong answer | [A returning depot's epoch still expires a hold that the majority has renewed, if that depot made a plain write to the key while it was away](bugs/returning-depot-that-wrote-to-a-hold-still-expires-it.md) |
 | 1 | wrong answer | [An epoch that a returning depot proposes expires holds which the majority has been renewing all along](bugs/returning-depots-epoch-expires-renewed-holds.md) |
 | 1 | wrong answer | [Depots that returned together said that they were fresh before they had caught up](bugs/returning-region-says-fresh-while-behind.md) |
+| 1 | wrong answer | [`revert --node SHIP` undoes a partial leaf's plain writes, leaves its conditional ones, and reports "0 kept, and 0 that cannot be told"](bugs/revert-of-a-leaf-leaves-its-conditional-writes-without-a-word.md) |
 | 1 | wrong answer | [Revert puts the backup's old value over a field in which the mistake beat another depot's good write, once that has moved to its depot's list](bugs/revert-overwrites-a-disputed-field-after-some-epochs.md) |
 | 1 | wrong answer | [One read showed part of each of two rival batches, while a peer's claims were being judged](bugs/rival-batches-both-show-in-part.md) |
 | 1 | wrong answer | [Putting a document back rewrote the fields that the client's JSON library spelt differently](bugs/saving-a-document-undoes-edits-to-non-ascii-fields.md) |
+| 1 | wrong answer | [A put still gets a deleted document's fields and increments, if an increment or a patch had created the key again before it](bugs/second-write-after-a-lost-delete-gets-the-old-fields-and-count.md) |
 | 1 | wrong answer | [After a set of 20.0 races an increment, the field shows the increment alone, or refuses all increments as "not a counter", even once it has been put as 20](bugs/set-with-a-point-jams-a-counter.md) |
 | 1 | wrong answer | [A value that its own depot had written over showed again at other depots, once that depot sifted its backlog](bugs/sift-brings-back-an-overwritten-value.md) |
 | 1 | wrong answer | [At a depot that is cut off, a sink whose table has a unique index leaves out each booking that takes a cancelled one's berth, for the whole outage](bugs/sink-at-a-cut-off-depot-leaves-out-a-rebooking.md) |
+| 1 | wrong answer | [At sea, after one urgent write, a ship's sink no longer applies an ordinary batch that swaps two unique values, until the link is back](bugs/sink-at-sea-never-swaps-two-rows-after-an-urgent-write.md) |
 | 1 | wrong answer | [A sink's row stays out of date for good, though the database allows the change](bugs/sink-never-makes-an-update-that-the-table-allows.md) |
 | 1 | wrong answer | [Two depots of one site stay current, with fresh answers and no alarm, while their only hub passes them no change](bugs/site-behind-a-fetching-hub-says-that-it-is-fresh.md) |
 | 1 | wrong answer | [A superseded value that two depots retry is two writes: it comes back after a client has removed it, or beats its replacement](bugs/superseded-value-retried-twice-comes-back-after-its-removal.md) |
@@ -472,30 +494,41 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | wrong answer | [One unreadable sector in the list of superseded values made reads leave out the depot's own writes](bugs/unreadable-sector-hides-superseded-values.md) |
 | 1 | wrong answer | [After a break of its link, a leaf's watch and live query keep an urgent key's old value for good](bugs/watch-at-an-urgent-leaf-keeps-an-old-document.md) |
 | 1 | wrong answer | [On a hung disk, watches and live queries fall silent and go on saying that they are not stale](bugs/watch-says-fresh-while-its-disk-hangs.md) |
+| 1 | wrong answer | [At a leaf, a change feed with both kinds of key lacks the leaf's own urgent writes for up to a pace](bugs/wider-feed-ends-without-an-earlier-urgent-write.md) |
 | 1 | wrong answer | [A worker that took a job off a queue, and lost it, keeps its next claim on that version if a neighbour took another job meanwhile](bugs/worker-that-lost-a-job-from-a-queue-is-still-paid.md) |
 | 1 | wrong answer | [After its home has restarted during an outage, other depots show documents of a zone that the home never had, as final](bugs/zone-shows-a-final-document-that-its-home-never-had.md) |
 | 1 | security | [`token new` with `prefix = []` in its settings makes a token for every key](bugs/empty-prefix-setting-makes-a-token-for-every-key.md) |
+| 1 | security | [`tideline export | head` or `| grep` again prints a stored control character raw on the operator's terminal](bugs/export-through-a-pipe-commands-the-terminal.md) |
 | 1 | security | [A leaf that has already refused a revoked token accepts it again, if it restarts with no link](bugs/leaf-honours-a-revoked-token-again-after-a-restart.md) |
 | 1 | security | [A leaf removes depots for good with `members remove --force`, though a leaf must refuse `members remove`](bugs/leaf-removes-a-depot-with-force.md) |
 | 1 | security | [A linked leaf goes on honouring a token that its own upstream has revoked, while that upstream is out of touch with a majority](bugs/linked-leaf-honours-a-token-that-its-upstream-revoked.md) |
 | 1 | security | [A depot whose certificate every depot knows to be revoked still gets writes, and a new admin token, into the swarm through a leaf](bugs/revoked-depot-writes-into-the-swarm-through-a-leaf.md) |
 | 1 | security | [A revoked token went on reading through its open watch](bugs/revoked-token-keeps-reading-through-its-watch.md) |
 | 1 | security | [A leaked credential could not be revoked until its depot had joined](bugs/unused-credential-cannot-be-revoked.md) |
+| 1 | crash or hang | [A depot with a new disk, on a healthy link, refuses every client until a third depot's backlog has crossed a thin uplink](bugs/another-depots-backlog-keeps-a-new-disk-shut.md) |
 | 1 | crash or hang | [A depot deletes nothing of the fetches that newer epochs have overtaken. They fill its disk, and it then never rejoins by itself](bugs/broken-fetches-fill-the-disk-and-stop-a-rejoin.md) |
 | 1 | crash or hang | [Ten seconds of too many ?at=home reads block a home's thin uplink for minutes after every reader has been refused, and its own writes with it](bugs/burst-of-reads-blocks-a-homes-thin-link-for-minutes.md) |
 | 1 | crash or hang | [Conditional writes to one busy document got slower with each, until a cut-off depot refused all writes](bugs/busy-document-with-claims-stops-a-cut-off-depot.md) |
 | 1 | crash or hang | [A command, or the Go client, takes two minutes to notice a paused node, and four to give up](bugs/command-waits-two-minutes-for-a-paused-node.md) |
+| 1 | crash or hang | [At a depot whose disk hangs in its syncs, a request to compact is still not answered, though `disk_failed` is raised](bugs/compaction-still-hangs-on-a-hung-disk.md) |
 | 1 | crash or hang | [One conflict on a document with many fields stopped a returning depot's writes for a minute](bugs/conflict-on-a-wide-document-stalls-a-return.md) |
+| 1 | crash or hang | [A counter that is added to with If-Match, in a document that is put back with If-Match and a ttl, costs its node more each time. It is never deleted](bugs/counter-beside-conditional-puts-gets-slower-each-time.md) |
 | 1 | crash or hang | [Depots behind NAT never again dial their --peer once the hub that had that address has been removed](bugs/depot-never-dials-the-hub-that-replaced-a-removed-one.md) |
 | 1 | crash or hang | [On a disk that could make no new files, a node took writes into memory without bound](bugs/disk-out-of-inodes-exhausts-memory.md) |
+| 1 | crash or hang | [A read a minute at a home that is out of touch makes a full leaf ignore its pace and its budget's spreading, and spend its month in minutes](bugs/failed-requests-to-an-absent-home-spend-a-leafs-month.md) |
 | 1 | crash or hang | [Writes to a zone that come by way of another depot have no bound on their memory at the home, which passes 4 GiB](bugs/forwarded-writes-exhaust-a-homes-memory.md) |
 | 1 | crash or hang | [A key of a zone that is held, counted in and released costs its home more each time](bugs/hold-with-a-counter-gets-slower-in-a-zone.md) |
+| 1 | crash or hang | [An ordinary key that is claimed with a ttl and released costs its node more each time](bugs/hold-with-a-ttl-gets-slower-each-time.md) |
 | 1 | crash or hang | [A bug that is filed as fixed is back: with a hung disk, /metrics does not answer (D13; journal/bugs/hung-disk-hangs-writes-status-and-metrics.md)](bugs/hung-disk-hangs-metrics-again.md) |
 | 1 | crash or hang | [At a depot whose disk hangs, requests for another depot's zone, and the lists kept aside, get no answer for as long as the hang lasts](bugs/hung-disk-hangs-requests-for-other-depots-zones.md) |
 | 1 | crash or hang | [If the first call that meets a hung disk is a read, every write hangs with no answer, and the node says that all is well](bugs/hung-read-holds-every-write-with-no-alarm.md) |
+| 1 | crash or hang | [While some depots run 450e2491, an upgraded depot refuses their lapsed lists, and every backup there waits for 30 s and warns that it is short](bugs/lapsed-lists-are-refused-all-through-the-upgrade-from-450e2491.md) |
 | 1 | crash or hang | [One large conditional patch was acknowledged, and then crashed its node at every start](bugs/large-conditional-patch-crashes-the-node-for-good.md) |
 | 1 | crash or hang | [A large write over TLS on a thin link with a deep queue is given up as "silent" while its bytes are still crossing](bugs/large-write-on-a-thin-link-is-given-up-as-silent.md) |
+| 1 | crash or hang | [After a zone is moved and its old home is closed, as the guide says, a linked leaf can neither write to the zone nor read it at home until its next update](bugs/leaf-cannot-reach-a-zone-whose-old-home-has-closed.md) |
 | 1 | crash or hang | [After its link has stalled for two seconds, a leaf never gets another update, though the link is up and healthy](bugs/leaf-gets-no-more-updates-after-a-short-stall-of-its-link.md) |
+| 1 | crash or hang | [After a zone is moved and its old home is closed, a linked leaf whose budget is putting off an epoch cannot write to the zone for hours](bugs/leaf-on-a-budget-cannot-reach-a-zone-whose-old-home-has-closed.md) |
+| 1 | crash or hang | [After a counter's document is deleted once with If-Match, every later patch or put of that field costs more than the one before](bugs/number-gets-slower-to-set-after-one-conditional-delete-of-its-counter.md) |
 | 1 | crash or hang | [Half way through an upgrade, a depot on the old release whose disk is replaced stays `rejoining`, with every depot in touch](bugs/old-depots-new-disk-stays-rejoining-during-an-upgrade.md) |
 | 1 | crash or hang | [One depot of three with a full disk stops the healthy majority from compacting for five minutes, if over 4 KiB of documents have expired](bugs/one-full-disk-stops-compaction-once-documents-expire.md) |
 | 1 | crash or hang | [One large write could take a hub's depots offline, or never leave a depot on a thin uplink](bugs/one-large-write-wedges-slow-links.md) |
@@ -504,19 +537,36 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | crash or hang | [One batch of 79 kB, sent straight to its home, takes that node to nearly 4 GiB](bugs/one-small-batch-exhausts-a-homes-memory.md) |
 | 1 | crash or hang | [A depot that takes a few large writes on a thin uplink stops the whole swarm's compaction until they have crossed](bugs/one-thin-uplink-holds-up-every-epoch.md) |
 | 1 | crash or hang | [A partial leaf that lacks over 32 MB of changes downloads the same 32 MB again and again, as fast as its link goes](bugs/partial-leaf-downloads-a-large-update-for-ever.md) |
+| 1 | crash or hang | [At a linked partial leaf that has used under 3% of its budget, a read-and-If-Match loop gets 412 for hours, though nobody else writes the key any more](bugs/partial-leaf-on-a-budget-gets-412-for-hours-for-the-version-it-shows.md) |
+| 1 | crash or hang | [A partial leaf that goes on editing a document whose creation only its dead upstream had answers 503 for it, and for scans, until the next epoch](bugs/partial-leaf-still-refuses-a-dead-upstreams-document-that-it-keeps-editing.md) |
 | 1 | crash or hang | [A burst of conditional batches at one partial leaf takes its upstream past 4 GiB](bugs/partial-leafs-claims-exhaust-its-upstreams-memory.md) |
 | 1 | crash or hang | [A node stops dialling a --peer for good once that name has led back to the node itself](bugs/peer-name-that-once-led-to-the-node-itself-is-never-dialled-again.md) |
 | 1 | crash or hang | [A cut-off depot that sent plain batches to a recently created document got slower with each, and refused writes within minutes](bugs/plain-batches-stop-a-cut-off-depot.md) |
+| 1 | crash or hang | [Reads with ?at=home take no turn, so a burst of them takes a node past 4 GiB. So do pages of lapsed values (--lapsed)](bugs/reads-at-a-home-exhaust-its-memory.md) |
+| 1 | crash or hang | [One small ?at=home read a second makes a partial leaf ignore its pace and spend its whole month's budget at once, after which it takes no updates](bugs/reads-at-home-spend-a-partial-leafs-month-in-minutes.md) |
 | 1 | crash or hang | [On a hung disk, Redis WAIT is never answered, whatever its timeout](bugs/redis-wait-hangs-on-a-hung-disk.md) |
+| 1 | crash or hang | [A client that tries once a second for a lock that is taken makes a partial leaf spend its whole month's budget at once, after which it takes no updates](bugs/refused-claims-spend-a-partial-leafs-month-in-a-minute.md) |
 | 1 | crash or hang | [While some voters are away, a removal that takes the swarm's majority away gets 200 with no --force. If they are gone for good, so is compaction](bugs/removal-that-leaves-no-majority-is-allowed.md) |
 | 1 | crash or hang | [After a new disk and a restart, a swarm with every voter in touch never compacted again](bugs/replaced-disks-stop-compaction-for-good.md) |
+| 1 | crash or hang | [While depots' clients keep asking for a ship's zone, the ship is slow to link again: it closes one new link after another for a "bad frame"](bugs/requests-for-a-ships-zone-break-its-new-links.md) |
+| 1 | crash or hang | [After a restart, a leaf whose budget is spent refuses its feed for want of urgent writes, though it has never made one](bugs/restart-shuts-the-feed-of-a-ship-that-never-wrote-an-urgent-key.md) |
+| 1 | crash or hang | [A ship that is restored from a depot's backup stays `rejoining` and stale, and `status --wait` never returns, if some of its values lapsed before the backup and some after](bugs/ship-that-is-restored-from-a-backup-stays-rejoining.md) |
+| 1 | crash or hang | [After a leaf that is a home has moved to its second upstream, the first cannot reach its zone for nearly two minutes, though every other depot can](bugs/ships-zone-is-shut-at-its-old-upstream-for-two-minutes.md) |
+| 1 | crash or hang | [A depot with a backlog on a thin uplink still stops the whole swarm's compaction, if a second depot shares its site](bugs/site-of-two-on-a-thin-uplink-holds-up-every-epoch.md) |
+| 1 | crash or hang | [A site of two depots with a backlog on a thin uplink still stops the whole swarm's compaction, if the depots dial one hub](bugs/site-of-two-that-dials-one-hub-holds-up-every-epoch.md) |
+| 1 | crash or hang | [A document that is held with a ttl, edited and then confirmed with ttl=never costs its node more each time. It is never deleted](bugs/slot-that-is-held-and-confirmed-gets-slower-each-time.md) |
+| 1 | crash or hang | [A linked partial leaf whose budget is spent refuses every plain write to a key that it has claimed, for the rest of the month](bugs/spent-budget-locks-a-claimed-key-for-the-month.md) |
+| 1 | crash or hang | [A counter that is put, incremented and deleted with If-Match takes ten to twenty times as long by its hundredth round, and that grows with the square](bugs/tally-that-is-put-and-drained-gets-much-slower-each-time.md) |
 | 1 | crash or hang | [A depot on a very thin uplink could lose its links, and never get one back](bugs/thin-uplink-drowns-in-handshakes.md) |
+| 1 | crash or hang | [A healthy depot can no longer get an epoch while two of its three hubs are on thin links, though five voters of seven hold every write](bugs/two-slow-hubs-keep-a-healthy-majority-from-an-epoch.md) |
 | 1 | crash or hang | [About three million claimed keys between two epochs took every node past 4 GiB, and again after each restart](bugs/undecided-claims-exhaust-every-nodes-memory.md) |
 | 1 | crash or hang | [The upgrade runbook's loop stops at its first depot if that has lost some races in an outage: `status --wait` does not return, with no alarm](bugs/upgrade-stops-at-its-first-depot-after-an-outage.md) |
 | 1 | crash or hang | [A partial leaf with urgent prefixes never serves those keys again, once its certificate's prefixes have changed under them](bugs/urgent-keys-are-shut-for-good-after-a-change-of-prefixes.md) |
 | 1 | crash or hang | [After a short outage, clients that wait for copies keep their depot's writes from leaving it, for as long as they write](bugs/waiting-for-copies-stops-a-thin-uplink-for-good.md) |
 | 1 | crash or hang | [On a link of 40 kbit/s, a watch with documents is cut in the middle of a large one, each time, and so shows nothing more](bugs/watch-on-a-thin-link-never-gets-past-a-large-document.md) |
 | 1 | crash or hang | [After one conflict on a document with many fields, each read of it at the losing depot took half a minute](bugs/wide-document-with-superseded-values-hangs-reads.md) |
+| 1 | crash or hang | [A zone that is moved to a linked leaf whose budget is putting off an epoch takes no writes anywhere for hours, and cannot be moved back](bugs/zone-moved-to-a-leaf-on-a-budget-is-shut-for-hours.md) |
+| 1 | crash or hang | [A zone that is moving to a leaf whose budget is spent takes no writes for the rest of the month, if the leaf restarts before it has taken it up](bugs/zone-moved-to-a-leaf-that-restarts-is-shut-for-the-month.md) |
 | 1 | broken promise | [Builds that could not work together claimed the same versions, and no test noticed a change to the merge](bugs/builds-that-cannot-work-together-claim-one-version.md) |
 | 1 | broken promise | [A batch with a condition stood in part, if another depot deleted one of its documents](bugs/conditional-batch-stands-in-part.md) |
 | 1 | broken promise | [A batch with a condition stands in part, if a deadline that it had not seen takes one of its documents](bugs/deadline-tears-a-provisional-batch.md) |
@@ -540,6 +590,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A hole in the middle of the log hid the loss of its last writes](bugs/hole-in-the-log-hides-the-loss-of-its-end.md) |
 | 2 | lost data | [A depot dropped its copy of another's superseded values by its own `--keep-superseded`, and the owner never sent them again](bugs/keeper-drops-its-copy-by-its-own-setting.md) |
 | 2 | lost data | [After a take-over, a late grant is neither counted nor quarantined if the successor's document happens to read the same](bugs/late-grants-vanish-if-the-successor-granted-the-same.md) |
+| 2 | lost data | [A zone's late increment of a key that the old home had just deleted is in no list, if an epoch folds both before the new home has surveyed them](bugs/late-increment-of-a-deleted-counter-is-in-no-list.md) |
+| 2 | lost data | [A zone's late grant that removes a field is in no list if the old home also set a value in that document](bugs/late-removal-of-a-field-is-in-no-list.md) |
 | 2 | lost data | [A leaf with a sound disk silently loses a plain write of its own, if it gave up --urgent at an upstream that then dies and is removed](bugs/leaf-drops-its-own-write-after-its-last-urgent-prefix-has-gone.md) |
 | 2 | lost data | [After a refound, a partial leaf that is one epoch ahead of the surviving depots can neither follow nor refound, so its acknowledged writes never land](bugs/leaf-on-a-later-epoch-can-never-follow-a-refound.md) |
 | 2 | lost data | [The leaves of a swarm that is restored to an earlier epoch send no writes, and raise no alarm](bugs/leaves-of-a-restored-depot-are-stranded-with-no-alarm.md) |
@@ -547,6 +599,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A swarm's only depot lost acknowledged writes to one flipped bit in its snapshot](bugs/lone-depot-loses-writes-to-one-flipped-bit.md) |
 | 2 | lost data | [Writes that the disk could not read for over fifteen seconds were given up, and did not come back when it could](bugs/long-read-error-loses-sound-writes.md) |
 | 2 | lost data | [A conditional write that lost was listed without its removal of a counter, so a retry left the counter in place](bugs/losing-write-omits-the-counter-that-it-removed.md) |
+| 2 | lost data | [If a depot on 450e2491 removes a zone's counter and counts afresh, the removal is in no list, and the retry adds to the old total](bugs/older-depots-reset-of-a-zones-counter-is-in-no-list.md) |
 | 2 | lost data | [One bad bit in an old table made a depot throw away its sound later tables](bugs/one-bad-bit-discards-sound-last-copies.md) |
 | 2 | lost data | [A depot whose clock is right takes the time of two slow neighbours, and is sure of it](bugs/outvoted-depot-is-sure-of-a-slow-time.md) |
 | 2 | lost data | [A read error that passes destroys, for good, all the lapsed values that an epoch took at a depot which is the whole swarm](bugs/passing-read-error-destroys-a-lone-depots-lapsed-values.md) |
@@ -560,7 +613,10 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [To "restore" a lost delete from `outcome`, or from the console's Outcome page, deleted the live document](bugs/restoring-a-lost-value-from-the-outcome-deletes-the-document.md) |
 | 2 | lost data | [Restoring one superseded member of an object erased the object's other superseded members](bugs/restoring-one-beaten-field-erases-its-siblings.md) |
 | 2 | lost data | [A retry erases increments that an earlier double retry had restored to the same counter](bugs/retry-erases-increments-that-a-double-retry-restored.md) |
+| 2 | lost data | [A zone's late increment is listed as the old home's total, so its retry erases the successor's increments](bugs/retry-of-a-late-increment-erases-the-successors-increments.md) |
+| 2 | lost data | [The retry of a zone's late increment of a new key still erases the successor's increments, if an epoch folded it before the new home saw it](bugs/retry-of-a-late-increment-still-erases-others-after-an-epoch.md) |
 | 2 | lost data | [A retry or discard of expired increments takes their whole total, so a document that was renewed comes back without it](bugs/retry-of-expired-increments-takes-the-due-ones.md) |
+| 2 | lost data | [`revert --node DEPOT` still deletes a partial leaf's claim if the depot took it on f4a07a2b, so a crane is granted twice](bugs/revert-still-deletes-a-ships-claim-from-before-the-upgrade.md) |
 | 2 | lost data | [A depot with a right clock cuts its own deadlines short when its neighbours' slow clocks are mended](bugs/right-clocks-deadline-is-brought-forward.md) |
 | 2 | lost data | [A depot with a right clock followed two slow ones of four, and lost a write with a short `ttl`](bugs/right-depot-follows-a-slow-minority-and-loses-a-ttl-write.md) |
 | 2 | lost data | [A shorter deadline from another depot destroys a write whose `ttl` a slow clock had cut short](bugs/rival-deadline-takes-a-slow-clocks-write.md) |
@@ -573,14 +629,18 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [`status --wait` returns at a depot that holds the only copy of a write, and replacing its disk then destroys that write](bugs/status-wait-passes-the-only-copy-of-a-given-up-write.md) |
 | 2 | lost data | [Two fast clocks of five destroy live documents everywhere, once two right depots are offline](bugs/two-fast-clocks-of-five-destroy-live-documents.md) |
 | 2 | lost data | [Two fast clocks of five hide live documents and free a live hold, while two right depots are offline](bugs/two-fast-clocks-of-five-free-a-live-hold.md) |
+| 2 | lost data | [A plain write to a lease that several cut-off depots claim can end neither shown nor listed](bugs/value-in-a-contested-lease-is-neither-shown-nor-listed.md) |
 | 2 | lost data | [In two rare races, an acknowledged value ended up neither shown nor listed](bugs/value-vanishes-from-the-quarantine.md) |
 | 2 | lost data | [A deadline from a slow clock is never postponed if a later verdict brings it back into force](bugs/verdict-brings-back-a-slow-deadline.md) |
 | 2 | lost data | [Half way through an upgrade, `members vouch --all` vouches for a depot that was restored from a backup, and the swarm forks](bugs/vouch-all-forks-the-swarm-during-an-upgrade.md) |
 | 2 | lost data | [A damaged depot gave up a write that then reached another depot, and the replicas differed](bugs/write-given-up-though-a-depot-holds-it.md) |
 | 2 | lost data | [A write that raced a deadline vanished by the deadline of a claim that lost](bugs/write-vanishes-by-a-lost-claims-deadline.md) |
 | 2 | lost data | [A write is answered 200 with copies 5 while its value is on two disks, and the loss of those two loses it for good](bugs/write-with-five-copies-is-lost-with-two-disks.md) |
+| 2 | wrong answer | [A batch in a zone is granted though one of its increments overflows, if a later one takes the sum back](bugs/batch-in-a-zone-passes-an-increment-that-overflows.md) |
 | 2 | wrong answer | [A busy document's cached form could give another read, or another write, than the whole document](bugs/cached-document-differs-from-the-whole-one.md) |
+| 2 | wrong answer | [A document that was deleted before its deadline stays listed as lapsed if its epitaph has gone, and a retry brings it back](bugs/cancelled-booking-is-listed-as-lapsed-once-its-key-is-reused.md) |
 | 2 | wrong answer | [Carry-over creates again, as a bare counter, a document that a client of the kept side deletes while it runs](bugs/carry-over-brings-back-a-document-deleted-meanwhile.md) |
+| 2 | wrong answer | [Carry-over doubles a counter that lapsed before the fork, if each side has retried it](bugs/carry-over-doubles-a-lapsed-counter-that-both-sides-retried.md) |
 | 2 | wrong answer | [With --base, carry-over adds half of a forked side's increments to a counter, if they sum to nothing across some epochs](bugs/carry-over-miscounts-a-counter-that-came-back.md) |
 | 2 | wrong answer | [A node showed changes that needed a long judgement, but did not pass them on if their sender had gone](bugs/changes-judged-in-a-job-are-not-passed-on.md) |
 | 2 | wrong answer | [A claim on an expired document lost at once, to a renewal that its own depot had seen deleted](bugs/claim-falls-to-a-renewal-that-was-deleted.md) |
@@ -588,6 +648,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A claim on an empty key was acknowledged, and lost at once to a creation that had gone](bugs/claim-is-acknowledged-and-lost-to-a-creation-that-is-gone.md) |
 | 2 | wrong answer | [A claim on two fields was acknowledged and lost at once, if another depot's clock was slightly slow](bugs/claim-on-two-fields-is-acknowledged-and-lost.md) |
 | 2 | wrong answer | [A claim on an empty key lost, though nobody else wanted the key](bugs/claim-with-no-rival-loses.md) |
+| 2 | wrong answer | [One `tideline increment` still counts twice at a node that lost its disk, if the node restarts once more before the repeat comes](bugs/client-counts-twice-at-a-new-disk-that-has-restarted.md) |
 | 2 | wrong answer | [The Go client and the commands report a plain 401 for a write that was made](bugs/client-reports-a-refusal-for-a-write-that-was-made.md) |
 | 2 | wrong answer | [A clock that was fast by under 30 s took a live, final hold, with no alarm](bugs/clock-under-30-s-fast-takes-a-live-hold.md) |
 | 2 | wrong answer | [A batch on a wide document could answer with another document's version, or merge otherwise than its edits in turn](bugs/combined-batch-answers-with-another-version.md) |
@@ -624,13 +685,20 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A winner that follows the guide concludes that it lost, from another key's entry](bugs/guides-winner-concludes-that-it-lost.md) |
 | 2 | wrong answer | [A hold that had been replaced twice came back, and ousted one part of a conditional batch](bugs/hold-cleared-long-before-ousts-part-of-a-batch.md) |
 | 2 | wrong answer | [In a zone, a version returns when a claimed field is released, so the home grants two claims on it](bugs/home-grants-two-claims-on-one-version.md) |
+| 2 | wrong answer | [After a write that did not come from the home, the home's own grant is listed as quarantined, and a retry writes it again](bugs/home-lists-its-own-grant-after-a-foreign-increment.md) |
+| 2 | wrong answer | [An increment that two depots retried counts twice, if an epoch expires its document before the second retry arrives](bugs/increment-that-two-depots-retried-counts-twice-after-an-expiry.md) |
 | 2 | wrong answer | [The epoch that converts to format 10 changes a counter, but the change feed never says so, and an indexed query no longer finds it](bugs/index-and-feed-miss-counters-that-the-upgrade-changes.md) |
 | 2 | wrong answer | [A depot that gets grants of a zone before the record of their term shows them, but its index and its feed never do](bugs/index-and-feed-miss-grants-of-a-new-term.md) |
+| 2 | wrong answer | [An expired counter that is brought back by filter gets a total that it never had, if a removal had beaten a set of it](bugs/lapsed-counter-comes-back-with-a-set-that-a-removal-had-beaten.md) |
+| 2 | wrong answer | [A lapsed counter that is retried, lapses again and is retried again counts its increments twice when a late renewal arrives](bugs/lapsed-counter-that-is-retried-twice-counts-increments-twice.md) |
+| 2 | wrong answer | [A zone's late lasting booking, made after the slot's hold was released, gets that hold's deadline when it is retried](bugs/late-booking-of-a-released-hold-expires-after-its-retry.md) |
+| 2 | wrong answer | [A zone's late grant that took a deadline away is listed without "never", so the confirmed booking still expires after its retry](bugs/late-confirmation-of-a-hold-still-expires-after-its-retry.md) |
 | 2 | wrong answer | [A claim that had lost to a late rival could go on showing at one node](bugs/late-rival-leaves-a-claim-standing-at-one-node.md) |
 | 2 | wrong answer | [A claim on the version of a lost claim stands, if the loser edited its field once more and its one entry was discarded](bugs/loser-is-paid-once-its-lost-claim-is-discarded.md) |
 | 2 | wrong answer | [A home on a new disk opens its zone afresh, and grants a key twice, if only an absent depot knows that it was open](bugs/new-disk-opens-a-zone-that-only-an-absent-depot-knows.md) |
 | 2 | wrong answer | [New depots that were cut off from every voter said that they were fresh](bugs/newcomers-cut-off-from-every-voter-say-fresh.md) |
 | 2 | wrong answer | [A depot that has yet to be upgraded can show an offline, upgraded depot's superseded values as they were at its upgrade](bugs/old-release-shows-an-upgraded-depots-earlier-list.md) |
+| 2 | wrong answer | [An older depot's increment of a counter from before its zone was opened is listed as a removal that nobody made, and as the whole total](bugs/older-depots-increment-of-a-zones-counter-is-listed-as-a-removal.md) |
 | 2 | wrong answer | [One batch that loses can take with it every later batch that deleted the same key, once there are over 32](bugs/one-lost-batch-fells-all-later-ones-that-delete-its-key.md) |
 | 2 | wrong answer | [Opening a zone after the upgrade tears conditional batches that 450e2491 had taken: a booking stands without its hold, and a hold without its booking](bugs/opening-a-zone-tears-an-absent-depots-batch.md) |
 | 2 | wrong answer | [A depot whose whole disk is put back and a laggard make a majority, and say that an old epoch is fresh](bugs/plain-copy-and-a-laggard-say-fresh.md) |
@@ -644,9 +712,12 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [`Tideline-After` answered without the write, if that rested on a transaction which an epoch had left waiting](bugs/read-after-a-write-misses-a-folded-transaction.md) |
 | 2 | wrong answer | [Retrying the increments of a write that had been given up could count them twice](bugs/recovered-increments-count-twice.md) |
 | 2 | wrong answer | [After a restart, Redis `WAIT` reported copies of this node's writes that no other depot had](bugs/redis-wait-counts-copies-that-do-not-exist.md) |
+| 2 | wrong answer | [After `refound --beyond`, a survivor on the next epoch starts and is told that the swarm has forked, where it should refuse and name the cure](bugs/refound-beyond-tells-a-later-survivor-that-it-has-forked.md) |
 | 2 | wrong answer | [After `refound` on a copy of a home's folder, the zone stays open, and a key that is held is granted again](bugs/refound-on-a-copied-folder-grants-a-key-twice.md) |
+| 2 | wrong answer | [Once the retry of a zone's late hold has raced a write, every further retry is told that the home "has already made" it, and to discard the entry, though it never was](bugs/refused-retry-of-a-late-hold-says-that-it-was-made.md) |
 | 2 | wrong answer | [A refused write that was repeated under its idempotency key could count twice, if a node was started from a copy of the failing disk](bugs/refused-write-from-a-copy-counts-twice.md) |
 | 2 | wrong answer | [A retried value that a client has removed comes back if the retry falls](bugs/removal-is-undone-when-its-retry-falls.md) |
+| 2 | wrong answer | [A counter that a client has removed is listed as lapsed with its document, and comes back with it, if two depots had retried its entry](bugs/removed-counter-comes-back-as-lapsed-after-two-retries.md) |
 | 2 | wrong answer | [A removed counter came back for a while, if one clock was a few seconds off](bugs/removed-counter-comes-back-for-a-while.md) |
 | 2 | wrong answer | [Until a swarm is in format 9, a removed value can come back with its retry](bugs/removed-value-comes-back-in-format-8.md) |
 | 2 | wrong answer | [A value that a client has removed comes back, if another depot had retried it and the original then loses](bugs/removed-value-comes-back-with-its-retry.md) |
@@ -654,6 +725,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A renewal in a batch lost to a claim on the expired hold, though that claim could not stand](bugs/renewal-loses-to-a-takeover-that-met-a-final-claim.md) |
 | 2 | wrong answer | [A write to a key under @home/ that is sent again across the upgrade takes effect twice](bugs/repeated-write-counts-twice-once-its-zone-is-opened.md) |
 | 2 | wrong answer | [Replicas with the same changes disagreed on a batch until the next epoch, if a retry reached one after the batch](bugs/replicas-disagree-on-a-batch-if-a-retry-arrives-after-it.md) |
+| 2 | wrong answer | [A depot that restarts just after a homecoming goes on listing overwritten values as superseded, and a retry writes them back](bugs/restart-after-a-homecoming-leaves-overwritten-values-listed.md) |
 | 2 | wrong answer | [A restart forgot that the clock was 6 to 30 s off, so a depot freed its own live hold](bugs/restart-forgets-a-small-clock-error-and-frees-a-hold.md) |
 | 2 | wrong answer | [Restoring a depot from a backup brings back its superseded values that were since discarded, retried or written over](bugs/restore-brings-back-settled-superseded-values.md) |
 | 2 | wrong answer | [A depot that is restored after a homecoming lists values that never lost, and not the one that did](bugs/restored-depot-lists-the-wrong-values-after-a-homecoming.md) |
@@ -662,7 +734,9 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A zone's late grant is quarantined without its ttl, so its retry makes a hold that never expires](bugs/retried-hold-in-a-zone-never-expires.md) |
 | 2 | wrong answer | [An increment that was retried was listed again, and a second retry counted it twice](bugs/retried-increment-counts-twice.md) |
 | 2 | wrong answer | [The retry of a quarantined increment in a zone sets the field to the amount](bugs/retried-increment-in-a-zone-sets-the-field.md) |
+| 2 | wrong answer | [A lapsed counter that was retried early and has expired again is quarantined as its first value, without its increments, when a late renewal arrives](bugs/retried-lapsed-counter-is-quarantined-without-its-increments.md) |
 | 2 | wrong answer | [In a zone, the retry of a late hold gives its deadline to the successor's lasting document, which then expires whole](bugs/retry-of-a-late-hold-makes-a-lasting-booking-expire.md) |
+| 2 | wrong answer | [A retry of a stock that a lost batch had set erases the sales that were made from it meanwhile](bugs/retry-of-a-lost-set-erases-the-increments-made-on-it.md) |
 | 2 | wrong answer | [A retry of a quarantine entry ignored its condition, and so replaced a final claim](bugs/retry-of-an-entry-ignores-its-condition.md) |
 | 2 | wrong answer | [After a short outage, a depot that knew it was offline says that it is fresh before it has caught up](bugs/returning-depot-takes-a-proof-from-one-that-missed-the-cut.md) |
 | 2 | wrong answer | [Scans, queries and exports give -5 for a counter that a read gives as 115, on every node and for good](bugs/scan-and-export-drop-the-base-of-a-long-number.md) |
@@ -675,19 +749,27 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A sole voter counted its writes as shared once it had compacted, though no other depot had them](bugs/sole-voters-epoch-counts-as-a-copy.md) |
 | 2 | wrong answer | [The superseded values of an absent depot were listed in part, with 200, when they lay in two copies](bugs/superseded-list-is-read-from-one-copy-of-several.md) |
 | 2 | wrong answer | [A read with `Tideline-After` answered 200 without the write that it was told to wait for](bugs/tideline-after-answers-without-the-write.md) |
+| 2 | wrong answer | [`token list` at a partial leaf says that there are none, though the swarm has tokens](bugs/token-list-at-a-partial-leaf-is-empty.md) |
+| 2 | wrong answer | [Two bookings of one slot both stand, if its expired hold is put again, an epoch passes, and the new document is then booked](bugs/two-bookings-of-one-slot-stand-if-an-epoch-follows-its-put.md) |
 | 2 | wrong answer | [`tideline_changes_unshared` and a plain status leave out a write whose only other copy has been lost](bugs/unshared-count-trusts-a-disk-that-has-gone.md) |
 | 2 | wrong answer | [Two depots with the same writes give a batch different verdicts, after a deadline has been renewed](bugs/verdict-depends-on-which-deadlines-a-replay-met.md) |
+| 2 | wrong answer | [One node grants two claims on one version, if the first was a batch with its condition in an edit of its own](bugs/version-returns-after-a-guarded-batch-is-undone.md) |
+| 2 | wrong answer | [After a homecoming, a watch never hears that a key's reads have come to name a released claim, at a depot that restarted in the outage](bugs/watch-never-hears-of-a-released-claim-after-a-restart.md) |
+| 2 | wrong answer | [After a prefix stops being urgent, a wider feed says "more": false with the leaf's later write, and without its earlier urgent one](bugs/wider-feed-ends-without-a-write-whose-prefix-is-no-longer-urgent.md) |
 | 2 | wrong answer | [`Tideline-After` showed a removed value in place of the write, or left out an object that a patch had asked for](bugs/write-is-hidden-by-a-value-that-was-removed.md) |
 | 2 | wrong answer | [Writes that raced nothing were quarantined, if an epoch lacked one earlier write](bugs/write-that-raced-nothing-is-quarantined.md) |
 | 2 | wrong answer | [After three creations with different deadlines, a key reads as absent and a plain write to it is at once listed as expired](bugs/writes-to-an-expired-key-are-listed-at-once.md) |
 | 2 | security | [The value of a late grant stays in every new backup for good, though its entry was discarded and its document deleted](bugs/late-grant-stays-in-backups-for-good.md) |
+| 2 | security | [An overwritten value stays in every new backup, listed nowhere, if two depots had retried its quarantine entry](bugs/overwritten-value-stays-in-backups-after-two-retries.md) |
 | 2 | security | [A request that was begun before its token was revoked could still take effect](bugs/request-outlives-its-revoked-token.md) |
 | 2 | security | [A revoked depot still gets writes into the swarm through an upgraded leaf, if the leaf's next upstream runs f4a07a2b](bugs/revoked-depot-writes-through-a-leaf-whose-next-upstream-is-older.md) |
+| 2 | security | [A revoked depot still gets documents into the swarm through a leaf, if the leaf edits one of them or the depot makes a grant](bugs/revoked-depots-documents-get-in-through-a-leaf-that-edits-one.md) |
 | 2 | security | [A write that waits for a zone's home is sent again, and granted, long after its token has been revoked](bugs/revoked-token-is-granted-a-write-that-waited-for-its-home.md) |
 | 2 | security | [A revoked token goes on working at a depot that is in touch, if its disk is nearly full](bugs/revoked-token-works-at-a-depot-whose-disk-is-nearly-full.md) |
 | 2 | security | [The sink prints its PostgreSQL password in an error, if libpq's keywords are written with spaces around the equals sign](bugs/sink-prints-its-database-password.md) |
 | 2 | security | [`watch --docs` and `changes` print a document's control characters raw, so a stored value can command an operator's terminal](bugs/stored-value-commands-the-operators-terminal.md) |
 | 2 | security | [An upgrade by export lets a revoked credential in again](bugs/upgrade-by-export-readmits-a-revoked-credential.md) |
+| 2 | security | [A value that two depots retried, and a client overwrote before the upgrade, stays in every new backup of format 10, listed nowhere](bugs/value-overwritten-before-the-upgrade-stays-in-backups.md) |
 | 2 | crash or hang | [One batch of small patches to a wide document can stop every write at its depot for seconds, or be refused](bugs/batch-on-a-wide-document-stops-all-writes.md) |
 | 2 | crash or hang | [The first claim on a document that a plain put created goes through every claim that its key has had](bugs/claim-on-a-plain-creation-looks-at-every-earlier-claim.md) |
 | 2 | crash or hang | [A few thousand conditional patches that added members to one object kept every node from converging for minutes](bugs/claims-on-a-shared-set-take-minutes-to-judge.md) |
@@ -697,14 +779,20 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [A key that conditional batches keep deleting makes each such delete twice as large as the last](bugs/deletes-in-batches-double-in-size.md) |
 | 2 | crash or hang | [A depot that started on a full disk crashed, if its swarm had ever removed a member](bugs/depot-that-starts-on-a-full-disk-crashes.md) |
 | 2 | crash or hang | [A depot that had forked turned clients away for good, so its writes could not be exported](bugs/forked-depot-cannot-be-opened.md) |
+| 2 | crash or hang | [A Go client whose connections are limited waits over 90 s for a paused node, where it should notice within 30 s](bugs/go-client-with-a-full-pool-waits-90-s-for-a-paused-node.md) |
+| 2 | crash or hang | [A homecoming stalls if its epoch comes to need the returning depots' votes](bugs/homecoming-stalls-when-a-stayer-is-cut-off.md) |
 | 2 | crash or hang | [When a disk hung, writes waited for ever, and the status and the metrics never answered](bugs/hung-disk-hangs-writes-status-and-metrics.md) |
 | 2 | crash or hang | [A new disk waited for its depot's writes at a stuck neighbour, with no alarm and no way in](bugs/join-waits-in-silence-for-a-stuck-depot.md) |
 | 2 | crash or hang | [Nine depots behind one NAT keep to a hub whose disk is full, and never dial the healthy one, so no change crosses again](bugs/large-site-never-leaves-a-hub-whose-disk-is-full.md) |
 | 2 | crash or hang | [A leaf that has edited a document of a dead, removed upstream refuses that key and every scan over it until the next epoch](bugs/leaf-refuses-scans-until-an-epoch-after-its-upstream-is-removed.md) |
 | 2 | crash or hang | [A leaf refuses a sound depot for good, and its writes never leave, after it has heard of a removal that the swarm never got](bugs/leaf-shuns-a-sound-depot-for-a-removal-that-was-lost.md) |
+| 2 | crash or hang | [Behind a tunnel that drops packets of over 576 bytes, a depot stays offline for good: it never tries segments of 536](bugs/link-never-recovers-behind-a-576-byte-tunnel.md) |
+| 2 | crash or hang | [While a long batch renews a zone's document past its old deadline, every page of a full scan at the home waits for it, even a page with no key of the zone](bugs/long-batch-at-a-home-stalls-scans-of-other-keys.md) |
 | 2 | crash or hang | [If the disk of the depot that leads a homecoming hangs, every returning depot stays stale, and its writes stay hidden, for five minutes](bugs/one-hung-disk-holds-a-homecoming-for-five-minutes.md) |
 | 2 | crash or hang | [One odd document stopped the SQLite sink for good](bugs/one-odd-document-stops-the-sqlite-sink.md) |
 | 2 | crash or hang | [One file that would not open kept a node from starting](bugs/one-unopenable-file-stops-the-node.md) |
+| 2 | crash or hang | [A swarm whose disks all fall behind can go minutes without an epoch](bugs/overloaded-swarm-does-not-compact.md) |
+| 2 | crash or hang | [A partial leaf that has changed its upstream takes no more updates, and refuses writes to some keys, after a conditional batch that edits a document it had put](bugs/partial-leaf-takes-no-more-updates-after-a-claim-at-its-new-upstream.md) |
 | 2 | crash or hang | [A read error on the index or a table, during a start, kept a depot from serving until it was restarted](bugs/passing-read-error-keeps-a-depot-down.md) |
 | 2 | crash or hang | [A few Redis transactions of reads could hold up every read at a node for minutes](bugs/redis-reads-keep-their-turn-for-minutes.md) |
 | 2 | crash or hang | [One Redis transaction can stop every write at a depot for many seconds, or be refused](bugs/redis-transaction-stops-all-writes.md) |
@@ -714,9 +802,11 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [Eight large batches, or about 220 slow readers, took a node past 4 GiB](bugs/requests-in-flight-have-no-memory-bound.md) |
 | 2 | crash or hang | [Voters that were restarted in turn during a long fold used up the quorum](bugs/restarts-during-a-long-fold-stop-compaction.md) |
 | 2 | crash or hang | [A lone depot that revoked an unused credential waited for that depot for ever](bugs/revoking-an-unused-credential-strands-a-lone-depot.md) |
+| 2 | crash or hang | [A depot that has gone back to f4a07a2b and is upgraded again says that it has rebooted, and a cut-off home grants nothing](bugs/second-try-at-an-upgrade-counts-as-a-reboot.md) |
 | 2 | crash or hang | [Setting, deleting or claiming a total that many batches have added to costs more with each of those batches](bugs/setting-a-busy-total-names-every-batch.md) |
 | 2 | crash or hang | [With a unique index on its table, the sink stopped for good when a value passed from one document to another](bugs/sink-stops-for-good-at-a-unique-index.md) |
 | 2 | crash or hang | [Eight tiny batches that waited for copies stalled other writes and queries at a depot that was cut off](bugs/small-chunked-batches-stall-a-cut-off-depot.md) |
+| 2 | crash or hang | [At a cut-off depot, every 1,024th released lock stalls all writes to its busy totals for seconds, and for longer as the outage goes on](bugs/spent-claims-stall-a-cut-off-depots-busy-totals.md) |
 | 2 | crash or hang | [One stalled write to a scratch file stops all reads and writes, and the disk is not reported as hung](bugs/stalled-scratch-file-stops-reads-and-writes.md) |
 | 2 | crash or hang | [A depot that was behind with other depots' claims gave no answer to `/v1/status` or `/metrics`](bugs/status-gets-no-answer-from-a-busy-depot.md) |
 | 2 | crash or hang | [A depot's superseded values could fill a thin uplink for minutes, and not reach their keeper](bugs/superseded-values-never-cross-a-thin-uplink.md) |
@@ -741,7 +831,9 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [At a leaf with --urgent, a sound file cannot be imported, and part of it is written](bugs/import-at-an-urgent-leaf-stops-halfway.md) |
 | 2 | broken promise | [An import makes a hold that never expires out of "ttl": "" or null](bugs/import-takes-an-empty-ttl-for-no-deadline.md) |
 | 2 | broken promise | [A late claim on an expired hold ousted claims that were made before it](bugs/later-claim-on-an-expired-hold-wins.md) |
+| 2 | broken promise | [After a depot's credential is renewed by the runbook, its leaves keep the alarm `upstream_refuses`, which says that it has been removed or revoked](bugs/leaf-calls-its-renewed-upstream-removed.md) |
 | 2 | broken promise | [TIDELINE_URGENT=order/,hold/ makes neither prefix urgent, and nothing says so](bugs/list-in-a-variable-is-taken-for-one-prefix.md) |
+| 2 | broken promise | [An office's nightly `tideline backup`, of f4a07a2b, works all through the upgrade and then fails for good, and the changelog gives no step for it](bugs/nightly-backup-fails-once-the-swarm-moves-to-format-10.md) |
 | 2 | broken promise | [One flipped bit in the snapshot's index made a cut-off depot refuse everything](bugs/one-bad-bit-in-the-index-stops-a-cut-off-depot.md) |
 | 2 | broken promise | [One superseded value that did not compress stopped its depot's list from being copied or read elsewhere, with no alarm](bugs/one-large-beaten-value-blocks-the-whole-list.md) |
 | 2 | broken promise | [One odd document stopped the PostgreSQL sink for good](bugs/one-odd-document-stops-the-postgresql-sink.md) |
@@ -797,16 +889,22 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [The upgrade by export drops superseded values, swarm-wide tokens and indexes, and the runbook names none of them](bugs/upgrade-runbook-drops-what-it-does-not-name.md) |
 | 3 | lost data | [A vouch for suspended depots that have gone back to the previous release can fork the swarm](bugs/vouch-for-downgraded-suspended-depots-can-fork.md) |
 | 3 | wrong answer | [In two rare cases a write to an abridged document named other changes than it would have in the whole one](bugs/abridged-document-gives-other-writes.md) |
+| 3 | wrong answer | [After damage to both copies of the log, the alarm says only that writes may have been lost, where it could have counted some](bugs/alarm-does-not-count-writes-that-damage-took.md) |
 | 3 | wrong answer | [A depot that once failed to store a proposed epoch kept its alarm after the disk had recovered](bugs/alarm-outlasts-a-failed-fetch-of-a-proposal.md) |
 | 3 | wrong answer | [With the overlay's list of tables lost, a table from another swarm was taken in](bugs/another-swarms-table-is-salvaged.md) |
 | 3 | wrong answer | [A batch with `Tideline-After` was judged in a view that did not show the write](bugs/batch-does-not-wait-for-tideline-after.md) |
+| 3 | wrong answer | [A batch with a condition is quarantined for a delete that does not take its document](bugs/batch-falls-to-the-delete-of-an-unrelated-retry.md) |
 | 3 | wrong answer | [A batch with a condition falls with a delete that only hid a later deadline](bugs/batch-falls-with-a-delete-that-hid-a-later-deadline.md) |
 | 3 | wrong answer | [A batch that lost was listed as `deleted`, though nobody else had deleted its document](bugs/batch-is-listed-as-deleted-by-its-own-delete.md) |
 | 3 | wrong answer | [A retry by filter adds to a counter's set an increment that the set had already replaced](bugs/bulk-retry-counts-an-increment-that-a-late-set-had-seen.md) |
 | 3 | wrong answer | [A busy counter with a time to live leaves an empty quarantine entry](bugs/busy-counter-leaves-an-empty-quarantine-entry.md) |
+| 3 | wrong answer | [A depot that hears of its claim's discard before it hears of the rival shows the document that both had replaced](bugs/claim-vanishes-where-its-discard-arrives-before-its-rival.md) |
 | 3 | wrong answer | [A cut-off depot whose slow clock is set reads its own live documents as absent until it meets the others](bugs/clock-set-while-cut-off-hides-live-documents.md) |
+| 3 | wrong answer | [A wrong clock that nobody can check makes a document absent before its deadline, with no alarm](bugs/clock-that-nobody-can-check-ends-a-ttl-early.md) |
+| 3 | wrong answer | [When most clocks leap ahead together, a `ttl` can end early, or late](bugs/clocks-that-leap-together-look-like-a-pause.md) |
 | 3 | wrong answer | [A list of superseded values could be confirmed as copied by an answer from before its keeper lost it](bugs/confirmation-goes-by-an-answer-on-its-way.md) |
 | 3 | wrong answer | [With over 1,000 entries, the console shows none for a later prefix, yet offers to discard them](bugs/console-offers-to-discard-entries-that-it-does-not-show.md) |
+| 3 | wrong answer | [A counter lacks an increment that the model counts, after a removal and a deadline that loses](bugs/counter-lacks-a-removed-increment-after-a-lost-deadline.md) |
 | 3 | wrong answer | [An upstream goes on giving a cut-off leaf's view the age that the leaf last reported](bugs/cut-off-leafs-age-never-grows-at-its-upstream.md) |
 | 3 | wrong answer | [A delete that arrives ahead of the retry that it took leaves another depot's restored document empty](bugs/delete-empties-a-twin-before-it-can-end-it.md) |
 | 3 | wrong answer | [A delete can leave an empty document showing at its own depot, after retries beside a slow clock](bugs/delete-leaves-an-empty-document-beside-a-slow-clock.md) |
@@ -826,6 +924,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A creation whose values had all been removed is listed as an empty `expired` entry](bugs/emptied-creation-is-listed-as-expired.md) |
 | 3 | wrong answer | [A sink's table that was emptied by hand never got its rows back](bugs/emptied-sink-table-stays-short.md) |
 | 3 | wrong answer | [An epoch can end a twice-retried document that a batch had kept alive](bugs/epoch-ends-a-document-that-a-batch-kept.md) |
+| 3 | wrong answer | [A renewal that its own depot had replaced is listed as `expired`, with no values, until an epoch drops it](bugs/epoch-takes-an-empty-expired-entry-off-the-list.md) |
 | 3 | wrong answer | [An epoch takes increments that lost a conflict off their depot's list of lost writes](bugs/epoch-takes-beaten-increments-off-their-depots-list.md) |
 | 3 | wrong answer | [A delete by `EXPIREAT` left the document's superseded values listed](bugs/expireat-in-the-past-leaves-superseded-values.md) |
 | 3 | wrong answer | [A hold that expired while its depot was off comes back if that depot boots with a reset clock](bugs/expired-hold-comes-back-after-a-reset-clock.md) |
@@ -898,9 +997,12 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | security | [For up to 100 ms, Redis takes a revoked token that the same node has already refused by HTTP](bugs/revoked-token-works-by-redis-after-http-refuses-it.md) |
 | 3 | security | [A write that waited behind a slow batch was made long after its token was revoked](bugs/waiting-write-outlives-its-revoked-token.md) |
 | 3 | crash or hang | [At a depot that was cut off, `WAIT`s whose clients had gone shut every Redis client out](bugs/abandoned-waits-shut-redis-clients-out.md) |
+| 3 | crash or hang | [In a burst of large batches, requests wait over 30 s with no answer and no refusal](bugs/burst-of-batches-waits-over-30-s-unanswered.md) |
 | 3 | crash or hang | [A request to compact was never answered at a depot that was cut off between a decision and its snapshot](bugs/compact-hangs-at-a-depot-cut-off-in-mid-rollout.md) |
 | 3 | crash or hang | [Two removals at different depots, each allowed by itself, could leave a swarm that could not compact](bugs/concurrent-removals-end-compaction.md) |
 | 3 | crash or hang | [A removal that was cut short unseated a sound voter, so the loss of one depot in three ended compaction](bugs/cut-short-removal-unseats-a-sound-voter.md) |
+| 3 | crash or hang | [A damaged depot can stay stale for over a minute while another is away, though it has all that its neighbours have](bugs/damaged-depot-stays-stale-while-another-is-away.md) |
+| 3 | crash or hang | [An epoch can end a suspension that has just been made, so that one restart stops compaction until the absent return](bugs/epoch-ends-a-new-suspension.md) |
 | 3 | crash or hang | [On a disk that has turned read-only, a large change feed never catches up](bugs/failing-disk-keeps-a-large-feed-from-catching-up.md) |
 | 3 | crash or hang | [The fork runbook leaves the forked side's depots `joining`, if it has several](bugs/fork-runbook-rejoins-the-forked-side.md) |
 | 3 | crash or hang | [A full disk could hang every change feed of a node for good, and the node could then not be stopped](bugs/full-disk-hangs-every-change-feed-for-good.md) |
@@ -919,6 +1021,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [Removing a newcomer while the epoch that seats it was being folded could end compaction](bugs/removal-during-a-fold-ends-compaction.md) |
 | 3 | crash or hang | [With one voter removed and its replacement away, a majority of the voters called itself offline](bugs/removed-voter-and-lost-newcomer-leave-a-majority-stale.md) |
 | 3 | crash or hang | [Restarted voters kept proposing a snapshot that no longer existed, and compaction stood still for many minutes](bugs/restarted-voters-keep-a-dead-candidate-alive.md) |
+| 3 | crash or hang | [A newcomer that has already gone silent gets a seat, so that one more lost voter stops compaction](bugs/silent-newcomer-gets-a-seat.md) |
 | 3 | crash or hang | [After reading everything again, the sink stopped at a row that a foreign key held](bugs/sink-stops-at-a-foreign-key-after-reading-everything-again.md) |
 | 3 | crash or hang | [A delete stops the sink, if another sink's table refers to it from a schema that it may not use](bugs/sink-stops-at-a-schema-that-it-may-not-use.md) |
 | 3 | crash or hang | [In a SQL_ASCII database, one escaped letter stopped the sink for good](bugs/sink-stops-at-an-escaped-letter-in-sql-ascii.md) |
@@ -989,6 +1092,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A large write that had reached other depots could be sifted as if it had never left](bugs/large-write-that-has-left-is-sifted.md) |
 | 3 | broken promise | [A swarm that was shrunk to one depot is `offline` after every restart, and is told to refound](bugs/last-depot-is-offline-after-every-restart.md) |
 | 3 | broken promise | [A batch with a condition stands in part, if another depot had found its document expired as part of a merged one](bugs/late-clearing-tears-a-batch-on-a-merged-document.md) |
+| 3 | broken promise | [A zone's late grants that increment one field and remove another are listed, but every retry of the entry gets 409](bugs/late-increment-beside-a-removal-cannot-be-retried.md) |
 | 3 | broken promise | [After a refound, a leaf whose monthly budget is spent sends none of its writes, and its alarms say that they still leave and that the ticket may be wrong](bugs/leaf-with-a-spent-budget-sends-nothing-after-a-refound.md) |
 | 3 | broken promise | [`/v1/members/NAME/writes` answers 404 for a leaf](bugs/leafs-writes-cannot-be-listed.md) |
 | 3 | broken promise | [Two disks of seven leave a list of superseded values refused as lost, and its depot stale, though no value is lost](bugs/list-is-refused-as-lost-though-no-value-is.md) |
@@ -996,10 +1100,13 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A batch stands in part, if another depot deletes its document in a batch that loses, and creates it again with a shorter `ttl`](bugs/lost-delete-lets-a-new-deadline-tear-a-batch.md) |
 | 3 | broken promise | [A conditional batch stands in part if it raced a delete that damage has destroyed](bugs/lost-delete-tears-a-provisional-batch.md) |
 | 3 | broken promise | [A majority of the voters says that it is offline, because depots that have only just joined are gone](bugs/lost-newcomers-keep-a-majority-stale.md) |
+| 3 | broken promise | [A homecoming of many small shards, on few and slow depots, can outlast the minute](bugs/many-small-shards-outlast-the-minute.md) |
+| 3 | broken promise | [The model takes a claim that was deleted for a rival of the key's next document](bugs/model-overlooks-a-plain-delete-after-a-lost-release.md) |
 | 3 | broken promise | [The keys of values that were settled during an upgrade stay on every disk for good](bugs/notices-of-discards-outlast-the-upgrade.md) |
 | 3 | broken promise | [Listing the lapsed values of a depot that has yet to be upgraded gets 503, and is told to try again](bugs/old-depots-lapsed-list-is-refused.md) |
 | 3 | broken promise | [A single put could make a document of 3 MB](bugs/one-put-makes-an-oversized-document.md) |
 | 3 | broken promise | [A counter that had passed 64 bits refused an increment whose result would fit](bugs/overflowed-counter-refuses-a-decrement.md) |
+| 3 | broken promise | [A partial leaf answers `repairing` for its own edit, and for scans, if the document's creation died with its upstream](bugs/partial-leaf-refuses-its-edit-of-a-dead-upstreams-document.md) |
 | 3 | broken promise | [A read error that passes, as a home starts, deletes its sound permit. Its zones stay closed, and cannot be opened while it is cut off](bugs/passing-read-error-closes-a-cut-off-homes-zones.md) |
 | 3 | broken promise | [Once the route to a depot had grown longer, superseded values went to it at 4 KiB a round trip until a restart](bugs/pieces-stay-small-on-a-longer-route.md) |
 | 3 | broken promise | [A plain delete or deadline changes a provisional verdict at its own depot, so that the same write may be quarantined at once](bugs/plain-write-reopens-a-trial-and-loses-at-once.md) |
