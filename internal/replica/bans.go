@@ -171,10 +171,7 @@ func (l *leafing) judgeStrays(barred []host.Peer, strays []clock.Dot) {
 			return
 		}
 		l.doubt()
-		drop := func(ctx context.Context) error {
-			return r.store.Without(ctx, strays, func() error { return r.store.Repairs.DropOthers(ctx) })
-		}
-		r.dropOverlay("drop other nodes' changes", drop, func() { r.heard.ForgetSources(barred) })
+		r.dropOverlay("drop other nodes' changes", r.store.Repairs.DropOthers, func() { r.heard.ForgetSources(barred) })
 	})
 }
 
@@ -226,6 +223,8 @@ func (r *Replica) needOf(ctx context.Context, after []clock.Dot, stolen bool) (f
 		hasStrays := slices.ContainsFunc(doc.Entries, func(e crdt.Entry) bool { return isStray(e.Dot()) })
 		if strings.HasPrefix(doc.Key, zone.GrantPrefix) || strings.HasPrefix(doc.Key, zone.RecordPrefix) {
 			inZones, isAHome = inZones || hasStrays, isAHome || slices.ContainsFunc(doc.Entries, isOwn)
+		} else if hasStrays && mayHaveLeftOut(doc.Entries, isOwn, isStray) {
+			return needsThem, nil
 		} else if hasStrays && slices.ContainsFunc(doc.Entries, buildsOnIt) {
 			found = needsAnEpoch
 		}
@@ -234,6 +233,17 @@ func (r *Replica) needOf(ctx context.Context, after []clock.Dot, stolen bool) (f
 		return needsThem, nil
 	}
 	return found, nil
+}
+
+// mayHaveLeftOut reports whether the leaf wrote to a lasting document after a stray did. A put leaves out the fields that it does not change.
+func mayHaveLeftOut(entries []crdt.Entry, isOwn func(crdt.Entry) bool, isStray func(clock.Dot) bool) bool {
+	var wroteAt int64
+	for _, e := range entries {
+		if isOwn(e) && !isStray(e.Incarnation) {
+			wroteAt = max(wroteAt, e.Time)
+		}
+	}
+	return slices.ContainsFunc(entries, func(e crdt.Entry) bool { return isStray(e.Dot()) && 0 < e.Time && e.Time <= wroteAt })
 }
 
 // KeepGrant makes a grant that this node shows outlast a restart, and at a leaf its home's revocation. It is safe for concurrent use.

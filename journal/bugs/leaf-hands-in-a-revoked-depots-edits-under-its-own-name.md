@@ -1,6 +1,6 @@
 # A revoked depot's edits reach the whole swarm under a leaf's name, though the leaf has written nothing since the revocation
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, security
 
@@ -22,6 +22,11 @@ With --control the leaf has not patched the order.
 044ae550, a regression. Store.Without restates any going value in any document that has a write of this disk's (ownKeysWith), even an earlier patch of
 another field, and after a restart reliedOn covers every change. The bug's file admits the needless restating, but not that it undoes 7db5fb5a.
 
+## The fix
+
+The change that caused it was taken back, so [the bug that it had mended](partial-leaf-loses-half-of-its-put-with-its-upstream.md) is open again.
+
 ## The test
 
+It has no test in Go.
 `lab/bugs/testdata/leaf-hands-in-a-revoked-depots-edits-under-its-own-name` stages it on real nodes.

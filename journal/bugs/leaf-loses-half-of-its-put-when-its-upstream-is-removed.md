@@ -24,7 +24,7 @@ whether an own entry is guarded or has a stray incarnation, and not whether it r
 
 ## The fix
 
-The leaf hands back a removed depot's changes if any is to a document that it has written too. If the depot was revoked, it [restates what its puts rest on](partial-leaf-loses-half-of-its-put-with-its-upstream.md), and drops the rest.
+The leaf hands back a removed depot's changes if any is to a document that it has written too. If the depot was revoked, it does so only if its own write came later.
 
 ## The test
 

@@ -1,6 +1,6 @@
 # A full leaf still loses half of its put when its upstream is revoked, if it has also edited a document that only that upstream had created
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -21,6 +21,11 @@ With --control the ship leaves the other document alone.
 044ae550 is incomplete beside 7db5fb5a, which caused this. The leaf first asks for an epoch to list its other edit (bans.go, judgeStrays). That folds the put too,
 so Store.Without, which looks only at writes beyond the epoch, restates nothing before the drop.
 
+## The fix
+
+The leaf hands back a revoked depot's changes if, by their timestamps, it has written to an older document after one of them did. To lose nothing comes first, though that [lets the rest in too](revoked-home-gets-documents-in-through-a-leaf-that-it-has-granted-a-claim.md).
+
 ## The test
 
+`TestALeafsPutOutlivesTheChangesThatItLeftAlone` in `lab/leafsim`.
 `lab/bugs/testdata/leaf-still-loses-half-of-its-put-when-its-upstream-is-revoked` stages it on real nodes.

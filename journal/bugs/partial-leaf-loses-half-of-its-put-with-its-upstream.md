@@ -1,6 +1,6 @@
 # A partial leaf silently loses half of a put that it acknowledged with two copies when its upstream goes, and shows a document that nobody wrote
 
-**Status:** fixed
+**Status:** open
 
 **Rank:** 1, lost data
 
@@ -22,15 +22,12 @@ With --control the upstream writes another value, so that the put changes both f
 a put leaves out the fields that it does not change (crdt.State.RestsOn), even at a partial leaf, whose told layer may be dropped and cannot be handed back.
 Unlike partial-leaf-refuses-its-edit-of-a-dead-upstreams-document, the document is an old one, so nothing waits, and nothing is listed.
 
-## The fix
+## What failed
 
-Before a leaf drops other nodes' changes, it writes again, as its own, those of their values and removals that its writes rest on (`Store.Without`). They keep their timestamps, so they beat nothing that the originals would not. Meanwhile a put that would rest on them gets `repairing`.
-To have a leaf's puts write every field was rejected: they would then undo concurrent edits of fields that they had not changed.
-
-It costs one read of the overlay at each such drop, and one atomic load for each put, which was not timed. The leaf knows only each writer's last change that it relied on, and after a restart takes it to be the last of all. So it may restate a value in a document that it had only patched.
-[Counters, deadlines and deletes are not restated](partial-leaf-loses-a-counter-that-its-put-left-alone.md).
+Before it dropped others' changes, the leaf wrote again, as its own, those of their values and removals that its writes rested on. That passed the reproduction, and was taken back.
+The copy had a new dot, so it [outlived a removal](removed-field-returns-when-a-partial-leaf-changes-its-upstream.md) by an upstream that was only away. And the leaf could not tell its puts from its patches, so it [passed on a revoked depot's edits](leaf-hands-in-a-revoked-depots-edits-under-its-own-name.md). It also left counters out.
+Next to try: list those values as recovered, in place of writing them.
 
 ## The test
 
-`TestALeafsPutOutlivesTheChangesThatItLeftAlone` in `lab/leafsim`. `TestLeafShowsWhatItsUpstreamDoes` in `internal/storage/extract` now hands those writes in too, before it compares.
 `lab/bugs/testdata/partial-leaf-loses-half-of-its-put-with-its-upstream` stages it on real nodes.

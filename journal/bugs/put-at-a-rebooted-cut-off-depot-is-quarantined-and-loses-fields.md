@@ -1,6 +1,6 @@
 # At a depot with a right clock that reboots while cut off, a put over a hold that has expired is quarantined, and part of it is in no entry
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -22,6 +22,11 @@ A put with a new ttl, and an increment with one, are quarantined too. A put of t
 and leave out the fields that it has. The other depots have no grace, and their epoch has taken it.
 The reboot is a time namespace with another uptime, which machineUptime takes for a new boot. With --control the process only restarts.
 
+## The fix
+
+A write with no condition goes by the deadline as it was written, as before, and so makes a new document. Only reads and claims go by the grace. So if the clock is wrong, a plain patch still takes a live document's place, until the node learns the time.
+
 ## The test
 
+It has no test in Go.
 `lab/bugs/testdata/put-at-a-rebooted-cut-off-depot-is-quarantined-and-loses-fields` stages it on real nodes.

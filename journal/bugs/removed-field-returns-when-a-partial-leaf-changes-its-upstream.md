@@ -1,6 +1,6 @@
 # A field that a cut-off depot has removed comes back everywhere, in silence, because a partial leaf that had put the document earlier moved to another upstream
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -24,6 +24,11 @@ With --control the ship patches the order.
 044ae550, a regression. The leaf restates whenever its new upstream lacks a change, though the old one is only away (extract/apply.go, lackedBy).
 The restated value has a new dot, which no write that had seen the original names, so it does beat what the original would not.
 
+## The fix
+
+The change that caused it was taken back, so [the bug that it had mended](partial-leaf-loses-half-of-its-put-with-its-upstream.md) is open again.
+
 ## The test
 
+It has no test in Go.
 `lab/bugs/testdata/removed-field-returns-when-a-partial-leaf-changes-its-upstream` stages it on real nodes.

@@ -11,6 +11,7 @@
 ## The cause
 
 The leaf has told its client that the grant is final, and may have the only copy. It cannot pick that out of a run, so it hands back all (`needOf`, `internal/replica/bans.go`).
+So it does if the leaf has written to an older document after that depot did, since a put may have left those values out.
 By the code, so it does for a write of its own lane that only that depot had, and for any grant or edit if its new upstream runs an older build.
 
 ## What was tried

@@ -2,7 +2,6 @@ package leafsim
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -293,15 +292,9 @@ func TestALeafHandsInARevokedDepotsWritesOnlyWithAGrantThatItHasAcknowledged(t *
 func TestALeafsPutOutlivesTheChangesThatItLeftAlone(t *testing.T) {
 	t.Parallel()
 	const key, put = "in/berth", `{"at":{"quay":2},"ship":"Bea","state":"moored"}`
-	for _, how := range []string{"removed", "revoked", "partial", "partial and restarted", "partial and back"} {
+	for _, how := range []string{"removed", "revoked"} {
 		t.Run(how, func(t *testing.T) {
-			var s *swarm
-			var ship *depot
-			if strings.HasPrefix(how, "partial") {
-				s, ship = withPartialShip(t, 0, in, in)
-			} else {
-				s, ship = withShip(t, 0)
-			}
+			s, ship := withShip(t, 0)
 			port, b := s.hubs[0], s.hubs[1]
 			b.write(api.Put, key, `{"at":1,"free":true,"ship":"Ada"}`)
 			s.converge()
@@ -315,12 +308,6 @@ func TestALeafsPutOutlivesTheChangesThatItLeftAlone(t *testing.T) {
 				s.must(b.r.Front().RemoveMember(ctx, "a", true))
 			case "revoked":
 				s.must(b.r.Front().Revoke(ctx, "a", "a"))
-			case "partial and restarted":
-				ship.restart()
-			case "partial and back":
-				s.Run(2 * time.Minute)
-				s.Heal()
-				port.start()
 			}
 			s.Run(2 * time.Minute)
 			for _, d := range []*depot{ship, b} {

@@ -181,26 +181,6 @@ func (h *Holder) commit(ctx context.Context, r *wire.Reader) (err error) {
 		defer built.Close()
 		l.extract = built.ID()
 	}
-	return h.store.Without(ctx, h.lackedBy(l), func() error { return h.moveTo(ctx, l, built) })
-}
-
-// lackedBy has a new layer's last change of each other node's writer of which the leaf has been told more.
-func (h *Holder) lackedBy(next *layer) (after []clock.Dot) {
-	present := h.soundLayer()
-	if present == nil || h.Damaged() {
-		return nil
-	}
-	has := next.clock()
-	for _, d := range present.clock().Dots() {
-		if last := max(has[d.Writer], next.cut[d.Writer], h.store.Seq(d.Writer)); last < d.Seq {
-			after = append(after, clock.Dot{Writer: d.Writer, Seq: last})
-		}
-	}
-	return after
-}
-
-// moveTo shows a new layer, on a new extract unless built is nil.
-func (h *Holder) moveTo(ctx context.Context, l *layer, built *snapshot.Snapshot) error {
 	h.headInDoubt = true
 	if err := l.checkpoint(ctx); err != nil {
 		return err

@@ -13,10 +13,8 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/share"
-	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
-	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
 var histories = flag.Int("histories", 150, "how many to play")
@@ -148,12 +146,7 @@ func (h *history) sync(d *node, byChance bool) {
 	if errors.Is(err, ErrLacking) && (!byChance || h.rand.IntN(4) == 0) {
 		h.counts["overruled"]++
 		l.source.Overrule()
-		last := l.LastWritten()
-		if err = l.pull(d); err == nil && !crosses && l.LastWritten() != last {
-			h.compareAllButRestated(d, last)
-			d.hear(l)
-			err = l.pull(d)
-		}
+		err = l.pull(d)
 	}
 	for i, doc := range h.docs() {
 		if doc != before[i] && (err != nil || !l.announced[""] && !l.announced[h.keys[i]]) {
@@ -168,20 +161,6 @@ func (h *history) sync(d *node, byChance bool) {
 		h.counts["drafts of two epochs"] += len(l.holder.drafts.list) / 2
 	case err != nil && (!byChance || !errors.Is(err, ErrLacking) && !errors.Is(err, ErrOlderEpoch)):
 		h.t.Fatalf("step %d: %v", h.step, err)
-	}
-}
-
-// compareAllButRestated is for an overruled leaf that has written since a change, which its upstream has yet to hear.
-func (h *history) compareAllButRestated(d *node, last clock.Dot) {
-	isNew := func(e crdt.Entry) bool { return e.Writer == last.Writer && e.Seq > last.Seq }
-	for _, key := range h.keys {
-		var restated bool
-		h.leaf.look(func(v *view.View) {
-			restated = h.leaf.share.Read.Has(key) && slices.ContainsFunc(must(v.Entries(key)), isNew)
-		})
-		if !restated && h.leaf.share.Read.Has(key) && h.leaf.shows([]string{key}) != d.shows([]string{key}) {
-			h.t.Fatalf("step %d: the overruled leaf and its upstream differ on %s", h.step, key)
-		}
 	}
 }
 

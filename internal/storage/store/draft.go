@@ -166,7 +166,11 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 		if work += crdt.Footprint(entries); len(entries) >= wideEntries && len(steps) > i+1 {
 			combine(steps[i:])
 		}
-		before := room.before.Resolve(entries, outlook).AtWith(st.now, st.grace)
+		grace := st.grace
+		if step.edit != nil && step.make != nil && !w.claims { // if the document has truly expired, an edit of it would take no effect
+			grace = nil
+		}
+		before := room.before.Resolve(entries, outlook).AtWith(st.now, grace)
 		step.refill(before)
 		if annex != nil && step.make != nil && !step.consults {
 			by := a.by
@@ -239,9 +243,6 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 			asked = &step.edit.Edit
 		}
 		after.RestsOn(asked, a.by, a.restsOn.add)
-		if step.edit != nil && step.edit.LeavesFieldsOut() && st.store.going.Load() != nil && slices.ContainsFunc(a.restsOn.Dots(), st.store.isGoing) {
-			return nil, ErrRepairing
-		}
 	}
 	return a, nil
 }

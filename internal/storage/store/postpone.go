@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
-var errNothingToMend = errors.New("the document needs no such write")
+var errNothingToPostpone = errors.New("the deadline has been replaced, or has truly passed")
 
 // Postpone corrects some documents' deadlines, where this depot set them while its clock was wrong: see [crdt.Change.Postpone].
 // Slow says by how much it was at each change. Each is a write of its own, and they share a sync. It may be repeated.
@@ -19,26 +19,20 @@ func (s *Store) Postpone(keys []string, slow func(clock.Dot) crdt.Slowness) erro
 	}
 	defer v.Close()
 	named := v.WritersOf(s.cfg.Name)
-	return s.mendEach(keys, func(key string, c *crdt.Change, state *crdt.State, by crdt.Author) []crdt.Entry {
-		return c.Postpone(key, state, func(w clock.WriterID) bool { return w == by.Writer || named(w) }, slow, by)
-	})
-}
-
-// mendEach makes a write for each key for which mend has any entries.
-func (s *Store) mendEach(keys []string, mend func(string, *crdt.Change, *crdt.State, crdt.Author) []crdt.Entry) error {
 	writes := make([]*write, len(keys))
 	for i, key := range keys {
-		mendIt := func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
-			if made := mend(key, c, state, by); len(made) > 0 {
+		postpone := func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+			own := func(w clock.WriterID) bool { return w == by.Writer || named(w) }
+			if made := c.Postpone(key, state, own, slow, by); len(made) > 0 {
 				return made, nil
 			}
-			return nil, errNothingToMend
+			return nil, errNothingToPostpone
 		}
-		writes[i] = &write{steps: []step{{key: key, make: mendIt, replaces: true}}}
+		writes[i] = &write{steps: []step{{key: key, make: postpone, replaces: true}}}
 	}
 	s.submitAll(writes)
 	for _, w := range writes {
-		if w.err != nil && !errors.Is(w.err, errNothingToMend) {
+		if w.err != nil && !errors.Is(w.err, errNothingToPostpone) {
 			return w.err
 		}
 	}

@@ -171,10 +171,7 @@ type Store struct {
 	mu       sync.Mutex
 	shown    commitlog.Superblock
 	withheld view.Withheld
-	reliedOn reliance // by any of this disk's writes
-
-	going atomic.Pointer[[]clock.Dot] // see [Store.Without]
-
+	reliedOn reliance           // by any of this disk's writes
 	snapshot *snapshot.Snapshot // nil if the disk is empty, or the snapshot will not open
 	// failure stops all logging until a checkpoint has made failedIn needless.
 	failure     error
