@@ -275,3 +275,17 @@ func TestALateBookingFallsToOneOnTheKeysNextDocument(t *testing.T) {
 	o.booked("booking", false)
 	o.booked("other", true)
 }
+
+func TestALateReleaseDoesNotFreeTheNextHold(t *testing.T) {
+	for _, claims := range []bool{false, true} {
+		o := newOutage(t, `{"by":"Ada"}`, true, minute)
+		confirmations["released"](o, o.away, "booking")
+		o.writeFor(o.away, Put, `{"by":"Cato"}`, true, day)
+		confirmations["released"](o, o.office, "rival")
+		o.now += 2 * minute
+		o.writeFor(o.home, Put, `{"by":"Brage"}`, claims, day)
+		o.compact(o.home)
+		o.ends(`lost-claim 2 {}; lost-claim 3 {"by":"Cato"}; lost-claim 3 {}; {"by":"Brage"}`)
+		o.booked("rival", false)
+	}
+}

@@ -18,7 +18,7 @@ The claim's depot had released it in a batch that lost, and had then deleted the
 
 ## The fix
 
-The model counts such a delete as giving the claim up, provided that nothing of the claim shows (`edit.deletesAgain`).
+The model counts such a delete as giving the claim up, provided that the claim has a value of its own, and none shows (`edit.deletesAgain`).
 
 ## The test
 

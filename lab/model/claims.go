@@ -272,7 +272,7 @@ func (k *key) letGo(e, rival *edit) bool {
 		if r.missed(e) || !k.mayStand(r) || sawRivalLose {
 			return false
 		}
-		if r.ends() || !r.existed && r.creates() || r.deletesAgain(e) && !k.shows(e) {
+		if r.ends() || !r.existed && r.creates() || r.deletesAgain(e) && slices.ContainsFunc(e.values, k.isOnlySource) && !k.shows(e) {
 			return true
 		}
 		return !e.creates() && !e.deletes() && slices.ContainsFunc(e.claimed, func(p path) bool {
