@@ -28,5 +28,5 @@ retry (internal/crdt/retry_kept.go) resets nothing. By inference the first retry
 
 ## The test
 
-`TestACounterThatWasSetIsNotRetriedWhileItsDocumentMayComeBack` in `internal/daemon/node`. The reproduction required the retry to succeed, and now also takes its refusal with `conflict`.
+`TestACounterThatWasSetIsNotRetriedWhileItsDocumentMayComeBack` in `internal/daemon/node`. The reproduction required the retry to succeed, and now also takes its refusal with `conflict`, if that writes nothing and leaves the entry listed.
 `lab/bugs/testdata/lapsed-counter-that-is-retried-twice-counts-increments-twice` stages it on real nodes.

@@ -29,5 +29,5 @@ passes over it (State.resetsHidden, internal/crdt/retry_kept_counter.go). The qu
 
 ## The test
 
-`TestACounterThatWasSetIsNotRetriedWhileItsDocumentMayComeBack` in `internal/daemon/node`. The reproduction required the retry to succeed, and now also takes its refusal with `conflict`.
+`TestACounterThatWasSetIsNotRetriedWhileItsDocumentMayComeBack` in `internal/daemon/node`. The reproduction required the retry to succeed, and now also takes its refusal with `conflict`, if that writes nothing and leaves the entry listed.
 `lab/bugs/testdata/retried-lapsed-counter-is-quarantined-without-its-increments` stages it on real nodes.

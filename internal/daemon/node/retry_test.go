@@ -84,6 +84,14 @@ func TestALapsedDocumentComesBackAsItShowedWhicheverDepotIsTakenFirst(t *testing
 	}
 }
 
+func TestACounterThatWasNeverSetIsNotRetriedWhileItsDocumentMayComeBack(t *testing.T) {
+	d := newSwarm(t, 1)[0]
+	d.edit(api.Edit{Op: api.Increment, Key: "visits", Doc: []byte(`{"n":1}`), TTL: "1ms"})
+	if _, err := d.Retry(t.Context(), d.awaitLapsed("a", "", `visits {"n":1}`)[0].ID, ""); api.CodeOf(err) != api.CodeConflict {
+		t.Errorf("the retry gives %v", err)
+	}
+}
+
 func TestACounterThatWasSetIsNotRetriedWhileItsDocumentMayComeBack(t *testing.T) {
 	d := newSwarm(t, 1)[0]
 	d.edit(api.Edit{Op: api.Put, Key: "stock", Doc: []byte(`{"n":100}`), TTL: "1ms"}, api.Edit{Op: api.Increment, Key: "stock", Doc: []byte(`{"n":-30}`)})
