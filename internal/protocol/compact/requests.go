@@ -64,7 +64,10 @@ func (c *Compact) expireRequests(now time.Time) {
 		}
 	}
 	stalled := c.silence(now) >= c.requestTimeout() && !c.rescuable() && !c.defersRequests(now) && !c.yieldsToACall()
-	expired := c.takeRequests(func(r *request) bool { return stalled || now.Sub(r.waitingSince) >= c.promiseTimeout() })
+	ownVoteIsComing := c.disk.saving && c.disk.err == nil // and may complete the quorum
+	expired := c.takeRequests(func(r *request) bool {
+		return stalled || !ownVoteIsComing && now.Sub(r.waitingSince) >= c.promiseTimeout()
+	})
 	if len(c.requests) == 0 && !c.seen.Drafted() {
 		c.leading = false // a quorum that turns up now must not start a compaction
 	}
