@@ -137,12 +137,16 @@ func (ed *editor) replaceDeleted(l *incarnation, replaces func(Path) bool) {
 		if !replaces(p) {
 			continue
 		}
+		isUnchanged := ed.shown(p) != nil && !written()[p]
+		if isUnchanged && old.copies.paths[p] { // to remove an original is to remove its copy
+			continue
+		}
 		raced := old.racersIn(lo, hi)
 		old.removeThose(lo, hi, old.isCounter(hi), func(i int) bool { return !slices.Contains(raced, old.entries[i].Writer) })
 		if !old.isCounter(hi) {
 			continue
 		}
-		if ed.latestSet(p) == nil || written()[p] { // a Reset would beat a set that the edit leaves as it is
+		if ed.latestSet(p) == nil && !isUnchanged || written()[p] { // a Reset would beat a set that the edit leaves as it is
 			old.resetAgain(lo, hi)
 		}
 		old.takeForGood(lo, old.takenByResets(lo, hi))

@@ -153,3 +153,29 @@ func TestAPutDoesNotReplaceAHiddenCounterTwice(t *testing.T) {
 		t.Errorf("the puts wrote %v entries", wrote)
 	}
 }
+
+func TestAPutLeavesAloneInAHiddenDocumentWhatItDoesNotChange(t *testing.T) {
+	playStories(t, map[string]string{
+		"a retried value": `
+			only format10
+			1 put {}
+			heal
+			1 claim-delete
+			2 patch {"n":5}
+			heal
+			1 retry
+			1 increment {"m":1}
+			1 put {"n":5}
+			heal => {"n":5}`,
+		"a counter that another depot sets": `
+			only format10
+			1 increment {"n":16}
+			heal
+			1 claim-patch {"a":1}
+			2 claim-delete
+			2 increment {"n":4}
+			1 patch {"n":100}
+			2 put {"n":4}
+			heal => lost-claim 2 {}; {"a":1,"n":104}`,
+	})
+}
