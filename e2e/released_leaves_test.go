@@ -87,7 +87,7 @@ func (f *fleet) expectFleetAnswers(want fleetAnswers) {
 		}
 		f.Cut(n)
 		f.must(n.Start(f.ctx))
-		f.expectAnswers("cut off", want.CutOff[n.Name], n, f.listsAt(n, true))
+		f.expectAnswers(whileCutOff, want.CutOff[n.Name], n, f.listsAt(n, true))
 	}
 	f.reunite(stopped)
 	for _, when := range []string{"rejoined", "converted"} {

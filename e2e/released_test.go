@@ -9,8 +9,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -73,7 +75,7 @@ func (f *fleet) expectReleasedAnswers(want answers) {
 	all := f.Nodes()
 	f.Cut(all[0])
 	f.must(all[0].Start(f.ctx))
-	f.expectAnswers("cut off", want.CutOff, all[0], all[:1])
+	f.expectAnswers(whileCutOff, want.CutOff, all[0], all[:1])
 
 	f.Heal(all[0])
 	f.must(swarm.Each(f.ctx, all[1:], func(ctx context.Context, n *swarm.Node) error { return n.Start(ctx) }))
@@ -99,10 +101,31 @@ func (f *fleet) expectReleasedAnswers(want answers) {
 	}
 }
 
+// whileCutOff is the one stage at which nobody has checked the node's clock, so that its stop counts against no time to live.
+const whileCutOff = "cut off"
+
+var expiringDocument = regexp.MustCompile(`^(document .*,)"([^"]+Z)"(,(?:null|\[[^\]]*\])\])$`)
+
+// isProlonged reports whether two answers differ only in a document's deadline, which is later, but no more than its century from now.
+func isProlonged(stored, shown string) bool {
+	was, is := expiringDocument.FindStringSubmatch(stored), expiringDocument.FindStringSubmatch(shown)
+	if was == nil || is == nil || was[1] != is[1] || was[3] != is[3] {
+		return false
+	}
+	deadline, badDeadline := time.Parse(time.RFC3339, was[2])
+	end, badEnd := time.Parse(time.RFC3339, is[2])
+	return errors.Join(badDeadline, badEnd) == nil && end.After(deadline) && time.Until(end) < century+time.Minute
+}
+
 // expectAnswers waits out refusals, but the first answers that it gets must be right.
 func (f *fleet) expectAnswers(when string, want []string, n *swarm.Node, owners []*swarm.Node) {
 	f.t.Helper()
 	got := f.answersOf(n, owners)
+	for i := 0; i < len(got) && when == whileCutOff; i++ {
+		if k := slices.IndexFunc(want, func(stored string) bool { return isProlonged(stored, got[i]) }); k >= 0 {
+			got[i] = want[k]
+		}
+	}
 	for _, line := range want {
 		if !slices.Contains(got, line) {
 			f.t.Errorf("%s, %s lacks %s", when, n.Name, line)

@@ -36,3 +36,5 @@ Three needed a hold to end early, in order to check what follows. Each checks th
 | `TestADepotThatKnowsTheTimeRebutsAClaimFromAFastClock` | The fast depot has also lost its record of the time |
 | `TestASmallClockErrorLosesNoPass` | The error is 90 ms of 100, and was 900 of 1,000 |
 | `TestALoneDepotsClockThatIsSetWhileItsMachineIsOffLosesNoBooking` | An operator vouches for the wrong clock |
+
+The tests in `e2e` that open earlier releases' folders wanted each stored deadline exactly, even at a node that starts cut off. There it may now be later, by no more than leaves its whole `ttl`. It must be exact once the node is in touch.
