@@ -304,8 +304,9 @@ func TestAValueLongerThanAFrameIsCopiedAndRead(t *testing.T) {
 	owner := s[2]
 	nodetest.Supersede(t, owner.Node, segment.Value{Key: "dense", Field: "/text", Value: `"` + string(text) + `"`, Change: nodetest.Change(1, 1)})
 	owner.listValues("k/", 1)
-	s[0].lists("c", 2)
-	owner.handOver()
+	owner.handOver() // until then only the owner has them, and a starved machine may find it out of touch
+	converge(s...)
+	s[0].lists("c", 2) // which still asks the owner first
 	owner.loseDisk(s).start()
 	owner.lists("c", 2)
 }
