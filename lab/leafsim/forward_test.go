@@ -153,7 +153,7 @@ func TestAClaimThatWasRefusedIsNeverMade(t *testing.T) {
 }
 
 func TestAClaimCanBeReleasedThoughTheBudgetIsSpent(t *testing.T) {
-	s, ship := withBrokeShip(t)
+	s, ship := withBrokeShip(t, "in/")
 	ship.expectForwarded(claimOf("in/hold", ""), "")
 	s.await("the hold is deleted", 5*time.Second, func() bool {
 		_, err := ship.r.Front().Write(ctx, []api.Edit{{Op: api.Delete, Key: "in/hold"}}, "")

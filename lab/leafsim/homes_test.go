@@ -225,11 +225,14 @@ func TestAZoneIsNotReopenedIfOnlyALeafKnowsThatItHasMovedThere(t *testing.T) {
 	a.expectClaim("@home/a/crane", api.CodePreconditionFailed)
 }
 
-// withBrokeShip returns a swarm whose last depot has a zone, and a partial leaf that has spent its budget.
-func withBrokeShip(t *testing.T) (*swarm, *depot) {
+// withBrokeShip returns a swarm whose last depot has a zone, and a leaf that has spent its budget. With prefixes, it is partial.
+func withBrokeShip(t *testing.T, prefixes ...string) (*swarm, *depot) {
 	t.Parallel()
-	s, keys := found(t, 3), []string{"in/", "@home/c/"}
-	ship := s.addLeaf("ship", simnet.LEO, time.Minute).enroll(keys, keys)
+	s := found(t, 3)
+	ship := s.addLeaf("ship", simnet.LEO, time.Minute)
+	if prefixes != nil {
+		ship.enroll(prefixes, prefixes)
+	}
 	ship.leaf.MonthlyBytes = 1_000_000
 	s.hubs[2].openZone()
 	s.converge()
@@ -241,7 +244,7 @@ func withBrokeShip(t *testing.T) (*swarm, *depot) {
 }
 
 func TestAZoneMovesToALeafThatRestartsMeanwhile(t *testing.T) {
-	s, ship := withBrokeShip(t)
+	s, ship := withBrokeShip(t, "in/", "@home/c/")
 	c := s.hubs[2]
 	c.write(api.Put, "in/chart", fmt.Sprintf(`{"v":%q}`, s.noise(300_000)))
 	s.compact()
@@ -254,7 +257,12 @@ func TestAZoneMovesToALeafThatRestartsMeanwhile(t *testing.T) {
 }
 
 func TestAZoneMovesToALeafWhateverItsBudget(t *testing.T) {
-	s, ship := withBrokeShip(t)
+	t.Parallel()
+	t.Run("whole", func(t *testing.T) { moveToBrokeShip(withBrokeShip(t)) })
+	t.Run("partial", func(t *testing.T) { moveToBrokeShip(withBrokeShip(t, "in/", "@home/c/")) })
+}
+
+func moveToBrokeShip(s *swarm, ship *depot) {
 	c := s.hubs[2]
 	s.compact()
 	c.moveZone("c", ship)
