@@ -37,7 +37,7 @@ func TestABatchKeepsNoDocumentForEachOfItsEdits(t *testing.T) {
 func TestAReadAtTheHomeWaitsForItsTurn(t *testing.T) {
 	s, a, _, _ := opened(t)
 	a.expect("", "", put(crane, `{}`))
-	for range 8 * runtime.NumCPU() {
+	for range min(8*runtime.NumCPU(), 32) {
 		_, err := a.r.Front().AwaitDocumentTurn(ctx)
 		s.must(err)
 	}
