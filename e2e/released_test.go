@@ -175,7 +175,7 @@ func (f *fleet) answersOf(n *swarm.Node, owners []*swarm.Node) (lines []string) 
 			}
 		}
 		tokens, err := n.Client.Tokens(ctx)
-		if err != nil {
+		if err != nil && n.Name != partialLeaf { // which has none, and refuses to list them
 			return err
 		}
 		for _, token := range tokens {
