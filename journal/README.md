@@ -363,14 +363,16 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [After a failure of its log, a depot confirms copies without making sure that the word of its list's keeper has left](bugs/new-writer-does-not-say-where-the-list-is.md) |
 | 1 | lost data | [At a partial leaf, a Redis DEL or HSET that follows an acknowledged claim (202) succeeds and has no effect, so a released hold stays for good](bugs/partial-leaf-loses-a-redis-write-that-follows-its-own-202.md) |
 | 1 | lost data | [At a partial leaf, a delete that follows the same client's acknowledged claim (202) gets 200 and is silently lost, so the hold stays for good](bugs/partial-leaf-loses-a-write-that-follows-its-own-202.md) |
-| 1 | lost data | [A partial leaf silently loses half of a put that it acknowledged with two copies when its upstream goes, and shows a document that nobody wrote](bugs/partial-leaf-loses-half-of-its-put-with-its-upstream.md) |
 | 1 | lost data | [A read error that passed, during a start, made the node delete a sound log](bugs/passing-read-error-destroys-sound-writes.md) |
 | 1 | lost data | [A confirmed delete with no condition is undone, and listed nowhere, if it followed a conditional delete that then loses](bugs/plain-delete-is-undone-when-an-earlier-conditional-one-loses.md) |
+| 1 | lost data | [At a depot with a right clock that reboots while cut off, a put over a hold that has expired is quarantined, and part of it is in no entry](bugs/put-at-a-rebooted-cut-off-depot-is-quarantined-and-loses-fields.md) |
 | 1 | lost data | [A put that was confirmed on two disks lost fields with the first disk, and `Tideline-After` showed it in part](bugs/put-confirmed-on-two-disks-is-half-lost.md) |
+| 1 | lost data | [A put destroys a retried value that it only repeats, if the delete which that had raced is not final](bugs/put-destroys-a-retried-value-that-it-repeats.md) |
 | 1 | lost data | [A confirmed value that raced the removal of a counter is destroyed by any later put that changes only some other field](bugs/put-of-another-field-erases-a-value-that-raced-a-removal.md) |
 | 1 | lost data | [A recovered entry left out lost deletes, and listed values that their writer had removed](bugs/recovered-entry-omits-a-lost-delete.md) |
 | 1 | lost data | [A recovered entry removed other depots' fields, and left out some removals that were lost](bugs/recovered-entry-removes-what-its-writer-never-saw.md) |
 | 1 | lost data | [A removed field came back, unlisted, when another depot saved the document with If-Match](bugs/removal-vanishes-under-a-conditional-put.md) |
+| 1 | lost data | [A field that a cut-off depot has removed comes back everywhere, in silence, because a partial leaf that had put the document earlier moved to another upstream](bugs/removed-field-returns-when-a-partial-leaf-changes-its-upstream.md) |
 | 1 | lost data | [A write that was confirmed on three disks was lost with one, because a beaten value was withdrawn before its list was copied](bugs/replaced-disk-loses-a-shared-write.md) |
 | 1 | lost data | [A depot that is restored from the backup of a depot which has since been closed takes that one's superseded values for its own, and drops them](bugs/restored-depot-takes-over-a-closed-depots-lists.md) |
 | 1 | lost data | [A founder on a copy from the first day made epochs alone, and its writes never reached the swarm](bugs/restored-founder-forks-a-grown-swarm.md) |
@@ -594,6 +596,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A zone's late grant that removes a field is in no list if the old home also set a value in that document](bugs/late-removal-of-a-field-is-in-no-list.md) |
 | 2 | lost data | [A leaf with a sound disk silently loses a plain write of its own, if it gave up --urgent at an upstream that then dies and is removed](bugs/leaf-drops-its-own-write-after-its-last-urgent-prefix-has-gone.md) |
 | 2 | lost data | [After a refound, a partial leaf that is one epoch ahead of the surviving depots can neither follow nor refound, so its acknowledged writes never land](bugs/leaf-on-a-later-epoch-can-never-follow-a-refound.md) |
+| 2 | lost data | [A full leaf still loses half of its put when its upstream is revoked, if it has also edited a document that only that upstream had created](bugs/leaf-still-loses-half-of-its-put-when-its-upstream-is-revoked.md) |
 | 2 | lost data | [The leaves of a swarm that is restored to an earlier epoch send no writes, and raise no alarm](bugs/leaves-of-a-restored-depot-are-stranded-with-no-alarm.md) |
 | 2 | lost data | [A swarm's only depot lost every document to one bad sector in its snapshot's index](bugs/lone-depot-loses-everything-with-its-index.md) |
 | 2 | lost data | [A swarm's only depot lost acknowledged writes to one flipped bit in its snapshot](bugs/lone-depot-loses-writes-to-one-flipped-bit.md) |
@@ -760,6 +763,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [Writes that raced nothing were quarantined, if an epoch lacked one earlier write](bugs/write-that-raced-nothing-is-quarantined.md) |
 | 2 | wrong answer | [After three creations with different deadlines, a key reads as absent and a plain write to it is at once listed as expired](bugs/writes-to-an-expired-key-are-listed-at-once.md) |
 | 2 | security | [The value of a late grant stays in every new backup for good, though its entry was discarded and its document deleted](bugs/late-grant-stays-in-backups-for-good.md) |
+| 2 | security | [A revoked depot's edits reach the whole swarm under a leaf's name, though the leaf has written nothing since the revocation](bugs/leaf-hands-in-a-revoked-depots-edits-under-its-own-name.md) |
 | 2 | security | [An overwritten value stays in every new backup, listed nowhere, if two depots had retried its quarantine entry](bugs/overwritten-value-stays-in-backups-after-two-retries.md) |
 | 2 | security | [A request that was begun before its token was revoked could still take effect](bugs/request-outlives-its-revoked-token.md) |
 | 2 | security | [A revoked depot still gets writes into the swarm through an upgraded leaf, if the leaf's next upstream runs f4a07a2b](bugs/revoked-depot-writes-through-a-leaf-whose-next-upstream-is-older.md) |
@@ -1137,6 +1141,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [The alarm for an oversized document ended at a swap, though the document was as large as before](bugs/size-alarm-ends-at-a-swap.md) |
 | 3 | broken promise | [A claim from a slow clock could revive a batch that it had seen lose, and be quarantined by it at once](bugs/slow-claim-revives-the-batch-that-it-saw-lose.md) |
 | 3 | broken promise | [A write from a slow clock was listed as expired, though the document that it saw lived on](bugs/slow-clock-writes-into-a-document-with-a-successor.md) |
+| 3 | broken promise | [A request to compact gets `no_quorum` if the depot's own disk stalls for five seconds, even at a sole voter](bugs/slow-disk-is-taken-for-no-quorum.md) |
 | 3 | broken promise | [`status --wait` gave up at a depot that was joining, if the token was swarm-wide](bugs/status-wait-quits-at-a-joining-depot-with-a-swarm-wide-token.md) |
 | 3 | broken promise | [During an upgrade, a depot cannot list the superseded values of one that runs the other release](bugs/superseded-values-cannot-be-listed-across-releases.md) |
 | 3 | broken promise | [A large write crosses a thin link two or three times, and later writes wait behind it for over 10 s](bugs/swap-has-a-large-write-sent-twice.md) |
