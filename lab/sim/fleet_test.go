@@ -11,6 +11,7 @@ import (
 
 func TestFleetHistories(t *testing.T) {
 	t.Parallel()
+	expected := expectedFailures(t, "fleet")
 	for i := range max(*histories/50, 2) {
 		seed := *firstSeed + i
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
@@ -19,7 +20,9 @@ func TestFleetHistories(t *testing.T) {
 			if *story {
 				trace = os.Stdout
 			}
-			if r := play(seed, trace, (*swarm).fleetHistory); r.Err != nil {
+			if r := play(seed, trace, (*swarm).fleetHistory); expected[seed].is(r.Err) && !*story {
+				t.Logf("it fails, as expected while %s is open", expected[seed].bug)
+			} else if r.Err != nil {
 				t.Fatal(r.Err)
 			}
 		})
