@@ -22,7 +22,8 @@ func TestBookingsThroughAnOutage(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts real processes")
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute+3*45*time.Second) // three times, the sink waits for deletes that could be undone
+	const sinkWaits = 45 * time.Second // for deletes that could be undone, as three of the office's checks have
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute+3*sinkWaits)
 	defer cancel()
 	must := func(err error) {
 		t.Helper()
@@ -55,6 +56,8 @@ func TestBookingsThroughAnOutage(t *testing.T) {
 	defer db.Close()
 	wantOffice := func(wanted string) {
 		t.Helper()
+		ctx, cancel := context.WithTimeout(ctx, sinkWaits+time.Minute)
+		defer cancel()
 		must(swarm.Until(ctx, all, func(ctx context.Context) error {
 			must(exec.CommandContext(ctx, binary, "sink", "booking/", "--once", "--url", island[0].URL, "--database", office, "--table", "bookings").Run())
 			var got string

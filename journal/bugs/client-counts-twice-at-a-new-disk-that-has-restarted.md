@@ -23,7 +23,7 @@ With --control there is no second start.
 ## The fix
 
 The moment is kept in the file `keys-from`, which costs one small synced file at a start on a new disk. A date that is damaged, or in the future, counts as now.
-Across a restart it rests on the machine's clock, so one that is put forward between the two starts makes the disk seem older.
+Across a restart it rests on the machine's clock, so one that is put forward between the two starts [makes the disk seem older](client-counts-twice-at-a-new-disk-whose-clock-was-put-forward.md).
 
 ## The test
 

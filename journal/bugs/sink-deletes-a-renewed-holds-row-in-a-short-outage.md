@@ -35,7 +35,7 @@ It costs 45 s more of life for the row of each document that expires or is delet
 Two other ways were thought through. To save the owner's columns, and put them back, would give an old booking's note to a new one with the same key, and would not undo a cascade.
 To ask a majority for a fresh proof would shorten the wait to a round trip, but needs a new request, which older nodes lack.
 
-A renewal that is made at a depot which is itself cut off for longer can still bring a document back after its row has gone. Every current node showed no document in that time.
+A renewal that is made at a depot which is itself cut off for longer [can still bring a document back after its row has gone](sink-deletes-a-hold-that-a-cut-off-depot-renewed.md). Every current node showed no document in that time.
 
 ## The test
 

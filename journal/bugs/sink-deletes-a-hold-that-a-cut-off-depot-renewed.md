@@ -1,0 +1,25 @@
+# The sink deletes the row, and so the user's own columns, of a hold that was renewed at a depot which is cut off
+
+**Status:** open
+
+**Rank:** 1, lost data
+
+**Exposed:** It takes an outage at the holder's depot that lasts for over 45 s past the old deadline.
+
+**Found by:** a model mending [a bug of the same kind](sink-deletes-a-renewed-holds-row-in-a-short-outage.md). The kind and rank are model-labelled.
+
+## How it showed
+
+The holder's depot lost its link, and renewed the hold in time. When the link returned, the hold showed everywhere, and its row came back without its note.
+
+## The cause
+
+The sink's node is current all the while, so the sink's doubt (`internal/cli/sink/doubt.go`) ends after 45 s. But a renewal can bring the document back until an epoch has taken it.
+
+## What is left to try
+
+No fix has been tried. The delete could wait for that epoch, which would keep an expired document's row for up to an hour. Or the feed could name each document's creation, so that the sink could put the owner's columns back on the same one.
+
+## The test
+
+`lab/bugs/testdata/sink-deletes-a-hold-that-a-cut-off-depot-renewed` stages it on real nodes.
