@@ -20,7 +20,22 @@ We compared `f4a07a2b` with `889feeb3`, in turn, three times each, on a quiet ma
 The runs of one commit differ by up to a third, so a cost of a tenth would not show. The counts are steadier.
 The bytes sent are the same in every phase. A write allocates 1.1% more, judging a claim 1.6% more, and folding one 3.2% more.
 
+## A rejoin on real nodes
+
+We compared `f4a07a2b` with `9acda674` in the same way, on six depots and ten cores. Every audit was clean.
+
+    tideline-lab bench rejoin --workload freight --condense --age 1 --hours 1 --moment 0.3 --scale 0.02 --margin 3s --seed 6113
+
+| | `f4a07a2b` | `9acda674` |
+|---|---|---|
+| The return, s, for a floor of 4.0 | 9.6, 10.3, 8.8 | 9.3, 9.7, 9.0 |
+| `read_ms` | 5.1, 5.1, 7.1 | 13.8, 7.9, 5.9 |
+| `write_ms` | 8.1, 13.2, 11.2 | 12.0, 12.6, 9.1 |
+| Memory, MiB | 142, 134, 140 | 139, 143, 140 |
+
+`scatter` and `contend` ran beside it, on other cores. We had allowed them only 85 s, and neither ended in that time on either commit.
+
 ## What this does not measure
 
-The rig has a tenth of the documents, and no network, so it says nothing of waits. No rejoin was timed on real nodes.
-Nor were `scatter`, `contend`, homecomings, zones or folds with many deadlines, where most of the fixes lie.
+The rig has a tenth of the documents, and no network, so it says nothing of waits. The real nodes were few, and had a fiftieth.
+We have not timed `scatter`, `contend`, homecomings, zones, the fold that moves to format 10 or folds with many deadlines, where most of the fixes lie.

@@ -43,3 +43,6 @@ Nine runs made 211,061 operations, with 239 faults, 122 moves among depots and e
 - A zone's move with millions of receipts may pass the limit for one write.
 - At a partial leaf on a busy link, other clients' bookings kept a total's key awaited, so that 2 of 19 plain increments got 503.
 - Only live links are watched for a narrow tunnel, so a bulk link may hang once the narrowing has ended.
+- A second CSV header that lacks the key's heading, and shares few others, still passes as a record.
+- A depot with most of its voting neighbours behind its own thin uplink can still draft too soon.
+- After `carry-over`, a depot that had some of the forked side's increments brings them again if it joins the kept side.
