@@ -710,6 +710,8 @@ func (h *history) judgeSettling(before, after *audit) {
 			}
 			if n := number(e.Doc["n"]); e.Doc["n"] != nil && n>>setShift == 0 {
 				want["n"] = number(was["n"]) + n
+			} else if e.Doc["n"] != nil {
+				want["n"] = n + h.unseenBySet(n, number(was["n"])&number(now["n"]))
 			}
 			if now == nil && h.some(func(m *move) bool { return m.TTL != "" }) {
 				want = nil // a retry starts its entry's ttl afresh, which may have run out again
@@ -728,4 +730,15 @@ func (h *history) judgeSettling(before, after *audit) {
 	}
 	h.expect(same(want, now) && same(entriesOf(left), entriesOf(after.entries[0][h.key])), promise, rule, h.key,
 		encode(was), counter(was), describe(before.entries[0][h.key]), "became", encode(now), counter(now), describe(after.entries[0][h.key]), "expected", encode(want), describe(left))
+}
+
+// unseenBySet is the part of a count that the retry of a lost set may keep: the increments that the set neither holds nor surely saw.
+func (h *history) unseenBySet(retried, count int64) (unseen int64) {
+	set := h.byValue[fmt.Sprint("=", retried>>setShift-1)]
+	for _, m := range h.moves {
+		if set != nil && set.claim && m.increments() && !h.surelySaw(set, m) {
+			unseen |= number(m.Doc["n"])
+		}
+	}
+	return count & unseen &^ retried
 }
