@@ -16,6 +16,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
@@ -122,6 +123,9 @@ func (f *fleet) expectAnswers(when string, want []string, n *swarm.Node, owners 
 	f.t.Helper()
 	got := f.answersOf(n, owners)
 	for i := 0; i < len(got) && when == whileCutOff; i++ {
+		if slices.Contains(want, got[i]) {
+			continue
+		}
 		if k := slices.IndexFunc(want, func(stored string) bool { return isProlonged(stored, got[i]) }); k >= 0 {
 			got[i] = want[k]
 		}
@@ -175,7 +179,7 @@ func (f *fleet) answersOf(n *swarm.Node, owners []*swarm.Node) (lines []string) 
 			}
 		}
 		tokens, err := n.Client.Tokens(ctx)
-		if err != nil && n.Name != partialLeaf { // which has none, and refuses to list them
+		if err != nil && (n.Name != partialLeaf || api.CodeOf(err) != api.CodeOutsideShare) { // which has none, and refuses to list them
 			return err
 		}
 		for _, token := range tokens {
