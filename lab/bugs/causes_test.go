@@ -89,6 +89,7 @@ var causes = []cause{
 			"claim-outlasts-the-first-of-two-discarded-claims",
 			"summed-increments-that-lose-are-on-no-depots-list",
 			"fold-changes-an-empty-documents-version",
+			"epoch-brings-back-a-removed-increment-after-a-lost-delete",
 			"epoch-brings-back-an-increment-that-a-retried-set-had-taken",
 			"withdrawal-takes-a-final-entry-off-the-list",
 			"epoch-overrules-the-discard-of-a-lost-claim",
