@@ -4,9 +4,9 @@
 
 **Rank:** 3, wrong answer
 
-**Exposed:** It has shown in one simulated history, in format 10. It took a delete that lost, the removal of a counter in the key's next document, and then a set of it at a depot whose clock was behind. The set is listed as a conflict; write it again.
+**Exposed:** It has shown in two simulated histories, in format 10. It took a delete that lost, a set or removal of a counter in the key's next document, and then another at a depot whose clock was behind. A set that loses so is listed as a conflict. Write the field again.
 
-**Found by:** history 6604 at `a64bb8a5`. The kind and rank are model-labelled.
+**Found by:** histories 6604 and 6831 at `a64bb8a5`. The kind and rank are model-labelled.
 
 ## How it showed
 
@@ -23,4 +23,4 @@ No fix has been tried. A set could also name a hidden Reset that is not older th
 
 ## The test
 
-`lab/sim/testdata/open.txt` expects that history to fail. It needs a reproduction that does not depend on a seed.
+`lab/sim/testdata/open.txt` expects those histories to fail. It needs a reproduction that does not depend on a seed.
