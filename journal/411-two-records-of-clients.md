@@ -46,3 +46,6 @@ Nine runs made 211,061 operations, with 239 faults, 122 moves among depots and e
 - A second CSV header that lacks the key's heading, and shares few others, still passes as a record.
 - A depot with most of its voting neighbours behind its own thin uplink can still draft too soon.
 - After `carry-over`, a depot that had some of the forked side's increments brings them again if it joins the kept side.
+- A zone's late removal that an epoch folds first seems to be unlisted if the successor has set that field.
+- A zone that f4a07a2b opened seems still to list an older depot's increment as the whole total.
+- A list's owner that is in touch but does not answer may give an empty page, before its draft's name has spread.
