@@ -29,4 +29,4 @@ Only a client's edit waits for a claim to show. What the node writes by itself d
 ## The test
 
 `TestOnlyClientsEditsWaitForAnAwaitedWrite` in `internal/storage/store`.
-`lab/bugs/testdata/partial-leaf-takes-no-more-updates-after-a-claim-at-its-new-upstream` stages it on real nodes.
+Its script on real nodes is withdrawn. It needed the leaf to restate a value, which 6270c029 took back. It had also twice failed to stage, for a reason that we did not trace.
