@@ -87,6 +87,8 @@ type Query struct {
 	Limit  int
 	// Authors asks a scan who wrote each document. No other list takes it.
 	Authors bool
+	// Dated asks a change feed for [Changes.Time] and [Change.Created].
+	Dated bool
 
 	// These two narrow a list of quarantine entries. No other list takes them.
 	Reason string // one of [Reasons]

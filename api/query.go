@@ -1,6 +1,9 @@
 package api
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"time"
+)
 
 // Limits on queries, indexes and change feeds.
 const (
@@ -56,6 +59,8 @@ type Changes struct {
 	// More says to ask again at once. When it is false, a copy that has taken
 	// every page equals the node's documents at one moment.
 	More bool `json:"more"`
+	// Time is the node's, if [Query.Dated] asked for it.
+	Time time.Time `json:"time,omitzero"`
 	View
 }
 
@@ -67,4 +72,6 @@ type Change struct {
 	// ForGood says that no news from other depots can undo a delete. It is false if a deadline or a claim that may yet
 	// fall took the document, and at a node of an older release.
 	ForGood bool `json:"for_good,omitempty"`
+	// Created is when the document was made, by its depot's clock, if [Query.Dated] asked. Of creations that have merged it is the latest.
+	Created time.Time `json:"created,omitzero"`
 }

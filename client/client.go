@@ -128,6 +128,7 @@ type request struct {
 	body   []byte
 	// patience is how long the node may take to begin its answer. Zero is for ever.
 	patience time.Duration
+	earlier  *doubt // nil unless it is a write
 }
 
 func get(path string) request { return request{method: http.MethodGet, path: path} }
@@ -140,7 +141,7 @@ func call[T any](ctx context.Context, c *Client, req request) (answer T, err err
 	isWrite := req.header[api.HeaderIdempotencyKey] != nil
 	var earlier doubt
 	if isWrite {
-		ctx = countSendings(ctx, &earlier.sendings)
+		ctx, req.earlier = countSendings(ctx, &earlier.sendings), &earlier
 	}
 	for attempt := 0; ; attempt++ {
 		sent := time.Now()
@@ -200,7 +201,7 @@ func (c *Client) open(ctx context.Context, req request) (io.ReadCloser, error) {
 	if c.token != "" {
 		r.Header.Set("Authorization", "Bearer "+c.token)
 	}
-	r, quiet := endIfSilent(r, req.patience)
+	r, quiet := endIfSilent(req.earlier.retell(r), req.patience)
 	stopProbing := c.probeWhileWaiting(quiet)
 	resp, err := c.http.Do(r)
 	stopProbing()

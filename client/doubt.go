@@ -41,6 +41,14 @@ func (d *doubt) tell(h http.Header) {
 	}
 }
 
+// retell brings what tell said up to date once there is a connection, since a dial can outlast the replacement of a disk.
+func (d *doubt) retell(r *http.Request) *http.Request {
+	if d == nil || d.since.IsZero() {
+		return r
+	}
+	return r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { d.tell(r.Header) }}))
+}
+
 // weigh takes the outcome of an attempt, and returns that of the write so far.
 func (d *doubt) weigh(began time.Time, err error) error {
 	sendings, code := d.sendings.Swap(0), api.CodeOf(err)

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -89,6 +91,7 @@ type paused struct{ lossy }
 
 func (p *paused) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.Header[api.HeaderFirstSent] != nil {
+		r = r.Clone(r.Context())
 		r.Header.Set(api.HeaderFirstSent, "11m")
 	}
 	return p.lossy.RoundTrip(r)
@@ -120,4 +123,24 @@ func TestEveryRepeatSaysWhenItWasFirstSent(t *testing.T) {
 	check(t)(c.Status(t.Context()))
 	check(t)(c.Increment(t.Context(), "stock", map[string]int{"n": 1}))
 	check(t)(c.Delete(t.Context(), "stock"))
+}
+
+func TestARepeatCountsItsWaitForAConnection(t *testing.T) {
+	t.Parallel()
+	const wait = 300 * time.Millisecond
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header[api.HeaderFirstSent] == nil {
+			panic(http.ErrAbortHandler)
+		}
+		if ago, err := time.ParseDuration(r.Header.Get(api.HeaderFirstSent)); ago < 2*wait {
+			t.Errorf("after two dials of %v it says %v, %v", wait, ago, err)
+		}
+		_, _ = w.Write([]byte("{}"))
+	}))
+	defer node.Close()
+	slow := &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		time.Sleep(wait)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}}
+	check(t)(client.New(node.URL, client.WithHTTPClient(&http.Client{Transport: slow})).Increment(t.Context(), "stock", map[string]int{"n": 1}))
 }

@@ -65,7 +65,16 @@ func indexPath(name string) string { return "/v1/indexes/" + url.PathEscape(name
 // A cursor is good at the node that issued it, for at least seven days, through
 // restarts, compactions and rejoins. Otherwise the error is [api.CodeCursorGone].
 func (c *Client) Changes(ctx context.Context, prefix, since string, limit int) (api.Changes, error) {
-	params := url.Values{"prefix": {prefix}, "since": {since}}
+	return c.changes(ctx, url.Values{"prefix": {prefix}, "since": {since}}, limit)
+}
+
+// DatedChanges is [Client.Changes] with the node's time, and that of each document's creation. So a document that
+// comes back can be told from a new one. A node of an older release answers [api.CodeBadRequest].
+func (c *Client) DatedChanges(ctx context.Context, prefix, since string, limit int) (api.Changes, error) {
+	return c.changes(ctx, url.Values{"prefix": {prefix}, "since": {since}, "dated": {"true"}}, limit)
+}
+
+func (c *Client) changes(ctx context.Context, params url.Values, limit int) (api.Changes, error) {
 	if limit != 0 {
 		params.Set("limit", strconv.Itoa(limit))
 	}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -108,9 +109,10 @@ const whileCutOff = "cut off"
 var expiringDocument = regexp.MustCompile(`^(document .*,)"([^"]+Z)"(,(?:null|\[[^\]]*\])\])$`)
 
 // isProlonged reports whether two answers differ only in a document's deadline, which is later, but no more than its century from now.
+// A zone's never is.
 func isProlonged(stored, shown string) bool {
 	was, is := expiringDocument.FindStringSubmatch(stored), expiringDocument.FindStringSubmatch(shown)
-	if was == nil || is == nil || was[1] != is[1] || was[3] != is[3] {
+	if was == nil || is == nil || was[1] != is[1] || was[3] != is[3] || strings.HasPrefix(stored, `document ["@home/`) {
 		return false
 	}
 	deadline, badDeadline := time.Parse(time.RFC3339, was[2])

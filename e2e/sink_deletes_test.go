@@ -81,3 +81,39 @@ func TestSinkKeepsTheRowOfADeleteWhoseBatchMayFall(t *testing.T) {
 		b.want("key", "b", "b/claimed b/claimed2 b/plain2")
 	})
 }
+
+// The sink leaves a depot that is cut off for one that lacks its bookings, and that stays current for the whole of the doubt.
+func TestSinkGivesADocumentThatComesBackItsColumns(t *testing.T) {
+	inBothDatabases(t, func(b sinkBench, sinkFrom func(*swarm.Node)) {
+		office, away := b.Nodes()[0], b.Nodes()[2]
+		b.batch("b", map[string]string{"cancelled": `{}`, "reused": `{}`})
+		b.must(swarm.Converge(b.ctx, b.Nodes()))
+		b.isolate(away)
+		b.did(away.Client.Put(b.ctx, "b/late", json.RawMessage(`{}`)))
+		b.did(away.Client.Put(b.ctx, "b/rival", json.RawMessage(`{"by":1}`), client.IfAbsent()))
+		sinkFrom(away)
+		odd := `ALTER TABLE b ADD COLUMN "it's 5%" BLOB; ALTER TABLE b ADD COLUMN n; UPDATE b SET "it's 5%" = x'00ff', n = 0.1 + 0.2`
+		same := `"it's 5%" = x'00ff' AND n = 0.1 + 0.2`
+		if strings.HasPrefix(b.office.address, "postgres:") {
+			odd = `ALTER TABLE b ADD COLUMN "it's 5%" int[], ADD COLUMN n int GENERATED ALWAYS AS IDENTITY; UPDATE b SET "it's 5%" = '{1,2}'`
+			same = `"it's 5%" = '{1,2}' AND (n <= 4 OR key = 'b/rival')`
+		}
+		b.alter(odd + `; ALTER TABLE b ADD COLUMN note TEXT DEFAULT ''; ALTER TABLE b ADD COLUMN due INT DEFAULT 1; UPDATE b SET note = '=paid', due = NULL`)
+		b.batch("b", map[string]string{"reused": ""})
+		sinkFrom(office)
+		b.want("key", "b", "b/cancelled")
+		b.batch("b", map[string]string{"cancelled": "", "reused": `{}`})
+		b.did(office.Client.Put(b.ctx, "b/rival", json.RawMessage(`{"by":2}`), client.IfAbsent()))
+		sinkFrom(office)
+		b.want("key || note", "b", "b/reused b/rival")
+		b.Heal(away)
+		b.must(swarm.Converge(b.ctx, b.Nodes()))
+		sinkFrom(office)
+		b.want("key || note", "b", "b/late=paid b/reused b/rival=paid")
+		b.want("key", "b WHERE due IS NULL AND "+same, "b/late b/rival")
+		b.want("key", "tideline_kept", "b/reused")
+		b.alter(`UPDATE tideline_kept SET gone = gone - 2600000000`)
+		sinkFrom(office)
+		b.want("key", "tideline_kept", "")
+	})
+}

@@ -40,11 +40,11 @@ Both sides are unpacked in the temporary folder. Only the URLs that you give are
 			counts[s.Action]++
 			return c.result(s, "%s", strings.TrimSpace(fmt.Sprintf("%-11s %s  %s", s.Action, printable(s.Key), printable(s.Why))))
 		}}
-		if err := c.checkKeptSide(ctx); err != nil {
-			return err
-		}
 		var forked, then *node.Backup
 		var err error
+		if run.Sightings.Kept, err = c.checkKeptSide(ctx); err != nil {
+			return err
+		}
 		isURL := strings.HasPrefix(from, "http://") || strings.HasPrefix(from, "https://")
 		if isURL {
 			forked, err = c.copyOf(ctx, c.another(from, fromToken))
@@ -55,6 +55,11 @@ Both sides are unpacked in the temporary folder. Only the URLs that you give are
 			return fmt.Errorf("read the forked side: %w", err)
 		}
 		defer forked.Close()
+		if run.Sightings.Source = forked.Node; isURL {
+			if run.Sightings.Forked, err = c.another(from, fromToken).Members(ctx); err != nil {
+				return fmt.Errorf("read the forked side's members: %w", err)
+			}
+		}
 		lacks := func(owner string) error {
 			return run.Report(fork.Step{Action: fork.ByHand, Key: "lists of " + owner, Why: "the forked side could not give them all; run this again once it can"})
 		}
@@ -97,6 +102,10 @@ Both sides are unpacked in the temporary folder. Only the URLs that you give are
 		}
 		c.notef("%d created, %d patched, %d incremented and %d deleted. %d listed under %s, and %d to do by hand.", counts[fork.Created],
 			counts[fork.Patched], counts[fork.Incremented], counts[fork.Deleted], counts[fork.Held], fork.ListedPrefix, counts[fork.ByHand])
+		if len(run.Absent) > 0 {
+			c.notef("Not known to be on either side: %q. Documents with increments are only listed, since those depots may bring them too. "+
+				"Run this again once each is in touch here, or has been removed.", run.Absent)
+		}
 		if dryRun {
 			c.notef("Nothing was changed.")
 		}
@@ -145,17 +154,17 @@ func (c *call) copyOf(ctx context.Context, depot *client.Client) (*node.Backup, 
 	return node.OpenBackup(ctx, c.meter(ctx, in))
 }
 
-// checkKeptSide refuses a node that is known to lack writes, and names the depots that may have more.
-func (c *call) checkKeptSide(ctx context.Context) error {
+// checkKeptSide refuses a node that is known to lack writes, and names the depots that may have more. It returns the members.
+func (c *call) checkKeptSide(ctx context.Context) ([]api.Member, error) {
 	status, err := c.node.Status(ctx)
 	if err != nil || status.Stale {
-		return cmp.Or(err, error(api.Errorf(api.CodeUnavailable, "%s is stale, so it may lack writes of its own side. Name a depot that is current", status.Node)))
+		return nil, cmp.Or(err, error(api.Errorf(api.CodeUnavailable, "%s is stale, so it may lack writes of its own side. Name a depot that is current", status.Node)))
 	}
 	members, err := c.node.Members(ctx)
 	if away := outOfTouch(members, status.Node); len(away) > 0 {
-		c.notef("Out of touch: %q. Any of them that is not on the forked side may have writes that will lose to this, or some of that side's increments, which would count twice.", away)
+		c.notef("Out of touch: %q. Any of them that is not on the forked side may have writes that will lose to this.", away)
 	}
-	return err
+	return members, err
 }
 
 // appendSuperseded asks for every depot's, since a backup has those of 450e2491 in a form that only a node reads.

@@ -18,7 +18,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/cli/fork"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
@@ -472,61 +471,70 @@ func TestWhatBothSidesTookAwayIsListedIfTheBaseShowsIt(t *testing.T) {
 	}
 }
 
-// lapse ends a document, waits until an epoch has taken its value, and returns the id of that.
-func (p *parting) lapse(key string) (id string) {
-	p.play("patch " + key + " {} --ttl 1ms")
-	nodetest.Eventually(p.T, "it has lapsed", func() bool {
-		p.play("compact")
-		for e, err := range p.depot.Client.QuarantineWhere(p.Context(), client.QuarantineFilter{Reason: api.ReasonLapsed}) {
-			if err == nil && e.Final && e.Key == key {
-				id = e.ID
-			}
+func TestATokenThatTheForkedSideReplacedIsNamed(t *testing.T) {
+	p := newParting(t)
+	p.play("token new gate --role write")
+	p.part()
+	p.play("token revoke gate", "token new gate --role write", "compact")
+	p.changeSides()
+	p.play("compact")
+	if steps := p.run("carry-over --json --from "+p.forked, exitOK); !strings.Contains(steps, `"by-hand"`) || !strings.Contains(steps, `"revoked"`) {
+		t.Errorf("it printed %s", steps)
+	}
+}
+
+func TestAKeyThatTheForkedSideUsedAgainIsListedIfTheKeptSideWroteToIt(t *testing.T) {
+	p := newParting(t)
+	p.play(`put berth {"ship":"Ada"}`)
+	p.part()
+	p.play("delete berth", `put berth {"ship":"Bea"}`, "compact")
+	p.changeSides()
+	p.play(`patch berth {"paid":true}`, "compact", "carry-over --from "+p.forked+" --base "+p.image)
+	p.has(map[string]string{"berth": `{"paid":true,"ship":"Ada"}`}, `berth {"ship":"Bea"}`)
+}
+
+func TestIncrementsWaitWhileADepotOnNeitherSideMayBringThem(t *testing.T) {
+	p := newParting(t)
+	p.play(`increment count {"n":34}`, `increment settled {"n":1}`, "compact")
+	p.part()
+	p.play("members vouch alpha")
+	late := p.depot.Join("late")
+	nodetest.Converge(t, p.depot, late)
+	p.play(`increment count {"n":5}`, `increment fresh {"n":5}`, `increment settled {"n":1}`, `put plain {}`)
+	nodetest.Converge(t, p.depot, late)
+	late.Stop()
+	p.play("compact")
+	p.changeSides()
+	p.play("compact")
+
+	carry := "carry-over --base " + p.image + " --from " + p.forked
+	for range 2 {
+		p.run(carry, exitOK, `either side: ["late"]`)
+		p.has(map[string]string{"count": `{"n":34}`, "settled": `{"n":1}`, "plain": "{}"}, `count {"n":39}`, `fresh {"n":5}`, `settled {"n":2}`)
+	}
+	for doc, err := range p.depot.Client.Scan(p.Context(), fork.ListedPrefix) {
+		if p.must(err); strings.Contains(string(doc.Doc), "settled") {
+			p.play(`increment settled {"n":1}`, "delete "+doc.Key)
 		}
-		return id != ""
-	})
-	return id
-}
-
-func TestALapsedCounterThatBothSidesRetryCountsOnce(t *testing.T) {
-	p := newParting(t)
-	p.play(`increment tally {"n":7}`)
-	retry := "quarantine retry " + p.lapse("tally")
-	p.play("put tally {}")
-	p.part()
-	p.play(retry, "compact")
-	p.changeSides()
-	p.play(retry, "compact", "carry-over --from "+p.forked+" --base "+p.image)
-	p.has(map[string]string{"tally": `{"n":7}`}, "tally/n 7")
-}
-
-func TestTheForkedIncrementsOfALapsedCounterAreListed(t *testing.T) {
-	p := newParting(t)
-	p.play(`put total {"n":10}`, `put shared {"n":1}`)
-	p.sum() // so that the increments are another writer's
-	p.play(`increment shared {"n":1}`)
-	p.lapse("shared")
-	p.part()
-	p.play(`increment total {"n":100}`)
-	p.lapse("total")
-	p.changeSides()
-	p.play("compact", "carry-over --from "+p.forked)
-	if _, listed := p.contents(); len(listed) != 1 || !slices.ContainsFunc(listed["total"], func(l fork.Listed) bool { return string(l.Value) == `{"n":110}` }) {
-		t.Errorf("it lists %+v", listed)
+	}
+	p.play("members remove late --unlisted")
+	for range 2 {
+		p.run(carry, exitOK)
+		p.has(map[string]string{"count": `{"n":39}`, "fresh": `{"n":5}`, "settled": `{"n":2}`, "plain": "{}"})
 	}
 }
 
-func TestAZonesLapsedHoldsAreListed(t *testing.T) {
-	p := newParting(t)
-	p.part()
-	p.play("compact", "home open alpha")
-	keys := []string{"@home/alpha/1", "@home/alpha/2", "@home/alpha/3"}
-	for _, key := range keys {
-		p.play("put " + key + ` {"ship":"Ada"} --ttl 1ms`)
-		nodetest.Eventually(t, "it has lapsed", func() bool { return strings.Contains(p.run("quarantine --json --reason lapsed", exitOK), key) })
-	}
+func TestAnOlderCopyLeavesWaitingIncrementsToTheCopyThatHasThem(t *testing.T) {
+	p, older := newParting(t), filepath.Join(t.TempDir(), "older")
+	p.play(`increment count {"n":34}`, "compact")
+	p.partWithAnAbsentDepot()
+	p.play("put plain {}", "compact", "backup "+older, `increment count {"n":5}`)
 	p.changeSides()
-	p.play("compact", "carry-over --from "+p.forked)
-	if _, listed := p.contents(); !slices.Equal(slices.Sorted(maps.Keys(listed)), keys) {
-		t.Errorf("it lists %+v", listed)
-	}
+	p.play("compact")
+
+	carry := "carry-over --base " + p.image + " --from "
+	p.play(carry+p.forked, carry+older)
+	p.has(map[string]string{"count": `{"n":34}`, "plain": "{}"}, `count {"n":39}`)
+	p.play("members remove late --unlisted", carry+older, carry+p.forked)
+	p.has(map[string]string{"count": `{"n":39}`, "plain": "{}"})
 }

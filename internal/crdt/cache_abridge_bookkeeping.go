@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
 // These rules abridge deadlines, claims and whole incarnations.
@@ -187,8 +188,9 @@ func (a *abridger) dropIncarnations(wanted map[clock.Dot]bool) {
 	type sort struct {
 		created                                       manner
 		provisional, endedPlainly, cleared, takenOver bool
-		mayReturn, hasADeadline, hidesACounter        bool  // see [editor.writeToHidden]
-		ends                                          uint8 // a bit for each manner, whoever the writer
+		hasADeadline, hidesACounter                   bool   // see [editor.writeToHidden]
+		mayReturn                                     string // the paths
+		ends                                          uint8  // a bit for each manner, whoever the writer
 	}
 	sorts := map[sort][]*incarnation{}
 	for k := range a.incarnations {
@@ -199,9 +201,11 @@ func (a *abridger) dropIncarnations(wanted map[clock.Dot]bool) {
 		its := sort{created: a.mannerOf(l.createdAt), provisional: l.provisional, endedPlainly: a.endedPlainly(l), cleared: l.cleared, takenOver: l.takenOver}
 		if its.hidesACounter = a.hidesACounter(l); l.isDeletedForNow() {
 			its.hasADeadline = a.hasADeadlineIn(l)
-			for range a.fieldsThatMayReturn(l) {
-				its.mayReturn = true
+			var paths []byte
+			for lo := range a.fieldsThatMayReturn(l) {
+				paths = wire.AppendString(paths, string(a.entries[lo].Path))
 			}
+			its.mayReturn = string(paths)
 		}
 		for i := l.lo + 1; i < l.hi && a.entries[i].Kind <= End; i++ {
 			if m := a.mannerOf(i); a.entries[i].Kind == End {

@@ -76,7 +76,8 @@ func (a *abridger) isOverwritten(i, next int) bool {
 	case Removal:
 		// Only its own transaction's Removal takes a value away for good: see [State.removedByItsWriter].
 		own, found := a.slot(&Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Value, Writer: e.Writer, Tag: e.Tag})
-		return removesAsMuch(by, e) && (!found || a.gone[own] || !a.removedByItsWriter(own))
+		// A claim may have to name it after a clock has gone back: see [editor.mustBeSeenToFollow].
+		return removesAsMuch(by, e) && e.Time <= by.Time && (!found || a.gone[own] || !a.removedByItsWriter(own))
 	case Reset, Due:
 		earlier, last := sightingOf(e), sightingOf(by)
 		readsMore := func(r reading) bool {

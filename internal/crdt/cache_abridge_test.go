@@ -362,7 +362,8 @@ func detailOf(e *Entry) string {
 	case e.Kind == End:
 		return fmt.Sprintf("%+v", endingOf(e))
 	case e.Kind == Claim:
-		return fmt.Sprint(holderOf(e).incarnation, restedOnBy(e))
+		totals, version := restedOnBy(e)
+		return fmt.Sprint(holderOf(e).incarnation, totals, version)
 	case e.Kind >= Reset:
 		return fmt.Sprintf("%+v", sightingOf(e))
 	}

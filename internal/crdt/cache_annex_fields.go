@@ -91,12 +91,15 @@ func (s *State) isRemovedCounter(lo, hi int) bool {
 func (a *Annex) storeField(m *mover, f quietField) {
 	shares := m.sharesOf(f)
 	b := wire.AppendUvarint(nil, uint64(len(shares)))
+	openToClaims, openToPlain, openToDeadlines := false, false, false
 	for _, id := range slices.SortedFunc(maps.Keys(shares), clock.Dot.Compare) {
 		b = wire.AppendUvarint(wire.AppendUvarint(id.Append(b), uint64(shares[id].counters)), uint64(shares[id].leftovers))
 		a.addShare(id, shares[id], 1)
 		m.relyOnEnds(m.incarnation(id))
+		if lo, hi := m.field(id, f.path); lo < hi && m.incarnation(id).isDeletedForNow() { // see [editor.replaceDeleted]
+			openToPlain = openToPlain || m.mayReturn(lo, hi)
+		}
 	}
-	openToClaims, openToPlain, openToDeadlines := false, false, false
 	for _, i := range f.positions {
 		e := &m.entries[i]
 		openToDeadlines = openToDeadlines || m.isOpenToDeadlines(i)

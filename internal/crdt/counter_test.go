@@ -177,3 +177,26 @@ func TestACompactionChangesNoDocument(t *testing.T) {
 			1 compact`,
 	})
 }
+
+// A delete hides one of two creations, so a batch's set replaces the removal only in the other.
+func setBySlowClockInOneCreation(t *testing.T) *swarm {
+	s := newSwarm(t, 1, 4)
+	rival, deleter, remover, slow := s.replicas[0], s.replicas[1], s.replicas[2], s.replicas[3]
+	s.batch(rival, s.edit("done", Put, `{}`, true, 0))
+	s.must(deleter, Increment, `{"n":1}`)
+	s.must(remover, Increment, `{"n":20}`)
+	s.sync(deleter, remover)
+	s.must(remover, Patch, `{"n":null}`)
+	s.batch(deleter, s.finishJob(deleter, "done")...)
+	s.sync(deleter, slow)
+	s.sync(remover, slow)
+	slow.skew = -20_000
+	s.batch(slow, s.edit("crane", Put, `{}`, true, 0), s.edit("k", Patch, `{"n":300}`, false, 0))
+	return s
+}
+
+func TestAFoldKeepsACounterWhoseLatestSetIsReplacedInOneCreation(t *testing.T) {
+	s := setBySlowClockInOneCreation(t)
+	s.heal()
+	s.compact(s.replicas[0]) // which checks that nothing changes
+}

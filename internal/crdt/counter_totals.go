@@ -20,15 +20,13 @@ type restedOn struct {
 	witness
 }
 
-// restedOnBy reads the witness of a Claim, which may be nil.
-func restedOnBy(claim *Entry) (w witness) {
-	if claim == nil {
-		return w
+// restedOnBy reads the witnesses of a Claim: of the totals on its path, and of the version that it named.
+func restedOnBy(claim *Entry) (totals witness, version authors) {
+	r := wire.NewReader(claim.Value[len(holdOf(claim)):])
+	if totals = readWitness(r); r.Len() > 0 {
+		version.witness, version.counters = readWitness(r), r.Uvarint()
 	}
-	if r := wire.NewReader(claim.Value[len(holdOf(claim)):]); r.Len() > 0 {
-		w.saw, w.missed = clock.ReadDots(r), clock.ReadDots(r)
-	}
-	return w
+	return totals, version
 }
 
 // holdOf is a Claim's value without its witness, which is of no use once the claim is decided.
@@ -95,11 +93,17 @@ type tallied struct {
 }
 
 // restedOnBefore is the witness of the claim that the edit follows, on the field that starts at lo.
-func (ed *editor) restedOnBefore(lo int) (before witness) {
-	if held := ed.holderOfField(&ed.entries[lo]); held != nil && ed.change.fallsWith(held) {
-		before = restedOnBy(held)
+func (ed *editor) restedOnBefore(lo int) witness {
+	totals, _ := ed.witnessesOfHolder(&ed.entries[lo])
+	return totals
+}
+
+// witnessesOfHolder are those of the claim that holds an entry's field, if the edit falls with that.
+func (ed *editor) witnessesOfHolder(e *Entry) (totals witness, version authors) {
+	if held := ed.holderOfField(e); held != nil && ed.change.fallsWith(held) {
+		return restedOnBy(held)
 	}
-	return before
+	return totals, version
 }
 
 // restOnTotal names the batches that have added to the field from lo to hi, unless the edit already falls with them by a witness.
@@ -129,11 +133,17 @@ func (ed *editor) restOnTotal(all *tallied, before witness, lo, hi int) {
 	}
 }
 
-// withWitness returns the value of one of the draft's claims.
+// withWitness returns the value of one of the draft's claims. Only the first has the witness of the version.
 func (d *draft) withWitness(claim *Entry) string {
-	w, found := d.rested[claim.Path]
-	if !found || w.incarnation != d.incarnation {
-		return claim.Value
+	totals, found := d.rested[claim.Path]
+	if !found || totals.incarnation != d.incarnation {
+		totals, found = restedOn{}, false
 	}
-	return string(clock.AppendDots(clock.AppendDots([]byte(claim.Value), w.saw), w.missed))
+	switch {
+	case d.authors.counters != 0 && d.authors.incarnation == d.incarnation && claim.Path == d.paths[0] && claim.Path != "":
+		return string(wire.AppendUvarint(d.authors.append(totals.append([]byte(claim.Value))), d.authors.counters))
+	case found:
+		return string(totals.append([]byte(claim.Value)))
+	}
+	return claim.Value
 }

@@ -202,6 +202,46 @@ func TestAFoldTakesNoEmptyEntryOffTheList(t *testing.T) {
 	}
 }
 
+// The batch has a condition on another key, or waits for a claim there. It outlasts the claim on this one all the same.
+func TestABatchMakesDueWhatOnlyALoserHad(t *testing.T) {
+	for _, claims := range []bool{false, true} {
+		for op, lost := range map[Op]string{Patch: `{"by":"Bea"}`, Put: `{"by":"Bea","n":null}`} {
+			o := newOutage(t, `{}`, false, 0)
+			o.writeFor(o.office, Increment, `{"n":1}`, false, 0)
+			o.heal()
+			o.writeFor(o.away, Patch, `{"by":"Ada"}`, true, 0)
+			o.writeFor(o.home, op, `{"by":"Bea"}`, true, minute)
+			o.batch(o.home, o.edit("other", Put, `{}`, true, 0))
+			if _, err := o.run(o.home, claims, o.edit("k", Patch, `{}`, false, 2*minute), o.edit("other", Patch, `{"v":1}`, claims, 0)); err != nil {
+				t.Fatal(err)
+			}
+			o.now += 3 * minute
+			o.ends(`expired 3 {"by":"Ada"}; lost-claim 1 ` + lost)
+		}
+	}
+}
+
+func TestBatchesThatRenewACounterStopMakingItDue(t *testing.T) {
+	for op, body := range map[Op]string{Patch: `{}`, Increment: `{"n":1}`} {
+		o := newOutage(t, `{}`, false, 0)
+		o.writeFor(o.office, Increment, `{"n":1}`, false, 0)
+		o.heal()
+		for range 20 {
+			o.now += 1000
+			o.batch(o.home, o.edit("lease", Put, `{}`, true, 0), o.edit("k", op, body, false, minute))
+		}
+		dues := 0
+		for _, e := range o.home.state().entries {
+			if e.Kind == Due {
+				dues++
+			}
+		}
+		if dues > 2 {
+			t.Errorf("20 batches of %s left %d entries that make one counter due", body, dues)
+		}
+	}
+}
+
 // The plain renewal had seen the sum, which only the claim before it had made due.
 func TestARenewalMakesDueWhatOnlyALoserHad(t *testing.T) {
 	o := newOutage(t, `{}`, false, 0)

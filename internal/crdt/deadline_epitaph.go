@@ -98,8 +98,8 @@ func (s *State) applyEpitaph() {
 
 // takeLateWrites takes the epitaph out of a fold's entries, and ends the writes that it makes due. It returns the epitaph, if that still holds.
 func (s *State) takeLateWrites(at *Folding) *epitaph {
-	if s.outlook.Format() >= epoch.Format10 { // older builds would list a retraction as a value
-		s.retract(&at.Lapses)
+	if !s.isBeforeFormat10() { // older builds would list a retraction as a value
+		s.retract(&at.Lapses, at.Parent)
 	}
 	if len(s.entries) == 0 || !isEpitaph(&s.entries[0]) {
 		return nil

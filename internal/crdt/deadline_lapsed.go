@@ -30,6 +30,8 @@ type Lapsed struct {
 	Beaten []Path
 	// Pooled says that it has other writers' increments too, so that a delete which had seen Change may not have seen it all.
 	Pooled bool
+	// Taken is the time of the fold that took it, in Unix milliseconds. It is for that fold to set.
+	Taken int64
 	// Retracts says that these are no values. A delete that came late had taken that writer's, up to the change, before the deadline did.
 	Retracts bool
 	// Deadline is the one that took them, in Unix milliseconds. TTL is the longest that any write asked for, in milliseconds.
@@ -98,7 +100,7 @@ func (ed *editor) endByDeadline(l *incarnation, lapses *Lapses) {
 
 // HandOutHidden gives what deadlines hide in a state that has been read [State.At] some time. That is what would lapse, if a fold ended it all now.
 func (s *State) HandOutHidden(lapses *Lapses) {
-	s.retract(lapses)
+	s.retract(lapses, s.outlook)
 	for i := range s.incarnations {
 		if l := &s.incarnations[i]; l.over != nil {
 			s.handOut(l, lapses)
@@ -139,7 +141,7 @@ func (s *State) dueIn(l *incarnation) (due []cell) {
 	for lo := l.lo; lo < l.hi; {
 		hi := fieldEnd(s.entries, lo)
 		for i := lo; i < hi; i++ {
-			if e := &s.entries[i]; e.Kind.class() == Value && s.isLive(i) && !s.status[i].repeats && !s.outlives(l, e) {
+			if e := &s.entries[i]; e.Kind.class() == Value && s.isLive(i) && !s.status[i].repeats && !s.outlives(l, e) && !s.isDueBehindATwin(e) {
 				add(cell{Entry: e})
 			}
 		}

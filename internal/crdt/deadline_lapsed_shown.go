@@ -31,7 +31,7 @@ func (s *State) lastSetBeside(l *incarnation, p Path) (set *Entry) {
 		for i, hi := s.field(other.id, p); i < hi; i++ {
 			e := &s.entries[i]
 			isItsValue := set != nil && e.Dot() == set.Dot()
-			if s.isLive(i) && (e.Kind == Value && (isItsValue || later(e, set)) || e.Kind == Reset && !isItsValue && later(e, set)) {
+			if s.isLive(i) && !s.isDueBehindATwin(e) && (e.Kind == Value && (isItsValue || later(e, set)) || e.Kind == Reset && !isItsValue && later(e, set)) {
 				set = e
 			}
 		}
@@ -99,24 +99,35 @@ func (s *State) sharesOf(l *incarnation, term Lapsed) (shares []lapsing) {
 
 // retract tells of the deletes that were made in time, and have come after the epoch in which their document lapsed.
 // If an epoch has forgotten the document, nothing says whether it did, and the retraction has no deadline.
-func (s *State) retract(lapses *Lapses) {
+// Nothing can have lapsed of a writer that held lacks altogether, and nobody may know whose list it has.
+func (s *State) retract(lapses *Lapses, held Known) {
+	add := func(incarnation, last clock.Dot, end *Entry) {
+		retraction := Lapsed{Incarnation: incarnation, Retracts: true, Change: last, Time: end.Time}
+		if t := s.epitaph(); t != nil && t.incarnation == incarnation {
+			retraction.Deadline = t.deadline
+		}
+		if held.Covers(clock.Dot{Writer: last.Writer, Seq: 1}) && lapses.Wanted(last.Writer) {
+			lapses.pending = append(lapses.pending, lapsing{Lapsed: retraction})
+		}
+	}
 	for k := 0; k < len(s.incarnations) && lapses.Wanted != nil; k++ {
 		l := &s.incarnations[k]
-		if l.fate != deleted || l.created != nil && !s.ranOut(l) {
+		hasGone := l.created == nil || l.fate == deleted && s.ranOut(l)
+		if l.fate != deleted || !hasGone && len(s.copies.settles) < 2 {
 			continue
-		}
-		retraction := Lapsed{Incarnation: l.id, Retracts: true}
-		if t := s.epitaph(); t != nil && t.incarnation == l.id {
-			retraction.Deadline = t.deadline
 		}
 		for end := range s.ends(l) {
 			if endingOf(end).expired || end.Writer == 0 || !end.Guarded && s.outlook.Committed(end.Dot()) {
 				continue
 			}
+			for _, twin := range s.lapsedTwinsOf(end) {
+				add(twin, twin, end)
+			}
+			if !hasGone {
+				continue
+			}
 			for _, last := range s.seenByEnd(l, end) {
-				if retraction.Change, retraction.Time = last, end.Time; lapses.Wanted(last.Writer) {
-					lapses.pending = append(lapses.pending, lapsing{Lapsed: retraction})
-				}
+				add(l.id, last, end)
 			}
 		}
 	}

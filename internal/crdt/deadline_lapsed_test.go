@@ -258,3 +258,19 @@ func TestAWriteThatWaitsForGoodDoesNotKeepADocumentFromLapsing(t *testing.T) {
 		})
 	}
 }
+
+// No folder knows the name of a writer that the cut lacks, so its retraction would go on the wrong list.
+func TestALateDeleteRetractsNothingOfAWriterThatNoEpochHasHeld(t *testing.T) {
+	o := newOutage(t, `{"ship":"Ada"}`, false, minute)
+	o.must(o.office, Patch, `{"berth":4}`)
+	o.sync(o.office, o.away)
+	o.must(o.away, Delete, ``)
+	o.now += 2 * minute
+	o.compact(o.home)
+	o.away.adopt(o.newest)
+	o.send(o.away, o.home, o.away.writer, true)
+	o.compact(o.home)
+	if got := o.newest.lapsed["k"]; len(got) != 1 || !got[0].Retracts || got[0].Change.Writer != o.home.writer {
+		t.Errorf("the fold hands out %+v", got)
+	}
+}

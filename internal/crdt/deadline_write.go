@@ -100,7 +100,8 @@ func (ed *editor) makeDue(lo, hi int, deadline int64, shortens bool) {
 		return
 	}
 	due := ed.takenForGood(lo, hi)
-	if !shortens && (ed.change.txn || !ed.isDueOnlyProvisionally(lo, hi, deadline)) {
+	trustsClaims := ed.restsOnAll || ed.change.txn && (ed.isBeforeFormat10() || ed.hasMadeDueTwice(lo, hi))
+	if !shortens && (trustsClaims || !ed.isDueOnlyProvisionally(lo, hi, deadline)) {
 		due = ed.dueIncrements(due, lo, hi, deadline)
 	}
 	for i := lo; i < hi; i++ {
@@ -113,8 +114,20 @@ func (ed *editor) makeDue(lo, hi int, deadline int64, shortens bool) {
 	}
 }
 
+// hasMadeDueTwice reports whether two of the writer's undecided transactions have a Due in the field from lo to hi.
+// Each has a slot of its own until an epoch, so a document would grow with every batch that renewed it.
+func (ed *editor) hasMadeDueTwice(lo, hi int) bool {
+	own := 0
+	for i := lo; i < hi; i++ {
+		if e := &ed.entries[i]; e.Kind == Due && e.Writer == ed.by.Writer && ed.inForce(i) && ed.status[i].mayFall {
+			own++
+		}
+	}
+	return own >= 2
+}
+
 // isDueOnlyProvisionally reports whether some increments, in the field from lo to hi, would not be due if every undecided claim fell.
-// A plain write outlasts those, and so may not leave it to them.
+// Only a claim on this document falls with those. Any other write may outlast them, and so may not leave it to them.
 func (s *State) isDueOnlyProvisionally(lo, hi int, deadline int64) bool {
 	now := s.unite(lo, hi, func(i int) bool { return s.isDueBy(i, deadline) })
 	forGood := s.unite(lo, hi, func(i int) bool { return s.isDueBy(i, deadline) && !s.status[i].mayFall })

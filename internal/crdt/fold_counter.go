@@ -166,5 +166,5 @@ func (f *folder) outlasts(i int) bool {
 		return false
 	}
 	_, needed := f.stranded[i]
-	return st.wear == live && (needed || !f.guards.list[st.guard].settling)
+	return st.wear == live && (needed || !f.guards.list[st.guard].settling) || f.ordersARetry(i)
 }

@@ -40,6 +40,21 @@ func (l *incarnation) isPlain() bool {
 // isByItsCreator reports whether an entry stands or falls with the incarnation's first Create.
 func (l *incarnation) isByItsCreator(e *Entry) bool { return l.first != nil && together(e, l.first) }
 
+// awaitsItsCreator reports whether an incarnation goes by a backer, while the transaction that created it has fallen and may yet stand.
+func (s *State) awaitsItsCreator(l *incarnation) bool {
+	if l.first == nil || l.created == l.first {
+		return false
+	}
+	i, _ := s.slot(l.first)
+	return s.mayYetStand(i)
+}
+
+// isKeptDown reports whether a part's writer saw a holder's plain creation lost, though its undecided transaction may stand. It had
+// lost while only backers held it up. A batch on several keys falls to that instead: see [stake.isRacedBy].
+func (r *Replay) isKeptDown(p *part, h holder) bool {
+	return h.shared && !h.final && slices.Contains(p.doubtful, h.incarnation) && !r.format.Before(epoch.Format10)
+}
+
 // chooseCreation finds the firmest of an incarnation's Creates.
 func (s *State) chooseCreation(l *incarnation) {
 	end := l.lo

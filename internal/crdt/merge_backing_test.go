@@ -104,3 +104,58 @@ func TestAnEditThatReliesOnItsCreatorsValuesFallsWithThem(t *testing.T) {
 		})
 	}
 }
+
+// Away's booking loses its crane for a time. Meanwhile away adds to the counter that the booking had created, and then deletes it.
+func TestABatchFallsToADeleteThatSawOnlyTheBackersOfItsCreation(t *testing.T) {
+	o := newOutage(t, "", false, 0)
+	claim := o.edit("crane", Put, `{}`, true, 0)
+	o.batch(o.home, o.edit("berth", Put, `{}`, true, 0))
+	o.batch(o.office, o.edit("berth", Put, `{}`, true, 0), claim)
+	o.batch(o.away, claim, o.edit("k", Increment, `{"n":1}`, false, 0))
+	o.must(o.away, Increment, `{"n":10}`)
+	o.sync(o.office, o.away)
+	o.must(o.away, Delete, ``)
+	o.heal()
+	o.wantAt(o.home, "k", `lost-claim 3 {"n":1}`)
+	o.wantAt(o.home, "crane", `lost-claim 2 {}; lost-claim 3 {}`)
+}
+
+// The counter loses to a claim on its key instead, and that claim's document is deleted.
+func TestAKeyCanBeClaimedOnceABackedCreationHasBeenKeptDown(t *testing.T) {
+	for name, key := range map[string]string{"a batch on two keys": "crane", "a batch on one": "k"} {
+		t.Run(name, func(t *testing.T) {
+			o := newOutage(t, "", false, 0)
+			o.batch(o.home, o.edit("berth", Put, `{}`, true, 0))
+			o.batch(o.office, o.edit("berth", Put, `{}`, true, 0), o.edit("crane", Put, `{}`, true, 0), o.edit("k", Put, `{"by":2}`, true, 0))
+			o.batch(o.away, o.edit("k", Increment, `{"n":1}`, false, 0), o.edit(key, Patch, `{}`, true, 0))
+			o.must(o.away, Increment, `{"n":10}`)
+			o.sync(o.office, o.away)
+			o.must(o.away, Delete, ``)
+			o.heal()
+			o.batch(o.home, o.edit("k", Put, `{"by":1}`, true, 0))
+			if got := describe(o.heal()); !strings.HasSuffix(got, `; {"by":1}`) {
+				t.Errorf("the claim left %s", got)
+			}
+		})
+	}
+}
+
+// A read calls a document final, with no more ado, if it has no changes beyond the epoch and is not provisional.
+func TestABackedDocumentIsProvisionalIfItsEpochLeftItsCreatorWaiting(t *testing.T) {
+	s := newSwarm(t, 1, 3)
+	rival, creator, folder := s.replicas[0], s.replicas[1], s.replicas[2]
+	s.plainly(rival, "crane", Put, `{}`)
+	s.sync(rival, creator)
+	s.batch(rival, s.patchIfItExists("crane", `{"by":1}`))
+	s.batch(creator, s.patchIfItExists("crane", `{"by":2}`), s.edit("k", Increment, `{"n":1}`, false, 0))
+	s.must(creator, Increment, `{"m":1}`)
+	s.send(creator, folder, creator.writer, true)
+	s.compact(folder)
+	existed := folder.state().Exists()
+	s.heal()
+	if state := folder.state(); existed || len(folder.overlay["k"]) > 0 || !state.Exists() {
+		t.Fatalf("the epoch has the document: %t; it is now %s", existed, describe(state))
+	} else if !state.Provisional() {
+		t.Errorf("%s is not provisional", describe(state))
+	}
+}

@@ -219,8 +219,9 @@ func (s *State) isInTheVersion(i int) bool {
 }
 
 // Provisional reports whether a transaction that may yet fall is in force, or a document that seems to have expired may yet come back, or has.
+// So is one whose creator has fallen only for now. An epoch in which that waited has no such document.
 func (s *State) Provisional() bool {
-	return s.lastGuarded() >= 0 || s.mayBeRevived() || s.clears && len(s.voidClearings()) > 0
+	return s.lastGuarded() >= 0 || s.guarded && slices.ContainsFunc(s.roots, s.awaitsItsCreator) || s.mayBeRevived() || s.clears && len(s.voidClearings()) > 0
 }
 
 // MayBeFinal is a cheap first test for [State.IsFinal]: the epoch holds the document's creation, and no

@@ -164,6 +164,49 @@ func (r *sparing) takes(i int) bool {
 	return true
 }
 
+// takesRemoval sees to the name of a Removal, if that might cover a hidden value.
+func (r *sparing) takesRemoval(e *Entry) bool {
+	_, hides := r.firstHidden[e.Writer]
+	if hides && !covers(r.floors, e.Dot()) {
+		r.context = raise(r.context, e.Dot())
+	}
+	return hides
+}
+
+// inherited is what the writer's own value in the field passes on. Its next takes over that slot, or hides it.
+func (r *sparing) inherited() []clock.Dot {
+	own := -1
+	for i := r.lo; i < r.hi; i++ {
+		if e := &r.entries[i]; e.Writer == r.by.Writer && e.Kind.class() == Value && r.inForce(i) {
+			if own = i; !e.Guarded {
+				break
+			}
+		}
+	}
+	if own < 0 {
+		return nil
+	}
+	return r.passedOnBy(own)
+}
+
+// passedOnBy is the names that the edit takes over from its writer's value i. If the edit may outlast
+// that value, it takes none for a writer with a hidden one: what fells the first may let the second stand.
+// A claim on the field outlasts none, since it falls with all that it found there.
+func (r *sparing) passedOnBy(i int) []clock.Dot {
+	own := &r.entries[i]
+	if r.firstHidden == nil || !r.status[i].mayFall || r.change.rec.owns(own.Dot()) || r.change.fallsWith(own) || r.isClaimed(own.Path) {
+		return own.CausalContext
+	}
+	// A claim may fall with those that this one stands in for.
+	r.change.needsWhole = r.change.needsWhole || own.StandsIn && r.change.claims && slices.ContainsFunc(own.CausalContext, r.mayCoverAHiddenValue)
+	return slices.DeleteFunc(slices.Clone(own.CausalContext), r.mayCoverAHiddenValue)
+}
+
+func (r *sparing) mayCoverAHiddenValue(named clock.Dot) bool {
+	_, hides := r.firstHidden[named.Writer]
+	return hides && r.outlook.Covers(named)
+}
+
 // write emits the Removal, if there is need of one.
 func (r *sparing) write() {
 	if len(r.context) == 0 {

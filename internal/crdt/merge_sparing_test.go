@@ -117,3 +117,32 @@ func TestAChainThatAnEpochCutsFoldsTheSameEverywhere(t *testing.T) {
 	s.heal()
 	s.compact(b) // which folds it both ways
 }
+
+// A claim may name a lost value, since it falls before that can stand. A plain write after it may not.
+func TestAPlainWriteSparesALostValueThatItsWritersClaimHadNamed(t *testing.T) {
+	inBothFormats(t, func(t *testing.T) {
+		const listed = `lost-claim 2 {"f":"third"}; lost-claim 2 {"f":0}; lost-claim 3 {"f":"second"}; `
+		for body, want := range map[string]string{
+			`{"f":"plain"}`: `conflict /f="first"; ` + listed + `{"f":"plain"}`,
+			`{"f":null}`:    listed + `{"f":"first"}`,
+		} {
+			s := newSwarm(t, 1, 3)
+			a, b, c := s.replicas[0], s.replicas[1], s.replicas[2]
+			s.must(a, Put, `{}`)
+			s.plainly(a, "l", Put, `{}`)
+			s.heal()
+			s.batch(a, s.patchIfItExists("l", `{"x":1}`))
+			s.batch(b, s.patchIfItExists("l", `{"x":2}`), s.patchIfItExists("k", `{"f":0}`))
+			s.mustClaim(c, Patch, `{"f":"first"}`)
+			s.sync(b, c)
+			s.mustClaim(c, Patch, `{"f":"second"}`)
+			s.sync(c, b)
+			s.mustClaim(b, Patch, `{"f":"third"}`)
+			s.must(b, Patch, body)
+			s.heal()
+			s.wantAt(c, "k", want)
+			s.compact(c)
+			s.wantAt(c, "k", want)
+		}
+	})
+}

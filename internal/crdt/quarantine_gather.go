@@ -74,7 +74,7 @@ func (s *State) gather(withValues bool) *listing {
 			l.order = append(l.order, int32(i))
 		}
 	}
-	l.layOut(s.baseReader())
+	q.layOut()
 	return l
 }
 
@@ -243,6 +243,9 @@ func (q *quarantine) addFromTxn(i int) {
 		h.Deletes = true
 	case q.withValues && (e.Kind == Claim && e.Path != noField || e.Kind == Removal):
 		removal := &Entry{Path: e.Path, Kind: Removal, Writer: e.Writer, Seq: e.Seq, Time: e.Time}
+		if e.Kind == Removal && !settling && !q.isBeforeFormat10() {
+			removal.Value = afresh
+		}
 		q.listing.cells = append(q.listing.cells, heldCell{cell{Entry: removal}, at})
 	}
 }
@@ -298,7 +301,7 @@ func (q *quarantine) explain() {
 			switch e, h := &q.entries[i], q.ofTxn(i); {
 			case h == nil || h == creator || h.Reason == Orphaned || q.status[i].wear != live:
 			case q.hadLostAlready(l, e):
-			case h.late && forgotten, !forgotten && q.ranOut(l) && e.Kind != Reset && e.Kind != Lost && !(e.Kind == End && endingOf(e).expired):
+			case h.late && forgotten, !forgotten && q.ranOut(l) && e.Kind != Reset && e.Kind != Lost && !(e.Kind == End && endingOf(e).expired) && !q.foundItExpired(e):
 				h.Reason = Expired
 			case h.Reason == LostClaim && (e.Kind.isContent() || e.Kind == Shard && !q.endedByItsTxn(e)) && q.racedPlainDelete(l, e):
 				h.Reason = Deleted
@@ -311,6 +314,12 @@ func (q *quarantine) explain() {
 			q.held[at-1].Reason = min(Reason(q.entries[lost-1].Value[0]), Recovered)
 		}
 	}
+}
+
+// foundItExpired reports whether an entry's transaction had itself cleared its incarnation away by then. Such an entry raced no deadline.
+func (s *State) foundItExpired(e *Entry) bool {
+	i, found := s.slot(&Entry{Incarnation: e.Incarnation, Kind: End, Writer: e.Writer, Tag: e.Tag})
+	return found && s.entries[i].Guarded && s.entries[i].Seq <= e.Seq && isClearing(&s.entries[i]) && !s.isBeforeFormat10()
 }
 
 // hadLostAlready reports whether an entry's transaction did not fall because its incarnation ran out. Only a takeover fells any, and not those that it saw lose.
@@ -327,7 +336,8 @@ func (s *State) hadLostAlready(l *incarnation, e *Entry) bool {
 }
 
 // layOut gives the entries their values. All their cells share one allocation, and their leaves another.
-func (l *listing) layOut(base baseReader) {
+func (q *quarantine) layOut() {
+	l, base := q.listing, q.baseReader()
 	if len(l.cells) == 0 {
 		return
 	}
@@ -353,7 +363,7 @@ func (l *listing) layOut(base baseReader) {
 		if h.counts() {
 			h.totals = slices.DeleteFunc(slices.Clone(h.cells), func(c cell) bool { return c.Kind != Shard })
 		}
-		h.cells = mergeCells(h.cells)
+		h.cells = q.mergeCells(h.cells)
 		leaves = base.layout(leaves[len(leaves):], h.cells)
 		h.leaves = slices.Clip(leaves)
 	}
@@ -388,9 +398,13 @@ func (s *State) resetWith(end, e *Entry) bool {
 	return seen.of(e).count >= total(e).count
 }
 
+// afresh is the value that a listed removal stands for, if its transaction went on to increment
+// that field. The two are listed and retried as a set and its increments. It marks the removal's cell.
+const afresh = "0"
+
 // mergeCells adds up a writer's totals in each field, and keeps a removal only where
 // the writer put nothing in its place. The cells must be in path order.
-func mergeCells(cells []cell) []cell {
+func (s *State) mergeCells(cells []cell) []cell {
 	if !slices.ContainsFunc(cells, func(c cell) bool { return c.Kind == Shard || c.Kind == Removal }) {
 		return cells
 	}
@@ -406,14 +420,21 @@ func mergeCells(cells []cell) []cell {
 		for n < len(cells) && cells[n].Path == p {
 			n++
 		}
-		var count cell
+		var count, removal cell
 		before := len(out)
 		for _, c := range cells[:n] {
 			if c.Kind == Shard {
 				count = cell{c.Entry, count.added.plus(c.added)}
 			} else if c.Kind != Removal {
 				out = append(out, c)
+			} else if c.Value == afresh {
+				removal = c
 			}
+		}
+		if count.Entry != nil && removal.Entry != nil && len(out) == before {
+			set := *s.entryBehind(removal.Entry)
+			set.Kind, set.Value, set.CausalContext = Value, afresh, nil
+			out = append(out, cell{Entry: &set})
 		}
 		if count.Entry != nil {
 			out = append(out, count)

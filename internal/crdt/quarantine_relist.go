@@ -69,7 +69,7 @@ func (s *State) appendUnfilled(left []Entry, l *incarnation, removals []Entry) [
 	}
 	for _, e := range removals {
 		if counted[field{e.Path, e.Writer}] > e.Seq {
-			e.Kind, e.Value = Value, "0"
+			e.Kind, e.Value = Value, afresh
 		}
 		if filled[field{e.Path, e.Writer}] < e.Seq {
 			left = append(left, e)

@@ -73,7 +73,7 @@ func (s *State) baseline(withQuarantine bool) *baseline {
 		if e := &s.entries[i]; e.Kind == Lost {
 			b.fallen = append(b.fallen, fall{clock.Dot{Writer: e.Writer, Seq: e.Incarnation.Seq}, e.Seq})
 		} else if e.Kind == Settle && s.inForce(i) && settlingOf(e).is(ofALostClaim) {
-			b.fellAndWent = append(b.fellAndWent, dependency{Dot: settlingOf(e).upto, first: e.Incarnation.Seq})
+			b.noteWent(e)
 		}
 	}
 	for i := range s.entries {

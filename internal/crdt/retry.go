@@ -50,6 +50,8 @@ const (
 	keepsClaimsDown
 	// incrementsLapsed is set by the fold that hands a retry's increments out: see retry_copies_lapsed.go.
 	incrementsLapsed
+	// namesEarlier is only in the encoding, and says that [settling.earlier] follows.
+	namesEarlier
 )
 
 // settling is the detail of a Settle entry.
@@ -60,6 +62,8 @@ type settling struct {
 	unshown []clock.Dot
 	// claims is the transactions that it takes even if they fall: see retry_settled_claims.go.
 	claims settledClaims
+	// earlier is the same writer's lost claims that had been discarded before. A fold fills it in: see [folder.gatherDiscards].
+	earlier settledClaims
 	// into is the incarnation that a retry wrote to.
 	into      clock.Dot
 	handovers []handover
@@ -74,9 +78,15 @@ func (d settling) encode() string {
 	if d.claims != "" {
 		d.flags |= namesClaims
 	}
+	if d.earlier != "" {
+		d.flags |= namesEarlier
+	}
 	b := clock.AppendDots(wire.AppendUvarint(d.upto.Append(nil), uint64(d.flags)), d.unshown)
 	if d.claims != "" {
 		b = wire.AppendString(b, string(d.claims))
+	}
+	if d.earlier != "" {
+		b = wire.AppendString(b, string(d.earlier))
 	}
 	if len(d.handovers) == 0 && len(d.notes) == 0 {
 		return string(b)
@@ -102,6 +112,9 @@ func readSettling(r *wire.Reader) settling {
 	d := settling{upto: clock.ReadDot(r), flags: settleFlags(r.Uvarint()), unshown: clock.ReadDots(r)}
 	if d.is(namesClaims) {
 		d.flags, d.claims = d.flags&^namesClaims, settledClaims(r.Text())
+	}
+	if d.is(namesEarlier) {
+		d.flags, d.earlier = d.flags&^namesEarlier, settledClaims(r.Text())
 	}
 	return d
 }
@@ -227,7 +240,7 @@ func (f *folder) settles() {
 			lastDiscarded = raise(lastDiscarded, by.upto)
 		}
 	}
-	kept, recent := map[heldID]bool{}, f.recentDiscards()
+	kept, gathered := map[heldID]bool{}, f.gatherDiscards()
 	for k := range f.out {
 		if o := &f.out[k]; o.Guarded {
 			kept[heldID{txnGroup(o.txn()), o.Writer}] = true
@@ -237,10 +250,12 @@ func (f *folder) settles() {
 	}
 	for _, by := range f.copies.settles {
 		e := &f.entries[by.at]
-		isLast := slices.Contains(lastDiscarded, by.upto) || slices.Contains(recent, by)
-		lasts := by.is(retries) || len(by.handovers) > 0 || by.is(mayHaveSeemedToLand) && (by.is(hadIncrements) || isLast) || f.strandsIncrements(by)
+		isLast := slices.Contains(lastDiscarded, by.upto)
+		earlier, gathers := gathered[by]
+		lasts := gathers || by.is(retries) || len(by.handovers) > 0 || by.is(mayHaveSeemedToLand) && (by.is(hadIncrements) || isLast) || f.strandsIncrements(by)
 		inIncarnation := e.Incarnation.Writer != 0 && kept[heldID{incarnation: e.Incarnation}]
 		if by.stands && (lasts || inIncarnation || kept[heldID{e.Incarnation, by.upto.Writer}] || !f.at.Covers(by.upto)) {
+			by.earlier = earlier
 			f.keep(f.withOutcome(by))
 		}
 	}

@@ -16,7 +16,7 @@ import (
 //   - If a delete takes one, it also ends any document that was created for another: see retry_twins.go.
 //
 // Twins are matched one by one, so one retry may have had more of the entry than the other.
-// Expiry takes no twins, since each copy was promised the life of its own document.
+// Expiry takes no twin from a document, since each copy was promised the life of its own. But see retry_copies_lapsed.go.
 // Increments follow the same rules, in retry_copies_counter.go. For retries that do not stand, see retry_stranded.go.
 
 // retried is one of a document's retries or discards.
@@ -72,6 +72,8 @@ type copies struct {
 	notLeft map[fieldID]sighting
 	// outdated is [State.outdatedCopies].
 	outdated map[copyPlace]bool
+	// hasHashes says that some names are missing: see retry_names.go.
+	hasHashes bool
 	// ended says that the state has an End that was worked out, and is in nobody's changes.
 	ended bool
 }
@@ -264,6 +266,10 @@ func (s *State) weighTwins(twins []*copied, inRing bool, takenWith map[*retried]
 			first = c
 		}
 	}
+	lapsed := s.twinThatLapses(twins, first)
+	if lapsed != nil {
+		first = lapsed
+	}
 	for _, c := range twins {
 		switch {
 		case !c.carries():
@@ -272,6 +278,8 @@ func (s *State) weighTwins(twins []*copied, inRing bool, takenWith map[*retried]
 			s.withResets(c, func(i int) { s.status[i].withTwin = mayReturn && s.status[i].wear == live })
 			s.wearCopy(c)
 			takenWith[c.by] = append(takenWith[c.by], replaced...)
+		case lapsed != nil && lapsed.lapsed && s.isInSight(c) && !s.mayStand(c.by.into):
+			s.withResets(c, func(i int) { s.status[i].repeats, s.status[i].spent = true, true })
 		case c != first && first != nil:
 			s.withResets(c, func(i int) { s.status[i].repeats = true })
 		}

@@ -111,10 +111,10 @@ func (s *State) weighCopiedIncrements(family []*copied, takenWith map[*retried][
 func (s *State) unseenCopies(p Path, set *Entry) map[*copied]increments {
 	family := s.copies.counters[p]
 	var seenAtFirst, spared []parcel
-	var setAt int64
+	var copiedSet *copied
 	if set != nil && len(family) > 0 {
-		if c := s.copies.of(set); c != nil {
-			seenAtFirst, spared, setAt = []parcel{{lay: c.lay, upto: c.seen}}, c.spared, s.entries[c.by.at].Time
+		if copiedSet = s.copies.of(set); copiedSet != nil {
+			seenAtFirst, spared = copiedSet.seenAtFirst(), copiedSet.spared
 		}
 	}
 	carried := s.carriedAnyway(family)
@@ -122,13 +122,7 @@ func (s *State) unseenCopies(p Path, set *Entry) map[*copied]increments {
 		return nil
 	}
 	cc, sightings := s.newCopiedCounter(family, seenAtFirst, spared), map[clock.Dot]sighting{}
-	gone := cc.set(seenAtFirst).without(cc.set(spared))
-	for _, c := range family {
-		// An operator who then singles out some increments wants them added.
-		if len(gone) > 0 && c.by.stands && !c.by.is(inBulk) && s.entries[c.by.at].Time > setAt {
-			gone = gone.without(cc.holds[c])
-		}
-	}
+	gone := s.takenAsAtFirst(cc, copiedSet)
 	gone.add(cc.set(carried))
 	return s.apportion(cc, gone, func(c *copied) bool {
 		seen, known := sightings[c.by.into]
@@ -139,6 +133,30 @@ func (s *State) unseenCopies(p Path, set *Entry) map[*copied]increments {
 		}
 		return seen.leaves(&s.entries[c.at]).count == 0
 	})
+}
+
+func (n *note) seenAtFirst() []parcel { return []parcel{{lay: n.lay, upto: n.seen}} }
+
+// takenAsAtFirst is the increments that a copied set, which may be nil, takes because its original had seen them. What it saw and spares must be on the scale.
+func (s *State) takenAsAtFirst(cc copiedCounter, set *copied) increments {
+	if set == nil {
+		return increments{}
+	}
+	seen := cc.set(set.seenAtFirst())
+	gone := seen.without(cc.set(set.spared))
+	for _, c := range cc.family {
+		// In bulk, a lost claim's increments are just one more entry for the field, which the later value had seen.
+		if c.by.stands && c.by.is(inBulk) && c.by.is(ofALostClaim) && c.by.into == set.by.into {
+			gone.add(cc.holds[c].without(cc.holds[c].without(seen)))
+		}
+	}
+	for _, c := range cc.family {
+		// An operator who then singles out some increments wants them added.
+		if len(gone) > 0 && c.by.stands && !c.by.is(inBulk) && s.entries[c.by.at].Time > s.entries[set.by.at].Time {
+			gone = gone.without(cc.holds[c])
+		}
+	}
+	return gone
 }
 
 // leftOfCopies is like [State.unseenCopies], for the quarantine.

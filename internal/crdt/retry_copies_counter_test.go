@@ -20,9 +20,17 @@ func TestARetriedSetDoesNotTakeAnIncrementThatHadLost(t *testing.T) {
 			raceADelete()
 			s.retryInBulk(setter, true)
 		},
-		"the increment is still listed as lost": func(s *swarm, setter, _ *replica, raceADelete func()) {
+		"the increment is singled out first": func(s *swarm, setter, _ *replica, raceADelete func()) {
 			raceADelete()
-			s.retryInBulk(setter, true)
+			s.settle(setter, "k", &setter.state().Quarantine()[0], true)
+			s.retryInBulk(setter, false)
+		},
+		"the increment is still listed as lost, and is singled out": func(s *swarm, setter, _ *replica, raceADelete func()) {
+			raceADelete()
+			if err := s.retryOneInBulk(setter, &setter.state().Quarantine()[1]); err != nil {
+				s.t.Fatal(err)
+			}
+			s.settleAll(setter, false)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

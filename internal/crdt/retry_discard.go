@@ -51,18 +51,47 @@ func (r *Replay) isDiscarded(id clock.Dot) bool {
 	return r.hasDiscards && r.has(discardedList, dotKey(id))
 }
 
-// rememberedDiscards is how many of a document's discarded claims a snapshot knows of, besides each writer's last. A contested key may have thousands.
-const rememberedDiscards = 16
+// fullDiscardBytes is the size of a [settling.earlier] to which a fold adds no more.
+const fullDiscardBytes = 32 << 10
 
-// recentDiscards returns their Settles. A late claim that rests on one must find that it fell: see [baseline.fellAndWent].
-func (f *folder) recentDiscards() (recent []*retried) {
-	for _, by := range f.copies.settles {
-		if by.stands && by.is(ofALostClaim) && !by.is(retries) && len(f.roots) > 0 {
-			recent = append(recent, by)
+// gatherDiscards has each writer's last discarded claim name its earlier ones, for as long as the document lasts. A late claim
+// that rests on one must find that it fell: see [baseline.fellAndWent]. It returns the Settles that must stay, with their lists.
+func (f *folder) gatherDiscards() map[*retried]settledClaims {
+	var exists, hasLasted bool // a claim that an earlier epoch had decided wrote nothing to a document that has been created since
+	for i := range f.incarnations {
+		if l := &f.incarnations[i]; l.fate == standing || l.mayStandAgain() {
+			exists, hasLasted = true, hasLasted || f.at.Committed(l.id)
 		}
 	}
-	slices.SortFunc(recent, func(a, b *retried) int {
-		return cmp.Or(cmp.Compare(f.entries[b.at].Time, f.entries[a.at].Time), b.dot.Compare(a.dot))
-	})
-	return recent[:min(len(recent), rememberedDiscards)]
+	gathered, byWriter := map[*retried]settledClaims{}, map[clock.WriterID][]*retried{}
+	for _, by := range f.copies.settles {
+		isOld := !f.entries[by.at].Guarded && f.at.Committed(by.upto)
+		switch {
+		case !by.stands || !by.is(ofALostClaim) || by.is(retries) || !exists || isOld && !hasLasted:
+		case len(by.earlier) >= fullDiscardBytes:
+			gathered[by] = by.earlier
+		default:
+			byWriter[by.upto.Writer] = append(byWriter[by.upto.Writer], by)
+		}
+	}
+	for _, discards := range byWriter {
+		last := slices.MaxFunc(discards, func(a, b *retried) int { return a.upto.Compare(b.upto) })
+		var earlier []settledClaim
+		for _, by := range discards {
+			if earlier = append(earlier, by.earlier.list()...); by.upto != last.upto {
+				earlier = append(earlier, settledClaim{f.entries[by.at].Incarnation.Seq, by.upto.Seq})
+			}
+		}
+		slices.SortFunc(earlier, func(a, b settledClaim) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.last, b.last)) })
+		gathered[last] = encodeClaims(slices.Compact(earlier))
+	}
+	return gathered
+}
+
+// noteWent takes in the Settle of a transaction that had fallen.
+func (b *baseline) noteWent(e *Entry) {
+	d := settlingOf(e)
+	for _, c := range append(d.earlier.list(), settledClaim{e.Incarnation.Seq, d.upto.Seq}) {
+		b.fellAndWent = append(b.fellAndWent, dependency{Dot: clock.Dot{Writer: d.upto.Writer, Seq: c.last}, first: c.first})
+	}
 }

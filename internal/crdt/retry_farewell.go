@@ -47,6 +47,7 @@ func (ed *editor) takeLeave() {
 		switch e := &ed.out[i]; {
 		case e.Kind == End:
 			ended[e.Incarnation] = !isClearing(e)
+		case ed.hasReplacedIn[e.Incarnation] || slices.Contains(ed.confirmed, e.Path): // which leaves what the field shows
 		case e.Kind.class() == Value || e.Kind == Shard || e.Kind == Removal && written[e.Path] == 0:
 			written[e.Path] = e.Kind
 		case e.Kind == Reset && written[e.Path] == 0 && s.outlook.Format() != epoch.Format8: // increments leave a Removal nothing to name
@@ -76,6 +77,7 @@ func (ed *editor) takeLeave() {
 		}
 	}
 	ed.takeWithResets(taken, ended)
+	ed.takeWithTheDeleted(taken)
 	ed.emitTaken(taken)
 }
 

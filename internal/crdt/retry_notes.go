@@ -27,8 +27,10 @@ type note struct {
 	stranded bool
 	// replaced is set by the fold that expires the retry's document, if the copy had gone already.
 	replaced bool
-	// wentWithTwin is set by the fold that drops the copy, if only a twin had been replaced: see retry_rings.go.
+	// wentWithTwin is set by the fold that drops the copy, if only a twin had been replaced or has lapsed: see retry_rings.go.
 	wentWithTwin bool
+	// lapsed is set by the fold that hands the copy out: see retry_copies_lapsed.go.
+	lapsed bool
 	// seen is the increments that the original had replaced, if it set a counter.
 	seen sighting
 	// spared is those of them that count all the same, if they are retried: see [State.sparedBy].
@@ -50,7 +52,7 @@ func (n *note) append(b []byte) []byte {
 }
 
 // These say why a note has no copy, where its absence would not.
-const goneReplaced, goneWithTwin = 1, 2
+const goneReplaced, goneWithTwin, goneLapsed = 1, 2, 3
 
 func (n *note) howGone() byte {
 	switch {
@@ -58,6 +60,8 @@ func (n *note) howGone() byte {
 		return goneReplaced
 	case n.wentWithTwin:
 		return goneWithTwin
+	case n.lapsed:
+		return goneLapsed
 	}
 	return 0
 }
@@ -69,7 +73,7 @@ func readNote(r *wire.Reader) note {
 	} else {
 		n.origin, n.lay, n.lost, n.stranded = clock.ReadDot(r), clock.ReadDot(r), r.Bool(), r.Bool()
 		gone := r.Byte()
-		n.replaced, n.wentWithTwin, n.seen = gone == goneReplaced, gone == goneWithTwin, readSighting(r)
+		n.replaced, n.wentWithTwin, n.lapsed, n.seen = gone == goneReplaced, gone == goneWithTwin, gone == goneLapsed, readSighting(r)
 	}
 	if !n.seen.isEmpty() {
 		n.spared = readParcels(r)
@@ -118,7 +122,7 @@ func (ed *editor) notesOn(h *Held, leaves []leaf) (notes []note) {
 		if l.form != formCount {
 			n := ed.noteOnValue(h, l.from)
 			n.form, n.time, n.spared = l.form, timeOf(l), ed.sparedBy(l.from, &n)
-			notes = append(notes, n)
+			notes = append(append(notes, n), ed.notesWithin(h, l, &n)...)
 		}
 		if l.added.count > 0 {
 			n := note{path: l.path, form: formCount, increments: listed[l.path]}
@@ -148,13 +152,16 @@ func (s *State) noteOnDocument(h *Held) note {
 func (s *State) noteOnValue(h *Held, e *Entry) note {
 	if c := s.copies.of(e); c != nil && c.form != formCount {
 		n := c.note
-		n.stranded, n.replaced, n.wentWithTwin = false, false, false
+		n.stranded, n.replaced, n.wentWithTwin, n.lapsed = false, false, false, false
 		return n
 	}
 	n := note{path: e.Path, origin: e.Dot(), lay: e.Incarnation}
 	_, n.lost = h.txn()
+	if e.Kind == Removal && !s.isBeforeFormat10() {
+		n.lay = s.placeOfRemoval(e)
+	}
 	if e.Kind != Shard {
-		n.seen = s.seenBy(e.Dot(), e.Incarnation, e.Path)
+		n.seen = s.seenBy(e.Dot(), n.lay, e.Path)
 	}
 	return n
 }
@@ -162,6 +169,9 @@ func (s *State) noteOnValue(h *Held, e *Entry) note {
 // noteOnObject names an object after the entry's first change within it, which a longer entry has too.
 func (s *State) noteOnObject(h *Held, p Path) note {
 	lo, _ := slices.BinarySearchFunc(h.cells, p, func(c cell, p Path) int { return cmp.Compare(c.Path, p) })
+	if lo == len(h.cells) || !h.cells[lo].Path.within(p) { // it lies within a leaf: see [earlierRetries.removalsWithin]
+		lo--
+	}
 	first := h.cells[lo].Entry
 	for _, c := range h.cells[lo:] {
 		if !c.Path.within(p) {
@@ -186,8 +196,12 @@ func (s *State) seenBy(change, incarnation clock.Dot, p Path) sighting {
 
 // sparedBy is the increments that a set's original had seen, and that would be added to it where it lies. Those have
 // lost since, or a retry has written them afresh. A copy of the set must not take them either.
+// From format 10 on, a set that has itself lost spares none: it is retried with them, and they would have gone if neither had lost.
+// And the copy of a copy spares just those that counted beside the first.
 func (s *State) sparedBy(set *Entry, n *note) []parcel {
-	if n.seen.isEmpty() {
+	first := s.copies.of(set)
+	isACopy := first != nil && first.by.stands
+	if n.seen.isEmpty() || n.lost && !isACopy && !s.isBeforeFormat10() {
 		return nil
 	}
 	spared, seen := slices.Clone(n.spared), s.seenBy(set.Dot(), set.Incarnation, set.Path)
@@ -202,7 +216,11 @@ func (s *State) sparedBy(set *Entry, n *note) []parcel {
 			spared = append(spared, parcelOfTotal(e.Incarnation, readingOf(e), amount{}))
 		}
 	}
-	atFirst := []parcel{{lay: n.lay, upto: n.seen}}
+	atFirst := n.seenAtFirst()
+	if isACopy && !s.isBeforeFormat10() {
+		cc := s.newCopiedCounter(s.copies.counters[set.Path], atFirst, spared)
+		return cc.within(spared, cc.set(atFirst).without(s.takenAsAtFirst(cc, first)))
+	}
 	sc := scaleOf(s.outlook.Cuts(), atFirst, spared)
 	return sc.within(spared, sc.set(atFirst))
 }

@@ -1,6 +1,10 @@
 package crdt
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+)
 
 // Each retry replaces what the one before it wrote, and no order of whole entries leaves every
 // field with its latest value: one entry may have the later x, and another the later y. So a retry
@@ -76,12 +80,18 @@ func (ed *editor) noteTimes(h *Held) func(*leaf) int64 {
 
 // wasOverwritten reports whether a writer that saw a copy's original has replaced that, where it lay.
 func (s *State) wasOverwritten(n *note) bool {
-	if n.time == 0 || n.form == formCount || n.form == formAbsent {
+	if n.time != 0 && n.form == formCount && !s.isBeforeFormat10() {
+		return len(n.increments) > 0 && !slices.ContainsFunc(n.increments, func(pc parcel) bool { return !s.wasResetByALostClaim(pc, n.path) })
+	}
+	if n.time == 0 || n.form == formCount || n.form == formAbsent && (!n.lost || s.isBeforeFormat10()) {
 		return false
 	}
 	lo, hi := s.field(n.lay, n.path)
 	for i := lo; i < hi; i++ {
 		e := &s.entries[i]
+		if n.form == formAbsent && (e.Kind != Removal || e.Writer == n.origin.Writer) { // see [editor.mustBeSeenToFollow]
+			continue
+		}
 		// Of a lost claim, only another can have seen the value. What stands may name a later change of the same writer's.
 		if s.inForce(i) == n.lost || s.copies.of(e) != nil || !overwrites(e, n.origin) {
 			continue
@@ -93,6 +103,24 @@ func (s *State) wasOverwritten(n *note) bool {
 	// Or an epoch that lacked every retry of it has dropped it.
 	isFolded := func(c *copied) bool { return c.by.stands && s.outlook.Committed(c.by.dot) }
 	return !n.lost && s.outlook.Committed(n.origin) && s.findOriginal(n) < 0 && !slices.ContainsFunc(s.copies.twins[originOf(n)], isFolded)
+}
+
+// wasResetByALostClaim reports whether another lost claim had seen all of a total, and set or removed its counter.
+func (s *State) wasResetByALostClaim(pc parcel, p Path) bool {
+	if !pc.isOfATotal() {
+		return false
+	}
+	r, like := pc.upto.open[0], &Entry{Incarnation: pc.lay, Path: p, Kind: Reset}
+	shard := Entry{Writer: r.Writer, Seq: r.Seq, Tag: r.tag, Value: string(r.append(nil))}
+	first, _ := s.slot(like)
+	for k := range entriesLike(s.entries, like) {
+		if e := &s.entries[first+k]; s.status[first+k].verdict == Falls && s.copies.of(e) == nil {
+			if seen := sightingOf(e); seen.of(&shard).count >= r.count {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // earlierRetries is the notes of the retries that wrote to the present document, by extent.
@@ -137,7 +165,55 @@ func (all earlierRetries) latestOver(l *leaf, floor int64, counts func(*copied) 
 // outdate reports whether a later value has been retried in a leaf's place, and that has not been emptied since.
 func (all earlierRetries) outdate(l *leaf) bool {
 	isInPlace := func(c *copied) bool { return c.form == formAbsent || all.shown(c.path) != nil || !all.mayAddAt(c.path) }
-	return all.latestOver(l, l.from.Time, isInPlace) > l.from.Time
+	time, from := l.from.Time, all.entryBehind(l.from)
+	for i, hi := all.field(from.Incarnation, from.Path); i < hi; i++ {
+		if all.wasRetriedOver(i, from) {
+			time = 0
+		}
+	}
+	hadSeenIt := func(c *copied) bool { return c.lost && c.lay == from.Incarnation && c.seen.leaves(from).count == 0 }
+	if l.form == formCount && !all.isBeforeFormat10() && slices.ContainsFunc(all.at[l.path], hadSeenIt) {
+		time = 0
+	}
+	return all.latestOver(l, time, isInPlace) > time
+}
+
+// entryBehind is the document's own entry for a cell's. That of a lost removal says neither where it lies nor whose it is.
+func (s *State) entryBehind(e *Entry) *Entry {
+	if e.Kind == Removal {
+		for i, hi := s.field(s.placeOfRemoval(e), e.Path); i < hi; i++ {
+			if s.entries[i].Dot() == e.Dot() {
+				return &s.entries[i]
+			}
+		}
+	}
+	return e
+}
+
+// wasRetriedOver reports whether entry i is the Removal by which a lost claim, since retried, replaced the value or removal of another.
+// A write leaves one for each of those that is not older than itself, so it tells the order where the clocks do not.
+func (s *State) wasRetriedOver(i int, value *Entry) bool {
+	e := &s.entries[i]
+	if e.Kind != Removal || s.status[i].verdict != Falls || !value.Guarded || value.Kind.class() != Value && value.Kind != Removal || value.txn() == e.txn() {
+		return false
+	}
+	isItsRetry := func(by *retried) bool {
+		return by.stands && by.is(retries) && by.upto.Writer == e.Writer && s.entries[by.at].Incarnation == txnGroup(e.txn())
+	}
+	return value.Time >= e.Time && overwrites(e, value.Dot()) && !spares(e, value) && slices.ContainsFunc(s.copies.settles, isItsRetry)
+}
+
+// ordersARetry reports whether a fold must keep entry i for that, as the value is still listed.
+func (f *folder) ordersARetry(i int) bool {
+	if f.entries[i].Kind != Removal || len(f.copies.retries) == 0 || f.at.NewFormat.Before(epoch.Format10) {
+		return false
+	}
+	for k, hi := fieldAround(f.entries, i); k < hi; k++ {
+		if st := f.status[k]; st.verdict == Falls && st.wear == live && !f.guards.list[st.guard].settling && f.wasRetriedOver(i, &f.entries[k]) {
+			return true
+		}
+	}
+	return false
 }
 
 // outdatedCopies returns those that a retry in bulk would have left out, had it heard of all other retries.
@@ -187,13 +263,52 @@ func (s *State) retryInBulk(h *Held) (written, beaten []leaf) {
 		}
 		switch l.form, l.text = formCount, l.added.String(); {
 		case l.added.count == 0:
-		case s.mayAddAt(l.path):
+			written = append(written, earlier.removalsWithin(h, &l)...)
+		case s.mayAddAt(l.path) && !s.wasRemovedWithItsObject(l.path):
 			written = append(written, l)
 		default:
 			beaten = append(beaten, l)
 		}
 	}
 	return written, beaten
+}
+
+// removalsWithin is what is left of a lost claim's outdated leaf, if that had taken the place of an object
+// which a later retry has written into. It still removes the members that it had seen, and that nothing later has outdated.
+func (all earlierRetries) removalsWithin(h *Held, outer *leaf) (removals []leaf) {
+	if _, isLost := h.txn(); !isLost || h.Reason == Orphaned || all.isBeforeFormat10() {
+		return nil
+	}
+	var seen []Path // some may be listed, and have yet to be retried
+	for _, root := range all.roots {
+		for i, hi := all.subtree(root, outer.path); i < hi; i++ {
+			if e := &all.entries[i]; e.Dot() == outer.from.Dot() && e.Path != outer.path {
+				seen = append(seen, e.Path)
+			}
+		}
+	}
+	slices.Sort(seen)
+	for _, p := range seen {
+		isNoObject := func(above Path) bool { l := all.shown(above); return l == nil || l.form != formObject }
+		if n := len(removals); n > 0 && p.within(removals[n-1].path) || slices.ContainsFunc(slices.Collect(p.parents()), isNoObject) {
+			continue
+		}
+		l := leaf{path: p, form: formAbsent, from: &Entry{Path: p, Kind: Removal, Writer: outer.from.Writer, Seq: outer.from.Seq, Time: outer.from.Time}}
+		if !all.outdate(&l) {
+			removals = append(removals, l)
+		}
+	}
+	return removals
+}
+
+// wasRemovedWithItsObject reports whether a retry has removed a counter with the object around it, and that has not
+// come back. Increments that the removal had seen must not make it again. Any others show it by themselves.
+func (s *State) wasRemovedWithItsObject(p Path) bool {
+	set := s.latestSet(p)
+	if set == nil || s.copies.of(set) == nil || s.isBeforeFormat10() {
+		return false
+	}
+	return slices.ContainsFunc(slices.Collect(p.parents()), func(above Path) bool { return s.shown(above) == nil })
 }
 
 // addBeaten copies a leaf's increments with a time at which they lose to whatever shows in their place.

@@ -42,6 +42,9 @@ func (p provenance) isEmpty() bool { return len(p.origins)+len(p.counts) == 0 }
 
 // meets reports whether two retries have copied some of the same.
 func (p provenance) meets(other provenance, cuts *Cuts) bool {
+	if p.hasHashes() || other.hasHashes() {
+		p, other = p.hashed(), other.hashed()
+	}
 	sharesValue := func(origin clock.Dot) bool {
 		_, found := slices.BinarySearchFunc(p.origins, origin, clock.Dot.Compare)
 		return found

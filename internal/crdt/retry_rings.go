@@ -17,7 +17,7 @@ import (
 // and if it cannot tell which they are, it may have come after any. Whatever is next written in sight of a copy
 // that has gone only with its twin replaces it for good.
 //
-// A ring may close epochs later, so a fold keeps such a copy for as long as only retries have taken its place. Once a client has, the
+// A ring may close epochs later, so a fold keeps such a copy, if it came after another, for as long as only retries have taken its place. Otherwise the
 // value must be erased. Its note then says that the copy was not itself replaced, or that would seem a way out of a ring that closes later.
 
 // isField reports whether a note is of a value or an object in a field.
@@ -34,17 +34,20 @@ func (s *State) overwrittenBy(notes []note) (places []copyPlace, unsure bool) {
 			extents, originals[n.origin] = append(extents, extent(n.path, n.form)), true
 		}
 	}
-	written, named := newPathSet(extents), map[copyPlace]bool{}
+	named := map[copyPlace]bool{}
 	for _, by := range s.copies.settles {
 		for i := 0; i < len(by.overwrote) && by.stands; i++ {
 			named[by.overwrote[i]] = true
 		}
 	}
-	follows, unsure := s.predecessors(written, originals)
-	doubted := map[Path]bool{}
+	follows, unsure := s.predecessors(newPathSet(extents), originals)
+	for i := range extents {
+		extents[i] = s.copies.comparable(extents[i])
+	}
+	written, doubted := newPathSet(extents), map[Path]bool{}
 	var held []clock.Dot
 	for _, c := range s.copies.list {
-		if !c.isField() || !written.overlaps(extent(c.path, c.form)) {
+		if !c.isField() || !written.overlaps(s.copies.comparable(extent(c.path, c.form))) {
 			continue
 		}
 		held = raise(held, c.by.dot)
@@ -193,6 +196,12 @@ func (s *State) overwrittenOriginals() map[original]bool {
 	return overwritten
 }
 
+// mayFollowACopy reports whether a copy may have been written over another. If not, it is in no ring: a retry that leads to its value brings a twin.
+func (c *copied) mayFollowACopy() bool {
+	inItsField := func(place copyPlace) bool { return outermostField(place.path) == outermostField(c.path) }
+	return c.by.is(mayFollowAny) || slices.ContainsFunc(c.by.overwrote, inItsField)
+}
+
 // dropOverwrittenTwins is for a fold. Formats 8 and 9 have no mark for it, and so keep those copies.
 func (s *State) dropOverwrittenTwins() {
 	isHidden := func(c *copied) bool { return c.at >= 0 && s.status[c.at].withTwin }
@@ -201,23 +210,21 @@ func (s *State) dropOverwrittenTwins() {
 	}
 	overwritten := s.overwrittenOriginals()
 	for _, c := range s.copies.list {
-		if isHidden(c) && overwritten[originOf(&c.note)] {
+		if isHidden(c) && (overwritten[originOf(&c.note)] || !c.mayFollowACopy()) {
 			c.wentWithTwin = true
 			s.withResets(c, func(i int) { s.status[i].withTwin = false })
 		}
 	}
 }
 
-// MovesToFormat10 reports whether this is the one fold that must look for [MayHaveTwins] among documents that have no changes.
+// MovesToFormat10 reports whether this is the one fold that must look for [WasRetried] among documents that have no changes.
 func (f *Folding) MovesToFormat10() bool {
 	return f.ParentFormat.Before(epoch.Format10) && !f.NewFormat.Before(epoch.Format10)
 }
 
-// MayHaveTwins reports whether a folded document has had several retries. An earlier format may have kept an overwritten copy there.
-func MayHaveTwins(entries []Entry) bool {
-	isARetry := func(e Entry) bool { return e.Kind == Settle && settlingOf(&e).is(retries) }
-	first := slices.IndexFunc(entries, isARetry)
-	return first >= 0 && slices.ContainsFunc(entries[first+1:], isARetry)
+// WasRetried reports whether a folded document has had a retry. An earlier format may have kept an overwritten copy there, or a name.
+func WasRetried(entries []Entry) bool {
+	return slices.ContainsFunc(entries, func(e Entry) bool { return e.Kind == Settle && settlingOf(&e).is(retries) || isFarewell(&e) })
 }
 
 // originalsInRings returns those whose replaced copies must take no twins.

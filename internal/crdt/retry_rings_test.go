@@ -204,7 +204,17 @@ func TestAnOverwrittenValueLeavesWithItsTwins(t *testing.T) {
 		`
 	const erased = "heal\n1 pools\n1 has-erased secret\n"
 	playWithEpochs(t, map[string]string{
-		"by a patch":                 retriedTwice + "1 discard\n" + `1 patch {"x":9}` + "\nepochs at 1\n" + erased + `heal => {"x":9}`,
+		"by a patch": retriedTwice + "1 discard\n" + `1 patch {"x":9}` + "\nepochs at 1\n" + erased + `heal => {"x":9}`,
+		"by a retry": retriedTwice + "1 retry\nepochs at 1\n" + erased + `heal => {"x":4}`,
+		"by a retry, in a ring that closes later": strings.ReplaceAll(retriedTwice, "epochs at 2", "") + `
+			1 retry
+			5 hears 1
+			5 hears 2
+			5 pools-heard
+			5 has-erased secret
+			3 retry last
+			3 retry
+			heal => conflict /x=4; {"x":"secret"}`,
 		"by a retry and a patch":     retriedTwice + "1 retry\nepochs at 1\n" + `1 patch {"x":9}` + "\n" + erased + `heal => {"x":9}`,
 		"by a retry and its removal": retriedTwice + "1 retry\nepochs at 1\n" + `1 patch {"x":null}` + "\n" + erased + `heal => {}`,
 		"and its own depot closes a ring": strings.ReplaceAll(retriedTwice, "epochs at 2", "") + `

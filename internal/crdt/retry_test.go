@@ -14,10 +14,7 @@ func (s *swarm) retryInBulk(r *replica, backwards bool) {
 		slices.Reverse(held)
 	}
 	for _, h := range held {
-		_, err := s.run(r, true, step{"k", func(c *Change, state *State, by Author) ([]Entry, error) {
-			now := state.Quarantine()
-			return c.RetryInBulk("k", state, &now[slices.IndexFunc(now, func(x Held) bool { return compareHeld(&x, &h) == 0 })], by)
-		}})
+		err := s.retryOneInBulk(r, &h)
 		isHeld := errors.Is(err, ErrHeld) && slices.ContainsFunc(r.state().entries, func(e Entry) bool { return e.Kind == Claim })
 		if h.Deletes != errors.Is(err, ErrNotInBulk) && !isHeld {
 			s.t.Errorf("the retry of %+v gave %v", h, err)
@@ -423,4 +420,12 @@ func TestAnOvertakenRenewalGoesWithItsEntry(t *testing.T) {
 			s.compact(home)
 		}
 	}
+}
+
+func (s *swarm) retryOneInBulk(r *replica, h *Held) error {
+	_, err := s.run(r, true, step{"k", func(c *Change, state *State, by Author) ([]Entry, error) {
+		now := state.Quarantine()
+		return c.RetryInBulk("k", state, &now[slices.IndexFunc(now, func(x Held) bool { return compareHeld(&x, h) == 0 })], by)
+	}})
+	return err
 }

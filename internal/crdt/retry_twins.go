@@ -72,7 +72,8 @@ func (s *State) endWith(ends []Entry, by, twin *retried) []Entry {
 		end := Entry{Incarnation: l.id, Kind: End, Writer: cause.Writer, Tag: cause.Tag, Seq: cause.Seq, Time: cause.Time, Guarded: cause.Guarded}
 		detail := endingOf(cause)
 		end.Value = ending{claimed: detail.claimed, witness: detail.witness}.encode()
-		if _, found := s.slot(&end); !found {
+		// The delete may have left a clearing in that slot. A fold drops one that is void.
+		if i, found := s.slot(&end); !found || s.status[i].void && s.entries[i].Seq <= end.Seq && !s.isBeforeFormat10() {
 			ends = append(ends, end)
 		}
 	}

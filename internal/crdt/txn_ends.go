@@ -26,8 +26,40 @@ type witness struct {
 }
 
 func (w witness) sawStanding(txn clock.Dot) bool {
+	return covers(w.saw, txn) && !w.namesAsMissed(txn)
+}
+
+func (w witness) namesAsMissed(txn clock.Dot) bool {
 	_, missed := slices.BinarySearchFunc(w.missed, txn, clock.Dot.Compare)
-	return covers(w.saw, txn) && !missed
+	return missed
+}
+
+func (w witness) append(b []byte) []byte {
+	return clock.AppendDots(clock.AppendDots(b, w.saw), w.missed)
+}
+
+// readWitness returns an empty one if nothing is left to read.
+func readWitness(r *wire.Reader) witness {
+	if r.Len() == 0 {
+		return witness{}
+	}
+	return witness{clock.ReadDots(r), clock.ReadDots(r)}
+}
+
+// or takes, for each writer, the word of whichever witness saw further.
+func (w witness) or(other witness) (both witness) {
+	if len(other.saw) == 0 {
+		return w
+	}
+	isOthers := func(txn clock.Dot) bool { return dotIn(other.saw, txn.Writer).Seq > dotIn(w.saw, txn.Writer).Seq }
+	both.saw, both.missed = joinContexts(slices.Clone(w.saw), other.saw), slices.DeleteFunc(slices.Clone(w.missed), isOthers)
+	for _, txn := range other.missed {
+		if isOthers(txn) {
+			both.missed = append(both.missed, txn)
+		}
+	}
+	both.tidy()
+	return both
 }
 
 // note adds the transaction of entry i, if that is undecided or has left a [Seal].
@@ -53,6 +85,9 @@ func (w *witness) tidy() {
 // If a retry wrote to it, the End may also take those that were created for twins, and so speaks of them too.
 func (s *State) witnessOf(l *incarnation) (w witness) {
 	w.noteAll(s, l)
+	if s.awaitsItsCreator(l) { // see [stake.isRacedBy]
+		w.saw, w.missed = raise(w.saw, l.first.txn()), append(w.missed, l.first.txn())
+	}
 	if slices.ContainsFunc(s.copies.settles, func(by *retried) bool { return by.into == l.id }) {
 		for _, by := range s.copies.settles {
 			if twin := s.incarnation(by.dot); twin != nil && twin != l {

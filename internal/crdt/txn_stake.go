@@ -44,8 +44,8 @@ func (s stake) isRacedBy(end ender) bool {
 	switch {
 	case s.borrows || end.sawStanding(s.batch):
 		return false
-	case s.creates: // no other is made without having seen the creation stand
-		return end.keepsOut
+	case s.creates: // any other saw the creation stand, unless it saw only backers, and says so. Deadlines have their own witness
+		return end.keepsOut || !end.clears && end.namesAsMissed(s.batch)
 	case s.harmless != nil:
 		return slices.ContainsFunc(end.took, func(retry clock.Dot) bool { return !s.harmless.sawStanding(retry) })
 	}

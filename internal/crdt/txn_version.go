@@ -3,6 +3,8 @@ package crdt
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
@@ -13,12 +15,30 @@ import (
 //
 // A claim on a version relies on all that wrote that version, whichever fields it goes on to write. So it falls with any
 // of those that may yet fall. If they are many, it leaves an edition with a [witness] of them, and the next claim names only the others.
+// A claim may leave no edition, or a plain removal may leave a later one. So if the document has counters, its Claim has the witness too.
 
 // An edition is a [Spelling] of no field. So it shows nothing, and a fold keeps only the latest.
 func isEdition(e *Entry) bool { return e.Kind == Spelling && e.Path == noField }
 
 // fewAuthors is how many transactions a claim names without leaving a witness.
 const fewAuthors = 8
+
+// authors is the witness of a claim on a version.
+type authors struct {
+	restedOn
+	// counters is [State.shownCounters]. The exceptions have no batch that had fallen from a counter which did not show.
+	counters uint64
+}
+
+// shownCounters identifies the fields that show increments. It is zero if none does.
+func (s *State) shownCounters() (sum uint64) {
+	for i := range s.leaves {
+		if l := &s.leaves[i]; !l.beaten && l.added.count > 0 {
+			sum += xxh3.HashString(string(l.path))
+		}
+	}
+	return sum
+}
 
 // editionOf returns an incarnation's latest that is in force, or nil.
 func (s *State) editionOf(l *incarnation) (latest *Entry) {
@@ -52,7 +72,7 @@ func (ed *editor) leaveEdition() {
 		e.Time = ed.outranking(last)
 	}
 	if w := ed.draft.authors; len(w.saw) > 0 {
-		e.Value = string(clock.AppendDots(clock.AppendDots(nil, w.saw), w.missed))
+		e.Value = string(w.append(nil))
 	}
 	ed.emit(e)
 }
@@ -85,10 +105,11 @@ func (ed *editor) restOnVersion() {
 	for _, l := range ed.roots {
 		restOn(ed.editionOf(l))
 	}
-	if last := ed.editionOf(ed.incarnation(ed.into)); last != nil && last.Value != "" {
-		r := wire.NewReader(last.Value)
-		before = witness{clock.ReadDots(r), clock.ReadDots(r)}
+	if last := ed.editionOf(ed.incarnation(ed.into)); last != nil {
+		before = readWitness(wire.NewReader(last.Value))
 	}
+	counters := ed.shownCounters()
+	totals := before.or(ed.authorsBefore(counters))
 	for k := 0; k < len(ed.roots) && ed.hasEditions; k++ { // removals that did not build on each other
 		if lo, hi := ed.subtree(ed.roots[k], noField); lo < hi {
 			for _, e := range ed.notesIn(lo) {
@@ -110,7 +131,7 @@ func (ed *editor) restOnVersion() {
 		for k := 0; k < len(ed.roots) && l.added.count > 0 && !ed.isClaimed(l.path); k++ {
 			if lo, hi := ed.field(ed.roots[k].id, l.path); lo < hi {
 				restOn(ed.lastClaimedTotal(lo, hi))
-				ed.restOnTotal(&all, before, lo, hi)
+				ed.restOnTotal(&all, totals.or(ed.restedOnBefore(lo)), lo, hi)
 			}
 		}
 	}
@@ -123,8 +144,18 @@ func (ed *editor) restOnVersion() {
 		}
 	}
 	if all.tidy(); all.increments > uint64(len(all.missed)) {
-		ed.draft.authors = all.witness
+		ed.draft.authors = authors{restedOn{ed.into, all.witness}, counters}
 	}
+}
+
+// authorsBefore is what the claims that the edit follows say of the batches that have added to these counters.
+func (ed *editor) authorsBefore(counters uint64) (before witness) {
+	for k := 0; k < len(ed.claimed) && counters != 0; k++ {
+		if _, version := ed.witnessesOfHolder(&Entry{Incarnation: ed.into, Path: ed.claimed[k]}); version.counters == counters {
+			before = before.or(version.witness)
+		}
+	}
+	return before
 }
 
 // lastClaimedTotal returns the last increment with a condition, if there is one, in the field from lo to hi. It falls with the earlier ones.

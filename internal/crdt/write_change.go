@@ -18,6 +18,12 @@ type Author struct {
 	Outvoted int64
 	// Checked says that other depots have borne it out, so no rebuttal fells its takeovers.
 	Checked bool
+	// Passed is a time that has surely passed: Time, or the epoch's if nothing bears the clock out.
+	Passed int64
+	// Partial says that a partial leaf writes for its client: see write_trace.go.
+	Partial bool
+	// Leaf says that any leaf does, whose upstream may yet be revoked.
+	Leaf bool
 	// SeriesAtOnce starts a series at the first increment, so that short tests reach counter_series.go. It is off because
 	// a few increments need none; the cost has not been measured. Turn it on only in tests. See
 	// journal/bugs/setting-a-busy-total-names-every-batch.md.
@@ -74,7 +80,7 @@ type draft struct {
 	// restsOn is what its lifespan needs. A write on one key has no use for either.
 	restsOn []dependency
 	rested  map[Path]restedOn // by the paths that it claims
-	authors witness           // of the version that it claims, if they are many: see txn_version.go
+	authors authors           // of the version that it claims, if they are many: see txn_version.go
 }
 
 // NewChange starts a write. Claims says whether any of its edits has a condition, or

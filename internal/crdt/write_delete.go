@@ -40,6 +40,8 @@ func (ed *editor) endAll(claimed, deletes bool) {
 			ed.change.dependOn(ed.State, restsOn[l.id], mustStand)
 		case l.provisional && !claimed && deletes && (len(ed.roots) > 0 || holds && (!ed.change.claims || ed.hasFewEnds(l))): // it must not come back if the claim that ended it falls
 			ed.endAgain(l)
+		case ed.by.isAnyLeaf() && !claimed && deletes && ed.mayLoseItsEnd(l):
+			ed.endAgain(l)
 		case !claimed && deletes && ed.mayYetMerge(l):
 			ed.keepOut(l)
 		case ed.lostToRoot(l): // nor must a creation that we saw lose, now that the winner goes

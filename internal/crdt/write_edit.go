@@ -47,6 +47,8 @@ type Edit struct {
 	TTL int64
 	// Absolute says that the client named the deadline as a time of day.
 	Absolute bool
+	// Overdue is how much sooner than its TTL such a deadline is, so that it can lie before the write.
+	Overdue int64
 }
 
 // field is one member of an edit's body.
@@ -62,6 +64,9 @@ type field struct {
 
 // ParseEdit checks an edit's body, which a Delete does not have.
 func ParseEdit(op Op, body []byte) (Edit, error) { return parseEdit(op, body, true) }
+
+// ParseOwnEdit is [ParseEdit] for what a node writes by itself, to which no limit on size applies.
+func ParseOwnEdit(op Op, body []byte) (Edit, error) { return parseEdit(op, body, false) }
 
 // parseEdit applies the limits on size only if it is limited.
 func parseEdit(op Op, body []byte, limited bool) (Edit, error) {

@@ -3,6 +3,7 @@ package crdt
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -59,6 +60,30 @@ func TestAnEditLeavesTheConflictsOfFieldsThatItDoesNotChange(t *testing.T) {
 			heal => conflict /cargo="seized"; {"cargo":{}}
 			3 patch {"cargo":{}}
 			heal => {"cargo":{}}`,
+		"its own depot increments a member": `
+			only format10
+			1 put {"cargo":{"tons":5}}
+			heal
+			2 patch {"cargo":"seized"}
+			1 patch {"cargo":{"tons":6}}
+			heal
+			2 increment {"cargo":{"scans":1}}
+			heal => conflict /cargo="seized"; {"cargo":{"scans":1,"tons":6}}
+			1 compact
+			2 increment {"cargo":{"scans":1}}
+			heal => conflict /cargo="seized"; {"cargo":{"scans":2,"tons":6}}
+			3 put {"cargo":{}}
+			heal => conflict /cargo="seized"; {"cargo":{}}`,
+		"and a delete races both": `
+			only format10
+			1 put {"cargo":{"tons":5}}
+			heal
+			2 patch {"cargo":"seized"}
+			1 patch {"cargo":{"tons":6}}
+			2 hears 1
+			2 increment {"cargo":{"scans":1}}
+			1 delete
+			heal => deleted 2 {"cargo":"seized"}; deleted 2 {"cargo":{"scans":1}}`,
 	})
 }
 
@@ -75,6 +100,42 @@ func TestAnOverwrittenValueNeverReturns(t *testing.T) {
 		}
 		if conflicts := r.state().Conflicts(); len(conflicts) > 0 {
 			t.Fatalf("after %d writes in turn, the conflicts are %+v", n+1, conflicts)
+		}
+	}
+}
+
+// Each of the others sets the field, is overwritten, and then sets it again. The laggard hears of that from nobody but the overwriter.
+func TestAnOverwrittenValueStaysAwayWhereItsWriterLags(t *testing.T) {
+	for others := 1; others <= maxRivalsNamed; others++ {
+		for _, last := range []string{`{"a":null}`, `{"a":"third"}`} {
+			s := newSwarm(t, 1, others+3)
+			overwriter, bystander, laggard, rest := s.replicas[0], s.replicas[1], s.replicas[2], s.replicas[3:]
+			s.must(overwriter, Put, `{}`)
+			for _, r := range rest {
+				s.sync(overwriter, r)
+				s.must(r, Patch, `{"a":"first"}`)
+			}
+			for _, r := range rest {
+				s.sync(r, overwriter)
+			}
+			s.must(overwriter, Patch, `{"a":"over"}`)
+			s.sync(overwriter, laggard)
+			for _, r := range rest {
+				s.sync(overwriter, r)
+				s.must(r, Patch, `{"a":"second"}`)
+				s.must(r, Patch, last)
+				s.sync(r, overwriter)
+			}
+			s.sync(overwriter, bystander)
+			s.must(bystander, Patch, `{"a":null}`)
+			s.sync(bystander, overwriter)
+			for _, body := range []string{`{"a":"over again"}`, `{"a":"and again"}`, `{"a":null}`} {
+				s.must(overwriter, Patch, body)
+				s.send(overwriter, laggard, overwriter.writer, true)
+				if state := laggard.state(); state.HasConflicts() || strings.Contains(string(state.JSON()), "first") {
+					t.Errorf("with %d others that end on %s, after %s it shows %s and the conflicts %+v", others, last, body, state.JSON(), state.Conflicts())
+				}
+			}
 		}
 	}
 }

@@ -56,16 +56,16 @@ func (ed *editor) writeToHidden(edit Edit) {
 	for old, l := range ed.hiddenIncarnations {
 		if l.fate == standing {
 			old.keepTaken(l)
-		} else if l.isDeletedForNow() && edit.op != Put {
-			ed.replaceDeleted(l, func(p Path) bool { return withinAny(p, asked.replaced) })
 		}
 	}
-	// A put leaves nothing for the next to do, so it can afford to go through them all.
-	for k := 0; k < len(ed.found.incarnations) && edit.op == Put; k++ {
-		if l := &ed.found.incarnations[k]; l.isDeletedForNow() {
-			ed.replaceDeleted(l, Path.isField)
-			ed.hidesADeadline = ed.hidesADeadline || ed.found.hasADeadlineIn(l)
+	for k := range ed.found.incarnations {
+		if l := &ed.found.incarnations[k]; l.isDeletedForNow() && (edit.op == Put || len(asked.replaced) > 0) {
+			ed.replaceDeleted(l, func(p Path) bool { return edit.op == Put || withinAny(p, asked.replaced) })
+			ed.hidesADeadline = ed.hidesADeadline || edit.op == Put && ed.found.hasADeadlineIn(l)
 		}
+	}
+	if edit.op == Put {
+		ed.confirmRetries()
 	}
 }
 
@@ -127,7 +127,8 @@ func (ed *editor) keepTaken(l *incarnation) {
 	}
 }
 
-// replaceDeleted takes for good, in some fields, what provisional deletes have taken from an incarnation.
+// replaceDeleted takes for good, in some fields, what provisional deletes have taken from an incarnation, and the retries that rest on those.
+// It leaves no Reset there, since that would compete with the sets of later documents.
 func (ed *editor) replaceDeleted(l *incarnation, replaces func(Path) bool) {
 	old := *ed
 	old.State, old.out = ed.found, nil
@@ -137,28 +138,91 @@ func (ed *editor) replaceDeleted(l *incarnation, replaces func(Path) bool) {
 		if !replaces(p) {
 			continue
 		}
-		isUnchanged := ed.shown(p) != nil && !written()[p]
-		if isUnchanged && old.copies.paths[p] { // to remove an original is to remove its copy
-			continue
+		var repeated []*copied // their originals must stay, to stand for them if the delete falls
+		if len(old.copies.list) > 0 && !written()[p] {
+			repeated = ed.copiesShownAt(p)
 		}
 		raced := old.racersIn(lo, hi)
-		old.removeThose(lo, hi, old.isCounter(hi), func(i int) bool { return !slices.Contains(raced, old.entries[i].Writer) })
-		if !old.isCounter(hi) {
-			continue
+		old.removeThose(lo, hi, old.isCounter(hi), func(i int) bool {
+			return !slices.Contains(raced, old.entries[i].Writer) && !coversAnOriginal(&old.entries[i], repeated)
+		})
+		seen := old.unite(lo, hi, func(i int) bool {
+			return old.takesForNow(i) && !slices.ContainsFunc(repeated, func(c *copied) bool { return c.by.dot == old.entries[i].Dot() })
+		})
+		if repeated == nil || old.hasAnOldSet(lo, hi, repeated) || old.takesMore(seen, lo, hi) { // or each put would take them again
+			old.takeForGood(lo, seen)
 		}
-		if ed.latestSet(p) == nil && !isUnchanged || written()[p] { // a Reset would beat a set that the edit leaves as it is
-			old.resetAgain(lo, hi)
-		}
-		old.takeForGood(lo, old.takenByResets(lo, hi))
 	}
 	if len(old.out) == 0 {
 		return
 	}
 	ed.out = append(ed.out, old.out...)
+	if ed.hasReplacedIn == nil {
+		ed.hasReplacedIn = map[clock.Dot]bool{}
+	}
+	ed.hasReplacedIn[l.id] = true
 	ed.change.needsWhole = ed.change.needsWhole || l.created.StandsIn
 	if ed.Exists() && !ed.change.rec.owns(ed.into) { // or else a replica that lacks the new document would show the old one emptied
 		ed.change.dependOn(ed.State, ed.incarnation(ed.into).created, anyVerdict)
 		ed.change.waits = true
+	}
+}
+
+// takeWithTheDeleted moves the increments of farewells into what [editor.replaceDeleted] has taken, since the two would share a slot.
+func (ed *editor) takeWithTheDeleted(taken takings) {
+	for i := range ed.out {
+		e := &ed.out[i]
+		if at := (fieldID{e.Incarnation, e.Path}); e.Kind == Taken && ed.hasReplacedIn[e.Incarnation] && taken[at] != nil {
+			e.Value = sightingOf(e).with(*taken[at], ed.outlook.Cuts()).encode()
+			delete(taken, at)
+		}
+	}
+}
+
+// takesForNow reports whether entry i is the sighting of a set, a delete or a retry.
+func (s *State) takesForNow(i int) bool {
+	e := &s.entries[i]
+	return s.inForce(i) && (e.Kind == Reset || e.Kind == Taken && s.isOfARetry(e) && sightingOf(e).start == nil)
+}
+
+// copiesShownAt is those that retries have made of a field that the document shows.
+func (s *State) copiesShownAt(p Path) (shown []*copied) {
+	if !s.copies.paths[p] || s.shown(p) == nil {
+		return nil
+	}
+	for _, c := range s.copies.list {
+		if c.path == p && c.at >= 0 && s.isLive(c.at) && s.isRoot(c.by.into) {
+			shown = append(shown, c)
+		}
+	}
+	return shown
+}
+
+// confirmRetries is for a put that repeats retried values. It replaces for good what those replaced, since a retry falls with the delete that called for it.
+func (ed *editor) confirmRetries() {
+	written := sync.OnceValue(ed.writtenFields)
+	for _, c := range ed.copies.list {
+		if c.at < 0 || c.form != formValue || !ed.status[c.at].mayFall || !ed.isLive(c.at) || written()[c.path] {
+			continue
+		}
+		shown, lay, before := ed.shown(c.path), ed.incarnation(c.lay), len(ed.out)
+		if shown == nil || shown.from.Dot() != c.by.dot || lay == nil || !lay.isDeletedForNow() {
+			continue
+		}
+		for _, l := range ed.roots {
+			if lo, hi := ed.field(l.id, c.path); lo < hi {
+				ed.removeThose(lo, hi, ed.isCounter(hi), func(i int) bool {
+					return ed.status[i].wear == shadowed && !ed.isOfARetry(&ed.entries[i]) && !ed.isRemovedForGood(&ed.entries[i])
+				})
+				if seen := ed.seenBySet(lo, hi, shown.from); ed.takesMore(seen, lo, hi) {
+					ed.takeForGood(lo, seen)
+				}
+			}
+		}
+		if len(ed.out) > before { // or else a replica that lacks the retry would show the field emptied
+			ed.change.dependOn(ed.State, &ed.entries[c.at], anyVerdict)
+			ed.change.waits, ed.confirmed = true, append(ed.confirmed, c.path)
+		}
 	}
 }
 
@@ -181,8 +245,22 @@ func (ed *editor) takeForGood(lo int, seen sighting) {
 		e.CausalContext = []clock.Dot{ed.into}
 		if set := ed.latestSet(e.Path); set != nil && ed.Exists() {
 			e.CausalContext = raise(e.CausalContext, set.Incarnation)
+			if c := ed.copies.of(set); c != nil {
+				ed.nameOriginal(&e, c)
+			}
 		}
 		ed.emit(e)
+	}
+}
+
+// nameOriginal makes a Taken hold for the original of a copy too. A context names one document of each writer.
+// That one gives up its place if its sets need no such name: they have Resets of the increments, or its Create names their document.
+func (ed *editor) nameOriginal(taken *Entry, c *copied) {
+	at, isUsed := findDot(taken.CausalContext, c.lay.Writer)
+	if !isUsed {
+		taken.CausalContext = raise(taken.CausalContext, c.lay)
+	} else if l := ed.incarnation(taken.CausalContext[at]); l != nil && (l.id == taken.Incarnation || ed.succeeds(l, taken.Incarnation)) {
+		taken.CausalContext[at] = c.lay
 	}
 }
 
@@ -207,12 +285,28 @@ func (s *State) holdsFor(taken, set *Entry) bool {
 		return true
 	}
 	l := s.incarnation(set.Incarnation)
-	if l.first != nil && covers(l.first.CausalContext, taken.Incarnation) {
-		if at, _ := s.slot(l.first); s.inForce(at) { // a fold keeps nothing of that, if it has fallen
-			return true
-		}
+	return s.succeeds(l, taken.Incarnation) || slices.Contains(taken.CausalContext, l.id)
+}
+
+// succeeds reports whether an incarnation's Create names an earlier one: see [editor.predecessors].
+func (s *State) succeeds(l *incarnation, earlier clock.Dot) bool {
+	if l.first == nil || !covers(l.first.CausalContext, earlier) {
+		return false
 	}
-	return slices.Contains(taken.CausalContext, l.id)
+	at, _ := s.slot(l.first)
+	return s.inForce(at) // a fold keeps nothing of it, if it has fallen
+}
+
+// holdsForWhatShows is [State.holdsFor] the document's latest set of that field, and for its original if it is a copy.
+func (s *State) holdsForWhatShows(taken *Entry) bool {
+	set := s.latestSet(taken.Path)
+	if set == nil || !s.Exists() {
+		return true
+	}
+	if c := s.copies.of(set); c != nil && s.incarnation(c.lay) != nil && !s.holdsFor(taken, &Entry{Incarnation: c.lay, Writer: c.origin.Writer, Seq: c.origin.Seq}) {
+		return false
+	}
+	return set.Incarnation == taken.Incarnation || s.holdsFor(taken, set) // there, it has a Reset of its own
 }
 
 // racersIn is the writers of the live values in a deleted incarnation's field, from lo to hi. Those raced the delete, and stay listed.
@@ -237,30 +331,46 @@ func (s *State) fieldsThatMayReturn(l *incarnation) iter.Seq2[int, int] {
 }
 
 func (s *State) mayReturn(lo, hi int) bool {
+	return s.hasAnOldSet(lo, hi, nil) || s.isCounter(hi) && s.takesMore(s.unite(lo, hi, s.takesForNow), lo, hi)
+}
+
+// coversAnOriginal reports whether to name an entry is to name the value behind one of some copies.
+func coversAnOriginal(e *Entry, copies []*copied) bool {
+	return slices.ContainsFunc(copies, func(c *copied) bool {
+		return c.form != formCount && c.lay == e.Incarnation && c.origin.Writer == e.Writer && c.origin.Seq <= e.Seq
+	})
+}
+
+// hasAnOldSet reports whether the field from lo to hi has a value or removal left to replace, but for the originals of some copies.
+func (s *State) hasAnOldSet(lo, hi int, repeated []*copied) bool {
 	raced := s.racersIn(lo, hi)
-	var forNow, forGood sighting
-	if s.isCounter(hi) {
-		forNow, forGood = s.takenByResets(lo, hi), s.takenForGood(lo, hi)
-	}
 	for i := lo; i < hi; i++ {
-		switch e := &s.entries[i]; {
-		case !s.inForce(i):
-		case e.Kind == Shard && forGood.leaves(e).count > forNow.leaves(e).count:
-			return true
-		case (e.Kind.class() == Value || e.Kind == Reset && s.isAnOldSet(lo, i)) && s.status[i].wear != removed && !slices.Contains(raced, e.Writer) && !s.isRemovedForGood(e):
+		e := &s.entries[i]
+		isASet := s.inForce(i) && (e.Kind.class() == Value || e.Kind == Reset && s.isAnOldSet(lo, i))
+		if isASet && s.status[i].wear != removed && !slices.Contains(raced, e.Writer) && !s.isRemovedForGood(e) && !coversAnOriginal(e, repeated) {
 			return true
 		}
 	}
 	return false
 }
 
-// isAnOldSet reports whether Reset i, in the field that starts at lo, is one for [editor.replaceDeleted] to name.
-// That did not write it, and need not pass over it: see [editor.namesTooMuch].
-func (s *State) isAnOldSet(lo, i int) bool {
-	reset := &s.entries[i]
-	if hidden := s.firstHidden(lo, reset); s.status[i].mayFall || hidden != 0 && hidden < reset.Seq {
-		return false
+// takesMore reports whether a sighting has increments, of the field from lo to hi, that nothing has taken for good.
+func (s *State) takesMore(seen sighting, lo, hi int) bool {
+	forGood := s.unite(lo, hi, func(i int) bool {
+		e := &s.entries[i]
+		goesWithACopy := e.Kind == Reset && len(s.copies.twins[original{e.Dot(), e.Path}]) > 0
+		return s.inForce(i) && !s.status[i].mayFall && e.Kind != Due && !goesWithACopy && (e.Kind != Taken || s.holdsForWhatShows(e))
+	})
+	for i := lo; i < hi; i++ {
+		if e := &s.entries[i]; e.Kind == Shard && s.inForce(i) && forGood.leaves(e).count > seen.leaves(e).count {
+			return true
+		}
 	}
-	taken := entriesLike(s.entries, &Entry{Incarnation: reset.Incarnation, Path: reset.Path, Kind: Taken})
-	return !slices.ContainsFunc(taken, func(e Entry) bool { return e.Dot() == reset.Dot() && len(e.CausalContext) > 0 })
+	return false
+}
+
+// isAnOldSet reports whether Reset i, in the field that starts at lo, is one for [editor.replaceDeleted] to name: see [editor.namesTooMuch].
+func (s *State) isAnOldSet(lo, i int) bool {
+	hidden := s.firstHidden(lo, &s.entries[i])
+	return !s.status[i].mayFall && (hidden == 0 || hidden >= s.entries[i].Seq)
 }

@@ -179,3 +179,51 @@ func TestAPutLeavesAloneInAHiddenDocumentWhatItDoesNotChange(t *testing.T) {
 			heal => lost-claim 2 {}; {"a":1,"n":104}`,
 	})
 }
+
+func TestASetBySlowClockReplacesARemovalThoughADeleteLoses(t *testing.T) {
+	for _, op := range []Op{Patch, Put} {
+		o := newOutage(t, `{}`, false, 0)
+		o.must(o.away, Increment, `{"n":7}`)
+		o.batch(o.home, o.edit("crane", Put, `{}`, true, 0))
+		o.batch(o.away, o.edit("crane", Put, `{}`, true, 0), o.edit("k", Delete, ``, false, 0))
+		o.must(o.away, Increment, `{"n":20}`)
+		o.must(o.away, Patch, `{"n":null}`)
+		o.sync(o.away, o.office)
+		o.office.skew = -20_000
+		o.must(o.office, op, `{"n":100}`)
+		o.must(o.away, Increment, `{"n":1}`)
+		o.ends(`lost-claim 3 {}; {"n":101}`)
+	}
+}
+
+// The set raced a delete, and its retry replaced an increment of the next document.
+func TestAPutThatRepeatsARetriedSetKeepsIncrementsFromItsOriginal(t *testing.T) {
+	for variant := range 4 {
+		o := newOutage(t, "", false, 0)
+		racer, deleter := o.office, o.away
+		if variant&1 != 0 {
+			racer, deleter = deleter, racer
+		}
+		o.batch(o.home, o.edit("crane", Put, `{}`, true, 0))
+		o.must(o.away, Put, `{}`)
+		o.sync(o.away, o.office)
+		o.must(racer, Patch, `{"n":2}`)
+		listed := ""
+		remove := func() {
+			o.batch(deleter, o.edit("crane", Put, `{}`, true, 0), o.edit("k", Delete, ``, false, 0))
+			o.sync(o.office, o.away)
+			o.sync(o.away, o.office)
+			listed += fmt.Sprintf(`lost-claim %d {}; `, deleter.writer)
+		}
+		remove()
+		o.must(o.away, Increment, `{"n":4}`)
+		if variant&2 != 0 { // a put has taken it for good already
+			o.sync(o.away, o.office)
+			remove()
+			o.must(o.away, Put, `{}`)
+		}
+		o.settle(o.away, "k", &o.away.state().Quarantine()[0], true)
+		o.must(o.away, Put, `{"n":2}`)
+		o.ends(listed + `{"n":2}`)
+	}
+}

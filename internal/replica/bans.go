@@ -216,34 +216,27 @@ func (r *Replica) needOf(ctx context.Context, after []clock.Dot, stolen bool) (f
 	isOwn := func(e crdt.Entry) bool { return own.Covers(e.Dot()) || hasItsName(e.Writer) }
 	buildsOnIt := func(e crdt.Entry) bool { return isOwn(e) && (!stolen || e.Guarded || isStray(e.Incarnation)) }
 	var inZones, isAHome bool
+	times := newStrayTimes(after)
 	for doc, err := range v.Overlay.Docs(ctx, "") {
 		if err != nil {
 			return found, err
 		}
 		hasStrays := slices.ContainsFunc(doc.Entries, func(e crdt.Entry) bool { return isStray(e.Dot()) })
+		if hasStrays && v.Format().Before(epoch.Format10) {
+			times.note(doc.Entries, isOwn, isStray)
+		}
 		if strings.HasPrefix(doc.Key, zone.GrantPrefix) || strings.HasPrefix(doc.Key, zone.RecordPrefix) {
 			inZones, isAHome = inZones || hasStrays, isAHome || slices.ContainsFunc(doc.Entries, isOwn)
-		} else if hasStrays && mayHaveLeftOut(doc.Entries, isOwn, isStray) {
+		} else if hasStrays && (mayHaveLeftOut(doc.Entries, isOwn, isStray) || hasPutOverAStray(doc.Entries, isOwn, isStray)) {
 			return needsThem, nil
 		} else if hasStrays && slices.ContainsFunc(doc.Entries, buildsOnIt) {
 			found = needsAnEpoch
 		}
 	}
-	if inZones && isAHome || !stolen && (inZones || found == needsAnEpoch) {
+	if times.mayPrecedeAPut() || inZones && isAHome || !stolen && (inZones || found == needsAnEpoch) {
 		return needsThem, nil
 	}
 	return found, nil
-}
-
-// mayHaveLeftOut reports whether the leaf wrote to a lasting document after a stray did. A put leaves out the fields that it does not change.
-func mayHaveLeftOut(entries []crdt.Entry, isOwn func(crdt.Entry) bool, isStray func(clock.Dot) bool) bool {
-	var wroteAt int64
-	for _, e := range entries {
-		if isOwn(e) && !isStray(e.Incarnation) {
-			wroteAt = max(wroteAt, e.Time)
-		}
-	}
-	return slices.ContainsFunc(entries, func(e crdt.Entry) bool { return isStray(e.Dot()) && 0 < e.Time && e.Time <= wroteAt })
 }
 
 // KeepGrant makes a grant that this node shows outlast a restart, and at a leaf its home's revocation. It is safe for concurrent use.

@@ -44,6 +44,30 @@ func (d *depot) crashAndSpoil(marker string) {
 	}
 }
 
+func TestADocumentThatCannotBeReadForDamageTakesNoWriteEither(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, "a", "b", "editor")
+	creator, editor := s[0], s[2]
+	creator.sendEdit(api.Put, "manifest", bulky("QZXJKVWY"))
+	editor.await("the creation arrives", func() bool { return editor.shows("manifest") })
+	editor.world.Isolate(editor.node)
+	editor.increment("manifest")
+	editor.crashAndSpoil("QZXJKVWY")
+	editor.start()
+	editor.await("it takes other writes", func() bool { return editor.patch("other", `{}`) == nil })
+	for _, edit := range []api.Edit{
+		{Op: api.Put, Doc: []byte(`{}`), IfAbsent: true}, {Op: api.Increment, Doc: []byte(`{"n":1}`)}, {Op: api.Delete},
+	} {
+		edit.Key = "manifest"
+		if _, err := editor.Front().Write(t.Context(), []api.Edit{edit}, ""); api.CodeOf(err) != api.CodeRepairing {
+			t.Errorf("%+v is answered with %v", edit, err)
+		}
+	}
+	editor.world.Heal()
+	awaitCurrent(s...)
+	editor.increment("manifest")
+}
+
 func TestAWriteWhoseDocumentWasDamagedIsNeverPassedOver(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t, "a", "b", "c", "creator", "editor")

@@ -52,6 +52,7 @@ func (r *Replica) tendWord() bool {
 	}
 	if !t.recalled {
 		t.withdraw.start(r, "recall whether dropped values are listed", func(context.Context) error {
+			r.store.InheritSurplus()
 			return r.store.RecallFinding(func(drafts []string) error { return r.aside.Await(r.aside.Superseded(), drafts) })
 		}, func(err error) { t.recalled = err == nil })
 		return true

@@ -76,6 +76,18 @@ func TestAHomecomingDropsTheBeatenValuesOfBothSidesAndTheirDepotsListThem(t *tes
 	}
 }
 
+// Its list is refused until it has spoken.
+func TestADepotsWordOnDroppedValuesDoesNotWaitForItsSurvey(t *testing.T) {
+	c, _, returner := rivals(t)
+	number := c.stayers[0].epoch.Number + 1
+	c.healUntil(func(s homecoming.Stats) bool { return s.Shards > 0 })
+	returner.await("it swaps", func() bool { return returner.epoch.Number >= number })
+	c.world.Run(surveyAfter / 2)
+	if word := returner.store.WordOf(returner.node.Name, number); word != store.AllListed || !returner.tidying.surveyDue {
+		t.Errorf("its word is %d, and its survey is still due: %v", word, returner.tidying.surveyDue)
+	}
+}
+
 func TestCustodiansListAtOnceWhatADepotCannotFind(t *testing.T) {
 	c, stayer, returner := rivals(t)
 	c.healUntil(func(s homecoming.Stats) bool { return s.Shards > 0 })
@@ -116,5 +128,77 @@ func TestADepotThatIsKilledAsItSwapsNeedsNoCustodian(t *testing.T) {
 	c.converge(c.all, len(c.all))
 	if stoodIn := c.awaitNoSpools(); stoodIn > 0 || len(returner.listed()) != 1 {
 		t.Errorf("it lists %q, and custodians had to list %d values", returner.spellListed(), stoodIn)
+	}
+}
+
+func TestARestoredDepotUnlistsOverwrittenValuesThoughItsOldDiskHasSpoken(t *testing.T) {
+	c := newComeback(t, 7, 3, nil)
+	stayer, other, returner := c.stayers[1], c.stayers[2], c.returners[0]
+	stayer.setStatus("known", "seen")
+	stayer.setStatus("unknown", "seen")
+	c.part(false)
+	stayer.setStatus("overwritten", "first")
+	stayer.setStatus("known", "beaten")
+	stayer.compactNow()
+	old := stayer.restored()
+	other.setStatus("overwritten", "second")
+	stayer.setStatus("unknown", "beaten")
+	returner.setStatus("known", "wins")
+	returner.setStatus("unknown", "wins")
+	c.healUntil(func(s homecoming.Stats) bool { return s.Shards > 0 })
+	c.converge(c.all, len(c.all))
+	c.awaitNoSpools()
+
+	stayer.restartOnCopy(old)
+	c.converge(c.all, len(c.all))
+	stayer.await("it has dealt with its surplus", func() bool { surplus, _ := stayer.store.Surplus(); return surplus == nil })
+	if listed := stayer.spellListed(); !slices.Equal(listed, []string{`known="beaten"`, `unknown="beaten"`}) {
+		t.Errorf("it lists %q", listed)
+	}
+}
+
+// The first restore lists too much, and its disk goes before it has settled that.
+func TestADepotThatIsRestoredTwiceUnlistsOverwrittenValues(t *testing.T) {
+	for name, story := range map[string]struct{ isCopied, isLater bool }{
+		"before the surplus is copied": {},
+		"after the surplus is copied":  {isCopied: true},
+		"from after the homecoming":    {isCopied: true, isLater: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newComeback(t, 7, 3, nil)
+			stayer, other, returner := c.stayers[1], c.stayers[2], c.returners[0]
+			stayer.setStatus("raced", "seen")
+			c.part(false)
+			stayer.setStatus("overwritten", "first")
+			stayer.compactNow()
+			first, second := stayer.restored(), stayer.restored()
+			other.setStatus("overwritten", "second")
+			stayer.setStatus("raced", "beaten")
+			returner.setStatus("raced", "wins")
+			c.healUntil(func(s homecoming.Stats) bool { return s.Shards > 0 })
+			c.converge(c.all, len(c.all))
+			if c.awaitNoSpools(); story.isLater {
+				second = stayer.restored()
+			}
+
+			hasSurplus := func() bool { surplus, _ := stayer.store.Surplus(); return surplus != nil }
+			isCopied := func() bool { return stayer.state == api.StateCurrent && stayer.aside.Kept(stayer.aside.Superseded()) }
+			stayer.restartOnCopy(first)
+			for steps := 0; steps < 6000 && (!hasSurplus() || story.isCopied && !isCopied()); steps++ {
+				c.world.Run(10 * time.Millisecond)
+			}
+			if !story.isCopied {
+				c.world.Run(200 * time.Millisecond)
+			}
+			if !hasSurplus() {
+				t.Fatal("it has no surplus to leave")
+			}
+			stayer.restartOnCopy(second)
+			c.converge(c.all, len(c.all))
+			c.world.Run(30 * time.Second)
+			if listed := stayer.spellListed(); !slices.Equal(listed, []string{`raced="beaten"`}) || hasSurplus() {
+				t.Errorf("it lists %q, and still has a surplus: %t", listed, hasSurplus())
+			}
+		})
 	}
 }

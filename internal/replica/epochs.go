@@ -26,6 +26,8 @@ type epochs struct {
 	stopFold context.CancelFunc
 	// lastFolding, unless it is nil, may still hold a view, in case the node must fold again.
 	lastFolding *store.Folding
+	// reserved, likewise, may hold one for the last draft that this node has kept back.
+	reserved *store.Folding
 	// canvass is the last that a ballot of this node's needed, or nil.
 	canvass *canvass
 	// unreadable is an alarm, once an epoch has proved to be in a later release's format. No

@@ -59,6 +59,24 @@ func (r *Replica) keepShowing(changes []clock.Dot, depots []string) {
 	}
 }
 
+// pledgeNeeds has the leaf wait for the changes that its puts rest on, for as long as their writers may bring them.
+func (l *leafing) pledgeNeeds() {
+	r := l.r
+	l.needed = slices.DeleteFunc(l.needed, func(change clock.Dot) bool {
+		isOver := !l.forwarder.IsPledged(change)
+		if isOver {
+			r.holder.GiveUp(change)
+		}
+		return isOver
+	})
+	for _, need := range r.holder.TakeNeeds() {
+		if need.Node != "" && need.Node != r.cfg.Store.Name {
+			r.keepShowing([]clock.Dot{need.Change}, []string{need.Node})
+		}
+		l.needed = append(l.needed, need.Change)
+	}
+}
+
 // MayTakeUpdates implements [leaf.Node].
 func (l *leafing) MayTakeUpdates() bool { return l.forwarder == nil || l.forwarder.IsBacked() }
 

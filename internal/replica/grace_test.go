@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/lab/memfs"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -44,6 +45,35 @@ func TestAHoldKeepsItsLengthWhenClocksAreSetWhileItsDepotIsAway(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestANodeThatMissedALeapLearnsOfIt(t *testing.T) {
+	t.Parallel()
+	for _, wiped := range []bool{false, true} {
+		t.Run(fmt.Sprint(wiped), func(t *testing.T) {
+			t.Parallel()
+			s := newSwarmOf(t, 5)
+			off, away := s[3], s[4]
+			ends := away.holdFor(6 * time.Minute)
+			away.world.Isolate(away.node)
+			if off.node.Crash(); wiped {
+				off.disk = memfs.New(1)
+			}
+			setClocks(time.Hour, s...)
+			off.start()
+			off.world.Run(time.Minute)
+			if !wiped {
+				off.compactNow()
+			}
+			holdEnds(s[:4], ends)
+			off.world.Run(5 * time.Minute)
+			for _, d := range s[:4] {
+				if grace := d.clock.Grace(); len(grace) > 0 {
+					t.Errorf("a grace of %v is left", grace)
+				}
+			}
+		})
 	}
 }
 

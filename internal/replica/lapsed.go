@@ -109,7 +109,8 @@ type lapsing struct{ *Replica }
 func (r lapsing) Peers() (peers []lapsed.Peer) {
 	for _, m := range r.holders() {
 		if m.Name != r.cfg.Store.Name && !m.Removed {
-			peers = append(peers, lapsed.Peer{Name: m.Name, Outdated: m.Old, InTouch: m.InTouch})
+			overwrites := r.members.List().Find(m.Name).Format == epoch.Format9
+			peers = append(peers, lapsed.Peer{Name: m.Name, Outdated: m.Old, Overwrites: overwrites, InTouch: m.InTouch})
 		}
 	}
 	return peers

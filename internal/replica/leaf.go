@@ -189,7 +189,7 @@ func (l *leafing) Neighbours() []mesh.Neighbour {
 	n := mesh.Neighbour{
 		Link: up.Link, Name: up.Name, Addr: up.Addr, Epoch: up.Epoch, State: api.StateRejoining, Version: l.r.links[up.Link].Version,
 		ClockOffset: up.TimeOfDay.Add(l.r.host.Now().Sub(up.TimeAt)).Sub(l.r.cfg.Store.Wall()), ClockError: up.TimeError,
-		ClockKnown: true, ClockRight: up.SureOfTime, ClockSure: up.SureOfTime,
+		ClockKnown: true, ClockRight: up.SureOfTime, ClockSure: up.SureOfTime, ClockLeaps: up.Leaps,
 	}
 	if up.Current {
 		n.State = api.StateCurrent

@@ -106,3 +106,23 @@ func TestWhatTheSwarmHearsOfAListIsSmall(t *testing.T) {
 		t.Errorf("64 listings took %d changes, and end with %d values: %v", changes, len(page.Values), err)
 	}
 }
+
+func TestANewDiskFetchesAListOfManySegmentsInAMinute(t *testing.T) {
+	swarm := newSwarmOf(t, 3)
+	owner, empty := swarm[2], swarm[1]
+	for values := range slices.Chunk(backlog(800), 10) {
+		owner.supersede(values)
+	}
+	owner.awaitKept(time.Minute)
+	t.Log("segments:", len(swarm[0].segmentFiles()))
+	empty.node.Crash()
+	for _, d := range swarm {
+		d.node.Path = simnet.GEO
+	}
+	empty.disk = memfs.New(2)
+	empty.start()
+	hasIt := func() bool { return len(empty.segmentFiles()) > 0 && !empty.aside.Assessment(time.Time{}).Fetching }
+	if !empty.world.RunUntil(hasIt, time.Minute) {
+		t.Errorf("it is still fetching, with %d segments of %d", len(empty.segmentFiles()), len(swarm[0].segmentFiles()))
+	}
+}

@@ -150,6 +150,12 @@ func TestANewcomerThatHasBeenSilentGetsNoSeat(t *testing.T) {
 }
 
 func TestAProposerThatHasRestartedSeatsNoSilentNewcomerEither(t *testing.T) {
+	for _, wait := range []time.Duration{0, 40 * time.Second} {
+		t.Run(wait.String(), func(t *testing.T) { compactAfterAPowerCut(t, wait) })
+	}
+}
+
+func compactAfterAPowerCut(t *testing.T, wait time.Duration) {
 	s := votersAndNewcomers(t, 3, "a", "b", "c", "d")
 	a, voters, newcomer := s[0], s[:3], s[3]
 	newcomer.node.Crash()
@@ -159,7 +165,8 @@ func TestAProposerThatHasRestartedSeatsNoSilentNewcomerEither(t *testing.T) {
 	for _, d := range voters {
 		d.start()
 	}
-	a.world.Run(40 * time.Second)
+	awaitCurrent(voters...)
+	a.world.Run(wait)
 	must(t, a.tryToCompact())
 	if len(a.manifest.Voters) != len(voters) {
 		t.Errorf("the voters are %v", a.members.VoterNames())
@@ -169,5 +176,32 @@ func TestAProposerThatHasRestartedSeatsNoSilentNewcomerEither(t *testing.T) {
 	must(t, a.tryToCompact())
 	if len(a.manifest.Voters) != len(s) {
 		t.Errorf("after its return, the voters are %v", a.members.VoterNames())
+	}
+}
+
+func TestAProposerThatHasBeenAwaySeatsNoSilentNewcomerEither(t *testing.T) {
+	s := newlyFounded(t, "a", "b", "c", "d")
+	voters, away, newcomer := s[:3], s[2], s[3]
+	for _, d := range voters {
+		d.start()
+	}
+	awaitCurrent(voters...)
+	away.compactNow()
+	away.world.Run(10 * time.Second)
+	away.world.Isolate(away.node)
+	newcomer.start()
+	awaitCurrent(s[0], s[1], newcomer)
+	away.world.Run(10 * time.Second)
+	newcomer.node.Crash()
+	away.world.Run(30 * time.Second)
+	for _, d := range s[:2] {
+		d.node.Kill()
+		d.start()
+	}
+	away.world.Heal()
+	awaitCurrent(voters...)
+	must(t, away.tryToCompact())
+	if len(away.manifest.Voters) != len(voters) {
+		t.Errorf("the voters are %v", away.members.VoterNames())
 	}
 }

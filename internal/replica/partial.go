@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/share"
@@ -59,6 +60,8 @@ type following struct {
 	// expected is the number of the update that is to name every writer.
 	expected  uint64
 	forwarder *proxy.Forwarder
+	// needed are the changes that it has pledged for the sake of its own puts.
+	needed []clock.Dot
 }
 
 // refillEvery spaces the requests for a refill.
@@ -78,6 +81,7 @@ func (l *leafing) followHolder() {
 		l.hurriedAt = r.host.Now()
 		l.Hurry()
 	}
+	l.pledgeNeeds()
 	l.forwarder.Tick()
 	refills := r.holder.Refills()
 	if refills == l.refills {

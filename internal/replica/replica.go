@@ -218,9 +218,10 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.clock = walltime.New(walltime.Config{Machine: cfg.Clocks, Name: sc.Name, Wall: sc.Wall, Steady: sc.Now, Wait: cfg.ClockWait, FS: sc.FS, Log: sc.Log})
 	sc.UnsureOfTime = func() bool { return r.clock.Read().Trust < walltime.Sure }
 	sc.ClockOutvoted = func() time.Duration { return r.clock.Read().OutvotedBy() }
-	if sc.Grace = r.clock.Grace; cfg.Sleep != nil {
+	if sc.Grace, sc.Lags = r.clock.Grace, r.clock.Lags; cfg.Sleep != nil {
 		sc.AwaitPassed = r.awaitPassed
 	}
+	sc.IsLeaf = cfg.isLeaf()
 	sc.Applied, sc.Ingesting, sc.Rejudged, sc.Wall = r.applied, r.ingesting, r.rejudged, r.TimeOfDay
 
 	err := cmp.Or(r.openLists(&sc), r.openLapsed())
@@ -266,8 +267,8 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, Cores: cfg.Cores, Wall: cfg.Store.Wall,
 		ClockRight: func() bool { return r.clock.Read().Wall.Right }, ClockSure: func() bool { return r.clock.Read().Wall.Sure },
-		ClockCorrection: func() time.Duration { return r.clock.Read().Correction },
-		Trails:          func(link host.Link) bool { return r.catchup.Trails(link) }, Log: sc.Log,
+		ClockCorrection: func() time.Duration { return r.clock.Read().Correction }, ClockLeaps: r.clock.Leaps,
+		Trails: func(link host.Link) bool { return r.catchup.Trails(link) }, Log: sc.Log,
 	}, neighbours{r})
 	r.rejoin = rejoin.New(h, rejoin.Config{
 		RoundTrip: r.mesh.RoundTrip,
@@ -314,9 +315,8 @@ func (r *Replica) Close() error {
 	r.rejoin.Close()
 	r.homecoming.Close()
 	r.absence.keepParent(nil)
-	if f := r.epochs.lastFolding; f != nil {
-		f.Close()
-	}
+	r.epochs.lastFolding.Close()
+	r.epochs.reserved.Close()
 	_ = r.store.CloseTotals() // the next start has a new writer, which cannot. Left open, they only take room
 	r.clock.Close()
 	return r.closeStore()

@@ -41,6 +41,46 @@ func TestABacklogOnAThinUplinkHoldsUpNobodysEpoch(t *testing.T) {
 	thin.world.AwaitThat("its own request is answered", 2*time.Minute, func() bool { return answered })
 }
 
+func TestABacklogThatFollowsABallotOnAThinUplinkHoldsUpNobodysEpoch(t *testing.T) {
+	t.Parallel()
+	for _, earlierPhotos := range []int{0, 1} {
+		swarm, thin := newSwarmWithAThinUplink(t, 3, 256_000/8)
+		thin.putPhotos(earlierPhotos, 70_000)
+		thin.Compact(func(epoch.ID, error) {})
+		thin.world.Run(host.TickEvery)
+		thin.putPhotos(16, 500_000)
+		thin.world.Run(15 * time.Second)
+		swarm[0].compactNow()
+	}
+}
+
+// keepsItsDraftBack has a depot ask for an epoch with a backlog that takes so long to leave, and returns that backlog's clock.
+func (d *depot) keepsItsDraftBack(wait time.Duration) (backlog clock.Vector, answered *bool) {
+	d.putPhotos(1, int(float64(d.uplink)*wait.Seconds()))
+	answered = new(bool)
+	d.Compact(func(_ epoch.ID, err error) { *answered = err == nil })
+	return d.store.Clock(), answered
+}
+
+func TestAnOwnerCanFoldTheDraftThatItHasKeptBack(t *testing.T) {
+	t.Parallel()
+	swarm, thin := newSwarmWithAThinUplink(t, 3, 256_000/8)
+	for _, d := range swarm {
+		d.overlay.MemtableChanges = 4
+		d.restartOn(d.disk)
+		awaitCurrent(swarm...)
+	}
+	thin.world.Run(30 * time.Second)
+	backlog, answered := thin.keepsItsDraftBack(4 * time.Second)
+	for i := 0; !*answered && i < 300; i++ {
+		swarm[0].increment("n")
+		thin.world.Run(50 * time.Millisecond)
+	}
+	if lead := thin.manifest.Cut[swarm[0].store.Writer()] - backlog[swarm[0].store.Writer()]; !*answered || lead > 20 {
+		t.Errorf("answered: %t, by a cut with %d later changes, which cannot be its first draft's", *answered, lead)
+	}
+}
+
 func TestABacklogThatTwoDepotsShareOnThinUplinksHoldsUpNobodysEpoch(t *testing.T) {
 	t.Parallel()
 	const uplink = 128_000 / 8
@@ -58,6 +98,24 @@ func TestABacklogThatTwoDepotsShareOnThinUplinksHoldsUpNobodysEpoch(t *testing.T
 		site[proposer].Compact(func(epoch.ID, error) {})
 		world.Run(15 * time.Second)
 		swarm[0].compactNow()
+	}
+}
+
+func TestABacklogHasNotLeftASiteThoughMostNeighboursHaveIt(t *testing.T) {
+	t.Parallel()
+	swarm := newSwarmOf(t, 7)
+	hub, site, world := swarm[0], swarm[4:], swarm[0].world
+	world.Split(site, swarm[1:4])
+	world.Run(time.Minute)
+	hub.node.Path.DownlinkBytesPerSec = 1_000_000 / 8
+	site[0].putPhotos(40, 500_000)
+	backlog := site[0].store.Clock()
+	site[0].await("its mates have the photos", func() bool {
+		holders, _ := site[0].relay.Holders(backlog, func(string) bool { return true })
+		return holders == 2
+	})
+	if (candidates{site[0].Replica, site[0].members}).HasLeft(backlog) {
+		t.Error("it would draft an epoch for which every other voter must wait")
 	}
 }
 

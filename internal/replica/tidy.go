@@ -32,6 +32,8 @@ type tidying struct {
 	closedIn uint64
 
 	surveyDue bool // a new epoch may have beaten any of this depot's values
+	// surveyAt holds back withdrawals, but not the word on dropped values, for which readers of the list wait.
+	surveyAt time.Time
 	// beaten is what a survey under way has listed, and where it goes on.
 	beaten store.Beaten
 	// saidUpto is the epoch up to which this depot has given its word on dropped values, and triedUpto that of its last attempt.
@@ -53,7 +55,7 @@ func (t *tidying) swapped(now epoch.ID, at time.Time) {
 	missedBallot := t.closedIn+1 != now.Number
 	t.closeDue = t.closeDue || missedBallot
 	if !t.surveyDue {
-		t.surveyDue, t.withdraw.notBefore = true, at.Add(surveyAfter)
+		t.surveyDue, t.surveyAt = true, at.Add(surveyAfter)
 	}
 }
 
@@ -73,10 +75,10 @@ func (r *Replica) tendMerge() {
 	if r.cfg.SiftEagerly && r.sync.sifting.due.Load() && t.sift.ready(r) {
 		t.sift.start(r, "sift the backlog", func(ctx context.Context) error { r.sync.sift(ctx); return nil }, nil)
 	}
-	// Withdrawing can wait for a rejoin to end, and is no use to a node that is alone.
-	if r.cfg.SiftEagerly && t.withdraw.notBefore.Sub(r.host.Now()) > retryChoreAfter {
-		t.withdraw.notBefore = r.host.Now() // or most of a simulated history's faults would be over by then
+	if r.cfg.SiftEagerly {
+		t.surveyAt = time.Time{} // or most of a simulated history's faults would be over by then
 	}
+	// Withdrawing can wait for a rejoin to end, and is no use to a node that is alone.
 	if r.state != api.StateCurrent || !t.withdraw.ready(r) || r.host.Now().Sub(t.withdraw.ended) < time.Second {
 		return
 	}
@@ -84,7 +86,7 @@ func (r *Replica) tendMerge() {
 		return
 	}
 	switch {
-	case r.tendWord():
+	case r.tendWord(), r.host.Now().Before(t.surveyAt):
 	case t.beaten.Len() == 0:
 		if t.surveyDue || t.beaten.Next != "" {
 			r.listSome()

@@ -80,7 +80,7 @@ func (u *upstream) self() leaf.Source {
 	self := leaf.Source{
 		Genesis: r.genesis(), Current: !r.front.Describe(r.epoch).Stale && r.sync.storing.holds,
 		TimeOfDay: now.Trimmed(), SureOfTime: now.Trust == walltime.Sure, Tokens: u.tokens.Load() + r.stats.Swaps + uint64(len(u.bans.Entries())),
-		Bans: u.bans, Writer: r.sync.self,
+		Leaps: r.clock.Leaps(), Bans: u.bans, Writer: r.sync.self,
 	}
 	if u.knowsWhoMayLink() {
 		self.Epoch = r.epoch

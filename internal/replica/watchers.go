@@ -184,7 +184,7 @@ func (r *Replica) tendDeadlines() {
 	}
 	if grace := r.clock.Grace(); !slices.Equal(grace, r.toldGrace) {
 		for _, leap := range slices.Concat(grace, r.toldGrace) {
-			hub.Moved(leap.From)
+			hub.Moved(leap.Start())
 		}
 		r.toldGrace = grace
 	}

@@ -95,6 +95,7 @@ func TestBugs(t *testing.T) {
 	fixed, _ := readAll(t)
 	programs := []string{
 		program(t, "TIDELINE", `go build -o "$0" ./cmd/tideline`),
+		program(t, "TIDELINE_SKEWED", `scripts/build-skewed "$0"`),
 		program(t, "PREVIOUS_TIDELINE", `scripts/build-previous "$0" 450e2491`),
 		program(t, "FORMAT9_TIDELINE", `scripts/build-previous "$0" f4a07a2b`),
 	}

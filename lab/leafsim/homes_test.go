@@ -3,6 +3,7 @@ package leafsim
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -352,5 +353,78 @@ func TestALeafLinksAtOnceWhileItsZoneIsAskedFor(t *testing.T) {
 	}
 	if ship.status().State == api.StateOffline {
 		s.fatalf("the leaf has not linked in 2 s")
+	}
+}
+
+func TestABusyZoneStaysOpenUntilItsReceiptsHaveCrossed(t *testing.T) {
+	for i, prefixes := range [][]string{nil, nil, {"@home/a/"}} {
+		s := found(t, 3)
+		a, ship := s.hubs[0], s.addLeaf("ship", simnet.Path{UplinkBytesPerSec: 2000, DownlinkBytesPerSec: 2000}, time.Hour)
+		if prefixes != nil {
+			ship.enroll(prefixes, prefixes)
+		}
+		ship.start()
+		s.Run(time.Minute)
+		a.openZone()
+		count := func(d *depot, key int) (api.Receipt, error) {
+			return d.r.Homes().Write(ctx, []api.Edit{{Op: api.Increment, Key: "@home/a/moves", Doc: []byte(`{"n":1}`)}}, strconv.Itoa(key))
+		}
+		var granted []api.Receipt
+		grant := func() bool {
+			r, err := count(a, len(granted))
+			if err == nil {
+				granted = append(granted, r)
+			}
+			return err == nil
+		}
+		for range 3000 {
+			grant()
+		}
+		if i == 0 { // the first move is cut short
+			a.r.Homes().Move(ctx, "a", "ship", func(api.Zone, error) {})
+			s.Run(3 * time.Second)
+			a.restart()
+			s.await("the ship is back", time.Minute, func() bool { return !a.status().Stale && ship.status().Leaf.Upstream != "" })
+		}
+		moved, refused := false, 0
+		a.r.Homes().Move(ctx, "a", "ship", func(_ api.Zone, err error) { s.must(err) })
+		for tries := 0; !moved; tries++ {
+			if s.Run(100 * time.Millisecond); !grant() {
+				refused++
+			}
+			_, err := count(ship, 0)
+			if moved = err == nil; refused > 100 || tries > 3000 {
+				s.fatalf("%d of %d writes have been refused, and the zone has yet to move", refused, tries)
+			}
+		}
+		for key, first := range granted {
+			if again, err := count(ship, key); err != nil || again.Change != first.Change {
+				s.fatalf("write %d was %s, and its repeat is %s: %v", key, first.Change, again.Change, err)
+			}
+		}
+	}
+}
+
+func TestALeafShowsItsGrantsWhileABusyZoneMovesToIt(t *testing.T) {
+	t.Parallel()
+	s := found(t, 3)
+	a, ship := s.hubs[0], s.addLeaf("ship", simnet.Path{UplinkBytesPerSec: 2000, DownlinkBytesPerSec: 2000}, time.Second)
+	ship.start()
+	s.Run(time.Minute)
+	a.openZone()
+	for i := range 6000 {
+		_, err := a.r.Homes().Write(ctx, []api.Edit{{Op: api.Increment, Key: "@home/a/moves", Doc: []byte(`{"n":1}`)}}, strconv.Itoa(i))
+		s.must(err)
+	}
+	s.converge()
+	moved := false
+	a.r.Homes().Move(ctx, "a", "ship", func(_ api.Zone, err error) { s.must(err); moved = true })
+	for i := 0; !moved; i++ {
+		s.Run(time.Second)
+		key := fmt.Sprint("@home/a/berth/", i)
+		ship.expectClaim(key, "")
+		a.write(api.Put, fmt.Sprint("news/", i), `{}`)
+		s.awaitKey(ship, key, 15*time.Second)
+		s.awaitKey(ship, fmt.Sprint("news/", i), 15*time.Second)
 	}
 }

@@ -318,3 +318,95 @@ func TestALeafsPutOutlivesTheChangesThatItLeftAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestALeafsAlarmEndsWhenAnUpstreamThatItLeftIsRenewed(t *testing.T) {
+	s, ship := withShip(t, 0)
+	a := s.hubs[0]
+	s.must(s.hubs[1].r.Front().Revoke(ctx, "a", "a"))
+	if s.Run(time.Minute); !ship.hasAlarm(api.AlarmUpstreamRefuses) || ship.status().Stale {
+		s.fatalf("the leaf has not left its upstream with an alarm")
+	}
+	a.Serial = "a2"
+	if s.Run(time.Minute); ship.hasAlarm(api.AlarmUpstreamRefuses) {
+		s.fatalf("the leaf still takes its upstream for revoked")
+	}
+}
+
+func TestALeafsPutOutlivesAChangeThatItsRevokedUpstreamReplaced(t *testing.T) {
+	t.Parallel()
+	for how, want := range map[string]string{"patched": `{"crane":8,"step":1}`, "deleted": ``, "only patched afterwards": `{"crane":7,"step":1}`} {
+		t.Run(how, func(t *testing.T) {
+			s, ship := withShip(t, 0)
+			port, b := s.hubs[0], s.hubs[1]
+			b.write(api.Put, "order", `{"step":0}`)
+			s.converge()
+			if s.maroon(); how != "only patched afterwards" {
+				port.write(api.Patch, "order", `{"crane":7}`)
+			}
+			s.Run(2 * time.Second)
+			ship.write(api.Put, "order", `{"crane":7,"step":1}`)
+			if s.Run(2 * time.Second); how == "deleted" {
+				port.write(api.Delete, "order", ``)
+			} else {
+				port.write(api.Patch, "order", `{"crane":8}`)
+			}
+			s.Run(2 * time.Second)
+			port.stop(false)
+			s.must(b.r.Front().Revoke(ctx, "a", "a"))
+			ship.restart()
+			s.Run(2 * time.Minute)
+			for _, d := range []*depot{ship, b} {
+				if doc := d.get("order"); string(doc.Doc) != want {
+					s.fatalf("%s shows %s", d.Name, doc.Doc)
+				}
+			}
+		})
+	}
+}
+
+func TestALeafsEarlierPutLetsNoRevokedDepotIn(t *testing.T) {
+	s, ship := withShip(t, 0)
+	port, b := s.hubs[0], s.hubs[1]
+	b.write(api.Put, "order", `{"crane":7}`)
+	s.converge()
+	ship.write(api.Put, "order", `{"crane":7,"step":1}`)
+	s.converge()
+	s.maroon()
+	port.write(api.Patch, "order", `{"crane":8}`)
+	port.write(api.Patch, "order", `{"crane":9}`)
+	port.write(api.Put, "forged", `{}`)
+	s.awaitKey(ship, "forged", time.Minute)
+	port.stop(false)
+	s.must(b.r.Front().Revoke(ctx, "a", "a"))
+	s.Run(2 * time.Minute)
+	for _, d := range []*depot{ship, b} {
+		if order := d.get("order").Doc; d.get("forged").Doc != nil || string(order) != `{"crane":7,"step":1}` {
+			s.fatalf("%s has the revoked depot's writes, and the order is %s", d.Name, order)
+		}
+	}
+}
+
+func TestALeafsRemovalsOutliveTheSameOfItsRevokedUpstreams(t *testing.T) {
+	t.Parallel()
+	for op, edit := range map[api.Op]string{api.Delete: ``, api.Patch: `{"crane":null}`} {
+		t.Run(string(op), func(t *testing.T) {
+			s, ship := withShip(t, 0)
+			port, b := s.hubs[0], s.hubs[1]
+			b.write(api.Put, "order", `{"crane":7}`)
+			s.converge()
+			s.maroon()
+			port.write(op, "order", edit)
+			port.write(api.Put, "last", `{}`)
+			s.awaitKey(ship, "last", time.Minute)
+			ship.write(op, "order", edit)
+			port.stop(false)
+			s.must(b.r.Front().Revoke(ctx, "a", "a"))
+			s.Run(2 * time.Minute)
+			for _, d := range []*depot{ship, b} {
+				if doc := d.get("order").Doc; len(doc) > len("{}") {
+					s.fatalf("after the leaf's %s, %s shows %s", op, d.Name, doc)
+				}
+			}
+		})
+	}
+}

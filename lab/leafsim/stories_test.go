@@ -191,6 +191,44 @@ func TestALeafGoesByItsUpstreamsTime(t *testing.T) {
 	}
 }
 
+func TestALeafsClockThatIsSomeSecondsOffChangesNoHold(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{-25 * time.Second, -5 * time.Second, 25 * time.Second} {
+		s := found(t, 3)
+		ship := s.addLeaf("ship", simnet.GEO, time.Second)
+		ship.skew = skew
+		s.converge()
+		s.Run(10 * time.Second)
+		_, err := ship.r.Front().Write(ctx, []api.Edit{{Op: api.Put, Key: "hold", Doc: []byte(`{}`), TTL: "1m"}}, "")
+		s.must(err)
+		ends := s.Now().Add(time.Minute)
+		s.awaitKey(s.hubs[1], "hold", 3*time.Second)
+		if off := s.hubs[1].get("hold").Expires.Sub(ends); off.Abs() > time.Second {
+			s.fatalf("with a clock that is off by %v, the deadline is off by %v", skew, off)
+		}
+	}
+}
+
+// The hold's depot is away, and so cannot put its deadline off.
+func TestALeafSparesAHoldAfterTheClocksLeap(t *testing.T) {
+	t.Parallel()
+	s := found(t, 5)
+	away := s.hubs[4]
+	_, err := away.r.Front().Write(ctx, []api.Edit{{Op: api.Put, Key: "hold", Doc: []byte(`{}`), TTL: "20m"}}, "")
+	s.must(err)
+	running := s.addLeaf("running", simnet.GEO, time.Second)
+	s.converge()
+	away.Crash()
+	s.Run(2 * time.Minute)
+	s.skew += time.Hour
+	s.Run(time.Minute)
+	joining := s.addLeaf("joining", simnet.GEO, time.Second)
+	joining.start()
+	for _, ship := range []*depot{running, joining} {
+		s.awaitKey(ship, "hold", time.Minute)
+	}
+}
+
 func TestARevokedTokenDoesNotWaitForThePace(t *testing.T) {
 	s, ship := withShip(t, 10*time.Minute)
 	setToken, honours := s.hubs[2].setToken, ship.honoursAToken

@@ -97,6 +97,8 @@ type edit struct {
 	// changes are the paths that it writes or removes, and removals the latter alone.
 	// It may also write the paths in mayChange.
 	changes, removals, mayChange []path
+	// mayRestart has the counters that a retry may set to zero before it adds to them.
+	mayRestart []path
 	// claimed are the paths that its condition protects.
 	claimed []path
 	// mayClear says that it found no document, where one may have expired.
@@ -111,7 +113,7 @@ type edit struct {
 	settledBy []*edit
 	// settled are the values that it retries or discards.
 	settled []*value
-	// retriedSets are the values, other than increments, that a retry may be a copy of.
+	// retriedSets are the values, other than increments, that a retry may be a copy of. A removal has no text.
 	retriedSets []*value
 	// broughtForward is the most by which its depot has made its deadline earlier.
 	broughtForward int64
@@ -288,6 +290,8 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 		}
 	}
 	e.unreliableTime = h.timeIsUnreliable(e, earlier)
+	e.noteRetriedRemovals(earlier)
+	e.noteRestartedCounters(earlier)
 	sources := map[atom]int{}
 	for _, other := range earlier {
 		for _, v := range other.values {
@@ -491,7 +495,7 @@ func (e *edit) writesOver(v *value) bool {
 	if e.Op == Put {
 		return !slices.Contains(e.atoms, v.atom) || overlapsAny(e.changes, v.path)
 	}
-	return overlapsAny(e.changes, v.path) || !v.increment && overlapsAny(e.mayChange, v.path)
+	return overlapsAny(e.changes, v.path) || overlapsAny(e.mayRestart, v.path) || !v.increment && overlapsAny(e.mayChange, v.path)
 }
 
 // leavesInConflict reports whether the edit found another depot's value beaten, and changed nothing there, or only the members of the object that beat it.

@@ -25,6 +25,7 @@
 //	values.go    the rules for values: nothing lost, invented or brought back
 //	document.go  the rules for a document as a whole
 //	copies.go    the rule for what a retry has copied
+//	hidden.go    the rule for increments that a lost delete had hidden
 //	merged.go    the rules for creations of one key that merge
 //	expiry.go    the rules for documents that expire
 //	final.go     the rule for entries that are called final

@@ -106,6 +106,21 @@ var stories = map[string]string{
 		b shows {"slot":"2","eta":"9","in":true}
 		b not NothingComesBack: {"slot":"1","eta":"9","in":true} /slot="2"
 		b not EqualIsNoRival: {"slot":"2","eta":"9","in":true} /in=true`,
+	"a put that repeats a counter takes the increments that a lost delete hid": `
+		a put!:j {"by":"a"}; c patch {"n":S1}; b increment {"n":2}; b shows {"n":2} | j -; b put!:j {"by":"b"} & delete; b > c
+		c shows {"n":S1} | j {"by":"b"}; c > a
+		a shows {"n":S1+2} lost-claim:{} | j {"by":"a"} lost-claim:{"by":"b"}
+		a not CounterAddsUp: {"n":S1} lost-claim:{} | j {"by":"a"} lost-claim:{"by":"b"}
+		c put {"n":S1}; c > a
+		a shows {"n":S1} lost-claim:{} | j {"by":"a"} lost-claim:{"by":"b"}
+		a not CounterAddsUp: {"n":S1+2} lost-claim:{} | j {"by":"a"} lost-claim:{"by":"b"}`,
+	"the retry of a lost removal keeps the increments of a field that was absent, or lay within": `
+		a put {"o":{"x":"old"}}; a > b; a shows {"o":{"x":"old"}}; b shows {"o":{"x":"old"}}
+		a patch! {"by":"a"}; b patch! {"by":"b","n":null,"o":null}; a increment {"n":1,"o":{"m":2}}; b > a
+		a shows {"by":"a","n":1,"o":{"m":2,"x":"old"}} lost-claim:{"by":"b","n":null,"o":null}; a retry lost-claim
+		a shows {"by":"b","n":1,"o":{"m":2}}
+		a not CounterAddsUp: {"by":"b","o":{"m":2}}
+		a not CounterAddsUp: {"by":"b","n":1}`,
 	"a counter is its latest set, and the increments that this had not seen": `
 		a increment {"n":1}; a > b; b shows {"n":1}
 		a increment {"n":2}; a patch {"n":S1}; b increment {"n":4}; b patch {"n":S2}; a increment {"n":8}; a > c; b > c

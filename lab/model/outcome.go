@@ -110,6 +110,7 @@ func (o *outcomes) readKey(name string, answer Answer) *key {
 	for _, doc := range answer.Lapsed {
 		k.lapsed = append(k.lapsed, atomsOf(fields(doc))...)
 	}
+	k.conflicts = slices.DeleteFunc(k.conflicts, k.isARestart)
 	k.attributeEntries()
 	k.overdue, k.mayBeTakenOut = sync.OnceValue(k.findOverdue), map[*edit]bool{}
 	return k

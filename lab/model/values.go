@@ -91,6 +91,9 @@ func (k *key) whatHides(v *value) (Rule, *edit) {
 	if r := k.whatRemovedACopy(v); r != nil {
 		return NothingComesBack, r
 	}
+	if put := k.putThatTookHidden(v); put != nil {
+		return CounterAddsUp, put
+	}
 	for _, twin := range v.twins {
 		if !k.isSurelyOneWith(v, twin) {
 			continue
@@ -133,7 +136,7 @@ func (k *key) mayBeRecounted(v *value, r *edit) bool {
 	}
 	return slices.ContainsFunc(k.edits, func(other *edit) bool {
 		// A set that is quarantined may still have taken away what it saw.
-		removes := other.removes(v.path) || overlapsAny(other.changes, v.path) && k.mayBeQuarantined(other)
+		removes := other.removesOrRestarts(v.path) || overlapsAny(other.changes, v.path) && k.mayBeQuarantined(other)
 		return removes && !other.ends() && k.mayStand(other) && !(r.saw(other) && other.allFoundBy(r)) && !slices.Contains(v.replace, other)
 	})
 }
@@ -481,8 +484,10 @@ func (k *key) mayHaveReplaced(r *edit, v *value) bool {
 	if !v.increment || r.ends() || len(sets) == 0 || k.mayBeQuarantined(v.edit) {
 		return true
 	}
-	// An increment is taken away only by the set that stands.
-	return slices.ContainsFunc(sets, func(set *value) bool { return set.edit == r || k.cameAfter(set.edit, r, v) })
+	// An increment is taken away only by the set that stands, or by a put that repeats it.
+	return slices.ContainsFunc(sets, func(set *value) bool {
+		return set.edit == r || k.cameAfter(set.edit, r, v) || r.mayHaveTakenHidden(set, v)
+	})
 }
 
 // cameAfter reports whether an edit held an earlier one, or held a write over the value that in turn came after it.

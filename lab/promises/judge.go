@@ -62,6 +62,12 @@ type write struct {
 	seq            int
 }
 
+// made says whether a change is one of the write's. Each edit of a batch has its own, and the answer names the last.
+func (w *write) made(change string) bool {
+	writer, seq := splitChange(change)
+	return w.acked && writer == w.writer && seq <= w.seq && seq > w.seq-len(w.edits)
+}
+
 func (w *write) String() string {
 	return fmt.Sprintf("[%.3f d%d e%d %s %s %s%s -> %d %s]", w.t0, w.Node, w.epoch(), w.Method, w.Path, cut(w.Body, 200), map[bool]string{true: " (claim)"}[w.claim], w.Status, w.A().Change)
 }

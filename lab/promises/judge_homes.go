@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math/big"
 	"slices"
 	"strings"
 )
@@ -155,19 +156,39 @@ func (z *zoneRecord) judgeRead(e *Event) {
 }
 
 // isLateGrant says whether an entry is in a zone that was taken over, and is the deposed home's.
-// The successor lists its deletes and removals as recovered, so such an entry has no values.
 func (j *judge) isLateGrant(entry *Answer) bool {
 	return slices.ContainsFunc(j.faults, func(f *Event) bool {
 		return f.Who == "home deposed" && strings.HasPrefix(entry.Key, zonePrefix(nodeNamed(f.Note))) &&
-			(f.Node == nodeNamed(entry.Node) || entry.Reason == "recovered" && craneOf(entry.Doc) == crane{} && j.mayHaveRemoved(j.lossAt(f), entry.Key))
+			(f.Node == nodeNamed(entry.Node) || entry.Reason == "recovered" && j.restatesLateGrants(j.lossAt(f), entry))
 	})
 }
 
-// mayHaveRemoved says whether a home can have granted a delete or a put of a key while it was being deposed, or in the second before.
-func (j *judge) mayHaveRemoved(l loss, key string) bool {
-	return slices.ContainsFunc(j.events, func(e *Event) bool {
-		reached := e.T0 < l.T0 || e.Node == l.Node && e.T0 < l.settled
-		return e.Kind == "zone" && e.Method != "GET" && (e.ok() || inDoubt(e)) && reached && e.T1 > l.T0-1 &&
-			slices.ContainsFunc(editsOf(e), func(x edit) bool { return x.Key == key && (x.Op == "delete" || x.Op == "put") })
-	})
+// restatesLateGrants judges what a successor lists as recovered. With no values it needs a late delete or put.
+// With some it needs a late grant that wrote its holder, or a late increment, and then a holder that somebody wrote to that key,
+// and a count that is a sum of its increments.
+func (j *judge) restatesLateGrants(l loss, entry *Answer) bool {
+	listed := craneOf(entry.Doc)
+	isWritten, isLate := listed.holder == "", false
+	amounts := map[int64]bool{} // each is its request's own
+	for _, e := range j.events {
+		if e.Kind != "zone" || e.Method == "GET" || !e.ok() && !inDoubt(e) {
+			continue
+		}
+		// The home can have granted it while it was being deposed, or in the second before.
+		late := (e.T0 < l.T0 || e.Node == l.Node && e.T0 < l.settled) && e.T1 > l.T0-1
+		for _, x := range editsOf(e) {
+			if x.Key != entry.Key {
+				continue
+			}
+			amounts[craneOf(x.Doc).count] = true
+			wrote := listed.holder != "" && craneOf(x.Doc).holder == listed.holder
+			removed := listed == crane{} && (x.Op == "delete" || x.Op == "put")
+			isWritten, isLate = isWritten || wrote, isLate || late && (wrote || removed || listed.count != 0 && x.Op == "increment")
+		}
+	}
+	sums := big.NewInt(1) // as a set of bits
+	for amount := range amounts {
+		sums.Or(sums, new(big.Int).Lsh(sums, uint(amount)))
+	}
+	return isWritten && isLate && listed.count >= 0 && sums.Bit(int(listed.count)) == 1
 }

@@ -12,12 +12,16 @@ import (
 func (r *round) listLapsed() {
 	for pass := range 2 {
 		sleep(5 * float64(pass))
-		c := r.client("lapsed", r.Intn(r.Full+r.Whole))
-		for i := range r.size() {
-			for _, depot := range r.depots(i) {
-				c.pages("/v1/quarantine?reason=lapsed&node=" + depot)
+		const readers = 8
+		node := r.Intn(r.Full + r.Whole)
+		each(readers, func(first int) {
+			c := r.client("lapsed", node)
+			for i := first; i < r.size(); i += readers {
+				for _, depot := range r.depots(i) {
+					c.pages("/v1/quarantine?reason=lapsed&node=" + depot)
+				}
 			}
-		}
+		})
 	}
 }
 

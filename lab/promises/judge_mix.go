@@ -476,7 +476,7 @@ func (h *history) judgeAtRest(a *audit) {
 		return k.claim && !shown[k.value] && (k.value != "" || len(k.edits) > 1 || slices.ContainsFunc(entries, func(e *Answer) bool { return nodeNamed(e.Node) == k.Node || e.Node == "" }))
 	}
 	lost := func(k *move) bool {
-		return k.claim && slices.ContainsFunc(entries, func(e *Answer) bool { return e.Reason == "lost-claim" && e.Change == ownChange(k.A().Change) })
+		return k.claim && slices.ContainsFunc(entries, func(e *Answer) bool { return e.Reason == "lost-claim" && k.made(e.Change) })
 	}
 	wasFinal, finallyHeld := values{}, values{}
 	for _, e := range h.reads {
@@ -710,8 +710,8 @@ func (h *history) judgeSettling(before, after *audit) {
 			}
 			if n := number(e.Doc["n"]); e.Doc["n"] != nil && n>>setShift == 0 {
 				want["n"] = number(was["n"]) + n
-			} else if e.Doc["n"] != nil {
-				want["n"] = n + h.unseenBySet(n, number(was["n"])&number(now["n"]))
+			} else if unseen := h.unseenBySet(e) & number(was["n"]) & number(now["n"]) &^ n; n+unseen != 0 {
+				want["n"] = n + unseen
 			}
 			if now == nil && h.some(func(m *move) bool { return m.TTL != "" }) {
 				want = nil // a retry starts its entry's ttl afresh, which may have run out again
@@ -732,13 +732,22 @@ func (h *history) judgeSettling(before, after *audit) {
 		encode(was), counter(was), describe(before.entries[0][h.key]), "became", encode(now), counter(now), describe(after.entries[0][h.key]), "expected", encode(want), describe(left))
 }
 
-// unseenBySet is the part of a count that the retry of a lost set may keep: the increments that the set neither holds nor surely saw.
-func (h *history) unseenBySet(retried, count int64) (unseen int64) {
-	set := h.byValue[fmt.Sprint("=", retried>>setShift-1)]
-	for _, m := range h.moves {
-		if set != nil && set.claim && m.increments() && !h.surelySaw(set, m) {
-			unseen |= number(m.Doc["n"])
+// unseenBySet sums the increments that the retry of an entry may keep, if that is a lost claim's set or removal of the counter: those which it did not surely see.
+func (h *history) unseenBySet(entry *Answer) (unseen int64) {
+	n, isNamed := entry.Doc["n"]
+	hasItsChange := func(m *move) bool { return m.made(entry.Change) }
+	wasAnswered := slices.ContainsFunc(h.moves, hasItsChange)
+	for _, set := range h.moves {
+		mayBeItsWrite := hasItsChange(set) || !wasAnswered && !set.acked && !set.refused && set.Node == nodeNamed(entry.Node)
+		removes := set.edit.Op == "put" || set.edit.Op == "patch" && set.path == "/n/" && set.Doc["n"] == nil
+		if !isNamed || !set.claim || n == nil && !(mayBeItsWrite && removes) || n != nil && set != h.byValue[fmt.Sprint("=", number(n)>>setShift-1)] {
+			continue
+		}
+		for _, m := range h.moves {
+			if m.increments() && !h.surelySaw(set, m) {
+				unseen |= number(m.Doc["n"])
+			}
 		}
 	}
-	return count & unseen &^ retried
+	return unseen
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -40,11 +41,37 @@ func flood(r *round) {
 
 func floodKey(op int) string { return fmt.Sprint("flood/", op) }
 
-// shed says whether a request was refused as the contract allows: in a flood, or as one of a burst's own after 15 s, and with word of when to try again.
+// shed says whether a request was refused as the contract allows, and with word of when to try again:
+// in a flood, as one of a burst's own after 15 s, or while the node was far behind with a burst.
 func (j *judge) shed(e *Event) bool {
 	began := j.previous(e.Node, e.T1, "burst")
-	return e.Status == 503 && e.A().Code == "unavailable" && e.RetryAfter != "" &&
-		began != nil && (began.Note == "flood" || e.Who == "bulk" && e.T1-e.T0 >= 15) && e.T0 < j.next(e.Node, began.T0, "burst ends").T0
+	return e.Status == 503 && e.A().Code == "unavailable" && e.RetryAfter != "" && began != nil && e.T0 < j.next(e.Node, began.T0, "burst ends").T0 &&
+		(began.Note == "flood" || e.Who == "bulk" && e.T1-e.T0 >= 15 || j.isFarBehind(began, e))
+}
+
+// isFarBehind says whether a burst was in its third second or later, and many of its clients had asked for the like of a request and had yet to be served,
+// while the node went on serving others. Its batches excuse no other write, and its queries nothing but pages.
+func (j *judge) isFarBehind(burst, e *Event) bool {
+	const many = 64
+	like, _, _ := strings.Cut(e.Path, "?")
+	if e.Method == "GET" && slices.Contains([]string{"/v1/docs", "/v1/changes", "/v1/quarantine", "/v1/conflicts"}, like) {
+		like = "/v1/query"
+	}
+	if e.T1 < burst.T0+2 || like != "/v1/query" && e.Who != "bulk" {
+		return false
+	}
+	unserved, hasServed, isServing := map[int]bool{}, false, false
+	return slices.ContainsFunc(j.calls, func(other *Event) bool {
+		if other.T0 < burst.T0 || other.T0 > e.T1 || other.Who != "bulk" || other.Node != e.Node || other.Path != like {
+			return false
+		}
+		if other.T1 > e.T1 || !other.ok() && other.T1 > e.T1-1 {
+			unserved[other.Op] = true
+		}
+		isServing = isServing || other.ok() && other.T1 > e.T1
+		hasServed = hasServed || other.ok() && other.T1 <= e.T1 && other.T1 > e.T1-2
+		return len(unserved) >= many && hasServed && isServing
+	})
 }
 
 func (j *judge) judgeFloods() {

@@ -59,7 +59,7 @@ func playSeries(chosen []scenario, seed int64, out string, flags []string) bool 
 	free := ownCores()
 	var all sync.WaitGroup
 	var mu sync.Mutex
-	var failed []string
+	var failed, reports []string
 	for _, sc := range chosen {
 		if need := sc.lacks(); need != "" {
 			fmt.Printf("SKIPPED %s: it needs %s\n", sc.name, need)
@@ -81,13 +81,14 @@ func playSeries(chosen []scenario, seed int64, out string, flags []string) bool 
 			mu.Lock()
 			defer mu.Unlock()
 			if !passed {
-				failed = append(failed, sc.name)
-				fmt.Println("FAILED", sc.name)
+				failed, reports = append(failed, sc.name), append(reports, "FAILED "+sc.name+"\n"+report)
+				report = "FAILED " + sc.name
 			}
 			fmt.Println(report)
 		})
 	}
 	if all.Wait(); len(failed) > 0 {
+		fmt.Println(strings.Join(reports, "\n")) // last, since a log's tail may be all that is kept
 		fmt.Println("these scenarios failed:", strings.Join(failed, ","))
 	}
 	return len(failed) == 0

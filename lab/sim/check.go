@@ -106,6 +106,7 @@ func (d *depot) outlook() outlook {
 		d.s.failf("%s goes by the time %v, though no clock has been wrong", d.Name, d.replica.TimeOfDay())
 	}
 	d.lastOutlook.now, d.lastOutlook.grace = d.replica.TimeOfDay().UnixMilli(), d.replica.Clock().Grace()
+	d.lastOutlook.grace = slices.Concat(d.lastOutlook.grace, d.replica.Clock().Lags(d.lastOutlook.now))
 	d.noteGrace(d.lastOutlook)
 	return d.lastOutlook
 }

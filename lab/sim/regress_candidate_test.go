@@ -29,16 +29,35 @@ func (s *swarm) acceptUnheard(a, b, c *depot) (writes []*storedWrite, packs []st
 	s.world.RunUntil(func() bool { return a.replica.Status(false).Compaction.Promised > 0 }, time.Minute)
 	a.Pause()
 	s.world.Run(time.Second) // the others' promises are on their way
-	mendA, mendB := s.cutFor(forGood, []*depot{a}, s.others(a)), s.cutFor(forGood, []*depot{b}, []*depot{c})
+	mendC := s.cutFor(forGood, []*depot{a, b}, []*depot{c})
 	a.Resume()
 	writes = a.writeNotes(3)
-	s.await("a accepted no candidate", func() bool { return a.replica.Status(false).Compaction.Accepted > 0 })
+	mendB := s.acceptOnAWordThatIsForgotten(a, b)
 	for _, name := range a.disk.filesIn("snapshots") {
 		if strings.HasSuffix(name, ".pack") && !slices.Contains(before, name) {
 			packs = append(packs, name)
 		}
 	}
-	return writes, packs, func() { mendA(); mendB() }
+	return writes, packs, func() { mendB(); mendC() }
+}
+
+// acceptOnAWordThatIsForgotten lets b report a's last writes, without which a would not draft them.
+// It hears no more, and is then put back to before they came.
+func (s *swarm) acceptOnAWordThatIsForgotten(a, b *depot) (mend func()) {
+	written, old := a.replica.Store().Clock(), s.diskOf(b.disk.Clone())
+	hasThem := func() bool { return b.replica.Store().Clock().Includes(written) }
+	if !s.world.RunUntil(hasThem, time.Minute) {
+		s.failf("b never got the writes")
+	}
+	mend = s.cutFor(forGood, []*depot{a}, []*depot{b})
+	s.await("a accepted no candidate", func() bool { return a.replica.Status(false).Compaction.Accepted > 0 })
+	b.stop(true, forGood)
+	old.writers, b.disk = b.disk.writers, old // or it would pass for a stranger, and spare a from damage
+	s.lowerWhatIsOwed()
+	if b.start(); hasThem() {
+		s.failf("b has kept the writes")
+	}
+	return mend
 }
 
 // Only the candidate is damaged. Every write is sound, and every depot is up and connected.

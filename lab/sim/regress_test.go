@@ -156,14 +156,14 @@ func TestARottenCandidateDoesNotBlockCompactionForEver(t *testing.T) {
 	script(t, func(s *swarm) {
 		a, b, c := s.three()
 		// The others promise, and then hear no more, so that only a accepts. Nor do
-		// they hear of the write that a's cut ends with.
+		// they keep the write that a's cut ends with.
 		mend, mendClocks := s.cutFor(forGood, []*depot{b, c}, []*depot{a}), s.slowClocks()
 		s.compact(a)
 		s.world.Run(time.Second)
-		s.cutFor(forGood, []*depot{a}, []*depot{b, c})
+		s.cutFor(forGood, []*depot{a, b}, []*depot{c})
 		a.mustSend(increment("n"))
 		mend()
-		s.await("a did not accept", func() bool { return a.replica.Status(false).Compaction.Accepted > 0 })
+		s.acceptOnAWordThatIsForgotten(a, b)
 		mendClocks()
 		s.flipIn(a, "snapshots/3-")
 		// From a's tables they will get both writes as one run, and cannot fold between.

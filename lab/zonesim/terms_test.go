@@ -1,6 +1,7 @@
 package zonesim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/storage/zone"
@@ -407,4 +409,222 @@ func TestOnlyTheForeignIncrementOfACounterFromBeforeItsZoneIsListed(t *testing.T
 	s.must(b.writeAsOldRelease(add(stock, `{"n":3}`)))
 	s.converge(s.depots...)
 	a.expectListed(`b {"n":3}`)
+}
+
+func TestALateResetIsListedThoughAnEpochHasFoldedIt(t *testing.T) {
+	s, a, b, c := opened(t)
+	a.expect("", "", put(stock, `{"kept":10,"reset":10}`))
+	s.converge(s.depots...)
+	s.takeOverFromAnIsland()
+	a.expect("", "", patch(stock, `{"reset":null}`))
+	a.expect("", "", add(stock, `{"kept":3,"new":3,"reset":3}`))
+	b.expect("", "", add(stock, `{"new":5}`))
+	s.Run(3 * time.Second)
+	a.stop(true)
+	s.Heal()
+	s.Isolate(b.Node)
+	s.converge(s.depots[2:]...)
+	s.compact(c)
+	s.Heal()
+	s.converge(s.depots[1:]...)
+	entry, err := c.r.Front().Entry(ctx, c.get(stock).Quarantined[0])
+	if err != nil || string(entry.Doc) != `{"kept":3,"new":3,"reset":3}` || !slices.Equal(entry.Increments, []string{"/kept", "/new"}) {
+		t.Errorf("the entry is %s, of which %q are increments: %v", entry.Doc, entry.Increments, err)
+	}
+}
+
+func TestALateRemovalIsListedThoughTheSuccessorHasSetTheField(t *testing.T) {
+	t.Parallel()
+	for want, late := range map[string][]api.Edit{
+		`{"n":null}`:                    {patch(stock, `{"n":null}`)},
+		`{"at":{"bay":null},"early":5}`: {put(stock, `{"at":{"row":1},"early":5,"n":10}`)},
+		`{"n":3}`:                       {patch(stock, `{"n":null}`), add(stock, `{"n":3}`)},
+		`{"n":4}`:                       {patch(stock, `{"n":null}`), patch(stock, `{"n":4}`)},
+	} {
+		for epochs := range 3 {
+			t.Run(fmt.Sprint(want, " after ", epochs, " epochs"), func(t *testing.T) {
+				s, a, b, c := opened(t)
+				a.expect("", "", put(stock, `{"at":{"bay":2,"row":1},"early":1,"n":10}`))
+				a.expect("", "", patch(stock, `{"early":null}`))
+				for range epochs * 40 { // so that the marks go on in another page
+					a.expect("", "", patch(stock, `{"early":1}`))
+					a.expect("", "", patch(stock, `{"early":null}`))
+				}
+				s.converge(s.depots...)
+				s.takeOverFromAnIsland()
+				for _, e := range late {
+					a.expect("", "", e)
+				}
+				s.Run(3 * time.Second)
+				const present = `{"at":{"bay":7,"row":1},"early":2,"n":20}`
+				b.expect("", "", put(stock, present))
+				s.Run(3 * time.Second)
+				a.stop(true)
+				s.Heal()
+				s.Isolate(b.Node)
+				for range epochs {
+					s.converge(s.depots[2:]...)
+					s.compact(c)
+				}
+				s.Heal()
+				for range 2 {
+					s.converge(s.depots[1:]...)
+					c.shows(stock, present)
+					ids := c.get(stock).Quarantined
+					if len(ids) != 1 {
+						t.Fatalf("%d entries are listed", len(ids))
+					}
+					if entry, err := c.r.Front().Entry(ctx, ids[0]); err != nil || string(entry.Doc) != want || len(entry.Increments) > 0 {
+						t.Fatalf("the entry is %s, of which %q are increments: %v", entry.Doc, entry.Increments, err)
+					}
+					s.compact(c)
+				}
+				c.expectNoMarks()
+			})
+		}
+	}
+}
+
+func (d *depot) expectNoMarks() {
+	d.s.t.Helper()
+	d.s.await("it has the epoch", func() bool { return !d.r.Status(false).Stale })
+	snap := d.r.Store().Snapshot()
+	defer snap.Close()
+	c, first := snap.Cursor(), zone.FirstRemoved("a")
+	for more := c.Seek(first); more && strings.HasPrefix(c.Key(), first); more = c.Seek(c.Key() + "\x00") {
+		if slices.ContainsFunc(c.Entries(), func(e crdt.Entry) bool { return e.Kind != crdt.Settle }) { // any discard leaves one
+			d.s.t.Errorf("the epoch has %q: %v", c.Key(), c.Entries())
+		}
+	}
+}
+
+func TestARemovalThatCameInTimeIsNotListedAndLeavesNoMark(t *testing.T) {
+	s, a, b, c := opened(t)
+	a.expect("", "", put(stock, `{"n":10}`), put(crane, `{"n":10}`))
+	a.expect("", "", patch(crane, `{"n":null}`))
+	a.expect("", "", release(crane))
+	s.converge(s.depots...)
+	s.compact(a)
+	a.expectNoMarks()
+	a.expect("", "", patch(stock, `{"n":null}`))
+	for range 2 {
+		s.converge(s.depots...)
+		s.compact(a)
+	}
+	a.expectNoMarks()
+
+	a.expect("", "", patch(stock, `{"n":10}`))
+	a.expect("", "", patch(stock, `{"n":null}`))
+	s.converge(s.depots...)
+	a.stop(true)
+	s.compact(b)
+	s.converge(s.depots[1:]...)
+	b.remove("a")
+	s.converge(s.depots[1:]...)
+	s.must(b.open("a", true))
+	b.expect("", "", patch(stock, `{"n":20}`))
+	s.converge(s.depots[1:]...)
+	c.expectListed()
+	s.compact(c)
+	c.expectNoMarks()
+}
+
+func TestAGrantThatCameInTimeIsNotListedTwoTermsLater(t *testing.T) {
+	s, a, b, c := opened(t)
+	a.expect("", "", put(stock, `{"n":1}`))
+	s.converge(s.depots...)
+	s.compact(a)
+	s.converge(s.depots...)
+	a.expect("", "", add(stock, `{"n":3}`))
+	a.expect("", "", patch(stock, `{"n":10}`))
+	_, err := a.move("a", b)
+	s.must(err)
+	a.stop(true) // so that its total stays open
+	for range 2 {
+		s.converge(s.depots[1:]...)
+		b.stop(false)
+		b.disk.Lose("permit")
+		s.converge(s.depots[1:]...)
+		s.must(b.open("a", true))
+	}
+	s.converge(s.depots[1:]...)
+	for range 2 {
+		s.compact(b)
+		s.converge(s.depots[1:]...)
+		c.shows(stock, `{"n":10}`)
+		c.expectListed()
+	}
+}
+
+func TestALateIncrementIsNoSetThoughTheSuccessorHasMadeTheKeyAnew(t *testing.T) {
+	s, a, b, c := opened(t)
+	a.expect("", "", put(stock, `{"n":0}`))
+	s.converge(s.depots...)
+	s.takeOverFromAnIsland()
+	a.expect("", "", add(stock, `{"n":3}`))
+	b.expect("", "", release(stock))
+	b.expect("", "", put(stock, `{"n":5}`))
+	s.Run(3 * time.Second)
+	a.stop(true)
+	s.Heal()
+	s.converge(s.depots[1:]...)
+	entry, err := c.r.Front().Entry(ctx, c.get(stock).Quarantined[0])
+	if err != nil || string(entry.Doc) != `{"n":3}` || !slices.Equal(entry.Increments, []string{"/n"}) {
+		t.Errorf("the entry is %s, of which %q are increments: %v", entry.Doc, entry.Increments, err)
+	}
+}
+
+func TestAQueueInOneDocumentFillsNoPageOfMarksWithoutEnd(t *testing.T) {
+	s, a, _, _ := opened(t)
+	const jobs = 300
+	for i := range jobs {
+		a.expect("", "", patch(crane, fmt.Sprintf(`{"job%d":1}`, i)))
+		a.expect("", "", patch(crane, fmt.Sprintf(`{"job%d":null}`, i)))
+	}
+	v, err := a.r.Store().View()
+	s.must(err)
+	defer v.Close()
+	all, first := 0, zone.FirstRemoved("a")
+	for page, err := range v.StoredKeys(ctx, first, first+"\xff") {
+		entries, readErr := v.Entries(page)
+		s.must(cmp.Or(err, readErr))
+		if all += len(entries); len(entries) > 100 {
+			t.Errorf("each write has read up to %d marks", len(entries))
+		}
+	}
+	if all < jobs {
+		t.Errorf("%d removals have left %d marks", jobs, all)
+	}
+}
+
+func TestASmallPutReplacesAWideDocument(t *testing.T) {
+	t.Parallel()
+	s := found(t, 1, 1, simnet.LAN, time.Millisecond)
+	a := s.depots[0]
+	s.must(a.open("a", false))
+	var fields []string
+	for i := range 60_000 {
+		fields = append(fields, fmt.Sprintf(`"%x":1`, i))
+	}
+	a.expect("", "", put(crane, "{"+strings.Join(fields, ",")+"}"))
+	a.expect("", "", put(crane, `{"free":1}`))
+	a.shows(crane, `{"free":1}`)
+}
+
+func TestALateIncrementIsNoSetThoughTheCounterOnceHadItsAmount(t *testing.T) {
+	s, a, _, c := opened(t)
+	for range 10 {
+		a.expect("", "", add(stock, `{"n":1}`))
+	}
+	s.converge(s.depots...)
+	s.takeOverFromAnIsland()
+	a.expect("", "", add(stock, `{"n":1}`))
+	s.Run(3 * time.Second)
+	a.stop(true)
+	s.Heal()
+	s.converge(s.depots[1:]...)
+	entry, err := c.r.Front().Entry(ctx, c.get(stock).Quarantined[0])
+	if err != nil || string(entry.Doc) != `{"n":1}` || !slices.Equal(entry.Increments, []string{"/n"}) {
+		t.Errorf("the entry is %s, of which %q are increments: %v", entry.Doc, entry.Increments, err)
+	}
 }

@@ -73,6 +73,9 @@ type Carry struct {
 	Aside []lists.Copied
 	// KeptAside has those of the kept side.
 	KeptAside []lists.Copied
+	Sightings Sightings
+	// Absent is set by a run: see [Carry.findAbsent].
+	Absent []string
 	// To is the kept side, and Now its clock.
 	To     *client.Client
 	Now    func() (time.Time, error)
@@ -82,29 +85,14 @@ type Carry struct {
 
 	clocks    clocks
 	sums      sums
+	lapses    lapses
+	copy      string // the name of Forked among the copies
+	copies    map[string]*forkedCopy
 	reporting sync.Mutex
 }
 
-// mark says that a key has been dealt with, as the forked side then had it.
-type mark struct {
-	Key string `json:"key"`
-	// State is a digest of its document.
-	State string `json:"state"`
-	// version is that of the mark's own document. shared says that it is older than this fork.
-	version string
-	shared  bool
-}
-
-// task is the work on one key.
-type task struct {
-	plan
-	whole       Listed
-	kept        api.Doc
-	mark, older mark
-}
-
 // Run makes the writes. If it fails, run it again.
-func (c *Carry) Run(ctx context.Context) error {
+func (c *Carry) Run(ctx context.Context) (err error) {
 	c.clocks = clocks{forked: c.Forked.Overlay.Clock(), kept: c.Kept.Overlay.Clock()}
 	if c.Base != nil {
 		c.clocks.base = c.Base.Overlay.Clock()
@@ -112,10 +100,26 @@ func (c *Carry) Run(ctx context.Context) error {
 	if err := c.checkFork(); err != nil {
 		return err
 	}
-	c.sums = c.findPartings()
+	if c.Absent, err = c.findAbsent(ctx); err != nil {
+		return err
+	}
+	c.sums, c.lapses = c.findPartings(), c.readLapses()
 	if err := c.carrySettings(ctx); err != nil {
 		return err
 	}
+	if err := c.readCopies(ctx); err != nil {
+		return err
+	}
+	if err := c.recordCopy(ctx, false); err != nil {
+		return err
+	}
+	if err := c.carryKeys(ctx); err != nil {
+		return err
+	}
+	return c.recordCopy(ctx, true)
+}
+
+func (c *Carry) carryKeys(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(writers)
 	err := c.eachTask(ctx, func(t *task) {
@@ -164,7 +168,7 @@ func (c *Carry) eachTask(ctx context.Context, do func(*task)) error {
 		if c.Share.CheckRead(key) != nil || c.Urgent.Has(key) {
 			return nil
 		}
-		t, err := c.task(key, forked, kept, held[key], marks[key])
+		t, err := c.task(ctx, key, forked, kept, held[key], marks[key])
 		if delete(held, key); t != nil {
 			do(t)
 		}
@@ -230,101 +234,25 @@ func inStep(a, b iter.Seq2[view.Traced, error], visit func(key string, a, b *vie
 	return cmp.Or(errA, errB)
 }
 
-// task returns nil if the key needs nothing.
-func (c *Carry) task(key string, forked, kept *view.Traced, held []Listed, older mark) (_ *task, err error) {
-	if forked.Doc.Doc == nil && anyWithin(c.clocks.forked, kept.Created) {
-		if *forked, err = c.Forked.Trace(key); err != nil { // for its quarantine
-			return nil, err
-		}
-	}
-	base := sync.OnceValue(func() *view.Traced {
-		then, failure := c.traceBase(key)
-		err = cmp.Or(err, failure)
-		return &then
-	})
-	look := func(side parting, doc *view.Traced) func() unseen {
-		return sync.OnceValue(func() unseen {
-			exact := base
-			if !c.sums.baseIsExact {
-				exact = nil
-			}
-			u, failure := side.unseenIn(doc, exact)
-			err = cmp.Or(err, failure)
-			return u
-		})
-	}
-	if err := c.sums.blameSides(forked, kept, base); err != nil {
-		return nil, err
-	}
-	p := c.clocks.plan(key, forked, kept, past{base, look(c.sums.forked, forked), look(c.sums.kept, kept)})
-	if c.sums.baseIsExact && bothTookAway(forked, kept, base()) && !slices.ContainsFunc(p.listed, func(l Listed) bool { return l.Field == "" }) {
-		p.dispute(whole(key, forked), bothChanged)
-	}
-	p.listed = slices.Concat(p.listed, conflictsOnlyIn(forked.Doc, kept.Doc), held)
-	isMarked := older.version != "" && !older.shared
-	if err != nil || !isMarked && !p.overwrites() && len(p.increments)+len(p.listed) == 0 {
-		return nil, err
-	}
-	t := &task{plan: p, whole: whole(key, forked), kept: kept.Doc, older: older}
-	t.mark = mark{Key: key, State: digest([]any{forked.Version, t.whole})}
-	if !isMarked {
-		return t, nil
-	}
-	t.plan = plan{listed: held}
-	if older.State != t.mark.State { // the kept side has some of that work by now, under other names
-		t.dispute(t.whole, changedAgain)
-		return t, nil
-	}
-	if err := c.settleCounters(t, &p, forked); err != nil || len(t.settles)+len(t.listed) == 0 {
-		return nil, err
-	}
-	return t, nil
-}
-
-// settleCounters replaces the listing of each counter that an earlier run could not work out, and that a plan now has, even as nothing.
-func (c *Carry) settleCounters(t *task, p *plan, forked *view.Traced) error {
-	for _, f := range forked.Fields {
-		at := slices.IndexFunc(p.increments, func(s setting) bool { return slices.Equal(s.names, f.Path.Names()) })
-		if len(f.Totals) == 0 || at < 0 && isChanged(f, c.clocks.kept) {
-			continue
-		}
-		doc, err := c.Kept.Get(listedKey(untold(t.mark.Key, f)))
-		if err != nil {
-			return err
-		}
-		if doc.Doc == nil {
-			continue
-		}
-		if t.settles = append(t.settles, doc); at >= 0 {
-			t.increments = append(t.increments, p.increments[at])
-		}
-	}
-	return nil
-}
-
 func digest(v any) string {
 	text, _ := json.Marshal(v) // all its JSON has been parsed before
 	return fmt.Sprintf("%.16x", sha256.Sum256(text))
 }
 
-func (c *Carry) readMarks(ctx context.Context) (map[string]mark, error) {
-	marks := map[string]mark{}
-	for q := (api.Query{Prefix: MarkPrefix, Limit: api.MaxPageLimit}); ; {
+// eachKept visits the kept side's documents under a prefix.
+func (c *Carry) eachKept(ctx context.Context, prefix string, visit func(api.Doc) error) error {
+	for q := (api.Query{Prefix: prefix, Limit: api.MaxPageLimit}); ; {
 		page, err := c.Kept.Scan(ctx, q)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, doc := range page.Docs {
-			m := mark{version: doc.Version}
-			traced, err := c.Kept.Trace(doc.Key)
-			if err := cmp.Or(err, json.Unmarshal(doc.Doc, &m)); err != nil {
-				return nil, fmt.Errorf("read %s: %w", doc.Key, err)
+			if err := visit(doc); err != nil {
+				return fmt.Errorf("read %s: %w", doc.Key, err)
 			}
-			m.shared = !hasNews(&traced, c.clocks.forked)
-			marks[m.Key] = m
 		}
 		if page.Next == nil {
-			return marks, nil
+			return nil
 		}
 		q.After = *page.Next
 	}

@@ -27,8 +27,8 @@ func untold(key string, f crdt.Field) Listed {
 }
 
 // repeats reports that the forked side has retried increments that the kept side may have too. To add them could count them twice.
-func (c clocks) repeats(f crdt.Field) bool {
-	mayBeShared := func(d clock.Dot) bool { return c.kept.Covers(d) || !c.forked.Covers(d) } // a lapsed value's stand-in is in no clock
+func (c clocks) repeats(f crdt.Field, keptMayHaveLapsed bool) bool {
+	mayBeShared := func(d clock.Dot) bool { return c.kept.Covers(d) || keptMayHaveLapsed && !c.forked.Covers(d) } // a lapsed value's stand-in is in no clock
 	return slices.ContainsFunc(f.Totals, func(t crdt.Total) bool {
 		return anyBeyond(c.kept, t.Last...) && slices.ContainsFunc(t.Retried, mayBeShared)
 	})

@@ -23,8 +23,8 @@ func (c *Carry) readHeld(ctx context.Context) (held map[string][]Listed, err err
 		if shared[e.ID] || isNamed && !anyBeyond(c.clocks.kept, change...) || known[listedKey(l)] {
 			return
 		}
-		marked, failure := c.Kept.Get(markKey(listedKey(l)))
-		if known[listedKey(l)], err = true, cmp.Or(err, failure); marked.Doc == nil {
+		was, failure := c.wasListed(l)
+		if known[listedKey(l)], err = true, cmp.Or(err, failure); !was {
 			held[e.Key] = append(held[e.Key], l)
 		}
 	}
@@ -34,16 +34,18 @@ func (c *Carry) readHeld(ctx context.Context) (held map[string][]Listed, err err
 	); err != nil {
 		return nil, err
 	}
-	pooled := map[[3]string]bool{}
-	for _, e := range c.KeptAside {
-		if e.Pooled {
-			pooled[[3]string{e.Key, e.Change, string(e.Doc)}] = true
+	for _, e := range c.Aside {
+		if !e.Settled {
+			add(e.QuarantineEntry, wasAside, c.lapses.mayHaveNews(e))
 		}
 	}
-	for _, e := range c.Aside { // no clock tells whose increments are in a lapsed counter, so the kept side must have the same number
-		add(e.QuarantineEntry, wasAside, e.Pooled && !pooled[[3]string{e.Key, e.Change, string(e.Doc)}])
-	}
 	return held, err
+}
+
+// wasListed reports that an earlier run has listed a value that was set aside, whether or not that has been settled since.
+func (c *Carry) wasListed(l Listed) (bool, error) {
+	marked, err := c.Kept.Get(markKey(listedKey(l)))
+	return marked.Doc != nil, err
 }
 
 func eachQuarantined(ctx context.Context, v *view.View, visit func(api.QuarantineEntry)) error {

@@ -9,8 +9,12 @@
 //	sums.go      whose increments a sum may hold
 //	removals.go  what a side has done that does not show
 //	carry.go     the pass over both sides
+//	task.go      one key's plan, given what earlier runs did about it
+//	copies.go    what the copies that were carried over before had
 //	write.go     one key's writes, beside those of the kept side's clients
+//	absent.go    increments that a depot on neither side may bring too
 //	held.go      what the forked side had set aside
+//	lapses.go    what deadlines have taken on each side
 //	settings.go  tokens, certificates, removals and indexes
 package fork
 
@@ -31,17 +35,21 @@ import (
 
 // Why a write is listed, and not made.
 const (
-	bothChanged    = "both sides changed the document"
-	mayBeRemoved   = "one side may have removed a field that the other has changed, which only --base can tell"
-	keptDeleted    = "the kept side deleted the document"
-	cannotBeTold   = "both sides have summed increments of the field; --base would tell them apart"
-	notACounter    = "the forked side incremented a field that the kept side has made something else"
-	retriedShared  = "the forked side retried increments that the kept side has too, shown or in its quarantine"
-	holdsNull      = "no patch can set a field to null"
-	changedAgain   = "the forked side changed the document again after it was carried over"
-	wasQuarantined = "the forked side had it in quarantine"
-	wasAside       = "the forked side had it as a superseded or lapsed value"
-	wasBeaten      = "the forked side had it as a conflict"
+	bothChanged     = "both sides changed the document"
+	mayBeRemoved    = "one side may have removed a field that the other has changed, which only --base can tell"
+	keptDeleted     = "the kept side deleted the document"
+	outlived        = "the forked side used the key again, but the kept side's document has another deadline, or none"
+	cannotBeTold    = "both sides have summed increments of the field; --base would tell them apart"
+	notACounter     = "the forked side incremented a field that the kept side has made something else"
+	retriedShared   = "the forked side retried increments that the kept side has too, shown or in its quarantine"
+	holdsNull       = "no patch can set a field to null"
+	mayComeAgain    = "a depot that is on neither side may bring its increments; run carry-over again once that is in touch, or removed"
+	changedAgain    = "the forked side changed the document again after it was carried over"
+	otherIncrements = "this copy has increments that the one which was carried over lacked, though their sums are equal"
+	copiesRaced     = "an earlier copy of the forked side has changed the document too, and this one may have missed that"
+	wasQuarantined  = "the forked side had it in quarantine"
+	wasAside        = "the forked side had it as a superseded or lapsed value"
+	wasBeaten       = "the forked side had it as a conflict"
 )
 
 // Listed is a write of the forked side's that an operator must settle. It is kept as a document.
@@ -54,7 +62,7 @@ type Listed struct {
 	Deleted bool            `json:"deleted,omitempty"`
 	Expires int64           `json:"expires_unix_ms,omitempty"`
 	Node    string          `json:"node,omitempty"`
-	// Change names the write of a value that was set aside, or else its quarantine entry, so that equal ones are told apart.
+	// Change names the write of a value that was set aside, or else its quarantine entry, or an increment that no earlier copy had, so that equal ones are told apart.
 	Change string `json:"change,omitempty"`
 	// A value that would not fit is written as text, in Parts documents.
 	Text  string `json:"text,omitempty"`
@@ -111,14 +119,26 @@ func isChanged(f crdt.Field, beyond clock.Vector) bool {
 
 // hasNews reports whether anything shows in a document that the other side never had.
 func hasNews(d *view.Traced, other clock.Vector) bool {
-	return anyBeyond(other, d.Created...) || anyBeyond(other, d.DeadlineBy) ||
-		slices.ContainsFunc(d.Fields, func(f crdt.Field) bool { return isChanged(f, other) })
+	return anyBeyond(other, changesBehind(d)...)
+}
+
+func changesBehind(d *view.Traced) []clock.Dot {
+	dots := append(slices.Clip(d.Created), d.DeadlineBy)
+	for _, f := range d.Fields {
+		dots = append(dots, f.Set...)
+		for _, t := range f.Totals {
+			dots = append(dots, t.Last...)
+		}
+	}
+	return dots
 }
 
 // past reads, if need be, the document from before the fork, and what does not show in each side's.
 type past struct {
 	base         func() *view.Traced
 	forked, kept func() unseen
+	keptLapsed   bool  // the kept side has lapsed values of the key
+	expired      int64 // see [lapses.deadlineThatTook]
 }
 
 // plan compares a key's documents, of which either may be absent.
@@ -127,7 +147,8 @@ func (c clocks) plan(key string, forked, kept *view.Traced, before past) (p plan
 	case forked.Doc.Doc == nil && !anyWithin(c.forked, kept.Created):
 	case forked.Doc.Doc == nil:
 		// What the forked side holds back may be this very document, which it has then not deleted.
-		if p.remove = true; hasNews(kept, c.forked) || len(forked.Quarantined) > 0 {
+		// A delete in place of a deadline would leave no lapsed value.
+		if p.remove, p.deadline = before.expired == 0, before.expired; hasNews(kept, c.forked) || len(forked.Quarantined) > 0 {
 			p.dispute(whole(key, forked), bothChanged)
 		} else if why := before.kept().objects(""); why != "" {
 			p.dispute(whole(key, forked), why)
@@ -135,7 +156,8 @@ func (c clocks) plan(key string, forked, kept *view.Traced, before past) (p plan
 	case kept.Doc.Doc != nil:
 		return c.merge(key, forked, kept, before)
 	case !anyWithin(c.kept, forked.Created):
-		if p.create, p.deadline = true, forked.Deadline; slices.ContainsFunc(forked.Fields, c.repeats) {
+		repeats := func(f crdt.Field) bool { return c.repeats(f, before.keptLapsed) }
+		if p.create, p.deadline = true, forked.Deadline; slices.ContainsFunc(forked.Fields, repeats) {
 			p.dispute(whole(key, forked), retriedShared)
 		}
 	case hasNews(forked, c.kept):
@@ -153,11 +175,18 @@ func (c clocks) merge(key string, forked, kept *view.Traced, before past) (p pla
 		return p
 	}
 	var why string
+	if forkedAnew && !keptAnew && (before.expired != 0 || anyBeyond(c.forked, kept.DeadlineBy) || c.base != nil && before.base().Deadline != 0 && kept.Deadline == 0) {
+		why = outlived
+	} else if forkedAnew && !keptAnew && hasNews(kept, c.forked) { // as for the delete alone
+		why = bothChanged
+	} else if forkedAnew && !keptAnew {
+		why = before.kept().objects("")
+	}
 	for _, f := range forked.Fields {
 		if !isChanged(f, c.kept) {
 			continue
 		}
-		if c.repeats(f) {
+		if c.repeats(f, before.keptLapsed || kept.Counters[f.Path]) {
 			p.listed = append(p.listed, Listed{Key: key, Why: retriedShared, Field: f.Path.Pointer(), Value: json.RawMessage(f.JSON)})
 			continue
 		}

@@ -80,6 +80,11 @@ func (p parting) lastSharedEpoch(theirs *snapshot.Manifest) uint64 {
 	if p.cut > 1 {
 		return ours.Number - uint64(p.side.Cuts().Len()-p.cut) - 1
 	}
+	return commonAncestor(ours, theirs)
+}
+
+// commonAncestor is the number of the last of one side's earlier epochs that the other has had too, or zero if that has been forgotten.
+func commonAncestor(ours, theirs *snapshot.Manifest) uint64 {
 	for i, hash := range ours.Ancestors {
 		if id := (epoch.ID{Number: ours.Number - uint64(i) - 1, Hash: hash}); id == theirs.ID() || theirs.Descends(id) {
 			return id.Number

@@ -46,7 +46,7 @@ func (c *Carry) compareSettings(group string, visit func(f crdt.Field, isNew boo
 	kept, err := c.Kept.Trace(front.SettingsKey(group))
 	err = cmp.Or(err, forkedErr)
 	for _, f := range forked.Fields {
-		same := func(k crdt.Field) bool { return k.JSON == f.JSON }
+		same := func(k crdt.Field) bool { return k.Path == f.Path && k.JSON == f.JSON }
 		if err == nil && isChanged(f, c.clocks.kept) && !slices.ContainsFunc(kept.Fields, same) {
 			err = visit(f, true)
 		}

@@ -57,14 +57,14 @@ func (c *Carry) try(ctx context.Context, t *task) error {
 		return err
 	}
 	for _, l := range t.listed {
-		if err = c.list(ctx, l); err == nil && l.Change != "" { // so that once it is settled, no other copy of the forked side lists it again
+		if err = c.list(ctx, l); err == nil && (l.Change != "" || l.Why == wasBeaten) { // so that once it is settled, no other copy of the forked side lists it again
 			_, err = c.To.Put(ctx, markKey(listedKey(l)), struct{}{})
 		}
 		if err != nil {
 			return err
 		}
 	}
-	body, _ := json.Marshal(t.mark) // it has only strings
+	body, _ := json.Marshal(t.mark)
 	marking := api.Edit{Op: api.Put, Key: markKey(t.mark.Key), Doc: body, IfAbsent: t.older.version == ""}
 	if !marking.IfAbsent {
 		marking.IfMatch = api.Matching(t.older.version)

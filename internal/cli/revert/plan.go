@@ -122,7 +122,7 @@ func (m Mistake) Plan(backup *api.Doc, live *Live) Plan {
 	switch {
 	case m.inZone && !slices.Contains(m.Zones, zone):
 		return plan.withheld("a zone does not record which depot took a write; --zone " + zone)
-	case !m.Leaves && slices.ContainsFunc(live.Authors, func(a api.Author) bool { return a.MayBeALeafs && m.made(a) }):
+	case !m.Leaves && !m.IsLeaf && slices.ContainsFunc(live.Authors, func(a api.Author) bool { return a.MayBeALeafs && m.made(a) }):
 		return plan.withheld(m.Node + " may have written it for a partial leaf; --leaves")
 	case !m.Leaves && m.Unmarked && !m.IsLeaf && !m.inZone:
 		return plan.withheld("the backup is from before the swarm's upgrade, when " + m.Node + " did not mark what it wrote for leaves; --leaves")

@@ -29,26 +29,10 @@ const findCascades = `WITH RECURSIVE cascades AS (SELECT * FROM pg_constraint WH
 		conrelid = confrelid, row_security_active(conrelid)
 	FROM cascades WHERE confrelid = to_regclass(quote_ident($1)) AND conrelid IN (SELECT id FROM guarded)`
 
-func (s *Sink) cascades(ctx context.Context, tx *sql.Tx) (all []cascade, _ error) {
-	rows, err := tx.QueryContext(ctx, findCascades, s.cfg.Table)
-	if err != nil {
-		return nil, err
-	}
-	defer rows.Close()
-	for rows.Next() {
-		var c cascade
-		if err := rows.Scan(&c.table, &c.columns, &c.targets, &c.own, &c.hides); err != nil {
-			return nil, err
-		}
-		all = append(all, c)
-	}
-	return all, rows.Err()
-}
-
 // checkCascades refuses a delete as a foreign key without ON DELETE CASCADE would, if it could reach a sink's row.
 // If the database will not answer the question, that is a refusal too.
 func (s *Sink) checkCascades(ctx context.Context, tx *sql.Tx, doomed string, args []any) error {
-	all, err := s.cascades(ctx, tx)
+	all, err := readAll(ctx, tx, func(c *cascade) []any { return []any{&c.table, &c.columns, &c.targets, &c.own, &c.hides} }, findCascades, s.cfg.Table)
 	if err != nil || len(all) == 0 {
 		return err
 	}

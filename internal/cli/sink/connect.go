@@ -1,10 +1,13 @@
 package sink
 
 import (
+	"context"
 	"database/sql"
 	"errors"
+	"os"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -39,6 +42,47 @@ func connect(database string) (db *sql.DB, postgres bool, err error) {
 	// The write-ahead log lets others read while the sink writes.
 	db, err = sql.Open("sqlite", database+"?_pragma=busy_timeout(10000)&_pragma=journal_mode(WAL)&_txlock=immediate")
 	return db, false, err
+}
+
+// followFile opens a SQLite database again if its file has been deleted or replaced.
+func (s *Sink) followFile(ctx context.Context) error {
+	if s.postgres {
+		return nil
+	}
+	main := s.cfg.Database
+	if s.files[main] != nil && !s.stillHas(main) {
+		s.cfg.Log.Warn("the database's file has been deleted or replaced, so it will be opened again")
+		db, _, err := connect(main)
+		for _, name := range []string{s.target + "-wal", s.target + "-shm"} {
+			if err == nil && !s.stillHas(s.target) && s.stillHas(name) { // SQLite would apply the old file's log to the new one
+				err = os.Remove(name)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		_ = s.db.Close() // nothing in that file matters now
+		s.db, s.files, s.midway, s.doubts = db, nil, true, doubts{opened: time.Now()}
+	}
+	if s.files != nil {
+		return nil
+	}
+	if _, err := s.db.ExecContext(ctx, `SELECT count(*) FROM sqlite_master`); err != nil { // which makes all three
+		return err
+	}
+	if err := s.db.QueryRowContext(ctx, `SELECT file FROM pragma_database_list WHERE name = 'main'`).Scan(&s.target); err != nil {
+		return err
+	}
+	s.files = map[string]os.FileInfo{}
+	for _, name := range []string{main, s.target, s.target + "-wal", s.target + "-shm"} {
+		s.files[name], _ = os.Stat(name) // a name such as :memory: has none
+	}
+	return nil
+}
+
+func (s *Sink) stillHas(name string) bool {
+	now, err := os.Stat(name)
+	return os.SameFile(s.files[name], now) || err != nil && !errors.Is(err, os.ErrNotExist)
 }
 
 // withoutAddress keeps the reason for which an address was refused, and none of its text, where the driver masks only some passwords.

@@ -43,7 +43,7 @@ func (s *Sink) beginDoubts(ctx context.Context, tx *sql.Tx, deletes []api.Change
 	}
 	list, args := keyList(deletes, s.doubtedName(), int64(s.doubts.now()))
 	return readChanges(ctx, tx, `INSERT INTO tideline_waiting SELECT CAST($1 AS TEXT), key, '', CAST($2 AS BIGINT) FROM `+s.table()+
-		` WHERE key IN `+list+` RETURNING key, doc`, args...)
+		` WHERE key IN `+list+` RETURNING key, doc, 0`, args...)
 }
 
 // endDoubts follows the feed's last page.

@@ -16,7 +16,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -46,12 +48,15 @@ type Sink struct {
 	cfg      Config
 	db       *sql.DB
 	postgres bool
+	files    map[string]os.FileInfo // SQLite's, by their names, once it is open
+	target   string                 // the file that any link leads to, beside which the log lies
 	at       position
 	// midway says that the last page to be applied may have failed, or not have been the feed's last, so changes may be waiting.
 	midway bool
 	// stale is the mark on the last page. Such a node may lack a document, or its renewal, so its word counts only for a plain delete.
 	stale  bool
 	doubts doubts
+	kept   keeping
 	// countedAt is when the table was last found to have all its rows.
 	countedAt time.Time
 	// refusedAt is when the waiting changes were last refused. It is zero if none wait.
@@ -75,8 +80,8 @@ var tableName = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,62}$`)
 
 // Open does not connect yet. The caller must close the sink.
 func Open(cfg Config) (*Sink, error) {
-	if !tableName.MatchString(cfg.Table) || cfg.Table == "tideline_sinks" || cfg.Table == "tideline_waiting" {
-		return nil, fmt.Errorf("%w: a table's name is lower-case letters, digits and underscores, and not tideline_sinks or tideline_waiting", ErrMisuse)
+	if !tableName.MatchString(cfg.Table) || slices.Contains([]string{"tideline_sinks", "tideline_waiting", "tideline_kept"}, cfg.Table) {
+		return nil, fmt.Errorf("%w: a table's name is lower-case letters, digits and underscores, and not tideline_sinks, tideline_waiting or tideline_kept", ErrMisuse)
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	db, postgres, err := connect(cfg.Database)
@@ -133,6 +138,9 @@ func (s *Sink) CatchUp(ctx context.Context) error {
 
 // readToEnd applies pages until the feed has no more.
 func (s *Sink) readToEnd(ctx context.Context) error {
+	if err := s.followFile(ctx); err != nil {
+		return fmt.Errorf("open the database: %w", err)
+	}
 	// The position is read afresh each time, since the database may have lost commits or been restored.
 	if err := s.inTransaction(ctx, s.prepare); err != nil {
 		return fmt.Errorf("prepare the table %s: %w", s.cfg.Table, err)
@@ -146,10 +154,19 @@ func (s *Sink) readToEnd(ctx context.Context) error {
 	}
 }
 
+func (s *Sink) nextPage(ctx context.Context) (api.Changes, error) {
+	page, err := s.cfg.Node.DatedChanges(ctx, s.cfg.Prefix, s.at.cursor, api.MaxPageLimit)
+	if api.CodeOf(err) == api.CodeBadRequest { // as an older release says
+		page, err = s.cfg.Node.Changes(ctx, s.cfg.Prefix, s.at.cursor, api.MaxPageLimit)
+	}
+	s.kept.now = page.Time
+	return page, err
+}
+
 // step applies one page.
 func (s *Sink) step(ctx context.Context) (more bool, err error) {
 	s.doubts.asked = s.doubts.now()
-	page, err := s.cfg.Node.Changes(ctx, s.cfg.Prefix, s.at.cursor, api.MaxPageLimit)
+	page, err := s.nextPage(ctx)
 	next := position{cursor: page.Next, pass: s.at.pass, complete: s.at.complete || !page.More}
 	if api.CodeOf(err) == api.CodeCursorGone {
 		s.cfg.Log.Warn("the node cannot serve the cursor, so all documents will be read again")
@@ -163,6 +180,7 @@ func (s *Sink) step(ctx context.Context) (more bool, err error) {
 		}
 	}
 	due := s.midway || !s.stale && s.doubts.anyOver() || !s.refusedAt.IsZero() && time.Since(s.refusedAt) >= retryWaitingAfter
+	due = due || time.Since(s.kept.agedAt) >= time.Hour
 	if next == s.at && (page.More || !due) {
 		return page.More, nil
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -63,5 +64,22 @@ func TestRowsSwapThoughTheFeedCannotEnd(t *testing.T) {
 	must(t, s.db.QueryRowContext(t.Context(), `SELECT group_concat(doc ->> 'berth' ORDER BY key) FROM docs`).Scan(&got))
 	if got != "2,1" {
 		t.Errorf("the berths are %s", got)
+	}
+}
+
+func TestADeletedFileIsMadeAgain(t *testing.T) {
+	for _, pattern := range []string{"", "*"} { // without its log, and with it
+		s := openAt(t, func() any { return api.Changes{Changes: []api.Change{{Key: "a", Doc: []byte(`{}`)}}, Next: "c1"} })
+		must(t, s.CatchUp(t.Context()))
+		parts, err := filepath.Glob(s.cfg.Database + pattern)
+		must(t, err)
+		for _, part := range parts {
+			must(t, os.Remove(part))
+		}
+		must(t, s.CatchUp(t.Context()))
+		db, _, err := connect(s.cfg.Database)
+		must(t, err)
+		must(t, db.QueryRowContext(t.Context(), `SELECT key FROM docs`).Scan(new(string)))
+		must(t, db.Close())
 	}
 }

@@ -63,6 +63,9 @@ func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
 	if err := s.makeOwnTables(ctx, tx); err != nil {
 		return err
 	}
+	if err := s.prepareKept(ctx, tx); err != nil {
+		return err
+	}
 	if found, err := s.hasColumn(ctx, tx, s.cfg.Table, ""); err != nil {
 		return err
 	} else if !found {
@@ -76,6 +79,9 @@ func (s *Sink) prepare(ctx context.Context, tx *sql.Tx) error {
 			return err
 		}
 		if _, err := tx.ExecContext(ctx, `DELETE FROM tideline_waiting WHERE name IN ($1, $2, $3)`, s.cfg.Table, s.unmarkedName(), s.doubtedName()); err != nil {
+			return err
+		}
+		if err := s.forgetKept(ctx, tx, `TRUE`); err != nil {
 			return err
 		}
 	}
@@ -119,7 +125,14 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 	}
 	var changes []api.Change
 	for _, change := range page.Changes {
-		changes = append(changes, api.Change{Key: s.storableKey(change.Key), Doc: []byte(s.storableDoc(change.Doc)), Deleted: change.Deleted, ForGood: change.ForGood})
+		change.Key, change.Doc = s.storableKey(change.Key), []byte(s.storableDoc(change.Doc))
+		changes = append(changes, change)
+	}
+	if err := s.clearForNewcomers(ctx, tx, changes); err != nil {
+		return err
+	}
+	if err := s.matchKept(ctx, tx, changes); err != nil {
+		return err
 	}
 	if err := s.forgetWaiting(ctx, tx, changes); err != nil {
 		return err
@@ -148,6 +161,9 @@ func (s *Sink) apply(ctx context.Context, tx *sql.Tx, page api.Changes, next pos
 	}
 	if page.More {
 		return nil
+	}
+	if err := s.ageKept(ctx, tx); err != nil {
+		return err
 	}
 	return s.writeWaiting(ctx, tx, next.pass)
 }
@@ -227,16 +243,22 @@ func (s *Sink) setConstraints(ctx context.Context, tx *sql.Tx, when string) (err
 
 // writeRows relies on a page naming each key once.
 func (s *Sink) writeRows(ctx context.Context, tx *sql.Tx, docs []api.Change, pass int64) error {
-	if len(docs) == 0 {
-		return nil
+	docs, err := s.restoreRows(ctx, tx, docs, pass)
+	if err != nil || len(docs) == 0 {
+		return err
 	}
+	rows, args := rowList(docs, s.docType(), pass)
+	return s.updateOrInsert(ctx, tx, `WITH tideline_page (key, doc, pass) AS (VALUES `+rows+`)`, args...)
+}
+
+// rowList adds keys and documents to a statement's arguments, and returns the rows that stand for them.
+func rowList(changes []api.Change, docType string, pass int64, args ...any) (string, []any) {
 	var rows []string
-	var args []any
-	for _, doc := range docs {
-		args = append(args, doc.Key, string(doc.Doc))
-		rows = append(rows, fmt.Sprintf("(CAST($%d AS TEXT), CAST($%d AS %s), %d)", len(args)-1, len(args), s.docType(), pass))
+	for _, change := range changes {
+		args = append(args, change.Key, string(change.Doc))
+		rows = append(rows, fmt.Sprintf("(CAST($%d AS TEXT), CAST($%d AS %s), %d)", len(args)-1, len(args), docType, mark(change, pass)))
 	}
-	return s.updateOrInsert(ctx, tx, `WITH tideline_page (key, doc, pass) AS (VALUES `+strings.Join(rows, ", ")+`)`, args...)
+	return strings.Join(rows, ", "), args
 }
 
 // updateOrInsert takes the start of a statement that defines tideline_page. An upsert would not do: constraints and
@@ -259,6 +281,9 @@ func (s *Sink) checkTable(ctx context.Context, tx *sql.Tx) error {
 func (s *Sink) deleteRows(ctx context.Context, tx *sql.Tx, changes []api.Change) error {
 	if len(changes) == 0 {
 		return nil
+	}
+	if err := s.keepColumns(ctx, tx, changes); err != nil {
+		return err
 	}
 	list, args := keyList(changes)
 	return s.deleteFrom(ctx, tx, ` FROM `+s.table()+` WHERE key IN `+list, args...)
@@ -283,4 +308,21 @@ func keyList(changes []api.Change, args ...any) (string, []any) {
 		places = append(places, fmt.Sprintf("$%d", len(args)))
 	}
 	return "(" + strings.Join(places, ", ") + ")", args
+}
+
+// readAll runs a query, and scans each row into the fields of a T.
+func readAll[T any](ctx context.Context, tx *sql.Tx, fields func(*T) []any, query string, args ...any) (all []T, _ error) {
+	rows, err := tx.QueryContext(ctx, query, args...)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	for rows.Next() {
+		var one T
+		if err := rows.Scan(fields(&one)...); err != nil {
+			return nil, err
+		}
+		all = append(all, one)
+	}
+	return all, rows.Err()
 }

@@ -19,14 +19,14 @@ func (s *Sink) noteUnmarked(ctx context.Context, tx *sql.Tx, changes []api.Chang
 		return nil
 	}
 	list, args := keyList(docs, pass, s.unmarkedName())
-	return s.waitWithNoDoc(ctx, tx, ` FROM `+s.table()+` WHERE pass < $1 AND key IN `+list, args...)
+	return s.waitWithNoDoc(ctx, tx, ` FROM `+s.table()+` WHERE `+passOf+` < $1 AND key IN `+list, args...)
 }
 
 // sweep has the rows that a whole pass did not meet wait as deletes that are in doubt, since the node may have yet to hear of them.
 func (s *Sink) sweep(ctx context.Context, tx *sql.Tx, pass int64) (err error) {
 	// The old row of a document that waits may yet be updated, and keep the columns that others have added.
-	unmet := ` FROM ` + s.table() + ` WHERE pass < $1 AND NOT EXISTS
-		(SELECT 1 FROM tideline_waiting AS w WHERE w.name IN ($2, $3) AND w.key = ` + s.table() + `.key AND w.pass = $1)`
+	unmet := ` FROM (SELECT key FROM ` + s.table() + ` WHERE ` + passOf + ` < $1
+		EXCEPT SELECT key FROM tideline_waiting WHERE name IN ($2, $3) AND ` + passOf + ` = $1) AS unmet WHERE TRUE` // which SQLite needs before ON CONFLICT
 	args := []any{pass, s.cfg.Table, s.unmarkedName()}
 	_, err = tx.ExecContext(ctx, `INSERT INTO tideline_waiting SELECT CAST($4 AS TEXT), key, '', CAST($5 AS BIGINT)`+unmet+` ON CONFLICT DO NOTHING`,
 		append(args, s.doubtedName(), int64(s.doubts.now()))...)

@@ -14,36 +14,36 @@ import (
 // breaks one waits in tideline_waiting, and is tried again whenever the sink has reached the end of the feed.
 // So does a delete that a foreign key forbids, or that is in doubt. Its doc is empty.
 // The row of a live document is never deleted: it may have columns of the owner's, and other rows may go with it.
+//
+// No statement joins this table. It is mostly empty, so PostgreSQL would plan a nested loop. EXCEPT always sorts or hashes.
 
 const makeWaiting = `CREATE TABLE IF NOT EXISTS tideline_waiting (
 	name TEXT NOT NULL, key TEXT NOT NULL, doc TEXT NOT NULL, pass BIGINT NOT NULL, PRIMARY KEY (name, key))`
 
 func (s *Sink) putAside(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) error {
-	for _, change := range changes {
-		refusal, err := s.attempt(ctx, tx, func() error {
-			_, err := tx.ExecContext(ctx, `INSERT INTO tideline_waiting VALUES ($1, $2, $3, $4)`, s.cfg.Table, change.Key, string(change.Doc), pass)
-			return err
-		})
-		if err != nil {
-			return err
+	left, err := s.doWhatFits(ctx, tx, changes, func(some []api.Change) error {
+		rows, args := rowList(some, "TEXT", pass, s.cfg.Table)
+		_, err := tx.ExecContext(ctx, `INSERT INTO tideline_waiting SELECT CAST($1 AS TEXT), * FROM (VALUES `+rows+`) AS aside`, args...)
+		return err
+	})
+	for _, r := range left {
+		if !isTooLong(r.why) { // for the index of keys
+			return r.why // to go on would lose the change
 		}
-		if isTooLong(refusal) { // for the index of keys
-			s.cfg.Log.Error("the database refuses a change, and will not let it wait", "key", change.Key, "error", refusal)
-		} else if refusal != nil {
-			return refusal // to go on would lose the change
+		s.cfg.Log.Error("the database refuses a change, and will not let it wait", "key", r.Key, "error", r.why)
+	}
+	return err
+}
+
+// forgetWaiting is for keys that have changed again, or whose turn has come.
+func (s *Sink) forgetWaiting(ctx context.Context, tx *sql.Tx, changes []api.Change) error {
+	for some := range slices.Chunk(changes, api.MaxPageLimit) {
+		list, args := keyList(some, s.cfg.Table, s.doubtedName())
+		if _, err := tx.ExecContext(ctx, `DELETE FROM tideline_waiting WHERE name IN ($1, $2) AND key IN `+list, args...); err != nil {
+			return err
 		}
 	}
 	return nil
-}
-
-// forgetWaiting is for keys that have changed again.
-func (s *Sink) forgetWaiting(ctx context.Context, tx *sql.Tx, changes []api.Change) error {
-	if len(changes) == 0 {
-		return nil
-	}
-	list, args := keyList(changes, s.cfg.Table, s.doubtedName())
-	_, err := tx.ExecContext(ctx, `DELETE FROM tideline_waiting WHERE name IN ($1, $2) AND key IN `+list, args...)
-	return err
 }
 
 // takeWaiting empties the list, and returns what this pass has put there. Deletes stay while the node is stale, or they are in doubt.
@@ -51,34 +51,31 @@ func (s *Sink) takeWaiting(ctx context.Context, tx *sql.Tx, pass int64) ([]api.C
 	if err := s.endDoubts(ctx, tx); err != nil {
 		return nil, err
 	}
-	due := ` FROM tideline_waiting WHERE name = $1 AND NOT EXISTS
-		(SELECT 1 FROM tideline_waiting AS doubt WHERE doubt.name = $2 AND doubt.key = tideline_waiting.key)`
+	if _, err := tx.ExecContext(ctx, `DELETE FROM tideline_waiting WHERE name = $1 AND `+passOf+` <> $2`, s.cfg.Table, pass); err != nil {
+		return nil, err
+	}
+	due := `SELECT key, doc, ` + birthOf + ` FROM tideline_waiting WHERE name = $1`
 	if s.stale {
 		due += ` AND doc <> ''`
 	}
-	waiting, err := readChanges(ctx, tx, `SELECT key, doc`+due+` AND pass = $3 ORDER BY key`, s.cfg.Table, s.doubtedName(), pass)
+	waiting, err := readChanges(ctx, tx, due+` EXCEPT SELECT key, doc, 0 FROM tideline_waiting WHERE name = $2 ORDER BY key`, s.cfg.Table, s.doubtedName())
 	if err != nil {
 		return nil, err
 	}
-	_, err = tx.ExecContext(ctx, `DELETE`+due, s.cfg.Table, s.doubtedName())
-	return waiting, err
+	return waiting, s.forgetWaiting(ctx, tx, waiting)
 }
 
-// readChanges takes a statement that gives keys and documents of tideline_waiting.
+// readChanges takes a statement that gives keys, documents and births of tideline_waiting.
 func readChanges(ctx context.Context, tx *sql.Tx, query string, args ...any) (waiting []api.Change, _ error) {
-	rows, err := tx.QueryContext(ctx, query, args...)
-	if err != nil {
-		return nil, err
+	type row struct {
+		key, doc string
+		birth    int64
 	}
-	defer rows.Close()
-	for rows.Next() {
-		var key, doc string
-		if err := rows.Scan(&key, &doc); err != nil {
-			return nil, err
-		}
-		waiting = append(waiting, api.Change{Key: key, Doc: []byte(doc), Deleted: doc == ""})
+	rows, err := readAll(ctx, tx, func(r *row) []any { return []any{&r.key, &r.doc, &r.birth} }, query, args...)
+	for _, r := range rows {
+		waiting = append(waiting, api.Change{Key: r.key, Doc: []byte(r.doc), Deleted: r.doc == "", Created: time.UnixMilli(r.birth)})
 	}
-	return waiting, rows.Err()
+	return waiting, err
 }
 
 // writeWaiting tries the changes again for as long as any gets in, since one may make way for another.

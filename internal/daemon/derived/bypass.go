@@ -126,7 +126,7 @@ func (f *feed) walk(ctx context.Context, v *view.View, from string, page *pageOf
 	}
 	rest, err := f.compare(ctx, v, max(from, f.prefix), page.isFull, func(key string, old row, doc []byte, _ uint64) {
 		if hashOf(doc) != decodeFeedRow(old.data).hash && !listed[key] {
-			page.add(v, key, doc)
+			page.add(v, key, doc, true)
 		}
 	})
 	if page.More = rest.state != auditNone; page.More {

@@ -1,6 +1,7 @@
 package derived
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -35,7 +36,10 @@ type feed struct {
 	// justListed has documents that this request has read and listed, so that its page need not read them again.
 	justListed      map[string][]byte
 	justListedBytes int
-	retired         bool // every cursor has lapsed, and the table is dropped
+	dating          *view.View // the request's, if the feed is dated
+	retired         bool       // every cursor has lapsed, and the table is dropped
+	// auditedTo is the last serial number that was drawn during an audit. Every start begins with one.
+	auditedTo uint64
 
 	bypass    *bypass     // nil unless the disk has been full
 	bypassing atomic.Bool // it has one. This may be read without the turn
@@ -49,6 +53,8 @@ type feedState struct {
 	Leases []lease `json:"leases"`
 	Purged uint64  `json:"purged"` // no tombstone is left up to this serial number
 	Built  bool    `json:"built"`  // every document has been given a row once
+	// Dated says that a client has asked for times of creation, so a change of that alone lists a key.
+	Dated bool `json:"dated,omitempty"`
 	// Bypass is the session of the cursors that rest on a bypass, if there is one.
 	Bypass string `json:"bypass,omitempty"`
 }
@@ -57,18 +63,23 @@ type feedState struct {
 type feedRow struct {
 	serial uint64
 	hash   uint64 // zero in a tombstone
+	born   uint64 // the document's time of creation, or zero if that is not known
 }
 
 func decodeFeedRow(b []byte) feedRow {
 	if b == nil {
 		return feedRow{}
 	}
-	return feedRow{serial: binary.BigEndian.Uint64(b), hash: binary.BigEndian.Uint64(b[8:])}
+	born, _ := binary.Uvarint(b[16:])
+	return feedRow{serial: binary.BigEndian.Uint64(b), hash: binary.BigEndian.Uint64(b[8:]), born: born}
 }
 
 func (r feedRow) encode() []byte {
-	b := binary.BigEndian.AppendUint64(nil, r.serial)
-	return binary.BigEndian.AppendUint64(b, r.hash)
+	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.serial), r.hash)
+	if r.born != 0 {
+		b = binary.AppendUvarint(b, r.born)
+	}
+	return b
 }
 
 // The value of an item in the list is one of these bytes, and then the key.
@@ -105,11 +116,14 @@ func hashOf(doc []byte) uint64 {
 func (f *feed) deriveRow(b *leveldb.Batch, key string, data, doc []byte) []byte {
 	old := decodeFeedRow(data)
 	hash, kind := hashOf(doc), byte(listedTombstone)
+	var born uint64
 	if doc != nil {
-		kind = listedLive
+		kind, born = listedLive, cmp.Or(f.birthOf(key), old.born)
 	}
-	if hash == old.hash && !f.relisting {
+	if hash == old.hash && !f.relisting && born == old.born {
 		return data
+	} else if hash == old.hash && !f.relisting && old.born == 0 { // no client has been told another
+		return feedRow{serial: old.serial, hash: hash, born: born}.encode()
 	}
 	if data != nil {
 		b.Delete([]byte(f.listKey(old.serial)))
@@ -120,7 +134,16 @@ func (f *feed) deriveRow(b *leveldb.Batch, key string, data, doc []byte) []byte 
 	}
 	f.state.Serial++
 	b.Put([]byte(f.listKey(f.state.Serial)), append([]byte{kind}, key...))
-	return feedRow{serial: f.state.Serial, hash: hash}.encode()
+	return feedRow{serial: f.state.Serial, hash: hash, born: born}.encode()
+}
+
+// birthOf is zero in a feed that is not dated. A failure is left for [date] to report.
+func (f *feed) birthOf(key string) uint64 {
+	if f.dating == nil {
+		return 0
+	}
+	created, _ := f.dating.Created(key)
+	return uint64(max(created.UnixMilli(), 0))
 }
 
 // commit stores the feed's state along with a batch, if that has anything in it.
@@ -187,7 +210,7 @@ func (t *Tables) changes(ctx context.Context, q api.Query, since *cursor) (page 
 		}
 		defer release()
 		began := time.Now()
-		page, err = loop.Aside(ctx, func(ctx context.Context) (api.Changes, error) { return f.serve(ctx, since, q.Limit) })
+		page, err = loop.Aside(ctx, func(ctx context.Context) (api.Changes, error) { return f.serve(ctx, since, q.Limit, q.Dated) })
 		if failure := open.db.Failure(); failure != nil {
 			return fmt.Errorf("%w: %w", errFilesFailed, failure)
 		}
@@ -238,7 +261,7 @@ func (ts *tables) feed(prefix string, since *cursor, most int) (*feed, error) {
 }
 
 // serve answers one request. The caller has the turn.
-func (f *feed) serve(ctx context.Context, since *cursor, limit int) (api.Changes, error) {
+func (f *feed) serve(ctx context.Context, since *cursor, limit int, dated bool) (api.Changes, error) {
 	f.reviewBypass()
 	switch {
 	case since != nil && !f.honours(*since):
@@ -266,10 +289,17 @@ func (f *feed) serve(ctx context.Context, since *cursor, limit int) (api.Changes
 		return api.Changes{}, err
 	}
 	f.justListed, f.justListedBytes = map[string][]byte{}, 0
-	defer func() { f.justListed = nil }()
+	if f.state.Dated = f.state.Dated || dated; f.state.Dated {
+		f.dating = v
+	}
+	defer func() { f.justListed, f.dating = nil, nil }()
 	level := false
+	auditing := f.isAuditing()
 	if !plentyListed {
 		level, err = f.catchUp(ctx, v)
+	}
+	if auditing || f.isAuditing() {
+		f.auditedTo = f.state.Serial
 	}
 	if err != nil {
 		return api.Changes{}, err
@@ -284,7 +314,27 @@ func (f *feed) serve(ctx context.Context, since *cursor, limit int) (api.Changes
 	page, err := f.page(ctx, v, at, limit)
 	page.More = page.More || !level
 	page.View = f.cfg.Front.Describe(v.Epoch())
+	if dated && err == nil {
+		err = date(v, &page)
+	}
 	return page, err
+}
+
+func (f *feed) isAuditing() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.audit.state != auditNone
+}
+
+// date adds the times by which a client tells a document that has come back from a new one.
+func date(v *view.View, page *api.Changes) (err error) {
+	page.Time = time.UnixMilli(v.Now).UTC()
+	for i := 0; i < len(page.Changes) && err == nil; i++ {
+		if change := &page.Changes[i]; !change.Deleted {
+			change.Created, err = v.Created(change.Key)
+		}
+	}
+	return err
 }
 
 // catchUp does a step, and reports whether every row is now as v shows it, or will be passed on by a bypass.
@@ -342,8 +392,10 @@ func (p *pageOfChanges) isFull() bool {
 	return len(p.Changes.Changes) == p.limit || p.bytes >= maxPageBytes
 }
 
-func (p *pageOfChanges) add(v *view.View, key string, doc []byte) {
-	p.Changes.Changes = append(p.Changes.Changes, api.Change{Key: key, Doc: doc, Deleted: doc == nil, ForGood: doc == nil && !v.MayReturn(key)})
+// add is told whether an audit found the change. A partial leaf may then have dropped the document, and hold only the delete of an earlier one.
+func (p *pageOfChanges) add(v *view.View, key string, doc []byte, audited bool) {
+	forGood := doc == nil && (v.Told == nil || !audited) && !v.MayReturn(key)
+	p.Changes.Changes = append(p.Changes.Changes, api.Change{Key: key, Doc: doc, Deleted: doc == nil, ForGood: forGood})
 	p.bytes += len(doc)
 }
 
@@ -373,7 +425,7 @@ func (f *feed) page(ctx context.Context, v *view.View, at cursor, limit int) (ap
 			// the client is given, or a change back would go unnoticed.
 			doc, failure = f.refresh(&b, docs, key)
 		}
-		page.add(v, key, doc)
+		page.add(v, key, doc, serial <= f.auditedTo)
 		return failure == nil
 	})
 	if err := errors.Join(err, failure); err != nil {

@@ -101,10 +101,10 @@ func Restorer(disk vfs.FS) func(backup.ListPart) error {
 			oldParts++
 			return oldlist.SavePart(disk, oldParts, part.Body)
 		case string(part.Body) == ownPart:
-			if folder, err = segment.Open(disk, part.Owner); err != nil {
-				return err
+			if err = segment.SaveSeed(disk, part.Owner); err == nil { // first, or the folder would label itself
+				folder, err = segment.Open(disk, part.Owner)
 			}
-			return segment.SaveOwner(disk, part.Owner)
+			return err
 		case folder == nil:
 			return fmt.Errorf("%w: its lists do not say whose backup it is", backup.ErrDamaged)
 		}

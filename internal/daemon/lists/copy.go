@@ -16,12 +16,13 @@ import (
 // Copied is a value that a copy of a data folder keeps aside.
 type Copied struct {
 	api.QuarantineEntry
-	// Pooled says that it has increments which its Change does not name.
-	Pooled bool
+	// Lapse is nil unless a deadline took it.
+	Lapse   *lapsed.Details
+	Settled bool
 }
 
-// InCopy returns every node's values that a copy of a data folder keeps aside, or that its view has yet to hand over as lapsed,
-// and that nobody has settled. They have no ids or reasons, and some may be there twice.
+// InCopy returns every node's values that a copy of a data folder keeps aside, or that its view has yet to hand over as lapsed.
+// They have no ids or reasons, and some may be there twice.
 func InCopy(ctx context.Context, disk vfs.FS, v *view.View) (entries []Copied, _ error) {
 	values, err := allLapsing(ctx, v)
 	if err != nil {
@@ -57,10 +58,12 @@ func InCopy(ctx context.Context, disk vfs.FS, v *view.View) (entries []Copied, _
 		if err != nil {
 			return nil, err
 		}
-		if !marked && !settled[value.Serial()] {
-			entry := api.QuarantineEntry{Key: value.Key, Doc: docOf(&value), Node: value.Node, Change: value.Change.String()}
-			entries = append(entries, Copied{entry, value.Field == "" && lapsed.DetailsOf(&value).Pooled})
+		copied := Copied{Settled: marked || settled[value.Serial()]}
+		copied.QuarantineEntry = api.QuarantineEntry{Key: value.Key, Doc: docOf(&value), Node: value.Node, Change: value.Change.String()}
+		if lapsed.IsValue(&value) {
+			copied.Lapse = new(lapsed.DetailsOf(&value))
 		}
+		entries = append(entries, copied)
 	}
 	return entries, folder.Damage()
 }

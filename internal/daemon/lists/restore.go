@@ -43,6 +43,11 @@ func (l *Lists) Restore(ctx context.Context, id ID, idempotencyKey string, inBul
 		return l.restoreAtHome(ctx, retry, listed)
 	}
 	receipt, err := l.Front.RetryKept(ctx, retry)
+	if isConflict && api.CodeOf(err) == api.CodeNotFound {
+		if _, stillIs := l.findConflict(ctx, id); !stillIs {
+			return l.Restore(ctx, id, idempotencyKey, inBulk) // its depot may have just withdrawn it, to its list
+		}
+	}
 	// If either of these fails the value merely stays listed, and the next retry ends up here again.
 	if err == nil {
 		_ = l.Old.Discard(ctx, listed)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -23,7 +24,9 @@ import (
 type Backup struct {
 	*view.View
 	// Lacks is that of its [backup.Summary].
-	Lacks  []string
+	Lacks []string
+	// Node is the one whose folder or backup it is, if that is known.
+	Node   string
 	dir    string
 	disk   vfs.FS
 	unlock io.Closer
@@ -41,20 +44,29 @@ func OpenBackup(ctx context.Context, in io.Reader) (*Backup, error) {
 		summary, err = backup.RestoreWithLists(ctx, cfg, in, lists.Restorer(cfg.FS))
 		return err
 	})
-	if err == nil {
-		b.Lacks = summary.Lacks
+	if err != nil {
+		return nil, err
 	}
-	return b, err
+	b.Lacks = summary.Lacks
+	for _, w := range summary.Own {
+		name, _ := b.NodeOf(w) // after an error it has none
+		b.Node = cmp.Or(b.Node, name)
+	}
+	return b, nil
 }
 
 // OpenFolder is [OpenBackup] for the data folder of a stopped node. It works on a copy.
 func OpenFolder(ctx context.Context, dataDir string) (*Backup, error) {
-	_, unlock, err := openExisting(dataDir)
+	disk, unlock, err := openExisting(dataDir)
 	if err != nil {
 		return nil, err
 	}
 	defer unlock.Close()
-	return openCopy(ctx, func(dir string, _ store.Config) error { return os.CopyFS(dir, os.DirFS(dataDir)) })
+	b, err := openCopy(ctx, func(dir string, _ store.Config) error { return os.CopyFS(dir, os.DirFS(dataDir)) })
+	if saved, _, unread := commitlog.LoadSuperblock(vfs.ReadOnly(disk), ""); err == nil && unread == nil {
+		b.Node = saved.Name
+	}
+	return b, err
 }
 
 func openCopy(ctx context.Context, fill func(dir string, cfg store.Config) error) (_ *Backup, err error) {

@@ -1,37 +1,82 @@
 package node
 
 import (
-	"encoding/binary"
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/receipt"
 )
 
 const (
 	keysFromFile    = "keys-from"
-	keysFromVersion = 1
+	keysFromVersion = 2
 )
 
-// dateDisk returns when the node last started on an empty or copied disk, or zero if it never has. A date in doubt is renewed.
-func dateDisk(disk vfs.FS, isNew bool, log *slog.Logger) time.Time {
-	now := time.Now()
-	body, err := vfs.Load(disk, keysFromFile, keysFromVersion)
+// diskAge is the least time that has passed since the node last started on an empty or copied disk. The time of day
+// may be set, so it counts only running time and the machine's uptime. Its file goes once no key can be that old.
+type diskAge struct {
+	disk   vfs.FS
+	uptime func() (boot uint64, up time.Duration) // may be nil
+	log    *slog.Logger
+	since  time.Time // zero if it is older than that
+}
+
+func (a *diskAge) machine() (boot uint64, up time.Duration) {
+	if a.uptime == nil {
+		return 0, 0
+	}
+	return a.uptime()
+}
+
+// load takes an age that is in doubt for zero.
+func (a *diskAge) load(isNew bool) {
+	body, err := vfs.Load(a.disk, keysFromFile, keysFromVersion)
 	if !isNew && errors.Is(err, fs.ErrNotExist) {
-		return time.Time{}
+		return
 	}
-	if millis, n := binary.Varint(body); !isNew && err == nil && n > 0 && millis <= now.UnixMilli() {
-		return now.Add(time.UnixMilli(millis).Sub(now)) // on the steady clock from here on
+	r := wire.NewReader(string(body))
+	age, bootThen, upThen := time.Duration(r.Varint()), r.Uint64(), time.Duration(r.Varint())
+	switch boot, up := a.machine(); {
+	case isNew || err != nil || r.Done() != nil:
+		age = 0
+	case boot == bootThen: // another may be of another machine, which was up all along
+		age += max(up-upThen, 0)
 	}
-	if err := vfs.Save(disk, keysFromFile, keysFromVersion, binary.AppendVarint(nil, now.UnixMilli())); err != nil {
-		log.Warn("cannot note that this disk is new", "error", err)
+	a.since = time.Now().Add(-age)
+	a.save()
+}
+
+func (a *diskAge) save() {
+	var err error
+	if age := time.Since(a.since); age >= receipt.Lifetime {
+		err = vfs.Discard(a.disk, keysFromFile)
+	} else {
+		boot, up := a.machine()
+		err = vfs.Save(a.disk, keysFromFile, keysFromVersion, wire.AppendVarint(wire.AppendUint64(wire.AppendVarint(nil, int64(age)), boot), int64(up)))
 	}
-	return now
+	if err != nil {
+		a.log.Warn("cannot note how new this disk is", "error", err)
+	}
+}
+
+// outgrow waits until the disk is older than any key.
+func (a *diskAge) outgrow(ctx context.Context) {
+	if a.since.IsZero() {
+		return
+	}
+	select {
+	case <-ctx.Done():
+	case <-time.After(receipt.Lifetime - time.Since(a.since)):
+		a.save()
+	}
 }
 
 // HasKeysFrom reports whether the node is on the disk that took its writes, and their idempotency keys, so long ago.
 func (n *Node) HasKeysFrom(ago time.Duration) bool {
-	return n.keysFrom.IsZero() || ago < time.Since(n.keysFrom)
+	return n.age.since.IsZero() || ago < time.Since(n.age.since)
 }

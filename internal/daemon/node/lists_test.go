@@ -236,6 +236,27 @@ func TestARenamedDepotKeepsItsSupersededValues(t *testing.T) {
 	}
 }
 
+// So it is when the keepers have merged the list's segments since its owner was removed.
+func TestARenamedDepotKeepsAListOfWhichItHasNoFile(t *testing.T) {
+	s := newSwarm(t, 3)
+	a, c := s[0], s[2]
+	c.listValues("k/", 20)
+	c.handOver()
+	c.stop()
+	files, err := filepath.Glob(filepath.Join(c.cfg.DataDir, segment.Dir, "*"))
+	must(t, err)
+	for _, file := range files {
+		if filepath.Base(file) != "owner" {
+			must(t, os.Remove(file))
+		}
+	}
+	must(t, a.RemoveMember(t.Context(), "c", true))
+	renamed := a.recruit("renamed")
+	renamed.cfg.DataDir = c.cfg.DataDir
+	renamed.start().handOver()
+	a.lists("renamed", 20)
+}
+
 func TestADepotThatIsRestoredFromAClosedOnesBackupLeavesItItsList(t *testing.T) {
 	s := newSwarm(t, 4)
 	a, b, closed := s[0], s[1], s[3]

@@ -107,7 +107,7 @@ type Node struct {
 	stopped   chan struct{}
 	last      lastFigures
 	gate      gate
-	keysFrom  time.Time // when it last started on an empty or copied disk
+	age       diskAge
 	name      string
 	alarms    func() []api.Alarm
 	tending   sync.WaitGroup // what runs beside the loop
@@ -177,7 +177,8 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		return nil, errors.Join(err, n.transport.Close(), unlock.Close())
 	}
 	id, _ := n.replica.Store().Epoch()
-	n.keysFrom = dateDisk(disk, id.Number == 0 || rc.Origin == catchup.Copied, sc.Log)
+	n.age = diskAge{disk: disk, uptime: cfg.Uptime, log: sc.Log}
+	n.age.load(id.Number == 0 || rc.Origin == catchup.Copied)
 	n.Front = n.replica.Front()
 	n.Tables = derived.New(derived.Config{
 		Dir: filepath.Join(cfg.DataDir, derivedDir), Front: n.Front, Log: sc.Log,
@@ -199,6 +200,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	n.tending.Go(func() { n.Tables.Run(ctx) })
 	n.tending.Go(func() { machine.run(ctx) })
 	n.tending.Go(func() { n.watchDisk(ctx) })
+	n.tending.Go(func() { n.age.outgrow(ctx) })
 	n.tending.Go(func() { n.tellAlarms(ctx) })
 	n.tending.Go(func() { n.keepCarrying(ctx, cfg.DataDir, carried) })
 	<-n.replica.Clock().Ready()

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
 
@@ -200,7 +202,8 @@ func TestALateDeleteLeavesListedTheIncrementsThatItNeverSaw(t *testing.T) {
 	}
 }
 
-func TestARetryOfAConflictThatIsListedAlreadyTakesItOffTheList(t *testing.T) {
+// listedConflict returns a depot, and the id of a value of its own that is on its list and still in its document.
+func listedConflict(t *testing.T) (*depot, string) {
 	s := newSwarm(t, 2)
 	a, b := s[0], s[1]
 	a.write(api.Put, "crane", `{}`)
@@ -216,9 +219,52 @@ func TestARetryOfAConflictThatIsListedAlreadyTakesItOffTheList(t *testing.T) {
 	converge(a.start(), b)
 	page, err := a.Quarantine(t.Context(), api.Query{Reason: api.ReasonSuperseded, Limit: 1})
 	must(t, err)
-	_, err = a.Retry(t.Context(), page.Entries[0].ID, "")
+	return a, page.Entries[0].ID
+}
+
+func TestARetryOfAConflictThatIsListedAlreadyTakesItOffTheList(t *testing.T) {
+	a, id := listedConflict(t)
+	_, err := a.Retry(t.Context(), id, "")
 	must(t, err)
 	if left, err := a.Lists().Of("crane"); len(left) > 0 || err != nil {
 		t.Errorf("it still lists %+v: %v", left, err)
+	}
+}
+
+// beforeWrites calls a function as each write of a request is handed to the store, which is when that asks for its guard.
+type beforeWrites struct {
+	context.Context //nolint:containedctx // it is one
+	do              func()
+}
+
+func (c beforeWrites) Value(key any) any {
+	value := c.Context.Value(key)
+	if _, isGuard := value.(store.Guard); isGuard {
+		c.do()
+	}
+	return value
+}
+
+func TestARetryOfAConflictThatIsWithdrawnMeanwhileWritesIt(t *testing.T) {
+	for idempotencyKey, writesBefore := range map[string]int{"": 0, "once": 1} { // a key is first looked for
+		t.Run(idempotencyKey, func(t *testing.T) {
+			a, id := listedConflict(t)
+			compact(a) // only a value that an epoch has is withdrawn
+			ctx := beforeWrites{store.Guarded(t.Context(), func() error { return nil }), func() {
+				if writesBefore--; writesBefore == -1 {
+					beaten, err := a.Store().ListBeaten(t.Context(), "", 1)
+					must(t, err)
+					_, err = a.Store().Withdraw(t.Context(), beaten, 1)
+					must(t, err)
+				}
+			}}
+			_, err := a.Retry(ctx, id, idempotencyKey)
+			must(t, err)
+			doc, _, err := a.Get(t.Context(), "crane")
+			must(t, err)
+			if left, err := a.Lists().Of("crane"); string(doc.Doc) != `{"v":"lost"}` || len(left) > 0 || err != nil {
+				t.Errorf("it shows %s, and lists %+v: %v", doc.Doc, left, err)
+			}
+		})
 	}
 }

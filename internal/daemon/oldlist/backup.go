@@ -44,6 +44,10 @@ func (c *carrier) readParts(dir string) error {
 	} else if err != nil {
 		return err
 	}
+	keepers, err := c.Settings(keepersGroup)
+	if err != nil {
+		return err
+	}
 	// Values with no word after them come from a holder that broke off, and another's follow if there were any.
 	known := map[string]progress{}
 	for _, e := range slices.Backward(entries) {
@@ -59,7 +63,9 @@ func (c *carrier) readParts(dir string) error {
 			known[p.ID] = *p.Progress
 			l := c.listOf(p.Progress.Owner)
 			l.editions = append(l.editions, aside.Edition{ID: p.ID, Serial: p.Progress.Kept})
-			l.uncopied, l.wasOwn = true, l.wasOwn || p.Progress.WasOwn
+			// Another depot's list is as a keeper's copy would be, if the swarm has had one that goes as far.
+			wasCopied := p.Progress.Owner != c.Name && editionIn(keepers, p.Progress.Owner, aside.Edition{ID: p.ID}).Serial >= max(p.Progress.Kept, 1)
+			l.uncopied, l.wasOwn = l.uncopied || !wasCopied, l.wasOwn || p.Progress.WasOwn
 		}
 		for i := 0; i < len(p.Values) && known[p.ID].Owner != ""; i++ {
 			if err := c.listOf(known[p.ID].Owner).take(&p.Values[i], known[p.ID].keep(0)); err != nil {

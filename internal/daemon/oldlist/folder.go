@@ -153,6 +153,9 @@ func (c *carrier) readOwn(dataDir string, db *localdb.DB, s state, sound bool) e
 		}
 		// The spool may have values that the database lacks. It also has some that have since left the list.
 		_, err := eachSpooled(filepath.Join(dataDir, name), func(r *record) error {
+			if len(r.Left) > 0 { // a list that was fetched back from its keepers has these
+				return l.take(&r.value, 0)
+			}
 			v := r.carried(keep(r))
 			text, err := db.Find(ownPrefix + string(v.Place()))
 			known, _ := decodeRecord(text)

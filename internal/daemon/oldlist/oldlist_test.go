@@ -135,3 +135,19 @@ func TestTheSpoolMakesUpForADamagedDatabase(t *testing.T) {
 		t.Errorf("the alarms are %q", status.Alarms)
 	}
 }
+
+func TestASpooledRecordOfALeavingIsNoValue(t *testing.T) {
+	d := stopped(t)
+	spool, err := os.OpenFile(filepath.Join(d.DataDir(), "superseded.spool"), os.O_APPEND|os.O_WRONLY, 0)
+	must(t, err)
+	_, stored := record(6, "k4", true)
+	_, err = fmt.Fprintln(spool, base64.RawStdEncoding.EncodeToString(binary.BigEndian.AppendUint64(stored, xxh3.Hash(stored))))
+	must(t, err)
+	must(t, spool.Close())
+	d.Start()
+	wantListed(t, d, "alpha", "k1", "k2")
+
+	lists := d.Node.Lists().Aside
+	must(t, lists.Add(lists.Superseded(), []segment.Value{{Key: "k3", Keep: aside.DefaultKeepFor}})) // as f4a07a2b carried it
+	wantListed(t, d, "alpha", "k1", "k2")
+}

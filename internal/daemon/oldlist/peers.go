@@ -80,7 +80,15 @@ func editionIn(settings map[string]string, owner string, known aside.Edition) ed
 }
 
 // CheckCopies asks the depots of the old release whether they still have the lists that this disk has carried over.
+// It also asks whether the one that this folder came from is still there.
 func (p *Peers) CheckCopies(ctx context.Context) {
+	p.Aside.CheckFormerOwner(func(depot string) bool {
+		if inTouch, _ := p.oldMembers(ctx); !inTouch[depot] { // after an error there is nobody to ask
+			return false
+		}
+		_, err := p.ask(ctx, depot, request{Op: opPage, Limit: 1})
+		return err == nil
+	})
 	p.Aside.CheckOldCopies(func(owner string, carried []aside.Edition) aside.OldCopy {
 		members, err := p.Members(ctx)
 		inTouch, _ := p.oldMembers(ctx)               // after an error there is nobody to ask

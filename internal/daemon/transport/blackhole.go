@@ -49,6 +49,8 @@ func (t *Transport) watchStalls() {
 						second.close()
 					}
 				})
+			case s.ofLeaf && s.isBlackHoled():
+				s.close() // a leaf that still hears its upstream would keep it for minutes
 			}
 		}
 	}
@@ -91,11 +93,21 @@ func (s *socket) isStalled() bool {
 	if !ok {
 		return s.stall.Load() != nil
 	}
-	quiet := stallQuiet
+	return stats.timeouts >= stallTimeouts || time.Since(*s.lastRead.Load()) > s.stallShowsAfter()+stats.minRTT
+}
+
+// isBlackHoled reports that what this node sends has long gone unacknowledged, though a second connection has worked.
+func (s *socket) isBlackHoled() bool {
+	stall := s.stall.Load()
+	stats, _ := s.kernelStats()
+	return stats.timeouts >= stallTimeouts && stall.pathWorks.Load() && time.Since(s.upAt) > stall.age+leafStallQuiet
+}
+
+func (s *socket) stallShowsAfter() time.Duration {
 	if s.ofLeaf {
-		quiet = leafStallQuiet
+		return leafStallQuiet
 	}
-	return stats.timeouts >= stallTimeouts || time.Since(*s.lastRead.Load()) > quiet+stats.minRTT
+	return stallQuiet
 }
 
 // narrowSegments is called as a link ends, before the node can dial another.
@@ -105,7 +117,7 @@ func (t *Transport) narrowSegments(s *socket) {
 		return
 	}
 	bytes := smallSegmentBytes
-	if s.segmentBytes != 0 && stall.age < stallsAtOnce { // the frame that killed the last link has killed this one too
+	if s.segmentBytes != 0 && stall.age < stallsAtOnce+s.stallShowsAfter() { // the frame that killed the last link has killed this one too
 		bytes = leastSegmentBytes
 	}
 	t.narrowTo(bytes, s.dialled)

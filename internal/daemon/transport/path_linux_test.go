@@ -151,6 +151,39 @@ func TestLinksRecoverFromAPathThatDropsLargePackets(t *testing.T) {
 	}
 }
 
+func TestALeafWhoseNarrowedLinkStallsAtOnceTriesTheLeastSegments(t *testing.T) {
+	for age, want := range map[time.Duration]int{leafStallQuiet + time.Second: leastSegmentBytes, time.Minute: smallSegmentBytes} {
+		leaf, link, seen := start(t, newSwarm(t), "a", Config{}), &socket{ofLeaf: true, segmentBytes: smallSegmentBytes}, &stall{age: age}
+		seen.pathWorks.Store(true)
+		link.stall.Store(seen)
+		if leaf.narrowSegments(link); leaf.segments.limit() != want {
+			t.Errorf("after a stall that showed at %v, segments have %d bytes, and not %d", age, leaf.segments.limit(), want)
+		}
+	}
+}
+
+func TestALeafsLinkEndsIfOnlyItsOwnLargePacketsAreDropped(t *testing.T) {
+	p := onPath(t)
+	if p == nil {
+		return
+	}
+	leaf, upstream, addr := p.pair(t, Config{})
+	p.maxBytes.Store(1400)
+	link := leaf.Dial(addr, host.Leaf)
+	expect(t, leaf, Up)
+	back := expect(t, upstream, Up).Link
+	leaf.Send(link, frame(3000))
+	leaf.Flush()
+	for beats := 0; leaf.segments.limit() != smallSegmentBytes; beats++ {
+		if beats == 60 {
+			t.Fatal("it keeps the link")
+		}
+		upstream.Send(back, frame(1))
+		upstream.Flush()
+		time.Sleep(time.Second)
+	}
+}
+
 func TestDialsRecoverFromAPathThatDropsTheHandshake(t *testing.T) {
 	p := onPath(t)
 	if p == nil {

@@ -100,8 +100,8 @@ const (
 	leafStallQuiet = 10 * time.Second
 	// smallSegmentBytes fits the 1,280 bytes that every IPv6 path carries, and leastSegmentBytes IPv4's 576.
 	smallSegmentBytes, leastSegmentBytes = 1200, 536
-	// stallsAtOnce is the age of a link at which it has been sent whatever was waiting for it, and has been seen to stall.
-	stallsAtOnce = 8 * time.Second
+	// stallsAtOnce is the age of a link at which it has been sent whatever was waiting for it.
+	stallsAtOnce = 6 * time.Second
 	// smallSegmentsLast is how long new connections keep to a limit.
 	smallSegmentsLast = 30 * time.Minute
 )

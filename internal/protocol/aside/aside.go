@@ -157,6 +157,7 @@ func Open(h host.Host, name string, disk vfs.FS, log *slog.Logger, o Options) (*
 	a.openSpares()
 	a.agedAt = h.Now()
 	a.formerName.Store(&a.folder.Last)
+	a.isSeed = a.folder.IsSeed
 	return a, nil
 }
 

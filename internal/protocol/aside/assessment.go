@@ -45,7 +45,7 @@ func (a *Aside) Assessment(since time.Time) (st Assessment) {
 			st.Alarms = append(st.Alarms, r.lostAlarm())
 		}
 	}
-	if former := *a.formerName.Load(); former != a.name && a.member(former).Removed && slices.ContainsFunc(a.duties, func(d *duty) bool { return d.Owner == former && a.hasAny(d.record) }) {
+	if former := *a.formerName.Load(); former != a.name && a.member(former).Removed && slices.ContainsFunc(a.catalog.all(), func(r *record) bool { return r.Owner == former && len(r.segments) > 0 }) {
 		st.Unsafe = append(st.Unsafe, former) // until the catalog says that its lists are this depot's too
 	}
 	if why := a.incomplete.Load(); why != nil {
@@ -112,14 +112,14 @@ func (a *Aside) assess(d *duty, since time.Time, current bool, st *Assessment) {
 	oldCopy, _ := a.oldCopies.Load(d.Owner)
 	var alarm api.Alarm
 	for _, e := range d.segments {
-		others := a.mayHave(d, e)
+		others, isAtAnOldDepot := a.mayHave(d, e), e.stage == carried && upgrading && oldCopy == OldCopyFound
 		switch copied := a.copies(d, e.id, present, since) > 0; {
 		case e.stage == merged:
 		case !a.has(e.id):
-			if !e.isOwed() || !a.holds(d.record) {
+			fetchable := slices.ContainsFunc(others, a.canAsk)
+			if !e.isOwed() || !a.holds(d.record) || isAtAnOldDepot && !own && !fetchable {
 				continue
 			}
-			fetchable := slices.ContainsFunc(others, a.canAsk)
 			if fetchable && (own || !a.fetched) {
 				st.Unsafe = append(st.Unsafe, d.Owner)
 			}
@@ -131,7 +131,7 @@ func (a *Aside) assess(d *duty, since time.Time, current bool, st *Assessment) {
 				alarm = api.Alarmf(api.AlarmListIncomplete, "this disk lacks some of %s's %s values, and has yet to get them from %s, which may have the only copy",
 					d.Owner, d.Reason, strings.Join(others, " or "))
 			}
-		case a.isAlone(), e.stage == carried && upgrading && oldCopy == OldCopyFound:
+		case a.isAlone(), isAtAnOldDepot:
 		case !copied || own && e.stage == unshared:
 			st.Unsafe = append(st.Unsafe, d.Owner)
 			if own && !copied && (!e.isOwed() || len(others) == 0) {

@@ -335,23 +335,25 @@ func appendPart(b, blob []byte, offset, most int) []byte {
 
 // fetchNext starts on one of the list's segments that this disk lacks, and that it has a spare of or another holder has.
 func (a *Aside) fetchNext(d *duty, present []string) {
-	if d.fetching || a.host.Now().Before(d.fetchAt) {
+	if d.fetching > 0 || a.host.Now().Before(d.fetchAt) {
 		return
 	}
 	if i := slices.IndexFunc(d.segments, func(e entry) bool { return a.hasSpare(e) && !a.has(e.id) }); i >= 0 {
 		id := d.segments[i].id
+		d.fetching++
 		a.store(d, func() ([]byte, error) { return a.spares.Shelf.Read(id) })
 		return
 	}
 	type offer struct {
 		id    segment.ID
 		depot string
+		small bool
 	}
 	var offers []offer
 	for _, e := range d.segments {
 		for _, name := range present {
 			if r := d.reports[name]; r != nil && r.has[e.id] && !a.has(e.id) {
-				offers = append(offers, offer{e.id, name})
+				offers = append(offers, offer{e.id, name, e.values <= fewValues})
 			}
 		}
 	}
@@ -361,18 +363,31 @@ func (a *Aside) fetchNext(d *duty, present []string) {
 		return
 	}
 	o := offers[a.host.Rand().IntN(len(offers))]
-	d.download, d.fetching = cmp.Or(d.download, &download{id: o.id}), true
-	a.pull(o.depot, d.download, func(err error) {
+	d.download = cmp.Or(d.download, &download{id: o.id})
+	a.fetch(d, o.depot, d.download)
+	for range smallAtOnce - 1 {
+		if offers = slices.DeleteFunc(offers, func(other offer) bool { return other.id == o.id || !other.small }); len(offers) == 0 {
+			return
+		}
+		o = offers[a.host.Rand().IntN(len(offers))]
+		a.fetch(d, o.depot, &download{id: o.id})
+	}
+}
+
+func (a *Aside) fetch(d *duty, depot string, into *download) {
+	d.fetching++
+	a.pull(depot, into, func(err error) {
 		if err != nil {
-			d.fetching, d.fetchAt = false, a.host.Now().Add(retryAfter)
-			if r := d.reports[o.depot]; r != nil {
+			d.fetching, d.fetchAt = d.fetching-1, a.host.Now().Add(retryAfter)
+			if r := d.reports[depot]; r != nil {
 				r.next = time.Time{}
 			}
 			return
 		}
-		blob := d.download.blob
-		d.download = nil
-		a.store(d, func() ([]byte, error) { return blob, nil })
+		if d.download == into {
+			d.download = nil
+		}
+		a.store(d, func() ([]byte, error) { return into.blob, nil })
 	})
 }
 
@@ -388,7 +403,7 @@ func (a *Aside) store(d *duty, read func() ([]byte, error)) {
 		}
 		return err
 	}, func(err error) {
-		if d.fetching, a.trouble = false, err; err != nil {
+		if d.fetching, a.trouble = d.fetching-1, err; err != nil {
 			d.fetchAt = a.host.Now().Add(min(a.Patience, lackingProbeEvery))
 		} else {
 			a.reviewAt = time.Time{}

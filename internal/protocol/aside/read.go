@@ -78,8 +78,9 @@ func (src *source) settles(serial segment.Serial) bool {
 }
 
 // appendLive adds a value of the i'th segment, unless it has expired or has a tombstone.
+// Nor is a superseded one with no field or JSON a value: f4a07a2b stored those for some that had left a list of 450e2491.
 func (src *source) appendLive(live []Listed, i int, v *segment.Value) []Listed {
-	if v.Keep < src.elapsed[i] {
+	if v.Keep < src.elapsed[i] || src.Reason == api.ReasonSuperseded && v.Field == "" && v.Value == "" {
 		return live
 	}
 	place := v.Place()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
@@ -28,5 +29,19 @@ func TestOnlyWhatNoFoldDroppedIsASurplusAndOnlyOnceAllThatIsKnown(t *testing.T) 
 	}
 	if needless, isKnown := needlessAmong(append(values, value("lost too", spooled)), surplus); !isKnown || len(needless) != 1 || needless[0].Key != "overwritten" {
 		t.Errorf("it finds %+v, and is sure: %t", needless, isKnown)
+	}
+}
+
+func TestARewriteNeverLeavesAValueToOneOfTwoSearches(t *testing.T) {
+	for _, searches := range [][2]uint64{{1, 2}, {1, 0}, {0, 1}, {1, 1}} {
+		var values []segment.Value
+		for _, search := range searches {
+			values = append(values, segment.Value{Key: "k", Field: "/a", Value: "1", Details: segment.Beaten{Epoch: 5, Search: search}.Encode()})
+		}
+		kept := distinct(List{Reason: api.ReasonSuperseded}, values)
+		needless := listedOnlyBy(kept, func(b segment.Beaten) bool { return b.Search == 1 })
+		if len(kept) != 1 || len(needless) > 0 != (searches == [2]uint64{1, 1}) {
+			t.Errorf("of the copies of searches %v it keeps %+v, and only the first search has listed %+v", searches, kept, needless)
+		}
 	}
 }

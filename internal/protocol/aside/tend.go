@@ -23,7 +23,7 @@ type duty struct {
 	reports map[string]*report // by depot
 	// download is of the segment that is being fetched. It is kept after a failure, since any holder can go on with it.
 	download *download
-	fetching bool
+	fetching int       // segments
 	fetchAt  time.Time // not before
 	// awaitedAt is when [Aside.Kept] was last asked. That needs the word of every holder, where a keeper otherwise asks only the leader.
 	awaitedAt time.Time

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 )
 
@@ -59,7 +60,7 @@ func (a *Aside) tidy(d *duty, current bool) {
 		}
 	case d.rewrite != nil:
 		marks = a.endRewrite(d, ch)
-	case a.tendSurplus(d, src):
+	case a.tendSurplus(d, src, current):
 	case current && !src.short:
 		// A tombstone must be wherever its value is.
 		spread := slices.ContainsFunc(d.segments, func(e entry) bool { return e.everywhere && e.values > 0 })
@@ -237,7 +238,7 @@ func (a *Aside) rewrite(ctx context.Context, r *record, src source, w *rewrite, 
 	if len(out.Values)+len(out.Tombstones) == 0 {
 		return more, nil
 	}
-	out.Values = distinct(out.Values)
+	out.Values = distinct(r.List, out.Values)
 	if w.output, err = a.write(r.List, out, merged); err != nil {
 		return false, err
 	}
@@ -246,13 +247,16 @@ func (a *Aside) rewrite(ctx context.Context, r *record, src source, w *rewrite, 
 }
 
 // distinct leaves one of each value, which stays as long as any of them would have.
-func distinct(values []segment.Value) []segment.Value {
+func distinct(l List, values []segment.Value) []segment.Value {
 	at := make(map[segment.Serial]int, len(values))
 	once := values[:0]
 	for _, v := range values {
 		serial := v.Serial()
 		if i, seen := at[serial]; seen && once[i].Key == v.Key {
 			once[i].Keep = max(once[i].Keep, v.Keep)
+			if l.Reason == api.ReasonSuperseded {
+				once[i].Details = sharedDetails(&once[i], &v)
+			}
 		} else {
 			at[serial], once = len(once), append(once, v)
 		}

@@ -29,7 +29,9 @@ const (
 
 	// A part is one frame, which live changes wait behind. It may add up to partTime to a round trip.
 	leastPartBytes, firstPartBytes, maxPartBytes = 1 << 10, 4 << 10, 128 << 10
-	partTime                                     = time.Second
+	// A segment of fewValues is about one part, so its time goes on the round trip. Up to smallAtOnce are fetched together.
+	fewValues, smallAtOnce = 200, 4
+	partTime               = time.Second
 	// busyPause is how long a holder is left alone when its uplink has nothing to spare.
 	busyPause = 100 * time.Millisecond
 

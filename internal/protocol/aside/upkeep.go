@@ -19,6 +19,8 @@ type upkeep struct {
 	namedAsOf    uint64
 	// formerName is the depot that the folder says it belongs to.
 	formerName atomic.Pointer[string]
+	// isSeed says that it came from a backup, and that [Aside.inherit] has yet to settle whose it is.
+	isSeed bool
 }
 
 // noteHours counts running time on the steady clock, so that a wrong wall clock makes no value leave.
@@ -75,7 +77,7 @@ func (a *Aside) tendFolder(current bool) {
 		a.tendPins()
 		a.sweep(all)
 	}
-	if former := *a.formerName.Load(); former != "" && former != a.name {
+	if former := *a.formerName.Load(); former != "" && (former != a.name || a.isSeed) {
 		a.inherit(current)
 	}
 }
@@ -132,16 +134,20 @@ func (a *Aside) sweep(all []segment.ID) {
 // inherit is for a folder that another depot has used. If that depot has been removed, this is it under a new name, and
 // its reads go on showing those values. If it answers, the folder was only a copy of its own, and the roster may not say so yet.
 // So it was if this depot has run on another folder before: it has been restored from the other's backup.
+// A leaf may have run without a trace, so it inherits only the very folder on which a depot ran.
 func (a *Aside) inherit(current bool) {
 	former := *a.formerName.Load()
+	a.noteMembers()
 	var lists []List
-	lives := false
-	for _, d := range a.duties {
-		if d.Owner == former || slices.Contains(d.heirs, former) {
-			lists, lives = append(lists, d.List), lives || d.reports[former] != nil && d.reports[former].has != nil
+	lives, isRemoved := false, a.member(former).Removed
+	mayInherit := former != a.name && !(a.isSeed && a.node.IsLeaf)
+	for _, r := range a.catalog.all() {
+		// Its keepers may have rewritten a removed depot's list, so that the folder has none of it.
+		if d := a.dutyFor(r.List); mayInherit && (r.Owner == former || slices.Contains(r.heirs, former)) && (d != nil || len(r.segments) > 0 && (isRemoved || !current)) {
+			lists, lives = append(lists, r.List), lives || d != nil && d.reports[former] != nil && d.reports[former].has != nil
 		}
 	}
-	if len(lists) > 0 && !lives && !(current && a.member(former).Removed) {
+	if len(lists) > 0 && !lives && !(current && isRemoved) {
 		return
 	}
 	a.run("note whose values the folder has", func(context.Context) (err error) {
@@ -156,8 +162,21 @@ func (a *Aside) inherit(current bool) {
 	}, func(err error) {
 		if err == nil {
 			a.formerName.Store(&a.name)
+			a.isSeed = false
 		}
 	})
+}
+
+// CheckFormerOwner is for a folder that a depot of the old release has used, since that answers no probe. If it answers
+// anything else, the folder was only a copy of its own, and this depot never becomes its heir. It is called off the loop.
+func (a *Aside) CheckFormerOwner(answers func(depot string) bool) {
+	former := a.formerName.Load()
+	if *former == "" || *former == a.name || !answers(*former) || !a.formerName.CompareAndSwap(former, &a.name) {
+		return
+	}
+	if segment.SaveOwner(a.fs, a.name) != nil {
+		a.formerName.CompareAndSwap(&a.name, former) // so that it is tried again
+	}
 }
 
 // hasRunElsewhere reports whether this depot has made changes on any other folder. It is called off the loop.

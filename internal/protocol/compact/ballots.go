@@ -92,7 +92,7 @@ func (c *Compact) open(round uint64, now time.Time) {
 	}
 	c.lastRound = round
 	c.node.Open(round)
-	c.leading, c.openedAt, c.heldThen, c.heldBack = true, now, c.store.Clock(), false
+	c.leading, c.openedAt, c.heldBack = true, now, nil
 	c.observe(now)
 }
 
@@ -234,15 +234,15 @@ func (c *Compact) canReuseDraft() bool {
 	return d != nil && !c.disputed(d) && (c.folding == d || c.holds(d.result))
 }
 
-func (c *Compact) newDraft(cut clock.Vector, dropping []clock.Dot) *draft {
+func (c *Compact) newValue(cut clock.Vector, dropping []clock.Dot) paxos.Value {
 	voters, _ := c.markSeats(c.chooseVoters())
 	agreed, doubt := c.holdTimeBack(c.spareDeadlines(c.chooseTime(c.host.Now())))
-	return c.learnValue(paxos.Value{
+	return paxos.Value{
 		Advance:  cut.Beyond(c.cut),
 		Voters:   voters,
 		Time:     agreed,
 		Doubt:    doubt,
 		Format:   c.store.NextFormat(),
 		Dropping: dropping,
-	})
+	}
 }

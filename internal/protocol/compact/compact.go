@@ -80,6 +80,8 @@ type Store interface {
 	// Pin keeps the changes that arrive from now on apart from one another, so
 	// that a cut can still be made between any two of them.
 	Pin() (release func())
+	// Reserve keeps a plan whose cut is the present clock fit to fold, whatever arrives, until a pin is released.
+	Reserve(epoch.Plan)
 	// Fold builds the current epoch's successor, durably, and always calls done.
 	// It is called only once Clock includes the cut.
 	Fold(plan epoch.Plan, done func(epoch.ID, error))
@@ -178,8 +180,8 @@ type instance struct {
 	leading  bool         // this node opened a ballot, and has not given up on it
 	forSeat  bool         // it did so for a new term, and wants no epoch
 	openedAt time.Time    // when it did so
-	heldThen clock.Vector // and what it held
-	heldBack bool         // the draft has waited for that to leave
+	heldBack *paxos.Value // its value, while the changes in that have yet to leave this node
+	heldAt   time.Time    // when it chose that
 	convened paxos.Ballot // the last that it opened for [Compact.Convene]
 	clocks   clockSample
 	// heardRoundAt is when this node first heard of that round.

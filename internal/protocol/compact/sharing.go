@@ -57,7 +57,9 @@ func (c *Compact) Convene(wanted time.Duration) {
 
 // awaitsUplink reports that this node's last ballot went quiet for want of writes that are still here.
 // Another would fare no better, and would put off every other node's turn.
-func (c *Compact) awaitsUplink() bool { return c.heldBack && !c.store.HasLeft(c.heldThen) }
+func (c *Compact) awaitsUplink() bool {
+	return c.heldBack != nil && !c.store.HasLeft(c.heldBack.Advance)
+}
 
 // mayTakeBack reports that this node has had the swarm fold an ordinary epoch, and has yet to name its hash. Nobody can have
 // accepted that, so a higher ballot is free. Only the owner outbids it, since any other node would race with the naming.
@@ -83,15 +85,30 @@ func (c *Compact) draft(now time.Time) {
 		c.signalProgress(now)
 	case cut == nil && c.convened == g.Ballot && c.readySince.IsZero():
 		c.leading = false // it would not have proposed an ordinary epoch, and its clock may be far behind
-	case cut == nil && len(c.voters) > 1 && !c.store.HasLeft(c.heldThen):
-		// Every voter would wait for this depot's uplink. The ballot goes quiet meanwhile, so that any other node may take its place.
-		c.heldBack = true
 	case cut == nil:
-		c.node.Draft(func() paxos.ValueID { return c.newDraft(c.store.Clock(), nil).id })
+		c.draftOnceItHasLeft(now)
 	default:
-		d := c.newDraft(cut, c.cfg.Sharing.Dropping())
+		d := c.learnValue(c.newValue(cut, c.cfg.Sharing.Dropping()))
 		c.node.Draft(func() paxos.ValueID { return d.id })
 		c.cfg.Sharing.Drafted(d.id, d.value.Plan(c.cut))
+	}
+}
+
+// draftOnceItHasLeft chooses an ordinary value, and keeps it back while its changes wait for this depot's uplink, as every voter
+// would then have to. For as long as a healthy link may need, that counts as work. The ballot then goes quiet, so that any other node may take its place.
+func (c *Compact) draftOnceItHasLeft(now time.Time) {
+	isNew := c.heldBack == nil
+	if isNew {
+		c.heldBack, c.heldAt = new(c.newValue(c.store.Clock(), nil)), now
+	}
+	switch {
+	case len(c.voters) == 1 || !c.awaitsUplink():
+		c.node.Draft(func() paxos.ValueID { return c.learnValue(*c.heldBack).id })
+		c.heldBack = nil
+	case isNew: // or what arrives meanwhile could leave no node able to fold it
+		c.store.Reserve(c.heldBack.Plan(c.cut))
+	case now.Sub(c.heldAt) < c.leavingTime():
+		c.signalProgress(now)
 	}
 }
 

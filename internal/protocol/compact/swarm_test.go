@@ -53,6 +53,7 @@ type depot struct {
 	faulty     bool // its folds give the wrong hash
 	inexact    bool // its folds fail
 	catchingUp bool
+	uplinkBusy bool          // so no cut has left it
 	newcomer   string        // whom it would seat beside the members
 	objects    bool          // to any change of seats
 	fetchSteps int           // each takes a second
@@ -261,7 +262,8 @@ func (d *depot) MaySeat([]epoch.Voter) bool { return !d.objects }
 
 func (d *depot) SparesRenewals(_ epoch.Plan, done func(bool)) { done(true) }
 
-func (d *depot) HasLeft(clock.Vector) bool { return true }
+func (d *depot) HasLeft(clock.Vector) bool { return !d.uplinkBusy }
+func (d *depot) Reserve(epoch.Plan)        {}
 
 func (d *depot) Removed(name string) bool { return d.swarm.removed == name }
 

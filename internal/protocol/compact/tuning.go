@@ -89,6 +89,9 @@ func (c *Compact) ballotTimeout() time.Duration { return 4*progressEvery + 3*c.s
 // cutTimeout is how long live sync gets to bring a cut's changes.
 func (c *Compact) cutTimeout() time.Duration { return time.Second + 3*c.spreadTime() }
 
+// leavingTime is how long a cut takes to leave its owner on a healthy link. It has a bound, since a choked uplink also stretches the owner's round trips.
+func (c *Compact) leavingTime() time.Duration { return min(c.cutTimeout(), 5*time.Second) }
+
 // promiseTimeout is how long a quorum of promises may take to show.
 func (c *Compact) promiseTimeout() time.Duration { return 5*time.Second + 3*c.spreadTime() }
 

@@ -34,7 +34,7 @@ func NameOf(owner string) string {
 
 // ValueOfBeaten is [ValueOf] for a superseded value.
 func ValueOfBeaten(v store.Superseded) segment.Value {
-	return segment.Value{Key: v.Key, Field: v.Path.Pointer(), Value: v.Value, Change: v.Change, Time: v.Time, By: v.By, Details: segment.Beaten{Epoch: v.Epoch, Incarnation: v.Incarnation}.Encode()}
+	return segment.Value{Key: v.Key, Field: v.Path.Pointer(), Value: v.Value, Change: v.Change, Time: v.Time, By: v.By, Details: segment.Beaten{Epoch: v.Epoch, Incarnation: v.Incarnation, Search: v.Search}.Encode()}
 }
 
 // seeToBeaten is [Keeper.seeTo] for those.

@@ -160,10 +160,15 @@ func (f *folder) removeStray() error {
 }
 
 // commit closes a file from createTemp, and makes it durable under its real name.
+// It never replaces a spool, whose index may have been read: another release may spell the same values differently.
 func (f *folder) commit(file vfs.File, name string, id ID, kind holding) error {
 	err := errors.Join(file.Sync(), file.Close())
 	f.naming.Lock()
 	defer f.naming.Unlock()
+	if f.of(id)&kind != 0 {
+		f.abandon(file, name)
+		return nil
+	}
 	if err == nil {
 		err = f.disk.Rename(name, fileOf(id, kind))
 	}

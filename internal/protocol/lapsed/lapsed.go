@@ -63,7 +63,9 @@ type Peer struct {
 	Name string
 	// Outdated says that it runs a release which keeps no lapsed values.
 	Outdated bool
-	InTouch  bool
+	// Overwrites says that its release would put its own fold's spool in the place of one that it was sent, and then find that damaged.
+	Overwrites bool
+	InTouch    bool
 }
 
 // Node is the rest of the node.

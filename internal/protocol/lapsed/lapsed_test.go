@@ -291,6 +291,39 @@ func TestGoldenSpoolAndRequests(t *testing.T) {
 	file.Check(t, "spool")
 }
 
+// Two releases may spell the spool of one fold differently, and an index that has been read fits only one.
+func TestAFoldLeavesAloneTheSpoolThatWasSentFirst(t *testing.T) {
+	sent, d := sampleSpool(t), newSwarm(t, 1, 0).depots[0]
+	d.Answer((&request{candidate, 7, int64(len(sent)), 0, sent}).encode())
+	x, err := readIndex(d.folder.disk, fileOf(candidate, hasWhole))
+	if err != nil {
+		t.Fatal(err)
+	}
+	own := &Spool{folder: d.folder, whole: true, buffers: map[string]*buffer{}}
+	if err := own.End(candidate, own.Keep("a", "hold", crdt.Lapsed{Doc: []byte("{}")})); err != nil {
+		t.Fatal(err)
+	}
+	if err := x.verify(d.folder.disk); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADepotThatWouldOverwriteASpoolHasTimeToFoldItsOwn(t *testing.T) {
+	for _, folds := range []bool{true, false} {
+		s := newSwarm(t, 2, 1)
+		upgraded, older := s.depots[0], s.depots[1]
+		older.overwrites = true
+		upgraded.fold(candidate, false)
+		if s.Run(2 * foldTime); folds {
+			older.fold(candidate, false)
+		}
+		s.Run(time.Minute)
+		if wasSent := upgraded.Stats().Sent > 0; wasSent == folds || !slices.Contains(s.witnesses, upgraded) {
+			t.Errorf("if the older depot folds: %v, it is sent a spool: %v, and %d bear witness", folds, wasSent, len(s.witnesses))
+		}
+	}
+}
+
 func FuzzAnswer(f *testing.F) {
 	f.Add((&request{id: candidate}).encode())
 	f.Add((&request{id: candidate, size: 10, chunk: []byte("\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00")}).encode())

@@ -56,6 +56,7 @@ type depot struct {
 	disk           *memfs.FS
 	shown          ID
 	away, outdated bool
+	overwrites     bool
 	word           store.Word
 	receipts       []string
 	receiptsFor    uint64
@@ -98,7 +99,7 @@ func (d *depot) Receive(host.Link, host.Frame) {}
 func (d *depot) Peers() (peers []Peer) {
 	for _, o := range d.depots {
 		if o != d {
-			peers = append(peers, Peer{Name: o.machine.Name, InTouch: !o.away && !d.away, Outdated: o.outdated})
+			peers = append(peers, Peer{Name: o.machine.Name, InTouch: !o.away && !d.away, Outdated: o.outdated, Overwrites: o.overwrites})
 		}
 	}
 	return peers

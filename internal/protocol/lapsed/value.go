@@ -2,6 +2,7 @@ package lapsed
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,8 +23,9 @@ type Details struct {
 	// Beaten has one to each that did not show. Counts, which is known only until it is final, says that some field has increments in it.
 	Beaten []string
 	Counts bool
-	// Pooled is [crdt.Lapsed.Pooled].
+	// Pooled is [crdt.Lapsed.Pooled]. No change names all of such a value, so only Taken tells it from an equal one of another history.
 	Pooled bool
+	Taken  int64
 	// incarnation is named in a retraction, and in a final value that its own writer did not create.
 	incarnation clock.Dot
 }
@@ -45,7 +47,7 @@ func ValueOf(key string, l crdt.Lapsed, final bool) segment.Value {
 		b = wire.AppendString(b, countsMark)
 	}
 	if l.Pooled {
-		b = wire.AppendString(b, pooledMark)
+		b = wire.AppendString(b, pooledMark+strconv.FormatInt(l.Taken, 36))
 	}
 	if l.Retracts || final && l.Incarnation.Writer != l.Change.Writer && l.Incarnation.Writer != 0 {
 		b = wire.AppendString(b, string(l.Incarnation.Append([]byte(incarnationMark))))
@@ -54,7 +56,7 @@ func ValueOf(key string, l crdt.Lapsed, final bool) segment.Value {
 		v.Field = retraction
 	}
 	if v.Details = string(b); len(l.Counters) > 0 { // a list shows equal values once, but equal increments add up
-		v.Field = "+" + l.Change.String()
+		v.Field = countersField(l.Change)
 	}
 	return v
 }
@@ -69,8 +71,9 @@ func DetailsOf(v *segment.Value) (d Details) {
 		switch text := r.Text(); {
 		case text == countsMark:
 			d.Counts = true
-		case text == pooledMark:
+		case strings.HasPrefix(text, pooledMark):
 			d.Pooled = true
+			d.Taken, _ = strconv.ParseInt(text[len(pooledMark):], 36, 64) // or else it is unknown
 		case strings.HasPrefix(text, incarnationMark):
 			d.incarnation = clock.ReadDot(wire.NewReader(text[len(incarnationMark):]))
 		case strings.HasPrefix(text, beatenMark):
@@ -110,3 +113,10 @@ func takesBack(r, v *segment.Value) bool {
 		return r.Change == v.Change || deleted.incarnation.Writer == v.Change.Writer && deleted.incarnation.Seq <= v.Change.Seq
 	}
 }
+
+// IsValue tells a lapsed value from a retraction, and from those of other lists.
+func IsValue(v *segment.Value) bool {
+	return v.Details != "" && (v.Field == "" || v.Field == countersField(v.Change))
+}
+
+func countersField(change clock.Dot) string { return "+" + change.String() }

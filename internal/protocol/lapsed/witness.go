@@ -139,7 +139,7 @@ func (k *Keeper) isOnEnoughDisks(w *witness) bool {
 	for _, name := range others {
 		switch p := d.peer(name); {
 		case p.has&hasWhole != 0:
-		case maySend && missing > 0:
+		case maySend && missing > 0 && !k.mayYetOverwrite(w, name, p):
 			missing--
 			k.send(d, name)
 		default:
@@ -147,6 +147,16 @@ func (k *Keeper) isOnEnoughDisks(w *witness) bool {
 		}
 	}
 	return false
+}
+
+// mayYetOverwrite reports whether such a depot is still expected to fold the candidate. It gets as long as any custodian, and longer while it is at work.
+func (k *Keeper) mayYetOverwrite(w *witness, name string, p *peer) bool {
+	patience := 4*w.took + refoldPatience
+	if p.has&folding != 0 {
+		patience += askWait
+	}
+	return p.has&hasOwn == 0 && k.host.Now().Sub(w.ended) < patience &&
+		slices.ContainsFunc(k.look(), func(other Peer) bool { return other.Name == name && other.Overwrites })
 }
 
 // verify reads a candidate's whole spool through. If it cannot, it deletes that, and the node folds again.

@@ -83,6 +83,9 @@ type Upstream struct {
 	TimeOfDay, TimeAt time.Time
 	TimeError         time.Duration
 	SureOfTime        bool
+	Leaps             string // see [Source.Leaps]
+	// HasFed says that a whole update has come by this link.
+	HasFed bool
 }
 
 // Client is a leaf's end of the link.
@@ -234,7 +237,7 @@ func (c *Client) takePulse(l *line, p pulse) {
 	if p.current && !l.Current {
 		l.wantedAt = time.Time{} // its updates count for more from now on
 	}
-	l.Current, l.Tokens, l.HasAll = p.current, p.tokens, l.HasAll || p.hasAll
+	l.Current, l.Tokens, l.HasAll, l.Leaps = p.current, p.tokens, l.HasAll || p.hasAll, p.leaps
 	for _, d := range p.lacks {
 		if !slices.ContainsFunc(l.Lacks, func(known clock.Dot) bool { return known.Writer == d.Writer }) {
 			l.Lacks = append(l.Lacks, d)

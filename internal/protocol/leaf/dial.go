@@ -34,6 +34,10 @@ type address struct {
 	restUntil time.Time
 	// refusal stands until the node there takes the leaf.
 	refusal api.Alarm
+	// shunnedAt is set if that node is shut out, with this serial. The leaf then looks for a new certificate, ever less often, by a link of its own.
+	shunnedAt, lookedAt time.Time
+	serial              string
+	look                host.Link
 }
 
 type dial struct {
@@ -52,6 +56,7 @@ func (c *Client) tendLink(now time.Time) {
 	} else if up != nil || now.Sub(c.vainSince) > usualPatience {
 		c.aheadSince = time.Time{}
 	}
+	c.lookAtTheShunned(now)
 	switch {
 	case l == nil:
 		c.dial(now)
@@ -102,10 +107,32 @@ func (c *Client) dial(now time.Time) {
 	}
 }
 
+// firstLook and lastLook bound the pauses of [Client.lookAtTheShunned]. Each look costs a handshake.
+const firstLook, lastLook = 10 * time.Second, 6 * time.Hour
+
+// lookAtTheShunned is for their alarms, since no other address is dialled while one serves.
+func (c *Client) lookAtTheShunned(now time.Time) {
+	for _, a := range c.addresses {
+		pause := min(max(a.lookedAt.Sub(a.shunnedAt)/2, firstLook), lastLook)
+		if c.line == nil || c.line.address == a || a.shunnedAt.IsZero() || a.refusal.Code == "" || now.Sub(a.lookedAt) < pause {
+			continue
+		}
+		if a.look != 0 {
+			c.host.Close(a.look)
+		}
+		a.look, a.lookedAt = c.host.Dial(a.addr, host.Leaf), now
+	}
+}
+
 // LinkUp takes a link that the leaf has dialled.
 func (c *Client) LinkUp(link host.Link, peer host.Peer) {
 	i := slices.IndexFunc(c.dials, func(d dial) bool { return d.link == link })
 	if i < 0 {
+		for _, a := range c.addresses {
+			if a.look == link && !a.shunnedAt.IsZero() && peer.Serial != a.serial && c.node.Admits(peer) {
+				a.refusal = api.Alarm{}
+			}
+		}
 		c.host.Close(link)
 		return
 	}
@@ -174,14 +201,15 @@ func (c *Client) refused(why api.Alarm) {
 	if a.refusal != why {
 		c.log.Warn(why.Text)
 	}
-	a.refusal, a.restUntil = why, c.host.Now().Add(refusedPause)
+	a.refusal, a.restUntil, a.shunnedAt = why, c.host.Now().Add(refusedPause), time.Time{}
 	c.hangUp()
 }
 
 // shutOut is [Client.refused] for an upstream that is. It may have a newer certificate than an older link, so only a new link's word stands.
 func (c *Client) shutOut(why api.Alarm) {
-	if !c.line.heard {
+	if l := c.line; !l.heard {
 		c.refused(why)
+		l.address.serial, l.address.shunnedAt, l.address.lookedAt = l.Serial, c.host.Now(), c.host.Now()
 		return
 	}
 	c.next = slices.Index(c.addresses, c.line.address)

@@ -87,6 +87,7 @@ type pulse struct {
 	updates, tokens uint64
 	epoch           epoch.ID // zero if it has not changed
 	lacks           []clock.Dot
+	leaps           string // see [Source.Leaps]
 }
 
 type piece struct {
@@ -151,7 +152,7 @@ func (p pulse) encode() []byte {
 	if b = clock.AppendDots(b, p.lacks); hasEpoch {
 		b = p.epoch.Append(b)
 	}
-	return b
+	return append(b, p.leaps...)
 }
 
 func (p piece) encode() []byte {
@@ -217,6 +218,7 @@ func readPulse(r *wire.Reader) (p pulse) {
 	if p.lacks = clock.ReadDots(r); hasEpoch {
 		p.epoch = epoch.ReadID(r)
 	}
+	p.leaps = r.Fixed(r.Len())
 	return p
 }
 

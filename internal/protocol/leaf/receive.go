@@ -152,6 +152,7 @@ func (c *Client) apply() {
 
 func (c *Client) conclude(l *line, e end, now time.Time) {
 	c.receiving, c.ended, c.unfinished = false, nil, !e.whole || c.spoilt
+	l.HasFed = l.HasFed || !c.unfinished
 	l.seen++
 	l.moved, l.unsure, l.wanting = l.moved || l.unsure || c.unfinished, false, false
 	if !c.unfinished {

@@ -33,6 +33,8 @@ type Source struct {
 	Current    bool
 	TimeOfDay  time.Time
 	SureOfTime bool
+	// Leaps is an account of how that time has leapt, for leaves from [Version11] on.
+	Leaps string
 	// Tokens rises whenever a token may have been revoked.
 	Tokens uint64
 	Bans   Bans
@@ -215,7 +217,7 @@ func (sv *Server) tell(s *session, now time.Time) {
 		s.welcomedAsCurrent = self.Current
 		send(sv.host, s.link, welcome{sv.cfg.WrittenBy(s.peer.Name), self.Writer})
 	}
-	hasNews := self.Epoch != s.told.Epoch || self.Current != s.told.Current || self.Tokens != s.told.Tokens
+	hasNews := self.Epoch != s.told.Epoch || self.Current != s.told.Current || self.Tokens != s.told.Tokens || self.Leaps != s.told.Leaps
 	if !hasNews && now.Before(s.pulseAt) {
 		return
 	}
@@ -225,6 +227,9 @@ func (sv *Server) tell(s *session, now time.Time) {
 	}
 	if self.Epoch != s.told.Epoch {
 		p.epoch = self.Epoch
+	}
+	if s.peer.Version >= Version11 {
+		p.leaps = self.Leaps
 	}
 	if self.Current && now.Sub(s.lacksAt) >= pulseEvery { // whatever has not moved since the last look is not on its way here
 		before := s.lacks

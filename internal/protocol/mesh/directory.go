@@ -30,7 +30,7 @@ type depot struct {
 	member, removed bool
 	wasHub          bool
 	rosterAddr      string
-	listedAt        time.Time // when this node first saw it as a member
+	joinedAt        time.Time // zero unless this node saw that happen
 
 	links            int       // how many neighbours have its name
 	lost             time.Time // when it last vanished as a neighbour
@@ -153,12 +153,12 @@ func (m *Mesh) present(now time.Time, match func(*depot) bool) []*depot {
 
 // SetMembers gives the whole roster. Links that it no longer allows are closed.
 func (m *Mesh) SetMembers(members []Member) {
-	m.directory.setMembers(members)
-	for _, d := range m.directory.members {
-		if d.listedAt.IsZero() {
-			d.listedAt = m.host.Now()
+	for _, member := range members {
+		if d := m.directory.add(member.Name); member.MayBeNew && !member.NeverJoined && !d.member {
+			d.joinedAt = m.host.Now()
 		}
 	}
+	m.directory.setMembers(members)
 	m.dropIf(func(l *link) bool { return l.stage != dialling && !m.credentialStands(l.peer) })
 	s := m.announced
 	s.roster = fingerprint(m.directory.members, func(d *depot) string { return d.name })

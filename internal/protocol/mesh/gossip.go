@@ -19,7 +19,7 @@ type Presence struct {
 	Neighbour   bool
 	// InTouch says that the word is no older than gossip can explain.
 	InTouch bool
-	// Awaited says that there has been no word of a member, and that gossip has yet to have time to bring any.
+	// Awaited says that a member has only just joined, and that gossip has yet to have time to bring word of it.
 	Awaited bool
 	// Reachable says that the node is a hub.
 	Reachable bool
@@ -49,7 +49,7 @@ func (m *Mesh) Presence() []Presence {
 			LastHeard:   d.heard,
 			Neighbour:   d.links > 0,
 			InTouch:     d.present(now, horizon),
-			Awaited:     d.heard.IsZero() && now.Sub(d.listedAt) < horizon,
+			Awaited:     d.heard.IsZero() && now.Sub(d.joinedAt) < horizon,
 			Reachable:   d.isHub(),
 			Version:     d.version,
 			Alarms:      d.knownAlarms(horizon),

@@ -262,9 +262,12 @@ func (m *Mesh) sendHeartbeat(l *link, now time.Time) {
 	if m.cfg.ClockCorrection != nil && l.peer.Version > 9 {
 		setting.correction = m.cfg.ClockCorrection()
 	}
+	if m.cfg.ClockLeaps != nil && l.peer.Version > 10 {
+		setting.leaps = m.cfg.ClockLeaps()
+	}
 	if sure := m.cfg.ClockSure != nil && m.cfg.ClockSure(); sure != l.sentSure || setting.differs(l.sentSetting) || !now.Before(l.nextWallClock) {
 		h.wallClock, h.clockSure, l.sentSure = wall, sure, sure
-		h.correction, l.sentSetting = setting.correction, setting
+		h.correction, h.leaps, l.sentSetting = setting.correction, setting.leaps, setting
 		h.clockRight = m.cfg.ClockRight != nil && m.cfg.ClockRight()
 		l.nextWallClock = now.Add(wallClockEvery)
 	}
@@ -277,10 +280,11 @@ func (m *Mesh) sendHeartbeat(l *link, now time.Time) {
 type clockSetting struct {
 	atStart    time.Time     // see [Neighbour.ClockAtStart]
 	correction time.Duration // see [Config.ClockCorrection]
+	leaps      string        // see [Config.ClockLeaps]
 }
 
 func (s clockSetting) differs(other clockSetting) bool {
-	return s.atStart.Sub(other.atStart).Abs() > time.Second || (s.correction-other.correction).Abs() > time.Second
+	return s.atStart.Sub(other.atStart).Abs() > time.Second || (s.correction-other.correction).Abs() > time.Second || s.leaps != other.leaps
 }
 
 // reportTo leaves out signatures that the neighbour has been sent already, or cannot read.
@@ -316,7 +320,7 @@ func (m *Mesh) onHeartbeat(l *link, h *heartbeat, now time.Time) {
 		l.clockError = now.Sub(notBefore) / 2
 		l.timeOfDay = h.wallClock.Add(l.clockError - now.Sub(m.started))
 		l.clockRight, l.clockSure = h.clockRight, h.clockSure
-		l.setting, l.started = clockSetting{h.wallClock.Add(-h.sent), h.correction}, now.Add(-l.clockError-h.sent)
+		l.setting, l.started = clockSetting{h.wallClock.Add(-h.sent), h.correction, h.leaps}, now.Add(-l.clockError-h.sent)
 	}
 	m.renewLease(l, h, notBefore, now)
 }

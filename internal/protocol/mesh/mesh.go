@@ -70,6 +70,8 @@ type Config struct {
 	ClockSure func() bool
 	// ClockCorrection, if not nil, is how far the time that the node goes by is ahead of Wall. So are they told that.
 	ClockCorrection func() time.Duration
+	// ClockLeaps, if not nil, is an account of how that time has leapt, which they are told with it.
+	ClockLeaps func() string
 	// Trails, if not nil, reports that changes do not keep up on a link: see [Mesh.MajorityFlows].
 	Trails func(host.Link) bool
 	Log    *slog.Logger
@@ -84,6 +86,8 @@ type Member struct {
 	Hub bool
 	// NeverJoined says that it is listed only to shut a credential out.
 	NeverJoined bool
+	// MayBeNew says that if it is not a member yet, it has only just become one. A node that is catching up cannot tell.
+	MayBeNew bool
 	// RevokedSerials are certificates that no longer prove any name. Each serial number is drawn
 	// at random, so a revocation holds even if the operator has mistaken the name.
 	RevokedSerials []string
@@ -137,6 +141,7 @@ type Neighbour struct {
 	// ClockSure is its [Config.ClockSure] at that reading.
 	ClockKnown, ClockRight, ClockSure bool
 	ClockCorrection                   time.Duration // its [Config.ClockCorrection]; zero before version 10
+	ClockLeaps                        string        // its [Config.ClockLeaps]; empty before version 11
 	// Run tells its starts apart. Started is when this one was, by this node's steady clock, and ClockAtStart by its own wall clock as that is set now.
 	Run                   uint64
 	Started, ClockAtStart time.Time
@@ -300,6 +305,7 @@ func (m *Mesh) Neighbours() []Neighbour {
 			list[i].ClockOffset, list[i].ClockError = l.timeOfDay.Sub(started), l.clockError
 			list[i].ClockKnown, list[i].ClockRight, list[i].ClockSure = true, l.clockRight, l.clockSure
 			list[i].ClockCorrection, list[i].Run, list[i].Started, list[i].ClockAtStart = l.setting.correction, l.instance, l.started, l.setting.atStart
+			list[i].ClockLeaps = l.setting.leaps
 		}
 	}
 	return list

@@ -166,6 +166,7 @@ type heartbeat struct {
 	clockRight bool          // with that: the sender's own neighbours bear its clock out
 	clockSure  bool          // with that too: see [Config.ClockSure]
 	correction time.Duration // likewise: see [Config.ClockCorrection]
+	leaps      string        // likewise: see [Config.ClockLeaps]
 	degree     int           // how many neighbours the sender has
 	hasSurplus bool          // it has more links to hubs than it wants
 	pleaseMove bool          // it is crowded, and would like the receiver to leave
@@ -211,8 +212,11 @@ func (h *heartbeat) appendTo(b []byte) []byte {
 	if h.flowApart {
 		b = h.flow.appendTo(b)
 	}
-	if ms := h.correction.Milliseconds(); ms != 0 {
+	if ms := h.correction.Milliseconds(); ms != 0 || h.leaps != "" {
 		b = wire.AppendVarint(b, ms)
+	}
+	if h.leaps != "" {
+		b = wire.AppendString(b, h.leaps)
 	}
 	return b
 }
@@ -256,6 +260,9 @@ func readHeartbeat(r *wire.Reader) *heartbeat {
 	if r.Len() > 0 {
 		const most = math.MaxInt64 / int64(time.Millisecond)
 		h.correction = time.Duration(max(-most, min(r.Varint(), most))) * time.Millisecond
+	}
+	if r.Len() > 0 {
+		h.leaps = r.Text()
 	}
 	return h
 }

@@ -23,7 +23,7 @@ func sampleMessages() []message {
 		&goodbye{reason: otherSwarm},
 		&goodbye{reason: nameRemoved, genesis: epoch.Hash{1}},
 		&s,
-		&heartbeat{time.Hour, time.Minute, time.UnixMilli(1_800_000_000_000), true, true, 0, 300, true, true, time.Second, report, false, true, report.proof()},
+		&heartbeat{time.Hour, time.Minute, time.UnixMilli(1_800_000_000_000), true, true, 0, "", 300, true, true, time.Second, report, false, true, report.proof()},
 		&heartbeat{lease: report, lagging: true},
 		&heartbeat{lease: leaseReport{signed: []byte{}}},
 		&gossip{4, rows, records},

@@ -40,3 +40,17 @@ func TestARunThatIsDroppedWhileItIsIngestedIsStillPassedOn(t *testing.T) {
 	n.join(next)
 	s.await(s.nodes[1:], time.Minute)
 }
+
+func TestABacklogInManySmallRunsIsIngestedInFewJobs(t *testing.T) {
+	const runs = 240
+	s := newSwarm(t, 1, 2, simnet.LEO, sizes{})
+	s.backlog(runs, 200)
+	asker := s.nodes[1]
+	asker.ingests, asker.jobTime, asker.in.cfg.IngestBytes = true, time.Second, 1
+	asker.join(s.nodes[0])
+	s.await(s.nodes, 10*time.Minute)
+	s.Run(asker.jobTime) // the last job has yet to report
+	if got := asker.Stats(); got.UnpackJobs > runs/4 || got.RunsIn != runs || got.WastedRunBytes > pushBytes {
+		t.Errorf("%d jobs took in %d runs, and wasted %d bytes", got.UnpackJobs, got.RunsIn, got.WastedRunBytes)
+	}
+}

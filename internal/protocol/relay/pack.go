@@ -189,6 +189,7 @@ func (o *server) judgeSequel(w *writerState, from clock.Seq) (isWanted, isDue bo
 
 // startJob packs the first few of runs. If after is given, it gets them from a scan. Doing both in one
 // job matters for a backlog in many small runs, which might otherwise never gain on a busy writer.
+// For the same reason a job that has packed little goes on to the runs that follow.
 func (o *server) startJob(runs []scanned, after []clock.Dot) {
 	k := &o.packer
 	k.running = true
@@ -205,17 +206,21 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 	var refused []func() // to be noted on the loop
 	var err error
 	o.host.Go(func(ctx context.Context) {
-		if after != nil {
-			runs, err = scan(ctx, store, after, held, smallGap)
-		}
-		for bytes := 0; len(runs) > 0 && bytes < packBytes; runs = runs[1:] {
-			run := runs[0]
-			if one, failure := encoding.encode(ctx, run); failure == nil {
-				made = append(made, one)
-			} else {
-				refused = append(refused, func() { o.noteUnsendable(run.Span, failure) })
+		for bytes, scans := 0, 0; bytes < packBytes; runs = runs[1:] {
+			if len(runs) == 0 && len(after) > 0 && scans < smallJobRuns && bytes < smallJobBytes {
+				runs, err = scan(ctx, store, after, held, smallGap)
+				after, scans = nil, scans+1
 			}
-			bytes += len(runs[0].Rows)
+			if len(runs) == 0 {
+				return
+			}
+			run := runs[0]
+			if one, failure := encoding.encode(ctx, run); failure != nil {
+				refused = append(refused, func() { o.noteUnsendable(run.Span, failure) })
+			} else if made = append(made, one); run.endedEarly {
+				after = append(after, clock.Dot{Writer: run.Writer, Seq: run.To})
+			}
+			bytes += len(run.Rows)
 			runs[0] = scanned{}
 		}
 	}, func() {

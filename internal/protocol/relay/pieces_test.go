@@ -53,7 +53,7 @@ func TestRunsArePackedAheadForEachOfTwoNeighboursThatAreFarApart(t *testing.T) {
 	const pieces = 60
 	s := newSwarm(t, 1, 3, simnet.GEO, sizes{})
 	source, near, far := s.nodes[0], s.nodes[1], s.nodes[2]
-	s.backlog(pieces, 500)
+	s.backlog(pieces, smallJobBytes) // so that each takes a job
 	near.clock[source.writer] = pieces / 2 * pieceChanges
 	near.Reset()
 	source.jobTime = 300 * time.Millisecond
@@ -299,5 +299,21 @@ func TestAChangeThatLeavesTheTailAsARunIsReported(t *testing.T) {
 	source.Publish([]crdt.Span{span})
 	if s.await(s.nodes, time.Minute); source.Stats().RunsPacked != 1 || source.Stats().Scans != 0 || source.left != span.To {
 		t.Errorf("it has reported change %d, after %+v", source.left, source.Stats())
+	}
+}
+
+// With one run in each job, the neighbour that is asked would need 72 s.
+func TestABacklogInManySmallRunsIsPackedInFewJobs(t *testing.T) {
+	s := newSwarm(t, 1, 4, simnet.LEO, sizes{})
+	s.backlog(240, 200)
+	asker := s.nodes[3]
+	for _, n := range s.nodes[:3] {
+		n.clock, n.jobTime = s.all(), 300*time.Millisecond
+		n.Reset()
+		asker.join(n)
+	}
+	s.await(s.nodes, time.Minute)
+	if jobs, runs := s.sum(scans), s.sum(func(s Stats) uint64 { return s.RunsPacked }); jobs > 240/4 || runs != 240 {
+		t.Errorf("%d jobs packed %d runs", jobs, runs)
 	}
 }

@@ -114,8 +114,10 @@ func (in *receiver) startUnpacking() {
 	queue := slices.Clone(k.queue)
 	store, id, longBytes, ingestBytes, began := in.store, in.epoch, in.cfg.IngestBytes, in.leastToIngest(), in.host.Now()
 	var toIngest []*unpackable
+	var laterTables [][]*unpackable
 	if k.queuedBytes >= ingestBytes && !k.unfit {
 		toIngest = firstOfEachWriter(queue)
+		laterTables = smallTablesAfter(toIngest, queue)
 	}
 	var err, ingestErr error
 	in.host.Go(func(ctx context.Context) {
@@ -130,7 +132,7 @@ func (in *receiver) startUnpacking() {
 		txns := 0
 		for i, next := range toIngest {
 			if i >= maxIngestedRuns && (txns < i*manyTxns || txns > maxTxnsTogether) {
-				toIngest = toIngest[:i]
+				toIngest, laterTables = toIngest[:i], nil
 				break
 			}
 			if !prepare(next) {
@@ -140,7 +142,14 @@ func (in *receiver) startUnpacking() {
 				txns += codec.Transactions(codec.Split(next.whole).Rest)
 			}
 		}
-		if ingestErr = ingest(ctx, store, toIngest, ingestBytes); slices.ContainsFunc(toIngest, isIngested) {
+		ingestErr = ingest(ctx, store, toIngest, ingestBytes)
+		for _, runs := range laterTables {
+			if ingestErr != nil || !all(toIngest, isIngested) || !all(runs, prepare) {
+				break
+			}
+			toIngest, ingestErr = append(toIngest, runs...), ingest(ctx, store, runs, ingestBytes)
+		}
+		if slices.ContainsFunc(toIngest, isIngested) {
 			// A short run that was left over probably closes a gap in a writer's live changes. Those
 			// stand still until it is applied, so it must not wait for the whole of a backlog.
 			queue = slices.DeleteFunc(slices.Clone(toIngest), func(next *unpackable) bool { return next.ingested || next.run.size >= longBytes })
@@ -203,6 +212,30 @@ func firstOfEachWriter(queue []*unpackable) (first []*unpackable) {
 		}
 	}
 	return slices.DeleteFunc(first, func(next *unpackable) bool { return next.run.state == dropped })
+}
+
+// smallTablesAfter picks the next run of each writer, and so on, for as long as that leaves the job small.
+func smallTablesAfter(first, queue []*unpackable) (later [][]*unpackable) {
+	queue = slices.Clone(queue)
+	for last, bytes := first, packedBytesOf(first); len(later)+1 < smallJobRuns; later = append(later, last) {
+		queue = slices.DeleteFunc(queue, func(next *unpackable) bool { return slices.Contains(last, next) })
+		last = firstOfEachWriter(queue)
+		if bytes += packedBytesOf(last); len(last) == 0 || bytes > smallJobBytes {
+			break
+		}
+	}
+	return later
+}
+
+func packedBytesOf(runs []*unpackable) (bytes int) {
+	for _, next := range runs {
+		bytes += next.run.size
+	}
+	return bytes
+}
+
+func all(runs []*unpackable, holds func(*unpackable) bool) bool {
+	return !slices.ContainsFunc(runs, func(next *unpackable) bool { return !holds(next) })
 }
 
 func ingest(ctx context.Context, store Store, runs []*unpackable, leastBytes int) error {

@@ -49,7 +49,6 @@ type Front struct {
 	tokenCuts       atomic.Pointer[map[roster.Issuer][]clock.Vector]
 
 	leafVouched atomic.Bool
-	owedRefused atomic.Bool // see [Front.OwedRefused]
 }
 
 // New returns the front of a store. The caller keeps fresh and hub up to date.

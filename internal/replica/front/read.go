@@ -31,13 +31,13 @@ func (f *Front) read(query func(*view.View) error) (api.View, error) {
 func (f *Front) View() (*view.View, error) {
 	v, err := f.store.View()
 	if err == nil {
-		v.Owed, v.OwedRefused = f.store.OwnChanges(), &f.owedRefused
+		v.Owed, v.OwedRefused = f.store.OwnChanges(), &f.store.OwedRefused
 	}
 	return v, err
 }
 
-// OwedRefused reports, once, that a view has refused a document for that reason.
-func (f *Front) OwedRefused() bool { return f.owedRefused.Swap(false) }
+// OwedRefused reports, once, that a read or a write has been refused a document for that reason.
+func (f *Front) OwedRefused() bool { return f.store.OwedRefused.Swap(false) }
 
 // OwesAny reports whether there is such a document. It reads all of the overlay.
 func (f *Front) OwesAny(ctx context.Context) (bool, error) {

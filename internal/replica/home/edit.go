@@ -1,6 +1,9 @@
 package home
 
 import (
+	"bytes"
+	"errors"
+
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -15,12 +18,15 @@ type edit struct {
 	condition api.Edit // has only IfMatch and IfAbsent
 	parsed    crdt.Edit
 	ttl       int64 // as [api.TTL.Millis]
+	mayRemove bool
 	halts     *bool // if not nil, is set with [errUntidy]
 	beat      int64 // a deadline for which an earlier attempt was in time. A slow write is drafted again, and is no later for that
 
 	// The rest are about the last attempt. The documents are let go of as soon as the copy is made, since a batch may edit a large one a thousand times.
 	grantKey          string
 	skipped, wasEmpty bool
+	deletes           bool
+	marks             []byte // see [removedBy]
 	found             zone.Grant
 	left              zone.Grant
 }
@@ -44,6 +50,7 @@ func (e *edit) parse() (err error) {
 	if zone.NamesDeadline(e.Doc) {
 		return api.Errorf(api.CodeBadDocument, "%q: in a zone, the member %q is reserved", e.Key, zone.DeadlineMember)
 	}
+	e.mayRemove = op == crdt.Delete || op == crdt.Put && !e.condition.IfAbsent || op == crdt.Patch && bytes.Contains(e.Doc, []byte("null"))
 	e.ttl, err = e.TTL.Millis(e.Op)
 	return err
 }
@@ -112,7 +119,8 @@ func (e *edit) grant(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entr
 		return nil, err
 	}
 	entries, err := e.entries(c, s, by)
-	if deletes := e.Op == api.Delete || e.Until != 0 && e.Until <= by.Time; err == nil && !deletes {
+	if e.deletes = e.Op == api.Delete || e.Until != 0 && e.Until <= by.Time; err == nil && !e.deletes {
+		e.marks = removedBy(entries, by.Seq)
 		entries = c.WithEdition(e.grantKey, s, entries, by)
 	}
 	return entries, store.Refusal(e.Key, err)
@@ -137,6 +145,8 @@ func (e *edit) look(now int64) (proceed bool, err error) {
 func (e *edit) entries(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 	ttl := e.ttl
 	switch {
+	case e.Until > by.Passed && e.Until <= by.Time:
+		return nil, errors.New("that time has passed only by its home's clock, which nobody has checked. Delete the key, or give it a time to live")
 	case e.Until != 0 && e.Until <= by.Time:
 		return apply(c, e.grantKey, s, deletion, by)
 	case e.Until != 0:
@@ -231,6 +241,7 @@ func combined(edits []*edit) (fewer []*edit) {
 		var run crdt.Combination
 		first, n := edits[0], 0
 		for len(edits) > 1 && edits[1].Key == first.Key && n < len(edits) && edits[n].Key == first.Key && edits[n].isPlain() && run.Add(edits[n].parsed) {
+			first.mayRemove = first.mayRemove || edits[n].mayRemove
 			n++
 		}
 		if n > 1 {

@@ -56,6 +56,7 @@ func (h *Homes) serve(ctx context.Context, q request) (a Answer) {
 		a.Doc, a.View, err = h.Read(ctx, q.subject)
 	case q.kind == askPermit:
 		h.offered.Store(true)
+		a.Lacks = q.held.Seq > 0 && !h.Store.Shows(q.held)
 		if err = cmp.Or(h.Store.CheckWrite(zone.RecordKey(q.subject)), h.permit.readAgain()); err == nil {
 			a.Permit, err = h.permit.obtain(h.Store)
 		}

@@ -111,7 +111,9 @@ func (h *Homes) note(edits []*edit, outcome error) {
 func (h *Homes) scriptOf(z *zone.Record, edits []*edit) store.Script {
 	acts := make([]store.Act, 0, 2*len(edits))
 	for _, e := range edits {
-		acts = append(acts, e.acts(z)...)
+		if acts = append(acts, e.acts(z)...); e.mayRemove {
+			acts = append(acts, h.marking(z, e))
+		}
 	}
 	return h.script(z, acts...)
 }

@@ -128,6 +128,7 @@ type Homes struct {
 	// wrote says that this node has written a record, and lapsing that it may have values to list.
 	wrote, lapsing atomic.Bool
 	lacked         atomic.Bool // see [Homes.HasLacked]
+	marked         markCounts
 	offered        atomic.Bool // see [Homes.WasOffered]
 	pointed        atomic.Pointer[pointer]
 	doubted        map[string]bool // zones whose recorded home has failed a request

@@ -36,18 +36,25 @@ func mayBeLate(s *crdt.State) bool { return s.Exists() || s.HasQuarantine() || l
 func takingIn(ctx context.Context, v *view.View, last, next *zone.Record) (store.Script, error) {
 	earlier, err := intakeOf(v, last.Name, last.Term)
 	in := zone.Intake{Follows: last.Term, Took: clock.Vector{}}
-	for stored, walkErr := range v.KeysWhere(ctx, zone.FirstGrant(last.Name), last.Grants()+"\xff", mayBeLate) {
-		entries, readErr := v.Entries(stored)
-		if err = cmp.Or(err, walkErr, readErr); err != nil {
-			break
+	in.Took.Merge(earlier.Took) // a key that has nothing to list now may have once a fold has left only its resets
+	take := func(first, ours string) {
+		if earlier.Last != nil { // whatever else earlier terms have is late
+			first = ours
 		}
-		for _, e := range entries {
-			if stored < last.Grants() && earlier.Last != nil && !earlier.Took.Covers(e.Dot()) || e.Writer == 0 || e.Waits(v) {
-				continue
+		for stored, walkErr := range v.KeysWhere(ctx, first, ours+"\xff", mayBeLate) {
+			entries, readErr := v.Entries(stored)
+			if err = cmp.Or(err, walkErr, readErr); err != nil {
+				break
 			}
-			in.Took.Raise(e.Dot())
+			for _, e := range entries {
+				if e.Writer != 0 && !e.Waits(v) {
+					in.Took.Raise(e.Dot())
+				}
+			}
 		}
 	}
+	take(zone.FirstGrant(last.Name), last.Grants())
+	take(zone.FirstRemoved(last.Name), zone.Removed(last.Name, last.Term).Grants())
 	key := zone.IntakeKey(next.Name, next.Term)
 	return store.Script{Acts: []store.Act{{Key: key, Unlimited: true, Make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		in.Last = clock.Vector{by.Writer: by.Seq}

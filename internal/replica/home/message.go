@@ -81,7 +81,9 @@ type Answer struct {
 
 	Permit  uint64       `json:"permit,omitempty"`
 	Changes clock.Vector `json:"changes,omitempty"`
-	// Record, beside those, has the place and the home of the zone's latest.
+	// Lacks, beside a permit, says that the node does not yet show the change that the request named.
+	Lacks bool `json:"lacks,omitempty"`
+	// Record, beside the changes, has the place and the home of the zone's latest.
 	Record *zone.Record `json:"record,omitempty"`
 	Away   []string     `json:"away,omitempty"`
 }

@@ -3,14 +3,12 @@ package home
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
@@ -24,18 +22,10 @@ import (
 //
 //  1. The home asks the successor for its permit, and writes a record that names that. From that commit on it grants nothing.
 //     Its receipts go ahead of the record, so that a request which it has answered gets the same answer from the successor.
+//     If they are many, it goes on granting until the successor has nearly all.
 //  2. The successor waits until it has all that the record names, files the receipts as its own, and writes that the zone is open.
 //
 // If a link fails in between, the zone is closed until the record arrives.
-
-// receiptsPerDoc keeps a document of receipts well under the limit on size.
-const receiptsPerDoc = 2048
-
-func receiptsPrefix(name string) string { return zone.ReceiptsPrefix + name + "/" }
-
-type receiptsDoc struct {
-	Receipts []byte `json:"receipts"`
-}
 
 // Move hands a zone whose home this is to another depot. It belongs to the loop, and may call done at once.
 // The zone is still moving then if that depot has not been heard to take it up within some seconds.
@@ -64,22 +54,95 @@ func (h *Homes) Move(client context.Context, name, to string, done func(api.Zone
 		case !h.InTouch(to):
 			fail(api.Errorf(api.CodeHomeUnreachable, "%s is out of touch, so the zone stays here", to))
 		default:
-			h.Ask(to, request{kind: askPermit, subject: name}.encode(), leastWait, func(o ask.Outcome) {
-				a := answerIn(o, to)
-				if a.Problem != nil {
-					fail(api.Errorf(api.CodeHomeUnreachable, "the zone stays here, since %s cannot take it: %s", to, a.Problem.Detail))
-					return
+			h.prepare(&move{client: client, name: name, to: to, began: h.host.Now(), done: done})
+		}
+	})
+}
+
+// move is one whose record has yet to be written.
+type move struct {
+	client   context.Context
+	name, to string
+	began    time.Time
+	// ahead is the last change that has taken a lot of receipts ahead. That had up to lot of them, and was written at lotAt.
+	ahead clock.Dot
+	lot   int
+	lotAt time.Time
+	// round is how many had yet to go when this round began, and owed how many of that number still have.
+	round, owed int
+	done        func(api.Zone, error)
+}
+
+// A lot of receipts should take lotTime to cross, since the successor's own requests and news wait behind it. It grows by lotGrowth at the most.
+const lotTime, lotGrowth = 4 * time.Second, 4
+
+// sizeLot follows the word that the last lot has crossed.
+func (m *move) sizeLot(now time.Time) {
+	took := max(now.Sub(m.lotAt), lotTime/lotGrowth)
+	m.lot, m.lotAt = max(fewReceipts, int(time.Duration(m.lot)*lotTime/took)), now
+}
+
+// take returns how many of the receipts that have yet to go do so now. If they are few, or a round has hardly shrunk them, all go with the record.
+func (m *move) take(left int, isOverdue bool) (count int, withRecord bool) {
+	if left <= fewReceipts || isOverdue || m.round > 0 && m.owed <= 0 && left > m.round*3/4 {
+		return left, true
+	} else if m.owed <= 0 {
+		m.round, m.owed = left, left
+	}
+	count = min(left, m.lot)
+	m.owed -= count
+	return count, false
+}
+
+// prepare sends receipts ahead while the zone is open, a lot at a time, until few are left.
+func (h *Homes) prepare(m *move) {
+	h.Ask(m.to, request{kind: askPermit, subject: m.name, held: m.ahead}.encode(), leastWait, func(o ask.Outcome) {
+		a := answerIn(o, m.to)
+		isOnItsWay := a.Lacks || o.Err != nil && m.ahead.Seq > 0 && h.InTouch(m.to) // the question may be behind the receipts
+		isOverdue := h.host.Now().Sub(m.began) >= receipt.Lifetime
+		switch {
+		case m.client.Err() != nil:
+			h.abandon(m, m.client.Err())
+		case isOnItsWay && !isOverdue:
+			h.after(looksPerReminder*askAgainAfter, func() { h.prepare(m) })
+		case a.Problem != nil:
+			h.abandon(m, api.Errorf(api.CodeHomeUnreachable, "the zone stays here, since %s cannot take it: %s", m.to, a.Problem.Detail))
+		default:
+			var handed bool
+			m.sizeLot(h.host.Now())
+			h.start(new(job), "hand a zone over", func(context.Context) (err error) {
+				handed, err = h.handOver(m, a.Permit, isOverdue)
+				return err
+			}, func(err error) {
+				if err != nil {
+					h.abandon(m, err)
+				} else if handed {
+					h.awaitArrival(m.name, int(leastWait/askAgainAfter), m.done)
+				} else {
+					h.prepare(m)
 				}
-				h.start(new(job), "hand a zone over", func(context.Context) error { return h.handOver(client, name, to, a.Permit) }, func(err error) {
-					if err != nil {
-						fail(err)
-					} else {
-						h.awaitArrival(name, int(leastWait/askAgainAfter), done)
-					}
-				})
 			})
 		}
 	})
+}
+
+// abandon deletes the receipts that have gone ahead. Any that it leaves do no harm, and the next move takes them.
+func (h *Homes) abandon(m *move, why error) {
+	fail := func(error) { m.done(api.Zone{}, front.Problem(why)) }
+	if m.ahead.Seq == 0 {
+		fail(nil)
+		return
+	}
+	h.start(new(job), "delete a move's receipts", func(ctx context.Context) error {
+		h.granting.Lock()
+		defer h.granting.Unlock()
+		z, err := h.record(m.name)
+		_, deletes, readErr := h.filedReceipts(ctx, m.name)
+		if err = cmp.Or(err, readErr, h.checkHeld(&z), h.Store.Health().Failure); err == nil {
+			_, err = h.Store.Perform(ctx, h.script(&z, deletes...))
+		}
+		return err
+	}, fail)
 }
 
 // looksPerReminder spaces the requests that make a leaf fetch the record now, and not at its own pace.
@@ -102,35 +165,40 @@ func (h *Homes) awaitArrival(name string, looks int, done func(api.Zone, error))
 	})
 }
 
-func (h *Homes) handOver(client context.Context, name, to string, permit uint64) error {
+// handOver writes the next lot of receipts, or else the record with all that have yet to go.
+func (h *Homes) handOver(m *move, permit uint64, isOverdue bool) (handed bool, _ error) {
 	h.granting.Lock()
 	defer h.granting.Unlock()
 	defer h.touch()
-	z, err := h.record(name)
+	z, err := h.record(m.name)
 	if err != nil {
-		return err
+		return false, err
 	}
-	receipts, err := h.Store.ReceiptsWithin(receipt.ScopeOf(name))
+	receipts, docs, err := h.unfiledReceipts(m.client, z.Name)
 	// After a failure of the disk a write may be in the log, and its receipt not in the book.
 	if err = cmp.Or(h.checkHeld(&z), err, h.Store.Health().Failure); err != nil {
-		return err
+		return false, err
 	}
-	script := h.script(&z)
-	for some := range slices.Chunk(receipts, receiptsPerDoc) {
-		var doc receiptsDoc
-		for _, r := range some {
-			doc.Receipts = r.Append(doc.Receipts)
+	if m.ahead.Seq == 0 && len(docs) > 0 { // an earlier move's may still be on their way
+		if m.ahead, err = h.changeOf(docs[len(docs)-1].Key); err != nil || m.ahead.Seq > 0 {
+			m.lot = 0 // nothing says how fast the link is
+			return false, err
 		}
-		key := fmt.Sprint(receiptsPrefix(name), z.Term, "/", z.Step, "/", len(script.Acts))
-		body, _ := json.Marshal(doc) // bytes always encode
-		script.Acts = append(script.Acts, store.Act{Key: key, Make: setTo(key, body)})
 	}
-	next := z
-	next.Home, next.Permit, next.Moving = to, permit, true
-	h.noteHeld(&next)
-	script.Acts = append(script.Acts, replacing(&z, next))
-	_, err = h.Front.Commit(func() (store.Receipt, error) { return h.Store.Perform(client, script) })
-	return err
+	count, handed := m.take(len(receipts), isOverdue)
+	acts := filing(&z, receipts[:count], len(docs))
+	if handed {
+		next := z
+		next.Home, next.Permit, next.Moving = m.to, permit, true
+		h.noteHeld(&next)
+		acts = append(acts, replacing(&z, next))
+	}
+	_, err = h.Front.Commit(func() (store.Receipt, error) {
+		r, err := h.Store.Perform(m.client, h.script(&z, acts...))
+		m.ahead = cmp.Or(r.Change, m.ahead)
+		return r, err
+	})
+	return handed, err
 }
 
 // noteHeld has a record name all that this node holds of its own depot's changes, and of the earlier homes'.
@@ -192,29 +260,8 @@ func (h *Homes) takeUp(ctx context.Context, z *zone.Record, inherited *inheritan
 
 // succeed writes a record that makes this disk the home, and files any receipts that an earlier home has left.
 func (h *Homes) succeed(ctx context.Context, z *zone.Record, next zone.Record) error {
-	script := store.Script{Acts: []store.Act{replacing(z, next)}, Order: newOrder(&next)}
-	err := h.read(func(v *view.View) error {
-		prefix := receiptsPrefix(z.Name)
-		for key, err := range v.StoredKeys(ctx, prefix, prefix+"\xff") {
-			if err != nil {
-				return err
-			}
-			stored, err := v.Stored(key)
-			var doc receiptsDoc
-			if err == nil && stored.Doc != nil {
-				err = json.Unmarshal(stored.Doc, &doc)
-			}
-			r := wire.NewReader(string(doc.Receipts))
-			for r.Len() > 0 {
-				script.Receipts = append(script.Receipts, receipt.Read(r))
-			}
-			if err := cmp.Or(err, r.Err()); err != nil {
-				return fmt.Errorf("read the receipts of the zone %s: %w", z.Name, err)
-			}
-			script.Acts = append(script.Acts, store.Act{Key: key, Make: setTo(key, nil)})
-		}
-		return nil
-	})
+	receipts, deletes, err := h.filedReceipts(ctx, z.Name)
+	script := store.Script{Acts: append([]store.Act{replacing(z, next)}, deletes...), Order: newOrder(&next), Receipts: receipts}
 	if err == nil {
 		_, err = h.Front.Commit(func() (store.Receipt, error) { return h.Store.Perform(ctx, script) })
 		h.touch()

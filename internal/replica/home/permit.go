@@ -35,9 +35,27 @@ type issued struct {
 
 const permitFile, permitVersion = "permit", 1
 
+// witnessFile is empty. It comes after a permit and goes before it, so that [Inspect] can tell one that is lost from one that was given up.
+const witnessFile = "permit.held"
+
+// noteHeld may fail, which only leaves a loss unreported.
+func noteHeld(disk vfs.FS) {
+	if _, err := vfs.SizeOf(disk, witnessFile); errors.Is(err, fs.ErrNotExist) {
+		_ = vfs.Replace(disk, witnessFile, nil)
+	}
+}
+
 // DropPermit closes the zones of a stopped node, whose disk may lack grants.
 func DropPermit(disk vfs.FS) error {
+	dropWitness(disk)
 	return errors.Join(vfs.Discard(disk, permitFile), disk.SyncDir("."))
+}
+
+// dropWitness may fail too, since the next start tries again.
+func dropWitness(disk vfs.FS) {
+	if _, err := vfs.SizeOf(disk, witnessFile); !errors.Is(err, fs.ErrNotExist) {
+		_ = errors.Join(vfs.Discard(disk, witnessFile), disk.SyncDir("."))
+	}
 }
 
 // load takes a damaged file for none, which is the safe side. It keeps one that the disk refuses to read.
@@ -51,7 +69,10 @@ func (p *permit) load(disk vfs.FS, copied bool) error {
 	refused = !copied && (refused || vfs.Refused(err))
 	defer p.unread.Store(refused)
 	switch {
-	case errors.Is(err, fs.ErrNotExist) || refused:
+	case refused:
+		return nil
+	case errors.Is(err, fs.ErrNotExist):
+		dropWitness(disk)
 		return nil
 	case copied || errors.Is(err, vfs.ErrDamaged): // at once, since the folder will soon pass for an original
 		return DropPermit(disk)
@@ -64,6 +85,7 @@ func (p *permit) load(disk vfs.FS, copied bool) error {
 		held.losses = append(held.losses, clock.WriterID(r.Uint64()))
 	}
 	p.held.Store(held)
+	noteHeld(disk)
 	return r.Err()
 }
 
@@ -140,6 +162,7 @@ func (p *permit) obtain(s *store.Store) (uint64, error) {
 	if err := vfs.Save(p.disk, permitFile, permitVersion, body); err != nil {
 		return 0, err
 	}
+	noteHeld(p.disk)
 	p.held.Store(fresh)
 	p.unread.Store(false)
 	return fresh.number, nil

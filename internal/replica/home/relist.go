@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/jsontree"
+	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -24,7 +26,9 @@ type lateGrants struct {
 	left   []crdt.Entry // as [crdt.Change.Recover] takes them, but for the deadline
 	ttl    int64
 	at     int64
-	shows  bool // some are not orphaned, and so neither is their copy
+	// sums has the amount that was added to each field that they did not also set, by its JSON pointer.
+	sums  map[string]string
+	shows bool // some are not orphaned, and so neither is their copy
 }
 
 var deadlinePath = crdt.Path("").Member(zone.DeadlineMember)
@@ -38,27 +42,37 @@ func (g *lateGrants) onlySet() bool {
 	return !slices.ContainsFunc(g.left, func(e crdt.Entry) bool { return e.Kind == crdt.Shard || e.Kind == crdt.Removal })
 }
 
-// unlisted returns them in the order of their writers.
-func (o outdatedKey) unlisted(notes map[string]zone.Late) []*lateGrants {
+// unlisted returns them in the order of their writers. Marked has the removals that a fold may have forgotten.
+func (o outdatedKey) unlisted(notes map[string]zone.Late, marked []crdt.Entry) []*lateGrants {
 	all := map[clock.WriterID]*lateGrants{}
 	of := func(w clock.WriterID) *lateGrants {
-		all[w] = cmp.Or(all[w], &lateGrants{writer: w})
+		all[w] = cmp.Or(all[w], &lateGrants{writer: w, sums: map[string]string{}})
 		return all[w]
 	}
 	for _, held := range o.found.Quarantine() {
 		if by := o.authorOf(&held); o.isLate(by) {
 			g := of(by.Writer)
 			g.add(by.Seq, held.Time, held.Relisted()...)
+			values := jsontree.New(held.JSON())
+			for _, pointer := range held.Increments() {
+				g.sums[pointer] = values.At(pointer).Raw
+			}
 			g.ttl, g.shows = cmp.Or(zone.ReadGrant(held.JSON()).TTL, g.ttl), g.shows || held.Reason != crdt.Orphaned
 		}
 	}
+	isUnlisted := func(e crdt.Entry) bool { return o.isLate(e.Dot()) && e.Seq > notes[e.Writer.String()].Upto }
 	for _, e := range o.found.Removals() {
-		if o.isLate(e.Dot()) && e.Seq > notes[e.Writer.String()].Upto {
+		if isUnlisted(e) {
 			g := of(e.Writer)
 			g.add(e.Seq, e.Time, e)
 			if g.shows = true; e.Path == deadlinePath { // as an older release takes it away
 				g.ttl = -1
 			}
+		}
+	}
+	for _, e := range marked {
+		if isUnlisted(e) {
+			of(e.Writer).addMarked(e)
 		}
 	}
 	return slices.SortedFunc(maps.Values(all), func(a, b *lateGrants) int { return cmp.Compare(a.writer, b.writer) })
@@ -90,6 +104,33 @@ func (g *lateGrants) startAfresh(itsCopy *crdt.State, present zone.Grant, first 
 	}
 	for _, e := range g.left {
 		if e.Kind == crdt.Shard { // any value that it was set to is later than this
+			g.left = append(g.left, crdt.Entry{Path: e.Path, Kind: crdt.Value, Value: "0", Time: g.at})
+		}
+	}
+}
+
+// countAfresh is for counters whose late removal an epoch has folded away, and of which an older release left no mark.
+// The term began with a total there, and yet the total that the late grants left in the copy is only what they added.
+func (g *lateGrants) countAfresh(o outdatedKey, itsCopy *crdt.State, present []crdt.Entry, in zone.Intake) {
+	if slices.ContainsFunc(g.left, func(e crdt.Entry) bool { return e.Kind == crdt.Shard && o.isLate(e.Incarnation) }) {
+		return // the document itself is late, so the present one is another
+	}
+	beganWith, first := map[crdt.Path]bool{}, len(g.left)
+	for _, e := range present {
+		beganWith[e.Path] = beganWith[e.Path] || e.Kind == crdt.Value && in.Last.Covers(e.Dot()) && !jsonvalue.Same(e.Value, "0")
+	}
+	last := map[crdt.Path]clock.Seq{} // the copy may still have the writer's earlier totals
+	for _, e := range itsCopy.Entries() {
+		if e.Kind == crdt.Value && e.Writer == g.writer {
+			last[e.Path] = max(last[e.Path], e.Seq)
+		}
+	}
+	for _, e := range itsCopy.Entries() {
+		isSet := func(left crdt.Entry) bool { return left.Kind == crdt.Value && left.Path == e.Path }
+		if !beganWith[e.Path] || e.Kind != crdt.Value || e.Writer != g.writer || e.Seq < last[e.Path] || !o.isLate(e.Dot()) {
+			continue
+		}
+		if sum, added := g.sums[e.Path.Pointer()]; added && jsonvalue.Same(e.Value, sum) && !slices.ContainsFunc(g.left[:first], isSet) {
 			g.left = append(g.left, crdt.Entry{Path: e.Path, Kind: crdt.Value, Value: "0", Time: g.at})
 		}
 	}
@@ -147,16 +188,22 @@ func (h *Homes) listingLate(v *view.View, z *zone.Record, o outdatedKey) (script
 	notes, notesErr := v.LateGrants(key)
 	granted, grantErr := v.Stored(z.GrantKey(key))
 	copied, err := v.Entries(key)
-	if err := cmp.Or(notesErr, grantErr, err); err != nil {
+	present, presentErr := v.Entries(z.GrantKey(key))
+	marks, unmarking, marksErr := h.takeMarks(v, z, o.stored)
+	in, intakeErr := intakeOf(v, z.Name, z.Term)
+	if err := cmp.Or(notesErr, grantErr, presentErr, marksErr, intakeErr, err); err != nil {
 		return nil, err
 	}
-	all, itsCopy := o.unlisted(notes), crdt.Resolve(copied, v)
+	all, itsCopy := o.unlisted(notes, markedRemovals(marks, granted.Doc)), crdt.Resolve(copied, v)
 	addForgotten(all, removedFrom(itsCopy, zone.ReadGrant(granted.Doc), v.Now))
 	var ends []store.Script
 	var firsts []clock.Dot
 	for _, g := range all {
 		earlier := notes[g.writer.String()]
 		g.startAfresh(itsCopy, zone.ReadGrant(granted.Doc), o.first(g))
+		if earlier.Upto == 0 { // or else grants that are listed already may have left it at zero
+			g.countAfresh(o, itsCopy, present, in)
+		}
 		g.ttl = cmp.Or(g.ttl, earlier.TTL)
 		note := zone.Late{Upto: max(g.last+1, earlier.Upto), TTL: g.ttl, Relisted: earlier.Relisted}
 		switch first := o.first(g); {
@@ -179,10 +226,15 @@ func (h *Homes) listingLate(v *view.View, z *zone.Record, o outdatedKey) (script
 		}
 		scripts = append(scripts, h.restoring(z, key, firsts...))
 	}
-	for _, held := range o.found.Quarantine() {
-		ends = append(ends, h.discarding(z, view.QuarantineID{Key: o.stored, Incarnation: held.Incarnation, Writer: held.Writer, Apart: held.Apart}, held.Seq))
+	return slices.Concat(scripts, ends, h.discardingAll(z, o.stored, o.found), unmarking), nil
+}
+
+// discardingAll discards the entries that were found under one of the home's own keys.
+func (h *Homes) discardingAll(z *zone.Record, key string, found *crdt.State) (scripts []store.Script) {
+	for _, held := range found.Quarantine() {
+		scripts = append(scripts, h.discarding(z, view.QuarantineID{Key: key, Incarnation: held.Incarnation, Writer: held.Writer, Apart: held.Apart}, held.Seq))
 	}
-	return append(scripts, ends...), nil
+	return scripts
 }
 
 const anyChange = clock.Seq(math.MaxInt64)

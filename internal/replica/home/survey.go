@@ -108,8 +108,12 @@ func (h *Homes) surveyZone(ctx context.Context, z *zone.Record, found *findings)
 	if err := h.checkHeld(z); err != nil {
 		return err
 	}
-	var keys, outdated []string
-	err := h.read(func(v *view.View) (err error) {
+	var keys []string
+	outdated, err := h.surveyMarks(ctx, z, found)
+	if err != nil {
+		return err
+	}
+	err = h.read(func(v *view.View) (err error) {
 		prefix := api.ZonePrefix(z.Name)
 		if keys, err = collect(v.StoredKeys(ctx, prefix, prefix+"\xff")); err != nil {
 			return err
@@ -129,7 +133,8 @@ func (h *Homes) surveyZone(ctx context.Context, z *zone.Record, found *findings)
 		return err
 	}
 	slices.Sort(keys)
-	keys = slices.Compact(keys)
+	slices.Sort(outdated)
+	keys, outdated = slices.Compact(keys), slices.Compact(outdated)
 	found.keys += len(keys)
 	for some := range slices.Chunk(outdated, maxExpiring) {
 		err = cmp.Or(err, h.clearOutdated(ctx, z, some))

@@ -103,6 +103,8 @@ type Members struct {
 	intents  intents
 	// unread says that the roster has not been read since the node started.
 	unread bool
+	// hasBeenCurrent says that it has been read while the node was current, and that the node has kept up since. So any further listing is news.
+	hasBeenCurrent bool
 	// removed says that this depot has learned of its removal from the swarm.
 	removed bool
 	// restored says that this start is on a copied or new disk, and that its vote has yet to count.

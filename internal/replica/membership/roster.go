@@ -73,6 +73,7 @@ func (m *Members) setRoster(list roster.Roster) {
 	known := make([]mesh.Member, len(list))
 	for i, member := range list {
 		known[i] = mesh.Member{Name: member.Name, Addr: member.Addr, Hub: member.Hub, Removed: member.Removed, NeverJoined: !member.HasJoined(), RevokedSerials: slices.Sorted(maps.Keys(member.Revoked))}
+		known[i].MayBeNew = m.hasBeenCurrent
 		if m.cfg.DialsNobody {
 			known[i].Addr = ""
 		}
@@ -103,16 +104,18 @@ func (m *Members) NoteRemoval() {
 // tendRoster keeps the copy of the roster fresh, and this node's listing true.
 func (m *Members) tendRoster(current bool) {
 	m.noticeRemoval()
+	m.hasBeenCurrent = m.hasBeenCurrent && (current || m.relay.CaughtUp())
 	switch {
 	case m.manifest == nil || !m.read.Ready():
 	case m.changed.Load():
-		m.rereadRoster()
+		m.rereadRoster(current)
 	case m.announce.Ready():
+		m.hasBeenCurrent = m.hasBeenCurrent || current
 		m.correctListing(current)
 	}
 }
 
-func (m *Members) rereadRoster() {
+func (m *Members) rereadRoster(current bool) {
 	var list roster.Roster
 	before := m.list
 	m.read.Start("read the roster", func(ctx context.Context) (err error) {
@@ -128,6 +131,7 @@ func (m *Members) rereadRoster() {
 		}
 		m.unread = false
 		m.setRoster(list)
+		m.hasBeenCurrent = m.hasBeenCurrent || current
 		// Reading costs more as the roster grows, and changes come in crowds.
 		m.read.Pause(time.Duration(len(list)) * rosterPausePerMember)
 	})

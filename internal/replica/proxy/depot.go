@@ -88,27 +88,22 @@ func (d Depot) hasKeysOf(writer mark) bool {
 
 // noteKeys goes before the write, which will pass for one of this depot's own clients': see [view.ProxyKey].
 func (d Depot) noteKeys(q Request) error {
-	var keys []string
-	for _, e := range q.Edits {
-		keys = append(keys, view.ProxyKey(d.Name, e.Key))
-	}
-	if id, ok := view.ParseQuarantineID(q.ID); ok {
-		keys = append(keys, view.ProxyKey(d.Name, id.Key))
-	}
 	v, err := d.Store.RawView()
 	if err != nil {
 		return err
 	}
 	defer v.Close()
-	slices.Sort(keys)
-	for _, key := range slices.Compact(keys) {
-		note, err := v.Get(key)
-		if err == nil && note.Doc == nil {
-			_, err = d.Store.WriteSystem(key, []byte("{}"))
-		}
-		if err != nil {
+	var notes, missing []string
+	for _, key := range q.Keys() {
+		notes = append(notes, view.ProxyKey(d.Name, key), view.NarrowProxyKey(d.Name, key))
+	}
+	slices.Sort(notes)
+	for _, key := range slices.Compact(notes) {
+		if note, err := v.Get(key); err != nil {
 			return err
+		} else if note.Doc == nil {
+			missing = append(missing, key)
 		}
 	}
-	return nil
+	return d.Store.CreateSystem(missing)
 }

@@ -3,6 +3,8 @@ package proxy
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -62,12 +64,21 @@ func (q *Request) Keys() (keys []string) {
 	return keys
 }
 
+// checkOnly goes before the op of such an edit. A release that has none then refuses the write, and does not make a claim of it.
+const checkOnly = "check_only "
+
 func (q *Request) encode() []byte {
 	b := []byte{byte(q.Verb)}
 	if q.firstTo != 0 {
 		b = wire.AppendUvarint([]byte{byte(q.Verb | marked)}, uint64(q.firstTo))
 	}
-	return home.AppendEdits(wire.AppendString(wire.AppendString(wire.AppendString(b, q.leaf), q.IdempotencyKey), q.ID), q.Edits)
+	edits := slices.Clone(q.Edits)
+	for i := range edits {
+		if edits[i].CheckOnly {
+			edits[i].Op = checkOnly + edits[i].Op
+		}
+	}
+	return home.AppendEdits(wire.AppendString(wire.AppendString(wire.AppendString(b, q.leaf), q.IdempotencyKey), q.ID), edits)
 }
 
 func decode(encoded []byte) (Request, error) {
@@ -77,6 +88,10 @@ func decode(encoded []byte) (Request, error) {
 		q.Verb, q.firstTo = q.Verb&^marked, mark(r.Uvarint())
 	}
 	q.leaf, q.IdempotencyKey, q.ID, q.Edits = r.Text(), r.Text(), r.Text(), home.ReadEdits(r)
+	for i, e := range q.Edits {
+		op, found := strings.CutPrefix(string(e.Op), checkOnly)
+		q.Edits[i].Op, q.Edits[i].CheckOnly = api.Op(op), found
+	}
 	return q, r.Done()
 }
 

@@ -95,6 +95,11 @@ func (f *Forwarder) Pledge(changes []clock.Dot, holders []string, done func(erro
 	f.savePledges(done)
 }
 
+// IsPledged reports whether the leaf still insists on a change.
+func (f *Forwarder) IsPledged(change clock.Dot) bool {
+	return slices.ContainsFunc(f.list, func(p pledge) bool { return p.last.Writer == change.Writer && p.last.Seq >= change.Seq })
+}
+
 // await keeps the leaf's own writes off some keys, until a change shows.
 func (f *Forwarder) await(change clock.Dot, keys []string) {
 	a := store.Awaited{Change: change, Keys: map[string]bool{}}
@@ -231,7 +236,7 @@ func (f *Forwarder) Alarm() api.Alarm {
 	if len(unbacked) == 0 || f.lackedSince.IsZero() || f.host.Now().Sub(f.lackedSince) < alarmAfter || f.cfg.Upstream() == nil {
 		return api.Alarm{}
 	}
-	return api.Alarmf(api.AlarmLagging, "this leaf takes no updates, since its upstream lacks the write %s, which the leaf has acknowledged. "+
+	return api.Alarmf(api.AlarmLagging, "this leaf takes no updates, since its upstream lacks the write %s, which the leaf has acknowledged or built on. "+
 		"Bring one of %q back in touch with the swarm, or remove them if they are gone for good", unbacked[0].last, f.remaining(unbacked[0]))
 }
 

@@ -5,6 +5,7 @@
 //
 //	proxy.go    a request's way from the leaf, behind the leaf's earlier writes to its keys
 //	pledges.go  how the leaf goes on showing such a write, whichever upstream it has
+//	keys.go     when a refused request's idempotency key is free again
 //	depot.go    the other end
 package proxy
 
@@ -61,12 +62,13 @@ type Forwarder struct {
 	host    host.Host
 	cfg     Config
 	waiting []*call
+	keys    map[string]*keyInUse
 	pledges
 }
 
 // New returns one with the pledges that are on the disk.
 func New(h host.Host, cfg Config) *Forwarder {
-	f := &Forwarder{host: h, cfg: cfg}
+	f := &Forwarder{host: h, cfg: cfg, keys: map[string]*keyInUse{}}
 	f.loadPledges()
 	return f
 }
@@ -78,8 +80,10 @@ type call struct {
 	began time.Time
 	// errand is nil unless the client has given a key.
 	errand *store.Errand
-	// follows is the leaf's own changes that the depot must have first.
-	follows []clock.Dot
+	// The depot must first have the changes that the leaf shows in its keys: its own, and those that it has been told.
+	follows, told []clock.Dot
+	// toldOn is a link whose upstream has the latter, and askedOn the last on which that was asked.
+	toldOn, askedOn host.Link
 	// subject names that depot (see [subjectOf]), and link is the one that it has left by.
 	subject uint64
 	link    host.Link
@@ -95,9 +99,7 @@ func Unknown(why string) error {
 	return api.Errorf(api.CodeOutcomeUnknown, "the write may have been made; send it here again with the same Idempotency-Key. %s", why)
 }
 
-// Forward has a write made that the store has refused with [store.ErrCannotJudge]. It may call done at once.
-// The receipt has no view, since the write shows only with the next update.
-func (f *Forwarder) Forward(q Request, wait time.Duration, done func(api.Receipt, error)) {
+func (f *Forwarder) begin(q Request, wait time.Duration, done func(api.Receipt, error)) {
 	c := &call{Request: q, wait: max(wait, leastWait), began: f.host.Now(), done: done}
 	if q.IdempotencyKey == "" { // it may arrive twice
 		c.IdempotencyKey = fmt.Sprintf("\xff%x%x", f.host.Rand().Uint64(), f.host.Rand().Uint32())
@@ -109,6 +111,9 @@ func (f *Forwarder) Forward(q Request, wait time.Duration, done func(api.Receipt
 	} else if q.IdempotencyKey != "" {
 		c.errand = &store.Errand{IdempotencyKey: q.IdempotencyKey, Verb: "forward", ID: string(encoded)}
 	}
+	if up := f.cfg.Upstream(); up != nil && up.HasFed {
+		c.toldOn = up.Link
+	}
 	f.step(c, func(ctx context.Context) (err error) {
 		if c.errand != nil {
 			noted, err := f.cfg.Store.RecallErrand(ctx, *c.errand)
@@ -116,7 +121,7 @@ func (f *Forwarder) Forward(q Request, wait time.Duration, done func(api.Receipt
 				return err
 			}
 		}
-		c.follows, err = f.ownChangesTo(c.Keys())
+		c.follows, c.told, err = f.changesTo(c.Keys())
 		return err
 	}, func() {
 		if c.isRepeat { // the first has waited already
@@ -139,26 +144,45 @@ func (f *Forwarder) step(c *call, work func(context.Context) error, next func())
 	})
 }
 
-// ownChangesTo returns the last change to any of some keys by each of this disk's writers.
-func (f *Forwarder) ownChangesTo(keys []string) ([]clock.Dot, error) {
+// changesTo returns the last change to any of some keys by each of this disk's writers, and by each other.
+func (f *Forwarder) changesTo(keys []string) (own, told []clock.Dot, _ error) {
 	v, err := f.cfg.Store.RawView()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer v.Close()
-	own, last := f.cfg.Store.OwnChanges(), clock.Vector{}
+	made, last := f.cfg.Store.OwnChanges(), clock.Vector{}
 	for _, key := range keys {
 		entries, err := v.Overlay.Get(key)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for i := range entries {
-			if d := entries[i].Dot(); own.Covers(d) {
-				last.Raise(d)
-			}
+			last.Raise(entries[i].Dot())
 		}
 	}
-	return last.Dots(), nil
+	for _, d := range last.Dots() {
+		if made.Covers(d) {
+			own = append(own, d)
+		} else {
+			told = append(told, d)
+		}
+	}
+	return own, told, nil
+}
+
+// hasTold reports whether an upstream is known to have what the leaf has been told of a call's keys. If not, it asks.
+func (f *Forwarder) hasTold(up *leaf.Upstream, c *call) bool {
+	link := up.Link
+	if len(c.told) > 0 && c.toldOn != link && c.askedOn != link {
+		c.askedOn = link
+		f.cfg.AwaitAt(up.Name, c.told, c.wait, func(has bool) {
+			if has {
+				c.toldOn = link
+			}
+		})
+	}
+	return len(c.told) == 0 || c.toldOn == link
 }
 
 // Tick sends the requests whose turn has come, and tends the pledges.
@@ -174,16 +198,16 @@ func (f *Forwarder) Tick() {
 func (f *Forwarder) tryToSend(c *call) bool {
 	switch up := f.cfg.Upstream(); {
 	case c.errand != nil && f.cfg.Store.KnowsKey(c.IdempotencyKey): // another request with its key has gone meanwhile
-		f.Forward(c.Request, c.wait, c.done)
+		f.begin(c.Request, c.wait, c.done)
 	case up == nil || !up.Current:
 		c.fail(store.ErrCannotJudge)
-	case f.IsBacked() && !slices.ContainsFunc(c.follows, func(d clock.Dot) bool { return !f.cfg.HandedIn(d) }):
+	case f.hasTold(up, c) && f.IsBacked() && !slices.ContainsFunc(c.follows, func(d clock.Dot) bool { return !f.cfg.HandedIn(d) }):
 		c.subject = subjectOf(up.Name, markOf(up.Writer))
 		f.step(c, func(ctx context.Context) error { return f.noteDepot(ctx, c) }, func() { f.sendAsNoted(c) })
 	case f.host.Now().Sub(c.began) < c.wait:
 		return false
 	default:
-		c.fail(api.Errorf(api.CodeUnavailable, "this leaf's earlier writes have yet to reach %s, which must have them to judge this one. Nothing was written", up.Name))
+		c.fail(api.Errorf(api.CodeUnavailable, "earlier writes that this leaf shows have yet to reach %s, which must have them to judge this one. Nothing was written", up.Name))
 	}
 	return true
 }
@@ -240,12 +264,12 @@ func (f *Forwarder) send(c *call, depot string) {
 			f.secure(c, depot, a)
 		case IsOutdated(c.Edits, a.Problem):
 			f.cfg.Hurry()
-			c.fail(a.Problem)
+			f.refuse(c, a.Problem)
 		case a.Problem.Status < 500:
 			f.cfg.HurryWithinBudget() // so that the client can read why
-			c.fail(a.Problem)
+			f.refuse(c, a.Problem)
 		case a.Problem.Code == api.CodeUnavailable && !c.isRepeat:
-			c.fail(a.Problem)
+			f.refuse(c, a.Problem)
 		default: // a write that a disk has refused may be in its log all the same
 			c.fail(Unknown(fmt.Sprintf("%s says: %s", depot, a.Problem.Detail)))
 		}

@@ -59,16 +59,14 @@ func (r *record) encode() []byte {
 	if r.boot.wentBack != 0 || r.boot.unfollowed != 0 || len(r.leaps) > 0 {
 		b = wire.AppendVarint(wire.AppendVarint(b, r.boot.wentBack), r.boot.unfollowed)
 	}
-	for _, l := range r.leaps {
-		b = wire.AppendBool(wire.AppendVarint(wire.AppendVarint(b, l.From), l.By), l.unconfirmed)
-	}
-	return b
+	return appendLeaps(b, r.leaps)
 }
 
 func decodeRecord(body string) (record, error) {
 	const leastRangeBytes = 14
 	in := wire.NewReader(body)
 	r := record{ranUntil: in.Varint(), reading: in.Varint(), sureAt: in.Varint()}
+	r.doubted = r.ranUntil != r.reading
 	for range in.Count(leastRangeBytes) {
 		c := readChanges(in)
 		c.EvenIfSure = in.Bool()
@@ -84,9 +82,7 @@ func decodeRecord(body string) (record, error) {
 	if in.Len() > 0 {
 		r.boot.wentBack, r.boot.unfollowed = in.Varint(), in.Varint()
 	}
-	for in.Len() > 0 && len(r.leaps) < maxLeaps {
-		r.leaps = append(r.leaps, leap{crdt.Leap{From: in.Varint(), By: in.Varint()}, in.Bool()})
-	}
+	r.leaps = readLeaps(in)
 	return r, in.Done()
 }
 

@@ -16,7 +16,7 @@ func TestGoldenTimeFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer unlock.Close()
-	want := record{ranUntil: 1_799_000_000_123, reading: 1_799_000_000_456, sureAt: 1_799_000_000_012, unsure: []unsureChanges{
+	want := record{ranUntil: 1_799_000_000_123, reading: 1_799_000_000_456, doubted: true, sureAt: 1_799_000_000_012, unsure: []unsureChanges{
 		{changes{clock.Dot{Writer: 7, Seq: 2}, 40, crdt.Slowness{Known: 3_600_000, Possible: 90_000, EvenIfSure: true}}, true, true},
 		{changes: allAfter(clock.Dot{Writer: 7, Seq: 40})},
 	}, boot: bootRecord{id: 0xb007, up: 86_400_000, heard: true, ahead: -45_000, writers: []clock.WriterID{7, 9}}}

@@ -11,7 +11,7 @@ import (
 
 // A hold may last too long, but must never end early. So a node keeps a [crdt.Grace] for two kinds of time that may never have passed:
 //
-//   - A leap of a time that it was sure of. Most clocks have then been set, and a depot that is away cannot put its deadlines off.
+//   - A leap of a time that it was sure of, and shared with a neighbour. Most clocks have then been set, and a depot that is away cannot put its deadlines off.
 //   - The time for which its machine seems to have been off, until a neighbour or an operator has confirmed the clock.
 
 const (
@@ -63,19 +63,33 @@ func (c *Clock) noteLeaps(leaps []leap) *crdt.Grace {
 	var grace crdt.Grace
 	c.sparedFrom, c.sparedUntil = 0, 0
 	for _, l := range leaps {
-		if grace = append(grace, l.Leap); l.By > 0 && (c.sparedFrom == 0 || l.From < c.sparedFrom) {
-			c.sparedFrom = l.From
+		if grace = append(grace, l.Leap); l.Undone+l.By > 0 && (c.sparedFrom == 0 || l.Start() < c.sparedFrom) {
+			c.sparedFrom = l.Start()
 		}
 	}
 	c.record.leaps, c.changedAt, c.surveyAt, c.saveAt = leaps, c.cfg.Steady(), time.Time{}, time.Time{}
 	return &grace
 }
 
-func (c *Clock) addLeap(from, by int64, unconfirmed bool) {
-	if max(by, -by) > leastStep {
-		c.setLeaps(append(c.record.leaps, leap{crdt.Leap{From: from, By: by}, unconfirmed}))
+// addLeap notes that the time has leapt to now, and how far it had been set back before.
+func (c *Clock) addLeap(now, by, wentBack int64, unconfirmed bool) {
+	if max(by, -by) <= leastStep || by < 0 && len(c.record.leaps) == 0 {
+		return
 	}
+	var l crdt.Leap
+	if by > 0 && wentBack > leastStep {
+		l.WentBack = wentBack
+	}
+	if !slices.ContainsFunc(c.record.leaps, movesAll) { // there is nothing for it to cancel out with
+		l.Undone = min(by, wentBack)
+	}
+	l.By = by - l.Undone
+	l.From = now - l.By
+	c.setLeaps(append(c.record.leaps, leap{l, unconfirmed}))
 }
+
+// movesAll is false for a leap that counts only for deadlines which have been brought forward.
+func movesAll(l leap) bool { return max(l.By, -l.By) > leastStep }
 
 func isUnconfirmed(l leap) bool { return l.unconfirmed }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -34,8 +35,9 @@ const (
 
 // keeper follows the time that a node goes by.
 type keeper struct {
-	host  host.Host
-	store *store.Store
+	host     host.Host
+	store    *store.Store
+	followed atomic.Pointer[followed]
 
 	// record belongs to the job while one is mending.
 	record record
@@ -53,6 +55,8 @@ type keeper struct {
 	unheardAt, leaptAt time.Time
 	hadSlept           time.Duration
 	written            clock.Dot
+	// wasShared says that some neighbour's clock has shown the node's time, since it started. Until then a leap ahead only corrects this node.
+	wasShared bool
 
 	saving, mending bool
 	saveAt, mendAt  time.Time
@@ -68,7 +72,7 @@ func (c *Clock) Start(h host.Host, s *store.Store) {
 		c.record.resume(c.uptime()) // the store may have been slow to open. The first reading then shows any leap
 	} else {
 		if off := now - c.record.reading; c.hadRecord && off > leastTimeOff {
-			c.addLeap(c.record.reading, off, true)
+			c.addLeap(now, off, 0, true)
 		}
 		c.record.restart(now, r.Trust > Doubted)
 	}
@@ -186,20 +190,21 @@ func (c *Clock) follow() {
 		if steady.Sub(c.unheardAt) <= longKnown && c.cfg.Slept != nil { // a clock that nobody had checked was probably wrong, unless a sleep passes for a leap
 			paused, explained = 0, true
 		}
+		if step > 0 && (!explained || !c.wasShared || !wasSure) {
+			c.firstHeard, c.heardAt = nil, time.Time{} // the neighbours may know better: see missed.go
+		}
 		wentBack := boot.wentBack
 		followed := boot.toFollow(step, paused.Milliseconds(), explained)
 		rec.follow(followed, earlier)
-		if unconfirmed := c.awaitsConfirmation(); wasSure || unconfirmed {
-			if len(rec.leaps) == 0 { // any leap back that this undoes has been forgotten
-				followed = max(followed-wentBack, 0)
-			}
-			c.addLeap(now-followed, followed, unconfirmed)
+		if unconfirmed := c.awaitsConfirmation(); wasSure && (c.wasShared || step < 0) || unconfirmed {
+			c.addLeap(now, followed, wentBack, unconfirmed)
 		}
 		c.leaptAt, c.saveAt = steady, time.Time{}
 		c.mendSoon()
 	} else if leap != 0 { // the store does not notice a small one
 		earlier = c.store.LastWritten()
 	}
+	c.wasShared = c.wasShared || alone || c.known.anyShows(r.Now, steady)
 	if leap != 0 {
 		rec.leapt(leap, earlier)
 		rec.outvoted.leapt(leap, earlier)
@@ -216,6 +221,7 @@ func (c *Clock) follow() {
 	if leap != 0 || heard != boot.heard || !slices.Equal(unsure, rec.unsure) || !slices.Equal(outvoted, rec.outvoted) {
 		c.saveAt = time.Time{}
 	}
+	c.publish()
 }
 
 func (c *Clock) followSure(now int64) {
@@ -246,6 +252,7 @@ func (c *Clock) mend() {
 			c.mendAt = now.Add(pauseAfterFailure)
 		case documents == 0 && c.last.Trust == Sure:
 			c.record.unsure = nil
+			c.publish()
 			c.saveAt, c.mendAt = now, now.Add(longestPause)
 		default:
 			if c.pause == 0 && documents > 0 {

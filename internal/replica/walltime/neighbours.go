@@ -71,7 +71,11 @@ func (c *Clock) hear(survey func() Survey) {
 
 	f := &fix{timeOfDay: p.wall.Add(-Offset(p.Neighbours)), at: now, slept: c.slept(), witnesses: len(p.Neighbours)}
 	f.firm = p.showsWrong(p.wall.Sub(f.timeOfDay))
-	if behind := p.tiedBehind(); !f.firm && behind > 0 {
+	hub := p.onlyHub()
+	if hub != nil {
+		lead := hub.ClockOffset + hub.ClockCorrection
+		f.timeOfDay, f.firm = p.wall.Add(lead), lead.Abs()-hub.ClockError > maxDrift
+	} else if behind := p.tiedBehind(); !f.firm && behind > 0 {
 		f.timeOfDay, f.firm, f.tied = p.wall.Add(-behind), true, true
 	}
 	putBack := false
@@ -84,6 +88,10 @@ func (c *Clock) hear(survey func() Survey) {
 		case moved.Abs() <= p.noise(): // each step back starts a search for documents that are no longer expired
 			f.timeOfDay, f.tied = kept, f.tied && (last.tied || !last.firm)
 			f.firm = f.firm || last.firm && !last.tied && (p.wall.Sub(kept)-last.ahead).Abs() <= maxDrift
+		case moved < 0:
+			c.wentBackAt = now
+		case hub != nil && moved <= maxOffset && now.Sub(c.wentBackAt) < hubSettlesWithin:
+			f.timeOfDay, f.firm = kept, last.firm
 		}
 		f.settled, putBack = last.settled && agree(f.timeOfDay, kept), kept.Sub(f.timeOfDay) > maxOffset
 	}
@@ -103,7 +111,20 @@ func (c *Clock) hear(survey func() Survey) {
 	untrimmed, _ := c.readAgainst(p.wall, f.timeOfDay, f)
 	b.trim, b.uncertainty = p.trim(untrimmed, b.trim)
 	c.confirm(&b)
+	c.hearLeaps(&b, p.Neighbours)
 	c.belief.Store(&b)
+}
+
+// hubSettlesWithin is how long a node that has gone back waits before it follows its hub ahead again.
+// A hub that sees a tie goes by such nodes in turn, and they could otherwise keep changing places.
+const hubSettlesWithin = 5 * time.Second
+
+// onlyHub returns the node's one neighbour, if that has others to check its time by. It then speaks for them, so there is no tie.
+func (p poll) onlyHub() *mesh.Neighbour {
+	if n := p.Neighbours; len(n) == 1 && n[0].ClockRight && n[0].Version > 9 {
+		return &n[0]
+	}
+	return nil
 }
 
 // mostVoters reports whether most of all the voters, counting this node, have clocks whose lead over a time passes a test.

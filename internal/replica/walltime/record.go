@@ -34,7 +34,7 @@ type record struct {
 	outvoted outvotedList
 	boot     bootRecord
 	leaps    []leap // see grace.go
-	// doubted says that it had cause to doubt the last reading. That is not saved.
+	// doubted says that it had cause to doubt the last reading. That is not saved, since ranUntil shows it.
 	doubted bool
 }
 
@@ -66,7 +66,7 @@ const stillWriting = clock.Seq(math.MaxUint64)
 func allAfter(last clock.Dot) changes { return changes{after: last, upto: stillWriting} }
 
 func (c changes) covers(change clock.Dot) bool {
-	return c.after.Writer == change.Writer && c.after.Seq < change.Seq && change.Seq <= c.upto
+	return crdt.ChangeRange{After: c.after, Upto: c.upto}.Covers(change)
 }
 
 func (c changes) isOpenFor(w clock.WriterID) bool {
@@ -86,8 +86,10 @@ type unsureChanges struct {
 }
 
 // reconsider is for a leap of the time after a check. If it is ahead, the depots that made this clock seem fast may have been slow.
-func (u *unsureChanges) reconsider(leap int64) {
-	if u.Known < 0 && leap > 0 && !u.EvenIfSure {
+// Or it may undo a leap back that the changes have followed. For this boot's, [record.follow] sees to that.
+func (r *record) reconsider(u *unsureChanges, leap int64) {
+	isFollowed := u.EvenIfSure && slices.Contains(r.boot.writers, u.after.Writer)
+	if u.Known < 0 && leap > 0 && !isFollowed {
 		u.Known = min(u.Known+leap, 0)
 	}
 }
@@ -110,10 +112,10 @@ func (r *record) restart(now int64, known bool) {
 		u := &r.unsure[i]
 		switch u.beforeReset = u.beforeReset || wasReset; {
 		case u.checked:
-			u.reconsider(off)
+			r.reconsider(u, off)
 		case off < -leastLeap:
 			u.Known += off
-		case off > leastTimeOff:
+		case off > leastTimeOff || off > 0 && r.doubted: // it may have gone by a time that had surely passed
 			u.Possible += off
 		}
 	}
@@ -145,7 +147,7 @@ func (r *record) leapt(leap int64, written clock.Dot) {
 		u := &r.unsure[i]
 		switch {
 		case u.checked:
-			u.reconsider(leap)
+			r.reconsider(u, leap)
 			continue
 		case u.beforeReset:
 			u.Known, u.Possible = u.Known+min(u.Possible+leap, 0), max(u.Possible+leap, 0)

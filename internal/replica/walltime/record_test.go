@@ -58,6 +58,30 @@ func TestAClockSeemsFastOnlyUntilTheTimeLeapsAheadAgain(t *testing.T) {
 	}
 }
 
+// The clock was an hour fast, and is then set back by years. So the node goes by its epoch's time, which is 11 s slow, until it stops.
+func TestATimeThatHasSurelyPassedBringsNoDeadlineTooFarForward(t *testing.T) {
+	const slow, stop = 11_000, 15_000
+	for _, reboots := range []bool{false, true} {
+		r := &record{ranUntil: 2 * hourMs, reading: 2 * hourMs}
+		r.doubtAfter(clock.Dot{Writer: 1})
+		r.leapt(r.advance(hourMs-slow, false, 0), firstChange)
+		loaded, err := decodeRecord(string(r.encode()))
+		if r = &loaded; err != nil {
+			t.Fatal(err)
+		}
+		passed := stop * time.Millisecond
+		if reboots {
+			r.restart(hourMs+stop, true)
+			passed = 0
+		}
+		r.leapt(r.advance(hourMs+stop, true, passed), firstChange)
+		r.check(firstChange)
+		if got := r.slowness(firstChange).Known; got < -hourMs || got > -hourMs+stop {
+			t.Errorf("reboots: %v: the deadline moves by %d ms", reboots, got)
+		}
+	}
+}
+
 // It became sure, and so marked no more deadlines, but was killed before its record said so.
 func TestALoneDepotsLeapCountsForChangesThatItsRecordStillDoubts(t *testing.T) {
 	r := stoodStill()
@@ -121,6 +145,22 @@ func TestOutvotedChangesFollowTheSumOfTheLeaps(t *testing.T) {
 	for seq, want := range []int64{2 * hourMs, 3 * hourMs, 0} {
 		if got := r.slowness(clock.Dot{Writer: 1, Seq: clock.Seq(seq + 1)}); got != (crdt.Slowness{Known: want}) {
 			t.Errorf("change %d: got %+v", seq+1, got)
+		}
+	}
+}
+
+// The clock is set back by an hour, and the machine reboots. It is put right while the machine is off, or afterwards.
+func TestALeapBackThatIsUndoneAfterARebootBringsNoDeadlineForward(t *testing.T) {
+	for _, atBoot := range []int64{2 * hourMs, hourMs} {
+		r := &record{reading: hourMs, boot: bootRecord{id: 1, writers: []clock.WriterID{firstChange.Writer}}}
+		r.follow(-hourMs, firstChange)
+		r.resume(2, 0)
+		r.restart(atBoot, true)
+		next := clock.Dot{Writer: 2}
+		r.leapt(r.advance(2*hourMs, true, 0), next)
+		r.check(next)
+		if got := r.slowness(firstChange).Known; got != 0 {
+			t.Errorf("booting at %d ms, the deadline moves by %d ms", atBoot, got)
 		}
 	}
 }

@@ -6,7 +6,7 @@
 //	walltime.go    the [Reading]: the machine's clock, against the neighbours' last word and against the past
 //	neighbours.go  what the neighbours' clocks say, and when to believe them
 //	trim.go        errors of about a second
-//	grace.go       time that may never have passed, and so ends no time to live
+//	grace.go       time that may never have passed, and so ends no time to live, with missed.go
 //	keeper.go      following the time's leaps, and moving the node's deadlines with them
 //	witness.go     which leaps were only a pause of this machine
 //	record.go      what is remembered for that across restarts, with outvoted.go
@@ -136,9 +136,12 @@ type Clock struct {
 	// belief is replaced whole, so that no reading mixes a time with the trust that belongs to another.
 	belief  atomic.Pointer[belief]
 	heardAt time.Time // when the neighbours' clocks were last looked at
-	known   acquaintances
+	// wentBackAt is when they last put the time back.
+	wentBackAt time.Time
+	known      acquaintances
 	keeper
 	sparing
+	firstHeard *fix // see missed.go
 }
 
 type belief struct {
@@ -265,7 +268,14 @@ func (c *Clock) readAgainst(own, theirs time.Time, f *fix) (time.Time, fault) {
 	wall, found := own.Round(0), noFault
 	if ahead := wall.Sub(theirs); ahead.Abs() <= maxOffset {
 		switch moved := ahead - f.ahead; {
-		case moved > maxDrift && f.witnesses == 0: // the machine may have slept, and nobody can be asked
+		case moved > maxDrift && f.witnesses == 0: // nobody can be asked, so it was a sleep unless the machine says otherwise
+			switch slept := c.slept() - f.slept; {
+			case c.cfg.Slept == nil:
+			case min(moved, ahead)-slept > leastStep*time.Millisecond:
+				return theirs.Add(slept), leaptAhead
+			case f.firm && min(f.ahead.Abs(), (ahead-slept).Abs()) > leastStep*time.Millisecond: // it was outvoted, and is still wrong
+				return theirs.Add(slept), noFault
+			}
 		case f.firm && ahead.Abs() > maxDrift:
 			return theirs, noFault
 		case !f.firm && moved.Abs() > maxDrift && f.ahead.Abs() <= maxOffset: // it has been set, which the neighbours have yet to judge

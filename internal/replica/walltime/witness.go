@@ -54,6 +54,16 @@ func (a *acquaintance) shows(timeOfDay time.Time, within time.Duration, now time
 	return since <= 2*hearEvery && a.timeOfDay.Add(since).Sub(timeOfDay.Round(0)).Abs() <= within
 }
 
+// anyShows reports whether a neighbour's clock shows a time, as nearly as can be told.
+func (all acquaintances) anyShows(timeOfDay, now time.Time) bool {
+	for _, a := range all {
+		if a.shows(timeOfDay, maxDrift+a.clockError, now) {
+			return true
+		}
+	}
+	return false
+}
+
 // anySetTo reports whether a neighbour's clock was set while it ran, and now shows a time.
 func (all acquaintances) anySetTo(timeOfDay, now time.Time) bool {
 	for _, a := range all {

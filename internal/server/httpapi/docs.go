@@ -81,6 +81,7 @@ func (s *Server) list(read func(context.Context, api.Query) (api.Page, error)) h
 }
 
 func sendPage(w http.ResponseWriter, r *http.Request, page api.Page) {
+	setView(w, &page.View) // for its documents too
 	sendAppended(compressing(w, r), http.StatusOK, page.View, func(b []byte) []byte {
 		const framing = 200 // about what a document's version, view and names take
 		size := 0

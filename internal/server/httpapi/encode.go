@@ -105,3 +105,11 @@ func comma(b []byte, i int) []byte {
 	}
 	return append(b, ',')
 }
+
+// appendTime adds a member to an object that has others, unless the time is zero.
+func appendTime(b []byte, name string, t time.Time) []byte {
+	if t.IsZero() {
+		return b
+	}
+	return appendString(append(appendString(append(b, ','), name), ':'), t.UTC().Format(time.RFC3339Nano))
+}

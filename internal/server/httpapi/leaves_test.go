@@ -42,3 +42,16 @@ func TestAnAnswerIsStaleIfItsTimeIsOld(t *testing.T) {
 		}
 	})
 }
+
+func (u updatedMeanwhile) Scan(ctx context.Context, _ api.Query) (api.Page, error) {
+	doc, view, err := u.Get(ctx, "shown")
+	return api.Page{Docs: []api.Doc{doc}, View: view}, err
+}
+
+func TestAPagesDocumentsAreAsStaleAsThePage(t *testing.T) {
+	w := httptest.NewRecorder()
+	httpapi.New(updatedMeanwhile{}, httpapi.Options{Leaf: updatedMeanwhile{}}).ServeHTTP(w, httptest.NewRequest("GET", "http://localhost/v1/docs", nil))
+	if strings.Count(w.Body.String(), `"stale":true`) != 2 {
+		t.Errorf("got %s", w.Body)
+	}
+}

@@ -89,9 +89,9 @@ func (s *Server) changes(w http.ResponseWriter, r *http.Request, _ string) error
 			if change.ForGood {
 				b = append(b, `,"for_good":true`...)
 			}
-			b = append(b, '}')
+			b = append(appendTime(b, "created", change.Created), '}')
 		}
-		b = appendString(append(b, `],"next":`...), page.Next)
+		b = appendTime(appendString(append(b, `],"next":`...), page.Next), "time", page.Time)
 		return strconv.AppendBool(append(b, `,"more":`...), page.More)
 	})
 	return nil

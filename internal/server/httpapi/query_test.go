@@ -91,3 +91,22 @@ func TestLiveQuery(t *testing.T) {
 	next("m/2", `{"ship":"Cia"}`, false)
 	c.do("GET /v1/watch?where=1", "").refused(400, "bad_request")
 }
+
+func TestADocumentsCreationOutlastsItsEditsAndEpochs(t *testing.T) {
+	c := alone(t)
+	created := func() (when string) {
+		nodetest.Eventually(t, "the feed has the hold", func() (found bool) {
+			_, when, found = strings.Cut(c.do("GET /v1/changes?dated=true", "").is(200, `"time":"`).body, `"created":"`)
+			return found
+		})
+		when, _, _ = strings.Cut(when, `"`)
+		return when
+	}
+	c.do("POST /v1/batch", `{"edits":[{"op":"put","key":"hold","doc":{},"ttl":"1h","if_absent":true}]}`).is(200)
+	first := created()
+	for _, step := range [][2]string{{"PUT /v1/docs/hold?ttl=1h", `{"n":1}`}, {"POST /v1/epochs"}, {"PATCH /v1/docs/hold?ttl=2h", `{}`}, {"POST /v1/epochs"}} {
+		if c.do(step[0], step[1]).is(200); created() != first {
+			t.Errorf("after %s it was created at %s, and not at %s", step[0], created(), first)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -145,10 +146,10 @@ func (s *Server) checkRepeat(h http.Header) error {
 func parseQuery(r *http.Request) (api.Query, error) {
 	values := r.URL.Query()
 	q := api.Query{Prefix: values.Get("prefix"), After: values.Get("after"), Limit: api.DefaultPageLimit}
-	if text := values.Get("authors"); text != "" {
+	for name, flag := range map[string]*bool{"authors": &q.Authors, "dated": &q.Dated} {
 		var err error
-		if q.Authors, err = strconv.ParseBool(text); err != nil {
-			return q, api.Errorf(api.CodeBadRequest, "authors must be true or false, not %q", text)
+		if *flag, err = strconv.ParseBool(cmp.Or(values.Get(name), "false")); err != nil {
+			return q, api.Errorf(api.CodeBadRequest, "%s must be true or false, not %q", name, values.Get(name))
 		}
 	}
 	text := values.Get("limit")

@@ -61,7 +61,7 @@ func (s *Server) table() []route {
 	add("GET", "/v1/docs?prefix&after&limit&authors&wait", token.Read, s.list(s.backend.Scan))
 	add("GET", watchPath+"?prefix&docs&where&fields&last_event_id&token", token.Read, s.watch)
 	add("POST", "/v1/query?wait", token.Read, s.query)
-	add("GET", "/v1/changes?prefix&since&limit", token.Read, s.changes)
+	add("GET", "/v1/changes?prefix&since&limit&dated", token.Read, s.changes)
 	add("GET", "/v1/indexes", token.Read, s.indexes)
 	add("GET", "/v1/indexes/{name}", token.Read, s.index)
 	add("PUT", "/v1/indexes/{name}", token.Admin, s.putIndex)

@@ -91,6 +91,8 @@ type Summary struct {
 	Changes uint64
 	// Lacks names the depots whose superseded values it does not have in full.
 	Lacks []string
+	// Own has the writers whose changes were made on the disk of the node that took it.
+	Own []clock.WriterID
 }
 
 // Check reads a whole backup and tests its checksums, which finds any accident.
@@ -128,7 +130,7 @@ func RestoreWithLists(ctx context.Context, cfg store.Config, in io.Reader, keep 
 		return Summary{}, err
 	}
 	build := func(shelf *snapshot.Shelf) (*snapshot.Snapshot, error) { return r.snapshot(ctx, m, shelf) }
-	if err := store.Restore(ctx, cfg, build, r.own, r.runs); err != nil {
+	if err := store.Restore(ctx, cfg, build, r.summary.Own, r.runs); err != nil {
 		return Summary{}, err
 	}
 	return r.summary, nil
@@ -145,7 +147,7 @@ func (r *reader) manifest() (*snapshot.Manifest, error) {
 	head := wire.NewReader(string(part))
 	r.summary.Epoch = epoch.ReadID(head)
 	for range head.Count(8) {
-		r.own = append(r.own, clock.WriterID(head.Uint64()))
+		r.summary.Own = append(r.summary.Own, clock.WriterID(head.Uint64()))
 	}
 	return snapshot.DecodeManifest([]byte(head.Rest()), r.summary.Epoch)
 }

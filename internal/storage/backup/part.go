@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"io"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 )
 
@@ -63,7 +62,6 @@ type reader struct {
 	in      *bufio.Reader
 	sum     chain
 	summary Summary
-	own     []clock.WriterID
 	keep    func(ListPart) error // may be nil
 }
 

@@ -198,7 +198,9 @@ func (r *recovery) replayLog(floor clock.Vector) (damaged bool, err error) {
 
 		mainIncomplete := found.files[mainFile].incomplete(found.durable[mainFile])
 		mirrorIncomplete := found.files[mirrorFile].incomplete(found.durable[mirrorFile])
-		found.noteEndIn(listed)
+		if found.noteEndIn(listed) {
+			r.files.EndUnrecorded.Store(true)
+		}
 		r.made.Raise(listed.last)
 		if mirrorIncomplete { // or else a write that it lacks was never acknowledged
 			r.made.Raise(found.files[mainFile].lastOwn)

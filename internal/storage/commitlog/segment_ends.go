@@ -29,12 +29,25 @@ func (f *Files) noteEnd(open *Segment) {
 }
 
 // noteEndIn has the next superblock tell of the writes that a start has read, since it may be
-// long before they can be flushed. One that only the main file has may not be durable.
-func (c *segmentContents) noteEndIn(listed *listedSegment) {
+// long before they can be flushed. One that only the main file has may not be durable. It reports whether the last did not.
+func (c *segmentContents) noteEndIn(listed *listedSegment) (isNews bool) {
+	told := listed.last
 	inBoth := min(c.files[mainFile].lastOwn.Seq, c.files[mirrorFile].lastOwn.Seq) // one may also tell of a write that failed
 	for _, span := range c.own {
 		if last := span.Last(); !listed.closed && last.Writer == listed.last.Writer && last.Seq <= inBoth {
 			listed.last.Seq = max(listed.last.Seq, last.Seq)
+		}
+	}
+	return listed.last != told
+}
+
+// NoteEndsAhead does that for a save that comes before the log has been replayed, since there may be no room for another.
+func (f *Files) NoteEndsAhead() {
+	for i := range f.segments {
+		if listed := &f.segments[i]; !listed.closed {
+			if found, err := readSegment(f.disk, &f.Folder, *listed, func(Record) error { return nil }); err == nil { // the replay meets any error again
+				found.noteEndIn(listed)
+			}
 		}
 	}
 }

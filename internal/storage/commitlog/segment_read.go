@@ -41,7 +41,7 @@ func readSegment(disk vfs.FS, folder *uint64, listed listedSegment, each func(Re
 	var lastInMain *Record
 	for i, name := range segmentNames(listed.number) {
 		var err error
-		c.files[i], err = readRecords(disk, folder, name, func(rec Record) error {
+		c.files[i], err = readRecords(&orKept{FS: disk}, folder, name, func(rec Record) error {
 			if !rec.Own {
 				return each(rec)
 			}

@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"errors"
+	"io/fs"
 	"path"
 	"slices"
 	"strings"
@@ -42,6 +43,23 @@ func (f *Files) KeepUnread() error {
 	}
 	return nil
 }
+
+// orKept also finds a file that [Files.KeepUnread] has renamed, since the node may have stopped while the superblock still listed it.
+type orKept struct {
+	vfs.FS
+	suffix string // of the one file that it is used for
+}
+
+func (d *orKept) Open(name string) (vfs.File, error) {
+	file, err := d.FS.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		d.suffix = unreadSuffix
+		return d.FS.Open(name + d.suffix)
+	}
+	return file, err
+}
+
+func (d *orKept) Identity(name string) uint64 { return d.FS.Identity(name + d.suffix) }
 
 // rereading is what the kept files have yielded this time.
 type rereading struct {

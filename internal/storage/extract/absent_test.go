@@ -14,7 +14,7 @@ func TestALeafVouchesOnlyForADeleteThatItHasBeenSent(t *testing.T) {
 	check(depot.write(api.Edit{Op: api.Delete, Key: "in/deleted"}))
 	check(leaf.pull(depot))
 	leaf.look(func(v *view.View) {
-		for key, want := range map[string]bool{"in/deleted": false, "in/dropped": true} {
+		for key, want := range map[string]bool{"in/deleted": false, "in/dropped": true, "@home/a/dropped": true} {
 			if got := v.MayReturn(key); got != want {
 				t.Errorf("%s may return: %v", key, got)
 			}

@@ -181,6 +181,11 @@ func (h *Holder) commit(ctx context.Context, r *wire.Reader) (err error) {
 		defer built.Close()
 		l.extract = built.ID()
 	}
+	return h.unlessNeeded(ctx, l, func() error { return h.moveTo(ctx, l, built) })
+}
+
+// moveTo shows a new layer, on a new extract unless built is nil.
+func (h *Holder) moveTo(ctx context.Context, l *layer, built *snapshot.Snapshot) error {
 	h.headInDoubt = true
 	if err := l.checkpoint(ctx); err != nil {
 		return err

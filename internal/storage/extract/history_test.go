@@ -13,8 +13,10 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/share"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
 var histories = flag.Int("histories", 150, "how many to play")
@@ -30,7 +32,7 @@ func TestLeafShowsWhatItsUpstreamDoes(t *testing.T) {
 		})
 	}
 	t.Log(counts)
-	for _, event := range []string{"verdict 1", "verdict 2", "verdict 3", "overruled", "spent", "sifts", "withdrawals", "dropped", "settled", "cut short", "drafts of two epochs"} {
+	for _, event := range []string{"verdict 1", "verdict 2", "verdict 3", "overruled", "part of a put listed", "spent", "sifts", "withdrawals", "dropped", "settled", "cut short", "drafts of two epochs"} {
 		if counts[event] == 0 && counts["comparisons"] > 1000 {
 			t.Errorf("no history had any of these: %s", event)
 		}
@@ -148,6 +150,22 @@ func (h *history) sync(d *node, byChance bool) {
 		l.source.Overrule()
 		err = l.pull(d)
 	}
+	if errors.Is(err, ErrNeeded) {
+		h.counts["part of a put listed"]++
+		for _, need := range l.holder.TakeNeeds() {
+			l.holder.GiveUp(need.Change)
+		}
+		last := l.LastWritten()
+		if err = l.pull(d); errors.Is(err, ErrLacking) {
+			l.source.Overrule()
+			err = l.pull(d)
+		}
+		if err == nil && !crosses && l.LastWritten() != last {
+			h.compareAllButListed(d, last)
+			d.hear(l)
+			err = l.pull(d)
+		}
+	}
 	for i, doc := range h.docs() {
 		if doc != before[i] && (err != nil || !l.announced[""] && !l.announced[h.keys[i]]) {
 			h.t.Fatalf("step %d: %s went from %s to %s unannounced, in an update that ended with %v", h.step, h.keys[i], before[i], doc, err)
@@ -161,6 +179,20 @@ func (h *history) sync(d *node, byChance bool) {
 		h.counts["drafts of two epochs"] += len(l.holder.drafts.list) / 2
 	case err != nil && (!byChance || !errors.Is(err, ErrLacking) && !errors.Is(err, ErrOlderEpoch)):
 		h.t.Fatalf("step %d: %v", h.step, err)
+	}
+}
+
+// compareAllButListed is for an overruled leaf that has written since a change, which its upstream has yet to hear.
+func (h *history) compareAllButListed(d *node, last clock.Dot) {
+	isNew := func(e crdt.Entry) bool { return e.Writer == last.Writer && e.Seq > last.Seq }
+	for _, key := range h.keys {
+		var listed bool
+		h.leaf.look(func(v *view.View) {
+			listed = h.leaf.share.Read.Has(key) && slices.ContainsFunc(must(v.Entries(key)), isNew)
+		})
+		if !listed && h.leaf.share.Read.Has(key) && h.leaf.shows([]string{key}) != d.shows([]string{key}) {
+			h.t.Fatalf("step %d: the overruled leaf and its upstream differ on %s", h.step, key)
+		}
 	}
 }
 

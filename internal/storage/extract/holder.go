@@ -52,6 +52,9 @@ type Holder struct {
 	mu sync.Mutex
 	// shown has the layer of the store's extract, if that is sound. At a start or a swap it has the other one too.
 	shown []shown
+	// See [Holder.TakeNeeds] and [Holder.GiveUp].
+	needs []store.Need
+	lost  clock.Vector
 }
 
 // shown is a layer as of its last whole update.
@@ -66,7 +69,7 @@ type shown struct {
 // Open opens a partial leaf's store, and its holder. The caller must close the store first, and then that.
 func Open(ctx context.Context, cfg store.Config, of share.Share, sizes Sizes) (*store.Store, *Holder, error) {
 	disk := vfs.SparingReserve(cfg.FS)
-	h := &Holder{name: cfg.Name, disk: disk, keys: keysOf(of), encoded: of.Encode(), sizes: sizes.withDefaults(), drafts: drafts{disk: disk}}
+	h := &Holder{name: cfg.Name, disk: disk, keys: keysOf(of), encoded: of.Encode(), sizes: sizes.withDefaults(), drafts: drafts{disk: disk}, lost: clock.Vector{}}
 	h.extracted.Store(&h.keys)
 	err := h.openLayers()
 	if cfg.Partial = h; err == nil {

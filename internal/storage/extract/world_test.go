@@ -283,6 +283,9 @@ func (n *node) shows(prefixes []string) string {
 			for _, docs := range [][]api.Doc{page.Docs, conflicts.Docs} {
 				for i := range docs {
 					docs[i].History = nil // which is what each node happens to hold
+					for k := range docs[i].Authors {
+						docs[i].Authors[k].MayBeALeafs = false // which a leaf cannot rule out
+					}
 				}
 			}
 			all = append(all, page, conflicts, must(v.Quarantine(ctx, prefix, view.QuarantineID{}, q.Limit)))

@@ -210,8 +210,11 @@ func (b *Book) Find(key Key) (Outcome, bool) {
 	for i := len(b.pages) - 1; i >= 0 && !ok; i-- {
 		out, ok = b.pages[i].find(key)
 	}
-	return out, ok
+	return out, ok && out != Forgotten
 }
+
+// Forgotten is the outcome that frees a key for another request.
+var Forgotten = Outcome{Version: 1}
 
 func (p *page) find(key Key) (Outcome, bool) {
 	if p.saved != nil {

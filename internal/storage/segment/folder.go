@@ -33,7 +33,9 @@ type Folder struct {
 	fs    vfs.FS
 	owner string
 	// Last is the depot that had last used the folder when it was opened, if that is known.
-	Last     string
+	Last string
+	// IsSeed says that it had only been restored from that depot's backup.
+	IsSeed   bool
 	labelled atomic.Bool // with its owner, since then
 	// Changes counts the segments that have come and gone.
 	Changes atomic.Uint64
@@ -50,7 +52,7 @@ type Folder struct {
 // It fails only if one has a version that this build does not know, or the folder cannot be listed.
 func Open(disk vfs.FS, owner string) (*Folder, error) {
 	f := &Folder{fs: disk, owner: owner, sound: map[ID]*Segment{}, doubted: map[ID]bool{}, pinned: map[ID]bool{}}
-	f.Last, _ = LoadOwner(disk) // it only tells a depot that has been renamed of its old list, which stays listed under that name
+	f.Last, f.IsSeed, _ = LoadOwner(disk) // it only tells a depot that has been renamed of its old list, which stays listed under that name
 	ids, err := f.list()
 	for _, id := range ids {
 		if _, err := f.load(id); errors.Is(err, vfs.ErrVersion) {
@@ -395,7 +397,7 @@ func (f *Folder) Damage() error {
 
 // Inspect reads a stopped node's segments, and changes nothing.
 func Inspect(disk vfs.FS) error {
-	owner, err := LoadOwner(disk)
+	owner, _, err := LoadOwner(disk)
 	f, failure := Open(disk, owner)
 	if failure != nil {
 		return failure
@@ -403,16 +405,20 @@ func Inspect(disk vfs.FS) error {
 	return errors.Join(err, f.Damage())
 }
 
-const ownerFile = Dir + "/owner"
+const ownerFile, seedSuffix = Dir + "/owner", "\x00"
 
 // LoadOwner returns the depot that last used the folder, or nothing if none has said.
-func LoadOwner(disk vfs.FS) (string, error) {
-	name, err := vfs.Load(disk, ownerFile, version)
+func LoadOwner(disk vfs.FS) (name string, isSeed bool, err error) {
+	text, err := vfs.Load(disk, ownerFile, version)
 	if errors.Is(err, fs.ErrNotExist) {
-		return "", nil
+		return "", false, nil
 	}
-	return string(name), err
+	name, isSeed = strings.CutSuffix(string(text), seedSuffix)
+	return name, isSeed, err
 }
+
+// SaveSeed is [SaveOwner] for a folder that is restored from that depot's backup.
+func SaveSeed(disk vfs.FS, name string) error { return SaveOwner(disk, name+seedSuffix) }
 
 // SaveOwner sets what [LoadOwner] returns.
 func SaveOwner(disk vfs.FS, name string) error {

@@ -80,12 +80,14 @@ func After(key string) Place { return placesOf(key) + Place(strings.Repeat("\xff
 
 func placesOf(key string) Place { return Place(strings.ReplaceAll(key, "\x00", "\x00\xff") + keyEnd) }
 
-// Beaten is the details of a superseded value. Either may be zero.
+// Beaten is the details of a superseded value. Any may be zero.
 type Beaten struct {
 	// Epoch is the one in which it has been beaten, if it was listed before its depot showed that.
 	Epoch uint64
 	// Incarnation is the creation of the document that it lay in.
 	Incarnation clock.Dot
+	// Search names the search for dropped values that listed it, since one that goes by an old disk finds too many.
+	Search uint64
 }
 
 // Encode gives [Value.Details].
@@ -93,7 +95,11 @@ func (b Beaten) Encode() string {
 	if b == (Beaten{}) {
 		return ""
 	}
-	return string(b.Incarnation.Append(wire.AppendUvarint(nil, b.Epoch)))
+	details := b.Incarnation.Append(wire.AppendUvarint(nil, b.Epoch))
+	if b.Search != 0 {
+		details = wire.AppendUint64(details, b.Search)
+	}
+	return string(details)
 }
 
 // Beaten is the inverse.
@@ -101,6 +107,9 @@ func (v *Value) Beaten() (b Beaten) {
 	r := wire.NewReader(v.Details)
 	if b.Epoch = r.Uvarint(); r.Len() > 0 {
 		b.Incarnation = clock.ReadDot(r)
+	}
+	if r.Len() > 0 {
+		b.Search = r.Uint64()
 	}
 	return b
 }

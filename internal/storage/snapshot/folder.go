@@ -39,7 +39,7 @@ func (f *folder) advance(limit string) error {
 		if !f.peek() || !before(f.rec.key, limit) {
 			return f.err
 		}
-		if f.rec.unsettled || looksAtAll && f.decode(&f.old) && crdt.MayHaveTwins(f.old.entries) {
+		if f.rec.unsettled || looksAtAll && f.decode(&f.old) && crdt.WasRetried(f.old.entries) {
 			if err := f.merge(f.rec.key, nil); err != nil {
 				return err
 			}
@@ -98,6 +98,7 @@ func (f *folder) merge(key string, changes []crdt.Entry) error {
 func (f *folder) keepLapsed(key string, load func(pointer uint32) (string, error)) error {
 	lapsed, err := f.at.Lapses.Take(load)
 	for i := 0; i < len(lapsed) && err == nil; i++ {
+		lapsed[i].Taken = f.at.Time
 		err = f.lapses.Keep(key, lapsed[i])
 	}
 	for _, doc := range f.at.Lapses.TakeReleased() {

@@ -50,10 +50,11 @@ var (
 	errSlow     = errors.New("the write must be drafted aside")
 	errReserved = errors.New("the write must wait for one that is being drafted aside")
 	errGivesWay = errors.New("the write must go to the back of the queue")
+	errGoing    = errors.New("the write must wait until the changes that it would rest on have gone")
 )
 
 func isPutOff(err error) bool {
-	return errors.Is(err, errSlow) || errors.Is(err, errReserved) || errors.Is(err, errGivesWay)
+	return errors.Is(err, errSlow) || errors.Is(err, errReserved) || errors.Is(err, errGivesWay) || errors.Is(err, errGoing)
 }
 
 // submission is some writes that joined the queue together. Only the queue's leader uses it.
@@ -125,6 +126,12 @@ func (s *Store) resume(writes []*write) []*write {
 	if errors.Is(first.err, errGivesWay) {
 		return s.queueAll(writes)
 	}
+	if errors.Is(first.err, errGoing) { // without the turn, which the drop's listings may need
+		if err := s.awaitDeparture(); err != nil {
+			refuseAll(writes, err)
+			return nil
+		}
+	}
 	if err := s.aside.takeTurn(first); errors.Is(err, ErrOccupied) {
 		first.err = err
 		return writes[1:]
@@ -137,10 +144,12 @@ func (s *Store) resume(writes []*write) []*write {
 		refuseAll(writes, errStopping)
 		return nil
 	}
-	if errors.Is(first.err, errReserved) {
+	if !errors.Is(first.err, errSlow) {
 		return s.queueAll(writes)
 	}
-	s.commitAside(first)
+	if s.commitAside(first); errors.Is(first.err, errGoing) {
+		return writes
+	}
 	return writes[1:]
 }
 

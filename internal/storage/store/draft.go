@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
 // draft is one try at turning a write's steps into rows. See [crdt.Change.Revise].
@@ -124,6 +125,8 @@ func (st *stage) finish(a *draft) error {
 
 func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, error) {
 	a := &draft{change: change, epoch: st.view.Epoch(), after: st.seq, by: st.author(), touched: make(map[string][]crdt.Entry, len(steps))}
+	a.by.Partial = st.store.IsPartial() && w.script == nil
+	a.by.Leaf = st.store.cfg.IsLeaf && w.script == nil
 	if err := st.takeMarks(w, a); err != nil {
 		return nil, err
 	}
@@ -151,7 +154,7 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 		if len(a.rows) > maxBatchRowBytes {
 			return nil, errTooManyRows
 		}
-		step.setTime(st.now)
+		step.setTime(st.now, st.surelyPassed())
 		staged, ok := a.touched[step.key]
 		if !ok {
 			staged = st.made[step.key]
@@ -166,11 +169,7 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 		if work += crdt.Footprint(entries); len(entries) >= wideEntries && len(steps) > i+1 {
 			combine(steps[i:])
 		}
-		grace := st.grace
-		if step.edit != nil && step.make != nil && !w.claims { // if the document has truly expired, an edit of it would take no effect
-			grace = nil
-		}
-		before := room.before.Resolve(entries, outlook).AtWith(st.now, grace)
+		before := room.before.Resolve(entries, outlook).AtWith(st.now, st.grace)
 		step.refill(before)
 		if annex != nil && step.make != nil && !step.consults {
 			by := a.by
@@ -178,8 +177,17 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 			entries = change.Consult(step.key, before, step.edit.Edit, by)
 			work, stored = work+crdt.Footprint(entries), entries
 		}
-		if !abridgement.IsWhole() && before.NeedsWhole() || annex.Err() != nil {
+		putsInFull := step.edit != nil && before.TakesInFull(&step.edit.Edit, st.now)
+		if !abridgement.IsWhole() && (before.NeedsWhole() || putsInFull) || annex.Err() != nil {
 			return nil, needWhole(steps, i)
+		}
+		if step.isNeeded != nil && !step.isNeeded(before) {
+			continue
+		}
+		if !st.store.IsPartial() { // there a write also waits for a creation that the leaf has dropped, with no damage
+			if err := view.CheckOwed(step.key, before, st.owed, &st.store.OwedRefused); err != nil {
+				return nil, err
+			}
 		}
 		proceed, err := step.look(before, st.grace)
 		if err != nil {
@@ -243,6 +251,12 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 			asked = &step.edit.Edit
 		}
 		after.RestsOn(asked, a.by, a.restsOn.add)
+		if step.edit != nil && st.store.going.Load() != nil && slices.ContainsFunc(a.restsOn.Dots(), st.store.isGoing) {
+			if w.system { // the drop itself may be making it, and the node tries again
+				return nil, ErrRepairing
+			}
+			return nil, errGoing
+		}
 	}
 	return a, nil
 }

@@ -45,6 +45,9 @@ func (s *Store) listDropped(ctx context.Context, next *snapshot.Snapshot) (findi
 	for _, b := range own {
 		d.want, d.like.Everywhere = d.want.Plus(b.Dropped), d.like.Everywhere || b.Shared
 	}
+	if len(own) > 0 {
+		d.like.Search = s.draw()
+	}
 	gone := s.finishAhead(d, own)
 	if len(own) == 0 || s.cfg.Superseded == nil {
 		return finding{}, nil
@@ -65,7 +68,7 @@ func (s *Store) listDropped(ctx context.Context, next *snapshot.Snapshot) (findi
 	}
 	s.cfg.Log.Info("listed the values that folds have dropped", "dropped", d.want.Count, "found", d.found.Count, "same", d.found == d.want, "ahead", gone != nil, "took", s.cfg.Now().Sub(began))
 	if d.found != d.want && m.Number-shown <= uint64(len(m.Ancestors)) {
-		if err := s.noteSurplus(m.Number, own); err != nil {
+		if err := s.noteSurplus(m.Number, own, d.like.Search, d.hasListed); err != nil {
 			return finding{}, err
 		}
 	}
@@ -199,6 +202,8 @@ type lister struct {
 	like   Superseded // has what all the values share
 	values []Superseded
 	bytes  int
+
+	hasListed bool
 }
 
 func (l *lister) add(key string, values []crdt.Conflict) error {
@@ -217,7 +222,8 @@ func (l *lister) flush() error {
 		return nil
 	}
 	for i := range values {
-		values[i].Waits, values[i].Epoch, values[i].Everywhere = l.like.Waits, l.like.Epoch, l.like.Everywhere
+		values[i].Waits, values[i].Epoch, values[i].Search, values[i].Everywhere = l.like.Waits, l.like.Epoch, l.like.Search, l.like.Everywhere
 	}
+	l.hasListed = true
 	return l.store.cfg.Superseded(values)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
@@ -17,11 +18,7 @@ func stoodInKey(depot string) string { return crdt.SystemPrefix + "stood-in/" + 
 
 // stoodInFor returns a depot's document, whose members are named by an epoch's number and a shard.
 func stoodInFor(v *view.View, depot string) (counts map[string]uint64, err error) {
-	entries, err := v.Entries(stoodInKey(depot))
-	if state := crdt.Resolve(entries, v); err == nil && state.Exists() {
-		err = json.Unmarshal(state.JSON(), &counts)
-	}
-	return counts, err
+	return membersOf[string, uint64](v, stoodInKey(depot))
 }
 
 // SayStoodIn is for values that are in a list which has been copied. Only the node's own epoch is told of.
@@ -56,19 +53,38 @@ func (s *Store) LacksDropped(depot string) bool {
 		return false
 	}
 	defer v.Close()
-	var dropped, listed uint64
 	m := v.Snapshot.Manifest()
-	for _, b := range m.DropIn(m.Number).Backlogs {
+	return m.Format >= epoch.Format10 && s.lacksDropped(v, depot, m.Number)
+}
+
+// IsWholeWithout reports that this depot's list has all that was dropped of a surplus's backlogs, whatever its searches found.
+// An earlier disk has said so, or custodians have.
+func (s *Store) IsWholeWithout(surplus *Surplus) bool {
+	v, err := s.layers()
+	if err != nil {
+		return false
+	}
+	defer v.Close()
+	return !slices.ContainsFunc(surplus.Backlogs, func(b crdt.Backlog) bool {
+		name, _ := v.NodeOf(b.Writer) // after an error it has none
+		isRemembered := len(v.Snapshot.Manifest().DropIn(b.Epoch).Backlogs) > 0
+		return name != s.cfg.Name || !isRemembered || s.lacksDropped(v, name, b.Epoch)
+	})
+}
+
+func (s *Store) lacksDropped(v *view.View, depot string, number uint64) bool {
+	var dropped, listed uint64
+	for _, b := range v.Snapshot.Manifest().DropIn(number).Backlogs {
 		if name, _ := v.NodeOf(b.Writer); name == depot { // after an error it has none
 			dropped += b.Dropped.Count
 		}
 	}
-	if dropped == 0 || m.Format < epoch.Format10 || s.WordOf(depot, m.Number) == AllListed {
+	if dropped == 0 || s.WordOf(depot, number) == AllListed {
 		return false
 	}
 	counts, _ := stoodInFor(v, depot) // after an error there are none
 	for name, count := range counts {
-		if strings.HasPrefix(name, fmt.Sprint(m.Number, " ")) {
+		if strings.HasPrefix(name, fmt.Sprint(number, " ")) {
 			listed += count
 		}
 	}

@@ -46,11 +46,16 @@ func spellTally(t crdt.Tally) string { return strconv.FormatUint(t.Sum, 16) }
 
 // saidBy returns a depot's document, by epoch.
 func saidBy(v *view.View, depot string) (said map[uint64]string, err error) {
-	entries, err := v.Entries(droppedKey(depot))
+	return membersOf[uint64, string](v, droppedKey(depot))
+}
+
+// membersOf reads one of the swarm's own documents, which need not exist.
+func membersOf[K comparable, V any](v *view.View, key string) (members map[K]V, err error) {
+	entries, err := v.Entries(key)
 	if state := crdt.Resolve(entries, v); err == nil && state.Exists() {
-		err = json.Unmarshal(state.JSON(), &said)
+		err = json.Unmarshal(state.JSON(), &members)
 	}
-	return said, err
+	return members, err
 }
 
 // noteMember is where the document has a finding until the word is given, so that a restart need not make custodians stand in.

@@ -73,14 +73,64 @@ func (u unflushable) Create(name string) (vfs.File, error) {
 }
 
 func TestWritesThatAStartHasReadAreCountedThoughItCouldNotFlushThem(t *testing.T) {
+	countsWritesThatAStartHasRead(t, func(disk vfs.FS) vfs.FS { return unflushable{disk} })
+}
+
+func countsWritesThatAStartHasRead(t *testing.T, nearlyFull func(vfs.FS) vfs.FS) {
 	d := newDepot(t, 1)
 	d.putNotes(0, 6)
 	log := d.logFiles()
-	d.cfg.FS = unflushable{d.disk}
+	d.cfg.FS = nearlyFull(d.disk)
 	d.crash()
 	d.disk.Crash()
 	for _, name := range log {
 		noError(t, d.disk.Truncate(name, d.cutBefore(name, 2)))
+	}
+	if d.open(); d.onlyLoss().Lost != 4 {
+		t.Errorf("the loss is %+v", d.onlyLoss())
+	}
+}
+
+// segmentless has room for the superblock, but for no new segment of the log.
+type segmentless struct{ vfs.FS }
+
+func (s segmentless) Create(name string) (vfs.File, error) {
+	if path.Dir(name) == "log" {
+		return nil, syscall.ENOSPC
+	}
+	return s.FS.Create(name)
+}
+
+func TestThoseWritesAreCountedThoughTheStartCouldNotBeginASegment(t *testing.T) {
+	countsWritesThatAStartHasRead(t, func(disk vfs.FS) vfs.FS { return segmentless{disk} })
+}
+
+// filledByATable has no room for anything, once a table has been begun.
+type filledByATable struct {
+	vfs.FS
+	isFull bool
+}
+
+func (f *filledByATable) Create(name string) (vfs.File, error) {
+	if f.isFull = f.isFull || path.Ext(name) == ".table"; f.isFull {
+		return nil, syscall.ENOSPC
+	}
+	return f.FS.Create(name)
+}
+
+func TestThoseWritesAreCountedThoughARepairTookTheLastRoom(t *testing.T) {
+	d := newDepot(t, 1)
+	d.putNotes(0, 10)
+	noError(t, d.Checkpoint(t.Context()))
+	d.putNotes(10, 16)
+	log := d.logFiles()
+	d.disk.Crash()
+	noError(t, errors.Join(d.disk.Remove(d.lastFile(".table")), d.disk.SyncDir("overlay")))
+	d.cfg.FS, d.cfg.Overlay.MemtableChanges = &filledByATable{FS: d.disk}, 2
+	d.open()
+	d.disk.Crash()
+	for _, name := range log {
+		noError(t, d.disk.Truncate(name, d.cutBefore(name, 12)))
 	}
 	if d.open(); d.onlyLoss().Lost != 4 {
 		t.Errorf("the loss is %+v", d.onlyLoss())

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/receipt"
 )
 
 // Errand is a request that is carried out partly beyond the store, such as the settling of a superseded
@@ -76,4 +77,10 @@ func (s *Store) RecallErrand(client context.Context, e Errand) (Receipt, error) 
 	w := e.emptyWrite(client)
 	w.steps[0].see = func([]byte) (bool, error) { return false, ErrNewErrand }
 	return s.submit(w)
+}
+
+// ForgetErrand durably frees the key of one that has been noted, and has come to nothing.
+func (s *Store) ForgetErrand(ctx context.Context, e Errand) error {
+	_, err := s.Perform(ctx, Script{Acts: []Act{Noting(0)}, Receipts: []receipt.Receipt{{Key: receipt.KeyOf(e.IdempotencyKey), Outcome: receipt.Forgotten}}})
+	return err
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
@@ -42,12 +43,28 @@ func (s *Store) NewFolding(parent epoch.ID, plan epoch.Plan) *Folding {
 	return &Folding{store: s, parent: parent, plan: plan}
 }
 
+// Reserve takes the view now, for a fold that must wait. If it cannot, the fold tries again.
+func (f *Folding) Reserve() {
+	if v, err := f.store.layers(); err == nil && v.Epoch() == f.parent {
+		f.view = v
+	} else if err == nil {
+		v.Close()
+	}
+}
+
+// TakeView has f use another's view, if that is for the same cut.
+func (f *Folding) TakeView(other *Folding) {
+	if other != nil && other.parent == f.parent && maps.Equal(other.plan.Cut, f.plan.Cut) {
+		f.view, other.view = other.view, nil
+	}
+}
+
 // Number is that of the epoch that it folds.
 func (f *Folding) Number() uint64 { return f.parent.Number + 1 }
 
-// Close lets go of the view.
+// Close lets go of the view. It may be called on nil.
 func (f *Folding) Close() {
-	if f.view != nil {
+	if f != nil && f.view != nil {
 		f.view.Close()
 		f.view = nil
 	}

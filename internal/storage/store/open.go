@@ -63,6 +63,10 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 		return nil, err
 	}
 
+	if s.EndUnrecorded() { // a checkpoint needs more room, and may use up what there is
+		_ = s.RecordEnd() // after an error it stays due
+	}
+
 	// A replayed segment may end in a write whose fsync failed. So the store
 	// starts as if its log had just failed, and a checkpoint brings it back.
 	s.failure = fmt.Errorf("%w yet", ErrDisk)

@@ -107,12 +107,17 @@ func (st *stage) addMarks(a *draft) error {
 }
 
 // DeleteSystem deletes some of the swarm's own documents, each by a change of its own.
-func (s *Store) DeleteSystem(keys []string) (err error) {
+func (s *Store) DeleteSystem(keys []string) error { return s.editSystem(keys, api.Delete, nil) }
+
+// CreateSystem makes empty ones likewise.
+func (s *Store) CreateSystem(keys []string) error { return s.editSystem(keys, api.Patch, []byte("{}")) }
+
+func (s *Store) editSystem(keys []string, op api.Op, doc []byte) error {
 	for some := range slices.Chunk(keys, keysPerWithdrawal) {
 		var writes []*write
 		for _, key := range some {
 			w := &write{system: true}
-			if err := w.edit(&api.Edit{Op: api.Delete, Key: key}); err != nil {
+			if err := w.edit(&api.Edit{Op: op, Key: key, Doc: doc}); err != nil {
 				return err
 			}
 			writes = append(writes, w)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -79,6 +80,13 @@ func (s *Store) grace() crdt.Grace {
 		return nil
 	}
 	return s.cfg.Grace()
+}
+
+func (s *Store) withLags(grace crdt.Grace, now int64) crdt.Grace {
+	if s.cfg.Lags == nil {
+		return grace
+	}
+	return append(slices.Clip(grace), s.cfg.Lags(now)...)
 }
 
 // noteExpired is for a document as it was before a claim. No reading tells two clocks apart by less than half a round trip.

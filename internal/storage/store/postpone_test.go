@@ -85,3 +85,37 @@ func TestTheStoreKnowsWhichChangesCameBeforeALeap(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeThatHasPassedByAnUncheckedClockIsADeadlineAndNoDelete(t *testing.T) {
+	for _, unsure := range []bool{false, true} {
+		var ahead atomic.Int64
+		d := newDepot(t, 1, func(cfg *store.Config) {
+			wall := cfg.Wall
+			cfg.Wall = func() time.Time { return wall().Add(time.Duration(ahead.Load())) }
+			cfg.UnsureOfTime = func() bool { return unsure }
+		})
+		ahead.Store(int64(time.Hour))
+		_, err := d.Write([]api.Edit{{Op: api.Put, Key: "hold", Doc: []byte(`{"ship":"Ada"}`)}}, "")
+		noError(t, err)
+		v, err := d.View()
+		noError(t, err)
+		until := v.Now - 1000
+		expire := &store.Transaction{Steps: []store.Step{{Key: "hold", Op: api.Patch, Doc: []byte(`{}`), Until: until},
+			{Key: "hold", See: func(doc []byte) (bool, error) {
+				if doc != nil {
+					t.Errorf("unsure %v: the next step sees %s", unsure, doc)
+				}
+				return false, nil
+			}}}}
+		v.Close()
+		d.Transact([]*store.Transaction{expire})
+		noError(t, expire.Err)
+		v, err = d.View()
+		noError(t, err)
+		entries, err := v.Entries("hold")
+		v.Close()
+		if noError(t, err); slices.ContainsFunc(entries, func(e crdt.Entry) bool { return e.IsUnsure() && e.Deadline() == until }) != unsure {
+			t.Errorf("unsure %v: it wrote %v", unsure, entries)
+		}
+	}
+}

@@ -26,6 +26,7 @@ func (s *Store) recover(tables overlay.Recovered) error {
 		if !tables.Damaged {
 			return nil
 		}
+		s.files.NoteEndsAhead()
 		return s.amendSuperblock(func(b *commitlog.Superblock) { b.FallBehind(floor.Clone()) })
 	})
 	found, err := s.files.Recover(s.target(recordDamage), s.shown.Cut(), tables, floor)

@@ -155,3 +155,28 @@ func TestWithTheListLostOnlyThisFoldersTablesAreSalvaged(t *testing.T) {
 		}
 	}
 }
+
+func TestAStopWhileALogIsBeingKeptDoesNotMakeItMissing(t *testing.T) {
+	for step := 1; ; step++ {
+		d := newDepot(t, 1)
+		d.hearAll(1, 3)
+		noError(t, d.Checkpoint(t.Context()))
+		d.hearAll(4, 6) // which must wait in the log for those
+		d.putNotes(0, 5)
+		d.disk.Lose(d.lastFile(".table"))
+		d.disk.Crash()
+		d.disk.FailFrom(step)
+		d.cfg.Writer++
+		if s, err := store.Open(t.Context(), d.cfg); err == nil {
+			_ = errors.Join(s.Resume(), s.Checkpoint(t.Context())) // it may stop at any step
+		}
+		if !d.disk.Failed() {
+			return
+		}
+		d.disk.Heal()
+		d.crash()
+		if slices.ContainsFunc(d.Health().Alarms, func(a api.Alarm) bool { return strings.Contains(a.Text, "the log") }) {
+			t.Fatalf("after a stop at step %d, the alarms are %q", step, d.Health().Alarms)
+		}
+	}
+}

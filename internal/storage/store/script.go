@@ -35,6 +35,8 @@ type Act struct {
 	See func(doc []byte) error
 	// Make, if set, returns the entries of one change.
 	Make func(*crdt.Change, *crdt.State, crdt.Author) ([]crdt.Entry, error)
+	// IsNeeded, if set, may leave that change out, so that it takes no number.
+	IsNeeded func(*crdt.State) bool
 	// Then, if set, is shown what those leave. It returns the version for the write's receipt.
 	Then func(after *crdt.State) (version uint64)
 	// Consults says that Make needs only what the document shows, and calls [crdt.Change.Consult] before it edits. A busy one is then not read whole.
@@ -67,7 +69,7 @@ func (sc *Script) write(client context.Context) *write {
 	w := &write{key: sc.Key, client: client, guard: GuardOf(client), claims: sc.Claims, script: sc}
 	w.note(sc.Request...)
 	for _, act := range sc.Acts {
-		next := step{key: act.Key, make: act.Make, then: act.Then, replaces: act.Unlimited, consults: act.Consults}
+		next := step{key: act.Key, make: act.Make, then: act.Then, isNeeded: act.IsNeeded, replaces: act.Unlimited, consults: act.Consults}
 		if act.See != nil {
 			next.see = func(doc []byte) (bool, error) { return true, act.See(doc) }
 		}

@@ -64,6 +64,8 @@ type Config struct {
 	ClockOutvoted func() time.Duration
 	// Grace, if set, is the leaps of Wall that count against no time to live.
 	Grace func() crdt.Grace
+	// Lags, if set, is the rest of the grace, as of a time that Wall has just given.
+	Lags func(now int64) crdt.Grace
 	// AwaitPassed, if set, returns once a deadline that another depot's clock gave has passed by that clock too.
 	AwaitPassed func(deadline time.Time)
 	// Sleep, if set, lets writes wait for room in memory, where they would get [ErrBusy] at once.
@@ -89,6 +91,8 @@ type Config struct {
 	Listed func(key string) []Listed
 	// Withdrawing, if set, is told of listed values just before they are taken out of their documents. The simulator needs to know them.
 	Withdrawing func([]Superseded)
+	// IsLeaf says that the node is a leaf, full or partial.
+	IsLeaf bool
 	// Partial is nil, but on a partial leaf.
 	Partial Partial
 	Log     *slog.Logger
@@ -134,7 +138,7 @@ type Store struct {
 	// adopted has the epoch that the disk restarts on, from [Store.Adopt] on.
 	adopted commitlog.Superblock
 	next    *commitlog.Segment // made, and not yet in use
-	draws   uint64
+	draws   atomic.Uint64
 
 	// commitMu is held from staging a group of writes until it shows, so that
 	// the log never changes segment between a write's record and its effect.
@@ -167,11 +171,16 @@ type Store struct {
 	ahead                  lookingAhead
 	falls                  atomic.Uint64 // see [Store.Falls]
 	surplus                atomic.Pointer[Surplus]
+	// OwedRefused is set when a read or a write is refused by [view.CheckOwed].
+	OwedRefused atomic.Bool
 
 	mu       sync.Mutex
 	shown    commitlog.Superblock
 	withheld view.Withheld
-	reliedOn reliance           // by any of this disk's writes
+	reliedOn reliance // by any of this disk's writes
+
+	going atomic.Pointer[departure] // see [Store.Without]
+
 	snapshot *snapshot.Snapshot // nil if the disk is empty, or the snapshot will not open
 	// failure stops all logging until a checkpoint has made failedIn needless.
 	failure     error
@@ -233,6 +242,7 @@ func (s *Store) viewLocked() (*view.View, error) {
 	}
 	v := &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Names: &s.names, Recent: &s.recent, Oversized: &s.oversized, Grace: s.grace()}
 	v.Now = s.cfg.Wall().UnixMilli() // after the grace, which ends just as a fast time is corrected
+	v.Grace = s.withLags(v.Grace, v.Now)
 	// A peer may have brought the stranded changes back before they could be released.
 	if slices.ContainsFunc(s.shown.Losses, func(l commitlog.Loss) bool {
 		return len(l.Stranded) > 0 && !v.Overlay.Covers(l.Stranded[len(l.Stranded)-1].Last())

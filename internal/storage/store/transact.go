@@ -85,7 +85,8 @@ func (w *write) transact(steps []Step) error {
 }
 
 // setTime readies a step to be made at a time. A slow write's drafts each have their own.
-func (s *step) setTime(now int64) {
+// A deadline that has surely passed is a delete. Any other must let the values lapse, since the clock may be fast.
+func (s *step) setTime(now, surelyPassed int64) {
 	if s.now != nil {
 		*s.now = now
 	}
@@ -93,12 +94,21 @@ func (s *step) setTime(now int64) {
 	if e == nil || e.until == 0 {
 		return
 	}
-	if s.replaces = e.until <= now; s.replaces {
+	if s.replaces = e.until <= surelyPassed; s.replaces {
 		e.Edit, _ = crdt.ParseEdit(crdt.Delete, nil) // a delete has nothing to parse
 	} else {
 		e.Edit = *e.inTime
-		e.TTL, e.Absolute = e.until-now, true
+		e.TTL, e.Absolute = max(e.until-now, 1), true
+		e.Overdue = now + e.TTL - e.until
 	}
+}
+
+// surelyPassed is the present, or the epoch's time if nothing bears the clock out.
+func (st *stage) surelyPassed() int64 {
+	if st.unsure {
+		return min(st.now, st.view.Snapshot.Manifest().Time)
+	}
+	return st.now
 }
 
 // refill readies a step for the document that it has found.

@@ -79,9 +79,10 @@ type write struct {
 
 // step is one change: it makes entries from its document's state.
 type step struct {
-	key  string
-	make func(*crdt.Change, *crdt.State, crdt.Author) ([]crdt.Entry, error)
-	then func(after *crdt.State) (version uint64) // as [Act.Then]
+	key      string
+	make     func(*crdt.Change, *crdt.State, crdt.Author) ([]crdt.Entry, error)
+	then     func(after *crdt.State) (version uint64) // as [Act.Then]
+	isNeeded func(*crdt.State) bool                   // as [Act.IsNeeded]
 	// replaces says that the step adds nothing to what the document shows.
 	replaces bool
 	consults bool // as [Act.Consults]
@@ -167,6 +168,9 @@ func (w *write) edit(e *api.Edit) error {
 		return err
 	}
 	w.note(string(e.Op), e.Key, string(e.IfMatch), strconv.FormatBool(e.IfAbsent), string(e.Doc), string(e.TTL))
+	if e.CheckOnly { // other requests keep the hashes that earlier releases gave them
+		w.note("check_only")
+	}
 	parsed := &parsedEdit{Edit: edit, op: e.Op, doc: e.Doc, watched: e.IfAbsent || e.CheckOnly || conditional && e.IfMatch != "*"}
 	w.steps = append(w.steps, step{key: e.Key, edit: parsed, make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		if conditional && !e.Allows(s.Exists(), view.FormatVersion(s.Version())) {

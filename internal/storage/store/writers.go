@@ -63,8 +63,7 @@ func (s *Store) WritersSinceStart() []clock.WriterID {
 // draw returns a number as random as the writer, and never the same one twice.
 // The caller holds checkpointMu.
 func (s *Store) draw() uint64 {
-	s.draws++
-	return xxh3.HashSeed(wire.AppendUint64(nil, uint64(s.cfg.Writer)), s.draws) | 1
+	return xxh3.HashSeed(wire.AppendUint64(nil, uint64(s.cfg.Writer)), s.draws.Add(1)) | 1
 }
 
 // CountChanges says how many changes a writer made with the numbers from+1 through to. It does no I/O.

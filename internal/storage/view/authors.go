@@ -2,7 +2,11 @@ package view
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -22,6 +26,23 @@ func ProxyKey(depot, key string) string {
 	return crdt.SystemPrefix + "proxy/" + depot + "/" + key[:min(end, most)]
 }
 
+// NarrowProxyKey is like [ProxyKey], but few other keys share it. A depot has at most 65,536, so none need be deleted, and none gives a key away.
+func NarrowProxyKey(depot, key string) string {
+	return fmt.Sprintf("%sproxy/%s/#%04x", crdt.SystemPrefix, depot, uint16(xxh3.HashString(key)))
+}
+
+// mayBeALeafs reports whether a depot may have written one of some values of a document for a partial leaf.
+func (v *View) mayBeALeafs(depot, key string, values []crdt.Conflict) (bool, error) {
+	if !slices.ContainsFunc(values, func(c crdt.Conflict) bool { return v.Committed(c.Dot) }) { // only a fold forgets a condition
+		return false, nil
+	}
+	note, err := v.Entries(ProxyKey(depot, key))
+	if len(note) > 0 {
+		note, err = v.Entries(NarrowProxyKey(depot, key))
+	}
+	return len(note) > 0, err
+}
+
 func (v *View) authors(key string, s *crdt.State) (authors []api.Author, history *api.History, err error) {
 	author := func(e *crdt.Entry, act api.Act) api.Author {
 		node, failure := v.NodeOf(e.Writer)
@@ -29,12 +50,13 @@ func (v *View) authors(key string, s *crdt.State) (authors []api.Author, history
 		return api.Author{Act: act, Field: e.Path.Pointer(), Node: node, Time: timeOf(e.Time)}
 	}
 	proxies := map[string]bool{}
+	cannotTell := v.Told != nil && key < crdt.SystemPrefix && api.ZoneOf(key) == "" // it is sent no notes, since they tell of other keys
 	for _, e := range s.Authors() {
 		a := author(e, acts[e.Kind])
 		if e.Guarded || v.Committed(e.Dot()) { // a fold forgets which had conditions
 			if _, known := proxies[a.Node]; !known {
 				note, failure := v.Entries(ProxyKey(a.Node, key))
-				proxies[a.Node], err = len(note) > 0, cmp.Or(err, failure)
+				proxies[a.Node], err = len(note) > 0 || cannotTell, cmp.Or(err, failure)
 			}
 			a.MayBeALeafs = proxies[a.Node]
 		}

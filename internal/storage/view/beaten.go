@@ -37,10 +37,11 @@ type Beaten struct {
 }
 
 // AllBeaten looks at the node's changes beyond the cut, and at the snapshot's conflicts, from a key on.
+// It passes over what the node may have written for a partial leaf, whose reads would not find that on its list.
 func (v *View) AllBeaten(ctx context.Context, node, from string) iter.Seq2[Beaten, error] {
 	own := v.WritersOf(node)
 	isOwnValue := func(e crdt.Entry) bool { return e.Kind == crdt.Value && own(e.Writer) }
-	return v.beatenIn(own, func(yield func(crdt.Doc, error) bool) {
+	return v.beatenIn(node, own, func(yield func(crdt.Doc, error) bool) {
 		// Reading the snapshot is most of the cost, and other depots' changes are most of the overlay.
 		unsettled := v.Snapshot.Cursor()
 		more := unsettled.NextUnsettled(from)
@@ -60,7 +61,7 @@ func (v *View) AllBeaten(ctx context.Context, node, from string) iter.Seq2[Beate
 	})
 }
 
-func (v *View) beatenIn(own func(clock.WriterID) bool, changes iter.Seq2[crdt.Doc, error]) iter.Seq2[Beaten, error] {
+func (v *View) beatenIn(node string, own func(clock.WriterID) bool, changes iter.Seq2[crdt.Doc, error]) iter.Seq2[Beaten, error] {
 	return func(yield func(Beaten, error) bool) {
 		search := beatenSearch{view: v, own: own, cursor: v.Snapshot.Cursor()}
 		for doc, err := range changes {
@@ -68,7 +69,11 @@ func (v *View) beatenIn(own func(clock.WriterID) bool, changes iter.Seq2[crdt.Do
 			if err == nil {
 				found, err = search.examine(doc)
 			}
-			if (err != nil || found.Entries != nil) && !yield(found, err) || err != nil {
+			stays := found.Entries == nil
+			if err == nil && !stays {
+				stays, err = v.mayBeALeafs(node, found.Key, found.Values)
+			}
+			if (err != nil || !stays) && !yield(found, err) || err != nil {
 				return
 			}
 		}

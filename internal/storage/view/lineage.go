@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/zone"
 )
 
 // Traced is a document, and the changes behind it. Its Doc is nil if there is none.
@@ -46,6 +47,23 @@ func (v *View) trace(r *record, s *crdt.State) (doc Traced, err error) {
 	if s.Resolve(r.entries(), v).AtWith(v.Now, v.Grace).Exists() {
 		doc.Lineage = s.Lineage()
 	}
-	doc.Doc, err = v.present(r, s)
+	if doc.Doc, err = v.present(r, s); err == nil && doc.Doc.Doc != nil && api.ZoneOf(doc.Key) != "" {
+		err = v.addGrantedDeadline(&doc)
+	}
 	return doc, err
+}
+
+// addGrantedDeadline is for the copy of a grant, which has none of its own.
+func (v *View) addGrantedDeadline(doc *Traced) error {
+	z, err := v.Zone(api.ZoneOf(doc.Key))
+	if err != nil || !z.Opened() {
+		return err
+	}
+	grant, err := v.Trace(z.GrantKey(doc.Key))
+	for _, f := range grant.Fields {
+		if f.Path == crdt.Path("").Member(zone.DeadlineMember) {
+			doc.Deadline, doc.DeadlineBy = zone.ReadGrant(grant.Doc.Doc).Until, f.Value
+		}
+	}
+	return err
 }

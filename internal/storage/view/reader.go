@@ -1,6 +1,8 @@
 package view
 
 import (
+	"time"
+
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
@@ -70,14 +72,29 @@ func (r *Reader) JSONWith(key string, changes []crdt.Entry) (_ []byte, err error
 	return state.JSON(), nil
 }
 
-// MayReturn reports that a key's document may be absent only by a deadline, or by a claim that can still fall.
+// MayReturn reports that a key's document may be absent only by a deadline, by a claim that can still fall,
+// or because a partial leaf has dropped the changes that a new upstream lacks.
 func (v *View) MayReturn(key string) bool {
-	if api.ZoneOf(key) != "" {
-		return false
-	}
-	may, err := withState(v, key, func(r *record, state *crdt.State) (bool, error) {
-		mayBeDropped := v.Told != nil && len(r.folded)+len(r.changes) == 0 // a partial leaf drops the changes that a new upstream lacks
-		return mayBeDropped || state.MayReturn(), nil
+	shown, err := v.shownFrom(key)
+	may, failure := withState(v, shown, func(r *record, state *crdt.State) (bool, error) {
+		mayBeDropped := v.Told != nil && len(r.folded)+len(r.changes) == 0
+		return mayBeDropped || shown == key && state.MayReturn(), nil
 	})
-	return may || err != nil
+	return may || err != nil || failure != nil
+}
+
+// Created is the time of the latest creation that a key's document has, or zero.
+func (v *View) Created(key string) (time.Time, error) {
+	shown, err := v.shownFrom(key)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return withState(v, shown, func(_ *record, state *crdt.State) (created time.Time, _ error) {
+		for _, e := range state.Authors() {
+			if e.Kind == crdt.Create && timeOf(e.Time).After(created) {
+				created = timeOf(e.Time)
+			}
+		}
+		return created, nil
+	})
 }

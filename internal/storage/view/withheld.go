@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
@@ -53,12 +55,16 @@ func (w Withheld) checkPage(q api.Query, page api.Page) error {
 	return withheldError(w[first])
 }
 
-// checkOwed refuses to answer for a document without a write that the client is owed.
-// A node's own write never waits, unless damage has taken a peer's change that it builds on.
 func (v *View) checkOwed(key string, s *crdt.State) error {
-	if len(v.Owed) > 0 && key < crdt.SystemPrefix && s.Waiting(v.Owed) {
-		if v.OwedRefused != nil {
-			v.OwedRefused.Store(true)
+	return CheckOwed(key, s, v.Owed, v.OwedRefused)
+}
+
+// CheckOwed refuses to answer for a document without a write that the client is owed, and then sets refused unless that is nil.
+// A node's own write never waits, unless damage has taken a peer's change that it builds on.
+func CheckOwed(key string, s *crdt.State, owed clock.Vector, refused *atomic.Bool) error {
+	if len(owed) > 0 && key < crdt.SystemPrefix && s.Waiting(owed) {
+		if refused != nil {
+			refused.Store(true)
 		}
 		return fmt.Errorf("a write to %q %w", key, errOwed)
 	}

@@ -19,19 +19,31 @@ import (
 // still lists the key's quarantine entries.
 func (v *View) Get(key string) (api.Doc, error) {
 	stored, err := v.Stored(key)
-	name := api.ZoneOf(key)
-	if name == "" || err != nil {
+	if err != nil {
 		return stored, err
 	}
-	z, err := v.Zone(name)
-	if err != nil || !z.Opened() {
+	shown, err := v.shownFrom(key)
+	if err != nil || shown == key {
 		return stored, err
 	}
-	doc, err := v.Stored(z.GrantKey(key))
+	doc, err := v.Stored(shown)
 	if err != nil {
 		return doc, err
 	}
 	return v.asGranted(doc, &stored)
+}
+
+// shownFrom is the key of the grant, in a zone that is open. Any other key stands for itself.
+func (v *View) shownFrom(key string) (string, error) {
+	name := api.ZoneOf(key)
+	if name == "" {
+		return key, nil
+	}
+	z, err := v.Zone(name)
+	if err != nil || !z.Opened() {
+		return key, err
+	}
+	return z.GrantKey(key), nil
 }
 
 // asGranted shows a grant under the key of its copy, and with the quarantine of that.

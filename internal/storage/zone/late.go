@@ -2,12 +2,15 @@ package zone
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// Two kinds of document lie among a zone's grants, ahead of every term's, and tell of late ones.
+// Three kinds of document lie among a zone's grants, ahead of every term's, and tell of late ones.
 
 // Intake says what a term began with. Any other grant of another term is late.
 type Intake struct {
@@ -39,6 +42,37 @@ type Late struct {
 
 // Notes is a stand-in for a term, whose "grants" are each key's [Late] notes.
 func Notes(name string) *Record { return &Record{Name: name, Term: "."} }
+
+// removedMark goes before a term in the keys of [Removed].
+const removedMark = ","
+
+// Removed is a stand-in for a term, whose "grants" say which fields that term has lately removed from each key.
+// Each has a member named by [MarkOf], whose value is the number of its writer's change that did so.
+func Removed(name string, t Term) *Record { return &Record{Name: name, Term: removedMark + t} }
+
+// PageSeparator goes before the number of any page of marks but a key's first. No client's key has it.
+const PageSeparator = "\xfe"
+
+// PageOf is the key of one page, given that of the first.
+func PageOf(first string, page uint32) string {
+	if page == 0 {
+		return first
+	}
+	return fmt.Sprintf("%s%s%x", first, PageSeparator, page)
+}
+
+// FirstRemoved is the least of those keys, of whatever term.
+func FirstRemoved(name string) string { return AllGrants(name) + removedMark }
+
+// GrantOfRemoved is the key of the grant that one of those keys speaks of.
+func GrantOfRemoved(key string) string {
+	name, rest, _ := strings.Cut(key[len(GrantPrefix):], "/")
+	rest, _, _ = strings.Cut(rest, PageSeparator)
+	return AllGrants(name) + rest[len(removedMark):]
+}
+
+// MarkOf stands for a field's JSON pointer, since a removed field's name must not stay in backups.
+func MarkOf(pointer string) string { return fmt.Sprintf("%016x", xxh3.HashString(pointer)) }
 
 // FirstGrant is the least key that a grant of the zone can have.
 func FirstGrant(name string) string { return AllGrants(name) + "0" }

@@ -103,6 +103,7 @@ func ClientKey(key string) (client string, isGrant bool) {
 	}
 	name, rest, _ := strings.Cut(rest, "/")
 	_, rest, _ = strings.Cut(rest, "/")
+	rest, _, _ = strings.Cut(rest, PageSeparator)
 	return api.ZonePrefix(name) + rest, true
 }
 

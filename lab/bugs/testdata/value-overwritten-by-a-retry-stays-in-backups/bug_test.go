@@ -7,12 +7,14 @@ func TestBugARetryOverwritesATwin(t *testing.T) {
 		1 put {}
 		heal
 		1 delete
-		3 patch {"x":"secret"}
-		4 patch {"x":4}
+		3 patch {"x":3}
+		4 patch {"x":"secret"}
+		5 patch {"x":4}
 		heal
-		1 retry
+		1 retry last-but-one
+		1 retry last
 		2 retry
-		1 retry
+		2 retry
 		heal => {"x":4}
 		1 pools
 		1 has-erased secret`)
