@@ -62,7 +62,7 @@ A write over a listed value has one more row, of about 50 bytes, and a later cha
 ## What is left
 
 - A backup has whole segments. In a list of over 64 KiB, a settled value's bytes can be in a new backup for up to 20 hours, though it is never listed.
-- A holder fetches one segment of a list at a time, and one part of that. On `geo`, a new disk with some 40 segments to a list was still fetching a minute after the heal in 2 of 400 histories. Several requests at once would mend that.
+- A holder fetched one segment of a list at a time, and one part of that. On `geo`, a new disk with some 40 segments to a list was still fetching a minute after the heal in 2 of 400 histories. It [now fetches four](bugs/new-disk-fetches-a-list-one-segment-at-a-time.md).
 - The two releases cannot read each other's lists, so during an upgrade a list must be asked for at a depot of its owner's release.
 - A list of the previous release is carried over by each of its holders, so it is sent a few times over before merging drops the repeats.
 - A backup of the previous release names its segments only when it is restored. So it can still list values that were settled over 30 days before.

@@ -16,10 +16,12 @@ A claim rested on the wrong things, in both directions. A worker that lost a job
 | It names every provisional writer of the version | Right, but n claims on the members of one document would name n²/2 |
 | The same, and past eight it leaves a witness that the next can rest on | **Chosen.** No record names over 16 with 200 members |
 
+A guard leaves no edition, and a plain removal hides one. So for counters [the Claim has the witness too](bugs/claims-get-ever-slower-beside-plain-removals-and-a-batches-tally.md).
+
 A version must also never return. The version could have included the latest claim, but a guard that writes nothing would then move it, and so would the epoch that converts the snapshot. So a write leaves an *edition*.
 At first every claim that changed something left one. That made a bundle of bookings 1.1% larger, and 1.7% in 16 shards. Only a removal can bring a version back, so now only that leaves one.
 
-At first a claim rested only on the latest edition, and a test on real nodes showed that a queue meets that gap. It now rests on each writer's last. [One gap is left](bugs/claim-outlasts-the-first-of-two-discarded-claims.md).
+At first a claim rested only on the latest edition, and a test on real nodes showed that a queue meets that gap. It now rests on each writer's last. [One gap is left](bugs/claim-outlasts-the-first-of-two-provisional-removals.md).
 
 ## The creation
 

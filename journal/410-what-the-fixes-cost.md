@@ -20,6 +20,45 @@ We compared `f4a07a2b` with `889feeb3`, in turn, three times each, on a quiet ma
 The runs of one commit differ by up to a third, so a cost of a tenth would not show. The counts are steadier.
 The bytes sent are the same in every phase. A write allocates 1.1% more, judging a claim 1.6% more, and folding one 3.2% more.
 
+We repeated that at `719b1018`, where those counts were unchanged:
+
+| Processor time | `f4a07a2b` | `719b1018` |
+|---|---|---|
+| A return, s | 0.82, 0.73, 0.54 | 0.57, 0.68, 0.65 |
+| A write while offline, µs | 58, 46, 42 | 46, 60, 37 |
+| A fold, s | 1.33, 1.11, 1.13 | 1.08, 1.40, 1.08 |
+| Judging a claim in the rig, µs | 66, 66, 64 | 60, 62, 65 |
+| A live claim in the store, µs | 44, 47, 46 | 46, 50, 47 |
+
+We repeated it at `a3ebea9b`, with `scatter` at `--scale 0.02` beside it. That machine was busier, and its slow spells hit both commits:
+
+| Processor time | `f4a07a2b` | `a3ebea9b` |
+|---|---|---|
+| A return, s | 0.61, 0.89, 0.86 | 0.81, 0.85, 0.60 |
+| A write while offline, µs | 47, 73, 66 | 66, 68, 50 |
+| A fold, s | 1.00, 1.42, 1.42 | 1.41, 1.38, 1.16 |
+| Judging a claim in the rig, µs | 59, 98, 96 | 98, 84, 68 |
+| A live claim in the store, µs | 48, 66, 60 | 68, 68, 60 |
+| `scatter`: a return, s | 0.74, 1.08, 1.05 | 1.17, 1.04, 1.05 |
+| `scatter`: a write while offline, µs | 316, 447, 449 | 460, 442, 385 |
+
+The bytes sent are still the same. A write allocates 1.8% more, judging a claim 1.6% more, and folding one 3 to 4% more.
+
+At `64d00d64` most of the runs were slower than any of `f4a07a2b`'s. We have not found out whether that is the fixes or the machine:
+
+| Processor time | `f4a07a2b` | `64d00d64` |
+|---|---|---|
+| A return, s | 0.64, 0.63, 0.65 | 0.77, 0.69, 0.73 |
+| A write while offline, µs | 47, 44, 41 | 66, 53, 63 |
+| A fold, s | 0.93, 1.02, 1.12 | 1.28, 1.07, 1.34 |
+| Judging a claim in the rig, µs | 66, 61, 58 | 57, 66, 81 |
+| A live claim in the store, µs | 50, 52, 46 | 51, 46, 50 |
+| `scatter`: a return, s | 0.90, 0.89, 0.92 | 1.07, 0.89, 0.94 |
+| `scatter`: a write while offline, µs | 320, 317, 314 | 350, 322, 294 |
+| `scatter`: receiving a live change, µs | 3.4, 3.8, 3.9 | 5.6, 4.6, 5.0 |
+
+The bytes sent and allocated are as at `a3ebea9b`.
+
 ## A rejoin on real nodes
 
 We compared `f4a07a2b` with `9acda674` in the same way, on six depots and ten cores. Every audit was clean.
@@ -38,4 +77,4 @@ We compared `f4a07a2b` with `9acda674` in the same way, on six depots and ten co
 ## What this does not measure
 
 The rig has a tenth of the documents, and no network, so it says nothing of waits. The real nodes were few, and had a fiftieth.
-We have not timed `scatter`, `contend`, homecomings, zones, the fold that moves to format 10 or folds with many deadlines, where most of the fixes lie.
+We have not timed `scatter` on real nodes, `contend`, homecomings, zones, the fold that moves to format 10 or folds with many deadlines, where most of the fixes lie.

@@ -35,15 +35,15 @@ Nine runs made 211,061 operations, with 239 faults, 122 moves among depots and e
 ## Leads that nobody has followed
 
 - An empty `expired` entry that was not final went at a fold, once.
-- If a whole document is listed as `expired`, to retry its set after its increments erases those.
+- If a whole document is listed as `expired`, to retry its set after its increments erases those. A test of the merge confirms that for retries by id, and not by filter. But by filter, increments that an epoch had summed were refused if another entry's `ttl` had been retried first.
 - A conditional delete that was made in time becomes `lost-claim` once its key has been used again and has expired again.
 - A second `carry-over` seems to list holds that the first had carried, and that have lapsed since.
 - A node on a backup of 450e2491 refuses its superseded lists at first. Once it gave an empty one.
-- With a disk that hangs in reads too, a backup gave no answer in 35 s.
+- With a disk that hangs in reads too, a backup gave no answer in 35 s. By the code, nothing bounds that wait but its client. It has not been staged again.
 - A zone's move with millions of receipts may pass the limit for one write.
 - At a partial leaf on a busy link, other clients' bookings kept a total's key awaited, so that 2 of 19 plain increments got 503.
 - Only live links are watched for a narrow tunnel, so a bulk link may hang once the narrowing has ended.
-- A second CSV header that lacks the key's heading, and shares few others, still passes as a record.
+- A second CSV header that lacks the key's heading, and shares few others, still passes as a record. Where every column is text, its cells are just those of a record, so no rule has been added.
 - A depot with most of its voting neighbours behind its own thin uplink can still draft too soon.
 - After `carry-over`, a depot that had some of the forked side's increments brings them again if it joins the kept side.
 - A zone's late removal that an epoch folds first seems to be unlisted if the successor has set that field.

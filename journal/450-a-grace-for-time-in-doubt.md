@@ -19,6 +19,7 @@ A depot [puts its own deadlines off](266-a-ttl-keeps-its-length.md) when clocks 
 
 A proposer keeps its epoch's time short of the earliest deadline that it spares. It finds that by a search in the background, at pauses that grow to ten minutes, and forgets the leaps once the search finds nothing.
 A leap back cancels one ahead, in either order. At first it did so in only one, and a hold lasted 20 s too long after the clocks were set back and forward again. So a hold that is taken between those two has no grace, and relies on its own depot.
+A deadline that has been brought forward with the leap back [gets the leap ahead in full](bugs/live-hold-is-given-away-when-a-leap-back-is-undone-while-its-depot-is-away.md).
 
 ## What it costs
 

@@ -308,6 +308,9 @@ Some numbers were never used.
 | 401 | [Old copies of a list stand by](401-old-copies-stand-by.md) |
 | 410 | [What the fixes cost, against f4a07a2b](410-what-the-fixes-cost.md) |
 | 411 | [Two records of clients, at 66b71402](411-two-records-of-clients.md) |
+| 412 | [A record of clients, and every scenario again](412-a-record-of-clients-and-every-scenario.md) |
+| 413 | [The last two records of clients, and why CI failed now and then](413-the-last-records-and-a-refused-run.md) |
+| 414 | [Why CI failed again, on a commit that had passed it](414-why-ci-failed-again.md) |
 | 450 | [A grace for time that may never have passed](450-a-grace-for-time-in-doubt.md) |
 
 ## Bugs that are fixed
@@ -327,8 +330,10 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A retry of superseded values by filter writes a deleted document's value over a new document that has the same key](bugs/bulk-retry-writes-a-deleted-documents-value-over-a-new-one.md) |
 | 1 | lost data | [`carry-over` neither adds nor lists the forked side's increments of a counter that both sides had, once its document has lapsed](bugs/carry-over-drops-the-increments-of-a-lapsed-counter.md) |
 | 1 | lost data | [`carry-over` neither makes nor lists the holds of a zone that have lapsed on the forked side, so their values are gone once that side is wiped](bugs/carry-over-leaves-out-a-zones-lapsed-holds.md) |
+| 1 | lost data | [`carry-over` drops the forked side's increments of a lapsed document, if any counter in it was made by increments alone](bugs/carry-over-still-drops-a-lapsed-counter-that-was-never-set.md) |
 | 1 | lost data | [A claim from a fast clock erased a document that had been renewed, and listed it nowhere](bugs/claim-from-a-fast-clock-erases-a-renewed-document.md) |
 | 1 | lost data | [A write at a cut-off depot erases that depot's fields from a merged document that has not expired](bugs/clearing-erases-half-of-a-merged-document.md) |
+| 1 | lost data | [At a depot that reboots while cut off, a conditional put, or a put in a batch with a condition, is quarantined, and part of it is in no entry](bugs/conditional-put-at-a-rebooted-cut-off-depot-loses-fields.md) |
 | 1 | lost data | [A conditional write erased beaten values that it had not written over](bugs/conditional-writes-erase-values-that-they-never-saw.md) |
 | 1 | lost data | [A confirmed booking was erased, unlisted, by the `ttl` of a depot that never saw it](bugs/confirmed-hold-is-erased-by-a-rival-deadline.md) |
 | 1 | lost data | [A save or delete in a leaf's console erases a final write of the zone's home](bugs/console-at-a-leaf-erases-a-homes-grant.md) |
@@ -356,6 +361,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [Nothing told an operator that a disk had the last copy of another depot's writes](bugs/last-copy-of-another-depots-writes-is-not-counted.md) |
 | 1 | lost data | [After a swarm has shrunk to one depot by the runbook, damage to one file destroys its documents for good](bugs/last-depot-loses-its-documents-with-one-damaged-file.md) |
 | 1 | lost data | [A delete that arrives after its document has lapsed takes increments that it never saw off the list, so they are nowhere](bugs/late-delete-wipes-increments-that-it-never-saw.md) |
+| 1 | lost data | [A late increment in a zone is listed as a set, whose retry wipes out the count, if the counter once read its amount](bugs/late-increment-is-listed-as-a-set-if-the-counter-once-had-that-value.md) |
 | 1 | lost data | [A leaf counts a removed depot as the second copy of a write, so the loss of the leaf's one disk loses that write](bugs/leaf-counts-a-removed-depot-as-a-copy.md) |
 | 1 | lost data | [A leaf with every key silently drops a final grant that it had acknowledged, once the dead home is removed](bugs/leaf-drops-its-acknowledged-grant-when-the-home-is-removed.md) |
 | 1 | lost data | [A full leaf silently loses half of an acknowledged put when its dead upstream is removed, and every node shows a document that nobody wrote](bugs/leaf-loses-half-of-its-put-when-its-upstream-is-removed.md) |
@@ -363,6 +369,12 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [After a failure of its log, a depot confirms copies without making sure that the word of its list's keeper has left](bugs/new-writer-does-not-say-where-the-list-is.md) |
 | 1 | lost data | [At a partial leaf, a Redis DEL or HSET that follows an acknowledged claim (202) succeeds and has no effect, so a released hold stays for good](bugs/partial-leaf-loses-a-redis-write-that-follows-its-own-202.md) |
 | 1 | lost data | [At a partial leaf, a delete that follows the same client's acknowledged claim (202) gets 200 and is silently lost, so the hold stays for good](bugs/partial-leaf-loses-a-write-that-follows-its-own-202.md) |
+| 1 | lost data | [A partial leaf silently loses half of a put if its upstream deleted the document afterwards, and was then lost](bugs/partial-leaf-loses-half-of-its-put-if-its-upstream-then-deleted-the-document.md) |
+| 1 | lost data | [A partial leaf silently loses half of its put of a document with a ttl, if it patches that afterwards and its upstream is lost](bugs/partial-leaf-loses-half-of-its-put-of-a-hold-that-it-then-patches.md) |
+| 1 | lost data | [A partial leaf silently loses half of a put that it acknowledged with two copies when its upstream goes, and shows a document that nobody wrote](bugs/partial-leaf-loses-half-of-its-put-with-its-upstream.md) |
+| 1 | lost data | [A partial leaf's feed says that a zone's live document is deleted for good, so the sink drops its row](bugs/partial-leaf-says-a-zones-live-grant-is-deleted-for-good.md) |
+| 1 | lost data | [A partial leaf still silently loses half of a put if its upstream wrote that field again before it was lost](bugs/partial-leaf-still-loses-half-of-its-put-if-its-upstream-wrote-the-field-again.md) |
+| 1 | lost data | [A partial leaf's feed says that a live document is deleted for good, if its key had been deleted before](bugs/partial-leaf-vouches-for-an-older-delete.md) |
 | 1 | lost data | [A read error that passed, during a start, made the node delete a sound log](bugs/passing-read-error-destroys-sound-writes.md) |
 | 1 | lost data | [A confirmed delete with no condition is undone, and listed nowhere, if it followed a conditional delete that then loses](bugs/plain-delete-is-undone-when-an-earlier-conditional-one-loses.md) |
 | 1 | lost data | [At a depot with a right clock that reboots while cut off, a put over a hold that has expired is quarantined, and part of it is in no entry](bugs/put-at-a-rebooted-cut-off-depot-is-quarantined-and-loses-fields.md) |
@@ -371,6 +383,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A confirmed value that raced the removal of a counter is destroyed by any later put that changes only some other field](bugs/put-of-another-field-erases-a-value-that-raced-a-removal.md) |
 | 1 | lost data | [A recovered entry left out lost deletes, and listed values that their writer had removed](bugs/recovered-entry-omits-a-lost-delete.md) |
 | 1 | lost data | [A recovered entry removed other depots' fields, and left out some removals that were lost](bugs/recovered-entry-removes-what-its-writer-never-saw.md) |
+| 1 | lost data | [A Redis write just after an `EXPIREAT` in the past vanishes, at a depot that has restarted while cut off](bugs/redis-write-after-an-expireat-vanishes-at-a-restarted-cut-off-depot.md) |
 | 1 | lost data | [A removed field came back, unlisted, when another depot saved the document with If-Match](bugs/removal-vanishes-under-a-conditional-put.md) |
 | 1 | lost data | [A field that a cut-off depot has removed comes back everywhere, in silence, because a partial leaf that had put the document earlier moved to another upstream](bugs/removed-field-returns-when-a-partial-leaf-changes-its-upstream.md) |
 | 1 | lost data | [A write that was confirmed on three disks was lost with one, because a beaten value was withdrawn before its list was copied](bugs/replaced-disk-loses-a-shared-write.md) |
@@ -382,9 +395,11 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A field loses both values if a retry writes over a set that had replaced another depot's retry of the same entry](bugs/retry-and-set-that-replace-each-other-empty-a-field.md) |
 | 1 | lost data | [A retry could give a permanent document a deadline that the entry did not show](bugs/retry-gives-a-permanent-document-a-hidden-deadline.md) |
 | 1 | lost data | [A balance that read as 505 is quarantined as two entries, and retrying them leaves 5. The 500 is then in no read or list](bugs/retry-of-a-counter-with-a-point-drops-its-base.md) |
+| 1 | lost data | [The retry of a lost batch that removed a counter wipes increments which that batch had never seen](bugs/retry-of-a-lost-removal-wipes-increments-that-it-never-saw.md) |
 | 1 | lost data | [A stock whose creating batch lost shows as negative, and a retry of it then erases the sales, which are on no list](bugs/retry-of-a-lost-stock-erases-the-sales-made-from-it.md) |
 | 1 | lost data | [A quarantined delete was listed as an entry with no values, and a retry by filter deleted the live document](bugs/retry-of-an-empty-looking-entry-deletes-a-live-document.md) |
 | 1 | lost data | [A plain edit at a cut-off depot erased a document that the others had renewed](bugs/returning-depot-erases-a-renewed-document.md) |
+| 1 | lost data | [`revert`, run at a leaf whose prefix is urgent, undoes a ship's claim as its depot's own write](bugs/revert-at-an-urgent-leaf-undoes-ships-claims.md) |
 | 1 | lost data | [Revert deletes documents that another depot has written to since the mistake](bugs/revert-deletes-a-document-that-another-depot-wrote.md) |
 | 1 | lost data | [`revert --node DEPOT` deletes the bookings, and undoes the conditional edits, that clients of a partial leaf made, so a crane is granted twice](bugs/revert-undoes-a-partial-leafs-claims.md) |
 | 1 | lost data | [Revert undoes a good removal, or a good object, that reaches it while it runs, and does not say so](bugs/revert-undoes-good-writes-that-arrive-in-time.md) |
@@ -396,11 +411,14 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [Replacing two disks one after the other, each by the runbook, lost superseded values that were safely on both](bugs/rolling-disk-change-loses-beaten-values.md) |
 | 1 | lost data | [A crash while a damaged database is salvaged leaves an empty one](bugs/salvage-cut-short-leaves-an-empty-database.md) |
 | 1 | lost data | [Setting a counter in sight of an increment that was later given up erased another depot's increment](bugs/set-that-saw-a-lost-increment-erases-another.md) |
+| 1 | lost data | [A sink at a partial leaf deletes the row, and so the user's own columns, of a document that nobody deleted, when the leaf changes upstream](bugs/sink-at-a-partial-leaf-deletes-a-row-when-its-upstream-changes.md) |
+| 1 | lost data | [The sink deletes the row, and so the user's own columns, of a hold that was renewed at a depot which is cut off](bugs/sink-deletes-a-hold-that-a-cut-off-depot-renewed.md) |
 | 1 | lost data | [The new sink deletes the row of a renewed hold on a stale node's word, if that node still runs the release before](bugs/sink-deletes-a-renewed-hold-at-a-stale-older-depot.md) |
 | 1 | lost data | [In an outage of a few seconds, the sink still deletes the row of a hold that is being renewed, and so the user's own columns](bugs/sink-deletes-a-renewed-holds-row-in-a-short-outage.md) |
 | 1 | lost data | [A stale node's sink deletes a row, and so the user's own columns, for a conditional batch that then loses](bugs/sink-deletes-a-row-for-a-move-that-loses.md) |
 | 1 | lost data | [The sink deletes the rows of documents that exist, and so the user's own columns, on the word of a stale node](bugs/sink-deletes-live-rows-on-a-stale-answer.md) |
 | 1 | lost data | [The sink deletes the rows of documents that exist, with the user's own columns, and never puts them back](bugs/sink-deletes-live-rows-that-a-trigger-left-alone.md) |
+| 1 | lost data | [The sink deletes the log of a sound SQLite file, if the link in `--database` is turned to another](bugs/sink-deletes-the-log-of-a-sound-sqlite-file-when-its-link-is-turned.md) |
 | 1 | lost data | [A sink that is pointed at another depot still deletes the row, and so the user's own columns, of a booking which that depot has yet to get](bugs/sink-that-is-moved-to-another-depot-deletes-a-row-that-it-lacks.md) |
 | 1 | lost data | [A depot that restarted alone with its clock reset set deadlines that had passed already](bugs/slow-clock-loses-writes-with-a-ttl.md) |
 | 1 | lost data | [A swarm's only voter compacts while its other depot is away. Damage to one file then destroys all that it wrote meanwhile](bugs/sole-voter-loses-its-writes-with-one-damaged-file.md) |
@@ -415,6 +433,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | wrong answer | [A retry of lapsed values by filter merges an expired document's fields into a new document with the same key](bugs/bulk-retry-puts-lapsed-values-into-another-document.md) |
 | 1 | wrong answer | [`members can-restart` says yes while another voter's disk is full, and the restart then stops compaction](bugs/can-restart-says-yes-beside-a-full-disk.md) |
 | 1 | wrong answer | [`members can-restart` says yes to a swarm's only voter while a depot with no vote is away, and the restart then stops compaction](bugs/can-restart-says-yes-to-a-sole-voter-while-a-member-is-away.md) |
+| 1 | wrong answer | [At a partial leaf, a `check_only` edit beside a claim becomes a claim, and gets another depot's claim quarantined](bugs/check-only-edit-at-a-partial-leaf-ousts-anothers-claim.md) |
 | 1 | wrong answer | [A cut-off depot's claim on a key that it had itself just freed is quarantined as `lost-claim`, with no rival](bugs/claim-on-a-released-key-loses-to-nobody.md) |
 | 1 | wrong answer | [After one batch, every claim on a free key was acknowledged and lost at once](bugs/claims-on-a-free-key-are-acknowledged-and-lost.md) |
 | 1 | wrong answer | [One `tideline increment` counts twice, and a `put --if-absent` that was made says "Nothing was written"](bugs/client-repeats-a-write-at-a-node-that-lost-its-disk.md) |
@@ -453,26 +472,32 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | wrong answer | [450e2491 starts on an upgraded folder, and leaves its superseded values out](bugs/old-release-opens-a-folder-without-its-lists.md) |
 | 1 | wrong answer | [One batch loses its claim, and 40 later writes that raced nothing are quarantined, because its increment happened to create the day's counter](bugs/one-lost-batch-fells-all-that-add-to-its-new-counter.md) |
 | 1 | wrong answer | [While one depot runs an older release, a returning depot's epoch still expires renewed holds, though it and the holder's depot are upgraded](bugs/one-older-depot-lets-an-epoch-expire-renewed-holds.md) |
+| 1 | wrong answer | [After one depot boots with a slow clock, it shows holds past their deadlines, and so does any depot that reboots later](bugs/one-slow-boot-makes-depots-show-expired-holds-and-spreads-to-right-clocks.md) |
 | 1 | wrong answer | [`outcome NAME overwrote` leaves out objects that the depot's values beat, and `kept` leaves out its counters](bugs/outcome-omits-what-a-depot-overwrote.md) |
 | 1 | wrong answer | [Once six depots have written one field in turn, with no race at all, an overwritten value comes back as a conflict, and no patch settles it](bugs/overwritten-value-returns-as-a-conflict.md) |
 | 1 | wrong answer | [A partial leaf makes a conditional write twice, if the client repeats it after the upstream's disk has been replaced](bugs/partial-leaf-counts-a-repeat-twice-if-its-upstream-lost-its-disk.md) |
 | 1 | wrong answer | [A partial leaf that has taken a zone up stops being its home when it changes upstream, and answers a fresh 404 for a hold that it granted as final](bugs/partial-leaf-drops-its-own-grants-when-it-changes-upstream.md) |
 | 1 | wrong answer | [A partial leaf forgets a conditional write that it has acknowledged, and answers 404 for it as fresh, after a partition](bugs/partial-leaf-forgets-its-acknowledged-claim-in-a-partition.md) |
+| 1 | wrong answer | [Two epochs after a plain write has beaten a partial leaf's conditional write, a read at that leaf neither shows nor lists the acknowledged value](bugs/partial-leaf-forgets-that-its-claims-value-was-beaten.md) |
 | 1 | wrong answer | [A partial leaf, or a leaf's urgent prefix, judges a condition without the writes that it has just acknowledged](bugs/partial-leaf-judges-a-condition-without-its-own-writes.md) |
 | 1 | wrong answer | [A partial leaf that has lost a prefix lists deleted documents, overwritten values and a false quarantine entry under it](bugs/partial-leaf-lists-wrong-documents-under-a-prefix-it-has-lost.md) |
 | 1 | wrong answer | [A partial leaf on a thin link answers a claim with 412, and some seconds later the claim takes effect all the same](bugs/partial-leaf-makes-a-claim-that-it-refused.md) |
+| 1 | wrong answer | [After a change of upstream, a partial leaf's conditional write is judged without writes that the leaf shows](bugs/partial-leafs-claim-ignores-tideline-after-at-a-new-upstream.md) |
 | 1 | wrong answer | [One `tideline increment`, or one call of the Go client, counts twice and reports success](bugs/paused-client-counts-an-increment-twice.md) |
 | 1 | wrong answer | [Two depots both read their rival claims as final](bugs/provisional-claim-reads-as-final.md) |
 | 1 | wrong answer | [A put with no condition and no ttl gets the fields and the deadline of the document that its own client had deleted, and expires](bugs/put-gets-a-deleted-documents-fields-and-deadline.md) |
 | 1 | wrong answer | [A put that stands shows only some of its fields, or none, once the batch that created its document has lost](bugs/put-shows-half-a-document-when-its-creator-loses.md) |
 | 1 | wrong answer | [A put that only respells a number can undo a final claim, a removal or a counter, and erase a conflict](bugs/put-that-respells-a-number-undoes-other-writes.md) |
 | 1 | wrong answer | [At a leaf with --urgent, a WAIT that runs out answers 0, though depots have all of its writes](bugs/redis-wait-answers-zero-at-a-leaf-with-urgent-keys.md) |
+| 1 | wrong answer | [A depot that has rebooted while cut off shows a hold as alive, and a renewal of it leaves an empty document](bugs/renewal-at-a-rebooted-depot-empties-the-hold-that-it-shows.md) |
 | 1 | wrong answer | [A grant that a leaf confirmed with two copies is undone when the home's disk is replaced, and the key is granted again](bugs/reopened-zone-forgets-a-grant-that-a-leaf-holds.md) |
 | 1 | wrong answer | [Increments that every depot had seen reset count again, if a cut-off depot misses a renewal and sets the counter](bugs/reset-counter-comes-back-after-a-missed-renewal.md) |
 | 1 | wrong answer | [A restored only depot answers old values as fresh, and grants a taken crane again, while a linked leaf shows it a later epoch](bugs/restored-only-depot-says-fresh-behind-its-leaf.md) |
 | 1 | wrong answer | [The quarantine entry of a lost claim had values that nobody sent, and retrying it deleted data](bugs/retried-claim-writes-what-nobody-sent.md) |
 | 1 | wrong answer | [A depot's lost increment and its later lost set are both retried, and the increment is added to the set that had replaced it](bugs/retried-stocktake-gets-a-sale-that-it-had-replaced.md) |
 | 1 | wrong answer | [A superseded value that is retried while it is both listed and still a conflict stays on the list](bugs/retried-superseded-value-stays-listed.md) |
+| 1 | wrong answer | [A depot's lost increment and its later lost set are retried by filter, and the increment is added to the set that had replaced it](bugs/retry-by-filter-adds-a-lost-sale-to-the-stocktake-that-followed-it.md) |
+| 1 | wrong answer | [The retry of a listed superseded value gets 404, "settled already", if its depot withdraws the conflict just then](bugs/retry-gets-404-while-its-value-is-withdrawn.md) |
 | 1 | wrong answer | [A stock of 97 that expires comes back as -3, if the increment reached the swarm after the epoch that took the document](bugs/retry-of-a-lapsed-counter-restores-only-its-late-increment.md) |
 | 1 | wrong answer | [A document that was deleted before its deadline is listed as lapsed for good, and a retry by filter brings it back](bugs/retry-of-lapsed-values-brings-back-a-cancelled-booking.md) |
 | 1 | wrong answer | [Bringing an expired document back by the runbook gives it a value that had lost a race, and refuses the one that it showed](bugs/retry-of-lapsed-values-restores-the-value-that-had-lost.md) |
@@ -485,11 +510,14 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | wrong answer | [Putting a document back rewrote the fields that the client's JSON library spelt differently](bugs/saving-a-document-undoes-edits-to-non-ascii-fields.md) |
 | 1 | wrong answer | [A put still gets a deleted document's fields and increments, if an increment or a patch had created the key again before it](bugs/second-write-after-a-lost-delete-gets-the-old-fields-and-count.md) |
 | 1 | wrong answer | [After a set of 20.0 races an increment, the field shows the increment alone, or refuses all increments as "not a counter", even once it has been put as 20](bugs/set-with-a-point-jams-a-counter.md) |
+| 1 | wrong answer | [A leaf or spoke whose clock is up to 30 s slow is never corrected, and its holds are granted again early](bugs/ship-with-a-slow-clock-has-its-holds-granted-twice.md) |
 | 1 | wrong answer | [A value that its own depot had written over showed again at other depots, once that depot sifted its backlog](bugs/sift-brings-back-an-overwritten-value.md) |
 | 1 | wrong answer | [At a depot that is cut off, a sink whose table has a unique index leaves out each booking that takes a cancelled one's berth, for the whole outage](bugs/sink-at-a-cut-off-depot-leaves-out-a-rebooking.md) |
 | 1 | wrong answer | [At sea, after one urgent write, a ship's sink no longer applies an ordinary batch that swaps two unique values, until the link is back](bugs/sink-at-sea-never-swaps-two-rows-after-an-urgent-write.md) |
+| 1 | wrong answer | [The sink gives a new booking the owner's columns of the expired one that had its key](bugs/sink-gives-a-new-booking-the-columns-of-the-expired-one.md) |
 | 1 | wrong answer | [A sink's row stays out of date for good, though the database allows the change](bugs/sink-never-makes-an-update-that-the-table-allows.md) |
 | 1 | wrong answer | [Two depots of one site stay current, with fresh answers and no alarm, while their only hub passes them no change](bugs/site-behind-a-fetching-hub-says-that-it-is-fresh.md) |
+| 1 | wrong answer | [In a zone, a small put gets 413 if it replaces a document of 50,000 fields](bugs/small-put-in-a-zone-gets-413-if-it-replaces-a-wide-document.md) |
 | 1 | wrong answer | [A superseded value that two depots retry is two writes: it comes back after a client has removed it, or beats its replacement](bugs/superseded-value-retried-twice-comes-back-after-its-removal.md) |
 | 1 | wrong answer | [An import reads 12.500 (twelve and a half thousand) as 12.5 without a word, if tabs or bars set the cells apart](bugs/tab-separated-import-reads-thousands-as-fractions.md) |
 | 1 | wrong answer | [An import of a tab-separated file drops rows without a word, and gives one row another's number](bugs/tab-separated-import-swallows-rows-between-quote-marks.md) |
@@ -511,6 +539,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | crash or hang | [A depot deletes nothing of the fetches that newer epochs have overtaken. They fill its disk, and it then never rejoins by itself](bugs/broken-fetches-fill-the-disk-and-stop-a-rejoin.md) |
 | 1 | crash or hang | [Ten seconds of too many ?at=home reads block a home's thin uplink for minutes after every reader has been refused, and its own writes with it](bugs/burst-of-reads-blocks-a-homes-thin-link-for-minutes.md) |
 | 1 | crash or hang | [Conditional writes to one busy document got slower with each, until a cut-off depot refused all writes](bugs/busy-document-with-claims-stops-a-cut-off-depot.md) |
+| 1 | crash or hang | [Claims on a version get ever slower, if batches add to a tally in the document and plain patches remove a field](bugs/claims-get-ever-slower-beside-plain-removals-and-a-batches-tally.md) |
+| 1 | crash or hang | [Claims on a version get ever slower, if they alternate with conditional removals that name none](bugs/claims-get-ever-slower-beside-removals-that-name-no-version.md) |
 | 1 | crash or hang | [A command, or the Go client, takes two minutes to notice a paused node, and four to give up](bugs/command-waits-two-minutes-for-a-paused-node.md) |
 | 1 | crash or hang | [At a depot whose disk hangs in its syncs, a request to compact is still not answered, though `disk_failed` is raised](bugs/compaction-still-hangs-on-a-hung-disk.md) |
 | 1 | crash or hang | [One conflict on a document with many fields stopped a returning depot's writes for a minute](bugs/conflict-on-a-wide-document-stalls-a-return.md) |
@@ -519,6 +549,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | crash or hang | [On a disk that could make no new files, a node took writes into memory without bound](bugs/disk-out-of-inodes-exhausts-memory.md) |
 | 1 | crash or hang | [A read a minute at a home that is out of touch makes a full leaf ignore its pace and its budget's spreading, and spend its month in minutes](bugs/failed-requests-to-an-absent-home-spend-a-leafs-month.md) |
 | 1 | crash or hang | [Writes to a zone that come by way of another depot have no bound on their memory at the home, which passes 4 GiB](bugs/forwarded-writes-exhaust-a-homes-memory.md) |
+| 1 | crash or hang | [A batch that only checks a version gets ever slower, if other batches add to a tally in that document](bugs/guards-on-a-version-get-ever-slower-beside-a-batches-tally.md) |
 | 1 | crash or hang | [A key of a zone that is held, counted in and released costs its home more each time](bugs/hold-with-a-counter-gets-slower-in-a-zone.md) |
 | 1 | crash or hang | [An ordinary key that is claimed with a ttl and released costs its node more each time](bugs/hold-with-a-ttl-gets-slower-each-time.md) |
 | 1 | crash or hang | [A bug that is filed as fixed is back: with a hung disk, /metrics does not answer (D13; journal/bugs/hung-disk-hangs-writes-status-and-metrics.md)](bugs/hung-disk-hangs-metrics-again.md) |
@@ -530,6 +561,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | crash or hang | [After a zone is moved and its old home is closed, as the guide says, a linked leaf can neither write to the zone nor read it at home until its next update](bugs/leaf-cannot-reach-a-zone-whose-old-home-has-closed.md) |
 | 1 | crash or hang | [After its link has stalled for two seconds, a leaf never gets another update, though the link is up and healthy](bugs/leaf-gets-no-more-updates-after-a-short-stall-of-its-link.md) |
 | 1 | crash or hang | [After a zone is moved and its old home is closed, a linked leaf whose budget is putting off an epoch cannot write to the zone for hours](bugs/leaf-on-a-budget-cannot-reach-a-zone-whose-old-home-has-closed.md) |
+| 1 | crash or hang | [A zone of one document, written 70 times a second, takes no writes from a ship at 64 kbit/s for over a minute while it is moved there](bugs/move-of-a-busy-zone-over-a-thin-link-shuts-it-for-minutes.md) |
 | 1 | crash or hang | [After a counter's document is deleted once with If-Match, every later patch or put of that field costs more than the one before](bugs/number-gets-slower-to-set-after-one-conditional-delete-of-its-counter.md) |
 | 1 | crash or hang | [Half way through an upgrade, a depot on the old release whose disk is replaced stays `rejoining`, with every depot in touch](bugs/old-depots-new-disk-stays-rejoining-during-an-upgrade.md) |
 | 1 | crash or hang | [One depot of three with a full disk stops the healthy majority from compacting for five minutes, if over 4 KiB of documents have expired](bugs/one-full-disk-stops-compaction-once-documents-expire.md) |
@@ -542,6 +574,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | crash or hang | [At a linked partial leaf that has used under 3% of its budget, a read-and-If-Match loop gets 412 for hours, though nobody else writes the key any more](bugs/partial-leaf-on-a-budget-gets-412-for-hours-for-the-version-it-shows.md) |
 | 1 | crash or hang | [A partial leaf that goes on editing a document whose creation only its dead upstream had answers 503 for it, and for scans, until the next epoch](bugs/partial-leaf-still-refuses-a-dead-upstreams-document-that-it-keeps-editing.md) |
 | 1 | crash or hang | [A burst of conditional batches at one partial leaf takes its upstream past 4 GiB](bugs/partial-leafs-claims-exhaust-its-upstreams-memory.md) |
+| 1 | crash or hang | [A partial leaf that has only patched a document with a deadline stays offline for as long as its old upstream is away](bugs/patch-of-a-hold-keeps-a-partial-leaf-offline-while-its-old-upstream-is-away.md) |
 | 1 | crash or hang | [A node stops dialling a --peer for good once that name has led back to the node itself](bugs/peer-name-that-once-led-to-the-node-itself-is-never-dialled-again.md) |
 | 1 | crash or hang | [A cut-off depot that sent plain batches to a recently created document got slower with each, and refused writes within minutes](bugs/plain-batches-stop-a-cut-off-depot.md) |
 | 1 | crash or hang | [Reads with ?at=home take no turn, so a burst of them takes a node past 4 GiB. So do pages of lapsed values (--lapsed)](bugs/reads-at-a-home-exhaust-its-memory.md) |
@@ -554,6 +587,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | crash or hang | [After a restart, a leaf whose budget is spent refuses its feed for want of urgent writes, though it has never made one](bugs/restart-shuts-the-feed-of-a-ship-that-never-wrote-an-urgent-key.md) |
 | 1 | crash or hang | [A ship that is restored from a depot's backup stays `rejoining` and stale, and `status --wait` never returns, if some of its values lapsed before the backup and some after](bugs/ship-that-is-restored-from-a-backup-stays-rejoining.md) |
 | 1 | crash or hang | [After a leaf that is a home has moved to its second upstream, the first cannot reach its zone for nearly two minutes, though every other depot can](bugs/ships-zone-is-shut-at-its-old-upstream-for-two-minutes.md) |
+| 1 | crash or hang | [A PostgreSQL sink stands still for minutes when many documents expire together](bugs/sink-stands-still-for-minutes-when-many-holds-expire-on-postgresql.md) |
+| 1 | crash or hang | [A site of three depots with a backlog on a thin uplink stops the whole swarm's compaction, if they dial one hub](bugs/site-of-three-that-dials-one-hub-holds-up-every-epoch.md) |
 | 1 | crash or hang | [A depot with a backlog on a thin uplink still stops the whole swarm's compaction, if a second depot shares its site](bugs/site-of-two-on-a-thin-uplink-holds-up-every-epoch.md) |
 | 1 | crash or hang | [A site of two depots with a backlog on a thin uplink still stops the whole swarm's compaction, if the depots dial one hub](bugs/site-of-two-that-dials-one-hub-holds-up-every-epoch.md) |
 | 1 | crash or hang | [A document that is held with a ttl, edited and then confirmed with ttl=never costs its node more each time. It is never deleted](bugs/slot-that-is-held-and-confirmed-gets-slower-each-time.md) |
@@ -567,6 +602,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | crash or hang | [After a short outage, clients that wait for copies keep their depot's writes from leaving it, for as long as they write](bugs/waiting-for-copies-stops-a-thin-uplink-for-good.md) |
 | 1 | crash or hang | [On a link of 40 kbit/s, a watch with documents is cut in the middle of a large one, each time, and so shows nothing more](bugs/watch-on-a-thin-link-never-gets-past-a-large-document.md) |
 | 1 | crash or hang | [After one conflict on a document with many fields, each read of it at the losing depot took half a minute](bugs/wide-document-with-superseded-values-hangs-reads.md) |
+| 1 | crash or hang | [A depot on a thin uplink still stops the whole swarm's compaction, if it takes its backlog in the seconds after it opens a ballot](bugs/writes-that-follow-a-ballot-on-a-thin-uplink-hold-up-every-epoch.md) |
 | 1 | crash or hang | [A zone that is moved to a linked leaf whose budget is putting off an epoch takes no writes anywhere for hours, and cannot be moved back](bugs/zone-moved-to-a-leaf-on-a-budget-is-shut-for-hours.md) |
 | 1 | crash or hang | [A zone that is moving to a leaf whose budget is spent takes no writes for the rest of the month, if the leaf restarts before it has taken it up](bugs/zone-moved-to-a-leaf-that-restarts-is-shut-for-the-month.md) |
 | 1 | broken promise | [Builds that could not work together claimed the same versions, and no test noticed a change to the merge](bugs/builds-that-cannot-work-together-claim-one-version.md) |
@@ -575,18 +611,29 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | broken promise | [A hub on a copy from the first day went on denying its own writes, after it had been shown them](bugs/hub-on-a-first-day-copy-denies-its-own-writes.md) |
 | 1 | broken promise | [A depot on an old disk answered at once, and denied its own final writes](bugs/old-disk-answers-before-it-has-caught-up.md) |
 | 1 | broken promise | [Two voters on old copies of their disks gave an epoch a second successor](bugs/two-restored-voters-fork-the-swarm.md) |
+| 1 | broken promise | [During an upgrade a depot calls its sound disk damaged, and lists of lapsed values then answer 503](bugs/upgrade-calls-a-sound-disk-damaged-and-refuses-lapsed-lists.md) |
 | 1 | broken promise | [After one more restart, vouching made a voter sure although it had forgotten a vote](bugs/vouching-after-a-restart-trusts-a-forgotten-vote.md) |
 | 2 | lost data | [Superseded values that only a backup has are dropped if it is restored at another depot](bugs/backups-unsent-superseded-values-are-dropped.md) |
 | 2 | lost data | [A retry by filter drops a value in favour of the one that it had replaced, if its writer's clock was behind](bugs/bulk-retry-drops-a-value-for-the-one-that-it-replaced.md) |
 | 2 | lost data | [A retry by filter wrote an older value over a newer one that had been retried before the older arrived](bugs/bulk-retry-erases-a-value-retried-earlier.md) |
+| 2 | lost data | [`carry-over` drops the forked side's increment of a lapsed counter, if the kept side added as much](bugs/carry-over-drops-a-lapsed-counter-that-both-sides-raised-equally.md) |
 | 2 | lost data | [Carry-over keeps only one of a key's quarantine entries that have equal values, so confirmed increments are in no list](bugs/carry-over-drops-equal-quarantine-entries.md) |
+| 2 | lost data | [Carry-over neither adds nor lists the forked side's increments of a lapsed counter, if f4a07a2b put it on the list](bugs/carry-over-drops-the-increments-of-a-counter-that-an-older-release-listed.md) |
+| 2 | lost data | [`carry-over` neither makes nor lists the renewal of a zone's hold, and lists a zone's holds with no deadline](bugs/carry-over-drops-the-renewal-of-a-zones-hold.md) |
+| 2 | lost data | [`carry-over` from a leaf that lagged deletes the listing in which its depot's increments wait](bugs/carry-over-from-a-leaf-deletes-the-listing-of-a-depots-waiting-increments.md) |
+| 2 | lost data | [`carry-over` writes over a hold that the kept side had renewed, if it had expired on the forked side and was claimed there](bugs/carry-over-gives-away-a-hold-that-the-kept-side-had-renewed.md) |
 | 2 | lost data | [Carry-over lists none of a leaf's lapsed values if --from is a URL, and none that no epoch has taken yet if it is a backup](bugs/carry-over-leaves-out-lapsed-values.md) |
 | 2 | lost data | [If both sides of a fork made a conditional write on one version, and wrote equal values, carry-over drops the forked side's and lists nothing](bugs/carry-over-lets-two-claims-on-one-version-stand.md) |
+| 2 | lost data | [`carry-over` loses the value of a document that expired on the forked side, if its key was used again there](bugs/carry-over-still-loses-a-lapsed-value-if-its-key-was-used-again.md) |
+| 2 | lost data | [`carry-over` deletes for good a document that had only expired on the forked side](bugs/carry-over-turns-an-expiry-into-a-delete-and-keeps-no-lapsed-value.md) |
 | 2 | lost data | [Carry-over writes over a field that the kept side has removed, and deletes a document that the kept side has changed in that way](bugs/carry-over-undoes-the-kept-sides-removal.md) |
 | 2 | lost data | [A depot whose clock stood still while it was off gives its writes too short a `ttl`](bugs/clock-that-stood-still-shortens-a-ttl.md) |
 | 2 | lost data | [A clock that was slow by under 30 s lost a write with a short `ttl`, with no alarm](bugs/clock-under-30-s-slow-loses-a-ttl-write.md) |
 | 2 | lost data | [Once a depot was closed, its superseded values were on one disk for good, and the list read as empty when that disk went](bugs/closed-depots-beaten-values-have-one-copy.md) |
 | 2 | lost data | [A depot that knows that its log has gone, and cannot make another, goes on acknowledging writes](bugs/depot-acknowledges-writes-after-its-folder-has-gone.md) |
+| 2 | lost data | [A new depot that is seeded from the backup of a depot on `450e2491` takes over that one's superseded values once it is closed, and its clients' writes destroy them](bugs/depot-seeded-in-the-upgrade-takes-over-a-closed-depots-values.md) |
+| 2 | lost data | [At a home whose clock is fast, `EXPIREAT` deletes a zone's document, and its values are in no list](bugs/fast-clock-still-turns-expireat-into-a-delete-in-a-zone.md) |
+| 2 | lost data | [At a depot whose clock is fast, Redis's `EXPIREAT` deletes a document, and its values are in no list](bugs/fast-clock-turns-a-redis-expireat-into-a-delete-and-keeps-no-value.md) |
 | 2 | lost data | [Five fast clocks of eleven destroy live documents, with every depot in touch](bugs/five-fast-clocks-of-eleven-destroy-live-documents.md) |
 | 2 | lost data | [A write that damage took at its depot, and that a returning depot still holds, ends neither shown nor listed](bugs/given-up-write-is-dropped-behind-a-claim-that-loses.md) |
 | 2 | lost data | [A hole in the middle of the log hid the loss of its last writes](bugs/hole-in-the-log-hides-the-loss-of-its-end.md) |
@@ -594,9 +641,13 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [After a take-over, a late grant is neither counted nor quarantined if the successor's document happens to read the same](bugs/late-grants-vanish-if-the-successor-granted-the-same.md) |
 | 2 | lost data | [A zone's late increment of a key that the old home had just deleted is in no list, if an epoch folds both before the new home has surveyed them](bugs/late-increment-of-a-deleted-counter-is-in-no-list.md) |
 | 2 | lost data | [A zone's late grant that removes a field is in no list if the old home also set a value in that document](bugs/late-removal-of-a-field-is-in-no-list.md) |
+| 2 | lost data | [If a zone's old home removes a field too late, and its successor sets that field, the removal is in no list once an epoch has folded it](bugs/late-removal-that-an-epoch-folded-is-unlisted-if-the-successor-set-the-field.md) |
+| 2 | lost data | [If a zone's old home removes a counter and counts afresh, too late, the removal is still in no list once an epoch has folded it](bugs/late-reset-of-a-zones-counter-is-still-in-no-list-after-an-epoch.md) |
 | 2 | lost data | [A leaf with a sound disk silently loses a plain write of its own, if it gave up --urgent at an upstream that then dies and is removed](bugs/leaf-drops-its-own-write-after-its-last-urgent-prefix-has-gone.md) |
+| 2 | lost data | [A full leaf loses half of its put, if its upstream wrote that field again, or deleted the document, before it was revoked](bugs/leaf-loses-half-of-its-put-if-its-revoked-upstream-wrote-the-field-again.md) |
 | 2 | lost data | [After a refound, a partial leaf that is one epoch ahead of the surviving depots can neither follow nor refound, so its acknowledged writes never land](bugs/leaf-on-a-later-epoch-can-never-follow-a-refound.md) |
 | 2 | lost data | [A full leaf still loses half of its put when its upstream is revoked, if it has also edited a document that only that upstream had created](bugs/leaf-still-loses-half-of-its-put-when-its-upstream-is-revoked.md) |
+| 2 | lost data | [A full leaf's delete, or removal of a field, is undone if its upstream had done the same and is then revoked](bugs/leafs-delete-is-lost-if-its-revoked-upstream-had-deleted-it-too.md) |
 | 2 | lost data | [The leaves of a swarm that is restored to an earlier epoch send no writes, and raise no alarm](bugs/leaves-of-a-restored-depot-are-stranded-with-no-alarm.md) |
 | 2 | lost data | [A swarm's only depot lost every document to one bad sector in its snapshot's index](bugs/lone-depot-loses-everything-with-its-index.md) |
 | 2 | lost data | [A swarm's only depot lost acknowledged writes to one flipped bit in its snapshot](bugs/lone-depot-loses-writes-to-one-flipped-bit.md) |
@@ -605,6 +656,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [If a depot on 450e2491 removes a zone's counter and counts afresh, the removal is in no list, and the retry adds to the old total](bugs/older-depots-reset-of-a-zones-counter-is-in-no-list.md) |
 | 2 | lost data | [One bad bit in an old table made a depot throw away its sound later tables](bugs/one-bad-bit-discards-sound-last-copies.md) |
 | 2 | lost data | [A depot whose clock is right takes the time of two slow neighbours, and is sure of it](bugs/outvoted-depot-is-sure-of-a-slow-time.md) |
+| 2 | lost data | [A value that lost to an object is destroyed when its own depot increments a member of that object](bugs/own-depots-increment-of-a-member-erases-its-beaten-value.md) |
 | 2 | lost data | [A read error that passes destroys, for good, all the lapsed values that an epoch took at a depot which is the whole swarm](bugs/passing-read-error-destroys-a-lone-depots-lapsed-values.md) |
 | 2 | lost data | [A postponed deadline lets expiry take writes that were made in sight of a longer one](bugs/postponement-makes-later-writes-due.md) |
 | 2 | lost data | [Behind a proxy that redirected, the Go client and the command line reported writes that were never made](bugs/redirect-turns-a-write-into-a-read-that-succeeds.md) |
@@ -615,6 +667,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [After a restore, the writes that only the backup had were in one file, were not counted as unshared, and could be lost with no report](bugs/restored-writes-are-neither-counted-nor-protected.md) |
 | 2 | lost data | [To "restore" a lost delete from `outcome`, or from the console's Outcome page, deleted the live document](bugs/restoring-a-lost-value-from-the-outcome-deletes-the-document.md) |
 | 2 | lost data | [Restoring one superseded member of an object erased the object's other superseded members](bugs/restoring-one-beaten-field-erases-its-siblings.md) |
+| 2 | lost data | [A retry by filter leaves the older of two lost values, if its depot's fast clock was mended between them](bugs/retry-by-filter-leaves-the-older-value-after-a-clock-is-mended.md) |
 | 2 | lost data | [A retry erases increments that an earlier double retry had restored to the same counter](bugs/retry-erases-increments-that-a-double-retry-restored.md) |
 | 2 | lost data | [A zone's late increment is listed as the old home's total, so its retry erases the successor's increments](bugs/retry-of-a-late-increment-erases-the-successors-increments.md) |
 | 2 | lost data | [The retry of a zone's late increment of a new key still erases the successor's increments, if an epoch folded it before the new home saw it](bugs/retry-of-a-late-increment-still-erases-others-after-an-epoch.md) |
@@ -623,6 +676,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A depot with a right clock cuts its own deadlines short when its neighbours' slow clocks are mended](bugs/right-clocks-deadline-is-brought-forward.md) |
 | 2 | lost data | [A depot with a right clock followed two slow ones of four, and lost a write with a short `ttl`](bugs/right-depot-follows-a-slow-minority-and-loses-a-ttl-write.md) |
 | 2 | lost data | [A shorter deadline from another depot destroys a write whose `ttl` a slow clock had cut short](bugs/rival-deadline-takes-a-slow-clocks-write.md) |
+| 2 | lost data | [The sink resets the columns of a renewed hold, if two depots had once put that same document](bugs/sink-wipes-the-columns-of-a-renewed-hold-that-two-depots-had-put.md) |
 | 2 | lost data | [A patch at a depot whose clock was slow vanished, with the permanent value that it replaced](bugs/slow-clock-writes-into-a-cleared-document.md) |
 | 2 | lost data | [Two depots with slow clocks become sure of the time on meeting a third that contradicts them](bugs/slow-depots-bear-each-other-out.md) |
 | 2 | lost data | [Two slow depots that have no vote pass for most of the voters, and become sure of the time](bugs/slow-depots-without-a-vote-pass-for-a-majority.md) |
@@ -639,19 +693,24 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [A damaged depot gave up a write that then reached another depot, and the replicas differed](bugs/write-given-up-though-a-depot-holds-it.md) |
 | 2 | lost data | [A write that raced a deadline vanished by the deadline of a claim that lost](bugs/write-vanishes-by-a-lost-claims-deadline.md) |
 | 2 | lost data | [A write is answered 200 with copies 5 while its value is on two disks, and the loss of those two loses it for good](bugs/write-with-five-copies-is-lost-with-two-disks.md) |
+| 2 | wrong answer | [At a depot that has rebooted while cut off, a batch that puts a hold and claims another key loses, if that hold was renewed elsewhere](bugs/batch-at-a-rebooted-depot-falls-to-a-renewal-of-its-hold.md) |
 | 2 | wrong answer | [A batch in a zone is granted though one of its increments overflows, if a later one takes the sum back](bugs/batch-in-a-zone-passes-an-increment-that-overflows.md) |
 | 2 | wrong answer | [A busy document's cached form could give another read, or another write, than the whole document](bugs/cached-document-differs-from-the-whole-one.md) |
 | 2 | wrong answer | [A document that was deleted before its deadline stays listed as lapsed if its epitaph has gone, and a retry brings it back](bugs/cancelled-booking-is-listed-as-lapsed-once-its-key-is-reused.md) |
 | 2 | wrong answer | [Carry-over creates again, as a bare counter, a document that a client of the kept side deletes while it runs](bugs/carry-over-brings-back-a-document-deleted-meanwhile.md) |
 | 2 | wrong answer | [Carry-over doubles a counter that lapsed before the fork, if each side has retried it](bugs/carry-over-doubles-a-lapsed-counter-that-both-sides-retried.md) |
+| 2 | wrong answer | [`carry-over --base` gives a new booking the fields that the kept side wrote to the cancelled one](bugs/carry-over-gives-a-new-booking-the-fields-of-the-cancelled-one.md) |
 | 2 | wrong answer | [With --base, carry-over adds half of a forked side's increments to a counter, if they sum to nothing across some epochs](bugs/carry-over-miscounts-a-counter-that-came-back.md) |
+| 2 | wrong answer | [`carry-over` holds back a counter that only the forked side had, and says that the kept side has its increments too](bugs/carry-over-says-the-kept-side-has-a-counter-that-it-never-had.md) |
 | 2 | wrong answer | [A node showed changes that needed a long judgement, but did not pass them on if their sender had gone](bugs/changes-judged-in-a-job-are-not-passed-on.md) |
 | 2 | wrong answer | [A claim on an expired document lost at once, to a renewal that its own depot had seen deleted](bugs/claim-falls-to-a-renewal-that-was-deleted.md) |
 | 2 | wrong answer | [A claim from a depot whose clock is ahead displaces a final hold that has not expired, until the next epoch](bugs/claim-from-a-fast-clock-displaces-a-live-hold.md) |
 | 2 | wrong answer | [A claim on an empty key was acknowledged, and lost at once to a creation that had gone](bugs/claim-is-acknowledged-and-lost-to-a-creation-that-is-gone.md) |
 | 2 | wrong answer | [A claim on two fields was acknowledged and lost at once, if another depot's clock was slightly slow](bugs/claim-on-two-fields-is-acknowledged-and-lost.md) |
+| 2 | wrong answer | [A late claim on a lost claim's version stands, if that one and a later claim of its depot have been discarded, and sixteen in all since](bugs/claim-outlasts-the-first-of-two-discarded-claims.md) |
 | 2 | wrong answer | [A claim on an empty key lost, though nobody else wanted the key](bugs/claim-with-no-rival-loses.md) |
 | 2 | wrong answer | [One `tideline increment` still counts twice at a node that lost its disk, if the node restarts once more before the repeat comes](bugs/client-counts-twice-at-a-new-disk-that-has-restarted.md) |
+| 2 | wrong answer | [One increment counts twice at a node that lost its disk, if its clock is put forward and it restarts before the repeat comes](bugs/client-counts-twice-at-a-new-disk-whose-clock-was-put-forward.md) |
 | 2 | wrong answer | [The Go client and the commands report a plain 401 for a write that was made](bugs/client-reports-a-refusal-for-a-write-that-was-made.md) |
 | 2 | wrong answer | [A clock that was fast by under 30 s took a live, final hold, with no alarm](bugs/clock-under-30-s-fast-takes-a-live-hold.md) |
 | 2 | wrong answer | [A batch on a wide document could answer with another document's version, or merge otherwise than its edits in turn](bugs/combined-batch-answers-with-another-version.md) |
@@ -662,15 +721,19 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [The console's retry of two lapsed values of one key leaves the older](bugs/console-restores-the-older-of-two-lapsed-values.md) |
 | 2 | wrong answer | [The console says that an epoch holds a document which only its home has](bugs/console-says-that-an-epoch-holds-a-grant.md) |
 | 2 | wrong answer | [A depot started from a copy of a failing disk showed a refused write in place of an acknowledged one](bugs/copy-of-a-failing-disk-splits-the-replicas.md) |
+| 2 | wrong answer | [A cut-off depot whose clock is set up to 30 s ahead reads a live hold as absent, and grants it again](bugs/cut-off-depot-gives-away-a-live-hold-if-its-clock-is-set-under-30-s-ahead.md) |
+| 2 | wrong answer | [After damage, a cut-off depot answers writes to a document as if its own earlier writes to it had never been](bugs/damaged-depot-judges-writes-as-if-its-own-had-never-been.md) |
 | 2 | wrong answer | [If damage takes lapsed values at a swarm's only depot, its list passes for whole](bugs/damaged-spool-leaves-a-lone-depots-list-short.md) |
 | 2 | wrong answer | [If two depots retry one entry, what the second depot then deletes, removes or resets comes back](bugs/delete-after-a-double-retry-is-undone.md) |
 | 2 | wrong answer | [A delete brought back, for good, values that had expired](bugs/delete-brings-back-an-expired-creation.md) |
 | 2 | wrong answer | [A deleted document stays if two depots had retried it, and a conditional batch has edited the other's copy](bugs/delete-misses-a-twin-that-a-batch-edited.md) |
 | 2 | wrong answer | [A plain delete of a busy document quarantined batches that it had seen](bugs/delete-of-an-abridged-document-fells-batches.md) |
+| 2 | wrong answer | [A depot that is restored after its old disk has spoken of a homecoming lists overwritten values as superseded for good](bugs/depot-restored-after-its-word-on-a-homecoming-lists-overwritten-values.md) |
 | 2 | wrong answer | [Depots whose only way to the majority was a neighbour that had fallen far behind still said that they were fresh](bugs/depots-behind-a-lagging-neighbour-say-fresh.md) |
 | 2 | wrong answer | [Depots whose only hub could not store changes said that they were fresh](bugs/depots-behind-a-stuck-hub-say-fresh.md) |
 | 2 | wrong answer | [Settling a quarantine entry brings a deleted document back, if two depots had retried the same increments](bugs/discard-brings-back-a-deleted-counter-document.md) |
 | 2 | wrong answer | [Increments that an operator had discarded returned to the quarantine](bugs/discarded-increments-are-listed-again.md) |
+| 2 | wrong answer | [A compaction adds an old increment to a counter that nobody is writing, if a put had repeated that counter after two deletes which lost](bugs/epoch-changes-a-count-that-a-put-repeated-after-two-lost-deletes.md) |
 | 2 | wrong answer | [An epoch could undo an acknowledged retry, and list its entry again, if it held the discard of the creation that the entry built on](bugs/epoch-undoes-a-retry-after-a-sibling-was-discarded.md) |
 | 2 | wrong answer | [An epoch undoes the retry of a conditional edit that raced a delete or a deadline](bugs/epoch-undoes-the-retry-of-a-conditional-edit.md) |
 | 2 | wrong answer | [Increments that had rightly expired were listed in the quarantine](bugs/expired-increments-come-back-in-the-quarantine.md) |
@@ -687,6 +750,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A copy that is kept by the guide's JavaScript has rows that stay wrong](bugs/guides-watch-leaves-rows-wrong.md) |
 | 2 | wrong answer | [A winner that follows the guide concludes that it lost, from another key's entry](bugs/guides-winner-concludes-that-it-lost.md) |
 | 2 | wrong answer | [A hold that had been replaced twice came back, and ousted one part of a conditional batch](bugs/hold-cleared-long-before-ousts-part-of-a-batch.md) |
+| 2 | wrong answer | [A hold that `EXPIREAT` ended at a depot with a fast clock comes back for hours](bugs/hold-that-expireat-ended-comes-back-for-hours-after-a-fast-clock.md) |
 | 2 | wrong answer | [In a zone, a version returns when a claimed field is released, so the home grants two claims on it](bugs/home-grants-two-claims-on-one-version.md) |
 | 2 | wrong answer | [After a write that did not come from the home, the home's own grant is listed as quarantined, and a retry writes it again](bugs/home-lists-its-own-grant-after-a-foreign-increment.md) |
 | 2 | wrong answer | [An increment that two depots retried counts twice, if an epoch expires its document before the second retry arrives](bugs/increment-that-two-depots-retried-counts-twice-after-an-expiry.md) |
@@ -696,7 +760,9 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A lapsed counter that is retried, lapses again and is retried again counts its increments twice when a late renewal arrives](bugs/lapsed-counter-that-is-retried-twice-counts-increments-twice.md) |
 | 2 | wrong answer | [A zone's late lasting booking, made after the slot's hold was released, gets that hold's deadline when it is retried](bugs/late-booking-of-a-released-hold-expires-after-its-retry.md) |
 | 2 | wrong answer | [A zone's late grant that took a deadline away is listed without "never", so the confirmed booking still expires after its retry](bugs/late-confirmation-of-a-hold-still-expires-after-its-retry.md) |
+| 2 | wrong answer | [A late increment is listed as a set, whose retry erases the successor's count, if the successor has deleted the key and put it again](bugs/late-increment-is-listed-as-a-set-if-the-successor-made-the-key-anew.md) |
 | 2 | wrong answer | [A claim that had lost to a late rival could go on showing at one node](bugs/late-rival-leaves-a-claim-standing-at-one-node.md) |
+| 2 | wrong answer | [As a depot whose clock stood still returns, it reads its own live holds as absent for a moment, and grants them again](bugs/live-holds-are-granted-again-as-a-depot-whose-clock-stood-still-returns.md) |
 | 2 | wrong answer | [A claim on the version of a lost claim stands, if the loser edited its field once more and its one entry was discarded](bugs/loser-is-paid-once-its-lost-claim-is-discarded.md) |
 | 2 | wrong answer | [A home on a new disk opens its zone afresh, and grants a key twice, if only an absent depot knows that it was open](bugs/new-disk-opens-a-zone-that-only-an-absent-depot-knows.md) |
 | 2 | wrong answer | [New depots that were cut off from every voter said that they were fresh](bugs/newcomers-cut-off-from-every-voter-say-fresh.md) |
@@ -708,8 +774,10 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [Postponing a deadline after a restart quarantines the depot's own batch, and all that was built on it](bugs/postponement-fells-its-own-batch.md) |
 | 2 | wrong answer | [A home whose machine is put back from a snapshot grants a key twice, both as final](bugs/put-back-home-grants-a-key-twice.md) |
 | 2 | wrong answer | [A leaf whose own zone is urgent grants a key twice after its machine is put back, though the operator has deleted `origin`](bugs/put-back-ship-grants-twice-though-origin-was-deleted.md) |
+| 2 | wrong answer | [A put that repeats a counter gets the deleted document's whole count added to it, if an increment of that counter had been retried](bugs/put-gets-a-deleted-count-back-if-an-increment-was-retried.md) |
 | 2 | wrong answer | [A put that gave a number other digits is acknowledged, and the old digits stay](bugs/put-keeps-the-old-digits-of-a-number.md) |
 | 2 | wrong answer | [With no restart, `Tideline-After` showed half of a put, and showed a document that the client had deleted](bugs/put-that-leans-on-a-third-depot-is-shown-in-part.md) |
+| 2 | wrong answer | [A put that repeats a counter gets a deleted document's increments added to it, when two deletes of its key lose](bugs/put-that-repeats-a-count-gets-a-deleted-documents-increments.md) |
 | 2 | wrong answer | [A deleted counter's quarantine entry had increments that the delete had seen](bugs/quarantine-lists-increments-that-the-delete-saw.md) |
 | 2 | wrong answer | [A quarantined increment looks like a value that a retry would set](bugs/quarantined-increment-looks-like-a-value.md) |
 | 2 | wrong answer | [`Tideline-After` answered without the write, if that rested on a transaction which an epoch had left waiting](bugs/read-after-a-write-misses-a-folded-transaction.md) |
@@ -722,6 +790,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A retried value that a client has removed comes back if the retry falls](bugs/removal-is-undone-when-its-retry-falls.md) |
 | 2 | wrong answer | [A counter that a client has removed is listed as lapsed with its document, and comes back with it, if two depots had retried its entry](bugs/removed-counter-comes-back-as-lapsed-after-two-retries.md) |
 | 2 | wrong answer | [A removed counter came back for a while, if one clock was a few seconds off](bugs/removed-counter-comes-back-for-a-while.md) |
+| 2 | wrong answer | [A field that a patch removed comes back, and a counter that it set gets old increments, when three deletes of its key lose](bugs/removed-field-and-old-count-return-after-three-lost-deletes.md) |
 | 2 | wrong answer | [Until a swarm is in format 9, a removed value can come back with its retry](bugs/removed-value-comes-back-in-format-8.md) |
 | 2 | wrong answer | [A value that a client has removed comes back, if another depot had retried it and the original then loses](bugs/removed-value-comes-back-with-its-retry.md) |
 | 2 | wrong answer | [A renewal in a batch loses to a claim on the expired hold, which then loses too](bugs/renewal-loses-to-a-takeover-that-loses.md) |
@@ -737,7 +806,15 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A zone's late grant is quarantined without its ttl, so its retry makes a hold that never expires](bugs/retried-hold-in-a-zone-never-expires.md) |
 | 2 | wrong answer | [An increment that was retried was listed again, and a second retry counted it twice](bugs/retried-increment-counts-twice.md) |
 | 2 | wrong answer | [The retry of a quarantined increment in a zone sets the field to the amount](bugs/retried-increment-in-a-zone-sets-the-field.md) |
+| 2 | wrong answer | [An increment that was retried, and then replaced by a set, is added to that set when the delete which it had raced loses](bugs/retried-increment-is-added-to-the-set-that-replaced-it.md) |
 | 2 | wrong answer | [A lapsed counter that was retried early and has expired again is quarantined as its first value, without its increments, when a late renewal arrives](bugs/retried-lapsed-counter-is-quarantined-without-its-increments.md) |
+| 2 | wrong answer | [A value that shows is quarantined as "deleted" when its document expires, and is missing from the lapsed document, if two depots had retried it](bugs/retried-value-returns-to-the-quarantine-as-deleted-when-it-expires.md) |
+| 2 | wrong answer | [A retry by filter adds a lost sale to the stocktake that followed it, if that had no condition](bugs/retry-by-filter-adds-a-lost-sale-to-the-plain-stocktake-that-followed-it.md) |
+| 2 | wrong answer | [A retry by filter brings back a lost increment of a counter which a later lost batch had removed](bugs/retry-by-filter-brings-back-a-counter-that-a-later-lost-batch-removed.md) |
+| 2 | wrong answer | [A retry by filter brings back a nested counter, though a later lost batch had removed the object around it](bugs/retry-by-filter-brings-back-a-counter-whose-object-a-later-lost-batch-removed.md) |
+| 2 | wrong answer | [A retry by filter brings back a counter that a lost batch had removed, if the removal is retried first](bugs/retry-by-filter-brings-back-a-removed-counter.md) |
+| 2 | wrong answer | [A retry by filter counts increments that a lost batch had removed, if that batch then started the counter afresh](bugs/retry-by-filter-counts-increments-that-a-lost-batch-had-removed-before-it-added.md) |
+| 2 | wrong answer | [A retry by filter keeps the members of an object that a lost batch had removed, if a later write into it is retried first](bugs/retry-by-filter-keeps-the-members-of-a-removed-object.md) |
 | 2 | wrong answer | [In a zone, the retry of a late hold gives its deadline to the successor's lasting document, which then expires whole](bugs/retry-of-a-late-hold-makes-a-lasting-booking-expire.md) |
 | 2 | wrong answer | [A retry of a stock that a lost batch had set erases the sales that were made from it meanwhile](bugs/retry-of-a-lost-set-erases-the-increments-made-on-it.md) |
 | 2 | wrong answer | [A retry of a quarantine entry ignored its condition, and so replaced a final claim](bugs/retry-of-an-entry-ignores-its-condition.md) |
@@ -745,6 +822,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [Scans, queries and exports give -5 for a counter that a read gives as 115, on every node and for good](bugs/scan-and-export-drop-the-base-of-a-long-number.md) |
 | 2 | wrong answer | [A scan or a query of a document with very many recent changes left out its long values](bugs/scan-of-a-wide-document-drops-its-long-values.md) |
 | 2 | wrong answer | [After one bad block, a current depot left its own write out of scans, and listed it nowhere](bugs/scan-omits-own-write-after-one-bad-block.md) |
+| 2 | wrong answer | [The sink gives a new booking the columns of a cancelled one whose delete the database had refused](bugs/sink-gives-a-new-booking-the-columns-of-one-whose-delete-is-refused.md) |
 | 2 | wrong answer | [After a swap of unique values, the sink leaves both rows with the document {} for good, and says nothing](bugs/sink-leaves-swapped-rows-empty.md) |
 | 2 | wrong answer | [A compaction on a slow link failed with `no_quorum`, and an alarm blamed sound disks](bugs/slow-candidate-is-reported-as-no-quorum.md) |
 | 2 | wrong answer | [A few depots whose clocks are slow together make honest claims lose everywhere](bugs/slow-depots-rebut-honest-claims.md) |
@@ -755,6 +833,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [`token list` at a partial leaf says that there are none, though the swarm has tokens](bugs/token-list-at-a-partial-leaf-is-empty.md) |
 | 2 | wrong answer | [Two bookings of one slot both stand, if its expired hold is put again, an epoch passes, and the new document is then booked](bugs/two-bookings-of-one-slot-stand-if-an-epoch-follows-its-put.md) |
 | 2 | wrong answer | [`tideline_changes_unshared` and a plain status leave out a write whose only other copy has been lost](bugs/unshared-count-trusts-a-disk-that-has-gone.md) |
+| 2 | wrong answer | [After the upgrade from 450e2491, a depot's superseded list answers 500 everywhere, if its disk had once been replaced](bugs/upgrade-breaks-the-list-of-a-depot-whose-disk-was-once-replaced.md) |
+| 2 | wrong answer | [A value that a retry had overwritten shows again, in place of a later put's, when the delete that the retried edit had raced loses](bugs/value-that-a-retry-overwrote-comes-back-over-a-later-put.md) |
 | 2 | wrong answer | [Two depots with the same writes give a batch different verdicts, after a deadline has been renewed](bugs/verdict-depends-on-which-deadlines-a-replay-met.md) |
 | 2 | wrong answer | [One node grants two claims on one version, if the first was a batch with its condition in an edit of its own](bugs/version-returns-after-a-guarded-batch-is-undone.md) |
 | 2 | wrong answer | [After a homecoming, a watch never hears that a key's reads have come to name a released claim, at a depot that restarted in the outage](bugs/watch-never-hears-of-a-released-claim-after-a-restart.md) |
@@ -766,6 +846,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | security | [A revoked depot's edits reach the whole swarm under a leaf's name, though the leaf has written nothing since the revocation](bugs/leaf-hands-in-a-revoked-depots-edits-under-its-own-name.md) |
 | 2 | security | [An overwritten value stays in every new backup, listed nowhere, if two depots had retried its quarantine entry](bugs/overwritten-value-stays-in-backups-after-two-retries.md) |
 | 2 | security | [A request that was begun before its token was revoked could still take effect](bugs/request-outlives-its-revoked-token.md) |
+| 2 | security | [A revoked depot gets all its writes in through a leaf that wrote nothing after them, if it writes one field twice](bugs/revoked-depot-gets-all-its-writes-in-through-a-leaf-by-writing-a-field-twice.md) |
 | 2 | security | [A revoked depot still gets writes into the swarm through an upgraded leaf, if the leaf's next upstream runs f4a07a2b](bugs/revoked-depot-writes-through-a-leaf-whose-next-upstream-is-older.md) |
 | 2 | security | [A revoked depot still gets documents into the swarm through a leaf, if the leaf edits one of them or the depot makes a grant](bugs/revoked-depots-documents-get-in-through-a-leaf-that-edits-one.md) |
 | 2 | security | [A write that waits for a zone's home is sent again, and granted, long after its token has been revoked](bugs/revoked-token-is-granted-a-write-that-waited-for-its-home.md) |
@@ -775,6 +856,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | security | [An upgrade by export lets a revoked credential in again](bugs/upgrade-by-export-readmits-a-revoked-credential.md) |
 | 2 | security | [A value that two depots retried, and a client overwrote before the upgrade, stays in every new backup of format 10, listed nowhere](bugs/value-overwritten-before-the-upgrade-stays-in-backups.md) |
 | 2 | crash or hang | [One batch of small patches to a wide document can stop every write at its depot for seconds, or be refused](bugs/batch-on-a-wide-document-stops-all-writes.md) |
+| 2 | crash or hang | [A batch that has a condition on one key, and renews a document with counters, gets slower each time](bugs/batch-that-renews-a-document-with-counters-gets-slower-each-time.md) |
 | 2 | crash or hang | [The first claim on a document that a plain put created goes through every claim that its key has had](bugs/claim-on-a-plain-creation-looks-at-every-earlier-claim.md) |
 | 2 | crash or hang | [A few thousand conditional patches that added members to one object kept every node from converging for minutes](bugs/claims-on-a-shared-set-take-minutes-to-judge.md) |
 | 2 | crash or hang | [One page could take a gigabyte, if its documents had large conflicts or superseded values](bugs/conflicts-make-a-page-of-any-size.md) |
@@ -788,14 +870,17 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [When a disk hung, writes waited for ever, and the status and the metrics never answered](bugs/hung-disk-hangs-writes-status-and-metrics.md) |
 | 2 | crash or hang | [A new disk waited for its depot's writes at a stuck neighbour, with no alarm and no way in](bugs/join-waits-in-silence-for-a-stuck-depot.md) |
 | 2 | crash or hang | [Nine depots behind one NAT keep to a hub whose disk is full, and never dial the healthy one, so no change crosses again](bugs/large-site-never-leaves-a-hub-whose-disk-is-full.md) |
+| 2 | crash or hang | [Behind a tunnel that drops packets of over 1,000 bytes, a leaf never catches up: it never tries segments of 536](bugs/leaf-never-recovers-behind-a-1000-byte-tunnel.md) |
 | 2 | crash or hang | [A leaf that has edited a document of a dead, removed upstream refuses that key and every scan over it until the next epoch](bugs/leaf-refuses-scans-until-an-epoch-after-its-upstream-is-removed.md) |
 | 2 | crash or hang | [A leaf refuses a sound depot for good, and its writes never leave, after it has heard of a removal that the swarm never got](bugs/leaf-shuns-a-sound-depot-for-a-removal-that-was-lost.md) |
+| 2 | crash or hang | [Behind a tunnel that drops large packets, one write of a few kB stops all of a leaf's writes for minutes](bugs/leafs-writes-wait-minutes-behind-a-tunnel.md) |
 | 2 | crash or hang | [Behind a tunnel that drops packets of over 576 bytes, a depot stays offline for good: it never tries segments of 536](bugs/link-never-recovers-behind-a-576-byte-tunnel.md) |
 | 2 | crash or hang | [While a long batch renews a zone's document past its old deadline, every page of a full scan at the home waits for it, even a page with no key of the zone](bugs/long-batch-at-a-home-stalls-scans-of-other-keys.md) |
 | 2 | crash or hang | [If the disk of the depot that leads a homecoming hangs, every returning depot stays stale, and its writes stay hidden, for five minutes](bugs/one-hung-disk-holds-a-homecoming-for-five-minutes.md) |
 | 2 | crash or hang | [One odd document stopped the SQLite sink for good](bugs/one-odd-document-stops-the-sqlite-sink.md) |
 | 2 | crash or hang | [One file that would not open kept a node from starting](bugs/one-unopenable-file-stops-the-node.md) |
 | 2 | crash or hang | [A swarm whose disks all fall behind can go minutes without an epoch](bugs/overloaded-swarm-does-not-compact.md) |
+| 2 | crash or hang | [A partial leaf stays offline beside a healthy upstream, for a value that its put left alone and that it has since overwritten](bugs/partial-leaf-stays-offline-for-a-value-that-it-has-overwritten.md) |
 | 2 | crash or hang | [A partial leaf that has changed its upstream takes no more updates, and refuses writes to some keys, after a conditional batch that edits a document it had put](bugs/partial-leaf-takes-no-more-updates-after-a-claim-at-its-new-upstream.md) |
 | 2 | crash or hang | [A read error on the index or a table, during a start, kept a depot from serving until it was restarted](bugs/passing-read-error-keeps-a-depot-down.md) |
 | 2 | crash or hang | [A few Redis transactions of reads could hold up every read at a node for minutes](bugs/redis-reads-keep-their-turn-for-minutes.md) |
@@ -804,10 +889,14 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [Regions whose depots could dial only each other and a hub kept dropping out of the swarm](bugs/regions-behind-nat-keep-cutting-themselves-off.md) |
 | 2 | crash or hang | [After repairing a lost table, a depot with a large backlog could neither send it nor be backed up](bugs/repaired-backlog-can-never-be-sent.md) |
 | 2 | crash or hang | [Eight large batches, or about 220 slow readers, took a node past 4 GiB](bugs/requests-in-flight-have-no-memory-bound.md) |
+| 2 | crash or hang | [If the home restarts while a busy zone's receipts cross a thin link, the repeated move shuts the zone until all have crossed](bugs/restart-during-a-busy-zones-move-still-shuts-it-for-the-whole-transfer.md) |
 | 2 | crash or hang | [Voters that were restarted in turn during a long fold used up the quorum](bugs/restarts-during-a-long-fold-stop-compaction.md) |
+| 2 | crash or hang | [A voter that returns from an outage seats newcomers that have long been silent, if the other voters have restarted since](bugs/returning-voter-seats-silent-newcomers.md) |
 | 2 | crash or hang | [A lone depot that revoked an unused credential waited for that depot for ever](bugs/revoking-an-unused-credential-strands-a-lone-depot.md) |
 | 2 | crash or hang | [A depot that has gone back to f4a07a2b and is upgraded again says that it has rebooted, and a cut-off home grants nothing](bugs/second-try-at-an-upgrade-counts-as-a-reboot.md) |
 | 2 | crash or hang | [Setting, deleting or claiming a total that many batches have added to costs more with each of those batches](bugs/setting-a-busy-total-names-every-batch.md) |
+| 2 | crash or hang | [Newcomers that have long been silent still get seats, if the voters restart together and compact in their first seconds](bugs/silent-newcomers-get-seats-after-a-power-cut.md) |
+| 2 | crash or hang | [A PostgreSQL sink that reads everything again after a purge stands still for minutes](bugs/sink-stands-still-for-minutes-in-a-sweep-on-postgresql.md) |
 | 2 | crash or hang | [With a unique index on its table, the sink stopped for good when a value passed from one document to another](bugs/sink-stops-for-good-at-a-unique-index.md) |
 | 2 | crash or hang | [Eight tiny batches that waited for copies stalled other writes and queries at a depot that was cut off](bugs/small-chunked-batches-stall-a-cut-off-depot.md) |
 | 2 | crash or hang | [At a cut-off depot, every 1,024th released lock stalls all writes to its busy totals for seconds, and for longer as the outage goes on](bugs/spent-claims-stall-a-cut-off-depots-busy-totals.md) |
@@ -838,6 +927,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [After a depot's credential is renewed by the runbook, its leaves keep the alarm `upstream_refuses`, which says that it has been removed or revoked](bugs/leaf-calls-its-renewed-upstream-removed.md) |
 | 2 | broken promise | [TIDELINE_URGENT=order/,hold/ makes neither prefix urgent, and nothing says so](bugs/list-in-a-variable-is-taken-for-one-prefix.md) |
 | 2 | broken promise | [An office's nightly `tideline backup`, of f4a07a2b, works all through the upgrade and then fails for good, and the changelog gives no step for it](bugs/nightly-backup-fails-once-the-swarm-moves-to-format-10.md) |
+| 2 | broken promise | [During an upgrade an older depot calls its sound disk damaged, and the upgraded ones then refuse lists of lapsed values](bugs/older-depots-false-damage-still-makes-upgraded-ones-refuse-lapsed-lists.md) |
 | 2 | broken promise | [One flipped bit in the snapshot's index made a cut-off depot refuse everything](bugs/one-bad-bit-in-the-index-stops-a-cut-off-depot.md) |
 | 2 | broken promise | [One superseded value that did not compress stopped its depot's list from being copied or read elsewhere, with no alarm](bugs/one-large-beaten-value-blocks-the-whole-list.md) |
 | 2 | broken promise | [One odd document stopped the PostgreSQL sink for good](bugs/one-odd-document-stops-the-postgresql-sink.md) |
@@ -854,6 +944,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [After damage to a few writes, a depot's later writes stayed hidden for as long as any one depot was away](bugs/sound-writes-wait-for-every-depot.md) |
 | 2 | broken promise | [At a leaf whose budget is spent, adding an urgent prefix shuts all urgent keys, for reads and writes, until the next month](bugs/spent-budget-shuts-urgent-keys-after-one-more-is-added.md) |
 | 2 | broken promise | [A claim from a cut-off depot undid a final claim, by giving the document a time to live](bugs/stale-claim-with-a-ttl-undoes-a-final-claim.md) |
+| 2 | broken promise | [After a homecoming, a depot's list of superseded values gets 503 for up to 20 s, though the links are idle](bugs/superseded-list-is-refused-for-20-s-after-a-homecoming.md) |
 | 2 | broken promise | [A swap that came during a long judgement stopped the loop until that ended](bugs/swap-stops-the-loop-during-a-judgement.md) |
 | 2 | broken promise | [A returning depot filled its thin uplink with its list of tokens, and did not catch up](bugs/token-check-fills-a-thin-uplink.md) |
 | 2 | broken promise | [One unreadable sector stopped the change feed for good, with no alarm](bugs/unreadable-sector-stops-the-change-feed.md) |
@@ -864,7 +955,14 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | broken promise | [While its only hub fetches an epoch, none of a depot's writes leave it, and no node raises any alarm](bugs/writes-wait-behind-a-fetching-hub-with-no-alarm.md) |
 | 2 | broken promise | [A zone that is moved to a linked leaf takes no writes from any depot until that leaf's next update, which may be a day off](bugs/zone-moved-to-a-leaf-is-shut-for-its-pace.md) |
 | 3 | lost data | [A retry by filter can replace increments that were retried earlier, though the set that it writes had not seen them](bugs/bulk-retry-drops-increments-that-a-late-set-had-not-seen.md) |
+| 3 | lost data | [`carry-over` drops a depot's increment that equals its leaf's, once an epoch has summed it](bugs/carry-over-drops-a-compacted-increment-that-equals-a-leafs.md) |
+| 3 | lost data | [`carry-over` drops a leaf's increment if its depot had added the same amount](bugs/carry-over-drops-a-leafs-increment-that-equals-its-depots.md) |
+| 3 | lost data | [`carry-over` from a leaf that lagged brings back a booking that its depot had cancelled](bugs/carry-over-from-a-lagging-leaf-brings-back-a-cancelled-booking.md) |
+| 3 | lost data | [`carry-over` from a leaf that lagged removes a field that its depot had put back](bugs/carry-over-from-a-lagging-leaf-removes-a-field-that-was-put-back.md) |
+| 3 | lost data | [`carry-over`, run again, drops a late depot's write that lost a conflict](bugs/carry-over-run-again-drops-a-write-that-lost-a-conflict.md) |
+| 3 | lost data | [A claim that had lost, and stands after all, can have a value that is neither shown nor listed](bugs/claim-that-stands-after-all-loses-a-value-unlisted.md) |
 | 3 | lost data | [Saving a document in the console moved its deadline by the error of the browser's clock, and could destroy it](bugs/console-save-ends-a-ttl-by-the-browsers-clock.md) |
+| 3 | lost data | [A counter lapses without an increment that it showed, if two depots had retried its set](bugs/counter-lapses-without-an-increment-if-two-depots-retried-its-set.md) |
 | 3 | lost data | [A delete takes the values of a cleared creation, though another depot had renewed it](bugs/delete-takes-a-cleared-value-that-another-depot-renewed.md) |
 | 3 | lost data | [An epoch took a fallen retry of increments off the quarantine, and the retry was then nowhere](bugs/epoch-unlists-a-fallen-retry-of-increments.md) |
 | 3 | lost data | [An epoch can list a fallen retry, or drop its entry, though nothing has happened to it](bugs/fold-lists-or-drops-a-fallen-retry.md) |
@@ -877,9 +975,15 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [A recovered put that had made its document permanent is listed as empty, and the document expires though it is retried](bugs/recovered-put-does-not-lift-the-deadline.md) |
 | 3 | lost data | [A node that restarts takes a change of its machine's clock for a long stop, though the machine never went down](bugs/restart-forgets-the-time.md) |
 | 3 | lost data | [The runbooks took `status --wait` at a swarm's only depot for leave to give up its disk](bugs/restore-runbook-gives-up-the-only-depots-disk.md) |
+| 3 | lost data | [A retry by filter leaves `{}` in place of a value that was set over an object, if a fast clock was mended in between](bugs/retry-by-filter-empties-a-value-set-over-an-object-after-a-clock-is-mended.md) |
+| 3 | lost data | [A retry by filter leaves an increment in place of the text that was set over it, if a fast clock was mended in between](bugs/retry-by-filter-puts-an-increment-over-a-later-value-after-a-clock-is-mended.md) |
+| 3 | lost data | [A retry by filter removes a field that had been set again, if its depot's fast clock was mended in between](bugs/retry-by-filter-removes-a-field-that-was-set-again-after-a-clock-is-mended.md) |
 | 3 | lost data | [A retry drops an increment that its entry lists](bugs/retry-drops-an-increment-that-its-entry-lists.md) |
 | 3 | lost data | [A retry can vanish if the claim that had quarantined its entry loses, while another depot discards the entry](bugs/retry-falls-with-its-cause-beside-a-discard.md) |
+| 3 | lost data | [The retry of a lost claim that removed an absent field wipes the increments made to it since](bugs/retry-of-a-lost-removal-of-an-absent-field-wipes-its-increments.md) |
 | 3 | lost data | [A claim that loses and then stands again can expire unlisted, by a deadline that it had not heard of](bugs/revived-claim-expires-unlisted.md) |
+| 3 | lost data | [The sink deletes the only copy of a kept value whose column was renamed](bugs/sink-drops-a-kept-value-whose-column-was-renamed.md) |
+| 3 | lost data | [A running sink corrupts a SQLite file that is moved into place, if `--database` is a symbolic link](bugs/sink-still-corrupts-a-replaced-sqlite-file-behind-a-symlink.md) |
 | 3 | lost data | [The sink wiped the office's own columns in rows that swapped nothing](bugs/sink-wipes-added-columns-of-rows-that-swap-nothing.md) |
 | 3 | lost data | [A sink's delete cascaded to the row of a live document](bugs/sinks-delete-cascades-to-a-live-documents-row.md) |
 | 3 | lost data | [A sink's delete cascades to a live document's row that row-level security hides from it](bugs/sinks-delete-cascades-to-a-row-that-row-security-hides.md) |
@@ -900,15 +1004,22 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A batch with a condition is quarantined for a delete that does not take its document](bugs/batch-falls-to-the-delete-of-an-unrelated-retry.md) |
 | 3 | wrong answer | [A batch with a condition falls with a delete that only hid a later deadline](bugs/batch-falls-with-a-delete-that-hid-a-later-deadline.md) |
 | 3 | wrong answer | [A batch that lost was listed as `deleted`, though nobody else had deleted its document](bugs/batch-is-listed-as-deleted-by-its-own-delete.md) |
+| 3 | wrong answer | [Increments are listed as `expired` though the batch that set the deadline had seen them, if an earlier claim with a `ttl` loses](bugs/batch-that-outlasts-a-lost-renewal-lists-seen-increments-as-expired.md) |
 | 3 | wrong answer | [A retry by filter adds to a counter's set an increment that the set had already replaced](bugs/bulk-retry-counts-an-increment-that-a-late-set-had-seen.md) |
 | 3 | wrong answer | [A busy counter with a time to live leaves an empty quarantine entry](bugs/busy-counter-leaves-an-empty-quarantine-entry.md) |
+| 3 | wrong answer | [`carry-over` from a leaf that lagged lists live documents as deleted](bugs/carry-over-from-a-lagging-leaf-lists-live-documents-as-deleted.md) |
+| 3 | wrong answer | [`carry-over --base` lists a delete that nobody made, if a document expired on both sides](bugs/carry-over-lists-a-delete-that-nobody-made.md) |
+| 3 | wrong answer | [`carry-over` only lists a leaf's edit, with an untrue reason, if its depot had rewritten an equal value](bugs/carry-over-lists-a-leafs-edit-as-undone-if-its-depot-rewrote-the-same-value.md) |
+| 3 | wrong answer | [`carry-over --base` replaces a booking that the kept side had confirmed with the same content, and lists nothing](bugs/carry-over-still-gives-away-a-booking-that-the-kept-side-had-confirmed.md) |
 | 3 | wrong answer | [A depot that hears of its claim's discard before it hears of the rival shows the document that both had replaced](bugs/claim-vanishes-where-its-discard-arrives-before-its-rival.md) |
+| 3 | wrong answer | [A conditional put whose condition holds can be refused with `conflict`, and told to wait for the next epoch](bugs/claim-whose-condition-holds-is-refused-until-the-next-epoch.md) |
 | 3 | wrong answer | [A cut-off depot whose slow clock is set reads its own live documents as absent until it meets the others](bugs/clock-set-while-cut-off-hides-live-documents.md) |
 | 3 | wrong answer | [A wrong clock that nobody can check makes a document absent before its deadline, with no alarm](bugs/clock-that-nobody-can-check-ends-a-ttl-early.md) |
 | 3 | wrong answer | [When most clocks leap ahead together, a `ttl` can end early, or late](bugs/clocks-that-leap-together-look-like-a-pause.md) |
 | 3 | wrong answer | [A list of superseded values could be confirmed as copied by an answer from before its keeper lost it](bugs/confirmation-goes-by-an-answer-on-its-way.md) |
 | 3 | wrong answer | [With over 1,000 entries, the console shows none for a later prefix, yet offers to discard them](bugs/console-offers-to-discard-entries-that-it-does-not-show.md) |
 | 3 | wrong answer | [A counter lacks an increment that the model counts, after a removal and a deadline that loses](bugs/counter-lacks-a-removed-increment-after-a-lost-deadline.md) |
+| 3 | wrong answer | [A cut-off depot goes back to its outvoted clock when that is set by a second, and grants a live hold again](bugs/cut-off-depot-goes-back-to-its-outvoted-clock-when-that-is-nudged.md) |
 | 3 | wrong answer | [An upstream goes on giving a cut-off leaf's view the age that the leaf last reported](bugs/cut-off-leafs-age-never-grows-at-its-upstream.md) |
 | 3 | wrong answer | [A delete that arrives ahead of the retry that it took leaves another depot's restored document empty](bugs/delete-empties-a-twin-before-it-can-end-it.md) |
 | 3 | wrong answer | [A delete can leave an empty document showing at its own depot, after retries beside a slow clock](bugs/delete-leaves-an-empty-document-beside-a-slow-clock.md) |
@@ -916,6 +1027,8 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A sink's table that is emptied with `DELETE` while documents change does not get its rows back](bugs/delete-of-all-rows-races-the-sink.md) |
 | 3 | wrong answer | [A deleted document came back, by a retry of the claim that had made it](bugs/deleted-claim-comes-back-by-its-retry.md) |
 | 3 | wrong answer | [An increment that was retried and then deleted comes back, if the creation that it had lost with stands after all](bugs/deleted-increment-comes-back-with-its-creation.md) |
+| 3 | wrong answer | [A booking that was deleted in time stays listed as lapsed, if two depots had retried it](bugs/deleted-retry-stays-listed-as-lapsed-through-its-twin.md) |
+| 3 | wrong answer | [A depot that is restored twice after a homecoming lists overwritten values as superseded](bugs/depot-restored-twice-after-a-homecoming-still-lists-overwritten-values.md) |
 | 3 | wrong answer | [A depot that starts just after a cut says that it is fresh, though it has heard no majority](bugs/depot-that-starts-just-after-a-cut-says-fresh.md) |
 | 3 | wrong answer | [A superseded value that was discarded at a cut-off keeper is listed again when the link is back](bugs/discard-at-a-cut-off-keeper-is-listed-again.md) |
 | 3 | wrong answer | [A discard at a cut-off keeper was undone, if the keeper's answer to the owner was lost](bugs/discard-at-a-keeper-is-lost-with-a-stalled-answer.md) |
@@ -923,11 +1036,15 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A superseded value that was discarded in its depot's absence was listed again while the keeper was away](bugs/discard-is-undone-while-its-keeper-is-away.md) |
 | 3 | wrong answer | [Discarding superseded values raised a false alarm that some were lost](bugs/discard-raises-a-false-alarm-of-lost-values.md) |
 | 3 | wrong answer | [A request that a link had held up raised a false alarm that a copy of superseded values had gone](bugs/discards-over-flapping-links-still-raise-a-false-alarm.md) |
+| 3 | wrong answer | [A document is called final though no epoch shows it, if the batch that created it was waiting at the last epoch and has since lost](bugs/document-is-called-final-while-its-creating-batch-is-undecided.md) |
 | 3 | wrong answer | [An entry that two depots retry, and that one then deletes, leaves an empty entry](bugs/double-retry-and-a-delete-leave-an-empty-entry.md) |
 | 3 | wrong answer | [A retry brought back a replaced value, because it might have closed a ring in another field](bugs/doubt-about-one-field-brings-back-a-value-in-another.md) |
 | 3 | wrong answer | [A creation whose values had all been removed is listed as an empty `expired` entry](bugs/emptied-creation-is-listed-as-expired.md) |
 | 3 | wrong answer | [A sink's table that was emptied by hand never got its rows back](bugs/emptied-sink-table-stays-short.md) |
+| 3 | wrong answer | [After a delete has lost, a counter's removal beats a later set, and a compaction brings back an increment that it had taken](bugs/epoch-brings-back-a-removed-increment-after-a-lost-delete.md) |
+| 3 | wrong answer | [A compaction brings back an increment that a retried set had taken](bugs/epoch-brings-back-an-increment-that-a-retried-set-had-taken.md) |
 | 3 | wrong answer | [An epoch can end a twice-retried document that a batch had kept alive](bugs/epoch-ends-a-document-that-a-batch-kept.md) |
+| 3 | wrong answer | [An epoch lists an empty `expired` entry for a retry that raced a deadline, if its twin had been written over](bugs/epoch-lists-an-empty-entry-for-a-retry-whose-twin-was-overwritten.md) |
 | 3 | wrong answer | [A renewal that its own depot had replaced is listed as `expired`, with no values, until an epoch drops it](bugs/epoch-takes-an-empty-expired-entry-off-the-list.md) |
 | 3 | wrong answer | [An epoch takes increments that lost a conflict off their depot's list of lost writes](bugs/epoch-takes-beaten-increments-off-their-depots-list.md) |
 | 3 | wrong answer | [A delete by `EXPIREAT` left the document's superseded values listed](bugs/expireat-in-the-past-leaves-superseded-values.md) |
@@ -935,6 +1052,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A retry that has fallen stays listed, though its own depot has discarded the write that it retried](bugs/fallen-retry-outlasts-its-discarded-original.md) |
 | 3 | wrong answer | [A deadline that was set by a fast clock stays too late, even after that clock is mended](bugs/fast-clocks-deadline-is-never-brought-forward.md) |
 | 3 | wrong answer | [An `expired` entry is called final, and then goes when a late write revives its document](bugs/final-expired-entry-goes-when-its-document-revives.md) |
+| 3 | wrong answer | [A compaction can change the version of an empty document that retries and a delete have left](bugs/fold-changes-an-empty-documents-version.md) |
 | 3 | wrong answer | [An epoch whose voters' clocks disagree lists a lost claim as `expired`, though its document lives](bugs/fold-in-doubt-changes-an-entrys-reason.md) |
 | 3 | wrong answer | [A compaction adds to a fallen retry's entry an increment that a set had replaced](bugs/fold-lists-a-replaced-increment-with-its-fallen-retry.md) |
 | 3 | wrong answer | [A compaction can add an empty `deleted` entry for a creation that had been retried](bugs/fold-lists-a-retried-orphans-creation.md) |
@@ -943,29 +1061,50 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [After an epoch, retried increments that were due can be listed as expired](bugs/fold-lists-retried-increments-that-were-due.md) |
 | 3 | wrong answer | [A compaction adds the values of an expired creation to a document that several depots had created](bugs/fold-revives-one-more-cleared-creation.md) |
 | 3 | wrong answer | [After a lost answer, the Go client reported a revocation that took effect as refused](bugs/go-client-calls-its-own-removal-refused.md) |
+| 3 | wrong answer | [The Go client counts an increment twice if its node gets an empty disk while the repeat waits for a connection](bugs/go-client-counts-twice-if-its-repeat-waits-for-a-connection.md) |
+| 3 | wrong answer | [After a zone has been opened twice more, a counter that its first home set in good time is listed as a late removal](bugs/grant-that-came-in-time-is-listed-as-a-removal-two-terms-later.md) |
+| 3 | wrong answer | [A hold ends early if its depot's clock is set back, and is put right only after a reboot](bugs/hold-ends-early-if-a-leap-back-is-undone-across-a-reboot.md) |
 | 3 | wrong answer | [For a moment after its deadline, a zone's home still shows a hold to Redis reads and to scans](bugs/home-shows-an-expired-hold-to-scans-and-redis.md) |
+| 3 | wrong answer | [After a homecoming, a depot's list of lapsed values can lack the note that a late delete had taken them](bugs/homecoming-leaves-a-retraction-out-of-its-depots-list.md) |
+| 3 | wrong answer | [A depot that joins the kept side after `carry-over` can bring a forked side's increments a second time](bugs/late-depot-brings-carried-increments-a-second-time.md) |
+| 3 | wrong answer | [After most clocks are put forward, a leaf reads an absent depot's live hold as absent, and gives it to another](bugs/leaf-gives-away-a-live-hold-after-the-clocks-leap.md) |
 | 3 | wrong answer | [A leaf lists a zone as open while its home is cut off](bugs/leaf-lists-a-cut-off-home-as-open.md) |
+| 3 | wrong answer | [If the swarm's clocks are set back, and put right while a hold's depot is away, the others give that live hold away](bugs/live-hold-is-given-away-when-a-leap-back-is-undone-while-its-depot-is-away.md) |
 | 3 | wrong answer | [A lone depot whose clock goes slow and is mended brings back holds that had expired before](bugs/lone-depots-mended-clock-revives-expired-holds.md) |
+| 3 | wrong answer | [A depot that moves a deadline can bring it 11 s too far forward](bugs/mended-deadline-comes-11-s-too-early.md) |
 | 3 | wrong answer | [The simulator's model misses a superseded value that its own depot has written over, if that depot's disk was restored](bugs/model-takes-a-restored-disk-for-another-depot.md) |
+| 3 | wrong answer | [The epoch that moves a swarm to format 10 can take an empty `expired` entry off the list](bugs/move-to-format-10-drops-an-empty-expired-entry.md) |
+| 3 | wrong answer | [A node that did not see most clocks leap ahead ends a `ttl` early, if the depot that set it is away](bugs/node-that-missed-a-leap-ends-a-ttl-early.md) |
+| 3 | wrong answer | [An overwritten value shows again for a while, at a depot that has its overwriter's later changes and lacks its own writer's](bugs/overwritten-value-shows-again-at-a-depot-that-lags-behind-its-writer.md) |
 | 3 | wrong answer | [A depot's claim felled a batch that the depot had seen standing](bugs/own-claim-fells-a-batch-that-it-saw.md) |
 | 3 | wrong answer | [A field that only one depot has written can show that depot's earlier value as a conflict](bugs/own-earlier-value-shows-as-a-conflict.md) |
+| 3 | wrong answer | [Part of a batch that lost to a rival is listed as `expired`, and not as `lost-claim`](bugs/part-of-a-batch-that-lost-to-a-rival-is-listed-as-expired.md) |
+| 3 | wrong answer | [An increment is listed as deleted or expired, though the rest of its conditional batch shows](bugs/part-of-a-batch-that-shows-is-listed-as-deleted-or-expired.md) |
 | 3 | wrong answer | [A postponed deadline can overrule another depot's renewal](bugs/postponement-overrules-a-renewal.md) |
+| 3 | wrong answer | [The model refuses a put that repeats a counter, and so takes away an increment that a lost delete had hidden](bugs/put-that-repeats-a-count-takes-an-increment-that-a-lost-delete-hid.md) |
 | 3 | wrong answer | [The receipt of a batch can name a change before the batch's last](bugs/receipt-names-a-change-before-the-batchs-last.md) |
 | 3 | wrong answer | [`EXPIREAT` in a `MULTI` set a deadline that was late by the time until `EXEC`](bugs/redis-expireat-in-a-transaction-is-late.md) |
 | 3 | wrong answer | [A conditional delete of a hold that had come back was refused, until the next epoch](bugs/release-of-a-revived-hold-is-refused.md) |
 | 3 | wrong answer | [A removed field comes back with its older value, if another depot retried the same two entries in the opposite order](bugs/removal-is-undone-by-a-ring-of-retries.md) |
 | 3 | wrong answer | [A value that was settled under one name of a renamed depot stayed listed under the other, once that depot was closed](bugs/renamed-and-closed-depots-settled-values-stay-listed.md) |
+| 3 | wrong answer | [A removed depot that returns under a new name does not get its superseded values back](bugs/renamed-depot-does-not-inherit-its-superseded-list.md) |
 | 3 | wrong answer | [After a removed depot returns under a new name, superseded values that it discards or writes over stay listed under its old name](bugs/renamed-depots-settled-values-stay-listed.md) |
 | 3 | wrong answer | [A renewal brings back the fields of a creation that a fast clock had cleared away](bugs/renewal-shows-a-value-that-a-fast-clock-had-cleared.md) |
+| 3 | wrong answer | [A node that is stopped during a checkpoint, after damage to its overlay, says that writes may be lost though none is](bugs/restart-during-a-repair-raises-a-false-alarm-of-lost-writes.md) |
+| 3 | wrong answer | [A depot that restarts as most clocks are put forward reads an absent depot's live hold as absent, and gives it to another](bugs/restarted-depot-gives-away-a-live-hold-after-the-clocks-leap.md) |
 | 3 | wrong answer | [Restoring any depot lists a closed depot's settled values again, if that list took a new edition after the backup](bugs/restore-elsewhere-revives-a-closed-depots-settled-values.md) |
 | 3 | wrong answer | [A restore brings back a discarded value, if an equal one had lost before the backup](bugs/restore-revives-a-value-that-lost-twice.md) |
 | 3 | wrong answer | [A restored depot listed superseded values that were settled, while all the keepers of its list were away](bugs/restored-depot-lists-settled-values-while-its-keepers-are-away.md) |
 | 3 | wrong answer | [After a depot has been renamed, another that is restored from a backup lists its settled values under the old name](bugs/restored-keeper-lists-a-renamed-depots-settled-values.md) |
+| 3 | wrong answer | [A ship that has only ever read, and is restored from the backup of a depot that has since been closed, lists that one's superseded values as its own](bugs/restored-ship-that-only-reads-takes-over-a-closed-depots-values.md) |
 | 3 | wrong answer | [A retry by filter of superseded values brought an expired hold back with no deadline](bugs/restored-superseded-value-makes-an-expired-hold-permanent.md) |
 | 3 | wrong answer | [A second retry shows a value that a client had replaced, if its depot had retried another for that field and deleted it on a condition](bugs/retry-after-a-conditional-delete-keeps-a-replaced-twin.md) |
+| 3 | wrong answer | [A retry by filter brings back a member of an object that a lost batch had removed](bugs/retry-by-filter-brings-back-a-member-of-a-removed-object.md) |
 | 3 | wrong answer | [An entry that had been retried or discarded came back, empty, when its document expired](bugs/settled-orphan-is-listed-again-when-it-expires.md) |
 | 3 | wrong answer | [A superseded value that was settled is listed again, if no disk in touch knows that](bugs/settled-superseded-value-is-listed-again.md) |
 | 3 | wrong answer | [In a PostgreSQL database that was not in UTF-8, the sink garbled text or stopped for good](bugs/sink-garbles-or-stops-in-a-database-that-is-not-utf8.md) |
+| 3 | wrong answer | [The sink gives a new document the old one's columns, if a SQLite column's default is a bare word](bugs/sink-gives-a-newcomer-the-old-columns-if-a-default-is-unquoted.md) |
+| 3 | wrong answer | [The sink gives a new document the old one's columns, if a SQLite default is a name such as `ungeprüft`](bugs/sink-still-keeps-the-old-columns-if-a-bare-default-is-not-ascii.md) |
 | 3 | wrong answer | [After a slow write, the counts of lost and of unshared writes can be too high by a thousand or more](bugs/skipped-change-numbers-are-counted-as-writes.md) |
 | 3 | wrong answer | [A slow conditional batch that a rival had beaten got 409, and was told that its condition held](bugs/slow-claim-is-told-that-its-condition-holds.md) |
 | 3 | wrong answer | [A depot that restarts quickly with a very slow clock cuts up to 30 s off a `ttl`](bugs/slow-clock-at-a-quick-restart-shortens-a-ttl.md) |
@@ -973,6 +1112,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A `ttl` is shortened if most voters' clocks are slow and are then mended](bugs/slow-majority-shortens-a-ttl.md) |
 | 3 | wrong answer | [A clock that is a few seconds wrong shortens a `ttl` by as much, with no alarm](bugs/small-clock-error-shortens-a-ttl.md) |
 | 3 | wrong answer | [A fold that waits for an unsure deadline brings an expired document back](bugs/spared-document-comes-back-at-a-fold.md) |
+| 3 | wrong answer | [After the clocks are put forward, a spoke gives an absent depot's live hold to another, if its hub's clock had been some seconds off](bugs/spoke-gives-away-a-live-hold-after-a-leap-if-its-hubs-clock-was-a-little-off.md) |
 | 3 | wrong answer | [After a start that could not flush, writes that damage then took from the log were reported without a count](bugs/start-does-not-record-the-writes-that-it-read.md) |
 | 3 | wrong answer | [`status --wait` at a busy depot raised a false alarm that a copy had gone, and stalled for ten seconds](bugs/status-wait-raises-a-false-alarm-of-a-lost-copy.md) |
 | 3 | wrong answer | [A removed depot's successor, started from its backup, lists values that were settled since](bugs/successor-from-a-backup-lists-settled-values.md) |
@@ -1006,6 +1146,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [Two removals at different depots, each allowed by itself, could leave a swarm that could not compact](bugs/concurrent-removals-end-compaction.md) |
 | 3 | crash or hang | [A removal that was cut short unseated a sound voter, so the loss of one depot in three ended compaction](bugs/cut-short-removal-unseats-a-sound-voter.md) |
 | 3 | crash or hang | [A damaged depot can stay stale for over a minute while another is away, though it has all that its neighbours have](bugs/damaged-depot-stays-stale-while-another-is-away.md) |
+| 3 | crash or hang | [The epoch after the delete of a deep, retried document takes every depot far past its memory](bugs/deleting-a-deep-retried-document-makes-every-depot-need-over-a-gigabyte.md) |
 | 3 | crash or hang | [An epoch can end a suspension that has just been made, so that one restart stops compaction until the absent return](bugs/epoch-ends-a-new-suspension.md) |
 | 3 | crash or hang | [On a disk that has turned read-only, a large change feed never catches up](bugs/failing-disk-keeps-a-large-feed-from-catching-up.md) |
 | 3 | crash or hang | [The fork runbook leaves the forked side's depots `joining`, if it has several](bugs/fork-runbook-rejoins-the-forked-side.md) |
@@ -1025,6 +1166,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [Removing a newcomer while the epoch that seats it was being folded could end compaction](bugs/removal-during-a-fold-ends-compaction.md) |
 | 3 | crash or hang | [With one voter removed and its replacement away, a majority of the voters called itself offline](bugs/removed-voter-and-lost-newcomer-leave-a-majority-stale.md) |
 | 3 | crash or hang | [Restarted voters kept proposing a snapshot that no longer existed, and compaction stood still for many minutes](bugs/restarted-voters-keep-a-dead-candidate-alive.md) |
+| 3 | crash or hang | [A depot that fetches a backlog in many small runs takes all from one neighbour, and so can miss the minute](bugs/return-waits-40-s-before-its-homecoming.md) |
 | 3 | crash or hang | [A newcomer that has already gone silent gets a seat, so that one more lost voter stops compaction](bugs/silent-newcomer-gets-a-seat.md) |
 | 3 | crash or hang | [After reading everything again, the sink stopped at a row that a foreign key held](bugs/sink-stops-at-a-foreign-key-after-reading-everything-again.md) |
 | 3 | crash or hang | [A delete stops the sink, if another sink's table refers to it from a schema that it may not use](bugs/sink-stops-at-a-schema-that-it-may-not-use.md) |
@@ -1034,19 +1176,24 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [A PostgreSQL trigger that refused one row stopped the sink for good](bugs/trigger-that-refuses-a-row-stops-the-sink.md) |
 | 3 | crash or hang | [A trigger that refused a row with `RAISE(ROLLBACK)` stopped the SQLite sink for good](bugs/trigger-that-rolls-back-stops-the-sqlite-sink.md) |
 | 3 | crash or hang | [A PostgreSQL trigger that refuses a row with an error code of its own stops the sink](bugs/trigger-with-its-own-error-code-stops-the-sink.md) |
+| 3 | crash or hang | [A depot that is restored during the upgrade from 450e2491 never passes `status --wait`](bugs/upgraded-depot-that-is-restored-mid-upgrade-never-passes-status-wait.md) |
 | 3 | crash or hang | [Withdrawing beaten values held thousands of whole documents in memory, however large they were](bugs/withdrawing-holds-thousands-of-large-documents.md) |
 | 3 | broken promise | [Fourteen large writes took over 90 s to spread on a geostationary link, where twenty took 33 s](bugs/a-few-large-writes-miss-60-s-on-a-geostationary-link.md) |
+| 3 | broken promise | [After damage to a full and failing disk, the alarm says that writes may be lost, and does not count the one that is](bugs/alarm-gives-no-count-for-a-write-lost-on-a-full-disk.md) |
 | 3 | broken promise | [The background check read the kernel's cache, so rot went unseen until a reboot](bugs/background-check-reads-the-cache-and-not-the-disk.md) |
 | 3 | broken promise | [A batch with a condition was quarantined at once, for a delete that its own depot had already seen](bugs/batch-falls-to-a-delete-of-a-forgotten-retry.md) |
 | 3 | broken promise | [A large batch with a long `Tideline-After` took 17 s of processor time](bugs/batch-looks-for-each-write-under-each-key.md) |
 | 3 | broken promise | [A batch that raced nothing was refused with 409, after a claim on its expired document had lost](bugs/batch-yields-to-a-takeover-that-it-saw-lose.md) |
 | 3 | broken promise | [A browser's watch ended for good if it reconnected while its node was joining](bugs/browser-watch-ends-for-good-while-a-node-joins.md) |
+| 3 | broken promise | [`carry-over`, run again, adds no waiting increments if the forked side has changed that document since](bugs/carry-over-run-again-adds-no-waiting-increments-if-the-counter-has-changed.md) |
+| 3 | broken promise | [`carry-over` revokes a token that the forked side replaced, and says nothing of the new one](bugs/carry-over-says-nothing-of-a-token-that-was-replaced.md) |
 | 3 | broken promise | [Two nodes could fold one cut to different snapshots, after an epoch had cut a chain of claims in two](bugs/chain-cut-by-an-epoch-folds-differently.md) |
 | 3 | broken promise | [A claim on a deleted key loses to another depot's retry of the document that was deleted](bugs/claim-loses-to-a-twin-of-what-it-saw-deleted.md) |
 | 3 | broken promise | [A late claim stands though the batch that it built on has lost, if their document was deleted](bugs/claim-outlives-a-batch-on-a-deleted-document.md) |
 | 3 | broken promise | [A late claim stands though the batch that it built on has lost, if that was discarded and the hold has expired](bugs/claim-outlives-a-lost-batch-once-its-hold-expires.md) |
 | 3 | broken promise | [A closed depot's empty list of superseded values got 503 for ever](bugs/closed-depots-empty-list-is-refused-for-ever.md) |
 | 3 | broken promise | [A batch on a wide document passed for a single edit, and could be listed as part of an earlier claim](bugs/combined-edits-change-a-quarantine-entry.md) |
+| 3 | broken promise | [A compaction gives a `ttl` to an empty `expired` entry that had none](bugs/compaction-gives-an-empty-expired-entry-a-ttl.md) |
 | 3 | broken promise | [A delete with a condition takes one document from a final batch, if 64 other writers' batches on it became final later](bugs/conditional-delete-tears-a-batch-whose-seal-is-dropped.md) |
 | 3 | broken promise | [Cancel during a slow save shows a script's error, though the write was made](bugs/console-cancel-during-a-save-shows-an-error.md) |
 | 3 | broken promise | [A click on another document drops what the operator has typed](bugs/console-drops-a-draft-on-a-click.md) |
@@ -1054,11 +1201,13 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A zone's link lists only the documents that match an earlier selector](bugs/console-keeps-a-selector-for-a-zones-link.md) |
 | 3 | broken promise | [The console shows "No quorum" and "Removed" after they have ceased to apply](bugs/console-keeps-notices-that-are-no-longer-true.md) |
 | 3 | broken promise | [With both superblocks damaged, a cut-off depot would not start](bugs/cut-off-depot-with-two-bad-superblocks-cannot-serve.md) |
+| 3 | broken promise | [A home that has restarted while cut off refuses `EXPIREAT` with a time long past](bugs/cut-off-home-refuses-an-expireat-that-its-epoch-shows-to-have-passed.md) |
 | 3 | broken promise | [A conditional deadline from a clock before 1970 tore a final batch](bugs/deadline-from-before-1970-tears-a-final-batch.md) |
 | 3 | broken promise | [A batch that deletes a document and claims its key gets 409, after a write from a slow clock has lost there](bugs/delete-and-claim-in-one-batch-is-refused-beside-a-slow-clock.md) |
 | 3 | broken promise | [A batch with a condition stands in part, if a delete takes the creation whose deadline it went by](bugs/delete-of-one-creation-brings-back-a-deadline-that-tears-a-batch.md) |
 | 3 | broken promise | [A batch stands in part, if a delete of one creation brings back a deadline that the batch had not heard of](bugs/delete-uncovers-an-unheard-deadline-that-tears-a-batch.md) |
 | 3 | broken promise | [A depot that knows its clock is wrong, and has nobody to ask, refuses writes with a ttl](bugs/depot-with-a-wrong-clock-refuses-a-ttl.md) |
+| 3 | broken promise | [A minute after faults that garbled frames, some depots still held different changes](bugs/depots-differ-a-minute-after-garbled-frames.md) |
 | 3 | broken promise | [The digest counted expired documents, so nodes with equal documents could have different digests](bugs/digest-counts-expired-documents.md) |
 | 3 | broken promise | [The restore runbook's check passes at every later depot, once one disk has been declared gone](bugs/disk-gone-stays-set-for-the-next-restore.md) |
 | 3 | broken promise | [A batch stands in part, by a deadline that a renewal has displaced](bugs/displaced-deadline-tears-a-batch.md) |
@@ -1097,7 +1246,9 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A swarm that was shrunk to one depot is `offline` after every restart, and is told to refound](bugs/last-depot-is-offline-after-every-restart.md) |
 | 3 | broken promise | [A batch with a condition stands in part, if another depot had found its document expired as part of a merged one](bugs/late-clearing-tears-a-batch-on-a-merged-document.md) |
 | 3 | broken promise | [A zone's late grants that increment one field and remove another are listed, but every retry of the entry gets 409](bugs/late-increment-beside-a-removal-cannot-be-retried.md) |
+| 3 | broken promise | [If a depot's certificate is revoked before its new one is in place, its leaves keep the alarm `upstream_refuses` after it is renewed and current again](bugs/leaf-calls-its-upstream-revoked-after-a-late-renewal.md) |
 | 3 | broken promise | [After a refound, a leaf whose monthly budget is spent sends none of its writes, and its alarms say that they still leave and that the ticket may be wrong](bugs/leaf-with-a-spent-budget-sends-nothing-after-a-refound.md) |
+| 3 | broken promise | [At a leaf, a page says that it is stale while each of its documents says that it is fresh](bugs/leafs-page-says-stale-while-its-documents-say-fresh.md) |
 | 3 | broken promise | [`/v1/members/NAME/writes` answers 404 for a leaf](bugs/leafs-writes-cannot-be-listed.md) |
 | 3 | broken promise | [Two disks of seven leave a list of superseded values refused as lost, and its depot stale, though no value is lost](bugs/list-is-refused-as-lost-though-no-value-is.md) |
 | 3 | broken promise | [A one-depot swarm whose folder was once copied closes its zone at every restart](bugs/lone-home-on-a-copy-closes-at-every-restart.md) |
@@ -1106,11 +1257,14 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A majority of the voters says that it is offline, because depots that have only just joined are gone](bugs/lost-newcomers-keep-a-majority-stale.md) |
 | 3 | broken promise | [A homecoming of many small shards, on few and slow depots, can outlast the minute](bugs/many-small-shards-outlast-the-minute.md) |
 | 3 | broken promise | [The model takes a claim that was deleted for a rival of the key's next document](bugs/model-overlooks-a-plain-delete-after-a-lost-release.md) |
+| 3 | broken promise | [On a geostationary link, a new disk can stay in "fetching superseded values" for over a minute](bugs/new-disk-fetches-a-list-one-segment-at-a-time.md) |
 | 3 | broken promise | [The keys of values that were settled during an upgrade stay on every disk for good](bugs/notices-of-discards-outlast-the-upgrade.md) |
 | 3 | broken promise | [Listing the lapsed values of a depot that has yet to be upgraded gets 503, and is told to try again](bugs/old-depots-lapsed-list-is-refused.md) |
 | 3 | broken promise | [A single put could make a document of 3 MB](bugs/one-put-makes-an-oversized-document.md) |
 | 3 | broken promise | [A counter that had passed 64 bits refused an increment whose result would fit](bugs/overflowed-counter-refuses-a-decrement.md) |
+| 3 | broken promise | [A partial leaf refuses an edit with 503 `repairing`, and speaks of damage, while it drops a dead upstream's changes](bugs/partial-leaf-refuses-an-edit-while-it-drops-a-dead-upstreams-changes.md) |
 | 3 | broken promise | [A partial leaf answers `repairing` for its own edit, and for scans, if the document's creation died with its upstream](bugs/partial-leaf-refuses-its-edit-of-a-dead-upstreams-document.md) |
+| 3 | broken promise | [A partial leaf answers 422 or 504 when the idempotency key of a refused claim is used again](bugs/partial-leaf-remembers-the-key-of-a-refused-claim.md) |
 | 3 | broken promise | [A read error that passes, as a home starts, deletes its sound permit. Its zones stay closed, and cannot be opened while it is cut off](bugs/passing-read-error-closes-a-cut-off-homes-zones.md) |
 | 3 | broken promise | [Once the route to a depot had grown longer, superseded values went to it at 4 KiB a round trip until a restart](bugs/pieces-stay-small-on-a-longer-route.md) |
 | 3 | broken promise | [A plain delete or deadline changes a provisional verdict at its own depot, so that the same write may be quarantined at once](bugs/plain-write-reopens-a-trial-and-loses-at-once.md) |
@@ -1133,15 +1287,20 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Where only one depot can be dialled, returning depots hold back their changes for 15 s in vain](bugs/returners-wait-for-a-homecoming-that-nobody-can-lead.md) |
 | 3 | broken promise | [A depot went on saying that its certificate was revoked, after it had been renewed](bugs/revoked-alarm-outlasts-the-renewal.md) |
 | 3 | broken promise | [A depot with a right clock can have its expired documents quarantined, though they raced nothing](bugs/right-clock-is-doubted-and-expired-values-are-listed.md) |
+| 3 | broken promise | [On slow links, rival ballots and two epochs in a row can keep a depot stale past the minute](bugs/rival-ballots-after-a-heal-outlast-the-minute.md) |
 | 3 | broken promise | [A depot that keeps retrying an unreadable table can take over a minute to hand over its writes](bugs/salvage-retries-hold-up-a-damaged-depots-writes.md) |
 | 3 | broken promise | [The runbook for a lost majority left a survivor unable to start, if its third step was run twice](bugs/second-follow-line-stops-a-survivor.md) |
 | 3 | broken promise | [A write that was due is listed as expired if its depot writes again in sight of a shorter deadline](bugs/second-write-gets-a-due-write-listed.md) |
 | 3 | broken promise | [Discards of superseded values ignored the `Idempotency-Key`, and retries took one that had been used](bugs/settling-ignores-the-idempotency-key.md) |
+| 3 | broken promise | [A running sink corrupts a SQLite file that is moved into the place of its own](bugs/sink-corrupts-a-sqlite-file-that-is-moved-into-place.md) |
 | 3 | broken promise | [The sink makes no swap of unique values, if PostgreSQL logs a failed statement's parameters](bugs/sink-makes-no-swap-if-postgresql-logs-parameters.md) |
+| 3 | broken promise | [A running sink writes on into a SQLite file that has been deleted, and says nothing](bugs/sink-writes-on-into-a-deleted-sqlite-file.md) |
 | 3 | broken promise | [The alarm for an oversized document ended at a swap, though the document was as large as before](bugs/size-alarm-ends-at-a-swap.md) |
 | 3 | broken promise | [A claim from a slow clock could revive a batch that it had seen lose, and be quarantined by it at once](bugs/slow-claim-revives-the-batch-that-it-saw-lose.md) |
 | 3 | broken promise | [A write from a slow clock was listed as expired, though the document that it saw lived on](bugs/slow-clock-writes-into-a-document-with-a-successor.md) |
 | 3 | broken promise | [A request to compact gets `no_quorum` if the depot's own disk stalls for five seconds, even at a sole voter](bugs/slow-disk-is-taken-for-no-quorum.md) |
+| 3 | broken promise | [A return whose backlogs leave in a hundred small runs can miss the minute](bugs/small-backlogs-of-a-fleet-outlast-the-minute.md) |
+| 3 | broken promise | [After heavy damage to one disk, a stalled ballot can be rescued too late for the minute](bugs/stalled-ballot-is-rescued-late-after-damage.md) |
 | 3 | broken promise | [`status --wait` gave up at a depot that was joining, if the token was swarm-wide](bugs/status-wait-quits-at-a-joining-depot-with-a-swarm-wide-token.md) |
 | 3 | broken promise | [During an upgrade, a depot cannot list the superseded values of one that runs the other release](bugs/superseded-values-cannot-be-listed-across-releases.md) |
 | 3 | broken promise | [A large write crosses a thin link two or three times, and later writes wait behind it for over 10 s](bugs/swap-has-a-large-write-sent-twice.md) |
@@ -1152,6 +1311,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Two changes that an office's trigger refuses get past it, once both wait](bugs/two-refused-deletes-get-past-the-offices-trigger.md) |
 | 3 | broken promise | [The runbook says that builds after 63debed upgrade one depot at a time, but this build refuses their folders and links](bugs/upgrade-runbook-misleads-for-protocol-7-builds.md) |
 | 3 | broken promise | [`tideline verify` called a folder sound although its superseded values were destroyed](bugs/verify-passes-a-destroyed-list-of-superseded-values.md) |
+| 3 | broken promise | [Verify passes a folder that has lost its permit](bugs/verify-passes-a-missing-permit.md) |
 | 3 | broken promise | [`tideline verify` passed a shortened `superseded.spool`, and a damaged record of the time](bugs/verify-passes-a-short-spool.md) |
 | 3 | broken promise | [`tideline verify` calls a folder sound although the file with an epoch's lapsed values, or a home's permit, is destroyed](bugs/verify-passes-damaged-lapsed-values.md) |
 | 3 | broken promise | [In a sink's table, a swap under a `DEFERRABLE` constraint waited beside an unrelated change that had to](bugs/waiting-change-holds-up-a-deferrable-swap.md) |

@@ -1,6 +1,6 @@
 # Carry-over neither adds nor lists the forked side's increments of a lapsed counter, if f4a07a2b put it on the list
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, lost data
 
@@ -16,9 +16,10 @@ A total was 10 before the fork. The forked side added 100, and listed 110 as lap
 
 `readHeld` (`internal/cli/fork/held.go`) goes by a value's change unless it is marked as having other writers' increments. f4a07a2b makes no such mark.
 
-## What is left to try
+## The fix
 
-No fix has been tried. Every lapsed value with a number could be listed unless the kept side has the same. That would list again those that only the kept side has settled.
+Until the forked side is on format 10, each of its lapsed values with a number is listed unless the kept side has the same, settled or not. So some are listed that have no increments.
+That release's lists cannot tell apart two counters that both sides raised equally, and the changelog says so.
 
 ## The test
 

@@ -26,8 +26,8 @@ an incomplete fix of carry-over-leaves-out-lapsed-values. A lapsed counter is on
 
 ## The fix
 
-A lapsed value that has other writers' increments is listed unless the kept side's lists have the same value. So one that the kept side alone has settled is listed again.
-A value that an older release put on a list does not say that it has such increments, and [still goes by its change](carry-over-drops-the-increments-of-a-counter-that-an-older-release-listed.md). A run now reads the kept side's lists too; that was not timed.
+A lapsed value that has other writers' increments is listed unless the kept side's lists have the same value.
+A value that an older release put on a list does not say that it has such increments, and [needed a rule of its own](carry-over-drops-the-increments-of-a-counter-that-an-older-release-listed.md). A run now reads the kept side's lists too; that was not timed.
 
 ## The test
 

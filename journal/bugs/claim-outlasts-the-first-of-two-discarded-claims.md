@@ -1,6 +1,6 @@
 # A late claim on a lost claim's version stands, if that one and a later claim of its depot have been discarded, and sixteen in all since
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -14,17 +14,23 @@ The claim that relied on the loser stood, and nothing was listed.
 
 ## The cause
 
-A snapshot keeps only a document's last sixteen discards, and each writer's last (`folder.settles`). It then cannot tell the earlier claim from one that stood and was written over.
-By reading, a claim likewise outlasts the first of one writer's two provisional removals, if the second named no version: it rests only on each writer's last edition.
+A snapshot kept only a document's last sixteen discards, and each writer's last. It then could not tell the earlier claim from one that stood and was written over.
 
-## What has been tried
+## The fix
 
-Until format 10, two discards were enough. It keeps the last sixteen too (`folder.recentDiscards`), which mends that case (`TestAClaimFallsWithTheClaimsThatWroteItsVersion`) but only moves the bound.
+In format 10 a snapshot remembers every discarded claim for as long as its document lasts. Each writer's last discard names the earlier ones (`folder.gatherDiscards`).
+A depot that is away may have seen any of a writer's claims, and any of them may have lost, so nothing that is bounded can be exact.
 
-## What is left to try
+## What failed
 
-To keep every discard would end it, and let a contested key grow for good. To fell the late claim when in doubt would fell some that had no rival. Each discard could be kept until all members have passed its epoch.
+- To keep the last sixteen only moved the bound.
+- To fell a late claim whenever the claim that it relied on no longer holds its field needs no memory. But claims on different fields are no rivals, and that would fell one whose base stood and was written over. It was weighed, and not built.
+
+## What it cost
+
+A document grows by 2 to 6 bytes for each lost claim on it that is discarded, until it is deleted or expires: under 800 bytes after 200. Reads and plain writes do not decode the list, and the replay does so when it reads the key's snapshot.
+With 600 writers it has at most 600 such entries, which it had before. The sixteen whole entries have gone.
 
 ## The test
 
-`lab/bugs/testdata/claim-outlasts-the-first-of-two-discarded-claims` is expected to fail.
+`TestAClaimFallsWithAClaimThatWasDiscardedLongAgo` in `internal/crdt` fails without the fix. `TestADiscardedClaimLeavesAFewBytesUntilItsDocumentGoes` counts the bytes.

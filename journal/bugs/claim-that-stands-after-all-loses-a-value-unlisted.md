@@ -1,6 +1,6 @@
 # A claim that had lost, and stands after all, can have a value that is neither shown nor listed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, lost data
 
@@ -19,12 +19,16 @@ Its value was then in no list, though no write that stands had been shown it.
 
 ## The cause
 
-By reading: a value goes on naming what its writer's last one named (`editor.nameRivals`). So the patch names c's second claim, and a name covers all of a writer's earlier changes. We do not know whether format 9 does the same.
+A value goes on naming what its writer's last one named (`editor.nameRivals`). So the patch names c's second claim, and a name covers all of a writer's earlier changes. Format 9 did the same.
 
-## What is left to try
+## The fix
 
-No fix has been tried. An inherited name could spare a value that may yet stand, as a new one does.
+A write that may outlast its writer's last value takes over from it no name of a writer who has a value that may yet stand (`sparing.passedOnBy`). It names that writer's other values as a first write would, and so spares that one.
+A plain removal made the same mistake, and goes by the same rule. Only what a writer records changes, so it holds in every format.
+The first form applied that to claims on the field too. They then needed the whole document, and `TestWritingOverAContestedFieldCostsNoMoreAsLostClaimsPileUp` failed. Such a claim falls with all that it found there, so it keeps the names.
+
+It costs one Removal that spares, in a field with a lost claim. Other fields write the same bytes, whatever the number of writers.
 
 ## The test
 
-`lab/sim/testdata/open.txt` expects that history to fail. It needs a reproduction that does not depend on a seed.
+`TestAPlainWriteSparesALostValueThatItsWritersClaimHadNamed` in `internal/crdt`.

@@ -1,6 +1,6 @@
 # One increment counts twice at a node that lost its disk, if its clock is put forward and it restarts before the repeat comes
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -14,12 +14,13 @@ A new disk dated itself by a clock that was an hour slow. After the next start i
 
 ## The cause
 
-`dateDisk` (`internal/daemon/node/keysfrom.go`) tells the disk's age by the machine's clock across a restart.
+`dateDisk` told the disk's age by the machine's clock across a restart.
 
-## What is left to try
+## The fix
 
-No fix has been tried. The file could hold the node's running time on this disk, saved until that passes a key's lifetime.
+The age goes by the machine's uptime, and its file is removed once it passes a key's lifetime. A reboot adds nothing, nor does any restart on a system that tells no uptime.
+So in a disk's first ten minutes, a repeat that spans one of those may get `keys_lost` needlessly.
 
 ## The test
 
-`lab/bugs/testdata/client-counts-twice-at-a-new-disk-whose-clock-was-put-forward` stages it on nodes in one process. A test may not set the machine's clock, so it writes the date that a slow one would have.
+`TestADisksAgeDoesNotGoByTheTimeOfDay`, in `internal/daemon/node`. It replaces the reproduction, which wrote a date into a file that no longer has one.

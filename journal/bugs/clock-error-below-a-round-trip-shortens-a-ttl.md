@@ -24,7 +24,10 @@ The tests are `TestAClockThatIsOffByUnderARoundTripShortensNoHold` and `TestNoCl
 ## What failed
 
 To trim by readings that prove nothing passed the reproduction, but moved right clocks too. In 2 of 6 simulated histories a depot's time went back by 0.15 s or more, though no clock was wrong.
-Next to try: show every document for the uncertainty beyond its deadline. That makes each `ttl` 0.6 to 2 s longer at a healthy depot on a satellite link.
+To have every view go by the time less its uncertainty passed the reproduction too. But right clocks have the same uncertainty, so each `ttl` grows by 0.6 to 2 s on a satellite link.
+In 2 of 7 simulated histories a depot's answers then differed from the reference's, and it was taken out.
+
+Next to try: have a get wait, as a claim does, before it calls absent a document whose deadline is that recent. Scans and feeds would still be early.
 
 ## The test
 

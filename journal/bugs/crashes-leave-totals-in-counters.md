@@ -21,6 +21,7 @@ A depot in touch [closes its totals](../242-closing-totals-sooner.md) whenever i
 
 The next writer could close them, up to the last change on its disk. But it cannot tell a crash from a disk that was rolled back, whose writer went on and gave its later totals to a depot that is now away.
 Those include the increments that were summed, and would count them twice. So the merge would first need a rule that lists such a total instead.
+The witness outside the disk now tells most crashes from a rollback. It was not used: a snapshot with memory restores it too, and a few wasted bytes would then become a wrong count.
 
 ## The test
 

@@ -33,6 +33,8 @@ Until that heartbeat is overdue, C has received the same frames in both. It must
 
 The argument holds for silence. It does not for a link that is closed, as when a depot's only hub stops: the depot then knows that it has no neighbour, and it still said fresh until its lease ran out. It now says `offline` at once (`TestADepotWhoseLinksAreAllClosedIsStaleAtOnce`).
 
+A model that tried to break the argument objected that the brief sets no time for a read, so that every read could wait for a round trip. We hold that this would break the third promise on every healthy node.
+
 ## The test
 
 `lab/bugs/testdata/cut-off-depot-says-fresh-for-some-seconds` reads at a simulated depot a second after its cut, and is expected to fail.

@@ -1,10 +1,10 @@
-# A deleted document's key and field names stay in every new backup for good, if a quarantine entry of it was ever retried
+# A deleted document's key stays in every new backup for good, if a quarantine entry of it was ever retried
 
 **Status:** open
 
 **Rank:** 1, security
 
-**Exposed:** It takes only plain use. If a quarantine entry of a document was ever retried, its key and field names stay in every new backup for good after the document is deleted.
+**Exposed:** It takes only plain use. If a quarantine entry of a document was ever retried, its key stays in every new backup for good after the document is deleted. Its fields' names go, from format 10.
 
 **Found by:** a model testing access and erasure on real nodes, at f4a07a2b. The kind and rank are model-labelled.
 
@@ -26,6 +26,13 @@ a fold keeps a retry's Settle entry for good, even when its document has been de
   every copied field. So do the farewells that the delete leaves (internal/crdt/retry.go, folder.settles, and
   retry_farewell.go, folder.keepFarewells; docs/formats/entries.md: "A fold keeps a Settle with flag 1 ... for good").
 
+## What has been fixed
+
+The names go. A fold of format 10 that leaves a key no field puts a hash in the place of each name in its notes and farewells (`internal/crdt/retry_names.go`). Only a late retry has any use for those, and it spells the names itself, so a reader puts them back. No answer changes.
+Whoever can guess a name can still confirm it by its hash. A retried field's name also stays for as long as its document lives.
+
+A document with no Settle pays one test of an empty list for each read, and a fold one look at its first entries. A key that has hashes pays one SHA-256 for each name in its later retries. None of that grows with the number of writers.
+
 ## What failed
 
 A fold of format 10 forgot a key that had nothing left but farewells, and the Settles of retries which a delete had taken. A late retry whose entry had gone without trace then fell, so that it could not bring the document back.
@@ -34,8 +41,15 @@ That failed seven tests of `internal/crdt`, and was not kept. Three were of supe
 - Another depot's retry of the same entry, arriving after that epoch, put the deleted values back in the quarantine (`TestWhatIsDoneToOneRetryHoldsForBoth`).
 - It cannot just be dropped instead. An entry also goes without trace when its own writer deletes the document, and a late retry of that one must stand (`TestARetryStandsThoughItsEntryHasGone`).
 
-So some mark must stay, and it must not be under the key. Next to try: the delete writes one of the swarm's own documents, named by a hash of the key and the entry, as `addMarks` in `internal/storage/store` does for listed values. The replay looks there when it finds no Settle, and a fold forgets the key only if that mark was written.
+So some mark must stay, and it must not be under the key. Three ways to that were worked through, and not built:
+
+| Way | Why not |
+|---|---|
+| The delete writes one of the swarm's own documents, named by a hash of the key and the entry, and the replay looks there | Twins are matched value by value, and not by their entries. A late retry that had more of the entry, or was of a copy, would bring the deleted values back or lose its own |
+| Keep the notes and farewells as they are, under a hash of the key | That is exact, and is the one to try. But every reader must then join a second record when it meets a late retry: gets, scans, extracts, sifts, the replay and the fold, whose shares go by ranges of keys |
+| Forget them once every member has passed the retry's epoch | No fold knows that, and a leaf or a restored disk may be later still |
 
 ## The test
 
-`lab/bugs/testdata/deleted-document-stays-in-backups-after-a-retry` stages it on real nodes.
+`lab/bugs/testdata/deleted-document-stays-in-backups-after-a-retry` stages it on real nodes, and is expected to fail for the key alone.
+`TestARetriedFieldsNameLeavesWithItsDocument` in `internal/crdt` has the names.

@@ -1,6 +1,6 @@
 # After a delete has lost, a counter's removal beats a later set, and a compaction brings back an increment that it had taken
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -17,10 +17,10 @@ A counter showed its increments alone, with the last set as a conflict. A fold t
 It comes from [letting an edit reach the hidden document](second-write-after-a-lost-delete-gets-the-old-fields-and-count.md). The removal left a Reset in its own document, and another in the hidden one. The later set replaced only the first, since nothing seemed left to replace in the hidden one (`State.isAnOldSet`).
 When the delete lost, the second Reset was the latest set by its timestamp. The first still spoke for it (`State.seenBySet`), until the fold dropped that. [A retried set](epoch-brings-back-an-increment-that-a-retried-set-had-taken.md) meets the same last step.
 
-## What is left to try
+## The fix
 
-No fix has been tried. A set could also name a hidden Reset that is not older than itself. And only a live Reset should speak for a set.
+[An edit leaves no Reset in a deleted document](put-that-repeats-a-count-gets-a-deleted-documents-increments.md), so there is no second one to beat the set.
 
 ## The test
 
-`lab/sim/testdata/open.txt` expects those histories to fail. It needs a reproduction that does not depend on a seed.
+`TestASetBySlowClockReplacesARemovalThoughADeleteLoses` in `internal/crdt`.

@@ -1,6 +1,6 @@
 # A compaction brings back an increment that a retried set had taken
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -17,10 +17,13 @@ A document had no `n0` before a fold, and `"n0":65536` after it, with another ve
 By reading the entries on both sides of the fold: the counter's latest set was the removal, which had not seen the increment. Its writer's later Reset, that of the retry, spoke for it though it was no longer live (`State.seenBySet`). The fold dropped that Reset (`folder.standingCounter`), and the increment counted again.
 We do not know whether format 9 does the same.
 
-## What is left to try
+## The fix
 
-No fix has been tried. Only a live Reset could speak for an earlier set, or the fold could keep such a one as a Taken.
+From format 10 on, a Reset that has been replaced speaks for no set, so a read goes by what the fold will keep. The increment counts from the start, since the latest set had not seen it. It costs one comparison for each Reset.
+To keep the Reset as a Taken was rejected: that would also keep the increments from a late set which had not seen them.
+
+The increments may still be [ones that had been removed](removed-increment-shows-in-place-of-a-slow-clocks-set.md), and then show at once.
 
 ## The test
 
-`lab/sim/testdata/open.txt` expects that history to fail. It needs a reproduction that does not depend on a seed.
+`TestAFoldKeepsACounterWhoseLatestSetIsReplacedInOneCreation` in `internal/crdt` comes to the same entries without a retry.

@@ -16,10 +16,19 @@ The discarded claim was final, and its rival was listed.
 
 An epoch makes its verdicts final, and this one could not know of the discard.
 
+## What has been tried
+
+The discard was refused until an epoch held the claim, as it is [for plain writes](discarded-write-comes-back.md). That takes three lines in `CheckDiscard`, and leaves no discard to overrule.
+It was left out because it removes a documented feature. The tutorial of `f4a07a2b` discards a lost claim that is not final, and a depot that is cut off could discard none.
+
+Two more were weighed, and not built.
+
+- The late discard could release the claim. But the claim's holder has been told that it is `final`, and the rest of its batch would have to be undone too.
+- The discard could wait until a majority holds it. That is the same refusal at a depot that is cut off.
+
 ## What is left to try
 
-To refuse the discard until the entry is final would end it, as it did [for plain writes](discarded-write-comes-back.md). But an application discards its lost claim as soon as it learns of it, as the documents advise, and could then never do so while it is cut off.
-The late discard could instead release the claim. It would have to undo the rest of a final batch too.
+The entry could stay listed, as one that is being discarded, until an epoch has decided the claim. Nothing would then come back. But programs that expect a discard to empty the list would break.
 
 ## The test
 

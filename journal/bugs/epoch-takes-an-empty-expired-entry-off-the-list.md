@@ -18,7 +18,7 @@ The first renewal was not due, since the deadline's writer had seen it as lost. 
 
 ## The fix
 
-From format 10 on, an Expiry goes with its writer's last, if that is due (`State.isRenewedByADueOne`). That is one more search for each Expiry that would be listed.
+From format 10 on, an Expiry goes with its writer's last, if that is due (`State.isDueOrRenewed`). That is one more search for each Expiry that would be listed.
 
 ## The test
 

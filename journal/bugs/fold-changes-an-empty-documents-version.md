@@ -1,6 +1,6 @@
 # A compaction can change the version of an empty document that retries and a delete have left
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -14,9 +14,16 @@ Three depots made five retries of two lost claims, and one of them deleted the d
 
 ## The cause
 
-It is traced only in part. Before the fold the document has two creations. One is a retry's, whose two clearings are void and whose only value has gone with a twin. After the fold that one is gone, and so is its part of the version. We have not found which rule ends it. Its finder saw it at `450e2491` too.
-The tale fails in format 9, and passes in format 10. No fix was aimed at it, and its delete now writes other entries, so the cause may still be there.
+A delete that takes a retry's copies also ends the document that was created for a twin. That End is worked out at each read, in the delete's own slot (`State.endWith`).
+This delete had found the twin's document expired, and left a clearing in that slot. The clearing proved void, so the document stood, and the slot kept the End out. The fold drops void clearings, and then found the End.
+
+The first tale passed in format 10, where a plain delete takes an expired document over, and so did 1,500 variations of it. But the cause was still there, for a document that a batch had taken over before it lost.
+
+## The fix
+
+From format 10 on, that End takes the place of a void clearing, so a read goes by what the fold will find. It costs one comparison for each such twin, whatever the number of writers.
+Format 9 keeps its rules, and so has the bug until the swarm has been upgraded.
 
 ## The test
 
-`lab/bugs/testdata/fold-changes-an-empty-documents-version` tells the tale, and is expected to fail.
+`lab/sim/testdata/tales/void-clearing-keeps-a-twins-end-out.txt` fails without the fix, in format 10. The reproduction was pinned to format 9, and has gone.

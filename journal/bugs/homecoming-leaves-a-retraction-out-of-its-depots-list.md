@@ -1,6 +1,6 @@
 # After a homecoming, a depot's list of lapsed values can lack the note that a late delete had taken them
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -14,13 +14,14 @@ A homecoming folded a late delete of a forgotten document. The reference handed 
 
 ## The cause
 
-Such retractions are new with [the fix for a cancelled booking](cancelled-booking-is-listed-as-lapsed-once-its-key-is-reused.md). Unlike a value, one can name changes that lie beyond the cut, as all of one writer's to that document did here.
-By inference, the shard's folders did not yet know that writer's name. `byDepot.name` (`internal/storage/store/lapsed.go`) then gives the retraction to the folder's own depot. That has not been confirmed.
+Such retractions are new with [the fix for a cancelled booking](cancelled-booking-is-listed-as-lapsed-once-its-key-is-reused.md). Unlike a value, one can name changes that lie beyond the cut.
+A trace showed that the cut held nothing at all of that writer, and so not its name either. `byDepot.name` then gave the retraction to each folder's own depot. The homecoming, which was first suspected, had no part in it: every slice of a bundle has the writers' names.
+Nothing of such a writer's had lapsed, so no list lacked a retraction that it needed. The folders' lists got one that was not theirs.
 
-## What could be done
+## The fix
 
-Hand out no retraction for a writer of which the parent epoch holds nothing, since nothing of its can have lapsed. No fix has been tried.
+A fold retracts nothing of a writer of which the parent epoch holds no change. It costs one look at the cut for each writer that a late delete had seen.
 
 ## The test
 
-`lab/sim/testdata/open.txt` expects that history to fail. It needs a reproduction that does not depend on a seed.
+`TestALateDeleteRetractsNothingOfAWriterThatNoEpochHasHeld`, in `internal/crdt`.

@@ -29,7 +29,7 @@ listed. editor.assertObject (write_field.go) then writes the object again over i
 
 ## The fix
 
-From format 10 on, an edit leaves the conflicts of a field that it does not change. A put passes over a member that is absent already, and an edit beneath an object outranks what that has beaten without replacing it (`editor.assertObject`). The value stays under `conflicts` until a patch names its field, or its own depot writes there. `lab/model` checks the rule.
+From format 10 on, an edit leaves the conflicts of a field that it does not change. A put passes over a member that is absent already, and an edit beneath an object outranks what that has beaten without replacing it (`editor.assertObject`). The value stays under `conflicts` until a patch names its field, or [its own depot patches a member](own-depots-patch-of-a-member-erases-its-beaten-value.md). `lab/model` checks the rule.
 
 ## What failed on the way
 

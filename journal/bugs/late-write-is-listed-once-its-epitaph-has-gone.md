@@ -27,6 +27,8 @@ A batch that edits a hold also falls while the snapshot keeps that hold for the 
 
 [Holds were given room of their own](crowd-of-expiries-fells-a-booking.md), which mends a crowd of other documents and nothing else.
 We let an epitaph outlast writes to its key, and had the replay keep the claims on the two documents apart. That mended the reproduction. But [two bookings of one slot then stood](two-bookings-of-one-slot-stand-if-an-epoch-follows-its-put.md), so it was undone. The replay would have to make those claims rivals, in either order.
+A second attempt did that: a late claim passed only the next document's plain creation, and a claim on that document only the epitaph's own claims. The reproduction's story then held, and three others failed.
+The late release freed the key, so its depot's next claim ousted the new document. And two bookings still stood, both with an epoch between them and without. The replay takes a release to free the whole key, and a fold forgets it. It would need a holder that is a rival and frees nothing, which a snapshot keeps. It would also mend only one of the causes.
 To keep every epitaph was weighed: at 300 expiries a second, a return after ten hours would fetch 270 MB of them. To keep a trace only of documents that did not simply run out needs as many, of deletes.
 
 ## What is left to try

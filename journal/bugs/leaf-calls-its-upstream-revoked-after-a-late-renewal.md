@@ -1,6 +1,6 @@
 # If a depot's certificate is revoked before its new one is in place, its leaves keep the alarm `upstream_refuses` after it is renewed and current again
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -22,6 +22,12 @@ Got: the leaf, now at its second upstream, says that the first "has been removed
 older than 3553b8e7 and ecfaefe7, which mend only the runbook's order. address.refusal (leaf/dial.go) is cleared only by a pulse from that
 address, which is not dialled while another serves.
 
+## The fix
+
+While another upstream serves, the leaf dials such an address again, only to see its certificate. A new one that stands ends the alarm.
+The pause grows by half each time, from 10 s to six hours. That is about 25 handshakes on the first day, and then four a day.
+
 ## The test
 
+`TestALeafsAlarmEndsWhenAnUpstreamThatItLeftIsRenewed` in `lab/leafsim` fails without the fix.
 `lab/bugs/testdata/leaf-calls-its-upstream-revoked-after-a-late-renewal` stages it on real nodes.

@@ -24,7 +24,7 @@ another field, and after a restart reliedOn covers every change. The bug's file 
 
 ## The fix
 
-The change that caused it was taken back, so [the bug that it had mended](partial-leaf-loses-half-of-its-put-with-its-upstream.md) is open again.
+The change that caused it was taken back. [The bug that it had mended](partial-leaf-loses-half-of-its-put-with-its-upstream.md) has another fix.
 
 ## The test
 

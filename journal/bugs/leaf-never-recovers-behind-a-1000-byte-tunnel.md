@@ -1,6 +1,6 @@
 # Behind a tunnel that drops packets of over 1,000 bytes, a leaf never catches up: it never tries segments of 536
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -20,9 +20,16 @@ With --control the tunnel is narrower still, 576 bytes.
 
 ## The cause
 
-6a1b0650 is incomplete: it helps only where the handshake is dropped. narrowSegments (internal/daemon/transport/blackhole.go) takes the
-second step only if the stall was seen within stallsAtOnce of the link's start, and a leaf sees none before leafStallQuiet, 10 s.
+The second step was taken only if the stall was seen within 8 s of the link's start, and a leaf sees none before 10 s.
+
+## The fix
+
+That bound is now 6 s, plus the silence which shows a stall on that kind of link. For a depot it is 8 s, as before.
+
+## What it cost
+
+Nothing.
 
 ## The test
 
-`lab/bugs/testdata/leaf-never-recovers-behind-a-1000-byte-tunnel` stages it on real nodes.
+`TestALeafWhoseNarrowedLinkStallsAtOnceTriesTheLeastSegments`, in `internal/daemon/transport`. `lab/bugs/testdata/leaf-never-recovers-behind-a-1000-byte-tunnel` stages it on real nodes.

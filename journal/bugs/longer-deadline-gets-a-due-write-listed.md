@@ -24,7 +24,10 @@ There is none yet. The same fix was tried: a Touch kept, for each earlier change
 - It did not mend the counter. Increments lie in one running total, which would need an amount for each deadline that its writer has known.
 - A deadline is seldom shortened, but often renewed. After 200 renewals, with a new field between each two, the Touch had 2,881 bytes, which every write sent again.
 
-It may do to keep only the last few, and to start a new total at each of those.
+A second attempt added a Due for the writer's own total, with the deadline that it had accepted before. That mended the counter too, and so the whole reproduction, but only for one renewal.
+A writer has one Due in a field, so after a second renewal the first increment was listed again: 42, and not 41. The Touch was as large as before. It was left out, since every document that is renewed would pay for part of a cure.
+
+An exact fix needs an amount for each deadline that the writer has accepted and that has yet to pass. To drop those that have passed would bound the list by the renewals within one `ttl`. That has not been built.
 
 ## What it cost
 

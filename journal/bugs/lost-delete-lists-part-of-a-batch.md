@@ -16,9 +16,17 @@ A conditional batch wrote two keys. Its depot then deleted one, and claimed it a
 
 The claim displaces the old document, as it must. But only the delete said which values its writer had seen, so the merge lists them as having raced it.
 
+## What failed
+
+Two trials had a claim repeat the End of the delete that it follows. Both passed the reproduction.
+
+- By `editor.endAgain`, 200 cycles of a lock sent 999 entries, against a bound of 600, and made 399 transactions.
+- An exact copy, and only of the plain delete of a document that stood in an epoch, kept to that bound. But like the first it failed `TestABatchStandsOrFallsWholeBesideADeleteThatDamageTook`: the claim itself lost to a batch that had raced the lost delete. By reading, the replay speaks for a lost delete only where it finds no End.
+
 ## What is left to try
 
-To list them is the safe side. It may be the promise that a batch stands or falls whole, and `lab/model`, that should allow for a lost delete, as they do for a lost part of the batch.
+Give the copy a flag by which the replay passes over it. All eight bits of an End's flags are taken.
+An unused pair of them would do, such as `contested` without `clears`. That was not built, since it would mend only the reproduction. Each later claim of the key ousts the old document too, and so would have to repeat every delete since the epoch.
 
 ## The test
 

@@ -1,6 +1,6 @@
 # A newcomer that is destroyed just before it gets its seat can leave an epoch with half its voters gone
 
-**Status:** limit
+**Status:** open
 
 **Rank:** 3, crash or hang
 
@@ -24,7 +24,7 @@ This had been turned down in a wider form, which let a founder seat nobody, and 
 
 A newcomer that is [removed before the voters have cleared its seat](lagging-proposer-seats-a-removed-newcomer.md) gets none either, nor one that has been [missed for a minute](lost-newcomers-keep-a-majority-stale.md). Nor does [one that has gone out of touch](silent-newcomer-gets-a-seat.md).
 
-## Why the rest is a limit
+## What is left
 
 All three voters answer the ballot, and the newcomer is in touch. Then:
 
@@ -32,6 +32,8 @@ All three voters answer the ballot, and the newcomer is in touch. Then:
 2. The newcomer and one voter are destroyed just after their last messages.
 
 Until the epoch is committed, the other two see the same in both, so they seat it. They are then two voters of four, as they would be had both been destroyed a moment after the commit, and that is a lost majority. A delay before the seat only moves that moment.
+
+This passed for a limit, until a model that tried to break the argument saw that waiting cures it. If newcomers were seated in pairs, no seat would raise the quorum without raising what the swarm can lose. That has not been tried. A fourth depot would then have no vote until a fifth came.
 
 Exactly half of the voters could safely decide, if the other half had the newest seat. But a side with half of the voters is promised to commit no epoch, and it would do nothing for two lost newcomers.
 

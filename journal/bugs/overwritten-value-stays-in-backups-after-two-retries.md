@@ -28,7 +28,7 @@ In format 10 a fold drops such a copy, once a client's write has taken the place
 The copy's note is marked. A note with no copy otherwise says that the copy was replaced, which would lead out of the ring and take the other value too.
 
 At first the fold dropped every copy that only a twin hides. A ring of three retries then listed one conflict too few, though no client had written (`TestRetriesInOppositeOrdersLoseNoValue`).
-So [a value that only another retry has overwritten still stays](value-overwritten-by-a-retry-stays-in-backups.md), until its field is next written.
+So [a value that only another retry has overwritten may still stay](value-overwritten-by-a-retry-stays-in-backups.md), until its field is next written.
 
 One random story in 20,000 then lost a field. A retry by the dropped copy's own writer replaced it without naming it, which seemed a way out of a ring. Retries now name such copies too.
 

@@ -29,4 +29,9 @@ Only a client's edit waits for a claim to show. What the node writes by itself d
 ## The test
 
 `TestOnlyClientsEditsWaitForAnAwaitedWrite` in `internal/storage/store`.
-Its script on real nodes is withdrawn. It needed the leaf to restate a value, which 6270c029 took back. It had also twice failed to stage, for a reason that we did not trace.
+`lab/bugs/testdata/partial-leaf-takes-no-more-updates-after-a-claim-at-its-new-upstream` stages it on real nodes. The leaf now [lists that value](partial-leaf-loses-half-of-its-put-with-its-upstream.md) once the old upstream is removed, so the script removes it.
+The script does not stage on the build that had the bug, so only the Go test is known to guard the fix.
+
+An earlier script failed to stage in 12 runs of 30, and not by the time of day. A leaf's allowance is empty when it has joined, so its next update waited up to 14 s. By then it had left its cut-off upstream, and each new handshake added three minutes of debt.
+The script now fetches that update at once. The three others that wait for a budget to slow a leaf cut nothing first. Near the end of a month of UTC, what is left of 100 MB is no longer scarce, and one of them was seen not to stage.
+From the 24th on, all four now run their nodes ten days ahead, with the build whose clock can be shifted. They pass so with that clock two hours before a month's end, as do the eight other scripts that set a budget.

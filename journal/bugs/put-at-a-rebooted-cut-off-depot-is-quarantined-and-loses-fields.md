@@ -24,9 +24,9 @@ The reboot is a time namespace with another uptime, which machineUptime takes fo
 
 ## The fix
 
-A write with no condition goes by the deadline as it was written, as before, and so makes a new document. Only reads and claims go by the grace. So if the clock is wrong, a plain patch still takes a live document's place, until the node learns the time.
+A put in a write with no condition goes by the deadline as it was written, as before, and so makes a new document. At first every plain write did, which [emptied holds that reads showed](renewal-at-a-rebooted-depot-empties-the-hold-that-it-shows.md).
 
 ## The test
 
-It has no test in Go.
+`TestAPlainPutUnderAGraceStandsWhetherOrNotTheClockIsRight` in `internal/replica`.
 `lab/bugs/testdata/put-at-a-rebooted-cut-off-depot-is-quarantined-and-loses-fields` stages it on real nodes.

@@ -29,7 +29,17 @@ Version 3 has attributes, which could carry the view for the clients that ask fo
 
 So attributes cannot be sent unasked. To send them only on stale replies would break those clients just when their depot is cut off. A command that asks for them would tell a client nothing that `TIDELINE.VIEW` does not.
 
-Two more ways were thought through, and not built. A push message of version 3 is no part of a reply, and reaches only a program that asks for it, so it too adds nothing to `TIDELINE.VIEW`.
+A second attempt changed the real node. In version 3 it sent the push message `tideline.view`, with the epoch's hash and the stale mark, before each answer about documents:
+
+| Client, in version 3 | Result |
+|---|---|
+| go-redis 9.24.0 | passes all the tests of `internal/server/resp` |
+| node-redis 6.4.0, ioredis 6.2.0 | read the value, alone and in a `MULTI`, and return nothing of the push |
+| redis-cli 7.0.15 | reads the value, and prints the push into a pipe only with `--show-pushes yes` |
+
+So it breaks none of those, and marks no answer that their callers get. An application would need code of its own to hear of it, as it does for `TIDELINE.VIEW`, and version 2 would still have nothing.
+redis-py and the Java clients were not tried, and one that took the push for the reply would give wrong values. It was not kept.
+
 An error on each stale read, as a Redis replica can give, would reach every client, but breaks the promise that a depot which is cut off goes on answering.
 
 ## What it cost

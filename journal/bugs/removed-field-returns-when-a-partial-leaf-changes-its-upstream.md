@@ -26,9 +26,9 @@ The restated value has a new dot, which no write that had seen the original name
 
 ## The fix
 
-The change that caused it was taken back, so [the bug that it had mended](partial-leaf-loses-half-of-its-put-with-its-upstream.md) is open again.
+The change that caused it was taken back. [The bug that it had mended](partial-leaf-loses-half-of-its-put-with-its-upstream.md) has another fix.
 
 ## The test
 
 It has no test in Go.
-`lab/bugs/testdata/removed-field-returns-when-a-partial-leaf-changes-its-upstream` stages it on real nodes.
+`lab/bugs/testdata/removed-field-returns-when-a-partial-leaf-changes-its-upstream` stages it on real nodes. The leaf now rightly takes no update there, so the script also goes on once it has that alarm. Its verdict is as it was.

@@ -17,9 +17,18 @@ A name that is removed while its document has a deadline can stay too, until tha
 
 A removed counter keeps its sum, and a claimed path its last claim, since [a depot that is away may yet be judged by them](removed-counters-and-claims-stay-for-ever.md). Both are found by the field's path.
 
-## What would fix it
+## What was tried
 
-Such a mark is only ever compared with the paths of later writes, so a fold could keep a hash of each part of the path in its place. That changes the merge, and so needs a format that no release has had.
+Such a mark is only ever compared with the paths of later writes, so a fold can keep a hash of each name in its place, as it does for [a deleted document's retries](deleted-document-stays-in-backups-after-a-retry.md).
+[A trial](../patches/removed-fields-names-stay-in-backups.patch) does that in format 10. A read puts back the names that other entries spell, a write those of its edit, and the replay those of a claim.
+
+Its fold passed the reproduction. The whole passed the stories of `internal/crdt`, and its random tests of counters, of the fold's short cut and of abridged documents. It was not kept:
+
+- `TestADocumentWithAnAnnexReadsAndWritesAsTheWholeOneDoes` failed. The annex finds a mark by its path, so a claim did not follow the last one on its field. Such a claim would fall with no rival.
+- Each read of a document with such a mark hashes all its names and copies its entries, and each claim goes through all the marks. That undoes [the work that made many marks cheap](removed-counters-and-claims-stay-for-ever.md). It was not measured.
+- It leaves out documents that have had a retry, the names under a deadline, and the move to format 10. It has not met the simulator.
+
+Next to try: key the annex and the replay's index by hashed paths throughout.
 
 ## The test
 

@@ -1,6 +1,6 @@
 # A node that is stopped during a checkpoint, after damage to its overlay, says that writes may be lost though none is
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -19,10 +19,10 @@ The node was stopped between the two. The next start took the renamed file for m
 
 `9103a456` was suspected, since it changed what a start records of that log. The history is the same, line for line, without it.
 
-## What could be done
+## The fix
 
-Have a start read a listed file under its `.unread` name, if it has only that one. To rename it after the save would not do, since a start in between would sweep it away. No fix has been tried.
+A start, and `verify`, read a listed file of the log under its `.unread` name if it has only that one. To rename it after the save would not do, since a start in between would sweep it away.
 
 ## The test
 
-`lab/sim/testdata/open.txt` expects that history to fail. It needs a reproduction that does not depend on a seed.
+`TestAStopWhileALogIsBeingKeptDoesNotMakeItMissing`, in `internal/storage/store`, stops at every step of such a checkpoint.

@@ -1,6 +1,6 @@
 # A value that shows is quarantined as "deleted" when its document expires, and is missing from the lapsed document, if two depots had retried it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, wrong answer
 
@@ -22,14 +22,17 @@ With --control only the depot that deleted retries.
 
 ## The cause
 
+As guessed: `weighTwins` chose the copy that stands for its twins among those in sight, and one that a deadline hides is not. [The same for increments](increment-that-two-depots-retried-counts-twice-after-an-expiry.md) had been fixed alone.
 
+## The fix
 
-## What has been tried
+From format 10, what lapses with one copy is listed with no other. A copied value that itself raced a deadline is still listed as `expired`, as the rules promise; the first form of this fix hid that too. The fold that hands a copy out says so in its note, for twins that come epochs later. It drops those that lie in a document which has gone for good, and marks them as gone with a twin, so that they take no third copy from a document that stands.
 
-It was found with an increment, and [that case is fixed](increment-that-two-depots-retried-counts-twice-after-an-expiry.md) (`TestAnIncrementThatShowedLapsesThoughItsTwinRacedADelete`). The reproduction now patches the field.
+## What it cost
 
-The same mark could hide the twin of a value. But a fold must then drop that twin, and a copy that is gone counts as replaced, which would take a third twin from a document that stands. So it needs a mark on its note too. That has not been built.
+No bytes, since the mark is a new value of a byte that every note has. A document with twins out of sight takes one more pass over them.
 
 ## The test
 
+`TestAValueThatShowedLapsesThoughItsTwinRacedADelete` and `TestAValueThatHasLapsedIsNotListedWithALateTwin`, in `internal/crdt`.
 `lab/bugs/testdata/retried-value-returns-to-the-quarantine-as-deleted-when-it-expires` stages it on real nodes.

@@ -1,6 +1,6 @@
 # A depot's lost increment and its later lost set are retried by filter, and the increment is added to the set that had replaced it
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, wrong answer
 
@@ -22,8 +22,13 @@ With --control there is no sale.
 
 ## The cause
 
+Not the one guessed above. The note on a set's copy has the increments that its original had seen, and those count no more. But `State.sparedBy` excepted any that had lost since. That is right for a set which stood, and to which their retry would have been added. It did the same for a set that had lost with them.
 
+## The fix
+
+A set that has itself lost spares nothing that it had seen. That changes only what a retry records, and costs nothing. It begins with format 10 all the same, since the golden folds of formats 8 and 9 pin those notes. An operator who singles out the sale after the set's retry still has it added.
 
 ## The test
 
+`TestARetryInBulkLeavesOutALostIncrementThatALostSetHadSeen`, in `internal/crdt`, has both orders, with and without epochs.
 `lab/bugs/testdata/retry-by-filter-adds-a-lost-sale-to-the-stocktake-that-followed-it` stages it on real nodes.

@@ -19,7 +19,7 @@ A copy of a set takes the copies of whatever increments its original had seen. T
 ## The fix
 
 The note on a copied set lists the increments that it had seen and that have lost since, or have been retried beside it. The copy leaves those (`State.sparedBy`).
-If the batch loses only after the set has been retried, a retry by filter still takes its increments for replaced. A retry by its id adds them.
+If the set has been retried, a retry by filter of the lost batch itself [takes its increments for replaced](retry-by-filter-adds-a-lost-sale-to-the-plain-stocktake-that-followed-it.md). A retry by its id adds them.
 
 ## What it cost
 

@@ -1,6 +1,6 @@
 # A depot that fetches a backlog in many small runs takes all from one neighbour, and so can miss the minute
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, crash or hang
 
@@ -24,8 +24,11 @@ The new majority then called a homecoming, since the simulator calls one for any
 
 [A sequel for each neighbour](damaged-depot-stays-stale-while-another-is-away.md) and [many answers in a job](many-small-shards-outlast-the-minute.md), switched on as its faults end, leave the history failing.
 
-Left to try: ask an idle neighbour for other writers' runs, or pack several small runs in one job. The first changes how a large return shares its runs, so it needs that benchmark.
+## The fix
+
+[Small runs are packed several to a job](small-backlogs-of-a-fleet-outlast-the-minute.md), since it was the wait for each job that took the time. A depot still stays with one neighbour.
+History 4540 has since been reshuffled, so this was checked on its reproduction: three neighbours with the same 240 small runs.
 
 ## The test
 
-`lab/bugs/testdata/return-waits-40-s-before-its-homecoming` has three neighbours with the same 240 small runs, and is expected to fail.
+`TestABacklogInManySmallRunsIsPackedInFewJobs`, in `internal/protocol/relay`, is that reproduction.

@@ -29,6 +29,8 @@ From format 10 on, every plain edit of the new document replaces what it would h
 A Taken in place of the Reset failed. A removal's Reset then stayed the latest set in one of two merged creations, and a fold changed the count (seed 1361 of `TestNoIncrementCountsTwice`). So both are written, but for a set that a put leaves as it is.
 At first each put then took the Reset of the one before for something left to replace, and wrote to every hidden counter again (`TestAPutDoesNotReplaceAHiddenCounterTwice`).
 
+[The Reset has since gone](put-that-repeats-a-count-gets-a-deleted-documents-increments.md), and [a patch reaches every hidden document](removed-field-and-old-count-return-after-three-lost-deletes.md).
+
 A plain edit of a key with deleted documents now goes through those that the cache keeps. Other keys pay one comparison. We have not timed it.
 
 ## The test

@@ -1,6 +1,6 @@
 # Newcomers that have long been silent still get seats, if the voters restart together and compact in their first seconds
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -18,9 +18,16 @@ Two newcomers join three voters, and are switched off. Half a minute later the t
 
 ## The cause
 
-c2b061ae is incomplete. depot.listedAt (internal/protocol/mesh/directory.go) begins again at each start, so every old member
-is Awaited for a horizon, and withoutSilentNewcomers seats it. With --control nobody restarts.
+A newcomer of which gossip has brought no word is seated if its listing has only just come. After a restart, every listing had only just come.
+
+## The fix
+
+A listing counts as a sign of life only if it arrives after the node has been current, and has read the roster. Those on its disk, or that it gets while it catches up, do not.
+
+## What it cost
+
+In a large swarm, a proposer that has just started may leave a live newcomer for the next epoch, if gossip has yet to bring word of it.
 
 ## The test
 
-`lab/bugs/testdata/silent-newcomers-get-seats-after-a-power-cut` stages it on real nodes.
+`TestAProposerThatHasRestartedSeatsNoSilentNewcomerEither`, in `internal/replica`. `lab/bugs/testdata/silent-newcomers-get-seats-after-a-power-cut` stages it on real nodes.

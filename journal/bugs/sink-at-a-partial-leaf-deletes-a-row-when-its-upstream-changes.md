@@ -1,6 +1,6 @@
 # A sink at a partial leaf deletes the row, and so the user's own columns, of a document that nobody deleted, when the leaf changes upstream
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -24,12 +24,13 @@ reports their documents as deleted, on a page that is not stale.
 ## What was tried
 
 A partial leaf no longer calls a delete `for_good` if it holds nothing of the key (`TestALeafVouchesOnlyForADeleteThatItHasBeenSent`, in `internal/storage/extract`).
-The sink therefore waits 45 s, which saves the row only if the change turns up in that time. The reproduction's outage is longer, and it still fails.
+The sink therefore waits 45 s, which saves the row only if the change turns up in that time.
 
-## What is left to try
+## The fix
 
-The leaf could keep on disk the clock of the changes that it has dropped, and mark its feed stale until they turn up, or their depot is removed or has lost them.
+The sink [keeps the owner's columns](../500-a-row-that-comes-back.md) of such a row, and gives them back when the document turns up.
 
 ## The test
 
+`TestSinkGivesADocumentThatComesBackItsColumns`, in `e2e`, for both databases.
 `lab/bugs/testdata/sink-at-a-partial-leaf-deletes-a-row-when-its-upstream-changes` stages it on real nodes.

@@ -1,6 +1,6 @@
 # The sink deletes the row, and so the user's own columns, of a hold that was renewed at a depot which is cut off
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, lost data
 
@@ -16,10 +16,12 @@ The holder's depot lost its link, and renewed the hold in time. When the link re
 
 The sink's node is current all the while, so the sink's doubt (`internal/cli/sink/doubt.go`) ends after 45 s. But a renewal can bring the document back until an epoch has taken it.
 
-## What is left to try
+## The fix
 
-No fix has been tried. The delete could wait for that epoch, which would keep an expired document's row for up to an hour. Or the feed could name each document's creation, so that the sink could put the owner's columns back on the same one.
+The sink [keeps the owner's columns](../500-a-row-that-comes-back.md) of a row that is not deleted for good, and gives them back when that document returns.
+The row is still absent for as long as the document is, at the sink's node.
 
 ## The test
 
+`TestSinkGivesADocumentThatComesBackItsColumns`, in `e2e`, for both databases.
 `lab/bugs/testdata/sink-deletes-a-hold-that-a-cut-off-depot-renewed` stages it on real nodes.

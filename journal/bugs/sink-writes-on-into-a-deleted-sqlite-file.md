@@ -1,6 +1,6 @@
 # A running sink writes on into a SQLite file that has been deleted, and says nothing
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -16,10 +16,10 @@ The file was deleted, to start afresh. The sink kept running, and made no new on
 
 `connect` (`internal/cli/sink/connect.go`) keeps its connection, and so the old file, open for good.
 
-## What is left to try
+## The fix
 
-No fix has been tried. The sink could compare the file with the one that it opened, before each round, and open it again.
+Before each round the sink compares the file with the one that it opened, and opens the database again if they differ. A name in the form `file:` is not followed.
 
 ## The test
 
-`lab/bugs/testdata/sink-writes-on-into-a-deleted-sqlite-file` stages it on a real node.
+`TestADeletedFileIsMadeAgain`, in `internal/cli/sink`. `lab/bugs/testdata/sink-writes-on-into-a-deleted-sqlite-file` stages it on a real node.

@@ -24,7 +24,7 @@ depot has two: the hub and its mate. The fixed bug's file admits this; no open b
 ## The fix
 
 Exactly half of the neighbours no longer does. The proposer then [asks the voters](two-slow-hubs-keep-a-healthy-majority-from-an-epoch.md), which costs its ballot a second and a round trip.
-A depot with most of its voting neighbours behind its own uplink can still draft too soon.
+A depot with most of its voting neighbours behind its own uplink [could still draft too soon](site-of-three-that-dials-one-hub-holds-up-every-epoch.md).
 
 ## The test
 

@@ -1,6 +1,6 @@
 # A return whose backlogs leave in a hundred small runs can miss the minute
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -19,8 +19,19 @@ One of them needed 34 s for its 112 runs. It served the writers in a fixed order
 
 An epoch then came, 53 s after the faults ended. Three depots could not fold its cut, and the first of them took 10 s to fetch it.
 
-This is akin to [the depot that takes all its runs from one neighbour](return-waits-40-s-before-its-homecoming.md). No fix has been tried. Packing several small runs in one job should help both.
+This is akin to [the depot that takes all its runs from one neighbour](return-waits-40-s-before-its-homecoming.md).
+
+## The fix
+
+A job that has handled under 64 KiB goes on to each writer's next run, up to eight times. That holds for packing and for ingesting.
+
+To keep the history the same, the fix was switched on as its faults end, at `507aa630`. With packing alone, the backlogs were on offer in 3 and 10 s, and the history still failed: each receiver ingested one run of a writer in a job.
+With both, the last depot has that backlog 45 s after the faults end, and the history passes. The new disk among them still takes 33 s over its snapshot, which is not mended.
+
+## What it cost
+
+A small run may wait for the seven after it, or for one large one. A writer whose backlog is one run, as with each of 600 in an ordinary return, takes the same scans, jobs and tables as before.
 
 ## The test
 
-`lab/sim/testdata/open.txt` expects that history to fail.
+`TestABacklogInManySmallRunsIsPackedInFewJobs` and `TestABacklogInManySmallRunsIsIngestedInFewJobs`, in `internal/protocol/relay`.

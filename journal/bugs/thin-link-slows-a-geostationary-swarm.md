@@ -28,7 +28,25 @@ There were four. Three are fixed, and each of those has a test in `internal/prot
 With those, every backlog crossed in 120 histories. In two, a healthy depot was still stale for over 10 s after a burst.
 The writer takes 10 s or more to learn that its uplink is wide. In one of the two, the last piece then went to the thin link first, which cost those 4 s and some round trips.
 
-Left to try: do not count a piece as given out when it goes to a link that has shown itself slow.
+## What was tried since
+
+Traces show the thin link taking most of the bytes that may be on their way, while healthy neighbours are refused the pieces that went to it. Four rules against that were built, and played on seeds 40 to 189.
+
+- A: no link has over half of those bytes.
+- B: a piece is repeated at once if its first copy has been overtaken.
+- C: a link with an overtaken block is given no more.
+- D: no link has over twice what it has shown that it delivers.
+
+| Rules | Histories that fail, of 150 |
+|---|--:|
+| None | 13 |
+| A, B and C | 12 |
+| D | 12 |
+| B, C and D | 12 |
+
+Each set mended some histories and broke others, so none was kept. In three that were traced with the last set, the thin link had few of the blocks.
+The time went on the writer's gauge, which starts from 64 kbit/s and takes 10 to 15 s of such round trips to show a wide uplink, and on refused repeats.
+Left to try: a gauge that rises faster. It is what keeps a really thin uplink's links alive, so that needs the measurements of [steady writes](steady-writes-outrun-a-thin-uplink.md) too.
 
 ## The test
 

@@ -16,9 +16,19 @@ An epoch listed c's value as `deleted`, in a final entry. When c's withdrawal of
 
 By reading, a withdrawal removes the value wherever it lies, and its depot cannot know that a delete has quarantined it.
 
+## What failed
+
+A trial let no Removal that an epoch lacks take a value from a document whose delete an epoch holds. The tale passed, but the next fold took the entry all the same.
+
+A second trial gave a withdrawal a mark, and let none take a value that the epoch holds together with its document's delete. Reads and folds both applied that before `Prune`. The tale passed, and so did the tests of withdrawals in `internal/crdt`. It was not kept, for three reasons:
+
+- The mark must say which value is withdrawn, since a context also names what that value had replaced. The trial put that in the entry's time. But by reading, the codecs count on one time for each change, and guess it from the change's number.
+- A sift withdraws values too, and has no entry in the document to bear a mark. By reading, the bug would stay for those.
+- The value is then on two lists, whose retries are not twins. And a depot that held both the withdrawal and the delete sees the entry appear at an epoch that had only the delete.
+
 ## What is left to try
 
-No fix has been tried. A withdrawal could spare a value that an epoch has already listed. It would then be on two lists, and two retries of it would not be twins.
+The mark could be the Removal's value, at some bytes for each withdrawal. The value's depot would have to take it off its own list when it finds it in the quarantine.
 
 ## The test
 

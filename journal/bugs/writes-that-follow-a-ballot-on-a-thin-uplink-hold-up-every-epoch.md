@@ -1,6 +1,6 @@
 # A depot on a thin uplink still stops the whole swarm's compaction, if it takes its backlog in the seconds after it opens a ballot
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 1, crash or hang
 
@@ -19,9 +19,18 @@ watched), a POST /v1/epochs that hangs, and no compaction_stalled.
 
 ## The cause
 
-cbb8a6de and d23c9b48 are incomplete. Compact.draft (internal/protocol/compact/sharing.go) waits until heldThen has left, and then
-cuts at store.Clock(), which has all that was written during that wait. With --control the 8 MB are stored before the ballot.
+The owner of a ballot waited until all that it had held at the opening had left. It then cut at its present clock, which had all that was written during that wait.
+
+## The fix
+
+What is checked is what is drafted. The owner chooses the whole value, and tells nobody of it until its cut has left. To the other voters that is no more than a slow message, so it has no bearing on safety.
+
+Cutting at the clock of the opening was considered and not built. That cut would lack the changes with which writers close their running totals, and the listings on which the new seats rest.
+
+## What it cost
+
+While writes go on, a draft now waits for one report from most of the owner's neighbours. That is a round trip and the gap between reports, which is 2 ms for each busy writer: by that rule 1.2 s with 600, once in an epoch. It sends no more bytes.
 
 ## The test
 
-`lab/bugs/testdata/writes-that-follow-a-ballot-on-a-thin-uplink-hold-up-every-epoch` stages it on real nodes.
+`TestABacklogThatFollowsABallotOnAThinUplinkHoldsUpNobodysEpoch`, in `internal/replica`. `lab/bugs/testdata/writes-that-follow-a-ballot-on-a-thin-uplink-hold-up-every-epoch` stages it on real nodes.
