@@ -142,3 +142,8 @@ The benchmark [polls more lightly](116-where-the-bytes-go-on-600-nodes.md#the-pr
 The first design took [24 to 37 s](54-first-results-on-vms.md) on 600 nodes. That benchmark was kinder: the swarm was new, the heal came just after a compaction, keys had no random part,
 and no core was spent on shaping packets. We have not run both designs at this size on one benchmark, so **we cannot rule out that the second design is slower here.**
 Eight nodes shared each VM's disk, and the first epoch's files and their cache.
+
+## Plots of `freight` at `be7a5cec`
+
+![Depots converged over time](plots/be7a5cec-converged.svg)
+![Live lag through the storm](plots/be7a5cec-lag.svg)
