@@ -5,31 +5,15 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"time"
-)
 
-// freePorts returns the first of some that are free, below those that the kernel hands out.
-func freePorts(count int) int {
-	for {
-		first, free := 26_000+rand.N(3000-count), true
-		for port := first; free && port < first+count; port++ {
-			listener, err := net.Listen("tcp4", fmt.Sprint(":", port))
-			if free = err == nil; free {
-				listener.Close()
-			}
-		}
-		if free {
-			return first
-		}
-	}
-}
+	"github.com/tidewater-freight/tideline/lab/nodetest"
+)
 
 // A tripwire is progress that calls a function when some words pass.
 type tripwire struct {
@@ -60,7 +44,8 @@ func TestARunOutlivesAMachine(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			s := small("freight", Alone)
 			s.Spec.Depots, s.Away, s.Hours = machines, 2, 1
-			machine := Machine{Binary: binary(t), Hosts: slices.Repeat([]string{"127.0.0.1"}, machines), Port: freePorts(meetingHosts + machines), Silence: time.Minute}
+			machine := Machine{Binary: binary(t), Hosts: slices.Repeat([]string{"127.0.0.1"}, machines), Silence: time.Minute}
+			machine.Port = nodetest.FreePorts(t, meetingHosts+machines)
 			doomed, kill := context.WithCancel(t.Context())
 			defer kill()
 			machine.Progress = tripwire{t.Output(), c.at, kill}

@@ -2,20 +2,16 @@ package bugs
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"flag"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
-	"syscall"
 	"testing"
-	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const root = "../.."
@@ -24,15 +20,6 @@ var (
 	wanted = flag.Bool("bugs", false, "run the reproductions")
 	heavy  = flag.Bool("heavy", false, "run the heavy reproductions at full size; give -parallel 2 as well")
 )
-
-// What a reproduction's exit code means. Any other says that it could not stage its fault.
-const (
-	rightBehaviourHolds = 0
-	bugShows            = 1
-)
-
-// patience only ends a reproduction that hangs.
-const patience = 20 * time.Minute
 
 // A reproduction is a folder of testdata.
 type reproduction string
@@ -65,26 +52,24 @@ func (r reproduction) isOnlyHeavy() bool {
 	return r.file("heavy") != "" && !strings.Contains(r.file("run"), "SMALL")
 }
 
-func (r reproduction) run(t *testing.T, programs []string) (code int, output string) {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	script, err := filepath.Abs(filepath.Join("testdata", string(r), "run"))
-	must(t, err)
-	cmd := exec.CommandContext(ctx, script)
-	cmd.Dir = root
-	cmd.Env = slices.Concat(os.Environ(), programs, []string{"PYTHONDONTWRITEBYTECODE=1", "PORT=" + freePort(t)})
-	if !*heavy {
-		cmd.Env = append(cmd.Env, "SMALL=1")
+// turn says how soon it starts. The slow ones would otherwise end the run alone, and those that
+// compile into another package break whenever something is renamed there.
+func (r reproduction) turn() int {
+	switch {
+	case r.file("slow") != "":
+		return 0
+	case strings.Contains(r.file("run"), "lib/gotest"):
+		return 1
 	}
-	// An interrupt lets the script stop its nodes and remove its namespaces.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGINT) }
-	cmd.WaitDelay = time.Minute
-	out, err := cmd.CombinedOutput()
-	if exit := new(exec.ExitError); !errors.As(err, &exit) {
-		must(t, err)
+	return 2
+}
+
+// niceness makes all others give way to a script whose verdict is by the clock.
+func (r reproduction) niceness() int {
+	if r.file("timed") != "" {
+		return 0
 	}
-	return cmd.ProcessState.ExitCode(), string(out)
+	return 10
 }
 
 // TestBugs runs the reproductions. That of a fixed bug must pass, and that of an open one is expected to show it.
@@ -98,30 +83,44 @@ func TestBugs(t *testing.T) {
 		program(t, "TIDELINE_SKEWED", `scripts/build-skewed "$0"`),
 		program(t, "PREVIOUS_TIDELINE", `scripts/build-previous "$0" 450e2491`),
 		program(t, "FORMAT9_TIDELINE", `scripts/build-previous "$0" f4a07a2b`),
+		program(t, "RELEASED_TIDELINE", `scripts/build-previous "$0" 507aa630`),
 	}
-	for _, r := range reproductions(t) {
-		t.Run(string(r), func(t *testing.T) {
-			t.Parallel()
-			if r.isOnlyHeavy() && !*heavy {
-				t.Skip("SKIPPED: it is heavy; give -heavy")
-			}
-			if r.needsRoot() && !canMakeNamespaces() {
-				t.Skip("SKIPPED: it needs root, to make network namespaces")
-			}
-			code, output := r.run(t, programs)
-			switch {
-			case has(fixed, string(r)):
-				if code != rightBehaviourHolds {
-					t.Errorf("the journal has it as fixed, but it exited with %d:\n%s", code, lastLines(output, 40))
-				}
-			case code == rightBehaviourHolds:
-				t.Logf("PASSES, though the journal has it as open. If it is fixed, say so there.\n%s", lastLines(output, 3))
-			case code == bugShows && r.shows(output):
-				t.Logf("fails, as expected: %s", lastLines(output, 1))
-			default:
-				t.Errorf("it exited with %d, and did not show its bug:\n%s", code, lastLines(output, 40))
-			}
+	all := reproductions(t)
+	slices.SortStableFunc(all, func(a, b reproduction) int { return a.turn() - b.turn() })
+	// Subtests that call t.Parallel would start in any order.
+	var running errgroup.Group
+	running.SetLimit(flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int))
+	for _, r := range all {
+		running.Go(func() error {
+			t.Run(string(r), func(t *testing.T) { r.test(t, has(fixed, string(r)), programs) })
+			return nil
 		})
+	}
+	must(t, running.Wait())
+}
+
+func (r reproduction) test(t *testing.T, fixed bool, programs []string) {
+	if r.isOnlyHeavy() && !*heavy {
+		t.Skip("SKIPPED: it is heavy; give -heavy")
+	}
+	if r.needsRoot() && !canMakeNamespaces() {
+		t.Skip("SKIPPED: it needs root, to make network namespaces")
+	}
+	last := stage(t, filepath.Join("testdata", string(r), "run"), r.niceness(), programs)
+	switch {
+	case fixed:
+		if last.code != rightBehaviourHolds {
+			t.Errorf("the journal has it as fixed, but it exited with %d:\n%s", last.code, last.report())
+		}
+	case last.code == rightBehaviourHolds:
+		t.Logf("PASSES, though the journal has it as open. If it is fixed, say so there.\n%s", lastLines(last.output, 3))
+	case last.code == bugShows && r.shows(last.output):
+		t.Logf("fails, as expected: %s", lastLines(last.output, 1))
+	default:
+		t.Errorf("it exited with %d, and did not show its bug:\n%s", last.code, last.report())
+	}
+	if !t.Failed() {
+		must(t, os.RemoveAll(last.logs))
 	}
 }
 
@@ -137,13 +136,6 @@ func program(t *testing.T, variable, command string) string {
 		}
 	}
 	return variable + "=" + path
-}
-
-func freePort(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	defer listener.Close()
-	return strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
 }
 
 func canMakeNamespaces() bool {

@@ -6,9 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"sync/atomic"
@@ -159,37 +157,6 @@ func Eventually(t testing.TB, what string, holds func() bool) {
 			t.Fatalf("gave up waiting until %s", what)
 		}
 	}
-}
-
-// Ports come from below the range that kernels hand out, or any connection on
-// the machine might take one while its depot is stopped. Package swarm
-// uses those above.
-const firstPort, portCount = 8000, 4000
-
-var (
-	portOffset = rand.Int64N(portCount) // keeps test processes apart
-	portsTried atomic.Int64
-)
-
-// FreeAddr returns a loopback address on which nothing listens, never the same twice.
-// Until the test ends it holds the UDP port of that number, which tells other test
-// processes to pass it over, even while its depot is stopped.
-func FreeAddr(t testing.TB) string {
-	t.Helper()
-	for n := portsTried.Add(1); n <= portCount; n = portsTried.Add(1) {
-		addr := fmt.Sprintf("127.0.0.1:%d", firstPort+(portOffset+n)%portCount)
-		claim, err := net.ListenPacket("udp", addr)
-		if err != nil {
-			continue
-		}
-		t.Cleanup(func() { claim.Close() })
-		if l, err := net.Listen("tcp", addr); err == nil {
-			must(t, l.Close())
-			return addr
-		}
-	}
-	t.Fatal("no free port")
-	return ""
 }
 
 func must(t testing.TB, err error) {

@@ -35,6 +35,7 @@ func keepPools(t *testing.T) {
 }
 
 func TestAnOversizedDocumentIsCopiedOnlyAFewTimes(t *testing.T) {
+	keepPools(t)
 	p := pile{depots: 48, patch: text(1_000_000), sizes: overlay.Options{MemtableBytes: 6 << 20, PieceBytes: 12 << 20}}
 	allocated := map[string]int{}
 	jsonBytes := p.follow(t, func(name string, do func()) { allocated[name] = allocatedBy(do) })

@@ -1,6 +1,8 @@
 """Real nodes on loopback addresses of their own. Each dials through a SOCKS proxy that can hold a link's bytes."""
-import http.client, json, os, shutil, socket, subprocess, sys, tempfile, threading, time
+import http.client, json, os, socket, subprocess, sys, tempfile, threading, time
 from urllib.parse import quote
+
+from folders import discard
 
 PROXY, PEER, API = 21901, 21902, 21903
 
@@ -92,7 +94,7 @@ class Swarm:
     def __exit__(self, *_):
         for n in self.nodes:
             n.kill()
-        shutil.rmtree(self.dir, ignore_errors=True)
+        discard(self.dir)
 
     def run(self, *words):
         done = subprocess.run(words, capture_output=True, text=True)
