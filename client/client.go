@@ -47,7 +47,7 @@ var ErrUnreachable = errors.New("no answer from the node")
 // Client is safe for concurrent use.
 type Client struct {
 	base   string
-	token  string
+	token  token
 	http   *http.Client
 	probes *http.Client
 	// silences and answers count the outcomes of probes.
@@ -58,9 +58,6 @@ type Client struct {
 
 // Option configures a [Client].
 type Option func(*Client)
-
-// WithToken sends a bearer token with every request.
-func WithToken(token string) Option { return func(c *Client) { c.token = token } }
 
 // WithHTTPClient sends requests through h, which may trust a private
 // certificate authority, say. A Timeout on h would cut watches short.
@@ -85,7 +82,7 @@ func New(url string, opts ...Option) *Client {
 	for _, opt := range opts {
 		opt(c)
 	}
-	c.http = keepingMethods(c.http)
+	c.http = c.redirectingSafely(c.http)
 	c.probes, c.silences, c.answers = forProbes(c.http), new(atomic.Int64), new(atomic.Int64)
 	return c
 }
@@ -93,13 +90,14 @@ func New(url string, opts ...Option) *Client {
 // maxRedirects is the standard library's default.
 const maxRedirects = 10
 
-// keepingMethods returns a copy of h that follows no redirect with another method. After a 301, 302 or 303
+// redirectingSafely returns a copy of h that follows no redirect with another method. After a 301, 302 or 303
 // it would send a GET in place of a write, and the document that came back would pass for a receipt.
-func keepingMethods(h *http.Client) *http.Client {
+// Nor does it follow one that would expose the token.
+func (c *Client) redirectingSafely(h *http.Client) *http.Client {
 	careful := *h
 	careful.CheckRedirect = func(next *http.Request, via []*http.Request) error {
 		switch {
-		case next.Method != via[0].Method:
+		case next.Method != via[0].Method, next.Header["Authorization"] != nil && c.token.isExposedAt(next.URL):
 			return http.ErrUseLastResponse
 		case h.CheckRedirect != nil:
 			return h.CheckRedirect(next, via)
@@ -198,8 +196,8 @@ func (c *Client) open(ctx context.Context, req request) (io.ReadCloser, error) {
 	if c.after != "" {
 		r.Header.Set(api.HeaderAfter, c.after)
 	}
-	if c.token != "" {
-		r.Header.Set("Authorization", "Bearer "+c.token)
+	if err := c.token.addTo(r); err != nil {
+		return nil, err
 	}
 	r, quiet := endIfSilent(req.earlier.retell(r), req.patience)
 	stopProbing := c.probeWhileWaiting(quiet)

@@ -21,6 +21,7 @@ import (
 type access struct {
 	tokenFile, certFile, keyFile    string
 	open, requireTokens, localPages bool
+	cleartext                       bool
 
 	tokens *token.Set // nil if clients need none
 	cert   atomic.Pointer[tls.Certificate]
@@ -33,7 +34,7 @@ func (a *access) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&a.tokenFile, "tokens", "", "require of clients a token from this `file`, or a swarm-wide one (see tideline token new)")
 	flags.BoolVar(&a.requireTokens, "require-tokens", false, "require of clients a swarm-wide token, with no file")
 	// Keeps tokens and documents from being read on the way; its cost has not been measured. Off because it needs a
-	// certificate. Turn it on beyond loopback, unless a proxy does it. It has no journal entry: see docs/security.md.
+	// certificate. Tokens need it beyond loopback. It has no journal entry: see docs/security.md.
 	flags.StringVar(&a.certFile, "tls-cert", "", "serve clients over TLS, with the PEM certificate in this `file`")
 	flags.StringVar(&a.keyFile, "tls-key", "", "the PEM `file` of that certificate's key")
 	// Lets a web application in development call the API with no token. Off because any page served from this machine is
@@ -43,6 +44,16 @@ func (a *access) addFlags(flags *pflag.FlagSet) {
 	// Saves making tokens. Off because it gives the data to whoever can connect. Turn it on only where the network or a
 	// proxy keeps others out. It has no gain to measure, and no journal entry: see docs/security.md.
 	flags.BoolVar(&a.open, "insecure-open-api", false, "allow an address beyond loopback without tokens: whoever reaches it is an admin")
+	addCleartextFlag(flags, &a.cleartext)
+}
+
+const cleartextFlag = "insecure-cleartext-tokens"
+
+// addCleartextFlag is for a node and for its clients alike, so that one setting serves both.
+func addCleartextFlag(flags *pflag.FlagSet, allowed *bool) {
+	// Saves a certificate. Off because whoever sees a token can use it. Turn it on only where a VPN, or a proxy on a
+	// private network, keeps others from listening. It has no gain to measure: see journal/680-safe-defaults.md.
+	flags.BoolVar(allowed, cleartextFlag, false, "allow tokens to cross the network without TLS")
 }
 
 // load reads the files that the flags name.
@@ -127,6 +138,10 @@ func (a *access) listen(flag, addr string, log *slog.Logger) (net.Listener, erro
 			"make one with `tideline token new` and pass --tokens or --require-tokens, or waive them with --insecure-open-api", flag, addr)
 	case a.tokens == nil:
 		log.Warn("anyone who can reach this address is an admin", flag, addr)
+	case a.certFile == "" && !a.cleartext:
+		l.Close()
+		return nil, usagef("--%s %s reaches beyond this machine, where tokens would cross the network in the clear: "+
+			"pass --tls-cert and --tls-key, which `tideline swarm enroll --api-host` makes, or waive them with --%s", flag, addr, cleartextFlag)
 	case a.certFile == "":
 		log.Warn("tokens cross the network in the clear; set --tls-cert and --tls-key", flag, addr)
 	}

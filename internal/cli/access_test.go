@@ -3,11 +3,13 @@ package cli
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/token"
 )
 
 func TestACertificateThatIsEndingRaisesAnAlarm(t *testing.T) {
@@ -21,6 +23,22 @@ func TestACertificateThatIsEndingRaisesAnAlarm(t *testing.T) {
 		got := a.alarms()
 		if (len(got) == 0) != (c.want == "") || len(got) > 0 && (got[0].Code != api.AlarmAPICertificate || !strings.Contains(got[0].Text, c.want)) {
 			t.Errorf("with %v left of %v: %q", c.left, c.life, got)
+		}
+	}
+}
+
+func TestTokensAreServedBeyondLoopbackOnlyUnderTLS(t *testing.T) {
+	for _, c := range []struct {
+		addr, cert           string
+		cleartext, isRefused bool
+	}{{"127.0.0.1:0", "", false, false}, {":0", "api.crt", false, false}, {":0", "", true, false}, {":0", "", false, true}} {
+		a := access{tokens: token.NoFile(), certFile: c.cert, cleartext: c.cleartext}
+		l, err := a.listen("api", c.addr, slog.New(slog.DiscardHandler))
+		if err == nil {
+			l.Close()
+		}
+		if (err != nil) != c.isRefused || err != nil && !strings.Contains(err.Error(), "--tls-cert") {
+			t.Errorf("%+v: %v", c, err)
 		}
 	}
 }

@@ -55,6 +55,8 @@ func clientCommand(cmd *cobra.Command, run func(context.Context, *call) error) *
 	ca := flags.String("ca", "", "a PEM `file` of the authorities to trust for https, instead of the system's")
 	retryFor := flags.Duration("retry-for", 3*time.Second, "how long to retry a node that is down or joining")
 	after := flags.String("after-change", "", "first wait until the node shows the write with this `change`")
+	var cleartext bool
+	addCleartextFlag(flags, &cleartext)
 	cmd.ValidArgsFunction = cobra.NoFileCompletions
 	return command(cmd, func(ctx context.Context, c *call) error {
 		transport := client.NewTransport()
@@ -68,6 +70,9 @@ func clientCommand(cmd *cobra.Command, run func(context.Context, *call) error) *
 		}
 		defer transport.CloseIdleConnections()
 		opts := []client.Option{client.WithToken(*secret), client.WithRetryFor(*retryFor), client.WithHTTPClient(&http.Client{Transport: transport})}
+		if cleartext {
+			opts = append(opts, client.WithCleartextToken())
+		}
 		c.node = client.New(*url, opts...).After(*after)
 		c.another = func(url, token string, more ...client.Option) *client.Client {
 			return client.New(url, slices.Concat(opts, more, []client.Option{client.WithToken(cmp.Or(token, *secret))})...)

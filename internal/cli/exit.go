@@ -73,6 +73,8 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 	switch {
 	case errors.Is(err, errSkipped):
 		return exitCondition, "Run the command again for those."
+	case errors.Is(err, client.ErrCleartextToken):
+		return exitUsage, "Use an https:// URL. If the network is private, as behind a VPN, allow this with --" + cleartextFlag + "."
 	case errors.Is(err, importer.ErrBadLine):
 		return exitUsage, ""
 	case errors.Is(err, commitlog.ErrNoSuperblock):
