@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,6 +40,7 @@ The table is made if absent. After a crash of either side, the sink carries on f
 }
 
 func runSink(ctx context.Context, cfg sink.Config, once bool) error {
+	syscall.Umask(0o077) // SQLite would let every user read a file that it makes
 	s, err := sink.Open(cfg)
 	if err != nil {
 		return err
