@@ -79,8 +79,12 @@ func (o osFS) Space() (Space, error) {
 	if err := unix.Statfs(string(o), &stat); err != nil {
 		return Space{}, &os.PathError{Op: "statfs", Path: string(o), Err: err}
 	}
-	unit := int64(stat.Bsize) //nolint:unconvert // its type differs between systems
-	return Space{FreeBytes: int64(stat.Bavail) * unit, TotalBytes: int64(stat.Blocks) * unit}, nil
+	return spaceOf(&stat), nil
+}
+
+func spaceOf(stat *unix.Statfs_t) Space {
+	unit := blockBytes(stat)
+	return Space{FreeBytes: int64(stat.Bavail) * unit, TotalBytes: int64(stat.Blocks) * unit}
 }
 
 func (o osFS) inode(name string) uint64 {

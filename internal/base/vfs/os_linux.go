@@ -46,3 +46,8 @@ func (o osFS) Identity(name string) uint64 {
 	}
 	return stat.Ino ^ uint64(stat.Btime.Sec)<<32 ^ uint64(stat.Btime.Nsec)<<8
 }
+
+// blockBytes is the unit of a file system's counts. Bsize is only the best size for a transfer, which NFS and virtiofs make far larger.
+func blockBytes(stat *unix.Statfs_t) int64 {
+	return int64(stat.Frsize) //nolint:unconvert // its type differs between processors
+}

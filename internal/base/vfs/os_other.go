@@ -2,7 +2,11 @@
 
 package vfs
 
-import "syscall"
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
 
 // errUnclean has no number of its own outside Linux.
 const errUnclean = syscall.EIO
@@ -11,3 +15,5 @@ const errUnclean = syscall.EIO
 func (osFile) Evict() error { return nil }
 
 func (o osFS) Identity(name string) uint64 { return o.inode(name) }
+
+func blockBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bsize) }

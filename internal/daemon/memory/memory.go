@@ -10,9 +10,10 @@ package memory
 
 import (
 	"cmp"
-	"runtime"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/tidewater-freight/tideline/internal/daemon/cores"
 )
 
 // Budget is how many bytes the process should keep resident.
@@ -34,18 +35,18 @@ func OfMachine() Budget {
 	if allowed, err := memlimit.FromCgroup(); err == nil {
 		installed = min(allowed, cmp.Or(installed, allowed))
 	}
-	return budgetFor(installed, runtime.NumCPU())
+	return budgetFor(installed, cores.Count())
 }
 
 // budgetFor takes the standard share of the memory. It also goes by the cores, because
 // a node that is held to one core of a large machine has to share that machine.
-func budgetFor(installedBytes uint64, cores int) Budget {
+func budgetFor(installedBytes uint64, coreCount int) Budget {
 	const standardMachine = 4 << 30
 	if installedBytes == 0 {
 		return Standard
 	}
 	share := float64(installedBytes) / standardMachine
-	return max(Least, Budget(float64(Standard)*min(share, float64(cores))))
+	return max(Least, Budget(float64(Standard)*min(share, float64(coreCount))))
 }
 
 // Shares are the sizes, in bytes, of what a node keeps in memory by choice.
