@@ -76,7 +76,7 @@ or may not show. For an exact copy of a node, use backup.`,
 func addFormFlags(cmd *cobra.Command, form *importer.Form) {
 	cmd.Flags().StringVar(&form.Key, "key", "", "take each record, of JSON or CSV, as a document, with a key by this `pattern`, such as 'manifest/{id}'")
 	cmd.Flags().StringVar(&form.Decimal, "decimal", "", "the `mark` that numbers have in CSV, . or ,")
-	cmd.Flags().BoolVar(&form.AllRows, "all-rows", false, "take rows of CSV for records even if they look like totals, or like another table's header")
+	cmd.Flags().BoolVar(&form.AllRows, "all-rows", false, "take rows of CSV for records even if they look like totals, another table's header or a footer, or cut short")
 	cmd.Flags().StringArrayVar(&form.Text, "text", nil, "keep this `column` of CSV as text, even where it looks like a number; may be repeated")
 }
 
@@ -104,6 +104,9 @@ To load a new swarm, init --import is much faster.`,
 			return err
 		}
 		defer in.Close()
+		form.Unended = func(d importer.Document) {
+			fmt.Fprintf(c.stderr, "The file stops in line %d, with no line end. If it was cut short, so is the last value of %q.\n", d.Line, d.Key)
+		}
 		file, err := checkedImport(ctx, form, in)
 		if err != nil {
 			return fmt.Errorf("nothing was imported: %w", err)

@@ -42,7 +42,8 @@ func (f Form) eachRow(text *bufio.Reader, yield func(Document) bool) error {
 	if err != nil {
 		return err
 	}
-	rows, last := t.reader(in), 0
+	body := &lineEnds{Reader: in}
+	rows, last := t.reader(body), 0
 	for {
 		row.N = maxLineBytes
 		cells, err := rows.Read()
@@ -56,9 +57,15 @@ func (f Form) eachRow(text *bufio.Reader, yield func(Document) bool) error {
 			return err
 		}
 		line, _ := rows.FieldPos(0)
+		if isRowCount(cells) {
+			continue
+		}
+		isUnended := body.stopsInALineAt(rows.InputOffset())
 		d, err := t.document(cells)
 		if d.Line = header + line; row.N == 0 {
 			err = errTooLong
+		} else if err == nil && d.Doc != nil {
+			err = t.checkWhole(d, cells, isUnended)
 		}
 		if err != nil {
 			return BadLine(d.Line, err)

@@ -89,6 +89,11 @@ func TestNoFileIsMisreadInSilence(t *testing.T) {
 		"id,paper\nAda,visa\nBea,id":                              `Bea{"id":"Bea","paper":"id"}`,
 		"id,remark\nen,default\nid,":                              `id{"id":"id"}`,
 
+		"id,ship,port\nM1,Ada,Oslo\nM2,Bea,Bergen\n(2 rows)\n": both,
+		"id,ship,port,\nM1,Ada,Oslo\nM2,Bea,Bergen":            both,
+		"id,ship,port\nM1,Ada,Oslo\nM2,Be":                     `line 3: it ends before the column "port"`,
+		"id,ship,port\nM1,Ada,Oslo\nPrinted on Monday\n":       `line 3: it ends before the column "ship"`,
+
 		"A \"title\nid,\"Gross weight\r\n(kg)\"\nM1,5": `M1{"Gross weight (kg)":5,"id":"M1"}`,
 		"id,\"Gross weight\n(kg)\"\nM1,5\n,6":          "line 4: it has no text",
 		"id,pipes 5\"\nM1,5":                           `line 1: bare "`,
@@ -117,5 +122,14 @@ func TestEscapedControlsDoNotMakeADocumentTooLarge(t *testing.T) {
 	got := readAll(Form{}, `{"key":"k","doc":{"a":"\\u009b\u001b`+strings.Repeat(`\u009b\u007f`, count)+`"}}`)
 	if got != `k{"a":"\\u009b\u001b`+strings.Repeat("\u009b\u007f", count)+`"}` {
 		t.Errorf("got %d bytes: %.60q", len(got), got)
+	}
+}
+
+func TestALastCellThatMayBeCutShortIsNamed(t *testing.T) {
+	for file, want := range map[string]string{"id,tons\nM1,1250\nM2,8": "M2", "id,tons\nM1,1250\nM2,88\r\n": ""} {
+		got := ""
+		if readAll(Form{Key: "{id}", Unended: func(d Document) { got += d.Key }}, file); got != want {
+			t.Errorf("%q: it named %q, want %q", file, got, want)
+		}
 	}
 }

@@ -17,6 +17,8 @@ type Form struct {
 	Text    []string
 	// AllRows takes rows of CSV for records even if they look like totals, or like the header of another table.
 	AllRows bool
+	// Unended, if set, is told of a last row that has every column and no line end. Nothing shows whether its last cell is whole.
+	Unended func(Document)
 }
 
 var keyField = regexp.MustCompile(`\{[^{}]+\}`)
