@@ -23,8 +23,8 @@ const (
 	overloadedPart = 4
 	// After each period of overload comes a probe, of two periods this long.
 	probePeriod = period / 4
-	// longestWait leaves a request time to be done within the 30 s that clients usually allow.
-	longestWait = 15 * time.Second
+	// LongestWait leaves a request time to be done within the 30 s that clients usually allow.
+	LongestWait = 15 * time.Second
 	// waiterBytes is what a waiting request keeps beside its body: two stacks, and its connection's buffers.
 	waiterBytes = 32 << 10
 )
@@ -32,7 +32,7 @@ const (
 // queue lets a bounded amount of work run at once, and has the rest wait in order.
 //
 // A long queue is no sign of overload. A burst ends, and clients that each wait for their answer slow down by
-// themselves, so both are served, unless a turn takes [longestWait]. Overload is more coming than is done, for seconds on end. A queue would
+// themselves, so both are served, unless a turn takes [LongestWait]. Overload is more coming than is done, for seconds on end. A queue would
 // then grow until every client gave up just before its turn, so it is kept short, and the excess is refused.
 //
 // Clients that ask again as soon as they are refused look like an overload for as long as they are refused. So an
@@ -109,7 +109,7 @@ func (q *queue) await(ctx context.Context, place *list.Element) error {
 	w := place.Value.(*waiter)
 	var tooLong <-chan time.Time
 	if !w.patient {
-		tooLong = time.After(longestWait)
+		tooLong = time.After(LongestWait)
 	}
 	select {
 	case err := <-w.outcome:

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/budget"
 	"github.com/tidewater-freight/tideline/internal/server/httpapi"
 )
 
@@ -22,7 +23,7 @@ func TestABodyThatWaitsHoldsUpNoOtherOnItsConnection(t *testing.T) {
 	lender := httptest.NewTLSServer(nil) // of a certificate for 127.0.0.1
 	lender.Close()
 	synctest.Test(t, func(t *testing.T) {
-		server := httpapi.New(writer{write: func() { time.Sleep(time.Hour) }}, httpapi.Options{TLS: &tls.Config{Certificates: lender.TLS.Certificates}})
+		server := httpapi.New(writer{write: func() { time.Sleep(budget.LongestWait / 25) }}, httpapi.Options{TLS: &tls.Config{Certificates: lender.TLS.Certificates}})
 		server.LimitLargeBodies(api.MaxBatchBytes)
 		trust := lender.Client().Transport.(*http.Transport).TLSClientConfig
 		transport := &http.Transport{DialContext: listenInMemory(t, server).dial, TLSClientConfig: trust, ForceAttemptHTTP2: true, MaxConnsPerHost: 1}

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/budget"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
 )
 
@@ -35,7 +37,7 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (
 			size = limit
 		}
 		body, err = x.readInPieces(http.MaxBytesReader(x.ResponseWriter, r.Body, limit), size)
-		if err != nil && errors.Is(err, r.Context().Err()) {
+		if errors.Is(err, budget.ErrSpent) || err != nil && errors.Is(err, r.Context().Err()) {
 			return nil, err
 		}
 	}
@@ -55,7 +57,8 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (
 
 // readInPieces reads a body of at most size bytes. It pays for each piece once that has come, so a client that
 // stalls holds no more than it has sent. Bodies could fill that pool and none be whole, so nobody waits for it.
-// One that finds it empty waits in turn for all that it may yet need, from a second pool.
+// One that finds it empty waits in turn for all that it may yet need, from a second pool. That wait is bounded,
+// since a client whose bytes are not taken cannot tell the node from a dead one.
 func (x *exchange) readInPieces(body io.Reader, size int64) ([]byte, error) {
 	var pieces [][]byte
 	for {
@@ -71,11 +74,15 @@ func (x *exchange) readInPieces(body io.Reader, size int64) ([]byte, error) {
 	// The wait is ours, and must not use up the client's time. In HTTP/2 a deadline that has passed cannot be put off.
 	deadline := http.NewResponseController(x)
 	_ = deadline.SetReadDeadline(time.Time{})
-	if err := x.server.largeBodies.Acquire(x.request.Context(), size-x.arrivedBytes); err != nil {
-		return nil, err
+	wait, cancel := context.WithTimeout(x.request.Context(), budget.LongestWait)
+	defer cancel()
+	err := x.server.largeBodies.Acquire(wait, size-x.arrivedBytes)
+	_ = deadline.SetReadDeadline(time.Now().Add(bodyTimeout))
+	if err != nil {
+		_, _ = io.Copy(io.Discard, body) // or a client that is still sending would not see the answer
+		return nil, cmp.Or[error](x.request.Context().Err(), budget.ErrSpent)
 	}
 	x.bodyBytes = size - x.arrivedBytes
-	_ = deadline.SetReadDeadline(time.Now().Add(bodyTimeout))
 	rest, err := io.ReadAll(body)
 	x.keepOfBody(smallBodyBytes + int64(len(rest)))
 	return slices.Concat(append(pieces, rest)...), err

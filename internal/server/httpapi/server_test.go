@@ -7,11 +7,13 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/budget"
 	"github.com/tidewater-freight/tideline/internal/server/httpapi"
 )
 
@@ -81,14 +83,22 @@ func TestAWriteIsAnsweredHoweverLongTheDiskTakes(t *testing.T) {
 
 func TestWaitingForMemoryIsNotTheClientsFault(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slow := httpapi.New(writer{write: func() { time.Sleep(time.Hour) }}, httpapi.Options{})
+		var made atomic.Int32
+		slow := httpapi.New(writer{write: func() { made.Add(1); time.Sleep(budget.LongestWait * 2 / 3) }}, httpapi.Options{})
 		slow.LimitLargeBodies(api.MaxBatchBytes)
 		server := listenInMemory(t, slow)
 		var clients sync.WaitGroup
-		for range 20 { // each may be 16 MiB, so only one is read at a time
-			clients.Go(func() { server.paddedBatch(t, 100<<10, http.StatusOK) })
+		for i := range 20 { // each may be 16 MiB, so only one is read at a time
+			status := http.StatusOK
+			if i >= 2 { // its turn would come too late
+				status = http.StatusServiceUnavailable
+			}
+			clients.Go(func() { server.paddedBatch(t, 1<<20, status) })
+			synctest.Wait()
 		}
-		clients.Wait()
+		if clients.Wait(); made.Load() != 2 {
+			t.Errorf("%d batches reached the node, want 2", made.Load())
+		}
 	})
 }
 
