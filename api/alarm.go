@@ -30,6 +30,7 @@ const (
 	AlarmListLost       AlarmCode = "list_lost"
 	AlarmListIncomplete AlarmCode = "list_incomplete"
 	AlarmListUncopied   AlarmCode = "list_uncopied"
+	AlarmListAgeing     AlarmCode = "list_ageing"
 
 	AlarmLagging           AlarmCode = "lagging"
 	AlarmWritesNotLeaving  AlarmCode = "writes_not_leaving"
@@ -73,7 +74,7 @@ func AlarmCodes() []AlarmCode {
 		AlarmJoinBlocked, AlarmJoinedWithoutMajority, AlarmSoleVoterAlone, AlarmCopyUnconfirmed, AlarmTicketUnmatched,
 		AlarmRemoved, AlarmCertificateRevoked, AlarmAPICertificate, AlarmDuplicateName, AlarmOtherSwarm, AlarmOtherProtocol, AlarmUpgradeNeeded,
 		AlarmClockWrong, AlarmDocumentOversized, AlarmDocumentLittered, AlarmHomeClosed, AlarmForeignWrite,
-		AlarmBudgetSpent, AlarmUpstreamRefuses,
+		AlarmBudgetSpent, AlarmUpstreamRefuses, AlarmListAgeing,
 	}
 }
 

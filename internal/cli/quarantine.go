@@ -42,6 +42,9 @@ func listQuarantineCommand(use string) *cobra.Command {
 		Short: "List the writes held back because they raced a delete or a claim",
 		Args:  cobra.NoArgs,
 	}, func(ctx context.Context, c *call) error {
+		if filter.Reason == "" {
+			defer c.notef("Values that lost to a later write, or expired, are listed apart: add --reason superseded or --reason lapsed.")
+		}
 		return printList(c, c.node.QuarantineWhere(ctx, filter), "ID\tKEY\tREASON\tNODE\tTIME\tFINAL\tVALUES", func(e api.QuarantineEntry) []string {
 			return []string{e.ID, e.Key, e.Reason, e.Node, timestamp(e.Time), yesNo(e.Final), effectOfRetry(e)}
 		})

@@ -336,6 +336,27 @@ func TestValuesStayForThirtyDays(t *testing.T) {
 	s.awaitListed(s.alpha, 1)
 }
 
+func TestAnAlarmComesBeforeValuesAgeOutAndEndsOnceTheyAreSettled(t *testing.T) {
+	s := newSwarm(t)
+	const day = 24 * time.Hour
+	isAlarmed := func() bool {
+		status, err := s.gamma.Client.Status(t.Context())
+		s.must(nil, err)
+		return slices.Contains(status.AlarmCodes, api.AlarmListAgeing)
+	}
+	s.list("old/", 3)
+	s.age(s.gamma, 22*day)
+	s.list("new/", 1)
+	if s.awaitListed(s.alpha, 4); isAlarmed() {
+		t.Error("there is an alarm with eight days to go")
+	}
+	s.age(s.gamma, day)
+	nodetest.Eventually(s, "there is an alarm", isAlarmed)
+	s.must(s.gamma.Client.DiscardWhere(t.Context(), client.QuarantineFilter{Reason: api.ReasonSuperseded, Node: "gamma", Prefix: "old/"}))
+	nodetest.Eventually(s, "the alarm has ended", func() bool { return !isAlarmed() })
+	s.awaitListed(s.alpha, 1)
+}
+
 func TestCopiedFolderDoesNotPassForAnotherDepotsList(t *testing.T) {
 	s := newSwarm(t)
 	s.list("k/", 1)

@@ -146,6 +146,9 @@ func (a *Aside) assess(d *duty, since time.Time, current bool, st *Assessment) {
 	if alarm.Code != "" {
 		st.Alarms = append(st.Alarms, alarm)
 	}
+	if d.someAreOld {
+		st.Alarms = append(st.Alarms, a.ageingAlarm(d.List))
+	}
 	for _, name := range present {
 		if r := d.reports[name]; own && a.isFailing(r) && !a.Kept(d.List) {
 			st.Alarms = append(st.Alarms, api.Alarmf(api.AlarmListUncopied, "this depot's %s values cannot be copied to %s, so no more leave their documents. %s", d.Reason, name, r.trouble))

@@ -28,6 +28,7 @@ type duty struct {
 	// awaitedAt is when [Aside.Kept] was last asked. That needs the word of every holder, where a keeper otherwise asks only the leader.
 	awaitedAt time.Time
 	tidying
+	ageing
 }
 
 // report is what another holder has answered since it was last out of touch or restarted.
@@ -223,6 +224,9 @@ func (a *Aside) tend(d *duty, current bool) {
 		a.run("change the catalog of values kept aside", func(context.Context) error { return a.catalog.change(l, ch) }, nil)
 	} else if at == 0 && (d.Owner == a.name || a.member(d.Owner).Removed) {
 		a.tidy(d, current)
+		a.lookForOld(d)
+	} else {
+		d.someAreOld, d.lookedAge = false, 0 // it is another depot's to say
 	}
 }
 

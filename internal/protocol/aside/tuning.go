@@ -6,6 +6,8 @@ import "time"
 const (
 	// DefaultKeepFor is how long a superseded value stays listed, and the least for which a settled one is remembered.
 	DefaultKeepFor = 30 * 24 * time.Hour
+	// lookAgainAfter is how long the alarm about old values may outlast them.
+	lookAgainAfter = 10 * time.Second
 	// defaultKeepers puts a list on four disks. In a smallSwarm every depot has it, so that it outlives any disks but one.
 	defaultKeepers, smallSwarm = 3, 7
 	defaultPatience            = time.Minute
