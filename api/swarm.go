@@ -139,9 +139,9 @@ type Member struct {
 	State      string  `json:"state"`
 	LagSeconds float64 `json:"lag_seconds"`
 	// AlarmCodes are those of its alarms when it was last heard, each once. It is nil if they are
-	// not known, as for a depot that speaks only protocol 9, and empty if there are none.
+	// not known, and empty if there are none.
 	AlarmCodes []AlarmCode `json:"alarm_codes,omitzero"`
-	// Seat is empty if it is no voter, or if the node that answers speaks only protocol 9.
+	// Seat is empty if it is no voter.
 	Seat Seat `json:"seat,omitempty"`
 	// Restored says that it is a voter on a copied or new disk, and has yet to recover.
 	Restored bool `json:"restored,omitempty"`

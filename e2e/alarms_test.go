@@ -30,7 +30,7 @@ func (f *fleet) awaitOutput(nodes []*swarm.Node, command string, patterns ...str
 
 func TestHubsShowTheAlarmsOfDepotsBehindNAT(t *testing.T) {
 	ctx, binary := prepare(t)
-	previous := buildPreviousRelease(ctx, t)
+	previous := previousRelease.program(ctx, t)
 	f := startFleet(ctx, t, swarm.Config{Binary: previous, Nodes: 8, Hubs: 4})
 	all := f.Nodes()
 	hubs, old, ship, quay := all[:4], all[4], all[5], all[6]
@@ -40,7 +40,7 @@ func TestHubsShowTheAlarmsOfDepotsBehindNAT(t *testing.T) {
 		}
 	}
 	row := func(n *swarm.Node, rest string) string { return "^" + n.Name + " .* " + rest + "$" }
-	f.awaitOutput(hubs, "members", row(ship, "current .* dial-only .* none"), row(old, "current .* unknown"))
+	f.awaitOutput(hubs, "members", row(ship, "current .* dial-only .* none"), row(old, "current .* none"))
 
 	// A depot links to three hubs, so the fourth has this only by gossip.
 	f.must(ship.Stop(ctx))
@@ -53,5 +53,5 @@ func TestHubsShowTheAlarmsOfDepotsBehindNAT(t *testing.T) {
 	f.awaitOutput(hubs, "members", row(ship, "offline .* ago .* damage_found"))
 	f.restartAs(ship, binary)
 	f.Heal(ship)
-	f.awaitOutput(hubs, "members", row(ship, "current .* none"), row(old, "current .* unknown"))
+	f.awaitOutput(hubs, "members", row(ship, "current .* none"), row(old, "current .* none"))
 }

@@ -23,16 +23,15 @@ func (f *fleet) command(n *swarm.Node, line string, wantCode int, wantWords stri
 	}
 }
 
-func TestAZoneBesideThePreviousRelease(t *testing.T) {
+func TestAZoneQuarantinesAWriteOfAReleaseThatHadNoHomes(t *testing.T) {
 	ctx, next := prepare(t)
-	f := newFleetOf(ctx, t, buildPreviousRelease(ctx, t), 3)
+	f := newFleetOf(ctx, t, format8Release.program(ctx, t), 3)
 	home, other, old := f.Nodes()[0], f.Nodes()[1], f.Nodes()[2]
 	const crane = "@home/depot-1/crane"
 	f.command(old, "put "+crane+` {"ship":"Ada"} --if-absent`, 0, "ok")
 	f.must(swarm.Converge(ctx, f.Nodes()))
-	f.restartAs(home, next)
-	f.restartAs(other, next)
-	f.must(swarm.Await(ctx, f.Nodes(), func(s api.Status) bool { return !s.Stale }))
+	f.restartTogether(next, home, other)
+	f.must(swarm.Await(ctx, f.Nodes()[:2], func(s api.Status) bool { return !s.Stale }))
 	f.command(other, "get "+crane, 0, "Ada")
 	f.command(other, "delete "+crane, 5, "home open depot-1")
 	f.command(other, "delete @home/depot-3/crane", 5, "a release that has no homes")
@@ -43,6 +42,8 @@ func TestAZoneBesideThePreviousRelease(t *testing.T) {
 	f.Cut(home)
 	f.command(home, "patch "+crane+` {"ship":"Brage"}`, 0, "final")
 	f.command(old, "put "+crane+` {"bay":4,"ship":"Cato"}`, 0, "ok")
+	f.restartAs(old, next)
+	f.command(old, "status --wait", 0, "")
 	f.must(swarm.Converge(ctx, f.Nodes()[1:]))
 	f.compact(other, old)
 	f.command(other, "get "+crane, 0, "Ada")

@@ -31,7 +31,7 @@ func TestWriteReleasedData(t *testing.T) {
 		t.Skip("needs -write-released-data")
 	}
 	ctx, _ := prepare(t)
-	f, dir := newFleetOf(ctx, t, buildPreviousRelease(ctx, t), 3), t.TempDir()
+	f, dir := newFleetOf(ctx, t, format8Release.program(ctx, t), 3), t.TempDir()
 	f.reasons = format8Release.reasons
 	all := f.Nodes()
 	ship, port := all[0], all[1]

@@ -14,7 +14,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/lab/nodetest"
 )
@@ -118,7 +117,7 @@ func runBesideDev(t *testing.T, page, devFlags string) {
 
 func TestTheUpgradeRunbookNamesTheLastBuildsThatAreRefused(t *testing.T) {
 	page, err := os.ReadFile("../docs/runbooks/upgrade.md")
-	last := fmt.Sprintf("up to those that speak protocol %d and fold format %d", host.OldestVersion-1, snapshot.OldestFormat-1)
+	last := fmt.Sprintf("fold format %d", snapshot.OldestFormat-1)
 	if err != nil || !strings.Contains(string(page), last) {
 		t.Errorf("it does not say %q: %v", last, err)
 	}

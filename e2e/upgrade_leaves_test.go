@@ -65,7 +65,7 @@ func TestUpgradeWithLeavesAndZones(t *testing.T) {
 	for _, leavesFirst := range []bool{false, true} {
 		t.Run(fmt.Sprint("leavesFirst=", leavesFirst), func(t *testing.T) {
 			ctx, next := prepare(t)
-			f := newFleetOf(ctx, t, format9Release.program(ctx, t), 5)
+			f := newFleetOf(ctx, t, previousRelease.program(ctx, t), 5)
 			leaves := f.addLeavesAndZones()
 			depots, away := f.Depots()[:4], f.Depots()[4]
 			present := slices.Concat(depots, leaves)
@@ -88,7 +88,7 @@ func TestUpgradeWithLeavesAndZones(t *testing.T) {
 				f.expect(leaves[0], "200", "", "PUT /v1/docs/@home/leaf-1/"+n.Name+" {}", "If-None-Match", "*")
 				f.compact(depots...)
 			}
-			f.expectFormat(9, depots...)
+			f.expectFormat(10, depots...)
 
 			f.Heal(away)
 			count = f.raiseTallies(count, f.Nodes()...)
@@ -97,7 +97,7 @@ func TestUpgradeWithLeavesAndZones(t *testing.T) {
 			f.must(swarm.Settle(ctx, f.Depots()))
 			f.compact(f.Depots()...)
 			f.raiseTallies(count, f.Nodes()...)
-			f.must(swarm.Await(ctx, f.Nodes(), func(s api.Status) bool { return s.Format > 9 && !s.Stale && len(s.Alarms) == 0 }))
+			f.must(swarm.Await(ctx, f.Nodes(), func(s api.Status) bool { return !s.Stale && len(s.Alarms) == 0 }))
 			for _, n := range f.Nodes() {
 				f.awaitKey(n, "ship/from-away")
 				for _, writer := range present {

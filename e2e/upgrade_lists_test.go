@@ -161,7 +161,7 @@ func (l expectedLists) upgrade(n *swarm.Node, next string) {
 
 func TestListsAreWholeAtEveryDepotThroughAnUpgrade(t *testing.T) {
 	ctx, next := prepare(t)
-	previous := buildPreviousRelease(ctx, t)
+	previous := previousRelease.program(ctx, t)
 	l := expectedLists{startFleet(ctx, t, swarm.Config{Binary: previous, Nodes: 5, Hubs: 3}), map[*swarm.Node]map[string]string{}}
 	all := l.Nodes()
 	a, b, c, d, e := all[0], all[1], all[2], all[3], all[4]
@@ -170,14 +170,9 @@ func TestListsAreWholeAtEveryDepotThroughAnUpgrade(t *testing.T) {
 	l.settle(a, b, d, e)
 	l.expect("before the upgrade", all...)
 
-	// The first depot is killed again and again as it carries its lists over.
 	l.must(b.Stop(ctx))
 	b.Binary = next
-	for wait := 10 * time.Millisecond; wait < 400*time.Millisecond; wait += wait / 2 {
-		l.must(b.Launch())
-		time.Sleep(wait)
-		b.Kill()
-	}
+	l.killAsItStarts(b)
 	l.must(b.Start(ctx))
 	l.expect("with one upgraded", all...)
 	l.settle(a, b, d)
@@ -207,7 +202,6 @@ func TestListsAreWholeAtEveryDepotThroughAnUpgrade(t *testing.T) {
 	l.must(d.Start(ctx))
 	l.expect("after a lost disk", all...)
 
-	// Neither release can now make all its copies, so these stay conflicts for a while. The runbook goes on.
 	l.lose("during", 50, b, e)
 	l.upgrade(c, next)
 	l.expect("half way", all...)
@@ -231,54 +225,53 @@ func TestListsAreWholeAtEveryDepotThroughAnUpgrade(t *testing.T) {
 	l.must(swarm.Await(ctx, all, func(s api.Status) bool { return len(s.Alarms) == 0 }))
 }
 
-func TestListsOutliveTheDiskOfTheFirstDepotToBeUpgraded(t *testing.T) {
+// The release of format 8 kept its lists in a database, which each depot carries over at its first start.
+func TestListsOutliveAnUpgradeOfAllDepotsTogether(t *testing.T) {
 	ctx, next := prepare(t)
-	l := expectedLists{newFleetOf(ctx, t, buildPreviousRelease(ctx, t), 3), map[*swarm.Node]map[string]string{}}
+	old := format8Release.program(ctx, t)
+	l := expectedLists{newFleetOf(ctx, t, old, 4), map[*swarm.Node]map[string]string{}}
 	all := l.Nodes()
-	first := all[1]
-	l.lose("box", 20, first, all[2])
+	killed, wiped, late := all[1], all[2], all[3]
+	l.lose("before", 600, killed, wiped, late)
 	l.awaitWithdrawn()
-	l.restartAs(first, next)
-	l.must(swarm.Converge(ctx, all))
-	l.must(first.Wipe())
-	l.must(first.Start(ctx))
-	l.expect("after the disk was lost", all...)
-	l.restartAs(all[2], next)
-	l.restartAs(all[0], next)
+	l.must(swarm.Await(ctx, all, func(s api.Status) bool { return s.Unshared.Superseded == 0 && len(s.Unshared.Lists) == 0 }))
+
+	// One keeper misses the settling of some values, and its old copy must not bring them back.
+	l.must(late.Stop(ctx))
+	l.settle(all[0], killed, wiped)
+	l.expect("before the upgrade", all[:3]...)
+	for _, n := range all[:3] {
+		l.run(old, "status", "--wait", "--timeout", "1m", "--url", n.URL)
+	}
+	for _, n := range all {
+		n.Kill()
+		n.Binary = next
+	}
+	l.killAsItStarts(killed)
+	l.must(wiped.Wipe())
+	l.must(swarm.Each(ctx, all, func(ctx context.Context, n *swarm.Node) error { return n.Start(ctx) }))
 	l.expect("after the upgrade", all...)
+	l.settle(late, killed, wiped, late)
+
+	// The old release would not see the lists, so it must refuse the folder, though that is still in its format.
+	l.must(killed.Stop(ctx))
+	killed.Binary = old
+	if err := killed.Start(ctx); err == nil || !strings.Contains(killed.LogTail(), "unknown format version") {
+		t.Fatalf("the old release started without the lists, with %v", err)
+	}
+	killed.Kill()
+	killed.Binary = next
+	l.must(killed.Start(ctx))
+	l.expect("after a mistaken return", all...)
+	l.expectInBackup(all[0], next)
 	l.must(swarm.Await(ctx, all, func(s api.Status) bool { return len(s.Alarms) == 0 && !s.Stale }))
 }
 
-func TestListsOutliveAMistakenReturnToTheReleaseBefore(t *testing.T) {
-	ctx, next := prepare(t)
-	previous := buildPreviousRelease(ctx, t)
-	l := expectedLists{newFleetOf(ctx, t, previous, 3), map[*swarm.Node]map[string]string{}}
-	all := l.Nodes()
-	l.lose("before", 20, all[1], all[2])
-	l.awaitWithdrawn()
-	l.restartAs(all[1], next)
-	l.settle(all[1], all[1])
-	l.must(all[1].Stop(ctx))
-	all[1].Binary = previous
-	if err := all[1].Start(ctx); err == nil || !strings.Contains(all[1].LogTail(), "unknown format version") {
-		t.Fatalf("the old release started without the lists, with %v", err)
+// killAsItStarts does so again and again, each time a little later.
+func (l expectedLists) killAsItStarts(n *swarm.Node) {
+	for wait := 10 * time.Millisecond; wait < 400*time.Millisecond; wait += wait / 2 {
+		l.must(n.Launch())
+		time.Sleep(wait)
+		n.Kill()
 	}
-	all[1].Kill()
-	all[1].Binary = next
-	l.must(all[1].Start(ctx))
-	l.restartAs(all[2], next)
-	l.restartAs(all[0], next)
-	l.expect("after the upgrade", all...)
-}
-
-func TestABackupHasAnOldDepotsListThatWasNeverCopied(t *testing.T) {
-	ctx, next := prepare(t)
-	l := expectedLists{newFleetOf(ctx, t, buildPreviousRelease(ctx, t), 3), map[*swarm.Node]map[string]string{}}
-	all := l.Nodes()
-	l.restartAs(all[0], next)
-	l.restartAs(all[2], next)
-	l.must(swarm.Converge(ctx, all))
-	l.lose("box", 3, all[1])
-	l.expect("before the backup", all[1])
-	l.expectInBackup(all[0], next)
 }

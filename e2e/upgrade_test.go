@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,6 +26,8 @@ type release struct {
 var (
 	format8Release = release{"450e2491", "PREVIOUS_TIDELINE", []string{api.ReasonSuperseded}}
 	format9Release = release{"f4a07a2b", "FORMAT9_TIDELINE", []string{api.ReasonSuperseded, api.ReasonLapsed, api.ReasonSpent}}
+	// previousRelease is the only one that can run beside this.
+	previousRelease = release{"507aa630", "RELEASED_TIDELINE", format9Release.reasons}
 )
 
 // program returns its path. Unless the variable names it, it is built from the repository's history.
@@ -37,10 +40,6 @@ func (r release) program(ctx context.Context, t *testing.T) string {
 		t.Fatalf("build %s: %v\n%sIf this clone lacks that commit, set %s to its program.", r.commit, err, out, r.variable)
 	}
 	return path
-}
-
-func buildPreviousRelease(ctx context.Context, t *testing.T) string {
-	return format8Release.program(ctx, t)
 }
 
 func (f *fleet) restartAs(n *swarm.Node, binary string) {
@@ -59,29 +58,22 @@ func (f *fleet) expectFormat(want int, nodes ...*swarm.Node) {
 	}
 }
 
-func TestUpgradeOneDepotAtATime(t *testing.T) {
-	for _, from := range []release{format8Release, format9Release} {
-		t.Run(from.commit, func(t *testing.T) { upgradeOneDepotAtATime(t, from) })
-	}
+// restartTogether stops all of some nodes before it starts any.
+func (f *fleet) restartTogether(binary string, nodes ...*swarm.Node) {
+	f.t.Helper()
+	f.must(swarm.Each(f.ctx, nodes, func(ctx context.Context, n *swarm.Node) error { return n.Stop(ctx) }))
+	f.must(swarm.Each(f.ctx, nodes, func(ctx context.Context, n *swarm.Node) error {
+		n.Binary = binary
+		return n.Start(ctx)
+	}))
 }
 
-func upgradeOneDepotAtATime(t *testing.T, from release) {
-	ctx, next := prepare(t)
-	previous := from.program(ctx, t)
-	f := newFleetOf(ctx, t, previous, 5)
-	all := f.Nodes()
-	stay, ship := all[:4], all[4]
-	oldFormat := f.status(ship).Format
-	f.write(500, all...)
-
-	// One depot is away for the whole rollout, on the old release.
-	f.isolate(ship)
-	f.write(5000, ship)
-
-	// The others go one at a time, while the rest take writes and compact. Each
-	// release proposes epochs that the other must fold to the same hash.
-	for i, n := range stay {
-		others := slices.Delete(slices.Clone(stay), i, i+1)
+// rollOut upgrades depots one at a time, while the rest take writes and compact.
+// Each release proposes epochs that the other must fold to the same hash.
+func (f *fleet) rollOut(next string, depots ...*swarm.Node) {
+	format := f.status(depots[0]).Format
+	for i, n := range depots {
+		others := slices.Delete(slices.Clone(depots), i, i+1)
 		work := f.startShift(0, others...)
 		f.write(200, n) // these are still in its log when the new release opens the folder
 		f.restartAs(n, next)
@@ -89,8 +81,23 @@ func upgradeOneDepotAtATime(t *testing.T, from release) {
 		f.compact(append(others, n)...)
 		work.await(0)
 		work.end()
-		f.expectFormat(oldFormat, stay...)
+		if i < len(depots)-1 {
+			f.expectFormat(format, depots...)
+		}
 	}
+}
+
+func TestUpgradeOneDepotAtATime(t *testing.T) {
+	ctx, next := prepare(t)
+	f := newFleetOf(ctx, t, previousRelease.program(ctx, t), 5)
+	all := f.Nodes()
+	stay, ship := all[:4], all[4]
+	f.write(500, all...)
+
+	// One depot is away for the whole rollout, on the old release.
+	f.isolate(ship)
+	f.write(5000, ship)
+	f.rollOut(next, stay...)
 
 	// It returns on the old release, four epochs behind, with writes that nobody else has.
 	newest := f.status(stay[0]).Epoch.Number
@@ -100,7 +107,7 @@ func upgradeOneDepotAtATime(t *testing.T, from release) {
 	f.compact(all...)
 	work.end()
 	f.account(all...)
-	f.expectFormat(oldFormat, all...)
+	f.expectFormat(10, all...)
 
 	// It is upgraded at sea, again with writes that nobody else has.
 	f.isolate(ship)
@@ -108,53 +115,127 @@ func upgradeOneDepotAtATime(t *testing.T, from release) {
 	f.restartAs(ship, next)
 	f.write(200, ship)
 	f.compact(stay...)
-	f.expectFormat(oldFormat, stay...)
 	f.Heal(ship)
 	f.account(all...)
+	f.compact(all...)
+	f.expectFormat(10, all...)
+}
 
-	// Now every member has listed the new format, so the next epoch is in it. A depot
-	// that misses that epoch fetches it onto a snapshot in the old format.
-	members, err := ship.Client.Members(ctx)
-	f.must(err)
-	newFormat := members[0].NewestFormat
-	if newFormat != 10 || newFormat <= oldFormat {
-		t.Fatalf("the new release lists format %d, and the old had %d", newFormat, oldFormat)
+func forEachOlderRelease(t *testing.T, test func(*testing.T, release)) {
+	for _, from := range []release{format8Release, format9Release} {
+		t.Run(from.commit, func(t *testing.T) { test(t, from) })
 	}
-	work = f.startShift(0, all...)
-	f.Cut(ship)
-	newest = f.compact(stay...)
-	f.Heal(ship)
-	work.await(newest)
-	work.end()
-	f.account(all...)
-	f.expectFormat(newFormat, all...)
+}
 
-	f.expectOldReleaseToRefuse(ship, previous, next)
-	f.account(all...)
+// convert compacts until the swarm is in the newest format. The first epoch may be drafted before all have said what they run.
+func (f *fleet) convert(depots ...*swarm.Node) {
+	f.t.Helper()
+	f.must(swarm.Converge(f.ctx, depots))
+	f.compact(depots...)
+	f.compact(depots...)
+	f.must(swarm.Await(f.ctx, depots, func(s api.Status) bool { return s.Format == 10 && len(s.Alarms) == 0 }))
+}
+
+func TestAnOlderSwarmPassesThroughThePreviousRelease(t *testing.T) {
+	forEachOlderRelease(t, func(t *testing.T, from release) {
+		ctx, next := prepare(t)
+		f := newFleetOf(ctx, t, from.program(ctx, t), 3)
+		all := f.Nodes()
+		f.write(500, all...)
+		f.rollOut(previousRelease.program(ctx, t), all...)
+		f.convert(all...)
+		f.rollOut(next, all...)
+		f.account(all...)
+	})
+}
+
+func TestAnOlderSwarmStopsAndUpgradesTogether(t *testing.T) {
+	forEachOlderRelease(t, func(t *testing.T, from release) {
+		ctx, next := prepare(t)
+		old := from.program(ctx, t)
+		f := newFleetOf(ctx, t, old, 4)
+		all := f.Nodes()
+		stay, ship := all[:3], all[3]
+		oldFormat := f.status(ship).Format
+		f.write(500, all...)
+		f.isolate(ship)
+		f.write(2000, ship)
+
+		f.restartTogether(next, stay...)
+		f.write(200, stay...)
+		f.must(swarm.Converge(ctx, stay))
+		f.command(stay[0], "members vouch depot-1 depot-2 depot-3", 0, "") // as after any restart of most voters while one is away
+		f.compact(stay...)
+		f.expectFormat(oldFormat, stay...)
+
+		// The depot that was away is refused until it too is upgraded, and keeps its writes.
+		f.Heal(ship)
+		f.awaitRefusal(ship, stay...)
+		f.write(200, ship)
+		f.restartAs(ship, next)
+		f.account(all...)
+
+		// It misses the converting epoch, and fetches that onto a snapshot in the old format.
+		f.isolate(ship)
+		f.write(200, all...)
+		f.convert(stay...)
+		f.Heal(ship)
+		f.account(all...)
+		f.expectOldReleaseToRefuse(ship, old, next)
+		f.account(all...)
+	})
+}
+
+// The runbook says to finish one upgrade before the next. Here the operator does not, so three releases run at once.
+func TestAnUpgradeThatBeginsTooSoonLosesNothing(t *testing.T) {
+	forEachOlderRelease(t, func(t *testing.T, from release) {
+		ctx, next := prepare(t)
+		f := newFleetOf(ctx, t, from.program(ctx, t), 4)
+		all := f.Nodes()
+		first, straggler := all[1], all[3]
+		f.write(500, all...)
+		f.rollOut(previousRelease.program(ctx, t), all[:3]...)
+		f.restartAs(first, next)
+		f.awaitRefusal(straggler, first)
+		f.write(200, all...)
+		f.compact(all...)
+		f.account(all...)
+
+		f.restartAs(all[0], next)
+		f.restartAs(all[2], next)
+		f.write(200, all...)
+		f.compact(all[:3]...)
+		f.restartAs(straggler, next)
+		f.convert(all...)
+		f.account(all...)
+	})
+}
+
+// awaitRefusal waits until one of some nodes has an alarm that names a depot whose release is too old.
+func (f *fleet) awaitRefusal(old *swarm.Node, at ...*swarm.Node) {
+	f.t.Helper()
+	f.must(swarm.Until(f.ctx, at, func(context.Context) error {
+		for _, n := range at {
+			if alarms := f.status(n).Alarms; strings.Contains(fmt.Sprint(alarms), old.Name+" speaks another version") {
+				return nil
+			}
+		}
+		return fmt.Errorf("no alarm names %s", old.Name)
+	}))
 }
 
 // expectOldReleaseToRefuse checks that going back too late does no harm to the data folder.
-func (f *fleet) expectOldReleaseToRefuse(n *swarm.Node, previous, next string) {
+func (f *fleet) expectOldReleaseToRefuse(n *swarm.Node, old, next string) {
 	f.t.Helper()
 	f.isolate(n)
 	f.write(100, n)
 	f.must(n.Stop(f.ctx))
-	n.Binary = previous
+	n.Binary = old
 	if err := n.Start(f.ctx); err == nil || !strings.Contains(n.LogTail(), "unknown format version") {
-		f.t.Fatalf("the old release started on the new format with %v, and logged:\n%s", err, n.LogTail())
+		f.t.Fatalf("the old release started on the folder with %v, and logged:\n%s", err, n.LogTail())
 	}
 	n.Kill()
 	n.Binary = next
 	f.must(n.Start(f.ctx))
 	f.Heal(n)
-
-	// An empty disk on the old release cannot join either, and must say why.
-	f.account(f.Nodes()...)
-	f.must(n.Wipe())
-	n.Binary = previous
-	f.must(n.Launch())
-	f.must(swarm.Await(f.ctx, []*swarm.Node{n}, func(s api.Status) bool {
-		return slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, "Upgrade this depot") })
-	}))
-	f.restartAs(n, next)
 }

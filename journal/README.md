@@ -1194,6 +1194,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A late claim stands though the batch that it built on has lost, if their document was deleted](bugs/claim-outlives-a-batch-on-a-deleted-document.md) |
 | 3 | broken promise | [A late claim stands though the batch that it built on has lost, if that was discarded and the hold has expired](bugs/claim-outlives-a-lost-batch-once-its-hold-expires.md) |
 | 3 | broken promise | [A closed depot's empty list of superseded values got 503 for ever](bugs/closed-depots-empty-list-is-refused-for-ever.md) |
+| 3 | broken promise | [A closed depot's superseded values are refused as lost, if the first upgraded depot got a new disk during the upgrade from `450e2491`](bugs/closed-old-depots-list-is-called-lost-after-a-new-disk-in-the-upgrade.md) |
 | 3 | broken promise | [A batch on a wide document passed for a single edit, and could be listed as part of an earlier claim](bugs/combined-edits-change-a-quarantine-entry.md) |
 | 3 | broken promise | [A compaction gives a `ttl` to an empty `expired` entry that had none](bugs/compaction-gives-an-empty-expired-entry-a-ttl.md) |
 | 3 | broken promise | [A delete with a condition takes one document from a final batch, if 64 other writers' batches on it became final later](bugs/conditional-delete-tears-a-batch-whose-seal-is-dropped.md) |

@@ -11,15 +11,15 @@ import (
 
 // A request's first byte says whom it is for.
 const (
-	askOldLists = iota + 1 // see [Config.AnswerOldLists]
-	askRoll                // see package membership
-	askLeavers             // likewise
-	askTokens              // see package revoked
-	askAside               // see lists.go
-	askLapsed              // see lapsed.go
-	askHome                // see homes.go
-	askProxy               // see partial.go
-	askEpoch               // see [leafing.askForEpoch]
+	_          = iota + 1 // was for the lists of format 8, and gets no answer
+	askRoll               // see package membership
+	askLeavers            // likewise
+	askTokens             // see package revoked
+	askAside              // see lists.go
+	askLapsed             // see lapsed.go
+	askHome               // see homes.go
+	askProxy              // see partial.go
+	askEpoch              // see [leafing.askForEpoch]
 )
 
 func (r *Replica) newAsk() *ask.Ask {
@@ -41,10 +41,6 @@ func (r *Replica) newAsk() *ask.Ask {
 	}}
 	cfg.Answer = func(ctx context.Context, request []byte) []byte {
 		switch request[0] {
-		case askOldLists:
-			if r.cfg.AnswerOldLists != nil {
-				return r.cfg.AnswerOldLists(request[1:])
-			}
 		case askTokens:
 			return r.revoked.Answer(request[1:])
 		case askAside:

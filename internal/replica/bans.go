@@ -118,12 +118,6 @@ func (l *leafing) strays() []clock.Dot {
 	return slices.DeleteFunc(slices.Clone(up.Lacks), func(d clock.Dot) bool { _, isOwn := own[d.Writer]; return isOwn })
 }
 
-// knowsBans reports that the leaf would know if its upstream had barred an earlier one. Before version 11, only an update says.
-func (l *leafing) knowsBans() bool {
-	up := l.Upstream()
-	return up != nil && (l.r.links[up.Link].Version >= leaf.Version11 || len(l.r.heard.Sources()) == 1 || l.IsUpdatedOnThisLink() && !l.r.members.Outdated())
-}
-
 // tendSources clears the earlier upstreams, once the present one has all that they sent. If it lacks some, and one of
 // them is barred, nothing says which changes were that one's. So the leaf drops all but its own, and fetches them again.
 // But see [Replica.needOf].
@@ -142,17 +136,14 @@ func (l *leafing) tendSources() {
 		l.askForEpoch()
 	case len(barred) > 0 && c.superblock.ready(r) && !c.dropping:
 		l.judgeStrays(barred, strays)
-	case !l.knowsBans() && r.host.Now().Sub(l.hurriedAt) > refillEvery:
-		l.hurriedAt = r.host.Now()
-		l.Hurry()
 	}
 }
 
 func (l *leafing) judgeStrays(barred []host.Peer, strays []clock.Dot) {
 	r := l.r
-	// A depot that was only removed has probably lost its disk. Before version 11, an upstream makes no epoch for a leaf.
+	// A depot that was only removed has probably lost its disk.
 	isRevoked := func(s host.Peer) bool { return r.heard.Bans().Has(leaf.Revocation(s.Serial)) }
-	stolen := slices.ContainsFunc(barred, isRevoked) && r.links[l.Upstream().Link].Version >= leaf.Version11
+	stolen := slices.ContainsFunc(barred, isRevoked)
 	var needed need
 	r.chores.superblock.start(r, "look for writes that rest on a barred upstream's", func(ctx context.Context) (err error) {
 		needed, err = r.needOf(ctx, strays, stolen)
@@ -256,7 +247,7 @@ type handingBack struct{ handing }
 // Own implements [handin.Source].
 func (r handingBack) Own() []clock.Dot {
 	own := r.handing.Own()
-	if len(own) > 0 && r.leaf.knowsBans() && len(r.leaf.barredSources()) == 0 {
+	if len(own) > 0 && r.leaf.Upstream() != nil && len(r.leaf.barredSources()) == 0 {
 		for _, d := range r.leaf.strays() {
 			own = append(own, clock.Dot{Writer: d.Writer, Seq: r.store.Seq(d.Writer)})
 		}

@@ -25,7 +25,7 @@ func (r comingHome) Seen() crdt.Progress {
 func (r comingHome) Listing() map[clock.WriterID]bool {
 	writers := map[clock.WriterID]bool{}
 	for _, m := range r.holders() {
-		writers[clock.WriterID(m.Run)] = m.InTouch && !m.Removed && !m.Old
+		writers[clock.WriterID(m.Run)] = m.InTouch && !m.Removed
 	}
 	return writers
 }

@@ -257,7 +257,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 		r.host.Go(r.store.Remeasure, func() {})
 	}
 	r.aside.Swapped()
-	if (!folded || r.cfg.SiftEagerly) && r.aside.CanCopy() {
+	if (!folded || r.cfg.SiftEagerly) && !r.members.Unread() {
 		r.sync.sifting.becomeDue(len(r.members.Counted()), r.cfg.SiftEagerly)
 	}
 	if repaired {

@@ -126,17 +126,8 @@ func TestAValueThatWasHandedInIsNotSifted(t *testing.T) {
 	}
 }
 
-func TestNothingIsHandedInToTheOldReleaseOrToAFork(t *testing.T) {
+func TestNothingIsHandedInToAFork(t *testing.T) {
 	t.Parallel()
-	swarm, ship := shipBehind(t, 20*time.Second)
-	ship.node.NewestVersion = 9
-	ship.increment("k")
-	ship.world.Heal()
-	awaitCurrent(swarm...)
-	if slices.ContainsFunc(swarm, func(d *depot) bool { return d.taker.Parcels() > 0 }) {
-		t.Error("it handed in on version 9")
-	}
-
 	forked := newSwarm(t, "a", "b", "c")
 	forkFounder(forked)
 	forked[1].increment("k")

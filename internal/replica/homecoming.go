@@ -220,7 +220,7 @@ func (r comingHome) Folders() (folders []homecoming.Folder) {
 	}
 	for _, p := range r.mesh.Presence() {
 		onParent := p.EpochNumber == r.epoch.Number || p.EpochNumber+1 == r.epoch.Number && p.State == api.StateCurrent && !r.compact.Lagged(p.Name, r.epoch)
-		if onParent && p.InTouch && p.Reachable && p.Version > 9 && p.State != api.StateJoining {
+		if onParent && p.InTouch && p.Reachable && p.State != api.StateJoining {
 			folders = append(folders, homecoming.Folder{Depot: direct.Depot{Name: p.Name, Addr: p.Addr}, Current: p.State == api.StateCurrent})
 		}
 	}

@@ -78,7 +78,7 @@ func (r *Replica) keepBypasses(hasSome bool) bool {
 		return false
 	}
 	for _, n := range r.mesh.Neighbours() {
-		if n.Reachable && n.Version > 9 {
+		if n.Reachable {
 			r.ask.KeepBypass(n.Name, n.Addr)
 		}
 	}

@@ -33,10 +33,6 @@ func (r *Replica) openLapsed() (err error) {
 func (r *Replica) foldKeeping(f *store.Folding, refold bool) (
 	fold func(context.Context) (epoch.ID, error), ended func(id epoch.ID, took time.Duration, done func(refold bool)),
 ) {
-	if !r.keepsLists() {
-		fold = func(ctx context.Context) (epoch.ID, error) { return f.Fold(ctx, nil) }
-		return fold, func(_ epoch.ID, _ time.Duration, done func(bool)) { done(false) }
-	}
 	spool := r.lapsed.Begin(f.Number(), refold)
 	fold = func(ctx context.Context) (epoch.ID, error) {
 		id, err := f.Fold(ctx, spool)
@@ -109,8 +105,7 @@ type lapsing struct{ *Replica }
 func (r lapsing) Peers() (peers []lapsed.Peer) {
 	for _, m := range r.holders() {
 		if m.Name != r.cfg.Store.Name && !m.Removed {
-			overwrites := r.members.List().Find(m.Name).Format == epoch.Format9
-			peers = append(peers, lapsed.Peer{Name: m.Name, Outdated: m.Old, Overwrites: overwrites, InTouch: m.InTouch})
+			peers = append(peers, lapsed.Peer{Name: m.Name, InTouch: m.InTouch})
 		}
 	}
 	return peers

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
@@ -18,14 +17,11 @@ func (r *Replica) Aside() *aside.Aside { return r.aside }
 // openLists comes before the store is opened, and attachLists after.
 func (r *Replica) openLists(sc *store.Config) (err error) {
 	r.aside, err = aside.Open(r.host, sc.Name, sc.FS, sc.Log, r.cfg.Aside)
-	if sc.Superseded = nil; err == nil && r.keepsLists() && !r.cfg.isLeaf() {
+	if sc.Superseded = nil; err == nil && !r.cfg.isLeaf() {
 		sc.Superseded, sc.Listed = r.listSuperseded, r.aside.Overwritable
 	}
 	return err
 }
-
-// keepsLists is false of a node that stands in for the release before segments.
-func (r *Replica) keepsLists() bool { return r.cfg.Store.Format != epoch.Format8 }
 
 func (r *Replica) attachLists() {
 	r.aside.Attach(aside.Node{
@@ -39,17 +35,6 @@ func (r *Replica) attachLists() {
 	})
 }
 
-// AskOldLists sends a request to another depot's [Config.AnswerOldLists], or to the lists of the release before segments.
-func (r *Replica) AskOldLists(depot string, request []byte, wait time.Duration, done func([]byte, error)) {
-	r.ask.Ask(depot, append([]byte{askOldLists}, request...), wait, done)
-}
-
-func (r *Replica) tendLists() {
-	if r.keepsLists() {
-		r.aside.Tick()
-	}
-}
-
 // holders is the roster as the lists see it.
 func (r *Replica) holders() (members []aside.Member) {
 	if r.members.Unread() {
@@ -60,7 +45,7 @@ func (r *Replica) holders() (members []aside.Member) {
 	for _, m := range r.Members() {
 		listing := r.members.List().Find(m.Name)
 		members = append(members, aside.Member{
-			Name: m.Name, Run: uint64(listing.Writer), InTouch: m.InTouch || r.leaf != nil && r.leaf.InTouch(m.Name), Removed: m.Removed, Old: listing.Format == epoch.Format8,
+			Name: m.Name, Run: uint64(listing.Writer), InTouch: m.InTouch || r.leaf != nil && r.leaf.InTouch(m.Name), Removed: m.Removed,
 			Neighbour: m.Neighbour, Near: m.Neighbour && isHub,
 		})
 	}

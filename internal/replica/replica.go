@@ -134,8 +134,6 @@ type Config struct {
 	ListedSpent func([]store.Spent)
 	// Aside may set how long superseded values are kept, and how widely lists are copied.
 	Aside aside.Options
-	// AnswerOldLists, if set, serves the lists of the release before segments, off the loop.
-	AnswerOldLists func(request []byte) []byte
 	// Lapsed may set how long the values that deadlines take are kept.
 	Lapsed lapsed.Options
 	// Hub, if set, is told of every change.
@@ -349,7 +347,7 @@ func (r *Replica) Tick() {
 	r.tendSpreads()
 	r.revoked.Tick(r.state, r.sync.storing.holds)
 	r.tendHeard()
-	r.tendLists()
+	r.aside.Tick()
 	r.lapsed.Tick()
 	r.homes.Tick()
 	r.ask.Tick()
@@ -451,10 +449,8 @@ func (r neighbours) NeighbourChanged(n mesh.Neighbour) {
 	r.tendSpent()
 	r.relay.SetNeighbour(n.Link, n.Name, n.Version, n.Epoch)
 	r.rejoin.SetNeighbour(n.Link, n.Name, n.Addr, n.Epoch)
-	if n.Version > 9 {
-		r.giver.SetNeighbour(n.Link, n.Epoch)
-		r.homecoming.SetNeighbour(n.Link)
-	}
+	r.giver.SetNeighbour(n.Link, n.Epoch)
+	r.homecoming.SetNeighbour(n.Link)
 	r.compact.SetNeighbour(n.Link, n.Epoch)
 	r.copies.SetNeighbour(n.Link)
 	r.ask.SetNeighbour(n.Link, n.Name)

@@ -11,6 +11,8 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/protocol/handin"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
@@ -36,6 +38,8 @@ type depot struct {
 	busyFor time.Duration
 	// jobsHang keeps every new job from ending, as a hung disk does.
 	jobsHang bool
+	// dropsHandIns is set by [depot.dropHandIns].
+	dropsHandIns bool
 	// beforeJob, if set, is called as each such job starts.
 	beforeJob func()
 	// beforeRemove, if set, is called before its store deletes a file.
@@ -67,6 +71,15 @@ type depot struct {
 type core struct {
 	*simnet.Node
 	d *depot
+}
+
+// dropHandIns has the depot's links lose all that it hands in.
+func (d *depot) dropHandIns() { d.dropsHandIns, d.node.NewestVersion = true, host.Version11 }
+
+func (c core) Send(link host.Link, f host.Frame) {
+	if !c.d.dropsHandIns || f.Topic != host.TopicRelay || !handin.ForTaker(f.Body) {
+		c.Node.Send(link, f)
+	}
 }
 
 func (c core) Go(work func(context.Context), done func()) {

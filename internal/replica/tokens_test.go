@@ -47,7 +47,7 @@ func TestADepotThatTakesNoChangesStillDropsARevokedTokenAndNoOther(t *testing.T)
 			a.world.Run(time.Minute)
 			if c.leftBehind {
 				a.compactNow()
-				full.node.NewestVersion = 9    // which has no hand-in
+				full.dropHandIns()
 				full.setToken("own", new("x")) // which cannot leave it, and must not pass for revoked
 			}
 			full.disk.SetCapacity(full.disk.Used())
@@ -124,7 +124,7 @@ func TestTokensThatCannotLeaveADepotDoNotHideARevokedOne(t *testing.T) {
 	a.world.CutOff(full)
 	a.world.Run(time.Minute)
 	a.compactNow()
-	full.node.NewestVersion = 9 // which has no hand-in
+	full.dropHandIns()
 	own := full.makeTokens("own", 3*revoked.MaxNamed)
 	full.fillDisk()
 	a.setToken("leaked", nil)

@@ -1,6 +1,6 @@
 # A closed depot's superseded values are refused as lost, if the first upgraded depot got a new disk during the upgrade from `450e2491`
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -21,6 +21,6 @@ The first upgraded keeper carries its copy into a segment that the catalog owes,
 No fix has been tried in code. Any keeper could release the segments whose editions it has carried as far. But it lacks those in every ordinary upgrade too, and the list would then rest on its disk alone until they were owed again.
 It would be safer to release a segment only once every holder lacks it. The catalog would have to say which disk made each, so that a disk can tell that its own are whole.
 
-## The test
+## How it ended
 
-`lab/bugs/testdata/closed-old-depots-list-is-called-lost-after-a-new-disk-in-the-upgrade` is expected to fail.
+Only a swarm in which `450e2491` ran beside a later program could meet it. That is no longer offered ([630](../630-one-release-beside-this.md)), so its reproduction has gone.

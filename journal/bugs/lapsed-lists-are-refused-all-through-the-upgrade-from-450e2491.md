@@ -28,7 +28,6 @@ By inference Aside.isKept wants copies at depots in touch that run the old relea
 The inference was right. Lapsed values now wait only for the depots in touch that can take a copy. Only those have spools, so the values are on no fewer disks than before.
 The first depot to be upgraded has nobody to copy to, and keeps its spool. It serves what it has added all the same, since no other depot could be asked for the page.
 
-## The test
+## How it ended
 
-`TestLapsedValuesWaitForNoDepotThatCannotTakeACopy` in `internal/protocol/aside` and `TestTheOnlyUpgradedDepotServesWhatItHasListed` in `internal/protocol/lapsed` fail without the fix.
-`lab/bugs/testdata/lapsed-lists-are-refused-all-through-the-upgrade-from-450e2491` stages it on real nodes.
+Only a swarm in which `450e2491` ran beside a later program could meet it. That is no longer offered ([630](../630-one-release-beside-this.md)), so its reproduction has gone.

@@ -30,7 +30,6 @@ any member is on the old release, without asking whether any old keeper still ha
 A carried list counts as copied only while a keeper on the old release says that it has it (`oldlist.Peers.CheckCopies`). That is asked every 5 s, and afresh for `status --wait`. If all those keepers have been removed there is an alarm.
 So `status --wait` at the only upgraded depot now waits while its old keepers are away.
 
-## The test
+## How it ended
 
-`TestACarriedListCountsAsCopiedOnlyOnAnOldKeepersWord` in `internal/protocol/aside` states the rule.
-`lab/bugs/testdata/status-wait-passes-the-only-copy-of-a-carried-list` stages it on real nodes.
+Only a swarm in which `450e2491` ran beside a later program could meet it. That is no longer offered ([630](../630-one-release-beside-this.md)), so its reproduction has gone.

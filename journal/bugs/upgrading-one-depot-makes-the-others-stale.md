@@ -35,7 +35,6 @@ that only from a keeper that is still on the old release.
 
 A keeper's copy is not owed once the owner has carried as much. See [journal 401](../401-old-copies-stand-by.md).
 
-## The test
+## How it ended
 
-`TestAnOldCopyCountsUntilAnotherHasGoneFurther` in `internal/protocol/aside`.
-`lab/bugs/testdata/upgrading-one-depot-makes-the-others-stale` stages it on real nodes.
+Only a swarm in which `450e2491` ran beside a later program could meet it. That is no longer offered ([630](../630-one-release-beside-this.md)), so its reproduction has gone.

@@ -47,7 +47,7 @@ func (f *File) AddLine(format string, args ...any) {
 
 // The newest protocol and snapshot format that a release has had. Their files are never rewritten.
 const (
-	releasedProtocol = host.Version(10)
+	releasedProtocol = host.Version11
 	releasedFormat   = epoch.Format9
 )
 
@@ -57,9 +57,15 @@ func Protocols(t *testing.T, name string, add func(*testing.T, *File, host.Versi
 		t.Run(fmt.Sprint("protocol ", version), func(t *testing.T) {
 			var f File
 			add(t, &f, version)
-			f.checkShared(t, name, int(version), version <= releasedProtocol)
+			f.CheckProtocol(t, name, version)
 		})
 	}
+}
+
+// CheckProtocol is [File.Check] for frames of one version of the protocol.
+func (f *File) CheckProtocol(t testing.TB, name string, version host.Version) {
+	t.Helper()
+	f.checkShared(t, name, int(version), version <= releasedProtocol)
 }
 
 // CheckFormat is [File.Check] for bytes on which all nodes must agree, in one snapshot format.

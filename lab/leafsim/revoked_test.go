@@ -229,21 +229,6 @@ func TestALeafLinksToACurrentDepotWhoseRemovalWasLost(t *testing.T) {
 	s.awaitKey(s.hubs[1], "own", time.Minute)
 }
 
-func TestALeafHandsNothingBackToAnOlderUpstreamBeforeAnUpdate(t *testing.T) {
-	s, ship := withShip(t, 10*time.Minute)
-	stolen, b := s.hubs[0], s.hubs[1]
-	s.maroon()
-	s.must(b.r.Front().Revoke(ctx, "a", "a"))
-	stolen.write(api.Put, "forged", `{}`)
-	ship.r.Hurry()
-	s.awaitKey(ship, "forged", 2*time.Second)
-	ship.NewestVersion = 10
-	stolen.stop(false)
-	if s.Run(2 * time.Minute); b.has("forged") || ship.has("forged") {
-		s.fatalf("the revoked depot's write has been kept")
-	}
-}
-
 func TestALeafStaysWithAnUpstreamThatIsRenewedAsItRuns(t *testing.T) {
 	s, ship := withShip(t, 0)
 	a := s.hubs[0]

@@ -31,7 +31,7 @@ func (j *judge) judgeAnswers() {
 	for _, e := range j.calls {
 		if e.Method == "GET" && aboutDocuments(e) && e.Who != "drill" && e.Status/100 == 4 {
 			foreign := e.A().Code == "outside_share" && !j.has(e.Node, keyOf(e)+param(e, "prefix"))
-			j.expect(e.Status == 404 || e.Status == 410 || foreign || j.asksOldReleaseForLapsed(e), P(17), "a sound read was refused as bad input", e)
+			j.expect(e.Status == 404 || e.Status == 410 || foreign, P(17), "a sound read was refused as bad input", e)
 		}
 		for _, row := range rows(e) {
 			if under(recorded, row.Key) {
@@ -51,10 +51,6 @@ func (j *judge) judgeAnswers() {
 	j.judgeStarts()
 	j.judgeScrapes()
 	j.judgeConflictLists()
-}
-
-func (j *judge) asksOldReleaseForLapsed(e *Event) bool {
-	return e.Who == "lapsed" && j.previous(e.Node, e.T0, "upgrade") == nil && slices.ContainsFunc(j.faults, func(f *Event) bool { return f.Who == "upgrade" })
 }
 
 // lacksAWriteFromBeforeARestart says whether a node may lack a write to a key, though it may have a later one by the same depot's next process.

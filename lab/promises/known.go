@@ -2,7 +2,6 @@ package main
 
 import (
 	"slices"
-	"strings"
 )
 
 // knownBugs tell the breaches of open bugs from all others. Each looks in the record for the whole of the history
@@ -13,7 +12,6 @@ var knownBugs = []struct {
 	explains  func(j *judge, evidence []any) bool
 }{
 	{bug: "feed-cursor-from-a-failing-disk-dies-at-restart", rule: "a cursor was refused", explains: (*judge).cursorWasNeverSaved},
-	{bug: "write-after-a-retry-is-refused-during-the-upgrade-from-format-8", rule: "a sound write was refused as bad input", explains: (*judge).followsARetryInFormat8},
 }
 
 // bugBehind names the open bug that explains a breach, if one does.
@@ -35,21 +33,4 @@ func (j *judge) cursorWasNeverSaved(evidence []any) bool {
 	before, after := j.previous(issue.Node, issue.T1, "disk fails", "disk works"), j.next(issue.Node, issue.T0, "kill", "disk works")
 	return refusal.A().Code == "cursor_gone" && refusal.Run > issue.Run &&
 		before != nil && before.Who == "disk fails" && after != nil && after.Who == "kill"
-}
-
-// followsARetryInFormat8 says whether an upgraded node, in a swarm that may still be in format 8, refused a write for another node's retry on one of its keys.
-func (j *judge) followsARetryInFormat8(evidence []any) bool {
-	w := evidence[0].(*write)
-	if w.Status != 409 || !strings.Contains(w.A().Detail, "upgrade from format 8") || j.previous(w.Node, w.t0, "upgrade") == nil {
-		return false
-	}
-	upgrades := slices.DeleteFunc(slices.Clone(j.faults), func(f *Event) bool { return f.Who != "upgrade" })
-	// Once all are upgraded, one epoch may be under way, and the next may be drafted before all have said what they run.
-	mayBeFormat8 := len(upgrades) < j.size || slices.ContainsFunc(j.calls, func(e *Event) bool {
-		return e.T0 < upgrades[len(upgrades)-1].T0 && e.epoch()+2 >= w.epoch()
-	})
-	return mayBeFormat8 && slices.ContainsFunc(j.calls, func(e *Event) bool {
-		return e.Node != w.Node && e.T0 < w.T1 && strings.HasSuffix(e.Path, "/retry") && e.Status/100 != 4 &&
-			slices.ContainsFunc(w.edits, func(x edit) bool { return x.Op != "increment" && x.Key == e.Head["X-Key"] })
-	})
 }

@@ -66,8 +66,7 @@ func (k *disk) hasSpoolOf(v *keptValue) bool {
 
 // checkLapsedAreListed is for a converged swarm.
 func (s *swarm) checkLapsedAreListed() {
-	upgraded := slices.DeleteFunc(slices.Clone(s.depots), func(d *depot) bool { return s.unupgraded[d.Name] })
-	if len(s.aside.lapsed) == 0 || len(upgraded) < len(s.depots) {
+	if len(s.aside.lapsed) == 0 {
 		return
 	}
 	values := s.aside.lapsed // a timer may make more epochs meanwhile

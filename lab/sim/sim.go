@@ -119,7 +119,7 @@ type swarm struct {
 	// upgrades says that the history begins on the previous release, and unupgraded names the depots that still run it.
 	upgrades    bool
 	unupgraded  map[string]bool
-	fromFormat9 bool // that release's newest, if it is not the oldest
+	firstFormat epoch.Format // the newest that those may build
 
 	homecomingCuts homecomingCuts
 
@@ -161,7 +161,8 @@ func newSwarm(seed uint64, trace io.Writer) *swarm {
 	s := &swarm{copied: clock.Vector{}, books: seed%5 == 3, siftSpentAt: 1 + int(seed%3), commonNotices: 1, rng: rand.New(rand.NewPCG(seed, 1)), trace: trace, hash: xxh3.New(), marks: Marks{}, model: newReference(), decisions: map[uint64]epoch.ID{}}
 	s.aside.contents = map[segment.ID]map[segment.Serial]bool{}
 	s.aside.depots = map[clock.WriterID]string{}
-	s.upgrades, s.fromFormat9 = seed%4 == 2, seed%8 == 6
+	s.upgrades = seed%4 == 2
+	s.firstFormat = [...]epoch.Format{epoch.Format8, epoch.Format9, epoch.Format10, epoch.Format10}[seed/4%4]
 	s.clients.untraceable, s.clients.postponed = map[string]bool{}, map[string]bool{}
 	s.path = pick(s, simnet.LAN, simnet.LAN, simnet.LEO, simnet.LEO, simnet.GEO)
 	s.compactEvery = pick(s, 0, 0, 3*time.Second, 10*time.Second)

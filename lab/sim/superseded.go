@@ -95,7 +95,7 @@ func (d *depot) noteListed(values []store.Superseded) error {
 // meddle has some depot discard one of a list's values, or its own lists grow older.
 func (s *swarm) meddle(list aside.List) {
 	d := pick(s, s.depots...)
-	if s.settling && s.now() > s.healedAt+5*time.Second || !d.awake() || d.jobs.abandon != nil || s.unupgraded[d.Name] {
+	if s.settling && s.now() > s.healedAt+5*time.Second || !d.awake() || d.jobs.abandon != nil {
 		return
 	}
 	lists := d.replica.Aside()
@@ -204,7 +204,7 @@ func (s *swarm) putAside() {
 	}
 	s.after(s.between(0, 2*time.Second), s.putAside)
 	d, list := pick(s, s.depots...), aside.List{Reason: madeUp, Owner: pick(s, "a", "b")}
-	if !d.awake() || d.jobs.abandon != nil || s.unupgraded[d.Name] || s.unupgraded[list.Owner] {
+	if !d.awake() || d.jobs.abandon != nil {
 		return
 	}
 	var values []segment.Value
@@ -298,22 +298,21 @@ func (d *depot) backUp(w io.Writer) (addLists func(*disk), err error) {
 func (s *swarm) checkSupersededAreKept() supersededList {
 	s.awaitDroppedAreListed()
 	count := len(s.aside.values)
-	upgraded := slices.DeleteFunc(slices.Clone(s.depots), func(d *depot) bool { return s.unupgraded[d.Name] })
 	listed, serials := supersededList{}, map[aside.List]map[segment.Serial]bool{}
 	for _, v := range s.aside.values {
-		if serials[v.list] != nil || len(upgraded) == 0 {
+		if serials[v.list] != nil {
 			continue
 		}
 		serials[v.list] = map[segment.Serial]bool{}
-		for _, l := range s.awaitList(pick(s, upgraded...), v.list) {
+		for _, l := range s.awaitList(pick(s, s.depots...), v.list) {
 			listed.add(l.Key, l.Field, l.Value.Value)
 			serials[v.list][l.Serial()] = true
 		}
 	}
 	for began := s.now(); ; s.world.Run(time.Second) {
 		i := slices.IndexFunc(s.aside.values, func(v *keptValue) bool {
-			wanted := min(4, len(upgraded))
-			if v.everywhere && v.withdrawn && !v.forfeited && len(upgraded) == len(s.depots) {
+			wanted := min(4, len(s.depots))
+			if v.everywhere && v.withdrawn && !v.forfeited {
 				wanted = len(s.depots)
 			}
 			return serials[v.list][v.Serial()] && s.liveCopies(v) < wanted
@@ -321,7 +320,7 @@ func (s *swarm) checkSupersededAreKept() supersededList {
 		if i < 0 {
 			break
 		} else if v := s.aside.values[i]; s.now()-began > 2*settleWithin {
-			s.failf("%s in %v is on %d disks, and its holders are %v%s", v.Key, v.list, s.liveCopies(v), upgraded[0].replica.Aside().Holders(v.list), s.describe())
+			s.failf("%s in %v is on %d disks, and its holders are %v%s", v.Key, v.list, s.liveCopies(v), s.depots[0].replica.Aside().Holders(v.list), s.describe())
 		}
 	}
 	s.await("promise 5: the swarm did not stay converged", s.converged)

@@ -8,8 +8,8 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
-// A depot on an earlier release is this tree's code, held to that one's protocol and snapshot
-// format. The golden files tie those to the real release, and package e2e runs its program.
+// A depot on the previous release is this tree's code, held to that one's protocol. The golden files tie that to
+// the real release, and package e2e runs its program. In some histories the swarm is still in an older snapshot format.
 
 const (
 	markConverted      = "upgrade: an epoch converted the snapshot"
@@ -27,13 +27,9 @@ func (s *swarm) beginOnThePreviousRelease(depots int) {
 
 // takeRelease is for a depot that is about to start. It returns the newest format that it may build.
 func (d *depot) takeRelease() epoch.Format {
-	if d.s.unupgraded[d.Name] && d.s.fromFormat9 {
-		d.NewestVersion = host.OldestVersion + 1
-		return epoch.Format9
-	}
 	if d.s.unupgraded[d.Name] {
 		d.NewestVersion = host.OldestVersion
-		return snapshot.OldestFormat
+		return d.s.firstFormat
 	}
 	d.NewestVersion = host.NewestVersion
 	return snapshot.NewestFormat
@@ -83,7 +79,7 @@ func (s *swarm) checkFormat(m *snapshot.Manifest) {
 	if m.Format > was {
 		s.marks[markConverted]++
 		for _, d := range s.depots {
-			if s.unupgraded[d.Name] {
+			if s.unupgraded[d.Name] && m.Format > s.firstFormat {
 				s.failf("epoch %d is in format %d, and %s has not been upgraded", m.Number, m.Format, d.Name)
 			}
 		}

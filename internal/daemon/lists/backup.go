@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -56,10 +55,6 @@ func (l *Lists) Backup(ctx context.Context, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	old, err := l.Old.InTouch(ctx)
-	if err != nil {
-		return err
-	}
 	var writing sync.Mutex
 	write := func(part backup.ListPart) error {
 		writing.Lock()
@@ -68,8 +63,8 @@ func (l *Lists) Backup(ctx context.Context, w io.Writer) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(fetchAtOnce)
-	for _, owner := range slices.Compact(slices.Sorted(slices.Values(append(old, short...)))) {
-		group.Go(func() error { return l.Old.Backup(ctx, owner, slices.Contains(short, owner), write) })
+	for _, owner := range short {
+		group.Go(func() error { return write(backup.ListPart{Owner: owner}) })
 	}
 	for _, owner := range unlisted {
 		group.Go(func() error { return write(backup.ListPart{Owner: lapsed.NameOf(owner)}) })

@@ -7,15 +7,11 @@
 package lists
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
-	"github.com/tidewater-freight/tideline/internal/daemon/oldlist"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
@@ -27,7 +23,6 @@ type Lists struct {
 	Aside  *aside.Aside
 	Lapsed *lapsed.Keeper
 	Front  *front.Front
-	Old    *oldlist.Peers
 	// GetAtHome and WriteAtHome go to the home of a zone, wherever that is.
 	GetAtHome   func(ctx context.Context, key string, wait time.Duration) (api.Doc, api.View, error)
 	WriteAtHome func(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error)
@@ -43,46 +38,7 @@ func await[T any](ctx context.Context, l *Lists, start func(done func(T, error))
 	return loop.Await(ctx, l.OnLoop, l.Stopped, start)
 }
 
-// askWait allows for a search and a request, each over several geostationary hops.
-const askWait = 20 * time.Second
-
-// Asking turns a way to ask another depot that belongs to the loop into one that waits for the answer, while that depot is in touch.
-func (l *Lists) Asking(ask func(string, []byte, time.Duration, func([]byte, error))) func(context.Context, string, []byte) ([]byte, error) {
-	return func(ctx context.Context, depot string, request []byte) ([]byte, error) {
-		ctx, cancel := context.WithCancelCause(ctx)
-		defer cancel(nil)
-		go func() {
-			if l.awaitGone(ctx, depot) {
-				cancel(errors.New("it has gone out of touch"))
-			}
-		}()
-		answer, err := await(ctx, l, func(done func([]byte, error)) { ask(depot, request, askWait, done) })
-		if err != nil {
-			err = cmp.Or(context.Cause(ctx), err)
-		}
-		return answer, err
-	}
-}
-
-// awaitGone waits until a depot is out of touch. It reports false if ctx ends first.
-func (l *Lists) awaitGone(ctx context.Context, depot string) bool {
-	for {
-		select {
-		case <-ctx.Done():
-			return false
-		case <-time.After(time.Second):
-		}
-		members, _ := l.Members(ctx) // after an error it looks again
-		if slices.ContainsFunc(members, func(m api.Member) bool { return m.Name == depot && !m.InTouch }) {
-			return true
-		}
-	}
-}
-
 func (l *Lists) page(ctx context.Context, list aside.List, q aside.Query) (aside.Page, error) {
-	if page, asked, err := l.Old.Page(ctx, list, q); asked {
-		return page, err
-	}
 	return await(ctx, l, func(done func(aside.Page, error)) { l.Aside.Page(list, q, done) })
 }
 
@@ -124,7 +80,6 @@ const lookEvery = 50 * time.Millisecond
 // ConfirmCopies asks the other holders of this disk's lists afresh, and waits until each list is on two disks.
 // It reports false if ctx ends first.
 func (l *Lists) ConfirmCopies(ctx context.Context) bool {
-	l.Old.CheckCopies(ctx)
 	since, err := await(ctx, l, func(done func(time.Time, error)) { done(l.Aside.Doubt(), nil) })
 	return err == nil && until(ctx, func() bool { return len(l.assessSince(ctx, since).Unsafe) == 0 })
 }

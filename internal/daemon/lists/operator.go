@@ -161,15 +161,7 @@ func (l *Lists) Discard(ctx context.Context, id ID, idempotencyKey string) (rece
 			return receipt, err
 		}
 	}
-	return receipt, front.Problem(l.settle(ctx, listed))
-}
-
-// settle leaves its mark last, since a repeat of the request does not find a value that has one.
-func (l *Lists) settle(ctx context.Context, listed []aside.Listed) error {
-	if err := l.Old.Discard(ctx, listed); err != nil {
-		return err
-	}
-	return l.Aside.Settle(listed)
+	return receipt, front.Problem(l.Aside.Settle(listed))
 }
 
 // names splits a JSON pointer.

@@ -48,11 +48,9 @@ func (l *Lists) Restore(ctx context.Context, id ID, idempotencyKey string, inBul
 			return l.Restore(ctx, id, idempotencyKey, inBulk) // its depot may have just withdrawn it, to its list
 		}
 	}
-	// If either of these fails the value merely stays listed, and the next retry ends up here again.
-	if err == nil {
-		_ = l.Old.Discard(ctx, listed)
-	} else if api.CodeOf(err) == api.CodeNotFound && !store.IsDryRun(ctx) {
-		_ = l.settle(ctx, listed) // it may have been retried as a conflict, before it was listed
+	// If this fails the value merely stays listed, and the next retry ends up here again.
+	if api.CodeOf(err) == api.CodeNotFound && !store.IsDryRun(ctx) {
+		_ = l.Aside.Settle(listed) // it may have been retried as a conflict, before it was listed
 	}
 	return receipt, err
 }

@@ -47,7 +47,7 @@ func (l *Lists) restoreAtHome(ctx context.Context, r store.KeptRetry, listed []a
 		_, err = l.Front.NoteErrand(ctx, r.Errand, version)
 	}
 	if err == nil {
-		_ = l.settle(ctx, listed) // if it fails, the value merely stays listed too
+		_ = l.Aside.Settle(listed) // if it fails, the value merely stays listed too
 	}
 	return receipt, err
 }

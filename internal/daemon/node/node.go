@@ -28,7 +28,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/daemon/lists"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/daemon/memory"
-	"github.com/tidewater-freight/tideline/internal/daemon/oldlist"
 	"github.com/tidewater-freight/tideline/internal/daemon/traffic"
 	"github.com/tidewater-freight/tideline/internal/daemon/transport"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
@@ -166,8 +165,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: cores.Count(), Hub: watch.NewHub(), Machine: machine.describe, Aside: cfg.Superseded, Lapsed: cfg.Lapsed,
 		Homecoming: cfg.Homecoming, Leaf: cfg.Leaf, Share: cred.Share(), Serial: func() string { return cred.Identity().Serial },
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
-		Relay:          relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
-		AnswerOldLists: func(request []byte) []byte { return n.lists.Old.Answer(request) },
+		Relay: relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
 	}
 	n.pair(cfg, &rc)
 	if err = traceOrigin(cfg, disk, &rc); err == nil {
@@ -185,7 +183,6 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Rejoining: n.rejoining, HasRoom: hasRoom, Damaged: n.replica.Store().Raise,
 	})
 	n.lists = &lists.Lists{Name: sc.Name, Aside: n.replica.Aside(), Lapsed: n.replica.Lapsed(), Front: n.Front, GetAtHome: n.GetAtHome, WriteAtHome: n.writeAnywhere, OnLoop: n.onLoop, Stopped: n.stopped, Members: n.Members}
-	n.lists.Old = &oldlist.Peers{Name: sc.Name, Aside: n.lists.Aside, Front: n.Front, Members: n.Members, Ask: n.lists.Asking(n.replica.AskOldLists)}
 	carried := n.carryOver(cfg.DataDir)
 
 	var ctx context.Context

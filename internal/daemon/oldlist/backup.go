@@ -2,12 +2,16 @@ package oldlist
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
@@ -23,12 +27,28 @@ type part struct {
 	Progress *progress `json:"progress,omitempty"`
 }
 
+// maxPartBytes bounds a part once it is uncompressed.
+const maxPartBytes = 8 << 20
+
+var decompressor = sync.OnceValue(func() *zstd.Decoder {
+	d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxPartBytes)) // the options are valid
+	return d
+})
+
+func unpack(packed []byte) (p part, err error) {
+	text, err := decompressor().DecodeAll(packed, nil)
+	if err == nil {
+		err = json.Unmarshal(text, &p)
+	}
+	return p, err
+}
+
 // IsPart reports whether a part of a backup's lists has the old form, which is a frame of Zstandard.
 func IsPart(body []byte) bool { return bytes.HasPrefix(body, []byte("\x28\xb5\x2f\xfd")) }
 
 // SavePart durably keeps a backup's n'th part for [Carry].
 func SavePart(disk vfs.FS, n int, body []byte) error {
-	if _, err := unpack[part](body); err != nil {
+	if _, err := unpack(body); err != nil {
 		return fmt.Errorf("%w: %w", backup.ErrDamaged, err)
 	}
 	if err := disk.MkdirAll(partsDir); err != nil {
@@ -55,7 +75,7 @@ func (c *carrier) readParts(dir string) error {
 		if err != nil {
 			return err
 		}
-		p, err := unpack[part](body)
+		p, err := unpack(body)
 		if err != nil {
 			return fmt.Errorf("%s is %w: %w", filepath.Join(dir, e.Name()), vfs.ErrDamaged, err)
 		}
@@ -64,7 +84,7 @@ func (c *carrier) readParts(dir string) error {
 			l := c.listOf(p.Progress.Owner)
 			l.editions = append(l.editions, aside.Edition{ID: p.ID, Serial: p.Progress.Kept})
 			// Another depot's list is as a keeper's copy would be, if the swarm has had one that goes as far.
-			wasCopied := p.Progress.Owner != c.Name && editionIn(keepers, p.Progress.Owner, aside.Edition{ID: p.ID}).Serial >= max(p.Progress.Kept, 1)
+			wasCopied := p.Progress.Owner != c.Name && copiedUpTo(keepers, p.Progress.Owner, p.ID) >= max(p.Progress.Kept, 1)
 			l.uncopied, l.wasOwn = l.uncopied || !wasCopied, l.wasOwn || p.Progress.WasOwn
 		}
 		for i := 0; i < len(p.Values) && known[p.ID].Owner != ""; i++ {

@@ -13,7 +13,6 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -176,13 +175,7 @@ func (c *carrier) readOwn(dataDir string, db *localdb.DB, s state, sound bool) e
 		}
 	}
 	settings, err := c.Settings(keepersGroup)
-	var copied uint64
-	for name, text := range settings {
-		if serial, _ := strconv.ParseUint(text, 10, 64); strings.HasPrefix(name, s.Owner+" "+s.ID+" ") {
-			copied = max(copied, serial)
-		}
-	}
-	l.uncopied, l.wasOwn = l.uncopied || copied < min(s.Spooled, s.Serial), true
+	l.uncopied, l.wasOwn = l.uncopied || copiedUpTo(settings, s.Owner, s.ID) < min(s.Spooled, s.Serial), true
 	return err
 }
 

@@ -1,6 +1,5 @@
 // Package oldlist carries over the superseded values of the release before segments, which kept them in LevelDB.
-// It reads a data folder's list and copies, and those of a backup. While some depots have yet to be upgraded, it
-// asks them about lists (peers.go) and answers them (answer.go). docs/formats/superseded.md gives their bytes.
+// It reads a data folder's list and copies, and those of a backup. docs/formats/superseded.md gives their bytes.
 //
 // The old files are deleted only once every value in them is in a segment that the catalog names. So after
 // a crash it starts again, and a value that is then in two segments is listed once.
@@ -161,6 +160,16 @@ func (c *carrier) takeNotices(owner string) error {
 
 // keepersGroup is the swarm's settings that say where each edition's copies are, and how far they go.
 const keepersGroup = "keepers"
+
+// copiedUpTo returns how far the furthest copy of an edition goes, by those settings.
+func copiedUpTo(keepers map[string]string, owner, edition string) (furthest uint64) {
+	for name, text := range keepers {
+		if serial, _ := strconv.ParseUint(text, 10, 64); strings.HasPrefix(name, owner+" "+edition+" ") {
+			furthest = max(furthest, serial)
+		}
+	}
+	return furthest
+}
 
 func noticesGroup(owner string) string { return "discarded/" + owner }
 

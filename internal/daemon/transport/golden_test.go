@@ -13,7 +13,7 @@ import (
 
 func TestGoldenFraming(t *testing.T) {
 	golden.Protocols(t, "framing", func(t *testing.T, file *golden.File, version host.Version) {
-		release := &Transport{oldestVersion: host.OldestVersion, newestVersion: version}
+		release := &Transport{oldestVersion: version, newestVersion: version}
 		file.AddLine("protocols %q", alpnNames(release.protocolsFor(host.Live, host.Bulk)))
 		for _, size := range []int{0, 15, 16, 2048} {
 			var stream bytes.Buffer

@@ -36,7 +36,7 @@ func (p protocol) String() string {
 func (t *Transport) protocolsFor(wanted ...host.Class) []protocol {
 	var offer []protocol
 	for _, class := range wanted {
-		for version := t.newestVersion; version >= t.oldestVersion && (class != host.Leaf || version > 9); version-- {
+		for version := t.newestVersion; version >= t.oldestVersion; version-- {
 			offer = append(offer, protocol{version, class})
 		}
 		if class == host.Live {

@@ -67,8 +67,6 @@ type Member struct {
 	// Run changes when the depot restarts, perhaps on another disk.
 	Run              uint64
 	InTouch, Removed bool
-	// Old says that its release knows nothing of segments.
-	Old bool
 	// Neighbour says that the node has a link to it. Near makes it a better keeper than others, since no depot need pass its copy on.
 	Neighbour, Near bool
 }
@@ -114,7 +112,6 @@ type Aside struct {
 	// incomplete, if set, is why the node has values that are not yet in any list.
 	incomplete atomic.Pointer[error]
 	addedAt    atomic.Pointer[time.Time] // see [Aside.AddedSince]
-	oldCopies  sync.Map                  // of [OldCopy], by owner
 
 	// needed is how many other depots must have a draft. If the lists spread, a small swarm has more Keepers than that.
 	needed    int
@@ -190,11 +187,6 @@ func (a *Aside) AddUnshared(l List, values []segment.Value) error {
 }
 
 func (a *Aside) add(l List, values []segment.Value, st stage, everywhere bool) error {
-	if l == a.Superseded() {
-		if err := a.Outdate(l); err != nil {
-			return err
-		}
-	}
 	if err := a.prolongRetractions(l, values); err != nil {
 		return err
 	}
@@ -373,19 +365,13 @@ func (a *Aside) member(name string) Member {
 	return Member{}
 }
 
-// canAsk reports whether another depot is in touch, and has a release that will answer.
+// canAsk reports whether another depot is in touch.
 func (a *Aside) canAsk(name string) bool {
 	m := a.member(name)
-	return name != a.name && m.InTouch && !m.Removed && !m.Old
+	return name != a.name && m.InTouch && !m.Removed
 }
 
 // isAlone reports that there is no other depot to which anything could be copied.
 func (a *Aside) isAlone() bool {
 	return len(a.members) > 0 && !slices.ContainsFunc(a.members, func(m Member) bool { return m.Name != a.name && !m.Removed })
-}
-
-// CanCopy reports whether any other depot could take a copy of a list, or else there is none.
-func (a *Aside) CanCopy() bool {
-	a.noteMembers()
-	return a.isAlone() || slices.ContainsFunc(a.members, func(m Member) bool { return m.Name != a.name && !m.Removed && !m.Old })
 }

@@ -108,16 +108,14 @@ func (a *Aside) mayHave(d *duty, e entry) []string {
 
 func (a *Aside) assess(d *duty, since time.Time, current bool, st *Assessment) {
 	present, own := a.inTouch(d.record), d.Owner == a.name
-	upgrading := a.isUpgrading()
-	oldCopy, _ := a.oldCopies.Load(d.Owner)
 	var alarm api.Alarm
 	for _, e := range d.segments {
-		others, isAtAnOldDepot := a.mayHave(d, e), e.stage == carried && upgrading && oldCopy == OldCopyFound
+		others := a.mayHave(d, e)
 		switch copied := a.copies(d, e.id, present, since) > 0; {
 		case e.stage == merged:
 		case !a.has(e.id):
 			fetchable := slices.ContainsFunc(others, a.canAsk)
-			if !e.isOwed() || !a.holds(d.record) || isAtAnOldDepot && !own && !fetchable {
+			if !e.isOwed() || !a.holds(d.record) {
 				continue
 			}
 			if fetchable && (own || !a.fetched) {
@@ -131,14 +129,13 @@ func (a *Aside) assess(d *duty, since time.Time, current bool, st *Assessment) {
 				alarm = api.Alarmf(api.AlarmListIncomplete, "this disk lacks some of %s's %s values, and has yet to get them from %s, which may have the only copy",
 					d.Owner, d.Reason, strings.Join(others, " or "))
 			}
-		case a.isAlone(), isAtAnOldDepot:
+		case a.isAlone():
 		case !copied || own && e.stage == unshared:
 			st.Unsafe = append(st.Unsafe, d.Owner)
 			if own && !copied && (!e.isOwed() || len(others) == 0) {
 				st.Uncopied += uint64(e.values)
 			}
-			hasGone := len(d.reports) > 0 && !upgrading || e.stage == carried && upgrading && oldCopy == OldCopyGone
-			if e.isOwed() && len(others) == 0 && hasGone && alarm.Code == "" {
+			if e.isOwed() && len(others) == 0 && len(d.reports) > 0 && alarm.Code == "" {
 				alarm = api.Alarmf(api.AlarmListUncopied, "the second copy of %s's %s values has gone. Until it has been made again, this disk has the only one", d.Owner, d.Reason)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/lab/memfs"
+	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
 // withOneSegment is a depot that has a list of its own, which no other disk is known to have.
@@ -24,19 +25,6 @@ func withOneSegment(t *testing.T, st stage, members ...Member) (*Aside, *duty) {
 	return a, &duty{record: &record{List: a.Superseded(), segments: []entry{e}}}
 }
 
-func TestACarriedListCountsAsCopiedOnlyOnAnOldKeepersWord(t *testing.T) {
-	a, d := withOneSegment(t, carried, Member{Name: "a"}, Member{Name: "b", Old: true, InTouch: true})
-	for _, word := range []OldCopy{OldCopyUnknown, OldCopyFound, OldCopyGone} {
-		var st Assessment
-		a.oldCopies.Store("a", word)
-		a.assess(d, time.Time{}, true, &st)
-		hasAlarm := len(st.Alarms) == 1 && st.Alarms[0].Code == api.AlarmListUncopied
-		if (len(st.Unsafe) == 0) != (word == OldCopyFound) || hasAlarm != (word == OldCopyGone) {
-			t.Errorf("with word %d it finds %+v", word, st)
-		}
-	}
-}
-
 func TestALeafWaitsForNoPartOfItsOwnList(t *testing.T) {
 	a, d := withOneSegment(t, owed, Member{Name: "a", Removed: true}, Member{Name: "b", InTouch: true})
 	d.keepers, d.segments = []string{"b"}, append(d.segments, entry{id: segment.IDOf([]byte("later")), stage: owed})
@@ -49,9 +37,11 @@ func TestALeafWaitsForNoPartOfItsOwnList(t *testing.T) {
 }
 
 func TestLapsedValuesWaitForNoDepotThatCannotTakeACopy(t *testing.T) {
-	a, d := withOneSegment(t, waiting, Member{Name: "a"}, Member{Name: "b", InTouch: true}, Member{Name: "c", InTouch: true, Old: true})
+	a, d := withOneSegment(t, waiting, Member{Name: "a"}, Member{Name: "b", InTouch: true}, Member{Name: "c", InTouch: true})
 	id := d.segments[0].id
-	a.needed, d.keepers, d.reports = 3, []string{"b"}, map[string]*report{"b": {has: map[segment.ID]bool{id: true}}}
+	a.host = simnet.NewWorld(1, simnet.Config{}).AddNode("a", "a:1")
+	a.needed, d.keepers = 3, []string{"b"}
+	d.reports = map[string]*report{"b": {has: map[segment.ID]bool{id: true}}, "c": {troubledSince: a.host.Now()}}
 	for reason, want := range map[string]bool{api.ReasonLapsed: true, api.ReasonSuperseded: false} {
 		if d.Reason = reason; a.isKept(d, id) != want {
 			t.Errorf("%s values count as kept: %v", reason, !want)

@@ -2,7 +2,6 @@ package aside
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -66,79 +65,8 @@ func (c *catalog) uncarried(r *record) []Edition {
 	return slices.DeleteFunc(slices.Clone(c.editionsOf(r.List)), func(e Edition) bool { return goAsFar(r.carried, []Edition{e}) })
 }
 
-// Editions returns those of an owner's that have been carried over, and those that go further. It may be called on any goroutine.
-// None of this depot's own counts as carried while its disk lacks a segment that came of them: that may have been on one disk.
-func (a *Aside) Editions(owner string) (carried, uncarried []Edition, err error) {
-	r, err := a.catalog.get(List{api.ReasonSuperseded, owner})
-	if owner == a.name && len(a.lackedCarried(r)) > 0 {
-		r = &record{List: r.List}
-	}
-	return r.carried, a.catalog.uncarried(r), err
-}
-
 func (a *Aside) lackedCarried(r *record) []entry {
 	return slices.DeleteFunc(slices.Clone(r.segments), func(e entry) bool { return e.stage != carried || a.has(e.id) })
-}
-
-// OldCopy is what is known of a list's copies at depots that have yet to be upgraded.
-type OldCopy uint8
-
-// None has answered; or one has just said that it has all that was carried over; or all that had one have been removed.
-const (
-	OldCopyUnknown OldCopy = iota
-	OldCopyFound
-	OldCopyGone
-)
-
-// CheckOldCopies asks about each list whose carried segments this disk has. They count as copied only on such a word. It is called off the loop.
-func (a *Aside) CheckOldCopies(check func(owner string, editions []Edition) OldCopy) {
-	for _, r := range a.catalog.all() {
-		if slices.ContainsFunc(r.segments, func(e entry) bool { return e.stage == carried && a.has(e.id) }) {
-			a.oldCopies.Store(r.Owner, check(r.Owner, r.carried))
-		}
-	}
-}
-
-// CopyAsEditions gives send each segment of this depot's superseded values that no other disk has had, for a depot of the
-// old release to keep. The segment then counts as one that was carried over from that edition. It is called off the loop.
-func (a *Aside) CopyAsEditions(send func(segment.ID, []segment.Value) (_ Edition, keeper string, _ error)) error {
-	r, err := a.catalog.get(a.Superseded())
-	if err != nil || a.node.IsLeaf {
-		return err
-	}
-	src := a.sourceOf(r)
-	for _, e := range r.segments {
-		s := a.folder.Get(e.id)
-		if s == nil || e.stage != unshared && (e.stage != owed || len(r.keepers) > 0) {
-			continue
-		}
-		values, err := s.All()
-		if err != nil {
-			return err
-		}
-		edition, keeper, err := send(e.id, slices.DeleteFunc(values, func(v segment.Value) bool { return src.settles(v.Serial()) }))
-		if err != nil {
-			return err
-		}
-		if err := a.noteEdition(e, edition, keeper); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// noteEdition takes its steps in an order that a crash may cut short: the list is never short of the edition, and the segment counts as copied last.
-func (a *Aside) noteEdition(e entry, edition Edition, keeper string) error {
-	l, ch := a.Superseded(), change{}.set(edition.field(), "")
-	ch.setEditions(carrierField+a.name, []Edition{edition})
-	if err := errors.Join(a.catalog.change(l, ch), a.Outdate(l)); err != nil {
-		return err
-	}
-	if err := a.tellOfKeeper(l, edition, keeper); err != nil {
-		return err
-	}
-	e.stage = carried
-	return a.catalog.change(l, change{}.name(e))
 }
 
 // Carrying moves what one disk has of a list from the old format to segments. Nothing shows until [Carrying.Finish].

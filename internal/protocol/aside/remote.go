@@ -62,11 +62,7 @@ func (a *Aside) promptly(work func(context.Context) error, done func(error)) {
 func (a *Aside) pageOfPart(r *record, q Query, done func(Page, error)) {
 	owner := a.member(r.Owner)
 	ownerIsHere := r.Owner == a.name || owner.InTouch && !owner.Removed
-	switch {
-	case ownerIsHere && owner.Old && r.Owner != a.name && r.Reason == api.ReasonSuperseded: // it keeps no other list
-		done(Page{}, errors.New("that depot has yet to be upgraded, and did not answer. Try again, or ask at that depot itself"))
-		return
-	case len(a.catalog.uncarried(r)) > 0:
+	if len(a.catalog.uncarried(r)) > 0 {
 		done(Page{}, errors.New(r.uncarriedAlarm()))
 		return
 	}

@@ -126,11 +126,11 @@ func (a *Aside) copies(d *duty, id segment.ID, depots []string, since time.Time)
 }
 
 // isKept reports that enough other depots have a segment, or else all that are in touch.
-// Only superseded values wait for a depot that is failing or has yet to be upgraded, since they can stay in their documents.
+// Only superseded values wait for a depot that is failing, since they can stay in their documents.
 func (a *Aside) isKept(d *duty, id segment.ID) bool {
 	wanted := 0
 	for i := 0; i < len(a.members) && wanted < a.needed; i++ {
-		if m := a.members[i]; m.InTouch && !m.Removed && m.Name != a.name && (d.Reason == api.ReasonSuperseded || !m.Old && !a.isFailing(d.reports[m.Name])) {
+		if m := a.members[i]; m.InTouch && !m.Removed && m.Name != a.name && (d.Reason == api.ReasonSuperseded || !a.isFailing(d.reports[m.Name])) {
 			wanted++
 		}
 	}

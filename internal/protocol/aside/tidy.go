@@ -64,7 +64,7 @@ func (a *Aside) tidy(d *duty, current bool) {
 	case current && !src.short:
 		// A tombstone must be wherever its value is.
 		spread := slices.ContainsFunc(d.segments, func(e entry) bool { return e.everywhere && e.values > 0 })
-		if !a.beginRewrite(d, src, spread, !a.needsItsMarks(l)) && spread {
+		if !a.beginRewrite(d, src, spread, true) && spread {
 			a.beginRewrite(d, src, false, false)
 		}
 	}

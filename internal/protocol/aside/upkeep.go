@@ -167,18 +167,6 @@ func (a *Aside) inherit(current bool) {
 	})
 }
 
-// CheckFormerOwner is for a folder that a depot of the old release has used, since that answers no probe. If it answers
-// anything else, the folder was only a copy of its own, and this depot never becomes its heir. It is called off the loop.
-func (a *Aside) CheckFormerOwner(answers func(depot string) bool) {
-	former := a.formerName.Load()
-	if *former == "" || *former == a.name || !answers(*former) || !a.formerName.CompareAndSwap(former, &a.name) {
-		return
-	}
-	if segment.SaveOwner(a.fs, a.name) != nil {
-		a.formerName.CompareAndSwap(&a.name, former) // so that it is tried again
-	}
-}
-
 // hasRunElsewhere reports whether this depot has made changes on any other folder. It is called off the loop.
 func (a *Aside) hasRunElsewhere() bool {
 	st := a.node.Store

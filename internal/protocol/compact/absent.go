@@ -138,7 +138,6 @@ func (c *Compact) reseatingDue(now time.Time) bool {
 	}
 	if now.Sub(r.checkedAt) >= c.spreadTime() {
 		more, fewer := c.wantsOtherMarks()
-		more = more || c.ownerMissedItsQuorum()
 		if r.checkedAt, r.givesBack = now, !more; !more && !fewer {
 			r.dueSince = time.Time{}
 		} else if r.dueSince.IsZero() {
@@ -184,11 +183,4 @@ func (c *Compact) wantsOtherMarks() (more, fewer bool) {
 	marked, short := c.markSeats(seats)
 	next := paxos.NewRule(marked, paxos.Term{})
 	return short && next.Suspended() > rule.Suspended(), rule.Suspended() > 0 && next.Suspended() == 0
-}
-
-// ownerMissedItsQuorum reports a ballot that may belong to a node of protocol 9, which knows of no marks and so waits for
-// more sure votes. It has those once the voters that answered are seated.
-func (c *Compact) ownerMissedItsQuorum() bool {
-	unmarked := paxos.Rule{Voters: len(c.voters)}
-	return !c.seen.Drafted() && c.seen.Promises.AnyUnsure() && !unmarked.Met(c.seen.Promises)
 }

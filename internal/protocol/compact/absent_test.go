@@ -84,15 +84,3 @@ func TestNoSeatIsSuspendedWithoutNeedOrUnawares(t *testing.T) {
 		})
 	}
 }
-
-// A node of protocol 9 opens a ballot, and never sees its quorum.
-func TestABallotThatWantsMoreSureVotesThanTheMarksDoIsTakenOver(t *testing.T) {
-	s := newSwarm(t, 1, 20, simnet.LAN, 0)
-	present := withSomeAway(s, 8)
-	for _, d := range present[:2] {
-		d.restart() // and not in touch, so that it does not recover by itself
-	}
-	s.Run(time.Second)
-	present[0].compact.node.Open(100 * roundsPerAttempt)
-	s.Await("they have recovered", time.Minute, present[:2], sure)
-}

@@ -207,7 +207,7 @@ func (c *Compact) leadBallot(now time.Time) {
 	c.noteVotersTime()
 
 	d := c.findDraft(c.seen.Draft)
-	if d == nil || c.seen.Named() || c.nameJoined(d, now) || !c.mayPropose(d, now) {
+	if d == nil || c.seen.Named() || c.nameJoined(d, now) || !c.isCleared(d) {
 		return
 	}
 	hash, corroborated := d.corroborated()

@@ -40,13 +40,6 @@ func (c *Compact) movesTimeOn(d *draft) bool { return d.value.Time > c.time }
 // disputed reports that a draft may never get that far.
 func (c *Compact) disputed(d *draft) bool { return d.review.objected && !c.isCleared(d) }
 
-// mayPropose reports whether a draft may have its hash. The programs of formats 8 and 9 review only a change of seats,
-// so while they may be among the voters, it is enough that nobody has objected.
-func (c *Compact) mayPropose(d *draft, now time.Time) bool {
-	someAreMute := mayHaveMuteVoters(d.value.Format) && c.keepsSeats(d)
-	return c.isCleared(d) || someAreMute && !d.review.objected && c.silence(now) >= c.witnessTimeout()
-}
-
 // reviewDraft has this voter say, once, what it makes of the highest ballot's draft.
 func (c *Compact) reviewDraft(now time.Time) {
 	d := c.findDraft(c.seen.Draft)
@@ -85,20 +78,16 @@ func (c *Compact) hearReview(d *draft, r review) {
 }
 
 // shouldDraftAfresh reports that this node's own draft has been disputed, and that no more voters are clearing it.
-// The owner acts before the ballot has stalled, since an older program that took it over would heed no objection to its time.
+// The owner acts before the ballot has stalled, so that nobody need take it over.
 func (c *Compact) shouldDraftAfresh(now time.Time) bool {
 	d := c.findDraft(c.seen.Draft)
 	return d != nil && c.leading && c.node.Owns() && !c.seen.Named() && c.disputed(d) && c.rescuable() && c.silence(now) >= c.witnessTimeout()
 }
 
-// mayHaveMuteVoters reports a format whose programs review only a change of seats.
-func mayHaveMuteVoters(f epoch.Format) bool { return f == epoch.Format8 || f == epoch.Format9 }
-
-// holdTimeBack keeps the parent's time, so that the fold expires nothing more, once a draft has been disputed. So it does where no
-// review can be relied on, if this node knows that it is behind. The doubt takes up the difference, or the writes since would seem to come from the future.
+// holdTimeBack keeps the parent's time, so that the fold expires nothing more, once a draft has been disputed.
+// The doubt takes up the difference, or the writes since would seem to come from the future.
 func (c *Compact) holdTimeBack(agreed, doubt int64) (int64, int64) {
-	unchecked := mayHaveMuteVoters(c.store.NextFormat()) && (c.readySince.IsZero() || c.store.CatchingUp())
-	if agreed <= c.time || !unchecked && !slices.ContainsFunc(c.drafts, c.disputed) {
+	if agreed <= c.time || !slices.ContainsFunc(c.drafts, c.disputed) {
 		return agreed, doubt
 	}
 	return c.time, agreed + doubt - c.time

@@ -120,7 +120,7 @@ func (c *Compact) nameJoined(d *draft, now time.Time) bool {
 		c.signalProgress(now)
 	case id == epoch.ID{}:
 		return false
-	case c.mayPropose(d, now):
+	case c.isCleared(d):
 		c.node.Name(id.Hash)
 		c.observe(now)
 	}

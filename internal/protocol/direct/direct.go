@@ -128,7 +128,7 @@ func (d *Direct) Owns(link host.Link) bool { return d.byLink[link] != nil }
 // LinkUp reports that a link which was dialled here is up.
 func (d *Direct) LinkUp(link host.Link, peer host.Peer) {
 	l := d.byLink[link]
-	if l.up = peer.Name == l.to.Name && peer.Version > 9; l.up {
+	if l.up = peer.Name == l.to.Name; l.up {
 		d.push(l)
 	} else {
 		d.close(l)

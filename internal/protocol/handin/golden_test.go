@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 	"github.com/tidewater-freight/tideline/lab/golden"
 )
@@ -26,5 +27,5 @@ func TestGoldenFrames(t *testing.T) {
 	for _, sample := range samples {
 		frames.Add(sample.name, sample.frame.encode())
 	}
-	frames.Check(t, "frames.10") // version 9 has none
+	frames.CheckProtocol(t, "frames", host.Version11)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/direct"
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 	"github.com/tidewater-freight/tideline/internal/storage/bundle"
@@ -59,7 +60,7 @@ func TestGoldenFrames(t *testing.T) {
 	for i, name := range []string{"keep", "lend", "question"} {
 		frames.Add(name, sampleRequests()[i])
 	}
-	frames.Check(t, "frames.10") // version 9 has none
+	frames.CheckProtocol(t, "frames", host.Version11)
 }
 
 func FuzzFrames(f *testing.F) {

@@ -60,12 +60,8 @@ const (
 
 // Peer is another depot of the swarm.
 type Peer struct {
-	Name string
-	// Outdated says that it runs a release which keeps no lapsed values.
-	Outdated bool
-	// Overwrites says that its release would put its own fold's spool in the place of one that it was sent, and then find that damaged.
-	Overwrites bool
-	InTouch    bool
+	Name    string
+	InTouch bool
 }
 
 // Node is the rest of the node.
@@ -262,7 +258,7 @@ func (k *Keeper) ranking(id ID) (names []string, rank int) {
 	seed := id.Number ^ keysOf(id)
 	own := xxh3.HashStringSeed(k.name, seed)
 	for _, p := range k.look() {
-		if p.InTouch && !p.Outdated {
+		if p.InTouch {
 			order = append(order, ranked{xxh3.HashStringSeed(p.Name, seed), p.Name})
 		}
 	}

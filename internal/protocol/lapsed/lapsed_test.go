@@ -90,11 +90,10 @@ func TestASmallSwarmWaitsForAllThatAreInTouchAndAnswer(t *testing.T) {
 		fault func(*depot)
 		disks int
 	}{
-		"all are well":        {func(*depot) {}, 3},
-		"one is away":         {(*depot).cutPower, 2},
-		"one hangs":           {func(d *depot) { d.machine.Pause() }, 2},
-		"one has no room":     {func(d *depot) { d.disk.SetCapacity(1) }, 2},
-		"one is not upgraded": {func(d *depot) { d.outdated = true }, 2},
+		"all are well":    {func(*depot) {}, 3},
+		"one is away":     {(*depot).cutPower, 2},
+		"one hangs":       {func(d *depot) { d.machine.Pause() }, 2},
+		"one has no room": {func(d *depot) { d.disk.SetCapacity(1) }, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSwarm(t, 3, 500)
@@ -230,17 +229,6 @@ func TestBallotsThatKeepFailingLeaveFewSpools(t *testing.T) {
 	}
 }
 
-func TestTheFirstDepotsToBeUpgradedDoNotKeepEverybodysValues(t *testing.T) {
-	s := newSwarm(t, 40, 10)
-	for _, d := range s.depots[2:] {
-		d.outdated = true
-	}
-	s.propose(2, s.depots[:2]...)
-	if got := s.depots[0].rendered; got != 2*s.each {
-		t.Errorf("it has kept %d values", got)
-	}
-}
-
 func TestAValueStaysUntilItsTimeToLiveHasSurelyRunOut(t *testing.T) {
 	const year = 365 * 24 * time.Hour
 	s := newSwarm(t, 1, 0)
@@ -305,22 +293,6 @@ func TestAFoldLeavesAloneTheSpoolThatWasSentFirst(t *testing.T) {
 	}
 	if err := x.verify(d.folder.disk); err != nil {
 		t.Error(err)
-	}
-}
-
-func TestADepotThatWouldOverwriteASpoolHasTimeToFoldItsOwn(t *testing.T) {
-	for _, folds := range []bool{true, false} {
-		s := newSwarm(t, 2, 1)
-		upgraded, older := s.depots[0], s.depots[1]
-		older.overwrites = true
-		upgraded.fold(candidate, false)
-		if s.Run(2 * foldTime); folds {
-			older.fold(candidate, false)
-		}
-		s.Run(time.Minute)
-		if wasSent := upgraded.Stats().Sent > 0; wasSent == folds || !slices.Contains(s.witnesses, upgraded) {
-			t.Errorf("if the older depot folds: %v, it is sent a spool: %v, and %d bear witness", folds, wasSent, len(s.witnesses))
-		}
 	}
 }
 
@@ -423,19 +395,4 @@ func TestALoneDepotWhoseSpoolIsDamagedSaysThatItsListIsShort(t *testing.T) {
 			t.Errorf("%d values are listed, and the lists of %q are said to be short", len(s.listed), s.shortLists)
 		}
 	})
-}
-
-func TestTheOnlyUpgradedDepotServesWhatItHasListed(t *testing.T) {
-	s := newSwarm(t, 2, 1)
-	first, old := s.depots[0], s.depots[1]
-	old.outdated = true
-	s.propose(1, first)
-	s.commit()
-	s.await("the old depot's list is known to be whole", func() bool {
-		owners, sure := first.Unlisted(old.machine.Name, candidate.Number)
-		return sure && len(owners) == 0
-	})
-	if len(s.listed) != 2 || len(s.holding(hasWhole)) != 1 {
-		t.Errorf("%d values are listed, and %d disks have the spool", len(s.listed), len(s.holding(hasWhole)))
-	}
 }

@@ -38,9 +38,8 @@ type block struct {
 // Spool takes a fold's lapsed values. It belongs to the fold's goroutine until [Spool.End].
 type Spool struct {
 	folder *folder
-	// whole says that it takes every depot's, but for those in left. Otherwise it takes only self's.
+	// whole says that it takes every depot's. Otherwise it takes only self's.
 	whole bool
-	left  map[string]bool
 	self  string
 	// passedOver says that the fold has offered it values of a depot whose values it does not take.
 	passedOver bool
@@ -63,8 +62,8 @@ type buffer struct {
 
 // Wants implements [store.Lapses].
 func (s *Spool) Wants(depot string) bool {
-	if depot == s.self || s.left[depot] {
-		return depot == s.self
+	if depot == s.self {
+		return true
 	}
 	s.passedOver = !s.whole
 	return s.whole

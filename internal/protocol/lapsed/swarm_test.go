@@ -52,16 +52,15 @@ type swarm struct {
 type depot struct {
 	*Keeper
 	*swarm
-	machine        *simnet.Node
-	disk           *memfs.FS
-	shown          ID
-	away, outdated bool
-	overwrites     bool
-	word           store.Word
-	receipts       []string
-	receiptsFor    uint64
-	lost           map[string]bool
-	addedAt        map[string]time.Time
+	machine     *simnet.Node
+	disk        *memfs.FS
+	shown       ID
+	away        bool
+	word        store.Word
+	receipts    []string
+	receiptsFor uint64
+	lost        map[string]bool
+	addedAt     map[string]time.Time
 	// These count what the depot has paid.
 	rendered, sentBytes int
 }
@@ -99,7 +98,7 @@ func (d *depot) Receive(host.Link, host.Frame) {}
 func (d *depot) Peers() (peers []Peer) {
 	for _, o := range d.depots {
 		if o != d {
-			peers = append(peers, Peer{Name: o.machine.Name, InTouch: !o.away && !d.away, Outdated: o.outdated, Overwrites: o.overwrites})
+			peers = append(peers, Peer{Name: o.machine.Name, InTouch: !o.away && !d.away})
 		}
 	}
 	return peers
@@ -107,9 +106,6 @@ func (d *depot) Peers() (peers []Peer) {
 
 func (d *depot) Ask(name string, request []byte, wait time.Duration, done func([]byte, error)) {
 	to := d.byName[name]
-	if to.outdated {
-		d.t.Errorf("%s is asked, though its release would not understand", name)
-	}
 	d.sentBytes += len(request)
 	d.machine.After(oneWay, func() {
 		if to.away || d.away || to.machine.Paused() {
@@ -129,8 +125,7 @@ func (d *depot) Proposed(id epoch.ID) bool { return d.proposed == id }
 func (d *depot) InMajority() bool          { return !d.away }
 
 func (d *depot) Kept(owner string) bool {
-	canCopy := len(d.depots) == 1 || slices.ContainsFunc(d.depots, func(o *depot) bool { return o != d && !o.outdated })
-	return canCopy && !d.away && d.Now().Sub(d.addedAt[owner]) >= copyTime
+	return !d.away && d.Now().Sub(d.addedAt[owner]) >= copyTime
 }
 
 func (d *depot) WordOf(name string, _ uint64) store.Word { return d.byName[name].word }

@@ -41,21 +41,7 @@ func (k *Keeper) Begin(number uint64, refold bool) *Spool {
 	k.isFolding.Store(true)
 	k.lookedAt = time.Time{}
 	_, rank := k.ranking(ID{Number: number})
-	return &Spool{folder: k.folder, self: k.name, whole: refold || rank < k.opts.Custodians, left: k.beyondItsMeans(), buffers: map[string]*buffer{}, beaten: map[string]*beatenBlock{}}
-}
-
-// beyondItsMeans returns the depots on an earlier release, while so few have been upgraded that those would hold many times their share.
-func (k *Keeper) beyondItsMeans() map[string]bool {
-	outdated := map[string]bool{}
-	for _, p := range k.look() {
-		if p.Outdated {
-			outdated[p.Name] = true
-		}
-	}
-	if all := len(k.look()) + 1; (all-len(outdated))*custodians >= all {
-		return nil
-	}
-	return outdated
+	return &Spool{folder: k.folder, self: k.name, whole: refold || rank < k.opts.Custodians, buffers: map[string]*buffer{}, beaten: map[string]*beatenBlock{}}
 }
 
 // Folded is told that a fold has ended, with the zero ID if it failed. It calls done once the
@@ -139,7 +125,7 @@ func (k *Keeper) isOnEnoughDisks(w *witness) bool {
 	for _, name := range others {
 		switch p := d.peer(name); {
 		case p.has&hasWhole != 0:
-		case maySend && missing > 0 && !k.mayYetOverwrite(w, name, p):
+		case maySend && missing > 0:
 			missing--
 			k.send(d, name)
 		default:
@@ -147,16 +133,6 @@ func (k *Keeper) isOnEnoughDisks(w *witness) bool {
 		}
 	}
 	return false
-}
-
-// mayYetOverwrite reports whether such a depot is still expected to fold the candidate. It gets as long as any custodian, and longer while it is at work.
-func (k *Keeper) mayYetOverwrite(w *witness, name string, p *peer) bool {
-	patience := 4*w.took + refoldPatience
-	if p.has&folding != 0 {
-		patience += askWait
-	}
-	return p.has&hasOwn == 0 && k.host.Now().Sub(w.ended) < patience &&
-		slices.ContainsFunc(k.look(), func(other Peer) bool { return other.Name == name && other.Overwrites })
 }
 
 // verify reads a candidate's whole spool through. If it cannot, it deletes that, and the node folds again.

@@ -45,7 +45,7 @@ func (b Bans) Without(entry string) Bans {
 
 // tellBans goes before any pulse, so that a leaf hands nothing in until it knows them.
 func (sv *Server) tellBans(s *session) {
-	if bans := sv.self.Bans; s.peer.Version >= Version11 && bans.sum != s.bansSum {
+	if bans := sv.self.Bans; bans.sum != s.bansSum {
 		s.bansSum = bans.sum
 		for entries := range slices.Chunk(slices.DeleteFunc(slices.Clone(bans.entries), s.told.Bans.Has), bansPerFrame) {
 			send(sv.host, s.link, banned{entries})

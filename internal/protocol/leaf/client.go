@@ -67,7 +67,7 @@ type Self struct {
 type Upstream struct {
 	Link               host.Link
 	Name, Serial, Addr string
-	// Writer is its own, or zero before [Version11].
+	// Writer is its own.
 	Writer  clock.WriterID
 	Epoch   epoch.ID
 	Current bool

@@ -148,9 +148,6 @@ func (c *Client) LinkUp(link host.Link, peer host.Peer) {
 	c.line = &line{Upstream: Upstream{Link: link, Name: peer.Name, Serial: peer.Serial, Addr: to.addr}, peer: peer, address: to, upAt: now, moved: true}
 	if c.tendLink(now); c.line != nil {
 		self := c.node.Self()
-		if peer.Version < Version11 {
-			self.Bans = Bans{}
-		}
 		send(c.host, link, hello{self.Genesis, c.instance, c.opts.Lane, self.Bans.sum})
 		c.sendWant(c.line, now)
 	}

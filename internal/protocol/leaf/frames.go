@@ -24,9 +24,6 @@ const (
 	framePiece = 64
 )
 
-// Version11 is the first in which an upstream tells of its [Bans] and its writer, and says when it has all that the leaf does.
-const Version11 host.Version = 11
-
 // Owns reports whether a frame of a leaf's link is this package's.
 func Owns(f host.Frame) bool {
 	return f.Topic == host.TopicLeaf || f.Topic == host.TopicRelay && len(f.Body) > 0 && f.Body[0] == framePiece

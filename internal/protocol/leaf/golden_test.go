@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 	"github.com/tidewater-freight/tideline/lab/golden"
 )
@@ -40,19 +41,14 @@ var samplesOf11 = []sample{
 }
 
 func TestGoldenFrames(t *testing.T) {
-	checkFrames(t, "frames.10", samples) // version 9 has none
-	checkFrames(t, "frames.11", slices.Concat(samples, samplesOf11))
-}
-
-func checkFrames(t *testing.T, name string, samples []sample) {
 	var frames golden.File
-	for _, sample := range samples {
+	for _, sample := range slices.Concat(samples, samplesOf11) {
 		frames.Add(sample.name, sample.frame.encode())
 		if got, err := decode(sample.frame.encode()); err != nil || !reflect.DeepEqual(got, sample.frame) {
 			t.Errorf("%s came back as %+v, %v", sample.name, got, err)
 		}
 	}
-	frames.Check(t, name)
+	frames.CheckProtocol(t, "frames", host.Version11)
 }
 
 func FuzzDecode(f *testing.F) {

@@ -145,7 +145,7 @@ func (sv *Server) push(s *session, now time.Time) {
 
 // takePart reports false if the next is not ready, or the update has ended.
 func (sv *Server) takePart(s *session) bool {
-	if s.bytes >= maxUpdateBytes && (s.feed.MayEndEarly() || s.peer.Version < Version11) { // an older leaf has no other bound on what it holds
+	if s.bytes >= maxUpdateBytes && s.feed.MayEndEarly() {
 		sv.end(s, end{})
 		return false
 	}

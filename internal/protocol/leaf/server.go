@@ -33,7 +33,7 @@ type Source struct {
 	Current    bool
 	TimeOfDay  time.Time
 	SureOfTime bool
-	// Leaps is an account of how that time has leapt, for leaves from [Version11] on.
+	// Leaps is an account of how that time has leapt.
 	Leaps string
 	// Tokens rises whenever a token may have been revoked.
 	Tokens uint64
@@ -210,9 +210,6 @@ func (sv *Server) Tick() {
 // tell sends a pulse if one is due, or there is news.
 func (sv *Server) tell(s *session, now time.Time) {
 	self, isFirst := sv.self, s.pulseAt.IsZero()
-	if s.peer.Version < Version11 {
-		self.Writer = 0
-	}
 	if isFirst || self.Current && !s.welcomedAsCurrent {
 		s.welcomedAsCurrent = self.Current
 		send(sv.host, s.link, welcome{sv.cfg.WrittenBy(s.peer.Name), self.Writer})
@@ -223,18 +220,15 @@ func (sv *Server) tell(s *session, now time.Time) {
 	}
 	p := pulse{
 		at: now.Sub(s.origin), timeOfDay: self.TimeOfDay.UnixMilli(), current: self.Current, sureOfTime: self.SureOfTime,
-		level: s.waiting && s.feed.Lag() == Level, updates: s.updates, tokens: self.Tokens,
+		level: s.waiting && s.feed.Lag() == Level, updates: s.updates, tokens: self.Tokens, leaps: self.Leaps,
 	}
 	if self.Epoch != s.told.Epoch {
 		p.epoch = self.Epoch
 	}
-	if s.peer.Version >= Version11 {
-		p.leaps = self.Leaps
-	}
 	if self.Current && now.Sub(s.lacksAt) >= pulseEvery { // whatever has not moved since the last look is not on its way here
 		before := s.lacks
 		s.lacks, s.lacksAt = s.feed.Lacks(), now
-		p.hasAll = s.placed && len(s.lacks) == 0 && s.peer.Version >= Version11
+		p.hasAll = s.placed && len(s.lacks) == 0
 		p.lacks = slices.DeleteFunc(before, func(d clock.Dot) bool { return !slices.Contains(s.lacks, d) })
 	}
 	s.told, s.pulseAt = self, now.Add(pulseEvery)

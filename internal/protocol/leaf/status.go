@@ -13,9 +13,6 @@ func (c *Client) Age() time.Duration { return c.age(c.node.Self()) }
 // Updates counts those that have been applied whole.
 func (c *Client) Updates() uint64 { return c.updates }
 
-// IsUpdatedOnThisLink reports that the leaf holds all that its upstream did when they linked.
-func (c *Client) IsUpdatedOnThisLink() bool { return c.line != nil && !c.asOf.Before(c.line.upAt) }
-
 // IsCatchingUp reports that the leaf has been away for longer than its pace, and has yet to make up for it.
 func (c *Client) IsCatchingUp() bool {
 	l := c.line

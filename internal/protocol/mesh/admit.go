@@ -91,7 +91,12 @@ func (r refusal) alarm() api.Alarm {
 	case otherSwarm:
 		return api.Alarm{Code: api.AlarmOtherSwarm, Text: r.name + " belongs to another swarm. Check the peer addresses, and that init was run only once."}
 	}
-	return api.Alarm{Code: api.AlarmOtherProtocol, Text: r.name + " speaks another version of the peer protocol. Upgrade the older of the two."}
+	return otherProtocolAlarm(r.name)
+}
+
+func otherProtocolAlarm(peer string) api.Alarm {
+	return api.Alarmf(api.AlarmOtherProtocol, "%s speaks another version of the peer protocol than this node's %d to %d, "+
+		"so the two cannot link. Upgrade the older of the two. Nothing is lost meanwhile.", peer, host.OldestVersion, host.NewestVersion)
 }
 
 // Alarms lists what an operator must look into, in plain words.
@@ -117,6 +122,12 @@ func (m *Mesh) Alarms() []api.Alarm {
 	for _, r := range m.refusals {
 		if r.inForce(now) {
 			alarms = append(alarms, r.alarm())
+		}
+	}
+	horizon := m.horizon()
+	for _, d := range m.directory.all {
+		if d.isTooOld() && !d.removed && d.present(now, horizon) && !slices.Contains(alarms, otherProtocolAlarm(d.name)) {
+			alarms = append(alarms, otherProtocolAlarm(d.name))
 		}
 	}
 	if shortage := m.shortageAlarm(now); shortage.Code != "" {

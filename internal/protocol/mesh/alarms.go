@@ -5,16 +5,12 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
 // Nobody can ask a depot behind NAT how it is. So a node tells its neighbours the codes of its alarms when they
 // change, and from there they travel with gossip, as one more column of its table. Both ends of a link remember that
 // column, and only changes to it are sent, so alarms that stand cost nothing. Each is as old as its row (journal 175).
-
-// alarmsSince is the first version of the peer protocol that carries them.
-const alarmsSince host.Version = 10
 
 // alarmSet is all the codes that a node has. Zero is no word of them, which is not the same as none.
 // Otherwise bit 0 is set, and bit i+1 stands for code i of [api.AlarmCodes].
@@ -56,7 +52,7 @@ func (m *Mesh) SetAlarms(codes []api.AlarmCode) { m.alarms = alarmSetOf(codes) }
 
 // tellAlarms goes before a heartbeat, which dates them.
 func (m *Mesh) tellAlarms(l *link) {
-	if l.sentAlarms != m.alarms && l.peer.Version >= alarmsSince {
+	if l.sentAlarms != m.alarms {
 		l.sentAlarms = m.alarms
 		m.send(l, &l.sentAlarms)
 	}
@@ -89,7 +85,7 @@ func (t *alarmTable) apply(c *alarmChanges) {
 func (m *Mesh) tellAlarmChanges(l *link, g *gossip) int {
 	c := alarmChanges{roster: g.roster}
 	for i, d := range m.directory.members[:len(g.table)] {
-		if l.peer.Version >= alarmsSince && d.alarms != l.sentAlarmTable.at(g.roster, i) {
+		if d.alarms != l.sentAlarmTable.at(g.roster, i) {
 			c.changes = append(c.changes, alarmChange{i, d.alarms})
 		}
 	}
@@ -139,7 +135,7 @@ func readAlarmChanges(r *wire.Reader) *alarmChanges {
 }
 
 // noteAlarms keeps the freshest word of a node's alarms apart from its sighting. A fresher
-// sighting may lack them, since it came by name, or through a node on an older release.
+// sighting may lack them, since it came by name.
 func (d *depot) noteAlarms(set alarmSet, heard time.Time) {
 	if set != 0 && !heard.Before(d.alarmsHeard) {
 		d.lastAlarms, d.alarmsHeard = set, heard
@@ -148,7 +144,7 @@ func (d *depot) noteAlarms(set alarmSet, heard time.Time) {
 
 // knownAlarms is nil unless the word of them is about as recent as that of the node itself.
 func (d *depot) knownAlarms(horizon time.Duration) []api.AlarmCode {
-	if d.version < alarmsSince || d.heard.Sub(d.alarmsHeard) > horizon {
+	if d.heard.Sub(d.alarmsHeard) > horizon {
 		return nil
 	}
 	return d.lastAlarms.codes()

@@ -106,38 +106,17 @@ func TestAlarmsKeepToTheirDepotWhenTheRosterChanges(t *testing.T) {
 	}
 }
 
-// oldHost fails the test if a node on protocol 9 is sent a frame that it does not know.
-type oldHost struct {
-	host.Host
-	n *testNode
-}
-
-func (h oldHost) Send(l host.Link, f host.Frame) {
-	if to := h.n.mesh.links[l]; f.Topic == host.TopicMesh && to != nil && to.peer.Version < alarmsSince && f.Body[0] > kindGossip {
-		h.n.swarm.t.Errorf("%s sends kind %d on protocol %d", h.n.Name, f.Body[0], to.peer.Version)
-	}
-	h.Host.Send(l, f)
-}
-
-func TestAlarmsOfAnOlderReleaseAreUnknown(t *testing.T) {
+func TestADepotThatIsTooOldToLinkToCountsAsAway(t *testing.T) {
 	t.Parallel()
 	s := newStar(t, 1, 24, 6, simnet.LEO)
-	old := []*testNode{s.hubs[0], s.hubs[1], s.depots[0]}
-	for _, n := range s.Members {
-		n.host = oldHost{n.Node, n}
-		if slices.Contains(old, n) {
-			n.NewestVersion = alarmsSince - 1
-		}
-	}
 	s.startCalm()
-	ship, upgraded := s.depots[1], s.hubs[2:]
-	ship.mesh.SetAlarms([]api.AlarmCode{api.AlarmLagging})
-	s.Await("told", time.Minute, upgraded, showsAlarms(ship, api.AlarmLagging))
-	// Word that comes through the older hubs must neither clear an alarm nor hide it.
-	s.Hold("sure of it", time.Minute, upgraded, showsAlarms(ship, api.AlarmLagging))
-	s.Hold("in touch with the older ones, and no more", 0, upgraded, func(n *testNode) bool {
-		return !slices.ContainsFunc(old, func(o *testNode) bool { return n.wordOf(o).Alarms != nil || !n.wordOf(o).InTouch })
-	})
+	old := s.depots[0]
+	old.mesh.announced.version = host.OldestVersion - 1 // as hubs that speak to both would tell of it
+	for _, l := range old.mesh.neighbours {
+		old.mesh.send(l, &old.mesh.announced)
+	}
+	s.Await("alarmed", time.Minute, s.hubs, alarmed(old.Name+" speaks another version"))
+	s.Hold("not counting on it", time.Minute, s.hubs, func(n *testNode) bool { return !n.wordOf(old).InTouch })
 }
 
 func TestALaterReleasesAlarmStillShows(t *testing.T) {

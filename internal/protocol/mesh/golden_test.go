@@ -9,12 +9,8 @@ import (
 )
 
 func TestGoldenFrames(t *testing.T) {
-	golden.Protocols(t, "frames", func(_ *testing.T, frames *golden.File, version host.Version) {
-		messages := sampleMessages()
-		if version >= alarmsSince {
-			messages = append(messages, alarmMessages()...)
-		}
-		for i, msg := range messages {
+	golden.Protocols(t, "frames", func(_ *testing.T, frames *golden.File, _ host.Version) {
+		for i, msg := range append(sampleMessages(), alarmMessages()...) {
 			frames.Add(fmt.Sprint("message ", i), msg.appendTo(nil))
 		}
 	})

@@ -17,7 +17,7 @@ type Presence struct {
 	Lag         time.Duration
 	LastHeard   time.Time // on the host's clock; zero if never
 	Neighbour   bool
-	// InTouch says that the word is no older than gossip can explain.
+	// InTouch says that the word is no older than gossip can explain, and that the node speaks a protocol that this one does.
 	InTouch bool
 	// Awaited says that a member has only just joined, and that gossip has yet to have time to bring word of it.
 	Awaited bool
@@ -48,7 +48,7 @@ func (m *Mesh) Presence() []Presence {
 			Lag:         d.lag,
 			LastHeard:   d.heard,
 			Neighbour:   d.links > 0,
-			InTouch:     d.present(now, horizon),
+			InTouch:     d.present(now, horizon) && !d.isTooOld(),
 			Awaited:     d.heard.IsZero() && now.Sub(d.joinedAt) < horizon,
 			Reachable:   d.isHub(),
 			Version:     d.version,
@@ -58,6 +58,9 @@ func (m *Mesh) Presence() []Presence {
 	slices.SortFunc(list, func(a, b Presence) int { return strings.Compare(a.Name, b.Name) })
 	return list
 }
+
+// isTooOld reports a release that this node cannot link to. Word of it still comes through nodes that speak to both.
+func (d *depot) isTooOld() bool { return d.version != host.NoVersion && d.version < host.OldestVersion }
 
 // LastHeard is that of one node's [Presence].
 func (m *Mesh) LastHeard(name string) (at time.Time) {

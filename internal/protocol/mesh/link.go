@@ -259,10 +259,10 @@ func (m *Mesh) sendHeartbeat(l *link, now time.Time) {
 	}
 	wall := m.cfg.Wall()
 	setting := clockSetting{atStart: wall.Round(0).Add(-h.sent)}
-	if m.cfg.ClockCorrection != nil && l.peer.Version > 9 {
+	if m.cfg.ClockCorrection != nil {
 		setting.correction = m.cfg.ClockCorrection()
 	}
-	if m.cfg.ClockLeaps != nil && l.peer.Version > 10 {
+	if m.cfg.ClockLeaps != nil {
 		setting.leaps = m.cfg.ClockLeaps()
 	}
 	if sure := m.cfg.ClockSure != nil && m.cfg.ClockSure(); sure != l.sentSure || setting.differs(l.sentSetting) || !now.Before(l.nextWallClock) {

@@ -140,8 +140,8 @@ type Neighbour struct {
 	// ClockKnown says that there has been a reading, and ClockRight that the neighbour's own neighbours bore it out.
 	// ClockSure is its [Config.ClockSure] at that reading.
 	ClockKnown, ClockRight, ClockSure bool
-	ClockCorrection                   time.Duration // its [Config.ClockCorrection]; zero before version 10
-	ClockLeaps                        string        // its [Config.ClockLeaps]; empty before version 11
+	ClockCorrection                   time.Duration // its [Config.ClockCorrection]
+	ClockLeaps                        string        // its [Config.ClockLeaps]
 	// Run tells its starts apart. Started is when this one was, by this node's steady clock, and ClockAtStart by its own wall clock as that is set now.
 	Run                   uint64
 	Started, ClockAtStart time.Time

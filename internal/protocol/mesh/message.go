@@ -172,7 +172,7 @@ type heartbeat struct {
 	pleaseMove bool          // it is crowded, and would like the receiver to leave
 	lag        time.Duration
 	lease      leaseReport
-	lagging    bool        // only the release of protocol 9 sets it, or goes by it
+	lagging    bool        // no node sets it, or goes by it
 	flowApart  bool        // the flow says something other than the lease
 	flow       leaseReport // only with flowApart
 }

@@ -30,7 +30,7 @@ func sampleMessages() []message {
 	}
 }
 
-// alarmMessages are those that only protocol 10 has. There is one for each code, whose place must never change.
+// alarmMessages has one for each code, whose place must never change.
 func alarmMessages() []message {
 	messages := []message{&alarmChanges{4, []alarmChange{{0, 1}, {1, 0}, {300, 1<<40 | 1}}}}
 	for _, code := range slices.Sorted(slices.Values(alarmCodes)) {

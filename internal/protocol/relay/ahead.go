@@ -31,7 +31,7 @@ func (r *Relay) ExpectSwap(to epoch.ID, within, roundTrip time.Duration) {
 	}
 	var ahead []*peer
 	for _, p := range r.peers {
-		if p.epoch == to && to.Number > r.epoch.Number && p.version > 9 && !p.metApartAt.IsZero() {
+		if p.epoch == to && to.Number > r.epoch.Number && !p.metApartAt.IsZero() {
 			ahead = append(ahead, p)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
-	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/codec/stream"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
@@ -112,7 +111,7 @@ type peer struct {
 	hasPacket    bool // something else leaves on the link in this tick
 
 	// The receiving half's.
-	decoder      batchDecoder
+	decoder      *stream.Decoder
 	backOffUntil time.Time
 	// overtaken came after this node had left the epoch that they were sent on. See [receiver.setAside].
 	// They go with the link, like its buffers: a node closes links to be sure that no lost write is still on its way.
@@ -120,29 +119,16 @@ type peer struct {
 	overtakenBytes int
 
 	// The serving half's. Live and catchingUp list the subscriptions that may have something to be sent.
-	encoder          batchEncoder
+	encoder          *stream.Encoder
 	live, catchingUp []*subscription
 	liveDueAt        time.Time
 }
 
-// batchEncoder and batchDecoder are those of package stream, or of package codec on a link of version 9.
-type (
-	batchEncoder interface {
-		Append(b []byte, spans []crdt.Span) ([]byte, error)
-		Forget(clock.WriterID)
-		Forgetful() bool
-	}
-	batchDecoder interface {
-		Decode(batch string) ([]crdt.Span, error)
-	}
-)
-
 func newPeer(link host.Link, depot string, version host.Version) *peer {
-	p := &peer{link: link, depot: depot, version: version, owesClock: true, roundTrip: assumedRoundTrip, bestTrip: assumedRoundTrip}
-	if p.encoder, p.decoder = new(stream.Encoder), new(stream.Decoder); version <= 9 {
-		p.encoder, p.decoder = new(codec.Encoder), new(codec.Decoder)
+	return &peer{
+		link: link, depot: depot, version: version, owesClock: true, roundTrip: assumedRoundTrip, bestTrip: assumedRoundTrip,
+		encoder: new(stream.Encoder), decoder: new(stream.Decoder),
 	}
-	return p
 }
 
 func (c *shared) writer(id clock.WriterID) *writerState {

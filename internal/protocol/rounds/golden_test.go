@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/lab/golden"
 )
 
@@ -15,7 +16,7 @@ func TestGoldenParts(t *testing.T) {
 	var file golden.File
 	file.Add("position", somewhere.encode())
 	file.Add("part", []byte(seal(formAbridged, 7, []byte("rows"))))
-	file.Check(t, "parts.10")
+	file.CheckProtocol(t, "parts", host.Version11)
 }
 
 func TestAnyFlippedBitOfAPartIsNoticed(t *testing.T) {

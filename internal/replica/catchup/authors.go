@@ -13,8 +13,6 @@ import (
 // ask those that hold such changes whose they are.
 
 const (
-	// authorsSince is the first version of the protocol that has these frames.
-	authorsSince host.Version = 11
 	// askAuthorsEvery spaces the questions, and maxAuthors bounds the writers in one.
 	askAuthorsEvery = time.Second
 	maxAuthors      = 1024
@@ -49,7 +47,7 @@ func (t *Tracker) askForAuthors() {
 	}
 	t.hearsay.askedAt = t.host.Now()
 	for _, n := range t.mesh.Neighbours() {
-		if len(asks[n.Link]) > 0 && n.Version >= authorsSince {
+		if len(asks[n.Link]) > 0 {
 			t.send(n.Link, asks[n.Link].encode())
 		}
 	}

@@ -22,14 +22,12 @@ var (
 )
 
 func TestGoldenFrames(t *testing.T) {
-	golden.Protocols(t, "join", func(_ *testing.T, file *golden.File, version host.Version) {
+	golden.Protocols(t, "join", func(_ *testing.T, file *golden.File, _ host.Version) {
 		file.Add("question", sampleQuestion.encode())
 		file.Add("goal", sampleGoal.encode())
 		file.Add("own writes", sampleOwnWrites.encode())
-		if version >= authorsSince {
-			file.Add("whose", sampleWhose.encode())
-			file.Add("authors", sampleAuthors.encode())
-		}
+		file.Add("whose", sampleWhose.encode())
+		file.Add("authors", sampleAuthors.encode())
 	})
 }
 

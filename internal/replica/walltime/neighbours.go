@@ -121,7 +121,7 @@ const hubSettlesWithin = 5 * time.Second
 
 // onlyHub returns the node's one neighbour, if that has others to check its time by. It then speaks for them, so there is no tie.
 func (p poll) onlyHub() *mesh.Neighbour {
-	if n := p.Neighbours; len(n) == 1 && n[0].ClockRight && n[0].Version > 9 {
+	if n := p.Neighbours; len(n) == 1 && n[0].ClockRight {
 		return &n[0]
 	}
 	return nil
@@ -191,7 +191,7 @@ func (p poll) showsWrong(ahead time.Duration) bool {
 func (p poll) tiedBehind() time.Duration {
 	var lags []time.Duration
 	for _, n := range p.Neighbours {
-		if lag := -n.ClockOffset - max(n.ClockCorrection, 0); n.Version > 9 && lag-n.ClockError > maxDrift && -n.ClockOffset <= maxOffset {
+		if lag := -n.ClockOffset - max(n.ClockCorrection, 0); lag-n.ClockError > maxDrift && -n.ClockOffset <= maxOffset {
 			lags = append(lags, lag)
 		}
 	}

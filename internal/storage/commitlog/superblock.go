@@ -44,20 +44,8 @@ const (
 // written in this order, and nothing acts on a new one until both are.
 var superblockFiles = vfs.Pair{"superblock", "superblock.copy"}
 
-// The two have one layout. The later may leave out past cuts, which a release that reads only the earlier would take for damage.
+// The two have one layout. Only the later is written, so the release of format 8 refuses a folder whose lists it would not see.
 const superblockVersion, format8SuperblockVersion = 3, 2
-
-// UpgradedFile is empty. It says that the folder has values which that release would not see, so it must not open the superblock.
-const UpgradedFile = "upgraded"
-
-func (b *Superblock) version(disk vfs.FS) byte {
-	if b.Manifest.Format == epoch.Format8 {
-		if _, err := vfs.SizeOf(disk, UpgradedFile); err != nil {
-			return format8SuperblockVersion
-		}
-	}
-	return superblockVersion
-}
 
 // SavedSuperblock is what each of those files holds.
 type SavedSuperblock struct {
@@ -71,11 +59,11 @@ func (b Superblock) save(disk vfs.FS, files *inventory) error {
 	next.saves++
 	body := next.encode()
 	for i, name := range superblockFiles {
-		err := vfs.Save(disk, name, b.version(disk), body)
+		err := vfs.Save(disk, name, superblockVersion, body)
 		if other := superblockFiles[1-i]; err != nil && vfs.Stuck(disk, name) && !vfs.Stuck(disk, other) {
 			// One must do. It skips a number, so as not to pass for a save that never ended, should the other come back.
 			next.saves++
-			if err = vfs.Save(disk, other, b.version(disk), next.encode()); err == nil {
+			if err = vfs.Save(disk, other, superblockVersion, next.encode()); err == nil {
 				break
 			}
 		}

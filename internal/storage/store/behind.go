@@ -3,7 +3,6 @@ package store
 import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 )
 
@@ -58,16 +57,6 @@ func (s *Store) SetWaived(waived bool) error {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
 	return s.amendSuperblock(func(b *commitlog.Superblock) { b.Waived = waived })
-}
-
-// BarFormat8Release keeps the release of that format from opening the folder.
-func (s *Store) BarFormat8Release() error {
-	s.checkpointMu.Lock()
-	defer s.checkpointMu.Unlock()
-	if err := vfs.Replace(s.cfg.FS, commitlog.UpgradedFile, nil); err != nil {
-		return err
-	}
-	return s.amendSuperblock(func(*commitlog.Superblock) {})
 }
 
 // Waived is what [Store.SetWaived] last recorded.
