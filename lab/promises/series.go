@@ -69,7 +69,7 @@ func playSeries(chosen []scenario, seed int64, out string, flags []string) bool 
 		for range min(cmp.Or(sc.cores, 2), cap(free)) {
 			cores = append(cores, <-free)
 		}
-		words := slices.Concat([]string{"-c", strings.Join(cores, ","), self}, flags, []string{"--scenario", sc.name, "--seed", fmt.Sprint(seed + int64(placeOfScenario(sc.name)))})
+		words := slices.Concat([]string{"-c", strings.Join(cores, ","), "scripts/isolate", self}, flags, []string{"--scenario", sc.name, "--seed", fmt.Sprint(seed + int64(placeOfScenario(sc.name)))})
 		if out != "" {
 			words = append(words, "--out", filepath.Join(out, sc.name))
 		}
@@ -81,7 +81,7 @@ func playSeries(chosen []scenario, seed int64, out string, flags []string) bool 
 			mu.Lock()
 			defer mu.Unlock()
 			if !passed {
-				failed, reports = append(failed, sc.name), append(reports, "FAILED "+sc.name+"\n"+report)
+				failed, reports = append(failed, sc.name), append(reports, "=== FAIL: "+sc.name+"\n"+report)
 				report = "FAILED " + sc.name
 			}
 			fmt.Println(report)
@@ -94,7 +94,7 @@ func playSeries(chosen []scenario, seed int64, out string, flags []string) bool 
 	return len(failed) == 0
 }
 
-// playApart runs one scenario under taskset, and returns what it printed, without the verdict on each promise.
+// playApart runs one scenario under taskset and in namespaces of its own, and returns what it printed, without the verdict on each promise.
 func playApart(words []string) (report string, passed bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Minute) // only for one that hangs
 	defer cancel()

@@ -20,10 +20,8 @@ func TestFleetHistories(t *testing.T) {
 			if *story {
 				trace = os.Stdout
 			}
-			if r := play(seed, trace, (*swarm).fleetHistory); expected[seed].is(r.Err) && !*story {
-				t.Logf("it fails, as expected while %s is open", expected[seed].bug)
-			} else if r.Err != nil {
-				t.Fatal(r.Err)
+			if err := expected[seed].judge(t, play(seed, trace, (*swarm).fleetHistory).Err); err != nil {
+				t.Fatal(err)
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -13,8 +14,19 @@ type expectedFailure struct {
 	says string // part of its message. Any other failure of that history is not expected
 }
 
-func (e expectedFailure) is(err error) bool {
-	return e.bug != "" && err != nil && strings.Contains(err.Error(), e.says)
+// judge returns what is wrong with a history's outcome, if anything. The zero value expects it to pass.
+func (e expectedFailure) judge(t *testing.T, outcome error) error {
+	switch {
+	case e.bug == "" || *story:
+		return outcome
+	case outcome == nil:
+		return fmt.Errorf("it passes, though testdata/open.txt expects it to meet %s. Remove its line: "+
+			"the bug stays open unless it was mended, and needs a reproduction of its own", e.bug)
+	case strings.Contains(outcome.Error(), e.says):
+		t.Logf("it fails, as expected while %s is open", e.bug)
+		return nil
+	}
+	return outcome
 }
 
 // expectedFailures reads, by seed, those whose seed has a prefix, such as "star". The usual histories have none.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -16,7 +17,6 @@ import (
 var (
 	firstSeed   = flag.Uint64("seed", 1, "the first history's seed")
 	histories   = flag.Uint64("histories", 0, "how many histories to run; by default, a few seconds' worth")
-	perCore     = flag.Uint64("per-core", 0, "run this many histories for each core, but enough to reach every rare path")
 	maxFailures = flag.Int("failures", 1, "stop after this many histories have failed")
 	story       = flag.Bool("story", false, "run the one history, and print all that happens in it")
 )
@@ -32,17 +32,12 @@ func TestHistories(t *testing.T) {
 		}
 		return
 	}
-	count := *histories
-	if *perCore > 0 {
-		count = max(longRun, *perCore*uint64(runtime.GOMAXPROCS(0)))
-	}
-	if count == 0 {
-		count = usualHistories
-	}
+	count := cmp.Or(*histories, usualHistories)
 	var (
 		next           atomic.Uint64
 		workers        sync.WaitGroup
 		mu             sync.Mutex
+		played         uint64
 		passed, failed int
 		simulated      time.Duration
 		marks          = Marks{}
@@ -55,17 +50,20 @@ func TestHistories(t *testing.T) {
 			marks[mark] += n
 		}
 		simulated += r.Elapsed
-		switch open := expected[seed]; {
-		case open.is(r.Err):
-			fmt.Printf("seed %d fails, as expected while %s is open\n", seed, open.bug)
-		case r.Err == nil:
+		if r.Err == nil {
 			passed++
-			if open.bug != "" {
-				fmt.Printf("seed %d PASSES, though testdata/open.txt expects it to meet %s\n", seed, open.bug)
-			}
-		default:
-			failed++
-			t.Errorf("seed %d: %v\nreplay: go test ./lab/sim -run TestHistories -story -seed %d", seed, r.Err, seed)
+		}
+		// Only a seed with something to say gets a subtest, which names it among the failures.
+		if open := expected[seed]; r.Err != nil || open.bug != "" {
+			t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+				if err := open.judge(t, r.Err); err != nil {
+					failed++
+					t.Errorf("seed %d: %v\nreplay: go test ./lab/sim -run TestHistories -story -seed %d", seed, err, seed)
+				}
+			})
+		}
+		if played++; played%500 == 0 {
+			t.Logf("%d of %d histories were played", played, count)
 		}
 		return failed < *maxFailures
 	}
@@ -98,10 +96,8 @@ func TestHistoriesWithDeadlines(t *testing.T) {
 				s.deadlines = true
 				s.history()
 			})
-			if expected[seed].is(r.Err) {
-				t.Logf("it fails, as expected while %s is open", expected[seed].bug)
-			} else if r.Err != nil {
-				t.Fatalf("%v\nIn short:\n%s", r.Err, r.tale.shortStory())
+			if err := expected[seed].judge(t, r.Err); err != nil {
+				t.Fatalf("%v\nIn short:\n%s", err, r.tale.shortStory())
 			}
 		})
 	}

@@ -18,9 +18,7 @@ func TestHistoriesInAStar(t *testing.T) {
 				s.hubs = pick(s, 1, 1, 2)
 				s.history()
 			}
-			if err := play(seed, nil, inAStar).Err; expected[seed].is(err) && !*story {
-				t.Logf("it fails, as expected while %s is open", expected[seed].bug)
-			} else if err != nil {
+			if err := expected[seed].judge(t, play(seed, nil, inAStar).Err); err != nil {
 				if *story {
 					play(seed, os.Stdout, inAStar)
 				}
