@@ -39,7 +39,7 @@ func (r reproduction) file(name string) string {
 	return strings.TrimSpace(string(text))
 }
 
-var makesNamespaces = regexp.MustCompile(`(?m)^from (lib\.)?(swarm|browser|clients|disks|documents|erasure|homes|leaves|links|runbooks|sites|upgrade) import|unshare -m`)
+var makesNamespaces = regexp.MustCompile(`(?m)^from (swarm|browser|clients|disks|documents|erasure|homes|leaves|links|runbooks|sites|upgrade) import|unshare -m`)
 
 func (r reproduction) needsRoot() bool { return makesNamespaces.MatchString(r.file("run")) }
 
