@@ -35,6 +35,10 @@ type Status struct {
 	Alarms     []string   `json:"alarms"` // what needs an operator, in plain words
 	// AlarmCodes has the code of each of Alarms, in the same order.
 	AlarmCodes []AlarmCode `json:"alarm_codes"`
+	// Stage is how far a depot has come on its way back. A leaf has none.
+	Stage Stage `json:"stage,omitempty"`
+	// LastReturn has the stages that the depot has reached since it last started or went offline, up to [StageLevel].
+	LastReturn []StageBegan `json:"last_return,omitempty"`
 	// Homecoming is the step that one has reached, as far as this node knows. It is absent if there is none.
 	Homecoming string `json:"homecoming,omitempty"`
 	// Revoked is the serial numbers of the certificates that the swarm has revoked.

@@ -172,6 +172,22 @@ func describeState(s api.Status) string {
 		r.RangesDone, r.RangesTotal, byteCount(r.Bytes), byteCount(int64(r.BytesPerSecond)), left)
 }
 
+// describeReturn times each stage from the first that followed the outage. It is empty until there is one.
+func describeReturn(stages []api.StageBegan) string {
+	if len(stages) > 0 && stages[0].Stage == api.StageOffline {
+		stages = stages[1:]
+	}
+	if len(stages) == 0 {
+		return ""
+	}
+	first := stages[0]
+	text := fmt.Sprintf("%s %s ago", first.Stage, seconds(math.Round(first.SecondsAgo)))
+	for _, s := range stages[1:] {
+		text += fmt.Sprintf(", %s +%.1fs", s.Stage, first.SecondsAgo-s.SecondsAgo)
+	}
+	return text
+}
+
 func printStatus(c *call, s api.Status) error {
 	if c.json {
 		return printJSON(c.stdout, s)
@@ -183,6 +199,12 @@ func printStatus(c *call, s api.Status) error {
 	table := newTable(c.stdout)
 	printRow(table, "node", s.Node)
 	printRow(table, "state", describeState(s))
+	if s.Stage != "" {
+		printRow(table, "stage", string(s.Stage))
+	}
+	if stages := describeReturn(s.LastReturn); stages != "" {
+		printRow(table, "last return", stages)
+	}
 	if s.Epoch.Number > 0 {
 		printRow(table, "epoch", epochName(s.Epoch))
 		printRow(table, "stale", yesNo(s.Stale))

@@ -63,7 +63,7 @@ func (c *chores) swapped() {
 }
 
 // calm reports that there is time for upkeep. A node that is catching up has better uses for its processor.
-func (r *Replica) calm() bool { return !r.nearSwap() && r.caughtUp() }
+func (r *Replica) calm() bool { return !r.expectsSwap() && r.caughtUp() }
 
 func (r *Replica) tendDisk() {
 	c, now := &r.chores, r.host.Now()

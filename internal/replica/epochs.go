@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
+	"github.com/tidewater-freight/tideline/internal/replica/plan"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -85,7 +86,7 @@ func (r *Replica) advance() {
 	case target != r.epoch && r.skipsParent():
 		// Its successor is expected.
 	case target != r.epoch && r.holds(target):
-		if !r.spending.holdsBack() { // on the new epoch they would have to be judged, and many would fall
+		if r.may(plan.Swap) {
 			r.adopt(target, nil)
 		}
 	case r.epochs.fetching && (r.rejoin.Target() == target || r.worthFinishing()):
@@ -109,7 +110,7 @@ func (r *Replica) fetchCommitted(target epoch.ID) {
 			r.reject(target, err)
 		case r.lingers():
 			r.absence.keepParent(snap)
-		case r.chores.superblock.running || r.chores.sweep.running || r.spending.holdsBack():
+		case r.chores.superblock.running || r.chores.sweep.running || !r.may(plan.Swap):
 			snap.Close() // it stays on disk, and a later tick adopts it
 		default:
 			r.adopt(target, snap)

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
@@ -10,23 +11,32 @@ import (
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/handin"
+	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
+	"github.com/tidewater-freight/tideline/internal/replica/plan"
 )
 
 // handing is the replica as package handin sees it, at either end.
 type handing struct{ *Replica }
 
-// Situation implements [handin.Source].
-func (r handing) Situation() handin.Situation {
+// Vetted implements [handin.Source].
+func (r handing) Vetted() epoch.ID { return r.committedFetch().Vetted }
+
+// IsDue implements [handin.Source].
+func (r handing) IsDue(waited, takes time.Duration) bool {
+	return plan.Backlog{Waited: waited, Takes: takes, FetchLeft: r.committedFetch().Left}.Due()
+}
+
+// committedFetch is zero while the node fetches nothing, or a mere candidate.
+func (r *Replica) committedFetch() rejoin.Progress {
 	if !r.epochs.fetching {
-		return handin.Situation{}
+		return rejoin.Progress{}
 	}
-	p := r.rejoin.Progress()
-	return handin.Situation{Vetted: p.Vetted, Left: p.Left}
+	return r.rejoin.Progress()
 }
 
 // Own implements [handin.Source]. A disk that is being repaired may have holes in its own changes.
 func (r handing) Own() (own []clock.Dot) {
-	if _, overlayDamaged := r.store.Repairs.Damage(); overlayDamaged || !r.canHand() || r.spending.holdsBack() {
+	if _, overlayDamaged := r.store.Repairs.Damage(); overlayDamaged || !r.canHand() || !r.may(plan.ReadOwn) {
 		return nil
 	}
 	for _, w := range r.store.OwnWriters() {

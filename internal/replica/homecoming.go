@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -12,9 +11,9 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/direct"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
-	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
+	"github.com/tidewater-freight/tideline/internal/replica/plan"
 	"github.com/tidewater-freight/tideline/internal/storage/bundle"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
@@ -88,9 +87,9 @@ func (r *Replica) observeHomecoming() {
 		Parent: r.newest(), Away: !r.absence.settled, InMajority: r.catchup.InMajority(), Current: r.state == api.StateCurrent,
 		Storm: r.epochs.storm, Imminent: r.compact.Imminent(), Advancing: r.compact.Advancing(),
 	}
-	isCurrent := func(n mesh.Neighbour) bool { return n.State == api.StateCurrent }
 	f.OnParent = f.Parent == r.epoch && r.manifest != nil
-	f.Back = f.Away && (f.Parent != r.epoch || f.InMajority || r.host.Now().Sub(r.sync.aloneAt) < newsWithin && slices.ContainsFunc(r.mesh.Neighbours(), isCurrent))
+	justMet := r.host.Now().Sub(r.staging.aloneAt) < plan.NewsWithin
+	f.Back = f.Away && (f.Parent != r.epoch || f.InMajority || justMet && r.hasCurrentNeighbour())
 	r.homecoming.Observe(f)
 }
 
@@ -104,10 +103,10 @@ func (a *absence) keepParent(snap *snapshot.Snapshot) {
 // lingers also goes on for as long as the node holds its backlog back, if a swap to the parent would first judge a great many claims.
 // It ends when the candidate wants this node's vote, which it can cast only on the parent.
 func (r *Replica) lingers() bool {
-	if id := r.homecoming.Candidate(); r.homecoming.HoldsBack() && id != (epoch.ID{}) && r.holds(id) && (r.homecoming.VoteStalled() || r.tooFewStayed()) {
+	if id := r.homecoming.Candidate(); r.homecoming.Offering() && id != (epoch.ID{}) && r.holds(id) && (r.homecoming.VoteStalled() || r.tooFewStayed()) {
 		return false
 	}
-	return r.homecoming.Lingers() || r.homecoming.HoldsBack() && r.newest() != r.epoch && r.hasManyUndecided()
+	return r.homecoming.Lingers() || r.homecoming.Offering() && r.newest() != r.epoch && r.hasManyUndecided()
 }
 
 // tooFewStayed reports that half of the voters are known to be short of the parent, or to have gone silent since this node returned.
@@ -115,7 +114,7 @@ func (r *Replica) lingers() bool {
 func (r *Replica) tooFewStayed() bool {
 	voters, unable := cmp.Or(r.absence.sighted, r.manifest).Voters, 0
 	for _, p := range r.mesh.Presence() {
-		if p.LastHeard.After(r.sync.aloneAt) && (!p.InTouch || p.EpochNumber < r.newest().Number) && epoch.Seat(voters, p.Name) >= 0 {
+		if p.LastHeard.After(r.staging.aloneAt) && (!p.InTouch || p.EpochNumber < r.newest().Number) && epoch.Seat(voters, p.Name) >= 0 {
 			unable++
 		}
 	}
@@ -181,7 +180,7 @@ func (r comingHome) Backlog() (b homecoming.Backlog, known bool) {
 	if id != r.newest() {
 		parent, id = r.absence.sighted, r.absence.sightedID
 	}
-	if parent == nil || id != r.newest() || parent.Format == epoch.Format8 || r.catchup.Stage() != catchup.Joined || r.losses.MayHoldAHole() || r.spending.holdsBack() {
+	if parent == nil || id != r.newest() || parent.Format == epoch.Format8 || r.catchup.Stage() != catchup.Joined || r.losses.MayHoldAHole() {
 		return b, false
 	}
 	b.Parent, b.Writer, b.Whole, b.RoundTrip = parent, r.store.Writer(), r.catchup.Whole(), cmp.Or(r.absence.roundTrip, r.mesh.RoundTrip())

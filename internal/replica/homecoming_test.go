@@ -346,7 +346,7 @@ func TestDepotsThatWroteNothingDoNotHoldUpAHomecoming(t *testing.T) {
 func TestNobodyWaitsForAHomecomingWhereOnlyOneDepotCouldFold(t *testing.T) {
 	c := newComeback(t, 7, 3, func(i int, d *depot) { d.node.DialOnly = i > 0 }).part(false)
 	c.world.Heal()
-	c.world.Hold("no backlog is held back", 20*time.Second, c.returners, func(d *depot) bool { return !d.homecoming.HoldsBack() })
+	c.world.Hold("no backlog is held back", 20*time.Second, c.returners, func(d *depot) bool { return !d.homecoming.Offering() })
 	c.converge(c.all, len(c.all))
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/replica/plan"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -20,7 +21,7 @@ func TestADepotThatMeetsAFellowFirstWaitsForNewsOfAnEpoch(t *testing.T) {
 	a.world.Heal()
 	a.world.Partition(simnet.Machines(s[:7]...), simnet.Machines(h, i))
 	h.await("the two meet", func() bool { return h.mesh.Degree() > 0 })
-	if a.world.Run(newsWithin / 2); h.relay.Stats().Scans > 0 {
+	if a.world.Run(plan.NewsWithin / 2); h.relay.Stats().Scans > 0 {
 		t.Error("it read its backlog for a fellow at once")
 	}
 	i.await("it gets the backlog, as there is no news", func() bool { return i.store.Seq(h.sync.self) == h.store.Seq(h.sync.self) })

@@ -19,6 +19,7 @@
 // one. It decides only what lies between the protocols:
 //
 //	sync.go      changes, between the relay and the store
+//	stage.go     the facts from which package plan decides what may be sent and taken
 //	epochs.go    which epoch to move to, and the swap
 //	voting.go    this node's part in choosing the next
 //	early.go     when to compact ahead of the timer
@@ -68,6 +69,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/replica/losses"
 	"github.com/tidewater-freight/tideline/internal/replica/membership"
+	"github.com/tidewater-freight/tideline/internal/replica/plan"
 	"github.com/tidewater-freight/tideline/internal/replica/revoked"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
@@ -179,6 +181,7 @@ type Replica struct {
 
 	homecoming *homecoming.Homecoming
 	absence    absence
+	staging    staging
 
 	// epoch and manifest change only in the turn of the loop that swaps the
 	// store, so no protocol ever acts for one epoch on the data of another.
@@ -283,8 +286,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	} else {
 		r.upstream.open(r)
 	}
-	r.sync.epochFirst = r.epochComesFirst
-	r.sync.holdsBack = func() bool { return r.nearSwap() || r.homecoming.HoldsBack() || r.spending.holdsBack() }
+	r.sync.may = r.may
 	r.sync.judged = r.relay.NoteApplied
 
 	r.epochs.rejected = map[epoch.ID]string{}
@@ -327,14 +329,15 @@ func (r *Replica) Tick() {
 		return
 	}
 	r.publishOwn()
-	r.noteBehind()
+	r.foretellSwap()
+	r.noteCompany()
 	r.tendMerge()
 	r.tendSpent()
 	r.rebutFastClocks()
 	r.mesh.Tick()
 	r.transfer.Tick()
 	r.tendHomecoming()
-	if !r.homecoming.HoldsBack() {
+	if r.may(plan.HandIn) {
 		r.giver.Tick()
 	}
 	r.relay.Tick()
@@ -363,6 +366,7 @@ func (r *Replica) Tick() {
 	r.saveOrigin()
 	r.compactEarly()
 	r.updateState()
+	r.noteStage()
 	r.upstream.tick()
 }
 

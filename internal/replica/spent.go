@@ -26,9 +26,6 @@ type spending struct {
 	wasAlone bool
 }
 
-// holdsBack reports that none of this depot's changes may leave just now.
-func (s *spending) holdsBack() bool { return s.running }
-
 // tendSpent is called at each tick, and as a neighbour appears, before the protocols hear of it.
 func (r *Replica) tendSpent() {
 	s, alone := &r.spending, len(r.mesh.Neighbours()) == 0

@@ -90,6 +90,7 @@ func (r *Replica) Status(fullClock bool) api.Status {
 		r.leaf.show(&s)
 	} else {
 		s.Leaves = r.upstream.Stats().Leaves
+		r.showStage(&s)
 	}
 	return s
 }

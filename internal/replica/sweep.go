@@ -21,7 +21,7 @@ func (r *Replica) sweep() {
 		return
 	}
 	needed := func(id epoch.ID) bool {
-		awaitsItsVote := id == r.absence.pursued && id.Number > current.Number && r.homecoming.HoldsBack() // of which it may not have heard yet
+		awaitsItsVote := id == r.absence.pursued && id.Number > current.Number && r.homecoming.Offering() // of which it may not have heard yet
 		return id == current || id == target || r.compact.Needs(id) || awaitsItsVote
 	}
 	doomed := slices.DeleteFunc(slices.Clone(r.store.Shelf().Held()), needed)

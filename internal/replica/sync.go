@@ -7,13 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
-	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
+	"github.com/tidewater-freight/tideline/internal/replica/plan"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -21,17 +20,13 @@ import (
 // the loop, so the store may be ahead of what the relay has been handed.
 type syncStore struct {
 	*store.Store
-	host       host.Host
-	judging    bool // a job has spans that would have stopped the loop
-	self       clock.WriterID
-	published  clock.Seq
-	epochFirst func() bool
-	holdsBack  func() bool
-	judged     func([]crdt.Span)
-	sifting    sifting
-	// aloneAt is when it last had no neighbour. AwaitsNews says that it has since met only others who were cut off.
-	aloneAt    time.Time
-	awaitsNews bool
+	host      host.Host
+	judging   bool // a job has spans that would have stopped the loop
+	self      clock.WriterID
+	published clock.Seq
+	may       func(plan.Permits) bool
+	judged    func([]crdt.Span)
+	sifting   sifting
 	// storing is whether it can store what neighbours send, and storedAt is when it last could.
 	storing  finding
 	storedAt time.Time
@@ -79,24 +74,11 @@ func (s *syncStore) Ingest(ctx context.Context, packed []string, leastBytes int)
 	return s.Store.Ingest(ctx, packed, leastBytes)
 }
 
-// BusyForRuns implements [relay.Store].
-func (s *syncStore) BusyForRuns() bool { return s.epochFirst() || s.Store.BusyForRuns() }
+// MayTakeRuns implements [relay.Store].
+func (s *syncStore) MayTakeRuns() bool { return s.may(plan.TakeRuns) && !s.BusyForRuns() }
 
-// epochComesFirst reports that other depots' backlogs should wait until the node has its next epoch.
-func (r *Replica) epochComesFirst() bool {
-	// This node's own backlog, if it is large, waits for the swap. Its spent claims must not meet their rivals.
-	if r.rejoin.Building() || r.homecoming.HoldsBack() || r.spending.holdsBack() {
-		return true
-	}
-	// A swap judges afresh all the transactions that lie beyond the new cut. So those of a backlog
-	// would be judged twice, and the second time while the node is out of live sync. See journal 104.
-	adopting := r.chores.superblock.running && r.newest() != r.epoch
-	return (adopting || r.compact.Imminent()) && r.hasManyUndecided()
-}
-
-// HoldsBackRuns implements [relay.Store]. A backlog that went to another returning depot before
-// the swap would take its beaten values along, and from there they would reach the whole swarm.
-func (s *syncStore) HoldsBackRuns() bool { return s.awaitsNews || s.holdsBack() }
+// MaySendRuns implements [relay.Store].
+func (s *syncStore) MaySendRuns() bool { return s.may(plan.SendRuns) }
 
 // UseKeys implements [relay.Store].
 func (s *syncStore) UseKeys(ctx context.Context, id epoch.ID, use func(codec.Keys)) error {
@@ -119,15 +101,6 @@ func (s *syncStore) ForgetKeys() {
 		snap.ForgetKeys()
 		snap.Close()
 	}
-}
-
-// nearSwap reports that the node is on its way to a newer epoch, and can expect to get there.
-func (r *Replica) nearSwap() bool {
-	if r.newest() == r.epoch || r.epochs.unreadable != "" || r.rejoin.Progress().Failure != nil {
-		return false
-	}
-	hasIt := func(n mesh.Neighbour) bool { return n.Epoch == r.newest() }
-	return !r.epochs.fetching || r.rejoin.Promising() || slices.ContainsFunc(r.company.Neighbours(), hasIt)
 }
 
 // Clock implements [relay.Store].
@@ -160,22 +133,12 @@ func (r *Replica) publishOwn() {
 
 func (r neighbours) NoteHeartbeat() { r.relay.NoteHeartbeat() }
 
-// A depot of a large swarm, whose first neighbours were cut off too, waits for newsWithin to hear of a newer epoch. See journal 201.
-const newsWithin, largeSwarm = 3 * time.Second, 8
-
-// noteBehind keeps awaitsNews, and tells the relay when to expect a swap.
-func (r *Replica) noteBehind() {
-	if p := r.rejoin.Progress(); r.epochs.fetching && p.RangesDone > 0 && p.Failure == nil && !r.homecoming.HoldsBack() {
+// foretellSwap tells the relay when to expect one.
+func (r *Replica) foretellSwap() {
+	if p := r.rejoin.Progress(); r.epochs.fetching && p.RangesDone > 0 && p.Failure == nil && !r.homecoming.Offering() {
 		byRanges := p.Elapsed * time.Duration(p.RangesTotal-p.RangesDone) / time.Duration(p.RangesDone)
 		r.relay.ExpectSwap(p.Vetted, byRanges, r.mesh.RoundTrip())
 	}
-	if r.mesh.Degree() == 0 {
-		r.sync.aloneAt = r.host.Now()
-	}
-	isCurrent := func(n mesh.Neighbour) bool { return n.State == api.StateCurrent }
-	mayCallHomecoming := !r.cfg.Homecoming.Off && !r.mesh.InMajority() // once it has one
-	r.sync.awaitsNews = r.mesh.Degree() > 0 && r.host.Now().Sub(r.sync.aloneAt) < newsWithin &&
-		(len(r.members.Counted()) > largeSwarm || mayCallHomecoming) && !slices.ContainsFunc(r.mesh.Neighbours(), isCurrent)
 }
 
 // synced reports whether the store holds all that the neighbours have offered.

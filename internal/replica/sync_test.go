@@ -190,7 +190,7 @@ func TestMergingWaitsWhileANodeCatchesUpUnlessTablesPileUp(t *testing.T) {
 	c.world.Run(time.Second)
 	c.busyFor = time.Minute // so that it does not get to its swap
 	c.world.Heal()
-	c.await("it fetches", c.nearSwap)
+	c.await("it fetches", c.expectsSwap)
 
 	for written := 0; !c.chores.merge.running; written++ {
 		if c.store.Health().Overlay.Tables > 2*maxUnmergedTables {

@@ -149,6 +149,7 @@ type sifting struct {
 	mu sync.Mutex
 	// due says that the node has fetched an epoch, and has yet to sift against it.
 	due        atomic.Bool
+	running    atomic.Bool
 	leastBytes atomic.Int64 // the shortest average value that is worth it
 }
 
@@ -195,6 +196,8 @@ func (s *syncStore) sift(ctx context.Context) {
 
 func (s *syncStore) siftIfDue(ctx context.Context) {
 	if s.sifting.due.Swap(false) {
+		s.sifting.running.Store(true)
+		defer s.sifting.running.Store(false)
 		_ = s.Sift(ctx, int(s.sifting.leastBytes.Load())) // if this fails the values travel, and are withdrawn later
 	}
 }

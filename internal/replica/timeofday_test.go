@@ -321,7 +321,7 @@ func TestWatchersHearOfExpiryWhileANodeWaitsToSwap(t *testing.T) {
 	c.cfg.Hub = watch.NewHub()
 	c.foldTakes, c.busyFor = time.Minute, 3*time.Second
 	a.compactNow()
-	c.await("it is about to swap", c.nearSwap)
+	c.await("it is about to swap", c.expectsSwap)
 	_, err := c.Front().Write(t.Context(), []api.Edit{{Op: api.Put, Key: "hold", Doc: []byte(`{}`), TTL: "100ms"}}, "")
 	must(t, err)
 	watcher, _, err := c.cfg.Hub.Subscribe("", "")

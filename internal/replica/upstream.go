@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/partial"
 	"github.com/tidewater-freight/tideline/internal/protocol/rounds"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/replica/plan"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 )
 
@@ -196,7 +197,7 @@ func (r feeding) Epoch() (id epoch.ID, cut clock.Vector, serves bool) {
 	if r.manifest == nil {
 		return id, nil, false
 	}
-	return r.epoch, r.manifest.Cut, r.upstream.knowsWhoMayLink() && !r.sync.HoldsBackRuns()
+	return r.epoch, r.manifest.Cut, r.upstream.knowsWhoMayLink() && r.may(plan.SendRuns)
 }
 
 // Clock implements [rounds.Source].

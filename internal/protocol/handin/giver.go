@@ -16,8 +16,11 @@ import (
 
 // Source is the node whose changes are handed in. Its methods are called on the loop, except for Runs.
 type Source interface {
-	// Situation is called only while some neighbour is ahead.
-	Situation() Situation
+	// Vetted, if not zero, is a later epoch that is known to descend from the node's.
+	Vetted() epoch.ID
+	// IsDue reports that a large backlog should not wait for the swap. A neighbour has been ahead for
+	// waited, and takes is how long the backlog would need of the uplink, or zero if that is not known.
+	IsDue(waited, takes time.Duration) bool
 	// Own is the last change of each writer that this disk has had, in order. It is empty while they cannot be read.
 	Own() []clock.Dot
 	// Recent returns the changes that follow a dot, as far as memory has them. It stops once their rows pass maxBytes.
@@ -26,14 +29,6 @@ type Source interface {
 	Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error)
 	// Leaving is called before a writer's changes, up to one, are sent.
 	Leaving(last clock.Dot)
-}
-
-// Situation is how the node's way to a newer epoch stands.
-type Situation struct {
-	// Vetted, if not zero, is a later epoch that is known to descend from the node's.
-	Vetted epoch.ID
-	// Left is how long the fetch is likely to go on. It is zero if that is not known.
-	Left time.Duration
 }
 
 // Giver is the part of a node that hands its changes in.
@@ -202,7 +197,7 @@ func (g *Giver) begin(to *neighbour, now time.Time) {
 
 func (g *Giver) ask(r *round, n *neighbour) {
 	n.askedIn = r.number
-	send(g.host, n.link, ask{r.number, g.epoch, g.source.Situation().Vetted, r.writers})
+	send(g.host, n.link, ask{r.number, g.epoch, g.source.Vetted(), r.writers})
 }
 
 // askOthers offers a round that has no answer yet to every neighbour that is as far ahead, and the first to answer gets it.

@@ -9,7 +9,7 @@
 // takes seconds. It sends *parcels* in small pieces, and the answers only keep its queue short and say what is held.
 //
 // A few changes go at once. A large backlog is cheaper after the swap, when the node can leave out its beaten
-// values and its neighbours share the work. So it goes early only if the fetch is far from done: see [Situation].
+// values and its neighbours share the work. So it goes early only if the fetch is far from done, which is for the [Source] to say.
 //
 // A leaf has no relay, so it hands in all its changes, whether or not it is behind.
 //
@@ -29,9 +29,6 @@ const (
 	gatherFor, leafGathersFor = 200 * time.Millisecond, 500 * time.Millisecond
 	// A backlog is small up to these.
 	smallChanges, smallRowBytes = 4096, 256 << 10
-	// A large one goes once the node has been behind for judgeAfter, if the fetch needs over longFetch more. An estimate
-	// is poor in a mass return, whose last fetchers start slowly. After longWait, any fetch that outlasts the backlog will do.
-	judgeAfter, longFetch, longWait = 20 * time.Second, 90 * time.Second, 2 * time.Minute
 
 	// pieceBytes is the most that the link's other frames wait behind.
 	pieceBytes = 4 << 10

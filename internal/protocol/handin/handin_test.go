@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
+	"github.com/tidewater-freight/tideline/internal/replica/plan"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -28,7 +29,8 @@ type node struct {
 	t         testing.TB
 	giver     *Giver
 	taker     *Taker
-	situation Situation
+	vetted    epoch.ID
+	fetchLeft time.Duration
 	// A giver has changes, of which the first forgotten are not in memory. A taker has held.
 	changes   []crdt.Span
 	forgotten clock.Seq
@@ -53,7 +55,11 @@ func (n *node) Receive(l host.Link, f host.Frame) {
 	}
 }
 
-func (n *node) Situation() Situation { return n.situation }
+func (n *node) Vetted() epoch.ID { return n.vetted }
+func (n *node) IsDue(waited, takes time.Duration) bool {
+	return plan.Backlog{Waited: waited, Takes: takes, FetchLeft: n.fetchLeft}.Due()
+}
+
 func (n *node) Own() []clock.Dot {
 	return []clock.Dot{{Writer: writer, Seq: clock.Seq(len(n.changes))}}
 }
@@ -197,7 +203,7 @@ func TestATakerThatCannotTraceTheEpochGoesByAVettedOne(t *testing.T) {
 	if s.ship.write(100); s.arrives(5 * time.Second) {
 		t.Fatal("it was taken on trust")
 	}
-	if s.ship.situation.Vetted = s.takers[0].accepts; !s.arrives(10 * time.Second) {
+	if s.ship.vetted = s.takers[0].accepts; !s.arrives(10 * time.Second) {
 		t.Error("it was not taken")
 	}
 }
@@ -213,13 +219,14 @@ func TestATakerThatLosesChangesIsGivenThemAgain(t *testing.T) {
 }
 
 func TestALargeBacklogGoesOnceAndOnlyIfTheFetchIsLong(t *testing.T) {
+	const judgeAfter, longWait = 20 * time.Second, 2 * time.Minute
 	for _, c := range []struct{ left, goesAt time.Duration }{{10 * time.Minute, judgeAfter}, {time.Minute, longWait}, {0, longWait}, {time.Millisecond, time.Hour}} {
 		s := newSwarm(t, 2)
 		s.ship.Path.UplinkBytesPerSec = 100_000
 		for range 10 {
 			s.ship.write(100_000)
 		}
-		s.ship.forgotten, s.ship.situation.Left = 10, c.left
+		s.ship.forgotten, s.ship.fetchLeft = 10, c.left
 		if s.Run(min(c.goesAt, 10*time.Minute) - time.Second); s.ship.left > 0 || s.ship.scans > 1 {
 			t.Errorf("%v: it left too soon, or was read %d times", c, s.ship.scans)
 		}

@@ -42,21 +42,14 @@ func (g *Giver) pack(r *round) {
 	if !g.large && g.packRecent(r, after, own) {
 		return
 	}
-	if r.isSettled() && (!g.large || g.mayGoEarly()) {
+	if r.isSettled() && g.isDue() {
 		g.packRuns(r, after, changes)
 	}
 }
 
-// mayGoEarly reports whether a large backlog should not wait for the swap.
-func (g *Giver) mayGoEarly() bool {
-	if g.isLeaf || g.waited < judgeAfter || g.takes == host.Forever {
-		return g.isLeaf
-	}
-	left := g.source.Situation().Left
-	if g.waited >= longWait {
-		return left == 0 || left > g.takes
-	}
-	return left > max(g.takes, longFetch)
+// isDue reports that the backlog should leave now.
+func (g *Giver) isDue() bool {
+	return !g.large || g.isLeaf || g.takes != host.Forever && g.source.IsDue(g.waited, g.takes)
 }
 
 // packRecent needs no scan, and lets the taker stream the changes on one by one. It fails unless memory has them all, and they are small.
@@ -116,7 +109,7 @@ func (g *Giver) packRuns(r *round, after []clock.Dot, changes clock.Seq) {
 		if g.isLeaf {
 			g.unlanded = parcels
 		}
-		if !g.large || g.mayGoEarly() {
+		if g.isDue() {
 			g.post(r, parcels...)
 			g.push(r)
 		}

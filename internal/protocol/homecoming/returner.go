@@ -62,8 +62,11 @@ func (h *Homecoming) restart(successor epoch.ID) {
 	}
 }
 
-// HoldsBack reports that the node should neither send runs nor take any: the next epoch is expected to bring the same changes.
-func (h *Homecoming) HoldsBack() bool {
+// Called reports that a homecoming is under way.
+func (h *Homecoming) Called() bool { return h.board.living(h.host.Now()) != nil }
+
+// Offering reports that the node weighs its backlog, or has offered it and expects the next epoch to take it.
+func (h *Homecoming) Offering() bool {
 	return h.returner.stage == weighing || h.returner.stage == holding
 }
 

@@ -100,7 +100,7 @@ func (o *server) pack(now time.Time) {
 	large, after := o.wanted()
 	if len(large) > 0 {
 		o.startJob(large, nil)
-	} else if len(after) > 0 && !now.Before(k.scanAt) && !o.store.HoldsBackRuns() {
+	} else if len(after) > 0 && !now.Before(k.scanAt) && o.store.MaySendRuns() {
 		o.stats.Scans++
 		o.startJob(nil, o.withShare(after))
 	}

@@ -23,7 +23,7 @@ type receiver struct {
 	abandoned map[runName]time.Time
 	// chosenBytes is the size of the chosen runs that have yet to come, as of the last tick or since.
 	chosenBytes int
-	busy        bool   // the store's BusyForRuns, as of the last tick
+	busy        bool   // the store may take no runs, as of the last tick
 	batches     uint64 // counts those received
 
 	// Nothing is asked for before askAfter, because the store refused changes.

@@ -67,10 +67,10 @@ type Store interface {
 	// Ingest runs off the loop. It may take some packed runs, of different writers, as they are, if those have at least so many
 	// bytes between them, and returns their indexes. The others must be unpacked, and given to Apply.
 	Ingest(ctx context.Context, packed []string, leastBytes int) (taken []int, err error)
-	// BusyForRuns reports that the node has room and time for live changes, but for no more runs.
-	BusyForRuns() bool
-	// HoldsBackRuns reports that no run should be read yet, because they will soon be smaller.
-	HoldsBackRuns() bool
+	// MayTakeRuns is false while the node has room and time for live changes, but for no more runs.
+	MayTakeRuns() bool
+	// MaySendRuns is false while no run should be read, because they will soon be smaller.
+	MaySendRuns() bool
 	// Runs runs off the loop. For each dot, in order, it returns all of that
 	// writer's later changes. To bound its memory it may leave out the last
 	// writers, and end a run early.

@@ -115,7 +115,7 @@ func (in *receiver) tick(now time.Time) {
 	if len(in.behind) == 0 {
 		return
 	}
-	in.busy = in.store.BusyForRuns()
+	in.busy = !in.store.MayTakeRuns()
 	in.unpack()
 	in.chosenBytes, in.crowd.offered = 0, 0
 	in.behind = slices.DeleteFunc(in.behind, func(w *writerState) bool {

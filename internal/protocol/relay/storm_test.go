@@ -190,25 +190,25 @@ func (d *stormDepot) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, 
 	return runs, err
 }
 
-func (d *stormDepot) HoldsBackRuns() bool { return d.mesh.Newest() != d.node.epoch }
+func (d *stormDepot) MaySendRuns() bool { return d.mesh.Newest() == d.node.epoch }
 
 func (d *stormDepot) Tick() {
 	d.mesh.Tick()
 	state := api.StateCurrent
-	if d.fetching && (d.HoldsBackRuns() || !d.CaughtUp()) {
+	if d.fetching && (!d.MaySendRuns() || !d.CaughtUp()) {
 		state = api.StateRejoining
 	}
 	if state != d.self.State {
 		d.self.State = state
 		d.mesh.SetSelf(d.self)
 	}
-	if !d.fetching && d.HoldsBackRuns() {
+	if !d.fetching && !d.MaySendRuns() {
 		d.fetching, d.metAt = true, d.storm.since()
 		for i := range stormRanges / d.storm.shrink {
 			d.snapshot.Want(transfer.Piece{Index: i})
 		}
 	}
-	if done := time.Duration(len(d.built)); done > 0 && d.HoldsBackRuns() {
+	if done := time.Duration(len(d.built)); done > 0 && !d.MaySendRuns() {
 		d.ExpectSwap(d.mesh.Newest(), (d.storm.since()-d.metAt)*(time.Duration(stormRanges/d.storm.shrink)-done)/done, d.mesh.RoundTrip())
 	}
 	d.node.Tick()

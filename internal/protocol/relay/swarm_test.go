@@ -199,9 +199,9 @@ func (n *node) Ingest(_ context.Context, packed []string, leastBytes int) ([]int
 	return []int{i}, n.Apply([]crdt.Span{run})
 }
 
-func (n *node) BusyForRuns() bool { return n.busy }
+func (n *node) MayTakeRuns() bool { return !n.busy }
 
-func (n *node) HoldsBackRuns() bool { return false }
+func (n *node) MaySendRuns() bool { return true }
 
 func (n *node) UseKeys(_ context.Context, id epoch.ID, use func(codec.Keys)) error {
 	if id != n.epoch {

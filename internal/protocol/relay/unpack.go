@@ -63,7 +63,7 @@ func (in *receiver) enqueue(w *writerState) {
 // store is busy they wait: refusing them would waste the uplinks that brought them.
 func (in *receiver) unpack() {
 	k := &in.unpacker
-	for len(k.queue) > 0 && !k.running && k.applying < maxApplying && !in.host.Now().Before(in.askAfter) && !in.store.BusyForRuns() {
+	for len(k.queue) > 0 && !k.running && k.applying < maxApplying && !in.host.Now().Before(in.askAfter) && in.store.MayTakeRuns() {
 		next := k.queue[0]
 		next.done = next.done || next.run.state == dropped
 		if !next.done && (len(k.queue) > 1 || next.run.size > min(pushBytes, in.cfg.IngestBytes) || next.run.keysOf != 0) {

@@ -120,6 +120,20 @@ func (out sink) epochs(status api.Status, stats replica.Stats) {
 	out.gauge("tideline_longest_swap_pause_seconds", "The longest that a swap has held up writers.", stats.LongestSwapPause.Seconds())
 }
 
+// stages is for a depot. A leaf has none.
+func (out sink) stages(status api.Status) {
+	if status.Stage == "" {
+		return
+	}
+	for _, stage := range api.Stages() {
+		out.flag("tideline_stage", "1 for the stage that the depot has reached on its way back.", status.Stage == stage, "stage", string(stage))
+	}
+	for _, s := range status.LastReturn {
+		const help = "When the depot's last return first reached a stage."
+		out.gauge("tideline_stage_began_timestamp_seconds", help, float64(s.Began.UnixMilli())/1000, "stage", string(s.Stage))
+	}
+}
+
 func (out sink) rejoin(progress *api.Rejoin, stats replica.Stats) {
 	left := 0
 	if progress != nil {

@@ -49,6 +49,7 @@ func (s scraper) readNode(ctx context.Context, out sink) error {
 	out.place(status, members)
 	out.changes(stats, s.census.last.Load())
 	out.epochs(status, stats)
+	out.stages(status)
 	out.rejoin(status.Rejoin, stats)
 	out.disk(stats)
 	out.links(links, stats)

@@ -75,6 +75,17 @@ function rejoinCard(rejoin) {
   );
 }
 
+// Each stage is timed from the first that followed the outage.
+function returnCard({ stage, last_return: reached = [] }) {
+  const stages = reached.filter((s) => s.stage !== "offline");
+  if (stages.length < 2) return null;
+  const began = stages[0].seconds_ago;
+  return h("section.card.stages",
+    h("div.heading", h("h2", "Last return"), h("span.muted", `Began ${ago(began)}. Now: ${stage}`)),
+    h("dl", stages.map((s) => h("div", h("dt", s.stage), h("dd", `+${(began - s.seconds_ago).toFixed(1)} s`)))),
+  );
+}
+
 let committed = 0; // the last epoch that this page asked for, which the status may not have yet
 const compaction = new Task(() => Math.max(committed, live.status.epoch.number));
 
@@ -120,7 +131,7 @@ export const swarmPage = {
         censusVerdict("conflicts", "Documents in conflict", "No field is disputed", "Every rival value is kept"),
       ),
       h("div.column", rejoin && rejoinCard(rejoin), leaf ? ownLeafCard(leaf) : [depotsCard(all), live.leaves.length > 0 && leavesCard()], live.zones.length > 0 && zonesCard()),
-      h("div.column", plotsCard(), epochsCard(all), trafficCard()),
+      h("div.column", plotsCard(), epochsCard(all), returnCard(live.status), trafficCard()),
     );
   },
 };

@@ -1,0 +1,26 @@
+package plan
+
+import "time"
+
+// Backlog is a depot's own changes, when they are too many to be handed in without thought.
+type Backlog struct {
+	// Waited is for how long a neighbour has been ahead.
+	Waited time.Duration
+	// Takes is how long it would need of the uplink, and FetchLeft how long the fetch is likely to go on. Zero is unknown.
+	Takes, FetchLeft time.Duration
+}
+
+// A backlog goes once the node has been behind for judgeAfter, if the fetch needs over longFetch more. An estimate is poor in a
+// mass return, whose last fetchers start slowly. After longWait, any fetch that outlasts the backlog will do. See journal 160.
+const judgeAfter, longFetch, longWait = 20 * time.Second, 90 * time.Second, 2 * time.Minute
+
+// Due reports that it should not wait for the swap, after which the node could leave out its beaten values.
+func (b Backlog) Due() bool {
+	switch {
+	case b.Waited < judgeAfter:
+		return false
+	case b.Waited < longWait:
+		return b.FetchLeft > max(b.Takes, longFetch)
+	}
+	return b.FetchLeft == 0 || b.FetchLeft > b.Takes
+}
