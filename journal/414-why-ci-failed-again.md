@@ -44,4 +44,4 @@ At e0e15e10, 20 runs with 149,051 acknowledged writes found two bugs, and 125 pr
 - Any leap ahead of a home's clock may end its holds early.
 - `carry-over` from a leaf that saw a conditional removal, which later lost and was discarded, may still carry that removal over. It needlessly lists a leaf's removal of a value that the depot had rewritten unchanged.
 - After 5543be87, one entry in 270 histories was listed as `deleted`, and not as `lost-claim`.
-- **A possible loss, not traced.** At b90e8618, `deadlines` (seed 35) broke P1 and P42 once: a plain batch's value was neither shown nor quarantined, after a conditional put that removed it had lost. The key had several deadlines, so the check may be wrong.
+- **A possible loss.** At b90e8618, `deadlines` (seed 35) broke P1 and P42 once: a plain batch's value was neither shown nor quarantined, after a conditional put that removed it had lost. The key had several deadlines, so the check may be wrong. [Journal 610](610-why-deadlines-kept-failing.md) follows it.

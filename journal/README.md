@@ -312,6 +312,7 @@ Some numbers were never used.
 | 413 | [The last two records of clients, and why CI failed now and then](413-the-last-records-and-a-refused-run.md) |
 | 414 | [Why CI failed again, on a commit that had passed it](414-why-ci-failed-again.md) |
 | 450 | [A grace for time that may never have passed](450-a-grace-for-time-in-doubt.md) |
+| 610 | [Why the scenario `deadlines` kept failing](610-why-deadlines-kept-failing.md) |
 | 650 | [Where the time goes on 600 nodes](650-where-the-time-goes.md) |
 | 680 | [Defaults that are safe](680-safe-defaults.md) |
 

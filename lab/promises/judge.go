@@ -38,6 +38,7 @@ type judge struct {
 	gaps        map[string][]*write // for each key, the writes that went with a disk
 
 	histories map[string]*history // of the shared keys
+	lapsed    lapsedLists
 
 	checked  map[int]int
 	breaches []breach

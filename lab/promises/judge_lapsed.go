@@ -37,6 +37,7 @@ func (l lapsedLists) all(key string) (entries []*Answer) {
 
 func (j *judge) judgeLapsed() {
 	lists := lapsedLists{}
+	j.lapsed = lists
 	for _, e := range j.calls {
 		for _, entry := range e.A().Entries {
 			if param(e, "reason") == "" {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 )
 
 // These rules are for the keys that all nodes write in every way. They follow each value, and never work out one right answer:
@@ -299,40 +298,6 @@ func (h *history) mayBeGone(m *move, t float64, counts func(k *move) bool) bool 
 		})
 }
 
-// mayExpire says whether the deadline that k set was entitled to take m's value by a time.
-func (h *history) mayExpire(m, k *move, t float64) bool {
-	// Not if an epoch holds the value with no deadline, together with k's own value, and so with the write that took k's deadline away.
-	return h.mayBeDue(m, k, t) && !slices.ContainsFunc(h.reads, func(e *Event) bool {
-		return e.A().Final && e.A().Expires == "" && values{}.add(e.A().Doc)[m.value] && values{}.add(e.A().Doc)[k.value]
-	})
-}
-
-// mayBeDue says whether the deadline that k set can have passed by a time, and covered m's value.
-func (h *history) mayBeDue(m, k *move, t float64) bool {
-	ttl, err := time.ParseDuration(k.TTL)
-	inTime := k.t0+ttl.Seconds() <= t+0.05 && m.t0 <= k.T1+ttl.Seconds()+0.05
-	return err == nil && inTime && (k == m || h.mayHaveSeen(k.write, m.write) || h.mayHaveSeen(m.write, k.write))
-}
-
-// mayOutlast says whether o can have given the document longer to live than k did.
-func (h *history) mayOutlast(o, k *move) bool {
-	longer, err := time.ParseDuration(o.TTL)
-	if err != nil {
-		return o.TTL == "never" || o.edit.Op == "put"
-	}
-	ttl, _ := time.ParseDuration(k.TTL)
-	return o.T1+longer.Seconds()+0.05 > k.t0+ttl.Seconds() || h.mistimed(o.write) || h.mistimed(k.write)
-}
-
-// mayLackRenewal says whether a read can have found m's value expired because its node lacked the write that took the deadline away.
-// It cannot lack one that the read asked it to wait for.
-func (h *history) mayLackRenewal(m *move, e *Event) bool {
-	return h.some(func(k *move) bool { return h.mayBeDue(m, k, e.T1) }) &&
-		h.some(func(k *move) bool {
-			return k.TTL == "never" && !k.before(e) && !awaited(e, k.write) && !holds(h.clockBefore(e.Node, e.Run, e.T0), k.write)
-		})
-}
-
 // awaited says whether a request's Tideline-After names a write, or a later one by the same writer.
 func awaited(e *Event, w *write) bool {
 	return slices.ContainsFunc(strings.Split(e.Head["Tideline-After"], ","), func(change string) bool {
@@ -588,13 +553,10 @@ func (h *history) judgeFallenBatch(m *move, a *audit, evidence string) {
 	}) {
 		return
 	}
-	// A batch has stood whole if its value then went with a deadline that it did not race. It is listed too if that deadline raced a longer one.
+	// A batch has stood whole if its value then went with a deadline that it did not race. It is listed if all of the document is.
 	// The deadline that it knew may be an earlier one than that which took the document.
-	if expired && h.some(func(k *move) bool { return h.mayBeDue(m, k, a.at) }) && h.some(func(k *move) bool {
-		return h.mayBeDue(k, k, a.at) && h.some(func(o *move) bool {
-			return o != k && o != m && h.mayOutlast(o, k) && !h.surelyHeld(o.write, k.write) && !h.surelyHeld(k.write, o.write)
-		})
-	}) {
+	if expired && h.some(func(k *move) bool { return h.mayBeDue(m, k, a.at) }) &&
+		h.some(func(k *move) bool { return h.mayBeContested(k, m, a.at) || h.mayBeOverruled(k) }) {
 		return
 	}
 	promises, rule := P(50), "part of a batch with a condition stands, and part is quarantined"
@@ -735,12 +697,11 @@ func (h *history) judgeSettling(before, after *audit) {
 // unseenBySet sums the increments that the retry of an entry may keep, if that is a lost claim's set or removal of the counter: those which it did not surely see.
 func (h *history) unseenBySet(entry *Answer) (unseen int64) {
 	n, isNamed := entry.Doc["n"]
-	hasItsChange := func(m *move) bool { return m.made(entry.Change) }
-	wasAnswered := slices.ContainsFunc(h.moves, hasItsChange)
+	wasAnswered := h.some(func(m *move) bool { return m.made(entry.Change) })
+	remover := h.lastRemoverUpTo(entry.Change)
 	for _, set := range h.moves {
-		mayBeItsWrite := hasItsChange(set) || !wasAnswered && !set.acked && !set.refused && set.Node == nodeNamed(entry.Node)
-		removes := set.edit.Op == "put" || set.edit.Op == "patch" && set.path == "/n/" && set.Doc["n"] == nil
-		if !isNamed || !set.claim || n == nil && !(mayBeItsWrite && removes) || n != nil && set != h.byValue[fmt.Sprint("=", number(n)>>setShift-1)] {
+		mayBeItsWrite := set == remover || !wasAnswered && !set.acked && !set.refused && set.Node == nodeNamed(entry.Node)
+		if !isNamed || !set.claim || n == nil && !(mayBeItsWrite && set.removesCounter()) || n != nil && set != h.byValue[fmt.Sprint("=", number(n)>>setShift-1)] {
 			continue
 		}
 		for _, m := range h.moves {
@@ -750,4 +711,19 @@ func (h *history) unseenBySet(entry *Answer) (unseen int64) {
 		}
 	}
 	return unseen
+}
+
+func (m *move) removesCounter() bool {
+	return m.edit.Op == "put" || m.edit.Op == "patch" && m.path == "/n/" && m.Doc["n"] == nil
+}
+
+// lastRemoverUpTo is the last claim that removed the counter, of a change and its writer's earlier ones. An entry names only the last of a row of claims.
+func (h *history) lastRemoverUpTo(change string) (last *move) {
+	writer, seq := splitChange(change)
+	for _, m := range h.moves {
+		if m.claim && m.removesCounter() && (m.made(change) || m.acked && m.writer == writer && m.seq < seq) {
+			last = m
+		}
+	}
+	return last
 }

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"math"
 	"slices"
+	"time"
 )
 
 // knownBugs tell the breaches of open bugs from all others. Each looks in the record for the whole of the history
@@ -12,6 +14,10 @@ var knownBugs = []struct {
 	explains  func(j *judge, evidence []any) bool
 }{
 	{bug: "feed-cursor-from-a-failing-disk-dies-at-restart", rule: "a cursor was refused", explains: (*judge).cursorWasNeverSaved},
+	{bug: "longer-deadline-gets-a-due-write-listed", rule: "part of a batch with a condition stands, and part has expired", explains: (*judge).wroteAgainUnderALongerDeadline},
+	{bug: "hidden-write-that-raced-a-deadline-lapses", rule: "a value is gone, and nothing that can have seen it replaced it", explains: (*judge).lapsedAfterBeingHidden},
+	{bug: "hidden-write-that-raced-a-deadline-lapses", rule: "a value is gone, though each write that replaced it was not shown it, or lost its claim", explains: (*judge).lapsedAfterBeingHidden},
+	{bug: "hidden-write-that-raced-a-deadline-lapses", rule: "an acknowledged write neither shows nor is listed at its own node", explains: (*judge).lapsedAfterBeingHidden},
 }
 
 // bugBehind names the open bug that explains a breach, if one does.
@@ -33,4 +39,59 @@ func (j *judge) cursorWasNeverSaved(evidence []any) bool {
 	before, after := j.previous(issue.Node, issue.T1, "disk fails", "disk works"), j.next(issue.Node, issue.T0, "kill", "disk works")
 	return refusal.A().Code == "cursor_gone" && refusal.Run > issue.Run &&
 		before != nil && before.Who == "disk fails" && after != nil && after.Who == "kill"
+}
+
+// sharedMoveIn returns the move that a breach of a rule for shared keys is about, with its key's history. Both are nil for any other breach.
+func (j *judge) sharedMoveIn(evidence []any) (*history, *move) {
+	for _, part := range evidence {
+		if m, is := part.(*move); is {
+			return j.histories[m.Key], m
+		}
+	}
+	return nil, nil
+}
+
+// laterAtItsNode lists the acknowledged moves that m's process made after it.
+func (h *history) laterAtItsNode(m *move) []*move {
+	return slices.DeleteFunc(slices.Clone(h.moves), func(l *move) bool { return !l.acked || l.writer != m.writer || l.seq <= m.seq })
+}
+
+// wroteAgainUnderALongerDeadline says whether the node of a value that is listed as expired had accepted a deadline for it, and
+// then wrote in sight of a longer one or of none, and some write set a deadline from the first up to the second.
+func (j *judge) wroteAgainUnderALongerDeadline(evidence []any) bool {
+	h, m := j.sharedMoveIn(evidence)
+	if h == nil {
+		return false
+	}
+	isSetBetween := func(accepted, longer float64) bool {
+		return accepted < longer && h.some(func(k *move) bool {
+			ttl, err := time.ParseDuration(k.TTL)
+			return err == nil && accepted <= k.T1+ttl.Seconds()+0.05 && k.t0+ttl.Seconds() < longer
+		})
+	}
+	for _, first := range append(h.laterAtItsNode(m), m) {
+		for _, second := range h.laterAtItsNode(first) {
+			accepted, longer := h.deadlinesAround(first), h.deadlinesAround(second)
+			if len(accepted) > 0 && len(longer) > 0 && isSetBetween(slices.Min(accepted), slices.Max(longer)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// lapsedAfterBeingHidden says whether a value is listed as lapsed, and its node had written again in sight of a deadline while a verdict hid that value there.
+func (j *judge) lapsedAfterBeingHidden(evidence []any) bool {
+	h, m := j.sharedMoveIn(evidence)
+	if h == nil || !entriesOf(j.lapsed.all(h.key))[m.value] {
+		return false
+	}
+	return slices.ContainsFunc(h.laterAtItsNode(m), func(next *move) bool {
+		sawADeadline := slices.ContainsFunc(h.deadlinesAround(next), func(at float64) bool { return !math.IsInf(at, 1) })
+		wasHidden := slices.ContainsFunc(h.reads, func(e *Event) bool {
+			return e.Op == next.Event.Op && e.Status == 200 && !values{}.add(e.A().Doc)[m.value]
+		})
+		byAVerdict := m.claim || h.some(func(k *move) bool { return k.claim && k.replaces(m) && h.mayHaveSeen(next.write, k.write) })
+		return sawADeadline && wasHidden && byAVerdict
+	})
 }

@@ -15,3 +15,15 @@ func TestBugAWriteStaysDueThoughItsDepotHearsOfALongerDeadline(t *testing.T) {
 		o.ends(`expired 3 ` + second)
 	}
 }
+
+// Away's batch knew of one minute. Its next write knew of an hour, from a renewal that then loses.
+func TestBugAWriteStaysDueThoughItsDepotHearsOfARenewalThatLoses(t *testing.T) {
+	o := newOutage(t, `{}`, false, minute)
+	o.batch(o.away, o.edit("crane", Put, `{}`, true, 0), o.edit("k", Patch, `{"a":1}`, false, 0))
+	o.writeFor(o.office, Patch, `{"by":"Ada"}`, true, 0)
+	o.writeFor(o.home, Patch, `{"by":"Bea"}`, true, 60*minute)
+	o.sync(o.home, o.away)
+	o.writeFor(o.away, Patch, `{"b":2}`, false, 0)
+	o.now += 2 * minute
+	o.ends(`expired 3 {"b":2}; lost-claim 1 {"by":"Bea"}`)
+}

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// These say what the deadlines of a shared key can have done. The rules that ask are in judge_mix.go.
+
+// mayExpire says whether the deadline that k set was entitled to take m's value by a time.
+func (h *history) mayExpire(m, k *move, t float64) bool {
+	// Not if an epoch holds the value with no deadline, together with k's own value, and so with the write that took k's deadline away.
+	return h.mayBeDue(m, k, t) && !slices.ContainsFunc(h.reads, func(e *Event) bool {
+		return e.A().Final && e.A().Expires == "" && values{}.add(e.A().Doc)[m.value] && values{}.add(e.A().Doc)[k.value]
+	})
+}
+
+// mayBeDue says whether the deadline that k set can have passed by a time, and covered m's value.
+func (h *history) mayBeDue(m, k *move, t float64) bool {
+	ttl, err := time.ParseDuration(k.TTL)
+	inTime := k.t0+ttl.Seconds() <= t+0.05 && m.t0 <= k.T1+ttl.Seconds()+0.05
+	return err == nil && inTime && (k == m || h.mayHaveSeen(k.write, m.write) || h.mayHaveSeen(m.write, k.write))
+}
+
+// mayOutlast says whether o can have given the document longer to live than k did.
+func (h *history) mayOutlast(o, k *move) bool {
+	longer, err := time.ParseDuration(o.TTL)
+	if err != nil {
+		return o.TTL == "never" || o.edit.Op == "put"
+	}
+	ttl, _ := time.ParseDuration(k.TTL)
+	return o.T1+longer.Seconds()+0.05 > k.t0+ttl.Seconds() || h.mistimed(o.write) || h.mistimed(k.write)
+}
+
+// mayLackRenewal says whether a read can have found m's value expired because its node lacked the write that took the deadline away.
+// It cannot lack one that the read asked it to wait for.
+func (h *history) mayLackRenewal(m *move, e *Event) bool {
+	return h.some(func(k *move) bool { return h.mayBeDue(m, k, e.T1) }) &&
+		h.some(func(k *move) bool {
+			return k.TTL == "never" && !k.before(e) && !awaited(e, k.write) && !holds(h.clockBefore(e.Node, e.Run, e.T0), k.write)
+		})
+}
+
+// mayBeContested says whether k's deadline can have passed by a time, and raced a write other than m that gave the document longer to live.
+func (h *history) mayBeContested(k, m *move, t float64) bool {
+	return h.mayBeDue(k, k, t) && h.some(func(o *move) bool {
+		return o != k && o != m && h.mayOutlast(o, k) && !h.surelyHeld(o.write, k.write) && !h.surelyHeld(k.write, o.write)
+	})
+}
+
+// mayBeOverruled says whether a claim or a delete can have found the document expired by k's deadline, for want of a write that had put that off.
+func (h *history) mayBeOverruled(k *move) bool {
+	return h.some(func(taker *move) bool {
+		if !taker.claim && !taker.ends() || !h.mayHaveSeen(taker.write, k.write) || !h.mayBeDue(k, k, taker.T1) || !h.mayHaveFoundNone(taker) {
+			return false
+		}
+		return h.some(func(renewal *move) bool {
+			return renewal != k && renewal != taker && h.mayOutlast(renewal, k) &&
+				!h.surelyHeld(k.write, renewal.write) && !h.surelyHeld(taker.write, renewal.write) && !h.surelyHeld(renewal.write, taker.write)
+		})
+	})
+}
+
+// mayHaveFoundNone says whether the read before a move showed no document, or one that may have expired by the time of the move.
+func (h *history) mayHaveFoundNone(m *move) bool {
+	if m.conditional() {
+		return m.IfAbsent
+	}
+	return m.pre == nil || m.pre.Status == 404 || h.deadlineIn(m.pre) <= m.T1+0.05
+}
+
+// deadlineIn is when a read said that its document expires, in the run's seconds. It is infinite if there is no deadline.
+func (j *judge) deadlineIn(read *Event) float64 {
+	at, err := time.Parse(time.RFC3339Nano, read.A().Expires)
+	if err != nil {
+		return math.Inf(1)
+	}
+	return float64(at.UnixMicro())/1e6 - j.wall
+}
+
+// deadlinesAround lists those that the reads just before and after a move showed, if they showed a document.
+func (h *history) deadlinesAround(m *move) (deadlines []float64) {
+	for _, e := range h.reads {
+		if e.Op == m.Event.Op && e.Status == 200 {
+			deadlines = append(deadlines, h.deadlineIn(e))
+		}
+	}
+	return deadlines
+}
