@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
+	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 	"github.com/tidewater-freight/tideline/lab/simnet"
@@ -362,5 +363,32 @@ func TestAnEmptyDiskThatIsLevelWithAReturnerStillWaitsForItsDepotsWrites(t *test
 	empty.await("it serves", func() bool { return !empty.catchup.TurnsClientsAway() })
 	if doc, _, err := empty.Front().Get(t.Context(), "k9999"); err != nil {
 		t.Errorf("it shows %s: %v", doc.Doc, err)
+	}
+}
+
+func TestAnEmptyDiskRaisesNoAlarmWhileItsFetchGoesWell(t *testing.T) {
+	t.Parallel()
+	swarm := newSwarmOf(t, 4)
+	ship := swarm[3]
+	ship.increment("its own")
+	swarm[0].putPhotos(int(3*catchup.AlarmAfter.Seconds())*shipBytesPerSec/30_000, 40_000)
+	awaitCurrent(swarm...)
+	swarm[0].compactNow()
+	awaitCurrent(swarm...)
+	ship.increment("its own, beyond the cut")
+	awaitCurrent(swarm...)
+
+	ship.node.Path.DownlinkBytesPerSec = shipBytesPerSec
+	ship.restartOn(memfs.New(1))
+	began := ship.node.Now()
+	joined := ship.world.RunUntil(func() bool {
+		s := ship.Status(false)
+		if slices.Contains(s.AlarmCodes, api.AlarmJoinBlocked) {
+			t.Fatalf("after %v it says %q", ship.node.Now().Sub(began), s.Alarms)
+		}
+		return s.State == api.StateCurrent
+	}, 5*time.Minute)
+	if took := ship.node.Now().Sub(began); !joined || took < 2*catchup.AlarmAfter {
+		t.Errorf("after %v it is %s, which shows nothing", took, ship.state)
 	}
 }

@@ -21,6 +21,7 @@ func (r *Replica) observe() {
 	r.catchup.Observe(catchup.Facts{
 		Newest:        r.newest(),
 		Crossing:      r.cfg.Follow.leadsFrom(r.manifest),
+		OnItsWay:      r.expectsSwap(),
 		RosterUnread:  r.members.Unread(),
 		Removed:       r.members.ShutOut(),
 		OnlyDepot:     r.isOnlyDepot(),

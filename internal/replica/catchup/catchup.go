@@ -64,6 +64,8 @@ type Facts struct {
 	// Newest is the latest epoch known to be committed. Crossing says that the node must move to a refounded swarm.
 	Newest   epoch.ID
 	Crossing bool
+	// OnItsWay says that the node lacks that epoch, and can expect to get it.
+	OnItsWay bool
 
 	// RosterUnread says that the roster could not be read, and Removed that it shuts this depot out.
 	RosterUnread, Removed bool

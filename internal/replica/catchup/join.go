@@ -52,6 +52,7 @@ const (
 type entrance struct {
 	stage            Stage
 	joinBegan        time.Time
+	blocked          stopwatch // runs while it is joining, and is not on its way to an epoch
 	unlistedAt       time.Time // the last moment, while enlisting, that no neighbour had its listing
 	startedWithEpoch bool
 	metAnother       bool // since it started
@@ -59,6 +60,19 @@ type entrance struct {
 	shownOwn map[host.Link]shown
 	// owed, unless it is nil, is all that the node needs in order to have joined again.
 	owed clock.Vector
+}
+
+// stopwatch adds up the time for which something has held.
+type stopwatch struct {
+	total  time.Duration
+	lastAt time.Time
+}
+
+func (s *stopwatch) note(holds bool, now time.Time) {
+	if holds && !s.lastAt.IsZero() {
+		s.total += now.Sub(s.lastAt)
+	}
+	s.lastAt = now
 }
 
 // CaughtUp reports whether the node counts toward a majority, and may vote.
@@ -91,13 +105,14 @@ func (t *Tracker) beginAtStart() {
 // beginJoin is for a node that has been serving.
 func (t *Tracker) beginJoin() {
 	t.doubt()
-	t.stage, t.joinBegan = Joining, t.host.Now()
+	t.stage, t.joinBegan, t.blocked = Joining, t.host.Now(), stopwatch{}
 	t.proof.metAny, t.proof.metServing, t.proof.metProved = false, false, false
 }
 
 // join returns the stage that the node has earned.
 func (t *Tracker) join() Stage {
 	t.checkOwnWrites()
+	t.blocked.note(t.stage == Joining && !t.facts.OnItsWay, t.host.Now())
 	if !t.stage.CaughtUp() {
 		t.askForAuthors()
 	}
@@ -173,7 +188,7 @@ func (t *Tracker) joinAlarm() api.Alarm {
 		return api.Alarm{Code: api.AlarmJoinedWithoutMajority, Text: "this node joined without hearing from a majority, so it may lack committed writes, even its depot's own. " +
 			"It stays stale until a majority of the other voters is in touch"}
 	}
-	longEnough := t.since(t.joinBegan) > AlarmAfter
+	longEnough := t.blocked.total > AlarmAfter && !t.facts.OnItsWay // the epoch may bring all that it waits for
 	if t.stage == Joining && longEnough && t.lacksShownWrites() {
 		holder := t.shownOwn[slices.Min(slices.Collect(maps.Keys(t.shownOwn)))].by
 		return api.Alarm{Code: api.AlarmJoinBlocked, Text: "this node has an empty or an old disk, and waits for writes of its depot's that " + holder + " knows of. If they are not coming, " +
