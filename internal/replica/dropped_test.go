@@ -28,7 +28,11 @@ func (d *depot) spellListed() (listed []string) {
 
 // rivals has a stayer and a returner beat, and overwrite, each other's values.
 func rivals(t *testing.T) (c *comeback, stayer, returner *depot) {
-	c = newComeback(t, 7, 3, nil)
+	return rivalsWith(t, nil)
+}
+
+func rivalsWith(t *testing.T, prepare func(i int, d *depot)) (c *comeback, stayer, returner *depot) {
+	c = newComeback(t, 7, 3, prepare)
 	stayer, returner = c.stayers[1], c.returners[0]
 	for _, key := range []string{"away", "overwritten", "parent", "rewritten", "tail"} {
 		stayer.setStatus(key, "seen")
@@ -200,5 +204,31 @@ func TestADepotThatIsRestoredTwiceUnlistsOverwrittenValues(t *testing.T) {
 				t.Errorf("it lists %q, and still has a surplus: %t", listed, hasSurplus())
 			}
 		})
+	}
+}
+
+// A depot that is slow to get the epoch has meanwhile joined the cut's changes with later ones. Its search then misses
+// the dropped values that have since been overwritten, so custodians list them all.
+func TestADepotThatHasWrittenMuchSinceTheCutListsJustWhatAQuickOneWould(t *testing.T) {
+	c, stayer, _ := rivalsWith(t, func(i int, d *depot) {
+		if i == 1 {
+			d.overlay.MemtableChanges = 200
+		}
+	})
+	c.healUntil(func(s homecoming.Stats) bool { return s.Shards > 0 })
+	c.world.Isolate(stayer.node)
+	stayer.setStatus("rewritten", "after the cut")
+	for i := range 2000 {
+		stayer.increment(fmt.Sprint("busy", i))
+		c.world.Run(5 * time.Millisecond)
+	}
+	c.world.Heal()
+	c.converge(c.all, len(c.all))
+	if stoodIn := c.awaitNoSpools(); stoodIn != 3 {
+		t.Errorf("custodians listed %d values, and not the stayer's three", stoodIn)
+	}
+	stayer.await("it has dealt with its surplus", func() bool { surplus, _ := stayer.store.Surplus(); return surplus == nil })
+	if listed := stayer.spellListed(); !slices.Equal(listed, []string{`parent="beaten"`, `tail="beaten"`}) {
+		t.Errorf("it lists %q", listed)
 	}
 }

@@ -92,15 +92,33 @@ func (a *Aside) settleSurplus(src source, surplus *store.Surplus, isWhole bool) 
 		searches := append(a.node.Store.NeedlessSearches(), surplus.Searches...)
 		needless = listedOnlyBy(values, func(b segment.Beaten) bool { return slices.Contains(searches, b.Search) })
 	}
+	rewritten, err := a.rewrittenAmong(values)
+	if err != nil {
+		return err
+	}
+	needless = append(needless, rewritten...)
 	listed := make([]Listed, len(needless))
 	for i, v := range needless {
 		listed[i] = Listed{v, src.List, v.Place()}
 	}
-	err := a.Settle(listed)
+	err = a.Settle(listed)
 	if err == nil {
 		a.node.Store.ForgetSurplus(surplus)
 	}
 	return err
+}
+
+// rewrittenAmong returns the values that only custodians listed, and whose fields this depot had written again by then.
+// Such a write found nothing in the list to settle, and a search leaves its value out.
+func (a *Aside) rewrittenAmong(values []segment.Value) (rewritten []segment.Value, err error) {
+	for _, v := range listedOnlyBy(values, func(b segment.Beaten) bool { return b == segment.Beaten{} }) {
+		if is, err := a.node.Store.HasRewritten(v.Key, crdt.PathAt(v.Field), v.Change); err != nil {
+			return nil, err
+		} else if is {
+			rewritten = append(rewritten, v)
+		}
+	}
+	return rewritten, nil
 }
 
 // needlessAmong returns the values of some backlogs that only the depot's own search listed, once the custodians' are all there.

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
@@ -103,6 +104,19 @@ func (s *Store) loadSurplus() {
 func (s *Store) Surplus() (last *Surplus, isAwaited bool) {
 	last = s.surplus.Load()
 	return last, last != nil && s.cfg.Now().Before(last.until)
+}
+
+// HasRewritten reports that a change's writer has set a field again with no condition, since the epoch's cut.
+func (s *Store) HasRewritten(key string, field crdt.Path, change clock.Dot) (bool, error) {
+	v, err := s.layers()
+	if err != nil {
+		return false, err
+	}
+	defer v.Close()
+	entries, err := v.Overlay.Get(key)
+	return slices.ContainsFunc(entries, func(e crdt.Entry) bool {
+		return e.Kind == crdt.Value && !e.Guarded && e.Path == field && e.Writer == change.Writer && e.Seq > change.Seq
+	}), err
 }
 
 // ForgetSurplus says that it has been. It is called off the loop.
