@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
@@ -33,6 +34,7 @@ type depot struct {
 	rng     *rand.Rand
 	writer  clock.WriterID
 	replica *replica.Replica
+	disk    vfs.FS
 	written int64 // of the workload's writes
 
 	inbox, outbox, jobs []func()
@@ -42,14 +44,26 @@ type depot struct {
 
 	busyUntil time.Duration // jobs wait until then
 	charged   int64         // ranges
+	slowness  time.Duration // multiplies that charge
 }
 
 func newDepot(s *swarm, node *simnet.Node, index int) *depot {
 	rng := rand.New(rand.NewPCG(s.seed, uint64(index)+1))
 	return &depot{
 		Node: node, s: s, index: index, rng: rng, writer: clock.WriterID(rng.Uint64() | 1),
-		unsent: map[host.Link]int{}, closed: map[host.Link]bool{},
+		unsent: map[host.Link]int{}, closed: map[host.Link]bool{}, slowness: 1,
 	}
+}
+
+// restart kills the depot, and starts it again a little later.
+func (d *depot) restart() {
+	d.Kill()
+	d.inbox, d.outbox, d.jobs, d.charged = nil, nil, nil, 0
+	d.s.world.After(downFor, func() {
+		d.writer = clock.WriterID(d.rng.Uint64() | 1)
+		d.start(d.disk, d.s.stayers[0].Addr)
+		d.startLoad()
+	})
 }
 
 func (s *swarm) step() {
@@ -92,7 +106,7 @@ func (s *swarm) inParallel(f func(*depot)) {
 func (d *depot) chargeBuilding() {
 	if s := d.s; s.rangeCost > 0 {
 		ranges := d.replica.Stats().Rejoin.FetchedRanges
-		d.busyUntil, d.charged = s.world.Elapsed()+time.Duration(ranges-d.charged)*s.rangeCost, ranges
+		d.busyUntil, d.charged = s.world.Elapsed()+time.Duration(ranges-d.charged)*s.rangeCost*d.slowness, ranges
 	}
 }
 

@@ -34,9 +34,9 @@ func (d *depot) write(w workload.Write) {
 	}
 }
 
-// playHour has every depot write an hour's net effect at once.
-func (s *swarm) playHour(hour int) {
-	end := int64(hour+1) * s.work.WritesPerHour()
+// playUntil has every depot write the net effect of so many hours at once, as far as it has yet to.
+func (s *swarm) playUntil(hours float64) {
+	end := int64(hours * float64(s.work.WritesPerHour()))
 	for _, d := range s.depots {
 		for _, w := range s.work.NetEffect(d.index, d.written, end) {
 			d.write(w)
@@ -48,21 +48,26 @@ func (s *swarm) playHour(hour int) {
 // startLoad has every depot write and read at the workload's rate, while s.loaded.
 func (s *swarm) startLoad() {
 	s.loaded = true
-	period := time.Second / time.Duration(s.work.Rate)
 	for _, d := range s.depots {
-		var step func()
-		step = func() {
-			if !s.loaded {
-				return
-			}
-			d.write(s.work.Write(d.index, d.written))
-			d.moves(s.work.Read(d.index, d.written))
-			d.written++
-			s.maybeProbe(d)
-			d.After(period, step)
-		}
-		d.After(time.Duration(s.world.Rand().Int64N(int64(period))), step)
+		d.startLoad()
 	}
+}
+
+func (d *depot) startLoad() {
+	s := d.s
+	period := time.Second / time.Duration(s.work.Rate)
+	var step func()
+	step = func() {
+		if !s.loaded {
+			return
+		}
+		d.write(s.work.Write(d.index, d.written))
+		d.moves(s.work.Read(d.index, d.written))
+		d.written++
+		s.maybeProbe(d)
+		d.After(period, step)
+	}
+	d.After(time.Duration(s.world.Rand().Int64N(int64(period))), step)
 }
 
 // moves reads a document's counter.

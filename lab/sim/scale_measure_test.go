@@ -80,6 +80,21 @@ func (s *swarm) meter(who string, depots []*depot) (report func()) {
 	}
 }
 
+// meterUplinks returns a call that gives the bytes sent since the last, in hundredths of a second of all uplinks.
+func (s *swarm) meterUplinks() func() int {
+	var before int64
+	sinceLast := func() int {
+		var sent, capacity int64
+		for _, d := range s.depots {
+			sent, capacity = sent+d.Sent.Total(), capacity+d.Path.UplinkBytesPerSec
+		}
+		sent, before = sent-before, sent
+		return int(100 * sent / capacity)
+	}
+	sinceLast()
+	return sinceLast
+}
+
 func (s *swarm) measureSteadyState(period time.Duration) {
 	s.lags = nil
 	report := s.meter(fmt.Sprintf("in %v before the heal, a stayer", period), s.stayers)
@@ -104,8 +119,13 @@ func (s *swarm) measureHeal() {
 		rejoin := d.replica.Status(false).Rejoin
 		return d.epoch() >= newest.Number || rejoin != nil && rejoin.Target.Number == newest.Number
 	}
+	hasLeft := func(d *depot) bool {
+		backlog := slices.DeleteFunc(slices.Clone(owed), func(last clock.Dot) bool { return d.replica.Store().OwnChanges()[last.Writer] == 0 })
+		return slices.ContainsFunc(s.stayers, func(stayer *depot) bool { return stayer.holds(backlog) })
+	}
 	phases := []*phase{
 		{name: "a returner hears of the epoch", left: slices.Clone(s.away), reached: heard},
+		{name: "a returner's backlog has reached a stayer", left: slices.Clone(s.away), reached: hasLeft},
 		{name: "a returner has swapped", left: slices.Clone(s.away), reached: func(d *depot) bool { return d.epoch() >= newest.Number }},
 		{name: "a returner has every write", left: slices.Clone(s.away), reached: converged},
 		{name: "a stayer has every write", left: slices.Clone(s.stayers), reached: converged},
@@ -116,6 +136,8 @@ func (s *swarm) measureHeal() {
 	s.world.Heal()
 
 	var elapsed time.Duration
+	var busy []int
+	sinceLast := s.meterUplinks()
 	for slices.ContainsFunc(phases, func(p *phase) bool { return len(p.left) > 0 }) {
 		s.world.Run(pollEvery)
 		elapsed += pollEvery
@@ -126,6 +148,9 @@ func (s *swarm) measureHeal() {
 			p.times = append(p.times, slices.Repeat([]time.Duration{elapsed}, waiting-len(p.left))...)
 			left = append(left, len(p.left))
 		}
+		if elapsed%time.Second == 0 {
+			busy = append(busy, sinceLast())
+		}
 		if elapsed%(5*time.Second) == 0 {
 			s.logf("%v after the heal, each phase waits for %v depots", elapsed, left)
 		}
@@ -134,6 +159,7 @@ func (s *swarm) measureHeal() {
 		}
 	}
 	s.logf("CONVERGED %v after the heal", elapsed)
+	s.logf("uplinks in use, each second: %v%%", busy)
 	for _, p := range phases {
 		s.logf("%s: %s", p.name, spread(p.times))
 	}

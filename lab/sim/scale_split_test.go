@@ -18,7 +18,7 @@ func TestThreeEpochsWithFlappingLinks(t *testing.T) {
 		connected := slices.Concat(s.stayers, s.away[(hour+1)*len(s.away)/2:])
 		s.world.Split(part, connected)
 		s.world.Run(settleFor)
-		s.playHour(hour)
+		s.playUntil(float64(hour + 1))
 		s.awaitInStep("the hour's writes to spread", connected)
 		s.compact(connected)
 	}
@@ -63,7 +63,7 @@ func TestARolloutAndThenATenthIsLost(t *testing.T) {
 	const watchFor = 20 * time.Second
 	s := newSwarm(t, readOptions(t))
 	s.join()
-	s.playHour(0)
+	s.playUntil(1)
 	s.awaitInStep("the hour's writes to spread", s.depots)
 	lost := s.depots[len(s.depots)*9/10:]
 	s.stayers = s.depots[:len(s.depots)*9/10]

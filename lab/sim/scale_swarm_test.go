@@ -99,7 +99,7 @@ func (d *depot) start(disk vfs.FS, seed string) {
 	if err != nil {
 		s.t.Fatalf("start %s: %v", d.Name, err)
 	}
-	d.replica = r
+	d.replica, d.disk = r, disk
 	d.Start(d)
 }
 

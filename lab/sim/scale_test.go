@@ -27,6 +27,10 @@ const (
 	hubSpeedUp = 17
 	// hubDiesAfter is the time from the heal.
 	hubDiesAfter = 4 * time.Second
+	// A slow depot takes slowdown times as long to build, and a thin one has so much less of a downlink.
+	slowdown, thinness = 3, 8
+	// A depot is killed within killedWithin of the heal, and is down for downFor.
+	killedWithin, downFor = 6 * time.Second, 3 * time.Second
 	// patience only ends a run that is stuck. The time taken is reported, not judged.
 	patience = 10 * time.Minute
 )
@@ -39,6 +43,9 @@ type options struct {
 	hubs       int // if not zero, the rest are behind NAT
 	hubDies    bool
 	seed       uint64
+	moment     float64 // of the epoch, at which the links heal
+	// So many of those that return have a slow processor, have a thin downlink, and are killed.
+	slow, thin, killed int
 }
 
 func readOptions(t *testing.T) (o options) {
@@ -53,6 +60,10 @@ func readOptions(t *testing.T) (o options) {
 	flags.BoolVar(&o.together, "together", false, "those cut off stay in touch with each other")
 	flags.IntVar(&o.hubs, "hubs", 0, "how many nodes can be dialled, and have a fast link (default: all can, and none has)")
 	flags.BoolVar(&o.hubDies, "hub-dies", false, "the last hub goes silent while the others return")
+	flags.Float64Var(&o.moment, "moment", 0, "how much of an hour passes between the last epoch and the heal")
+	flags.IntVar(&o.slow, "slow", 0, "how many of those that return take three times as long to build an epoch")
+	flags.IntVar(&o.thin, "thin", 0, "how many have an eighth of the downlink")
+	flags.IntVar(&o.killed, "killed", 0, "how many are killed during their fetch, and start again")
 	flags.Uint64Var(&o.seed, "seed", 1, "of the workload and the network")
 	if err := flags.Parse(args); err != nil {
 		t.Fatal(err)
@@ -74,10 +85,12 @@ func TestAThirdOfTheSwarmReturns(t *testing.T) {
 	}
 	s.world.Run(settleFor)
 	for hour := range outageHours {
-		s.playHour(hour)
+		s.playUntil(float64(hour + 1))
 		s.awaitInStep("the hour's writes to spread", s.stayers)
 		s.compact(s.stayers)
 	}
+	s.playUntil(outageHours + s.moment)
+	s.awaitInStep("the last writes to spread", s.stayers)
 	if s.together {
 		s.awaitInStep("those cut off to share their writes", s.away)
 	}
@@ -85,6 +98,9 @@ func TestAThirdOfTheSwarmReturns(t *testing.T) {
 	s.shapeAndLoad()
 	if s.hubDies {
 		s.world.After(hubDiesAfter, func() { s.world.CutOff(s.depots[s.hubs-1]) })
+	}
+	for _, d := range s.away[len(s.away)-s.killed:] {
+		s.world.After(time.Duration(s.world.Rand().Int64N(int64(killedWithin))), d.restart)
 	}
 	s.measureHeal()
 	s.world.Heal() // so that a silent hub's own writes can be audited
@@ -95,6 +111,12 @@ func TestAThirdOfTheSwarmReturns(t *testing.T) {
 func (s *swarm) shapeAndLoad() {
 	for _, d := range s.depots {
 		d.Path = d.shaped(s.path)
+	}
+	for _, d := range s.away[:s.slow] {
+		d.slowness = slowdown
+	}
+	for _, d := range s.away[s.slow:][:s.thin] {
+		d.Path.DownlinkBytesPerSec /= thinness
 	}
 	s.startLoad()
 	s.world.Run(warmUp / 2)
