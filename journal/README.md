@@ -314,6 +314,7 @@ Some numbers were never used.
 | 450 | [A grace for time that may never have passed](450-a-grace-for-time-in-doubt.md) |
 | 610 | [Why the scenario `deadlines` kept failing](610-why-deadlines-kept-failing.md) |
 | 650 | [Where the time goes on 600 nodes](650-where-the-time-goes.md) |
+| 660 | [One plan for a return](660-one-plan-for-a-return.md) |
 | 680 | [Defaults that are safe](680-safe-defaults.md) |
 
 ## Bugs that are fixed
