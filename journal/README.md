@@ -769,6 +769,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [As a depot whose clock stood still returns, it reads its own live holds as absent for a moment, and grants them again](bugs/live-holds-are-granted-again-as-a-depot-whose-clock-stood-still-returns.md) |
 | 2 | wrong answer | [A claim on the version of a lost claim stands, if the loser edited its field once more and its one entry was discarded](bugs/loser-is-paid-once-its-lost-claim-is-discarded.md) |
 | 2 | wrong answer | [A home on a new disk opens its zone afresh, and grants a key twice, if only an absent depot knows that it was open](bugs/new-disk-opens-a-zone-that-only-an-absent-depot-knows.md) |
+| 2 | wrong answer | [A depot on a new disk raises `join_blocked` in any fetch of over 30 s, though nothing blocks it](bugs/new-disk-says-join-blocked-while-its-fetch-goes-well.md) |
 | 2 | wrong answer | [New depots that were cut off from every voter said that they were fresh](bugs/newcomers-cut-off-from-every-voter-say-fresh.md) |
 | 2 | wrong answer | [A depot that has yet to be upgraded can show an offline, upgraded depot's superseded values as they were at its upgrade](bugs/old-release-shows-an-upgraded-depots-earlier-list.md) |
 | 2 | wrong answer | [An older depot's increment of a counter from before its zone was opened is listed as a removal that nobody made, and as the whole total](bugs/older-depots-increment-of-a-zones-counter-is-listed-as-a-removal.md) |
@@ -829,6 +830,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [The sink gives a new booking the columns of a cancelled one whose delete the database had refused](bugs/sink-gives-a-new-booking-the-columns-of-one-whose-delete-is-refused.md) |
 | 2 | wrong answer | [After a swap of unique values, the sink leaves both rows with the document {} for good, and says nothing](bugs/sink-leaves-swapped-rows-empty.md) |
 | 2 | wrong answer | [A compaction on a slow link failed with `no_quorum`, and an alarm blamed sound disks](bugs/slow-candidate-is-reported-as-no-quorum.md) |
+| 2 | wrong answer | [A depot that is slow to get a homecoming's epoch lists values that it has since written over](bugs/slow-depot-lists-a-value-that-it-has-rewritten-since-a-homecoming.md) |
 | 2 | wrong answer | [A few depots whose clocks are slow together make honest claims lose everywhere](bugs/slow-depots-rebut-honest-claims.md) |
 | 2 | wrong answer | [One voter's slow clock made the earlier of two other depots' writes win](bugs/slow-voter-makes-the-earlier-write-win.md) |
 | 2 | wrong answer | [A sole voter counted its writes as shared once it had compacted, though no other depot had them](bugs/sole-voters-epoch-counts-as-a-copy.md) |

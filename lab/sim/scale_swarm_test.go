@@ -76,11 +76,15 @@ func newSwarm(t *testing.T, o options) *swarm {
 func (d *depot) storeConfig(disk vfs.FS) store.Config {
 	n := d.s.shrink
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	var layout snapshot.Layout
+	if n > 1 {
+		layout = snapshot.Layout{RangeBlocks: 4, RangeBytes: 64 << 10}
+	}
 	return store.Config{
 		FS: disk, Name: d.Name, Writer: d.writer, Now: d.Now, Wall: d.Now, Log: log.With("depot", d.Name),
 		Overlay: overlay.Options{MemtableBytes: 80 << 20 / n, MemtableChanges: 1_000_000 / n, RunBytes: 64 << 20 / n, PieceBytes: 32 << 20 / n},
 		Snapshot: snapshot.Options{
-			Layout:    snapshot.Layout{RangeBlocks: 4, RangeBytes: 64 << 10},
+			Layout:    layout,
 			PackBytes: 32 << 20 / n, BatchBytes: 16 << 20 / n, MoveBytes: 256 << 20 / n, CacheBytes: 32 << 20 / n,
 		},
 	}
