@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -98,9 +97,9 @@ func (d *depot) ripen() {
 
 func (d *depot) outlook() outlook {
 	d.imposeVersion()
-	m, on := &d.s.model, d.s.model.epochs[d.disk.epoch-1]
-	if last := d.lastOutlook; last.epoch != on || last.madeAt != m.revision || !maps.Equal(last.clock, d.clock) {
-		d.lastOutlook = m.outlook(on, d.clock)
+	on := d.s.model.epochs[d.disk.epoch-1]
+	if !d.lastOutlook.isOf(on, d.clock) {
+		d.lastOutlook = d.s.outlook(on, d.clock)
 	}
 	if d.s.wrongClockIn == 0 && d.misreadsTime() {
 		d.s.failf("%s goes by the time %v, though no clock has been wrong", d.Name, d.replica.TimeOfDay())
@@ -305,4 +304,14 @@ func (d *depot) acknowledged(w *write, got api.Receipt) {
 	// A write is useless without the births that it builds on.
 	d.disk.durable.Merge(w.saw)
 	d.disk.durable.Merge(clock.Vector{w.writer: w.to})
+}
+
+// outlook borrows that of a depot with the same changes, if there is one, since a new one is dear.
+func (s *swarm) outlook(on *modelEpoch, held clock.Vector) outlook {
+	for _, d := range s.depots {
+		if d.run != nil && d.lastOutlook.isOf(on, held) {
+			return d.lastOutlook
+		}
+	}
+	return s.model.outlook(on, held)
 }

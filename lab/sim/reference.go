@@ -282,12 +282,19 @@ type outlook struct {
 	*reference
 	epoch    *modelEpoch
 	clock    clock.Vector
-	replay   *crdt.Replay
 	verdicts crdt.Verdicts
 	now      int64 // the depot's wall clock
 	grace    crdt.Grace
 	states   map[string]*crdt.State // those resolved so far
+	shown    map[string]shownState  // the same, as of some time
 	madeAt   int                    // the reference's revision
+}
+
+// shownState is a key's state as a reader sees it at one time.
+type shownState struct {
+	*crdt.State
+	now   int64
+	grace crdt.Grace
 }
 
 // outlook judges every transaction afresh, where a depot redoes only those that a change may affect.
@@ -297,7 +304,16 @@ func (m *reference) outlook(on *modelEpoch, held clock.Vector) outlook {
 
 // outlookUntil is that of a fold: see [crdt.Replay.Until].
 func (m *reference) outlookUntil(latest int64, on *modelEpoch, held clock.Vector) outlook {
-	o := outlook{reference: m, epoch: on, clock: held, madeAt: m.revision, states: map[string]*crdt.State{}}
+	replay := m.replay(latest, on, held)
+	defer replay.Close()
+	return outlook{
+		reference: m, epoch: on, clock: held, verdicts: replay.Verdicts(), madeAt: m.revision,
+		states: map[string]*crdt.State{}, shown: map[string]shownState{},
+	}
+}
+
+// replay judges the transactions beyond an epoch. The caller should close it.
+func (m *reference) replay(latest int64, on *modelEpoch, held clock.Vector) *crdt.Replay {
 	var records []crdt.Entry
 	for _, key := range m.txnKeys {
 		for _, e := range slices.Concat(on.docs[key], m.between(key, on.Cut, held)) {
@@ -312,8 +328,12 @@ func (m *reference) outlookUntil(latest int64, on *modelEpoch, held clock.Vector
 	}
 	_ = replay.Fetch(crdt.ChangesByKey(func(key string) ([]crdt.Entry, error) { return m.between(key, on.Cut, held), nil }))
 	_, _ = replay.Judge(held, func(key string) ([]crdt.Entry, error) { return on.docs[key], nil }) // a map cannot fail
-	o.replay, o.verdicts = replay, replay.Verdicts()
-	return o
+	return replay
+}
+
+// isOf reports whether it is still the outlook of a depot with that epoch and clock.
+func (o outlook) isOf(on *modelEpoch, held clock.Vector) bool {
+	return o.epoch == on && o.madeAt == o.revision && maps.Equal(o.clock, held)
 }
 
 // Covers implements [crdt.Outlook].
@@ -359,7 +379,12 @@ func (o outlook) state(key string) *crdt.State {
 	if s := o.stored(key); s.Expires() == 0 && !s.Provisional() {
 		return s
 	}
-	return crdt.Resolve(o.entries(key), o).AtWith(o.now, o.grace)
+	last := o.shown[key]
+	if last.State == nil || last.now != o.now || !slices.Equal(last.grace, o.grace) {
+		last = shownState{crdt.Resolve(o.entries(key), o).AtWith(o.now, o.grace), o.now, o.grace}
+		o.shown[key] = last
+	}
+	return last.State
 }
 
 // committed is a key's state in the epoch alone.

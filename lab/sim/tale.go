@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -183,7 +182,7 @@ func (t *teller) lacks(a *actor) string {
 }
 
 func (t *teller) outlookOf(a *actor) outlook {
-	if last := a.lastOutlook; last.epoch != a.epoch || last.madeAt != t.model.revision || !maps.Equal(last.clock, a.clock) {
+	if !a.lastOutlook.isOf(a.epoch, a.clock) {
 		a.lastOutlook = t.model.outlook(a.epoch, a.clock.Clone())
 	}
 	o := a.lastOutlook
@@ -416,7 +415,9 @@ func (t *teller) rebut(a *actor) {
 		return
 	}
 	o := t.outlookOf(a)
-	for _, held := range o.replay.Premature(o.now) {
+	replay := o.replay(0, o.epoch, o.clock)
+	defer replay.Close()
+	for _, held := range replay.Premature(o.now) {
 		by := t.nextChange(a)
 		t.store(a, by.Seq, crdt.Rebut(held, by))
 	}
