@@ -52,24 +52,30 @@ func (r reproduction) isOnlyHeavy() bool {
 	return r.file("heavy") != "" && !strings.Contains(r.file("run"), "SMALL")
 }
 
+func (r reproduction) isAGoTest() bool { return strings.Contains(r.file("run"), "lib/gotest") }
+
 // turn says how soon it starts. The slow ones would otherwise end the run alone, and those that
 // compile into another package break whenever something is renamed there.
 func (r reproduction) turn() int {
 	switch {
 	case r.file("slow") != "":
 		return 0
-	case strings.Contains(r.file("run"), "lib/gotest"):
+	case r.isAGoTest():
 		return 1
 	}
 	return 2
 }
 
-// niceness makes all others give way to a script whose verdict is by the clock.
+// niceness makes all others give way to a script whose verdict is by the clock, and
+// Go tests, which mostly compute by a simulated one, give way to real nodes.
 func (r reproduction) niceness() int {
-	if r.file("timed") != "" {
+	switch {
+	case r.file("timed") != "":
 		return 0
+	case r.isAGoTest():
+		return 16
 	}
-	return 10
+	return 8
 }
 
 // TestBugs runs the reproductions. That of a fixed bug must pass, and that of an open one is expected to show it.
