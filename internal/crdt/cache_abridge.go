@@ -27,13 +27,14 @@ const keptIncarnations = 4
 // Abridgement is what an abridged document takes for granted. Its zero value is that of a whole one.
 type Abridgement struct {
 	abridged bool
+	thinned  bool        // see cache_thin.go
 	relies   []clock.Dot // for each writer, the last of the transactions that must go on standing
 	since    fallMark
 	// Annex has more of what was left out. Whoever is given the abridgement must close it.
 	Annex *Annex
 }
 
-// IsWhole reports whether nothing has been left out.
+// IsWhole reports whether no entry has been left out.
 func (a Abridgement) IsWhole() bool { return !a.abridged }
 
 // Holds reports whether a key's abridgement is good under verdicts that came later, and if so brings it up to them.
@@ -165,7 +166,7 @@ func (s *State) Abridge(was Abridgement, verdicts Verdicts) ([]Entry, Abridgemen
 			kept = append(kept, *a.out(i))
 		}
 	}
-	return slices.Clone(kept), Abridgement{true, a.relies, verdicts.falls.mark(), was.Annex}
+	return slices.Clone(kept), Abridgement{true, was.thinned, a.relies, verdicts.falls.mark(), was.Annex}
 }
 
 type abridger struct {

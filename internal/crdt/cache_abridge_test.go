@@ -31,6 +31,7 @@ func (c *cachedDoc) update(r *replica, key string) {
 		*c, news = cachedDoc{entries: r.entries(key), epoch: r.epoch, compacts: c.compacts}, nil
 	}
 	c.entries, c.at = Join(nil, c.entries, news), r.clock.Clone()
+	c.Thin(c.entries)
 	if c.compacts {
 		if kept := Resolve(c.entries, c.Annex.Beside(r)).Compact(); kept != nil {
 			c.entries = kept
@@ -69,7 +70,7 @@ func (s *swarm) rehearse(r *replica, by Author, claims bool, steps []step, cache
 			state, by := Resolve(Join(nil, stored, made[step.key]), annex.Beside(staged)).At(by.Time), by
 			by.Seq += clock.Seq(i)
 			entries, _ := step.make(change, state, by) // if it is refused, so is the other
-			if state.NeedsWhole() || change.NeedsWhole() || c.Disturbs(state.entries, entries, r) {
+			if state.NeedsWhole() || change.NeedsWhole() || c.LacksNamesFor(change) || c.Disturbs(state.entries, entries, r) {
 				return nil, false
 			}
 			made.join(docs{step.key: entries})

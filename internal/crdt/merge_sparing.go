@@ -247,6 +247,7 @@ func (ed *editor) floorsIn(lo, hi int) (floors []clock.Dot) {
 		}
 		if counts {
 			floors = joinContexts(floors, removal.CausalContext)
+			ed.change.repeatsNames = ed.change.repeatsNames || !removal.Guarded
 		}
 		for i := range field.within(x.floors, removal.CausalContext) {
 			spared := x.lists(ed.entries[i].Dot())

@@ -60,6 +60,8 @@ type Change struct {
 	borrowsADeadline, spansKeys bool
 	// needsWhole says that it has named an entry that stands in for others.
 	needsWhole bool
+	// repeatsNames says that it has gone by all that a plain Removal names: see [Abridgement.LacksNamesFor].
+	repeatsNames bool
 	// extended is the record that this change continues, if any.
 	extended *record
 	// barring is the part that bars takeovers, if any: see deadline_yield.go.

@@ -116,6 +116,7 @@ func (ed *editor) removeAgain(lo, hi int) {
 		switch e := &ed.entries[i]; {
 		case !ed.isDroppable(e) || !ed.inForce(i):
 		case e.Kind == Removal && !isSparing(e):
+			ed.change.repeatsNames = true
 			ed.emit(Entry{Incarnation: e.Incarnation, Path: e.Path, Kind: Removal, Time: ed.by.Time, CausalContext: e.CausalContext})
 		case e.Kind == Reset && ed.shown(e.Path) == nil:
 			ed.resetAgain(lo, hi)

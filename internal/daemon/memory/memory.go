@@ -1,7 +1,7 @@
 // Package memory sizes a node's memory from its machine, and holds the process to that.
 //
 // One [Budget] covers everything. The node's buffers and caches each get a share,
-// and together about half. The rest is for what comes and goes, such as a fold's
+// and together at most two thirds. The rest is for what comes and goes, such as a fold's
 // second index and clients' requests, and for the garbage collector, which needs
 // room to spare in order to run seldom.
 //
@@ -56,12 +56,14 @@ type Shares struct {
 	Memtable int
 	// BlockCache holds the parts of the snapshot that were read last.
 	BlockCache int
+	// Documents holds the busy ones, ready to be read and written.
+	Documents int
 	// Tail and Runs are the recent changes, and the backlogs, kept ready for neighbours.
 	Tail, Runs int
 	// Replay holds the transactions that no epoch has decided. The rest of them go to disk.
 	Replay int
 	// Requests bounds the answers that clients have yet to take, and as much again the writes that are parsed.
-	// These come and go, and are no part of the half that is kept.
+	// These come and go, and are no part of what is kept.
 	Requests int
 }
 
@@ -70,5 +72,8 @@ type Shares struct {
 // The zero budget is the standard one.
 func (b Budget) Shares() Shares {
 	bytes := int(min(cmp.Or(b, Standard), 2*Standard))
-	return Shares{Memtable: bytes / 12, BlockCache: bytes / 32, Tail: bytes / 24, Runs: bytes / 16, Replay: bytes / 8, Requests: bytes / 2}
+	return Shares{
+		Memtable: bytes / 12, BlockCache: bytes / 32, Documents: bytes / 6,
+		Tail: bytes / 24, Runs: bytes / 16, Replay: bytes / 8, Requests: bytes / 2,
+	}
 }

@@ -157,7 +157,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	machine := newMachine(cfg.Release, disk)
 	n.loop = loop.New(n.transport)
 	shares := cfg.Memory.Shares()
-	sc.Overlay.MemtableBytes, sc.Sleep = shares.Memtable, time.Sleep
+	sc.Overlay.MemtableBytes, sc.RecentBytes, sc.Sleep = shares.Memtable, shares.Documents, time.Sleep
 	sc.Snapshot.CacheBytes, sc.Snapshot.ReplayBytes = shares.BlockCache, shares.Replay
 	rc := replica.Config{
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow, HomeWaits: cfg.HomeWaits,

@@ -24,7 +24,7 @@ func (st *stage) stored(w *write, s *step, staged []crdt.Entry) ([]crdt.Entry, c
 		return st.readWhole(s.key, hurries)
 	}
 	entries, abridgement, err := st.cached(s.key, hurries)
-	if err != nil || abridgement.IsWhole() {
+	if err != nil || abridgement.IsWhole() && !s.needsWhole {
 		return entries, abridgement, err
 	}
 	if !s.needsWhole && !settles && abridgement.Holds(s.key, st.verdicts) {

@@ -215,7 +215,7 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 			entries = before.Entries()
 			stored = entries
 		}
-		if change.NeedsWhole() || annex.Err() != nil || abridgement.Disturbs(stored, made, st.view) {
+		if change.NeedsWhole() || abridgement.LacksNamesFor(change) || annex.Err() != nil || abridgement.Disturbs(stored, made, st.view) {
 			return nil, needWhole(steps, i)
 		}
 		after, sizeBefore := &room.after, before.Size

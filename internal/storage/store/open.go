@@ -21,7 +21,7 @@ const overlayDir = "overlay"
 // raises an alarm, and is [Store.Behind] if it lacks changes that it had.
 func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 	s := &Store{cfg: cfg, aside: newAside()}
-	s.recent.Eager = cfg.AbridgeEagerly
+	s.recent.Eager, s.recent.MaxBytes = cfg.AbridgeEagerly, cfg.RecentBytes
 	s.files = commitlog.New(cfg.FS, commitlog.Owner{
 		Losses:  func() commitlog.Losses { return s.superblock().Losses },
 		Changes: s.OwnChanges, Alarm: s.damageAlarm, Draw: s.draw, Wall: cfg.Wall, Log: cfg.Log,

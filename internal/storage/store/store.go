@@ -104,6 +104,9 @@ type Config struct {
 	// Format, unless it is zero, makes the node stand in for a release that builds none newer.
 	Format epoch.Format
 
+	// RecentBytes is [view.Recent.MaxBytes].
+	RecentBytes int
+
 	Overlay  overlay.Options
 	Snapshot snapshot.Options
 }

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -10,7 +11,7 @@ import (
 )
 
 const (
-	recentBytes = 32 << 20
+	defaultRecentBytes = 32 << 20
 	// crowdedEntries makes a document worth remembering even if it is only read.
 	crowdedEntries = 256
 	// Once full, a Recent lets in one document of so many. The busiest soon get
@@ -43,6 +44,8 @@ type Recent struct {
 	// off because a small document has little to leave out; neither gain nor cost has been measured. Turn it on only in
 	// tests. See journal/bugs/busy-document-with-claims-stops-a-cut-off-depot.md.
 	Eager bool
+	// MaxBytes bounds its memory. Zero means the default.
+	MaxBytes int
 
 	mu     sync.Mutex
 	places map[string]*place
@@ -55,6 +58,8 @@ type Recent struct {
 	// bulky lets one huge document be compacted at a time, which takes several times its size.
 	bulky sync.Mutex
 }
+
+func (r *Recent) maxBytes() int { return cmp.Or(r.MaxBytes, defaultRecentBytes) }
 
 // Entries is [View.Entries] for a document that is about to be written, and so may well be
 // again. The result may be abridged, and nobody may change it. The caller must close its annex.
@@ -145,33 +150,41 @@ func (r *Recent) load(v *View, key string, worthEntries int) (*recentDoc, error)
 		return nil, err
 	}
 	doc := &recentDoc{key: strings.Clone(key), folded: rec.folded, changed: len(rec.changes) > 0}
-	if doc.all = rec.entries(); len(doc.all) < worthEntries || staysTooLarge(doc.folded) {
+	if doc.all = rec.entries(); len(doc.all) < worthEntries || r.staysTooLarge(doc.folded) {
 		return doc, nil
 	}
 	if doc.history = len(doc.all); crdt.Bulky(doc.all) {
 		r.bulky.Lock()
 		defer r.bulky.Unlock()
 	}
+	r.thin(doc)
 	admitted := r.admits(key)
 	if admitted || len(doc.all) >= crowdedEntries {
 		doc.compact(v, r.Eager)
 	}
-	if (admitted || !doc.abridgement.IsWhole()) && crdt.Footprint(doc.folded)+crdt.Footprint(doc.all) < recentBytes {
+	if (admitted || !doc.abridgement.IsWhole()) && crdt.Footprint(doc.folded)+crdt.Footprint(doc.all) < r.maxBytes() {
 		doc.text = detach(doc.folded) + detach(doc.all)
 		r.keep(doc, v)
 	}
 	return doc, nil
 }
 
+// thin is for a document whose entries nobody else has yet.
+func (r *Recent) thin(doc *recentDoc) {
+	if doc.changed && (r.Eager || len(doc.all) >= crowdedEntries) {
+		doc.abridgement.Thin(doc.all)
+	}
+}
+
 // staysTooLarge reports whether a snapshot's document could not be kept, whatever went to an annex.
-func staysTooLarge(folded []crdt.Entry) bool {
+func (r *Recent) staysTooLarge(folded []crdt.Entry) bool {
 	shown := 0
 	for i := range folded {
 		if e := &folded[i]; e.Kind == crdt.Value && !e.Guarded {
 			shown += crdt.Footprint(folded[i : i+1])
 		}
 	}
-	return shown >= recentBytes/2
+	return shown >= r.maxBytes()/2
 }
 
 // update brings a copy of a remembered document up to a view. It returns nil if the document must be read afresh.
@@ -196,6 +209,7 @@ func (r *Recent) update(v *View, doc recentDoc) (*recentDoc, error) {
 		if doc.all = crdt.Join(nil, doc.all, news); doc.text > textBytes(doc.folded)+4*textBytes(doc.all) {
 			doc.text = textBytes(doc.folded) + detach(doc.all)
 		}
+		r.thin(&doc)
 	}
 	if doc.compact(v, r.Eager); doc.abridgement.Annex.Err() != nil {
 		return nil, nil
@@ -240,7 +254,7 @@ func (r *Recent) admits(key string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.missed++
-	return r.bytes < recentBytes*7/8 || r.missed%admitOneIn == 0 || r.places[key] != nil
+	return r.bytes < r.maxBytes()*7/8 || r.missed%admitOneIn == 0 || r.places[key] != nil
 }
 
 // keep takes a document as v shows it.
@@ -273,7 +287,7 @@ func (r *Recent) keep(doc *recentDoc, v *View) {
 	r.bytes -= p.bytes()
 	p.replace(doc)
 	r.bytes, spent = r.bytes+p.bytes(), annexes(spent, before, p.forms())
-	for r.bytes > recentBytes {
+	for r.bytes > r.maxBytes() {
 		p, r.queue[0], r.queue = r.queue[0], nil, r.queue[1:]
 		if p.credit--; p.credit >= 0 {
 			r.queue = append(r.queue, p)
