@@ -661,6 +661,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | lost data | [One bad bit in an old table made a depot throw away its sound later tables](bugs/one-bad-bit-discards-sound-last-copies.md) |
 | 2 | lost data | [A depot whose clock is right takes the time of two slow neighbours, and is sure of it](bugs/outvoted-depot-is-sure-of-a-slow-time.md) |
 | 2 | lost data | [A value that lost to an object is destroyed when its own depot increments a member of that object](bugs/own-depots-increment-of-a-member-erases-its-beaten-value.md) |
+| 2 | lost data | [A value that lost to an object is destroyed when its own depot patches a member of that object](bugs/own-depots-patch-of-a-member-erases-its-beaten-value.md) |
 | 2 | lost data | [A read error that passes destroys, for good, all the lapsed values that an epoch took at a depot which is the whole swarm](bugs/passing-read-error-destroys-a-lone-depots-lapsed-values.md) |
 | 2 | lost data | [A postponed deadline lets expiry take writes that were made in sight of a longer one](bugs/postponement-makes-later-writes-due.md) |
 | 2 | lost data | [Behind a proxy that redirected, the Go client and the command line reported writes that were never made](bugs/redirect-turns-a-write-into-a-read-that-succeeds.md) |

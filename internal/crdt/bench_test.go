@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -55,6 +56,32 @@ func BenchmarkReadACrowdedDocument(b *testing.B) {
 	s.feed(first)
 	s.compact(first)
 	b.Run("two epochs later", func(b *testing.B) { benchmarkRead(b, first) })
+}
+
+// Each of 600 depots has written one member of an object, none having seen the rest. One of them writes it again.
+func BenchmarkWriteACrowdedDocument(b *testing.B) {
+	const whole = `{"ship":"Bea","cargo":{"tons":%d}}`
+	for name, c := range map[string]struct {
+		op   Op
+		body string
+	}{"patch": {Patch, `{"cargo":{"tons":%d}}`}, "put": {Put, whole}} {
+		s := newSwarm(&testing.T{}, 1, 600)
+		first := s.replicas[0]
+		s.must(first, Put, fmt.Sprintf(whole, -1))
+		for i, r := range slices.Backward(s.replicas) {
+			s.send(first, r, first.writer, true)
+			s.must(r, c.op, fmt.Sprintf(c.body, i))
+		}
+		s.feed(first)
+		entries, state := first.entries("k"), new(State)
+		edit, _ := ParseEdit(c.op, fmt.Appendf(nil, c.body, 600))
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_, _ = NewChange(false).Edit("k", state.Resolve(entries, first), edit, Author{Dot: clock.Dot{Writer: first.writer, Seq: 9}, Time: 1e12})
+			}
+			b.ReportMetric(float64(len(entries)), "entries")
+		})
+	}
 }
 
 // Two depots take turns to claim and release one key, 500 times each.

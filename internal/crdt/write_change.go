@@ -65,7 +65,8 @@ type Change struct {
 	// extended is the record that this change continues, if any.
 	extended *record
 	// barring is the part that bars takeovers, if any: see deadline_yield.go.
-	barring *draft
+	barring   *draft
+	displaced []Displaced
 }
 
 // draft is a part, with what finishing it needs.

@@ -19,7 +19,7 @@ A cut-off depot set `cargo` to a text, and lost to a later edit of `cargo.tons`.
 ## The fix
 
 From format 10, an increment of the object's own members writes no Object there (`editor.addsBesideItsOwnValue`). It outranks the value by itself, and if a delete races the two, the quarantine lists them apart.
-That does not hold for [a patch, a put, or an increment that lies deeper](own-depots-patch-of-a-member-erases-its-beaten-value.md), which is still open.
+That does not hold for [a patch, a put, or an increment that lies deeper](own-depots-patch-of-a-member-erases-its-beaten-value.md), which has a fix of its own.
 
 Such an increment writes one entry fewer. Any other increment within an object looks three times more at the cells of that object's own field.
 

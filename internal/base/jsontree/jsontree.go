@@ -45,6 +45,9 @@ func (t *Tree) Step(pointer string) (member *Tree, rest string) {
 	return member, pointer[1+len(name):]
 }
 
+// IsEmptyObject reports whether the value is an object with no members.
+func (t *Tree) IsEmptyObject() bool { return t.IsObject() && len(t.Map()) == 0 }
+
 // Leaves yields, in an object's own order, the JSON pointer and the value of each field that has no members.
 func (t *Tree) Leaves() iter.Seq2[string, gjson.Result] {
 	return func(yield func(string, gjson.Result) bool) { leaves("", t.Result, yield) }

@@ -54,7 +54,8 @@ var (
 )
 
 func isPutOff(err error) bool {
-	return errors.Is(err, errSlow) || errors.Is(err, errReserved) || errors.Is(err, errGivesWay) || errors.Is(err, errGoing)
+	return errors.Is(err, errSlow) || errors.Is(err, errReserved) || errors.Is(err, errGivesWay) || errors.Is(err, errGoing) ||
+		errors.Is(err, errDisplaces)
 }
 
 // submission is some writes that joined the queue together. Only the queue's leader uses it.
@@ -126,6 +127,9 @@ func (s *Store) resume(writes []*write) []*write {
 	if errors.Is(first.err, errGivesWay) {
 		return s.queueAll(writes)
 	}
+	if errors.Is(first.err, errDisplaces) { // without the turn, which the listing may need
+		return s.resumeDisplacing(writes)
+	}
 	if errors.Is(first.err, errGoing) { // without the turn, which the drop's listings may need
 		if err := s.awaitDeparture(); err != nil {
 			refuseAll(writes, err)
@@ -147,7 +151,7 @@ func (s *Store) resume(writes []*write) []*write {
 	if !errors.Is(first.err, errSlow) {
 		return s.queueAll(writes)
 	}
-	if s.commitAside(first); errors.Is(first.err, errGoing) {
+	if s.commitAside(first); errors.Is(first.err, errGoing) || errors.Is(first.err, errDisplaces) {
 		return writes
 	}
 	return writes[1:]

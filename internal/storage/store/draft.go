@@ -99,6 +99,9 @@ func (st *stage) draft(w *write) (*draft, error) {
 			return nil, err
 		}
 		if !again {
+			if err := w.checkDisplaced(change); err != nil {
+				return nil, err
+			}
 			w.order().follow(change)
 			return a, st.finish(a)
 		}

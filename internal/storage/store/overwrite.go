@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/jsontree"
@@ -38,7 +39,7 @@ func (s *Store) findListed(w *write) {
 	}
 }
 
-// noteOverwrites adds the listed values that a step writes over. Only a put needs the document as it was before.
+// noteOverwrites adds the listed values that a step writes over. The document as it was before is nil for a step that has been combined with another.
 func (a *draft) noteOverwrites(w *write, s *step, before *crdt.State) {
 	if w.marksAmong != nil {
 		a.marks = append(a.marks, w.marksAmong(before.Conflicts())...)
@@ -48,21 +49,27 @@ func (a *draft) noteOverwrites(w *write, s *step, before *crdt.State) {
 		return
 	}
 	edit := jsontree.New(s.edit.doc)
+	shown := sync.OnceValue(func() *jsontree.Tree { return jsontree.New(before.JSON()) })
+	// An edit of an object's members leaves what that object has beaten.
+	keepsObject := func(field string) bool {
+		return edit.At(field).IsObject() && (before == nil || before.Exists() && shown().At(field).IsObject())
+	}
 	var writesOver func(field string) bool
 	switch {
 	case s.replaces: // it deletes
 		writesOver = func(string) bool { return true }
 	case s.edit.op == api.Patch: // which also replaces or removes any object that the field is in
 		writesOver = func(field string) bool {
-			part := edit
-			for field != "" && part.IsObject() {
-				part, field = part.Step(field)
+			part, rest := edit, field
+			for rest != "" && part.IsObject() {
+				part, rest = part.Step(rest)
 			}
-			return part.Exists()
+			return part.Exists() && (part.IsEmptyObject() || !keepsObject(field))
 		}
 	case s.edit.op == api.Put && before != nil && before.Exists(): // which writes only the fields that it changes
-		shown := jsontree.New(before.JSON())
-		writesOver = func(field string) bool { return !jsonvalue.Same(edit.At(field).Raw, shown.At(field).Raw) }
+		writesOver = func(field string) bool {
+			return !keepsObject(field) && !jsonvalue.Same(edit.At(field).Raw, shown().At(field).Raw)
+		}
 	default:
 		return
 	}

@@ -59,6 +59,7 @@ type write struct {
 	marksAmong func([]crdt.Conflict) []string // likewise
 	rebuts     func() time.Time               // see [Store.Rebut]
 	script     *Script
+	displaces  displacement
 
 	followsDeadline int64 // see [write.noteExpired]
 
