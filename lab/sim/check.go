@@ -120,7 +120,10 @@ func (d *depot) staged(spans []crdt.Span) {
 	d.settleDoubts(d.replica.Store().Clock())
 	for _, span := range spans {
 		w := &write{writer: span.Writer, from: span.From, to: span.To}
-		if sending := d.sending; sending.write != nil && sending.last() == w.last() {
+		if sending := d.sending; sending.write != nil && isAListing(span) { // the request displaces a value, and so comes after this
+			sending.from, sending.to = span.To, span.To+sending.to-sending.from
+			d.s.marks[markDisplaced]++
+		} else if sending.write != nil && sending.last() == w.last() {
 			w = sending.write
 			d.s.addToRules(w, sending.described, span.Rows)
 			d.disk.writes = append(d.disk.writes, d.disk.storing)

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -32,7 +33,11 @@ const (
 	markKeptAside = "aside: values that no document had were kept"
 	markDiscarded = "aside: a value was discarded"
 	markRewritten = "aside: a value's tombstone was on a disk"
+	markDisplaced = "aside: a write listed a value that it displaced"
 )
+
+// isAListing reports whether a span changes the catalog of a list.
+func isAListing(span crdt.Span) bool { return strings.Contains(span.Rows, crdt.SystemPrefix+"aside/") }
 
 // keptAside is what a history knows of the values that have been listed.
 type keptAside struct {
