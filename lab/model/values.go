@@ -3,6 +3,7 @@ package model
 import (
 	"maps"
 	"slices"
+	"strings"
 )
 
 // checkListed requires that each conflict and entry comes from a write, and is there for a cause.
@@ -168,12 +169,22 @@ func (k *key) deleteThatRaced(e *edit) *edit {
 func (k *key) checkSuperseded(a atom) {
 	sources := k.sourcesOf(a)
 	beaten := func(v *value) bool {
-		return k.mayStand(v.edit) && (len(k.beaters(v)) > 0 || slices.ContainsFunc(v.mayReplace, k.mayStand))
+		return k.mayStand(v.edit) && (len(k.beaters(v)) > 0 || slices.ContainsFunc(v.mayReplace, k.mayStand)) || k.wasDisplaced(v)
 	}
 	// An increment is listed only as a part of the number that some put or retry set.
 	if len(sources) > 0 && !slices.ContainsFunc(sources, beaten) && !a.increment {
 		k.fail(ListedForACause, "%v is listed as beaten, though nothing beat it", a)
 	}
+}
+
+// wasDisplaced reports whether a value's own depot found it beaten by an object, and edited that object's members.
+// It lists the value then, and cannot know whether the value's batch will go on to lose.
+func (k *key) wasDisplaced(v *value) bool {
+	isBeneath := func(p path) bool { return len(p) > len(v.path) && p.overlaps(v.path) }
+	return slices.ContainsFunc(k.history.edits[k.name], func(e *edit) bool {
+		_, isBeaten := e.write.Before.Keys[e.Key].Conflicts[strings.TrimSuffix(string(v.path), "/")]
+		return isBeaten && e.sameDepot(v.edit) && e.wasShown(v) && slices.ContainsFunc(slices.Concat(e.named, e.changes), isBeneath)
+	})
 }
 
 func (k *key) checkQuarantined(l listing) {
