@@ -16,14 +16,14 @@ import (
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
 )
 
-// The data of [format9Release] is the folders of three depots and of each kind of leaf, with zones, and a backup of each that can make one.
+// The data of a release that had leaves is the folders of three depots and of each kind of leaf, with zones, and a backup of each that can make one.
 
 // fleetAnswers has each node's, by name. Those that are cut off have writes that nobody else has.
 type fleetAnswers struct{ CutOff, Rejoined map[string][]string }
 
 const partialLeaf, urgentLeaf = "leaf-2", "leaf-3"
 
-// afterBackup is an urgent write that has not left its leaf. That release makes no backup meanwhile.
+// afterBackup is an urgent write that has not left its leaf. The release of format 9 makes no backup meanwhile.
 const afterBackup = "ship/after-backup"
 
 // keepLists outlasts the stored data.
@@ -43,13 +43,21 @@ func (f *fleet) listsAt(n *swarm.Node, cutOff bool) []*swarm.Node {
 	return f.Nodes()[:3]
 }
 
-func TestTheFoldersOfDepotsAndLeavesInFormat9OpenWhole(t *testing.T) {
-	f, _, want := fleetOnFormat9Data(t)
-	f.expectFleetAnswers(want)
+var releasesWithLeaves = []release{format9Release, previousRelease}
+
+func TestTheFoldersOfDepotsAndLeavesOpenWhole(t *testing.T) {
+	forEach(t, releasesWithLeaves, func(t *testing.T, from release) {
+		f, _, want := fleetOnDataOf(t, from)
+		f.expectFleetAnswers(want)
+	})
 }
 
-func TestTheBackupsOfADepotAndLeavesInFormat9OpenWhole(t *testing.T) {
-	f, dir, want := fleetOnFormat9Data(t)
+func TestTheBackupsOfADepotAndLeavesOpenWhole(t *testing.T) {
+	forEach(t, releasesWithLeaves, openBackups)
+}
+
+func openBackups(t *testing.T, from release) {
+	f, dir, want := fleetOnDataOf(t, from)
 	for _, all := range []map[string][]string{want.CutOff, want.Rejoined} {
 		for name, lines := range all {
 			all[name] = slices.DeleteFunc(lines, func(line string) bool { return strings.Contains(line, afterBackup) })
@@ -68,13 +76,13 @@ func TestTheBackupsOfADepotAndLeavesInFormat9OpenWhole(t *testing.T) {
 	f.expectFleetAnswers(want)
 }
 
-func fleetOnFormat9Data(t *testing.T) (f *fleet, dir string, want fleetAnswers) {
+func fleetOnDataOf(t *testing.T, from release) (f *fleet, dir string, want fleetAnswers) {
 	f = newFleet(t, 3)
 	f.addLeavesAndZones()
 	for _, n := range f.Nodes() {
 		n.Args = keepLists
 	}
-	dir = f.unpack(format9Release, &want)
+	dir = f.unpack(from, &want)
 	return f, dir, want
 }
 
@@ -95,7 +103,7 @@ func (f *fleet) expectFleetAnswers(want fleetAnswers) {
 			f.expectAnswers(when, want.Rejoined[n.Name], n, f.listsAt(n, false))
 		}
 		f.must(f.EnlistVoters(f.ctx))
-		f.must(swarm.Await(f.ctx, f.Nodes(), func(s api.Status) bool { return s.Format > 9 && !s.Stale }))
+		f.must(swarm.Await(f.ctx, f.Nodes(), func(s api.Status) bool { return s.Format == newestFormat && !s.Stale }))
 	}
 	for _, n := range f.Nodes() {
 		f.must(n.Stop(f.ctx))
@@ -121,14 +129,16 @@ func (f *fleet) reunite(stopped []*swarm.Node) {
 	}
 }
 
-// TestWriteFormat9Data has that release's real program write its data.
-func TestWriteFormat9Data(t *testing.T) {
+// TestWriteFleetData has each release's real program write its data.
+func TestWriteFleetData(t *testing.T) { forEach(t, releasesWithLeaves, writeFleetData) }
+
+func writeFleetData(t *testing.T, from release) {
 	if !*writeReleasedData {
 		t.Skip("needs -write-released-data")
 	}
 	ctx, _ := prepare(t)
-	f, dir := newFleetOf(ctx, t, format9Release.program(ctx, t), 3), t.TempDir()
-	f.reasons = format9Release.reasons
+	f, dir := newFleetOf(ctx, t, from.program(ctx, t), 3), t.TempDir()
+	f.reasons = from.reasons
 	ship, port := f.Nodes()[0], f.Nodes()[1]
 	f.fillDepots(ship, port)
 	f.spendClaims(ship)
@@ -173,7 +183,7 @@ func TestWriteFormat9Data(t *testing.T) {
 	for _, n := range f.Nodes() {
 		want.Rejoined[n.Name] = f.answersOf(n, f.listsAt(n, false))
 	}
-	f.pack(format9Release, dir, want, want.CutOff[ship.Name])
+	f.pack(from, dir, want, want.CutOff[ship.Name])
 }
 
 // spendClaims has a depot take and release a lock, over and over, while it is cut off.

@@ -31,12 +31,12 @@ const releasedBackup, releasedAnswers = "depot-1.backup", "answers.json"
 // answers is all that the first depot shows and lists, a line for each thing.
 type answers struct{ CutOff, Rejoined []string }
 
-func TestTheFoldersOfThePreviousReleaseOpenWhole(t *testing.T) {
+func TestTheFoldersInFormat8OpenWhole(t *testing.T) {
 	f, _, want := fleetOnReleasedData(t)
 	f.expectReleasedAnswers(want)
 }
 
-func TestABackupOfThePreviousReleaseOpensWhole(t *testing.T) {
+func TestABackupInFormat8OpensWhole(t *testing.T) {
 	f, dir, want := fleetOnReleasedData(t)
 	ship := f.Nodes()[0]
 	f.must(ship.Wipe())

@@ -97,7 +97,7 @@ func TestUpgradeWithLeavesAndZones(t *testing.T) {
 			f.must(swarm.Settle(ctx, f.Depots()))
 			f.compact(f.Depots()...)
 			f.raiseTallies(count, f.Nodes()...)
-			f.must(swarm.Await(ctx, f.Nodes(), func(s api.Status) bool { return !s.Stale && len(s.Alarms) == 0 }))
+			f.must(swarm.Await(ctx, f.Nodes(), func(s api.Status) bool { return s.Format == newestFormat && !s.Stale && len(s.Alarms) == 0 }))
 			for _, n := range f.Nodes() {
 				f.awaitKey(n, "ship/from-away")
 				for _, writer := range present {
@@ -107,4 +107,68 @@ func TestUpgradeWithLeavesAndZones(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The swarm does not wait for leaves, and one may be at sea for months.
+func TestALeafOnThePreviousReleaseHandsInToASwarmInTheNewFormat(t *testing.T) {
+	ctx, next := prepare(t)
+	f := newFleetOf(ctx, t, previousRelease.program(ctx, t), 3)
+	leaves := f.addLeavesAndZones()
+	count := f.raiseTallies(0, f.Nodes()...)
+	f.Cut(leaves...)
+	for _, n := range f.Depots() {
+		f.restartAs(n, next)
+		f.command(n, "status --wait", 0, "")
+	}
+	f.convert(newestFormat, f.Depots()...)
+
+	writeAtEach := func(when string) {
+		for _, n := range leaves {
+			f.did(n.Client.Put(ctx, "ship/"+when+"/"+n.Name, object{}))
+		}
+	}
+	awaitFromEach := func(when string, at ...*swarm.Node) {
+		for _, n := range at {
+			for _, writer := range leaves {
+				f.awaitKey(n, "ship/"+when+"/"+writer.Name)
+			}
+		}
+	}
+	writeAtEach("away")
+	f.Heal(leaves...)
+	awaitFromEach("away", f.Depots()...)
+	f.compact(f.Depots()...)
+	writeAtEach("back")
+	awaitFromEach("back", f.Depots()...)
+
+	for _, n := range leaves {
+		f.restartAs(n, next)
+	}
+	awaitFromEach("away", leaves...)
+	awaitFromEach("back", leaves...)
+	f.raiseTallies(count, f.Nodes()...)
+	f.must(swarm.Await(ctx, f.Nodes(), func(s api.Status) bool { return s.Format == newestFormat && !s.Stale && len(s.Alarms) == 0 }))
+}
+
+func TestAZoneMovesBetweenReleases(t *testing.T) {
+	ctx, next := prepare(t)
+	f := newFleetOf(ctx, t, previousRelease.program(ctx, t), 3)
+	upgraded, old := f.Nodes()[0], f.Nodes()[1]
+	f.restartAs(upgraded, next)
+	f.command(upgraded, "status --wait", 0, "")
+	f.command(old, "home open depot-2", 0, "is open")
+	const key = "@home/depot-2/tally"
+	for i, move := range [][2]*swarm.Node{{old, upgraded}, {upgraded, old}, {old, upgraded}} {
+		from, home := move[0], move[1]
+		once := client.IdempotencyKey(fmt.Sprint("delivery ", i))
+		f.did(home.Client.Patch(ctx, key, object{"note": i}))
+		f.did(home.Client.Patch(ctx, key, object{"note": nil}))
+		f.did(home.Client.Increment(ctx, key, object{"n": 1}, once))
+		f.command(from, "home move depot-2 --to "+home.Name, 0, "")
+		f.did(home.Client.Increment(ctx, key, object{"n": 1}, once)) // its receipt has moved too
+		f.expect(home, "200", fmt.Sprintf(`"doc":{"n":%d}`, i+1), "GET /v1/docs/"+key)
+		f.must(swarm.Converge(ctx, f.Nodes()))
+		f.compact(f.Nodes()...)
+	}
+	f.expectFormat(10, f.Nodes()...)
 }

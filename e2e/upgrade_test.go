@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
 
 // A release is a commit that depots upgrade from.
@@ -29,6 +30,8 @@ var (
 	// previousRelease is the only one that can run beside this.
 	previousRelease = release{"507aa630", "RELEASED_TIDELINE", format9Release.reasons}
 )
+
+const newestFormat = int(snapshot.NewestFormat)
 
 // program returns its path. Unless the variable names it, it is built from the repository's history.
 func (r release) program(ctx context.Context, t *testing.T) string {
@@ -68,6 +71,20 @@ func (f *fleet) restartTogether(binary string, nodes ...*swarm.Node) {
 	}))
 }
 
+// vouchFor takes the runbook's steps for voters that have restarted while another is away.
+func (f *fleet) vouchFor(restarted ...*swarm.Node) {
+	f.t.Helper()
+	f.must(swarm.Until(f.ctx, restarted, func(ctx context.Context) error {
+		members, err := restarted[0].Client.Members(ctx)
+		unsure := slices.DeleteFunc(members, func(m api.Member) bool { return !m.InTouch || m.Seat != api.SeatUnsure })
+		if err == nil && len(unsure) < len(restarted) {
+			return fmt.Errorf("only %d restarts have been heard of", len(unsure))
+		}
+		return err
+	}))
+	f.command(restarted[0], "members vouch --all", 0, "")
+}
+
 // rollOut upgrades depots one at a time, while the rest take writes and compact.
 // Each release proposes epochs that the other must fold to the same hash.
 func (f *fleet) rollOut(next string, depots ...*swarm.Node) {
@@ -89,7 +106,8 @@ func (f *fleet) rollOut(next string, depots ...*swarm.Node) {
 
 func TestUpgradeOneDepotAtATime(t *testing.T) {
 	ctx, next := prepare(t)
-	f := newFleetOf(ctx, t, previousRelease.program(ctx, t), 5)
+	previous := previousRelease.program(ctx, t)
+	f := newFleetOf(ctx, t, previous, 5)
 	all := f.Nodes()
 	stay, ship := all[:4], all[4]
 	f.write(500, all...)
@@ -99,7 +117,16 @@ func TestUpgradeOneDepotAtATime(t *testing.T) {
 	f.write(5000, ship)
 	f.rollOut(next, stay...)
 
-	// It returns on the old release, four epochs behind, with writes that nobody else has.
+	// Until the swarm is in the new format, a depot can go back.
+	for _, binary := range []string{previous, next} {
+		f.write(200, stay...)
+		f.restartAs(stay[0], binary)
+		f.command(stay[0], "status --wait", 0, "")
+		f.compact(stay...)
+		f.expectFormat(10, stay...)
+	}
+
+	// It returns on the old release, many epochs behind, with writes that nobody else has.
 	newest := f.status(stay[0]).Epoch.Number
 	work := f.startShift(newest, all...)
 	f.Heal(ship)
@@ -117,40 +144,62 @@ func TestUpgradeOneDepotAtATime(t *testing.T) {
 	f.compact(stay...)
 	f.Heal(ship)
 	f.account(all...)
-	f.compact(all...)
-	f.expectFormat(10, all...)
+
+	// Now every member has listed the new format. A depot that misses the converting epoch fetches it onto a snapshot in the old.
+	work = f.startShift(0, all...)
+	f.Cut(ship)
+	newest = f.compact(stay...)
+	f.Heal(ship)
+	work.await(newest)
+	work.end()
+	f.account(all...)
+	f.expectFormat(newestFormat, all...)
+
+	f.expectOldReleaseToRefuse(ship, previous, next)
+	f.account(all...)
+
+	// An empty disk on the old release cannot join either, and must say why.
+	f.must(ship.Wipe())
+	ship.Binary = previous
+	f.must(ship.Launch())
+	f.must(swarm.Await(ctx, all[4:], func(s api.Status) bool { return strings.Contains(fmt.Sprint(s.Alarms), "Upgrade this depot") }))
+	f.restartAs(ship, next)
+	f.account(all...)
 }
 
-func forEachOlderRelease(t *testing.T, test func(*testing.T, release)) {
-	for _, from := range []release{format8Release, format9Release} {
+// olderReleases cannot run beside this one.
+var olderReleases = []release{format8Release, format9Release}
+
+func forEach(t *testing.T, releases []release, test func(*testing.T, release)) {
+	for _, from := range releases {
 		t.Run(from.commit, func(t *testing.T) { test(t, from) })
 	}
 }
 
-// convert compacts until the swarm is in the newest format. The first epoch may be drafted before all have said what they run.
-func (f *fleet) convert(depots ...*swarm.Node) {
+// convert compacts until the swarm is in a format. The first epoch may be drafted before all have said what they run.
+func (f *fleet) convert(format int, depots ...*swarm.Node) {
 	f.t.Helper()
 	f.must(swarm.Converge(f.ctx, depots))
 	f.compact(depots...)
 	f.compact(depots...)
-	f.must(swarm.Await(f.ctx, depots, func(s api.Status) bool { return s.Format == 10 && len(s.Alarms) == 0 }))
+	f.must(swarm.Await(f.ctx, depots, func(s api.Status) bool { return s.Format == format && len(s.Alarms) == 0 }))
 }
 
 func TestAnOlderSwarmPassesThroughThePreviousRelease(t *testing.T) {
-	forEachOlderRelease(t, func(t *testing.T, from release) {
+	forEach(t, olderReleases, func(t *testing.T, from release) {
 		ctx, next := prepare(t)
 		f := newFleetOf(ctx, t, from.program(ctx, t), 3)
 		all := f.Nodes()
 		f.write(500, all...)
 		f.rollOut(previousRelease.program(ctx, t), all...)
-		f.convert(all...)
+		f.convert(10, all...)
 		f.rollOut(next, all...)
 		f.account(all...)
 	})
 }
 
 func TestAnOlderSwarmStopsAndUpgradesTogether(t *testing.T) {
-	forEachOlderRelease(t, func(t *testing.T, from release) {
+	forEach(t, olderReleases, func(t *testing.T, from release) {
 		ctx, next := prepare(t)
 		old := from.program(ctx, t)
 		f := newFleetOf(ctx, t, old, 4)
@@ -163,8 +212,7 @@ func TestAnOlderSwarmStopsAndUpgradesTogether(t *testing.T) {
 
 		f.restartTogether(next, stay...)
 		f.write(200, stay...)
-		f.must(swarm.Converge(ctx, stay))
-		f.command(stay[0], "members vouch depot-1 depot-2 depot-3", 0, "") // as after any restart of most voters while one is away
+		f.vouchFor(stay...)
 		f.compact(stay...)
 		f.expectFormat(oldFormat, stay...)
 
@@ -178,7 +226,7 @@ func TestAnOlderSwarmStopsAndUpgradesTogether(t *testing.T) {
 		// It misses the converting epoch, and fetches that onto a snapshot in the old format.
 		f.isolate(ship)
 		f.write(200, all...)
-		f.convert(stay...)
+		f.convert(newestFormat, stay...)
 		f.Heal(ship)
 		f.account(all...)
 		f.expectOldReleaseToRefuse(ship, old, next)
@@ -188,25 +236,27 @@ func TestAnOlderSwarmStopsAndUpgradesTogether(t *testing.T) {
 
 // The runbook says to finish one upgrade before the next. Here the operator does not, so three releases run at once.
 func TestAnUpgradeThatBeginsTooSoonLosesNothing(t *testing.T) {
-	forEachOlderRelease(t, func(t *testing.T, from release) {
+	forEach(t, olderReleases, func(t *testing.T, from release) {
 		ctx, next := prepare(t)
-		f := newFleetOf(ctx, t, from.program(ctx, t), 4)
+		f := newFleetOf(ctx, t, from.program(ctx, t), 5)
 		all := f.Nodes()
-		first, straggler := all[1], all[3]
+		rest, first, straggler := all[:4], all[1], all[4]
 		f.write(500, all...)
-		f.rollOut(previousRelease.program(ctx, t), all[:3]...)
+		f.rollOut(previousRelease.program(ctx, t), rest...)
 		f.restartAs(first, next)
 		f.awaitRefusal(straggler, first)
 		f.write(200, all...)
 		f.compact(all...)
 		f.account(all...)
 
-		f.restartAs(all[0], next)
-		f.restartAs(all[2], next)
+		for _, n := range []*swarm.Node{all[0], all[2], all[3]} {
+			f.restartAs(n, next)
+			f.command(n, "status --wait", 0, "")
+		}
 		f.write(200, all...)
-		f.compact(all[:3]...)
+		f.compact(rest...)
 		f.restartAs(straggler, next)
-		f.convert(all...)
+		f.convert(newestFormat, all...)
 		f.account(all...)
 	})
 }

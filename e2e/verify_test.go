@@ -14,7 +14,7 @@ import (
 var dispensable = regexp.MustCompile(`/(SPARE|origin|traffic|as-of|told/\d+/\d+\.log|derived/.*(LOG|LOG.old|CURRENT.bak))$`)
 
 func TestVerifyReadsEveryFileOfEveryKindOfNode(t *testing.T) {
-	f, _, _ := fleetOnFormat9Data(t)
+	f, _, _ := fleetOnDataOf(t, format9Release)
 	for _, n := range f.Nodes() {
 		f.must(filepath.WalkDir(n.DataDir, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.IsDir() || dispensable.MatchString(path) {

@@ -313,6 +313,8 @@ Some numbers were never used.
 | 414 | [Why CI failed again, on a commit that had passed it](414-why-ci-failed-again.md) |
 | 450 | [A grace for time that may never have passed](450-a-grace-for-time-in-doubt.md) |
 | 610 | [Why the scenario `deadlines` kept failing](610-why-deadlines-kept-failing.md) |
+| 630 | [One release runs beside this one](630-one-release-beside-this.md) |
+| 631 | [Format 11, for fixes that had changed a released format](631-format-11.md) |
 | 650 | [Where the time goes on 600 nodes](650-where-the-time-goes.md) |
 | 660 | [One plan for a return](660-one-plan-for-a-return.md) |
 | 680 | [Defaults that are safe](680-safe-defaults.md) |

@@ -362,7 +362,7 @@ func (s *State) seenBySet(lo, hi int, set *Entry) sighting {
 	return s.unite(lo, hi, func(i int) bool {
 		e := &s.entries[i]
 		// A set's deadline may speak of an incarnation that the set does not. And a fold drops a Reset that has been replaced.
-		if (e.Kind == Due || e.Kind == Reset && !s.isUnreplaced(i)) && !s.isBeforeFormat10() {
+		if e.Kind == Due && !s.isBeforeFormat10() || e.Kind == Reset && !s.isUnreplaced(i) && s.follows(replacedResetsAreMute) {
 			return false
 		}
 		return s.inForce(i) && (e.Kind == Taken && s.holdsFor(e, set) || set != nil && (e.Dot() == set.Dot() || succeeds(e)))

@@ -30,7 +30,7 @@ type Lapsed struct {
 	Beaten []Path
 	// Pooled says that it has other writers' increments too, so that a delete which had seen Change may not have seen it all.
 	Pooled bool
-	// Taken is the time of the fold that took it, in Unix milliseconds. It is for that fold to set.
+	// Taken is the time of the fold that took it, in Unix milliseconds. It is for that fold to set, from format 11 on.
 	Taken int64
 	// Retracts says that these are no values. A delete that came late had taken that writer's, up to the change, before the deadline did.
 	Retracts bool

@@ -173,7 +173,7 @@ func (d *slowDepot) playOut(claims bool) {
 }
 
 func TestASlowClockTakesNoValueBeforeItsTime(t *testing.T) {
-	for _, format := range []epoch.Format{epoch.Format8, epoch.Format9, epoch.Format10} {
+	for _, format := range []epoch.Format{epoch.Format8, epoch.Format9, epoch.Format10, epoch.Format11} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { playSlowClocks(t, format) })
 	}
 }

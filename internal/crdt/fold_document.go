@@ -1,5 +1,7 @@
 package crdt
 
+import "github.com/tidewater-freight/tideline/internal/base/epoch"
+
 // Folded is what a fold makes of one document.
 type Folded struct {
 	Entries   []Entry // none if the key is forgotten
@@ -41,7 +43,7 @@ func (f *Folder) foldAny(key string, old, changes []Entry, at *Folding, load fun
 		f.joined, f.after = nil, State{} // the rest needs as much again
 	}
 	f.out = f.after.Drop(key, f.after.DropReleased(key, f.out, at), changes, at)
-	if at.MovesToFormat10() {
+	if at.movesTo(epoch.Format10) {
 		if f.out, err = WithBases(f.out, nil, at.NewFormat, load); err != nil {
 			return Folded{}, err
 		}

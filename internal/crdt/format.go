@@ -9,11 +9,11 @@ import "github.com/tidewater-freight/tideline/internal/base/epoch"
 // A fold weighs and judges by its parent's format, as those nodes did, and writes in [Folding.NewFormat].
 // A change that was made under one format may arrive under any later one.
 //
-// Formats 8 and 9 have no files of their own. Nearly all that they need is a test for [epoch.Format8], or for being before [epoch.Format10],
-// that switches off a later rule, beside that rule. So a search for those names finds all that can go, once no depot or backup has such an epoch.
+// Older formats have no files of their own. Nearly all that they need is a test that switches off a later rule, beside that rule: for
+// [epoch.Format8], for being before [epoch.Format10], or for a name in rules.go. So a search for those finds all that can go, once no depot or backup has such an epoch.
 
 // Format implements [Outlook], with the newest rules. See [Committed.In] for a real snapshot.
-func (Committed) Format() epoch.Format { return epoch.Format10 }
+func (Committed) Format() epoch.Format { return epoch.Format11 }
 
 // Cuts implements [Outlook], with none.
 func (Committed) Cuts() *Cuts { return nil }

@@ -42,7 +42,7 @@ func (l *incarnation) isByItsCreator(e *Entry) bool { return l.first != nil && t
 
 // awaitsItsCreator reports whether an incarnation goes by a backer, while the transaction that created it has fallen and may yet stand.
 func (s *State) awaitsItsCreator(l *incarnation) bool {
-	if l.first == nil || l.created == l.first {
+	if l.first == nil || l.created == l.first || !s.follows(creatorsAreAwaited) {
 		return false
 	}
 	i, _ := s.slot(l.first)
@@ -52,7 +52,7 @@ func (s *State) awaitsItsCreator(l *incarnation) bool {
 // isKeptDown reports whether a part's writer saw a holder's plain creation lost, though its undecided transaction may stand. It had
 // lost while only backers held it up. A batch on several keys falls to that instead: see [stake.isRacedBy].
 func (r *Replay) isKeptDown(p *part, h holder) bool {
-	return h.shared && !h.final && slices.Contains(p.doubtful, h.incarnation) && !r.format.Before(epoch.Format10)
+	return h.shared && !h.final && slices.Contains(p.doubtful, h.incarnation) && creatorsAreAwaited.holdsIn(r.format)
 }
 
 // chooseCreation finds the firmest of an incarnation's Creates.

@@ -243,7 +243,7 @@ func (q *quarantine) addFromTxn(i int) {
 		h.Deletes = true
 	case q.withValues && (e.Kind == Claim && e.Path != noField || e.Kind == Removal):
 		removal := &Entry{Path: e.Path, Kind: Removal, Writer: e.Writer, Seq: e.Seq, Time: e.Time}
-		if e.Kind == Removal && !settling && !q.isBeforeFormat10() {
+		if e.Kind == Removal && !settling && q.follows(countersStartAfresh) {
 			removal.Value = afresh
 		}
 		q.listing.cells = append(q.listing.cells, heldCell{cell{Entry: removal}, at})
@@ -319,7 +319,7 @@ func (q *quarantine) explain() {
 // foundItExpired reports whether an entry's transaction had itself cleared its incarnation away by then. Such an entry raced no deadline.
 func (s *State) foundItExpired(e *Entry) bool {
 	i, found := s.slot(&Entry{Incarnation: e.Incarnation, Kind: End, Writer: e.Writer, Tag: e.Tag})
-	return found && s.entries[i].Guarded && s.entries[i].Seq <= e.Seq && isClearing(&s.entries[i]) && !s.isBeforeFormat10()
+	return found && s.entries[i].Guarded && s.entries[i].Seq <= e.Seq && isClearing(&s.entries[i]) && s.follows(clearersKeepTheirReason)
 }
 
 // hadLostAlready reports whether an entry's transaction did not fall because its incarnation ran out. Only a takeover fells any, and not those that it saw lose.

@@ -146,7 +146,7 @@ func (s *State) takenAsAtFirst(cc copiedCounter, set *copied) increments {
 	gone := seen.without(cc.set(set.spared))
 	for _, c := range cc.family {
 		// In bulk, a lost claim's increments are just one more entry for the field, which the later value had seen.
-		if c.by.stands && c.by.is(inBulk) && c.by.is(ofALostClaim) && c.by.into == set.by.into {
+		if c.by.stands && c.by.is(inBulk) && c.by.is(ofALostClaim) && c.by.into == set.by.into && s.follows(lostSetsTakeWhatTheySaw) {
 			gone.add(cc.holds[c].without(cc.holds[c].without(seen)))
 		}
 	}

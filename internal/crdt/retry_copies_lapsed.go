@@ -6,8 +6,9 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// Two retries' copies of one write must lapse once, and a retry of the lapsed value has no tie to either. So from format 10 on,
-// what lapses with one copy is listed with no other. The fold says so in the Settle, for the twins that come later.
+// Two retries' copies of one write must lapse once, and a retry of the lapsed value has no tie to either. So
+// what lapses with one copy is listed with no other: increments from format 10 on, and values from 11.
+// The fold says so in the Settle, for the twins that come later.
 
 // lapsesWhole reports whether a deadline takes all of a retry's increments that no write has. It does not while a twin shows.
 func (s *State) lapsesWhole(by *retried) bool {
@@ -29,7 +30,7 @@ func (s *State) lapsesWhole(by *retried) bool {
 // isDueCopy reports whether a deadline hides a copied value that nothing has replaced.
 func (s *State) isDueCopy(c *copied) bool {
 	l := s.incarnation(c.by.into)
-	if l == nil || l.over == nil || l.hasEpitaph || !c.isField() || !c.carries() || c.at < 0 {
+	if l == nil || l.over == nil || l.hasEpitaph || !c.isField() || !c.carries() || c.at < 0 || !s.follows(twinsLapseOnce) {
 		return false
 	}
 	return s.isLive(c.at) && !s.outlives(l, &s.entries[c.at]) && s.hasLapsed(c.by)
@@ -61,7 +62,7 @@ func (s *State) lapsedTwinsOf(end *Entry) (retries []clock.Dot) {
 
 // twinThatLapses returns the copy of a value that has lapsed or is about to, unless the first that is in sight is in the document.
 func (s *State) twinThatLapses(twins []*copied, inSight *copied) *copied {
-	if inSight == nil || s.isInDocument(inSight) || s.isBeforeFormat10() {
+	if inSight == nil || s.isInDocument(inSight) || !s.follows(twinsLapseOnce) {
 		return nil
 	}
 	racedADeadline := func(c *copied) bool {

@@ -57,6 +57,9 @@ const fullDiscardBytes = 32 << 10
 // gatherDiscards has each writer's last discarded claim name its earlier ones, for as long as the document lasts. A late claim
 // that rests on one must find that it fell: see [baseline.fellAndWent]. It returns the Settles that must stay, with their lists.
 func (f *folder) gatherDiscards() map[*retried]settledClaims {
+	if !f.at.keepsBy(discardsAreGathered) {
+		return f.recentDiscards()
+	}
 	var exists, hasLasted bool // a claim that an earlier epoch had decided wrote nothing to a document that has been created since
 	for i := range f.incarnations {
 		if l := &f.incarnations[i]; l.fate == standing || l.mayStandAgain() {
@@ -86,6 +89,27 @@ func (f *folder) gatherDiscards() map[*retried]settledClaims {
 		gathered[last] = encodeClaims(slices.Compact(earlier))
 	}
 	return gathered
+}
+
+// rememberedDiscards is how many of a document's discarded claims a snapshot before format 11 knows of, besides each writer's last.
+const rememberedDiscards = 16
+
+// recentDiscards returns their Settles, which list no others.
+func (f *folder) recentDiscards() map[*retried]settledClaims {
+	var recent []*retried
+	for _, by := range f.copies.settles {
+		if by.stands && by.is(ofALostClaim) && !by.is(retries) && len(f.roots) > 0 {
+			recent = append(recent, by)
+		}
+	}
+	slices.SortFunc(recent, func(a, b *retried) int {
+		return cmp.Or(cmp.Compare(f.entries[b.at].Time, f.entries[a.at].Time), b.dot.Compare(a.dot))
+	})
+	kept := map[*retried]settledClaims{}
+	for _, by := range recent[:min(len(recent), rememberedDiscards)] {
+		kept[by] = ""
+	}
+	return kept
 }
 
 // noteWent takes in the Settle of a transaction that had fallen.

@@ -5,12 +5,10 @@ import (
 	"encoding/base64"
 	"slices"
 	"strings"
-
-	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // Notes and farewells outlast their document, and its fields' names must not. They are only there for a retry that comes late,
-// and that spells the names itself. So from format 10 on, a fold that leaves a key no field puts a *hash* in the place of each name.
+// and that spells the names itself. So from format 11 on, a fold that leaves a key no field puts a *hash* in the place of each name.
 // A reader puts back those that some other note or farewell spells, before it goes by any of them.
 
 // hashMark begins a hash. No name is escaped in this way.
@@ -85,7 +83,7 @@ func (f *folder) hashNames() {
 		}
 		return e.Kind == Create || e.Path != "" && !isFarewell(&e) || !allKnown(e.CausalContext, f.at)
 	}
-	if !f.at.NewFormat.Before(epoch.Format10) && !slices.ContainsFunc(f.out, needsNames) {
+	if f.at.keepsBy(namesAreHashed) && !slices.ContainsFunc(f.out, needsNames) {
 		f.out = renameInRetries(f.out, hashOf)
 	}
 }

@@ -157,7 +157,7 @@ func (s *State) noteOnValue(h *Held, e *Entry) note {
 	}
 	n := note{path: e.Path, origin: e.Dot(), lay: e.Incarnation}
 	_, n.lost = h.txn()
-	if e.Kind == Removal && !s.isBeforeFormat10() {
+	if e.Kind == Removal && s.follows(lostSetsTakeWhatTheySaw) {
 		n.lay = s.placeOfRemoval(e)
 	}
 	if e.Kind != Shard {
@@ -196,12 +196,12 @@ func (s *State) seenBy(change, incarnation clock.Dot, p Path) sighting {
 
 // sparedBy is the increments that a set's original had seen, and that would be added to it where it lies. Those have
 // lost since, or a retry has written them afresh. A copy of the set must not take them either.
-// From format 10 on, a set that has itself lost spares none: it is retried with them, and they would have gone if neither had lost.
+// From format 11 on, a set that has itself lost spares none: it is retried with them, and they would have gone if neither had lost.
 // And the copy of a copy spares just those that counted beside the first.
 func (s *State) sparedBy(set *Entry, n *note) []parcel {
 	first := s.copies.of(set)
 	isACopy := first != nil && first.by.stands
-	if n.seen.isEmpty() || n.lost && !isACopy && !s.isBeforeFormat10() {
+	if n.seen.isEmpty() || n.lost && !isACopy && s.follows(lostSetsTakeWhatTheySaw) {
 		return nil
 	}
 	spared, seen := slices.Clone(n.spared), s.seenBy(set.Dot(), set.Incarnation, set.Path)
@@ -217,7 +217,7 @@ func (s *State) sparedBy(set *Entry, n *note) []parcel {
 		}
 	}
 	atFirst := n.seenAtFirst()
-	if isACopy && !s.isBeforeFormat10() {
+	if isACopy && s.follows(lostSetsTakeWhatTheySaw) {
 		cc := s.newCopiedCounter(s.copies.counters[set.Path], atFirst, spared)
 		return cc.within(spared, cc.set(atFirst).without(s.takenAsAtFirst(cc, first)))
 	}

@@ -1,10 +1,6 @@
 package crdt
 
-import (
-	"slices"
-
-	"github.com/tidewater-freight/tideline/internal/base/epoch"
-)
+import "slices"
 
 // Each retry replaces what the one before it wrote, and no order of whole entries leaves every
 // field with its latest value: one entry may have the later x, and another the later y. So a retry
@@ -80,10 +76,10 @@ func (ed *editor) noteTimes(h *Held) func(*leaf) int64 {
 
 // wasOverwritten reports whether a writer that saw a copy's original has replaced that, where it lay.
 func (s *State) wasOverwritten(n *note) bool {
-	if n.time != 0 && n.form == formCount && !s.isBeforeFormat10() {
+	if n.time != 0 && n.form == formCount && s.follows(lostClaimsOrderRetries) {
 		return len(n.increments) > 0 && !slices.ContainsFunc(n.increments, func(pc parcel) bool { return !s.wasResetByALostClaim(pc, n.path) })
 	}
-	if n.time == 0 || n.form == formCount || n.form == formAbsent && (!n.lost || s.isBeforeFormat10()) {
+	if n.time == 0 || n.form == formCount || n.form == formAbsent && (!n.lost || !s.follows(lostClaimsOrderRetries)) {
 		return false
 	}
 	lo, hi := s.field(n.lay, n.path)
@@ -167,12 +163,12 @@ func (all earlierRetries) outdate(l *leaf) bool {
 	isInPlace := func(c *copied) bool { return c.form == formAbsent || all.shown(c.path) != nil || !all.mayAddAt(c.path) }
 	time, from := l.from.Time, all.entryBehind(l.from)
 	for i, hi := all.field(from.Incarnation, from.Path); i < hi; i++ {
-		if all.wasRetriedOver(i, from) {
+		if all.follows(lostClaimsOrderRetries) && all.wasRetriedOver(i, from) {
 			time = 0
 		}
 	}
 	hadSeenIt := func(c *copied) bool { return c.lost && c.lay == from.Incarnation && c.seen.leaves(from).count == 0 }
-	if l.form == formCount && !all.isBeforeFormat10() && slices.ContainsFunc(all.at[l.path], hadSeenIt) {
+	if l.form == formCount && all.follows(lostClaimsOrderRetries) && slices.ContainsFunc(all.at[l.path], hadSeenIt) {
 		time = 0
 	}
 	return all.latestOver(l, time, isInPlace) > time
@@ -205,7 +201,7 @@ func (s *State) wasRetriedOver(i int, value *Entry) bool {
 
 // ordersARetry reports whether a fold must keep entry i for that, as the value is still listed.
 func (f *folder) ordersARetry(i int) bool {
-	if f.entries[i].Kind != Removal || len(f.copies.retries) == 0 || f.at.NewFormat.Before(epoch.Format10) {
+	if f.entries[i].Kind != Removal || len(f.copies.retries) == 0 || !f.at.keepsBy(lostClaimsOrderRetries) {
 		return false
 	}
 	for k, hi := fieldAround(f.entries, i); k < hi; k++ {
@@ -276,7 +272,7 @@ func (s *State) retryInBulk(h *Held) (written, beaten []leaf) {
 // removalsWithin is what is left of a lost claim's outdated leaf, if that had taken the place of an object
 // which a later retry has written into. It still removes the members that it had seen, and that nothing later has outdated.
 func (all earlierRetries) removalsWithin(h *Held, outer *leaf) (removals []leaf) {
-	if _, isLost := h.txn(); !isLost || h.Reason == Orphaned || all.isBeforeFormat10() {
+	if _, isLost := h.txn(); !isLost || h.Reason == Orphaned || !all.follows(lostClaimsOrderRetries) {
 		return nil
 	}
 	var seen []Path // some may be listed, and have yet to be retried
@@ -305,7 +301,7 @@ func (all earlierRetries) removalsWithin(h *Held, outer *leaf) (removals []leaf)
 // come back. Increments that the removal had seen must not make it again. Any others show it by themselves.
 func (s *State) wasRemovedWithItsObject(p Path) bool {
 	set := s.latestSet(p)
-	if set == nil || s.copies.of(set) == nil || s.isBeforeFormat10() {
+	if set == nil || s.copies.of(set) == nil || !s.follows(lostClaimsOrderRetries) {
 		return false
 	}
 	return slices.ContainsFunc(slices.Collect(p.parents()), func(above Path) bool { return s.shown(above) == nil })

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // Say two entries have a value for one field, and two depots retry both in opposite orders. Each value has then
@@ -203,28 +202,31 @@ func (c *copied) mayFollowACopy() bool {
 }
 
 // dropOverwrittenTwins is for a fold. Formats 8 and 9 have no mark for it, and so keep those copies.
-func (s *State) dropOverwrittenTwins() {
+func (s *State) dropOverwrittenTwins(at *Folding) {
 	isHidden := func(c *copied) bool { return c.at >= 0 && s.status[c.at].withTwin }
 	if !slices.ContainsFunc(s.copies.list, isHidden) {
 		return
 	}
 	overwritten := s.overwrittenOriginals()
 	for _, c := range s.copies.list {
-		if isHidden(c) && (overwritten[originOf(&c.note)] || !c.mayFollowACopy()) {
+		if isHidden(c) && (overwritten[originOf(&c.note)] || !c.mayFollowACopy() && at.keepsBy(ringlessCopiesGo)) {
 			c.wentWithTwin = true
 			s.withResets(c, func(i int) { s.status[i].withTwin = false })
 		}
 	}
 }
 
-// MovesToFormat10 reports whether this is the one fold that must look for [WasRetried] among documents that have no changes.
-func (f *Folding) MovesToFormat10() bool {
-	return f.ParentFormat.Before(epoch.Format10) && !f.NewFormat.Before(epoch.Format10)
+// mayHaveTwins reports whether a folded document has had several retries.
+func mayHaveTwins(entries []Entry) bool {
+	first := slices.IndexFunc(entries, isARetrysSettle)
+	return first >= 0 && slices.ContainsFunc(entries[first+1:], isARetrysSettle)
 }
 
-// WasRetried reports whether a folded document has had a retry. An earlier format may have kept an overwritten copy there, or a name.
-func WasRetried(entries []Entry) bool {
-	return slices.ContainsFunc(entries, func(e Entry) bool { return e.Kind == Settle && settlingOf(&e).is(retries) || isFarewell(&e) })
+func isARetrysSettle(e Entry) bool { return e.Kind == Settle && settlingOf(&e).is(retries) }
+
+// wasRetried reports whether a folded document has had any.
+func wasRetried(entries []Entry) bool {
+	return slices.ContainsFunc(entries, func(e Entry) bool { return isARetrysSettle(e) || isFarewell(&e) })
 }
 
 // originalsInRings returns those whose replaced copies must take no twins.

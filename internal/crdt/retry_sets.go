@@ -8,12 +8,14 @@ import (
 
 // A stock that a claim has set may be sold from before that claim loses. Those increments stay in the document, and must go on
 // counting when the set is retried. So from format 10 on, its copy takes only what the original had seen, and what counts no longer.
-// A removal is like any other set.
+// From format 11 on, a removal is like any other set.
 
 func (ed *editor) noteLostSets(h *Held, notes []note) {
 	ed.lostSets = map[Path]*note{}
 	for i := range notes {
-		if n := &notes[i]; n.lost && h.Reason != Orphaned && (n.form == formValue || n.form == formAbsent) && ed.isRoot(n.lay) && !ed.isBeforeFormat10() {
+		n := &notes[i]
+		isASet := n.form == formValue || n.form == formAbsent && ed.follows(lostSetsTakeWhatTheySaw)
+		if n.lost && h.Reason != Orphaned && isASet && ed.isRoot(n.lay) && !ed.isBeforeFormat10() {
 			ed.lostSets[n.path] = n
 		}
 	}
@@ -22,7 +24,7 @@ func (ed *editor) noteLostSets(h *Held, notes []note) {
 // notesWithin goes with the note on a leaf of a lost claim. If that took the place of an object, it removed each counter
 // within, and so each has the note of a removal, to say what it had seen.
 func (ed *editor) notesWithin(h *Held, l *leaf, outer *note) (notes []note) {
-	if !outer.lost || l.form == formObject || ed.isBeforeFormat10() {
+	if !outer.lost || l.form == formObject || !ed.follows(lostSetsTakeWhatTheySaw) {
 		return nil
 	}
 	if c := ed.copies.of(l.from); c != nil {

@@ -73,7 +73,7 @@ func (s *State) endWith(ends []Entry, by, twin *retried) []Entry {
 		detail := endingOf(cause)
 		end.Value = ending{claimed: detail.claimed, witness: detail.witness}.encode()
 		// The delete may have left a clearing in that slot. A fold drops one that is void.
-		if i, found := s.slot(&end); !found || s.status[i].void && s.entries[i].Seq <= end.Seq && !s.isBeforeFormat10() {
+		if i, found := s.slot(&end); !found || s.status[i].void && s.entries[i].Seq <= end.Seq && s.follows(twinsEndPastClearings) {
 			ends = append(ends, end)
 		}
 	}
@@ -131,14 +131,14 @@ func (ed *editor) noteOrigins() {
 
 // races is [stake.isRacedBy], but knows what retries have copied. A delete that took no twin of a batch's document does not tear it.
 func (r *Replay) races(l life, s stake, end ender) bool {
-	if s.harmless == nil || !s.isRacedBy(end) {
-		return s.isRacedBy(end)
+	if s.harmless == nil || !s.isRacedBy(end, r.format) {
+		return s.isRacedBy(end, r.format)
 	}
 	parts := r.record(r.txn(s.batch), new(recordDecoder)).parts
 	if i := slices.IndexFunc(parts, func(p part) bool { return p.is(hasCopied) && anyTwin(p.key) == l }); i >= 0 {
 		end.took = slices.DeleteFunc(slices.Clone(end.took), func(retry clock.Dot) bool { return !parts[i].copied.meets(r.originsOf(l, retry), r.cuts) })
 	}
-	return s.isRacedBy(end)
+	return s.isRacedBy(end, r.format)
 }
 
 // originsOf is all that a retry copied, if it has had its turn or stands in the snapshot.

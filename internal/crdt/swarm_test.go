@@ -67,7 +67,7 @@ type testEpoch struct {
 	lapsed map[string][]Lapsed // by its fold
 }
 
-func (e *testEpoch) Format() epoch.Format { return cmp.Or(e.format, epoch.Format10) }
+func (e *testEpoch) Format() epoch.Format { return cmp.Or(e.format, epoch.Format11) }
 
 // format9 names a subtest in which every swarm is in that format.
 const format9 = "format9"
@@ -86,7 +86,7 @@ func formatOf(t testing.TB) epoch.Format {
 	if slices.Contains(strings.Split(t.Name(), "/"), format9) {
 		return epoch.Format9
 	}
-	return epoch.Format10
+	return epoch.Format11
 }
 
 func (e *testEpoch) get(key string) ([]Entry, error) { return e.docs[key], nil }

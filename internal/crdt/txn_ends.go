@@ -402,7 +402,7 @@ func (r *Replay) rejudgeRaced(l life, end ender) {
 		r.rejudge(end.txn)
 	}
 	for stake := range r.stakesIn(l) {
-		if stake.borrows || stake.isRacedBy(end) {
+		if stake.borrows || stake.isRacedBy(end, r.format) {
 			r.rejudge(stake.batch)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
@@ -40,12 +41,12 @@ func (r *record) stakes(p *part) iter.Seq2[life, stake] {
 }
 
 // isRacedBy reports whether an End would tear the batch.
-func (s stake) isRacedBy(end ender) bool {
+func (s stake) isRacedBy(end ender, format epoch.Format) bool {
 	switch {
 	case s.borrows || end.sawStanding(s.batch):
 		return false
 	case s.creates: // any other saw the creation stand, unless it saw only backers, and says so. Deadlines have their own witness
-		return end.keepsOut || !end.clears && end.namesAsMissed(s.batch)
+		return end.keepsOut || !end.clears && end.namesAsMissed(s.batch) && creatorsAreAwaited.holdsIn(format)
 	case s.harmless != nil:
 		return slices.ContainsFunc(end.took, func(retry clock.Dot) bool { return !s.harmless.sawStanding(retry) })
 	}

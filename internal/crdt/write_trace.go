@@ -8,7 +8,7 @@ import (
 
 // A partial leaf may be told to drop the changes on which its put rests, and cannot hand them back. To know that even after a
 // restart, it has such a put leave a Touch, as a second put of the same document would. That is dated no earlier than those changes.
-// From format 10 on its causal context names them, since later rows may take their slots. No merge reads that, and a fold drops it.
+// From format 11 on its causal context names them, since later rows may take their slots. No merge reads that, and a fold drops it.
 // A full leaf leaves one too, to know whether it must hand back a revoked upstream's changes. That names all the news that the put found.
 
 // maxTraceLead bounds, in milliseconds, how far another's clock can take that Touch ahead of its writer's.
@@ -30,7 +30,7 @@ func (ed *editor) trace() {
 			at = max(at, min(e.Time, ed.by.Time+maxTraceLead))
 		}
 	}
-	if ed.isBeforeFormat10() {
+	if !ed.follows(touchesNameNews) {
 		news = nil
 	} else if ed.by.Partial { // only what the put has left alone
 		news = nil

@@ -213,7 +213,7 @@ func (r *Replica) needOf(ctx context.Context, after []clock.Dot, stolen bool) (f
 			return found, err
 		}
 		hasStrays := slices.ContainsFunc(doc.Entries, func(e crdt.Entry) bool { return isStray(e.Dot()) })
-		if hasStrays && v.Format().Before(epoch.Format10) {
+		if hasStrays && v.Format().Before(epoch.Format11) {
 			times.note(doc.Entries, isOwn, isStray)
 		}
 		if strings.HasPrefix(doc.Key, zone.GrantPrefix) || strings.HasPrefix(doc.Key, zone.RecordPrefix) {

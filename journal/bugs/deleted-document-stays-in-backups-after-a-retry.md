@@ -4,7 +4,7 @@
 
 **Rank:** 1, security
 
-**Exposed:** It takes only plain use. If a quarantine entry of a document was ever retried, its key stays in every new backup for good after the document is deleted. Its fields' names go, from format 10.
+**Exposed:** It takes only plain use. If a quarantine entry of a document was ever retried, its key stays in every new backup for good after the document is deleted. Its fields' names go, from format 11.
 
 **Found by:** a model testing access and erasure on real nodes, at f4a07a2b. The kind and rank are model-labelled.
 

@@ -48,7 +48,7 @@ func (f *File) AddLine(format string, args ...any) {
 // The newest protocol and snapshot format that a release has had. Their files are never rewritten.
 const (
 	releasedProtocol = host.Version11
-	releasedFormat   = epoch.Format9
+	releasedFormat   = epoch.Format10
 )
 
 // Protocols pins the frames that a test adds, once for each version that this build speaks.

@@ -1,6 +1,7 @@
 package golden
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -29,7 +30,7 @@ func TestAReleasedFormatIsNeverRenewed(t *testing.T) {
 	if !renews(releasedFormat+1, "first") || !renews(releasedFormat+1, "second") {
 		t.Fatal("a format that no release has was not renewed")
 	}
-	if err := os.Rename(pathOf("epochs.10"), pathOf("epochs.9")); err != nil {
+	if err := os.Rename(pathOf(fmt.Sprint("epochs.", releasedFormat+1)), pathOf("epochs.9")); err != nil {
 		t.Fatal(err)
 	}
 	if renews(epoch.Format9, "third") {

@@ -40,7 +40,7 @@ func (e *edit) noteRetriedSet(v *value) {
 
 // noteRetriedRemovals finds the lost edits whose removals a retry may be a copy of. Removals have no atoms, so it goes by the entry's change where it can.
 func (e *edit) noteRetriedRemovals(earlier []*edit) {
-	for i := 0; i < len(e.removals) && e.Op == Retry && !e.write.Before.BeforeFormat10; i++ {
+	for i := 0; i < len(e.removals) && e.Op == Retry && !e.write.Before.BeforeFormat11; i++ {
 		lost := slices.DeleteFunc(slices.Clone(earlier), func(other *edit) bool {
 			return !e.holds(other) || !e.outcomeThen(other).fell || other.settles() || !other.removes(e.removals[i])
 		})
@@ -56,7 +56,7 @@ func (e *edit) noteRetriedRemovals(earlier []*edit) {
 // noteRestartedCounters follows the rule that a counter which a lost transaction removed, and then added to, is retried as a set.
 // That is sure only within one write, since the model does not know which claims form a chain.
 func (e *edit) noteRestartedCounters(earlier []*edit) {
-	if e.Op != Retry || e.write.Before.BeforeFormat10 {
+	if e.Op != Retry || e.write.Before.BeforeFormat11 {
 		return
 	}
 	for _, adder := range earlier {

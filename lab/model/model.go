@@ -92,6 +92,8 @@ type View struct {
 	HasCheckedClocks bool
 	// BeforeFormat10 says that its epoch is in an earlier format, whose writes record less of what they rely on.
 	BeforeFormat10 bool
+	// BeforeFormat11 says that a lost removal is retried as a plain one, and never as a set.
+	BeforeFormat11 bool
 	// InFormat8 says that it is in the oldest, in which to remove a retry's increments does not remove their originals.
 	InFormat8 bool
 }

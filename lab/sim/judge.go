@@ -51,6 +51,7 @@ func (d *depot) view(keys ...string) model.View {
 
 func (o outlook) view(depot string, keys ...string) model.View {
 	v := model.View{Depot: depot, Epoch: o.epoch.Number, Now: o.now, Clock: o.clock, Keys: map[string]model.Answer{}}
+	v.BeforeFormat11 = o.Format().Before(epoch.Format11)
 	v.BeforeFormat10, v.InFormat8 = o.Format().Before(epoch.Format10), o.Format() == epoch.Format8
 	for _, key := range keys {
 		v.Keys[key] = o.answer(key)

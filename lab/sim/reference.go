@@ -235,7 +235,7 @@ func (m *reference) fold(parent, next *modelEpoch) error {
 	}
 	at.Lapses.Wanted, next.lapsed = everyWriter, map[string][]crdt.Lapsed{}
 	for _, key := range slices.Concat(m.keys, m.txnKeys) {
-		changed := len(m.between(key, parent.Cut, next.Cut)) > 0 || at.MovesToFormat10() && crdt.WasRetried(parent.docs[key])
+		changed := len(m.between(key, parent.Cut, next.Cut)) > 0 || at.Rewrites(parent.docs[key])
 		if changed || parent.committed(key).Unsettled() || (&crdt.Folding{Time: parent.Time, Doubt: parent.Doubt}).Doubts(parent.docs[key]) {
 			next.docs[key] = new(crdt.State).Fold(nil, before.entries(key), at)
 			next.lapsed[key], _ = at.Lapses.Take(nil) // it has no long values to load

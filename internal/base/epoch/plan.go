@@ -46,6 +46,7 @@ const (
 	Format8  Format = 8
 	Format9  Format = 9
 	Format10 Format = 10
+	Format11 Format = 11
 )
 
 // Before reports whether f lacks the rules that came with another format.

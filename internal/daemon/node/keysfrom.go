@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -14,7 +15,7 @@ import (
 
 const (
 	keysFromFile    = "keys-from"
-	keysFromVersion = 2
+	keysFromVersion = 1
 )
 
 // diskAge is the least time that has passed since the node last started on an empty or copied disk. The time of day
@@ -40,7 +41,12 @@ func (a *diskAge) load(isNew bool) {
 		return
 	}
 	r := wire.NewReader(string(body))
-	age, bootThen, upThen := time.Duration(r.Varint()), r.Uint64(), time.Duration(r.Varint())
+	age := max(time.Since(time.UnixMilli(r.Varint())), 0) // the previous release wrote only this date
+	var bootThen uint64
+	upThen := time.Duration(math.MaxInt64)
+	if r.Len() > 0 {
+		age, bootThen, upThen = time.Duration(r.Varint()), r.Uint64(), time.Duration(r.Varint())
+	}
 	switch boot, up := a.machine(); {
 	case isNew || err != nil || r.Done() != nil:
 		age = 0
@@ -57,7 +63,8 @@ func (a *diskAge) save() {
 		err = vfs.Discard(a.disk, keysFromFile)
 	} else {
 		boot, up := a.machine()
-		err = vfs.Save(a.disk, keysFromFile, keysFromVersion, wire.AppendVarint(wire.AppendUint64(wire.AppendVarint(nil, int64(age)), boot), int64(up)))
+		body := wire.AppendVarint(wire.AppendVarint(nil, time.Now().Add(-age).UnixMilli()), int64(age))
+		err = vfs.Save(a.disk, keysFromFile, keysFromVersion, wire.AppendVarint(wire.AppendUint64(body, boot), int64(up)))
 	}
 	if err != nil {
 		a.log.Warn("cannot note how new this disk is", "error", err)

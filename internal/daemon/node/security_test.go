@@ -36,7 +36,7 @@ func (d *depot) dial(as *credential.Credential, protocol string) (*tls.Conn, err
 // askForSnapshot opens a bulk link, as someone who knows the epoch's hash. It
 // returns nil if the node closes the link without sending a byte.
 func (d *depot) askForSnapshot(as *credential.Credential) *tls.Conn {
-	conn, err := d.dial(as, "tideline/9/bulk")
+	conn, err := d.dial(as, "tideline/11/bulk")
 	if err != nil {
 		return nil
 	}
@@ -147,7 +147,7 @@ func TestAnotherAuthorityGetsNothing(t *testing.T) {
 		t.Errorf("the stranger got in: %+v", got)
 	}
 	// That stranger distrusts the node too. This one does not care who answers.
-	conn, err := a.dial(stranger.credential(), "tideline/9/live")
+	conn, err := a.dial(stranger.credential(), "tideline/11/live")
 	if err == nil {
 		defer conn.Close()
 		_, err = conn.Read(make([]byte, 1))

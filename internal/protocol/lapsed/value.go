@@ -47,7 +47,11 @@ func ValueOf(key string, l crdt.Lapsed, final bool) segment.Value {
 		b = wire.AppendString(b, countsMark)
 	}
 	if l.Pooled {
-		b = wire.AppendString(b, pooledMark+strconv.FormatInt(l.Taken, 36))
+		mark := pooledMark
+		if l.Taken != 0 {
+			mark += strconv.FormatInt(l.Taken, 36)
+		}
+		b = wire.AppendString(b, mark)
 	}
 	if l.Retracts || final && l.Incarnation.Writer != l.Change.Writer && l.Incarnation.Writer != 0 {
 		b = wire.AppendString(b, string(l.Incarnation.Append([]byte(incarnationMark))))

@@ -33,7 +33,7 @@ type Source struct {
 	Current    bool
 	TimeOfDay  time.Time
 	SureOfTime bool
-	// Leaps is an account of how that time has leapt.
+	// Leaps is an account of how that time has leapt, for leaves from [host.Version12] on.
 	Leaps string
 	// Tokens rises whenever a token may have been revoked.
 	Tokens uint64
@@ -220,10 +220,13 @@ func (sv *Server) tell(s *session, now time.Time) {
 	}
 	p := pulse{
 		at: now.Sub(s.origin), timeOfDay: self.TimeOfDay.UnixMilli(), current: self.Current, sureOfTime: self.SureOfTime,
-		level: s.waiting && s.feed.Lag() == Level, updates: s.updates, tokens: self.Tokens, leaps: self.Leaps,
+		level: s.waiting && s.feed.Lag() == Level, updates: s.updates, tokens: self.Tokens,
 	}
 	if self.Epoch != s.told.Epoch {
 		p.epoch = self.Epoch
+	}
+	if s.peer.Version >= host.Version12 {
+		p.leaps = self.Leaps
 	}
 	if self.Current && now.Sub(s.lacksAt) >= pulseEvery { // whatever has not moved since the last look is not on its way here
 		before := s.lacks

@@ -262,7 +262,7 @@ func (m *Mesh) sendHeartbeat(l *link, now time.Time) {
 	if m.cfg.ClockCorrection != nil {
 		setting.correction = m.cfg.ClockCorrection()
 	}
-	if m.cfg.ClockLeaps != nil {
+	if m.cfg.ClockLeaps != nil && l.peer.Version >= host.Version12 {
 		setting.leaps = m.cfg.ClockLeaps()
 	}
 	if sure := m.cfg.ClockSure != nil && m.cfg.ClockSure(); sure != l.sentSure || setting.differs(l.sentSetting) || !now.Before(l.nextWallClock) {

@@ -141,7 +141,7 @@ type Neighbour struct {
 	// ClockSure is its [Config.ClockSure] at that reading.
 	ClockKnown, ClockRight, ClockSure bool
 	ClockCorrection                   time.Duration // its [Config.ClockCorrection]
-	ClockLeaps                        string        // its [Config.ClockLeaps]
+	ClockLeaps                        string        // its [Config.ClockLeaps]; empty before [host.Version12]
 	// Run tells its starts apart. Started is when this one was, by this node's steady clock, and ClockAtStart by its own wall clock as that is set now.
 	Run                   uint64
 	Started, ClockAtStart time.Time

@@ -64,19 +64,35 @@ func regained(leaps []leap) (sum int64) {
 	return sum
 }
 
+// The bits of the byte that ends a leap. The previous release knows only the first.
+const (
+	flagUnconfirmed = 1 << iota
+	flagWentBack    // WentBack and Undone follow
+)
+
 func appendLeaps(b []byte, leaps []leap) []byte {
 	for _, l := range leaps {
-		for _, n := range []int64{l.From, l.By, l.WentBack, l.Undone} {
-			b = wire.AppendVarint(b, n)
+		var flags byte
+		if l.unconfirmed {
+			flags = flagUnconfirmed
 		}
-		b = wire.AppendBool(b, l.unconfirmed)
+		b = wire.AppendVarint(wire.AppendVarint(b, l.From), l.By)
+		if l.WentBack == 0 && l.Undone == 0 {
+			b = append(b, flags)
+		} else {
+			b = wire.AppendVarint(wire.AppendVarint(append(b, flags|flagWentBack), l.WentBack), l.Undone)
+		}
 	}
 	return b
 }
 
 func readLeaps(in *wire.Reader) (leaps []leap) {
 	for in.Len() > 0 && len(leaps) < maxLeaps {
-		leaps = append(leaps, leap{crdt.Leap{From: in.Varint(), By: in.Varint(), WentBack: in.Varint(), Undone: in.Varint()}, in.Bool()})
+		l, flags := crdt.Leap{From: in.Varint(), By: in.Varint()}, in.Byte()
+		if flags&flagWentBack != 0 {
+			l.WentBack, l.Undone = in.Varint(), in.Varint()
+		}
+		leaps = append(leaps, leap{l, flags&flagUnconfirmed != 0})
 	}
 	return leaps
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
@@ -32,14 +33,14 @@ const mergeCostBytes = 128
 // Unsettled ones are folded all the same: the new cut and eras may let go of an
 // ended incarnation that nobody will ever write to again.
 func (f *folder) advance(limit string) error {
-	for looksAtAll := f.at.MovesToFormat10(); ; {
+	for looksAtAll := f.at.Converts(); ; {
 		if !f.gap && !looksAtAll {
 			f.copySettled(limit)
 		}
 		if !f.peek() || !before(f.rec.key, limit) {
 			return f.err
 		}
-		if f.rec.unsettled || looksAtAll && f.decode(&f.old) && crdt.WasRetried(f.old.entries) {
+		if f.rec.unsettled || looksAtAll && f.decode(&f.old) && f.at.Rewrites(f.old.entries) {
 			if err := f.merge(f.rec.key, nil); err != nil {
 				return err
 			}
@@ -98,7 +99,9 @@ func (f *folder) merge(key string, changes []crdt.Entry) error {
 func (f *folder) keepLapsed(key string, load func(pointer uint32) (string, error)) error {
 	lapsed, err := f.at.Lapses.Take(load)
 	for i := 0; i < len(lapsed) && err == nil; i++ {
-		lapsed[i].Taken = f.at.Time
+		if !f.at.NewFormat.Before(epoch.Format11) { // or else a depot that cannot read it may be a holder
+			lapsed[i].Taken = f.at.Time
+		}
 		err = f.lapses.Keep(key, lapsed[i])
 	}
 	for _, doc := range f.at.Lapses.TakeReleased() {

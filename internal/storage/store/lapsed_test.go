@@ -34,7 +34,7 @@ func (k *keptLapses) Keep(depot, key string, l crdt.Lapsed) error {
 
 // The long value is in the snapshot's cold part by then. What is handed out must change no hash, in either format.
 func TestAFoldHandsOutWhatLapsesWithItsLongValues(t *testing.T) {
-	for _, format := range []epoch.Format{epoch.Format8, epoch.Format9, epoch.Format10} {
+	for _, format := range []epoch.Format{epoch.Format8, epoch.Format9, epoch.Format10, epoch.Format11} {
 		d := newDepot(t, 1, func(cfg *store.Config) { cfg.Format = format })
 		doc := `{"note":"` + strings.Repeat("long ", 1000) + `","ship":"Ada"}`
 		_, err := d.Write([]api.Edit{{Op: api.Put, Key: "hold", Doc: []byte(doc), TTL: "1h"}}, "")
