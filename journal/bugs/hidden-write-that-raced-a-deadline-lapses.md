@@ -25,4 +25,4 @@ An exact fix has a Touch say from which change on it speaks, which changes what 
 
 ## The test
 
-`lab/bugs/testdata/hidden-write-that-raced-a-deadline-lapses` is expected to fail. `lab/promises/known.go` takes a breach for this bug only if the value is listed as lapsed.
+`lab/bugs/testdata/hidden-write-that-raced-a-deadline-lapses` is expected to fail. `lab/promises/known.go` takes a value that is gone at rest for this bug only if it is listed as lapsed.

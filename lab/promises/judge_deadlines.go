@@ -49,16 +49,19 @@ func (h *history) mayBeContested(k, m *move, t float64) bool {
 	})
 }
 
-// mayBeOverruled says whether a claim or a delete can have found the document expired by k's deadline, for want of a write that had put that off.
+// mayBeOverruled says whether a claim or a delete can have gone by k's deadline as past, for want of a write that had put that off.
+// Either it found the document expired, or it was made on the one that took its place.
 func (h *history) mayBeOverruled(k *move) bool {
+	foundItExpired := func(c *move) bool {
+		return h.mayHaveSeen(c.write, k.write) && h.mayBeDue(k, k, c.T1) && h.mayHaveFoundNone(c)
+	}
 	return h.some(func(taker *move) bool {
-		if !taker.claim && !taker.ends() || !h.mayHaveSeen(taker.write, k.write) || !h.mayBeDue(k, k, taker.T1) || !h.mayHaveFoundNone(taker) {
-			return false
-		}
-		return h.some(func(renewal *move) bool {
+		goesByIt := func(c *move) bool { return (c == taker || h.mayHaveSeen(taker.write, c.write)) && foundItExpired(c) }
+		lacks := func(renewal *move) bool {
 			return renewal != k && renewal != taker && h.mayOutlast(renewal, k) &&
 				!h.surelyHeld(k.write, renewal.write) && !h.surelyHeld(taker.write, renewal.write) && !h.surelyHeld(renewal.write, taker.write)
-		})
+		}
+		return (taker.claim || taker.ends()) && h.some(goesByIt) && h.some(lacks)
 	})
 }
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -17,7 +16,7 @@ var knownBugs = []struct {
 	{bug: "longer-deadline-gets-a-due-write-listed", rule: "part of a batch with a condition stands, and part has expired", explains: (*judge).wroteAgainUnderALongerDeadline},
 	{bug: "hidden-write-that-raced-a-deadline-lapses", rule: "a value is gone, and nothing that can have seen it replaced it", explains: (*judge).lapsedAfterBeingHidden},
 	{bug: "hidden-write-that-raced-a-deadline-lapses", rule: "a value is gone, though each write that replaced it was not shown it, or lost its claim", explains: (*judge).lapsedAfterBeingHidden},
-	{bug: "hidden-write-that-raced-a-deadline-lapses", rule: "an acknowledged write neither shows nor is listed at its own node", explains: (*judge).lapsedAfterBeingHidden},
+	{bug: "hidden-write-that-raced-a-deadline-lapses", rule: "an acknowledged write neither shows nor is listed at its own node", explains: (*judge).expiredAfterBeingHidden},
 }
 
 // bugBehind names the open bug that explains a breach, if one does.
@@ -80,18 +79,27 @@ func (j *judge) wroteAgainUnderALongerDeadline(evidence []any) bool {
 	return false
 }
 
-// lapsedAfterBeingHidden says whether a value is listed as lapsed, and its node had written again in sight of a deadline while a verdict hid that value there.
+// lapsedAfterBeingHidden says whether a value that is gone at rest was made due while it was hidden, and is listed as lapsed.
 func (j *judge) lapsedAfterBeingHidden(evidence []any) bool {
 	h, m := j.sharedMoveIn(evidence)
-	if h == nil || !entriesOf(j.lapsed.all(h.key))[m.value] {
-		return false
-	}
+	return h != nil && h.wasMadeDueWhileHidden(m, j.audits[1].at) && entriesOf(j.lapsed.all(h.key))[m.value]
+}
+
+// expiredAfterBeingHidden is the same for a read under load. A renewal may yet bring the value back, so it need not have lapsed.
+func (j *judge) expiredAfterBeingHidden(evidence []any) bool {
+	h, m := j.sharedMoveIn(evidence)
+	read, isRead := evidence[len(evidence)-1].(*Event)
+	return h != nil && isRead && h.wasMadeDueWhileHidden(m, read.T1)
+}
+
+// wasMadeDueWhileHidden says whether m's node wrote again while a verdict hid m's value there, in sight of a deadline that had passed by a time.
+func (h *history) wasMadeDueWhileHidden(m *move, t float64) bool {
 	return slices.ContainsFunc(h.laterAtItsNode(m), func(next *move) bool {
-		sawADeadline := slices.ContainsFunc(h.deadlinesAround(next), func(at float64) bool { return !math.IsInf(at, 1) })
+		hasPassed := slices.ContainsFunc(h.deadlinesAround(next), func(at float64) bool { return at <= t+0.05 })
 		wasHidden := slices.ContainsFunc(h.reads, func(e *Event) bool {
 			return e.Op == next.Event.Op && e.Status == 200 && !values{}.add(e.A().Doc)[m.value]
 		})
 		byAVerdict := m.claim || h.some(func(k *move) bool { return k.claim && k.replaces(m) && h.mayHaveSeen(next.write, k.write) })
-		return sawADeadline && wasHidden && byAVerdict
+		return next.t0 < t && hasPassed && wasHidden && byAVerdict
 	})
 }

@@ -149,6 +149,19 @@ func TestAClaimThatOverrulesARenewalListsAllOfTheDocument(t *testing.T) {
 	}
 }
 
+func TestSoDoesAClaimOnTheDocumentThatTookItsPlace(t *testing.T) {
+	for want, holds := range map[string]doc{noBreach: {"a": 2, "c": 1}, newBreach: {"a": 2, "b": 1, "c": 1}} {
+		r, taker := newRace(), patchOf("t5", "")
+		taker.IfMatch = "v"
+		r.book(1, sight{holds: doc{}}, "1s")
+		r.write(1.5, 1, "b-1", sight{doc{"a": 2}, tokens("t1"), 2}, patchOf("t3", "never"))
+		r.write(3, 2, "c-1", sight{holds: doc{"a": 2}}, patchOf("t4", ""))
+		r.write(4, 2, "c-2", sight{holds: holds, doc: tokens("t4")}, taker)
+		r.rests(map[string]doc{raced: tokens("t4", "t5"), beside: tokens("t2")}, listed("expired", "a-1", tokens("t1")), listed("expired", "b-1", tokens("t3")))
+		r.requireVerdict(t, 50, want)
+	}
+}
+
 func TestOnlyASecondWriteUnderALongerDeadlineExplainsAnExpiredPartOfABatch(t *testing.T) {
 	const bug = "longer-deadline-gets-a-due-write-listed"
 	for about, c := range map[string]struct {
