@@ -16,7 +16,7 @@ const linkSent = "link_sent"
 // readCounters returns nil if the node does not answer.
 func (d *depot) readCounters() counters {
 	c := counters{}
-	err := d.get(d.ctx, "/metrics?census=false&depots=false", func(body io.Reader) error {
+	err := d.get(d.until.writes, "/metrics?census=false&depots=false", func(body io.Reader) error {
 		lines := bufio.NewScanner(body)
 		for lines.Scan() {
 			if name, value, _ := strings.Cut(lines.Text(), " "); strings.HasPrefix(name, "tideline_") && strings.Contains(name, "bytes_total") {
@@ -105,7 +105,7 @@ func meanAccount(records []*Record) (mean []Item) {
 	return mean
 }
 
-func (r *Result) reportAccounts(line func(format string, args ...any)) {
+func (r *Result) reportAccounts(line lineWriter) {
 	if len(r.Stayed.Account) == 0 || len(r.Returned.Account) == 0 {
 		return
 	}

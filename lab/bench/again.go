@@ -39,7 +39,8 @@ func (s *Scenario) OutDirIn(dir string) string {
 // beginAgain takes the swarm from one audit to the start of the next outage's epoch. Nothing else of the depot's may be running.
 func (d *depot) beginAgain(next Scenario) {
 	next.Earlier, next.FirstHour = d.Earlier+1, int(d.next/d.work.WritesPerHour())+1
-	d.Scenario, d.record, d.phase = next, d.record.carriedOver(), Setup
+	d.Scenario = next
+	d.note(func(r *Record) { d.record, d.phase = r.carriedOver(), Setup })
 	d.next = d.bounds(d.work)[0]
 	d.plan = d.planAhead(d.ctx, next)
 	d.say("heal %d, %s: compacting", d.Earlier+1, d.Describe())

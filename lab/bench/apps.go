@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -36,7 +37,7 @@ func (d *depot) startApps() {
 	})
 	d.step("build the index", func() error {
 		d.mirror.sums = map[string]uint32{}
-		if err := d.await(d.followChanges); err != nil {
+		if err := d.await(func() error { return d.followChanges(d.ctx) }); err != nil {
 			return err
 		}
 		return d.await(d.indexIsReady)
@@ -55,16 +56,16 @@ func (d *depot) indexIsReady() error {
 func (d *depot) keepMirror() {
 	d.every(d.readers.ctx, time.Second, func() {
 		began := time.Now()
-		if err := d.followChanges(); err != nil {
+		if err := d.followChanges(d.until.writes); err != nil {
 			d.refused(began, fmt.Errorf("follow the changes: %w", err))
 		}
 	})
 }
 
 // followChanges brings the mirror up to date. Calls must not overlap.
-func (d *depot) followChanges() error {
+func (d *depot) followChanges(ctx context.Context) error {
 	for {
-		page, err := d.api.Changes(d.ctx, workload.Prefix(d.index), d.mirror.cursor, api.MaxPageLimit)
+		page, err := d.api.Changes(ctx, workload.Prefix(d.index), d.mirror.cursor, api.MaxPageLimit)
 		if err != nil {
 			return err
 		}
@@ -97,7 +98,7 @@ func (d *depot) auditApps() error {
 		}
 	})
 	if err == nil {
-		err = d.followChanges()
+		err = d.followChanges(d.ctx)
 	}
 	if err == nil {
 		err = d.await(d.indexIsReady) // or else the query would only scan

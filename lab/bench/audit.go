@@ -19,6 +19,9 @@ import (
 // agreeWithin is how long the nodes have to agree, once each holds every write.
 const agreeWithin = time.Minute
 
+// auditors is how many depots read what is the same on every node, so that one may fail to.
+const auditors = 2
+
 // A Tally sums increments. Over the whole swarm, what the depots sent must equal
 // what the owners found.
 type Tally struct {
@@ -45,7 +48,7 @@ type Audit struct {
 	// Documents counts those, and Conflicted the ones among them whose read has conflicts.
 	Documents  int `json:"documents"`
 	Conflicted int `json:"conflicted"`
-	// The leading depot alone fills in these, for the traced bays.
+	// The auditors alone fill in these, for the traced bays.
 	Bays       map[int]BayView `json:"bays"`
 	LostClaims []Berth         `json:"lost_claims,omitempty"`
 }
@@ -55,47 +58,75 @@ type Audit struct {
 func (d *depot) audit() {
 	d.say("auditing")
 	d.enter(Audited)
-	d.compareDigests(d.Stopped)
+	audited := d.callTheRoll()
+	d.compareDigests(audited, d.Stopped)
 	d.step("audit", func() error {
 		audit := &Audit{Sent: d.book.sent}
-		d.auditWatch()
-		err := errors.Join(d.auditDocuments(audit), d.auditTraces(), d.auditApps(), d.auditReplies(), d.auditHolds(), d.auditSpent())
-		if d.leads() {
-			err = errors.Join(err, d.auditQuarantine(), d.auditBays(audit), d.auditImport())
+		var err error
+		if place := slices.Index(audited, d.index); place >= 0 {
+			err = d.auditNode(audit, place < auditors)
 		}
-		if err == nil {
-			d.note(func(r *Record) { r.Audit = audit })
+		if failure := d.until.failure(); failure != nil {
+			return failure
 		}
-		return err
+		d.note(func(r *Record) {
+			if r.Audit = audit; err != nil {
+				r.Absence = &Absence{Depot: d.index, Why: fmt.Sprintf("its audit failed: %.200q", err)}
+			}
+		})
+		return nil
 	})
 }
 
-// compareDigests waits for all nodes to have one digest. If timed is set, the
-// swarm has not converged until they do.
-func (d *depot) compareDigests(timed bool) {
+// auditNode reads what is the depot's own. An auditor also reads what is the same on every node.
+func (d *depot) auditNode(audit *Audit, isAuditor bool) error {
+	err := errors.Join(d.auditWatch(), d.auditDocuments(audit), d.auditTraces(isAuditor), d.auditApps(), d.auditReplies(), d.auditHolds(), d.auditSpent())
+	if isAuditor {
+		err = errors.Join(err, d.auditQuarantine(), d.auditBays(audit), d.auditImport())
+	}
+	return err
+}
+
+// compareDigests waits for some nodes to have one digest. If timed is set, the swarm has not converged until they do.
+// It is no breach if they differ while other nodes are behind, or have had less than their minute.
+func (d *depot) compareDigests(among []int, timed bool) {
 	began := time.Now()
 	for try := 0; d.halted == nil; try++ {
-		var digest api.Digest
 		asked := time.Now()
-		d.step("take the digests", func() error {
-			return d.await(func() error { return d.getJSON(d.ctx, "/v1/digest", &digest) })
-		})
-		digests := share(d, "share the digests", fmt.Sprint("epoch ", digest.Epoch.Number, " digest ", digest.Digest))
-		all := slices.Compact(slices.Sorted(maps.Values(digests)))
-		if len(all) <= 1 {
-			if try > 0 && timed {
+		var err error
+		var digest string
+		if slices.Contains(among, d.index) {
+			digest, err = d.takeDigest()
+		}
+		d.note(func(r *Record) { r.Digest = digest })
+		all := slices.Compact(slices.Sorted(maps.Values(share(d, "share the digests", digest))))
+		if all = slices.DeleteFunc(all, func(digest string) bool { return digest == "" }); len(all) <= 1 {
+			if try > 0 && timed && d.record.ConvergedMs != 0 {
 				d.note(func(r *Record) { r.ConvergedMs = asked.UnixMilli() })
 			}
 			return
 		}
-		if d.greatest("share the time", int64(asked.Sub(began))) > int64(agreeWithin) {
-			if d.leads() {
+		if d.anyone("share who had no digest", err != nil) {
+			return
+		}
+		if d.anyone("share the time", asked.Sub(began) > agreeWithin) {
+			if d.leads() && len(among) >= len(d.present()) {
 				d.broke(Converges, "the nodes hold the same writes, and are in %d states: %.200q", len(all), all)
 			}
 			return
 		}
 		sleep(d.ctx, time.Second)
 	}
+}
+
+// takeDigest returns, with an error, a text that is no other node's.
+func (d *depot) takeDigest() (string, error) {
+	var digest api.Digest
+	ctx := d.until.digests
+	if err := d.awaitUntil(ctx, func() error { return d.getJSON(ctx, "/v1/digest", &digest) }); err != nil {
+		return "none from " + nameOf(d.index), err
+	}
+	return fmt.Sprint("epoch ", digest.Epoch.Number, " digest ", digest.Digest), nil
 }
 
 func (d *depot) auditDocuments(audit *Audit) error {
@@ -123,7 +154,7 @@ func (d *depot) auditDocuments(audit *Audit) error {
 }
 
 // auditTraces reads what the node shows and lists of each traced document.
-func (d *depot) auditTraces() error {
+func (d *depot) auditTraces(isAuditor bool) error {
 	docs := []workload.Doc{workload.Board}
 	for owner := range int32(d.Spec.Depots) {
 		for number := range int32(d.Spec.Docs) {
@@ -133,14 +164,14 @@ func (d *depot) auditTraces() error {
 		}
 	}
 	for _, doc := range docs {
-		if err := d.auditTrace(d.work.Key(doc)); err != nil {
+		if err := d.auditTrace(d.work.Key(doc), isAuditor); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *depot) auditTrace(key string) error {
+func (d *depot) auditTrace(key string, isAuditor bool) error {
 	ctx, cancel := context.WithTimeout(d.ctx, d.Patience)
 	defer cancel()
 	doc, _, err := d.api.Get(ctx, key)
@@ -167,7 +198,7 @@ func (d *depot) auditTrace(key string) error {
 		err = nil // this build has no such list, so it must keep every beaten value as a conflict
 	}
 	d.note(func(r *Record) {
-		if d.leads() {
+		if isAuditor {
 			r.trace(key).Shown = &Shown{d.values(doc.Doc), gjson.GetBytes(doc.Doc, workload.Counter).Int()}
 		}
 		if slices.ContainsFunc(listed[:], func(values []workload.Value) bool { return len(values) > 0 }) {

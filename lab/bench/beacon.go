@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
@@ -98,23 +99,25 @@ func (d *depot) writeBeacons() {
 }
 
 // mark ends a stretch of the run.
-func (d *depot) mark() error {
+func (d *depot) mark() error { return d.markUntil(d.until.writes) }
+
+func (d *depot) markUntil(ctx context.Context) error {
 	d.marks++
-	return d.write(time.Now(), api.Edit{Op: api.Patch, Key: beaconKey(d.index), Doc: fmt.Appendf(nil, `{"m%d":1}`, d.marks)})
+	return d.writeUntil(ctx, time.Now(), api.Edit{Op: api.Patch, Key: beaconKey(d.index), Doc: fmt.Appendf(nil, `{"m%d":1}`, d.marks)})
 }
 
 // silence makes the depot's last write of the run.
 func (d *depot) silence() error {
 	d.note(func(r *Record) { r.SilentMs = time.Now().UnixMilli() })
 	d.beacons.end()
-	return d.mark()
+	return d.markUntil(d.until.marks)
 }
 
 // settle waits until each node holds all that has been written in its group.
 func (d *depot) settle() {
 	d.step("mark the writes", d.mark)
 	d.step("spread the writes", func() error {
-		_, err := d.awaitSeen(d.inTouch(d.index, d.hour), 0)
+		_, err := d.awaitSeen(d.ctx, d.inTouch(d.index, d.hour), 0)
 		return err
 	})
 }
@@ -122,9 +125,9 @@ func (d *depot) settle() {
 // awaitSeen waits until the node has reached an epoch, and shows all the marks
 // of some depots. It returns when that was first seen. So the wait to learn
 // that one of them has been lost is no part of that time.
-func (d *depot) awaitSeen(depots []int, epoch uint64) (at time.Time, err error) {
+func (d *depot) awaitSeen(ctx context.Context, depots []int, epoch uint64) (at time.Time, err error) {
 	d.note(func(*Record) { d.awaited = awaited{depots, d.marks} })
-	err = d.await(func() error {
+	err = d.awaitUntil(ctx, func() error {
 		seen := d.lastSeen()
 		depots = d.living(depots)
 		if seen.epoch < epoch {
@@ -179,6 +182,9 @@ func (d *depot) observe() {
 		d.note(func(r *Record) {
 			d.seen = seen
 			r.noteSwap(seen)
+			if d.phase == Return && r.ConvergedMs == 0 && r.StoppedMs == 0 {
+				r.noteLack(seen, awaited)
+			}
 		})
 	})
 }
@@ -187,6 +193,15 @@ func (d *depot) observe() {
 func (r *Record) noteSwap(seen sighting) {
 	if r.Heal.UnixMs != 0 && r.SwappedMs == 0 && seen.epoch > r.EpochAtHeal {
 		r.SwappedMs = seen.at.UnixMilli()
+	}
+}
+
+// noteLack keeps what stood between the node and convergence at a look that found it short.
+func (r *Record) noteLack(seen sighting, awaited awaited) {
+	if depot := seen.lacks(awaited.depots, awaited.marks); depot >= 0 {
+		r.LastLacked = &depot
+	} else if seen.epoch < r.NewestAtHeal {
+		r.LastLacked = nil
 	}
 }
 
@@ -209,7 +224,7 @@ func (d *depot) readBeaconPage(number int, inTurn bool, seen *sighting) error {
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	measuresLag := inTurn && d.staysUp(d.index) && d.record.SilentMs == 0
+	measuresLag := inTurn && d.staysUp(d.index) && d.record.SilentMs == 0 && !d.until.stopped()
 	for other, ms := range written {
 		if measuresLag && other != d.index && d.staysUp(other) && ms > 0 && !d.seat.IsLost(other) {
 			lag := seen.at.Sub(time.UnixMilli(ms))

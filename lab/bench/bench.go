@@ -17,7 +17,8 @@
 //     nodes' digests (audit.go).
 //
 // A run also says whether its machines were the limit (saturation.go), and goes
-// on if some of them are lost (loss.go).
+// on if some of them are lost (loss.go). It says where the time went (where.go), and
+// can be stopped early (ending.go).
 package bench
 
 import (
@@ -121,6 +122,12 @@ type Machine struct {
 	// Silence is how long a machine may go unheard before the others go on without it.
 	Silence time.Duration
 
+	// Stop, once it is closed on any machine, ends the load on all. They then audit the nodes that answer, within WindUp.
+	Stop   <-chan struct{}
+	WindUp time.Duration
+	// Deadline, if set, is when the run must be over. It stops itself in time for that.
+	Deadline time.Time
+
 	Binary       string
 	SkewedBinary string   // a build whose clock is wrong
 	ServeArgs    []string // added to each node's command line
@@ -149,8 +156,10 @@ type site struct {
 	work      *workload.Workload
 	gauge     *gauge.Gauge
 	began     time.Time
+	fixedWork time.Duration // see [MachineRecord]
 	// abandon ends the work of all these depots, when one of their nodes has crashed.
 	abandon context.CancelCauseFunc
+	until   ending
 
 	planning sync.Mutex
 	plans    []*plan // one for each heal so far
@@ -194,6 +203,7 @@ func Run(ctx context.Context, scenarios []Scenario, machine Machine, give func(*
 		loadCPUs = allowed
 	}
 	s := &site{Scenario: scenario, scenarios: scenarios, Machine: machine, work: work, gauge: gauge.New(nodeCPUs, loadCPUs), began: time.Now()}
+	s.fixedWork = gauge.TimeFixedWork()
 	return s.run(ctx, give)
 }
 
@@ -201,6 +211,10 @@ func (s *site) run(ctx context.Context, give func(*Result)) error {
 	defer s.planners.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if !s.Deadline.IsZero() {
+		// If even the records cannot be collected in time, each machine saves its own in what is left.
+		defer time.AfterFunc(time.Until(s.Deadline)-s.WindUp/40, cancel).Stop()
+	}
 	subject, err := json.Marshal(s.scenarios)
 	if err != nil {
 		return err
@@ -246,12 +260,14 @@ func (s *site) run(ctx context.Context, give func(*Result)) error {
 	var working context.Context
 	working, s.abandon = context.WithCancelCause(ctx)
 	defer s.abandon(nil)
+	s.until = newEnding(working, s.WindUp)
+	go s.stopInTime()
 	var running sync.WaitGroup
 	for _, index := range s.depotsOn(s.Self) {
 		running.Go(func() {
 			seat := meeting.Join(ctx, hosts, index, terms)
 			defer seat.Close()
-			fail(runDepot(working, s, index, seat, give))
+			fail(runDepot(s.until.audit, s, index, seat, give))
 		})
 	}
 	running.Wait()

@@ -269,9 +269,9 @@ type Berth struct {
 //   - Once a read has called it final, it shows in every view of that epoch or a
 //     later one until it is released, and is never quarantined.
 func (j *judge) judgeBookings() {
-	end := j.leader.Audit
-	if end == nil {
-		return
+	end := j.auditor.Audit
+	if end.Bays == nil {
+		return // neither auditor finished
 	}
 	quarantined := map[Berth]bool{}
 	for _, berth := range end.LostClaims {
@@ -292,7 +292,7 @@ func (j *judge) judgeBookings() {
 	}
 	for depot, record := range j.records {
 		for _, b := range record.Bookings {
-			if b.Torn {
+			if b.Torn || record.isUnspread() {
 				continue
 			}
 			j.TracedBookings++

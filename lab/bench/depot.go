@@ -23,7 +23,7 @@ type depot struct {
 	// Scenario is that of the present outage. It changes only while the script's goroutine is the depot's only one.
 	Scenario
 	index  int
-	ctx    context.Context // ends if the run is interrupted, or a node on this machine crashes
+	ctx    context.Context // ends if the run is interrupted or out of time, or a node on this machine crashes
 	seat   *meeting.Seat
 	port   *link.Port
 	http   *http.Client
@@ -40,6 +40,7 @@ type depot struct {
 	plan      *plan
 	runsAhead bool // see [depot.runAhead]
 	player    *activity
+	playerErr error // read it only once the player has ended
 	observer  *activity
 	beacons   *activity
 	readers   *activity
@@ -92,6 +93,9 @@ func runDepot(ctx context.Context, s *site, index int, seat *meeting.Seat, give 
 	}
 	d.api = client.New(apiAddr, client.WithHTTPClient(d.http), client.WithRetryFor(0))
 	defer d.stopNode(false)
+	relaying := newActivity(ctx)
+	relaying.Go(func() { d.relayStop(relaying.ctx) })
+	defer relaying.end()
 	for i, scenario := range s.scenarios {
 		if i == 0 {
 			d.begin()
@@ -99,11 +103,12 @@ func runDepot(ctx context.Context, s *site, index int, seat *meeting.Seat, give 
 			d.beginAgain(scenario)
 		}
 		d.script()
+		isLast := d.anyone("agree to go on", d.until.stopped() || d.record.Absence != nil)
 		records, err := d.collect()
 		if len(records) > 0 {
 			give(newResult(d.Scenario, records))
 		}
-		if err != nil || d.halted != nil {
+		if err != nil || d.halted != nil || isLast {
 			return err
 		}
 	}
@@ -137,7 +142,11 @@ func (d *depot) step(name string, do func() error) {
 		return
 	}
 	var problem string
-	if err := do(); err != nil {
+	err := do()
+	if d.abandonIfStoppedSoon(); err == nil && errors.Is(context.Cause(d.ctx), errStoppedSoon) {
+		err = errStoppedSoon
+	}
+	if err != nil {
 		if d.ctx.Err() != nil {
 			err = context.Cause(d.ctx)
 		}
@@ -175,14 +184,16 @@ func (d *depot) greatest(name string, value int64) int64 {
 }
 
 // await calls check until it returns nil, and gives up when patience runs out.
-func (d *depot) await(check func() error) error {
+func (d *depot) await(check func() error) error { return d.awaitUntil(d.ctx, check) }
+
+func (d *depot) awaitUntil(ctx context.Context, check func() error) error {
 	deadline := time.Now().Add(d.Patience)
 	for {
 		err := check()
 		if err == nil {
 			return nil
 		}
-		if time.Now().After(deadline) || !sleep(d.ctx, 50*time.Millisecond) {
+		if time.Now().After(deadline) || !sleep(ctx, 50*time.Millisecond) {
 			return fmt.Errorf("after %v: %w", d.Patience, err)
 		}
 	}
@@ -202,6 +213,12 @@ func (d *depot) enter(phase Phase) {
 	if d.halted == nil {
 		d.note(func(*Record) { d.phase = phase })
 	}
+}
+
+func (d *depot) phaseNow() Phase {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.phase
 }
 
 // note changes the record under the lock.

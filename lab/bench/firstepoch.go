@@ -3,6 +3,7 @@ package bench
 import (
 	"archive/tar"
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/lab/bench/meeting"
+	"github.com/tidewater-freight/tideline/lab/workload"
 )
 
 // Depot 0 makes the credentials and the first epoch in one folder. Each machine
@@ -63,7 +65,12 @@ func (d *depot) provideFirstEpoch() {
 		})
 		if original == "" {
 			d.say("importing %d documents", d.Spec.Depots*d.Spec.Docs)
-			d.step("make the first epoch", d.makeFirstEpoch)
+			d.step("make the first epoch", func() error {
+				if d.index != 0 {
+					return nil
+				}
+				return d.makeFirstEpoch(d.ctx)
+			})
 		} else {
 			d.passFirstEpoch(append([]int{0}, lacking...))
 		}
@@ -74,33 +81,50 @@ func (s *site) credentialFile(depot int) string {
 	return filepath.Join(s.firstDir("authority"), nameOf(depot)+".pem")
 }
 
-func (d *depot) makeFirstEpoch() error {
-	if d.index != 0 {
+// Import fills [Machine.ImportsDir] for later runs of a scenario, unless that has been done. On many machines only
+// the first needs it, so the others need not be running yet.
+func Import(ctx context.Context, scenario Scenario, machine Machine) error {
+	work, err := workload.New(scenario.Spec)
+	if err != nil {
+		return err
+	}
+	s := &site{Scenario: scenario, Machine: machine, work: work}
+	if s.ImportsDir == "" {
+		return errors.New("an import needs a folder to be kept in: give --imports")
+	}
+	if _, err := os.Stat(s.firstDir(finishedFile)); err == nil {
 		return nil
 	}
-	data := d.work.Data()
-	defer data.Close()
-	enroll := []string{"swarm", "enroll", d.firstDir("authority")}
-	for depot := range d.Spec.Depots {
-		enroll = append(enroll, nameOf(depot))
-	}
-	if err := os.MkdirAll(d.firstDir(""), 0o700); err != nil {
+	if err := os.RemoveAll(s.firstDir("")); err != nil {
 		return err
 	}
-	if err := d.command(nil, "swarm", "new", d.firstDir("authority")); err != nil {
-		return err
-	}
-	if err := d.command(nil, enroll...); err != nil {
-		return err
-	}
-	if err := d.command(data, "init", "--data", d.firstDir("data"), "--credential", d.credentialFile(0), "--import", "-"); err != nil {
-		return err
-	}
-	return writeFile(d.firstDir(finishedFile), strings.NewReader(time.Now().String()))
+	return s.makeFirstEpoch(ctx)
 }
 
-func (d *depot) command(stdin io.Reader, args ...string) error {
-	cmd := exec.CommandContext(d.ctx, d.Binary, args...)
+func (s *site) makeFirstEpoch(ctx context.Context) error {
+	data := s.work.Data()
+	defer data.Close()
+	enroll := []string{"swarm", "enroll", s.firstDir("authority")}
+	for depot := range s.Spec.Depots {
+		enroll = append(enroll, nameOf(depot))
+	}
+	if err := os.MkdirAll(s.firstDir(""), 0o700); err != nil {
+		return err
+	}
+	if err := s.command(ctx, nil, "swarm", "new", s.firstDir("authority")); err != nil {
+		return err
+	}
+	if err := s.command(ctx, nil, enroll...); err != nil {
+		return err
+	}
+	if err := s.command(ctx, data, "init", "--data", s.firstDir("data"), "--credential", s.credentialFile(0), "--import", "-"); err != nil {
+		return err
+	}
+	return writeFile(s.firstDir(finishedFile), strings.NewReader(time.Now().String()))
+}
+
+func (s *site) command(ctx context.Context, stdin io.Reader, args ...string) error {
+	cmd := exec.CommandContext(ctx, s.Binary, args...)
 	cmd.Stdin = stdin
 	cmd.Env = environment()
 	if out, err := cmd.CombinedOutput(); err != nil {

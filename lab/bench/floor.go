@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/lab/workload"
@@ -19,28 +20,59 @@ func (s *Scenario) cohort(depot int) int {
 	return s.firstAway() + s.leavesInHour(depot)
 }
 
-// measureNetChange has the first depot of each cohort begin to work out what it missed, which takes about as long as the audit.
-func (d *depot) measureNetChange() *activity {
-	if d.halted != nil || d.work.Contended() {
-		return nil
+// measureNetChange begins to work out what the depot missed, which takes about as long as the audit.
+// It returns a function that waits for that, while there is time, and notes it.
+func (d *depot) measureNetChange() (note func()) {
+	if d.halted != nil {
+		return func() {}
 	}
-	present := d.present()
-	if d.index != present[slices.IndexFunc(present, func(other int) bool { return d.cohort(other) == d.cohort(d.index) })] {
-		return nil
-	}
-	var missed []workload.Stretch
-	for _, other := range present {
-		hour := slices.IndexFunc(d.groupsByHour(), func(groups []int) bool { return groups[other] != groups[d.index] })
-		if hour >= 0 {
-			missed = append(missed, workload.Stretch{Depot: other, From: d.record.Hours[hour].Write, To: d.record.Heal.Write})
+	missed, change := d.missed(d.index, d.present(), d.record), make(chan workload.NetChange, 1)
+	go func() { change <- netChange(d.work, missed) }()
+	return func() {
+		select {
+		case measured := <-change:
+			d.note(func(r *Record) { r.Missed = measured })
+		case <-d.ctx.Done():
 		}
 	}
-	measuring := newActivity(d.ctx)
-	measuring.Go(func() {
-		change := d.work.NetChange(missed)
-		d.note(func(r *Record) { r.Missed = change })
-	})
-	return measuring
+}
+
+// missed lists the writes that a depot could not hear, if it is the first of its cohort that is present.
+func (s *Scenario) missed(depot int, present []int, record *Record) (missed []workload.Stretch) {
+	if depot != present[slices.IndexFunc(present, func(other int) bool { return s.cohort(other) == s.cohort(depot) })] {
+		return nil
+	}
+	byHour := s.groupsByHour()
+	for _, other := range present {
+		hour := slices.IndexFunc(byHour, func(groups []int) bool { return groups[other] != groups[depot] })
+		if hour >= 0 {
+			missed = append(missed, workload.Stretch{Depot: other, From: record.Hours[hour].Write, To: record.Heal.Write})
+		}
+	}
+	return missed
+}
+
+func netChange(work *workload.Workload, missed []workload.Stretch) workload.NetChange {
+	if len(missed) == 0 || work.Contended() {
+		return workload.NetChange{}
+	}
+	return work.NetChange(missed)
+}
+
+// addNetChanges works them out for a run that reached its heal, and ended before it had.
+func (s *Scenario) addNetChanges(records map[int]*Record) error {
+	work, err := workload.New(s.Spec)
+	present := slices.Sorted(maps.Keys(records))
+	measured := map[int]bool{}
+	for depot, record := range records {
+		measured[s.cohort(depot)] = measured[s.cohort(depot)] || record.Missed.Stamped > 0
+	}
+	for depot, record := range records {
+		if err == nil && !measured[s.cohort(depot)] && record.Heal.UnixMs != 0 && len(record.Hours) == s.Hours {
+			record.Missed = netChange(work, s.missed(depot, present, record))
+		}
+	}
+	return err
 }
 
 func (s *Scenario) groupsByHour() [][]int {
@@ -54,7 +86,7 @@ func (s *Scenario) groupsByHour() [][]int {
 // floor returns the most bytes that any depot needs, and the seconds that the
 // slowest downlink, or else all uplinks together, need for what all depots do.
 // Depots that can only dial out get everything by the hubs' uplinks.
-func (s *Scenario) floor(records []*Record) (mostBytes int64, seconds float64) {
+func (s *Scenario) floor(records []*Record) (mostBytes int64, seconds float64, setBy string) {
 	var allBytes, allUplinks int64
 	missed := map[int]int64{}
 	for depot, record := range records {
@@ -77,7 +109,11 @@ func (s *Scenario) floor(records []*Record) (mostBytes int64, seconds float64) {
 		}
 	}
 	if allUplinks == 0 || s.Link.DownBytesPerSec == 0 {
-		return mostBytes, 0
+		return mostBytes, 0, ""
 	}
-	return mostBytes, max(float64(mostBytes)/float64(s.Link.DownBytesPerSec), float64(allBytes)/float64(allUplinks))
+	down, up := float64(mostBytes)/float64(s.Link.DownBytesPerSec), float64(allBytes)/float64(allUplinks)
+	if down > up {
+		return mostBytes, down, "its downlink"
+	}
+	return mostBytes, up, "all the uplinks together"
 }

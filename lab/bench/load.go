@@ -109,7 +109,7 @@ func (d *depot) startLoad(phase Phase) {
 			return nil
 		}
 		d.enter(phase)
-		d.writers, d.loaded = newActivity(d.ctx), true
+		d.writers, d.loaded = newActivity(d.until.load), true
 		if d.work.Contended() {
 			d.pace(d.writers, d.liveRate(d.index), d.nextBookingStep)
 		} else {
@@ -177,7 +177,7 @@ func (d *depot) send(writes []workload.Write, request func([]api.Edit) error) er
 // startReaders begins the reads, the scans and the watch. They last through the
 // played hours too.
 func (d *depot) startReaders() {
-	d.readers = newActivity(d.ctx)
+	d.readers = newActivity(d.until.load)
 	d.observer.Go(d.watch)
 	if d.Apps {
 		d.readers.Go(d.keepMirror)
@@ -196,7 +196,7 @@ func (d *depot) startReaders() {
 }
 
 func (d *depot) read(due time.Time, doc workload.Doc) {
-	ctx, cancel := context.WithTimeout(d.ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(d.until.writes, requestTimeout)
 	defer cancel()
 	key := d.work.Key(doc)
 	start := d.beginRead()
@@ -212,7 +212,7 @@ func (d *depot) read(due time.Time, doc workload.Doc) {
 
 func (d *depot) readPage(due time.Time, index int64) {
 	prefix, after := d.work.Scan(d.index, index)
-	page, start, err := d.page(d.ctx, api.Query{Prefix: prefix, After: after, Limit: pageDocs})
+	page, start, err := d.page(d.until.writes, api.Query{Prefix: prefix, After: after, Limit: pageDocs})
 	d.waited(due, Scan)
 	if err != nil {
 		d.refused(due, err)

@@ -156,7 +156,7 @@ func (d *depot) crash(a *activity) {
 	d.whileDown(func() {
 		d.stopNode(false)
 		sleep(a.ctx, share(0.15))
-		if err := d.startNode(a.ctx, true); err != nil {
+		if err := d.startNode(d.ctx, true); err != nil {
 			d.abandon(err)
 		}
 	})
@@ -191,7 +191,7 @@ func (d *depot) loseDisk(a *activity) {
 		d.stopNode(false)
 		sleep(a.ctx, d.FaultsFor/3)
 		d.port.Change(func(c *link.Conditions) { c.Down = false })
-		if err := d.startEmpty(a.ctx); err != nil {
+		if err := d.startEmpty(d.ctx); err != nil {
 			d.abandon(err)
 		}
 	})

@@ -33,7 +33,7 @@ func TestTheFloorBehindHubsGoesByTheirUplinks(t *testing.T) {
 		records[depot] = new(Record)
 	}
 	records[s.firstAway()].Missed.Stamped = 30e6
-	if _, seconds := s.floor(records); seconds != 10 {
+	if _, seconds, _ := s.floor(records); seconds != 10 {
 		t.Errorf("200 times 30 MB take %v s at 600 MB a second", seconds)
 	}
 }

@@ -31,34 +31,61 @@ func (d *depot) playHour(hour int) {
 		switch {
 		case d.runsAhead:
 			return nil
-		case d.work.Contended() && d.isFolded(d.index, hour):
-			return d.playBookings(from, to, cmp.Or(d.FoldedBookingsEvery, d.BookingsEvery))
-		case d.work.Contended():
-			return d.playBookings(from, to, d.BookingsEvery)
-		case hour < d.Hours:
-			return d.play(d.plan.outage[hour+1].take(d.index))
+		case d.playsThroughCompaction(hour):
+			d.playMeanwhile(func() error { return d.playStretch(hour, from, to) })
+			return nil
 		}
-		return d.play(d.work.NetEffectWithDeletes(d.index, from, to))
+		return d.playStretch(hour, from, to)
 	})
 	d.next = to
 	d.note(func(r *Record) { r.Written = to })
 	d.settle()
 }
 
-// runAhead lets a depot that is alone make its hours of bookings without a pause, while the others compact.
-// It returns the step that waits for that. Other writes must keep in step, since their times decide which of them win.
+func (d *depot) playStretch(hour int, from, to int64) error {
+	switch {
+	case d.work.Contended() && d.isFolded(d.index, hour):
+		return d.playBookings(from, to, cmp.Or(d.FoldedBookingsEvery, d.BookingsEvery))
+	case d.work.Contended():
+		return d.playBookings(from, to, d.BookingsEvery)
+	case hour < d.Hours:
+		return d.play(d.plan.outage[hour+1].take(d.index))
+	}
+	return d.play(d.work.NetEffectWithDeletes(d.index, from, to))
+}
+
+// playsThroughCompaction reports whether the others compact without waiting for the depot's hour. One that is alone has
+// many times their writes to play, and neither side can tell what the other is doing. All still begin each hour
+// together, since the writes' times decide which of them win. The last compaction is under everybody's live load.
+func (d *depot) playsThroughCompaction(hour int) bool {
+	isAlone := (d.Outage == Alone || d.Outage == Staggered) && d.groups(hour)[d.index] != 0
+	return isAlone && hour+1 < d.Hours
+}
+
+// playMeanwhile plays while the script goes on, until [depot.awaitPlayer].
+func (d *depot) playMeanwhile(play func() error) {
+	d.player = newActivity(d.ctx)
+	d.player.Go(func() { d.playerErr = play() })
+}
+
+func (d *depot) awaitPlayer() error {
+	if d.player != nil {
+		d.player.Wait()
+	}
+	return d.playerErr
+}
+
+// runAhead lets a depot that is alone make all its hours of bookings without a pause. It returns the step that waits for that.
 func (d *depot) runAhead() (wait func() error) {
 	if !d.Condense || !d.work.Contended() || d.Outage != Alone || !d.leaves(d.index) || d.halted != nil {
 		return func() error { return nil }
 	}
 	from, to := d.next, d.bounds(d.work)[d.Hours+1]
-	var err error
-	d.player, d.runsAhead = newActivity(d.ctx), true
-	d.player.Go(func() { err = d.playBookings(from, to, d.BookingsEvery) })
+	d.runsAhead = true
+	d.playMeanwhile(func() error { return d.playBookings(from, to, d.BookingsEvery) })
 	return func() error {
-		d.player.Wait()
 		d.next, d.runsAhead = to, false
-		return err
+		return d.awaitPlayer()
 	}
 }
 

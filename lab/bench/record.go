@@ -107,6 +107,9 @@ type Record struct {
 	Losses []Loss `json:"losses,omitempty"` // of other depots
 	// lost marks the empty record that stands for a lost depot's.
 	lost bool
+	// Host is its machine's place among the hosts, and Cores how many its node is held to, if it is.
+	Host  int `json:"host"`
+	Cores int `json:"cores"`
 
 	Hours       []Moment `json:"hours"` // when each hour of the outage began
 	Heal        Moment   `json:"heal"`
@@ -114,8 +117,15 @@ type Record struct {
 	// SwappedMs is when it first showed a newer epoch than EpochAtHeal, or 0.
 	SwappedMs   int64  `json:"swapped"`
 	EpochAtHeal uint64 `json:"epoch_at_heal"`
-	SilentMs    int64  `json:"silent"`  // when the depot stopped writing
-	DrainedMs   int64  `json:"drained"` // when it held every depot's last write, if the load ran on
+	// NewestAtHeal is the epoch that it had to reach.
+	NewestAtHeal uint64 `json:"newest_at_heal"`
+	// LastLacked is a depot whose writes the node lacked at the last look before it converged, if it lacked any.
+	LastLacked *int `json:"last_lacked,omitempty"`
+	// StoppedMs is when the run was stopped, if that was during the return.
+	StoppedMs int64  `json:"stopped,omitempty"`
+	Turns     []Turn `json:"turns"`
+	SilentMs  int64  `json:"silent"`  // when the depot stopped writing
+	DrainedMs int64  `json:"drained"` // when it held every depot's last write, if the load ran on
 
 	Written      int64 `json:"written"`      // how far it is through its workload
 	Acknowledged int64 `json:"acknowledged"` // how many writes it really made
@@ -123,6 +133,7 @@ type Record struct {
 
 	Waits          [phases][requestKinds]Histogram `json:"waits"`
 	Samples        []Sample                        `json:"samples"`
+	SecondsToHeal  float64                         `json:"seconds_to_heal"` // from the start of the run
 	RolloutSeconds float64                         `json:"rollout_seconds"`
 	SwapPauseMs    float64                         `json:"swap_pause_ms"` // by the node's own account
 	ReceivedAtHeal int64                           `json:"received_at_heal"`
@@ -138,6 +149,8 @@ type Record struct {
 	Bookings []*Booking        `json:"bookings"`
 	BayViews []BayView         `json:"bay_views"`
 	Audit    *Audit            `json:"audit"`
+	Digest   string            `json:"digest"`
+	Absence  *Absence          `json:"absence,omitempty"` // from the audit
 }
 
 func newRecord() *Record {

@@ -89,6 +89,9 @@ func playAll(t *testing.T, all ...Scenario) (results []*Result) {
 		if result.Halted != "" || result.Seconds == 0 {
 			t.Fatal("the run halted, or some node did not converge under load")
 		}
+		if depots := result.Scenario.Spec.Depots; result.Audited != depots || result.Agreeing != depots {
+			t.Fatal("some node was not audited, or had another digest")
+		}
 	}
 	if len(results) != len(all) {
 		t.Fatalf("%d heals gave %d results", len(all), len(results))

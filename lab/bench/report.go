@@ -69,6 +69,10 @@ func (r *Result) Report() string {
 		line("plain transfers carried %.3g/%.3g Mbit/s", mbit(r.Link.DownBytesPerSec), mbit(r.Link.UpBytesPerSec))
 	}
 	line("the hours were played faster than real time, and the age before the links were shaped")
+	if r.SecondsToHeal > 0 {
+		line("the heal came %.0f s into the run; only the last %.0f s, and %.0f s of a compaction, had the live writes that make busy documents grow",
+			r.SecondsToHeal, s.Margin.Seconds(), r.RolloutSeconds)
+	}
 	if s.Condense {
 		line("condensed: the age took one epoch, with one writer to a counter; the stayers' hours before the last left out what later ones replace;")
 		line("    any bookings of lone depots were played through the others' compactions")
@@ -89,22 +93,22 @@ func (r *Result) Report() string {
 		line("the faults went on for up to %v after the heal, which counts toward the time", s.FaultsFor)
 	}
 	line("")
+	r.reportWhere(line)
 
 	if r.Seconds == 0 {
 		line("seconds to converge\tonly %d of %d did in %v\tMISSED", len(r.Converged), s.Spec.Depots-len(r.Losses), r.watched())
 	} else {
 		line("seconds to converge\t%.1f\t%s", r.Seconds, verdict(r.Seconds, r.bound()))
 	}
-	line("floor, seconds\t%.1f\tfor a net change of %.1f MB", r.FloorSeconds, float64(r.NetChangeBytes)/1e6)
-	line("converged: first, median, last\t%s\t", firstMedianLast(r.Converged))
-	line("swapped: first, median, last\t%s\t", firstMedianLast(r.Swapped))
 	line("read, p99.9 ms\t%.1f\t%s", worst.ReadP999, verdict(worst.ReadP999, clientWaitBoundMs))
 	line("write, p99.9 ms\t%.1f\t%s", worst.WriteP999, verdict(worst.WriteP999, clientWaitBoundMs))
 	line("either, on the worst node, p99.9 ms\t%.1f\t%s", worst.OneNodeP999, verdict(worst.OneNodeP999, clientWaitBoundMs))
 	line("write to visible, p99 s\t%.2f\t%s", worst.LagP99/1000, verdict(worst.LagP99/1000, visibleWithinBoundS))
 	line("writers paused by a swap, ms\t%.2f\t%s", r.SwapPauseMs, verdict(r.SwapPauseMs, swapPauseBoundMs))
 	line("peak memory, MiB\t%d\t", worst.MemoryBytes>>20)
-	line("from the last write until all had it, seconds\t%.1f\t%s", r.DrainSeconds, verdict(r.DrainSeconds, convergeBound.Seconds()))
+	if len(r.Unaudited) == 0 && r.Halted == "" {
+		line("from the last write until all had it, seconds\t%.1f\t%s", r.DrainSeconds, verdict(r.DrainSeconds, convergeBound.Seconds()))
+	}
 	line("a compaction under load, seconds\t%.1f\t", r.RolloutSeconds)
 	if r.Documents > 0 {
 		line("documents that end with conflicts\t%d\tof %d", r.Conflicted, r.Documents)
@@ -118,11 +122,6 @@ func (r *Result) Report() string {
 		name string
 		Side
 	}{{"stayed", r.Stayed}, {"returned", r.Returned}}
-	line("a depot during the return (median, most)\treceived, MB\tsent, MB\tprocessor, s")
-	for _, side := range sides {
-		line("%s\t%s\t%s\t%s", side.name, side.ReceivedBytes.text(1e6), side.SentBytes.text(1e6), side.CPUMs.text(1e3))
-	}
-	line("")
 	r.reportAccounts(line)
 	line("p99.9, ms\t\tread\twrite\tscan\tbatch\tlongest\tlag, p99\tMiB")
 	for _, side := range sides {
@@ -137,6 +136,7 @@ func (r *Result) Report() string {
 
 	line("%d writes were made, and %d played requests were shed. Traced: %d documents with %d beaten values; %d bookings with %d berths lost and %d final.",
 		r.Acknowledged, r.Shed, r.TracedDocs, r.BeatenValues, r.TracedBookings, r.LostClaims, r.FinalClaims)
+	r.reportAudit(line)
 	_ = w.Flush() // a Builder never fails
 	saturated := strings.Join(r.Saturated(), ",")
 	if saturated != "" {
@@ -162,11 +162,11 @@ func (r *Result) Report() string {
 	return out.String()
 }
 
-// watched returns how long the return was followed.
+// watched returns how long the return was followed, up to any stop of the load.
 func (r *Result) watched() (longest time.Duration) {
 	for _, record := range r.records {
 		for _, s := range record.Samples {
-			if s.Phase == Return {
+			if s.Phase == Return && (record.StoppedMs == 0 || s.UnixMs <= record.StoppedMs) {
 				longest = max(longest, time.Duration(s.UnixMs-record.Heal.UnixMs)*time.Millisecond)
 			}
 		}
@@ -179,13 +179,6 @@ func verdict(value, bound float64) string {
 		return fmt.Sprintf("MISSED %.0f", bound)
 	}
 	return fmt.Sprintf("within %.0f", bound)
-}
-
-func firstMedianLast(sorted []float64) string {
-	if len(sorted) == 0 {
-		return "none"
-	}
-	return fmt.Sprintf("%.1f, %.1f, %.1f", sorted[0], sorted[len(sorted)/2], sorted[len(sorted)-1])
 }
 
 func (s Spread) text(unit float64) string {
@@ -215,12 +208,13 @@ func (r *Result) Save(dir string) error {
 
 func (r *Result) timeline() []byte {
 	var out bytes.Buffer
-	out.WriteString("depot,seconds_after_heal,phase,state,epoch,lag_ms,received_kb,sent_kb,cpu_ms,memory_mib,longest_wait_ms,queued_ms\n")
+	out.WriteString("depot,seconds_after_heal,phase,state,epoch,lag_ms,received_kb,sent_kb,cpu_ms,memory_mib,longest_wait_ms,queued_ms,disk_ms,stolen_ms,stage\n")
 	for depot, record := range r.records {
 		for i := 1; i < len(record.Samples); i++ {
 			before, s := record.Samples[i-1], record.Samples[i]
-			fmt.Fprintf(&out, "%d,%.1f,%v,%s,%d,%d,%d,%d,%d,%d,%d,%d\n", depot, float64(s.UnixMs-record.Heal.UnixMs)/1000, s.Phase, s.State, s.Epoch,
-				s.LagMs, (s.Received-before.Received)/1000, (s.Sent-before.Sent)/1000, max(0, s.CPUMs-before.CPUMs), s.MemoryBytes>>20, s.WaitMs, s.QueuedMs)
+			fmt.Fprintf(&out, "%d,%.1f,%v,%s,%d,%d,%d,%d,%d,%d,%d,%d,%d,%d,%s\n", depot, record.sinceHeal(s.UnixMs), s.Phase, s.State, s.Epoch,
+				s.LagMs, (s.Received-before.Received)/1000, (s.Sent-before.Sent)/1000, max(0, s.CPUMs-before.CPUMs), s.MemoryBytes>>20, s.WaitMs, s.QueuedMs,
+				s.DiskMs, s.StolenMs-before.StolenMs, record.stageAt(s.UnixMs))
 		}
 	}
 	return out.Bytes()

@@ -23,11 +23,15 @@ const (
 
 // write sends edits as one request, and sends it again under the same
 // idempotency key until it is answered. So a write is left in doubt only if its
-// node stays silent for the run's whole patience. The first failure counts as a refusal.
+// node stays silent for the run's whole patience, or until its end. The first failure counts as a refusal.
 func (d *depot) write(due time.Time, edits ...api.Edit) error {
+	return d.writeUntil(d.until.writes, due, edits...)
+}
+
+func (d *depot) writeUntil(ctx context.Context, due time.Time, edits ...api.Edit) error {
 	key := client.IdempotencyKey(fmt.Sprint("bench-", d.index, "-", d.requests.Add(1)))
 	for try := 0; ; try++ {
-		err := d.writeOnce(edits, key)
+		err := d.writeOnce(ctx, edits, key)
 		if err == nil || api.CodeOf(err) == api.CodePreconditionFailed || try == 0 && turnedDown(err) {
 			return err
 		}
@@ -38,15 +42,15 @@ func (d *depot) write(due time.Time, edits ...api.Edit) error {
 		if answered && problem.Status < http.StatusInternalServerError {
 			return err
 		}
-		if time.Since(due) > d.Patience || !sleep(d.ctx, 200*time.Millisecond) {
+		if time.Since(due) > d.Patience || !sleep(ctx, 200*time.Millisecond) {
 			return err
 		}
 	}
 }
 
 // writeOnce sends a lone edit the way that an application would, not as a batch.
-func (d *depot) writeOnce(edits []api.Edit, options ...client.WriteOption) (err error) {
-	ctx, cancel := context.WithTimeout(d.ctx, requestTimeout)
+func (d *depot) writeOnce(ctx context.Context, edits []api.Edit, options ...client.WriteOption) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if len(edits) > 1 {
 		_, err = d.api.Batch(ctx, edits, options...)
@@ -98,9 +102,7 @@ func (d *depot) waited(due time.Time, kind RequestKind) {
 
 // refused notes a failed request, unless the benchmark brought that about.
 func (d *depot) refused(due time.Time, err error) {
-	d.mu.Lock()
-	phase := d.phase
-	d.mu.Unlock()
+	phase := d.phaseNow()
 	problem, answered := errors.AsType[*api.Error](err)
 	shed := answered && problem.Status == http.StatusServiceUnavailable
 	switch {
@@ -182,13 +184,18 @@ func (d *depot) scan(ctx context.Context, prefix string, each func(api.Page, rea
 	}
 }
 
-// status is the part of /v1/status that every version of Tideline gives.
+// status is the part of /v1/status that the benchmark reads.
 type status struct {
 	State              string    `json:"state"`
 	Epoch              api.Epoch `json:"epoch"`
 	Voters             []string  `json:"voters"`
 	Clock              string    `json:"clock"`
 	LongestSwapSeconds float64   `json:"longest_swap_seconds"`
+	// A release may lack any of these.
+	Stage      string       `json:"stage"`
+	LastReturn []stageBegan `json:"last_return"`
+	Rejoin     api.Rejoin   `json:"rejoin"`
+	Homecoming string       `json:"homecoming"`
 }
 
 func (d *depot) status(ctx context.Context) (s status, err error) {

@@ -26,13 +26,22 @@ type Result struct {
 	Swapped        []float64 `json:"swapped"`
 	NetChangeBytes int64     `json:"net_change_bytes"` // the most that any depot missed
 	FloorSeconds   float64   `json:"floor_seconds"`
+	FloorSetBy     string    `json:"floor_set_by"`
+	// Where is nil if the run ended before the heal.
+	Where *Where `json:"where"`
 	// DrainSeconds is from the load's end until every node held all of it.
 	DrainSeconds   float64 `json:"drain_seconds"`
+	SecondsToHeal  float64 `json:"seconds_to_heal"`
 	RolloutSeconds float64 `json:"rollout_seconds"`
 	SwapPauseMs    float64 `json:"swap_pause_ms"`
 	Join           Join    `json:"join,omitzero"`
 	Stayed         Side    `json:"stayed"`
 	Returned       Side    `json:"returned"`
+
+	// Audited counts the nodes that were, and Agreeing those of them that had the commonest digest.
+	Audited   int       `json:"audited"`
+	Agreeing  int       `json:"agreeing"`
+	Unaudited []Absence `json:"unaudited,omitempty"`
 
 	Acknowledged   int64 `json:"acknowledged"`
 	Shed           int64 `json:"shed"`
@@ -53,7 +62,6 @@ type Side struct {
 	ReceivedBytes Spread  `json:"received_bytes"`
 	SentBytes     Spread  `json:"sent_bytes"`
 	Account       []Item  `json:"account,omitempty"`
-	CPUMs         Spread  `json:"cpu_ms"`
 	Phases        []Guard `json:"phases"`
 }
 
@@ -92,13 +100,16 @@ type judge struct {
 	groupsByHour [][]int
 	// leader is the record of the first depot that was not lost.
 	leader *Record
+	// auditor is that of the first that was audited, if any was.
+	auditor *Record
 }
 
 // newResult takes a depot that has no record for lost.
 func newResult(scenario Scenario, given map[int]*Record) *Result {
 	leader := given[slices.Min(slices.Collect(maps.Keys(given)))]
 	j := &judge{groupsByHour: scenario.groupsByHour(), leader: leader, Result: &Result{
-		Scenario: scenario, Broken: Broken{}, Losses: leader.Losses, Link: leader.Link, RolloutSeconds: leader.RolloutSeconds,
+		Scenario: scenario, Broken: Broken{}, Losses: leader.Losses, Link: leader.Link,
+		RolloutSeconds: leader.RolloutSeconds, SecondsToHeal: leader.SecondsToHeal,
 	}}
 	for depot := range scenario.Spec.Depots {
 		j.records = append(j.records, cmp.Or(given[depot], &Record{lost: true}))
@@ -123,12 +134,14 @@ func newResult(scenario Scenario, given map[int]*Record) *Result {
 		j.SwapPauseMs = max(j.SwapPauseMs, record.SwapPauseMs)
 	}
 	j.timeReturn()
-	j.NetChangeBytes, j.FloorSeconds = scenario.floor(records)
+	j.NetChangeBytes, j.FloorSeconds, j.FloorSetBy = scenario.floor(records)
 	j.Stayed = j.side(0, scenario.firstAway())
 	j.Returned = j.side(scenario.firstAway(), len(records))
 	j.Strains = strainsOf(records)
+	j.explain()
 	j.judgeEpochs()
-	if j.Halted == "" {
+	j.countAudited()
+	if j.Halted == "" && j.auditor != nil {
 		j.judgeTallies()
 		j.judgeTraces()
 		j.judgeBookings()
@@ -137,23 +150,19 @@ func newResult(scenario Scenario, given map[int]*Record) *Result {
 }
 
 func (j *judge) timeReturn() {
-	timed := 0
-	for depot, record := range j.records {
-		if record.lost || j.Scenario.isWiped(depot) {
-			continue // the latter has all the data to fetch, and is timed as a join
-		}
-		timed++
-		since := func(ms int64) float64 { return float64(ms-record.Heal.UnixMs) / 1000 }
+	timed := j.timed()
+	for _, depot := range timed {
+		record := j.records[depot]
 		if record.ConvergedMs != 0 {
-			j.Converged = append(j.Converged, since(record.ConvergedMs))
+			j.Converged = append(j.Converged, record.sinceHeal(record.ConvergedMs))
 		}
 		if record.SwappedMs != 0 && j.Scenario.leaves(depot) {
-			j.Swapped = append(j.Swapped, since(record.SwappedMs))
+			j.Swapped = append(j.Swapped, record.sinceHeal(record.SwappedMs))
 		}
 	}
 	slices.Sort(j.Converged)
 	slices.Sort(j.Swapped)
-	if len(j.Converged) == timed && timed > 0 {
+	if len(j.Converged) == len(timed) && len(timed) > 0 {
 		j.Seconds = j.Converged[len(j.Converged)-1]
 	}
 }
@@ -170,23 +179,19 @@ func (r *Record) sampleAt(ms int64) (found Sample) {
 
 // side sums up the depots in [from, to).
 func (j *judge) side(from, to int) Side {
-	var received, sent, cpu []int64
+	var received, sent []int64
 	var waits [phases][requestKinds]Histogram
 	var memory [phases]int64
 	var longest, oneNode [phases]float64
+	seconds := cmp.Or(j.Seconds, j.watched().Seconds())
 	for depot := from; depot < to; depot++ {
 		record := j.records[depot]
 		if record.lost {
 			continue
 		}
-		endMs := record.Heal.UnixMs + int64(1000*j.Seconds)
-		if j.Seconds == 0 {
-			endMs += j.Scenario.Patience.Milliseconds()
-		}
-		end := record.sampleAt(endMs)
+		end := record.sampleAt(record.Heal.UnixMs + int64(1000*seconds))
 		received = append(received, end.Received-record.ReceivedAtHeal)
 		sent = append(sent, end.Sent-record.SentAtHeal)
-		cpu = append(cpu, record.cpuMsBetween(record.Heal.UnixMs, end.UnixMs))
 		for _, s := range record.Samples {
 			memory[s.Phase] = max(memory[s.Phase], s.MemoryBytes)
 		}
@@ -203,7 +208,7 @@ func (j *judge) side(from, to int) Side {
 			}
 		}
 	}
-	side := Side{ReceivedBytes: spreadOf(received), SentBytes: spreadOf(sent), CPUMs: spreadOf(cpu), Account: meanAccount(j.records[from:to])}
+	side := Side{ReceivedBytes: spreadOf(received), SentBytes: spreadOf(sent), Account: meanAccount(j.records[from:to])}
 	for phase := Played; phase <= After; phase++ {
 		w := waits[phase]
 		side.Phases = append(side.Phases, Guard{
@@ -214,16 +219,6 @@ func (j *judge) side(from, to int) Side {
 		})
 	}
 	return side
-}
-
-// cpuMsBetween sums the steps between Samples, since a restart begins the count again.
-func (r *Record) cpuMsBetween(fromMs, toMs int64) (sum int64) {
-	for i := 1; i < len(r.Samples); i++ {
-		if s := r.Samples[i]; s.UnixMs > fromMs && s.UnixMs <= toMs {
-			sum += max(0, s.CPUMs-r.Samples[i-1].CPUMs)
-		}
-	}
-	return sum
 }
 
 func (j *judge) judgeEpochs() {
@@ -243,14 +238,19 @@ func (j *judge) judgeEpochs() {
 // has read its documents. Each of the others' must still have all that the rest added.
 func (j *judge) judgeTallies() {
 	for owner, record := range j.records {
-		if record.lost {
+		if !record.isAudited() {
 			continue
 		}
 		var sent Tally
 		for _, sender := range j.records {
-			if !sender.lost {
-				sent.merge(sender.Audit.Sent[owner])
+			if sender.lost {
+				continue
 			}
+			theirs := sender.Audit.Sent[owner]
+			if sender.isUnspread() {
+				theirs.Doubtful = theirs.Count
+			}
+			sent.merge(theirs)
 		}
 		j.judgeTally(owner, sent, record.Audit.Found)
 	}
@@ -283,6 +283,9 @@ func (r *Result) Worst() (worst Guard) {
 	return worst
 }
 
-// Sound reports whether every node converged within the run's patience, and no
-// rule was broken. Being slow breaks none.
-func (r *Result) Sound() bool { return r.Halted == "" && r.Seconds > 0 && len(r.Broken) == 0 }
+// Sound reports whether every node converged within the run's patience and was audited,
+// and no rule was broken. Being slow breaks none.
+func (r *Result) Sound() bool {
+	wholeAudit := len(r.Unaudited) == 0 && r.Agreeing == r.Audited
+	return r.Halted == "" && r.Seconds > 0 && wholeAudit && len(r.Broken) == 0
+}

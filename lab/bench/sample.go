@@ -5,6 +5,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-freight/tideline/lab/bench/gauge"
@@ -22,10 +23,15 @@ type Sample struct {
 	WaitMs int64 `json:"wait_ms"`
 	// QueuedMs is how long its threads have waited for a core since then.
 	QueuedMs int64 `json:"queued_ms"`
+	// DiskMs is how long it has been blocked on the disk since then. It is measured only around the heal.
+	DiskMs int64 `json:"disk_ms"`
 	// These count from the start of the run, or for CPUMs of the process.
 	Received int64 `json:"received"`
 	Sent     int64 `json:"sent"`
 	CPUMs    int64 `json:"cpu_ms"`
+	// CoreMs is how long its core has been busy with anything, and StolenMs how much of that was the hypervisor's.
+	CoreMs   int64 `json:"core_ms"`
+	StolenMs int64 `json:"stolen_ms"`
 	// MemoryBytes is the most that was resident since the last Sample.
 	MemoryBytes int64 `json:"memory_bytes"`
 }
@@ -33,25 +39,16 @@ type Sample struct {
 // sample keeps taking Samples. The status is asked for apart from them, so that
 // they go on while a node does not answer.
 func (d *depot) sample() {
+	d.note(func(r *Record) { r.Host, r.Cores = d.Self, len(d.cpusOf(d.index)) })
 	var latest status
-	d.observer.Go(func() {
-		d.every(d.observer.ctx, time.Second, func() {
-			began := time.Now()
-			status, err := d.status(d.observer.ctx)
-			if err != nil {
-				d.refused(began, err)
-			}
-			d.note(func(r *Record) {
-				latest = status
-				if d.phase != Setup {
-					r.SwapPauseMs = max(r.SwapPauseMs, 1000*status.LongestSwapSeconds)
-				}
-			})
-		})
-	})
+	var onDisk atomic.Int64
+	d.observer.Go(func() { d.followStatus(&latest) })
+	d.observer.Go(func() { d.watchDisk(&onDisk) })
 	var queued time.Duration
 	d.every(d.observer.ctx, time.Second, func() {
-		s := Sample{UnixMs: time.Now().UnixMilli()}
+		s := Sample{UnixMs: time.Now().UnixMilli(), DiskMs: onDisk.Swap(0)}
+		busy, stolen := gauge.CoreTime(d.cpusOf(d.index))
+		s.CoreMs, s.StolenMs = busy.Milliseconds(), stolen.Milliseconds()
 		s.Received, s.Sent = d.port.Traffic()
 		if p := d.process.Load(); p != nil {
 			s.CPUMs = cpuMs(p.Pid)
@@ -73,6 +70,37 @@ func (d *depot) sample() {
 				r.Samples = append(r.Samples, s)
 			}
 		})
+	})
+}
+
+// followStatus keeps the node's latest status, under the depot's lock, and notes its stages.
+func (d *depot) followStatus(latest *status) {
+	d.every(d.observer.ctx, time.Second, func() {
+		began := time.Now()
+		now, err := d.status(d.observer.ctx)
+		if err != nil {
+			d.refused(began, err)
+			now = status{Stage: "not answering", LastReturn: latest.LastReturn}
+		}
+		d.note(func(r *Record) {
+			if d.phase != Setup && d.observer.ctx.Err() == nil {
+				r.SwapPauseMs = max(r.SwapPauseMs, 1000*now.LongestSwapSeconds)
+				r.Turns = addTurns(r.Turns, latest, &now, time.Now())
+			}
+			*latest = now
+		})
+	})
+}
+
+// watchDisk adds up the milliseconds for which the node is blocked on its disk. Linux counts those only if it was
+// told to for the whole machine, so this looks at the node's threads now and then.
+func (d *depot) watchDisk(ms *atomic.Int64) {
+	const period = 97 * time.Millisecond // out of step with the requests
+	d.every(d.observer.ctx, period, func() {
+		phase, p := d.phaseNow(), d.process.Load()
+		if (phase == Offline || phase == Return) && p != nil && gauge.IsBlockedOnDisk(p.Pid) {
+			ms.Add(period.Milliseconds())
+		}
 	})
 }
 

@@ -16,6 +16,8 @@ type MachineRecord struct {
 	Nodes       int             `json:"nodes"`
 	SharedCores bool            `json:"shared_cores"`
 	Samples     []MachineSample `json:"samples"`
+	// FixedWork is how long it took over [gauge.TimeFixedWork], before the nodes started.
+	FixedWork time.Duration `json:"fixed_work_ns"`
 }
 
 // A MachineSample is the worst of one second.
@@ -28,7 +30,7 @@ type MachineSample struct {
 func (d *depot) watchMachine() {
 	nodes := len(d.depotsOn(d.Self))
 	shared := len(d.LoadCPUs) == 0 || nodes > len(slices.Compact(slices.Sorted(slices.Values(d.CPUs))))
-	d.note(func(r *Record) { r.Machine = &MachineRecord{Nodes: nodes, SharedCores: shared} })
+	d.note(func(r *Record) { r.Machine = &MachineRecord{Nodes: nodes, SharedCores: shared, FixedWork: d.fixedWork} })
 	d.observer.Go(func() {
 		if err := d.gauge.ProbeDisk(d.observer.ctx, d.DataDir); err != nil {
 			d.abandon(fmt.Errorf("probe the disk: %w", err))
@@ -112,7 +114,7 @@ func (r *Result) Saturated() (names []string) {
 }
 
 // reportStrains writes a table with a column for each phase.
-func (r *Result) reportStrains(line func(format string, args ...any)) {
+func (r *Result) reportStrains(line lineWriter) {
 	row := func(title string, cell func(Strain) string) {
 		cells := []string{title}
 		for _, s := range r.Strains {

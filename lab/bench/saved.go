@@ -91,7 +91,11 @@ func Load(nth int, dirs ...string) (*Result, error) {
 	if len(records) == 0 {
 		return nil, errors.New("the only records are those of depots that were lost")
 	}
-	return newResult(found[0].Scenario, records), nil
+	scenario := found[0].Scenario
+	if err := scenario.addNetChanges(records); err != nil {
+		return nil, err
+	}
+	return newResult(scenario, records), nil
 }
 
 func loadRecord(path string) (s saved, err error) {

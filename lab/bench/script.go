@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
@@ -29,9 +30,9 @@ func (d *depot) begin() {
 func (d *depot) script() {
 	d.outage()
 	d.heal()
-	measuring := d.measureNetChange()
+	noteNetChange := d.measureNetChange()
 	d.audit()
-	measuring.end()
+	noteNetChange()
 	d.join()
 }
 
@@ -70,7 +71,7 @@ func (d *depot) found() {
 }
 
 func (d *depot) startObserving() {
-	d.observer, d.beacons = newActivity(d.ctx), newActivity(d.ctx)
+	d.observer, d.beacons = newActivity(d.ctx), newActivity(d.until.load)
 	d.observer.Go(d.observe)
 	d.observer.Go(d.sample)
 	if d.index == d.Self {
@@ -169,7 +170,14 @@ func (d *depot) outage() {
 		d.playHour(hour)
 		switch {
 		case compacts && hour+1 < d.Hours:
+			d.say("outage: compacting")
 			d.compact()
+			d.step("finish the lone depots' hour", func() error {
+				if d.runsAhead {
+					return nil
+				}
+				return d.awaitPlayer()
+			})
 		case compacts:
 			d.rollout()
 		}
@@ -229,7 +237,7 @@ func (d *depot) compact() {
 		if !d.inMainGroup() {
 			return nil
 		}
-		_, err := d.awaitSeen(nil, number)
+		_, err := d.awaitSeen(d.ctx, nil, number)
 		return err
 	})
 }
@@ -249,8 +257,8 @@ func (d *depot) rollout() {
 
 func (d *depot) pause(length time.Duration) {
 	d.step("pause", func() error {
-		sleep(d.ctx, length)
-		return d.ctx.Err()
+		sleep(d.until.load, length)
+		return d.until.failure()
 	})
 }
 
@@ -273,66 +281,88 @@ func (d *depot) heal() {
 
 	halving := d.halveCore()
 	d.say("healing")
-	d.step("converge", func() error {
-		sleep(d.ctx, time.Until(healAt))
-		d.joinLinks(healAt)
-		if !d.Stopped && !d.isWiped(d.index) {
-			if err := d.mark(); err != nil {
-				return err
-			}
-		}
-		faults := d.startFaults(healAt)
-		defer faults.end()
-		at, err := d.awaitSeen(d.inTouch(d.index, -1), newest)
-		if err == nil {
-			d.note(func(r *Record) { r.ConvergedMs = at.UnixMilli() })
-			if len(d.Hosts) > 1 {
-				d.tell("depot %d has converged, after %.1f s", d.index, at.Sub(healAt).Seconds())
-			}
-			faults.Wait()
-		}
-		if !d.Stopped {
-			return d.ctx.Err() // it may yet converge once the load stops, and can then be audited
-		}
-		return err
-	})
+	d.step("converge", func() error { return d.converge(healAt, newest) })
 	d.enter(After)
 	settleAccount()
-	d.announce(healAt)
+	d.announce()
 	if !d.Stopped {
 		d.say("running on")
 		d.pause(d.Margin)
 		d.stopLoad()
-		d.step("mark the last write", d.silence)
-		d.step("spread the last writes", func() error {
-			at, err := d.awaitSeen(d.inTouch(d.index, -1), newest)
-			d.note(func(r *Record) { r.DrainedMs = at.UnixMilli() })
-			return err
-		})
+		d.drain(newest)
 	}
 	d.readers.end()
 	halving.end()
 }
 
+// converge is a depot's part in the return. A node that does not converge halts nothing, since the others
+// can still be audited, and it may yet catch up once the load stops.
+func (d *depot) converge(healAt time.Time, newest uint64) error {
+	sleep(d.ctx, time.Until(healAt))
+	d.joinLinks(healAt, newest)
+	underLoad := d.until.load
+	if d.Stopped {
+		underLoad = d.until.spread // there is none to stop
+	} else if !d.isWiped(d.index) {
+		if err := d.mark(); err != nil && !d.until.stopped() {
+			return err
+		}
+	}
+	faults := d.startFaults(healAt)
+	defer faults.end()
+	at, err := d.awaitSeen(underLoad, d.inTouch(d.index, -1), newest)
+	if err == nil {
+		d.note(func(r *Record) { r.ConvergedMs = at.UnixMilli() })
+		if len(d.Hosts) > 1 {
+			d.tell("depot %d has converged, after %.1f s", d.index, at.Sub(healAt).Seconds())
+		}
+		faults.Wait()
+	}
+	return d.until.failure()
+}
+
+// drain waits for the last writes to spread. The roll call finds any node that has not made or got them.
+func (d *depot) drain(newest uint64) {
+	var silent bool
+	d.step("mark the last write", func() error {
+		silent = d.silence() == nil
+		return d.until.failure()
+	})
+	marked := share(d, "share who has marked", silent)
+	maps.DeleteFunc(marked, func(_ int, silent bool) bool { return !silent })
+	d.step("spread the last writes", func() error {
+		if !silent {
+			return nil
+		}
+		if at, err := d.awaitSeen(d.until.spread, slices.Sorted(maps.Keys(marked)), newest); err == nil {
+			d.note(func(r *Record) { r.DrainedMs = at.UnixMilli() })
+		}
+		return d.until.failure()
+	})
+}
+
 // announce gives the main number at once, in case the run goes no further.
-func (d *depot) announce(healAt time.Time) {
-	var converged, last int64
+func (d *depot) announce() {
+	var times []Time
+	converged := 0
 	for _, ms := range share(d, "share the times", d.record.ConvergedMs) {
-		converged, last = converged+min(1, ms), max(last, ms)
+		times, converged = append(times, d.record.timeOf(ms)), converged+int(min(1, ms))
 	}
 	if d.halted == nil {
-		d.say("%d of %d have converged, the last after %.1f s", converged, len(d.present()), float64(max(0, last-healAt.UnixMilli()))/1000)
+		all := finishOf("", times)
+		d.say("%d of %d have converged; seconds for half, 90%% and all: %v, %v, %v", converged, all.Nodes, all.Half, all.Ninety, all.Last)
 		d.save("converge")
 	}
 }
 
-func (d *depot) joinLinks(at time.Time) {
+func (d *depot) joinLinks(at time.Time, newest uint64) {
 	d.hour = -1
 	d.mu.Lock()
 	d.phase = Return
 	d.cutOffAt = time.Time{}
+	d.record.SecondsToHeal = at.Sub(d.began).Seconds()
 	d.record.Heal = Moment{UnixMs: at.UnixMilli(), Write: d.record.Written}
-	d.record.EpochAtHeal = d.seen.epoch
+	d.record.EpochAtHeal, d.record.NewestAtHeal = d.seen.epoch, newest
 	d.record.ReceivedAtHeal, d.record.SentAtHeal = d.port.Traffic()
 	d.mu.Unlock()
 	d.port.Change(func(c *link.Conditions) { c.Groups = nil })
@@ -340,7 +370,7 @@ func (d *depot) joinLinks(at time.Time) {
 
 // join empties the last depot's disk, and times its node until it holds everything again.
 func (d *depot) join() {
-	if !d.Join {
+	if !d.Join || d.anyone("agree to join", d.until.stopped()) {
 		return
 	}
 	d.say("joining with an empty disk")
@@ -352,7 +382,7 @@ func (d *depot) join() {
 		d.stopNode(false)
 		return d.startEmpty(d.ctx)
 	})
-	d.compareDigests(false)
+	d.compareDigests(d.present(), false)
 }
 
 // startEmpty deletes a stopped node's data, starts it, and times its join.
@@ -370,7 +400,7 @@ func (d *depot) startEmpty(ctx context.Context) error {
 
 // startFaults begins whatever befalls the depot during the return.
 func (d *depot) startFaults(healAt time.Time) *activity {
-	faults := newActivity(d.ctx)
+	faults := newActivity(d.until.load)
 	if d.Flap && d.leaves(d.index) {
 		faults.Go(func() { d.flap(faults, healAt.Add(d.FaultsFor)) })
 	}

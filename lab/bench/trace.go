@@ -37,7 +37,7 @@ type Trace struct {
 	Doubtful bool                           `json:"doubtful,omitempty"` // some write was never answered
 	// Listed holds the values that the depot's node keeps as conflicts or as superseded, at the end.
 	Listed [workload.Fields][]workload.Value `json:"listed"`
-	// Shown is the document at the end. Only the leading depot reads it, as the digests are equal.
+	// Shown is the document at the end. Only the auditors read it, as the digests are equal.
 	Shown *Shown `json:"shown,omitempty"`
 }
 
@@ -94,7 +94,7 @@ func (d *depot) trace(writes []workload.Write, sent time.Time, acknowledged bool
 
 // judgeTraces holds each traced document to all the depots' writes of it.
 func (j *judge) judgeTraces() {
-	for key, first := range j.leader.Traces {
+	for key, first := range j.auditor.Traces {
 		if first.Shown == nil {
 			continue
 		}
@@ -102,6 +102,7 @@ func (j *judge) judgeTraces() {
 		for depot, record := range j.records {
 			if t := record.Traces[key]; t != nil {
 				all.merge(depot, t)
+				all.Doubtful = all.Doubtful || record.isUnspread()
 			}
 		}
 		if all.Doubtful {
@@ -152,7 +153,7 @@ func (j *judge) judgeField(name string, shown workload.Value, writes []TracedWri
 		mayHaveSeen := func(other TracedWrite) bool {
 			return other != w && other.AckedMs+clockSlackMs >= j.firstVisible(w, other.depot)
 		}
-		if wrote(w) || slices.ContainsFunc(writes, mayHaveSeen) {
+		if wrote(w) || slices.ContainsFunc(writes, mayHaveSeen) || !j.records[w.depot].isAudited() {
 			continue
 		}
 		j.BeatenValues++

@@ -54,7 +54,7 @@ func (d *depot) watch() {
 }
 
 // auditWatch waits for the watch to have told of every increment.
-func (d *depot) auditWatch() {
+func (d *depot) auditWatch() error {
 	err := d.await(func() error {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -65,7 +65,9 @@ func (d *depot) auditWatch() {
 		}
 		return nil
 	})
-	if err != nil {
+	if err != nil && d.ctx.Err() == nil {
 		d.broke(NoSilentGap, "%v", err)
+		return nil
 	}
+	return err
 }

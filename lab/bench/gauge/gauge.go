@@ -168,15 +168,6 @@ func ticksOf(stat string, cpus []int) (sum ticks) {
 	return sum
 }
 
-// WaitedForACore returns how long a process's present threads have spent on the run queue.
-func WaitedForACore(pid int) (sum time.Duration) {
-	threads, _ := os.ReadDir(filepath.Join("/proc", strconv.Itoa(pid), "task")) // the process may have gone
-	for _, thread := range threads {
-		sum += time.Duration(after(procFile(strconv.Itoa(pid), "task", thread.Name(), "schedstat"), "", 1))
-	}
-	return sum
-}
-
 // procFile returns nothing for a file that this kernel lacks, whose figures then read as 0.
 func procFile(path ...string) string {
 	text, _ := os.ReadFile("/proc/" + filepath.Join(path...))

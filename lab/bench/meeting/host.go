@@ -32,7 +32,8 @@ type host struct {
 	present map[int]*guest
 	long    *time.Ticker // restarts with each step
 	// lost is nil until the meeting opens.
-	lost atomic.Pointer[[]int]
+	lost    atomic.Pointer[[]int]
+	alerted atomic.Bool
 }
 
 // Host holds a meeting, if depots come for one. It returns once that has ended, or if the listener is closed
@@ -93,13 +94,16 @@ func (h *host) serve(ctx context.Context, conn net.Conn, ended <-chan struct{}) 
 	}
 	go func() {
 		for m := new(message); in.Decode(m) == nil; m = new(message) {
+			if m.Alert {
+				h.alerted.Store(true)
+			}
 			if m.Turn != 0 {
 				tell(event{guest: g, message: m})
 			}
 		}
 		tell(event{guest: g})
 	}()
-	talk(ctx, conn, h.Terms, g.outbox, func() answer { return answer{Lost: h.lostSoFar()} })
+	talk(ctx, conn, h.Terms, g.outbox, func() answer { return answer{Lost: h.lostSoFar(), Alert: h.alerted.Load()} })
 }
 
 func (h *host) lostSoFar() []int {

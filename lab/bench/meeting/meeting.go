@@ -55,6 +55,8 @@ type message struct {
 	Value json.RawMessage
 	// Private sends the values only to the first depot that is present.
 	Private bool
+	// Alert rides on a heartbeat. See [Seat.Alert].
+	Alert bool `json:",omitempty"`
 }
 
 // An answer ends a step, or is a heartbeat.
@@ -64,6 +66,7 @@ type answer struct {
 	Lost   []int
 	// Refusal says why the meeting cannot go on.
 	Refusal string
+	Alert   bool `json:",omitempty"`
 }
 
 // Impatient returns a connection whose reads and writes fail once they have got nowhere for some time.

@@ -131,3 +131,22 @@ func TestOtherTermsAreRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAnAlertReachesAllInTheMiddleOfAStep(t *testing.T) {
+	addr, _ := start(t)
+	seats := seat(t, []string{addr}, 0, 1, 2, 3, 4)
+	requireStep(t, seats, 0, 1, 2, 3, 4)
+	select {
+	case <-seats[0].Alerted():
+		t.Fatal("a seat was alerted for nothing")
+	default:
+	}
+	var waiting sync.WaitGroup
+	waiting.Go(func() { requireStep(t, seats[:4], 0, 1, 2, 3, 4) })
+	seats[4].Alert()
+	for _, s := range seats {
+		<-s.Alerted()
+	}
+	requireStep(t, seats[4:], 0, 1, 2, 3, 4)
+	waiting.Wait()
+}

@@ -11,13 +11,15 @@ import (
 	"time"
 )
 
-// A Seat is one depot's place at the meeting. It must be closed. Only [Seat.IsLost] is safe for concurrent use.
+// A Seat is one depot's place at the meeting. It must be closed. Only [Seat.IsLost] and the alert are safe for concurrent use.
 type Seat struct {
 	depot   int
 	terms   Terms
 	leave   context.CancelFunc
 	answers chan answer // closed once there is no host left
 	absent  []int
+	alerted context.Context
+	alert   context.CancelFunc
 
 	mu      sync.Mutex
 	outbox  chan message // of the present connection
@@ -29,6 +31,7 @@ type Seat struct {
 // Join takes a depot's seat at the first of some hosts, waiting for it to open if need be.
 func Join(ctx context.Context, hosts []string, depot int, terms Terms) *Seat {
 	s := &Seat{depot: depot, terms: terms, answers: make(chan answer, 2), outbox: make(chan message, 1)}
+	s.alerted, s.alert = context.WithCancel(context.WithoutCancel(ctx))
 	ctx, s.leave = context.WithCancel(ctx)
 	go func() {
 		defer close(s.answers)
@@ -68,7 +71,7 @@ func (s *Seat) attend(ctx context.Context, conn net.Conn) bool {
 	if json.NewEncoder(conn).Encode(hello) != nil {
 		return true
 	}
-	go talk(ctx, conn, s.terms, outbox, func() message { return message{} })
+	go talk(ctx, conn, s.terms, outbox, func() message { return message{Alert: s.alerted.Err() != nil} })
 	for in := json.NewDecoder(conn); ; {
 		var a answer
 		if in.Decode(&a) != nil {
@@ -84,6 +87,9 @@ func (s *Seat) attend(ctx context.Context, conn net.Conn) bool {
 func (s *Seat) receive(a answer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if a.Alert {
+		s.alert()
+	}
 	if len(a.Lost) > len(s.lost) {
 		s.lost = a.Lost
 	}
@@ -101,6 +107,12 @@ func (s *Seat) receive(a answer) {
 
 // Close leaves the meeting.
 func (s *Seat) Close() { s.leave() }
+
+// Alert tells every depot something that cannot wait for the step's end. It takes two heartbeats.
+func (s *Seat) Alert() { s.alert() }
+
+// Alerted is closed once this depot has heard of an alert.
+func (s *Seat) Alerted() <-chan struct{} { return s.alerted.Done() }
 
 // Absent lists the depots that had been lost when the last step ended. It is the same for all who are present.
 func (s *Seat) Absent() []int { return s.absent }
@@ -129,7 +141,7 @@ func exchange[T any](s *Seat, step string, value T, private bool) (map[int]T, er
 	}
 	s.mu.Lock()
 	if s.pending == nil { // or else an earlier step has failed, and so will this
-		s.pending = &message{s.last.Turn + 1, step, encoded, private}
+		s.pending = &message{Turn: s.last.Turn + 1, Step: step, Value: encoded, Private: private}
 		s.outbox <- *s.pending
 	}
 	s.mu.Unlock()

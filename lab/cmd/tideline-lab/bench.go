@@ -42,11 +42,13 @@ type benchFlags struct {
 	outage    []string
 	then      []string
 	// all is scenario, and then one for each later heal.
-	all      []bench.Scenario
-	importMB int64
-	scratch  string
-	keep     bool
-	unpinned bool
+	all        []bench.Scenario
+	importMB   int64
+	scratch    string
+	keep       bool
+	unpinned   bool
+	deadline   time.Duration
+	onlyImport bool
 }
 
 func benchRejoinCommand() *cobra.Command {
@@ -55,11 +57,15 @@ func benchRejoinCommand() *cobra.Command {
 		Use:   "rejoin",
 		Short: "Start a swarm, cut some depots off, and time their return",
 		Long: "Start a swarm, cut some depots off, and time their return. It needs Linux and root.\n\n" +
-			"On many machines, run the same command on each, with the same --seed and --hosts, and its own --self.",
+			"On many machines, run the same command on each, with the same --seed and --hosts, and its own --self.\n\n" +
+			"SIGUSR1, on any of them, stops the load and audits the nodes that answer.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := errors.Join(b.completeScenario(cmd.Flags()), b.completeMachine()); err != nil {
 				return err
+			}
+			if b.onlyImport {
+				return bench.Import(cmd.Context(), b.scenario, b.machine)
 			}
 			return b.run(cmd)
 		},
@@ -101,6 +107,8 @@ func benchRejoinCommand() *cobra.Command {
 	flags.DurationVar(&s.Margin, "margin", 15*time.Second, "how long the load runs before the heal, and after convergence")
 	flags.DurationVar(&s.FaultsFor, "faults-for", 30*time.Second, "how long after the heal links flap and nodes are killed")
 	flags.DurationVar(&s.Patience, "patience", 5*time.Minute, "how long to wait for the swarm at each step")
+	flags.DurationVar(&b.deadline, "deadline", 0, "end within this long, by stopping the load in time for an audit (default none)")
+	flags.DurationVar(&m.WindUp, "wind-up", 3*time.Minute, "the most time from a stop of the load to the report")
 	flags.IntVar(&s.FalseAckEvery, "plant-false-ack", 0, "test the benchmark: acknowledge one in this many of a depot's writes, and drop it")
 	flags.StringVar(&m.Binary, "binary", "", "the tideline to measure (default the one beside this program)")
 	flags.StringVar(&m.SkewedBinary, "skewed-binary", "", "for the outage clocks: a tideline made by scripts/build-skewed")
@@ -115,6 +123,7 @@ func benchRejoinCommand() *cobra.Command {
 	flags.StringVar(&m.OutDir, "out", "", "a `folder` for the report, the timeline and the nodes' logs (default a new one)")
 	flags.StringVar(&b.scratch, "scratch", "", "a `folder` on the disk that the nodes should use (default the temporary one)")
 	flags.StringVar(&m.ImportsDir, "imports", "", "a `folder` that keeps the imported documents for later runs; give each build its own")
+	flags.BoolVar(&b.onlyImport, "only-import", false, "fill --imports for a later run with these flags, and start no node")
 	// Keeps one copy of the first epoch for each machine; the saving has not been measured. Off because it is kinder than
 	// real depots, which share no page cache. Turn it on when the copies do not fit. See journal/54-first-results-on-vms.md.
 	flags.BoolVar(&m.SharePacks, "share-packs", false, "save disk: let this machine's nodes share the first epoch's files")
@@ -213,6 +222,12 @@ func (b *benchFlags) completeMachine() (err error) {
 	if b.scenario.WrongClocks && m.SkewedBinary == "" {
 		return errors.New("the outage clocks needs --skewed-binary")
 	}
+	if m.WindUp <= 0 || b.deadline != 0 && b.deadline <= m.WindUp {
+		return fmt.Errorf("--wind-up, now %v, must be positive, and any --deadline longer than it", m.WindUp)
+	}
+	if b.deadline != 0 {
+		m.Deadline = time.Now().Add(b.deadline)
+	}
 	if m.Binary == "" {
 		m.Binary, err = productBinary()
 	}
@@ -225,6 +240,9 @@ func (b *benchFlags) completeMachine() (err error) {
 func (b *benchFlags) run(cmd *cobra.Command) (err error) {
 	m := &b.machine
 	m.Progress = cmd.ErrOrStderr()
+	told, release := stopSignal()
+	defer release()
+	m.Stop = told.Done()
 	debug.SetGCPercent(300) // the collector holds up requests and packets alike
 	if m.OutDir == "" {
 		if m.OutDir, err = os.MkdirTemp("", "tideline-report-"); err != nil {
@@ -272,7 +290,7 @@ func report(cmd *cobra.Command, result *bench.Result, dir string) error {
 	err := result.Save(result.Scenario.OutDirIn(dir))
 	if !result.Sound() {
 		cmd.SilenceErrors = err == nil // the report has said it, and ends with the line for scripts
-		return errors.Join(err, errors.New("the run halted, or the swarm broke a rule"))
+		return errors.Join(err, errors.New("the run halted, some node did not converge or was not audited, or the swarm broke a rule"))
 	}
 	return err
 }
