@@ -316,6 +316,7 @@ Some numbers were never used.
 | 630 | [One release runs beside this one](630-one-release-beside-this.md) |
 | 631 | [Format 11, for fixes that had changed a released format](631-format-11.md) |
 | 650 | [Where the time goes on 600 nodes](650-where-the-time-goes.md) |
+| 651 | [A run that explains itself, and ends when told](651-a-run-that-explains-itself.md) |
 | 660 | [One plan for a return](660-one-plan-for-a-return.md) |
 | 680 | [Defaults that are safe](680-safe-defaults.md) |
 

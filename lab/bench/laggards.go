@@ -57,7 +57,7 @@ func (j *judge) lastNodes() (last []Laggard) {
 		if j.Where.All.Half == never {
 			from = 0
 		}
-		last = append(last, j.laggard(depot, max(0, from)))
+		last = append(last, j.laggard(depot, max(0, from), 0))
 	}
 	return last
 }
@@ -72,26 +72,25 @@ func (j *judge) awaitedDepots() (awaited []Laggard) {
 	}
 	depots := slices.SortedFunc(maps.Keys(counts), func(a, b int) int { return cmp.Or(counts[b]-counts[a], a-b) })
 	for _, depot := range depots[:min(mostAwaited, len(depots))] {
-		one := j.laggard(depot, 0)
-		one.AwaitedBy = counts[depot]
-		awaited = append(awaited, one)
+		awaited = append(awaited, j.laggard(depot, 0, counts[depot]))
 	}
 	return awaited
 }
 
-func (j *judge) laggard(depot int, from float64) Laggard {
+func (j *judge) laggard(depot int, from float64, awaitedBy int) Laggard {
 	record := j.records[depot]
 	l := Laggard{
 		Depot: depot, Machine: record.Host, Done: record.timeOf(record.ConvergedMs), Swapped: record.timeOf(record.SwappedMs),
-		Fault: j.Scenario.faultOf(depot), Slowness: j.slownessOf(record.Host), From: from, LastLacked: record.LastLacked,
+		Fault: j.Scenario.faultOf(depot), Slowness: j.slownessOf(record.Host), From: from,
+		LastLacked: record.LastLacked, AwaitedBy: awaitedBy,
 	}
 	end := j.orTheEnd(l.Done)
 	l.Shares = j.sharesOf(depot, from, end)
-	var computing []float64
+	var used []int64
 	for _, other := range append(j.sideOf(j.Scenario.leaves(depot)), depot) {
-		computing = append(computing, j.sharesOf(other, 0, end).Computing)
+		used = append(used, j.records[other].cpuMsUntil(end))
 	}
-	l.Work = ratio(computing[len(computing)-1], quantileOf(computing, 0.5))
+	l.Work = float64(record.cpuMsUntil(end)) / float64(max(1, quantileOf(used, 0.5)))
 	l.Reason = l.reason()
 	return l
 }
@@ -99,7 +98,10 @@ func (j *judge) laggard(depot int, from float64) Laggard {
 func (l *Laggard) reason() Reason {
 	onItsMachine := l.Shares.WaitingFor[forItsCore] + l.Shares.WaitingFor[forItsDisk]
 	onOthers := l.Shares.Waiting - onItsMachine
-	busy := 1 - l.Shares.Waiting
+	if l.AwaitedBy == 0 {
+		onOthers += l.Shares.OnlySending // a full uplink holds up other nodes, and not this one
+	}
+	busy := 1 - onOthers - onItsMachine
 	switch {
 	case l.Fault != "":
 		return Fault
@@ -139,12 +141,4 @@ func (j *judge) slownessOf(machine int) float64 {
 		return 1 // it is not known
 	}
 	return own / quantileOf(all, 0.5)
-}
-
-// ratio is 1 if there is nothing to compare with.
-func ratio(value, usual float64) float64 {
-	if usual == 0 {
-		return 1
-	}
-	return value / usual
 }

@@ -32,6 +32,8 @@ type Shares struct {
 	// Taken is the part of the core that the node could not have, and Stolen the hypervisor's part of that.
 	Taken  float64 `json:"taken"`
 	Stolen float64 `json:"stolen"`
+	// OnlySending is the part of the time in which the node filled its uplink, and nothing else.
+	OnlySending float64 `json:"only_sending"`
 	// Waiting is the part of the time in which the node filled neither its core nor its link. WaitingFor divides it up.
 	Waiting    float64            `json:"waiting"`
 	WaitingFor map[string]float64 `json:"waiting_for"`
@@ -49,6 +51,7 @@ func (s *Shares) add(more Shares) {
 	s.Computing, s.Disk = mix(s.Computing, more.Computing), mix(s.Disk, more.Disk)
 	s.Sending, s.Receiving = mix(s.Sending, more.Sending), mix(s.Receiving, more.Receiving)
 	s.Taken, s.Stolen, s.Waiting = mix(s.Taken, more.Taken), mix(s.Stolen, more.Stolen), mix(s.Waiting, more.Waiting)
+	s.OnlySending = mix(s.OnlySending, more.OnlySending)
 	causes := map[string]float64{}
 	for _, cause := range slices.Concat(s.causes(), more.causes()) {
 		causes[cause] = mix(s.WaitingFor[cause], more.WaitingFor[cause])
@@ -95,22 +98,27 @@ func (r *Result) sharesBetween(depot int, before, now Sample) Shares {
 		Stolen:    float64(now.StolenMs-before.StolenMs) / ms,
 	}
 	s.Taken = max(0, float64(now.CoreMs-before.CoreMs)/ms-s.Computing)
+	if s.Sending >= fullLink && s.Receiving < fullLink && !s.fillsCore() {
+		s.OnlySending = 1
+	}
 	if cause := record.waitedFor(s, before, now); cause != "" {
 		s.Waiting, s.WaitingFor = 1, map[string]float64{cause: 1}
 	}
 	return s
 }
 
+// fillsCore reports whether the core was full, and mainly with the node's work.
+func (s *Shares) fillsCore() bool { return s.Computing+s.Taken >= fullCore && s.Taken < muchOfACore }
+
 // waitedFor returns what held a node up between two Samples, or nothing if it was busy.
 func (r *Record) waitedFor(s Shares, before, now Sample) string {
 	middle := (before.UnixMs + now.UnixMs) / 2
-	coreFull := s.Computing+s.Taken >= fullCore
 	switch {
-	case s.Sending >= fullLink || s.Receiving >= fullLink || coreFull && s.Taken < muchOfACore:
+	case s.Sending >= fullLink || s.Receiving >= fullLink || s.fillsCore():
 		return ""
 	case r.ConvergedMs != 0 && r.ConvergedMs <= middle:
 		return forNothing
-	case coreFull:
+	case s.Computing+s.Taken >= fullCore:
 		return forItsCore
 	case s.Disk >= muchOfASecond:
 		return forItsDisk
@@ -118,4 +126,15 @@ func (r *Record) waitedFor(s Shares, before, now Sample) string {
 		return fmt.Sprintf("for the newest epoch (%s)", r.stageAt(middle))
 	}
 	return fmt.Sprintf("for others' writes (%s)", r.stageAt(middle))
+}
+
+// cpuMsUntil returns the node's processor time in some seconds from the heal. It sums the steps between Samples,
+// since a restart begins the count again.
+func (r *Record) cpuMsUntil(seconds float64) (sum int64) {
+	for i := 1; i < len(r.Samples); i++ {
+		if at := r.sinceHeal(r.Samples[i].UnixMs); at > 0 && at <= seconds {
+			sum += max(0, r.Samples[i].CPUMs-r.Samples[i-1].CPUMs)
+		}
+	}
+	return sum
 }

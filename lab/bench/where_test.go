@@ -87,7 +87,7 @@ func TestTheLastNodeIsExplained(t *testing.T) {
 	}{
 		"it idles":                  {want: Others},
 		"it computes":               {end: second{computing: 950}, want: MoreWork},
-		"it sends":                  {end: second{sending: 900}, want: MoreWork},
+		"it only sends":             {end: second{sending: 900}, want: Others},
 		"its core is withheld":      {end: second{computing: 500, stolen: 450}, want: SlowerMachine},
 		"its disk stalls":           {end: second{disk: 900}, want: SlowerMachine},
 		"its core is slow":          {second{computing: 950}, func(_ *Scenario, r *Record) { r.Machine.FixedWork *= 2 }, SlowerMachine},
