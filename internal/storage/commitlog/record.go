@@ -123,6 +123,8 @@ type reading struct {
 	copied bool
 	// lastWriteSynced means that it shows its last record of this node's writes to have been synced.
 	lastWriteSynced bool
+	// lastWritesApart means that a witness lies between the last two of those.
+	lastWritesApart bool
 }
 
 var errStray = errors.New("the file belongs to another data folder")
@@ -158,6 +160,7 @@ func readRecords(disk vfs.FS, folder *uint64, name string, each func(Record) err
 			return err
 		}
 		if rec.Own && len(rec.Spans) > 0 {
+			found.lastWritesApart = throughLastOwn > throughLastWrite
 			found.lastOwn, throughLastOwn, throughLastWrite = rec.Last(), records, records
 		}
 		return each(rec)

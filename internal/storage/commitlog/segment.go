@@ -24,9 +24,11 @@ type Segment struct {
 	Number       uint64
 	main, mirror *wal.Log
 
-	// mu keeps a witness from coming between the two copies of a write.
-	mu      sync.Mutex
+	// writing keeps a witness from coming between the two copies of a write. Writes share it.
+	writing sync.RWMutex
 	lastOwn clock.Dot // the last of this node's changes that was sent to the main file
+	// inFlight is the size of the records that are on their way to the mirror.
+	inFlight atomic.Int64
 	// lastDurable is the last that is durable in both files, if any is.
 	lastDurable atomic.Pointer[clock.Dot]
 	// syncing keeps the mirror to one unsynced witness. See [segmentContents.mirrorLostItsEnd].
@@ -88,8 +90,8 @@ func (seg *Segment) Close() error {
 // witness has one file say how far the other is durable, and which of this node's writes
 // came last. Should damage take that write, the witness is left to count it by.
 func (seg *Segment) witness(file, other *wal.Log) error {
-	seg.mu.Lock()
-	defer seg.mu.Unlock()
+	seg.writing.Lock()
+	defer seg.writing.Unlock()
 	witness := witnessRecord(other.Durable(), seg.lastOwn)
 	if file == seg.mirror {
 		if err := file.Reserve(len(witness)); err != nil {
@@ -119,23 +121,45 @@ func (seg *Segment) Append(encoded []byte) error { return seg.main.Append(encode
 // The main file goes first. Every peer's change that the writes saw was appended to it
 // before it showed, so that fsync covers them all. A record in the mirror is then proof
 // that the main file held it too, and all that it builds on.
-func (seg *Segment) AppendOwn(rec *Record) (mayBeWhole bool, _ error) {
+//
+// Once it has called inMain the next call may begin, whose awaitAhead must wait for this one to end, and fail if it did.
+// So the main file is at most two records ahead, and a witness between the two says so.
+func (seg *Segment) AppendOwn(rec *Record, awaitAhead func() error, inMain func()) (mayBeWhole bool, _ error) {
 	encoded := rec.Encode()
-	seg.mu.Lock()
-	defer seg.mu.Unlock()
-	if err := seg.mirror.Reserve(len(encoded)); err != nil {
+	seg.writing.RLock()
+	defer seg.writing.RUnlock()
+	if err := seg.makeRoom(len(encoded), awaitAhead); err != nil {
 		return false, err
 	}
-	seg.lastOwn = rec.Last()
-	for _, file := range []*wal.Log{seg.main, seg.mirror} {
-		appendErr := file.Append(encoded)
-		if err := cmp.Or(appendErr, file.Sync()); err != nil {
-			return file == seg.mirror || appendErr == nil, err
-		}
+	seg.inFlight.Add(int64(len(encoded)))
+	defer seg.inFlight.Add(-int64(len(encoded)))
+	last := rec.Last()
+	seg.lastOwn = last
+	if err := seg.main.Append(encoded); err != nil {
+		return false, err
 	}
-	last := seg.lastOwn
+	if err := cmp.Or(seg.main.Sync(), awaitAhead()); err != nil {
+		return true, err
+	}
+	inMain()
+	if err := cmp.Or(seg.mirror.Append(encoded), seg.mirror.Sync()); err != nil {
+		return true, err
+	}
 	seg.lastDurable.Store(&last)
 	return true, nil
+}
+
+// makeRoom keeps a full disk from leaving a record in the main file alone.
+func (seg *Segment) makeRoom(recordBytes int, awaitAhead func() error) error {
+	if ahead := int(seg.inFlight.Load()); ahead > 0 {
+		if seg.mirror.HasRoomForTwo(ahead, recordBytes) {
+			return seg.main.Append(witnessRecord(seg.mirror.Durable(), seg.lastOwn))
+		}
+		if err := awaitAhead(); err != nil { // or a failure to make room would fail that record too
+			return err
+		}
+	}
+	return seg.mirror.Reserve(recordBytes)
 }
 
 // Err is why one of the files takes no more, if that is so.

@@ -57,7 +57,7 @@ var maxWitnessBytes = len(witnessRecord(1<<48, clock.Dot{Seq: 1 << 48}))
 
 // mirrorLostItsEnd reports that more of the mirror is gone than a crash can explain. All
 // that may be unsynced there is a witness, and a write that is already durable in the main file.
-// Unmirrored is that write, if the main file has one that the mirror lacks.
+// Unmirrored is that write: the first that the main file has and the mirror lacks, if there is one.
 func (c *segmentContents) mirrorLostItsEnd(unmirrored *Record) bool {
 	mirror := &c.files[mirrorFile]
 	if !mirror.Padded && c.durable[mirrorFile] > 0 { // or else a crash may have come while it was being made

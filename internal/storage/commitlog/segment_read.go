@@ -38,7 +38,7 @@ type segmentContents struct {
 func readSegment(disk vfs.FS, folder *uint64, listed listedSegment, each func(Record) error) (segmentContents, error) {
 	c := segmentContents{listed: listed, durable: listed.durable}
 	var ownRecords [2]int
-	var lastInMain *Record
+	var earlier, lastInMain *Record
 	for i, name := range segmentNames(listed.number) {
 		var err error
 		c.files[i], err = readRecords(&orKept{FS: disk}, folder, name, func(rec Record) error {
@@ -51,8 +51,7 @@ func readSegment(disk vfs.FS, folder *uint64, listed listedSegment, each func(Re
 			if i == mirrorFile {
 				return nil
 			}
-			earlier := lastInMain
-			if lastInMain = &rec; earlier == nil { // the last may have to be left out
+			if earlier, lastInMain = lastInMain, &rec; earlier == nil { // the last may have to be left out
 				return nil
 			}
 			return each(*earlier)
@@ -63,9 +62,13 @@ func readSegment(disk vfs.FS, folder *uint64, listed listedSegment, each func(Re
 	}
 	c.own = InOrder(c.own)
 
-	// A crash may come after a record has reached the main file and before it has reached
-	// the mirror. Any other difference means that the file with fewer has lost some.
-	lacksRecords := [2]bool{ownRecords[mainFile] < ownRecords[mirrorFile], ownRecords[mirrorFile] < ownRecords[mainFile]-1}
+	// A crash may come after a record has reached the main file and before it has reached the mirror. So it may
+	// for two, if a witness lies between them. Any other difference means that the file with fewer has lost some.
+	ahead, mayBeAhead := ownRecords[mainFile]-ownRecords[mirrorFile], 1
+	if c.files[mainFile].lastWritesApart {
+		mayBeAhead = 2
+	}
+	lacksRecords := [2]bool{ahead < 0, ahead > mayBeAhead}
 	for i := range c.files {
 		file, other := &c.files[i], &c.files[1-i]
 		beingDeleted := file.missing && listed.durable[i] == 0
@@ -80,10 +83,14 @@ func readSegment(disk vfs.FS, folder *uint64, listed listedSegment, each func(Re
 	if c.files[mainFile].lastOwn == c.files[mirrorFile].lastOwn {
 		lastInMain = nil // the mirror has it too
 	}
-	if c.mirrorLostItsEnd(lastInMain) {
+	unmirrored := lastInMain
+	if ahead == 2 {
+		unmirrored = earlier
+	}
+	if c.mirrorLostItsEnd(unmirrored) {
 		c.durable[mirrorFile] = max(c.durable[mirrorFile], c.files[mirrorFile].End+1)
 	}
-	if lastInMain != nil && ownRecords[mirrorFile] < ownRecords[mainFile] {
+	if lastInMain != nil && ahead > 0 {
 		c.leaveToTheOriginal(lastInMain)
 	}
 	return c, nil

@@ -5,13 +5,11 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 )
 
 // Local writes share fsyncs. Each joins a queue, and whoever finds no leader
-// becomes one: it stages the writes that wait, logs them as one record, syncs,
-// shows them, and hands the lead to the next in line. No goroutine is needed.
+// becomes one: it stages the writes that wait, logs them as one record, syncs, and shows
+// them. It hands the lead to the next in line as early as it can: see [commitLock]. No goroutine is needed.
 //
 // A long batch takes milliseconds to stage, so a short write may overtake such batches,
 // and may end their group early. Writes that are submitted together all count as short,
@@ -86,19 +84,25 @@ var errAbandoned = errors.New("this write was cut short by an internal error, an
 // lead commits the start of a group, and passes on the lead even after a panic: the HTTP
 // server recovers from those, and every later write would wait for ever.
 func (s *Store) lead(group []*write) {
-	done := 0
-	defer func() {
-		if done == 0 {
-			refuseAll(group, errAbandoned)
-			done = len(group)
+	leads, hasEnded := true, false
+	handOver := func(done int) {
+		if leads {
+			s.queue.handOver(group[done:])
+			group, leads = group[:done], false
 		}
-		s.queue.handOver(group[done:])
-		for _, other := range group[1:done] {
+	}
+	defer func() {
+		if !hasEnded {
+			refuseAll(group, errAbandoned)
+			handOver(len(group))
+		}
+		for _, other := range group[1:] {
 			other.turn <- false
 		}
 	}()
 	s.awaitRoom()
-	done = s.commit(group)
+	handOver(s.commit(group, handOver))
+	hasEnded = true
 }
 
 // join adds writes to the queue.
@@ -157,38 +161,12 @@ func (q *commitQueue) handOver(left []*write) {
 	}
 }
 
-// commit gives some leading writes their receipts or errors, and counts them.
-func (s *Store) commit(writes []*write) (done int) {
-	s.commitMu.Lock()
-	defer s.commitMu.Unlock()
-	defer s.commitWatch.stop(s.commitWatch.start())
-	done, err := s.tryCommit(writes)
-	if err != nil {
-		// Even a refusal may rest on an earlier write of the group, which failed. A repeat of a durable write does not.
-		refuseAll(slices.DeleteFunc(slices.Clone(writes[:done]), func(w *write) bool { return w.repeats }), err)
-	}
-	return done
-}
-
-func (s *Store) tryCommit(writes []*write) (done int, err error) {
-	v, replay, err := s.judge.ViewToWrite(s.layers)
-	if err != nil {
-		return len(writes), err
-	}
-	defer v.Close()
-	st := s.newStage(v, replay)
-	if done, err = st.addGroup(writes); err != nil {
-		return done, err
-	}
-	return done, s.enact(st)
-}
-
 // addGroup stages some leading writes, and counts them.
 func (st *stage) addGroup(writes []*write) (done int, err error) {
 	defer func() { st.replay.Close() }() // so that the judge need not copy what it changes
 	s, v := st.store, st.view
 	switch held := v.Overlay.Seq(s.cfg.Writer); {
-	case held < s.seq:
+	case held < st.shown:
 		return len(writes), ErrRepairing // until the repair has ended, and taken a new writer
 	case s.busyForClients():
 		return len(writes), ErrBusy
@@ -197,7 +175,7 @@ func (st *stage) addGroup(writes []*write) (done int, err error) {
 	for ; done < len(writes) && st.bytes < maxStagedBytes; done++ {
 		w := writes[done]
 		// Long writes get at least as much time as the disk, or a slow one would starve them.
-		hadTheirTurn := w.long && anyLong && s.cfg.Now().Sub(began) >= s.lastSync
+		hadTheirTurn := w.long && anyLong && s.cfg.Now().Sub(began) >= s.lastSyncTook()
 		if hadTheirTurn && (slices.ContainsFunc(writes[:done], isShort) || s.queue.hasShort()) {
 			break
 		}
@@ -218,37 +196,4 @@ func (st *stage) addGroup(writes []*write) (done int, err error) {
 		w.submission.putOff = w.submission.putOff || isPutOff(w.err)
 	}
 	return done, nil
-}
-
-// enact makes a stage durable, and then shows it.
-func (s *Store) enact(st *stage) error {
-	if len(st.Spans) == 0 {
-		return nil
-	}
-	if s.cfg.Staged != nil && s.failed() == nil {
-		s.cfg.Staged(st.Spans)
-	}
-	began := s.cfg.Now()
-	if err := s.logOwn(&st.Record); err != nil {
-		return err
-	}
-	s.lastSync = s.cfg.Now().Sub(began)
-
-	s.seq, s.totals = st.seq, st.totals
-	s.showOwn(&st.Record)
-	return nil
-}
-
-// showOwn puts into effect a record that has been made durable. The caller holds commitMu.
-func (s *Store) showOwn(rec *commitlog.Record) {
-	s.receipts.Add(rec.Receipts)
-	err := s.show(rec.Spans)
-	s.own = append(s.own, rec.Spans...)
-	s.mu.Lock()
-	s.unpublished = append(s.unpublished, rec.Spans...)
-	s.mu.Unlock()
-	if err != nil {
-		panic(errors.Join(errors.New("store: the overlay refused a durable local write"), err))
-	}
-	s.announce(rec.Spans)
 }

@@ -105,7 +105,7 @@ func (st *stage) rehearse(change *crdt.Change, rows string) error {
 		return errFallsAtOnce
 	}
 	st.replay.Close()
-	st.replay, st.verdicts = trial, verdicts
+	st.replay, st.verdicts, st.doesMore = trial, verdicts, true
 	st.store.spending.note(notices)
 	return nil
 }

@@ -2,7 +2,9 @@ package store
 
 import (
 	"cmp"
+	"slices"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 )
 
@@ -19,14 +21,23 @@ import (
 // refusedGroup is a record with receipts that the log has failed to make durable.
 type refusedGroup struct {
 	*commitlog.Record
-	segment uint64 // the first that it was sent to
+	segment uint64    // the first that it was sent to
+	sought  clock.Dot // the end of a record there. If that is on the disk, all of this one is logged again
 }
 
-// noteRefused is for a record that may be whole in the log. The caller holds commitMu.
+// noteRefused is for a record that may be whole in the log. The caller is as for [Store.showOwn].
 func (s *Store) noteRefused(rec *commitlog.Record) {
 	s.numberSpent.Store(true)
 	if len(rec.Receipts) > 0 && s.refused.Load() == nil {
-		s.refused.Store(&refusedGroup{rec, s.log.Number})
+		s.refused.Store(&refusedGroup{rec, s.log.Number, rec.Last()})
+	}
+}
+
+// noteRefusedBehind is for one that builds on another, which the main file has and the mirror has refused. They go on as one.
+func (s *Store) noteRefusedBehind(ahead, rec *commitlog.Record) {
+	if len(rec.Receipts) > 0 {
+		both := &commitlog.Record{Own: true, Spans: slices.Concat(ahead.Spans, rec.Spans), Receipts: slices.Concat(ahead.Receipts, rec.Receipts)}
+		s.refused.Store(&refusedGroup{both, s.log.Number, ahead.Last()})
 	}
 }
 
@@ -46,7 +57,7 @@ func (s *Store) logRefusedAgain() error {
 	if s.awaitsSegment() {
 		return cmp.Or(s.failed(), ErrDisk)
 	}
-	onDisk := s.files.MayBeOnDisk(group.segment, group.Last())
+	onDisk := s.files.MayBeOnDisk(group.segment, group.sought)
 	s.commitMu.Lock()
 	defer s.commitMu.Unlock()
 	switch first := group.Spans[0]; {
@@ -57,7 +68,7 @@ func (s *Store) logRefusedAgain() error {
 		if s.cfg.Staged != nil {
 			s.cfg.Staged(group.Spans)
 		}
-		if err := s.appendOwn(group.Record); err != nil {
+		if err := s.appendOwn(group.Record, nil, func() {}); err != nil {
 			return err
 		}
 		if first.Writer == s.cfg.Writer {

@@ -159,7 +159,7 @@ func (f *spentSift) stillHolds(txns []clock.Dot, now *view.View) bool {
 func (f *spentSift) commit() error {
 	s, w := f.store, &write{sift: &sift{f.sent.Writer, f.Finish()}, submission: new(submission)}
 	s.spending.sifts.Add(1)
-	_, err := s.tryCommit([]*write{w})
+	_, err := s.tryCommit([]*write{w}, nil, nil)
 	if err == nil {
 		err = w.err
 	}

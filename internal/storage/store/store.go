@@ -143,14 +143,14 @@ type Store struct {
 	next    *commitlog.Segment // made, and not yet in use
 	draws   atomic.Uint64
 
-	// commitMu is held from staging a group of writes until it shows, so that
+	// commitMu covers a group of writes from its staging until it shows, so that
 	// the log never changes segment between a write's record and its effect.
-	commitMu sync.Mutex
+	commitMu commitLock
 	seq      clock.Seq // this writer's last change
 	totals   totals
 	leaps    leapWatch
-	lastSync time.Duration // how long the last group took to become durable
-	own      []crdt.Span   // this node's changes that only the log holds
+	lastSync atomic.Int64 // see [Store.lastSyncTook]
+	own      []crdt.Span  // this node's changes that only the log holds
 
 	// applyMu does the same for peers' changes. Local writes do not take it, so
 	// they never wait for a long run.

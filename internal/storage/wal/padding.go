@@ -55,6 +55,13 @@ func (l *Log) Reserve(recordBytes int) error {
 	return l.fsync()
 }
 
+// HasRoomForTwo reports that [Log.Reserve] would have nothing to do for two records that are synced in turn.
+func (l *Log) HasRoomForTwo(firstBytes, secondBytes int) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.reach(firstBytes+secondBytes+sectorBytes+4*headerBytes) <= l.reserved
+}
+
 // reach is how far the padding must go for such a record. That allows for two parity frames and
 // their sync markers, since a sync may come just before the record too. It needs mu.
 func (l *Log) reach(recordBytes int) int64 {
