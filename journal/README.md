@@ -315,6 +315,7 @@ Some numbers were never used.
 | 610 | [Why the scenario `deadlines` kept failing](610-why-deadlines-kept-failing.md) |
 | 630 | [One release runs beside this one](630-one-release-beside-this.md) |
 | 631 | [Format 11, for fixes that had changed a released format](631-format-11.md) |
+| 632 | [Handshakes that go by the path](632-handshakes-that-go-by-the-path.md) |
 | 650 | [Where the time goes on 600 nodes](650-where-the-time-goes.md) |
 | 651 | [A run that explains itself, and ends when told](651-a-run-that-explains-itself.md) |
 | 660 | [One plan for a return](660-one-plan-for-a-return.md) |
@@ -884,6 +885,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [A leaf that has edited a document of a dead, removed upstream refuses that key and every scan over it until the next epoch](bugs/leaf-refuses-scans-until-an-epoch-after-its-upstream-is-removed.md) |
 | 2 | crash or hang | [A leaf refuses a sound depot for good, and its writes never leave, after it has heard of a removal that the swarm never got](bugs/leaf-shuns-a-sound-depot-for-a-removal-that-was-lost.md) |
 | 2 | crash or hang | [Behind a tunnel that drops large packets, one write of a few kB stops all of a leaf's writes for minutes](bugs/leafs-writes-wait-minutes-behind-a-tunnel.md) |
+| 2 | crash or hang | [While a modem's queue holds ten seconds of traffic, no depot or leaf behind it can link](bugs/link-never-forms-behind-a-queue-of-ten-seconds.md) |
 | 2 | crash or hang | [Behind a tunnel that drops packets of over 576 bytes, a depot stays offline for good: it never tries segments of 536](bugs/link-never-recovers-behind-a-576-byte-tunnel.md) |
 | 2 | crash or hang | [While a long batch renews a zone's document past its old deadline, every page of a full scan at the home waits for it, even a page with no key of the zone](bugs/long-batch-at-a-home-stalls-scans-of-other-keys.md) |
 | 2 | crash or hang | [If the disk of the depot that leads a homecoming hangs, every returning depot stays stale, and its writes stay hidden, for five minutes](bugs/one-hung-disk-holds-a-homecoming-for-five-minutes.md) |
@@ -1166,6 +1168,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [A founder that lagged behind busy members did not vote, so a sound swarm could not make its first epoch](bugs/lagging-founder-never-votes.md) |
 | 3 | crash or hang | [A depot that lags, and is asked to compact, can seat a newcomer that has been removed](bugs/lagging-proposer-seats-a-removed-newcomer.md) |
 | 3 | crash or hang | [Large writes on one HTTP/2 connection starved each other, and were refused after two minutes](bugs/large-writes-on-one-http2-connection-starve-each-other.md) |
+| 3 | crash or hang | [On a geostationary path with no TCP timestamps, a depot never gets its handshake through a narrow tunnel](bugs/link-never-forms-through-a-narrow-tunnel-on-a-long-path-without-tcp-timestamps.md) |
 | 3 | crash or hang | [A `follow` ticket from an earlier refounding keeps a new swarm `rejoining` for ever, with no alarm](bugs/old-follow-ticket-wedges-an-upgraded-swarm.md) |
 | 3 | crash or hang | [While a hub waited for one depot's backlog, all its depots were stale and the timer made no epoch](bugs/one-backlog-at-a-hub-stops-compaction.md) |
 | 3 | crash or hang | [Several `status --wait` at one depot can keep each other from returning](bugs/overlapping-status-waits-starve-each-other.md) |

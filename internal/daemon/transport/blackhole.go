@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -61,8 +62,7 @@ func (s *socket) mayBeTunnelled() bool { return !s.RemoteAddr().(*net.TCPAddr).I
 // watchHandshake is for a path so narrow that no link comes up, since the peer's certificate is dropped. A paused peer
 // is as silent as that. So the path is blamed only if the peer answers in the least segments, and still not on this socket.
 func (t *Transport) watchHandshake(ctx context.Context, s *socket, class host.Class, giveUp func()) {
-	stats, _ := s.kernelStats()
-	staysSilent := func() bool { return sleep(ctx, stallQuiet+stats.minRTT) && s.lastRead.Load() == nil }
+	staysSilent := func() bool { return sleep(ctx, stallQuiet+s.roundTrip()) && s.lastRead.Load() == nil }
 	if staysSilent() && t.answersInLeastSegments(ctx, s.dialled, class) && staysSilent() {
 		t.narrowTo(leastSegmentBytes, s.dialled)
 		giveUp()
@@ -93,7 +93,7 @@ func (s *socket) isStalled() bool {
 	if !ok {
 		return s.stall.Load() != nil
 	}
-	return stats.timeouts >= stallTimeouts || time.Since(*s.lastRead.Load()) > s.stallShowsAfter()+stats.minRTT
+	return stats.timeouts >= stallTimeouts || time.Since(*s.lastRead.Load()) > s.stallShowsAfter()+cmp.Or(stats.minRTT, s.roundTrip())
 }
 
 // isBlackHoled reports that what this node sends has long gone unacknowledged, though a second connection has worked.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
@@ -55,11 +56,12 @@ func (h *firstHop) DialContext(ctx context.Context, network, addr string) (net.C
 		limitSegments(raw, h.segmentBytes)
 		return h.t.tuneSocket(network, addr, raw)
 	}
+	began := time.Now()
 	conn, err := h.dialer.DialContext(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}
-	h.socket = &socket{TCPConn: conn.(*net.TCPConn), counters: &h.t.counters, segmentBytes: h.segmentBytes}
+	h.socket = &socket{TCPConn: conn.(*net.TCPConn), counters: &h.t.counters, segmentBytes: h.segmentBytes, connectTook: time.Since(began)}
 	return h.socket, nil
 }
 

@@ -122,6 +122,7 @@ func (t *Transport) handshake(ctx context.Context, s *socket, stream net.Conn, s
 	peer := host.Peer{Addr: s.RemoteAddr().String()}
 	names := alpnNames(offer)
 	accepts := false // or else it dials, and no leaf may pass for its upstream
+	otherVersion := false
 	show := func() (*tls.Certificate, error) {
 		cert := t.certificate()
 		peer.OwnSerial = credential.IdentityOf(cert.Leaf).Serial
@@ -134,8 +135,12 @@ func (t *Transport) handshake(ctx context.Context, s *socket, stream net.Conn, s
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { accepts = true; return show() },
-		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return show() },
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			otherVersion = speaksOnlyOtherVersions(hello.SupportedProtos, names)
+			return nil, nil
+		},
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { accepts = true; return show() },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return show() },
 		// The standard check wants a host name and a right clock, and depots have
 		// neither. VerifyConnection replaces it, on both sides.
 		InsecureSkipVerify: true,
@@ -157,14 +162,35 @@ func (t *Transport) handshake(ctx context.Context, s *socket, stream net.Conn, s
 			return err
 		},
 	})
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, longestHandshake)
 	defer cancel()
+	t.tasks.Go(func() {
+		if s.fallsSilent(ctx) {
+			cancel()
+		}
+	})
 	if err := conn.HandshakeContext(ctx); err != nil {
-		s.close()
+		if s.close(); otherVersion {
+			err = errOtherVersion
+		}
 		return nil, host.Peer{}, fmt.Errorf("handshake: %w", err)
 	}
 	s.class, s.ofLeaf, s.upAt = carriedAs(peer.Class), peer.Class == host.Leaf, time.Now()
 	return conn, peer, nil
+}
+
+// fallsSilent waits until nothing has come for too long, for a handshake on this path. It reports false if ctx ends first.
+func (s *socket) fallsSilent(ctx context.Context) bool {
+	heardAt := time.Now()
+	for sleep(ctx, stallCheck) {
+		if last := s.lastRead.Load(); last != nil {
+			heardAt = *last
+		}
+		if time.Since(heardAt) > handshakeQuiet+handshakeTrips*s.roundTrip() {
+			return true
+		}
+	}
+	return false
 }
 
 // certificate looks at the file on every handshake, so renewal needs no restart.
@@ -190,5 +216,5 @@ func (t *Transport) refused(addr string, err error) {
 // isRefusal reports that a handshake failed because one end would not have the other.
 func isRefusal(err error) bool {
 	var op *net.OpError
-	return errors.As(err, &op) && op.Op == "remote error" || errors.Is(err, credential.ErrForeign)
+	return errors.As(err, &op) && op.Op == "remote error" || errors.Is(err, credential.ErrForeign) || errors.Is(err, errOtherVersion)
 }

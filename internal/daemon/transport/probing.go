@@ -38,4 +38,4 @@ func (t *Transport) restartBBR(now time.Time) {
 // minRTTHolds reports that a new BBR would have room to grow. It sizes its window by the kernel's least round trip, and
 // trusts that for ten seconds. If the path has become longer, as when a tunnel fails over to a satellite, each restart would
 // renew that trust, and hold the window at four packets. If it is a queue that has grown, the link is full, and needs no restart.
-func (k kernelStats) minRTTHolds() bool { return k.rtt <= 2*k.minRTT+restartSlack }
+func (k kernelStats) minRTTHolds() bool { return k.minRTT > 0 && k.rtt <= 2*k.minRTT+restartSlack }

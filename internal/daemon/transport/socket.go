@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"net"
 	"sync/atomic"
 	"syscall"
@@ -25,6 +26,7 @@ type socket struct {
 	ofLeaf bool
 	// These are set if this node dialled it.
 	dialled      string
+	connectTook  time.Duration
 	segmentBytes int
 	stall        atomic.Pointer[stall] // nil while heartbeats pass
 }
@@ -47,9 +49,15 @@ func (s *socket) Read(b []byte) (int, error) {
 // kernelStats is TCP's own account of a connection.
 type kernelStats struct {
 	Wire
-	// minRTT is the lowest of the last five minutes, which may have been on another path.
+	// minRTT is the lowest of the last five minutes, which may have been on another path. Both are zero until there is a sample.
 	rtt, minRTT time.Duration
 	timeouts    int // in a row, of the oldest segment that has not been acknowledged
+}
+
+// roundTrip errs on the long side. The kernel has no sample if the first packet was sent twice, and an end has no TCP timestamps.
+func (s *socket) roundTrip() time.Duration {
+	stats, _ := s.kernelStats()
+	return min(cmp.Or(stats.rtt, s.connectTook, longestRoundTrip), longestRoundTrip)
 }
 
 // close resets the connection, so that the kernel does not go on sending stale

@@ -46,6 +46,9 @@ func kernelStatsOf(fd int) (kernelStats, bool) {
 	if err != nil {
 		return kernelStats{}, false
 	}
+	if info.Min_rtt == math.MaxUint32 { // there is no sample
+		info.Rtt, info.Min_rtt = 0, 0
+	}
 	return kernelStats{
 		Wire: Wire{
 			SentBytes:       int64(info.Bytes_sent),

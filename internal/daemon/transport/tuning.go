@@ -7,9 +7,12 @@ import "time"
 
 // Making and ending connections (journal 10).
 const (
-	// Each timeout covers a 1.3 s round trip and two lost packets in a row.
-	connectTimeout   = 10 * time.Second
-	handshakeTimeout = 15 * time.Second
+	// longestRoundTrip is that of a modem's full queue. It is taken for granted until the path has been measured (journal 632).
+	longestRoundTrip = 12 * time.Second
+	// connectTimeout allows for that, and for two lost packets in a row. Nothing shows progress before the answer.
+	connectTimeout = longestRoundTrip + 4*time.Second
+	// A handshake ends after a silence of handshakeQuiet and handshakeTrips round trips, or after longestHandshake in any case.
+	handshakeQuiet, handshakeTrips, longestHandshake = 15 * time.Second, 4, 2 * time.Minute
 	// briefConnectTimeout is for live dials beside the first. It allows for one lost packet on that round trip (journal 162).
 	briefConnectTimeout = 2900 * time.Millisecond
 	// refusedPause is how long an address is left alone after a handshake in which one end would not have the other.

@@ -1,7 +1,10 @@
 package transport
 
 import (
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
@@ -44,6 +47,16 @@ func (t *Transport) protocolsFor(wanted ...host.Class) []protocol {
 		}
 	}
 	return offer
+}
+
+// errOtherVersion is for a leaf, which does not offer [host.NoVersion], and so never proves its name.
+var errOtherVersion = errors.New("it is a leaf that speaks another version of the peer protocol; upgrade the older of the two")
+
+func speaksOnlyOtherVersions(theirs, ours []string) bool {
+	isALeafs := func(name string) bool {
+		return strings.HasPrefix(name, "tideline/") && strings.HasSuffix(name, "/leaf")
+	}
+	return slices.ContainsFunc(theirs, isALeafs) && !slices.ContainsFunc(theirs, func(name string) bool { return slices.Contains(ours, name) })
 }
 
 func alpnNames(offer []protocol) []string {

@@ -1,7 +1,10 @@
 package transport
 
 import (
+	"log/slog"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
@@ -21,6 +24,27 @@ func TestTheNewestCommonVersionIsAgreed(t *testing.T) {
 			if dialler.Peer.Version != c.want || listener.Peer.Version != c.want {
 				t.Errorf("%+v: the ends agreed on %d and %d", c, dialler.Peer.Version, listener.Peer.Version)
 			}
+		}
+	}
+}
+
+// lines passes on what is logged.
+type lines chan string
+
+func (l lines) Write(b []byte) (int, error) {
+	l <- string(b)
+	return len(b), nil
+}
+
+func TestAnUpstreamSaysWhyItRefusesAnOldLeaf(t *testing.T) {
+	dir, logged := newSwarm(t), make(lines, 100)
+	upstream := start(t, dir, "a", Config{Log: slog.New(slog.NewTextHandler(logged, nil))})
+	start(t, dir, "b", Config{OldestVersion: 9, NewestVersion: 10}).Dial(upstream.Addr(), host.Leaf)
+	for line := ""; !strings.Contains(line, errOtherVersion.Error()); {
+		select {
+		case line = <-logged:
+		case <-time.After(patience):
+			t.Fatal("it logged no reason")
 		}
 	}
 }

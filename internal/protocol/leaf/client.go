@@ -109,10 +109,11 @@ type Client struct {
 // line is a link that is up. Until the first pulse, only the leaf speaks.
 type line struct {
 	Upstream
-	peer    host.Peer
-	address *address
-	upAt    time.Time
-	heard   bool
+	peer     host.Peer
+	address  *address
+	upAt     time.Time
+	dialTook time.Duration
+	heard    bool
 	// usefulAt is when the upstream was last current, on an epoch that the leaf follows. It has been so since usefulSince.
 	usefulAt, usefulSince time.Time
 

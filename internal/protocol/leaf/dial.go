@@ -43,6 +43,7 @@ type address struct {
 type dial struct {
 	link host.Link
 	to   *address
+	at   time.Time
 }
 
 func (c *Client) tendLink(now time.Time) {
@@ -62,7 +63,7 @@ func (c *Client) tendLink(now time.Time) {
 		c.dial(now)
 	case !c.node.Admits(l.peer):
 		c.shun(l)
-	case min(c.host.Quiet(l.Link), now.Sub(l.upAt)) > upstreamSilence && now.After(c.excusedUntil):
+	case min(c.host.Quiet(l.Link), now.Sub(l.upAt)) > l.longestSilence() && now.After(c.excusedUntil):
 		c.log.Info("the upstream has gone silent", "peer", l.Name)
 		c.hangUp()
 	case l.Current && c.node.Follows(l.Epoch) && c.node.MayTakeUpdates():
@@ -74,6 +75,14 @@ func (c *Client) tendLink(now time.Time) {
 		c.left++
 		c.hangUp()
 	}
+}
+
+// longestSilence allows for the round trip until the first answer. From then on pulses are always on their way.
+func (l *line) longestSilence() time.Duration {
+	if l.heard {
+		return upstreamSilence
+	}
+	return max(upstreamSilence, 2*l.dialTook)
 }
 
 func (c *Client) hasLostPatience(l *line, now time.Time) bool {
@@ -101,7 +110,7 @@ func (c *Client) dial(now time.Time) {
 		a := c.addresses[c.next]
 		if c.next = (c.next + 1) % len(c.addresses); !now.Before(a.restUntil) {
 			a.restUntil, c.dialledAt = now.Add(gap), now
-			c.dials = append(c.dials, dial{c.host.Dial(a.addr, host.Leaf), a})
+			c.dials = append(c.dials, dial{c.host.Dial(a.addr, host.Leaf), a, now})
 			return
 		}
 	}
@@ -137,6 +146,7 @@ func (c *Client) LinkUp(link host.Link, peer host.Peer) {
 		return
 	}
 	to, now := c.dials[i].to, c.host.Now()
+	took := now.Sub(c.dials[i].at)
 	for _, other := range slices.Delete(c.dials, i, i+1) {
 		c.host.Close(other.link)
 	}
@@ -145,7 +155,7 @@ func (c *Client) LinkUp(link host.Link, peer host.Peer) {
 		c.host.Close(link)
 		return
 	}
-	c.line = &line{Upstream: Upstream{Link: link, Name: peer.Name, Serial: peer.Serial, Addr: to.addr}, peer: peer, address: to, upAt: now, moved: true}
+	c.line = &line{Upstream: Upstream{Link: link, Name: peer.Name, Serial: peer.Serial, Addr: to.addr}, peer: peer, address: to, upAt: now, dialTook: took, moved: true}
 	if c.tendLink(now); c.line != nil {
 		self := c.node.Self()
 		send(c.host, link, hello{self.Genesis, c.instance, c.opts.Lane, self.Bans.sum})
@@ -159,7 +169,7 @@ func (c *Client) passesOver(other *address, now time.Time) bool {
 		return false
 	}
 	c.passedOver, c.passedOverAt, c.dialledAt = c.passedOver+1, now, now.Add(slowDial)
-	c.dials = append(c.dials, dial{c.host.Dial(c.midwayWith.addr, host.Leaf), c.midwayWith})
+	c.dials = append(c.dials, dial{c.host.Dial(c.midwayWith.addr, host.Leaf), c.midwayWith, now})
 	return true
 }
 

@@ -32,10 +32,11 @@ type depot struct {
 	rosterAddr      string
 	joinedAt        time.Time // zero unless this node saw that happen
 
-	links            int       // how many neighbours have its name
-	lost             time.Time // when it last vanished as a neighbour
-	seeded           bool      // its address is one of the seeds
-	reached          bool      // a dial of this node's has connected to it
+	helloTook        time.Duration // to be answered, when this node last dialled it
+	links            int           // how many neighbours have its name
+	lost             time.Time     // when it last vanished as a neighbour
+	seeded           bool          // its address is one of the seeds
+	reached          bool          // a dial of this node's has connected to it
 	dialledAt        time.Time
 	answersAs        string    // the name found at addr
 	inVainSince      time.Time // see noteAnswer

@@ -25,7 +25,7 @@ func (m *Mesh) LinkUp(id host.Link, peer host.Peer) {
 	} else {
 		m.noteAnswer(l.target, peer.Name, m.credentialFault(peer) != 0 || peer.Name == m.cfg.Name || m.linkedTo(peer.Name), now)
 		l.dialTook = now.Sub(l.since)
-		l.roundTrip = m.roundTripOfDial(l.dialTook)
+		l.roundTrip = m.roundTripOfDial(l)
 	}
 
 	fault := m.credentialFault(peer)
@@ -56,11 +56,12 @@ func (m *Mesh) LinkUp(id host.Link, peer host.Peer) {
 }
 
 // roundTripOfDial estimates a round trip from how long a dial took to connect.
-func (m *Mesh) roundTripOfDial(took time.Duration) time.Duration {
-	estimate := min(took/2, maxRoundTrip) // TCP and TLS take a round trip each
+func (m *Mesh) roundTripOfDial(l *link) time.Duration {
+	estimate := min(l.dialTook/2, maxRoundTrip) // TCP and TLS take a round trip each
 	if m.roundTrip > 0 {
-		// A dial that waited out a cut says nothing about the path.
-		estimate = min(estimate, 2*m.roundTrip)
+		// A dial that waited out a cut says nothing about the path. But if the last hello was as slow, the path has grown
+		// long. The other end would then give up each link before its first heartbeat, were it not told.
+		estimate = min(estimate, max(2*m.roundTrip, l.target.helloTook))
 	}
 	return estimate
 }
@@ -141,6 +142,7 @@ func (m *Mesh) promote(l *link, h *hello, now time.Time) {
 	l.status = h.status
 	if l.bestTrip = l.roundTrip; l.peer.Dialled {
 		l.bestTrip = now.Sub(l.helloAt)
+		l.target.helloTook = l.bestTrip
 	}
 	l.depot.links++
 	m.pause.vainSince = time.Time{}

@@ -193,8 +193,10 @@ func without(links []*link, l *link) []*link {
 
 func (m *Mesh) dropSilent(now time.Time) {
 	m.dropIf(func(l *link) bool {
-		if l.stage != established {
-			return now.Sub(l.since) > handshakeTimeout
+		if l.stage == dialling { // the host ends a dial that makes no progress
+			return false
+		} else if l.stage != established {
+			return now.Sub(l.since) > helloTimeout+2*l.dialTook
 		}
 		// Part of a frame is a sign of life too. Otherwise a frame that takes longer than
 		// the limit would be asked for again on each new link, and never arrive.

@@ -83,8 +83,8 @@ const (
 	slowDial   = 3 * time.Second
 	// longestShutOutPause is well under refusalLasts, so that the alarm stays up.
 	longestShutOutPause = 20 * time.Second
-	// handshakeTimeout ends a link that has not become a neighbour.
-	handshakeTimeout = 15 * time.Second
+	// helloTimeout, plus twice what the dial took, ends a link that is up and has not become a neighbour.
+	helloTimeout = 15 * time.Second
 	// crossingTime, plus two round trips, is how close together two nodes' dials to
 	// each other must be to count as simultaneous.
 	crossingTime = time.Second
