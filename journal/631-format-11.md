@@ -13,7 +13,7 @@ So each release now plays tales and saves the changes that it made, and the othe
 |---|--:|
 | Before, on this tree's changes | 181 of 1,703 |
 | Before, on the release's changes | 179 of 1,697 |
-| After | none |
+| After, each way | none of about 1,700 |
 
 Some of the 181 differed only in a retraction that names no listed value, which is harmless, and which the test now leaves out. Three tales in four are drawn to be full of retries, so real swarms would have met it less often. A swarm with no retry, discard or lost batch would not have met it at all, and the tests on real nodes, which have none, passed throughout.
 

@@ -39,6 +39,19 @@ A prototype had each depot that knows of the revocation leave out the live chang
 
 So a filter at the door gives wrong answers and stops nothing. The verdict must be the fold's, which every voter works out alike. The prototype was thrown away.
 
+The verdict in the fold was then tried, in the merge alone, since format 11 would have had room for it. In 1,500 drawn tales with no claims or deadlines, one depot was revoked half way through, and the fold left out its entries beyond the revoking depot's clock. 1,034 tales had such entries.
+
+| The fold was given | Tales in which a document came out otherwise |
+|---|--:|
+| Each writer's net effect, as an overlay holds it, and not each change | 13 |
+| That, and then without what its writers had deleted, as a run carries it | 16, against the row above |
+| Either | 28 |
+
+A writer's later entry takes the place of its earlier one, so what it wrote before the cut is gone by the time that anyone knows of the cut. Depots hold the same changes in all three forms, so they would fold different epochs, and lose honest values too. That was thrown away as well.
+A fix would have to keep a writer's entries on both sides of any point that may become a cut, which is what a run exists to avoid. And it would stop only a thief who runs the program as it is, since a change is not signed, and its writer names itself.
+
+On five real nodes, `tideline revert --node` for the stolen name restored a forged edit and deleted a forged document. It reported a forged delete as `unsure`. [The runbook](../../docs/runbooks/credentials.md#a-depot-was-stolen) now has that step.
+
 ## The test
 
 `lab/bugs/testdata/cut-off-depot-passes-on-a-revoked-depots-writes` stages it on real nodes. `TestATokenIsVoidIfItsDepotWasShutOutFirst` in `lab/leafsim` covers the tokens.

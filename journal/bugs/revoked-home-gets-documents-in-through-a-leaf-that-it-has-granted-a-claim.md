@@ -11,8 +11,8 @@
 ## The cause
 
 The leaf has told its client that the grant is final, and may have the only copy. It cannot pick that out of a run, so it hands back all (`needOf`, `internal/replica/bans.go`).
-So it does if the leaf has written to an older document after that depot did, since a put may have left those values out. Before format 10, [an earlier put](revoked-depot-gets-all-its-writes-in-through-a-leaf-by-writing-a-field-twice.md) may be enough.
-By the code, so it does for a write of its own lane that only that depot had, and for any grant or edit if its new upstream runs an older build.
+So it does if the leaf has written to an older document after that depot did, since a put may have left those values out. Before format 11, [an earlier put](revoked-depot-gets-all-its-writes-in-through-a-leaf-by-writing-a-field-twice.md) may be enough.
+By the code, so it does for a write of its own lane that only that depot had.
 
 ## What was tried
 
@@ -27,6 +27,8 @@ These were weighed too, and not built:
 | Hand back only the changes up to the grant | The leaf holds their net effect, and a later change may have replaced an earlier one. Depots would get other rows under the same numbers than the renewed home has. What the thief wrote before the grant would still get in |
 | Drop them, and list the grant as `recovered` | A take-over would then grant the same key again, though the leaf was counted as a copy. That is a wrong answer in place of a forgery |
 | Hand them back with deletes that have the thief's new documents listed | It would pass the reproduction, and let in every edit and delete of an older document |
+
+The verdict in the fold has since been [tried, and failed](cut-off-depot-passes-on-a-revoked-depots-writes.md#what-was-tried), for the reason of the first row: a run cannot be cut at a revocation. Nothing else was built for this case.
 
 ## The test
 
