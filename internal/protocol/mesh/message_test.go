@@ -31,16 +31,16 @@ func sampleMessages() []message {
 }
 
 // alarmMessages has one for each code, whose place must never change.
-func alarmMessages() []message {
+func alarmMessages(codes []api.AlarmCode) []message {
 	messages := []message{&alarmChanges{4, []alarmChange{{0, 1}, {1, 0}, {300, 1<<40 | 1}}}}
-	for _, code := range slices.Sorted(slices.Values(alarmCodes)) {
+	for _, code := range slices.Sorted(slices.Values(codes)) {
 		messages = append(messages, new(alarmSetOf([]api.AlarmCode{code})))
 	}
 	return messages
 }
 
 func TestMessagesRoundTrip(t *testing.T) {
-	for _, msg := range append(sampleMessages(), alarmMessages()...) {
+	for _, msg := range append(sampleMessages(), alarmMessages(alarmCodes)...) {
 		body := msg.appendTo(nil)
 		if got, err := decode(body); err != nil || !reflect.DeepEqual(got, msg) {
 			t.Errorf("%+v came back as %+v, %v", msg, got, err)
@@ -56,7 +56,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 // FuzzReceive requires that what decodes also encodes again, and that a mesh
 // which is sent it carries on, and sends only frames that its peers can read.
 func FuzzReceive(f *testing.F) {
-	for _, msg := range append(sampleMessages(), alarmMessages()...) {
+	for _, msg := range append(sampleMessages(), alarmMessages(alarmCodes)...) {
 		f.Add(msg.appendTo(nil))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
