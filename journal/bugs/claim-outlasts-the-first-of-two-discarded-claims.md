@@ -18,7 +18,7 @@ A snapshot kept only a document's last sixteen discards, and each writer's last.
 
 ## The fix
 
-In format 10 a snapshot remembers every discarded claim for as long as its document lasts. Each writer's last discard names the earlier ones (`folder.gatherDiscards`).
+In format 11 a snapshot remembers every discarded claim for as long as its document lasts. Each writer's last discard names the earlier ones (`folder.gatherDiscards`).
 A depot that is away may have seen any of a writer's claims, and any of them may have lost, so nothing that is bounded can be exact.
 
 ## What failed

@@ -28,14 +28,14 @@ a fold keeps a retry's Settle entry for good, even when its document has been de
 
 ## What has been fixed
 
-The names go. A fold of format 10 that leaves a key no field puts a hash in the place of each name in its notes and farewells (`internal/crdt/retry_names.go`). Only a late retry has any use for those, and it spells the names itself, so a reader puts them back. No answer changes.
+The names go. A fold of format 11 that leaves a key no field puts a hash in the place of each name in its notes and farewells (`internal/crdt/retry_names.go`). Only a late retry has any use for those, and it spells the names itself, so a reader puts them back. No answer changes.
 Whoever can guess a name can still confirm it by its hash. A retried field's name also stays for as long as its document lives.
 
 A document with no Settle pays one test of an empty list for each read, and a fold one look at its first entries. A key that has hashes pays one SHA-256 for each name in its later retries. None of that grows with the number of writers.
 
 ## What failed
 
-A fold of format 10 forgot a key that had nothing left but farewells, and the Settles of retries which a delete had taken. A late retry whose entry had gone without trace then fell, so that it could not bring the document back.
+A fold of format 11 forgot a key that had nothing left but farewells, and the Settles of retries which a delete had taken. A late retry whose entry had gone without trace then fell, so that it could not bring the document back.
 That failed seven tests of `internal/crdt`, and was not kept. Three were of superseded and lapsed values, which the rule could have left out. But two faults are in the idea:
 
 - Another depot's retry of the same entry, arriving after that epoch, put the deleted values back in the quarantine (`TestWhatIsDoneToOneRetryHoldsForBoth`).

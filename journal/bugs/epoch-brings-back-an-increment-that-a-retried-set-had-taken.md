@@ -19,7 +19,7 @@ We do not know whether format 9 does the same.
 
 ## The fix
 
-From format 10 on, a Reset that has been replaced speaks for no set, so a read goes by what the fold will keep. The increment counts from the start, since the latest set had not seen it. It costs one comparison for each Reset.
+From format 11 on, a Reset that has been replaced speaks for no set, so a read goes by what the fold will keep. The increment counts from the start, since the latest set had not seen it. It costs one comparison for each Reset.
 To keep the Reset as a Taken was rejected: that would also keep the increments from a late set which had not seen them.
 
 The increments may still be [ones that had been removed](removed-increment-shows-in-place-of-a-slow-clocks-set.md), and then show at once.

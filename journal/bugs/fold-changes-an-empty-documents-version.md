@@ -21,9 +21,9 @@ The first tale passed in format 10, where a plain delete takes an expired docume
 
 ## The fix
 
-From format 10 on, that End takes the place of a void clearing, so a read goes by what the fold will find. It costs one comparison for each such twin, whatever the number of writers.
+From format 11 on, that End takes the place of a void clearing, so a read goes by what the fold will find. It costs one comparison for each such twin, whatever the number of writers.
 Format 9 keeps its rules, and so has the bug until the swarm has been upgraded.
 
 ## The test
 
-`lab/sim/testdata/tales/void-clearing-keeps-a-twins-end-out.txt` fails without the fix, in format 10. The reproduction was pinned to format 9, and has gone.
+`lab/sim/testdata/tales/void-clearing-keeps-a-twins-end-out.txt` fails without the fix. The reproduction was pinned to format 9, and has gone.

@@ -18,7 +18,7 @@ Promises: B1, D2. The upstream set crane 7, the leaf put {"step": 1, "crane": 7}
 
 ## The fix
 
-A full leaf's put that finds another writer's news leaves a Touch too. The leaf hands back a revoked depot's changes if its Touch names one of them. [Before format 10](revoked-depot-gets-all-its-writes-in-through-a-leaf-by-writing-a-field-twice.md) it does if they edit that document, unless the first of them is provably later (`internal/replica/leftout.go`).
+A full leaf's put that finds another writer's news leaves a Touch too. The leaf hands back a revoked depot's changes if its Touch names one of them. [Before format 11](revoked-depot-gets-all-its-writes-in-through-a-leaf-by-writing-a-field-twice.md) it does if they edit that document, unless the first of them is provably later (`internal/replica/leftout.go`).
 By the code, a put is still not seen if an epoch folds it before the leaf has judged those changes.
 
 ## The cost

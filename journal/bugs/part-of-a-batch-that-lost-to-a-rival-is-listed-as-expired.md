@@ -19,7 +19,7 @@ So it took a counter in the expired document.
 
 ## The fix
 
-From format 10 on, what a transaction leaves in an incarnation once it has itself cleared that away gives it no reason (`State.foundItExpired`). A fold writes the reason down, so earlier formats keep their rule.
+From format 11 on, what a transaction leaves in an incarnation once it has itself cleared that away gives it no reason (`State.foundItExpired`). A fold writes the reason down, so earlier formats keep their rule.
 
 ## What it cost
 

@@ -18,7 +18,7 @@ Promises: B1, B7, L1 and L3. Every node showed {"ship": "Ada", "state": "moored"
 
 ## The fix
 
-It also looks in a document that would stand without the changes that it is to drop. The leaf waits for their writer, and if that is lost it lists the delete, which was that writer's last word. It needs format 10.
+It also looks in a document that would stand without the changes that it is to drop. The leaf waits for their writer, and if that is lost it lists the delete, which was that writer's last word. It needs format 11.
 
 ## The test
 

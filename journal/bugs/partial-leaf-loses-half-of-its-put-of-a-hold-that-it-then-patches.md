@@ -18,7 +18,7 @@ The patch's Touch replaced the put's, and [a Touch with a lifetime did not count
 
 ## The fix
 
-[That of a field written again](partial-leaf-still-loses-half-of-its-put-if-its-upstream-wrote-the-field-again.md) covers it, from format 10 on: the later Touch goes on naming what the put left alone.
+[That of a field written again](partial-leaf-still-loses-half-of-its-put-if-its-upstream-wrote-the-field-again.md) covers it, from format 11 on: the later Touch goes on naming what the put left alone.
 
 ## The test
 

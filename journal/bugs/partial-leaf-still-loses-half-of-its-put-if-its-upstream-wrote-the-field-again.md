@@ -23,7 +23,7 @@ To count every Touch [kept leaves offline that had put nothing](patch-of-a-hold-
 
 ## The fix
 
-In format 10 the put's Touch names the changes that it left alone, and a later Touch in its slot goes on naming them. The leaf waits for, or lists, whatever those writers have in the document. No merge reads the names, and a fold drops them.
+In format 11 the put's Touch names the changes that it left alone, and a later Touch in its slot goes on naming them. The leaf waits for, or lists, whatever those writers have in the document. No merge reads the names, and a fold drops them.
 
 It lists the writer's last value, Cora, and not the put's. To list Bea, or to cure formats 8 and 9, the leaf would have to keep those values in its own log.
 While the upstream is away, depots still show only what the put changed. To show it whole there, the leaf would have to write those values as its own, [which failed](partial-leaf-loses-half-of-its-put-with-its-upstream.md#what-failed).

@@ -26,7 +26,7 @@ As guessed: `weighTwins` chose the copy that stands for its twins among those in
 
 ## The fix
 
-From format 10, what lapses with one copy is listed with no other. A copied value that itself raced a deadline is still listed as `expired`, as the rules promise; the first form of this fix hid that too. The fold that hands a copy out says so in its note, for twins that come epochs later. It drops those that lie in a document which has gone for good, and marks them as gone with a twin, so that they take no third copy from a document that stands.
+From format 11, what lapses with one copy is listed with no other. A copied value that itself raced a deadline is still listed as `expired`, as the rules promise; the first form of this fix hid that too. The fold that hands a copy out says so in its note, for twins that come epochs later. It drops those that lie in a document which has gone for good, and marks them as gone with a twin, so that they take no third copy from a document that stands.
 
 ## What it cost
 

@@ -18,7 +18,7 @@ A cut-off depot sold 2 on condition, and then set the stock to 500. Another dele
 
 ## The fix
 
-From format 10, a lost claim's increments that are retried by filter do not count beside a retried set that had seen them (`State.takenAsAtFirst`). It does not matter why the claim lost. A retry by id still adds them.
+From format 11, a lost claim's increments that are retried by filter do not count beside a retried set that had seen them (`State.takenAsAtFirst`). It does not matter why the claim lost. A retry by id still adds them.
 
 The same mistake was in the retry of a retry, after the document had raced a second delete. It added such a sale after all, and dropped one that had been singled out beside a lost set. The second copy of a set now spares just what counted beside the first.
 Between those two retries the entry still lists the sale, which its retry rightly leaves out.

@@ -26,7 +26,7 @@ Not the one guessed above. The note on a set's copy has the increments that its 
 
 ## The fix
 
-A set that has itself lost spares nothing that it had seen. That changes only what a retry records, and costs nothing. It begins with format 10 all the same, since the golden folds of formats 8 and 9 pin those notes. An operator who singles out the sale after the set's retry still has it added.
+A set that has itself lost spares nothing that it had seen. That changes only what a retry records, and costs nothing. It begins with format 11 all the same, since the golden folds of formats 8 and 9 pin those notes. An operator who singles out the sale after the set's retry still has it added.
 
 ## The test
 

@@ -18,7 +18,7 @@ The note on a lost removal did not say which increments it had seen.
 
 ## The fix
 
-[It does from format 10](retry-of-a-lost-removal-wipes-increments-that-it-never-saw.md), so their copies do not count.
+[It does from format 11](retry-of-a-lost-removal-wipes-increments-that-it-never-saw.md), so their copies do not count.
 
 ## The test
 

@@ -18,7 +18,7 @@ One lost batch sold 2 from `/stock/rope`, and the next removed `/stock`. After t
 
 ## The fix
 
-From format 10, a lost claim that took an object's place is noted as a removal of each counter within (`editor.notesWithin`). If the sale is retried second, it does not make the object again.
+From format 11, a lost claim that took an object's place is noted as a removal of each counter within (`editor.notesWithin`). If the sale is retried second, it does not make the object again.
 
 It costs such a retry one note for each of those counters. Other writes, merges and rejoins do no more work.
 

@@ -18,7 +18,7 @@ The removal's retry found a counter that showed nothing, and wrote no Reset. So 
 
 ## The fix
 
-From format 10, the retry of a lost removal writes a Reset wherever its original had seen increments (`editor.removesAsAtFirst`). That costs such a retry one entry, and other removals one lookup in an empty map.
+From format 11, the retry of a lost removal writes a Reset wherever its original had seen increments (`editor.removesAsAtFirst`). That costs such a retry one entry, and other removals one lookup in an empty map.
 
 ## The test
 

@@ -19,7 +19,7 @@ An entry kept a removal only where its writer had put nothing in the field. That
 
 ## The fix
 
-From format 10, a removal under the same transaction's increments is listed and retried as a set to zero (`State.mergeCells`), as a zone's late grants already were. The entry shows 8, and no longer names it among its `increments`.
+From format 11, a removal under the same transaction's increments is listed and retried as a set to zero (`State.mergeCells`), as a zone's late grants already were. The entry shows 8, and no longer names it among its `increments`.
 Like any lost set, it takes what the removal had seen and keeps the other increments.
 
 The retry could have written the removal itself. But copies of a removal are not twins, so a second depot's retry would have beaten a client's set after the first. The price of the zero is that it is listed as a conflict if a racing set or removal beats it.

@@ -20,7 +20,7 @@ A set named only the removals of its own field. It left no sign that it had seen
 
 ## The fix
 
-From format 10, where a conditional batch removes a field, it also names that field's provisional removals that are not older than itself (`editor.removeThose`).
+From format 11, where a conditional batch removes a field, it also names that field's provisional removals that are not older than itself (`editor.removeThose`).
 It costs no entry, and at most a dot for each of their writers. That takes clocks that are out of order, or the same millisecond.
 
 The first version wrote those names in a Removal of their own. A transaction has one slot for both, so that one replaced the list of hidden values which the other spared, and removed them. It also missed a put that leaves the object out.

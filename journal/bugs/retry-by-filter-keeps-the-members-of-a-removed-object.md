@@ -18,7 +18,7 @@ The removal is one leaf of its entry. Any later copy beneath it outdated the who
 
 ## The fix
 
-From format 10, such a leaf still removes the members that it had seen, and that nothing later has outdated (`earlierRetries.removalsWithin`). So does a value that had taken the object's place.
+From format 11, such a leaf still removes the members that it had seen, and that nothing later has outdated (`earlierRetries.removalsWithin`). So does a value that had taken the object's place.
 A member that it had not seen stays in that order, though it would go in the other. It costs one look through the object's entries for each outdated leaf of a lost claim.
 
 ## The test

@@ -19,7 +19,7 @@ A value that its successor had seen outdated nothing once it had been retried. B
 ## The fix
 
 A lost value has no time to go by, if a lost claim that had replaced it has been retried (`State.wasRetriedOver`). The sign of that is the Removal that every write leaves for a value which is not older than itself.
-From format 10, a fold keeps that Removal for as long as the value is listed. Before that, an epoch between the two retries still loses the order.
+From format 11, a fold keeps that Removal for as long as the value is listed. Before that, an epoch between the two retries still loses the order.
 
 It costs a retry one look through the field, and a fold one for each settled Removal in a document that has had a retry. Other documents do no more work.
 

@@ -18,7 +18,7 @@ One client added 11 to `state`, and then set it to "sailed". After a retry by fi
 
 ## The fix
 
-From format 10, a lost increment has no time to go by if a lost claim's Reset, or the note on that claim's retry, had seen all of it.
+From format 11, a lost increment has no time to go by if a lost claim's Reset, or the note on that claim's retry, had seen all of it.
 It is still added wherever the field takes increments. Writes make no more bytes. A document with retried increments beside a retried value looks up the field's Resets for each of them.
 
 ## The test

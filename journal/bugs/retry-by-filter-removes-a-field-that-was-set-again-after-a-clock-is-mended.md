@@ -18,7 +18,7 @@ One client removed a field and then set it to "sailed". After a retry by filter 
 
 ## The fix
 
-From format 10, a set in a conditional batch names a provisional removal that is not older than itself, as it does a value (`editor.mustBeSeenToFollow`), and a retry goes by that name.
+From format 11, a set in a conditional batch names a provisional removal that is not older than itself, as it does a value (`editor.mustBeSeenToFollow`), and a retry goes by that name.
 
 A name covers all of a writer's earlier changes in the field. The first version therefore gave none if that writer had a hidden value there, and the bug stayed in that case. The name now goes into the Removal that spares hidden values.
 [A set over the object of a removed member](retry-by-filter-empties-a-value-set-over-an-object-after-a-clock-is-mended.md) and [a set over an increment](retry-by-filter-puts-an-increment-over-a-later-value-after-a-clock-is-mended.md) have fixes of their own.

@@ -18,7 +18,7 @@ A removal of nothing leaves only its Claim, so `State.placeOfRemoval` finds no i
 
 ## The fix
 
-The retry goes by the incarnation that the Claim names. That changes only what a retry records, from format 10, and costs it one look through the document's claims.
+The retry goes by the incarnation that the Claim names. That changes only what a retry records, from format 11, and costs it one look through the document's claims.
 
 ## The test
 

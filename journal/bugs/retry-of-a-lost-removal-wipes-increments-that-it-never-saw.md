@@ -18,7 +18,7 @@ Only the copy of a lost integer took just what its original had seen. That of a 
 
 ## The fix
 
-From format 10 the rule is in `editor.reset`, and so holds for whatever a lost claim had put in the counter's place, or in that of an object around it. A removal's note now says where it lay and what it saw. Beside a text, the increments are a conflict.
+From format 11 the rule is in `editor.reset`, and so holds for whatever a lost claim had put in the counter's place, or in that of an object around it. A removal's note now says where it lay and what it saw. Beside a text, the increments are a conflict.
 
 ## What it cost
 

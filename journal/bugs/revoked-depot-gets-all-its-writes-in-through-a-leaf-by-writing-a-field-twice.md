@@ -18,7 +18,7 @@ A regression of [the fix for a full leaf's put](leaf-loses-half-of-its-put-if-it
 
 ## The fix
 
-From format 10 on the put's Touch names each writer's last change that it found, and the leaf hands back only if the swarm lacks one of those. That is a dot for each writer with unfolded changes in that document.
+From format 11 on the put's Touch names each writer's last change that it found, and the leaf hands back only if the swarm lacks one of those. That is a dot for each writer with unfolded changes in that document.
 In formats 8 and 9 a Touch can name nothing, so the comparison stays until the swarm has moved on: it loses nothing, and lets such a depot in.
 
 ## The test

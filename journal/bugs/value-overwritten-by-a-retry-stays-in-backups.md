@@ -16,7 +16,7 @@ The other depot's copy is hidden, but a third depot's retries may yet close a ri
 
 A fold that dropped it failed `TestRetriesInOppositeOrdersLoseNoValue`: a ring of three that closed after the epoch lacked a conflict.
 
-A fold of format 10 now drops it if its retry wrote over no other (`copied.mayFollowACopy`). Any retry that leads a ring to that value brings a copy of its own. That mends the case that was first reported, of two entries, at the cost of one look through the retry's list for each hidden copy. `TestAnOverwrittenValueLeavesWithItsTwins` in `internal/crdt` has it.
+A fold of format 11 now drops it if its retry wrote over no other (`copied.mayFollowACopy`). Any retry that leads a ring to that value brings a copy of its own. That mends the case that was first reported, of two entries, at the cost of one look through the retry's list for each hidden copy. `TestAnOverwrittenValueLeavesWithItsTwins` in `internal/crdt` has it.
 
 What is left is two thirds of a ring, where the documents promise both that the value is erased, and that it is listed if the last third arrives. To keep both it must be listed meanwhile. Its own depot could list it as superseded, but a withdrawal of a copy reads as a removal, and would need a mark of its own.
 
