@@ -6,9 +6,8 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// Two retries' copies of one write must lapse once, and a retry of the lapsed value has no tie to either. So
-// what lapses with one copy is listed with no other: increments from format 10 on, and values from 11.
-// The fold says so in the Settle, for the twins that come later.
+// Two retries' copies of one write must lapse once, and a retry of the lapsed value has no tie to either. So what lapses with one copy
+// is listed with no other: increments from format 10 on, and values from 11. The fold says so in the Settle, for the twins that come later.
 
 // lapsesWhole reports whether a deadline takes all of a retry's increments that no write has. It does not while a twin shows.
 func (s *State) lapsesWhole(by *retried) bool {

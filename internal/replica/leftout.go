@@ -26,7 +26,7 @@ func hasPutOverAStray(entries []crdt.Entry, isOwn func(crdt.Entry) bool, isStray
 	})
 }
 
-// strayTimes stands in for that before format 10, where a Touch names nothing.
+// strayTimes stands in for that before format 11, where a Touch names nothing.
 type strayTimes map[clock.WriterID]*strayTime
 
 type strayTime struct {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/lab/golden"
 )
@@ -34,6 +35,14 @@ func TestGoldenTimeFile(t *testing.T) {
 	var file golden.File
 	file.Add("time", saved)
 	file.Check(t, "time")
+}
+
+func TestAPlainLeapIsSavedAsThePreviousReleaseDid(t *testing.T) {
+	const saved = "\x0e\x12\x01" // from 7, by 9, and unconfirmed
+	want := []leap{{crdt.Leap{From: 7, By: 9}, true}}
+	if got := readLeaps(wire.NewReader(saved)); !reflect.DeepEqual(got, want) || string(appendLeaps(nil, want)) != saved {
+		t.Errorf("it reads as %+v, and is written as %q", got, appendLeaps(nil, want))
+	}
 }
 
 func FuzzRecord(f *testing.F) {
