@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
+	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
 )
 
 // A request's first byte says whom it is for.
@@ -39,6 +40,7 @@ func (r *Replica) newAsk() *ask.Ask {
 		}
 		return nil, false
 	}}
+	cfg.Uplink, cfg.Bulk = r.transfer.Uplink, map[byte]uplink.Class{askAside: uplink.Lists, askLapsed: uplink.Spools}
 	cfg.Answer = func(ctx context.Context, request []byte) []byte {
 		switch request[0] {
 		case askTokens:

@@ -119,6 +119,7 @@ func (l *leafing) tick() {
 	l.saveAge()
 	r.saveOrigin()
 	r.updateState()
+	r.transfer.Uplink.Serve()
 }
 
 func (l *leafing) route(link host.Link, frame host.Frame) error {

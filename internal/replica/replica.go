@@ -234,7 +234,6 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	}
 	r.losses = r.newLosses()
 	r.copies = r.newCopies()
-	r.ask = r.newAsk()
 	r.front = front.New(epoch.Voter{Name: sc.Name, Writer: sc.Writer}, r.store, r.fresh, cfg.Hub)
 	r.sync = syncStore{Store: r.store, host: h, self: sc.Writer, storedAt: h.Now()}
 	tc := cfg.Transfer
@@ -244,6 +243,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	}
 	tc.Log = sc.Log
 	r.transfer = transfer.New(h, tc)
+	r.ask = r.newAsk()
 	r.homecoming = r.newHomecoming()
 	_, manifest := r.store.Epoch()
 	if err = cmp.Or(cfg.Follow.admits(manifest, cfg.isLeaf()), r.openHomes()); err == nil {
@@ -368,6 +368,7 @@ func (r *Replica) Tick() {
 	r.updateState()
 	r.noteStage()
 	r.upstream.tick()
+	r.transfer.Uplink.Serve()
 }
 
 // LinkUp implements [host.Handler].

@@ -37,7 +37,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/spare"
-	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -73,8 +72,7 @@ type Member struct {
 
 // Node is the rest of the node.
 type Node struct {
-	Store  *store.Store
-	Uplink *uplink.Uplink
+	Store *store.Store
 	// Members lists the roster in order of name, or nothing if it cannot be read.
 	Members func() []Member
 	// State is the node's [api.Status.State].

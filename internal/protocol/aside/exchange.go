@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/protocol/window"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 )
 
@@ -26,8 +27,8 @@ const (
 
 // An answer's first byte.
 const (
-	answerOK = iota + 1
-	answerBusy
+	answerOK      = iota + 1
+	answerBusy    // only from protocol 11
 	answerRefused // then why
 )
 
@@ -126,13 +127,6 @@ func (a *Aside) AnswerAtOnce(request []byte) (answer []byte, taken bool) {
 		return a.answerProbe(r), true
 	case askSpares:
 		return a.answerSpares(r), true
-	case askPart: // segments get what live changes, runs and snapshots leave of the uplink
-		if size, offset, most := uint64(a.sizeOf(readID(r))), r.Uvarint(), r.Uvarint(); offset < size {
-			if !a.node.Uplink.HasSpare() {
-				return []byte{answerBusy}, true
-			}
-			a.node.Uplink.Spend(int(min(most, maxPartBytes, size-offset)))
-		}
 	}
 	return nil, false
 }
@@ -264,24 +258,19 @@ type download struct {
 	blob []byte
 }
 
-// pull asks one depot for the rest of a segment, and checks the whole. A part that is slow would be
-// asked for again, by another route, so each is sized by how much the one before added to the round trip.
+// pull asks one depot for the rest of a segment, and checks the whole.
 func (a *Aside) pull(depot string, d *download, done func(error)) {
-	size, quickest := firstPartBytes, askWait
+	var part window.Part
 	var next func()
 	next = func() {
-		request := wire.AppendUvarint(wire.AppendUvarint(append([]byte{askPart}, d.id[:]...), uint64(len(d.blob))), uint64(size))
+		request := wire.AppendUvarint(append([]byte{askPart}, d.id[:]...), uint64(len(d.blob)))
+		request = wire.AppendUvarint(request, uint64(part.Bytes(maxPartBytes)))
 		a.call(depot, request, func(answer *wire.Reader, took time.Duration, err error) {
 			if err != nil {
 				done(err)
 				return
 			}
-			isFirst := quickest == askWait
-			if quickest = min(quickest, took); took-quickest > partTime || isFirst && took > 2*partTime {
-				size = max(size/2, leastPartBytes)
-			} else if took-quickest < partTime/3 {
-				size = min(size*2, maxPartBytes)
-			}
+			part.NoteAnswer(took)
 			a.takePart(d, answer, next, done)
 		})
 	}

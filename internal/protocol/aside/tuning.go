@@ -1,6 +1,10 @@
 package aside
 
-import "time"
+import (
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/protocol/window"
+)
 
 // Journal 135 has the reasons for these.
 const (
@@ -29,11 +33,10 @@ const (
 	// askWait allows for a search and a request, each over several geostationary hops.
 	askWait = 20 * time.Second
 
-	// A part is one frame, which live changes wait behind. It may add up to partTime to a round trip.
-	leastPartBytes, firstPartBytes, maxPartBytes = 1 << 10, 4 << 10, 128 << 10
+	// A part is one frame, which live changes wait behind.
+	firstPartBytes, maxPartBytes = window.FirstPartBytes, 128 << 10
 	// A segment of fewValues is about one part, so its time goes on the round trip. Up to smallAtOnce are fetched together.
 	fewValues, smallAtOnce = 200, 4
-	partTime               = time.Second
 	// busyPause is how long a holder is left alone when its uplink has nothing to spare.
 	busyPause = 100 * time.Millisecond
 

@@ -24,6 +24,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
 )
 
 // MaxBytes bounds a request, and an answer. Either is one frame, which live changes
@@ -54,6 +55,9 @@ type Config struct {
 	Toward func(depot string) host.Link
 	// Pressing, unless zero, is the first byte of the requests that have a share of even a busy link, as do their answers.
 	Pressing byte
+	// Uplink sends the long frames. Bulk has a class for those that no client waits for, by their request's first byte.
+	Uplink *uplink.Uplink
+	Bulk   map[byte]uplink.Class
 }
 
 // Ask is one node's part in the protocol. Its methods belong to the loop.
@@ -75,10 +79,10 @@ type Ask struct {
 
 // passage says where a request's answer must go.
 type passage struct {
-	depot    string
-	expires  time.Time
-	search   bool
-	pressing bool
+	depot   string
+	expires time.Time
+	search  bool
+	about   subject
 	// The answer is for the call if it is this node's own, and otherwise goes back over the link.
 	call *call
 	from host.Link
@@ -208,13 +212,13 @@ func (a *Ask) sendRequest(link host.Link, id uint64, depot string, request []byt
 		return
 	}
 	body := wire.AppendString(wire.AppendUint64([]byte{frameRequest}, id), depot)
-	a.post(link, wire.AppendString(body, string(request)), a.isPressing(request))
+	a.post(link, wire.AppendString(body, string(request)), subjectOf(request))
 }
 
 // Tick tries again for the depots that have not answered, and gives up on them in the end.
 func (a *Ask) Tick() {
-	a.emptyOutbox()
 	now := a.host.Now()
+	a.tendOutbox(now)
 	for _, c := range slices.Backward(a.calls) { // if searches are scarce, the newest call has the most use for one
 		switch {
 		case !now.Before(c.deadline):
@@ -271,10 +275,10 @@ func (a *Ask) takeRequest(link host.Link, id uint64, depot string, request []byt
 		return
 	}
 	now, isSearch := a.host.Now(), len(request) == 0
-	a.passed[id] = passage{depot: depot, expires: now.Add(passageLife), search: isSearch, pressing: a.isPressing(request), from: link}
+	a.passed[id] = passage{depot: depot, expires: now.Add(passageLife), search: isSearch, about: subjectOf(request), from: link}
 	switch {
 	case depot == a.cfg.Name && isSearch:
-		a.sendAnswer(link, id, nil, false)
+		a.sendAnswer(link, id, nil, 0)
 	case depot == a.cfg.Name:
 		delete(a.passed, id) // a request takes one way, so it cannot come again under this id
 		a.serve(link, id, request)
@@ -288,12 +292,12 @@ func (a *Ask) takeRequest(link host.Link, id uint64, depot string, request []byt
 	}
 }
 
-func (a *Ask) sendAnswer(link host.Link, id uint64, answer []byte, pressing bool) {
+func (a *Ask) sendAnswer(link host.Link, id uint64, answer []byte, about subject) {
 	if len(answer) > MaxBytes {
 		return
 	}
 	body := wire.AppendString(wire.AppendUint64([]byte{frameAnswer}, id), string(answer))
-	a.post(link, body, pressing)
+	a.post(link, body, about)
 }
 
 func (a *Ask) takeAnswer(link host.Link, id uint64, answer []byte) {
@@ -307,7 +311,7 @@ func (a *Ask) takeAnswer(link host.Link, id uint64, answer []byte) {
 	a.routes.found[p.depot] = route{link: link}
 	switch {
 	case p.call == nil:
-		a.sendAnswer(p.from, id, answer, p.pressing)
+		a.sendAnswer(p.from, id, answer, p.about)
 	case !p.search:
 		p.call.take(answer)
 	default:

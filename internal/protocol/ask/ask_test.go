@@ -9,16 +9,18 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
 type depot struct {
 	*simnet.Node
 	protocol *Ask
+	uplink   *uplink.Uplink
 	frames   int
 }
 
-func (d *depot) Tick()                              { d.protocol.Tick() }
+func (d *depot) Tick()                              { d.uplink.Tick(); d.protocol.Tick(); d.uplink.Serve() }
 func (d *depot) LinkUp(link host.Link, p host.Peer) { d.protocol.SetNeighbour(link, p.Name) }
 func (d *depot) LinkDown(link host.Link)            { d.protocol.DropNeighbour(link) }
 
@@ -37,7 +39,8 @@ func newRing(t simnet.Tester, size int) swarm {
 	for i := range size {
 		name := fmt.Sprint("depot-", i)
 		d := &depot{Node: s.AddNode(name, name)}
-		d.protocol = New(d.Node, Config{Name: name, Answer: func(_ context.Context, request []byte) []byte {
+		d.uplink = uplink.New(d.Node, 0)
+		d.protocol = New(d.Node, Config{Name: name, Uplink: d.uplink, Answer: func(_ context.Context, request []byte) []byte {
 			return fmt.Appendf(nil, "%s heard %s", name, request)
 		}})
 		d.Start(d)

@@ -101,9 +101,9 @@ func (a *Ask) ReceiveByBypass(link host.Link, from string, frame host.Frame) err
 }
 
 // post sends a frame to the neighbour at the end of a link.
-func (a *Ask) post(link host.Link, body []byte, pressing bool) {
-	if len(body) > shortBytes {
-		a.postLong(link, body, pressing)
+func (a *Ask) post(link host.Link, body []byte, about subject) {
+	if class, waits := a.classOf(about, body); waits {
+		a.postLong(link, class, about, body)
 		return
 	}
 	for _, b := range a.bypasses {

@@ -25,7 +25,7 @@ type arrival struct {
 func (a *Ask) serve(link host.Link, id uint64, request []byte) {
 	if a.cfg.AnswerAtOnce != nil {
 		if answer, taken := a.cfg.AnswerAtOnce(request); taken {
-			a.sendAnswer(link, id, answer, a.isPressing(request))
+			a.sendAnswer(link, id, answer, subjectOf(request))
 			return
 		}
 	}
@@ -51,7 +51,7 @@ func (a *Ask) serveWaiting(d *desk) {
 		var answer []byte
 		a.host.GoUrgently(func(ctx context.Context) { answer = a.cfg.Answer(ctx, next.request) }, func() {
 			d.serving, d.servingBytes = d.serving-1, d.servingBytes-len(next.request)
-			a.sendAnswer(next.link, next.id, answer, a.isPressing(next.request))
+			a.sendAnswer(next.link, next.id, answer, subjectOf(next.request))
 			a.serveWaiting(d)
 		})
 	}

@@ -18,11 +18,10 @@ const (
 	passageLife = time.Minute
 	// maxPassages bounds what a node remembers for others.
 	maxPassages = 1 << 16
-	// A request or an answer of over shortBytes is long.
-	shortBytes = 16 << 10
-	// A long one enters a link's queue only below maxQueuedBytes, which leaves room for live changes. Up to maxOutboxBytes wait for that.
-	// A pressing one counts only the others that are pressing.
-	maxQueuedBytes, maxOutboxBytes = 64 << 10, 32 << 20
+	// A request or an answer of over shortBytes is long. So is one of over shortBulkBytes, if no client waits for it.
+	shortBytes, shortBulkBytes = 16 << 10, 2 << 10
+	// Up to maxOutboxBytes of long ones wait for their turns. Up to maxPressingBytes enter a link's queue without one.
+	maxOutboxBytes, maxPressingBytes = 32 << 20, 64 << 10
 	// maxServing and maxServingBytes bound the requests that a [desk] works on at once. A parsed batch takes a hundred times its bytes.
 	maxServing, maxServingBytes = 256, 1 << 20
 	// maxWaitingBytes bounds those that wait for that, each of which counts for arrivalBytes beside its own.

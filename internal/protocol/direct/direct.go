@@ -9,7 +9,6 @@
 package direct
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,8 +20,6 @@ import (
 )
 
 const (
-	// pieceBytes is the most in one frame, and a link's queue is kept under maxQueuedBytes.
-	pieceBytes, maxQueuedBytes = 16 << 10, 256 << 10
 	// firstPieceBytes of each message do not wait for the uplink, so that the other end knows of it and gives signs of life.
 	firstPieceBytes = 256
 	// maxPartialBytes bounds the messages that have arrived in part, on all links together.
@@ -76,6 +73,7 @@ type line struct {
 	sentAt    time.Time
 
 	outbox  [][]byte
+	queue   *uplink.Queue
 	begun   bool // some of the first has been sent
 	partial []byte
 	asked   uint64
@@ -118,6 +116,7 @@ func (d *Direct) lineTo(to Depot) *line {
 
 func (d *Direct) add(l *line) *line {
 	l.usedAt, l.sentAt = d.host.Now(), d.host.Now()
+	l.queue = d.uplink.Queue(l.link, uplink.Bundles, func(most int) (int, bool) { return d.sendPiece(l, most) })
 	d.lines, d.byLink[l.link] = append(d.lines, l), l
 	return l
 }
@@ -162,6 +161,7 @@ func (d *Direct) LinkDown(link host.Link) {
 	delete(d.byLink, link)
 	d.lines = slices.DeleteFunc(d.lines, func(other *line) bool { return other == l })
 	d.partialBytes -= len(l.partial)
+	l.queue.Sleep()
 	pending := l.pending
 	*l = line{link: link}
 	for _, r := range pending {
@@ -183,7 +183,7 @@ func (d *Direct) close(l *line) {
 	d.LinkDown(l.link)
 }
 
-// Tick sends what the uplink has room for, and ends the links that are silent or idle.
+// Tick gives signs of life, and ends the links that are silent or idle.
 func (d *Direct) Tick() {
 	local := d.local
 	d.local = nil
@@ -191,8 +191,7 @@ func (d *Direct) Tick() {
 		f()
 	}
 	now := d.host.Now()
-	shortestFirst := func(a, b *line) int { return cmp.Compare(len(a.next()), len(b.next())) }
-	for _, l := range slices.SortedStableFunc(slices.Values(d.lines), shortestFirst) {
+	for _, l := range slices.Clone(d.lines) {
 		busy := len(l.pending) > 0 || l.owed > 0
 		switch {
 		case !d.Owns(l.link):
@@ -200,7 +199,7 @@ func (d *Direct) Tick() {
 			d.close(l)
 		case (l.begun || l.to == Depot{} && (busy || len(l.partial) > 0)) && now.Sub(l.sentAt) > aliveEvery:
 			d.send(l, frameAlive, nil)
-		default:
+		case !l.begun:
 			d.push(l)
 		}
 	}
@@ -211,28 +210,32 @@ func (d *Direct) post(l *line, number uint64, body []byte) {
 	d.push(l)
 }
 
-// next is what is left of the message that is being sent.
-func (l *line) next() []byte {
-	if len(l.outbox) == 0 {
-		return nil
+func (d *Direct) push(l *line) {
+	if !l.up || len(l.outbox) == 0 {
+		return
 	}
-	return l.outbox[0]
+	l.queue.Wake()
+	for !l.begun && len(l.outbox) > 0 {
+		l.queue.Rush(firstPieceBytes)
+	}
+	d.uplink.Serve()
 }
 
-func (d *Direct) push(l *line) {
-	for l.up && len(l.outbox) > 0 && (d.uplink.HasUrgentSpare() || !l.begun) && d.host.Queued(l.link) < maxQueuedBytes {
-		next, size := l.next(), pieceBytes
-		if l.usedAt = d.host.Now(); !d.uplink.HasUrgentSpare() {
-			size = firstPieceBytes
-		}
-		if l.begun = len(next) > size; l.begun {
-			d.send(l, frameMore, next[:size])
-			l.outbox[0] = next[size:]
-		} else {
-			d.send(l, frameLast, next)
-			l.outbox = slices.Delete(l.outbox, 0, 1)
-		}
+// sendPiece is a line's [uplink.Source].
+func (d *Direct) sendPiece(l *line, mostBytes int) (sentBytes int, more bool) {
+	if len(l.outbox) == 0 {
+		return 0, false
 	}
+	next := l.outbox[0]
+	l.usedAt, l.begun = d.host.Now(), len(next) > mostBytes
+	if l.begun {
+		d.send(l, frameMore, next[:mostBytes])
+		l.outbox[0] = next[mostBytes:]
+	} else {
+		d.send(l, frameLast, next)
+		l.outbox = slices.Delete(l.outbox, 0, 1)
+	}
+	return min(len(next), mostBytes), len(l.outbox) > 0
 }
 
 // Receiving reports that some request is on its way in.
@@ -244,7 +247,6 @@ func (d *Direct) Receiving() bool {
 
 func (d *Direct) send(l *line, kind byte, piece []byte) {
 	l.sentAt = d.host.Now()
-	d.uplink.Spend(1 + len(piece))
 	d.host.Send(l.link, host.Frame{Topic: d.topic, Body: append([]byte{kind}, piece...)})
 }
 

@@ -21,14 +21,15 @@ type echo struct {
 
 func newEcho(world *simnet.World, name string) echo {
 	n := world.AddNode(name, name+":7300")
-	e := echo{New(n, host.TopicHomecoming, name, uplink.New(bytesPerSec, n.Now()), func(request string, answer func([]byte)) { answer([]byte(request)) }), n}
+	e := echo{New(n, host.TopicHomecoming, name, uplink.New(n, bytesPerSec), func(request string, answer func([]byte)) { answer([]byte(request)) }), n}
 	n.Start(e)
 	return e
 }
 
 func (e echo) Tick() {
-	e.uplink.Tick(e.node.Now())
+	e.uplink.Tick()
 	e.Direct.Tick()
+	e.uplink.Serve()
 }
 
 func (e echo) LinkUp(link host.Link, peer host.Peer) {

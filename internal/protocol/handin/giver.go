@@ -69,10 +69,9 @@ type round struct {
 	to      *neighbour
 	writers []clock.Dot
 	// held is what the taker has said that it holds, and is nil until it has. Cursor adds what is in parcels.
-	held, cursor   clock.Vector
-	parcels        []parcel // that have yet to be sent in full
-	sent, received uint64
-	window         window.Window // for a leaf
+	held, cursor clock.Vector
+	parcels      []parcel      // that have yet to be sent in full
+	queue        *uplink.Queue // nil while held is
 	// heardAt is the last answer, or the last time that none was owed.
 	heardAt, nextParcelAt time.Time
 }
@@ -114,7 +113,7 @@ func (g *Giver) SetNeighbour(link host.Link, id epoch.ID) {
 	if i < 0 {
 		i, g.neighbours = len(g.neighbours), append(g.neighbours, &neighbour{link: link})
 	}
-	if r := g.round; r != nil && r.to.link == link && r.to.epoch != id && r.isSettled() && r.sent == 0 && !g.packing {
+	if r := g.round; r != nil && r.to.link == link && r.to.epoch != id && r.isSettled() && r.isUnused() && !g.packing {
 		g.end() // its new epoch may hold what it lacked when it answered
 	}
 	g.neighbours[i].epoch = id
@@ -124,7 +123,7 @@ func (g *Giver) SetNeighbour(link host.Link, id epoch.ID) {
 func (g *Giver) DropNeighbour(link host.Link) {
 	g.neighbours = slices.DeleteFunc(g.neighbours, func(n *neighbour) bool { return n.link == link })
 	if g.round != nil && g.round.to.link == link {
-		g.round = nil
+		g.forgetRound()
 	}
 }
 
@@ -165,6 +164,9 @@ func (g *Giver) Tick() {
 		g.push(r)
 	}
 }
+
+// isUnused reports that nothing has been sent.
+func (r *round) isUnused() bool { return r.queue == nil || r.queue.Window.SentBytes() == 0 }
 
 // isSettled reports that the taker owes no answer.
 func (r *round) isSettled() bool {
@@ -215,6 +217,13 @@ func (g *Giver) end() {
 	if r := g.round; r != nil && len(r.parcels) > 0 {
 		send(g.host, r.to.link, ask{round: r.number})
 	}
+	g.forgetRound()
+}
+
+func (g *Giver) forgetRound() {
+	if g.round != nil && g.round.queue != nil {
+		g.round.queue.Sleep()
+	}
 	g.round = nil
 }
 
@@ -245,18 +254,18 @@ func (g *Giver) Receive(link host.Link, body []byte) error {
 	if r.held == nil && g.host.Now().Sub(r.heardAt) >= patience/2 { // on so long a path no fetch ends that soon
 		g.waited = max(g.waited, patience)
 	}
-	r.heardAt, r.received = g.host.Now(), min(a.received, r.sent)
-	r.window.NoteReceived(r.received, r.heardAt)
+	r.heardAt = g.host.Now()
 	if a.refused {
 		g.rest(r.heardAt)
 		return nil
 	}
 	isFirst := r.held == nil
 	if isFirst {
-		r.held, r.cursor = clock.Vector{}, clock.Vector{}
+		r.held, r.cursor, r.queue = clock.Vector{}, clock.Vector{}, g.newQueue(r)
 	} else if len(a.held) > 0 {
 		r.to.refusals = 0
 	}
+	r.queue.Window.NoteReceived(a.received, r.heardAt)
 	for _, d := range a.held {
 		r.held.Raise(d)
 		r.cursor.Raise(d)
@@ -265,28 +274,41 @@ func (g *Giver) Receive(link host.Link, body []byte) error {
 		g.resend(r, a.partial)
 	}
 	g.push(r)
+	g.uplink.Serve()
 	return nil
 }
 
-// push sends pieces while there is room. The last of a parcel does not wait for spare bandwidth, so a small write never does.
-func (g *Giver) push(r *round) {
-	fixed := uint64(min(max(g.uplink.KnownBytesPerSec()*windowTime.Seconds(), leastWindowBytes), mostWindowBytes))
-	for len(r.parcels) > 0 && (g.isLeaf && r.window.IsOpen(g.host.Now()) || !g.isLeaf && r.sent-r.received < fixed) {
-		p := &r.parcels[0]
-		n := min(len(p.rest), pieceBytes)
-		if g.isLeaf {
-			n = min(len(p.rest), r.window.PieceBytes())
-		}
-		if n < len(p.rest) && !g.uplink.HasSpare() {
-			return
-		}
-		send(g.host, r.to.link, piece{p.form, len(p.rest) - n, p.rest[:n], p.resumes})
-		g.uplink.Spend(n)
-		if r.sent += uint64(n); g.isLeaf {
-			r.window.NoteSent(n, g.host.Now())
-		}
-		if p.rest, p.resumes = p.rest[n:], false; p.rest == "" {
-			r.parcels = slices.Delete(r.parcels, 0, 1)
-		}
+// newQueue gives a depot a wide window from the start: its fetch has filled its downlink, so each answer takes seconds.
+func (g *Giver) newQueue(r *round) *uplink.Queue {
+	q := g.uplink.Queue(r.to.link, uplink.HandIn, func(most int) (int, bool) { return g.sendPiece(r, most) })
+	q.Window = &window.Window{}
+	if !g.isLeaf {
+		q.Window.Floor = int(min(max(g.uplink.KnownBytesPerSec()*windowTime.Seconds(), leastWindowBytes), mostWindowBytes))
 	}
+	return q
+}
+
+// push queues the parcels. The end of one does not wait for spare bandwidth, so a small write never does.
+func (g *Giver) push(r *round) {
+	if len(r.parcels) == 0 {
+		return
+	}
+	r.queue.Wake()
+	if left := len(r.parcels[0].rest); left <= rushBytes {
+		r.queue.Rush(left)
+	}
+}
+
+// sendPiece is a round's [uplink.Source].
+func (g *Giver) sendPiece(r *round, mostBytes int) (sentBytes int, more bool) {
+	if len(r.parcels) == 0 {
+		return 0, false
+	}
+	p := &r.parcels[0]
+	n := min(len(p.rest), mostBytes)
+	send(g.host, r.to.link, piece{p.form, len(p.rest) - n, p.rest[:n], p.resumes})
+	if p.rest, p.resumes = p.rest[n:], false; p.rest == "" {
+		r.parcels = slices.Delete(r.parcels, 0, 1)
+	}
+	return n, len(r.parcels) > 0
 }

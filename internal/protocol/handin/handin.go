@@ -30,9 +30,9 @@ const (
 	// A backlog is small up to these.
 	smallChanges, smallRowBytes = 4096, 256 << 10
 
-	// pieceBytes is the most that the link's other frames wait behind.
-	pieceBytes = 4 << 10
-	// Unanswered pieces may come to leastWindowBytes, or to windowTime of an uplink that is known, up to mostWindowBytes.
+	// The last rushBytes of a parcel do not wait for spare bandwidth.
+	rushBytes = 4 << 10
+	// A depot's unanswered pieces may always come to leastWindowBytes, or to windowTime of an uplink that is known, up to mostWindowBytes.
 	leastWindowBytes, windowTime, mostWindowBytes = 32 << 10, 2 * time.Second, 1 << 20
 	// answerWithin is how long a taker may say nothing while it owes an answer.
 	answerWithin = 30 * time.Second

@@ -41,7 +41,7 @@ type node struct {
 	full      bool
 }
 
-func (n *node) Tick()                           { n.giver.Tick() }
+func (n *node) Tick()                           { n.giver.uplink.Tick(); n.giver.Tick(); n.giver.uplink.Serve() }
 func (n *node) LinkUp(l host.Link, _ host.Peer) { n.giver.SetNeighbour(l, epoch.ID{Number: 2}) }
 func (n *node) LinkDown(l host.Link)            { n.giver.DropNeighbour(l); n.taker.DropNeighbour(l) }
 
@@ -135,7 +135,7 @@ func newSwarm(t testing.TB, takers int) swarm {
 	for i := range 1 + takers {
 		name := string(rune('a' + i))
 		n := &node{Node: s.AddNode(name, name+":7300"), t: t, accepts: epoch.ID{Number: 1}}
-		n.giver, n.taker = NewGiver(n, n, uplink.New(0, n.Now()), log), NewTaker(n, n, log)
+		n.giver, n.taker = NewGiver(n, n, uplink.New(n, 0), log), NewTaker(n, n, log)
 		n.Start(n)
 		s.Members = append(s.Members, n)
 	}

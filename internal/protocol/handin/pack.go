@@ -119,7 +119,7 @@ func (g *Giver) packRuns(r *round, after []clock.Dot, changes clock.Seq) {
 func (g *Giver) post(r *round, parcels ...parcel) {
 	if g.isLeaf {
 		r.nextParcelAt = g.host.Now().Add(leafGathersFor)
-	} else if r.sent == 0 {
+	} else if r.isUnused() {
 		g.log.Info("handing in this depot's changes while it is behind", "epoch", g.epoch, "to", r.to.epoch)
 	}
 	for _, p := range parcels {

@@ -79,12 +79,12 @@ func TestTheLeaderTakesOnlyWhatTwoFoldersSay(t *testing.T) {
 				if says == slow {
 					says, takes = "right", 30*time.Second
 				}
-				n.Start(links{direct.New(n, host.TopicHomecoming, n.Name, uplink.New(0, n.Now()), func(_ string, answer func([]byte)) {
+				n.Start(links{direct.New(n, host.TopicHomecoming, n.Name, uplink.New(n, 0), func(_ string, answer func([]byte)) {
 					n.After(takes, func() { answer(append([]byte{answered}, says...)) })
 				})})
 			}
 			n, node := world.AddNode("leader", "leader:7300"), new(oneQuestion)
-			h := New(n, Config{Name: n.Name}, node, uplink.New(0, n.Now()))
+			h := New(n, Config{Name: n.Name}, node, uplink.New(n, 0))
 			n.Start(links{h.Links})
 			h.startJoin(&gathering{call: &call{folders: depots[:3]}, spares: depots[3:]}, paxos.ValueID{1}, epoch.Plan{})
 			ended := world.RunUntil(func() bool {

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
 type onPath struct {
@@ -30,7 +31,7 @@ func TestAHomecomingIsDueOnlyWhereItWins(t *testing.T) {
 		"runs would take less than a long path":   {geo, 600, 1000, 200, 10_000, false},
 		"runs would take longer than a long path": {geo, 600, 1000, 200, 20_000, true},
 	} {
-		h := Homecoming{uplink: uplink.New(c.path.bytesPerSec, time.Time{})}
+		h := Homecoming{uplink: uplink.New(simnet.NewWorld(1, simnet.Config{}).AddNode("a", "a:7300"), c.path.bytesPerSec)}
 		b := Backlog{Parent: &snapshot.Manifest{Voters: make([]epoch.Voter, c.voters), Docs: uint64(c.docs)}, RoundTrip: c.path.roundTrip}
 		if due := h.isLarge(c.rowsEach, b) && c.returners*h.worthOf(c.rowsEach, b) >= enough; due != c.due {
 			t.Errorf("%s: due is %v", name, due)

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/protocol/window"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -17,9 +18,8 @@ import (
 const (
 	// askWait allows for a search and a request, each over several geostationary hops.
 	askWait = 10 * time.Second
-	// A chunk doubles while it adds under chunkDelay to the first round trip, since live changes wait behind it.
-	firstChunkBytes, maxChunkBytes = 4 << 10, 256 << 10
-	chunkDelay                     = 500 * time.Millisecond
+	// A chunk is one frame, which live changes wait behind.
+	firstChunkBytes, maxChunkBytes = window.FirstPartBytes, 256 << 10
 	// inboxWait is how long part of a spool waits for its next chunk.
 	inboxWait = askWait + 5*time.Second
 )
@@ -59,8 +59,8 @@ type peer struct {
 	failed    bool
 	asking    bool
 	// offset is how much of the spool it has been sent.
-	offset, chunkBytes int64
-	roundTrip          time.Duration // the shortest
+	offset int64
+	chunk  window.Part
 }
 
 // poll asks a depot what it has, unless it has said so lately.
@@ -77,7 +77,7 @@ func (k *Keeper) send(d *duty, name string) {
 		return
 	}
 	q := request{id: d.id, tag: x.tag, size: x.size, offset: min(p.offset, x.size-1)}
-	size := min(p.chunkBytes, q.size-q.offset)
+	size := min(int64(p.chunk.Bytes(maxChunkBytes)), q.size-q.offset)
 	var err error
 	p.asking = true
 	k.host.GoUrgently(func(context.Context) { q.chunk, err = readAt(k.folder.disk, x.name, q.offset, size) }, func() {
@@ -101,16 +101,12 @@ func (k *Keeper) ask(d *duty, name string, q request) {
 		took := p.heard.Sub(sent)
 		if p.failed = err != nil || r.Done() != nil || has&refuses != 0; p.failed {
 			p.has = 0
-		} else if p.roundTrip == 0 || took < p.roundTrip {
-			p.roundTrip = took
 		}
-		if len(q.chunk) == 0 {
-			return
-		}
-		if p.offset = offset; took < p.roundTrip+chunkDelay {
-			p.chunkBytes = min(2*p.chunkBytes, maxChunkBytes)
-		} else {
-			p.chunkBytes = max(p.chunkBytes/2, firstChunkBytes)
+		if len(q.chunk) > 0 {
+			p.offset = offset
+			p.chunk.NoteAnswer(took)
+		} else if !p.failed {
+			p.chunk.NoteTrip(took)
 		}
 	})
 }

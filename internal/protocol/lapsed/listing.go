@@ -52,7 +52,7 @@ func (k *Keeper) dutyOf(id ID) *duty {
 
 func (d *duty) peer(name string) *peer {
 	if d.peers[name] == nil {
-		d.peers[name] = &peer{chunkBytes: firstChunkBytes}
+		d.peers[name] = &peer{}
 	}
 	return d.peers[name]
 }

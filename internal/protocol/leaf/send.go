@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/protocol/resume"
-	"github.com/tidewater-freight/tideline/internal/protocol/window"
+	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
 )
 
 // outflow is the updates of one session.
@@ -30,7 +30,7 @@ type outflow struct {
 	// partial is what the leaf has of the next part, if that is the one that it was being sent. Resumes says that it was.
 	partial resume.Point
 	resumes bool
-	window  window.Window
+	queue   *uplink.Queue
 	// receiptAt is how much had been sent when a receipt was last asked for.
 	receiptAt uint64
 }
@@ -82,7 +82,7 @@ func (sv *Server) update(s *session, now time.Time) {
 		sv.goOn(s, now)
 	}
 	if s.sending && !s.resting {
-		sv.push(s, now)
+		sv.push(s)
 	}
 }
 
@@ -123,24 +123,37 @@ func (sv *Server) skipBeat(s *session) {
 	s.lookAt = s.due
 }
 
-// push sends what the link and the uplink have room for. A small update does not wait for the uplink.
-func (sv *Server) push(s *session, now time.Time) {
-	for (s.rest != "" || sv.takePart(s)) && s.window.IsOpen(now) && (s.bytes <= smallBytes || sv.cfg.Uplink.HasSpare()) {
-		n := min(len(s.rest), s.window.PieceBytes())
-		s.window.NoteSent(n, now)
-		wantsReceipt := s.window.SentBytes()-s.receiptAt >= uint64(s.window.PieceBytes()) || !s.window.IsOpen(now)
-		if wantsReceipt {
-			s.receiptAt = s.window.SentBytes()
-		}
-		send(sv.host, s.link, piece{last: n == len(s.rest), resumes: s.resumes, wantsReceipt: wantsReceipt, data: s.rest[:n]})
-		sv.cfg.Uplink.Spend(n)
-		s.rest, s.resumes = s.rest[n:], false
-		sv.stats.SentBytes += uint64(n)
+// push queues the update. A small one does not wait for the uplink.
+func (sv *Server) push(s *session) {
+	if s.rest == "" && !sv.takePart(s) {
+		return
 	}
-	if s.rest != "" && s.window.NeedsReceipt() && s.receiptAt < s.window.SentBytes() { // it has shrunk since the last piece
-		s.receiptAt = s.window.SentBytes()
+	s.queue.Wake()
+	if s.bytes <= smallBytes {
+		s.queue.Rush(smallBytes)
+	}
+	w := s.queue.Window
+	if s.rest != "" && w.NeedsReceipt() && s.receiptAt < w.SentBytes() { // it has shrunk since the last piece
+		s.receiptAt = w.SentBytes()
 		send(sv.host, s.link, piece{wantsReceipt: true})
 	}
+}
+
+// sendPiece is a session's [uplink.Source].
+func (sv *Server) sendPiece(s *session, mostBytes int) (sentBytes int, more bool) {
+	n, w := min(len(s.rest), mostBytes), s.queue.Window
+	if n == 0 {
+		return 0, false
+	}
+	sent := w.SentBytes() + uint64(n)
+	wantsReceipt := sent-s.receiptAt >= uint64(w.PieceBytes()) || w.Shuts(n)
+	if wantsReceipt {
+		s.receiptAt = sent
+	}
+	send(sv.host, s.link, piece{last: n == len(s.rest), resumes: s.resumes, wantsReceipt: wantsReceipt, data: s.rest[:n]})
+	s.rest, s.resumes = s.rest[n:], false
+	sv.stats.SentBytes += uint64(n)
+	return n, s.rest != "" || sv.takePart(s)
 }
 
 // takePart reports false if the next is not ready, or the update has ended.

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
+	"github.com/tidewater-freight/tideline/internal/protocol/window"
 )
 
 // ServerConfig is what an upstream needs of its node. All of it is called on the loop.
@@ -52,7 +53,6 @@ type Server struct {
 	self    Source
 	// currentSince is zero unless the node is current.
 	currentSince time.Time
-	turn         int
 	stats        ServerStats
 }
 
@@ -93,6 +93,8 @@ func NewServer(h host.Host, cfg ServerConfig) *Server {
 // LinkUp takes a link that a leaf has dialled.
 func (sv *Server) LinkUp(link host.Link, peer host.Peer) {
 	s := &session{link: link, peer: peer, upAt: sv.host.Now()}
+	s.queue = sv.cfg.Uplink.Queue(link, uplink.Updates, func(most int) (int, bool) { return sv.sendPiece(s, most) })
+	s.queue.Window = &window.Window{}
 	sv.sessions, sv.byLink[link] = append(sv.sessions, s), s
 }
 
@@ -105,6 +107,7 @@ func (sv *Server) LinkDown(link host.Link) {
 	if s.feed != nil {
 		s.feed.Close()
 	}
+	s.queue.Sleep()
 	delete(sv.byLink, link)
 	sv.sessions = slices.DeleteFunc(sv.sessions, func(other *session) bool { return other == s })
 }
@@ -130,7 +133,7 @@ func (sv *Server) Receive(link host.Link, body []byte) error {
 	} else if w, ok := f.(want); ok && s.feed != nil {
 		return sv.takeWant(s, w)
 	} else if r, ok := f.(receipt); ok {
-		s.window.NoteReceived(r.bytes, sv.host.Now())
+		s.queue.Window.NoteReceived(r.bytes, sv.host.Now())
 		return nil
 	}
 	return outOfTurn(f)
@@ -190,8 +193,7 @@ func (sv *Server) Tick() {
 	} else if sv.currentSince.IsZero() {
 		sv.currentSince = now
 	}
-	sv.turn = (sv.turn + 1) % len(sv.sessions) // the first may take all that the uplink has to spare
-	for _, s := range slices.Concat(sv.sessions[sv.turn:], sv.sessions[:sv.turn]) {
+	for _, s := range slices.Clone(sv.sessions) {
 		switch {
 		case now.Sub(cmp.Or(s.wantAt, s.upAt)) > leafSilence && sv.host.Quiet(s.link) > leafSilence:
 			sv.close(s)
@@ -253,7 +255,7 @@ func (sv *Server) Leaves() (leaves []api.Leaf) {
 		}
 		l := api.Leaf{
 			Name: s.peer.Name, Linked: true, Addr: s.peer.Addr, Epoch: s.want.epoch, PaceSeconds: s.want.pace.Seconds(),
-			LinkedSeconds: now.Sub(s.upAt).Seconds(), SentBytes: int64(s.window.SentBytes()),
+			LinkedSeconds: now.Sub(s.upAt).Seconds(), SentBytes: int64(s.queue.Window.SentBytes()),
 		}
 		keys, _ := share.Parse(s.peer.Share) // the handshake has checked it
 		l.Share = api.Share{Read: keys.Read, Write: keys.Write}

@@ -55,6 +55,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
+	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
 )
 
 // Store is the replica whose changes are relayed.
@@ -237,6 +238,7 @@ func (r *Relay) SetNeighbour(link host.Link, depot string, version host.Version,
 	if p == nil {
 		p = newPeer(link, depot, version)
 		p.metAt = r.host.Now()
+		p.catchUpQueue = r.transfer.Uplink.Queue(link, uplink.CatchUp, func(most int) (int, bool) { return r.out.catchUp(p, most) })
 		if id.Number != r.epoch.Number && id.Number > 0 && r.epoch.Number > 0 {
 			p.metApartAt = p.metAt
 		}
@@ -256,6 +258,7 @@ func (r *Relay) DropNeighbour(link host.Link) {
 		return
 	}
 	r.transfer.DropLink(link)
+	p.catchUpQueue.Sleep()
 	delete(r.byLink, link)
 	r.peers = slices.DeleteFunc(r.peers, func(q *peer) bool { return q == p })
 	for _, w := range r.writers {

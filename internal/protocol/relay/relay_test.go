@@ -278,7 +278,7 @@ func TestThinUplinkShedsFollowers(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t, 1, 16, simnet.LEO, sizes{})
 	thin := s.nodes[0]
-	thin.transfer.Uplink = uplink.New(2000, s.Now())
+	thin.transfer.Uplink = uplink.New(thin.Node, 2000)
 	s.rings(3, s.nodes)
 	s.load(s.nodes, 5)
 	s.Run(15 * time.Second)

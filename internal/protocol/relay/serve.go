@@ -11,12 +11,10 @@ import (
 // server is the half of the relay that gives neighbours what they have asked for.
 type server struct {
 	*shared
-	packer  packer
-	burst   burst
-	batches []batch // that have yet to be sent; at most one for each neighbour
-	// nextToCatchUp takes the neighbours in turn.
-	nextToCatchUp int
-	favouredAt    time.Time
+	packer     packer
+	burst      burst
+	batches    []batch // that have yet to be sent; at most one for each neighbour
+	favouredAt time.Time
 	// published is the last change that this node made, and ownBeforeSilence the last while it heard a neighbour.
 	published, ownBeforeSilence clock.Dot
 }
@@ -140,6 +138,7 @@ func (c *shared) wake(s *subscription) {
 	s.isQueued = true
 	if have-s.cursor > c.cfg.SmallGap {
 		p.catchingUp = append(p.catchingUp, s)
+		p.catchUpQueue.Wake()
 	} else {
 		p.live = append(p.live, s)
 	}
@@ -161,14 +160,12 @@ func (o *server) tick(now time.Time) {
 	o.reviewBurst(now)
 	o.resumeHeld()
 	o.sendLive(now)
-	o.catchUp()
 	o.pack(now)
 	o.favourLaggards(now)
 }
 
 // sendLive sends each neighbour what is new from the writers that it subscribes to.
 func (o *server) sendLive(now time.Time) {
-	uplink := o.transfer.Uplink
 	for more := true; more; {
 		more = false
 		for _, p := range o.peers {
@@ -179,34 +176,23 @@ func (o *server) sendLive(now time.Time) {
 			o.gather(p, &p.live, maxLiveBytes)
 			o.notePacket(p)
 			if len(p.live) == 0 {
-				p.liveDueAt = now.Add(uplink.Hold(p.bestTrip))
+				p.liveDueAt = now.Add(o.transfer.Uplink.Hold(p.bestTrip))
 			} else {
 				more = true
 			}
 		}
-		uplink.NoteLive(o.sendBatches())
+		o.transfer.Uplink.NoteLive(o.sendBatches())
 		more = o.resumeHeld() || more
 	}
 }
 
-// catchUp gives the spare uplink to subscriptions that are far behind, about a block at a time.
-// A batch's size is not known until it is encoded, so each is first charged as a block.
-func (o *server) catchUp() {
-	uplink, blockBytes := o.transfer.Uplink, o.transfer.BlockBytes()
-	for more := true; more; {
-		charged := 0
-		for passed := 0; passed < len(o.peers) && uplink.HasSpare(); passed++ {
-			o.nextToCatchUp++
-			p := o.peers[o.nextToCatchUp%len(o.peers)]
-			if len(p.catchingUp) > 0 && o.inStep(p) && o.host.Queued(p.link) < maxLiveQueue/2 {
-				o.gather(p, &p.catchingUp, min(rowsPerByte*blockBytes, maxLiveBytes))
-				uplink.Spend(blockBytes)
-				charged += blockBytes
-			}
-		}
-		uplink.Spend(o.sendBatches() - charged)
-		more = charged > 0
+// catchUp is the [uplink.Source] of a neighbour's subscriptions that are far behind.
+func (o *server) catchUp(p *peer, mostBytes int) (sentBytes int, more bool) {
+	for sentBytes == 0 && len(p.catchingUp) > 0 && o.inStep(p) && !o.awaitsWord() {
+		o.gather(p, &p.catchingUp, min(rowsPerByte*mostBytes, maxLiveBytes))
+		sentBytes = o.sendBatches()
 	}
+	return sentBytes, len(p.catchingUp) > 0
 }
 
 // batch is the spans for one frame.

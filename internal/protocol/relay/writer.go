@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/codec/stream"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
 )
 
 // writerState is one writer's changes, as this node sees them. A writer that the cut
@@ -121,6 +122,7 @@ type peer struct {
 	// The serving half's. Live and catchingUp list the subscriptions that may have something to be sent.
 	encoder          *stream.Encoder
 	live, catchingUp []*subscription
+	catchUpQueue     *uplink.Queue
 	liveDueAt        time.Time
 }
 

@@ -41,18 +41,12 @@ type link struct {
 	perBlock time.Duration
 
 	// What the peer asks of this node.
-	queue []queued // oldest first
-	// turn orders the links: it grows with the bytes served, and the lowest is served next.
-	turn  uint64
-	share float64 // see [Transfer.SetShare]
-	// roomBytes is how far blocks may fill the link's queue.
-	roomBytes int
-	// unsentBytes is the link's queue at the last tick, plus the blocks sent since.
-	unsentBytes int
+	runs, epochs lane
+	share        float64 // see [Transfer.SetShare]
 }
 
 func newLink(id host.Link, depot string, blockBytes int) *link {
-	return &link{id: id, depot: depot, window: firstWindowBlocks * blockBytes, roomBytes: 2 * blockBytes, share: 1}
+	return &link{id: id, depot: depot, window: firstWindowBlocks * blockBytes, share: 1}
 }
 
 // post adds a control message to the outbox.
@@ -125,12 +119,4 @@ func average(mean, sample time.Duration) time.Duration {
 		return sample
 	}
 	return mean + (sample-mean)/4
-}
-
-// sizeRoom is called at each tick. Live frames wait behind whatever is queued, so the
-// queue is kept to what the link has shown that it can send in a few ticks.
-func (l *link) sizeRoom(queuedBytes, blockBytes int) {
-	drained := l.unsentBytes - queuedBytes
-	l.roomBytes = min(max(roomTicks*drained, 2*blockBytes), maxRoomBytes)
-	l.unsentBytes = queuedBytes
 }

@@ -6,7 +6,33 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
 )
+
+// lane is a peer's requests of one class.
+type lane struct {
+	asked []queued // oldest first
+	queue *uplink.Queue
+}
+
+// laneFor takes a set that may be nil.
+func (l *link) laneFor(s *Set) *lane {
+	if s != nil && s.Urgent {
+		return &l.epochs
+	}
+	return &l.runs
+}
+
+func (t *Transfer) openLane(l *link, n *lane, class uplink.Class) {
+	n.queue = t.Uplink.Queue(l.id, class, func(int) (sentBytes int, more bool) {
+		if at := t.readAhead(l, n); at >= 0 {
+			q := n.asked[at]
+			n.asked = slices.Delete(n.asked, at, at+1)
+			sentBytes = t.sendBlock(l, q)
+		}
+		return sentBytes, len(n.asked) > 0
+	})
+}
 
 // queued is a peer's request that has yet to be answered.
 type queued struct {
@@ -20,28 +46,33 @@ type queued struct {
 	flight *flight // if it is to be timed
 }
 
-func (l *link) receiveRequest(topic host.Topic, m *message) error {
-	if len(l.queue) >= 2*maxRequests { // a cancel under one topic may follow a request under another
+func (l *link) receiveRequest(topic host.Topic, s *Set, m *message) error {
+	if len(l.runs.asked)+len(l.epochs.asked) >= 2*maxRequests { // a cancel under one topic may follow a request under another
 		return fmt.Errorf("over %d requests are open: %w", 2*maxRequests, wire.ErrMalformed)
 	}
-	l.queue = append(l.queue, queued{set: setKey{topic, m.key}, piece: m.piece, offset: m.offset, length: m.length, sum: m.sum})
+	n := l.laneFor(s)
+	n.asked = append(n.asked, queued{set: setKey{topic, m.key}, piece: m.piece, offset: m.offset, length: m.length, sum: m.sum})
+	n.queue.Wake()
 	return nil
 }
 
 func (l *link) receiveCancel(topic host.Topic, m *message) {
-	i := slices.IndexFunc(l.queue, func(q queued) bool {
+	isIt := func(q queued) bool {
 		return q.set == setKey{topic, m.key} && q.piece == m.piece && q.offset == m.offset
-	})
-	if i >= 0 {
-		l.queue = slices.Delete(l.queue, i, i+1)
-		l.post(topic, &message{kind: kindCancelled, key: m.key, piece: m.piece, offset: m.offset})
+	}
+	for _, n := range [...]*lane{&l.runs, &l.epochs} {
+		if i := slices.IndexFunc(n.asked, isIt); i >= 0 {
+			n.asked = slices.Delete(n.asked, i, i+1)
+			l.post(topic, &message{kind: kindCancelled, key: m.key, piece: m.piece, offset: m.offset})
+			return
+		}
 	}
 }
 
 // Push follows [Set.Tell] with a small piece that the peer is about to ask for, which saves a round trip.
 func (s *Set) Push(id host.Link, p Piece, blob Blob) {
 	if l := s.t.link(id); l != nil && len(blob.Body) <= s.t.blockBytes {
-		s.t.sendBlock(l, queued{set: s.key, piece: p, length: len(blob.Body), blob: blob})
+		l.laneFor(s).queue.Charge(s.t.sendBlock(l, queued{set: s.key, piece: p, length: len(blob.Body), blob: blob}))
 	}
 }
 
@@ -52,38 +83,15 @@ func (t *Transfer) SetShare(id host.Link, share float64) {
 	}
 }
 
-// serve gives the spare uplink to the links in turn, a block at a time.
-func (t *Transfer) serve() {
-	for t.Uplink.HasSpare() {
-		var next *link
-		nextAt := 0
-		for _, l := range t.links {
-			if len(l.queue) == 0 || next != nil && l.turn >= next.turn || t.host.Queued(l.id) >= l.roomBytes {
-				continue
-			}
-			if at := t.readAhead(l); at >= 0 {
-				next = l
-				nextAt = at
-			}
-		}
-		if next == nil {
-			return
-		}
-		q := next.queue[nextAt]
-		next.queue = slices.Delete(next.queue, nextAt, nextAt+1)
-		t.sendBlock(next, q)
-	}
-}
-
-// readAhead has the keepers prepare a link's first few requests, and answers those
+// readAhead has the keepers prepare a lane's first few requests, and answers those
 // that cannot be served. It returns the place of the first that is ready, or -1.
-func (t *Transfer) readAhead(l *link) (first int) {
+func (t *Transfer) readAhead(l *link, n *lane) (first int) {
 	first = -1
-	for i := 0; i < min(len(l.queue), lookAhead); i++ {
-		q := &l.queue[i]
+	for i := 0; i < min(len(n.asked), lookAhead); i++ {
+		q := &n.asked[i]
 		if !q.ready && t.read(l, q) == Lacking {
 			l.post(q.set.topic, &message{kind: kindLack, key: q.set.hash, piece: q.piece, offset: q.offset})
-			l.queue = slices.Delete(l.queue, i, i+1)
+			n.asked = slices.Delete(n.asked, i, i+1)
 			i--
 		} else if q.ready && first < 0 {
 			first = i
@@ -145,7 +153,7 @@ func (s *Set) holdsBack(l *link, index int) bool {
 	return unsent >= minUnsent && now.Sub(s.firstSent[index]) < holdBackFor
 }
 
-func (t *Transfer) sendBlock(l *link, q queued) {
+func (t *Transfer) sendBlock(l *link, q queued) (bytes int) {
 	size := len(q.blob.Body)
 	body := encodeBlock(&message{
 		kind: kindBlock, key: q.set.hash, piece: q.piece, offset: q.offset,
@@ -157,17 +165,9 @@ func (t *Transfer) sendBlock(l *link, q queued) {
 		l.ping(q.set.topic, q.flight)
 		t.flush(l)
 	}
-	t.Uplink.Spend(len(body))
-	l.unsentBytes += len(body)
-
-	// This is start-time fair queueing. A link that was idle has saved up no turns.
-	cost := uint64(len(body))
-	if s := t.sets[q.set]; s == nil || !s.Urgent {
-		cost *= urgentWeight
-		if s == nil || s.firstSent == nil {
-			cost = uint64(float64(cost) / l.share)
-		}
+	s := t.sets[q.set]
+	if l.runs.queue.Share = l.share; s != nil && s.firstSent != nil {
+		l.runs.queue.Share = 1
 	}
-	t.servedUpTo = max(t.servedUpTo, l.turn)
-	l.turn = t.servedUpTo + cost
+	return len(body)
 }

@@ -60,7 +60,7 @@ type setKey struct {
 // Set is what this node and its peers have of one collection of pieces. It exists
 // for as long as this node has it open, or a peer has joined it.
 type Set struct {
-	// Urgent sets are asked for first, and get most of a contested uplink.
+	// Urgent sets are asked for first, and sent as [uplink.Epochs].
 	Urgent bool
 	// SeedersOnly has nothing asked of peers that hold only part of the set.
 	SeedersOnly bool

@@ -1,5 +1,5 @@
 // Package transfer moves bulk data between nodes, from many sources at once.
-// It is the one scheduler for both kinds: the runs of package relay, and the
+// It chooses the pieces and the sources for both kinds: the runs of package relay, and the
 // snapshot differences of package rejoin.
 //
 // A [Set] is a named collection of numbered pieces, and a piece is a string of
@@ -16,8 +16,7 @@
 //     only dial out is as good a source as any.
 //   - A piece may be computed on demand, so its size is unknown until its first
 //     block arrives.
-//   - Links are shared with live changes. Blocks get only the bandwidth that those
-//     leave (see package uplink), and a link's queue is kept short.
+//   - Links are shared with live changes and other bulk data. Package uplink says when each block may go.
 //
 // A Transfer is a state machine on the loop of package host. The caller must:
 //
@@ -81,8 +80,6 @@ type Transfer struct {
 	moveDueAt  time.Time
 	// duplicates counts, up to a few, the blocks that came twice since a move last paid.
 	duplicates int
-	// servedUpTo is the turn of the link that was served last. See [link.turn].
-	servedUpTo uint64
 	seeded     []*Set // made here, and perhaps with pieces that nobody has been given
 	gauge      gauge
 }
@@ -100,11 +97,12 @@ func New(h host.Host, cfg Config) *Transfer {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
+	u := uplink.New(h, cfg.UplinkBytesPerSec)
 	return &Transfer{
-		Uplink:      uplink.New(cfg.UplinkBytesPerSec, h.Now()),
+		Uplink:      u,
 		Suspects:    NewSuspects(h, cfg.Log),
 		host:        h,
-		blockBytes:  min(cmp.Or(cfg.BlockBytes, blockBytesFor(cfg.UplinkBytesPerSec)), maxBlockBytes),
+		blockBytes:  min(cmp.Or(cfg.BlockBytes, u.PieceBytes()), maxBlockBytes),
 		shortQueues: cfg.ShortQueues,
 		protocols:   map[host.Topic]Protocol{},
 		byID:        map[host.Link]*link{},
@@ -127,9 +125,11 @@ func (t *Transfer) BlockBytes() int { return t.blockBytes }
 // AddLink starts using a link to the named depot. Adding it again does nothing.
 func (t *Transfer) AddLink(id host.Link, depot string) {
 	if t.link(id) == nil {
-		t.byID[id] = newLink(id, depot, t.blockBytes)
-		t.byID[id].shortQueue = t.shortQueues
-		t.links = append(t.links, t.byID[id])
+		l := newLink(id, depot, t.blockBytes)
+		l.shortQueue = t.shortQueues
+		t.openLane(l, &l.runs, uplink.Runs)
+		t.openLane(l, &l.epochs, uplink.Epochs)
+		t.byID[id], t.links = l, append(t.links, l)
 	}
 }
 
@@ -140,6 +140,8 @@ func (t *Transfer) DropLink(id host.Link) {
 		return
 	}
 	delete(t.byID, id)
+	l.runs.queue.Sleep()
+	l.epochs.queue.Sleep()
 	t.links = slices.DeleteFunc(t.links, func(other *link) bool { return other == l })
 	t.endFlights(func(f *flight) bool { return f.link == l })
 	for len(l.requests) > 0 {
@@ -179,7 +181,7 @@ func (t *Transfer) Receive(id host.Link, f host.Frame) error {
 	if !slices.ContainsFunc(messages, func(m message) bool { return m.kind == kindJoin }) {
 		t.ask(l)
 	}
-	t.serve()
+	t.Uplink.Serve()
 	t.flushAlone(l, false)
 	return nil
 }
@@ -194,7 +196,7 @@ func (t *Transfer) handle(l *link, topic host.Topic, m *message, later []message
 	case kindLeave:
 		set.receiveLeave(l)
 	case kindRequest:
-		return l.receiveRequest(topic, m)
+		return l.receiveRequest(topic, set, m)
 	case kindCancel:
 		l.receiveCancel(topic, m)
 	case kindCancelled:
@@ -211,17 +213,14 @@ func (t *Transfer) handle(l *link, topic host.Topic, m *message, later []message
 	return nil
 }
 
-// Tick refills the uplink's bucket, and measures the links.
+// Tick also ticks the uplink.
 func (t *Transfer) Tick() {
 	now := t.host.Now()
 	t.inflow.Tick(now.Sub(t.tickedAt))
 	t.tickedAt = now
 	t.endFlights(func(f *flight) bool { return now.Sub(f.at) > longestFlight })
 	t.seeded = slices.DeleteFunc(t.seeded, func(s *Set) bool { return s.unsent == 0 })
-	for _, l := range t.links {
-		l.sizeRoom(t.host.Queued(l.id), t.blockBytes)
-	}
-	t.Uplink.Tick(now)
+	t.Uplink.Tick()
 }
 
 // Advance asks for what has become wanted, and serves what has become ready.
@@ -233,7 +232,7 @@ func (t *Transfer) Advance() {
 			t.ask(l)
 		}
 	}
-	t.serve()
+	t.Uplink.Serve()
 	gap := t.Uplink.NewsGap(len(t.links))
 	for _, l := range t.links {
 		t.flushAlone(l, !now.Before(l.flushedAt.Add(gap)))

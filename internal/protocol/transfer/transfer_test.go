@@ -293,7 +293,7 @@ func TestBlocksKeepALinksQueueShort(t *testing.T) {
 	source.hold("a", 100, 16_000, 0)
 	got := asker.want("a", 100)
 	s.AwaitThat("all pieces come", 10*time.Second, func() bool {
-		if len(source.ids) > 0 && source.Queued(source.ids[0]) > 6*usualBlockBytes {
+		if len(source.ids) > 0 && source.Queued(source.ids[0]) > 6*source.Uplink.PieceBytes() {
 			t.Fatalf("a live change would wait behind %d bytes", source.Queued(source.ids[0]))
 		}
 		return got.missing == 0
@@ -312,7 +312,7 @@ func TestSetsAreForgottenOnceAllHaveLeft(t *testing.T) {
 	sources[1].Kill()
 	s.Run(time.Second)
 	for _, n := range s.Members[:2] {
-		if l := n.Transfer.links[0]; len(n.sets) > 0 || len(l.queue) > 0 || l.askedBytes != 0 || l.unsizedBytes != 0 || l.joined != 0 {
+		if l := n.Transfer.links[0]; len(n.sets) > 0 || len(l.runs.asked)+len(l.epochs.asked) > 0 || l.askedBytes != 0 || l.unsizedBytes != 0 || l.joined != 0 {
 			t.Errorf("%s has %d sets, and the link %+v", n.Name, len(n.sets), l)
 		}
 	}

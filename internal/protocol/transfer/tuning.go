@@ -4,10 +4,6 @@ import "time"
 
 // Journal 75 measures these together. Few of them have been measured alone.
 const (
-	// A block is about 25 ms of the uplink, within these bounds: a live change may
-	// have to wait behind two of them. See journals 47 and 102.
-	minBlockBytes, usualBlockBytes = 4 << 10, 16 << 10
-
 	// A link's window is how many bytes are asked of it at a time. It is what the link
 	// delivers in windowTrips round trips and queueAllowance. A lost packet holds up all
 	// behind it for a round trip more, so a smaller window keeps collapsing (journal 46).
@@ -62,12 +58,8 @@ const (
 	// pickAmong is how many of a set's pieces are compared to find a rare one.
 	pickAmong = 64
 
-	// A link's queue may hold roomTicks of its sending, up to maxRoomBytes. See journal 7.
-	roomTicks, maxRoomBytes = 4, 2 << 20
 	// lookAhead is how many of a link's requests are read ahead of being sent.
 	lookAhead = 16
-	// urgentWeight is how many times the bandwidth of others an urgent set gets. See journal 32.
-	urgentWeight = 4
 	// leastShare keeps a link's requests from seeming overdue, however little it is given. See journal 247.
 	leastShare = 1.0 / 16
 
@@ -92,10 +84,3 @@ const (
 	// maxJoined bounds the sets that a peer has joined on one link.
 	maxJoined = 1 << 17
 )
-
-func blockBytesFor(uplinkBytesPerSec int64) int {
-	if uplinkBytesPerSec == 0 {
-		return usualBlockBytes
-	}
-	return int(min(max(uplinkBytesPerSec/40, minBlockBytes), usualBlockBytes))
-}

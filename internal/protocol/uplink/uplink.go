@@ -1,14 +1,23 @@
-// Package uplink shares out a node's upload between live changes and bulk data.
+// Package uplink is a node's one sender of bulk data, and shares out its upload between that and live changes.
 //
-// Live changes are never held back to save bandwidth. Bulk data gets what they
-// leave, through a token bucket that is refilled at every tick. The package also
-// turns the live load into two signals: how long to gather changes before sending
+// Live changes and votes are never held back to save bandwidth. Bulk data gets what they leave, through a token bucket
+// that is refilled at every tick. A protocol has a [Queue] for each link and [Class], and says only that it has something
+// to send. [Uplink.Serve] decides when. A piece leaves once all of these hold:
+//
+//   - the bucket has credit;
+//   - it is its queue's turn, by the weights in class.go;
+//   - the link's own queue is short, so that live frames wait behind little;
+//   - the queue's window, if it has one, is open.
+//
+// The package also turns the live load into two signals: how long to gather changes before sending
 // them, and how strongly neighbours should prefer another source.
 package uplink
 
 import (
 	"math"
 	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
 const (
@@ -46,20 +55,29 @@ const (
 
 // Uplink is one node's upload. It belongs to the loop.
 type Uplink struct {
+	host     host.Host
 	capacity float64 // bytes a second; zero if unknown
 	live     Meter   // bytes sent, other than bulk data
 	changes  Meter   // changes that have become available to send
 	credit   float64 // bytes of bulk data that may be sent now
 	tickedAt time.Time
+
+	awake, scratch []*Queue
+	rooms          map[host.Link]*room
+	// servedUpTo is the latest turn that has been served. See [Queue.turn].
+	servedUpTo float64
+	isServing  bool
 }
 
-// New returns an uplink of that capacity. With zero, nothing is paced.
-func New(bytesPerSec int64, now time.Time) *Uplink {
-	return &Uplink{capacity: float64(bytesPerSec), tickedAt: now}
+// New returns an uplink of that capacity. With zero, only the links' own queues and the windows hold bulk data back.
+func New(h host.Host, bytesPerSec int64) *Uplink {
+	return &Uplink{host: h, capacity: float64(bytesPerSec), tickedAt: h.Now(), rooms: map[host.Link]*room{}}
 }
 
-// Tick refills the bucket.
-func (u *Uplink) Tick(now time.Time) {
+// Tick refills the bucket, and measures the links.
+func (u *Uplink) Tick() {
+	u.sizeRooms()
+	now := u.host.Now()
 	elapsed := now.Sub(u.tickedAt)
 	u.tickedAt = now
 	u.live.Tick(elapsed)
@@ -83,16 +101,6 @@ func (u *Uplink) NewsGap(links int) time.Duration {
 
 // NoteChange counts a change that neighbours may want.
 func (u *Uplink) NoteChange() { u.changes.Add(1) }
-
-// HasSpare reports whether bulk data may be sent now.
-func (u *Uplink) HasSpare() bool { return u.capacity == 0 || u.credit > 0 }
-
-// Spend counts bulk data that has been sent.
-func (u *Uplink) Spend(bytes int) {
-	if u.capacity != 0 {
-		u.credit -= float64(bytes)
-	}
-}
 
 // BytesPerSec is the capacity, or that of a typical satellite link if it is unknown.
 func (u *Uplink) BytesPerSec() float64 {

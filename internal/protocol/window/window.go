@@ -1,4 +1,4 @@
-// Package window bounds the bulk data that is on its way over a leaf's link.
+// Package window bounds the bulk data that is on its way over a link.
 //
 // The link's own queue cannot, since a modem or a proxy may take minutes' worth. Small frames would wait behind
 // that, and so would TCP's acknowledgements of the other direction, which then takes seconds to mend a lost packet.
@@ -31,6 +31,9 @@ const (
 
 // Window is one direction of a link. Its zero value is ready for use.
 type Window struct {
+	// Floor, if not zero, may always be on its way. Such a window is never probed.
+	Floor int
+
 	sent, received uint64
 	// marks has the state at each sending, as far as that has yet to be received.
 	marks []mark
@@ -54,13 +57,13 @@ type mark struct {
 
 func (w *Window) bytes() uint64 {
 	if w.ratedAt.IsZero() {
-		return firstBytes
+		return uint64(max(firstBytes, w.Floor))
 	}
 	span := w.leastTrip + queueFor
 	if w.bytesPerSec > fastBytesPerSec {
 		span += 2 * w.leastTrip
 	}
-	return uint64(min(max(w.bytesPerSec*span.Seconds(), leastBytes), mostBytes))
+	return uint64(min(max(w.bytesPerSec*span.Seconds(), leastBytes, float64(w.Floor)), mostBytes))
 }
 
 // IsOpen reports whether another piece may be sent.
@@ -72,11 +75,26 @@ func (w *Window) IsOpen(now time.Time) bool {
 func (w *Window) NeedsReceipt() bool { return w.isFull() || w.probing && w.sent > w.received }
 
 func (w *Window) isFull() bool { return w.sent-w.received >= w.bytes() }
-func (w *Window) isThin() bool { return !w.ratedAt.IsZero() && w.bytesPerSec <= fastBytesPerSec }
+func (w *Window) isThin() bool {
+	return w.Floor == 0 && !w.ratedAt.IsZero() && w.bytesPerSec <= fastBytesPerSec
+}
+
+// isFresh reports that the next piece is the first, which times the link.
+func (w *Window) isFresh() bool { return w.sent == 0 && w.Floor == 0 }
+
+// hasGapAfter reports whether the next piece should travel alone.
+func (w *Window) hasGapAfter(bytes int) bool {
+	return w.isFresh() || w.isThin() && bytes >= leastPieceBytes
+}
+
+// Shuts reports whether a piece of that size will shut the window.
+func (w *Window) Shuts(bytes int) bool {
+	return w.probing || w.hasGapAfter(bytes) || w.sent+uint64(bytes)-w.received >= w.bytes()
+}
 
 // PieceBytes is the most to send at once. The receiver must say what it has at least that often, and whenever the window [Window.NeedsReceipt].
 func (w *Window) PieceBytes() int {
-	if w.probing || w.sent == 0 {
+	if w.probing || w.isFresh() {
 		return probeBytes
 	}
 	return int(min(max(w.bytes()/4, leastPieceBytes), mostPieceBytes))
@@ -87,11 +105,11 @@ func (w *Window) SentBytes() uint64 { return w.sent }
 
 // NoteSent counts a piece.
 func (w *Window) NoteSent(bytes int, now time.Time) {
-	w.sent += uint64(bytes)
-	w.marks = append(w.marks, mark{w.sent, w.received, now, w.isFull(), w.probing})
-	if isFirst := w.sent == uint64(bytes); isFirst || w.isThin() && bytes >= leastPieceBytes {
+	if w.hasGapAfter(bytes) {
 		w.shutUntil = now.Add(pieceGap)
 	}
+	w.sent += uint64(bytes)
+	w.marks = append(w.marks, mark{w.sent, w.received, now, w.isFull(), w.probing})
 	if w.isFull() && w.probeAt.IsZero() {
 		w.probeAt = now.Add(leastPause)
 	}
