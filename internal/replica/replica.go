@@ -238,6 +238,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.sync = syncStore{Store: r.store, host: h, self: sc.Writer, storedAt: h.Now()}
 	tc := cfg.Transfer
 	tc.UplinkBytesPerSec = cmp.Or(tc.UplinkBytesPerSec, cfg.UplinkBytesPerSec)
+	tc.DownlinkBytesPerSec = cfg.DownlinkBytesPerSec
 	if tc.ShortQueues = cfg.isLeaf(); cfg.isLeaf() && cfg.DownlinkBytesPerSec < fastLeafBytesPerSec {
 		tc.BlockBytes = cmp.Or(tc.BlockBytes, leafBlockBytes)
 	}

@@ -18,7 +18,7 @@ import (
 //  3. a block of a piece that another link began;
 //  4. a block that is overdue on another link.
 func (t *Transfer) ask(l *link) {
-	if len(l.useful) == 0 || !l.hasRoom() || t.Suspects.BackedOff(l.depot) {
+	if len(l.useful) == 0 || !t.mayAsk(l) || t.Suspects.BackedOff(l.depot) {
 		return
 	}
 	now := t.host.Now()
@@ -29,7 +29,7 @@ func (t *Transfer) ask(l *link) {
 		m.listed = m.isUseful()
 		return !m.listed
 	})
-	for l.hasRoom() {
+	for t.mayAsk(l) {
 		asked := t.continuePiece(l, true, now) || t.beginPiece(l) || t.continuePiece(l, false, now) || t.moveOverdue(l, now)
 		if !asked {
 			l.askedInVainAt = now
@@ -38,7 +38,9 @@ func (t *Transfer) ask(l *link) {
 	}
 }
 
-func (l *link) hasRoom() bool { return l.askedBytes < l.window && len(l.requests) < maxRequests }
+func (t *Transfer) mayAsk(l *link) bool {
+	return l.askedBytes < l.window && len(l.requests) < maxRequests && t.downlink.hasRoom()
+}
 
 // continuePiece asks for a block that nobody has been asked for, of a piece that has been begun.
 func (t *Transfer) continuePiece(l *link, onlyItsOwn bool, now time.Time) bool {

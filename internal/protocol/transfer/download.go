@@ -83,6 +83,7 @@ func (d *download) request(l *link, offset int) *request {
 	q.chargeBytes = min(t.blockBytes, remaining)
 	l.unsizedBytes += q.unsizedBytes
 	l.askedBytes += q.chargeBytes
+	t.downlink.charge(q.chargeBytes)
 	q.aheadBytes = l.askedBytes
 	l.requests = append(l.requests, q)
 	d.requests = append(d.requests, q)
@@ -109,6 +110,7 @@ func (q *request) retract() {
 		q.recalledFor.recalls--
 	}
 	q.link.askedBytes -= q.chargeBytes
+	d.set.t.downlink.charge(-q.chargeBytes)
 	q.link.unsizedBytes -= q.unsizedBytes
 	d.requests = slices.DeleteFunc(d.requests, isThis)
 	d.unasked = append(d.unasked, q.offset)
@@ -224,6 +226,7 @@ func (d *download) isStuck(now time.Time) bool {
 func (t *Transfer) receiveBlock(l *link, topic host.Topic, s *Set, block *message) {
 	now := t.host.Now()
 	t.inflow.Add(len(block.data))
+	defer t.downlink.charge(len(block.data)) // after its request has been refunded
 	l.heardAt = now
 	d := s.downloadFor(block)
 	if d == nil {

@@ -43,6 +43,8 @@ import (
 type Config struct {
 	// UplinkBytesPerSec paces blocks. At zero, only the links' queues do.
 	UplinkBytesPerSec int64
+	// DownlinkBytesPerSec paces requests. At zero, only the links' windows do.
+	DownlinkBytesPerSec int64
 	// BlockBytes is the most that is asked for at once. Zero takes about 25 ms of the uplink.
 	BlockBytes int
 	// ShortQueues asks less of a slow link at a time, so that small frames cross it sooner. It is off because it leaves
@@ -73,8 +75,11 @@ type Transfer struct {
 	traffic     map[host.Topic]*Traffic
 
 	tickedAt time.Time
-	inflow   uplink.Meter  // bytes of blocks received
-	took     time.Duration // from a request to its block, on any link; a running average
+	downlink downlink
+	// firstToAsk takes the links in turn, while the downlink has no room for all.
+	firstToAsk int
+	inflow     uplink.Meter  // bytes of blocks received
+	took       time.Duration // from a request to its block, on any link; a running average
 	// moveCredit is how many overdue requests may go to another link before moveDueAt.
 	moveCredit int
 	moveDueAt  time.Time
@@ -98,11 +103,13 @@ func New(h host.Host, cfg Config) *Transfer {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	u := uplink.New(h, cfg.UplinkBytesPerSec)
+	blockBytes := min(cmp.Or(cfg.BlockBytes, u.PieceBytes()), maxBlockBytes)
 	return &Transfer{
 		Uplink:      u,
 		Suspects:    NewSuspects(h, cfg.Log),
 		host:        h,
-		blockBytes:  min(cmp.Or(cfg.BlockBytes, u.PieceBytes()), maxBlockBytes),
+		blockBytes:  blockBytes,
+		downlink:    newDownlink(cfg.DownlinkBytesPerSec, blockBytes),
 		shortQueues: cfg.ShortQueues,
 		protocols:   map[host.Topic]Protocol{},
 		byID:        map[host.Link]*link{},
@@ -217,6 +224,7 @@ func (t *Transfer) handle(l *link, topic host.Topic, m *message, later []message
 func (t *Transfer) Tick() {
 	now := t.host.Now()
 	t.inflow.Tick(now.Sub(t.tickedAt))
+	t.downlink.tick(now.Sub(t.tickedAt))
 	t.tickedAt = now
 	t.endFlights(func(f *flight) bool { return now.Sub(f.at) > longestFlight })
 	t.seeded = slices.DeleteFunc(t.seeded, func(s *Set) bool { return s.unsent == 0 })
@@ -227,10 +235,13 @@ func (t *Transfer) Tick() {
 // Calling it after a job has ended saves waiting for the next tick.
 func (t *Transfer) Advance() {
 	now := t.host.Now()
-	for _, l := range t.links {
-		if len(l.useful) > 0 && now.Sub(l.askedInVainAt) >= min(time.Duration(len(l.useful)-1)*restPerSet, longestRest) {
+	for i := range t.links {
+		if l := t.links[(t.firstToAsk+i)%len(t.links)]; len(l.useful) > 0 && now.Sub(l.askedInVainAt) >= min(time.Duration(len(l.useful)-1)*restPerSet, longestRest) {
 			t.ask(l)
 		}
+	}
+	if !t.downlink.hasRoom() {
+		t.firstToAsk++
 	}
 	t.Uplink.Serve()
 	gap := t.Uplink.NewsGap(len(t.links))

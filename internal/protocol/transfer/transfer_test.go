@@ -341,3 +341,21 @@ func TestAUsualDifferenceCrossesAGeostationaryLinkInOneBlock(t *testing.T) {
 	got.Want(Piece{})
 	s.await(3*path.Delay, got)
 }
+
+func TestAFetchKeepsToItsDownlinkAndLeavesNoQueue(t *testing.T) {
+	const told, bytes = 125_000, 100 * 50_000
+	s := newSwarm(t, 6, simnet.GEO)
+	centre, others := s.star()
+	centre.Path.DownlinkBytesPerSec, centre.downlink = 2*told, newDownlink(told, centre.blockBytes)
+	for _, n := range others {
+		n.hold("snapshot", 100, bytes/100, 1)
+	}
+	f := centre.want("snapshot", 100)
+	s.Run(20 * time.Second)
+	if trip := centre.took; trip > centre.Transfer.links[0].leastTrip+500*time.Millisecond {
+		t.Errorf("a block takes %v", trip)
+	}
+	if took := 20*time.Second + s.await(time.Minute, f); took < bytes/told*time.Second || took > 50*time.Second {
+		t.Errorf("it took %v", took)
+	}
+}

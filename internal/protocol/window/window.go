@@ -4,10 +4,12 @@
 // that, and so would TCP's acknowledgements of the other direction, which then takes seconds to mend a lost packet.
 //
 // As in BBR, the bound is what the link has lately delivered in its least round trip, and a little more.
+//
+// A longer round trip lowers that rate, and so the window, which is right only if the queue is this sender's. If it is another
+// flow's, the window would shrink to nothing. So it shrinks only after a probe has shown whose the queue is. See journal 671.
 package window
 
 import (
-	"slices"
 	"time"
 )
 
@@ -17,13 +19,13 @@ const (
 	// It lets a queue of queueFor build up. A link of over fastBytesPerSec loses a packet in most
 	// round trips, which holds up all behind it for one more. So that gets two round trips extra.
 	queueFor, fastBytesPerSec = 250 * time.Millisecond, 24 << 10
-	// rateLasts is how long the best rate is believed.
-	rateLasts = 10 * time.Second
+	// The best rate is believed for rateLasts. If the best since then is under keptShare of it, a probe must find out why.
+	rateLasts, keptShare = 10 * time.Second, 0.85
 	// A piece is a quarter of the window, between one packet and one TLS record.
 	leastPieceBytes, mostPieceBytes = 1300, 16_000
 	// On a thin link, pieces are at least this far apart. Sent together they would share a TLS record, and all arrive with the last.
 	pieceGap = 10 * time.Millisecond
-	// A full, thin link never shows its least round trip. So it is drained now and then for a *probe*, a piece of probeBytes
+	// A full, thin link never shows its least round trip. So it is drained now and then too, for a *probe*: a piece of probeBytes
 	// that goes alone. That costs about two round trips, so the pause before one is pauseTrips of them, and leastPause more.
 	// The first piece is as small, and has a gap after it, but nothing waits for its receipt.
 	probeBytes, pauseTrips, leastPause = 256, 30, 20 * time.Second
@@ -36,15 +38,16 @@ type Window struct {
 
 	sent, received uint64
 	// marks has the state at each sending, as far as that has yet to be received.
-	marks []mark
-	// probed is the round trips of the last probes. The least round trip rises to the least of them, in case the path has changed.
-	probed      [3]time.Duration
-	leastTrip   time.Duration
-	bytesPerSec float64
-	ratedAt     time.Time
-	shutUntil   time.Time
-	probing     bool
-	probeAt     time.Time
+	marks     []mark
+	leastTrip time.Duration
+	// bytesPerSec is the best rate, as of ratedAt, and recentPerSec the best since.
+	bytesPerSec, recentPerSec float64
+	ratedAt                   time.Time
+	shutUntil                 time.Time
+	// isShared says that the last probe met another flow's queue. That swings widely, so the window gets two round trips extra.
+	isShared bool
+	probing  bool
+	probeAt  time.Time
 }
 
 type mark struct {
@@ -60,7 +63,7 @@ func (w *Window) bytes() uint64 {
 		return uint64(max(firstBytes, w.Floor))
 	}
 	span := w.leastTrip + queueFor
-	if w.bytesPerSec > fastBytesPerSec {
+	if w.bytesPerSec > fastBytesPerSec || w.isShared {
 		span += 2 * w.leastTrip
 	}
 	return uint64(min(max(w.bytesPerSec*span.Seconds(), leastBytes, float64(w.Floor)), mostBytes))
@@ -127,15 +130,46 @@ func (w *Window) NoteReceived(bytes uint64, now time.Time) {
 	}
 	m := w.marks[0]
 	trip := max(now.Sub(m.at), time.Millisecond)
+	rate := float64(bytes-m.received) / trip.Seconds()
 	if w.received == 0 || trip < w.leastTrip {
 		w.leastTrip = trip
 	}
-	if w.received = bytes; m.isProbe && w.probing {
-		w.probed = [...]time.Duration{w.probed[1], w.probed[2], trip}
-		w.leastTrip = max(w.leastTrip, slices.Min(w.probed[:]))
-		w.probing, w.probeAt = false, now.Add(leastPause+pauseTrips*w.leastTrip)
+	w.received = bytes
+	switch {
+	case m.isProbe && w.probing:
+		w.noteProbe(trip, now)
+	case filled || m.filled:
+		w.noteRate(rate, now)
 	}
-	if rate := float64(bytes-m.received) / trip.Seconds(); (filled || m.filled) && (rate >= w.bytesPerSec || now.Sub(w.ratedAt) > rateLasts) {
-		w.bytesPerSec, w.ratedAt = rate, now
+}
+
+func (w *Window) noteRate(rate float64, now time.Time) {
+	w.recentPerSec = max(w.recentPerSec, rate)
+	switch {
+	case rate >= w.bytesPerSec:
+		w.setRate(rate, now)
+	case now.Sub(w.ratedAt) <= rateLasts:
+	case w.recentPerSec >= keptShare*w.bytesPerSec || w.Floor > 0:
+		w.setRate(w.recentPerSec, now)
+	default:
+		w.probing = true
 	}
+}
+
+// noteProbe takes the round trip of a link that had nothing else of this window's on it. If that has grown, the path
+// is longer or another flow has filled its queue, and the window must grow too. Otherwise a lower rate is all that the link can do.
+//
+// A probe may also be slow because it was lost. The next piece then finds the link as empty, and puts that right.
+func (w *Window) noteProbe(trip time.Duration, now time.Time) {
+	if w.isShared = trip > w.leastTrip+queueFor/2; w.isShared || w.recentPerSec == 0 {
+		w.setRate(w.bytesPerSec, now)
+	} else if now.Sub(w.ratedAt) > rateLasts {
+		w.setRate(w.recentPerSec, now)
+	}
+	w.leastTrip = trip
+	w.probing, w.probeAt = false, now.Add(leastPause+pauseTrips*trip)
+}
+
+func (w *Window) setRate(bytesPerSec float64, now time.Time) {
+	w.bytesPerSec, w.recentPerSec, w.ratedAt = bytesPerSec, 0, now
 }

@@ -11,6 +11,8 @@ const ms = time.Millisecond
 type link struct {
 	bytesPerSec float64
 	roundTrip   time.Duration
+	// othersQueue, if set, is how long another flow makes a packet wait.
+	othersQueue func(now time.Time) time.Duration
 
 	Window
 	now, idleAt time.Time
@@ -38,7 +40,11 @@ func (l *link) run(d time.Duration) (used float64, longest time.Duration) {
 		for l.IsOpen(l.now) {
 			l.idleAt = l.idleAt.Add(time.Duration(float64(l.PieceBytes()) / l.bytesPerSec * float64(time.Second)))
 			l.NoteSent(l.PieceBytes(), l.now)
-			l.answers = append(l.answers, answer{l.idleAt.Add(l.roundTrip), l.SentBytes()})
+			at := l.idleAt.Add(l.roundTrip)
+			if l.othersQueue != nil {
+				at = at.Add(l.othersQueue(l.now))
+			}
+			l.answers = append(l.answers, answer{at, l.SentBytes()})
 		}
 		longest = max(longest, l.idleAt.Sub(l.now))
 	}
@@ -67,5 +73,32 @@ func TestALinkIsFilledAgainOnceItsRoundTripHasRisen(t *testing.T) {
 		if used, _ := l.run(5 * time.Minute); used < 0.9 {
 			t.Errorf("a link of %.0f bytes a second is %.0f%% used", bytesPerSec, 100*used)
 		}
+	}
+}
+
+// A download fills the modem's queue until it loses a packet, falls back, and fills it again.
+func TestAnotherFlowsQueueDoesNotShutTheWindow(t *testing.T) {
+	for _, bytesPerSec := range []float64{8000, 20_000, 125_000} {
+		for _, queue := range []time.Duration{400 * ms, time.Second, 5 * time.Second} {
+			l := link{bytesPerSec: bytesPerSec, roundTrip: 600 * ms}
+			l.run(20 * time.Second)
+			l.othersQueue = func(now time.Time) time.Duration { return queue/2 + queue/2*time.Duration(now.Unix()%30)/30 }
+			l.run(30 * time.Second)
+			for range 10 {
+				if used, _ := l.run(time.Minute); used < 0.5 {
+					t.Errorf("beside a queue of %v it takes %.0f%% of %.0f bytes a second", queue, 100*used, bytesPerSec)
+				}
+			}
+		}
+	}
+}
+
+func TestTheQueueIsShortAgainOnceALinkHasBecomeThin(t *testing.T) {
+	l := link{bytesPerSec: 125_000, roundTrip: 600 * ms}
+	l.run(time.Minute)
+	l.bytesPerSec = 8000
+	l.run(2 * time.Minute)
+	if used, longest := l.run(time.Minute); used < 0.9 || longest > 1300*ms {
+		t.Errorf("it is %.0f%% used, with a queue of %v", 100*used, longest)
 	}
 }
