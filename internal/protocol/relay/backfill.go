@@ -30,6 +30,8 @@ type download struct {
 	unproven bool
 	// suppliers are the depots that its pieces came from.
 	suppliers []string
+	// remnant, until it has been begun, is what came of it before an outage.
+	remnant *remnant
 	// successor is a neighbour that had the whole run before this node did.
 	successor *subscription
 }
@@ -62,11 +64,9 @@ func (in *receiver) Joined(link host.Link, encoded string) error {
 		}
 		in.noteOffer(w, name, now)
 		u = in.openRun(name)
-		u.download = download{in: in, missing: name.pieceCount(), unproven: wasAbandoned}
+		u.download = download{in: in, unproven: wasAbandoned}
 		u.set.SeedersOnly = wasAbandoned // an unfinished copy may still hold what spoilt it
-		for index := range u.missing {
-			u.set.Want(transfer.Piece{Index: index})
-		}
+		in.wantMissing(u)
 	}
 	u.overdue = false
 	if w.source != nil && w.source.peer == p && (u.suits(w.have) || w.state == awaitingRun) { // this is its answer
@@ -86,8 +86,10 @@ func (in *receiver) isWorthWaitingFor(u *run) bool {
 	switch {
 	case u.state > downloading || u.overdue || !u.extends(w.have) || u.set.Peers() == 0:
 		return false
-	case u.state == downloading:
+	case u.state == downloading, u.remnant != nil && u.set.Obtainable():
 		return true
+	case u.remnant != nil: // the neighbour has no more of it than this node
+		return false
 	case !u.suits(w.have): // mostly a repeat, so only if asking again has brought nothing better
 		return w.lapses > 1
 	case w.lapses > 0 || w.state == awaitingRun || u.to-w.have > longGap*in.cfg.SmallGap:
@@ -169,7 +171,7 @@ func (in *receiver) pruneDownloads(w *writerState, now time.Time) (anyLeft bool)
 			in.stats.WastedRunBytes += uint64(u.bytes)
 			in.dropRun(u)
 		case u.state != offered && now.Sub(u.usedAt) > runLife && !u.set.Obtainable():
-			in.abandon(u)
+			in.putAside(u)
 		default:
 			anyLeft = true
 			if unoffered && u.state == downloading { // keep its pieces, as another node may pack the same run
@@ -181,14 +183,18 @@ func (in *receiver) pruneDownloads(w *writerState, now time.Time) (anyLeft bool)
 }
 
 func (in *receiver) abandon(u *run) {
+	in.shun(u.runName)
+	in.stats.WastedRunBytes += uint64(u.bytes)
+	in.dropRun(u)
+}
+
+func (in *receiver) shun(name runName) {
 	now := in.host.Now()
 	if in.abandoned == nil {
 		in.abandoned = map[runName]time.Time{}
 	}
 	maps.DeleteFunc(in.abandoned, func(_ runName, until time.Time) bool { return now.After(until) })
-	in.abandoned[u.runName] = now.Add(abandonFor)
-	in.stats.WastedRunBytes += uint64(u.bytes)
-	in.dropRun(u)
+	in.abandoned[name] = now.Add(abandonFor)
 }
 
 // isFull reports that the node should begin no more runs for now.
@@ -205,7 +211,7 @@ func (u *run) Accepts() bool {
 		return false
 	}
 	if last := w.lastChosen(); last != nil { // only the next run of a long backlog may come beside it
-		return last.partial && u.suits(last.to)
+		return last.partial && u.suits(last.to) || u.isNearerThan(last)
 	}
 	return in.isWorthWaitingFor(u)
 }
@@ -234,6 +240,9 @@ func (u *run) Began() {
 		u.writer.since = u.usedAt
 	}
 	u.in.chosenBytes += u.size
+	if u.remnant != nil {
+		u.resume()
+	}
 }
 
 // Damaged implements [transfer.Keeper].

@@ -21,6 +21,7 @@ type receiver struct {
 	crowd    crowd
 	// abandoned has the runs that were bad or never ended, and until when that counts.
 	abandoned map[runName]time.Time
+	remnants  []*remnant // oldest first
 	// chosenBytes is the size of the chosen runs that have yet to come, as of the last tick or since.
 	chosenBytes int
 	busy        bool   // the store may take no runs, as of the last tick

@@ -22,6 +22,7 @@
 // The parts are:
 //
 //	receive.go, source.go, backfill.go   the receiving half: what to ask for, and of whom
+//	remnant.go                           what both ends keep of a run through an outage
 //	crowd.go                             who packs which run, when many nodes lack the same
 //	ahead.go                             runs that are packed while their receiver ends its fetch
 //	serve.go, burst.go, pack.go          the serving half: what neighbours have asked for
@@ -201,6 +202,7 @@ func (r *Relay) SetEpoch(id epoch.ID, cut clock.Vector) {
 func (r *Relay) Reset() {
 	r.tail.clear()
 	r.out.discardPacking()
+	r.in.remnants = nil
 	r.in.unpacker.queue = nil
 	r.in.unpacker.queuedBytes = 0
 	for _, w := range r.writers {
@@ -257,6 +259,7 @@ func (r *Relay) DropNeighbour(link host.Link) {
 	if p == nil {
 		return
 	}
+	r.keepRunsFor(p)
 	r.transfer.DropLink(link)
 	p.catchUpQueue.Sleep()
 	delete(r.byLink, link)
@@ -360,6 +363,7 @@ func (r *Relay) Tick() {
 	r.in.tick(now)
 	r.out.tick(now)
 	r.trimRuns(now)
+	r.in.trimRemnants()
 	for _, p := range r.peers {
 		r.sendReport(p, now)
 		p.hasPacket = false

@@ -97,6 +97,7 @@ type run struct {
 	usedAt, pinnedUntil time.Time
 	chosenAt            time.Time // when its download began
 	unread              bool      // it was packed here, and no neighbour has begun on it
+	keptFor             []string  // the depots that had, and whose links failed
 
 	download
 }
@@ -131,7 +132,7 @@ func (c *shared) dropRun(u *run) {
 	c.runs.all = slices.DeleteFunc(c.runs.all, isThis)
 	c.runs.bytes -= u.bytes
 	u.state = dropped
-	if len(c.runs.all) == 0 {
+	if !slices.ContainsFunc(c.runs.all, func(other *run) bool { return len(other.keptFor) == 0 }) {
 		c.store.ForgetKeys()
 	}
 }
@@ -154,11 +155,7 @@ func (c *shared) dropAbridgedRuns() {
 // dropRunsWithin lets go of the held runs that a new epoch covers. A neighbour that still
 // lacks one must now fetch that epoch, and would get the same changes twice.
 func (c *shared) dropRunsWithin(cut clock.Vector) {
-	for _, u := range slices.Clone(c.runs.all) {
-		if u.state == held && u.to <= cut[u.writer.id] {
-			c.dropRun(u)
-		}
-	}
+	c.dropHeldRuns(func(u *run) bool { return u.to <= cut[u.writer.id] })
 }
 
 // canRead reports whether a run suits this node's epoch.
@@ -214,23 +211,26 @@ func (u *run) offerToAll() {
 	}
 }
 
-// trimRuns drops the runs that nobody has read for long. While there are too many, it
-// drops those that no neighbour can use, and then the oldest that are not pinned.
+// trimRuns drops the runs that nobody has read for long. While there are too many, it drops those that no neighbour
+// can use, then the oldest that are not pinned, and last those that are kept for a neighbour that is away.
 func (c *shared) trimRuns(now time.Time) {
 	if now.Sub(c.runs.trimmedAt) < reviewEvery {
 		return
 	}
 	c.runs.trimmedAt = now
-	for _, onlyUseless := range []bool{true, false} {
-		for _, u := range slices.Clone(c.runs.all) {
-			if u.state != held {
-				continue
-			}
-			expired := now.Sub(u.usedAt) > runLife
-			evictable := c.runs.bytes > c.cfg.RunBytes && (!onlyUseless && now.After(u.pinnedUntil) || !slices.ContainsFunc(c.peers, u.isOfUseTo))
-			if expired || evictable {
-				c.dropRun(u)
-			}
+	c.dropHeldRuns(func(u *run) bool {
+		isSurplus := c.runs.bytes > c.cfg.RunBytes && !slices.ContainsFunc(c.peers, u.isOfUseTo)
+		return (now.Sub(u.usedAt) > runLife || isSurplus) && !u.isKept()
+	})
+	c.dropHeldRuns(func(u *run) bool { return c.runs.bytes > c.cfg.RunBytes && now.After(u.pinnedUntil) && !u.isKept() })
+	c.dropHeldRuns(func(u *run) bool { return c.runs.bytes-u.bytes > c.cfg.RunBytes && now.After(u.pinnedUntil) })
+}
+
+// dropHeldRuns goes from the oldest to the newest.
+func (c *shared) dropHeldRuns(goes func(*run) bool) {
+	for _, u := range slices.Clone(c.runs.all) {
+		if u.state == held && goes(u) {
+			c.dropRun(u)
 		}
 	}
 }

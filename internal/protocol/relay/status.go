@@ -20,6 +20,8 @@ type Stats struct {
 	SpansIn, WastedSpans, WastedSpanBytes uint64
 	// RunsIn were downloaded whole. WastedRunBytes came, and were never applied.
 	RunsIn, WastedRunBytes, UnpackJobs uint64
+	// ResumedRunBytes had come before a long outage, and did not have to come again.
+	ResumedRunBytes uint64
 	// Switches went to a better source; Stalls left one that was not delivering.
 	Switches, Stalls  uint64
 	Scans, RunsPacked uint64

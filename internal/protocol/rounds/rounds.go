@@ -29,7 +29,7 @@ import (
 
 const (
 	// A round is kept for roundLife after it was last read, or for resumeWithin if a leaf's link has failed since it began on it. All are kept within maxHeldBytes.
-	roundLife, resumeWithin, maxHeldBytes = time.Minute, 30 * time.Minute, 96 << 20
+	roundLife, resumeWithin, maxHeldBytes = time.Minute, 7 * 24 * time.Hour, 96 << 20
 	// leadBytes is how far packing runs ahead of the fastest reader.
 	leadBytes = 4 << 20
 	// Up to liveFor, a round has the changes one by one, from memory. Few have overwritten each other, and it needs no scan.
