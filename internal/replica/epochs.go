@@ -89,6 +89,8 @@ func (r *Replica) advance() {
 		if r.may(plan.Swap) {
 			r.adopt(target, nil)
 		}
+	case target != r.epoch && !r.epochs.fetching && r.foldsLate(target):
+		// The rest of its changes are on their way.
 	case r.epochs.fetching && (r.rejoin.Target() == target || r.worthFinishing()):
 		// The present fetch goes on.
 	default:
@@ -242,6 +244,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 		r.fresh.Revoke() // before any client can read the new view
 		r.catchup.Skipped()
 	}
+	r.keepParent(snap.Manifest())
 	pause := r.store.Swap(snap)
 	r.stats.Swaps++
 	r.stats.LongestSwapPause = max(r.stats.LongestSwapPause, pause)

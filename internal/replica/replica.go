@@ -21,6 +21,7 @@
 //	sync.go      changes, between the relay and the store
 //	stage.go     the facts from which package plan decides what may be sent and taken
 //	epochs.go    which epoch to move to, and the swap
+//	remainder.go folding it late, in place of a fetch
 //	voting.go    this node's part in choosing the next
 //	early.go     when to compact ahead of the timer
 //	state.go     the facts from which package catchup decides whether the node is stale, with origin.go
@@ -191,6 +192,7 @@ type Replica struct {
 	origin         origin
 	sync           syncStore
 	epochs         epochs
+	straggling     straggling
 	members        *membership.Members
 	spreads        []*spread
 	chores         chores
@@ -314,6 +316,7 @@ func (r *Replica) Front() *front.Front { return r.front }
 // Close releases the disk. The loop and its jobs must have ended.
 func (r *Replica) Close() error {
 	r.rejoin.Close()
+	r.relay.Close()
 	r.homecoming.Close()
 	r.absence.keepParent(nil)
 	r.epochs.lastFolding.Close()
@@ -341,6 +344,7 @@ func (r *Replica) Tick() {
 	if r.may(plan.HandIn) {
 		r.giver.Tick()
 	}
+	r.tendStraggling()
 	r.relay.Tick()
 	if hung := r.store.Hung(); hung != nil { // no epoch can be adopted here
 		r.compact.Refuse(hung)

@@ -43,7 +43,7 @@ func (in *receiver) Joined(link host.Link, encoded string) error {
 	if err != nil || p == nil {
 		return err
 	}
-	if p.epoch.Number > in.epoch.Number {
+	if p.epoch.Number > in.epoch.Number && !in.remainder.covers(name) {
 		if len(p.offers) < maxEarlyOffers {
 			p.offers = append(p.offers, encoded)
 		}
@@ -51,7 +51,7 @@ func (in *receiver) Joined(link host.Link, encoded string) error {
 	}
 	now := in.host.Now()
 	w := in.writer(name.writer)
-	if name.to <= w.have || !in.canRead(name) {
+	if name.to <= w.have || !in.canRead(name) || in.remainder.nextCut != nil && !in.remainder.covers(name) {
 		return nil
 	}
 	u := w.runNamed(name)
@@ -90,6 +90,8 @@ func (in *receiver) isWorthWaitingFor(u *run) bool {
 		return true
 	case u.remnant != nil: // the neighbour has no more of it than this node
 		return false
+	case in.remainder.covers(u.runName):
+		return true
 	case !u.suits(w.have): // mostly a repeat, so only if asking again has brought nothing better
 		return w.lapses > 1
 	case w.lapses > 0 || w.state == awaitingRun || u.to-w.have > longGap*in.cfg.SmallGap:

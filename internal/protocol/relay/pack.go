@@ -299,7 +299,7 @@ func (o *server) noteSequel(w *writerState, made packed) {
 }
 
 // keep holds a run that has been packed here, and offers it to all who can use it.
-func (o *server) keep(made packed) {
+func (o *server) keep(made packed) *run {
 	o.stats.RunsPacked++
 	w := o.writer(made.name.writer)
 	o.noteSequel(w, made)
@@ -328,4 +328,5 @@ func (o *server) keep(made packed) {
 		}
 	}
 	u.offerToAll()
+	return u
 }

@@ -16,9 +16,10 @@ import (
 type receiver struct {
 	*shared
 	// behind lists the writers of which some neighbour may have more.
-	behind   []*writerState
-	unpacker unpacker
-	crowd    crowd
+	behind    []*writerState
+	unpacker  unpacker
+	crowd     crowd
+	remainder remainder
 	// abandoned has the runs that were bad or never ended, and until when that counts.
 	abandoned map[runName]time.Time
 	remnants  []*remnant // oldest first

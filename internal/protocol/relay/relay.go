@@ -23,6 +23,7 @@
 //
 //	receive.go, source.go, backfill.go   the receiving half: what to ask for, and of whom
 //	remnant.go                           what both ends keep of a run through an outage
+//	remainder.go, parent.go              the last of a cut's changes, for a node that an epoch has overtaken
 //	crowd.go                             who packs which run, when many nodes lack the same
 //	ahead.go                             runs that are packed while their receiver ends its fetch
 //	serve.go, burst.go, pack.go          the serving half: what neighbours have asked for
@@ -105,10 +106,13 @@ type Config struct {
 	AllSilent func() bool
 }
 
-// A frame's first byte says what it is. Higher numbers belong to packages transfer and handin.
+// A frame's first byte says what it is. The numbers between belong to packages transfer and handin.
 const (
 	frameReport = iota + 1
 	frameSpans
+	// These two are from protocol 12 on.
+	frameStraggling  = 8
+	frameNoRemainder = 9
 )
 
 // Relay is one node's part in live sync.
@@ -144,6 +148,9 @@ type shared struct {
 	byWriter map[clock.WriterID]*writerState
 	// advances counts the times that the clock has moved, so idle links cost nothing.
 	advances uint64
+
+	// parent is nil unless a neighbour straggles. ParentInUse is the one that a job is reading, which closes it if it has been dropped.
+	parent, parentInUse *parent
 
 	tail tail
 	runs runCache
@@ -188,6 +195,7 @@ func (r *Relay) SetEpoch(id epoch.ID, cut clock.Vector) {
 		held[r.cfg.Self] = cut[r.cfg.Self]
 	}
 	if id != r.epoch {
+		r.in.remainder = remainder{straggles: r.in.remainder.straggles}
 		r.dropAbridgedRuns()
 	}
 	r.dropRunsWithin(cut)
@@ -201,6 +209,7 @@ func (r *Relay) SetEpoch(id epoch.ID, cut clock.Vector) {
 // Reset starts again from the store's clock, which has gone back.
 func (r *Relay) Reset() {
 	r.tail.clear()
+	r.dropParent()
 	r.out.discardPacking()
 	r.in.remnants = nil
 	r.in.unpacker.queue = nil
@@ -260,6 +269,9 @@ func (r *Relay) DropNeighbour(link host.Link) {
 		return
 	}
 	r.keepRunsFor(p)
+	if r.isServedFromParent(p) {
+		r.parent.awaitedUntil = r.host.Now().Add(parentOutlasts)
+	}
 	r.transfer.DropLink(link)
 	p.catchUpQueue.Sleep()
 	delete(r.byLink, link)
@@ -353,6 +365,11 @@ func (r *Relay) Receive(link host.Link, body []byte) error {
 	case frameSpans:
 		r.stats.SpanBytesIn += uint64(len(body))
 		return r.in.receiveBatch(p, epochNumber, in.Rest())
+	case frameStraggling:
+		return r.out.receiveStraggling(p, epochNumber, in)
+	case frameNoRemainder:
+		p.refusedOn = epochNumber
+		return in.Done()
 	}
 	return fmt.Errorf("relay frame of kind %d: %w", kind, wire.ErrMalformed)
 }
@@ -361,7 +378,9 @@ func (r *Relay) Receive(link host.Link, body []byte) error {
 func (r *Relay) Tick() {
 	now := r.host.Now()
 	r.in.tick(now)
+	r.in.tendRemainder(now)
 	r.out.tick(now)
+	r.tendParent(now)
 	r.trimRuns(now)
 	r.in.trimRemnants()
 	for _, p := range r.peers {

@@ -108,12 +108,12 @@ func (c *shared) keepRunsFor(p *peer) {
 	}
 }
 
-// isKept reports that one of those has yet to come back, or to get the run.
+// isKept reports that one of those has yet to come back or to get the run, or that a straggler may need it.
 func (u *run) isKept() bool {
 	for _, p := range u.c.peers {
 		if len(u.keptFor) > 0 && !u.extends(u.c.position(u.writer.on(p))) && p.clockEpoch >= u.c.epoch.Number {
 			u.keptFor = slices.DeleteFunc(u.keptFor, func(depot string) bool { return depot == p.depot })
 		}
 	}
-	return len(u.keptFor) > 0
+	return len(u.keptFor) > 0 || u.ofParent
 }

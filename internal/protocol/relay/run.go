@@ -97,6 +97,7 @@ type run struct {
 	usedAt, pinnedUntil time.Time
 	chosenAt            time.Time // when its download began
 	unread              bool      // it was packed here, and no neighbour has begun on it
+	ofParent            bool      // it lies within the cut, and is held for a straggler
 	keptFor             []string  // the depots that had, and whose links failed
 
 	download
@@ -141,7 +142,7 @@ func (c *shared) dropRun(u *run) {
 // not abridged again, or a run that takes longer than an epoch to arrive would never do so. A small one's get one more try.
 func (c *shared) dropAbridgedRuns() {
 	for _, u := range slices.Clone(c.runs.all) {
-		if u.keysOf != 0 {
+		if u.keysOf != 0 && !u.ofParent {
 			w := u.writer
 			if u.size > shortcutRunBytes || u.partial || u.from < w.droppedUpTo && w.droppedOn != c.epoch.Number {
 				w.spellUpTo = max(w.spellUpTo, u.to)
@@ -155,7 +156,7 @@ func (c *shared) dropAbridgedRuns() {
 // dropRunsWithin lets go of the held runs that a new epoch covers. A neighbour that still
 // lacks one must now fetch that epoch, and would get the same changes twice.
 func (c *shared) dropRunsWithin(cut clock.Vector) {
-	c.dropHeldRuns(func(u *run) bool { return u.to <= cut[u.writer.id] })
+	c.dropHeldRuns(func(u *run) bool { return u.to <= cut[u.writer.id] && !u.ofParent })
 }
 
 // canRead reports whether a run suits this node's epoch.
@@ -193,6 +194,9 @@ func (u *run) pin() {
 
 // isOfUseTo reports whether a neighbour may want the run, now or after an earlier one.
 func (u *run) isOfUseTo(p *peer) bool {
+	if u.ofParent {
+		return u.isRemainderFor(p)
+	}
 	at := u.c.position(u.writer.on(p))
 	return u.c.mayOffer(p) && (u.suits(at) || at < u.from)
 }

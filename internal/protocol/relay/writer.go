@@ -89,6 +89,7 @@ type peer struct {
 	subscriptions []*subscription
 
 	approach
+	straggler
 
 	// Its reports.
 	theirNames []*subscription // by the numbers that it uses

@@ -245,16 +245,28 @@ func (v *View) FitsOneRun(w clock.WriterID) bool {
 // The spans come in the order asked. Writers with nothing new are left out. So are
 // the last few, whenever the runs pass [Options.RunBytes]; but never the first.
 func (v *View) Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error) {
+	return v.RunsUpto(ctx, after, nil)
+}
+
+// RunsUpto is [View.Runs], but no run passes the cut, unless that is nil. It may fail as [View.Upto] does.
+func (v *View) RunsUpto(ctx context.Context, after []clock.Dot, cut clock.Vector) ([]crdt.Span, error) {
+	last := v.Seq
+	if cut != nil {
+		last = func(w clock.WriterID) clock.Seq { return min(v.Seq(w), cut[w]) }
+	}
 	wanted := extent{}
 	var writers []clock.WriterID
 	for _, d := range after {
-		if i := (interval{max(d.Seq, v.clock.cut[d.Writer]), v.Seq(d.Writer)}); i.from < i.to {
+		if i := (interval{max(d.Seq, v.clock.cut[d.Writer]), last(d.Writer)}); i.from < i.to {
 			wanted[d.Writer], writers = i, append(writers, d.Writer)
 		}
 	}
 	wanted = firstPieces(v.layers(), wanted, v.overlay.opts.PieceBytes)
 	reachSifts(wanted, v.layers(), v.sifts.late)
-	excerpts, err := v.exactly(wanted) // never inexact: the intervals end with layers
+	for w, i := range wanted {
+		wanted[w] = interval{i.from, min(i.to, last(w))}
+	}
+	excerpts, err := v.exactly(wanted) // only a cut can be inexact: the other intervals end with layers
 	if err != nil || len(wanted) == 0 {
 		return nil, err
 	}

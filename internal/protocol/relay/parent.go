@@ -1,0 +1,173 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/codec"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+// This is the end that gives a straggler its remainder: see remainder.go.
+
+// Parent is the changes between two epochs, which the store lets go of at the swap.
+type Parent interface {
+	// Runs is [Store.Runs], as far as the later epoch's cut.
+	Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error)
+	Close()
+}
+
+// parentOutlasts a straggler's link by this long. It holds on to memtables, so it is not kept until the next epoch.
+const parentOutlasts = 10 * time.Minute
+
+// parent is what a node keeps for stragglers.
+type parent struct {
+	Parent
+	number uint64 // of the epoch that they are on
+	// awaitedUntil is when those whose links have failed are given up.
+	awaitedUntil time.Time
+}
+
+// straggler is a neighbour's part in that.
+type straggler struct {
+	// stragglesOn is the epoch on which it has said so, or zero. Lacks is where its last request began.
+	stragglesOn uint64
+	lacks       clock.Vector
+	// At the other end, toldStraggling is what it has been told, and refusedOn the epoch on which it last could not help.
+	toldStraggling, refusedOn uint64
+}
+
+func (p *peer) isStragglingOn(number uint64) bool {
+	return p.stragglesOn == number && p.epoch.Number == number
+}
+
+// HasStragglers reports whether [Relay.KeepParent] should be called before a swap to the next epoch.
+func (r *Relay) HasStragglers() bool {
+	return slices.ContainsFunc(r.peers, func(p *peer) bool { return p.isStragglingOn(r.epoch.Number) })
+}
+
+// KeepParent takes over the changes up to the next epoch's cut. The runs that hold some of them stay too, since a straggler may be half way through one.
+func (r *Relay) KeepParent(changes Parent, cut clock.Vector) {
+	r.dropParent()
+	r.parent = &parent{Parent: changes, number: r.epoch.Number}
+	for _, u := range r.runs.all {
+		u.ofParent = u.state == held && u.to <= cut[u.writer.id]
+	}
+}
+
+// Close lets go of the store. The loop and its jobs must have ended.
+func (r *Relay) Close() {
+	if r.dropParent(); r.parentInUse != nil {
+		r.parentInUse.Close()
+	}
+}
+
+func (c *shared) dropParent() {
+	if c.parent == nil {
+		return
+	}
+	if c.parent != c.parentInUse {
+		c.parent.Close()
+	}
+	c.parent = nil
+	c.dropHeldRuns(func(u *run) bool { return u.ofParent })
+}
+
+// tendParent drops it once no straggler needs it.
+func (c *shared) tendParent(now time.Time) {
+	if c.parent == nil {
+		return
+	}
+	isNeeded := now.Before(c.parent.awaitedUntil) || slices.ContainsFunc(c.peers, c.isServedFromParent)
+	if !isNeeded || c.epoch.Number > c.parent.number+1 {
+		c.dropParent()
+	}
+}
+
+func (c *shared) isServedFromParent(p *peer) bool {
+	return c.parent != nil && p.isStragglingOn(c.parent.number)
+}
+
+// isRemainderFor reports that a straggler has asked for what the run holds.
+func (u *run) isRemainderFor(p *peer) bool {
+	at, isLacking := p.lacks[u.writer.id]
+	return isLacking && u.suits(at) && u.c.isServedFromParent(p)
+}
+
+func (o *server) receiveStraggling(p *peer, epochNumber uint64, in *wire.Reader) error {
+	straggles, lacks := in.Bool(), clock.ReadDots(in)
+	if err := in.Done(); err != nil {
+		return fmt.Errorf("read a straggler's request: %w", err)
+	}
+	if p.stragglesOn, p.lacks = 0, nil; straggles {
+		p.stragglesOn = epochNumber
+	}
+	switch {
+	case len(lacks) == 0:
+	case !o.isServedFromParent(p):
+		o.send(p, o.newFrame(frameNoRemainder))
+	default:
+		o.supplyRemainder(p, lacks)
+	}
+	return nil
+}
+
+// supplyRemainder offers the runs that are held, and has the others packed. If it cannot now, the straggler will ask again.
+func (o *server) supplyRemainder(p *peer, lacks []clock.Dot) {
+	p.lacks = clock.Vector{}
+	var after []clock.Dot
+	for _, d := range lacks {
+		if d.Seq >= o.cut[d.Writer] {
+			continue
+		}
+		p.lacks[d.Writer] = d.Seq
+		runs := o.writer(d.Writer).runs
+		if i := slices.IndexFunc(runs, func(u *run) bool { return u.ofParent && u.isRemainderFor(p) }); i >= 0 {
+			runs[i].pin()
+			runs[i].set.Tell(p.link)
+		} else {
+			after = append(after, d)
+		}
+	}
+	if len(after) > 0 && o.parentInUse == nil && o.unreadBytes(o.host.Now()) <= o.workingBytes()/2 {
+		o.packRemainder(after)
+	}
+}
+
+// packRemainder spells out every key, since the straggler's snapshot is no longer this node's.
+func (o *server) packRemainder(after []clock.Dot) {
+	from, cut, pieceBytes := o.parent, o.cut, o.transfer.BlockBytes()
+	o.parentInUse = from
+	var made []packed
+	var err error
+	o.host.Go(func(ctx context.Context) {
+		var spans []crdt.Span
+		spans, err = from.Runs(ctx, after)
+		for i := 0; i < len(spans) && err == nil; i++ {
+			var body []byte
+			if body, err = codec.Pack(spans[i]); err == nil {
+				run := scanned{Span: spans[i], partial: spans[i].To < cut[spans[i].Writer]}
+				made = append(made, cutUp(run, string(body), 0, pieceBytes))
+			}
+		}
+	}, func() {
+		o.parentInUse = nil
+		switch {
+		case from != o.parent:
+			from.Close()
+		case err != nil || len(made) == 0:
+			o.cfg.Log.Info("cannot read the last epoch's changes for a neighbour, which will fetch its difference", "error", err)
+			o.dropParent()
+		default:
+			for _, run := range made {
+				u := o.keep(run)
+				u.ofParent = true
+				u.offerToAll()
+			}
+		}
+	})
+}

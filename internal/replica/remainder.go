@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+)
+
+// A depot that an epoch overtakes while it is catching up keeps what it has: it gets the remainder
+// of that epoch's changes, and folds. Package relay explains why, and how they come.
+
+const (
+	// straggleAfter is how long a depot must have been in touch, and not current. In a storm it is quicker to fetch from many.
+	straggleAfter = 10 * time.Second
+	// After a remainder has come to nothing, so many epochs are fetched. The link may carry differences, though not changes.
+	fetchesAfterFailure = 3
+)
+
+// straggling is the node's way to the next epoch without its difference.
+type straggling struct {
+	// levelAt is when the node was last current, or had nobody to catch up with.
+	levelAt time.Time
+	isSo    bool
+	// notBefore is the first epoch for which a remainder may be sought.
+	notBefore uint64
+	// target is the epoch that is being reached in this way, or zero. Unpin is set while it is not.
+	target  epoch.ID
+	unpin   func()
+	folding bool
+}
+
+func (r *Replica) tendStraggling() {
+	s, now := &r.straggling, r.host.Now()
+	if r.state == api.StateCurrent || s.levelAt.IsZero() || r.mesh.Degree() == 0 && !s.isSo {
+		s.levelAt = now
+	}
+	if s.target != (epoch.ID{}) && r.epoch.Number >= s.target.Number {
+		s.end()
+	}
+	s.isSo = s.target != (epoch.ID{}) ||
+		now.Sub(s.levelAt) > straggleAfter && r.epoch.Number+1 >= s.notBefore && !r.epochs.fetching && !r.relay.InStorm()
+	r.relay.SetStraggling(s.isSo)
+}
+
+func (s *straggling) end() {
+	if s.unpin != nil {
+		s.unpin()
+	}
+	s.target, s.unpin, s.folding = epoch.ID{}, nil, false
+}
+
+// foldsLate takes the next step toward folding a committed epoch, and reports false if it must be fetched after all.
+func (r *Replica) foldsLate(target epoch.ID) bool {
+	s := &r.straggling
+	plan, isKnown := r.compact.PlanOf(target)
+	if s.target == (epoch.ID{}) {
+		if !s.isSo || !isKnown || r.store.Clock().Includes(plan.Cut) || r.isHalfFetched(target) {
+			return false
+		}
+		r.log.Info("getting the rest of an epoch's changes", "epoch", target)
+		r.rejoin.Cancel() // of the candidate
+		s.target, s.unpin = target, r.store.Pin()
+	}
+	switch {
+	case s.target != target || !isKnown:
+	case r.epochs.folding:
+		return true
+	case s.folding: // and has failed
+	case r.store.Clock().Includes(plan.Cut):
+		s.folding = r.compact.FoldLate(target)
+		return true
+	case r.relay.SeekRemainder(target, plan.Cut):
+		return true
+	}
+	s.end()
+	s.isSo, s.notBefore = false, target.Number+fetchesAfterFailure
+	r.relay.SetStraggling(false)
+	return false
+}
+
+func (r *Replica) isHalfFetched(id epoch.ID) bool {
+	p := r.rejoin.Progress()
+	return r.rejoin.Target() == id && p.BytesFetched > 0 && p.Left > 0 && p.Left < p.Elapsed
+}
+
+// keepParent is called just before a swap, for the sake of neighbours that straggle.
+func (r *Replica) keepParent(next *snapshot.Manifest) {
+	if next.Number != r.epoch.Number+1 || !r.relay.HasStragglers() {
+		return
+	}
+	if changes := r.store.ChangesUpto(next.Cut); changes != nil {
+		r.relay.KeepParent(changes, next.Cut)
+	}
+}
