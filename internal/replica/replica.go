@@ -344,6 +344,7 @@ func (r *Replica) Tick() {
 	if r.may(plan.HandIn) {
 		r.giver.Tick()
 	}
+	r.taker.Tick()
 	r.tendStraggling()
 	r.relay.Tick()
 	if hung := r.store.Hung(); hung != nil { // no epoch can be adopted here

@@ -51,7 +51,7 @@ type Giver struct {
 	round   *round // nil if there is none
 	rounds  uint64
 	packing bool
-	// unlanded is a leaf's last runs, until a taker holds them.
+	// unlanded is the last runs that were posted, until a taker holds them.
 	unlanded []parcel
 }
 
@@ -72,6 +72,8 @@ type round struct {
 	held, cursor clock.Vector
 	parcels      []parcel      // that have yet to be sent in full
 	queue        *uplink.Queue // nil while held is
+	// isRepeat says that it has runs of an earlier round, of which some other neighbour may have kept more.
+	isRepeat bool
 	// heardAt is the last answer, or the last time that none was owed.
 	heardAt, nextParcelAt time.Time
 }
@@ -100,6 +102,9 @@ func (g *Giver) SetEpoch(id epoch.ID, stillBehind bool) {
 	g.epoch, g.large, g.takes = id, false, 0
 	if !stillBehind {
 		g.waited = 0
+	}
+	if !stillBehind && !g.isLeaf { // the relay takes over
+		g.unlanded = nil
 	}
 	// No change may reach a node on an earlier epoch than it was made on.
 	if g.round != nil && !g.isAhead(g.round.to) {
@@ -156,6 +161,9 @@ func (g *Giver) Tick() {
 	default:
 		if r.isSettled() {
 			r.heardAt = now
+		}
+		if r.isRepeat && len(r.parcels) > 0 {
+			g.askOthers(r, now)
 		}
 		if (g.isLeaf || g.waited >= patience) && !g.packing && len(r.parcels) == 0 && !now.Before(r.nextParcelAt) {
 			r.nextParcelAt = now.Add(gatherFor)
@@ -246,8 +254,13 @@ func (g *Giver) Receive(link host.Link, body []byte) error {
 	}
 	if r.to.link != link {
 		i := slices.IndexFunc(g.neighbours, func(n *neighbour) bool { return n.link == link && n.askedIn == r.number && g.isAhead(n) })
-		if i < 0 || r.held != nil || a.refused {
+		if i < 0 || a.refused || r.held != nil && !g.isFurtherOn(r, a.partial) {
 			return nil
+		}
+		if r.held != nil {
+			g.end()
+			r = &round{number: r.number, writers: r.writers, heardAt: g.host.Now()}
+			g.round = r
 		}
 		r.to = g.neighbours[i]
 	}

@@ -42,8 +42,10 @@ const (
 	// maxHeldBytes bounds a parcel, and all that a taker holds and has yet to apply.
 	maxHeldBytes = 64 << 20
 	// A leaf may take an hour over one parcel, so a taker for leaves sets its room aside at the first piece, up to maxPromisedBytes.
-	// Small parcels do not wait for that room. It keeps the start of a parcel for remnantLife after its link has failed.
-	maxPromisedBytes, remnantLife = 192 << 20, 30 * time.Minute
+	// Small parcels do not wait for that room.
+	maxPromisedBytes = 192 << 20
+	// The start of a parcel is kept for remnantLife after its link has failed.
+	remnantLife = 7 * 24 * time.Hour
 	// maxJobs bounds the runs that a taker applies at once.
 	maxJobs = 2
 )

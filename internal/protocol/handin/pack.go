@@ -106,10 +106,8 @@ func (g *Giver) packRuns(r *round, after []clock.Dot, changes clock.Seq) {
 		if bytes > maxHeldBytes {
 			g.takes = host.Forever
 		}
-		if g.isLeaf {
-			g.unlanded = parcels
-		}
 		if g.isDue() {
+			g.unlanded = parcels
 			g.post(r, parcels...)
 			g.push(r)
 		}

@@ -8,20 +8,32 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 )
 
-// A leaf's changes have no other way out, so its runs outlast their link. The giver keeps them as they were packed, and the taker keeps what it has of one.
+// A run may need longer than its link ever lasts, so it outlasts the link. The giver keeps it as it was packed, and the taker keeps what it has of it.
 
 // resend posts the runs of an earlier round that are still of use, less what the taker has of them.
 func (g *Giver) resend(r *round, partial resume.Point) {
 	for _, p := range g.unlanded {
-		if w := p.ends[0].Writer; p.from <= r.held[w] && slices.ContainsFunc(r.writers, func(d clock.Dot) bool { return d.Writer == w }) {
+		end := p.ends[0]
+		isStillOwn := slices.ContainsFunc(r.writers, func(d clock.Dot) bool { return d.Writer == end.Writer && d.Seq >= end.Seq })
+		if isStillOwn && p.from <= r.held[end.Writer] {
 			p.rest, p.resumes = partial.Rest(p.rest)
 			partial = resume.Point{}
 			g.post(r, p)
+			r.isRepeat = true
 		}
 	}
 }
 
-// IsMidway reports that a leaf has packed runs which no taker holds yet.
+// isFurtherOn reports that another neighbour has kept more of the first run than the round's own taker has.
+func (g *Giver) isFurtherOn(r *round, partial resume.Point) bool {
+	if !r.isRepeat || len(g.unlanded) == 0 || len(r.parcels) != len(g.unlanded) {
+		return false
+	}
+	rest, resumes := partial.Rest(g.unlanded[0].rest)
+	return resumes && len(rest) < len(r.parcels[0].rest)
+}
+
+// IsMidway reports that the node has packed runs which no taker holds yet.
 func (g *Giver) IsMidway() bool { return len(g.unlanded) > 0 }
 
 func (g *Giver) dropLanded(r *round) {
@@ -36,7 +48,7 @@ type remnant struct {
 }
 
 func (t *Taker) keepRemnant(in *intake) {
-	if t.ofLeaves && len(in.partial) > 0 {
+	if len(in.partial) > 0 {
 		t.remnants = append(t.remnants, remnant{in.ask.own, in.partial, t.host.Now()})
 	}
 }
@@ -57,8 +69,12 @@ func (t *Taker) takeRemnant(in *intake) (partial []byte) {
 	return partial
 }
 
-// Tick drops the remnants that are old, or too many. Only a taker for leaves needs it.
+// Tick drops the remnants whose changes have come some other way, and those that are old or too many.
 func (t *Taker) Tick() {
+	if !t.ofLeaves { // a leaf's have no other way
+		lacks := func(d clock.Dot) bool { return t.sink.Seq(d.Writer) < d.Seq }
+		t.remnants = slices.DeleteFunc(t.remnants, func(r remnant) bool { return !slices.ContainsFunc(r.writers, lacks) })
+	}
 	bytes := 0
 	for i, r := range slices.Backward(t.remnants) {
 		if bytes += len(r.partial); bytes > maxHeldBytes || t.host.Now().Sub(r.since) > remnantLife {
