@@ -28,7 +28,7 @@ func (d *depot) blink(spell, outage time.Duration, most int, done func() bool) (
 	return spells
 }
 
-func (d *depot) thinLink() {
+func (d *depot) onShipsLink() {
 	d.node.Path.UplinkBytesPerSec, d.node.Path.DownlinkBytesPerSec = shipBytesPerSec, shipBytesPerSec
 }
 
@@ -49,7 +49,7 @@ func TestABacklogCrossesInSpellsWithLongOutagesBetween(t *testing.T) {
 			}
 			ship.world.CutOff(ship)
 			ship.world.Run(20 * time.Second)
-			ship.thinLink()
+			ship.onShipsLink()
 			from.writeLongBacklog()
 			last, moved := from.store.Clock(), ship.node.Sent.Total()+ship.node.Received.Total()
 			ship.blink(25*time.Second, 15*time.Minute, 5, func() bool {
@@ -84,7 +84,7 @@ func TestAFirstFetchGoesOnAfterLongOutagesAndRestarts(t *testing.T) {
 	swarm[0].putPhotos(4*backlogDocs, backlogBytes/backlogDocs*4/3)
 	swarm[0].spread(swarm[:3], time.Minute)
 	swarm[0].compactNow()
-	ship.thinLink()
+	ship.onShipsLink()
 	ship.restartOn(memfs.New(2))
 	before, restarts := ship.node.Received.Total(), 0
 	ship.blink(time.Minute, 5*time.Minute, 7, func() bool {
@@ -137,7 +137,7 @@ func TestADepotWhoseLinkCarriesTheLoadCatchesUpAfterAnOutage(t *testing.T) {
 			t.Parallel()
 			swarm := newSwarmOf(t, 4)
 			ship := swarm[3]
-			ship.thinLink()
+			ship.onShipsLink()
 			steadyLoad(swarm[:c.writers], c.share, epochEvery)
 			ship.world.Run(c.begins)
 			ship.world.CutOff(ship)
@@ -166,7 +166,7 @@ func TestADepotWhoseLinkCannotCarryTheChangesStillGetsEpochs(t *testing.T) {
 	t.Parallel()
 	swarm := newSwarmOf(t, 4)
 	ship := swarm[3]
-	ship.thinLink()
+	ship.onShipsLink()
 	steadyLoad(swarm[:3], 1.3, 30*time.Second)
 	for range 3 {
 		before := ship.epoch

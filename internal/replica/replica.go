@@ -316,7 +316,7 @@ func (r *Replica) Front() *front.Front { return r.front }
 // Close releases the disk. The loop and its jobs must have ended.
 func (r *Replica) Close() error {
 	r.rejoin.Close()
-	r.relay.Close()
+	r.relay.Release()
 	r.homecoming.Close()
 	r.absence.keepParent(nil)
 	r.epochs.lastFolding.Close()

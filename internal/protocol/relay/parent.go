@@ -59,8 +59,8 @@ func (r *Relay) KeepParent(changes Parent, cut clock.Vector) {
 	}
 }
 
-// Close lets go of the store. The loop and its jobs must have ended.
-func (r *Relay) Close() {
+// Release lets go of the store. The loop and its jobs must have ended.
+func (r *Relay) Release() {
 	if r.dropParent(); r.parentInUse != nil {
 		r.parentInUse.Close()
 	}
