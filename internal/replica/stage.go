@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/replica/plan"
@@ -25,6 +26,9 @@ func (r *Replica) may(wanted plan.Permits) bool { return plan.PermitsOf(r.stage(
 
 func (r *Replica) stage() api.Stage {
 	fetch := r.rejoin.Progress().Phase
+	if r.straggling.target != (epoch.ID{}) {
+		fetch = rejoin.Fetching
+	}
 	adopting := r.chores.superblock.running && r.newest() != r.epoch
 	return plan.Facts{
 		State:     r.state,
