@@ -14,6 +14,8 @@ import (
 const (
 	// straggleAfter is how long a depot must have been in touch, and not current. In a storm it is quicker to fetch from many.
 	straggleAfter = 10 * time.Second
+	// It straggles until it has been current for settledAfter, since it is called that while it is still some seconds behind.
+	settledAfter = 30 * time.Second
 	// After a remainder has come to nothing, so many epochs are fetched. The link may carry differences, though not changes.
 	fetchesAfterFailure = 3
 )
@@ -22,7 +24,9 @@ const (
 type straggling struct {
 	// levelAt is when the node was last current, or had nobody to catch up with.
 	levelAt time.Time
-	isSo    bool
+	// behindAt is when it had last been otherwise for straggleAfter.
+	behindAt time.Time
+	isSo     bool
 	// notBefore is the first epoch for which a remainder may be sought.
 	notBefore uint64
 	// target is the epoch that is being reached in this way, or zero. Unpin is set while it is not.
@@ -36,11 +40,14 @@ func (r *Replica) tendStraggling() {
 	if r.state == api.StateCurrent || s.levelAt.IsZero() || r.mesh.Degree() == 0 && !s.isSo {
 		s.levelAt = now
 	}
+	if now.Sub(s.levelAt) > straggleAfter {
+		s.behindAt = now
+	}
 	if s.target != (epoch.ID{}) && r.epoch.Number >= s.target.Number {
 		s.end()
 	}
-	s.isSo = s.target != (epoch.ID{}) ||
-		now.Sub(s.levelAt) > straggleAfter && r.epoch.Number+1 >= s.notBefore && !r.epochs.fetching && !r.relay.InStorm()
+	mayStraggle := r.epoch.Number+1 >= s.notBefore && !r.epochs.fetching && !r.relay.InStorm()
+	s.isSo = s.target != (epoch.ID{}) || mayStraggle && now.Sub(s.behindAt) < settledAfter
 	r.relay.SetStraggling(s.isSo)
 }
 

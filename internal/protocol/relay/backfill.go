@@ -119,7 +119,7 @@ func (in *receiver) backfill(w *writerState, now time.Time) {
 	}
 	obtainable := slices.ContainsFunc(w.runs, func(u *run) bool { return in.isWorthWaitingFor(u) && u.set.Obtainable() })
 	stillComing := slices.ContainsFunc(w.runs, func(u *run) bool { return u.chosen && now.Sub(u.usedAt) < timeout })
-	if in.isFull() || (obtainable || stillComing) && !in.transfer.Starved() {
+	if in.isFull() || (obtainable || stillComing) && !in.isStarved() {
 		return
 	}
 	for _, u := range w.runs {
@@ -138,6 +138,12 @@ func (in *receiver) backfill(w *writerState, now time.Time) {
 		u.overdue = true
 	}
 	in.subscribe(w, next, requestBackfill, now)
+}
+
+// isStarved reports that a run which is late is not just waiting its turn. A straggler's own link is probably what
+// is slow, and a second run of the same changes would take half of that.
+func (in *receiver) isStarved() bool {
+	return in.transfer.Starved() && (!in.remainder.straggles || in.transfer.Inflow() < thinnestBytesPerSec/2)
 }
 
 // leaveDeadEnd lets in the rivals of a run whose other pieces no neighbour has, if one of those is to be had whole.

@@ -24,6 +24,9 @@ type Parent interface {
 // parentOutlasts a straggler's link by this long. It holds on to memtables, so it is not kept until the next epoch.
 const parentOutlasts = 10 * time.Minute
 
+// chokingBytes is a second of a link of 256 kbit/s.
+const chokingBytes = 32 << 10
+
 // parent is what a node keeps for stragglers.
 type parent struct {
 	Parent
@@ -43,6 +46,13 @@ type straggler struct {
 
 func (p *peer) isStragglingOn(number uint64) bool {
 	return p.stragglesOn == number && p.epoch.Number == number
+}
+
+// wouldChoke reports that a straggler's gap is too heavy to be streamed, though its changes are few. They would all go at once,
+// as live changes do, and it would take the delay for a stall and ask others for them too. A run comes at the pace that it asks for.
+func (o *server) wouldChoke(s *subscription) bool {
+	w := s.writer
+	return s.peer.stragglesOn != 0 && w.have <= s.cursor+o.cfg.SmallGap && w.keepsOver(chokingBytes, s.cursor)
 }
 
 // HasStragglers reports whether [Relay.KeepParent] should be called before a swap to the next epoch.

@@ -141,6 +141,9 @@ func (w *writerState) noteProgress() {
 // receiveBatch applies a batch at once. Senders batch when there is load, so
 // the store gets large batches exactly when that matters.
 func (in *receiver) receiveBatch(p *peer, epochNumber uint64, batch string) error {
+	if len(batch) >= heavyBatchBytes {
+		p.heavyAt = in.host.Now()
+	}
 	spans, err := p.decoder.Decode(batch)
 	if err == nil {
 		// Either end may have swapped while the frame was on its way.

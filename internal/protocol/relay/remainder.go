@@ -20,6 +20,8 @@ import (
 const (
 	// A straggler repeats its request every askRemainderEvery, and gives up if nothing has come for remainderPatience.
 	askRemainderEvery, remainderPatience = time.Second, 45 * time.Second
+	// A link counts as busy for busyFor after a batch of heavyBatchBytes. A straggler waits up to longestOwnQueue for such a source.
+	heavyBatchBytes, busyFor, longestOwnQueue = 2 << 10, 10 * time.Second, 30 * time.Second
 )
 
 // remainder is the straggler's end.
@@ -54,6 +56,11 @@ func (r *Relay) SeekRemainder(next epoch.ID, cut clock.Vector) bool {
 
 func (in *receiver) maySupplyRemainder(p *peer) bool {
 	return p.epoch == in.remainder.next && p.version >= host.Version12 && p.refusedOn != p.epoch.Number
+}
+
+// isOwnQueue reports that a straggler should take a source's delay for its own link's. Asking another would bring all that is queued twice.
+func (in *receiver) isOwnQueue(source *peer, waited time.Duration, now time.Time) bool {
+	return in.remainder.straggles && in.inStep(source) && now.Sub(source.heavyAt) < busyFor && waited < longestOwnQueue
 }
 
 // covers reports that a run is part of the remainder that is being sought.

@@ -255,7 +255,7 @@ func (o *server) take(b *batch, s *subscription, roomBytes int) int {
 	w, isWary := s.writer, o.isWary(s.writer)
 	s.cursor = max(s.cursor, o.cut[w.id])
 	for span := range w.spansFrom(s.cursor, &s.bookmark) {
-		if !o.fitsLive(w, span) || span.To == w.unsendable.upTo || o.goesByRun(s) {
+		if !o.fitsLive(w, span) || span.To == w.unsendable.upTo || o.goesByRun(s) || o.wouldChoke(s) {
 			o.supplyRun(s)
 			return roomBytes
 		}

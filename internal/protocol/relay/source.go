@@ -197,7 +197,7 @@ func (in *receiver) checkSource(w *writerState, now time.Time) {
 	if isBulk {
 		timeout *= bulkTimeouts << min(w.timeouts, 10)
 	}
-	if waited <= timeout {
+	if waited <= timeout || in.isOwnQueue(p, waited, now) {
 		return
 	}
 	next := in.cheapest(w, now, func(s *subscription) bool { return s == source })

@@ -115,6 +115,7 @@ type peer struct {
 	// The receiving half's.
 	decoder      *stream.Decoder
 	backOffUntil time.Time
+	heavyAt      time.Time // see [receiver.isOwnQueue]
 	// overtaken came after this node had left the epoch that they were sent on. See [receiver.setAside].
 	// They go with the link, like its buffers: a node closes links to be sure that no lost write is still on its way.
 	overtaken      []crdt.Span

@@ -261,6 +261,9 @@ func (t *Transfer) Flush(id host.Link) {
 // this node's could send. A download that is late then is not just waiting its turn.
 func (t *Transfer) Starved() bool { return t.inflow.PerSec < starvedShare*t.Uplink.BytesPerSec() }
 
+// Inflow is the rate at which blocks are arriving, in bytes a second.
+func (t *Transfer) Inflow() float64 { return t.inflow.PerSec }
+
 // IsStalled reports that a link has owed a block for timeout longer than blocks usually take, and sent none.
 func (t *Transfer) IsStalled(id host.Link, timeout time.Duration) bool {
 	l := t.link(id)
