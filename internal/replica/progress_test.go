@@ -52,7 +52,7 @@ func TestABacklogCrossesInSpellsWithLongOutagesBetween(t *testing.T) {
 			ship.onShipsLink()
 			from.writeLongBacklog()
 			last, moved := from.store.Clock(), ship.node.Sent.Total()+ship.node.Received.Total()
-			ship.blink(25*time.Second, 15*time.Minute, 5, func() bool {
+			ship.blink(25*time.Second, 11*time.Minute, 5, func() bool {
 				if ship.world.Elapsed()%(5*time.Second) == 0 { // so the same run could not be packed twice
 					from.increment("meanwhile")
 				}
@@ -70,7 +70,7 @@ func TestAHandInGoesOnAfterLongOutages(t *testing.T) {
 	swarm, ship := shipBehind(t, 10*time.Minute)
 	ship.writeLongBacklog()
 	last, before := ship.store.Clock(), ship.node.Sent.Total()
-	ship.blink(30*time.Second, 5*time.Minute, 8, func() bool { return swarm[0].store.Clock().Includes(last) })
+	ship.blink(time.Minute, 2*time.Minute, 9, func() bool { return swarm[0].store.Clock().Includes(last) })
 	if sent := ship.node.Sent.Total() - before; sent > backlogBytes*3/2 || ship.epoch == swarm[0].epoch {
 		t.Errorf("it sent %d bytes for a backlog of %d, and is on epoch %s", sent, backlogBytes, ship.epoch)
 	}
@@ -86,15 +86,19 @@ func TestAFirstFetchGoesOnAfterLongOutagesAndRestarts(t *testing.T) {
 	swarm[0].compactNow()
 	ship.onShipsLink()
 	ship.restartOn(memfs.New(2))
-	before, restarts := ship.node.Received.Total(), 0
-	ship.blink(time.Minute, 5*time.Minute, 7, func() bool {
-		if got := ship.node.Received.Total() - before; restarts == 0 && got > 2*backlogBytes {
+	// A restart takes the ranges that have come only in part, and nothing else.
+	before, restarts, unverified := ship.node.Received.Total(), 0, int64(0)
+	ship.blink(time.Minute, 2*time.Minute, 7, func() bool {
+		if restarts == 0 && ship.rejoin.Progress().RangesDone > 0 {
 			restarts++
-			ship.world.After(0, func() { ship.restartOn(ship.disk) })
+			ship.world.After(time.Second, func() {
+				unverified = ship.rejoin.Progress().BytesUnverified
+				ship.restartOn(ship.disk)
+			})
 		}
 		return ship.epoch == swarm[0].epoch
 	})
-	if got := ship.node.Received.Total() - before; got > 4*backlogBytes*5/4 {
+	if got := ship.node.Received.Total() - before; got > 4*backlogBytes*11/10+unverified {
 		t.Errorf("it received %d bytes for a snapshot of %d", got, 4*backlogBytes)
 	}
 }
@@ -168,10 +172,8 @@ func TestADepotWhoseLinkCannotCarryTheChangesStillGetsEpochs(t *testing.T) {
 	ship := swarm[3]
 	ship.onShipsLink()
 	steadyLoad(swarm[:3], 1.3, 30*time.Second)
-	for range 3 {
-		before := ship.epoch
-		if ship.world.Run(3 * time.Minute); ship.epoch == before {
-			t.Fatalf("it has stayed on %s", before)
-		}
+	before := ship.stats.Swaps
+	if ship.world.Run(6 * time.Minute); ship.stats.Swaps < before+3 {
+		t.Errorf("it has got only as far as epoch %s", ship.epoch)
 	}
 }

@@ -14,8 +14,8 @@ import (
 const (
 	// straggleAfter is how long a depot must have been in touch, and not current. In a storm it is quicker to fetch from many.
 	straggleAfter = 10 * time.Second
-	// It straggles until it has been current for settledAfter, since it is called that while it is still some seconds behind.
-	settledAfter = 30 * time.Second
+	// It straggles until it has been within levelWithin of its neighbours for settledAfter. It is current sooner than that.
+	levelWithin, settledAfter = 2 * time.Second, 30 * time.Second
 	// After a remainder has come to nothing, so many epochs are fetched. The link may carry differences, though not changes.
 	fetchesAfterFailure = 3
 )
@@ -24,7 +24,7 @@ const (
 type straggling struct {
 	// levelAt is when the node was last current, or had nobody to catch up with.
 	levelAt time.Time
-	// behindAt is when it had last been otherwise for straggleAfter.
+	// behindAt is when it was last found to straggle.
 	behindAt time.Time
 	isSo     bool
 	// notBefore is the first epoch for which a remainder may be sought.
@@ -40,7 +40,7 @@ func (r *Replica) tendStraggling() {
 	if r.state == api.StateCurrent || s.levelAt.IsZero() || r.mesh.Degree() == 0 && !s.isSo {
 		s.levelAt = now
 	}
-	if now.Sub(s.levelAt) > straggleAfter {
+	if now.Sub(s.levelAt) > straggleAfter || s.isSo && r.relay.Trails(levelWithin) {
 		s.behindAt = now
 	}
 	if s.target != (epoch.ID{}) && r.epoch.Number >= s.target.Number {

@@ -143,6 +143,10 @@ func (f *fetch) apply() {
 	batch := slices.Clone(f.arrivals[:min(len(f.arrivals), rangesPerJob)])
 	f.arrivals = slices.Delete(f.arrivals, 0, len(batch))
 	builder, began := f.builder, f.r.host.Now()
+	records := began.Sub(f.recordedAt) > recordEvery
+	if records {
+		f.recordedAt = began
+	}
 	var results []error
 	var noRoom error
 	f.job(func(ctx context.Context) {
@@ -153,6 +157,9 @@ func (f *fetch) apply() {
 				return
 			}
 			results = append(results, builder.Apply(ctx, rng, a.piece.Base, column.BytesOf(a.blob.Body)))
+		}
+		if records {
+			builder.Record()
 		}
 	}, func() {}, func() {
 		f.noteBuilt(len(results), f.r.host.Now().Sub(began))

@@ -34,6 +34,7 @@ type fetch struct {
 
 	phase      Phase
 	started    time.Time
+	recordedAt time.Time // when the builder last made its ranges durable
 	meter      meter
 	shelved    bool // the store may hold the snapshot already
 	manifest   *snapshot.Manifest
@@ -84,7 +85,7 @@ func (r *Rejoin) Fetch(id epoch.ID, base *snapshot.Snapshot, vet func(*snapshot.
 	now := r.host.Now()
 	f := &fetch{
 		r: r, id: id, vet: vet, done: done, offer: r.offerOf(id), phase: Searching,
-		started: now, meter: meter{at: now}, good: map[string]int{}, bad: map[string]int{},
+		started: now, recordedAt: now, meter: meter{at: now}, good: map[string]int{}, bad: map[string]int{},
 	}
 	r.fetch = f
 	f.offer.becomeFetched(f)

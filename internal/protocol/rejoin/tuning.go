@@ -7,6 +7,8 @@ const (
 	// rangesPerJob spreads a job's cost, yet keeps others from waiting long for
 	// a range that has been verified. See journal 11.
 	rangesPerJob = 8
+	// recordEvery bounds the verified ranges that a crash can take. The builder goes by bytes, which are hours of a thin link.
+	recordEvery = 5 * time.Second
 	// lead is how far requests run ahead of the builder. Receiving is the kernel's work,
 	// and gives way to nobody: a fetch that outran the builder would finish no sooner,
 	// and meanwhile take the core from clients. See journal 40.

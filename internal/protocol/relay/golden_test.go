@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/lab/golden"
 	"github.com/tidewater-freight/tideline/lab/simnet"
@@ -34,4 +35,24 @@ func TestGoldenFrames(t *testing.T) {
 		s.nodes[0].write()
 		s.await(s.nodes, time.Minute)
 	})
+}
+
+func TestGoldenFramesOfAStraggler(t *testing.T) {
+	s := newSwarm(t, 1, 2, simnet.Path{}, sizes{})
+	ahead, behind := s.nodes[0], s.nodes[1]
+	behind.join(ahead)
+	s.Run(time.Second)
+	var frames golden.File
+	s.Alter = func(_, _ *simnet.Node, f host.Frame) host.Frame {
+		if kind := f.Body[0]; f.Topic == host.TopicRelay && kind >= frameStraggling {
+			frames.Add(fmt.Sprint("kind ", kind), f.Body)
+		}
+		return f
+	}
+	behind.SetStraggling(true)
+	s.Run(time.Second)
+	cut := clock.Vector{ahead.writer: ahead.write().To}
+	ahead.swap(2, cut) // and keeps nothing
+	s.AwaitThat("it is refused", 5*time.Second, func() bool { return !behind.SeekRemainder(epochOf(2), cut) })
+	frames.CheckProtocol(t, "straggler", host.Version12)
 }

@@ -54,6 +54,12 @@ func (r *Relay) Stats() Stats {
 // traffic, new links and a rollout, and turns false at a large gap.
 func (r *Relay) CaughtUp() bool { return r.caughtUp }
 
+// Trails reports that the node lacks changes which a neighbour on its epoch has had for longer than that.
+func (r *Relay) Trails(by time.Duration) bool {
+	now := r.host.Now()
+	return slices.ContainsFunc(r.in.behind, func(w *writerState) bool { return w.have < w.wanted && now.Sub(w.wantedAt) > by })
+}
+
 // Doubt ends CaughtUp until it has been shown again. It is for a node that has been cut off together with
 // its neighbours: it was level with those all along, and its new ones are the ones that matter.
 func (r *Relay) Doubt() { r.caughtUp = false }

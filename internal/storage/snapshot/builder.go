@@ -194,6 +194,15 @@ func (b *Builder) basisOf(rng int, since uint64) (basis, bool) {
 	return basis{}, false
 }
 
+// Record makes the ranges that have been applied outlast a crash, without waiting for a whole batch of them.
+func (b *Builder) Record() {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	if b.failed == nil {
+		b.failed = b.recorder.commit() // which the next Apply or Finish reports
+	}
+}
+
 // Finish puts the epoch on the shelf, durably, once no range is missing. The
 // builder goes on serving until it is closed.
 func (b *Builder) Finish(ctx context.Context) (*Snapshot, error) {
