@@ -51,7 +51,7 @@ func TestGoldenFramesOfAStraggler(t *testing.T) {
 	}
 	behind.SetStraggling(true)
 	s.Run(time.Second)
-	cut := clock.Vector{ahead.writer: ahead.write().To}
+	cut := clock.Vector{ahead.writer: 1}
 	ahead.swap(2, cut) // and keeps nothing
 	s.AwaitThat("it is refused", 5*time.Second, func() bool { return !behind.SeekRemainder(epochOf(2), cut) })
 	frames.CheckProtocol(t, "straggler", host.Version12)
