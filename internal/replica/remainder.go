@@ -76,7 +76,9 @@ func (r *Replica) foldsLate(target epoch.ID) bool {
 		return true
 	case s.folding: // and has failed
 	case r.store.Clock().Includes(plan.Cut):
-		s.folding = r.compact.FoldLate(target)
+		if s.folding = r.compact.FoldLate(target); s.folding {
+			r.stats.LateFolds++
+		}
 		return true
 	case r.relay.SeekRemainder(target, plan.Cut):
 		return true

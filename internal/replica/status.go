@@ -118,8 +118,10 @@ func (r *Replica) progress() *api.Rejoin {
 // Stats counts what the replica has done since it started.
 type Stats struct {
 	// SpentClaims counts the transactions that were taken back unsent.
-	SpentClaims                               uint64
-	Swaps, Folds, FailedFolds, BadFrames      uint64
+	SpentClaims                          uint64
+	Swaps, Folds, FailedFolds, BadFrames uint64
+	// LateFolds followed a remainder.
+	LateFolds                                 uint64
 	LongestSwapPause, LastSwapPause, LastFold time.Duration
 
 	// Applied counts the changes that have become visible, whoever made them.

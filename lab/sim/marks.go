@@ -124,6 +124,7 @@ func (m Marks) count(s replica.Stats) {
 	m["relay: runs received"] += int(s.Relay.RunsIn)
 	m["relay: runs unpacked by a job"] += int(s.Relay.UnpackJobs)
 	m["relay: abridged runs received"] += int(s.Relay.AbridgedRunsIn)
+	m["relay: folded after a remainder"] += int(s.LateFolds)
 	m["relay: stalled sources left"] += int(s.Relay.Stalls)
 	m["homecoming: fell back on runs"] += s.Homecoming.FellBack
 	m["hand-in: parcels taken"] += int(s.Parcels)
