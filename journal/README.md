@@ -319,6 +319,9 @@ Some numbers were never used.
 | 650 | [Where the time goes on 600 nodes](650-where-the-time-goes.md) |
 | 651 | [A run that explains itself, and ends when told](651-a-run-that-explains-itself.md) |
 | 660 | [One plan for a return](660-one-plan-for-a-return.md) |
+| 670 | [One sender](670-one-sender.md) |
+| 671 | [Long outages, and links that are shared](671-outages-and-shared-links.md) |
+| 672 | [The remainder of a cut](672-the-remainder.md) |
 | 680 | [Defaults that are safe](680-safe-defaults.md) |
 
 ## Bugs that are fixed

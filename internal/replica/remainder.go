@@ -37,7 +37,9 @@ type straggling struct {
 
 func (r *Replica) tendStraggling() {
 	s, now := &r.straggling, r.host.Now()
-	if r.state == api.StateCurrent || s.levelAt.IsZero() || r.mesh.Degree() == 0 && !s.isSo {
+	// An outage alone does not make a straggler, but nor does it end one.
+	isOnlyCutOff := r.mesh.Degree() == 0 || r.state == api.StateOffline && !r.relay.Trails(levelWithin)
+	if r.state == api.StateCurrent || s.levelAt.IsZero() || isOnlyCutOff && !s.isSo {
 		s.levelAt = now
 	}
 	if now.Sub(s.levelAt) > straggleAfter || s.isSo && r.relay.Trails(levelWithin) {
