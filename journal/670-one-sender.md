@@ -34,7 +34,7 @@ The ratio of 4 between differences and runs is journal 32's. The other weights k
 | catching up | a round robin, charged by a guess | a source. Its batches are no longer encoded in parallel |
 | `aside`, `lapsed` | each doubled and halved its parts; `aside` answered "busy" | one `window.Part`, and `ask` queues their frames at every hop |
 
-The product did not get shorter. The loops that went were small, and the scheduler with its table is about as long.
+The product got about 350 lines longer, where we had hoped for 500 fewer. The loops that went were small. Most of what looked like pacing is `transfer`'s gauge and its windows, which choose sources, and those stay.
 
 ## What went wrong
 
