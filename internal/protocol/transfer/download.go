@@ -51,6 +51,7 @@ type request struct {
 	// chargeBytes is its part of the link's window, and aheadBytes all that was then asked of the link.
 	chargeBytes, aheadBytes int
 	unsizedBytes            int // its part of the link's
+	downlinkBytes           int // what that has been charged
 }
 
 func (s *Set) begin(index int) *download {
@@ -83,7 +84,10 @@ func (d *download) request(l *link, offset int) *request {
 	q.chargeBytes = min(t.blockBytes, remaining)
 	l.unsizedBytes += q.unsizedBytes
 	l.askedBytes += q.chargeBytes
-	t.downlink.charge(q.chargeBytes)
+	if !l.isLocal() {
+		q.downlinkBytes = q.chargeBytes
+		t.downlink.charge(q.downlinkBytes)
+	}
 	q.aheadBytes = l.askedBytes
 	l.requests = append(l.requests, q)
 	d.requests = append(d.requests, q)
@@ -110,7 +114,7 @@ func (q *request) retract() {
 		q.recalledFor.recalls--
 	}
 	q.link.askedBytes -= q.chargeBytes
-	d.set.t.downlink.charge(-q.chargeBytes)
+	d.set.t.downlink.charge(-q.downlinkBytes)
 	q.link.unsizedBytes -= q.unsizedBytes
 	d.requests = slices.DeleteFunc(d.requests, isThis)
 	d.unasked = append(d.unasked, q.offset)
@@ -226,7 +230,9 @@ func (d *download) isStuck(now time.Time) bool {
 func (t *Transfer) receiveBlock(l *link, topic host.Topic, s *Set, block *message) {
 	now := t.host.Now()
 	t.inflow.Add(len(block.data))
-	defer t.downlink.charge(len(block.data)) // after its request has been refunded
+	if !l.isLocal() {
+		t.downlink.charge(len(block.data))
+	}
 	l.heardAt = now
 	d := s.downloadFor(block)
 	if d == nil {
