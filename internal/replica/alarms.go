@@ -19,7 +19,7 @@ func (r *Replica) ownAlarms() (alarms []api.Alarm) {
 		alarms = append(alarms, r.catchup.Alarms()...)
 	}
 	alarms = append(alarms, r.homes.Alarms()...)
-	alarms = append(alarms, r.ticketAlarm(), r.leafAheadAlarm(), r.removalAlarm(), r.clock.Alarm(r.company.Neighbours()), r.clock.GraceAlarm(), r.sizeAlarm(), r.litterAlarm(), r.leavingAlarm(), r.losses.DisputeAlarm(), r.lapsed.Alarm(), r.homecoming.Alarm())
+	alarms = append(alarms, r.straggling.outrun, r.ticketAlarm(), r.leafAheadAlarm(), r.removalAlarm(), r.clock.Alarm(r.company.Neighbours()), r.clock.GraceAlarm(), r.sizeAlarm(), r.litterAlarm(), r.leavingAlarm(), r.losses.DisputeAlarm(), r.lapsed.Alarm(), r.homecoming.Alarm())
 	return append(alarms, r.members.IntentAlarms()...)
 }
 

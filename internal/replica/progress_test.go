@@ -4,6 +4,8 @@ import (
 	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -154,7 +156,7 @@ func TestADepotWhoseLinkCarriesTheLoadCatchesUpAfterAnOutage(t *testing.T) {
 					current++
 				}
 			}
-			if current < 100 || ship.stats.FailedFolds > 0 {
+			if current < 100 || ship.straggling.outrun.Text != "" || ship.stats.FailedFolds > 0 {
 				t.Errorf("it is current at %d of 120 looks: %s", current, ship.Describe())
 			}
 			for _, d := range swarm {
@@ -166,7 +168,7 @@ func TestADepotWhoseLinkCarriesTheLoadCatchesUpAfterAnOutage(t *testing.T) {
 	}
 }
 
-func TestADepotWhoseLinkCannotCarryTheChangesStillGetsEpochs(t *testing.T) {
+func TestADepotWhoseLinkCannotCarryTheLoadStillGetsEpochsAndSaysSo(t *testing.T) {
 	t.Parallel()
 	swarm := newSwarmOf(t, 4)
 	ship := swarm[3]
@@ -175,5 +177,11 @@ func TestADepotWhoseLinkCannotCarryTheChangesStillGetsEpochs(t *testing.T) {
 	before := ship.stats.Swaps
 	if ship.world.Run(6 * time.Minute); ship.stats.Swaps < before+3 {
 		t.Errorf("it has got only as far as epoch %s", ship.epoch)
+	}
+	var needed, carried int
+	_, rates, _ := strings.Cut(ship.straggling.outrun.Text, "writes need ")
+	_, _ = fmt.Sscanf(rates, "%d kbit/s, and it has been fetching them at %d", &needed, &carried)
+	if needed < 300 || needed > 370 || carried < 220 || carried > 256 || !slices.Contains(ship.Status(false).AlarmCodes, api.AlarmLagging) {
+		t.Errorf("it says %q", ship.Status(false).Alarms)
 	}
 }

@@ -33,10 +33,13 @@ type straggling struct {
 	target  epoch.ID
 	unpin   func()
 	folding bool
+	// outrun lasts from a fetch that was slower than the swarm, until one is not, or the node is current.
+	outrun api.Alarm
 }
 
 func (r *Replica) tendStraggling() {
 	s, now := &r.straggling, r.host.Now()
+	r.noteOutrun()
 	// An outage alone does not make a straggler, but nor does it end one.
 	isOnlyCutOff := r.mesh.Degree() == 0 || r.state == api.StateOffline && !r.relay.Trails(levelWithin)
 	if r.state == api.StateCurrent || s.levelAt.IsZero() || isOnlyCutOff && !s.isSo {

@@ -23,6 +23,8 @@ type Node struct {
 	// The versions of the peer protocol that it speaks; at first, this release's.
 	OldestVersion, NewestVersion host.Version
 
+	// Site, unless it is empty, is shared by the nodes on one local network.
+	Site string
 	// Sent and Received count the bytes of frames' bodies, as they are handed
 	// to Send and to the handler. Dials counts calls of Dial. Tests may reset them.
 	Sent, Received Traffic
@@ -206,6 +208,12 @@ func (n *Node) Queued(link host.Link) int {
 		return p.queuedBytes
 	}
 	return 0
+}
+
+// IsLocal implements [host.Host]. The link still shares both nodes' paths.
+func (n *Node) IsLocal(link host.Link) bool {
+	p := n.links[link]
+	return n.Site != "" && p != nil && p.back != nil && p.back.node.Site == n.Site
 }
 
 // Departed implements [host.Host].

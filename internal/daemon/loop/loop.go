@@ -263,6 +263,9 @@ func (l *Loop) Queued(link host.Link) int { return l.net.Queued(link) }
 // Departed implements [host.Host].
 func (l *Loop) Departed(link host.Link) int64 { return l.net.Departed(link) }
 
+// IsLocal implements [host.Host].
+func (l *Loop) IsLocal(link host.Link) bool { return l.net.IsLocal(link) }
+
 // Quiet implements [host.Host].
 func (l *Loop) Quiet(link host.Link) time.Duration { return l.net.Quiet(link) }
 

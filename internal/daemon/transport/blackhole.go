@@ -36,6 +36,7 @@ func (g *segmentLimit) limit() int {
 func (t *Transport) watchStalls() {
 	for sleep(t.ctx, stallCheck) {
 		t.widenSegments(time.Now())
+		t.findLocalLinks()
 		for _, s := range t.sockets(host.Live) {
 			switch {
 			case s.dialled == "" || !s.mayBeTunnelled():

@@ -127,7 +127,7 @@ func (l *link) readAll(conn *tls.Conn) error {
 		}
 		l.t.deliver(l, frame)
 		// Not reading is how a download is paced: TCP then holds the sender back.
-		if wait := charge(l.t.down, l.t.up, pacedAs(l.class, frame.Topic), len(frame.Body)); wait > 0 {
+		if wait := l.charge(l.t.down, l.t.up, frame); wait > 0 {
 			sleep(l.ctx, wait)
 		}
 	}
@@ -164,7 +164,7 @@ func (l *link) writeAll(conn *tls.Conn) error {
 
 func (l *link) writeBatch(w *bufio.Writer, batch []host.Frame) error {
 	for _, frame := range batch {
-		if wait := charge(l.t.up, l.t.down, pacedAs(l.class, frame.Topic), len(frame.Body)); wait > 0 {
+		if wait := l.charge(l.t.up, l.t.down, frame); wait > 0 {
 			if err := w.Flush(); err != nil {
 				return err
 			}
@@ -178,6 +178,14 @@ func (l *link) writeBatch(w *bufio.Writer, batch []host.Frame) error {
 		l.t.counters.sent[frame.Topic].Add(int64(len(frame.Body)))
 	}
 	return w.Flush()
+}
+
+// charge is for the goroutines of a link that is up.
+func (l *link) charge(forward, back *pacer, frame host.Frame) time.Duration {
+	if l.socket.isLocal.Load() {
+		return 0
+	}
+	return charge(forward, back, pacedAs(l.class, frame.Topic), len(frame.Body))
 }
 
 // sleep reports whether all of d passed before ctx ended.

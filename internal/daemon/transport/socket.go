@@ -22,6 +22,10 @@ type socket struct {
 	floor    floor
 	lastRead atomic.Pointer[time.Time]
 
+	// leastTrip is for [Transport.findLocalLinks] alone, which sets isLocal.
+	leastTrip time.Duration
+	isLocal   atomic.Bool
+
 	upAt   time.Time
 	ofLeaf bool
 	// These are set if this node dialled it.

@@ -31,6 +31,15 @@ func tune(raw syscall.RawConn, maxBytesPerSec int64) error {
 	return errors.Join(controlErr, err)
 }
 
+// liftPace undoes the cap that [tune] has set.
+func (s *socket) liftPace() {
+	if raw, err := s.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, math.MaxInt32)
+		})
+	}
+}
+
 // kernelStats fails once the socket is closed.
 func (s *socket) kernelStats() (stats kernelStats, ok bool) {
 	raw, err := s.SyscallConn()

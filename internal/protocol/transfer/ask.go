@@ -39,7 +39,7 @@ func (t *Transfer) ask(l *link) {
 }
 
 func (t *Transfer) mayAsk(l *link) bool {
-	return l.askedBytes < l.window && len(l.requests) < maxRequests && (t.downlink.hasRoom() || l.isLocal())
+	return l.askedBytes < l.window && len(l.requests) < maxRequests && (t.downlink.hasRoom() || l.isLocal)
 }
 
 // continuePiece asks for a block that nobody has been asked for, of a piece that has been begun.

@@ -7,8 +7,6 @@ const (
 	payloadShare = 0.95
 	// downlinkBurst is how much unused time requests may make up for. That much of a queue can build up in the modem.
 	downlinkBurst = 250 * time.Millisecond
-	// A peer that answers within localTrip is on the same network, and what it sends does not cross the downlink.
-	localTrip = 5 * time.Millisecond
 )
 
 // downlink keeps what this node asks for, of all its links together, to the rate that it has been told. A link's window
@@ -34,5 +32,3 @@ func (d *downlink) hasRoom() bool { return d.bytesPerSec == 0 || d.credit > 0 }
 
 // charge takes a negative size for a refund. A debt is bounded, since blocks may come that were never asked for.
 func (d *downlink) charge(bytes int) { d.credit = max(d.credit-float64(bytes), -8*d.most) }
-
-func (l *link) isLocal() bool { return l.leastTrip > 0 && l.leastTrip < localTrip }

@@ -84,7 +84,7 @@ func (d *download) request(l *link, offset int) *request {
 	q.chargeBytes = min(t.blockBytes, remaining)
 	l.unsizedBytes += q.unsizedBytes
 	l.askedBytes += q.chargeBytes
-	if !l.isLocal() {
+	if !l.isLocal {
 		q.downlinkBytes = q.chargeBytes
 		t.downlink.charge(q.downlinkBytes)
 	}
@@ -230,7 +230,7 @@ func (d *download) isStuck(now time.Time) bool {
 func (t *Transfer) receiveBlock(l *link, topic host.Topic, s *Set, block *message) {
 	now := t.host.Now()
 	t.inflow.Add(len(block.data))
-	if !l.isLocal() {
+	if !l.isLocal {
 		t.downlink.charge(len(block.data))
 	}
 	l.heardAt = now

@@ -10,9 +10,11 @@ import (
 
 // link is one connection, on which this node both asks and serves.
 type link struct {
-	id     host.Link
-	depot  string
-	joined int // how many sets the peer has joined
+	id    host.Link
+	depot string
+	// isLocal is as the host said at the last tick. Nothing that it brings crosses the downlink.
+	isLocal bool
+	joined  int // how many sets the peer has joined
 
 	// outbox has each topic's unsealed control frames. Urgent says that they hold more than news of what this node holds.
 	outbox    [host.TopicRejoin + 1][][]byte

@@ -228,6 +228,9 @@ func (t *Transfer) Tick() {
 	t.tickedAt = now
 	t.endFlights(func(f *flight) bool { return now.Sub(f.at) > longestFlight })
 	t.seeded = slices.DeleteFunc(t.seeded, func(s *Set) bool { return s.unsent == 0 })
+	for _, l := range t.links {
+		l.isLocal = len(l.useful) > 0 && t.host.IsLocal(l.id)
+	}
 	t.Uplink.Tick()
 }
 

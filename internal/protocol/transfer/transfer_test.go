@@ -363,6 +363,7 @@ func TestAFetchKeepsToItsDownlinkAndLeavesNoQueue(t *testing.T) {
 func TestAPeerNextDoorIsNotHeldToTheDownlink(t *testing.T) {
 	s := newSwarm(t, 2, simnet.LAN)
 	centre, others := s.star()
+	centre.Site, others[0].Site = "oslo", "oslo"
 	centre.downlink = newDownlink(125_000, centre.blockBytes)
 	others[0].hold("snapshot", 100, 50_000, 1)
 	s.await(2*time.Second, centre.want("snapshot", 100))

@@ -25,7 +25,9 @@ type Queue struct {
 	class  Class
 	source Source
 	// turn orders the queues: it grows with the bytes sent, and the lowest goes next.
-	turn    float64
+	turn float64
+	// isLocal is as the host last said. Such a queue spends nothing, and needs no turn.
+	isLocal bool
 	isAwake bool // Invariant: it is then listed in Uplink.awake.
 }
 
@@ -37,7 +39,7 @@ func (u *Uplink) Queue(link host.Link, class Class, source Source) *Queue {
 // Wake says that the source has something to send. That leaves in a later [Uplink.Serve].
 func (q *Queue) Wake() {
 	if !q.isAwake {
-		q.isAwake = true
+		q.isAwake, q.isLocal = true, q.uplink.host.IsLocal(q.link)
 		q.uplink.awake = append(q.uplink.awake, q)
 	}
 }
@@ -60,18 +62,21 @@ func (q *Queue) Rush(bytes int) {
 // Charge counts bytes that the owner has sent out of turn.
 func (q *Queue) Charge(bytes int) {
 	u := q.uplink
+	if u.roomOn(q.link).unsentBytes += bytes; q.isLocal {
+		return
+	}
 	if u.capacity != 0 {
 		u.credit -= float64(bytes)
 	}
-	u.roomOn(q.link).unsentBytes += bytes
 	q.turn = max(q.turn, u.servedUpTo) + float64(bytes)/(weights[q.class]*q.Share)
 }
 
 func (q *Queue) isOpen() bool { return q.Window == nil || q.Window.IsOpen(q.uplink.host.Now()) }
 
-// isBlocked reports that its window or its link is full.
-func (q *Queue) isBlocked() bool {
-	return !q.isOpen() || q.uplink.host.Queued(q.link) >= q.uplink.roomOn(q.link).bytes
+// mayGo reports that the bucket, its window and its link all have room.
+func (q *Queue) mayGo() bool {
+	u := q.uplink
+	return (u.hasSpare() || q.isLocal) && q.isOpen() && u.host.Queued(q.link) < u.roomOn(q.link).bytes
 }
 
 // pull has the source send one piece.

@@ -27,15 +27,18 @@ func (u *Uplink) PieceBytes() int {
 //
 // This is start-time fair queueing (Goyal, Vin and Cheng, 1996). A queue that was idle has saved up no turns.
 func (u *Uplink) Serve() {
-	if u.isServing || len(u.awake) == 0 || !u.hasSpare() {
+	if u.isServing || len(u.awake) == 0 {
 		return
 	}
 	u.isServing = true
-	waiting := slices.DeleteFunc(append(u.scratch, u.awake...), (*Queue).isBlocked)
-	for len(waiting) > 0 && u.hasSpare() {
+	waiting := slices.DeleteFunc(append(u.scratch, u.awake...), func(q *Queue) bool { return !q.mayGo() })
+	for len(waiting) > 0 {
 		i := first(waiting)
 		if !u.serveOne(waiting[i]) {
 			waiting = slices.Delete(waiting, i, i+1)
+		}
+		if !u.hasSpare() {
+			waiting = slices.DeleteFunc(waiting, func(q *Queue) bool { return !q.isLocal })
 		}
 	}
 	clear(waiting)
@@ -56,7 +59,7 @@ func first(queues []*Queue) (at int) {
 
 // serveOne reports whether the queue has sent a piece.
 func (u *Uplink) serveOne(q *Queue) bool {
-	if !q.isAwake || q.isBlocked() {
+	if !q.isAwake || !q.mayGo() {
 		return false
 	}
 	before := u.servedUpTo
@@ -85,6 +88,9 @@ func (u *Uplink) roomOn(link host.Link) *room {
 
 // sizeRooms is called at each tick. It forgets the links that have had nothing to send.
 func (u *Uplink) sizeRooms() {
+	for _, q := range u.awake {
+		q.isLocal = u.host.IsLocal(q.link)
+	}
 	for link, r := range u.rooms { // nothing here depends on the order
 		queued := u.host.Queued(link)
 		if r.unsentBytes == 0 && queued == 0 {

@@ -4,8 +4,7 @@
 // that is refilled at every tick. A protocol has a [Queue] for each link and [Class], and says only that it has something
 // to send. [Uplink.Serve] decides when. A piece leaves once all of these hold:
 //
-//   - the bucket has credit;
-//   - it is its queue's turn, by the weights in class.go;
+//   - the bucket has credit, and it is its queue's turn by the weights in class.go, unless the peer is on the local network;
 //   - the link's own queue is short, so that live frames wait behind little;
 //   - the queue's window, if it has one, is open.
 //

@@ -126,3 +126,16 @@ func TestAnUplinkThatIsNotKnownIsFilledWithShortQueues(t *testing.T) {
 		t.Error("it has kept something of an idle link")
 	}
 }
+
+func TestAPeerOnTheLocalNetworkTakesNothingOfTheUplink(t *testing.T) {
+	const told = capacity / 10
+	world, n := newNode(told)
+	n.Site, world.Nodes()[1].Site = "oslo", "oslo"
+	local, distant := n.flow(0, Runs), n.flow(1, Runs)
+	if !n.IsLocal(n.links[0]) {
+		t.Fatal("the links came up in another order")
+	}
+	world.Run(time.Minute)
+	wantAbout(t, "the distant link", distant.sentBytes, 60*usableShare*told)
+	wantAbout(t, "the local link", local.sentBytes, 60*(capacity-usableShare*told))
+}
