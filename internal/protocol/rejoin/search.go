@@ -91,6 +91,8 @@ func (f *fetch) seek(now time.Time) {
 		switch {
 		case !isSeeder && age > dialTimeout, r.transfer.IsStalled(d.link, dialTimeout):
 			r.closeBulk(d.link)
+		case age > slowDial && !f.widened && r.isNeighbour(d.addr): // it has become one since, and would give this node two turns
+			r.closeBulk(d.link)
 		case !isSeeder && age < slowDial:
 			hopeful++
 		}
@@ -122,10 +124,13 @@ func (f *fetch) widen(room int, now time.Time) {
 	}
 }
 
+func (r *Rejoin) isNeighbour(addr string) bool {
+	return slices.ContainsFunc(r.neighbours, func(n neighbour) bool { return n.addr == addr })
+}
+
 func (f *fetch) mayDial(addr string, now time.Time) bool {
-	isNeighbour := slices.ContainsFunc(f.r.neighbours, func(n neighbour) bool { return n.addr == addr })
 	isDialled := slices.ContainsFunc(f.dialled, func(d *dialled) bool { return d.addr == addr })
-	return !isNeighbour && !isDialled && !now.Before(f.rests[addr].until)
+	return !f.r.isNeighbour(addr) && !isDialled && !now.Before(f.rests[addr].until)
 }
 
 // forgetDialled lets the address of a link that has ended rest.
