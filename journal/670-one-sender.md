@@ -43,4 +43,10 @@ The product got about 350 lines longer, where we had hoped for 500 fewer. The lo
 
 ## Measured
 
-RESULTS
+Seconds to converge, with all of journals 670 to 672. Old and new ran alternately. The real nodes were six, at `--scale 0.01`, on three cores of a machine that was saturated.
+
+| | Before | After |
+|---|---|---|
+| 60 simulated depots, two seeds | 15.2, 15.1 | 14.2, 16.5 |
+| `freight`, two seeds | 21.6, 20.0 | 21.8, 21.2 |
+| `scatter`, one seed | 108.9 | 114.8 |

@@ -36,3 +36,9 @@ Believing the probe was not enough in a model with a queue that swings between 2
 
 A new depot with `--downlink 1Mbit`, on a link of 2, took 1.7 Mbit/s and kept a queue of 1.2 s. Each link's window is of 2.5 round trips, and nothing added them up.
 Requests now pass one token bucket. It takes 1.0 Mbit/s, with no queue. Without `--downlink` the queue is as it was.
+
+## A depot next door
+
+A site's second depot took 10 MB of a snapshot of 12 by satellite, because `--uplink` held the first to the dish's speed. Pacing requests would have made that worse. So a local peer is now paced in neither direction.
+The round trip alone cannot tell, since a proxy in the modem makes every peer seem near. Nor can the address, since a VPN makes every peer private. A link is local if it is both, while some other peer is distant.
+The price: a peer that is 2 ms away over the same uplink, on a private address, is not held to it.

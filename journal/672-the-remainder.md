@@ -36,7 +36,7 @@ The simulated depot has 256 kbit/s that it has not been told of, a load of two t
 We had guessed that the first would do. But a gap of a hundred large changes counted as short, and came as live frames of 256 KiB. Each took 8 s, so the depot took its source for stalled, and asked another for the same changes.
 And it counted as starved below a tenth of a typical uplink, which is six times its whole link.
 
-On real nodes the depot is now current again in the third epoch after the outage.
+On real nodes the depot is now current again by the third epoch after the outage.
 
 ## What is left
 
