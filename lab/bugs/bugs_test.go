@@ -112,7 +112,10 @@ func (r reproduction) test(t *testing.T, fixed bool, programs []string) {
 	if r.needsRoot() && !canMakeNamespaces() {
 		t.Skip("SKIPPED: it needs root, to make network namespaces")
 	}
-	last := stage(t, filepath.Join("testdata", string(r), "run"), r.niceness(), programs)
+	last, missed := stage(t, filepath.Join("testdata", string(r), "run"), r.niceness(), programs)
+	for i, a := range missed {
+		t.Logf("STAGED AGAIN (%d of %d): %s; see %s", i+1, restagings, lastLines(a.output, 1), a.logs)
+	}
 	switch {
 	case fixed:
 		if last.code != rightBehaviourHolds {

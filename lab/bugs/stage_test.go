@@ -39,14 +39,14 @@ type attempt struct {
 	hung   bool
 }
 
-// stage runs a script, and again while its set-up misses. It returns the last attempt.
-func stage(t *testing.T, script string, niceness int, env []string) attempt {
-	for misses := 0; ; misses++ {
-		a := try(t, script, niceness, env)
-		if a.code != setUpMissed || a.hung || misses == restagings || a.crashed() {
-			return a
+// stage runs a script, and again while its set-up misses. It returns the last attempt, and those before it.
+func stage(t *testing.T, script string, niceness int, env []string) (last attempt, missed []attempt) {
+	for {
+		last = try(t, script, niceness, env)
+		if last.code != setUpMissed || last.hung || len(missed) == restagings || last.crashed() {
+			return last, missed
 		}
-		t.Logf("STAGED AGAIN (%d of %d): %s; see %s", misses+1, restagings, lastLines(a.output, 1), a.logs)
+		missed = append(missed, last)
 	}
 }
 
@@ -114,7 +114,7 @@ func TestOnlyASetUpThatMissedIsStagedAgain(t *testing.T) {
 	} {
 		script := filepath.Join(t.TempDir(), "run")
 		must(t, os.WriteFile(script, []byte("#!/bin/sh\necho >>\"$0.runs\"\n"+c.script), 0o700))
-		last := stage(t, script, 0, nil)
+		last, _ := stage(t, script, 0, nil)
 		runs, err := os.ReadFile(script + ".runs")
 		must(t, err)
 		if n := strings.Count(string(runs), "\n"); n != c.runs || last.code != c.code {
