@@ -312,6 +312,7 @@ Some numbers were never used.
 | 413 | [The last two records of clients, and why CI failed now and then](413-the-last-records-and-a-refused-run.md) |
 | 414 | [Why CI failed again, on a commit that had passed it](414-why-ci-failed-again.md) |
 | 450 | [A grace for time that may never have passed](450-a-grace-for-time-in-doubt.md) |
+| 600 | [A CI that overlaps its steps, and isolates its tests](600-a-dependable-ci.md) |
 | 610 | [Why the scenario `deadlines` kept failing](610-why-deadlines-kept-failing.md) |
 | 630 | [One release runs beside this one](630-one-release-beside-this.md) |
 | 631 | [Format 11, for fixes that had changed a released format](631-format-11.md) |

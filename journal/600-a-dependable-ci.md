@@ -1,0 +1,51 @@
+# 600. A CI that overlaps its steps, and isolates its tests
+
+**Status:** built.
+
+**Summary:** CI refused four runs in five, and took 45 minutes. Each test of real nodes now has its own network and mount namespaces, a missed set-up is staged again, and the steps run side by side by priority. The histories became only 5 to 10% cheaper, and still set the time.
+
+All figures are from a machine that other work shared, mostly from six of its cores.
+
+## What made it fail
+
+| Cause | Cure |
+|---|---|
+| The benchmark's test drew ports inside another package's range, its subtests could draw the same ones, and a child being forked kept a trial listener open | `nodetest.FreePorts` claims a token for each port, and dials to see whether it is free |
+| Packages, scripts and scenarios shared ports, `/run/netns` and `/dev/shm` | `scripts/isolate`, which costs 30 ms. `go test -exec` also turns off the cache of results, which had let a run skip many packages |
+| A script's set-up could miss | Exit 2 is staged again, up to three times, and counted |
+| An allocation count depended on when the collector emptied the pools | It keeps its pools. The test then needs 3.8 GB |
+| A script that searches the simulator's seeds met `go test`'s own limit of 10 minutes on crowded cores | The runner's 20 minutes apply, as to any script |
+
+Staging again could hide a real failure, since scripts exit 2 for anything unexpected. So replicas that differ now exit 1, and a node's panic or a hang is never staged again. A wait that runs out still exits 2, so a rare stall can pass at the second try. Each such try is printed with its logs: read them.
+
+`restart-after-a-homecoming-leaves-overwritten-values-listed` had failed 18 of 22 runs under load at 507aa630. After 78a62f51 it passed 24 of 24, twelve at a time on two cores, half of them with a pause of 15 s before the kill. That commit had also mended the race between `rmtree` and a running node.
+
+## Sharing the cores
+
+| Option | Why, or why not |
+|---|---|
+| One step after another, as before | 45 minutes, with most cores idle for the last 20 |
+| Everything at once | Scenarios break their 2 s bound on crowded cores ([entry 414](414-why-ci-failed-again.md)) |
+| **Simulated work at `SCHED_IDLE`, and real nodes on separate cores** | Chosen. A thread of that class yields at once, and has a fifth of the weight of `nice 19` |
+| Cores of their own for the four scripts whose verdicts have a tight clock | They would mostly stand idle. The other scripts are niced below them instead |
+
+The price is that any other program on the machine starves the histories: beside some 150 runnable threads, a test of 3 s took 29.
+
+Under the race detector the store's tests take 800 s on one core. Their cached result had hidden that. They now run beside everything else.
+
+## Cheaper histories
+
+Each variant played the same 24 seeds at the same time, once. Their hashes and marks were equal.
+
+| Variant | Processor time | Memory |
+|---|---|---|
+| Before, `GOGC=600` | 71.9 s | 0.97 GB |
+| **The reference closes its replays, keeps a key's state while time stands still, and shares outlooks between depots** | 68.8 s | 0.88 GB |
+| That, with `GOGC=200` | 75.2 s | 0.39 GB |
+| That, with `GOGC=2000` | 68.3 s | 2.7 GB |
+| That, with profile-guided optimisation | 67.2 s, and 151 s to build | 0.90 GB |
+
+The three changes were not timed apart. The shared outlook saves one replay in five.
+
+- **Taken back:** decoding only one transaction's enders in `crdt.Replay.missedBy`. With the first two changes above, it took 30 histories from 147 s to 129. But it redrew one of them, probably because the replay's reads decide what it spills to the simulated disk.
+- **A wrong guess:** that the reference's fifth of the time could mostly be saved. It judges every transaction afresh on purpose, and a few long histories account for much of that: seed 15 took 22 s, where most take 2 to 3. The rest of the profile is flat.
