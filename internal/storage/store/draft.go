@@ -21,7 +21,6 @@ type draft struct {
 	skipped uint64      // how many numbers before its first were unused when it was staged
 	rows    []byte
 	touched map[string][]crdt.Entry // what the group and this write have made of each key
-	added   []crdt.Doc              // this write's part of that
 	version uint64                  // of the last document that it was asked to change
 	restsOn reliance
 	marks   []string // see [Listed]
@@ -39,7 +38,6 @@ func (a *draft) noteDeadline(found *crdt.State) {
 
 func (a *draft) add(key string, earlier, made []crdt.Entry) {
 	a.touched[key] = joined(earlier, made)
-	a.added = append(a.added, crdt.Doc{Key: key, Entries: made})
 	for i := range made {
 		a.rows = crdt.AppendRow(a.rows, key, &made[i])
 	}
@@ -67,7 +65,6 @@ func (st *stage) addDraft(w *write, a *draft) error {
 		return err
 	}
 	maps.Copy(st.made, a.touched)
-	st.added = append(st.added, a.added...)
 	if a.skipped = uint64(a.after - st.seq); a.skipped > 0 {
 		a.rows = append(a.rows, crdt.Skip{Last: clock.Dot{Writer: st.writer, Seq: a.after}, Count: a.skipped}.Rows()...)
 	}

@@ -3,9 +3,11 @@ package store
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 )
 
@@ -121,8 +123,11 @@ func (st *stage) follow(ahead *stage) {
 	if st.view.Overlay.Covers(ahead.Last()) {
 		return
 	}
-	for _, doc := range ahead.added {
-		st.made[doc.Key] = joined(st.made[doc.Key], doc.Entries)
+	hasShown := func(e crdt.Entry) bool { return e.Seq <= ahead.Spans[0].From } // it is from the group before that
+	for key, entries := range ahead.made {
+		if fresh := slices.DeleteFunc(slices.Clone(entries), hasShown); len(fresh) > 0 {
+			st.made[key] = fresh
+		}
 	}
 }
 

@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -30,15 +33,33 @@ func anyWrite(dice *rand.Rand) (edits []api.Edit) {
 	return edits
 }
 
+// pace is how some writes follow one another.
+type pace int
+
+const (
+	oneByOne pace = iota
+	inOneGroup
+	overlapping // each comes while the one before is in the mirror. This needs a bubble
+)
+
 // playGroups plays a history of three depots, and returns what they showed along the way.
-func playGroups(t *testing.T, seed uint64, together bool) (shown []api.Doc) {
+func playGroups(t *testing.T, seed uint64, how pace) (shown []api.Doc) {
 	var made [3][]crdt.Span
 	dice := rand.New(rand.NewPCG(seed, 0))
 	var now atomic.Int64
 	all := newClaimants(t, len(made))
+	var slowMirror atomic.Pointer[func(string)]
+	slowMirror.Store(new(func(name string) {
+		if strings.HasSuffix(name, ".mirror") {
+			time.Sleep(time.Millisecond)
+		}
+	}))
 	for i, c := range all {
 		noError(t, c.Close())
 		c.cfg.Wall = func() time.Time { return time.UnixMilli(1e12 + now.Load() + int64(i)*1500) }
+		if how == overlapping {
+			c.cfg.FS = syncSpy{c.cfg.FS, &slowMirror}
+		}
 		c.open()
 	}
 	for range 60 {
@@ -64,9 +85,21 @@ func playGroups(t *testing.T, seed uint64, together bool) (shown []api.Doc) {
 		}
 		write := func(edits ...api.Edit) { _, _ = c.Write(edits, "") } // a refusal must be the same either way too
 		group := [][]api.Edit{anyWrite(dice), anyWrite(dice), anyWrite(dice), anyWrite(dice)}
-		if together {
+		switch how {
+		case inOneGroup:
 			c.inOneGroup(write, group)
-		} else {
+		case overlapping:
+			c.make(unrelated)
+			var clients sync.WaitGroup
+			for i, edits := range group {
+				clients.Go(func() { write(edits...) })
+				if synctest.Wait(); i > 0 {
+					time.Sleep(time.Millisecond)
+					synctest.Wait()
+				}
+			}
+			clients.Wait()
+		case oneByOne:
 			c.make(unrelated)
 			for _, edits := range group {
 				write(edits...)
@@ -79,8 +112,18 @@ func playGroups(t *testing.T, seed uint64, together bool) (shown []api.Doc) {
 
 func TestWritesThatShareAnFsyncDoWhatTheyWouldAlone(t *testing.T) {
 	for seed := range uint64(40) {
-		if grouped, alone := playGroups(t, seed, true), playGroups(t, seed, false); !reflect.DeepEqual(grouped, alone) {
+		if grouped, alone := playGroups(t, seed, inOneGroup), playGroups(t, seed, oneByOne); !reflect.DeepEqual(grouped, alone) {
 			t.Fatalf("history %d shows other documents if its writes share fsyncs", seed)
 		}
 	}
+}
+
+func TestWritesThatOverlapDoWhatTheyWouldAlone(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		for seed := range uint64(20) {
+			if overlapped, alone := playGroups(t, seed, overlapping), playGroups(t, seed, oneByOne); !reflect.DeepEqual(overlapped, alone) {
+				t.Fatalf("history %d shows other documents if its writes overlap", seed)
+			}
+		}
+	})
 }
