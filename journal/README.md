@@ -324,6 +324,7 @@ Some numbers were never used.
 | 671 | [Long outages, and links that are shared](671-outages-and-shared-links.md) |
 | 672 | [The remainder of a cut](672-the-remainder.md) |
 | 680 | [Defaults that are safe](680-safe-defaults.md) |
+| 681 | [One group in each file of the log](681-a-pipelined-commit.md) |
 
 ## Bugs that are fixed
 
