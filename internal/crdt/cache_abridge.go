@@ -32,6 +32,8 @@ type Abridgement struct {
 	since    fallMark
 	// Annex has more of what was left out. Whoever is given the abridgement must close it.
 	Annex *Annex
+	// crowd has the fields that are kept as tables, and not among the entries: see cache_crowd.go. An abridged document has none.
+	crowd *crowd
 }
 
 // IsWhole reports whether no entry has been left out.
@@ -166,7 +168,7 @@ func (s *State) Abridge(was Abridgement, verdicts Verdicts) ([]Entry, Abridgemen
 			kept = append(kept, *a.out(i))
 		}
 	}
-	return slices.Clone(kept), Abridgement{true, was.thinned, a.relies, verdicts.falls.mark(), was.Annex}
+	return slices.Clone(kept), Abridgement{true, was.thinned, a.relies, verdicts.falls.mark(), was.Annex, nil}
 }
 
 type abridger struct {

@@ -126,7 +126,7 @@ func (s *State) MoveToAnnex(was Abridgement, verdicts Verdicts, pool *spill.Pool
 	a.storeLost(m, units)
 	kept := m.rest()
 	a.unlisted += s.countListed() - Resolve(kept, s.outlook).countListed()
-	return kept, Abridgement{true, was.thinned, m.relies, verdicts.falls.mark(), a}
+	return kept, Abridgement{true, was.thinned, m.relies, verdicts.falls.mark(), a, nil}
 }
 
 func (s *State) countListed() int { return len(s.gather(false).order) }

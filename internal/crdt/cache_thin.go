@@ -69,6 +69,9 @@ func (n *reaches) noteOldest(field []Entry) {
 	}
 }
 
+// IsThinned reports whether any names have been left out.
+func (a Abridgement) IsThinned() bool { return a.thinned }
+
 // LacksNamesFor reports whether a write has passed on all that some plain Removal names, which takes the idle names too.
 // The write must then be started afresh, with the document whole.
 func (a Abridgement) LacksNamesFor(c *Change) bool { return a.thinned && c.repeatsNames }

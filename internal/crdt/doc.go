@@ -48,7 +48,7 @@
 //	retry.go           retrying and discarding those
 //	deadline.go        expiry, takeovers, and deadlines set by wrong clocks
 //	aside_withdraw.go  taking beaten values and released claims out of documents
-//	cache_abridge.go   keeping a busy document cheap to read and write
+//	cache_abridge.go   keeping a busy document cheap to read and write, with cache_crowd.go
 //	damage_givenup.go  changes that a damaged disk lost, and that may yet turn up
 //	format.go          which format's rules apply
 //

@@ -24,6 +24,8 @@ const (
 	writeBytes = 256 << 10
 	// syncBytes bounds the dirty pages that the log's fsync can get stuck behind.
 	syncBytes = 4 << 20
+	// longBytes gives a document a block to itself. The busiest takes 16 MB of a table.
+	longBytes = 32 << 10
 )
 
 // tableWriter encodes one table. Its first error sticks.
@@ -37,6 +39,7 @@ type tableWriter struct {
 	prints           []byte // of the keys in block
 	unsynced         int
 	lastKey          string
+	wasLong          bool
 	expiring         bool
 	err              error
 
@@ -94,27 +97,39 @@ func (w *tableWriter) finish(number uint64, x extent) error {
 }
 
 func (w *tableWriter) add(doc crdt.Doc) {
-	if len(w.block) == 0 {
-		first := doc.Key
-		if w.blocks > 0 {
-			first = separator(w.lastKey, doc.Key)
-		}
-		w.refs = wire.AppendString(w.refs, first)
-	}
 	hash := xxh3.HashString(doc.Key)
-	w.list, w.prints = w.list[:0], binary.LittleEndian.AppendUint16(w.prints, uint16(hash))
+	w.list = w.list[:0]
 	for i := range doc.Entries {
 		w.expiring = w.expiring || doc.Entries[i].Kind == crdt.Expiry
 		at := len(w.list)
 		w.list = crdt.AppendEntry(w.list, &doc.Entries[i])
 		w.sampler.offer(hash, &doc.Entries[i], len(doc.Key)+len(w.list)-at)
 	}
-	w.block = wire.AppendString(wire.AppendString(w.block, doc.Key), w.list)
-	w.entries += uint64(len(doc.Entries))
-	w.lastKey = doc.Key
-	if len(w.block) >= w.blockBytes {
+	isLong := len(w.list) >= longBytes
+	if isLong {
 		w.endBlock()
 	}
+	if len(w.block) == 0 {
+		w.refs = wire.AppendString(w.refs, w.firstKey(doc.Key, isLong))
+	}
+	w.prints = binary.LittleEndian.AppendUint16(w.prints, uint16(hash))
+	w.block = wire.AppendString(wire.AppendString(w.block, doc.Key), w.list)
+	w.entries += uint64(len(doc.Entries))
+	w.lastKey, w.wasLong = doc.Key, isLong
+	if isLong || len(w.block) >= w.blockBytes {
+		w.endBlock()
+	}
+}
+
+// firstKey is where the index has a block begin. It keeps that of a long document narrow, so that no scan of its neighbours unpacks it.
+func (w *tableWriter) firstKey(key string, isLong bool) string {
+	switch {
+	case w.wasLong:
+		return w.lastKey + "\x00"
+	case isLong || w.blocks == 0:
+		return key
+	}
+	return separator(w.lastKey, key)
 }
 
 // separator is the shortest prefix of key that is above the earlier key.

@@ -14,7 +14,7 @@ var errNeedsWhole = errors.New("the write needs a document whole")
 
 // stored returns what the view holds of a step's document, to which the group has added some entries.
 // The caller must close the abridgement's annex. A write that must read a long history is put off, so that no other waits for that.
-func (st *stage) stored(w *write, s *step, staged []crdt.Entry) ([]crdt.Entry, crdt.Abridgement, error) {
+func (st *stage) stored(w *write, s *step, staged []crdt.Entry, room *scratch) ([]crdt.Entry, crdt.Abridgement, error) {
 	if whole, known := st.whole[s.key]; known {
 		return whole, crdt.Abridgement{}, nil
 	}
@@ -24,8 +24,14 @@ func (st *stage) stored(w *write, s *step, staged []crdt.Entry) ([]crdt.Entry, c
 		return st.readWhole(s.key, hurries)
 	}
 	entries, abridgement, err := st.cached(s.key, hurries)
-	if err != nil || abridgement.IsWhole() && !s.needsWhole {
-		return entries, abridgement, err
+	if err != nil {
+		return nil, abridgement, err
+	}
+	if abridgement.IsWhole() && !s.needsWhole && !(settles && abridgement.IsThinned()) {
+		if abridgement.Tables() > 0 && len(staged) == 0 && w.onlyEdits(s) {
+			return abridgement.ForEdit(&room.stored, entries, st, &s.edit.Edit, st.author()), abridgement, nil
+		}
+		return abridgement.All(entries), abridgement, nil
 	}
 	if !s.needsWhole && !settles && abridgement.Holds(s.key, st.verdicts) {
 		if entries = abridgement.Annex.Meet(entries, staged, st.view, st); !abridgement.Disturbs(entries, staged, st.view) {
@@ -34,6 +40,21 @@ func (st *stage) stored(w *write, s *step, staged []crdt.Entry) ([]crdt.Entry, c
 	}
 	abridgement.Annex.Close()
 	return st.readWhole(s.key, hurries)
+}
+
+// onlyEdits reports whether a write does no more with a step's document than make that one edit, with no condition.
+func (w *write) onlyEdits(s *step) bool {
+	looks := s.see != nil || s.then != nil || s.isNeeded != nil || s.consults || w.script != nil || w.marksAmong != nil
+	if s.edit == nil || s.edit.watched || s.edit.refills || looks || w.claims {
+		return false
+	}
+	edits := 0
+	for i := range w.steps {
+		if w.steps[i].key == s.key {
+			edits++
+		}
+	}
+	return edits == 1
 }
 
 func (st *stage) readWhole(key string, hurries bool) ([]crdt.Entry, crdt.Abridgement, error) {

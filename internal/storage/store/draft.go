@@ -162,7 +162,7 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 		if !ok {
 			staged = st.made[step.key]
 		}
-		stored, abridgement, err := st.stored(w, step, staged)
+		stored, abridgement, err := st.stored(w, step, staged, room)
 		if err != nil {
 			return nil, err
 		}

@@ -27,7 +27,7 @@ func (v *View) Reader(needs func(*crdt.Entry) bool) *Reader {
 
 // JSON is the Doc of [View.Get], and fails when that would.
 func (r *Reader) JSON(key string) ([]byte, error) {
-	if r.view.Recent.Abridges(key) { // the overlay may have millions of entries for it
+	if r.view.Recent.shortens(key) { // the overlay may have millions of entries for it
 		doc, err := r.view.Get(key)
 		return doc.Doc, err
 	}
@@ -76,7 +76,7 @@ func (r *Reader) JSONWith(key string, changes []crdt.Entry) (_ []byte, err error
 // or because a partial leaf has dropped the changes that a new upstream lacks.
 func (v *View) MayReturn(key string) bool {
 	shown, err := v.shownFrom(key)
-	may, failure := withState(v, shown, func(r *record, state *crdt.State) (bool, error) {
+	may, failure := withState(v, shown, toShow, func(r *record, state *crdt.State) (bool, error) {
 		mayBeDropped := v.Told != nil && len(r.folded)+len(r.changes) == 0
 		return mayBeDropped || shown == key && state.MayReturn(), nil
 	})
@@ -89,7 +89,7 @@ func (v *View) Created(key string) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	return withState(v, shown, func(_ *record, state *crdt.State) (created time.Time, _ error) {
+	return withState(v, shown, toExamine, func(_ *record, state *crdt.State) (created time.Time, _ error) {
 		for _, e := range state.Authors() {
 			if e.Kind == crdt.Create && timeOf(e.Time).After(created) {
 				created = timeOf(e.Time)

@@ -14,6 +14,8 @@ const (
 	defaultRecentBytes = 32 << 20
 	// crowdedEntries makes a document worth remembering even if it is only read.
 	crowdedEntries = 256
+	// A field of so many entries is kept as a table.
+	tabledEntries = 32
 	// Once full, a Recent lets in one document of so many. The busiest soon get
 	// their turn, and the many others cannot push them out between two uses.
 	admitOneIn = 16
@@ -21,7 +23,7 @@ const (
 	maxCredit = 4
 	// An abridged document may take seconds to read again, so it earns more.
 	maxAbridgedCredit = 64
-	// earlierEvery is how many changes to an abridged document pass between the earlier forms that are kept.
+	// earlierEvery is how many changes to a document pass between the earlier forms that are kept.
 	earlierEvery = 64
 	// A document of so many entries, or of so many bytes in a table, takes tens of milliseconds to read afresh.
 	slowEntries, slowBytes = 20_000, 512 << 10
@@ -35,8 +37,9 @@ const (
 // abridged (see [crdt.State.Abridge]), so it costs no more after a day than after a minute.
 // Each form of such a document has its own copy of its [crdt.Annex], and so has each reader.
 //
-// Ordinary documents are kept encoded, and only crowded or long ones as entries. An entry
-// has three pointers, and the garbage collector would visit them all in every cycle.
+// The fields that many depots write are kept as tables (see [crdt.Abridgement.Take]), and the rest of an ordinary document
+// encoded. Only a wide or an abridged one is kept as entries. An entry has three pointers, and the garbage
+// collector would visit them all in every cycle.
 //
 // Its zero value is ready for concurrent use, with views of one store.
 type Recent struct {
@@ -50,6 +53,7 @@ type Recent struct {
 	mu     sync.Mutex
 	places map[string]*place
 	queue  []*place // in the order in which they face eviction
+	tabled []string // in order, the keys that scans go round: see recent_scan.go
 	bytes  int
 	missed int
 	sifts  []knownSift
@@ -62,7 +66,7 @@ type Recent struct {
 func (r *Recent) maxBytes() int { return cmp.Or(r.MaxBytes, defaultRecentBytes) }
 
 // Entries is [View.Entries] for a document that is about to be written, and so may well be
-// again. The result may be abridged, and nobody may change it. The caller must close its annex.
+// again. The result may be abridged, and lacks what the abridgement has in tables. Nobody may change it. The caller must close its annex.
 func (r *Recent) Entries(v *View, key string) ([]crdt.Entry, crdt.Abridgement, error) {
 	doc, err := r.read(v, key, 0)
 	if err != nil {
@@ -157,23 +161,16 @@ func (r *Recent) load(v *View, key string, worthEntries int) (*recentDoc, error)
 		r.bulky.Lock()
 		defer r.bulky.Unlock()
 	}
-	r.thin(doc)
+	doc.take(nil, r.Eager)
 	admitted := r.admits(key)
 	if admitted || len(doc.all) >= crowdedEntries {
 		doc.compact(v, r.Eager)
 	}
-	if (admitted || !doc.abridgement.IsWhole()) && crdt.Footprint(doc.folded)+crdt.Footprint(doc.all) < r.maxBytes() {
+	if (admitted || !doc.abridgement.IsWhole()) && crdt.Footprint(doc.folded)+crdt.Footprint(doc.all)+doc.abridgement.TableBytes() < r.maxBytes() {
 		doc.text = detach(doc.folded) + detach(doc.all)
 		r.keep(doc, v)
 	}
 	return doc, nil
-}
-
-// thin is for a document whose entries nobody else has yet.
-func (r *Recent) thin(doc *recentDoc) {
-	if doc.changed && (r.Eager || len(doc.all) >= crowdedEntries) {
-		doc.abridgement.Thin(doc.all)
-	}
 }
 
 // staysTooLarge reports whether a snapshot's document could not be kept, whatever went to an annex.
@@ -206,10 +203,9 @@ func (r *Recent) update(v *View, doc recentDoc) (*recentDoc, error) {
 	}
 	if doc.history += len(news); len(news) > 0 {
 		doc.changed, doc.text, doc.encodedAll = true, doc.text+detach(news), encoded{}
-		if doc.all = crdt.Join(nil, doc.all, news); doc.text > textBytes(doc.folded)+4*textBytes(doc.all) {
+		if doc.take(news, r.Eager); doc.text > textBytes(doc.folded)+4*textBytes(doc.all) {
 			doc.text = textBytes(doc.folded) + detach(doc.all)
 		}
-		r.thin(&doc)
 	}
 	if doc.compact(v, r.Eager); doc.abridgement.Annex.Err() != nil {
 		return nil, nil
@@ -234,6 +230,7 @@ func (r *Recent) find(v *View, key string) (copied recentDoc, found bool) {
 			return doc.copy(), true
 		}
 	}
+	p.overtakes = p.overtakes || v.Overlay.Moment().Precedes(p.doc.at)
 	return copied, false
 }
 
@@ -250,6 +247,14 @@ func (r *Recent) Abridges(key string) bool {
 	return p != nil && !p.doc.abridgement.IsWhole()
 }
 
+// shortens reports whether it has a form of a document that is far quicker to read than the overlay's entries.
+func (r *Recent) shortens(key string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.places[key]
+	return p != nil && p.doc.isShort()
+}
+
 func (r *Recent) admits(key string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -260,12 +265,16 @@ func (r *Recent) admits(key string) bool {
 // keep takes a document as v shows it.
 func (r *Recent) keep(doc *recentDoc, v *View) {
 	doc.at = v.Overlay.Moment()
+	if doc.changed && doc.abridgement.Tables() > 0 {
+		doc.forgetFolded(v)
+	}
 	if doc.ordinary() {
 		doc = doc.encoded()
 	} else if doc.abridgement.Annex != nil {
 		doc = new(doc.copy())
 	}
-	doc.bytes = int(unsafe.Sizeof(*doc)) + len(doc.key) + doc.at.Bytes() + doc.text + len(doc.encodedFolded.text) + footprint(doc.folded) + footprint(doc.all)
+	doc.bytes = int(unsafe.Sizeof(*doc)) + len(doc.key) + doc.at.Bytes() + doc.text + len(doc.encodedFolded.text)
+	doc.bytes += footprint(doc.folded) + footprint(doc.all) + doc.abridgement.TableBytes()
 
 	var spent []*crdt.Annex
 	defer func() { closeAll(spent) }()
@@ -286,6 +295,7 @@ func (r *Recent) keep(doc *recentDoc, v *View) {
 	before := p.forms()
 	r.bytes -= p.bytes()
 	p.replace(doc)
+	r.noteTabled(doc.key, doc.abridgement.Tables() > 0 && (r.Eager || doc.history >= goRoundEntries))
 	r.bytes, spent = r.bytes+p.bytes(), annexes(spent, before, p.forms())
 	for r.bytes > r.maxBytes() {
 		p, r.queue[0], r.queue = r.queue[0], nil, r.queue[1:]
@@ -294,6 +304,7 @@ func (r *Recent) keep(doc *recentDoc, v *View) {
 		} else {
 			r.bytes, spent = r.bytes-p.bytes(), annexes(spent, p.forms(), [3]*recentDoc{})
 			delete(r.places, p.doc.key)
+			r.noteTabled(p.doc.key, false)
 		}
 	}
 }
@@ -302,7 +313,7 @@ func (r *Recent) keep(doc *recentDoc, v *View) {
 func (r *Recent) Clear() {
 	r.mu.Lock()
 	queue := r.queue
-	r.places, r.queue, r.bytes = nil, nil, 0
+	r.places, r.queue, r.tabled, r.bytes = nil, nil, nil, 0
 	r.mu.Unlock()
 	for _, p := range queue {
 		closeAll(annexes(nil, p.forms(), [3]*recentDoc{}))

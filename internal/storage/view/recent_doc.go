@@ -13,8 +13,10 @@ import (
 
 type place struct {
 	doc *recentDoc
-	// earlier has older forms of an abridged document, newest first, for the views that writers have overtaken.
+	// earlier has older forms, newest first, for the views that other requests have overtaken. An abridged
+	// document always has them, and one with tables once it overtakes some view.
 	earlier         [2]*recentDoc
+	overtakes       bool
 	credit, changes int
 }
 
@@ -47,7 +49,7 @@ func closeAll(annexes []*crdt.Annex) {
 }
 
 func (p *place) replace(doc *recentDoc) {
-	if doc.abridgement.IsWhole() {
+	if doc.abridgement.IsWhole() && !(p.overtakes && doc.isShort()) {
 		p.earlier, p.changes = [2]*recentDoc{}, 0
 	} else if p.doc.at.Precedes(doc.at) {
 		if p.changes%earlierEvery == 0 {
@@ -61,8 +63,8 @@ func (p *place) replace(doc *recentDoc) {
 // recentDoc is never changed, so it is used outside the lock.
 type recentDoc struct {
 	key         string
-	folded, all []crdt.Entry
-	changed     bool // the overlay has some of all
+	folded, all []crdt.Entry // all lacks what the abridgement has
+	changed     bool         // the overlay has some of all
 	at          overlay.Moment
 	// text is the bytes of the strings that it keeps alive, replaced ones included.
 	text, bytes int
@@ -70,7 +72,7 @@ type recentDoc struct {
 	compacted   int
 	history     int              // about how many it would have if nothing were left out
 	abridgement crdt.Abridgement // of all
-	// committed is the version that the snapshot holds. It takes the place of folded once there is an annex.
+	// committed is the version that the snapshot holds. It takes the place of folded once there is an annex or a table.
 	committed *uint64
 	// encodedFolded and encodedAll stand for folded and all, if the document is encoded.
 	encodedFolded, encodedAll encoded
@@ -127,16 +129,58 @@ func (d *recentDoc) foldedEntries() []crdt.Entry {
 	return d.folded
 }
 
+// isShort reports whether a request goes through far fewer entries than the document has.
+func (d *recentDoc) isShort() bool { return !d.abridgement.IsWhole() || d.abridgement.Tables() > 0 }
+
+// take joins some entries to the document. Without any, it is for one whose entries nobody else has yet.
+func (d *recentDoc) take(news []crdt.Entry, eagerly bool) {
+	fewest := tabledEntries
+	if eagerly {
+		fewest = 2
+	}
+	if len(news) > 0 || !crdt.Bulky(d.all) { // or else there may be no room for a copy
+		d.all = d.abridgement.Take(d.all, news, fewest)
+	}
+	if d.changed && (eagerly || len(d.all) >= crowdedEntries) {
+		d.abridgement.Thin(d.all)
+	}
+}
+
+// forgetFolded keeps only the version of what the snapshot holds, which is all that a read asks of it.
+func (d *recentDoc) forgetFolded(v *View) {
+	if d.committed == nil {
+		state := resolve(d.foldedEntries(), v.Snapshot.Manifest().Outlook())
+		defer release(state)
+		d.committed = new(state.Version())
+	}
+	d.folded, d.encodedFolded = nil, encoded{}
+}
+
 // compact drops what is dead, each time that the document has grown by half. A depot
 // that cannot fold would otherwise get slower with each field that it adds and removes.
 func (d *recentDoc) compact(v *View, eagerly bool) {
 	const worthwhile = 32 // entries; fewer take less time to read than to compact
 	fewestAnnexed := worthwhile / 2
-	if eagerly && len(d.all) > d.compacted {
+	if eagerly && d.size() > d.compacted {
 		fewestAnnexed = 1
-	} else if len(d.all) < d.compacted+d.compacted/2+worthwhile {
+	} else if d.size() < d.compacted+d.compacted/2+worthwhile {
 		return
 	}
+	hadTables := d.abridgement.Tables() > 0
+	d.all = d.abridgement.Disperse(d.all)
+	d.leaveOut(v, fewestAnnexed)
+	if hadTables {
+		d.take(nil, eagerly)
+		d.text, d.encodedAll = textBytes(d.folded)+detach(d.all), encoded{}
+	}
+	d.compacted = d.size()
+}
+
+// size counts a table as one entry.
+func (d *recentDoc) size() int { return len(d.all) + d.abridgement.Tables() }
+
+// leaveOut is compact for a document that has no tables.
+func (d *recentDoc) leaveOut(v *View, fewestAnnexed int) {
 	outlook := d.abridgement.Annex.Beside(v)
 	state := resolve(d.all, outlook)
 	defer release(state)
@@ -149,12 +193,12 @@ func (d *recentDoc) compact(v *View, eagerly bool) {
 		state.Resolve(kept, outlook)
 	}
 	if kept, abridgement := state.MoveToAnnex(d.abridgement, v.verdicts, v.Snapshot.Scratch(), fewestAnnexed); kept != nil && abridgement.Annex.Err() == nil {
-		if d.committed == nil {
+		if d.committed == nil { // in the memory of the state, since there may be no room for two
 			d.committed = new(v.committedVersion(&record{folded: d.foldedEntries()}, state))
 		}
-		d.all, d.encodedAll, d.abridgement, d.folded, d.encodedFolded = kept, encoded{}, abridgement, nil, encoded{}
+		d.all, d.encodedAll, d.abridgement = kept, encoded{}, abridgement
+		d.forgetFolded(v)
 	}
-	d.compacted = len(d.all)
 }
 
 func footprint(entries []crdt.Entry) int {

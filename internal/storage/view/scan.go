@@ -24,7 +24,7 @@ const (
 // Scan returns a page of the clients' documents.
 func (v *View) Scan(ctx context.Context, q api.Query) (api.Page, error) {
 	from, end := bounds(q, crdt.SystemPrefix)
-	page, err := v.page(v.walkShown(ctx, from, end), q, (*crdt.State).Exists)
+	page, err := v.page(v.walkShown(ctx, from, end, purposeOf(q)), q, (*crdt.State).Exists)
 	if err != nil {
 		return page, err
 	}
@@ -34,13 +34,20 @@ func (v *View) Scan(ctx context.Context, q api.Query) (api.Page, error) {
 // Conflicts returns a page of the documents that have conflicts.
 func (v *View) Conflicts(ctx context.Context, q api.Query) (api.Page, error) {
 	from, end := bounds(q, crdt.SystemPrefix)
-	return v.page(v.walkResolved(ctx, from, end, alsoUnsettled), q, (*crdt.State).HasConflicts)
+	return v.page(v.walkAround(ctx, from, end, alsoUnsettled, purposeOf(q)), q, (*crdt.State).HasConflicts)
 }
 
 // ScanSystem is Scan for a prefix among the swarm's own documents.
 func (v *View) ScanSystem(ctx context.Context, q api.Query) (api.Page, error) {
 	from, end := bounds(q, q.Prefix+"\xff")
-	return v.page(v.walkLiving(ctx, from, end), q, (*crdt.State).Exists)
+	return v.page(v.walkLiving(ctx, from, end, purposeOf(q)), q, (*crdt.State).Exists)
+}
+
+func purposeOf(q api.Query) purpose {
+	if q.Authors {
+		return toExamine
+	}
+	return toShow
 }
 
 // bounds returns the keys [from, end) that a query covers, up to limit. Keys are
@@ -159,13 +166,13 @@ func (v *View) walkResolved(ctx context.Context, from, end string, next reach) i
 
 // walkLiving visits every record in [from, end) that has a document, and as few
 // others as it can. It jumps over the overlay's dead ranges, and reports new ones.
-func (v *View) walkLiving(ctx context.Context, from, end string) iter.Seq2[resolved, error] {
+func (v *View) walkLiving(ctx context.Context, from, end string, to purpose) iter.Seq2[resolved, error] {
 	return func(yield func(resolved, error) bool) {
 		run := deadRun{overlay: v.Overlay, from: from} // so that it touches what the last page noted
 		defer run.end()
 		for jumped := true; jumped && from < end; {
 			jumped = false
-			for r, err := range v.walkResolved(ctx, from, end, everything) {
+			for r, err := range v.walkAround(ctx, from, end, everything, to) {
 				if err == nil && r.state.Gone() {
 					from, jumped = run.pass(r.key)
 				} else {

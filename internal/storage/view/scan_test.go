@@ -36,7 +36,7 @@ func scanAll(t *testing.T, v *View, q api.Query) (keys []string, pages int) {
 }
 
 func visits(t *testing.T, v *View) (n int) {
-	for _, err := range v.walkLiving(t.Context(), "", crdt.SystemPrefix) {
+	for _, err := range v.walkLiving(t.Context(), "", crdt.SystemPrefix, toShow) {
 		check(t, err)
 		n++
 	}

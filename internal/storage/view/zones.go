@@ -145,13 +145,13 @@ func (v *View) zonesFrom(ctx context.Context, key string) iter.Seq2[zone.Record,
 }
 
 // walkShown is [View.walkLiving], with each zone's grants in the place of its keys.
-func (v *View) walkShown(ctx context.Context, from, end string) iter.Seq2[resolved, error] {
+func (v *View) walkShown(ctx context.Context, from, end string, to purpose) iter.Seq2[resolved, error] {
 	if end <= api.HomePrefix || from >= api.HomePrefix+"\xff" {
-		return v.walkLiving(ctx, from, end)
+		return v.walkLiving(ctx, from, end, to)
 	}
 	return func(yield func(resolved, error) bool) {
 		walk := func(from, end string) bool {
-			for r, err := range v.walkLiving(ctx, from, end) {
+			for r, err := range v.walkLiving(ctx, from, end, to) {
 				if !yield(r, err) {
 					return false
 				}
@@ -237,7 +237,7 @@ func (v *View) Inspect(key string, look func(*crdt.State) error) error {
 		return err
 	}
 	doc.abridgement.Annex.Close() // a read needs only its numbers
-	state := resolve(doc.all, doc.abridgement.Annex.Beside(v))
+	state := resolve(doc.abridgement.All(doc.all), doc.abridgement.Annex.Beside(v))
 	defer release(state)
 	return look(state)
 }
@@ -249,7 +249,7 @@ func (v *View) GrantedKeys(ctx context.Context, from, end string) iter.Seq2[stri
 		if from >= end {
 			return
 		}
-		for r, err := range v.walkShown(ctx, from, end) {
+		for r, err := range v.walkShown(ctx, from, end, toExamine) {
 			if err != nil {
 				yield("", err)
 				return
