@@ -170,7 +170,7 @@ func (s *State) Conflicts() []Conflict {
 				if shown == nil {
 					shown = s.shownFor(l.path)
 				}
-				out = append(out, s.withAdders(l.conflictWith(shown), l))
+				out = append(slices.Grow(out, len(field)-i), s.withAdders(l.conflictWith(shown), l))
 			}
 		}
 	}

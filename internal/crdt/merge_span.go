@@ -106,7 +106,10 @@ func ReadEntry(r *wire.Reader, e *Entry) { (*Contexts)(nil).ReadEntry(r, e) }
 
 // Contexts is memory that many entries' causal contexts share. It spares a long scan an
 // allocation for each entry, but one that is kept then keeps its neighbours' too.
-type Contexts struct{ spare []clock.Dot }
+type Contexts struct{ block, spare []clock.Dot }
+
+// Reuse lets the next entries overwrite the causal contexts of the earlier ones.
+func (c *Contexts) Reuse() { c.spare = c.block }
 
 func (c *Contexts) read(r *wire.Reader) []clock.Dot {
 	const dotBytes, blockDots = 9, 256
@@ -118,7 +121,8 @@ func (c *Contexts) read(r *wire.Reader) []clock.Dot {
 		return nil
 	}
 	if n > len(c.spare) {
-		c.spare = make([]clock.Dot, max(n, blockDots))
+		c.block = make([]clock.Dot, max(n, blockDots))
+		c.spare = c.block
 	}
 	dots := c.spare[:n:n]
 	c.spare = c.spare[n:]

@@ -51,6 +51,7 @@ func (x *coder) findOpenings(spans []crdt.Span) {
 	for i, s := range spans {
 		r := wire.NewReader(s.Rows)
 		key := r.Text()
+		x.parsed.Reuse()
 		x.parsed.ReadEntry(r, &e)
 		items = append(e.Incarnation.Append(items), key...)
 		hashes[i], ends[i+1] = dictionary.Hash(items[ends[i]:]), len(items)

@@ -22,6 +22,7 @@ func (x *coder) row(rows *wire.Reader, from, to clock.Seq) {
 	key, incarnation, seq := x.key, e.Incarnation, e.Seq
 	if !x.Decoding() {
 		x.key = rows.Text()
+		x.parsed.Reuse()
 		x.parsed.ReadEntry(rows, e)
 		if rows.Err() != nil || e.Writer != a.id || e.Seq <= from || e.Seq > to {
 			x.failed = true

@@ -30,6 +30,8 @@ func Check(spans []crdt.Span) error { return parse(spans, nil) }
 // parse gives the rows to each, unless that is nil.
 func parse(spans []crdt.Span, each func(row)) error {
 	var e crdt.Entry
+	contexts := checkedContexts.Get().(*crdt.Contexts)
+	defer checkedContexts.Put(contexts)
 	for i, s := range spans {
 		r := wire.NewReader(s.Rows)
 		if s.Writer == 0 || s.From > s.To {
@@ -44,7 +46,8 @@ func parse(spans []crdt.Span, each func(row)) error {
 		for r.Len() > 0 {
 			key := r.Text()
 			entry := r.Rest()
-			crdt.ReadEntry(r, &e)
+			contexts.Reuse()
+			contexts.ReadEntry(r, &e)
 			if e.Writer != s.Writer || !(interval{s.From, s.To}).contains(e.Seq) {
 				r.Fail()
 			}
@@ -58,6 +61,9 @@ func parse(spans []crdt.Span, each func(row)) error {
 	}
 	return nil
 }
+
+// checkedContexts is for the causal contexts that are read only to be checked.
+var checkedContexts = sync.Pool{New: func() any { return new(crdt.Contexts) }}
 
 // outlined is parse for a span whose rows were checked as it was unpacked.
 func outlined(s crdt.Span, index int, each func(row)) {

@@ -88,6 +88,8 @@ type joiner struct {
 	sorted, unsorted, spare []crdt.Entry
 	records                 []record
 	bytes                   []byte
+	// contexts, if set, holds the result's. A reader that may keep a few of the entries for long has none.
+	contexts *crdt.Contexts
 }
 
 // chain returns the join of the records from head back. The result is valid
@@ -111,9 +113,9 @@ func (j *joiner) chain(a *arena, head position, w window) []crdt.Entry {
 	var e crdt.Entry
 	for _, r := range slices.Backward(j.records) {
 		if r.joined {
-			j.sorted, _ = w.decode(j.sorted, r.entries, nil) // Apply has checked all rows
+			j.sorted, _ = w.decode(j.sorted, r.entries, j.contexts) // Apply has checked all rows
 		} else if w.keeps(r.entries) {
-			crdt.ReadEntry(wire.NewReader(r.entries), &e)
+			j.contexts.ReadEntry(wire.NewReader(r.entries), &e)
 			j.add(&e)
 		}
 	}
@@ -124,7 +126,7 @@ func (j *joiner) chain(a *arena, head position, w window) []crdt.Entry {
 func (j *joiner) add(e *crdt.Entry) {
 	i, found := sort.Find(len(j.sorted), func(i int) int { return crdt.CompareSlot(e, &j.sorted[i]) })
 	switch {
-	case found && len(j.sorted[i].CausalContext) == 0 && j.sorted[i].Seq < e.Seq:
+	case found && e.Kind != crdt.Removal && j.sorted[i].Seq < e.Seq:
 		j.sorted[i] = *e
 	case found:
 		var room [2]crdt.Entry

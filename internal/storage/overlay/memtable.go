@@ -59,7 +59,7 @@ type milestone struct {
 }
 
 func newMemtable(cut clock.Vector, chainRows int) *memtable {
-	m := &memtable{chainRows: chainRows, rowBytes: map[clock.WriterID]int{}}
+	m := &memtable{chainRows: chainRows, rowBytes: map[clock.WriterID]int{}, scratch: joiner{contexts: new(crdt.Contexts)}}
 	m.cut.Store(&cut)
 	m.summarise()
 	return m

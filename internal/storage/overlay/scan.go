@@ -81,7 +81,7 @@ func scanKeys(ctx context.Context, excerpts []excerpt, sifts crdt.Sifts, keys ke
 		}()
 		for i, excerpt := range excerpts {
 			if i == len(room.cursors) {
-				room.cursors = append(room.cursors, new(joiner))
+				room.cursors = append(room.cursors, &joiner{contexts: new(crdt.Contexts)})
 			}
 			if !excerpt.onlyRuns {
 				s.heads = append(s.heads, head{cursor: excerpt.cursor(keys, room.cursors[i]), spent: true})

@@ -98,13 +98,27 @@ func (v *View) walkUntil(ctx context.Context, from, end string, next reach) iter
 // and the fold may have listed an orphan, or added a quarantined total into a sum.
 func (v *View) Contested(ctx context.Context) ([]string, error) {
 	var keys []string
-	state, committed := new(crdt.State), v.Snapshot.Manifest().Outlook()
-	for r, err := range v.walk(ctx, "", v.justUnsettled) {
-		if err != nil || r.key >= crdt.SystemPrefix {
+	var folded []crdt.Entry
+	var state crdt.State
+	c, committed := v.Snapshot.Cursor(), v.Snapshot.Manifest().Outlook()
+	sifts, next := v.Overlay.SiftsInCut(), reach(v.justUnsettled)
+	if len(sifts) > 0 {
+		next = everything
+	}
+	for doc, err := range v.widen(v.Overlay.Docs(ctx, ""), "", next) {
+		if err = cmp.Or(err, v.checkJudged(doc.Key)); err != nil || doc.Key >= crdt.SystemPrefix {
 			return keys, err
 		}
-		if len(r.changes) > 0 || state.Resolve(r.folded, committed).HasQuarantine() {
-			keys = append(keys, strings.Clone(r.key))
+		isContested := len(doc.Entries) > 0 // as nearly all are, and those need not be read
+		if !isContested && c.Seek(doc.Key) {
+			folded = c.EntriesInto(folded)
+			isContested = len(sifts.Remove(doc.Key, folded, nil)) > 0 || state.Resolve(folded, committed).HasQuarantine()
+		}
+		if err := c.Err(); err != nil {
+			return keys, err
+		}
+		if isContested {
+			keys = append(keys, strings.Clone(doc.Key))
 		}
 	}
 	return keys, nil
