@@ -152,7 +152,7 @@ func (u *upstream) play(length time.Duration) error {
 
 func (u *upstream) update(cost *Update) error {
 	var parts []string
-	began, _ := used()
+	began, _ := Used()
 	for u.feed.Begin(u.Now()); ; {
 		part, end := u.feed.Next()
 		if end != nil {
@@ -165,13 +165,13 @@ func (u *upstream) update(cost *Update) error {
 			u.done[0]()
 		}
 	}
-	packed, _ := used()
+	packed, _ := Used()
 	err := u.sink().Apply(u.ctx, parts)
 	for errors.Is(err, store.ErrBusy) && u.leaf.Checkpoint(u.ctx) == nil {
 		err = u.sink().Apply(u.ctx, parts)
 	}
 	err = errors.Join(err, u.leaf.tidy())
-	applied, _ := used()
+	applied, _ := Used()
 	if cost.Packing, cost.Applying = packed-began, applied-packed; err == nil && !u.leaf.Clock().Includes(u.Clock()) {
 		return errors.New("the leaf lacks some of its update")
 	}

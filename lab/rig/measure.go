@@ -33,9 +33,9 @@ func (r *Rig) Measure(p Phase) (Figure, error) {
 	figure.Count, err = r.play(p, p.store, func(work func() error) (err error) {
 		runtime.GC()
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-		time0, bytes0 := used()
+		time0, bytes0 := Used()
 		pprof.Do(r.ctx, pprof.Labels("phase", p.Name), func(context.Context) { err = work() })
-		time1, bytes1 := used()
+		time1, bytes1 := Used()
 		figure.Processor, figure.AllocatedBytes = time1-time0, bytes1-bytes0
 		return err
 	})
@@ -68,7 +68,8 @@ func (r *Rig) play(p Phase, store string, m meter) (c Count, err error) {
 	return c, n.Checkpoint(r.ctx)
 }
 
-func used() (processor time.Duration, allocatedBytes uint64) {
+// Used is what this process has taken so far.
+func Used() (processor time.Duration, allocatedBytes uint64) {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
 	var memory runtime.MemStats

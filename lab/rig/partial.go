@@ -116,12 +116,12 @@ func (p *partialRun) report(what string, updates int, play func(int) error) erro
 		}
 		for number, source := range p.sources {
 			for isLast := false; !isLast; {
-				began, _ := used()
+				began, _ := Used()
 				part, last, err := source.Next(p.ctx)
-				made, _ := used()
+				made, _ := Used()
 				if isLast = last; err == nil && part != nil && number == 0 {
 					err = p.holder.Apply(p.ctx, string(part))
-					applied, _ := used()
+					applied, _ := Used()
 					leaf += applied - made
 				}
 				if bytes, upstream = bytes+len(part), upstream+made-began; err != nil {

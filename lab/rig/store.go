@@ -127,16 +127,18 @@ func (n *node) swap(snap *snapshot.Snapshot) error {
 	return err
 }
 
-// clone copies a closed store. The copy shares its packs, which never change.
-func (r *Rig) clone(from, to string) error {
-	return fs.WalkDir(os.DirFS(r.path(from)), ".", func(name string, entry fs.DirEntry, err error) error {
-		source, target := filepath.Join(r.path(from), name), filepath.Join(r.path(to), name)
+func (r *Rig) clone(from, to string) error { return CloneStore(r.path(from), r.path(to)) }
+
+// CloneStore copies a closed store's folder. The copy shares its packs and tables, which never change.
+func CloneStore(from, to string) error {
+	return fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
+		source, target := filepath.Join(from, name), filepath.Join(to, name)
 		switch {
 		case err != nil:
 			return err
 		case entry.IsDir():
 			return os.MkdirAll(target, 0o755)
-		case filepath.Ext(name) == ".pack":
+		case filepath.Ext(name) == ".pack" || filepath.Ext(name) == ".table":
 			return os.Link(source, target)
 		}
 		data, err := os.ReadFile(source)

@@ -1,0 +1,254 @@
+package busy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
+)
+
+// Machine says how to run the real node.
+type Machine struct {
+	Binary string
+	// CPU is the one processor that it may use.
+	CPU int
+	// APIAddr and PeerAddr are free addresses on this machine's loopback.
+	APIAddr, PeerAddr string
+	// Profile, if set, gets a profile of the measured seconds.
+	Profile io.Writer
+}
+
+// Whole is what a real node did in the measured seconds.
+type Whole struct {
+	Core      float64 // percent
+	PeakBytes uint64
+	// Behind is by how much the changes that it passes on were late at the end. With a full core, the rest means little.
+	Behind time.Duration
+	// Reads and Writes are the waits, from when each was due, in order. Failed counts those that were refused, or not answered in time.
+	Reads, Writes []time.Duration
+	Failed        int
+	Failure       error // the first
+}
+
+const (
+	patience    = 5 * time.Minute // for the node to start
+	answerLimit = 30 * time.Second
+	logFile     = "node.log"
+)
+
+// Whole plays the tape to a real node in real time, with the real depot's requests. It needs Linux.
+func (b *Bench) Whole(m Machine) (result *Whole, err error) {
+	err = b.withCopy(func(t *tape) error {
+		log, err := os.Create(b.path(logFile))
+		if err != nil {
+			return err
+		}
+		defer log.Close()
+		ctx, stop := context.WithCancel(b.ctx)
+		defer stop()
+		node := exec.CommandContext(ctx, "taskset", "--cpu-list", strconv.Itoa(m.CPU), m.Binary, "serve", "--data", b.path(copyDir),
+			"--credential", b.credentialFile(depotName), "--api", m.APIAddr, "--listen", m.PeerAddr, "--compact-every", "0")
+		node.Stdout, node.Stderr, node.Env = log, log, []string{"PATH=" + os.Getenv("PATH")}
+		if err := node.Start(); err != nil {
+			return err
+		}
+		r := &wholeRun{Bench: b, Machine: m, tape: t, pid: node.Process.Pid, client: client.New("http://" + m.APIAddr)}
+		g, ctx := errgroup.WithContext(ctx)
+		g.Go(func() error {
+			if err := node.Wait(); ctx.Err() == nil {
+				said, _ := os.ReadFile(log.Name())
+				return fmt.Errorf("the node exited by itself (%v); its log ends:\n%s", err, said[max(0, len(said)-2000):])
+			}
+			return nil
+		})
+		g.Go(func() error {
+			defer stop()
+			return r.play(ctx, g)
+		})
+		result = &r.result
+		return g.Wait()
+	})
+	return result, err
+}
+
+type wholeRun struct {
+	*Bench
+	Machine
+	tape       *tape
+	pid        int
+	client     *client.Client
+	neighbours []*neighbour
+	began      atomic.Pointer[time.Time]
+
+	mu     sync.Mutex
+	result Whole
+}
+
+// play starts the neighbours in the group.
+func (r *wholeRun) play(ctx context.Context, g *errgroup.Group) error {
+	for i := range neighbours {
+		n, err := r.newNeighbour(i, r.tape, r.PeerAddr, &r.began)
+		if err != nil {
+			return err
+		}
+		r.neighbours = append(r.neighbours, n)
+		g.Go(func() error { return n.run(ctx) })
+	}
+	if err := r.awaitNode(ctx); err != nil {
+		return err
+	}
+	r.say("playing %d seconds to the node, after %d to warm it", r.Measured, r.Warm)
+	began := time.Now()
+	r.began.Store(&began)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	asking.Go(func() { r.askAll(ctx, began) })
+
+	sleepUntil(ctx, began.Add(time.Duration(r.Warm)*time.Second))
+	from := time.Now()
+	before, _, err := r.used()
+	if err == nil && r.Profile != nil {
+		err = r.profile(ctx)
+	}
+	sleepUntil(ctx, began.Add(time.Duration(r.Warm+r.Measured)*time.Second))
+	after, peak, failure := r.used()
+	r.result.Core, r.result.PeakBytes, r.result.Behind = 100*(after-before)/time.Since(from).Seconds(), peak, r.behind()
+	return errors.Join(ctx.Err(), err, failure)
+}
+
+func sleepUntil(ctx context.Context, t time.Time) {
+	select {
+	case <-time.After(time.Until(t)):
+	case <-ctx.Done():
+	}
+}
+
+func (r *wholeRun) awaitNode(ctx context.Context) error {
+	for deadline := time.Now().Add(patience); ctx.Err() == nil; sleepUntil(ctx, time.Now().Add(200*time.Millisecond)) {
+		status, err := r.client.Status(ctx)
+		isApart := slices.ContainsFunc(r.neighbours, func(n *neighbour) bool { return !n.linked.Load() })
+		if err == nil && status.State != api.StateJoining && !isApart {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return errors.Join(fmt.Errorf("the node is %q, and does not serve with all its neighbours", status.State), err)
+		}
+	}
+	return ctx.Err()
+}
+
+// used is the node's seconds of processor time, and its peak of memory.
+func (r *wholeRun) used() (seconds float64, peakBytes uint64, _ error) {
+	process, err := procfs.NewProc(r.pid)
+	if err != nil {
+		return 0, 0, err
+	}
+	stat, err := process.Stat()
+	status, failure := process.NewStatus()
+	return stat.CPUTime(), status.VmHWM, errors.Join(err, failure)
+}
+
+func (r *wholeRun) behind() time.Duration {
+	var late int64
+	for _, n := range r.neighbours {
+		late += n.owed.Load() - n.relayed.Load()
+	}
+	return time.Duration(late) * time.Second / time.Duration(r.Rate)
+}
+
+func (r *wholeRun) profile(ctx context.Context) error {
+	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", r.APIAddr, max(1, r.Measured-1))
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("the node gives no profile: %s", response.Status)
+	}
+	_, err = io.Copy(r.Profile, response.Body)
+	return err
+}
+
+// askAll makes each request when it is due, whether or not the earlier ones have been answered.
+func (r *wholeRun) askAll(ctx context.Context, began time.Time) {
+	var asking sync.WaitGroup
+	for i := 0; i < (r.Warm+r.Measured)*r.work.Rate && ctx.Err() == nil; i++ {
+		due, t := began.Add(time.Duration(i)*time.Second/time.Duration(r.work.Rate)), r.turn(r.firstRequest()+int64(i))
+		sleepUntil(ctx, due)
+		ask := func(waits *[]time.Duration, request func(context.Context, turn) error) {
+			ctx, cancel := context.WithDeadline(ctx, due.Add(answerLimit))
+			defer cancel()
+			if err := request(ctx, t); i >= r.Warm*r.work.Rate {
+				r.note(waits, time.Since(due), err)
+			}
+		}
+		asking.Go(func() { ask(&r.result.Writes, r.sendWrite) })
+		asking.Go(func() { ask(&r.result.Reads, r.sendRead) })
+	}
+	asking.Wait()
+	slices.Sort(r.result.Reads)
+	slices.Sort(r.result.Writes)
+}
+
+func (r *wholeRun) sendWrite(ctx context.Context, t turn) error {
+	_, err := r.client.Batch(ctx, []api.Edit{t.edit})
+	return err
+}
+
+func (r *wholeRun) sendRead(ctx context.Context, t turn) (err error) {
+	if t.read == "" {
+		_, err = r.client.ScanPage(ctx, t.scan)
+	} else {
+		_, _, err = r.client.Get(ctx, t.read)
+	}
+	return err
+}
+
+func (r *wholeRun) note(waits *[]time.Duration, wait time.Duration, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if *waits = append(*waits, wait); err == nil {
+		return
+	}
+	if r.result.Failed++; r.result.Failure == nil {
+		r.result.Failure = err
+	}
+}
+
+// Report is a few lines.
+func (w *Whole) Report() string {
+	waits := func(all []time.Duration) string {
+		ms := func(share float64) float64 { return all[int(share*float64(len(all)-1))].Seconds() * 1000 }
+		return fmt.Sprintf("typical %.1f ms, slowest 1%% %.1f ms, slowest %.1f ms", ms(0.5), ms(0.99), ms(1))
+	}
+	text := fmt.Sprintf("a whole node: %.1f%% of a core, and %d MiB at most; it passes changes on %.1f s late\nreads:  %s\nwrites: %s\n",
+		w.Core, w.PeakBytes>>20, w.Behind.Seconds(), waits(w.Reads), waits(w.Writes))
+	if w.Failed > 0 {
+		text += fmt.Sprintf("%d requests failed, the first with: %v\n", w.Failed, w.Failure)
+	}
+	return text
+}
+
+// Summary is for scripts.
+func (w *Whole) Summary() string {
+	return fmt.Sprintf("failed=%d behind_s=%.1f peak_mib=%d core=%.1f", w.Failed, w.Behind.Seconds(), w.PeakBytes>>20, w.Core)
+}

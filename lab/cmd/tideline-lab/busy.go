@@ -1,0 +1,139 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime/pprof"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-freight/tideline/lab/bench"
+	"github.com/tidewater-freight/tideline/lab/busy"
+)
+
+type busyFlags struct {
+	spec         busy.Spec
+	machine      busy.Machine
+	dir, profile string
+	port         int
+	measured     []string
+}
+
+func benchBusyCommand() *cobra.Command {
+	var b busyFlags
+	cmd := &cobra.Command{
+		Use:   "busy",
+		Short: "Measure one node under the live traffic of hundreds of made-up writers",
+		Long: "Measure one node under the live traffic of hundreds of made-up writers.\n\n" +
+			"It times each part of the work in a store of its own build, and then runs a whole node on one processor. " +
+			"That needs Linux and two more processors, but not root.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !cmd.Flags().Changed("seed") {
+				b.spec.Seed = rand.Uint64N(1e6)
+			}
+			return b.run(cmd)
+		},
+	}
+	flags, s := cmd.Flags(), &b.spec
+	flags.SortFlags = false
+	flags.StringVar(&s.Workload, "workload", "scatter", "one of "+strings.Join(busy.Workloads, ", "))
+	flags.IntVar(&s.Writers, "writers", 600, "how many depots are made up")
+	flags.IntVar(&s.Minute, "minute", 15, "how far into an epoch to measure")
+	flags.IntVar(&s.Rate, "rate", fullRate, "their writes a second, in all")
+	flags.IntVar(&s.Docs, "docs", fullDocs, "how many documents there are")
+	flags.DurationVar(&s.Lag, "lag", 2*time.Second, "each writer hears each other after half of this to all of it")
+	flags.Uint64Var(&s.Seed, "seed", 0, "picks the documents, the writes and the lags (default a new one)")
+	flags.IntVar(&s.Warm, "warm", 30, "the `seconds` that are played after the node starts, before any are measured")
+	flags.IntVar(&s.Measured, "seconds", 60, "how many are measured")
+	flags.StringSliceVar(&b.measured, "measure", []string{"store", "node"}, "any of store, fold and node, in turn")
+	flags.StringVar(&b.dir, "dir", "", "a `folder` that keeps the played epoch, for later runs with the same seed and the flags above")
+	flags.StringVar(&b.machine.Binary, "binary", "", "the tideline to run (default the one beside this program)")
+	flags.IntVar(&b.port, "port", 7500, "the first of the two ports that it uses, on the loopback address")
+	flags.StringVar(&b.profile, "profile", "", "save a profile to this `file`, if only one thing is measured")
+	return cmd
+}
+
+func (b *busyFlags) run(cmd *cobra.Command) (err error) {
+	for _, what := range b.measured {
+		if measures[what] == nil {
+			return fmt.Errorf("--measure takes store, fold and node, not %q", what)
+		}
+	}
+	if b.profile != "" && len(b.measured) != 1 {
+		return errors.New("--profile needs --measure with just one thing")
+	}
+	if b.machine.Binary == "" && slices.Contains(b.measured, "node") {
+		if b.machine.Binary, err = productBinary(); err != nil {
+			return err
+		}
+	}
+	if b.dir == "" {
+		if b.dir, err = os.MkdirTemp("", "tideline-busy-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(b.dir)
+	}
+	played, err := busy.New(cmd.Context(), b.spec, b.dir, cmd.ErrOrStderr())
+	if err == nil {
+		err = played.Prepare()
+	}
+	if err != nil {
+		return err
+	}
+	if b.profile != "" {
+		file, err := os.Create(b.profile)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		b.machine.Profile = file
+	}
+	return b.measure(cmd, played)
+}
+
+func (b *busyFlags) measure(cmd *cobra.Command, played *busy.Bench) error {
+	if b.machine.Profile != nil && b.measured[0] != "node" {
+		if err := pprof.StartCPUProfile(b.machine.Profile); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "%s\n\n", b.spec.Describe())
+	var summaries []string
+	for _, what := range b.measured {
+		result, err := measures[what](b, played)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.OutOrStdout(), result.Report())
+		summaries = append(summaries, result.Summary())
+	}
+	fmt.Fprintln(cmd.OutOrStdout(), strings.Join(summaries, " "))
+	return nil
+}
+
+type busyResult interface {
+	Report() string
+	Summary() string
+}
+
+var measures = map[string]func(*busyFlags, *busy.Bench) (busyResult, error){
+	"store": func(_ *busyFlags, played *busy.Bench) (busyResult, error) { return played.Parts() },
+	"fold":  func(_ *busyFlags, played *busy.Bench) (busyResult, error) { return played.Compact() },
+	"node":  (*busyFlags).runNode,
+}
+
+func (b *busyFlags) runNode(played *busy.Bench) (_ busyResult, err error) {
+	m := b.machine
+	m.APIAddr, m.PeerAddr = fmt.Sprint("127.0.0.1:", b.port), fmt.Sprint("127.0.0.1:", b.port+1)
+	if m.CPU, err = bench.SetAsideCPU(); err != nil {
+		return nil, err
+	}
+	return played.Whole(m)
+}
