@@ -314,6 +314,7 @@ Some numbers were never used.
 | 450 | [A grace for time that may never have passed](450-a-grace-for-time-in-doubt.md) |
 | 600 | [A CI that overlaps its steps, and isolates its tests](600-a-dependable-ci.md) |
 | 610 | [Why the scenario `deadlines` kept failing](610-why-deadlines-kept-failing.md) |
+| 620 | [Completing a put that raced a delete](620-completing-a-put.md) |
 | 630 | [One release runs beside this one](630-one-release-beside-this.md) |
 | 631 | [Format 11, for fixes that had changed a released format](631-format-11.md) |
 | 632 | [Handshakes that go by the path](632-handshakes-that-go-by-the-path.md) |
@@ -394,6 +395,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 1 | lost data | [A put that was confirmed on two disks lost fields with the first disk, and `Tideline-After` showed it in part](bugs/put-confirmed-on-two-disks-is-half-lost.md) |
 | 1 | lost data | [A put destroys a retried value that it only repeats, if the delete which that had raced is not final](bugs/put-destroys-a-retried-value-that-it-repeats.md) |
 | 1 | lost data | [A confirmed value that raced the removal of a counter is destroyed by any later put that changes only some other field](bugs/put-of-another-field-erases-a-value-that-raced-a-removal.md) |
+| 1 | lost data | [A put that races a delete is quarantined without the values that it did not change](bugs/put-that-races-a-delete-keeps-no-values.md) |
 | 1 | lost data | [A recovered entry left out lost deletes, and listed values that their writer had removed](bugs/recovered-entry-omits-a-lost-delete.md) |
 | 1 | lost data | [A recovered entry removed other depots' fields, and left out some removals that were lost](bugs/recovered-entry-removes-what-its-writer-never-saw.md) |
 | 1 | lost data | [A Redis write just after an `EXPIREAT` in the past vanishes, at a depot that has restarted while cut off](bugs/redis-write-after-an-expireat-vanishes-at-a-restarted-cut-off-depot.md) |

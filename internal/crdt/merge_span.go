@@ -175,6 +175,14 @@ func SkipEntry(r *wire.Reader) {
 	}
 }
 
+// SkipRow passes over a row likewise, and returns its key and its entry's kind.
+func SkipRow(r *wire.Reader) (key string, kind Kind) {
+	key = r.Text()
+	head := *r
+	SkipEntry(r)
+	return key, Kind(head.Byte() & kindMask)
+}
+
 // PeekDot returns the change that wrote an encoded entry, and reads no further.
 func PeekDot(entry string) clock.Dot {
 	r := wire.NewReader(entry)

@@ -28,7 +28,7 @@ const (
 
 // chores is the upkeep of the disk.
 type chores struct {
-	sync, checkpoint, merge, scrub, sweep, recordEnd, salvage, owed, mirrors, reopen chore
+	sync, checkpoint, merge, scrub, sweep, recordEnd, salvage, owed, mirrors, reopen, restate chore
 	// superblock covers all that rewrites the store's superblock: an adoption up to its
 	// swap, and the start and end of a repair.
 	superblock chore
@@ -87,6 +87,7 @@ func (r *Replica) tendDisk() {
 	if r.manifest == nil {
 		return
 	}
+	r.restatePuts()
 	if c.recordEnd.ready(r) && r.store.EndUnrecorded() && now.Sub(c.recordEnd.ended) >= recordEndEvery {
 		c.recordEnd.start(r, "record the end of the log", func(context.Context) error { return r.store.RecordEnd() }, nil)
 	}

@@ -16,6 +16,9 @@ func (r *Replica) sweep() {
 	if !c.sweep.ready(r) || rested < makeRoomEvery || r.epochs.folding || r.lapsed.Withholding() || c.superblock.running {
 		return
 	}
+	if c.restate.running && r.store.HoldsOldViews() { // their epochs would stay until the next sweep
+		return
+	}
 	current, target, lacksRoom := r.epoch, r.rejoin.Target(), r.fetchLacksRoom()
 	if moving := target.Number > 0 || r.newest() != current; !lacksRoom && (moving || rested < sweepEvery) {
 		return

@@ -14,7 +14,7 @@ func (k *key) checkDocument() {
 func (k *key) checkExistence() {
 	if k.Doc != "" {
 		survives := func(e *edit) bool {
-			writes := !e.deletes() && e.Op != Discard
+			writes := !e.deletes() && e.Op != Discard && e.Op != Restate
 			ended := slices.ContainsFunc(e.endedBy, func(d *edit) bool { return d.ends() && k.stands(d) })
 			return writes && k.mayStand(e) && !ended && k.deleteThatRaced(e) == nil
 		}
@@ -39,11 +39,12 @@ func (k *key) checkEmptyPut(e *edit) {
 	mayHaveBeenTaken := k.mayHaveGoneWithItsDocument(e) || slices.ContainsFunc(k.edits, func(later *edit) bool {
 		return later.holds(e) && (later.ends() || later.settles())
 	})
-	// Once an epoch has held it, a later put that wrote no value may replace it.
+	// Once an epoch has held it, a later put that wrote no value, or left one as it was, may replace it.
 	replaced := slices.ContainsFunc(k.edits, func(other *edit) bool {
 		heldWithoutIt := func(epoch Epoch) bool { return epoch.Cut.Covers(e.write.ID) && !epoch.Cut.Covers(other.write.ID) }
 		isLater := other.time() >= e.time() || other.unreliableTime || e.unreliableTime || k.foldedAtAWrongTime(e)
-		isEmptyPut := other.Op == Put && other.existed && len(other.values) == 0
+		leavesAValue := !other.write.Before.BeforeFormat10 && slices.ContainsFunc(other.named, func(p path) bool { return !slices.Contains(other.changes, p) })
+		isEmptyPut := other.Op == Put && other.existed && (len(other.values) == 0 || leavesAValue)
 		return isEmptyPut && isLater && k.inCut.has(other.write) && slices.ContainsFunc(k.history.epochs[:k.Epoch], heldWithoutIt)
 	})
 	if !listed && !mayHaveBeenTaken && !replaced && len(e.changes) == 0 {

@@ -138,7 +138,7 @@ type value struct {
 
 // isPartOfASet reports whether an increment's atom is in a number that was set, as when a client puts back a counter that it read.
 func (v *value) isPartOfASet() bool {
-	return v.edit.Op == Put || v.edit.Op == Patch
+	return v.edit.Op == Put || v.edit.Op == Patch || v.edit.Op == Restate
 }
 
 func (e *edit) String() string {
@@ -178,7 +178,7 @@ func (e *edit) mayEnd() bool { return e.deletes() || e.settles() || e.mayClear }
 
 // creates reports whether the edit starts a new document.
 func (e *edit) creates() bool {
-	return !e.deletes() && e.Op != Discard && !e.existed
+	return !e.deletes() && e.Op != Discard && e.Op != Restate && !e.existed
 }
 
 // needsNoCreation reports whether the edit would have created its document by itself.
@@ -267,7 +267,7 @@ func (h *History) newEdit(w *write, asked Edit, before *outcomes, doc string) *e
 		}
 	}
 	e.describe(found)
-	e.mayClear = !e.existed && slices.ContainsFunc(earlier, func(other *edit) bool { return e.holds(other) && other.TTL > 0 })
+	e.mayClear = !e.existed && e.Op != Restate && slices.ContainsFunc(earlier, func(other *edit) bool { return e.holds(other) && other.TTL > 0 })
 	if len(earlier) == 0 || earlier[len(earlier)-1].write != w {
 		e.version, e.foundDeadline = answer.Version, answer.Expires
 	} else if e.existed {
@@ -362,7 +362,7 @@ func (e *edit) describe(found map[path]string) {
 		e.changes = []path{"/"}
 	case e.Op == Put:
 		e.describePut(body, found)
-	case e.Op == Increment:
+	case e.Op == Increment || e.Op == Restate:
 		e.addValues(atomsOf(body))
 	case e.Op != Discard:
 		e.describePatch(body, found)

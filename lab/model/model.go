@@ -29,6 +29,7 @@
 //	merged.go    the rules for creations of one key that merge
 //	expiry.go    the rules for documents that expire
 //	final.go     the rule for entries that are called final
+//	restated.go  the rule for completing a put that raced a delete
 //	spent.go     the rule for claims that are never sent
 //	lapsed.go    the rule that no deadline loses a value
 package model
@@ -260,6 +261,7 @@ func (h *History) Check(v View) error {
 		k.checkDocument()
 		k.checkExpiry()
 		k.checkFinalEntries()
+		k.checkRestatements()
 	}
 	if o.violation != nil {
 		return o.violation

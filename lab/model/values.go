@@ -86,6 +86,9 @@ func (k *key) whatHides(v *value) (Rule, *edit) {
 	if k.of(v.edit).fell {
 		return BatchIsWhole, v.edit
 	}
+	if v.edit.Op == Restate {
+		return StaysDeleted, v.edit
+	}
 	if d := k.deleteThatRaced(v.edit); d != nil {
 		return StaysDeleted, d
 	}
@@ -213,6 +216,9 @@ func (k *key) mayBeQuarantinedAs(e *edit, reason Reason) bool {
 	now := k.of(e)
 	switch reason {
 	case Deleted:
+		if e.Op == Restate {
+			return true
+		}
 		// To settle a creation that lost is to delete its document.
 		settled := slices.ContainsFunc(e.found, func(c *edit) bool {
 			// An entry names only the latest of the writes that it holds.

@@ -132,6 +132,7 @@ func (d *depot) staged(spans []crdt.Span) {
 		d.noteWrite(w)
 		d.s.noteRecovery(w)
 		d.notePostponement(w)
+		d.noteRestatement(w)
 		d.checkDeadlines(w)
 		if strings.Contains(span.Rows, crdt.SiftPrefix) {
 			d.s.marks[markSifted]++

@@ -140,7 +140,7 @@ func (m Marks) Missed() []string {
 	want := []string{
 		markStoppedInRecovery, markVoteInterrupted, markCommitHidden, markHeldUp, markWiped, markWipedBesideLaggards, markRolledBack, markRestored, markCloned, markNamesake, markDestroyed,
 		markConverted, markCrossedFormats, markStayedMixed, markCameHome,
-		markPostponed, markSpilled, markScratchFailed, markOneAway, markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markDropped, markDroppedShared, markReleased, markKeptAside, markDiscarded, markDisplaced, markRewritten, markSifted, markSpent, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
+		markPostponed, markRestated, markSpilled, markScratchFailed, markOneAway, markLost, markServedOldEpoch, markOvertaken, markWithdrawn, markDropped, markDroppedShared, markReleased, markKeptAside, markDiscarded, markDisplaced, markRewritten, markSifted, markSpent, markVouched, repeatMark(false), repeatMark(true), opMark(opRetry), opMark(opDiscard),
 	}
 	counted := Marks{}
 	counted.count(replica.Stats{})

@@ -191,6 +191,7 @@ func (h *Holder) moveTo(ctx context.Context, l *layer, built *snapshot.Snapshot)
 		return err
 	}
 	h.refill = nil
+	defer h.store.HoldView()()
 	if h.show(l, false); built != nil {
 		if err := h.store.Adopt(built); err != nil {
 			return err

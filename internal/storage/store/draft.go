@@ -243,6 +243,7 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 		work += crdt.Footprint(made)
 		if step.key < crdt.SystemPrefix {
 			st.store.written.add(made)
+			st.store.restating.noteMade(made)
 		}
 		if step.then != nil {
 			a.version = step.then(after)

@@ -129,6 +129,7 @@ type Store struct {
 	judge     view.Judge
 	written   valueTally
 	sifting   siftBounds
+	restating restating
 	spending  spending
 
 	rejudgeMu sync.Mutex // see [Store.Rejudge]
@@ -320,6 +321,7 @@ func (s *Store) Close() (err error) {
 	if s.next != nil {
 		_ = s.next.Close() // it is empty
 	}
+	s.restating.close()
 	s.judge.Reset()
 	s.recent.Clear()
 	s.overlay.Close()

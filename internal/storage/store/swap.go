@@ -30,6 +30,7 @@ func (s *Store) Adopt(snap *snapshot.Snapshot) error {
 		s.finding.Store(&found)
 	}
 	s.judge.KeepUp(snap, s.overlay) // saving may have waited for a long flush
+	s.holdUntilSwap()
 	return nil
 }
 
@@ -77,6 +78,7 @@ func (s *Store) Swap(snap *snapshot.Snapshot) (pause time.Duration) {
 	s.applyMu.Unlock()
 	pause = s.cfg.Now().Sub(start)
 	s.recent.Clear()
+	s.restating.swapped(nil)
 	s.oversized.Include(snap.Manifest().Oversized)
 	if old != nil {
 		s.Repairs.noticeDamage(old)

@@ -1,0 +1,34 @@
+# A put that raced a delete is listed without its unchanged values, if its node restarts just as it hears of that delete
+
+**Status:** open
+
+**Rank:** 3, lost data
+
+**Exposed:** The node must restart within seconds of the swap that brings the delete, or never return. The entry still has all that the put changed. [The exact rules](../../docs/formats/rules-merge.md#deletes) list the other cases.
+
+**Found by:** the developer of [the fix for the usual case](put-that-races-a-delete-keeps-no-values.md). The kind and rank are model-labelled.
+
+## The cause
+
+Only the put's own node completes its entry, from values that it still holds. These take them away first, or hide that the write was a put:
+
+| Case | Why |
+|---|---|
+| It restarts between a swap and the search that follows | The old view was open only in that process |
+| Its disk has gone, or it runs `507aa630` | No other node completes a put |
+| The deleter wrote the values itself since the last epoch, and the node flushes or merges its overlay first. That is likely only after a restart, or if the delete has a condition | A table leaves out what its own writer has deleted |
+| The delete has a condition, and a plain write to the key's next document replaces the old values before an epoch | They no longer show, even without the delete |
+| The node goes on to patch a document that has a deadline | That patch's Touch takes the slot of the put's |
+| The entry is retried, and an epoch holds that, before the node hears of the delete | The fold drops the put's Touch |
+| A counter's increments are retried before that | Its number is left out, since they could count twice |
+
+## What was tried
+
+[Journal 620](../620-completing-a-put.md) has what was built, and the options that lost. None of these cases has been tried by itself.
+
+The first needs the search to run before the epoch is adopted too, and to save what it finds. That puts a walk of the backlog before every swap of a depot that puts.
+No format can mend the second without keeping deleted values for good. But a fold that has both the put and the delete could keep them, and a table could then spare them too.
+
+## The test
+
+`lab/bugs/testdata/put-that-races-a-delete-is-not-always-completed` has the first case, and is expected to fail.

@@ -1,0 +1,33 @@
+package model
+
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+)
+
+// Restate is the edit by which a depot completes the entry of its put that raced a delete. No client asks for it.
+const Restate Op = "restate"
+
+// AddRestatement records that a depot has added the values of a JSON object to such an entry.
+func (h *History) AddRestatement(id clock.Dot, key, doc string, before View) {
+	before.Keys = map[string]Answer{key: {Entries: before.Keys[key].Entries}} // it finds no document, even if the key has another
+	h.Add(Write{ID: id, Edits: []Edit{{Op: Restate, Key: key, Doc: doc}}, Before: before})
+}
+
+// checkRestatements requires that a depot restates only for a put of its own, and only what others have written.
+func (k *key) checkRestatements() {
+	for _, e := range k.edits {
+		if e.Op != Restate {
+			continue
+		}
+		if !slices.ContainsFunc(k.history.edits[k.name][:e.index], func(put *edit) bool { return put.Op == Put && put.sameList(e) }) {
+			k.fail(ListedForACause, "%v follows no put of that depot's", e)
+		}
+		for _, v := range e.values {
+			if !slices.ContainsFunc(k.history.valuesOf(k.name, v.atom), func(first *value) bool { return first.edit.index < e.index }) {
+				k.fail(NothingInvented, "%v has %v, which no earlier write had", e, v.atom)
+			}
+		}
+	}
+}

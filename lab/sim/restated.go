@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tidewater-freight/tideline/internal/crdt"
+)
+
+const markRestated = "merge: a depot completed its put that raced a delete"
+
+// isRestatement reports whether a change that no client asked for only adds values to an incarnation.
+func (c *change) isRestatement() bool {
+	isAnother := func(e crdt.Entry) bool { return e.Kind != crdt.Value && e.Kind != crdt.Object }
+	return c.request == nil && !slices.ContainsFunc(c.entries, isAnother)
+}
+
+// noteRestatement tells package model of one.
+func (d *depot) noteRestatement(w *write) {
+	for _, c := range w.changes {
+		if !c.isRestatement() {
+			continue
+		}
+		d.s.marks[markRestated]++
+		doc := body{}
+		for _, e := range c.entries {
+			value := e.Value
+			if e.Kind == crdt.Object {
+				value = "{}"
+			}
+			doc.set(strings.Split(e.Path.Pointer(), "/")[1:], value)
+		}
+		d.s.tracef("%s restates %s in %s as %s", d.Name, doc.json(), c.key, w.last())
+		d.s.rules.AddRestatement(w.last(), c.key, string(doc.json()), d.view(c.key))
+	}
+}
+
+// set puts a JSON value beneath some names.
+func (b body) set(names []string, value string) {
+	if len(names) > 1 {
+		inner := parseBody(string(b[names[0]]))
+		inner.set(names[1:], value)
+		value = string(inner.json())
+	}
+	b[names[0]] = []byte(value)
+}
