@@ -994,7 +994,9 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [A recovered put that had made its document permanent is listed as empty, and the document expires though it is retried](bugs/recovered-put-does-not-lift-the-deadline.md) |
 | 3 | lost data | [A node that restarts takes a change of its machine's clock for a long stop, though the machine never went down](bugs/restart-forgets-the-time.md) |
 | 3 | lost data | [The runbooks took `status --wait` at a swarm's only depot for leave to give up its disk](bugs/restore-runbook-gives-up-the-only-depots-disk.md) |
+| 3 | lost data | [A retry by filter leaves `{}` in place of a value that a put on a version set over an object, if a fast clock was mended in between](bugs/retry-by-filter-empties-a-value-put-on-a-version-after-a-clock-is-mended.md) |
 | 3 | lost data | [A retry by filter leaves `{}` in place of a value that was set over an object, if a fast clock was mended in between](bugs/retry-by-filter-empties-a-value-set-over-an-object-after-a-clock-is-mended.md) |
+| 3 | lost data | [A retry by filter leaves a member's lost increment in place of the value that was set over its object, after a clock is mended](bugs/retry-by-filter-puts-a-members-increment-over-a-later-value.md) |
 | 3 | lost data | [A retry by filter leaves an increment in place of the text that was set over it, if a fast clock was mended in between](bugs/retry-by-filter-puts-an-increment-over-a-later-value-after-a-clock-is-mended.md) |
 | 3 | lost data | [A retry by filter removes a field that had been set again, if its depot's fast clock was mended in between](bugs/retry-by-filter-removes-a-field-that-was-set-again-after-a-clock-is-mended.md) |
 | 3 | lost data | [A retry drops an increment that its entry lists](bugs/retry-drops-an-increment-that-its-entry-lists.md) |

@@ -27,6 +27,8 @@ type Annex struct {
 	// unlisted counts the quarantine entries that the rest of the document gives no sign of.
 	unlisted int
 	lost     lostClaims
+	// latest is no earlier than any transaction's entry in its fields: see [editor.followFastClocks].
+	latest int64
 }
 
 // share is some fields of an incarnation, and what they add to [Size].
@@ -340,7 +342,7 @@ func (c *Change) Consult(key string, s *State, edit Edit, by Author) []Entry {
 			s.Resolve(r.into(s.entries, s.outlook), s.outlook).AtWith(by.Time, grace)
 		}
 	}
-	if r.reachedBy(s, edit); c.parts[key] != nil { // what the batch has done to it would be missing from a trial
+	if r.reachedBy(s, edit, by); c.parts[key] != nil { // what the batch has done to it would be missing from a trial
 		r.lostClaims()
 	}
 	if settle(); r.lost.matterTo(s, key, edit, c.claims, by) {

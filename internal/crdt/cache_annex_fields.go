@@ -112,6 +112,9 @@ func (a *Annex) storeField(m *mover, f quietField) {
 		if e.Kind.class() == Value && m.status[i].wear != removed {
 			a.items.Set(lingeringKey(e), "")
 		}
+		if e.Guarded && e.Kind != Claim {
+			a.latest = max(a.latest, e.Time)
+		}
 		openToClaims = openToClaims || m.isOpenToClaims(i)
 		openToPlain = openToPlain || m.isOpenToPlain(i)
 		for above := Path(""); e.Guarded && m.isLive(i) && above != f.path; above = above.toward(f.path) {
@@ -287,7 +290,7 @@ func (r *recall) beneath(p Path, list string) {
 }
 
 // reachedBy takes back the fields that an edit of the rest of the document may go through.
-func (r *recall) reachedBy(s *State, edit Edit) {
+func (r *recall) reachedBy(s *State, edit Edit, by Author) {
 	// Creations and deletes speak of the whole document.
 	isLocal, hasCounters := edit.op != Delete && s.Exists() && !s.clears, false
 	for id, share := range r.shares {
@@ -309,7 +312,27 @@ func (r *recall) reachedBy(s *State, edit Edit) {
 	} else if edit.op == Put {
 		r.beneath("", openToPlainList)
 	}
+	if edit.Claim && edit.op == Put && r.latest >= by.Time {
+		r.beneathChanges(s, edit.fields)
+	}
 	r.named(s, edit, "", edit.fields)
+}
+
+// beneathChanges takes back all that lies beneath the fields that a put may write or remove, but for the objects that it keeps.
+func (r *recall) beneathChanges(s *State, fields []field) {
+	var put askedFields
+	put.add("", fields)
+	put.sort()
+	paths := slices.Concat(put.objects, put.replaced)
+	for i := range s.leaves {
+		paths = append(paths, s.leaves[i].path)
+	}
+	for _, p := range paths {
+		_, isAnObject := slices.BinarySearch(put.objects, p)
+		if shown := s.shown(p); !isAnObject || shown == nil || shown.form != formObject {
+			r.beneath(p, fieldList)
+		}
+	}
 }
 
 func (r *recall) named(s *State, edit Edit, parent Path, fields []field) {

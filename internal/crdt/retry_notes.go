@@ -185,7 +185,11 @@ func (s *State) noteOnObject(h *Held, p Path) note {
 	if first.Kind == Shard { // a running total's change moves on, and its tag does not
 		n.origin.Seq = clock.Seq(first.Tag)
 	}
-	return note{path: p, form: formObject, origin: n.origin, lay: n.lay, lost: n.lost}
+	object := note{path: p, form: formObject, origin: n.origin, lay: n.lay, lost: n.lost}
+	if n.lost && first.Path == p && s.follows(lostClaimsOrderRetries) { // it may have taken the place of a counter
+		object.seen = n.seen
+	}
+	return object
 }
 
 // seenBy is the increments that a change replaced in one field.

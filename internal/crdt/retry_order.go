@@ -123,12 +123,20 @@ func (s *State) wasResetByALostClaim(pc parcel, p Path) bool {
 type earlierRetries struct {
 	*State
 	at, beneath map[Path][]*copied // the newest first
+	// resets has, by path, those of lost claims that had seen increments.
+	resets map[Path][]*copied
 }
 
 func (s *State) earlierRetries() earlierRetries {
-	all := earlierRetries{s, map[Path][]*copied{}, map[Path][]*copied{}}
+	all := earlierRetries{s, map[Path][]*copied{}, map[Path][]*copied{}, map[Path][]*copied{}}
 	for _, c := range slices.Backward(s.copies.list) {
-		if !c.by.stands || c.time == 0 || !s.isInDocument(c) {
+		if !c.by.stands || !s.isInDocument(c) {
+			continue
+		}
+		if c.lost && !c.seen.isEmpty() {
+			all.resets[c.path] = append(all.resets[c.path], c)
+		}
+		if c.time == 0 {
 			continue
 		}
 		p := extent(c.path, c.form)
@@ -167,11 +175,15 @@ func (all earlierRetries) outdate(l *leaf) bool {
 			time = 0
 		}
 	}
-	hadSeenIt := func(c *copied) bool { return c.lost && c.lay == from.Incarnation && c.seen.leaves(from).count == 0 }
-	if l.form == formCount && all.follows(lostClaimsOrderRetries) && slices.ContainsFunc(all.at[l.path], hadSeenIt) {
+	if l.form == formCount && all.follows(lostClaimsOrderRetries) && all.tookInPlace(from) {
 		time = 0
 	}
 	return all.latestOver(l, time, isInPlace) > time
+}
+
+// tookInPlace reports whether a lost claim that has been retried had seen all of a total, and wrote over its field or an object around it.
+func (all earlierRetries) tookInPlace(shard *Entry) bool {
+	return slices.ContainsFunc(all.resets[shard.Path], func(c *copied) bool { return c.lay == shard.Incarnation && c.seen.leaves(shard).count == 0 })
 }
 
 // entryBehind is the document's own entry for a cell's. That of a lost removal says neither where it lies nor whose it is.

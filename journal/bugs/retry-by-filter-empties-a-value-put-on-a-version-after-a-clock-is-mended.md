@@ -1,6 +1,6 @@
 # A retry by filter leaves `{}` in place of a value that a put on a version set over an object, if a fast clock was mended in between
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, lost data
 
@@ -16,11 +16,20 @@ In a story, and not on real nodes. A batch removed `state.crane`, and a put on t
 
 A put on a version writes nothing for a member that has gone (`State.isRemovedForNow`), or each would name every member that had ever gone. So it leaves no sign that it had seen the removal, and timestamps order the two.
 
-## What was tried
+## The fix
 
-The put named such a removal if no other did yet. That passed this story, and its puts did not grow. But a cache moves the member to its annex, and a write from there named less than one from the whole document: `TestADocumentWithAnAnnexReadsAndWritesAsTheWholeOneDoes` failed.
-The annex would need a list of its removals by time, to bring back only those that are not older than a write. That has not been built.
+In format 11, a put on a version names what a faster clock wrote in a member that has gone, but only beneath a field that it changes (`editor.followFastClocks`).
+A cache's annex remembers its latest timestamp, and gives those members back only to a put that is no later (`recall.beneathChanges`). So with right clocks it does no more work.
+
+## What failed on the way
+
+At first the put named any such removal that no other did yet. A write from the annex then named less than one from the whole document.
+To name only removals, and only beneath an object that showed, mended every pair of lost batches. But it left 12 of 1,092 random triples wrong, where this leaves 2: see [its neighbour](retry-by-filter-puts-a-members-increment-over-a-later-value.md).
+
+## What it cost
+
+Until an epoch takes a fast clock's claims, each put on a version that replaces their object names their members again.
 
 ## The test
 
-`lab/bugs/testdata/retry-by-filter-empties-a-value-put-on-a-version-after-a-clock-is-mended` is expected to fail.
+`TestARetryInBulkGoesByTheMembersThatAPutOnAVersionHadSeenGo`, in `internal/crdt`.

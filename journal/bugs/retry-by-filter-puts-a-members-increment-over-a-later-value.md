@@ -1,6 +1,6 @@
 # A retry by filter leaves a member's lost increment in place of the value that was set over its object, after a clock is mended
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, lost data
 
@@ -16,11 +16,25 @@ The retry left `o: {p: 8}` where a text had been set over it, and the text was i
 
 By reading, `outdate` in `retry_order.go` orders an increment and a set by what they saw only if they have the very same path. Otherwise it goes by their timestamps.
 
-## What was tried
+## The fix
 
-Two fixes of its neighbours took the wrong results in 4,500 random histories with wrong clocks from 776 to about 470, and this is most of the rest. All 500 with right clocks were right.
-Case by case does not end. A fix needs one order for all of a writer's lost writes, by their numbers and not their times. That has not been built.
+The retry of a value already notes what it had seen of each counter beneath it, but `outdate` passed over those notes, which have no time. In format 11 it reads them (`earlierRetries.tookInPlace`).
+An object that took the place of a counter now has such a note too. Only a retry does more work, and no read does.
+
+These are chains of lost batches, drawn from twelve edits of one field, and retried by filter. The figures include [the fix for puts on a version](retry-by-filter-empties-a-value-put-on-a-version-after-a-clock-is-mended.md).
+
+| Wrong results | Before | This fix alone | Both |
+|---|--:|--:|--:|
+| Every pair whose first has a fast clock, in either order, with and without epochs: 948 | 42 | 8 | 0 |
+| Random triples with one or two fast clocks: 1,092 | 67 | not run | 2 |
+
+In both that are left, something that had been removed comes back, as in [this bug](retry-by-filter-brings-back-a-removed-object-empty-after-a-clock-is-mended.md).
+
+## What was not built
+
+One order for all of a writer's lost writes would not do, since a clock is often mended by a restart, which draws a new writer. To stamp a claim later than all that it had seen would give one order for everybody.
+But a wrong clock would then go on affecting a busy document's later writes, which the promises rule out.
 
 ## The test
 
-`lab/bugs/testdata/retry-by-filter-puts-a-members-increment-over-a-later-value` stages it on real nodes, and is expected to fail.
+`TestARetryInBulkGoesByTheIncrementsThatAWriteOfAnotherShapeHadSeen`, in `internal/crdt`. `lab/bugs/testdata/retry-by-filter-puts-a-members-increment-over-a-later-value` stages it on real nodes.
