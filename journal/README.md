@@ -1121,6 +1121,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A retry by filter of superseded values brought an expired hold back with no deadline](bugs/restored-superseded-value-makes-an-expired-hold-permanent.md) |
 | 3 | wrong answer | [A second retry shows a value that a client had replaced, if its depot had retried another for that field and deleted it on a condition](bugs/retry-after-a-conditional-delete-keeps-a-replaced-twin.md) |
 | 3 | wrong answer | [A retry by filter brings back a member of an object that a lost batch had removed](bugs/retry-by-filter-brings-back-a-member-of-a-removed-object.md) |
+| 3 | wrong answer | [A retry by filter brings back a removed object, empty, after a clock is mended](bugs/retry-by-filter-brings-back-a-removed-object-empty-after-a-clock-is-mended.md) |
 | 3 | wrong answer | [An entry that had been retried or discarded came back, empty, when its document expired](bugs/settled-orphan-is-listed-again-when-it-expires.md) |
 | 3 | wrong answer | [A superseded value that was settled is listed again, if no disk in touch knows that](bugs/settled-superseded-value-is-listed-again.md) |
 | 3 | wrong answer | [In a PostgreSQL database that was not in UTF-8, the sink garbled text or stopped for good](bugs/sink-garbles-or-stops-in-a-database-that-is-not-utf8.md) |

@@ -57,3 +57,10 @@ func TestARetryInBulkGoesByTheMembersThatAPutOnAVersionHadSeenGo(t *testing.T) {
 		retryLostEdits(t, start, lostEdit{op: Patch, body: `{"o":{"q":"x"}}`, fast: true}, lostEdit{op: Patch, body: `{"o":5}`, fast: true}, put)
 	}
 }
+
+func TestARetryInBulkBringsBackNoObjectThatALostClaimRemoved(t *testing.T) {
+	retryLostEdits(t, `{"k":1}`,
+		lostEdit{op: Increment, body: `{"o":{"p":3}}`, isOnAVersion: true, fast: true},
+		lostEdit{op: Patch, body: `{"o":null}`, fast: true},
+		lostEdit{op: Put, body: `{"k":1}`})
+}

@@ -1,6 +1,6 @@
 # A retry by filter brings back a removed object, empty, after a clock is mended
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -16,10 +16,10 @@ A client incremented `o.p`, removed `o`, and put the document without it. The re
 
 It is a regression, from [ordering an overwrite after a member's removal](retry-by-filter-empties-a-value-set-over-an-object-after-a-clock-is-mended.md). By reading, the put now outdates the removal of `o`, and nothing then outdates the increment, which makes the object again.
 
-## What was tried
+## The fix
 
-That fix was narrowed, which mended a loss that it had also caused, but not this. It stays, since the bug that it mends loses a value.
+A retry now finds that the removal had seen the increment, by [the same notes as for a value](retry-by-filter-puts-a-members-increment-over-a-later-value.md).
 
 ## The test
 
-`lab/bugs/testdata/retry-by-filter-brings-back-a-removed-object-empty-after-a-clock-is-mended` stages it on real nodes, and is expected to fail.
+`TestARetryInBulkBringsBackNoObjectThatALostClaimRemoved`, in `internal/crdt`. `lab/bugs/testdata/retry-by-filter-brings-back-a-removed-object-empty-after-a-clock-is-mended` stages it on real nodes.

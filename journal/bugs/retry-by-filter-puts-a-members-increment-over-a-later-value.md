@@ -28,7 +28,7 @@ These are chains of lost batches, drawn from twelve edits of one field, and retr
 | Every pair whose first has a fast clock, in either order, with and without epochs: 948 | 42 | 8 | 0 |
 | Random triples with one or two fast clocks: 1,092 | 67 | not run | 2 |
 
-In both that are left, something that had been removed comes back, as in [this bug](retry-by-filter-brings-back-a-removed-object-empty-after-a-clock-is-mended.md).
+Neither of the two loses a value. One is [a bug that needs no wrong clock](retry-of-a-second-lost-put-brings-back-a-counters-object-empty.md). In the other, two fast batches set a member and removed its object, and a third with a right clock made the object again. The member came back, which has not been traced.
 
 ## What was not built
 
