@@ -58,9 +58,11 @@ func (c *Compact) expireRequests(now time.Time) {
 	}
 	// The promise of a neighbour that is rejoining may yet complete the quorum.
 	hasQuorum := c.node.Rule().Met(c.seen.Promises)
-	if hasQuorum || c.awaitsRejoiner(now, quorumWait) || c.yieldsToACall() {
-		for _, r := range c.requests {
+	for _, r := range c.requests {
+		if hasQuorum || c.yieldsToACall() {
 			r.waitingSince = now
+		} else if c.awaitsRejoiner(now, quorumWait) { // the first ballot that it can answer may open this much later
+			r.waitingSince = now.Add(c.promiseTimeout())
 		}
 	}
 	stalled := c.silence(now) >= c.requestTimeout() && !c.rescuable() && !c.defersRequests(now) && !c.yieldsToACall()
