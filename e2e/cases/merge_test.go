@@ -46,7 +46,8 @@ var merges = []merge{
 	row("a delete, then an edit", `{"k":0}`, `delete`, `increment {"n":3}`, `null deleted:{"n":3}`),
 	row("an edit and a re-creation", `{"k":0}`, `delete; put {"new":1}`, `patch {"a":1}`, `{"new":1} deleted:{"a":1}`),
 	row("an edit and a conditional put", `{"k":0}`, `put! {"new":1}`, `patch {"a":1}`, `{"a":1,"new":1}`),
-	row("a delete and a put that changed nothing", `{"k":0}`, `delete`, `put {"k":0}`, `null deleted:{}`, `null deleted:{"k":0}`),
+	row("a delete and a put that changed nothing", `{"k":0}`, `delete`, `put {"k":0}`, `null deleted:{"k":0}`),
+	row("a delete and a put that changed one field", `{"a":0,"k":0}`, `delete`, `put {"a":1,"k":0}`, `null deleted:{"a":1,"k":0}`),
 	row("two deletes", `{"k":0}`, `delete`, `delete`, `null`),
 	row("two conditional deletes", `{"k":0}`, `delete!`, `delete!`, `null lost-claim:{}`),
 	row("a conditional delete and a conditional patch", `{"k":0}`, `delete!`, `patch! {"k":1}`, `null lost-claim:{"k":1}`, `null deleted:{"k":1}`, `{"k":1} lost-claim:{}`),
@@ -95,6 +96,11 @@ func (t *tables) merges() {
 		t.expect(r.AnswerHeader["Tideline-Stale"] == "true" && canonical(r.Epoch) == canonical(old.Epoch), "want the old view, stale, from %v", r.Call)
 		t.refused(t.ask(away, http.MethodPost, "/v1/epochs", ""), http.StatusServiceUnavailable, "no_quorum")
 		t.swarm.Heal(node)
+		each(func(m merge, key string, _, _ int) {
+			if strings.HasPrefix(m.name, "a delete and a put") {
+				t.awaitOutcome(home, key, m.outcomes[0])
+			}
+		})
 		t.converge()
 	})
 	seen := map[string]string{}
@@ -109,6 +115,17 @@ func (t *tables) merges() {
 		})
 	})
 	t.settle(home, away)
+}
+
+// awaitOutcome is for a put that raced a delete. Its node completes the entry by a change of its own, just after it hears of the delete.
+func (t *tables) awaitOutcome(node int, key, want string) {
+	t.must(until(t.ctx, convergeWithin, func() error {
+		entries := t.list(node, "/v1/quarantine?prefix="+key).Entries
+		if len(entries) != 1 || "null deleted:"+canonical(entries[0].Value) != want {
+			return fmt.Errorf("want %s at %s, which has %+v", want, key, entries)
+		}
+		return nil
+	}))
 }
 
 func (t *tables) awaitOffline(node int) {

@@ -30,7 +30,7 @@ func (ed *editor) needsATouch(edit Edit) bool {
 }
 
 // IsOfAPut reports whether an entry is such a Touch.
-func (e *Entry) IsOfAPut() bool { return e.Kind == Touch && !e.hasLifetime() }
+func (e *Entry) IsOfAPut() bool { return e.Kind == Touch && !e.hasLifetime() && !e.isOnlyATrace() }
 
 // MayRestate is false only if [State.Restatements] would return nothing. It needs no values on disk.
 func MayRestate(entries []Entry, own func(clock.WriterID) bool) bool {

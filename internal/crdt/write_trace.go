@@ -8,7 +8,7 @@ import (
 
 // A partial leaf may be told to drop the changes on which its put rests, and cannot hand them back. To know that even after a
 // restart, it has such a put leave a Touch, as a second put of the same document would. That is dated no earlier than those changes.
-// From format 11 on its causal context names them, since later rows may take their slots. No merge reads that, and a fold drops it.
+// From format 11 on its causal context names them, since later rows may take their slots. No merge reads those, and a fold drops them.
 // A full leaf leaves one too, to know whether it must hand back a revoked upstream's changes. That names all the news that the put found.
 
 // maxTraceLead bounds, in milliseconds, how far another's clock can take that Touch ahead of its writer's.
@@ -43,9 +43,23 @@ func (ed *editor) trace() {
 	}
 	if i := slices.IndexFunc(ed.out, func(e Entry) bool { return e.Kind == Touch && e.Incarnation == ed.into }); i >= 0 {
 		ed.out[i].Time, ed.out[i].CausalContext = at, news
-	} else {
-		ed.emit(Entry{Incarnation: ed.into, Kind: Touch, Time: at, CausalContext: news})
+		return
 	}
+	if ed.follows(touchesNameNews) {
+		news = raise(news, ed.by.Dot)
+	}
+	ed.emit(Entry{Incarnation: ed.into, Kind: Touch, Time: at, CausalContext: news})
+}
+
+// isOnlyATrace reports whether a Touch names its own change, which says that its put left no value alone: see write_restate.go.
+func (e *Entry) isOnlyATrace() bool { return covers(e.CausalContext, e.Dot()) }
+
+// foldedTrace is what a fold keeps of a Touch's causal context.
+func foldedTrace(e *Entry) []clock.Dot {
+	if !e.isOnlyATrace() {
+		return nil
+	}
+	return []clock.Dot{e.Dot()}
 }
 
 // keepTraces has a Touch go on naming what the one did whose slot it takes. A put's does not, since that rests only on what it found itself.

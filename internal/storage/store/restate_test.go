@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 const bill = `{"bytes":"JVBERi0","meta":{"pages":2,"tags":{}},"name":"bill.pdf"}`
@@ -250,5 +251,24 @@ func TestManyPutsOfALargeDocumentAddOnlyAFewCopies(t *testing.T) {
 	}
 	if copies != 5 {
 		t.Errorf("%d of %d depots have completed their puts; want the latest 5", copies, len(ships))
+	}
+}
+
+func TestALeafsPutThatLeftNothingAloneIsNotAddedTo(t *testing.T) {
+	for _, folded := range []bool{false, true} {
+		depots := newClaimants(t, 2, func(c *store.Config) { c.IsLeaf = true })
+		ship, shore := depots[0], depots[1]
+		ship.make(plainEdit(api.Put, "a", `{}`)) // so that it looks for such puts
+		shore.make(plainEdit(api.Put, "f", bill))
+		ship.take(shore.TakeOwn())
+		ship.make(plainEdit(api.Put, "f", `{"name":"new.pdf"}`))
+		shore.make(plainEdit(api.Patch, "f", `{"seen":true}`))
+		if ship.take(shore.TakeOwn()); folded {
+			noError(t, ship.compact())
+		}
+		shore.make(deleteTheBill)
+		ship.take(shore.TakeOwn())
+		ship.restate()
+		ship.wantQuarantined(`deleted {"name":"new.pdf"}`)
 	}
 }
