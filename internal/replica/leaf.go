@@ -91,9 +91,8 @@ func (l *leafing) tick() {
 	r.transfer.Tick()
 	r.giver.Tick()
 	l.Tick()
-	if l.target = l.Target(); l.IsRemoved() {
-		r.members.NoteRemoval()
-	}
+	l.target = l.Target()
+	l.noteRemoval()
 	r.closeTotals()
 	r.copies.Tick()
 	r.tendSpreads()
@@ -122,9 +121,16 @@ func (l *leafing) tick() {
 	r.transfer.Uplink.Serve()
 }
 
+func (l *leafing) noteRemoval() {
+	if l.IsRemoved() {
+		l.r.members.NoteRemoval()
+	}
+}
+
 func (l *leafing) route(link host.Link, frame host.Frame) error {
 	switch r, up := l.r, l.Upstream(); {
 	case leaf.Owns(frame):
+		defer l.noteRemoval() // no write may be taken once the alarm shows
 		return l.Receive(link, frame.Body)
 	case up == nil || up.Link != link:
 		if frame.Topic == host.TopicCopies { // a request may come before the upstream's first word, and will come again
