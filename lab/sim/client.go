@@ -20,8 +20,10 @@ const (
 type clients struct {
 	requests    []*request
 	untraceable map[string]bool // see [depot.noteUntraceableCounts]
-	postponed   map[string]bool // see [depot.notePostponement]
-	deadlines   []setDeadline
+	// restatedTotals has the keys whose quarantine may have a set of a counter's total: see restated.go.
+	restatedTotals []string
+	postponed      map[string]bool // see [depot.notePostponement]
+	deadlines      []setDeadline
 }
 
 // request is what a client asks, perhaps more than once.

@@ -27,11 +27,13 @@ func traceable(key string) bool { return !strings.HasPrefix(key, counter) }
 // noteUntraceableCounts is told of a request that is about to be sent. Sent again, it may give a
 // counter a total that package model cannot take apart: a put that was refused at first may set a total
 // that is out of date, and an increment whose receipt was damaged in every copy may count again.
+// So may a retry, of a put that its depot has completed with such a total.
 func (d *depot) noteUntraceableCounts(r *request) {
 	mayRepeat := slices.ContainsFunc(r.attempts, func(w *write) bool { return w.mayRepeat })
 	takesEffect := mayRepeat || !slices.ContainsFunc(r.attempts, func(w *write) bool { return w.landedIn(d.clock) })
 	for _, e := range r.edits {
 		setsAnOldTotal := takesEffect && string(d.outlook().withoutUntraceableCounts(e, false).Doc) != string(e.Doc)
+		setsAnOldTotal = setsAnOldTotal || e.Op == opRetry && slices.Contains(d.s.clients.restatedTotals, e.Key)
 		if setsAnOldTotal || mayRepeat && e.Op == api.Increment {
 			d.s.clients.untraceable[e.Key] = true
 		}

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/lab/model"
 )
 
 const markRestated = "merge: a depot completed its put that raced a delete"
@@ -27,6 +29,9 @@ func (d *depot) noteRestatement(w *write) {
 			value := e.Value
 			if e.Kind == crdt.Object {
 				value = "{}"
+			}
+			if n, _ := strconv.ParseInt(value, 10, 64); n%model.SetUnit != 0 { // anything else counts as zero
+				d.s.clients.restatedTotals = append(d.s.clients.restatedTotals, c.key)
 			}
 			doc.set(strings.Split(e.Path.Pointer(), "/")[1:], value)
 		}
