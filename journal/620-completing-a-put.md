@@ -2,7 +2,7 @@
 
 **Status:** built. [Some cases are left](bugs/put-that-races-a-delete-is-not-always-completed.md).
 
-A put writes only the fields that it changes. If it raced a delete, its quarantine entry had only those, and the delete took the rest. Its own node now writes the rest into the deleted incarnation, where they join the entry and can never show. No format changes.
+A put writes only the fields that it changes. If it raced a delete, its quarantine entry had only those, and the delete took the rest. Its own node now writes the rest into the deleted incarnation, where they join the entry and can never show. A put needs a mark for that, which it writes from format 11 on.
 
 ## The problem
 
@@ -39,9 +39,11 @@ A counter is restated as one number, without the increments that are listed by t
 | A put, with no cache | 105 to 123 µs | 124 to 153 µs |
 | A patch, likewise | 119 to 138 µs | 111 to 131 µs |
 
-These are from `BenchmarkWriteACrowdedDocument`, run alternately three times each on a shared machine. An epoch drops the Touches of earlier epochs' puts. The search after a swap reads as much as a listing of the whole quarantine does. It was not timed at full size.
+These are from `BenchmarkWriteACrowdedDocument`, run alternately three times each on a shared machine. In the golden story, a round of live changes grew from 467 bytes to 469, and a run from 492 to 499. An epoch drops the Touches of earlier epochs' puts. The search after a swap reads as much as a listing of the whole quarantine does. It was not timed at full size.
 
 ## What failed on the way
 
 - The old view kept its snapshot open just as the sweep came, so that stayed on disk until the next. A history with an epoch every 11 s never got rid of it. The sweep now waits for the search.
+- The mark was first written in format 10 too. The released program folds it alike, but the golden story pins what a writer of that format records.
+- A leaf's put leaves a Touch for another reason too, even if it replaces every value. Its entry then gained other depots' later values. Such a Touch now names its own change, and counts for nothing here.
 - 600 depots that had each put a document of 1 MiB would each have added a copy. A depot now leaves its put as it is if the later ones would add over 4 MiB between them.

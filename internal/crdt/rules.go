@@ -34,6 +34,8 @@ const (
 	discardsAreGathered = inFormat11
 	// The Touch of a leaf's put names the changes that it rests on.
 	touchesNameNews = inFormat11
+	// A plain put that changes some fields and leaves others alone writes a Touch.
+	partialPutsTouch = inFormat11
 )
 
 func (r rule) holdsIn(format epoch.Format) bool { return !format.Before(epoch.Format(r)) }

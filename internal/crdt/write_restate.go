@@ -26,7 +26,7 @@ func (ed *editor) needsATouch(edit Edit) bool {
 	if !slices.ContainsFunc(ed.out, func(e Entry) bool { return e.Kind == Value || e.Kind == Create }) {
 		return true
 	}
-	return ed.Exists() && !ed.change.claims && !ed.isBeforeFormat10() && leavesAny("", edit.fields, ed.writtenFields())
+	return ed.Exists() && !ed.change.claims && ed.follows(partialPutsTouch) && leavesAny("", edit.fields, ed.writtenFields())
 }
 
 // IsOfAPut reports whether an entry is such a Touch.

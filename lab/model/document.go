@@ -43,7 +43,7 @@ func (k *key) checkEmptyPut(e *edit) {
 	replaced := slices.ContainsFunc(k.edits, func(other *edit) bool {
 		heldWithoutIt := func(epoch Epoch) bool { return epoch.Cut.Covers(e.write.ID) && !epoch.Cut.Covers(other.write.ID) }
 		isLater := other.time() >= e.time() || other.unreliableTime || e.unreliableTime || k.foldedAtAWrongTime(e)
-		leavesAValue := !other.write.Before.BeforeFormat10 && slices.ContainsFunc(other.named, func(p path) bool { return !slices.Contains(other.changes, p) })
+		leavesAValue := !other.write.Before.BeforeFormat11 && slices.ContainsFunc(other.named, func(p path) bool { return !slices.Contains(other.changes, p) })
 		isEmptyPut := other.Op == Put && other.existed && (len(other.values) == 0 || leavesAValue)
 		return isEmptyPut && isLater && k.inCut.has(other.write) && slices.ContainsFunc(k.history.epochs[:k.Epoch], heldWithoutIt)
 	})
