@@ -24,6 +24,7 @@ This is one run on a 32-core VM, where 60 nodes shared 24 cores. The audit was c
 A read took 0.9 ms, and 19 at the slowest 1%. A write took 3.6 and 32.
 
 That run showed a wrong rule. It put the last node down to more work, since its uplink was 94% full, though its processor time was the median's. But a node's own sending does not make it late. That now counts as waiting for others, unless it is this depot's writes that came last.
+A busy machine showed another. A node counted as waiting for its core whenever others filled that, even if it had nothing to run, so the 10% and 8% above are too high. Its threads must now have been in the queue.
 
 ## Auditing those that answer
 

@@ -29,7 +29,7 @@ type Shares struct {
 	Sending   float64 `json:"sending"` // of what the uplink can carry
 	Receiving float64 `json:"receiving"`
 	Disk      float64 `json:"disk"`
-	// Taken is the part of the core that the node could not have, and Stolen the hypervisor's part of that.
+	// Taken is the part of the core that the node wanted and could not have, and Stolen the hypervisor's part of that.
 	Taken  float64 `json:"taken"`
 	Stolen float64 `json:"stolen"`
 	// OnlySending is the part of the time in which the node filled its uplink, and nothing else.
@@ -97,7 +97,9 @@ func (r *Result) sharesBetween(depot int, before, now Sample) Shares {
 		Disk:      float64(now.DiskMs) / ms,
 		Stolen:    float64(now.StolenMs-before.StolenMs) / ms,
 	}
-	s.Taken = max(0, float64(now.CoreMs-before.CoreMs)/ms-s.Computing)
+	// That others used the core matters only if the node wanted it.
+	byOthers := max(0, float64(now.CoreMs-before.CoreMs)/ms-s.Computing)
+	s.Taken = min(byOthers, s.Stolen+float64(now.QueuedMs)/ms)
 	if s.Sending >= fullLink && s.Receiving < fullLink && !s.fillsCore() {
 		s.OnlySending = 1
 	}

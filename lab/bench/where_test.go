@@ -17,7 +17,7 @@ const (
 )
 
 // A second is what a made-up node does in each, in thousandths of its core and of its uplink.
-type second struct{ computing, stolen, sending, disk int64 }
+type second struct{ computing, stolen, others, sending, disk int64 }
 
 // twentyNodes returns the records of a return in which node i has everything after 10 + i/10 s, and the last after 20 s.
 // Each computes for four seconds, fills its uplink for four, and then idles. The last ends as it is told.
@@ -42,7 +42,7 @@ func twentyNodes(end second) (Scenario, map[int]*Record) {
 				next = end
 			}
 			s.UnixMs, s.CPUMs, s.Sent, s.DiskMs = s.UnixMs+1000, s.CPUMs+next.computing, s.Sent+next.sending, next.disk
-			s.CoreMs, s.StolenMs = s.CoreMs+next.computing+next.stolen, s.StolenMs+next.stolen
+			s.CoreMs, s.StolenMs = s.CoreMs+next.computing+next.stolen+next.others, s.StolenMs+next.stolen
 		}
 		r.Audit = &Audit{Sent: make([]Tally, scenario.Spec.Depots)}
 		records[depot] = r
@@ -89,6 +89,7 @@ func TestTheLastNodeIsExplained(t *testing.T) {
 		"it computes":               {end: second{computing: 950}, want: MoreWork},
 		"it only sends":             {end: second{sending: 900}, want: Others},
 		"its core is withheld":      {end: second{computing: 500, stolen: 450}, want: SlowerMachine},
+		"others use what it leaves": {end: second{computing: 100, others: 900}, want: Others},
 		"its disk stalls":           {end: second{disk: 900}, want: SlowerMachine},
 		"its core is slow":          {second{computing: 950}, func(_ *Scenario, r *Record) { r.Machine.FixedWork *= 2 }, SlowerMachine},
 		"its core is slow and idle": {second{}, func(_ *Scenario, r *Record) { r.Machine.FixedWork *= 2 }, Others},
