@@ -202,6 +202,9 @@ func (d *depot) releaseRemains(b *Booking, view *bayPage, write func([]api.Edit)
 	_ = write(edits) // if it fails, the booking is taken back and tried again
 }
 
+// holdTTL outlasts any outage, as an application's should. So no hold expires in a run, but each has a deadline to be judged by.
+const holdTTL api.TTL = "24h"
+
 // claim books those of the wanted berths that look free.
 func (d *depot) claim(b *Booking, wanted []int, view *bayPage, write func([]api.Edit) error) {
 	b.Berths = slices.DeleteFunc(wanted, func(berth int) bool { return view.Holders[berth] != 0 })
@@ -211,7 +214,7 @@ func (d *depot) claim(b *Booking, wanted []int, view *bayPage, write func([]api.
 	body, _ := json.Marshal(berthDoc{b.ID, b.Berths}) // cannot fail
 	var edits []api.Edit
 	for _, berth := range b.Berths {
-		edits = append(edits, api.Edit{Op: api.Put, Key: d.zoneOf(b.Bay) + workload.BerthKey(b.Bay, berth), Doc: body, IfAbsent: true})
+		edits = append(edits, api.Edit{Op: api.Put, Key: d.zoneOf(b.Bay) + workload.BerthKey(b.Bay, berth), Doc: body, IfAbsent: true, TTL: holdTTL})
 	}
 	err := write(edits)
 	if turnedDown(err) {
@@ -232,7 +235,7 @@ func (d *depot) claim(b *Booking, wanted []int, view *bayPage, write func([]api.
 func (d *depot) renewOrRelease(b *Booking, renew bool, view *bayPage, write func([]api.Edit) error) {
 	edit := api.Edit{Op: api.Delete}
 	if renew {
-		edit = api.Edit{Op: api.Patch, Doc: fmt.Appendf(nil, `{"renewed":%d}`, view.EndedMs)}
+		edit = api.Edit{Op: api.Patch, Doc: fmt.Appendf(nil, `{"renewed":%d}`, view.EndedMs), TTL: holdTTL}
 	} else {
 		d.note(func(*Record) { b.ReleaseSentMs = time.Now().UnixMilli() })
 	}

@@ -63,6 +63,9 @@ func (d *depot) writeOnce(ctx context.Context, edits []api.Edit, options ...clie
 	if e.IfMatch != "" {
 		options = append(options, client.IfMatch(string(e.IfMatch)))
 	}
+	if millis, _ := e.TTL.Millis(e.Op); millis > 0 { // the benchmark's own are well formed
+		options = append(options, client.TTL(time.Duration(millis)*time.Millisecond))
+	}
 	switch e.Op {
 	case api.Put:
 		_, err = d.api.Put(ctx, e.Key, e.Doc, options...)
