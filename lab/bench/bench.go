@@ -43,6 +43,9 @@ import (
 type Scenario struct {
 	Spec workload.Spec `json:"spec"`
 	Link link.Shape    `json:"link"`
+	// Untold keeps the links' speed from the nodes. Download has another program fetch through each link, from just before the heal.
+	Untold   bool `json:"untold"`
+	Download bool `json:"download"`
 	// AgeHours is how much history the swarm is given before the outage.
 	AgeHours int `json:"age_hours"`
 	// Condense plays the age, and the outage's hours before the last, by fewer writes that leave the same epochs.

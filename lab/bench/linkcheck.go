@@ -87,7 +87,7 @@ func (d *depot) measureTransfer(up bool) (bytesPerSec int64) {
 	sends := up == (d.index == server)
 	for _, conn := range conns { // each goes on until it is closed
 		if sends {
-			transfers.Go(func() { _, _ = io.Copy(conn, zeros{}) })
+			transfers.Go(func() { _, _ = io.Copy(conn, link.Zeros{}) })
 		} else {
 			transfers.Go(func() { _, _ = io.Copy(counter{&received}, conn) })
 		}
@@ -111,12 +111,5 @@ type counter struct{ bytes *atomic.Int64 }
 
 func (c counter) Write(b []byte) (int, error) {
 	c.bytes.Add(int64(len(b)))
-	return len(b), nil
-}
-
-type zeros struct{}
-
-func (zeros) Read(b []byte) (int, error) {
-	clear(b)
 	return len(b), nil
 }

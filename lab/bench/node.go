@@ -58,7 +58,7 @@ func (d *depot) serveCommand(paced bool) []string {
 			argv = append(argv, "--peer", peerAddr(seed))
 		}
 	}
-	if shape := d.linkOf(d.index); paced && shape.UpBytesPerSec > 0 {
+	if shape := d.linkOf(d.index); paced && !d.Untold && shape.UpBytesPerSec > 0 {
 		kbit := func(bytesPerSec int64) string { return fmt.Sprint(bytesPerSec*8/1000, "kbit") }
 		argv = append(argv, "--uplink", kbit(shape.UpBytesPerSec), "--downlink", kbit(shape.DownBytesPerSec))
 	}

@@ -196,3 +196,20 @@ func (d *depot) loseDisk(a *activity) {
 		}
 	})
 }
+
+// startDownload has another program at the depot compete for its link, until the activity ends.
+func (d *depot) startDownload() *activity {
+	a := newActivity(d.until.load)
+	if !d.Download || d.halted != nil {
+		return a
+	}
+	a.Go(func() {
+		began := time.Now()
+		bytes, err := d.port.Download(a.ctx)
+		if err != nil {
+			d.abandon(fmt.Errorf("%s's download: %w", nameOf(d.index), err))
+		}
+		d.note(func(r *Record) { r.DownloadBytesPerSec = int64(float64(bytes) / time.Since(began).Seconds()) })
+	})
+	return a
+}

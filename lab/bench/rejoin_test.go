@@ -168,6 +168,18 @@ func TestContestedClaims(t *testing.T) {
 	}
 }
 
+func TestARoughLinkThatIsSharedAndOfUnknownSpeed(t *testing.T) {
+	s := small("freight", Alone)
+	s.AgeHours, s.Hours, s.Download, s.Untold = 0, 1, true, true
+	s.Link = s.Link.Scaled(0.05)
+	s.Link.Burst, s.Link.Handovers, s.Link.Buffer = 50*time.Millisecond, true, time.Second
+	result := play(t, s)
+	requireSound(t, result)
+	if result.Stayed.DownloadBytesPerSec.Max == 0 {
+		t.Error("nothing was downloaded, so nothing was shown")
+	}
+}
+
 func TestHomedBerths(t *testing.T) {
 	s := small("homed", Split)
 	s.Flap = true

@@ -39,7 +39,11 @@ func (r *Result) bound() float64 {
 // Describe names the scenario in a few words.
 func (s *Scenario) Describe() string {
 	words := []string{s.Spec.Name, string(s.Outage)}
-	for word, applies := range map[string]bool{"flap": s.Flap, "kill": s.Kill, "wipe": s.Wipe, "clocks": s.WrongClocks, "replies": s.Replies, "takeover": s.Takeover, "hubs": s.Hubs > 0, "leaves": s.Leaves > 0, "behind": s.Behind, "stopped": s.Stopped, "half-core": s.HalfCore, "apps": s.Apps} {
+	for word, applies := range map[string]bool{
+		"flap": s.Flap, "kill": s.Kill, "wipe": s.Wipe, "clocks": s.WrongClocks, "replies": s.Replies, "takeover": s.Takeover,
+		"hubs": s.Hubs > 0, "leaves": s.Leaves > 0, "behind": s.Behind, "stopped": s.Stopped, "half-core": s.HalfCore, "apps": s.Apps,
+		"bursts": s.Link.Burst > 0, "handovers": s.Link.Handovers, "deep": s.Link.Buffer > 0, "download": s.Download, "untold": s.Untold,
+	} {
 		if applies {
 			words = append(words, word)
 		}

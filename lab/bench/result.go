@@ -59,10 +59,11 @@ type Result struct {
 // A Side is the figures of the depots that stayed, or of those that returned.
 type Side struct {
 	// These are for one depot, from the heal until all had converged.
-	ReceivedBytes Spread  `json:"received_bytes"`
-	SentBytes     Spread  `json:"sent_bytes"`
-	Account       []Item  `json:"account,omitempty"`
-	Phases        []Guard `json:"phases"`
+	ReceivedBytes       Spread  `json:"received_bytes"`
+	SentBytes           Spread  `json:"sent_bytes"`
+	DownloadBytesPerSec Spread  `json:"download_bytes_per_sec,omitzero"` // of the competing program
+	Account             []Item  `json:"account,omitempty"`
+	Phases              []Guard `json:"phases"`
 }
 
 // A Spread summarises one figure for each depot.
@@ -179,7 +180,7 @@ func (r *Record) sampleAt(ms int64) (found Sample) {
 
 // side sums up the depots in [from, to).
 func (j *judge) side(from, to int) Side {
-	var received, sent []int64
+	var received, sent, downloads []int64
 	var waits [phases][requestKinds]Histogram
 	var memory [phases]int64
 	var longest, oneNode [phases]float64
@@ -192,6 +193,7 @@ func (j *judge) side(from, to int) Side {
 		end := record.sampleAt(record.Heal.UnixMs + int64(1000*seconds))
 		received = append(received, end.Received-record.ReceivedAtHeal)
 		sent = append(sent, end.Sent-record.SentAtHeal)
+		downloads = append(downloads, record.DownloadBytesPerSec)
 		for _, s := range record.Samples {
 			memory[s.Phase] = max(memory[s.Phase], s.MemoryBytes)
 		}
@@ -209,6 +211,7 @@ func (j *judge) side(from, to int) Side {
 		}
 	}
 	side := Side{ReceivedBytes: spreadOf(received), SentBytes: spreadOf(sent), Account: meanAccount(j.records[from:to])}
+	side.DownloadBytesPerSec = spreadOf(downloads)
 	for phase := Played; phase <= After; phase++ {
 		w := waits[phase]
 		side.Phases = append(side.Phases, Guard{

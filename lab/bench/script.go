@@ -267,6 +267,8 @@ func (d *depot) heal() {
 	d.say("outage: running the load at its real rate")
 	// An older build's first scrape starts a scan, after which it rests. That must not count against it at the heal.
 	d.step("scrape the nodes", func() error { d.readCounters(); return nil })
+	downloading := d.startDownload()
+	defer downloading.end()
 	d.startLoad(Offline)
 	d.pause(d.Margin)
 	if d.Stopped {
@@ -283,6 +285,7 @@ func (d *depot) heal() {
 	d.say("healing")
 	d.step("converge", func() error { return d.converge(healAt, newest) })
 	d.enter(After)
+	downloading.end()
 	settleAccount()
 	d.announce()
 	if !d.Stopped {

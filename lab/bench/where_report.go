@@ -80,11 +80,14 @@ func (r *Result) reportShares(line lineWriter) {
 			row("    "+cause, returned.WaitingFor[cause], stayed.WaitingFor[cause])
 		}
 	}
-	row("of its core, others had", returned.Taken, stayed.Taken)
-	row("    the hypervisor", returned.Stolen, stayed.Stolen)
+	row("kept from its core", returned.Taken, stayed.Taken)
+	row("    by the hypervisor", returned.Stolen, stayed.Stolen)
 	row("computing, just before the heal", r.Where.Returned.Before.Computing, r.Where.Stayed.Before.Computing)
 	line("received until the last had everything, MB: median, most\t%s\t%s", r.Returned.ReceivedBytes.text(1e6), r.Stayed.ReceivedBytes.text(1e6))
 	line("sent, likewise\t%s\t%s", r.Returned.SentBytes.text(1e6), r.Stayed.SentBytes.text(1e6))
+	if r.Scenario.Download {
+		line("the competing download, Mbit/s: median, most\t%s\t%s", r.Returned.DownloadBytesPerSec.text(1e6/8), r.Stayed.DownloadBytesPerSec.text(1e6/8))
+	}
 }
 
 func (r *Result) reportLaggards(line lineWriter) {

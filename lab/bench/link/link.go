@@ -37,13 +37,19 @@ type Shape struct {
 	RoundTrip       time.Duration `json:"round_trip_ns"` // from depot to depot
 	Jitter          time.Duration `json:"jitter_ns"`     // the most that is added to a round trip, at random
 	Loss            float64       `json:"loss"`          // the share of packets lost, each way
+	// Burst, unless it is 0, gathers those losses into spells of this length on average.
+	Burst time.Duration `json:"burst_ns,omitempty"`
+	// Handovers adds a short outage every [HandoverEvery].
+	Handovers bool `json:"handovers,omitempty"`
+	// Buffer is how much traffic the modem holds, if that is more than a round trip's.
+	Buffer time.Duration `json:"buffer_ns,omitempty"`
 }
 
 // Named holds the links that Tideline's targets are stated for.
 var Named = map[string]Shape{
 	"none": {},
-	"leo":  {100e6 / 8, 15e6 / 8, 90 * time.Millisecond, 20 * time.Millisecond, 0.01},
-	"geo":  {20e6 / 8, 3e6 / 8, 1260 * time.Millisecond, 40 * time.Millisecond, 0.01},
+	"leo":  {DownBytesPerSec: 100e6 / 8, UpBytesPerSec: 15e6 / 8, RoundTrip: 90 * time.Millisecond, Jitter: 20 * time.Millisecond, Loss: 0.01},
+	"geo":  {DownBytesPerSec: 20e6 / 8, UpBytesPerSec: 3e6 / 8, RoundTrip: 1260 * time.Millisecond, Jitter: 40 * time.Millisecond, Loss: 0.01},
 }
 
 // Scaled returns the Shape with both of its speeds multiplied by a factor.
@@ -78,13 +84,21 @@ type Conditions struct {
 	Down bool
 	// DialOnly drops attempts to connect to this depot, as a carrier's NAT does.
 	DialOnly bool
+
+	outside netip.AddrPort // see [Port.Download]
 }
 
-func (c *Conditions) connects(self, other int) bool {
-	if c.Down || other < 0 || other >= len(c.Peers) {
-		return false
+// route returns the UDP address of another Port, if packets pass between the two.
+func (c *Conditions) route(self, other int) (addr netip.AddrPort, connects bool) {
+	switch {
+	case c.Down:
+		return addr, false
+	case other == outside:
+		return c.outside, c.outside.IsValid()
+	case other < 0 || other >= len(c.Peers):
+		return addr, false
 	}
-	return c.Groups == nil || c.Groups[self] == c.Groups[other]
+	return c.Peers[other], c.Groups == nil || c.Groups[self] == c.Groups[other]
 }
 
 // A Port is one depot's namespace and its end of the link. It must be closed.
@@ -126,7 +140,9 @@ func Open(depot int, listen string) (*Port, error) {
 	})
 	p.pumps.Go(func() {
 		inward.drain(func(pk packet) {
-			p.received.Add(int64(len(pk.data)))
+			if depotAt(pk.data[sourceAt:]) != outside {
+				p.received.Add(int64(len(pk.data)))
+			}
 			_, _ = p.tun.Write(pk.data)
 		})
 	})
@@ -200,7 +216,7 @@ func opensConnection(data []byte) bool {
 // readOutward takes packets from the namespace through the uplink and the sky.
 func (p *Port) readOutward(q *queue) {
 	defer close(q.packets)
-	buffer := make([]byte, mtu)
+	buffer, sky := make([]byte, mtu), newSky()
 	for {
 		n, err := p.tun.Read(buffer)
 		if err != nil {
@@ -211,16 +227,19 @@ func (p *Port) readOutward(q *queue) {
 			continue
 		}
 		other := depotAt(data[destinationAt:])
-		if !c.connects(p.depot, other) {
+		to, connects := c.route(p.depot, other)
+		if !connects {
 			continue
 		}
-		sentAt, fits := q.transmit(n, c.Shape.UpBytesPerSec, c.Shape.RoundTrip)
+		sentAt, fits := q.transmit(time.Now(), n, c.Shape.UpBytesPerSec, c.Shape)
 		if !fits {
 			continue
 		}
-		p.sent.Add(int64(n))
-		if delay, arrives := c.Shape.flight(); arrives {
-			q.hold(data, c.Peers[other], sentAt.Add(delay))
+		if other != outside {
+			p.sent.Add(int64(n))
+		}
+		if !sky.loses(c.Shape, sentAt) {
+			q.hold(data, to, sentAt.Add(sky.flight(c.Shape)))
 		}
 	}
 }
@@ -235,13 +254,13 @@ func (p *Port) readInward(q *queue) {
 			return
 		}
 		data, c := buffer[:n], p.conditions.Load()
-		if !isIPv4(data) || !c.connects(p.depot, depotAt(data[sourceAt:])) {
+		if !isIPv4(data) {
 			continue
 		}
-		if c.DialOnly && opensConnection(data) {
+		if _, connects := c.route(p.depot, depotAt(data[sourceAt:])); !connects || c.DialOnly && opensConnection(data) {
 			continue
 		}
-		if arrivesAt, fits := q.transmit(n, c.Shape.DownBytesPerSec, c.Shape.RoundTrip); fits {
+		if arrivesAt, fits := q.transmit(time.Now(), n, c.Shape.DownBytesPerSec, c.Shape); fits {
 			q.hold(data, netip.AddrPort{}, arrivesAt)
 		}
 	}

@@ -2,7 +2,6 @@ package link
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -11,7 +10,7 @@ import (
 const (
 	// maxHeld is more packets than the fastest link has in flight.
 	maxHeld = 16 << 10
-	// A modem's buffer holds one round trip of traffic, and at least this many packets.
+	// A modem's buffer holds at least one round trip of traffic, and this many packets.
 	minBufferPackets = 32
 )
 
@@ -34,8 +33,7 @@ func newQueue() *queue { return &queue{packets: make(chan packet, maxHeld)} }
 
 // transmit returns when the modem will have sent a packet, or false if its
 // buffer is full and the packet is dropped.
-func (q *queue) transmit(size int, bytesPerSec int64, roundTrip time.Duration) (done time.Time, fits bool) {
-	now := time.Now()
+func (q *queue) transmit(now time.Time, size int, bytesPerSec int64, shape Shape) (done time.Time, fits bool) {
 	if bytesPerSec == 0 {
 		return now, true
 	}
@@ -43,16 +41,11 @@ func (q *queue) transmit(size int, bytesPerSec int64, roundTrip time.Duration) (
 	if q.idleAt.Before(now) {
 		q.idleAt = now
 	}
-	if q.idleAt.Sub(now) > max(roundTrip, timeFor(minBufferPackets*mtu)) {
+	if q.idleAt.Sub(now) > max(shape.RoundTrip, shape.Buffer, timeFor(minBufferPackets*mtu)) {
 		return now, false
 	}
 	q.idleAt = q.idleAt.Add(timeFor(size))
 	return q.idleAt, true
-}
-
-// flight draws how long one packet takes from depot to depot, and whether it arrives.
-func (s Shape) flight() (delay time.Duration, arrives bool) {
-	return (s.RoundTrip + rand.N(s.Jitter+1)) / 2, rand.Float64() >= s.Loss
 }
 
 func (q *queue) hold(data []byte, to netip.AddrPort, due time.Time) {

@@ -37,7 +37,7 @@ type benchFlags struct {
 	machine   bench.Machine
 	scale     float64
 	rate      int
-	linkName  string
+	link      []string
 	linkScale float64
 	outage    []string
 	then      []string
@@ -82,7 +82,7 @@ func benchRejoinCommand() *cobra.Command {
 	flags.IntVar(&s.Spec.Depots, "depots", 6, "how many nodes share the swarm's documents and writes")
 	flags.Float64Var(&b.scale, "scale", 0.1, "the share of 3 million documents, of 30,000 writes a second, and of the links' speed")
 	flags.IntVar(&b.rate, "rate", 0, "the swarm's writes a second (default by the scale, the workload and the link)")
-	flags.StringVar(&b.linkName, "link", "leo", "each depot's link: none, leo or geo")
+	flags.StringSliceVar(&b.link, "link", []string{"leo"}, "each depot's link: none, leo or geo; and then any of bursts, handovers, deep, download, untold")
 	flags.Float64Var(&b.linkScale, "link-scale", 0, "the share of that link's speed (default --scale)")
 	flags.IntVar(&s.Away, "away", 0, "how many depots are cut off (default a third)")
 	flags.IntVar(&s.Hours, "hours", 3, "how long the outage lasts; there is a compaction in each hour")
@@ -141,9 +141,8 @@ func (b *benchFlags) completeScenario(flags *pflag.FlagSet) error {
 	if err := setOutage(s, b.outage); err != nil {
 		return err
 	}
-	shape, ok := link.Named[b.linkName]
-	if !ok {
-		return fmt.Errorf("--link is none, leo or geo, not %q", b.linkName)
+	if err := setLink(s, b.link); err != nil {
+		return err
 	}
 	if s.Spec.Depots < 1 || !flags.Changed("seed") && len(b.machine.Hosts) > 1 {
 		return errors.New("a swarm needs depots, and on many machines a --seed")
@@ -163,11 +162,11 @@ func (b *benchFlags) completeScenario(flags *pflag.FlagSet) error {
 	}
 	if !flags.Changed("rate") {
 		b.rate = int(fullRate * b.scale * workload.RateShare(s.Spec.Name))
-		if b.linkName == "geo" {
+		if b.link[0] == "geo" {
 			b.rate /= 10 // the full rate would fill its uplinks
 		}
 	}
-	s.Link = shape.Scaled(b.linkScale)
+	s.Link = s.Link.Scaled(b.linkScale)
 	s.Spec.Docs = int(fullDocs*b.scale) / s.Spec.Depots
 	s.Spec.Rate = max(1, b.rate/s.Spec.Depots)
 	s.Spec.Varied = true
@@ -196,6 +195,36 @@ func laterHeal(s bench.Scenario, words string) (_ bench.Scenario, err error) {
 	}
 	err = setOutage(&s, outage)
 	return s, err
+}
+
+func setLink(s *bench.Scenario, words []string) error {
+	var known bool
+	if len(words) > 0 {
+		s.Link, known = link.Named[words[0]]
+	}
+	if !known {
+		return fmt.Errorf("--link begins with none, leo or geo, and is not %q", strings.Join(words, ","))
+	}
+	if words[0] == "none" && len(words) > 1 {
+		return errors.New("--link none takes no other words")
+	}
+	for _, word := range words[1:] {
+		switch word {
+		case "bursts":
+			s.Link.Burst = 50 * time.Millisecond
+		case "handovers":
+			s.Link.Handovers = true
+		case "deep":
+			s.Link.Buffer = s.Link.RoundTrip + time.Second
+		case "download":
+			s.Download = true
+		case "untold":
+			s.Untold = true
+		default:
+			return fmt.Errorf("a link does not take %q", word)
+		}
+	}
+	return nil
 }
 
 func setOutage(s *bench.Scenario, words []string) error {
