@@ -8,7 +8,7 @@
 
 ## The table
 
-Phases come from the stages in a node's status, and not from its log, so the benchmark knows none of their names. Linux counts a process's waits for the disk only if that is switched on for the whole machine, so we look at its threads ten times a second.
+Phases come from the stages in a node's status, and not from its log, so a new stage needs no change here. Linux counts a process's waits for the disk only if that is switched on for the whole machine, so we look at its threads ten times a second.
 
 This is one run on a 32-core VM, where 60 nodes shared 24 cores. The audit was clean. The benchmark of `336fe3c2` gave 22.5 s with the same seed, on nearly the same node.
 

@@ -24,6 +24,8 @@ const (
 	leastTail = 3
 	// slowerBy is how much longer than the median a machine must take over a fixed piece of work, to be called slower.
 	slowerBy = 1.3
+	// littleWork is the share of the median processor time under which a node that never caught up is taken to have hung.
+	littleWork = 0.25
 )
 
 // A Laggard is a node that was among the last, with the evidence for why.
@@ -72,7 +74,9 @@ func (j *judge) awaitedDepots() (awaited []Laggard) {
 	}
 	depots := slices.SortedFunc(maps.Keys(counts), func(a, b int) int { return cmp.Or(counts[b]-counts[a], a-b) })
 	for _, depot := range depots[:min(mostAwaited, len(depots))] {
-		awaited = append(awaited, j.laggard(depot, 0, counts[depot]))
+		if 10*counts[depot] >= counts[depots[0]] {
+			awaited = append(awaited, j.laggard(depot, 0, counts[depot]))
+		}
 	}
 	return awaited
 }
@@ -91,6 +95,9 @@ func (j *judge) laggard(depot int, from float64, awaitedBy int) Laggard {
 		used = append(used, j.records[other].cpuMsUntil(end))
 	}
 	l.Work = float64(record.cpuMsUntil(end)) / float64(max(1, quantileOf(used, 0.5)))
+	if l.Fault == "" && record.Absence != nil && l.Work < littleWork {
+		l.Fault = "it did next to nothing, and could not be audited"
+	}
 	l.Reason = l.reason()
 	return l
 }

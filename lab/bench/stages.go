@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/tidewater-freight/tideline/api"
 )
 
-// The phases of a return are the stages that the nodes name in their status. The benchmark knows none of the names.
+// The phases of a return are the stages that the nodes name in their status.
 
 // A Turn is a node's entering a stage.
 type Turn struct {
@@ -33,6 +35,9 @@ func (s *status) stage() string {
 	}
 	return s.State
 }
+
+// isAtRest reports whether a stage is the one that a return ends in, and so no phase of it.
+func isAtRest(stage string) bool { return stage == string(api.StageLevel) || stage == api.StateCurrent }
 
 // addTurns adds what a status shows that the one before it did not. A node's own times are exact, and include stages
 // too short for a poll to meet. But it lists each stage once, so a second entry is timed by the poll.
@@ -61,20 +66,20 @@ func (r *Record) stageAt(ms int64) string {
 	return stage
 }
 
-// stageEnds returns when the node last left each stage, in seconds after the heal, and the stage that it was in at
-// the end. It heeds the turns up to a time.
-func (r *Record) stageEnds(untilMs int64) (ends map[string]float64, last Turn) {
-	ends = map[string]float64{}
+// stageEnds returns when the node last left each stage after the heal, and the stage that it was in at the end.
+// It heeds the turns up to a time.
+func (r *Record) stageEnds(untilMs int64) (ends map[string]Time, last string) {
+	ends = map[string]Time{}
 	for _, turn := range r.Turns {
 		if turn.UnixMs > untilMs {
 			break
 		}
-		if turn.UnixMs >= r.Heal.UnixMs && last.Stage != "" {
-			ends[last.Stage] = r.sinceHeal(turn.UnixMs)
+		if turn.UnixMs >= r.Heal.UnixMs && last != "" {
+			ends[last] = r.timeOf(turn.UnixMs)
 		}
-		last = turn
+		last = turn.Stage
 	}
-	delete(ends, last.Stage)
+	delete(ends, last)
 	return ends, last
 }
 

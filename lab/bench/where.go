@@ -145,23 +145,21 @@ func (j *judge) sideTimes(depots []int) (side SideTimes) {
 func (j *judge) phasesOf(depots []int) (phases []Finish) {
 	// A node may call itself level only some seconds after it shows everything.
 	untilMs := j.leader.Heal.UnixMs + int64(1000*j.orTheEnd(j.Where.All.Last)) + j.Scenario.Margin.Milliseconds()
-	times, unfinished := map[string][]Time{}, map[string]int{}
-	note := func(phase string, at Time) { times[phase] = append(times[phase], at) }
+	times := map[string][]Time{}
 	for _, depot := range depots {
 		record := j.records[depot]
 		ends, last := record.stageEnds(untilMs)
+		if record.ConvergedMs == 0 && last != "" {
+			ends[last] = never
+		}
 		for stage, at := range ends {
-			note(fmt.Sprintf("are past %q", stage), Time(at))
+			if phase := fmt.Sprintf("are past %q", stage); !isAtRest(stage) {
+				times[phase] = append(times[phase], at)
+			}
 		}
-		if record.ConvergedMs == 0 {
-			unfinished[fmt.Sprintf("are past %q", last.Stage)]++
+		if phase := "show a newer epoch"; record.SwappedMs != 0 || record.EpochAtHeal < record.NewestAtHeal {
+			times[phase] = append(times[phase], record.timeOf(record.SwappedMs))
 		}
-		if record.SwappedMs != 0 || record.EpochAtHeal < record.NewestAtHeal {
-			note("show a newer epoch", record.timeOf(record.SwappedMs))
-		}
-	}
-	for phase, count := range unfinished {
-		times[phase] = append(times[phase], slices.Repeat([]Time{never}, count)...)
 	}
 	for phase, all := range times {
 		phases = append(phases, finishOf(phase, all))

@@ -94,6 +94,7 @@ func TestTheLastNodeIsExplained(t *testing.T) {
 		"its core is slow":          {second{computing: 950}, func(_ *Scenario, r *Record) { r.Machine.FixedWork *= 2 }, SlowerMachine},
 		"its core is slow and idle": {second{}, func(_ *Scenario, r *Record) { r.Machine.FixedWork *= 2 }, Others},
 		"its link flaps":            {second{}, func(s *Scenario, _ *Record) { s.Flap = true }, Fault},
+		"it hangs":                  {second{}, func(_ *Scenario, r *Record) { r.ConvergedMs, r.Samples, r.Absence = 0, r.Samples[8:], new(Absence) }, Fault},
 		"it never finishes":         {second{computing: 950}, func(_ *Scenario, r *Record) { r.ConvergedMs = 0 }, MoreWork},
 	} {
 		scenario, records := twentyNodes(c.end)
@@ -107,6 +108,21 @@ func TestTheLastNodeIsExplained(t *testing.T) {
 		if err := result.Save(t.TempDir()); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestAStageThatANodeNeverLeavesHasNoLast(t *testing.T) {
+	scenario, records := twentyNodes(second{})
+	records[0].ConvergedMs, records[0].Turns = 0, records[0].Turns[:2]
+	records[1].ConvergedMs = 0 // though it calls itself level
+	var unended []string
+	for _, phase := range newResult(scenario, records).Where.Stayed.Phases {
+		if phase.Last == never {
+			unended = append(unended, phase.Phase)
+		}
+	}
+	if want := []string{`are past "fetching"`, "have everything"}; !slices.Equal(unended, want) {
+		t.Errorf("got %q, want %q", unended, want)
 	}
 }
 
