@@ -320,6 +320,7 @@ Some numbers were never used.
 | 632 | [Handshakes that go by the path](632-handshakes-that-go-by-the-path.md) |
 | 650 | [Where the time goes on 600 nodes](650-where-the-time-goes.md) |
 | 651 | [A run that explains itself, and ends when told](651-a-run-that-explains-itself.md) |
+| 652 | [Rougher links for the benchmark](652-rougher-links.md) |
 | 660 | [One plan for a return](660-one-plan-for-a-return.md) |
 | 670 | [One sender](670-one-sender.md) |
 | 671 | [Long outages, and links that are shared](671-outages-and-shared-links.md) |
