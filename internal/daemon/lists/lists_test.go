@@ -125,7 +125,10 @@ func (s swarm) removeList(d *nodetest.Depot) {
 // age has a depot's lists grow older, as if it had run for that long.
 func (s swarm) age(d *nodetest.Depot, by time.Duration) {
 	lists := d.Node.Lists().Aside
-	nodetest.Eventually(s, "the depot is current", func() bool { return !d.Node.Lists().Assessment(s.Context()).Fetching })
+	nodetest.Eventually(s, "the depot is current", func() bool {
+		status, err := d.Client.Status(s.Context())
+		return err == nil && status.State == api.StateCurrent && !d.Node.Lists().Assessment(s.Context()).Fetching
+	})
 	nodetest.OnLoop(s, d.Node, func() bool { lists.Age(int64(by / time.Hour)); return true })
 	nodetest.Eventually(s, "the lists have aged", func() bool { return nodetest.OnLoop(s, d.Node, lists.HasAged) })
 }

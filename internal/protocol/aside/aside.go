@@ -285,7 +285,6 @@ func (a *Aside) review(state string) {
 	if a.noteDuties(); len(a.duties) > 0 || a.anySpares {
 		a.noteMembers()
 	}
-	a.wasCurrent = a.wasCurrent || current
 	a.noteFetched(current)
 	a.noteHours()
 	a.noteOwed()

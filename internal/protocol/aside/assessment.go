@@ -94,6 +94,7 @@ func (a *Aside) AddedSince(t time.Time) bool {
 }
 
 func (a *Aside) noteFetched(current bool) {
+	a.wasCurrent = a.wasCurrent || current
 	a.fetched = a.fetched || current && (a.trouble != nil || !slices.ContainsFunc(a.duties, func(d *duty) bool {
 		return a.holds(d.record) && slices.ContainsFunc(d.segments, func(e entry) bool {
 			return e.isOwed() && !a.has(e.id) && slices.ContainsFunc(a.mayHave(d, e), a.canAsk)
