@@ -261,7 +261,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 		r.host.Go(r.store.Remeasure, func() {})
 	}
 	r.aside.Swapped()
-	if (!folded || r.cfg.SiftEagerly) && !r.members.Unread() {
+	if (!folded && !r.hasHandedIn() || r.cfg.SiftEagerly) && !r.members.Unread() {
 		r.sync.sifting.becomeDue(len(r.members.Counted()), r.cfg.SiftEagerly)
 	}
 	if repaired {

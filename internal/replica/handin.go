@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -23,7 +24,8 @@ func (r handing) Vetted() epoch.ID { return r.committedFetch().Vetted }
 
 // IsDue implements [handin.Source].
 func (r handing) IsDue(waited, takes time.Duration) bool {
-	return plan.Backlog{Waited: waited, Takes: takes, FetchLeft: r.committedFetch().Left}.Due()
+	takes = cmp.Or(takes, r.homecoming.BacklogTakes()) // which spares a heavy one a second reading
+	return plan.Backlog{Waited: waited, Takes: takes, FetchLeft: r.committedFetch().Left, Depots: len(r.members.Counted())}.Due()
 }
 
 // committedFetch is zero while the node fetches nothing, or a mere candidate.
@@ -82,20 +84,26 @@ func (r handing) Seq(w clock.WriterID) clock.Seq { return r.store.Seq(w) }
 func (r handing) Take(spans []crdt.Span) error { return r.relay.Take(slices.Clone(spans)) }
 
 // TakeRun implements [handin.Sink].
-func (r handing) TakeRun(ctx context.Context, packed string) error {
+func (r handing) TakeRun(ctx context.Context, packed string) (crdt.Span, error) {
 	taken, err := r.sync.Ingest(ctx, []string{packed}, r.relay.IngestBytes())
 	if err != nil || len(taken) > 0 {
-		return err
+		return crdt.Span{}, err
 	}
 	run, err := codec.Unpack(packed, codec.MaxRunBytes)
-	if err != nil {
-		return err
+	if err == nil {
+		err = r.store.Apply([]crdt.Span{run})
 	}
-	return r.store.Apply([]crdt.Span{run})
+	if err != nil {
+		return crdt.Span{}, err
+	}
+	return run, nil
 }
 
 // Took implements [handin.Sink].
-func (r handing) Took() { r.relay.NoteHeld() }
+func (r handing) Took(run crdt.Span) {
+	r.relay.NoteHeld()
+	r.relay.PassOn(run)
+}
 
 // receiveChanges sorts the frames of [host.TopicRelay].
 func (r *Replica) receiveChanges(link host.Link, body []byte) error {
@@ -112,4 +120,12 @@ func (r *Replica) receiveChanges(link host.Link, body []byte) error {
 // ackedByAnother reports whether some neighbour is known to hold a change.
 func (r *Replica) ackedByAnother(dot clock.Dot) bool {
 	return r.relay.Acked(dot) || r.giver.Acked(dot)
+}
+
+// hasHandedIn reports, at a swap, that a neighbour has taken a long backlog, but for the changes of the last few seconds.
+func (r *Replica) hasHandedIn() bool {
+	const few = 1024
+	_, manifest := r.store.Epoch()
+	last := r.sync.published
+	return last > manifest.Cut[r.sync.self]+few && r.giver.Acked(clock.Dot{Writer: r.sync.self, Seq: last - few})
 }

@@ -85,12 +85,57 @@ func TestAHandInOutlivesItsTaker(t *testing.T) {
 	ship.handsIn(slices.Delete(swarm, i, i+1), 30*time.Second)
 }
 
-func TestALargeBacklogGoesEarlyOnlyIfTheFetchIsLong(t *testing.T) {
+func TestALightBacklogSpreadsDuringTheFetchWithNoScanAndIsNotPackedAgain(t *testing.T) {
+	t.Parallel()
+	swarm, ship := shipBehind(t, 30*time.Second)
+	ship.writeBacklogAlone()
+	scans := func(depots ...*depot) (n uint64) {
+		for _, d := range depots {
+			n += d.relay.Stats().Scans
+		}
+		return n
+	}
+	stayersBefore, shipBefore := scans(swarm[:3]...), scans(ship)
+	ship.world.Heal()
+	ship.handsIn(swarm, 8*time.Second)
+	ship.spread(swarm[:3], 2*time.Second)
+	if n := scans(swarm[:3]...) - stayersBefore; n > 0 {
+		t.Errorf("those that stayed made %d scans", n)
+	}
+	awaitCurrent(swarm...)
+	if n := scans(ship) - shipBefore; n > 0 {
+		t.Errorf("after its swap it made %d scans", n)
+	}
+}
+
+func TestALightBacklogOutlivesATakerThatDiesWithIt(t *testing.T) {
+	t.Parallel()
+	swarm, ship := shipBehind(t, 30*time.Second)
+	ship.writeBacklogAlone()
+	ship.world.Heal()
+	hasTaken := func(d *depot) bool { return d.taker.Parcels() > 0 }
+	for steps := 0; steps < 10_000 && !slices.ContainsFunc(swarm, hasTaken); steps++ {
+		ship.world.Run(time.Millisecond)
+	}
+	i := slices.IndexFunc(swarm, hasTaken)
+	swarm[i].node.Crash()
+	swarm = slices.Delete(swarm, i, i+1)
+	ship.handsIn(swarm, 20*time.Second)
+	awaitCurrent(swarm...)
+	if doc, _ := swarm[0].get("k9999"); doc != `{"n":1}` {
+		t.Errorf("the counter is %s", doc)
+	}
+}
+
+func TestAHeavyBacklogGoesEarlyOnlyIfTheFetchIsLong(t *testing.T) {
 	t.Parallel()
 	for fetchTakes, early := range map[time.Duration]bool{time.Minute: false, 4 * time.Minute: true} {
 		t.Run(fmt.Sprint(fetchTakes), func(t *testing.T) {
 			swarm, ship := shipBehind(t, fetchTakes)
+			ship.uplink = shipBytesPerSec
+			ship.restartOn(ship.disk)
 			ship.writeBacklogAlone()
+			ship.putPhotos(3, 40_004)
 			ship.world.Heal()
 			if early {
 				ship.handsIn(swarm, 40*time.Second)

@@ -24,14 +24,14 @@ func (t *Taker) takeBatch(in *intake, spans []crdt.Span) error {
 }
 
 // takeRun can check only a run that spells out its keys.
-func (t *Taker) takeRun(ctx context.Context, check func([]crdt.Span) error, packed string) error {
+func (t *Taker) takeRun(ctx context.Context, check func([]crdt.Span) error, packed string) (crdt.Span, error) {
 	if check != nil {
 		run, err := codec.Unpack(packed, codec.MaxRunBytes)
 		if err == nil {
 			err = check([]crdt.Span{run})
 		}
 		if err != nil {
-			return err
+			return crdt.Span{}, err
 		}
 	}
 	return t.sink.TakeRun(ctx, packed)

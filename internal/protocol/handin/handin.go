@@ -9,7 +9,7 @@
 // takes seconds. It sends *parcels* in small pieces, and the answers only keep its queue short and say what is held.
 //
 // A few changes go at once. A large backlog is cheaper after the swap, when the node can leave out its beaten
-// values and its neighbours share the work. So it goes early only if the fetch is far from done, which is for the [Source] to say.
+// values and its neighbours share the work. So it goes early only when the [Source] says that it is due.
 //
 // A leaf has no relay, so it hands in all its changes, whether or not it is behind.
 //

@@ -57,7 +57,7 @@ func (n *node) Receive(l host.Link, f host.Frame) {
 
 func (n *node) Vetted() epoch.ID { return n.vetted }
 func (n *node) IsDue(waited, takes time.Duration) bool {
-	return plan.Backlog{Waited: waited, Takes: takes, FetchLeft: n.fetchLeft}.Due()
+	return plan.Backlog{Waited: waited, Takes: takes, FetchLeft: n.fetchLeft, Depots: 600}.Due()
 }
 
 func (n *node) Own() []clock.Dot {
@@ -83,7 +83,7 @@ func (n *node) Runs(_ context.Context, after []clock.Dot) ([]crdt.Span, error) {
 
 func (n *node) Accepts(id epoch.ID) bool     { return id == n.accepts }
 func (n *node) Seq(clock.WriterID) clock.Seq { return n.held }
-func (n *node) Took()                        {}
+func (n *node) Took(crdt.Span)               {}
 
 func (n *node) Take(spans []crdt.Span) error {
 	if n.full {
@@ -97,12 +97,12 @@ func (n *node) Take(spans []crdt.Span) error {
 	return nil
 }
 
-func (n *node) TakeRun(_ context.Context, packed string) error {
+func (n *node) TakeRun(_ context.Context, packed string) (crdt.Span, error) {
 	run, err := codec.Unpack(packed, codec.MaxRunBytes)
 	if err != nil {
-		return err
+		return run, err
 	}
-	return n.Take([]crdt.Span{run})
+	return run, n.Take([]crdt.Span{run})
 }
 
 // write makes a change that packs to about so many bytes.

@@ -24,9 +24,9 @@ type Sink interface {
 	Seq(clock.WriterID) clock.Seq
 	// Take applies the spans that extend the node's clock, and passes them on.
 	Take([]crdt.Span) error
-	// TakeRun applies a packed run. Took follows it, whatever came of it.
-	TakeRun(ctx context.Context, packed string) error
-	Took()
+	// TakeRun applies a packed run, and returns it if it has had to unpack it. Took follows with that, whatever came of it.
+	TakeRun(ctx context.Context, packed string) (crdt.Span, error)
+	Took(crdt.Span)
 }
 
 // Taker is the part of a node that takes what its neighbours hand in.
@@ -243,12 +243,13 @@ func (t *Taker) conclude(in *intake, spans []crdt.Span, err error) error {
 
 func (t *Taker) startJob(in *intake, run crdt.Span, packed string) {
 	in.busy, t.applying = true, append(t.applying, run.Writer)
+	var unpacked crdt.Span
 	var err error
 	check := t.guardOf(in)
-	t.host.Go(func(ctx context.Context) { err = t.takeRun(ctx, check, packed) }, func() {
+	t.host.Go(func(ctx context.Context) { unpacked, err = t.takeRun(ctx, check, packed) }, func() {
 		i := slices.Index(t.applying, run.Writer)
 		in.busy, t.applying = false, slices.Delete(t.applying, i, i+1)
-		t.sink.Took()
+		t.sink.Took(unpacked)
 		if slices.Contains(t.intakes, in) {
 			t.closeOn(in, t.conclude(in, []crdt.Span{run}, err))
 		}

@@ -70,6 +70,9 @@ func (h *Homecoming) Offering() bool {
 	return h.returner.stage == weighing || h.returner.stage == holding
 }
 
+// BacklogTakes is how long the node's backlog would need of its uplink as runs, or zero if it has not been weighed.
+func (h *Homecoming) BacklogTakes() time.Duration { return h.asRuns(h.returner.offer.Rows) }
+
 // Lingers reports that a returner should not swap to the parent yet. There its neighbours would hear of its backlog,
 // and be stale for want of it. But if no call comes, the ballot may be short of this node's promise.
 func (h *Homecoming) Lingers() bool {

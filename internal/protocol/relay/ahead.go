@@ -75,6 +75,7 @@ func (o *server) packUnasked(s *subscription) {
 
 // arrive takes up the offers that were made before the swap, and begins the run of this node's own backlog.
 func (r *Relay) arrive() {
+	isHandedIn := r.cfg.HasHandedIn != nil && r.cfg.HasHandedIn()
 	for _, p := range r.peers {
 		was := p.approach
 		if p.approach = (approach{}); !r.inStep(p) {
@@ -83,7 +84,7 @@ func (r *Relay) arrive() {
 		for _, name := range was.offers {
 			_ = r.in.Joined(p.link, name) // it has been read before
 		}
-		if own := r.byWriter[r.cfg.Self]; own != nil && was.asked.of > 0 {
+		if own := r.byWriter[r.cfg.Self]; own != nil && was.asked.of > 0 && !isHandedIn {
 			r.out.packUnasked(own.on(p))
 		}
 	}

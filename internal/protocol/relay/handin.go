@@ -47,5 +47,15 @@ func (r *Relay) NoteHeld() {
 	}
 }
 
+// PassOn offers the neighbours a long run that the store has taken. Otherwise they would have
+// to hear of it and ask for it, and the store would then be scanned for it.
+func (r *Relay) PassOn(run crdt.Span) {
+	w, k := r.byWriter[run.Writer], &r.out.packer
+	if w != nil && run.To <= w.have && run.To-run.From > r.cfg.SmallGap && len(k.handedIn) < maxHandedIn {
+		w.pinTail(w.have, r.host.Now())
+		k.handedIn = append(k.handedIn, scanned{Span: run})
+	}
+}
+
 // IngestBytes is [Config.IngestBytes], or its default.
 func (r *Relay) IngestBytes() int { return r.cfg.IngestBytes }

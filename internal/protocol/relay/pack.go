@@ -16,6 +16,7 @@ import (
 type packer struct {
 	waiting  []*subscription // longest first; it may list some that have stopped waiting
 	unpacked []scanned       // the last scan's runs that have yet to be packed
+	handedIn []scanned       // see [Relay.PassOn]
 	sequels  []*writerState  // that have any
 	running  bool
 	stale    bool // the store was repaired under the running job
@@ -81,13 +82,18 @@ func (o *server) handOver(u *run, s *subscription) {
 
 func (o *server) discardPacking() {
 	o.packer.stale = o.packer.running
-	o.packer.unpacked = nil
+	o.packer.unpacked, o.packer.handedIn = nil, nil
 }
 
 // pack starts the next job, if there is work for one.
 func (o *server) pack(now time.Time) {
 	k := &o.packer
 	k.waiting = slices.DeleteFunc(k.waiting, func(s *subscription) bool { return s.state != packing || o.peer(s.peer.link) == nil })
+	if len(k.handedIn) > 0 && len(k.unpacked) == 0 && !k.running {
+		run := k.handedIn[0]
+		k.handedIn = slices.Delete(k.handedIn, 0, 1)
+		o.startJob([]scanned{run}, nil)
+	}
 	if k.running || len(k.waiting)+len(k.unpacked)+len(k.sequels) == 0 || o.unreadBytes(now) > o.workingBytes() {
 		return
 	}

@@ -102,6 +102,8 @@ type Config struct {
 	AbridgeAlways bool
 	// Streaming, if set, is told of each span just before it is sent from the tail, and not by way of [Store.Runs].
 	Streaming func(crdt.Span)
+	// HasHandedIn, if set, reports that this node's backlog has gone ahead of it, so that nobody needs a run of it from here.
+	HasHandedIn func() bool
 	// AllSilent, if set, reports that the node may just have been cut off.
 	AllSilent func() bool
 }

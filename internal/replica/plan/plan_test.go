@@ -92,3 +92,25 @@ func TestTheRecordIsOfTheLastReturn(t *testing.T) {
 		t.Errorf("in the next outage it has %v", got)
 	}
 }
+
+func TestWhenABacklogIsDue(t *testing.T) {
+	const ms, s = time.Millisecond, time.Second
+	for why, c := range map[string]struct {
+		Backlog
+		due bool
+	}{
+		"light":                       {Backlog{Waited: 2 * s, Takes: 60 * ms, FetchLeft: 5 * s, Depots: 1000}, true},
+		"not yet read":                {Backlog{Waited: 2 * s, FetchLeft: 5 * s, Depots: 600}, true},
+		"light, with no estimate":     {Backlog{Waited: 2 * s, Takes: 60 * ms, Depots: 600}, false},
+		"light, and the fetch ends":   {Backlog{Waited: 2 * s, Takes: 1500 * ms, FetchLeft: s, Depots: 4}, false},
+		"heavy for so many depots":    {Backlog{Waited: 2 * s, Takes: s, FetchLeft: 60 * s, Depots: 600}, false},
+		"heavy for its uplink":        {Backlog{Waited: 30 * s, Takes: 5 * s, FetchLeft: 60 * s, Depots: 4}, false},
+		"heavy, with a long fetch":    {Backlog{Waited: 30 * s, Takes: 5 * s, FetchLeft: 100 * s, Depots: 4}, true},
+		"heavy, after a long wait":    {Backlog{Waited: 120 * s, Takes: 5 * s, Depots: 4}, true},
+		"longer than what is to come": {Backlog{Waited: 120 * s, Takes: 5 * s, FetchLeft: 4 * s, Depots: 4}, false},
+	} {
+		if c.Due() != c.due {
+			t.Errorf("%s: due should be %t", why, c.due)
+		}
+	}
+}
