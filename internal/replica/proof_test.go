@@ -403,3 +403,24 @@ func TestADiskThatWaitsForWritesAtAStuckDepotSaysSoAndCanBeLetIn(t *testing.T) {
 	owner.restartOn(owner.disk)
 	owner.await("it serves", func() bool { return !owner.catchup.TurnsClientsAway() })
 }
+
+// It held all of the cut, but was sent nothing meanwhile. On a full uplink its neighbours are slow even to hear of its swap.
+func TestADepotThatSwapsLateNeedsANewProofThoughItHeldTheCut(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, "a", "b", "c")
+	a, c := s[0], s[2]
+	a.increment("in the cut")
+	awaitCurrent(s...)
+	c.busyFor = 20 * time.Second
+	a.compactNow()
+	a.increment("beyond the cut")
+	began := a.node.Now()
+	for steps := 0; c.epoch != a.epoch && steps < 60_000; steps++ {
+		a.world.Run(time.Millisecond)
+	}
+	if took := a.node.Now().Sub(began); c.epoch != a.epoch || took < 15*time.Second || c.catchup.Proved() {
+		t.Errorf("after %v it is on epoch %s, and has a proof: %t", took, c.epoch, c.catchup.Proved())
+	}
+	c.busyFor = 0
+	awaitCurrent(s...)
+}

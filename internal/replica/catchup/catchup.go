@@ -96,11 +96,12 @@ type Tracker struct {
 	mesh  *mesh.Mesh
 	relay *relay.Relay
 
-	startedAt  time.Time
-	facts      Facts
-	neighbours map[host.Link]bool
-	epoch      epoch.ID
-	manifest   *snapshot.Manifest // nil on an empty disk
+	startedAt   time.Time
+	facts       Facts
+	behindSince time.Time // zero while it is on the newest epoch
+	neighbours  map[host.Link]bool
+	epoch       epoch.ID
+	manifest    *snapshot.Manifest // nil on an empty disk
 
 	entrance
 	origin  Origin
@@ -121,7 +122,18 @@ func New(h host.Host, cfg Config, s *store.Store, m *mesh.Mesh, r *relay.Relay) 
 }
 
 // Observe replaces the facts.
-func (t *Tracker) Observe(f Facts) { t.facts = f }
+func (t *Tracker) Observe(f Facts) {
+	if t.facts = f; f.Newest == t.epoch {
+		t.behindSince = time.Time{}
+	} else if t.behindSince.IsZero() {
+		t.behindSince = t.host.Now()
+	}
+}
+
+// IsLongBehind reports that the node has known of a newer epoch, and so been sent no changes, for longer than it may trail.
+func (t *Tracker) IsLongBehind() bool {
+	return !t.behindSince.IsZero() && t.since(t.behindSince) > trailAfter
+}
 
 // SetEpoch moves to an epoch, whose voters have yet to testify.
 func (t *Tracker) SetEpoch(id epoch.ID, m *snapshot.Manifest) {
@@ -132,7 +144,7 @@ func (t *Tracker) SetEpoch(id epoch.ID, m *snapshot.Manifest) {
 	}
 }
 
-// Skipped says that the node has come to an epoch which holds what it did not, so there may be more.
+// Skipped says that the node has come to an epoch which holds what it did not, or has come late. So there may be more.
 func (t *Tracker) Skipped() {
 	t.lag.compareAfresh()
 	t.doubt()
