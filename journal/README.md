@@ -322,6 +322,7 @@ Some numbers were never used.
 | 651 | [A run that explains itself, and ends when told](651-a-run-that-explains-itself.md) |
 | 652 | [Rougher links for the benchmark](652-rougher-links.md) |
 | 660 | [One plan for a return](660-one-plan-for-a-return.md) |
+| 661 | [A light backlog leaves during the fetch](661-a-light-backlog-leaves-early.md) |
 | 670 | [One sender](670-one-sender.md) |
 | 671 | [Long outages, and links that are shared](671-outages-and-shared-links.md) |
 | 672 | [The remainder of a cut](672-the-remainder.md) |
@@ -746,6 +747,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | wrong answer | [A deleted document stays if two depots had retried it, and a conditional batch has edited the other's copy](bugs/delete-misses-a-twin-that-a-batch-edited.md) |
 | 2 | wrong answer | [A plain delete of a busy document quarantined batches that it had seen](bugs/delete-of-an-abridged-document-fells-batches.md) |
 | 2 | wrong answer | [A depot that is restored after its old disk has spoken of a homecoming lists overwritten values as superseded for good](bugs/depot-restored-after-its-word-on-a-homecoming-lists-overwritten-values.md) |
+| 2 | wrong answer | [A depot that is slow to reach an epoch calls itself fresh while it lacks changes that are over 30 s old](bugs/depot-that-swaps-late-is-fresh-before-it-has-caught-up.md) |
 | 2 | wrong answer | [Depots whose only way to the majority was a neighbour that had fallen far behind still said that they were fresh](bugs/depots-behind-a-lagging-neighbour-say-fresh.md) |
 | 2 | wrong answer | [Depots whose only hub could not store changes said that they were fresh](bugs/depots-behind-a-stuck-hub-say-fresh.md) |
 | 2 | wrong answer | [Settling a quarantine entry brings a deleted document back, if two depots had retried the same increments](bugs/discard-brings-back-a-deleted-counter-document.md) |
