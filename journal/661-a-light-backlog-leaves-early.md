@@ -33,7 +33,7 @@ These are 51 whole replicas of the real size on a tenth of the links, with 7 s c
 | A returner has everything | 19.2, 19.7 | 17.6, **18.7** | 25.6, **31.4** | 18.9, **32.5** |
 | Uplinks in use from 6 to 9 s | 5 to 9% | 56 to 59% | 20 to 30% | 63 to 65% |
 
-**With faults the last node is a second later.** We take it to be the thin one, whose own downlink needs 28 s for what it must receive.
+With the one scheduler, the run without faults took 18.3 s. **With faults the last node is a second later.** We take it to be the thin one, whose own downlink needs 28 s for what it must receive.
 
 ## On real nodes
 
