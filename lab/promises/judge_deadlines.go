@@ -9,9 +9,15 @@ import (
 // These say what the deadlines of a shared key can have done. The rules that ask are in judge_mix.go.
 
 // mayExpire says whether the deadline that k set was entitled to take m's value by a time.
+// If that was taken away, a value that was due by it still goes with a later one.
 func (h *history) mayExpire(m, k *move, t float64) bool {
-	// Not if an epoch holds the value with no deadline, together with k's own value, and so with the write that took k's deadline away.
-	return h.mayBeDue(m, k, t) && !slices.ContainsFunc(h.reads, func(e *Event) bool {
+	mayTakeItsPlace := func(next *move) bool { return h.mayBeDue(next, next, t) && h.mayOutlast(next, k) && !h.wasLifted(next, m) }
+	return h.mayBeDue(m, k, t) && (!h.wasLifted(k, m) || h.some(mayTakeItsPlace))
+}
+
+// wasLifted says whether an epoch holds m's value with no deadline, together with k's own value, and so with the write that took k's deadline away.
+func (h *history) wasLifted(k, m *move) bool {
+	return slices.ContainsFunc(h.reads, func(e *Event) bool {
 		return e.A().Final && e.A().Expires == "" && values{}.add(e.A().Doc)[m.value] && values{}.add(e.A().Doc)[k.value]
 	})
 }
@@ -33,13 +39,15 @@ func (h *history) mayOutlast(o, k *move) bool {
 	return o.T1+longer.Seconds()+0.05 > k.t0+ttl.Seconds() || h.mistimed(o.write) || h.mistimed(k.write)
 }
 
-// mayLackRenewal says whether a read can have found m's value expired because its node lacked the write that took the deadline away.
+// mayLackRenewal says whether a read can have found m's value expired because its node lacked a write that put the deadline off, or took it away.
 // It cannot lack one that the read asked it to wait for.
 func (h *history) mayLackRenewal(m *move, e *Event) bool {
-	return h.some(func(k *move) bool { return h.mayBeDue(m, k, e.T1) }) &&
-		h.some(func(k *move) bool {
-			return k.TTL == "never" && !k.before(e) && !awaited(e, k.write) && !holds(h.clockBefore(e.Node, e.Run, e.T0), k.write)
-		})
+	mayLack := func(o *move) bool {
+		return !o.before(e) && !awaited(e, o.write) && !holds(h.clockBefore(e.Node, e.Run, e.T0), o.write)
+	}
+	return h.some(func(k *move) bool {
+		return h.mayBeDue(m, k, e.T1) && h.some(func(o *move) bool { return o != k && h.mayOutlast(o, k) && mayLack(o) })
+	})
 }
 
 // mayBeContested says whether k's deadline can have passed by a time, and raced a write other than m that gave the document longer to live.

@@ -212,6 +212,37 @@ func TestAHiddenWriteIsKnownToLapseOnlyIfItIsListedSo(t *testing.T) {
 	}
 }
 
+// readFinal adds a read which shows that an epoch holds the document with no deadline.
+func (r *race) readFinal(t float64, d doc) {
+	r.op++
+	r.call(t, "bookings", 2, "GET", "/v1/docs/"+raced, 200, doc{"doc": d, "final": true})
+}
+
+func TestAValueWhoseDeadlineWasLiftedGoesOnlyWithALaterOne(t *testing.T) {
+	for ttl, want := range map[string]string{"3s": noBreach, "": newBreach, "60s": newBreach} {
+		r := newRace()
+		r.write(1, 0, "a-1", sight{holds: doc{}}, patchOf("t1", "1s"))
+		r.write(1.5, 1, "b-1", sight{holds: doc{}}, patchOf("t2", "never"))
+		r.readFinal(3, tokens("t1", "t2"))
+		r.write(4, 1, "b-2", sight{holds: doc{"b": 1}, doc: tokens("t2")}, patchOf("t3", ttl))
+		r.rests(map[string]doc{raced: tokens("t2", "t3")})
+		r.requireVerdict(t, 1, want)
+	}
+}
+
+func TestAReadMayFindItsOwnWriteExpiredOnlyForWantOfARenewal(t *testing.T) {
+	for want, holds := range map[string]doc{noBreach: {"a": 1}, newBreach: {"a": 1, "b": 1}} {
+		r := newRace()
+		r.write(1, 0, "a-1", sight{holds: doc{}}, patchOf("t1", "1s"))
+		r.write(1.5, 1, "b-1", sight{doc{"a": 1}, tokens("t1"), 2}, patchOf("t2", "60s"))
+		r.write(3, 0, "a-2", sight{holds: holds}, patchOf("t3", "never"))
+		r.call(3.5, "bookings", 0, "GET", "/v1/docs/"+raced, 200, doc{"doc": tokens("t3")})
+		r.readFinal(4, tokens("t1", "t2", "t3"))
+		r.rests(map[string]doc{raced: tokens("t1", "t2", "t3")})
+		r.requireVerdict(t, 25, want)
+	}
+}
+
 // The entry names the second of two claims, and the first had removed the counter.
 func TestARetriedRemovalKeepsOnlyTheIncrementsThatItHadNotSeen(t *testing.T) {
 	for want, left := range map[string]int{noBreach: 4, newBreach: 5} {
