@@ -1029,6 +1029,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A batch with a condition falls with a delete that only hid a later deadline](bugs/batch-falls-with-a-delete-that-hid-a-later-deadline.md) |
 | 3 | wrong answer | [A batch that lost was listed as `deleted`, though nobody else had deleted its document](bugs/batch-is-listed-as-deleted-by-its-own-delete.md) |
 | 3 | wrong answer | [Increments are listed as `expired` though the batch that set the deadline had seen them, if an earlier claim with a `ttl` loses](bugs/batch-that-outlasts-a-lost-renewal-lists-seen-increments-as-expired.md) |
+| 3 | wrong answer | [A batch with a condition stands in part, if it finds a document expired that had been renewed together with a newer creation](bugs/batch-that-takes-over-a-merged-document-stands-in-part.md) |
 | 3 | wrong answer | [A retry by filter adds to a counter's set an increment that the set had already replaced](bugs/bulk-retry-counts-an-increment-that-a-late-set-had-seen.md) |
 | 3 | wrong answer | [A busy counter with a time to live leaves an empty quarantine entry](bugs/busy-counter-leaves-an-empty-quarantine-entry.md) |
 | 3 | wrong answer | [`carry-over` from a leaf that lagged lists live documents as deleted](bugs/carry-over-from-a-lagging-leaf-lists-live-documents-as-deleted.md) |

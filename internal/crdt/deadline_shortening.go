@@ -345,6 +345,16 @@ func (r *Replay) shortens(e *Entry, at turn, batch *record, p *part) bool {
 			return false
 		}
 	}
-	endsItItself := slices.ContainsFunc(r.enders(lifeAt(e)), func(end ender) bool { return end.txn == batch.id })
-	return !endsItItself && !r.isForgotten(lifeAt(e), e.Incarnation)
+	return !r.endsAllThatGoBy(e, batch.id) && !r.isForgotten(lifeAt(e), e.Incarnation)
+}
+
+// endsAllThatGoBy reports whether a batch itself ends an Expiry's incarnation, and those that its writer saw merged with that.
+func (r *Replay) endsAllThatGoBy(e *Entry, batch clock.Dot) bool {
+	outlastsIt := func(incarnation clock.Dot) bool {
+		return !slices.ContainsFunc(r.enders(lifeOf(keyOf(e), incarnation)), func(end ender) bool { return end.txn == batch })
+	}
+	if sharedDeadlinesFellTakers.holdsIn(r.format) && slices.ContainsFunc(lifetimeOf(e).incarnations, outlastsIt) {
+		return false
+	}
+	return !outlastsIt(e.Incarnation)
 }

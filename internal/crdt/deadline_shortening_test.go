@@ -86,6 +86,26 @@ func TestABatchFallsWholeToADeadlineThatItHadNotSeen(t *testing.T) {
 			book()
 			b.give(b.deleter, Patch, false, minute)
 		},
+		"of a document that it takes over, which had merged with its own": func(b booking, book func()) {
+			b.give(b.deleter, Patch, false, minute)
+			b.heal()
+			b.give(b.deleter, Patch, false, day)
+			b.now += 2 * minute
+			b.give(b.booker, Put, false, 0)
+			b.sync(b.booker, b.deleter)
+			b.give(b.deleter, Patch, false, minute)
+			book()
+		},
+		"of a document that it takes over, which had merged with a third": func(b booking, book func()) {
+			b.give(b.deleter, Patch, false, minute)
+			b.heal()
+			b.give(b.deleter, Patch, false, day)
+			b.now += 2 * minute
+			b.give(b.other, Put, false, 0)
+			b.sync(b.other, b.deleter)
+			b.give(b.deleter, Patch, false, minute)
+			book()
+		},
 		"in a creation that had yet to arrive": func(b booking, book func()) {
 			b.plainly(b.deleter, "slot", Delete, "")
 			b.compact(b.deleter)

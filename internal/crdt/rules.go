@@ -36,6 +36,8 @@ const (
 	touchesNameNews = inFormat11
 	// A plain put that changes some fields and leaves others alone writes a Touch.
 	partialPutsTouch = inFormat11
+	// A batch that takes a document over still falls to its deadline, if that also governs a creation that had merged with it.
+	sharedDeadlinesFellTakers = inFormat11
 )
 
 func (r rule) holdsIn(format epoch.Format) bool { return !format.Before(epoch.Format(r)) }
