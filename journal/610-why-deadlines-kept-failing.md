@@ -1,6 +1,6 @@
 # 610. Why the scenario `deadlines` kept failing
 
-**Status:** a record. Two rules of the judge are mended, and two bugs with one cause stay open.
+**Status:** a record. The judge and one bug of the merge are mended, and three bugs stay open.
 
 **Summary:** Four things broke the check from outside. Two were false alarms. The other two come from one Touch speaking for all of its writer's earlier writes, and lose nothing.
 
@@ -19,7 +19,18 @@ Our first guess from CI's text, that a deadline does not name values which a cla
 | P1 with P42 or P59: a write raced a deadline, and was hidden while its depot wrote again | 4 | [A new bug](bugs/hidden-write-that-raced-a-deadline-lapses.md). The value is listed as lapsed | Filed, and in `known.go` only where the record has the value among the lapsed |
 | P54: a retry of two claims in a row, of which the first had removed a counter | 1 of 50,714 of the other kinds of key | The judge's. It looked only at the claim that the entry names | It looks at that writer's last removal |
 
-## Why the two bugs stay
+With those mended or named, 28,172 fresh races broke no other rule. So we varied the shrunk ones, about 94,000 times, which finds their neighbours far sooner:
+
+| Breach | Whose fault | What we did |
+|---|---|---|
+| P50: the claim was made on the plain document that had replaced the expired one | The judge's | As above |
+| P1: a value outlived one deadline, which was lifted, and went with a later one | The judge's. Its depot knew that the document would be gone by then | It allows that |
+| P25: a read lacked a renewal, and a later write lifted the deadline | The judge's. It knew only of renewals that lift one | It allows any |
+| P50: a batch took over a document whose deadline also governed a merged creation | [A bug](bugs/batch-that-takes-over-a-merged-document-stands-in-part.md) | Fixed in format 11, but for [a rarer case](bugs/batch-is-torn-by-a-deadline-that-outlives-the-document-it-takes-over.md) |
+
+The races' driver is not kept: it joins the check to the simulator, and the check must share no code with the project. Its findings are kept as tests.
+
+## Why the two bugs of a Touch stay
 
 A writer's last Touch says what deadline it knew, for all of its writes to the document. Where that is untrue of an earlier write, it lists an exception.
 
