@@ -11,7 +11,9 @@ import (
 // mayExpire says whether the deadline that k set was entitled to take m's value by a time.
 // If that was taken away, a value that was due by it still goes with a later one.
 func (h *history) mayExpire(m, k *move, t float64) bool {
-	mayTakeItsPlace := func(next *move) bool { return h.mayBeDue(next, next, t) && h.mayOutlast(next, k) && !h.wasLifted(next, m) }
+	mayTakeItsPlace := func(next *move) bool {
+		return h.mayBeDue(next, next, t) && h.mayOutlast(next, k) && !h.wasLifted(next, m)
+	}
 	return h.mayBeDue(m, k, t) && (!h.wasLifted(k, m) || h.some(mayTakeItsPlace))
 }
 
