@@ -39,7 +39,7 @@ A counter is restated as one number, without the increments that are listed by t
 | A put, with no cache | 105 to 123 µs | 124 to 153 µs |
 | A patch, likewise | 119 to 138 µs | 111 to 131 µs |
 
-These are from `BenchmarkWriteACrowdedDocument`, run alternately three times each on a shared machine. In the golden story, a round of live changes grew from 467 bytes to 469, and a run from 492 to 499. An epoch drops the Touches of earlier epochs' puts. The search after a swap reads as much as a listing of the whole quarantine does. It was not timed at full size.
+With the store's cache, the answers and rows of one node among 600 that patch and increment are the same as before. The table is from `BenchmarkWriteACrowdedDocument`, run alternately three times each on a shared machine. In the golden story, a round of live changes grew from 467 bytes to 469, and a run from 492 to 499. An epoch drops the Touches of earlier epochs' puts. The search after a swap reads as much as a listing of the whole quarantine does. It was not timed at full size.
 
 ## What failed on the way
 

@@ -18,7 +18,7 @@ Only the put's own node completes its entry, from values that it still holds. Th
 | Its disk has gone, or it runs `507aa630` | No other node completes a put |
 | The deleter wrote the values itself since the last epoch, and the node flushes or merges its overlay first. That is likely only after a restart, or if the delete has a condition | A table leaves out what its own writer has deleted |
 | The delete has a condition, and a plain write to the key's next document replaces the old values before an epoch | They no longer show, even without the delete |
-| The node goes on to patch a document that has a deadline | That patch's Touch takes the slot of the put's |
+| The node goes on to patch or increment a document that has a deadline, or has lost one since the epoch, even by that put | That edit's Touch takes the slot of the put's. It could name the put in its context, which a fold would have to keep |
 | The entry is retried, and an epoch holds that, before the node hears of the delete | The fold drops the put's Touch |
 | A counter's increments are retried before that | Its number is left out, since they could count twice |
 
