@@ -208,12 +208,12 @@ func (in *receiver) shun(name runName) {
 // isFull reports that the node should begin no more runs for now.
 func (in *receiver) isFull() bool { return in.busy || in.unpacker.queuedBytes > in.workingBytes()/4 }
 
-// Accepts implements [transfer.Keeper]. A run that has been begun always goes on:
-// neighbours may be getting it through this node.
+// Accepts implements [transfer.Keeper]. A run that has been begun goes on, unless
+// it [run.givesWay]: neighbours may be getting it through this node.
 func (u *run) Accepts() bool {
 	w, in := u.writer, u.in
 	if u.state != offered {
-		return u.state == downloading && (u.chosen || w.state != unpacking)
+		return u.state == downloading && (u.chosen || w.state != unpacking) && !u.givesWay()
 	}
 	if w.state < backfilling || in.chosenBytes > in.workingBytes() || in.isFull() {
 		return false
@@ -222,6 +222,19 @@ func (u *run) Accepts() bool {
 		return last.partial && u.suits(last.to) || u.isNearerThan(last)
 	}
 	return in.isWorthWaitingFor(u)
+}
+
+// givesWay reports that a rival is coming too and is nearer its end, and that the link is too thin to carry both soon.
+func (u *run) givesWay() bool {
+	w, lacks := u.writer, u.size-u.bytes
+	if len(w.runs) == 1 || !u.extends(w.have) || float64(lacks) < float64(u.in.transfer.Inflow())*longRivalry.Seconds() {
+		return false
+	}
+	now := u.c.host.Now()
+	return slices.ContainsFunc(w.runs, func(rival *run) bool {
+		isComing := rival.state == downloading && now.Sub(rival.usedAt) < longRivalry && rival.set.Obtainable()
+		return isComing && rival.extends(w.have) && rival.size-rival.bytes < lacks
+	})
 }
 
 // lastChosen follows the chosen runs on from the clock. It returns nil if there are none.
