@@ -50,7 +50,10 @@ func (r *Relay) SeekRemainder(next epoch.ID, cut clock.Vector) bool {
 	if len(r.peers) == 0 || r.runs.movedAt.After(m.hopeful) { // an outage is no reason to give up
 		m.hopeful = now
 	}
-	mayYetSupply := func(p *peer) bool { return r.inStep(p) || r.in.maySupplyRemainder(p) }
+	// A fellow straggler is no hope, or two would wait for each other when everybody else has refused.
+	mayYetSupply := func(p *peer) bool {
+		return r.inStep(p) && !p.isStragglingOn(r.epoch.Number) || r.in.maySupplyRemainder(p)
+	}
 	return now.Sub(m.hopeful) < remainderPatience && (len(r.peers) == 0 || slices.ContainsFunc(r.peers, mayYetSupply))
 }
 
