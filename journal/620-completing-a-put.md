@@ -46,4 +46,5 @@ With the store's cache, the answers and rows of one node among 600 that patch an
 - The old view kept its snapshot open just as the sweep came, so that stayed on disk until the next. A history with an epoch every 11 s never got rid of it. The sweep now waits for the search.
 - The mark was first written in format 10 too. The released program folds it alike, but the golden story pins what a writer of that format records.
 - A leaf's put leaves a Touch for another reason too, even if it replaces every value. Its entry then gained other depots' later values. Such a Touch now names its own change, and counts for nothing here.
+- A counter first lost the increments that an epoch had summed, if the fold of the delete dropped that sum while the put's node had later increments. A model testing real nodes found it. The simulator had not, since it asks only that a restated number invent nothing.
 - 600 depots that had each put a document of 1 MiB would each have added a copy. A depot now leaves its put as it is if the later ones would add over 4 MiB between them.

@@ -240,21 +240,28 @@ func (s *State) takenOfCounter(whole *State, counter *leaf, listed amount) amoun
 		if slices.ContainsFunc(s.copies.counters[counter.path], isItsCopy) {
 			return amount{}
 		}
-		// Some of those that are listed may have arrived since. A fold keeps them all while any is.
-		if now := s.allIncrements(root.id, counter.path); now.count > 0 {
-			sum, less = sum.plus(now), less.plus(whole.allIncrements(root.id, counter.path))
-		}
+		now, before := s.totalsBeside(whole, root.id, counter.path) // some of those that are listed may have arrived since
+		sum, less = sum.plus(now), less.plus(before)
 	}
 	return sum.beyond(less)
 }
 
-func (s *State) allIncrements(incarnation clock.Dot, p Path) (all amount) {
+// totalsBeside adds up a counter's totals, and the same ones as an earlier state has them.
+// One that s lacks is in its sum, or if it has none, a fold has dropped it with the deleted document.
+func (s *State) totalsBeside(earlier *State, incarnation clock.Dot, p Path) (now, before amount) {
+	_, hasASum := s.slot(&Entry{Incarnation: incarnation, Path: p, Kind: Shard})
 	for i, hi := s.field(incarnation, p); i < hi; i++ {
 		if e := &s.entries[i]; e.Kind == Shard && s.inForce(i) {
-			all = all.plus(total(e))
+			now = now.plus(total(e))
 		}
 	}
-	return all
+	for i, hi := earlier.field(incarnation, p); i < hi; i++ {
+		e := &earlier.entries[i]
+		if _, stays := s.slot(e); e.Kind == Shard && earlier.inForce(i) && (stays || hasASum) {
+			before = before.plus(total(e))
+		}
+	}
+	return now, before
 }
 
 // unlisted leaves out of some values those whose places the depot has filled in a deleted incarnation, by an edit or by a restatement.

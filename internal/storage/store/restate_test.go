@@ -168,6 +168,26 @@ func TestACompletedPutCountsEachIncrementOnce(t *testing.T) {
 	}
 }
 
+func TestACompletedPutKeepsTheIncrementsThatAnEpochHadSummed(t *testing.T) {
+	for way, hear := range waysToHear {
+		t.Run(way, func(t *testing.T) {
+			ship, shore := shipAndShore(t, false)
+			shore.make(plainEdit(api.Put, "f", `{"set":3}`), plainEdit(api.Increment, "f", `{"set":4,"bare":4}`))
+			noError(t, errors.Join(shore.CloseTotals(), shore.compact()))
+			ship.rejoin(shore)
+			shore.make(deleteTheBill)
+			ship.make(plainEdit(api.Put, "f", `{"bare":4,"note":"new","set":7}`))
+			ship.make(plainEdit(api.Increment, "f", `{"set":2,"bare":2}`))
+			hear(ship, shore)
+			ship.restate()
+			ship.retryAll()
+			if got, want := ship.shows("f"), `{"bare":6,"note":"new","set":9}`; got != want {
+				t.Errorf("the retry leaves %s; want %s", got, want)
+			}
+		})
+	}
+}
+
 func TestAPutIsCompletedOnce(t *testing.T) {
 	ship, shore := shipAndShore(t, true)
 	shore.make(deleteTheBill)
