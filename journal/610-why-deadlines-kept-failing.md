@@ -30,6 +30,18 @@ With those mended or named, 28,172 fresh races broke no other rule. So we varied
 
 The races' driver is not kept: it joins the check to the simulator, and the check must share no code with the project. Its findings are kept as tests.
 
+A second reader found our first test for the longer deadline too wide: it fitted 221 of 707 values in a clean record. It now wants the later write in the same entry, and still explained all 2,225 such breaches in 19,657 varied races.
+
+## On real nodes
+
+| Played, with a third of the load, on cores that other work shared | Runs | Broke a promise |
+|---|--:|--:|
+| `deadlines`, before these changes | 49 | 0 |
+| `deadlines`, after them, most with CI's seed | 42 | 0 |
+| The other scenarios but `hundred`, before them, with CI's seeds | 87 | 0 |
+
+So these runs cannot tell before from after, and bound the rates only loosely. Many runs of `deadlines` made little over half of CI's writes.
+
 ## Why the two bugs of a Touch stay
 
 A writer's last Touch says what deadline it knew, for all of its writes to the document. Where that is untrue of an earlier write, it lists an exception.

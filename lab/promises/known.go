@@ -56,7 +56,7 @@ func (h *history) laterAtItsNode(m *move) []*move {
 }
 
 // wroteAgainUnderALongerDeadline says whether the node of a value that is listed as expired had accepted a deadline for it, and
-// then wrote in sight of a longer one or of none, and some write set a deadline from the first up to the second.
+// then wrote to the same document in sight of a longer one or of none, and some write set a deadline from the first up to the second.
 func (j *judge) wroteAgainUnderALongerDeadline(evidence []any) bool {
 	h, m := j.sharedMoveIn(evidence)
 	if h == nil {
@@ -71,12 +71,28 @@ func (j *judge) wroteAgainUnderALongerDeadline(evidence []any) bool {
 	for _, first := range append(h.laterAtItsNode(m), m) {
 		for _, second := range h.laterAtItsNode(first) {
 			accepted, longer := h.deadlinesAround(first), h.deadlinesAround(second)
-			if len(accepted) > 0 && len(longer) > 0 && isSetBetween(slices.Min(accepted), slices.Max(longer)) {
+			if len(accepted) > 0 && len(longer) > 0 && isSetBetween(slices.Min(accepted), slices.Max(longer)) && h.wroteBeside(second, m) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// wroteBeside says whether a later move of m's process was made on m's document, and is listed with it. It was shown m's value, unless a claim hid that.
+func (h *history) wroteBeside(next, m *move) bool {
+	sharesItsEntry := slices.ContainsFunc(h.audits[1].entries[0][h.key], func(e *Answer) bool {
+		writer, seq := splitChange(e.Change)
+		return e.Reason == "expired" && values{}.add(e.Doc)[m.value] && writer == next.writer && seq > next.seq-len(next.edits)
+	})
+	wasShown := slices.ContainsFunc(h.reads, func(e *Event) bool { return e.Op == next.Event.Op && values{}.add(e.A().Doc)[m.value] })
+	return sharesItsEntry && (wasShown || h.mayBeHiddenByAVerdict(m, next))
+}
+
+// mayBeHiddenByAVerdict says whether a later move can have seen m as a claim that had lost, or a claim that replaced it.
+func (h *history) mayBeHiddenByAVerdict(m, next *move) bool {
+	sawItListed := m.claim && slices.ContainsFunc(h.reads, func(e *Event) bool { return e.Op == next.Event.Op && len(e.A().Quarantined) > 0 })
+	return sawItListed || h.some(func(k *move) bool { return k.claim && k.replaces(m) && h.mayHaveSeen(next.write, k.write) })
 }
 
 // lapsedAfterBeingHidden says whether a value that is gone at rest was made due while it was hidden, and is listed as lapsed.
@@ -99,7 +115,6 @@ func (h *history) wasMadeDueWhileHidden(m *move, t float64) bool {
 		wasHidden := slices.ContainsFunc(h.reads, func(e *Event) bool {
 			return e.Op == next.Event.Op && e.Status == 200 && !values{}.add(e.A().Doc)[m.value]
 		})
-		byAVerdict := m.claim || h.some(func(k *move) bool { return k.claim && k.replaces(m) && h.mayHaveSeen(next.write, k.write) })
-		return next.t0 < t && hasPassed && wasHidden && byAVerdict
+		return next.t0 < t && hasPassed && wasHidden && h.mayBeHiddenByAVerdict(m, next)
 	})
 }

@@ -167,13 +167,17 @@ func TestOnlyASecondWriteUnderALongerDeadlineExplainsAnExpiredPartOfABatch(t *te
 	for about, c := range map[string]struct {
 		first, second float64 // the deadlines that the two writes were shown
 		node          int
-		change, want  string
+		change, entry string // the second's, and that of the entry which lists the batch
+		shown         string
+		want          string
 	}{
-		"a longer one":       {4, 7, 0, "a-3", bug},
-		"none":               {4, 0, 0, "a-3", bug},
-		"the same":           {4, 4, 0, "a-3", newBreach},
-		"the first saw none": {0, 7, 0, "a-3", newBreach},
-		"at another node":    {4, 7, 2, "c-1", newBreach},
+		"a longer one":        {4, 7, 0, "a-3", "a-3", "t1", bug},
+		"none":                {4, 0, 0, "a-3", "a-3", "t1", bug},
+		"the same":            {4, 4, 0, "a-3", "a-3", "t1", newBreach},
+		"the first saw none":  {0, 7, 0, "a-3", "a-3", "t1", newBreach},
+		"at another node":     {4, 7, 2, "c-1", "c-1", "t1", newBreach},
+		"in another entry":    {4, 7, 0, "a-3", "a-1", "t1", newBreach},
+		"on another document": {4, 7, 0, "a-3", "a-3", "t0", newBreach},
 	} {
 		t.Run(about, func(t *testing.T) {
 			r, renewal := newRace(), patchOf("t3", "5s")
@@ -181,8 +185,8 @@ func TestOnlyASecondWriteUnderALongerDeadlineExplainsAnExpiredPartOfABatch(t *te
 			r.write(1, 1, "b-1", sight{holds: doc{}}, patchOf("t0", "3s"))
 			r.book(1.5, sight{doc{"b": 1}, tokens("t0"), c.first}, "")
 			r.write(2, 1, "b-2", sight{doc{"a": 2, "b": 1}, tokens("t0", "t1"), 4}, renewal)
-			r.write(3, c.node, c.change, sight{doc{"a": 2, "b": 2}, tokens("t0", "t1", "t3"), c.second}, patchOf("t4", ""))
-			r.rests(map[string]doc{beside: tokens("t2")}, listed("lost-claim", "b-2", tokens("t3")), listed("expired", c.change, tokens("t1", "t4")))
+			r.write(3, c.node, c.change, sight{doc{"a": 2, "b": 2}, tokens(c.shown, "t3"), c.second}, patchOf("t4", ""))
+			r.rests(map[string]doc{beside: tokens("t2")}, listed("lost-claim", "b-2", tokens("t3")), listed("expired", c.entry, tokens("t1", "t4")))
 			r.requireVerdict(t, 50, c.want)
 		})
 	}
@@ -205,6 +209,7 @@ func TestAHiddenWriteIsKnownToLapseOnlyIfItIsListedSo(t *testing.T) {
 			r.write(1, 1, "b-1", sight{holds: doc{}}, patchOf("t3", "3s"))
 			r.book(1.5, sight{holds: doc{}}, "")
 			r.write(2, 0, "a-3", sight{doc{"a": 2, "b": 1}, c.shown, c.expires}, patchOf("t4", ""))
+			r.call(2.1, "bookings", 0, "GET", "/v1/docs/"+raced, 200, doc{"doc": c.shown, "quarantined": []string{"the batch"}})
 			r.rests(map[string]doc{beside: tokens("t2")})
 			r.lapses(0, c.lapsed)
 			r.requireVerdict(t, 1, c.want)
