@@ -45,7 +45,8 @@ func (h *history) mayOutlast(o, k *move) bool {
 // It cannot lack one that the read asked it to wait for.
 func (h *history) mayLackRenewal(m *move, e *Event) bool {
 	mayLack := func(o *move) bool {
-		return !o.before(e) && !awaited(e, o.write) && !holds(h.clockBefore(e.Node, e.Run, e.T0), o.write)
+		counts := o.t0 < e.T1 || o.TTL == "never" // a node that lacks the deadline may yet take it away
+		return counts && !o.before(e) && !awaited(e, o.write) && !holds(h.clockBefore(e.Node, e.Run, e.T0), o.write)
 	}
 	return h.some(func(k *move) bool {
 		return h.mayBeDue(m, k, e.T1) && h.some(func(o *move) bool { return o != k && h.mayOutlast(o, k) && mayLack(o) })
