@@ -50,3 +50,12 @@ Seconds to converge, with all of journals 670 to 672. Old and new ran alternatel
 | 60 simulated depots, two seeds | 15.2, 15.1 | 14.2, 16.5 |
 | `freight`, two seeds | 21.6, 20.0 | 21.8, 21.2 |
 | `scatter`, one seed | 108.9 | 114.8 |
+
+On 32 cores that ran nothing else, with one seed:
+
+| | Before | After |
+|---|---|---|
+| `freight`, 18 nodes, `--scale 0.03` | 23.5, 23.3, 23.1 | 23.5, 22.4, 22.4 |
+| `scatter`, 15 nodes, `--scale 0.01 --link-scale 0.03` | 54.8, 47.9, 52.1 | 91.7, 58.2, 54.3 |
+
+Journal 672 has what we changed after those runs of `scatter`. None of them called a homecoming, so sending its messages side by side has not been timed.

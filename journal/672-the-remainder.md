@@ -19,7 +19,7 @@ The difference took two thirds of each epoch. The last third brought half of the
 | The rest from the neighbour's tail | That has 32 MiB. An hour of such a link is 300 MB |
 | **The neighbour keeps its view of the parent** | Chosen. The changes travel as ordinary runs, and the fold's hash checks them |
 
-A view holds memtables, and a difference from many sources is quicker in a storm. So only a depot that has been behind for 10 s, outside a storm, asks for this. It says so before the swap, and an ordinary rollout keeps nothing.
+A view holds memtables, and a difference from many sources is quicker in a storm. So only a depot that has been behind for 10 s with its own downlink full, or for two minutes, and outside a storm, asks for this. It says so before the swap, and an ordinary rollout keeps nothing.
 
 ## What each change gained
 
@@ -35,6 +35,9 @@ The simulated depot has 256 kbit/s that it has not been told of, a load of two t
 
 We had guessed that the first would do. But a gap of a hundred large changes counted as short, and came as live frames of 256 KiB. Each took 8 s, so the depot took its source for stalled, and asked another for the same changes.
 And it counted as starved below a tenth of a typical uplink, which is six times its whole link.
+
+At first any depot straggled after 10 s. On `scatter` with 15 real nodes, which is too few to count as a storm, that cost time: 91.7, 58.2 and 54.3 s, against 54.8, 47.9 and 52.1 before.
+In the worst run a depot took a remainder from one neighbour whose uplink was full. Hence the test of the downlink.
 
 On real nodes the depot is now current again by the third epoch after the outage.
 

@@ -12,8 +12,11 @@ import (
 // of that epoch's changes, and folds. Package relay explains why, and how they come.
 
 const (
-	// straggleAfter is how long a depot must have been in touch, and not current. In a storm it is quicker to fetch from many.
-	straggleAfter = 10 * time.Second
+	// A depot straggles once it has been in touch, and not current, for straggleAfter with its own downlink full. If the limit
+	// is elsewhere, as when many return, a difference from many sources is quicker than a remainder. It then waits for surelyStragglesAfter.
+	straggleAfter, surelyStragglesAfter = 10 * time.Second, 2 * time.Minute
+	// A downlink that is not known is taken for full while it brings less than thinBytesPerSec.
+	thinBytesPerSec = 256 << 10
 	// It straggles until it has been within levelWithin of its neighbours for settledAfter. It is current sooner than that.
 	levelWithin, settledAfter = 2 * time.Second, 30 * time.Second
 	// After a remainder has come to nothing, so many epochs are fetched. The link may carry differences, though not changes.
@@ -23,7 +26,8 @@ const (
 // straggling is the node's way to the next epoch without its difference.
 type straggling struct {
 	// levelAt is when the node was last current, or had nobody to catch up with.
-	levelAt time.Time
+	levelAt    time.Time
+	levelBytes int64 // that it had received by then
 	// behindAt is when it was last found to straggle.
 	behindAt time.Time
 	isSo     bool
@@ -43,9 +47,9 @@ func (r *Replica) tendStraggling() {
 	// An outage alone does not make a straggler, but nor does it end one.
 	isOnlyCutOff := r.mesh.Degree() == 0 || r.state == api.StateOffline && !r.relay.Trails(levelWithin)
 	if r.state == api.StateCurrent || s.levelAt.IsZero() || isOnlyCutOff && !s.isSo {
-		s.levelAt = now
+		s.levelAt, s.levelBytes = now, r.receivedBytes()
 	}
-	if now.Sub(s.levelAt) > straggleAfter || s.isSo && r.relay.Trails(levelWithin) {
+	if r.hasLongBeenBehind(now.Sub(s.levelAt)) || s.isSo && r.relay.Trails(levelWithin) {
 		s.behindAt = now
 	}
 	if s.target != (epoch.ID{}) && r.epoch.Number >= s.target.Number {
@@ -54,6 +58,23 @@ func (r *Replica) tendStraggling() {
 	mayStraggle := r.epoch.Number+1 >= s.notBefore && !r.epochs.fetching && !r.relay.InStorm()
 	s.isSo = s.target != (epoch.ID{}) || mayStraggle && now.Sub(s.behindAt) < settledAfter
 	r.relay.SetStraggling(s.isSo)
+}
+
+// receivedBytes counts changes and differences.
+func (r *Replica) receivedBytes() int64 {
+	relayed := r.relay.Stats()
+	return int64(relayed.SpanBytesIn+relayed.RunBytesIn) + r.rejoin.Stats().FetchedBytes
+}
+
+func (r *Replica) hasLongBeenBehind(behindFor time.Duration) bool {
+	if behindFor <= straggleAfter || behindFor > surelyStragglesAfter {
+		return behindFor > straggleAfter
+	}
+	perSec := float64(r.receivedBytes()-r.straggling.levelBytes) / behindFor.Seconds()
+	if told := r.cfg.DownlinkBytesPerSec; told > 0 {
+		return 2*perSec > float64(told)
+	}
+	return perSec < thinBytesPerSec
 }
 
 func (s *straggling) end() {
