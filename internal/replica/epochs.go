@@ -244,7 +244,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 		r.fresh.Revoke() // before any client can read the new view
 		r.catchup.Skipped()
 	}
-	r.keepParent(snap.Manifest())
+	r.keepParent(snap)
 	pause := r.store.Swap(snap)
 	r.stats.Swaps++
 	r.stats.LongestSwapPause = max(r.stats.LongestSwapPause, pause)

@@ -185,3 +185,24 @@ func TestADepotWhoseLinkCannotCarryTheLoadStillGetsEpochsAndSaysSo(t *testing.T)
 		t.Errorf("it says %q", ship.Status(false).Alarms)
 	}
 }
+
+func TestAStragglerFetchesADifferenceThatIsLessThanItsRemainder(t *testing.T) {
+	t.Parallel()
+	swarm := newSwarmOf(t, 4)
+	ship := swarm[3]
+	ship.onShipsLink()
+	swarm[0].putPhotos(2*backlogDocs, backlogBytes/backlogDocs*4/3)
+	swarm[0].spread(swarm[:3], time.Minute)
+	for i := range 2 * backlogDocs {
+		_, err := swarm[1].Front().Write(t.Context(), []api.Edit{{Op: api.Delete, Key: fmt.Sprint("photo/", i)}}, "")
+		must(t, err)
+	}
+	swarm[1].spread(swarm[:3], time.Minute)
+	ship.await("it straggles", swarm[0].relay.HasStragglers)
+	swarm[0].compactNow()
+	before := ship.node.Received.Total()
+	ship.await("it has the epoch", func() bool { return ship.epoch == swarm[0].epoch })
+	if got := ship.node.Received.Total() - before; got > backlogBytes/2 {
+		t.Errorf("it received %d more bytes, for an epoch with no documents", got)
+	}
+}

@@ -106,13 +106,21 @@ func (r *Replica) foldsLate(target epoch.ID) bool {
 			r.stats.LateFolds++
 		}
 		return true
+	case r.relay.DifferenceIsSmaller(): // which is no failure, and says nothing of the next epoch
+		r.giveUpRemainder(0)
+		return false
 	case r.relay.SeekRemainder(target, plan.Cut):
 		return true
 	}
-	s.end()
-	s.isSo, s.notBefore = false, target.Number+fetchesAfterFailure
-	r.relay.SetStraggling(false)
+	r.giveUpRemainder(target.Number + fetchesAfterFailure)
 	return false
+}
+
+func (r *Replica) giveUpRemainder(notBefore uint64) {
+	s := &r.straggling
+	s.end()
+	s.isSo, s.notBefore = false, notBefore
+	r.relay.SetStraggling(false)
 }
 
 func (r *Replica) isHalfFetched(id epoch.ID) bool {
@@ -121,11 +129,11 @@ func (r *Replica) isHalfFetched(id epoch.ID) bool {
 }
 
 // keepParent is called just before a swap, for the sake of neighbours that straggle.
-func (r *Replica) keepParent(next *snapshot.Manifest) {
-	if next.Number != r.epoch.Number+1 || !r.relay.HasStragglers() {
+func (r *Replica) keepParent(next *snapshot.Snapshot) {
+	if next.ID().Number != r.epoch.Number+1 || !r.relay.HasStragglers() {
 		return
 	}
-	if changes := r.store.ChangesUpto(next.Cut); changes != nil {
-		r.relay.KeepParent(changes, next.Cut)
+	if changes := r.store.ChangesUpto(next); changes != nil {
+		r.relay.KeepParent(changes, next.Manifest().Cut)
 	}
 }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ import (
 type Parent interface {
 	// Runs is [Store.Runs], as far as the later epoch's cut.
 	Runs(ctx context.Context, after []clock.Dot) ([]crdt.Span, error)
+	// DifferenceBytes runs off the loop too. It is the size of the later epoch's difference from the earlier.
+	DifferenceBytes(ctx context.Context) (int, error)
 	Close()
 }
 
@@ -33,6 +36,8 @@ type parent struct {
 	number uint64 // of the epoch that they are on
 	// awaitedUntil is when those whose links have failed are given up.
 	awaitedUntil time.Time
+	// differenceBytes is zero until a job has found it.
+	differenceBytes int
 }
 
 // straggler is a neighbour's part in that.
@@ -109,7 +114,7 @@ func (u *run) isRemainderFor(p *peer) bool {
 }
 
 func (o *server) receiveStraggling(p *peer, epochNumber uint64, in *wire.Reader) error {
-	straggles, lacks := in.Bool(), clock.ReadDots(in)
+	straggles, seeks, lacks := in.Bool(), in.Bool(), clock.ReadDots(in)
 	if err := in.Done(); err != nil {
 		return fmt.Errorf("read a straggler's request: %w", err)
 	}
@@ -117,13 +122,52 @@ func (o *server) receiveStraggling(p *peer, epochNumber uint64, in *wire.Reader)
 		p.stragglesOn = epochNumber
 	}
 	switch {
-	case len(lacks) == 0:
+	case !seeks:
 	case !o.isServedFromParent(p):
-		o.send(p, o.newFrame(frameNoRemainder))
+		o.sendDifference(p, 0)
+	case o.parent.differenceBytes == 0:
+		o.weighDifference()
 	default:
+		o.sendDifference(p, o.parent.differenceBytes)
 		o.supplyRemainder(p, lacks)
 	}
 	return nil
+}
+
+// sendDifference answers a request. Zero refuses it.
+func (o *server) sendDifference(p *peer, bytes int) {
+	o.send(p, wire.AppendUvarint(o.newFrame(frameDifference), uint64(bytes)))
+}
+
+// weighDifference lets a straggler choose. A cut may fold to far less than its changes, as when they delete one another.
+func (o *server) weighDifference() {
+	var bytes int
+	o.readParent(func(ctx context.Context, from Parent) (err error) {
+		bytes, err = from.DifferenceBytes(ctx)
+		return err
+	}, func() { o.parent.differenceBytes = max(bytes, 1) })
+}
+
+// readParent starts a job, unless one is reading already. Done follows only if it succeeds, and the parent is still kept.
+func (o *server) readParent(work func(context.Context, Parent) error, done func()) {
+	if o.parentInUse != nil {
+		return
+	}
+	from := o.parent
+	o.parentInUse = from
+	var err error
+	o.host.Go(func(ctx context.Context) { err = work(ctx, from.Parent) }, func() {
+		o.parentInUse = nil
+		switch {
+		case from != o.parent:
+			from.Close()
+		case err != nil:
+			o.cfg.Log.Info("cannot read the last epoch's changes for a neighbour, which will fetch its difference", "error", err)
+			o.dropParent()
+		default:
+			done()
+		}
+	})
 }
 
 // supplyRemainder offers the runs that are held, and has the others packed. If it cannot now, the straggler will ask again.
@@ -143,20 +187,20 @@ func (o *server) supplyRemainder(p *peer, lacks []clock.Dot) {
 			after = append(after, d)
 		}
 	}
-	if len(after) > 0 && o.parentInUse == nil && o.unreadBytes(o.host.Now()) <= o.workingBytes()/2 {
+	if len(after) > 0 && o.unreadBytes(o.host.Now()) <= o.workingBytes()/2 {
 		o.packRemainder(after)
 	}
 }
 
 // packRemainder spells out every key, since the straggler's snapshot is no longer this node's.
 func (o *server) packRemainder(after []clock.Dot) {
-	from, cut, pieceBytes := o.parent, o.cut, o.transfer.BlockBytes()
-	o.parentInUse = from
+	cut, pieceBytes := o.cut, o.transfer.BlockBytes()
 	var made []packed
-	var err error
-	o.host.Go(func(ctx context.Context) {
-		var spans []crdt.Span
-		spans, err = from.Runs(ctx, after)
+	o.readParent(func(ctx context.Context, from Parent) error {
+		spans, err := from.Runs(ctx, after)
+		if err == nil && len(spans) == 0 {
+			return errors.New("it has none of them")
+		}
 		for i := 0; i < len(spans) && err == nil; i++ {
 			var body []byte
 			if body, err = codec.Pack(spans[i]); err == nil {
@@ -164,20 +208,12 @@ func (o *server) packRemainder(after []clock.Dot) {
 				made = append(made, cutUp(run, string(body), 0, pieceBytes))
 			}
 		}
+		return err
 	}, func() {
-		o.parentInUse = nil
-		switch {
-		case from != o.parent:
-			from.Close()
-		case err != nil || len(made) == 0:
-			o.cfg.Log.Info("cannot read the last epoch's changes for a neighbour, which will fetch its difference", "error", err)
-			o.dropParent()
-		default:
-			for _, run := range made {
-				u := o.keep(run)
-				u.ofParent = true
-				u.offerToAll()
-			}
+		for _, run := range made {
+			u := o.keep(run)
+			u.ofParent = true
+			u.offerToAll()
 		}
 	})
 }

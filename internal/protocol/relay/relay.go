@@ -113,8 +113,8 @@ const (
 	frameReport = iota + 1
 	frameSpans
 	// These two are from protocol 12 on.
-	frameStraggling  = 8
-	frameNoRemainder = 9
+	frameStraggling = 8
+	frameDifference = 9
 )
 
 // Relay is one node's part in live sync.
@@ -369,9 +369,8 @@ func (r *Relay) Receive(link host.Link, body []byte) error {
 		return r.in.receiveBatch(p, epochNumber, in.Rest())
 	case frameStraggling:
 		return r.out.receiveStraggling(p, epochNumber, in)
-	case frameNoRemainder:
-		p.refusedOn = epochNumber
-		return in.Done()
+	case frameDifference:
+		return r.in.receiveDifference(p, epochNumber, in)
 	}
 	return fmt.Errorf("relay frame of kind %d: %w", kind, wire.ErrMalformed)
 }

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -31,6 +33,8 @@ type remainder struct {
 	next             epoch.ID
 	nextCut          clock.Vector
 	askedAt, hopeful time.Time
+	// differenceBytes is what fetching that epoch would take. It is zero until a neighbour has said.
+	differenceBytes int
 }
 
 // SetStraggling says whether the node would rather have the remainder of the next epoch than its difference.
@@ -79,7 +83,7 @@ func (in *receiver) tendRemainder(now time.Time) {
 	for _, p := range in.peers {
 		if p.toldStraggling != on && p.version >= host.Version12 {
 			p.toldStraggling = on
-			in.sendStraggling(p, nil)
+			in.sendStraggling(p, false)
 		}
 	}
 	if m.nextCut == nil || now.Sub(m.askedAt) < askRemainderEvery {
@@ -87,15 +91,62 @@ func (in *receiver) tendRemainder(now time.Time) {
 	}
 	m.askedAt = now
 	in.putAsideRunsBeyond(m.nextCut)
-	if i, lacks := slices.IndexFunc(in.peers, in.maySupplyRemainder), in.lacksOf(m.nextCut); i >= 0 && len(lacks) > 0 {
-		in.sendStraggling(in.peers[i], lacks)
+	if i := slices.IndexFunc(in.peers, in.maySupplyRemainder); i >= 0 {
+		in.sendStraggling(in.peers[i], true)
 	}
 }
 
-func (in *receiver) sendStraggling(p *peer, lacks []clock.Dot) {
-	body := clock.AppendDots(wire.AppendBool(in.newFrame(frameStraggling), in.remainder.straggles), lacks)
+func (in *receiver) sendStraggling(p *peer, seeks bool) {
+	var lacks []clock.Dot
+	if seeks {
+		lacks = in.lacksOf(in.remainder.nextCut)
+	}
+	body := wire.AppendBool(wire.AppendBool(in.newFrame(frameStraggling), in.remainder.straggles), seeks)
+	body = clock.AppendDots(body, lacks)
 	in.transfer.Uplink.NoteLive(len(body))
 	in.send(p, body)
+}
+
+func (in *receiver) receiveDifference(p *peer, epochNumber uint64, body *wire.Reader) error {
+	bytes := min(body.Uvarint(), math.MaxInt32)
+	if err := body.Done(); err != nil {
+		return fmt.Errorf("read the answer to a straggler's request: %w", err)
+	}
+	if bytes == 0 {
+		p.refusedOn = epochNumber
+	} else if epochNumber == in.remainder.next.Number {
+		in.remainder.differenceBytes = int(bytes)
+	}
+	return nil
+}
+
+// DifferenceIsSmaller reports that more of the remainder has yet to come than the whole difference would take.
+//
+// To fetch it then cannot keep a node behind for good. That would need an epoch's runs to take longer than the epoch.
+func (r *Relay) DifferenceIsSmaller() bool {
+	m, toCome := &r.in.remainder, 0
+	if m.differenceBytes == 0 {
+		return false
+	}
+	for _, w := range r.in.behind {
+		toCome += w.leastToCome()
+	}
+	return toCome > m.differenceBytes+chokingBytes // a fetch would need its own round trips
+}
+
+// leastToCome is the bytes that are missing of the nearest run that goes on from the clock, or zero if there is none.
+func (w *writerState) leastToCome() (bytes int) {
+	found := false
+	for _, u := range w.runs {
+		missing := u.size - u.bytes
+		if u.remnant != nil {
+			missing -= u.remnant.bytes
+		}
+		if u.state < held && u.extends(w.have) && (!found || missing < bytes) {
+			bytes, found = missing, true
+		}
+	}
+	return bytes
 }
 
 // lacksOf returns where each writer will be once the runs that are under way have come, if that is short of a cut.
