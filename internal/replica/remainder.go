@@ -67,7 +67,7 @@ func (r *Replica) receivedBytes() int64 {
 }
 
 func (r *Replica) hasLongBeenBehind(behindFor time.Duration) bool {
-	if behindFor <= straggleAfter || behindFor > surelyStragglesAfter {
+	if behindFor <= straggleAfter || behindFor > surelyStragglesAfter || r.cfg.StraggleEagerly {
 		return behindFor > straggleAfter
 	}
 	perSec := float64(r.receivedBytes()-r.straggling.levelBytes) / behindFor.Seconds()

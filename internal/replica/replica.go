@@ -130,6 +130,10 @@ type Config struct {
 	// histories. It is off because sifting short values took a return of six nodes from 32.9 s to 74.9. Turn it on only in
 	// tests. See journal/113-one-change-withdraws-a-backlog.md.
 	SiftEagerly bool
+	// StraggleEagerly has a depot straggle after 10 s behind, whether or not its downlink is full. It gains the simulator a remainder in
+	// 2 histories of 100, from none in 130. It is off because it took a return of 15 nodes from 52 s to 58, and once to 92. Turn it on only
+	// in tests. See journal/672-the-remainder.md.
+	StraggleEagerly bool
 	// Homecoming says whether, and when, a large return is folded in shards.
 	Homecoming homecoming.Options
 	// SiftSpentAt, if not zero, is how many releases make a node that is alone sift its spent claims. ListedSpent, if set, is told of those.

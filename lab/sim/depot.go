@@ -135,8 +135,9 @@ func (d *depot) start() {
 	cfg := replica.Config{
 		Store: d.storeConfig(d.disk), Advertise: d.Addr, Seeds: d.seeds(), NoVote: d.noVote, JoinWithoutMajority: d.waived, CompactEvery: s.compactEvery,
 		UplinkBytesPerSec: s.path.UplinkBytesPerSec, DownlinkBytesPerSec: s.path.DownlinkBytesPerSec, Hub: watch.NewHub(),
-		Relay:    relay.Config{TailBytes: pick(s, 512, 4096, 1<<20), RunBytes: pick(s, 512, 1<<20)},
-		Transfer: transfer.Config{BlockBytes: pick(s, 100, 4096)},
+		StraggleEagerly: true,
+		Relay:           relay.Config{TailBytes: pick(s, 512, 4096, 1<<20), RunBytes: pick(s, 512, 1<<20)},
+		Transfer:        transfer.Config{BlockBytes: pick(s, 100, 4096)},
 	}
 	cfg.Aside, cfg.Lapsed = s.asideOptions(), s.lapsedOptions()
 	cfg.Clocks, cfg.Homecoming = d.clocks(), s.homecomings
