@@ -23,6 +23,9 @@ The test of a first fetch found something else: a crash lost two verified ranges
 
 **Still repeated:** after a restart, a run that had not arrived, and the ranges that had come in part. One such range was 2 MB. After a new epoch, once, a run that named its keys by place. The first two need the pieces on disk.
 
+On a downlink of 10 kB/s that the node has not been told of, a fetch of 40 s takes either 42 to 44 s or 54 to 56, as it did before. By the test's own account, the slower runs try a second source, which sends a window twice.
+`TestANewEpochDoesNotWasteAPieceThatIsHalfFetched` allows 56.4 s, and failed once when its timing was redrawn. Finding the downlink's rate would end that.
+
 ## A leaf beside a download
 
 One download on a link of 1 Mbit/s left a leaf 3 kB/s, and 96 s behind. The window was the rate times the least round trip. The other flow's queue lowered the rate, which lowered the window, which lowered the rate.

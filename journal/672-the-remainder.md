@@ -37,10 +37,10 @@ We had guessed that the first would do. But a gap of a hundred large changes cou
 And it counted as starved below a tenth of a typical uplink, which is six times its whole link.
 
 At first any depot straggled after 10 s. On `scatter` with 15 real nodes, which is too few to count as a storm, that cost time: 91.7, 58.2 and 54.3 s, against 54.8, 47.9 and 52.1 before.
-In the worst run a depot took a remainder from one neighbour whose uplink was full. Hence the test of the downlink.
+In the worst run a depot took a remainder from one neighbour whose uplink was full. Hence the test of the downlink. We have not timed `scatter` again since.
 
 Nor did we weigh the remainder at first. When 12 MB had been written and then deleted, a depot on 512 kbit/s downloaded it all, where the difference was 0.1 MB.
-The neighbour now makes the difference once and says its size, and the straggler takes whichever is less. That cannot bring the old chase back: after a difference of D, in an epoch of T whose runs need R, it lacks R − (T − D), which is less than D whenever the link can carry the runs.
+The neighbour now makes the difference once and says its size, and the straggler takes whichever is less: 13 s and 0.6 MB, most of it blocks already asked for, against 3 s before there were remainders. That cannot bring the old chase back: after a difference of D, in an epoch of T whose runs need R, it lacks R − (T − D), which is less than D whenever the link can carry the runs.
 
 On real nodes the depot is now current again by the third epoch after the outage.
 
