@@ -15,14 +15,22 @@ func (h *History) AddRestatement(id clock.Dot, key, doc string, before View) {
 	h.Add(Write{ID: id, Edits: []Edit{{Op: Restate, Key: key, Doc: doc}}, Before: before})
 }
 
-// checkRestatements requires that a depot restates only for a put of its own, and only what others have written.
+// checkRestatements requires that a depot restates only for a put of its own that missed its document's end, and only what others have written.
 func (k *key) checkRestatements() {
 	for _, e := range k.edits {
 		if e.Op != Restate {
 			continue
 		}
-		if !slices.ContainsFunc(k.history.edits[k.name][:e.index], func(put *edit) bool { return put.Op == Put && put.sameList(e) }) {
-			k.fail(ListedForACause, "%v follows no put of that depot's", e)
+		earlier := k.history.edits[k.name][:e.index]
+		isItsCause := func(put *edit) bool {
+			// An epoch may forget that it was a deadline, or damage, that ended a document.
+			missedAnEnd := k.touchedByLoss(e.write) || slices.ContainsFunc(earlier, func(d *edit) bool {
+				return d.TTL > 0 || d != put && d.mayEnd() && !put.saw(d)
+			})
+			return put.Op == Put && put.sameList(e) && missedAnEnd
+		}
+		if !slices.ContainsFunc(earlier, isItsCause) {
+			k.fail(ListedForACause, "%v follows no put of that depot's that may have raced a delete", e)
 		}
 		for _, v := range e.values {
 			if !slices.ContainsFunc(k.history.valuesOf(k.name, v.atom), func(first *value) bool { return first.edit.index < e.index }) {
