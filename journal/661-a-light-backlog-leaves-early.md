@@ -1,9 +1,9 @@
 # A light backlog leaves during the fetch
 
-**Status:** in use. It has not been run on 600 nodes, or behind hubs.
+**Status:** in use. It has not been timed behind hubs.
 
 **Summary:** a returning depot now hands in a backlog that is light for the swarm's size two seconds after it meets a neighbour that is ahead. In the simulator that took a return from 20.3 s to 18.7,
-and with slow, thin and killed depots it took the median node from 25.7 s to 18.5. On 48 real nodes, whose links are the limit throughout, it gained nothing.
+and with slow, thin and killed depots it took the median node from 25.7 s to 18.5. On 48 real nodes, whose links are the limit throughout, it gained nothing. On 600 the median did not move, but it no longer waits for the slowest fetch.
 
 ## The problem
 
@@ -53,7 +53,34 @@ These are 48 depots on a quiet 32-core machine, which they saturate. The two bui
 A twelfth of the data takes a twelfth as long to rebuild, so here no link idles, and there is nothing to win. Runs compete with differences, and live changes wait about a second longer.
 
 **The unsifted values cost less than we feared.** A sift took 14 to 19% of a backlog's rows, and we had reckoned on a quarter more bytes without it. In the simulator runs grew by 6%.
-On real nodes they shrank by as much, which we have not explained. Those values are now withdrawn after the return, as a stayer's are. We did not measure what that costs.
+On real nodes they shrank by as much, which we have not explained. Those values are now withdrawn after the return, as a stayer's are. We did not measure that cost by itself.
+
+## On 600 nodes
+
+This is one run of `freight`, at `ca3ce959`, which has many other changes too. Its machines were others, and slower: the hypervisor took 8% of the cores, and 40% of one machine's. The audit was clean.
+
+| Seconds after the heal: half, 90%, last | `507aa630` | `ca3ce959` |
+|---|---|---|
+| A returner has swapped, and at `507aa630` sifted | 7.6, 8.7, 14.1 | 8.8, 12.8, 55.8 |
+| A node has everything | 20.6, 21.0, 28.0 | 21.0, 25.0, **148.0** |
+
+All 200 backlogs set out within 5 s of the start of their depot's fetch, and half within 2.3 s. Had they waited for the swap, no node could have finished before 56 s. The last five were all on the one slow machine.
+**But the median gained nothing.** Cores were 80 to 84% busy, where they had been 70 to 72, and uplinks were less used than before. So there the processor is now the limit, which the simulator leaves out.
+
+A stayer sent 17 MB about lists in those 148 s. Part of that is probably the unsifted values, which are copied to every depot before they are withdrawn. That begins a minute after the return, and may have held the slow machine's nodes back. We have not told it from the stayers' own.
+
+| Seconds of its core, in the first 20 | One returner | One stayer |
+|---|--:|--:|
+| all | 16.4 | 15.1 |
+| rebuilding the epoch; making differences | 3.7 | 1.1 |
+| the loop, mostly for live changes | 3.8 | 4.5 |
+| clients, and the benchmark's polls | 2.5 | 2.0 |
+| searching for puts that raced a delete | 1.8 | |
+| taking in runs | 1.5 | 1.2 |
+| scanning for runs, and packing them | under 0.7 | 2.5 |
+| merging the overlay's tables | | 0.9 |
+
+The search and the merge could wait until the return is over.
 
 ## What failed, and what was not built
 
@@ -65,5 +92,5 @@ On real nodes they shrank by as much, which we have not explained. Those values 
 
 ## What stands in the way
 
-Returners' own uplinks still idle while they rebuild: they are 51% used over the whole return, and the stayers' 80%. They could download runs and pass them on before they swap, since a run is relayed unread. By the simulator's bytes that is worth up to 3 s.
+On 600 nodes it is the cores, as the last table shows. In the simulator, returners' own uplinks still idle while they rebuild: they are 51% used over the whole return, and the stayers' 80%. They could download runs and pass them on before they swap, since a run is relayed unread. By the simulator's bytes that is worth up to 3 s.
 After that only fewer bytes will help. A returner's processor time was not halved: on the real nodes it was 4.9 to 5.9 s before, and 4.9 to 6.0 after.
