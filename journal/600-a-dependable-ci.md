@@ -49,3 +49,10 @@ The three changes were not timed apart. The shared outlook saves one replay in f
 
 - **Taken back:** decoding only one transaction's enders in `crdt.Replay.missedBy`. With the first two changes above, it took 30 histories from 147 s to 129. But it redrew one of them, probably because the replay's reads decide what it spills to the simulated disk.
 - **A wrong guess:** that the reference's fifth of the time could mostly be saved. It judges every transaction afresh on purpose, and a few long histories account for much of that: seed 15 took 22 s, where most take 2 to 3. The rest of the profile is flat.
+
+## `overload` timed its own checker
+
+In the first whole run, four writes took 2.1 to 2.4 s as the burst began, at the two nodes that were not flooded. [Entry 414](414-why-ci-failed-again.md) had put the same breach down to crowded cores.
+But reads at all three nodes were as slow, and four fifths of the burst's requests left more than 3.7 s late. The checker's 600 goroutines were encoding their batches, and its other clients queued behind them with their clocks running.
+
+It now encodes them beforehand. The whole burst then arrives within 0.3 s, which is harder on the node, and in three runs the slowest write elsewhere took 0.24, 0.30 and 0.48 s.
