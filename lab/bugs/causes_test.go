@@ -87,6 +87,7 @@ var causes = []cause{
 			"late-write-is-listed-once-its-epitaph-has-gone",
 			"longer-deadline-gets-a-due-write-listed",
 			"hidden-write-that-raced-a-deadline-lapses",
+			"batch-is-torn-by-a-delete-that-follows-a-lost-takeover",
 			"batch-is-torn-by-a-deadline-that-outlives-the-document-it-takes-over",
 			"third-batch-lists-seen-increments-as-expired-if-the-two-before-it-lose",
 			"claim-outlasts-the-first-of-two-provisional-removals",
