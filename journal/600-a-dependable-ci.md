@@ -2,7 +2,7 @@
 
 **Status:** built.
 
-**Summary:** CI refused four runs in five, and took 45 minutes. Each test of real nodes now has its own network and mount namespaces, a missed set-up is staged again, and the steps run side by side by priority. The histories became only 5 to 10% cheaper, and still set the time.
+**Summary:** CI refused four runs in five, and took 45 minutes. Each test of real nodes now has its own network and mount namespaces, a missed set-up is staged again, and the steps run side by side by priority. The histories became only 4% cheaper. A run needs about 44,000 seconds of processor time, so expect 25 to 28 minutes on 32 cores.
 
 All figures are from a machine that other work shared, mostly from six of its cores.
 
@@ -32,6 +32,25 @@ Staging again could hide a real failure, since scripts exit 2 for anything unexp
 The price is that any other program on the machine starves the histories: beside some 150 runnable threads, a test of 3 s took 29.
 
 Under the race detector the store's tests take 800 s on one core. Their cached result had hidden that. They now run beside everything else.
+
+## The first run on 32 cores
+
+It took 1,529 s, beside other work, but **its histories were stopped after about 1,000.** No whole run has been timed.
+
+| Step | Length, s | Processor time, s |
+|---|---|---|
+| Building the programs, and `lint` | 94 | 399 |
+| `race` | 759 | 3,756 |
+| `bugs` | 682 | 4,190 |
+| `allocations`, `typescript`, `console`, `nat` and `full-load` | 183 | 385 |
+| `scenarios` | 487 | 4,466 |
+| `storage` | 955 | 1,865 |
+| `simulated` | 1,088 | 6,413 |
+| `histories`, from the first 4,000 of a later run | | about 22,500 |
+
+That sums to 23 minutes of every core. The histories left a tenth of the cores idle even when little else ran; more workers than cores may fill those, and we have not tried it. Four short steps have since moved behind `bugs`, to even out the two lanes.
+
+No script was staged again, in that run or in two crowded runs on six cores. The scenario `overload` failed: four writes took 2.1 to 2.4 s, while other programs of normal priority were using the machine. Beside the histories alone it passed 3 of 3, and its slowest put or patch took 0.22 s.
 
 ## Cheaper histories
 
