@@ -39,7 +39,11 @@ A counter is restated as one number, without the increments that are listed by t
 | A put, with no cache | 105 to 123 µs | 124 to 153 µs |
 | A patch, likewise | 119 to 138 µs | 111 to 131 µs |
 
-With the store's cache, the answers and rows of one node among 600 that patch and increment are the same as before. The table is from `BenchmarkWriteACrowdedDocument`, run alternately three times each on a shared machine. In the golden story, a round of live changes grew from 467 bytes to 469, and a run from 492 to 499. An epoch drops the Touches of earlier epochs' puts. The search after a swap reads as much as a listing of the whole quarantine does. It was not timed at full size.
+With the store's cache, the answers and rows of one node among 600 that patch and increment are the same as before. The table is from `BenchmarkWriteACrowdedDocument`, run alternately three times each on a shared machine. In the golden story, a round of live changes grew from 467 bytes to 469, and a run from 492 to 499. An epoch drops the Touches of earlier epochs' puts.
+
+The search after a swap first read the snapshot's document for every changed key. In `freight` on 600 nodes that took 1.8 s of one returner's core in the first 20 s, and up to 2 s later, though that workload has no such put: every node had restarted.
+It now reads only the unsettled documents, and those with a put or a delete beyond the cut. With 30,000 patches over 200,000 documents, it takes 99 to 149 ms, where it took 224 to 322. That was not run again at full size.
+What is left is a scan of the overlay. A node could skip that too, if a mark on its disk said that it had never made such a put.
 
 ## What failed on the way
 

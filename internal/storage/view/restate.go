@@ -1,24 +1,40 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
-// RacedPuts yields the keys on which a put by some writers may have raced a delete.
+// RacedPuts yields the keys on which a put by some writers may have raced a delete. The put or the delete is beyond the cut,
+// or else the snapshot lists the put. So it reads no other document of the snapshot, which would be most of the cost.
 func (v *View) RacedPuts(ctx context.Context, own func(clock.WriterID) bool) iter.Seq2[string, error] {
+	isPutOrDelete := func(e crdt.Entry) bool { return e.Kind == crdt.End || e.IsOfAPut() && own(e.Writer) }
+	changes := func(yield func(crdt.Doc, error) bool) {
+		for doc, err := range v.Overlay.Docs(ctx, "") {
+			if (err != nil || slices.ContainsFunc(doc.Entries, isPutOrDelete)) && !yield(doc, err) {
+				return
+			}
+		}
+	}
 	return func(yield func(string, error) bool) {
-		var joined []crdt.Entry
-		for r, err := range v.walk(ctx, "", alsoUnsettled) {
-			if err != nil {
+		var folded, joined []crdt.Entry
+		c := v.Snapshot.Cursor()
+		for doc, err := range v.widen(changes, "", alsoUnsettled) {
+			if folded = folded[:0]; err == nil && c.Seek(doc.Key) && c.Key() == doc.Key {
+				folded = c.EntriesInto(folded)
+			}
+			if err = cmp.Or(err, c.Err()); err != nil {
 				yield("", err)
 				return
 			}
-			if r.key >= crdt.SystemPrefix || crdt.MayRestate(r.joinInto(&joined), own) && !yield(strings.Clone(r.key), nil) {
+			joined = crdt.Join(joined[:0], folded, doc.Entries)
+			if doc.Key >= crdt.SystemPrefix || crdt.MayRestate(joined, own) && !yield(strings.Clone(doc.Key), nil) {
 				return
 			}
 		}
