@@ -323,7 +323,7 @@ Some numbers were never used.
 | 652 | [Rougher links for the benchmark](652-rougher-links.md) |
 | 660 | [One plan for a return](660-one-plan-for-a-return.md) |
 | 661 | [A light backlog leaves during the fetch](661-a-light-backlog-leaves-early.md) |
-| 662 | [Two needless waits that redrawn tests found](662-two-waits-that-redrawn-tests-found.md) |
+| 662 | [Three needless waits that redrawn tests found](662-three-waits-that-redrawn-tests-found.md) |
 | 670 | [One sender](670-one-sender.md) |
 | 671 | [Long outages, and links that are shared](671-outages-and-shared-links.md) |
 | 672 | [The remainder of a cut](672-the-remainder.md) |

@@ -22,6 +22,8 @@ import (
 const (
 	// A straggler repeats its request every askRemainderEvery, and gives up if nothing has come for remainderPatience.
 	askRemainderEvery, remainderPatience = time.Second, 45 * time.Second
+	// It waits only smallDifferencePatience if the difference has chokingBytes at most, since a remainder may need many round trips.
+	smallDifferencePatience = 5 * time.Second
 	// A link counts as busy for busyFor after a batch of heavyBatchBytes. A straggler waits up to longestOwnQueue for such a source.
 	heavyBatchBytes, busyFor, longestOwnQueue = 2 << 10, 10 * time.Second, 30 * time.Second
 )
@@ -30,9 +32,9 @@ const (
 type remainder struct {
 	straggles bool
 	// next is zero until the node wants the changes up to its cut.
-	next             epoch.ID
-	nextCut          clock.Vector
-	askedAt, hopeful time.Time
+	next                    epoch.ID
+	nextCut                 clock.Vector
+	began, askedAt, hopeful time.Time
 	// differenceBytes is what fetching that epoch would take. It is zero until a neighbour has said.
 	differenceBytes int
 }
@@ -49,7 +51,7 @@ func (r *Relay) SetStraggling(straggles bool) {
 func (r *Relay) SeekRemainder(next epoch.ID, cut clock.Vector) bool {
 	m, now := &r.in.remainder, r.host.Now()
 	if m.next != next {
-		m.next, m.nextCut, m.hopeful = next, cut, now
+		m.next, m.nextCut, m.began, m.hopeful = next, cut, now, now
 	}
 	if len(r.peers) == 0 || r.runs.movedAt.After(m.hopeful) { // an outage is no reason to give up
 		m.hopeful = now
@@ -120,13 +122,17 @@ func (in *receiver) receiveDifference(p *peer, epochNumber uint64, body *wire.Re
 	return nil
 }
 
-// DifferenceIsSmaller reports that more of the remainder has yet to come than the whole difference would take.
+// DifferenceIsSmaller reports that more of the remainder has yet to come than the whole difference would take,
+// or that the difference is so small that it would have come by now.
 //
 // To fetch it then cannot keep a node behind for good. That would need an epoch's runs to take longer than the epoch.
 func (r *Relay) DifferenceIsSmaller() bool {
 	m, toCome := &r.in.remainder, 0
 	if m.differenceBytes == 0 {
 		return false
+	}
+	if m.differenceBytes <= chokingBytes && r.host.Now().Sub(m.began) > smallDifferencePatience {
+		return true
 	}
 	for _, w := range r.in.behind {
 		toCome += w.leastToCome()

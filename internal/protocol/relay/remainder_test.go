@@ -32,3 +32,21 @@ func TestStragglersDoNotWaitForEachOtherOnceTheRestHaveRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAStragglerDoesNotWaitLongToSpareItselfASmallDifference(t *testing.T) {
+	t.Parallel()
+	for bytes, fetches := range map[int]bool{chokingBytes: true, 10 * chokingBytes: false} {
+		s := newSwarm(t, 1, 2, simnet.LEO, sizes{})
+		straggler := s.nodes[0]
+		s.nodes[1].write()
+		straggler.SetStraggling(true)
+		straggler.SeekRemainder(epochOf(2), s.nodes[1].Clock())
+		straggler.in.remainder.differenceBytes = bytes
+		if s.Run(time.Second); straggler.DifferenceIsSmaller() {
+			t.Errorf("for a difference of %d bytes it gave up at once", bytes)
+		}
+		if s.Run(smallDifferencePatience); straggler.DifferenceIsSmaller() != fetches {
+			t.Errorf("for a difference of %d bytes, fetching should be %t", bytes, fetches)
+		}
+	}
+}
