@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -58,7 +59,10 @@ func (s *Store) listDisplaced(values []crdt.Displaced) error {
 	for i, value := range values {
 		list[i] = supersededOf(v, value.Key, value.Conflict)
 	}
-	return s.cfg.Superseded(list)
+	if err := s.cfg.Superseded(list); err != nil {
+		return fmt.Errorf("%w: %w", ErrDisk, err)
+	}
+	return nil
 }
 
 // quarantineDisplaced is for a leaf, which keeps no list.

@@ -104,7 +104,7 @@ func TestAnEditIsRefusedIfTheValueThatItDisplacesCannotBeListed(t *testing.T) {
 	full := errors.New("the disk is full")
 	d := beatenByAnObject(t, func(c *store.Config) { c.Superseded = func([]store.Superseded) error { return full } })
 	before := d.Seq(d.Writer())
-	if _, err := d.Write(memberEdits["a patch"].edits, ""); !errors.Is(err, full) || d.Seq(d.Writer()) != before {
+	if _, err := d.Write(memberEdits["a patch"].edits, ""); !errors.Is(err, full) || !errors.Is(err, store.ErrDisk) || d.Seq(d.Writer()) != before {
 		t.Errorf("the write ends with %v, and it shows %s", err, d.shows("a"))
 	}
 }
