@@ -36,7 +36,10 @@ func (d *depot) noteRestatement(w *write) {
 			doc.set(strings.Split(e.Path.Pointer(), "/")[1:], value)
 		}
 		d.s.tracef("%s restates %s in %s as %s", d.Name, doc.json(), c.key, w.last())
-		d.s.rules.AddRestatement(w.last(), c.key, string(doc.json()), d.view(c.key))
+		before := d.view(c.key)
+		before.Clock = before.Clock.Clone()
+		before.Clock.Merge(d.replica.Store().Clock()) // the delete may have arrived since the depot was last looked at
+		d.s.rules.AddRestatement(w.last(), c.key, string(doc.json()), before)
 	}
 }
 
