@@ -292,7 +292,11 @@ func (k *key) checkBase(e *edit) {
 			onlySource := !slices.ContainsFunc(k.history.edits[k.name], func(other *edit) bool {
 				return e.holds(other) && slices.ContainsFunc(other.values, func(s *value) bool { return s != v && s.atom == v.atom })
 			})
-			if e.holds(base) && e.shown[v.atom] && onlySource && (overlapsAny(e.claimed, v.path) || slices.Contains(e.reliedOn, v.atom)) {
+			// A conflict that its own batch had written over was no longer there, as a value on show would not be.
+			wasGone := slices.ContainsFunc(v.mayReplace, func(r *edit) bool {
+				return r.write == e.write && r.index < e.index && overlapsAny(r.changes, v.path) && !slices.Contains(r.atoms, v.atom)
+			})
+			if e.holds(base) && e.shown[v.atom] && onlySource && (overlapsAny(e.claimed, v.path) && !wasGone || slices.Contains(e.reliedOn, v.atom)) {
 				k.fail(FallsWithItsBase, "%v stands, though it built on %v, which has lost", e, base)
 			}
 		}
