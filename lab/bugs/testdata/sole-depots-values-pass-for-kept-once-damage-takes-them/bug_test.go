@@ -1,0 +1,35 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/storage/segment"
+)
+
+// The founder lists a value before any other depot has joined. Others join, and damage takes both files before they have a copy.
+func TestBugValuesThatNoDiskHasAreNotKept(t *testing.T) {
+	script(t, func(s *swarm) {
+		s.found(3)
+		a := s.depots[0]
+		mend := s.partitionFor(forGood, a)
+		lists, list := a.replica.Aside(), aside.List{Reason: madeUp, Owner: a.Name}
+		if err := lists.Add(list, []segment.Value{{Key: "k", Field: "/f", Value: "1", Keep: time.Hour}}); err != nil {
+			s.failf("add: %v", err)
+		}
+		s.world.Run(10 * time.Second)
+		mend()
+		s.world.RunUntil(func() bool { return len(a.replica.Members()) > 1 }, time.Minute)
+		s.partitionFor(forGood, a)
+		if lists.Kept(list) {
+			s.failf("the value was copied too soon")
+		}
+		for _, name := range a.disk.filesIn("aside/") {
+			a.disk.Lose(name)
+		}
+		if s.world.RunUntil(func() bool { return lists.Lost(list) || lists.Kept(list) }, 15*time.Minute) && lists.Kept(list) {
+			s.failf("the value counts as kept, and no disk has it")
+		}
+	})
+}
