@@ -329,6 +329,7 @@ Some numbers were never used.
 | 672 | [The remainder of a cut](672-the-remainder.md) |
 | 680 | [Defaults that are safe](680-safe-defaults.md) |
 | 681 | [One group in each file of the log](681-a-pipelined-commit.md) |
+| 690 | [An outside test of the one sender, the upgrade and busy documents](690-an-outside-test.md) |
 
 ## Bugs that are fixed
 
