@@ -318,6 +318,8 @@ Some numbers were never used.
 | 630 | [One release runs beside this one](630-one-release-beside-this.md) |
 | 631 | [Format 11, for fixes that had changed a released format](631-format-11.md) |
 | 632 | [Handshakes that go by the path](632-handshakes-that-go-by-the-path.md) |
+| 640 | [Busy documents: idle names, and tables](640-busy-documents.md) |
+| 641 | [One node under the live traffic of 600 writers](641-one-node-under-live-traffic.md) |
 | 650 | [Where the time goes on 600 nodes](650-where-the-time-goes.md) |
 | 651 | [A run that explains itself, and ends when told](651-a-run-that-explains-itself.md) |
 | 652 | [Rougher links for the benchmark](652-rougher-links.md) |
