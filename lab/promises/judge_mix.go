@@ -370,6 +370,23 @@ func (h *history) judgeRemoval(k *move, shown values, promises []int, evidence a
 	}
 }
 
+// mayActAt says whether k can have taken m's value at the node of a read. That must hold k, or if m is an increment, a set that follows on from k:
+// what a set takes stays away under the later sets that have seen it.
+func (h *history) mayActAt(e *Event, k, m *move) bool {
+	carriers := []*move{k}
+	for i := 0; i < len(carriers); i++ {
+		if h.mayHold(e.Node, e.Run, e.T1, carriers[i].write) {
+			return true
+		}
+		for _, next := range h.moves {
+			if m.increments() && next.replaces(m) && !slices.Contains(carriers, next) && h.mayHaveSeen(next.write, carriers[i].write) {
+				carriers = append(carriers, next)
+			}
+		}
+	}
+	return false
+}
+
 // judgeOwnRead requires that a read accounts for each write that its node had acknowledged.
 func (h *history) judgeOwnRead(e *Event) {
 	a := e.A()
@@ -390,7 +407,7 @@ func (h *history) judgeOwnRead(e *Event) {
 	}
 	accounted := func(m *move) bool {
 		return kept[m.value] || len(a.Quarantined) > 0 && (listed == nil || listed[m.value] || listed["?"]) || h.mayLackRenewal(m, e) ||
-			h.mayBeGone(m, e.T1, func(k *move) bool { return h.mayHold(e.Node, e.Run, e.T1, k.write) })
+			h.mayBeGone(m, e.T1, func(k *move) bool { return h.mayActAt(e, k, m) })
 	}
 	for _, m := range h.moves {
 		if m.acked && m.A().Change == e.Head["Tideline-After"] && len(h.settles) == 0 {

@@ -248,6 +248,31 @@ func TestAReadMayFindItsOwnWriteExpiredOnlyForWantOfARenewal(t *testing.T) {
 	}
 }
 
+// The reader lacks the set that saw its increment, and may hold a second set.
+func TestAnIncrementStaysAwayOnlyUnderASetThatSawItsRemover(t *testing.T) {
+	for about, c := range map[string]struct {
+		secondHeld, readerHolds doc
+		want                    string
+	}{
+		"the second saw the first":    {doc{"b": 1}, doc{"a": 1, "c": 1}, noBreach},
+		"the second saw neither":      {doc{}, doc{"a": 1, "c": 1}, newBreach},
+		"the reader lacks the second": {doc{"b": 1}, doc{"a": 1}, newBreach},
+	} {
+		t.Run(about, func(t *testing.T) {
+			r := newRace()
+			set := func(place int) edit { return edit{Op: "patch", Key: raced, Doc: doc{"n": (place + 1) << setShift}} }
+			r.write(1, 0, "a-1", sight{holds: doc{}}, edit{Op: "increment", Key: raced, Doc: doc{"n": 1}})
+			r.write(2, 1, "b-1", sight{holds: doc{"a": 1}, doc: doc{"n": 1}}, set(1))
+			r.write(3, 2, "c-1", sight{holds: c.secondHeld}, set(2))
+			r.op++
+			r.call(4, "bookings", 0, "GET", "/v1/docs/"+raced, 200, doc{"doc": set(2).Doc})
+			r.call(4.1, "bookings", 0, "GET", "/v1/status", 200, doc{"applied": c.readerHolds})
+			r.rests(map[string]doc{raced: set(2).Doc})
+			r.requireVerdict(t, 25, c.want)
+		})
+	}
+}
+
 // The entry names the second of two claims, and the first had removed the counter.
 func TestARetriedRemovalKeepsOnlyTheIncrementsThatItHadNotSeen(t *testing.T) {
 	for want, left := range map[string]int{noBreach: 4, newBreach: 5} {
