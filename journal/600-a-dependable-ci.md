@@ -2,7 +2,7 @@
 
 **Status:** built.
 
-**Summary:** CI refused four runs in five, and took 45 minutes. Each test of real nodes now has its own network and mount namespaces, a missed set-up is staged again, and the steps run side by side by priority. The histories became only 4% cheaper. A run needs about 44,000 seconds of processor time, so expect 25 to 28 minutes on 32 cores.
+**Summary:** CI refused four runs in five, and took 45 minutes. Each test of real nodes now has its own network and mount namespaces, a missed set-up is staged again, and the steps run side by side by priority. The histories became only 4% cheaper. A run needs about 42,000 seconds of processor time, so expect 25 to 28 minutes on 32 cores.
 
 All figures are from a machine that other work shared, mostly from six of its cores.
 
@@ -46,11 +46,11 @@ It took 1,529 s, beside other work, but **its histories were stopped after about
 | `scenarios` | 487 | 4,466 |
 | `storage` | 955 | 1,865 |
 | `simulated` | 1,088 | 6,413 |
-| `histories`, from the first 4,000 of a later run | | about 22,500 |
+| `histories`, from a later run, in which one never ended | | 20,735 |
 
-That sums to 23 minutes of every core. The histories left a tenth of the cores idle even when little else ran; more workers than cores may fill those, and we have not tried it. Four short steps have since moved behind `bugs`, to even out the two lanes.
+That sums to 22 minutes of every core. The histories left a tenth of the cores idle even when little else ran; more workers than cores may fill those, and we have not tried it. Four short steps have since moved behind `bugs`, to even out the two lanes.
 
-No script was staged again, in that run or in two crowded runs on six cores. The scenario `overload` failed: four writes took 2.1 to 2.4 s, while other programs of normal priority were using the machine. Beside the histories alone it passed 3 of 3, and its slowest put or patch took 0.22 s.
+No script was staged again, in that run or in two crowded runs on six cores. The scenario `overload` failed, for [a cause of its own](#overload-timed-its-own-checker). Once mended, and beside the histories, it passed 3 of 3, and its slowest put or patch took 0.22 s.
 
 ## Cheaper histories
 
