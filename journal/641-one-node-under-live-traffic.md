@@ -13,7 +13,7 @@ Its eight neighbours have a real mesh and relay, and no store: eight real ones w
 ## Figures
 
 Three runs each, in turn, on a 32-core AMD EPYC virtual machine that ran these 13 measurements side by side. Each had `--seed 6401 --warm 20 --seconds 40`, and both programs had the same folders.
-The kept runs came from an option of the benchmark that is on the branch `busy`.
+The kept runs came from `--returned 200`.
 
 | A whole node | `336fe3c2`: core, % | Late, s | Failed, of 4,000 | Now: core, % | Late, s | Failed | Peak, MiB |
 |---|--:|--:|--:|--:|--:|--:|--:|

@@ -183,3 +183,20 @@ func TestAFieldOfMoreWritersThanCanBeNumberedStaysAmongTheEntries(t *testing.T) 
 		t.Errorf("there are %d tables and %d entries", a.Tables(), len(rest))
 	}
 }
+
+// Some replicas have pruned such a value, so the others must not go by its names either.
+func TestAValueThatItsWriterHasRemovedReplacesNothingInATable(t *testing.T) {
+	created, f := clock.Dot{Writer: 9, Seq: 1}, Path("").Member("f")
+	whole := []Entry{
+		{Incarnation: created, Kind: Create, Writer: 9, Seq: 1},
+		{Incarnation: created, Path: f, Kind: Value, Writer: 1, Seq: 1, Value: "1"},
+		{Incarnation: created, Path: f, Kind: Value, Writer: 2, Seq: 1, Value: "2", CausalContext: []clock.Dot{{Writer: 1, Seq: 1}}},
+		{Incarnation: created, Path: f, Kind: Removal, Writer: 2, Seq: 2, CausalContext: []clock.Dot{{Writer: 2, Seq: 1}}},
+	}
+	var a Abridgement
+	rest, outlook := a.Take(nil, whole, 2), Committed{9: 1}
+	got, want := Resolve(a.ForRead(new([]Entry), rest, outlook, 1), outlook).JSON(), Resolve(whole, outlook).JSON()
+	if a.Tables() != 1 || string(got) != `{"f":1}` || string(want) != `{"f":1}` {
+		t.Errorf("with %d tables it reads as %s, and whole as %s", a.Tables(), got, want)
+	}
+}

@@ -33,6 +33,8 @@ type Spec struct {
 	Writers, Rate, Docs int
 	// Each writer hears each other after half of Lag to all of it.
 	Lag time.Duration
+	// Returned is how many writers' changes, up to the tape, come as runs. So do those of depots that have been away.
+	Returned int
 	// Minute is the epoch's age when the tape starts.
 	Minute int
 	// Warm and then Measured make up the tape, in seconds.
@@ -59,6 +61,8 @@ func New(ctx context.Context, spec Spec, dir string, progress io.Writer) (*Bench
 		return nil, fmt.Errorf("there are %d to %d writers, not %d", neighbours, maxWriters, spec.Writers)
 	case spec.Rate < spec.Writers || spec.Rate%spec.Writers != 0:
 		return nil, fmt.Errorf("each writer makes a whole number of writes a second, so the rate must be a multiple of %d", spec.Writers)
+	case spec.Returned < 0 || spec.Returned > spec.Writers:
+		return nil, fmt.Errorf("up to %d writers can have returned, not %d", spec.Writers, spec.Returned)
 	case spec.Lag < 100*time.Millisecond || spec.Lag > 10*time.Minute:
 		return nil, fmt.Errorf("the lag is from 100ms to 10m, not %v", spec.Lag)
 	case spec.Minute < 0 || spec.Warm < 0 || spec.Measured < 1:
@@ -78,8 +82,8 @@ func New(ctx context.Context, spec Spec, dir string, progress io.Writer) (*Bench
 
 // Describe is the Spec in a line.
 func (s Spec) Describe() string {
-	return fmt.Sprintf("%s, seed %d: %d writers that lag by up to %v, %d documents, %d writes a second, minute %d",
-		s.Workload, s.Seed, s.Writers, s.Lag, s.Docs, s.Rate, s.Minute)
+	return fmt.Sprintf("%s, seed %d: %d writers (%d returned) that lag by up to %v, %d documents, %d writes a second, minute %d",
+		s.Workload, s.Seed, s.Writers, s.Returned, s.Lag, s.Docs, s.Rate, s.Minute)
 }
 
 func (b *Bench) path(name string) string { return filepath.Join(b.dir, name) }

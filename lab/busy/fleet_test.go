@@ -99,6 +99,7 @@ func TestABadSpecIsRefused(t *testing.T) {
 	for _, spoil := range []func(*Spec){
 		func(s *Spec) { s.Workload = "churn" }, func(s *Spec) { s.Writers = 0 }, func(s *Spec) { s.Rate = 105 }, func(s *Spec) { s.Docs = 10 },
 		func(s *Spec) { s.Lag = 0 }, func(s *Spec) { s.Minute = -1 }, func(s *Spec) { s.Minute = 1e6 }, func(s *Spec) { s.Measured = 0 },
+		func(s *Spec) { s.Returned = 11 },
 	} {
 		spec := good
 		spoil(&spec)

@@ -136,14 +136,13 @@ func (p *player) relay(spans []crdt.Span) error {
 	return nil
 }
 
-func (p *player) tidy() (err error) {
+func (p *player) tidy() error {
 	if p.store.CheckpointDue() {
-		err = p.store.Checkpoint(p.ctx)
+		if err := p.store.Checkpoint(p.ctx); err != nil {
+			return err
+		}
 	}
-	for err == nil && p.store.MergeDue() {
-		err = p.store.Merge(p.ctx)
-	}
-	return err
+	return p.merge(p.store)
 }
 
 func (p *player) ask(t turn) error {

@@ -2,6 +2,7 @@ package busy
 
 import (
 	"bufio"
+	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -55,12 +56,8 @@ func (b *Bench) Prepare() error {
 	if err := b.found(); err != nil {
 		return err
 	}
-	s, err := b.open(dataDir, time.Now)
+	t, err := b.playIntoFolder()
 	if err != nil {
-		return err
-	}
-	t, err := b.playEpoch(s.Store)
-	if err = errors.Join(err, s.close()); err != nil {
 		return err
 	}
 	out, err := os.Create(b.path(tapeFile))
@@ -68,6 +65,24 @@ func (b *Bench) Prepare() error {
 		return err
 	}
 	return errors.Join(gob.NewEncoder(out).Encode(t), out.Close())
+}
+
+// playIntoFolder gathers the changes of the writers that have returned in a copy, which then makes their runs.
+func (b *Bench) playIntoFolder() (t *tape, err error) {
+	if err := rig.CloneStore(b.path(dataDir), b.path(copyDir)); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(b.path(copyDir))) }()
+	var stores []*store.Store
+	for _, name := range []string{dataDir, copyDir} {
+		s, failure := b.open(name, time.Now)
+		if failure != nil {
+			return nil, failure
+		}
+		defer func() { err = errors.Join(err, s.close()) }()
+		stores = append(stores, s.Store)
+	}
+	return b.playEpoch(stores[0], stores[1])
 }
 
 func (b *Bench) loadTape() (t *tape, err error) {
@@ -149,40 +164,71 @@ func (b *Bench) withCopy(use func(*tape) error) error {
 }
 
 // playEpoch dates its changes so that the last of the tape has just been made. None then comes from the node's future.
-func (b *Bench) playEpoch(s *store.Store) (*tape, error) {
+func (b *Bench) playEpoch(s, away *store.Store) (*tape, error) {
 	id, manifest := s.Epoch()
 	played, taped := 60*b.Minute, b.Warm+b.Measured
 	f := b.newFleet(manifest.Cut.Dots()[0], time.Now().Add(-time.Duration(played+taped+2)*time.Second).UnixMilli())
 	t := &tape{Spec: b.Spec, Epoch: id, Genesis: manifest.Genesis, Voters: manifest.Voters, Cut: manifest.Cut}
 
-	made := make(chan []crdt.Span, 4)
+	live, late := make(chan []crdt.Span, 4), make(chan []crdt.Span, 4)
 	g, ctx := errgroup.WithContext(b.ctx)
+	g.Go(func() error { return b.feed(s, live) })
+	g.Go(func() error { return b.feed(away, late) })
 	g.Go(func() error {
-		defer close(made)
-		spans, err := f.introductions()
-		for second := 0; err == nil; second++ {
-			select {
-			case made <- byWriter(spans, b.Writers):
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			if second == played {
-				break
-			}
-			if second%300 == 0 {
-				b.say("playing from minute %d of %d", second/60, b.Minute)
-			}
-			spans, err = f.second()
-		}
-		for t.StartMs = f.timeOf(f.next); len(t.Spans) < taped*b.Rate && err == nil; t.Spans = append(t.Spans, spans...) {
-			spans, err = f.second()
-		}
-		return err
+		defer close(live)
+		defer close(late)
+		return f.play(played, func(spans []crdt.Span) error {
+			return errors.Join(send(ctx, late, spans[:b.Returned]), send(ctx, live, spans[b.Returned:]))
+		})
 	})
-	g.Go(func() error { return b.feed(s, made) })
 	err := g.Wait()
-	t.Held = s.Clock().Clone()
+	if err == nil {
+		err = b.handOver(away, s, f.ids[:b.Returned])
+	}
+	t.Held, t.StartMs = s.Clock().Clone(), f.timeOf(f.next)
+	for len(t.Spans) < taped*b.Rate && err == nil {
+		var spans []crdt.Span
+		spans, err = f.second()
+		t.Spans = append(t.Spans, spans...)
+	}
 	return t, err
+}
+
+// play passes on the introductions, and then each second's changes, as a span for each writer.
+func (f *fleet) play(seconds int, take func([]crdt.Span) error) error {
+	spans, err := f.introductions()
+	if err == nil {
+		err = take(spans)
+	}
+	for second := 0; second < seconds && err == nil; second++ {
+		if second%300 == 0 {
+			f.say("playing from minute %d of %d", second/60, f.Minute)
+		}
+		if spans, err = f.second(); err == nil {
+			err = take(byWriter(spans, f.Writers))
+		}
+	}
+	return err
+}
+
+func send(ctx context.Context, to chan<- []crdt.Span, spans []crdt.Span) error {
+	select {
+	case to <- spans:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (b *Bench) handOver(from, to *store.Store, writers []clock.WriterID) error {
+	after := make([]clock.Dot, len(writers))
+	for i, w := range writers {
+		after[i].Writer = w
+	}
+	if err := rig.HandOver(b.ctx, from, to, after); err != nil {
+		return err
+	}
+	return errors.Join(to.Checkpoint(b.ctx), b.merge(to))
 }
 
 // byWriter joins the spans of some turns into one for each writer.
@@ -203,12 +249,7 @@ func byWriter(spans []crdt.Span, writers int) []crdt.Span {
 func (b *Bench) feed(s *store.Store, made <-chan []crdt.Span) error {
 	var merging errgroup.Group
 	merging.SetLimit(1)
-	merge := func() (err error) {
-		for err == nil && s.MergeDue() {
-			err = s.Merge(b.ctx)
-		}
-		return err
-	}
+	merge := func() error { return b.merge(s) }
 	for spans := range made {
 		err := s.Apply(spans)
 		if errors.Is(err, store.ErrBusy) { // the merges have fallen behind
@@ -223,4 +264,12 @@ func (b *Bench) feed(s *store.Store, made <-chan []crdt.Span) error {
 		}
 	}
 	return errors.Join(merging.Wait(), s.Checkpoint(b.ctx), merge())
+}
+
+// merge does all that are due.
+func (b *Bench) merge(s *store.Store) (err error) {
+	for err == nil && s.MergeDue() {
+		err = s.Merge(b.ctx)
+	}
+	return err
 }

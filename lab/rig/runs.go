@@ -1,12 +1,15 @@
 package rig
 
 import (
+	"context"
+	"errors"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // The functions here make and take runs by the same calls as package relay, which needs a link for it.
@@ -94,6 +97,26 @@ func (n *node) takeIn(runs []run) (err error) {
 			}
 		}
 		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// HandOver gives one store, as runs, all that another has of some writers after the given changes.
+func HandOver(ctx context.Context, from, to *store.Store, after []clock.Dot) error {
+	r := &Rig{ctx: ctx}
+	giver, taker := &node{Store: from, Rig: r}, &node{Store: to, Rig: r}
+	for some := range slices.Chunk(after, runsPerTable) {
+		spans, err := giver.scan(some)
+		var runs []run
+		if err == nil {
+			runs, err = giver.pack(spans)
+		}
+		if err == nil {
+			err = taker.takeIn(runs)
+		}
+		if err = errors.Join(err, r.closeAll()); err != nil {
 			return err
 		}
 	}

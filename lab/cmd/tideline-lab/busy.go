@@ -45,6 +45,7 @@ func benchBusyCommand() *cobra.Command {
 	flags.StringVar(&s.Workload, "workload", "scatter", "one of "+strings.Join(busy.Workloads, ", "))
 	flags.IntVar(&s.Writers, "writers", 600, "how many depots are made up")
 	flags.IntVar(&s.Minute, "minute", 15, "how far into an epoch to measure")
+	flags.IntVar(&s.Returned, "returned", 0, "how many of the writers' changes up to then come as runs, as after an outage")
 	flags.IntVar(&s.Rate, "rate", fullRate, "their writes a second, in all")
 	flags.IntVar(&s.Docs, "docs", fullDocs, "how many documents there are")
 	flags.DurationVar(&s.Lag, "lag", 2*time.Second, "each writer hears each other after half of this to all of it")
