@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**Status:** the first table, at `507aa630`. Each column is one run.
+**Status:** the first table, at `507aa630`. Each column is one run. [Journal 653](653-600-nodes-again.md) has the next.
 
 **Summary:** when depots write their own keys, a return takes 2.8 times the limit, and the waiting is for backlogs that have not set out. When they all write the same keys, the swarm cannot carry its live load, with or without a return.
 

@@ -323,6 +323,7 @@ Some numbers were never used.
 | 650 | [Where the time goes on 600 nodes](650-where-the-time-goes.md) |
 | 651 | [A run that explains itself, and ends when told](651-a-run-that-explains-itself.md) |
 | 652 | [Rougher links for the benchmark](652-rougher-links.md) |
+| 653 | [600 nodes again](653-600-nodes-again.md) |
 | 660 | [One plan for a return](660-one-plan-for-a-return.md) |
 | 661 | [A light backlog leaves during the fetch](661-a-light-backlog-leaves-early.md) |
 | 662 | [Three needless waits that redrawn tests found](662-three-waits-that-redrawn-tests-found.md) |
