@@ -97,7 +97,7 @@ What it did measure is the compaction under live load, in which the 400 depots t
 - **The typical node did not collapse.** Its longest wait in each half minute or minute stayed at about 0.2 s until the swap, and after its fold its core was about 70% busy. At `507aa630` a core was 89% busy just before the heal, which is not the same moment.
 - **Starved nodes did.** The worst wait grew steadily, from 7 s to 64. Of the 228 nodes that lost under 5% of their core, none had a wait over 6.2 s. Of the 38 that lost over 15%, a tenth had one over 24 s.
 - **Around the swap, the median node's longest wait was 1.5 s,** though the swap's own pause was at most 1.7 ms. We do not know why.
-- The report counts 2,256 breaches of `keeps-serving`. All 522 that it kept as examples are requests that our stop cut off, which the benchmark should not count. Waits run from when a request was due, so they can pass 30 s without a breach.
+- The report counts 2,256 breaches of `keeps-serving`. At every depot the first was a request that our stop cut off, so none came before it. The benchmark should not count those. Waits run from when a request was due, so they can pass 30 s without a breach.
 - **This is 400 writers, and the collapse came with 600,** after the return. A fold has not got cheaper under load, and the homecoming has not been measured again.
 
 **Why the last were last.** The 37 were on 15 machines. The nodes that had not folded had lost 11% of their core at the median, and the others 4%. The rest *waited for them:* the commit waits for stragglers for up to two minutes, and came 200 s after half had folded.
