@@ -13,9 +13,13 @@
 While a depot is alone, a segment needs no copy to become owed, and the depot then forgets that it made it (`Aside.promote`). `Aside.Kept` passes over an owed segment that the disk lacks, since as a rule others have it, and `Aside.Lost` reports only drafts.
 So the caller lets go of values that it could have added again.
 
-## What is left to try
+## What was tried
 
-`Lost` could report a segment that became owed with no copy, for as long as whoever added it has not been told that it is kept. No fix has been tried.
+[A patch](../patches/sole-depots-values-pass-for-kept-once-damage-takes-them.patch) remembers each segment that became owed with no copy, until it is copied or `Kept` has said yes. If its files go meanwhile, `Kept` says no, and `Lost` has the caller add the values again.
+With it the reproduction and history 7852 pass, as do the tests of `protocol/aside`.
+
+It is left out because it changes every history in which such a segment goes missing, if only for a moment, and the others have not been played with it. Nor have the tests of `replica`.
+The list still names the segment that is gone, so by reading it raises the alarm for a loss, though the values are back.
 
 ## The test
 

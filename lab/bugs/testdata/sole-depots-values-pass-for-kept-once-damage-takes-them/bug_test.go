@@ -28,7 +28,14 @@ func TestBugValuesThatNoDiskHasAreNotKept(t *testing.T) {
 		for _, name := range a.disk.filesIn("aside/") {
 			a.disk.Lose(name)
 		}
-		if s.world.RunUntil(func() bool { return lists.Lost(list) || lists.Kept(list) }, 15*time.Minute) && lists.Kept(list) {
+		lost := false // which is said only once
+		answered := s.world.RunUntil(func() bool {
+			lost = lost || lists.Lost(list)
+			return lost || lists.Kept(list)
+		}, 15*time.Minute)
+		if !answered {
+			s.failf("the value is neither kept nor lost")
+		} else if !lost {
 			s.failf("the value counts as kept, and no disk has it")
 		}
 	})
