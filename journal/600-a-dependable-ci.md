@@ -75,3 +75,8 @@ In the first whole run, four writes took 2.1 to 2.4 s as the burst began, at the
 But reads at all three nodes were as slow, and four fifths of the burst's requests left more than 3.7 s late. The checker's 600 goroutines were encoding their batches, and its other clients queued behind them with their clocks running.
 
 It now encodes them beforehand. The whole burst then arrives within 0.3 s, which is harder on the node, and in three runs the slowest write elsewhere took 0.24, 0.30 and 0.48 s.
+
+## One history is the tail
+
+In a whole run at `680889a9`, the scenarios ended after 22 minutes, and all but one of the histories after about 24. That one is 7953, in which twelve depots make some 750 writes, many of them claims on the same three keys.
+Alone it takes 273 s, of which 175 go on the reference's replays. It passes, but we first took it for a hang, and nothing named its seed.
