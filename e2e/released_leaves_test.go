@@ -26,6 +26,8 @@ const partialLeaf, urgentLeaf = "leaf-2", "leaf-3"
 // afterBackup is an urgent write that has not left its leaf. The release of format 9 makes no backup meanwhile.
 const afterBackup = "ship/after-backup"
 
+func namesAfterBackup(answer string) bool { return strings.Contains(answer, afterBackup) }
+
 // keepLists outlasts the stored data.
 var keepLists = []string{"--keep-lapsed", century.String(), "--keep-superseded", century.String()}
 
@@ -60,7 +62,7 @@ func openBackups(t *testing.T, from release) {
 	f, dir, want := fleetOnDataOf(t, from)
 	for _, all := range []map[string][]string{want.CutOff, want.Rejoined} {
 		for name, lines := range all {
-			all[name] = slices.DeleteFunc(lines, func(line string) bool { return strings.Contains(line, afterBackup) })
+			all[name] = slices.DeleteFunc(lines, namesAfterBackup)
 		}
 	}
 	for _, n := range f.atSea() {
@@ -97,7 +99,7 @@ func (f *fleet) expectFleetAnswers(want fleetAnswers) {
 		f.must(n.Start(f.ctx))
 		f.expectAnswers(whileCutOff, want.CutOff[n.Name], n, f.listsAt(n, true))
 	}
-	f.reunite(stopped)
+	f.reunite(stopped, slices.ContainsFunc(want.Rejoined[urgentLeaf], namesAfterBackup))
 	for _, when := range []string{"rejoined", "converted"} {
 		for _, n := range f.Nodes() {
 			f.expectAnswers(when, want.Rejoined[n.Name], n, f.listsAt(n, false))
@@ -112,7 +114,8 @@ func (f *fleet) expectFleetAnswers(want fleetAnswers) {
 }
 
 // reunite starts some nodes, and waits until every node has the last write of each that was at sea.
-func (f *fleet) reunite(stopped []*swarm.Node) {
+// An urgent write travels apart from its leaf's others, and a backup lacks the last.
+func (f *fleet) reunite(stopped []*swarm.Node, hasAfterBackup bool) {
 	f.Heal(f.atSea()...)
 	f.must(swarm.Each(f.ctx, stopped, func(ctx context.Context, n *swarm.Node) error { return n.Start(ctx) }))
 	for _, n := range f.atSea() {
@@ -120,6 +123,9 @@ func (f *fleet) reunite(stopped []*swarm.Node) {
 	}
 	f.must(swarm.Converge(f.ctx, f.Depots()))
 	for _, n := range f.Nodes() {
+		if hasAfterBackup {
+			f.awaitKey(n, afterBackup)
+		}
 		for _, writer := range f.atSea() {
 			f.awaitKey(n, "ship/"+writer.Name)
 			if n.Name != partialLeaf && writer.Name != partialLeaf {
@@ -179,7 +185,7 @@ func writeFleetData(t *testing.T, from release) {
 		n.Kill()
 		f.must(os.CopyFS(filepath.Join(dir, n.Name), os.DirFS(n.DataDir)))
 	}
-	f.reunite(f.Nodes())
+	f.reunite(f.Nodes(), true)
 	for _, n := range f.Nodes() {
 		want.Rejoined[n.Name] = f.answersOf(n, f.listsAt(n, false))
 	}

@@ -80,3 +80,7 @@ It now encodes them beforehand. The whole burst then arrives within 0.3 s, which
 
 In a whole run at `680889a9`, the scenarios ended after 22 minutes, and all but one of the histories after about 24. That one is 7953, in which twelve depots make some 750 writes, many of them claims on the same three keys.
 Alone it takes 273 s, of which 175 go on the reference's replays. It passes, but we first took it for a hang, and nothing named its seed.
+
+## A wait that missed a write
+
+`TestTheFoldersOfDepotsAndLeavesOpenWhole` failed in one of three runs: a leaf lacked one document when the swarm had rejoined, and had it at the next look. The test waited for each leaf's last write, but not for the last urgent one, which travels apart. It now waits for that too, and compares as before.
