@@ -64,3 +64,69 @@ Statements, at a fiftieth of the rate. The limits are half as much again as the 
 | A read of the busiest document | 657,000; 585,000 | 1,063,000; 2,316,000 |
 | A write to it | 445,000; 533,000 | 1,298,000; 4,016,000 |
 | Another request | 135,000; 381,000 | 220,000; 788,000 |
+
+## The profile of minute 60
+
+This answers the first point of "What stands in the way". **The core is full because the node searches its whole overlay for deadlines, of which `scatter` has none.**
+That takes about 30 s of processor time, spread over the first 80 to 90 s, so all of the figures above for minute 60 were taken during it. Afterwards the node takes **62%**, which still misses the target.
+
+### Method
+
+`bench busy --seed 6401 --minute 60 --warm 90 --seconds 30 --measure node --profile F`, at `3e5dff3e`, on a 32-core AMD EPYC virtual machine. Earlier profiles, and the heap's, came from the node's `/debug/pprof/`.
+Each sample is counted once, by its stack. Four nodes ran side by side. Three runs alternated with three of a trial, and the host took processor time from the last three of the six. The table has the two quiet runs of `3e5dff3e`.
+
+| % of a core, in seconds | 0–20 | 20–59 | 59–81 | 90–119 |
+|---|--:|--:|--:|--:|
+| **A background scan of the overlay** | **28–29** | **37–40** | **31–36** | **0** |
+| Remote changes: decode, apply, pass on, flush and merge | 21 | 30–31 | 31–33 | 27–30 |
+| Loading documents that are not cached | 22 | 7–9 | 7–9 | 8–12 |
+| The rest of the requests | 8–9 | 6–9 | 6–9 | 7–10 |
+| The collector | 11–13 | 7–8 | 8 | 6 |
+| Making runs | 0 | 0 | 0 | 0 |
+| All samples | 92–94 | 95 | 89–96 | 57–58 |
+
+In the one run that we broke down, three quarters of that scan's samples were under `View.Expiries`. We did not find the caller of the others.
+
+The heap had 1,026 MB at second 55, and 515 at second 112, in one run of the trial. Copied and unpacked blocks (`strings.Clone` and `s2.Decode`) were 388 MB of the first, and about 10 of the second. So the peak of 1.3 GB goes with the scan too.
+Memtables had 139 and then 66 MB, and the snapshot's index 41.
+
+### Why it searches
+
+This part is from reading the code. A table is known to lack deadlines only if it was written since the start, so `Expiring` decodes all the others, with their millions of names.
+The benchmark's folder has no record of the clock, since no node has served from it. So the node doubts its earlier writers' deadlines, and looks for them. **That trigger is the benchmark's own.**
+A real depot pays the same after a restart if it has a watcher, or has cause to doubt its clock. And one deadline in a table makes any search read all of that table.
+
+### What else was tried
+
+The core in seconds 90 to 120, by the kernel's count. The runs are in order, and those in brackets were disturbed.
+
+| | Core, % | Peak in quiet runs, MiB |
+|---|--:|--:|
+| `3e5dff3e` | 62, 62, (100) | 1,336–1,344 |
+| A cache of 768 MiB | 55, 54, (100) | 1,503–1,532 |
+| `--memory 1536MiB` | 56, 53, (93) | 1,503–1,532 |
+| `--memory 8GiB` | 54, 56, (92) | 2,445–2,577 |
+| The trial: always cache a document of 4,096 entries | 55, (74), (99) | 1,327 |
+
+The trial has one quiet run, so we claim no gain. With the host at its busiest, the scan outlasted the run, and `3e5dff3e` was 70 s late and failed 11 requests. In quiet runs it ended 0.3 and 1.1 s late.
+
+Another trial has a bit in each table's index say that it has no deadlines. A unit test shows that a reopened overlay then passes over such tables. **It has not been timed**: its folders took too long to prepare.
+It is not in use, since it changes a table's first byte, which earlier programs would refuse.
+
+### Wrong guesses
+
+- **The empty cache** costs 22 points for 20 s, and about 9 after that. With six times the cache, the core was as full.
+- **The collector.** With 8 GiB it took 2 points, and the core was as full.
+- **Runs** took nothing in quiet runs, and up to 5 points once a node was late.
+
+### Compaction on 600 machines has another cause
+
+No search for deadlines shows in five profiles of 15 s from a run of `scatter` at `ca3ce959`. One node, at 95% of its core during the compaction, gave 22 points to the fold and **21 to a merge of the overlay beside it**.
+Remote changes took 21, and requests 24. Another node was at 50%, and was not folding. Two later profiles, at 74%, had 7 and 17 points of merging, and one had 15 of making runs.
+One voter's log has 114 s for its fold, and then **207 s until the commit**, which 355 accepted. Some of those machines were short of processor time, and we did not find what the commit waited for.
+
+### What to build next
+
+1. Keep on disk which tables have deadlines, and better still which blocks. Give the benchmark's folder a record of the clock, and measure a start both with and without it.
+2. Hold back merges while a fold runs, and find what the commit waits for.
+3. For 40%, remote changes must get cheaper: they are half of what is left. More memory gains only 6 to 10 points.
