@@ -2,7 +2,9 @@ package swarm
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -49,12 +51,40 @@ func Settle(ctx context.Context, nodes []*Node) error {
 	})
 }
 
-// Converge waits as Settle does. The nodes hold the same changes by then, so it
-// returns an error unless their digests are equal at once.
+// Converge waits as Settle does. It returns an error unless nodes that hold the same changes have equal digests at once.
+// A node may write by itself meanwhile, as when it completes a put that raced a delete. They must then settle again.
 func Converge(ctx context.Context, nodes []*Node) error {
-	if err := Settle(ctx, nodes); err != nil {
-		return err
+	for {
+		if err := Settle(ctx, nodes); err != nil {
+			return err
+		}
+		before, err := clocksOf(ctx, nodes)
+		if err != nil {
+			return err
+		}
+		mismatch := agreeOnDigest(ctx, nodes)
+		if mismatch == nil {
+			return nil
+		}
+		after, err := clocksOf(ctx, nodes)
+		if err != nil || len(slices.Compact(append(before, after...))) == 1 {
+			return errors.Join(mismatch, err)
+		}
 	}
+}
+
+func clocksOf(ctx context.Context, nodes []*Node) (clocks []string, _ error) {
+	for _, n := range nodes {
+		status, err := n.Client.Status(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", n.Name, err)
+		}
+		clocks = append(clocks, fmt.Sprint(status.Clock))
+	}
+	return clocks, nil
+}
+
+func agreeOnDigest(ctx context.Context, nodes []*Node) error {
 	return agree(ctx, nodes, func(ctx context.Context, n *Node) (string, error) {
 		digest, err := n.Client.DigestWithExpired(ctx)
 		if err != nil {
