@@ -84,3 +84,8 @@ Alone it takes 273 s, of which 175 go on the reference's replays. It passes, but
 ## A wait that missed a write
 
 `TestTheFoldersOfDepotsAndLeavesOpenWhole` failed in one of three runs: a leaf lacked one document when the swarm had rejoined, and had it at the next look. The test waited for each leaf's last write, but not for the last urgent one, which travels apart. It now waits for that too, and compares as before.
+
+## Digests that were compared while a node wrote
+
+The sink's test once found unequal digests just after a return. It took for granted that nodes whose clocks agree write nothing more, but a node now [completes a put that raced a delete](620-completing-a-put.md) by a change of its own.
+In a loop that ended 16 runs under load, the digests differed three times, and each time the clocks had moved. The comparison now settles again in that case. Unequal digests of equal clocks are still an error.
