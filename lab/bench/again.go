@@ -45,6 +45,7 @@ func (d *depot) beginAgain(next Scenario) {
 	d.plan = d.planAhead(d.ctx, next)
 	d.say("heal %d, %s: compacting", d.Earlier+1, d.Describe())
 	d.step("make the heal's folder", func() error { return os.MkdirAll(d.OutDirIn(d.OutDir), 0o755) })
+	d.lendCPUs()
 	d.startObserving()
 	d.enlistVoters()
 	d.startClients()

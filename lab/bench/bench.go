@@ -105,6 +105,8 @@ type Scenario struct {
 
 	// Margin is how long the load runs before the heal, and again after convergence.
 	Margin time.Duration `json:"margin_ns"`
+	// CompactAfter, unless it is 0, has the load run so long once all have converged, and the swarm then compact under it.
+	CompactAfter time.Duration `json:"compact_after_ns"`
 	// FaultsFor is how long after the heal links flap and nodes are killed.
 	FaultsFor time.Duration `json:"faults_for_ns"`
 	// Patience bounds each wait for the swarm.

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"os"
 	"slices"
 )
 
@@ -45,5 +46,27 @@ func (d *depot) keepToLoadCPUs() error {
 	if d.index != d.Self || len(d.LoadCPUs) == 0 {
 		return nil
 	}
-	return keepTo(d.LoadCPUs)
+	return keepTo(os.Getpid(), d.LoadCPUs)
+}
+
+// lendCPUs lets each node use the processors that others leave idle, until [depot.takeCPUsBack]. It is for the
+// played hours, in which a real depot would have had hours of its own core. The node still counts the cores that it began with.
+func (d *depot) lendCPUs() {
+	cpus := d.CPUs
+	if len(d.depotsOn(d.Self)) <= len(d.CPUs) { // more nodes than that would starve the load
+		cpus = slices.Concat(d.CPUs, d.LoadCPUs)
+	}
+	d.step("lend the idle cores", func() error { return d.keepNodeTo(cpus) })
+}
+
+// takeCPUsBack must come before any load at the real rate.
+func (d *depot) takeCPUsBack() {
+	d.step("hold the nodes to their cores", func() error { return d.keepNodeTo(d.cpusOf(d.index)) })
+}
+
+func (d *depot) keepNodeTo(cpus []int) error {
+	if p := d.process.Load(); p != nil && len(d.CPUs) > 0 {
+		return keepTo(p.Pid, cpus)
+	}
+	return nil
 }

@@ -1,6 +1,9 @@
 package bench
 
-import "errors"
+import (
+	"errors"
+	"os"
+)
 
 // SetAsideCPU holds this process to all but one of its processors, and returns that one.
 func SetAsideCPU() (int, error) {
@@ -12,5 +15,5 @@ func SetAsideCPU() (int, error) {
 	if last < 1 {
 		return 0, errors.New("a node and its load need a processor each")
 	}
-	return allowed[last], keepTo(allowed[:last])
+	return allowed[last], keepTo(os.Getpid(), allowed[:last])
 }

@@ -11,11 +11,10 @@ import (
 // step that is left has a share of [Machine.WindUp], so that a node which does not answer holds up no other's audit.
 
 var (
-	// These two are cancellations, so a request that they end is not held against the node.
-	errStopped   = fmt.Errorf("the run was stopped: %w", context.Canceled)
-	errOutOfTime = fmt.Errorf("the time for winding up ran out: %w", context.Canceled)
-
-	errStoppedSoon = errors.New("the run was stopped before the heal, so there is nothing to audit")
+	// These are cancellations, so a request that they end is not held against the node.
+	errStopped     = fmt.Errorf("the run was stopped: %w", context.Canceled)
+	errOutOfTime   = fmt.Errorf("the time for winding up ran out: %w", context.Canceled)
+	errStoppedSoon = fmt.Errorf("the run was stopped before the heal, so there is nothing to audit: %w", context.Canceled)
 )
 
 // An ending has a context for each of those steps. None ends by itself until the run is stopped.

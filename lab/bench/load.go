@@ -104,6 +104,7 @@ func (d *depot) pace(a *activity, perSecond int, prepare func(due time.Time) fun
 
 // startLoad begins the writes at their real rate.
 func (d *depot) startLoad(phase Phase) {
+	d.takeCPUsBack()
 	d.step("start the load", func() error {
 		if d.runsAhead {
 			return nil

@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strconv"
 	"syscall"
 
@@ -30,15 +31,15 @@ func allowedCPUs() (cpus []int, err error) {
 	return cpus, err
 }
 
-// keepTo holds this process to some processors.
-func keepTo(cpus []int) error {
+// keepTo holds a process to some processors.
+func keepTo(pid int, cpus []int) error {
 	var set unix.CPUSet
 	for _, cpu := range cpus {
 		set.Set(cpu)
 	}
 	// A new thread inherits from the one that makes it, which the first pass may not have reached.
 	for range 2 {
-		threads, err := os.ReadDir("/proc/self/task")
+		threads, err := os.ReadDir(filepath.Join("/proc", strconv.Itoa(pid), "task"))
 		if err != nil {
 			return err
 		}

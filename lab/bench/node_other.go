@@ -14,4 +14,4 @@ func (*process) resume() {}
 
 func allowedCPUs() ([]int, error) { return nil, errors.ErrUnsupported }
 
-func keepTo([]int) error { return errors.ErrUnsupported }
+func keepTo(int, []int) error { return errors.ErrUnsupported }

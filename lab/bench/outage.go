@@ -51,6 +51,8 @@ func (s *Scenario) validate() error {
 		return errors.New("staggered depots keep the outage's earlier epochs, so those cannot be condensed")
 	case s.Replies && s.Stopped:
 		return errors.New("replies are writes, so they do not go with stopped")
+	case s.CompactAfter < 0 || s.CompactAfter > 0 && s.Stopped:
+		return errors.New("--compact-after needs the load, so it does not go with stopped, and cannot be negative")
 	}
 	return s.validateLeaves()
 }

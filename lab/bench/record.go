@@ -131,19 +131,20 @@ type Record struct {
 	Acknowledged int64 `json:"acknowledged"` // how many writes it really made
 	Shed         int64 `json:"shed"`         // requests that got a 503 in the played hours
 
-	Waits               [phases][requestKinds]Histogram `json:"waits"`
-	Samples             []Sample                        `json:"samples"`
-	SecondsToHeal       float64                         `json:"seconds_to_heal"` // from the start of the run
-	RolloutSeconds      float64                         `json:"rollout_seconds"`
-	SwapPauseMs         float64                         `json:"swap_pause_ms"` // by the node's own account
-	ReceivedAtHeal      int64                           `json:"received_at_heal"`
-	SentAtHeal          int64                           `json:"sent_at_heal"`
-	Account             []Item                          `json:"account,omitempty"` // of what it sent during the return
-	Machine             *MachineRecord                  `json:"machine,omitempty"`
-	DownloadBytesPerSec int64                           `json:"download_bytes_per_sec,omitempty"`
-	Link                LinkCheck                       `json:"link"`
-	Join                Join                            `json:"join"`
-	Missed              workload.NetChange              `json:"missed"`
+	Waits                 [phases][requestKinds]Histogram `json:"waits"`
+	Samples               []Sample                        `json:"samples"`
+	SecondsToHeal         float64                         `json:"seconds_to_heal"` // from the start of the run
+	RolloutSeconds        float64                         `json:"rollout_seconds"`
+	LastCompactionSeconds float64                         `json:"last_compaction_seconds,omitempty"`
+	SwapPauseMs           float64                         `json:"swap_pause_ms"` // by the node's own account
+	ReceivedAtHeal        int64                           `json:"received_at_heal"`
+	SentAtHeal            int64                           `json:"sent_at_heal"`
+	Account               []Item                          `json:"account,omitempty"` // of what it sent during the return
+	Machine               *MachineRecord                  `json:"machine,omitempty"`
+	DownloadBytesPerSec   int64                           `json:"download_bytes_per_sec,omitempty"`
+	Link                  LinkCheck                       `json:"link"`
+	Join                  Join                            `json:"join"`
+	Missed                workload.NetChange              `json:"missed"`
 
 	Epochs   map[uint64]string `json:"epochs"` // the hash of each that an answer named
 	Traces   map[string]*Trace `json:"traces"`

@@ -2,9 +2,11 @@ package bench
 
 import (
 	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -148,6 +150,21 @@ func TestSharedKeysWithAWrongClock(t *testing.T) {
 	requireSound(t, result)
 	if result.BeatenValues == 0 || result.Conflicted == 0 {
 		t.Error("no value was beaten, so nothing was shown")
+	}
+}
+
+func TestACompactionWithAllDepotsWriting(t *testing.T) {
+	s := small("scatter", Alone)
+	s.CompactAfter = time.Second
+	result := play(t, s)
+	requireSound(t, result)
+	for depot, record := range result.records {
+		if newest := slices.Max(slices.Collect(maps.Keys(record.Epochs))); newest <= record.NewestAtHeal {
+			t.Errorf("depot %d ended on epoch %d, which there was at the heal", depot, newest)
+		}
+	}
+	if result.LastCompactionSeconds == 0 || result.BeatenValues == 0 {
+		t.Error("the compaction was not timed, or no traced value was beaten")
 	}
 }
 

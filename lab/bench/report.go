@@ -114,6 +114,11 @@ func (r *Result) Report() string {
 		line("from the last write until all had it, seconds\t%.1f\t%s", r.DrainSeconds, verdict(r.DrainSeconds, convergeBound.Seconds()))
 	}
 	line("a compaction under load, seconds\t%.1f\t", r.RolloutSeconds)
+	if r.LastCompactionSeconds > 0 {
+		line("another, with all depots writing\t%.1f\t%v after they had converged", r.LastCompactionSeconds, s.CompactAfter)
+	} else if s.CompactAfter > 0 {
+		line("another, with all depots writing\tnot finished\tMISSED")
+	}
 	if r.Documents > 0 {
 		line("documents that end with conflicts\t%d\tof %d", r.Conflicted, r.Documents)
 	}

@@ -37,6 +37,8 @@ type Result struct {
 	Join           Join    `json:"join,omitzero"`
 	Stayed         Side    `json:"stayed"`
 	Returned       Side    `json:"returned"`
+	// LastCompactionSeconds is for [Scenario.CompactAfter]. It is 0 if the run was stopped first.
+	LastCompactionSeconds float64 `json:"last_compaction_seconds,omitempty"`
 
 	// Audited counts the nodes that were, and Agreeing those of them that had the commonest digest.
 	Audited   int       `json:"audited"`
@@ -110,7 +112,7 @@ func newResult(scenario Scenario, given map[int]*Record) *Result {
 	leader := given[slices.Min(slices.Collect(maps.Keys(given)))]
 	j := &judge{groupsByHour: scenario.groupsByHour(), leader: leader, Result: &Result{
 		Scenario: scenario, Broken: Broken{}, Losses: leader.Losses, Link: leader.Link,
-		RolloutSeconds: leader.RolloutSeconds, SecondsToHeal: leader.SecondsToHeal,
+		RolloutSeconds: leader.RolloutSeconds, SecondsToHeal: leader.SecondsToHeal, LastCompactionSeconds: leader.LastCompactionSeconds,
 	}}
 	for depot := range scenario.Spec.Depots {
 		j.records = append(j.records, cmp.Or(given[depot], &Record{lost: true}))

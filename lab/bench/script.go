@@ -63,6 +63,7 @@ func (d *depot) found() {
 	d.step("copy the first epoch", d.copyFirstEpoch)
 	d.step("keep cores for the load", d.keepToLoadCPUs)
 	d.step("start the nodes", func() error { return d.startNode(d.ctx, false) })
+	d.lendCPUs()
 	d.startObserving()
 	d.settle()
 	d.step("vouch for the founder", d.vouchForFounder)
@@ -139,6 +140,7 @@ func (d *depot) declareLinks() {
 	})
 	d.measureLink()
 	d.step("restart the nodes", func() error { return d.startNode(d.ctx, true) })
+	d.lendCPUs()
 	d.step("vouch for the nodes", d.vouchForSelf)
 	d.awaitOneClock()
 	d.enlistVoters() // a voter that has restarted counts for less until the next epoch
@@ -209,36 +211,46 @@ func (d *depot) cut(hour int) {
 		d.startLoad(Played)
 		d.pause(d.RealRateFor)
 		d.stopLoad()
+		d.lendCPUs()
 	}
 }
 
 // compact has one depot ask for an epoch, and waits until all that it reaches have it.
-func (d *depot) compact() {
+func (d *depot) compact() { d.compactUntil(d.ctx) }
+
+// compactUntil gives up, and halts nothing, if a stop of the run ends ctx.
+func (d *depot) compactUntil(ctx context.Context) {
+	unlessStopped := func(err error) error {
+		if errors.Is(context.Cause(ctx), errStopped) {
+			return nil
+		}
+		return err
+	}
 	var number uint64
 	before := d.lastSeen().epoch
 	d.lead("compact", func() error {
-		return d.await(func() error {
+		return unlessStopped(d.awaitUntil(ctx, func() error {
 			// An earlier request may have outlasted its answer.
 			if number = d.lastSeen().epoch; number > before {
 				return nil
 			}
-			ctx, cancel := context.WithTimeout(d.ctx, d.Patience)
+			asking, cancel := context.WithTimeout(ctx, d.Patience)
 			defer cancel()
-			epoch, err := d.api.Compact(ctx)
+			epoch, err := d.api.Compact(asking)
 			number = epoch.Number
 			if api.CodeOf(err) == api.CodeNoQuorum {
-				sleep(d.ctx, time.Second)
+				sleep(ctx, time.Second)
 			}
 			return err
-		})
+		}))
 	})
 	number = uint64(d.greatest("share the epoch", int64(max(number, before+1))))
 	d.step("reach the new epoch", func() error {
 		if !d.inMainGroup() {
 			return nil
 		}
-		_, err := d.awaitSeen(d.ctx, nil, number)
-		return err
+		_, err := d.awaitSeen(ctx, nil, number)
+		return unlessStopped(err)
 	})
 }
 
@@ -253,6 +265,20 @@ func (d *depot) rollout() {
 	d.pause(d.Margin / 3)
 	d.stopLoad()
 	d.enter(Played)
+	d.lendCPUs()
+}
+
+// compactWithAll is a compaction under the live load of the whole swarm, once all have converged.
+func (d *depot) compactWithAll() {
+	if d.CompactAfter == 0 {
+		return
+	}
+	d.say("running on for %v, and then compacting", d.CompactAfter)
+	d.pause(d.CompactAfter)
+	began := time.Now()
+	if d.compactUntil(d.until.load); !d.anyone("agree that all have the epoch", d.until.stopped()) {
+		d.note(func(r *Record) { r.LastCompactionSeconds = time.Since(began).Seconds() })
+	}
 }
 
 func (d *depot) pause(length time.Duration) {
@@ -289,6 +315,7 @@ func (d *depot) heal() {
 	settleAccount()
 	d.announce()
 	if !d.Stopped {
+		d.compactWithAll()
 		d.say("running on")
 		d.pause(d.Margin)
 		d.stopLoad()

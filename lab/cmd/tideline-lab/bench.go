@@ -105,6 +105,9 @@ func benchRejoinCommand() *cobra.Command {
 	flags.BoolVar(&s.Join, "join", false, "at the end, empty one depot's disk and time its join")
 	flags.Int64Var(&b.importMB, "import-mb", 0, "have one depot import this much random text while it is cut off")
 	flags.DurationVar(&s.Margin, "margin", 15*time.Second, "how long the load runs before the heal, and after convergence")
+	// Adds a compaction under all depots' live writes, where the outage's has only the stayers'. Off because it lengthens the run by that
+	// time and a compaction. Turn it on to judge a swarm on shared keys. See journal/780-a-compaction-with-all-writing.md.
+	flags.DurationVar(&s.CompactAfter, "compact-after", 0, "once all have converged, run the load this long, and then compact under it")
 	flags.DurationVar(&s.FaultsFor, "faults-for", 30*time.Second, "how long after the heal links flap and nodes are killed")
 	flags.DurationVar(&s.Patience, "patience", 5*time.Minute, "how long to wait for the swarm at each step")
 	flags.DurationVar(&b.deadline, "deadline", 0, "end within this long, by stopping the load in time for an audit (default none)")
