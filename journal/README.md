@@ -333,6 +333,7 @@ Some numbers were never used.
 | 680 | [Defaults that are safe](680-safe-defaults.md) |
 | 681 | [One group in each file of the log](681-a-pipelined-commit.md) |
 | 690 | [An outside test of the one sender, the upgrade and busy documents](690-an-outside-test.md) |
+| 780 | [A compaction with all depots writing, and lent cores](780-a-compaction-with-all-writing.md) |
 
 ## Bugs that are fixed
 

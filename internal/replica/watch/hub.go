@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -29,6 +30,7 @@ type Hub struct {
 	// could be resumed from, so nothing needs recording.
 	watched atomic.Bool
 	view    atomic.Pointer[api.View]
+	resting atomic.Int64 // the watchers that are in Rest
 
 	mu        sync.Mutex
 	idPrefix  string // makes the ids of other hubs, such as that before a restart, invalid here
@@ -37,6 +39,7 @@ type Hub struct {
 	watchers  index
 	progress  progress
 	deadlines deadlines
+	eventCost time.Duration // a running mean
 }
 
 // NewHub returns a hub with a ring of [DefaultRingBytes].

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -364,5 +365,34 @@ func TestMoreDeadlinesThanFitAreFoundAgain(t *testing.T) {
 	}
 	if c.searches < 2 {
 		t.Error("they all fitted")
+	}
+}
+
+func TestAWatcherRestsForTheBusyOnesAndNotTheIdle(t *testing.T) {
+	h := NewHub()
+	var watchers []*Watcher
+	for range 5000 {
+		w, _ := subscribe(t, h, "crane/", "", api.EventReady)
+		watchers = append(watchers, w)
+	}
+	// restAmong has some watchers rest at once, and returns how long the last of them does.
+	var restAmong func(busy []*Watcher, took time.Duration) time.Duration
+	restAmong = func(busy []*Watcher, took time.Duration) (last time.Duration) {
+		busy[0].Rest(took, func(rest time.Duration) {
+			if last = rest; len(busy) > 1 {
+				last = restAmong(busy[1:], took)
+			}
+		})
+		return last
+	}
+	const took = 40 * time.Microsecond
+	if rest, round := restAmong(watchers, took), 5000*took; rest < round*19/10 || rest > round*2 {
+		t.Errorf("they rest for %v, and a round of events takes %v", rest, round)
+	}
+	if rest := restAmong(watchers[:3], took); rest != minRest {
+		t.Errorf("with three that are busy, they rest for %v", rest)
+	}
+	if rest := restAmong(watchers, time.Minute); rest > 2*time.Second {
+		t.Errorf("clients that are slow to read make all rest for %v", rest)
 	}
 }

@@ -20,10 +20,12 @@ const (
 	// maxEventBlocks bounds the part of the ring that one event covers.
 	maxEventBlocks = 4
 
-	// An event costs a wake-up and a system call, far more than a key does. So
-	// watchers rest between events, the longer the more of them there are.
-	minPause        = 20 * time.Millisecond
-	pausePerWatcher = 400 * time.Microsecond
+	// An event costs a wake-up and a system call, far more than a key does. So watchers rest between events,
+	// the longer the more of them are busy. Together they then take about half of a core at most.
+	minRest      = 20 * time.Millisecond
+	restsPerCost = 2
+	// An event that took longer than maxEventCost was waiting for its client or for the core.
+	maxEventCost = 200 * time.Microsecond
 )
 
 // ErrTooMany refuses a watcher beyond [MaxWatchers].
@@ -99,14 +101,19 @@ func (w *Watcher) Close() {
 // Woken signals that Poll may have something new.
 func (w *Watcher) Woken() <-chan struct{} { return w.woken }
 
-// Pause is how long to rest after an event, so that changes coalesce.
-func (w *Watcher) Pause() time.Duration {
-	w.hub.mu.Lock()
-	defer w.hub.mu.Unlock()
-	if w.scanning {
-		return 0 // more is waiting than one event could carry
+// Rest calls sleep with how long to rest after an event that took so long to send, so that changes coalesce.
+func (w *Watcher) Rest(took time.Duration, sleep func(time.Duration)) {
+	h := w.hub
+	h.mu.Lock()
+	h.eventCost += (min(took, maxEventCost) - h.eventCost) / 16
+	cost, isBehind := h.eventCost, w.scanning
+	h.mu.Unlock()
+	if isBehind {
+		return // more is waiting than one event could carry
 	}
-	return max(minPause, time.Duration(w.hub.watchers.count)*pausePerWatcher)
+	busy := h.resting.Add(1)
+	defer h.resting.Add(-1)
+	sleep(max(minRest, time.Duration(busy)*cost*restsPerCost))
 }
 
 // Poll returns the next event, if there is one, without waiting. Call it when
