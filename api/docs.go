@@ -131,6 +131,8 @@ type Edit struct {
 	// TTL makes the document expire. Without one a put takes any deadline away, and a
 	// patch or increment leaves it as it is.
 	TTL TTL `json:"ttl,omitempty"`
+	// Min is a floor, for an increment in a zone. The home refuses the write if this edit would leave a counter that it names below that.
+	Min *int64 `json:"min,omitempty"`
 }
 
 // Condition lists versions, separated by commas. The zero value is no condition. It is not a plain string, so

@@ -95,6 +95,9 @@ type Error struct {
 	// Quarantined lists the quarantine entries of a key that has no document.
 	Quarantined     []string `json:"quarantined,omitzero"`
 	MoreQuarantined int      `json:"more_quarantined,omitempty"` // as in [Doc]
+	// Key and Field say where a write would have gone below its floor. The field is named as in a selector.
+	Key   string `json:"key,omitempty"`
+	Field string `json:"field,omitempty"`
 }
 
 // Errorf returns a problem with the given code and detail.

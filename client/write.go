@@ -52,6 +52,12 @@ func Persist() WriteOption {
 	return func(o *writeOptions) { o.query.Set("ttl", string(api.Persist)) }
 }
 
+// Min gives an increment in a zone a floor. If a counter that it names would end
+// below that, the home refuses it with precondition_failed.
+func Min(floor int64) WriteOption {
+	return func(o *writeOptions) { o.query.Set("min", strconv.FormatInt(floor, 10)) }
+}
+
 // Copies makes a write wait until n depots, this one included, have it on disk.
 // If the wait runs out first there is no error, since the write stands and will
 // go on spreading: look at the receipt's Copies.

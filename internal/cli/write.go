@@ -22,7 +22,17 @@ func patchCommand() *cobra.Command {
 }
 
 func incrementCommand() *cobra.Command {
-	return editCommand("increment", "Add to counters in a document", `crane/7 '{"moves": 1}'`, (*client.Client).Increment)
+	var cmd *cobra.Command
+	var floor int64
+	increment := func(c *client.Client, ctx context.Context, key string, amounts any, opts ...client.WriteOption) (api.Receipt, error) {
+		if cmd.Flags().Changed("min") {
+			opts = append(opts, client.Min(floor))
+		}
+		return c.Increment(ctx, key, amounts, opts...)
+	}
+	cmd = editCommand("increment", "Add to counters in a document", `crane/7 '{"moves": 1}'`, increment)
+	cmd.Flags().Int64Var(&floor, "min", 0, "in a zone, write only if every counter named would end at or above this `floor`")
+	return cmd
 }
 
 type editMethod func(*client.Client, context.Context, string, any, ...client.WriteOption) (api.Receipt, error)

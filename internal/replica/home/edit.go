@@ -15,7 +15,7 @@ import (
 // edit is one that a client asks of a zone, by HTTP or by Redis.
 type edit struct {
 	*store.Step
-	condition api.Edit // has only IfMatch and IfAbsent
+	condition api.Edit // has only IfMatch, IfAbsent and Min
 	parsed    crdt.Edit
 	ttl       int64 // as [api.TTL.Millis]
 	mayRemove bool
@@ -178,6 +178,9 @@ func (e *edit) copy(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry
 		return nil, nil
 	case !isCopy(docIn(s), s.Expires() != 0 || s.HasConflicts(), found):
 		return nil, e.untidy()
+	}
+	if err := e.checkFloor(left.Doc); err != nil {
+		return nil, err
 	}
 	return setTo(e.Key, left.Doc)(c, s, by)
 }

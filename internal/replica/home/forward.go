@@ -213,6 +213,11 @@ func (h *Homes) take(c *call, from string, a Answer) {
 		} else {
 			h.after(askAgainAfter, func() { h.sendAgain(c, a.Home) })
 		}
+	case knowsNoFloors(a.Problem) && from != c.recorded && c.hops == 0: // it is a leaf's upstream, which was only to point the way
+		c.hops++
+		h.sendAgain(c, c.recorded)
+	case knowsNoFloors(a.Problem):
+		c.refuseFloor(from)
 	case a.Problem == nil || a.Problem.Status < 500:
 		if from == c.recorded {
 			delete(h.doubted, c.zone)

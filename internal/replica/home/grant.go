@@ -33,7 +33,7 @@ func zoneOf(keys int, key func(i int) string) (name string, err error) {
 // Write is [front.Front.Write] for any keys. For a zone whose home is another depot it fails with [Elsewhere].
 func (h *Homes) Write(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {
 	name, err := zoneOf(len(edits), func(i int) string { return edits[i].Key })
-	if err != nil {
+	if err = cmp.Or(err, checkFloorsFit(edits)); err != nil {
 		return api.Receipt{}, err
 	} else if name == "" {
 		return h.Front.Write(ctx, edits, idempotencyKey)
@@ -44,7 +44,7 @@ func (h *Homes) Write(ctx context.Context, edits []api.Edit, idempotencyKey stri
 			return api.Receipt{}, err
 		}
 		steps[i] = store.Step{Key: e.Key, Op: e.Op, Doc: e.Doc, TTL: e.TTL}
-		script.Request = append(script.Request, string(e.Op), e.Key, string(e.IfMatch), strconv.FormatBool(e.IfAbsent), string(e.Doc), string(e.TTL))
+		script.Request = append(script.Request, opWithFloor(e), e.Key, string(e.IfMatch), strconv.FormatBool(e.IfAbsent), string(e.Doc), string(e.TTL))
 	}
 	parsed, err := editsOf(steps, edits)
 	if err != nil {

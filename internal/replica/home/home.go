@@ -11,7 +11,7 @@
 //
 // The files are:
 //
-//	grant.go    a write at the home, with edit.go and transact.go
+//	grant.go    a write at the home, with edit.go, floor.go and transact.go
 //	order.go    the one order in which every node shows those
 //	forward.go  a request from any other node, with message.go and carry.go
 //	watch.go    what a new record changes, at any node

@@ -38,7 +38,7 @@ func (q request) encode() []byte {
 // AppendEdits ends a request with a client's edits, byte for byte.
 func AppendEdits(b []byte, edits []api.Edit) []byte {
 	for _, e := range edits {
-		for _, part := range []string{string(e.Op), e.Key, string(e.Doc), string(e.IfMatch), string(e.TTL)} {
+		for _, part := range []string{opWithFloor(e), e.Key, string(e.Doc), string(e.IfMatch), string(e.TTL)} {
 			b = wire.AppendString(b, part)
 		}
 		b = wire.AppendBool(b, e.IfAbsent)
@@ -56,7 +56,10 @@ func decodeRequest(b []byte) (q request, err error) {
 // ReadEdits is the inverse of [AppendEdits].
 func ReadEdits(r *wire.Reader) (edits []api.Edit) {
 	for r.Len() > 0 && len(edits) < api.MaxBatchEdits {
-		edits = append(edits, api.Edit{Op: api.Op(r.Text()), Key: r.Text(), Doc: []byte(r.Text()), IfMatch: api.Condition(r.Text()), TTL: api.TTL(r.Text()), IfAbsent: r.Bool()})
+		op, floor := cutFloor(r.Text())
+		edits = append(edits, api.Edit{
+			Op: op, Min: floor, Key: r.Text(), Doc: []byte(r.Text()), IfMatch: api.Condition(r.Text()), TTL: api.TTL(r.Text()), IfAbsent: r.Bool(),
+		})
 	}
 	return edits
 }

@@ -93,12 +93,16 @@ type sentEdit struct {
 	SentIfMatch  json.RawMessage `json:"if_match"`
 	SentIfAbsent json.RawMessage `json:"if_absent"`
 	SentTTL      json.RawMessage `json:"ttl"`
+	SentMin      json.RawMessage `json:"min"`
 }
 
 // readOptions decodes those members. An empty one is perhaps an unset variable, which
 // must not make a write unconditional, or a hold last for ever.
 func (e *sentEdit) readOptions() error {
-	return cmp.Or(readOption("if_match", e.SentIfMatch, &e.IfMatch), readOption("if_absent", e.SentIfAbsent, &e.IfAbsent), readOption("ttl", e.SentTTL, &e.TTL))
+	return cmp.Or(
+		readOption("if_match", e.SentIfMatch, &e.IfMatch), readOption("if_absent", e.SentIfAbsent, &e.IfAbsent),
+		readOption("ttl", e.SentTTL, &e.TTL), readOption("min", e.SentMin, &e.Min),
+	)
 }
 
 func readOption(name string, text json.RawMessage, into any) error {

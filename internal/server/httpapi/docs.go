@@ -121,7 +121,7 @@ func (s *Server) edit(op api.Op) handler {
 				return api.Errorf(api.CodeBadRequest, "ttl is empty") // perhaps an unset variable, which must not make a hold last for ever
 			}
 		}
-		if err := readConditions(r.Header, &edits[0]); err != nil {
+		if err := cmp.Or(readConditions(r.Header, &edits[0]), readFloor(r, &edits[0])); err != nil {
 			return err
 		}
 		return s.write(w, r, edits[0].Doc, func() ([]api.Edit, error) { return edits, nil })

@@ -105,6 +105,20 @@ func readConditions(h http.Header, e *api.Edit) (err error) {
 	return nil
 }
 
+// readFloor copies the parameter min into an edit.
+func readFloor(r *http.Request, e *api.Edit) error {
+	if r.URL.RawQuery == "" || !r.URL.Query().Has("min") {
+		return nil
+	}
+	text := r.URL.Query().Get("min")
+	floor, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return api.Errorf(api.CodeBadRequest, "min must be a whole number of 64 bits, not %.40q", text)
+	}
+	e.Min = &floor
+	return nil
+}
+
 // parseVersions takes versions bare, quoted or weak. A proxy may weaken an ETag
 // when it compresses, but the version inside still names exactly one state.
 func parseVersions(list string) (api.Condition, error) {

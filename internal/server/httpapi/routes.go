@@ -54,7 +54,7 @@ func (s *Server) table() []route {
 	conditional := []string{"If-Match", "If-None-Match", api.HeaderIdempotencyKey}
 	add("GET", "/v1/docs/{key}?at&wait", token.Read, s.get)
 	add("PATCH", "/v1/docs/{key}?ttl&copies&wait", token.Write, s.edit(api.Patch), conditional...)
-	add("POST", "/v1/increment/{key}?ttl&copies&wait", token.Write, s.edit(api.Increment), conditional...)
+	add("POST", "/v1/increment/{key}?min&ttl&copies&wait", token.Write, s.edit(api.Increment), conditional...)
 	add("PUT", "/v1/docs/{key}?ttl&copies&wait", token.Write, s.edit(api.Put), conditional...)
 	add("DELETE", "/v1/docs/{key}?copies&wait", token.Write, s.edit(api.Delete), conditional...)
 	add("POST", "/v1/batch?copies&wait", token.Write, s.batch, api.HeaderIdempotencyKey)
