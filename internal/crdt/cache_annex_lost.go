@@ -319,7 +319,7 @@ func (c *lostClaims) matterTo(s *State, key string, edit Edit, claims bool, by A
 		change := NewChange(claims)
 		made, _ := change.Edit(key, Resolve(entries, s.outlook).AtWith(by.Time, s.grace), edit, by) // no lost claim decides whether it is refused
 		change.txn = true                                                                           // so that it says what it would wait for
-		return append(change.Finish(), Doc{key, made})
+		return append(change.Finish(), Doc{Key: key, Entries: made})
 	}
 	var sampled []Entry
 	for _, all := range c.samples {

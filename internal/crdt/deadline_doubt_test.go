@@ -29,7 +29,7 @@ func TestAFoldInDoubtLeavesTimestampsForTheNext(t *testing.T) {
 
 	var folder Folder
 	at := &Folding{Parent: o.newest.cut, Cut: o.home.clock, Time: then, Doubt: 60 * minute}
-	folded, err := folder.Fold("k", nil, o.home.entries("k"), at, nil)
+	folded, err := folder.Fold(nil, Doc{Key: "k", Entries: o.home.entries("k")}, at, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

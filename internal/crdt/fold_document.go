@@ -24,11 +24,19 @@ type Folder struct {
 
 // Fold merges a document's changes into the entries that the parent snapshot has for it.
 // Load fetches a long value of those. The result is valid until the next call.
-func (f *Folder) Fold(key string, old, changes []Entry, at *Folding, load func(valuePointer uint32) (string, error)) (Folded, error) {
-	if folded, ok := f.foldPlain(key, old, changes, at, load); ok {
+func (f *Folder) Fold(old []Entry, changes Doc, at *Folding, load func(valuePointer uint32) (string, error)) (_ Folded, err error) {
+	if len(old) == 0 { // the short cut starts from the creation
+		if changes, err = changes.Decoded(); err != nil {
+			return Folded{}, err
+		}
+	}
+	if folded, ok := f.foldPlain(old, changes, at, load); ok {
 		return folded, nil
 	}
-	return f.foldAny(key, old, changes, at, load)
+	if changes, err = changes.Decoded(); err != nil {
+		return Folded{}, err
+	}
+	return f.foldAny(changes.Key, old, changes.Entries, at, load)
 }
 
 func (f *Folder) foldAny(key string, old, changes []Entry, at *Folding, load func(valuePointer uint32) (string, error)) (Folded, error) {

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -15,7 +16,7 @@ import (
 func compareWays(t *testing.T, key string, old, changes []Entry, at *Folding) (want Folded, short bool) {
 	t.Helper()
 	load := func(pointer uint32) (string, error) { return fmt.Sprintf(`"long %d"`, pointer), nil }
-	got, short := new(Folder).foldPlain(key, old, changes, at, load)
+	got, short := new(Folder).foldPlain(old, Doc{Key: key, Entries: changes}, at, load)
 	dropped := slices.Clone(at.Lapses.TakeBeaten())
 	want, _ = new(Folder).foldAny(key, old, changes, at, load)
 	if beaten := at.Lapses.TakeBeaten(); (short || len(dropped) > 0) && !slices.EqualFunc(dropped, beaten, func(a, b Conflict) bool { return reflect.DeepEqual(a, b) }) {
@@ -30,7 +31,78 @@ func compareWays(t *testing.T, key string, old, changes []Entry, at *Folding) (w
 	if short && !reflect.DeepEqual(got, want) {
 		t.Fatalf("folding\n%+v\ninto\n%+v\nthe short cut gave\n%+v\nand the long way\n%+v", changes, old, got, want)
 	}
+	compareEncoded(t, old, Doc{Key: key, Entries: changes}, at, load, want, dropped, short)
 	return want, short
+}
+
+// layers is an [Encoded].
+type layers [][]Entry
+
+func (all layers) Lists() (lists []string) {
+	for _, layer := range all {
+		var list []byte
+		for i := range layer {
+			list = AppendEntry(list, &layer[i])
+		}
+		lists = append(lists, string(list))
+	}
+	return lists
+}
+
+func (all layers) JoinWith(entries []Entry) ([]Entry, error) {
+	for _, layer := range all {
+		entries = Join(nil, entries, layer)
+	}
+	return entries, nil
+}
+
+// inLayers deals changes out among three layers and a list. It adds what later ones have written over, and splits Removals.
+func inLayers(changes Doc) Doc {
+	random := rand.New(rand.NewPCG(uint64(len(changes.Entries)), uint64(Footprint(changes.Entries))))
+	all := make(layers, 4)
+	for _, e := range changes.Entries {
+		at, earlier := random.IntN(4), e
+		if e.ValuePointer != 0 {
+			all[3] = append(all[3], e)
+			continue
+		}
+		earlier.Seq--
+		switch half := len(e.CausalContext) / 2; e.Kind {
+		case Removal:
+			earlier.CausalContext, e.CausalContext = e.CausalContext[:half], e.CausalContext[half:]
+		case Value:
+			earlier.Value, earlier.CausalContext = "1", []clock.Dot{{Writer: e.Writer + 1, Seq: 1000}}
+		case Shard:
+			earlier.Value = string(AppendShard(nil, 1, 77))
+		}
+		if all[at] = append(all[at], e); e.Seq == 0 {
+			all[at][len(all[at])-1].CausalContext = joinContexts(earlier.CausalContext, e.CausalContext)
+		} else if e.Kind == Removal || random.IntN(3) == 0 {
+			other := (at + 1 + random.IntN(3)) % 4
+			all[other] = append(all[other], earlier)
+		}
+	}
+	return Doc{Key: changes.Key, Entries: all[3], Encoded: all[:3]}
+}
+
+// encodedShortCuts counts the documents that took the short cut in layers.
+var encodedShortCuts atomic.Int64
+
+func compareEncoded(t *testing.T, old []Entry, changes Doc, at *Folding, load func(uint32) (string, error), want Folded, dropped []Conflict, short bool) {
+	t.Helper()
+	if len(old) == 0 {
+		return
+	}
+	changes = inLayers(changes)
+	got, alsoShort := new(Folder).foldPlain(old, changes, at, load)
+	beaten := at.Lapses.TakeBeaten()
+	if !alsoShort {
+		return
+	}
+	encodedShortCuts.Add(1)
+	if !short || !reflect.DeepEqual(got, want) || !slices.EqualFunc(dropped, beaten, func(a, b Conflict) bool { return reflect.DeepEqual(a, b) }) {
+		t.Fatalf("folding\n%+v\ninto\n%+v\nthe short cut gave\n%+v\nand dropped %+v. The long way gave\n%+v\nand dropped %+v", changes, old, got, beaten, want, dropped)
+	}
 }
 
 // foldBothWays is how every history in these tests is folded.
@@ -45,7 +117,7 @@ func TestTheShortCutAgreesWithTheLongWay(t *testing.T) {
 	const documents = 100_000
 	incarnation := clock.Dot{Writer: 1, Seq: 1}
 	paths := []Path{"\x00a", "\x00a\x00x", "\x00b", "\x00n"}
-	shortCuts := 0
+	shortCuts, encodedBefore := 0, encodedShortCuts.Load()
 	for seed := range uint64(documents) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		rarely := func() bool { return random.IntN(60) == 0 }
@@ -145,6 +217,9 @@ func TestTheShortCutAgreesWithTheLongWay(t *testing.T) {
 		if _, short := compareWays(t, "k", Squash(old), Squash(slices.Clip(changes)), at); short {
 			shortCuts++
 		}
+	}
+	if encoded := encodedShortCuts.Load() - encodedBefore; encoded < documents/25 {
+		t.Errorf("only %d of %d documents took the short cut in layers", encoded, documents)
 	}
 	if shortCuts < documents/20 {
 		t.Errorf("only %d of %d documents took the short cut", shortCuts, documents)

@@ -1,11 +1,9 @@
 package crdt
 
 import (
-	"math"
 	"slices"
 	"strings"
 
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
@@ -13,54 +11,30 @@ import (
 // shortCut folds a document in one pass: see [Folder]. It applies if the document has one incarnation, with nothing
 // but its creation and its fields, and each field is an object, or rival values, or a counter that was never set again.
 type shortCut struct {
-	at      *Folding
-	writers clock.Memo[foldedWriter]
-	drops   bool
+	at    *Folding
+	drops bool
 
 	out       []Entry
 	digest    digester
 	unsettled bool
 
-	field       []*Entry
-	fields      uint64 // counts those with rival values
+	// These are the document's changes that have yet to be folded.
+	changes []Entry
+	lists   []encodedList
+
+	field       gathering
+	live        []Entry
 	scope, text []byte
 }
 
-// foldedWriter is what a [Folding] says of one writer.
-type foldedWriter struct {
-	parent, cut clock.Seq
-	inCuts      clock.Seq // at most what its NewCuts cover
-	closes      uint64    // totals with a lower tag are closed
-	backlog     Backlog
-	// named is its last change that any entry names, in the field that [shortCut.fields] counted as namedIn.
-	named   clock.Seq
-	namedIn uint64
-}
-
-func (f *shortCut) writer(w clock.WriterID) *foldedWriter {
-	if known := f.writers.Get(w); known != nil {
-		return known
-	}
-	known := foldedWriter{parent: f.at.Parent[w], cut: f.at.Cut[w]}
-	if f.at.NewCuts.Covers(clock.Dot{Writer: w, Seq: known.cut}) {
-		known.inCuts = known.cut
-	}
-	if f.at.Closes[w] != Frozen {
-		known.closes = f.at.Closes[w]
-	}
-	for _, known.backlog = range f.at.Backlogs[w] { // a fold has one at most
-	}
-	return f.writers.Add(w, known)
-}
-
-func (f *Folder) foldPlain(key string, old, changes []Entry, at *Folding, load func(valuePointer uint32) (string, error)) (_ Folded, ok bool) {
+func (f *Folder) foldPlain(old []Entry, changes Doc, at *Folding, load func(valuePointer uint32) (string, error)) (_ Folded, ok bool) {
 	s, beaten := &f.short, len(at.Lapses.beaten)
 	if s.at != at {
-		*s = shortCut{at: at, drops: len(at.Backlogs) > 0}
+		*s = shortCut{at: at, drops: len(at.Backlogs) > 0, field: gathering{writers: writersOf(at)}}
 	}
 	s.digest, s.unsettled = digester{load: load}, false
-	if strings.HasPrefix(key, SystemPrefix) || !s.fold(key, old, changes) || s.digest.err != nil {
-		if at.Lapses.beaten = at.Lapses.beaten[:beaten]; len(old)+len(changes) > BulkyEntries {
+	if strings.HasPrefix(changes.Key, SystemPrefix) || !s.fold(old, changes) || s.digest.err != nil {
+		if at.Lapses.beaten, s.changes = at.Lapses.beaten[:beaten], nil; cap(s.out) > BulkyEntries {
 			*s = shortCut{} // the long way needs the room
 		}
 		return Folded{}, false
@@ -68,36 +42,84 @@ func (f *Folder) foldPlain(key string, old, changes []Entry, at *Folding, load f
 	return Folded{s.out, s.digest.sum, s.unsettled || hasManyTotals(s.out)}, true
 }
 
-func (f *shortCut) fold(key string, old, changes []Entry) bool {
-	f.scope = slices.Grow(wire.AppendString(f.scope[:0], key), 256)
+func (f *shortCut) fold(old []Entry, changes Doc) bool {
+	f.scope, f.changes = slices.Grow(wire.AppendString(f.scope[:0], changes.Key), 256), changes.Entries
 	first := &old
-	if len(old) == 0 && len(changes) > 0 {
-		first = &changes
+	if len(old) == 0 && len(f.changes) > 0 {
+		first = &f.changes
 		f.digest.existence(add, f.scope, 0)
 	}
-	if len(*first) == 0 {
+	if len(*first) == 0 || !f.start(&(*first)[0], old, changes.Encoded) {
 		return false
 	}
-	creation := &(*first)[0]
-	if creation.Kind != Create || isBacking(creation) || len(creation.CausalContext) > 0 || !f.arePlain(old, creation) || !f.arePlain(changes, creation) {
-		return false
-	}
-	f.out, *first = append(f.out[:0], *creation), (*first)[1:]
-	for len(old)+len(changes) > 0 {
-		var was, edits []Entry
-		if len(changes) == 0 || len(old) > 0 && old[0].Path < changes[0].Path {
-			was, old = cutField(old)
-		} else if edits, changes = cutField(changes); len(old) > 0 && old[0].Path == edits[0].Path {
-			was, old = cutField(old)
-		} else if len(old) > 0 && old[0].Path.within(edits[0].Path) {
-			return false // its members have made it an object already, and the digest has that
-		}
+	f.out, *first = append(f.out[:0], (*first)[0]), (*first)[1:]
+	for edited, isEdited := f.nextEdited(); isEdited || len(old) > 0; {
+		var was []Entry
 		at := len(f.out)
-		if !f.foldField(was, edits) || !mayFollow(&f.out[at-1], f.out[at].Path, was == nil) {
+		if !isEdited || len(old) > 0 && old[0].Path < edited {
+			if was, old = cutField(old); !f.foldUnedited(was) {
+				return false
+			}
+		} else {
+			if len(old) > 0 && old[0].Path == edited {
+				was, old = cutField(old)
+			} else if len(old) > 0 && old[0].Path.within(edited) {
+				return false // its members have made it an object already, and the digest has that
+			}
+			if !f.gatherEdits(edited) || !f.foldField(was, true) {
+				return false
+			}
+			edited, isEdited = f.nextEdited()
+		}
+		if !mayFollow(&f.out[at-1], f.out[at].Path, was == nil) {
 			return false
 		}
 	}
 	return true
+}
+
+// start reports whether the document may be plain, by all that can be told without reading its encoded changes.
+func (f *shortCut) start(creation *Entry, old []Entry, encoded Encoded) bool {
+	if creation.Kind != Create || creation.Incarnation.Writer == 0 || isBacking(creation) || len(creation.CausalContext) > 0 {
+		return false
+	}
+	f.field.startDocument(creation, f.at)
+	if f.lists = f.lists[:0]; encoded != nil {
+		f.field.startField("") // which has nothing that is plain, so each list only learns its first path
+		for _, list := range encoded.Lists() {
+			if f.lists = append(f.lists, encodedList{rest: list}); !f.field.addList(&f.lists[len(f.lists)-1]) {
+				return false
+			}
+		}
+	}
+	return f.arePlain(old) && f.arePlain(f.changes)
+}
+
+// nextEdited is the first path that the changes have left.
+func (f *shortCut) nextEdited() (first Path, found bool) {
+	if len(f.changes) > 0 {
+		first, found = f.changes[0].Path, true
+	}
+	for i := range f.lists {
+		if list := &f.lists[i]; list.rest != "" && (!found || list.path < first) {
+			first, found = list.path, true
+		}
+	}
+	return first, found
+}
+
+func (f *shortCut) gatherEdits(p Path) bool {
+	f.field.startField(p)
+	for i := range f.lists {
+		if list := &f.lists[i]; list.path == p && !f.field.addList(list) {
+			return false
+		}
+	}
+	var edits []Entry
+	if len(f.changes) > 0 && f.changes[0].Path == p {
+		edits, f.changes = cutField(f.changes)
+	}
+	return f.field.addAll(edits, false)
 }
 
 // mayFollow reports whether a field shows just as it is, after the last entry of the one before. A new one must bring no object into being.
@@ -108,19 +130,13 @@ func mayFollow(last *Entry, p Path, isNew bool) bool {
 	return !isNew || last.Path.within(p[:max(0, strings.LastIndexByte(string(p), 0))])
 }
 
-// arePlain reports whether the entries are in the creation's incarnation, belong
-// to no transaction, and have no timestamp that the fold might pull back.
-func (f *shortCut) arePlain(entries []Entry, creation *Entry) bool {
-	limit := int64(math.MaxInt64)
-	if f.at.Time != 0 {
-		limit = f.at.Time + clockSlack
-	}
+func (f *shortCut) arePlain(entries []Entry) bool {
 	for i := range entries {
-		if e := &entries[i]; e.Incarnation != creation.Incarnation || e.Guarded || e.Time > limit {
+		if !f.field.isPlain(&entries[i]) {
 			return false
 		}
 	}
-	return creation.Incarnation.Writer != 0
+	return true
 }
 
 // cutField takes the leading entries that share a path.
@@ -132,51 +148,29 @@ func cutField(entries []Entry) (field, rest []Entry) {
 	return entries[:n], entries[n:]
 }
 
-// foldField folds the edits to a field into what it was. If it reports that the short cut applies, it has added some entry.
-func (f *shortCut) foldField(was, edits []Entry) bool {
-	switch {
-	case len(edits) == 0 && len(was) == 1 && was[0].Kind.class() == Value:
+func (f *shortCut) foldUnedited(was []Entry) bool {
+	if len(was) == 1 && was[0].Kind.class() == Value {
 		f.out = append(f.out, was[0])
 		return len(was[0].CausalContext) == 0
-	case len(was) == 0 && len(edits) == 1 && edits[0].Kind == Object:
-		f.out = append(f.out, edits[0])
-		f.digest.leaf(add, f.scope, &leaf{path: edits[0].Path, text: "{}"})
-		return len(edits[0].CausalContext) == 0
-	case !f.join(was, edits):
+	}
+	f.field.startField(was[0].Path)
+	return f.foldField(was, false)
+}
+
+// foldField folds the edits that have been gathered into what the field was. If it reports that the short cut applies, it has added some entry.
+func (f *shortCut) foldField(was []Entry, edited bool) bool {
+	g := &f.field
+	switch {
+	case !g.addAll(was, true):
 		return false
-	case f.field[len(f.field)-1].Kind == Shard:
-		return f.foldCounter(was, len(edits) > 0)
+	case g.hasObject:
+		f.out = append(f.out, g.value(&g.values[0]))
+		f.digest.leaf(add, f.scope, &leaf{path: g.path, text: "{}"})
+		return len(was)+len(g.totals)+len(g.names) == 0 && len(g.values) == 1 && !g.hasRemoval && g.values[0].isObject
+	case g.sum != nil || len(g.totals) > 0:
+		return f.foldCounter(was, edited)
 	}
 	return f.foldValues(was)
-}
-
-// join is [Join] for one field, into f.field. It gives up where two removals would have to become one.
-func (f *shortCut) join(a, b []Entry) bool {
-	f.field = f.field[:0]
-	for i := range a {
-		e := &a[i]
-		for ; len(b) > 0 && precedesInField(&b[0], e); b = b[1:] {
-			f.field = append(f.field, &b[0])
-		}
-		if len(b) > 0 && !precedesInField(e, &b[0]) {
-			if e.Kind == Removal || e.Seq > b[0].Seq {
-				return false
-			}
-			continue
-		}
-		f.field = append(f.field, e)
-	}
-	for i := range b {
-		f.field = append(f.field, &b[i])
-	}
-	return true
-}
-
-func precedesInField(a, b *Entry) bool {
-	if x, y := a.Kind.class(), b.Kind.class(); x != y {
-		return x < y
-	}
-	return a.Writer < b.Writer || a.Writer == b.Writer && a.Tag < b.Tag
 }
 
 // foldValues keeps the values that no other entry names, but for those that the fold drops.
@@ -192,25 +186,25 @@ func (f *shortCut) foldValues(was []Entry) bool {
 			shown = e
 		}
 	}
-	values, pending, ok := f.unnamed()
-	for _, e := range values {
-		if later(e, winner) {
-			winner = e
+	f.live = f.field.appendUnnamed(f.live[:0])
+	for i := range f.live {
+		if later(&f.live[i], winner) {
+			winner = &f.live[i]
 		}
 	}
-	if !ok || winner == nil || shown == nil && len(was) > 0 {
+	if winner == nil || shown == nil && len(was) > 0 {
 		return false
 	}
-	for _, e := range values {
+	for i := range f.live {
+		e := &f.live[i]
 		isConflict := e != winner && (e.Value == "" || !jsonvalue.Same(winner.Value, e.Value))
-		if f.drops && e != winner && (isConflict || len(values) > maxRivalsNamed) && f.mayDrop(e) {
+		if f.drops && e != winner && (isConflict || len(f.live) > maxRivalsNamed) && f.mayDrop(e) {
 			f.at.Lapses.beaten = append(f.at.Lapses.beaten, Conflict{Path: e.Path, Value: e.Value, Dot: e.Dot(), Time: e.Time, Incarnation: e.Incarnation, Winner: winner.Writer})
 			continue
 		}
 		f.out, f.unsettled = append(f.out, *e), f.unsettled || isConflict
-		f.out[len(f.out)-1].CausalContext = nil
 	}
-	if len(pending) > 0 {
+	if pending := f.field.pending; len(pending) > 0 {
 		f.out = append(f.out, Entry{Incarnation: winner.Incarnation, Path: winner.Path, Kind: Removal, CausalContext: pending})
 	}
 	if shown == nil || shown.Value != winner.Value || shown.ValuePointer != winner.ValuePointer {
@@ -226,102 +220,74 @@ func (f *shortCut) digestValue(sign uint64, e *Entry) {
 	}
 }
 
-func (f *shortCut) mayDrop(e *Entry) bool {
-	w := f.writer(e.Writer)
-	return e.Value != "" && w.backlog.has(e) && (e.Seq > w.parent || isShort(e))
-}
-
-// unnamed returns the values in f.field that no entry there names, and the names that the cut does not cover.
-func (f *shortCut) unnamed() (values []*Entry, pending []clock.Dot, ok bool) {
-	count := 0
-	for _, e := range f.field {
-		if e.Kind == Value && e.Writer != 0 {
-			count++
-		} else if e.Kind != Removal || isSparing(e) {
-			return nil, nil, false
-		}
-	}
-	values, removals := f.field[:count], f.field[count:]
-	f.fields++
-	for _, e := range f.field {
-		if e.Tag != 0 || count == 0 {
-			return nil, nil, false
-		}
-		for len(removals) > 0 && removals[0].Writer < e.Writer {
-			removals = removals[1:]
-		}
-		if e.Kind == Value && len(removals) > 0 && removals[0].Writer == e.Writer && covers(removals[0].CausalContext, e.Dot()) {
-			continue // see [Prune]
-		}
-		for _, m := range e.CausalContext {
-			w := f.writer(m.Writer)
-			if w.namedIn != f.fields {
-				w.named, w.namedIn = 0, f.fields
-			}
-			if w.named = max(w.named, m.Seq); m.Seq > w.cut {
-				pending = raise(pending, m)
-			}
-		}
-	}
-	kept := values[:0]
-	for _, e := range values {
-		if w := f.writer(e.Writer); w.namedIn != f.fields || w.named < e.Seq {
-			kept = append(kept, e)
-		}
-	}
-	return kept, pending, true
-}
+func (f *shortCut) mayDrop(e *Entry) bool { return e.Value != "" && f.at.mayDrop(e, nil) }
 
 // foldCounter adds the closed totals into the sum.
 func (f *shortCut) foldCounter(was []Entry, edited bool) bool {
+	g := &f.field
+	if g.hasRemoval || len(g.values) > 1 || len(g.names) > 0 {
+		return false
+	}
 	var start amount
-	first, totals := f.field[0], f.field
-	if first.Kind != Shard {
-		n, isInteger := integer(first.Value)
-		if first.Kind != Value || !isInteger || len(first.CausalContext) > 0 || len(was) > 0 && first != &was[0] {
+	if len(g.values) > 0 {
+		first := &g.values[0]
+		n, isInteger := integer(first.text)
+		if !isInteger || len(was) > 0 && !first.isOld {
 			return false
 		}
-		start, totals, f.out = oneIncrement(n), totals[1:], append(f.out, *first)
+		start, f.out = oneIncrement(n), append(f.out, g.value(first))
 	}
-	sum, sumAt, after := Entry{Incarnation: first.Incarnation, Path: first.Path, Kind: Shard}, len(f.out), start
-	var added amount
-	for _, e := range totals {
-		increments := plainTotal(e)
-		if increments.count == 0 {
-			return false
-		}
-		w := f.writer(e.Writer)
-		if after = after.plus(increments); e.Writer != 0 && e.Tag >= w.closes {
-			f.out = append(f.out, *e)
-			continue
-		}
-		added, sum.Time = added.plus(increments), max(sum.Time, e.Time)
-		for _, named := range e.CausalContext { // the old sum's, which comes first
-			if !f.at.NewCuts.Covers(named) {
-				sum.CausalContext = append(sum.CausalContext, named)
-			}
-		}
-		if e.Writer != 0 && e.Seq > w.inCuts && !f.at.NewCuts.Covers(e.Dot()) {
-			sum.CausalContext = raise(sum.CausalContext, e.Dot())
-		}
-	}
+	sumAt := len(f.out)
+	sum, added, open, ok := f.addTotals()
+	sortInField(f.out[sumAt:])
 	if added.count > 0 {
-		if f.text = added.append(f.text[:0]); totals[0].Writer == 0 {
-			f.text = append(f.text, portionsText(totals[0])...)
+		if f.text = added.append(f.text[:0]); g.sum != nil {
+			f.text, sum.Value = append(f.text, portionsText(g.sum)...), g.sum.Value
 		}
-		if sum.Value = totals[0].Value; sum.Value != string(f.text) {
+		if sum.Value != string(f.text) {
 			sum.Value = string(f.text)
 		}
 		f.out = slices.Insert(f.out, sumAt, sum)
 	}
-	return !edited || f.digestCounter(sum.Path, was, start, after)
+	return ok && (!edited || f.digestCounter(sum.Path, was, start, start.plus(added).plus(open)))
+}
+
+// addTotals keeps the totals that are open. It returns the sum of the rest, without its Value, and the increments in each part.
+func (f *shortCut) addTotals() (sum Entry, closed, open amount, ok bool) {
+	g := &f.field
+	sum = Entry{Incarnation: g.incarnation, Path: g.path, Kind: Shard}
+	if g.sum != nil {
+		if closed, sum.Time = total(g.sum), max(0, g.sum.Time); closed.count == 0 {
+			return sum, closed, open, false
+		}
+		for _, named := range g.sum.CausalContext {
+			if !f.at.NewCuts.Covers(named) {
+				sum.CausalContext = append(sum.CausalContext, named)
+			}
+		}
+	}
+	for i := range g.totals {
+		t := &g.totals[i]
+		w, increments := g.writers.find(t.Writer), readAmount(wire.NewReader(t.detail))
+		if increments.count == 0 {
+			return sum, closed, open, false
+		}
+		if t.tag >= w.closes {
+			open, f.out = open.plus(increments), append(f.out, g.total(t))
+			continue
+		}
+		if closed, sum.Time = closed.plus(increments), max(sum.Time, t.time); t.Seq > w.inCuts && !f.at.NewCuts.Covers(t.Dot) {
+			sum.CausalContext = raise(sum.CausalContext, t.Dot)
+		}
+	}
+	return sum, closed, open, true
 }
 
 // digestCounter takes the number from which the counter started, and the one that it now shows.
 func (f *shortCut) digestCounter(p Path, was []Entry, before, after amount) bool {
 	for i := range was {
 		if was[i].Kind == Shard {
-			increments := plainTotal(&was[i])
+			increments := total(&was[i])
 			if before = before.plus(increments); increments.count == 0 {
 				return false
 			}
@@ -334,12 +300,4 @@ func (f *shortCut) digestCounter(p Path, was []Entry, before, after amount) bool
 	}
 	f.digest.number(add, f.scope, p, after)
 	return true
-}
-
-// plainTotal has no increments unless an entry is a Shard, and is the sum or has no causal context.
-func plainTotal(e *Entry) amount {
-	if e.Kind != Shard || e.Writer != 0 && len(e.CausalContext) > 0 {
-		return amount{}
-	}
-	return total(e)
 }

@@ -166,6 +166,24 @@ func AppendSlot(b []byte, e *Entry) []byte {
 type Doc struct {
 	Key     string
 	Entries []Entry
+	// Encoded has more of them. It is nil, except in the changes that are read for a [Folder].
+	Encoded Encoded
+}
+
+// Encoded is some of a document's entries, as storage holds them.
+type Encoded interface {
+	// Lists has those of each layer: a sequence of [AppendEntry], in slot order.
+	Lists() []string
+	// JoinWith decodes them.
+	JoinWith([]Entry) ([]Entry, error)
+}
+
+// Decoded returns the document with all its entries in one list.
+func (d Doc) Decoded() (_ Doc, err error) {
+	if d.Encoded != nil {
+		d.Entries, err = d.Encoded.JoinWith(d.Entries)
+	}
+	return Doc{Key: d.Key, Entries: d.Entries}, err
 }
 
 // join keeps the later of two entries in one slot. A removal is for ever, so it

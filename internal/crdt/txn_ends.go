@@ -243,7 +243,7 @@ func ChangesByKey(get func(key string) ([]Entry, error)) Changes {
 	return func(keys iter.Seq[string]) iter.Seq2[Doc, error] {
 		return func(yield func(Doc, error) bool) {
 			for key := range keys {
-				if entries, err := get(key); !yield(Doc{key, entries}, err) {
+				if entries, err := get(key); !yield(Doc{Key: key, Entries: entries}, err) {
 					return
 				}
 			}

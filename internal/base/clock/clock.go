@@ -150,7 +150,10 @@ func (d Dot) Append(b []byte) []byte {
 }
 
 // ReadDot is the inverse of [Dot.Append].
-func ReadDot(r *wire.Reader) Dot { return Dot{WriterID(r.Uint64()), Seq(r.Uvarint())} }
+func ReadDot(r *wire.Reader) Dot {
+	writer, seq := r.Pair()
+	return Dot{WriterID(writer), Seq(seq)}
+}
 
 // AppendDots adds a counted list of dots to b.
 func AppendDots(b []byte, dots []Dot) []byte {

@@ -8,6 +8,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 )
 
 // ErrMalformed means that bytes do not follow their format.
@@ -108,9 +109,45 @@ func (r *Reader) Uvarint() uint64 {
 	return 0
 }
 
+// shortUvarint decodes the varint that eight bytes start with. Its size is over eight if it does not end there.
+func shortUvarint(word uint64) (v uint64, size int) {
+	ends := ^word & 0x8080808080808080
+	word &= ends ^ (ends - 1)
+	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+	return word&0x0fffffff | word>>32<<28, bits.TrailingZeros64(ends)>>3 + 1
+}
+
+func word(s string) uint64 {
+	return binary.LittleEndian.Uint64([]byte(s))
+}
+
+// Pair is [Reader.Uint64] and then [Reader.Uvarint], in half their time.
+func (r *Reader) Pair() (first, second uint64) {
+	if r.Len() >= 16 {
+		s := r.input[r.at : r.at+16]
+		if v, size := shortUvarint(word(s[8:])); size <= 8 {
+			r.at += 8 + size
+			return word(s), v
+		}
+	}
+	return r.Uint64(), r.Uvarint()
+}
+
+// longUvarint is [Reader.Uvarint] for one that probably takes several bytes.
+func (r *Reader) longUvarint() uint64 {
+	if r.Len() >= 8 {
+		if v, size := shortUvarint(word(r.input[r.at : r.at+8])); size <= 8 {
+			r.at += size
+			return v
+		}
+	}
+	return r.Uvarint()
+}
+
 // Varint is the inverse of [AppendVarint].
 func (r *Reader) Varint() int64 {
-	v := r.Uvarint()
+	v := r.longUvarint()
 	return int64(v>>1) ^ -int64(v&1)
 }
 
@@ -120,8 +157,7 @@ func (r *Reader) Uint64() uint64 {
 	if len(s) < 8 {
 		return 0
 	}
-	return uint64(s[0]) | uint64(s[1])<<8 | uint64(s[2])<<16 | uint64(s[3])<<24 |
-		uint64(s[4])<<32 | uint64(s[5])<<40 | uint64(s[6])<<48 | uint64(s[7])<<56
+	return word(s)
 }
 
 // Fixed reads exactly n bytes.

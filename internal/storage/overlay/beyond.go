@@ -18,8 +18,8 @@ type Rest struct {
 // Beyond returns that.
 func (v *View) Beyond(cut clock.Vector) Rest {
 	r := Rest{view: v}
-	for i, s := range slices.Collect(v.excerpts) {
-		if layers := v.version.layers; i >= len(layers) || len(beyond(cut, layers[i])) > 0 {
+	for s := range v.excerpts {
+		if s.table == nil || len(beyond(cut, layer{extent: s.table.extent})) > 0 {
 			r.excerpts = append(r.excerpts, s)
 		}
 	}

@@ -26,6 +26,9 @@ type window struct {
 }
 
 func (w *window) keeps(entry string) bool {
+	if w.cut == nil && w.held == nil && w.wanted == nil {
+		return true
+	}
 	d := crdt.PeekDot(entry)
 	if w.wanted != nil {
 		return w.wanted.contains(d)

@@ -26,6 +26,8 @@ type excerpt struct {
 	// skips, if not nil, picks some of the table's kept runs to leave out. With onlyRuns, its blocks are left out.
 	skips    func(*keptRun) bool
 	onlyRuns bool
+	// lists, if not nil, is given the entries in the table's blocks, still encoded. The window must keep them all.
+	lists *encodedLists
 }
 
 // excerpt prefers the table, in which the joining has been done already.
@@ -46,6 +48,9 @@ func (k keyRange) endsBy(key string) bool { return k.end != "" && key >= k.end }
 func (s excerpt) cursor(keys keyRange, room *joiner) cursor {
 	if s.run != nil {
 		return s.run
+	}
+	if s.lists != nil {
+		return &listCursor{tableCursor: s.table.cursor(keys, window{}, new(joiner)), lists: s.lists}
 	}
 	if s.table != nil {
 		return s.table.cursor(keys, s.window, room)

@@ -246,11 +246,17 @@ func (t *table) readBlock(buf []byte, i int) (block string, _ []byte, err error)
 	if err := t.readAt(buf, ref.offset); err != nil {
 		return "", buf, err
 	}
-	n, err := s2.DecodedLen(buf)
-	if vfs.Checksum(buf) != ref.checksum || err != nil || n > maxExpansion*len(buf) {
+	return t.unpack(buf, buf, i)
+}
+
+// unpack checks a block, and uncompresses it into the room beyond the end of buf, unless it is bulky.
+func (t *table) unpack(buf, stored []byte, i int) (block string, _ []byte, err error) {
+	ref := t.blocks[i]
+	n, err := s2.DecodedLen(stored)
+	if vfs.Checksum(stored) != ref.checksum || err != nil || n > maxExpansion*len(stored) {
 		return "", buf, t.damage("block", ref.offset)
 	}
-	stored, room := buf, []byte(nil)
+	var room []byte
 	if n > crdt.BulkyBytes {
 		buf = nil
 	} else {

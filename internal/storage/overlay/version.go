@@ -46,6 +46,23 @@ type version struct {
 
 	planned sync.Once
 	plan    []layer // see nextMerge
+
+	excerpted sync.Once
+	excerpts  []excerpt // see beyondCut
+}
+
+// beyondCut leaves out the layers that the cut covers, and spares the entries of those that it does not touch a look at it.
+func (v *version) beyondCut() []excerpt {
+	v.excerpted.Do(func() {
+		for _, l := range v.layers {
+			if !l.frozen() && !l.extent.begunBy(frontier{cut: v.cut}) {
+				v.excerpts = append(v.excerpts, l.excerpt(window{}))
+			} else if l.frozen() || len(beyond(v.cut, l)) > 0 {
+				v.excerpts = append(v.excerpts, l.excerpt(window{cut: v.cut}))
+			}
+		}
+	})
+	return v.excerpts
 }
 
 func newVersion(cut clock.Vector, layers []layer, err error) *version {

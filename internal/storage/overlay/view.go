@@ -135,8 +135,8 @@ func (v *View) excerpts(yield func(excerpt) bool) {
 }
 
 func (v *View) ownExcerpts(yield func(excerpt) bool) bool {
-	for _, l := range v.version.layers {
-		if !yield(l.excerpt(window{cut: v.clock.cut})) {
+	for _, s := range v.version.beyondCut() {
+		if !yield(s) {
 			return false
 		}
 	}
@@ -185,20 +185,25 @@ func (v *View) Upto(ctx context.Context, cut clock.Vector) (iter.Seq2[crdt.Doc, 
 
 // UptoFrom is Upto, from a key on.
 func (v *View) UptoFrom(ctx context.Context, cut clock.Vector, from string) (iter.Seq2[crdt.Doc, error], error) {
+	excerpts, sifts, err := v.upto(cut)
+	if err != nil {
+		return nil, err
+	}
+	return scan(ctx, excerpts, sifts, from), nil
+}
+
+func (v *View) upto(cut clock.Vector) ([]excerpt, crdt.Sifts, error) {
 	wanted := extent{}
 	for _, d := range cut.Dots() {
 		if !v.Covers(d) {
-			return nil, fmt.Errorf("changes up to %s: %w", d, ErrBehind)
+			return nil, nil, fmt.Errorf("changes up to %s: %w", d, ErrBehind)
 		}
 		if from := v.clock.cut[d.Writer]; from < d.Seq {
 			wanted[d.Writer] = interval{from, d.Seq}
 		}
 	}
 	excerpts, err := v.exactly(wanted)
-	if err != nil {
-		return nil, err
-	}
-	return scan(ctx, excerpts, v.sifts.among(wanted), from), nil
+	return excerpts, v.sifts.among(wanted), err
 }
 
 // layers returns them all, oldest first, with the active memtable.

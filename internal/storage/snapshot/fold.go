@@ -41,7 +41,7 @@ func (s *Shelf) Fold(ctx context.Context, parent *Snapshot, changes, txns iter.S
 
 // Changes is those between two cuts, in key order, as a fold of some keys needs them.
 type Changes struct {
-	Docs iter.Seq2[crdt.Doc, error] // all those to its keys
+	Docs iter.Seq2[crdt.Doc, error] // all those to its keys. Only these may have [crdt.Doc.Encoded]
 	Txns iter.Seq2[crdt.Doc, error] // all from [crdt.TxnPrefix] on, or nil if there are none
 	// Endings has at least those, of any key, for which [crdt.Entry.BearsOnBatches]. It is read only if there is a batch with a condition.
 	Endings iter.Seq2[crdt.Doc, error]
@@ -166,7 +166,7 @@ func (f *folder) fold(from, to string, changes iter.Seq2[crdt.Doc, error]) ([]bl
 		if err := f.advance(change.Key); err != nil {
 			return nil, err
 		}
-		if err := f.merge(change.Key, change.Entries); err != nil {
+		if err := f.merge(change); err != nil {
 			return nil, err
 		}
 		if len(f.out) >= gatherEvery {

@@ -41,7 +41,7 @@ func (f *folder) advance(limit string) error {
 			return f.err
 		}
 		if f.rec.unsettled || looksAtAll && f.decode(&f.old) && f.at.Rewrites(f.old.entries) {
-			if err := f.merge(f.rec.key, nil); err != nil {
+			if err := f.merge(crdt.Doc{Key: f.rec.key}); err != nil {
 				return err
 			}
 		} else if !f.gap {
@@ -54,21 +54,21 @@ func (f *folder) advance(limit string) error {
 }
 
 // merge folds a change into the next old document, or into none.
-func (f *folder) merge(key string, changes []crdt.Entry) error {
-	old := &f.old
+func (f *folder) merge(change crdt.Doc) error {
+	key, old := change.Key, &f.old
 	old.reset(key)
 	existed := f.peek() && f.rec.key == key && f.decode(old)
 	if f.err != nil {
 		return f.err
 	}
 
-	work := mergeCostBytes * (len(old.entries) + len(changes))
+	work := mergeCostBytes * (len(old.entries) + len(change.Entries))
 	entries, count := old.entries, len(old.entries)
 	if count > crdt.BulkyEntries { // to decode it again is better than to hold it beside its successor and their state
 		old.entries, old.ages = nil, nil
 	}
 	load := func(pointer uint32) (string, error) { return f.value(old.longValue(pointer)) }
-	folded, err := f.merger.Fold(key, entries, changes, &f.at, load)
+	folded, err := f.merger.Fold(entries, change, &f.at, load)
 	if err == nil {
 		err = f.keepLapsed(key, load)
 	}

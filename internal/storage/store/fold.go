@@ -123,9 +123,13 @@ func (s *Store) changesToFold(ctx context.Context, v *view.View, plan epoch.Plan
 		sifts = v.Foresee(doc, sifts)
 	}
 	docs, docsErr := v.Overlay.UptoFrom(ctx, sliced.Rest, keys.From)
+	toFold, toFoldErr := docs, docsErr
+	if len(sifts) == 0 {
+		toFold, toFoldErr = v.Overlay.ToFold(ctx, sliced.Rest, keys.From)
+	}
 	txns, txnsErr := v.Overlay.UptoFrom(ctx, sliced.Rest, crdt.TxnPrefix)
 	changes := snapshot.Changes{
-		Docs: v.Withdrawing(ctx, sliced.Docs(docs), sifts, keys.From, keys.To),
+		Docs: v.Withdrawing(ctx, sliced.Docs(toFold), sifts, keys.From, keys.To),
 		Txns: sliced.Notices(txns, crdt.TxnPrefix), Endings: sliced.Notices(all, ""),
 		Deletes: func(key string) (bool, error) {
 			held, err := v.Overlay.UptoFrom(ctx, sliced.Rest, key)
@@ -143,5 +147,5 @@ func (s *Store) changesToFold(ctx context.Context, v *view.View, plan epoch.Plan
 			return bundle.TakeCensus(keys, plan.Cut, v.Snapshot.Undecided(), records)
 		})
 	}
-	return changes, errors.Join(docsErr, txnsErr)
+	return changes, errors.Join(docsErr, toFoldErr, txnsErr)
 }
