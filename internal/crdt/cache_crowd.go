@@ -95,6 +95,9 @@ func allFitATable(field []Entry) bool {
 // It starts a table for each field of so many entries, unless the document is abridged.
 // It changes neither list, and may return the first only if the second is empty.
 func (a *Abridgement) Take(entries, news []Entry, fewest int) []Entry {
+	if len(news) == 0 && len(entries) < fewest {
+		return entries
+	}
 	b := builders.Get().(*builder)
 	defer b.release()
 	b.start(a.crowd)

@@ -3,23 +3,32 @@ package crdt
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"strings"
 	"sync"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// builder makes the next form of a crowd, which shares the tables that have not changed.
+// builder makes the next form of a crowd, which shares the tables that have not changed. It takes entries in any order.
 type builder struct {
 	crowd
 	thinned bool
-	// numbers has each writer's number plus one, or zero. Like the rest it is scratch space.
+	// drafts has one for each of the fields, or nil if that has not changed.
+	drafts []*tableDraft
+	// numbers has each writer's number plus one, or zero. Like the spare drafts it is scratch space.
 	numbers clock.Memo[int]
-	values  []valueRow
-	names   []name
-	totals  []totalRow
-	text    []byte
+	spare   []*tableDraft
+}
+
+// tableDraft is what is to change in a table.
+type tableDraft struct {
+	// values and text start as copies of the table's, once it hasValues.
+	hasValues bool
+	values    []valueRow
+	text      []byte
+	// These are only the new ones, as they came.
+	names  []name
+	totals []totalRow
 }
 
 var builders = sync.Pool{New: func() any { return new(builder) }}
@@ -29,6 +38,7 @@ func (b *builder) start(from *crowd) {
 		return
 	}
 	b.crowd = crowd{slices.Clip(from.writers), from.order, slices.Clone(from.fields)}
+	b.drafts = append(b.drafts, make([]*tableDraft, len(b.fields))...)
 	for n, w := range b.writers {
 		*b.placeOf(w) = n + 1
 	}
@@ -38,7 +48,9 @@ func (b *builder) release() {
 	for _, w := range b.writers {
 		*b.numbers.Get(w) = 0
 	}
-	b.crowd, b.thinned = crowd{}, false
+	clear(b.drafts)
+	const mostSpare = 16
+	b.crowd, b.thinned, b.drafts, b.spare = crowd{}, false, b.drafts[:0], slices.Delete(b.spare, min(len(b.spare), mostSpare), len(b.spare))
 	builders.Put(b)
 }
 
@@ -65,14 +77,43 @@ func (b *builder) finish() *crowd {
 	if len(b.fields) == 0 {
 		return nil
 	}
-	if len(b.order) < len(b.writers) {
-		b.writers, b.order = slices.Clone(b.writers), append(make([]uint16, 0, len(b.writers)), b.order...)
-		for n := len(b.order); n < len(b.writers); n++ {
-			b.order = append(b.order, uint16(n))
-		}
-		slices.SortFunc(b.order, b.compareWriters)
+	for i := range b.fields {
+		b.seal(i)
 	}
+	b.orderWriters()
 	return new(b.crowd)
+}
+
+func (b *builder) orderWriters() {
+	if len(b.order) == len(b.writers) {
+		return
+	}
+	var added []uint16
+	for n := len(b.order); n < len(b.writers); n++ {
+		added = append(added, uint16(n))
+	}
+	slices.SortFunc(added, b.compareWriters)
+	b.writers, b.order = slices.Clone(b.writers), mergeRows(b.order, added, b.compareWriters, func(m, _ uint16) uint16 { return m })
+}
+
+// mergeRows merges two lists that are in order, and joins the rows that are equal. The old one has no two such.
+func mergeRows[Row any](old, added []Row, compare func(x, y Row) int, join func(x, y Row) Row) []Row {
+	all := make([]Row, 0, len(old)+len(added))
+	for _, row := range added {
+		if last := len(all) - 1; last >= 0 && compare(all[last], row) == 0 {
+			all[last] = join(all[last], row)
+			continue
+		}
+		at, found := slices.BinarySearchFunc(old, row, compare)
+		if all, old = append(all, old[:at]...), old[at:]; found {
+			row, old = join(old[0], row), old[1:]
+		}
+		all = append(all, row)
+	}
+	if all = append(all, old...); cap(all) > len(all)+len(all)/8 {
+		return slices.Clone(all)
+	}
+	return all
 }
 
 // update adds to the tables the news that is for them. It returns the entries joined with the rest.
@@ -89,10 +130,11 @@ func (b *builder) update(entries, news []Entry) []Entry {
 		case !found:
 			rest = append(rest, field...)
 		case allFitATable(field):
-			b.fields[i], rest = b.add(b.fields[i], field), appendSums(rest, field)
+			b.addField(i, field)
+			rest = appendSums(rest, field)
 		default:
 			left, rest = before.appendAll(left, b.fields[i]), append(rest, field...)
-			b.fields = slices.Delete(b.fields, i, i+1)
+			b.fields, b.drafts = slices.Delete(b.fields, i, i+1), slices.Delete(b.drafts, i, i+1)
 		}
 	}
 	return Join(nil, entries, Join(nil, left, rest))
@@ -118,8 +160,7 @@ func (b *builder) gather(entries []Entry, fewest int) []Entry {
 			continue
 		}
 		if i, found := b.find(&field[0]); !found { // or else these are its sums
-			empty := &table{field: Entry{Incarnation: field[0].Incarnation, Path: Path(strings.Clone(string(field[0].Path)))}}
-			b.fields = slices.Insert(b.fields, i, b.add(empty, field))
+			b.startTable(i, field)
 			rest, done = appendSums(append(rest, entries[done:lo]...), field), hi
 		}
 	}
@@ -129,128 +170,149 @@ func (b *builder) gather(entries []Entry, fewest int) []Entry {
 	return append(rest, entries[done:]...)
 }
 
-// add returns a copy of a table with some more of its field's entries.
-func (b *builder) add(t *table, field []Entry) *table {
-	next := *t
-	totals := sort.Search(len(field), func(i int) bool { return field[i].Kind == Shard })
-	if totals > 0 {
-		b.addValues(&next, field[:totals])
-	}
-	if totals < len(field) {
-		b.addTotals(&next, field[totals:])
-	}
-	return &next
+// startTable makes the ith table, of some entries.
+func (b *builder) startTable(i int, field []Entry) {
+	empty := &table{field: Entry{Incarnation: field[0].Incarnation, Path: Path(strings.Clone(string(field[0].Path)))}}
+	b.fields, b.drafts = slices.Insert(b.fields, i, empty), slices.Insert(b.drafts, i, nil)
+	b.addField(i, field)
 }
 
-// addValues takes values and then Removals.
-func (b *builder) addValues(t *table, entries []Entry) {
-	b.values, b.text = append(b.values[:0], t.values...), append(b.text[:0], t.text...)
-	b.names = b.names[:0]
-	for i := range entries {
-		if e := &entries[i]; e.Kind == Removal {
-			b.addRemoval(e)
-		} else {
-			b.addValue(e)
+func (b *builder) addField(i int, field []Entry) {
+	for k := range field {
+		if e := &field[k]; !isSum(e) {
+			b.add(i, e)
 		}
 	}
-	t.text, t.names = b.packText(), b.joinNames(t.names, b.names)
-	t.values = slices.Clone(b.values)
 }
 
-func (b *builder) row(n uint16) *valueRow {
-	if missing := int(n) + 1 - len(b.values); missing > 0 {
-		b.values = append(b.values, make([]valueRow, missing)...)
+// add gives the ith table an entry that fits it.
+func (b *builder) add(i int, e *Entry) {
+	d := b.draftOf(i)
+	if e.Kind == Shard {
+		count, sum, _ := ParseShard(e.Value)
+		d.totals = append(d.totals, totalRow{time: e.Time, sum: sum, count: uint32(count), tag: uint32(e.Tag), seq: uint32(e.Seq), writer: b.number(e.Writer)})
+		return
 	}
-	return &b.values[n]
+	if !d.hasValues {
+		d.hasValues, d.values, d.text = true, append(d.values, b.fields[i].values...), append(d.text, b.fields[i].text...)
+	}
+	if e.Kind == Removal {
+		b.addRemoval(d, e)
+	} else {
+		b.addValue(d, e)
+	}
 }
 
-func (b *builder) addValue(e *Entry) {
-	row := b.row(b.number(e.Writer))
+func (b *builder) draftOf(i int) *tableDraft {
+	if b.drafts[i] != nil {
+		return b.drafts[i]
+	}
+	if last := len(b.spare) - 1; last >= 0 {
+		b.drafts[i], b.spare = b.spare[last], b.spare[:last]
+	} else {
+		b.drafts[i] = new(tableDraft)
+	}
+	return b.drafts[i]
+}
+
+func (d *tableDraft) row(n uint16) *valueRow {
+	if missing := int(n) + 1 - len(d.values); missing > 0 {
+		d.values = append(d.values, make([]valueRow, missing)...)
+	}
+	return &d.values[n]
+}
+
+func (b *builder) addValue(d *tableDraft, e *Entry) {
+	row := d.row(b.number(e.Writer))
 	if uint32(e.Seq) < row.seq {
 		return
 	}
 	row.kind, row.seq, row.time = e.Kind, uint32(e.Seq), e.Time
-	row.at, row.length, b.text = uint32(len(b.text)), uint16(len(e.Value)), append(b.text, e.Value...)
+	row.at, row.length, d.text = uint32(len(d.text)), uint16(len(e.Value)), append(d.text, e.Value...)
 	row.names = [maxRivalsNamed]uint32{}
 	for k, named := range e.CausalContext {
 		row.names[k], row.namesOf[k] = uint32(named.Seq), b.number(named.Writer)
 	}
 }
 
-func (b *builder) addRemoval(e *Entry) {
+func (b *builder) addRemoval(d *tableDraft, e *Entry) {
 	by := b.number(e.Writer)
-	if row := b.row(by); uint32(e.Seq) >= row.removalSeq {
+	if row := d.row(by); uint32(e.Seq) >= row.removalSeq {
 		row.removes, row.removalSeq, row.removalTime = true, uint32(e.Seq), e.Time
 	}
 	for _, named := range e.CausalContext {
-		if n := (name{by, b.number(named.Writer), uint32(named.Seq)}); !b.dropIfIdle(n) {
-			b.names = append(b.names, n)
+		if n := (name{by, b.number(named.Writer), uint32(named.Seq)}); d.isIdle(n) {
+			b.thinned = true
+		} else {
+			d.names = append(d.names, n)
 		}
 	}
 }
 
-// dropIfIdle reports whether a name is to be left out.
-func (b *builder) dropIfIdle(n name) bool {
-	isIdle := int(n.of) < len(b.values) && n.seq < b.values[n.of].seq
-	b.thinned = b.thinned || isIdle
-	return isIdle
+func (d *tableDraft) isIdle(n name) bool {
+	return int(n.of) < len(d.values) && n.seq < d.values[n.of].seq
 }
 
-// joinNames merges two lists that are in order, and leaves out the old ones that have become idle.
-func (b *builder) joinNames(old, added []name) []name {
-	names := make([]name, 0, len(old)+len(added))
-	for _, n := range old {
-		if b.dropIfIdle(n) {
-			continue
-		}
-		for len(added) > 0 && cmp.Or(b.compareWriters(added[0].by, n.by), b.compareWriters(added[0].of, n.of)) < 0 {
-			names, added = append(names, added[0]), added[1:]
-		}
-		if len(added) > 0 && added[0].by == n.by && added[0].of == n.of {
-			n.seq, added = max(n.seq, added[0].seq), added[1:]
-		}
-		names = append(names, n)
+// seal replaces the ith table with its next form, if it has changed.
+func (b *builder) seal(i int) {
+	d, next := b.drafts[i], *b.fields[i]
+	if d == nil {
+		return
 	}
-	return append(names, added...)
+	if d.hasValues {
+		next.text, next.names = d.packText(), b.joinNames(d, next.names)
+		next.values = slices.Clone(d.values)
+	}
+	if len(d.totals) > 0 {
+		slices.SortFunc(d.totals, b.compareTotals)
+		next.totals = mergeRows(next.totals, d.totals, b.compareTotals, laterTotal)
+	}
+	*d = tableDraft{values: d.values[:0], text: d.text[:0], names: d.names[:0], totals: d.totals[:0]}
+	b.fields[i], b.drafts[i], b.spare = &next, nil, append(b.spare, d)
+}
+
+// joinNames adds a draft's to the old ones, and leaves out those that have become idle.
+func (b *builder) joinNames(d *tableDraft, old []name) []name {
+	count := len(old) + len(d.names)
+	old, d.names = slices.DeleteFunc(slices.Clone(old), d.isIdle), slices.DeleteFunc(d.names, d.isIdle)
+	b.thinned = b.thinned || len(old)+len(d.names) < count
+	slices.SortFunc(d.names, b.compareNames)
+	return mergeRows(old, d.names, b.compareNames, func(x, y name) name { return name{x.by, x.of, max(x.seq, y.seq)} })
+}
+
+func (b *builder) compareNames(x, y name) int {
+	if x.by != y.by {
+		return b.compareWriters(x.by, y.by)
+	}
+	return b.compareWriters(x.of, y.of)
 }
 
 // packText leaves out the values that have been written over.
-func (b *builder) packText() string {
+func (d *tableDraft) packText() string {
 	length := 0
-	for i := range b.values {
-		length += int(b.values[i].length)
+	for i := range d.values {
+		length += int(d.values[i].length)
 	}
 	var text strings.Builder
 	text.Grow(length)
-	for i := range b.values {
-		row, at := &b.values[i], text.Len()
-		text.Write(b.text[row.at:][:row.length])
+	for i := range d.values {
+		row, at := &d.values[i], text.Len()
+		text.Write(d.text[row.at:][:row.length])
 		row.at = uint32(at)
 	}
 	return text.String()
 }
 
-func (b *builder) addTotals(t *table, shards []Entry) {
-	totals, old := b.totals[:0], t.totals
-	for i := range shards {
-		e := &shards[i]
-		if isSum(e) {
-			continue
-		}
-		count, sum, _ := ParseShard(e.Value)
-		row := totalRow{time: e.Time, sum: sum, count: uint32(count), tag: uint32(e.Tag), seq: uint32(e.Seq), writer: b.number(e.Writer)}
-		at, found := slices.BinarySearchFunc(old, row, b.compareTotals)
-		if totals, old = append(totals, old[:at]...), old[at:]; found {
-			if old[0].seq > row.seq {
-				row = old[0]
-			}
-			old = old[1:]
-		}
-		totals = append(totals, row)
+func (b *builder) compareTotals(x, y totalRow) int {
+	if x.writer != y.writer {
+		return b.compareWriters(x.writer, y.writer)
 	}
-	t.totals, b.totals = slices.Concat(totals, old), totals
+	return cmp.Compare(x.tag, y.tag)
 }
 
-func (b *builder) compareTotals(x, y totalRow) int {
-	return cmp.Or(b.compareWriters(x.writer, y.writer), cmp.Compare(x.tag, y.tag))
+func laterTotal(x, y totalRow) totalRow {
+	if x.seq > y.seq {
+		return x
+	}
+	return y
 }

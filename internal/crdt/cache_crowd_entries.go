@@ -35,8 +35,8 @@ func (a Abridgement) ForRead(buffer *[]Entry, entries []Entry, outlook Outlook, 
 // ForEdit returns entries of which a writer's edit makes what it would of all, and which then show the same.
 // The edit must be its write's only one of the document, and no edit of that write may have a condition.
 //
-// A patch or an increment gets the fields that it names in full, but for the others' totals of a counter that it only adds to.
-// Of the other fields it gets only what shows.
+// A patch or an increment gets the fields that it names in full, but for the others' totals of a counter that it only adds to,
+// and the values that a new one could not name. Of the other fields it gets only what shows.
 func (a Abridgement) ForEdit(buffer *[]Entry, entries []Entry, outlook Outlook, edit *Edit, by Author) []Entry {
 	c := a.crowd
 	if c == nil {
@@ -45,7 +45,8 @@ func (a Abridgement) ForEdit(buffer *[]Entry, entries []Entry, outlook Outlook, 
 	if edit.op != Patch && edit.op != Increment || edit.Claim || edit.TTL != 0 {
 		return c.among(buffer, entries, c.appendAll)
 	}
-	if s := Resolve(entries, outlook).At(by.Time); !c.standsIn(s) || s.earliestDeadline() != 0 {
+	s := Resolve(entries, outlook).At(by.Time)
+	if !c.standsIn(s) || s.earliestDeadline() != 0 {
 		return c.among(buffer, entries, c.appendAll)
 	}
 	var asked askedFields
@@ -54,10 +55,12 @@ func (a Abridgement) ForEdit(buffer *[]Entry, entries []Entry, outlook Outlook, 
 	mayBeValues := c.mayBeValues(entries, asked.objects)
 	return c.among(buffer, entries, func(dst []Entry, t *table) []Entry {
 		switch p := t.field.Path; {
+		case len(s.roots) == 1 && givesAValue(edit.fields, "", p) && t.hasOnlyValues(entries) && !slices.ContainsFunc(mayBeValues, p.within):
+			return c.appendRivals(dst, t, by)
 		case asked.decides(p) || slices.ContainsFunc(mayBeValues, p.within):
 			return c.appendAll(dst, t)
 		case withinAny(p, asked.counters):
-			return c.appendTotals(c.appendValues(dst, t), t, by.Writer)
+			return c.appendTotals(c.appendChosen(dst, t, nil), t, by.Writer)
 		}
 		return c.appendTotals(c.appendLatest(dst, t), t, 0)
 	})
@@ -109,7 +112,7 @@ func (c *crowd) among(buffer *[]Entry, entries []Entry, choose func([]Entry, *ta
 }
 
 func (c *crowd) appendAll(dst []Entry, t *table) []Entry {
-	dst = slices.Grow(c.appendValues(dst, t), len(t.totals))
+	dst = slices.Grow(c.appendChosen(dst, t, nil), len(t.totals))
 	text := make([]byte, 0, 4*len(t.totals))
 	ends := make([]int32, len(t.totals))
 	for i := range t.totals {
@@ -119,42 +122,6 @@ func (c *crowd) appendAll(dst []Entry, t *table) []Entry {
 	all, start := string(text), int32(0)
 	for i, end := range ends {
 		dst, start = append(dst, c.total(t, &t.totals[i], all[start:end])), end
-	}
-	return dst
-}
-
-// appendValues adds all of a table's values, and then its Removals.
-func (c *crowd) appendValues(dst []Entry, t *table) []Entry {
-	dots := make([]clock.Dot, 0, maxRivalsNamed*len(t.values)+len(t.names))
-	since := func(start int) []clock.Dot {
-		if start == len(dots) {
-			return nil
-		}
-		return dots[start:len(dots):len(dots)]
-	}
-	for n, row := range c.rows(t) {
-		if row.seq == 0 {
-			continue
-		}
-		start := len(dots)
-		for k := 0; k < maxRivalsNamed && row.names[k] != 0; k++ {
-			dots = append(dots, c.dot(row.namesOf[k], row.names[k]))
-		}
-		dst = append(dst, c.value(t, n))
-		dst[len(dst)-1].CausalContext = since(start)
-	}
-	names := t.names
-	for n, row := range c.rows(t) {
-		if !row.removes {
-			continue
-		}
-		start := len(dots)
-		for ; len(names) > 0 && names[0].by == n; names = names[1:] {
-			dots = append(dots, c.dot(names[0].of, names[0].seq))
-		}
-		e := t.field
-		e.Kind, e.Writer, e.Seq, e.Time, e.CausalContext = Removal, c.writers[n], clock.Seq(row.removalSeq), row.removalTime, since(start)
-		dst = append(dst, e)
 	}
 	return dst
 }
@@ -187,9 +154,9 @@ func (c *crowd) live(t *table) func(yield func(uint16) bool) {
 		if len(t.values) == 0 {
 			return
 		}
-		named, isWithdrawn := make([]uint32, len(c.writers)), make([]bool, len(c.writers))
-		for _, n := range t.names { // none is idle, so a writer's own takes its value
-			named[n.of], isWithdrawn[n.of] = max(named[n.of], n.seq), isWithdrawn[n.of] || n.by == n.of
+		named, isWithdrawn := make([]uint32, len(c.writers)), c.withdrawn(t)
+		for _, n := range t.names {
+			named[n.of] = max(named[n.of], n.seq)
 		}
 		for n := range t.values {
 			row := &t.values[n]
@@ -205,6 +172,15 @@ func (c *crowd) live(t *table) func(yield func(uint16) bool) {
 	}
 }
 
+// withdrawn says of each writer whether its own Removal has taken its value.
+func (c *crowd) withdrawn(t *table) []bool {
+	is := make([]bool, len(c.writers))
+	for _, n := range t.names { // none is idle
+		is[n.of] = is[n.of] || n.by == n.of
+	}
+	return is
+}
+
 func (c *crowd) appendLive(dst []Entry, t *table) []Entry {
 	for n := range c.live(t) {
 		dst = append(dst, c.value(t, n))
@@ -216,12 +192,12 @@ func (c *crowd) appendLive(dst []Entry, t *table) []Entry {
 func (c *crowd) appendLatest(dst []Entry, t *table) []Entry {
 	start := len(dst)
 	for n := range c.live(t) {
-		e := c.value(t, n)
-		switch rival := start + slices.IndexFunc(dst[start:], func(kept Entry) bool { return kept.Kind == e.Kind }); {
+		row := &t.values[n]
+		switch rival := start + slices.IndexFunc(dst[start:], func(kept Entry) bool { return kept.Kind == row.kind }); {
 		case rival < start:
-			dst = append(dst, e)
-		case later(&e, &dst[rival]):
-			dst = append(slices.Delete(dst, rival, rival+1), e)
+			dst = append(dst, c.value(t, n))
+		case row.time >= dst[rival].Time: // of two writers, the later wins a tie
+			dst = append(slices.Delete(dst, rival, rival+1), c.value(t, n))
 		}
 	}
 	return dst

@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -22,8 +23,34 @@ func (c *crowdedDoc) update(r *replica) {
 	if c.epoch != r.epoch {
 		*c, news = crowdedDoc{epoch: r.epoch}, r.entries("k")
 	}
+	if len(news)%3 != 0 {
+		news = c.absorb(news)
+	}
 	c.entries, c.at = slices.Clone(c.Take(c.entries, news, 2)), r.clock.Clone()
 	c.Thin(c.entries)
+}
+
+// absorb has the tables take the news out of order, among what it has written over, and in memory that is then spoilt.
+func (c *crowdedDoc) absorb(news []Entry) (rest []Entry) {
+	dealt := inLayers(Doc{Entries: slices.DeleteFunc(slices.Clone(news), func(e Entry) bool { return !fitsATable(&e) })})
+	all := slices.Concat(slices.Concat(dealt.Encoded.(layers)...), dealt.Entries, news)
+	rand.New(rand.NewPCG(uint64(len(all)), 0)).Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	fewest := 0
+	if len(c.entries) == 0 {
+		fewest = 2
+	}
+	absorbed, ok := c.Absorb(c.entries, func(yield func(*Entry) bool) {
+		for _, e := range all {
+			if e.CausalContext = slices.Clone(e.CausalContext); !yield(&e) {
+				return
+			}
+			clear(e.CausalContext)
+		}
+	}, fewest)
+	if !ok {
+		return news
+	}
+	return absorbed.Rest
 }
 
 // crowdEdit mostly sets and adds to a few fields, some of them nested. The wilder it is, the more often it does anything else.
@@ -82,17 +109,29 @@ func outcomeOf(r *replica, entries []Entry, a Abridgement, edit Edit, by Author)
 
 func TestADocumentWithTablesReadsAndWritesAsTheWholeOneDoes(t *testing.T) {
 	var tally crowdTally
-	seedsInBothFormats(t, 30, func(t *testing.T, seed uint64) { playCrowd(t, seed, &tally) })
+	seedsInBothFormats(t, 30, func(t *testing.T, seed uint64) { playCrowd(t, seed, 8, &tally) })
 	if !t.Failed() && (tally.shortReads < tally.reads/4 || tally.shortEdits < tally.edits/8 || tally.thinned < tally.reads/10) {
 		t.Errorf("too few requests were spared any entries: %+v", tally)
 	}
 }
 
-type crowdTally struct{ reads, shortReads, edits, shortEdits, thinned int }
+// With so many, a patch is spared most of the values in the field that it sets.
+func TestAPatchAmongManyRivalsNamesWhatItWouldInTheWholeField(t *testing.T) {
+	var tally crowdTally
+	seedsInBothFormats(t, 10, func(t *testing.T, seed uint64) { playCrowd(t, seed, 20, &tally) })
+	if !t.Failed() && tally.fewRivals < tally.edits/20 {
+		t.Errorf("too few patches were spared any rivals: %+v", tally)
+	}
+}
+
+type crowdTally struct{ reads, shortReads, edits, shortEdits, thinned, fewRivals int }
 
 // playCrowd has more depots race than a value can name.
-func playCrowd(t *testing.T, seed uint64, tally *crowdTally) {
-	s, wildness := newSwarm(t, seed, 8), []int{0, 2, 8, 30, 100}[seed%5]
+func playCrowd(t *testing.T, seed uint64, depots int, tally *crowdTally) {
+	s, wildness := newSwarm(t, seed, depots), []int{0, 2, 8, 30, 100}[seed%5]
+	if depots > 8 {
+		wildness /= 8
+	}
 	caches := map[*replica]*crowdedDoc{}
 	for _, r := range s.replicas {
 		caches[r], r.skew = new(crowdedDoc), int64(s.rng.IntN(3)*int(seed%3))*2500
@@ -166,6 +205,10 @@ func (s *swarm) checkCrowdedEdit(r *replica, c *crowdedDoc, edit Edit, tally *cr
 	}
 	if tally.edits++; got != "" && len(few) < len(c.All(c.entries)) {
 		tally.shortEdits++
+	}
+	isSet := func(e Entry) bool { return e.Path.isField() && givesAValue(edit.fields, "", e.Path) }
+	if count := func(entries []Entry) int { return len(slices.DeleteFunc(slices.Clone(entries), isSet)) - len(entries) }; count(few) != count(c.All(c.entries)) {
+		tally.fewRivals++
 	}
 }
 

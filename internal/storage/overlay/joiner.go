@@ -95,11 +95,9 @@ type joiner struct {
 	contexts *crdt.Contexts
 }
 
-// chain returns the join of the records from head back. The result is valid
-// until the next call.
-func (j *joiner) chain(a *arena, head position, w window) []crdt.Entry {
+// collect lists the records that a window shows, from head back.
+func (j *joiner) collect(a *arena, head position, w *window) {
 	j.records = j.records[:0]
-	j.sorted, j.unsorted = j.sorted[:0], j.unsorted[:0]
 	for at := head; at != 0 && at >= w.floor; {
 		r := a.read(at)
 		published := at < w.limit && (w.shown == nil || at < w.unsettled || w.shown.shows(r))
@@ -112,7 +110,12 @@ func (j *joiner) chain(a *arena, head position, w window) []crdt.Entry {
 		}
 		at = r.prev
 	}
+}
 
+// chain returns the join of those. The result is valid until the next call.
+func (j *joiner) chain(a *arena, head position, w window) []crdt.Entry {
+	j.collect(a, head, &w)
+	j.sorted, j.unsorted = j.sorted[:0], j.unsorted[:0]
 	var e crdt.Entry
 	for _, r := range slices.Backward(j.records) {
 		if r.joined {

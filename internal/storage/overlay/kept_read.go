@@ -100,8 +100,10 @@ func (g *keptGetter) add(s *excerpt, key string) (err error) {
 }
 
 // take returns what has been gathered, which is valid until the next add.
-func (g *keptGetter) take() []crdt.Entry {
-	entries := g.sorter.sort(g.entries)
+func (g *keptGetter) take() []crdt.Entry { return g.sorter.sort(g.takeUnsorted()) }
+
+func (g *keptGetter) takeUnsorted() []crdt.Entry {
+	entries := g.entries
 	g.placed, g.entries = nil, g.entries[:0]
 	g.reader = runReader{source: pageReader{pages: g.reader.source.pages}}
 	return entries

@@ -138,10 +138,14 @@ func (m *memtable) weights() map[clock.WriterID]int {
 
 // get returns a key's entries, in the joiner's memory.
 func (m *memtable) get(j *joiner, key string, w window) []crdt.Entry {
-	m.mu.RLock()
-	head, arena := m.keys.head(key), m.arena
-	m.mu.RUnlock()
+	arena, head := m.chainOf(key)
 	return j.chain(&arena, head, w)
+}
+
+func (m *memtable) chainOf(key string) (_ arena, head position) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.arena, m.keys.head(key)
 }
 
 // A cursor looks up, and warms, a batch of chains at once. Batches start small

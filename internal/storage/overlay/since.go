@@ -62,9 +62,13 @@ func (m Moment) PastSift() Moment {
 // Since returns what must be joined to a key's entries in a view that this one
 // [View.Extends] to give those in this one. It reads only the layers that are new.
 func (v *View) Since(m Moment, key string) ([]crdt.Entry, error) {
-	return v.get(key, func(yield func(excerpt) bool) {
+	return v.get(key, v.allSince(m))
+}
+
+func (v *View) allSince(m Moment) iter.Seq[excerpt] {
+	return func(yield func(excerpt) bool) {
 		_ = v.excerptsSince(&m, yield) && v.beside != nil && v.beside.excerptsSince(m.beside, yield)
-	})
+	}
 }
 
 // KeysSince is [View.Since] for the keys that [View.Keys] would yield. Most may come with no entries.

@@ -279,26 +279,38 @@ func keep(part, block string) string {
 }
 
 // get adds a key's entries to g.layers.
-func (t *table) get(g *getter, key string, w *window) (err error) {
-	i := t.search(key)
-	if i < 0 || !t.mayHold(i, xxh3.HashString(key)) {
-		return nil
-	}
-	var block string
-	if block, g.block, err = t.readBlock(g.block, i); err != nil {
+func (t *table) get(g *getter, key string, w *window) error {
+	list, block, err := t.find(g, key)
+	if err != nil {
 		return err
 	}
-	r := wire.NewReader(block)
-	for r.Len() > 0 {
-		if k, list := r.Text(), r.Text(); k == key {
-			g.layers, err = w.decode(g.layers, keep(list, block), nil)
-			break
-		}
-	}
-	if err != nil || r.Err() != nil {
-		return t.damage("document", t.blocks[i].offset)
+	if g.layers, err = w.decode(g.layers, keep(list, block), nil); err != nil {
+		return t.damageAt(key)
 	}
 	return nil
+}
+
+// find returns a key's encoded entries, if any, and their block. Both last until g reads another.
+func (t *table) find(g *getter, key string) (list, block string, err error) {
+	i := t.search(key)
+	if i < 0 || !t.mayHold(i, xxh3.HashString(key)) {
+		return "", "", nil
+	}
+	if block, g.block, err = t.readBlock(g.block, i); err != nil {
+		return "", "", err
+	}
+	for r := wire.NewReader(block); r.Len() > 0; {
+		if k, list := r.Text(), r.Text(); r.Err() != nil {
+			return "", "", t.damageAt(key)
+		} else if k == key {
+			return list, block, nil
+		}
+	}
+	return "", "", nil
+}
+
+func (t *table) damageAt(key string) error {
+	return t.damage("document", t.blocks[t.search(key)].offset)
 }
 
 // tableCursor is a [cursor] over a table.

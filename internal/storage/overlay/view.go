@@ -71,6 +71,9 @@ type getter struct {
 	layers []crdt.Entry // the entries of each, end to end
 	joined pile
 	kept   keptGetter
+	// These are the entry that is being visited: see each.go.
+	entry    crdt.Entry
+	contexts crdt.Contexts
 }
 
 var getters = sync.Pool{New: func() any { return new(getter) }}

@@ -2,7 +2,6 @@ package view
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 	"sync"
 	"unsafe"
@@ -149,15 +148,11 @@ func (r *Recent) recall(v *View, key string) (*recentDoc, error) {
 }
 
 func (r *Recent) load(v *View, key string, worthEntries int) (*recentDoc, error) {
-	rec, err := v.record(key)
-	if err != nil {
-		return nil, err
+	doc, err := r.readAfresh(v, key)
+	if err != nil || doc.history < worthEntries || r.staysTooLarge(doc.folded) {
+		return doc, err
 	}
-	doc := &recentDoc{key: strings.Clone(key), folded: rec.folded, changed: len(rec.changes) > 0}
-	if doc.all = rec.entries(); len(doc.all) < worthEntries || r.staysTooLarge(doc.folded) {
-		return doc, nil
-	}
-	if doc.history = len(doc.all); crdt.Bulky(doc.all) {
+	if crdt.Bulky(doc.all) {
 		r.bulky.Lock()
 		defer r.bulky.Unlock()
 	}
@@ -169,6 +164,31 @@ func (r *Recent) load(v *View, key string, worthEntries int) (*recentDoc, error)
 	if (admitted || !doc.abridgement.IsWhole()) && crdt.Footprint(doc.folded)+crdt.Footprint(doc.all)+doc.abridgement.TableBytes() < r.maxBytes() {
 		doc.text = detach(doc.folded) + detach(doc.all)
 		r.keep(doc, v)
+	}
+	return doc, nil
+}
+
+// readAfresh has the overlay's entries go straight into tables, unless too many of them belong in none.
+func (r *Recent) readAfresh(v *View, key string) (_ *recentDoc, err error) {
+	doc := &recentDoc{key: strings.Clone(key)}
+	if err = v.checkJudged(key); err == nil {
+		doc.folded, err = v.Snapshot.Get(key)
+	}
+	var changes crdt.Absorbed
+	isAbsorbed := false
+	if err == nil && len(v.Overlay.SiftsInCut()) == 0 {
+		changes, isAbsorbed = doc.abridgement.Absorb(doc.folded, func(yield func(*crdt.Entry) bool) { err = v.Overlay.Each(key, yield) }, fewestTabled(r.Eager))
+	}
+	if err == nil && !isAbsorbed {
+		changes.Rest, err = v.Overlay.Get(key)
+	}
+	if err != nil {
+		return nil, err
+	}
+	rec := v.recordOf(key, doc.folded, changes.Rest)
+	doc.all, doc.changed = rec.entries(), len(rec.changes)+changes.Tabled > 0
+	if doc.history = len(doc.all) + changes.Tabled; changes.Tabled > 0 {
+		doc.all = doc.abridgement.Take(nil, doc.all, fewestTabled(r.Eager))
 	}
 	return doc, nil
 }
@@ -186,12 +206,10 @@ func (r *Recent) staysTooLarge(folded []crdt.Entry) bool {
 
 // update brings a copy of a remembered document up to a view. It returns nil if the document must be read afresh.
 func (r *Recent) update(v *View, doc recentDoc) (*recentDoc, error) {
-	news, err := v.Overlay.Since(doc.at, doc.key)
+	news, err := doc.catchUp(v)
 	if err != nil {
 		return nil, err
 	}
-	// Some may be known already, and would come back if they have been compacted away.
-	news = slices.DeleteFunc(news, func(e crdt.Entry) bool { return doc.at.Covers(e.Dot()) })
 	if !doc.abridgement.Holds(doc.key, v.verdicts) {
 		return nil, nil
 	}

@@ -132,14 +132,30 @@ func (d *recentDoc) foldedEntries() []crdt.Entry {
 // isShort reports whether a request goes through far fewer entries than the document has.
 func (d *recentDoc) isShort() bool { return !d.abridgement.IsWhole() || d.abridgement.Tables() > 0 }
 
+func fewestTabled(eagerly bool) int {
+	if eagerly {
+		return 2
+	}
+	return tabledEntries
+}
+
+// catchUp gives the tables what a view has for them, and returns the rest of what is new.
+func (d *recentDoc) catchUp(v *View) (news []crdt.Entry, err error) {
+	if d.abridgement.Tables() > 0 {
+		absorbed, ok := d.abridgement.Absorb(nil, func(yield func(*crdt.Entry) bool) { err = v.Overlay.EachSince(d.at, d.key, yield) }, 0)
+		if d.history, d.changed = d.history+absorbed.Tabled, d.changed || absorbed.Tabled > 0; ok || err != nil {
+			return absorbed.Rest, err
+		}
+	}
+	news, err = v.Overlay.Since(d.at, d.key)
+	// Some may be known already, and would come back if they have been compacted away.
+	return slices.DeleteFunc(news, func(e crdt.Entry) bool { return d.at.Covers(e.Dot()) }), err
+}
+
 // take joins some entries to the document. Without any, it is for one whose entries nobody else has yet.
 func (d *recentDoc) take(news []crdt.Entry, eagerly bool) {
-	fewest := tabledEntries
-	if eagerly {
-		fewest = 2
-	}
 	if len(news) > 0 || !crdt.Bulky(d.all) { // or else there may be no room for a copy
-		d.all = d.abridgement.Take(d.all, news, fewest)
+		d.all = d.abridgement.Take(d.all, news, fewestTabled(eagerly))
 	}
 	if d.changed && (eagerly || len(d.all) >= crowdedEntries) {
 		d.abridgement.Thin(d.all)
