@@ -7,9 +7,11 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -128,6 +130,37 @@ func collect(t *testing.T, seq iter.Seq2[crdt.Doc, error]) docs {
 	return d
 }
 
+// decoded gives a fold's changes as entries that last. It requires their lists to hold the same.
+func decoded(t *testing.T, seq iter.Seq2[crdt.Doc, error]) iter.Seq2[crdt.Doc, error] {
+	return func(yield func(crdt.Doc, error) bool) {
+		for doc, err := range seq {
+			must(t, err)
+			listed := slices.Clone(doc.Entries)
+			for i := 0; doc.Encoded != nil && i < len(doc.Encoded.Lists()); i++ {
+				listed, err = new(window).decode(listed, strings.Clone(doc.Encoded.Lists()[i]), nil)
+				must(t, err)
+			}
+			doc, err = doc.Decoded()
+			if listed = crdt.Squash(listed); !reflect.DeepEqual(listed, doc.Entries) {
+				t.Fatalf("the lists of %q have\n%+v\nand decode as\n%+v", doc.Key, listed, doc.Entries)
+			}
+			if !yield(crdt.Doc{Key: strings.Clone(doc.Key), Entries: listed}, err) {
+				return
+			}
+		}
+	}
+}
+
+// visited joins all that [View.Each] visits.
+func visited(t *testing.T, v *View, key string) (entries []crdt.Entry) {
+	must(t, v.Each(key, func(e *crdt.Entry) bool {
+		entries = append(entries, crdt.Entry{})
+		crdt.ReadEntry(wire.NewReader(string(crdt.AppendEntry(nil, e))), &entries[len(entries)-1])
+		return true
+	}))
+	return crdt.Squash(entries)
+}
+
 // expectView checks every way of reading a whole view.
 func (h *history) expectView(t *testing.T, v *View, cut, now clock.Vector) {
 	t.Helper()
@@ -136,6 +169,11 @@ func (h *history) expectView(t *testing.T, v *View, cut, now clock.Vector) {
 	}
 	all := collect(t, v.Docs(t.Context(), ""))
 	h.expect(t, "Docs", all, cut, now)
+	for key, want := range all {
+		if got := visited(t, v, key); !reflect.DeepEqual(got, want) {
+			t.Fatalf("Each gives %q as\n%+v\nand Docs as\n%+v", key, got, want)
+		}
+	}
 
 	got := docs{}
 	for _, key := range modelKeys {

@@ -129,6 +129,9 @@ func (r *rig) upto(v *View, base, cut clock.Vector) bool {
 	}
 	must(r.t, err)
 	r.expect(r.t, "Upto", collect(r.t, seq), base, cut)
+	seq, err = v.ToFold(r.t.Context(), cut, "")
+	must(r.t, err)
+	r.expect(r.t, "ToFold", collect(r.t, decoded(r.t, seq)), base, cut)
 	return true
 }
 
