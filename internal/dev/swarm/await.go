@@ -63,8 +63,8 @@ func Converge(ctx context.Context, nodes []*Node) error {
 			return err
 		}
 		mismatch := agreeOnDigest(ctx, nodes)
-		if mismatch == nil {
-			return nil
+		if !errors.Is(mismatch, errDiffer) {
+			return mismatch
 		}
 		after, err := clocksOf(ctx, nodes)
 		if err != nil || len(slices.Compact(append(before, after...))) == 1 {
@@ -94,6 +94,8 @@ func agreeOnDigest(ctx context.Context, nodes []*Node) error {
 	})
 }
 
+var errDiffer = errors.New("the nodes differ")
+
 func agree(ctx context.Context, nodes []*Node, ask func(context.Context, *Node) (string, error)) error {
 	var first string
 	for i, n := range nodes {
@@ -104,7 +106,7 @@ func agree(ctx context.Context, nodes []*Node, ask func(context.Context, *Node) 
 		case i == 0:
 			first = answer
 		case answer != first:
-			return fmt.Errorf("%s has %s, but %s has %s", nodes[0].Name, first, n.Name, answer)
+			return fmt.Errorf("%w: %s has %s, but %s has %s", errDiffer, nodes[0].Name, first, n.Name, answer)
 		}
 	}
 	return nil
