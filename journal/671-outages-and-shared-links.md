@@ -23,8 +23,8 @@ The test of a first fetch found something else: a crash lost two verified ranges
 
 **Still repeated:** after a restart, a run that had not arrived, and the ranges that had come in part. One such range was 2 MB. After a new epoch, once, a run that named its keys by place. The first two need the pieces on disk.
 
-On a downlink of 10 kB/s that the node has not been told of, a fetch of 40 s takes either 42 to 44 s or 54 to 56, as it did before. By the test's own account, the slower runs try a second source, which sends a window twice.
-`TestANewEpochDoesNotWasteAPieceThatIsHalfFetched` allows 56.4 s, and failed once when its timing was redrawn. Finding the downlink's rate would end that.
+On a downlink of 10 kB/s that the node has not been told of, a fetch of 40 s takes either 42 to 44 s or 54 to 56, as it did before. We took the slower runs to try a second source, which sends a window twice, as the test's comment said. That was wrong: a count of their blocks showed no repeat. They are the runs in which the simulator draws blocks of 100 bytes, and the headers then take 12 s.
+`TestANewEpochDoesNotWasteAPieceThatIsHalfFetched` allowed all runs 56.4 s. So those passed by 1%, while one with large blocks could have started again, for 13 s more, and passed too. It now allows 10 s beyond what the bytes and their headers need: 50.3 s with large blocks, and 62.8 with small.
 
 ## A leaf beside a download
 

@@ -38,13 +38,14 @@ type depot struct {
 
 // run is one life of a depot's process.
 type run struct {
-	replica   *replica.Replica
-	writer    clock.WriterID
-	clock     clock.Vector // as last observed
-	jobs      jobs
-	lostAside bool // see [aside.Aside.Lost]
-	startedAt time.Duration
-	heardAt   time.Duration // of the last frame; zero if none
+	replica    *replica.Replica
+	writer     clock.WriterID
+	clock      clock.Vector // as last observed
+	jobs       jobs
+	lostAside  bool // see [aside.Aside.Lost]
+	blockBytes int  // that it asks for at a time
+	startedAt  time.Duration
+	heardAt    time.Duration // of the last frame; zero if none
 	// doubtful are the writes that last went to the log. If that failed they may yet
 	// take effect, but only if the process stops before the log has recovered.
 	doubtful    []*write
@@ -151,7 +152,7 @@ func (d *depot) start() {
 		cfg.Relay = relay.Config{}
 	}
 	s.tracef("%s starts as %s", d.Name, cfg.Store.Writer)
-	d.run = &run{writer: cfg.Store.Writer, startedAt: s.now(), owed: d.heldByTheSwarm()}
+	d.run = &run{writer: cfg.Store.Writer, startedAt: s.now(), owed: d.heldByTheSwarm(), blockBytes: cfg.Transfer.BlockBytes}
 	if (d.disk.Used() == 0 || d.disk.restored) && !d.waived {
 		d.disk.restored = false
 		d.disk.owedEpoch = d.epochInEveryMajority()

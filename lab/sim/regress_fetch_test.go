@@ -155,14 +155,17 @@ func overtakeAFetch(t *testing.T, atDownlink bool) {
 		a.writeNoise(seconds*bytesPerSec, 1)
 		s.mustCompact(a)
 		s.world.Run(time.Second)
-		allowed := seconds * time.Second * 5 / 4
 		if atDownlink {
-			allowed += (64 << 10) * time.Second / bytesPerSec // a second source is tried once, and sends a window's worth
 			c.Path.DownlinkBytesPerSec = bytesPerSec
 		} else {
 			a.Path.UplinkBytesPerSec, b.Path.UplinkBytesPerSec = bytesPerSec, bytesPerSec
 		}
 		c.start()
+		allowed := seconds * time.Second * 5 / 4 // to start again would take a third more
+		if atDownlink {
+			const headerBytes = 32 // of a block, which may itself have only 100
+			allowed += seconds * time.Second * headerBytes / time.Duration(c.run.blockBytes)
+		}
 		left, began := c.disk.epoch, s.now()
 		s.world.Run(seconds / 3 * time.Second)
 		if s.mustCompact(a); c.disk.epoch > left {
