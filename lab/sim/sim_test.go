@@ -24,6 +24,27 @@ var (
 // longRun is enough histories to reach every rare path.
 const longRun = 2000
 
+// slowHistory is about a hundred times what one usually takes.
+const slowHistory = 5 * time.Minute
+
+// runWatched names the seed for as long as its history is overdue. It prints at once, since a test that times out loses its log.
+func runWatched(seed uint64) Result {
+	began, overdue, ended := time.Now(), time.NewTicker(slowHistory), make(chan struct{})
+	defer overdue.Stop()
+	defer close(ended)
+	go func() {
+		for {
+			select {
+			case <-overdue.C:
+				fmt.Printf("seed %d is slow, or hangs: it has run for %v\n", seed, time.Since(began).Round(time.Second))
+			case <-ended:
+				return
+			}
+		}
+	}()
+	return Run(seed, nil)
+}
+
 func TestHistories(t *testing.T) {
 	t.Parallel()
 	if *story {
@@ -69,7 +90,7 @@ func TestHistories(t *testing.T) {
 	}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < count && record(*firstSeed+i, Run(*firstSeed+i, nil)); i = next.Add(1) - 1 {
+			for i := next.Add(1) - 1; i < count && record(*firstSeed+i, runWatched(*firstSeed+i)); i = next.Add(1) - 1 {
 			}
 		})
 	}
