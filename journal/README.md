@@ -1021,6 +1021,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [A slow clock that is mended between two starts can still shorten a `ttl`](bugs/slow-clock-mended-between-starts-shortens-a-ttl.md) |
 | 3 | lost data | [Three depots with slow clocks, and no neighbour ahead of them, are sure of their time](bugs/slow-depots-that-meet-no-right-clock-believe-each-other.md) |
 | 3 | lost data | [A write with a `ttl` at a depot with a right clock is lost, if most voters' clocks are slow and are then mended](bugs/slow-majority-loses-a-right-depots-ttl-write.md) |
+| 3 | lost data | [Values that a swarm's only depot had listed pass for copied, if others join and damage then takes both their files](bugs/sole-depots-values-pass-for-kept-once-damage-takes-them.md) |
 | 3 | lost data | [A superseded value that every depot once had is lost if four particular disks go at once](bugs/superseded-value-goes-with-two-disks.md) |
 | 3 | lost data | [A write that reads the time just as slow neighbours put it back gets a deadline that is never postponed](bugs/time-put-back-during-a-write-leaves-its-deadline-unmarked.md) |
 | 3 | lost data | [One unreadable sector kept a whole file of recovered writes from being listed, with no alarm](bugs/unreadable-sector-hides-all-recovered-writes.md) |

@@ -1,6 +1,6 @@
 # Values that a swarm's only depot had listed pass for copied, if others join and damage then takes both their files
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, lost data
 
@@ -10,17 +10,18 @@
 
 ## The cause
 
-While a depot is alone, a segment needs no copy to become owed, and the depot then forgets that it made it (`Aside.promote`). `Aside.Kept` passes over an owed segment that the disk lacks, since as a rule others have it, and `Aside.Lost` reports only drafts.
-So the caller lets go of values that it could have added again.
+While a depot is alone, a segment needs no copy to become owed, and the depot then forgot that it had made it (`Aside.promote`). `Aside.Kept` passed over an owed segment that the disk lacked, since as a rule others have it, and `Aside.Lost` reported only drafts.
+So the caller let go of values that it could have added again.
 
-## What was tried
+## The fix
 
-[A patch](../patches/sole-depots-values-pass-for-kept-once-damage-takes-them.patch) remembers each segment that became owed with no copy, until it is copied or `Kept` has said yes. If its files go meanwhile, `Kept` says no, and `Lost` has the caller add the values again.
-With it the reproduction and history 7852 pass, as do the tests of `protocol/aside`.
+A depot remembers that it made a segment until that is copied, or `Kept` has said yes. If its files go meanwhile, `Kept` says no, and `Lost` has the caller add the values again.
+A first patch kept a second set for such segments. The set of drafts does as well, and so two conditions became simpler.
 
-It is left out because it changes every history in which such a segment goes missing, if only for a moment, and the others have not been played with it. Nor have the tests of `replica`.
-The list still names the segment that is gone, so by reading it raises the alarm for a loss, though the values are back.
+## What it cost
+
+Values may be added twice, if damage takes a segment in the moment after its first copy. The list still names the segment that is gone, so by reading it raises the alarm for a loss, though the values are back.
 
 ## The test
 
-`lab/bugs/testdata/sole-depots-values-pass-for-kept-once-damage-takes-them` stages it in a simulated swarm, and is expected to fail.
+`TestValuesThatNoDiskHasAreNotKept` in `lab/sim`.

@@ -47,3 +47,36 @@ func TestValuesWhoseNameIsDamagedAreNotTakenForKept(t *testing.T) {
 		}
 	})
 }
+
+// The founder lists a value before any other depot has joined. Others join, and damage takes both files before they have a copy.
+func TestValuesThatNoDiskHasAreNotKept(t *testing.T) {
+	script(t, func(s *swarm) {
+		s.found(3)
+		a := s.depots[0]
+		mend := s.partitionFor(forGood, a)
+		lists, list := a.replica.Aside(), aside.List{Reason: madeUp, Owner: a.Name}
+		if err := lists.Add(list, []segment.Value{{Key: "k", Field: "/f", Value: "1", Keep: time.Hour}}); err != nil {
+			s.failf("add: %v", err)
+		}
+		s.world.Run(10 * time.Second)
+		mend()
+		s.world.RunUntil(func() bool { return len(a.replica.Members()) > 1 }, time.Minute)
+		s.partitionFor(forGood, a)
+		if lists.Kept(list) {
+			s.failf("the value was copied too soon")
+		}
+		for _, name := range a.disk.filesIn("aside/") {
+			a.disk.Lose(name)
+		}
+		lost := false // which is said only once
+		answered := s.world.RunUntil(func() bool {
+			lost = lost || lists.Lost(list)
+			return lost || lists.Kept(list)
+		}, 15*time.Minute)
+		if !answered {
+			s.failf("the value is neither kept nor lost")
+		} else if !lost {
+			s.failf("the value counts as kept, and no disk has it")
+		}
+	})
+}

@@ -14,8 +14,7 @@ func (a *Aside) announce() {
 	for _, l := range append(a.parts(a.Superseded()), a.parts(a.Own(api.ReasonReleased))...) {
 		for _, e := range a.catalog.cached(l).segments {
 			s := a.folder.Get(e.id)
-			_, made := a.made.Load(e.id)
-			if present[e.id] = s != nil; s == nil || a.announced == nil || a.announced[e.id] || made || e.stage == merged {
+			if present[e.id] = s != nil; s == nil || a.announced == nil || a.announced[e.id] || a.wasMade(e.id) || e.stage == merged {
 				continue
 			}
 			a.run("tell watchers of values kept aside", func(context.Context) error {

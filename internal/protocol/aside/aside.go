@@ -104,7 +104,7 @@ type Aside struct {
 	own, released atomic.Pointer[ownList]
 	pages         pages
 	salt          atomic.Uint64
-	made          sync.Map // of the drafts that this start has added, by id
+	made          sync.Map // of the drafts that this start has added, by id, until they are copied or [Aside.Kept] has said yes
 	// awaited has the [List] of each draft that [Aside.Add] has named, by id, until the catalog is seen to owe it.
 	awaited sync.Map
 	// incomplete, if set, is why the node has values that are not yet in any list.

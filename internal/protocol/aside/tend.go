@@ -151,19 +151,33 @@ func (a *Aside) Kept(l List) bool {
 	if len(a.forgotten(l)) > 0 {
 		return false
 	}
-	return d == nil && !a.catalog.isStale() || d != nil && !slices.ContainsFunc(d.segments, func(e entry) bool {
-		_, made := a.made.Load(e.id)
+	if d == nil {
+		return !a.catalog.isStale()
+	}
+	isUnkept := func(e entry) bool {
 		if !a.has(e.id) {
-			return made && !e.isOwed() // damage has taken it
+			return a.wasMade(e.id) // damage has taken it
 		}
 		return e.stage != merged && !(e.isOwed() && a.isKept(d, e.id))
-	})
+	}
+	if slices.ContainsFunc(d.segments, isUnkept) {
+		return false
+	}
+	for _, e := range d.segments {
+		a.made.Delete(e.id)
+	}
+	return true
+}
+
+func (a *Aside) wasMade(id segment.ID) bool {
+	_, made := a.made.Load(id)
+	return made
 }
 
 // Lost reports, once, that damage has taken values that were added to a list, or their name in the catalog, before they were kept. They must be added again.
 func (a *Aside) Lost(l List) (lost bool) {
 	for _, e := range a.catalog.cached(l).segments {
-		if _, made := a.made.Load(e.id); made && !e.isOwed() && !a.has(e.id) {
+		if a.wasMade(e.id) && !a.has(e.id) {
 			a.made.Delete(e.id)
 			a.awaited.Delete(e.id)
 			lost = true
@@ -202,7 +216,7 @@ func (a *Aside) noteOwed() {
 func (a *Aside) tend(d *duty, current bool) {
 	present := a.inTouch(d.record)
 	at := slices.Index(present, a.name)
-	adding := slices.ContainsFunc(d.segments, func(e entry) bool { _, made := a.made.Load(e.id); return made })
+	adding := slices.ContainsFunc(d.segments, func(e entry) bool { return a.wasMade(e.id) })
 	a.probeAll(d, present, at == 0 || adding || at < 0 || at > a.Keepers || a.host.Now().Sub(d.awaitedAt) < a.Patience)
 	if at >= 0 {
 		a.fetchNext(d, present)
@@ -309,7 +323,7 @@ func (a *Aside) promote(d *duty, ch change) {
 		if e.stage != owed && (kept || e.stage == unshared && a.copies(d, e.id, a.inTouch(d.record), time.Time{}) > 0) {
 			e.stage = owed
 			ch.name(e)
-		} else if kept {
+		} else if kept && !a.isAlone() { // or else it has no copy, and others may join before its values are let go
 			a.made.Delete(e.id)
 		}
 	}
