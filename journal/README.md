@@ -334,6 +334,7 @@ Some numbers were never used.
 | 681 | [One group in each file of the log](681-a-pipelined-commit.md) |
 | 690 | [An outside test of the one sender, the upgrade and busy documents](690-an-outside-test.md) |
 | 780 | [A compaction with all depots writing, and lent cores](780-a-compaction-with-all-writing.md) |
+| 770 | [Stopping the cascade](770-stopping-the-cascade.md) |
 
 ## Bugs that are fixed
 

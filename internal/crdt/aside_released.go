@@ -6,7 +6,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
-// Depots that were cut off together have built on one another's claims for hours, so once one of those falls nearly all do.
+// Depots that were cut off together have claimed the same keys for hours, and all those claims fall wherever an epoch has the key held.
 // Most were released long ago. Nobody will retry them, and they would be nearly all of the epoch, at every depot.
 //
 // So the fold that takes in the backlogs drops them from the quarantine, and hands them out for their own depots' lists.

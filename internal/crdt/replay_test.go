@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 func TestPublishedVerdictsNeverChange(t *testing.T) {
@@ -155,6 +156,7 @@ func TestLongLineupsAreJudgedAsIfAllAtOnce(t *testing.T) {
 
 func TestAClaimFallsWithWhatItBuiltOnHoweverManyCameBetween(t *testing.T) {
 	s := newSwarm(t, 1, 4)
+	s.newest.format = epoch.Format10 // later, a claim on a free key builds on no release: see TestOneBriefRivalFellsOneHold
 	judge, early, late, between := s.replicas[0], s.replicas[1], s.replicas[2], s.replicas[3]
 	early.skew, late.skew, between.skew = 0, 1_000_000, 2_000_000
 	both := func(r *replica, op Op, other string) {

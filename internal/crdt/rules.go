@@ -14,6 +14,8 @@ const (
 	replacedResetsAreMute = inFormat11
 	// A delete or a claim tells that it saw only backers of a creation, whose own transaction had fallen.
 	creatorsAreAwaited = inFormat11
+	// A claim on a key that has been released does not fall with that release.
+	claimsOutlastReleases = inFormat11
 	// A lost claim that had itself found its document expired is not listed as expired.
 	clearersKeepTheirReason = inFormat11
 	// A counter that a lost transaction removed and then incremented is listed and retried as a set.

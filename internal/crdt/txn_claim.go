@@ -174,6 +174,10 @@ func (ed *editor) follow(paths []Path) {
 		d.at = max(d.at, d.newest.Time+1)
 	}
 	claims := ed.claims(func(i int) bool { return ed.inForce(i) && ed.entries[i].Kind == Claim })
+	follow := ed.followClaim
+	if ed.needsOnlyAFreeKey(claims) {
+		follow = ed.comeAfter
+	}
 	onWholeKey := func(i int) bool { return ed.entries[i].Path == "" }
 	var present, past []int // on the document that the writer found, and on earlier ones
 	for _, i := range claims {
@@ -186,11 +190,11 @@ func (ed *editor) follow(paths []Path) {
 	}
 
 	// Claims on the present document came after the others, whatever their Times.
-	ed.followRivals(slices.Concat(present, past), paths)
+	ed.followRivals(slices.Concat(present, past), paths, follow)
 
 	// The exception is a claim on a field of a plain creation that was once part of
 	// this document, and has since been deleted alone. It still holds that field.
-	ed.followRivals(slices.DeleteFunc(claims, func(i int) bool { return onWholeKey(i) && !slices.Contains(present, i) }), paths)
+	ed.followRivals(slices.DeleteFunc(claims, func(i int) bool { return onWholeKey(i) && !slices.Contains(present, i) }), paths, follow)
 
 	// Unless a claim created this document, any writer's last release may be the latest claim on the key.
 	// A claim on an empty key may pass any release, so it need only be sure to come after them.
@@ -201,7 +205,7 @@ func (ed *editor) follow(paths []Path) {
 	for _, i := range past {
 		e := &ed.entries[i]
 		if onWholeKey(i) && !slices.Contains(named, e.Writer) && (ed.Exists() || ed.mayHaveALaterTurn(e)) {
-			ed.followClaim(e)
+			follow(e)
 			named = append(named, e.Writer)
 		}
 	}
@@ -213,13 +217,13 @@ func (ed *editor) mayHaveALaterTurn(e *Entry) bool {
 }
 
 // followRivals follows those of the claims, given newest first, that hold any of the paths.
-func (ed *editor) followRivals(claims []int, paths []Path) {
+func (ed *editor) followRivals(claims []int, paths []Path, follow func(*Entry)) {
 	at := 0
 	for h := range rivals(ed.holders(claims), paths) {
 		for ed.entries[claims[at]].Dot() != h.dot {
 			at++
 		}
-		ed.followClaim(&ed.entries[claims[at]])
+		follow(&ed.entries[claims[at]])
 	}
 }
 
