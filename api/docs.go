@@ -95,13 +95,15 @@ type Query struct {
 	Node   string // the depot that made the write
 }
 
-// Page is consecutive documents in key order, all from one view. It may be
+// Page is consecutive documents in key order or a query's, all from one view. It may be
 // shorter than was asked for; only a nil Next marks the end.
 type Page struct {
 	Docs []Doc   `json:"docs"`
 	Next *string `json:"next"`
 	// Index names the index that a query used, if it used one.
 	Index string `json:"index,omitempty"`
+	// Partial says that a query was answered by a partial leaf, whose share has only a part of the prefix.
+	Partial bool `json:"partial,omitempty"`
 	View
 }
 

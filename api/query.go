@@ -21,12 +21,16 @@ type Search struct {
 	Where json.RawMessage `json:"where,omitempty"`
 	// Fields, if any, are all that is returned of each document, such as "berth.quay".
 	Fields []string `json:"fields,omitempty"`
-	After  string   `json:"after,omitempty"` // the Next of the page before
-	Limit  int      `json:"limit,omitempty"`
+	// Sort orders the documents by these fields, and then by key. It needs an index that has them.
+	Sort []string `json:"sort,omitempty"`
+	// Descending reverses all of that order.
+	Descending bool   `json:"descending,omitempty"`
+	After      string `json:"after,omitempty"` // the Next of the page before
+	Limit      int    `json:"limit,omitempty"`
 }
 
 // IndexSpec says what an index covers. It serves queries under Prefix that put a
-// condition on the first of Fields.
+// condition on the first of Fields, or sort by them.
 type IndexSpec struct {
 	Prefix string   `json:"prefix"`
 	Fields []string `json:"fields"`

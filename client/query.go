@@ -14,11 +14,7 @@ import (
 // QueryPage reads one page of the documents that match, from one view. The node
 // bounds its work, so a page may be short, or empty, and still have a Next.
 func (c *Client) QueryPage(ctx context.Context, q api.Search) (api.Page, error) {
-	body, err := json.Marshal(q)
-	if err != nil {
-		return api.Page{}, api.Errorf(api.CodeBadRequest, "encode the query: %v", err)
-	}
-	return call[api.Page](ctx, c, request{method: http.MethodPost, path: "/v1/query", body: body})
+	return ask[api.Page](ctx, c, "/v1/query", q)
 }
 
 // Query yields all the documents that match, in the manner of [Client.Scan]. It ignores q.Limit.
@@ -32,8 +28,22 @@ func (c *Client) Query(ctx context.Context, q api.Search) iter.Seq2[api.Doc, err
 	})
 }
 
+// Totals counts the documents that match, and adds up their fields, all from one view.
+func (c *Client) Totals(ctx context.Context, q api.TotalsQuery) (api.Totals, error) {
+	return ask[api.Totals](ctx, c, "/v1/totals", q)
+}
+
+// ask sends a read that has its terms in the body.
+func ask[T any](ctx context.Context, c *Client, path string, q any) (none T, _ error) {
+	body, err := json.Marshal(q)
+	if err != nil {
+		return none, api.Errorf(api.CodeBadRequest, "encode the query: %v", err)
+	}
+	return call[T](ctx, c, request{method: http.MethodPost, path: path, body: body})
+}
+
 // PutIndex declares an index for the whole swarm. Each node then builds it in the
-// background. It changes how fast a query is answered, never the answer.
+// background. It lets a query sort, and changes how fast one is answered, never the answer.
 func (c *Client) PutIndex(ctx context.Context, name string, spec api.IndexSpec) (api.Index, error) {
 	body, _ := json.Marshal(spec) // strings always encode
 	return call[api.Index](ctx, c, request{method: http.MethodPut, path: indexPath(name), body: body})

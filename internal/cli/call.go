@@ -108,6 +108,12 @@ func (c *call) noteIfStale(view api.View) {
 	}
 }
 
+func (c *call) noteIfPartial(partial bool) {
+	if partial {
+		c.notef("Partial: this leaf's share has only a part of that prefix.")
+	}
+}
+
 // openInput opens a file, or standard input for "-".
 func openInput(name string, stdin io.Reader) (io.ReadCloser, error) {
 	if name == "-" {

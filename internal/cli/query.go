@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,23 +17,76 @@ func queryCommand() *cobra.Command {
 	var search api.Search
 	var limit int
 	cmd := clientCommand(&cobra.Command{
-		Use:     "query PREFIX SELECTOR",
-		Short:   "List the documents that match a Mango selector",
-		Example: `  tideline query manifest/ '{"ship": "Ada", "tons": {"$gt": 5}}' --fields ship,tons`,
-		Args:    cobra.ExactArgs(2),
+		Use:   "query PREFIX [SELECTOR]",
+		Short: "List the documents that match a Mango selector",
+		Example: `  tideline query manifest/ '{"ship": "Ada", "tons": {"$gt": 5}}' --fields ship,tons
+  tideline query box/ '{"state": "waiting"}' --sort arrived --limit 20`,
+		Args: cobra.RangeArgs(1, 2),
 	}, func(ctx context.Context, c *call) error {
 		search.Prefix = c.args[0]
-		search.Where = json.RawMessage(c.args[1])
-		return printDocs(c, search.After, limit, func(after string, limit int) (api.Page, error) {
+		search.Where = json.RawMessage(c.optional(1, "{}"))
+		var last api.Page
+		err := printDocs(c, search.After, limit, func(after string, limit int) (_ api.Page, err error) {
 			search.After = after
 			search.Limit = limit
-			return c.node.QueryPage(ctx, search)
+			last, err = c.node.QueryPage(ctx, search)
+			return last, err
 		})
+		c.noteIfPartial(last.Partial)
+		if err == nil && last.Next != nil && len(search.Sort) > 0 {
+			c.notef("For more: --after %s", *last.Next)
+		}
+		return err
 	})
 	cmd.Flags().StringSliceVar(&search.Fields, "fields", nil, "print only these `fields` of each document")
-	cmd.Flags().StringVar(&search.After, "after", "", "start just past this `key`")
+	cmd.Flags().StringSliceVar(&search.Sort, "sort", nil, "order by these `fields`, which an index must have")
+	cmd.Flags().BoolVar(&search.Descending, "descending", false, "reverse the order of --sort")
+	cmd.Flags().StringVar(&search.After, "after", "", "start just past this `key`, or with --sort this cursor")
 	cmd.Flags().IntVar(&limit, "limit", 0, "the most documents to list (default all)")
 	return cmd
+}
+
+func totalsCommand() *cobra.Command {
+	var q api.TotalsQuery
+	cmd := clientCommand(&cobra.Command{
+		Use:     "totals PREFIX [SELECTOR]",
+		Short:   "Count documents, and add up their fields",
+		Example: `  tideline totals box/ '{"state": "waiting"}' --group-by customer --sum tons`,
+		Args:    cobra.RangeArgs(1, 2),
+	}, func(ctx context.Context, c *call) error {
+		q.Prefix, q.Where = c.args[0], json.RawMessage(c.optional(1, "{}"))
+		totals, err := c.node.Totals(ctx, q)
+		if err != nil {
+			return err
+		} else if c.json {
+			return printJSON(c.stdout, totals)
+		}
+		c.noteIfStale(totals.View)
+		c.noteIfPartial(totals.Partial)
+		headings := []string{printable(cmp.Or(q.GroupBy, "GROUP")), "COUNT"}
+		for _, field := range q.Sum {
+			headings = append(headings, printable(field))
+		}
+		return printList(c, listed(totals.Groups, nil), strings.Join(headings, "\t"), func(g api.Group) []string { return groupCells(q, g) })
+	})
+	cmd.Flags().StringVar(&q.GroupBy, "group-by", "", "make a group for each value of this `field`")
+	cmd.Flags().StringSliceVar(&q.Sum, "sum", nil, "add up the numbers in these `fields`")
+	return cmd
+}
+
+func groupCells(q api.TotalsQuery, g api.Group) []string {
+	cells := []string{brief(g.Value), strconv.Itoa(g.Count)}
+	if q.GroupBy == "" {
+		cells[0] = "all"
+	}
+	for _, field := range q.Sum {
+		cell := g.Sum[field].String()
+		if without := g.NotNumbers[field] + g.Missing[field]; without > 0 {
+			cell += fmt.Sprintf(" (%d with no number)", without)
+		}
+		cells = append(cells, cell)
+	}
+	return cells
 }
 
 func indexCommand() *cobra.Command {
@@ -66,7 +121,7 @@ func indexCommand() *cobra.Command {
 		}
 		return c.result(map[string]string{"name": c.args[0]}, "dropped %s", c.args[0])
 	})
-	return parentCommand("index", "Make queries faster", create, list, drop)
+	return parentCommand("index", "Make queries faster, and let them sort", create, list, drop)
 }
 
 func changesCommand() *cobra.Command {

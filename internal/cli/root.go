@@ -52,6 +52,7 @@ or in the file named by --config. Flags win over variables, and those over the f
 		deleteCommand(),
 		scanCommand(),
 		queryCommand(),
+		totalsCommand(),
 		indexCommand(),
 		watchCommand(),
 		changesCommand(),

@@ -17,11 +17,15 @@ import (
 func (s *State) JSON() []byte { return render(s.leaves) }
 
 func render(leaves []leaf) []byte {
-	b := append(make([]byte, 0, measure(leaves, nil).JSON), '{')
+	return appendLeaves(make([]byte, 0, measure(leaves, nil).JSON), leaves, nil)
+}
+
+func appendLeaves(b []byte, leaves []leaf, pick *Pick) []byte {
+	b = append(b, '{')
 	var open []Path
 	for i := range leaves {
 		l := &leaves[i]
-		if l.beaten {
+		if l.beaten || !pick.Has(l.path) {
 			continue
 		}
 		for len(open) > 0 && !l.path.within(open[len(open)-1]) {

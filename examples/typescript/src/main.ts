@@ -77,3 +77,14 @@ for await (const event of events) {
 const jobs = ok(await there.GET("/v1/docs", { params: { query: { prefix: `job/${key}` } } }));
 assert.deepEqual(jobs.docs.map((job) => job.doc), [{ ship: "Ada" }]);
 console.log("and it has the job from the same batch");
+
+// A sort needs an index, and totals do not. Both have the client's own writes.
+const prefix = `box/${crypto.randomUUID()}/`;
+const boxes = [{ arrived: 9, tons: 0.1 }, { arrived: 3, tons: 0.2 }];
+ok(await here.PUT("/v1/indexes/{name}", { params: { path: { name: "box-by-arrived" } }, body: { prefix: "box/", fields: ["arrived"] } }));
+ok(await here.POST("/v1/batch", { body: { edits: boxes.map((doc, i) => ({ op: "put" as const, key: prefix + i, doc })) } }));
+const first = ok(await here.POST("/v1/query", { body: { prefix, sort: ["arrived"], limit: 1 } }));
+assert.deepEqual(first.docs[0]?.doc, boxes[1]);
+const { groups } = ok(await here.POST("/v1/totals", { body: { prefix, sum: ["tons"] } }));
+assert.deepEqual(groups, [{ value: null, count: 2, sum: { tons: 0.3 } }]);
+console.log("sorted two boxes, and added up their tons");

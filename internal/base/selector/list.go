@@ -1,13 +1,6 @@
 package selector
 
-import (
-	"fmt"
-	"maps"
-	"slices"
-	"strconv"
-
-	"github.com/tidwall/gjson"
-)
+import "github.com/tidwall/gjson"
 
 // listCondition is the test of $in, $nin or $all. It reads a value once, however long the list is.
 func listCondition(operator string, list []gjson.Result) test {
@@ -53,29 +46,3 @@ func listCondition(operator string, list []gjson.Result) test {
 
 // identityWork is the least that naming a value and looking it up costs.
 const identityWork = 16
-
-// identity is the same for two values just if [compare] finds them equal.
-func identity(v gjson.Result) string { return string(appendIdentity(nil, v, 0)) }
-
-func appendIdentity(b []byte, v gjson.Result, depth int) []byte {
-	kind := rankOf(v)
-	b = append(b, byte(kind))
-	switch {
-	case depth > maxDepth: // no document has such a value
-	case kind == rankNumber:
-		d := parseDecimal(v.Raw)
-		b = fmt.Append(b, d.sign, ",", d.digits, ",", d.exponent)
-	case kind == rankString:
-		b = strconv.AppendQuote(b, v.Str)
-	case kind == rankArray:
-		for _, element := range v.ForEach {
-			b = appendIdentity(b, element, depth+1)
-		}
-	case kind == rankObject:
-		members := v.Map()
-		for _, name := range slices.Sorted(maps.Keys(members)) {
-			b = appendIdentity(strconv.AppendQuote(b, name), members[name], depth+1)
-		}
-	}
-	return append(b, 0)
-}

@@ -2,9 +2,7 @@ package selector
 
 import (
 	"cmp"
-	"encoding/binary"
 	"maps"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -83,13 +81,16 @@ type decimal struct {
 
 func parseDecimal(text string) decimal {
 	text, negative := strings.CutPrefix(text, "-")
-	mantissa, power, _ := strings.Cut(strings.ToLower(text), "e")
+	mantissa, power, hasPower := strings.Cut(strings.ToLower(text), "e")
 	whole, fraction, _ := strings.Cut(mantissa, ".")
 	significant := strings.TrimLeft(whole+fraction, "0")
 	if significant == "" {
 		return decimal{}
 	}
-	exponent, _ := strconv.ParseInt(power, 10, 62) // 0 if there is none, and the nearest limit if it is huge
+	var exponent int64
+	if hasPower {
+		exponent, _ = strconv.ParseInt(power, 10, 62) // the nearest limit, if it is huge
+	}
 	d := decimal{sign: 1, digits: strings.TrimRight(significant, "0"), exponent: exponent + int64(len(significant)-len(fraction))}
 	if negative {
 		d.sign = -1
@@ -102,93 +103,4 @@ func (d decimal) compare(o decimal) int {
 		return cmp.Compare(d.sign, o.sign)
 	}
 	return d.sign * cmp.Or(cmp.Compare(d.exponent, o.exponent), strings.Compare(d.digits, o.digits))
-}
-
-// maxSortBytes is how much of a string its sort key keeps.
-const maxSortBytes = 64
-
-// AppendSortKey appends bytes that sort as the document's value of a field does,
-// and reports whether it has that field. Sort keys can be joined end to end.
-//
-// A sort key is coarser than its value: long strings are cut short, numbers are
-// rounded, and all arrays are alike. So an index may offer a document that does
-// not match, but never misses one that does.
-func AppendSortKey(b, doc []byte, field Path) (_ []byte, present bool) {
-	v := field.find(gjson.ParseBytes(doc))
-	return append(b, sortKey(v)...), v.Exists()
-}
-
-func sortKey(v gjson.Result) string {
-	b := []byte{byte(rankOf(v))}
-	switch v.Type {
-	case gjson.Number:
-		bits := math.Float64bits(v.Num)
-		if v.Num < 0 {
-			bits = ^bits
-		} else {
-			bits |= 1 << 63 // which also makes -0 equal 0
-		}
-		b = binary.BigEndian.AppendUint64(b, bits)
-	case gjson.String:
-		text, _, _ := strings.Cut(v.Str[:min(len(v.Str), maxSortBytes)], "\x00")
-		b = append(b, text...)
-		b = append(b, 0)
-	}
-	return string(b)
-}
-
-// Range is the sort keys from Low to High, both included.
-type Range struct{ Low, High string }
-
-// Ranges returns where a field's sort key lies in every document that matches.
-// They do not overlap. If ok is false it may lie anywhere, or the field be absent.
-func (s *Selector) Ranges(field Path) (ranges []Range, ok bool) {
-	ranges, ok = s.ranges[field.id()]
-	return ranges, ok
-}
-
-// narrow records what a condition that must hold says about a field's sort key.
-func (s *Selector) narrow(field Path, operator string, argument gjson.Result) {
-	key := sortKey(argument)
-	var allowed []Range
-	switch operator {
-	case "$eq":
-		allowed = []Range{{key, key}}
-	case "$lt", "$lte":
-		allowed = []Range{{string(rune(rankNull)), key}}
-	case "$gt", "$gte":
-		allowed = []Range{{key, string(rune(rankObject))}}
-	case "$beginsWith":
-		allowed = []Range{{key, strings.TrimSuffix(key, "\x00") + "\xff"}}
-	case "$in":
-		keys := map[string]bool{string(rune(rankArray)): true} // any array may have a listed element
-		for _, element := range argument.Array() {
-			keys[sortKey(element)] = true
-		}
-		for _, key := range slices.Sorted(maps.Keys(keys)) {
-			allowed = append(allowed, Range{key, key})
-		}
-	default:
-		return
-	}
-	if earlier, ok := s.Ranges(field); ok {
-		allowed = intersect(earlier, allowed)
-	}
-	s.ranges[field.id()] = allowed
-}
-
-// intersect takes two sorted lists of ranges that do not overlap, and returns one.
-func intersect(a, b []Range) []Range {
-	var both []Range
-	for len(a) > 0 && len(b) > 0 {
-		if r := (Range{max(a[0].Low, b[0].Low), min(a[0].High, b[0].High)}); r.Low <= r.High {
-			both = append(both, r)
-		}
-		if a[0].High < b[0].High {
-			a = a[1:]
-		} else {
-			b = b[1:]
-		}
-	}
-	return both
 }

@@ -2,6 +2,7 @@ package selector
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -46,6 +47,9 @@ func ParsePaths(names []string) ([]Path, error) {
 	}
 	return paths, nil
 }
+
+// Equal reports whether two paths name one field.
+func (p Path) Equal(other Path) bool { return slices.Equal(p, other) }
 
 func (p Path) id() string { return fmt.Sprintf("%q", []string(p)) }
 

@@ -95,9 +95,9 @@ func FuzzRangesHoldEveryMatch(f *testing.F) {
 		}
 		for _, field := range []Path{{"ship"}, {"tons"}, {"tags"}, {"big"}, {"held"}, {"gone"}, {"berth", "slot"}, {"t"}} {
 			ranges, ok := s.Ranges(field)
-			key, present := AppendSortKey(nil, []byte(doc), field)
+			key := AppendSortKey(nil, []byte(doc), field)
 			holds := func(r Range) bool { return r.Low <= string(key) && string(key) <= r.High }
-			if ok && (!present || !slices.ContainsFunc(ranges, holds)) {
+			if ok && !slices.ContainsFunc(ranges, holds) {
 				t.Errorf("%s matches %s, but %v is %q, outside %q", text, doc, field, key, ranges)
 			}
 		}

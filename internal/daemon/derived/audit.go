@@ -65,7 +65,7 @@ func (t *table) compare(ctx context.Context, v *view.View, from string, enough f
 	rowsLeft := rows.Next()
 	docs := newKeyWalk(ctx, v, t.prefix, from)
 	defer docs.close()
-	reader := t.reader(v)
+	reader := v.Reader(t.pick)
 	keyStart := len(t.rowKey(""))
 
 	for looked := 0; rowsLeft || docs.key != ""; looked++ {

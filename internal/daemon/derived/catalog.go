@@ -38,7 +38,8 @@ type tables struct {
 
 // about is the stored description of a table. One with neither field has been dropped.
 type about struct {
-	Index *api.IndexSpec `json:"index,omitempty"`
+	// Index was named "index" while sort keys were coarser. So a release with either kind drops the other's, and keeps the feeds.
+	Index *api.IndexSpec `json:"ordered,omitempty"`
 	Feed  *feedState     `json:"feed,omitempty"`
 }
 

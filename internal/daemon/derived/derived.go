@@ -1,4 +1,4 @@
-// Package derived answers queries and change feeds, from tables that each node
+// Package derived answers queries, totals and change feeds, from tables that each node
 // derives from its own documents. The tables are no part of any epoch: they can be
 // deleted at any time, at the cost of rebuilding indexes and restarting feeds.
 //
@@ -15,8 +15,9 @@
 //
 // So a table needs no log of its own, and no crash can leave it wrong for good.
 // An index (index.go) only proposes keys: a query (query.go) reads each of them,
-// and each pending key, from one view. A feed (feed.go) numbers the rows in the
-// order in which they changed, and keeps those of documents that have gone.
+// and each pending key, from one view. So do a sort (sort.go) and totals.
+// A feed (feed.go) numbers the rows in the order in which they changed,
+// and keeps those of documents that have gone.
 //
 // Lock order: Tables.mu, feed.turn, tables.mu, table.mu, database.mu.
 package derived
@@ -30,6 +31,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
@@ -56,6 +59,8 @@ type Config struct {
 type Tables struct {
 	cfg  Config
 	wake chan struct{}
+	// sorts and tallies admit the reads that may take many turns.
+	sorts, tallies *semaphore.Weighted
 
 	// mu is held for reading while open is in use, and for writing to replace it.
 	mu    sync.RWMutex
@@ -68,7 +73,10 @@ type Tables struct {
 // New returns a node's tables. The caller must keep [Tables.Run] going while it uses them.
 func New(cfg Config) *Tables {
 	cfg.calls = new(fileCalls)
-	return &Tables{cfg: cfg, spare: localdb.OpenSpare(cfg.Dir), wake: make(chan struct{}, 1)}
+	return &Tables{
+		cfg: cfg, spare: localdb.OpenSpare(cfg.Dir), wake: make(chan struct{}, 1),
+		sorts: semaphore.NewWeighted(maxLongReads), tallies: semaphore.NewWeighted(maxLongReads),
+	}
 }
 
 // Run looks after the tables until ctx ends, and then closes them.

@@ -365,7 +365,7 @@ func (f *feed) catchUp(ctx context.Context, v *view.View) (level bool, err error
 	// These were named after the step's keys were taken, so v may or may not show
 	// their changes. They stay pending, for a later view.
 	var b leveldb.Batch
-	docs := f.reader(v)
+	docs := v.Reader(nil)
 	err = f.withNamedKeys(func() (err error) {
 		for i := 0; i < len(late) && err == nil; i++ {
 			_, err = f.refresh(&b, docs, late[i])
@@ -406,7 +406,7 @@ func (f *feed) page(ctx context.Context, v *view.View, at cursor, limit int) (ap
 	var b leveldb.Batch
 	var failure error
 	examined := 0
-	docs := f.reader(v)
+	docs := v.Reader(nil)
 	err := f.listAfter(at.after, func(serial uint64, key string, tombstone bool) bool {
 		if page.isFull() || examined == maxExamined {
 			page.More = true

@@ -20,8 +20,7 @@ import (
 )
 
 // index is a table whose row is the sort keys of a document's fields. Beside each
-// row it keeps an entry, those sort keys followed by the document's key, which is
-// what queries search. A document that lacks the first field has no entry.
+// row it keeps an entry, those sort keys followed by the document's key, which is what queries search.
 type index struct {
 	table
 	fields []selector.Path
@@ -31,7 +30,7 @@ func startIndex(ts *tables, id string, spec api.IndexSpec) *index {
 	x := new(index)
 	x.init(ts, id, spec.Prefix)
 	x.fields, _ = selector.ParsePaths(spec.Fields) // checkSpec has passed them
-	x.reads = 0
+	x.reads, x.pick = 0, pickOf(x.fields)
 	for _, field := range x.fields {
 		x.reads |= watch.Field(field[0])
 	}
@@ -40,36 +39,45 @@ func startIndex(ts *tables, id string, spec api.IndexSpec) *index {
 	return x
 }
 
-func (x *index) entryKey(sortKeys, key string) string { return x.section("e") + sortKeys + key }
+func (x *index) entryKey(text string) string { return x.section("e") + text }
 
-func (x *index) deriveRow(b *leveldb.Batch, key string, old, doc []byte) []byte {
-	sortKeys := x.sortKeys(doc)
+func (x *index) deriveRow(b *leveldb.Batch, key string, old, doc []byte) (sortKeys []byte) {
+	var ends []byte
+	for i := 0; i < len(x.fields) && doc != nil; i++ {
+		sortKeys = selector.AppendSortKey(sortKeys, doc, x.fields[i])
+		ends = binary.BigEndian.AppendUint16(ends, uint16(len(sortKeys)))
+	}
 	if bytes.Equal(sortKeys, old) {
 		return sortKeys
 	}
-	if len(old) > 0 {
-		b.Delete([]byte(x.entryKey(string(old), key)))
+	if old != nil {
+		b.Delete([]byte(x.entryKey(string(old) + key)))
 	}
-	if len(sortKeys) > 0 {
-		b.Put([]byte(x.entryKey(string(sortKeys), key)), binary.AppendUvarint(nil, uint64(len(key))))
+	if sortKeys != nil {
+		b.Put([]byte(x.entryKey(string(sortKeys)+key)), ends)
 	}
 	return sortKeys
 }
 
-// sortKeys is nil if there is no document, and empty if it lacks the first field.
-func (x *index) sortKeys(doc []byte) []byte {
-	if doc == nil {
-		return nil
-	}
-	keys, present := selector.AppendSortKey(nil, doc, x.fields[0])
-	if !present {
-		return []byte{}
-	}
-	for _, field := range x.fields[1:] {
-		keys, _ = selector.AppendSortKey(keys, doc, field)
-	}
-	return keys
+// entry is sort keys and then a key, with where each of the sort keys ends, in two bytes.
+type entry struct{ text, ends []byte }
+
+// entryOf takes a key and a value of the database.
+func (x *index) entryOf(stored, ends []byte) entry {
+	return entry{text: stored[len(x.section("e")):], ends: ends}
 }
+
+func (e entry) start(field int) int {
+	if field == 0 {
+		return 0
+	}
+	return int(binary.BigEndian.Uint16(e.ends[2*field-2:]))
+}
+
+func (e entry) key() string { return string(e.text[e.start(len(e.ends)/2):]) }
+
+// sortKeys are those of so many fields, from one on.
+func (e entry) sortKeys(first, count int) []byte { return e.text[e.start(first):e.start(first+count)] }
 
 // keepUp does the index's steps, in the background, until it is stopped.
 func (x *index) keepUp() {
@@ -106,6 +114,11 @@ func (x *index) keepUp() {
 const indexSettings = "indexes"
 
 var indexName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
+
+// notInAName finds what to replace when making a name up.
+var notInAName = regexp.MustCompile(`[^A-Za-z0-9]+`)
+
+const maxIndexName = 64
 
 func specText(spec api.IndexSpec) string {
 	text, _ := json.Marshal(spec) // strings always encode

@@ -26,7 +26,9 @@ import (
 type table struct {
 	*tables
 	id, prefix string
-	reads      watch.Fields // the fields on which a row depends
+	// These both have the fields on which a row depends.
+	reads watch.Fields
+	pick  *crdt.Pick
 	// derive returns a key's row, given its present row and document. Either may be
 	// nil. It adds to the batch whatever else must change along with the row.
 	derive func(b *leveldb.Batch, key string, row, doc []byte) []byte
@@ -222,11 +224,6 @@ func (t *table) prepare() (hasWork bool) {
 	return true
 }
 
-// reader gives as much of a view's documents as the rows depend on.
-func (t *table) reader(v *view.View) *view.Reader {
-	return v.Reader(func(e *crdt.Entry) bool { return t.reads == watch.AllFields || watch.FieldsOf(e)&t.reads != 0 })
-}
-
 // step brings some pending keys up to date, and moves any audit on. Only one
 // goroutine at a time may prepare and step. commit must make the batch durable.
 // It returns the time that the pending keys took.
@@ -240,7 +237,7 @@ func (t *table) step(ctx context.Context, v *view.View, commit func(*leveldb.Bat
 }
 
 func (t *table) stepPending(v *view.View, commit func(*leveldb.Batch) error) error {
-	began, docs := time.Now(), t.reader(v)
+	began, docs := time.Now(), v.Reader(t.pick)
 	var b leveldb.Batch
 	done := 0
 	var failure error

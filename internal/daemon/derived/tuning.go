@@ -29,6 +29,10 @@ const (
 
 	// maxExamined bounds the documents that one page of a query or a feed reads.
 	maxExamined = 5_000
+	// maxPassed does the same for keys that have no document, which cost less.
+	maxPassed = 50_000
+	// maxLongReads is how many totals may be under way at once, and how many sorted pages. Each keeps a view open between its turns.
+	maxLongReads = 4
 	// maxIndexEntries bounds what one page reads of an index. If a range has more, then
 	// matches are common enough for a scan to find a page of them soon.
 	maxIndexEntries = 100_000

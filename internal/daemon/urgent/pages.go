@@ -21,10 +21,32 @@ func (l *Leaf) Conflicts(ctx context.Context, q api.Query) (api.Page, error) {
 
 // Query is [node.Node.Query].
 func (l *Leaf) Query(ctx context.Context, search api.Search) (api.Page, error) {
+	if len(search.Sort) > 0 {
+		return inOneView(ctx, l, search.Prefix, func(n *node.Node) (api.Page, error) { return n.Query(ctx, search) })
+	}
 	return l.page(api.Query{Prefix: search.Prefix, After: search.After}, func(n *node.Node, q api.Query) (api.Page, error) {
 		search.Prefix, search.After = q.Prefix, q.After
 		return n.Query(ctx, search)
 	})
+}
+
+// Totals is [node.Node.Totals].
+func (l *Leaf) Totals(ctx context.Context, q api.TotalsQuery) (api.Totals, error) {
+	return inOneView(ctx, l, q.Prefix, func(n *node.Node) (api.Totals, error) { return n.Totals(ctx, q) })
+}
+
+// inOneView has one node answer for all the keys under a prefix. If they are of both kinds that is
+// the bulk, once the leaf's own urgent writes have come back there.
+func inOneView[T any](ctx context.Context, l *Leaf, prefix string, answer func(*node.Node) (T, error)) (none T, _ error) {
+	n, err := l.nodeFor(prefix)
+	if err != nil {
+		return none, err
+	}
+	if n == l.Node && l.AwaitWithinBudget(ctx, l.written.under(prefix), feedWait) != nil {
+		return none, api.Errorf(api.CodeUnavailable, "this prefix has urgent keys and others, and no one view has the leaf's writes to both "+
+			"until the urgent ones have come back from its upstream. Ask for a prefix of one kind")
+	}
+	return answer(n)
 }
 
 // page ends where an urgent prefix begins or ends, so that it is all of one view. It passes over the stretches that have no document.

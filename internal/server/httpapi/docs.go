@@ -98,6 +98,9 @@ func sendPage(w http.ResponseWriter, r *http.Request, page api.Page) {
 		if page.Index != "" {
 			b = appendString(append(b, `,"index":`...), page.Index)
 		}
+		if page.Partial {
+			b = append(b, `,"partial":true`...)
+		}
 		if page.Next == nil {
 			return append(b, `,"next":null`...)
 		}

@@ -43,7 +43,7 @@ func (x *exchange) authorizeAgain() error {
 // admit decides whether a successful answer may be sent. It keeps the answer's memory, and that of the documents
 // that it was made from, while the client takes it. A write has taken effect by now, so its answer always goes.
 func (x *exchange) admit(answer []byte) error {
-	if r := x.request; r.Method != http.MethodGet && r.Method != http.MethodHead && r.URL.Path != queryPath {
+	if r := x.request; r.Method != http.MethodGet && r.Method != http.MethodHead && !readsByBody(r.URL.Path) {
 		return nil
 	}
 	if err := x.authorizeAgain(); err != nil {

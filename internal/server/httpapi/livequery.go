@@ -61,7 +61,7 @@ func parseFields(params url.Values) (*selector.Projection, error) {
 
 // judge reports whether a changed document matches, and whether the client must be told of it.
 func (l *liveQuery) judge(ctx context.Context, doc api.Doc) (matches, tell bool, err error) {
-	matches, _, err = derived.Match(ctx, l.where, doc)
+	matches, err = derived.Match(ctx, l.where, doc)
 	if err != nil || l.sent == nil {
 		return matches, true, err
 	}

@@ -35,6 +35,11 @@ func (s *Server) checkShare(scope front.Scope) error {
 	return s.partial.CheckRead(scope.Key, scope.IsPrefix)
 }
 
+// hasOnlyPartOf reports whether some keys under a prefix are outside the node's share.
+func (s *Server) hasOnlyPartOf(prefix string) bool {
+	return s.partial != nil && s.partial.CheckRead(prefix, false) != nil
+}
+
 func (s *Server) forwardToDepot(w http.ResponseWriter, r *http.Request, edits []api.Edit, idempotencyKey string) (api.Receipt, bool, error) {
 	wait, _ := parseWait(r) // which has succeeded already
 	ctx, done := s.openEnded(w, r)

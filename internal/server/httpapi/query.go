@@ -14,8 +14,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/server/token"
 )
 
-const queryPath = "/v1/query"
-
 // readObject decodes a small body. A member that it does not know is refused, not ignored.
 func (s *Server) readObject(w http.ResponseWriter, r *http.Request, into any) error {
 	body, err := s.readBody(w, r, api.MaxSearchBytes)
@@ -43,19 +41,51 @@ func (s *Server) query(w http.ResponseWriter, r *http.Request, _ string) error {
 	if q.Limit < 1 || q.Limit > api.MaxPageLimit {
 		return api.Errorf(api.CodeBadRequest, "limit must be from 1 to %d", api.MaxPageLimit)
 	}
-	scope := front.Scope{Key: q.Prefix, IsPrefix: true}
-	if err := cmp.Or(s.checkKeys(r, token.Read, q.Prefix), s.checkShare(scope)); err != nil {
+	if err := s.admitRead(w, r, q.Prefix); err != nil {
+		return err
+	}
+	var page api.Page
+	var err error
+	if len(q.Sort) > 0 { // it may take many turns, so it must not keep one
+		page, err = s.backend.Query(r.Context(), q)
+	} else {
+		page, err = pageInTurn(r.Context(), s.opts.Budget, q, s.backend.Query)
+	}
+	if err != nil {
+		return inView(err, page.View)
+	}
+	page.Partial = s.hasOnlyPartOf(q.Prefix)
+	sendPage(w, r, page)
+	return nil
+}
+
+func (s *Server) totals(w http.ResponseWriter, r *http.Request, _ string) error {
+	var q api.TotalsQuery
+	if err := s.readObject(w, r, &q); err != nil {
+		return err
+	}
+	if err := s.admitRead(w, r, q.Prefix); err != nil {
+		return err
+	}
+	totals, err := s.backend.Totals(r.Context(), q)
+	if err != nil {
+		return inView(err, totals.View)
+	}
+	totals.Partial = s.hasOnlyPartOf(q.Prefix)
+	setView(w, &totals.View)
+	return sendJSON(compressing(w, r), totals)
+}
+
+// admitRead does for a prefix in the body what [Server.take] does for one in the URL.
+func (s *Server) admitRead(w http.ResponseWriter, r *http.Request, prefix string) error {
+	scope := front.Scope{Key: prefix, IsPrefix: true}
+	if err := cmp.Or(s.checkKeys(r, token.Read, prefix), s.checkShare(scope)); err != nil {
 		return err
 	}
 	if err := s.awaitAfter(w, r, scope); err != nil {
 		return err
 	}
 	s.setAsOf(w, r, scope)
-	page, err := pageInTurn(r.Context(), s.opts.Budget, q, s.backend.Query)
-	if err != nil {
-		return inView(err, page.View)
-	}
-	sendPage(w, r, page)
 	return nil
 }
 

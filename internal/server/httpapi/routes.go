@@ -61,6 +61,7 @@ func (s *Server) table() []route {
 	add("GET", "/v1/docs?prefix&after&limit&authors&wait", token.Read, s.list(s.backend.Scan))
 	add("GET", watchPath+"?prefix&docs&where&fields&last_event_id&token", token.Read, s.watch)
 	add("POST", "/v1/query?wait", token.Read, s.query)
+	add("POST", "/v1/totals?wait", token.Read, s.totals)
 	add("GET", "/v1/changes?prefix&since&limit&dated", token.Read, s.changes)
 	add("GET", "/v1/indexes", token.Read, s.indexes)
 	add("GET", "/v1/indexes/{name}", token.Read, s.index)
@@ -153,8 +154,11 @@ var choices = map[string][]string{
 // bindingHeaders limit whether a request may take effect, how often, or on what.
 var bindingHeaders = []string{"If-Match", "If-None-Match", "If-Unmodified-Since", "Content-Range", api.HeaderIdempotencyKey}
 
+// readsByBody reports whether a POST only reads, under a prefix that is in its body.
+func readsByBody(path string) bool { return path == "/v1/query" || path == "/v1/totals" }
+
 // changes reports whether the route's requests take any effect.
-func (rt *route) changes() bool { return rt.method != http.MethodGet && rt.path != queryPath }
+func (rt *route) changes() bool { return rt.method != http.MethodGet && !readsByBody(rt.path) }
 
 // checkHeaders refuses a change that the route would make without keeping to its terms.
 func (rt *route) checkHeaders(r *http.Request) error {
@@ -244,7 +248,7 @@ func (s *Server) take(rt *route, w http.ResponseWriter, r *http.Request, arg str
 			return err
 		}
 	}
-	awaitsByItself := rt.path == queryPath // once it has read its prefix from the body
+	awaitsByItself := readsByBody(rt.path) // once it has read its prefix from the body
 	if r.Header[api.HeaderAfter] != nil && rt.role != token.None && !awaitsByItself {
 		if err := s.awaitAfter(w, r, rt.scope(r, arg)); err != nil {
 			return err

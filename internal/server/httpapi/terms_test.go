@@ -34,7 +34,7 @@ func TestNoChangeIgnoresAHeaderThatBindsIt(t *testing.T) {
 	placeholder := regexp.MustCompile(`\{.*\}`)
 	for path, item := range spec().Paths.Map() {
 		for method, op := range item.Operations() {
-			if method == http.MethodGet || path == "/v1/query" {
+			if method == http.MethodGet || path == "/v1/query" || path == "/v1/totals" {
 				continue
 			}
 			for _, name := range []string{"If-Match", "If-None-Match", "If-Unmodified-Since", "Content-Range", "Idempotency-Key"} {

@@ -27,7 +27,7 @@ func (rt *route) checkScope(r *http.Request, arg string, grant token.Grant) erro
 		return grant.Check(keyOfEntry(arg))
 	}
 	switch rt.path {
-	case "/v1/batch", "/v1/query":
+	case "/v1/batch", "/v1/query", "/v1/totals":
 		return nil // their keys are in the body, so their handlers call checkKeys
 	case "/v1/status", "/v1/epochs":
 		return nil // they show no documents

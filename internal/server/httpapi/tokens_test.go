@@ -34,7 +34,7 @@ func TestSwarmWideTokenIsHeldToItsPrefixes(t *testing.T) {
 	for _, allowed := range [][2]string{
 		{"PUT /v1/docs/crane/2", `{}`}, {"GET /v1/docs?prefix=crane/2"}, {"GET /v1/changes?prefix=crane/"}, {"GET /v1/status"},
 		{"POST /v1/query", `{"prefix":"crane/"}`}, {"POST /v1/batch", `{"edits":[{"op":"delete","key":"crane/2"}]}`},
-		{"DELETE /v1/quarantine/" + quarantined.Entries[0].ID},
+		{"DELETE /v1/quarantine/" + quarantined.Entries[0].ID}, {"POST /v1/totals", `{"prefix":"crane/"}`},
 	} {
 		beta.do(allowed[0], allowed[1], bearer).is(200)
 	}

@@ -19,7 +19,7 @@ var latencyBuckets = []float64{.0001, .00025, .0005, .001, .0025, .005, .01, .02
 // requests measures what clients ask of a backend, whatever protocol they speak.
 type requests struct {
 	Backend
-	read, write, scan, forward operation
+	read, write, scan, sort, totals, forward operation
 }
 
 // operation holds its series, so that a request looks up no labels.
@@ -42,7 +42,7 @@ func newRequests(backend Backend, auto promauto.Factory) *requests {
 	op := func(name string) operation {
 		return operation{seconds.WithLabelValues(name), stale.WithLabelValues(name), failed.WithLabelValues(name)}
 	}
-	return &requests{backend, op("read"), op("write"), op("scan"), op("forward")}
+	return &requests{backend, op("read"), op("write"), op("scan"), op("sort"), op("totals"), op("forward")}
 }
 
 func (o *operation) note(began time.Time, view api.View, err error) {
@@ -72,8 +72,19 @@ func (r *requests) Scan(ctx context.Context, q api.Query) (api.Page, error) {
 func (r *requests) Query(ctx context.Context, q api.Search) (api.Page, error) {
 	began := time.Now()
 	page, err := r.Backend.Query(ctx, q)
-	r.scan.note(began, page.View, err)
+	op := &r.scan
+	if len(q.Sort) > 0 {
+		op = &r.sort
+	}
+	op.note(began, page.View, err)
 	return page, err
+}
+
+func (r *requests) Totals(ctx context.Context, q api.TotalsQuery) (api.Totals, error) {
+	began := time.Now()
+	totals, err := r.Backend.Totals(ctx, q)
+	r.totals.note(began, totals.View, err)
+	return totals, err
 }
 
 func (r *requests) Write(ctx context.Context, edits []api.Edit, idempotencyKey string) (api.Receipt, error) {

@@ -345,7 +345,7 @@ func (s *siftSwarm) answers(d *depot) siftAnswers {
 	for _, key := range siftKeys {
 		a.docs[key], err = v.Get(key)
 		noError(s.t, err)
-		if fed, err := v.Reader(func(*crdt.Entry) bool { return true }).JSON(key); string(fed) != string(a.docs[key].Doc) {
+		if fed, err := v.Reader(nil).JSON(key); string(fed) != string(a.docs[key].Doc) {
 			s.t.Fatalf("a feed at %s has %s for %s, and a read %s: %v", d.cfg.Name, fed, key, a.docs[key].Doc, err)
 		}
 	}

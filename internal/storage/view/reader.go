@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -13,16 +14,15 @@ import (
 type Reader struct {
 	view   *View
 	cursor *snapshot.Cursor
-	needs  func(*crdt.Entry) bool
+	picker picker
 
 	folded, joined []crdt.Entry
 	state          crdt.State
 }
 
-// Reader returns a reader that lasts as long as the view. It leaves on disk
-// the long values that the caller does not need, and shows null in their place.
-func (v *View) Reader(needs func(*crdt.Entry) bool) *Reader {
-	return &Reader{view: v, cursor: v.Snapshot.Cursor(), needs: needs}
+// Reader returns a reader that lasts as long as the view. It may leave out the fields that are not picked.
+func (v *View) Reader(pick *crdt.Pick) *Reader {
+	return &Reader{view: v, cursor: v.Snapshot.Cursor(), picker: picker{pick: pick}}
 }
 
 // JSON is the Doc of [View.Get], and fails when that would.
@@ -53,23 +53,16 @@ func (r *Reader) JSONWith(key string, changes []crdt.Entry) (_ []byte, err error
 		r.folded = c.EntriesInto(r.folded)
 		rec = v.recordOf(key, r.folded, changes)
 	}
-	err = c.Err()
-	for i := 0; i < len(rec.folded) && err == nil; i++ {
-		if e := &rec.folded[i]; e.ValuePointer != 0 && r.needs(e) {
-			e.Value, err = c.Load(e.ValuePointer)
-			e.ValuePointer = 0
-		} else if e.ValuePointer != 0 {
-			e.Value, e.ValuePointer = "null", 0
-		}
-	}
-	if err != nil {
+	rec.load = c.Load
+	entries, err := r.picker.entries(&rec, &r.joined)
+	if err = cmp.Or(c.Err(), err); err != nil {
 		return nil, err
 	}
-	state := r.state.Resolve(rec.joinInto(&r.joined), v)
+	state := r.state.Resolve(entries, v)
 	if err := v.checkOwed(key, state); err != nil || !state.AtWith(v.Now, v.Grace).Exists() {
 		return nil, err
 	}
-	return state.JSON(), nil
+	return state.AppendJSON(nil, r.picker.pick), nil
 }
 
 // MayReturn reports that a key's document may be absent only by a deadline, by a claim that can still fall,

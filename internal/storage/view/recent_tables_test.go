@@ -27,7 +27,7 @@ func checkAgainstTheOverlay(t *testing.T, v *View, q api.Query) {
 	if check(t, err); !reflect.DeepEqual(got, want) {
 		t.Fatalf("a scan gives\n%+v\nand not\n%+v", got, want)
 	}
-	reader := v.Reader(func(*crdt.Entry) bool { return true })
+	reader := v.Reader(nil)
 	for _, doc := range want.Docs {
 		got, err := v.Get(doc.Key)
 		check(t, err)

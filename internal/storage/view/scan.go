@@ -153,11 +153,15 @@ func (v *View) walkResolved(ctx context.Context, from, end string, next reach) i
 			}
 		}()
 		for r, err := range v.walkUntil(ctx, from, end, next) {
+			var entries []crdt.Entry
+			if err == nil {
+				entries, err = v.picker.entries(r, joined)
+			}
 			if err != nil {
 				yield(resolved{}, err)
 				return
 			}
-			if !yield(resolved{r, state.Resolve(r.joinInto(joined), v).AtWith(v.Now, v.Grace)}, nil) {
+			if !yield(resolved{r, state.Resolve(entries, v).AtWith(v.Now, v.Grace)}, nil) {
 				return
 			}
 		}

@@ -40,6 +40,7 @@ type View struct {
 	Told *Told
 
 	verdicts crdt.Verdicts // see [Judge]
+	picker   *picker       // nil, but in the copy that [View.Skim] walks
 }
 
 // Close lets go of the view's files.

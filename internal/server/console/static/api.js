@@ -66,6 +66,6 @@ export async function countEntries(key) {
 }
 
 /** Reads one page of the documents that match a selector. */
-export async function search({ prefix, where, after = "" }, limit) {
-  return parse(await call("POST", "v1/query", { body: stringify({ prefix, where, after, limit }) }));
+export async function search(query, limit) {
+  return parse(await call("POST", "v1/query", { body: stringify({ ...query, limit }) }));
 }

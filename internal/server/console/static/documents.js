@@ -8,6 +8,7 @@ import { brief, moment, plural } from "./format.js";
 import { stringify } from "./json.js";
 import { noteListed } from "./live.js";
 import { Task } from "./task.js";
+import { fieldsIn, PARTIAL } from "./totals.js";
 
 const PAGE = 50;
 const MAX_EMPTY_PAGES = 20; // a page that finds nothing has still cost the node some work
@@ -23,6 +24,8 @@ export function documentsPage({ conflicts }) {
   const reading = new Task();
   let typed = ""; // the prefix, until it is submitted
   let selector = ""; // likewise
+  let sortBy = "";
+  let descending = false;
   let draft = null;
   let page = null; // {docs, next, query}
   let asked; // the latest query; answers to earlier ones are dropped
@@ -33,8 +36,14 @@ export function documentsPage({ conflicts }) {
     if (whole) noteListed("conflicts", page.docs.filter((each) => disputes(each).length > 0).length);
   }
 
-  function readPage({ prefix, selector, after = "" }) {
-    if (selector) return search({ prefix, after, where: parseObject(selector, "The selector") }, PAGE);
+  const typedQuery = () => ({ prefix: typed, selector: selector.trim(), sort: fieldsIn(sortBy), descending });
+  const searches = ({ selector, sort = [] }) => Boolean(selector) || sort.length > 0;
+
+  function readPage(query) {
+    const { prefix, selector, sort, descending, after = "" } = query;
+    if (searches(query)) {
+      return search({ prefix, after, where: parseObject(selector || "{}", "The selector"), sort, descending: descending && sort.length > 0 }, PAGE);
+    }
     return list(conflicts ? "conflicts" : "docs", { prefix, after, limit: PAGE });
   }
 
@@ -45,7 +54,7 @@ export function documentsPage({ conflicts }) {
       found = await readPage({ ...query, after: found.next });
     }
     if (asked !== query) return;
-    page = { docs: found.docs, next: found.next, index: found.index, query };
+    page = { docs: found.docs, next: found.next, index: found.index, partial: found.partial, query };
     recount();
   });
 
@@ -105,7 +114,7 @@ export function documentsPage({ conflicts }) {
   function listCard() {
     const onsubmit = (event) => {
       event.preventDefault();
-      load({ prefix: typed, selector: selector.trim() });
+      load(typedQuery());
     };
     return h("section.card.list",
       h("form.heading", { onsubmit },
@@ -114,11 +123,13 @@ export function documentsPage({ conflicts }) {
         !conflicts && [
           h("button", { type: "button", onclick: () => begin(new Draft(null, typed)) }, "New"),
           h("input.selector", { type: "search", placeholder: 'That match, such as {"tons": {"$gt": 5}}', "aria-label": "Selector", value: selector, oninput: (e) => (selector = e.target.value) }),
+          h("input.sort", { type: "search", placeholder: "Sorted by fields, with commas", "aria-label": "Sort by", value: sortBy, oninput: (e) => (sortBy = e.target.value) }),
+          h("label.sort", h("input", { type: "checkbox", checked: descending, onchange: (e) => (descending = e.target.checked) }), " Descending"),
         ]),
       listing.notice(),
       page?.docs.length === 0 && h("p.empty", page.next ? "None so far. Press Next to look further." : conflicts ? "No conflicts." : "No documents."),
       h("ul", page?.docs.map(item)),
-      page?.query.selector && h("p.foot", page.index ? `Found by the index ${page.index}.` : "Found by scanning, with no index."),
+      page && searches(page.query) && h("p.foot", page.index ? `Found by the index ${page.index}.` : "Found by scanning, with no index.", page.partial && ` ${PARTIAL}`),
       page && (page.next || page.query.after) && h("div.actions",
         h("button", { disabled: !page.query.after, onclick: () => load({ ...page.query, after: "" }) }, "First"),
         h("button", { disabled: !page.next, onclick: () => load({ ...page.query, after: page.next }) }, "Next")),
@@ -157,8 +168,8 @@ export function documentsPage({ conflicts }) {
 
   return {
     enter(parameters, arriving) {
-      if (parameters.has("prefix")) [typed, selector] = [parameters.get("prefix"), ""];
-      if (arriving) load({ prefix: typed, selector: selector.trim() });
+      if (parameters.has("prefix")) [typed, selector, sortBy] = [parameters.get("prefix"), "", ""];
+      if (arriving) load(typedQuery());
       dropDraft();
       open = { key: parameters.get("key") };
       reading.run(async () => {

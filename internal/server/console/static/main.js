@@ -9,11 +9,13 @@ import { figure, live, poll, waiting } from "./live.js";
 import { outcomePage } from "./outcome.js";
 import { quarantinePage } from "./quarantine.js";
 import { swarmPage } from "./swarm.js";
+import { totalsPage } from "./totals.js";
 
 // A page has a title and a view, and may have something to fetch as it is entered.
 const pages = new Map([
   ["swarm", { title: "Swarm", ...swarmPage }],
   ["documents", { title: "Documents", ...documentsPage({ conflicts: false }) }],
+  ["totals", { title: "Totals", ...totalsPage }],
   ["conflicts", { title: "Conflicts", ...documentsPage({ conflicts: true }) }],
   ["quarantine", { title: "Quarantine", ...quarantinePage }],
   ["outcome", { title: "Outcome", ...outcomePage }],
