@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/tidewater-freight/tideline/internal/base/quickjson"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
@@ -73,11 +75,11 @@ func parseEdit(op Op, body []byte, limited bool) (Edit, error) {
 	if op == Delete {
 		return Edit{op: op}, nil
 	}
-	var compact bytes.Buffer
-	if err := json.Compact(&compact, body); err != nil {
+	text, err := quickjson.Compact(body)
+	if err != nil {
 		return Edit{}, fmt.Errorf("%w: %w", ErrBadDocument, err)
 	}
-	switch text := compact.Bytes(); {
+	switch {
 	case limited && len(text) > MaxDocBytes:
 		return Edit{}, Size{JSON: len(text)}.Check()
 	case text[0] != '{':
@@ -85,10 +87,10 @@ func parseEdit(op Op, body []byte, limited bool) (Edit, error) {
 	case !utf8.Valid(text):
 		return Edit{}, fmt.Errorf("%w: it must be UTF-8", ErrBadDocument)
 	}
-	p := parser{op: op, rest: compact.String()}
+	p := parser{op: op, rest: string(text), members: make([]field, 0, min(bytes.Count(text, []byte(`":`)), usualMembers))}
 	fields, err := p.object(1, 0)
 	if op == Put {
-		p.size.JSON = compact.Len() + p.respelt
+		p.size.JSON = len(text) + p.respelt
 	}
 	if err == nil && limited {
 		err = p.size.Check()
@@ -102,6 +104,8 @@ type parser struct {
 	op   Op
 	rest string
 	size Size // but for its JSON
+	// members has those of the objects that are open.
+	members []field
 	// respelt is how much longer the names are as a read spells them. It gives a line break six bytes.
 	respelt int
 }
@@ -112,20 +116,39 @@ func (p *parser) object(depth, pathBytes int) ([]field, error) {
 	if depth > MaxDepth {
 		return nil, errTooDeep
 	}
-	var fields []field
+	first := len(p.members)
 	for p.rest = p.rest[1:]; p.rest[0] != '}'; p.rest = strings.TrimPrefix(p.rest, ",") {
 		f, err := p.member(depth, pathBytes)
 		if err != nil {
 			return nil, err
 		}
-		fields = append(fields, f)
+		p.members = append(p.members, f)
 	}
 	p.rest = p.rest[1:]
-	// Of members with one name the last counts, as in most JSON readers.
-	slices.Reverse(fields)
-	slices.SortStableFunc(fields, func(a, b field) int { return strings.Compare(a.name, b.name) })
-	return slices.CompactFunc(fields, func(a, b field) bool { return a.name == b.name }), nil
+	fields := inNameOrder(p.members[first:])
+	p.members = p.members[:first]
+	return fields, nil
 }
+
+// inNameOrder copies an object's members. Of those with one name the last counts, as in most JSON readers.
+// They are large, so it sorts their positions.
+func inNameOrder(members []field) (fields []field) {
+	order := make([]int, 0, usualMembers)
+	for i := range members {
+		order = append(order, i)
+	}
+	slices.SortFunc(order, func(i, j int) int { return cmp.Or(strings.Compare(members[i].name, members[j].name), j-i) })
+	fields = slices.Grow(fields, len(members))
+	for _, i := range order {
+		if len(fields) == 0 || fields[len(fields)-1].name != members[i].name {
+			fields = append(fields, members[i])
+		}
+	}
+	return fields
+}
+
+// usualMembers is as many as most documents have.
+const usualMembers = 32
 
 func (p *parser) member(depth, pathBytes int) (f field, err error) {
 	n := stringLen(p.rest)
@@ -184,11 +207,11 @@ func (p *parser) value(depth int) (string, error) {
 
 // stringLen is the length of the JSON string that s starts with, quotes included.
 func stringLen(s string) int {
-	i := 1
-	for ; s[i] != '"'; i++ {
-		if s[i] == '\\' {
-			i++
+	for end := 1; ; {
+		end += strings.IndexByte(s[end:], '"') + 1
+		before := s[:end-1]
+		if backslashes := len(before) - len(strings.TrimRight(before, `\`)); backslashes%2 == 0 {
+			return end
 		}
 	}
-	return i + 1
 }

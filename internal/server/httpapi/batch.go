@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/quickjson"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
@@ -20,7 +21,7 @@ func parseBatch(body []byte) ([]api.Edit, error) {
 	if !utf8.Valid(body) { // the decoder would quietly repair a key
 		return nil, api.Errorf(api.CodeBadRequest, "the batch is not UTF-8")
 	}
-	b := batchReader{body: body, Decoder: strictDecoder(body)}
+	b := batchReader{body: body, Decoder: quickjson.NewStrictDecoder(bytes.NewReader(body))}
 	if err := b.readObject(); api.CodeOf(err) != "" {
 		return nil, err
 	} else if err != nil {
@@ -38,7 +39,7 @@ func parseBatch(body []byte) ([]api.Edit, error) {
 // batchReader decodes one edit at a time. So it stops at the limit, where a plain slice would first allocate
 // millions of empty edits, and it scans the text half as often as a [json.Unmarshaler] would.
 type batchReader struct {
-	*json.Decoder
+	*quickjson.Decoder
 	body  []byte
 	edits []api.Edit
 }
@@ -54,7 +55,7 @@ func (b *batchReader) readObject() error {
 }
 
 // readEach reads the members of an object, or the items of a list.
-func (b *batchReader) readEach(open json.Delim, otherwise string, read func() error) error {
+func (b *batchReader) readEach(open quickjson.Delim, otherwise string, read func() error) error {
 	if token, err := b.Token(); token != open {
 		return cmp.Or(err, errors.New(otherwise))
 	}

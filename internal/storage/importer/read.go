@@ -16,6 +16,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/quickjson"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
@@ -63,8 +64,7 @@ func (f Form) each(in io.Reader, yield func(Document) bool) error {
 		return f.eachRow(text, yield)
 	}
 	r := &reader{form: f, text: text, line: 1}
-	r.decoder = json.NewDecoder(r)
-	r.decoder.DisallowUnknownFields()
+	r.decoder = quickjson.NewStrictDecoder(r)
 	return r.each(yield)
 }
 
@@ -85,7 +85,7 @@ func textOf(in io.Reader) (io.Reader, error) {
 type reader struct {
 	form    Form
 	text    io.Reader
-	decoder *json.Decoder
+	decoder *quickjson.Decoder
 	ahead   bytes.Buffer
 	offset  int64 // of ahead, in the text
 	line    int   // on which ahead begins
