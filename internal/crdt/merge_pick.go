@@ -22,7 +22,18 @@ func PickFields(names []string) *Pick {
 }
 
 // Has reports whether a path is one of the fields, or lies beneath one.
-func (p *Pick) Has(path Path) bool { return p == nil || slices.ContainsFunc(p.fields, path.within) }
+func (p *Pick) Has(path Path) bool {
+	if p == nil {
+		return true
+	}
+	for _, field := range p.fields {
+		n := len(field)
+		if (len(path) == n || len(path) > n && path[n] == 0) && path[:n] == field { // most paths fail the cheap tests
+			return true
+		}
+	}
+	return false
+}
 
 // Narrow returns entries that resolve as the given ones do, as far as the document's existence and the picked fields go.
 // It may overwrite the buffer, and grow it.

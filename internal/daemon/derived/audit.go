@@ -32,8 +32,8 @@ const (
 	auditRunning                   // the invariant holds for the keys before audit.from
 )
 
-// stepAudit moves a running audit on.
-func (t *table) stepAudit(ctx context.Context, v *view.View, commit func(*leveldb.Batch) error) error {
+// stepAudit moves a running audit on, for a step's time or until that is enough.
+func (t *table) stepAudit(ctx context.Context, v *view.View, enough func() bool, commit func(*leveldb.Batch) error) error {
 	t.mu.Lock()
 	before := t.audit
 	t.mu.Unlock()
@@ -41,7 +41,7 @@ func (t *table) stepAudit(ctx context.Context, v *view.View, commit func(*leveld
 		return nil
 	}
 	var b leveldb.Batch
-	after, failure := t.compare(ctx, v, before.from, never, func(key string, old row, doc []byte, revision uint64) {
+	after, failure := t.compare(ctx, v, before.from, enough, func(key string, old row, doc []byte, revision uint64) {
 		t.update(&b, key, old, doc, revision)
 	})
 	if err := commit(&b); err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/daemon/localdb"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
@@ -36,8 +37,8 @@ type feed struct {
 	// justListed has documents that this request has read and listed, so that its page need not read them again.
 	justListed      map[string][]byte
 	justListedBytes int
-	dating          *view.View // the request's, if the feed is dated
-	retired         bool       // every cursor has lapsed, and the table is dropped
+	dating          *view.Reader // of the request's view, if the feed is dated
+	retired         bool         // every cursor has lapsed, and the table is dropped
 	// auditedTo is the last serial number that was drawn during an audit. Every start begins with one.
 	auditedTo uint64
 
@@ -290,13 +291,16 @@ func (f *feed) serve(ctx context.Context, since *cursor, limit int, dated bool) 
 	}
 	f.justListed, f.justListedBytes = map[string][]byte{}, 0
 	if f.state.Dated = f.state.Dated || dated; f.state.Dated {
-		f.dating = v
+		f.dating = v.Reader(crdt.PickFields(nil))
 	}
 	defer func() { f.justListed, f.dating = nil, nil }()
-	level := false
+	level, after := false, f.state.Serial
+	if since != nil {
+		after = since.after
+	}
 	auditing := f.isAuditing()
 	if !plentyListed {
-		level, err = f.catchUp(ctx, v)
+		level, err = f.catchUp(ctx, v, after, uint64(limit))
 	}
 	if auditing || f.isAuditing() {
 		f.auditedTo = f.state.Serial
@@ -315,7 +319,7 @@ func (f *feed) serve(ctx context.Context, since *cursor, limit int, dated bool) 
 	page.More = page.More || !level
 	page.View = f.cfg.Front.Describe(v.Epoch())
 	if dated && err == nil {
-		err = date(v, &page)
+		err = f.date(v, &page)
 	}
 	return page, err
 }
@@ -327,18 +331,19 @@ func (f *feed) isAuditing() bool {
 }
 
 // date adds the times by which a client tells a document that has come back from a new one.
-func date(v *view.View, page *api.Changes) (err error) {
+func (f *feed) date(v *view.View, page *api.Changes) (err error) {
 	page.Time = time.UnixMilli(v.Now).UTC()
 	for i := 0; i < len(page.Changes) && err == nil; i++ {
 		if change := &page.Changes[i]; !change.Deleted {
-			change.Created, err = v.Created(change.Key)
+			change.Created, err = f.dating.Created(change.Key)
 		}
 	}
 	return err
 }
 
 // catchUp does a step, and reports whether every row is now as v shows it, or will be passed on by a bypass.
-func (f *feed) catchUp(ctx context.Context, v *view.View) (level bool, err error) {
+// An audit stops once the page is full, since documents that are listed for a later one must be read again.
+func (f *feed) catchUp(ctx context.Context, v *view.View, after, limit uint64) (level bool, err error) {
 	expired := f.cfg.Front.Watch().Expire(v.Now) // the loop would, but only at its next tick
 	if f.bypass != nil && !f.db.SpareIsSpent() {
 		f.justListed = nil // the base's documents may be out of date
@@ -346,7 +351,8 @@ func (f *feed) catchUp(ctx context.Context, v *view.View) (level bool, err error
 	}
 	err = f.withNamedKeys(func() error { return f.stepPending(v, f.commit) })
 	if err == nil && f.bypass == nil {
-		err = f.stepAudit(ctx, v, f.commit)
+		pageEnd := max(after+limit, f.state.Serial+(limit+1)/2) // however many keys were pending, it must move on
+		err = f.stepAudit(ctx, v, func() bool { return f.state.Serial >= pageEnd }, f.commit)
 	}
 	if err != nil {
 		return false, err

@@ -233,7 +233,7 @@ func (t *table) step(ctx context.Context, v *view.View, commit func(*leveldb.Bat
 		return 0, err
 	}
 	upkeep = time.Since(began)
-	return upkeep, t.stepAudit(ctx, v, commit)
+	return upkeep, t.stepAudit(ctx, v, never, commit)
 }
 
 func (t *table) stepPending(v *view.View, commit func(*leveldb.Batch) error) error {

@@ -108,7 +108,12 @@ func (s *Server) changes(w http.ResponseWriter, r *http.Request, _ string) error
 		return inView(err, page.View)
 	}
 	sendAppended(compressing(w, r), http.StatusOK, page.View, func(b []byte) []byte {
-		b = append(b, `"changes":[`...)
+		const framing = 100 // about what a change's names and time take
+		size := 0
+		for _, change := range page.Changes {
+			size += len(change.Key) + len(change.Doc) + framing
+		}
+		b = append(slices.Grow(b, size), `"changes":[`...)
 		for i, change := range page.Changes {
 			b = appendString(append(comma(b, i), `{"key":`...), change.Key)
 			if change.Deleted {

@@ -124,6 +124,15 @@ func (c *Cursor) EntriesInto(buffer []crdt.Entry) []crdt.Entry {
 
 // Load follows a value pointer of the document that Entries returned last.
 func (c *Cursor) Load(pointer uint32) (string, error) {
+	value, err := c.Borrow(pointer)
+	if err != nil || c.doc.longValue(pointer).rawBytes > crdt.BulkyBytes {
+		return value, err
+	}
+	return strings.Clone(value), nil
+}
+
+// Borrow is Load, but the value lasts only until one of another document is read.
+func (c *Cursor) Borrow(pointer uint32) (string, error) {
 	if pointer == 0 || int(pointer) > len(c.doc.longEnds) {
 		return "", fmt.Errorf("document %q has no long value %d", c.Key(), pointer)
 	}
@@ -131,9 +140,8 @@ func (c *Cursor) Load(pointer uint32) (string, error) {
 	value, err := c.reader.value(x)
 	if x.rawBytes > crdt.BulkyBytes {
 		c.reader.coldRoom = nil // the values keep it, which spares them a copy
-		return value, err
 	}
-	return strings.Clone(value), err
+	return value, err
 }
 
 // Err is the error that stopped the cursor, if any.

@@ -39,12 +39,40 @@ func (r *Reader) JSON(key string) ([]byte, error) {
 }
 
 // JSONWith is JSON for a caller that has the overlay's entries for the key already.
-func (r *Reader) JSONWith(key string, changes []crdt.Entry) (_ []byte, err error) {
-	v, c := r.view, r.cursor
-	if v.Oversized.has(key) || api.ZoneOf(key) != "" { // only one of the first is read at a time, and the second lies elsewhere
-		doc, err := v.Get(key)
+func (r *Reader) JSONWith(key string, changes []crdt.Entry) ([]byte, error) {
+	if r.isApart(key) {
+		doc, err := r.view.Get(key)
 		return doc.Doc, err
 	}
+	state, err := r.resolve(key, changes)
+	if err != nil || !state.Exists() {
+		return nil, err
+	}
+	return state.AppendJSON(nil, r.picker.pick), nil
+}
+
+// Created is [View.Created].
+func (r *Reader) Created(key string) (time.Time, error) {
+	if r.view.Recent.shortens(key) || r.isApart(key) {
+		return r.view.Created(key)
+	}
+	changes, err := r.view.Overlay.Get(key)
+	if err != nil {
+		return time.Time{}, err
+	}
+	state, err := r.resolve(key, changes)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return latestCreation(state), nil
+}
+
+// isApart is true of an oversized document, only one of which is read at a time, and of a zone's, which lies elsewhere.
+func (r *Reader) isApart(key string) bool { return r.view.Oversized.has(key) || api.ZoneOf(key) != "" }
+
+// resolve gives a state that lasts until the next.
+func (r *Reader) resolve(key string, changes []crdt.Entry) (*crdt.State, error) {
+	v, c := r.view, r.cursor
 	if err := v.Withheld.Check(key); err != nil {
 		return nil, err
 	}
@@ -53,16 +81,14 @@ func (r *Reader) JSONWith(key string, changes []crdt.Entry) (_ []byte, err error
 		r.folded = c.EntriesInto(r.folded)
 		rec = v.recordOf(key, r.folded, changes)
 	}
-	rec.load = c.Load
+	rec.load = c.Borrow
 	entries, err := r.picker.entries(&rec, &r.joined)
 	if err = cmp.Or(c.Err(), err); err != nil {
 		return nil, err
 	}
 	state := r.state.Resolve(entries, v)
-	if err := v.checkOwed(key, state); err != nil || !state.AtWith(v.Now, v.Grace).Exists() {
-		return nil, err
-	}
-	return state.AppendJSON(nil, r.picker.pick), nil
+	err = v.checkOwed(key, state)
+	return state.AtWith(v.Now, v.Grace), err
 }
 
 // MayReturn reports that a key's document may be absent only by a deadline, by a claim that can still fall,
@@ -82,12 +108,14 @@ func (v *View) Created(key string) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	return withState(v, shown, toExamine, func(_ *record, state *crdt.State) (created time.Time, _ error) {
-		for _, e := range state.Authors() {
-			if e.Kind == crdt.Create && timeOf(e.Time).After(created) {
-				created = timeOf(e.Time)
-			}
+	return withState(v, shown, toExamine, func(_ *record, state *crdt.State) (time.Time, error) { return latestCreation(state), nil })
+}
+
+func latestCreation(state *crdt.State) (created time.Time) {
+	for _, e := range state.Authors() {
+		if e.Kind == crdt.Create && timeOf(e.Time).After(created) {
+			created = timeOf(e.Time)
 		}
-		return created, nil
-	})
+	}
+	return created
 }

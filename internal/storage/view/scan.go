@@ -24,7 +24,11 @@ const (
 // Scan returns a page of the clients' documents.
 func (v *View) Scan(ctx context.Context, q api.Query) (api.Page, error) {
 	from, end := bounds(q, crdt.SystemPrefix)
-	page, err := v.page(v.walkShown(ctx, from, end, purposeOf(q)), q, (*crdt.State).Exists)
+	walker := v
+	if !q.Authors {
+		walker = v.picking(nil) // so that each document is resolved once
+	}
+	page, err := v.page(walker.walkShown(ctx, from, end, purposeOf(q)), q, (*crdt.State).Exists)
 	if err != nil {
 		return page, err
 	}

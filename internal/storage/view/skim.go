@@ -3,7 +3,6 @@ package view
 import (
 	"context"
 	"iter"
-	"slices"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -26,12 +25,10 @@ type Skimmed struct {
 // It also yields keys that have lost their documents, so that a caller can bound its work.
 func (v *View) Skim(ctx context.Context, q api.Query, pick *crdt.Pick) iter.Seq2[*Skimmed, error] {
 	return func(yield func(*Skimmed, error) bool) {
-		picking := *v
-		picking.picker = &picker{pick: pick}
 		s := Skimmed{view: v}
 		var text []byte
 		from, end := bounds(q, crdt.SystemPrefix)
-		for r, err := range picking.walkShown(ctx, from, end, toShow) {
+		for r, err := range v.picking(pick).walkShown(ctx, from, end, toShow) {
 			if err == nil {
 				err = s.read(r, pick, &text)
 			}
@@ -86,13 +83,23 @@ type picker struct {
 	kept []crdt.Entry
 }
 
+// picking returns a copy of the view whose walks have a picker. Their long values last only until the next record.
+func (v *View) picking(pick *crdt.Pick) *View {
+	walker := *v
+	walker.picker = &picker{pick: pick}
+	return &walker
+}
+
 // entries is [record.joinInto] for a nil picker. Any other loads the long values if its fields have one.
 func (p *picker) entries(r *record, joined *[]crdt.Entry) (_ []crdt.Entry, err error) {
 	if p == nil {
 		return r.joinInto(joined), nil
 	}
-	if slices.ContainsFunc(r.folded, func(e crdt.Entry) bool { return e.ValuePointer != 0 && p.pick.Has(e.Path) }) {
-		err = r.loadFar()
+	for i := range r.folded {
+		if e := &r.folded[i]; e.ValuePointer != 0 && p.pick.Has(e.Path) {
+			err = r.loadFar()
+			break
+		}
 	}
 	return p.pick.Narrow(&p.kept, r.joinInto(joined)), err
 }

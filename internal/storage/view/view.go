@@ -40,7 +40,7 @@ type View struct {
 	Told *Told
 
 	verdicts crdt.Verdicts // see [Judge]
-	picker   *picker       // nil, but in the copy that [View.Skim] walks
+	picker   *picker       // see [View.picking]
 }
 
 // Close lets go of the view's files.
@@ -114,7 +114,7 @@ func (r *record) joinInto(buffer *[]crdt.Entry) []crdt.Entry {
 }
 
 func (r *record) hasFar() bool {
-	return slices.ContainsFunc(r.folded, func(e crdt.Entry) bool { return e.ValuePointer != 0 })
+	return slices.ContainsFunc(r.folded, func(e crdt.Entry) bool { return e.ValuePointer != 0 && e.Value == "" })
 }
 
 func (r *record) loadFar() (err error) {

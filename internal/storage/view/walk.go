@@ -65,6 +65,9 @@ func (v *View) walkUntil(ctx context.Context, from, end string, next reach) iter
 		defer buffers.Put(folded)
 		c := v.Snapshot.Cursor()
 		r := record{load: c.Load}
+		if v.picker != nil {
+			r.load = c.Borrow
+		}
 		sifts := v.Overlay.SiftsInCut()
 		if len(sifts) > 0 {
 			next = everything
@@ -79,7 +82,9 @@ func (v *View) walkUntil(ctx context.Context, from, end string, next reach) iter
 					*folded = c.EntriesInto(*folded)
 					r.folded, r.changes = *folded, sifts.Remove(r.key, *folded, r.changes)
 				}
-				r.folded, err = crdt.WithBases(r.folded, r.changes, v.Format(), r.load)
+				if v.picker == nil { // which loads all that it needs
+					r.folded, err = crdt.WithBases(r.folded, r.changes, v.Format(), r.load)
+				}
 				err = cmp.Or(c.Err(), err, v.checkJudged(r.key))
 			}
 			more := yield(&r, err)
