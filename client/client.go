@@ -49,6 +49,7 @@ type Client struct {
 	base   string
 	token  token
 	http   *http.Client
+	bulk   codec
 	probes *http.Client
 	// silences and answers count the outcomes of probes.
 	silences, answers *atomic.Int64
@@ -78,7 +79,7 @@ func New(url string, opts ...Option) *Client {
 	if !strings.Contains(url, "://") {
 		url = "http://" + url
 	}
-	c := &Client{base: strings.TrimRight(url, "/"), http: defaultHTTP, retryFor: DefaultRetryFor}
+	c := &Client{base: strings.TrimRight(url, "/"), http: defaultHTTP, bulk: standardJSON, retryFor: DefaultRetryFor}
 	for _, opt := range opts {
 		opt(c)
 	}
@@ -170,11 +171,11 @@ func callOnce[T any](ctx context.Context, c *Client, req request) (answer T, err
 		return answer, err
 	}
 	defer body.Close()
-	data, err := io.ReadAll(body)
+	data, err := readWhole(body)
 	if err != nil {
 		return answer, fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
-	if err := json.Unmarshal(data, &answer); err != nil {
+	if err := c.codecFor(&answer).unmarshal(data, &answer); err != nil {
 		return answer, fmt.Errorf("decode the answer to %s %s: %w", req.method, req.path, err)
 	}
 	return answer, nil
@@ -206,7 +207,7 @@ func (c *Client) open(ctx context.Context, req request) (io.ReadCloser, error) {
 	if err != nil {
 		quiet.end()
 	} else {
-		resp.Body = answer{resp.Body, quiet}
+		resp.Body = answer{resp.Body, quiet, resp.ContentLength}
 	}
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 		return nil, err

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -93,6 +94,20 @@ func (s *silence) end() {
 type answer struct {
 	io.ReadCloser
 	*silence
+	length int64 // or -1 if the node has not said
+}
+
+// maxForeseenBytes is the most that is set aside on a node's word.
+const maxForeseenBytes = 32 << 20
+
+// readWhole spares a long answer the copies of a buffer that grows.
+func readWhole(body io.Reader) ([]byte, error) {
+	if a, ok := body.(answer); ok && a.length > 0 && a.length <= maxForeseenBytes {
+		whole := bytes.NewBuffer(make([]byte, 0, a.length+bytes.MinRead))
+		_, err := whole.ReadFrom(a)
+		return whole.Bytes(), err
+	}
+	return io.ReadAll(body)
 }
 
 func (a answer) Read(b []byte) (int, error) {

@@ -1,10 +1,8 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -107,13 +105,11 @@ func (c *Client) Batch(ctx context.Context, edits []api.Edit, opts ...WriteOptio
 func docPath(key string) string { return "/v1/docs/" + url.PathEscape(key) }
 
 func (c *Client) writeJSON(ctx context.Context, method, path string, value any, opts []WriteOption) (api.Receipt, error) {
-	var body bytes.Buffer
-	enc := json.NewEncoder(&body)
-	enc.SetEscapeHTML(false)
-	if err := enc.Encode(value); err != nil {
+	body, err := c.codecFor(value).marshal(value)
+	if err != nil {
 		return api.Receipt{}, api.Errorf(api.CodeBadDocument, "encode the document: %v", err)
 	}
-	return c.write(ctx, method, path, bytes.TrimSuffix(body.Bytes(), []byte("\n")), opts)
+	return c.write(ctx, method, path, body, opts)
 }
 
 func (c *Client) write(ctx context.Context, method, path string, body []byte, opts []WriteOption) (api.Receipt, error) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/base/quickjson"
 )
 
 // defaultAPI is where serve listens for clients, and where they look for it.
@@ -70,6 +71,7 @@ func clientCommand(cmd *cobra.Command, run func(context.Context, *call) error) *
 		}
 		defer transport.CloseIdleConnections()
 		opts := []client.Option{client.WithToken(*secret), client.WithRetryFor(*retryFor), client.WithHTTPClient(&http.Client{Transport: transport})}
+		opts = append(opts, client.WithBulkJSON(quickjson.Marshal, quickjson.Unmarshal))
 		if cleartext {
 			opts = append(opts, client.WithCleartextToken())
 		}

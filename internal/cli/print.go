@@ -14,6 +14,7 @@ import (
 	"unicode"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/quickjson"
 )
 
 const (
@@ -27,6 +28,15 @@ func printJSON(w io.Writer, v any) error {
 	enc := json.NewEncoder(w)
 	enc.SetEscapeHTML(false)
 	return enc.Encode(v)
+}
+
+// printBulk is printJSON for what is mostly documents.
+func printBulk(w io.Writer, v any) error {
+	text, err := quickjson.Marshal(v)
+	if err == nil {
+		_, err = w.Write(append(text, '\n'))
+	}
+	return err
 }
 
 // result prints v for a script, or a line of text for a person.

@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/cli/ahead"
 )
 
 func queryCommand() *cobra.Command {
@@ -132,29 +134,40 @@ func changesCommand() *cobra.Command {
 		Long:  "Print the net change since a cursor, and the next cursor. Without --since, print every document.\nWith --json, each line is one page.",
 		Args:  cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, c *call) error {
-		for {
-			page, err := c.node.Changes(ctx, c.optional(0, ""), since, api.MaxPageLimit)
+		var last api.Changes
+		for page, err := range ahead.Of(ctx, func(ctx context.Context) iter.Seq2[api.Changes, error] { return changesSince(ctx, c, since) }) {
+			if err == nil {
+				err = printChanges(c, page)
+			}
 			if err != nil {
 				return err
 			}
-			if err := printChanges(c, page); err != nil {
-				return err
-			}
-			since = page.Next
-			if !page.More {
-				c.noteIfStale(page.View)
-				c.notef("Next time: --since %s", since)
-				return nil
-			}
+			last = page
 		}
+		c.noteIfStale(last.View)
+		c.notef("Next time: --since %s", last.Next)
+		return nil
 	})
 	cmd.Flags().StringVar(&since, "since", "", "the `cursor` that the last run printed")
 	return cmd
 }
 
+// changesSince ends at an error, or with the page that has no more.
+func changesSince(ctx context.Context, c *call, since string) iter.Seq2[api.Changes, error] {
+	return func(yield func(api.Changes, error) bool) {
+		for {
+			page, err := c.node.Changes(ctx, c.optional(0, ""), since, api.MaxPageLimit)
+			if !yield(page, err) || err != nil || !page.More {
+				return
+			}
+			since = page.Next
+		}
+	}
+}
+
 func printChanges(c *call, page api.Changes) error {
 	if c.json {
-		return printJSON(c.stdout, page)
+		return printBulk(c.stdout, page)
 	}
 	var lines strings.Builder
 	for _, change := range page.Changes {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/cli/ahead"
 )
 
 func getCommand() *cobra.Command {
@@ -91,25 +92,40 @@ func scanCommand() *cobra.Command {
 
 // printDocs prints page after page, up to limit documents if that is above zero.
 func printDocs(c *call, after string, limit int, read func(after string, limit int) (api.Page, error)) error {
-	return printList(c, docsOf(c, after, limit, read), "KEY\tDOCUMENT", func(d api.Doc) []string { return []string{d.Key, brief(d.Doc)} })
+	return printList(c, docsOf(c, pagesOf(after, limit, read)), "KEY\tDOCUMENT", func(d api.Doc) []string { return []string{d.Key, brief(d.Doc)} })
 }
 
-// allDocs yields the documents of every page of a list.
+// allDocs yields the documents of every page of a list. It reads each page while the one before is in use.
 func allDocs(ctx context.Context, c *call, prefix string, read func(context.Context, api.Query) (api.Page, error)) iter.Seq2[api.Doc, error] {
-	return docsOf(c, "", 0, func(after string, limit int) (api.Page, error) {
-		return read(ctx, api.Query{Prefix: prefix, After: after, Limit: limit})
-	})
+	return docsOf(c, ahead.Of(ctx, func(ctx context.Context) iter.Seq2[api.Page, error] {
+		return pagesOf("", 0, func(after string, limit int) (api.Page, error) {
+			return read(ctx, api.Query{Prefix: prefix, After: after, Limit: limit})
+		})
+	}))
+}
+
+// pagesOf ends at an error, or after limit documents if that is above zero.
+func pagesOf(after string, limit int, read func(after string, limit int) (api.Page, error)) iter.Seq2[api.Page, error] {
+	if limit <= 0 {
+		limit = math.MaxInt
+	}
+	return func(yield func(api.Page, error) bool) {
+		for left := limit; left > 0; {
+			page, err := read(after, min(left, api.MaxPageLimit))
+			if !yield(page, err) || err != nil || page.Next == nil {
+				return
+			}
+			left -= len(page.Docs)
+			after = *page.Next
+		}
+	}
 }
 
 // docsOf says so, once, if any page is stale.
-func docsOf(c *call, after string, limit int, read func(after string, limit int) (api.Page, error)) iter.Seq2[api.Doc, error] {
-	left := limit
-	if limit <= 0 {
-		left = math.MaxInt
-	}
+func docsOf(c *call, pages iter.Seq2[api.Page, error]) iter.Seq2[api.Doc, error] {
 	return func(yield func(api.Doc, error) bool) {
-		for noted := false; left > 0; {
-			page, err := read(after, min(left, api.MaxPageLimit))
+		noted := false
+		for page, err := range pages {
 			if !noted {
 				c.noteIfStale(page.View)
 				noted = page.Stale
@@ -119,11 +135,6 @@ func docsOf(c *call, after string, limit int, read func(after string, limit int)
 					return
 				}
 			}
-			if page.Next == nil {
-				return
-			}
-			left -= len(page.Docs)
-			after = *page.Next
 		}
 	}
 }

@@ -18,17 +18,40 @@ type harmless struct {
 // controlLead is the first byte of the controls that take two.
 const controlLead = "\xc2"
 
+func isEscaped(r rune) bool { return unicode.IsControl(r) && r != '\n' && r != '\t' }
+
 var controlEscapes = func() *strings.Replacer {
 	var pairs []string
 	for r := range rune(unicode.MaxLatin1) {
-		if unicode.IsControl(r) && r != '\n' && r != '\t' {
+		if isEscaped(r) {
 			pairs = append(pairs, string(r), fmt.Sprintf(`\u%04x`, r))
 		}
 	}
 	return strings.NewReplacer(pairs...)
 }()
 
+// beginsControl has the first bytes of those.
+var beginsControl = func() (first [256]bool) {
+	for r := range rune(unicode.MaxLatin1) {
+		first[string(r)[0]] = first[string(r)[0]] || isEscaped(r)
+	}
+	return first
+}()
+
+// mayHaveControls is far quicker than the replacer, and nearly all text has none.
+func mayHaveControls(b []byte) bool {
+	for _, c := range b {
+		if beginsControl[c] {
+			return true
+		}
+	}
+	return false
+}
+
 func (h *harmless) Write(b []byte) (int, error) {
+	if !h.begun && !mayHaveControls(b) {
+		return h.out.Write(b)
+	}
 	text := string(b)
 	if h.begun {
 		text, h.begun = controlLead+text, false

@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/quickjson"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -60,7 +61,7 @@ or may not show. For an exact copy of a node, use backup.`,
 				if oversized {
 					c.notef("%q is past the size limit, so only init --import can load it as it is", doc.Key)
 				}
-				err = printJSON(out, importer.Document{Oversized: oversized, Key: doc.Key, Doc: doc.Doc, Expires: doc.Expires})
+				err = printExported(out, importer.Document{Oversized: oversized, Key: doc.Key, Doc: doc.Doc, Expires: doc.Expires})
 			}
 			if err != nil {
 				return err
@@ -71,6 +72,18 @@ or may not show. For an exact copy of a node, use backup.`,
 	})
 	cmd.Flags().StringVar(&from, "from", "", "read this backup `file`, and no node; it is unpacked in the temporary folder")
 	return cmd
+}
+
+// printExported copies the document as the node sent it, which is compact. To encode it would be to read it all again.
+func printExported(out *bufio.Writer, d importer.Document) error {
+	if d.Oversized || d.Expires != nil {
+		return printBulk(out, d)
+	}
+	key, err := quickjson.Marshal(d.Key)
+	if err == nil {
+		_, err = fmt.Fprintf(out, `{"key":%s,"doc":%s}`+"\n", key, []byte(d.Doc))
+	}
+	return err
 }
 
 func addFormFlags(cmd *cobra.Command, form *importer.Form) {

@@ -125,7 +125,7 @@ func (s *Sink) resetColumns(ctx context.Context, tx *sql.Tx, rows []api.Change) 
 			set += `, ` + c.quoted() + ` = ` + c.byDefault
 		}
 	}
-	list, args := keyList(rows)
+	list, args := s.keyList(rows)
 	_, err := tx.ExecContext(ctx, `UPDATE `+s.table()+` SET `+set+` WHERE key IN `+list, args...)
 	return err
 }

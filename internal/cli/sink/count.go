@@ -72,7 +72,7 @@ func (s *Sink) rowsOf(ctx context.Context, tx *sql.Tx, changes []api.Change) fun
 
 func (s *Sink) countAmong(ctx context.Context, tx *sql.Tx, changes []api.Change, where string) (total int64, _ error) {
 	for some := range slices.Chunk(changes, api.MaxPageLimit) {
-		list, args := keyList(some)
+		list, args := s.keyList(some)
 		n, err := s.count(ctx, tx, where+` AND key IN `+list, args...)
 		if err != nil {
 			return 0, err

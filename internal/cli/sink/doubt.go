@@ -41,7 +41,7 @@ func (s *Sink) beginDoubts(ctx context.Context, tx *sql.Tx, deletes []api.Change
 	if len(deletes) == 0 {
 		return nil, nil
 	}
-	list, args := keyList(deletes, s.doubtedName(), int64(s.doubts.now()))
+	list, args := s.keyList(deletes, s.doubtedName(), int64(s.doubts.now()))
 	return readChanges(ctx, tx, `INSERT INTO tideline_waiting SELECT CAST($1 AS TEXT), key, '', CAST($2 AS BIGINT) FROM `+s.table()+
 		` WHERE key IN `+list+` RETURNING key, doc, 0`, args...)
 }

@@ -76,7 +76,7 @@ func (s *Sink) keepColumns(ctx context.Context, tx *sql.Tx, deletes []api.Change
 	if len(deletes) == 0 || len(s.kept.columns) == 0 || s.kept.now.IsZero() {
 		return nil
 	}
-	list, args := keyList(deletes, s.cfg.Table, s.kept.now.UnixMilli())
+	list, args := s.keyList(deletes, s.cfg.Table, s.kept.now.UnixMilli())
 	_, err := tx.ExecContext(ctx, `INSERT INTO tideline_kept SELECT CAST($1 AS TEXT), key, `+birthOf+`, CAST($2 AS BIGINT), `+s.packColumns()+
 		`, FALSE FROM `+s.table()+` WHERE key IN `+list+` ON CONFLICT DO NOTHING`, args...)
 	if err != nil && !s.kept.usable {
@@ -99,7 +99,7 @@ func (s *Sink) keptOf(ctx context.Context, tx *sql.Tx, changes []api.Change, whe
 	if len(changes) == 0 || len(s.kept.columns) == 0 || !s.kept.usable {
 		return nil, nil
 	}
-	list, args := keyList(changes, s.cfg.Table)
+	list, args := s.keyList(changes, s.cfg.Table)
 	return readAll(ctx, tx, func(k *keptRow) []any { return []any{&k.key, &k.columns, &k.birth, &k.gone, &k.back} },
 		`SELECT key, columns, birth, gone, back FROM tideline_kept WHERE name = $1 AND key IN `+list+` AND (`+where+`) ORDER BY gone`, args...)
 }
@@ -107,7 +107,7 @@ func (s *Sink) keptOf(ctx context.Context, tx *sql.Tx, changes []api.Change, whe
 // matchKept notes which of a page's documents have come back. They may have to wait before they are written.
 func (s *Sink) matchKept(ctx context.Context, tx *sql.Tx, changes []api.Change) error {
 	if _, ended := partition(changes, isForGood); len(ended) > 0 {
-		list, args := keyList(ended, s.cfg.Table)
+		list, args := s.keyList(ended, s.cfg.Table)
 		if err := s.forgetKept(ctx, tx, `key IN `+list, args[1:]...); err != nil {
 			return err
 		}
@@ -165,12 +165,12 @@ func (s *Sink) clearForNewcomers(ctx context.Context, tx *sql.Tx, changes []api.
 	if len(docs) == 0 || len(s.kept.columns) == 0 {
 		return nil
 	}
-	list, args := keyList(docs, s.cfg.Table, s.doubtedName())
+	list, args := s.keyList(docs, s.cfg.Table, s.doubtedName())
 	deletes, err := readChanges(ctx, tx, `SELECT DISTINCT key, doc, 0 FROM tideline_waiting WHERE name IN ($1, $2) AND doc = '' AND key IN `+list, args...)
 	if err != nil || len(deletes) == 0 {
 		return err
 	}
-	list, args = keyList(deletes)
+	list, args = s.keyList(deletes)
 	rows, err := readChanges(ctx, tx, `SELECT key, '', `+birthOf+` FROM `+s.table()+` WHERE pass < 0 AND key IN `+list, args...)
 	if err != nil {
 		return err

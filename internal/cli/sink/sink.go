@@ -23,6 +23,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/internal/cli/ahead"
 )
 
 // retryAfter is the wait after the node or the database has failed.
@@ -146,34 +147,24 @@ func (s *Sink) readToEnd(ctx context.Context) error {
 		return fmt.Errorf("prepare the table %s: %w", s.cfg.Table, err)
 	}
 	s.doubts.resumed = true
-	for {
-		more, err := s.step(ctx)
-		if err != nil || !more {
+	for page, err := range ahead.Of(ctx, s.pagesFrom(s.at.cursor)) {
+		s.doubts.asked, s.kept.now = page.asked, page.Time
+		if err := s.step(ctx, page.Changes, err); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
-func (s *Sink) nextPage(ctx context.Context) (api.Changes, error) {
-	page, err := s.cfg.Node.DatedChanges(ctx, s.cfg.Prefix, s.at.cursor, api.MaxPageLimit)
-	if api.CodeOf(err) == api.CodeBadRequest { // as an older release says
-		page, err = s.cfg.Node.Changes(ctx, s.cfg.Prefix, s.at.cursor, api.MaxPageLimit)
-	}
-	s.kept.now = page.Time
-	return page, err
-}
-
-// step applies one page.
-func (s *Sink) step(ctx context.Context) (more bool, err error) {
-	s.doubts.asked = s.doubts.now()
-	page, err := s.nextPage(ctx)
+// step applies one page, or the node's refusal of it.
+func (s *Sink) step(ctx context.Context, page api.Changes, err error) error {
 	next := position{cursor: page.Next, pass: s.at.pass, complete: s.at.complete || !page.More}
 	if api.CodeOf(err) == api.CodeCursorGone {
 		s.cfg.Log.Warn("the node cannot serve the cursor, so all documents will be read again")
 		next = position{pass: s.at.pass + 1}
 		page.More = true
 	} else if err != nil {
-		return false, errors.Join(err, s.pause(ctx, err))
+		return errors.Join(err, s.pause(ctx, err))
 	} else if page.Stale != s.stale {
 		if s.stale, s.midway = page.Stale, true; s.stale {
 			s.cfg.Log.Warn("the node is stale, so deletes wait in tideline_waiting until it is current")
@@ -182,15 +173,15 @@ func (s *Sink) step(ctx context.Context) (more bool, err error) {
 	due := s.midway || !s.stale && s.doubts.anyOver() || !s.refusedAt.IsZero() && time.Since(s.refusedAt) >= retryWaitingAfter
 	due = due || time.Since(s.kept.agedAt) >= time.Hour
 	if next == s.at && (page.More || !due) {
-		return page.More, nil
+		return nil
 	}
 	s.midway = true // until the commit
 	err = s.inTransaction(ctx, func(ctx context.Context, tx *sql.Tx) error { return s.apply(ctx, tx, page, next) })
 	if err != nil {
-		return false, fmt.Errorf("write to the table %s: %w", s.cfg.Table, err)
+		return fmt.Errorf("write to the table %s: %w", s.cfg.Table, err)
 	}
 	s.at, s.midway = next, page.More
-	return page.More, nil
+	return nil
 }
 
 func (s *Sink) inTransaction(ctx context.Context, work func(context.Context, *sql.Tx) error) error {

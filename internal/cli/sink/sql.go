@@ -247,16 +247,34 @@ func (s *Sink) writeRows(ctx context.Context, tx *sql.Tx, docs []api.Change, pas
 	if err != nil || len(docs) == 0 {
 		return err
 	}
-	rows, args := rowList(docs, s.docType(), pass)
-	return s.updateOrInsert(ctx, tx, `WITH tideline_page (key, doc, pass) AS (VALUES `+rows+`)`, args...)
+	anyHasARow := true
+	if !s.postgres { // there nobody else can write meanwhile, and a long statement is costly even to parse
+		found, err := s.countAmong(ctx, tx, docs, `TRUE`)
+		if err != nil {
+			return err
+		}
+		anyHasARow = found > 0
+	}
+	with, args := s.withPage(docs, pass)
+	if anyHasARow {
+		return s.updateOrInsert(ctx, tx, with, args...)
+	}
+	_, err = tx.ExecContext(ctx, with+s.insertFromPage(), args...)
+	return err
+}
+
+// withPage starts a statement by defining tideline_page.
+func (s *Sink) withPage(docs []api.Change, pass int64) (string, []any) {
+	rows, args := s.rowList(docs, s.docType(), pass)
+	return `WITH tideline_page (key, doc, pass) AS (VALUES ` + rows + `)`, args
 }
 
 // rowList adds keys and documents to a statement's arguments, and returns the rows that stand for them.
-func rowList(changes []api.Change, docType string, pass int64, args ...any) (string, []any) {
+func (s *Sink) rowList(changes []api.Change, docType string, pass int64, args ...any) (string, []any) {
 	var rows []string
 	for _, change := range changes {
 		args = append(args, change.Key, string(change.Doc))
-		rows = append(rows, fmt.Sprintf("(CAST($%d AS TEXT), CAST($%d AS %s), %d)", len(args)-1, len(args), docType, mark(change, pass)))
+		rows = append(rows, fmt.Sprintf("(CAST(%s AS TEXT), CAST(%s AS %s), %d)", s.place(len(args)-1), s.place(len(args)), docType, mark(change, pass)))
 	}
 	return strings.Join(rows, ", "), args
 }
@@ -264,14 +282,27 @@ func rowList(changes []api.Change, docType string, pass int64, args ...any) (str
 // updateOrInsert takes the start of a statement that defines tideline_page. An upsert would not do: constraints and
 // triggers first judge the row that it would insert, with the defaults of the owner's columns, even if it then updates.
 func (s *Sink) updateOrInsert(ctx context.Context, tx *sql.Tx, with string, args ...any) error {
-	same := ` WHERE ` + s.table() + `.key = tideline_page.key`
-	_, err := tx.ExecContext(ctx, with+` UPDATE `+s.table()+` SET doc = tideline_page.doc, pass = tideline_page.pass FROM tideline_page`+same, args...)
+	_, err := tx.ExecContext(ctx, with+s.updateFromPage(), args...)
 	if err == nil {
-		_, err = tx.ExecContext(ctx, with+` INSERT INTO `+s.table()+` (key, doc, pass)
-			SELECT key, doc, pass FROM tideline_page WHERE NOT EXISTS (SELECT 1 FROM `+s.table()+same+`)`, args...)
+		_, err = tx.ExecContext(ctx, with+s.insertFromPage(), args...)
 	}
 	return err
 }
+
+func (s *Sink) updateFromPage() string {
+	update := ` UPDATE ` + s.table() + ` SET doc = tideline_page.doc, pass = tideline_page.pass FROM tideline_page` + s.sameKey()
+	if s.postgres {
+		return update
+	}
+	return update + ` AND ` + s.table() + `.key IN (SELECT key FROM tideline_page)` // or a long page would read the whole table
+}
+
+func (s *Sink) insertFromPage() string {
+	return ` INSERT INTO ` + s.table() + ` (key, doc, pass)
+		SELECT key, doc, pass FROM tideline_page WHERE NOT EXISTS (SELECT 1 FROM ` + s.table() + s.sameKey() + `)`
+}
+
+func (s *Sink) sameKey() string { return ` WHERE ` + s.table() + `.key = tideline_page.key` }
 
 // checkTable fails if no row at all could be written, as when a right or a column is missing. Changes do not wait for that.
 func (s *Sink) checkTable(ctx context.Context, tx *sql.Tx) error {
@@ -285,7 +316,7 @@ func (s *Sink) deleteRows(ctx context.Context, tx *sql.Tx, changes []api.Change)
 	if err := s.keepColumns(ctx, tx, changes); err != nil {
 		return err
 	}
-	list, args := keyList(changes)
+	list, args := s.keyList(changes)
 	return s.deleteFrom(ctx, tx, ` FROM `+s.table()+` WHERE key IN `+list, args...)
 }
 
@@ -300,12 +331,21 @@ func (s *Sink) deleteFrom(ctx context.Context, tx *sql.Tx, doomed string, args .
 	return err
 }
 
+// place stands for an argument in a list, which must follow all of its statement's other arguments.
+// SQLite takes $1 for a name, and looks each name up among all the others.
+func (s *Sink) place(number int) string {
+	if s.postgres {
+		return fmt.Sprint("$", number)
+	}
+	return "?"
+}
+
 // keyList adds the keys to a statement's arguments, and returns the list that stands for them.
-func keyList(changes []api.Change, args ...any) (string, []any) {
+func (s *Sink) keyList(changes []api.Change, args ...any) (string, []any) {
 	var places []string
 	for _, change := range changes {
 		args = append(args, change.Key)
-		places = append(places, fmt.Sprintf("$%d", len(args)))
+		places = append(places, s.place(len(args)))
 	}
 	return "(" + strings.Join(places, ", ") + ")", args
 }

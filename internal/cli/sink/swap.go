@@ -86,7 +86,7 @@ func (s *Sink) emptyRows(ctx context.Context, tx *sql.Tx, changes []api.Change, 
 		return err
 	}
 	_, err := s.doWhatFits(ctx, tx, changes, func(some []api.Change) error {
-		list, args := keyList(some)
+		list, args := s.keyList(some)
 		_, err := tx.ExecContext(ctx, `UPDATE `+s.table()+` SET doc = '{}' WHERE key IN `+list, args...)
 		return err
 	})

@@ -18,7 +18,7 @@ func (s *Sink) noteUnmarked(ctx context.Context, tx *sql.Tx, changes []api.Chang
 	if len(docs) == 0 {
 		return nil
 	}
-	list, args := keyList(docs, pass, s.unmarkedName())
+	list, args := s.keyList(docs, pass, s.unmarkedName())
 	return s.waitWithNoDoc(ctx, tx, ` FROM `+s.table()+` WHERE `+passOf+` < $1 AND key IN `+list, args...)
 }
 

@@ -22,7 +22,7 @@ const makeWaiting = `CREATE TABLE IF NOT EXISTS tideline_waiting (
 
 func (s *Sink) putAside(ctx context.Context, tx *sql.Tx, changes []api.Change, pass int64) error {
 	left, err := s.doWhatFits(ctx, tx, changes, func(some []api.Change) error {
-		rows, args := rowList(some, "TEXT", pass, s.cfg.Table)
+		rows, args := s.rowList(some, "TEXT", pass, s.cfg.Table)
 		_, err := tx.ExecContext(ctx, `INSERT INTO tideline_waiting SELECT CAST($1 AS TEXT), * FROM (VALUES `+rows+`) AS aside`, args...)
 		return err
 	})
@@ -38,7 +38,7 @@ func (s *Sink) putAside(ctx context.Context, tx *sql.Tx, changes []api.Change, p
 // forgetWaiting is for keys that have changed again, or whose turn has come.
 func (s *Sink) forgetWaiting(ctx context.Context, tx *sql.Tx, changes []api.Change) error {
 	for some := range slices.Chunk(changes, api.MaxPageLimit) {
-		list, args := keyList(some, s.cfg.Table, s.doubtedName())
+		list, args := s.keyList(some, s.cfg.Table, s.doubtedName())
 		if _, err := tx.ExecContext(ctx, `DELETE FROM tideline_waiting WHERE name IN ($1, $2) AND key IN `+list, args...); err != nil {
 			return err
 		}
