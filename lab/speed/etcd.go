@@ -15,8 +15,8 @@ import (
 // inEtcd measures something on a new, empty server.
 func (r *run) inEtcd(measure func(*server) (Figure, error)) peer {
 	return peer{"etcd", "etcd", func() (Figure, error) {
-		addr, _ := freeAddr()
-		peers, _ := freeAddr()
+		addr, _ := r.freeAddr()
+		peers, _ := r.freeAddr()
 		c := dialEtcd(&server{addr: addr})
 		defer c.Close()
 		defer os.RemoveAll(r.path("etcd"))

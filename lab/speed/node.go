@@ -39,8 +39,8 @@ func (n *node) start(cores string) (err error) {
 	if err := n.Close(); err != nil {
 		return err
 	}
-	api, _ := freeAddr()
-	peers, _ := freeAddr()
+	api, _ := n.run.freeAddr()
+	peers, _ := n.run.freeAddr()
 	n.client = client.New(api, client.WithRetryFor(0))
 	ready := func(ctx context.Context) error { _, err := n.client.Epochs(ctx); return err }
 	argv := append(n.command("serve"), "--api", api, "--listen", peers, "--compact-every", "0", "--never-put-back")

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -114,6 +115,7 @@ func (s *server) Close() error {
 	case <-s.exited:
 		return nil
 	case <-time.After(stopWithin):
+		defer func() { <-s.exited }()
 		return s.cmd.Process.Kill()
 	}
 }
@@ -123,6 +125,17 @@ func (s *server) time(work func() error) (Figure, error) {
 	before, began := s.processorTime(), time.Now()
 	err := work()
 	return Figure{Value: time.Since(began).Seconds(), Unit: "s", Processor: s.processorTime() - before}, err
+}
+
+// awaitIdle waits for work in the background to end, such as the check of the disk that follows a start.
+func (s *server) awaitIdle() {
+	const look, idle = 200 * time.Millisecond, 20 * time.Millisecond
+	for began := time.Now(); time.Since(began) < startWithin; {
+		before := s.processorTime()
+		if time.Sleep(look); s.processorTime()-before <= idle {
+			return
+		}
+	}
 }
 
 // processorTime is zero where it cannot be read.
@@ -145,13 +158,17 @@ func (s *server) bytesWritten() (uint64, error) {
 	return counts.WriteBytes, err
 }
 
-// freeAddr is empty if there is none, which the server then refuses.
-func freeAddr() (addr, port string) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", ""
+// The servers' ports lie below those that the kernel gives to clients, of which a run has thousands.
+const firstPort, ports = 30_000, 2000
+
+// freeAddr gives no address twice. If none is free, the server says so.
+func (r *run) freeAddr() (addr, port string) {
+	for range ports {
+		r.lastPort++
+		port = strconv.Itoa(firstPort + r.lastPort%ports)
+		if addr = "127.0.0.1:" + port; listening(addr)(r.ctx) != nil {
+			break
+		}
 	}
-	defer l.Close()
-	_, port, _ = net.SplitHostPort(l.Addr().String())
-	return l.Addr().String(), port
+	return addr, port
 }

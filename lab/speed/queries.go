@@ -132,6 +132,7 @@ func (r *run) edited() error {
 			return err
 		}
 	}
+	r.node.awaitIdle()
 	if err := r.queryAs("That query, when every document has been edited since the epoch"); err != nil {
 		return err
 	}

@@ -117,11 +117,13 @@ func (r *run) postgresReader(db *postgres) (sender, error) {
 
 func newWeight() []byte { return fmt.Appendf(nil, `{"weight":%d}`, rand.IntN(maxWeight)) }
 
+func (r *run) patch(c *conn) error {
+	_, err := c.do("PATCH /v1/docs/"+r.data.popular().key, newWeight())
+	return err
+}
+
 func (r *run) patches() error {
-	rate, _, err := r.loadNode(func(c *conn) error {
-		_, err := c.do("PATCH /v1/docs/"+r.data.popular().key, newWeight())
-		return err
-	})
+	rate, _, err := r.loadNode(r.patch)
 	if err != nil {
 		return err
 	}
@@ -138,6 +140,7 @@ func (r *run) batches() error {
 	if err := r.node.start(r.FourCores); err != nil {
 		return err
 	}
+	r.node.awaitIdle()
 	rate, _, err := r.loadNode(func(c *conn) error {
 		body := []byte(`{"edits":[`)
 		for range batchEdits {
@@ -155,7 +158,7 @@ func (r *run) batches() error {
 
 // redisPipelines sets one field of a hash with each command, and syncs before it answers.
 func (r *run) redisPipelines() (Figure, error) {
-	addr, port := freeAddr()
+	addr, port := r.freeAddr()
 	db := redis.NewClient(&redis.Options{Addr: addr, PoolSize: clients, MaxRetries: -1})
 	defer db.Close()
 	s, err := r.serve(addr, listening(addr),
@@ -181,6 +184,7 @@ func (r *run) diskWrites() error {
 	if err := r.node.start(r.Core); err != nil { // so that no work of the earlier parts is left
 		return err
 	}
+	r.node.awaitIdle()
 	ours, err := r.writtenInADay(r.node.server, func() error {
 		_, err := r.node.client.Put(r.ctx, "beat", json.RawMessage(newWeight()))
 		return err

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,6 +28,7 @@ type Config struct {
 	Load            time.Duration // how long each rate is measured for
 	Watchers        int
 	Only            []string // some of [Parts], or none for all
+	Alone           bool     // leaves the peers out
 	Report          func(Row)
 }
 
@@ -85,7 +87,7 @@ var parts = []part{
 	{"init", (*run).founding}, {"export", (*run).export}, {"feed", (*run).feed}, {"sink", (*run).sink}, {"import", (*run).liveImport},
 	{"query", (*run).query}, {"totals", (*run).totals}, {"sort", (*run).sort}, {"reads", (*run).reads},
 	{"disk", (*run).diskWrites}, {"watchers", (*run).watchers},
-	{"edited", (*run).edited}, {"patches", (*run).patches}, {"batches", (*run).batches},
+	{"edited", (*run).edited}, {"patches", (*run).patches}, {"floor", (*run).floor}, {"batches", (*run).batches},
 }
 
 // Parts names what can be measured.
@@ -99,12 +101,13 @@ func Parts() (names []string) {
 // run has what the parts share. A peer is set up when it is first needed.
 type run struct {
 	Config
-	ctx     context.Context
-	dir     string
-	data    *data
-	node    *node
-	founded Figure
-	closers []io.Closer
+	ctx      context.Context
+	dir      string
+	data     *data
+	node     *node
+	founded  Figure
+	closers  []io.Closer
+	lastPort int
 
 	sqliteOnce   *sqlite
 	postgresOnce *postgres
@@ -117,7 +120,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 			return fmt.Errorf("no part is named %q; there are %q", name, Parts())
 		}
 	}
-	r := &run{Config: cfg, ctx: ctx}
+	r := &run{Config: cfg, ctx: ctx, lastPort: rand.IntN(ports)}
 	scratch, err := filepath.Abs(cmp.Or(cfg.Scratch, os.TempDir()))
 	if err != nil {
 		return err
@@ -136,6 +139,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	}
 	for _, p := range parts {
 		if len(cfg.Only) == 0 || slices.Contains(cfg.Only, p.name) {
+			r.node.awaitIdle()
 			if err := p.measure(r); err != nil {
 				return fmt.Errorf("%s: %w", p.name, err)
 			}
@@ -173,7 +177,7 @@ type peer struct {
 // report measures the peer, if it is installed.
 func (r *run) report(what string, ours Figure, p peer) (err error) {
 	row := Row{What: what, Ours: ours}
-	if program(p.needs) != "" {
+	if !r.Alone && program(p.needs) != "" {
 		row.Peer = p.name
 		if row.Theirs, err = p.measure(); err != nil {
 			return fmt.Errorf("%s: %w", p.name, err)

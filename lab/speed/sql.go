@@ -97,7 +97,7 @@ func (r *run) startPostgres() (db *postgres, err error) {
 	dir := r.path("postgres")
 	var as []string
 	if os.Getuid() == 0 { // which PostgreSQL refuses
-		as = []string{"setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"}
+		as = []string{"setpriv", "--reuid=nobody", "--regid=65534", "--clear-groups"}
 		_, err = r.time(nil, nil, "install", "-d", "-o", "nobody", dir)
 	}
 	if err == nil {
@@ -106,7 +106,7 @@ func (r *run) startPostgres() (db *postgres, err error) {
 	if err != nil {
 		return nil, err
 	}
-	addr, port := freeAddr()
+	addr, port := r.freeAddr()
 	db = &postgres{url: "postgres://speed@" + addr + "/postgres?sslmode=disable"}
 	ready := func(ctx context.Context) (err error) { db.conn, err = pgx.Connect(ctx, db.url); return err }
 	argv := append(as, program("postgres"), "-D", dir, "-h", "127.0.0.1", "-p", port, "-k", "", "-c", "max_parallel_workers=0")

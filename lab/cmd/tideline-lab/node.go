@@ -26,6 +26,7 @@ func benchNodeCommand() *cobra.Command {
 	flags.SortFlags = false
 	sizes := flags.IntSlice("docs", []int{10_000, 300_000}, "how many documents, in multiples of 5,000; there is a run for each")
 	flags.StringSliceVar(&cfg.Only, "only", nil, "measure only these `parts`: "+strings.Join(speed.Parts(), ", "))
+	flags.BoolVar(&cfg.Alone, "alone", false, "leave the other systems out")
 	flags.StringVar(&cfg.Core, "core", "0", "the `core` for each server")
 	flags.StringVar(&cfg.FourCores, "four-cores", "0-3", "its `cores` for batches")
 	flags.DurationVar(&cfg.Load, "load", 5*time.Second, "how long each rate is measured for")

@@ -1,0 +1,32 @@
+package speed
+
+import (
+	"cmp"
+	"fmt"
+	"sync/atomic"
+)
+
+// These parts time writes that the node checks. They have no peer, and are to be compared with plain patches.
+
+func (r *run) floor() error {
+	const stock = 1_000_000_000
+	key := "@home/" + r.node.name + "/stock"
+	if _, err := r.node.client.OpenHome(r.ctx, r.node.name); err != nil {
+		return err
+	}
+	if _, err := r.node.client.Put(r.ctx, key, map[string]int{"left": stock}); err != nil {
+		return err
+	}
+	var sold atomic.Int64
+	rate, _, err := r.loadNode(func(c *conn) error {
+		sold.Add(1)
+		_, err := c.do("POST /v1/increment/"+key+"?min=0", []byte(`{"left":-1}`))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	r.Report(Row{What: "Sales from one counter with a floor, by 16 clients", Ours: rate})
+	left, _, err := r.node.client.Get(r.ctx, key)
+	return cmp.Or(err, expect("the stock", string(left.Doc), fmt.Sprintf(`{"left":%d}`, stock-sold.Load())))
+}
