@@ -26,6 +26,7 @@ const (
 	CodePreconditionFailed  Code = "precondition_failed"
 	CodeTooLarge            Code = "too_large"
 	CodeIdempotencyMismatch Code = "idempotency_mismatch"
+	CodeRuleBroken          Code = "rule_broken"
 	CodeTwoHomes            Code = "two_homes"   // a batch names two zones, or a zone and other keys
 	CodeCursorGone          Code = "cursor_gone" // start the change feed again, with no cursor
 )
@@ -71,7 +72,7 @@ func (c Code) Status() int {
 		return http.StatusPreconditionFailed
 	case CodeTooLarge:
 		return http.StatusRequestEntityTooLarge
-	case CodeIdempotencyMismatch:
+	case CodeIdempotencyMismatch, CodeRuleBroken:
 		return http.StatusUnprocessableEntity
 	case CodeJoining, CodeRepairing, CodeKeysLost, CodeRemoved, CodeNoQuorum, CodeUnavailable, CodeDiskFailed, CodeHomeUnreachable, CodeHomeClosed:
 		return http.StatusServiceUnavailable
@@ -95,7 +96,9 @@ type Error struct {
 	// Quarantined lists the quarantine entries of a key that has no document.
 	Quarantined     []string `json:"quarantined,omitzero"`
 	MoreQuarantined int      `json:"more_quarantined,omitempty"` // as in [Doc]
-	// Key and Field say where a write would have gone below its floor. The field is named as in a selector.
+	// Rule is the one that a write would have broken. Key and Field say where, or where it would have gone below its floor.
+	// The field is named as in a selector.
+	Rule  string `json:"rule,omitempty"`
 	Key   string `json:"key,omitempty"`
 	Field string `json:"field,omitempty"`
 }

@@ -21,12 +21,17 @@ func (f *fleet) recipe(page, heading string) string {
 	return script
 }
 
-// shell runs commands that must all succeed, and returns what they print. Those of tideline go to the first node.
-func (f *fleet) shell(script string) string {
-	f.t.Helper()
+// shellCommand is for commands that must all succeed. Those of tideline go to the first node.
+func (f *fleet) shellCommand(script string) *exec.Cmd {
 	cmd := exec.CommandContext(f.ctx, "bash", "-euo", "pipefail", "-c", script)
 	cmd.Env = append(os.Environ(), "PATH="+binDir+":"+os.Getenv("PATH"), "TIDELINE_URL="+f.Nodes()[0].URL)
-	out, err := cmd.CombinedOutput()
+	return cmd
+}
+
+// shell runs such commands, and returns what they print.
+func (f *fleet) shell(script string) string {
+	f.t.Helper()
+	out, err := f.shellCommand(script).CombinedOutput()
 	if err != nil {
 		f.t.Fatalf("%v, from:\n%s\nwhich printed:\n%s", err, script, out)
 	}

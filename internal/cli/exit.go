@@ -53,6 +53,8 @@ func explain(ctx context.Context, cmd *cobra.Command, err error) (code int, advi
 		return exitNotFound, "Run it again without --since, and replace your copy with what it prints."
 	case api.CodePreconditionFailed:
 		return exitCondition, "Nothing was written. Read the document again, and decide afresh."
+	case api.CodeRuleBroken:
+		return exitCondition, "That write was not made. `tideline rule list` shows the rules."
 	case api.CodeUnauthorized, api.CodeForbidden:
 		return exitDenied, "Set TIDELINE_TOKEN to a token made by `tideline token new`, with a role that allows this."
 	case api.CodeOutsideShare:

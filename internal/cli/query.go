@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/cli/ahead"
 )
 
@@ -113,17 +114,17 @@ func indexCommand() *cobra.Command {
 			return []string{x.Name, x.Prefix, strings.Join(x.Fields, ", "), x.State, fmt.Sprintf("%.0f%%", 100*x.Progress)}
 		})
 	})
-	drop := clientCommand(&cobra.Command{
-		Use:   "drop NAME",
-		Short: "Drop an index from every node",
-		Args:  cobra.ExactArgs(1),
-	}, func(ctx context.Context, c *call) error {
-		if err := c.node.DeleteIndex(ctx, c.args[0]); err != nil {
+	drop := dropCommand("Drop an index from every node", (*client.Client).DeleteIndex)
+	return parentCommand("index", "Make queries faster, and let them sort", create, list, drop)
+}
+
+func dropCommand(short string, drop func(*client.Client, context.Context, string) error) *cobra.Command {
+	return clientCommand(&cobra.Command{Use: "drop NAME", Short: short, Args: cobra.ExactArgs(1)}, func(ctx context.Context, c *call) error {
+		if err := drop(c.node, ctx, c.args[0]); err != nil {
 			return err
 		}
 		return c.result(map[string]string{"name": c.args[0]}, "dropped %s", c.args[0])
 	})
-	return parentCommand("index", "Make queries faster, and let them sort", create, list, drop)
 }
 
 func changesCommand() *cobra.Command {

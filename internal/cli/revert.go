@@ -313,7 +313,9 @@ func (r *reversion) endRound(ctx context.Context) error {
 
 // concernsOneDocument reports whether a write was refused for a reason that need not stop the others.
 func concernsOneDocument(err error) bool {
-	return slices.Contains([]api.Code{api.CodePreconditionFailed, api.CodeConflict, api.CodeTooLarge, api.CodeHomeUnreachable, api.CodeHomeClosed}, api.CodeOf(err))
+	return slices.Contains([]api.Code{
+		api.CodePreconditionFailed, api.CodeConflict, api.CodeTooLarge, api.CodeRuleBroken, api.CodeHomeUnreachable, api.CodeHomeClosed,
+	}, api.CodeOf(err))
 }
 
 func (r *reversion) keep(round []plannedDoc) (err error) {

@@ -54,6 +54,7 @@ or in the file named by --config. Flags win over variables, and those over the f
 		queryCommand(),
 		totalsCommand(),
 		indexCommand(),
+		ruleCommand(),
 		watchCommand(),
 		changesCommand(),
 		sinkCommand(),

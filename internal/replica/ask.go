@@ -21,6 +21,7 @@ const (
 	askHome               // see homes.go
 	askProxy              // see partial.go
 	askEpoch              // see [leafing.askForEpoch]
+	askRules              // see rules.go
 )
 
 func (r *Replica) newAsk() *ask.Ask {
@@ -53,6 +54,8 @@ func (r *Replica) newAsk() *ask.Ask {
 			return r.answerForLeaf(ctx, request[1:])
 		case askLapsed:
 			return r.lapsed.Answer(request[1:])
+		case askRules:
+			return r.Rules().Answer(request[1:])
 		}
 		return nil
 	}

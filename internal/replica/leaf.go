@@ -102,6 +102,7 @@ func (l *leafing) tick() {
 	r.aside.Tick()
 	r.homes.Tick()
 	l.hurryForHomes()
+	r.reporter.Tick()
 	r.ask.Tick()
 	r.rejoin.Tick()
 	if r.holder != nil {

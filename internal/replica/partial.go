@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/rounds"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/replica/proxy"
+	"github.com/tidewater-freight/tideline/internal/replica/rules"
 	"github.com/tidewater-freight/tideline/internal/storage/extract"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -151,7 +152,7 @@ func (u *upstream) failed(link host.Link, err error) {
 	}
 }
 
-// screenOf lets only the requests of homes, and forwarded writes, cross a partial leaf's link. The others would tell it of other keys.
+// screenOf lets only the requests of homes, forwarded writes and word of its rules cross a partial leaf's link. The others would tell it of other keys.
 func screenOf(name string, keys share.Share) *ask.Screen {
 	return &ask.Screen{Answer: home.ScreenAnswer, Request: func(request []byte, isLeafs bool) (screened []byte) {
 		switch kind, rest := request[0], request[1:]; {
@@ -159,6 +160,8 @@ func screenOf(name string, keys share.Share) *ask.Screen {
 			screened = home.ScreenRequest(keys, rest)
 		case kind == askProxy && isLeafs:
 			screened = proxy.Screen(name, keys, rest)
+		case kind == askRules && isLeafs:
+			screened = rules.Screen(name, rest)
 		}
 		if screened == nil {
 			return nil

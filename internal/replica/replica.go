@@ -10,6 +10,7 @@
 //	aside    keeps the values that have left the documents
 //	lapsed   brings it those that deadlines take
 //	home     gives final answers for the zones whose home this is, and asks for the others'
+//	rules    tells the swarm which rules this site enforces
 //	leaf     serves leaves, or on a leaf stands in for the first three
 //	losses   tells the swarm of own writes that damage took, and gives them up
 //	revoked  hears of revoked tokens, while the node takes no changes
@@ -73,6 +74,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica/plan"
 	"github.com/tidewater-freight/tideline/internal/replica/revoked"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
+	"github.com/tidewater-freight/tideline/internal/replica/rules"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
 	"github.com/tidewater-freight/tideline/internal/storage/extract"
@@ -172,6 +174,7 @@ type Replica struct {
 	aside    *aside.Aside
 	lapsed   *lapsed.Keeper
 	homes    *home.Homes
+	reporter *rules.Reporter
 	catchup  *catchup.Tracker
 	revoked  *revoked.Check
 	heard    *revoked.Record
@@ -294,6 +297,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	} else {
 		r.upstream.open(r)
 	}
+	r.reporter = r.newReporter()
 	r.sync.may = r.may
 	r.sync.judged = r.relay.NoteApplied
 
@@ -364,6 +368,7 @@ func (r *Replica) Tick() {
 	r.aside.Tick()
 	r.lapsed.Tick()
 	r.homes.Tick()
+	r.reporter.Tick()
 	r.ask.Tick()
 	r.rejoin.Tick()
 	r.advance()

@@ -71,7 +71,7 @@ func (u *upstream) feed(link host.Link, peer host.Peer, lane string) (_ leaf.Fee
 	}
 	if keys.IsPartial() {
 		u.r.ask.SetScreen(link, screenOf(peer.Name, keys))
-		return u.partial.Feed(keys), nil
+		return u.partial.Feed(keys, peer), nil
 	}
 	return u.rounds.Feed(), nil
 }

@@ -1,6 +1,7 @@
 package zonesim
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -92,4 +93,24 @@ func TestAFloorRefusesItsWholeBatchAndEveryRepeat(t *testing.T) {
 	b.expect(api.CodePreconditionFailed, "short", order, sale, sale)
 	b.expect("", "", order, sale, sale)
 	c.shows(stock, `{"n":96}`)
+}
+
+func BenchmarkFloor(b *testing.B) {
+	for _, counters := range []int{1, 10_000} {
+		for name, floor := range map[string]*int64{"without": nil, "with": new(int64(0))} {
+			b.Run(fmt.Sprint(counters, "-counters/", name), func(b *testing.B) {
+				s := found(b, 1, 1, simnet.LAN, time.Millisecond)
+				home, doc := s.depots[0], map[string]int{}
+				s.must(home.open("a", false))
+				for i := range counters {
+					doc[fmt.Sprint("n", i)] = 1e9
+				}
+				text, _ := json.Marshal(doc)
+				home.expect("", "", put(stock, string(text)))
+				for b.Loop() {
+					home.expect("", "", api.Edit{Op: api.Increment, Key: stock, Doc: []byte(`{"n0":-1}`), Min: floor})
+				}
+			})
+		}
+	}
 }

@@ -88,3 +88,22 @@ assert.deepEqual(first.docs[0]?.doc, boxes[1]);
 const { groups } = ok(await here.POST("/v1/totals", { body: { prefix, sum: ["tons"] } }));
 assert.deepEqual(groups, [{ value: null, count: 2, sum: { tons: 0.3 } }]);
 console.log("sorted two boxes, and added up their tons");
+
+// A rule. The node names the field at fault, and writes nothing.
+const rule = { params: { path: { name: "jobs" } } };
+ok(await here.PUT("/v1/rules/{name}", { ...rule, body: { prefix: `job/${key}`, require: { ship: { $type: "string" } } } }));
+const { error } = await here.PATCH("/v1/docs/{key}", { params: { path: { key: `job/${key}` } }, body: { ship: 7 } });
+assert.deepEqual([error?.code, error?.rule, error?.field], ["rule_broken", "jobs", "ship"]);
+assert.equal(ok(await here.GET("/v1/rules/{name}", rule)).violations, 0);
+ok(await here.DELETE("/v1/rules/{name}", rule));
+console.log("a rule refused a job whose ship was a number");
+
+// A floor, which the home of a zone judges. The other depot forwards its sales there.
+const home = ok(await here.GET("/v1/status")).node;
+ok(await here.POST("/v1/homes/{name}", { params: { path: { name: home } } }));
+const stock = { key: `@home/${home}/stock/${crypto.randomUUID()}` };
+ok(await here.PUT("/v1/docs/{key}", { params: { path: stock }, body: { salmon: 1 } }));
+const sell = () => there.POST("/v1/increment/{key}", { params: { path: stock, query: { min: 0 } }, body: { salmon: -1 } });
+ok(await sell());
+assert.equal((await sell()).error?.code, "precondition_failed");
+console.log("sold the last salmon once");

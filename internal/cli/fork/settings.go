@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
+	"github.com/tidewater-freight/tideline/internal/replica/rules"
 )
 
 // carrySettings shuts out whatever the forked side has revoked. It only reports the rest. A new token needs a new secret, and
@@ -31,13 +32,18 @@ func (c *Carry) carrySettings(ctx context.Context) error {
 			return c.say(Step{ByHand, "token " + token.Name, "only the forked side has it"})
 		}
 		return c.revoke("token "+token.Name, func() error { return c.To.RevokeToken(ctx, token.Name) })
-	}), c.compareSettings("indexes", func(f crdt.Field, isNew bool) error {
+	}), c.reportSettings("indexes", "index"), c.reportSettings(rules.Settings, "rule"))
+}
+
+// reportSettings leaves it to the operator to make or drop those of a group.
+func (c *Carry) reportSettings(group, kind string) error {
+	return c.compareSettings(group, func(f crdt.Field, isNew bool) error {
 		why := "the forked side dropped it"
 		if isNew {
 			why = "only the forked side has it"
 		}
-		return c.say(Step{ByHand, "index " + f.Path.Names()[0], why})
-	}))
+		return c.say(Step{ByHand, kind + " " + f.Path.Names()[0], why})
+	})
 }
 
 // compareSettings visits those of a group that the forked side has made, and those that it has dropped.

@@ -20,7 +20,7 @@ func (c *Carry) carry(ctx context.Context, t *task) error {
 	for attempt := 0; ; attempt++ {
 		err := c.try(ctx, t)
 		switch api.CodeOf(err) {
-		case api.CodePreconditionFailed, api.CodeConflict, api.CodeTooLarge, api.CodeBadDocument, api.CodeNotACounter, api.CodeOverflow:
+		case api.CodePreconditionFailed, api.CodeConflict, api.CodeTooLarge, api.CodeBadDocument, api.CodeNotACounter, api.CodeOverflow, api.CodeRuleBroken:
 		default:
 			return cmp.Or(err, c.report(t, err))
 		}

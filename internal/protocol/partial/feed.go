@@ -86,8 +86,10 @@ type Feed struct {
 }
 
 // Feed returns one for a leaf with a share.
-func (fs *Feeds) Feed(of share.Share) *Feed {
-	return &Feed{all: fs, source: extract.NewSource(fs.cfg.Store, of, fs.cfg.Sizes)}
+func (fs *Feeds) Feed(of share.Share, peer host.Peer) *Feed {
+	source := extract.NewSource(fs.cfg.Store, of, fs.cfg.Sizes)
+	source.TellsRules = peer.Version >= host.Version12
+	return &Feed{all: fs, source: source}
 }
 
 // Seek implements [leaf.Feed].

@@ -63,7 +63,7 @@ func (e *edit) acts(z *zone.Record) []store.Act {
 			e.left = grantIn(after)
 			return after.Version()
 		}},
-		{Key: e.Key, Make: e.copy, Consults: true, Unlimited: true},
+		{Key: e.Key, Make: e.copy, Consults: true, Unlimited: true, IsRuled: func() bool { return !e.skipped }},
 	}
 }
 

@@ -67,7 +67,7 @@ func (h *Homes) Write(ctx context.Context, edits []api.Edit, idempotencyKey stri
 
 // refusals are those that depend on what the zone holds, so that a repeat of the request might be granted.
 // Their client has been told no, so they are remembered. A receipt has one's place here, from 1, as its version.
-var refusals = []api.Code{api.CodePreconditionFailed, api.CodeNotACounter, api.CodeOverflow, api.CodeTooLarge}
+var refusals = []api.Code{api.CodePreconditionFailed, api.CodeNotACounter, api.CodeOverflow, api.CodeTooLarge, api.CodeRuleBroken}
 
 // OnceOnly starts an idempotency key that stands for every attempt at something, so that it is granted once. Its refusals are not remembered.
 const OnceOnly = "\xffretry "
@@ -88,10 +88,21 @@ func (h *Homes) decide(ctx context.Context, name string, edits []*edit, script s
 		}
 	}
 	if refusal == nil && 0 < r.Version && r.Version <= uint64(len(refusals)) {
-		refusal = api.Errorf(refusals[r.Version-1], "the home refused the request with this Idempotency-Key when it first came")
+		refusal = h.refuseAgain(ctx, name, edits, refusals[r.Version-1])
 	}
 	h.note(edits, refusal)
 	return r, refusal
+}
+
+// refuseAgain answers a repeat. Its client may never have had the first answer, so it names the rule or the field again, if that still holds.
+func (h *Homes) refuseAgain(ctx context.Context, name string, edits []*edit, code api.Code) error {
+	again := api.Errorf(code, "the home refused the request with this Idempotency-Key when it first came")
+	_, err := h.grant(store.DryRun(ctx), name, edits, store.Script{})
+	if now, ok := errors.AsType[*api.Error](err); ok && now.Code == code && now.Key != "" {
+		again.Rule, again.Key, again.Field = now.Rule, now.Key, now.Field
+		again.Detail += ": " + now.Detail
+	}
+	return again
 }
 
 // note follows every write's outcome.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -31,6 +32,9 @@ type receiptsDoc struct {
 // unfiledReceipts returns those of a zone's receipts that are in no document yet, and an act for each document that there is.
 func (h *Homes) unfiledReceipts(ctx context.Context, name string) ([]receipt.Receipt, []store.Act, error) {
 	receipts, err := h.Store.ReceiptsWithin(receipt.ScopeOf(name))
+	for i := range receipts {
+		receipts[i].Version = forAnyRelease(receipts[i].Version)
+	}
 	filed, docs, readErr := h.filedReceipts(ctx, name)
 	latest := make(map[receipt.Key]receipt.Outcome, len(filed))
 	for _, r := range filed {
@@ -38,6 +42,16 @@ func (h *Homes) unfiledReceipts(ctx context.Context, name string) ([]receipt.Rec
 	}
 	return slices.DeleteFunc(receipts, func(r receipt.Receipt) bool { return latest[r.Key] == r.Outcome }), docs, cmp.Or(err, readErr)
 }
+
+// forAnyRelease turns the refusal of a broken rule into that of a false condition. Release 0.4.0 would take it for a grant.
+func forAnyRelease(version uint64) uint64 {
+	if version == versionOf(api.CodeRuleBroken) {
+		return versionOf(api.CodePreconditionFailed)
+	}
+	return version
+}
+
+func versionOf(refusal api.Code) uint64 { return uint64(slices.Index(refusals, refusal) + 1) }
 
 // filing returns the acts that put receipts in documents, which follow so many others.
 func filing(z *zone.Record, receipts []receipt.Receipt, others int) (acts []store.Act) {

@@ -32,6 +32,9 @@ func (m *Members) IsLeaf(name string) bool {
 	return found && !m.list.Find(name).HasJoined()
 }
 
+// HasUnlistedLeaves reports that some have linked to this node, and that the swarm may have yet to be told of them.
+func (m *Members) HasUnlistedLeaves() bool { return len(m.leaves.met) > 0 }
+
 // TouchLeaves says that there may be more. Any goroutine may call it.
 func (m *Members) TouchLeaves() { m.leaves.changed.Store(true) }
 

@@ -26,6 +26,7 @@ import (
 type Backend interface {
 	token.Settings
 	Homes
+	Rules
 
 	// HasKeysFrom reports whether the node still has the disk that would know of a write from so long ago.
 	HasKeysFrom(ago time.Duration) bool

@@ -67,6 +67,11 @@ func (s *Server) table() []route {
 	add("GET", "/v1/indexes/{name}", token.Read, s.index)
 	add("PUT", "/v1/indexes/{name}", token.Admin, s.putIndex)
 	add("DELETE", "/v1/indexes/{name}", token.Admin, s.named(s.backend.DeleteIndex))
+	add("GET", rulesPath, token.Read, s.rules)
+	add("GET", rulesPath+"/{name}/violations?prefix&after&limit", token.Read, s.violations)
+	add("GET", rulesPath+"/{name}?count", token.Read, s.rule)
+	add("PUT", rulesPath+"/{name}", token.Admin, s.putRule)
+	add("DELETE", rulesPath+"/{name}", token.Admin, s.named(s.backend.DeleteRule))
 	add("GET", "/v1/conflicts?prefix&after&limit", token.Read, s.list(s.backend.Conflicts))
 	add("GET", "/v1/quarantine?prefix&reason&node&after&limit", token.Read, s.quarantine)
 	add("GET", "/v1/quarantine/counts?prefix&reason&node", token.Read, s.countQuarantine)
@@ -148,7 +153,7 @@ func (rt *route) checkParameters(r *http.Request) error {
 var choices = map[string][]string{
 	"all": {"true", "false"}, "force": {"true", "false"}, "unlisted": {"true", "false"}, "confirm": {"true", "false"},
 	"expired": {"true", "false"}, "bulk": {"true"}, "dry_run": {"true", "false"}, "clock": {"full"},
-	"at": {"home"}, "take_over": {"true", "false"},
+	"at": {"home"}, "take_over": {"true", "false"}, "count": {"true", "false"},
 }
 
 // bindingHeaders limit whether a request may take effect, how often, or on what.

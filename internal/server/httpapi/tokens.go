@@ -19,6 +19,8 @@ func (rt *route) checkScope(r *http.Request, arg string, grant token.Grant) erro
 	switch {
 	case grant.Prefixes == nil:
 		return nil
+	case rt.method == http.MethodGet && strings.HasPrefix(rt.path, rulesPath):
+		return nil // their handlers show only the rules and the documents that the token is for
 	case strings.Contains(rt.path, "{key}"):
 		return grant.Check(arg)
 	case slices.Contains(rt.parameters, "prefix"):

@@ -46,7 +46,8 @@ func TestSwarmWideTokenIsHeldToItsPrefixes(t *testing.T) {
 	}
 	for route, role := range router.Roles() {
 		showsNoKeys := role == "none" || route == "GET /v1/status" || route == "GET /v1/epochs" || route == "GET /metrics"
-		if !showsNoKeys && !strings.HasSuffix(route, "/batch") {
+		showsOwnKeys := strings.HasPrefix(route, "GET /v1/rules") // see TestATokenSeesOnlyTheRulesAndViolationsOfItsKeys
+		if !showsNoKeys && !showsOwnKeys && !strings.HasSuffix(route, "/batch") {
 			beta.do(route, `{}`, bearer).refused(403, "forbidden")
 		}
 	}

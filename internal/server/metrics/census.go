@@ -27,13 +27,10 @@ const (
 // census rations the counting of conflicts and quarantine entries. They are
 // derived from the documents and not kept in a list, so counting them is a scan.
 type census struct {
+	*ration
 	count func(context.Context) (view.Census, error)
 	log   *slog.Logger
-
-	// asks has no buffer: a scrape gets through only while run is idle and rested.
-	// The channel that it sends is closed when the count ends.
-	asks chan chan struct{}
-	last atomic.Pointer[tally] // nil until a count has succeeded
+	last  atomic.Pointer[tally] // nil until a count has succeeded
 }
 
 type tally struct {
@@ -43,11 +40,25 @@ type tally struct {
 }
 
 func newCensus(count func(context.Context) (view.Census, error), log *slog.Logger) *census {
-	return &census{count: count, log: log, asks: make(chan chan struct{})}
+	c := &census{count: count, log: log}
+	c.ration = newRation(c.take)
+	return c
+}
+
+// ration makes a count when a scrape asks for one, and then rests.
+type ration struct {
+	countOnce func(context.Context) (took time.Duration)
+	// asks has no buffer: a scrape gets through only while run is idle and rested.
+	// The channel that it sends is closed when the count ends.
+	asks chan chan struct{}
+}
+
+func newRation(countOnce func(context.Context) time.Duration) *ration {
+	return &ration{countOnce: countOnce, asks: make(chan chan struct{})}
 }
 
 // refresh starts a count if one is due, and waits for it only briefly.
-func (c *census) refresh() {
+func (c *ration) refresh() {
 	done := make(chan struct{})
 	select {
 	case c.asks <- done:
@@ -60,14 +71,14 @@ func (c *census) refresh() {
 	}
 }
 
-func (c *census) run(ctx context.Context) {
+func (c *ration) run(ctx context.Context) {
 	for {
 		var took time.Duration
 		select {
 		case <-ctx.Done():
 			return
 		case done := <-c.asks:
-			took = c.take(ctx)
+			took = c.countOnce(ctx)
 			close(done)
 		}
 		select {

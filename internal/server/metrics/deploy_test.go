@@ -11,11 +11,13 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/tidewater-freight/tideline/api"
 )
 
 const (
 	guide     = "../../../docs/monitoring.md"
-	rules     = "../../../deploy/prometheus/alerts.yml"
+	alerts    = "../../../deploy/prometheus/alerts.yml"
 	dashboard = "../../../deploy/grafana/tideline.json"
 )
 
@@ -40,6 +42,8 @@ func TestEveryMetricNamedExistsAndIsDocumented(t *testing.T) {
 	}
 	m, _ := hubWithAnAlarmedDepot(t)
 	await(t, m, "tideline_conflicted_documents", 0)
+	must(t, m.node.PutRule(t.Context(), "audit", api.RuleSpec{CreateOnly: true}))
+	await(t, m, `tideline_rule_violations{rule="audit"}`, 0)
 	served := map[string]string{} // from each name to all its labels
 	for _, series := range mention.FindAllStringSubmatch(scrape(t, m), -1) {
 		served[series[1]] += "," + series[2]
@@ -49,7 +53,7 @@ func TestEveryMetricNamedExistsAndIsDocumented(t *testing.T) {
 
 	scripts, err := filepath.Glob("../console/static/*.js")
 	must(t, err)
-	for _, path := range append(scripts, guide, rules, dashboard) {
+	for _, path := range append(scripts, guide, alerts, dashboard) {
 		for _, named := range mention.FindAllStringSubmatch(strings.ReplaceAll(read(t, path), `\"`, `"`), -1) {
 			labels, ok := served[named[1]]
 			if !ok {
@@ -72,7 +76,7 @@ func TestEveryMetricNamedExistsAndIsDocumented(t *testing.T) {
 			t.Errorf("%s does not describe %s", guide, name)
 		}
 	}
-	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(read(t, rules), -1) {
+	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(read(t, alerts), -1) {
 		if !strings.Contains(documented, "`"+alert[1]+"`") {
 			t.Errorf("%s does not say what to do about %s", guide, alert[1])
 		}
@@ -97,8 +101,8 @@ func promtool(t *testing.T, args ...string) {
 
 func TestAlertsFire(t *testing.T) {
 	t.Parallel()
-	promtool(t, "check", "config", filepath.Join(filepath.Dir(rules), "prometheus.yml"))
-	promtool(t, "test", "rules", filepath.Join(filepath.Dir(rules), "alerts_test.yml"))
+	promtool(t, "check", "config", filepath.Join(filepath.Dir(alerts), "prometheus.yml"))
+	promtool(t, "test", "rules", filepath.Join(filepath.Dir(alerts), "alerts_test.yml"))
 }
 
 func TestDashboardQueriesParse(t *testing.T) {

@@ -3,7 +3,7 @@
 //
 // Only clients' requests are measured as they happen (requests.go). The rest is
 // read at a scrape from what the node counts anyway (figures.go), except for the
-// counts that take a scan, which are rationed (census.go). A node that nobody
+// counts that take a scan, which are rationed (census.go, rules.go). A node that nobody
 // scrapes pays for neither. No label names a writer or a key. Only a hub's
 // series grow with the swarm, by a few for each depot (depots.go).
 //
@@ -14,6 +14,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -54,6 +55,7 @@ type Meter struct {
 	depots   *prometheus.Registry // apart, so that a scrape can leave them out
 	requests *requests
 	census   *census
+	rules    *ruleCensus
 	refused  *prometheus.CounterVec
 }
 
@@ -67,12 +69,13 @@ func New(node Node, version string, log *slog.Logger) *Meter {
 		depots:   prometheus.NewRegistry(),
 		requests: newRequests(node, auto),
 		census:   newCensus(unlessRejoining(node), log),
+		rules:    newRuleCensus(node),
 		refused: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tideline_http_errors_total", Help: "HTTP requests answered with a problem document.",
 		}, []string{"code"}),
 	}
 	// A series that first appears at 1 shows no increase, and so fires no alert.
-	for _, code := range []api.Code{api.CodeInternal, api.CodeUnauthorized, api.CodeForbidden} {
+	for _, code := range []api.Code{api.CodeInternal, api.CodeUnauthorized, api.CodeForbidden, api.CodeRuleBroken} {
 		m.refused.WithLabelValues(string(code))
 	}
 	auto.NewGauge(prometheus.GaugeOpts{
@@ -82,6 +85,7 @@ func New(node Node, version string, log *slog.Logger) *Meter {
 	m.depots.MustRegister(collector(s.readDepots))
 	registry.MustRegister(
 		collector(s.readNode),
+		collector(m.rules.read),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		collectors.NewGoCollector(),
 	)
@@ -123,6 +127,7 @@ func (m *Meter) refreshCensus(ctx context.Context) {
 	defer cancel()
 	if status, err := m.node.Status(ctx, false); err == nil && status.Rejoin == nil {
 		m.census.refresh()
+		m.rules.refresh()
 	}
 }
 
@@ -131,4 +136,9 @@ func (m *Meter) all() prometheus.Gatherer {
 }
 
 // Run does the counting that scrapes ask for, until ctx ends.
-func (m *Meter) Run(ctx context.Context) { m.census.run(ctx) }
+func (m *Meter) Run(ctx context.Context) {
+	var counting sync.WaitGroup
+	counting.Go(func() { m.rules.run(ctx) })
+	m.census.run(ctx)
+	counting.Wait()
+}

@@ -93,7 +93,9 @@ func (h *Holder) takeNews(ctx context.Context, part string) error {
 		return err
 	}
 	reversed = append(reversed, doubted...)
-	h.show(l, len(reversed) > 0)
+	if h.show(l, len(reversed) > 0); n.told.Rules != "" {
+		h.store.TouchRules()
+	}
 	rejudged, err := h.keysWith(ctx, reversed)
 	h.store.AnnounceTold(n.spans, rejudged, err)
 	return nil
@@ -155,6 +157,9 @@ func (h *Holder) begin(r *wire.Reader) (err error) {
 	}
 	h.lastNumber++
 	next.layer, err = newLayer(h.disk, h.lastNumber, m.Cut, h.sizes)
+	if shown := h.layer(); shown != nil { // an upstream on an earlier release tells of no rules, and they still hold
+		next.layer.told.Rules = shown.told.Rules
+	}
 	h.refill = next
 	return err
 }
@@ -192,7 +197,8 @@ func (h *Holder) moveTo(ctx context.Context, l *layer, built *snapshot.Snapshot)
 	}
 	h.refill = nil
 	defer h.store.HoldView()()
-	if h.show(l, false); built != nil {
+	h.show(l, false)
+	if h.store.TouchRules(); built != nil {
 		if err := h.store.Adopt(built); err != nil {
 			return err
 		}

@@ -106,10 +106,14 @@ func (g *gathering) gather(docs iter.Seq2[crdt.Doc, error], maxBytes int) error 
 
 // nameAll has the spans name even the writers that have no rows.
 func (g *gathering) nameAll() {
-	for w, seq := range g.view.Overlay.Clock() {
-		if _, named := g.rows[w]; !named && !g.putOff[w] && seq > g.held(w) {
-			g.rows[w] = nil
-		}
+	for w := range g.view.Overlay.Clock() {
+		g.name(w)
+	}
+}
+
+func (g *gathering) name(w clock.WriterID) {
+	if _, named := g.rows[w]; !named && !g.putOff[w] && g.view.Overlay.Seq(w) > g.held(w) {
+		g.rows[w] = nil
 	}
 }
 

@@ -1,6 +1,7 @@
 package extract
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,7 +17,7 @@ import (
 type news struct {
 	// spans have only the rows of the leaf's keys, and may have none.
 	spans []crdt.Span
-	// told has the rulings that are new or changed. The rest of it counts only if restates is set.
+	// told has the rulings that are new or changed. The rest of it counts only if restates is set, and its rules only if it has any.
 	told     view.Told
 	restates bool
 }
@@ -28,6 +29,7 @@ func (n *news) after(before *view.Told) (_ *view.Told, reversed []clock.Dot) {
 	told := *before
 	if n.restates {
 		told.Takeovers, told.Indexes = n.told.Takeovers, n.told.Indexes
+		told.Rules = cmp.Or(n.told.Rules, told.Rules)
 	}
 	if len(n.told.Rulings) == 0 {
 		return &told, nil
@@ -100,10 +102,24 @@ func (n *news) appendTold(b []byte) []byte {
 		}
 		last = r.Txn
 	}
-	if b = wire.AppendBool(b, n.restates); n.restates {
-		b = wire.AppendString(clock.AppendDots(b, n.told.Takeovers), n.told.Indexes)
+	switch {
+	case !n.restates:
+		return append(b, restatesNothing)
+	case n.told.Rules == "":
+		return n.appendRestated(append(b, restatesSome))
 	}
-	return b
+	return wire.AppendString(n.appendRestated(append(b, restatesRulesToo)), n.told.Rules)
+}
+
+// The byte that follows the rulings.
+const (
+	restatesNothing = iota
+	restatesSome
+	restatesRulesToo // from protocol 12
+)
+
+func (n *news) appendRestated(b []byte) []byte {
+	return wire.AppendString(clock.AppendDots(b, n.told.Takeovers), n.told.Indexes)
 }
 
 func (n *news) readTold(r *wire.Reader) {
@@ -121,8 +137,14 @@ func (n *news) readTold(r *wire.Reader) {
 		last = txn
 		n.told.Rulings = append(n.told.Rulings, view.Ruling{Txn: txn, Verdict: crdt.Verdict(head & 3), Delayed: head&isDelayed != 0, Shortened: head&isShortened != 0})
 	}
-	if n.restates = r.Bool(); n.restates {
+	restated := r.Byte()
+	if n.restates = restated != restatesNothing; n.restates {
 		n.told.Takeovers, n.told.Indexes = clock.ReadDots(r), strings.Clone(r.Text())
+	}
+	if restated == restatesRulesToo {
+		n.told.Rules = strings.Clone(r.Text())
+	} else if restated > restatesRulesToo {
+		r.Fail()
 	}
 }
 

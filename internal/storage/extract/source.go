@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/rule"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/codec/stream"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -39,6 +40,9 @@ func (s Sizes) withDefaults() Sizes {
 // Source makes the updates for one leaf, on one link. It takes every part that it has made to have been
 // applied, until it is given another position. It is for one goroutine at a time, and must be closed.
 type Source struct {
+	// TellsRules may be set before the first update, for a leaf whose release knows of rules.
+	TellsRules bool
+
 	store *store.Store
 	keys  keys
 	sizes Sizes
@@ -181,11 +185,15 @@ func (s *Source) tell(g *gathering) (part []byte, err error) {
 			return nil, err
 		}
 	}
-	n := news{spans: g.spans(), told: view.Told{Rulings: g.rulings(s.told), Takeovers: v.Overturned()}}
+	rules, err := s.changedRules(g)
+	if err != nil {
+		return nil, err
+	}
+	n := news{spans: g.spans(), told: view.Told{Rulings: g.rulings(s.told), Takeovers: v.Overturned(), Rules: rules}}
 	if n.told.Indexes, err = s.keys.indexes(v); err != nil {
 		return nil, err
 	}
-	n.restates = isFirst || n.told.Indexes != s.told.Indexes || !slices.Equal(n.told.Takeovers, s.told.Takeovers)
+	n.restates = isFirst || rules != "" || n.told.Indexes != s.told.Indexes || !slices.Equal(n.told.Takeovers, s.told.Takeovers)
 	for _, span := range n.spans {
 		s.leaf.told[span.Writer] = span.To
 	}
@@ -199,6 +207,23 @@ func (s *Source) tell(g *gathering) (part []byte, err error) {
 		return n.encode()
 	}
 	return n.encodeLive(&s.live)
+}
+
+// changedRules is empty if the leaf has been told the present ones. Otherwise the news
+// names their writers too, so that no upstream which lacks a rule can take it away again.
+func (s *Source) changedRules(g *gathering) (string, error) {
+	if !s.TellsRules {
+		return "", nil
+	}
+	group, from, err := g.view.Rules()
+	told := rule.Within(group, s.keys.Read)
+	if err != nil || told == s.told.Rules {
+		return "", err
+	}
+	for i := range from {
+		g.name(from[i].Writer)
+	}
+	return told, nil
 }
 
 // beginRefill takes over the view. The part has the outline of a new extract, if the leaf needs one.

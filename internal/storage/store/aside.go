@@ -85,7 +85,7 @@ func (a *aside) putsOff(w *write) error {
 	if r == nil || r.by == w || w.rebuts != nil { // a rebuttal changes no document, and must be in time
 		return nil
 	}
-	// A write with no steps closes totals or withdraws values, in any document.
+	// A write with no steps closes totals, withdraws values or finds a watershed, and so concerns any document.
 	if len(w.steps) == 0 || slices.ContainsFunc(w.steps, r.bars) {
 		return errReserved
 	}

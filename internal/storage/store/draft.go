@@ -133,6 +133,10 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 	if err := st.takeMarks(w, a); err != nil {
 		return nil, err
 	}
+	ruling, err := st.store.newRuling(steps)
+	if err != nil {
+		return nil, err
+	}
 	room := scratches.Get().(*scratch)
 	defer func() {
 		if !room.before.WasBulky() && !room.after.WasBulky() {
@@ -221,7 +225,7 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 		if change.NeedsWhole() || abridgement.LacksNamesFor(change) || annex.Err() != nil || abridgement.Disturbs(stored, made, st.view) {
 			return nil, needWhole(steps, i)
 		}
-		after, sizeBefore := &room.after, before.Size
+		after, sizeBefore, existed := &room.after, before.Size, step.isCovered && before.Exists()
 		if len(entries) > crdt.BulkyEntries { // there may be room for only one state
 			size := before.Size()
 			after, sizeBefore = before, func() crdt.Size { return size }
@@ -240,7 +244,7 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 		}
 		st.store.oversized.Note(step.key, size)
 		a.add(step.key, staged, made)
-		work += crdt.Footprint(made)
+		work += crdt.Footprint(made) + ruling.note(step, existed, after)
 		if step.key < crdt.SystemPrefix {
 			st.store.written.add(made)
 			st.store.restating.noteMade(made)
@@ -262,5 +266,5 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 			return nil, errGoing
 		}
 	}
-	return a, nil
+	return a, ruling.verdict(steps)
 }

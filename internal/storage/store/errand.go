@@ -58,6 +58,7 @@ func (s *Store) RetryKept(client context.Context, r KeptRetry) (Receipt, error) 
 		entries, err := c.RetryKept(r.Key, state, r.Value, r.InBulk, by)
 		return entries, refusal(r.Key, err)
 	}}}
+	w.obey()
 	return s.submit(w)
 }
 

@@ -19,6 +19,9 @@ func (s *Store) show(spans []crdt.Span) error {
 
 // announce tells the store's owner of spans that have become visible.
 func (s *Store) announce(spans []crdt.Span) {
+	if slices.ContainsFunc(spans, touchesRules) {
+		s.TouchRules()
+	}
 	s.Rejudge()
 	s.restating.noteDeletes(spans)
 	s.cfg.Applied(spans)

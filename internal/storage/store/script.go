@@ -41,6 +41,8 @@ type Act struct {
 	Then func(after *crdt.State) (version uint64)
 	// Consults says that Make needs only what the document shows, and calls [crdt.Change.Consult] before it edits. A busy one is then not read whole.
 	Consults bool
+	// IsRuled, if set, is asked after Make whether the change is a client's, which must keep the swarm's rules.
+	IsRuled func() bool
 	// Unlimited lets the document pass the limits on size.
 	Unlimited bool
 }
@@ -70,6 +72,7 @@ func (sc *Script) write(client context.Context) *write {
 	w.note(sc.Request...)
 	for _, act := range sc.Acts {
 		next := step{key: act.Key, make: act.Make, then: act.Then, isNeeded: act.IsNeeded, replaces: act.Unlimited, consults: act.Consults}
+		next.isRuled = act.IsRuled
 		if act.See != nil {
 			next.see = func(doc []byte) (bool, error) { return true, act.See(doc) }
 		}

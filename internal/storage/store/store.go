@@ -131,6 +131,7 @@ type Store struct {
 	sifting   siftBounds
 	restating restating
 	spending  spending
+	rules     rulebook
 
 	rejudgeMu sync.Mutex // see [Store.Rejudge]
 	lateSifts uint64     // as many as it has reported

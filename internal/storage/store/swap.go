@@ -77,6 +77,7 @@ func (s *Store) Swap(snap *snapshot.Snapshot) (pause time.Duration) {
 	s.mu.Unlock()
 	s.applyMu.Unlock()
 	pause = s.cfg.Now().Sub(start)
+	s.TouchRules()
 	s.recent.Clear()
 	s.restating.swapped(nil)
 	s.oversized.Include(snap.Manifest().Oversized)

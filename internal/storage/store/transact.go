@@ -47,6 +47,7 @@ func (s *Store) Transact(transactions []*Transaction) {
 	for _, t := range transactions {
 		w := &write{guard: t.Guard}
 		if t.Err = w.transact(t.Steps); t.Err == nil {
+			w.obey()
 			s.findListed(w)
 			writes, owners = append(writes, w), append(owners, t)
 		}

@@ -58,6 +58,7 @@ type write struct {
 	marks      []string                       // see [KeptRetry]
 	marksAmong func([]crdt.Conflict) []string // likewise
 	rebuts     func() time.Time               // see [Store.Rebut]
+	watershed  *Watershed                     // see [Store.Watershed]
 	script     *Script
 	displaces  displacement
 
@@ -87,6 +88,9 @@ type step struct {
 	// replaces says that the step adds nothing to what the document shows.
 	replaces bool
 	consults bool // as [Act.Consults]
+	// isRuled is as [Act.IsRuled], and isCovered says that some rule is about its key.
+	isRuled   func() bool
+	isCovered bool
 	// needsWhole says that an abridged document has been found not to do.
 	needsWhole bool
 	// see, if set, is as [Step.See]. A step that only looks has no make.
@@ -121,6 +125,7 @@ func (s *Store) WriteFor(client context.Context, edits []api.Edit, idempotencyKe
 			return Receipt{}, err
 		}
 	}
+	w.obey()
 	s.findListed(w)
 	return s.submit(w)
 }
@@ -260,6 +265,9 @@ func (s *Store) settle(client context.Context, verb, id, idempotencyKey string, 
 		}
 		return nil, notFound
 	}, replaces: verb == "discard"}}
+	if verb != "discard" {
+		w.obey()
+	}
 	return s.submit(w)
 }
 

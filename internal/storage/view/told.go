@@ -15,6 +15,7 @@ type Told struct {
 	Rulings   []Ruling    // in the order of their transactions
 	Takeovers []clock.Dot // those that are overturned
 	Indexes   string      // the JSON of the settings that declare those over its keys
+	Rules     string      // likewise, as [rule.Within] gives it; empty if no upstream has told of any
 }
 
 // IndexesKey is the document that declares the swarm's indexes, and RosterPrefix starts the key of each depot's listing.

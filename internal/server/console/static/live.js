@@ -13,6 +13,7 @@ export const live = {
   status: null,
   members: [],
   zones: [],
+  rules: [],
   leaves: [],
   epochs: [],
   figures: new Map(), // from each metric's name to its series
@@ -67,6 +68,7 @@ async function refresh() {
   if (moved || status.state !== live.status?.state || Date.now() - membersAt >= (1000 * (live.members.length + live.leaves.length)) / MEMBERS_PER_SECOND) {
     live.members = JSON.parse(await get("v1/members")).members;
     live.zones = await get("v1/homes").then((text) => JSON.parse(text).homes, () => live.zones); // a node that is joining has none to give
+    live.rules = await get("v1/rules").then((text) => JSON.parse(text).rules, () => live.rules); // likewise
     live.leaves = JSON.parse(await get("v1/leaves")).leaves;
     membersAt = Date.now();
   }

@@ -9,6 +9,7 @@ import { figure, live, waiting } from "./live.js";
 import { plotsCard } from "./plots.js";
 import { Task } from "./task.js";
 import { trafficCard } from "./traffic.js";
+import { rulesCard } from "./rules.js";
 import { zonesCard } from "./zones.js";
 
 const OLD_COUNT_SECONDS = 30; // a count older than this says so
@@ -130,7 +131,7 @@ export const swarmPage = {
         censusVerdict("quarantine", "In quarantine", "No write is held back", "Kept until you retry or discard"),
         censusVerdict("conflicts", "Documents in conflict", "No field is disputed", "Every rival value is kept"),
       ),
-      h("div.column", rejoin && rejoinCard(rejoin), leaf ? ownLeafCard(leaf) : [depotsCard(all), live.leaves.length > 0 && leavesCard()], live.zones.length > 0 && zonesCard()),
+      h("div.column", rejoin && rejoinCard(rejoin), leaf ? ownLeafCard(leaf) : [depotsCard(all), live.leaves.length > 0 && leavesCard()], live.zones.length > 0 && zonesCard(), live.rules.length > 0 && rulesCard()),
       h("div.column", plotsCard(), epochsCard(all), returnCard(live.status), trafficCard()),
     );
   },

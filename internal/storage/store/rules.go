@@ -1,0 +1,164 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/rule"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// The store holds its clients' writes to the swarm's rules, as it drafts them. It checks no peer's change, and none of its own upkeep.
+
+// rulebook keeps the rules parsed, so that a write need not read them.
+type rulebook struct {
+	touches atomic.Uint64
+	last    atomic.Pointer[readRules]
+	reading sync.Mutex // comes before Store.mu
+}
+
+type readRules struct {
+	version uint64 // see [Store.RulesVersion]
+	group   string
+	set     *rule.Set
+}
+
+// TouchRules says that the rules may have changed. It must follow the change.
+func (s *Store) TouchRules() { s.rules.touches.Add(1) }
+
+func touchesRules(span crdt.Span) bool { return strings.Contains(span.Rows, view.RulesKey) }
+
+// RulesVersion rises whenever the rules may have changed. It does no I/O.
+func (s *Store) RulesVersion() uint64 { return s.rules.touches.Load() + s.Falls() }
+
+// Rules returns those that a write would be held to now. While damage hides them, the last that were read hold.
+func (s *Store) Rules() (*rule.Set, error) {
+	if last := s.rules.last.Load(); last != nil && last.version == s.RulesVersion() {
+		return last.set, nil
+	}
+	s.rules.reading.Lock()
+	defer s.rules.reading.Unlock()
+	last, version := s.rules.last.Load(), s.RulesVersion()
+	group, err := s.readRules()
+	switch {
+	case err != nil && last == nil:
+		return nil, fmt.Errorf("read the swarm's rules: %w", err)
+	case err != nil:
+		return last.set, nil
+	}
+	next := &readRules{version: version, group: group}
+	if last != nil && last.group == group {
+		next.set = last.set
+	} else {
+		next.set = rule.ParseSet(group)
+	}
+	s.rules.last.Store(next)
+	return next.set, nil
+}
+
+func (s *Store) readRules() (string, error) {
+	v, err := s.layers()
+	if err != nil {
+		return "", err
+	}
+	defer v.Close()
+	group, _, err := v.Rules()
+	return group, err
+}
+
+// obey holds all of a write's steps to the rules.
+func (w *write) obey() {
+	for i := range w.steps {
+		w.steps[i].isRuled = always
+	}
+}
+
+func always() bool { return true }
+
+// ruling is the rules' word on one attempt at a write. Only what all its edits leave of a document counts.
+type ruling struct {
+	rules *rule.Set
+	docs  map[string]ruledDoc
+}
+
+type ruledDoc struct {
+	existed bool // before the write
+	broken  error
+}
+
+// newRuling marks the steps that some rule covers.
+func (s *Store) newRuling(steps []step) (r ruling, err error) {
+	for i := range steps {
+		if steps[i].isRuled == nil || steps[i].make == nil {
+			continue
+		}
+		if r.rules == nil {
+			if r.rules, err = s.Rules(); err != nil {
+				return r, err
+			}
+		}
+		steps[i].isCovered = r.rules.Covers(steps[i].key)
+	}
+	return r, nil
+}
+
+// note judges what a step has left, and returns the work that took.
+func (r *ruling) note(s *step, existed bool, after *crdt.State) int {
+	if !s.isCovered || !s.isRuled() {
+		return 0
+	}
+	if r.docs == nil {
+		r.docs = map[string]ruledDoc{}
+	} else if earlier, ok := r.docs[s.key]; ok {
+		existed = earlier.existed
+	}
+	work, broken := r.rules.Check(rule.Write{Key: s.key, Existed: existed, Exists: after.Exists(), Doc: after.JSON})
+	r.docs[s.key] = ruledDoc{existed, broken}
+	return int(work)
+}
+
+// verdict names the first document that the write would leave broken.
+func (r *ruling) verdict(steps []step) (broken error) {
+	for i := 0; i < len(steps) && r.docs != nil && broken == nil; i++ {
+		broken = r.docs[steps[i].key].broken
+	}
+	return broken
+}
+
+// Watershed divides a disk's writes. All that follow it are held to the rules with those IDs, for as long as those stand.
+// A node holds all the others if it has that epoch or a later one, and the changes in Last.
+type Watershed struct {
+	IDs   []string
+	Epoch uint64
+	Last  []clock.Dot
+}
+
+// Watershed waits its turn as a write does, and so follows any that was drafted under earlier rules. A restart will still find those rules.
+func (s *Store) Watershed() (Watershed, error) {
+	var found Watershed
+	if _, err := s.submit(&write{watershed: &found}); err != nil {
+		return found, err
+	}
+	return found, cmp.Or(s.Sync(), s.failed()) // a write that a failing disk has refused may be in its log all the same
+}
+
+func (st *stage) findWatershed(into *Watershed) error {
+	rules, err := st.store.Rules()
+	if err != nil {
+		return err
+	}
+	made := clock.Vector{st.writer: st.seq}
+	for w, last := range st.owed {
+		if w != st.writer {
+			made[w] = min(last, st.view.Overlay.Seq(w)) // damage may have taken the rest
+		}
+	}
+	*into = Watershed{slices.Clone(rules.IDs), st.view.Epoch().Number, made.Beyond(st.view.Snapshot.Manifest().Cut).Dots()}
+	return nil
+}
