@@ -1,13 +1,11 @@
 package e2e
 
 import (
-	"bufio"
 	"context"
 	"net/http"
 	"os"
 	"os/exec"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -20,21 +18,7 @@ import (
 func TestDevPlaysTheDemoAndStaysUp(t *testing.T) {
 	ctx, binary := prepare(t)
 	scratch := t.TempDir()
-	cmd := exec.CommandContext(ctx, binary, "dev", "--demo", "--port", "0")
-	cmd.Env, cmd.Stderr = append(os.Environ(), "TMPDIR="+scratch), t.Output()
-	stdout, err := cmd.StdoutPipe()
-	if err == nil {
-		err = cmd.Start()
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	var told string
-	for lines := bufio.NewScanner(stdout); !strings.Contains(told, "Ctrl-C"); told += lines.Text() + "\n" {
-		if !lines.Scan() {
-			t.Fatalf("dev ended with %v, after:\n%s", cmd.Wait(), told)
-		}
-	}
+	cmd, told := startDev(ctx, t, binary, scratch, "--demo")
 
 	node := client.New(regexp.MustCompile(`http://[0-9.:]+`).FindString(told), client.WithRetryFor(0))
 	if doc, _, err := node.Get(ctx, "crane/7"); err != nil || len(doc.Conflicts) != 1 {

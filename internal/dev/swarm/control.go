@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 )
 
-// LinksPath is where a node of `tideline dev` lets its swarm's links be cut and healed.
+// LinksPath is where a node of `tideline dev` lets its swarm's links be cut, slowed and healed.
 const LinksPath = "/dev/links"
 
 // Links answers every request under [LinksPath].
@@ -16,7 +16,7 @@ type Links struct {
 	Cut []string `json:"cut"` // the depots that are cut off
 }
 
-// Control serves LinksPath, and under it POST NAME/cut and POST NAME/heal. It checks no caller.
+// Control serves LinksPath, and under it POST NAME/cut, POST NAME/heal, and POST NAME/slow with a [Link]. It checks no caller.
 func (s *Swarm) Control() http.Handler {
 	mux := http.NewServeMux()
 	list := func(w http.ResponseWriter, _ *http.Request) {
@@ -35,8 +35,7 @@ func (s *Swarm) Control() http.Handler {
 		return func(w http.ResponseWriter, r *http.Request) {
 			i := slices.IndexFunc(s.nodes, func(n *Node) bool { return n.Name == r.PathValue("name") })
 			if i < 0 {
-				w.WriteHeader(http.StatusNotFound)
-				_ = json.NewEncoder(w).Encode(api.Errorf(api.CodeNotFound, "no depot is named %q", r.PathValue("name")))
+				refuse(w, api.Errorf(api.CodeNotFound, "no depot is named %q", r.PathValue("name")))
 				return
 			}
 			act(s.nodes[i])
@@ -46,5 +45,18 @@ func (s *Swarm) Control() http.Handler {
 	mux.HandleFunc("GET "+LinksPath, list)
 	mux.HandleFunc("POST "+LinksPath+"/{name}/cut", acting(s.Cut))
 	mux.HandleFunc("POST "+LinksPath+"/{name}/heal", acting(s.Heal))
+	mux.HandleFunc("POST "+LinksPath+"/{name}/slow", func(w http.ResponseWriter, r *http.Request) {
+		var link Link
+		if err := json.NewDecoder(r.Body).Decode(&link); err != nil || min(link.DownBytesPerSec, link.UpBytesPerSec, int64(link.RoundTrip)) < 0 {
+			refuse(w, api.Errorf(api.CodeBadRequest, "a link's rates and its round trip are numbers, and cannot be negative"))
+			return
+		}
+		acting(func(nodes ...*Node) { nodes[0].Shape(link) })(w, r)
+	})
 	return mux
+}
+
+func refuse(w http.ResponseWriter, problem *api.Error) {
+	w.WriteHeader(problem.Status)
+	_ = json.NewEncoder(w).Encode(problem) // a client that has gone needs no report
 }

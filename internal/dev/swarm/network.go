@@ -43,9 +43,15 @@ func (s *Swarm) Heal(nodes ...*Node) {
 func (s *Swarm) Shape(link Link) {
 	s.net.delay.Store(int64(link.RoundTrip / 2))
 	for _, n := range s.nodes {
-		n.site.down.SetLimit(limit(link.DownBytesPerSec))
-		n.site.up.SetLimit(limit(link.UpBytesPerSec))
+		n.Shape(link)
 	}
+}
+
+// Shape gives one node a link of its own. Between two nodes, the longer round trip counts.
+func (n *Node) Shape(link Link) {
+	n.site.down.SetLimit(limit(link.DownBytesPerSec))
+	n.site.up.SetLimit(limit(link.UpBytesPerSec))
+	n.site.delay.Store(int64(link.RoundTrip / 2))
 }
 
 // Traffic returns the bytes that the node has received from its peers and sent
@@ -69,6 +75,12 @@ type site struct {
 	dialOnly       bool // dials to it are never answered; guarded by network.mu
 	down, up       *rate.Limiter
 	received, sent atomic.Int64
+	delay          atomic.Int64 // as the network's
+}
+
+// delayBetween is one way.
+func (nw *network) delayBetween(a, b *site) time.Duration {
+	return time.Duration(max(nw.delay.Load(), a.delay.Load(), b.delay.Load()))
 }
 
 // network knows who can reach whom, and owns the proxies' goroutines.

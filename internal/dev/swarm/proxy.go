@@ -86,7 +86,7 @@ func readTarget(conn net.Conn) (addr string, ok bool) {
 func (nw *network) knock(caller net.Conn, from, to *site) bool {
 	for wait := firstRetry; ; wait *= 2 {
 		if nw.answers(from, to) {
-			return staysFor(caller, 2*time.Duration(nw.delay.Load()))
+			return staysFor(caller, 2*nw.delayBetween(from, to))
 		}
 		if !staysFor(caller, wait) {
 			return false
@@ -142,7 +142,7 @@ func (nw *network) send(ctx context.Context, src net.Conn, inFlight chan<- chunk
 		time.Sleep(max(from.up.ReserveN(now, n).DelayFrom(now), to.down.ReserveN(now, n).DelayFrom(now)))
 		from.sent.Add(int64(n))
 		select {
-		case inFlight <- chunk{bytes.Clone(buf[:n]), time.Now().Add(time.Duration(nw.delay.Load()))}:
+		case inFlight <- chunk{bytes.Clone(buf[:n]), time.Now().Add(nw.delayBetween(from, to))}:
 		case <-ctx.Done():
 			return
 		}

@@ -27,10 +27,12 @@ import (
 
 // Config describes a swarm.
 type Config struct {
-	Binary   string    // the tideline executable
-	Dir      string    // holds credentials, data and logs; must not hold an earlier swarm
-	Nodes    int       // how many to start
-	Leaves   int       // how many leaves to start after those
+	Binary string // the tideline executable
+	Dir    string // holds credentials, data and logs; must not hold an earlier swarm
+	Nodes  int    // how many to start
+	Leaves int    // how many leaves to start after those
+	// Shares has the prefixes of each partial leaf, which it reads and writes. They start last.
+	Shares   [][]string
 	Import   io.Reader // the first epoch's documents, as init --import reads them; may be nil
 	Args     []string  // added to each node's serve command
 	LeafArgs []string  // added to each leaf's
@@ -94,6 +96,13 @@ func (s *Swarm) found(ctx context.Context) error {
 	err := s.EnlistVoters(ctx)
 	for i := 0; i < s.cfg.Leaves && err == nil; i++ {
 		_, err = s.AddLeaf(ctx)
+	}
+	for i := 0; i < len(s.cfg.Shares) && err == nil; i++ {
+		enrolment := []string{"--leaf"}
+		for _, prefix := range s.cfg.Shares[i] {
+			enrolment = append(enrolment, "--read="+prefix, "--write="+prefix)
+		}
+		_, err = s.AddLeafWith(ctx, enrolment)
 	}
 	return err
 }
