@@ -44,7 +44,7 @@ func (st *stage) stored(w *write, s *step, staged []crdt.Entry, room *scratch) (
 
 // onlyEdits reports whether a write does no more with a step's document than make that one edit, with no condition.
 func (w *write) onlyEdits(s *step) bool {
-	looks := s.see != nil || s.then != nil || s.isNeeded != nil || s.consults || s.isCovered || w.script != nil || w.marksAmong != nil
+	looks := s.see != nil || s.then != nil || s.isNeeded != nil || s.consults || w.script != nil || w.marksAmong != nil
 	if s.edit == nil || s.edit.watched || s.edit.refills || looks || w.claims {
 		return false
 	}

@@ -68,7 +68,7 @@ func TestAWatershedNamesTheWritesOfEarlierStarts(t *testing.T) {
 	}
 }
 
-// A write to a document with many writers usually reads only the fields that it names.
+// A write to a document with many writers reads only a part of its entries.
 func TestARuleSeesAllOfADocumentThatManyDepotsWrite(t *testing.T) {
 	depots := make([]*depot, 101)
 	for i := range depots {
