@@ -134,7 +134,7 @@ func (k *disk) Create(name string) (vfs.File, error) {
 	if name == scratchFile {
 		k.marks[markSpilled]++
 	}
-	if name == "superblock.tmp" {
+	if name == "superblock.tmp" || name == "ends.tmp" { // the second amends a superblock with the end of the log
 		k.noteSuperblockBegun() // before the job is held up, and more writes come
 	}
 	err := k.change("create", name, func() (err error) {
@@ -171,7 +171,7 @@ func (k *disk) Remove(name string) error {
 // Rename implements [vfs.FS].
 func (k *disk) Rename(from, to string) error {
 	err := k.change("rename", from, func() error { return k.FS.Rename(from, to) })
-	k.renamedSuperblock = err == nil && to == "superblock.copy"
+	k.renamedSuperblock = err == nil && (to == "superblock.copy" || to == "ends.copy")
 	if err == nil && strings.HasSuffix(to, ".unread") {
 		k.noteRemove(from)
 	}

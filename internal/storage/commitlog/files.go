@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
@@ -36,6 +38,9 @@ type Files struct {
 	owner                    Owner
 	savedAdoption            adoption
 	LastSegment, lastOwnFile uint64
+	// savedAs is the [Files.fingerprint] of what the disk holds, or zero if that is in doubt.
+	savedAs   xxh3.Uint128
+	hasNoEnds bool // see [Files.dropEnds]
 	// onlyInOverlay has the last of this node's changes that a start found in the overlay, where
 	// damage had taken them from the log. The own-writes log must still tell of them.
 	onlyInOverlay clock.Vector
@@ -98,17 +103,25 @@ func (f *Files) Load(depot string, opts snapshot.Options, startAfresh func(vfs.F
 
 // Save writes a superblock, with the present inventory. Open is the segment that is in use, if any is.
 func (f *Files) Save(b Superblock, open *Segment) error {
+	f.savedAs = xxh3.Uint128{}
 	if err := f.saveAdoption(b.adoption()); err != nil {
 		return err
 	}
-	f.noteVote(f.disk)
+	f.noteNews(b)
 	f.noteEnd(open)
-	f.skips = f.Skips.toSave(f.owner.Changes(), b.Cut())
-	err := b.save(f.disk, &f.inventory)
-	if err != nil {
+	if err := b.save(f.disk, &f.inventory); err != nil {
 		f.EndUnrecorded.Store(true)
+		return err
 	}
-	return err
+	f.savedAs = f.fingerprint(b)
+	f.dropEnds()
+	return nil
+}
+
+// noteNews brings up to date the parts of the inventory that nobody else does.
+func (f *Files) noteNews(b Superblock) {
+	f.noteVote(f.disk)
+	f.skips = f.Skips.toSave(f.owner.Changes(), b.Cut())
 }
 
 // OpenVote puts an empty file in place of a vote that has gone. Package compact would take

@@ -12,20 +12,25 @@ import (
 //
 //   - A crash can tear only so much of the mirror. A longer stretch of bad bytes is damage.
 //   - No crash can leave the mirror without padding, so one that has none has been cut short.
-//   - The superblock is saved soon after each write, with how far the log had got. That
+//   - Soon after each write, [Files.RecordEnd] saves how far the log has got. That
 //     counts the writes that are gone.
 
 // noteEnd brings the inventory's account of the open segment up to date.
 func (f *Files) noteEnd(open *Segment) {
 	f.EndUnrecorded.Store(false)
-	if open == nil {
+	i := f.placeOf(open)
+	if i < 0 {
 		return
 	}
-	i := slices.IndexFunc(f.segments, func(seg listedSegment) bool { return seg.number == open.Number && !seg.closed })
-	if last := open.lastDurable.Load(); i >= 0 && last != nil {
+	if last := open.lastDurable.Load(); last != nil {
 		f.segments[i].last = *last
 		f.segments[i].durable = open.durable()
 	}
+}
+
+// placeOf finds the open segment in the inventory, or is -1.
+func (f *Files) placeOf(open *Segment) int {
+	return slices.IndexFunc(f.segments, func(seg listedSegment) bool { return open != nil && seg.number == open.Number && !seg.closed })
 }
 
 // noteEndIn has the next superblock tell of the writes that a start has read, since it may be

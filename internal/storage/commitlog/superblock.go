@@ -75,10 +75,12 @@ func (b Superblock) save(disk vfs.FS, files *inventory) error {
 	return nil
 }
 
-func (s *SavedSuperblock) encode() []byte {
+func (s *SavedSuperblock) encode() []byte { return s.encodeWith(s.Manifest.EncodeWithoutCuts()) }
+
+func (s *SavedSuperblock) encodeWith(manifest []byte) []byte {
 	b := wire.AppendString(nil, s.Name)
 	b = s.ID.Append(b)
-	b = wire.AppendString(b, s.Manifest.EncodeWithoutCuts())
+	b = wire.AppendString(b, manifest)
 	b = append(b, byte(s.Behind))
 	b = wire.AppendBool(b, s.Waived)
 	b = s.Floor.Append(b)
@@ -112,9 +114,16 @@ func readSuperblock(disk vfs.FS, name string) (s SavedSuperblock, err error) {
 	return s, err
 }
 
-// LoadSuperblock reads the last superblock whose save was completed. Damage says what
-// was wrong with the file that it did not use. Node is the name of the depot, if known.
+// LoadSuperblock reads the last superblock whose save was completed, and the log's end since. Damage says what
+// was wrong with a file that it did not use. Node is the name of the depot, if known.
 func LoadSuperblock(disk vfs.FS, node string) (s SavedSuperblock, damage, err error) {
+	if s, damage, err = chooseSuperblock(disk, node); err == nil && s.Manifest != nil {
+		damage = errors.Join(damage, s.readEnds(disk))
+	}
+	return s, damage, err
+}
+
+func chooseSuperblock(disk vfs.FS, node string) (s SavedSuperblock, damage, err error) {
 	if err := refuseFirstFormat(disk); err != nil {
 		return s, nil, err
 	}

@@ -219,3 +219,59 @@ func TestZerosAtBothEndsOfTheLogAreNoTearThoughThereIsAHoleBeforeThem(t *testing
 		t.Errorf("the loss is %+v", d.onlyLoss())
 	}
 }
+
+// creations lists the files that are made.
+type creations struct {
+	vfs.FS
+	names []string
+}
+
+func (c *creations) Create(name string) (vfs.File, error) {
+	c.names = append(c.names, name)
+	return c.FS.Create(name)
+}
+
+func TestRecordingTheEndRewritesNoSuperblock(t *testing.T) {
+	d := newDepot(t, 1)
+	disk := &creations{FS: d.disk}
+	d.cfg.FS = disk
+	d.crash()
+	disk.names = nil
+	for i := range 10 {
+		d.putNotes(i, i+1)
+		noError(t, d.RecordEnd())
+	}
+	if want := slices.Repeat([]string{"ends.tmp", "ends.copy.tmp"}, 10); !slices.Equal(disk.names, want) || len(d.contents("ends")) > 64 {
+		t.Errorf("it made %q", disk.names)
+	}
+}
+
+func TestLostWritesAreCountedThoughOneRecordOfTheEndIsDamagedToo(t *testing.T) {
+	for _, name := range []string{"ends", "ends.copy", "superblock", "superblock.copy"} {
+		d := newDepot(t, 1)
+		d.putNotes(0, 100)
+		noError(t, errors.Join(d.RecordEnd(), d.disk.Zero(name, 5, 10)))
+		if _, err := inspect(t, d.disk); !errors.Is(err, vfs.ErrDamaged) {
+			t.Errorf("with damage to %s, inspecting found %v", name, err)
+		}
+		for _, log := range d.logFiles() {
+			noError(t, d.disk.Truncate(log, d.cutBefore(log, 60)))
+		}
+		if d.open(); d.onlyLoss().Lost != 40 {
+			t.Errorf("with damage to %s, the loss is %+v", name, d.onlyLoss())
+		}
+	}
+}
+
+func TestARecordOfTheEndThatOutlastsItsSuperblockIsPassedOver(t *testing.T) {
+	d := newDepot(t, 1)
+	d.putNotes(0, 10)
+	noError(t, d.RecordEnd())
+	old := d.contents("ends")
+	d.putNotes(10, 20)
+	noError(t, errors.Join(d.Checkpoint(t.Context()), vfs.Replace(d.disk, "ends", old)))
+	if d.crash(); len(d.Health().Alarms)+len(d.Repairs.Losses()) > 0 {
+		t.Fatalf("the alarms are %q, and the losses %+v", d.Health().Alarms, d.Repairs.Losses())
+	}
+	d.wantAllNotes(20)
+}

@@ -14,14 +14,16 @@ func (s *Store) superblock() commitlog.Superblock {
 }
 
 // saveSuperblock writes b and the present inventory. The caller holds checkpointMu.
-func (s *Store) saveSuperblock(b commitlog.Superblock) error {
+func (s *Store) saveSuperblock(b commitlog.Superblock) error { return s.saveBy(s.files.Save, b) }
+
+func (s *Store) saveBy(save func(commitlog.Superblock, *commitlog.Segment) error, b commitlog.Superblock) error {
 	if next := s.adopted; next.Manifest != nil {
 		b = b.On(next.ID, next.Manifest) // the swap may be yet to come, and the disk must not go back
 	}
 	if b.Manifest == nil {
 		return nil // an empty disk has nothing to remember
 	}
-	return s.files.Save(b, s.log)
+	return save(b, s.log)
 }
 
 // amendSuperblock changes anything in the superblock but its epoch, on disk first.
