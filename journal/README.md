@@ -333,6 +333,9 @@ Some numbers were never used.
 | 680 | [Defaults that are safe](680-safe-defaults.md) |
 | 681 | [One group in each file of the log](681-a-pipelined-commit.md) |
 | 690 | [An outside test of the one sender, the upgrade and busy documents](690-an-outside-test.md) |
+| 760 | [Rules, and knowing when no unchecked write can still come](760-rules.md) |
+| 761 | [A floor on a zone's counter](761-a-floor.md) |
+| 762 | [The end of the log, in a file of its own](762-the-end-of-the-log.md) |
 | 780 | [A compaction with all depots writing, and lent cores](780-a-compaction-with-all-writing.md) |
 | 770 | [Stopping the cascade](770-stopping-the-cascade.md) |
 
