@@ -77,5 +77,6 @@ A running count would cost every remote change a read of its document, which no 
 
 ## Wrong guesses
 
+- The first version started a job to read the rules at each start and epoch, even in a swarm that had none. That alone redrew a simulated test of spent claims, which then failed. Now nothing runs until there is a sign of a rule.
 - A write to a crowded document reads only some of its entries, so the first version had a ruled write read them all. A test with 100 writers passed without that: the part shows the same document. It was taken out.
 - A home remembers its refusals as receipts with small versions. Release 0.4.0 would have taken a fifth kind for a grant, so a move hands it over as a false condition.

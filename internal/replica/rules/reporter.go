@@ -54,6 +54,9 @@ type grounds struct {
 
 // Tick does what is due. It does no I/O.
 func (r *Reporter) Tick() {
+	if r.Store.RulesVersion() == 0 {
+		return
+	}
 	lane, settled := r.Lane()
 	now := grounds{store: r.Store, lane: lane, version: r.Store.RulesVersion()}
 	if lane != nil {

@@ -94,7 +94,7 @@ func (h *Holder) takeNews(ctx context.Context, part string) error {
 	}
 	reversed = append(reversed, doubted...)
 	if h.show(l, len(reversed) > 0); n.told.Rules != "" {
-		h.store.TouchRules()
+		h.store.NoteRules(n.told.Rules)
 	}
 	rejudged, err := h.keysWith(ctx, reversed)
 	h.store.AnnounceTold(n.spans, rejudged, err)
@@ -198,7 +198,7 @@ func (h *Holder) moveTo(ctx context.Context, l *layer, built *snapshot.Snapshot)
 	h.refill = nil
 	defer h.store.HoldView()()
 	h.show(l, false)
-	if h.store.TouchRules(); built != nil {
+	if h.store.NoteRules(l.told.Rules); built != nil {
 		if err := h.store.Adopt(built); err != nil {
 			return err
 		}

@@ -19,9 +19,7 @@ func (s *Store) show(spans []crdt.Span) error {
 
 // announce tells the store's owner of spans that have become visible.
 func (s *Store) announce(spans []crdt.Span) {
-	if slices.ContainsFunc(spans, touchesRules) {
-		s.TouchRules()
-	}
+	s.rules.noteSpans(spans)
 	s.Rejudge()
 	s.restating.noteDeletes(spans)
 	s.cfg.Applied(spans)

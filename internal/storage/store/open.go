@@ -76,6 +76,7 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 		cfg.Log.Error("serving reads only, until the disk can be written", "error", err)
 	}
 	s.loadSurplus()
+	s.lookForRules()
 	s.mergeSmallTables(ctx)
 	return s, nil
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/rule"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
@@ -18,7 +20,7 @@ import (
 
 // rulebook keeps the rules parsed, so that a write need not read them.
 type rulebook struct {
-	touches atomic.Uint64
+	touches atomic.Uint64 // zero while there has been no sign of any rule
 	last    atomic.Pointer[readRules]
 	reading sync.Mutex // comes before Store.mu
 }
@@ -29,16 +31,50 @@ type readRules struct {
 	set     *rule.Set
 }
 
-// TouchRules says that the rules may have changed. It must follow the change.
-func (s *Store) TouchRules() { s.rules.touches.Add(1) }
+// touch follows whatever may have changed the rules. It does nothing while there has been no sign of any.
+func (b *rulebook) touch(isSign bool) {
+	if isSign || b.touches.Load() > 0 {
+		b.touches.Add(1)
+	}
+}
 
-func touchesRules(span crdt.Span) bool { return strings.Contains(span.Rows, view.RulesKey) }
+func (b *rulebook) noteSpans(spans []crdt.Span) {
+	if slices.ContainsFunc(spans, func(span crdt.Span) bool { return strings.Contains(span.Rows, view.RulesKey) }) {
+		b.touch(true)
+	}
+}
 
-// RulesVersion rises whenever the rules may have changed. It does no I/O.
-func (s *Store) RulesVersion() uint64 { return s.rules.touches.Load() + s.Falls() }
+// lookIn goes before a swap, which can do no I/O.
+func (b *rulebook) lookIn(snap *snapshot.Snapshot) {
+	entries, err := snap.Get(view.RulesKey)
+	b.touch(len(entries) > 0 || err != nil)
+}
+
+// NoteRules is given those that a partial leaf has been told, once they show or only wait for a swap.
+func (s *Store) NoteRules(group string) { s.rules.touch(group != "" && group != "{}") }
+
+// lookForRules is for a start.
+func (s *Store) lookForRules() {
+	group, err := s.readRules()
+	s.NoteRules(group)
+	s.rules.touch(err != nil && !errors.Is(err, ErrJoining))
+}
+
+// RulesVersion rises whenever the rules may have changed, and is zero if there have been none. It does no I/O.
+func (s *Store) RulesVersion() uint64 {
+	if touches := s.rules.touches.Load(); touches > 0 {
+		return touches + s.Falls()
+	}
+	return 0
+}
+
+var noRules = new(rule.Set)
 
 // Rules returns those that a write would be held to now. While damage hides them, the last that were read hold.
 func (s *Store) Rules() (*rule.Set, error) {
+	if s.RulesVersion() == 0 {
+		return noRules, nil
+	}
 	if last := s.rules.last.Load(); last != nil && last.version == s.RulesVersion() {
 		return last.set, nil
 	}

@@ -125,3 +125,25 @@ func BenchmarkRuledPatch(b *testing.B) {
 		}
 	}
 }
+
+func TestARuleHoldsHoweverItHasCome(t *testing.T) {
+	writerOf := func(w clock.WriterID) func(*store.Config) { return func(c *store.Config) { c.Writer = w } }
+	author, listener, returner := newDepot(t, 1), newDepot(t, 1, writerOf(1000)), newDepot(t, 1, writerOf(2000))
+	if noError(t, returner.compact()); returner.RulesVersion() != 0 {
+		t.Fatal("a store with no rules would read them")
+	}
+	noError(t, errors.Join(author.compact(), setRule(author.Store, "stock", `{"n":0}`), listener.Apply(author.TakeOwn())))
+	noError(t, errors.Join(listener.Sync(), author.compact(), returner.adoptFrom(author), returner.increment("stock")))
+	id, _ := author.Epoch()
+	fetched, err := returner.Shelf().Open(id)
+	noError(t, err)
+	returner.Swap(fetched)
+	for name, d := range map[string]*depot{"its own write": author, "a peer's change": listener, "an epoch": returner} {
+		for range 2 {
+			if err := d.increment("stock"); api.CodeOf(err) != api.CodeRuleBroken {
+				t.Errorf("with the rule from %s, a write got %v", name, err)
+			}
+			d.crash()
+		}
+	}
+}

@@ -21,6 +21,7 @@ func (s *Store) Adopt(snap *snapshot.Snapshot) error {
 	if err != nil {
 		return err
 	}
+	s.rules.lookIn(snap)
 	// If this fails, the first view after the swap does the work instead.
 	_ = s.judge.Prepare(context.Background(), snap, s.overlay)
 	if err := s.restartOn(snap); err != nil {
@@ -77,7 +78,7 @@ func (s *Store) Swap(snap *snapshot.Snapshot) (pause time.Duration) {
 	s.mu.Unlock()
 	s.applyMu.Unlock()
 	pause = s.cfg.Now().Sub(start)
-	s.TouchRules()
+	s.rules.touch(false)
 	s.recent.Clear()
 	s.restating.swapped(nil)
 	s.oversized.Include(snap.Manifest().Oversized)
