@@ -3,7 +3,6 @@ package busy
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -12,9 +11,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
-	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
@@ -62,6 +59,9 @@ type neighbour struct {
 	// linked says that it is the node's neighbour. Relayed counts the tape's changes that have come from the node, and owed those that are due from it.
 	linked        atomic.Bool
 	relayed, owed atomic.Int64
+
+	backlogs    *backlogs
+	hasBacklogs bool
 }
 
 func (b *Bench) newNeighbour(number int, t *tape, nodeAddr string, began *atomic.Pointer[time.Time]) (*neighbour, error) {
@@ -93,6 +93,7 @@ func (n *neighbour) run(ctx context.Context) error {
 func (n *neighbour) Tick() {
 	if began := n.began.Load(); began != nil {
 		n.takeUpTo(min(len(n.tape.Spans), int(time.Since(*began).Seconds()*float64(n.tape.Spec.Rate))))
+		n.tendBacklogs(time.Since(*began))
 	}
 	n.mesh.Tick()
 	n.transfer.Tick()
@@ -171,8 +172,6 @@ func (n *neighbour) Apply(spans []crdt.Span) error {
 	return nil
 }
 
-var errNoStore = errors.New("a made-up neighbour has only the changes in its memory")
-
 // Ingest implements [relay.Store].
 func (*neighbour) Ingest(context.Context, []string, int) ([]int, error) { return nil, nil }
 
@@ -181,12 +180,6 @@ func (*neighbour) MayTakeRuns() bool { return true }
 
 // MaySendRuns implements [relay.Store].
 func (*neighbour) MaySendRuns() bool { return true }
-
-// Runs implements [relay.Store].
-func (*neighbour) Runs(context.Context, []clock.Dot) ([]crdt.Span, error) { return nil, errNoStore }
-
-// UseKeys implements [relay.Store].
-func (*neighbour) UseKeys(context.Context, epoch.ID, func(codec.Keys)) error { return errNoStore }
 
 // ForgetKeys implements [relay.Store].
 func (*neighbour) ForgetKeys() {}

@@ -30,6 +30,9 @@ type Machine struct {
 	APIAddr, PeerAddr string
 	// Profile, if set, gets a profile of the measured seconds.
 	Profile io.Writer
+	// Backlogs is how many depots return as those begin. Withheld is the share of the time for which the node has no processor.
+	Backlogs int
+	Withheld float64
 }
 
 // Whole is what a real node did in the measured seconds.
@@ -38,6 +41,9 @@ type Whole struct {
 	PeakBytes uint64
 	// Behind is by how much the changes that it passes on were late at the end. With a full core, the rest means little.
 	Behind time.Duration
+	// Backlogs is as in [Machine], and TookBacklogs is how long the node needed to have them all, or zero if it never did.
+	Backlogs     int
+	TookBacklogs time.Duration
 	// Reads and Writes are the waits, from when each was due, in order. Failed counts those that were refused, or not answered in time.
 	Reads, Writes []time.Duration
 	Failed        int
@@ -52,7 +58,12 @@ const (
 
 // Whole plays the tape to a real node in real time, with the real depot's requests. It needs Linux.
 func (b *Bench) Whole(m Machine) (result *Whole, err error) {
-	err = b.withCopy(func(t *tape) error {
+	err = b.withCopy(func(t *tape) (err error) {
+		backlogs, done, err := b.newBacklogs(m.Backlogs, t)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, done()) }()
 		log, err := os.Create(b.path(logFile))
 		if err != nil {
 			return err
@@ -66,7 +77,7 @@ func (b *Bench) Whole(m Machine) (result *Whole, err error) {
 		if err := node.Start(); err != nil {
 			return err
 		}
-		r := &wholeRun{Bench: b, Machine: m, tape: t, pid: node.Process.Pid, client: client.New("http://" + m.APIAddr)}
+		r := &wholeRun{Bench: b, Machine: m, tape: t, backlogs: backlogs, pid: node.Process.Pid, client: client.New("http://" + m.APIAddr)}
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error {
 			if err := node.Wait(); ctx.Err() == nil {
@@ -89,6 +100,7 @@ type wholeRun struct {
 	*Bench
 	Machine
 	tape       *tape
+	backlogs   *backlogs
 	pid        int
 	client     *client.Client
 	neighbours []*neighbour
@@ -105,7 +117,7 @@ func (r *wholeRun) play(ctx context.Context, g *errgroup.Group) error {
 		if err != nil {
 			return err
 		}
-		r.neighbours = append(r.neighbours, n)
+		n.backlogs, r.neighbours = r.backlogs, append(r.neighbours, n)
 		g.Go(func() error { return n.run(ctx) })
 	}
 	if err := r.awaitNode(ctx); err != nil {
@@ -114,6 +126,7 @@ func (r *wholeRun) play(ctx context.Context, g *errgroup.Group) error {
 	r.say("playing %d seconds to the node, after %d to warm it", r.Measured, r.Warm)
 	began := time.Now()
 	r.began.Store(&began)
+	g.Go(func() error { return withhold(ctx, r.pid, r.Withheld) })
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	asking.Go(func() { r.askAll(ctx, began) })
@@ -127,6 +140,7 @@ func (r *wholeRun) play(ctx context.Context, g *errgroup.Group) error {
 	sleepUntil(ctx, began.Add(time.Duration(r.Warm+r.Measured)*time.Second))
 	after, peak, failure := r.used()
 	r.result.Core, r.result.PeakBytes, r.result.Behind = 100*(after-before)/time.Since(from).Seconds(), peak, r.behind()
+	r.result.Backlogs, r.result.TookBacklogs = r.Backlogs, time.Duration(r.backlogs.took.Load())
 	return errors.Join(ctx.Err(), err, failure)
 }
 
@@ -242,6 +256,11 @@ func (w *Whole) Report() string {
 	}
 	text := fmt.Sprintf("a whole node: %.1f%% of a core, and %d MiB at most; it passes changes on %.1f s late\nreads:  %s\nwrites: %s\n",
 		w.Core, w.PeakBytes>>20, w.Behind.Seconds(), waits(w.Reads), waits(w.Writes))
+	if w.TookBacklogs > 0 {
+		text += fmt.Sprintf("it had the %d backlogs after %.1f s\n", w.Backlogs, w.TookBacklogs.Seconds())
+	} else if w.Backlogs > 0 {
+		text += fmt.Sprintf("it never had all %d backlogs\n", w.Backlogs)
+	}
 	if w.Failed > 0 {
 		text += fmt.Sprintf("%d requests failed, the first with: %v\n", w.Failed, w.Failure)
 	}

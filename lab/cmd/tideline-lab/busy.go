@@ -55,6 +55,8 @@ func benchBusyCommand() *cobra.Command {
 	flags.StringSliceVar(&b.measured, "measure", []string{"store", "node"}, "any of store, fold and node, in turn")
 	flags.StringVar(&b.dir, "dir", "", "a `folder` that keeps the played epoch, for later runs with the same seed and the flags above")
 	flags.StringVar(&b.machine.Binary, "binary", "", "the tideline to run (default the one beside this program)")
+	flags.IntVar(&b.machine.Backlogs, "backlogs", 0, "how many depots' backlogs of three hours reach the node as the measured seconds begin")
+	flags.Float64Var(&b.machine.Withheld, "withheld", 0, "the `share` of the time for which the node is kept from its processor, from 0 to 0.9")
 	flags.IntVar(&b.port, "port", 7500, "the first of the two ports that it uses, on the loopback address")
 	flags.StringVar(&b.profile, "profile", "", "save a profile to this `file`, if only one thing is measured")
 	return cmd
@@ -65,6 +67,9 @@ func (b *busyFlags) run(cmd *cobra.Command) (err error) {
 		if measures[what] == nil {
 			return fmt.Errorf("--measure takes store, fold and node, not %q", what)
 		}
+	}
+	if w := b.machine.Withheld; !(w >= 0 && w <= 0.9) {
+		return fmt.Errorf("--withheld is from 0 to 0.9, not %g", w)
 	}
 	if b.profile != "" && len(b.measured) != 1 {
 		return errors.New("--profile needs --measure with just one thing")
