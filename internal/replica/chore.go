@@ -10,12 +10,15 @@ import (
 // chore is a background job of which one runs at a time.
 type chore struct {
 	urgent    bool // writes or live sync may come to wait for it
+	upkeep    bool // it waits while [Replica.PutsOffUpkeep]
 	running   bool
 	notBefore time.Time
 	ended     time.Time
 }
 
-func (c *chore) ready(r *Replica) bool { return !c.running && !r.host.Now().Before(c.notBefore) }
+func (c *chore) ready(r *Replica) bool {
+	return !c.running && !r.host.Now().Before(c.notBefore) && !(c.upkeep && r.PutsOffUpkeep())
+}
 
 // start runs work off the loop, and then done, if there is one. A failure is logged as
 // "could not <what>", and the chore is not ready again for a while.

@@ -22,8 +22,6 @@ const (
 	minScrubPause    = 20 * time.Second
 	// minBusy is how long a node must have been catching up before it stops a scrub, which then has to start again.
 	minBusy = time.Second
-	// maxScrubDelay is how long a fetch or catching up may hold it off. One that is cut off can last hours.
-	maxScrubDelay = 10 * time.Minute
 )
 
 // chores is the upkeep of the disk.
@@ -36,8 +34,7 @@ type chores struct {
 	purge purging
 
 	stopScrub context.CancelFunc
-	busySince time.Time // when it was last [Replica.calm]
-	mirrored  epoch.ID  // the last whose snapshot has been given a second copy
+	mirrored  epoch.ID // the last whose snapshot has been given a second copy
 	// See [Replica.settleOwed].
 	alarmsSeen   int
 	settlingOwed bool
@@ -54,6 +51,7 @@ func newChores() chores {
 	urgent := chore{urgent: true}
 	return chores{
 		sync: urgent, checkpoint: urgent, superblock: urgent, sweep: urgent, recordEnd: urgent,
+		purge: purging{chore: chore{upkeep: true}},
 	}
 }
 
@@ -61,9 +59,6 @@ func (c *chores) swapped() {
 	c.oldHistory = true
 	c.sweep.ended = time.Time{} // so that a sweep is due
 }
-
-// calm reports that there is time for upkeep. A node that is catching up has better uses for its processor.
-func (r *Replica) calm() bool { return !r.expectsSwap() && r.caughtUp() }
 
 func (r *Replica) tendDisk() {
 	c, now := &r.chores, r.host.Now()
@@ -73,15 +68,16 @@ func (r *Replica) tendDisk() {
 	if c.sync.ready(r) && r.store.SyncDue() && now.Sub(c.sync.ended) >= syncEvery {
 		c.sync.start(r, "sync the log", func(context.Context) error { return r.store.Sync() }, nil)
 	}
-	calm := r.calm()
-	staleLog := c.oldHistory && calm || now.Sub(c.checkpoint.ended) > checkpointEvery
+	r.noteRush()
+	staleLog := c.oldHistory && r.calm() || now.Sub(c.checkpoint.ended) > checkpointEvery
 	if c.checkpoint.ready(r) && (r.store.CheckpointDue() || staleLog) {
 		c.dropsHistory = c.oldHistory
 		c.oldHistory = false
 		c.checkpoint.start(r, "checkpoint the log", r.store.Checkpoint, func(error) { c.dropsHistory = false })
 	}
-	mayMerge := !c.oldHistory && (calm || r.store.Health().Overlay.Tables > maxUnmergedTables)
-	if c.merge.ready(r) && mayMerge && r.store.MergeDue() {
+	health := r.store.Health()
+	c.merge.upkeep = health.Overlay.Tables <= maxUnmergedTables
+	if c.merge.ready(r) && !c.oldHistory && r.store.MergeDue() {
 		c.merge.start(r, "merge the overlay", r.store.Merge, nil)
 	}
 	if r.manifest == nil {
@@ -91,7 +87,6 @@ func (r *Replica) tendDisk() {
 	if c.recordEnd.ready(r) && r.store.EndUnrecorded() && now.Sub(c.recordEnd.ended) >= recordEndEvery {
 		c.recordEnd.start(r, "record the end of the log", func(context.Context) error { return r.store.RecordEnd() }, nil)
 	}
-	health := r.store.Health()
 	r.scrub(health.Overlay.DiskBytes + health.SnapshotBytes)
 	if r.holder == nil { // which looks after a partial leaf's snapshots
 		r.sweep()
@@ -118,16 +113,11 @@ func (r *Replica) scrub(diskBytes int64) {
 	// A scrub would halve the share of the processor that builds a snapshot or takes in
 	// backlogs, and in a large swarm somebody is always scrubbing.
 	now := r.host.Now()
-	if r.calm() || r.chores.busySince.IsZero() {
-		r.chores.busySince = now
-	}
-	busyFor := now.Sub(r.chores.busySince)
-	fetching := r.newest() != r.epoch && r.rejoin.Target() != (epoch.ID{}) && r.rejoin.Progress().Elapsed < maxScrubDelay
-	returning := fetching || pause > minScrubPause && minBusy < busyFor && busyFor < maxScrubDelay
+	c.upkeep = pause > minScrubPause || r.expectsSwap()
 	switch {
-	case returning && c.running:
+	case c.running && c.upkeep && r.PutsOffUpkeep() && now.Sub(r.rush.began) > minBusy:
 		r.chores.stopScrub()
-	case !returning && c.ready(r) && r.host.Now().Sub(c.ended) > max(pause, minScrubPause):
+	case c.ready(r) && now.Sub(c.ended) > max(pause, minScrubPause):
 		r.startScrub()
 	}
 }

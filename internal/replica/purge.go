@@ -19,7 +19,7 @@ func (r *Replica) purge() {
 		p.began, p.notBefore = now, now.Add(shelf.PurgeEvery())
 	}
 	shelf.SetAge(now.Sub(p.began))
-	if !p.ready(r) || !r.calm() || r.epochs.folding || r.damaged() {
+	if !p.ready(r) || r.epochs.folding || r.damaged() {
 		return
 	}
 	var purged *snapshot.Snapshot

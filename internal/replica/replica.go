@@ -29,6 +29,7 @@
 //	alarms.go    what needs an operator, with status.go and leaving.go
 //	members.go   who belongs to the swarm, which is left to package membership
 //	chores.go    upkeep of the disk, with sweep.go and repair.go
+//	upkeep.go    when such work must wait
 //	watchers.go  who is told of a change
 //
 // The design is that of Bayou (Terry and others, 1995): every replica takes writes at
@@ -190,6 +191,7 @@ type Replica struct {
 	homecoming *homecoming.Homecoming
 	absence    absence
 	staging    staging
+	rush       rush
 
 	// epoch and manifest change only in the turn of the loop that swaps the
 	// store, so no protocol ever acts for one epoch on the data of another.

@@ -79,10 +79,8 @@ func (r *Replica) tendMerge() {
 		t.surveyAt = time.Time{} // or most of a simulated history's faults would be over by then
 	}
 	// Withdrawing can wait for a rejoin to end, and is no use to a node that is alone.
+	t.withdraw.upkeep = !r.cfg.SiftEagerly
 	if r.state != api.StateCurrent || !t.withdraw.ready(r) || r.host.Now().Sub(t.withdraw.ended) < time.Second {
-		return
-	}
-	if !r.cfg.SiftEagerly && r.relay.InStorm() {
 		return
 	}
 	switch {

@@ -292,7 +292,10 @@ func (n *Node) DigestWithExpired(ctx context.Context) (api.Digest, error) {
 	return loop.Survey(ctx, n.Front.DigestWithExpired)
 }
 
-// Census does too.
+// PutsOffUpkeep is [replica.Replica.PutsOffUpkeep].
+func (n *Node) PutsOffUpkeep() bool { return n.replica.PutsOffUpkeep() }
+
+// Census is a scan like [Node.Digest].
 func (n *Node) Census(ctx context.Context) (view.Census, error) {
 	return loop.Survey(ctx, n.Front.Census)
 }

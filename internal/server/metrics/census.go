@@ -119,7 +119,7 @@ func unlessRejoining(node Node) func(context.Context) (view.Census, error) {
 					return
 				case <-time.After(lookEvery):
 				}
-				if status, err := node.Status(ctx, false); err == nil && status.Rejoin != nil {
+				if node.PutsOffUpkeep() {
 					cancel(errRejoining)
 				}
 			}

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
@@ -67,12 +66,7 @@ type returning struct {
 	healAt time.Time
 }
 
-func (n returning) Status(context.Context, bool) (status api.Status, err error) {
-	if time.Now().After(n.healAt) {
-		status.Rejoin = &api.Rejoin{}
-	}
-	return status, nil
-}
+func (n returning) PutsOffUpkeep() bool { return time.Now().After(n.healAt) }
 
 func (returning) Census(ctx context.Context) (view.Census, error) {
 	select {

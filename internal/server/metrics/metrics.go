@@ -46,6 +46,7 @@ type Node interface {
 	Name() string
 	Stats(context.Context) (replica.Stats, transport.Stats, error)
 	Census(context.Context) (view.Census, error)
+	PutsOffUpkeep() bool
 }
 
 // Meter measures one node. It is safe for concurrent use.
@@ -110,8 +111,9 @@ func (m *Meter) Handler() http.Handler {
 	opts := promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}
 	own, all := promhttp.HandlerFor(m.registry, opts), promhttp.HandlerFor(m.all(), opts)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Query().Get("census") != "false" {
-			m.refreshCensus(r.Context())
+		if r.URL.Query().Get("census") != "false" && !m.node.PutsOffUpkeep() {
+			m.census.refresh()
+			m.rules.refresh()
 		}
 		if r.URL.Query().Get("depots") == "false" {
 			own.ServeHTTP(w, r)
@@ -119,16 +121,6 @@ func (m *Meter) Handler() http.Handler {
 			all.ServeHTTP(w, r)
 		}
 	})
-}
-
-// refreshCensus spares a node that is catching up, which has better uses for its processor.
-func (m *Meter) refreshCensus(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
-	defer cancel()
-	if status, err := m.node.Status(ctx, false); err == nil && status.Rejoin == nil {
-		m.census.refresh()
-		m.rules.refresh()
-	}
 }
 
 func (m *Meter) all() prometheus.Gatherer {

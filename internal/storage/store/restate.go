@@ -33,6 +33,8 @@ const (
 type restating struct {
 	// hasPut says that a put of this node's may have left a Touch.
 	hasPut atomic.Bool
+	// sawPut says that one has been made or found since the node started, and hasLooked that a search has ended since then.
+	sawPut, hasLooked atomic.Bool
 
 	mu      sync.Mutex
 	deleted map[string]bool
@@ -53,6 +55,7 @@ type restatement struct {
 func (r *restating) noteMade(made []crdt.Entry) {
 	if slices.ContainsFunc(made, func(e crdt.Entry) bool { return e.IsOfAPut() }) {
 		r.hasPut.Store(true)
+		r.sawPut.Store(true)
 	}
 }
 
@@ -159,6 +162,12 @@ func (s *Store) RestateDue() bool {
 	return s.snapshot != nil && errBehind(s.shown.Behind) == nil
 }
 
+// RestateMayWait reports that [Store.Restate] is only a precaution: the node may have put before it last started,
+// but an epoch holds any such put.
+func (s *Store) RestateMayWait() bool {
+	return s.restating.hasLooked.Load() && !s.restating.sawPut.Load()
+}
+
 // Restate completes the quarantine entries of this node's puts that have raced deletes. Only one call may run at a time.
 func (s *Store) Restate(ctx context.Context) error {
 	r := &s.restating
@@ -174,6 +183,7 @@ func (s *Store) Restate(ctx context.Context) error {
 		r.mu.Unlock()
 		return err
 	}
+	r.hasLooked.Store(true)
 	return s.writeRestatements()
 }
 
@@ -192,7 +202,7 @@ func (s *Store) findRestatements(ctx context.Context, keys []string, surveyed bo
 	r.hasPut.Store(true)
 	if !surveyed || held > 0 {
 		keys = nil
-		for key, err := range v.RacedPuts(ctx, own) {
+		for key, err := range v.RacedPuts(ctx, own, func() { r.sawPut.Store(true) }) {
 			if err != nil {
 				return err
 			}

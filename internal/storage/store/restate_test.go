@@ -292,3 +292,16 @@ func TestALeafsPutThatLeftNothingAloneIsNotAddedTo(t *testing.T) {
 		ship.wantQuarantined(`deleted {"name":"new.pdf"}`)
 	}
 }
+
+func TestOnlyANodeThatKnowsOfNoPutMayPutOffItsSearch(t *testing.T) {
+	ship, _ := shipAndShore(t, true)
+	if ship.RestateMayWait() {
+		t.Error("it may wait before it has looked for puts")
+	}
+	if ship.restate(); !ship.RestateMayWait() {
+		t.Error("it may not wait, though it has never put")
+	}
+	if ship.make(plainEdit(api.Put, "f", bill)); ship.RestateMayWait() {
+		t.Error("it may wait after a put")
+	}
+}

@@ -13,11 +13,17 @@ import (
 
 // RacedPuts yields the keys on which a put by some writers may have raced a delete. The put or the delete is beyond the cut,
 // or else the snapshot lists the put. So it reads no other document of the snapshot, which would be most of the cost.
-func (v *View) RacedPuts(ctx context.Context, own func(clock.WriterID) bool) iter.Seq2[string, error] {
-	isPutOrDelete := func(e crdt.Entry) bool { return e.Kind == crdt.End || e.IsOfAPut() && own(e.Writer) }
+// It calls metPut for each key that has a put of theirs beyond the cut, raced or not.
+func (v *View) RacedPuts(ctx context.Context, own func(clock.WriterID) bool, metPut func()) iter.Seq2[string, error] {
+	isPut := func(e crdt.Entry) bool { return e.IsOfAPut() && own(e.Writer) }
+	isDelete := func(e crdt.Entry) bool { return e.Kind == crdt.End }
 	changes := func(yield func(crdt.Doc, error) bool) {
 		for doc, err := range v.Overlay.Docs(ctx, "") {
-			if (err != nil || slices.ContainsFunc(doc.Entries, isPutOrDelete)) && !yield(doc, err) {
+			hasPut := slices.ContainsFunc(doc.Entries, isPut)
+			if hasPut {
+				metPut()
+			}
+			if (err != nil || hasPut || slices.ContainsFunc(doc.Entries, isDelete)) && !yield(doc, err) {
 				return
 			}
 		}

@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Upkeep is the work that nobody waits for: merges, scrubs, purges, withdrawals, the census and most searches. A node puts it
+// off while it catches up or folds, and while its neighbours return and need its processor. See journal 740.
+
+// maxUpkeepDelay bounds that, since a return over a thin link can last for hours.
+const maxUpkeepDelay = 10 * time.Minute
+
+// rush is a spell in which upkeep is put off.
+type rush struct {
+	began   time.Time // zero if there is none
+	putsOff atomic.Bool
+}
+
+// calm reports that the node is not catching up.
+func (r *Replica) calm() bool { return !r.expectsSwap() && r.caughtUp() }
+
+// noteRush is called at each tick.
+func (r *Replica) noteRush() { r.rush.note(!r.calm() || r.epochs.folding || r.relay.InStorm(), r.host.Now()) }
+
+func (u *rush) note(isOn bool, now time.Time) {
+	if !isOn {
+		u.began = time.Time{}
+	} else if u.began.IsZero() {
+		u.began = now
+	}
+	u.putsOff.Store(isOn && now.Sub(u.began) < maxUpkeepDelay)
+}
+
+// PutsOffUpkeep reports that work which can wait should not begin. It may be called on any goroutine.
+func (r *Replica) PutsOffUpkeep() bool { return r.rush.putsOff.Load() }
