@@ -147,6 +147,9 @@ func (d *depot) start() {
 	cfg.Relay.IngestBytes = pick(s, 1, 1, 256, 1<<20)
 	cfg.Relay.SmallGap = pick[clock.Seq](s, 2, 16, 1024)
 	cfg.Relay.AbridgeAlways = pick(s, false, true, true)
+	if cfg.Store.Writer%4 == 0 { // its live changes wait for the processor, and other frames pass them
+		cfg.Relay.BatchTakes = host.TickEvery / 2
+	}
 	if s.roomy {
 		cfg.Transfer.BlockBytes, cfg.Store.Overlay.RunBytes = 0, 0
 		cfg.Relay = relay.Config{}

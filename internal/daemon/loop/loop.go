@@ -25,8 +25,10 @@ import (
 )
 
 const (
-	// eventsPerTurn bounds how long the network can keep a tick waiting.
+	// eventsPerTurn bounds how long the network can keep a tick waiting, unless ticks are slow themselves.
 	eventsPerTurn = 16
+	// maxOwed bounds it then.
+	maxOwed = 100 * time.Millisecond
 	// maxCalls is how many calls may wait for the loop. More block their callers.
 	maxCalls = 256
 )
@@ -77,6 +79,7 @@ func (l *Loop) Run(ctx context.Context, h host.Handler) {
 	ticker := time.NewTicker(host.TickEvery)
 	defer ticker.Stop()
 	h.Tick()
+	var owed time.Duration // to the network
 	for {
 		l.turns.Add(1)
 		l.net.Flush()
@@ -84,11 +87,14 @@ func (l *Loop) Run(ctx context.Context, h host.Handler) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+			began := time.Now()
 			h.Tick()
+			owed += time.Since(began)
 		case call := <-l.calls:
 			call()
 		case <-l.net.Ready():
-			l.dispatch(h)
+			l.dispatch(h, min(owed, maxOwed))
+			owed = 0
 		}
 	}
 }
@@ -96,8 +102,10 @@ func (l *Loop) Run(ctx context.Context, h host.Handler) {
 // Turns rises for as long as the loop is not stuck. Any goroutine may call it.
 func (l *Loop) Turns() uint64 { return l.turns.Load() }
 
-func (l *Loop) dispatch(h host.Handler) {
-	for range eventsPerTurn {
+// dispatch may go on for as long as the ticks before it took. On a full core another tick is always due, and
+// a few events for each would leave the rest in the sockets, ever later.
+func (l *Loop) dispatch(h host.Handler, mayTake time.Duration) {
+	for n, began := 0, time.Now(); n < eventsPerTurn || time.Since(began) < mayTake; n++ {
 		l.turns.Add(1)
 		l.runWaitingCalls()
 		event, ok := l.net.Next()

@@ -17,15 +17,19 @@ import (
 // echo answers on the links that it accepts, and hangs up on an answer.
 type echo struct {
 	*Loop
-	addr    string
-	halt    func() // ends the loop and waits for it
-	dialled host.Link
-	ticks   int
-	seen    chan string
-	onFrame func() // takes the place of the answer, if it is set
+	addr      string
+	halt      func() // ends the loop and waits for it
+	dialled   host.Link
+	ticks     int
+	tickTakes time.Duration
+	seen      chan string
+	onFrame   func() // takes the place of the answer, if it is set
 }
 
-func (e *echo) Tick() { e.ticks++ }
+func (e *echo) Tick() {
+	e.ticks++
+	time.Sleep(e.tickTakes)
+}
 
 func (e *echo) LinkUp(link host.Link, peer host.Peer) {
 	e.seen <- "up " + peer.Name
@@ -167,6 +171,41 @@ func TestACallWaitsForOneSlowEventAtTheMost(t *testing.T) {
 	<-ended
 	if b.halt(); overtaking > 0 {
 		t.Errorf("%d of %d frames went before a call that was waiting", overtaking, frames)
+	}
+}
+
+func TestSlowTicksDoNotLeaveEventsWaiting(t *testing.T) {
+	const frames = 100 * eventsPerTurn
+	nodes := start(t, nothing, "a", "b")
+	a, b := nodes[0], nodes[1]
+	check(t, b.Do(t.Context(), func() { b.onFrame = func() {} }))
+	check(t, a.Do(t.Context(), func() { a.Dial(b.addr, host.Live) }))
+	<-a.seen
+	// A tick counts only if it follows whole turns, so that frames which are slow to come add few.
+	received, crowdedTicks, ended := 0, 0, make(chan struct{})
+	check(t, b.Do(t.Context(), func() {
+		b.tickTakes = 2 * host.TickEvery
+		lastTick, inTurn := 0, 0
+		b.onFrame = func() {
+			if b.ticks != lastTick {
+				if inTurn > 0 && inTurn%eventsPerTurn == 0 {
+					crowdedTicks++
+				}
+				lastTick, inTurn = b.ticks, 0
+			}
+			if inTurn, received = inTurn+1, received+1; received == frames {
+				close(ended)
+			}
+		}
+	}))
+	check(t, a.Do(t.Context(), func() {
+		for range frames {
+			a.Send(a.dialled, host.Frame{Topic: host.TopicMesh, Body: []byte("more")})
+		}
+	}))
+	<-ended
+	if b.halt(); crowdedTicks > 20 {
+		t.Errorf("%d ticks cut %d frames short", crowdedTicks, frames)
 	}
 }
 

@@ -17,6 +17,7 @@ type receiver struct {
 	*shared
 	// behind lists the writers of which some neighbour may have more.
 	behind    []*writerState
+	inbox     inbox
 	unpacker  unpacker
 	crowd     crowd
 	remainder remainder
@@ -138,16 +139,13 @@ func (w *writerState) noteProgress() {
 	w.damaged = false
 }
 
-// receiveBatch applies a batch at once. Senders batch when there is load, so
-// the store gets large batches exactly when that matters.
-func (in *receiver) receiveBatch(p *peer, epochNumber uint64, batch string) error {
-	if len(batch) >= heavyBatchBytes {
-		p.heavyAt = in.host.Now()
-	}
+// takeBatch decodes and applies one. An error means that its link must be closed.
+func (in *receiver) takeBatch(a arrival) error {
+	p, epochNumber, batch := a.from, a.epochNumber, a.body
 	spans, err := p.decoder.Decode(batch)
 	if err == nil {
 		// Either end may have swapped while the frame was on its way.
-		if epochNumber != in.epoch.Number || !in.inStep(p) {
+		if epochNumber != in.epoch.Number || !a.inStep {
 			in.setAside(p, epochNumber, spans)
 			return nil
 		}

@@ -22,6 +22,7 @@
 // The parts are:
 //
 //	receive.go, source.go, backfill.go   the receiving half: what to ask for, and of whom
+//	inbox.go                             live changes that wait for the processor
 //	remnant.go                           what both ends keep of a run through an outage
 //	remainder.go, parent.go              the last of a cut's changes, for a node that an epoch has overtaken
 //	crowd.go                             who packs which run, when many nodes lack the same
@@ -100,6 +101,10 @@ type Config struct {
 	// that has not been measured. Turn it on only in tests, whose runs are too small to qualify. See
 	// journal/117-naming-keys-by-place.md.
 	AbridgeAlways bool
+	// BatchTakes is the least time between two batches of live changes. It gains a simulated node, whose work takes no time,
+	// a use for its inbox. It only slows a real one, so set it only in tests.
+	// See journal/740-a-node-that-is-short-of-processor.md.
+	BatchTakes time.Duration
 	// Streaming, if set, is told of each span just before it is sent from the tail, and not by way of [Store.Runs].
 	Streaming func(crdt.Span)
 	// HasHandedIn, if set, reports that this node's backlog has gone ahead of it, so that nobody needs a run of it from here.
@@ -158,6 +163,7 @@ type shared struct {
 	runs runCache
 	// packingOwn says that a job is making a run of this node's own changes. Nobody else can,
 	// and the whole swarm may be waiting for it, so unpacking does not compete with it. See journal 78.
+	// On a node that is swamped that job may take a minute, so there it does.
 	packingOwn bool
 }
 

@@ -65,6 +65,9 @@ func (in *receiver) consider(s *subscription, now time.Time) {
 	if s.has-w.have > in.cfg.SmallGap || now.Sub(w.since) < w.source.peer.timeout() {
 		return // a switch is only for a stream that has settled
 	}
+	if in.isSwamped() {
+		return // the new source would repeat all that waits in the inbox
+	}
 	if len(in.runs.all) >= crowdWriters && now.Sub(in.runs.movedAt) < s.peer.timeout() {
 		return // a storm needs the uplinks more
 	}
@@ -112,6 +115,7 @@ func (in *receiver) watch(w *writerState, now time.Time) {
 func (in *receiver) tick(now time.Time) {
 	in.unpacker.applying = 0
 	in.applyOvertaken()
+	in.tendInbox()
 	if len(in.behind) == 0 {
 		return
 	}
@@ -197,7 +201,7 @@ func (in *receiver) checkSource(w *writerState, now time.Time) {
 	if isBulk {
 		timeout *= bulkTimeouts << min(w.timeouts, 10)
 	}
-	if waited <= timeout || in.isOwnQueue(p, waited, now) {
+	if waited <= timeout || w.mayBeInInbox(waited) || in.isOwnQueue(p, waited, now) {
 		return
 	}
 	next := in.cheapest(w, now, func(s *subscription) bool { return s == source })

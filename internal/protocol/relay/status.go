@@ -18,6 +18,8 @@ type Stats struct {
 	ControlBytesIn, SpanBytesIn, RunBytesIn                                   uint64
 	// SpansIn were applied, runs included. WastedSpans were repeats, or came out of turn.
 	SpansIn, WastedSpans, WastedSpanBytes uint64
+	// BatchesPutOff came while the loop had no time for them.
+	BatchesPutOff uint64
 	// RunsIn were downloaded whole. WastedRunBytes came, and were never applied.
 	RunsIn, WastedRunBytes, UnpackJobs uint64
 	// ResumedRunBytes had come before a long outage, and did not have to come again.

@@ -114,6 +114,8 @@ type peer struct {
 
 	// The receiving half's.
 	decoder      *stream.Decoder
+	inInbox      int  // batches
+	isSpoilt     bool // one of those was bad, so the rest cannot be decoded
 	backOffUntil time.Time
 	heavyAt      time.Time // see [receiver.isOwnQueue]
 	// overtaken came after this node had left the epoch that they were sent on. See [receiver.setAside].

@@ -1,0 +1,109 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+)
+
+// A node that is short of processor cannot apply live changes as fast as they come. If it left them in the sockets, every
+// offer, block and clock would wait behind them. Each round trip would then take as long as the node is behind, so no run
+// would arrive; and it would take its own delay for its sources', and ask others for the same changes.
+//
+// So the loop gives batches a tick's time at each tick. The rest wait here undecoded, and other frames pass them. See journal 740.
+type inbox struct {
+	batches []arrival // oldest first
+	bytes   int
+	// spent is how long batches have taken since the last tick.
+	spent time.Duration
+	// busyUntil is ahead only by [Config.BatchTakes].
+	busyUntil time.Time
+}
+
+// arrival is a frame of live changes.
+type arrival struct {
+	from *peer
+	at   time.Time
+	// inStep says that both ends were on the frame's epoch when it came. Word of its sender's swap may since have passed it.
+	epochNumber uint64
+	inStep      bool
+	body        string
+}
+
+const (
+	// maxInboxBytes is a minute and a half of the target's load. Beyond it, the sockets fill after all.
+	maxInboxBytes = 16 << 20
+	// arrivalBytes is charged on top of each body, so that tiny ones count.
+	arrivalBytes = 128
+	// A node is swamped once a batch has waited for swampedAfter.
+	swampedAfter = 250 * time.Millisecond
+)
+
+// receiveBatch applies a batch at once, if the loop has time. Senders batch when there is load, so
+// the store gets large batches exactly when that matters.
+func (in *receiver) receiveBatch(p *peer, epochNumber uint64, body string) error {
+	box := &in.inbox
+	a := arrival{from: p, at: in.host.Now(), epochNumber: epochNumber, inStep: in.inStep(p) && epochNumber == in.epoch.Number, body: body}
+	if len(body) >= heavyBatchBytes {
+		p.heavyAt = a.at
+	}
+	if len(box.batches) == 0 && in.hasTimeForBatch() {
+		return in.takeTimed(a)
+	}
+	in.stats.BatchesPutOff++
+	box.batches, box.bytes = append(box.batches, a), box.bytes+len(body)+arrivalBytes
+	p.inInbox++
+	for box.bytes > maxInboxBytes {
+		in.takeOldest()
+	}
+	return nil
+}
+
+// tendInbox is called at each tick.
+func (in *receiver) tendInbox() {
+	box := &in.inbox
+	for box.spent = 0; len(box.batches) > 0 && in.hasTimeForBatch(); {
+		in.takeOldest()
+	}
+}
+
+func (in *receiver) takeOldest() {
+	box := &in.inbox
+	a := box.batches[0]
+	box.batches[0] = arrival{}
+	box.batches, box.bytes = box.batches[1:], box.bytes-len(a.body)-arrivalBytes
+	// A link's batches go with it, as those in its socket do.
+	p := a.from
+	if p.inInbox--; in.peer(p.link) != p || p.isSpoilt {
+		return
+	}
+	if err := in.takeTimed(a); err != nil {
+		in.cfg.Log.Warn("closing a link that sent a bad frame", "peer", p.depot, "error", err)
+		p.isSpoilt = true
+		in.host.Close(p.link)
+	}
+}
+
+func (in *receiver) takeTimed(a arrival) error {
+	began := in.host.Now()
+	err := in.takeBatch(a)
+	in.inbox.spent += in.host.Now().Sub(began)
+	in.inbox.busyUntil = began.Add(in.cfg.BatchTakes)
+	return err
+}
+
+func (in *receiver) hasTimeForBatch() bool {
+	return in.inbox.spent < host.TickEvery && !in.host.Now().Before(in.inbox.busyUntil)
+}
+
+// isSwamped reports that the node's own processor is what holds its live changes up.
+func (in *receiver) isSwamped() bool {
+	return len(in.inbox.batches) > 0 && in.host.Now().Sub(in.inbox.batches[0].at) > swampedAfter
+}
+
+// mayBeInInbox reports that the changes which a writer's source has owed for so long may have come already.
+// The source must say that it has them, but its clock comes less often than its changes do.
+func (w *writerState) mayBeInInbox(waited time.Duration) bool {
+	p := w.source.peer
+	return p.inInbox > 0 && (w.source.has >= w.wanted || waited < p.timeout()+2*maxClockGap)
+}
