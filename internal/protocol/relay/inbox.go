@@ -97,8 +97,8 @@ func (in *receiver) hasTimeForBatch() bool {
 }
 
 // isSwamped reports that the node's own processor is what holds its live changes up.
-func (in *receiver) isSwamped() bool {
-	return len(in.inbox.batches) > 0 && in.host.Now().Sub(in.inbox.batches[0].at) > swampedAfter
+func (in *receiver) isSwamped(now time.Time) bool {
+	return len(in.inbox.batches) > 0 && now.Sub(in.inbox.batches[0].at) > swampedAfter
 }
 
 // mayBeInInbox reports that the changes which a writer's source has owed for so long may have come already.

@@ -65,7 +65,7 @@ func (in *receiver) consider(s *subscription, now time.Time) {
 	if s.has-w.have > in.cfg.SmallGap || now.Sub(w.since) < w.source.peer.timeout() {
 		return // a switch is only for a stream that has settled
 	}
-	if in.isSwamped() {
+	if in.isSwamped(now) {
 		return // the new source would repeat all that waits in the inbox
 	}
 	if len(in.runs.all) >= crowdWriters && now.Sub(in.runs.movedAt) < s.peer.timeout() {

@@ -67,7 +67,7 @@ func (in *receiver) unpack() {
 		next := k.queue[0]
 		next.done = next.done || next.run.state == dropped
 		if !next.done && (len(k.queue) > 1 || next.run.size > min(pushBytes, in.cfg.IngestBytes) || next.run.keysOf != 0) {
-			if (!in.packingOwn || in.isSwamped()) && !in.host.Now().Before(k.retryAt) && !in.isGathering() {
+			if now := in.host.Now(); (!in.packingOwn || in.isSwamped(now)) && !now.Before(k.retryAt) && !in.isGathering() {
 				in.startUnpacking()
 			}
 			return
@@ -121,7 +121,7 @@ func (in *receiver) startUnpacking() {
 	}
 	var err, ingestErr error
 	start := in.host.Go
-	if in.isSwamped() { // the loop would leave it next to nothing, though runs bring far more changes for their cost
+	if in.isSwamped(began) { // the loop would leave it next to nothing, though runs bring far more changes for their cost
 		start = in.host.GoUrgently
 	}
 	start(func(ctx context.Context) {

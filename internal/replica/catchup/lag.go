@@ -33,7 +33,8 @@ const (
 	lateAfter        = 30 * time.Second
 	behindAlarmAfter = time.Minute
 	// surveyEvery spaces the looks at the gaps, of which a hub may have many thousands.
-	surveyEvery = 200 * time.Millisecond
+	// A node that is behind has the most, and the least time. So it rests surveyRest times as long as a look took, up to surveyWithin.
+	surveyEvery, surveyRest, surveyWithin = 200 * time.Millisecond, 50, time.Second
 	// A wait outlasts its link by between one and two times keepWaitsFor, so that a link which flaps hides no lag.
 	keepWaitsFor = time.Minute
 )
@@ -48,6 +49,7 @@ type waitKey struct {
 type lag struct {
 	waits             map[waitKey]*wait
 	surveyAt, sweptAt time.Time
+	restFor           time.Duration
 	relayWasCaughtUp  bool
 	ages              []time.Duration // scratch
 
@@ -107,7 +109,7 @@ func (t *Tracker) surveyLag() {
 	if !t.relay.InStep() {
 		l.level = false
 	}
-	if caughtUp := t.relay.CaughtUp(); caughtUp != l.relayWasCaughtUp || now.Sub(l.surveyAt) >= surveyEvery {
+	if caughtUp := t.relay.CaughtUp(); caughtUp != l.relayWasCaughtUp || now.Sub(l.surveyAt) >= max(surveyEvery, l.restFor) {
 		l.relayWasCaughtUp, l.surveyAt = caughtUp, now
 		some, all := t.relay.HasClocks()
 		if l.level || !some || l.comparingSince.IsZero() {
@@ -118,6 +120,7 @@ func (t *Tracker) surveyLag() {
 		l.level = !behind && (all || !l.patient)
 		t.surveyEpochs(now)
 		t.surveyLeaving(now)
+		l.restFor = min(surveyRest*t.host.Now().Sub(now), surveyWithin)
 	}
 	if l.level {
 		l.levelAt = now
