@@ -21,7 +21,9 @@ type rush struct {
 func (r *Replica) calm() bool { return !r.expectsSwap() && r.caughtUp() }
 
 // noteRush is called at each tick.
-func (r *Replica) noteRush() { r.rush.note(!r.calm() || r.epochs.folding || r.relay.InStorm(), r.host.Now()) }
+func (r *Replica) noteRush() {
+	r.rush.note(!r.calm() || r.epochs.folding || r.relay.InStorm(), r.host.Now())
+}
 
 func (u *rush) note(isOn bool, now time.Time) {
 	if !isOn {

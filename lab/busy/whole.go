@@ -30,7 +30,7 @@ type Machine struct {
 	APIAddr, PeerAddr string
 	// Profile, if set, gets a profile of the measured seconds.
 	Profile io.Writer
-	// Backlogs is how many depots return as those begin. Withheld is the share of the time for which the node has no processor.
+	// Backlogs is how many depots return as those begin. Withheld is the share of them for which the node has no processor.
 	Backlogs int
 	Withheld float64
 }
@@ -126,12 +126,12 @@ func (r *wholeRun) play(ctx context.Context, g *errgroup.Group) error {
 	r.say("playing %d seconds to the node, after %d to warm it", r.Measured, r.Warm)
 	began := time.Now()
 	r.began.Store(&began)
-	g.Go(func() error { return withhold(ctx, r.pid, r.Withheld) })
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	asking.Go(func() { r.askAll(ctx, began) })
 
 	sleepUntil(ctx, began.Add(time.Duration(r.Warm)*time.Second))
+	g.Go(func() error { return withhold(ctx, r.pid, r.Withheld) })
 	from := time.Now()
 	before, _, err := r.used()
 	if err == nil && r.Profile != nil {
