@@ -10,14 +10,14 @@ import (
 // chore is a background job of which one runs at a time.
 type chore struct {
 	urgent    bool // writes or live sync may come to wait for it
-	upkeep    bool // it waits while [Replica.PutsOffUpkeep]
+	upkeep    bool // it waits while [Replica.isRushed]
 	running   bool
 	notBefore time.Time
 	ended     time.Time
 }
 
 func (c *chore) ready(r *Replica) bool {
-	return !c.running && !r.host.Now().Before(c.notBefore) && !(c.upkeep && r.PutsOffUpkeep())
+	return !c.running && !r.host.Now().Before(c.notBefore) && !(c.upkeep && r.isRushed())
 }
 
 // start runs work off the loop, and then done, if there is one. A failure is logged as

@@ -68,7 +68,7 @@ func (r *Replica) tendDisk() {
 	if c.sync.ready(r) && r.store.SyncDue() && now.Sub(c.sync.ended) >= syncEvery {
 		c.sync.start(r, "sync the log", func(context.Context) error { return r.store.Sync() }, nil)
 	}
-	r.noteRush()
+	_ = r.isRushed() // for the census, even if no chore asks
 	staleLog := c.oldHistory && r.calm() || now.Sub(c.checkpoint.ended) > checkpointEvery
 	if c.checkpoint.ready(r) && (r.store.CheckpointDue() || staleLog) {
 		c.dropsHistory = c.oldHistory
@@ -113,9 +113,10 @@ func (r *Replica) scrub(diskBytes int64) {
 	// A scrub would halve the share of the processor that builds a snapshot or takes in
 	// backlogs, and in a large swarm somebody is always scrubbing.
 	now := r.host.Now()
-	c.upkeep = pause > minScrubPause || r.expectsSwap()
+	fetching := r.expectsSwap()
+	c.upkeep = pause > minScrubPause || fetching
 	switch {
-	case c.running && c.upkeep && r.PutsOffUpkeep() && now.Sub(r.rush.began) > minBusy:
+	case c.running && c.upkeep && r.isRushed() && (fetching || now.Sub(r.rush.began) > minBusy):
 		r.chores.stopScrub()
 	case c.ready(r) && now.Sub(c.ended) > max(pause, minScrubPause):
 		r.startScrub()

@@ -15,7 +15,7 @@ func TestAScrubWaitsWhileABacklogComesIn(t *testing.T) {
 	c.node.Path.DownlinkBytesPerSec = 100_000
 	c.world.Heal()
 	c.await("it has been catching up for a while", func() bool {
-		return !c.calm() && c.host.Now().Sub(c.rush.began) > minBusy && !c.chores.scrub.running
+		return c.isRushed() && c.host.Now().Sub(c.rush.began) > minBusy && !c.chores.scrub.running
 	})
 	isStartedWhenDue := func() bool {
 		c.chores.scrub.ended = c.host.Now().Add(-24 * time.Hour)

@@ -20,9 +20,10 @@ type rush struct {
 // calm reports that the node is not catching up.
 func (r *Replica) calm() bool { return !r.expectsSwap() && r.caughtUp() }
 
-// noteRush is called at each tick.
-func (r *Replica) noteRush() {
+// isRushed reports that upkeep must wait. It goes by the present facts, and is asked at every tick.
+func (r *Replica) isRushed() bool {
 	r.rush.note(!r.calm() || r.epochs.folding || r.relay.InStorm(), r.host.Now())
+	return r.PutsOffUpkeep()
 }
 
 func (u *rush) note(isOn bool, now time.Time) {
@@ -34,5 +35,5 @@ func (u *rush) note(isOn bool, now time.Time) {
 	u.putsOff.Store(isOn && now.Sub(u.began) < maxUpkeepDelay)
 }
 
-// PutsOffUpkeep reports that work which can wait should not begin. It may be called on any goroutine.
+// PutsOffUpkeep is the last answer of [Replica.isRushed], for any goroutine.
 func (r *Replica) PutsOffUpkeep() bool { return r.rush.putsOff.Load() }
