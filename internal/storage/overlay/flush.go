@@ -155,9 +155,8 @@ func (o *Overlay) build(ctx context.Context, v *version, number uint64, x extent
 func (o *Overlay) write(ctx context.Context, number uint64, x extent, rawBytes int64, docs iter.Seq2[crdt.Doc, error], runs carried) (*table, error) {
 	fs, name := o.catalog.fs, o.catalog.tableName(number)
 	file, err := fs.Create(name)
-	var w tableWriter
 	if err == nil {
-		w = tableWriter{
+		w := tableWriter{
 			file: file, folder: o.folder.Load(), blockBytes: max(o.opts.BlockBytes, int(rawBytes/maxBlocks)),
 			sampler: sampler{grain: o.opts.PieceBytes / samplesPerPiece},
 		}
@@ -169,11 +168,7 @@ func (o *Overlay) write(ctx context.Context, number uint64, x extent, rawBytes i
 	if err != nil {
 		return nil, fmt.Errorf("write table %s: %w", name, err)
 	}
-	t, err := o.catalog.openTable(name, number)
-	if err == nil {
-		t.lacksDeadlines = !w.expiring
-	}
-	return t, err
+	return o.catalog.openTable(name, number)
 }
 
 // replace durably puts a table, or nothing, in the place of adjacent layers.

@@ -16,6 +16,8 @@ type window struct {
 	held   *frontier    // and so are those that this does, if it is not nil
 	wanted extent       // if not nil, the only changes to keep
 
+	seeks rarities // if any, a table's blocks that have none of them may be left out
+
 	// The rest applies to memtables.
 	floor, limit position // records outside [floor, limit) are left out
 	raw          bool     // joined records are too, as they may hide wanted rows

@@ -48,9 +48,6 @@ type table struct {
 	catalog      *catalog
 	releaseEpoch func() // nil if it keeps no runs
 
-	// lacksDeadlines is known only of a table that was written since the overlay was opened.
-	lacksDeadlines bool
-
 	refs    atomic.Int32
 	damaged atomic.Bool
 }
@@ -76,7 +73,7 @@ type blockRef struct {
 	offset           int64
 	length, checksum uint32
 	first            textRef // at most the block's first key, and above all earlier keys
-	prints           textRef // 16 bits of each key's hash
+	prints           textRef // 16 bits of each key's hash, and then perhaps a [rarities]
 }
 
 // openTable reads a table's index, and its kept runs. The caller owns one reference.
@@ -334,6 +331,10 @@ func (c *tableCursor) advance() (key string, ok bool, err error) {
 		for c.block.Len() == 0 {
 			if c.next == len(c.table.blocks) || c.keys.endsBy(c.table.firstKey(c.next)) {
 				return "", false, nil
+			}
+			if c.table.lacks(c.next, c.window.seeks) {
+				c.next++
+				continue
 			}
 			var block string
 			if block, c.room.bytes, err = c.table.readBlock(c.room.bytes, c.next); err != nil {

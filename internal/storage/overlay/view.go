@@ -155,19 +155,6 @@ func (v *View) Docs(ctx context.Context, from string) iter.Seq2[crdt.Doc, error]
 	return v.unhidden(scan(ctx, slices.Collect(v.excerpts), v.sifts.late, from))
 }
 
-// Expiring yields at least all the entries that set deadlines. It passes over the tables that are known to have none.
-func (v *View) Expiring(ctx context.Context) iter.Seq2[crdt.Doc, error] {
-	if v.version.err != nil {
-		return v.Docs(ctx, "")
-	}
-	lacksDeadlines := func(s excerpt) bool { return s.table != nil && s.table.lacksDeadlines }
-	excerpts := slices.DeleteFunc(slices.Collect(v.excerpts), lacksDeadlines)
-	for i := range excerpts {
-		excerpts[i].skips = everyRun // kept runs have none
-	}
-	return v.unhidden(scan(ctx, excerpts, nil, ""))
-}
-
 // Keys is like Docs, but stops before end, unless that is empty. It also yields the keys whose
 // entries the cut covers, with none.
 // A caller that must bound its work can then count every key that is passed.

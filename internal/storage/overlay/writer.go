@@ -40,7 +40,7 @@ type tableWriter struct {
 	unsynced         int
 	lastKey          string
 	wasLong          bool
-	expiring         bool
+	rarities         rarities // in block
 	err              error
 
 	refs                      []byte // the blocks' part of the index
@@ -99,8 +99,9 @@ func (w *tableWriter) finish(number uint64, x extent) error {
 func (w *tableWriter) add(doc crdt.Doc) {
 	hash := xxh3.HashString(doc.Key)
 	w.list = w.list[:0]
+	var rare rarities
 	for i := range doc.Entries {
-		w.expiring = w.expiring || doc.Entries[i].Kind == crdt.Expiry
+		rare |= rarityOf(doc.Entries[i].Kind)
 		at := len(w.list)
 		w.list = crdt.AppendEntry(w.list, &doc.Entries[i])
 		w.sampler.offer(hash, &doc.Entries[i], len(doc.Key)+len(w.list)-at)
@@ -115,7 +116,7 @@ func (w *tableWriter) add(doc crdt.Doc) {
 	w.prints = binary.LittleEndian.AppendUint16(w.prints, uint16(hash))
 	w.block = wire.AppendString(wire.AppendString(w.block, doc.Key), w.list)
 	w.entries += uint64(len(doc.Entries))
-	w.lastKey, w.wasLong = doc.Key, isLong
+	w.lastKey, w.wasLong, w.rarities = doc.Key, isLong, w.rarities|rare
 	if isLong || len(w.block) >= w.blockBytes {
 		w.endBlock()
 	}
@@ -149,7 +150,8 @@ func (w *tableWriter) endBlock() {
 	stored := s2.EncodeSnappy(w.out[len(w.out):cap(w.out)], w.block)
 	w.out = w.out[:len(w.out)+len(stored)]
 	w.refs = wire.AppendUvarint(wire.AppendUvarint(w.refs, uint64(len(stored))), uint64(vfs.Checksum(stored)))
-	w.refs, w.prints = wire.AppendString(w.refs, w.prints), w.prints[:0]
+	w.refs = wire.AppendString(w.refs, append(w.prints, byte(w.rarities)))
+	w.prints, w.rarities = w.prints[:0], 0
 	w.blocks++
 	w.rawBytes += uint64(len(w.block))
 	w.block = w.block[:0]

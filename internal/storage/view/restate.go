@@ -18,7 +18,7 @@ func (v *View) RacedPuts(ctx context.Context, own func(clock.WriterID) bool, met
 	isPut := func(e crdt.Entry) bool { return e.IsOfAPut() && own(e.Writer) }
 	isDelete := func(e crdt.Entry) bool { return e.Kind == crdt.End }
 	changes := func(yield func(crdt.Doc, error) bool) {
-		for doc, err := range v.Overlay.Docs(ctx, "") {
+		for doc, err := range v.Overlay.LifeEvents(ctx) { // all that MayRestate looks at
 			hasPut := slices.ContainsFunc(doc.Entries, isPut)
 			if hasPut {
 				metPut()
