@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
-// errOvertaken means that the layers being rewritten were truncated meanwhile.
+// errOvertaken means that the layers being rewritten were truncated meanwhile, or may soon be dropped.
 var errOvertaken = errors.New("layers are gone")
 
 // Flush writes every frozen memtable to a durable table, oldest first. It
@@ -85,7 +85,7 @@ func (o *Overlay) planMerge(v *version) []layer {
 	// the number of tables and the rewrites of an entry logarithmic. Layers that
 	// still have their memtables are left out, as they can still be cut; so
 	// are those that would make one writer's run too long to send.
-	tables := joinable(v.layers[:settled(v.layers)], v.cut, o.opts.PieceBytes)
+	tables := joinable(v.unspared(v.layers[:settled(v.layers)]), v.cut, o.opts.PieceBytes)
 	var plan []layer
 	var newer int64
 	for i, l := range slices.Backward(tables) {
@@ -148,7 +148,11 @@ func (o *Overlay) build(ctx context.Context, v *version, number uint64, x extent
 	sifts := o.sifts.among(x)
 	o.mu.Unlock()
 	runs := o.carry(v, excerpts, sifts)
-	return o.write(ctx, number, x, rawBytes, pruned(ctx, excerpts, sifts), runs)
+	docs := pruned(ctx, excerpts, sifts)
+	if len(inputs) > 1 {
+		docs = o.untilOutdated(v, docs)
+	}
+	return o.write(ctx, number, x, rawBytes, docs, runs)
 }
 
 // write makes a table of about rawBytes, durable under its name, and opens it.

@@ -126,6 +126,9 @@ type Overlay struct {
 	pins     int
 	dead     *deadRanges // replaced by a swap, a repair or an ingestion
 	sifts    sifts
+	expected clock.Vector // see [Overlay.Expect]
+	// cuts counts those that have been expected or adopted. It may be read without mu.
+	cuts atomic.Uint64
 }
 
 // View returns the present state, in constant time. The caller must close it.
@@ -157,7 +160,8 @@ func (o *Overlay) PrepareAdvance(cut clock.Vector) (advance func()) {
 		if o.rank != rank {
 			after = o.clock.advance(cut)
 		}
-		o.clock, o.dead = after, dead
+		o.clock, o.dead, o.expected = after, dead, nil
+		o.cuts.Add(1)
 		o.sifts = o.sifts.within(o.clock)
 		o.rank.swaps++
 		o.active.cut.Store(&after.cut)

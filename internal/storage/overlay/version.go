@@ -44,6 +44,10 @@ type version struct {
 	err    error // ErrClosed, or nil
 	refs   atomic.Int32
 
+	// These two are the overlay's, as they were when it was installed.
+	expected clock.Vector
+	cuts     uint64
+
 	planned sync.Once
 	plan    []layer // see nextMerge
 
@@ -114,5 +118,6 @@ func (o *Overlay) install(layers []layer) {
 	}
 	old := o.version
 	o.version = newVersion(o.clock.cut, layers, old.err)
+	o.version.expected, o.version.cuts = o.expected, o.cuts.Load()
 	old.release()
 }

@@ -78,6 +78,7 @@ func (f *Folding) Fold(ctx context.Context, lapses Lapses) (_ epoch.ID, err erro
 		}
 	}
 	s, v, plan := f.store, f.view, f.plan
+	s.overlay.Expect(plan.Cut)
 	changes, err := s.changesToFold(ctx, v, plan, bundle.Keys{}, nil, nil)
 	if err != nil {
 		return epoch.ID{}, err
