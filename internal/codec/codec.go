@@ -1,6 +1,6 @@
 // Package codec turns spans into few bytes, and back. It has two formats.
 //
-// A batch carries a few changes that are handed in. Live changes use package stream. A change is some hundred bytes of rows,
+// A batch carries a few changes that are handed in. Live changes use package live. A change is some hundred bytes of rows,
 // and nearly all of them repeat what the link has carried before. So both ends keep
 // a dictionary of the writers, documents, fields and short values that they have
 // seen, and name those by number, as HTTP/2 does with headers (HPACK, RFC 7541).

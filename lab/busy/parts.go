@@ -17,7 +17,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
-	"github.com/tidewater-freight/tideline/internal/codec/stream"
+	"github.com/tidewater-freight/tideline/internal/codec/live"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -83,9 +83,9 @@ type player struct {
 	hottest  string
 	answers  hash.Hash64
 	nowMs    int64
-	senders  [neighbours]stream.Encoder
-	decoders [neighbours]stream.Decoder
-	encoders [neighbours]stream.Encoder
+	senders  [neighbours]live.Encoder
+	decoders [neighbours]live.Decoder
+	encoders [neighbours]live.Encoder
 }
 
 func (b *Bench) playParts(m meter) (answers uint64, _ error) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/codec/stream"
+	livecodec "github.com/tidewater-freight/tideline/internal/codec/live"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
@@ -223,7 +223,7 @@ func receiveLive(n *node, m meter) (c Count, err error) {
 	if err != nil {
 		return c, err
 	}
-	var encoders [neighbours]stream.Encoder
+	var encoders [neighbours]livecodec.Encoder
 	var batches []string
 	for some := range slices.Chunk(live, writesPerBatch) {
 		for link := range encoders {
@@ -242,7 +242,7 @@ func receiveLive(n *node, m meter) (c Count, err error) {
 		}
 	}
 	return c, m(func() error {
-		var decoders [neighbours]stream.Decoder
+		var decoders [neighbours]livecodec.Decoder
 		for i, batch := range batches {
 			spans, err := decoders[i%neighbours].Decode(batch)
 			if err == nil {

@@ -89,9 +89,15 @@ func (d *Dictionary) search(hash uint64, isIt func(n int) bool) int {
 	return -1
 }
 
+// Find returns the number of an item that was interned.
+func (d *Dictionary) Find(item []byte) (n int, known bool) {
+	n = d.search(Hash(item), func(n int) bool { return d.Item(n) == string(item) })
+	return n, n >= 0
+}
+
 // Intern returns the item's number if it was known, and otherwise adds it.
 func (d *Dictionary) Intern(item []byte) (n int, known bool) {
-	if n := d.search(Hash(item), func(n int) bool { return d.Item(n) == string(item) }); n >= 0 {
+	if n, known := d.Find(item); known {
 		return n, true
 	}
 	if !d.Add(item) {

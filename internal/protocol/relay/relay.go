@@ -30,6 +30,7 @@
 //	serve.go, burst.go, pack.go          the serving half: what neighbours have asked for
 //	encode.go, unpack.go                 rows to the bytes of a run, and those bytes into the store
 //	report.go, report_codec.go           clocks, requests and notices on a link
+//	coders.go                            live changes on a link
 //	writer.go, tail.go, run.go           the state that the halves share
 //	handin.go                            changes that come or go by other ways
 //

@@ -7,7 +7,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
-	"github.com/tidewater-freight/tideline/internal/codec/stream"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
 )
@@ -113,7 +112,7 @@ type peer struct {
 	hasPacket    bool // something else leaves on the link in this tick
 
 	// The receiving half's.
-	decoder      *stream.Decoder
+	decoder      decoder
 	inInbox      int  // batches
 	isSpoilt     bool // one of those was bad, so the rest cannot be decoded
 	backOffUntil time.Time
@@ -124,17 +123,16 @@ type peer struct {
 	overtakenBytes int
 
 	// The serving half's. Live and catchingUp list the subscriptions that may have something to be sent.
-	encoder          *stream.Encoder
+	encoder          encoder
 	live, catchingUp []*subscription
 	catchUpQueue     *uplink.Queue
 	liveDueAt        time.Time
 }
 
 func newPeer(link host.Link, depot string, version host.Version) *peer {
-	return &peer{
-		link: link, depot: depot, version: version, owesClock: true, roundTrip: assumedRoundTrip, bestTrip: assumedRoundTrip,
-		encoder: new(stream.Encoder), decoder: new(stream.Decoder),
-	}
+	p := &peer{link: link, depot: depot, version: version, owesClock: true, roundTrip: assumedRoundTrip, bestTrip: assumedRoundTrip}
+	p.encoder, p.decoder = codersFor(version)
+	return p
 }
 
 func (c *shared) writer(id clock.WriterID) *writerState {

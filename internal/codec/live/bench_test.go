@@ -1,17 +1,17 @@
-package stream
+package live
 
 import (
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/tidewater-freight/tideline/internal/codec"
+	"github.com/tidewater-freight/tideline/internal/codec/stream"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/lab/codectest"
 )
 
 // BenchmarkLinks encodes and decodes a minute of a node's eight links, which start with nothing remembered, in this
-// format and in that of version 9. The links take turns, so that the caches see what a node's do.
+// format and in that of protocol 11. The links take turns, so that the caches see what a node's do.
 func BenchmarkLinks(b *testing.B) {
 	const links = 8
 	for _, c := range []struct {
@@ -24,7 +24,7 @@ func BenchmarkLinks(b *testing.B) {
 		{"freight", codectest.Habits{RandomKeys: true, Rivals: true}, 200},
 		{"scatter", codectest.Habits{RandomKeys: true, Scatter: true}, 200},
 	} {
-		for _, protocol := range []int{9, 10} {
+		for _, protocol := range []int{11, 12} {
 			b.Run(fmt.Sprintf("%s/%dms/%d", c.workload, c.ms, protocol), func(b *testing.B) {
 				batches := make([][]crdt.Span, links*60_000/c.ms)
 				for link := range links {
@@ -38,8 +38,8 @@ func BenchmarkLinks(b *testing.B) {
 					var encode [links]func([]byte, []crdt.Span) ([]byte, error)
 					var decode [links]func(string) ([]crdt.Span, error)
 					for i := range links {
-						if encode[i], decode[i] = new(Encoder).Append, new(Decoder).Decode; protocol == 9 {
-							encode[i], decode[i] = new(codec.Encoder).Append, new(codec.Decoder).Decode
+						if encode[i], decode[i] = new(Encoder).Append, new(Decoder).Decode; protocol == 11 {
+							encode[i], decode[i] = new(stream.Encoder).Append, new(stream.Decoder).Decode
 						}
 					}
 					for i, spans := range batches {
