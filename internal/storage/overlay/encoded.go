@@ -14,8 +14,13 @@ import (
 // All of a document, even its key, lasts only until the next.
 func (v *View) ToFold(ctx context.Context, cut clock.Vector, from string) (iter.Seq2[crdt.Doc, error], error) {
 	excerpts, sifts, err := v.upto(cut)
-	if err != nil || len(sifts) > 0 {
-		return scan(ctx, excerpts, sifts, from), err
+	return scanEncoded(ctx, excerpts, sifts, from), err
+}
+
+// scanEncoded is the scan of [View.ToFold], and of a merge.
+func scanEncoded(ctx context.Context, excerpts []excerpt, sifts crdt.Sifts, from string) iter.Seq2[crdt.Doc, error] {
+	if len(sifts) > 0 {
+		return scan(ctx, excerpts, sifts, from)
 	}
 	return func(yield func(crdt.Doc, error) bool) {
 		lists, excerpts := new(encodedLists), slices.Clone(excerpts)
@@ -33,7 +38,7 @@ func (v *View) ToFold(ctx context.Context, cut clock.Vector, from string) (iter.
 			}
 			lists.reset()
 		}
-	}, nil
+	}
 }
 
 func (x extent) within(other extent) bool {

@@ -118,11 +118,14 @@ type scanRoom struct {
 var scanRooms = sync.Pool{New: func() any { return new(scanRoom) }}
 
 // pruned is a scan for excerpts that will be read only up to their end, and can
-// therefore do without what their writers deleted. See [crdt.Prune].
-func pruned(ctx context.Context, excerpts []excerpt, sifts crdt.Sifts) iter.Seq2[crdt.Doc, error] {
+// therefore do without what their writers deleted. See [crdt.Prune]. Whoever decodes an encoded document must prune it.
+func pruned(docs iter.Seq2[crdt.Doc, error]) iter.Seq2[crdt.Doc, error] {
 	return func(yield func(crdt.Doc, error) bool) {
-		for doc, err := range scan(ctx, excerpts, sifts, "") {
-			if doc.Entries = crdt.Prune(doc.Entries); !yield(doc, err) {
+		for doc, err := range docs {
+			if doc.Encoded == nil {
+				doc.Entries = crdt.Prune(doc.Entries)
+			}
+			if !yield(doc, err) {
 				return
 			}
 		}

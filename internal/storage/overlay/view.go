@@ -265,7 +265,7 @@ func (v *View) RunsUpto(ctx context.Context, after []clock.Dot, cut clock.Vector
 	if err != nil || len(wanted) == 0 {
 		return nil, err
 	}
-	return gatherRuns(pruned(ctx, excerpts, v.sifts.among(wanted)), writers, wanted, v.overlay.opts.RunBytes)
+	return gatherRuns(pruned(scan(ctx, excerpts, v.sifts.among(wanted), "")), writers, wanted, v.overlay.opts.RunBytes)
 }
 
 // gatherRuns sorts a scan of the wanted changes by writer. It gives up the last writers to stay within maxBytes.

@@ -34,11 +34,12 @@ type tableWriter struct {
 	folder     uint64
 	blockBytes int
 	sampler    sampler
+	lists      crdt.ListJoiner
 
 	list, block, out []byte
 	prints           []byte // of the keys in block
 	unsynced         int
-	lastKey          string
+	lastKey          []byte
 	wasLong          bool
 	rarities         rarities // in block
 	err              error
@@ -96,15 +97,43 @@ func (w *tableWriter) finish(number uint64, x extent) error {
 	return errors.Join(w.err, w.file.Close())
 }
 
-func (w *tableWriter) add(doc crdt.Doc) {
-	hash := xxh3.HashString(doc.Key)
+// tally is what a document adds to the index.
+type tally struct {
+	entries  uint64
+	rarities rarities
+}
+
+// encode puts a document's entries in w.list, and samples them.
+func (w *tableWriter) encode(doc crdt.Doc, keyHash uint64) (sum tally, err error) {
+	note := func(e *crdt.Entry, bytes int) {
+		sum.entries, sum.rarities = sum.entries+1, sum.rarities|rarityOf(e.Kind)
+		w.sampler.offer(keyHash, e, len(doc.Key)+bytes)
+	}
+	if doc.Encoded != nil && len(doc.Entries) == 0 {
+		samples, ok := w.sampler.samples, false
+		if w.list, ok = w.lists.Append(w.list[:0], doc.Encoded.Lists(), note); ok {
+			return sum, nil
+		}
+		w.sampler.samples, sum = samples, tally{}
+	}
+	if doc.Encoded != nil {
+		doc, err = doc.Decoded()
+		doc.Entries = crdt.Prune(doc.Entries)
+	}
 	w.list = w.list[:0]
-	var rare rarities
 	for i := range doc.Entries {
-		rare |= rarityOf(doc.Entries[i].Kind)
 		at := len(w.list)
 		w.list = crdt.AppendEntry(w.list, &doc.Entries[i])
-		w.sampler.offer(hash, &doc.Entries[i], len(doc.Key)+len(w.list)-at)
+		note(&doc.Entries[i], len(w.list)-at)
+	}
+	return sum, err
+}
+
+func (w *tableWriter) add(doc crdt.Doc) {
+	hash := xxh3.HashString(doc.Key)
+	sum, err := w.encode(doc, hash)
+	if w.err = err; err != nil {
+		return
 	}
 	isLong := len(w.list) >= longBytes
 	if isLong {
@@ -115,8 +144,8 @@ func (w *tableWriter) add(doc crdt.Doc) {
 	}
 	w.prints = binary.LittleEndian.AppendUint16(w.prints, uint16(hash))
 	w.block = wire.AppendString(wire.AppendString(w.block, doc.Key), w.list)
-	w.entries += uint64(len(doc.Entries))
-	w.lastKey, w.wasLong, w.rarities = doc.Key, isLong, w.rarities|rare
+	w.entries, w.rarities = w.entries+sum.entries, w.rarities|sum.rarities
+	w.lastKey, w.wasLong = append(w.lastKey[:0], doc.Key...), isLong
 	if isLong || len(w.block) >= w.blockBytes {
 		w.endBlock()
 	}
@@ -126,11 +155,11 @@ func (w *tableWriter) add(doc crdt.Doc) {
 func (w *tableWriter) firstKey(key string, isLong bool) string {
 	switch {
 	case w.wasLong:
-		return w.lastKey + "\x00"
+		return string(w.lastKey) + "\x00"
 	case isLong || w.blocks == 0:
 		return key
 	}
-	return separator(w.lastKey, key)
+	return separator(share(w.lastKey), key)
 }
 
 // separator is the shortest prefix of key that is above the earlier key.
