@@ -109,7 +109,7 @@ func (n *neighbour) takeUpTo(due int) {
 	}
 	n.owed.Add(int64(due - n.next - len(taken)))
 	n.next = due
-	_ = n.relay.Take(taken) // it passes on only the errors of Apply
+	_ = n.relay.TakeAsStreamed(taken) // it passes on only the errors of Apply
 }
 
 // LinkUp implements [host.Handler].

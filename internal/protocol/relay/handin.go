@@ -23,6 +23,13 @@ func (r *Relay) Recent(after clock.Dot, maxBytes int) (spans []crdt.Span) {
 
 // Take applies the spans that extend the clock, and streams them on. An error means that they are bad. The store may also refuse them for now.
 func (r *Relay) Take(spans []crdt.Span) error {
+	return r.take(spans, r.announce) // its neighbours' source for a writer may be the very node that is behind
+}
+
+// TakeAsStreamed is [Relay.Take] for a benchmark's stand-in. The neighbours hear of the spans with the next clock, as if a link had brought them.
+func (r *Relay) TakeAsStreamed(spans []crdt.Span) error { return r.take(spans, func(*writerState) {}) }
+
+func (r *Relay) take(spans []crdt.Span, announce func(*writerState)) error {
 	for _, span := range spans {
 		r.writer(span.Writer)
 	}
@@ -34,7 +41,7 @@ func (r *Relay) Take(spans []crdt.Span) error {
 		w := r.byWriter[spans[i].Writer]
 		r.extend(w, spans[i], r.host.Now())
 		w.noteProgress()
-		r.announce(w) // its neighbours' source for this writer may be the very node that is behind
+		announce(w)
 	}
 	return err
 }
