@@ -30,7 +30,7 @@ func (s Skip) Rows() []byte {
 
 // Skips returns those that the span tells of.
 func (s Span) Skips() (skips []Skip) {
-	if !strings.Contains(s.Rows, skipPrefix) {
+	if !s.MayName(skipPrefix) {
 		return nil
 	}
 	var e Entry

@@ -1,6 +1,8 @@
 package crdt
 
 import (
+	"strings"
+
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
@@ -20,7 +22,16 @@ type Span struct {
 	// Outline is nil, unless the span came as a packed run. It is no part of the
 	// span's encoding.
 	Outline *Outline
+	// Ordinary, if set, says that the rows keep that invariant, and that [IsOrdinary] is true of each. Nearly all live changes
+	// are so, and their decoder sets it to spare a dozen searches of their rows. It is no part of the encoding either.
+	Ordinary bool
 }
+
+// IsOrdinary reports whether a row only edits a field of a client's document.
+func IsOrdinary(key string, kind Kind) bool { return kind >= Value && key < SystemPrefix }
+
+// MayName is false only if no row's key has some text, which must start with [SystemPrefix].
+func (s Span) MayName(system string) bool { return !s.Ordinary && strings.Contains(s.Rows, system) }
 
 // Limits on one write. The store checks them before it acknowledges anything, and the log,
 // the runs and the backups must each be able to carry that much.

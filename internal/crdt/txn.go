@@ -211,7 +211,7 @@ func Records(span Span) iter.Seq[Entry] {
 func Notices(span Span) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		var e Entry
-		for r := wire.NewReader(span.Rows); r.Len() > 0 && r.Err() == nil; {
+		for r := wire.NewReader(span.Rows); !span.Ordinary && r.Len() > 0 && r.Err() == nil; {
 			key := r.Text()
 			ahead := *r
 			if kind := Kind(ahead.Byte() & kindMask); kind != Record && kind != End && kind != Lost && kind != Expiry {

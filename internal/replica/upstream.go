@@ -107,7 +107,7 @@ func (u *upstream) applied(spans []crdt.Span) {
 		return
 	}
 	key := front.SettingsKey(front.TokenSettings)
-	if slices.ContainsFunc(spans, func(s crdt.Span) bool { return strings.Contains(s.Rows, key) }) {
+	if slices.ContainsFunc(spans, func(s crdt.Span) bool { return s.MayName(key) }) {
 		u.tokens.Add(1)
 	}
 }

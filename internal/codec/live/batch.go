@@ -64,6 +64,7 @@ type spanEnd struct {
 	writer   clock.WriterID
 	from, to clock.Seq
 	end      int
+	ordinary bool
 }
 
 var coders = sync.Pool{New: func() any { return new(coder) }}
@@ -122,7 +123,7 @@ func (x *coder) decoded() []crdt.Span {
 	spans := make([]crdt.Span, len(x.spans))
 	rows, start := string(x.rows), 0
 	for i, s := range x.spans {
-		spans[i], start = crdt.Span{Writer: s.writer, From: s.from, To: s.to, Rows: rows[start:s.end]}, s.end
+		spans[i], start = crdt.Span{Writer: s.writer, From: s.from, To: s.to, Rows: rows[start:s.end], Ordinary: s.ordinary}, s.end
 	}
 	return spans
 }

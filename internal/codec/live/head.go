@@ -142,7 +142,7 @@ func (x *coder) body(r *row) {
 	a, e := r.author, &r.entry
 	if r.opensSpan {
 		if x.lastSeq = r.from; x.Decoding() {
-			x.spans = append(x.spans, spanEnd{a.id, r.from, r.to, len(x.rows)})
+			x.spans = append(x.spans, spanEnd{a.id, r.from, r.to, len(x.rows), true})
 		}
 	}
 	if r.isEmpty {
@@ -159,6 +159,8 @@ func (x *coder) body(r *row) {
 	x.lastSeq, x.failed = e.Seq, x.failed || e.Seq <= r.from || e.Seq > r.to
 	if x.Decoding() {
 		x.rows = crdt.AppendRow(x.rows, r.key, e)
-		x.spans[len(x.spans)-1].end, x.failed = len(x.rows), x.failed || !e.WellFormed()
+		span := &x.spans[len(x.spans)-1]
+		span.end, span.ordinary = len(x.rows), span.ordinary && crdt.IsOrdinary(r.key, e.Kind)
+		x.failed = x.failed || !e.WellFormed()
 	}
 }

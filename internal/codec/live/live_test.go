@@ -27,13 +27,21 @@ func (l *link) carry(t testing.TB, spans ...crdt.Span) []byte {
 	t.Helper()
 	batch, failure := l.Append(nil, spans)
 	got, err := l.Decode(string(batch))
-	if err := errors.Join(failure, err); err != nil || !slices.Equal(got, spans) {
+	if err := errors.Join(failure, err); err != nil || !slices.EqualFunc(got, spans, isDecoded) {
 		t.Fatalf("%d spans came back changed; error: %v", len(spans), err)
 	}
 	if far := l.Decoder.memory; l.Remembered() != far.bytes || l.Encoder.memory.docs != far.docs {
 		t.Fatalf("the encoder remembers %d bytes, and the decoder %d", l.Remembered(), far.bytes)
 	}
 	return batch
+}
+
+func isDecoded(got, sent crdt.Span) bool {
+	sent.Ordinary = true
+	for r := wire.NewReader(sent.Rows); r.Len() > 0; {
+		sent.Ordinary = crdt.IsOrdinary(crdt.SkipRow(r)) && sent.Ordinary
+	}
+	return got == sent
 }
 
 func change(key string, e crdt.Entry) crdt.Span {
@@ -57,6 +65,17 @@ func TestAnyBatchComesBack(t *testing.T) {
 			}
 			l.carry(t, randomBatch(r, seqs, codectest.Pick(r, 0, 1, 10, 200))...)
 		}
+	}
+}
+
+func TestOnlyEditsOfClientsFieldsAreOrdinary(t *testing.T) {
+	t.Parallel()
+	edit := crdt.Entry{Writer: 1, Seq: 1, Kind: crdt.Value, Path: crdt.Path("").Member("f")}
+	spans := []crdt.Span{change("k", edit), change(crdt.SystemPrefix+"k", edit), change("k", crdt.Entry{Writer: 1, Seq: 1, Kind: crdt.End})}
+	spans[2].Rows += spans[0].Rows
+	got, err := new(Decoder).Decode(string(new(link).carry(t, spans...)))
+	if err != nil || !got[0].Ordinary || got[1].Ordinary || got[2].Ordinary {
+		t.Errorf("got %+v; error: %v", got, err)
 	}
 }
 

@@ -65,7 +65,7 @@ func (a *Aside) Overwritable(key string) (listed []store.Listed) {
 
 // Applied must be told of every span that has become visible. It may be called on any goroutine.
 func (a *Aside) Applied(span crdt.Span) {
-	if !strings.Contains(span.Rows, listPrefix) && !strings.Contains(span.Rows, markPrefix) && !strings.Contains(span.Rows, editionsKey) {
+	if !span.MayName(listPrefix) && !span.MayName(markPrefix) && !span.MayName(editionsKey) {
 		return
 	}
 	var e crdt.Entry

@@ -207,7 +207,7 @@ type batch struct {
 
 // gather makes a batch of up to about roomBytes of rows, for the first subscriptions in a queue.
 func (o *server) gather(p *peer, queue *[]*subscription, roomBytes int) {
-	b := batch{to: p}
+	b := batch{to: p, spans: p.spareSpans}
 	for roomBytes > 0 && len(*queue) > 0 {
 		s := (*queue)[0]
 		*queue = (*queue)[1:]
@@ -243,6 +243,10 @@ func (o *server) sendBatches() (bytes int) {
 		o.stats.CatchUpBytesOut += uint64(late)
 		o.stats.LiveBytesOut += uint64(len(b.body) - late)
 		bytes += len(b.body)
+	}
+	for _, b := range o.batches {
+		clear(b.spans) // or they would keep the tail's pages
+		b.to.spareSpans = b.spans[:0]
 	}
 	o.burst.gatheredBytes = 0
 	clear(o.batches)

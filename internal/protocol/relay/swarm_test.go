@@ -234,7 +234,7 @@ func (n *node) Apply(spans []crdt.Span) error {
 			s.t.Fatalf("%s has %d, and was given %d to %d", n.Name, have, span.From+1, span.To)
 		}
 		originals := s.between(span.Writer, span.From, span.To)
-		if span.Outline = nil; span != netEffect(originals) {
+		if span.Outline, span.Ordinary = nil, false; span != netEffect(originals) {
 			s.t.Fatalf("%s was given %d to %d with the wrong rows", n.Name, span.From+1, span.To)
 		}
 		n.clock[span.Writer] = span.To

@@ -125,6 +125,7 @@ type peer struct {
 	// The serving half's. Live and catchingUp list the subscriptions that may have something to be sent.
 	encoder          encoder
 	live, catchingUp []*subscription
+	spareSpans       []crdt.Span // the room of its last batch
 	catchUpQueue     *uplink.Queue
 	liveDueAt        time.Time
 }

@@ -3,7 +3,6 @@ package home
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -106,7 +105,7 @@ func (h *Homes) Applied(spans []crdt.Span) {
 		if spans[i].Writer == own {
 			h.tail.add(spans[i])
 		}
-		if strings.Contains(spans[i].Rows, zone.RecordPrefix) {
+		if spans[i].MayName(zone.RecordPrefix) {
 			h.noteRecordsIn(spans[i])
 		}
 	}

@@ -16,7 +16,7 @@ const leafPrefix = crdt.SystemPrefix + "leaf/"
 func LeafIntroduction(name string) (key string, doc []byte) { return leafPrefix + name, []byte("{}") }
 
 // TouchesLeaves reports whether a span may introduce a leaf, without decoding it.
-func TouchesLeaves(span crdt.Span) bool { return strings.Contains(span.Rows, leafPrefix) }
+func TouchesLeaves(span crdt.Span) bool { return span.MayName(leafPrefix) }
 
 // ReadLeaves returns the names of all that have ever linked, in order.
 func ReadLeaves(ctx context.Context, v *view.View) (names []string, err error) {

@@ -220,7 +220,7 @@ func (r Roster) Following() map[uint64]bool {
 }
 
 // Touches reports whether a span may change the roster, without decoding it.
-func Touches(span crdt.Span) bool { return strings.Contains(span.Rows, prefix) }
+func Touches(span crdt.Span) bool { return span.MayName(prefix) }
 
 // Find returns the member of that name, or the zero Member.
 func (r Roster) Find(name string) Member {

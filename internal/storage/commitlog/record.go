@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -26,12 +27,15 @@ type Record struct {
 func (rec *Record) Last() clock.Dot { return rec.Spans[len(rec.Spans)-1].Last() }
 
 // Encode gives the bytes that a log stores.
-func (rec *Record) Encode() []byte {
+func (rec *Record) Encode() []byte { return rec.Append(nil) }
+
+// Append is [Record.Encode], into a buffer.
+func (rec *Record) Append(b []byte) []byte {
 	size := 16 + 48*len(rec.Receipts)
 	for _, span := range rec.Spans {
 		size += 24 + len(logged(span).Rows)
 	}
-	b := wire.AppendUvarint(wire.AppendBool(make([]byte, 0, size), rec.Own), uint64(len(rec.Spans)))
+	b = wire.AppendUvarint(wire.AppendBool(slices.Grow(b, size), rec.Own), uint64(len(rec.Spans)))
 	for _, span := range rec.Spans {
 		b = logged(span).Append(b)
 	}

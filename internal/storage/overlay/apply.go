@@ -37,6 +37,9 @@ func parse(spans []crdt.Span, each func(row)) error {
 		if s.Writer == 0 || s.From > s.To {
 			r.Fail()
 		}
+		if s.Ordinary && each == nil && r.Err() == nil {
+			continue
+		}
 		if s.Outline != nil && r.Err() == nil {
 			if each != nil {
 				outlined(s, i, each)
@@ -126,7 +129,7 @@ func (o *Overlay) apply(spans []crdt.Span, rows []row) (err error) {
 	o.mu.Unlock()
 
 	next := before.edit()
-	reached := make([]clock.Dot, 0, len(spans))
+	var reached []clock.Dot
 	mem.mu.Lock()
 	mem.milestone(settled, before)
 	done := 0
@@ -158,7 +161,10 @@ func (o *Overlay) apply(spans []crdt.Span, rows []row) (err error) {
 		if s.To > held {
 			mem.noteSpan(s.Writer, interval{held, s.To}, added, bytes)
 			next.set(s.Writer, s.To)
-			reached = append(reached, clock.Dot{Writer: s.Writer, Seq: s.To})
+			if n := len(reached); n > 0 && reached[n-1].Writer == s.Writer {
+				reached = reached[:n-1]
+			}
+			reached = append(reached, s.Last())
 		}
 	}
 	limit := mem.arena.end()

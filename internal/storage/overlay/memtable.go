@@ -73,9 +73,9 @@ func (m *memtable) add(r *row) {
 	m.rows++
 
 	// Cap a long chain with the join of all that is in it, where readers can
-	// stop. Waiting for twice as many rows as the last join had entries keeps
-	// the cost for each row constant, however large the document is.
-	if int(c.rows) < max(m.chainRows, 2*int(c.joined)) {
+	// stop. Waiting for four times as many rows as the last join had entries keeps
+	// the cost for each row small, however large the document is.
+	if int(c.rows) < max(m.chainRows, 4*int(c.joined)) {
 		return
 	}
 	// A swap may have left a gap between the rows that it covers and later ones.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -69,8 +70,13 @@ func (s *Store) apply(spans []crdt.Span, terms application) error {
 	return nil
 }
 
+// recordRooms has buffers for the records of live changes.
+var recordRooms = sync.Pool{New: func() any { return new([2 * applyBytes]byte) }}
+
 func (s *Store) applySome(spans []crdt.Span, terms application) error {
-	encoded := (&commitlog.Record{Spans: spans}).Encode()
+	room := recordRooms.Get().(*[2 * applyBytes]byte)
+	defer recordRooms.Put(room)
+	encoded := (&commitlog.Record{Spans: spans}).Append(room[:0])
 	if err := s.lockToApply(terms); err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func (r *restating) noteDeletes(spans []crdt.Span) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i := range spans {
-		for rows := wire.NewReader(spans[i].Rows); rows.Len() > 0 && rows.Err() == nil; {
+		for rows := wire.NewReader(spans[i].Rows); !spans[i].Ordinary && rows.Len() > 0 && rows.Err() == nil; {
 			if key, kind := crdt.SkipRow(rows); kind == crdt.End && key < crdt.SystemPrefix {
 				r.noteDeleted(key)
 			}
