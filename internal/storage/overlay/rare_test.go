@@ -16,7 +16,7 @@ import (
 func flushOne(t *testing.T, o *Overlay, spans ...crdt.Span) {
 	t.Helper()
 	must(t, o.Apply(spans))
-	o.Freeze(uint64(spans[len(spans)-1].To))
+	o.Freeze(o.freezes + 1)
 	_, err := o.Flush(t.Context())
 	must(t, err)
 }
