@@ -76,3 +76,18 @@ func TestTablesStayFewThoughFoldsNeverEnd(t *testing.T) {
 		}
 	}
 }
+
+// A swap leaves a small table in front of those that were merged during its fold.
+func TestASmallOldTableDoesNotHaveALargeOneRewritten(t *testing.T) {
+	o := openEmpty(t, Options{})
+	var keys []string
+	for i := range 1000 {
+		keys = append(keys, fmt.Sprint(i))
+	}
+	flushEach(t, o, 1, 1)
+	flushOne(t, o, set(1, 2, "1", keys...))
+	flushEach(t, o, 3, 5)
+	if o.NeedsMerge() {
+		t.Error("a merge is due")
+	}
+}

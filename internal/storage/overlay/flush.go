@@ -80,19 +80,19 @@ func (o *Overlay) planMerge(v *version) []layer {
 		return v.layers[i : i+1]
 	}
 
-	// Then the longest tail in which the newer tables together outweigh the
-	// oldest. Each merge doubles the table that an entry is in, which keeps both
+	// Then the longest tail in which no table outweighs all the others
+	// together. Each merge doubles the table that an entry is in, which keeps both
 	// the number of tables and the rewrites of an entry logarithmic. Layers that
 	// still have their memtables are left out, as they can still be cut; so
 	// are those that would make one writer's run too long to send.
 	tables := joinable(v.unspared(v.layers[:settled(v.layers)]), v.cut, o.opts.PieceBytes)
 	var plan []layer
-	var newer int64
+	var total, largest int64
 	for i, l := range slices.Backward(tables) {
-		if len(tables)-i >= o.opts.MergeTables && newer >= l.table.mergeCost() {
+		total, largest = total+l.table.mergeCost(), max(largest, l.table.mergeCost())
+		if len(tables)-i >= o.opts.MergeTables && total >= 2*largest {
 			plan = tables[i:]
 		}
-		newer += l.table.mergeCost()
 	}
 	return plan
 }
