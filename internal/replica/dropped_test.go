@@ -169,42 +169,55 @@ func TestADepotThatIsRestoredTwiceUnlistsOverwrittenValues(t *testing.T) {
 		"from after the homecoming":    {isCopied: true, isLater: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newComeback(t, 7, 3, nil)
-			stayer, other, returner := c.stayers[1], c.stayers[2], c.returners[0]
-			stayer.setStatus("raced", "seen")
-			c.part(false)
-			stayer.setStatus("overwritten", "first")
-			stayer.compactNow()
-			first, second := stayer.restored(), stayer.restored()
-			other.setStatus("overwritten", "second")
-			stayer.setStatus("raced", "beaten")
-			returner.setStatus("raced", "wins")
-			c.healUntil(func(s homecoming.Stats) bool { return s.Shards > 0 })
-			c.converge(c.all, len(c.all))
-			if c.awaitNoSpools(); story.isLater {
-				second = stayer.restored()
-			}
-
-			hasSurplus := func() bool { surplus, _ := stayer.store.Surplus(); return surplus != nil }
-			isCopied := func() bool { return stayer.state == api.StateCurrent && stayer.aside.Kept(stayer.aside.Superseded()) }
-			stayer.restartOnCopy(first)
-			for steps := 0; steps < 6000 && (!hasSurplus() || story.isCopied && !isCopied()); steps++ {
-				c.world.Run(10 * time.Millisecond)
-			}
-			if !story.isCopied {
-				c.world.Run(200 * time.Millisecond)
-			}
-			if !hasSurplus() {
-				t.Fatal("it has no surplus to leave")
-			}
-			stayer.restartOnCopy(second)
-			c.converge(c.all, len(c.all))
-			c.world.Run(30 * time.Second)
-			if listed := stayer.spellListed(); !slices.Equal(listed, []string{`raced="beaten"`}) || hasSurplus() {
-				t.Errorf("it lists %q, and still has a surplus: %t", listed, hasSurplus())
+			t.Parallel()
+			// The copying and the settling of a surplus each go by a timer, and either may come first.
+			for wait := time.Duration(0); !restoreTwice(t, story.isCopied, story.isLater, wait); wait += 700 * time.Millisecond {
+				if wait > 5*time.Second {
+					t.Fatal("it has no surplus to leave")
+				}
 			}
 		})
 	}
+}
+
+// restoreTwice reports false if the surplus was settled before the second restore could come.
+func restoreTwice(t *testing.T, isCopied, isLater bool, wait time.Duration) (isStaged bool) {
+	c := anotherComeback(t, 7, 3, nil)
+	stayer, other, returner := c.stayers[1], c.stayers[2], c.returners[0]
+	stayer.setStatus("raced", "seen")
+	c.part(false)
+	stayer.setStatus("overwritten", "first")
+	stayer.compactNow()
+	first, second := stayer.restored(), stayer.restored()
+	other.setStatus("overwritten", "second")
+	stayer.setStatus("raced", "beaten")
+	returner.setStatus("raced", "wins")
+	c.healUntil(func(s homecoming.Stats) bool { return s.Shards > 0 })
+	c.converge(c.all, len(c.all))
+	if c.awaitNoSpools(); isLater {
+		second = stayer.restored()
+	}
+
+	hasSurplus := func() bool { surplus, _ := stayer.store.Surplus(); return surplus != nil }
+	isKept := func() bool { return stayer.state == api.StateCurrent && stayer.aside.Kept(stayer.aside.Superseded()) }
+	c.world.Run(wait)
+	stayer.restartOnCopy(first)
+	for steps := 0; steps < 6000 && (!hasSurplus() || isCopied && !isKept()); steps++ {
+		c.world.Run(10 * time.Millisecond)
+	}
+	if !isCopied {
+		c.world.Run(200 * time.Millisecond)
+	}
+	if !hasSurplus() {
+		return false
+	}
+	stayer.restartOnCopy(second)
+	c.converge(c.all, len(c.all))
+	c.world.Run(30 * time.Second)
+	if listed := stayer.spellListed(); !slices.Equal(listed, []string{`raced="beaten"`}) || hasSurplus() {
+		t.Errorf("it lists %q, and still has a surplus: %t", listed, hasSurplus())
+	}
+	return true
 }
 
 // A depot that is slow to get the epoch has meanwhile joined the cut's changes with later ones. Its search then misses

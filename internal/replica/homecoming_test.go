@@ -24,6 +24,11 @@ type comeback struct {
 
 func newComeback(t *testing.T, stayers, returners int, prepare func(i int, d *depot)) *comeback {
 	t.Parallel()
+	return anotherComeback(t, stayers, returners, prepare)
+}
+
+// anotherComeback is for a test that is parallel already.
+func anotherComeback(t *testing.T, stayers, returners int, prepare func(i int, d *depot)) *comeback {
 	var names []string
 	for i := range stayers + returners {
 		names = append(names, fmt.Sprint("d", i))
