@@ -293,6 +293,9 @@ func (r *Relay) DropNeighbour(link host.Link) {
 			if s.peer == p && s.streamed > s.has {
 				w.lostUpTo = max(w.lostUpTo, s.streamed)
 			}
+			if s.peer == p && s.state == sending {
+				s.state = unsubscribed // it may be held, and whatever it took on waking would count as sent
+			}
 			return s.peer == p
 		})
 	}
