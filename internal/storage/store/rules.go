@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -39,7 +38,7 @@ func (b *rulebook) touch(isSign bool) {
 }
 
 func (b *rulebook) noteSpans(spans []crdt.Span) {
-	if slices.ContainsFunc(spans, func(span crdt.Span) bool { return strings.Contains(span.Rows, view.RulesKey) }) {
+	if slices.ContainsFunc(spans, func(span crdt.Span) bool { return span.MayName(view.RulesKey) }) {
 		b.touch(true)
 	}
 }
