@@ -2,7 +2,6 @@ package busy
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash"
@@ -19,6 +18,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/codec/live"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/server/httpapi"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -82,6 +82,7 @@ type player struct {
 	meter    meter
 	hottest  string
 	answers  hash.Hash64
+	answer   []byte // of the turn in hand
 	nowMs    int64
 	senders  [neighbours]live.Encoder
 	decoders [neighbours]live.Decoder
@@ -156,33 +157,32 @@ func (p *player) ask(t turn) error {
 	case "":
 		read = scan
 	}
-	var answer []byte
 	err := errors.Join(
 		p.meter(write, 1, func() (err error) { _, err = p.store.Write([]api.Edit{t.edit}, ""); return err }),
-		p.meter(read, 1, func() (err error) { answer, err = p.read(t); return err }))
+		p.meter(read, 1, func() error { return p.read(t) }))
 	for _, span := range p.store.TakeOwn() {
-		answer = append(answer, span.Rows...)
+		p.answer = append(p.answer, span.Rows...)
 	}
-	p.answers.Write(answer)
+	p.answers.Write(p.answer)
+	p.answer = p.answer[:0]
 	return err
 }
 
-func (p *player) read(t turn) (answer []byte, err error) {
+// read encodes its answer as the server does.
+func (p *player) read(t turn) error {
 	v, err := p.store.View()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer v.Close()
-	var found any
+	page := api.Page{Docs: make([]api.Doc, 1)}
 	if t.read == "" {
-		found, err = v.Scan(p.ctx, t.scan)
+		page, err = v.Scan(p.ctx, t.scan)
 	} else {
-		found, err = v.Get(t.read)
+		page.Docs[0], err = v.Get(t.read)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(found)
+	p.answer = httpapi.AppendDocs(p.answer, &page)
+	return err
 }
 
 // unsynced is a disk whose syncs cost nothing.

@@ -88,13 +88,7 @@ func sendPage(w http.ResponseWriter, r *http.Request, page api.Page) {
 		for i := range page.Docs {
 			size += len(page.Docs[i].Key) + len(page.Docs[i].Doc) + framing
 		}
-		b = append(slices.Grow(b, size), `"docs":[`...)
-		for i := range page.Docs {
-			// Each is as a GET would give it, view included.
-			b = appendDoc(append(comma(b, i), '{'), &page.Docs[i])
-			b = append(appendView(b, page.View), '}')
-		}
-		b = append(b, ']')
+		b = AppendDocs(append(slices.Grow(b, size), `"docs":`...), &page)
 		if page.Index != "" {
 			b = appendString(append(b, `,"index":`...), page.Index)
 		}

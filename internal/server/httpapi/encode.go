@@ -13,6 +13,16 @@ import (
 // The busy answers are written by hand: encoding/json would parse every
 // document again only to copy it. A fuzz test holds these functions to it.
 
+// AppendDocs appends the list of a page's documents. Each is as a GET would give it, view included.
+func AppendDocs(b []byte, page *api.Page) []byte {
+	b = append(b, '[')
+	for i := range page.Docs {
+		b = appendDoc(append(comma(b, i), '{'), &page.Docs[i])
+		b = append(appendView(b, page.View), '}')
+	}
+	return append(b, ']')
+}
+
 // appendDoc appends a document's members, without the braces around them.
 func appendDoc(b []byte, d *api.Doc) []byte {
 	b = appendString(append(b, `"key":`...), d.Key)
