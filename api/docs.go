@@ -58,8 +58,10 @@ type Doc struct {
 	Key     string          `json:"key"`
 	Doc     json.RawMessage `json:"doc"`
 	Version string          `json:"version"`
-	// Conflicts holds, by JSON pointer, the concurrent values that do not show.
-	Conflicts map[string][]Conflict `json:"conflicts"`
+	// Conflicts holds, by JSON pointer, the concurrent values that do not show. Beyond ManyConflicts it may have only the
+	// latest of each field, and those of the depot that answers. MoreConflicts counts the rest.
+	Conflicts     map[string][]Conflict `json:"conflicts"`
+	MoreConflicts int                   `json:"more_conflicts,omitempty"`
 	// Quarantined holds the ids of this key's quarantine entries. It has
 	// at most MaxListedQuarantine, and MoreQuarantined counts the rest.
 	Quarantined     []string `json:"quarantined"`
@@ -72,6 +74,9 @@ type Doc struct {
 	Authors []Author `json:"authors,omitempty"`
 	History *History `json:"history,omitempty"`
 }
+
+// ManyConflicts is how many of a document's are sure to be listed. GET /v1/conflicts lists them all, as does a scan that asks for the authors.
+const ManyConflicts = 100
 
 // Conflict is a value that lost to a concurrent write with a later timestamp.
 type Conflict struct {

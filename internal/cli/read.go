@@ -38,6 +38,9 @@ func getCommand() *cobra.Command {
 		for _, conflict := range conflictsOf(doc) {
 			c.notef("Conflict: %s", printable(conflict))
 		}
+		if doc.MoreConflicts > 0 {
+			c.notef("Conflicts: %d more (see `tideline conflicts`)", doc.MoreConflicts)
+		}
 		for _, id := range doc.Quarantined {
 			c.notef("Quarantined: %s (see `tideline quarantine`)", id)
 		}

@@ -165,16 +165,18 @@ func (s *State) HasConflicts() bool {
 }
 
 // Conflicts lists the beaten values in path order. Long values must be loaded.
-func (s *State) Conflicts() []Conflict {
+func (s *State) Conflicts() []Conflict { return s.conflictsWhere(func(*leaf) bool { return true }) }
+
+func (s *State) conflictsWhere(wanted func(*leaf) bool) []Conflict {
 	var out []Conflict
 	for field, winner := range s.rivals {
 		for i := range field {
-			if l := &field[i]; s.isConflict(l, winner) {
+			if l := &field[i]; s.isConflict(l, winner) && wanted(l) {
 				shown := winner
 				if shown == nil {
 					shown = s.shownFor(l.path)
 				}
-				out = append(slices.Grow(out, len(field)-i), s.withAdders(l.conflictWith(shown), l))
+				out = append(out, s.withAdders(l.conflictWith(shown), l))
 			}
 		}
 	}

@@ -178,6 +178,12 @@ func (d *depot) auditTrace(key string, isAuditor bool) error {
 	if api.CodeOf(err) == api.CodeNotFound {
 		return nil // it is the board, which most workloads lack, or else its owner reports it
 	}
+	if err == nil && doc.MoreConflicts > 0 {
+		var page api.Page
+		if page, err = d.api.ConflictsPage(ctx, api.Query{Prefix: key, Limit: 1}); len(page.Docs) > 0 && page.Docs[0].Key == key {
+			doc = page.Docs[0]
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -175,6 +175,7 @@ func (p *player) read(t turn) error {
 		return err
 	}
 	defer v.Close()
+	v.OwnName = depotName // as for any client
 	page := api.Page{Docs: make([]api.Doc, 1)}
 	if t.read == "" {
 		page, err = v.Scan(p.ctx, t.scan)

@@ -114,6 +114,11 @@ func (l *Lists) Page(ctx context.Context, q api.Query) (page api.QuarantinePage,
 // findConflict looks for a value in its document, where it is until its depot has withdrawn it.
 func (l *Lists) findConflict(ctx context.Context, id ID) (v segment.Value, found bool) {
 	doc, _, _ := l.Front.Get(ctx, id.Key()) // after an error it has no conflicts
+	if doc.MoreConflicts > 0 {
+		if page, _ := l.Front.Conflicts(ctx, api.Query{Prefix: doc.Key, Limit: 1}); len(page.Docs) > 0 {
+			doc = page.Docs[0]
+		}
+	}
 	for field, conflicts := range doc.Conflicts {
 		for _, c := range conflicts {
 			v = segment.Value{Key: doc.Key, Field: field, Value: string(c.Value)}

@@ -32,6 +32,7 @@ func (f *Front) View() (*view.View, error) {
 	v, err := f.store.View()
 	if err == nil {
 		v.Owed, v.OwedRefused = f.store.OwnChanges(), &f.store.OwedRefused
+		v.OwnName = f.self.Name
 	}
 	return v, err
 }
@@ -118,18 +119,31 @@ func (f *Front) Look(steps []store.Step) (api.View, error) {
 
 // Scan returns a page of documents.
 func (f *Front) Scan(ctx context.Context, q api.Query) (api.Page, error) {
+	if q.Authors {
+		return f.page(ctx, q, withAllConflicts((*view.View).Scan))
+	}
 	return f.page(ctx, q, (*view.View).Scan)
 }
 
-// Conflicts returns a page of the documents that have conflicts.
+// Conflicts returns a page of the documents that have conflicts, and lists all of those.
 func (f *Front) Conflicts(ctx context.Context, q api.Query) (api.Page, error) {
-	return f.page(ctx, q, (*view.View).Conflicts)
+	return f.page(ctx, q, withAllConflicts((*view.View).Conflicts))
+}
+
+// lister makes a page of a view's documents.
+type lister func(*view.View, context.Context, api.Query) (api.Page, error)
+
+func withAllConflicts(list lister) lister {
+	return func(v *view.View, ctx context.Context, q api.Query) (api.Page, error) {
+		v.OwnName = ""
+		return list(v, ctx, q)
+	}
 }
 
 // ConflictsAnd is Conflicts, with the documents of some other keys too, from the same view.
 // It calls others once that view is open, for a page of sorted keys and where that page ends.
 func (f *Front) ConflictsAnd(ctx context.Context, q api.Query, others func() (keys []string, next *string, err error)) (api.Page, error) {
-	return f.page(ctx, q, func(v *view.View, ctx context.Context, q api.Query) (api.Page, error) {
+	return f.page(ctx, q, withAllConflicts(func(v *view.View, ctx context.Context, q api.Query) (api.Page, error) {
 		conflicted, err := v.Conflicts(ctx, q)
 		if err != nil {
 			return conflicted, err
@@ -165,10 +179,10 @@ func (f *Front) ConflictsAnd(ctx context.Context, q api.Query, others func() (ke
 			}
 		}
 		return page, nil
-	})
+	}))
 }
 
-func (f *Front) page(ctx context.Context, q api.Query, list func(*view.View, context.Context, api.Query) (api.Page, error)) (page api.Page, err error) {
+func (f *Front) page(ctx context.Context, q api.Query, list lister) (page api.Page, err error) {
 	if err := f.store.CheckRead(q.Prefix, true); err != nil {
 		return page, err
 	}

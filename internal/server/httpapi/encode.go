@@ -29,6 +29,9 @@ func appendDoc(b []byte, d *api.Doc) []byte {
 	b = appendRaw(append(b, `,"doc":`...), d.Doc)
 	b = appendString(append(b, `,"version":`...), d.Version)
 	b = appendConflicts(append(b, `,"conflicts":`...), d.Conflicts)
+	if d.MoreConflicts > 0 {
+		b = strconv.AppendInt(append(b, `,"more_conflicts":`...), int64(d.MoreConflicts), 10)
+	}
 	b = appendStrings(append(b, `,"quarantined":`...), d.Quarantined)
 	if d.MoreQuarantined > 0 {
 		b = strconv.AppendInt(append(b, `,"more_quarantined":`...), int64(d.MoreQuarantined), 10)

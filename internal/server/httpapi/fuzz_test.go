@@ -24,7 +24,7 @@ func FuzzEncodeAgreesWithTheStandardLibrary(f *testing.F) {
 		}
 		want := answer{
 			api.Doc{
-				Key: a, Doc: json.RawMessage(`{"n":1e3}`), Version: b, Final: flag, Quarantined: []string{a, b},
+				Key: a, Doc: json.RawMessage(`{"n":1e3}`), Version: b, Final: flag, MoreConflicts: len(a) % 3, Quarantined: []string{a, b},
 				Conflicts: map[string][]api.Conflict{a: {conflict}, b: {conflict, conflict}},
 			},
 			api.View{Epoch: api.Epoch{Number: uint64(len(b)), Hash: a}, Stale: !flag},

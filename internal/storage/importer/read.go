@@ -38,6 +38,7 @@ type record struct {
 	// A scan adds these to each document, and none of them is part of it.
 	Version, Conflicts, Quarantined, Final, Epoch, Stale, Authors, History json.RawMessage
 	MoreQuarantined                                                        json.RawMessage `json:"more_quarantined"`
+	MoreConflicts                                                          json.RawMessage `json:"more_conflicts"`
 }
 
 // Read yields the documents in the file's own order. They may follow one another or be in one

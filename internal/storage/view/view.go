@@ -36,6 +36,8 @@ type View struct {
 	Now int64
 	// Grace lets some of them outlast their deadlines.
 	Grace crdt.Grace
+	// OwnName, if it is set, has a document list only so many conflicts as [api.Doc] promises. It is this depot's.
+	OwnName string
 	// Told is nil, but on a partial leaf.
 	Told *Told
 

@@ -159,6 +159,7 @@ export function documentsPage({ conflicts }) {
         `This key has ${plural(entries, "entry", "entries")} in quarantine.`)),
       doc && [
         h("div", disputes(doc).map((dispute) => disputeView(dispute, choose(dispute), reading.busy))),
+        doc.more_conflicts && h("p.foot", `${doc.more_conflicts.digits} earlier rival values are not shown.`),
         h("pre.document", stringify(doc.doc, "")),
         h("p.foot", "Version ", h("code", doc.version), `. ${standing(doc)}`,
           doc.expires && ` It expires at ${moment(doc.expires)}.`),
