@@ -12,46 +12,42 @@ const fewestInAField = 20
 // FewConflicts is [State.Conflicts] if there are no more than some number. Otherwise it lists at least so many, which are the latest
 // of each field, and also all those of the writers that must be listed. It counts the rest.
 func (s *State) FewConflicts(enough int, mustList func(clock.WriterID) bool) (listed []Conflict, more int) {
-	var counts []int
-	var times []int64
+	var fields [][]*leaf
+	var all []*leaf
 	for field, winner := range s.rivals {
-		before := len(times)
+		start := len(all)
 		for i := range field {
 			if l := &field[i]; s.isConflict(l, winner) {
-				times = append(slices.Grow(times, len(s.leaves)-len(times)), l.from.Time)
+				all = append(slices.Grow(all, len(s.leaves)-len(all)), l)
 			}
 		}
-		if len(times) > before {
-			counts = append(counts, len(times)-before)
+		if len(all) > start {
+			fields = append(fields, all[start:])
 		}
 	}
-	if len(times) == 0 {
-		return nil, 0
+	share := shareOf(enough, fields)
+	for _, field := range fields {
+		oldest, ties := latestOf(field, share)
+		winner := s.shown(field[0].path)
+		for _, l := range field {
+			isTied := l.from.Time == oldest && ties > 0
+			if isTied {
+				ties--
+			}
+			if isTied || l.from.Time > oldest || mustList(l.from.Writer) {
+				listed = append(listed, s.listedConflict(l, winner))
+			}
+		}
 	}
-	share, all := shareOf(enough, counts), len(times)
-	var last *leaf
-	var oldest int64
-	var ties int
-	listed = s.conflictsWhere(func(l *leaf) bool {
-		if last == nil || last.path != l.path {
-			oldest, ties = latestOf(times[:counts[0]], share)
-			times, counts = times[counts[0]:], counts[1:]
-		}
-		if last = l; l.from.Time == oldest && ties > 0 {
-			ties--
-			return true
-		}
-		return l.from.Time > oldest || mustList(l.from.Writer)
-	})
-	return listed, all - len(listed)
+	return listed, len(all) - len(listed)
 }
 
 // shareOf is the most that one field need list, if the fields are to list enough between them.
-func shareOf(enough int, counts []int) (share int) {
-	for share = fewestInAField; share < enough; share++ {
+func shareOf(enough int, fields [][]*leaf) (share int) {
+	for share = fewestInAField; share < enough && len(fields) > 0; share++ {
 		listed := 0
-		for _, n := range counts {
-			listed += min(n, share)
+		for _, field := range fields {
+			listed += min(len(field), share)
 		}
 		if listed >= enough {
 			break
@@ -60,10 +56,18 @@ func shareOf(enough int, counts []int) (share int) {
 	return share
 }
 
-// latestOf returns the earliest of the n latest times, and how many of those n are equal to it. It sorts them.
-func latestOf(times []int64, n int) (oldest int64, ties int) {
-	slices.Sort(times)
-	latest := times[max(0, len(times)-n):]
+// latestOf returns the time of the earliest of a field's n latest leaves, and how many of those n have it.
+func latestOf(field []*leaf, n int) (oldest int64, ties int) {
+	latest := make([]int64, 0, n+1) // the earliest first
+	for _, l := range field {
+		if len(latest) == n && l.from.Time <= latest[0] {
+			continue
+		}
+		at, _ := slices.BinarySearch(latest, l.from.Time)
+		if latest = slices.Insert(latest, at, l.from.Time); len(latest) > n {
+			latest = slices.Delete(latest, 0, 1)
+		}
+	}
 	for ties < len(latest) && latest[ties] == latest[0] {
 		ties++
 	}

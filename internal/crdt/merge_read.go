@@ -165,22 +165,24 @@ func (s *State) HasConflicts() bool {
 }
 
 // Conflicts lists the beaten values in path order. Long values must be loaded.
-func (s *State) Conflicts() []Conflict { return s.conflictsWhere(func(*leaf) bool { return true }) }
-
-func (s *State) conflictsWhere(wanted func(*leaf) bool) []Conflict {
+func (s *State) Conflicts() []Conflict {
 	var out []Conflict
 	for field, winner := range s.rivals {
 		for i := range field {
-			if l := &field[i]; s.isConflict(l, winner) && wanted(l) {
-				shown := winner
-				if shown == nil {
-					shown = s.shownFor(l.path)
-				}
-				out = append(out, s.withAdders(l.conflictWith(shown), l))
+			if l := &field[i]; s.isConflict(l, winner) {
+				out = append(slices.Grow(out, len(field)-i), s.listedConflict(l, winner))
 			}
 		}
 	}
 	return out
+}
+
+// listedConflict takes a leaf that is a conflict, and what shows at its path.
+func (s *State) listedConflict(l, winner *leaf) Conflict {
+	if winner == nil {
+		winner = s.shownFor(l.path)
+	}
+	return s.withAdders(l.conflictWith(winner), l)
 }
 
 // Version identifies the writes that the document shows. It is the same on every

@@ -38,8 +38,16 @@ func differInADigit(a, b string) bool {
 	for i < min(len(a), len(b))-1 && a[i] == b[i] {
 		i++
 	}
-	const respelling = `eE\{`
-	return a[i] != b[i] && a[i]-'0' < 10 && b[i]-'0' < 10 && !strings.ContainsAny(a, respelling) && !strings.ContainsAny(b, respelling)
+	return a[i] != b[i] && a[i]-'0' < 10 && b[i]-'0' < 10 && !mayBeRespelt(a) && !mayBeRespelt(b)
+}
+
+func mayBeRespelt(text string) bool {
+	for i := range len(text) {
+		if c := text[i]; c == 'e' || c == 'E' || c == '\\' || c == '{' {
+			return true
+		}
+	}
+	return false
 }
 
 // SameDigits reports whether two texts that are the [Same] also spell their numbers alike.

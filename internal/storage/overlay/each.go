@@ -57,8 +57,16 @@ func (g *getter) visitExcerpt(s *excerpt, key string, visit func(*crdt.Entry) bo
 	if s.table == nil {
 		arena, head := s.mem.chainOf(key)
 		g.joiner.collect(&arena, head, &s.window)
+		rows := &s.window
+		if s.window.rowsAreNew {
+			rows = new(window)
+		}
 		for _, r := range g.joiner.records {
-			if more, _ := g.visitList(r.entries, &s.window, visit); !more { // Apply has checked all rows
+			w := rows
+			if r.joined {
+				w = &s.window
+			}
+			if more, _ := g.visitList(r.entries, w, visit); !more { // Apply has checked all rows
 				return false, nil
 			}
 		}

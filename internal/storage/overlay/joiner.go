@@ -21,6 +21,7 @@ type window struct {
 	// The rest applies to memtables.
 	floor, limit position // records outside [floor, limit) are left out
 	raw          bool     // joined records are too, as they may hide wanted rows
+	rowsAreNew   bool     // held covers no record but joined ones
 	// If shown is set, records from unsettled on may belong to an Apply that has
 	// not finished. Only the raw rows that shown covers count there.
 	unsettled position

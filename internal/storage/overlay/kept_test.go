@@ -3,6 +3,7 @@ package overlay
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -133,6 +134,10 @@ func (r keepingRig) checkSince(m Moment, then clock.Vector) {
 	}
 	for _, key := range modelKeys {
 		entries, err := v.Since(m, key)
+		each := visited(r.t, func(visit func(*crdt.Entry) bool) error { return v.EachSince(m, key, visit) })
+		if len(each)+len(entries) > 0 && !reflect.DeepEqual(each, entries) {
+			r.t.Fatalf("EachSince gives %q as\n%+v\nand Since as\n%+v", key, each, entries)
+		}
 		if must(r.t, err); len(entries) > 0 {
 			got[key] = entries
 		}

@@ -152,8 +152,8 @@ func decoded(t *testing.T, seq iter.Seq2[crdt.Doc, error]) iter.Seq2[crdt.Doc, e
 }
 
 // visited joins all that [View.Each] visits.
-func visited(t *testing.T, v *View, key string) (entries []crdt.Entry) {
-	must(t, v.Each(key, func(e *crdt.Entry) bool {
+func visited(t *testing.T, each func(visit func(*crdt.Entry) bool) error) (entries []crdt.Entry) {
+	must(t, each(func(e *crdt.Entry) bool {
 		entries = append(entries, crdt.Entry{})
 		crdt.ReadEntry(wire.NewReader(string(crdt.AppendEntry(nil, e))), &entries[len(entries)-1])
 		return true
@@ -170,7 +170,8 @@ func (h *history) expectView(t *testing.T, v *View, cut, now clock.Vector) {
 	all := collect(t, v.Docs(t.Context(), ""))
 	h.expect(t, "Docs", all, cut, now)
 	for key, want := range all {
-		if got := visited(t, v, key); !reflect.DeepEqual(got, want) {
+		got := visited(t, func(visit func(*crdt.Entry) bool) error { return v.Each(key, visit) })
+		if !reflect.DeepEqual(got, want) {
 			t.Fatalf("Each gives %q as\n%+v\nand Docs as\n%+v", key, got, want)
 		}
 	}

@@ -16,6 +16,7 @@ type Moment struct {
 	lateSifts uint64
 	freezes   uint64
 	settled   position
+	isAtRest  bool // no Apply was under way
 	clock     frontier
 	beside    *Moment // see [View.Join]
 }
@@ -32,7 +33,7 @@ func (m Moment) Bytes() int { return len(m.clock.pages) * int(unsafe.Sizeof(*m.c
 
 // Moment is for [View.Since].
 func (v *View) Moment() Moment {
-	m := Moment{v.rank, v.sifts.lateCount, v.freezes, v.settled, v.clock, nil}
+	m := Moment{v.rank, v.sifts.lateCount, v.freezes, v.settled, v.settled == v.limit, v.clock, nil}
 	if v.beside != nil {
 		m.beside = new(v.beside.Moment())
 	}
@@ -78,7 +79,7 @@ func (v *View) KeysSince(ctx context.Context, m Moment, from, end string) iter.S
 }
 
 func (v *View) excerptsSince(m *Moment, yield func(excerpt) bool) bool {
-	news := window{cut: v.clock.cut, held: &m.clock}
+	news := window{held: &m.clock, rowsAreNew: m.isAtRest} // that clock includes the cut
 	for _, l := range v.version.layers {
 		if l.applies > m.rank.applies && !yield(l.excerpt(m.narrow(news, l.freezes))) {
 			return false
