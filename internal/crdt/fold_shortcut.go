@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/jsonvalue"
@@ -55,9 +56,18 @@ func (f *shortCut) fold(old []Entry, changes Doc) bool {
 	f.out, *first = append(f.out[:0], (*first)[0]), (*first)[1:]
 	for edited, isEdited := f.nextEdited(); isEdited || len(old) > 0; {
 		var was []Entry
+		unedited := len(old)
+		if isEdited {
+			unedited = sort.Search(len(old), func(i int) bool { return old[i].Path >= edited })
+		}
+		kept := f.keepSingles(old[:unedited])
+		if old, unedited = old[kept:], unedited-kept; !isEdited && unedited == 0 {
+			break
+		}
 		at := len(f.out)
-		if !isEdited || len(old) > 0 && old[0].Path < edited {
-			if was, old = cutField(old); !f.foldUnedited(was) {
+		if unedited > 0 {
+			was, old = cutField(old)
+			if f.field.startField(was[0].Path); !f.foldField(was, false) {
 				return false
 			}
 		} else {
@@ -148,13 +158,17 @@ func cutField(entries []Entry) (field, rest []Entry) {
 	return entries[:n], entries[n:]
 }
 
-func (f *shortCut) foldUnedited(was []Entry) bool {
-	if len(was) == 1 && was[0].Kind.class() == Value {
-		f.out = append(f.out, was[0])
-		return len(was[0].CausalContext) == 0
+// keepSingles keeps the leading fields that are just one value, as most are, and counts them. None may have been edited.
+func (f *shortCut) keepSingles(old []Entry) (n int) {
+	for last := &f.out[len(f.out)-1]; n < len(old); n++ {
+		e := &old[n]
+		if e.Kind.class() != Value || len(e.CausalContext) > 0 || n+1 < len(old) && old[n+1].Path == e.Path || !mayFollow(last, e.Path, false) {
+			break
+		}
+		last = e
 	}
-	f.field.startField(was[0].Path)
-	return f.foldField(was, false)
+	f.out = append(f.out, old[:n]...)
+	return n
 }
 
 // foldField folds the edits that have been gathered into what the field was. If it reports that the short cut applies, it has added some entry.

@@ -40,6 +40,10 @@ func (f *folder) findEdits(entries []crdt.Entry) bool {
 	f.edits = f.edits[:0]
 	from := 0 // the first old entry that has not been matched
 	for start, end := 0, 0; start < len(entries); start = end {
+		same := sameFields(old.entries[from:], entries[start:])
+		if from, start = from+same, start+same; start == len(entries) {
+			break
+		}
 		end = fieldEnd(entries, start)
 		at, to := old.findField(from, &entries[start])
 		if at != from {
@@ -47,10 +51,7 @@ func (f *folder) findEdits(entries []crdt.Entry) bool {
 		}
 		from = to
 		was, field := old.entries[at:to], entries[start:end]
-		same := samePrefix(was, field)
-		if same == len(was) && same == len(field) {
-			continue
-		}
+		same = samePrefix(was, field)
 		// Only the record's own entries can be kept, and a cell has at least one.
 		kept := 0
 		for kept < min(same, len(field)-1, maxKept) && old.ages[at+kept].value <= old.stamp {
@@ -63,6 +64,19 @@ func (f *folder) findEdits(entries []crdt.Entry) bool {
 		f.edits = append(f.edits, cellEdit{labelOf(path, kept), field[kept:]})
 	}
 	return from == len(old.entries)
+}
+
+// sameFields counts the leading entries of two lists that make up fields in which they do not differ.
+func sameFields(a, b []crdt.Entry) int {
+	n := 0
+	for n < min(len(a), len(b)) && isInField(&a[n], &b[n]) && sameInField(&a[n], &b[n]) {
+		n++
+	}
+	goesOn := func(list []crdt.Entry) bool { return n < len(list) && isInField(&list[n], &list[n-1]) }
+	for n > 0 && (goesOn(a) || goesOn(b)) {
+		n--
+	}
+	return n
 }
 
 func (f *folder) hasLong(field []crdt.Entry) bool {

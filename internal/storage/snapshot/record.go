@@ -77,9 +77,13 @@ func (d *document) reset(key string) {
 // fieldEnd is the index just past the field that starts at entry i.
 func fieldEnd(entries []crdt.Entry, i int) int {
 	first := &entries[i]
-	for i++; i < len(entries) && entries[i].Path == first.Path && entries[i].Incarnation == first.Incarnation; i++ {
+	for i++; i < len(entries) && isInField(&entries[i], first); i++ {
 	}
 	return i
+}
+
+func isInField(e, other *crdt.Entry) bool {
+	return e.Path == other.Path && e.Incarnation == other.Incarnation
 }
 
 // An entry starts with a varint of its kind and these flags. The first three

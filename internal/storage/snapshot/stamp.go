@@ -71,12 +71,15 @@ func (d *document) findSlot(start, end int, e *crdt.Entry) (int, bool) {
 // samePrefix counts the leading entries that two versions of one field share.
 func samePrefix(a, b []crdt.Entry) int {
 	for i := range min(len(a), len(b)) {
-		x, y := &a[i], &b[i]
-		if x.Writer != y.Writer || x.Tag != y.Tag || !sameValue(x, y) || !slices.Equal(x.CausalContext, y.CausalContext) {
+		if !sameInField(&a[i], &b[i]) {
 			return i
 		}
 	}
 	return min(len(a), len(b))
+}
+
+func sameInField(a, b *crdt.Entry) bool {
+	return a.Writer == b.Writer && a.Tag == b.Tag && sameValue(a, b) && slices.Equal(a.CausalContext, b.CausalContext)
 }
 
 // sameValue reports whether two entries of one slot differ at most in their causal contexts.
