@@ -13,8 +13,8 @@ type Absorbed struct {
 	Tabled int     // how many went into tables, repeats included
 }
 
-// mostUntabled entries are kept in order by insertion. For more, it pays to have the layers joined.
-const mostUntabled = 512
+// So many entries, with so much text, are copied and kept in order by insertion. For more, it pays to have the layers joined.
+const mostUntabled, mostUntabledBytes = 512, 256 << 10
 
 // Absorb puts new entries straight into a whole document's tables. They may come in any order, and may repeat slots. It is
 // quickest if the newest come first, since idle names are then dropped as they are read. The rest must go on to [Abridgement.Take].
@@ -43,21 +43,25 @@ type absorber struct {
 	*builder
 	Absorbed
 	entries []Entry // the document's own
+	bytes   int     // of the values that were for no table
 	fewest  int
 	last    int // the table that took the last entry
 }
 
-func (in *absorber) take(e *Entry) (fits bool) {
+func (in *absorber) take(e *Entry) (ok bool) {
 	found := in.last < len(in.fields) && CompareField(e, &in.fields[in.last].field) == 0
 	if !found {
 		in.last, found = in.find(e)
 	}
 	if found {
-		if fits = fitsATable(e); fits {
+		if ok = fitsATable(e); ok {
 			in.add(in.last, e)
 			in.Tabled++
 		}
-		return fits
+		return ok
+	}
+	if in.bytes += len(e.Value); in.bytes > mostUntabledBytes {
+		return false
 	}
 	at := in.keep(e)
 	lo, hi := fieldAround(in.Rest, at)
