@@ -25,6 +25,7 @@ type epochs struct {
 	// folding says that a candidate is being folded, which stopFold can end early.
 	folding  bool
 	stopFold context.CancelFunc
+	race     race
 	// lastFolding, unless it is nil, may still hold a view, in case the node must fold again.
 	lastFolding *store.Folding
 	// reserved, likewise, may hold one for the last draft that this node has kept back.

@@ -24,6 +24,7 @@
 //	epochs.go    which epoch to move to, and the swap
 //	remainder.go folding it late, in place of a fetch
 //	voting.go    this node's part in choosing the next
+//	race.go      fetching that beside a fold which is too slow
 //	early.go     when to compact ahead of the timer
 //	state.go     the facts from which package catchup decides whether the node is stale, with origin.go
 //	alarms.go    what needs an operator, with status.go and leaving.go
@@ -361,6 +362,7 @@ func (r *Replica) Tick() {
 	if hung := r.store.Hung(); hung != nil { // no epoch can be adopted here
 		r.compact.Refuse(hung)
 	}
+	r.tendRace()
 	r.compact.Tick()
 	r.copies.Tick()
 	r.members.Poll()

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -51,6 +50,7 @@ type neighbour struct {
 	transfer  *transfer.Transfer
 	links     map[host.Link]host.Peer
 	clock     clock.Vector
+	epoch     epoch.ID
 
 	tape *tape
 	// began is when the tape starts, or nil.
@@ -77,9 +77,8 @@ func (b *Bench) newNeighbour(number int, t *tape, nodeAddr string, began *atomic
 	n.loop = loop.New(n.transport)
 	n.transfer = transfer.New(n.loop, transfer.Config{})
 	n.relay = relay.New(n.loop, relay.Config{Self: clock.WriterID(1<<32 + 2*number), TailBytes: 1 << 30}, n, n.transfer)
-	n.relay.SetEpoch(t.Epoch, t.Cut)
 	n.mesh = mesh.New(n.loop, mesh.Config{Name: neighbourName(number), Seeds: []string{nodeAddr}}, n)
-	n.mesh.SetSelf(mesh.Self{Genesis: t.Genesis, Epoch: t.Epoch, Voters: t.Voters, State: api.StateCurrent})
+	n.follow(t.Epoch)
 	n.mesh.SetMembers(nil)
 	return n, nil
 }
@@ -94,6 +93,9 @@ func (n *neighbour) Tick() {
 	if began := n.began.Load(); began != nil {
 		n.takeUpTo(min(len(n.tape.Spans), int(time.Since(*began).Seconds()*float64(n.tape.Spec.Rate))))
 		n.tendBacklogs(time.Since(*began))
+	}
+	if newest := n.mesh.Newest(); newest.Number > n.epoch.Number {
+		n.follow(newest)
 	}
 	n.mesh.Tick()
 	n.transfer.Tick()

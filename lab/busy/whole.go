@@ -33,6 +33,8 @@ type Machine struct {
 	// Backlogs is how many depots return as those begin. Withheld is the share of them for which the node has no processor.
 	Backlogs int
 	Withheld float64
+	// Compacts has the node begin a compaction as the measured seconds do.
+	Compacts bool
 }
 
 // Whole is what a real node did in the measured seconds.
@@ -47,7 +49,8 @@ type Whole struct {
 	// Reads and Writes are the waits, from when each was due, in order. Failed counts those that were refused, or not answered in time.
 	Reads, Writes []time.Duration
 	Failed        int
-	Failure       error // the first
+	Failure       error           // the first
+	Compaction    *LiveCompaction // nil unless one was asked for
 }
 
 const (
@@ -128,6 +131,10 @@ func (r *wholeRun) play(ctx context.Context, g *errgroup.Group) error {
 	r.began.Store(&began)
 	var asking sync.WaitGroup
 	defer asking.Wait()
+	if r.Compacts {
+		r.result.Compaction = new(LiveCompaction)
+		time.AfterFunc(time.Duration(r.Warm)*time.Second, func() { r.compact(ctx) })
+	}
 	asking.Go(func() { r.askAll(ctx, began) })
 
 	sleepUntil(ctx, began.Add(time.Duration(r.Warm)*time.Second))
@@ -240,6 +247,7 @@ func (r *wholeRun) sendRead(ctx context.Context, t turn) (err error) {
 func (r *wholeRun) note(waits *[]time.Duration, wait time.Duration, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.result.Compaction.note(wait, waits == &r.result.Writes)
 	if *waits = append(*waits, wait); err == nil {
 		return
 	}
@@ -264,7 +272,7 @@ func (w *Whole) Report() string {
 	if w.Failed > 0 {
 		text += fmt.Sprintf("%d requests failed, the first with: %v\n", w.Failed, w.Failure)
 	}
-	return text
+	return text + w.Compaction.report()
 }
 
 // Summary is for scripts.

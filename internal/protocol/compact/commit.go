@@ -8,8 +8,8 @@ import (
 )
 
 // decision is the state between a quorum of accepts and the swap. The successor is
-// chosen at that quorum, but a node announces it only once the slower voters have
-// caught up. Nodes on different epochs trade no changes, so a node that is still folding
+// chosen at that quorum, but a node gives the slower voters a little time before it
+// announces that. Nodes on different epochs trade no changes, so a node that is still folding
 // at the commit drops out of live sync, whereas waiting delays only whoever asked.
 type decision struct {
 	at           time.Time // zero until this node has counted a quorum
@@ -35,7 +35,7 @@ func (c *Compact) commit(now time.Time) {
 		d.accepts = accepts
 		d.lastAcceptAt = now
 	}
-	awaitsStragglers := now.Sub(d.lastAcceptAt) < c.stragglerWait() && now.Sub(d.at) < maxCommitDelay
+	awaitsStragglers := now.Sub(d.lastAcceptAt) < c.stragglerWait() && !c.hasWaitedEnough(now)
 	if c.cfg.Sharing.Due() || c.current != nil && c.current.joined { // depots that have returned are waiting
 		awaitsStragglers = awaitsStragglers && now.Sub(d.at) < minStragglerWait+2*c.spreadTime()
 	}
@@ -48,6 +48,11 @@ func (c *Compact) commit(now time.Time) {
 	c.log.Info("epoch committed", "epoch", id, "ballot", decided.Ballot, "accepted", c.seen.Accepts.Count())
 	c.lastVote = lastVote{id, c.voters, c.seen.Accepts}
 	c.store.Committed(id)
+}
+
+// hasWaitedEnough reports that the folds which were worth finishing have had their time, and the last fetches a little more.
+func (c *Compact) hasWaitedEnough(now time.Time) bool {
+	return now.Sub(c.namedAt) >= FoldPatience+c.spreadTime() && now.Sub(c.decision.at) >= lastCall
 }
 
 // lastVote is how the last epoch that this node saw committed was chosen.

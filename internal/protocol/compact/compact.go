@@ -85,6 +85,8 @@ type Store interface {
 	// Fold builds the current epoch's successor, durably, and always calls done.
 	// It is called only once Clock includes the cut.
 	Fold(plan epoch.Plan, done func(epoch.ID, error))
+	// FoldIsSlow reports that the fold under way will not end within [FoldPatience], so that its snapshot should be fetched too.
+	FoldIsSlow() bool
 	// Fetch gets a candidate from other nodes. It need never call done.
 	Fetch(id epoch.ID, done func(error))
 	// Fetched is a figure that changes whenever the fetch of a snapshot gets further.
@@ -206,7 +208,9 @@ type instance struct {
 	// fetched is the store's last figure, and headwayAt is when this node last got nearer to having the snapshot.
 	fetched   int64
 	headwayAt time.Time
-	compared  paxos.Proposal // the last to be checked against this node's fold
+	// namedAt is when this node heard of the highest ballot's proposal.
+	namedAt  time.Time
+	compared paxos.Proposal // the last to be checked against this node's fold
 	// disownedIn is the ballot whose silence made this node give up its accept.
 	disownedIn paxos.Ballot
 
@@ -383,6 +387,9 @@ func (c *Compact) observe(now time.Time) {
 	// Voters that ask for their seats can start each attempt before the last has gone idle.
 	if newRound && c.draftsEpoch() && !c.rescuable() {
 		c.unbuilt = c.seen
+	}
+	if gossip.Proposal != c.seen.Proposal {
+		c.namedAt = now
 	}
 	c.noteShortfall(gossip, now)
 	c.seen = gossip

@@ -319,3 +319,27 @@ func TestChaos(t *testing.T) {
 		t.Errorf("only %d epochs were committed under faults", epochs)
 	}
 }
+
+// The folds take as long as those of 400 busy depots did.
+func TestSlowFoldsAreOvertakenByFetches(t *testing.T) {
+	s := newSwarm(t, 5, 40, simnet.LAN, 0)
+	for i, d := range s.Members {
+		d.foldTime, d.fetchTime = time.Duration(40+7*i)*time.Second, 25*time.Second
+	}
+	s.Members[0].request()
+	s.awaitEpoch(2, 80*time.Second)
+	for i, d := range s.Members {
+		if isQuick := d.foldTime-s.Members[1].foldTime <= FoldPatience; isQuick != (d.fetches == 0) {
+			t.Errorf("depot %d folds in %v, and began %d fetches", i, d.foldTime, d.fetches)
+		}
+	}
+}
+
+func TestCommitDoesNotWaitMinutesForATrickleOfStragglers(t *testing.T) {
+	s := newSwarm(t, 5, 21, simnet.LAN, 0)
+	s.slowFolds(20*time.Second, 20*time.Second)
+	for i, d := range s.Members[11:] {
+		d.foldTime = time.Duration(29+9*i) * time.Second
+	}
+	s.AwaitThat("the commit", 22*time.Second+FoldPatience, s.Members[0].request().given)
+}

@@ -1,6 +1,8 @@
 package compact
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -104,7 +106,7 @@ func (in *instance) learnValue(v paxos.Value) *draft {
 }
 
 // build works toward holding the highest ballot's candidate: by folding it if this
-// node can, and otherwise by fetching it.
+// node can, and by fetching it if it cannot, or not in time.
 func (c *Compact) build(now time.Time) {
 	if !c.active() || c.decision.committed || !c.draftsEpoch() {
 		return
@@ -128,9 +130,11 @@ func (c *Compact) build(now time.Time) {
 			return
 		}
 	}
-	if c.folding != nil && now.Sub(c.folding.foldBegan) < maxFold {
+	folds := c.folding != nil && now.Sub(c.folding.foldBegan) < maxFold
+	if folds {
 		c.reportProgress(now)
-	} else if c.seen.Named() {
+	}
+	if c.seen.Named() && (!folds || c.store.FoldIsSlow()) {
 		c.fetchProposal(now)
 		if c.headwayAt.After(c.progressAt) {
 			c.reportProgress(now)
@@ -195,7 +199,7 @@ func (c *Compact) fold(d *draft, now time.Time) {
 	d.foldBegan = now
 	c.store.Fold(d.value.Plan(c.cut), func(id epoch.ID, err error) {
 		c.folding = nil
-		if c.instance != startedIn {
+		if c.instance != startedIn || errors.Is(err, context.Canceled) {
 			return
 		}
 		if err != nil {

@@ -1,6 +1,7 @@
 package compact
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -49,7 +50,9 @@ type depot struct {
 	index     int
 	peers     []*depot // that it dials
 
-	foldTime   time.Duration
+	foldTime time.Duration
+	// fetchTime, if set, has it fetch beside a slow fold. Otherwise a fetch takes as long as a fold.
+	fetchTime  time.Duration
 	faulty     bool // its folds give the wrong hash
 	inexact    bool // its folds fail
 	catchingUp bool
@@ -72,7 +75,7 @@ type depot struct {
 
 	folds, fetches, pins int
 	fetched              int64
-	adoptedAt            time.Duration
+	adoptedAt, foldEnds  time.Duration
 }
 
 func newSwarm(t testing.TB, seed uint64, size int, path simnet.Path, every time.Duration) *swarm {
@@ -221,7 +224,7 @@ func (d *depot) announce(link host.Link) {
 
 func (d *depot) Tick() {
 	d.compact.Tick()
-	if d.target.Number > d.epoch.Number && d.compact.folding == nil && (d.shelf[d.target] || d.available(d.target)) {
+	if d.target.Number > d.epoch.Number && (d.compact.folding == nil || d.fetchTime > 0) && (d.shelf[d.target] || d.available(d.target)) {
 		d.shelf[d.target] = true
 		d.adopt(d.target)
 	}
@@ -305,6 +308,7 @@ func (d *depot) Fold(plan epoch.Plan, done func(epoch.ID, error)) {
 		d.swarm.t.Errorf("%s: asked to fold a cut beyond its clock or short of its epoch", d.Name)
 	}
 	d.folds++
+	d.foldEnds = d.swarm.Elapsed() + d.foldTime
 	manifest := wire.AppendBool(epoch.AppendVoters(cut.Append(epoch.AppendTime(d.epoch.Append(nil), plan.Time)), plan.Voters), d.faulty)
 	id := epoch.ID{Number: d.epoch.Number + 1, Hash: sha256.Sum256(manifest)}
 	d.After(d.foldTime, func() {
@@ -321,6 +325,10 @@ func (d *depot) available(id epoch.ID) bool {
 	return slices.ContainsFunc(d.swarm.Members, func(o *depot) bool {
 		return o.shelf[id] && o.Running() && d.swarm.Reaches(o.Node, d.Node)
 	})
+}
+
+func (d *depot) FoldIsSlow() bool {
+	return d.fetchTime > 0 && d.foldEnds-d.swarm.Elapsed() > FoldPatience
 }
 
 func (d *depot) CatchingUp() bool { return d.catchingUp }
@@ -342,7 +350,7 @@ func (d *depot) Fetch(id epoch.ID, done func(error)) {
 			d.After(time.Second, try)
 		}
 	}
-	d.After(d.foldTime, try)
+	d.After(cmp.Or(d.fetchTime, d.foldTime), try)
 }
 
 func (d *depot) Committed(id epoch.ID) {

@@ -43,11 +43,14 @@ const (
 	// maxRoundTrip caps a measurement, which may have spanned a pause.
 	maxRoundTrip = 5 * time.Second
 
-	// The commit waits for the next straggler between these bounds, and for all
-	// of them together at most maxCommitDelay [8].
+	// The commit waits for the next straggler between these bounds [8].
 	minStragglerWait = 150 * time.Millisecond
 	maxStragglerWait = 30 * time.Second
-	maxCommitDelay   = 2 * time.Minute
+	// FoldPatience is how long it waits for all folds, from the naming of their hash. It is about what a
+	// fetch takes when many make one, so a node that would need longer fetches instead [710].
+	FoldPatience = 30 * time.Second
+	// lastCall is how long it waits for stragglers from the quorum on, even if that came later [710].
+	lastCall = 8 * time.Second
 
 	// clocksAgreeWithin is how far apart two readings of sound clocks may be. It
 	// allows for the time that word of a ballot takes to spread [56].

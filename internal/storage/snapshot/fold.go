@@ -22,7 +22,7 @@ func (s *Shelf) Import(ctx context.Context, genesis epoch.Hash, docs iter.Seq2[c
 	f, err := newFolding(nothing, plan, crdt.Verdicts{}, nil)
 	var snap *Snapshot
 	if err == nil {
-		snap, err = f.whole(ctx, docs, nil)
+		snap, err = f.whole(ctx, docs, nil, nil)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("import the first epoch: %w", err)
@@ -47,6 +47,8 @@ type Changes struct {
 	Endings iter.Seq2[crdt.Doc, error]
 	// Deletes, unless it is nil, reports whether a key has a plain delete among them.
 	Deletes func(key string) (bool, error)
+	// Headway, unless it is nil, follows a fold of all keys.
+	Headway *Headway
 }
 
 // Lapses is given the values that a fold's deadlines take, and the beaten ones and lost claims that it drops, in key order. It has no effect on the snapshot.
@@ -64,7 +66,7 @@ func (s *Shelf) FoldKeeping(ctx context.Context, parent *Snapshot, changes Chang
 	f, err := parent.startFold(changes, plan)
 	var snap *Snapshot
 	if err == nil {
-		snap, err = f.whole(ctx, changes.Docs, lapses)
+		snap, err = f.whole(ctx, changes.Docs, lapses, changes.Headway)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("fold the successor of epoch %s: %w", parent.id, err)
@@ -111,10 +113,10 @@ func newFolding(parent *Snapshot, plan epoch.Plan, verdicts crdt.Verdicts, close
 }
 
 // whole is a fold in one shard.
-func (f *folding) whole(ctx context.Context, changes iter.Seq2[crdt.Doc, error], lapses Lapses) (*Snapshot, error) {
+func (f *folding) whole(ctx context.Context, changes iter.Seq2[crdt.Doc, error], lapses Lapses, h *Headway) (*Snapshot, error) {
 	folder := f.newFolder(ctx, carry{}, lapses)
 	defer folder.job.end()
-	blocks, err := folder.fold("", "", changes)
+	blocks, err := folder.fold("", "", folder.watched(ctx, changes, h))
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +155,6 @@ func (f *folder) fold(from, to string, changes iter.Seq2[crdt.Doc, error]) ([]bl
 		f.seek(from)
 	}
 	const gatherEvery = 1024 // blocks
-	var done [][]block
 	previous := []byte{}
 	for change, err := range changes {
 		if err != nil {
@@ -170,14 +171,16 @@ func (f *folder) fold(from, to string, changes iter.Seq2[crdt.Doc, error]) ([]bl
 			return nil, err
 		}
 		if len(f.out) >= gatherEvery {
-			done, f.out = append(done, gather(f.out)), f.out[:0]
+			f.gathered, f.out = append(f.gathered, gather(f.out)), f.out[:0]
 		}
 	}
 	if err := f.advance(to); err != nil {
 		return nil, err
 	}
 	f.finish()
-	return gather(append(done, f.out)...), f.err
+	blocks := gather(append(f.gathered, f.out)...)
+	f.gathered = nil
+	return blocks, f.err
 }
 
 func (f *folder) carry() carry { return carry{slices.Clip(f.list.added), f.gap, *f.at.Epitaphs()} }

@@ -19,7 +19,8 @@ type folder struct {
 	lapses        Lapses
 	gap           bool // a key has vanished since the last document written
 	old, new      document
-	sample        []byte // see learnAsItGoes
+	gathered      [][]block // those that came before out
+	sample        []byte    // see learnAsItGoes
 	// Scratch space: allocating these for each document would keep the collector busy.
 	merger         crdt.Folder
 	edits          []cellEdit

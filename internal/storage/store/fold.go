@@ -32,10 +32,11 @@ func (s *Store) FoldKeeping(ctx context.Context, parent epoch.ID, plan epoch.Pla
 // Folding can fold one plan more than once. It keeps the view of its first fold, since later writes may put the cut
 // out of the overlay's reach. It is for one goroutine at a time.
 type Folding struct {
-	store  *Store
-	parent epoch.ID
-	plan   epoch.Plan
-	view   *view.View
+	store   *Store
+	parent  epoch.ID
+	plan    epoch.Plan
+	view    *view.View
+	headway *snapshot.Headway
 }
 
 // NewFolding reads nothing yet. The caller must close the result.
@@ -57,6 +58,12 @@ func (f *Folding) TakeView(other *Folding) {
 	if other != nil && other.parent == f.parent && maps.Equal(other.plan.Cut, f.plan.Cut) {
 		f.view, other.view = other.view, nil
 	}
+}
+
+// Follow returns the headway of the next fold.
+func (f *Folding) Follow() *snapshot.Headway {
+	f.headway = &snapshot.Headway{Sleep: f.store.cfg.Sleep}
+	return f.headway
 }
 
 // Number is that of the epoch that it folds.
@@ -83,6 +90,7 @@ func (f *Folding) Fold(ctx context.Context, lapses Lapses) (_ epoch.ID, err erro
 	if err != nil {
 		return epoch.ID{}, err
 	}
+	changes.Headway = f.headway
 	snap, err := s.shelf.FoldKeeping(ctx, v.Snapshot, changes, plan, s.byDepot(v, lapses))
 	if err != nil {
 		return epoch.ID{}, err

@@ -57,6 +57,7 @@ func benchBusyCommand() *cobra.Command {
 	flags.StringVar(&b.machine.Binary, "binary", "", "the tideline to run (default the one beside this program)")
 	flags.IntVar(&b.machine.Backlogs, "backlogs", 0, "how many depots' backlogs of three hours reach the node as the measured seconds begin")
 	flags.Float64Var(&b.machine.Withheld, "withheld", 0, "the `share` of those seconds for which the node is kept from its processor, from 0 to 0.9")
+	flags.BoolVar(&b.machine.Compacts, "compact", false, "have the node compact as the measured seconds begin")
 	flags.IntVar(&b.port, "port", 7500, "the first of the two ports that it uses, on the loopback address")
 	flags.StringVar(&b.profile, "profile", "", "save a profile to this `file`, if only one thing is measured")
 	return cmd

@@ -1,0 +1,63 @@
+package busy
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
+)
+
+// afterSwap is for how long waits are put down to a swap.
+const afterSwap = 10 * time.Second
+
+// LiveCompaction is what came of one under the load.
+type LiveCompaction struct {
+	// Took is zero if it did not end with the tape.
+	Took time.Duration
+	// LongestRead and LongestWrite are of the requests that ended from the swap on, and were due within afterSwap of it.
+	LongestRead, LongestWrite time.Duration
+
+	swappedAt time.Time
+}
+
+// compact asks the node for an epoch. It is the only voter, so it swaps as soon as it has folded.
+func (r *wholeRun) compact(ctx context.Context) {
+	began := time.Now()
+	if _, err := r.client.Compact(ctx); err == nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.result.Compaction.Took, r.result.Compaction.swappedAt = time.Since(began), time.Now()
+	}
+}
+
+// note takes the wait of a request that has just ended.
+func (c *LiveCompaction) note(wait time.Duration, isWrite bool) {
+	switch {
+	case c == nil || c.Took == 0 || time.Since(c.swappedAt)-wait > afterSwap:
+	case isWrite:
+		c.LongestWrite = max(c.LongestWrite, wait)
+	default:
+		c.LongestRead = max(c.LongestRead, wait)
+	}
+}
+
+func (c *LiveCompaction) report() string {
+	switch {
+	case c == nil:
+		return ""
+	case c.Took == 0:
+		return "the compaction did not end\n"
+	}
+	return fmt.Sprintf("the compaction took %.1f s; after its swap, a read waited up to %d ms, and a write %d\n",
+		c.Took.Seconds(), c.LongestRead.Milliseconds(), c.LongestWrite.Milliseconds())
+}
+
+// follow moves to the node's epoch. It keeps the first cut, which only says what need not be sent.
+func (n *neighbour) follow(id epoch.ID) {
+	n.epoch = id
+	n.mesh.SetSelf(mesh.Self{Genesis: n.tape.Genesis, Epoch: id, Voters: n.tape.Voters, State: api.StateCurrent})
+	n.relay.SetEpoch(id, n.tape.Cut)
+}
