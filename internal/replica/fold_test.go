@@ -98,3 +98,27 @@ func TestADepotThatOnceFailedToStoreAProposalIsNotStuckForEver(t *testing.T) {
 		t.Error("b's alarm outlasts the fault")
 	}
 }
+
+// The others' folds take long enough for the slow one to be judged.
+func TestASlowFoldIsOvertakenBeforeTheCommit(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, "a", "b", "c", "d", "e", "f", "g")
+	a, slow := s[0], s[2:]
+	for i := range 200 {
+		a.increment(fmt.Sprint("k", i))
+	}
+	awaitCurrent(s...)
+	a.foldTakes, s[1].foldTakes = 10*time.Second, 10*time.Second
+	for _, d := range slow {
+		d.foldTakes = 3 * time.Minute
+	}
+	parent := a.epoch
+	a.Compact(func(_ epoch.ID, err error) { must(t, err) })
+	a.world.Await("all have swapped", 20*time.Second, s, func(d *depot) bool { return d.epoch != parent })
+	a.world.Run(4 * time.Minute)
+	for _, d := range slow {
+		if stats := d.Stats(); !d.epochs.race.lost || stats.FailedFolds > 0 || d.epochs.folding {
+			t.Errorf("%s: its fold lost: %v; it still folds: %v; %d folds failed", d.node.Name, d.epochs.race.lost, d.epochs.folding, stats.FailedFolds)
+		}
+	}
+}

@@ -60,8 +60,9 @@ func isPutOff(err error) bool {
 
 // submission is some writes that joined the queue together. Only the queue's leader uses it.
 type submission struct {
-	work   int  // as in [maxWorkInTurn]
-	putOff bool // one of them was, and so the later ones must be, to keep their order
+	work    int  // as in [maxWorkInTurn]
+	isAlone bool // it has just one write
+	putOff  bool // one of them was, and so the later ones must be, to keep their order
 }
 
 // reservation is the keys of the write that is being drafted aside.

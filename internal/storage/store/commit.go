@@ -15,6 +15,9 @@ import (
 // and may end their group early. Writes that are submitted together all count as short,
 // and so keep their order. A write that would take longer than that leaves the queue: see [aside].
 //
+// A group also ends once it has taken long to stage, and the keys that it has served then go to the back of the queue.
+// Otherwise each group on a slow core would gather a longer one, whose view would be too old for the cache.
+//
 // Overload costs time, and never an answer. The queue has no bound of its own: each write in it
 // is a client that waits, and the servers parse no further requests while many do.
 type commitQueue struct {
@@ -30,6 +33,8 @@ const (
 	// maxStagedBytes ends a record early. Every row spells out its key and path,
 	// so a request's size says little about that of its rows.
 	maxStagedBytes = 32 << 20
+	// maxStaging ends a group early, unless the disk takes longer than that to sync it. See journal 711.
+	maxStaging = 50 * time.Millisecond
 	// A write whose client has gone is still made, unless it has waited this long. So a node that
 	// has fallen behind does no work for nobody, and is prompt again once its clients ask for less.
 	maxUnwantedWait = 5 * time.Second
@@ -87,7 +92,7 @@ func (s *Store) lead(group []*write) {
 	leads, hasEnded := true, false
 	handOver := func(done int) {
 		if leads {
-			s.queue.handOver(group[done:])
+			s.queue.handOver(group[:done], group[done:])
 			group, leads = group[:done], false
 		}
 	}
@@ -107,7 +112,7 @@ func (s *Store) lead(group []*write) {
 
 // join adds writes to the queue.
 func (q *commitQueue) join(writes []*write) {
-	together := new(submission)
+	together := &submission{isAlone: len(writes) == 1}
 	for _, w := range writes {
 		w.turn, w.submission = make(chan bool, 1), together
 	}
@@ -127,10 +132,7 @@ func (q *commitQueue) take() []*write {
 	defer q.mu.Unlock()
 	q.handed = false
 	if first := slices.IndexFunc(q.waiting, isLong); first >= 0 {
-		others := q.waiting[first+1:]
-		long := slices.DeleteFunc(slices.Clone(others), isShort)
-		short := slices.DeleteFunc(others, isLong)
-		copy(others[len(short):], long)
+		sendToBack(q.waiting[first+1:], isLong)
 	}
 	n, size := 0, 0
 	for ; n < len(q.waiting) && size < maxGroupBytes; n++ {
@@ -139,6 +141,23 @@ func (q *commitQueue) take() []*write {
 	group := q.waiting[:n:n]
 	q.waiting = append([]*write(nil), q.waiting[n:]...)
 	return group
+}
+
+// sendToBack keeps the order of those that it moves, and of the others.
+func sendToBack(writes []*write, moves func(*write) bool) {
+	back := slices.DeleteFunc(slices.Clone(writes), func(w *write) bool { return !moves(w) })
+	copy(writes[len(slices.DeleteFunc(writes, moves)):], back)
+}
+
+// keysOf returns a test for the writes that came alone, and begin with the same key as one of these.
+func keysOf(served []*write) func(*write) bool {
+	keys := map[string]bool{}
+	for _, w := range served {
+		if len(w.steps) > 0 {
+			keys[w.steps[0].key] = true
+		}
+	}
+	return func(w *write) bool { return w.submission.isAlone && len(w.steps) > 0 && keys[w.steps[0].key] }
 }
 
 func isLong(w *write) bool  { return w.long }
@@ -151,10 +170,12 @@ func (q *commitQueue) hasShort() bool {
 }
 
 // handOver puts back what is left of a group, and picks the next leader.
-func (q *commitQueue) handOver(left []*write) {
+func (q *commitQueue) handOver(served, left []*write) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.waiting = slices.Insert(q.waiting, 0, left...)
+	if q.waiting = slices.Insert(q.waiting, 0, left...); len(left) > 0 {
+		sendToBack(q.waiting, keysOf(served))
+	}
 	if q.led = len(q.waiting) > 0; q.led {
 		q.handed = true
 		q.waiting[0].turn <- true
@@ -174,8 +195,12 @@ func (st *stage) addGroup(writes []*write) (done int, err error) {
 	began, anyLong := s.cfg.Now(), false
 	for ; done < len(writes) && st.bytes < maxStagedBytes; done++ {
 		w := writes[done]
+		took := s.cfg.Now().Sub(began)
+		if done > 0 && w.submission != writes[done-1].submission && took >= max(maxStaging, s.lastSyncTook()) {
+			break
+		}
 		// Long writes get at least as much time as the disk, or a slow one would starve them.
-		hadTheirTurn := w.long && anyLong && s.cfg.Now().Sub(began) >= s.lastSyncTook()
+		hadTheirTurn := w.long && anyLong && took >= s.lastSyncTook()
 		if hadTheirTurn && (slices.ContainsFunc(writes[:done], isShort) || s.queue.hasShort()) {
 			break
 		}
