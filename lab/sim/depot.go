@@ -33,7 +33,9 @@ type depot struct {
 	waived bool
 	// pausedAt is when its latest pause began.
 	pausedAt time.Duration
-	*run     // nil while it is down
+	// foldTakes holds up each of its folds, until the swarm settles. Its other jobs go on meanwhile.
+	foldTakes time.Duration
+	*run      // nil while it is down
 }
 
 // run is one life of a depot's process.

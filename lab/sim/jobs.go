@@ -3,6 +3,9 @@ package sim
 import (
 	"context"
 	"iter"
+	"reflect"
+	"runtime"
+	"strings"
 	"time"
 )
 
@@ -24,6 +27,27 @@ const maxHoldUp = 60 * time.Millisecond
 // so that is where a depot is observed.
 func (d *depot) Go(work func(context.Context), done func()) {
 	d.jobs.pending++
+	if d.foldTakes > 0 && isFold(work) {
+		d.queueJobAt(d.s.now()+d.foldTakes, work, done)
+	} else {
+		d.queueJob(work, done)
+	}
+}
+
+// isFold goes by the name of the function that made the job.
+func isFold(work func(context.Context)) bool {
+	return strings.Contains(runtime.FuncForPC(reflect.ValueOf(work).Pointer()).Name(), "(*Replica).fold.")
+}
+
+func (d *depot) queueJobAt(at time.Duration, work func(context.Context), done func()) {
+	if d.s.now() >= at || d.s.settling {
+		d.queueJob(work, done)
+	} else {
+		d.After(time.Second, func() { d.queueJobAt(at, work, done) })
+	}
+}
+
+func (d *depot) queueJob(work func(context.Context), done func()) {
 	d.Node.Go(func(ctx context.Context) {
 		d.jobs.waiting = append(d.jobs.waiting, func() { d.begin(func() { work(ctx) }, done) })
 		d.nextJob()
