@@ -20,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewater-freight/tideline/internal/daemon/cores"
 	"github.com/tidewater-freight/tideline/internal/daemon/logpipe"
 	"github.com/tidewater-freight/tideline/internal/daemon/loop"
 	"github.com/tidewater-freight/tideline/internal/daemon/memory"
@@ -163,7 +164,7 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 		}
 		return nil
 	})
-	s.node.Homecoming.Off = !s.homecoming
+	s.node.Homecoming.Off, s.node.Processor = !s.homecoming, new(cores.Share)
 	n, err := s.start()
 	if err != nil {
 		return err
@@ -185,6 +186,7 @@ func (s *server) run(ctx context.Context, stderr io.Writer) error {
 		meter.ShowCertificate(s.access.certificateEnds)
 	}
 	options.Budget = budget.New(s.node.Memory)
+	options.Budget.Processor = s.node.Processor
 	options.Gate = token.NewGate(options.Tokens, meter.Backend())
 	options.Console = console.Handler()
 	if control, err := url.Parse(s.devControl); err == nil && control.Host != "" {

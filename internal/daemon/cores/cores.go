@@ -1,4 +1,4 @@
-// Package cores counts the cores that the process can keep busy.
+// Package cores counts the cores that the process can keep busy, and shares them between the node and its clients.
 package cores
 
 import (

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/daemon/cores"
 	"github.com/tidewater-freight/tideline/internal/daemon/transport"
 )
 
@@ -38,6 +39,9 @@ var ErrStopped = errors.New("the node is stopping")
 
 // Loop drives a [host.Handler].
 type Loop struct {
+	// Processor may be set before Run.
+	Processor *cores.Share
+
 	net   *transport.Transport
 	rand  *rand.Rand
 	calls chan func()
@@ -50,6 +54,10 @@ type Loop struct {
 	running bool
 	early   []func() // jobs asked for before Run, which would have no owner yet
 	jobs    sync.WaitGroup
+	working atomic.Int64 // jobs
+	// idle is how long the loop has waited since tickedAt.
+	idle     time.Duration
+	tickedAt time.Time
 }
 
 var _ host.Host = (*Loop)(nil)
@@ -78,25 +86,39 @@ func (l *Loop) Run(ctx context.Context, h host.Handler) {
 
 	ticker := time.NewTicker(host.TickEvery)
 	defer ticker.Stop()
-	h.Tick()
 	var owed time.Duration // to the network
+	tick := func() {
+		l.tick(h)
+		owed += time.Since(l.tickedAt)
+	}
+	dispatch := func() {
+		l.dispatch(h, min(owed, maxOwed))
+		owed = 0
+	}
+	l.tickedAt = time.Now()
+	h.Tick()
 	for {
 		l.turns.Add(1)
 		l.net.Flush()
+		next, idleFrom := dispatch, time.Now()
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			began := time.Now()
-			h.Tick()
-			owed += time.Since(began)
-		case call := <-l.calls:
-			call()
+			next = tick
+		case next = <-l.calls:
 		case <-l.net.Ready():
-			l.dispatch(h, min(owed, maxOwed))
-			owed = 0
 		}
+		l.idle += time.Since(idleFrom)
+		next()
 	}
+}
+
+func (l *Loop) tick(h host.Handler) {
+	took := time.Since(l.tickedAt)
+	l.Processor.Note(cores.Tick{Took: took, Busy: took - l.idle, Jobs: int(l.working.Load())})
+	l.tickedAt, l.idle = l.tickedAt.Add(took), 0
+	h.Tick()
 }
 
 // Turns rises for as long as the loop is not stuck. Any goroutine may call it.
@@ -188,7 +210,9 @@ func (l *Loop) GoUrgently(work func(context.Context), done func()) { l.start(urg
 
 func (l *Loop) start(on threads, work func(context.Context), done func()) {
 	job := func() {
+		l.working.Add(1)
 		on.await(func() { work(l.ctx) })
+		l.working.Add(-1)
 		if done != nil {
 			_ = l.Post(context.Background(), done) // fails only once nobody is left to tell
 		}

@@ -63,6 +63,8 @@ type Config struct {
 	NoVote                                 bool
 	// Memory sizes the buffers and caches. Zero means [memory.Standard].
 	Memory memory.Budget
+	// Processor, if set, is told how much of it the node needs. The servers must have their clients give way to it.
+	Processor *cores.Share
 	// NeverPutBack takes a reboot for a mere restart, so that a lone depot or a cut-off home goes on unaided after a power cut.
 	// It is off because a machine that is put back from a snapshot could then fork its swarm, or grant a key twice.
 	// Turn it on wherever that is never done. See journal/381-a-witness-outside-the-disk.md.
@@ -156,6 +158,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	cfg.Leaf.UsedBytes = n.meter.MonthBytes
 	machine := newMachine(cfg.Release, disk)
 	n.loop = loop.New(n.transport)
+	n.loop.Processor, sc.GiveWay = cfg.Processor, cfg.Processor.GiveWayBriefly
 	shares := cfg.Memory.Shares()
 	sc.Overlay.MemtableBytes, sc.RecentBytes, sc.Sleep = shares.Memtable, shares.Documents, time.Sleep
 	sc.Snapshot.CacheBytes, sc.Snapshot.ReplayBytes = shares.BlockCache, shares.Replay

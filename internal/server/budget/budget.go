@@ -1,4 +1,4 @@
-// Package budget bounds the memory of all the requests in flight at a node, whatever protocol they speak.
+// Package budget bounds the memory of all the requests in flight at a node, whatever protocol they speak, and gives them their turns.
 //
 // Memory that a client can keep for as long as it likes, by being slow, is never waited for: a
 // request that finds none left is refused, and lets go of what it has. Memory that the node gives
@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/daemon/cores"
 	"github.com/tidewater-freight/tideline/internal/daemon/memory"
 )
 
@@ -30,6 +31,10 @@ const (
 	runningWork = 32 << 10
 	// runningPages is enough to keep the node's own turns full.
 	runningPages = 8
+	// So is runningReads, of documents. One key may have a quarter of those turns.
+	runningReads, readsOfOneKeyPerCore = 128, 2
+	// One key may have this part of the running writes, which is still enough to share a slow disk's syncs.
+	writesOfOneKey = runningWork / 4
 )
 
 // ErrSpent refuses a request that has changed nothing.
@@ -41,7 +46,9 @@ type Budget struct {
 	bytes        int64 // of each of those
 	modest       *semaphore.Weighted
 	// Each kind of request waits by itself, so that a flood of one holds up no other.
-	short, long, pages queue
+	short, long, pages, reads *fairQueue
+	// Processor, if set, has clients give way to the node's own work.
+	Processor *cores.Share
 }
 
 // New returns the budget of a node with that much memory. Zero means [memory.Standard].
@@ -49,9 +56,11 @@ func New(of memory.Budget) *Budget {
 	each := int64(of.Shares().Requests)
 	return &Budget{
 		held: semaphore.NewWeighted(each), parsed: semaphore.NewWeighted(each), bytes: each, modest: semaphore.NewWeighted(modestPoolBytes),
-		short: queue{allowance: runningWork, maxBytes: each / 2},
-		long:  queue{allowance: runningWork, maxBytes: each / 2},
-		pages: queue{allowance: runningPages, maxBytes: each / 2},
+		short: newFairQueue(runningWork, writesOfOneKey, each/2, LongestWait),
+		long:  newFairQueue(runningWork, runningWork/2, each/2, LongestWait),
+		pages: newFairQueue(runningPages, 0, each/2, LongestWait),
+		// A document with a long history may take longer than that to read for the first time.
+		reads: newFairQueue(runningReads, int64(min(readsOfOneKeyPerCore*cores.Count(), runningReads/16)), each/2, 0),
 	}
 }
 
@@ -63,6 +72,7 @@ func Fields(doc []byte) int { return bytes.Count(doc, []byte{':'}) }
 
 // Write is the size of a write that has yet to be parsed.
 type Write struct {
+	Source
 	Fields, Bytes int
 	// Patient says that its client sends nothing more until it is answered. It is never refused.
 	Patient bool
@@ -73,9 +83,9 @@ type Write struct {
 func (b *Budget) AwaitWrite(ctx context.Context, w Write) (done func(), err error) {
 	r := request{work: int64(max(w.Fields+w.Bytes/fieldBytes, leastWork)), bytes: int64(min(w.Bytes, modestBytes)), patient: w.Patient}
 	if r.work <= shortWork {
-		return b.short.enter(ctx, r)
+		return b.enter(ctx, b.short, r, w.Source)
 	}
-	leave, err := b.long.enter(ctx, r)
+	leave, err := b.enter(ctx, b.long, r, w.Source)
 	need := min(int64(w.Fields)*fieldBytes, b.bytes)
 	if err != nil || need <= modestBytes {
 		return leave, err
@@ -88,8 +98,20 @@ func (b *Budget) AwaitWrite(ctx context.Context, w Write) (done func(), err erro
 }
 
 // AwaitPage is [Budget.AwaitWrite] for a scan or a query.
-func (b *Budget) AwaitPage(ctx context.Context) (done func(), err error) {
-	return b.pages.enter(ctx, request{work: 1})
+func (b *Budget) AwaitPage(ctx context.Context, client string) (done func(), err error) {
+	return b.enter(ctx, b.pages, request{work: 1}, Source{Client: client})
+}
+
+// AwaitRead is the same for a read by key. Patient is as in [Write].
+func (b *Budget) AwaitRead(ctx context.Context, from Source, patient bool) (done func(), err error) {
+	return b.enter(ctx, b.reads, request{work: 1, patient: patient}, from)
+}
+
+func (b *Budget) enter(ctx context.Context, q *fairQueue, r request, from Source) (done func(), err error) {
+	if done, err = q.enter(ctx, r, from); err == nil {
+		b.Processor.GiveWay()
+	}
+	return done, err
 }
 
 // Share is memory that is kept for one client: an answer that it has yet to take, or a request

@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -39,12 +40,12 @@ const (
 // overloaded queue keeps probing: it lets everybody wait for a moment, and sees whether they then stop coming.
 type queue struct {
 	allowance int64 // of work that may run at once
-	maxBytes  int64 // that waiters may keep
+	room      *room
 
-	mu                      sync.Mutex
-	running                 int64
-	waiters                 list.List // of *waiter
-	waitingWork, waiterHeld int64
+	mu          sync.Mutex
+	running     int64
+	waiters     list.List // of *waiter
+	waitingWork int64
 
 	// The tally of the present period. Work is useful if its client was still there at its end.
 	since               time.Time
@@ -55,11 +56,18 @@ type queue struct {
 	probe               int   // the periods that are left of one: the queue fills in the first, and is judged by the last
 }
 
+// room is the memory that the waiters of some queues may keep between them.
+type room struct {
+	maxBytes int64
+	held     atomic.Int64
+}
+
 // request is what one client asks of a queue.
 type request struct {
 	work, bytes int64
 	// patient says that its client sends nothing more until it is answered, and so cannot overload anything.
 	patient bool
+	until   time.Time // when it has waited too long, or zero
 }
 
 type waiter struct {
@@ -69,7 +77,7 @@ type waiter struct {
 
 // enter waits for a request's turn. The caller must then call done.
 func (q *queue) enter(ctx context.Context, r request) (done func(), err error) {
-	r.work, r.bytes = min(r.work, q.allowance/4), r.bytes+waiterBytes // so that one slow request leaves room for others
+	r.work, r.bytes = min(r.work, q.allowance), r.bytes+waiterBytes
 	place, err := q.join(r)
 	if place != nil {
 		err = q.await(ctx, place)
@@ -92,12 +100,12 @@ func (q *queue) join(r request) (*list.Element, error) {
 	case q.waiters.Len() == 0 && q.running+r.work <= q.allowance:
 		q.running += r.work
 		return nil, nil
-	case !r.patient && (q.isFull() || q.waiterHeld+r.bytes > q.maxBytes):
+	case !r.patient && (q.isFull() || q.room.held.Load()+r.bytes > q.room.maxBytes):
 		q.refused = true
 		return nil, ErrOverloaded
 	}
 	q.waitingWork += r.work
-	q.waiterHeld += r.bytes
+	q.room.held.Add(r.bytes)
 	return q.waiters.PushBack(&waiter{r, make(chan error, 1)}), nil
 }
 
@@ -108,8 +116,8 @@ func (q *queue) isFull() bool {
 func (q *queue) await(ctx context.Context, place *list.Element) error {
 	w := place.Value.(*waiter)
 	var tooLong <-chan time.Time
-	if !w.patient {
-		tooLong = time.After(LongestWait)
+	if !w.until.IsZero() {
+		tooLong = time.After(time.Until(w.until))
 	}
 	select {
 	case err := <-w.outcome:
@@ -129,7 +137,7 @@ func (q *queue) await(ctx context.Context, place *list.Element) error {
 func (q *queue) answer(place *list.Element, outcome error) {
 	w := q.waiters.Remove(place).(*waiter)
 	q.waitingWork -= w.work
-	q.waiterHeld -= w.bytes
+	q.room.held.Add(-w.bytes)
 	w.outcome <- outcome
 }
 

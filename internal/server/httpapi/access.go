@@ -1,12 +1,14 @@
 package httpapi
 
 import (
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/server/budget"
 	"github.com/tidewater-freight/tideline/internal/server/token"
 )
 
@@ -82,6 +84,15 @@ func secretOf(r *http.Request) string {
 		return r.URL.Query().Get("token")
 	}
 	return ""
+}
+
+// sourceOf tells one client's requests from another's, by their token or else their host.
+func (s *Server) sourceOf(r *http.Request, key string) budget.Source {
+	client, _, _ := net.SplitHostPort(r.RemoteAddr) // it is empty if there is no host
+	if s.opts.Tokens != nil {
+		client = secretOf(r)
+	}
+	return budget.Source{Client: client, Key: key}
 }
 
 // preflight answers a browser that asks what it may send. It grants nothing by

@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/tidewater-freight/tideline/internal/daemon/cores"
 )
 
 // maxConnections is well over the number that may watch. Tests change it.
@@ -19,16 +21,18 @@ const leastIdle = time.Second
 // authorised request gives way, so neither a stranger nor a client's pool can shut others out. If all are in use, others wait.
 type connections struct {
 	net.Listener
-	slots  chan struct{}
-	ctx    context.Context
-	cancel context.CancelFunc
+	slots chan struct{}
+	// processor may be nil.
+	processor *cores.Share
+	ctx       context.Context
+	cancel    context.CancelFunc
 
 	mu   sync.Mutex
 	idle list.List // of *connection, the oldest first
 }
 
-func limitConnections(l net.Listener, most int) *connections {
-	all := &connections{Listener: l, slots: make(chan struct{}, most)}
+func limitConnections(l net.Listener, most int, processor *cores.Share) *connections {
+	all := &connections{Listener: l, slots: make(chan struct{}, most), processor: processor}
 	all.ctx, all.cancel = context.WithCancel(context.Background())
 	return all
 }
@@ -94,6 +98,15 @@ type connection struct {
 	closed    bool
 	idleSince time.Time
 	inIdle    *list.Element
+}
+
+// Read gives way before anything is parsed, since a flood can fill a core with its refusals alone.
+func (c *connection) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if n > 0 {
+		c.all.processor.GiveWay()
+	}
+	return n, err
 }
 
 // count adds to its requests in hand.

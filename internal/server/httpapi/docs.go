@@ -71,7 +71,7 @@ func (s *Server) list(read func(context.Context, api.Query) (api.Page, error)) h
 		if err != nil {
 			return err
 		}
-		page, err := pageInTurn(r.Context(), s.opts.Budget, q, read)
+		page, err := pageInTurn(s, r, q, read)
 		if err != nil {
 			return inView(err, page.View)
 		}
@@ -121,7 +121,7 @@ func (s *Server) edit(op api.Op) handler {
 		if err := cmp.Or(readConditions(r.Header, &edits[0]), readFloor(r, &edits[0])); err != nil {
 			return err
 		}
-		return s.write(w, r, edits[0].Doc, func() ([]api.Edit, error) { return edits, nil })
+		return s.write(w, r, key, edits[0].Doc, func() ([]api.Edit, error) { return edits, nil })
 	}
 }
 
@@ -150,11 +150,11 @@ func (s *Server) batch(w http.ResponseWriter, r *http.Request, _ string) error {
 			return err
 		}
 	}
-	return s.write(w, r, body, parse)
+	return s.write(w, r, "", body, parse)
 }
 
-// write parses a body only when its turn has come, so that to refuse it costs little.
-func (s *Server) write(w http.ResponseWriter, r *http.Request, body []byte, parse func() ([]api.Edit, error)) error {
+// write parses a body only when its turn has come, so that to refuse it costs little. A batch has no key.
+func (s *Server) write(w http.ResponseWriter, r *http.Request, key string, body []byte, parse func() ([]api.Edit, error)) error {
 	once, err := idempotencyKey(r.Header)
 	if err != nil {
 		return err
@@ -163,7 +163,7 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, body []byte, pars
 	if err != nil {
 		return err
 	}
-	receipt, err := s.writeInTurn(r, body, parse, once)
+	receipt, err := s.writeInTurn(r, key, body, parse, once)
 	status, shown := http.StatusOK, true
 	if to, elsewhere := errors.AsType[*home.Elsewhere](err); elsewhere { // it has given up its turn, since it waits for a link
 		edits, _ := parse() // which has succeeded already
@@ -194,8 +194,8 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, body []byte, pars
 	return nil
 }
 
-func (s *Server) writeInTurn(r *http.Request, body []byte, parse func() ([]api.Edit, error), idempotencyKey string) (api.Receipt, error) {
-	done, err := s.opts.Budget.AwaitWrite(r.Context(), budget.Write{Fields: budget.Fields(body), Bytes: len(body)})
+func (s *Server) writeInTurn(r *http.Request, key string, body []byte, parse func() ([]api.Edit, error), idempotencyKey string) (api.Receipt, error) {
+	done, err := s.opts.Budget.AwaitWrite(r.Context(), budget.Write{Source: s.sourceOf(r, key), Fields: budget.Fields(body), Bytes: len(body)})
 	if err != nil {
 		return api.Receipt{}, err
 	}
@@ -208,13 +208,13 @@ func (s *Server) writeInTurn(r *http.Request, body []byte, parse func() ([]api.E
 }
 
 // pageInTurn reads a page when its turn has come.
-func pageInTurn[Q any](ctx context.Context, b *budget.Budget, q Q, read func(context.Context, Q) (api.Page, error)) (api.Page, error) {
-	done, err := b.AwaitPage(ctx)
+func pageInTurn[Q any](s *Server, r *http.Request, q Q, read func(context.Context, Q) (api.Page, error)) (api.Page, error) {
+	done, err := s.opts.Budget.AwaitPage(r.Context(), s.sourceOf(r, "").Client)
 	if err != nil {
 		return api.Page{}, err
 	}
 	defer done()
-	return read(ctx, q)
+	return read(r.Context(), q)
 }
 
 func sendReceipt(w http.ResponseWriter, status int, receipt api.Receipt) {

@@ -33,6 +33,11 @@ func (s *Server) forward(w http.ResponseWriter, r *http.Request, to *home.Elsewh
 // read gets a document from this node, or from its home if the request says so.
 func (s *Server) read(w http.ResponseWriter, r *http.Request, key string) (api.Doc, api.View, error) {
 	if r.URL.RawQuery == "" || !r.URL.Query().Has("at") {
+		done, err := s.opts.Budget.AwaitRead(r.Context(), s.sourceOf(r, key), false)
+		if err != nil {
+			return api.Doc{}, api.View{}, err
+		}
+		defer done()
 		return s.backend.Get(r.Context(), key)
 	}
 	wait, err := parseWait(r)

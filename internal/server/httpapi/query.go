@@ -49,7 +49,7 @@ func (s *Server) query(w http.ResponseWriter, r *http.Request, _ string) error {
 	if len(q.Sort) > 0 { // it may take many turns, so it must not keep one
 		page, err = s.backend.Query(r.Context(), q)
 	} else {
-		page, err = pageInTurn(r.Context(), s.opts.Budget, q, s.backend.Query)
+		page, err = pageInTurn(s, r, q, s.backend.Query)
 	}
 	if err != nil {
 		return inView(err, page.View)

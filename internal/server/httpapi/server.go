@@ -119,7 +119,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 			MaxReceiveBufferPerConnection: (maxStreams + 1) * streamWindowBytes,
 		},
 	}
-	l = limitConnections(l, min(maxConnections, s.opts.Budget.Connections()))
+	l = limitConnections(l, min(maxConnections, s.opts.Budget.Connections()), s.opts.Budget.Processor)
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() { s.gate.Follow(s.streams) })

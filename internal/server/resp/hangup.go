@@ -33,6 +33,7 @@ func (s *session) untilHangUp() (ctx context.Context, stop func()) {
 // read gives what was read ahead, before any more.
 func (s *session) read(p []byte) (int, error) {
 	if len(s.ahead) == 0 {
+		defer s.opts.Budget.Processor.GiveWay()
 		return s.conn.Read(p)
 	}
 	n := copy(p, s.ahead)

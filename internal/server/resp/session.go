@@ -179,8 +179,25 @@ func (s *session) submit(r *request) {
 		return
 	}
 	s.commit()
+	done, _ := s.opts.Budget.AwaitRead(context.WithoutCancel(s.ctx), s.sourceOf(r), true)
 	view, err := s.backend.Look(limitTime(r.Steps))
+	done()
 	s.answer(r, view, err)
+}
+
+// sourceOf has a key only if the requests use no other.
+func (s *session) sourceOf(requests ...*request) budget.Source {
+	host, _, _ := net.SplitHostPort(s.conn.RemoteAddr().String()) // it is empty if there is no host
+	from := budget.Source{Client: cmp.Or(s.secret, host)}
+	for _, r := range requests {
+		for _, step := range r.Steps {
+			if from.Key != "" && from.Key != step.Key {
+				return budget.Source{Client: from.Client}
+			}
+			from.Key = step.Key
+		}
+	}
+	return from
 }
 
 // guardOf refuses a write whose token has been revoked while it waited.
@@ -218,7 +235,7 @@ func (s *session) commit() {
 		return
 	}
 	transactions := make([]*store.Transaction, len(s.writes))
-	size := budget.Write{Patient: true}
+	size := budget.Write{Source: s.sourceOf(s.writes...), Patient: true}
 	for i, r := range s.writes {
 		transactions[i] = &r.Transaction
 		for j := range r.Steps {

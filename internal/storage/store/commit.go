@@ -194,6 +194,9 @@ func (st *stage) addGroup(writes []*write) (done int, err error) {
 	}
 	began, anyLong := s.cfg.Now(), false
 	for ; done < len(writes) && st.bytes < maxStagedBytes; done++ {
+		if s.cfg.GiveWay != nil {
+			s.cfg.GiveWay()
+		}
 		w := writes[done]
 		took := s.cfg.Now().Sub(began)
 		if done > 0 && w.submission != writes[done-1].submission && took >= max(maxStaging, s.lastSyncTook()) {

@@ -71,6 +71,8 @@ type Config struct {
 	// Sleep, if set, lets writes wait for room in memory, where they would get [ErrBusy] at once.
 	// It also lets [Store.ApplyPromptly] stop waiting for another goroutine.
 	Sleep func(time.Duration)
+	// GiveWay, if set, is called before each write is staged. It may pause for a moment.
+	GiveWay func()
 	// Applied is called, on any goroutine, once spans have become visible.
 	Applied func([]crdt.Span)
 	// Ingesting, if set, is called as [Store.Ingest] begins a table. Note is shown each of its documents.
