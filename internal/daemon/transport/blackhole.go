@@ -89,12 +89,14 @@ func (h hangsUp) Read(b []byte) (int, error) {
 }
 
 // isStalled reports that a live link's heartbeats have stopped, in one direction or the other.
+// A node that is overloaded leaves them unread, which says nothing of the path.
 func (s *socket) isStalled() bool {
 	stats, ok := s.kernelStats()
 	if !ok {
 		return s.stall.Load() != nil
 	}
-	return stats.timeouts >= stallTimeouts || time.Since(*s.lastRead.Load()) > s.stallShowsAfter()+cmp.Or(stats.minRTT, s.roundTrip())
+	isSilent := time.Since(*s.lastRead.Load()) > s.stallShowsAfter()+cmp.Or(stats.minRTT, s.roundTrip())
+	return stats.timeouts >= stallTimeouts || isSilent && s.listening.Load()
 }
 
 // isBlackHoled reports that what this node sends has long gone unacknowledged, though a second connection has worked.

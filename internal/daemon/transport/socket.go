@@ -21,6 +21,8 @@ type socket struct {
 	// floor is for [Transport.govern] alone.
 	floor    floor
 	lastRead atomic.Pointer[time.Time]
+	// listening is false while this end is too busy to read.
+	listening atomic.Bool
 
 	// leastTrip is for [Transport.findLocalLinks] alone, which sets isLocal.
 	leastTrip time.Duration
@@ -43,7 +45,9 @@ type stall struct {
 
 // Read notes when bytes come. It does so beneath TLS, where even one record may take many seconds.
 func (s *socket) Read(b []byte) (int, error) {
+	s.listening.Store(true)
 	n, err := s.TCPConn.Read(b)
+	s.listening.Store(false)
 	if n > 0 {
 		s.lastRead.Store(new(time.Now()))
 	}
