@@ -20,6 +20,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -128,6 +129,8 @@ type request struct {
 	// patience is how long the node may take to begin its answer. Zero is for ever.
 	patience time.Duration
 	earlier  *doubt // nil unless it is a write
+	// retryAfter, unless it is nil, is set to the pause that a busy node asks for.
+	retryAfter *time.Duration
 }
 
 func get(path string) request { return request{method: http.MethodGet, path: path} }
@@ -144,6 +147,7 @@ func call[T any](ctx context.Context, c *Client, req request) (answer T, err err
 	}
 	for attempt := 0; ; attempt++ {
 		sent := time.Now()
+		req.retryAfter = new(time.Duration)
 		earlier.tell(req.header)
 		if answer, err = callOnce[T](ctx, c, req); isWrite {
 			err = earlier.weigh(sent, err)
@@ -159,7 +163,7 @@ func call[T any](ctx context.Context, c *Client, req request) (answer T, err err
 		if !passing(err) || !time.Now().Before(deadline) || mayBeForgotten {
 			return answer, err
 		}
-		if !backOff(ctx, attempt) {
+		if !pause(ctx, max(backOff(attempt), *req.retryAfter)) {
 			return answer, fmt.Errorf("%w, after: %w", ctx.Err(), err)
 		}
 	}
@@ -225,6 +229,9 @@ func (c *Client) open(ctx context.Context, req request) (io.ReadCloser, error) {
 	data, _ := io.ReadAll(io.LimitReader(resp.Body, maxProblemBytes)) // the status is enough to go on
 	problem := new(api.Error)
 	if json.Unmarshal(data, problem) == nil && problem.Code != "" {
+		if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil && problem.Code == api.CodeUnavailable && req.retryAfter != nil {
+			*req.retryAfter = min(time.Duration(seconds)*time.Second, c.retryFor)
+		}
 		return nil, problem
 	}
 	err = fmt.Errorf("%s answered %s: %.200q", c.base, resp.Status, data)
@@ -243,11 +250,13 @@ func passing(err error) bool {
 	return errors.Is(err, ErrUnreachable)
 }
 
-// backOff waits before another attempt, and reports false if ctx ends first.
-func backOff(ctx context.Context, attempt int) bool {
-	wait := min(firstBackoff<<min(attempt, 16), maxBackoff)
+// backOff is the least time before another attempt.
+func backOff(attempt int) time.Duration { return min(firstBackoff<<min(attempt, 16), maxBackoff) / 2 }
+
+// pause waits for up to twice the time, so that clients do not return together. It reports false if ctx ends first.
+func pause(ctx context.Context, least time.Duration) bool {
 	select {
-	case <-time.After(wait/2 + rand.N(wait/2)):
+	case <-time.After(least + rand.N(least)):
 		return true
 	case <-ctx.Done():
 		return false

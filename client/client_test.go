@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
@@ -173,4 +175,32 @@ func TestARemovalThatTookEffectIsNotReportedAsRefused(t *testing.T) {
 	if err := through(d, &lossy{}).RevokeToken(ctx, "gate"); api.CodeOf(err) != api.CodeNotFound {
 		t.Errorf("with no such token: %v", err)
 	}
+}
+
+// busyNode refuses every request, and notes when each came.
+type busyNode struct{ asked []time.Time }
+
+func (n *busyNode) RoundTrip(*http.Request) (*http.Response, error) {
+	n.asked = append(n.asked, time.Now())
+	w := httptest.NewRecorder()
+	w.Header().Set("Retry-After", "2")
+	w.WriteHeader(http.StatusServiceUnavailable)
+	_ = json.NewEncoder(w).Encode(api.Errorf(api.CodeUnavailable, "overloaded"))
+	return w.Result(), nil
+}
+
+func TestABusyNodeIsLeftAloneForAsLongAsItAsks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		node := new(busyNode)
+		_, err := client.New("http://node", client.WithHTTPClient(&http.Client{Transport: node})).Delete(t.Context(), "k")
+		if api.CodeOf(err) != api.CodeUnavailable || len(node.asked) < 4 {
+			t.Errorf("got %v after %d attempts", err, len(node.asked))
+		}
+		for i := 1; i < len(node.asked); i++ {
+			if gap := node.asked[i].Sub(node.asked[i-1]); gap < 2*time.Second || gap > 4*time.Second {
+				t.Errorf("it asked again after %v", gap)
+			}
+		}
+	})
 }

@@ -66,7 +66,7 @@ func (c *Client) Watch(ctx context.Context, opts WatchOptions) iter.Seq2[api.Eve
 				opts.Broken(err)
 			}
 			patient := c.retryFor > 0 && (begun || time.Now().Before(deadline))
-			if patient && passing(err) && backOff(ctx, attempt) {
+			if patient && passing(err) && pause(ctx, backOff(attempt)) {
 				continue
 			}
 			if ctx.Err() != nil {

@@ -8,8 +8,20 @@ import type { components, paths } from "./tideline.js";
 type Schemas = components["schemas"];
 
 const [hereUrl = "http://127.0.0.1:7400", thereUrl = "http://127.0.0.1:7401"] = process.argv.slice(2);
-const here = createClient<paths>({ baseUrl: hereUrl });
-const there = createClient<paths>({ baseUrl: thereUrl });
+const here = createClient<paths>({ baseUrl: hereUrl, fetch: patiently });
+const there = createClient<paths>({ baseUrl: thereUrl, fetch: patiently });
+
+/** Sends a request again after the pause that a busy node asks for, if it is safe to repeat. */
+async function patiently(request: Request): Promise<Response> {
+  const repeatable = request.method === "GET" || request.headers.has("Idempotency-Key");
+  for (let left = repeatable ? 5 : 0; ; left--) {
+    const response = await fetch(request.clone());
+    if (response.status !== 503 || left === 0) return response;
+    await response.body?.cancel();
+    const seconds = Number(response.headers.get("Retry-After") ?? 1) * (1 + Math.random()); // so that clients spread out
+    await new Promise((resolve) => setTimeout(resolve, 1000 * seconds));
+  }
+}
 
 /** Returns an answer's body, or throws its problem. */
 function ok<T>({ data, error }: { data?: T; error?: Schemas["Problem"] }): T {
