@@ -1,142 +1,137 @@
 package e2e
 
 import (
-	"bufio"
+	"cmp"
 	"fmt"
-	"io"
-	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"regexp"
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/dev/swarm"
+	"github.com/tidewater-freight/tideline/lab/flood"
 )
-
-// flood is clients that send batches, and give up after three seconds. Each request takes an idle connection, or opens one.
-type flood struct {
-	address      string
-	edits        int
-	idle         chan *floodConn
-	sent, timely atomic.Int64
-	clients      sync.WaitGroup
-}
-
-type floodConn struct {
-	net.Conn
-	in *bufio.Reader
-}
-
-func (f *flood) send() {
-	deadline, n := time.Now().Add(3*time.Second), f.sent.Add(1)
-	edits := make([]string, f.edits)
-	for i := range edits {
-		edits[i] = fmt.Sprintf(`{"op":"patch","key":"k/%d","doc":{"v":%d}}`, (n*int64(f.edits)+int64(i))*7919%200_000, n)
-	}
-	body := `{"edits":[` + strings.Join(edits, ",") + `]}`
-	var c *floodConn
-	select {
-	case c = <-f.idle:
-	default:
-		conn, err := (&net.Dialer{Deadline: deadline}).Dial("tcp", f.address)
-		if err != nil {
-			return
-		}
-		c = &floodConn{conn, bufio.NewReader(conn)}
-	}
-	_ = c.SetDeadline(deadline) // a failure here or in the write shows in the read
-	fmt.Fprintf(c, "POST /v1/batch HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
-	answer, err := http.ReadResponse(c.in, nil)
-	if err == nil {
-		_, err = io.Copy(io.Discard, answer.Body)
-		answer.Body.Close()
-	}
-	if err != nil {
-		c.Close()
-		return
-	}
-	if f.idle <- c; answer.StatusCode == http.StatusOK {
-		f.timely.Add(1)
-	}
-}
-
-// rate runs load for a time, and returns how many requests were answered with 200 in each second of it.
-func (f *flood) rate(d time.Duration, load func(end time.Time)) float64 {
-	f.timely.Store(0)
-	load(time.Now().Add(d))
-	return float64(f.timely.Load()) / d.Seconds()
-}
-
-func (f *flood) inTurn(end time.Time) {
-	for range 16 {
-		f.clients.Go(func() {
-			for time.Now().Before(end) {
-				f.send()
-			}
-		})
-	}
-	f.clients.Wait()
-}
-
-func (f *flood) at(perSecond float64) func(time.Time) {
-	return func(end time.Time) {
-		for began, sent := time.Now(), 0.0; time.Now().Before(end); time.Sleep(time.Millisecond) {
-			for ; sent < time.Since(began).Seconds()*perSecond; sent++ {
-				f.clients.Go(f.send)
-			}
-		}
-	}
-}
 
 // BenchmarkOverload offers a node with one core and the least memory a multiple of its capacity for 30 s, and then half of it.
 // Give it -benchtime 1x, and a few cores for the clients. The node takes the last.
 func BenchmarkOverload(b *testing.B) {
-	binary, err := build()
-	var cpus unix.CPUSet
-	if err != nil || unix.SchedGetaffinity(0, &cpus) != nil {
-		b.Fatal(err)
-	}
-	var cores []string
-	for core := 0; len(cores) < cpus.Count(); core++ {
-		if cpus.IsSet(core) {
-			cores = append(cores, strconv.Itoa(core))
-		}
-	}
-	last, _ := strconv.Atoi(cores[len(cores)-1])
-	// The clients must keep off the node's core, or their work would count as its own.
-	if out, err := exec.Command("taskset", "-apc", strings.Join(cores[:len(cores)-1], ","), strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
-		b.Fatalf("%v: %s", err, out)
-	}
+	cpus := setAsideCPUs(b, 1)
 	for _, c := range []struct{ edits, load int }{{50, 2}, {50, 10}, {10, 2}, {1, 2}} {
 		b.Run(fmt.Sprintf("edits=%d/load=%d", c.edits, c.load), func(b *testing.B) {
-			s, err := swarm.Start(b.Context(), swarm.Config{Binary: binary, Dir: b.TempDir(), Nodes: 1, CPUs: []int{last}, Args: []string{"--memory", "192MiB"}})
-			if err != nil {
-				b.Fatal(err)
-			}
-			defer s.Close()
-			node := s.Nodes()[0]
-			f := &flood{address: strings.TrimPrefix(node.URL, "http://"), edits: c.edits, idle: make(chan *floodConn, 1<<16)}
-			f.rate(8*time.Second, f.inTurn)
-			capacity := f.rate(6*time.Second, f.inTurn)
+			node := startPinned(b, cpus, "--memory", "192MiB")[0]
+			f := flood.New(strings.TrimPrefix(node.URL, "http://"), c.edits)
+			defer f.Close()
+			f.InTurn(8 * time.Second)
+			capacity := f.InTurn(6 * time.Second).PerSecond()
 			b.ReportMetric(capacity, "capacity/s")
-			b.ReportMetric(100*f.rate(30*time.Second, f.at(float64(c.load)*capacity))/capacity, "%-of-capacity")
-			f.rate(2*time.Second, f.at(capacity/2))
-			b.ReportMetric(200*f.rate(5*time.Second, f.at(capacity/2))/capacity, "%-answered-after-2s")
-			f.clients.Wait()
+			b.ReportMetric(100*f.At(float64(c.load)*capacity, 30*time.Second).PerSecond()/capacity, "%-of-capacity")
+			f.At(capacity/2, 2*time.Second)
+			b.ReportMetric(200*f.At(capacity/2, 5*time.Second).PerSecond()/capacity, "%-answered-after-2s")
 			b.ReportMetric(peakMiB(b, node.PID()), "peak-MiB")
-			for len(f.idle) > 0 {
-				(<-f.idle).Close()
-			}
 		})
 	}
+}
+
+// BenchmarkOverloadedSwarm does so to three nodes at once, on a core each. It then times how long each takes to show the others' writes.
+// TIDELINE_BINARY may name another build.
+func BenchmarkOverloadedSwarm(b *testing.B) {
+	cpus := setAsideCPUs(b, 3)
+	for _, load := range []float64{2, 5} {
+		b.Run(fmt.Sprint("load=", load), func(b *testing.B) {
+			nodes := startPinned(b, cpus)
+			var floods []*flood.Flood
+			for _, node := range nodes {
+				floods = append(floods, flood.New(strings.TrimPrefix(node.URL, "http://"), 10))
+				defer floods[len(floods)-1].Close()
+			}
+			all := func(send func(*flood.Flood) flood.Tally) (tallies [3]flood.Tally) {
+				var sending sync.WaitGroup
+				for i, f := range floods {
+					sending.Go(func() { tallies[i] = send(f) })
+				}
+				sending.Wait()
+				return tallies
+			}
+			mean := func(t [3]flood.Tally) float64 { return (t[0].PerSecond() + t[1].PerSecond() + t[2].PerSecond()) / 3 }
+			all(func(f *flood.Flood) flood.Tally { return f.InTurn(5 * time.Second) })
+			capacity := mean(all(func(f *flood.Flood) flood.Tally { return f.InTurn(5 * time.Second) }))
+			over := all(func(f *flood.Flood) flood.Tally { return f.At(load*capacity, 30*time.Second) })
+			var level time.Duration
+			var leveling sync.WaitGroup
+			leveling.Go(func() { level = timeToLevel(b, nodes) })
+			after := all(func(f *flood.Flood) flood.Tally { return f.At(capacity/2, 5*time.Second) })
+			leveling.Wait()
+
+			b.ReportMetric(capacity, "capacity/s")
+			b.ReportMetric(100*mean(over)/capacity, "%-of-capacity")
+			b.ReportMetric(float64(over[0].Lost+over[1].Lost+over[2].Lost), "unanswered")
+			b.ReportMetric(float64(over[0].Refusal(0.5).Milliseconds()), "refusal-p50-ms")
+			b.ReportMetric(float64(over[0].Refusal(0.99).Milliseconds()), "refusal-p99-ms")
+			b.ReportMetric(200*mean(after)/capacity, "%-answered-after")
+			b.ReportMetric(level.Seconds(), "level-s")
+			b.ReportMetric(max(peakMiB(b, nodes[0].PID()), peakMiB(b, nodes[1].PID()), peakMiB(b, nodes[2].PID())), "peak-MiB")
+		})
+	}
+}
+
+// timeToLevel writes once at each node, and waits until all show those writes, and so all earlier ones.
+func timeToLevel(b *testing.B, nodes []*swarm.Node) time.Duration {
+	began := time.Now()
+	at := func(node *swarm.Node) *client.Client { return client.New(node.URL, client.WithRetryFor(2*time.Minute)) }
+	var changes []string
+	for _, node := range nodes {
+		receipt, err := at(node).Increment(b.Context(), "level", map[string]int{"n": 1})
+		if changes = append(changes, receipt.Change); err != nil {
+			b.Error(err)
+		}
+	}
+	for _, node := range nodes {
+		if _, _, err := at(node).After(strings.Join(changes, ",")).Get(b.Context(), "level"); err != nil {
+			b.Error(err)
+		}
+	}
+	return time.Since(began)
+}
+
+// setAsideCPUs keeps this process off its last few, or the clients' work would count as the nodes'.
+func setAsideCPUs(b *testing.B, count int) (aside []int) {
+	var cpus unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &cpus); err != nil || cpus.Count() <= count {
+		b.Skipf("it needs over %d cores: %v", count, err)
+	}
+	var kept []string
+	for core := 0; len(aside) < count; core++ {
+		if cpus.IsSet(core) && len(kept) < cpus.Count()-count {
+			kept = append(kept, strconv.Itoa(core))
+		} else if cpus.IsSet(core) {
+			aside = append(aside, core)
+		}
+	}
+	if out, err := exec.Command("taskset", "-apc", strings.Join(kept, ","), strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
+		b.Fatalf("%v: %s", err, out)
+	}
+	return aside
+}
+
+func startPinned(b *testing.B, cpus []int, args ...string) []*swarm.Node {
+	binary, err := build()
+	if err != nil {
+		b.Fatal(err)
+	}
+	binary = cmp.Or(os.Getenv("TIDELINE_BINARY"), binary)
+	s, err := swarm.Start(b.Context(), swarm.Config{Binary: binary, Dir: b.TempDir(), Nodes: len(cpus), CPUs: cpus, Args: args})
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { s.Close() })
+	return s.Nodes()
 }
 
 func peakMiB(b *testing.B, pid int) float64 {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
+	"github.com/tidewater-freight/tideline/lab/flood"
 )
 
 // Machine says how to run the real node.
@@ -35,6 +36,8 @@ type Machine struct {
 	Withheld float64
 	// Compacts has the node begin a compaction as the measured seconds do.
 	Compacts bool
+	// Flood is how many batches a second other clients send meanwhile.
+	Flood int
 }
 
 // Whole is what a real node did in the measured seconds.
@@ -51,6 +54,7 @@ type Whole struct {
 	Failed        int
 	Failure       error           // the first
 	Compaction    *LiveCompaction // nil unless one was asked for
+	Flood         flood.Tally
 }
 
 const (
@@ -139,6 +143,9 @@ func (r *wholeRun) play(ctx context.Context, g *errgroup.Group) error {
 
 	sleepUntil(ctx, began.Add(time.Duration(r.Warm)*time.Second))
 	g.Go(func() error { return withhold(ctx, r.pid, r.Withheld) })
+	if r.Flood > 0 {
+		asking.Go(r.overload)
+	}
 	from := time.Now()
 	before, _, err := r.used()
 	if err == nil && r.Profile != nil {
@@ -272,7 +279,7 @@ func (w *Whole) Report() string {
 	if w.Failed > 0 {
 		text += fmt.Sprintf("%d requests failed, the first with: %v\n", w.Failed, w.Failure)
 	}
-	return text + w.Compaction.report()
+	return text + w.Compaction.report() + floodReport(w.Flood)
 }
 
 // Summary is for scripts.

@@ -58,6 +58,7 @@ func benchBusyCommand() *cobra.Command {
 	flags.IntVar(&b.machine.Backlogs, "backlogs", 0, "how many depots' backlogs of three hours reach the node as the measured seconds begin")
 	flags.Float64Var(&b.machine.Withheld, "withheld", 0, "the `share` of those seconds for which the node is kept from its processor, from 0 to 0.9")
 	flags.BoolVar(&b.machine.Compacts, "compact", false, "have the node compact as the measured seconds begin")
+	flags.IntVar(&b.machine.Flood, "flood", 0, "also send the node so many `batches` of ten edits in each measured second")
 	flags.IntVar(&b.port, "port", 7500, "the first of the two ports that it uses, on the loopback address")
 	flags.StringVar(&b.profile, "profile", "", "save a profile to this `file`, if only one thing is measured")
 	return cmd
