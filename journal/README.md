@@ -336,6 +336,7 @@ Some numbers were never used.
 | 760 | [Rules, and knowing when no unchecked write can still come](760-rules.md) |
 | 761 | [A floor on a zone's counter](761-a-floor.md) |
 | 762 | [The end of the log, in a file of its own](762-the-end-of-the-log.md) |
+| 710 | [A slow fold fetches the rest](710-a-slow-fold-fetches.md) |
 | 780 | [A compaction with all depots writing, and lent cores](780-a-compaction-with-all-writing.md) |
 | 770 | [Stopping the cascade](770-stopping-the-cascade.md) |
 
