@@ -280,3 +280,26 @@ func TestBBRIsLeftAloneOnceThePathHasBecomeLonger(t *testing.T) {
 		t.Error("it was restarted")
 	}
 }
+
+func TestALinkThatThisNodeLeavesUnreadHasNotStalled(t *testing.T) {
+	p := onPath(t)
+	if p == nil {
+		return
+	}
+	a, b, addr := p.pair(t, Config{})
+	link := a.Dial(addr, host.Live)
+	expect(t, a, Up)
+	b.Send(expect(t, b, Up).Link, frame(maxInboxBytes))
+	b.Flush()
+	eventually(t, "a full inbox", func() bool {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return a.links[link].inboxBytes >= maxInboxBytes
+	})
+	s := a.sockets(host.Live)[0]
+	if s.lastRead.Store(new(time.Now().Add(-time.Minute))); s.isStalled() {
+		t.Error("the node takes its own overload for a stall of the path")
+	}
+	expect(t, a, Received)
+	eventually(t, "a stall, once it listens and nothing comes", s.isStalled)
+}
