@@ -33,7 +33,7 @@ const (
 	// maxStagedBytes ends a record early. Every row spells out its key and path,
 	// so a request's size says little about that of its rows.
 	maxStagedBytes = 32 << 20
-	// maxStaging ends a group early, unless the disk takes longer than that to sync it. See journal 711.
+	// maxStaging, of short writes, ends a group early, unless the disk takes longer than that to sync it. See journal 711.
 	maxStaging = 50 * time.Millisecond
 	// A write whose client has gone is still made, unless it has waited this long. So a node that
 	// has fallen behind does no work for nobody, and is prompt again once its clients ask for less.
@@ -193,17 +193,20 @@ func (st *stage) addGroup(writes []*write) (done int, err error) {
 		return len(writes), ErrBusy
 	}
 	began, anyLong := s.cfg.Now(), false
+	var shortsBegan time.Time
 	for ; done < len(writes) && st.bytes < maxStagedBytes; done++ {
 		if s.cfg.GiveWay != nil {
 			s.cfg.GiveWay()
 		}
 		w := writes[done]
-		took := s.cfg.Now().Sub(began)
-		if done > 0 && w.submission != writes[done-1].submission && took >= max(maxStaging, s.lastSyncTook()) {
+		now := s.cfg.Now()
+		if done == 0 || writes[done-1].long {
+			shortsBegan = now
+		} else if w.submission != writes[done-1].submission && now.Sub(shortsBegan) >= max(maxStaging, s.lastSyncTook()) {
 			break
 		}
 		// Long writes get at least as much time as the disk, or a slow one would starve them.
-		hadTheirTurn := w.long && anyLong && took >= s.lastSyncTook()
+		hadTheirTurn := w.long && anyLong && now.Sub(began) >= s.lastSyncTook()
 		if hadTheirTurn && (slices.ContainsFunc(writes[:done], isShort) || s.queue.hasShort()) {
 			break
 		}
