@@ -37,6 +37,7 @@ type session struct {
 	*Server
 	ctx   context.Context
 	conn  net.Conn
+	host  string // of the client, if it has one
 	began time.Time
 
 	secret string
@@ -83,6 +84,7 @@ func (s *session) checkKeys(need token.Role, keys ...string) error {
 }
 
 func (s *session) run() {
+	s.host, _, _ = net.SplitHostPort(s.conn.RemoteAddr().String())
 	defer s.conn.Close()
 	defer s.receiving.Release()
 	defer s.queued.Release()
@@ -187,8 +189,7 @@ func (s *session) submit(r *request) {
 
 // sourceOf has a key only if the requests use no other.
 func (s *session) sourceOf(requests ...*request) budget.Source {
-	host, _, _ := net.SplitHostPort(s.conn.RemoteAddr().String()) // it is empty if there is no host
-	from := budget.Source{Client: cmp.Or(s.secret, host)}
+	from := budget.Source{Client: cmp.Or(s.secret, s.host)}
 	for _, r := range requests {
 		for _, step := range r.Steps {
 			if from.Key != "" && from.Key != step.Key {
