@@ -20,7 +20,7 @@ import (
 )
 
 // BenchmarkOverload offers a node with one core and the least memory a multiple of its capacity for 30 s, and then half of it.
-// Give it -benchtime 1x, and a few cores for the clients. The node takes the last.
+// Run it under scripts/isolate. Give it -benchtime 1x, and a few cores for the clients. The node takes the last.
 func BenchmarkOverload(b *testing.B) {
 	cpus := setAsideCPUs(b, 1)
 	for _, c := range []struct{ edits, load int }{{50, 2}, {50, 10}, {10, 2}, {1, 2}} {

@@ -1,4 +1,5 @@
 // Package flood sends a node more writes than it can make, at as little cost to the sender as it can.
+// It may use up the loopback's ports, so run it under scripts/isolate.
 package flood
 
 import (
@@ -16,9 +17,6 @@ import (
 
 // patience is how long a client waits for its answer.
 const patience = 3 * time.Second
-
-// from lets a node on the loopback tell a flood from its other clients.
-var from = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}
 
 // Flood is clients that send batches, and ignore Retry-After. Each request takes an idle connection, or opens one.
 type Flood struct {
@@ -135,7 +133,7 @@ func (f *Flood) post(body string, deadline time.Time) (status int, err error) {
 	select {
 	case c = <-f.idle:
 	default:
-		dialled, err := (&net.Dialer{Deadline: deadline, LocalAddr: from}).Dial("tcp", f.address)
+		dialled, err := (&net.Dialer{Deadline: deadline}).Dial("tcp", f.address)
 		if err != nil {
 			return 0, err
 		}
