@@ -66,7 +66,7 @@ func (s *Server) rule(w http.ResponseWriter, r *http.Request, name string) error
 	if r.Method != http.MethodPut && r.URL.Query().Get("count") != "false" && grant.Covers(rule.Prefix) {
 		ctx, done := s.openEnded(w, r)
 		defer done()
-		if err := rules.Count(ctx, &rule, s.queryInTurn); err != nil {
+		if err := rules.Count(ctx, &rule, s.queryInTurn(r)); err != nil {
 			return err
 		}
 	}
@@ -74,8 +74,10 @@ func (s *Server) rule(w http.ResponseWriter, r *http.Request, name string) error
 	return sendJSON(w, rule)
 }
 
-func (s *Server) queryInTurn(ctx context.Context, q api.Search) (api.Page, error) {
-	return pageInTurn(ctx, s.opts.Budget, q, s.backend.Query)
+func (s *Server) queryInTurn(r *http.Request) func(context.Context, api.Search) (api.Page, error) {
+	return func(ctx context.Context, q api.Search) (api.Page, error) {
+		return pageInTurn(s, r.WithContext(ctx), q, s.backend.Query)
+	}
 }
 
 func (s *Server) putRule(w http.ResponseWriter, r *http.Request, name string) error {
@@ -116,7 +118,7 @@ func (s *Server) violations(w http.ResponseWriter, r *http.Request, name string)
 		return err
 	}
 	s.setAsOf(w, r, front.Scope{Key: q.Prefix, IsPrefix: true})
-	page, err := rules.Violations(r.Context(), rule, q, s.queryInTurn)
+	page, err := rules.Violations(r.Context(), rule, q, s.queryInTurn(r))
 	if err != nil {
 		return inView(err, page.View)
 	}
