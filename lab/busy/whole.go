@@ -84,8 +84,7 @@ func (b *Bench) Whole(m Machine) (result *Whole, err error) {
 		if err := node.Start(); err != nil {
 			return err
 		}
-		r := &wholeRun{Bench: b, Machine: m, tape: t, backlogs: backlogs, pid: node.Process.Pid, client: client.New("http://" + m.APIAddr)}
-		r := &wholeRun{Bench: b, Machine: m, tape: t, pid: node.Process.Pid, client: m.newClient()}
+		r := &wholeRun{Bench: b, Machine: m, tape: t, backlogs: backlogs, pid: node.Process.Pid, client: m.newClient()}
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error {
 			if err := node.Wait(); ctx.Err() == nil {
