@@ -1,0 +1,131 @@
+"""The API's JSON, as plain dictionaries. docs/api.md says what each member means. Times are in RFC 3339 form."""
+
+from decimal import Decimal
+from typing import Any, Literal, NotRequired, TypedDict
+
+Document = dict[str, Any]
+
+
+class Epoch(TypedDict):
+    number: int
+    hash: str
+
+
+class View(TypedDict):
+    epoch: Epoch
+    stale: bool
+
+
+class Conflict(TypedDict):
+    value: Any
+    node: str
+    time: str
+
+
+class Doc(TypedDict):
+    key: str
+    doc: Document
+    version: str
+    conflicts: dict[str, list[Conflict]]
+    quarantined: list[str]
+    more_quarantined: NotRequired[int]
+    final: bool
+    expires: NotRequired[str]
+
+
+class Read(Doc, View):
+    pass
+
+
+class Page(View):
+    docs: list[Doc]
+    next: str | None
+    index: NotRequired[str]
+    partial: NotRequired[bool]
+
+
+class Edit(TypedDict):
+    op: Literal["put", "patch", "increment", "delete"]
+    key: str
+    doc: NotRequired[Document]
+    if_match: NotRequired[str]
+    if_absent: NotRequired[bool]
+    check_only: NotRequired[bool]
+    ttl: NotRequired[str]
+    min: NotRequired[int]
+
+
+class Receipt(View):
+    change: str
+    version: str
+    copies: NotRequired[int]
+    final: NotRequired[bool]
+
+
+class Group(TypedDict):
+    value: Any
+    count: int
+    sum: dict[str, int | Decimal]
+    not_numbers: NotRequired[dict[str, int]]
+    missing: NotRequired[dict[str, int]]
+
+
+class Totals(View):
+    groups: list[Group]
+    index: NotRequired[str]
+    partial: NotRequired[bool]
+
+
+class Index(TypedDict):
+    name: str
+    prefix: str
+    fields: list[str]
+    state: Literal["building", "ready"]
+    progress: float
+
+
+class Rule(TypedDict):
+    name: str
+    prefix: str
+    require: NotRequired[dict[str, Any]]
+    create_only: bool
+    waiting_for: NotRequired[list[str]]
+    settled: bool
+    violations: NotRequired[int]
+
+
+class Changed(Doc):
+    deleted: bool
+    unmatched: NotRequired[bool]
+
+
+class Event(View):
+    type: Literal["ready", "change", "view", "reset"]
+    id: str
+    keys: NotRequired[list[str]]
+    docs: NotRequired[list[Changed]]
+
+
+class Change(TypedDict):
+    key: str
+    doc: NotRequired[Document]
+    deleted: NotRequired[bool]
+    for_good: NotRequired[bool]
+
+
+class Changes(View):
+    changes: list[Change]
+    next: str
+    more: bool
+
+
+class QuarantineEntry(TypedDict):
+    id: str
+    key: str
+    reason: str
+    doc: Document
+    node: str
+    time: str
+    final: bool
+    change: NotRequired[str]
+    deletes: NotRequired[bool]
