@@ -338,6 +338,9 @@ Some numbers were never used.
 | 762 | [The end of the log, in a file of its own](762-the-end-of-the-log.md) |
 | 710 | [A slow fold fetches the rest](710-a-slow-fold-fetches.md) |
 | 780 | [A compaction with all depots writing, and lent cores](780-a-compaction-with-all-writing.md) |
+| 781 | [A client for Python](781-a-python-client.md) |
+| 782 | [How long a watcher rests](782-how-long-a-watcher-rests.md) |
+| 790 | [Shared keys and claims on 600 nodes](790-shared-keys-and-claims-on-600-nodes.md) |
 | 770 | [Stopping the cascade](770-stopping-the-cascade.md) |
 
 ## Bugs that are fixed
