@@ -114,37 +114,19 @@ func (f *fleet) wish() fleetBooking {
 }
 
 func (f *fleet) write(b fleetBooking, op crdt.Op, body string) crdt.Span {
-	last := &f.last[b.depot]
-	span, change := crdt.Span{Writer: last.Writer, From: last.Seq}, crdt.NewChange(true)
-	edit, err := crdt.ParseEdit(op, []byte(body))
-	edit.Claim = true
-	var docs []crdt.Doc
-	for again := true; again && err == nil; {
-		docs, last.Seq = nil, span.From
-		for _, key := range b.keys {
-			last.Seq++
-			entries, refused := change.Edit(key, f.state.Resolve(f.berths[key], f), edit, crdt.Author{Dot: *last, Time: f.nowMs()})
-			docs, err = append(docs, crdt.Doc{Key: key, Entries: entries}), cmp.Or(err, refused)
-		}
-		again, _ = change.Revise(f, func(key string) ([]crdt.Entry, error) { return f.berths[key], nil })
-	}
-	if err != nil {
-		f.tb.Fatal(err)
-	}
+	resolve := func(key string) *crdt.State { return f.state.Resolve(f.berths[key], f) }
+	get := func(key string) ([]crdt.Entry, error) { return f.berths[key], nil }
+	span, docs := claimAll(f.tb, b.keys, op, body, 0, crdt.Author{Dot: f.last[b.depot], Time: f.nowMs()}, f, resolve, get)
+	f.last[b.depot] = span.Last()
 	for _, key := range b.keys {
 		if f.taken[key] = op != crdt.Delete; op == crdt.Put {
 			delete(f.berths, key)
 		}
 	}
-	var rows []byte
-	for _, doc := range append(docs, change.Finish()...) {
-		for i := range doc.Entries {
-			rows = crdt.AppendRow(rows, doc.Key, &doc.Entries[i])
-		}
+	for _, doc := range docs {
 		if len(b.keys) == 1 || slices.Contains(b.keys, doc.Key) { // a lone claim may be extended
 			f.berths[doc.Key] = crdt.Join(nil, f.berths[doc.Key], doc.Entries)
 		}
 	}
-	span.To, span.Rows = last.Seq, string(rows)
 	return span
 }

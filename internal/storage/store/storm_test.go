@@ -50,8 +50,10 @@ func (d *booker) ingest(packed []string, atOnce int) {
 }
 
 // onItsEpoch returns a store that lacks the tail.
-func (s storm) onItsEpoch(tb testing.TB) *booker {
-	d := newBooker(tb, 1, new(time.UnixMilli(1.8e12)))
+func (s storm) onItsEpoch(tb testing.TB) *booker { return s.onItsEpochAt(tb, time.UnixMilli(1.8e12)) }
+
+func (s storm) onItsEpochAt(tb testing.TB, now time.Time) *booker {
+	d := newBooker(tb, 1, &now)
 	d.stream(s.final)
 	d.compact()
 	return d
