@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt/docket"
 )
 
 // A sift of the second sort takes back whole transactions, which are spent: see aside_spent.go. It is for format 9.
@@ -84,19 +85,10 @@ func (r *Replay) TakeBack(txns []clock.Dot) {
 		if t == nil { // the ledger has lost its items
 			return
 		}
-		r.vacate(t)
-		r.forget(id)
+		rec := r.spelledOut(t)
+		r.seat(t, rec)
+		r.reseat(t, rec, &docket.Move{Txn: t.Ref, At: t.Turn(), Contended: true, Stood: true})
+		r.docket.EditTxn(t.Ref).Progress = docket.Progress{}
 		r.count--
 	}
-}
-
-// vacate takes a transaction that stands out of its lineups.
-func (r *Replay) vacate(t *txn) {
-	rec, m := r.spelledOut(t), move{at: t.turn(), contended: true, stood: true}
-	r.rouseAll(rec)
-	for i := range rec.parts {
-		r.reseat(rec, &rec.parts[i], m)
-		r.reseatRelease(&rec.parts[i], m)
-	}
-	r.reseatDeadlines(rec, m)
 }

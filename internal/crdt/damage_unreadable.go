@@ -2,12 +2,9 @@ package crdt
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"sync"
-
-	"github.com/tidewater-freight/tideline/internal/base/clock"
 )
 
 // Damage may keep a replay from reading a document that a transaction is about. It can then guess that
@@ -104,7 +101,7 @@ func (r *Replay) followGuesses() {
 func (r *Replay) tiedTo(keys []string) []string {
 	next := map[string][]string{}
 	var decoder recordDecoder
-	for t := range r.before(clock.Dot{Writer: math.MaxUint64, Seq: math.MaxUint64}) {
+	for t := range r.docket.All() {
 		parts := r.record(t, &decoder).parts
 		for i := 0; i < len(parts) && len(parts) > 1; i++ { // a ring joins them all
 			key := strings.Clone(parts[i].key)

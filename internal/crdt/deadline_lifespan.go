@@ -26,14 +26,23 @@ type lifespan struct {
 // isShortenedBy reports whether an Expiry would make the document expire sooner than the batch knows.
 func (l *lifespan) isShortenedBy(e *Entry, batch clock.Dot) bool {
 	t := lifetimeOf(e)
-	if t.deadline == 0 || l.setBy.deadline != 0 && l.setBy.deadline <= t.deadline {
+	if !t.endsBefore(l.setBy.deadline) {
 		return false
 	}
 	if t.ttl == borrowedTTL {
 		return slices.Contains(l.incarnations, e.Incarnation) && !t.sawStanding(batch) && !l.gone.sawStanding(e.Dot())
 	}
-	sawIt := t.sawStanding(batch) || e.Writer == batch.Writer && e.Seq >= batch.Seq
-	return !sawIt && (slices.Contains(l.incarnations, e.Incarnation) || !l.gone.sawStanding(e.Dot()))
+	return !t.knewOf(e, batch) && (slices.Contains(l.incarnations, e.Incarnation) || !l.gone.sawStanding(e.Dot()))
+}
+
+// endsBefore takes a deadline of zero for none.
+func (t *lifetime) endsBefore(deadline int64) bool {
+	return t.deadline != 0 && (deadline == 0 || t.deadline < deadline)
+}
+
+// knewOf reports whether the writer of its Expiry had seen a batch.
+func (t *lifetime) knewOf(e *Entry, batch clock.Dot) bool {
+	return t.sawStanding(batch) || e.Writer == batch.Writer && e.Seq >= batch.Seq
 }
 
 // expiry returns as much of the governing entry as [later] needs, or nil.

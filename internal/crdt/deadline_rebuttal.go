@@ -41,6 +41,8 @@ func (r *Replay) Until(latest int64) *Replay {
 	return r
 }
 
+const rankSign = 1 << 63
+
 func timeKey(ms int64) string { return string(binary.BigEndian.AppendUint64(nil, uint64(ms)^rankSign)) }
 
 // noteTakeover lists a new transaction, if a rebuttal could fell it.
@@ -97,7 +99,7 @@ func (r *Replay) applyRebuttal(rec *record, timestamp int64) {
 		r.items.Delete(takeoverList + string(t))
 		r.items.Set(rebuttedList+dotKey(id), "")
 		r.rejudge(id)
-		r.rejudgeEditors(id)
+		r.rejudgeEditors(r.docket.Enter(id))
 	}
 	r.prematureUntil = until
 }

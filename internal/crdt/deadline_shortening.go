@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt/docket"
 )
 
 // A batch with a condition falls to a deadline that shortens the life of one of its documents: see deadline_lifespan.go.
@@ -41,8 +42,11 @@ func readNotice(value string) *Entry {
 	if value == "" {
 		return nil
 	}
-	e := new(Entry)
-	ReadEntry(wire.NewReader(value), e)
+	return new(Entry).readNotice(value)
+}
+
+func (e *Entry) readNotice(text string) *Entry {
+	ReadEntry(wire.NewReader(text), e)
 	return e
 }
 
@@ -51,6 +55,15 @@ func (l ledger) notices(prefix string) iter.Seq2[string, *Entry] {
 	return func(yield func(string, *Entry) bool) {
 		for rest, value, found := l.items.After(prefix, ""); found && yield(rest, readNotice(value)); {
 			rest, value, found = l.items.After(prefix, rest)
+		}
+	}
+}
+
+// noticesUnder is that for a list whose keys begin with a transaction.
+func (l ledger) noticesUnder(list string, t *txn) iter.Seq2[string, *Entry] {
+	return func(yield func(string, *Entry) bool) {
+		if t.IsListed {
+			l.notices(list + dotKey(t.ID))(yield)
 		}
 	}
 }
@@ -65,7 +78,7 @@ func (l ledger) keepLatest(item string, e *Entry) bool {
 	return true
 }
 
-// noteExpiry takes the notice of an Expiry on a watched key.
+// noteExpiry lists the notice of an Expiry.
 func (r *Replay) noteExpiry(e *Entry) {
 	var txn clock.Dot
 	if e.Guarded {
@@ -83,6 +96,7 @@ func (r *Replay) placeExpiries(known Known) {
 		if !found {
 			break
 		}
+		r.docket.Pause()
 		if e := readNotice(value); known.Covers(e.Incarnation) {
 			r.items.Delete(unplacedList, item)
 			r.placeExpiry(e)
@@ -104,14 +118,17 @@ func (r *Replay) placeExpiry(e *Entry) {
 		t = r.ownerOf(keyOf(e), e.Incarnation)
 	}
 	l := string(lifeAt(e))
-	if t != nil && !t.hasTurn {
-		r.items.Set(heldBackList+dotKey(t.id)+l+dotKey(e.Dot()), noticeText(e))
+	if t != nil {
+		r.noteListed(t.ID)
+	}
+	if t != nil && !t.HasTurn {
+		r.items.Set(heldBackList+dotKey(t.ID)+l+dotKey(e.Dot()), noticeText(e))
 		return
 	}
 	r.items.Set(mortalList+string(kinAt(e))+dotKey(clock.Dot{Writer: exemptWriter(e)})+dotKey(e.Incarnation), "")
-	if e.Guarded && !r.lands(t.id) {
-		r.keepLatest(setterList+dotKey(t.id)+l, e)
-		r.rejudge(t.id)
+	if e.Guarded && !r.lands(t.ID) {
+		r.keepLatest(setterList+dotKey(t.ID)+l, e)
+		r.rejudge(t.ID)
 	} else if r.keepLatest(firmList+l, e) {
 		r.items.Set(newlyFirmList+l, "")
 	}
@@ -130,8 +147,8 @@ func exemptWriter(e *Entry) clock.WriterID {
 // Format 8 goes by the numbers alone, and so may take a chain of claims on another key for it.
 func (r *Replay) ownerOf(key string, change clock.Dot) (owner *txn) {
 	next := clock.Dot{Writer: change.Writer, Seq: change.Seq + 1}
-	spans := func(t *txn) bool { return t != nil && t.id.Writer == change.Writer && change.Seq <= t.last }
-	r.before(next)(func(t *txn) bool { owner = t; return false })
+	spans := func(t *txn) bool { return t != nil && t.ID.Writer == change.Writer && change.Seq <= t.Last }
+	owner = r.docket.LastUpTo(change)
 	if spans(owner) && (r.format == epoch.Format8 || len(r.record(owner, &r.beside).parts) > 1) { // a batch has all its numbers to itself
 		return owner
 	}
@@ -143,19 +160,19 @@ func (r *Replay) ownerOf(key string, change clock.Dot) (owner *txn) {
 
 // noteWaiting keeps the [waitingList], for a transaction that has yet to have a verdict.
 func (r *Replay) noteWaiting(rec *record, waits bool) {
-	if waited := r.verdicts.get(rec.id) == Waits; waited == waits {
+	if waited := r.verdicts.Get(rec.id) == Waits; waited == waits {
 		return
 	}
 	if len(rec.parts) == 1 && r.format != epoch.Format8 {
-		r.include(waitingList+keyItem(rec.parts[0].key), turn(dotKey(rec.id)), "", waits)
+		r.include(waitingList+keyItem(rec.parts[0].key), dotKey(rec.id), "", waits)
 	}
-	r.verdicts.set(rec.id, Waits)
+	r.verdicts.Set(rec.id, Waits)
 }
 
 // releaseExpiries is for a transaction that no longer waits.
-func (r *Replay) releaseExpiries(id clock.Dot) {
-	for item, e := range r.notices(heldBackList + dotKey(id)) {
-		r.items.Delete(heldBackList, dotKey(id), item)
+func (r *Replay) releaseExpiries(t *txn) {
+	for item, e := range r.noticesUnder(heldBackList, t) {
+		r.items.Delete(heldBackList, dotKey(t.ID), item)
 		r.noteExpiry(e)
 	}
 }
@@ -167,7 +184,7 @@ func (r *Replay) firmExpiry(l life) *Entry {
 
 // governing returns the Expiry that governs an incarnation just before some turn, or nil.
 func (r *Replay) governing(l life, at turn) *Entry {
-	_, value, _ := r.items.Before(governingList+string(l), string(at))
+	_, value, _ := r.items.Before(governingList+string(l), at.Key())
 	conditional, firm := readNotice(value), r.firmExpiry(l)
 	if later(conditional, firm) {
 		return conditional
@@ -196,7 +213,7 @@ func (r *Replay) rejudgeUnseenBy(e *Entry) {
 	for id := range r.members(shortenedList + keyItem(keyOf(e))) { // the deadline that they fell over may no longer count
 		r.rejudge(dotOfKey(id))
 	}
-	if r.isForgotten(lifeAt(e), e.Incarnation) { // its epitaph no longer holds
+	if r.isForgotten(keyOf(e), e.Incarnation) { // its epitaph no longer holds
 		for stake := range r.stakesIn(lifeAt(e)) {
 			r.rejudge(stake.batch)
 		}
@@ -223,28 +240,28 @@ func (r *Replay) rejudgeUnseenBy(e *Entry) {
 
 // reseatDeadlines brings the lists of what stands up to date with a transaction's verdict. If that changes
 // them, every later contender for the key is judged again, each by the one before it.
-func (r *Replay) reseatDeadlines(rec *record, m move) {
-	for l, e := range r.notices(setterList + dotKey(rec.id)) {
+func (r *Replay) reseatDeadlines(t *txn, rec *record, m *docket.Move) {
+	for l, e := range r.noticesUnder(setterList, t) {
 		value := ""
-		if _, earlier, _ := r.items.Before(governingList+l, string(m.at)); m.stands && later(e, readNotice(earlier)) {
+		if _, earlier, _ := r.items.Before(governingList+l, m.At.Key()); m.Stands && later(e, readNotice(earlier)) {
 			value = noticeText(e)
 		}
-		if was, _ := r.items.Get(governingList, l, string(m.at)); was != value {
-			r.include(governingList+l, m.at, value, value != "")
+		if was, _ := r.items.Get(governingList, l, m.At.Key()); was != value {
+			r.include(governingList+l, m.At.Key(), value, value != "")
 			r.stir(keyOf(e), true)
 		}
 	}
 	for i := range rec.parts {
 		p := &rec.parts[i]
-		if p.is(hasLifespan) && !p.quiet && m.stood != m.stands {
-			r.include(standingBatches(p.kin(), rec.id.Writer), m.at, "", m.stands)
+		if p.is(hasLifespan) && p.seat.isListed && m.Stood != m.Stands {
+			r.include(standingBatches(p.kin(), rec.id.Writer), m.At.Key(), "", m.Stands)
 			if _, _, isMortal := r.items.After(mortalList+string(p.kin()), ""); isMortal {
 				r.stir(p.key, true)
 			}
 		}
 		if r.stirred > 0 && r.has(stirredList, p.key) {
-			if next := r.nextIn(lineupOf(p.key, ""), m.at); next != "" {
-				r.enqueue(next)
+			if next := r.docket.NextContender(p.seat.key, m.At); next != nil {
+				r.docket.Due.Add(next)
 			} else {
 				r.stir(p.key, false)
 			}
@@ -268,15 +285,16 @@ func (r *Replay) stir(key string, stirred bool) {
 }
 
 // shortensABatch reports whether some batch would expire in part, if this transaction stood at its turn.
-func (r *Replay) shortensABatch(at turn, rec *record) bool {
+func (r *Replay) shortensABatch(t *txn, rec *record) bool {
+	at := t.Turn()
 	for i := range rec.parts {
-		if p := &rec.parts[i]; p.is(hasLifespan) && !p.quiet && r.isShortened(at, rec, p) {
+		if p := &rec.parts[i]; p.is(hasLifespan) && p.seat.isListed && r.isShortened(at, rec, p) {
 			r.items.Set(shortenedList+keyItem(p.key)+dotKey(rec.id), "")
-			r.shortenings.set(rec.id, Falls)
+			r.shortenings.Set(rec.id, Falls)
 			return true
 		}
 	}
-	for _, e := range r.notices(setterList + dotKey(rec.id)) {
+	for _, e := range r.noticesUnder(setterList, t) {
 		if e.Deadline() != 0 && r.shortensAnEarlierBatch(at, e) {
 			r.items.Set(shortenedList+keyItem(keyOf(e))+dotKey(rec.id), "")
 			return true
@@ -315,15 +333,15 @@ func (r *Replay) shortensAnEarlierBatch(at turn, e *Entry) bool {
 	var d recordDecoder
 	isShortened := func(batch clock.Dot) bool {
 		t := r.find(batch)
-		if t == nil || t.verdict != Stands || t.turn() >= at || lifetimeOf(e).sawStanding(batch) || batch.Writer == e.Writer {
+		if t == nil || t.Verdict != Stands || !t.Turn().Before(at) || lifetimeOf(e).sawStanding(batch) || batch.Writer == e.Writer {
 			return false
 		}
 		rec := r.record(t, &d)
 		i := slices.IndexFunc(rec.parts, func(p part) bool { return p.is(hasLifespan) && p.kin() == k })
-		return i >= 0 && r.shortens(e, t.turn(), rec, &rec.parts[i])
+		return i >= 0 && r.shortens(e, t.Turn(), rec, &rec.parts[i])
 	}
 	for w := range r.writersIn(dependantList + string(k)) {
-		if last, _, found := r.items.Before(standingBatches(k, w), string(at)); found && isShortened(turn(last).txn()) {
+		if last, _, found := r.items.Before(standingBatches(k, w), at.Key()); found && isShortened(docket.TurnOfKey(last).Txn) {
 			return true
 		}
 	}
@@ -345,7 +363,7 @@ func (r *Replay) shortens(e *Entry, at turn, batch *record, p *part) bool {
 			return false
 		}
 	}
-	return !r.endsAllThatGoBy(e, batch.id) && !r.isForgotten(lifeAt(e), e.Incarnation)
+	return !r.endsAllThatGoBy(e, batch.id) && !r.isForgotten(keyOf(e), e.Incarnation)
 }
 
 // endsAllThatGoBy reports whether a batch itself ends an Expiry's incarnation, and those that its writer saw merged with that.

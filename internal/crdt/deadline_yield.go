@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/crdt/docket"
 )
 
 // A claim that finds a hold expired beats the renewals that no epoch holds, though they came first.
@@ -19,10 +20,10 @@ import (
 
 // yields reports whether a batch falls to a later takeover of one of its documents. It goes by the earliest.
 func (r *Replay) yields(at turn, batch *record) bool {
-	var first turn
+	var first *txn
 	for i := range batch.parts {
 		p := &batch.parts[i]
-		if p.quiet {
+		if !p.seat.isListed {
 			continue
 		}
 		for _, incarnation := range p.edited {
@@ -31,31 +32,32 @@ func (r *Replay) yields(at turn, batch *record) bool {
 					continue
 				}
 				t := r.find(end.txn)
-				if t != nil && t.hasTurn && at < t.turn() && (first == "" || t.turn() < first) && r.mayTakeOver(t, p) {
-					first = t.turn()
+				if t != nil && t.HasTurn && at.Before(t.Turn()) && (first == nil || t.Turn().Before(first.Turn())) && r.mayTakeOver(t, p) {
+					first = t
 				}
 			}
 		}
 	}
-	if first != "" {
-		r.items.Set(yielderList+dotKey(first.txn())+dotKey(batch.id), "")
-		r.items.Set(yieldedList+dotKey(batch.id), dotKey(first.txn()))
-		r.enqueue(first)
+	if first != nil {
+		r.items.Set(yielderList+dotKey(first.ID)+dotKey(batch.id), "")
+		r.items.Set(yieldedList+dotKey(batch.id), dotKey(first.ID))
+		r.docket.Due.Add(first)
+		r.hasYielded = true
 	}
-	return first != ""
+	return first != nil
 }
 
 // mayTakeOver reports whether a takeover of a part's key is worth a trial. After an outage
 // most have lost to a renewal in an epoch, and that needs none.
 func (r *Replay) mayTakeOver(t *txn, of *part) bool {
-	if r.has(overturnedList, dotKey(t.id)) || r.has(barredList, dotKey(t.id)) {
+	if r.has(overturnedList, dotKey(t.ID)) || r.has(barredList, dotKey(t.ID)) {
 		return false
 	}
 	rec := r.record(t, new(recordDecoder))
 	for i := range rec.parts {
 		if p := &rec.parts[i]; p.key == of.key {
 			p.base = of.base
-			return !r.tookOverTooSoon(t.id, p)
+			return !r.tookOverTooSoon(t.ID, p)
 		}
 	}
 	return false
@@ -63,6 +65,9 @@ func (r *Replay) mayTakeOver(t *txn, of *part) bool {
 
 // stopYielding is for a transaction that is about to be judged again.
 func (r *Replay) stopYielding(id clock.Dot) {
+	if !r.hasYielded {
+		return
+	}
 	if takeover, found := r.items.Get(yieldedList, dotKey(id)); found {
 		r.items.Delete(yieldedList, dotKey(id))
 		r.items.Delete(yielderList, takeover, dotKey(id))
@@ -71,20 +76,23 @@ func (r *Replay) stopYielding(id clock.Dot) {
 
 // hasFailedItsTrial reports whether a transaction falls, though some batch has yielded to it.
 func (r *Replay) hasFailedItsTrial(t *txn) bool {
-	if t.verdict != Falls {
+	if !r.hasYielded || t.Verdict != Falls {
 		return false
 	}
-	_, _, found := r.items.After(yielderList+dotKey(t.id), "")
+	_, _, found := r.items.After(yielderList+dotKey(t.ID), "")
 	return found
 }
 
 // overturn queues the batches that yielded to the earliest takeover that has failed. It reports whether there was one.
 func (r *Replay) overturn() bool {
 	for at := range r.drain(failedList) {
-		if t := r.txn(turn(at).txn()); r.hasFailedItsTrial(t) {
-			r.items.Set(overturnedList+dotKey(t.id), "")
-			r.overturned, r.lastOverturned = append(r.overturned, t.id), max(r.lastOverturned, t.turn())
-			r.rejudgeYielders(t.id)
+		if t := r.txn(docket.TurnOfKey(at).Txn); r.hasFailedItsTrial(t) {
+			r.items.Set(overturnedList+dotKey(t.ID), "")
+			if !r.isInATrial(t.Turn()) {
+				r.lastOverturned = t.Turn()
+			}
+			r.overturned = append(r.overturned, t.ID)
+			r.rejudgeYielders(t.ID)
 			return true
 		}
 	}
@@ -97,14 +105,19 @@ func (r *Replay) rejudgeYielders(takeover clock.Dot) {
 	}
 }
 
+// isInATrial reports whether a verdict at some turn could bear on a takeover that has been overturned.
+func (r *Replay) isInATrial(at turn) bool {
+	return len(r.overturned) > 0 && !r.lastOverturned.Before(at)
+}
+
 // reopenTrials forgets which takeovers were overturned, if what has arrived could have made a difference to any.
 func (r *Replay) reopenTrials() {
-	if next, _, found := r.items.After(queueList, ""); !found || turn(next) > r.lastOverturned {
+	if next, found := r.docket.Due.First(); !found || !r.isInATrial(next) {
 		return
 	}
-	r.overturned, r.lastOverturned = nil, ""
+	r.overturned = nil
 	for takeover := range r.drain(overturnedList) {
-		for batch := range r.missedBy(dotOfKey(takeover)) {
+		for batch := range r.missedBy(r.docket.Enter(dotOfKey(takeover))) {
 			r.rejudge(batch)
 		}
 	}
@@ -131,8 +144,8 @@ func (r *Replay) noteBars(rec *record) {
 		for _, takeover := range rec.parts[i].barred {
 			r.items.Set(barredList+dotKey(takeover), "")
 			r.rejudge(takeover)
-			if r.rejudgeYielders(takeover); r.lastOverturned != "" {
-				r.enqueue(r.lastOverturned) // which reopens the other trials
+			if r.rejudgeYielders(takeover); len(r.overturned) > 0 {
+				r.rejudge(r.lastOverturned.Txn) // which reopens the other trials
 			}
 		}
 	}

@@ -1,10 +1,11 @@
 package crdt
 
 import (
-	"iter"
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/tidewater-freight/tideline/internal/crdt/docket"
 )
 
 // readAheadKeys is how many baselines are read at once. In key order, each of the snapshot's
@@ -70,11 +71,11 @@ func (r *Replay) readBaselines(at turn, rec *record, folded func(key string) ([]
 	for i := 0; i < len(rec.parts) && err == nil; i++ {
 		p := &rec.parts[i]
 		name := baselineName{p.key, p.is(settles)}
-		if p.base = r.bases.find(name); p.base != nil {
+		if p.base = r.knownBaseline(p.seat.key, name); p.base != nil {
 			r.misses = max(r.misses-1, 0)
 			continue
 		}
-		if r.misses = min(r.misses+hitsPerMiss, manyMisses); r.misses == manyMisses && at > r.readTo {
+		if r.misses = min(r.misses+hitsPerMiss, manyMisses); r.misses == manyMisses && r.readTo.Before(at) {
 			r.readAhead(at, rec, folded)
 		}
 		p.base, err = r.readBaseline(name, folded)
@@ -82,24 +83,40 @@ func (r *Replay) readBaselines(at turn, rec *record, folded func(key string) ([]
 	return err
 }
 
+// knownBaseline returns nil if it must be read.
+func (r *Replay) knownBaseline(key docket.Ref, name baselineName) *baseline {
+	if r.docket.Traits(key)&isNotFolded != 0 {
+		return &noBaseline
+	}
+	b := r.bases.find(name)
+	if b == &noBaseline {
+		r.docket.AddTraits(key, isNotFolded)
+	}
+	return b
+}
+
 // readAhead reads the baselines of a record, and of those that are queued after it.
 func (r *Replay) readAhead(at turn, rec *record, folded func(key string) ([]Entry, error)) {
 	var keys []string
 	note := func(at turn, rec *record) {
-		r.readTo = max(r.readTo, at)
+		if r.readTo.Before(at) {
+			r.readTo = at
+		}
 		for i, conditional := 0, rec.conditional(); conditional && i < len(rec.parts); i++ {
 			keys = append(keys, rec.parts[i].key)
 		}
 	}
 	note(at, rec)
 	var later recordDecoder
-	for _, turns := range [...]iter.Seq[string]{r.members(queueList), r.intake.readyTurns(), r.members(readyList)} {
+	for _, queue := range [...]*docket.Queue{r.docket.Due, r.docket.Ready} {
 		most := max(readAheadKeys, len(keys)+readAheadKeys/8) // each must get on, or this would be done again at once
-		for next := range turns {
+		for next := range queue.Soonest(readAheadKeys) {
 			if len(keys) >= most {
 				break
 			}
-			note(turn(next), r.record(r.txn(turn(next).txn()), &later))
+			r.docket.Pause()
+			t := r.docket.Txn(next)
+			note(t.Turn(), r.record(t, &later))
 		}
 	}
 	slices.Sort(keys)
@@ -112,7 +129,7 @@ func (r *Replay) readBaseline(name baselineName, folded func(key string) ([]Entr
 	if b := r.bases.find(name); b != nil {
 		return b, nil
 	}
-	entries, err := folded(strings.Clone(name.key)) // the ledger will use its memory again
+	entries, err := folded(strings.Clone(name.key)) // the docket may write over its memory
 	if err != nil {
 		return nil, err
 	}

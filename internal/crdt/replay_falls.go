@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -28,6 +29,8 @@ type fallLog struct {
 // fallMark names a point in a log. No two logs have the same marks, but a replay and its forks share a past.
 type fallMark uint64
 
+var fallMarks atomic.Uint64
+
 type fallPlace struct {
 	bucket uint16
 	writer clock.WriterID
@@ -47,7 +50,7 @@ func (l *fallLog) then(first map[fallPlace]clock.Seq) *fallLog {
 	if l != nil && (l.rounds >= maxFallRounds || l.falls >= maxFalls) {
 		l = l.newerHalf()
 	}
-	return l.with(fallMark(editions.Add(1)), first)
+	return l.with(fallMark(fallMarks.Add(1)), first)
 }
 
 func (l *fallLog) with(id fallMark, first map[fallPlace]clock.Seq) *fallLog {

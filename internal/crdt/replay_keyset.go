@@ -62,12 +62,6 @@ func (s *sharedKeys) addKeysOf(rec *record) {
 	s.set.addKeysOf(rec)
 }
 
-func (s *sharedKeys) add(key string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.set.add(key)
-}
-
 // soFar copies nothing.
 func (s *sharedKeys) soFar() KeySet {
 	s.mu.Lock()

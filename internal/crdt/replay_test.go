@@ -2,38 +2,12 @@ package crdt
 
 import (
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
-
-func TestPublishedVerdictsNeverChange(t *testing.T) {
-	dice := rand.New(rand.NewPCG(1, 2))
-	var ids []clock.Dot
-	for range 200 {
-		ids = append(ids, clock.Dot{Writer: clock.WriterID(1 + dice.IntN(9)), Seq: clock.Seq(dice.IntN(8)*pageChanges + dice.IntN(8))})
-	}
-	var table verdictTable
-	now, published := map[clock.Dot]Verdict{}, map[*Verdicts]map[clock.Dot]Verdict{}
-	for range 1000 {
-		id, verdict := ids[dice.IntN(len(ids))], Verdict(dice.IntN(4))
-		table.set(id, verdict)
-		if now[id] = verdict; dice.IntN(3) == 0 {
-			published[&Verdicts{rows: table.publish()}] = maps.Clone(now)
-		}
-	}
-	for verdicts, want := range published {
-		for _, id := range ids {
-			if got := verdicts.Verdict(id); got != want[id] {
-				t.Fatalf("%s has verdict %d, but had %d when it was published", id, got, want[id])
-			}
-		}
-	}
-}
 
 // loseAChain has one depot hold the key, while another claims and releases it many times.
 // The first then hears of all that.
@@ -59,8 +33,11 @@ func TestWhatBuildsOnALoserIsInNoLineup(t *testing.T) {
 		t.Fatalf("%d claims are in quarantine; want 50", len(held))
 	}
 	for _, key := range []string{"k", "other"} {
-		line := lineupOf(key, "")
-		if seated := len(slices.AppendSeq(slices.Collect(r.replay.members(line.seats())), r.replay.members(string(line.within())))); seated == 0 || seated > 2 {
+		d, seated := r.replay.docket, 0
+		for next := d.NextContender(d.FindKey(key), beforeAllTurns); next != nil; next = d.NextContender(d.FindKey(key), next.Turn()) {
+			seated++
+		}
+		if seated == 0 || seated > 2 {
 			t.Errorf("a new holder of %q would have %d transactions judged again; want at most the first of each depot", key, seated)
 		}
 	}
@@ -97,9 +74,10 @@ func TestRenewalsTakeNoMoreOfAReplaysMemory(t *testing.T) {
 	s := newSwarm(t, 1, 1)
 	r := s.replicas[0]
 	s.must(r, Put, `{}`)
-	size := func() (bytes int) {
+	size := func() int {
+		bytes := r.replay.docket.Bytes()
 		for first := range 256 {
-			list, stored := string([]byte{byte(first)}), r.replay.items.Stored()
+			list, stored := string([]byte{byte(first)}), r.replay.items
 			for rest, value, found := stored.After(list, ""); found; rest, value, found = stored.After(list, rest) {
 				bytes += len(list) + len(rest) + len(value)
 			}
@@ -183,5 +161,20 @@ func TestAClaimFallsWithWhatItBuiltOnHoweverManyCameBetween(t *testing.T) {
 	s.sync(early, judge)
 	if judge.state().Exists() {
 		t.Error("the last claim stands, though the release that it followed has fallen")
+	}
+}
+
+// A claim on an empty key may pass any release, so only what it builds on can make it fall.
+func TestAClaimFallsWithWhatAnEpochFoundToFall(t *testing.T) {
+	lost := clock.Dot{Writer: 1, Seq: 1}
+	replay := NewReplay(clock.Vector{1: 1})
+	replay.bases.keep(baselineName{key: "k"}, weighedBaseline{&baseline{fallen: []fall{{txn: lost}}}, 1})
+	rec := record{
+		id: clock.Dot{Writer: 2, Seq: 1}, last: 1, after: []dependency{{lost, lost.Seq, mustStand}},
+		parts: []part{{key: "k", paths: []Path{""}, flags: foundEmpty}},
+	}
+	_, err := replay.Add([]Entry{rec.entry()}, clock.Vector{1: 1, 2: 1}, func(string) ([]Entry, error) { return nil, nil })
+	if got := replay.Verdicts().Verdict(rec.id); err != nil || got != Falls {
+		t.Errorf("its verdict is %d (%v)", got, err)
 	}
 }

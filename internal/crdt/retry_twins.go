@@ -155,7 +155,7 @@ func (r *Replay) originsOf(twins life, retry clock.Dot) provenance {
 // is yet to arrive or waits, nor once an epoch has found that it fell. A snapshot keeps all those that stand.
 func (r *Replay) endsNoTwin(twins life, retry clock.Dot) bool {
 	if t := r.find(retry); t != nil {
-		return !t.hasTurn
+		return !t.HasTurn
 	}
 	return !r.has(retriedList + string(twins) + dotKey(retry))
 }

@@ -98,8 +98,6 @@ func (e *testEpoch) replay(changes docs, known Known) *Replay {
 
 func (e *testEpoch) replayUntil(latest int64, changes docs, known Known) *Replay {
 	replay := NewReplay(e.cut).In(e.Format(), e.cuts).Until(latest)
-	replay.turnsAtOnce = 1 + len(changes)%4
-	replay.bulkBytes = []int{64 << 10, 1000, replay.bulkBytes}[len(changes)%3]
 	e.advance(replay, append(e.docs.records(), changes.records()...), changes, known)
 	return replay
 }
@@ -416,15 +414,8 @@ func (s *swarm) compact(r *replica) {
 // or worked out afresh, and whether or not its cache has been compacted.
 func (s *swarm) audit(r *replica) {
 	afresh := *r
-	longWay := NewReplay(r.epoch.cut).In(r.epoch.Format(), r.epoch.cuts).TheLongWay()
-	records := append(r.epoch.docs.records(), r.overlay.records()...)
-	r.epoch.advance(longWay, records, r.overlay, r.clock)
 	afresh.verdicts = r.epoch.replay(r.overlay, r.clock).Verdicts()
-	for _, e := range records {
-		if got, want := afresh.verdicts.Verdict(e.txn()), longWay.Verdicts().Verdict(e.txn()); got != want {
-			s.t.Fatalf("the short cuts give %s the verdict %d, and the long way %d", e.txn(), got, want)
-		}
-	}
+	s.compareWithTheLongWay(r, afresh.verdicts, r.verdicts)
 	for _, key := range s.keys {
 		state := r.stateOf(key)
 		if a, b := describe(state), describe(afresh.stateOf(key)); a != b {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt/docket"
 )
 
 // Three kinds of write are transactions:
@@ -44,17 +45,17 @@ func isTxnKey(key string, txn clock.Dot) bool {
 }
 
 // Verdict is what has become of a transaction so far.
-type Verdict uint8
+type Verdict = docket.Verdict
 
 const (
 	// Stands means that all of its entries count, for now. A rival may yet oust it.
-	Stands Verdict = iota
+	Stands = docket.Stands
 	// Waits means that something that it builds on has not arrived. None of it shows.
-	Waits
+	Waits = docket.Waits
 	// Falls means that it lost, and is quarantined whole.
-	Falls
+	Falls = docket.Falls
 	// Landed means that it stands and, having no condition, always will.
-	Landed
+	Landed = docket.Landed
 )
 
 // record describes one transaction.
@@ -101,8 +102,7 @@ const (
 type part struct {
 	key  string
 	base *baseline // of the key, while a [Replay] judges it
-	// quiet is set by [Replay.findQuiet], for as long.
-	quiet bool
+	seat seating   // likewise
 	// paths is what it claims, in order, with none inside another. The empty path
 	// is the whole key. An edit without a condition claims nothing.
 	paths []Path

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt/docket"
 )
 
 // A batch with a condition stands or falls whole. If one of its documents were deleted by a writer
@@ -144,14 +145,25 @@ func lifeOf(key string, incarnation clock.Dot) life {
 }
 
 // isForgotten reports whether the snapshot has dropped an incarnation. Only one that has ended is ever dropped.
-func (r *Replay) isForgotten(l life, incarnation clock.Dot) bool {
-	return r.cut.Covers(incarnation) && !r.has(createdList, string(l))
+func (r *Replay) isForgotten(key string, incarnation clock.Dot) bool {
+	return r.cut.Covers(incarnation) && !r.has(createdList, string(lifeOf(key, incarnation)))
 }
 
 // ender is an entry that ends an incarnation.
 type ender struct {
 	txn clock.Dot // zero if it is plain or final
 	ending
+}
+
+// enderOf reads the notice of an End or a Lost.
+func enderOf(e *Entry) (end ender) {
+	if e.Writer != 0 { // a fold leaves no transaction standing and undecided
+		end.ending = endingOf(e) // a writer's Lost has the same as an End
+	}
+	if e.Guarded {
+		end.txn = e.txn()
+	}
+	return end
 }
 
 // stakesIn yields the batches that have a stake in an incarnation.
@@ -180,59 +192,39 @@ func (r *Replay) enders(l life) (all []ender) {
 	return all
 }
 
-// endedBy yields the incarnations that a transaction ends, on keys that some batch edits.
-func (r *Replay) endedBy(id clock.Dot) iter.Seq[life] {
-	return func(yield func(life) bool) {
-		for l := range r.members(endedList + dotKey(id)) {
-			if !yield(life(l)) {
-				return
-			}
-		}
+// watch has the replay take the notices on a key from now on, and read the earlier ones.
+func (r *Replay) watch(key docket.Ref, name string) {
+	if r.docket.Traits(key)&isWatched != 0 {
+		return
 	}
-}
-
-// noteEditor watches the keys that a transaction edits in a batch, or may cut short.
-func (r *Replay) noteEditor(rec *record) {
-	for i := range rec.parts {
-		p := &rec.parts[i]
-		watches := p.is(hasLifespan | cutsShort)
-		for range rec.stakes(p) {
-			watches = true
-		}
-		if watches {
-			r.toWatch.add(p.key)
-		}
-		if len(p.edited) > 0 {
-			r.wholes.set(rec.id, Landed)
-		}
-		if r.toWatch.Len() >= maxSetKeys/4 {
-			r.watchKeys()
-		}
+	r.docket.AddTraits(key, isWatched)
+	if r.toWatch = append(r.toWatch, strings.Clone(name)); len(r.toWatch) >= maxSetKeys/4 {
+		r.watchKeys()
 	}
 }
 
 // watchKeys tells the ledger of those. It is quickest in order.
 func (r *Replay) watchKeys() {
-	keys, _ := r.toWatch.List()
-	slices.Sort(keys)
-	for _, key := range keys {
-		if !r.has(watchedList, keyItem(key)) {
-			r.items.SetIn(watchedList, keyItem(key), "")
-			r.items.SetIn(unfetchedList, key, "")
-			r.items.SetIn(unfoldedList, key, "")
-		}
+	slices.Sort(r.toWatch)
+	for _, key := range r.toWatch {
+		r.items.SetIn(unfetchedList, key, "")
+		r.items.SetIn(unfoldedList, key, "")
 	}
-	r.toWatch = KeySet{}
+	r.toWatch = nil
 }
 
 // noteStakes lists a contender under the incarnations that one of its parts edits.
 func (r *Replay) noteStakes(rec *record, p *part) {
 	for l, stake := range rec.stakes(p) {
-		r.items.Set(editorList+string(l)+dotKey(rec.id), stake.detail())
+		r.noteStake(l, stake)
 	}
 	if p.is(hasLifespan) {
 		r.items.Set(dependantList+string(p.kin())+dotKey(rec.id), "")
 	}
+}
+
+func (r *Replay) noteStake(l life, s stake) {
+	r.items.Set(editorList+string(l)+dotKey(s.batch), s.detail())
 }
 
 // Changes yields, in key order, the entries beyond a snapshot of at least the keys asked for, which are in order too.
@@ -264,10 +256,8 @@ func (r *Replay) Fetch(changes Changes) error {
 			return err
 		}
 		for ; more && next <= doc.Key; next, _, more = r.items.After(unfetchedList, next) {
-			for i := 0; next == doc.Key && i < len(doc.Entries); i++ {
-				if e := &doc.Entries[i]; e.BearsOnBatches() && !r.cut.Covers(e.Dot()) {
-					r.noteEnding(noticeAt(doc.Key, e))
-				}
+			if next == doc.Key {
+				r.noteEndings(doc)
 			}
 		}
 		if !more {
@@ -278,6 +268,26 @@ func (r *Replay) Fetch(changes Changes) error {
 		r.items.Delete(unfetchedList, key)
 	}
 	return nil
+}
+
+// KeepUnwatched is for while the replay takes notices that a later [Replay.Fetch] could not read. It then
+// keeps those on keys that no batch edits, in case one does. It is not to be forked meanwhile.
+func (r *Replay) KeepUnwatched(keeps bool) {
+	if r.unwatched = nil; keeps {
+		r.unwatched = map[string][]*Entry{}
+	}
+}
+
+func (r *Replay) noteEndings(doc Doc) {
+	var key docket.Ref
+	for i := range doc.Entries {
+		if e := &doc.Entries[i]; e.BearsOnBatches() && !r.cut.Covers(e.Dot()) {
+			if key == 0 {
+				key = r.docket.FindKey(doc.Key)
+			}
+			r.noteEnding(key, noticeAt(doc.Key, e))
+		}
+	}
 }
 
 // noticeAt is what a replay takes for an entry that bears on batches. The key goes in the path, which is free.
@@ -294,73 +304,79 @@ func noticeAt(key string, e *Entry) *Entry {
 func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
 	r.watchKeys()
 	for key := range r.drain(unfoldedList) {
-		r.items.Pause()
 		entries, err := folded(key)
 		if err != nil {
 			return err
 		}
-		s := r.state.Resolve(entries, r.committed())
-		r.keepBaseline(baselineName{key: key}, s)
-		for _, l := range s.incarnations {
-			if l.fate == standing {
-				r.items.Set(createdList+string(lifeOf(key, l.id)), "stands")
-			} else if l.created != nil || l.wasVacant {
-				r.items.Set(createdList+string(lifeOf(key, l.id)), "")
-			}
-		}
-		for i := range entries {
-			if entries[i].BearsOnBatches() && s.status[i].verdict != Falls {
-				r.noteEnding(noticeAt(key, &entries[i]))
-			} else if seal := &entries[i]; seal.Kind == Seal {
-				r.rouse(key)
-				r.items.Set(sealList+string(lifeOf(key, seal.Incarnation))+dotKey(seal.Dot()), noticeText(seal))
-				if s.isCreatedByARetry(seal.Incarnation) {
-					r.items.Set(sealList+string(anyTwin(key))+dotKey(seal.Incarnation)+dotKey(seal.Dot()), noticeText(seal))
-				}
-			}
-		}
-		for _, by := range s.copies.settles {
-			if by.stands && len(by.notes) > 0 {
-				copied := provenanceOf(by.notes)
-				r.items.Set(retriedList+string(anyTwin(key))+dotKey(by.dot), string(appendCounts(clock.AppendDots(nil, copied.origins), copied.counts)))
-			}
-		}
-		if took := s.takenByForgottenDeletes(); len(took) > 0 {
-			r.rouse(key)
-			r.noteEnder(anyTwin(key), dotKey(clock.Dot{}), End, ender{ending: ending{took: took}})
+		r.noteFolded(key, entries)
+		for _, e := range r.unwatched[key] {
+			r.noteEnding(r.docket.FindKey(key), e)
 		}
 	}
-	byKey := make([]*Entry, len(r.arrived))
 	for i := range r.arrived {
-		byKey[i] = &r.arrived[i]
-	}
-	slices.SortFunc(byKey, func(a, b *Entry) int { return strings.Compare(keyOf(a), keyOf(b)) }) // the ledger is quickest in order
-	for _, e := range byKey {
-		if !r.cut.Covers(e.Dot()) && r.has(watchedList, keyItem(keyOf(e))) {
-			r.noteEnding(e)
+		e := &r.arrived[i]
+		r.docket.Pause()
+		switch key := r.docket.FindKey(keyOf(e)); {
+		case r.cut.Covers(e.Dot()):
+		case r.docket.Traits(key)&isWatched != 0:
+			r.noteEnding(key, e)
+		case r.unwatched != nil:
+			r.unwatched[keyOf(e)] = append(r.unwatched[keyOf(e)], e)
 		}
 	}
 	r.arrived = nil
 	return nil
 }
 
-// noteEnding takes a notice on a watched key.
-func (r *Replay) noteEnding(e *Entry) {
-	r.items.Pause()
-	if r.keepsQuietly(e) {
+// noteFolded takes in a watched key's document in the snapshot.
+func (r *Replay) noteFolded(key string, entries []Entry) {
+	r.docket.Pause()
+	line := r.docket.FindKey(key)
+	if len(entries) == 0 {
+		r.docket.AddTraits(line, isNotFolded)
 		return
 	}
+	s := r.state.Resolve(entries, r.committed())
+	base := r.keepBaseline(baselineName{key: key}, s)
+	for _, l := range s.incarnations {
+		if l.fate == standing {
+			r.items.Set(createdList+string(lifeOf(key, l.id)), "stands")
+		} else if l.created != nil || l.wasVacant {
+			r.items.Set(createdList+string(lifeOf(key, l.id)), "")
+		}
+	}
+	if base.expired != nil { // whether a batch came in time goes by the [firmList]
+		r.listLife(r.docket.LifeOf(line, base.expired.incarnation))
+	}
+	for i := range entries {
+		if e := &entries[i]; e.BearsOnBatches() && s.status[i].verdict != Falls {
+			r.noteEnding(line, noticeAt(key, e))
+		} else if e.Kind == Seal {
+			r.addTraits(line, listsAll)
+			r.items.Set(sealList+string(lifeOf(key, e.Incarnation))+dotKey(e.Dot()), noticeText(e))
+			if s.isCreatedByARetry(e.Incarnation) {
+				r.items.Set(sealList+string(anyTwin(key))+dotKey(e.Incarnation)+dotKey(e.Dot()), noticeText(e))
+			}
+		}
+	}
+	for _, by := range s.copies.settles {
+		if by.stands && len(by.notes) > 0 {
+			copied := provenanceOf(by.notes)
+			r.items.Set(retriedList+string(anyTwin(key))+dotKey(by.dot), string(appendCounts(clock.AppendDots(nil, copied.origins), copied.counts)))
+		}
+	}
+	if took := s.takenByForgottenDeletes(); len(took) > 0 {
+		r.noteEnder(anyTwin(key), dotKey(clock.Dot{}), End, ender{ending: ending{took: took}})
+	}
+}
+
+// listEnding takes a notice in a life that is listed.
+func (r *Replay) listEnding(e *Entry) {
 	if e.Kind == Expiry {
 		r.noteExpiry(e)
 		return
 	}
-	var end ender
-	if e.Writer != 0 { // a fold leaves no transaction standing and undecided
-		end.ending = endingOf(e) // a writer's Lost has the same as an End
-	}
-	if e.Guarded {
-		end.txn = e.txn()
-	}
+	end := enderOf(e)
 	if len(end.took) > 0 {
 		r.noteEnder(anyTwin(keyOf(e)), dotKey(e.Dot())+dotKey(e.Incarnation), e.Kind, end)
 		end.took = nil // its own incarnation ends whatever it took
@@ -377,22 +393,16 @@ func (r *Replay) noteEnding(e *Entry) {
 
 // noteEnder adds one to a life's, unless it has one by that name. It reports whether it did.
 func (r *Replay) noteEnder(l life, name string, kind Kind, end ender) bool {
-	isNew := r.keepEnder(l, name, kind, end)
-	if isNew {
-		r.rejudgeRaced(l, end)
-	}
-	return isNew
-}
-
-func (r *Replay) keepEnder(l life, name string, kind Kind, end ender) bool {
 	item := enderList + string(l) + name
 	if r.has(item) {
 		return false
 	}
 	if end.txn != (clock.Dot{}) {
 		r.items.Set(endedList+dotKey(end.txn)+string(l), "")
+		r.noteListed(end.txn)
 	}
 	r.items.Set(item, string(append(appendDotKey(nil, end.txn), byte(kind)))+end.encode())
+	r.rejudgeRaced(l, end)
 	return true
 }
 
@@ -411,23 +421,28 @@ func (r *Replay) rejudgeRaced(l life, end ender) {
 // rejudge queues a transaction, unless it will have its turn in any case. One that
 // sleeps may have contended during a trial, which must then be held again: see deadline_yield.go.
 func (r *Replay) rejudge(id clock.Dot) {
-	if t := r.find(id); t != nil && (t.contends || t.hasTurn && t.turn() <= r.lastOverturned) {
-		r.enqueue(t.turn())
+	r.docket.Pause()
+	if t := r.find(id); t != nil && (t.Contends || t.HasTurn && r.isInATrial(t.Turn())) {
+		r.docket.Due.Add(t)
 	}
 }
 
 // rejudgeEditors queues the batches whose documents a transaction ends, now that it no longer waits.
-func (r *Replay) rejudgeEditors(id clock.Dot) {
-	for batch := range r.missedBy(id) {
+func (r *Replay) rejudgeEditors(t *txn) {
+	for batch := range r.missedBy(t) {
 		r.rejudge(batch)
 	}
 }
 
 // missedBy yields the batches whose documents a transaction ends, and that its writer did not see standing.
-func (r *Replay) missedBy(id clock.Dot) iter.Seq[clock.Dot] {
+func (r *Replay) missedBy(t *txn) iter.Seq[clock.Dot] {
 	return func(yield func(clock.Dot) bool) {
-		for l := range r.endedBy(id) {
-			own := slices.DeleteFunc(r.enders(l), func(end ender) bool { return end.txn != id })
+		if !t.IsListed {
+			return
+		}
+		for ended := range r.members(endedList + dotKey(t.ID)) {
+			l := life(ended)
+			own := slices.DeleteFunc(r.enders(l), func(end ender) bool { return end.txn != t.ID })
 			for stake := range r.stakesIn(l) {
 				if slices.ContainsFunc(own, func(end ender) bool { return r.races(l, stake, end) }) && !yield(stake.batch) {
 					return
@@ -438,16 +453,19 @@ func (r *Replay) missedBy(id clock.Dot) iter.Seq[clock.Dot] {
 }
 
 // rejudgeRivals queues the later transactions that end what one edits, or edit what it ends, now that its verdict has changed.
-func (r *Replay) rejudgeRivals(at turn, rec *record) {
+func (r *Replay) rejudgeRivals(t *txn, rec *record) {
 	ifLater := func(id clock.Dot) {
-		if t := r.find(id); t != nil && t.contends && at < t.turn() {
-			r.enqueue(t.turn())
+		if other := r.find(id); other != nil && other.Contends && t.Turn().Before(other.Turn()) {
+			r.docket.Due.Add(other)
 		}
 	}
-	for batch := range r.missedBy(rec.id) {
+	for batch := range r.missedBy(t) {
 		ifLater(batch)
 	}
 	for i := range rec.parts {
+		if !rec.parts[i].seat.isListed {
+			continue
+		}
 		for l := range rec.stakes(&rec.parts[i]) {
 			for _, end := range r.enders(l) {
 				ifLater(end.txn)
@@ -457,26 +475,26 @@ func (r *Replay) rejudgeRivals(at turn, rec *record) {
 }
 
 // tearsABatch reports whether some batch would stand in part, if this transaction stood at its turn.
-func (r *Replay) tearsABatch(at turn, rec *record) bool {
+func (r *Replay) tearsABatch(t *txn, rec *record) bool {
+	at := t.Turn()
 	standsBefore := func(id clock.Dot) bool {
-		t := r.find(id)
-		return t != nil && t.verdict == Stands && t.turn() < at
+		other := r.find(id)
+		return other != nil && other.Verdict == Stands && other.Turn().Before(at)
 	}
 	takesEffect := func(end ender) bool {
 		return end.txn == (clock.Dot{}) || standsBefore(end.txn) || r.lands(end.txn)
 	}
 	for i := range rec.parts {
 		p := &rec.parts[i]
-		if p.quiet {
-			continue
-		}
 		isGone := func(incarnation clock.Dot) bool {
-			l := lifeOf(p.key, incarnation)
-			isDue := p.cameInTime(incarnation) && r.firmExpiry(l) == nil // see [State.applyEpitaph]
-			return r.isForgotten(l, incarnation) && !isDue || r.racedALostEnd(at, p, incarnation)
+			isDue := p.cameInTime(incarnation) && r.firmExpiry(lifeOf(p.key, incarnation)) == nil // see [State.applyEpitaph]
+			return r.isForgotten(p.key, incarnation) && !isDue || p.seat.isListed && r.racedALostEnd(at, p, incarnation)
 		}
 		if slices.ContainsFunc(p.edited, isGone) {
 			return true
+		}
+		if !p.seat.isListed {
+			continue
 		}
 		for l, stake := range rec.stakes(p) {
 			if slices.ContainsFunc(r.enders(l), func(end ender) bool { return r.races(l, stake, end) && takesEffect(end) }) {
@@ -484,7 +502,7 @@ func (r *Replay) tearsABatch(at turn, rec *record) bool {
 			}
 		}
 	}
-	for batch := range r.missedBy(rec.id) {
+	for batch := range r.missedBy(t) {
 		if standsBefore(batch) {
 			return true
 		}
@@ -495,5 +513,5 @@ func (r *Replay) tearsABatch(at turn, rec *record) bool {
 // lands reports whether a transaction has no condition and waits for nothing, even if its turn is yet to come.
 func (r *Replay) lands(id clock.Dot) bool {
 	t := r.find(id)
-	return t != nil && t.hasTurn && !r.record(t, new(recordDecoder)).conditional()
+	return t != nil && t.HasTurn && !r.record(t, new(recordDecoder)).conditional()
 }

@@ -59,11 +59,13 @@ func (w witness) beforeAnyMissed() []clock.Dot {
 func (r *Replay) noteDead(rec *record) {
 	for i := range rec.parts {
 		p := &rec.parts[i]
-		for k := 0; k < len(p.dead) && p.claimsKey(); k++ {
-			r.rouse(p.key)
+		for k, isFirst := 0, true; k < len(p.dead) && p.claimsKey(); k++ {
 			item := deadList + string(lifeOf(p.key, p.dead[k]))
 			if least, found := r.items.Get(item); !found || dotKey(rec.id) <= least {
-				r.items.Set(item, dotKey(rec.id))
+				if r.items.Set(item, dotKey(rec.id)); isFirst {
+					r.listUnended(p)
+				}
+				isFirst = false
 				r.rejudgeUnended(p.key, p.dead[k])
 			}
 		}
@@ -102,7 +104,7 @@ func (r *Replay) calledDeadBy(key string, incarnation clock.Dot) (claim clock.Do
 // racedALostEnd reports whether a batch edits an incarnation that was ended without sight of it, by a delete that damage has taken.
 // If the claim has fallen by the batch's turn, the old document is back, and may be written to. So it may if the claim is sure to fall.
 func (r *Replay) racedALostEnd(at turn, edits *part, incarnation clock.Dot) bool {
-	batch, key := at.txn(), edits.key
+	batch, key := at.Txn, edits.key
 	id, found := r.calledDeadBy(key, incarnation)
 	if !found || id == batch {
 		return false
@@ -114,7 +116,7 @@ func (r *Replay) racedALostEnd(at turn, edits *part, incarnation clock.Dot) bool
 	t := r.txn(id)
 	claim := r.record(t, new(recordDecoder))
 	i := slices.IndexFunc(claim.parts, func(p part) bool { return p.key == key })
-	if i < 0 || t.turn() < at && t.verdict != Stands || r.restsOnTheFallen(t, claim, edits.base) {
+	if i < 0 || t.Turn().Before(at) && t.Verdict != Stands || r.restsOnTheFallen(t, claim, edits.base) {
 		return false
 	}
 	p := &claim.parts[i]

@@ -2,7 +2,6 @@ package crdt
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"sort"
 )
@@ -35,10 +34,10 @@ func (b *baseline) appendHolders(dst []int32, p Path, beneath bool) []int32 {
 	return dst
 }
 
-// overlapping yields, newest first, at least the holders of the whole key, and those that overlap any of the paths.
-func (b *baseline) overlapping(paths []Path) iter.Seq[holder] {
+// overlapping returns, newest first, at least the holders of the whole key, and those that overlap any of the paths.
+func (b *baseline) overlapping(paths []Path) (holders []holder) {
 	if b.byPath == nil || len(paths) > 0 && subtreeOf(paths[0]) == "" {
-		return slices.Values(b.holders)
+		return b.holders
 	}
 	found := b.appendHolders(nil, "", false)
 	if len(paths) > 0 {
@@ -51,12 +50,8 @@ func (b *baseline) overlapping(paths []Path) iter.Seq[holder] {
 		}
 	}
 	slices.Sort(found)
-	found = slices.Compact(found)
-	return func(yield func(holder) bool) {
-		for _, i := range found {
-			if !yield(b.holders[i]) {
-				return
-			}
-		}
+	for _, i := range slices.Compact(found) {
+		holders = append(holders, b.holders[i])
 	}
+	return holders
 }

@@ -34,10 +34,14 @@ func (r *record) stakes(p *part) iter.Seq2[life, stake] {
 		if p.is(listsHarmless) && !yield(anyTwin(p.key), stake{batch: r.id, harmless: &p.harmless}) {
 			return
 		}
-		if len(r.parts) > 1 && p.is(createsPlain) && !p.is(leavesEmpty) {
+		if r.createsInABatch(p) {
 			yield(lifeOf(p.key, p.incarnation), stake{batch: r.id, creates: true})
 		}
 	}
+}
+
+func (r *record) createsInABatch(p *part) bool {
+	return len(r.parts) > 1 && p.is(createsPlain) && !p.is(leavesEmpty)
 }
 
 // isRacedBy reports whether an End would tear the batch.

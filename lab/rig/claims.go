@@ -15,10 +15,13 @@ import (
 )
 
 // Claims are not made up. Each depot has a real store in memory, in which it books and releases the
-// berths of the contend workload while it is cut off. The berths are in no epoch, so that store is empty.
+// berths of the contend workload while it is cut off, so they race. The berths are in no epoch, so that store is empty.
 
 // claimsPerScale is how many claims a depot makes at full size. All of them together are about as many as begin an early compaction.
 const claimsPerScale = 350
+
+// holdTTL outlasts the oldest swarm that the rig is likely to play, so that no hold expires.
+const holdTTL api.TTL = "8760h"
 
 // makeClaims saves a run for each depot, and returns how many claims they hold.
 func (r *Rig) makeClaims() (int, error) {
@@ -57,7 +60,7 @@ func (r *Rig) claimAlone(depot, claims int) (_ []run, err error) {
 			wish := r.work.Wish(depot, step)
 			for _, berth := range wish.Berths {
 				keys = append(keys, workload.BerthKey(wish.Bay, berth))
-				edits = append(edits, api.Edit{Op: api.Put, Key: keys[len(keys)-1], Doc: fmt.Appendf(nil, `{"booking":%d}`, step*Depots+int64(depot)), IfAbsent: true})
+				edits = append(edits, api.Edit{Op: api.Put, Key: keys[len(keys)-1], Doc: fmt.Appendf(nil, `{"booking":%d}`, step*Depots+int64(depot)), IfAbsent: true, TTL: holdTTL})
 			}
 			if slices.ContainsFunc(slices.Concat(held...), func(key string) bool { return slices.Contains(keys, key) }) {
 				continue

@@ -67,15 +67,23 @@ func (p *Pool) read(at place) (pg *page, err error) {
 	p.unlocked(func() { _, err = at.file.ReadAt(pg.data, int64(at.offset)) })
 	at.file.calls--
 	p.dropIfEmpty(at.file)
-	if err != nil && !vfs.Refused(err) && !errors.Is(err, vfs.ErrDamaged) {
-		return nil, fmt.Errorf("%w: %w", ErrLost, err)
-	}
-	if err != nil || xxh3.Hash(pg.data) != at.sum {
-		// Damage is not wrapped, since no repair could help: the map must be made again.
-		return nil, fmt.Errorf("%w: %s", ErrLost, cmp.Or(err, vfs.ErrDamaged).Error())
+	if err := lossOf(err, xxh3.Hash(pg.data) == at.sum); err != nil {
+		return nil, err
 	}
 	pg.index()
 	return pg, nil
+}
+
+// lossOf is the error, if any, for a read of a scratch file.
+func lossOf(err error, isWhole bool) error {
+	if err != nil && !vfs.Refused(err) && !errors.Is(err, vfs.ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrLost, err)
+	}
+	if err != nil || !isWhole {
+		// Damage is not wrapped, since no repair could help: the map must be made again.
+		return fmt.Errorf("%w: %s", ErrLost, cmp.Or(err, vfs.ErrDamaged).Error())
+	}
+	return nil
 }
 
 // vacate forgets a leaf's copy on disk, or the one that is on its way there.
@@ -143,7 +151,7 @@ func (p *Pool) trim() {
 		} else if p.extend() == nil {
 			p.retryAt = 0
 		} else {
-			p.retryAt = p.resident + p.budget/8
+			p.retryAt = p.resident + p.whole/8
 		}
 	}
 }
@@ -163,18 +171,30 @@ func (p *Pool) extend() (err error) {
 		f.live, f.leaves = f.live+len(p.buffer), append(f.leaves, leaf)
 	}
 	f.size, p.leaving = f.size+len(p.buffer), nil
-	f.full = err != nil || f.size >= p.budget/filesPerBudget // after an error, its length is in doubt
+	f.full = err != nil || f.size >= p.whole/filesPerBudget // after an error, its length is in doubt
 	p.dropIfEmpty(f)
 	return err
 }
 
-func (p *Pool) startFile() (err error) {
-	var created vfs.File
+// errBusy keeps two from making a file under the one name at once.
+var errBusy = errors.New("another scratch file is being made")
+
+func (p *Pool) create() (created vfs.File, err error) {
+	if p.creating {
+		return nil, errBusy
+	}
+	p.creating = true
 	p.unlocked(func() {
 		if created, err = p.disk.Create(p.name); err == nil {
 			_ = p.disk.Remove(p.name) // else the next one replaces it
 		}
 	})
+	p.creating = false
+	return created, err
+}
+
+func (p *Pool) startFile() error {
+	created, err := p.create()
 	if err == nil {
 		p.files = append(p.files, &file{File: created})
 	}

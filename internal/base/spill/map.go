@@ -1,4 +1,4 @@
-// Package spill has an ordered map for working data that may outgrow memory.
+// Package spill has an ordered map, and numbered [Pages], for working data that may outgrow memory.
 //
 // A [Map] is a B+ tree for each first byte of its keys, whose leaves move to scratch files when its [Pool] is over budget.
 // About a thirtieth of its size stays in memory. A copy takes constant time, since the two
@@ -8,6 +8,7 @@ package spill
 import (
 	"slices"
 	"strings"
+	"unsafe"
 )
 
 const maxChildren = 32
@@ -125,6 +126,8 @@ func (n *node) prefix() string {
 	return n.bounds[0][:n.skip]
 }
 
+func stringOf(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
 // indexed brings a branch's heads up to date with its bounds.
 func (n *node) indexed() *node {
 	if n.heads = make([]head, len(n.bounds)); len(n.bounds) > 0 {
@@ -188,7 +191,7 @@ func (m *Map) unlock() {
 	if m.err != nil {
 		m.empty()
 	}
-	if !m.hurried || p.resident > max(p.budget, p.retryAt)+p.budget/2 {
+	if !m.hurried || p.resident > max(p.budget, p.retryAt)+p.whole/2 {
 		p.tidy()
 	}
 }

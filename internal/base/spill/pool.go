@@ -14,13 +14,16 @@ const maxSparePages = 64
 //
 // If the disk takes no more, or hangs, the leaves stay in memory: the maps' owners need them all the same.
 type Pool struct {
-	disk   vfs.FS
-	name   string
-	budget int
+	disk  vfs.FS
+	name  string
+	whole int // the budget of its leaves and its [Pages] together
 
 	// mu is never held during a call to the disk, so one that stalls holds up only its caller.
 	mu             sync.Mutex
-	resident       int   // bytes of pages
+	lent           int   // to [Pages]
+	pagesOnDisk    int   // bytes of their files
+	budget         int   // for leaves
+	resident       int   // bytes of leaves
 	oldest, newest *page // by their last use, roughly
 	links          int   // counts the calls of [Pool.link]
 	spare          []*page
@@ -31,6 +34,7 @@ type Pool struct {
 	// retryAt is, once the disk has refused a leaf, the resident size at which to try it again.
 	retryAt int
 
+	creating bool // see [errBusy]
 	// tidying says that some goroutine is in [Pool.tidy]. It alone uses the buffer.
 	tidying bool
 	buffer  []byte
@@ -41,25 +45,25 @@ type Pool struct {
 // NewPool keeps budget bytes of leaves in memory. It makes each of its files under
 // the one name, which it removes at once, so a crash leaves at most an empty file.
 func NewPool(disk vfs.FS, name string, budget int) *Pool {
-	return &Pool{disk: disk, name: name, budget: budget}
+	return &Pool{disk: disk, name: name, whole: budget, budget: budget}
 }
 
-// Size returns how many bytes of leaves are in memory, and how large the files are.
+// Size returns how many bytes are in memory, and how large the files are.
 func (p *Pool) Size() (memory, disk int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, f := range p.files {
 		disk += f.size
 	}
-	return p.resident, disk
+	return p.resident + p.lent, disk + p.pagesOnDisk
 }
 
-// Budget is how many bytes of leaves it keeps in memory. One that keeps them all gives a node's usual figure.
+// Budget is how many bytes it keeps in memory. One that keeps them all gives a node's usual figure.
 func (p *Pool) Budget() int {
 	if p.disk == nil {
 		return 96 << 20
 	}
-	return p.budget
+	return p.whole
 }
 
 // leafBytes is the size past which a leaf is split. Even a small budget must have room for several.
@@ -67,15 +71,13 @@ func (p *Pool) leafBytes() int {
 	if p.disk == nil {
 		return pageBytes
 	}
-	return min(pageBytes, p.budget/8)
+	return min(pageBytes, p.whole/8)
 }
 
-// openBytes is how much a [Grouped] may keep open, beside the budget.
-func (p *Pool) openBytes() int {
-	if p.disk == nil {
-		return maxOpenBytes
-	}
-	return min(maxOpenBytes, p.budget/4)
+// lend takes memory from the leaves, or gives it back. They always keep some.
+func (p *Pool) lend(bytes int) {
+	p.lent += bytes
+	p.budget = max(p.whole-p.lent, p.whole/4)
 }
 
 func (p *Pool) newLeaf() *node {
