@@ -15,7 +15,7 @@ import (
 )
 
 // maxIngestedTxns bounds the transactions of runs that are taken together. They are judged in
-// one step, of some tens of microseconds for each, and live changes must wait for that. See journal 104.
+// one step, of some tens of microseconds for each, and none shows until that has ended. See journal 104.
 const maxIngestedTxns = 15_000
 
 // The transactions of depots that were in touch build on one another. Taken in parts, they would nearly all wait for the
@@ -136,12 +136,16 @@ type openKeys struct {
 func (k openKeys) Close() { k.snap.Close() }
 
 func (s *Store) commitIngestion(in overlay.Ingestions, spans []crdt.Span) error {
+	return s.judge.AdmitBacklog(spans, s.layers, in, func(admit func() error) error { return s.commitJudged(in, spans, admit) })
+}
+
+func (s *Store) commitJudged(in overlay.Ingestions, spans []crdt.Span, admit func() error) error {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
 	err := in.Commit(func() error {
 		s.applyMu.Lock()
 		defer s.applyMu.Unlock()
-		return s.judge.Admit(spans, 0, s.layers, in)
+		return admit()
 	})
 	if err != nil {
 		return err

@@ -18,6 +18,7 @@ type admission struct {
 	// first and last end the first and the last of the spans that are new.
 	first, last clock.Dot
 	changed     []crdt.KeySet
+	backlog     *backlog // that has judged the spans already, if any
 	// isSift says that it is for [Judge.TakeBack] instead, and has no spans.
 	isSift bool
 }
@@ -31,15 +32,21 @@ type admission struct {
 //
 // If judging passes the limit, which is as in [crdt.Replay.Limit], or is likely to, it gives up and shows nothing.
 func (j *Judge) Admit(spans []crdt.Span, limit int, take func() (*View, error), o Target) error {
-	a := &admission{records: recordsOf(spans)}
+	return j.admit(&admission{records: recordsOf(spans)}, spans, limit, take, o)
+}
+
+func (j *Judge) admit(a *admission, spans []crdt.Span, limit int, take func() (*View, error), o Target) error {
 	v, fork, after := j.goAhead(a, spans, take)
 	if fork == nil {
 		return j.show(spans, a.records, o)
 	}
 	defer v.Close()
-	fresh := a.records
-	if isHeld := func(e crdt.Entry) bool { return v.Covers(e.Dot()) }; slices.ContainsFunc(fresh, isHeld) {
-		fresh = slices.DeleteFunc(slices.Clone(fresh), isHeld)
+	further, fresh := j.takeOverBacklog(a, v)
+	if further != nil {
+		fork.Close()
+		fork = further
+	} else {
+		fresh = a.freshIn(v)
 	}
 	changed, err := crdt.KeySet{}, crdt.ErrTooLong
 	if limit == 0 || usualTurns(fresh) <= limit {
@@ -47,6 +54,7 @@ func (j *Judge) Admit(spans []crdt.Span, limit int, take func() (*View, error), 
 		changed, err = fork.Advance(fresh, after, v.Snapshot.Get, v.Overlay.Get)
 		fork.Limit(0)
 	}
+	fork.KeepUnwatched(false)
 	fork.Hurry()
 	j.mu.Lock()
 	if err == nil {
@@ -72,6 +80,14 @@ func (j *Judge) Admit(spans []crdt.Span, limit int, take func() (*View, error), 
 	return err
 }
 
+// freshIn returns the spans' records that a view lacks.
+func (a *admission) freshIn(v *View) []crdt.Entry {
+	if isHeld := func(e crdt.Entry) bool { return v.Covers(e.Dot()) }; slices.ContainsFunc(a.records, isHeld) {
+		return slices.DeleteFunc(slices.Clone(a.records), isHeld)
+	}
+	return a.records
+}
+
 // usualTurns is what some notices take to judge if they disturb nothing: each transaction gets a place, and then a verdict.
 func usualTurns(notices []crdt.Entry) (turns int) {
 	for i := range notices {
@@ -87,12 +103,29 @@ func usualTurns(notices []crdt.Entry) (turns int) {
 func (j *Judge) goAhead(a *admission, spans []crdt.Span, take func() (*View, error)) (*View, *crdt.Replay, crdt.Known) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if s := j.current; len(a.records) == 0 && (s == nil || s.replay == nil || !s.replay.Awaits()) {
+	v, reached := j.viewToJudge(a, spans, take)
+	if v == nil {
 		return nil, nil, nil
+	}
+	a.at, a.expected, a.sifted = j.current.at, slices.Clone(j.current.expected), j.current.sifted
+	j.ahead = a
+	if j.next != nil {
+		j.next.expect(a.records)
+	}
+	if j.backlog != nil && j.backlog != a.backlog {
+		j.backlog.expect(a.records)
+	}
+	return v, j.current.replay.Fork(), either{v.Overlay, reached}
+}
+
+// viewToJudge returns that view, and how far the spans go beyond it.
+func (j *Judge) viewToJudge(a *admission, spans []crdt.Span, take func() (*View, error)) (*View, clock.Vector) {
+	if s := j.current; len(a.records) == 0 && (s == nil || s.replay == nil || !s.replay.Awaits()) {
+		return nil, nil
 	}
 	v, err := j.viewLocked(take)
 	if err != nil {
-		return nil, nil, nil
+		return nil, nil
 	}
 	reached := clock.Vector{}
 	for _, span := range spans {
@@ -110,14 +143,9 @@ func (j *Judge) goAhead(a *admission, spans []crdt.Span, take func() (*View, err
 	}
 	if len(reached) == 0 {
 		v.Close()
-		return nil, nil, nil
+		return nil, nil
 	}
-	a.at, a.expected, a.sifted = j.current.at, slices.Clone(j.current.expected), j.current.sifted
-	j.ahead = a
-	if j.next != nil {
-		j.next.expect(a.records)
-	}
-	return v, j.current.replay.Fork(), either{v.Overlay, reached}
+	return v, reached
 }
 
 // admitIfShown ends the admission, once the overlay has any of its spans.
