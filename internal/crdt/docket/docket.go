@@ -76,6 +76,9 @@ func open(lists *spill.Map, pages *spill.Pages, mostQueued int) *Docket {
 
 // Fork returns a copy, which the caller should close. Its queues must be empty.
 func (d *Docket) Fork() *Docket {
+	if d.Ready.first() != nil || d.Due.first() != nil {
+		panic("docket: forked with transactions still to be judged")
+	}
 	lists := d.Lists.Copy()
 	fork := open(lists, d.pages.Copy(lists), d.Due.most)
 	fork.roots = d.roots
