@@ -87,7 +87,8 @@ var parts = []part{
 	{"init", (*run).founding}, {"export", (*run).export}, {"feed", (*run).feed}, {"sink", (*run).sink}, {"import", (*run).liveImport},
 	{"query", (*run).query}, {"totals", (*run).totals}, {"sort", (*run).sort}, {"reads", (*run).reads},
 	{"disk", (*run).diskWrites}, {"watchers", (*run).watchers},
-	{"edited", (*run).edited}, {"patches", (*run).patches}, {"floor", (*run).floor}, {"batches", (*run).batches},
+	{"edited", (*run).edited}, {"patches", (*run).patches}, {"rule", (*run).rule}, {"floor", (*run).floor},
+	{"batches", (*run).batches},
 }
 
 // Parts names what can be measured.
