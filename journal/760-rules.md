@@ -72,7 +72,14 @@ The machine was shared, with a load of about 120 on 32 cores, so times vary by a
 | 10 | 793 | 700 | 184 | 0.16 ms |
 | 3,600 | 81,117 | 48,659 | 213 | 22 ms |
 
-A count of violations on a real node took 6 to 13 ms in 1,000 documents, and 0.7 to 1.1 s in 300,000. It is a query, and took 2.4 to 2.7 s before those read only the fields that they test.
+`tideline-lab bench node --only patches,rule,floor --alone`, one run on one core of a real node, with 16 clients:
+
+| Documents | Durable patches a second | Under a rule | Sales with a floor | Counting violations |
+|--:|--:|--:|--:|--:|
+| 10,000 | 4,312 | 4,167 | 3,175 | 35 ms |
+| 300,000 | 4,403 | 4,380 | 3,033 | 0.94 s |
+
+With smaller documents, a count of violations took 6 to 13 ms in 1,000 documents, and 0.7 to 1.1 s in 300,000. It is a query, and took 2.4 to 2.7 s before those read only the fields that they test.
 A running count would cost every remote change a read of its document, which no change needs now.
 
 ## Wrong guesses

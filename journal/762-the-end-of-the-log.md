@@ -27,6 +27,8 @@ One node took a patch a second for 40 s, and the kernel's `write_bytes` was mult
 | 250 bytes | 3.0 | 3.1 |
 | 96 kB | 11.6 | 3.1 |
 
+The change redrew the simulator's disk faults. On that draw two histories missed the 60 s of convergence, and lost nothing: seed 71 of `TestHistoriesInAStar` and seed 28 of `TestHistoriesWithDeadlines`. Their cause was not found.
+
 ## What stands in the way
 
 3.1 GB a day is about nine pages of 4 KiB for each write. By reading the code, a lone write costs the log five syncs of a page each: the record in both files, a witness in both, and the main file's last marker. That alone is 1.8 GB a day.
