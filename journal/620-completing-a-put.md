@@ -20,7 +20,7 @@ Only the last was built. The others were ruled out by reading the merge.
 | A new format keeps what a delete took, in case a put turns up | A depot may be away for any time, so no deleted value could ever be erased |
 | The writer keeps a copy of each put on its disk | It doubles what a put writes. And the copy is needed for good, since it may be the deleter that is away |
 | The writer restates them before it adopts the epoch | The document still stands there, so they would race. Puts between that search and the swap would be missed, and the search would delay every return |
-| **The writer restates them once it shows the delete** | A restart just after a swap loses them |
+| **The writer restates them once it shows the delete** | A restart just after a swap loses them, unless [they were saved](771-saving-a-put-before-the-swap.md) |
 
 ## How it works
 

@@ -41,6 +41,7 @@ A read hides one, by showing the later of two documents. So these ran on a build
 | 15,000 tales of locks, with deadlines, batches, wrong clocks, retries and epochs, judged by the model | nothing |
 | 20,000 mutated tales | no double grant. Three broke other rules, and none of them has a conditional delete |
 | 5,000 tales of the usual four kinds | nothing |
+| 6,000 tales of locks in which half of the depots write as 0.4.0 does, as a leaf on it would | nothing |
 
 `TestNoLockIsGrantedTwice` and `TestTalesOfLocks` stay in CI. In the first, 99 claims stand at the end though the release before them has fallen. It caught neither planted fault in its 100 histories. `TestAClaimFallsIfTheDocumentBeforeItComesBack` catches both.
 

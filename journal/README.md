@@ -342,6 +342,7 @@ Some numbers were never used.
 | 782 | [How long a watcher rests](782-how-long-a-watcher-rests.md) |
 | 790 | [Shared keys and claims on 600 nodes](790-shared-keys-and-claims-on-600-nodes.md) |
 | 770 | [Stopping the cascade](770-stopping-the-cascade.md) |
+| 771 | [Saving a put's values before the swap](771-saving-a-put-before-the-swap.md) |
 
 ## Bugs that are fixed
 

@@ -810,6 +810,7 @@ func FuzzEntries(f *testing.F) {
 				entries = append(entries, e)
 			}
 		}
+		ReadRestatement(wire.NewReader(string(b)))
 		known := Committed{1: 9, 2: 9}
 		state := Resolve(Squash(entries), known)
 		describe(state)

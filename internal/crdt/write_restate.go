@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
 // A put writes only the fields that it changes, so that the rest race nothing. A delete that races it takes those, and the put's
@@ -55,6 +56,25 @@ type Restatement struct {
 
 // Size is about its bytes.
 func (r Restatement) Size() int { return Footprint(r.values) }
+
+// Append adds it to b: a count, and its entries.
+func (r Restatement) Append(b []byte) []byte {
+	b = wire.AppendUvarint(b, uint64(len(r.values)))
+	for i := range r.values {
+		b = AppendEntry(b, &r.values[i])
+	}
+	return b
+}
+
+// ReadRestatement is the inverse of [Restatement.Append].
+func ReadRestatement(in *wire.Reader) Restatement {
+	r := Restatement{values: make([]Entry, in.Count(1))}
+	for i := range r.values {
+		ReadEntry(in, &r.values[i])
+		r.incarnation = r.values[i].Incarnation
+	}
+	return r
+}
 
 // Restatements returns those that a depot has yet to make. A fold drops the values, so they come from the document as the
 // depot held it before its last swap, or else from s again. Own says which writers are the depot's. Long values must be loaded.

@@ -1,10 +1,10 @@
-# A put that raced a delete is listed without its unchanged values, if its node restarts just as it hears of that delete
+# A put that raced a delete is listed without its unchanged values, if its node never returns, or in a few rare orders of restarts and writes
 
 **Status:** open
 
 **Rank:** 3, lost data
 
-**Exposed:** The node must restart within seconds of the swap that brings the delete, or never return. The entry still has all that the put changed. [The exact rules](../../docs/formats/rules-merge.md#deletes) list the other cases.
+**Exposed:** The node must never return, or must restart both after an epoch took the put and within seconds of the swap that brings the delete. The entry still has all that the put changed. [The exact rules](../../docs/formats/rules-merge.md#deletes) list the other cases.
 
 **Found by:** the developer of [the fix for the usual case](put-that-races-a-delete-keeps-no-values.md). The kind and rank are model-labelled.
 
@@ -14,7 +14,7 @@ Only the put's own node completes its entry, from values that it still holds. Th
 
 | Case | Why |
 |---|---|
-| It restarts between a swap and the search that follows | The old view was open only in that process |
+| It restarts between a swap and the search that follows, and had not saved the values | It saves none if it has not put since its start and an epoch holds its earlier puts. Nor does it at a partial leaf, for a put that comes while it adopts the epoch, beyond 8 MiB, or on a full disk |
 | Its disk has gone, or it runs `507aa630` | No other node completes a put |
 | The deleter wrote the values itself since the last epoch, and the node flushes or merges its overlay first. That is likely only after a restart, or if the delete has a condition | A table leaves out what its own writer has deleted |
 | The delete has a condition, and a plain write to the key's next document replaces the old values before an epoch | They no longer show, even without the delete |
@@ -24,11 +24,12 @@ Only the put's own node completes its entry, from values that it still holds. Th
 
 ## What was tried
 
-[Journal 620](../620-completing-a-put.md) has what was built, and the options that lost. None of these cases has been tried by itself.
+[Journal 620](../620-completing-a-put.md) has what was built, and the options that lost.
 
-The first needs the search to run before the epoch is adopted too, and to save what it finds. That puts a walk of the backlog before every swap of a depot that puts.
+The first case used to take any restart just after the swap. A node that is known to have put now searches before it adopts an epoch too, and saves what it finds ([journal 771](../771-saving-a-put-before-the-swap.md)).
+To do that after every restart would put a walk of the backlog before the swap of every returning depot, whether it puts or not. A mark on the disk that a node has ever put would avoid that, and was not built.
 No format can mend the second without keeping deleted values for good. But a fold that has both the put and the delete could keep them, and a table could then spare them too.
 
 ## The test
 
-`lab/bugs/testdata/put-that-races-a-delete-is-not-always-completed` has the first case, and is expected to fail.
+`lab/bugs/testdata/put-that-races-a-delete-is-not-always-completed` has the first case with two restarts, and is expected to fail.

@@ -77,6 +77,7 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 	}
 	s.loadSurplus()
 	s.lookForRules()
+	s.loadRestatements()
 	s.mergeSmallTables(ctx)
 	return s, nil
 }

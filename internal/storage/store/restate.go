@@ -42,6 +42,10 @@ type restating struct {
 	surveyed bool
 	held     []*view.View // from before those swaps
 	adopting func()       // see [Store.HoldView]
+	// awaitsSwap says that some have been saved for an epoch that does not show yet.
+	awaitsSwap bool
+
+	saved savedRestatements
 
 	// unwritten belongs to the one call of [Store.Restate] that runs.
 	unwritten []restatement
@@ -96,7 +100,7 @@ func (s *Store) HoldView() (replaced func()) {
 	return sync.OnceFunc(func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if r.surveyed = false; v != nil && len(r.held) < maxHeldViews {
+		if r.surveyed, r.awaitsSwap = false, false; v != nil && len(r.held) < maxHeldViews {
 			r.held = append(r.held, v)
 		} else if v != nil {
 			v.Close()
@@ -184,7 +188,10 @@ func (s *Store) Restate(ctx context.Context) error {
 		return err
 	}
 	r.hasLooked.Store(true)
-	return s.writeRestatements()
+	if err := s.writeRestatements(); err != nil {
+		return err
+	}
+	return s.forgetRestatements()
 }
 
 // findRestatements looks at some keys, or else at all. It lets go of so many of the held views.

@@ -3,11 +3,13 @@ package store_test
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -68,6 +70,19 @@ var waysToHear = map[string]func(ship, shore claimant){
 		shore.take(ship.TakeOwn())
 		noError(shore.t, shore.compact())
 		ship.rejoin(shore)
+	},
+	"in an epoch, just before a restart": func(ship, shore claimant) {
+		noError(shore.t, errors.Join(shore.compact(), shore.compact()))
+		ship.rejoin(shore)
+		shore.take(ship.TakeOwn())
+		ship.crash()
+	},
+	"in an epoch that has the put, just before two restarts": func(ship, shore claimant) {
+		shore.take(ship.TakeOwn())
+		noError(shore.t, shore.compact())
+		ship.rejoin(shore)
+		ship.crash()
+		ship.crash()
 	},
 	"after a restart": func(ship, shore claimant) {
 		shore.take(ship.TakeOwn())
@@ -303,5 +318,22 @@ func TestOnlyANodeThatKnowsOfNoPutMayPutOffItsSearch(t *testing.T) {
 	}
 	if ship.make(plainEdit(api.Put, "f", bill)); ship.RestateMayWait() {
 		t.Error("it may wait after a put")
+	}
+}
+
+func TestTheValuesThatAreSavedForAPutLeaveTheDisk(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		ship, shore := shipAndShore(t, true)
+		shore.make(deleteTheBill)
+		ship.make(plainEdit(api.Put, "f", bill))
+		waysToHear["in an epoch"](ship, shore)
+		_, errBefore := vfs.SizeOf(ship.disk, "restatements")
+		if restarts {
+			ship.crash()
+		}
+		ship.restate()
+		if _, err := vfs.SizeOf(ship.disk, "restatements"); errBefore != nil || !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("the file gives %v before the put is completed, and %v after", errBefore, err)
+		}
 	}
 }

@@ -22,6 +22,7 @@ func (s *Store) Adopt(snap *snapshot.Snapshot) error {
 		return err
 	}
 	s.rules.lookIn(snap)
+	s.saveRestatements(context.Background(), snap)
 	// If this fails, the first view after the swap does the work instead.
 	_ = s.judge.Prepare(context.Background(), snap, s.overlay)
 	if err := s.restartOn(snap); err != nil {

@@ -15,10 +15,14 @@ import (
 // or else the snapshot lists the put. So it reads no other document of the snapshot, which would be most of the cost.
 // It calls metPut for each key that has a put of theirs beyond the cut, raced or not.
 func (v *View) RacedPuts(ctx context.Context, own func(clock.WriterID) bool, metPut func()) iter.Seq2[string, error] {
+	return v.racedPutsAmong(v.Overlay.LifeEvents(ctx), own, metPut) // all that MayRestate looks at
+}
+
+func (v *View) racedPutsAmong(beyond iter.Seq2[crdt.Doc, error], own func(clock.WriterID) bool, metPut func()) iter.Seq2[string, error] {
 	isPut := func(e crdt.Entry) bool { return e.IsOfAPut() && own(e.Writer) }
 	isDelete := func(e crdt.Entry) bool { return e.Kind == crdt.End }
 	changes := func(yield func(crdt.Doc, error) bool) {
-		for doc, err := range v.Overlay.LifeEvents(ctx) { // all that MayRestate looks at
+		for doc, err := range beyond {
 			hasPut := slices.ContainsFunc(doc.Entries, isPut)
 			if hasPut {
 				metPut()
