@@ -36,7 +36,7 @@ func (c *ruleCensus) take(ctx context.Context) (took time.Duration) {
 }
 
 func (c *ruleCensus) queryUnlessRejoining(ctx context.Context, q api.Search) (api.Page, error) {
-	if status, err := c.node.Status(ctx, false); err == nil && status.Rejoin != nil {
+	if c.node.PutsOffUpkeep() {
 		return api.Page{}, errRejoining
 	}
 	return c.node.Query(ctx, q)
