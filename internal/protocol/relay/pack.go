@@ -89,10 +89,10 @@ func (o *server) discardPacking() {
 func (o *server) pack(now time.Time) {
 	k := &o.packer
 	k.waiting = slices.DeleteFunc(k.waiting, func(s *subscription) bool { return s.state != packing || o.peer(s.peer.link) == nil })
-	if len(k.handedIn) > 0 && len(k.unpacked) == 0 && !k.running {
+	if len(k.handedIn) > 0 && !k.running { // it goes first, since no other node can pass it on
 		run := k.handedIn[0]
 		k.handedIn = slices.Delete(k.handedIn, 0, 1)
-		o.startJob([]scanned{run}, nil)
+		o.startJob(slices.Insert(k.unpacked, 0, run), nil)
 	}
 	if k.running || len(k.waiting)+len(k.unpacked)+len(k.sequels) == 0 || o.unreadBytes(now) > o.workingBytes() {
 		return
