@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
@@ -198,6 +199,9 @@ func TestSlowTicksDoNotLeaveEventsWaiting(t *testing.T) {
 			}
 		}
 	}))
+	for ticks, first := 0, 0; ticks < first+2; first = cmp.Or(first, ticks) { // from then on, a tick is always due
+		check(t, b.Do(t.Context(), func() { ticks = b.ticks }))
+	}
 	check(t, a.Do(t.Context(), func() {
 		for range frames {
 			a.Send(a.dialled, host.Frame{Topic: host.TopicMesh, Body: []byte("more")})
