@@ -32,6 +32,9 @@ type gathering struct {
 	// These say what it has met.
 	hasObject, hasRemoval bool
 
+	reader fieldReader
+	// other is the last entry that the reader left, and contexts the room for its names.
+	other    Entry
 	contexts Contexts
 }
 
@@ -118,23 +121,30 @@ type encodedList struct {
 
 // addList takes from a list the entries that are in the field. Like the rest, it reports false if it meets anything that is not plain.
 func (g *gathering) addList(list *encodedList) bool {
-	var e Entry
-	for r := wire.NewReader(list.rest); r.Len() > 0; {
-		left := r.Len()
-		g.contexts.Reuse()
-		if g.contexts.ReadEntry(r, &e); r.Err() != nil || !g.isPlain(&e) {
+	for list.rest != "" {
+		e, size := &g.reader.entry, g.reader.read(list.rest)
+		if size == 0 {
+			if list.path = peekPath(list.rest); list.path != g.path {
+				return list.path > g.path
+			}
+			e, size = g.readAny(list.rest)
+		}
+		if size == 0 || !g.isPlain(e) || !g.add(e, false) {
 			return false
 		}
-		if e.Path != g.path {
-			list.rest, list.path = list.rest[len(list.rest)-left:], e.Path
-			return true
-		}
-		if !g.add(&e, false) {
-			return false
-		}
+		list.rest = list.rest[size:]
 	}
-	list.rest = ""
 	return true
+}
+
+// readAny returns a list's first entry and its size, which is zero if it is malformed.
+func (g *gathering) readAny(list string) (_ *Entry, size int) {
+	r := wire.NewReader(list)
+	g.contexts.Reuse()
+	if g.contexts.ReadEntry(r, &g.other); r.Err() != nil {
+		return nil, 0
+	}
+	return &g.other, len(list) - r.Len()
 }
 
 func (g *gathering) addAll(field []Entry, isOld bool) bool {

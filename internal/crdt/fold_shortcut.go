@@ -95,11 +95,8 @@ func (f *shortCut) start(creation *Entry, old []Entry, encoded Encoded) bool {
 	}
 	f.field.startDocument(creation, f.at)
 	if f.lists = f.lists[:0]; encoded != nil {
-		f.field.startField("") // which has nothing that is plain, so each list only learns its first path
 		for _, list := range encoded.Lists() {
-			if f.lists = append(f.lists, encodedList{rest: list}); !f.field.addList(&f.lists[len(f.lists)-1]) {
-				return false
-			}
+			f.lists = append(f.lists, encodedList{list, peekPath(list)})
 		}
 	}
 	return f.arePlain(old) && f.arePlain(f.changes)
@@ -120,6 +117,7 @@ func (f *shortCut) nextEdited() (first Path, found bool) {
 
 func (f *shortCut) gatherEdits(p Path) bool {
 	f.field.startField(p)
+	f.field.reader.start(f.field.incarnation, p)
 	for i := range f.lists {
 		if list := &f.lists[i]; list.path == p && !f.field.addList(list) {
 			return false

@@ -165,15 +165,25 @@ func (c *Contexts) ReadEntry(r *wire.Reader, e *Entry) {
 	}
 }
 
-// SkipEntry passes over an entry, which it does not check.
-func SkipEntry(r *wire.Reader) {
-	head := r.Byte()
+// readUpToPath passes over the start of an entry.
+func readUpToPath(r *wire.Reader) (head byte, _ Path) {
+	head = r.Byte()
 	clock.ReadDot(r)
 	if head&flagOwnIncarnation == 0 {
 		r.Uint64()
 	}
 	r.Uvarint()
-	r.Text()
+	return head, Path(r.Text())
+}
+
+func peekPath(entry string) Path {
+	_, p := readUpToPath(wire.NewReader(entry))
+	return p
+}
+
+// SkipEntry passes over an entry, which it does not check.
+func SkipEntry(r *wire.Reader) {
+	head, _ := readUpToPath(r)
 	r.Uvarint()
 	r.Text()
 	if head&flagTag != 0 {

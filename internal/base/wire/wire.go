@@ -109,8 +109,11 @@ func (r *Reader) Uvarint() uint64 {
 	return 0
 }
 
-// shortUvarint decodes the varint that eight bytes start with. Its size is over eight if it does not end there.
-func shortUvarint(word uint64) (v uint64, size int) {
+// ShortBytes is the size of a word.
+const ShortBytes = 8
+
+// ShortUvarint decodes the varint that a word starts with. Its size is over [ShortBytes] if it does not end there.
+func ShortUvarint(word uint64) (v uint64, size int) {
 	ends := ^word & 0x8080808080808080
 	word &= ends ^ (ends - 1)
 	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
@@ -122,11 +125,17 @@ func word(s string) uint64 {
 	return binary.LittleEndian.Uint64([]byte(s))
 }
 
+// WordAt returns eight bytes of s, which must have so many in all. Those beyond its end are zero.
+func WordAt(s string, at int) uint64 {
+	from := min(at, len(s)-ShortBytes)
+	return word(s[from:from+ShortBytes]) >> (8 * uint(at-from))
+}
+
 // Pair is [Reader.Uint64] and then [Reader.Uvarint], in half their time.
 func (r *Reader) Pair() (first, second uint64) {
 	if r.Len() >= 16 {
 		s := r.input[r.at : r.at+16]
-		if v, size := shortUvarint(word(s[8:])); size <= 8 {
+		if v, size := ShortUvarint(word(s[8:])); size <= ShortBytes {
 			r.at += 8 + size
 			return word(s), v
 		}
@@ -137,7 +146,7 @@ func (r *Reader) Pair() (first, second uint64) {
 // longUvarint is [Reader.Uvarint] for one that probably takes several bytes.
 func (r *Reader) longUvarint() uint64 {
 	if r.Len() >= 8 {
-		if v, size := shortUvarint(word(r.input[r.at : r.at+8])); size <= 8 {
+		if v, size := ShortUvarint(word(r.input[r.at : r.at+8])); size <= ShortBytes {
 			r.at += size
 			return v
 		}
