@@ -18,6 +18,8 @@ type builder struct {
 	// numbers has each writer's number plus one, or zero. Like the spare drafts it is scratch space.
 	numbers clock.Memo[int]
 	spare   []*tableDraft
+	sorted  []totalRow
+	starts  []int32
 }
 
 // tableDraft is what is to change in a table.
@@ -77,10 +79,10 @@ func (b *builder) finish() *crowd {
 	if len(b.fields) == 0 {
 		return nil
 	}
+	b.orderWriters()
 	for i := range b.fields {
 		b.seal(i)
 	}
-	b.orderWriters()
 	return new(b.crowd)
 }
 
@@ -88,7 +90,7 @@ func (b *builder) orderWriters() {
 	if len(b.order) == len(b.writers) {
 		return
 	}
-	var added []uint16
+	added := make([]uint16, 0, len(b.writers)-len(b.order))
 	for n := len(b.order); n < len(b.writers); n++ {
 		added = append(added, uint16(n))
 	}
@@ -104,13 +106,15 @@ func mergeRows[Row any](old, added []Row, compare func(x, y Row) int, join func(
 			all[last] = join(all[last], row)
 			continue
 		}
-		at, found := slices.BinarySearchFunc(old, row, compare)
-		if all, old = append(all, old[:at]...), old[at:]; found {
-			row, old = join(old[0], row), old[1:]
+		if len(old) > 0 {
+			at, found := slices.BinarySearchFunc(old, row, compare)
+			if all, old = append(all, old[:at]...), old[at:]; found {
+				row, old = join(old[0], row), old[1:]
+			}
 		}
 		all = append(all, row)
 	}
-	if all = append(all, old...); cap(all) > len(all)+len(all)/8 {
+	if all = append(all, old...); cap(all) > len(all)+len(all)/4 {
 		return slices.Clone(all)
 	}
 	return all
@@ -264,8 +268,7 @@ func (b *builder) seal(i int) {
 		next.values = slices.Clone(d.values)
 	}
 	if len(d.totals) > 0 {
-		slices.SortFunc(d.totals, b.compareTotals)
-		next.totals = mergeRows(next.totals, d.totals, b.compareTotals, laterTotal)
+		next.totals = mergeRows(next.totals, b.inSlotOrder(d.totals), b.compareTotals, laterTotal)
 	}
 	*d = tableDraft{values: d.values[:0], text: d.text[:0], names: d.names[:0], totals: d.totals[:0]}
 	b.fields[i], b.drafts[i], b.spare = &next, nil, append(b.spare, d)
@@ -301,6 +304,32 @@ func (d *tableDraft) packText() string {
 		row.at = uint32(at)
 	}
 	return text.String()
+}
+
+// inSlotOrder deals totals out among their writers. A load has thousands, and to compare them would be a sixth of its work.
+func (b *builder) inSlotOrder(totals []totalRow) []totalRow {
+	starts := append(b.starts[:0], make([]int32, len(b.writers))...)
+	for i := range totals {
+		starts[totals[i].writer]++
+	}
+	next := int32(0)
+	for _, n := range b.order {
+		starts[n], next = next, next+starts[n]
+	}
+	sorted := append(b.sorted[:0], make([]totalRow, len(totals))...)
+	for _, row := range totals {
+		sorted[starts[row.writer]] = row
+		starts[row.writer]++
+	}
+	start := int32(0)
+	for _, n := range b.order {
+		if own := sorted[start:starts[n]]; len(own) > 1 {
+			slices.SortFunc(own, func(x, y totalRow) int { return cmp.Compare(x.tag, y.tag) })
+		}
+		start = starts[n]
+	}
+	b.starts, b.sorted = starts, sorted
+	return sorted
 }
 
 func (b *builder) compareTotals(x, y totalRow) int {
