@@ -31,7 +31,7 @@ var (
 		readBusiest: busiestRead, writeBusiest: busiestWrite, readOther: otherRequest, writeOther: otherRequest, scan: otherRequest,
 	}
 	// mostStatements is for one of each kind, at any minute. It is about half as much again as they take.
-	mostStatements = [kinds]int{remoteChange: 5_400, busiestRead: 950_000, busiestWrite: 800_000, otherRequest: 570_000}
+	mostStatements = [kinds]int{remoteChange: 5_400, busiestRead: 670_000, busiestWrite: 220_000, otherRequest: 420_000}
 )
 
 // costSpec has all the writers, each with a fiftieth of its writes, and a hundredth of the documents. The busiest then gets about

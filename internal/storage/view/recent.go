@@ -18,6 +18,8 @@ const (
 	// Once full, a Recent lets in one document of so many. The busiest soon get
 	// their turn, and the many others cannot push them out between two uses.
 	admitOneIn = 16
+	// A document counts once more for each so many entries, so that one which is slow to read need not wait for its turn.
+	entriesPerTurn = 1024
 	// maxCredit is how many rounds of eviction a document can have earned.
 	maxCredit = 4
 	// An abridged document may take seconds to read again, so it earns more.
@@ -157,7 +159,7 @@ func (r *Recent) load(v *View, key string, worthEntries int) (*recentDoc, error)
 		defer r.bulky.Unlock()
 	}
 	doc.take(nil, r.Eager)
-	admitted := r.admits(key)
+	admitted := r.admits(key, doc.history)
 	if admitted || len(doc.all) >= crowdedEntries {
 		doc.compact(v, r.Eager)
 	}
@@ -273,11 +275,15 @@ func (r *Recent) shortens(key string) bool {
 	return p != nil && p.doc.isShort()
 }
 
-func (r *Recent) admits(key string) bool {
+func (r *Recent) admits(key string, entries int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.missed++
-	return r.bytes < r.maxBytes()*7/8 || r.missed%admitOneIn == 0 || r.places[key] != nil
+	r.missed += 1 + entries/entriesPerTurn
+	hasItsTurn := r.missed >= admitOneIn
+	if hasItsTurn {
+		r.missed = 0
+	}
+	return r.bytes < r.maxBytes()*7/8 || hasItsTurn || r.places[key] != nil
 }
 
 // keep takes a document as v shows it.

@@ -72,3 +72,17 @@ func TestRecentAgreesWithReadingAfresh(t *testing.T) {
 		v.Close()
 	}
 }
+
+func TestAFullCacheAdmitsADocumentTheSoonerTheSlowerItIsToRead(t *testing.T) {
+	for entries, want := range map[int]int{30: 10, 3 * entriesPerTurn: 40, slowEntries: 160} {
+		full, admitted := Recent{bytes: defaultRecentBytes}, 0
+		for range 160 {
+			if full.admits("key", entries) {
+				admitted++
+			}
+		}
+		if admitted != want {
+			t.Errorf("of 160 documents with %d entries, %d were admitted, and not %d", entries, admitted, want)
+		}
+	}
+}
