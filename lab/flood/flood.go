@@ -4,6 +4,7 @@ package flood
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,16 +16,22 @@ import (
 	"time"
 )
 
-// patience is how long a client waits for its answer.
-const patience = 3 * time.Second
+const (
+	// patience is how long a client waits for its answer.
+	patience = 3 * time.Second
+	// maxInFlight keeps a few floods within a process's limit on open files. A request beyond it counts as lost.
+	maxInFlight = 5000
+)
+
+var errNoConnection = errors.New("all of the flood's connections are in use")
 
 // Flood is clients that send batches, and ignore Retry-After. Each request takes an idle connection, or opens one.
 type Flood struct {
-	address string
-	edits   int
-	idle    chan *conn
-	sent    atomic.Int64
-	clients sync.WaitGroup
+	address        string
+	edits          int
+	idle           chan *conn
+	sent, inFlight atomic.Int64
+	clients        sync.WaitGroup
 
 	mu    sync.Mutex
 	tally Tally
@@ -57,7 +64,7 @@ type conn struct {
 
 // New returns one whose batches have so many edits. The caller must close it.
 func New(address string, edits int) *Flood {
-	return &Flood{address: address, edits: edits, idle: make(chan *conn, 1<<16)}
+	return &Flood{address: address, edits: edits, idle: make(chan *conn, maxInFlight)}
 }
 
 // Close waits for the requests that are under way.
@@ -129,6 +136,10 @@ func (f *Flood) nextBatch() string {
 }
 
 func (f *Flood) post(body string, deadline time.Time) (status int, err error) {
+	defer f.inFlight.Add(-1)
+	if f.inFlight.Add(1) > maxInFlight {
+		return 0, errNoConnection
+	}
 	var c *conn
 	select {
 	case c = <-f.idle:
