@@ -337,6 +337,7 @@ Some numbers were never used.
 | 761 | [A floor on a zone's counter](761-a-floor.md) |
 | 762 | [The end of the log, in a file of its own](762-the-end-of-the-log.md) |
 | 710 | [A slow fold fetches the rest](710-a-slow-fold-fetches.md) |
+| 711 | [A share of the core for each, and a queue for each source](711-a-share-of-the-core.md) |
 | 780 | [A compaction with all depots writing, and lent cores](780-a-compaction-with-all-writing.md) |
 | 781 | [A client for Python](781-a-python-client.md) |
 | 782 | [How long a watcher rests](782-how-long-a-watcher-rests.md) |
