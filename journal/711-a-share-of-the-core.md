@@ -88,8 +88,16 @@ A node whose loop was behind stopped reading its links. The transport took that 
 In the three seconds after it, the median node of the 600 had seven threads ready to run, where it had one or two. Some logged that the lock on peers' changes had been held for over half a second. A checkpoint takes that lock and then waits for the group of writes in hand.
 So we think that the eight readers and the one writer were all loading busy documents into the emptied cache, from tables that mixed the folded history with five minutes of newer changes. **That is an inference:** we have no profile of those seconds.
 
-A compaction is now shorter, a group ends after 50 ms, and tables within the cut are neither merged nor read. At minute 25, with only some of that in place, the longest write in the 10 s after a swap took 0.68 s and the longest read 0.30. Loading had 0.35 s of the first three seconds' 2.7, and upkeep 0.9.
-The cache is still emptied. To fill the next one before the swap would cure what is left.
+`bench busy --docs 600000 --minute 25 --compact` shows the same wait on one node. These ran side by side, once.
+
+| | `e5d8ad3b` | Now |
+|---|--:|--:|
+| The fold, s | 37.4 | 20.5 |
+| The longest read in the 10 s after the swap; the longest write, ms | 1,278; 1,225 | 66; 89 |
+| Peak, MiB | 983 | 776 |
+
+That is the work of several changes. A group ends after 50 ms, tables within the cut are neither merged nor read, busy documents load faster, and upkeep waits.
+An earlier run, without the holding back of merges and upkeep, had 300 and 679 ms. The cache is still emptied at a swap.
 
 ## The 1.7 GB
 
@@ -97,4 +105,4 @@ One node had 730 MB in use after its fold, and about 1,000 resident. Memtables h
 The median node grew by 4 MB a second for as long as it folded, from 708 MiB to 1,190. That is about the rate at which memtables fill. A fold's view keeps up to three that were there when it began, a ballot pins three newer ones, and two are in use.
 The node that reached 1,750 was still folding after five minutes, and then fetched as well. The collector adds a quarter of all that, or twice what it must scan.
 
-So a compaction costs at most six more memtables, or half of the budget, and reaches that only after two minutes. A node should now fold for about one at the most. In the runs above, a compaction peaked at 970 to 990 MiB. **No new bound is enforced.**
+So a compaction costs at most six more memtables, or half of the budget, and reaches that only after two minutes. A node should now fold for about one at the most. In the runs above, a compaction peaked at 776 MiB with a whole core, and 972 with half of one. **No new bound is enforced.**

@@ -44,6 +44,7 @@ func TestABuilderTakesOverFromAHeldFold(t *testing.T) {
 		if len(b.Missing()) >= len(alone.Missing()) || !b.Has(0) {
 			t.Errorf("seed %d: the builder lacks %d ranges of %d", seed, len(b.Missing()), len(alone.Missing()))
 		}
+		check(t, alone.Apply(t.Context(), 0, 0, must(b.Difference(t.Context(), 0, 0)))) // others may fetch what was folded here
 		alone.Close()
 		if !foldWins {
 			if !errors.Is(err, context.Canceled) {
