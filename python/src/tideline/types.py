@@ -27,6 +27,7 @@ class Doc(TypedDict):
     doc: Document
     version: str
     conflicts: dict[str, list[Conflict]]
+    more_conflicts: NotRequired[int]
     quarantined: list[str]
     more_quarantined: NotRequired[int]
     final: bool
