@@ -1,6 +1,7 @@
 package nodetest
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"os/exec"
@@ -20,7 +21,6 @@ func OnSmallDisk(t *testing.T) string {
 		t.Setenv("TMPDIR", dir)
 		return dir
 	}
-	t.Parallel()
 	again := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v")
 	again.Env = append(os.Environ(), variable+"="+t.TempDir())
 	again.SysProcAttr = &syscall.SysProcAttr{
@@ -28,14 +28,17 @@ func OnSmallDisk(t *testing.T) string {
 		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
 		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
 	}
-	output, err := again.CombinedOutput()
-	if _, ran := errors.AsType[*exec.ExitError](err); ran {
-		t.Errorf("%s", output)
-	} else if err != nil {
+	var output bytes.Buffer
+	again.Stdout, again.Stderr = &output, &output
+	// Until it has started, a child holds all our listeners open. So no other test may be restarting a depot.
+	if err := again.Start(); err != nil {
 		t.Skip("cannot make a namespace here:", err)
-	} else {
-		t.Logf("%s", output)
 	}
+	t.Parallel()
+	if err := again.Wait(); err != nil {
+		t.Error(err)
+	}
+	t.Log(&output)
 	return ""
 }
 
