@@ -81,7 +81,7 @@ func (s *swarm) bookAtRandom(r *replica, m mood) {
 // at each step and go to disk, as a node's do. The first depot only listens, and gets each writer's changes late and apart.
 func TestEveryWayOfJudgingGivesTheVerdictsOfTheLongWay(t *testing.T) {
 	seen := map[string]int{}
-	seeds(t, 300, func(t *testing.T, seed uint64) {
+	seeds(t, 600, func(t *testing.T, seed uint64) {
 		s := newSwarm(t, seed, 5)
 		s.newest.format = []epoch.Format{epoch.Format8, epoch.Format9, epoch.Format10, epoch.Format11}[seed%4]
 		s.keys = []string{"k", "l", "m", "n", "o", "p"}[:3+s.rng.IntN(4)]
