@@ -42,7 +42,6 @@ type Pages struct {
 	swept       spot   // the next to be
 	lastWritten *pageFile
 	retryAt     int // once the disk has refused a batch, how many pages must be at hand before it is tried again
-	buffer      []byte
 }
 
 const (
@@ -92,7 +91,7 @@ func (m *Map) NewPages() *Pages {
 func (p *Pages) Copy(beside *Map) *Pages {
 	p.edition, p.ownsAisles, p.ownsCharts = editions.Add(1), false, false
 	other := *p
-	other.edition, other.beside, other.buffer = editions.Add(1), beside, nil
+	other.edition, other.beside = editions.Add(1), beside
 	beside.pool.mu.Lock()
 	defer beside.pool.mu.Unlock()
 	other.spares = p.handOnSpares()

@@ -74,13 +74,14 @@ func (p *Pages) move(n uint32, to spot) {
 
 // bringBack finds zeros in a page that has never been changed.
 func (p *Pages) bringBack(n uint32) *Page {
-	pg := new(Page)
+	pg := p.spare().pages.take()
+	*pg = Page{}
 	if at := p.spotOf(n); at.file != 0 && p.beside.err == nil {
-		p.buffer = slices.Grow(p.buffer[:0], slotBytes)[:slotBytes]
-		_, err := p.held.files[at.file].ReadAt(p.buffer, int64(at.slot)*slotBytes)
-		number, isWhole := readSlot(p.buffer)
+		slot := p.room(1)
+		_, err := p.held.files[at.file].ReadAt(slot, int64(at.slot)*slotBytes)
+		number, isWhole := readSlot(slot)
 		p.beside.err = lossOf(err, isWhole && number == n)
-		copy(pg.Bytes(), p.buffer[sumBytes+numberBytes:])
+		copy(pg.Bytes(), slot[sumBytes+numberBytes:])
 	}
 	if p.beside.err != nil {
 		p.aisles, p.atHand = nil, 0
@@ -88,6 +89,13 @@ func (p *Pages) bringBack(n uint32) *Page {
 	}
 	p.place(n, pg)
 	return pg
+}
+
+// room returns a buffer for so many slots, which is good until the next call.
+func (p *Pages) room(slots int) []byte {
+	s := p.spare()
+	s.buffer = slices.Grow(s.buffer[:0], slots*slotBytes)
+	return s.buffer[:slots*slotBytes]
 }
 
 func appendSlot(b []byte, n uint32, pg *Page) []byte {
@@ -152,6 +160,7 @@ func (p *Pages) idle(wanted int) (changed []uint32) {
 
 func (p *Pages) drop(n uint32) {
 	s := p.shelfToEdit(n)
+	p.spare().pages.leave(s.pages[n%shelfPages])
 	s.pages[n%shelfPages], s.changed = nil, s.changed&^bitOf(n)
 	if p.atHand--; s.pages == [shelfPages]*Page{} {
 		p.aisleToEdit(n).shelves[n/shelfPages%aisleShelves] = nil
@@ -178,7 +187,7 @@ func (p *Pages) putAway(batch []uint32) bool {
 	for i := 0; isDone && i < len(batch); i++ {
 		p.drop(batch[i])
 	}
-	p.buffer = slots
+	p.spare().buffer = slots
 	p.giveBack(f, err != nil) // after an error, its length is in doubt
 	return isDone
 }
@@ -193,11 +202,11 @@ func (p *Pages) sweep(count int) (slots []byte) {
 	}
 	from, h := p.swept, p.held.files[p.swept.file]
 	if from.file == 0 {
-		return p.buffer[:0]
+		return p.room(0)
 	}
 	count = min(count, h.slots-int(from.slot))
 	p.swept.slot += uint16(count)
-	all := slices.Grow(p.buffer[:0], count*slotBytes)[:count*slotBytes]
+	all := p.room(count)
 	_, err := h.ReadAt(all, int64(from.slot)*slotBytes)
 	slots = all[:0]
 	for slot := range slices.Chunk(all, slotBytes) { // a page that does not read back stays, until it is asked for

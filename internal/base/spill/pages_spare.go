@@ -11,6 +11,7 @@ type spares struct {
 	pages   spare[Page]
 	shelves spare[shelf]
 	aisles  spare[aisle]
+	buffer  []byte // for files
 }
 
 type spare[T any] struct {
@@ -19,11 +20,20 @@ type spare[T any] struct {
 	replaced []*T
 }
 
-// insteadOf returns memory that may hold anything, for a copy of something shared.
-func (s *spare[T]) insteadOf(shared *T) (room *T) {
+// insteadOf returns memory for a copy of something shared.
+func (s *spare[T]) insteadOf(shared *T) *T {
+	s.leave(shared)
+	return s.take()
+}
+
+func (s *spare[T]) leave(unused *T) {
 	if len(s.replaced)+len(s.free) < mostSpare {
-		s.replaced = append(s.replaced, shared)
+		s.replaced = append(s.replaced, unused)
 	}
+}
+
+// take returns memory that may hold anything.
+func (s *spare[T]) take() (room *T) {
 	n := len(s.free) - 1
 	if n < 0 {
 		return new(T)
