@@ -166,8 +166,6 @@ type stormHost struct {
 	d *stormDepot
 }
 
-func (h stormHost) GoUrgently(work func(context.Context), done func()) { h.Go(work, done) }
-
 func (h stormHost) Go(work func(context.Context), done func()) {
 	var took time.Duration
 	h.Node.Go(func(ctx context.Context) {

@@ -104,8 +104,6 @@ type slowScans struct {
 	n *node
 }
 
-func (h slowScans) GoUrgently(work func(context.Context), done func()) { h.Go(work, done) }
-
 func (h slowScans) Go(work func(context.Context), done func()) {
 	scanned := false
 	h.Node.Go(func(ctx context.Context) {

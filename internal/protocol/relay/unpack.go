@@ -120,11 +120,7 @@ func (in *receiver) startUnpacking() {
 		laterTables = smallTablesAfter(toIngest, queue)
 	}
 	var err, ingestErr error
-	start := in.host.Go
-	if in.isSwamped(began) { // the loop would leave it next to nothing, though runs bring far more changes for their cost
-		start = in.host.GoUrgently
-	}
-	start(func(ctx context.Context) {
+	in.host.Go(func(ctx context.Context) {
 		prepare := func(next *unpackable) bool {
 			if next.run.keysOf == 0 || next.packed != "" {
 				next.prepare(nil)
