@@ -71,7 +71,11 @@ func TestSupersededValuesCountTowardTheSizeOfAPage(t *testing.T) {
 	query := func(ctx context.Context, q api.Query) (api.Page, error) {
 		return gamma.Query(ctx, api.Search{After: q.After, Limit: q.Limit})
 	}
-	for _, read := range []func(context.Context, api.Query) (api.Page, error){gamma.Scan, gamma.Conflicts, query} {
+	s.must(nil, gamma.PutIndex(t.Context(), "by-f", api.IndexSpec{Fields: []string{"f"}}))
+	sorted := func(ctx context.Context, q api.Query) (api.Page, error) {
+		return gamma.Query(ctx, api.Search{Sort: []string{"f"}, After: q.After, Limit: q.Limit})
+	}
+	for _, read := range []func(context.Context, api.Query) (api.Page, error){gamma.Scan, gamma.Conflicts, query, sorted} {
 		first, err := read(t.Context(), api.Query{Limit: 100})
 		if err != nil || first.Next == nil {
 			t.Fatalf("one page has %d documents, each with a megabyte of conflicts: %v", len(first.Docs), err)
