@@ -19,7 +19,7 @@ const maxSortBytes = 1024
 // may offer a document that does not match, but never misses one that does.
 func AppendSortKey(b, doc []byte, field Path) []byte {
 	most := len(b) + maxSortBytes
-	b = appendOrdered(b, field.find(gjson.ParseBytes(doc)), 0)
+	b = appendOrdered(b, field.find(borrow(doc)), 0)
 	return b[:min(len(b), most)]
 }
 

@@ -65,7 +65,7 @@ func (t *Tally) Reads() []Path {
 
 // Add counts a document. After an error, which is the client's to mend, the tally is of no use.
 func (t *Tally) Add(key string, doc []byte) error {
-	root, value := gjson.ParseBytes(doc), null
+	root, value := borrow(doc), null
 	if found := t.groupBy.find(root); t.groupBy != nil && found.Exists() {
 		value = found
 	}

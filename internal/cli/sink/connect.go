@@ -39,8 +39,8 @@ func connect(database string) (db *sql.DB, postgres bool, err error) {
 	if otherAddress.MatchString(database) {
 		return nil, false, errors.New(`the database must be a SQLite file, a postgres:// URL, or keywords such as "host=office dbname=freight"`)
 	}
-	// The write-ahead log lets others read while the sink writes.
-	db, err = sql.Open("sqlite", database+"?_pragma=busy_timeout(10000)&_pragma=journal_mode(WAL)&_txlock=immediate")
+	// The write-ahead log lets others read while the sink writes. The cache, of 32 MiB, holds all that a page changes.
+	db, err = sql.Open("sqlite", database+"?_pragma=busy_timeout(10000)&_pragma=journal_mode(WAL)&_pragma=cache_size(-32768)&_txlock=immediate")
 	return db, false, err
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -82,13 +81,13 @@ func (s *Server) list(read func(context.Context, api.Query) (api.Page, error)) h
 
 func sendPage(w http.ResponseWriter, r *http.Request, page api.Page) {
 	setView(w, &page.View) // for its documents too
-	sendAppended(compressing(w, r), http.StatusOK, page.View, func(b []byte) []byte {
-		const framing = 200 // about what a document's version, view and names take
-		size := 0
-		for i := range page.Docs {
-			size += len(page.Docs[i].Key) + len(page.Docs[i].Doc) + framing
-		}
-		b = AppendDocs(append(slices.Grow(b, size), `"docs":`...), &page)
+	const framing = 250    // about what a document's version, view and names take
+	size := 0
+	for i := range page.Docs {
+		size += len(page.Docs[i].Key) + len(page.Docs[i].Doc) + framing
+	}
+	sendListed(w, r, page.View, size, func(b []byte) []byte {
+		b = AppendDocs(append(b, `"docs":`...), &page)
 		if page.Index != "" {
 			b = appendString(append(b, `,"index":`...), page.Index)
 		}

@@ -107,13 +107,13 @@ func (s *Server) changes(w http.ResponseWriter, r *http.Request, _ string) error
 	if err != nil {
 		return inView(err, page.View)
 	}
-	sendAppended(compressing(w, r), http.StatusOK, page.View, func(b []byte) []byte {
-		const framing = 100 // about what a change's names and time take
-		size := 0
-		for _, change := range page.Changes {
-			size += len(change.Key) + len(change.Doc) + framing
-		}
-		b = append(slices.Grow(b, size), `"changes":[`...)
+	const framing = 100 // about what a change's names and time take
+	size := 0
+	for _, change := range page.Changes {
+		size += len(change.Key) + len(change.Doc) + framing
+	}
+	sendListed(w, r, page.View, size, func(b []byte) []byte {
+		b = append(b, `"changes":[`...)
 		for i, change := range page.Changes {
 			b = appendString(append(comma(b, i), `{"key":`...), change.Key)
 			if change.Deleted {

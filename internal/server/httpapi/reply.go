@@ -61,25 +61,47 @@ func writePieces(w http.ResponseWriter, body []byte) (written int, _ error) {
 // answerPieceBytes must be taken within each writeTimeout, which a link of 10 kbit/s can do.
 const answerPieceBytes = 128 << 10
 
-// maxPooledBytes keeps the rare large answer from pinning its buffer.
-const maxPooledBytes = 64 << 10
+// bufferPool keeps the rare answer that is larger than most from pinning its buffer.
+type bufferPool struct {
+	sync.Pool
+	most int
+}
 
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
+var (
+	buffers = &bufferPool{Pool: sync.Pool{New: newBuffer}, most: 64 << 10}
+	// pageBuffers are apart, so that many small answers hold no large buffers.
+	pageBuffers = &bufferPool{Pool: sync.Pool{New: newBuffer}, most: 2 << 20}
+)
 
-func recycle(buf *[]byte) {
-	if cap(*buf) <= maxPooledBytes {
-		buffers.Put(buf)
+func newBuffer() any { return new([]byte) }
+
+func (p *bufferPool) recycle(buf *[]byte) {
+	if cap(*buf) <= p.most {
+		p.Put(buf)
 	}
 }
 
 // sendAppended answers with a JSON object: the members that fill appends,
 // and then the view.
 func sendAppended(w http.ResponseWriter, status int, view api.View, fill func([]byte) []byte) {
-	buf := buffers.Get().(*[]byte)
+	buffers.send(w, status, view, fill)
+}
+
+// sendListed is sendAppended for a page of documents, which take about so many bytes.
+func sendListed(w http.ResponseWriter, r *http.Request, view api.View, size int, fill func([]byte) []byte) {
+	pool := buffers
+	if size > pageBuffers.most/4 {
+		pool = pageBuffers
+	}
+	pool.send(compressing(w, r), http.StatusOK, view, func(b []byte) []byte { return fill(slices.Grow(b, size)) })
+}
+
+func (p *bufferPool) send(w http.ResponseWriter, status int, view api.View, fill func([]byte) []byte) {
+	buf := p.Get().(*[]byte)
 	setView(w, &view)
 	*buf = append(appendView(fill(append((*buf)[:0], '{')), view), '}', '\n')
 	send(w, status, jsonType, *buf)
-	recycle(buf)
+	p.recycle(buf)
 }
 
 // sendJSON answers by reflection, which suits all but the busiest routes.

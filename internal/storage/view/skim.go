@@ -83,7 +83,8 @@ type picker struct {
 	kept []crdt.Entry
 }
 
-// picking returns a copy of the view whose walks have a picker. Their long values last only until the next record.
+// picking returns a copy of the view whose walks have a picker. They must reach everything,
+// and their long values last only until the next record.
 func (v *View) picking(pick *crdt.Pick) *View {
 	walker := *v
 	walker.picker = &picker{pick: pick}

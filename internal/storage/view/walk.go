@@ -23,20 +23,29 @@ var (
 
 // widen adds to the changes an empty one for each further key within reach.
 func (v *View) widen(changes iter.Seq2[crdt.Doc, error], from string, next reach) iter.Seq2[crdt.Doc, error] {
+	return widenBy(v.Snapshot.Cursor, changes, from, next)
+}
+
+// widenBy moves a cursor past a key only once that has been yielded. So if it reaches everything, the caller can read by the same one.
+func widenBy(cursor func() *snapshot.Cursor, changes iter.Seq2[crdt.Doc, error], from string, next reach) iter.Seq2[crdt.Doc, error] {
 	return func(yield func(crdt.Doc, error) bool) {
-		c := v.Snapshot.Cursor()
+		c := cursor()
 		more := next(c, from)
 		for doc, err := range changes {
-			for ; err == nil && more && c.Key() <= doc.Key; more = next(c, c.Key()+"\x00") {
-				if c.Key() < doc.Key && !yield(crdt.Doc{Key: c.Key()}, nil) {
+			for ; err == nil && more && c.Key() < doc.Key; more = next(c, c.Key()+"\x00") {
+				if !yield(crdt.Doc{Key: c.Key()}, nil) {
 					return
 				}
 			}
 			if err == nil {
 				err = c.Err()
 			}
+			isReached := more && c.Key() == doc.Key
 			if !yield(doc, err) || err != nil {
 				return
+			}
+			if isReached {
+				more = next(c, c.Key()+"\x00")
 			}
 		}
 		for ; more; more = next(c, c.Key()+"\x00") {
@@ -64,15 +73,15 @@ func (v *View) walkUntil(ctx context.Context, from, end string, next reach) iter
 		folded := buffers.Get().(*[]crdt.Entry)
 		defer buffers.Put(folded)
 		c := v.Snapshot.Cursor()
-		r := record{load: c.Load}
+		r, leading := record{load: c.Load}, v.Snapshot.Cursor
 		if v.picker != nil {
-			r.load = c.Borrow
+			r.load, leading = c.Borrow, func() *snapshot.Cursor { return c }
 		}
 		sifts := v.Overlay.SiftsInCut()
 		if len(sifts) > 0 {
 			next = everything
 		}
-		for doc, err := range v.widen(v.Overlay.Keys(ctx, from, end), from, next) {
+		for doc, err := range widenBy(leading, v.Overlay.Keys(ctx, from, end), from, next) {
 			if err == nil && end != "" && doc.Key >= end {
 				return
 			}
