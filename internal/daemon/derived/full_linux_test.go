@@ -160,6 +160,15 @@ func TestACursorThatNoRowBearsOutIsRefusedAfterARestart(t *testing.T) {
 	}
 }
 
+// forbidWrites fails every write to a file by this process. The log has its last word first, since its failure would outlast the test.
+func (d *depot) forbidWrites() (allow func()) {
+	d.must(nil, d.Node.SyncLog())
+	var usual syscall.Rlimit
+	d.must(nil, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual))
+	d.must(nil, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: usual.Max}))
+	return func() { d.must(nil, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &usual)) }
+}
+
 // Each opening has every feed compare all its rows again, which can take longer than the wait between two.
 func TestFeedsStayOpenOnADiskThatHasRoomAndTakesNoWrites(t *testing.T) {
 	if nodetest.OnSmallDisk(t) == "" { // for a process of its own
@@ -168,15 +177,13 @@ func TestFeedsStayOpenOnADiskThatHasRoomAndTakesNoWrites(t *testing.T) {
 	d := newDepot(t, nodetest.Found(t))
 	d.checkFeed()
 	d.put("m/last", `{}`)
-	var usual syscall.Rlimit
-	d.must(nil, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual))
-	d.must(nil, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: usual.Max}))
+	allow := d.forbidWrites()
 	d.Node.Tables.TryTheDiskAgain()
 	d.checkFeed()
 	if reopened, err := d.Node.Tables.TendLate(); reopened || err != nil {
 		t.Errorf("they were opened again: %v", err)
 	}
-	d.must(nil, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &usual))
+	allow()
 	nodetest.Eventually(t, "they go back to the disk", func() bool {
 		_, err := d.Node.Tables.TendLate()
 		return err == nil && !d.Node.Tables.Forked()
@@ -191,10 +198,7 @@ func TestFeedsOutliveAPassingErrorOnADiskThatTakesNoWrites(t *testing.T) {
 	d := newDepot(t, nodetest.Found(t))
 	d.checkFeed()
 	d.put("m/last", `{}`)
-	var usual syscall.Rlimit
-	d.must(nil, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual))
-	d.must(nil, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: usual.Max}))
-	defer func() { d.must(nil, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &usual)) }()
+	defer d.forbidWrites()()
 	d.Node.Tables.TryTheDiskAgain()
 	d.checkFeed()
 	d.must(nil, d.Node.Tables.Fail(syscall.EMFILE))

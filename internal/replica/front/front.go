@@ -62,6 +62,9 @@ func New(self epoch.Voter, s *store.Store, fresh *Freshness, hub *watch.Hub) *Fr
 // Watch returns the hub that changes are published to.
 func (f *Front) Watch() *watch.Hub { return f.hub }
 
+// SyncLog does now what the node does by itself a second after a write.
+func (f *Front) SyncLog() error { return f.store.Sync() }
+
 // Describe says what an answer from that epoch's view was read from.
 func (f *Front) Describe(id epoch.ID) api.View {
 	return api.View{Epoch: view.APIEpoch(id), Stale: f.fresh.stale(id.Number)}
