@@ -1,6 +1,6 @@
 # 255. Quiet keys, and lists in groups
 
-**Status:** built. It changes no verdict. The target of 5 µs a claim is still missed, and so is that of a restart in 5 s.
+**Status:** replaced by [the flat judge](730-the-flat-judge.md).
 
 **Summary:** a key on which nothing has raced keeps one list in the replay's ledger, where it kept a dozen. And all that the ledger knows of one key, or one transaction, is one value of its map.
 With 600 writers a claim now costs a quarter to a sixth of what it did. Where every key is long and contested it costs as much as before, or up to two fifths more.

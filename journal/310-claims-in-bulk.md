@@ -1,6 +1,6 @@
 # 310. Checking claims in bulk, key by key
 
-**Status:** built. It changes no verdict. The target of 5 µs a claim is missed, and we have not shown that it cannot be met.
+**Status:** bulks and the intake have been replaced by [the flat judge](730-the-flat-judge.md). Runs that are full of claims still share one judgement.
 
 **Summary:** a long judgement now presumes that ordinary claims stand, and checks them key by key. A restart, a fold, and a returning depot's first runs take a third to two fifths less processor time.
 A live claim, and one that comes late, cost what they did.

@@ -337,6 +337,8 @@ Some numbers were never used.
 | 701 | [Coding live changes by whole symbols](701-coding-by-whole-symbols.md) |
 | 720 | [Folding from encoded entries](720-folding-from-encoded-entries.md) |
 | 721 | [Requests on busy documents: straight into the tables, and fewer conflicts](721-requests-on-busy-documents.md) |
+| 730 | [The flat judge](730-the-flat-judge.md) |
+| 731 | [Live changes pass while a backlog is judged](731-live-changes-pass-a-backlog.md) |
 | 760 | [Rules, and knowing when no unchecked write can still come](760-rules.md) |
 | 761 | [A floor on a zone's counter](761-a-floor.md) |
 | 762 | [The end of the log, in a file of its own](762-the-end-of-the-log.md) |

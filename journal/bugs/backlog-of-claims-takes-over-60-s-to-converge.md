@@ -32,8 +32,8 @@ The played hours are slow for a second reason. Each booking scans its keys first
 
 ## The fix
 
-A depot that was alone now [sends few claims](../206-spent-claims-stay-home.md), and in a homecoming only [a shard's folders judge](../256-verdicts-by-groups.md). Otherwise every node still judges each, and [that is cheaper](../255-quiet-keys-and-grouped-lists.md) only where keys are many. [Bulks](../310-claims-in-bulk.md) help only where claims seldom race.
-On one busy core, a claim that comes late among 190,000 others costs about 165 µs, so 115,000 take 19 s and [a million](../294-claims-sent-into-dead-links.md) 158.
+A depot that was alone now [sends few claims](../206-spent-claims-stay-home.md), and in a homecoming only [a shard's folders judge](../256-verdicts-by-groups.md). Otherwise every node still judges each.
+On one busy core, a claim that came late among 190,000 others cost about 165 µs, so 115,000 took 19 s and [a million](../294-claims-sent-into-dead-links.md) 158. With [the flat judge](../730-the-flat-judge.md) it costs about 50.
 One piece of waste has gone: the loop judged a long run up to its limit, for a second or more, and then threw that away for a job to do again. It now counts the run's claims first.
 That saves about 2 s at a returning depot, so it does not explain the step from 75 s to 58.
 
@@ -44,5 +44,5 @@ Nothing yet.
 ## The test
 
 The reproduction is `lab/bugs/testdata/backlog-of-claims-takes-over-60-s-to-converge`. At full size it is the command above, and may pass on fast cores.
-Its small version is expected to fail. It counts the statements that judge one claim, which have fallen from about 20,000 to 10,800, and asks for 10,000. By the profile that would bring the slower run to about 60 s.
+Its small version counts the statements that judge one claim, which have fallen from about 20,000 to 6,600, and asks for 10,000. So that passes, and the bug is open only until the full size has been run again.
 `TestTheLoopDoesNotBeginAJudgementThatItCannotEnd` in `internal/storage/store` is for the waste.

@@ -14,7 +14,7 @@
 
 ## The cause
 
-Verdicts are kept only in memory, and every view waits for the judge. They would have to be saved at each checkpoint, and writes not wait for the replay. No fix has been tried.
+Verdicts are kept only in memory, and every view waits for the judge. They would have to be saved at each checkpoint, and writes not wait for the replay. No fix has been tried. With [the flat judge](../730-the-flat-judge.md), 1.6 million claims still took 67 s.
 
 ## The test
 
