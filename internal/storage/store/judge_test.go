@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
@@ -113,20 +114,23 @@ func (f tollFile) ReadAt(b []byte, at int64) (int, error) {
 type claimant struct {
 	*depot
 	*tollDisk
+	stoppedAt *atomic.Pointer[time.Time] // of its steady clock
 }
 
 func newClaimants(t *testing.T, count int, adjust ...func(*store.Config)) (all []claimant) {
 	var ticks atomic.Int64
 	for i := range count {
-		disk := new(tollDisk)
+		disk, stoppedAt := new(tollDisk), new(atomic.Pointer[time.Time])
 		d := newDepot(t, 1, append(adjust, func(cfg *store.Config) {
+			now := cfg.Now
+			cfg.Now = func() time.Time { return *cmp.Or(stoppedAt.Load(), new(now())) }
 			disk.FS, cfg.FS, cfg.Snapshot.CacheBytes = cfg.FS, disk, 1
 			cfg.Wall = func() time.Time { return time.UnixMilli(1e12 + ticks.Add(1)) }
 		})...)
 		noError(t, d.Close())
 		d.cfg.Name, d.cfg.Writer = fmt.Sprint("depot-", i), clock.WriterID(1000*(i+1))
 		d.open()
-		all = append(all, claimant{d, disk})
+		all = append(all, claimant{d, disk, stoppedAt})
 	}
 	return all
 }
@@ -149,7 +153,10 @@ var unrelated = plainEdit(api.Put, "unrelated", `{}`)
 func (c claimant) makeTogether(writes ...[]api.Edit) { c.inOneGroup(c.make, writes) }
 
 // inOneGroup has some writes share an fsync, by queueing them in order behind an unrelated one.
+// The clock stands still meanwhile, since a group that is slow to stage is split, and its order changed.
 func (c claimant) inOneGroup(write func(...api.Edit), writes [][]api.Edit) {
+	c.stoppedAt.Store(new(c.cfg.Now()))
+	defer c.stoppedAt.Store(nil)
 	endSync := c.syncs.stop(c.t, func() { c.make(unrelated) })
 	var clients sync.WaitGroup
 	for i, edits := range writes {
