@@ -1,6 +1,6 @@
 # One node under the live traffic of 600 writers
 
-**Status:** the benchmark is in use. Its targets are **not met**.
+**Status:** the benchmark is in use. Its targets are **not met**. [Journal 702](702-what-a-remote-change-costs.md) has later figures, and mends its neighbours.
 
 **Summary:** a whole node now carries `scatter` at minute 5 on 53 to 66% of a core, where it had a full core and fell behind. At minute 60, a node that has just started answers every request, where nearly all failed.
 But its core is still full, and it passes changes on 14 to 31 s late. The target is 40% at any minute.

@@ -335,6 +335,7 @@ Some numbers were never used.
 | 690 | [An outside test of the one sender, the upgrade and busy documents](690-an-outside-test.md) |
 | 700 | [Rewriting the overlay less](700-rewriting-the-overlay.md) |
 | 701 | [Coding live changes by whole symbols](701-coding-by-whole-symbols.md) |
+| 702 | [What a remote change costs](702-what-a-remote-change-costs.md) |
 | 720 | [Folding from encoded entries](720-folding-from-encoded-entries.md) |
 | 721 | [Requests on busy documents: straight into the tables, and fewer conflicts](721-requests-on-busy-documents.md) |
 | 730 | [The flat judge](730-the-flat-judge.md) |
