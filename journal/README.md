@@ -340,6 +340,8 @@ Some numbers were never used.
 | 721 | [Requests on busy documents: straight into the tables, and fewer conflicts](721-requests-on-busy-documents.md) |
 | 730 | [The flat judge](730-the-flat-judge.md) |
 | 731 | [Live changes pass while a backlog is judged](731-live-changes-pass-a-backlog.md) |
+| 750 | [Sorting and totals](750-sorting-and-totals.md) |
+| 751 | [A node beside its peers](751-a-node-beside-its-peers.md) |
 | 760 | [Rules, and knowing when no unchecked write can still come](760-rules.md) |
 | 761 | [A floor on a zone's counter](761-a-floor.md) |
 | 762 | [The end of the log, in a file of its own](762-the-end-of-the-log.md) |
