@@ -386,13 +386,13 @@ func TestAWatcherRestsForTheBusyOnesAndNotTheIdle(t *testing.T) {
 		return last
 	}
 	const took = 40 * time.Microsecond
-	if rest, round := restAmong(watchers, took), 5000*took; rest < round*19/10 || rest > round*2 {
+	if rest, round := restAmong(watchers, took), 5000*took; rest < round*28/10 || rest > round*3 {
 		t.Errorf("they rest for %v, and a round of events takes %v", rest, round)
 	}
 	if rest := restAmong(watchers[:3], took); rest != minRest {
 		t.Errorf("with three that are busy, they rest for %v", rest)
 	}
-	if rest := restAmong(watchers, time.Minute); rest > 2*time.Second {
+	if rest := restAmong(watchers, time.Minute); rest > 3*time.Second {
 		t.Errorf("clients that are slow to read make all rest for %v", rest)
 	}
 }

@@ -23,9 +23,11 @@ const (
 	// An event costs a wake-up and a system call, far more than a key does. So watchers rest between events,
 	// the longer the more of them are busy. Together they then take about half of a core at most.
 	minRest      = 20 * time.Millisecond
-	restsPerCost = 2
+	restsPerCost = 3 // sending is only about two thirds of what an event costs
 	// An event that took longer than maxEventCost was waiting for its client or for the core.
 	maxEventCost = 200 * time.Microsecond
+	// With few events in the mean, a short stall would have some watchers rest for seconds.
+	eventsInMean = 1024
 )
 
 // ErrTooMany refuses a watcher beyond [MaxWatchers].
@@ -105,7 +107,7 @@ func (w *Watcher) Woken() <-chan struct{} { return w.woken }
 func (w *Watcher) Rest(took time.Duration, sleep func(time.Duration)) {
 	h := w.hub
 	h.mu.Lock()
-	h.eventCost += (min(took, maxEventCost) - h.eventCost) / 16
+	h.eventCost += (min(took, maxEventCost) - h.eventCost) / eventsInMean
 	cost, isBehind := h.eventCost, w.scanning
 	h.mu.Unlock()
 	if isBehind {
