@@ -42,7 +42,9 @@ func (e *edit) noteRetriedSet(v *value) {
 func (e *edit) noteRetriedRemovals(earlier []*edit) {
 	for i := 0; i < len(e.removals) && e.Op == Retry && !e.write.Before.BeforeFormat11; i++ {
 		lost := slices.DeleteFunc(slices.Clone(earlier), func(other *edit) bool {
-			return !e.holds(other) || !e.outcomeThen(other).fell || other.settles() || !other.removes(e.removals[i])
+			// A claim that raced a delete too is listed as deleted, and so may have lost for all that the answers say.
+			mayHaveLost := e.outcomeThen(other).fell || other.write.isClaim() && e.Entry.names(other)
+			return !e.holds(other) || !mayHaveLost || other.settles() || !other.removes(e.removals[i])
 		})
 		isNamed := slices.ContainsFunc(lost, e.Entry.names)
 		for _, other := range lost {
