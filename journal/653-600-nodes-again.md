@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**Status:** measured at `ca3ce959`, one run of each workload. The question is only half answered.
+**Status:** measured at `ca3ce959`, one run of each workload. The question is only half answered. Journals [740](740-a-node-that-is-short-of-processor.md) and [741](741-what-is-left-of-a-return.md) correct its reading of `freight`.
 
 **Summary:** `freight` got no faster at the median, and missed the promise of 60 s: its last node took 148 s. `scatter` did not reach its heal. Its compaction under load took as long as before, though writes waited less. The cores are the limit in both.
 

@@ -340,6 +340,8 @@ Some numbers were never used.
 | 721 | [Requests on busy documents: straight into the tables, and fewer conflicts](721-requests-on-busy-documents.md) |
 | 730 | [The flat judge](730-the-flat-judge.md) |
 | 731 | [Live changes pass while a backlog is judged](731-live-changes-pass-a-backlog.md) |
+| 740 | [A node that is short of processor](740-a-node-that-is-short-of-processor.md) |
+| 741 | [What is left of a return on a depot's own keys](741-what-is-left-of-a-return.md) |
 | 750 | [Sorting and totals](750-sorting-and-totals.md) |
 | 751 | [A node beside its peers](751-a-node-beside-its-peers.md) |
 | 760 | [Rules, and knowing when no unchecked write can still come](760-rules.md) |

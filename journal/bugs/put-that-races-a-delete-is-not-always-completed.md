@@ -4,7 +4,7 @@
 
 **Rank:** 3, lost data
 
-**Exposed:** The node must never return, or must restart both after an epoch took the put and within seconds of the swap that brings the delete. The entry still has all that the put changed. [The exact rules](../../docs/formats/rules-merge.md#deletes) list the other cases.
+**Exposed:** The node must never return, or must restart both after an epoch took the put and soon after the swap that brings the delete. That is seconds, or up to ten minutes while it [puts off its upkeep](../740-a-node-that-is-short-of-processor.md#upkeep). The entry still has all that the put changed. [The exact rules](../../docs/formats/rules-merge.md#deletes) list the other cases.
 
 **Found by:** the developer of [the fix for the usual case](put-that-races-a-delete-keeps-no-values.md). The kind and rank are model-labelled.
 
