@@ -75,7 +75,7 @@ test("any one can be found by state, square or name", async () => {
 test("left open, it asks for nothing that costs a scan, and keeps the focus", async () => {
   assert.equal(requests.splice(requests.indexOf("/dev/links"), 1)[0], "/dev/links"); // once, when a depot was first picked
   for (let i = 0; i < 2; i++) await page.waitForRequest("**/v1/members");
-  assert.deepEqual([...new Set(requests)].sort(), ["/metrics", "/v1/homes", "/v1/leaves", "/v1/members", "/v1/status"]); // zones and leaves, like members, are a record each
+  assert.deepEqual([...new Set(requests)].sort(), ["/metrics", "/v1/homes", "/v1/leaves", "/v1/members", "/v1/rules", "/v1/status"]); // zones, leaves and the reports of rules, like members, are a record each
   assert.equal(await page.evaluate(() => document.activeElement.value), "-1000");
   await page.getByLabel("Find a depot").fill("");
   await page.getByLabel("Find a depot").blur();
