@@ -1010,6 +1010,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | lost data | [`carry-over` from a leaf that lagged removes a field that its depot had put back](bugs/carry-over-from-a-lagging-leaf-removes-a-field-that-was-put-back.md) |
 | 3 | lost data | [`carry-over`, run again, drops a late depot's write that lost a conflict](bugs/carry-over-run-again-drops-a-write-that-lost-a-conflict.md) |
 | 3 | lost data | [A claim that had lost, and stands after all, can have a value that is neither shown nor listed](bugs/claim-that-stands-after-all-loses-a-value-unlisted.md) |
+| 3 | lost data | [A depot that completes its put erases a value of its own batch, if that has lost to the delete and then stands after all](bugs/completing-a-put-erases-a-batchs-value.md) |
 | 3 | lost data | [Saving a document in the console moved its deadline by the error of the browser's clock, and could destroy it](bugs/console-save-ends-a-ttl-by-the-browsers-clock.md) |
 | 3 | lost data | [A counter lapses without an increment that it showed, if two depots had retried its set](bugs/counter-lapses-without-an-increment-if-two-depots-retried-its-set.md) |
 | 3 | lost data | [A delete takes the values of a cleared creation, though another depot had renewed it](bugs/delete-takes-a-cleared-value-that-another-depot-renewed.md) |

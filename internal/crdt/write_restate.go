@@ -103,12 +103,16 @@ func (c *Change) Restate(key string, s *State, r Restatement, own func(clock.Wri
 		return nil
 	}
 	ed := c.editor(key, s, by)
-	for _, e := range s.unlisted(l, r.values, own) {
-		ed.emit(e)
-	}
+	values := s.unlisted(l, r.values, own)
 	if ends := s.firmestEnds(l); len(ends) > 0 && !s.outlook.Committed(ends[0].Dot()) {
 		c.dependOn(s, ends[0], anyVerdict)
 		c.waits = true
+		// An epoch that lacks the delete may let a batch stand that has fallen to it, and the writer's later value would replace that one's.
+		// So those fields wait for the next epoch.
+		values = s.outsideOf(l, values, func(i int) bool { return s.entries[i].Writer == by.Writer && s.mayYetStand(i) })
+	}
+	for _, e := range values {
+		ed.emit(e)
 	}
 	return Squash(ed.out)
 }
@@ -286,9 +290,17 @@ func (s *State) totalsBeside(earlier *State, incarnation clock.Dot, p Path) (now
 
 // unlisted leaves out of some values those whose places the depot has filled in a deleted incarnation, by an edit or by a restatement.
 func (s *State) unlisted(l *incarnation, values []Entry, own func(clock.WriterID) bool) []Entry {
+	return s.outsideOf(l, values, func(i int) bool {
+		e := &s.entries[i]
+		return own(e.Writer) && s.status[i].verdict != Falls && !s.wasSeenByADelete(e)
+	})
+}
+
+// outsideOf leaves out of some values those that overlap the chosen ones of an incarnation.
+func (s *State) outsideOf(l *incarnation, values []Entry, isChosen func(i int) bool) []Entry {
 	var filled []Path
 	for i := l.lo; i < l.hi; i++ {
-		if e := &s.entries[i]; e.Kind.class() == Value && own(e.Writer) && s.status[i].verdict != Falls && !s.wasSeenByADelete(e) {
+		if e := &s.entries[i]; e.Kind.class() == Value && isChosen(i) {
 			filled = append(filled, extentOf(e))
 		}
 	}

@@ -337,3 +337,43 @@ func TestTheValuesThatAreSavedForAPutLeaveTheDisk(t *testing.T) {
 		}
 	}
 }
+
+// The batch falls to the delete at first. It stands after all if an epoch has it and lacks the delete.
+func TestCompletingAPutTakesNothingOfABatchThatMayYetStand(t *testing.T) {
+	renamed := strings.Replace(bill, "bill.pdf", "lading.pdf", 1)
+	for name, c := range map[string]struct {
+		epochHasBatch, epochHasDelete bool
+		want                          []string
+	}{
+		"it stands":          {true, false, []string{"deleted " + renamed}},
+		"it falls":           {true, true, []string{"deleted " + bill, `deleted {"name":"lading.pdf"}`, "lost-claim {}"}},
+		"it can never stand": {false, true, []string{"deleted " + bill, `deleted {"name":"lading.pdf"}`, "lost-claim {}"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			depots := newClaimants(t, 3)
+			ship, shore, third := depots[0], depots[1], depots[2]
+			shore.make(plainEdit(api.Put, "f", bill))
+			created := shore.TakeOwn()
+			ship.take(created)
+			third.take(created)
+			shore.make(deleteTheBill)
+			ship.make(api.Edit{Op: api.Put, Key: "crane", Doc: []byte(`{}`), IfAbsent: true}, plainEdit(api.Patch, "f", `{"name":"lading.pdf"}`))
+			ship.make(plainEdit(api.Put, "f", renamed))
+			deleted := shore.TakeOwn()
+			if c.epochHasBatch {
+				third.take(ship.TakeOwn())
+			}
+			if c.epochHasDelete {
+				third.take(deleted)
+			}
+			noError(t, third.compact())
+			ship.take(deleted)
+			ship.restate()
+			ship.rejoin(third)
+			ship.restate()
+			if got := slices.Sorted(slices.Values(ship.quarantined())); !slices.Equal(got, c.want) {
+				t.Errorf("the quarantine has %q; want %q", got, c.want)
+			}
+		})
+	}
+}
