@@ -355,6 +355,7 @@ Some numbers were never used.
 | 790 | [Shared keys and claims on 600 nodes](790-shared-keys-and-claims-on-600-nodes.md) |
 | 770 | [Stopping the cascade](770-stopping-the-cascade.md) |
 | 771 | [Saving a put's values before the swap](771-saving-a-put-before-the-swap.md) |
+| 810 | [Testing slow folds, the new coder and the log's end from outside](810-testing-folds-and-the-coder-from-outside.md) |
 
 ## Bugs that are fixed
 
