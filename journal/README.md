@@ -1071,6 +1071,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A cut-off depot whose slow clock is set reads its own live documents as absent until it meets the others](bugs/clock-set-while-cut-off-hides-live-documents.md) |
 | 3 | wrong answer | [A wrong clock that nobody can check makes a document absent before its deadline, with no alarm](bugs/clock-that-nobody-can-check-ends-a-ttl-early.md) |
 | 3 | wrong answer | [When most clocks leap ahead together, a `ttl` can end early, or late](bugs/clocks-that-leap-together-look-like-a-pause.md) |
+| 3 | wrong answer | [A completed put lists a wrong number, even a negative one, if a claim on that counter lost in the epoch that brought the delete](bugs/completed-put-miscounts-if-a-claim-has-since-lost.md) |
 | 3 | wrong answer | [A list of superseded values could be confirmed as copied by an answer from before its keeper lost it](bugs/confirmation-goes-by-an-answer-on-its-way.md) |
 | 3 | wrong answer | [With over 1,000 entries, the console shows none for a later prefix, yet offers to discard them](bugs/console-offers-to-discard-entries-that-it-does-not-show.md) |
 | 3 | wrong answer | [A counter lacks an increment that the model counts, after a removal and a deadline that loses](bugs/counter-lacks-a-removed-increment-after-a-lost-deadline.md) |

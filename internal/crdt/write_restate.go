@@ -85,7 +85,8 @@ func (s *State) Restatements(held *State, own func(clock.WriterID) bool) (all []
 		if put == nil {
 			continue
 		}
-		values := s.unlisted(l, s.takenFrom(held.withOwnSince(s, own).undeleted(l.id), l.id), own)
+		whole := held.withOwnSince(s, own).withoutCountsLostIn(s).undeleted(l.id)
+		values := s.unlisted(l, s.takenFrom(whole, l.id), own)
 		if before := held.incarnation(l.id); before != nil && held.isDeletedForGood(before) { // a restatement may have been settled since
 			values = held.unlisted(before, values, own)
 		}
@@ -178,6 +179,23 @@ func (s *State) withOwnSince(later *State, own func(clock.WriterID) bool) *State
 		return s
 	}
 	return Resolve(Join(nil, s.entries, since), s.outlook)
+}
+
+// withoutCountsLostIn leaves out the transactions that edit a counter, and that have fallen in a later state.
+// What a delete took of a counter is a difference between the two states, so both must go by the same verdicts.
+func (s *State) withoutCountsLostIn(later *State) *State {
+	lost := map[clock.Dot]bool{}
+	for i := range s.entries {
+		if e := &s.entries[i]; (e.Kind == Reset || e.Kind == Shard) && e.Guarded && s.inForce(i) {
+			if g := later.guards.find(e.txn()); g != nil && g.verdict == Falls {
+				lost[e.txn()] = true
+			}
+		}
+	}
+	if len(lost) == 0 {
+		return s
+	}
+	return Resolve(slices.DeleteFunc(slices.Clone(s.entries), func(e Entry) bool { return e.Guarded && lost[e.txn()] }), s.outlook)
 }
 
 // undeleted is the document of which an incarnation was a part, as it would be without its deletes, and without the key's later documents.

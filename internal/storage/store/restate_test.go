@@ -377,3 +377,38 @@ func TestCompletingAPutTakesNothingOfABatchThatMayYetStand(t *testing.T) {
 		})
 	}
 }
+
+// The claim stands in the old view, and has fallen in the new.
+func TestACompletedPutCountsAlikeWhateverAClaimThatHasSinceLostHadDone(t *testing.T) {
+	for name, c := range map[string]struct {
+		claim api.Edit
+		then  []api.Edit
+		want  string
+	}{
+		"it removed the counter": {ifPresent(api.Patch, "f", `{"n":null}`), nil, `deleted {"n":1123,"note":"new"}`},
+		"a set took its increment": {
+			ifPresent(api.Increment, "f", `{"n":4000}`), []api.Edit{plainEdit(api.Patch, "f", `{"n":null}`), plainEdit(api.Increment, "f", `{"n":5}`)},
+			`deleted {"n":1008,"note":"new"}`,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ship, shore := shipAndShore(t, false)
+			shore.make(plainEdit(api.Put, "f", `{"n":100}`))
+			ship.take(shore.TakeOwn())
+			ship.make(plainEdit(api.Increment, "f", `{"n":20}`))
+			ship.make(plainEdit(api.Put, "f", `{"n":120,"note":"new"}`))
+			ship.make(c.claim, unrelated) // a batch falls to the delete
+			for _, e := range append(c.then, plainEdit(api.Increment, "f", `{"n":3}`)) {
+				ship.make(e)
+			}
+			shore.make(plainEdit(api.Increment, "f", `{"n":600}`))
+			shore.make(plainEdit(api.Increment, "f", `{"n":400}`))
+			shore.make(deleteTheBill)
+			waysToHear["in an epoch that has the put"](ship, shore)
+			ship.restate()
+			if got := ship.quarantined(); !slices.Contains(got, c.want) {
+				t.Errorf("the quarantine has %q; want %s among them", got, c.want)
+			}
+		})
+	}
+}
