@@ -220,6 +220,9 @@ func (d *Docket) putIn(at Ref, p place, it item) (right Ref) {
 // insert splits a node that is full. Items mostly come in order, so one that is split at its end stays full.
 func (d *Docket) insert(at Ref, i int, it item) (right Ref) {
 	n := edit[node](d, at)
+	if i > int(n.count) { // it has been lost since it was searched
+		return 0
+	}
 	if int(n.count) < len(n.items) {
 		n.count = int32(len(slices.Insert(n.items[:n.count], i, it)))
 		return 0
