@@ -19,6 +19,8 @@ It now rests by what the events of the watchers that are busy cost, so that they
 | 1,000 | 0.41 s | 0.29 s | 0.06 s |
 | 9,990 of their own prefixes, a hundred of which change often | 3.7 s | | 0.01 s |
 
+On an idle machine, in turn, `bench node --only watchers --docs 10000` gave 3.43, 3.49 and 3.65 s for the first try, and now 0.87, 0.88 and 1.08.
+
 **A wrong guess.** The first try timed `Poll` too, and so the wait for the hub's lock when all were woken at once. That drove the mean to its cap. We first blamed a mean of too few events, and a longer one gained 4%.
 
 **What stands in the way.** In a profile of 9,990 watchers of one prefix, on a busy machine, the `write` system call took 22 µs of each event, and all else 33. So one round takes 0.22 s in the kernel alone, and 0.31 s needs all of a core and twice as cheap an event.
