@@ -113,9 +113,10 @@ func (a *abridger) thinClaims() (claimed map[clock.Dot]bool) {
 	}
 	claims := incarnationEnd(a.entries, 0)
 	a.eachSort(0, claims, func(sort []int) {
+		named := a.lastDelayed(sort) // by every claim on the free key, so it must not stand in for others
 		a.thinSort(sort, func(i, next int) bool {
 			e, by := &a.entries[i], &a.entries[next]
-			if e.Kind != Claim || shows[a.status[i].guard] || !later(by, e) {
+			if e.Kind != Claim || shows[a.status[i].guard] || !later(by, e) || next == named {
 				return false
 			}
 			if a.outlook.Delayed(e.txn()) && !a.outlook.Delayed(by.txn()) { // see [editor.mayHaveALaterTurn]
@@ -136,6 +137,16 @@ func (a *abridger) thinClaims() (claimed map[clock.Dot]bool) {
 		}
 	}
 	return claimed
+}
+
+// lastDelayed returns the position of the last of some claims whose turn was delayed, or -1.
+func (a *abridger) lastDelayed(claims []int) int {
+	for _, i := range slices.Backward(claims) {
+		if a.outlook.Delayed(a.entries[i].txn()) {
+			return i
+		}
+	}
+	return -1
 }
 
 // isOnlyTrace reports whether a later End of a dead incarnation would need a claim on its fields, to say that
