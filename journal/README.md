@@ -353,6 +353,7 @@ Some numbers were never used.
 | 781 | [A client for Python](781-a-python-client.md) |
 | 782 | [How long a watcher rests](782-how-long-a-watcher-rests.md) |
 | 790 | [Shared keys and claims on 600 nodes](790-shared-keys-and-claims-on-600-nodes.md) |
+| 800 | [Playing locks, leases, queues and bookings against real nodes](800-playing-locks.md) |
 | 770 | [Stopping the cascade](770-stopping-the-cascade.md) |
 | 771 | [Saving a put's values before the swap](771-saving-a-put-before-the-swap.md) |
 | 810 | [Testing slow folds, the new coder and the log's end from outside](810-testing-folds-and-the-coder-from-outside.md) |
@@ -925,6 +926,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [Behind a tunnel that drops large packets, one write of a few kB stops all of a leaf's writes for minutes](bugs/leafs-writes-wait-minutes-behind-a-tunnel.md) |
 | 2 | crash or hang | [While a modem's queue holds ten seconds of traffic, no depot or leaf behind it can link](bugs/link-never-forms-behind-a-queue-of-ten-seconds.md) |
 | 2 | crash or hang | [Behind a tunnel that drops packets of over 576 bytes, a depot stays offline for good: it never tries segments of 536](bugs/link-never-recovers-behind-a-576-byte-tunnel.md) |
+| 2 | crash or hang | [Each hold of a lock reads its whole history, once two of its claims have come in one millisecond](bugs/lock-is-read-whole-after-two-claims-in-a-millisecond.md) |
 | 2 | crash or hang | [While a long batch renews a zone's document past its old deadline, every page of a full scan at the home waits for it, even a page with no key of the zone](bugs/long-batch-at-a-home-stalls-scans-of-other-keys.md) |
 | 2 | crash or hang | [If the disk of the depot that leads a homecoming hangs, every returning depot stays stale, and its writes stay hidden, for five minutes](bugs/one-hung-disk-holds-a-homecoming-for-five-minutes.md) |
 | 2 | crash or hang | [One odd document stopped the SQLite sink for good](bugs/one-odd-document-stops-the-sqlite-sink.md) |

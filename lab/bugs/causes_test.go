@@ -55,6 +55,7 @@ var causes = []cause{
 			"busy-document-must-fit-in-memory-after-a-restart",
 			"lost-claims-and-claimed-members-slow-a-document",
 			"renewals-get-ever-slower-beside-increments-with-a-ttl",
+			"each-release-of-a-busy-lock-rereads-its-history",
 			"removed-counters-and-claims-stay-for-ever",
 			"merged-document-needs-unbounded-memory",
 			"crashes-leave-totals-in-counters",
@@ -84,6 +85,7 @@ var causes = []cause{
 			"A write is then quarantined needlessly, stands when it should fall, or is listed wrongly. " +
 			"Read the document and the entry before you retry it.",
 		bugs: []string{
+			"unreleased-lease-ousts-every-later-hold",
 			"late-write-is-listed-once-its-epitaph-has-gone",
 			"longer-deadline-gets-a-due-write-listed",
 			"hidden-write-that-raced-a-deadline-lapses",
