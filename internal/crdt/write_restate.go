@@ -159,11 +159,15 @@ func (s *State) putsAfter(put *Entry, l *incarnation) (count int) {
 
 func (s *State) wasSeenByADelete(e *Entry) bool {
 	for end := range s.ends(s.incarnation(e.Incarnation)) {
-		if covers(end.CausalContext, e.Dot()) && !slices.Contains(endingOf(end).unshown, e.Dot()) {
+		if hasSeen(end, e.Dot()) {
 			return true
 		}
 	}
 	return false
+}
+
+func hasSeen(end *Entry, d clock.Dot) bool {
+	return covers(end.CausalContext, d) && !slices.Contains(endingOf(end).unshown, d)
 }
 
 func (s *State) wasRetried(e *Entry) bool {

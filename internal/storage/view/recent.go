@@ -58,6 +58,7 @@ type Recent struct {
 	bytes  int
 	missed int
 	sifts  []knownSift
+	races  map[string]raceWatch
 	// loading has the keys that are being read afresh. Each channel is closed when that is over.
 	loading map[string]chan struct{}
 	// bulky lets one huge document be compacted at a time, which takes several times its size.
@@ -337,7 +338,7 @@ func (r *Recent) keep(doc *recentDoc, v *View) {
 func (r *Recent) Clear() {
 	r.mu.Lock()
 	queue := r.queue
-	r.places, r.queue, r.tabled, r.bytes = nil, nil, nil, 0
+	r.places, r.queue, r.tabled, r.races, r.bytes = nil, nil, nil, nil, 0
 	r.mu.Unlock()
 	for _, p := range queue {
 		closeAll(annexes(nil, p.forms(), [3]*recentDoc{}))

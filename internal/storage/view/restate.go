@@ -53,9 +53,15 @@ func (v *View) racedPutsAmong(beyond iter.Seq2[crdt.Doc, error], own func(clock.
 
 // Restatements is [crdt.State.Restatements] for a key. Held is an earlier view, or this one.
 func (v *View) Restatements(key string, held *View, own func(clock.WriterID) bool) ([]crdt.Restatement, error) {
+	if isSafe, err := v.Recent.rulesOutRaces(v, key, own); isSafe || err != nil {
+		return nil, cmp.Or(err, v.checkJudged(key))
+	}
 	entries, err := v.Entries(key)
-	if err != nil || !crdt.MayRestate(entries, own) {
+	if err != nil {
 		return nil, err
+	}
+	if v.Recent.watchRaces(v, key, entries); !crdt.MayRestate(entries, own) {
+		return nil, nil
 	}
 	now := crdt.Resolve(entries, v)
 	if held == v {
