@@ -17,6 +17,9 @@ var endsFiles = vfs.Pair{"ends", "ends.copy"}
 
 const endsVersion = 1
 
+// EndsPart is what an alarm calls those files.
+const EndsPart = "the record of the log's end"
+
 // RecordEnd saves how far the open segment has got, with all else that [Files.Save] would if any of that has changed.
 func (f *Files) RecordEnd(b Superblock, open *Segment) error {
 	f.noteNews(b)
@@ -37,7 +40,7 @@ func (f *Files) RecordEnd(b Superblock, open *Segment) error {
 
 // fingerprint covers all that a superblock would hold. Its id stands for its manifest.
 func (f *Files) fingerprint(b Superblock) xxh3.Uint128 {
-	return xxh3.Hash128((&SavedSuperblock{b, f.inventory}).encodeWith(nil))
+	return xxh3.Hash128((&SavedSuperblock{Superblock: b, inventory: f.inventory}).encodeWith(nil))
 }
 
 // dropEnds follows the save of a superblock. Files that are left amend no later one, so they do no harm.

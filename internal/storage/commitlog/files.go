@@ -83,6 +83,9 @@ func (f *Files) Load(depot string, opts snapshot.Options, startAfresh func(vfs.F
 	if damage != nil {
 		f.owner.Alarm("one of the two superblocks", damage)
 	}
+	if saved.EndsDamage != nil {
+		f.owner.Alarm(EndsPart, saved.EndsDamage)
+	}
 	f.inventory = saved.inventory
 	if damage := f.VerifyAdoption(); errors.Is(damage, vfs.ErrDamaged) {
 		f.owner.Alarm("the file that names the epoch", damage)

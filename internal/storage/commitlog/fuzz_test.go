@@ -44,7 +44,7 @@ func FuzzSuperblock(f *testing.F) {
 		f.Fatal(err)
 	}
 	defer snap.Close()
-	seed := SavedSuperblock{Superblock{Name: "oslo"}.On(snap.ID(), snap.Manifest()), inventory{saves: 2}}
+	seed := SavedSuperblock{Superblock: Superblock{Name: "oslo"}.On(snap.ID(), snap.Manifest()), inventory: inventory{saves: 2}}
 	seed.Waived, seed.Behind, seed.Floor = true, Repairing, clock.Vector{2: 3}
 	seed.Losses = []Loss{{Writer: 7, Round: 1, Last: 9, Filled: []Hole{{2, 4}}}}
 	seed.segments, seed.own = []listedSegment{{number: 3}}, []ownFile{{number: 1, last: clock.Vector{7: 9}}}

@@ -51,11 +51,13 @@ const superblockVersion, format8SuperblockVersion = 3, 2
 type SavedSuperblock struct {
 	Superblock
 	inventory
+	// EndsDamage is what [LoadSuperblock] found wrong with the files that amend it.
+	EndsDamage error
 }
 
 // save writes both files, and counts the save in the inventory if both were written.
 func (b Superblock) save(disk vfs.FS, files *inventory) error {
-	next := SavedSuperblock{b, *files}
+	next := SavedSuperblock{Superblock: b, inventory: *files}
 	next.saves++
 	body := next.encode()
 	for i, name := range superblockFiles {
@@ -115,10 +117,10 @@ func readSuperblock(disk vfs.FS, name string) (s SavedSuperblock, err error) {
 }
 
 // LoadSuperblock reads the last superblock whose save was completed, and the log's end since. Damage says what
-// was wrong with a file that it did not use. Node is the name of the depot, if known.
+// was wrong with a superblock that it did not use. Node is the name of the depot, if known.
 func LoadSuperblock(disk vfs.FS, node string) (s SavedSuperblock, damage, err error) {
 	if s, damage, err = chooseSuperblock(disk, node); err == nil && s.Manifest != nil {
-		damage = errors.Join(damage, s.readEnds(disk))
+		s.EndsDamage = s.readEnds(disk)
 	}
 	return s, damage, err
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -274,4 +275,26 @@ func TestARecordOfTheEndThatOutlastsItsSuperblockIsPassedOver(t *testing.T) {
 		t.Fatalf("the alarms are %q, and the losses %+v", d.Health().Alarms, d.Repairs.Losses())
 	}
 	d.wantAllNotes(20)
+}
+
+// wantAlarmOfTheEnds fails unless that is the only alarm.
+func (d *depot) wantAlarmOfTheEnds() {
+	d.t.Helper()
+	if alarms := d.Health().Alarms; len(alarms) != 1 || !strings.Contains(fmt.Sprint(alarms), "the record of the log's end") {
+		d.t.Errorf("the alarms are %q", alarms)
+	}
+}
+
+func TestTheAlarmForADamagedRecordOfTheEndNamesIt(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		d := newDepot(t, 1)
+		d.putNotes(0, 10)
+		noError(t, errors.Join(d.RecordEnd(), d.disk.Zero("ends", 5, 10)))
+		if restarts {
+			d.crash()
+		} else {
+			noError(t, d.Repairs.Verify(t.Context()))
+		}
+		d.wantAlarmOfTheEnds()
+	}
 }

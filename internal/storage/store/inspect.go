@@ -40,7 +40,7 @@ func Inspect(ctx context.Context, disk vfs.FS, progress func(Finding)) (epoch.ID
 	_, err = saved.CheckAdoption(disk)
 	progress(Finding{"snapshot", errors.Join(err, inspectSnapshot(ctx, disk, saved.ID))})
 	progress(Finding{"overlay", inspectOverlay(ctx, disk, &saved)})
-	progress(Finding{"log", saved.InspectLog(disk)})
+	progress(Finding{"log", errors.Join(saved.EndsDamage, saved.InspectLog(disk))})
 	progress(Finding{"own-writes", saved.InspectOwnLog(disk)})
 	_, err = receipt.Open(disk, func() time.Time { return time.Time{} }, saved.Receipts)
 	progress(Finding{"receipts", err})

@@ -63,10 +63,11 @@ func (r *Repairs) verifySmallFiles() error {
 		return nil
 	}
 	r.store.failIfLogIsGone()
-	_, damage, err := commitlog.LoadSuperblock(r.store.cfg.FS, r.store.cfg.Name)
+	saved, damage, err := commitlog.LoadSuperblock(r.store.cfg.FS, r.store.cfg.Name)
 	return errors.Join(
 		r.renewIfDamaged("the file that names the epoch", r.files.VerifyAdoption()),
 		r.renewIfDamaged("a superblock", cmp.Or(damage, err)),
+		r.renewIfDamaged(commitlog.EndsPart, saved.EndsDamage),
 		r.renewIfDamaged("the receipts", r.store.receipts.Verify()),
 		r.renewIfDamaged("the log", r.files.CheckSegment(r.store.log)),
 	)
