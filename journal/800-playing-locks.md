@@ -67,6 +67,6 @@ An earlier run with rules gave no verdict, since the checker had not counted one
 
 ## What is left
 
-Timing one lock found that it [was read whole at each hold](bugs/lock-is-read-whole-after-two-claims-in-a-millisecond.md), which is fixed. It is [still read whole in the background](bugs/each-release-of-a-busy-lock-rereads-its-history.md), which is new since 0.4.0 and should be mended first.
+Timing one lock found that it [was read whole at each hold](bugs/lock-is-read-whole-after-two-claims-in-a-millisecond.md), which is fixed. It was [also read whole in the background](bugs/each-release-of-a-busy-lock-rereads-its-history.md), which was new since 0.4.0, and is fixed too.
 
 Not covered: homecomings, which need 16 depots; wrong clocks; damaged or full disks; locks at leaves or by Redis; retries and discards of lost holds under load; millions of undecided claims; and sorts whose pages span an epoch.

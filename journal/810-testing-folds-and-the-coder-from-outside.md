@@ -49,7 +49,7 @@ Each was run once, unless it says otherwise, on a machine at a load near 190. A 
 ## Smaller findings
 
 - A patch of a field with 22 conflicts left 19, and a second patch changed nothing. 0.4.0 does the same, since a value names four rivals. The manual said only that a patch settles a conflict, and now gives the limit.
-- The alarm for a damaged `ends` says "one of the two superblocks", though it then names the file.
+- The alarm for a damaged `ends` said "one of the two superblocks", though it then named the file. That is fixed.
 - No metric shows that the inbox is in use. We told it by a profile.
 
 ## False alarms

@@ -914,6 +914,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 2 | crash or hang | [If the only copy of an accepted candidate was damaged, the swarm never compacted again](bugs/damaged-candidate-stops-compaction-for-good.md) |
 | 2 | crash or hang | [A key that conditional batches keep deleting makes each such delete twice as large as the last](bugs/deletes-in-batches-double-in-size.md) |
 | 2 | crash or hang | [A depot that started on a full disk crashed, if its swarm had ever removed a member](bugs/depot-that-starts-on-a-full-disk-crashes.md) |
+| 2 | crash or hang | [After each release of a busy lock, a node reads the lock's whole history in the background](bugs/each-release-of-a-busy-lock-rereads-its-history.md) |
 | 2 | crash or hang | [A depot that had forked turned clients away for good, so its writes could not be exported](bugs/forked-depot-cannot-be-opened.md) |
 | 2 | crash or hang | [A Go client whose connections are limited waits over 90 s for a paused node, where it should notice within 30 s](bugs/go-client-with-a-full-pool-waits-90-s-for-a-paused-node.md) |
 | 2 | crash or hang | [A homecoming stalls if its epoch comes to need the returning depots' votes](bugs/homecoming-stalls-when-a-stayer-is-cut-off.md) |

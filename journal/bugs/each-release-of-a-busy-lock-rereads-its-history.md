@@ -1,6 +1,6 @@
 # After each release of a busy lock, a node reads the lock's whole history in the background
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2, crash or hang
 
@@ -16,10 +16,23 @@ One client took, renewed and released one lock. By the 3,000th hold, `Store.Rest
 
 A node [completes the entries of its puts that raced a delete](put-that-races-a-delete-is-not-always-completed.md). Once it has made such a put, or may have before it last started, it notes the key of every delete, and then reads each such document whole, past the cache, to see whether a put of its own is in it.
 
-## What was tried
+## The fix
 
-Nothing. It could note only the keys that it has put to since the cut, or ask the cache's form of the document first. The first changes when the chore runs, and so redraws the simulator's histories. The second needs an argument that the cache keeps every such put.
+For a key with 256 entries or more, the node remembers whose puts could still race a delete, and the next look reads only what has come since (`crdt.RaceWatch`). A put is safe if its incarnation has its creation, and every tombstone of that has seen the put. That needs no verdict, so none can overturn it. In any other case the key is read whole, as before.
+
+| Option | Why not |
+|---|---|
+| Note only the keys that the node has put to | A restart forgets them, and a key that is put twice and deleted would stay slow |
+| Skip the look after a conditional delete | A key with plain deletes would stay slow |
+| Ask the cache's form of the document | It is abridged, and we had no argument that it keeps every such put |
+
+One look now allocates 2 kB after 100 holds and after 800, where a whole read took 660 kB at 100. The processor time of a real node was not measured again.
+The hashes of the simulator's first 100 histories are unchanged. Its keys are seldom so long, so a temporary build watched every key and checked each answer against a whole read. In 200 other histories, no look passed over a put that had raced.
+
+## What it cost
+
+A little memory for each of at most 4,096 keys, until the next swap. Further keys are still read whole. So is a key until the next epoch, once a put of the node's own may really have raced a delete of it.
 
 ## The test
 
-`lab/bugs/testdata/each-release-of-a-busy-lock-rereads-its-history` counts the bytes that one look allocates, and is expected to fail.
+`TestTheLookAfterADeleteCostsNoMoreAsAKeysHistoryGrows` in `internal/storage/store`. Those beside it race puts with deletes of a busy key.

@@ -55,7 +55,6 @@ var causes = []cause{
 			"busy-document-must-fit-in-memory-after-a-restart",
 			"lost-claims-and-claimed-members-slow-a-document",
 			"renewals-get-ever-slower-beside-increments-with-a-ttl",
-			"each-release-of-a-busy-lock-rereads-its-history",
 			"removed-counters-and-claims-stay-for-ever",
 			"merged-document-needs-unbounded-memory",
 			"crashes-leave-totals-in-counters",
