@@ -10,7 +10,8 @@ import (
 	"time"
 )
 
-func TestBytesThatLeaveTheKernelAreProgress(t *testing.T) {
+// stuckRequest returns a request whose bytes are unacknowledged, and a function that lets them all cross.
+func stuckRequest(t *testing.T) (quiet *silence, cross func()) {
 	must := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
@@ -18,15 +19,15 @@ func TestBytesThatLeaveTheKernelAreProgress(t *testing.T) {
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(err)
-	defer listener.Close()
+	t.Cleanup(func() { listener.Close() })
 	near, err := net.Dial("tcp", listener.Addr().String())
 	must(err)
-	defer near.Close()
+	t.Cleanup(func() { near.Close() })
 	far, err := listener.Accept()
 	must(err)
-	defer far.Close()
+	t.Cleanup(func() { far.Close() })
 	r, quiet := endIfSilent(httptest.NewRequest("PUT", "/", nil), 0)
-	defer quiet.end()
+	t.Cleanup(quiet.end)
 	httptrace.ContextClientTrace(r.Context()).GotConn(httptrace.GotConnInfo{Conn: tls.Client(near, nil)})
 
 	written := 0
@@ -36,9 +37,28 @@ func TestBytesThatLeaveTheKernelAreProgress(t *testing.T) {
 		written += n
 		full = n == 0 && written > 0
 	}
+	return quiet, func() {
+		_, err := io.CopyN(io.Discard, far, int64(written))
+		for must(err); unacknowledged(near) > 0; {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+func TestBytesThatLeaveTheKernelAreProgress(t *testing.T) {
+	quiet, cross := stuckRequest(t)
 	before := quiet.progress()
-	_, err = io.CopyN(io.Discard, far, int64(written))
-	if must(err); quiet.progress() == before {
-		t.Errorf("%d bytes crossed, and it stands at %+v", written, before)
+	if cross(); !quiet.hasMovedSince(before, func() {}) {
+		t.Errorf("its bytes crossed, and it stands at %+v", before)
+	}
+}
+
+func TestARequestThatHasJustBeenSentIsCrossingOnlyIfItStaysUnacknowledged(t *testing.T) {
+	quiet, cross := stuckRequest(t)
+	if !quiet.hasMovedSince(progress{}, func() {}) {
+		t.Error("it is not crossing, though its bytes are still on their way")
+	}
+	if quiet.hasMovedSince(progress{}, cross) {
+		t.Error("it is crossing, though the node's kernel has all of it")
 	}
 }

@@ -34,13 +34,24 @@ func (s *silence) progress() progress {
 	return p
 }
 
+// hasMovedSince reports whether the request's bytes are still crossing. One that waited for a connection may have only
+// just been sent, so even a paused node's kernel gets time to acknowledge it. Otherwise it would be spared two more probes.
+func (s *silence) hasMovedSince(before progress, wait func()) bool {
+	if before.unacknowledged == 0 && s.progress().unacknowledged > 0 {
+		wait()
+	}
+	return s.progress() != before
+}
+
+func awaitAcknowledgement() { time.Sleep(time.Second) }
+
 // probeWhileWaiting ends a request whose node answers nothing else either. A paused node's kernel still acknowledges, and a busy one may rightly take minutes.
 // A request that is still crossing is spared, since on a thin link it holds up the probe itself.
 func (c *Client) probeWhileWaiting(request *silence) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background()) // the request's trace would count each probe as a sending
 	timer := time.AfterFunc(probeEvery, func() {
 		for ticks := time.Tick(probeEvery); ctx.Err() == nil; {
-			if before := request.progress(); c.isSilent(ctx) && request.progress() == before {
+			if before := request.progress(); c.isSilent(ctx) && !request.hasMovedSince(before, awaitAcknowledgement) {
 				request.cancel(errSilent)
 				return
 			}
