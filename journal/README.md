@@ -1199,6 +1199,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | security | [Any token that may read could make a node ask the swarm to confirm its data, as often as it liked](bugs/read-token-restarts-a-handover.md) |
 | 3 | security | [A revoked token still worked at a depot behind a full hub, and at a full depot that its neighbour needed for a majority](bugs/revoked-token-works-behind-a-full-disk.md) |
 | 3 | security | [For up to 100 ms, Redis takes a revoked token that the same node has already refused by HTTP](bugs/revoked-token-works-by-redis-after-http-refuses-it.md) |
+| 3 | security | [A value that was discarded could stay in a file at its own depot until that list next changed](bugs/settled-value-stays-on-its-owners-disk.md) |
 | 3 | security | [A write that waited behind a slow batch was made long after its token was revoked](bugs/waiting-write-outlives-its-revoked-token.md) |
 | 3 | crash or hang | [At a depot that was cut off, `WAIT`s whose clients had gone shut every Redis client out](bugs/abandoned-waits-shut-redis-clients-out.md) |
 | 3 | crash or hang | [In a burst of large batches, requests wait over 30 s with no answer and no refusal](bugs/burst-of-batches-waits-over-30-s-unanswered.md) |

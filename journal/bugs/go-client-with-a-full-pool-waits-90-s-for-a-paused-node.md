@@ -27,6 +27,9 @@ there. Each request has a probe of its own, and learns nothing from those that h
 
 A probe that has queued for its whole patience ends too, if another has found the node silent meanwhile and none has been answered. Callers who began together may take a second more.
 
+One caller later waited 71 s, in one run of CI. By reading, its request got a connection just as its probe ended, and so had bytes that the kernel had yet to acknowledge. That passed for progress, and so did the acknowledgement: two more probes of 20 s.
+Such a request now gets a second to be acknowledged.
+
 ## The test
 
 `TestCallersWhoQueueLearnFromAnothersProbe`, in `client`, on a simulated clock.

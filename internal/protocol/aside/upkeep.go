@@ -87,7 +87,8 @@ func (a *Aside) tendFolder(current bool) {
 // The exception is a name that damage has taken: see [Aside.tendPins].
 func (a *Aside) sweep(all []segment.ID) {
 	now := a.host.Now()
-	if version := a.version(); version != a.namedAsOf || len(all) == 0 {
+	// It goes by the duties. A job that this review has begun may already have changed the catalog.
+	if version := a.dutiesAsOf; version != a.namedAsOf || len(all) == 0 {
 		since := map[segment.ID]time.Time{}
 		for _, id := range all {
 			if since[id] = a.unnamedSince[id]; since[id].IsZero() {
