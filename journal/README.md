@@ -336,6 +336,8 @@ Some numbers were never used.
 | 700 | [Rewriting the overlay less](700-rewriting-the-overlay.md) |
 | 701 | [Coding live changes by whole symbols](701-coding-by-whole-symbols.md) |
 | 702 | [What a remote change costs](702-what-a-remote-change-costs.md) |
+| 710 | [A slow fold fetches the rest](710-a-slow-fold-fetches.md) |
+| 711 | [A share of the core for each, and a queue for each source](711-a-share-of-the-core.md) |
 | 720 | [Folding from encoded entries](720-folding-from-encoded-entries.md) |
 | 721 | [Requests on busy documents: straight into the tables, and fewer conflicts](721-requests-on-busy-documents.md) |
 | 730 | [The flat judge](730-the-flat-judge.md) |
@@ -347,16 +349,15 @@ Some numbers were never used.
 | 760 | [Rules, and knowing when no unchecked write can still come](760-rules.md) |
 | 761 | [A floor on a zone's counter](761-a-floor.md) |
 | 762 | [The end of the log, in a file of its own](762-the-end-of-the-log.md) |
-| 710 | [A slow fold fetches the rest](710-a-slow-fold-fetches.md) |
-| 711 | [A share of the core for each, and a queue for each source](711-a-share-of-the-core.md) |
+| 770 | [Stopping the cascade](770-stopping-the-cascade.md) |
+| 771 | [Saving a put's values before the swap](771-saving-a-put-before-the-swap.md) |
 | 780 | [A compaction with all depots writing, and lent cores](780-a-compaction-with-all-writing.md) |
 | 781 | [A client for Python](781-a-python-client.md) |
 | 782 | [How long a watcher rests](782-how-long-a-watcher-rests.md) |
 | 790 | [Shared keys and claims on 600 nodes](790-shared-keys-and-claims-on-600-nodes.md) |
 | 800 | [Playing locks, leases, queues and bookings against real nodes](800-playing-locks.md) |
-| 770 | [Stopping the cascade](770-stopping-the-cascade.md) |
-| 771 | [Saving a put's values before the swap](771-saving-a-put-before-the-swap.md) |
 | 810 | [Testing slow folds, the new coder and the log's end from outside](810-testing-folds-and-the-coder-from-outside.md) |
+| 820 | [What a redraw of 9,600 histories showed](820-what-a-redraw-showed.md) |
 
 ## Bugs that are fixed
 
