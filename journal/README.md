@@ -1158,6 +1158,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [After a depot has been renamed, another that is restored from a backup lists its settled values under the old name](bugs/restored-keeper-lists-a-renamed-depots-settled-values.md) |
 | 3 | wrong answer | [A ship that has only ever read, and is restored from the backup of a depot that has since been closed, lists that one's superseded values as its own](bugs/restored-ship-that-only-reads-takes-over-a-closed-depots-values.md) |
 | 3 | wrong answer | [A retry by filter of superseded values brought an expired hold back with no deadline](bugs/restored-superseded-value-makes-an-expired-hold-permanent.md) |
+| 3 | wrong answer | [A retried value outlasts a delete of its original, if the deleter held the retry but had not heard that the original had lost](bugs/retried-value-outlasts-the-delete-of-its-original.md) |
 | 3 | wrong answer | [A second retry shows a value that a client had replaced, if its depot had retried another for that field and deleted it on a condition](bugs/retry-after-a-conditional-delete-keeps-a-replaced-twin.md) |
 | 3 | wrong answer | [A retry by filter brings back a member of an object that a lost batch had removed](bugs/retry-by-filter-brings-back-a-member-of-a-removed-object.md) |
 | 3 | wrong answer | [A retry by filter brings back a removed object, empty, after a clock is mended](bugs/retry-by-filter-brings-back-a-removed-object-empty-after-a-clock-is-mended.md) |
@@ -1315,6 +1316,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [At a leaf, a page says that it is stale while each of its documents says that it is fresh](bugs/leafs-page-says-stale-while-its-documents-say-fresh.md) |
 | 3 | broken promise | [`/v1/members/NAME/writes` answers 404 for a leaf](bugs/leafs-writes-cannot-be-listed.md) |
 | 3 | broken promise | [Two disks of seven leave a list of superseded values refused as lost, and its depot stale, though no value is lost](bugs/list-is-refused-as-lost-though-no-value-is.md) |
+| 3 | broken promise | [Writes that both files of the log have lost raise no alarm, if both `ends` files are deleted too](bugs/log-that-goes-back-raises-no-alarm-once-its-ends-are-deleted.md) |
 | 3 | broken promise | [A one-depot swarm whose folder was once copied closes its zone at every restart](bugs/lone-home-on-a-copy-closes-at-every-restart.md) |
 | 3 | broken promise | [A batch stands in part, if another depot deletes its document in a batch that loses, and creates it again with a shorter `ttl`](bugs/lost-delete-lets-a-new-deadline-tear-a-batch.md) |
 | 3 | broken promise | [A conditional batch stands in part if it raced a delete that damage has destroyed](bugs/lost-delete-tears-a-provisional-batch.md) |
