@@ -161,15 +161,18 @@ func describeState(s api.Status) string {
 	if r == nil {
 		return s.State
 	}
-	if r.RangesTotal == 0 { // nothing is being fetched
+	if r.RangesTotal == 0 && r.Bytes == 0 { // nothing is being fetched
 		return fmt.Sprintf("%s (%s)", s.State, r.Phase)
 	}
 	left := ""
 	if r.SecondsLeft > 0 {
 		left = ", " + seconds(math.Ceil(r.SecondsLeft)) + " left"
 	}
-	return fmt.Sprintf("%s (%s epoch %d: %d of %d ranges, %s at %s/s%s)", s.State, r.Phase, r.Target.Number,
-		r.RangesDone, r.RangesTotal, byteCount(r.Bytes), byteCount(int64(r.BytesPerSecond)), left)
+	what := "an update:"
+	if r.RangesTotal > 0 {
+		what = fmt.Sprintf("epoch %d: %d of %d ranges,", r.Target.Number, r.RangesDone, r.RangesTotal)
+	}
+	return fmt.Sprintf("%s (%s %s %s at %s/s%s)", s.State, r.Phase, what, byteCount(r.Bytes), byteCount(int64(r.BytesPerSecond)), left)
 }
 
 // describeReturn times each stage from the first that followed the outage. It is empty until there is one.

@@ -107,12 +107,21 @@ func (r *Replica) progress() *api.Rejoin {
 		out.RangesDone = p.RangesDone
 		out.RangesTotal = p.RangesTotal
 		out.SecondsLeft = p.Left.Seconds()
+	} else if p, isCrossing := r.updateProgress(); isCrossing {
+		out.Phase, out.Bytes, out.BytesPerSecond, out.SecondsLeft = string(rejoin.Fetching), int64(p.Bytes), p.BytesPerSec, p.Left.Seconds()
 	} else if r.manifest == nil {
 		out.Phase = string(rejoin.Searching)
-	} else if r.newest() != r.epoch {
+	} else if r.newest() != r.epoch && r.holder == nil { // a holder swaps as it applies an update
 		out.Phase = "swapping"
 	}
 	return out
+}
+
+func (r *Replica) updateProgress() (leaf.Progress, bool) {
+	if r.leaf == nil {
+		return leaf.Progress{}, false
+	}
+	return r.leaf.Progress()
 }
 
 // Stats counts what the replica has done since it started.

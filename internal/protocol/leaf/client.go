@@ -123,6 +123,7 @@ type line struct {
 	// receivedBytes counts the pieces' data.
 	receivedBytes uint64
 	owesReceipt   bool
+	timing        timing
 	// seen counts the updates that have ended.
 	seen uint64
 	// moved says that the upstream is wrong about the leaf's position. Unsure says that the want which told it may have crossed an update.
@@ -219,6 +220,8 @@ func (c *Client) Receive(link host.Link, body []byte) error {
 		l.receivedBytes, l.owesReceipt = l.receivedBytes+uint64(len(f.data)), l.owesReceipt || f.wantsReceipt
 		c.giveReceipt(l)
 		return c.takePiece(f)
+	case outlook:
+		c.takeOutlook(l, f)
 	case end:
 		return c.takeEnd(f)
 	default:

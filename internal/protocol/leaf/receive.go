@@ -83,7 +83,7 @@ func (c *Client) takeEnd(e end) error {
 	if c.beginUpdate(); c.ended != nil {
 		return outOfTurn(e)
 	}
-	if !e.goesOn {
+	if c.line.timing = (timing{}); !e.goesOn {
 		c.ended = &e
 	} else if !c.spoilt {
 		c.marks = append(slices.DeleteFunc(c.marks, func(m mark) bool { return m.after == len(c.parts) }), mark{e, len(c.parts)})

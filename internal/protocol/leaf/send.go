@@ -181,6 +181,9 @@ func (sv *Server) takePart(s *session) bool {
 		sv.end(s, end{unaffordable: true})
 	default:
 		s.rest, s.bytes = part, s.bytes+len(part)
+		if part != "" {
+			sv.foretell(s)
+		}
 	}
 	return s.rest != ""
 }

@@ -255,7 +255,7 @@ func (sv *Server) Leaves() (leaves []api.Leaf) {
 		}
 		l := api.Leaf{
 			Name: s.peer.Name, Linked: true, Addr: s.peer.Addr, Epoch: s.want.epoch, PaceSeconds: s.want.pace.Seconds(),
-			LinkedSeconds: now.Sub(s.upAt).Seconds(), SentBytes: int64(s.queue.Window.SentBytes()),
+			LinkedSeconds: now.Sub(s.upAt).Seconds(), SentBytes: sv.host.Departed(s.link),
 		}
 		keys, _ := share.Parse(s.peer.Share) // the handshake has checked it
 		l.Share = api.Share{Read: keys.Read, Write: keys.Write}

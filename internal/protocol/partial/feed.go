@@ -74,6 +74,7 @@ type Feed struct {
 	began   time.Time
 	at      time.Time // of its view, or zero until that has been taken
 	parts   []string
+	unmade  int // an estimate of the bytes beyond those
 	end     *leaf.End
 	retryAt time.Time
 	// lackingSince is when the node, being current, first found that the leaf is ahead of it.
@@ -142,6 +143,15 @@ func (f *Feed) MayEndEarly() bool { return false }
 // Begin implements [leaf.Feed].
 func (f *Feed) Begin(time.Time) { f.began, f.at = f.all.host.Now(), time.Time{} }
 
+// BytesLeft implements [leaf.Sizer].
+func (f *Feed) BytesLeft() int {
+	left := f.unmade
+	for _, part := range f.parts {
+		left += len(part)
+	}
+	return left
+}
+
 // Lacks implements [leaf.Feed]. The leaf has only some rows of others' changes, so it can hand none back.
 func (f *Feed) Lacks() []clock.Dot { return nil }
 
@@ -196,6 +206,7 @@ func (fs *Feeds) run(l *lane) {
 // batch is what one job has made.
 type batch struct {
 	parts  []string
+	unmade int
 	isLast bool
 	err    error
 }
@@ -207,6 +218,7 @@ func (f *Feed) make(ctx context.Context, refills bool) (b batch) {
 			b.parts, bytes = append(b.parts, string(part)), bytes+len(part)
 		}
 	}
+	b.unmade = f.source.BytesLeft()
 	return b
 }
 
@@ -230,7 +242,7 @@ func (f *Feed) take(b batch, at time.Time) {
 		return
 	}
 	isFirst := f.at.IsZero()
-	if f.parts = b.parts; isFirst {
+	if f.parts, f.unmade = b.parts, b.unmade; isFirst {
 		f.at = at
 	}
 	if b.err != nil {

@@ -61,6 +61,8 @@ type difference struct {
 	hash contentHash
 	last string // the last key that has been passed
 	room amendment
+	// madeBytes is the size of the pieces so far.
+	madeBytes int
 }
 
 func (d *difference) isOver() bool { return d.last == pastAllKeys }

@@ -106,6 +106,7 @@ func (s *Source) Next(ctx context.Context) (part []byte, isLast bool, err error)
 		return s.refillLayer(ctx)
 	case s.difference != nil && !s.difference.isOver():
 		part, err = s.difference.next(ctx, s.sizes.PieceBytes)
+		s.difference.madeBytes += len(part)
 		return part, false, err
 	case s.commitDue:
 		return s.commit(), true, nil

@@ -185,3 +185,8 @@ func (w *Walker) AppendContent(b []byte) []byte {
 	hash := sha256.Sum256(w.values)
 	return append(b, hash[:]...)
 }
+
+// BlocksBetween counts those that end from one key up to another, as a measure of the documents there. It does no I/O.
+func (s *Snapshot) BlocksBetween(from, to string) int {
+	return max(findBlock(s.blocks, to)-findBlock(s.blocks, from), 0)
+}
