@@ -213,9 +213,12 @@ func (v *View) exactly(wanted extent) ([]excerpt, error) {
 			continue
 		}
 		s := l.excerpt(window{wanted: wanted})
-		if l.extent.splits(wanted) {
-			if l.mem == nil || l.mem.splits(wanted) {
-				return nil, ErrInexact
+		if at, splits := l.extent.splits(wanted); splits {
+			if l.mem == nil {
+				return nil, fmt.Errorf("%w: at %s, in a table that goes on to %d", ErrInexact, at, l.extent[at.Writer].to)
+			}
+			if s, splits := l.mem.splits(wanted); splits {
+				return nil, fmt.Errorf("%w: in a run of writer %s, from %d to %d", ErrInexact, s.writer, s.from, s.to)
 			}
 			s = excerpt{mem: l.mem, window: window{wanted: wanted, limit: noLimit, raw: true}}
 		}
