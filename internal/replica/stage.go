@@ -29,7 +29,7 @@ func (r *Replica) stage() api.Stage {
 	if r.straggling.target != (epoch.ID{}) {
 		fetch = rejoin.Fetching
 	}
-	adopting := r.chores.superblock.running && r.newest() != r.epoch
+	adopting := r.isAdopting()
 	return plan.Facts{
 		State:     r.state,
 		Company:   r.staging.company,
@@ -44,6 +44,11 @@ func (r *Replica) stage() api.Stage {
 		Sifting:   r.sync.sifting.running.Load() || r.sync.sifting.due.Load() && r.store.HasUnsent(),
 	}.Stage()
 }
+
+func (r *Replica) isAdopting() bool { return r.chores.superblock.running && r.newest() != r.epoch }
+
+// awaitsProcessor is [relay.Config.AwaitsProcessor].
+func (r *Replica) awaitsProcessor() bool { return r.rejoin.Building() || r.isAdopting() }
 
 // expectsSwap is [plan.Facts.Behind].
 func (r *Replica) expectsSwap() bool {
