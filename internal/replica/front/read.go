@@ -21,7 +21,8 @@ func (f *Front) read(query func(*view.View) error) (api.View, error) {
 	}
 	defer v.Close()
 	about := f.Describe(v.Epoch())
-	return about, Problem(query(v))
+	err = query(v)
+	return about, Problem(cmp.Or(v.Err(), err))
 }
 
 // View returns what clients may read now. The caller must close it.

@@ -69,7 +69,7 @@ func (s *Shelf) BuildExtract(ctx context.Context, outline *Manifest, docs iter.S
 	// An extract lasts for one epoch, so it learns no phrases and is compressed in haste. See journal 326.
 	f.layout.SampleBytes, f.coldMethod = 0, column.Fast
 	var before, after crdt.State
-	outlook, previous := outline.Outlook(), ""
+	outlook, previous := crdt.Committed(outline.Cut).In(outline.Format, outline.Cuts), ""
 	for doc, err := range docs {
 		if err = f.errOr(err); err != nil {
 			return nil, err

@@ -17,7 +17,9 @@ type folder struct {
 	writers       *writerList
 	at            crdt.Folding
 	lapses        Lapses
-	gap           bool // a key has vanished since the last document written
+	sealing       []crdt.CutsBlock // those that it has yet to write
+	misread       func() error     // see [Snapshot.Misreads]
+	gap           bool             // a key has vanished since the last document written
 	old, new      document
 	gathered      [][]block // those that came before out
 	sample        []byte    // see learnAsItGoes

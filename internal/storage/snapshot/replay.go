@@ -25,7 +25,7 @@ func (s *Snapshot) replayUntil(latest int64, changes iter.Seq2[crdt.Doc, error],
 }
 
 func (s *Snapshot) newReplay() *crdt.Replay {
-	return crdt.NewReplayIn(s.shelf.replays, s.manifest.Cut).In(s.manifest.Format, s.manifest.Cuts)
+	return crdt.NewReplayIn(s.shelf.replays, s.manifest.Cut).In(s.manifest.Format, s.cuts)
 }
 
 func (s *Snapshot) judge(replay *crdt.Replay, changes iter.Seq2[crdt.Doc, error], docs crdt.Changes, known crdt.Known) (_ *crdt.Replay, _ crdt.Closes, err error) {

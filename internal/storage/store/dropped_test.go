@@ -52,7 +52,7 @@ func beatenAway(t *testing.T, later int) (returner, folder *depot, listed *[]str
 	snap, err := folder.Shelf().Open(id)
 	noError(t, errors.Join(err, folder.Adopt(snap)))
 	folder.Swap(snap)
-	if entries, _ := snap.Get("a"); crdt.Resolve(entries, snap.Manifest().Outlook()).HasConflicts() {
+	if entries, _ := snap.Get("a"); crdt.Resolve(entries, snap.Outlook()).HasConflicts() {
 		t.Fatal("the beaten value is in the epoch")
 	}
 	for range later {

@@ -41,6 +41,9 @@ type View struct {
 	// Told is nil, but on a partial leaf.
 	Told *Told
 
+	// Misreads is the snapshot's count when the view was taken: see [View.Err].
+	Misreads uint64
+
 	verdicts crdt.Verdicts // see [Judge]
 	picker   *picker       // see [View.picking]
 }
@@ -50,6 +53,9 @@ func (v *View) Close() {
 	v.Snapshot.Close()
 	v.Overlay.Close()
 }
+
+// Err must be checked before anything is answered or written on the view's word: see [snapshot.Snapshot.Misreads].
+func (v *View) Err() error { return v.Snapshot.Misread(v.Misreads) }
 
 // Epoch names the view's snapshot.
 func (v *View) Epoch() epoch.ID { return v.Snapshot.Epoch() }
@@ -64,7 +70,7 @@ func (v *View) Committed(d clock.Dot) bool { return v.Snapshot.Manifest().Cut.Co
 func (v *View) EpochTime() int64 { return v.Snapshot.Manifest().Time }
 
 // Cuts implements [crdt.Outlook].
-func (v *View) Cuts() *crdt.Cuts { return v.Snapshot.Manifest().Cuts }
+func (v *View) Cuts() *crdt.Cuts { return v.Snapshot.Cuts() }
 
 // Format implements [crdt.Outlook].
 func (v *View) Format() epoch.Format { return v.Snapshot.Manifest().Format }
