@@ -19,6 +19,7 @@ import (
 )
 
 // stayersFirst is how long a depot that is not current waits before it leads a homecoming. Its call would be general, which costs more.
+// A weak one waits as long.
 const stayersFirst = 2 * time.Second
 
 // absence is what the node knows of its own time away.
@@ -75,7 +76,7 @@ func (r *Replica) tendHomecoming() {
 	switch {
 	case !r.homecoming.WantsBallot() || !r.catchup.InMajority() || !r.catchup.Stage().CaughtUp():
 		a.unwantedAt = now
-	case r.state != api.StateCurrent:
+	case r.state != api.StateCurrent || r.homecoming.IsWeak():
 		r.compact.Convene(now.Sub(a.unwantedAt) - stayersFirst)
 	default:
 		r.compact.Convene(now.Sub(a.unwantedAt))
@@ -85,9 +86,13 @@ func (r *Replica) tendHomecoming() {
 func (r *Replica) observeHomecoming() {
 	f := homecoming.Facts{
 		Parent: r.newest(), Away: !r.absence.settled, InMajority: r.catchup.InMajority(), Current: r.state == api.StateCurrent,
-		Storm: r.epochs.storm, Imminent: r.compact.Imminent(), Advancing: r.compact.Advancing(),
+		Storm: r.epochs.storm, Imminent: r.compact.Imminent(), Advancing: r.compact.Advancing(), Spreading: r.compact.OthersAtWork(),
 	}
 	f.OnParent = f.Parent == r.epoch && r.manifest != nil
+	f.Upgraded = r.manifest != nil && !r.manifest.Format.Before(epoch.Format11)
+	if r.cfg.Busy != nil {
+		f.BusyPercent = int(100 * r.cfg.Busy())
+	}
 	justMet := r.host.Now().Sub(r.staging.aloneAt) < plan.NewsWithin
 	f.Back = f.Away && (f.Parent != r.epoch || f.InMajority || justMet && r.hasCurrentNeighbour())
 	r.homecoming.Observe(f)
@@ -247,6 +252,12 @@ func (r comingHome) StartJoin(parent epoch.ID, plan epoch.Plan, shards bundle.Sh
 	return r.store.StartJoin(parent, plan, shards)
 }
 
-func (r comingHome) OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string, bundles []bundle.ID) (homecoming.Shard, error) {
-	return r.openShard(parent, plan, keys, folders, bundles)
+func (r comingHome) OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, team homecoming.Team, bundles []bundle.ID) (homecoming.Shard, error) {
+	return r.openShard(parent, plan, keys, team, bundles)
+}
+
+func (r comingHome) ShardFolded() {
+	if r.rejoin.Target() == r.homecoming.Candidate() {
+		r.rejoin.LookAgain()
+	}
 }

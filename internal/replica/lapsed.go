@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/storage/bundle"
@@ -59,19 +60,19 @@ type keptShard struct {
 	safe   bool
 }
 
-// openShard takes the names of all the shard's folders, in an order that they share.
-func (r *Replica) openShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string, bundles []bundle.ID) (*keptShard, error) {
+// openShard takes the shard's team, in an order that its folders share.
+func (r *Replica) openShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, team homecoming.Team, bundles []bundle.ID) (*keptShard, error) {
 	if len(plan.Dropping) == 0 { // no later manifest would say whether its spools are wanted
 		return nil, errors.New("the plan names no backlog")
 	}
 	s, err := r.store.OpenShard(parent, plan, keys, bundles...)
 	id, began := lapsed.ShardID(parent.Number+1, plan, keys.From, keys.To), r.host.Now()
 	return &keptShard{Shard: s, keeper: r.lapsed, id: id, folded: func(spool *lapsed.Spool) func() bool {
-		return r.lapsed.ShardFolded(spool, id, folders, r.host.Now().Sub(began))
+		return r.lapsed.ShardFolded(spool, id, team.Folders, team.Keepers, r.host.Now().Sub(began))
 	}}, err
 }
 
-// Answer is [store.Shard.Answer]. No answer may be used until the shard is [keptShard.Safe].
+// Answer is [store.Shard.Answer]. No hash may be proposed by an answer until the shard is [keptShard.Safe].
 func (s *keptShard) Answer(ctx context.Context, question []byte) ([]byte, error) {
 	s.folding.Lock()
 	defer s.folding.Unlock()

@@ -126,6 +126,8 @@ type Config struct {
 	RanSinceCopied bool
 	// Cores is how many the node may use. With the uplink, it sets how many depots a hub serves.
 	Cores int
+	// Busy, if set, is the part of its time that the loop has lately taken.
+	Busy func() float64
 	// Machine, if set, is for the node's listing. It is called on the loop.
 	Machine func() roster.Machine
 	// MaxUndecided, if not zero, is how many undecided transactions bring an epoch forward.

@@ -166,7 +166,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow, HomeWaits: cfg.HomeWaits,
 		Clocks: walltime.Machine{Slept: sleepClock(), Uptime: cfg.Uptime}, ClockWait: cfg.ClockWait, Sleep: time.Sleep,
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: cores.Count(), Hub: watch.NewHub(), Machine: machine.describe, Aside: cfg.Superseded, Lapsed: cfg.Lapsed,
-		Homecoming: cfg.Homecoming, Leaf: cfg.Leaf, Share: cred.Share(), Serial: func() string { return cred.Identity().Serial },
+		Homecoming: cfg.Homecoming, Busy: cfg.Processor.LoopShare, Leaf: cfg.Leaf, Share: cred.Share(), Serial: func() string { return cred.Identity().Serial },
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
 		Relay: relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
 	}

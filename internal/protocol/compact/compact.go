@@ -191,8 +191,8 @@ type instance struct {
 	heardRoundAt time.Time
 	// progress is a counter that any node raises while the ballot is waiting for its
 	// work. It tells a slow fold from a dead proposer.
-	progress   uint64
-	progressAt time.Time
+	progress                     uint64
+	progressAt, othersProgressAt time.Time
 
 	// These explain a stall.
 	// shortSince is since when no ballot has had a quorum of promises. It is zero if the
@@ -327,7 +327,8 @@ func (c *Compact) Needs(id epoch.ID) bool {
 	decided, _ := c.node.Decided()
 	proposed := c.node.Gossip().Proposal
 	foldedHere := c.current != nil && id.Hash == c.current.result
-	return id.Hash == decided.Hash || id.Hash == proposed.Hash || foldedHere
+	expected, _ := c.expected()
+	return id.Hash == decided.Hash || id.Hash == expected || id.Hash == proposed.Hash || foldedHere
 }
 
 // Tick does whatever is due.

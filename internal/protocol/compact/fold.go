@@ -116,12 +116,13 @@ func (c *Compact) build(now time.Time) {
 		d.heardAt = now
 	}
 	c.current = d
-	if c.seen.Named() && c.holds(c.seen.Proposal.Hash) {
-		return
-	}
 	shared := d != nil && (d.joined || c.cfg.Sharing.Shares(d.id))
 	if shared && c.seen.Named() {
 		d.joined = true
+	}
+	hash, isKnown := c.expected()
+	if c.holds(hash) {
+		return
 	}
 	mayFold := d != nil && !shared && c.folding == nil && d.tried != c.seen.Ballot && !c.holds(d.result)
 	if mayFold {
@@ -134,17 +135,25 @@ func (c *Compact) build(now time.Time) {
 	if folds {
 		c.reportProgress(now)
 	}
-	if c.seen.Named() && (!folds || c.store.FoldIsSlow()) {
-		c.fetchProposal(now)
+	if isKnown && (!folds || c.store.FoldIsSlow()) {
+		c.fetchCandidate(hash, now)
 		if c.headwayAt.After(c.progressAt) {
 			c.reportProgress(now)
 		}
 	}
 }
 
+// expected is the hash that the highest ballot has proposed, or is about to.
+func (c *Compact) expected() (hash epoch.Hash, isKnown bool) {
+	if hash = c.seen.Proposal.Hash; !c.seen.Named() {
+		hash = c.cfg.Sharing.Announced(c.seen.Draft).Hash
+	}
+	return hash, hash != epoch.Hash{}
+}
+
 // noteHeadway tells a slow fold or fetch from one that has stopped.
 func (c *Compact) noteHeadway(now time.Time) {
-	if !c.seen.Named() {
+	if _, isKnown := c.expected(); !isKnown {
 		return
 	}
 	fetched := c.store.Fetched()
@@ -213,11 +222,11 @@ func (c *Compact) fold(d *draft, now time.Time) {
 	})
 }
 
-// fetchProposal asks once in each attempt, and again after a fetch has ended
+// fetchCandidate asks once in each attempt, and again after a fetch has ended
 // without leaving the snapshot here.
-func (c *Compact) fetchProposal(now time.Time) {
+func (c *Compact) fetchCandidate(hash epoch.Hash, now time.Time) {
 	in := c.instance
-	want := fetch{hash: c.seen.Proposal.Hash, attempt: c.seen.Ballot.Round / roundsPerAttempt}
+	want := fetch{hash: hash, attempt: c.seen.Ballot.Round / roundsPerAttempt}
 	if in.fetch == want || now.Before(in.fetch.retryAt) {
 		return
 	}

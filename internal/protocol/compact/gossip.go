@@ -125,7 +125,7 @@ func (c *Compact) Receive(from host.Link, body []byte) error {
 	l.known.progress = max(l.known.progress, m.progress)
 	if m.progress > c.progress {
 		c.progress = m.progress
-		c.progressAt = now
+		c.progressAt, c.othersProgressAt = now, now
 		c.markActive(now)
 	}
 	if d := c.findDraft(m.draft); d != nil {

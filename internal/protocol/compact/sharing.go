@@ -20,10 +20,12 @@ type Sharing interface {
 	// Dropping and Drafted follow at once, if there was a cut. The first gives [epoch.Plan.Dropping].
 	Dropping() []clock.Dot
 	Drafted(paxos.ValueID, epoch.Plan)
-	// Joined gives the owner the candidate, or else says whether it may yet come.
+	// Joined gives the owner the candidate, and says whether it must wait before it proposes one.
 	Joined(paxos.ValueID) (id epoch.ID, working bool)
 	// Shares tells any node that a value is being folded in shards.
 	Shares(paxos.ValueID) bool
+	// Announced gives any node the candidate, which it may fetch before that is proposed, or else zero.
+	Announced(paxos.ValueID) epoch.ID
 }
 
 type noSharing struct{}
@@ -35,6 +37,7 @@ func (noSharing) Dropping() []clock.Dot                    { return nil }
 func (noSharing) Drafted(paxos.ValueID, epoch.Plan)        {}
 func (noSharing) Joined(paxos.ValueID) (epoch.ID, bool)    { return epoch.ID{}, false }
 func (noSharing) Shares(paxos.ValueID) bool                { return false }
+func (noSharing) Announced(paxos.ValueID) epoch.ID         { return epoch.ID{} }
 
 // Convene opens a ballot that has been wanted for so long, if this node's turn has come and no other is making progress.
 // Turns are shorter than the timer's, since depots are waiting.
@@ -117,7 +120,9 @@ func (c *Compact) nameJoined(d *draft, now time.Time) bool {
 	id, working := c.cfg.Sharing.Joined(d.id)
 	switch {
 	case working:
-		c.signalProgress(now)
+		if (id == epoch.ID{} || c.silence(now) >= 2*progressEvery) { // so that those who fetch it are heard
+			c.signalProgress(now)
+		}
 	case id == epoch.ID{}:
 		return false
 	case c.isCleared(d):
@@ -130,6 +135,11 @@ func (c *Compact) nameJoined(d *draft, now time.Time) bool {
 // Advancing reports that a successor is [Compact.Imminent], and that its ballot has not stalled.
 func (c *Compact) Advancing() bool {
 	return c.Imminent() && c.silence(c.host.Now()) < c.ballotTimeout()
+}
+
+// OthersAtWork reports that another node has lately said that the ballot waits for its fold or its fetch.
+func (c *Compact) OthersAtWork() bool {
+	return c.instance != nil && c.host.Now().Sub(c.othersProgressAt) < c.ballotTimeout()
 }
 
 // Plan spells out a value that this node has heard of.

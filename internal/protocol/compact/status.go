@@ -92,7 +92,8 @@ func (c *Compact) Imminent() bool {
 		return false
 	}
 	hasFolded := c.current != nil && c.current.result != epoch.Hash{}
-	return c.folding != nil || hasFolded || c.seen.Named() && c.draftsEpoch()
+	_, isKnown := c.expected()
+	return c.folding != nil || hasFolded || isKnown && c.draftsEpoch()
 }
 
 // ProposedVoters has the list of voters in each value that this node has seen proposed for the next epoch.

@@ -66,16 +66,21 @@ func (h *Homecoming) endTask(t task, began time.Time) {
 		f.questions = append([]question{t.question}, f.questions...)
 		return
 	}
-	f.withheld = func() { t.done(t.answer, f.err) }
 	if err := cmp.Or(f.err, t.failure); err != nil {
 		f.fail(err)
+		t.done(nil, err)
 		return
 	}
 	if !t.wasFolded && f.shard.Folded() {
 		h.stats.Shards++
 		h.cfg.Log.Info("folded a shard", "epoch", f.resource.parent, "shard", f.number, "took", h.since(began), "waited", began.Sub(f.heardAt).Round(time.Millisecond))
 	}
-	if f.shard.Safe() {
-		f.release()
+	if t.kind == askEarly { // it may have been folded again, too
+		h.node.ShardFolded()
+	}
+	if t.kind == askEarly || f.shard.Safe() {
+		t.done(t.answer, nil)
+	} else {
+		f.withheld = append(f.withheld, func() { t.done(t.answer, f.err) })
 	}
 }

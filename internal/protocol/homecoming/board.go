@@ -135,12 +135,15 @@ func (h *Homecoming) SetNeighbour(link host.Link) {
 	to, now := &neighbour{link: link}, h.host.Now()
 	living := h.board.living(now) != nil
 	for _, s := range h.board.order { // it would take an old offer or pulse for a new one
-		if n := h.board.notices[s]; s.kind == kindCall || s.kind == kindOffer && now.Sub(n.heardAt) < offerEvery || s.kind != kindOffer && living {
+		if n := h.board.notices[s]; s.kind == kindCall || s.kind.isRepeated() && now.Sub(n.heardAt) < offerEvery || !s.kind.isRepeated() && living {
 			to.unsent = append(to.unsent, n)
 		}
 	}
 	h.neighbours = append(h.neighbours, to)
 }
+
+// isRepeated reports that such a notice counts for offerLife, and belongs to no call.
+func (k kind) isRepeated() bool { return k == kindOffer || k == kindAbility }
 
 // DropNeighbour forgets a link.
 func (h *Homecoming) DropNeighbour(link host.Link) {

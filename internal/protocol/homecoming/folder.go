@@ -50,15 +50,19 @@ type fold struct {
 	shard     Shard // nil until it has all its inputs
 	resource  *resource
 	questions []question
-	withheld  func()             // gives its last answer, once it is safe
+	withheld  []func()           // give their answers, once it is safe
 	stop      context.CancelFunc // of its job
 	err       error              // once set, the answer to every question
 }
 
 type question struct {
+	kind byte // of its request
 	body string
 	done reply
 }
+
+// unasked has a shard folded.
+var unasked = question{kind: askEarly, done: func([]byte, error) {}}
 
 // keep makes slices durable.
 func (h *Homecoming) keep(slices []string, done reply) {
@@ -95,21 +99,27 @@ func (h *Homecoming) lend(keys bundle.Keys, bundles []bundle.ID, done reply) {
 }
 
 // question may be the first that a node hears of a shard: it is a spare, or the draft is on its way.
-func (h *Homecoming) question(value paxos.ValueID, shard int, body string, done reply) {
+func (h *Homecoming) question(value paxos.ValueID, shard int, q question) {
 	i := slices.IndexFunc(h.folder.folds, func(f *fold) bool { return f.value == value && f.number == shard })
 	if i < 0 {
 		if i = len(h.folder.folds); i == maxFolds {
-			done(nil, errors.New("it has too many shards"))
+			q.done(nil, errors.New("it has too many shards"))
 			return
 		}
 		h.folder.folds = append(h.folder.folds, &fold{value: value, number: shard, heardAt: h.host.Now()})
-		if body != "" {
-			h.question(value, shard, "", func([]byte, error) {})
+		if q.body != "" {
+			h.question(value, shard, unasked)
 		}
 	}
-	f := h.folder.folds[i]
-	if f.questions = append(f.questions, question{body, done}); f.err != nil {
-		f.fail(f.err)
+	switch f := h.folder.folds[i]; {
+	case f.err != nil:
+		q.done(nil, f.err)
+	case q.kind != askDisks:
+		f.questions = append(f.questions, q)
+	case f.shard != nil && f.shard.Folded():
+		f.withheld = append(f.withheld, func() { q.done(nil, f.err) })
+	default:
+		q.done(nil, errors.New("it has not folded that shard"))
 	}
 }
 
@@ -126,8 +136,9 @@ func (f *fold) fail(err error) {
 }
 
 func (f *fold) release() {
-	if give := f.withheld; give != nil {
-		f.withheld = nil
+	withheld := f.withheld
+	f.withheld = nil
+	for _, give := range withheld {
 		give()
 	}
 }
@@ -150,7 +161,7 @@ func (h *Homecoming) tendFolds(now time.Time) {
 		h.folder.begun = c.draft.value
 		for shard := range c.shards.Count() {
 			if h.folds(c.call, shard) {
-				h.question(c.draft.value, shard, "", func([]byte, error) {})
+				h.question(c.draft.value, shard, unasked)
 			}
 		}
 	}
@@ -168,11 +179,13 @@ func (h *Homecoming) tendFolds(now time.Time) {
 			h.seek(f, c)
 		case f.shard == nil:
 			h.openShard(f, c, overdue)
-		case f.withheld != nil && !f.shard.Safe():
-		case f.withheld != nil:
-			f.release()
-		case len(f.questions) > 0 && !f.resource.busy:
-			ready = append(ready, f)
+		default:
+			if f.shard.Safe() {
+				f.release()
+			}
+			if len(f.questions) > 0 && !f.resource.busy {
+				ready = append(ready, f)
+			}
 		}
 	}
 	h.answerSome(ready)
@@ -182,7 +195,7 @@ func (h *Homecoming) tendFolds(now time.Time) {
 func (h *Homecoming) seek(f *fold, c *progress) {
 	if !f.sought {
 		f.sought, f.missing = true, slices.Clone(c.draft.bundles)
-		f.lenders = slices.DeleteFunc(c.inTurn(f.number, h.host.Rand().IntN(foldersPerShard)), func(d direct.Depot) bool { return d.Name == h.cfg.Name })
+		f.lenders = slices.DeleteFunc(c.inTurn(f.number, h.host.Rand().IntN(teamSize)), func(d direct.Depot) bool { return d.Name == h.cfg.Name })
 	}
 	store, keys := h.node.Slices(), c.shards.Keys(f.number)
 	f.missing = slices.DeleteFunc(f.missing, func(id bundle.ID) bool { return store.Has(keys, id) })
@@ -204,11 +217,7 @@ func (h *Homecoming) openShard(f *fold, c *progress, overdue bool) {
 	plan, known := h.node.Plan(f.value)
 	switch {
 	case known && h.node.Clock().Includes(unbundled(plan, c.draft.bundles)):
-		var folders []string
-		for _, i := range c.foldersOf(f.number) {
-			folders = append(folders, c.folders[i].Name)
-		}
-		shard, err := h.node.OpenShard(h.facts.Parent, plan, c.shards.Keys(f.number), folders, c.draft.bundles)
+		shard, err := h.node.OpenShard(h.facts.Parent, plan, c.shards.Keys(f.number), c.namesOf(f.number), c.draft.bundles)
 		if err != nil {
 			f.fail(err)
 			return

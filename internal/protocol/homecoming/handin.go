@@ -34,6 +34,7 @@ type shipment struct {
 
 // parcel is one shard's slice. It goes to only one folder, since a returner's uplink is the narrowest place on its way.
 type parcel struct {
+	shard   int
 	slice   string
 	folders []direct.Depot // the first is the one to try
 	triedAt time.Time      // when that became so
@@ -93,7 +94,7 @@ func (h *Homecoming) seal(in *handing, after []clock.Dot, proxy bool) {
 	order := h.host.Rand().Perm(c.shards.Count())
 	turn := slices.IndexFunc(slices.SortedFunc(slices.Values(h.board.offers(s.began).standing), byAuthor), func(n *notice) bool { return n.author >= h.self() })
 	for _, shard := range order {
-		p := &parcel{triedAt: s.began, folders: c.inTurn(shard, shard+turn+1)}
+		p := &parcel{shard: shard, triedAt: s.began, folders: c.inTurn(shard, shard+turn+1)}
 		h.Links.Dial(p.folders[0])
 		s.parcels = append(s.parcels, p)
 	}
@@ -136,7 +137,7 @@ func (h *Homecoming) ship(in *handing, now time.Time) {
 		case p.sending > 0 && !p.triedAt.After(p.sentAt):
 			p.tryNext(now)
 		case h.Links.Dial(p.folders[0]):
-			h.send(s, p)
+			h.send(in.call, s, p)
 		case now.Sub(p.triedAt) > dialWithin:
 			p.tryNext(now)
 		}
@@ -158,10 +159,10 @@ func (h *Homecoming) ship(in *handing, now time.Time) {
 	}
 }
 
-func (h *Homecoming) send(s *shipment, p *parcel) {
+func (h *Homecoming) send(c *call, s *shipment, p *parcel) {
 	to := p.folders[0]
 	p.sending, p.sentAt = p.sending+1, h.host.Now()
-	h.ask(to, h.keepRequest(p.slice, p.folders[1:]), func(_ string, err error) {
+	h.ask(to, h.keepRequest(p.slice, c.passTo(p.shard, to, p.folders[1:])), func(_ string, err error) {
 		if p.sending--; err == nil {
 			s.parcels, s.headway = slices.DeleteFunc(s.parcels, func(other *parcel) bool { return other == p }), true
 			if s.halfTook == 0 && 2*len(s.parcels) <= s.shards {

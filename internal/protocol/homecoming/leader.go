@@ -108,21 +108,19 @@ func (h *Homecoming) call(g *gathering, now time.Time) bool {
 	if len(able) < corroboration {
 		return false
 	}
-	c := &call{id: callID{1, h.self()}, shards: h.divide(offers, len(able)), general: general}
+	c := &call{id: callID{1, h.self()}, general: general}
 	if !general {
 		c.tail = h.node.Clock().Beyond(h.node.Manifest().Cut)
 	}
 	if last := h.board.highest; last != nil {
 		c.id.attempt += last.id.attempt
 	}
-	named := min(len(able), c.shards.Count()*foldersPerShard)
-	c.folders = able[:named]
-	g.call, g.calledAt, g.in, g.spares = c, now, 0, append(able[named:len(able):len(able)], c.folders...)
+	g.call, g.calledAt, g.in, g.spares = c, now, 0, h.staff(c, offers, able)
 	h.post(c)
 	h.pulse(c, now)
 	h.stats.Calls++
 	h.cfg.Log.Info("calling a homecoming", "epoch", h.facts.Parent, "offers", len(offers.standing), "rows", offers.rows,
-		"shards", c.shards.Count(), "folders", named, "general", general)
+		"shards", c.shards.Count(), "folders", len(c.folders), "general", general)
 	return true
 }
 
@@ -136,10 +134,10 @@ func (h *Homecoming) Drafted(value paxos.ValueID, plan epoch.Plan) {
 	h.startJoin(g, value, plan)
 }
 
-// Joined returns the manifest that this node has made of a value's shards, or else whether it is still at work on that.
+// Joined returns the manifest that this node has made of a value's shards, and whether it is still at work on making or confirming that.
 func (h *Homecoming) Joined(value paxos.ValueID) (id epoch.ID, working bool) {
 	if j := h.leader.join; j != nil && j.value == value {
-		return j.id, j.manifest == nil
+		return j.id, !j.isConfirmed()
 	}
 	return epoch.ID{}, false
 }
@@ -160,11 +158,11 @@ func (h *Homecoming) tendLead(now time.Time) {
 	case j == nil:
 	case !h.Shares(j.value):
 		h.leader.join = nil
-	case j.manifest == nil && (now.Sub(j.began) > longestCall || now.Sub(j.headwayAt) > leastHold+2*h.asRuns(h.board.offers(now).rows)):
+	case !j.isConfirmed() && (now.Sub(j.began) > longestCall || now.Sub(j.headwayAt) > leastHold+2*h.asRuns(j.rows)):
 		h.fail(j.call, errors.New("the folds took too long"))
 	case j.manifest == nil && h.board.offers(now).rows == 0:
 		h.fail(j.call, errors.New("the returning depots have stopped waiting"))
-	case j.manifest == nil:
+	case !j.isConfirmed():
 		if h.tendJoin(j, now); h.leader.join == j {
 			leads = j.call
 		}

@@ -2,7 +2,7 @@ package homecoming
 
 import "time"
 
-// None of these affects safety. Journals 216 and 250 explain them.
+// None of these affects safety. Journals 216, 250 and 840 explain them.
 const (
 	// shardRows is the default of [Options].
 	shardRows = 1_000_000
@@ -11,9 +11,17 @@ const (
 	// An offer has no sample, if those before it have sampleKeys between them.
 	sampleKeys = 1600
 
-	maxShards = 100
-	// foldersPerShard has one to spare, beyond the four disks that must have what a fold drops.
-	foldersPerShard = 5
+	// Release 0.4.0 reads a call of at most maxOldShards.
+	maxShards, maxOldShards = 250, 100
+	// A shard's team has one to spare, beyond the four disks that must have what a fold drops. So have those of it that fold, beyond the two that must agree.
+	// In a call that is not early, they all fold.
+	teamSize, foldersPerTeam = 5, 3
+	// In a call with under fewFolders, the loss of three could be that of a shard's.
+	fewFolders = 3 * teamSize
+	// A weak depot counts as weakWeight of a core, and none as over maxCores. One whose loop takes up to idlePercent of its time is not weak for that.
+	weakWeight, maxCores, idlePercent = 1.0 / 16, 64, 25
+	// A shard gets another folder if it has taken lateBy times as long as it took half of them to answer.
+	lateBy = 3
 	// corroboration is how many folders must hold a slice, and how many must give the same answer.
 	corroboration = 2
 	// maxSpares is how many more folders a shard may be given, when too few are left.

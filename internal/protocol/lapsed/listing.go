@@ -27,7 +27,7 @@ const (
 type duty struct {
 	id    ID
 	index *index // nil until it has been read
-	// folders are those of its shard, if this node is one. They are custodians whatever their ranks.
+	// folders are the team of its shard, if this node has folded that. They are custodians whatever their ranks.
 	folders []string
 	// committed is when the node found that, and tended when it last went through the owners.
 	committed, tended time.Time

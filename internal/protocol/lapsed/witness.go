@@ -31,6 +31,8 @@ type witness struct {
 	id    ID
 	ended time.Time
 	took  time.Duration
+	// folders are those of its shard, or nil. Of those that have its spool, only they see to its copies.
+	folders []string
 	// refoldAt is zero for a custodian.
 	refoldAt time.Time
 	done     func(refold bool)
@@ -99,10 +101,10 @@ func (k *Keeper) isOnEnoughDisks(w *witness) bool {
 		return false
 	}
 	others, rank := k.ranking(w.id)
-	before := slices.Clone(others[:rank])
+	before := slices.DeleteFunc(slices.Clone(others[:rank]), func(name string) bool { return w.folders != nil && !slices.Contains(w.folders, name) })
 	others = slices.DeleteFunc(others, func(name string) bool { return d.peers[name] != nil && d.peers[name].failed })
 	slices.SortStableFunc(others, func(a, b string) int { return slices.Index(d.folders, b) - slices.Index(d.folders, a) })
-	others = others[:min(len(others), max(k.opts.Custodians, disks)-1)]
+	others = others[:min(len(others), max(k.opts.Custodians, disks, len(d.folders))-1)]
 	missing := min(disks-1, len(others))
 	leads := true // no custodian that comes before this one has the spool
 	for _, name := range others {
@@ -115,7 +117,7 @@ func (k *Keeper) isOnEnoughDisks(w *witness) bool {
 	}
 	patience := w.took + leastPatience
 	if !leads { // only a custodian that sends learns that a depot has no room, so each has its turn
-		patience += time.Duration(rank) * (4*w.took + refoldPatience)
+		patience += time.Duration(len(before)) * (4*w.took + refoldPatience)
 	}
 	maySend := d.index.size <= firstChunkBytes || k.host.Now().Sub(w.ended) >= patience
 	if maySend && !d.index.verified { // or the others would refuse it, and seem to have no room

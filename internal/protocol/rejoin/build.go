@@ -26,7 +26,7 @@ func (r *Rejoin) build() {
 	case f.shelved:
 		f.openShelved()
 	case !f.vetted:
-	case f.phase == Preparing || f.phase == Waiting:
+	case f.phase == Preparing || f.phase == Waiting || f.phase == Fetching && f.outdated:
 		f.prepare()
 	case len(f.arrivals) > 0:
 		f.apply()
@@ -70,7 +70,7 @@ func (f *fetch) openShelved() {
 
 // prepare makes a builder, which finds the ranges that are on disk already.
 func (f *fetch) prepare() {
-	f.phase = Preparing
+	f.phase, f.outdated = Preparing, false
 	old, manifest := f.builder, f.manifest
 	f.builder = nil
 	var (

@@ -42,6 +42,7 @@ type fetch struct {
 	vetted     bool
 	unreadable error // the manifest is in a later release's format
 	builder    *snapshot.Builder
+	outdated   bool // a new builder would find more
 	result     *snapshot.Snapshot
 
 	// After a local failure, nothing is built before retryAt.

@@ -24,6 +24,13 @@ func (r *Rejoin) FromShards(m *snapshot.Manifest) {
 	}
 }
 
+// LookAgain says that the disk has come by some of the present fetch's ranges in another way.
+func (r *Rejoin) LookAgain() {
+	if r.fetch != nil {
+		r.fetch.outdated = true
+	}
+}
+
 // IsGuest reports whether [Rejoin.LinkUp] had room for a link that a peer dialled.
 func (r *Rejoin) IsGuest(link host.Link) bool {
 	return slices.ContainsFunc(r.guests, func(g *guest) bool { return g.link == link })
