@@ -73,6 +73,10 @@ func (r *Replica) tendHomecoming() {
 	if r.epochs.folding && r.compact.FoldsInVain() {
 		r.epochs.stopFold()
 	}
+	if !r.epochs.fetching && r.compact.GivesUpFetch(r.rejoin.Target()) {
+		r.rejoin.Cancel()
+	}
+	r.attendVote()
 	switch {
 	case !r.homecoming.WantsBallot() || !r.catchup.InMajority() || !r.catchup.Stage().CaughtUp():
 		a.unwantedAt = now
@@ -106,24 +110,12 @@ func (a *absence) keepParent(snap *snapshot.Snapshot) {
 }
 
 // lingers also goes on for as long as the node holds its backlog back, if a swap to the parent would first judge a great many claims.
-// It ends when the candidate wants this node's vote, which it can cast only on the parent.
+// It ends when the vote on the candidate has stalled, since on the parent this node can do more than accept.
 func (r *Replica) lingers() bool {
-	if id := r.homecoming.Candidate(); r.homecoming.Offering() && id != (epoch.ID{}) && r.holds(id) && (r.homecoming.VoteStalled() || r.tooFewStayed()) {
+	if id := r.homecoming.Candidate(); r.homecoming.Offering() && id != (epoch.ID{}) && r.holds(id) && r.homecoming.VoteStalled() {
 		return false
 	}
 	return r.homecoming.Lingers() || r.homecoming.Offering() && r.newest() != r.epoch && r.hasManyUndecided()
-}
-
-// tooFewStayed reports that half of the voters are known to be short of the parent, or to have gone silent since this node returned.
-// Those that it has yet to hear of do not count, since in a large swarm that is most.
-func (r *Replica) tooFewStayed() bool {
-	voters, unable := cmp.Or(r.absence.sighted, r.manifest).Voters, 0
-	for _, p := range r.mesh.Presence() {
-		if p.LastHeard.After(r.staging.aloneAt) && (!p.InTouch || p.EpochNumber < r.newest().Number) && epoch.Seat(voters, p.Name) >= 0 {
-			unable++
-		}
-	}
-	return 2*unable >= len(voters)
 }
 
 // skipsParent has a returner go straight to a homecoming's candidate, and reports whether the parent must wait.

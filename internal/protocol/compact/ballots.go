@@ -207,16 +207,16 @@ func (c *Compact) leadBallot(now time.Time) {
 	c.noteVotersTime()
 
 	d := c.findDraft(c.seen.Draft)
-	if d == nil || c.seen.Named() || c.nameJoined(d, now) || !c.isCleared(d) {
+	if d == nil || c.seen.Named() || c.nameJoined(d, now) || !c.isCleared(d) || c.proposeAnnounced(now) {
 		return
 	}
 	hash, corroborated := d.corroborated()
 	nobodyElseFolds := c.alone() || c.silence(now) >= c.witnessTimeout()
 	if corroborated {
-		c.node.Name(hash)
+		c.propose(d, hash, now)
 	} else if len(d.witnesses) > 0 && nobodyElseFolds {
 		// This node can supply its own fold. Another's may be gone, or void because a hole has been filled since.
-		c.node.Name(cmp.Or(d.result, d.witnesses[0].hash))
+		c.propose(d, cmp.Or(d.result, d.witnesses[0].hash), now)
 	}
 	c.observe(now)
 }

@@ -135,7 +135,7 @@ func (c *Compact) build(now time.Time) {
 	if folds {
 		c.reportProgress(now)
 	}
-	if isKnown && (!folds || c.store.FoldIsSlow()) {
+	if isKnown && (!folds || c.store.FoldIsSlow(c.foldLimit())) {
 		c.fetchCandidate(hash, now)
 		if c.headwayAt.After(c.progressAt) {
 			c.reportProgress(now)
@@ -145,7 +145,12 @@ func (c *Compact) build(now time.Time) {
 
 // expected is the hash that the highest ballot has proposed, or is about to.
 func (c *Compact) expected() (hash epoch.Hash, isKnown bool) {
-	if hash = c.seen.Proposal.Hash; !c.seen.Named() {
+	switch announced, isAnnounced := c.announced(); {
+	case c.seen.Named():
+		hash = c.seen.Proposal.Hash
+	case isAnnounced:
+		hash = announced.Hash
+	default:
 		hash = c.cfg.Sharing.Announced(c.seen.Draft).Hash
 	}
 	return hash, hash != epoch.Hash{}
@@ -167,24 +172,24 @@ func (c *Compact) noteHeadway(now time.Time) {
 // they do not come in time, it gives up folding for this ballot.
 func (c *Compact) foldOnceCutArrives(d *draft, now time.Time) {
 	waited := now.Sub(d.heardAt)
-	switch {
+	switch _, isKnown := c.expected(); {
 	case c.store.Clock().Includes(d.value.Advance):
 		c.fold(d, now)
 	case c.store.CatchingUp() && waited < backlogWait:
 		// The candidate would bring the same changes again, from the same few
 		// uplinks, and ahead of the backlog that everyone is waiting for.
 		c.reportProgress(now)
-	case c.seen.Named() && waited >= c.cutTimeout():
+	case isKnown && waited >= c.cutTimeout():
 		d.tried = c.seen.Ballot
 	}
 }
 
 // reportProgress holds off rescuers, if the ballot is waiting for this node's fold or fetch.
-// Until the hash is named, any node's fold may be the one that corroborates it.
+// Until the hash is known, any node's fold may be the one that corroborates it.
 // After that, only a voter's matters.
 func (c *Compact) reportProgress(now time.Time) {
 	awaited := c.node.Voting() && c.decision.at.IsZero()
-	if !c.seen.Named() && c.current != nil {
+	if _, isKnown := c.expected(); !isKnown && c.current != nil {
 		_, corroborated := c.current.corroborated()
 		awaited = !corroborated
 	}

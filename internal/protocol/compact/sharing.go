@@ -14,6 +14,8 @@ type Sharing interface {
 	// Due reports that depots are waiting for such an epoch, and Led that some ballot's owner is at work on one.
 	Due() bool
 	Led() bool
+	// CouldBeCalledBy reports whether the return of so many depots might make one due.
+	CouldBeCalledBy(depots int) bool
 	// Gather is called at every tick by the owner of a ballot that is free to choose its cut, until it is ready.
 	// With a nil cut, the epoch is an ordinary one.
 	Gather(paxos.Ballot) (cut clock.Vector, ready bool)
@@ -32,6 +34,7 @@ type noSharing struct{}
 
 func (noSharing) Due() bool                                { return false }
 func (noSharing) Led() bool                                { return false }
+func (noSharing) CouldBeCalledBy(int) bool                 { return false }
 func (noSharing) Gather(paxos.Ballot) (clock.Vector, bool) { return nil, true }
 func (noSharing) Dropping() []clock.Dot                    { return nil }
 func (noSharing) Drafted(paxos.ValueID, epoch.Plan)        {}
