@@ -18,6 +18,8 @@ const (
 	logDrafted     = "drafted a homecoming"
 	logFoldedShard = "folded a shard"
 	logJoined      = "joined a homecoming's shards"
+	logConfirmed   = "confirmed a homecoming's shards"
+	logAbsentee    = "accepting as an absentee"
 )
 
 const (
@@ -126,7 +128,7 @@ func (s *swarm) leaveFor(spell time.Duration, d *depot) {
 
 // spoilHomecoming strikes at one of its steps: the depot that took it, or any other.
 func (s *swarm) spoilHomecoming(other *depot) {
-	step := pick(s, logCalling, logSealed, logHandedIn, logDrafted, logFoldedShard, logJoined)
+	step := pick(s, logCalling, logSealed, logHandedIn, logDrafted, logFoldedShard, logJoined, logConfirmed, logAbsentee)
 	s.ambush(step, pick(s, 0, 100*time.Millisecond+4*s.path.Delay), func(d *depot) {
 		pick(s, s.crash, s.crash, s.isolate, s.pause, s.flap, s.fillDisk)(pick(s, d, d, other))
 	})

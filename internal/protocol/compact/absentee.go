@@ -55,6 +55,7 @@ func (c *Compact) tickAsAbsentee(now time.Time) {
 	record, due := c.node.Vote(c.canSupply)
 	acceptsEpoch := record.Accepted.Ballot == record.Promised && record.Accepted.Hash != paxos.NewTerm && c.findDraft(record.Accepted.Value) != nil
 	if due && acceptsEpoch && c.maySave(now) {
+		c.log.Info("accepting as an absentee", "epoch", c.candidate(record.Accepted.Hash))
 		c.save(record)
 	}
 	c.sendGossipIfDue(now)
