@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/direct"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
@@ -194,15 +195,15 @@ func (r comingHome) Backlog() (b homecoming.Backlog, known bool) {
 	return b, own != nil
 }
 
-func (r comingHome) Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, error) {
+func (r comingHome) Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, []crdt.Span, error) {
 	return r.store.Weigh(ctx, after)
 }
 
 // Seal keeps sifts out, since they may take only what has never left the node.
-func (r comingHome) Seal(ctx context.Context, after []clock.Dot, shards bundle.Shards) (bundle.Bundle, error) {
+func (r comingHome) Seal(ctx context.Context, after []clock.Dot, shards bundle.Shards, read ...crdt.Span) (bundle.Bundle, error) {
 	r.sync.sifting.mu.Lock()
 	defer r.sync.sifting.mu.Unlock()
-	sealed, err := r.store.Seal(ctx, after, shards)
+	sealed, err := r.store.Seal(ctx, after, shards, read...)
 	if w := r.store.Writer(); sealed.Upto[w] > 0 {
 		r.store.NoteSent(clock.Dot{Writer: w, Seq: sealed.Upto[w]})
 	}

@@ -554,3 +554,11 @@ func TestAnAnnouncedEpochIsCommittedIfNobodyReturns(t *testing.T) {
 		})
 	}
 }
+
+func TestADepotThatWasCutOffOffersWithoutReadingItsBacklog(t *testing.T) {
+	c := newComeback(t, 7, 3, nil).part(false)
+	d := c.returners[0]
+	d.jobsHang = true
+	c.world.Heal()
+	c.world.Await("it offers", 3*time.Second, []*depot{d}, func(d *depot) bool { return d.homecoming.BacklogTakes() > 0 })
+}

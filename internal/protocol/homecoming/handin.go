@@ -53,7 +53,7 @@ func (h *Homecoming) tendHandIn(now time.Time) {
 	switch {
 	case c == nil || c.draft != nil:
 	case in == nil || in.call != c.call:
-		if c.general || h.returner.stage == holding {
+		if (c.general || h.returner.stage == holding) && !h.scales.reading {
 			h.answerCall(c.call, now)
 		}
 	case in.shipment != nil:
@@ -99,8 +99,10 @@ func (h *Homecoming) seal(in *handing, after []clock.Dot, proxy bool) {
 		s.parcels = append(s.parcels, p)
 	}
 	var sealed bundle.Bundle
+	read := h.scales.runs
+	h.scales.runs = nil
 	var err error
-	h.host.GoUrgently(func(ctx context.Context) { sealed, err = h.node.Seal(ctx, after, c.shards) }, func() {
+	h.host.GoUrgently(func(ctx context.Context) { sealed, err = h.node.Seal(ctx, after, c.shards, read...) }, func() {
 		switch {
 		case h.handing != in:
 		case err != nil:

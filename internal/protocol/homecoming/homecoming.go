@@ -16,7 +16,7 @@
 //
 //	notice.go    what every node is told, and in board.go how that spreads
 //	request.go   what a folder is asked, through package direct
-//	returner.go  step 1, and in worth.go what is large
+//	returner.go  step 1, with weigh.go, and in worth.go what is large
 //	handin.go    step 3, with vouch.go
 //	leader.go    steps 2 and 4, with ability.go, folders.go and cut.go
 //	folder.go    step 5 at a folder, with fellows.go, and in join.go at the leader
@@ -113,8 +113,9 @@ type Node interface {
 	Backlog() (b Backlog, known bool)
 	// Seen bounds what the node holds of the other depots' changes, by the parent's past cuts.
 	Seen() crdt.Progress
-	Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, error)
-	Seal(ctx context.Context, after []clock.Dot, shards bundle.Shards) (bundle.Bundle, error)
+	// Weigh also returns the runs that it has read, which Seal need not read again.
+	Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, []crdt.Span, error)
+	Seal(ctx context.Context, after []clock.Dot, shards bundle.Shards, read ...crdt.Span) (bundle.Bundle, error)
 
 	// Folders lists, by name, the depots that can be dialled and seem to be on the parent. It is empty if the next fold cannot be shared out.
 	Folders() []Folder
@@ -196,6 +197,7 @@ type Homecoming struct {
 	inMajorityAt, aloneAt time.Time
 
 	returner   returner
+	scales     scales
 	handing    *handing // for the last call that it answered
 	collecting collecting
 	folder     folder

@@ -36,6 +36,8 @@ const (
 	offerLife, offerEvery = 45 * time.Second, 30 * time.Second
 	// A depot has been away once it has heard no majority for leastOutage.
 	leastOutage = 45 * time.Second
+	// weighAheadEvery is how often a depot that is cut off looks at the size of its backlog.
+	weighAheadEvery = 2 * time.Second
 	// A returner that has been weighing its backlog for slowWeighing says so.
 	slowWeighing = 250 * time.Millisecond
 	// A ballot does without a homecoming when no offer has come for offersSettle and none is being weighed, or after offersWithin.
