@@ -151,7 +151,7 @@ func (r *Replica) fetch(id epoch.ID, done func(*snapshot.Snapshot, error)) {
 		}
 		return err
 	}, done)
-	if m := r.homecoming.ManifestOf(id); m != nil || r.homecoming.Step() != "" && id != r.newest() {
+	if m := r.homecoming.ManifestOf(id); m != nil || (r.homecoming.Step() != "" || id == r.homecoming.Joining()) && id != r.newest() {
 		r.rejoin.FromShards(m)
 	}
 }

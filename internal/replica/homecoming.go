@@ -95,6 +95,9 @@ func (r *Replica) observeHomecoming() {
 	}
 	f.OnParent = f.Parent == r.epoch && r.manifest != nil
 	f.Upgraded = r.manifest != nil && !r.manifest.Format.Before(epoch.Format11)
+	if f.Folding = r.compact.Unhashed(); f.Folding != (paxos.ValueID{}) && r.epochs.race.ran >= judgeFoldAfter && !r.hasManyUndecided() { // every shard would judge them all
+		f.FoldLeft = r.epochs.race.foldLeft()
+	}
 	if r.cfg.Busy != nil {
 		f.BusyPercent = int(100 * r.cfg.Busy())
 	}
@@ -250,7 +253,7 @@ func (r comingHome) OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys
 }
 
 func (r comingHome) ShardFolded() {
-	if r.rejoin.Target() == r.homecoming.Candidate() {
+	if r.rejoin.Target() == r.homecoming.Joining() {
 		r.rejoin.LookAgain()
 	}
 }

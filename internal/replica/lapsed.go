@@ -50,6 +50,8 @@ type keptShard struct {
 	*store.Shard
 	keeper *lapsed.Keeper
 	id     lapsed.ID
+	// mayDrop is false for an ordinary plan, since no later manifest would say whether its spools are wanted.
+	mayDrop bool
 	// folding is held by an answer. failed is why the fold's spool could not be finished, which no later answer can mend.
 	folding sync.Mutex
 	failed  error
@@ -62,12 +64,9 @@ type keptShard struct {
 
 // openShard takes the shard's team, in an order that its folders share.
 func (r *Replica) openShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, team homecoming.Team, bundles []bundle.ID) (*keptShard, error) {
-	if len(plan.Dropping) == 0 { // no later manifest would say whether its spools are wanted
-		return nil, errors.New("the plan names no backlog")
-	}
 	s, err := r.store.OpenShard(parent, plan, keys, bundles...)
 	id, began := lapsed.ShardID(parent.Number+1, plan, keys.From, keys.To), r.host.Now()
-	return &keptShard{Shard: s, keeper: r.lapsed, id: id, folded: func(spool *lapsed.Spool) func() bool {
+	return &keptShard{Shard: s, keeper: r.lapsed, id: id, mayDrop: len(plan.Dropping) > 0, folded: func(spool *lapsed.Spool) func() bool {
 		return r.lapsed.ShardFolded(spool, id, team.Folders, team.Keepers, r.host.Now().Sub(began))
 	}}, err
 }
@@ -81,7 +80,10 @@ func (s *keptShard) Answer(ctx context.Context, question []byte) ([]byte, error)
 		if survey, err := s.Shard.Answer(ctx, store.FirstOf(question), spool); err != nil || !s.Folded() {
 			return survey, spool.End(s.id, err)
 		}
-		if s.failed = spool.End(s.id, nil); s.failed == nil {
+		if !s.mayDrop && !spool.IsEmpty() {
+			s.failed = errors.New("values have lapsed, which only a whole fold can keep")
+		}
+		if s.failed = spool.End(s.id, s.failed); s.failed == nil {
 			s.spool.Store(spool)
 		}
 	}

@@ -24,6 +24,7 @@ const (
 
 const (
 	markCameHome      = "homecoming: committed"
+	markSharedOut     = "compact: a slow fold was shared out"
 	markFirstCameHome = "homecoming: the first of its history committed"
 )
 
@@ -67,11 +68,14 @@ func (d *depot) followHomecoming(r slog.Record) {
 			*cuts = homecomingCuts{map[*depot]catchUp{}, map[epoch.ID]clock.Vector{}}
 		}
 		cuts.byLeader[d] = s.shared()
+	case "sharing out a slow fold": // its cut is an ordinary one
+		s.marks[markSharedOut]++
+		delete(cuts.byLeader, d)
 	case logDrafted: // disks may have lost some of it meanwhile
 		cuts.byLeader[d] = cuts.byLeader[d].within(s.survivingInAMajority())
 	case logJoined:
 		for a := range r.Attrs {
-			if id, ok := a.Value.Any().(epoch.ID); ok {
+			if id, ok := a.Value.Any().(epoch.ID); ok && cuts.byLeader[d].clock != nil {
 				cuts.byCandidate[id] = cuts.byLeader[d].clock
 			}
 		}

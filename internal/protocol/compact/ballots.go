@@ -207,14 +207,25 @@ func (c *Compact) leadBallot(now time.Time) {
 	c.noteVotersTime()
 
 	d := c.findDraft(c.seen.Draft)
-	if d == nil || c.seen.Named() || c.nameJoined(d, now) || !c.isCleared(d) || c.proposeAnnounced(now) {
+	if d == nil || c.seen.Named() {
+		return
+	}
+	joined := c.joined(d, now)
+	if !c.isCleared(d) || c.proposeAnnounced(now) {
 		return
 	}
 	hash, corroborated := d.corroborated()
 	nobodyElseFolds := c.alone() || c.silence(now) >= c.witnessTimeout()
-	if corroborated {
+	switch {
+	case c.cfg.Sharing.Shares(d.id):
+		if joined != (epoch.Hash{}) {
+			c.node.Name(joined)
+		}
+	case corroborated:
 		c.propose(d, hash, now)
-	} else if len(d.witnesses) > 0 && nobodyElseFolds {
+	case joined != epoch.Hash{}:
+		c.propose(d, joined, now)
+	case len(d.witnesses) > 0 && nobodyElseFolds:
 		// This node can supply its own fold. Another's may be gone, or void because a hole has been filled since.
 		c.propose(d, cmp.Or(d.result, d.witnesses[0].hash), now)
 	}

@@ -64,6 +64,9 @@ func (c *Compact) hasWaitedEnough(now time.Time) bool {
 
 // foldLimit is how much longer a fold may need, and still be worth finishing.
 func (c *Compact) foldLimit() time.Duration {
+	if c.cfg.Sharing.Serves(c.seen.Draft) {
+		return 0
+	}
 	if c.decision.nearlyAllAt.IsZero() {
 		return foldPatience
 	}

@@ -28,6 +28,10 @@ type Sharing interface {
 	Shares(paxos.ValueID) bool
 	// Announced gives any node the candidate, which it may fetch before that is proposed, or else zero.
 	Announced(paxos.ValueID) epoch.ID
+	// ShareOut is called at every tick by the owner of an ordinary value that no fold has ended for. It may have that folded in
+	// shards as well, for which Shares is false. Serves tells a node that it must then fetch, since others need its part.
+	ShareOut(value paxos.ValueID, voters int)
+	Serves(paxos.ValueID) bool
 }
 
 type noSharing struct{}
@@ -35,6 +39,8 @@ type noSharing struct{}
 func (noSharing) Due() bool                                { return false }
 func (noSharing) Led() bool                                { return false }
 func (noSharing) CouldBeCalledBy(int) bool                 { return false }
+func (noSharing) ShareOut(paxos.ValueID, int)              {}
+func (noSharing) Serves(paxos.ValueID) bool                { return false }
 func (noSharing) Gather(paxos.Ballot) (clock.Vector, bool) { return nil, true }
 func (noSharing) Dropping() []clock.Dot                    { return nil }
 func (noSharing) Drafted(paxos.ValueID, epoch.Plan)        {}
@@ -118,21 +124,30 @@ func (c *Compact) draftOnceItHasLeft(now time.Time) {
 	}
 }
 
-// nameJoined proposes the hash that a draft's shards came to, and reports whether they have or may yet.
-func (c *Compact) nameJoined(d *draft, now time.Time) bool {
-	id, working := c.cfg.Sharing.Joined(d.id)
-	switch {
-	case working:
-		if (id == epoch.ID{} || c.silence(now) >= 2*progressEvery) { // so that those who fetch it are heard
-			c.signalProgress(now)
-		}
-	case id == epoch.ID{}:
-		return false
-	case c.isCleared(d):
-		c.node.Name(id.Hash)
-		c.observe(now)
+// joined is the hash that a draft's shards have come to, once it may be proposed, or else zero.
+func (c *Compact) joined(d *draft, now time.Time) epoch.Hash {
+	if _, isKnown := c.expected(); !isKnown && len(d.witnesses) == 0 {
+		c.cfg.Sharing.ShareOut(d.id, c.seen.Promises.Count())
 	}
-	return true
+	id, working := c.cfg.Sharing.Joined(d.id)
+	if !working {
+		return id.Hash
+	}
+	if id == (epoch.ID{}) || c.silence(now) >= 2*progressEvery { // so that those who fetch it are heard
+		c.signalProgress(now)
+	}
+	return epoch.Hash{}
+}
+
+// Unhashed is the value that this node is folding, if no hash is known for it yet, or else zero.
+func (c *Compact) Unhashed() paxos.ValueID {
+	if c.instance == nil || c.folding == nil || c.folding.id != c.seen.Draft {
+		return paxos.ValueID{}
+	}
+	if _, isKnown := c.expected(); isKnown {
+		return paxos.ValueID{}
+	}
+	return c.folding.id
 }
 
 // Advancing reports that a successor is [Compact.Imminent], and that its ballot has not stalled.

@@ -53,8 +53,8 @@ type progress struct {
 	aliveAt time.Time
 }
 
-// latest returns the highest call, or nil.
-func (b *board) latest() *progress {
+// latestOfAny returns the highest call, or nil.
+func (b *board) latestOfAny() *progress {
 	c := b.highest
 	if c == nil {
 		return nil
@@ -69,9 +69,9 @@ func (b *board) latest() *progress {
 	return p
 }
 
-// living returns the highest call, unless it has failed or its leader has gone silent.
-func (b *board) living(now time.Time) *progress {
-	if p := b.latest(); p != nil && !p.failed && now.Sub(p.aliveAt) < pulseWithin {
+// livingOfAny returns the highest call, unless it has failed or its leader has gone silent.
+func (b *board) livingOfAny(now time.Time) *progress {
+	if p := b.latestOfAny(); p != nil && !p.failed && now.Sub(p.aliveAt) < pulseWithin {
 		return p
 	}
 	return nil
@@ -133,7 +133,7 @@ func (h *Homecoming) SetNeighbour(link host.Link) {
 		return
 	}
 	to, now := &neighbour{link: link}, h.host.Now()
-	living := h.board.living(now) != nil
+	living := h.board.livingOfAny(now) != nil
 	for _, s := range h.board.order { // it would take an old offer or pulse for a new one
 		if n := h.board.notices[s]; s.kind == kindCall || s.kind.isRepeated() && now.Sub(n.heardAt) < offerEvery || !s.kind.isRepeated() && living {
 			to.unsent = append(to.unsent, n)

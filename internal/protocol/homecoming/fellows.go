@@ -25,7 +25,7 @@ func (h *Homecoming) folds(c *call, shard int) bool {
 // Consult carries a request to [Node.Consulted] at another folder, and reports whether that depot is one.
 // A shard's folders must hear from one another before they answer the leader. They have links already, so none need search the swarm.
 func (h *Homecoming) Consult(depot string, request []byte, done func([]byte, error)) bool {
-	c := h.board.living(h.host.Now())
+	c := h.board.livingOfAny(h.host.Now())
 	if c == nil || len(h.folder.folds) == 0 {
 		return false
 	}

@@ -152,7 +152,7 @@ func (f *folder) dropAll() {
 }
 
 func (h *Homecoming) tendFolds(now time.Time) {
-	c := h.board.living(now)
+	c := h.board.livingOfAny(now)
 	if c != nil && c.call != h.folder.dialled && c.draft == nil {
 		h.folder.dialled = c.call
 		h.dialAhead(c.call)
@@ -169,7 +169,7 @@ func (h *Homecoming) tendFolds(now time.Time) {
 	for _, f := range slices.Clone(h.folder.folds) {
 		overdue := now.Sub(f.heardAt) > inputsWithin
 		switch {
-		case !h.Shares(f.value) || f.number >= c.shards.Count():
+		case !h.isInShards(f.value) || f.number >= c.shards.Count():
 			if f.sought || overdue {
 				h.folder.folds = slices.DeleteFunc(h.folder.folds, func(other *fold) bool { return other == f })
 				f.fail(errOver)

@@ -88,24 +88,38 @@ func (h *Homecoming) candidates(offers offered) (able []worker, general bool) {
 
 // staff gives a call its shards and their folders, and returns the spares, in the order that they are turned to.
 func (h *Homecoming) staff(c *call, offers offered, able []worker) (spares []direct.Depot) {
-	var depots []direct.Depot
+	if h.facts.Upgraded {
+		c.shards = h.divide(offers, min(coresOf(able), max(len(able), offers.rows/leastShardRows))/foldersPerTeam, maxShards)
+		return c.formTeams(able)
+	}
+	c.shards = h.divide(offers, len(able)/teamSize, maxOldShards)
+	named := min(len(able), c.shards.Count()*teamSize)
+	c.folders = depotsOf(able[:named])
+	return append(depotsOf(able[named:]), c.folders...)
+}
+
+func coresOf(workers []worker) int {
 	var cores float64
-	for _, w := range able {
-		depots, cores = append(depots, w.Depot), cores+w.weight
+	for _, w := range workers {
+		cores += w.weight
 	}
-	if !h.facts.Upgraded {
-		c.shards = h.divide(offers, len(able)/teamSize, maxOldShards)
-		named := min(len(able), c.shards.Count()*teamSize)
-		c.folders = depots[:named]
-		return slices.Concat(depots[named:], c.folders)
+	return int(cores)
+}
+
+func depotsOf(workers []worker) (depots []direct.Depot) {
+	for _, w := range workers {
+		depots = append(depots, w.Depot)
 	}
-	c.shards = h.divide(offers, min(int(cores), max(len(able), offers.rows/leastShardRows))/foldersPerTeam, maxShards)
+	return depots
+}
+
+// formTeams makes a call early, and returns the spares.
+func (c *call) formTeams(able []worker) (spares []direct.Depot) {
 	c.teams = make([][]int, c.shards.Count())
 	shareOut(c.teams, able, foldersPerTeam)
 	shareOut(c.teams, able, teamSize)
-	named := slices.Max(slices.Concat(c.teams...)) + 1
-	c.folders = depots[:named]
-	return depots
+	c.folders = depotsOf(able[:slices.Max(slices.Concat(c.teams...))+1])
+	return depotsOf(able)
 }
 
 // shareOut fills each team up to a size, with those that would then have the least of that work for their weight.

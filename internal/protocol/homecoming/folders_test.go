@@ -18,10 +18,12 @@ type someFolders struct {
 func (n someFolders) Folders() []Folder { return n.folders }
 
 func TestDepotsFoldByTheirCoresAndWeakOnesNotAtAll(t *testing.T) {
-	const mbit = 125_000
-	said := []*ability{{"eight", 8, 15 * mbit, 10}, {"busy", 1, 15 * mbit, 60}, {"thin", 8, 3 * mbit, 20}}
+	of := func(depot string, cores, mbits, busy int) *ability {
+		return &ability{depot: depot, cores: cores, uplinkBytesPerSec: mbits * 125_000, busyPercent: busy}
+	}
+	said := []*ability{of("eight", 8, 15, 10), of("busy", 1, 15, 60), of("thin", 8, 3, 20)}
 	for i := range 40 {
-		said = append(said, &ability{fmt.Sprint("d", i), 1, 15 * mbit, 20 + i%10})
+		said = append(said, of(fmt.Sprint("d", i), 1, 15, 20+i%10))
 	}
 	node := someFolders{folders: []Folder{{direct.Depot{Name: "silent"}, true}}}
 	for _, a := range said {

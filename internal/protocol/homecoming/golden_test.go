@@ -21,15 +21,15 @@ var (
 	sampleBundles = []bundle.ID{{Upto: clock.Vector{5: 41}, Sum: 7}, {Upto: clock.Vector{6: 300, 9: 2}, Sum: 8}}
 	samples       = []sample{
 		{"offer", &offer{"kiel", false, 1900, bundle.Offer{Rows: 260_000, Keys: []string{"crane/1", "crane/9"}}}},
-		{"call", &call{sampleCall, bundle.Shards{"crane/5"}, sampleFolders, false, clock.Vector{4: 70}, nil}},
+		{"call", &call{sampleCall, bundle.Shards{"crane/5"}, sampleFolders, false, clock.Vector{4: 70}, nil, false}},
 		{"handed", &handed{sampleCall, 5, sampleBundles[0], sampleBundles[1:], true, "kiel", 3000}},
 		{"draft", &draft{sampleCall, paxos.ValueID{3}, sampleBundles}},
 		{"pulse", &pulse{sampleCall, false, epoch.ID{Number: 8, Hash: epoch.Hash{2}}}},
 	}
 	// These are said only about a parent in format 11.
 	newSamples = []sample{
-		{"early call", &call{sampleCall, bundle.Shards{"crane/5"}, sampleFolders, false, clock.Vector{4: 70}, [][]int{{0, 1}, {1, 0}}}},
-		{"ability", &ability{"oslo", 8, 1_875_000, 20}},
+		{"early call", &call{sampleCall, bundle.Shards{"crane/5"}, sampleFolders, false, clock.Vector{4: 70}, [][]int{{0, 1}, {1, 0}}, true}},
+		{"ability", &ability{"oslo", 8, 1_875_000, 20, paxos.ValueID{3}}},
 	}
 )
 

@@ -23,6 +23,7 @@
 //	confirm.go   step 7
 //	collect.go   a returner's lost claims, from step 5
 //	delay.go     the wait for an epoch that was under way already
+//	plain.go     steps 5 to 7 alone, for an ordinary epoch whose folds are slow
 //	tuning.go    every timer and size
 //
 // A [Homecoming] is a state machine on the loop of package host. The frames are specified in docs/formats/homecoming.md.
@@ -81,6 +82,9 @@ type Facts struct {
 	Spreading bool
 	// Upgraded says that its epoch is in a format which no depot on release 0.4.0 can read.
 	Upgraded bool
+	// Folding is an ordinary value whose hash is not known yet, and FoldLeft how much longer this node's fold of it will take, or zero.
+	Folding  paxos.ValueID
+	FoldLeft time.Duration
 	// BusyPercent is the part of its time that the loop has lately taken.
 	BusyPercent int
 }
@@ -243,6 +247,7 @@ func (h *Homecoming) Tick() {
 	h.tendHandIn(now)
 	h.tendCollecting(now)
 	h.tellOfAbility(now)
+	h.tellOfSlowFold()
 	h.tendLead(now)
 	h.tellOfDelay(now)
 	h.tendFolds(now)
@@ -258,16 +263,15 @@ func (h *Homecoming) Expected() bool {
 
 // Shares reports whether a value is being folded in shards, so that no node need fold all of it.
 func (h *Homecoming) Shares(value paxos.ValueID) bool {
-	c := h.board.living(h.host.Now())
-	return c != nil && c.draft != nil && c.draft.value == value
+	return h.Led() && h.isInShards(value)
 }
 
 // Announced is the candidate that a value's shards have been joined into, or else zero. It may yet be withdrawn.
 func (h *Homecoming) Announced(value paxos.ValueID) epoch.ID {
-	if !h.Shares(value) {
+	if !h.isInShards(value) {
 		return epoch.ID{}
 	}
-	return h.Candidate()
+	return h.Joining()
 }
 
 // Step is [api.Status.Homecoming].
@@ -309,7 +313,7 @@ func (h *Homecoming) track(value paxos.ValueID, closeIt func()) *resource {
 func (h *Homecoming) closeUnused() {
 	kept := h.open[:0]
 	for _, r := range h.open {
-		needed := h.Shares(r.value) || h.facts.Imminent
+		needed := h.isInShards(r.value) || h.facts.Imminent
 		if r.parent != h.facts.Parent {
 			needed = !h.facts.OnParent
 		}

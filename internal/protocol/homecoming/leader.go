@@ -19,6 +19,9 @@ type leader struct {
 	gathering *gathering
 	join      *joining
 	pulsedAt  time.Time
+	// These are for plain.go.
+	sharedOut paxos.ValueID
+	countedAt time.Time
 }
 
 // gathering is one ballot's wait for offers, and then for bundles.
@@ -108,12 +111,9 @@ func (h *Homecoming) call(g *gathering, now time.Time) bool {
 	if len(able) < corroboration {
 		return false
 	}
-	c := &call{id: callID{1, h.self()}, general: general}
+	c := &call{id: h.nextCallID(), general: general}
 	if !general {
 		c.tail = h.node.Clock().Beyond(h.node.Manifest().Cut)
-	}
-	if last := h.board.highest; last != nil {
-		c.id.attempt += last.id.attempt
 	}
 	g.call, g.calledAt, g.in, g.spares = c, now, 0, h.staff(c, offers, able)
 	h.post(c)
@@ -122,6 +122,14 @@ func (h *Homecoming) call(g *gathering, now time.Time) bool {
 	h.cfg.Log.Info("calling a homecoming", "epoch", h.facts.Parent, "offers", len(offers.standing), "rows", offers.rows,
 		"shards", c.shards.Count(), "folders", len(c.folders), "general", general)
 	return true
+}
+
+func (h *Homecoming) nextCallID() callID {
+	id := callID{1, h.self()}
+	if last := h.board.highest; last != nil {
+		id.attempt += last.id.attempt
+	}
+	return id
 }
 
 // Drafted has the folders start on the value that was made of [Homecoming.Gather]'s cut.
@@ -156,11 +164,11 @@ func (h *Homecoming) tendLead(now time.Time) {
 	case g != nil && now.Sub(g.askedAt) < pulseEvery:
 		leads = g.call
 	case j == nil:
-	case !h.Shares(j.value):
+	case !h.isInShards(j.value):
 		h.leader.join = nil
 	case !j.isConfirmed() && (now.Sub(j.began) > longestCall || now.Sub(j.headwayAt) > leastHold+2*h.asRuns(j.rows)):
 		h.fail(j.call, errors.New("the folds took too long"))
-	case j.manifest == nil && h.board.offers(now).rows == 0:
+	case j.manifest == nil && !j.call.plain && h.board.offers(now).rows == 0:
 		h.fail(j.call, errors.New("the returning depots have stopped waiting"))
 	case !j.isConfirmed():
 		if h.tendJoin(j, now); h.leader.join == j {
@@ -184,7 +192,10 @@ func (h *Homecoming) pulse(c *call, now time.Time) {
 }
 
 func (h *Homecoming) fail(c *call, why error) {
-	h.leader = leader{}
-	h.post(&pulse{call: c.id, failed: true})
+	h.leader = leader{sharedOut: h.leader.sharedOut}
+	if h.post(&pulse{call: c.id, failed: true}); c.plain {
+		h.cfg.Log.Info("the fold cannot be shared out; the whole folds go on", "epoch", h.facts.Parent, "error", why)
+		return
+	}
 	h.cfg.Log.Warn("giving up a homecoming; the returning depots will send runs", "epoch", h.facts.Parent, "error", why)
 }

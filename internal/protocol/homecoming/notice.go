@@ -73,12 +73,14 @@ type call struct {
 	general bool           // see cut.go
 	tail    clock.Vector   // what the leader holds beyond the parent's cut, unless the call is general
 	teams   [][]int        // by shard, as positions among the folders; nil unless the call is early
+	plain   bool           // see plain.go
 }
 
 // ability is what a depot on the parent has to fold with.
 type ability struct {
 	depot                                 string
 	cores, uplinkBytesPerSec, busyPercent int
+	slowAt                                paxos.ValueID // whose whole fold is slow there, or zero
 }
 
 // handed names the bundles of one depot's that enough folders of every shard have. Each new one shows that the depot is getting on.
@@ -129,12 +131,15 @@ func (c *call) append(b []byte) []byte {
 	for _, position := range slices.Concat(c.teams...) {
 		b = wire.AppendUvarint(b, uint64(position))
 	}
+	if c.isEarly() {
+		b = wire.AppendBool(b, c.plain)
+	}
 	return b
 }
 
 func (a *ability) append(b []byte) []byte {
 	b = wire.AppendUvarint(wire.AppendString(b, a.depot), uint64(a.cores))
-	return wire.AppendUvarint(wire.AppendUvarint(b, uint64(a.uplinkBytesPerSec)), uint64(a.busyPercent))
+	return append(wire.AppendUvarint(wire.AppendUvarint(b, uint64(a.uplinkBytesPerSec)), uint64(a.busyPercent)), a.slowAt[:]...)
 }
 
 func appendDepots(b []byte, depots []direct.Depot) []byte {
@@ -186,7 +191,7 @@ func (p *pulse) append(b []byte) []byte {
 func readCallID(r *wire.Reader) callID { return callID{r.Uvarint(), r.Uint64()} }
 
 func readCall(r *wire.Reader) *call {
-	c := &call{readCallID(r), r.Texts(), readDepots(r, maxListed), r.Bool(), clock.ReadVector(r), nil}
+	c := &call{readCallID(r), r.Texts(), readDepots(r, maxListed), r.Bool(), clock.ReadVector(r), nil, false}
 	if len(c.folders) < corroboration || len(c.shards) >= maxShards || !slices.IsSorted(c.shards) {
 		r.Fail()
 	}
@@ -202,6 +207,7 @@ func readCall(r *wire.Reader) *call {
 			c.teams[shard] = append(c.teams[shard], position)
 		}
 	}
+	c.plain = c.isEarly() && r.Bool()
 	return c
 }
 
@@ -219,7 +225,7 @@ func readContent(k kind, body string) (c content, err error) {
 	case kindPulse:
 		c = &pulse{readCallID(r), r.Bool(), epoch.ReadID(r)}
 	case kindAbility:
-		c = &ability{r.Text(), int(min(max(r.Uvarint(), 1), maxCores)), int(min(r.Uvarint(), math.MaxInt32)), int(min(r.Uvarint(), 100))}
+		c = &ability{r.Text(), int(min(max(r.Uvarint(), 1), maxCores)), int(min(r.Uvarint(), math.MaxInt32)), int(min(r.Uvarint(), 100)), paxos.ReadValueID(r)}
 	default:
 		r.Fail()
 	}

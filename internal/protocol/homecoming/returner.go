@@ -82,12 +82,7 @@ func (h *Homecoming) Lingers() bool {
 }
 
 // Candidate is what the shards of a living homecoming have been joined into, or else zero.
-func (h *Homecoming) Candidate() epoch.ID {
-	if c := h.board.living(h.host.Now()); c != nil {
-		return c.joined
-	}
-	return epoch.ID{}
-}
+func (h *Homecoming) Candidate() epoch.ID { return h.board.living(h.host.Now()).candidate() }
 
 // VoteStalled reports that there is such a candidate, and that its leader has missed a pulse. It stops those when no voter is getting any nearer to accepting.
 func (h *Homecoming) VoteStalled() bool {

@@ -73,6 +73,9 @@ const (
 	// dialWithin is how long it waits for a link to a folder, before it dials the shard's others too.
 	dialWithin = 2 * time.Second
 
+	// An ordinary fold is shared out if one voter in slowOneIn needs slowFold more for it. Its owner counts them every countSlowEvery. See journal 843.
+	slowFold, slowOneIn, countSlowEvery = 45 * time.Second, 3, time.Second
+
 	// inputsWithin is how long a folder waits for the draft, and for the changes that it names.
 	inputsWithin = 10 * time.Second
 )

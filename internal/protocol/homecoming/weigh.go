@@ -19,7 +19,7 @@ type scales struct {
 	changes  int
 	lookedAt time.Time
 	// runs are its rows, from its return until they are sealed.
-	runs  []crdt.Span
+	runs []crdt.Span
 	// These say that a job is at work on the one or the other. After a failure it weighs no more until it is back.
 	weighing, reading, failed bool
 }
