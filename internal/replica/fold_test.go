@@ -165,13 +165,11 @@ func TestAFewSlowFoldsAreNotSharedOut(t *testing.T) {
 func TestAHomecomingTakesThePlaceOfAFoldThatIsSharedOut(t *testing.T) {
 	c := newComeback(t, 9, 3, nil).part(false)
 	for _, d := range c.stayers {
-		d.busyFor = 4 * time.Second // which holds its candidate up
+		d.busyFor = 6 * time.Second // which holds its candidate up
 	}
 	parent, answer := slowEverywhere(c)
+	c.endBusySpell()
 	c.healUntil(homecomingSteps["handed in"])
-	for _, d := range c.stayers {
-		d.busyFor = 0
-	}
 	c.converge(c.all, len(c.all))
 	if c.wantBundled(); c.stayers[0].epoch != *answer || answer.Number != parent.Number+1 {
 		t.Errorf("the swarm went from epoch %s to %s, and the operator was told of %s", parent, c.stayers[0].epoch, answer)

@@ -508,10 +508,18 @@ func TestReturnersAcceptTheCandidateFromTheirOldEpoch(t *testing.T) {
 	}
 }
 
+// endBusySpell leaves the fetches of a candidate held up, but not the jobs that will serve the returners.
+func (c *comeback) endBusySpell() {
+	c.world.Run(1500 * time.Millisecond)
+	for _, d := range c.stayers {
+		d.busyFor = 0
+	}
+}
+
 func TestAHomecomingTakesThePlaceOfAnEpochThatTooFewHold(t *testing.T) {
 	c := newComeback(t, 9, 3, nil).part(false)
 	for i, d := range c.stayers {
-		if d.foldTakes, d.busyFor = 25*time.Second, 4*time.Second; i < 2 {
+		if d.foldTakes, d.busyFor = 25*time.Second, 6*time.Second; i < 2 {
 			d.foldTakes, d.busyFor = 4*time.Second, 0
 		}
 	}
@@ -519,13 +527,14 @@ func TestAHomecomingTakesThePlaceOfAnEpochThatTooFewHold(t *testing.T) {
 	c.stayers[0].Compact(func(epoch.ID, error) {})
 	c.stayers[0].await("a slow depot fetches", func() bool { return c.stayers[2].rejoin.Target().Number > parent.Number })
 	announced := c.stayers[2].rejoin.Target()
+	c.endBusySpell()
 	c.healUntil(func(s homecoming.Stats) bool { return s.Bundles > 0 })
 	for _, d := range c.stayers {
-		if d.busyFor = 0; d.rejoin.Target() == announced {
+		if d.rejoin.Target() == announced {
 			t.Errorf("%s still fetches the epoch that was outbid", d.node.Name)
 		}
 	}
-	c.world.Await("the homecoming is committed", 10*time.Second, c.returners, func(d *depot) bool { return d.epoch.Number > parent.Number })
+	c.world.Await("the homecoming is committed", 15*time.Second, c.returners, func(d *depot) bool { return d.epoch.Number > parent.Number })
 	c.converge(c.all, len(c.all))
 	if c.wantBundled(); c.stayers[0].epoch.Number != parent.Number+1 {
 		t.Errorf("the swarm went from epoch %s to %s", parent, c.stayers[0].epoch)
