@@ -123,13 +123,13 @@ func (r *Replica) lingers() bool {
 }
 
 // skipsParent has a returner go straight to a homecoming's candidate, and reports whether the parent must wait.
-// A fetch of the parent that is half done is finished first, since that makes the next one smaller.
+// The parent's ranges that it has built serve as a base. For any other, one difference is less than two.
 func (r *Replica) skipsParent() bool {
 	if !r.lingers() {
 		return false
 	}
-	id, p := r.homecoming.Candidate(), r.rejoin.Progress()
-	if id == (epoch.ID{}) || r.epochs.fetching && 2*p.RangesDone > p.RangesTotal {
+	id := r.homecoming.Candidate()
+	if id == (epoch.ID{}) {
 		return r.holds(r.newest())
 	}
 	if id != r.absence.pursued {

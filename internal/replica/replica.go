@@ -292,6 +292,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		RoundTrip: r.mesh.RoundTrip,
 		Holders:   r.mesh.Holders,
 		CheckRoom: func(bytes int64) error { return vfs.CheckRoom(sc.FS, bytes) },
+		Tail:      r.store.Tail,
 		Log:       sc.Log,
 	}, r.store.Shelf(), r.transfer)
 	r.catchup = catchup.New(h, catchup.Config{

@@ -97,6 +97,7 @@ func (f *fetch) prepare() {
 		}
 		f.phase = Fetching
 		f.wantMissing(missing)
+		f.seekTail(f.r.host.Now())
 		f.settle()
 	})
 }
@@ -142,7 +143,7 @@ func diskBytes(r snapshot.Range) int { return r.HotBytes + r.ColdBytes }
 func (f *fetch) apply() {
 	batch := slices.Clone(f.arrivals[:min(len(f.arrivals), rangesPerJob)])
 	f.arrivals = slices.Delete(f.arrivals, 0, len(batch))
-	builder, began := f.builder, f.r.host.Now()
+	builder, tail, began := f.builder, f.tail, f.r.host.Now()
 	records := began.Sub(f.recordedAt) > recordEvery
 	if records {
 		f.recordedAt = began
@@ -156,7 +157,7 @@ func (f *fetch) apply() {
 			if noRoom != nil {
 				return
 			}
-			results = append(results, builder.Apply(ctx, rng, a.piece.Base, column.BytesOf(a.blob.Body)))
+			results = append(results, builder.ApplyWith(ctx, rng, sinceOf(a.piece), column.BytesOf(a.blob.Body), tailFor(a.piece, tail)))
 		}
 		if records {
 			builder.Record()
@@ -191,6 +192,8 @@ func (f *fetch) judge(a arrival, result error) error {
 	switch {
 	case result == nil:
 		f.accept(a)
+	case errors.Is(result, snapshot.ErrMismatch) && isLean(a.piece):
+		f.noteMiss(a.piece)
 	case errors.Is(result, snapshot.ErrMismatch):
 		f.reject(a, result)
 	case errors.Is(result, vfs.ErrDamaged) && a.piece.Base != 0:
@@ -207,6 +210,9 @@ func (f *fetch) accept(a arrival) {
 	f.failure = nil
 	f.failures = 0
 	f.r.stats.FetchedRanges++
+	if isLean(a.piece) {
+		f.hits++
+	}
 	if a.piece.Base != 0 {
 		f.good[a.depot]++
 		f.allGood++

@@ -60,6 +60,7 @@ type fetch struct {
 	allGood   int
 
 	search
+	tailing
 }
 
 // arrival is a range that has been received, but not verified.
@@ -254,7 +255,7 @@ func (f *fetch) callBack() {
 	if result := f.result; result != nil {
 		f.result = nil
 		r.stats.Fetches++
-		r.cfg.Log.Info("fetched a snapshot", "epoch", f.id, "bytes", f.receivedBytes(), "took", r.host.Now().Sub(f.started))
+		r.cfg.Log.Info("fetched a snapshot", "epoch", f.id, "bytes", f.receivedBytes(), "by_tail", f.hits, "tail_failed", len(f.missed), "took", r.host.Now().Sub(f.started))
 		f.offer.hold(result.Retain())
 		f.offer.manifest = f.encoded
 		r.Cancel()
@@ -277,6 +278,7 @@ func (f *fetch) release() {
 			s.Close()
 		}
 	}
+	f.releaseTail()
 	f.builder = nil
 	f.result = nil
 	f.base = nil

@@ -42,7 +42,9 @@ type Config struct {
 	Holders func(epoch.ID) []string
 	// CheckRoom, if set, fails unless the disk can spare that many bytes for a snapshot.
 	CheckRoom func(bytes int64) error
-	Log       *slog.Logger
+	// Tail, if set, returns the node's changes within an epoch's cut, or nil while it lacks some of [snapshot.Manifest.Tail].
+	Tail func(*snapshot.Manifest) (tail snapshot.Tail, release func())
+	Log  *slog.Logger
 }
 
 // Rejoin is one node's client and server.
@@ -123,6 +125,7 @@ func (r *Rejoin) Tick() {
 	if f := r.fetch; f != nil {
 		f.meter.sample(now, f.receivedBytes())
 		f.seek(now)
+		f.seekTail(now)
 	}
 	for _, o := range slices.Clone(r.offers) {
 		o.refresh(now)

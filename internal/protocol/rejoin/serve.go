@@ -62,7 +62,7 @@ func (r *Rejoin) offerOf(id epoch.ID) *offer {
 }
 
 func (o *offer) becomeFetched(f *fetch) {
-	o.fetch = f
+	o.fetch, o.set.Form = f, f.form
 	o.stored = false
 	o.hold(nil)
 	o.set.HaveNothing()
@@ -70,7 +70,7 @@ func (o *offer) becomeFetched(f *fetch) {
 }
 
 func (o *offer) becomeUnfetched() {
-	o.fetch = nil
+	o.fetch, o.set.Form = nil, nil
 	o.set.WantNothing()
 	if o.snap == nil {
 		o.set.Leave()
@@ -154,10 +154,13 @@ func (o *offer) Read(p transfer.Piece) (transfer.Blob, transfer.Availability) {
 // atHand finds a piece that needs no job.
 func (o *offer) atHand(p transfer.Piece) (transfer.Blob, bool) {
 	key := cacheKey{o.id, p}
-	if blob, ok := o.r.cache.get(key); ok || p.Index != manifestIndex {
-		return blob, ok
+	if blob, ok := o.r.cache.get(key); ok {
+		return blob, true
 	}
 	m, whole := o.knownManifest()
+	if p.Index != manifestIndex {
+		return o.cutFromCache(m, p)
+	}
 	if m == nil || p.Base == 0 {
 		return whole, m != nil
 	}
@@ -227,14 +230,15 @@ func (o *offer) open() {
 func (o *offer) makeDifferences(from snapshot.Source, release func()) {
 	r := o.r
 	pieces := slices.Clone(o.requested[:min(len(o.requested), differencesPerJob)])
+	leans := o.leansOf(from.Manifest(), pieces)
 	var blobs []transfer.Blob
 	var errs []error
 	r.job(&r.reading, func(ctx context.Context) {
 		defer release()
 		total := 0
-		for _, p := range pieces {
-			body, err := from.Difference(ctx, rangeOf(p), p.Base)
-			blobs = append(blobs, transfer.NewBlob(string(body)))
+		for i, p := range pieces {
+			body, err := makeFull(ctx, from, p, leans[i])
+			blobs = append(blobs, transfer.NewBlob(body))
 			errs = append(errs, err)
 			total += len(body)
 			if total >= differenceBytesPerJob {
@@ -246,7 +250,8 @@ func (o *offer) makeDifferences(from snapshot.Source, release func()) {
 		for i, err := range errs {
 			if err == nil {
 				r.stats.DifferencesMade++
-				r.cache.put(cacheKey{o.id, pieces[i]}, blobs[i], r.host.Now())
+				r.cache.put(cacheKey{o.id, full(pieces[i])}, blobs[i], r.host.Now())
+				o.cutFromCache(from.Manifest(), pieces[i])
 			} else {
 				r.cfg.Log.Debug("cannot serve a range", "epoch", o.id, "range", rangeOf(pieces[i]), "error", err)
 				o.failed = append(o.failed, pieces[i])

@@ -31,6 +31,8 @@ func TestStorms(t *testing.T) {
 	for name, s := range map[string]storm{
 		"alone":  {400, 1, 1, changed, simnet.LEO, 6},
 		"plenty": {400, 200, 1, changed, simnet.LEO, 6},
+		"few":    {10, 5, 1, changed, simnet.LEO, 6},
+		"sixty":  {40, 20, 1, changed, simnet.LEO, 6},
 		"scarce": {5, 595, 1, changed, simnet.LEO, 6},
 		"empty":  {40, 20, 0, whole, simnet.LEO, 1},
 		"target": {40, 20, 1, shape{ranges: 1000, docsPerRange: 1, valueBytes: 18_000, changeEvery: 1}, simnet.LEO, 1},

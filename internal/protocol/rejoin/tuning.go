@@ -20,6 +20,9 @@ const (
 	// badDifferencesToBlame is more than one, because a difference also fails if this
 	// node's own base is not what it should be. See journal 11.
 	badDifferencesToBlame = 3
+	// A lean piece saves a quarter of the bytes or more, and one that fails wastes the rest. So a fetch
+	// does without its tail if over one fails for every hitsPerMiss that do not, beyond the first few.
+	hitsPerMiss, missesForgiven = 3, 8
 	// After a local failure, such as a full disk, the build pauses for a time that doubles.
 	firstRetry, longestRetry = 250 * time.Millisecond, 8 * time.Second
 )

@@ -56,6 +56,9 @@ type request struct {
 
 func (s *Set) begin(index int) *download {
 	d := &download{set: s, piece: Piece{index, s.bases[index]}, unasked: []int{0}}
+	if s.Form != nil {
+		d.piece.Base = s.Form(d.piece)
+	}
 	s.wanted.remove(index)
 	delete(s.bases, index)
 	s.downloads = append(s.downloads, d)

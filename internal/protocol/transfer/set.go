@@ -69,6 +69,8 @@ type Set struct {
 	// PieceBytes is what a piece is expected to come to. The keeper may set it, and
 	// it then follows the pieces that arrive.
 	PieceBytes int
+	// Form, if set, may choose another base for a wanted piece, just as that is begun.
+	Form func(Piece) (base uint64)
 
 	t       *Transfer
 	key     setKey

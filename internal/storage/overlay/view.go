@@ -207,7 +207,15 @@ func (v *View) exactly(wanted extent) ([]excerpt, error) {
 	if v.version.err != nil {
 		return nil, v.version.err
 	}
-	var excerpts []excerpt
+	excerpts, err := v.nearly(wanted)
+	if err != nil {
+		return nil, err
+	}
+	return excerpts, nil
+}
+
+// nearly is exactly, but makes do with a layer in which wanted changes have been joined with later ones, and only says so.
+func (v *View) nearly(wanted extent) (excerpts []excerpt, inexact error) {
 	for _, l := range v.layers() {
 		if !l.extent.overlaps(wanted) {
 			continue
@@ -215,19 +223,19 @@ func (v *View) exactly(wanted extent) ([]excerpt, error) {
 		s := l.excerpt(window{wanted: wanted})
 		if at, splits := l.extent.splits(wanted); splits {
 			if l.mem == nil {
-				return nil, fmt.Errorf("%w: at %s, in a table that goes on to %d", ErrInexact, at, l.extent[at.Writer].to)
+				inexact = fmt.Errorf("%w: at %s, in a table that goes on to %d", ErrInexact, at, l.extent[at.Writer].to)
+			} else if run, splits := l.mem.splits(wanted); splits {
+				inexact = fmt.Errorf("%w: in a run of writer %s, from %d to %d", ErrInexact, run.writer, run.from, run.to)
+			} else {
+				s = excerpt{mem: l.mem, window: window{wanted: wanted, limit: noLimit, raw: true}}
 			}
-			if s, splits := l.mem.splits(wanted); splits {
-				return nil, fmt.Errorf("%w: in a run of writer %s, from %d to %d", ErrInexact, s.writer, s.from, s.to)
-			}
-			s = excerpt{mem: l.mem, window: window{wanted: wanted, limit: noLimit, raw: true}}
 		}
 		if l.mem == v.active {
 			s.window = v.bound(s.window)
 		}
 		excerpts = append(excerpts, s)
 	}
-	return excerpts, nil
+	return excerpts, inexact
 }
 
 // FitsOneRun reports whether [View.Runs] would give all of a writer's changes beyond the cut at once.

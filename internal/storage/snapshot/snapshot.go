@@ -126,3 +126,11 @@ func (s *Snapshot) Difference(ctx context.Context, rng int, since uint64) ([]byt
 	}
 	return difference(s.bulkReader(ctx), s.primer, rng, s.rangeBlocks(rng), since)
 }
+
+// TailPart implements [Source].
+func (s *Snapshot) TailPart(ctx context.Context, rng int) ([]byte, error) {
+	if !s.Has(rng) {
+		return nil, fmt.Errorf("epoch %s has no range %d", s.id, rng)
+	}
+	return tailPart(s.bulkReader(ctx), s.primer, rng, s.rangeBlocks(rng))
+}
