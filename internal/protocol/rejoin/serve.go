@@ -56,7 +56,7 @@ func (r *Rejoin) offerOf(id epoch.ID) *offer {
 	}
 	o := &offer{r: r, id: id}
 	o.set = r.transfer.Open(host.TopicRejoin, nameOf(id), o)
-	o.set.Urgent = true
+	o.set.Urgent, o.set.MadeOnDemand = true, true
 	r.offers = append(r.offers, o)
 	return o
 }

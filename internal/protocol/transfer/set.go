@@ -62,6 +62,8 @@ type setKey struct {
 type Set struct {
 	// Urgent sets are asked for first, and sent as [uplink.Epochs].
 	Urgent bool
+	// MadeOnDemand says that a piece costs its holder work, unless it has lately given it to another.
+	MadeOnDemand bool
 	// SeedersOnly has nothing asked of peers that hold only part of the set.
 	SeedersOnly bool
 	// Clogs has it rationed like a large set, however small it is, since the uplink is known to be full.
@@ -84,6 +86,7 @@ type Set struct {
 	// wanted has the pieces that have yet to be begun, and bases their forms, where not zero.
 	wanted bitset
 	bases  map[int]uint64
+	span   int // beyond any that has been wanted
 	// downloads are the pieces that have been begun. Invariant: none of them is in wanted.
 	downloads     []*download
 	begun         bool // some piece has been, since it was opened
@@ -238,6 +241,7 @@ func (s *Set) Want(p Piece) {
 	}
 	s.Unwant(p.Index)
 	s.wanted.add(p.Index)
+	s.span = max(s.span, p.Index+1)
 	if p.Base != 0 {
 		if s.bases == nil {
 			s.bases = map[int]uint64{}

@@ -55,6 +55,8 @@ const (
 	pingEvery = 2 * time.Second
 	// A link whose sets had nothing to ask for is left alone for restPerSet each, unless it has news.
 	restPerSet, longestRest = 2 * time.Millisecond, 200 * time.Millisecond
+	// A downloader that knows only fewSeeders may be one of a crowd that has yet to meet.
+	fewSeeders = 2
 	// pickAmong is how many of a set's pieces are compared to find a rare one.
 	pickAmong = 64
 
