@@ -172,7 +172,9 @@ func TestASearchAheadListsNothingBeforeTheEpochIsAdoptedNorWhatIsOverwrittenMean
 		returner, folder, listed := beatenAway(t, 0)
 		var log strings.Builder
 		returner.cfg.Log = slog.New(slog.NewTextHandler(&log, nil))
-		returner.crash()
+		if returner.crash(); want > 0 { // so that its values are in a table
+			noError(t, returner.Checkpoint(t.Context()))
+		}
 		noError(t, returner.adoptFrom(folder, func(id epoch.ID, b *snapshot.Builder) {
 			if returner.LookAhead(t.Context(), id, b); len(*listed) > 0 {
 				t.Errorf("it lists %q of a mere candidate", *listed)
