@@ -98,3 +98,11 @@ func (s *Status) Raise(alarms ...Alarm) {
 		}
 	}
 }
+
+// Known is the code itself, or [AlarmOther] if it is a later release's.
+func (c AlarmCode) Known() AlarmCode {
+	if slices.Contains(AlarmCodes(), c) {
+		return c
+	}
+	return AlarmOther
+}

@@ -119,6 +119,7 @@ func (l *leafing) tick() {
 	l.saveAge()
 	r.saveOrigin()
 	r.updateState()
+	l.tellFleet()
 	r.transfer.Uplink.Serve()
 }
 

@@ -11,6 +11,7 @@
 //	lapsed   brings it those that deadlines take
 //	home     gives final answers for the zones whose home this is, and asks for the others'
 //	rules    tells the swarm which rules this site enforces
+//	fleet    tells every full node how each site is
 //	leaf     serves leaves, or on a leaf stands in for the first three
 //	losses   tells the swarm of own writes that damage took, and gives them up
 //	revoked  hears of revoked tokens, while the node takes no changes
@@ -69,6 +70,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
+	"github.com/tidewater-freight/tideline/internal/replica/fleet"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/replica/losses"
@@ -179,6 +181,7 @@ type Replica struct {
 	lapsed   *lapsed.Keeper
 	homes    *home.Homes
 	reporter *rules.Reporter
+	fleet    reporting
 	catchup  *catchup.Tracker
 	revoked  *revoked.Check
 	heard    *revoked.Record
@@ -305,6 +308,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		r.upstream.open(r)
 	}
 	r.reporter = r.newReporter()
+	r.openFleet()
 	r.sync.may = r.may
 	r.sync.judged = r.relay.NoteApplied
 
@@ -338,6 +342,7 @@ func (r *Replica) Close() error {
 	r.epochs.lastFolding.Close()
 	r.epochs.reserved.Close()
 	_ = r.store.CloseTotals() // the next start has a new writer, which cannot. Left open, they only take room
+	r.closeFleet()
 	r.clock.Close()
 	return r.closeStore()
 }
@@ -392,6 +397,7 @@ func (r *Replica) Tick() {
 	r.updateState()
 	r.noteStage()
 	r.upstream.tick()
+	r.fleet.Tick()
 	r.transfer.Uplink.Serve()
 }
 
@@ -456,7 +462,9 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 		r.mesh.Heard(link)
 		return r.compact.Receive(link, frame.Body)
 	case host.TopicJoin:
-		r.mesh.Heard(link)
+		if r.mesh.Heard(link); fleet.Owns(frame) {
+			return r.fleet.Receive(link, frame.Body)
+		}
 		return r.receiveJoin(link, frame.Body)
 	case host.TopicRejoin, host.TopicHomecoming:
 		if !r.mesh.Admits(peer) {
@@ -486,6 +494,7 @@ func (r neighbours) NeighbourChanged(n mesh.Neighbour) {
 	if n.Epoch.Number > 0 {
 		r.members.Meet(n.Name)
 	}
+	r.fleet.SetNeighbour(n.Link, n.Version)
 	r.catchup.Meet(n)
 }
 
@@ -499,4 +508,7 @@ func (r neighbours) NeighbourDown(link host.Link) {
 	r.copies.DropNeighbour(link)
 	r.ask.DropNeighbour(link)
 	r.catchup.DropNeighbour(link)
+	if r.leaf == nil {
+		r.fleet.DropNeighbour(link)
+	}
 }

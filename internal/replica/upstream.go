@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/protocol/partial"
 	"github.com/tidewater-freight/tideline/internal/protocol/rounds"
+	"github.com/tidewater-freight/tideline/internal/replica/fleet"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/plan"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
@@ -64,6 +65,7 @@ func (u *upstream) feed(link host.Link, peer host.Peer, lane string) (_ leaf.Fee
 	keys := u.r.shareOn(link)
 	if lane == "" {
 		u.r.ask.SetLeaf(link, peer.Name)
+		u.r.fleet.SetLeaf(link, peer.Name)
 	} else if keys, err = narrow(keys, lane); err != nil {
 		return nil, err
 	} else {
@@ -144,6 +146,7 @@ func (u *upstream) LinkDown(link host.Link) {
 	}
 	u.taker.DropNeighbour(link)
 	u.r.ask.DropNeighbour(link)
+	u.r.fleet.DropLeaf(link)
 }
 
 func (u *upstream) route(link host.Link, frame host.Frame) error {
@@ -160,6 +163,8 @@ func (u *upstream) route(link host.Link, frame host.Frame) error {
 			r.transfer.AddLink(link, r.links[link].Name)
 		}
 		return r.rejoin.Receive(link, frame.Body)
+	case fleet.Owns(frame):
+		return r.fleet.Receive(link, frame.Body)
 	case frame.Topic == host.TopicCopies:
 		return r.receiveQuestion(link, frame.Body)
 	}

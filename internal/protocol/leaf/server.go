@@ -263,7 +263,7 @@ func (sv *Server) Leaves() (leaves []api.Leaf) {
 			l.AgeSeconds = new((s.want.age + s.unconfirmedFor(now)).Seconds())
 		}
 		for _, code := range s.want.alarms {
-			l.AlarmCodes = append(l.AlarmCodes, known(api.AlarmCode(code)))
+			l.AlarmCodes = append(l.AlarmCodes, api.AlarmCode(code).Known())
 		}
 		leaves = append(leaves, l)
 	}
@@ -277,11 +277,4 @@ func (s *session) unconfirmedFor(now time.Time) time.Duration {
 		return since
 	}
 	return 0
-}
-
-func known(code api.AlarmCode) api.AlarmCode {
-	if slices.Contains(api.AlarmCodes(), code) {
-		return code
-	}
-	return api.AlarmOther
 }

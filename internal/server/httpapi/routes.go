@@ -89,6 +89,7 @@ func (s *Server) table() []route {
 	add("POST", "/v1/members/{name}/vouch", token.Admin, s.named(s.backend.Vouch))
 	add("POST", "/v1/members/{name}/revoke?serial", token.Admin, s.revoke)
 	add("GET", "/v1/leaves", token.Read, s.leaves)
+	add("GET", "/v1/fleet", token.Read, s.fleet)
 	add("GET", "/v1/homes", token.Read, s.zones)
 	add("POST", "/v1/homes/{name}/move?to", token.Admin, s.moveZone)
 	add("POST", "/v1/homes/{name}?take_over", token.Admin, s.openZone)
