@@ -69,6 +69,7 @@ or in the file named by --config. Flags win over variables, and those over the f
 		conflictsCommand(),
 		quarantineCommand(),
 		outcomeCommand(),
+		fleetCommand(),
 		membersCommand(),
 		homeCommand(),
 		leavesCommand(),

@@ -104,6 +104,11 @@ class TestCalls(SwarmTest):
             self.db.increment("@home/oslo/stock", {"left": -1}, min=0)
         self.assertEqual(self.db.get("@home/oslo/stock")["doc"], {"left": 0})
 
+    def test_the_fleet_names_every_site(self) -> None:
+        self.join("bergen", self.oslo)
+        until(lambda: [(s["name"], s["state"]) for s in self.db.fleet()["sites"]] == [("bergen", "current"), ("oslo", "current")])
+        self.assertFalse(any("seconds_left" in site for site in self.db.fleet()["sites"]))
+
     def test_a_write_is_read_at_another_depot(self) -> None:
         there = self.client(self.join("bergen", self.oslo).api)
         list(there.scan())

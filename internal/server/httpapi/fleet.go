@@ -8,5 +8,5 @@ func (s *Server) fleet(w http.ResponseWriter, r *http.Request, _ string) error {
 		return err
 	}
 	fleet.Sites = orEmpty(fleet.Sites)
-	return sendJSON(w, fleet)
+	return sendJSON(compressing(w, r), fleet)
 }

@@ -13,7 +13,7 @@ from typing import Any, Literal, Self, cast
 from . import _retry
 from ._transport import Request, Transport, encode
 from .errors import Error
-from .types import Changes, Doc, Edit, Event, Index, Page, QuarantineEntry, Read, Receipt, Rule, Totals
+from .types import Changes, Doc, Edit, Event, Fleet, Index, Page, QuarantineEntry, Read, Receipt, Rule, Totals
 
 Duration = float | datetime.timedelta  # a number is seconds
 TTL = Duration | Literal["never"]
@@ -285,6 +285,10 @@ class Client:
     def status(self) -> dict[str, Any]:
         """Describes the node."""
         return cast(dict[str, Any], self._read(Request("GET", "/v1/status")))
+
+    def fleet(self) -> Fleet:
+        """Says how every depot and leaf is. Any full node answers, and a leaf refuses."""
+        return cast(Fleet, self._read(Request("GET", "/v1/fleet")))
 
     def _patience(self) -> float:
         return math.inf if self._retry_for else 0
