@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
+	"github.com/tidewater-freight/tideline/internal/replica/fleet"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/replica/proxy"
 	"github.com/tidewater-freight/tideline/internal/replica/revoked"
@@ -62,6 +63,7 @@ func Verify(ctx context.Context, dataDir string, progress func(store.Finding)) (
 	progress(store.Finding{Part: lapsed.Dir, Err: lapsed.Inspect(disk)})
 	progress(store.Finding{Part: "permit", Err: home.Inspect(disk)})
 	progress(store.Finding{Part: "extract", Err: errors.Join(extract.Inspect(ctx, disk), proxy.Inspect(disk))})
+	progress(store.Finding{Part: "fleet", Err: fleet.Inspect(disk)})
 	progress(store.Finding{Part: "revoked", Err: revoked.Inspect(disk)})
 	progress(store.Finding{Part: derivedDir, Err: derived.Inspect(ctx, filepath.Join(dataDir, derivedDir))})
 	progress(store.Finding{Part: walltime.File, Err: errors.Join(walltime.Inspect(disk), vfs.Inspect(disk, keysFromFile, keysFromVersion))})

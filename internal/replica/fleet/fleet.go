@@ -71,6 +71,9 @@ func Open(h host.Host, cfg Config) *Fleet {
 	return f
 }
 
+// Inspect checks the file of a node that has stopped.
+func Inspect(disk vfs.FS) error { return vfs.Inspect(disk, fileName, fileVersion) }
+
 // Tick does what is due.
 func (f *Fleet) Tick() {
 	now := f.host.Now()
