@@ -4,23 +4,28 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 )
 
-// Fleet is [replica.Replica.Fleet], with what each site holds up.
+// rulesWithin bounds the wait for a turn to read the rules' reports. A node that is too busy for that can still say who is away.
+const rulesWithin = time.Second
+
+// Sites is [replica.Replica.Fleet]. It reads nothing from the disk.
+func (n *Node) Sites(ctx context.Context) (api.Fleet, error) {
+	return await(ctx, n, func(done func(api.Fleet, error)) { done(n.replica.Fleet()) })
+}
+
+// Fleet adds what each site holds up.
 func (n *Node) Fleet(ctx context.Context) (api.Fleet, error) {
-	var fleet api.Fleet
-	var status api.Status
-	var refusal error
-	err := n.onLoop(ctx, func() {
-		fleet, refusal = n.replica.Fleet()
-		status = n.replica.Status(false)
-	})
+	fleet, err := n.Sites(ctx)
+	if err != nil {
+		return fleet, err
+	}
+	status, err := await(ctx, n, func(done func(api.Status, error)) { done(n.replica.Status(false), nil) })
 	if err != nil {
 		return api.Fleet{}, err
-	} else if refusal != nil {
-		return api.Fleet{}, refusal
 	}
 	blame := func(what string, names []string) {
 		for _, name := range names {
@@ -34,7 +39,9 @@ func (n *Node) Fleet(ctx context.Context) (api.Fleet, error) {
 		blame(api.HoldsUpEpoch, status.Voters)
 	}
 	blame(api.HoldsUpFormat, status.HeldBackBy)
-	rules, _ := n.Rules(ctx) // a node that cannot read its documents can still say who is away
+	ctx, cancel := context.WithTimeout(ctx, rulesWithin)
+	defer cancel()
+	rules, _ := n.Rules(ctx) // what is not known is left out
 	for _, rule := range rules.Rules {
 		blame(api.HoldsUpRule+rule.Name, rule.WaitingFor)
 	}

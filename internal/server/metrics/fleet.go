@@ -15,7 +15,7 @@ const siteReporters = 3
 // readFleet gives nothing at a leaf, or at a node that is joining.
 func (s scraper) readFleet(ctx context.Context, out sink) error {
 	members, err := s.node.Members(ctx)
-	if fleet, refusal := s.node.Fleet(ctx); err == nil && refusal == nil {
+	if fleet, refusal := s.node.Sites(ctx); err == nil && refusal == nil {
 		out.fleet(fleet, shareOf(s.node.Name(), members))
 	}
 	return err

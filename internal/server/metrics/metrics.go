@@ -46,6 +46,7 @@ type Node interface {
 	Name() string
 	Stats(context.Context) (replica.Stats, transport.Stats, error)
 	Census(context.Context) (view.Census, error)
+	Sites(context.Context) (api.Fleet, error)
 	PutsOffUpkeep() bool
 }
 
