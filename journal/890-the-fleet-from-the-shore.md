@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**Status:** built. Simulated alone at full size, and run on swarms of up to four real nodes. It has never run among 600 or 3,000 real ones.
+**Status:** built. Simulated alone at full size, and run on swarms of up to five real nodes. It has never run among 600 or 3,000 real ones.
 
 **Summary:** every full node keeps a row for each site, which is flooded slowly between neighbours, and only when it changes. A return of 200 of 600 depots costs each 241 kB, about 0.14% of what it sends anyway.
 An idle ship pays 0.9 MB a month. With 3,000 sites the answer takes 15 to 36 ms. The price is age: word of a large fleet is up to 40 s old, and a bill up to an hour.
@@ -77,7 +77,7 @@ A range has 2 to 8 MB, which is all of a typical share. On real nodes behind 1 M
 
 ## The console
 
-Its one loop read the status, then the members, zones, rules and leaves, and only then drew. At a leaf, the zones cost a question to the upstream every second, and on a silent link that question held the page at `current`.
+Its one loop read the status, then the members, zones, rules and leaves, and only then drew. At a leaf, the zones cost a question to the upstream every second, and by our reading, on a silent link it was that question which held the page at `current`.
 Each list now has a loop of its own, and says how old it is once that matters. A leaf asks about zones every two minutes, or when the operator does.
 
 ## What still stands in the way

@@ -358,6 +358,7 @@ Some numbers were never used.
 | 800 | [Playing locks, leases, queues and bookings against real nodes](800-playing-locks.md) |
 | 810 | [Testing slow folds, the new coder and the log's end from outside](810-testing-folds-and-the-coder-from-outside.md) |
 | 820 | [What a redraw of 9,600 histories showed](820-what-a-redraw-showed.md) |
+| 890 | [The fleet, from the shore](890-the-fleet-from-the-shore.md) |
 
 ## Bugs that are fixed
 
