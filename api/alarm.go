@@ -32,6 +32,9 @@ const (
 	AlarmListUncopied   AlarmCode = "list_uncopied"
 	AlarmListAgeing     AlarmCode = "list_ageing"
 
+	AlarmFilesShort AlarmCode = "files_short"
+	AlarmFilesLost  AlarmCode = "files_lost"
+
 	AlarmLagging           AlarmCode = "lagging"
 	AlarmWritesNotLeaving  AlarmCode = "writes_not_leaving"
 	AlarmPeerWritesLate    AlarmCode = "peer_writes_late"
@@ -74,7 +77,7 @@ func AlarmCodes() []AlarmCode {
 		AlarmJoinBlocked, AlarmJoinedWithoutMajority, AlarmSoleVoterAlone, AlarmCopyUnconfirmed, AlarmTicketUnmatched,
 		AlarmRemoved, AlarmCertificateRevoked, AlarmAPICertificate, AlarmDuplicateName, AlarmOtherSwarm, AlarmOtherProtocol, AlarmUpgradeNeeded,
 		AlarmClockWrong, AlarmDocumentOversized, AlarmDocumentLittered, AlarmHomeClosed, AlarmForeignWrite,
-		AlarmBudgetSpent, AlarmUpstreamRefuses, AlarmListAgeing,
+		AlarmBudgetSpent, AlarmUpstreamRefuses, AlarmListAgeing, AlarmFilesShort, AlarmFilesLost,
 	}
 }
 

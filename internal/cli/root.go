@@ -55,6 +55,7 @@ or in the file named by --config. Flags win over variables, and those over the f
 		totalsCommand(),
 		indexCommand(),
 		ruleCommand(),
+		fileCommand(),
 		watchCommand(),
 		changesCommand(),
 		sinkCommand(),

@@ -103,6 +103,9 @@ func describeUnshared(u api.Unshared) string {
 	if u.Superseded > 0 {
 		parts = append(parts, fmt.Sprintf("%d superseded values", u.Superseded))
 	}
+	if u.Files > 0 {
+		parts = append(parts, fmt.Sprintf("%d files", u.Files))
+	}
 	if len(u.Lists) > 0 {
 		parts = append(parts, "perhaps the superseded lists of "+someNames(u.Lists))
 	}
@@ -223,6 +226,9 @@ func printStatus(c *call, s api.Status) error {
 	} else {
 		printRow(table, "neighbours", someNames(neighbours))
 		printRow(table, "network", networkRole(s.Reachable))
+	}
+	if s.Files != nil {
+		printRow(table, "files", describeFiles(s.Files))
 	}
 	if s.Leaves > 0 {
 		printRow(table, "leaves", fmt.Sprint(s.Leaves))

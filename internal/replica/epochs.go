@@ -281,6 +281,7 @@ func (r *Replica) afterNewEpoch(folded bool) {
 	folded = folded && parent != nil && parent.Format == r.manifest.Format // a new format may read any document differently
 	r.observeHomecoming()
 	r.chores.swapped()
+	r.files.keep.TouchAll()
 	r.tidying.swapped(r.epoch, r.host.Now())
 	r.tellWatchers(folded)
 }

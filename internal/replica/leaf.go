@@ -103,6 +103,7 @@ func (l *leafing) tick() {
 	r.homes.Tick()
 	l.hurryForHomes()
 	r.reporter.Tick()
+	r.tendFiles()
 	r.ask.Tick()
 	r.rejoin.Tick()
 	if r.holder != nil {

@@ -10,6 +10,7 @@
 //	aside    keeps the values that have left the documents
 //	lapsed   brings it those that deadlines take
 //	home     gives final answers for the zones whose home this is, and asks for the others'
+//	keep     brings files' bytes to their keepers, and to whoever asks
 //	rules    tells the swarm which rules this site enforces
 //	fleet    tells every full node how each site is
 //	leaf     serves leaves, or on a leaf stands in for the first three
@@ -81,6 +82,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica/rules"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
+	"github.com/tidewater-freight/tideline/internal/storage/blob"
 	"github.com/tidewater-freight/tideline/internal/storage/extract"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -93,6 +95,9 @@ type Config struct {
 	Advertise string
 	Seeds     []string
 	NoVote    bool // explained at its flag, in cli/serve.go
+	// Keeper offers to keep files. FileCacheBytes is [keep.Config.CacheBytes].
+	Keeper         bool
+	FileCacheBytes int64
 	// Serial, if set, returns that of the node's present certificate. It is called on any goroutine.
 	Serial func() string
 	// Leaf makes the node one, if it names an upstream.
@@ -212,6 +217,7 @@ type Replica struct {
 	spreads        []*spread
 	chores         chores
 	tidying        tidying
+	files          filing
 	spending       spending
 	startedAt      time.Time
 	clock          *walltime.Clock
@@ -242,8 +248,8 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	sc.IsLeaf = cfg.isLeaf()
 	sc.Applied, sc.Ingesting, sc.Rejudged, sc.Wall = r.applied, r.ingesting, r.rejudged, r.TimeOfDay
 
-	err := cmp.Or(r.openLists(&sc), r.openLapsed())
-	if err != nil {
+	blobs, err := blob.Open(sc.FS)
+	if err = cmp.Or(err, r.openLists(&sc), r.openLapsed()); err != nil {
 		return nil, err
 	}
 	if err = r.openStore(ctx, sc); err != nil {
@@ -309,6 +315,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	}
 	r.reporter = r.newReporter()
 	r.openFleet()
+	r.openFiles(blobs)
 	r.sync.may = r.may
 	r.sync.judged = r.relay.NoteApplied
 
@@ -336,6 +343,7 @@ func (r *Replica) Front() *front.Front { return r.front }
 // Close releases the disk. The loop and its jobs must have ended.
 func (r *Replica) Close() error {
 	r.rejoin.Close()
+	r.files.keep.Close()
 	r.relay.Release()
 	r.homecoming.Close()
 	r.absence.keepParent(nil)
@@ -382,6 +390,7 @@ func (r *Replica) Tick() {
 	r.lapsed.Tick()
 	r.homes.Tick()
 	r.reporter.Tick()
+	r.tendFiles()
 	r.ask.Tick()
 	r.rejoin.Tick()
 	r.advance()
@@ -409,6 +418,8 @@ func (r *Replica) LinkUp(link host.Link, peer host.Peer) {
 		r.leafEnd.LinkUp(link, peer)
 	case peer.Class == host.Live:
 		r.mesh.LinkUp(link, peer)
+	case r.mesh.Admits(peer) && r.files.keep.Links.Owns(link):
+		r.files.keep.Links.LinkUp(link, peer)
 	case r.mesh.Admits(peer):
 		if !r.ask.LinkUp(link) {
 			r.bulkLinkUp(link, peer)
@@ -424,6 +435,7 @@ func (r *Replica) LinkDown(link host.Link) {
 	r.leafEnd.LinkDown(link)
 	r.mesh.LinkDown(link)
 	r.ask.LinkDown(link)
+	r.files.keep.Links.LinkDown(link)
 	r.rejoin.LinkDown(link)
 	r.homecoming.Links.LinkDown(link)
 }
@@ -441,6 +453,9 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 	peer := r.links[link]
 	if peer.Class == host.Leaf {
 		return r.leafEnd.route(link, frame)
+	}
+	if peer.Class == host.Bulk && r.mesh.Admits(peer) && r.isForKeep(link, frame) {
+		return r.files.keep.Receive(link, frame)
 	}
 	if peer.Class == host.Bulk && r.ask.IsBypass(link, frame) {
 		r.rejoin.LinkDown(link) // which may have taken it for a fetcher's

@@ -56,6 +56,9 @@ func (r *Replica) Status(fullClock bool) api.Status {
 			s.Applied[w.String()] = uint64(seq)
 		}
 	}
+	var ofFiles []api.Alarm
+	s.Files, s.Unshared.Files, ofFiles = r.FileStatus()
+	s.Raise(ofFiles...)
 	health := r.store.Health()
 	s.Raise(slices.Concat(health.Alarms, r.mesh.Alarms(), r.relay.Alarms(), vote.Alarms, r.ownAlarms())...)
 	if vote.Stall != "" && r.catchup.MayBeOutgrown() { // the vote's own account would ask for this node to be brought back

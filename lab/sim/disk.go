@@ -69,6 +69,7 @@ type disk struct {
 	// listed is the values that have been listed under its depot's name while it was in use.
 	listed       supersededList
 	dropped      []store.Superseded // which a list shows only from their epoch on
+	filesWounded bool               // one that has a client's file has been damaged
 	asideWounded bool               // a file of theirs has been damaged
 
 	// owedEpoch is the oldest epoch that it may serve, if it began empty.

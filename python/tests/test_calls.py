@@ -1,6 +1,7 @@
 """Each call, at a node that stays up."""
 
 import datetime
+import io
 import math
 import pathlib
 import re
@@ -34,6 +35,17 @@ class TestCalls(SwarmTest):
             self.assertEqual((read["key"], read["doc"], read["version"]), (key, doc, receipt["version"]))
             self.assertIn(key, [found["key"] for found in self.db.scan(key)])
         self.assertEqual([found["key"] for found in self.db.scan()], sorted(keys, key=str.encode))
+
+    def test_files_come_back_as_they_went(self) -> None:
+        for content in (b"", bytes(range(256)) * 5000):
+            source, out = io.BytesIO(b"skipped" + content), io.BytesIO()
+            source.seek(7)
+            receipt = self.db.put_file("visit/7 ⚓", source)
+            self.assertEqual((self.db.get_file("visit/7 ⚓", out), out.getvalue()), (receipt["upload"], content))
+            self.assertEqual([(f["key"], f["size"]) for f in self.db.files("visit/")], [("visit/7 ⚓", len(content))])
+        self.db.delete_file("visit/7 ⚓")
+        with self.assertRaises(tideline.NotFound):
+            self.db.get_file("visit/7 ⚓", io.BytesIO())
 
     def test_edits_conditions_and_deadlines(self) -> None:
         version = self.db.put("crane/7", {"ship": "Ada"}, if_absent=True, ttl=datetime.timedelta(hours=1))["version"]

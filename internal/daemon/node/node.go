@@ -61,6 +61,9 @@ type Config struct {
 	// The link's capacity. Zero means unknown.
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
 	NoVote                                 bool
+	// Keeper and FileCacheBytes are as [replica.Config] explains.
+	Keeper         bool
+	FileCacheBytes int64
 	// Memory sizes the buffers and caches. Zero means [memory.Standard].
 	Memory memory.Budget
 	// Processor, if set, is told how much of it the node needs. The servers must have their clients give way to it.
@@ -168,6 +171,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: cores.Count(), Hub: watch.NewHub(), Machine: machine.describe, Aside: cfg.Superseded, Lapsed: cfg.Lapsed,
 		Homecoming: cfg.Homecoming, Busy: cfg.Processor.LoopShare, Leaf: cfg.Leaf, Share: cred.Share(), Serial: func() string { return cred.Identity().Serial },
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
+		Keeper: cfg.Keeper, FileCacheBytes: cfg.FileCacheBytes,
 		Relay: relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
 	}
 	n.pair(cfg, &rc)
@@ -185,7 +189,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Dir: filepath.Join(cfg.DataDir, derivedDir), Front: n.Front, Log: sc.Log,
 		Rejoining: n.rejoining, HasRoom: hasRoom, Damaged: n.replica.Store().Raise,
 	})
-	n.lists = &lists.Lists{Name: sc.Name, Aside: n.replica.Aside(), Lapsed: n.replica.Lapsed(), Front: n.Front, GetAtHome: n.GetAtHome, WriteAtHome: n.writeAnywhere, OnLoop: n.onLoop, Stopped: n.stopped, Members: n.Members}
+	n.lists = &lists.Lists{Name: sc.Name, Aside: n.replica.Aside(), Lapsed: n.replica.Lapsed(), Front: n.Front, GetAtHome: n.GetAtHome, WriteAtHome: n.writeAnywhere, OnLoop: n.onLoop, Stopped: n.stopped, Members: n.Members, Files: n.filesFor}
 	carried := n.carryOver(cfg.DataDir)
 
 	var ctx context.Context

@@ -27,6 +27,7 @@ type Backend interface {
 	token.Settings
 	Homes
 	Rules
+	Files
 
 	// HasKeysFrom reports whether the node still has the disk that would know of a write from so long ago.
 	HasKeysFrom(ago time.Duration) bool

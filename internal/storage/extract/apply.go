@@ -145,7 +145,7 @@ func (h *Holder) begin(r *wire.Reader) (err error) {
 		if next.outline, err = readOutline(r, h.pastCuts()); err != nil {
 			return fmt.Errorf("the outline of an extract: %w", err)
 		}
-		if o := next.outline; o.Extract.Keys != h.keys.Encode() || m != nil && (o.Genesis != m.Genesis && o.Genesis != h.follows || o.Number < m.Number || !o.Cut.Includes(m.Cut)) {
+		if o := next.outline; !h.isForShare(o) || m != nil && (o.Genesis != m.Genesis && o.Genesis != h.follows || o.Number < m.Number || !o.Cut.Includes(m.Cut)) {
 			return fmt.Errorf("the extract of epoch %d does not follow on from this leaf's", o.Number)
 		}
 		m = next.outline
@@ -228,7 +228,8 @@ func (h *Holder) build(ctx context.Context, want epoch.Hash) (*snapshot.Snapshot
 	built, err := h.store.Shelf().BuildExtract(ctx, h.refill.outline, h.drafts.over(ctx, base))
 	if err == nil {
 		var hash epoch.Hash
-		if hash, err = h.keys.hash(ctx, built); err == nil && hash == want {
+		keys := h.keys.withFiles(h.refill.outline.Extract.Keys != h.encoded)
+		if hash, err = keys.hash(ctx, built); err == nil && hash == want {
 			return built, nil
 		}
 		built.Close()

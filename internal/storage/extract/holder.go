@@ -143,7 +143,7 @@ func (h *Holder) Complete(v *view.View) error {
 	}
 	v.Told = s.told
 	v.Overlay.Join(s.changes, s.layer.number, s.reversals)
-	if v.Snapshot.Manifest().Extract.Keys == h.encoded { // of a prefix that it has lost, only its own changes are left, until an epoch has them
+	if h.isForShare(v.Snapshot.Manifest()) { // of a prefix that it has lost, only its own changes are left, until an epoch has them
 		v.Overlay.Hide(func(key string) bool { return key < crdt.SystemPrefix && !h.keys.Read.Has(key) })
 	}
 	return nil

@@ -25,6 +25,9 @@ func keysOf(s share.Share) keys {
 	// These four name only depots, writers, changes and hashes.
 	all := append([]string{view.RosterPrefix, view.IntroductionPrefix, crdt.GivenUpPrefix, store.ListedPrefix}, s.Read...)
 	for _, prefix := range s.Read {
+		if s.Files && !strings.Contains(prefix, view.FileSeparator) {
+			all = append(all, view.FilePrefix+prefix)
+		}
 		if names, _, some := zonesUnder(prefix); some {
 			all = append(all, zone.RecordPrefix+names, zone.GrantPrefix+names)
 		}
@@ -35,6 +38,14 @@ func keysOf(s share.Share) keys {
 		}
 	}
 	return keys{s, share.PrefixesOf(all...)}
+}
+
+// withFiles is the same share, with or without its files' descriptions. Release 0.4.0 knows of none, at
+// either end of a link, so an upstream adds them only in format 11, and for a leaf that is upgraded.
+func (k *keys) withFiles(files bool) keys {
+	s := k.Share
+	s.Files = files
+	return keysOf(s)
 }
 
 // zonesUnder returns how the names of the zones that a prefix meets must start, taking each with its slash.
@@ -63,6 +74,9 @@ func endOf(prefix string) string {
 func (k *keys) checkWrite(key string) error {
 	if key < crdt.SystemPrefix {
 		return k.CheckWrite(key)
+	}
+	if name, isFile := strings.CutPrefix(key, view.FilePrefix); isFile {
+		return k.CheckWrite(view.FileKey(name))
 	}
 	for _, prefix := range []string{zone.RecordPrefix, zone.GrantPrefix, zone.LapsingPrefix + api.HomePrefix, zone.ReceiptsPrefix} {
 		if rest, isHomes := strings.CutPrefix(key, prefix); isHomes {

@@ -40,7 +40,7 @@ func (s Sizes) withDefaults() Sizes {
 // Source makes the updates for one leaf, on one link. It takes every part that it has made to have been
 // applied, until it is given another position. It is for one goroutine at a time, and must be closed.
 type Source struct {
-	// TellsRules may be set before the first update, for a leaf whose release knows of rules.
+	// TellsRules may be set before the first update, for a leaf whose release knows of rules, and so of files.
 	TellsRules bool
 
 	store *store.Store
@@ -127,6 +127,9 @@ func (s *Source) begin(ctx context.Context, v *view.View) (part []byte, isLast b
 	if s.seen != nil && !v.Overlay.Extends(*s.seen) {
 		s.seen = nil
 	}
+	if !s.keys.Files && s.TellsRules && v.Format() >= epoch.Format11 {
+		s.keys = s.keys.withFiles(true)
+	}
 	if err := cmp.Or(s.checkAhead(v), s.keys.checkJudged(v)); err != nil {
 		return nil, false, err
 	}
@@ -158,7 +161,7 @@ func (s *Source) checkAhead(v *view.View) error {
 
 func (s *Source) hasExtractOf(id epoch.ID) bool {
 	has := &s.leaf.extracted
-	return s.leaf.epoch == id && slices.Equal(has.Read, s.keys.Read) && slices.Equal(has.Write, s.keys.Write)
+	return s.leaf.epoch == id && slices.Equal(has.Read, s.keys.Read) && slices.Equal(has.Write, s.keys.Write) && has.Files == s.keys.Files
 }
 
 func (s *Source) gathering(v *view.View) *gathering {

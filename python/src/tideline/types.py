@@ -153,3 +153,21 @@ class Fleet(TypedDict):
     time: str
     cut_off: bool
     sites: list[Site]
+
+
+class File(TypedDict):
+    key: str
+    upload: str
+    sha256: str
+    size: int
+    node: str
+    time: str
+    conflicts: NotRequired[list["File"]]
+
+
+class FileReceipt(View):
+    upload: str
+    sha256: str
+    size: int
+    change: str
+    copies: NotRequired[int]
