@@ -48,7 +48,9 @@ func (r *Replica) stage() api.Stage {
 func (r *Replica) isAdopting() bool { return r.chores.superblock.running && r.newest() != r.epoch }
 
 // awaitsProcessor is [relay.Config.AwaitsProcessor].
-func (r *Replica) awaitsProcessor() bool { return r.rejoin.Building() || r.isAdopting() }
+func (r *Replica) awaitsProcessor() bool {
+	return r.rejoin.Building() || r.isAdopting() || r.taker.IsBusy()
+}
 
 // expectsSwap is [plan.Facts.Behind].
 func (r *Replica) expectsSwap() bool {

@@ -139,7 +139,7 @@ func (o *server) favourLaggards(now time.Time) {
 			known = max(known, u.to)
 		}
 		for j, p := range o.peers {
-			if o.inStep(p) && o.mayNeedRun(w, o.position(w.on(p)), known) {
+			if o.mayOffer(p) && o.mayNeedRun(w, o.position(w.on(p)), known) {
 				lacks[j]++
 			}
 		}

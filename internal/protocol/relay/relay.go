@@ -26,7 +26,7 @@
 //	remnant.go                           what both ends keep of a run through an outage
 //	remainder.go, parent.go              the last of a cut's changes, for a node that an epoch has overtaken
 //	crowd.go                             who packs which run, when many nodes lack the same
-//	ahead.go                             runs that are packed while their receiver ends its fetch
+//	ahead.go, carry.go                   runs that are packed, and passed on, while their receiver ends its fetch
 //	serve.go, burst.go, pack.go          the serving half: what neighbours have asked for
 //	encode.go, unpack.go                 rows to the bytes of a run, and those bytes into the store
 //	report.go, report_codec.go           clocks, requests and notices on a link
@@ -106,7 +106,7 @@ type Config struct {
 	// a use for its inbox. It only slows a real one, so set it only in tests.
 	// See journal/740-a-node-that-is-short-of-processor.md.
 	BatchTakes time.Duration
-	// OneCore says that jobs and the loop share a processor. AwaitsProcessor, if set, reports that the node's way to an epoch waits for it.
+	// OneCore says that jobs and the loop share a processor. AwaitsProcessor, if set, reports that an epoch or a backlog waits for it.
 	OneCore         bool
 	AwaitsProcessor func() bool
 	// PutsOffEagerly has live changes wait for such work however light they are. It gains the simulator a use for
@@ -173,6 +173,8 @@ type shared struct {
 	// and the whole swarm may be waiting for it, so unpacking does not compete with it. See journal 78.
 	// On a node that is swamped that job may take a minute, so there it does.
 	packingOwn bool
+	// packingSoleCopy is that, or the packing of a backlog that was handed in here.
+	packingSoleCopy bool
 }
 
 // New returns a relay with no epoch and no neighbours.
@@ -227,6 +229,7 @@ func (r *Relay) Reset() {
 	r.tail.clear()
 	r.dropParent()
 	r.out.discardPacking()
+	r.in.dropCargo()
 	r.in.remnants = nil
 	r.in.unpacker.queue = nil
 	r.in.unpacker.queuedBytes = 0

@@ -52,11 +52,11 @@ func (in *receiver) reviewStrain(now time.Time) {
 	}
 }
 
-// isPressed reports that the node's catching up waits for a job.
+// isPressed reports that the node's catching up waits for a job, or that the swarm's does.
 func (in *receiver) isPressed(now time.Time) bool {
 	k := &in.unpacker
 	runsWait := k.running && len(k.queue) > 0 && (now.Sub(k.queue[0].queuedAt) > runsWaitAtMost || in.cfg.PutsOffEagerly)
-	return runsWait || in.cfg.AwaitsProcessor != nil && in.cfg.AwaitsProcessor()
+	return runsWait || in.packingSoleCopy || in.cfg.AwaitsProcessor != nil && in.cfg.AwaitsProcessor()
 }
 
 // releaseSubscribers spares the neighbours that get changes through this node the wait for a stall.
