@@ -110,7 +110,7 @@ func (f *fetch) wantMissing(missing map[int]uint64) {
 	arrived := map[int]bool{}
 	f.arrivals = slices.DeleteFunc(f.arrivals, func(a arrival) bool {
 		since, isMissing := missing[rangeOf(a.piece)]
-		if isMissing && since == a.piece.Base {
+		if isMissing && since == sinceOf(a.piece) {
 			arrived[rangeOf(a.piece)] = true
 			return false
 		}

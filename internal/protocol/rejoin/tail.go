@@ -88,7 +88,7 @@ func (o *offer) leansOf(m *snapshot.Manifest, pieces []transfer.Piece) []string 
 	for i, p := range pieces {
 		if m.HasTailPart(sinceOf(p)) {
 			blob, _ := o.r.cache.get(cacheKey{o.id, transfer.Piece{Index: p.Index, Base: p.Base | lean}})
-			leans[i] = blob.Body
+			leans[i] = snapshot.WithoutTail(m, blob.Body)
 		}
 	}
 	return leans

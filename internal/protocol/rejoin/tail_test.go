@@ -68,3 +68,20 @@ func TestATailThatFailsCostsLittleAndNobodyIsBlamed(t *testing.T) {
 		t.Errorf("got %+v", stats)
 	}
 }
+
+func TestLookingAgainKeepsTheLeanPiecesThatAreOnTheirWay(t *testing.T) {
+	w := newWorld(t, shortValues(), simnet.Config{Path: slow})
+	w.holder(2)
+	d := w.add(1)
+	d.giveTail("z")
+	d.get(2)
+	for d.finished == 0 {
+		w.until("a lean piece", func() bool { return d.finished != 0 || d.fetch.hits > 0 && len(d.fetch.arrivals) > 0 })
+		d.LookAgain()
+		w.Run(50 * time.Millisecond)
+	}
+	w.await(2, d)
+	if stats := d.Stats(); stats.DuplicateBytes > 0 || stats.FetchedBytes > w.netBytes(1, 2)/3 {
+		t.Errorf("got %+v", stats)
+	}
+}

@@ -19,6 +19,8 @@ import (
 type download struct {
 	set   *Set
 	piece Piece
+	// wantedAs is the base that it had before [Set.Form].
+	wantedAs uint64
 	// origin sent the first block. Until one has, it is nil and the size is unknown.
 	origin *link
 	size   int
@@ -55,7 +57,7 @@ type request struct {
 }
 
 func (s *Set) begin(index int) *download {
-	d := &download{set: s, piece: Piece{index, s.bases[index]}, unasked: []int{0}}
+	d := &download{set: s, piece: Piece{index, s.bases[index]}, wantedAs: s.bases[index], unasked: []int{0}}
 	if s.Form != nil {
 		d.piece.Base = s.Form(d.piece)
 	}
@@ -193,7 +195,7 @@ func (d *download) restart() {
 	for len(d.requests) > 0 {
 		d.requests[0].cancel()
 	}
-	*d = download{set: d.set, piece: d.piece, solo: d.solo, restarts: min(d.restarts+1, 10), unasked: []int{0}}
+	*d = download{set: d.set, piece: d.piece, wantedAs: d.wantedAs, solo: d.solo, restarts: min(d.restarts+1, 10), unasked: []int{0}}
 }
 
 func (t *Transfer) receiveLack(l *link, s *Set, lack *message) {

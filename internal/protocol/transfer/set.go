@@ -236,7 +236,7 @@ func (s *Set) HaveNothing() {
 
 // Want asks for a piece, in place of any other form of it.
 func (s *Set) Want(p Piece) {
-	if d := s.download(p.Index); d != nil && d.piece == p {
+	if d := s.download(p.Index); d != nil && d.wantedAs == p.Base {
 		return
 	}
 	s.Unwant(p.Index)
