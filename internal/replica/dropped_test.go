@@ -244,13 +244,15 @@ func restoreTwice(t *testing.T, isCopied, isLater bool, wait time.Duration) (isS
 }
 
 // A depot that is slow to get the epoch has meanwhile joined the cut's changes with later ones. Its search then misses
-// the dropped values that have since been overwritten, so custodians list them all.
+// the tail's dropped values that have since been overwritten, so custodians list them all.
 func TestADepotThatHasWrittenMuchSinceTheCutListsJustWhatAQuickOneWould(t *testing.T) {
-	c, stayer, _ := rivalsWith(t, func(i int, d *depot) {
+	c, stayer, returner := rivalsWith(t, func(i int, d *depot) {
 		if i == 1 {
 			d.overlay.MemtableChanges = 200
 		}
 	})
+	stayer.setStatus("rewritten", "beaten in the tail")
+	returner.setStatus("rewritten", "wins again")
 	c.healUntil(func(s homecoming.Stats) bool { return s.Shards > 0 })
 	c.world.Isolate(stayer.node)
 	stayer.setStatus("rewritten", "after the cut")
