@@ -358,6 +358,9 @@ Some numbers were never used.
 | 800 | [Playing locks, leases, queues and bookings against real nodes](800-playing-locks.md) |
 | 810 | [Testing slow folds, the new coder and the log's end from outside](810-testing-folds-and-the-coder-from-outside.md) |
 | 820 | [What a redraw of 9,600 histories showed](820-what-a-redraw-showed.md) |
+| 830 | [Why the parent's difference doubled](830-why-the-parents-difference-doubled.md) |
+| 831 | [Differences that use the tail](831-differences-that-use-the-tail.md) |
+| 832 | [What a fetch costs a core, and what is left in the coder](832-what-a-fetch-costs-a-core.md) |
 | 890 | [The fleet, from the shore](890-the-fleet-from-the-shore.md) |
 
 ## Bugs that are fixed

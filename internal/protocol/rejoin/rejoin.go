@@ -5,7 +5,7 @@
 // manifest. Each of the others is one key range, as its difference from an epoch
 // that the fetcher already has. The manifest must hash to the epoch's ID, and each
 // range must rebuild to its hash in the manifest. Only ranges that have done so
-// are offered to others.
+// are offered to others. A node that holds the epoch's changes is spared their values: see tail.go.
 //
 // This is state transfer checked by a Merkle tree, as in PBFT (Castro and Liskov,
 // "Practical Byzantine Fault Tolerance and Proactive Recovery", 2002, section 6.2).
