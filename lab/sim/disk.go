@@ -15,8 +15,10 @@ import (
 // recoverWithin is how long a depot may go on refusing writes once its disk works again.
 const recoverWithin = 5 * time.Second
 
-// scratchFile takes the undecided transactions that outgrow their memory.
-const scratchFile = "snapshots/scratch"
+// isScratch reports whether a file takes undecided transactions that have outgrown their memory, or is one of an annex.
+func isScratch(name string) bool {
+	return name == "snapshots/scratch" || strings.HasPrefix(name, "claims")
+}
 
 // areas are the parts of a data folder.
 var areas = []string{"log", "overlay", "ledger", "receipts", "snapshots", "superblock", "vote", "aside", "lapsed"}
@@ -132,7 +134,7 @@ func (k *disk) change(op, name string, call func() error) error {
 // Create implements [vfs.FS].
 func (k *disk) Create(name string) (vfs.File, error) {
 	f := &file{disk: k, name: name}
-	if name == scratchFile {
+	if isScratch(name) {
 		k.marks[markSpilled]++
 	}
 	if name == "superblock.tmp" || name == "ends.tmp" { // the second amends a superblock with the end of the log
@@ -197,7 +199,7 @@ type file struct {
 
 func (f *file) ReadAt(b []byte, at int64) (int, error) {
 	if f.disk.readFails != nil && f.disk.readFails() {
-		if f.name == scratchFile {
+		if isScratch(f.name) {
 			f.disk.marks[markScratchFailed]++
 		}
 		return 0, memfs.ErrInjected

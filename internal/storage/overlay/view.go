@@ -182,6 +182,15 @@ func (v *View) UptoFrom(ctx context.Context, cut clock.Vector, from string) (ite
 	return scan(ctx, excerpts, sifts, from), nil
 }
 
+// Between is like Upto, but may leave out any change that an earlier clock covers.
+func (v *View) Between(ctx context.Context, had, cut clock.Vector) (iter.Seq2[crdt.Doc, error], error) {
+	excerpts, sifts, err := v.upto(cut)
+	if err != nil {
+		return nil, err
+	}
+	return scan(ctx, slices.DeleteFunc(excerpts, func(s excerpt) bool { return s.isWithin(had) }), sifts, ""), nil
+}
+
 func (v *View) upto(cut clock.Vector) ([]excerpt, crdt.Sifts, error) {
 	wanted := extent{}
 	for _, d := range cut.Dots() {

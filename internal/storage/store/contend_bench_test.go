@@ -85,11 +85,11 @@ func bookerIn(tb testing.TB, data string, now *time.Time) *booker {
 }
 
 // asHeard puts spans in the order in which one node hears of them. Most writers' take up to a second, and one in ten up to ten.
-func asHeard(spans []crdt.Span) []crdt.Span {
+func asHeard(spans []crdt.Span, perSec int) []crdt.Span {
 	order, lags, dice := make([][2]int, len(spans)), map[clock.WriterID]int{}, rand.New(rand.NewPCG(1, 0))
 	for i, span := range spans {
 		if lags[span.Writer] == 0 {
-			lags[span.Writer] = 1 + dice.IntN(contendPerSec*(1+dice.IntN(10)/9*9))
+			lags[span.Writer] = 1 + dice.IntN(perSec*(1+dice.IntN(10)/9*9))
 		}
 		order[i] = [2]int{i + lags[span.Writer], i}
 	}
@@ -107,7 +107,7 @@ func BenchmarkContend(b *testing.B) {
 	t, data := loadContend(b)
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(1 << 30)) // a node's, and the input
-	tail, ballot := asHeard(t.Tail), asHeard(t.Ballot)
+	tail, ballot := asHeard(t.Tail, contendPerSec), asHeard(t.Ballot, contendPerSec)
 	run := func(name string, play func(b *testing.B, d *booker)) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

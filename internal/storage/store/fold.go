@@ -90,7 +90,9 @@ func (f *Folding) Fold(ctx context.Context, lapses Lapses) (_ epoch.ID, err erro
 	if err != nil {
 		return epoch.ID{}, err
 	}
-	changes.Headway = f.headway
+	start, done := s.judge.StartFold(ctx, v, plan.Cut, f.headway)
+	defer done()
+	changes.Headway, changes.Start = f.headway, start
 	snap, err := s.shelf.FoldKeeping(ctx, v.Snapshot, changes, plan, s.byDepot(v, lapses))
 	if err != nil {
 		return epoch.ID{}, err

@@ -19,6 +19,7 @@ type racers struct {
 	state    crdt.State
 	dice     *rand.Rand
 	bays     int
+	holds    int // that each depot keeps
 	ttlMs    int64
 	nowMs    int64
 	steps    int64
@@ -53,7 +54,7 @@ type flyingWrite struct {
 
 func newRacers(tb testing.TB, seed uint64, depots, bays int, beganMs, ttlMs int64) *racers {
 	f := &racers{
-		Outlook: crdt.Committed{}, tb: tb, dice: rand.New(rand.NewPCG(seed, 0)), bays: bays, ttlMs: ttlMs, nowMs: beganMs,
+		Outlook: crdt.Committed{}, tb: tb, dice: rand.New(rand.NewPCG(seed, 0)), bays: bays, holds: max(2, bays*workload.BerthsPerBay/9/600), ttlMs: ttlMs, nowMs: beganMs,
 		ousted: map[string]*fleetHold{}, landed: clock.Vector{}, docs: map[string][]crdt.Entry{}, replay: crdt.NewReplay(nil),
 	}
 	for range depots {
@@ -103,14 +104,14 @@ func (f *racers) race(writes int) []crdt.Span { return f.raceOn(writes)[:writes]
 // raceOn returns a few more, so that it can be called again.
 func (f *racers) raceOn(writes int) (spans []crdt.Span) {
 	const lagMs, perSec = 500, 5
-	beganMs, depots, holds := f.nowMs, int64(len(f.depots)), max(2, f.bays*workload.BerthsPerBay/9/600)
+	beganMs, depots := f.nowMs, int64(len(f.depots))
 	for step := int64(0); len(spans) < writes; step++ {
 		if f.nowMs = beganMs + step*1000/perSec/depots; step%16 == 0 {
 			spans = f.land(spans)
 		}
 		f.steps++
 		n := f.dice.IntN(len(f.depots))
-		if dueMs := f.nowMs + lagMs/2 + lagMs*int64(n)/depots; len(f.depots[n].held) < holds {
+		if dueMs := f.nowMs + lagMs/2 + lagMs*int64(n)/depots; len(f.depots[n].held) < f.holds {
 			f.book(&fleetHold{fleetBooking{depot: n}, fmt.Sprintf(`{"booking":%d}`, 1e9+f.steps-1)}, dueMs)
 		} else {
 			f.renewOrRelease(&f.depots[n], dueMs)

@@ -326,7 +326,7 @@ func (s *Store) Close() (err error) {
 		_ = s.next.Close() // it is empty
 	}
 	s.restating.close()
-	s.judge.Reset()
+	s.judge.Close()
 	s.recent.Clear()
 	s.overlay.Close()
 	if s.snapshot != nil {
