@@ -355,6 +355,7 @@ Some numbers were never used.
 | 781 | [A client for Python](781-a-python-client.md) |
 | 782 | [How long a watcher rests](782-how-long-a-watcher-rests.md) |
 | 790 | [Shared keys and claims on 600 nodes](790-shared-keys-and-claims-on-600-nodes.md) |
+| 870 | [Nothing begins again](870-nothing-begins-again.md) |
 | 800 | [Playing locks, leases, queues and bookings against real nodes](800-playing-locks.md) |
 | 810 | [Testing slow folds, the new coder and the log's end from outside](810-testing-folds-and-the-coder-from-outside.md) |
 | 820 | [What a redraw of 9,600 histories showed](820-what-a-redraw-showed.md) |

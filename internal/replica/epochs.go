@@ -94,6 +94,8 @@ func (r *Replica) advance() {
 		// The rest of its changes are on their way.
 	case r.epochs.fetching && (r.rejoin.Target() == target || r.worthFinishing()):
 		// The present fetch goes on.
+	case r.epoch.Number < r.rejoin.Recalled().Number && r.rejoin.Recalled().Number < target.Number:
+		r.finishRecalled()
 	default:
 		r.fetchCommitted(target)
 	}
@@ -121,6 +123,16 @@ func (r *Replica) fetchCommitted(target epoch.ID) {
 	})
 }
 
+// finishRecalled goes back to the ranges that the last process had in part. They will be a base for the newest epoch's, and theirs is never adopted.
+func (r *Replica) finishRecalled() {
+	r.epochs.fetching = true
+	r.fetch(r.rejoin.Recalled(), func(snap *snapshot.Snapshot, err error) {
+		if r.epochs.fetching = false; err == nil {
+			snap.Close()
+		}
+	})
+}
+
 // worthFinishing decides whether to go on with a fetch that a newer epoch has overtaken.
 // The ranges that it has verified count toward the newer epoch, so turning usually wastes
 // little. But the fetch may consist of a few large pieces, none of them complete.
@@ -133,7 +145,7 @@ func (r *Replica) worthFinishing() bool {
 	// After an outage, its sources need a moment to say that they still have it.
 	withinLeeway := p.Elapsed < r.epochs.leeway && r.host.Now().Sub(r.epochs.hopefulAt) < sourcesAnswerWithin
 	wouldWasteMuch := 4*p.BytesUnverified > p.BytesFetched
-	return withinLeeway || r.rejoin.Promising() && (nearlyDone || wouldWasteMuch)
+	return withinLeeway || r.rejoin.Promising() && (nearlyDone || wouldWasteMuch) || r.rejoin.WindDown()
 }
 
 func (r *Replica) fetch(id epoch.ID, done func(*snapshot.Snapshot, error)) {

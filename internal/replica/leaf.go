@@ -67,6 +67,7 @@ func (r *Replica) becomeLeaf() {
 		opts.Pace = leaf.DefaultPartialPace
 	}
 	l.Client = leaf.NewClient(r.host, opts, l, r.newSink(), r.log)
+	l.Outlast(r.transfer.Disk)
 	if l.loadAge(); r.holder != nil {
 		l.forwarder = l.newForwarder()
 	}

@@ -69,6 +69,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
+	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/fleet"
@@ -265,7 +266,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	if tc.ShortQueues = cfg.isLeaf(); cfg.isLeaf() && cfg.DownlinkBytesPerSec < fastLeafBytesPerSec {
 		tc.BlockBytes = cmp.Or(tc.BlockBytes, leafBlockBytes)
 	}
-	tc.Log = sc.Log
+	tc.Log, tc.Disk = sc.Log, resume.Open(h, sc.FS, sc.Log)
 	r.transfer = transfer.New(h, tc)
 	r.ask = r.newAsk()
 	r.homecoming = r.newHomecoming()
@@ -290,6 +291,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	rc.AllSilent = func() bool { return r.mesh.AllSilent() }
 	r.relay = relay.New(h, rc, &r.sync, r.transfer)
 	r.giver, r.taker = handin.NewGiver(h, handing{r}, r.transfer.Uplink, sc.Log), handin.NewTaker(h, handing{r}, sc.Log)
+	r.taker.Outlast(tc.Disk)
 	r.mesh = mesh.New(h, mesh.Config{
 		Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, Cores: cfg.Cores, Wall: cfg.Store.Wall,
@@ -344,6 +346,7 @@ func (r *Replica) Front() *front.Front { return r.front }
 func (r *Replica) Close() error {
 	r.rejoin.Close()
 	r.files.keep.Close()
+	r.transfer.Disk.Close()
 	r.relay.Release()
 	r.homecoming.Close()
 	r.absence.keepParent(nil)

@@ -45,6 +45,7 @@ const maxKeptEpochs = 5
 func (u *upstream) open(r *Replica) {
 	u.r, u.falls, r.leafEnd, r.company = r, r.store.Falls(), u, r.mesh
 	u.rounds, u.taker = rounds.New(r.host, feeding{handing{r}}, r.log), handin.NewLeafTaker(r.host, feeding{handing{r}}, r.log)
+	u.taker.Outlast(r.transfer.Disk)
 	u.partial, u.taker.Guard, u.taker.Failed = u.newFeeds(), u.guard, u.failed
 	u.Server = leaf.NewServer(r.host, leaf.ServerConfig{Feed: u.feed, Self: u.self, IsShutOut: u.isShutOut, Uplink: r.transfer.Uplink, WrittenBy: func(name string) []clock.Dot {
 		return r.catchup.KnownWritesOf(name).Dots()

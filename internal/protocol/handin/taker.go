@@ -56,6 +56,8 @@ type intake struct {
 	left     int      // of that parcel
 	queue    []parcel // whole, and in order; a job may have the first
 	busy     bool
+	// offered is the remnant that the giver has been told of.
+	offered resume.Point
 }
 
 // NewTaker returns a taker with nothing under way.
@@ -126,7 +128,8 @@ func (t *Taker) answer(in *intake, about []clock.Dot) {
 	a := answer{round: in.ask.round, received: in.received, held: held.Dots()}
 	if in.received == 0 {
 		if i := t.remnantFor(in); i >= 0 {
-			a.partial = resume.At(t.remnants[i].partial)
+			in.offered = resume.At(t.remnants[i].partial)
+			a.partial = in.offered
 		}
 	}
 	send(t.host, in.link, a)
@@ -143,7 +146,7 @@ func (t *Taker) add(in *intake, p piece) error {
 		return nil
 	}
 	if in.received == 0 {
-		if partial := t.takeRemnant(in); p.resumes && partial == nil { // it has just been dropped
+		if partial := t.takeRemnant(in); p.resumes && (partial == nil || resume.At(partial) != in.offered) { // it has just been dropped
 			t.refuse(in)
 			return nil
 		} else if p.resumes {

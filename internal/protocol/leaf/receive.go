@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 )
 
 // inflow is the update that a leaf is taking.
@@ -41,6 +42,14 @@ type inflow struct {
 type mark struct {
 	end
 	after int
+}
+
+// Outlast has the start of a part kept through a restart, and takes over that of the last process.
+func (c *Client) Outlast(disk *resume.Disk) {
+	list := func() []resume.Unfinished { return append(resume.Start("", c.partial), resume.Start("", c.remnant)...) }
+	for _, found := range disk.Register(resume.Updates, list) {
+		_, c.remnant = found.Start()
+	}
 }
 
 func (in *inflow) isIdle() bool { return !in.receiving && !in.applying && len(in.parts) == 0 }

@@ -32,6 +32,8 @@ func (r *Rejoin) build() {
 		f.apply()
 	case f.phase == Finishing:
 		f.finish()
+	case f.unrecorded && r.host.Now().Sub(f.recordedAt) > recordEvery: // the next range may be minutes away
+		f.apply()
 	}
 }
 
@@ -145,7 +147,7 @@ func (f *fetch) apply() {
 	f.arrivals = slices.Delete(f.arrivals, 0, len(batch))
 	builder, tail, began := f.builder, f.tail, f.r.host.Now()
 	records := began.Sub(f.recordedAt) > recordEvery
-	if records {
+	if f.unrecorded = !records; records {
 		f.recordedAt = began
 	}
 	var results []error
@@ -266,6 +268,7 @@ func (f *fetch) pause(err error) {
 	if f.failures == 0 {
 		f.r.cfg.Log.Warn("cannot store a fetched snapshot; will try again", "epoch", f.id, "error", err)
 	}
+	f.r.transfer.Disk.GiveWay()
 	f.failure = err
 	f.retryAt = f.r.backOff(firstRetry, longestRetry, f.failures)
 	f.failures++

@@ -35,6 +35,7 @@ type fetch struct {
 	phase      Phase
 	started    time.Time
 	recordedAt time.Time // when the builder last made its ranges durable
+	unrecorded bool      // it has verified some since
 	meter      meter
 	shelved    bool // the store may hold the snapshot already
 	manifest   *snapshot.Manifest
@@ -49,6 +50,9 @@ type fetch struct {
 	failure  error
 	failures int
 	retryAt  time.Time
+
+	windsDownUntil time.Time // see [Rejoin.WindDown]
+	isRecalled     bool      // see [Rejoin.Recalled]
 
 	guessed   int           // ranges asked for before the manifest came
 	left      int           // ranges not verified; zero until there is a builder
@@ -95,12 +99,12 @@ func (r *Rejoin) Fetch(id epoch.ID, base *snapshot.Snapshot, vet func(*snapshot.
 	if base != nil {
 		f.base = base.Retain()
 	}
-	switch {
+	switch f.takeRecalled(); {
 	case idOf(base) == id: // a repair
 		f.learn(base.Manifest(), encodeManifest(base))
 	case slices.Contains(r.shelf.Held(), id):
 		f.shelved = true
-	default:
+	case !f.isRecalled:
 		f.askBlind()
 	}
 	r.lastBase = idOf(base)
@@ -182,7 +186,7 @@ func (r *Rejoin) Target() epoch.ID {
 // accepts reports whether there is room for more pieces.
 func (f *fetch) accepts() bool {
 	set := f.offer.set
-	if f.heldBytes > 0 && f.heldBytes+set.Asked()*set.PieceBytes >= maxHeldBytes {
+	if f.heldBytes > 0 && f.heldBytes+set.Asked()*set.PieceBytes >= maxHeldBytes || f.r.host.Now().Before(f.windsDownUntil) {
 		return false
 	}
 	builderIsBehind := len(f.arrivals) > rangesPerJob

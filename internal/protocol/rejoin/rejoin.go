@@ -58,17 +58,20 @@ type Rejoin struct {
 
 	neighbours []neighbour
 	guests     []*guest
+	aloneAt    time.Time // when it last had no neighbour
 
 	// The client.
 	fetch    *fetch   // nil when idle
 	retired  []*fetch // ended, but still holding files
+	recalled recalled
 	lastBase epoch.ID // of the latest fetch
 	building bool     // a job is using a fetch's builder or base
 
 	// The server.
 	offers  []*offer // in the order that they get their next job
 	cache   cache
-	reading bool // a job is opening a snapshot or making differences
+	kept    []kept // oldest first
+	reading bool   // a job is opening a snapshot or making differences
 }
 
 type neighbour struct {
@@ -87,6 +90,7 @@ func New(h host.Host, cfg Config, shelf *snapshot.Shelf, t *transfer.Transfer) *
 	}
 	r := &Rejoin{host: h, cfg: cfg, shelf: shelf, transfer: t}
 	r.traffic = t.Register(host.TopicRejoin, r)
+	r.recall()
 	return r
 }
 
@@ -110,6 +114,9 @@ func (r *Rejoin) LinkDown(link host.Link) {
 	for _, o := range r.offers {
 		o.awaited = o.awaited || o.set.IsDownloader(link)
 	}
+	if r.keepPiecesFor(link); r.fetch != nil {
+		r.fetch.noteSource(link)
+	}
 	r.transfer.DropLink(link)
 	r.neighbours = slices.DeleteFunc(r.neighbours, func(n neighbour) bool { return n.link == link })
 	r.guests = slices.DeleteFunc(r.guests, func(g *guest) bool { return g.link == link })
@@ -122,6 +129,9 @@ func (r *Rejoin) LinkDown(link host.Link) {
 // so that a fast link does not wait for it.
 func (r *Rejoin) Tick() {
 	now := r.host.Now()
+	if !r.HasNeighbours() {
+		r.aloneAt = now
+	}
 	if f := r.fetch; f != nil {
 		f.meter.sample(now, f.receivedBytes())
 		f.seek(now)
@@ -132,6 +142,7 @@ func (r *Rejoin) Tick() {
 	}
 	r.dropIdleGuests(now)
 	r.cache.expire(now)
+	r.trimKept(now)
 	r.advance()
 	r.transfer.Advance()
 }

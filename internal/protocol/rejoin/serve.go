@@ -106,6 +106,8 @@ func (o *offer) refresh(now time.Time) {
 		o.set.TellPeers()
 	} else if wasStored {
 		o.set.Leave()
+	} else {
+		o.offerKept()
 	}
 }
 
@@ -143,6 +145,7 @@ func (o *offer) Read(p transfer.Piece) (transfer.Blob, transfer.Availability) {
 		return transfer.Blob{}, transfer.Lacking
 	}
 	if !o.stored && (o.fetch == nil || o.fetch.builder == nil) {
+		o.withdrawKept(p)
 		return transfer.Blob{}, transfer.Lacking
 	}
 	if !slices.Contains(o.requested, p) {
@@ -154,6 +157,9 @@ func (o *offer) Read(p transfer.Piece) (transfer.Blob, transfer.Availability) {
 // atHand finds a piece that needs no job.
 func (o *offer) atHand(p transfer.Piece) (transfer.Blob, bool) {
 	key := cacheKey{o.id, p}
+	if blob, ok := o.r.keptPiece(key); ok {
+		return blob, true
+	}
 	if blob, ok := o.r.cache.get(key); ok {
 		return blob, true
 	}

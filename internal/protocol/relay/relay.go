@@ -194,6 +194,7 @@ func New(h host.Host, cfg Config, s Store, t *transfer.Transfer) *Relay {
 	}
 	r := &Relay{shared: c, in: &receiver{shared: c}, out: &server{shared: c}}
 	c.traffic = t.Register(host.TopicRelay, r.in)
+	r.in.recoverRemnants()
 	return r
 }
 

@@ -23,8 +23,7 @@ type download struct {
 	wantedAs uint64
 	// origin sent the first block. Until one has, it is nil and the size is unknown.
 	origin *link
-	size   int
-	sum    uint64
+	content
 
 	// Invariant: each block is in exactly one of these three.
 	unasked  []int // offsets
@@ -37,6 +36,7 @@ type download struct {
 	// helped says that some block came from another link than the origin. If the
 	// piece then fails its checksum, it is fetched again solo to learn whose fault that is.
 	helped, solo bool
+	isResumed    bool // it has taken up a [remnant]
 }
 
 // request is a block that a link has been asked for.
@@ -184,14 +184,16 @@ func (d *download) requestAt(offset int) *request {
 
 // end forgets the download, finished or not.
 func (d *download) end() {
+	d.putAside()
 	for len(d.requests) > 0 {
 		d.requests[0].cancel()
 	}
 	d.set.downloads = slices.DeleteFunc(d.set.downloads, func(other *download) bool { return other == d })
 }
 
-// restart drops all that has come.
+// restart asks for a first block again, of whichever copy.
 func (d *download) restart() {
+	d.putAside()
 	for len(d.requests) > 0 {
 		d.requests[0].cancel()
 	}
@@ -236,7 +238,7 @@ func (t *Transfer) receiveBlock(l *link, topic host.Topic, s *Set, block *messag
 	now := t.host.Now()
 	t.inflow.Add(len(block.data))
 	if !l.isLocal {
-		t.downlink.charge(len(block.data))
+		t.downlink.noteBlock(len(block.data))
 	}
 	l.heardAt = now
 	d := s.downloadFor(block)
@@ -315,6 +317,9 @@ func (d *download) store(from *link, block *message, now time.Time) {
 		d.blocks = make([]string, d.size/blockBytes+1)
 		for offset := blockBytes; offset < d.size; offset += blockBytes {
 			d.unasked = append(d.unasked, offset)
+		}
+		if !d.solo {
+			d.resume()
 		}
 		s.PieceBytes += (d.size - s.PieceBytes) / 4
 		if !s.Urgent || d.piece.Index > 0 { // that one describes the others, and is not like them

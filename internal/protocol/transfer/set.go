@@ -198,6 +198,9 @@ func (s *Set) Have(index int) {
 	}
 }
 
+// Has reports whether a piece is on offer.
+func (s *Set) Has(index int) bool { return s.held.contains(index) }
+
 // HaveAll offers every piece.
 func (s *Set) HaveAll() {
 	if s.held.all {

@@ -30,6 +30,7 @@ type member struct {
 	lacks   bitset
 	retryAt time.Time
 	listed  bool // in link.useful
+	serving []serving
 }
 
 func (m *member) offers(index int) bool {

@@ -51,6 +51,14 @@ const (
 	// A flight is overtaken when one lands that left overtakenAfter later.
 	overtakenAfter = time.Second
 
+	// A piece of over fewBlocks is worth resuming. Once it has taken slowPiece it is worth finishing for an epoch
+	// that has been overtaken, and worth keeping at a source that has sent it for slowlyServed.
+	fewBlocks, slowPiece, slowlyServed = 4, 8 * time.Second, 2 * time.Second
+	// The blocks of pieces that have been given up are kept up to maxRemnantBytes, and until the node's links have been idle for remnantLife.
+	maxRemnantBytes, remnantLife = 64 << 20, 10 * time.Minute
+	// maxServing is how many pieces a source remembers for each peer.
+	maxServing = 8
+
 	// pingEvery is how often a link is timed while blocks are being asked of it.
 	pingEvery = 2 * time.Second
 	// A link whose sets had nothing to ask for is left alone for restPerSet each, unless it has news.
