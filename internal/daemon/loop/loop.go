@@ -299,7 +299,7 @@ func (l *Loop) Departed(link host.Link) int64 { return l.net.Departed(link) }
 func (l *Loop) IsLocal(link host.Link) bool { return l.net.IsLocal(link) }
 
 // Rates implements [host.Host].
-func (l *Loop) Rates() host.Rates { return host.Rates{} }
+func (l *Loop) Rates() host.Rates { return l.net.Rates() }
 
 // Quiet implements [host.Host].
 func (l *Loop) Quiet(link host.Link) time.Duration { return l.net.Quiet(link) }

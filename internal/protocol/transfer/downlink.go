@@ -9,7 +9,7 @@ const (
 	// payloadShare of a link is left once the headers of its packets, and of blocks, have had theirs.
 	payloadShare = 0.95
 	// A rate that has been found is that of a full link. So it gets only foundShare, which lets the queue drain.
-	foundShare = 0.85
+	foundShare = 0.88
 	// downlinkBurst is how much unused time requests may make up for. That much of a queue can build up in the modem.
 	downlinkBurst = 250 * time.Millisecond
 	// With no rate, a node may always ask for unprovenBytes at once, and for trickleBytesPerSec beyond what it has been sent.
