@@ -77,6 +77,8 @@ func TestAHandInOutlivesItsTaker(t *testing.T) {
 	t.Parallel()
 	swarm, ship := shipBehind(t, 2*time.Minute)
 	ship.world.Heal()
+	ship.await("its opening is over", ship.rejoin.HasNeighbours)
+	ship.world.Run(host.TickEvery)
 	ship.increment("k")
 	ship.handsIn(swarm, 5*time.Second)
 	i := slices.IndexFunc(swarm, func(d *depot) bool { return d.taker.Parcels() > 0 })

@@ -6,6 +6,7 @@
 //	compact  agrees on the next epoch, which every node folds for itself
 //	rejoin   fetches an epoch that this node could not fold
 //	handin   takes this node's own changes to the swarm meanwhile
+//	opening  starts both with the first hello
 //	homecoming folds a large return once, in shards
 //	aside    keeps the values that have left the documents
 //	lapsed   brings it those that deadlines take
@@ -67,6 +68,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
+	"github.com/tidewater-freight/tideline/internal/protocol/opening"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
 	"github.com/tidewater-freight/tideline/internal/protocol/resume"
@@ -180,6 +182,7 @@ type Replica struct {
 	rejoin   *rejoin.Rejoin
 	giver    *handin.Giver
 	taker    *handin.Taker
+	opening  *opening.Opening
 	transfer *transfer.Transfer
 	copies   *copies.Copies
 	ask      *ask.Ask
@@ -292,12 +295,13 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.relay = relay.New(h, rc, &r.sync, r.transfer)
 	r.giver, r.taker = handin.NewGiver(h, handing{r}, r.transfer.Uplink, sc.Log), handin.NewTaker(h, handing{r}, sc.Log)
 	r.taker.Outlast(tc.Disk)
+	r.opening = opening.New(h, opener{handing{r}})
 	r.mesh = mesh.New(h, mesh.Config{
 		Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, Cores: cfg.Cores, Wall: cfg.Store.Wall,
 		ClockRight: func() bool { return r.clock.Read().Wall.Right }, ClockSure: func() bool { return r.clock.Read().Wall.Sure },
 		ClockCorrection: func() time.Duration { return r.clock.Read().Correction }, ClockLeaps: r.clock.Leaps,
-		Trails: func(link host.Link) bool { return r.catchup.Trails(link) }, Log: sc.Log,
+		Trails: func(link host.Link) bool { return r.catchup.Trails(link) }, Open: r.opening.Open, Log: sc.Log,
 	}, neighbours{r})
 	r.rejoin = rejoin.New(h, rejoin.Config{
 		RoundTrip: r.mesh.RoundTrip,
@@ -377,6 +381,7 @@ func (r *Replica) Tick() {
 		r.giver.Tick()
 	}
 	r.taker.Tick()
+	r.opening.Tick()
 	r.tendStraggling()
 	r.relay.Tick()
 	if hung := r.store.Hung(); hung != nil { // no epoch can be adopted here
@@ -492,6 +497,7 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 		if frame.Topic == host.TopicHomecoming {
 			return r.receiveHomecoming(link, frame.Body)
 		}
+		defer r.fetchAtOnce(link)
 		return r.receiveRejoin(link, frame.Body)
 	}
 	return fmt.Errorf("unknown topic %d", frame.Topic)
@@ -521,6 +527,7 @@ func (r neighbours) NeighbourDown(link host.Link) {
 	r.relay.DropNeighbour(link)
 	r.giver.DropNeighbour(link)
 	r.taker.DropNeighbour(link)
+	r.opening.DropNeighbour(link)
 	r.homecoming.DropNeighbour(link)
 	r.compact.DropNeighbour(link)
 	r.copies.DropNeighbour(link)

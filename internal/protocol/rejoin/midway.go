@@ -149,12 +149,8 @@ func (r *Rejoin) WindDown() (goesOn bool) {
 	if f == nil || f.manifest == nil || f.failure != nil {
 		return false
 	}
-	patience := keptAnswersWithin
-	if r.cfg.RoundTrip != nil {
-		patience += 4 * r.cfg.RoundTrip()
-	}
 	isMidway, isObtainable := f.offer.set.Midway()
-	mayYetHear, wasWindingDown := now.Sub(r.aloneAt) < patience, now.Before(f.windsDownUntil)
+	mayYetHear, wasWindingDown := now.Sub(r.aloneAt) < keptAnswersWithin+r.dialTrips(), now.Before(f.windsDownUntil)
 	if f.isRecalled && r.transfer.HasRemnants() && (mayYetHear || f.offer.set.Seeders() == 0 && f.offer.set.Obtainable()) {
 		return true // it has yet to take up those pieces
 	}

@@ -91,7 +91,7 @@ func (f *fetch) seek(now time.Time) {
 		age := now.Sub(d.at)
 		isSeeder := set.IsSeeder(d.link) || r.transfer.IsAsked(d.link) && slices.Contains(f.lostSources, d.addr)
 		switch {
-		case !isSeeder && age > dialTimeout, r.transfer.IsStalled(d.link, dialTimeout):
+		case !isSeeder && age > dialTimeout+r.dialTrips(), r.transfer.IsStalled(d.link, dialTimeout):
 			r.closeBulk(d.link)
 		case age > slowDial && !f.widened && r.isNeighbour(d.addr): // it has become one since, and would give this node two turns
 			r.closeBulk(d.link)
@@ -124,6 +124,14 @@ func (f *fetch) widen(room int, now time.Time) {
 	for i := 0; f.widened && i < min(room, minGuests); i++ {
 		f.dialled = append(f.dialled, &dialled{link: r.host.Dial(only.addr, host.Bulk), addr: only.addr, at: now})
 	}
+}
+
+// dialTrips is the round trips from a dial to the first word of what its peer holds, and one to spare.
+func (r *Rejoin) dialTrips() time.Duration {
+	if r.cfg.RoundTrip == nil {
+		return 0
+	}
+	return 4 * r.cfg.RoundTrip()
 }
 
 func (r *Rejoin) isNeighbour(addr string) bool {

@@ -30,6 +30,8 @@ type offer struct {
 	readAt   time.Time
 	// awaited says that a fetcher's link has failed. It may be back, and if a newer epoch has come, nothing else keeps the snapshot for it.
 	awaited bool
+	// volunteersUntil is set by [Rejoin.Volunteer].
+	volunteersUntil time.Time
 
 	// requested waits for a job, oldest first. Failed could not be read, and has yet to be refused.
 	requested, failed []transfer.Piece
@@ -85,7 +87,7 @@ func (o *offer) refresh(now time.Time) {
 		o.set.TellPeers()
 		return
 	}
-	if o.set.Downloaders() == 0 {
+	if o.set.Downloaders() == 0 && !now.Before(o.volunteersUntil) {
 		if o.awaited && o.snap != nil && now.Sub(o.readAt) <= idleTimeout {
 			return
 		}

@@ -108,7 +108,7 @@ func (s *Set) goesBefore(other *Set) bool {
 func (s *Set) sizeClass() int { return bits.Len(uint(s.wanted.count()>>1)) / 4 }
 
 // rarestPiece picks a wanted piece that the link offers and few others do. But an
-// urgent set's first piece goes first: it describes the others.
+// urgent set's first piece goes first: it describes the others. Then come those that are on their way already.
 func (t *Transfer) rarestPiece(m *member) (best int, ok bool) {
 	s := m.set
 	if s.wanted.empty() {
@@ -116,6 +116,11 @@ func (t *Transfer) rarestPiece(m *member) (best int, ok bool) {
 	}
 	if s.Urgent && s.wanted.contains(0) && m.offers(0) {
 		return 0, true
+	}
+	for _, p := range m.volunteered {
+		if s.wanted.contains(p.Index) && s.bases[p.Index] == p.Base && m.offers(p.Index) {
+			return p.Index, true
+		}
 	}
 	fewest := math.MaxInt
 	compared := 0

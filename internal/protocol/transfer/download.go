@@ -97,7 +97,9 @@ func (d *download) request(l *link, offset int) *request {
 	l.requests = append(l.requests, q)
 	d.requests = append(d.requests, q)
 	d.claim(offset)
-	d.set.post(l, message{kind: kindRequest, piece: d.piece, offset: offset, length: t.blockBytes, sum: d.sum})
+	if !d.set.memberOn(l).takeVolunteered(d.piece, offset) {
+		d.set.post(l, message{kind: kindRequest, piece: d.piece, offset: offset, length: t.blockBytes, sum: d.sum})
+	}
 	return q
 }
 

@@ -31,6 +31,8 @@ type member struct {
 	retryAt time.Time
 	listed  bool // in link.useful
 	serving []serving
+	// volunteered has the pieces whose first blocks the peer is sending unasked, until they come or are requested.
+	volunteered []Piece
 }
 
 func (m *member) offers(index int) bool {

@@ -108,7 +108,7 @@ func New(h host.Host, cfg Config) *Transfer {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	u := uplink.New(h, cfg.UplinkBytesPerSec)
-	blockBytes := min(cmp.Or(cfg.BlockBytes, u.PieceBytes()), maxBlockBytes)
+	blockBytes := min(cmp.Or(cfg.BlockBytes, u.PieceBytes()), MaxBlockBytes)
 	t := &Transfer{
 		Uplink:      u,
 		Disk:        cfg.Disk,
@@ -218,9 +218,13 @@ func (t *Transfer) handle(l *link, topic host.Topic, m *message, later []message
 		l.receiveCancel(topic, m)
 	case kindCancelled:
 		t.receiveCancelled(l, set, m)
+	case kindVolunteer:
+		set.receiveVolunteer(l, m)
 	case kindLack:
+		set.memberOn(l).takeVolunteered(m.piece, m.offset)
 		t.receiveLack(l, set, m)
 	case kindBlock:
+		set.memberOn(l).takeVolunteered(m.piece, m.offset)
 		t.receiveBlock(l, topic, set, m)
 	case kindPing:
 		l.post(topic, &message{kind: kindPong})

@@ -87,8 +87,11 @@ const (
 	MaxPieces = 1 << 18
 	// maxPieceBytes is the most that a snapshot allows a range, which ends only between documents.
 	maxPieceBytes = 1 << 30
-	maxBlockBytes = 256 << 10
-	maxNameBytes  = 200
+	// MaxBlockBytes bounds a block.
+	MaxBlockBytes = 256 << 10
+	// MaxFirstRequests fill a link's first window, and bound the pieces that are volunteered.
+	MaxFirstRequests = firstWindowBlocks * firstGuessShare
+	maxNameBytes     = 200
 	// maxRequests may be unanswered on a link.
 	maxRequests = 256
 	// maxJoined bounds the sets that a peer has joined on one link.
