@@ -356,6 +356,8 @@ Some numbers were never used.
 | 782 | [How long a watcher rests](782-how-long-a-watcher-rests.md) |
 | 790 | [Shared keys and claims on 600 nodes](790-shared-keys-and-claims-on-600-nodes.md) |
 | 870 | [Nothing begins again](870-nothing-begins-again.md) |
+| 871 | [An opening](871-an-opening.md) |
+| 872 | [Finding the rate, and sounding a path](872-finding-the-rate.md) |
 | 800 | [Playing locks, leases, queues and bookings against real nodes](800-playing-locks.md) |
 | 810 | [Testing slow folds, the new coder and the log's end from outside](810-testing-folds-and-the-coder-from-outside.md) |
 | 820 | [What a redraw of 9,600 histories showed](820-what-a-redraw-showed.md) |
@@ -1209,6 +1211,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | security | [A value that was discarded could stay in a file at its own depot until that list next changed](bugs/settled-value-stays-on-its-owners-disk.md) |
 | 3 | security | [A write that waited behind a slow batch was made long after its token was revoked](bugs/waiting-write-outlives-its-revoked-token.md) |
 | 3 | crash or hang | [At a depot that was cut off, `WAIT`s whose clients had gone shut every Redis client out](bugs/abandoned-waits-shut-redis-clients-out.md) |
+| 3 | crash or hang | [A backlog never crosses a link that keeps failing for over a minute](bugs/backlog-never-crosses-a-link-with-outages-of-over-a-minute.md) |
 | 3 | crash or hang | [In a burst of large batches, requests wait over 30 s with no answer and no refusal](bugs/burst-of-batches-waits-over-30-s-unanswered.md) |
 | 3 | crash or hang | [A request to compact was never answered at a depot that was cut off between a decision and its snapshot](bugs/compact-hangs-at-a-depot-cut-off-in-mid-rollout.md) |
 | 3 | crash or hang | [Two removals at different depots, each allowed by itself, could leave a swarm that could not compact](bugs/concurrent-removals-end-compaction.md) |
@@ -1236,6 +1239,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [With one voter removed and its replacement away, a majority of the voters called itself offline](bugs/removed-voter-and-lost-newcomer-leave-a-majority-stale.md) |
 | 3 | crash or hang | [Restarted voters kept proposing a snapshot that no longer existed, and compaction stood still for many minutes](bugs/restarted-voters-keep-a-dead-candidate-alive.md) |
 | 3 | crash or hang | [A depot that fetches a backlog in many small runs takes all from one neighbour, and so can miss the minute](bugs/return-waits-40-s-before-its-homecoming.md) |
+| 3 | crash or hang | [One short outage leaves a depot stale for good, on a link that is two thirds full](bugs/short-outage-leaves-a-depot-stale-for-good-on-a-link-that-is-two-thirds-full.md) |
 | 3 | crash or hang | [A newcomer that has already gone silent gets a seat, so that one more lost voter stops compaction](bugs/silent-newcomer-gets-a-seat.md) |
 | 3 | crash or hang | [After reading everything again, the sink stopped at a row that a foreign key held](bugs/sink-stops-at-a-foreign-key-after-reading-everything-again.md) |
 | 3 | crash or hang | [A delete stops the sink, if another sink's table refers to it from a schema that it may not use](bugs/sink-stops-at-a-schema-that-it-may-not-use.md) |
@@ -1294,6 +1298,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [An export that has one document which a merge took past 1 MiB is refused by both imports](bugs/export-with-a-merged-document-cannot-be-imported.md) |
 | 3 | broken promise | [A depot that once failed to store a proposed epoch kept its neighbour stale for good](bugs/failed-fetch-of-a-proposal-leaves-a-depot-stuck.md) |
 | 3 | broken promise | [A batch stands in part, if its document is written again after a deadline that then falls](bugs/fallen-deadlines-successor-tears-a-batch.md) |
+| 3 | broken promise | [A fetch triples the round trips of a site's other applications, whatever `--downlink` says](bugs/fetch-triples-other-applications-round-trips-whatever-downlink-says.md) |
 | 3 | broken promise | [A compaction adds values to an expired document's quarantine entries, or takes some off](bugs/fold-changes-what-an-expired-document-lists.md) |
 | 3 | broken promise | [A compaction can add an empty entry to the quarantine of a document that has expired](bugs/fold-lists-a-copied-deadline-as-an-empty-entry.md) |
 | 3 | broken promise | [A compaction listed increments that a removal had taken, in a document that a claim had taken over](bugs/fold-lists-increments-that-a-replaced-removal-took.md) |
@@ -1317,6 +1322,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A batch with a condition stands in part, if another depot had found its document expired as part of a merged one](bugs/late-clearing-tears-a-batch-on-a-merged-document.md) |
 | 3 | broken promise | [A zone's late grants that increment one field and remove another are listed, but every retry of the entry gets 409](bugs/late-increment-beside-a-removal-cannot-be-retried.md) |
 | 3 | broken promise | [If a depot's certificate is revoked before its new one is in place, its leaves keep the alarm `upstream_refuses` after it is renewed and current again](bugs/leaf-calls-its-upstream-revoked-after-a-late-renewal.md) |
+| 3 | broken promise | [A leaf falls minutes behind beside one other download](bugs/leaf-falls-minutes-behind-beside-one-other-download.md) |
 | 3 | broken promise | [After a refound, a leaf whose monthly budget is spent sends none of its writes, and its alarms say that they still leave and that the ticket may be wrong](bugs/leaf-with-a-spent-budget-sends-nothing-after-a-refound.md) |
 | 3 | broken promise | [At a leaf, a page says that it is stale while each of its documents says that it is fresh](bugs/leafs-page-says-stale-while-its-documents-say-fresh.md) |
 | 3 | broken promise | [`/v1/members/NAME/writes` answers 404 for a leaf](bugs/leafs-writes-cannot-be-listed.md) |
@@ -1360,6 +1366,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A depot with a right clock can have its expired documents quarantined, though they raced nothing](bugs/right-clock-is-doubted-and-expired-values-are-listed.md) |
 | 3 | broken promise | [On slow links, rival ballots and two epochs in a row can keep a depot stale past the minute](bugs/rival-ballots-after-a-heal-outlast-the-minute.md) |
 | 3 | broken promise | [A depot that keeps retrying an unreadable table can take over a minute to hand over its writes](bugs/salvage-retries-hold-up-a-damaged-depots-writes.md) |
+| 3 | broken promise | [A site's second depot fetches by satellite what the first has](bugs/second-depot-of-a-site-fetches-by-satellite-what-is-next-door.md) |
 | 3 | broken promise | [The runbook for a lost majority left a survivor unable to start, if its third step was run twice](bugs/second-follow-line-stops-a-survivor.md) |
 | 3 | broken promise | [A write that was due is listed as expired if its depot writes again in sight of a shorter deadline](bugs/second-write-gets-a-due-write-listed.md) |
 | 3 | broken promise | [Discards of superseded values ignored the `Idempotency-Key`, and retries took one that had been used](bugs/settling-ignores-the-idempotency-key.md) |
