@@ -114,6 +114,7 @@ func TestNoClaimIsAnsweredWithinTheUncertaintyOfADeadline(t *testing.T) {
 	t.Parallel()
 	s := overSatellites(t, 2)
 	a := s[0]
+	s[0].node.Path.Loss, s[1].node.Path.Loss = 0, 0 // a reading that is sent twice is less certain by a round trip
 	var slept time.Duration
 	a.sleep = func(d time.Duration) { slept += max(d, 0) }
 	a.restartOn(a.disk)
