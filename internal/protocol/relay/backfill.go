@@ -229,7 +229,7 @@ func (u *run) Accepts() bool {
 		return false
 	}
 	if last := w.lastChosen(); last != nil { // only the next run of a long backlog may come beside it
-		return last.partial && u.suits(last.to) || u.isNearerThan(last)
+		return in.expectsSequel(last) && u.suits(last.to) || u.isNearerThan(last)
 	}
 	return in.isWorthWaitingFor(u) && !slices.ContainsFunc(w.runs, func(rival *run) bool { return rival.isCommonerThan(u) && in.isWorthWaitingFor(rival) })
 }
@@ -239,6 +239,9 @@ func (u *run) Accepts() bool {
 func (u *run) isCommonerThan(other *run) bool {
 	return u.state == offered && other.remnant == nil && u.set.Peers() > other.set.Peers() && u.set.Obtainable()
 }
+
+// expectsSequel reports that another run is likelier to follow one than a stream is. A straggler is streamed no heavy gap.
+func (in *receiver) expectsSequel(u *run) bool { return u.partial || in.remainder.straggles }
 
 // givesWay reports that a rival is coming too and is nearer its end, and that the link is too thin to carry both soon.
 func (u *run) givesWay() bool {
@@ -347,7 +350,7 @@ func (in *receiver) hold(u *run, packed string) {
 	w.noteProgress()
 	now := in.host.Now()
 	in.enqueue(w)
-	if w.state == idle && u.partial && slices.ContainsFunc(w.runs, func(next *run) bool { return next.suits(w.have) }) {
+	if w.state == idle && in.expectsSequel(u) && slices.ContainsFunc(w.runs, func(next *run) bool { return next.suits(w.have) }) {
 		w.lapses++ // the tail would only be asked in vain
 		w.becomeBackfilling(now)
 	}

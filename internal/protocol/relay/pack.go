@@ -266,7 +266,8 @@ type holding struct{ have, tailFrom clock.Seq }
 // streamsFrom is where the tail could take over from runs that begin at some change. It may hold changes that it
 // will not stream. A neighbour that was left to it for those would have to ask for each run in turn.
 func (o *server) streamsFrom(w *writerState, at clock.Seq) clock.Seq {
-	if span, inTail := w.spanAfter(at); inTail && !o.fitsLive(w, span) {
+	wouldChoke := func(s *subscription) bool { return s.state == packing && o.wouldChoke(s) }
+	if span, inTail := w.spanAfter(at); inTail && !o.fitsLive(w, span) || slices.ContainsFunc(w.subscriptions, wouldChoke) {
 		return w.have
 	}
 	if o.hasBurst(w) {
