@@ -97,6 +97,9 @@ func (in *receiver) unload() {
 		in.dropCargo()
 		return
 	}
+	if in.cargo.bytes > 0 {
+		in.cfg.Log.Info("has carried runs across its swap", "epoch", in.epoch, "bytes", in.cargo.bytes)
+	}
 	now := in.host.Now()
 	for _, u := range in.cargo.runs {
 		w := u.writer

@@ -14,6 +14,7 @@ type strain struct {
 	spent        time.Duration
 	measuredAt   time.Time
 	isPuttingOff bool
+	putOffAt     time.Time // when it last was
 }
 
 const (
@@ -47,9 +48,14 @@ func (in *receiver) reviewStrain(now time.Time) {
 	s := &in.strain
 	s.measure(now)
 	s.isPuttingOff = in.cfg.OneCore && (s.isStrained() || in.cfg.PutsOffEagerly) && in.isPressed(now)
-	if s.isPuttingOff {
-		in.releaseSubscribers()
+	if !s.isPuttingOff {
+		return
 	}
+	if now.Sub(s.putOffAt) > longestPutOff {
+		in.cfg.Log.Info("short of processor; putting off live changes while it catches up", "percent", int(100*s.load))
+	}
+	s.putOffAt = now
+	in.releaseSubscribers()
 }
 
 // isPressed reports that the node's catching up waits for a job, or that the swarm's does.
