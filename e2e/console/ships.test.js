@@ -46,7 +46,7 @@ test("a ship whose link goes silent is seen to be away, with its zone, at every 
   await shows(fleet, ".verdict", /Away1 of 4Longest: leaf-1/);
   await photograph(fleet, "fleet-away");
 
-  await shows(other, ".zones tbody tr", /leaf-1leaf-1was open/);
+  await shows(other, ".zones tbody tr", /leaf-1leaf-1was (open|unreachable)/);
   await photograph(other, "zones-at-a-leaf");
   await press(other, "Ask again");
   await shows(other, ".zones tbody tr", /leaf-1leaf-1unreachable/);

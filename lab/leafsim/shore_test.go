@@ -37,6 +37,22 @@ func (d *depot) checkAbsent(site *depot, since time.Time, within time.Duration) 
 	return got
 }
 
+// checkFleet requires every full node of a swarm that has converged to come to know where each site is, and whether any changes are only there.
+func (s *swarm) checkFleet() {
+	s.t.Helper()
+	for _, site := range s.all() {
+		if site.isLane { // the rest of its leaf would speak for it
+			continue
+		}
+		s.await("all know how "+site.Name+" is", time.Minute, func() bool {
+			return !slices.ContainsFunc(s.hubs, func(d *depot) bool {
+				got, own := d.sees(site), site.status()
+				return !got.InTouch() || got.Unsent == nil || (*got.Unsent > 0) != (own.Unshared.Unsent > 0) || site.isLeaf() && got.Upstream != own.Leaf.Upstream
+			})
+		})
+	}
+}
+
 func withShipAtA(t *testing.T) (*swarm, *depot) {
 	s := found(t, 3)
 	ship := s.addLeaf("ship", simnet.GEO, 0, s.hubs[0], s.hubs[1])

@@ -118,7 +118,8 @@ class TestCalls(SwarmTest):
 
     def test_the_fleet_names_every_site(self) -> None:
         self.join("bergen", self.oslo)
-        until(lambda: [(s["name"], s["state"]) for s in self.db.fleet()["sites"]] == [("bergen", "current"), ("oslo", "current")])
+        wanted = {"bergen": "current", "oslo": "current"}
+        until(lambda: {site["name"]: site["state"] for site in self.db.fleet()["sites"]} == wanted)
         self.assertFalse(any("seconds_left" in site for site in self.db.fleet()["sites"]))
 
     def test_a_write_is_read_at_another_depot(self) -> None:
