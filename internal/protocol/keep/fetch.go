@@ -19,7 +19,9 @@ const (
 	maxAheadBytes, maxAllAheadBytes = 16 << 20, 64 << 20
 	// sharedPieceBytes bounds a piece on the links of live changes, which may have to wait for all of it.
 	sharedPieceBytes = 32 << 10
-	pieceWait        = 20 * time.Second
+	// The window's own pieces are halved, unless they would fall under leastSplitBytes. It may be exceeded by one.
+	leastSplitBytes = 4 << 10
+	pieceWait       = 20 * time.Second
 	// syncEvery is how much of a slow fetch a power cut can undo.
 	syncEvery = 5 * time.Second
 )
@@ -84,7 +86,11 @@ func (k *Keep) pump(p *peer) {
 			k.work(f)
 		}
 		for f.isOpen && !f.isEnded && f.asked < f.Size && f.asked-f.written < maxAheadBytes {
-			length := int(min(int64(p.window.PieceBytesUpTo(most)), f.Size-f.asked))
+			piece := p.window.PieceBytesUpTo(2 * most)
+			if piece > 2*leastSplitBytes {
+				piece /= 2
+			}
+			length := int(min(int64(piece), f.Size-f.asked))
 			if k.aheadBytes >= maxAllAheadBytes || !p.window.IsOpen(k.host.Now()) || p.name != k.cfg.Name && !k.afford(length) {
 				return
 			}
