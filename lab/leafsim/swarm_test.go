@@ -51,15 +51,17 @@ type swarm struct {
 // depot is a full node, or a leaf.
 type depot struct {
 	*simnet.Node
-	s      *swarm
-	disk   *memfs.FS
-	origin catchup.Origin
-	leaf   leaf.Options
-	share  share.Share
-	isLane bool
-	follow replica.Ticket
-	skew   time.Duration    // of its wall clock
-	r      *replica.Replica // nil while it is down
+	s          *swarm
+	disk       *memfs.FS
+	origin     catchup.Origin
+	leaf       leaf.Options
+	share      share.Share
+	isLane     bool
+	keeper     bool
+	cacheBytes int64 // for files
+	follow     replica.Ticket
+	skew       time.Duration    // of its wall clock
+	r          *replica.Replica // nil while it is down
 	// billed has the bytes of each month, in both directions.
 	billed map[time.Time]int64
 }
@@ -186,6 +188,7 @@ func (d *depot) open() (err error) {
 	if d.Keys = d.share.Encode(); d.isLane {
 		d.asLane(&cfg.Leaf)
 	}
+	cfg.Keeper, cfg.FileCacheBytes = d.keeper, d.cacheBytes
 	cfg.Serial = func() string { return d.Serial }
 	cfg.SaveOrigin = func(o catchup.Origin) error { d.origin = o; return nil }
 	if !d.isLeaf() {

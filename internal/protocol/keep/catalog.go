@@ -231,7 +231,7 @@ func (k *Keep) erase(id blob.ID) {
 	k.forget(e)
 	k.tell(e, ErrErased)
 	if e.fetch != nil {
-		k.endFetch(e.fetch, nil) // which comes back here
+		k.endFetch(e.fetch) // which comes back here
 	} else if k.closePart(e); k.copyOf(e).Forms != 0 {
 		k.stats.Erased++
 		k.change(e, func() error { return k.cfg.Folder.Remove(id, blob.All) })

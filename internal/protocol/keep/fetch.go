@@ -1,6 +1,7 @@
 package keep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -21,7 +22,9 @@ const (
 	sharedPieceBytes = 32 << 10
 	// The window's own pieces are halved, unless they would fall under leastSplitBytes. It may be exceeded by one.
 	leastSplitBytes = 4 << 10
-	pieceWait       = 20 * time.Second
+	// Such a link's queue must also stay well under a second. Live changes pass that of any other, which may have what it takes to hide losses.
+	sharedExtra, ownExtra = 200 * time.Millisecond, 2 * time.Second
+	pieceWait             = 20 * time.Second
 	// syncEvery is how much of a slow fetch a power cut can undo.
 	syncEvery = 5 * time.Second
 )
@@ -47,7 +50,9 @@ type fetch struct {
 	syncedAt       time.Time
 	// isOpen says that written is known. While isWorking, a job has the writer.
 	isOpen, isWorking, isEnded bool
-	outcome                    error
+	// outcome is set once a piece has failed. No more are asked for, and it ends when those before that have been written.
+	outcome    error
+	unanswered int
 }
 
 func (k *Keep) startFetch(e *entry, source string) error {
@@ -75,23 +80,24 @@ func (k *Keep) startFetch(e *entry, source string) error {
 
 // pump asks a peer for as many pieces as its window allows.
 func (k *Keep) pump(p *peer) {
-	most := maxPieceBytes
 	if len(p.fetches) == 0 {
 		return
-	} else if !k.hasOwnLink(p) {
-		most = sharedPieceBytes
+	}
+	most := maxPieceBytes
+	if p.window.MostExtra = ownExtra; !k.hasOwnLink(p) {
+		most, p.window.MostExtra = sharedPieceBytes, sharedExtra
 	}
 	for _, f := range slices.Clone(p.fetches[:min(len(p.fetches), maxActive)]) {
 		if !f.isOpen || f.written == f.Size {
 			k.work(f)
 		}
-		for f.isOpen && !f.isEnded && f.asked < f.Size && f.asked-f.written < maxAheadBytes {
+		for f.isOpen && !f.isEnded && f.outcome == nil && f.asked < f.Size && f.asked-f.written < maxAheadBytes {
 			piece := p.window.PieceBytesUpTo(2 * most)
 			if piece > 2*leastSplitBytes {
 				piece /= 2
 			}
 			length := int(min(int64(piece), f.Size-f.asked))
-			if k.aheadBytes >= maxAllAheadBytes || !p.window.IsOpen(k.host.Now()) || p.name != k.cfg.Name && !k.afford(length) {
+			if k.aheadBytes >= maxAllAheadBytes || !p.window.IsOpen(k.host.Now()) || p.name != k.cfg.Name && !k.affordToFetch(f.entry, length) {
 				return
 			}
 			k.askForPiece(f, length)
@@ -102,6 +108,7 @@ func (k *Keep) pump(p *peer) {
 func (k *Keep) askForPiece(f *fetch, length int) {
 	p, w, offset := f.from, f.from.window, f.asked
 	w.NoteSent(length, k.host.Now())
+	f.unanswered++
 	f.asked, k.aheadBytes = f.asked+int64(length), k.aheadBytes+int64(length)
 	q := request{kind: askPiece, names: []string{f.Name}, size: f.Size, offset: offset, length: int64(length)}
 	k.call(p, q, pieceWait, func(answer string, err error) {
@@ -113,18 +120,18 @@ func (k *Keep) askForPiece(f *fetch, length int) {
 		switch {
 		case w != p.window:
 		case err != nil: // which says nothing of the link's speed
-			p.window, p.received = &window.Window{Prompt: true}, 0
+			p.window, p.received = new(window.Window), 0
 		default:
 			p.received, p.usedAt = p.received+uint64(length), k.host.Now()
 			w.NoteReceived(p.received, p.usedAt)
 		}
-		if err != nil {
-			k.endFetch(f, err)
-			return
-		}
-		if k.stats.FetchedBytes += int64(length); !f.isEnded {
+		if f.unanswered--; err != nil {
+			f.outcome = cmp.Or(f.outcome, err)
+		} else if k.stats.FetchedBytes += int64(length); !f.isEnded {
 			f.pieces[offset] = answer[1:]
-			k.work(f)
+		}
+		if k.work(f); err != nil { // the others have a tick in which to fail too
+			return
 		}
 		k.pump(p)
 	})
@@ -143,6 +150,9 @@ func (k *Keep) work(f *fetch) {
 	}
 	isLast, syncs, as := f.isOpen && end == f.Size, now.Sub(f.syncedAt) > syncEvery, blob.Cached
 	if f.isOpen && !isLast && pieces == nil {
+		if f.outcome != nil && f.unanswered == 0 {
+			k.endFetch(f)
+		}
 		return
 	} else if syncs {
 		f.syncedAt = now
@@ -203,9 +213,9 @@ func (k *Keep) closePart(e *entry) {
 }
 
 // endFetch keeps what has been written.
-func (k *Keep) endFetch(f *fetch, outcome error) {
+func (k *Keep) endFetch(f *fetch) {
 	if !f.isEnded {
-		if f.isEnded, f.outcome = true, outcome; !f.isWorking {
+		if f.isEnded = true; !f.isWorking {
 			k.finish(f)
 		}
 	}

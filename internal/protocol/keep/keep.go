@@ -9,6 +9,7 @@
 //	round.go    asking them what they have, and what follows from that
 //	serve.go    answering, with message.go
 //	fetch.go    moving the bytes
+//	budget.go   when a leaf can afford that
 //	upkeep.go   the cache, and the search for damage
 //	status.go   what clients and operators see
 //
@@ -76,6 +77,10 @@ type Keep struct {
 	// asking is the link of the frame that is being received, if that is one of Links.
 	asking host.Link
 	rounds int // under way
+	// lead is how many more bytes a leaf has lately fetched than sent, within burstBytes either way.
+	lead int
+	// isSaving says that its budget has run out, and has yet to recover.
+	isSaving bool
 
 	catalog
 	upkeep

@@ -26,8 +26,6 @@ const (
 	offerAwaited = 20 * time.Second
 	// A round that asks again ends at repeatBytes of blobs, if it has leastRepeats. That keeps the link full until the next.
 	repeatBytes, leastRepeats = 32 << 20, 4
-	// leastSpareBytes of a budget are worth a round.
-	leastSpareBytes = 32 << 10
 )
 
 // group is the entries that wait for a round, with one origin and so one order of keepers.
@@ -121,10 +119,9 @@ func (k *Keep) needs(e *entry, why purpose) bool {
 func (k *Keep) startRounds() {
 	k.groups = slices.DeleteFunc(k.groups, func(g *group) bool { return len(g.fresh)+len(g.again)+len(g.running) == 0 })
 	now := k.host.Now()
-	canWait := k.cfg.IsBusy() || k.cfg.Budget != nil && k.cfg.Budget.SpareBytes() < leastSpareBytes
 	for _, g := range slices.Clone(k.groups) {
 		switch isRead := g.purpose == toRead; {
-		case !isRead && (canWait || k.rounds >= maxRounds):
+		case !isRead && (k.cfg.IsBusy() || k.rounds >= maxRounds || !k.affordsRound(g)):
 		case len(g.fresh) > 0 && (len(g.running) == 0 || isRead && len(g.running) < maxRounds):
 			k.startRound(g, &g.fresh)
 		case len(g.again) > 0 && len(g.running) == 0 && !now.Before(g.dueAt):

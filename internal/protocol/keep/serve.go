@@ -15,8 +15,6 @@ import (
 const (
 	// An offer waits offerLasts for its blob to be named here. At most maxOffers do.
 	offerLasts, maxOffers = 20 * time.Second, 1 << 14
-	// overheadBytes is about what a piece costs a budget beside its own, and its share of that: its request, and headers.
-	overheadBytes, overheadOneIn = 400, 12
 )
 
 type offer struct {
@@ -58,7 +56,7 @@ func (k *Keep) AnswerAtOnce(encoded []byte) (answer []byte, taken bool) {
 		return []byte{pieceLater}, true
 	case e == nil || e.Size != q.size:
 		return []byte{pieceLacking}, true
-	case !k.afford(int(q.length)):
+	case !k.affordToSend(e, int(q.length)):
 		return []byte{pieceLater}, true
 	case q.offset+q.length == q.size:
 		k.hurry(k.groupFor(e.Origin, toShare))
@@ -84,10 +82,6 @@ func (k *Keep) Answer(encoded []byte) []byte {
 	}
 	answer[0] = pieceHere
 	return answer
-}
-
-func (k *Keep) afford(bytes int) bool {
-	return k.cfg.Budget == nil || k.cfg.Budget.Take(bytes+bytes/overheadOneIn+overheadBytes)
 }
 
 func (k *Keep) answerQuestion(q request) []byte {

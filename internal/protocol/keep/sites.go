@@ -147,7 +147,7 @@ type peer struct {
 func (k *Keep) peer(name string) *peer {
 	i := slices.IndexFunc(k.peers, func(p *peer) bool { return p.name == name })
 	if i < 0 {
-		i, k.peers = len(k.peers), append(k.peers, &peer{name: name, window: &window.Window{Prompt: true}})
+		i, k.peers = len(k.peers), append(k.peers, &peer{name: name, window: new(window.Window)})
 	}
 	k.peers[i].usedAt = k.host.Now()
 	return k.peers[i]

@@ -19,7 +19,7 @@ const (
 	// It lets a queue of queueFor build up. A link of over fastBytesPerSec loses a packet in most
 	// round trips, which holds up all behind it for one more. So that gets two round trips extra.
 	queueFor, fastBytesPerSec = 250 * time.Millisecond, 24 << 10
-	// A prompt window gets those in full only once a round trip holds lossyBytes, and in proportion before.
+	// With [Window.MostExtra] it gets those in full only once a round trip holds lossyBytes, and in proportion before.
 	lossyBytes = 256 << 10
 	// The best rate is believed for rateLasts. If the best since then is under keptShare of it, a probe must find out why.
 	rateLasts, keptShare = 10 * time.Second, 0.85
@@ -37,8 +37,8 @@ const (
 type Window struct {
 	// Floor, if not zero, may always be on its way. Such a window is never probed.
 	Floor int
-	// Prompt keeps the queue under a second on a link of middling speed, which then stalls briefly after each lost packet.
-	Prompt bool
+	// MostExtra, if not zero, bounds the queue that is allowed for lost packets. A link then stalls briefly after each.
+	MostExtra time.Duration
 
 	sent, received uint64
 	// marks has the state at each sending, as far as that has yet to be received.
@@ -67,8 +67,8 @@ func (w *Window) bytes() uint64 {
 		return uint64(max(firstBytes, w.Floor))
 	}
 	span := w.leastTrip + queueFor
-	if w.Prompt {
-		span += time.Duration(2 * float64(w.leastTrip) * min(1, w.bytesPerSec*w.leastTrip.Seconds()/lossyBytes))
+	if w.MostExtra > 0 {
+		span += min(w.MostExtra, time.Duration(2*float64(w.leastTrip)*min(1, w.bytesPerSec*w.leastTrip.Seconds()/lossyBytes)))
 	} else if w.bytesPerSec > fastBytesPerSec || w.isShared {
 		span += 2 * w.leastTrip
 	}

@@ -24,8 +24,8 @@ export const session = {
   },
 };
 
-/** Returns the text of the answer. URLs are relative, so a proxy may add a prefix. */
-export async function call(method, url, { body, timeoutMs } = {}) {
+/** Returns the text of the answer, or what read makes of that. URLs are relative, so a proxy may add a prefix. */
+export async function call(method, url, { body, timeoutMs, read = (response) => response.text() } = {}) {
   const unanswered = (error) => {
     throw new Problem({ code: "unanswered", detail: error.name === "TimeoutError" ? `no answer came in ${timeoutMs / 1000} s` : "the connection failed" });
   };
@@ -35,7 +35,7 @@ export async function call(method, url, { body, timeoutMs } = {}) {
     headers: session.token ? { Authorization: `Bearer ${session.token}` } : {},
     signal: timeoutMs && AbortSignal.timeout(timeoutMs),
   }).catch(unanswered);
-  if (response.ok) return response.text().catch(unanswered);
+  if (response.ok) return read(response).catch(unanswered);
   if (response.status === 401) {
     session.locked = true;
     redraw();

@@ -4,6 +4,7 @@
 import { session } from "./api.js";
 import { documentsPage } from "./documents.js";
 import { h, mount, redraw } from "./dom.js";
+import { filesPage } from "./files.js";
 import { fleetPage } from "./fleet.js";
 import { ago, count, duration } from "./format.js";
 import { isOverdue } from "./leaves.js";
@@ -19,6 +20,7 @@ const pages = new Map([
   ["fleet", { title: "Fleet", ...fleetPage }],
   ["documents", { title: "Documents", ...documentsPage({ conflicts: false }) }],
   ["totals", { title: "Totals", ...totalsPage }],
+  ["files", { title: "Files", ...filesPage }],
   ["conflicts", { title: "Conflicts", ...documentsPage({ conflicts: true }) }],
   ["quarantine", { title: "Quarantine", ...quarantinePage }],
   ["outcome", { title: "Outcome", ...outcomePage }],
