@@ -31,6 +31,16 @@ func (s *excerpt) isWithin(cut clock.Vector) bool {
 	return s.table != nil && len(beyond(cut, layer{extent: s.table.extent})) == 0
 }
 
+// TableEntries counts all those of its tables.
+func (r Rest) TableEntries() (entries int64) {
+	for _, s := range r.excerpts {
+		if s.table != nil {
+			entries += s.table.entries
+		}
+	}
+	return entries
+}
+
 // Get is [View.Get].
 func (r Rest) Get(key string) ([]crdt.Entry, error) {
 	if err := r.view.version.err; err != nil {

@@ -185,6 +185,6 @@ func (s *Store) commitJudged(in overlay.Ingestions, spans []crdt.Span, admit fun
 	if s.saveSuperblock(s.superblock()) != nil {
 		s.files.RenewDue.Store(true)
 	}
-	s.saveVerdicts(false)
+	s.saveVerdicts()
 	return nil
 }

@@ -77,9 +77,9 @@ func (s *Store) isWhole() bool {
 	return b.Behind == commitlog.NotBehind && !b.Waived && len(b.Losses) == 0
 }
 
-// saveVerdicts is for after a checkpoint, or after runs have been taken. The caller holds checkpointMu.
-func (s *Store) saveVerdicts(hasFlushed bool) {
-	if err := s.judge.Save(s.layers, s.Sync, hasFlushed); err != nil {
+// saveVerdicts is for whenever the overlay has a new table. The caller holds checkpointMu.
+func (s *Store) saveVerdicts() {
+	if err := s.judge.Save(s.layers, s.Sync); err != nil {
 		s.cfg.Log.Warn("could not save the verdicts on undecided writes; a restart would judge them again", "error", err)
 	}
 }

@@ -154,10 +154,10 @@ func (j *Judge) StartFold(ctx context.Context, v *View, cut clock.Vector, h *sna
 	}
 }
 
-// Save saves the present replay, if that is due. Sync must make all that a view shows durable. HasFlushed says that the overlay
-// has a new table, which a restart would otherwise have to read. Only one call may run at a time, and no [Judge.Reset] beside it.
-func (j *Judge) Save(take func() (*View, error), sync func() error, hasFlushed bool) error {
-	fork, note, drops := j.forkToSave(take, hasFlushed)
+// Save saves the present replay, if that is due. Sync must make all that a view shows durable.
+// Only one call may run at a time, and no [Judge.Reset] beside it.
+func (j *Judge) Save(take func() (*View, error), sync func() error) error {
+	fork, note, drops := j.forkToSave(take)
 	if fork == nil {
 		return j.DiscardUseless()
 	}
@@ -192,19 +192,14 @@ func (j *Judge) Save(take func() (*View, error), sync func() error, hasFlushed b
 	return errors.Join(err, j.DiscardUseless())
 }
 
-func (j *Judge) forkToSave(take func() (*View, error), hasFlushed bool) (_ *crdt.Replay, note []byte, drops int) {
+func (j *Judge) forkToSave(take func() (*View, error)) (_ *crdt.Replay, note []byte, drops int) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	s, all := j.current, &j.saves
 	if s == nil || s.replay == nil {
 		return nil, nil, 0
 	}
-	all.drop(func(other *save) bool { return other.epoch != s.epoch })
-	if !s.replay.IsWorthSaving(1) {
-		return nil, nil, 0
-	}
-	const leastGrowth = 4 // a save costs as much as to judge some thousands
-	if n := len(all.usable); n > 0 && !(hasFlushed && s.replay.IsWorthSaving(lastingBudgets)) && s.replay.Len()-all.usable[n-1].txns < min(all.usable[n-1].txns/leastGrowth, 50_000) {
+	if all.drop(func(other *save) bool { return other.epoch != s.epoch }); !s.replay.IsWorthSaving(1) {
 		return nil, nil, 0
 	}
 	v, err := j.viewLocked(take)
@@ -212,10 +207,24 @@ func (j *Judge) forkToSave(take func() (*View, error), hasFlushed bool) (_ *crdt
 		return nil, nil, 0
 	}
 	defer v.Close()
-	if s = j.current; !s.replay.IsWorthSaving(1) { // the view may be of another epoch
+	if s = j.current; !all.isDue(s.replay, v) {
 		return nil, nil, 0
 	}
 	return s.replay.Fork(), wire.AppendUvarint(v.Overlay.Clock().Append(v.Epoch().Append(nil)), uint64(s.replay.Len())), all.drops
+}
+
+// isDue spaces the saves out, since each writes about as much as the budget.
+func (all *saves) isDue(replay *crdt.Replay, v *View) bool {
+	if len(all.usable) == 0 || !replay.IsWorthSaving(1) {
+		return replay.IsWorthSaving(1)
+	}
+	last := all.usable[len(all.usable)-1]
+	if !replay.IsWorthSaving(lastingBudgets) {
+		return replay.Len() > last.txns+last.txns/4
+	}
+	// A restart reads each table that has anything since. At a depot, this allows as many entries as 100,000 claims have.
+	const budgetPerEntry = 96
+	return last != all.kept || v.Overlay.Beyond(last.clock).TableEntries() > int64(all.pool.Budget()/budgetPerEntry)
 }
 
 // DiscardUseless removes the files of the saves that have been dropped. It must not run beside [Judge.Save].
