@@ -44,7 +44,7 @@ func (d *Docket) guess(t *table, hash uint32) Ref {
 
 // namedLine is a line with the name that follows it, if that is short.
 type namedLine struct {
-	line
+	_ line
 	_ [16]byte
 }
 

@@ -39,8 +39,10 @@ func copiesOf(span crdt.Span) (copies []crdt.Span) {
 	for n := range regionCopies {
 		rows, digits := []byte(span.Rows), fmt.Sprintf("%03d", 1+n)
 		for _, at := range writers {
-			rows[at] += byte(n * depotsPerCopy)
-			rows[at+1] = rows[at]
+			if at+2 < len(rows) && strings.HasPrefix(span.Rows[at+2:], "\xd3\xe2\xf1") { // or else it is part of a time
+				rows[at] += byte(n * depotsPerCopy)
+				rows[at+1] = rows[at]
+			}
 		}
 		for _, at := range bays {
 			copy(rows[at:], digits)
