@@ -50,7 +50,7 @@ func (f *Folder) Open(name string, size int64) (*Reader, error) {
 
 func (f *Folder) open(id ID) (*Reader, error) {
 	r, c := &Reader{folder: f, id: id}, f.Get(id)
-	failure := error(fs.ErrNotExist)
+	failure := fs.ErrNotExist
 	for _, form := range forms {
 		if !c.Has(form & Whole) {
 			continue
