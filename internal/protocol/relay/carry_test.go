@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 
 // carrying returns a node that is behind, and is the only way by which a run can reach a fellow and a node that stayed.
 func carrying(t *testing.T) (s *swarm, carrier, fellow, stayed *node) {
-	s = newSwarm(t, 1, 4, simnet.LEO, sizes{})
+	s = newSwarm(t, 1, 4, simnet.LEO, sizes{ChunkBytes: 4096})
 	writer := s.nodes[0]
 	carrier, fellow, stayed = s.nodes[1], s.nodes[2], s.nodes[3]
 	s.writeRandomKeys(writer)
@@ -77,5 +78,24 @@ func TestANodeServesItsOwnBacklogFromTheRunThatItsTakerPacked(t *testing.T) {
 	s.Heal()
 	if s.await(s.nodes, 10*time.Second); back.Stats().Scans > 0 {
 		t.Error("it has scanned for its backlog")
+	}
+}
+
+func TestACarriedRunOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	s, carrier, fellow, _ := carrying(t)
+	saved := fellow.in.unfinished()
+	if len(saved) != 1 {
+		t.Fatalf("%d runs would be saved", len(saved))
+	}
+	u := fellow.in.cargo.runs[0]
+	fellow.Reset() // as a start does, it keeps only what the disk has
+	fellow.in.keep(&remnant{runName: u.runName, pieces: slices.Clone(u.pieces), bytes: u.size})
+	s.Run(time.Second)
+	before := fellow.Stats().RunBytesIn
+	carrier.swap(2, nil)
+	fellow.swap(2, nil)
+	if s.await(s.nodes, 10*time.Second); fellow.Stats().RunBytesIn-before > uint64(u.size)/4 {
+		t.Errorf("%d bytes of %d came again", fellow.Stats().RunBytesIn-before, u.size)
 	}
 }

@@ -47,7 +47,7 @@ func (in *receiver) unfinished() (all []resume.Unfinished) {
 			all = append(all, resume.Unfinished{Name: name.encode(), Parts: len(pieces), Part: func(i int) string { return pieces[i].Body }})
 		}
 	}
-	for _, u := range in.runs.all {
+	for _, u := range slices.Concat(in.runs.all, in.cargo.runs) {
 		isWaiting := u.state == downloading || u.state == downloaded
 		if isWaiting && !u.unproven {
 			add(u.runName, u.pieces)
@@ -125,7 +125,7 @@ func (in *receiver) trimRemnants() {
 	in.remnants = slices.DeleteFunc(in.remnants, func(r *remnant) bool {
 		i++
 		w := in.byWriter[r.writer]
-		isUseless := r.to <= in.cut[r.writer] || w != nil && r.to <= w.have || !in.canRead(r.runName)
+		isUseless := r.to <= in.cut[r.writer] || w != nil && r.to <= w.have || 0 < r.keysOf && r.keysOf < in.epoch.Number
 		if !isUseless && (bytes <= in.workingBytes() || i == newest) {
 			return false
 		}
