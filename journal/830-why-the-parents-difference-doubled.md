@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**Status:** found on the rig, and the benchmark is mended. It has not been confirmed on 600 nodes.
+**Status:** found on the rig and on 15 real nodes, and the benchmark is mended. It has not been confirmed on 600 nodes.
 
 **Summary:** returners fetched 124 and 131 MB where the rig gave 68. The excess was most likely the benchmark's: it made every depot's last value of a field race all the others, and an early compaction kept them all as conflicts.
 The same rows now go in ten slices. A returner also no longer finishes a parent that the candidate has overtaken.
@@ -38,6 +38,7 @@ Each depot's last value of a field, and its sum of a counter, goes in the tenth 
 
 - The rows are the same, so the overlay is as large. Patches are more, since one document's fields may fall in different slices.
 - It is still harsher than real time: by the third row above, up to 12 MB.
+- On 15 real nodes whose low `--downlink` brought two early compactions, the parent was 478 kB in one slice and 398 in ten. That is one run each, in which only ten depots could race.
 - It makes the return's figure better, so that figure must not be set beside earlier ones without saying so.
 
 | Not chosen | Why |

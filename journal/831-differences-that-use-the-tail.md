@@ -31,7 +31,7 @@ These are from the rig at seed 11, with 15 minutes of tail. Writes to one owner 
 
 No range of those 88 failed. The mean uplink carries 35 MB of the candidate in place of 42, which is 5 s. The rig's phase `rebuild-by-tail` repeats the second row.
 
-On 15 real nodes at a hundredth of the size, a returner fetched 519 kB. A stayer that had folded one range of the ten fetched 343 for the other nine. No range failed there either.
+On 15 real nodes at a hundredth of the size, a returner fetched 519 kB. A stayer that had folded one range of the ten fetched 343 for the other nine. With three hubs it was 509 and 355 for all ten. No range failed in either run, and both audits were clean.
 
 ## Options
 

@@ -12,7 +12,7 @@ func TestOneSwarmIsHealedSeveralTimes(t *testing.T) {
 	for _, name := range []string{"scatter", "contend", "churn"} {
 		t.Run(name, func(t *testing.T) {
 			first := small(name, Alone)
-			first.Condense, first.Spec.Rate = true, 2
+			first.Condense, first.Slices, first.Spec.Rate = true, 2, 2
 			if name == "contend" {
 				first.RealRateFor = time.Second
 			}
