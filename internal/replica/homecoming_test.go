@@ -571,3 +571,18 @@ func TestADepotThatWasCutOffOffersWithoutReadingItsBacklog(t *testing.T) {
 	c.world.Heal()
 	c.world.Await("it offers", 3*time.Second, []*depot{d}, func(d *depot) bool { return d.homecoming.BacklogTakes() > 0 })
 }
+
+func TestTheCutHasABundleWhoseDepotLosesAllItsNeighbours(t *testing.T) {
+	onlySevenHubs := func(i int, d *depot) { d.node.DialOnly = i >= 7 }
+	c := newComeback(t, 12, 3, onlySevenHubs).part(false)
+	lone := c.returners[0]
+	c.world.Heal()
+	lone.await("it has heard the call", func() bool { return lone.homecoming.Step() == api.HomecomingHandingIn })
+	for _, n := range lone.mesh.Neighbours() {
+		lone.silentLinks = append(lone.silentLinks, n.Link)
+	}
+	c.healUntil(homecomingSteps["folding"])
+	lone.silentLinks = nil
+	c.converge(c.all, len(c.all))
+	c.wantBundled()
+}

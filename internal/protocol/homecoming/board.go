@@ -182,15 +182,21 @@ func (h *Homecoming) learn(n *notice, from host.Link) {
 
 // Receive takes a neighbour's frame. After an error the caller closes the link.
 func (h *Homecoming) Receive(link host.Link, body []byte) error {
+	at := slices.IndexFunc(h.neighbours, func(n *neighbour) bool { return n.link == link })
+	if at < 0 {
+		return nil
+	}
+	return h.takeFrame(h.neighbours[at], body)
+}
+
+func (h *Homecoming) takeFrame(from *neighbour, body []byte) error {
 	parent, notices, err := readFrame(body)
 	if err != nil {
 		return fmt.Errorf("read a homecoming's notices: %w", err)
 	}
-	at := slices.IndexFunc(h.neighbours, func(n *neighbour) bool { return n.link == link })
-	if parent != h.facts.Parent || at < 0 {
+	if parent != h.facts.Parent {
 		return nil
 	}
-	from := h.neighbours[at]
 	for _, n := range notices {
 		if known := h.board.notices[n.slot]; known != nil && known.serial >= n.serial {
 			from.unsent = slices.DeleteFunc(from.unsent, func(u *notice) bool { return u.slot == n.slot && u.serial <= n.serial })
@@ -201,7 +207,7 @@ func (h *Homecoming) Receive(link host.Link, body []byte) error {
 		if n.content, err = readContent(n.kind, n.body); err != nil {
 			return fmt.Errorf("read a homecoming's notice: %w", err)
 		}
-		h.learn(n, link)
+		h.learn(n, from.link)
 	}
 	return nil
 }

@@ -23,10 +23,10 @@ type folder struct {
 	arrived []arrival
 	keeping bool
 
-	dialled *call         // the last for which it has made its links
-	begun   paxos.ValueID // the last whose shards this node took up unasked
-	folds   []*fold
-	jobs    int
+	dialled         *call         // the last for which it has made its links
+	begun           paxos.ValueID // the last whose shards this node took up unasked
+	folds           []*fold
+	jobs, shortJobs int
 	// brisk says that the last job's answers took less than a tick each.
 	brisk bool
 }
@@ -160,7 +160,7 @@ func (h *Homecoming) tendFolds(now time.Time) {
 	if c != nil && c.draft != nil && c.draft.value != h.folder.begun && h.facts.OnParent {
 		h.folder.begun = c.draft.value
 		for shard := range c.shards.Count() {
-			if h.folds(c.call, shard) {
+			if h.placeIn(c.call, shard) < teamSize {
 				h.question(c.draft.value, shard, unasked)
 			}
 		}
@@ -188,7 +188,7 @@ func (h *Homecoming) tendFolds(now time.Time) {
 			}
 		}
 	}
-	h.answerSome(ready)
+	h.answerSome(c, ready)
 }
 
 // seek waits for the slices that are on their way, and borrows the rest. At least two of the shard's folders have each.

@@ -23,7 +23,7 @@ func (c *call) foldersOf(shard int) (positions []int) {
 	return positions
 }
 
-// keepersOf returns the rest of a shard's team. They are sent what its fold drops, and are the first to stand in for its folders.
+// keepersOf returns the rest of a shard's team. The first folds it after the others, to be the fourth disk with what it drops. The second stands in.
 func (c *call) keepersOf(shard int) (keepers []direct.Depot) {
 	for i := foldersPerTeam; c.isEarly() && i < len(c.teams[shard]); i++ {
 		keepers = append(keepers, c.folders[c.teams[shard][i]])
@@ -116,17 +116,16 @@ func depotsOf(workers []worker) (depots []direct.Depot) {
 // formTeams makes a call early, and returns the spares.
 func (c *call) formTeams(able []worker) (spares []direct.Depot) {
 	c.teams = make([][]int, c.shards.Count())
-	shareOut(c.teams, able, foldersPerTeam)
-	shareOut(c.teams, able, teamSize)
+	shareOut(c.teams, able)
 	c.folders = depotsOf(able[:slices.Max(slices.Concat(c.teams...))+1])
 	return depotsOf(able)
 }
 
-// shareOut fills each team up to a size, with those that would then have the least of that work for their weight.
-func shareOut(teams [][]int, able []worker, size int) {
+// shareOut fills the teams a place at a time, with those that would then have the least to do for their weight. So the first places are spread evenly too.
+func shareOut(teams [][]int, able []worker) {
 	jobs := make([]float64, len(able))
-	for shard := range teams {
-		for len(teams[shard]) < min(size, len(able)) {
+	for range min(teamSize, len(able)) {
+		for shard := range teams {
 			best := -1
 			for i := range able {
 				if !slices.Contains(teams[shard], i) && (best < 0 || (jobs[i]+1)*able[best].weight < (jobs[best]+1)*able[i].weight) {

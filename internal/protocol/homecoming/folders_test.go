@@ -2,7 +2,6 @@ package homecoming
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/protocol/direct"
@@ -37,9 +36,11 @@ func TestDepotsFoldByTheirCoresAndWeakOnesNotAtAll(t *testing.T) {
 	}
 	able, _ := h.candidates(offered{})
 	teams, shards := make([][]int, 32), map[string]int{}
-	shareOut(teams, able, foldersPerTeam)
-	for _, i := range slices.Concat(teams...) {
-		shards[able[i].Name]++
+	shareOut(teams, able)
+	for _, team := range teams {
+		for _, i := range team[:foldersPerTeam] {
+			shards[able[i].Name]++
+		}
 	}
 	if shards["eight"] != 16 || shards["d0"] != 2 || shards["d39"] != 2 || shards["busy"]+shards["thin"]+shards["silent"] > 0 {
 		t.Errorf("they fold %v", shards)

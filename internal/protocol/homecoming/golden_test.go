@@ -51,13 +51,14 @@ func sampleRequests() [][]byte {
 		h.questionRequest(askQuestion, paxos.ValueID{3}, 1, []byte("question")),
 		h.questionRequest(askEarly, paxos.ValueID{3}, 1, []byte("question")),
 		h.questionRequest(askDisks, paxos.ValueID{3}, 1, nil),
+		h.postRequest(&notice{slot: slot{kindHanded, 0xabc}, serial: 3, body: string(samples[2].append(nil))}),
 		h.collectRequest(paxos.ValueID{3}, 1),
 	}
 }
 
 func TestGoldenFrames(t *testing.T) {
 	golden.Protocols(t, "frames", func(t *testing.T, frames *golden.File, version host.Version) {
-		if requests := []string{"keep", "lend", "question", "early", "disks"}; version == host.Version11 {
+		if requests := []string{"keep", "lend", "question", "early", "disks", "post"}; version == host.Version11 {
 			addFrames(t, frames, samples, requests[:3])
 		} else {
 			addFrames(t, frames, slices.Concat(samples, newSamples), requests)

@@ -19,6 +19,8 @@ type handing struct {
 	shipment *shipment // nil unless a bundle is on its way
 	vouching *vouching // nil once it has vouched, or cannot
 	lookedAt time.Time
+	// bypassed is the last notice that it has given to folders.
+	bypassed *notice
 }
 
 // shipment is one bundle, on its way to the folders.
@@ -50,6 +52,9 @@ func (p *parcel) tryNext(now time.Time) {
 // tendHandIn answers the living call, if it is for this depot and its cut is still open.
 func (h *Homecoming) tendHandIn(now time.Time) {
 	c, in := h.board.living(now), h.handing
+	if c != nil && c.draft == nil && in != nil && in.call == c.call && c.isEarly() && h.aloneAt.Equal(now) {
+		h.bypassNeighbours(in)
+	}
 	switch {
 	case c == nil || c.draft != nil:
 	case in == nil || in.call != c.call:
@@ -85,6 +90,16 @@ func (h *Homecoming) answerCall(c *call, now time.Time) {
 func (h *Homecoming) tell(in *handing, now time.Time) {
 	in.toldAt = now
 	h.post(new(in.said))
+}
+
+// bypassNeighbours tells the leader by way of some folders. A depot behind NAT may lose all its hubs at once, and the cut would not wait for it to find others.
+func (h *Homecoming) bypassNeighbours(in *handing) {
+	if n := h.board.notices[slot{kindHanded, h.author}]; n != in.bypassed {
+		in.bypassed = n
+		for _, d := range in.call.inTurn(0, 0) {
+			h.ask(d, h.postRequest(n), func(string, error) {})
+		}
+	}
 }
 
 func (h *Homecoming) seal(in *handing, after []clock.Dot, proxy bool) {

@@ -108,7 +108,7 @@ type Folder struct {
 	Current bool
 }
 
-// Team names the depots that fold a shard, and those that only keep what it drops.
+// Team names the depots that fold a shard, and those that fold it later, or are sent what it drops.
 type Team struct{ Folders, Keepers []string }
 
 // Node is the rest of the replica. A method with a context, and every method of [Slices], is called off the loop.

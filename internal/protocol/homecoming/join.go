@@ -165,7 +165,7 @@ func (h *Homecoming) pursue(j *joining, q *inquiry, now time.Time) bool {
 		switch {
 		case i >= 0 && (hopeless || q.Compare || now.Sub(q.askedAt) > hedgeAfter):
 			h.inquire(j, q, t.able[i], now)
-		case !hopeless && !j.isLate(q, now):
+		case !hopeless && !j.isLate(t, q, now) && !j.lacksDisks(t, q):
 			return true
 		case !j.recruit(t):
 			return !hopeless || j.recall(t, q, now)
@@ -173,9 +173,15 @@ func (h *Homecoming) pursue(j *joining, q *inquiry, now time.Time) bool {
 	}
 }
 
+// lacksDisks reports that a keeper should fold too. To send it the slices takes a third of the bytes that what they drop would.
+func (j *joining) lacksDisks(t *team, q *inquiry) bool {
+	return q.Compare && !j.call.plain && len(t.keepers) > 0 && len(t.able) < disks
+}
+
 // isLate reports that a shard's folders are far slower than the others', so that a spare may overtake them.
-func (j *joining) isLate(q *inquiry, now time.Time) bool {
-	return q.Compare && q.result == nil && j.halfTook > 0 && now.Sub(q.askedAt) > max(lateBy*j.halfTook, hedgeAfter)
+// Once two agree only a keeper can help, since the folders look to no other for the disks.
+func (j *joining) isLate(t *team, q *inquiry, now time.Time) bool {
+	return q.Compare && (q.result == nil || len(t.keepers) > 0) && j.halfTook > 0 && now.Sub(q.askedAt) > max(lateBy*j.halfTook, hedgeAfter)
 }
 
 // noteAnswered times the shards' first answers.

@@ -20,6 +20,7 @@ const (
 	askReleased            // a returner's, for its lost claims
 	askEarly               // a question whose answer need not wait for [Shard.Safe]
 	askDisks               // whose answer is empty, and waits for a fold and for that
+	askPost                // a frame of notices, from a returner whose neighbours are silent
 )
 
 // An answer's first byte. A refusal goes on to say why.
@@ -47,6 +48,10 @@ func (h *Homecoming) lendRequest(keys bundle.Keys, bundles []bundle.ID) []byte {
 
 func (h *Homecoming) questionRequest(what byte, value paxos.ValueID, shard int, question []byte) []byte {
 	return append(wire.AppendUvarint(append(h.facts.Parent.Append([]byte{what}), value[:]...), uint64(shard)), question...)
+}
+
+func (h *Homecoming) postRequest(n *notice) []byte {
+	return append(h.facts.Parent.Append([]byte{askPost}), n.append(startFrame(h.facts.Parent))...)
 }
 
 func (h *Homecoming) consultRequest(request []byte) []byte {
@@ -95,6 +100,9 @@ func (h *Homecoming) serve(request string, send func([]byte)) {
 	case askReleased:
 		value, shard, depot := paxos.ReadValueID(r), int(min(r.Uvarint(), maxShards)), r.Text()
 		act = func() { h.handOut(value, shard, depot, done) }
+	case askPost:
+		frame := r.Fixed(r.Len())
+		act = func() { done(nil, h.takeFrame(new(neighbour), []byte(frame))) }
 	default:
 		r.Fail()
 	}

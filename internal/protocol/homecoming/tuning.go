@@ -15,7 +15,7 @@ const (
 	maxShards, maxOldShards = 250, 100
 	// A shard's team has one to spare, beyond the four disks that must have what a fold drops. So have those of it that fold, beyond the two that must agree.
 	// In a call that is not early, they all fold.
-	teamSize, foldersPerTeam = 5, 3
+	teamSize, disks, foldersPerTeam = 5, 4, 3
 	// In a call with under fewFolders, the loss of three could be that of a shard's.
 	fewFolders = 3 * teamSize
 	// A weak depot counts as weakWeight of a core, and none as over maxCores. One whose loop takes up to idlePercent of its time is not weak for that.

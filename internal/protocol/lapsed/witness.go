@@ -32,7 +32,8 @@ type witness struct {
 	ended time.Time
 	took  time.Duration
 	// folders are those of its shard, or nil. Of those that have its spool, only they see to its copies.
-	folders []string
+	folders       []string
+	awaitsKeepers bool
 	// refoldAt is zero for a custodian.
 	refoldAt time.Time
 	done     func(refold bool)
@@ -116,6 +117,9 @@ func (k *Keeper) isOnEnoughDisks(w *witness) bool {
 		return true
 	}
 	patience := w.took + leastPatience
+	if w.awaitsKeepers { // which first get the slices, and fold a shard of their own
+		patience = 4*w.took + refoldPatience
+	}
 	if !leads { // only a custodian that sends learns that a depot has no room, so each has its turn
 		patience += time.Duration(len(before)) * (4*w.took + refoldPatience)
 	}
