@@ -165,6 +165,12 @@ func (l *leafing) Self() leaf.Self {
 	}
 }
 
+// Owes implements [leaf.Node].
+func (l *leafing) Owes() bool {
+	unsent, _ := l.r.Unsent()
+	return unsent > 0
+}
+
 // Follows implements [leaf.Node].
 func (l *leafing) Follows(id epoch.ID) bool {
 	return id.Number > 0 && (id == l.r.epoch || id.Number > l.r.epoch.Number && l.r.epochs.rejected[id] == "")

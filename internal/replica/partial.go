@@ -60,8 +60,9 @@ type following struct {
 	refills uint64 // see [extract.Holder.Refills]
 	// These are when it last asked for a refill, because of damage and of new prefixes.
 	damageAt, hurriedAt time.Time
-	// expected is the number of the update that is to name every writer.
-	expected  uint64
+	// lookedAt is when it last looked for changes that it expects, and expects says that there were new ones.
+	lookedAt  time.Time
+	expects   bool
 	forwarder *proxy.Forwarder
 	// needed are the changes that it has pledged for the sake of its own puts.
 	needed []clock.Dot
@@ -84,6 +85,12 @@ func (l *leafing) followHolder() {
 		l.hurriedAt = r.host.Now()
 		l.Hurry()
 	}
+	if now := r.host.Now(); now.Sub(l.lookedAt) > refillEvery { // most come with their rows, unasked
+		expected := l.expects
+		if l.lookedAt, l.expects = now, r.holder.ExpectsMore(); expected && l.expects {
+			l.Moved()
+		}
+	}
 	l.pledgeNeeds()
 	l.forwarder.Tick()
 	refills := r.holder.Refills()
@@ -101,11 +108,10 @@ func (l *leafing) followHolder() {
 	}
 }
 
-// ExpectOthers is for a client that waits for other writers' changes. A partial leaf hears of those that have none of its keys only if it asks.
+// ExpectOthers is for a client that has looked in vain for other writers' changes. A partial leaf hears of those that have none of its keys only if it asks.
 func (r *Replica) ExpectOthers() {
-	if l := r.leaf; l.expected <= l.Updates() {
-		l.expected = l.Updates() + 1
-		l.Moved()
+	if r.holder != nil && r.holder.ExpectsMore() {
+		r.leaf.Moved()
 	}
 }
 

@@ -54,7 +54,13 @@ func (c *Client) Outlast(disk *resume.Disk) {
 
 func (in *inflow) isIdle() bool { return !in.receiving && !in.applying && len(in.parts) == 0 }
 
-func (c *Client) isReady() bool { return c.isIdle() && c.node.MayTakeUpdates() }
+func (c *Client) isReady() bool { return c.isIdle() && c.node.MayTakeUpdates() && !c.yields(c.line) }
+
+// yields holds a long position back at the start of a link. The upstream says nothing until it has had a whole want, and
+// the leaf's writes would wait behind it. Among 10,000 writers it takes 15 s at 64 kbit/s, and the leaf would hang up first.
+func (c *Client) yields(l *line) bool {
+	return l != nil && l.yields && (!l.heard || c.host.Now().Sub(l.upAt) < yieldFor && c.node.Owes())
+}
 
 // giveReceipt holds one back while much is unapplied, which stops the upstream.
 func (c *Client) giveReceipt(l *line) {

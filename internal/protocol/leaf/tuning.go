@@ -32,6 +32,8 @@ const (
 	epochsAlone, epochGrace = time.Hour, 5 * time.Minute
 	// promptSlack is how old an update may be that a leaf has asked for at once, so that others can share it.
 	promptSlack = time.Second
+	// yieldFor is how long after a link's start a long position may wait for the leaf's writes.
+	yieldFor = 10 * time.Second
 	// lookAgain spaces the tries at an update that cannot begin, or be applied.
 	lookAgain = 200 * time.Millisecond
 	// gatherFor is how long the parts of an update wait for more, since each application costs some syncs of the disk.

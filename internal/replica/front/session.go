@@ -53,6 +53,7 @@ func (f *Front) Shows(ctx context.Context, changes clock.Vector, scope Scope) (s
 		}
 		switch {
 		case waits:
+			f.store.ShowsAll(changes) // so that a partial leaf expects them
 		case scope.IsPrefix:
 			waits, err = f.waitsUnder(ctx, v, changes, scope.Key)
 		case scope.Key != "":

@@ -1,11 +1,14 @@
 package extract
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 	"github.com/tidewater-freight/tideline/internal/storage/zone"
@@ -16,6 +19,17 @@ type keys struct {
 	share.Share
 	// stored has every key of those, and also the other grants of any zone that the share has part of.
 	stored share.Prefixes
+}
+
+// isLean reports whether an epoch's extracts know only some writers: see meeting.go.
+func isLean(m *snapshot.Manifest) bool { return m != nil && !m.Format.Before(epoch.Format11) }
+
+// in leaves out the writers' introductions, if the extracts of an epoch have none.
+func (k *keys) in(m *snapshot.Manifest) *keys {
+	if !isLean(m) {
+		return k
+	}
+	return &keys{k.Share, slices.DeleteFunc(slices.Clone(k.stored), view.IsIntroduction)}
 }
 
 func keysOf(s share.Share) keys {

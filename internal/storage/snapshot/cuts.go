@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -67,6 +68,45 @@ func cutsBlockAt(c *Cursor) (_ string, err error) {
 	}
 	body, err := base64.RawStdEncoding.DecodeString(strings.Trim(e.Value, `"`))
 	return string(body), err
+}
+
+// appendCuts gives the number of the sealed ones, in place of their zeros.
+func (m *Manifest) appendCuts(b []byte) []byte {
+	switch sealed := m.Cuts.Sealed(); {
+	case m.Format.Before(epoch.Format11):
+	case m.Extract != nil:
+		return AppendNames(m.Cuts.AppendCourses(b), m.Extract.Names)
+	case sealed > 0:
+		return wire.AppendString(b, string(wire.AppendUvarint([]byte{0}, uint64(sealed)))+m.unsealed(m.Cuts.Len()))
+	}
+	return wire.AppendString(b, m.Cuts.Encoded(m.Cuts.Len()))
+}
+
+// unsealed is the part of the encoding that has the steps up to a cut.
+func (m *Manifest) unsealed(upto int) string {
+	if m.Format.Before(epoch.Format11) {
+		return m.Cuts.Encoded(upto)
+	}
+	return m.Cuts.Encoded(max(upto, m.Cuts.Sealed()))[m.Cuts.Sealed():]
+}
+
+// maxSealed is eight years of an epoch each second.
+const maxSealed = 1 << 28
+
+func (m *Manifest) readCuts(r *wire.Reader) {
+	if m.Extract != nil && !m.Format.Before(epoch.Format11) {
+		m.Cuts, m.Extract.Names = crdt.ReadCourses(r), ReadNames(r)
+		return
+	}
+	encoded := r.Text()
+	if rest, isSealed := strings.CutPrefix(encoded, "\x00"); isSealed && !m.Format.Before(epoch.Format11) {
+		steps := wire.NewReader(rest)
+		encoded = strings.Repeat("\x00", int(min(steps.Uvarint(), maxSealed))) + steps.Rest()
+	}
+	var err error
+	if m.Cuts, err = crdt.DecodeCuts(encoded); err != nil {
+		r.Fail()
+	}
 }
 
 // cutsOf returns a new manifest's past cuts, and the blocks that its fold must add, given the parent's with one more.

@@ -5,9 +5,11 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -19,6 +21,27 @@ import (
 type Extract struct {
 	Of   epoch.Hash
 	Keys string // says which, to its owner
+	// Names is for format 11 on. The extract then has no introductions, and its cut and past cuts have only some writers.
+	Names map[clock.WriterID]string
+}
+
+// AppendNames adds some writers' to b.
+func AppendNames(b []byte, names map[clock.WriterID]string) []byte {
+	b = wire.AppendUvarint(b, uint64(len(names)))
+	for _, w := range slices.Sorted(maps.Keys(names)) {
+		b = wire.AppendString(wire.AppendUint64(b, uint64(w)), names[w])
+	}
+	return b
+}
+
+// ReadNames is the inverse of [AppendNames].
+func ReadNames(r *wire.Reader) map[clock.WriterID]string {
+	names := map[clock.WriterID]string{}
+	for range r.Count(9) {
+		w := clock.WriterID(r.Uint64())
+		names[w] = strings.Clone(r.Text())
+	}
+	return names
 }
 
 // extractMark starts the encoding of an extract's manifest. It is no format's number.
@@ -36,7 +59,7 @@ func readExtract(r *wire.Reader) *Extract {
 		return nil
 	}
 	r.Byte()
-	return &Extract{epoch.ReadHash(r), r.Text()}
+	return &Extract{Of: epoch.ReadHash(r), Keys: r.Text()}
 }
 
 // Epoch is [Snapshot.ID], but for an extract names the epoch that it is of.
@@ -56,7 +79,7 @@ func (s *Snapshot) Outline(keys string, has func(key string) bool) *Manifest {
 	return &Manifest{
 		Format: m.Format, Number: m.Number, Time: m.Time, Doubt: m.Doubt, Genesis: m.Genesis, Cut: m.Cut, Cuts: m.Cuts, Voters: m.Voters, Layout: m.Layout,
 		Oversized: slices.DeleteFunc(slices.Clone(m.Oversized), func(key string) bool { return !has(key) }),
-		Extract:   &Extract{s.id.Hash, keys},
+		Extract:   &Extract{Of: s.id.Hash, Keys: keys},
 	}
 }
 

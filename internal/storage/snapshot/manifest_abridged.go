@@ -39,7 +39,7 @@ func (m *Manifest) Abridge(held Held) (b []byte) {
 	}
 	b = append(b, leaveOut(m.Encode(), encodePhrases(known))...)
 	if held.cuts() > 0 {
-		shared := m.Cuts.Encoded(held.cuts())
+		shared := m.unsealed(held.cuts())
 		if isNear := m.Cuts.Len()-held.cuts() < m.Layout.BlockDocs; m.Cuts.Sealed() > 0 && (!isNear || held>>63 != m.Held()>>63) {
 			shared = "" // more have been sealed since
 		}
@@ -52,7 +52,7 @@ func (m *Manifest) Abridge(held Held) (b []byte) {
 // Whether that one had the same phrases and cuts is for [DecodeManifest] to find.
 func (m *Manifest) Complete(abridged []byte) []byte {
 	if cuts := m.Cuts.Len(); cuts > 0 {
-		shared, r := m.Cuts.Encoded(cuts), wire.NewReader(column.StringOf(abridged))
+		shared, r := m.unsealed(cuts), wire.NewReader(column.StringOf(abridged))
 		if readSize(r) == r.Len() { // no manifest ends with its cuts, so none were left out
 			shared = ""
 		}

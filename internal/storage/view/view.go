@@ -64,13 +64,18 @@ func (v *View) Epoch() epoch.ID { return v.Snapshot.Epoch() }
 func (v *View) Covers(d clock.Dot) bool { return v.Overlay.Covers(d) }
 
 // Committed implements [crdt.Outlook].
-func (v *View) Committed(d clock.Dot) bool { return v.Snapshot.Manifest().Cut.Covers(d) }
+func (v *View) Committed(d clock.Dot) bool { return v.cut().Covers(d) }
 
 // EpochTime implements [crdt.Outlook].
 func (v *View) EpochTime() int64 { return v.Snapshot.Manifest().Time }
 
 // Cuts implements [crdt.Outlook].
-func (v *View) Cuts() *crdt.Cuts { return v.Snapshot.Cuts() }
+func (v *View) Cuts() *crdt.Cuts {
+	if known := v.Told.writers(); known != nil {
+		return known.Cuts
+	}
+	return v.Snapshot.Cuts()
+}
 
 // Format implements [crdt.Outlook].
 func (v *View) Format() epoch.Format { return v.Snapshot.Manifest().Format }
