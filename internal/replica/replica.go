@@ -277,7 +277,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	if err = cmp.Or(cfg.Follow.admits(manifest, cfg.isLeaf()), r.openHomes()); err == nil {
 		r.compact, err = compact.New(h, compact.Config{
 			Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: cfg.Store.Wall, Log: sc.Log, AnyBehind: r.anyBehind,
-			MayDiffer: r.losses.MayFoldDifferently, Sharing: r.homecoming, SparedFrom: r.clock.SparedFrom, Genesis: func() epoch.Hash { return r.manifest.Genesis },
+			MayDiffer: r.losses.MayFoldDifferently, Sharing: r.homecoming, SparedFrom: r.clock.SparedFrom, Absent: r.absences, Genesis: func() epoch.Hash { return r.manifest.Genesis },
 		}, r.store.Timed(sc.FS), candidates{r, r.members})
 	}
 	if err != nil {

@@ -62,8 +62,8 @@ func (u *upstream) feed(link host.Link, peer host.Peer, lane string) (_ leaf.Fee
 		return nil, leaf.ErrRevoked
 	}
 	u.hadLeaf.Store(true)
-	u.r.members.MeetLeaf(peer.Name)
 	keys := u.r.shareOn(link)
+	u.r.members.MeetLeaf(peer.Name, keys)
 	if lane == "" {
 		u.r.ask.SetLeaf(link, peer.Name)
 		u.r.fleet.SetLeaf(link, peer.Name)

@@ -232,12 +232,13 @@ func (m *reference) fold(parent, next *modelEpoch) error {
 	}
 	at := &crdt.Folding{
 		Parent: parent.Cut, Cut: next.Cut, ParentCuts: parent.Cuts, NewCuts: next.Cuts, Closes: next.eras, Verdicts: before.verdicts, Backlogs: next.OwnBacklogs(),
-		Time: next.Time, Doubt: next.Doubt, ParentTime: parent.Time, ParentFormat: parent.Format, NewFormat: next.Format,
+		Time: next.Time, Doubt: next.Doubt, ParentTime: parent.Time, ParentFormat: parent.Format, NewFormat: next.Format, Absent: epoch.IndexAbsences(next.Absent),
 	}
 	at.Lapses.Wanted, next.lapsed = everyWriter, map[string][]crdt.Lapsed{}
 	for _, key := range slices.Concat(m.keys, m.txnKeys) {
 		changed := len(m.between(key, parent.Cut, next.Cut)) > 0 || at.Rewrites(parent.docs[key])
 		if changed || parent.committed(key).Unsettled() || (&crdt.Folding{Time: parent.Time, Doubt: parent.Doubt}).Doubts(parent.docs[key]) {
+			at.Key = key
 			next.docs[key] = new(crdt.State).Fold(nil, before.entries(key), at)
 			next.lapsed[key], _ = at.Lapses.Take(nil) // it has no long values to load
 			pruned := crdt.Join(nil, parent.docs[key], crdt.Prune(m.between(key, parent.Cut, next.Cut)))

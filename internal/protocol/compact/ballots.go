@@ -255,5 +255,6 @@ func (c *Compact) newValue(cut clock.Vector, dropping []clock.Dot) paxos.Value {
 		Doubt:    doubt,
 		Format:   c.store.NextFormat(),
 		Dropping: dropping,
+		Absent:   c.cfg.Absent(agreed + doubt),
 	}
 }

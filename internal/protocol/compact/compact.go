@@ -112,6 +112,8 @@ type Config struct {
 	MayDiffer func() bool
 	// Genesis is that of the node's epoch. It is needed once [Compact.Attend] has been called, at any start.
 	Genesis func() epoch.Hash
+	// Absent, if set, gives [epoch.Plan.Absent] for a ballot at a time.
+	Absent func(now int64) []epoch.Absence
 	// Sharing may be nil.
 	Sharing Sharing
 }
@@ -232,6 +234,9 @@ type instance struct {
 
 // New reads the node's vote from fs. Nothing happens until [Compact.SetEpoch].
 func New(h host.Host, cfg Config, fs vfs.FS, s Store) (*Compact, error) {
+	if cfg.Absent == nil {
+		cfg.Absent = func(int64) []epoch.Absence { return nil }
+	}
 	if cfg.Sharing == nil {
 		cfg.Sharing = noSharing{}
 	}

@@ -176,7 +176,7 @@ func (k *Keeper) add(d *duty, owner string) {
 func (k *Keeper) List(owner string, values []segment.Value) error {
 	for i := range values {
 		// The write was made before now, so when that much time has passed its ttl has surely run out.
-		values[i].Keep = max(k.opts.KeepFor, DetailsOf(&values[i]).TTL)
+		values[i].Keep = max(k.opts.KeepFor+min(values[i].Keep, awaitedFor), DetailsOf(&values[i]).TTL)
 	}
 	return k.node.Add(owner, values)
 }

@@ -50,6 +50,7 @@ type world struct {
 	// isOldProtocol has the leaf give positions as it does to release 0.4.0, until the swarm leaves that one's format.
 	isOldProtocol bool
 	depots        []*node
+	absent []epoch.Absence // in the next fold
 	// The newest epoch, and its ranges.
 	manifest *snapshot.Manifest
 	ranges   [][]byte
@@ -194,7 +195,7 @@ func (n *node) compact(returners ...*node) {
 	parent, m := n.Epoch()
 	cut := n.ClockToSend()
 	n.NoteSent(clock.Dot{Writer: n.Writer(), Seq: cut[n.Writer()]})
-	plan := epoch.Plan{Cut: cut, Voters: m.Voters, Time: n.w.now, Format: n.w.format}
+	plan := epoch.Plan{Cut: cut, Voters: m.Voters, Time: n.w.now, Format: n.w.format, Absent: n.w.absent}
 	for _, d := range cut.Beyond(m.Cut).Dots() {
 		if m.Format != epoch.Format8 && slices.ContainsFunc(returners, func(r *node) bool { return r.Writer() == d.Writer }) {
 			plan.Dropping = append(plan.Dropping, clock.Dot{Writer: d.Writer, Seq: m.Cut[d.Writer]})

@@ -71,6 +71,7 @@ func (f *folder) merge(change crdt.Doc) error {
 		old.entries, old.ages = nil, nil
 	}
 	load := func(pointer uint32) (string, error) { return f.value(old.longValue(pointer)) }
+	f.at.Key = key
 	folded, err := f.merger.Fold(entries, change, &f.at, load)
 	if err == nil {
 		err = f.keepLapsed(key, load)
