@@ -17,7 +17,9 @@ func TestAShipsTimelyEditsAreNotQuarantinedAfterFortyDays(t *testing.T) {
 	for _, isAwaited := range []bool{true, false} {
 		w := newWorld(t, 2, snapshot.NewestFormat)
 		hub, depot, ship := w.depots[0], w.depots[1], w.newLeaf(in, in)
-		expiring := func(key string) api.Edit { return api.Edit{Op: api.Put, Key: key, Doc: []byte(`{"state":"held"}`), TTL: "1h"} }
+		expiring := func(key string) api.Edit {
+			return api.Edit{Op: api.Put, Key: key, Doc: []byte(`{"state":"held"}`), TTL: "1h"}
+		}
 		for i := range crowd {
 			check(hub.write(expiring(fmt.Sprint("crowd/", i))))
 		}

@@ -50,7 +50,7 @@ type world struct {
 	// isOldProtocol has the leaf give positions as it does to release 0.4.0, until the swarm leaves that one's format.
 	isOldProtocol bool
 	depots        []*node
-	absent []epoch.Absence // in the next fold
+	absent        []epoch.Absence // in the next fold
 	// The newest epoch, and its ranges.
 	manifest *snapshot.Manifest
 	ranges   [][]byte

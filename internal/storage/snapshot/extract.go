@@ -114,7 +114,7 @@ func (s *Shelf) BuildExtract(ctx context.Context, outline *Manifest, docs iter.S
 		return nil, f.err
 	}
 	f.oversized = outline.Oversized
-	return f.conclude(nothing, gather(f.out))
+	return f.conclude(nothing, f.gathered.finish(f.out))
 }
 
 // Walker reads documents in key order, with their stamps. Unlike a [Cursor] it reads ahead, and

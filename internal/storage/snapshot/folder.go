@@ -21,8 +21,7 @@ type folder struct {
 	misread       func() error     // see [Snapshot.Misreads]
 	gap           bool             // a key has vanished since the last document written
 	old, new      document
-	gathered      [][]block // those that came before out
-	sample        []byte    // see learnAsItGoes
+	sample        []byte // see learnAsItGoes
 	// Scratch space: allocating these for each document would keep the collector busy.
 	merger         crdt.Folder
 	edits          []cellEdit

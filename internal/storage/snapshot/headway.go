@@ -3,7 +3,6 @@ package snapshot
 import (
 	"context"
 	"iter"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -131,7 +130,7 @@ func (f *folder) offerFinished() error {
 			return err
 		}
 	}
-	finished, _ := f.layout.group(gather(append(slices.Clip(f.gathered), f.out)...))
+	finished, _ := f.layout.group(f.gathered.copyWith(f.out))
 	f.job.offer(new(*f.child), f.dictionaries, finished)
 	return nil
 }

@@ -49,6 +49,8 @@ type rewriter struct {
 	scratch, newPatch   []byte
 
 	hotCopies, cellCopies, hashCopies copies
+	// gathered, unless it is nil, has the blocks that came before out.
+	gathered *gathering
 }
 
 // restart forgets all that was written, and turns to other old blocks.
@@ -86,7 +88,7 @@ func (w *rewriter) shareBlock(b *block) bool {
 	}
 	w.docs += int(b.docs)
 	if !w.converting() && w.newCells.passes(int(b.docs)) {
-		w.out = append(w.out, *b)
+		w.push(*b)
 		w.skipBlocks(1)
 		return true
 	}
@@ -332,7 +334,7 @@ func (w *rewriter) emit(b block, cells string) {
 		w.fail(err)
 		return
 	}
-	w.out = append(w.out, b)
+	w.push(b)
 	w.startBlock()
 }
 
@@ -363,4 +365,14 @@ func (w *rewriter) store(to *packWriter, raw []byte, how column.Method) (part, e
 		return p, err
 	}
 	return p, w.pace.spend(len(raw))
+}
+
+// gatherEvery is how many new blocks a fold lets the collector see.
+const gatherEvery = 1024
+
+func (w *rewriter) push(b block) {
+	if w.out = append(w.out, b); w.gathered != nil && len(w.out) >= gatherEvery {
+		w.gathered.add(w.out)
+		w.out = w.out[:0]
+	}
 }
