@@ -85,7 +85,7 @@ func TestHalfACoreHoldsABusyProcessBack(t *testing.T) {
 	}
 	t.Cleanup(func() { _ = busy.Wait() })
 	d := &depot{ctx: t.Context(), Scenario: Scenario{HalfCore: true}}
-	d.process.Store(&process{Process: busy.Process})
+	d.process.Store(&Process{Process: busy.Process})
 	began, before := time.Now(), cpuMs(busy.Process.Pid)
 	halving := d.halveCore()
 	const workMs = 1500

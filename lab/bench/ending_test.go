@@ -124,7 +124,7 @@ func TestANodeThatHangsIsNamedAndHoldsNothingUp(t *testing.T) {
 			return
 		}
 		node, _ := os.FindProcess(pid) // on Linux it never fails
-		(&process{Process: node}).pause()
+		(&Process{Process: node}).pause()
 	})
 	delete(result.Broken, KeepsServing)
 	requireSound(t, result)
