@@ -1343,6 +1343,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A partial leaf answers `repairing` for its own edit, and for scans, if the document's creation died with its upstream](bugs/partial-leaf-refuses-its-edit-of-a-dead-upstreams-document.md) |
 | 3 | broken promise | [A partial leaf answers 422 or 504 when the idempotency key of a refused claim is used again](bugs/partial-leaf-remembers-the-key-of-a-refused-claim.md) |
 | 3 | broken promise | [A read error that passes, as a home starts, deletes its sound permit. Its zones stay closed, and cannot be opened while it is cut off](bugs/passing-read-error-closes-a-cut-off-homes-zones.md) |
+| 3 | broken promise | [Every manifest keeps every past cut, so it grows without bound](bugs/past-cuts-grow-without-bound.md) |
 | 3 | broken promise | [Once the route to a depot had grown longer, superseded values went to it at 4 KiB a round trip until a restart](bugs/pieces-stay-small-on-a-longer-route.md) |
 | 3 | broken promise | [A plain delete or deadline changes a provisional verdict at its own depot, so that the same write may be quarantined at once](bugs/plain-write-reopens-a-trial-and-loses-at-once.md) |
 | 3 | broken promise | [A rebuttal waited for any slow batch, and so could come too late to defend a hold](bugs/rebuttal-waits-for-a-slow-write.md) |
