@@ -82,7 +82,7 @@ func (r *Replica) advance() {
 		}
 	case r.epochs.unreadable != "":
 		// Only an upgrade can help.
-	case !r.chores.superblock.ready(r), r.chores.sweep.running:
+	case !r.chores.superblock.ready(r), r.chores.sweep.running, r.leaf != nil && r.leaf.guessFold.running:
 		// The disk is busy with what must come first.
 	case target != r.epoch && r.skipsParent():
 		// Its successor is expected.
@@ -111,6 +111,7 @@ func (r *Replica) fetchCommitted(target epoch.ID) {
 	r.fetch(target, func(snap *snapshot.Snapshot, err error) {
 		r.epochs.fetching = false
 		switch {
+		case r.leaf.guesses(target, err):
 		case err != nil:
 			r.reject(target, err)
 		case r.lingers():
@@ -156,8 +157,15 @@ func (r *Replica) fetch(id epoch.ID, done func(*snapshot.Snapshot, error)) {
 	if parent := r.absence.parent; parent != nil && parent.ID().Number < id.Number {
 		base = parent
 	}
+	guesses := r.leaf.wantsToGuess(id)
+	if guesses {
+		r.rejoin.ManifestFirst(r.epoch)
+	}
 	r.rejoin.Fetch(id, base, func(m *snapshot.Manifest) error {
 		err := vet(r.manifest, m, r.cfg.Follow)
+		if err == nil && guesses {
+			return errGuessFirst{m}
+		}
 		if err == nil && id == r.newest() {
 			r.absence.sighted, r.absence.sightedID = m, id
 		}

@@ -46,6 +46,7 @@ type leafing struct {
 	homesAt time.Time // see [leafing.hurryForHomes]
 	entrance
 	following
+	guessing
 	tokens     tokenDoubt
 	unbudgeted bool // see [Replica.LiftBudget]
 
@@ -111,6 +112,7 @@ func (l *leafing) tick() {
 		l.followHolder()
 	} else {
 		r.advance()
+		l.tendGuess()
 	}
 	r.members.Tick(false)
 	r.tendClock()

@@ -110,6 +110,8 @@ type Config struct {
 	// Share is the keys that its certificate allows. Extracts is for tests, at either end of a partial leaf's link.
 	Share    share.Share
 	Extracts extract.Sizes
+	// GuessEagerly is for tests too. It has a leaf with every key fold each epoch first, however short its changes are.
+	GuessEagerly bool
 	// JoinWithoutMajority lets an empty disk serve, marked stale, once it is level with
 	// any neighbour that serves; and a restored one also if none is on the newest epoch. It may then lack committed writes,
 	// which is why it is off. Turn it on to open a backup by itself, or to replace a disk in a swarm of two voters.
@@ -354,6 +356,9 @@ func (r *Replica) Close() error {
 	r.relay.Release()
 	r.homecoming.Close()
 	r.absence.keepParent(nil)
+	if r.leaf != nil {
+		r.leaf.dropGuess()
+	}
 	r.epochs.lastFolding.Close()
 	r.epochs.reserved.Close()
 	_ = r.store.CloseTotals() // the next start has a new writer, which cannot. Left open, they only take room

@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/extract"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 	"github.com/tidewater-freight/tideline/lab/simnet"
@@ -38,14 +39,16 @@ var thin = simnet.Path{UplinkBytesPerSec: 8000, DownlinkBytesPerSec: 8000, Delay
 
 type swarm struct {
 	*simnet.World
-	t            testing.TB
-	rng          *rand.Rand
-	hubs, leaves []*depot
-	overlay      overlay.Options
-	extracts     extract.Sizes
-	homecomings  homecoming.Options
-	searched     int           // bytes: see [swarm.keepSecrets]
-	skew         time.Duration // of every wall clock
+	t              testing.TB
+	rng            *rand.Rand
+	hubs, leaves   []*depot
+	overlay        overlay.Options
+	extracts       extract.Sizes
+	homecomings    homecoming.Options
+	searched       int           // bytes: see [swarm.keepSecrets]
+	skew           time.Duration // of every wall clock
+	guessesEagerly bool
+	layout         snapshot.Layout
 }
 
 // depot is a full node, or a leaf.
@@ -70,7 +73,7 @@ type depot struct {
 const packetBytes = 52 + 22 + 2 + 52
 
 func newSwarm(t testing.TB, seed uint64, cfg simnet.Config) *swarm {
-	s := &swarm{t: t, World: simnet.NewWorld(seed, cfg), rng: rand.New(rand.NewPCG(seed, 3))}
+	s := &swarm{t: t, World: simnet.NewWorld(seed, cfg), rng: rand.New(rand.NewPCG(seed, 3)), guessesEagerly: seed%2 == 0}
 	s.Alter = func(from, to *simnet.Node, f host.Frame) host.Frame {
 		month, _ := allowance.MonthOf(s.Now().Add(s.skew))
 		for _, d := range s.leaves {
@@ -94,7 +97,9 @@ func (s *swarm) found(hubs int, docs ...importer.Document) {
 	for i := range hubs {
 		s.hubs = append(s.hubs, s.add(string(rune('a'+i)), simnet.LAN))
 	}
-	_, err := replica.Found(ctx, s.hubs[0].storeConfig(), epoch.Hash{1}, func(yield func(importer.Document, error) bool) {
+	cfg := s.hubs[0].storeConfig()
+	cfg.Snapshot.Layout = cmp.Or(s.layout, cfg.Snapshot.Layout)
+	_, err := replica.Found(ctx, cfg, epoch.Hash{1}, func(yield func(importer.Document, error) bool) {
 		for i := 0; i < len(docs) && yield(docs[i], nil); {
 			i++
 		}
@@ -185,6 +190,7 @@ func (d *depot) Write(line []byte) (int, error) {
 
 func (d *depot) open() (err error) {
 	cfg := replica.Config{Store: d.storeConfig(), Origin: d.origin, Leaf: d.leaf, Share: d.share, Follow: d.follow, Extracts: d.s.extracts, Homecoming: d.s.homecomings}
+	cfg.GuessEagerly = d.s.guessesEagerly
 	if d.Keys = d.share.Encode(); d.isLane {
 		d.asLane(&cfg.Leaf)
 	}
