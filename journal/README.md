@@ -364,6 +364,10 @@ Some numbers were never used.
 | 830 | [Why the parent's difference doubled](830-why-the-parents-difference-doubled.md) |
 | 831 | [Differences that use the tail](831-differences-that-use-the-tail.md) |
 | 832 | [What a fetch costs a core, and what is left in the coder](832-what-a-fetch-costs-a-core.md) |
+| 880 | [Sealing old cuts, and holding the index once](880-sealing-old-cuts.md) |
+| 881 | [A partial leaf knows few writers](881-a-leaf-knows-few-writers.md) |
+| 882 | [What an absent site may need](882-what-an-absent-site-may-need.md) |
+| 883 | [Bulk loads, and bytes that a leaf has already](883-bulk-loads-and-leaves.md) |
 | 890 | [The fleet, from the shore](890-the-fleet-from-the-shore.md) |
 
 ## Bugs that are fixed
