@@ -355,6 +355,8 @@ Some numbers were never used.
 | 781 | [A client for Python](781-a-python-client.md) |
 | 782 | [How long a watcher rests](782-how-long-a-watcher-rests.md) |
 | 790 | [Shared keys and claims on 600 nodes](790-shared-keys-and-claims-on-600-nodes.md) |
+| 860 | [Waiting less for memory in the judge](860-waiting-less-for-memory.md) |
+| 861 | [Saving the verdicts, for a fold and a restart](861-saving-the-verdicts.md) |
 | 870 | [Nothing begins again](870-nothing-begins-again.md) |
 | 871 | [An opening](871-an-opening.md) |
 | 872 | [Finding the rate, and sounding a path](872-finding-the-rate.md) |
