@@ -22,8 +22,9 @@ const (
 	strainedLoad, loadWindow = 0.6, 2 * time.Second
 	// A node's price rises with its load beyond that, up to fullPrice at fullLoad.
 	fullLoad, fullPrice = 0.8, time.Second
-	// Runs come first once the oldest has waited for runsWaitAtMost.
-	runsWaitAtMost = 500 * time.Millisecond
+	// Runs come first once the oldest has waited for runsWaitAtMost. After runsStarveAfter they do so from starvingLoad
+	// on: clients and flushes may take all that live changes leave.
+	runsWaitAtMost, runsStarveAfter, starvingLoad = 500 * time.Millisecond, 2 * time.Second, 0.45
 	// longestPutOff bounds how long a batch waits for that reason.
 	longestPutOff = time.Minute
 )
@@ -47,7 +48,8 @@ func (s *strain) price() time.Duration {
 func (in *receiver) reviewStrain(now time.Time) {
 	s := &in.strain
 	s.measure(now)
-	s.isPuttingOff = in.cfg.OneCore && (s.isStrained() || in.cfg.PutsOffEagerly) && in.isPressed(now)
+	isStarving := s.load > starvingLoad && in.runsHaveWaited(runsStarveAfter, now)
+	s.isPuttingOff = in.cfg.OneCore && (isStarving || (s.isStrained() || in.cfg.PutsOffEagerly) && in.isPressed(now))
 	if !s.isPuttingOff {
 		return
 	}
@@ -60,9 +62,13 @@ func (in *receiver) reviewStrain(now time.Time) {
 
 // isPressed reports that the node's catching up waits for a job, or that the swarm's does.
 func (in *receiver) isPressed(now time.Time) bool {
-	k := &in.unpacker
-	runsWait := k.running && len(k.queue) > 0 && (now.Sub(k.queue[0].queuedAt) > runsWaitAtMost || in.cfg.PutsOffEagerly)
+	runsWait := in.runsHaveWaited(runsWaitAtMost, now) || in.cfg.PutsOffEagerly && in.unpacker.running && len(in.unpacker.queue) > 0
 	return runsWait || in.packingSoleCopy || in.cfg.AwaitsProcessor != nil && in.cfg.AwaitsProcessor()
+}
+
+func (in *receiver) runsHaveWaited(long time.Duration, now time.Time) bool {
+	k := &in.unpacker
+	return k.running && len(k.queue) > 0 && now.Sub(k.queue[0].queuedAt) > long
 }
 
 // releaseSubscribers spares the neighbours that get changes through this node the wait for a stall.

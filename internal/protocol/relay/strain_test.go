@@ -40,13 +40,13 @@ func TestOnlyAStrainedNodeWithOneCorePutsOffLiveChangesForItsRuns(t *testing.T) 
 	for _, c := range []struct {
 		share            float64
 		oneCore, putsOff bool
-	}{{0.9, true, true}, {0.4, true, false}, {0.9, false, false}} {
+	}{{0.9, true, true}, {0.55, true, true}, {0.3, true, false}, {0.9, false, false}} {
 		s, slow := loaded(t, c.share)
-		slow.cfg.OneCore, slow.jobTime = c.oneCore, 5*time.Second
+		slow.cfg.OneCore, slow.jobTime = c.oneCore, 7*time.Second
 		returned := s.nodes[11]
 		s.seed([]*node{returned}, 200_000, false)
 		s.AwaitThat("the run has come", 5*time.Second, func() bool { return slow.in.unpacker.running })
-		s.Run(time.Second)
+		s.Run(runsStarveAfter + time.Second)
 		before := slow.Stats()
 		s.Run(3 * time.Second)
 		if took := slow.Stats().SpansIn - before.SpansIn; (took == 0) != c.putsOff {
